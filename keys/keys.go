@@ -44,6 +44,7 @@ const (
 	ForLoss        Purpose = "loss"        // a server admits that it lost part of its log
 	ForCertificate Purpose = "certificate" // a witness has verified a checkpoint, and perhaps lets its server drop what precedes it
 	ForManifest    Purpose = "manifest"    // a server says what a copy of its disk holds
+	ForAttestation Purpose = "attestation" // a replica has seen all three commit the log up to a point
 )
 
 // SeedSize is the size of a private key's seed.

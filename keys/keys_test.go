@@ -28,7 +28,7 @@ var (
 
 	purposes = []keys.Purpose{
 		keys.ForCharter, keys.ForSeal, keys.ForRequests, keys.ForSegment, keys.ForChallenge,
-		keys.ForTried, keys.ForLoss, keys.ForCertificate, keys.ForAmendment, keys.ForConsent, keys.ForMoved, keys.ForManifest,
+		keys.ForTried, keys.ForLoss, keys.ForCertificate, keys.ForAmendment, keys.ForConsent, keys.ForMoved, keys.ForManifest, keys.ForAttestation,
 	}
 )
 

@@ -80,6 +80,9 @@ func (r *Replica) Root() wire.Hash { return r.root }
 // Committed returns the point at the commit index.
 func (r *Replica) Committed() Point { return r.log.pointAt(r.commit) }
 
+// RootPoint returns the point at the last root.
+func (r *Replica) RootPoint() Point { return r.log.pointAt(r.rootIndex) }
+
 // End returns the point at which the log ends.
 func (r *Replica) End() Point { return r.log.pointAt(r.log.lastIndex()) }
 

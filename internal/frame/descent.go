@@ -30,6 +30,8 @@ type Strides struct {
 	Shard   charter.Shard
 	From    uint64
 	Strides [][]byte
+	// Attestations are those of the sender's peers. They come in place of strides that it lacks.
+	Attestations []Attestation
 }
 
 func (*Strides) kind() kind { return kindStrides }
@@ -37,11 +39,13 @@ func (*Strides) kind() kind { return kindStrides }
 func (f *Strides) size() int { return len(f.Strides) * (2 + replica.StrideSize) }
 
 func (f *Strides) append(b []byte, _ *coder) []byte {
-	return wire.AppendStrings(wire.AppendUint(wire.AppendUint(b, f.Shard), f.From), f.Strides)
+	b = wire.AppendStrings(wire.AppendUint(wire.AppendUint(b, f.Shard), f.From), f.Strides)
+	return wire.AppendList(b, f.Attestations, (*Attestation).Append)
 }
 
 func (f *Strides) read(r *wire.Reader, c *coder) {
 	f.Shard, f.From, f.Strides = readShard(r, c), r.Uint(), r.Strings(MaxStrides, replica.StrideSize)
+	f.Attestations = wire.ReadList(r, charter.Seats, func(a *Attestation, r *wire.Reader) { a.read(r, c) })
 }
 
 // A PointAsk asks a replica whether its committed log passes through a point. It names no key, so no access rule bears on it.

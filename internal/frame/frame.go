@@ -75,6 +75,8 @@ const (
 	kindHolding
 	kindStridesAsk
 	kindStrides
+	kindAttestationAsk
+	kindAttestation
 	kindTrailAsk
 	kindTrail
 	kindPointAsk
@@ -145,6 +147,9 @@ var kinds = [...]struct {
 	kindPageAsk:      {func() Frame { return new(PageAsk) }, data, transport.Bulk},
 	kindPage:         {func() Frame { return new(Page) }, data, transport.Bulk},
 	kindVersions:     {func() Frame { return new(Versions) }, data, transport.Bulk},
+
+	kindAttestationAsk: {func() Frame { return new(AttestationAsk) }, audit, transport.Fast},
+	kindAttestation:    {func() Frame { return new(Attestation) }, audit, transport.Fast},
 }
 
 // Lane returns the connection that a frame travels on.

@@ -114,6 +114,7 @@ type StallCause byte
 const (
 	PeerUnreachable StallCause = iota
 	EntriesLost                // no replica's log reaches this one's floor
+	Comparing                  // it is still following a peer's versions back to its own, and the third may take that for LogsDiffer
 	LogsDiffer                 // it has committed what its leader lacks
 	Stranded                   // it needs a peer that is exposed or evicted, to finish a move or to join
 	NotJoined

@@ -496,7 +496,7 @@ components:
       description: The shards that are leaderless or down for one reason.
       required: [reason, shards, explanation, remedy]
       properties:
-        reason: {type: string, enum: [unreachable, lost, differ, stranded, joining, refilling, election]}
+        reason: {type: string, enum: [unreachable, lost, comparing, differ, stranded, joining, refilling, election]}
         shards: {type: array, items: {type: integer}}
         explanation: {type: string}
         remedy: {type: string}

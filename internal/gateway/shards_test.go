@@ -155,13 +155,14 @@ func TestNoWaiverIsNamedOnOneHoldersWord(t *testing.T) {
 		reason  string
 		waiver  bool
 	}{
-		"of a shard that serves":      {holders: [...]client.ServerStatus{cannotJoin, serves, serves}},
-		"withholding its grant":       {holders: [...]client.ServerStatus{stalls(frame.EntriesLost), waits, waits}, reason: "joining"},
-		"that the logs differ":        {holders: [...]client.ServerStatus{stalls(frame.LogsDiffer), waits, waits}, reason: "joining"},
-		"while another is down":       {holders: [...]client.ServerStatus{stalls(frame.EntriesLost), stalls(frame.PeerUnreachable), {}}, reason: "unreachable"},
-		"and another has lost data":   {[...]client.ServerStatus{cannotJoin, damaged, waits}, "joining", true},
-		"and another is exposed":      {[...]client.ServerStatus{stalls(frame.EntriesLost), waits, {State: "exposed"}}, "lost", true},
-		"and another differs as well": {holders: [...]client.ServerStatus{stalls(frame.LogsDiffer), stalls(frame.LogsDiffer), waits}, reason: "differ"},
+		"of a shard that serves":       {holders: [...]client.ServerStatus{cannotJoin, serves, serves}},
+		"withholding its grant":        {holders: [...]client.ServerStatus{stalls(frame.EntriesLost), waits, waits}, reason: "joining"},
+		"that the logs differ":         {holders: [...]client.ServerStatus{stalls(frame.LogsDiffer), waits, waits}, reason: "joining"},
+		"while another is down":        {holders: [...]client.ServerStatus{stalls(frame.EntriesLost), stalls(frame.PeerUnreachable), {}}, reason: "unreachable"},
+		"and another has lost data":    {[...]client.ServerStatus{cannotJoin, damaged, waits}, "joining", true},
+		"and another is exposed":       {[...]client.ServerStatus{stalls(frame.EntriesLost), waits, {State: "exposed"}}, "lost", true},
+		"and another differs as well":  {holders: [...]client.ServerStatus{stalls(frame.LogsDiffer), stalls(frame.LogsDiffer), waits}, reason: "differ"},
+		"while one is still comparing": {holders: [...]client.ServerStatus{stalls(frame.LogsDiffer), stalls(frame.Comparing), stalls(frame.LogsDiffer)}, reason: "comparing"},
 	} {
 		for seat, id := range seats {
 			each.holders[seat].ID = id

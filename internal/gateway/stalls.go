@@ -41,11 +41,16 @@ var stallsByCause = [...]Stall{
 		Explanation: "Disks were lost, and no replica that is left is sure to have every acknowledged write.",
 		Remedy:      "Keep every disk as it is. To go on from the most complete copy: " + keepAndWaive,
 	},
+	frame.Comparing: {
+		Reason:      "comparing",
+		Explanation: "After a restore or a waiver, an older copy is still checking that the newest disk has all of its writes.",
+		Remedy:      "Wait, and stop none of the servers. That takes about a minute for each million writes between the two.",
+	},
 	frame.LogsDiffer: {
 		Reason:      "differ",
 		Explanation: "The replicas have committed different logs, and no proof says which to give up.",
-		Remedy: "Keep every disk as it is. After a restore, the newest disk has writes that the others lack: wait a minute for each million of those, " +
-			"and then, if you trust that disk, name the server with the older copy after the shards, which replaces it. Do that for each such server in turn. " +
+		Remedy: "Keep every disk as it is. After a restore, the newest disk has writes that the others lack, and cannot show that it has all of theirs: " +
+			"if you trust that disk, name the server with the older copy after the shards, which replaces it. Do that for each such server in turn. " +
 			"If there was no restore, and a waiver has just failed to end this, name the leader instead. " +
 			"Otherwise, to go on from the log that two of them can take: " + keepAndWaive,
 	},

@@ -17,18 +17,19 @@ import (
 // join grants named, which stand in for a commit that was lost with a disk.
 //
 // The strides that it has followed are then its own, for a peer that is further behind. It drops them once both
-// peers have passed them.
+// peers have passed them, and have attested that (attesting.go).
 
 // A descent is the walk back from an offer. Its strides are on the disk, so it outlasts a restart, and takes no memory.
 type descent struct {
 	walked
 	// earlier is the walk from an earlier offer, until this one meets it.
-	earlier   walked
-	askAt     time.Duration
-	asks      int  // in a row that have brought nothing
-	exhausted bool // the leader has answered, and has no more
-	strayed   bool // as last traced
-	versions  versionWalk
+	earlier      walked
+	askAt        time.Duration
+	asks         int  // in a row that have brought nothing
+	exhausted    bool // the leader has answered, and has no more
+	strayed      bool // as last traced
+	versions     versionWalk
+	attestations []frame.Attestation // that the leader has shown instead
 }
 
 // walked says that the stored strides lead from one point back to another.
@@ -181,12 +182,17 @@ func (s *shard) askForStrides(leader *peerReplica, now time.Duration) {
 }
 
 func (n *Node) showStrides(to transport.Peer, ask *frame.StridesAsk) {
-	if s := n.byShard[ask.Shard]; s == nil || !s.heldBy(to.Member) || n.disputes.Shunned(to.Member) {
+	s := n.byShard[ask.Shard]
+	if s == nil || !s.heldBy(to.Member) || n.disputes.Shunned(to.Member) {
 		return
 	}
+	attestations := s.heldAttestations()
 	n.queueReading(reading{to, func(r storage.Reader) (frame.Frame, error) {
 		strides, err := storage.Strides(r, ask.Shard, ask.From, ask.To, frame.MaxStrides)
-		return &frame.Strides{Shard: ask.Shard, From: ask.From, Strides: strides}, err
+		if len(strides) > 0 {
+			attestations = nil
+		}
+		return &frame.Strides{Shard: ask.Shard, From: ask.From, Strides: strides, Attestations: attestations}, err
 	}})
 }
 
@@ -206,7 +212,7 @@ func (n *Node) fetchedStrides(from charter.ID, f *frame.Strides) {
 		n.wrote = true
 	}
 	if d.at.Index == f.From && s.peerOf(from).seat == s.replica.Leader() {
-		d.exhausted = true
+		d.exhausted, d.attestations = true, f.Attestations
 	}
 	s.fetchSnapshot(n.Host.Now())
 }
@@ -221,7 +227,8 @@ func (s *shard) stridesNeededAbove() uint64 {
 		}
 		root = min(root, s.n.witness.SignedCommit(peer.server.id, s.id).Root()) // its feed alone binds it to nothing
 	}
-	return root
+	attested := min(s.attestedBy(&s.peers[0]), s.attestedBy(&s.peers[1]))
+	return min(root, max(attested, root-min(root, maxUnattested)))
 }
 
 // dropStrides deletes the strides that nobody needs, nor did when it last looked. A grant that names an earlier root may be on its way.

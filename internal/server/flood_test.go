@@ -60,6 +60,8 @@ func (u *union) dearFrames() []frame.Frame {
 		&frame.SnapshotPart{Part: junk},
 		&frame.StridesAsk{From: index},
 		&frame.Strides{Strides: [][]byte{junk[:replica.StrideSize]}},
+		&frame.AttestationAsk{},
+		frame.Attest(u.node(2).signer, 0, 0, replica.Point{Index: index}),
 		&frame.PointAsk{Point: replica.Point{Index: 1}},
 		&frame.PointAnswer{},
 		&frame.RosterAsk{Rosters: []frame.RosterNumber{{Number: 1}}},

@@ -5,7 +5,6 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -29,7 +28,6 @@ func TestOldDiskIsRefilledAlthoughAllHaveLostTheOlderVersions(t *testing.T) {
 
 // The same gap. No witness can look up the receipts from within it, so it must give them up.
 func TestReceiptsAreSettledAlthoughAllHaveLostTheOlderVersions(t *testing.T) {
-	knownbug.Open(t, "H65", "in vain until every receipt is settled")
 	t.Parallel()
 	u := newUnion(t, longRetention)
 	u.writeMuch()
@@ -40,9 +38,30 @@ func TestReceiptsAreSettledAlthoughAllHaveLostTheOlderVersions(t *testing.T) {
 
 func (u *union) loseOlderVersions() {
 	u.lose(func(_, _ charter.ID, f frame.Frame) bool { return is[*frame.Versions](f) })
-	for seat := range replica.NoSeat {
+	u.loseDisks(0, 1, 2)
+	u.intercept = nil
+}
+
+// A silent peer may have the versions, and the receipts that wait for them are true.
+func TestReceiptsWaitForVersionsThatASilentPeerMayHave(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.writeMuch()
+	u.writeMuch()
+	u.lose(func(from, _ charter.ID, f frame.Frame) bool { return from == u.seats[0] && is[*frame.Versions](f) })
+	u.loseDisks(1, 2)
+	u.keep(promised, "the versions do not count as lost", func() bool { return !u.node(1).lostVersions(0) && !u.node(2).lostVersions(0) })
+	if missing, _ := u.shard(1).state.Missing(); missing.Revision == 0 {
+		t.Fatal("none is missing, so the test shows nothing")
+	}
+	u.intercept = nil
+	u.confirm()
+}
+
+// loseDisks has some seats refilled in turn.
+func (u *union) loseDisks(seats ...replica.Seat) {
+	for _, seat := range seats {
 		u.start(u.seats[seat], storage.NewMemory(), 2)
 		u.await(promised, "it is refilled", func() bool { return u.view(seat).CaughtUp })
 	}
-	u.intercept = nil
 }

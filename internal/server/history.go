@@ -22,11 +22,12 @@ import (
 
 // A historyFetch is a replica's fetching of the versions that its snapshots have skipped.
 type historyFetch struct {
-	from    replica.Link // what was missing when it last looked; zero if nothing
-	beganAt time.Duration
-	asked   *peerReplica // nil unless an answer is awaited
-	askedAt time.Duration
-	id      uint64 // of the last ask
+	from     replica.Link // what was missing when it last looked; zero if nothing
+	beganAt  time.Duration
+	asked    *peerReplica // nil unless an answer is awaited
+	askedAt  time.Duration
+	askedFor replica.Link
+	id       uint64 // of the last ask
 	// sought is what was last looked for in this server's own spares, and seeking says that they are still being read.
 	sought  replica.Link
 	seeking bool
@@ -37,6 +38,9 @@ type supplier struct {
 	spent     time.Duration // on waiting for it
 	fruitless int           // asks in a row that brought nothing
 	askAt     time.Duration
+	// lacks is the last version of which it has answered that it cannot supply it, and lacksSince is when it first did.
+	lacks      replica.Link
+	lacksSince time.Duration
 }
 
 // exhaustedAfter is how many fruitless asks it takes before nothing waits for a peer's versions.
@@ -70,7 +74,7 @@ func (s *shard) fetchHistory(now time.Duration) {
 		}
 	}
 	if b.asked != nil {
-		b.askedAt, b.id = now, b.id+1
+		b.askedAt, b.askedFor, b.id = now, from, b.id+1
 		n.send(b.asked.server.address(), &frame.VersionsAsk{
 			ID: b.id, Shard: s.id, From: from, Along: replica.AlongShard, Above: above, Limit: frame.MaxVersions, Replaced: true,
 		})
@@ -115,6 +119,9 @@ func (n *Node) fetchedHistory(from charter.ID, f *frame.Versions) {
 	s.walkVersions(f)
 	b, taken := &s.historyFetch, s.fillGap(f.ByHash)
 	if b.asked != nil && b.asked.server.id == from && f.ID == b.id {
+		if p := &b.asked.supplier; taken == 0 && p.lacks != b.askedFor {
+			p.lacks, p.lacksSince = b.askedFor, now
+		}
 		s.endAsk(taken, now)
 	}
 	if taken > 0 {
@@ -161,6 +168,17 @@ func (s *shard) awaitsHistory(now time.Duration) bool {
 		return peer.supplier.fruitless < exhaustedAfter && !peer.server.shunned() && !peer.server.absent(now)
 	}
 	return now-s.historyFetch.beganAt < s.n.charter().Limits().Grace && (mayHaveMore(&s.peers[0]) || mayHaveMore(&s.peers[1]))
+}
+
+// lostVersions reports whether both peers have answered that they lack the next version that a replica is missing, and no
+// server that has left has handed it over since. Silence does not count, or a short partition would cost true receipts.
+func (n *Node) lostVersions(id charter.Shard) bool {
+	s, now := n.byShard[id], n.Host.Now()
+	from, _ := s.state.Missing()
+	lacks := func(peer *peerReplica) bool {
+		return peer.server.shunned() || peer.supplier.lacks == from && now-peer.supplier.lacksSince >= versionsLostAfter
+	}
+	return lacks(&s.peers[0]) && lacks(&s.peers[1])
 }
 
 // setAside keeps the last versions of a log that is about to be given up, as they may be those of a

@@ -37,9 +37,7 @@ func (u *union) ask(server charter.ID, ask func(id uint64) frame.Frame) (answer 
 // versionsAt returns how many of the disputed key's three versions a seat's server supplies.
 func (u *union) versionsAt(seat replica.Seat) int {
 	u.t.Helper()
-	newest := u.do(session.Op{Kind: replica.Get, Key: []byte("disputed"), Heads: true}).Heads.OfKey
-	list, _ := u.ask(u.seats[seat], func(id uint64) frame.Frame { return &frame.VersionsAsk{ID: id, From: newest, Limit: 10} }).Follow(newest, replica.AlongKey, 0, 10)
-	return len(list)
+	return u.versionsOf(u.seats[seat])
 }
 
 func (u *union) expectVersions(want int, seats ...replica.Seat) {

@@ -95,6 +95,8 @@ func (k *keeper) FellBack() error {
 func (s *shard) forgetIndexes() {
 	s.snapshot, s.deadBy, s.droppedTo = snapshot{}, 0, 0
 	s.descent, s.stridesPassed, s.stridesDroppedTo = descent{}, 0, 0
+	s.attesting.own, s.attesting.next = nil, replica.Point{}
+	s.peers[0].attester, s.peers[1].attester = attester{}, attester{}
 	s.n.witness.ForgetCommits(s.id)
 }
 

@@ -50,6 +50,7 @@ type shard struct {
 	commitRate   commitRate
 	snapshot     snapshot
 	descent      descent
+	attesting    attesting
 	historyFetch historyFetch
 	certificates certificates
 	retained
@@ -68,6 +69,7 @@ type peerReplica struct {
 	offers       offers
 	nuisance     nuisance
 	supplier     supplier
+	attester     attester
 	versions     versionWalk   // from its newest, if it has gone back to an old disk
 	awaits       []awaited     // the requests that it has relayed to this leader
 	leftOneOutAt time.Duration // when it was last seen to lead, and leave a follower out; or 0

@@ -42,6 +42,8 @@ func (s *shard) stallCause() frame.StallCause {
 		return frame.PeerUnreachable
 	case s.needsWaiver(&v), s.nobodyReachesFloor():
 		return frame.EntriesLost
+	case s.compares():
+		return frame.Comparing
 	case s.diverged && v.Lead != replica.NoSeat, s.awaitsChoice():
 		return frame.LogsDiffer
 	case s.moveIsStranded(), v.Waiting && (s.peers[0].server.evictedOnly() || s.peers[1].server.evictedOnly()):

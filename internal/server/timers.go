@@ -157,6 +157,13 @@ const historyYieldsFor = time.Minute
 // A peer that had no versions to give is asked again after between these times: history.go.
 const minVersionsPause, maxVersionsPause = 500 * time.Millisecond, 15 * time.Second
 
+// versionsLostAfter is how long both peers must have lacked a version before no receipt waits for it: history.go.
+// Each has been asked again by then.
+const versionsLostAfter = maxVersionsPause + answerLasts
+
+// pageLasts is how long a walk along versions counts as getting on, after a full page of them: yielding.go.
+const pageLasts = 20 * time.Second
+
 // How long things are kept, and how often they are dropped.
 const (
 	builtFor        = 8 * time.Second // a segment that was built for one witness

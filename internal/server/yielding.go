@@ -17,7 +17,7 @@ func (s *shard) waiverExplains(leader *peerReplica, theirs *replica.Replica) boo
 	last := s.replica.CommittedUnder()
 	// The leader's log has gone on by a move or a waiver, in which an honest replica took part.
 	wentOn := theirs != nil && theirs.CommittedUnder() > last
-	return wentOn || s.keepsWrites() || slices.ContainsFunc(s.holdersUnder(last), func(p *peerServer) bool {
+	return wentOn || s.offerIsAttested(leader) || s.keepsWrites() || slices.ContainsFunc(s.holdersUnder(last), func(p *peerServer) bool {
 		return p != leader.server && p.exposed() // so both logs are honest, and have all that was confirmed unless a disk has gone back
 	})
 }
@@ -53,6 +53,21 @@ func (s *shard) holdersUnder(number uint64) (others []*peerServer) {
 type versionWalk struct {
 	top, at replica.Link
 	askAt   time.Duration
+	pageAt  time.Duration // when a full page last took it further, or 0
+}
+
+// getsOn reports whether the walk is under way. A rogue must pay with real versions to make it seem so.
+func (w *versionWalk) getsOn(now time.Duration) bool {
+	return w.pageAt != 0 && now-w.pageAt < pageLasts
+}
+
+func (s *shard) versionWalks() []*versionWalk {
+	return []*versionWalk{&s.descent.versions, &s.peers[0].versions, &s.peers[1].versions}
+}
+
+// compares reports whether this replica is still finding out if a peer's log has all of its writes.
+func (s *shard) compares() bool {
+	return s.underNewWaiver() && slices.ContainsFunc(s.versionWalks(), func(w *versionWalk) bool { return w.getsOn(s.n.Host.Now()) })
 }
 
 // leads reports whether the walk has gone from one version back to another.
@@ -84,9 +99,13 @@ func (s *shard) askForVersions(w *versionWalk, peer *peerReplica, top replica.Li
 
 // walkVersions takes in versions, from whomever, as their hashes vouch for them.
 func (s *shard) walkVersions(f *frame.Versions) {
-	for _, w := range [...]*versionWalk{&s.descent.versions, &s.peers[0].versions, &s.peers[1].versions} {
-		if list, next := f.Follow(w.at, replica.AlongShard, s.replica.NewestVersion().Revision, frame.MaxVersions); len(list) > 0 {
+	for _, w := range s.versionWalks() {
+		list, next := f.Follow(w.at, replica.AlongShard, s.replica.NewestVersion().Revision, frame.MaxVersions)
+		if len(list) > 0 {
 			w.at, w.askAt = next, 0
+		}
+		if len(list) == frame.MaxVersions {
+			w.pageAt = s.n.Host.Now()
 		}
 	}
 }

@@ -32,6 +32,7 @@ const (
 	RowFounder      = 'F' // shard → `init` lets it start with an empty log, from this waiver on
 	RowBackup       = 'B' // shard → its log is from a backup
 	RowElections    = 'E' // shard → its elections on a long tail with each peer
+	RowAttestations = 'T' // shard → its peers' newest attestations of the log
 	RowForgot       = 'M' // the server may have forgotten a move; with a shard → the waiver under which that replica lost data
 	RowDoubts       = 'D' // server → the shards in which it last said that it may have forgotten a move
 	RowSettled      = 'm' // the newest version of the charter that the server has known for `grace`

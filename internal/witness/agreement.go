@@ -66,6 +66,13 @@ func (s *shard) agreedThrough(index uint64) bool {
 	return !slices.ContainsFunc(s.peers[:], func(a *audit) bool { return a != nil && !a.agreesThrough(index) })
 }
 
+// Agreed reports whether this witness has seen both peers commit its own replica's log up to an index, and has no reason to hold back a confirmation.
+func (w *Witness) Agreed(id charter.Shard, index uint64) bool {
+	s := w.shards[id]
+	inDoubt := func(a *audit) bool { return a != nil && w.inDoubt(a.server, id) }
+	return w.seatedIn(id) && !s.state.HasFallback() && !slices.ContainsFunc(s.peers[:], inDoubt) && s.agreedThrough(index)
+}
+
 // passHeld confirms the commits that wait for nothing more.
 func (a *audit) passHeld() {
 	if len(a.commits.agreement.held) == 0 || !a.resident() {

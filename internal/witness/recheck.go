@@ -75,7 +75,7 @@ func (w *Witness) recheck(stream chain.Stream, entry []byte, budget *int) frame.
 	for walked := 0; link.Revision != 0 && (found == nil || mayHaveApplied()); walked++ {
 		link = w.shortcuts.follow(link, floor, &reply.Request, budget)
 		version := w.version(s, link, budget)
-		if missing, _ := s.state.Missing(); version == nil && missing.Revision != 0 {
+		if version == nil && w.expectsVersions(s) {
 			return frame.Ahead
 		}
 		switch {
@@ -93,6 +93,12 @@ func (w *Witness) recheck(stream chain.Stream, entry []byte, budget *int) frame.
 		return w.verdictOnHeads(s, reply, found, budget)
 	}
 	return verdictOn(reply, found, next)
+}
+
+// expectsVersions reports whether this server's replica is missing versions that it may yet fetch.
+func (w *Witness) expectsVersions(s *shard) bool {
+	missing, _ := s.state.Missing()
+	return missing.Revision != 0 && (w.LostVersions == nil || !w.LostVersions(s.id))
 }
 
 // mayHaveCommittedMore reports whether a stream that has ended may have committed what this replica has yet to get.
@@ -145,7 +151,7 @@ func (w *Witness) verdictOnHeads(s *shard, reply *replica.Reply, found *replica.
 	if newest := w.newestAt(s, reply.Index, budget); newest.Revision <= reply.Index && newest == reply.Heads.OfShard {
 		return frame.Confirmed
 	}
-	if missing, _ := s.state.Missing(); missing.Revision != 0 {
+	if w.expectsVersions(s) {
 		return frame.Ahead
 	}
 	return frame.Gone
