@@ -293,7 +293,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h31-receipts-of-a-dead-signer.md](bug-h31-receipts-of-a-dead-signer.md): a witness waited for ever for the log of a server that had left and died.
 - [bug-h32-log-of-a-stopped-shard.md](bug-h32-log-of-a-stopped-shard.md): a shard with no leader logs what it refuses, and drops nothing. Open.
 - [bug-h46-move-waits-for-a-former-arbiter.md](bug-h46-move-waits-for-a-former-arbiter.md): a seat stayed empty for `grace`, for the sake of an arbiter that had left before its roster was made.
-- [bug-h49-old-disk-waits-to-hand-over.md](bug-h49-old-disk-waits-to-hand-over.md): open; an old disk is kept for the sake of a version that no peer can take.
+- [bug-h49-old-disk-waits-to-hand-over.md](bug-h49-old-disk-waits-to-hand-over.md): an old disk was kept for the sake of a version that no peer could take.
 - [bug-h51-one-seat-keeps-another-from-home.md](bug-h51-one-seat-keeps-another-from-home.md): the wait before a seat goes home again is now that seat's, and not the shard's.
 - [bug-h62-allowance-spent-by-a-stranger.md](bug-h62-allowance-spent-by-a-stranger.md): others' signatures in a firm's logs have an allowance of their own.
 - [bug-h52-forged-point-by-another-server.md](bug-h52-forged-point-by-another-server.md): a follower's false point counted if another server brought it.
@@ -305,9 +305,9 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h61-checkpoint-ends-a-candidacy.md](bug-h61-checkpoint-ends-a-candidacy.md): a candidate forgets at a checkpoint that it stands, and any client can bring one on.
 - [bug-h34b-slow-replicas-keep-no-leader.md](bug-h34b-slow-replicas-keep-no-leader.md): with round trips of 1.4 s, term follows term.
 - [bug-h64-feigned-doubt.md](bug-h64-feigned-doubt.md): open; a leader has its honest followers withhold their confirmations.
-- [bug-h65-receipts-wait-for-lost-versions.md](bug-h65-receipts-wait-for-lost-versions.md): open; a witness waits for a gap in its history that nobody can fill.
+- [bug-h65-receipts-wait-for-lost-versions.md](bug-h65-receipts-wait-for-lost-versions.md): a witness waited for a gap in its history that nobody could fill.
 - [bug-h66-silent-arbiter-after-a-lost-disk.md](bug-h66-silent-arbiter-after-a-lost-disk.md): open; the price of L27's fix.
-- [bug-h67-restore-from-disks-far-apart.md](bug-h67-restore-from-disks-far-apart.md): open; the price of L34's fix.
+- [bug-h67-restore-from-disks-far-apart.md](bug-h67-restore-from-disks-far-apart.md): an old copy could not tell a much newer disk from a fork, and the shard stopped.
 - [bug-h69-a-point-from-the-future.md](bug-h69-a-point-from-the-future.md): a point that is borne out late was held against calls that began earlier.
 - [bug-h70-two-empty-disks-beside-an-exposed-server.md](bug-h70-two-empty-disks-beside-an-exposed-server.md): open; `status` takes that loss for a failed election.
 - [bug-h90-passed-over-copy-keeps-a-seat-away.md](bug-h90-passed-over-copy-keeps-a-seat-away.md): open; a server that keeps a copy for the firms takes no seat of that shard.

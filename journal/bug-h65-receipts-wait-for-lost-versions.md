@@ -1,12 +1,15 @@
 # H65: receipts wait for versions that every replica has lost
 
-> **Current.** Open. No wrong answer is given.
+> **Current.** Fixed. No wrong answer was given.
 
-**How it shows.** With no rogue. Three disks are lost in turn, each before the older versions have been fetched, as in [H49](bug-h49-old-disk-waits-to-hand-over.md). Receipts from before that are neither confirmed nor given up.
+**How it showed.** With no rogue. Three disks are lost in turn, each before the older versions have been fetched, as in [H49](bug-h49-old-disk-waits-to-hand-over.md). Receipts from before that are neither confirmed nor given up.
 They still waited after five minutes, and so would a `Confirm` that covers them.
 
 **Cause.** Their signer's log is gone, so a witness [looks them up](../internal/witness/recheck.go) in its own history. While that has a gap it tells the client to wait, and this gap is never filled.
 
-**Left to try.** Give them up once both peers have said that they lack the same versions. It will not do to count fruitless asks, as a move does: a short partition would then cost true receipts.
+**The fix.** The witness gives such a receipt up once both peers have answered that they lack the next version, and that has stood for 20 s ([`lostVersions`](../internal/server/history.go)).
+A peer that is exposed or evicted counts as lacking it. Silence does not, or a short partition would cost true receipts.
 
-**Test.** `TestReceiptsAreSettledAlthoughAllHaveLostTheOlderVersions`, which is expected to fail.
+**Tests.** `TestReceiptsAreSettledAlthoughAllHaveLostTheOlderVersions`, `TestReceiptsWaitForVersionsThatASilentPeerMayHave`.
+
+**The cost.** If both honest replicas lack the versions, a rogue that denies having them can have true receipts given up. That takes two lost disks, and `Confirm` then fails where it would have waited.

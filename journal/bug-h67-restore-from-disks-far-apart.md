@@ -1,16 +1,26 @@
 # H67: a restore from disks that are far apart stops the shard
 
-> **Current.** Open. The fix of [L34](bug-l34-restore-elects-a-fork.md) caused it. That bug lost confirmed writes without a sign, so it was worse.
+> **Current.** Fixed. The fix of [L34](bug-l34-restore-elects-a-fork.md) caused it. That bug lost confirmed writes without a sign, so it was worse.
 
 **How it showed.** With no rogue, by the documented steps. One disk was newer than the others by more than `history`, and a key had been written twice in between. The shard never served, and its status said `differ`.
 Another waiver did not help. Six mixes of new, old and empty disks were tried. All stopped, and all had served before L34's fix.
-The case of [H17b](bug-h17b-waits-for-what-nobody-has.md) is back too, where the newest copy lacks versions that it had yet to fetch.
+The case of [H17b](bug-h17b-waits-for-what-nobody-has.md) was back too, where the newest copy lacks versions that it had yet to fetch.
 
-**The cause.** An old copy gives way only once it has followed the leader's strides or versions back to its own. Strides are dropped as soon as the peers have passed them, and a replaced version expires. One gap ends the walk.
+**The cause.** An old copy gave way only once it had followed the leader's strides or versions back to its own. Strides are dropped as soon as the peers have passed them, and a replaced version expires. One gap ends the walk.
 
-**What to do.** If you trust the newest disk, start the older copy's server on an empty directory, or replace that server by a waiver. Both kept the newest write. [Do not replace the leader](bug-l43-remedy-replaces-the-newest-disk.md).
+**The fix.** The newest disk now has other firms' word for its log ([attesting.go](../internal/server/attesting.go)). A replica signs an *attestation* of a root once it has seen all three commit the log up to there,
+which is what a witness waits for before it confirms a result. Each replica keeps its peers' newest attestations, and the strides since.
+An old copy gives way if the leader's offer leads back to roots that **both** of the leader's peers have attested, under the copy's own roster, and no lower than the copy's commit.
 
-**How it might be mended.** With what is stored today, such a leader cannot be told from a rogue with a fork. So either more is stored, or the firms decide.
-A replica could keep its strides back to its peers' last backups, at 32 bytes an entry, and hand them on in a refill. Or a restore could name, for each shard, a disk to which the others give way. Neither has been tried.
+Such a root is confirmed, and all that is confirmed is on one log. So the leader's log has every confirmed write that the copy has.
+A rogue has no such attestation of a fork: no honest replica attests a root that the other lacks. One from before the fork is lower than any write that the fork would undo.
 
-**Tests.** `TestRestoreFromDisksFurtherApartThanHistoryServes` and `TestOldCopyGivesWayAlthoughNobodyHasTheVersionsBetween`, which are expected to fail. Both pass on the code from before L34's fix.
+To keep every stride back to the peers' last backups would not have covered an image of a disk, of which no server knows. To have the firms name a disk would have had them trust one firm's.
+
+**Tests.** `TestRestoreFromDisksFurtherApartThanHistoryServes`, `TestOldCopyGivesWayAlthoughNobodyHasTheVersionsBetween`. Against the fix: `TestAttestationsLetNoForkUndoAConfirmedWrite`, `TestNoRootIsAttestedThatOneReplicaLacks`.
+
+**The cost.** Two new frames, a list in `Strides`, a row, and a purpose for signatures. A shard that is being written has each replica make at most two signatures and check two every ten seconds, and more often for a moment after a refill.
+Strides are dropped about ten seconds later. A rogue that attests nothing makes its peers keep 8 MiB more of them for each shard.
+
+**What is left.** The newest disk may lack an attestation: a peer has withheld its own for 262,144 entries, or has given none since that disk was refilled. The old copy then follows the versions back, as before.
+If those have a gap too, the shard waits with the status `differ`, and [its remedy](bug-l43-remedy-replaces-the-newest-disk.md) applies. Only one firm's word is left then.

@@ -12,4 +12,4 @@
 
 **The cost.** If the newest copy was taken while it was still fetching versions, an older one cannot follow them back. It looks just like a rogue that hides them. The shard may then wait with the status `differ`,
 until the older copy is emptied or a waiver replaces it. Since [H17b](bug-h17b-waits-for-what-nobody-has.md) it had gone on by itself.
-So it does if versions have expired in between. That is [H67](bug-h67-restore-from-disks-far-apart.md), and the remedy in `status` makes it [worse](bug-l43-remedy-replaces-the-newest-disk.md).
+So it does if versions have expired in between. That was [H67](bug-h67-restore-from-disks-far-apart.md), and the remedy in `status` made it [worse](bug-l43-remedy-replaces-the-newest-disk.md). Both are fixed.

@@ -8,9 +8,9 @@ So the causes below were found by reading. The first fits those times best, but 
 | Cause | Fix |
 |---|---|
 | A client that waits sends the same signed write again, and the leader logs each copy. The follower had acknowledged the last, and listed it with its tail. The client kept one copy of each write, the newest. So the write was listed at a revision that it had never written | The copy with the lowest revision is kept, as only that one took effect |
-| The client left out a chain of versions if any holder could supply its newest. But the replica that has given up a branch supplies it too, until it has fetched the other's history. All of the branch but its tail was then missing | The key's history decides, whose head two firms sign. If the client may not read that, or it is too long, only the other holders are asked |
+| The client left out a chain of versions if any holder could supply its newest. But the replica that has given up a branch supplies it too, until it has fetched the other's history. All of the branch but its tail was then missing | The key's history decides, whose head two firms sign. If the client may not read that, or it is too long, only the other holders are asked, and only about the branch that they follow (`OwnBranch`) |
 | A replica did not set its tail aside for a snapshot of the same term, since that term's leader had sent both. A leader that forks has two logs in one term | It always does. It does not list a write that turns out to be in the snapshot's history |
 
-**Tests.** `TestAWriteThatWasSentTwiceIsListedAtTheRevisionThatItWrote`, `TestABranchIsListedWhileItsReplicaStillSuppliesIt`, `TestAWriteThatASnapshotOfTheSameTermUndoesIsGivenUp` and `TestATailThatASnapshotHasTooIsNotListed`.
+**Tests.** `TestAWriteThatWasSentTwiceIsListedAtTheRevisionThatItWrote`, `TestABranchIsListedWhileItsReplicaStillSuppliesIt`, `TestLostBranchInASpareIsNoPartOfTheHistory`, `TestAWriteThatASnapshotOfTheSameTermUndoesIsGivenUp` and `TestATailThatASnapshotHasTooIsNotListed`.
 
 **Cost.** The list takes up to 16 more reads of a history for each branch. A replica that installs a snapshot stores its acknowledged tail, for as long as `history`.

@@ -382,3 +382,10 @@ was number 36 of its session, and both holders had it. The leaver's was number 5
 
 It now also compares the session and the number, from the receipt (`TestConfirmedDeleteIsToldFromOneOnAnotherBranch`). The write that a receipt is for always has both, so every confirmed write is guarded as before.
 Nobody else has checked this yet.
+
+## After restores had attestations
+
+Three tests need a restore in which an old copy has only versions to go by. Since [H67](bug-h67-restore-from-disks-far-apart.md) those restores go on at once, so the three now strip the attestations from the leader's answers.
+They are `TestRemedyForLogsThatDifferKeepsTheSoundDisksWrites`, `TestOldCopyWaitsForNoVersionsThatNobodyHas` and `TestRestoreThatIsUnderWayIsNotSaidToDiffer`. Every demand stays, and the last also demands the reason `comparing`.
+
+The store's check for leaks, `checkNothingLeaks`, now drops the [spare versions](bug-l37-history-freed-with-the-old-copy.md) with the other garbage, and looks for the values in the present volume.

@@ -23,7 +23,7 @@ type inquiry struct {
 	heldSince   time.Duration // when two holders had first said that they have the records, or 0
 	comparedAt  time.Duration // when the spares were last compared with what the holders lack
 	answers     [charter.Seats]answer
-	warned      bool // that the copy has writes which the shard lacks
+	warned      bool // that the copy has writes or versions which the shard lacks
 }
 
 // An answer is what a holder has said, as its asker understands it.
@@ -206,6 +206,11 @@ func (s *shard) handOverSpares(now time.Duration) {
 	if len(lacks) >= 2 {
 		s.inquiry.comparedAt = now
 		s.dropSpares(2, lacks...)
+	}
+	if q := &s.inquiry; !q.warned && q.heldSince != 0 && now-q.heldSince > answerLasts && s.state.HasSpares() {
+		q.warned = true
+		s.n.Logger.Warn("this server has left a shard, and keeps older versions that its holders are still missing; "+
+			"keep the server and its disk until they have fetched those, or for history", "shard", s.id)
 	}
 }
 
