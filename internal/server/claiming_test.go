@@ -62,7 +62,7 @@ func TestAPointFromTheFutureHasNoSoundShardRefused(t *testing.T) {
 
 // Seat 0 is exposed, and the other two then lose their disks. No restart and no election can help.
 func TestStatusNamesALossBesideAnExposedServer(t *testing.T) {
-	knownbug.Open(t, "H70", "the replicas give the causes [6 6 6], not 1")
+	knownbug.Open(t, "H70", "the replicas give the causes [7 7 7], not 1")
 	u := paidUnion(t, 4, noMoves)
 	u.deliver(u.seats[0], u.seats[1], &frame.Tip{Authenticator: u.invent(0, u.head(0).Position)})
 	u.expectProof()
