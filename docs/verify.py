@@ -319,6 +319,8 @@ def reply(r):
     need(r.fixed(1) == b"\x09", "the entry is not a reply")
     request, status, index, newest = body(r), r.fixed(1)[0], r.num(), None
     need(1 <= status <= len(STATUSES), "the status is unknown")
+    if status <= 2:
+        r.num(), r.fixed(16)  # the point of the log
     said = f"{request.said}: {STATUSES[status - 1]}, index {index}"
     if request.op == HEADS and status == 1:
         newest = version_link(r)

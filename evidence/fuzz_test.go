@@ -235,7 +235,7 @@ func FuzzHostileSegment(f *testing.F) {
 	s.LogEvent(replica.Campaign, 0)
 	h.Settle()
 	s.Serve(h.Put(h.Key(2, 0), "pending"), h.Get(h.Key(3, 0)))
-	h.Deliver(h.Forge(1, replica.Message{Type: replica.Offer, Term: s.View().Term, LogTerm: 2, Index: 2 * replica.RootEvery, Table: []byte{0, 0}}))
+	h.Deliver(h.Forge(1, replica.Message{Type: replica.Offer, Term: s.View().Term, LogTerm: 2, Index: 2 * replica.RootEvery, Table: make([]byte, 34)}))
 	s.LogEvent(replica.Checkpoint, 0)
 	h.Settle()
 	var inputs []*replica.Input

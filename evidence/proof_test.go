@@ -348,7 +348,7 @@ var hashes = regexp.MustCompile(`hash \w{16} there(.* with) \w{16}`)
 
 const plainWords = `GUILTY: server s1 of firm f1, by a deviation.
 At position 181 of s1's stream for shard 0, number 1 (incarnation a00000000001),
-  after:              the arrival from s2, in term 2, an answer to the round at position 179, for the results with root 9c3ebf2b7f6e5446
+  after:              the arrival from s2, in term 2, an answer to the round at position 179, for the results with root 86282684b9a07648
   it signed:          a reply to c1's get of key "k0.2": absent, as of index 130
   the rules required: a reply to c1's get of key "k0.2": value digest cba06b5736faf67e, revision 122, written by c2, as of index 130
 

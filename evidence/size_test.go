@@ -172,7 +172,7 @@ func largestTable() []byte {
 			b = wire.AppendUint(wire.AppendUint(append(append(wire.AppendCount(b, seq), "8 bytes."...), byte(replica.OK)), far), 8*far)
 		}
 	}
-	return replica.Link{Revision: far}.Append(b)
+	return append(replica.Link{Revision: far}.Append(b), make([]byte, 32)...)
 }
 
 // run returns the leader's log, where the segment starts, and how many messages fitted in it.
@@ -210,7 +210,7 @@ func (g siege) run(t *testing.T, state trie.State, root wire.Hash, messages int)
 		}
 		say(replica.Message{Type: replica.RoundAck, Term: far + 1, Index: s.End().Index, LogHash: s.End().Hash, Results: wire.Hash{1}})
 	}
-	offer := replica.Message{Type: replica.Offer, Term: far, LogTerm: far, Index: far, Root: root, Table: []byte{0, 0}}
+	offer := replica.Message{Type: replica.Offer, Term: far, LogTerm: far, Index: far, Root: root, Table: make([]byte, 34)}
 	if g.heavy {
 		offer.Table = largestTable()
 	}

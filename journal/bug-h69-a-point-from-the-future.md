@@ -1,12 +1,12 @@
 # H69: a follower could still have a client refuse a sound shard
 
-> **Current.** It is what was left of [H52](bug-h52-forged-point-by-another-server.md).
+> **Superseded** by [bug-w2-a-shard-that-went-back.md](bug-w2-a-shard-that-went-back.md): the point is now in the reply, which both firms sign.
 
 **How it shows.** A follower brings a true result, and signs its acknowledgement anew with the point that the log will have after the next write. It knows that point if its own firm makes the write.
 The client's next read is answered before the write, and the answer is slow. The write is then made, and an honest holder says that its log passes through the point.
 When the answer arrives, the client takes the shard to have [gone back](bug-w2-a-shard-that-went-back.md). Everyone stays trusted, so that client refuses the shard until a waiver. No data is lost, and no answer is wrong.
 
-**Cause.** A holder's word shows that the point is committed now, and not that it was when the claim came. But [the claim](../internal/session/claims.go) was written into the milestone that calls under way already refer to.
+**Cause.** A holder's word shows that the point is committed now, and not that it was when the claim came. But the claim was written into the milestone that calls under way already refer to.
 So they were held against a point that the shard reached after they began.
 
 **Fix.** A claim that is borne out makes a new milestone, so a call is held only against what was known when it began.

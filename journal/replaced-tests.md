@@ -389,3 +389,17 @@ Three tests need a restore in which an old copy has only versions to go by. Sinc
 They are `TestRemedyForLogsThatDifferKeepsTheSoundDisksWrites`, `TestOldCopyWaitsForNoVersionsThatNobodyHas` and `TestRestoreThatIsUnderWayIsNotSaidToDiffer`. Every demand stays, and the last also demands the reason `comparing`.
 
 The store's check for leaks, `checkNothingLeaks`, now drops the [spare versions](bug-l37-history-freed-with-the-old-copy.md) with the other garbage, and looks for the values in the present volume.
+
+## When the client stopped searching a key's history
+
+A client no longer goes on when nothing can be shown ([W2](bug-w2-a-shard-that-went-back.md)), and prints no longer expire. Nobody else has checked these yet.
+
+| Test | What changed |
+|---|---|
+| `TestOthersWritesDoNotHideThatAShardWentBack` | Its five cases "by the key's history" had the holders forget for good. They now know again after `patience`. The demand is the same |
+| `TestHoldersThatDoNotKnowHideNoLoss` | It replaces the test of slow versions, with the same loss. It demands that no read succeeds while no holder knows, and then the refusal |
+| `TestALookbackNeedsNoVersions` | It replaces the test of a lookback that cannot reach the change. That demanded a read within 2 s although no holder knew anything, which was the bug. This demands it with no versions at all, and one holder that does not know |
+| `TestOneHoldersWordOnAPointDecidesNothing` | Where the two honest holders had forgotten for good, they now know after `patience`. Signed answers are held up like the others |
+| `TestAReplicaKnowsThePointsThatItHasPassed` | It demanded that a print expires. It now demands that it does not |
+| The tests that forge an offer | Its table has 32 more bytes, as every table now has |
+| `TestLookingUpRepliesIsPaidFor` | Its invented replies name the true print of their index |

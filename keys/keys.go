@@ -43,6 +43,7 @@ const (
 	ForTried       Purpose = "tried"       // a member delivered a challenge and waited in vain
 	ForLoss        Purpose = "loss"        // a server admits that it lost part of its log
 	ForCertificate Purpose = "certificate" // a witness has verified a checkpoint, and perhaps lets its server drop what precedes it
+	ForPoint       Purpose = "point"       // a replica says whether its log passes through a point
 	ForManifest    Purpose = "manifest"    // a server says what a copy of its disk holds
 	ForAttestation Purpose = "attestation" // a replica has seen all three commit the log up to a point
 )

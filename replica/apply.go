@@ -69,7 +69,7 @@ func (r *Replica) apply(index uint64) {
 			return
 		}
 		if r.keeper != nil && chain.Accountable {
-			r.keeper.Strode(index, r.log.strideTo(index))
+			r.keeper.Strode(index, r.log.strideTo(index), e.printRow())
 		}
 		r.takeRoot(index, root, e.table.encode(), slices.Delete(r.executions, 0, 1))
 	}

@@ -405,7 +405,7 @@ func TestForgedMessageHasNoEffectAndConvicts(t *testing.T) {
 	for name, m := range map[string]replica.Message{
 		"the last term":        {Type: replica.Round, Term: replica.MaxHeard - 1},
 		"a vote for a new log": {Type: replica.Vote, Term: 9, LogTerm: 8, Index: 1, Forced: true},
-		"an empty shard":       {Type: replica.Offer, Term: 9, LogTerm: 9, Index: replica.RootEvery, Table: []byte{0, 0}},
+		"an empty shard":       {Type: replica.Offer, Term: 9, LogTerm: 9, Index: replica.RootEvery, Table: make([]byte, 34)},
 		"a log from the start": {Type: replica.Append, Term: 9, Commit: 1, Entries: []replica.LogEntry{{Term: 9}}},
 	} {
 		t.Run(name, func(t *testing.T) {

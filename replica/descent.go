@@ -2,8 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"iter"
-	"slices"
 
 	"quayside.example/ledgerwatch/wire"
 )
@@ -40,18 +38,6 @@ func (s Stride) follow(start, entries uint64) Point {
 		p = p.after(wire.Hash(s[(1+i)*hashSize:]))
 	}
 	return p
-}
-
-// Hashes yields the running hash after each of the stride's entries.
-func (s Stride) Hashes() iter.Seq[wire.Hash] {
-	return func(yield func(wire.Hash) bool) {
-		p := Point{Hash: wire.Hash(s)}
-		for digest := range slices.Chunk(s[hashSize:], hashSize) {
-			if p = p.after(wire.Hash(digest)); !yield(p.Hash) {
-				return
-			}
-		}
-	}
 }
 
 // Before returns the point from which a stride leads to p, if it does.

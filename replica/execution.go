@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -22,10 +23,11 @@ import (
 
 // An execution is the effects of up to RootEvery entries that follow a root. It only grows.
 type execution struct {
-	from    origin // set once the root is taken
-	first   Link   // the shard's newest version before the first entry
-	table   table  // after the last
-	spoilt  bool   // the table is not, because an entry failed half way
+	from    origin    // set once the root is taken
+	first   Link      // the shard's newest version before the first entry
+	lastRow wire.Hash // and its last row of prints
+	table   table     // after the last
+	spoilt  bool      // the table is not, because an entry failed half way
 	effects []effect
 	// tags has a byte of each effect's key. Most keys have not been written, and this shows it without a look at the effects.
 	tags [RootEvery]byte
@@ -102,7 +104,7 @@ func (r *Replica) newExecution(encodedTable []byte) *execution {
 	if err != nil {
 		r.fail(err)
 	}
-	return &execution{first: t.newest, table: t}
+	return &execution{first: t.newest, lastRow: t.lastRow, table: t}
 }
 
 func (r *Replica) origin() origin {
@@ -214,6 +216,9 @@ func (r *Replica) execute(e *execution, index uint64) {
 	if r.err == nil {
 		f.newest, e.tags[len(e.effects)] = t.newest, tagOf(f.record.Key)
 		e.effects, e.spoilt = append(e.effects, f), false
+	}
+	if len(e.effects) == RootEvery && chain.Accountable {
+		t.lastRow = wire.Sum(e.printRow())
 	}
 }
 

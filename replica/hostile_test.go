@@ -140,7 +140,7 @@ func table(first charter.ID, clients, sessions, results int, base uint64) []byte
 			}
 		}
 	}
-	return replica.Link{}.Append(b)
+	return append(replica.Link{}.Append(b), make([]byte, 32)...)
 }
 
 func assail(t *testing.T, choices []byte) {
@@ -273,7 +273,7 @@ func TestRogueCannotOverfillTheSessions(t *testing.T) {
 func TestTableHasRoomForTheLargestUnion(t *testing.T) {
 	// Every client has closed sessions, and a few fill the table with results.
 	full, closed := table(charter.MaxServers+1, 4, 8, replica.MaxTable/32-1, 1<<61), table(charter.MaxServers+5, charter.MaxClients-4, 0, 0, 1<<61)
-	sessions := append(append(wire.AppendCount(nil, charter.MaxClients), full[1:len(full)-1]...), closed[len(wire.AppendCount(nil, charter.MaxClients-4)):]...)
+	sessions := append(append(wire.AppendCount(nil, charter.MaxClients), full[1:len(full)-33]...), closed[len(wire.AppendCount(nil, charter.MaxClients-4)):]...)
 	if _, err := replica.ParseMessage((&replica.Message{Type: replica.Offer, Table: sessions}).Append(nil)); err != nil {
 		t.Fatal(err)
 	}

@@ -46,7 +46,8 @@ func parseOrder(entry []byte) (o order, err error) {
 // A table is the replicated state other than the records.
 type table struct {
 	obeyed
-	newest Link // the shard's newest version
+	newest  Link      // the shard's newest version
+	lastRow wire.Hash // of prints (prints.go)
 	sessions
 }
 
@@ -68,9 +69,9 @@ func (t *obeyed) obey(entry *logged) {
 	}
 }
 
-// encode gives the sessions and the newest version, and then the orders if there have been any.
+// encode gives the sessions, the newest version and the last row, and then the orders if there have been any.
 func (t *table) encode() []byte {
-	b := t.newest.Append(t.append(nil))
+	b := append(t.newest.Append(t.append(nil)), t.lastRow[:]...)
 	if t.order == (order{}) {
 		return b
 	}
@@ -83,7 +84,8 @@ func (t *table) encode() []byte {
 func parseTable(b []byte) (t table, err error) {
 	r := wire.NewReader(b)
 	t.read(r)
-	if t.newest.Read(r); len(r.Rest()) == 0 {
+	t.newest.Read(r)
+	if t.lastRow = r.Hash(); len(r.Rest()) == 0 {
 		return t, r.Err()
 	}
 	if t.version = uint64(r.Uint32()); r.Bool() {

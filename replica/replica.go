@@ -8,7 +8,7 @@
 // provably at fault, and one that runs it never is.
 //
 // Consensus is etcd's Raft, unmodified. Around it are the rules for keys (apply.go) and their history (version.go),
-// for requests and their results (serve.go, results.go), for restarts (join.go), for snapshots (descent.go), for giving way (fallback.go), for messages that Raft could
+// for requests and their results (serve.go, results.go), for restarts (join.go), for snapshots (descent.go), for naming the log (prints.go), for giving way (fallback.go), for messages that Raft could
 // not survive (receive.go), for the server's own decisions (events.go), for checkpoints
 // (checkpoint.go), and for amendments and moves (edition.go, orders.go).
 package replica
@@ -36,8 +36,8 @@ type Keeper interface {
 	// GaveUp says that an uncommitted write, which this replica may have signed a result for, is
 	// leaving the Raft log at index. After a fork it may have been undone.
 	GaveUp(index uint64, write Request)
-	// Strode gives the stride of the committed log that ends at an index, just before the root there.
-	Strode(end uint64, stride Stride)
+	// Strode gives the stride and the prints of the committed log that end at an index, just before the root there.
+	Strode(end uint64, stride Stride, prints PrintRow)
 	// Rooted says that the state at index has that root, and that newest version.
 	Rooted(index uint64, root wire.Hash, newest Link) error
 	// Discarded says that the replica starts again from the empty root at index 0.

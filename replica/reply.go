@@ -39,13 +39,22 @@ type Reply struct {
 	// was decided, which is the revision that it wrote. For Expired it is the
 	// client's highest session, and for NotLeader the leader's seat plus one, or 0.
 	Index uint64
+	// Later and Print name the log that a successful reply rests on: see [Reply.Point].
+	// Later is 0, unless the request is a later copy of a write that was decided at Index.
+	Later uint64
+	Print Print
 }
+
+// Point returns the point of the Raft log that was committed when a successful reply was given.
+func (p *Reply) Point() ShortPoint { return ShortPoint{p.Index + p.Later, p.Print} }
 
 // Append appends the reply's entry.
 func (p *Reply) Append(b []byte) []byte {
 	b = p.Request.AppendBody(append(b, byte(KindReply)))
 	b = append(b, byte(p.Status))
-	b = wire.AppendUint(b, p.Index)
+	if b = wire.AppendUint(b, p.Index); p.Status.Succeeded() {
+		b = append(wire.AppendUint(b, p.Later), p.Print[:]...)
+	}
 	if p.Heads != nil {
 		return p.Heads.append(b)
 	}
@@ -75,7 +84,10 @@ func (p *Reply) read(r *wire.Reader) {
 	if p.Status = Status(r.Byte()); p.Status < OK || p.Status > Denied {
 		r.Fail("an unknown status")
 	}
-	p.Index = r.Uint()
+	if p.Index = r.Uint(); p.Status.Succeeded() {
+		p.Later = r.Uint()
+		r.Fill(p.Print[:])
+	}
 	if p.Request.Heads && p.Status == OK {
 		p.Heads = new(Heads)
 		p.Heads.read(r)

@@ -28,7 +28,8 @@ func (r *Replica) serve(requests []Request) {
 			r.decline(&Reply{Request: *q, Status: Busy})
 		case q.Op == Get:
 			room -= resultSize(q)
-			results.add(new(r.read(q, r.lookAhead())))
+			index := r.lookAhead()
+			results.add(r.restOn(index, r.read(q, index)))
 		default:
 			r.scratch.entry = q.Append(r.scratch.entry[:0])
 			if w := weight(r.scratch.entry, q); tail+w <= maxUncommitted && r.tail()+uint64(len(entries)) < LongTail {
@@ -48,7 +49,8 @@ func (r *Replica) serve(requests []Request) {
 			return
 		}
 		for i, q := range writes {
-			results.add(new(r.effectAt(last + 1 + uint64(i)).result.reply(*q)))
+			index := last + 1 + uint64(i)
+			results.add(r.restOn(index, r.effectAt(index).result.reply(*q)))
 		}
 		r.pending.add(batch{position: asked, index: r.ahead.index}, results)
 		r.act(&ready, nil)

@@ -15,14 +15,14 @@ type tailKeeper struct {
 	gaveUp []uint64
 }
 
-func (k *tailKeeper) GaveUp(index uint64, _ replica.Request)     { k.gaveUp = append(k.gaveUp, index) }
-func (*tailKeeper) Appended(uint64, replica.Request)             {}
-func (*tailKeeper) Versioned(_, _ uint64, _ []byte)              {}
-func (*tailKeeper) Strode(uint64, replica.Stride)                {}
-func (*tailKeeper) Rooted(uint64, wire.Hash, replica.Link) error { return nil }
-func (*tailKeeper) Discarded() error                             { return nil }
-func (*tailKeeper) GaveWay([]byte) error                         { return nil }
-func (*tailKeeper) FellBack() error                              { return nil }
+func (k *tailKeeper) GaveUp(index uint64, _ replica.Request)        { k.gaveUp = append(k.gaveUp, index) }
+func (*tailKeeper) Appended(uint64, replica.Request)                {}
+func (*tailKeeper) Versioned(_, _ uint64, _ []byte)                 {}
+func (*tailKeeper) Strode(uint64, replica.Stride, replica.PrintRow) {}
+func (*tailKeeper) Rooted(uint64, wire.Hash, replica.Link) error    { return nil }
+func (*tailKeeper) Discarded() error                                { return nil }
+func (*tailKeeper) GaveWay([]byte) error                            { return nil }
+func (*tailKeeper) FellBack() error                                 { return nil }
 
 // Seat 1 acknowledges a write. The rogue then brings it a snapshot of its other branch, in the same term.
 func TestAWriteThatASnapshotOfTheSameTermUndoesIsGivenUp(t *testing.T) {

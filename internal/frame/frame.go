@@ -83,6 +83,9 @@ const (
 	kindPointAnswer
 	kindRosterAsk
 	kindRosterAnswer
+	kindPointStatement
+	kindPrintsAsk
+	kindPrints
 )
 
 // class is where the bytes of a frame are counted, unless it says otherwise.
@@ -118,6 +121,8 @@ var kinds = [...]struct {
 	kindStrides:      {func() Frame { return new(Strides) }, data, transport.Bulk},
 	kindPointAsk:     {func() Frame { return new(PointAsk) }, data, transport.Fast},
 	kindPointAnswer:  {func() Frame { return new(PointAnswer) }, data, transport.Fast},
+	kindPrintsAsk:    {func() Frame { return new(PrintsAsk) }, data, transport.Bulk},
+	kindPrints:       {func() Frame { return new(Prints) }, data, transport.Bulk},
 	kindValueAsk:     {func() Frame { return new(ValueAsk) }, data, transport.Bulk},
 	kindValue:        {func() Frame { return new(Value) }, data, transport.Bulk},
 	kindBusy:         {func() Frame { return new(Busy) }, data, transport.Fast},
@@ -150,6 +155,7 @@ var kinds = [...]struct {
 
 	kindAttestationAsk: {func() Frame { return new(AttestationAsk) }, audit, transport.Fast},
 	kindAttestation:    {func() Frame { return new(Attestation) }, audit, transport.Fast},
+	kindPointStatement: {func() Frame { return new(PointStatement) }, data, transport.Fast},
 }
 
 // Lane returns the connection that a frame travels on.

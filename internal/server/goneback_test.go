@@ -14,7 +14,6 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
@@ -128,15 +127,28 @@ func TestAShardThatWentBackIsRefusedUntilAWaiver(t *testing.T) {
 	}
 }
 
-// forgetPoints has the holders say that they have no record of any point, so that the client must search a key's history.
-func (u *union) forgetPoints() { u.sayOfPoints(frame.Forgotten, u.seats[:]...) }
-
+// sayOfPoints has some holders give a finding, whatever they know. They sign no other.
 func (u *union) sayOfPoints(finding frame.Finding, servers ...charter.ID) {
-	u.observe(func(from, _ charter.ID, f frame.Frame) {
+	u.lose(func(from, _ charter.ID, f frame.Frame) bool {
 		if answer, ok := f.(*frame.PointAnswer); ok && slices.Contains(servers, from) {
 			answer.Finding = finding
 		}
+		statement, ok := f.(*frame.PointStatement)
+		return ok && slices.Contains(servers, statement.Holder)
 	})
+}
+
+// forgetPointsFor has the holders say for a time that they have no print of any point.
+func (u *union) forgetPointsFor(d time.Duration, servers ...charter.ID) {
+	before, until := u.intercept, u.now+d
+	u.sayOfPoints(frame.Forgotten, servers...)
+	forgetful := u.intercept
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		if u.now < until {
+			return forgetful(from, to, f)
+		}
+		return before != nil && before(from, to, f)
+	}
 }
 
 // By the time of the client's next call, the shard's revision is higher than any that it has seen.
@@ -153,7 +165,9 @@ func TestOthersWritesDoNotHideThatAShardWentBack(t *testing.T) {
 		"its revision goes to another put":  {func(u *union) { u.writeOften("early", 8); u.put(theKey, newer) }, overwrite},
 		"the key is written later":          {func(u *union) { u.put(theKey, newer) }, func(u *union) { u.writeMuch(); overwrite(u) }},
 	} {
-		for way, hinder := range map[string]func(*union){"by the point": loseAll[*frame.Versions], "by the key's history": (*union).forgetPoints} {
+		for way, hinder := range map[string]func(*union){
+			"at once": loseAll[*frame.Versions], "once the holders know": func(u *union) { u.forgetPointsFor(patience, u.seats[:]...) },
+		} {
 			t.Run(name+", "+way, func(t *testing.T) {
 				u := waryUnion(t)
 				u.goBackUnseen(false, func() { c.lost(u) })
@@ -230,54 +244,29 @@ func (u *union) goBackAfterAProof(write func()) {
 	}
 }
 
-// Silence says nothing for a shard, and neither does one holder's word that it has no more versions.
-func TestSlowVersionsDoNotHideThatAShardWentBack(t *testing.T) {
+// Silence says nothing for a shard, and neither does the holders' word that they do not know.
+func TestHoldersThatDoNotKnowHideNoLoss(t *testing.T) {
 	u := waryUnion(t)
 	u.goBackUnseen(false, func() { u.put(theKey, newer) })
 	u.asAnotherClient(func() { u.writeMuch(); u.put(theKey, "other") })
-	u.forgetPoints()
-	until := u.now + 2*patience
-	u.lose(func(from, to charter.ID, f frame.Frame) bool {
-		versions, ok := f.(*frame.Versions)
-		if ok && from == u.seats[2] {
-			versions.Versions = nil
-		}
-		return ok && to == u.client && from != u.seats[2] && u.now < until
-	})
+	u.sayOfPoints(frame.Forgotten, u.seats[:]...)
+	if r, err := u.try(readOfTheKey); err == nil || !strings.Contains(err.Error(), "only a waiver ends this") {
+		t.Fatalf("the client reads %+v, and is told: %v", r, err)
+	}
+	u.intercept = nil
 	u.expectGoneBack()
 }
 
-func TestALookbackEndsThoughItCannotReachTheChange(t *testing.T) {
-	for name, c := range map[string]struct {
-		overwrites int
-		answer     func(u *union, from charter.ID, f *frame.Versions) (sent bool)
-	}{
-		"the versions have expired, and one holder is silent": {1, func(u *union, from charter.ID, f *frame.Versions) bool {
-			f.Versions = nil
-			return from != u.seats[2]
-		}},
-		"there are too many to wait for": {frame.MaxVersions + 1, func(_ *union, _ charter.ID, f *frame.Versions) bool {
-			return len(f.Versions) == frame.MaxVersions
-		}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			u := waryUnion(t)
-			u.put(theKey, newer)
-			u.asAnotherClient(func() { u.writeOften(theKey, c.overwrites) })
-			for seat := range replica.NoSeat {
-				u.losePower(seat, 10)
-			}
-			u.run(patience)
-			u.forgetPoints()
-			u.lose(func(from, _ charter.ID, f frame.Frame) bool {
-				versions, ok := f.(*frame.Versions)
-				return ok && !c.answer(u, from, versions)
-			})
-			began := u.now
-			if u.expectValue("v"); u.now-began > 2*time.Second {
-				t.Fatalf("the first read took %v", u.now-began)
-			}
-		})
+func TestALookbackNeedsNoVersions(t *testing.T) {
+	u := waryUnion(t)
+	u.put(theKey, newer)
+	u.asAnotherClient(func() { u.writeOften(theKey, frame.MaxVersions+1) })
+	u.restartAllSeats()
+	loseAll[*frame.Versions](u)
+	u.sayOfPoints(frame.Forgotten, u.seats[2])
+	began := u.now
+	if u.expectValue("v"); u.now-began > 2*time.Second {
+		t.Fatalf("the first read took %v", u.now-began)
 	}
 }
 
@@ -346,10 +335,12 @@ func TestOneHoldersWordOnAPointDecidesNothing(t *testing.T) {
 		u.asAnotherClient(u.writeMuch)
 		u.sayOfPoints(frame.Passes, u.seats[0])
 		until := map[charter.ID]time.Duration{u.seats[1]: u.now + time.Second, u.seats[2]: u.now + 2*patience}
-		u.lose(func(from, _ charter.ID, f frame.Frame) bool { return is[*frame.PointAnswer](f) && u.now < until[from] })
+		u.lose(func(from, _ charter.ID, f frame.Frame) bool {
+			return (is[*frame.PointAnswer](f) || is[*frame.PointStatement](f)) && u.now < until[from]
+		})
 		u.expectInboxRefused()
 	})
-	for name, others := range map[string]frame.Finding{"the others remember": frame.Passes, "the others have forgotten": frame.Forgotten} {
+	for name, others := range map[string]frame.Finding{"the others remember": frame.Passes, "the others have yet to fetch the print": frame.Forgotten} {
 		t.Run("it stops no sound shard, if "+name, func(t *testing.T) {
 			u := inboxUnion(t)
 			u.put("inbox/first", "v")
@@ -357,7 +348,7 @@ func TestOneHoldersWordOnAPointDecidesNothing(t *testing.T) {
 			u.restartAllSeats()
 			u.sayOfPoints(frame.Misses, u.seats[0])
 			if others == frame.Forgotten {
-				u.sayOfPoints(others, u.seats[1:]...)
+				u.forgetPointsFor(patience, u.seats[1:]...)
 			}
 			u.expectTruth()
 		})
@@ -371,7 +362,7 @@ func (u *union) restartAllSeats() {
 	u.run(patience)
 }
 
-// Every index has its print, at a replica that has installed a snapshot too, until that expires.
+// Every index has its print, at a replica that has installed a snapshot too, and for longer than the versions.
 func TestAReplicaKnowsThePointsThatItHasPassed(t *testing.T) {
 	t.Parallel()
 	u := bootUnion(t, longRetention, firstSeeds, noMoves)
@@ -383,23 +374,22 @@ func TestAReplicaKnowsThePointsThatItHasPassed(t *testing.T) {
 	}
 	u.intercept = nil
 	u.await(promised, "seat 2 has caught up", func() bool { return u.view(2).Commit >= points[len(points)-1].Index })
+	u.node(0).store.Age(charter.DefaultHistory)
+	u.run(promised)
 	for seat := range replica.NoSeat {
-		for _, p := range points {
-			other := replica.Point{Index: p.Index, Hash: points[0].Hash}
-			other.Hash[0]++
+		for _, point := range points {
+			p, other := point.Short(), point.Short()
+			other.Print[len(other.Print)-1]++
 			if s := u.shard(seat); s.findPoint(p) != frame.Passes || s.findPoint(other) != frame.Misses {
 				t.Fatalf("at index %d seat %d finds %d of its own hash, and %d of another", p.Index, seat, s.findPoint(p), s.findPoint(other))
 			}
 		}
 	}
-	u.node(0).store.Age(charter.DefaultHistory)
-	u.await(promised, "the print has expired", func() bool { return u.shard(0).findPoint(points[0]) == frame.Forgotten })
 }
 
-// The tests of what is left of journal/bug-w2-a-shard-that-went-back.md. A client never accepts a shard that lacks its own write.
+// A client never accepts a shard that lacks its own write.
 
 func TestALossIsFoundByAClientThatWasAwayForLongerThanHistory(t *testing.T) {
-	knownbug.Open(t, "W2", "the shard has lost the client's write, and takes its next")
 	u := inboxUnion(t)
 	u.goBackUnseen(false, func() { u.put("inbox/first", "v") })
 	u.asAnotherClient(u.writeMuch)
@@ -411,7 +401,6 @@ func TestALossIsFoundByAClientThatWasAwayForLongerThanHistory(t *testing.T) {
 }
 
 func TestALossIsFoundAfterTwoRefills(t *testing.T) {
-	knownbug.Open(t, "W2", "the shard has lost the client's write, and takes its next")
 	u := inboxUnion(t)
 	u.goBackUnseen(false, func() { u.put("inbox/first", "v") })
 	u.asAnotherClient(func() {
@@ -427,7 +416,6 @@ func TestALossIsFoundAfterTwoRefills(t *testing.T) {
 
 // The write is confirmed, so the fork that comes after it excuses nothing.
 func TestALossIsFoundAfterASignerIsExposed(t *testing.T) {
-	knownbug.Open(t, "W2", "the shard has lost the client's write, and takes its next")
 	u := inboxUnion(t)
 	u.goBackAfterAProof(func() { u.put("inbox/first", "v") })
 	u.asAnotherClient(func() { u.writeOften("other", 20) })
@@ -435,14 +423,12 @@ func TestALossIsFoundAfterASignerIsExposed(t *testing.T) {
 }
 
 func TestALossIsFoundByAClientThatReachesOnlyTheRogue(t *testing.T) {
-	knownbug.Open(t, "W2", "after it was told of more")
 	u := goBackWithARogue(t)
 	loseAll[*frame.PointAnswer](u)
 	u.expectGoneBack()
 }
 
 func TestALossIsFoundByAClientThatReachedOnlyOneFollower(t *testing.T) {
-	knownbug.Open(t, "W2", "the shard has lost the client's write, and takes its next")
 	u := inboxUnion(t)
 	u.goBackUnseen(false, func() {
 		u.lose(func(from, to charter.ID, _ frame.Frame) bool {

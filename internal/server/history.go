@@ -136,10 +136,8 @@ func (s *shard) fillGap(byHash map[wire.Hash][]byte) int {
 	if n.fail(err); taken == 0 {
 		return 0
 	}
-	// History gets half as much as snapshots may. Only what is taken counts, or a rogue could use it all up.
 	const versionBytes = 512
-	cost := time.Duration(2*taken*versionBytes) * time.Second / time.Duration(cmp.Or(n.RefillBytes, defaultRefillBytes))
-	n.history.fetchAt, n.wrote = max(n.history.fetchAt, n.Host.Now()-refillBurst)+cost, true
+	n.chargeHistory(taken*versionBytes, n.Host.Now())
 	s.historyFetch.from, _ = s.state.Missing()
 	return taken
 }
@@ -157,9 +155,20 @@ func (s *shard) dropSpares(enough int, lacks ...storage.Lack) {
 	s.n.wrote = s.n.wrote || dropped
 }
 
-// awaitsHistory reports whether versions are missing that a peer may still supply. A rogue
-// could hand over one at a time, so that holds for no longer than grace.
+// chargeHistory counts bytes that were fetched and stored. History gets half as much as snapshots may. Only what is taken counts, or a rogue could use it all up.
+func (n *Node) chargeHistory(bytes int, now time.Duration) {
+	cost := time.Duration(2*bytes) * time.Second / time.Duration(cmp.Or(n.RefillBytes, defaultRefillBytes))
+	n.history.fetchAt, n.wrote = max(n.history.fetchAt, now-refillBurst)+cost, true
+}
+
+// awaitsHistory reports whether versions or prints are missing that a peer may still supply.
 func (s *shard) awaitsHistory(now time.Duration) bool {
+	return s.awaitsVersions(now) || s.seated && s.awaitsPrints(now)
+}
+
+// awaitsVersions reports whether versions are missing that a peer may still supply. A rogue
+// could hand over one at a time, so that holds for no longer than grace.
+func (s *shard) awaitsVersions(now time.Duration) bool {
 	from, _ := s.state.Missing()
 	if from.Revision == 0 || from != s.historyFetch.from {
 		return from.Revision != 0

@@ -29,7 +29,7 @@ func TestInventedMessageHasNoEffect(t *testing.T) {
 			return replica.Message{Type: replica.Append, Term: 50, Index: v.Last, LogTerm: v.Term, LogHash: end, Commit: v.Last + 128, Entries: slices.Repeat([]replica.LogEntry{{Term: 50}}, 128)}
 		},
 		"an offer of no records": func(replica.View, wire.Hash) replica.Message {
-			return replica.Message{Type: replica.Offer, Term: 50, LogTerm: 50, Index: 10 * replica.RootEvery, Table: []byte{0, 0}}
+			return replica.Message{Type: replica.Offer, Term: 50, LogTerm: 50, Index: 10 * replica.RootEvery, Table: make([]byte, 34)}
 		},
 	}
 	say := func(u *union, stream chain.StreamID, position uint64, m *replica.Message) {

@@ -62,8 +62,11 @@ func (k *keeper) Versioned(revision, replaced uint64, version []byte) {
 // GaveUp sets a write aside.
 func (k *keeper) GaveUp(index uint64, write replica.Request) { k.SetAsideWrite(index, &write) }
 
-// Strode stores a stride.
-func (k *keeper) Strode(end uint64, stride replica.Stride) { k.PutStride(end, stride) }
+// Strode stores a stride, and its prints.
+func (k *keeper) Strode(end uint64, stride replica.Stride, prints replica.PrintRow) {
+	k.PutStride(end, stride)
+	k.PutPrints(end, prints)
+}
 
 // Rooted stores a root.
 func (k *keeper) Rooted(index uint64, root wire.Hash, newest replica.Link) error {
@@ -97,6 +100,7 @@ func (s *shard) forgetIndexes() {
 	s.descent, s.stridesPassed, s.stridesDroppedTo = descent{}, 0, 0
 	s.attesting.own, s.attesting.next = nil, replica.Point{}
 	s.peers[0].attester, s.peers[1].attester = attester{}, attester{}
+	s.printsFetch = printsFetch{}
 	s.n.witness.ForgetCommits(s.id)
 }
 

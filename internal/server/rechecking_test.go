@@ -87,8 +87,9 @@ func TestLookingUpRepliesIsPaidFor(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, longRetention)
 	report := &frame.Report{}
+	first, _ := u.shard(2).replica.CommittedAt(1)
 	for i := range 1000 {
-		reply := replica.Reply{Request: replica.Request{Op: replica.Get, Client: u.client, Key: fmt.Append(nil, i)}, Status: replica.OK, Index: 1}
+		reply := replica.Reply{Request: replica.Request{Op: replica.Get, Client: u.client, Key: fmt.Append(nil, i)}, Status: replica.OK, Index: 1, Print: first.Short().Print}
 		report.Streams = append(report.Streams, frame.Sighting{Stream: u.head(0).Stream, Reply: reply.Append(nil)})
 	}
 	looked := 0

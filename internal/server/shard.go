@@ -52,6 +52,7 @@ type shard struct {
 	descent      descent
 	attesting    attesting
 	historyFetch historyFetch
+	printsFetch  printsFetch
 	certificates certificates
 	retained
 }

@@ -28,7 +28,7 @@ func (u *union) accountedFor() bool {
 
 // falseMessage returns a message to seat 1 that seat 0 has signed at a position, and that no correct run sends.
 func (u *union) falseMessage(stream chain.StreamID, position uint64) *frame.Parcel {
-	m := &replica.Message{Type: replica.Offer, Seat: 1, To: u.stream(1), Term: u.view(0).Term, Index: 8 * replica.RootEvery, LogTerm: u.view(0).Term, Root: wire.Hash{1}, Table: []byte{0, 0}}
+	m := &replica.Message{Type: replica.Offer, Seat: 1, To: u.stream(1), Term: u.view(0).Term, Index: 8 * replica.RootEvery, LogTerm: u.view(0).Term, Root: wire.Hash{1}, Table: make([]byte, 34)}
 	return u.forge(0, stream, position, frame.Item{Entry: m.Append(nil)})
 }
 

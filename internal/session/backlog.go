@@ -55,11 +55,7 @@ func (s *Session) enqueue(c *call) {
 	if c.actAt, s.sendable = 0, true; c.queued {
 		return
 	}
-	if c.lookback != nil { // no other call can end before it
-		h.backlog = slices.Insert(h.backlog, 0, c)
-	} else {
-		h.backlog = push(h.backlog, c, &h.few.backlog)
-	}
+	h.backlog = push(h.backlog, c, &h.few.backlog)
 	if c.queued = true; len(h.backlog) == 1 {
 		s.backlogged = append(s.backlogged, backlogPlace{shard: h})
 	}

@@ -60,10 +60,9 @@ type call struct {
 	deadline  time.Duration
 	shedAt    time.Duration // half way there
 	startedAt time.Duration
-	queued    bool       // in its shard's backlog
-	after     *milestone // that its shard had reached when it began, or nil
-	landmarks landmarks  // of its shard, when it was first sent
-	lookback  *lookback  // that it is a part of, or nil if it is a caller's
+	queued    bool          // in its shard's backlog
+	after     [2]*milestone // the highest of its shard when it began, and the highest that was confirmed; or nil
+	landmarks landmarks     // of its shard, when it was first sent
 
 	active, dormant bool // listed as such in the Session
 
@@ -125,7 +124,7 @@ func (s *Session) Start(op Op, timeout time.Duration, done func(*Result, error))
 		done(nil, fmt.Errorf("%w: too many operations wait for shard %d; send fewer", ErrRefused, h.id))
 		return
 	}
-	s.begin(h, op, timeout, nil, done)
+	s.begin(h, op, timeout, done)
 }
 
 func (s *Session) shard(id charter.Shard) *shard {
@@ -136,11 +135,11 @@ func (s *Session) shard(id charter.Shard) *shard {
 }
 
 // begin starts a call. Its done is called later, and never before begin returns.
-func (s *Session) begin(h *shard, op Op, timeout time.Duration, partOf *lookback, done func(*Result, error)) {
+func (s *Session) begin(h *shard, op Op, timeout time.Duration, done func(*Result, error)) {
 	now := s.Host.Now()
 	c := &call{
 		request: replica.Request{Op: op.Kind, Client: s.signer.Member, Key: op.Key, If: op.If, Heads: op.Heads},
-		value:   op.Value, shard: h, after: h.water.reached, lookback: partOf, done: done, deadline: now + timeout, shedAt: now + timeout/2, startedAt: now, why: "no server answered",
+		value:   op.Value, shard: h, after: [...]*milestone{h.water.reached, h.water.confirmed}, done: done, deadline: now + timeout, shedAt: now + timeout/2, startedAt: now, why: "no server answered",
 	}
 	s.underWay++
 	s.activate(c)

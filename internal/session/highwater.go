@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -8,51 +9,48 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/replica"
-	"quayside.example/ledgerwatch/wire"
 )
 
 // If two or three of a shard's disks go back together, no server may be left that knows. Only
 // the clients do, so each remembers how far it has seen every shard get, and holds later results against that.
 //
-// A result as of a lower revision than one that came before the call began shows at once that the shard has gone back.
-// But others' writes can lift the revision again before this client calls. So a result is also accepted only from a stream that
-// signed the highest one, and therefore still has its log, or after the shard is found to have kept that log (lookback.go).
+// Every result names a point of the shard's log, which both its signers have signed. The client accepts one only if that log is known to
+// pass through the newest point that it was shown, and through the newest that was confirmed. A lower index shows at once that the shard has gone back.
+// Otherwise the result must come from streams that are known to have those points, or the holders are asked (lookback.go).
 //
-// The client then sends that shard nothing, until the firms waive the loss or a proof explains it.
+// The client sends a shard that has gone back nothing, until the firms waive the loss or a proof explains it.
 
-// A milestone is a revision that two servers have told the client of.
+// A milestone is a point of a shard's log that two servers have told the client of.
 type milestone struct {
 	revision  uint64
+	print     replica.Print
 	waiver    uint64 // the last that those two knew of
 	signers   [2]chain.Stream
-	point     replica.Point   // of the log, at or after the revision, which both had; or zero if only one has said so
-	claimed   replica.Point   // what that one has said (claims.go)
 	heirs     [2]chain.Stream // later streams that were found to have it
 	confirmed bool
 	receipt   *heldReceipt // while it may yet be confirmed
+}
 
-	// If it is a change: of which key, and the digest of the value that was written.
-	key   []byte
-	value wire.Hash
+func (m *milestone) point() replica.ShortPoint {
+	return replica.ShortPoint{Index: m.revision, Print: m.print}
 }
 
 // highWater is how far a client has seen one shard get. Each milestone may be nil.
 type highWater struct {
-	reached *milestone // the highest revision as of which it was answered
-	changed *milestone // the newest change that it has seen, of a key that it may read
-	lost    *milestone // one that the shard was then found to lack
+	reached   *milestone // the highest
+	confirmed *milestone // the highest that is confirmed, which stands if a proof excuses the other
+	lost      *milestone // one that the shard was then found to lack
 
-	third chain.Stream // that signed an earlier result, and not that of reached; leaders take turns with their followers
+	known [charter.Seats]chain.Stream // see [shard.know]
 
 	edition  uint64    // rises with every change to those, across runs too
 	lookback *lookback // that is under way
-	claim    *claim    // that is being checked
 	listed   bool      // among the Session's unsettled shards
 	untaken  bool      // among its shards whose changes have yet to be taken
 }
 
 func (w *highWater) milestones() [3]**milestone {
-	return [...]**milestone{&w.reached, &w.changed, &w.lost}
+	return [...]**milestone{&w.reached, &w.confirmed, &w.lost}
 }
 
 // highWaters is what a Session keeps about the high-water marks of all shards.
@@ -71,17 +69,6 @@ func (s *Session) binds(m *milestone) bool {
 	return m.confirmed || !s.exposed(m.signers[0].Server) && !s.exposed(m.signers[1].Server)
 }
 
-// bindsPoint reports whether a shard's log must still pass through a milestone's point. A confirmation
-// is of the result alone, which may hold on both branches of a fork, so a proof against a signer excuses the point.
-func (s *Session) bindsPoint(m *milestone) bool {
-	return s.binds(m) && m.point.Index != 0 && !s.exposed(m.signers[0].Server) && !s.exposed(m.signers[1].Server)
-}
-
-// pointAlone returns a milestone that binds for just as long as this one's point.
-func (m *milestone) pointAlone() *milestone {
-	return &milestone{revision: m.revision, waiver: m.waiver, signers: m.signers, point: m.point}
-}
-
 func (s *Session) goneBack(h *shard) bool { return s.binds(h.water.lost) }
 
 func (m *milestone) sharesStreamWith(other *milestone) bool {
@@ -89,28 +76,14 @@ func (m *milestone) sharesStreamWith(other *milestone) bool {
 	return slices.ContainsFunc(m.signers[:], has) || slices.ContainsFunc(m.heirs[:], has)
 }
 
-// lookedFor reports whether a lookback has ended, and found nothing against the shard.
-func (m *milestone) lookedFor() bool { return m.heirs != [2]chain.Stream{} }
-
 // milestoneOf returns what a result with two signatures says of its shard.
-//
-// The point is in the acknowledgement, which the leader's signature does not cover. A follower could put any point beside a
-// reply, and so have the client refuse a sound shard. So it is only a claim, unless another holder has brought it, which is of another firm.
-func (h *shard) milestoneOf(bringer charter.ID, p *frame.Parcel, i int) *milestone {
-	item := &p.Items[i]
+func milestoneOf(p *frame.Parcel, receipt *heldReceipt) *milestone {
+	item := &p.Items[receipt.point]
 	ack, _ := replica.ParseMessage(item.Ack.Entry) // decoding has checked it
-	m := &milestone{
-		revision: item.Reply.Index, waiver: charter.Roster{Number: ack.Roster}.Waiver(),
-		signers: [...]chain.Stream{p.Seal.Stream(i), item.Ack.Authenticator.Stream},
+	return &milestone{
+		revision: item.Reply.Point().Index, print: item.Reply.Print, waiver: charter.Roster{Number: ack.Roster}.Waiver(),
+		signers: [...]chain.Stream{p.Seal.Stream(receipt.point), item.Ack.Authenticator.Stream}, receipt: receipt,
 	}
-	switch point := (replica.Point{Index: ack.Index, Hash: ack.LogHash}); {
-	case point.Hash == (wire.Hash{}):
-	case bringer != m.signers[1].Server && slices.Contains(h.seats[:], bringer):
-		m.point = point
-	default:
-		m.claimed = point
-	}
-	return m
 }
 
 // follows reports whether a result with two signatures goes on from all that the client has been told of its shard, and if so notes
@@ -119,25 +92,21 @@ func (s *Session) follows(c *call, bringer charter.ID, p *frame.Parcel, receipt 
 	if !chain.Accountable || s.Credulous {
 		return true
 	}
-	h, w, shown := c.shard, &c.shard.water, c.shard.milestoneOf(bringer, p, receipt.point)
-	s.settle(h, c.after) // Tick does so only while it is the highest
-	switch {
+	h, w, shown := c.shard, &c.shard.water, milestoneOf(p, receipt)
+	s.settle(h, c.after[0]) // Tick does so only while it is the highest
+	beyond := slices.IndexFunc(c.after[:], func(m *milestone) bool { return s.binds(m) && shown.revision < c.leastAfter(m.revision) })
+	switch sought := s.mustShow(w, shown); {
 	case s.goneBack(h):
 	case w.reached != nil && shown.waiver < w.reached.waiver:
 		c.why = "it was answered by servers that have yet to hear of a waiver"
-	case s.binds(c.after) && shown.revision < c.leastAfter(c.after.revision):
-		s.noteLost(h, c.after)
-	case s.bindsPoint(c.after) && shown.revision < c.leastAfter(c.after.point.Index):
-		s.noteLost(h, c.after.pointAlone())
-	case c.lookback != nil:
-		c.lookback.shown = shown
-		return true
-	case s.mustLookBack(w, shown):
-		c.why = "the shard's servers have restarted, and it is not yet known to have kept its records"
-		s.lookBack(h, shown)
+	case beyond >= 0:
+		s.noteLost(h, c.after[beyond])
+	case sought != nil:
+		c.why = whyLookingBack
+		s.lookBack(h, sought, shown, bringer, p, receipt.point)
 	default:
-		shown.receipt = receipt
-		s.noteChange(h, shown, p.Items[receipt.point].Reply)
+		receipt.waiver = uint32(shown.waiver)
+		h.know(shown.signers)
 		s.noteReached(h, shown)
 		return true
 	}
@@ -159,41 +128,28 @@ func (c *call) leastAfter(reached uint64) uint64 {
 func (s *Session) noteReached(h *shard, shown *milestone) {
 	switch old := h.water.reached; {
 	case !s.binds(old) || shown.revision > old.revision:
-	case shown.revision == old.revision && (old.lookedFor() || !shown.sharesStreamWith(old) || shown.point.Index > old.point.Index):
+	case shown.point() == old.point() && old.heirs != [2]chain.Stream{}: // so that the heirs are saved
 		shown.confirmed = old.confirmed
 	default:
 		return
 	}
-	if old := h.water.reached; old != nil {
-		for _, stream := range old.signers {
-			if !slices.Contains(shown.signers[:], stream) {
-				h.water.third = stream
-			}
-		}
-	}
 	h.water.reached = shown
-	s.checkClaim(h)
 	s.unsettle(h)
 }
 
-// noteChange remembers the change that a reply has made or read, if that is the newest so far.
-func (s *Session) noteChange(h *shard, shown *milestone, reply *replica.Reply) {
-	revision, value := reply.Record.Revision, reply.Record.Value
-	if reply.Changed() {
-		revision, value = reply.Index, reply.Request.Value
-	} else if !reply.Found() {
+// noteConfirmed is told of a stream's accepted result that both witnesses have confirmed. Both have committed its point.
+func (s *Session) noteConfirmed(stream chain.Stream, receipt *heldReceipt) {
+	reply, err := replica.ParseReply(receipt.entry)
+	if err != nil || !reply.Status.Succeeded() || s.Credulous {
 		return
 	}
-	if old := h.water.changed; s.binds(old) && revision <= old.revision || !s.mayRead(reply.Request.Key) {
-		return
+	h, m := s.shard(stream.Shard), &milestone{revision: reply.Point().Index, print: reply.Print, waiver: uint64(receipt.waiver), confirmed: true}
+	m.signers = [...]chain.Stream{stream, {Server: cmp.Or(receipt.countersigner, s.charter().Residents(h.id, stream.Server)[0]), Shard: h.id, Number: 1}}
+	if old := h.water.confirmed; s.binds(m) && (!s.binds(old) || m.revision > old.revision) {
+		h.water.confirmed = m
+		s.revise(h)
 	}
-	change := *shown
-	change.revision, change.key, change.value = revision, slices.Clone(reply.Request.Key), value
-	h.water.changed = &change
-	s.unsettle(h)
 }
-
-func (s *Session) mayRead(key []byte) bool { return s.charter().May(s.signer.Member, false, key) }
 
 func (s *Session) noteLost(h *shard, m *milestone) {
 	h.water.lost = m
@@ -226,9 +182,8 @@ func (s *Session) tickHighWaters() {
 	s.unsettled = slices.DeleteFunc(s.unsettled, func(h *shard) bool {
 		w := &h.water
 		s.tickLookback(h)
-		s.tickClaim(h)
 		s.tickLost(h)
-		w.listed = w.lost != nil || w.lookback != nil || w.claim != nil
+		w.listed = w.lost != nil || w.lookback != nil
 		for _, m := range w.milestones() {
 			if s.settle(h, *m); *m != nil && (*m).receipt != nil {
 				w.listed = true
@@ -258,7 +213,7 @@ func (s *Session) settle(h *shard, m *milestone) {
 	if r := m.receipt; r.missed || r.shelved {
 		m.receipt = nil
 	} else if r.left == 0 {
-		m.receipt, m.confirmed = nil, true
+		m.receipt, m.confirmed = nil, m.confirmed || r.confirmsPoint()
 		s.revise(h)
 	}
 }

@@ -5,15 +5,14 @@ import (
 	"errors"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
 
 // A client's high-water marks outlast its restart in one file, and its changes since that was saved in records of the same form:
 //
-//	file      = checksum[32] "ledgerwatch high water 2" union[32], and then for each shard: number, edition, reached, changed, lost
-//	milestone = false, or: true revision waiver index hash[32] stream stream confirmed key value[32]
-const highWaterMagic = "ledgerwatch high water 2"
+//	file      = checksum[32] "ledgerwatch high water 3" union[32], and then for each shard: number, edition, reached, confirmed, lost
+//	milestone = false, or: true revision print[16] waiver stream stream confirmed
+const highWaterMagic = "ledgerwatch high water 3"
 
 // ErrHighWater reports a Config whose HighWater cannot be used.
 var ErrHighWater = errors.New("the record of how far each shard had got is damaged, or is of another union")
@@ -70,10 +69,10 @@ func (s *Session) RecoverHighWater(file []byte) error {
 	}
 	for len(r.Rest()) > 0 && r.Err() == nil {
 		h := s.shard(charter.Shard(r.UintBelow(uint64(len(s.shards)))))
-		edition, reached, changed, lost := r.Uint(), readMilestone(r), readMilestone(r), readMilestone(r)
+		edition, reached, confirmed, lost := r.Uint(), readMilestone(r), readMilestone(r), readMilestone(r)
 		if w := &h.water; edition >= w.edition {
 			s.unsettle(h)
-			w.edition, w.reached, w.changed, w.lost = edition, reached, changed, lost
+			w.edition, w.reached, w.confirmed, w.lost = edition, reached, confirmed, lost
 		}
 	}
 	if r.Done() != nil {
@@ -86,19 +85,19 @@ func appendMilestone(b []byte, m *milestone) []byte {
 	if b = wire.AppendBool(b, m != nil); m == nil {
 		return b
 	}
-	b = wire.AppendUint(wire.AppendUint(b, m.revision), m.waiver)
-	b = append(wire.AppendUint(b, m.point.Index), m.point.Hash[:]...)
-	b = m.signers[1].Append(m.signers[0].Append(b))
-	return append(wire.AppendBytes(wire.AppendBool(b, m.confirmed), m.key), m.value[:]...)
+	b = wire.AppendUint(m.point().Append(b), m.waiver)
+	return wire.AppendBool(m.signers[1].Append(m.signers[0].Append(b)), m.confirmed)
 }
 
 func readMilestone(r *wire.Reader) *milestone {
 	if !r.Bool() {
 		return nil
 	}
-	m := &milestone{revision: r.Uint(), waiver: r.Uint(), point: replica.Point{Index: r.Uint(), Hash: r.Hash()}}
+	m := &milestone{revision: r.Uint()}
+	r.Fill(m.print[:])
+	m.waiver = r.Uint()
 	m.signers[0].Read(r)
 	m.signers[1].Read(r)
-	m.confirmed, m.key, m.value = r.Bool(), bytes.Clone(r.Bytes(replica.MaxKey)), r.Hash()
+	m.confirmed = r.Bool()
 	return m
 }

@@ -75,6 +75,7 @@ type heldReceipt struct {
 	left          int           // witnesses
 	confirmedBy   charter.ID    // the first of them
 	countersigner charter.ID    // the witness whose acknowledgement came with it, or 0 if that is not known
+	waiver        uint32        // the last that its signers knew of, if it was accepted in this run and never shelved; or else 0
 	accepted      bool          // the client acted on it
 	unsigned      bool          // it says that a call succeeded, and no second signature is known to have come with it
 	missed        bool          // it has been counted as given up
@@ -103,6 +104,9 @@ const (
 	found                     // on the verified stream
 	compared                  // and needs no more, so it leaves the queue once all of the verdicts are taken in
 )
+
+// confirmsPoint reports whether both witnesses have committed the result's point. One that needed a sequel may be of a branch that is given up.
+func (h *heldReceipt) confirmsPoint() bool { return h.left == 0 && !h.missed && h.sequel == nil }
 
 func (h *heldReceipt) foundBy(which int) bool { return h.by[which].state != unchecked }
 
@@ -362,6 +366,7 @@ func (q *queue) remove(gone func(*heldReceipt) bool) {
 
 // strike removes from a queue the receipts that its witness need not compare.
 func (s *Session) strike(q *queue, gone func(*heldReceipt) bool) {
+	var confirmed *heldReceipt // the last
 	q.remove(func(h *heldReceipt) bool {
 		if !gone(h) {
 			return false
@@ -370,8 +375,14 @@ func (s *Session) strike(q *queue, gone func(*heldReceipt) bool) {
 			s.ledger.count--
 			s.release(h.parcel)
 		}
+		if h.accepted && h.confirmsPoint() {
+			confirmed = h
+		}
 		return true
 	})
+	if confirmed != nil {
+		s.noteConfirmed(q.sighted.stream, confirmed)
+	}
 }
 
 // release says that one of a parcel's receipts no longer needs the copy on disk that the parcel stands for.

@@ -49,15 +49,18 @@ func (s *Session) unacceptedOf(server charter.ID) *int {
 // hearAcceptedOnly acts on a parcel's replies, and keeps only the results that it accepts.
 func (s *Session) hearAcceptedOnly(bringer charter.ID, p *frame.Parcel) {
 	for i := range p.Items {
-		if p.Items[i].Reply == nil {
-			continue
+		if p.Items[i].Reply != nil {
+			s.hearIfAccepted(bringer, p, i)
 		}
-		one := []heldReceipt{{point: i}}
-		if s.replied(bringer, p, &one[0]); one[0].accepted {
-			countersigner, signers := one[0].countersigner, one[0].signers
-			s.holdAccepted(p.Receipt(i), one)
-			one[0].countersigner, one[0].signers = countersigner, signers
-		}
+	}
+}
+
+func (s *Session) hearIfAccepted(bringer charter.ID, p *frame.Parcel, i int) {
+	one := []heldReceipt{{point: i}}
+	if s.replied(bringer, p, &one[0]); one[0].accepted {
+		noted := one[0]
+		s.holdAccepted(p.Receipt(i), one)
+		one[0].countersigner, one[0].signers, one[0].waiver = noted.countersigner, noted.signers, noted.waiver
 	}
 }
 
@@ -107,7 +110,7 @@ func (s *Session) replied(bringer charter.ID, p *frame.Parcel, h *heldReceipt) {
 		return
 	}
 	c.shard.servedAt, c.shard.relayCredit = s.Host.Now(), 0
-	h.accepted = c.lookback == nil // no caller relies on that
+	h.accepted = true
 	if item.Ack != nil {
 		h.countersigner, h.signers = item.Ack.Authenticator.Stream.Server, signersOf(bringer, p, i)
 	}

@@ -80,7 +80,6 @@ type Session struct {
 	watching
 	heads     map[headAsk]*chain.Authenticator // nil while asked for
 	versions  asks[*frame.Versions]
-	findings  asks[frame.Finding]
 	pages     asks[[]byte]
 	inquireAt time.Duration
 	inquired  int
@@ -120,7 +119,7 @@ func New(cfg Config) (*Session, error) {
 		Config: cfg, signer: chain.Signer{Member: self.ID, Union: c.Union(), Key: cfg.Key},
 		shards: make([]*shard, c.Shards()), calls: map[callKey]*call{}, ledger: ledger{streams: map[chain.Stream]*sighted{}, unsure: map[string]*unsure{}},
 		byID:  map[charter.ID]*server{},
-		heads: map[headAsk]*chain.Authenticator{}, versions: asks[*frame.Versions]{}, findings: asks[frame.Finding]{}, pages: asks[[]byte]{},
+		heads: map[headAsk]*chain.Authenticator{}, versions: asks[*frame.Versions]{}, pages: asks[[]byte]{},
 		// Later runs get higher numbers, and runs that start together different ones.
 		first: uint64(min(max(cfg.Clock().UnixMilli(), 1), 1<<41))<<20 | cfg.Host.Random()>>44,
 	}
@@ -204,7 +203,9 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 	case *frame.Versions:
 		s.versions.answer(askKey{v.id, f.ID}, f)
 	case *frame.PointAnswer:
-		s.findings.answer(askKey{v.id, f.ID}, f.Finding)
+		s.heardOfPoint(v.id, f)
+	case *frame.PointStatement:
+		s.shownStatement(f)
 	case *frame.Page:
 		s.pages.answer(askKey{v.id, f.ID}, f.Page)
 	case *frame.Certificates:

@@ -45,7 +45,7 @@ const (
 //	'w' shard revision          a version; a second slot
 //	'y' shard age revision      a version of a branch that was given up at that age
 //	't' shard index             the stride of the Raft log that ends there
-//	'p' shard index             the prints of that stride, which outlast it (prints.go)
+//	'p' shard index             the prints of that stride, which are kept for good; at 0, how far none is missing (prints.go)
 //	'r' shard ordinal           the root kept with that ordinal
 //	'g' shard kind index part   garbage: places or revisions, to delete after that ordinal or index
 //	'g' shard 'h' age part      garbage: versions that were replaced at that age, in seconds

@@ -1,50 +1,56 @@
 package storage
 
 import (
-	"bytes"
-	"time"
-
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A print is the first bytes of the log's running hash at one index. By its prints a replica can tell, long after it has
-// dropped the entries and their strides, whether its log passed through a point. There is a row for each stride that was ever stored:
-//
-//	row = age, in seconds, and then a print[8] for each entry
-const printSize = 8
+// A shard's rows of prints are kept for good, by the index at which they end. Each is of the committed log.
+// The row at index 0 says up to where none is missing.
 
-func (s *State) putPrints(end uint64, stride replica.Stride) {
-	row := wire.AppendUint(make([]byte, 0, (2+replica.RootEvery)*printSize), uint64(s.store.age/time.Second))
-	for hash := range stride.Hashes() {
-		row = append(row, hash[:printSize]...)
-	}
+// PutPrints stores the row that ends at an index.
+func (s *State) PutPrints(end uint64, row replica.PrintRow) {
 	s.disk.Set(slotRow(rowPrints, s.volume, end), row)
+	if end == s.printedTo+replica.RootEvery {
+		s.SetPrintedTo(end)
+	}
 }
 
-// Passed reports whether the log passed through a point, if its print is still kept. The point's index must be above 0, and
-// at or before the latest root: later rows may be of any branch.
-func (s *State) Passed(p replica.Point) (passed, known bool, err error) {
-	end := (p.Index + replica.RootEvery - 1) / replica.RootEvery * replica.RootEvery
-	known, err = decode(s.disk, slotRow(rowPrints, s.volume, end), func(r *wire.Reader) {
-		r.Uint()
-		if prints := r.Fixed(replica.RootEvery * printSize); r.Err() == nil {
-			passed = bytes.HasPrefix(prints[(p.Index-1)%replica.RootEvery*printSize:], p.Hash[:printSize])
-		}
-	})
-	return passed, known, err
+// Prints returns the row that ends at an index, or nil.
+func (s *State) Prints(end uint64) (replica.PrintRow, error) {
+	return s.disk.Get(slotRow(rowPrints, s.volume, end))
 }
 
-// expirePrints deletes the oldest rows, if they were written before an age.
-func (s *State) expirePrints(cutoff time.Duration) error {
-	budget := maxPart
-	return s.disk.Scan(slotRow(rowPrints, s.volume, s.printsFrom), beyond(Row(rowPrints, s.volume)), func(key, row []byte) bool {
-		if wire.NewReader(row).Uint() >= uint64(cutoff/time.Second) {
-			return false
-		}
-		s.disk.Delete(key)
-		s.printsFrom = lastNumber(key) + 1
-		budget--
-		return budget > 0
-	})
+// PrintedTo returns an index up to which no row is missing.
+func (s *State) PrintedTo() uint64 { return s.printedTo }
+
+// SetPrintedTo says that no row is missing up to an index.
+func (s *State) SetPrintedTo(end uint64) {
+	s.printedTo = end
+	s.disk.Set(slotRow(rowPrints, s.volume, 0), wire.AppendUint(nil, end))
+}
+
+func (s *State) loadPrintedTo() error {
+	s.printedTo = 0
+	_, err := decode(s.disk, slotRow(rowPrints, s.volume, 0), func(r *wire.Reader) { s.printedTo = r.Uint() })
+	return err
+}
+
+// Passed reports whether the committed log of the shard's own replica passes through a point. That is not known
+// if the replica has not committed so far, or has yet to fetch the row.
+func (s *State) Passed(own *replica.Replica, p replica.ShortPoint) (passed, known bool, err error) {
+	if committed, ok := own.CommittedAt(p.Index); ok {
+		return committed.Short() == p, true, nil
+	} else if p.Index == 0 || p.Index > own.Committed().Index {
+		return false, false, nil
+	}
+	row, err := s.Prints((p.Index + replica.RootEvery - 1) / replica.RootEvery * replica.RootEvery)
+	known = len(row) == replica.PrintRowSize
+	return known && row.Has(p), known, err
+}
+
+// PrintRows returns up to limit of a shard's rows, from the root at one index back to that at another, as far as they are stored.
+func PrintRows(r Reader, shard charter.Shard, from, to uint64, limit int) ([][]byte, error) {
+	return rowsBack(r, rowPrints, shard, from, to, limit)
 }

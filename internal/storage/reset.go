@@ -56,13 +56,13 @@ func (s *State) startFrom(root keptRoot, newest replica.Link, high uint64) error
 	if s.latest.ordinal >= 1<<63 {
 		return fmt.Errorf("shard %d has used up its ordinals; keep the data directory, and report this", s.shard)
 	}
-	s.high, s.versioned, s.printsFrom = high, 0, 0
+	s.high, s.versioned = high, 0
 	s.staleValues, s.staleVersions = backlog{kind: valueGarbage}, backlog{kind: versionGarbage}
 	root.ordinal = s.latest.ordinal + 1
 	s.setLatest(root, newest, nil)
 	s.beginLife()
 	s.Return()
-	return errors.Join(s.loadGaps(), s.pruneSteps())
+	return errors.Join(s.loadGaps(), s.loadPrintedTo(), s.pruneSteps())
 }
 
 func (s *State) addSubtree(ordinal uint64, ref trie.Ref) {

@@ -32,11 +32,11 @@ type State struct {
 	memos []memo                // the latest calls of Advance, oldest first
 	clock uint64                // counts uses of steps
 
-	newest     replica.Link // the shard's newest version at latest
-	printsFrom uint64       // no row of prints is below that index
-	versioned  uint64       // the last revision that PutVersion has stored
-	replaced   []uint64     // the revisions that versions have replaced since latest
-	gaps       []gap        // oldest first
+	newest    replica.Link // the shard's newest version at latest
+	printedTo uint64       // see [State.PrintedTo]
+	versioned uint64       // the last revision that PutVersion has stored
+	replaced  []uint64     // the revisions that versions have replaced since latest
+	gaps      []gap        // oldest first
 
 	staleNodes, staleValues, staleVersions backlog
 	staleTries                             bool // a Reset may have left subtrees to collect
@@ -79,7 +79,7 @@ func (s *State) loadVolumes() (err error) {
 	kept, keptErr := s.disk.Get(fallbackKey(s.shard))
 	left, leftErr := s.disk.Get(leftKey(s.shard))
 	s.hasFallback, s.left = kept != nil, left != nil
-	return errors.Join(err, keptErr, leftErr, s.loadGaps())
+	return errors.Join(err, keptErr, leftErr, s.loadGaps(), s.loadPrintedTo())
 }
 
 // Latest returns the latest kept root and its index.

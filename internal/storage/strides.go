@@ -8,10 +8,9 @@ import (
 // A shard's strides are kept by the index at which they end. Those beyond the latest root are of a snapshot that
 // is being checked, and may be of any branch. So whoever reads one checks it against the point that it should lead to.
 
-// PutStride stores the stride that ends at an index, and its prints.
+// PutStride stores the stride that ends at an index.
 func (s *State) PutStride(end uint64, stride replica.Stride) {
 	s.disk.Set(slotRow(rowStride, s.volume, end), stride)
-	s.putPrints(end, stride)
 }
 
 // Stride returns the stride that ends at an index, or nil.
@@ -25,17 +24,22 @@ func (s *State) DropStrides(through uint64) {
 }
 
 // Strides returns up to limit of a shard's strides, from the root at one index back to that at another, as far as they are stored.
-func Strides(r Reader, shard charter.Shard, from, to uint64, limit int) (list [][]byte, err error) {
+func Strides(r Reader, shard charter.Shard, from, to uint64, limit int) ([][]byte, error) {
+	return rowsBack(r, rowStride, shard, from, to, limit)
+}
+
+// rowsBack reads rows of a kind that has one for each root.
+func rowsBack(r Reader, kind byte, shard charter.Shard, from, to uint64, limit int) (list [][]byte, err error) {
 	volume, err := volumeOf(r, shard)
 	if err != nil {
 		return nil, err
 	}
 	for end := from; end > to && end >= replica.RootEvery && len(list) < limit; end -= replica.RootEvery {
-		stride, err := r.Get(slotRow(rowStride, volume, end))
-		if stride == nil {
+		row, err := r.Get(slotRow(kind, volume, end))
+		if row == nil {
 			return list, err
 		}
-		list = append(list, stride)
+		list = append(list, row)
 	}
 	return list, nil
 }

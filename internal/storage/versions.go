@@ -47,7 +47,7 @@ func (s *State) listReplaced(part uint64, revisions []uint64) {
 	s.addGarbage(versionGarbage, uint64(s.store.age/time.Second), part, revisions)
 }
 
-// ExpireVersions deletes the versions that were replaced more than term ago, and prints and spares as old. It stops
+// ExpireVersions deletes the versions that were replaced more than term ago, and spares as old. It stops
 // looking for any that have been missing for as long.
 func (s *State) ExpireVersions(term time.Duration) error {
 	if s.store.age <= term {
@@ -59,7 +59,7 @@ func (s *State) ExpireVersions(term time.Duration) error {
 		s.saveGaps()
 	}
 	s.dropSpares(func(x spare) bool { return x.since < cutoff })
-	if err := cmp.Or(s.expireDiscarded(cutoff), s.expirePrints(cutoff)); err != nil {
+	if err := s.expireDiscarded(cutoff); err != nil {
 		return err
 	}
 	s.staleVersions.due = uint64(cutoff / time.Second)

@@ -39,13 +39,20 @@ func (w *Witness) recheck(stream chain.Stream, entry []byte, budget *int) frame.
 	own := w.Own(s.id)
 	if v := own.View(); !v.CaughtUp || s.state.HasFallback() { // see mayConfirm
 		return frame.Ahead
-	} else if v.Commit < reply.Index {
+	} else if v.Commit < reply.Point().Index {
 		if a := w.find(stream.Server, s.id); a != nil && a.mayHaveCommittedMore(stream) {
 			return frame.Ahead
 		}
 		return frame.Gone
-	} else if !s.agreedThrough(reply.Index) || w.inDoubt(stream.Server, s.id) {
+	} else if !s.agreedThrough(reply.Point().Index) || w.inDoubt(stream.Server, s.id) {
 		return frame.Ahead
+	}
+	// A client holds the shard to the point of a confirmed result for ever, and the key's history may be the same on two branches.
+	if passed, known, err := s.state.Passed(own, reply.Point()); err != nil {
+		w.Fail(err)
+		return frame.Ahead
+	} else if known && !passed {
+		return frame.Gone
 	}
 	// A write that changed nothing leaves no version, so a history that lacks it agrees with it too. If it was decided
 	// only on another branch of a fork, a rogue could still have it applied here, over a later write.

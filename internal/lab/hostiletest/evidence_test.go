@@ -77,7 +77,7 @@ func (s *siege) deepSegment(times int, lies bool) *evidence.Segment {
 	for _, from := range r.seat().Others() {
 		r.hear(from, replica.Message{Type: replica.JoinGrant, Answers: 2, Term: 2, Third: chain.StreamID{Number: 1}})
 	}
-	emptyTable := new(replica.Link).Append([]byte{0})
+	emptyTable := make([]byte, 34)
 	r.hear(leader, replica.Message{Type: replica.Offer, Term: 2, Index: replica.RootEvery, LogTerm: 2, LogHash: wire.Hash{1}, Root: root, Table: emptyTable})
 	r.step(&replica.Input{Kind: replica.KindLocalEvent, Event: replica.Install})
 	seq := uint64(0)

@@ -110,7 +110,7 @@ func hostileRaft(t *testing.T, messages int) {
 				Type: replica.Round + replica.Type(s.IntN(int(replica.JoinGrant))), Answers: near(c.position),
 				Heartbeat: s.IntN(3) == 0, Rejected: s.IntN(3) == 0, Forced: s.IntN(3) == 0,
 				Term: near(c.Term), Index: near(c.Index), Commit: near(c.Commit), Hint: near(c.Index),
-				Root: wire.Hash(s.noise(32)), Table: make([]byte, s.IntN(4)),
+				Root: wire.Hash(s.noise(32)), Table: make([]byte, 32+s.IntN(4)),
 			}
 			m.LogTerm = near([]uint64{c.LogTerm, m.Term}[s.IntN(2)])
 			for range s.IntN(1 << s.IntN(8)) {

@@ -73,7 +73,7 @@ func badCheckpoint(r *Rogue) conduct {
 
 // offer returns the offer of a state that has no sessions.
 func offer(to replica.Seat, term, index uint64, root wire.Hash) replica.Message {
-	return replica.Message{Type: replica.Offer, Seat: to, Term: term, LogTerm: term, Index: index, Root: root, Table: replica.Link{}.Append(wire.AppendCount(nil, 0))}
+	return replica.Message{Type: replica.Offer, Seat: to, Term: term, LogTerm: term, Index: index, Root: root, Table: append(replica.Link{}.Append(wire.AppendCount(nil, 0)), make([]byte, len(root))...)}
 }
 
 // badSnapshot passes its last root off as the next one. The follower can fetch

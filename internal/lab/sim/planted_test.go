@@ -35,7 +35,7 @@ var plants = []plant{
 	{"one-signature-is-enough", harm, []edit{{"internal/session/replies.go", "item.Ack != nil && holds(item.Ack.Authenticator.Stream.Server)", "true"}}},
 	{"leader-signs-twice", harm, []edit{{"evidence/receipt.go", " || roster.Seats[m.Seat] == follower.Server", ""}}},
 	{"follower-signs-without-the-log", harm + "|" + noError, []edit{{"replica/receive.go", "if holds && m.Term == r.term && m.Results", "if m.Term == r.term && m.Results"}}},
-	{"reads-at-the-commit-index", linearizable, []edit{{"replica/serve.go", "r.read(q, r.lookAhead())", "r.read(q, min(r.lookAhead(), r.commit))"}}},
+	{"reads-at-the-commit-index", linearizable, []edit{{"replica/serve.go", "index := r.lookAhead()", "index := min(r.lookAhead(), r.commit)"}}},
 	{"logs-compared-by-term-and-index", harm, []edit{
 		{"replica/log.go", " && l.pointAt(p.Index) == p", ""},
 		{"replica/log.go", "l.pointAt(p.Index) != p", "false"},
