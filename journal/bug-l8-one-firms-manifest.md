@@ -15,3 +15,5 @@ It can also claim the third seat of a shard that it has held, and keep a better 
 **Tests.** `TestBugOneFirmsManifestMakesARestoreEmptyTheShard`, `TestManifestMustBeSignedByItsServer`.
 
 **Cost.** A manifest has a signature, for a purpose of its own.
+
+**Attacked since.** Two attacks worked: [L61](bug-l61-manifest-by-a-replaced-key.md) and [W47](bug-w47-zero-time-in-a-manifest.md).

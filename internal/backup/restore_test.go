@@ -132,3 +132,45 @@ func TestManifestMustBeSignedByItsServer(t *testing.T) {
 		}
 	}
 }
+
+// One firm dates its copy at the zero time. The restore must not name a later time than that of any copy which it needs.
+func TestFalseTimeHidesNoOlderCopy(t *testing.T) {
+	c, _ := chartertest.New(9, 9, 1, 3)
+	var manifests []*Manifest
+	hours := [][2]int{{1, 2}, {9, 0}, {9, 9}}
+	for shard, pair := range hours {
+		for _, hour := range pair {
+			seats := c.Seats(charter.Shard(shard))
+			free := slices.IndexFunc(seats[:], func(id charter.ID) bool {
+				return !slices.ContainsFunc(manifests, func(m *Manifest) bool { return m.Server == c.Member(id).Name })
+			})
+			m := at(c, seats[free], hour)
+			if m.Shards = []Shard{{Shard: charter.Shard(shard), Seats: seats}}; hour == 0 {
+				m.Time = time.Time{}
+			}
+			manifests = append(manifests, m)
+		}
+	}
+	if changes, err := Restoring(c, manifests); err == nil && changes[0].Term > "2030-01-01T01:00:00Z" {
+		t.Fatalf("shard 0 goes back to one o'clock, and the firms are to sign %s", changes[0].Term)
+	}
+}
+
+// A server's key is stolen, and replaced. The thief signs a manifest for the seats that the new key holds.
+func TestReplacedKeySignsForNoSeatOfItsHeir(t *testing.T) {
+	founded, _ := chartertest.New(4, 4, 1, 1)
+	old := founded.Seats(0)[0]
+	c := chartertest.Amended(founded, chartertest.RotateKey(founded, founded.Member(old).Name))
+	heir := c.Named(c.Member(old).Name).ID
+	c = chartertest.Moved(c, 0, 0, heir)
+	for _, each := range []struct {
+		m      *Manifest
+		signer charter.ID
+		taken  bool
+	}{{at(founded, old, 1), old, true}, {at(c, heir, 2), heir, true}, {at(c, heir, 3), old, false}} {
+		each.m.Sign(c, chartertest.KeyOf(c, each.signer))
+		if err := each.m.Verify(c); (err == nil) != each.taken {
+			t.Errorf("member %d signs for the seats %v, which gives %v", each.signer, each.m.Shards[0].Seats, err)
+		}
+	}
+}
