@@ -9,8 +9,10 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // busyKey returns so many versions of one key, of two lengths, newest first.
@@ -77,6 +79,36 @@ func TestNoOrderOfBatchesLeavesAGap(t *testing.T) {
 		}
 		if kept := history[0].Versions; len(history.File()) > replica.MaxValue || kept[0].Version != versions[0] || kept[len(kept)-1].Version != versions[len(kept)-1] {
 			t.Fatalf("%d versions are kept in %d bytes, from revision %d back to %d", len(kept), len(history.File()), kept[0].Revision, kept[len(kept)-1].Revision)
+		}
+	}
+}
+
+// A client that may not write a key plants its history. Its firm has a seat, and it has true receipts of other requests.
+func TestNoVoucherIsMadeWithoutTheRightToTheKey(t *testing.T) {
+	c, keys := chartertest.New(4, 4, 1, 1, func(d *charter.Draft) { d.Access = []charter.Rule{{Prefix: "k", Read: []string{"f1"}}} })
+	_, versions := busyKey(1)
+	writer, seats, h := c.Member(c.Clients()[0]), c.Seats(0), export.Imported{export.PastOf(c, versions...)}
+	sign := func(id charter.ID, entry []byte) chain.Authenticator {
+		return chain.Signer{Member: id, Union: c.Union(), Key: keys[id]}.Authenticate(chain.Stream{Server: id}, 9, wire.Hash{}, wire.Sum(entry))
+	}
+	for name, each := range map[string]struct {
+		key      string
+		status   replica.Status
+		second   charter.ID
+		believed bool
+	}{
+		"from when it had the right":   {"k", replica.Conflict, seats[1], true},
+		"of a key that it may write":   {"other", replica.Conflict, seats[1], false},
+		"of a denial":                  {"k", replica.Denied, seats[1], false},
+		"that one server signs twice":  {"k", replica.Conflict, seats[0], false},
+		"of a server that has no seat": {"k", replica.Conflict, c.Outside(0)[0], false},
+	} {
+		put := replica.Request{Op: replica.Put, Client: writer.ID, Key: []byte(each.key), If: true, Expect: 7, Value: wire.Sum(h.Claim())}
+		receipt := &evidence.Receipt{Entry: (&replica.Reply{Request: put, Status: each.status}).Append(nil)}
+		ack := (&replica.Message{Type: replica.RoundAck, Results: receipt.Path.Root(replica.ResultLeaf(receipt.Entry))}).Append(nil)
+		receipt.Authenticator, receipt.Ack = sign(seats[0], receipt.Entry), &evidence.Ack{Entry: ack, Authenticator: sign(each.second, ack)}
+		if h[0].Voucher = evidence.Encode(c.Union(), receipt); h.WrittenByRight(c, writer.Name, export.HistoryKey([]byte("k"))) != each.believed {
+			t.Errorf("a voucher %s is believed: %t", name, !each.believed)
 		}
 	}
 }

@@ -24,3 +24,5 @@ The receipt says "conflict" and not "denied", so two firms have signed that this
 **Tests.** `TestBugAnotherFirmReplacesAKeysImportedHistory`, `TestAnotherFirmsBookmarkLeavesNoRecordOut`, `TestABookmarkSaysNothingAfterAWaiver`, `TestAFirmThatHasLostItsRightCannotInventAHistory`.
 
 **Cost.** After any waiver, a series of imports starts again from its full export. An import makes three writes for a key where it made two, and each history has a receipt in it.
+
+**Attacked since.** A firm with the right to a key could still crowd out its true versions: [A50](bug-a50-invented-versions-merged.md). Forged vouchers were refused, as [W19](bug-w19-planted-history.md) tells.

@@ -14,3 +14,5 @@ The first fix voided the bookmark after any proof of guilt. That left the succes
 **Test.** `TestImportDoesNotSucceedWithWritesThatAForkUndoes`, with a real fork.
 
 **Cost.** One more path at the gateway. An import waits two or three seconds for each batch of 16,384 records and histories, and waits while any replica is down. It must be run again if its gateway restarts, or gives up any caller's receipt.
+
+**Attacked since.** A fork could undo the first bookmark: [W48](bug-w48-first-bookmark-undone.md).

@@ -11,3 +11,5 @@
 **Test.** `TestHistoryListsNoVersionsThatAnotherFirmHasPlanted`.
 
 **Cost.** None.
+
+**Attacked since.** No voucher passes that is of another key, of a denial, signed twice by one server, or by one with no seat: `TestNoVoucherIsMadeWithoutTheRightToTheKey`. That tests the check which the command calls.

@@ -14,3 +14,5 @@ In its first form, that let an older export bring deleted keys back through a fi
 **Test.** `TestAColleaguesBookmarkLetsNoExportBeSkipped`. It checks the decision alone. Before the fix, the whole case was run too, with two unions and their gateways.
 
 **Cost.** A series passes from one client to another only if the first may write every key under the prefix. Otherwise it starts again from its full export, with `--overwrite`. A colleague's forged bookmark can force that.
+
+**Attacked since.** The same export through a second gateway was imported again: [W49](bug-w49-import-repeated-by-a-colleague.md).

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -400,5 +401,51 @@ func TestImportDoesNotSucceedWithWritesThatAForkUndoes(t *testing.T) {
 	}
 	if !must(target.Import(t.Context(), o, meter)).Already {
 		t.Error("a fork from before an import voids its bookmark")
+	}
+}
+
+// A hook is called before each request.
+type hook struct {
+	http.RoundTripper
+	before func(*http.Request)
+}
+
+func (h hook) RoundTrip(r *http.Request) (*http.Response, error) {
+	h.before(r)
+	return h.RoundTripper.RoundTrip(r)
+}
+
+// Two exports have been imported, and the first is to overwrite the second. The fork lasts just while that is noted in the bookmark.
+func TestImportWritesNothingUnderABookmarkThatAForkUndoes(t *testing.T) {
+	t.Parallel()
+	web := &http.Transport{}
+	defer web.CloseIdleConnections()
+	_, source := serving(t, 1)
+	u, meter, path := startForkable(t), new(transfer.Meter), filepath.Join(t.TempDir(), "export")
+	from := &transfer.Gateway{URL: "http://" + source.HTTPAddress(), Transport: web, Patience: patience}
+	target := &transfer.Gateway{URL: "http://" + open(t, u.config(t, "c2")).HTTPAddress(), Transport: web, Patience: patience}
+	since := ""
+	for _, value := range []string{"old", "new"} {
+		door{t, source}.want(200, "PUT", "/v1/kv/k", value)
+		must(from.Export(t.Context(), transfer.ExportOptions{Path: path + value, Since: since}, meter))
+		since = path + value
+		must(target.Import(t.Context(), transfer.ImportOptions{Path: since}, meter))
+	}
+
+	var begins, ends sync.Once
+	var forked atomic.Bool
+	target.Transport = hook{web, func(r *http.Request) {
+		if ofBookmark := strings.Contains(r.URL.Path, export.ReservedPrefix+"from/"); ofBookmark && r.Method == http.MethodPut {
+			begins.Do(func() { u.fork(t, func(*frame.Requests) [2]bool { return [2]bool{} }); forked.Store(true) })
+		} else if !ofBookmark && forked.Load() {
+			ends.Do(func() { u.end(t, "k") })
+		}
+	}}
+	if _, err := target.Import(t.Context(), transfer.ImportOptions{Path: path + "old", Overwrite: true}, meter); err == nil {
+		t.Fatal("the import succeeds, although a fork has undone its bookmark")
+	}
+	done := must(target.Import(t.Context(), transfer.ImportOptions{Path: path + "new"}, meter))
+	if value := u.end(t, "k"); value != "new" {
+		t.Fatalf("the key holds %q after an import of the second export, which was done already: %t", value, done.Already)
 	}
 }

@@ -39,3 +39,15 @@ func TestAnOlderExportThroughAnotherGatewayBringsNoKeyBack(t *testing.T) {
 	}
 	to.holds(first, map[string]string{"kept": "v"})
 }
+
+// The import is repeated through the firm's other gateway, after a key that it wrote has been deleted.
+func TestARepeatedImportThroughAnotherGatewayWritesNoKeyTwice(t *testing.T) {
+	to, first, second, path := twoGateways(t)
+	o := transfer.ImportOptions{Path: path}
+	must(first.Import(t.Context(), o, new(transfer.Meter)))
+	must(to.client.Delete(t.Context(), []byte("paid")))
+	if done := must(second.Import(t.Context(), o, new(transfer.Meter))); !done.Already {
+		t.Errorf("it is imported again: %+v", done.Tally)
+	}
+	to.holds(first, map[string]string{"kept": "v"})
+}

@@ -81,6 +81,7 @@ type importer struct {
 	meter   *Meter
 	file    *os.File
 	target  *charter.Charter // of the importing union
+	self    string           // the name of the gateway's client
 	settled gateway.Settled  // before its first call about a key
 
 	report    *export.Report
@@ -92,6 +93,7 @@ type importer struct {
 	found        stored
 	foundCounts  bool
 	byColleague  bool // it is by a client of the importer's firm, so it can stop an import even if it does not count
+	coversExport bool // its writer may write every key of this export
 	markRevision uint64
 	mu           sync.Mutex // guards the tally while a batch is written
 	mark         bookmark
@@ -156,11 +158,12 @@ func (m *importer) check(ctx context.Context) error {
 	if err == nil {
 		m.settled, err = m.settle(ctx)
 	}
+	var writer *charter.Member
 	if err == nil {
 		m.found, err = m.read(ctx, m.markKey)
-		writer := target.Named(m.found.writer)
+		writer = target.Named(m.found.writer)
 		m.markRevision, m.foundCounts = m.found.revision, mayMark(target, self, writer, r.Header.Scope.Prefix)
-		m.byColleague = writer != nil && writer.Firm == self.Firm
+		m.byColleague, m.coversExport = writer != nil && writer.Firm == self.Firm, writer != nil
 	}
 	if err != nil {
 		return errors.Join(err, signatures.wait())
@@ -172,13 +175,14 @@ func (m *importer) check(ctx context.Context) error {
 			return nil
 		}
 		m.meter.add(0, 1)
+		m.coversExport = m.coversExport && target.May(writer.ID, true, e.Write.Key) && target.May(writer.ID, true, export.HistoryKey(e.Write.Key))
 		return errors.Join(may(e.Write.Key), may(export.HistoryKey(e.Write.Key)))
 	}
 	m.report, err = r.ReadAll()
 	if err = cmp.Or(signatures.wait(), err); err != nil {
 		return err
 	}
-	m.Charter, m.target, m.end = r.Charter(), target, r.Position
+	m.Charter, m.target, m.self, m.end = r.Charter(), target, self.Name, r.Position
 	return nil
 }
 
@@ -201,6 +205,7 @@ func mayMark(c *charter.Charter, self, writer *charter.Member, prefix []byte) bo
 // findPlace goes by the bookmark, and refuses an export that does not follow what has been imported.
 func (m *importer) findPlace() error {
 	var last bookmark
+	m.foundCounts = m.foundCounts || m.foundIsOfThisExportAlone()
 	if m.foundCounts && json.Unmarshal(m.found.value, &last) != nil {
 		return fmt.Errorf("the key %q does not hold what an import left there: delete it", m.markKey)
 	}
@@ -232,6 +237,13 @@ func (m *importer) findPlace() error {
 		return fmt.Errorf("it has the changes since export %.16s, but the last imported here is %.16s: import them in the order in which they were taken", m.mark.Since, last.ID)
 	}
 	return nil
+}
+
+// foundIsOfThisExportAlone reports whether the bookmark is of this very export, which is a full one, and by a client that could have imported it.
+// It then speaks for no other keys.
+func (m *importer) foundIsOfThisExportAlone() bool {
+	var said bookmark
+	return m.coversExport && m.report.Since == "" && json.Unmarshal(m.found.value, &said) == nil && said.ID == m.report.ID
 }
 
 // afterColleague goes by a bookmark that does not count. That lets nothing be skipped, but no older export may silently undo what it tells of.
@@ -268,6 +280,12 @@ func (m *importer) load(ctx context.Context) error {
 	}
 	if err := m.saveMark(ctx); err != nil {
 		return err
+	}
+	// A fork must not bring back the bookmark of an earlier import, once records have changed.
+	if m.found.revision != 0 {
+		if err := m.confirm(ctx); err != nil {
+			return err
+		}
 	}
 	resumeAt := m.mark.Offset
 	r.Defer = func(func() error) {}
@@ -349,15 +367,22 @@ func (m *importer) flush(ctx context.Context, offset int64, complete bool) error
 		return err
 	}
 	// A fork can undo what is not confirmed, so the bookmark moves only after that.
-	if settled, err := m.settle(ctx); err != nil {
+	if err := m.confirm(ctx); err != nil {
 		return err
-	} else if settled != m.settled {
-		return errors.New("not all of the last writes are known to be confirmed: the gateway has given up a receipt, or has been restarted or replaced")
 	}
 	clear(m.records)
 	clear(m.histories)
 	m.records, m.size, m.mark.Offset, m.mark.Complete = m.records[:0], 0, offset, complete
 	return m.saveMark(ctx)
+}
+
+// confirm waits until all that the import has written is confirmed.
+func (m *importer) confirm(ctx context.Context) error {
+	settled, err := m.settle(ctx)
+	if err == nil && settled != m.settled {
+		return errors.New("not all of the last writes are known to be confirmed: the gateway has given up a receipt, or has been restarted or replaced")
+	}
+	return err
 }
 
 func (m *importer) saveMark(ctx context.Context) error {
@@ -413,12 +438,21 @@ func (m *importer) set(ctx context.Context, r record) error {
 	}
 }
 
+// verifies reports whether a history's versions of the exported union, if it has any, are signed by their writers.
+// They are merged with the export's, so invented ones would take the room of those, and spoil them for the verifier.
+func (m *importer) verifies(h export.Imported) bool {
+	return !slices.ContainsFunc(h, func(p export.Past) bool { // each by itself, as a union may be named twice
+		_, err := export.Imported{p}.Check(m.Charter)
+		return p.Union == m.Charter.Union() && err != nil
+	})
+}
+
 // merge adds versions to the record that holds a key's imported history. Adding them twice changes nothing.
 func (m *importer) merge(ctx context.Context, key []byte, pasts []export.Past) error {
 	var held stored
 	for {
 		before, err := export.ParseImported(held.value)
-		believed := err == nil && before.WrittenByRight(m.target, held.writer, key)
+		believed := err == nil && before.WrittenByRight(m.target, held.writer, key) && (held.writer == m.self || m.verifies(before))
 		if !believed {
 			before = nil
 		}

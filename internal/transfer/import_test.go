@@ -223,3 +223,15 @@ func TestAColleaguesBookmarkLeavesNoRecordOut(t *testing.T) {
 		t.Fatalf("the import succeeds with %d records written; it was done already: %t", done.Written, done.Already)
 	}
 }
+
+// In the importing union, firm f2 may write the key. It has left thousands of versions there, in the name of the exported union.
+func TestInventedVersionsOfTheExportedUnionAreNotMergedWithTrueOnes(t *testing.T) {
+	t.Parallel()
+	from, to := start(t, 1), start(t, 2)
+	from.put(map[string]string{"open": "f2 owes f1"})
+	to.inventHistory("open", from.Charter, from.Union())
+	done, history := from.move(to), to.importedHistory("open")
+	if past, err := history.Check(from.Charter); err != nil || len(past.Versions) != 1 || done.Ignored != 1 {
+		t.Fatalf("the importer has stored %d versions, and ignored %d histories; the verifier says: %v", len(history[0].Versions), done.Ignored, err)
+	}
+}
