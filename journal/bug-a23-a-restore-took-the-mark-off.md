@@ -11,3 +11,5 @@
 **Test.** `TestNoCommandTakesTheMarkOffAnUnpublishedAmendment`.
 
 **Cost.** None.
+
+**Attacked since.** `fetch` could get past the mark: [A51](bug-a51-fetch-spreads-after-a-silence.md).

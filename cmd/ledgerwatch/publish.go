@@ -133,7 +133,7 @@ func publishCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		switch err := awaitReady(cmd, m, c, timeout, *accepted); {
+		switch err := awaitReady(cmd, m, d, c, timeout, *accepted); {
 		case errors.Is(err, client.ErrNeededCopy):
 			return fmt.Errorf("%w. Wait until `ledgerwatch status` shows the shard whole, after a waiver if it needs one. To give that copy up for good, add --accept-possible-loss", err)
 		case err != nil:
@@ -171,11 +171,11 @@ func publishedUpTo(d *charter.Draft, version int) *charter.Draft {
 }
 
 // awaitReady returns nil once the servers are ready for a charter's amendments. It waits for shards that are recovering, unless a loss is accepted.
-func awaitReady(cmd *cobra.Command, m *member, next *charter.Charter, timeout time.Duration, lossAccepted bool) error {
+func awaitReady(cmd *cobra.Command, m *member, d *charter.Draft, next *charter.Charter, timeout time.Duration, lossAccepted bool) error {
 	if !slices.ContainsFunc(next.Draft().Amendments, client.NeedsCheck) {
 		return nil
 	}
-	cl, err := m.openWithoutSpreading(cmd, next, timeout)
+	cl, err := m.openWithoutSpreading(cmd, d, next, timeout)
 	if err != nil {
 		return err
 	}
@@ -196,12 +196,12 @@ func awaitReady(cmd *cobra.Command, m *member, next *charter.Charter, timeout ti
 
 // openWithoutSpreading returns a client that lacks those of a charter's amendments which need a check, as a client
 // spreads all that it has. It learns from the servers the ones that they have.
-func (m *member) openWithoutSpreading(cmd *cobra.Command, c *charter.Charter, timeout time.Duration) (cl *client.Client, err error) {
+func (m *member) openWithoutSpreading(cmd *cobra.Command, d *charter.Draft, c *charter.Charter, timeout time.Duration) (cl *client.Client, err error) {
 	key, err := m.keyIn(c)
 	if err != nil {
 		return nil, err
 	}
-	versions := versionsToAskWith(c, key)
+	versions := versionsToAskWith(c, client.StartingCharter(d, c, key).Version(), key)
 	for i, version := range versions {
 		cl, err = client.Open(client.Config{Charter: version, Key: key, Routes: m.routesFile, Logger: logger(cmd, slog.LevelError)})
 		// If none of a version's servers is left, then what followed it was published long ago.
@@ -217,9 +217,10 @@ func (m *member) openWithoutSpreading(cmd *cobra.Command, c *charter.Charter, ti
 
 // versionsToAskWith returns the versions from just before the first amendment that needs a check, and before the last, or else
 // the charter itself. Those that lack the client are of no account: only a server that is past them would admit it.
-func versionsToAskWith(c *charter.Charter, key *keys.Private) (versions []*charter.Charter) {
+// None is later than that which a member would start from, since servers that are silent for a moment may yet answer.
+func versionsToAskWith(c *charter.Charter, latest int, key *keys.Private) (versions []*charter.Charter) {
 	for _, a := range c.Draft().Amendments {
-		if before := c.At(a.Number - 1); client.NeedsCheck(a) && before.Owner(key) != nil {
+		if before := c.At(a.Number - 1); client.NeedsCheck(a) && before.Owner(key) != nil && before.Version() <= latest {
 			versions = append(versions[:min(len(versions), 1)], before)
 		}
 	}
@@ -247,7 +248,7 @@ func fetchCharterCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		cl, err := m.openWithoutSpreading(cmd, file, timeout)
+		cl, err := m.openWithoutSpreading(cmd, d, file, timeout)
 		if err != nil {
 			return err
 		}

@@ -2,7 +2,9 @@ package main
 
 import (
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
@@ -136,4 +138,24 @@ func TestWaiverGivesAnEvictedServersSeatToTheNextInLine(t *testing.T) {
 	c, _ := chartertest.New(5, 5, 1, 1)
 	sh.write("union.json", chartertest.Amended(c, charter.Change{Kind: charter.EvictServer, Name: "s2"}).File())
 	sh.want(0, "charter amend union.json waive-grant 0 --accept-possible-loss", "go on without the copy at s2")
+}
+
+// Two amendments are unpublished, and the servers are out of reach when the command begins.
+func TestFetchSpreadsNothingWhenServersAnswerLate(t *testing.T) {
+	sh := newShell(t)
+	founded := sh.found()
+	sh.write("founded.json", founded.File())
+	sh.ok("charter amend union.json set-term rules %d", replica.NewestRules)
+	sh.agree()
+	sh.ok("charter amend union.json waive-grant 0 --accept-possible-loss")
+	sh.agree()
+	var fetch sync.WaitGroup
+	fetch.Go(func() { sh.try("charter fetch union.json --key c2.key") })
+	time.Sleep(stragglers + time.Second) // it is this delay that the test is about
+	for _, name := range []string{"s1", "s2", "s3"} {
+		sh.ok("init --charter founded.json --key %s.key --data %[1]s", name)
+		sh.background("serve --charter founded.json --key %s.key --data %[1]s", name)
+	}
+	fetch.Wait()
+	sh.expectPublished(founded, 0)
 }

@@ -66,7 +66,7 @@ A waiver is refused if FILE shows that its shard has moved since it was proposed
 			return fmt.Errorf("%w. Withdraw it, and propose it anew if the shard still needs it", err)
 		}
 		if asker.key != "" {
-			if err := awaitReady(cmd, asker, s.proposed, stragglers, false); err != nil {
+			if err := awaitReady(cmd, asker, d, s.proposed, stragglers, false); err != nil {
 				return err
 			}
 		}
