@@ -158,6 +158,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l7-kept-signatures.md](bug-l7-kept-signatures.md): a rogue showed each a signature from before a lost disk.
 - [bug-l7b-kept-signatures-again.md](bug-l7b-kept-signatures-again.md): a rogue could still have the last honest copy erased, so a blank opening now keeps the old log.
 - [bug-l8-one-firms-manifest.md](bug-l8-one-firms-manifest.md): manifests are signed, checked against the charter, and count only in pairs.
+- [bug-l61-manifest-by-a-replaced-key.md](bug-l61-manifest-by-a-replaced-key.md): a manifest counts only under the key that held its seats.
 - [bug-l9-giving-way.md](bug-l9-giving-way.md): it now keeps its log as a fallback until it is refilled.
 - [bug-l10-receipts-and-the-clock.md](bug-l10-receipts-and-the-clock.md): kept receipts expire by the time for which their archive has been open, and never by the wall clock.
 - [bug-l11-late-append.md](bug-l11-late-append.md): two commits that never existed at one time were added up.
@@ -204,6 +205,9 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-w24-a-colleagues-bookmark.md](bug-w24-a-colleagues-bookmark.md): an import believed any client of its own firm.
 - [bug-w32-a-bookmark-for-a-narrower-importer.md](bug-w32-a-bookmark-for-a-narrower-importer.md): it still did if the importer had as few rights as the forger.
 - [bug-w39-undone-write-not-listed.md](bug-w39-undone-write-not-listed.md): a write that a fork had undone could be missing from `/v1/discarded`, or be listed at the revision of its retry.
+- [bug-w47-zero-time-in-a-manifest.md](bug-w47-zero-time-in-a-manifest.md): a manifest with no time hid the older copies of other shards.
+- [bug-w48-first-bookmark-undone.md](bug-w48-first-bookmark-undone.md): an import's first bookmark was not confirmed.
+- [bug-w49-import-repeated-by-a-colleague.md](bug-w49-import-repeated-by-a-colleague.md): a true bookmark was not believed, and a deleted key came back.
 
 **Accountability and security (A)**
 
@@ -233,7 +237,15 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-a27-long-invented-run.md](bug-a27-long-invented-run.md): the rogue chooses how long a trace takes. Open.
 - [bug-a38-displaced-process-taken-for-a-liar.md](bug-a38-displaced-process-taken-for-a-liar.md): only a result with no acknowledgement at all counts as backdated.
 - [bug-a39-lie-before-a-true-reply.md](bug-a39-lie-before-a-true-reply.md): a client hands over every result that lacks a second signature before it gives it up.
+<<<<<<< HEAD
 - [bug-a48-proof-leaves-after-a-revocation.md](bug-a48-proof-leaves-after-a-revocation.md): a proof that waited for a sync still went to a client that was revoked meanwhile.
+=======
+- [bug-a50-invented-versions-merged.md](bug-a50-invented-versions-merged.md): a firm with the right to a key could crowd out its true history.
+- [bug-a51-fetch-spreads-after-a-silence.md](bug-a51-fetch-spreads-after-a-silence.md): servers that were silent for three seconds were taken to be gone.
+- [bug-a52-revoked-client-guesses.md](bug-a52-revoked-client-guesses.md): a witness's verdict told whether a made-up reply was true.
+- [bug-a53-survey-nearly-out-of-date.md](bug-a53-survey-nearly-out-of-date.md): a rogue held its answer back until the position was released.
+- [bug-a54-false-refusal-in-a-gone-span.md](bug-a54-false-refusal-in-a-gone-span.md): what a client did not accept is given up one by one.
+>>>>>>> 76d0cd82 (session, witness: a refusal of a gone span is compared by itself; four more holes in earlier fixes)
 
 **Crashes (C)**
 
@@ -248,7 +260,12 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-c12-lists-in-a-charter.md](bug-c12-lists-in-a-charter.md): whatever stands in a list is counted, and not only objects.
 - [bug-c13-no-restart-after-a-signal.md](bug-c13-no-restart-after-a-signal.md): systemd takes SIGPIPE and SIGHUP for a clean end.
 - [bug-c16-overlapping-trails.md](bug-c16-overlapping-trails.md): inherited trails may overlap only so much.
+<<<<<<< HEAD
 - [bug-c28-answer-written-while-encoded.md](bug-c28-answer-written-while-encoded.md): a data race, on an answer that was asked for again.
+=======
+- [bug-c25-room-between-trails.md](bug-c25-room-between-trails.md): the gap between two trails counted as room.
+- [bug-c26-result-without-its-value.md](bug-c26-result-without-its-value.md): a leader could fill a client's memory with copies of one true result.
+>>>>>>> 76d0cd82 (session, witness: a refusal of a gone span is compared by itself; four more holes in earlier fixes)
 
 **Hangs and other broken promises (H)**
 
@@ -296,6 +313,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h49-old-disk-waits-to-hand-over.md](bug-h49-old-disk-waits-to-hand-over.md): an old disk was kept for the sake of a version that no peer could take.
 - [bug-h51-one-seat-keeps-another-from-home.md](bug-h51-one-seat-keeps-another-from-home.md): the wait before a seat goes home again is now that seat's, and not the shard's.
 - [bug-h62-allowance-spent-by-a-stranger.md](bug-h62-allowance-spent-by-a-stranger.md): others' signatures in a firm's logs have an allowance of their own.
+- [bug-h96-lookups-take-minutes.md](bug-h96-lookups-take-minutes.md): open; a firm's allowance pays for only so many lookups.
 - [bug-h52-forged-point-by-another-server.md](bug-h52-forged-point-by-another-server.md): a follower's false point counted if another server brought it.
 - [bug-h53-records-pile-up-for-a-full-disk.md](bug-h53-records-pile-up-for-a-full-disk.md): copies of receipts waited in memory for a failing disk, until the client stopped.
 - [bug-h57-stranded-move.md](bug-h57-stranded-move.md): a rogue stayer stops a shard whose move is committed; `status` names the waiver.

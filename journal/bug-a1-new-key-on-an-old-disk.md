@@ -12,3 +12,5 @@ a dropped amendment and its replacement can give one name another key or number,
 **Tests.** `TestBugNewKeyOnAnOldDiskIsFramed` and `TestBugNewKeyOnAnOldDiskStopsOnceItHasASeat`, which also try the old key and a stale charter on the new directory. `TestNewKeyIsRefusedTheDirectoryOfAFounderThatNeverRan`, `TestDirectoryIsRefusedUnderAnotherMemberNumber`.
 
 **The cost.** The label's format has changed, so earlier directories are refused.
+
+**Attacked since.** A rogue challenged a server for each of its streams while it kept an old log during a refill, after a restart, and after a waiver took it back to that log. It signed no fork and no deviation, and a new key was refused that directory: `TestOldLogFramesNobodyWhateverIsAskedOfIt`.

@@ -19,3 +19,5 @@ Those shares now go by [`frame.ShareOf`](../internal/frame/door.go), and the con
 and has no decision left that a proof could bear on. So it gets forks, which hold only hashes, and no deviation. All that it needed one for was to stop waiting for that server's receipts. It now gives those up on a witness's word,
 as it does when a witness says that they are gone. It counts nobody as exposed on that word. An evicted server gets a deviation only while it shares a shard with the guilty one, which its replica must then do without.
 The tests are `TestBugRevokedClientIsSentALogInAProof`, `TestEvictedServerIsSentNoLogInAProof` and `TestRevokedClientNeedsNoProofToEndItsReceipts`. A firm that has no member left must get such a proof from another firm, as a file.
+
+**Attacked since.** A revoked client could have guesses at a record confirmed: [A52](bug-a52-revoked-client-guesses.md).

@@ -21,3 +21,5 @@ For the bounds, `TestInheritanceIsDroppedOnceItIsComparedOrAfterGrace` and `Test
 An eviction no longer frees a verified log at once. That is kept for up to `grace`, as for a server that is away.
 
 **Limit.** If the only witness of a branch is switched off for good before any other has its hashes, nothing is left to prove the fork, as when it loses its disk.
+
+**Attacked since.** A witness that never answers a request for a trail is asked three times a second for as long. Logs are still dropped, results are confirmed, and the leaver gives up its copy and stops reporting: `TestWitnessThatShowsNoTrailHoldsUpNothing`.

@@ -12,3 +12,5 @@
 **Test.** `TestBackdatedResultLeavesATraceThoughItsSignerWasSilent`.
 
 **Cost.** The first call after `retention` waits 100 ms for a holder that is down, even if the client knows that.
+
+**Attacked since.** A rogue could outwait a survey that was nearly out of date: [A53](bug-a53-survey-nearly-out-of-date.md).

@@ -12,3 +12,5 @@ so the client took it for [backdated](bug-a5-backdated-lie.md). It challenged th
 **Test.** `TestResultOfADisplacedProcessIsNotTakenForABackdatedOne`.
 
 **Cost.** Two firms together can backdate a result and leave no trace. No client accepts it, unless both still hold seats.
+
+**Attacked since.** A rogue that acknowledges its own backdated result, in any seat or roster, still leaves a trace: `TestRogueCannotAcknowledgeItsOwnBackdatedResult`.

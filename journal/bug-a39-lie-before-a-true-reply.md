@@ -12,4 +12,4 @@
 
 **Cost.** Up to 256 more receipts for each verdict, and none from an honest server but after a client's restart.
 
-**Limit.** A false refusal is still handed over only if it is the last, or has waited for four rounds. And a witness keeps 64 signatures that one firm brings. No client acts on any of these lies.
+**Attacked since.** A false result was proven behind 300 true refusals, and behind 300 decoys in released history. A false refusal was not: [A54](bug-a54-false-refusal-in-a-gone-span.md).

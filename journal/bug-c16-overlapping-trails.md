@@ -12,3 +12,5 @@ For a log of 4,000 entries the successor stored 21 MB in some 20 seconds, and we
 **Test.** `TestOverlappingTrailsDoNotFillASuccessorsDisk`.
 
 **Cost.** None. The count is not stored, so a rogue gets that room once more at each of the successor's restarts.
+
+**Attacked since.** One distant signature made the room larger: [C25](bug-c25-room-between-trails.md).

@@ -11,3 +11,5 @@
 **Tests.** `TestBugLosingManySeatsAtOnceOverflowsABatch`, and `TestLongLosingManySeatsAtOnceOverflowsNoBatch` at full size; `TestServerWithAFullBatchReadsNoMoreUntilItIsSealed`; storage `TestOnlyTheEndOfALongBranchIsSetAside`.
 
 **The cost.** Such a server gives up about one large log in each tick. No format has changed.
+
+**Attacked since.** The server lost its 27 seats and heard of that only at a restart; its holders released nothing; its disk was a backup. With 4,096 versions in each shard, no batch had over 36 MiB. Those tests were slow, and are not kept.

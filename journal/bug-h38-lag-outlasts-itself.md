@@ -11,3 +11,5 @@
 **Test.** `TestClientLearnsThatAWitnessLagsNoMore`.
 
 **The cost.** One status for each round of reports, from a witness that lags by over 4 s. A client with nothing to report still keeps the old figure for 10 s.
+
+**Attacked since.** A witness that feigns a lag, and repeats each verdict a hundred times, is asked less than once a second: `TestWitnessThatFeignsALagIsAskedOnceARound`.

@@ -12,3 +12,5 @@ No call would then be refused or ended, and no receipt confirmed. So a disk that
 **Test.** `TestOnlyNewResultsPileUpForAFailingDisk`.
 
 **Cost.** A signature that answers no call, and comes while the disk fails, is kept in memory alone.
+
+**Attacked since.** One result could pass for any number of new ones: [C26](bug-c26-result-without-its-value.md).

@@ -12,3 +12,5 @@ No waiver was then named.
 **Test.** `TestSoundReplicaSaysThatBothItsPeersHaveLostData`, with `TestNoWaiverIsNamedOnOneHoldersWord` for the gateway's part.
 
 **Cost.** None.
+
+**Attacked since.** A rogue opened blank just after the honest replica had been refilled. The sound one told of no second loss, unless it had been cut off from that refill. It then did so for 0.14 s after they met, until its replay had caught up: `TestSoundReplicaTellsOfNoLossThatIsOver`.

@@ -36,6 +36,8 @@ type Sighting struct {
 	Digest    [8]byte
 	// Reply is a reply's entry, in place of any positions. The witness compares it with its own history of the key.
 	Reply []byte
+	// Alone says that there is one position, and that its signature must be compared even if a later one of the stream has been.
+	Alone bool
 }
 
 // Weight returns how much of MaxReported the sighting takes.
@@ -62,7 +64,10 @@ func (f *Report) append(b []byte, _ *coder) []byte {
 		} else {
 			b = s.Stream.Append(append(b, 0))
 		}
-		last = s.Stream
+		if last = s.Stream; s.Alone { // which is rare, and so is written as a sighting of nothing before the position
+			b = wire.AppendBytes(appendPositions(b, 0, nil), nil)
+			return append(appendPositions(b, 0, s.Positions), s.Digest[:]...)
+		}
 		if b = appendPositions(b, 0, s.Positions); len(s.Positions) == 0 {
 			return wire.AppendBytes(b, s.Reply)
 		}
@@ -81,10 +86,14 @@ func (f *Report) read(r *wire.Reader, _ *coder) {
 			last.Shard, last.Number = charter.Shard(shard-1), chain.ReadNumber(r)
 		}
 		s.Stream, s.Positions = last, readPositions(r, 0, MaxPositions)
+		if len(s.Positions) == 0 {
+			s.Reply = r.Bytes(evidence.MaxReply)
+		}
+		if s.Alone = s.Weight() == 0; s.Alone {
+			s.Reply, s.Positions = nil, readPositions(r, 0, 1)
+		}
 		if len(s.Positions) > 0 {
 			r.Fill(s.Digest[:])
-		} else {
-			s.Reply = r.Bytes(evidence.MaxReply)
 		}
 		if room -= s.Weight(); s.Weight() == 0 || room < 0 {
 			r.Fail("a sighting of nothing, or of too much")

@@ -77,8 +77,9 @@ type call struct {
 	why        string // the last reason for not being done
 	sent       bool   // it has left this client, so a write may be in a log whatever any server says
 
-	partial *Result // a reply whose value is being fetched
-	digest  wire.Hash
+	partial   *Result // a reply whose value is being fetched
+	digest    wire.Hash
+	partialOf time.Duration // when the attempt was sent during which that came
 }
 
 // push appends a call to a list that is used up from its front.

@@ -82,12 +82,14 @@ func (q *queue) takeSightings(now time.Duration, entries uint64) (list [][]*held
 	later := &q.later
 	later.probe = nil
 	q.noteUnchecked(now)
-	var due, old, rechecked []*heldReceipt
+	var due, old, rechecked, alone []*heldReceipt
 	for _, h := range q.held {
 		switch {
 		case now-h.at < reportAfter:
 		case h.by[q.which].rechecked:
 			rechecked = append(rechecked, h)
+		case h.by[q.which].alone:
+			alone = append(alone, h)
 		case !later.draining:
 			due = append(due, h)
 		case later.Holds(h.position):
@@ -99,7 +101,7 @@ func (q *queue) takeSightings(now time.Duration, entries uint64) (list [][]*held
 			old = append(old, h)
 		}
 	}
-	list = slices.Collect(slices.Chunk(byKey(rechecked), 1))
+	list = slices.Collect(slices.Chunk(append(byKey(rechecked), alone...), 1))
 	if later.probe != nil {
 		list = append(list, []*heldReceipt{later.probe})
 	} else {

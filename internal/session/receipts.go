@@ -94,6 +94,7 @@ type heldReceipt struct {
 type comparison struct {
 	state       comparisonState
 	rechecked   bool  // the witness is shown the reply itself, as it cannot find it on the stream
+	alone       bool  // it was not accepted, and its span is gone, so it is reported by itself: see giveUpSpan
 	unconfirmed uint8 // verdicts so far
 }
 

@@ -89,6 +89,8 @@ func (s *Session) replied(bringer charter.ID, p *frame.Parcel, h *heldReceipt) {
 		return
 	}
 	switch signed := s.signedByTwo(p, item, c.shard); {
+	case signed && reply.Status.Succeeded() && !item.Whole && c.fetchesValue():
+		return // a rogue could repeat such a result without end
 	case signed && reply.Status.Succeeded():
 		if !s.follows(c, bringer, p, h) {
 			return
@@ -130,6 +132,7 @@ func (s *Session) replied(bringer charter.ID, p *frame.Parcel, h *heldReceipt) {
 	if !item.Whole {
 		// Bytes that miss their digest are no value at all, but any replica may have it.
 		c.partial, c.digest, c.why = result, reply.Record.Value, "no replica supplied the value that the reply named"
+		c.partialOf = c.sentAt
 		for _, id := range c.shard.seats {
 			s.send(id, &frame.ValueAsk{Shard: c.shard.id, Key: q.Key, Revision: result.Revision, Digest: c.digest})
 		}
@@ -140,6 +143,9 @@ func (s *Session) replied(bringer charter.ID, p *frame.Parcel, h *heldReceipt) {
 	}
 	s.finish(c, result, nil)
 }
+
+// fetchesValue reports whether the call's present attempt has had a result without its value.
+func (c *call) fetchesValue() bool { return c.partial != nil && c.partialOf == c.sentAt }
 
 func (s *Session) supplied(f *frame.Value) {
 	for _, c := range s.active {

@@ -49,6 +49,7 @@ type sentSighting struct {
 	queue *queue
 	held  []*heldReceipt
 	reply bool // it brought the reply itself
+	alone bool
 }
 
 func (s *Session) report(now time.Duration) {
@@ -94,7 +95,7 @@ func (s *Session) reportTo(v *server, now time.Duration) {
 			sighting := q.sightingOf(chunk, report.Salt)
 			report.Streams, positions = append(report.Streams, sighting), positions+sighting.Weight()
 			sent := &v.sent[len(v.sent)-1]
-			sent.sightings = append(sent.sightings, sentSighting{q, chunk, sighting.Reply != nil})
+			sent.sightings = append(sent.sightings, sentSighting{q, chunk, sighting.Reply != nil, sighting.Alone})
 		}
 	}
 }
@@ -107,7 +108,7 @@ func (q *queue) sightingOf(chunk []*heldReceipt, salt uint64) frame.Sighting {
 	for i, h := range chunk {
 		positions[i], hashes[i] = h.position, h.hash
 	}
-	return frame.Sighting{Stream: q.sighted.stream, Positions: positions, Digest: frame.DigestOf(salt, hashes)}
+	return frame.Sighting{Stream: q.sighted.stream, Positions: positions, Digest: frame.DigestOf(salt, hashes), Alone: chunk[0].by[q.which].alone}
 }
 
 // sightings divides the receipts that are due. A sighting is confirmed whole or not
@@ -181,7 +182,9 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 			}
 		case frame.Ahead:
 			s.inquire(v) // it may have left the shard
-			if !sent.reply {
+			if sent.alone && len(unaccepted) < maxShownUnaccepted {
+				unaccepted = append(unaccepted, sent.held[0])
+			} else if !sent.reply && !sent.alone {
 				show = sent.appendOverdue(append(show, sent.held[len(sent.held)-1]))
 				unaccepted = sent.appendUnaccepted(unaccepted)
 			}
@@ -190,6 +193,8 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 		case frame.Gone:
 			if sent.reply {
 				sent.held[0].refuted, refuted[sent.queue] = true, true
+			} else if sent.alone {
+				sent.held[0].by[sent.queue.which].state, settled[sent.queue] = compared, true
 			} else {
 				show = sent.appendOverdue(append(show, s.giveUpSpan(sent.queue, span)...))
 			}
@@ -272,14 +277,18 @@ func (s *Session) strikeCompared(q *queue) {
 // giveUpSpan gives up the receipts that a witness says it will never find on their stream, but for those that it
 // can look up in its history of their keys. It returns the last of them, with which that witness can make
 // the server show its log, or admit that it has lost it.
+//
+// Attack: the last reply is true, and the server shows a correct run that only an earlier one contradicts. So what the client
+// did not accept is reported again, each by itself, until the witness has that signature or needs none.
 func (s *Session) giveUpSpan(q *queue, span frame.Span) (last []*heldReceipt) {
 	missed := s.miss(q, func(h *heldReceipt) bool {
-		if !span.Holds(h.position) || h.by[q.which].rechecked {
+		c := &h.by[q.which]
+		if !span.Holds(h.position) || c.rechecked || c.alone {
 			return false
 		}
 		last = append(last[:0], h)
-		h.by[q.which].rechecked = h.mayBeLookedUp(q.sighted.stream.Shard, span.Roster)
-		return !h.by[q.which].rechecked
+		c.rechecked, c.alone = h.mayBeLookedUp(q.sighted.stream.Shard, span.Roster), !h.accepted
+		return !c.rechecked && !c.alone
 	})
 	s.mourn(q, missed, "a witness says that receipts are for history which is released or lost; read those keys again", "witness", s.name(q.witness))
 	return last

@@ -23,7 +23,8 @@ type survey struct {
 	awaited int
 }
 
-// survey begins one if that is due. Calls need not wait for it while the last is recent enough.
+// survey begins one if that is due. Calls need not wait for it while the last is recent enough: what was
+// logged just after that one must not be released before a call has its answer, which a liar can hold back.
 func (s *Session) survey(h *shard, now time.Duration) {
 	last, retention := h.survey, s.charter().Limits().Retention
 	if !chain.Accountable || last != nil && now-last.beganAt < retention/2 {
@@ -40,7 +41,7 @@ func (s *Session) survey(h *shard, now time.Duration) {
 			s.send(witness, &frame.HeadAsk{Server: server, Shard: h.id})
 		}
 	}
-	if last == nil || now-last.beganAt >= retention {
+	if last == nil || now-last.beganAt >= retention*3/4 {
 		h.survey.until = now + surveyWait
 	}
 }

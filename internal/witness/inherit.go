@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -137,13 +138,25 @@ const maxCopies = 4
 
 // hasRoomFor reports whether a trail may be stored. A rogue could send the same long one again and again, each time one entry longer.
 func (h *inheritance) hasRoomFor(t *evidence.Trail) bool {
-	first, last, copied := t.From.Position, t.To.Position, len(t.Digests)
+	spans, copied := []frame.Span{{From: t.From.Position, Through: t.To.Position}}, len(t.Digests)
 	for _, r := range h.runs {
 		if r.last.stream == t.To.Stream {
-			first, last, copied = min(first, r.first), max(last, r.last.Position), copied+r.copied
+			spans, copied = append(spans, frame.Span{From: r.first, Through: r.last.Position}), copied+r.copied
 		}
 	}
-	return len(h.runs) < maxRuns && uint64(copied) <= maxCopies*(last-first)
+	return len(h.runs) < maxRuns && uint64(copied) <= maxCopies*linksIn(spans)
+}
+
+// linksIn returns how many steps from one position to the next lie within any of some spans. Those between them do not count.
+func linksIn(spans []frame.Span) (n uint64) {
+	slices.SortFunc(spans, func(a, b frame.Span) int { return cmp.Compare(a.From, b.From) })
+	var reached uint64
+	for _, s := range spans {
+		from := max(reached, s.From)
+		reached = max(from, s.Through)
+		n += reached - from
+	}
+	return n
 }
 
 // answers reports whether a trail is of the log that was asked for, and takes the asker further back.

@@ -228,6 +228,8 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 		switch a := w.find(s.Stream.Server, s.Stream.Shard); {
 		case w.Disputes.State(s.Stream.Server) == dispute.Exposed:
 			f.Verdicts[i] = frame.Exposed
+		case len(s.Reply) > 0 && !frame.MayAudit(w.charter(), from, s.Stream.Shard):
+			f.Verdicts[i] = frame.Gone // nobody has signed the reply, so a verdict would tell whether a guess at a record is right
 		case len(s.Reply) > 0:
 			if f.Verdicts[i] = frame.Ahead; mayRead {
 				f.Verdicts[i] = w.recheck(s.Stream, s.Reply, &budget)
@@ -308,7 +310,7 @@ func (a *audit) giveVerdict(to charter.ID, s *frame.Sighting, verdict frame.Verd
 		a.showFormer(to, s.Stream)
 	case verdict != frame.Differs && a.withholds(to, s), verdict == frame.Gone && (a.mayYetVerify(to, s) || a.inheritsFor(to)):
 		return frame.Ahead
-	case toClient && verdict == frame.Gone && a.lacksSignatureIn(s.Stream, span):
+	case toClient && verdict == frame.Gone && a.lacksSignatureIn(s, span):
 		return frame.Ahead // so that the client brings one, and again if its firm's share is full
 	case toClient && !a.resident():
 		// The client has not heard that this witness's seat has moved. What never reached this
@@ -323,8 +325,12 @@ func (a *audit) giveVerdict(to charter.ID, s *frame.Sighting, verdict frame.Verd
 }
 
 // lacksSignatureIn reports whether a span is off a peer's line, and nothing here would make that peer answer for it.
-// A client forgets what it is told is gone.
-func (a *audit) lacksSignatureIn(stream chain.Stream, span frame.Span) bool {
+// A client forgets what it is told is gone. For a position that it reports alone, only the signature at that position will do.
+func (a *audit) lacksSignatureIn(s *frame.Sighting, span frame.Span) bool {
+	stream := s.Stream
+	if s.Alone {
+		span.Through = span.From
+	}
 	if !a.present() || a.over() || a.admittedLost(stream, span.From) {
 		return false
 	}

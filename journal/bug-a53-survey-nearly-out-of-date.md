@@ -1,0 +1,16 @@
+# A53: a lie was backdated to just after an old survey
+
+> **Current.** Calls wait for a new survey once the last is three quarters of `retention` old.
+
+**How it showed.** In an attack on [A26](bug-a26-survey-called-off.md). A client was idle for just under `retention`, and then called without waiting for a survey. The leader held its answer for two seconds, until what it had logged after the last survey was released.
+It signed a false result there, which left no trace.
+
+**Cause.** The survey had to be recent enough when the call began, and not when it was answered.
+
+**Fix** ([survey.go](../internal/session/survey.go)). A quarter of `retention` is left for the answer.
+
+**Test.** `TestBackdatedResultLeavesATraceJustBeforeASurveyIsOutOfDate`.
+
+**Cost.** A call waits one round trip after a somewhat shorter pause.
+
+**Limit.** An answer that is held for longer than that quarter, or until its call has ended, is a false message in released history: see [A5](bug-a5-backdated-lie.md).
