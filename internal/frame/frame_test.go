@@ -386,3 +386,11 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestSightingAloneIsReadAsSuch(t *testing.T) {
+	sent := &Report{Streams: []Sighting{{Stream: chain.Stream{Server: 1}, Positions: []uint64{7}, Digest: [8]byte{1}, Alone: true}}}
+	r, got := wire.NewReader(sent.append(nil, nil)), new(Report)
+	if got.read(r, nil); r.Done() != nil || !reflect.DeepEqual(got, sent) {
+		t.Fatalf("it is read as %+v (%v)", got, r.Err())
+	}
+}
