@@ -69,6 +69,7 @@ func newAudit(w *Witness, gate replica.Gate) *audit {
 	a.waiver, a.heardAt = w.charter().Roster(gate.Shard).Waiver(), w.World.Now()
 	a.choresAt = w.World.Now() + time.Duration(w.World.Random()%uint64(choresEvery)) // to spread the writes to disk
 	a.catching.seenAt, a.strays.audit = map[charter.ID]time.Duration{}, a
+	a.certifier.thirdMetAt = w.presence.now
 	w.challenges.add(a)
 	a.reseat()
 	return a

@@ -93,6 +93,7 @@ func (a *audit) catchUp(now time.Duration) {
 	c, first := &a.catching, a.inbox.first()
 	if a.present() && a.w.Reachable(a.third().server) {
 		c.thirdSeenAt, c.seenAt[a.third().server] = now, now
+		a.certifier.thirdMetAt = a.w.presence.now
 	}
 	if !a.w.Reachable(a.server) {
 		c.unreachableAt = now

@@ -48,6 +48,8 @@ type certifier struct {
 	lateUntil time.Duration
 	// keptSince is since when the verified log has been kept beyond a release, for the other witness; or 0.
 	keptSince time.Duration
+	// thirdMetAt is when the other witness was last in reach, or else when the audit began or was loaded.
+	thirdMetAt time.Duration
 	// postponedUntil is until when clients may come back with receipts that this witness has put off.
 	postponedUntil time.Duration
 	// unconfirmedSince is since when receipts in what is released have had to wait for their confirmation, or 0.
@@ -82,7 +84,21 @@ func (w *Witness) inTouch() bool {
 func (a *audit) maySign() bool {
 	c, self := a.w.charter(), a.w.Signer.Member
 	independent := c.Member(self).Firm != c.Member(a.server).Firm && c.MayRelease(a.shard.id, self)
-	return independent && !(a.present() && a.own().View().Waiting)
+	return independent && (!a.present() || !a.own().View().Waiting || a.signsWhileWaiting())
+}
+
+// signsWhileWaiting reports whether a witness that cannot join, as the third replica has been away for grace, may sign all the same.
+// That replica can resume only at a checkpoint which this witness has certified, so the server must keep all its log since the last.
+//
+// The witness must have joined before it restarted, and have replayed every entry since. It is then on the branch that it
+// would be following had it never restarted. One that is new, or has skipped, may have been set down on any branch.
+func (a *audit) signsWhileWaiting() bool {
+	if a.w.presence.now-a.certifier.thirdMetAt <= a.w.charter().Limits().Grace {
+		return false
+	}
+	own, runs := a.own(), a.verified.runs
+	hadJoined := own.End().Index > 0 && !own.View().Lost && !own.AwaitsEnactment()
+	return hadJoined && len(runs) > 0 && !slices.ContainsFunc(runs[1:], func(r *run) bool { return r.origin != joined })
 }
 
 func (a *audit) certify(batch *certificateBatch) {

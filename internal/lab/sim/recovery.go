@@ -516,11 +516,26 @@ func (r *recovery) checkTruncation() {
 			}
 			// A server that comes back empty and has no seat opens a stream that nobody audits, and adds nothing to it.
 			onlyOpened := p.lostDisk && !p.seated(at.shard) && r.closed[at] <= 2
+			if held := p.replicas[at.shard]; p.lostDisk && p.seated(at.shard) && held != nil && !held.View().CaughtUp {
+				checkpoints = afterOldLog(log)
+			}
 			if checkpoints[0].Position < r.closed[at] && !onlyOpened {
 				r.lacks(truncated, "%s still keeps shard %d from position %d, not %d", p, at.shard, checkpoints[0].Position, r.closed[at])
 			}
 		}
 	}
+}
+
+// afterOldLog leaves out the segments from before a blank opening whose own segment is dropped. They are the log
+// of an old disk, which does not grow, and which its holder must keep until it is refilled.
+func afterOldLog(log *storage.ShardLog) []storage.Checkpoint {
+	for _, o := range log.Openings {
+		next := slices.IndexFunc(log.Checkpoints, func(c storage.Checkpoint) bool { return c.Position >= o.Position() })
+		if o.Blank && next > 0 && log.Checkpoints[next].Position > o.Position() {
+			return log.Checkpoints[next:]
+		}
+	}
+	return log.Checkpoints
 }
 
 func (w *world) honestWitnesses(of seat) int {
