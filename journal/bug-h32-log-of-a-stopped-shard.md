@@ -1,17 +1,26 @@
-# H32: the log of a stopped shard grows without bound
+# H32: the log of a stopped shard grew without bound
 
-> **Current.** Open.
+> **Current.** Fixed where two replicas are up on their own disks. Open where none but the server itself is.
 
-**How it shows.** A shard waits, for a server that is down. Its other replicas log every call that they refuse, and their own requests to join, and drop none of it. In the end that fills the disk, which stops the server's other shards too.
+**How it showed.** A shard waited, for a server that was down. Its other replicas logged every call that they refused, and their own requests to join, and dropped none of it. In the end that fills the disk, which stops the server's other shards too.
 
-**The cause.** The fix of [H4](bug-h4-server-back-after-grace.md). The server that is away can resume only from a checkpoint that a holder has certified, and a holder that has not joined certifies none. So all since the last one is kept.
+**Cause.** The fix of [H4](bug-h4-server-back-after-grace.md). The server that is away can resume only from a checkpoint that a holder has certified, and a holder that had not joined certified none. So all since the last one was kept.
 
-**No fix was tried.** To drop it brings H4 back. To stop the growth, a replica with no leader would have to refuse calls without logging them, and even then a challenge can make it log. Or a holder would have to certify
-checkpoints before it has joined, when nothing has yet tied its replay to the third replica's.
+**Fix.** A holder that has not joined is distrusted because it may have been set down on a side branch. That is not so of one that had joined before its restart, and has replayed every entry since.
+It follows the very branch that it would follow had it never restarted. Such a witness now [certifies and releases](../internal/witness/certify.go), but only once the third replica has been out of reach for `grace`.
 
-Both were weighed again, and neither is safe. A call that gets no signed refusal is challenged, and the honest server is suspected until it has logged it. And a holder that has not joined may be on an old disk: a rogue could show it
-a branch from before its last commit with the absent server, which would then skip to that. In a scripted union the log grows by about 5 kB a minute with no calls, and about as fast with one caller. A client sends such a shard at most 20 calls a second.
+So nothing changes while honest servers reach each other within `grace`, which the promises about forks suppose. Beyond that, a witness that has joined does the same already. The witness may be on an old disk without knowing it.
+A fork can then undo unconfirmed writes with no proof, but it takes that disk, a rogue, and a third server that is away for a day. The model has always let such a witness certify (`signedBeforeRestart`), and at any time.
 
-**What to do.** `status` names the shard after half a minute, with its remedy. The log is truncated once the shard has a leader.
+**Still open.** If both other replicas are down, or the one that is up has lost its disk, no holder can vouch for a checkpoint. Three ways were weighed, and none was built.
 
-**Test.** `TestLogOfAStoppedShardStaysFlat` is marked as expected to fail.
+- *Resume from the outside witnesses' releases.* A rogue can have a side branch released a day ahead. After a power cut both honest replicas would skip to it, and a write could be undone with no proof.
+- *Refuse calls without logging them.* A call that gets no signed refusal is challenged, and must then be logged.
+- *Let a witness skip to a checkpoint whose state equals one that it has verified.* That is safe, but needs a hole in the log, and the state does change: by grants, amendments and a leader's tail.
+
+In a scripted union the log grows by about 5 kB a minute. A client sends such a shard at most 20 calls a second. `status` names the shard after half a minute, with its remedy.
+
+**Tests.** `TestLogOfAStoppedShardStaysFlat` and `TestWitnessThatWaitsSignsOnlyAfterGraceAndOnItsOwnDisk`. `TestLogOfALoneReplicaStaysFlat` is marked as expected to fail.
+The simulator's seed 1478 was blamed on this bug, but was [a mistake in its check](replaced-tests.md#the-check-of-truncation-counted-an-old-log).
+
+**Cost.** A stopped shard still keeps about two days' log. A witness that restarts waits for `grace` anew.

@@ -1,14 +1,28 @@
-# H34b: slow replicas keep no leader
+# H34b: slow replicas kept no leader
 
-> **Current.** Open.
+> **Current.** The waits of an election follow the measured round trip to the quicker peer.
 
-**How it shows.** With no rogue, in an attack on [H34](bug-h34-elections-spoilt-in-turn.md) under overload. Every message between replicas takes 0.7 s. A leader that is in office goes on serving.
-But once it has stepped down, term follows term for minutes, and calls are not answered. At 0.55 s a call waited up to 12 s.
+**How it showed.** With no rogue, in an attack on [H34](bug-h34-elections-spoilt-in-turn.md) under overload. Every message between replicas took 0.7 s. A leader that was in office went on serving.
+But once it had stepped down, term followed term for minutes, and calls were not answered.
 
-**Cause.** Not traced. It is not the pairing off, as it is worse without that. The waits of an election are fixed ([timers.go](../internal/server/timers.go)): a candidate stands again after at most 2.25 s, and its two round trips here take 2.8 s.
+**Cause.** Three waits were fixed, and shorter than a round trip. A candidate asked for pre-votes again before its votes had come, and so threw them away. The seats took turns 0.2 s apart, so votes split.
+And a new leader stepped down after ten heartbeats, a second, with no answer. The replicas then blamed each other for those terms.
 
-**No fix was tried.** Those waits should grow while elections fail, but a rogue can then run them up, which needs its own bound.
+**Fix.** A replica [times the answers](../internal/server/roundtrips.go) to its heartbeats and its requests for votes. After a new term begins it waits one and a half round trips, and as long again for each seat that comes before it.
+A leader's heartbeats are at least a quarter of a round trip apart. The quicker peer counts, so a rogue that answers late lengthens nothing. The first attempt after a leader is lost comes as soon as it did.
 
-**What to do.** Relieve the machines or the network.
+Waits that double with each failure were not chosen, since a rogue can cause failures.
 
-**Test.** `TestSlowReplicasElectALeader` is marked as expected to fail.
+| Each way | First read after the leader steps down | After it is switched off |
+|---|--:|--:|
+| 0.4 s | 3.9 s | 5.6 s |
+| 0.7 s | 6 to 11 s; it was 8 s to over a minute | 9 s; it was mostly over a minute |
+| 1 s | 8 s; it was 55 s or more | 15 s; it was 38 s or more |
+
+Those are five scripted unions each, and four before the fix.
+
+**Limits.** A round trip counts for at most 3 s. Once a call's four messages take longer than `patience`, followers depose the leader for being slow. And a rogue that answers quickly keeps the waits of two slow replicas as short as they were.
+
+**Tests.** `TestSlowReplicasElectALeader`, `TestTwoSlowReplicasElectALeaderThatLasts`, `TestRogueThatAnswersLateLengthensNoWait`.
+
+**Cost.** None where a round trip takes under 0.13 s. Among slower replicas a split vote is retried later, a leader that is cut off steps down later, and a transfer that fails refuses writes for longer: 7.5 s at most.

@@ -11,4 +11,4 @@ witness's release was not tried, as that witness may have been shown another bra
 
 **Tests.** `TestBugShardHangsAlthoughTheServerThatItWaitedForIsBack`.
 
-**Cost.** The log of a stopped shard grows, by its requests to join and by the calls that it refuses, until it has a leader.
+**Cost.** The log of a stopped shard grows, by its requests to join and by the calls that it refuses, until it has a leader. [H32](bug-h32-log-of-a-stopped-shard.md) bounds that in most cases.

@@ -32,7 +32,7 @@ A seed repeats only on one commit. With the fixes for L1 and L2, seeds 2,000,000
   its hint led to itself, for ever. `TestRestartedClientFindsAShardWhoseSeatsHaveChanged`.
 
 **What a wide search reports today.** About one seed in 800 fails, on a wait that the oracle does not excuse. At a1f544f four of 3,300 met [H66](bug-h66-silent-arbiter-after-a-lost-disk.md).
-Of seeds 1 to 1,500 at 5c47ece, in 1478 a replica that cannot join keeps its log, as in [H32](bug-h32-log-of-a-stopped-shard.md). In 990 a seat does not go home, as its server [keeps a copy that a waiver passed over](keeping-the-last-copy.md#what-it-costs).
+Of seeds 1 to 1,500 at 5c47ece, in 1478 a replica that cannot join keeps the log of its old disk, as it should. That was [the check's mistake](replaced-tests.md#the-check-of-truncation-counted-an-old-log). In 990 a seat does not go home, as its server [keeps a copy that a waiver passed over](keeping-the-last-copy.md#what-it-costs).
 None of those lost data or gave a wrong answer.
 
 **Tests.** `TestPromisesHoldInLongRuns`, `TestLongPromisesHoldInLongRuns`, and the planted bugs `any-snapshot-descends` and `plantsForLongRuns`.

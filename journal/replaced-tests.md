@@ -403,3 +403,11 @@ A client no longer goes on when nothing can be shown ([W2](bug-w2-a-shard-that-w
 | `TestAReplicaKnowsThePointsThatItHasPassed` | It demanded that a print expires. It now demands that it does not |
 | The tests that forge an offer | Its table has 32 more bytes, as every table now has |
 | `TestLookingUpRepliesIsPaidFor` | Its invented replies name the true print of their index |
+
+## The check of truncation counted an old log
+
+The simulator demands that an honest server drops the segments that it has closed. In seed 1478 at 3418b362 a holder came back on an old disk, opened blank, and was kept from joining by a rogue.
+It dropped its new segments as they were released. But it [must keep its old log](../internal/server/oldlog.go) until it is refilled, and the check took the start of that for the start of what it retains.
+The check now passes over the segments before a blank opening, if the server has lost a disk, holds the seat, has not caught up, and has dropped the segment of that opening. Of all later segments it demands the same as before.
+
+`TestLogOfAStoppedShardStaysFlat` has the same demand, and now also brings the absent server back and reads the data.

@@ -64,6 +64,7 @@ type peerReplica struct {
 	feeding
 	returning    returning
 	sent         watched
+	stopwatch    stopwatch
 	lagging      lagging
 	leftOut      leftOut
 	elections    elections

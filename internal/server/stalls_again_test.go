@@ -294,7 +294,7 @@ func TestHeldConfirmationOutlastsARestartOfItsWitness(t *testing.T) {
 
 // No rogue. Every message takes 0.7 s, as among machines that are overloaded, and the leader steps down.
 func TestSlowReplicasElectALeader(t *testing.T) {
-	knownbug.Open(t, "H34b", "have elected no leader that serves")
+	t.Parallel()
 	u := newUnion(t, longRetention)
 	u.delay(70*moment, func(_, _ charter.ID, f frame.Frame) bool { return is[*frame.Parcel](f) || isCall(f) })
 	u.get()
@@ -317,4 +317,39 @@ func TestReadsDoNotProlongATransfer(t *testing.T) {
 	u.await(time.Second, "the leader gives up the transfer", func() bool { return !u.view(0).Transferring })
 	u.put("other", "v")
 	u.expectTruth()
+}
+
+// Only two are left, and their votes split unless one waits for the other for longer than a message takes.
+func TestTwoSlowReplicasElectALeaderThatLasts(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.delay(time.Second, func(_, _ charter.ID, f frame.Frame) bool { return is[*frame.Parcel](f) || isCall(f) })
+	u.switchOff(0)
+	if !u.servesWithin(promised/3, readTheKey) {
+		t.Fatalf("two honest replicas have elected no leader that serves\n%s", u)
+	}
+	term := u.view(1).Term
+	for range 5 {
+		u.run(time.Second)
+		u.expectTruth()
+	}
+	if u.view(1).Term != term {
+		t.Fatalf("the leader of term %d has not lasted\n%s", term, u)
+	}
+}
+
+// The rogue answers the leader as late as counts. That must not lengthen the waits of two replicas that are quick.
+func TestRogueThatAnswersLateLengthensNoWait(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.delay(maxRoundTrip-moment, func(from, _ charter.ID, f frame.Frame) bool { return from == u.seats[2] && is[*frame.Parcel](f) })
+	s := u.shard(0)
+	s.logEvent(replica.Tick, 0)
+	u.await(promised, "the rogue's answer is timed", func() bool { return s.peerAt(2).stopwatch.last > maxRoundTrip/2 })
+	if took := s.roundTrip(u.now); took > campaignStep/2 {
+		t.Fatalf("it allows %v for a round trip", took)
+	}
+	if stepDown(s); !u.servesWithin(2*time.Second, readTheKey) {
+		t.Fatalf("two quick replicas have elected no leader within two seconds\n%s", u)
+	}
 }

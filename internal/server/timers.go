@@ -101,6 +101,9 @@ const (
 	desperate       = 5 * time.Second // without a leader; then even a suspect will do
 )
 
+// maxRoundTrip is the slowest answer that the waits of an election allow for: roundtrips.go.
+const maxRoundTrip = 3 * time.Second
+
 // Stopping: leave.go.
 const (
 	passLeadEvery = 400 * time.Millisecond
