@@ -327,7 +327,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h66-silent-arbiter-after-a-lost-disk.md](bug-h66-silent-arbiter-after-a-lost-disk.md): open; the price of L27's fix.
 - [bug-h67-restore-from-disks-far-apart.md](bug-h67-restore-from-disks-far-apart.md): an old copy could not tell a much newer disk from a fork, and the shard stopped.
 - [bug-h69-a-point-from-the-future.md](bug-h69-a-point-from-the-future.md): a point that is borne out late was held against calls that began earlier.
-- [bug-h70-two-empty-disks-beside-an-exposed-server.md](bug-h70-two-empty-disks-beside-an-exposed-server.md): open; `status` takes that loss for a failed election.
+- [bug-h70-two-empty-disks-beside-an-exposed-server.md](bug-h70-two-empty-disks-beside-an-exposed-server.md): `status` took that loss for a failed election.
 - [bug-h90-passed-over-copy-keeps-a-seat-away.md](bug-h90-passed-over-copy-keeps-a-seat-away.md): open; a server that keeps a copy for the firms takes no seat of that shard.
 - [bug-h34-elections-spoilt-in-turn.md](bug-h34-elections-spoilt-in-turn.md): when terms keep ending, each replica heeds one peer at a time.
 - [bug-h36-last-commit-of-a-run-dropped.md](bug-h36-last-commit-of-a-run-dropped.md): a witness gave up reads that it had replayed and committed, when their server lost its disk.

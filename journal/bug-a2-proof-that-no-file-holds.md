@@ -20,6 +20,7 @@ whose clients do their worst, none had over 10 MB, 12,000 proof nodes or 30,000 
 With 4,096 moves beside it, a segment would have to be held to 7.2 MB. We tried closing segments after half as many keys. An honest one in that shard still took 7.2 MB, since its last step can commit a whole tail of writes.
 A bound with no room would let a rogue's clients keep an honest server from answering a challenge, which is worse. Room would take a shorter tail too, and so fewer writes under way.
 Nor can proofs alone be held to 8 MiB, while answers may be longer. In such a shard a rogue would then lie in its longest segments, and no proof of that would count.
+Nor would it help to refuse only what is padding, such as proof nodes that the replay does not read. A rogue can invent a first checkpoint over as deep a trie as it likes, and every node is then needed.
 
 With it, an overdue challenge stays in the store across a start. It was dropped until it was overdue again, so two quick restarts forgot a suspicion.
 

@@ -1,15 +1,15 @@
-# H70: two empty disks beside an exposed server show as a failed election
+# H70: two empty disks beside an exposed server showed as a failed election
 
-> **Current.** Open. The shard is right to wait, but `status` gives the wrong reason.
+> **Current.** The replicas give the reason `lost`, and `status` calls the shard `empty`.
 
-**How it shows.** One of a shard's servers is exposed, and the other two start on empty disks. The shard serves nothing. `status` gives the reason `election`, advises restarts, which cannot help, and has no `needed_amendment`.
+**How it showed.** One of a shard's servers was exposed, and the other two started on empty disks. The shard was right to serve nothing. But `status` gave the reason `election`, and advised restarts, which cannot help.
 
-**Cause.** Nobody hears the exposed server, so neither empty replica is shown a signature of its own, and neither knows that it has lost data. Each says only that it is empty, and has no majority ([stalls.go](../internal/server/stalls.go)).
-The gateway calls a shard `empty` only if all three holders say so ([shards.go](../internal/gateway/shards.go)).
+**Cause.** Nobody hears the exposed server, so neither empty replica was shown a signature of its own, and neither knew that it had lost data. Asked whether it could vote for any log that it sees, each looked at its floor,
+and forgot that it votes for no empty log. And the gateway called a shard `empty` only if all three holders said so.
 
-**How it might be mended.** An empty replica that may not found the shard could give the reason `lost` if each peer is empty too, or is exposed or evicted. Or the gateway could count such a server among the empty ones.
-Neither has been tried. The advice needs care, as the only copy that is left is a rogue's.
+**Fix.** A replica [applies that rule too](../internal/server/stalls.go) when it gives its reason. The gateway [counts a holder that is exposed or evicted](../internal/gateway/shards.go) as having no log, if both others say that they have none.
+So the advice is that for [three empty logs](../docs/operations.md#three-logs-are-empty), with a warning to keep that server's disk. A plain waiver would not help, so `needed_amendment` names one only if a former holder has a copy.
 
-**What to do.** Keep the exposed server's disk, and go on as if [three logs were empty](../docs/operations.md#three-logs-are-empty).
+**Tests.** `TestStatusNamesALossBesideAnExposedServer`, `TestTwoEmptyLogsBesideAnExposedServerMakeAShardEmpty`.
 
-**Test.** `TestStatusNamesALossBesideAnExposedServer`, which is expected to fail. It demands the first of those two ways.
+**Cost.** None. Nobody votes or erases anything sooner.

@@ -96,6 +96,8 @@ func emptyRemedy(list []gateway.Trouble) string {
 	return `
 A shard with no log on any of its three servers refuses every call.
   - If those servers had data, stop all three, and check their --data and their volumes.
+  - If one of the three is exposed or evicted, its log counts for nothing here, but may
+    be the last copy. Keep its disk.
   - If the union is new and holds no record yet, ledgerwatch init was left out. Stop
     every server, delete their data directories, and run it on each before starting it.
   - If a former holder has a copy, start it, and a waiver that seats it is named below.

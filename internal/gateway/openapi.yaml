@@ -466,7 +466,7 @@ components:
           description: How many shards are in each condition. A seat is missing if its server is exposed, evicted or unreachable.
           required: [empty, lost, down, leaderless, waiting, arbiter, short, moving]
           properties:
-            empty: {type: integer, description: "None of its three replicas has a log, and it is not being founded."}
+            empty: {type: integer, description: "None of its three replicas has a log, unless one that is exposed or evicted, and it is not being founded."}
             lost: {type: integer, description: "So many replicas have lost data that the shard waits for an amendment, or it has gone back behind what this gateway was told."}
             down: {type: integer, description: Two or three seats are missing.}
             leaderless: {type: integer, description: "It has had no leader for half a minute, whatever the cause."}

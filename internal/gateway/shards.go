@@ -17,7 +17,7 @@ type Condition string
 // The conditions. A seat is missing if its server is exposed or evicted, or does
 // not answer this gateway.
 const (
-	Empty      Condition = "empty"      // none of its three replicas has a log, and it is not being founded
+	Empty      Condition = "empty"      // no replica has a log, unless one that is exposed or evicted, and it is not being founded
 	Lost       Condition = "lost"       // so many replicas have lost data that it takes an amendment to go on
 	Down       Condition = "down"       // two or three seats are missing
 	Leaderless Condition = "leaderless" // it has had no leader for half a minute, whatever the cause
@@ -89,7 +89,9 @@ func diagnose(c *charter.Charter, servers []client.ServerStatus, rollbacks ...cl
 	}
 	for _, shard := range emptyShards(c, servers) {
 		for _, id := range c.Seats(shard) {
-			note(Empty, id, shard)
+			if !slices.Contains(missing[shard], id) {
+				note(Empty, id, shard)
+			}
 		}
 	}
 	for shard, stalled := range stalledShards(c, servers) {
@@ -125,27 +127,36 @@ func diagnose(c *charter.Charter, servers []client.ServerStatus, rollbacks ...cl
 	return counts, troubles
 }
 
-// emptyShards returns the shards whose three holders each say that they have no log, unless two of them may start it.
+// emptyShards returns the shards whose holders each say that they have no log, unless two of them may start it.
+// One of the three may instead be exposed or evicted, since nobody would take its log, whatever it says.
 func emptyShards(c *charter.Charter, servers []client.ServerStatus) (shards []charter.Shard) {
-	said := map[charter.Shard]map[charter.ID]bool{} // whether each is a founder
+	empty, founders, out := map[charter.Shard]int{}, map[charter.Shard]int{}, map[charter.Shard]int{}
 	for _, s := range servers {
-		for _, e := range s.Empty {
-			if _, holds := c.SeatOf(e.Shard, s.ID); !holds {
-				continue
+		for _, shard := range c.ShardsOf(s.ID) {
+			said, isEmpty := saidEmpty(&s, shard)
+			if isOut(c, &s) {
+				out[shard]++
+			} else if isEmpty {
+				empty[shard]++
+				if said.Founder {
+					founders[shard]++
+				}
 			}
-			if said[e.Shard] == nil {
-				said[e.Shard] = map[charter.ID]bool{}
-			}
-			said[e.Shard][s.ID] = e.Founder
 		}
 	}
-	for shard, holders := range said {
-		all := len(holders) == charter.Seats
-		if maps.DeleteFunc(holders, func(_ charter.ID, founder bool) bool { return !founder }); all && len(holders) < 2 {
+	for shard, n := range empty {
+		if n >= 2 && n+out[shard] == charter.Seats && founders[shard] < 2 {
 			shards = append(shards, shard)
 		}
 	}
 	return shards
+}
+
+func saidEmpty(s *client.ServerStatus, shard charter.Shard) (client.EmptyLog, bool) {
+	if i := slices.IndexFunc(s.Empty, func(e client.EmptyLog) bool { return e.Shard == shard }); i >= 0 {
+		return s.Empty[i], true
+	}
+	return client.EmptyLog{}, false
 }
 
 // ShardsIn returns the shards that are in a condition.
@@ -189,7 +200,7 @@ func waiverForKeptCopies(c *charter.Charter, servers []client.ServerStatus, lost
 func allBehind(c *charter.Charter, shard charter.Shard, servers []client.ServerStatus) bool {
 	behind := 0
 	for _, s := range servers {
-		isEmpty := slices.ContainsFunc(s.Empty, func(e client.EmptyLog) bool { return e.Shard == shard })
+		_, isEmpty := saidEmpty(&s, shard)
 		if _, holds := c.SeatOf(shard, s.ID); holds && (isEmpty || slices.Contains(s.Behind, shard)) {
 			behind++
 		}

@@ -203,3 +203,27 @@ func TestRemedyForLogsThatDifferReplacesNoLeaderAfterARestore(t *testing.T) {
 		t.Errorf("the remedy is %q", remedy)
 	}
 }
+
+func TestTwoEmptyLogsBesideAnExposedServerMakeAShardEmpty(t *testing.T) {
+	c, _ := chartertest.New(4, 4, 1, 1)
+	seats := c.Seats(0)
+	empty := func(seat int) client.ServerStatus {
+		stall := client.Stall{For: time.Minute, Cause: frame.EntriesLost, Damaged: true}
+		return client.ServerStatus{ID: seats[seat], Reachable: true, Empty: []client.EmptyLog{{}}, Stalls: []client.Stall{stall}}
+	}
+	exposed := client.ServerStatus{ID: seats[0], Reachable: true, State: "exposed"}
+	counts, troubles := diagnose(c, []client.ServerStatus{exposed, empty(1), empty(2)})
+	saidOfIt := slices.ContainsFunc(troubles, func(t Trouble) bool { return t.Condition == Empty && t.Server == c.Member(seats[0]).Name })
+	if counts[Empty] != 1 || counts[Leaderless] != 0 || saidOfIt || neededAmendment(troubles) != "" {
+		t.Errorf("counts %v, troubles %v", counts, troubles)
+	}
+	for name, servers := range map[string][]client.ServerStatus{
+		"one has a log":   {exposed, empty(1), {ID: seats[2], Reachable: true}},
+		"one is down":     {{ID: seats[0]}, empty(1), empty(2)},
+		"two are exposed": {exposed, empty(1), {ID: seats[2], State: "exposed"}},
+	} {
+		if counts, _ := diagnose(c, servers); counts[Empty] != 0 {
+			t.Errorf("%s, and the shard is called empty", name)
+		}
+	}
+}

@@ -7,7 +7,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
@@ -62,7 +61,7 @@ func TestAPointFromTheFutureHasNoSoundShardRefused(t *testing.T) {
 
 // Seat 0 is exposed, and the other two then lose their disks. No restart and no election can help.
 func TestStatusNamesALossBesideAnExposedServer(t *testing.T) {
-	knownbug.Open(t, "H70", "the replicas give the causes [7 7 7], not 1")
+	t.Parallel()
 	u := paidUnion(t, 4, noMoves)
 	u.deliver(u.seats[0], u.seats[1], &frame.Tip{Authenticator: u.invent(0, u.head(0).Position)})
 	u.expectProof()
@@ -73,6 +72,14 @@ func TestStatusNamesALossBesideAnExposedServer(t *testing.T) {
 	}
 	u.expectNoRead()
 	u.expectStall(frame.EntriesLost)
+
+	// The last of the remedies that status gives makes the shard serve.
+	u.markLost(1)
+	u.markLost(2)
+	u.amend(u.newest().Waiver(0, u.seats))
+	u.startClient(8)
+	u.put(theKey, truth)
+	u.expectTruth()
 }
 
 // A follower holds relayed writes while there is no leader. One had been applied before, and the other's caller has gone on to a later write.

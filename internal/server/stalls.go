@@ -98,5 +98,6 @@ func (s *shard) nobodyReachesFloor() bool {
 }
 
 func (s *shard) mayVoteFor(r *replica.Replica) bool {
-	return r.Satisfies(s.replica) && !s.fallsShort(r.End().Index)
+	end := r.End().Index
+	return r.Satisfies(s.replica) && !s.fallsShort(end) && (end > 0 || s.mayFound())
 }
