@@ -38,13 +38,7 @@ func (s *Session) Learn(other *charter.Charter) error {
 // amended follows the seats that have moved.
 func (s *Session) amended() {
 	c := s.charter()
-	for _, v := range s.servers {
-		for _, q := range v.queues {
-			if h := s.shards[q.sighted.stream.Shard]; h != nil && h.seats != c.Seats(h.id) {
-				s.noteUnseated(q)
-			}
-		}
-	}
+	s.noteUnseated()
 	for _, h := range s.shards {
 		if h != nil {
 			h.seats = c.Seats(h.id)

@@ -68,6 +68,7 @@ type heldParcel struct {
 type heldReceipt struct {
 	parcel        *heldParcel
 	at            time.Duration // when it came
+	calledAt      time.Duration // when its call began, or 0 if that is not known
 	point         int
 	position      uint64
 	hash          wire.Hash

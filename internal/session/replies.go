@@ -116,7 +116,8 @@ func (s *Session) replied(bringer charter.ID, p *frame.Parcel, h *heldReceipt) {
 	if item.Ack != nil {
 		h.countersigner, h.signers = item.Ack.Authenticator.Stream.Server, signersOf(bringer, p, i)
 	}
-	s.noteSequel(c, reply, h)
+	h.calledAt = c.startedAt
+	s.noteSequel(reply, h)
 	c.shard.noteLandmark(landmarkIn(p, i))
 	s.spot(p, i)
 	if c.shard.down {

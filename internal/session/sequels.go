@@ -5,6 +5,7 @@ import (
 	"maps"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -21,12 +22,33 @@ type unsure struct {
 	rereading bool
 }
 
-// noteUnseated is called when a shard's seats have changed, so that the callers' own next calls can serve.
-func (s *Session) noteUnseated(q *queue) {
-	c, shard := s.charter(), q.sighted.stream.Shard
-	for _, h := range q.held {
+// noteUnseated is called as the client learns that seats have changed, so that the callers' own calls can serve as sequels.
+func (s *Session) noteUnseated() {
+	c := s.charter()
+	s.eachReseated(func(shard charter.Shard, h *heldReceipt) {
 		if h.sequel == nil && h.signers.mayHaveLeft(c, shard, c.Roster(shard).Number) {
 			s.awaitSequel(h)
+		}
+	})
+	if len(s.ledger.unsure) == 0 {
+		return
+	}
+	s.eachReseated(func(_ charter.Shard, h *heldReceipt) {
+		if reply, err := replica.ParseReply(h.entry); err == nil && !h.missed {
+			s.noteSequel(reply, h)
+		}
+	})
+}
+
+// eachReseated visits the receipts of the shards whose new seats the client has yet to follow.
+func (s *Session) eachReseated(visit func(charter.Shard, *heldReceipt)) {
+	for _, v := range s.servers {
+		for _, q := range v.queues {
+			if shard := s.shards[q.sighted.stream.Shard]; shard != nil && shard.seats != s.charter().Seats(shard.id) {
+				for _, h := range q.held {
+					visit(shard.id, h)
+				}
+			}
 		}
 	}
 }
@@ -42,17 +64,19 @@ func (s *Session) awaitSequel(h *heldReceipt) (key []byte, u *unsure) {
 	return key, u
 }
 
-// noteSequel holds an accepted result against those on its key that came before its call began.
-func (s *Session) noteSequel(c *call, reply *replica.Reply, sequel *heldReceipt) {
+// noteSequel holds an accepted result against those on its key that had come when its call began.
+func (s *Session) noteSequel(reply *replica.Reply, sequel *heldReceipt) {
 	u := s.ledger.unsure[string(reply.Request.Key)]
-	if u == nil || !sequel.accepted {
+	if u == nil || !sequel.accepted || sequel.calledAt == 0 {
 		return
 	}
 	for h, earlier := range u.held {
-		if h.at < c.startedAt && findsUnchanged(reply, earlier) {
+		switch {
+		case h == sequel || h.at > sequel.calledAt:
+		case findsUnchanged(reply, earlier):
 			h.sequel = sequel
 			delete(u.held, h)
-		} else if h.at < c.startedAt && reply.Heads != nil {
+		case reply.Heads != nil:
 			h.stale = true
 			delete(u.held, h)
 		}
