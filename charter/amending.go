@@ -31,7 +31,7 @@ func (c *Charter) apply(a *Amendment) (*Charter, error) {
 		return nil, fmt.Errorf("give it from 1 to %d changes, of at most %d bytes in all", MaxServers, MaxAmendment)
 	}
 	next.members, next.servers, next.clients = slices.Clone(c.members), c.Servers(), c.Clients()
-	next.firms = slices.Clone(c.firms)
+	next.firms, next.replaced = slices.Clone(c.firms), map[Shard]uint64{}
 	next.named, next.withKey = maps.Clone(c.named), maps.Clone(c.withKey)
 
 	r := &amending{Charter: &next, taken: claims{}, heirs: map[ID]ID{}, waived: map[Shard][Seats]ID{}, counted: map[Shard][]ID{}}
@@ -45,6 +45,9 @@ func (c *Charter) apply(a *Amendment) (*Charter, error) {
 		if err := r.make(ch); err != nil {
 			return nil, fmt.Errorf("change %d (%q): %w", i+1, ch.Kind, err)
 		}
+	}
+	if r.restores {
+		next.restoredAt = next.Version()
 	}
 	for s := 0; r.restores && s < r.shards; s++ {
 		r.waived[Shard(s)] = cmp.Or(r.waived[Shard(s)], c.Home(Shard(s)))

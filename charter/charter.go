@@ -90,6 +90,8 @@ type Charter struct {
 	signed           []byte  // the last amendment
 	layout           *layout // shared by versions that do not differ in it
 	restoredTo       time.Time
+	restoredAt       int              // the version of the last restore
+	replaced         map[Shard]uint64 // the rosters that the last amendment's waivers are meant to replace
 	countsOn         map[Shard][]ID
 	rosters
 }

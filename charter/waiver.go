@@ -99,7 +99,8 @@ func (r *amending) waive(ch Change) error {
 		}
 		r.counted[ch.Shard] = append(r.counted[ch.Shard], id)
 	}
-	_, err := ch.replaced()
+	replaced, err := ch.replaced()
+	r.replaced[ch.Shard] = replaced
 	return err
 }
 

@@ -60,6 +60,7 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 - [receipts-after-moves.md](receipts-after-moves.md): confirming a receipt that no stream leads to any more.
 - [upgrades.md](upgrades.md): switching the rules of a running union, and changing its firms.
 - [third-signature.md](third-signature.md): why a move needs a third server's signature.
+- [doubts.md](doubts.md): who must be heard when a move may have been forgotten, and why that is enough.
 - [coming-back.md](coming-back.md): a firm returns at peak load: skip first, backfill later, and the numbers.
 - [catching-up-again.md](catching-up-again.md): a witness that is behind, now that its replica waits for it.
 - [who-audits.md](who-audits.md): replicas as witnesses, and a feed of inputs.
@@ -173,10 +174,13 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l24-lost-branch-again.md](bug-l24-lost-branch-again.md): L24 and L25; two ways round the fix of L17.
 - [bug-l26-branch-of-a-lost-disk.md](bug-l26-branch-of-a-lost-disk.md): under a waiver a rogue brought back a branch whose only witness has lost its disk.
 - [bug-l18-waiver-elects-a-fork.md](bug-l18-waiver-elects-a-fork.md): under a waiver a rogue's fork was elected, and the honest replica gave its confirmed writes up.
-- [bug-l27-a-forgotten-move.md](bug-l27-a-forgotten-move.md): a signer of a move loses its disk, and comes back on the other side of a fork. Open for a disk that goes back unseen.
+- [bug-l27-a-forgotten-move.md](bug-l27-a-forgotten-move.md): a signer of a move loses its disk, and comes back on the other side of a fork.
 - [bug-l40-doubt-ends-too-soon.md](bug-l40-doubt-ends-too-soon.md): writes that waited for a forgotten move were confirmed once it was learnt.
-- [bug-l41-new-arbiter-ends-a-doubt.md](bug-l41-new-arbiter-ends-a-doubt.md): open; a new arbiter says that it knows of no move, though the old one approved one.
-- [bug-l42-waiver-ends-a-doubt.md](bug-l42-waiver-ends-a-doubt.md): open; a waiver lets a side that has missed a move confirm again.
+- [bug-l41-new-arbiter-ends-a-doubt.md](bug-l41-new-arbiter-ends-a-doubt.md): a doubt waits until the former arbiter has handed over.
+- [bug-l42-waiver-ends-a-doubt.md](bug-l42-waiver-ends-a-doubt.md): no waiver ends a doubt.
+- [bug-l46-waiver-leaves-out-the-signer.md](bug-l46-waiver-leaves-out-the-signer.md): a waiver that leaves out a holder begins one.
+- [bug-l47-former-arbiter-forgets.md](bug-l47-former-arbiter-forgets.md): an arbiter in doubt passes no move on.
+- [bug-l48-machine-goes-back-with-its-memory.md](bug-l48-machine-goes-back-with-its-memory.md): open; a snapshot of memory has the stamp too.
 - [bug-l43-remedy-replaces-the-newest-disk.md](bug-l43-remedy-replaces-the-newest-disk.md): after a restore, `status` had the firms replace the disk with the latest writes.
 - [bug-l32-close-on-a-failing-disk.md](bug-l32-close-on-a-failing-disk.md): a client that was closed on a failing disk deleted receipts that it had failed to write again.
 - [bug-l34-restore-elects-a-fork.md](bug-l34-restore-elects-a-fork.md): at a restore both honest copies gave way to a rogue's fork.
@@ -237,15 +241,8 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-a27-long-invented-run.md](bug-a27-long-invented-run.md): the rogue chooses how long a trace takes. Open.
 - [bug-a38-displaced-process-taken-for-a-liar.md](bug-a38-displaced-process-taken-for-a-liar.md): only a result with no acknowledgement at all counts as backdated.
 - [bug-a39-lie-before-a-true-reply.md](bug-a39-lie-before-a-true-reply.md): a client hands over every result that lacks a second signature before it gives it up.
-<<<<<<< HEAD
 - [bug-a48-proof-leaves-after-a-revocation.md](bug-a48-proof-leaves-after-a-revocation.md): a proof that waited for a sync still went to a client that was revoked meanwhile.
-=======
-- [bug-a50-invented-versions-merged.md](bug-a50-invented-versions-merged.md): a firm with the right to a key could crowd out its true history.
 - [bug-a51-fetch-spreads-after-a-silence.md](bug-a51-fetch-spreads-after-a-silence.md): servers that were silent for three seconds were taken to be gone.
-- [bug-a52-revoked-client-guesses.md](bug-a52-revoked-client-guesses.md): a witness's verdict told whether a made-up reply was true.
-- [bug-a53-survey-nearly-out-of-date.md](bug-a53-survey-nearly-out-of-date.md): a rogue held its answer back until the position was released.
-- [bug-a54-false-refusal-in-a-gone-span.md](bug-a54-false-refusal-in-a-gone-span.md): what a client did not accept is given up one by one.
->>>>>>> 76d0cd82 (session, witness: a refusal of a gone span is compared by itself; four more holes in earlier fixes)
 
 **Crashes (C)**
 
@@ -260,12 +257,8 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-c12-lists-in-a-charter.md](bug-c12-lists-in-a-charter.md): whatever stands in a list is counted, and not only objects.
 - [bug-c13-no-restart-after-a-signal.md](bug-c13-no-restart-after-a-signal.md): systemd takes SIGPIPE and SIGHUP for a clean end.
 - [bug-c16-overlapping-trails.md](bug-c16-overlapping-trails.md): inherited trails may overlap only so much.
-<<<<<<< HEAD
 - [bug-c28-answer-written-while-encoded.md](bug-c28-answer-written-while-encoded.md): a data race, on an answer that was asked for again.
-=======
-- [bug-c25-room-between-trails.md](bug-c25-room-between-trails.md): the gap between two trails counted as room.
 - [bug-c26-result-without-its-value.md](bug-c26-result-without-its-value.md): a leader could fill a client's memory with copies of one true result.
->>>>>>> 76d0cd82 (session, witness: a refusal of a gone span is compared by itself; four more holes in earlier fixes)
 
 **Hangs and other broken promises (H)**
 
@@ -322,7 +315,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h60-loss-that-a-rogue-denies.md](bug-h60-loss-that-a-rogue-denies.md): a sound replica says that both its peers have lost data.
 - [bug-h61-checkpoint-ends-a-candidacy.md](bug-h61-checkpoint-ends-a-candidacy.md): a candidate forgets at a checkpoint that it stands, and any client can bring one on.
 - [bug-h34b-slow-replicas-keep-no-leader.md](bug-h34b-slow-replicas-keep-no-leader.md): with round trips of 1.4 s, term followed term. The waits of an election now follow the round trip.
-- [bug-h64-feigned-doubt.md](bug-h64-feigned-doubt.md): open; a leader has its honest followers withhold their confirmations.
+- [bug-h64-feigned-doubt.md](bug-h64-feigned-doubt.md): followers ask the arbiter themselves about a leader's doubt.
 - [bug-h65-receipts-wait-for-lost-versions.md](bug-h65-receipts-wait-for-lost-versions.md): a witness waited for a gap in its history that nobody could fill.
 - [bug-h66-silent-arbiter-after-a-lost-disk.md](bug-h66-silent-arbiter-after-a-lost-disk.md): open; the price of L27's fix.
 - [bug-h67-restore-from-disks-far-apart.md](bug-h67-restore-from-disks-far-apart.md): an old copy could not tell a much newer disk from a fork, and the shard stopped.

@@ -1,15 +1,24 @@
-# H66: after a lost disk, a silent arbiter stops confirmations and moves
+# H66: after a reboot or a lost disk, a silent arbiter stops confirmations and moves
 
-> **Current.** Open. The fix of [L27](bug-l27-a-forgotten-move.md) caused it, and was kept, since that bug lost confirmed writes.
+> **Current.** Open. It is the price of [the rule](doubts.md) that keeps confirmed writes. No fix is possible in a union of four firms. For six or more, one is left to try.
 
 **How it showed.** Four of 3,300 seeds of the simulator, at a1f544f. In seed 21778 a replica lost its disk, and the shard's arbiter was a rogue that had fallen silent. The shard served, and confirmed nothing.
 In seeds 21668, 2000218 and 2000428 a waiver came after the loss, and the server that had lost its disk was then to leave. It did not approve its move, so the shard stayed on two copies.
 
-**The cause.** A server that has lost its disk asks the arbiter whether it has forgotten a move, and waits for the answer for up to `grace`. A later waiver ends that wait for a replica, but not for a leaver's approval.
+**The cause.** A server that may have forgotten a move waits for the word of one that would know, for up to `grace`. Since L27 was mended, a reboot begins that wait too, and no waiver ends it.
 
-**What was tried.** With the leaver's wait taken out, those three seeds pass, but L27 is back for a leaver. To end it at a later waiver would be narrower. That was not done, because a waiver
-that ends a replica's wait is itself unsafe (L42). The two need one rule.
+**Why it cannot go.** Take four firms, with the servers A, B, C and X, and two histories.
 
-**What to do.** `status` names the arbiter. Start it, or sign a waiver once all servers can reach each other.
+1. X is a rogue, and falls silent. C is cut off for a while, and B loses its disk, or only its power. Nothing has moved.
+2. A is the rogue. While C is cut off, A and B give its seat to X, which approves, and writes are confirmed. Then X is cut off, and B comes back empty, or on an image from before the move. A shows B and C just what it does in the first history.
 
-**Test.** `TestSilentArbiterHoldsUpNoConfirmationAfterALostDisk`, which is expected to fail. The simulator does not excuse this, so a search of many seeds reports it.
+B, C, the clients and the three firms that could sign an amendment see the same in both. If they confirm a write in the first they do so in the second, where it hides confirmed ones.
+Likewise if B approves its own removal. So they must wait until X speaks, or until `grace` has ruled out the second history.
+
+**What was done.** A crash of the process begins no wait, and a wait that has ended does not begin again with the next one. A former arbiter hands over as soon as it is replaced. A leaver that has joined needs no new answer after a waiver.
+In larger unions [more witnesses could store each move](doubts.md#what-we-did-not-build).
+
+**What to do.** `status` names the arbiter. Start it, and any holder that has been down since the arbiter's own last reboot.
+
+**Tests.** `TestSilentArbiterHoldsUpNoConfirmationAfterALostDisk` is expected to fail. `TestOnlyAPowerCutMakesAReplicaWaitForItsArbiter` holds the wait to its bounds.
+The simulator demands that such a shard serves and names the server, has that server speak, and then demands all the rest ([replaced-tests.md](replaced-tests.md#waits-for-a-silent-arbiter)).

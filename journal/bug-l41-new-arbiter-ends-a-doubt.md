@@ -1,15 +1,14 @@
-# L41: a new arbiter answers for moves that it never saw
+# L41: a new arbiter answered for moves that it never saw
 
-> **Current.** Open. A fix is left to try.
+> **Current.**
 
-**How it shows.** As [L27](bug-l27-a-forgotten-move.md), with an empty disk: B has forgotten a move, and serves with the rogue and the leaver. The firms drain the arbiter, which is out of their reach, and that side hears of it.
-Within a second it confirms writes on a branch that lacks confirmed ones.
+**How it showed.** As [L27](bug-l27-a-forgotten-move.md), with an empty disk: B has forgotten a move, and serves with the rogue and the leaver. The firms drain the arbiter, which is out of their reach, and that side hears of it.
+Within a second it confirmed writes on a branch that lacks confirmed ones.
 
-**Cause.** B asks only the present arbiter. The one that approved the move is a former one, and its successor knows nothing of that.
+**Cause.** B asked only the present arbiter. The one that approved the move was a former one. And an arbiter that knew itself replaced still answered a holder that did not.
 
-**Left to try.** A new arbiter approves nothing until the old one hands over, or for `grace`. It should answer by the same rule, asking the old one in turn. But an arbiter is mostly replaced because it is dead,
-so for a day after that any lost disk in its shards would stop their confirmations. That has not been built.
+**Fix.** A doubt also waits until each former arbiter [has handed over](doubts.md), and an answer counts only between two servers that know the same amendments.
 
-**Meanwhile.** While `status` says that a shard waits for its arbiter, and that server may be running behind a partition, mend the network first.
+**Cost.** For `grace` after a dead arbiter is evicted, a reboot or a lost disk in its shards stops their confirmations.
 
-**Test.** `TestNewArbiterVouchesForNoRosterThatTheOldOneHasEnded`, which is expected to fail.
+**Tests.** `TestNewArbiterVouchesForNoRosterThatTheOldOneHasEnded`, `TestArbiterThatIsReplacedEndsNoDoubtOfAReplicaThatHasNotHeardSo`, `TestFormerArbiterIsNotNeededOnceItHasHandedOver`.

@@ -1,15 +1,15 @@
-# L42: a waiver that misses a move hides confirmed writes
+# L42: a waiver that missed a move hid confirmed writes
 
-> **Current.** Open. A fix is left to try.
+> **Current.**
 
-**How it shows.** As [L27](bug-l27-a-forgotten-move.md), with an empty disk: B has forgotten a move, and serves with the rogue and the leaver. `status` there says that the shard waits for its arbiter, and names a waiver.
-The firms sign one for the three seats that they know of. Within a second that side confirms writes on a branch that lacks confirmed ones.
+**How it showed.** As [L27](bug-l27-a-forgotten-move.md), with an empty disk: B has forgotten a move, and serves with the rogue and the leaver. `status` there said that the shard waits for its arbiter, and named a waiver.
+The firms sign one for the three seats that they know of. Within a second that side confirmed writes on a branch that lacks confirmed ones.
 
-**Cause.** A waiver ends a doubt, as the only way to do without a dead arbiter before `grace`. But nobody who signs it need know of the move, and a waiver is promised to undo no confirmed write.
+**Cause.** A waiver ended a doubt. But nobody who signs it need know of the move.
 
-**Left to try.** Let only the arbiter, a proof against it, or `grace` end a doubt, and keep one across a waiver. A lost disk beside a dead arbiter would then stop confirmations for a day, and the firms could do nothing about it.
-That has not been built.
+**Fix.** [No waiver ends a doubt](doubts.md). The arbiter from before it must hand over. If that shows that the waiver has missed a move, the shard also waits for the successor, which may have the only honest copy of confirmed writes.
+`status` names that server. Its copy is kept for `grace`, and a waiver that seats it with two new servers goes on from there.
 
-**Meanwhile.** Sign that waiver only if the arbiter's firm says that it is down, and that it knew of no later roster.
+**Cost.** After a lost disk beside a dead arbiter the firms can no longer have a shard confirm before `grace`, but by starting that server.
 
-**Test.** `TestWaiverThatMissesAMoveHidesNoConfirmedWrite`, which is expected to fail.
+**Tests.** `TestWaiverThatMissesAMoveHidesNoConfirmedWrite`, `TestShardWaitsForTheSuccessorThatAWaiverHasMissed`.

@@ -411,3 +411,17 @@ It dropped its new segments as they were released. But it [must keep its old log
 The check now passes over the segments before a blank opening, if the server has lost a disk, holds the seat, has not caught up, and has dropped the segment of that opening. Of all later segments it demands the same as before.
 
 `TestLogOfAStoppedShardStaysFlat` has the same demand, and now also brings the absent server back and reads the data.
+
+## Waits for a silent arbiter
+
+These demanded a confirmation or a move in a history that [cannot be told](bug-h66-silent-arbiter-after-a-lost-disk.md) from one in which it hides confirmed writes. Nobody else has checked them yet.
+
+| Test | What it demanded | What it demands now |
+|---|---|---|
+| `TestLostDiskDelaysConfirmationsOnlyUntilTheArbiterIsHeard`, the waiver | A waiver ends the wait, which is L42 | The wait and its status outlast the waiver, and end when the arbiter returns |
+| `TestLeaverApprovesAMoveWhileTheArbiterIsAway` | A leaver that was switched off approves on a copy of its disk | The same, if its machine has kept the stamp. `TestLeaverThatHasLostItsStampApprovesNothingUntilTheArbiterIsBack` demands the wait, its status and its end |
+| `TestBugRestartLongAfterAWaiverLetsAForkUndoAConfirmedWrite` | A confirmation after a power cut, with the arbiter off | The same after a crash of the process, on the same disk. `TestOnlyAPowerCutMakesAReplicaWaitForItsArbiter` has the power cut |
+| `TestSuccessorApprovesOnlyInPlaceOfAnExposedArbiter` | Its setup has a waiver leave out a holder, while that roster's arbiter has never run | That server runs during the setup. Every demand is the same |
+| The simulator's recovery | Confirmations and moves within a minute, whoever is silent | If those alone are lacking then, a replica's status must name an arbiter, the shard must have had a power cut, a lost disk or a waiver, and that arbiter or a holder that it waits for must be a rogue or evicted and off. That server is then [made to answer](../internal/lab/sim/summons.go), and all is demanded within another minute |
+
+The scripted unions and the simulator keep a stamp for each machine. No copy of a disk has it, and a power cut loses it. `restartAsPlanned` keeps it. `TestCopyIsWholeOrAbsent` no longer expects a row that copies no longer get.

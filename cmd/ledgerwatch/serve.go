@@ -27,7 +27,7 @@ func serveCommand() *cobra.Command {
 	var cfg server.Config
 	m, d := memberFlags(cmd, "server"), daemonFlags(cmd)
 	required(cmd, &cfg.Dir, "data", "the `DIR` for the server's log and records")
-	cmd.Flags().StringVar(&cfg.RunDir, "run-dir", server.DefaultRunDir(), "a `DIR` in memory, and in no backup, for the token that shows a planned stop to the next start")
+	cmd.Flags().StringVar(&cfg.RunDir, "run-dir", server.DefaultRunDir(), "a `DIR` in memory, and in no backup, for the files that show the next start a planned stop, and that its disk is current")
 	cmd.Flags().StringVar(&cfg.Listen, "listen", "", "the `ADDRESS` to listen on, if not the one in the charter")
 	cacheMiB := cmd.Flags().Uint32("cache-mib", 0, "memory for cached records, with a quarter more for their index, in `MiB` (default a quarter of --memory-mib, or 128)")
 	refillMiB := cmd.Flags().Uint32("refill-mib", 64, "how much of other replicas' records to fetch in a second, in `MiB`")

@@ -82,8 +82,8 @@ func arbiterRemedy(list []gateway.Trouble) string {
 	}
 	return `
 A shard that waits for an arbiter serves, but confirms nothing and moves no seat.
-Start that server, or the one whose seat is to move. If both are gone for good, wait for
-grace, or reseat the shard with waive-grant. See "Seats move" in docs/operations.md.
+Start that server, even if it is evicted, and any holder of the shard that is down. Or else wait
+for grace: waive-grant can refill a seat, but does not end this wait. See "Seats move" in docs/operations.md.
 `
 }
 

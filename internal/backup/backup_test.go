@@ -41,7 +41,6 @@ func TestCopyIsWholeOrAbsent(t *testing.T) {
 	c, _ := chartertest.New(4, 4, 1, 1)
 	disk, dataDir, copies := storage.NewMemory(), t.TempDir(), t.TempDir()
 	disk.Set([]byte{storage.RowOwner}, nil)
-	disk.Set([]byte{storage.RowForgot}, []byte{1}) // which every copy gets
 	for i := range 5 {
 		disk.Set([]byte{storage.RowEvidence, byte(i)}, bytes.Repeat([]byte{'a' + byte(i)}, chunkBytes/2))
 	}

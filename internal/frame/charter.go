@@ -1,6 +1,8 @@
 package frame
 
 import (
+	"time"
+
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/wire"
@@ -66,32 +68,44 @@ func (*ApprovalAsk) kind() kind                         { return kindApprovalAsk
 func (f *ApprovalAsk) append(b []byte, _ *coder) []byte { return f.Move.Append(b) }
 func (f *ApprovalAsk) read(r *wire.Reader, _ *coder)    { f.Move.Read(r) }
 
-// A RosterAsk comes from a server that may have forgotten a move. It asks whether the receiver knows of one from each of some rosters.
+// A RosterAsk comes from a server that may have missed a move, or forgotten one. It asks whether the receiver knows more of some shards.
 type RosterAsk struct {
 	Asker   chain.Incarnation
+	At      time.Duration // by the asker's clock
 	Rosters []RosterNumber
 }
 
-// A RosterNumber names one of a shard's rosters.
+// A RosterNumber names a shard's newest roster, and all before it. The fields after those are set only in an answer.
 type RosterNumber struct {
 	Shard  charter.Shard
 	Number uint64
+	Past   uint64 // see [charter.Charter.PastOf]
+
+	Certified  bool         // the sender holds the shard, and has certified a move from that roster
+	HandedOver uint64       // it holds the shard, and awaits no [charter.Former] up to this version
+	Awaits     []charter.ID // it is a former itself, and hands over only if these are exposed
 }
 
 func (*RosterAsk) kind() kind { return kindRosterAsk }
 
 func (f *RosterAsk) append(b []byte, _ *coder) []byte {
-	return wire.AppendList(append(b, f.Asker[:]...), f.Rosters, func(n *RosterNumber, b []byte) []byte {
-		return wire.AppendUint(wire.AppendUint(b, n.Shard), n.Number)
+	return wire.AppendList(wire.AppendUint(append(b, f.Asker[:]...), uint64(f.At)), f.Rosters, func(n *RosterNumber, b []byte) []byte {
+		b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, n.Shard), n.Number), n.Past)
+		b = wire.AppendUint(wire.AppendBool(b, n.Certified), n.HandedOver)
+		return wire.AppendList(b, n.Awaits, func(id *charter.ID, b []byte) []byte { return wire.AppendUint(b, *id) })
 	})
 }
 
 func (f *RosterAsk) read(r *wire.Reader, c *coder) {
 	r.Fill(f.Asker[:])
-	f.Rosters = wire.ReadList(r, c.checker.Charter().Shards(), func(n *RosterNumber, r *wire.Reader) { *n = RosterNumber{readShard(r, c), r.Uint()} })
+	f.At = time.Duration(r.Uint())
+	f.Rosters = wire.ReadList(r, c.checker.Charter().Shards(), func(n *RosterNumber, r *wire.Reader) {
+		*n = RosterNumber{readShard(r, c), r.Uint(), r.Uint(), r.Bool(), r.Uint(), nil}
+		n.Awaits = wire.ReadList(r, len(c.checker.Charter().Servers()), func(id *charter.ID, r *wire.Reader) { *id = readServer(r, c) })
+	})
 }
 
-// A RosterAnswer repeats those rosters of a RosterAsk from which its sender knows of no move.
+// A RosterAnswer repeats those rosters of a RosterAsk of which its sender knows the same past.
 type RosterAnswer RosterAsk
 
 func (*RosterAnswer) kind() kind                         { return kindRosterAnswer }

@@ -54,11 +54,11 @@ func Admitted(c *charter.Charter, from charter.ID, f Frame) bool {
 		return true
 	}
 	switch f := f.(type) {
-	case *Ping, *StatusAsk, *Status, *Summary, *Want, *CharterAsk, *News, *ApprovalAsk:
+	case *Ping, *StatusAsk, *Status, *Summary, *Want, *CharterAsk, *News, *ApprovalAsk, *RosterAsk:
 		return true
 	case *Report, *Verdicts, *Receipts, *Tip, *Certificates: // signatures, and what became of them
 		return true
-	case *Segment, *Backfill, *SnapshotPart, *Versions, *Value, *Page, *Strides, *Prints, *Holding: // these count only if they were asked for
+	case *Segment, *Backfill, *SnapshotPart, *Versions, *Value, *Page, *Strides, *Prints, *Holding, *RosterAnswer: // these count only if they were asked for
 		return true
 	case *Evidence:
 		ch, isChallenge := f.Item.(*evidence.Challenge)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -25,8 +24,7 @@ func (n *Node) approvers(move *charter.Move) []charter.ID {
 // anyExposed reports whether there is a proof against the leaver or an arbiter. Its firm is then the rogue
 // one, so both stayers are honest, and certify no rival.
 func (n *Node) anyExposed(move *charter.Move) bool {
-	exposed := func(id charter.ID) bool { return n.disputes.State(id) == dispute.Exposed }
-	return exposed(move.Leaver()) || slices.ContainsFunc(n.charter().Arbiters(move.Shard, move.From), exposed)
+	return n.exposed(move.Leaver()) || slices.ContainsFunc(n.charter().Arbiters(move.Shard, move.From), n.exposed)
 }
 
 // mayApprove reports whether no rival of a move can have been approved elsewhere. An arbiter that is replaced approves
@@ -38,7 +36,7 @@ func (n *Node) mayApprove(from charter.ID, move *charter.Move) (may bool, passTo
 	} else if n.anyExposed(move) {
 		return true, 0
 	} else if self == move.Leaver() {
-		return n.knowsNoMove(c.Arbiter(move.Shard, move.From), move.Shard), 0
+		return n.byShard[move.Shard].mayApproveLeaving(), 0
 	}
 	arbiters := c.Arbiters(move.Shard, move.From)
 	i := slices.Index(arbiters, self)
@@ -46,10 +44,12 @@ func (n *Node) mayApprove(from charter.ID, move *charter.Move) (may bool, passTo
 	if settled := i < len(c.ArbitersAt(n.settled.version, move.Shard, move.From)); !settled && !handedOver {
 		return false, 0
 	}
-	if i+1 < len(arbiters) {
+	if !handedOver && !n.knowsNoMove(move.Leaver(), move.Shard) {
+		return false, 0
+	} else if i+1 < len(arbiters) {
 		return false, arbiters[i+1]
 	}
-	return handedOver || n.knowsNoMove(move.Leaver(), move.Shard), 0
+	return true, 0
 }
 
 // awaitedArbiters returns the arbiters that a replica has waited for, for longer than `patience`. A move
@@ -57,8 +57,8 @@ func (n *Node) mayApprove(from charter.ID, move *charter.Move) (may bool, passTo
 func (s *shard) awaitedArbiters(now time.Duration) []charter.ID {
 	c := s.n.charter()
 	switch overdue := now - c.Limits().Patience; {
-	case s.doubt.present && s.doubt.since < overdue:
-		return []charter.ID{c.Arbiter(s.id, s.roster)}
+	case s.doubt.since != 0 && s.doubt.since < overdue:
+		return s.awaitedInDoubt()
 	case s.markedAt != 0 && s.markedAt < overdue && s.replica.Marked():
 		return c.Arbiters(s.id, s.roster)[len(c.ArbitersAt(s.n.settled.version, s.id, s.roster))-1:]
 	}
@@ -67,10 +67,18 @@ func (s *shard) awaitedArbiters(now time.Duration) []charter.ID {
 
 // passOn hands a move to the next arbiter, but no rival after it. That one is usually new, and cannot tell its empty disk from a lost one.
 func (n *Node) passOn(next charter.ID, move charter.Move) {
-	if last, passed := n.passedOn[move.Shard]; !passed || last.From != move.From || last.Digest() == move.Digest() {
-		n.passedOn[move.Shard] = move
-		n.send(transport.Peer{Member: next}, &frame.ApprovalAsk{Move: move})
+	row, last := storage.Row(storage.RowPassedOn, move.Shard), charter.Move{}
+	encoded, err := n.Disk.Get(row)
+	if n.fail(err); encoded != nil {
+		last.Read(wire.NewReader(encoded))
 	}
+	if last.From != move.From {
+		n.Disk.Set(row, move.Append(nil))
+		n.restamp()
+	} else if last.Digest() != move.Digest() {
+		return
+	}
+	n.send(transport.Peer{Member: next}, &frame.ApprovalAsk{Move: move})
 }
 
 // approve gives a move its third signature. The move is on this server's disk before the signature leaves,
@@ -95,6 +103,7 @@ func (n *Node) approve(from transport.Peer, move charter.Move) {
 		return
 	}
 	move.Approver, move.Approval = n.signer.Member, n.signer.Sign(keys.ForMoved, move.Signed())
+	n.restamp()
 	news := &frame.News{Moves: []charter.Move{move}}
 	if err := n.disputes.Learn(news); err != nil {
 		n.fail(err)

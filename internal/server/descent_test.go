@@ -82,7 +82,7 @@ func (u *union) restartAsPlanned(seat, peer replica.Seat) {
 	u.shard(seat).logEvent(replica.Farewell, peer)
 	u.shard(seat).logEvent(replica.Checkpoint, 0)
 	u.step()
-	u.losePower(seat, uint64(u.now))
+	u.restartProcess(seat, uint64(u.now))
 	u.await(patience, "it has joined", func() bool { return !u.view(seat).Waiting })
 }
 
@@ -152,7 +152,7 @@ func TestBugLateAppendAfterAProofConfirmsAWriteThatIsThenLost(t *testing.T) {
 	u.expectKept(confirmed)
 }
 
-// The shard has had a waiver, and has long been well. Later seat 1 loses power, and nothing else. That is taken for a new
+// The shard has had a waiver, and has long been well. Later seat 1 crashes, and nothing else. That is taken for a new
 // waiver until it has caught up with a leader, so the attack of TestSnapshotAfterASkipUndoesNoConfirmedWrite works again.
 func TestBugRestartLongAfterAWaiverLetsAForkUndoAConfirmedWrite(t *testing.T) {
 	t.Parallel()
@@ -168,7 +168,7 @@ func TestBugRestartLongAfterAWaiverLetsAForkUndoAConfirmedWrite(t *testing.T) {
 	u.lose(func(from, to charter.ID, f frame.Frame) bool { // the rogue leads, and does not tell seat 1 so
 		return from == u.seats[0] && to == u.seats[1] && (carries(f, replica.Round) || carries(f, replica.Append))
 	})
-	u.losePower(1, 9)
+	u.restartProcess(1, 9)
 	u.await(promised, "seat 1 has joined", func() bool { return !u.view(1).Waiting })
 	u.run(2 * pingEvery)
 

@@ -6,7 +6,6 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
@@ -88,7 +87,6 @@ func TestWriteOfASideThatMissedAMoveIsNeverConfirmed(t *testing.T) {
 }
 
 func TestNewArbiterVouchesForNoRosterThatTheOldOneHasEnded(t *testing.T) {
-	knownbug.Open(t, "L41", "writes are confirmed on both branches")
 	t.Parallel()
 	_, far, confirmed := writeInDoubt(t, 0)
 	far.amend(charter.Change{Kind: charter.DrainServer, Name: far.charter.Member(far.outside()).Name})
@@ -96,7 +94,6 @@ func TestNewArbiterVouchesForNoRosterThatTheOldOneHasEnded(t *testing.T) {
 }
 
 func TestWaiverThatMissesAMoveHidesNoConfirmedWrite(t *testing.T) {
-	knownbug.Open(t, "L42", "writes are confirmed on both branches")
 	t.Parallel()
 	_, far, confirmed := writeInDoubt(t, 0)
 	far.amend(far.newest().Waiver(0, far.seats))
@@ -105,7 +102,6 @@ func TestWaiverThatMissesAMoveHidesNoConfirmedWrite(t *testing.T) {
 
 // No disk is lost, and the arbiter is there.
 func TestLeaderThatFeignsADoubtHoldsUpNoReceipt(t *testing.T) {
-	knownbug.Open(t, "H64", "in vain until every receipt is settled")
 	t.Parallel()
 	u := newUnion(t, longRetention)
 	u.observe(func(from, _ charter.ID, f frame.Frame) {

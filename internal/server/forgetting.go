@@ -1,235 +1,218 @@
 package server
 
 import (
-	"cmp"
+	"bytes"
+	"encoding/binary"
+	"errors"
 	"maps"
 	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A server that has lost its disk has forgotten which moves it signed.
+// A server that has lost its disk, or has gone back to an old one, has forgotten which moves it signed.
 //
 // Attack: a rogue forks while one honest holder is cut off, and that one is replaced. A signer of the move loses its disk,
 // and comes back where it reaches only those two. It helps them to confirm results, or to make a rival move.
 //
-// Defence: such a server first asks the other honest signer that the move would have had. A holder asks the arbiter,
-// and the arbiter asks the holder that is to leave. It waits for `grace` at most, since honest servers meet within that time.
+// Defence: a server that cannot show that its disk is current first asks the other honest signer that the move would have had.
+// A holder asks the arbiter (doubting.go), and the arbiter asks the holder that is to leave. It waits for `grace` at most,
+// since honest servers meet within that time. An old disk looks like any crash, so only a stamp shows that a disk is current.
 //
-// Limit: a disk that is put back to an earlier state, and that no peer shows to be old, looks like any crash.
+// Limit: a stamp that goes back with the disk, in the memory of a machine, still counts.
 
-// forgetting is a server's asking whether its rosters are the newest, for as long as it may have forgotten a move.
+// forgetting is what a server has been told since its disk may have lost a move.
 type forgetting struct {
 	active bool
+	fresh  bool // this incarnation began it, so every answer is newer than the disk that it started on
 	since  time.Duration
-	// checks are with the other possible signers of each move that this server could sign, by the charter plannedBy.
-	checks    map[check]bool // whether it is answered
+	stamps uint64 // that this incarnation has made
+	// answered are the servers that have said that they know of no move, and the shard's roster then. That holds for later
+	// rosters too, since whoever had signed a forgotten move from one of those would have known of that roster by then.
+	// A holder notes under its own name that it has heard all that it had to.
+	answered map[check]uint64
+	// checks are with the holders of each shard of which this server is, was or may become the arbiter, by the charter plannedBy.
+	checks    map[check]bool
 	plannedBy *charter.Charter
 }
 
-// A check is one question to one server: whether it knows of no move from a shard's roster. The answer holds for
-// later rosters too, since whoever had signed a forgotten move from one of those would have known of that roster by then.
+// A check is one question to one server: whether it knows more of a shard's moves.
 type check struct {
 	with  charter.ID
 	shard charter.Shard
 }
 
-// A doubt says that a replica has lost data, and its arbiter has yet to say that no move was lost with it.
-// The replica is refilled, and serves. But it signs no move, and nothing that it says or witnesses is confirmed.
-type doubt struct {
-	present bool
-	waiver  uint64 // a later one than this ends it
-	since   time.Duration
+func (k check) row(kind byte) []byte {
+	return storage.Row(kind, k.shard, binary.BigEndian.AppendUint32(nil, uint32(k.with))...)
 }
 
-var forgotRow = []byte{storage.RowForgot}
+// eachCheck reads the rows of one kind.
+func eachCheck(disk storage.Reader, kind byte, visit func(check, *wire.Reader)) error {
+	return storage.Each(disk, kind, func(key, value []byte) error {
+		visit(check{charter.ID(binary.BigEndian.Uint32(key[5:])), charter.Shard(binary.BigEndian.Uint32(key[1:]))}, wire.NewReader(value))
+		return nil
+	})
+}
 
-func (s *shard) doubtRow() []byte { return storage.Row(storage.RowForgot, s.id) }
+var forgotRow, stampRow = []byte{storage.RowForgot}, []byte{storage.RowStamp}
 
 // loadForgetting is called at a start, before any shard is opened.
-func (n *Node) loadForgetting(emptyDisk bool) error {
-	row, err := n.Disk.Get(forgotRow)
-	if row != nil || emptyDisk {
-		n.noteForgetting()
+func (n *Node) loadForgetting() error {
+	forgot, err := n.Disk.Get(forgotRow)
+	stamp, stampErr := n.Disk.Get(stampRow)
+	if err := errors.Join(err, stampErr); err != nil {
+		return err
 	}
-	return err
+	if stamp == nil || n.HasStamp == nil || !n.HasStamp(bytes.Clone(stamp)) {
+		n.noteForgetting()
+		n.restamp()
+		return nil
+	}
+	n.forgetting = forgetting{active: forgot != nil, since: n.Host.Now(), answered: map[check]uint64{}}
+	return eachCheck(n.Disk, storage.RowAnswered, func(k check, r *wire.Reader) { n.forgetting.answered[k] = r.Uint() })
 }
 
-// checksThatAre returns the checks that are answered, or those that are not, in order.
-func (g *forgetting) checksThatAre(answered bool) (list []check) {
-	for k, is := range g.checks {
-		if is == answered {
-			list = append(list, k)
-		}
+// restamp is called in each batch that signs a move, or gives one of this server's shards another roster. It puts a new name on the disk,
+// and in the machine's memory (token.go). So a disk whose stamp is there lacks no such batch.
+func (n *Node) restamp() {
+	n.forgetting.stamps++
+	stamp := wire.AppendUint(slices.Clone(n.incarnation[:]), n.forgetting.stamps)
+	if n.Disk.Set(stampRow, stamp); n.NoteStamp != nil {
+		n.fail(n.NoteStamp(stamp))
 	}
-	slices.SortFunc(list, func(a, b check) int { return cmp.Or(cmp.Compare(a.with, b.with), cmp.Compare(a.shard, b.shard)) })
-	return list
 }
 
 // noteForgetting notes that the disk may lack a move which this server has signed.
 func (n *Node) noteForgetting() {
-	if !n.forgetting.active {
-		n.forgetting = forgetting{active: true, since: n.Host.Now()}
+	if !n.forgetting.fresh {
+		n.resetForgetting(true)
 		n.Disk.Set(forgotRow, []byte{1})
 	}
 }
 
-func (s *shard) loadDoubt() error {
-	row, err := s.n.Disk.Get(s.doubtRow())
-	s.doubt = doubt{present: row != nil, waiver: wire.NewReader(row).Uint(), since: s.n.Host.Now()}
-	return err
-}
-
-// beginDoubt is called when a replica opens blank because it has lost data.
-func (s *shard) beginDoubt() {
-	s.n.noteForgetting()
-	s.doubt = doubt{present: true, waiver: s.roster.Waiver(), since: s.n.Host.Now()}
-	s.n.Disk.Set(s.doubtRow(), wire.AppendUint(nil, s.doubt.waiver))
-	s.peers[0].server.pingAt, s.peers[1].server.pingAt = 0, 0
-}
-
-// endDoubtIfDue also goes on if the arbiter is proven guilty. Both peers are then honest, and one would know of the move.
-func (s *shard) endDoubtIfDue() {
-	if !s.doubt.present {
-		return
-	}
-	arbiter := s.n.charter().Arbiter(s.id, s.roster)
-	overruled := s.roster.Waiver() > s.doubt.waiver || s.n.disputes.State(arbiter) == dispute.Exposed
-	if overruled || !s.seated || s.n.knowsNoMove(arbiter, s.id) {
-		s.doubt = doubt{}
-		s.n.Disk.Delete(s.doubtRow())
-		s.n.witness.Stepped(s.id)
-	}
+func (n *Node) resetForgetting(active bool) {
+	n.forgetting = forgetting{active: active, fresh: active, since: n.Host.Now(), stamps: n.forgetting.stamps, answered: map[check]uint64{}}
+	n.Disk.Delete(forgotRow)
+	n.Disk.DeleteRange([]byte{storage.RowAnswered}, []byte{storage.RowAnswered + 1})
 }
 
 // knowsNoMove reports whether a server has said that it knows of no move from a shard's roster, or need not be asked.
 func (n *Node) knowsNoMove(with charter.ID, id charter.Shard) bool {
-	return !n.forgetting.active || n.forgetting.checks[check{with, id}]
+	_, answered := n.forgetting.answered[check{with, id}]
+	return answered || !n.forgetting.active
 }
 
-// inDoubt reports whether a move may have been forgotten by this server, or by the peer whose replies are to be confirmed.
-// A replica that has since learnt of the move still has the log of the other branch, which is outside the roster.
-func (n *Node) inDoubt(server charter.ID, id charter.Shard) bool {
-	s := n.byShard[id]
-	peer := s.peerOf(server)
-	return s.doubt.present || s.replica.Outside() || peer != nil && slices.Contains(peer.server.doubts, id)
+func (n *Node) noteAnswer(k check) {
+	number := n.charter().Roster(k.shard).Number
+	n.forgetting.answered[k] = number
+	n.Disk.Set(k.row(storage.RowAnswered), wire.AppendUint(nil, number))
 }
 
-// doubts returns the shards that a peer is told of. A replica that has yet to join may have lost a doubt with its disk.
-func (n *Node) doubts(peer charter.ID) (shards []charter.Shard) {
-	if !n.forgetting.active {
-		return nil
-	}
-	for _, s := range n.shards {
-		if !s.heldBy(peer) {
-			continue
-		}
-		if s.doubt.present || s.seated && s.replica.View().Waiting && !n.knowsNoMove(n.charter().Arbiter(s.id, s.roster), s.id) {
-			shards = append(shards, s.id)
-		}
-	}
-	return shards
-}
-
-// noteDoubts takes a peer's word on its doubts, and lets the witness confirm what waited for the former ones.
-// A peer with another charter ends none, since it may have learnt of the very move that it had forgotten.
-func (p *peerServer) noteDoubts(ping *frame.Ping) {
-	former, doubts := p.doubts, ping.Doubts
-	if ping.Charter != p.n.charter().Digest() {
-		doubts = slices.Compact(slices.Sorted(slices.Values(slices.Concat(former, doubts))))
-	}
-	if p.doubts = doubts; slices.Equal(former, doubts) {
-		return
-	}
-	p.n.Disk.Set(p.doubtsRow(), wire.AppendList(nil, doubts, func(id *charter.Shard, b []byte) []byte { return wire.AppendUint(b, *id) }))
-	for _, s := range p.n.shards {
-		if s.heldBy(p.id) {
-			p.n.witness.Stepped(s.id)
-		}
-	}
-}
-
-func (p *peerServer) doubtsRow() []byte { return wire.AppendUint([]byte{storage.RowDoubts}, p.id) }
-
-// loadDoubts recalls a peer's doubts, since its log may be replayed before its next ping comes.
-func (p *peerServer) loadDoubts() error {
-	row, err := p.n.Disk.Get(p.doubtsRow())
-	if row != nil {
-		p.doubts = wire.ReadList(wire.NewReader(row), len(row), func(id *charter.Shard, r *wire.Reader) { *id = charter.Shard(r.Uint32()) })
-	}
-	return err
-}
-
-// plan lists the checks that a charter calls for. Any outside witness may become the arbiter,
+// planChecks lists the checks that the charter calls for. Any outside witness may become the arbiter,
 // and asks at once, as a holder may be dead by the time that its seat is to move.
-func (g *forgetting) plan(c *charter.Charter, self charter.ID) {
-	checks := map[check]bool{}
-	for _, k := range g.checksThatAre(true) {
-		checks[k] = true
-	}
+func (n *Node) planChecks() {
+	g, c, self := &n.forgetting, n.charter(), n.signer.Member
+	g.checks, g.plannedBy = map[check]bool{}, c
 	for id := range charter.Shard(c.Shards()) {
-		roster := c.Roster(id)
-		var others []charter.ID
-		if arbiter := c.Arbiter(id, roster); slices.Contains(roster.Seats[:], self) {
-			others = []charter.ID{arbiter}
-		} else if arbiter == self || slices.Contains(c.Outside(id), self) {
-			others = roster.Seats[:]
+		var holders []charter.ID
+		if roster := c.Roster(id); slices.Contains(c.Outside(id), self) || slices.Contains(c.Arbiters(id, roster), self) {
+			holders = roster.Seats[:]
 		}
-		for _, with := range others {
-			checks[check{with, id}] = g.checks[check{with, id}]
+		for _, f := range n.ownOffices(id) {
+			holders = append(holders, f.Roster.Seats[:]...)
+		}
+		for _, with := range holders {
+			g.checks[check{with, id}] = true
 		}
 	}
-	g.checks, g.plannedBy = checks, c
+}
+
+// ownOffices returns what this server has to hand over in a shard.
+func (n *Node) ownOffices(id charter.Shard) []charter.Former {
+	return slices.DeleteFunc(n.charter().Formers(id, n.settled.version), func(f charter.Former) bool { return f.ID != n.signer.Member })
+}
+
+// awaitedToHandOver returns who keeps this server from saying, as a former, that it knows no more than its charter does. An arbiter
+// may have forgotten what it approved, until it has heard each holder. A successor names itself while it may have writes that the shard lacks.
+func (n *Node) awaitedToHandOver(id charter.Shard) (ids []charter.ID) {
+	for _, f := range n.ownOffices(id) {
+		if s := n.byShard[id]; !f.Successor {
+			ids = append(ids, slices.DeleteFunc(f.Roster.Seats[:], func(holder charter.ID) bool { return n.knowsNoMove(holder, id) })...)
+		} else if s != nil && s.hasCopy() && s.holdersThat(s.supersedes) < 2 {
+			ids = append(ids, n.signer.Member)
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }
 
 // checkRosters is called every second or so.
 func (n *Node) checkRosters(now time.Duration) {
-	g := &n.forgetting
-	if g.active && now-g.since >= n.charter().Limits().Grace {
-		*g = forgetting{}
-		n.Disk.Delete(forgotRow)
-	} else if g.active && g.plannedBy != n.charter() {
-		g.plan(n.charter(), n.signer.Member)
+	g, c := &n.forgetting, n.charter()
+	if g.active && now-g.since >= c.Limits().Grace {
+		n.resetForgetting(false)
+	} else if g.active && g.plannedBy != c {
+		n.planChecks()
+	}
+	asks := map[charter.ID][]charter.Shard{}
+	for k := range g.checks {
+		if !n.knowsNoMove(k.with, k.shard) {
+			asks[k.with] = append(asks[k.with], k.shard)
+		}
 	}
 	for _, s := range n.shards {
-		s.endDoubtIfDue()
+		s.reviewDoubts()
+		n.witness.Stepped(s.id)
+		for _, with := range s.toAsk() {
+			asks[with] = append(asks[with], s.id)
+		}
 	}
-	asks := map[charter.ID][]frame.RosterNumber{}
-	for _, k := range g.checksThatAre(false) {
-		asks[k.with] = append(asks[k.with], frame.RosterNumber{Shard: k.shard, Number: n.charter().Roster(k.shard).Number})
-	}
+	delete(asks, n.signer.Member)
 	for _, with := range slices.Sorted(maps.Keys(asks)) {
-		n.send(transport.Peer{Member: with}, &frame.RosterAsk{Asker: n.incarnation, Rosters: asks[with]})
+		ask := &frame.RosterAsk{Asker: n.incarnation, At: now}
+		slices.Sort(asks[with])
+		for _, id := range slices.Compact(asks[with]) {
+			ask.Rosters = append(ask.Rosters, frame.RosterNumber{Shard: id, Number: c.Roster(id).Number, Past: c.PastOf(id)})
+		}
+		n.send(transport.Peer{Member: with}, ask)
 	}
 }
 
-// answerRosters says from which of some rosters this server knows of no move. One that it has certified may have been approved.
+// answerRosters answers for the shards of which the asker knows just what this server does. One that lacked
+// an amendment might take this server for the arbiter when it no longer is.
 func (n *Node) answerRosters(to transport.Peer, ask *frame.RosterAsk) {
-	answer := &frame.RosterAnswer{Asker: ask.Asker}
+	c, answer := n.charter(), &frame.RosterAnswer{Asker: ask.Asker, At: ask.At}
 	for _, r := range ask.Rosters {
-		if s := n.byShard[r.Shard]; r.Number != n.charter().Roster(r.Shard).Number {
+		if r.Number != c.Roster(r.Shard).Number || r.Past != c.PastOf(r.Shard) {
 			n.disputes.Inquire(to)
-		} else if s == nil || !s.seated || !s.replica.Marked() {
-			answer.Rosters = append(answer.Rosters, r)
+			continue
 		}
+		if s := n.byShard[r.Shard]; s != nil && s.seated {
+			r.Certified, r.HandedOver = s.replica.Marked(), uint64(s.handedOver())
+		}
+		r.Awaits = n.awaitedToHandOver(r.Shard)
+		answer.Rosters = append(answer.Rosters, r)
 	}
 	n.send(to, answer)
 }
 
 func (n *Node) heardOfRosters(from charter.ID, f *frame.RosterAnswer) {
+	if f.Asker != n.incarnation {
+		return
+	}
 	for _, r := range f.Rosters {
-		k := check{from, r.Shard}
-		if _, asked := n.forgetting.checks[k]; !asked || f.Asker != n.incarnation {
-			continue
+		// A move that it has certified may have been approved.
+		if k := (check{from, r.Shard}); n.forgetting.checks[k] && !r.Certified && !n.knowsNoMove(from, r.Shard) {
+			n.noteAnswer(k)
 		}
-		if n.forgetting.checks[k] = true; n.byShard[r.Shard] != nil {
-			n.byShard[r.Shard].endDoubtIfDue()
+		if s := n.byShard[r.Shard]; s != nil && s.seated && r.Past == n.charter().PastOf(s.id) {
+			s.heardOfRoster(from, &r, f.At)
+			n.witness.Stepped(s.id)
 		}
 	}
 }

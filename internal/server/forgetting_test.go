@@ -80,7 +80,6 @@ func TestServerThatForgetsAMoveHidesNoConfirmedWrite(t *testing.T) {
 
 // No peer has seen anything that these disks lack, so their servers take them for their own.
 func TestDiskThatGoesBackUnseenHidesNoConfirmedWrite(t *testing.T) {
-	knownbug.Open(t, "L27", "a confirmed read misses a confirmed write")
 	t.Parallel()
 	forgetMove(t, func(far *union, old *storage.Memory) { far.start(far.seats[1], old, 2) })
 }
@@ -96,8 +95,15 @@ func TestLostDiskDelaysConfirmationsOnlyUntilTheArbiterIsHeard(t *testing.T) {
 	}{
 		"it leads, and the arbiter returns":   {0, longRetention, func(u *union, arbiter *Node) { u.nodes[u.outside()] = arbiter }},
 		"it follows, and the arbiter returns": {1, longRetention, func(u *union, arbiter *Node) { u.nodes[u.outside()] = arbiter }},
-		"the firms sign a waiver":             {1, longRetention, func(u *union, _ *Node) { u.amend(u.newest().Waiver(0, u.seats)) }},
-		"grace passes":                        {1, promised, func(u *union, _ *Node) { u.run(u.charter.Limits().Grace) }},
+		"the firms sign a waiver, and only then it returns": {1, longRetention, func(u *union, arbiter *Node) {
+			u.amend(u.newest().Waiver(0, u.seats))
+			u.run(patience)
+			read := u.get()
+			u.keep(3*patience, "a read is unconfirmed", func() bool { waits, _ := u.session.Confirmation(read); return waits })
+			u.expectAwaitedArbiters(1, u.outside())
+			u.nodes[u.outside()] = arbiter
+		}},
+		"grace passes": {1, promised, func(u *union, _ *Node) { u.run(u.charter.Limits().Grace) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -61,6 +61,9 @@ type union struct {
 	// for a rogue, and for a machine that goes back with its memory.
 	tokens map[charter.ID]chain.Incarnation
 
+	// stamps are in each machine's memory, until it is switched off or loses power.
+	stamps map[charter.ID]string
+
 	slowDisks map[*Node]*slowDisk
 
 	twins  []*twin
@@ -137,6 +140,9 @@ func (u *union) start(id charter.ID, disk storage.Disk, seed uint64) {
 }
 
 func (u *union) newNode(id charter.ID, disk storage.Disk, seed uint64) *Node {
+	if u.stamps == nil {
+		u.stamps = map[charter.ID]string{}
+	}
 	token := u.tokens[id]
 	delete(u.tokens, id)
 	n, err := NewNode(NodeConfig{
@@ -146,7 +152,9 @@ func (u *union) newNode(id charter.ID, disk storage.Disk, seed uint64) *Node {
 				u.tokens[id] = this
 			}
 		},
-		Checker: u.checkers[id], Key: u.keys[id], Disk: disk, CacheBytes: 1 << 20, Host: u.host(id, seed), Logger: slog.New(slog.DiscardHandler),
+		HasStamp:  func(stamp []byte) bool { return u.rogues[id] || u.stamps[id] == string(stamp) },
+		NoteStamp: func(stamp []byte) error { u.stamps[id] = string(stamp); return nil },
+		Checker:   u.checkers[id], Key: u.keys[id], Disk: disk, CacheBytes: 1 << 20, Host: u.host(id, seed), Logger: slog.New(slog.DiscardHandler),
 		Usage: func() (time.Duration, transport.Tally) { return 0, u.sent[id] },
 	})
 	u.must(err)
@@ -178,6 +186,12 @@ func (u *union) outside() charter.ID                     { return u.charter.Outs
 
 // losePower restarts a seat from what it has synced.
 func (u *union) losePower(seat replica.Seat, seed uint64) {
+	delete(u.stamps, u.seats[seat])
+	u.restartProcess(seat, seed)
+}
+
+// restartProcess is losePower on a machine that stays up.
+func (u *union) restartProcess(seat replica.Seat, seed uint64) {
 	u.start(u.seats[seat], u.node(seat).Disk.(*storage.Memory).Crash(), seed)
 }
 

@@ -288,7 +288,7 @@ func (s *shard) consent(id charter.ID) {
 	if ledByStayer := v.Lead != replica.NoSeat && int(v.Lead) != x.seat; !ledByStayer || v.Waiting || x.seat == int(s.seat) {
 		return
 	}
-	if len(s.anchors()) > 0 || s.doubt.present { // the leaver may have what this log lacks, or the roster may be past
+	if len(s.anchors()) > 0 || s.inDoubt() { // the leaver may have what this log lacks, or the roster may be past
 		return
 	}
 	// Or three moves in quick succession would leave nobody with the older versions.
@@ -344,10 +344,11 @@ func (s *shard) marked() *charter.Move {
 func (s *shard) certify(v *replica.View, now time.Duration) {
 	if s.replica.Marked() && s.markedAt == 0 {
 		s.markedAt = now
+		s.n.restamp()
 		s.raiseCut(s.n.witness.Latest(s.replica.Vacating().Leaver(), s.id))
 	}
 	move := s.marked()
-	if move == nil || len(s.anchors()) > 0 || s.doubt.present || v.Lead != s.seat && now < s.certifyAt {
+	if move == nil || len(s.anchors()) > 0 || s.inDoubt() || v.Lead != s.seat && now < s.certifyAt {
 		return
 	}
 	s.certifyAt = now + resendAfter

@@ -25,8 +25,9 @@ type peerServer struct {
 	leaving         bool          // it is about to stop
 	since, neededAt time.Duration // when it first shared a shard in this incarnation, and last did
 
-	recovering, full bool            // by its own word
-	doubts           []charter.Shard // likewise
+	recovering, full bool              // by its own word
+	doubts           []charter.Shard   // likewise
+	doubtsOf         chain.Incarnation // that last named its doubts
 
 	complaints
 	pulse pulse

@@ -71,21 +71,41 @@ func TestOnlyOneOfTwoRivalMovesTakesEffect(t *testing.T) {
 // A move that waits for its arbiter costs no write, and the leaver can end the wait.
 func TestLeaverApprovesAMoveWhileTheArbiterIsAway(t *testing.T) {
 	t.Parallel()
+	u, successor := leaverReturns(t, true)
+	u.await(promised, "the leaver has approved the move", func() bool {
+		moves := u.node(2).charter().Moves(0)
+		return len(moves) > 0 && moves[0].Approver == u.seats[1] && moves[0].To == successor
+	})
+	u.expectTruth()
+}
+
+// One that has been rebooted may be on an old disk, and may have signed a rival.
+func TestLeaverThatHasLostItsStampApprovesNothingUntilTheArbiterIsBack(t *testing.T) {
+	t.Parallel()
+	u, _ := leaverReturns(t, false)
+	u.keep(promised, "no seat has moved", func() bool { return u.shard(2).roster.Number == 0 })
+	u.expectTruth()
+	u.expectAwaitedArbiters(2, u.outside())
+	u.start(u.outside(), storage.NewMemory(), 2)
+	u.awaitMove(2)
+	u.expectTruth()
+}
+
+// leaverReturns has seat 1 come back once its move is certified, while the arbiter is away.
+func leaverReturns(t *testing.T, keepsStamp bool) (*union, charter.ID) {
 	u := bootUnionOf(t, 5, longRetention, firstSeeds, movesSoon)
 	u.put(theKey, truth)
-	disk, successor := u.backup(1), u.charter.Outside(0)[1]
-	u.switchOff(1)
+	disk, stamp, successor := u.backup(1), u.stamps[u.seats[1]], u.charter.Outside(0)[1]
+	if u.switchOff(1); keepsStamp {
+		u.stamps[u.seats[1]] = stamp
+	}
 	delete(u.nodes, u.outside())
 	u.start(successor, storage.NewMemory(), firstBoot)
 	u.await(promised, "the move is certified", func() bool { return u.shard(2).replica.Marked() })
 	u.keep(promised, "no seat has moved", func() bool { return u.shard(2).roster.Number == 0 })
 	u.expectTruth()
 	u.start(u.seats[1], disk, 2)
-	u.await(promised, "the leaver has approved the move", func() bool {
-		moves := u.node(2).charter().Moves(0)
-		return len(moves) > 0 && moves[0].Approver == u.seats[1] && moves[0].To == successor
-	})
-	u.expectTruth()
+	return u, successor
 }
 
 // The firms evict an arbiter that is cut off, and that has approved a move. The next must not approve a rival at once.
@@ -128,6 +148,7 @@ func TestSuccessorApprovesOnlyInPlaceOfAnExposedArbiter(t *testing.T) {
 	arbiter, successor := u.outside(), u.charter.Outside(0)[1]
 	// Only a server that has held a shard can be proven guilty.
 	there := chartertest.Moved(u.newest(), 0, 1, arbiter)
+	u.start(successor, storage.NewMemory(), 2) // the arbiter of that roster, which must hand over after the waiver
 	u.must(u.session.Learn(there))
 	u.amend(there.Waiver(0, u.seats))
 	u.run(patience)

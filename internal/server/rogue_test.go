@@ -199,6 +199,7 @@ func (u *union) diverge(w *twin, first, second int) {
 
 // switchOff ends all of a seat's processes.
 func (u *union) switchOff(seat replica.Seat) {
+	delete(u.stamps, u.seats[seat])
 	delete(u.nodes, u.seats[seat])
 	u.twins = slices.DeleteFunc(u.twins, func(w *twin) bool { return w.signer.Member == u.seats[seat] })
 }

@@ -56,8 +56,10 @@ func (s *shard) keepUp() {
 			}
 		}
 		s.reseat(edition.Roster)
+		s.n.restamp()
 		s.n.Logger.Info("a seat has moved", "shard", s.id, "roster", edition.Roster.Number, "seated", s.seated)
 	}
+	s.reviewDoubts()
 	if s.resumeOldLog(); edition != s.replica.Edition() {
 		s.step(&replica.Input{Kind: replica.KindEdition, Edition: &edition}, arrival{})
 	}

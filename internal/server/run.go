@@ -22,7 +22,7 @@ type Config struct {
 	Charter *charter.Charter
 	Key     *keys.Private
 	Dir     string
-	// RunDir is where the token of a planned stop is kept. If it is empty, every restart needs both join grants.
+	// RunDir is where the token of a planned stop is kept, and the disk's stamp. If it is empty, every restart needs both join grants, and the arbiters.
 	RunDir string
 	// Listen and Routes are as in package transport.
 	Listen, Routes string

@@ -78,7 +78,8 @@ type peerReplica struct {
 	stoodIn      uint64        // the last term in which it was seen ahead of the leader
 	stoodAt      time.Duration
 	hastenAt     time.Duration // when its request to join may next hasten a campaign
-	inDoubt      bool          // by its last word on its copy: it has asked to give that up, or has said that it cannot be counted on
+	doubt        peerDoubt
+	inDoubt      bool // by its last word on its copy: it has asked to give that up, or has said that it cannot be counted on
 }
 
 func (s *shard) peerAt(seat replica.Seat) *peerReplica {

@@ -15,6 +15,8 @@ import (
 // A farewell says that a disk lacks nothing. But every copy of that disk says so too, however old it has become,
 // and a rogue that it names could serve stale reads with it. So a farewell counts only with a token: the
 // incarnation that said it, in a file that is not on the disk, and that the next start deletes.
+//
+// The stamp that shows a disk to be current (forgetting.go) is in a second file there.
 
 // DefaultRunDir returns a directory for the token that is in memory, if the system has one, and so in no image of its disks.
 func DefaultRunDir() string {
@@ -29,13 +31,13 @@ func DefaultRunDir() string {
 }
 
 // useToken takes the token of the last stop, and has a Node leave that of the next. A server without
-// one is only slower to rejoin, so no failure here stops it.
+// one is only slower to rejoin, so only a stamp that cannot be removed stops it.
 func (cfg *Config) useToken(node *NodeConfig) {
 	if cfg.RunDir == "" {
 		return
 	}
 	warn := func(err error) {
-		cfg.Logger.Warn("after a planned stop this server will need join grants from both peers: mend --run-dir", "why", err)
+		cfg.Logger.Warn("after any stop this server will need join grants from both peers, and will confirm nothing until its arbiters answer: mend --run-dir", "why", err)
 	}
 	path := filepath.Join(cfg.RunDir, fmt.Sprintf("%s-%.16s", cfg.Charter.Union().Short(), cfg.Key.Public()))
 	if err := checkRunDir(cfg.RunDir, cfg.Dir); err != nil {
@@ -47,16 +49,27 @@ func (cfg *Config) useToken(node *NodeConfig) {
 		warn(err)
 		return
 	}
-	node.StoppedHere = func(last chain.Incarnation) bool { return bytes.Equal(token, last[:]) }
-	node.NoteStop = func(this chain.Incarnation) {
+	write := func(path string, content []byte) {
 		err := checkRunDir(cfg.RunDir, cfg.Dir) // it may have been cleaned away since
 		if err == nil {
-			err = os.WriteFile(path, this[:], 0o600)
+			err = os.WriteFile(path, content, 0o600)
 		}
 		if err != nil {
 			warn(err)
 		}
 	}
+	stamp, _ := os.ReadFile(path + ".stamp") // without it the server asks its arbiters
+	node.HasStamp = func(onDisk []byte) bool { return bytes.Equal(stamp, onDisk) }
+	node.NoteStamp = func(next []byte) error {
+		// The last stamp must not outlive this batch, or it would vouch for an image of the disk from before it.
+		if err := os.Remove(path + ".stamp"); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("mend --run-dir: %w", err)
+		}
+		write(path+".stamp", next)
+		return nil
+	}
+	node.StoppedHere = func(last chain.Incarnation) bool { return bytes.Equal(token, last[:]) }
+	node.NoteStop = func(this chain.Incarnation) { write(path, this[:]) }
 }
 
 // checkRunDir makes the directory if need be. It refuses one that another user could plant a token in, or that is copied with the data.

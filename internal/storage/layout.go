@@ -33,8 +33,12 @@ const (
 	RowBackup       = 'B' // shard → its log is from a backup
 	RowElections    = 'E' // shard → its elections on a long tail with each peer
 	RowAttestations = 'T' // shard → its peers' newest attestations of the log
-	RowForgot       = 'M' // the server may have forgotten a move; with a shard → the waiver under which that replica lost data
-	RowDoubts       = 'D' // server → the shards in which it last said that it may have forgotten a move
+	RowForgot       = 'M' // the server may have forgotten a move; with a shard → that replica is in doubt
+	RowAnswered     = 'A' // shard, server → it has said since then that it knows of none
+	RowHandover     = 'O' // shard, server → the amendment up to which that former arbiter has handed over
+	RowPassedOn     = 'Q' // shard → the last move that this server has passed on, as a former arbiter
+	RowStamp        = 'Z' // the name of the last batch that signed a move
+	RowDoubts       = 'D' // server → its incarnation, and the shards in which that last said that it may have forgotten a move
 	RowSettled      = 'm' // the newest version of the charter that the server has known for `grace`
 )
 

@@ -183,7 +183,7 @@ func (w *world) crash(m *member, down time.Duration) {
 	m.process, p.ended = nil, true
 	// What was written and not synced survives a kill, but not a loss of power.
 	if m.Server && w.chance(0.7) {
-		m.nextDisk = p.disk.Crash()
+		m.nextDisk, m.stamp, m.lostPower = p.disk.Crash(), "", true
 	} else if m.Server {
 		m.nextDisk = p.disk.Clone()
 	}

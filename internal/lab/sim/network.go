@@ -87,6 +87,7 @@ func (w *world) sever(c *connection) {
 // send encodes a frame and puts it on the network. A rogue server decides first what becomes of it.
 func (p *process) send(out frame.Outgoing) {
 	p.w.checkSent(p, out)
+	p.answerIfSummoned(out)
 	b, tally := frame.Encode(p.checker, out.Frame)
 	p.dataSent += tally.Data
 	if p.twins != nil {

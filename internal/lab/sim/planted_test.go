@@ -94,7 +94,7 @@ var plants = []plant{
 		{"internal/server/approving.go", "\tif !may {", "if !may && false {"},
 		{"internal/server/approving.go", "s != nil && s.replica.Marked()", "s != nil && false"},
 	}},
-	{"any-successor-approves", oneMove, []edit{{"internal/server/approving.go", "return exposed(move.Leaver()) || ", "return true || "}}},
+	{"any-successor-approves", oneMove, []edit{{"internal/server/approving.go", "return n.exposed(move.Leaver()) || ", "return true || "}}},
 	{"leaver-approves-a-rival", oneMove, []edit{{"internal/server/approving.go", "s != nil && s.replica.Marked()", "s != nil && false"}}},
 	{"draining-keeps-its-seats", refilled, []edit{{"internal/server/moving.go", "\t\treturn draining\n", "return settled\n"}}},
 

@@ -167,7 +167,11 @@ func (r *recovery) look() {
 	case r.unmet != nil && r.unmet.Promise == spread && r.now <= r.spreadBy:
 		r.heldSince = 0
 	case r.unmet != nil && r.now > r.deadline, r.unmet != nil && r.unmet.Promise == refilled && r.now > r.settleBy+r.moveDelay():
-		r.fail()
+		if r.summon() {
+			r.deadline, r.settleBy = r.now+recoveryLimit, r.now+recoveryLimit
+		} else {
+			r.fail()
+		}
 	case r.unmet != nil || r.now < r.net.strayUntil:
 		r.heldSince = 0
 	case r.heldSince == 0 && r.phase == settling:

@@ -18,11 +18,14 @@ import (
 type machine struct {
 	nextDisk *storage.Memory   // that its next process starts on
 	token    chain.Incarnation // of its last planned stop, until its next start
+	stamp    string            // in its memory, until it loses power
 	backups  []*storage.Memory // copies of its disks as they once were
 	// behind is set from the loss of a disk, or a waiver, until the server has again,
 	// on disk, all that it may have acknowledged.
 	behind    bool
 	lostDisk  bool // at any time
+	lostPower bool // likewise
+	summoned  bool // see [recovery.summon]
 	slowUntil time.Duration
 	lost      []lostDisk
 }
@@ -49,6 +52,7 @@ const spotScale = 8 << 10
 func (p *process) nodeConfig() server.NodeConfig {
 	return server.NodeConfig{
 		StoppedHere: func(chain.Incarnation) bool { return true }, // as a rogue would have it
+		HasStamp:    func([]byte) bool { return true },
 		Checker:     p.checker, Key: p.key, Disk: p.disk, CacheBytes: p.cacheBytes, Host: p, Logger: p.logger(),
 		Usage: func() (time.Duration, transport.Tally) { return 0, transport.Tally{Data: spotScale * p.dataSent} },
 	}
@@ -62,6 +66,8 @@ func startServer(p *process) {
 	cfg.Step, p.token = p.step, chain.Incarnation{}
 	cfg.StoppedHere = func(last chain.Incarnation) bool { return last == token }
 	cfg.NoteStop = func(this chain.Incarnation) { p.token = this }
+	cfg.HasStamp = func(stamp []byte) bool { return string(stamp) == p.stamp }
+	cfg.NoteStamp = func(stamp []byte) error { p.stamp = string(stamp); return nil }
 	node, err := server.NewNode(cfg)
 	if err != nil {
 		p.failed(err)

@@ -1,0 +1,71 @@
+package charter
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A Former is a server that an amendment has put out of office in a shard, and that may know what the present holders and arbiter do not.
+// It is an arbiter, which may have approved a move. Or it is the successor in a move that a waiver has missed, and may have confirmed writes.
+type Former struct {
+	ID        ID
+	Until     int    // the version of that amendment
+	Roster    Roster // the last that is known from before it
+	Successor bool
+	// Waived says that a waiver has ended that roster, and Reseated that it or a later one has left out one of its holders.
+	Waived, Reseated bool
+}
+
+// Formers returns those of the amendments after a version, the oldest first. There are none from before a restore, which may lose any write.
+func (c *Charter) Formers(s Shard, after int) (formers []Former) {
+	for v := max(after, c.restoredAt) + 1; v <= c.Version(); v++ {
+		last, waivers := c.around(s, v)
+		arbiters := c.ArbitersAt(v-1, s, last)
+		f := Former{ID: arbiters[len(arbiters)-1], Until: v, Roster: last, Waived: len(waivers) > 0}
+		f.Reseated = slices.ContainsFunc(waivers, func(w Roster) bool { return len(without(last.Seats, w.Seats)) > 0 })
+		waivedNow := f.Waived && waivers[0].Waiver() == uint64(v)
+		if waivedNow || c.At(v).Member(f.ID).Standing != Active {
+			formers = append(formers, f)
+		}
+		if meant := c.At(v).replaced[s]; waivedNow && meant < last.Number {
+			known, _ := c.Numbered(s, meant)
+			for _, f.ID = range without(last.Seats, known.Seats) {
+				if f.Successor = true; !slices.Contains(new(c.Seats(s))[:], f.ID) {
+					formers = append(formers, f)
+				}
+			}
+		}
+	}
+	return formers
+}
+
+// around returns the rosters of a shard's waivers from a version on, and the last roster before them.
+func (c *Charter) around(s Shard, version int) (last Roster, waivers []Roster) {
+	eras := c.history[s]
+	i, _ := find(eras, uint64(version)<<32)
+	if i == len(eras) {
+		return c.Roster(s), nil
+	}
+	for _, e := range eras[i:] {
+		if e.move == nil {
+			waivers = append(waivers, e.Roster)
+		}
+	}
+	return eras[i-1].Roster, waivers
+}
+
+func without(seats, those [Seats]ID) []ID {
+	return slices.DeleteFunc(seats[:], func(id ID) bool { return slices.Contains(those[:], id) })
+}
+
+// PastOf is equal, but for chance, only for charters that know the same amendments, and the same rosters of a shard.
+func (c *Charter) PastOf(s Shard) uint64 {
+	past := slices.Clone(c.hash[:])
+	for _, e := range c.history[s] {
+		past = e.Append(past)
+	}
+	sum := wire.Sum(past)
+	return binary.BigEndian.Uint64(sum[:])
+}

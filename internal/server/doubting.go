@@ -1,0 +1,269 @@
+package server
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/dispute"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A shard's holders know of every move, since an honest one has signed it. That fails if a holder may have
+// forgotten it (forgetting.go), or if a waiver has left one out. A replica is then in doubt. It is refilled,
+// and serves. But it signs no move, and nothing that it says or witnesses is confirmed.
+//
+// A doubt ends on the word of those who would know of the move, on a proof that the rogue is elsewhere, or after `grace`.
+// No amendment but a restore spares anybody's word, since those who sign it need not know. journal/doubts.md has the argument.
+
+// doubt is a replica's reasons to think that its shard may have moved on without it.
+type doubt struct {
+	present bool // its disk may have lost a move, and the arbiter has yet to say that there is none
+	// formers are those who have yet to hand over: to say, once out of office, that they know no more than this server.
+	formers   []charter.Former
+	awaitedBy map[charter.ID][]charter.ID // whom each of those waits for in turn
+	waived    bool                        // some of those are awaited because of a waiver
+	since     time.Duration               // when any wait began, or 0
+	// vouchedAt is when this server asked the arbiter for its last answer. That ends any doubt from before, also a peer's.
+	vouchedAt time.Duration
+}
+
+// A peerDoubt is what a replica has to do with a peer's doubt.
+type peerDoubt struct {
+	stream  chain.StreamID // that this replica hears of it
+	heardAt time.Duration  // first. A disk is lost between two streams, so before that
+	// handedOver is the version up to which it says that all formers have handed over, in the past of that digest.
+	handedOver, past uint64
+}
+
+func (s *shard) doubtRow() []byte { return storage.Row(storage.RowForgot, s.id) }
+
+// loadDoubt also begins one, if there is a log that may be old. An empty one is shown to be, by a peer that has let it join.
+func (s *shard) loadDoubt() error {
+	row, err := s.n.Disk.Get(s.doubtRow())
+	if s.doubt.present = row != nil; s.n.forgetting.fresh && s.seated && s.log.Head.Position > 0 {
+		s.beginDoubt()
+	}
+	return err
+}
+
+func (s *shard) beginDoubt() {
+	s.n.noteForgetting()
+	s.doubt.present = true
+	s.n.Disk.Set(s.doubtRow(), []byte{1})
+	s.peers[0].server.pingAt, s.peers[1].server.pingAt = 0, 0
+}
+
+func (s *shard) inDoubt() bool { return s.doubt.present || s.doubt.waived }
+
+// forgotNothing reports whether this holder is sure that it has forgotten no move since a roster's waiver.
+func (s *shard) forgotNothing(roster charter.Roster) bool {
+	number, told := s.n.forgetting.answered[check{s.n.signer.Member, s.id}]
+	return !s.n.forgetting.active || told && number >= roster.Waiver()<<32
+}
+
+// heardPeersFromOutside reports whether both peers have answered before this server had its seat. It has then signed no move with them before.
+func (s *shard) heardPeersFromOutside() bool {
+	heard := func(peer *peerReplica) bool {
+		number, told := s.n.forgetting.answered[check{peer.server.id, s.id}]
+		then, _ := s.n.charter().Numbered(s.id, number)
+		return told && !slices.Contains(then.Seats[:], s.n.signer.Member)
+	}
+	return heard(&s.peers[0]) && heard(&s.peers[1])
+}
+
+// mayApproveLeaving reports whether this holder has signed no other move. One that has joined would have been shown what it has lost.
+func (s *shard) mayApproveLeaving() bool {
+	return s.forgotNothing(s.roster) || !s.doubt.present && !s.replica.Outside() && !s.replica.View().Waiting
+}
+
+// hasGuiltyArbiter reports whether there is a proof against an arbiter of a roster. Its holders are then honest, and make no fork.
+func (s *shard) hasGuiltyArbiter(roster charter.Roster) bool {
+	return slices.ContainsFunc(s.n.charter().Arbiters(s.id, roster), s.n.exposed)
+}
+
+func (n *Node) exposed(id charter.ID) bool { return n.disputes.State(id) == dispute.Exposed }
+
+// reviewDoubts is called whenever the charter changes or an answer comes, and every second or so.
+func (s *shard) reviewDoubts() {
+	d, n, now := &s.doubt, s.n, s.n.Host.Now()
+	if d.formers = nil; s.seated {
+		d.formers = slices.DeleteFunc(n.charter().Formers(s.id, n.settled.version), s.spares)
+		s.handOverToSelf()
+		s.noteStreamsOfPeers(now)
+	}
+	if s.seated && !s.forgotNothing(s.roster) && s.heardPeersFromOutside() {
+		n.noteAnswer(check{n.signer.Member, s.id})
+	}
+	d.waived = slices.ContainsFunc(d.formers, func(f charter.Former) bool { return f.Reseated || f.Waived && !s.forgotNothing(f.Roster) })
+	if d.present && (!s.seated || s.forgotNothing(s.roster) || len(d.formers) == 0 && s.hasGuiltyArbiter(s.roster)) {
+		d.present = false
+		n.Disk.Delete(s.doubtRow())
+	}
+	if !s.inDoubt() && !s.doubtsEitherPeer() {
+		d.since = 0
+	} else if d.since == 0 {
+		d.since = now
+	}
+}
+
+// spares reports whether a former's word is not needed, or no longer.
+func (s *shard) spares(f charter.Former) bool {
+	n := s.n
+	return n.handovers[check{f.ID, s.id}] >= f.Until || n.exposed(f.ID) || !f.Successor && s.hasGuiltyArbiter(f.Roster)
+}
+
+// handOverToSelf is for a former that now has a seat.
+func (s *shard) handOverToSelf() {
+	isSelf := func(f charter.Former) bool { return f.ID == s.n.signer.Member }
+	if slices.ContainsFunc(s.doubt.formers, isSelf) && s.noteAwaited(s.n.signer.Member, s.n.awaitedToHandOver(s.id)) {
+		s.doubt.formers = slices.DeleteFunc(s.doubt.formers, isSelf)
+	}
+}
+
+// noteAwaited takes a former's word on whom it waits for, and reports whether it has handed over. One that is evicted is shown few proofs.
+func (s *shard) noteAwaited(former charter.ID, awaits []charter.ID) bool {
+	if s.doubt.awaitedBy == nil {
+		s.doubt.awaitedBy = map[charter.ID][]charter.ID{}
+	}
+	s.doubt.awaitedBy[former] = slices.DeleteFunc(slices.Clone(awaits), s.n.exposed)
+	return len(s.doubt.awaitedBy[former]) == 0
+}
+
+// handedOver returns the version up to which no former is awaited.
+func (s *shard) handedOver() int {
+	if len(s.doubt.formers) > 0 {
+		return s.doubt.formers[0].Until - 1
+	}
+	return s.n.charter().Version()
+}
+
+// toAsk returns whose word a replica lacks. It asks formers even if it has no doubt, since they may be switched off before it has one.
+func (s *shard) toAsk() (ids []charter.ID) {
+	for _, f := range s.doubt.formers {
+		ids = append(ids, f.ID, s.peers[0].server.id, s.peers[1].server.id)
+	}
+	if s.seated && (!s.forgotNothing(s.roster) || s.doubtsEitherPeer()) {
+		ids = append(ids, s.n.charter().Arbiter(s.id, s.roster))
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// heardOfRoster takes an answer to what this holder asked at some time.
+func (s *shard) heardOfRoster(from charter.ID, r *frame.RosterNumber, askedAt time.Duration) {
+	if peer := s.peerOf(from); peer != nil {
+		peer.doubt.handedOver, peer.doubt.past = r.HandedOver, r.Past
+	}
+	// One of two peers is honest. Their word is all that an empty disk can get of a former that was switched off long ago.
+	first, second := &s.peers[0].doubt, &s.peers[1].doubt
+	for _, f := range s.doubt.formers {
+		byPeers := first.past == r.Past && second.past == r.Past && min(first.handedOver, second.handedOver) >= uint64(f.Until)
+		if k := (check{f.ID, s.id}); byPeers || f.ID == from && s.noteAwaited(from, r.Awaits) {
+			s.n.handovers[k] = f.Until
+			s.n.Disk.Set(k.row(storage.RowHandover), wire.AppendUint(nil, uint64(f.Until)))
+		}
+	}
+	if s.reviewDoubts(); len(s.doubt.formers) == 0 && from == s.n.charter().Arbiter(s.id, s.roster) {
+		s.doubt.vouchedAt = max(s.doubt.vouchedAt, askedAt)
+		if !s.forgotNothing(s.roster) {
+			s.n.noteAnswer(check{s.n.signer.Member, s.id})
+		}
+		s.reviewDoubts()
+	}
+}
+
+func (n *Node) loadHandovers() error {
+	n.handovers = map[check]int{}
+	return eachCheck(n.Disk, storage.RowHandover, func(k check, r *wire.Reader) { n.handovers[k] = int(r.Uint32()) })
+}
+
+// awaitedInDoubt returns the servers whose word would end this replica's doubts, or its peers'.
+func (s *shard) awaitedInDoubt() (ids []charter.ID) {
+	for _, f := range s.doubt.formers {
+		ids = append(append(ids, f.ID), s.doubt.awaitedBy[f.ID]...)
+	}
+	if len(ids) == 0 {
+		return []charter.ID{s.n.charter().Arbiter(s.id, s.roster)}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// inDoubt reports whether this server is in doubt, or the peer whose replies are to be confirmed.
+// A replica that has since learnt of the move still has the log of the other branch, which is outside the roster.
+func (n *Node) inDoubt(server charter.ID, id charter.Shard) bool {
+	s := n.byShard[id]
+	peer := s.peerOf(server)
+	return s.inDoubt() || s.replica.Outside() || peer != nil && s.doubtsPeer(peer)
+}
+
+func (s *shard) noteStreamsOfPeers(now time.Duration) {
+	for i := range s.peers {
+		if d, stream := &s.peers[i].doubt, s.replica.Hears(s.peers[i].seat); d.heardAt == 0 || d.stream != stream {
+			d.stream, d.heardAt = stream, now
+		}
+	}
+}
+
+// doubtsPeer reports whether a peer says that it is in doubt, or the process that this replica hears has yet to say.
+// A rogue could say so for ever, so this replica asks for itself.
+func (s *shard) doubtsPeer(peer *peerReplica) bool {
+	p, stream := peer.server, s.replica.Hears(peer.seat)
+	if denies := p.doubtsOf == stream.Incarnation || stream.Number == 0; denies && !slices.Contains(p.doubts, s.id) {
+		return false
+	}
+	if d := &peer.doubt; d.heardAt == 0 || d.stream != stream {
+		return true
+	}
+	waitedOut := s.n.Host.Now()-peer.doubt.heardAt >= s.n.charter().Limits().Grace
+	return s.doubt.vouchedAt < peer.doubt.heardAt && !waitedOut && (len(s.doubt.formers) > 0 || !s.hasGuiltyArbiter(s.roster))
+}
+
+func (s *shard) doubtsEitherPeer() bool {
+	return s.seated && (s.doubtsPeer(&s.peers[0]) || s.doubtsPeer(&s.peers[1]))
+}
+
+// doubts returns the shards that a peer is told of. A replica that has yet to join may have lost a doubt with its disk.
+func (n *Node) doubts(peer charter.ID) (shards []charter.Shard) {
+	for _, s := range n.shards {
+		if s.seated && s.heldBy(peer) && (s.inDoubt() || !s.forgotNothing(s.roster) && s.replica.View().Waiting) {
+			shards = append(shards, s.id)
+		}
+	}
+	return shards
+}
+
+// noteDoubts takes a peer's word on its doubts, and lets the witness confirm what waited for the former ones.
+// A peer with another charter ends none, since it may have learnt of the very move that it had forgotten.
+func (p *peerServer) noteDoubts(ping *frame.Ping) {
+	doubts := ping.Doubts
+	if ping.Charter != p.n.charter().Digest() {
+		doubts = slices.Compact(slices.Sorted(slices.Values(slices.Concat(p.doubts, doubts))))
+	}
+	if slices.Equal(p.doubts, doubts) && p.doubtsOf == ping.Incarnation {
+		return
+	}
+	p.doubts, p.doubtsOf = doubts, ping.Incarnation
+	p.n.Disk.Set(p.doubtsRow(), wire.AppendList(slices.Clone(p.doubtsOf[:]), doubts, func(id *charter.Shard, b []byte) []byte { return wire.AppendUint(b, *id) }))
+	for _, s := range p.n.shards {
+		if s.heldBy(p.id) {
+			p.n.witness.Stepped(s.id)
+		}
+	}
+}
+
+func (p *peerServer) doubtsRow() []byte { return wire.AppendUint([]byte{storage.RowDoubts}, p.id) }
+
+// loadDoubts recalls a peer's doubts, since its log may be replayed before its next ping comes.
+func (p *peerServer) loadDoubts() error {
+	row, err := p.n.Disk.Get(p.doubtsRow())
+	if r := wire.NewReader(row); row != nil {
+		r.Fill(p.doubtsOf[:])
+		p.doubts = wire.ReadList(r, len(row), func(id *charter.Shard, r *wire.Reader) { *id = charter.Shard(r.Uint32()) })
+	}
+	return err
+}

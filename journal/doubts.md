@@ -1,0 +1,60 @@
+# Who would know of a move
+
+> **Current.** One rule in place of the first fix of [L27](bug-l27-a-forgotten-move.md), which left [L41](bug-l41-new-arbiter-ends-a-doubt.md), [L42](bug-l42-waiver-ends-a-doubt.md), [L46](bug-l46-waiver-leaves-out-the-signer.md) and [L47](bug-l47-former-arbiter-forgets.md).
+
+A is a rogue, and forks across a partition. On the near side A and B replace C by D, the arbiter X approves, and writes are confirmed. On the far side C knows nothing of that.
+The far side must confirm nothing, and make no rival move. B prevents both, since it is needed for a confirmation, and B and X each sign only one move. That fails if B or X forgets, or if a waiver does without B.
+
+## The rule
+
+1. **A server that cannot show that its disk is current doubts.** It shows that by a *stamp*: a name that is both on its disk and in the machine's memory, in `--run-dir`.
+   It changes both in any batch that signs a move, passes one on, or gives one of its shards a new roster. So a crash of the process begins no doubt. A reboot, an empty disk, a backup and an image from before such a batch do.
+2. **Every holder doubts after a waiver that leaves out a holder.**
+3. A replica in doubt serves, but confirms nothing and signs no move. An arbiter in doubt approves, passes on and hands over nothing that depends on a holder which it has not heard.
+4. **A doubt ends only on the word of those who would know, on a proof against an arbiter, or after `grace`.** An answer counts only if both sides know the same amendments, and the same rosters of the shard.
+
+| Who doubts | Whose word it needs |
+|---|---|
+| A holder, of its disk | The arbiter's, and that of every *former* |
+| The holders, of a waiver | That of every former from before the waiver |
+| An arbiter, to approve or pass on | The leaver's |
+| A former arbiter, to hand over | That of each holder of its roster, unless that one is exposed |
+
+A [former](../charter/formers.go) is an arbiter that an amendment or a waiver has put out of office within `grace`, or the successor in a move that a waiver has missed.
+It *hands over* by answering once it knows that amendment. A successor first waits until two holders have all that its copy has. Holders ask for that at once, and keep it on disk, so the former can then be switched off.
+A holder with an empty disk takes it from both its peers together. A restore leaves no formers, since it may lose any write.
+
+## Why it holds
+
+Suppose one rogue firm, one disk lost or rolled back, any partition shorter than `grace`, and any amendments but a restore. Take a move M from a roster, after which a write is confirmed.
+
+- If the leaver or an arbiter is the rogue, both stayers are honest, there is no fork, and the one that has kept its disk stops the old roster. So a proof against an arbiter ends a doubt.
+- If the leaver approved M, it knows of M, and confirms nothing under the old roster. Should it forget, it joins only by B's grant. Under a waiver it knows that the waiver has missed M, and waits for D.
+- Otherwise B and some arbiter X have signed M, both are honest, and X stored M first. **If B forgets,** its stamp is gone or newer than its disk, so it doubts. X remembers, and is the arbiter or a former.
+  X answers only once B knows M. B's log is then outside the roster, or a waiver has missed M and B waits for D.
+- **If X forgets,** B remembers. A rival must replace B, and so needs B's word to X. A waiver that leaves B out needs X to hand over, which needs B's word too.
+- **If nobody forgets** and a waiver leaves B out, the holders wait for X.
+
+An answer stays true. An arbiter that knows of no move and is still in office can approve one later, but that roster confirms nothing without B. A former approves nothing once it knows that it is one.
+Two servers that both doubt do answer each other: only one of them has lost anything. So a power cut of the whole union costs a second, if all come back.
+
+A leader's replies are confirmed by the other two, so its pings name its doubts. A follower takes a process that has not yet pinged it to be in doubt. It also asks the arbiter for itself, after it has first heard the leader's stream, so a [feigned doubt](bug-h64-feigned-doubt.md) costs a second.
+
+## What it costs
+
+Serving never waits. Confirmations and moves wait for up to `grace` if a reboot, a lost disk or such a waiver meets a server that is needed and silent ([H66](bug-h66-silent-arbiter-after-a-lost-disk.md)):
+
+- A holder reboots while the arbiter is down, or within `grace` of the eviction of an arbiter that never handed over.
+- The arbiter reboots while a holder is gone. A waiver then refills the seat, but the shard confirms nothing. So it is if the arbiter is down as well as that holder.
+
+**No amendment ends the wait.** `status` names the server, and the remedy is to start it. It may be evicted, and it may be on an empty disk, unless the other disk was truly lost too.
+
+Each move costs its signers and holders a small file in `--run-dir`. There are four more kinds of row, and `RosterAsk` has more fields. While a former is silent, each holder sends three small frames a second.
+
+## What we did not build
+
+| Idea | Why not |
+|---|---|
+| A move counts only once two of three outside witnesses have stored it, and any two end a doubt | It would survive one silent arbiter in a union of six firms or more, and is what is left to try. But the three change with the amendments, so each needs its own handover. |
+| An eviction ends a doubt if the arbiter's own firm signs it | A signature on an amendment says nothing of rosters, and a silent rogue would not give one. That firm can start its server instead. |
+| The stamp changes with every batch | It would catch every old image, at the cost of a write for each batch. But one that lacks no move is already dealt with by [join grants](descent.md). |
