@@ -425,3 +425,15 @@ These demanded a confirmation or a move in a history that [cannot be told](bug-h
 | The simulator's recovery | Confirmations and moves within a minute, whoever is silent | If those alone are lacking then, a replica's status must name an arbiter, the shard must have had a power cut, a lost disk or a waiver, and that arbiter or a holder that it waits for must be a rogue or evicted and off. That server is then [made to answer](../internal/lab/sim/summons.go), and all is demanded within another minute |
 
 The scripted unions and the simulator keep a stamp for each machine. No copy of a disk has it, and a power cut loses it. `restartAsPlanned` keeps it. `TestCopyIsWholeOrAbsent` no longer expects a row that copies no longer get.
+
+## What a crash took before its sync
+
+The simulator's oracle went by two things that a server had only in memory when it lost power. No frame leaves before the sync, so nobody had been told of either.
+
+| Seed | The oracle took | What had happened |
+|---|---|---|
+| 413 at c4e3d2f | Index 71 as committed, so that to overwrite it erased the last copy | The leader crashed before it had synced that commit, and never answered the write. A waiver then replaced the follower that had it |
+| 14084 at 8f940eb | A rogue as proven guilty, so that the shard had to serve without its join grant | The only proof went with the crash |
+
+A commit now counts while its process runs, and for good once it is synced. A server's proof counts once it is synced, which is stricter where a proof excuses an anomaly
+([lasting.go](../internal/lab/sim/lasting.go), `TestCommitCountsWhileItsProcessRunsOrOnceItIsOnDisk`). Nobody else has checked this yet.

@@ -85,12 +85,12 @@ func (p *process) checkErasure(shard charter.Shard, r *replica.Replica, before *
 		p.rosters[shard] = knownRoster{roster, w.now}
 	}
 	after := w.logs[shard].learn(r)
-	if after == before || d.twoRogues || d.contested {
+	if p.noteCommit(shard, r); after == before || d.twoRogues || d.contested {
 		return
 	}
 	var others []*logEntry
 	for e := before; e != nil && !after.includes(e); e = e.parent {
-		if !e.committed || e.write.Op == 0 {
+		if e.write.Op == 0 || !w.isCommitted(e) {
 			continue
 		}
 		if others == nil {

@@ -21,3 +21,23 @@ func TestConfirmedDeleteIsToldFromOneOnAnotherBranch(t *testing.T) {
 		t.Error("the oracle does not tell the two deletes apart")
 	}
 }
+
+func TestCommitCountsWhileItsProcessRunsOrOnceItIsOnDisk(t *testing.T) {
+	for _, synced := range []bool{false, true} {
+		first := &logEntry{Point: replica.Point{Index: 1}}
+		w := &world{}
+		m := &member{w: w}
+		p := &process{member: m}
+		w.servers, m.process, p.lasting.commits = []*member{m}, p, []*logEntry{{Point: replica.Point{Index: 2}, parent: first}}
+		onDisk := p.noteSeal()
+		if !w.isCommitted(first) {
+			t.Error("the commit of a running process does not count")
+		}
+		if synced {
+			onDisk()
+		}
+		if m.process = nil; w.isCommitted(first) != synced {
+			t.Errorf("after a crash a commit counts: %t, and was synced: %t", !synced, synced)
+		}
+	}
+}

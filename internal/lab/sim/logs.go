@@ -19,17 +19,14 @@ type logEntry struct {
 	replica.Point
 	parent    *logEntry       // nil at index 1, and after a snapshot of entries that only rogues have had
 	write     replica.Request // Op is 0 if it is no write
-	committed bool            // by an honest replica
+	committed bool            // by an honest replica, and that is on its disk
 }
 
-// learn adds what a replica holds and has committed, and returns the end of its log.
+// learn adds what a replica holds, and returns the end of its log.
 func (t logTree) learn(r *replica.Replica) *logEntry {
 	end := t[r.End()]
 	if end == nil && r.End().Index > 0 {
 		end = t.add(r, r.End().Index)
-	}
-	for e := t[r.Committed()]; e != nil && !e.committed; e = e.parent {
-		e.committed = true
 	}
 	return end
 }

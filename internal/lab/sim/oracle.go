@@ -223,10 +223,10 @@ func (w *world) checkEvidence(p *process) {
 			w.breach(linearizable, "%s holds %s exposed, and has no proof to show", p, accused)
 		default:
 			w.verify(accused, evidence.File(p.checker.Charter(), proof))
-			if !accused.proven {
+			if !accused.proven && p.keepsProof(accused) {
 				w.count("rogues proven by a " + proof.Kind().String())
+				accused.proven = true
 			}
-			accused.proven = true
 		}
 	}
 }

@@ -41,6 +41,7 @@ type serverProcess struct {
 	replicas          map[charter.Shard]*replica.Replica
 	stored            *charter.Charter // the newest on its disk
 	sealing, auditing bool
+	lasting           lasting
 	hearsay
 	recording
 }
@@ -81,6 +82,7 @@ func startServer(p *process) {
 func (p *process) step(shard charter.Shard, r *replica.Replica, state trie.State, in *replica.Input) ([]replica.Output, error) {
 	p.replicas[shard] = r
 	moving, marked, committed, end := r.Vacating() != nil, r.Marked(), r.Committed(), p.w.logs[shard].learn(r)
+	p.noteCommit(shard, r) // which it may have found on its disk
 	outputs, err := r.Step(state, in)
 	if err == nil {
 		p.checkCopies(shard, r, state, in, end)
@@ -150,7 +152,7 @@ func (p *process) seal() {
 		return
 	}
 	sealed, version, caughtUp := p.checker.Charter(), w.charter.Version(), p.behind && p.caughtUp()
-	delay := w.between(0, w.sync)
+	synced, delay := p.noteSeal(), w.between(0, w.sync)
 	if w.now < p.slowUntil {
 		delay = w.between(0, 1500*ms)
 	}
@@ -160,6 +162,7 @@ func (p *process) seal() {
 			return
 		}
 		p.sealing = false
+		synced()
 		w.noteMoves(p, sealed)
 		if caughtUp && version == w.charter.Version() {
 			w.recovered(p.member)
