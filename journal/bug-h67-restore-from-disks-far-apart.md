@@ -17,7 +17,7 @@ A rogue has no such attestation of a fork: no honest replica attests a root that
 
 To keep every stride back to the peers' last backups would not have covered an image of a disk, of which no server knows. To have the firms name a disk would have had them trust one firm's.
 
-**Tests.** `TestRestoreFromDisksFurtherApartThanHistoryServes`, `TestOldCopyGivesWayAlthoughNobodyHasTheVersionsBetween`. Against the fix: `TestAttestationsLetNoForkUndoAConfirmedWrite`, `TestNoRootIsAttestedThatOneReplicaLacks`.
+**Tests.** `TestRestoreFromDisksFurtherApartThanHistoryServes`, `TestOldCopyGivesWayAlthoughNobodyHasTheVersionsBetween`, `TestRestoreGoesOnByAttestationsUnderAnyRoster`. Against the fix: `TestAttestationsLetNoForkUndoAConfirmedWrite`, `TestNoRootIsAttestedThatOneReplicaLacks`.
 
 **The cost.** Two new frames, a list in `Strides`, a row, and a purpose for signatures. A shard that is being written has each replica make at most two signatures and check two every ten seconds, and more often for a moment after a refill.
 Strides are dropped about ten seconds later. A rogue that attests nothing makes its peers keep 8 MiB more of them for each shard.

@@ -204,3 +204,34 @@ func TestNoRootIsAttestedThatOneReplicaLacks(t *testing.T) {
 	u.intercept = nil
 	u.await(promised, "it attests the last root", func() bool { return attested() == u.view(0).RootIndex })
 }
+
+// No version gets through, so only attestations can tell the old copies that the newest disk continues them.
+func TestRestoreGoesOnByAttestationsUnderAnyRoster(t *testing.T) {
+	t.Parallel()
+	move := func(u *union) {
+		u.drainSeat()
+		u.seats = u.shard(0).roster.Seats
+	}
+	waive := func(u *union) { u.amend(u.newest().Waiver(0, u.seats)) }
+	for name, before := range map[string][]func(*union){"the first": nil, "a move's": {move}, "a waiver's": {waive}, "both": {waive, move}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := paidUnion(t, 5)
+			for _, change := range before {
+				change(u)
+				u.run(patience)
+			}
+			oldest := u.markedCopy(0)
+			u.writeMuch()
+			old := u.markedCopy(2)
+			u.put(theKey, newer)
+			u.writeMuch()
+			u.confirm()
+			u.await(promised, "seat 1 has dropped its strides", func() bool { return u.shard(1).stride(u.view(1).RootIndex) == nil })
+			loseAll[*frame.Versions](u)
+			u.restoreSeats(oldest, u.markedCopy(1), old)
+			u.await(promised, "all have caught up", func() bool { return u.view(0).CaughtUp && u.view(1).CaughtUp && u.view(2).CaughtUp })
+			u.expectValue(newer)
+		})
+	}
+}
