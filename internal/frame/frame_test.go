@@ -394,3 +394,17 @@ func TestSightingAloneIsReadAsSuch(t *testing.T) {
 		t.Fatalf("it is read as %+v (%v)", got, r.Err())
 	}
 }
+
+// A call to an idle union causes two or three of these.
+func TestFeedThatTravelsAloneHasLittleFraming(t *testing.T) {
+	s := newScene(t)
+	sent, run := s.parcel([]Feed{{Number: 1, Run: make([]byte, 12)}}), 12
+	sent.Salt, sent.Seal.Incarnation = 1, chain.Incarnation{1, 2, 3}
+	if b, _ := Encode(s.Checker, sent); len(b)-run > 12 {
+		t.Errorf("it has %d bytes of framing", len(b)-run)
+	}
+	f, err := s.carry(sent)
+	if err != nil || !f.(*Parcel).FeedsAreOf(sent.Seal.Incarnation) || f.(*Parcel).FeedsAreOf(chain.Incarnation{1, 3, 3}) {
+		t.Errorf("it does not tell its process from another: %v", err)
+	}
+}

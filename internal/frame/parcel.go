@@ -13,7 +13,7 @@ import (
 )
 
 // A Parcel carries one seal's messages or replies to one receiver, behind the
-// feeds that explain them. It may hold feeds alone, and is then unsigned.
+// feeds that explain them. It may hold feeds alone, and is then unsigned, and names its incarnation only in part: see [Parcel.FeedsAreOf].
 type Parcel struct {
 	Feeds []Feed
 	Salt  uint32 // of the checks in the feeds, if they have any; only the sender and the receiver know it
@@ -60,6 +60,18 @@ type Item struct {
 }
 
 func (*Parcel) kind() kind { return kindParcel }
+
+// shortIncarnation is how many bytes of its sender's incarnation a parcel of feeds alone has. Those are most
+// of a lightly loaded union's audit traffic. A feed need not be true, so one that is taken for another process's only has to be fetched again.
+const shortIncarnation = 2
+
+// FeedsAreOf reports whether the parcel's feeds may be from an incarnation.
+func (f *Parcel) FeedsAreOf(i chain.Incarnation) bool {
+	if len(f.Items) == 0 {
+		return [shortIncarnation]byte(i[:]) == [shortIncarnation]byte(f.Seal.Incarnation[:])
+	}
+	return i == f.Seal.Incarnation
+}
 
 // CarriesEntry reports whether the parcel holds more than feeds and marks.
 func (f *Parcel) CarriesEntry() bool {
@@ -108,7 +120,10 @@ func (f *Parcel) append(b []byte, c *coder) []byte {
 	}
 	b = f.appendFeeds(b)
 	count(&c.tally.Audit)
-	b = wire.AppendCount(append(b, f.Seal.Incarnation[:]...), len(f.Items))
+	if b = wire.AppendCount(append(b, f.Seal.Incarnation[:shortIncarnation]...), len(f.Items)); len(f.Items) == 0 {
+		return b
+	}
+	b = append(b, f.Seal.Incarnation[shortIncarnation:]...)
 	count(&c.tally.Commitment)
 	var acks ackCoder
 	for i := range f.Items {
@@ -142,7 +157,7 @@ func (f *Parcel) append(b []byte, c *coder) []byte {
 			}
 		}
 	}
-	if len(f.Items) > 0 && chain.Accountable {
+	if chain.Accountable {
 		b = append(f.Seal.Path.Append(b), f.Seal.Signature[:]...)
 		count(&c.tally.Commitment)
 	}
@@ -199,10 +214,13 @@ func (f *Parcel) read(r *wire.Reader, c *coder) {
 	f.readFeeds(r, c)
 	var acks ackCoder
 	f.Seal = &chain.Parcel{Server: c.from}
-	r.Fill(f.Seal.Incarnation[:])
+	r.Fill(f.Seal.Incarnation[:shortIncarnation])
 	ahead := *r
 	f.Seal.Points = make([]chain.Point, 0, min(ahead.Count(MaxItems), 256))
 	f.Items = wire.ReadList(r, MaxItems, func(item *Item, r *wire.Reader) {
+		if len(f.Seal.Points) == 0 {
+			r.Fill(f.Seal.Incarnation[shortIncarnation:])
+		}
 		point := chain.Point{Shard: readShard(r, c), Number: chain.ReadNumber(r), Position: chain.ReadPosition(r)}
 		if chain.Accountable {
 			point.Prev = r.Hash()

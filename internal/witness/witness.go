@@ -286,8 +286,11 @@ func (w *Witness) Hear(p *frame.Parcel) {
 		}
 	}
 	for _, feed := range p.Feeds {
-		stream := chain.Stream{Server: p.Seal.Server, Incarnation: p.Seal.Incarnation, Shard: feed.Shard, Number: feed.Number}
-		if a := w.residentAudit(stream); a != nil && a.follows(stream) && !a.catching.queued {
+		a := w.residentAudit(chain.Stream{Server: p.Seal.Server, Shard: feed.Shard})
+		if a == nil || a.catching.queued {
+			continue
+		}
+		if followed := a.target.stream; feed.Number == followed.Number && p.FeedsAreOf(followed.Incarnation) && a.follows(followed) {
 			a.hearFeed(feed.Run, p.Salt, now)
 		}
 	}
