@@ -1,13 +1,17 @@
-# A27: a long invented run puts off its liar's admission
+# A27: a long invented run put off its liar's admission
 
-> **Current.** This bug is open. The lie has no effect, and goes on the record in the end.
+> **Current.** A server is suspected while its traces take longer than 20 s.
 
 **How it showed.** A rogue signed in a stream that nobody follows, at the end of 300 short segments from an invented checkpoint. Its witness [traced them back](bug-a5-backdated-lie.md#a-run-from-an-invented-checkpoint),
 and the rogue was trusted for longer than the promised minute.
 
-**Cause.** A trace takes four segments a second, and the rogue chooses their number. It must make them all beforehand, since they are joined by their hashes, but each needs only two entries.
+**Cause.** Each segment had its own challenge, which the rogue met in time, and nothing bounded their sum. A trace takes four segments a second, and the rogue chooses their number.
 
-**What was weighed.** A faster trace only calls for a longer run. To suspect a server whose trace is long would also suspect an honest one, whose second process has gone on unheard for as many segments and shows each when asked.
-A challenge that names the first checkpoint of a run, and not the last, is a change of the protocol, and has not been tried. A rogue that has any released history need not trouble, as it can claim to branch off there, which is A5.
+**Fix.** The limit is on the whole. Once some signature of a server's has needed a trace for 20 s on end, the witness [suspects it](../internal/witness/trace.go) until none does. By then it has shown everything, or admitted a loss.
 
-**Test.** `TestLieAtTheEndOfALongInventedRunGoesOnTheRecordInTime`, which is marked as expected to fail. It does demand the admission within two minutes.
+**What was weighed.** A faster trace only calls for a longer run. So does any other order: the rogue can hide the one bad join anywhere among correct segments, so the witness must replay them all to tell it from an honest server.
+Until then it must trust both or suspect both, and suspicion is what an honest server can undo.
+
+**Tests.** `TestLieAtTheEndOfALongInventedRunGoesOnTheRecordInTime` and `TestAnExtendedTrueRunThatNobodyFollowedEndsInTrust`.
+
+**Cost.** An honest server whose second process has gone on unheard for over 80 segments is suspected by that witness, for a second for every four more. That suspicion shows in `status`, but has no open challenge to pass on.

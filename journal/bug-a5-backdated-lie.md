@@ -56,4 +56,18 @@ The test is `TestBugNewClientsFirstBackdatedResultLeavesNoTrace`.
 
 **Cost.** One more round trip before a client's first call to a shard, and before its first after `retention`, with six small frames each way. If a holder does not answer, the call waits 100 ms.
 
-**Limit.** The client then goes ahead, or one server could stop its calls. So if an honest witness is down or slower than that, the first lie still leaves no trace (`TestFirstBackdatedResultLeavesATraceThoughAWitnessIsSlow`).
+### If a witness is slow
+
+The client then goes ahead, or one server could stop its calls. So the first lie left no trace if one witness was down, or slower than that.
+
+**Fix.** A head is the server's own signature. If the client held it before its request left, then no true result in that stream lies before it, whoever brought it. So one witness is enough there.
+It is not enough against a *lower* stream: an honest server that has lost its disk may go on below a stream that only a rogue has seen. The client keeps such a result, and takes it for backdated once the slow witness shows that it follows the same stream.
+Calls also wait for up to a second until two holders have answered, so that a distant client has one head of each.
+
+**Tests.** `TestFirstBackdatedResultLeavesATraceThoughAWitnessIsSlow`, `TestFirstResultInALowerStreamLeavesATraceOnceASlowWitnessAnswers` and `TestFirstBackdatedResultLeavesATraceAtADistantClient`.
+
+**Cost.** A client that hears only one holder waits for a second before its first call to a shard.
+
+**Limit.** A client that has heard neither witness when it calls cannot tell (`TestFirstBackdatedResultLeavesATraceThoughNoWitnessIsHeard`, which is expected to fail). Take a run in which the result is true,
+the network holds the client's asks for an hour, and its machine is suspended meanwhile. The client gets the same bytes at the same times by its own clock. So it must either wait for a witness without limit,
+which would stop every client that reaches only one replica, or suspect an honest server for good. By reading, a lie in a lower stream also escapes if the liar restarts before the slow witness answers, or that one never does.

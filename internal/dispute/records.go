@@ -40,15 +40,19 @@ type serverRecord struct {
 	open    []*pending // delivering or overdue, oldest first
 	overdue int        // how many of those are overdue
 
+	untraced []charter.Shard // see [Tracker.Untraced]
+
 	relay      relayPolicy
 	witnessed  witnessCache
 	nextWantAt time.Duration // when evidence on this server may next be asked for
 
 }
 
+func (s *serverRecord) suspected() bool { return s.overdue > 0 || len(s.untraced) > 0 }
+
 // standing says what evidence there is on the server.
 func (s *serverRecord) standing() frame.Standing {
-	return frame.Standing{Server: s.id, Exposed: s.proof != nil, Suspected: s.overdue > 0, Losses: uint32(len(s.losses))}
+	return frame.Standing{Server: s.id, Exposed: s.proof != nil, Suspected: s.suspected(), Losses: uint32(len(s.losses))}
 }
 
 // firstOpen returns the oldest open challenge that matches, or nil.

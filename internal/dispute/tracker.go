@@ -2,6 +2,7 @@ package dispute
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
@@ -18,7 +19,7 @@ type State byte
 // The states.
 const (
 	Trusted   State = iota
-	Suspected       // this member delivered a valid challenge, and is still waiting
+	Suspected       // this member delivered a valid challenge, and is still waiting; or see [Tracker.Untraced]
 	Exposed         // this member holds a proof
 )
 
@@ -148,10 +149,20 @@ func (d *Tracker) State(server charter.ID) State {
 		return Trusted
 	case s.proof != nil:
 		return Exposed
-	case s.overdue > 0:
+	case s.suspected():
 		return Suspected
 	}
 	return Trusted
+}
+
+// Untraced says whether a server has taken too long to show, by one answer after another, where a signature of its in a shard comes from.
+// It is suspected for as long as that holds.
+func (d *Tracker) Untraced(server charter.ID, shard charter.Shard, overdue bool) {
+	s := d.servers.findOrAdd(server)
+	if s.untraced = slices.DeleteFunc(s.untraced, func(id charter.Shard) bool { return id == shard }); overdue {
+		s.untraced = append(s.untraced, shard)
+		d.Logger.Warn("a server is suspected until it has shown all of a long run of its log that nobody followed", "server", d.name(server), "shard", shard)
+	}
 }
 
 // Shunned reports whether a server is exposed or evicted, so that nobody acts on what it says.

@@ -9,7 +9,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
@@ -133,7 +132,6 @@ func TestLongOldMessagesDoNotUseUpTheirReceiversAllowance(t *testing.T) {
 
 // As TestLieInARunFromAnInventedCheckpointGoesOnTheRecord, but the rogue has made up hundreds of short segments before its lie.
 func TestLieAtTheEndOfALongInventedRunGoesOnTheRecordInTime(t *testing.T) {
-	knownbug.Open(t, "A27", "only after more than a minute")
 	t.Parallel()
 	u := newUnion(t, longRetention)
 	fake := inventedUnion(u, 3)
@@ -147,4 +145,23 @@ func TestLieAtTheEndOfALongInventedRunGoesOnTheRecordInTime(t *testing.T) {
 	if u.await(promised, "it is on the liar's record", u.accountedFor); !inTime {
 		t.Fatal("the lie went on the record only after more than a minute")
 	}
+}
+
+// An honest server's second process has gone on unheard for as long. It shows all of that.
+func TestAnExtendedTrueRunThatNobodyFollowedEndsInTrust(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	unheard := u.clone(u.node(0), 100)
+	u.start(u.seats[0], u.stop(0), 2)
+	u.await(promised, "it leads again", func() bool { return u.view(0).Lead == 0 })
+	for range 120 {
+		unheard.shard().logEvent(replica.Checkpoint, 0)
+	}
+	u.diverge(unheard, 0, 3)
+	u.answerFrom(unheard.shard())
+	u.deliver(u.client, u.seats[1], &frame.Tip{Authenticator: unheard.shard().authenticate(unheard.shard().log.Last)})
+	u.await(promised, "it is suspected", u.accountedFor)
+	u.await(promised/2, "it has cleared itself", func() bool { return !u.accountedFor() })
+	u.keep(patience, "nothing is on its record", func() bool { return !u.accountedFor() })
+	u.expectTruth()
 }

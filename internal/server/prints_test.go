@@ -119,7 +119,6 @@ func TestAnUnconfirmedResultHidesNoLossOfAConfirmedOne(t *testing.T) {
 		u.lose(func(from, _ charter.ID, f frame.Frame) bool { return from == u.client && is[*frame.Report](f) })
 		u.put("inbox/unconfirmed", "v")
 		u.restartWaryClient(10)
-		u.intercept = nil
 	})
 	u.asAnotherClient(func() { u.writeOften("other", 20) })
 	u.expectInboxRefused()

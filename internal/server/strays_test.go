@@ -605,9 +605,8 @@ func TestBugNewClientsFirstBackdatedResultLeavesNoTrace(t *testing.T) {
 	}
 }
 
-// The client cannot wait for ever for a witness. For all that it can then tell, its call was long ago, and the result is true.
+// The client cannot wait for ever for a witness. But the other has shown it a later signature.
 func TestFirstBackdatedResultLeavesATraceThoughAWitnessIsSlow(t *testing.T) {
-	knownbug.Open(t, "A5", "is neither exposed nor suspected")
 	t.Parallel()
 	u := newUnion(t, shortRetention)
 	u.awaitDropped(0)
@@ -616,6 +615,45 @@ func TestFirstBackdatedResultLeavesATraceThoughAWitnessIsSlow(t *testing.T) {
 	if u.lieAt(30); !u.happens(promised, u.accountedFor) {
 		t.Fatal("it signed a false value for a fresh read, and is neither exposed nor suspected, and has admitted nothing")
 	}
+}
+
+// lieToANewClient has seat 0 answer a client's first read at a released position of a stream, while some witnesses are slow to show their heads.
+func lieToANewClient(t *testing.T, lower bool, delay time.Duration, slow ...replica.Seat) {
+	t.Parallel()
+	u := newUnion(t, shortRetention)
+	u.awaitDropped(0)
+	u.startClient(2)
+	u.delay(delay, func(_, to charter.ID, f frame.Frame) bool {
+		return is[*frame.HeadAsk](f) && slices.ContainsFunc(slow, func(seat replica.Seat) bool { return u.seats[seat] == to })
+	})
+	stream := u.stream(0)
+	if lower {
+		stream = madeUp(0)
+		u.lose(func(from, to charter.ID, f frame.Frame) bool { // releases cover that stream, so it need admit nothing
+			ch := challengeIn(f)
+			if ch != nil && to == u.seats[0] && ch.Audit != nil {
+				u.answer(to, from, &frame.Evidence{Item: &evidence.Answer{Challenge: ch.ID(), Releases: u.shard(0).certificates.releases(u.charter)}})
+			}
+			return ch != nil && to == u.seats[0] && ch.Audit != nil
+		})
+	}
+	if u.lieAs(stream, 30); !u.happens(promised, u.accountedFor) {
+		t.Fatal("it signed a false value for a fresh read, and is neither exposed nor suspected, and has admitted nothing")
+	}
+}
+
+func TestFirstResultInALowerStreamLeavesATraceOnceASlowWitnessAnswers(t *testing.T) {
+	lieToANewClient(t, true, patience, 1)
+}
+
+func TestFirstBackdatedResultLeavesATraceAtADistantClient(t *testing.T) {
+	lieToANewClient(t, false, 500*time.Millisecond, 1, 2)
+}
+
+// For all that the client can tell, its call was long ago, and the result is true.
+func TestFirstBackdatedResultLeavesATraceThoughNoWitnessIsHeard(t *testing.T) {
+	knownbug.Open(t, "A5", "is neither exposed nor suspected")
+	lieToANewClient(t, false, patience, 1, 2)
 }
 
 // newClientIsLiedTo has seat 0 answer the first reads of a client at released positions, and give it no true result.

@@ -53,6 +53,11 @@ func landmarkOf(release *evidence.Certificate) landmark {
 type backdating struct {
 	lie     *chain.Authenticator  // the earliest result at a position that the log had passed before its call; or nil
 	release *evidence.Certificate // the last that a witness has shown, or nil
+	second  *evidence.Certificate // the last before that of another firm, or nil
+
+	// unsure is a result that only one witness's head has dated so far, or nil; and what its call had seen.
+	unsure   *chain.Authenticator
+	sighting sighting
 }
 
 func (v *server) backdatingOf(id charter.Shard) *backdating {
@@ -68,11 +73,33 @@ func (v *server) backdatingOf(id charter.Shard) *backdating {
 // noteUnsigned looks at a result that lacks a second signature. Of those that are backdated, the earliest is the first to be released.
 func (v *server) noteUnsigned(c *call, p *frame.Parcel, i int) {
 	at := landmarkIn(p, i)
-	if !c.landmarks.passed(at) {
+	switch passed, sure := c.sighting.passed(at); {
+	case sure || c.landmarks.passed(at):
+		v.backdatingOf(c.shard.id).noteLie(new(p.Seal.Authenticator(i)))
+	case passed:
+		b := v.backdatingOf(c.shard.id)
+		b.unsure, b.sighting = new(p.Seal.Authenticator(i)), c.sighting
+	}
+}
+
+func (b *backdating) noteLie(lie *chain.Authenticator) {
+	if at := (landmark{lie.Stream, lie.Position}); b.lie == nil || !at.passed(landmark{b.lie.Stream, b.lie.Position}) {
+		b.lie = lie
+	}
+}
+
+// reconsider follows a witness's late answer to a survey, which may date a result that was kept for it.
+func (s *Session) reconsider(v *server, id charter.Shard) {
+	b := v.backdating[id]
+	if b == nil || b.unsure == nil {
 		return
 	}
-	if b := v.backdatingOf(c.shard.id); b.lie == nil || !at.passed(landmark{b.lie.Stream, b.lie.Position}) {
-		b.lie = new(p.Seal.Authenticator(i))
+	if _, sure := b.sighting.passed(landmark{b.unsure.Stream, b.unsure.Position}); !sure {
+		return
+	}
+	b.noteLie(b.unsure)
+	if b.unsure = nil; b.second != nil {
+		s.releasedByTwo(v, b.lie, b.second, b.release)
 	}
 }
 
@@ -86,6 +113,7 @@ func (s *Session) shownReleases(witness *server, f *frame.Certificates) {
 		v := s.server(release.Stream.Server)
 		b := v.backdatingOf(release.Stream.Shard)
 		if b.release != nil && !s.sameFirm(b.release.Member, release.Member) {
+			b.second = b.release
 			s.releasedByTwo(v, b.lie, b.release, &release)
 		}
 		b.release = &release

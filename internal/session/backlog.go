@@ -119,7 +119,7 @@ func (s *Session) pick(now time.Duration) []*call {
 			}
 			if h.backlog[0], h.backlog, c.queued = nil, h.backlog[1:], false; c.done != nil && c.at == nil {
 				if !c.sent {
-					c.landmarks = h.landmarks
+					c.landmarks, c.sighting = h.landmarks, h.sighting()
 				}
 				c.at, c.sent, c.sentAt, c.actAt = v, true, now, now+c.attemptWait(now)
 				if s.activate(c); c.detour {

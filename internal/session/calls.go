@@ -63,6 +63,7 @@ type call struct {
 	queued    bool          // in its shard's backlog
 	after     [2]*milestone // the highest of its shard when it began, and the highest that was confirmed; or nil
 	landmarks landmarks     // of its shard, when it was first sent
+	sighting  sighting      // and the heads that its witnesses had shown
 
 	active, dormant bool // listed as such in the Session
 

@@ -232,7 +232,7 @@ type ended struct {
 func (s *Session) renumber(c *call, first uint64, receipt *heldReceipt) {
 	c.shard.firstSeq = max(c.shard.firstSeq, min(first, 1<<61))
 	c.shard.down, s.sendable = false, true
-	again := &call{request: c.request, value: c.value, shard: c.shard, after: c.after, landmarks: c.landmarks, done: c.done, deadline: c.deadline, shedAt: c.shedAt, startedAt: c.startedAt, sent: true}
+	again := &call{request: c.request, value: c.value, shard: c.shard, after: c.after, landmarks: c.landmarks, sighting: c.sighting, done: c.done, deadline: c.deadline, shedAt: c.shedAt, startedAt: c.startedAt, sent: true}
 	again.why = "a waiver has ended it, and that is not confirmed"
 	c.done = func(*Result, error) {}
 	s.underWay++

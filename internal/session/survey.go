@@ -12,15 +12,45 @@ import (
 // A client can tell a backdated result only by what it had seen before it asked (backdated.go). So before its first call to a shard,
 // and again once that may have been released, it asks each holder how far it has verified the other two.
 
-// surveyWait is how long calls wait for the answers. A holder that is down, or a rogue, must not hold them up.
-const surveyWait = 100 * time.Millisecond
+// Calls wait for surveyWait for all the answers. A holder that is down, or a rogue, must not hold them up.
+// They wait for up to surveyLongest until two holders have answered, so that one witness has spoken of each.
+const surveyWait, surveyLongest = 100 * time.Millisecond, time.Second
 
 // A survey is one such asking.
 type survey struct {
 	beganAt time.Duration
-	until   time.Duration            // calls wait
-	heads   [charter.Seats]landmarks // by the witness's seat
+	holdsUp bool                              // calls wait for it
+	heads   [charter.Seats]landmarks          // by the witness's seat
+	turns   [charter.Seats][charter.Seats]int // in which those came, from 1
+	answers int
 	awaited int
+}
+
+// A sighting is a survey as it stood when a call was first sent.
+type sighting struct {
+	*survey
+	answered int
+}
+
+func (h *shard) sighting() sighting {
+	if h.survey == nil {
+		return sighting{}
+	}
+	return sighting{h.survey, h.survey.answers}
+}
+
+// passed reports whether a head that one witness had shown by then lies beyond a position, and whether that is sure to date it.
+// The head is its server's own signature, so within one stream it is. But a server that loses its disk can go on in
+// a lower stream than one that only a rogue has seen. So otherwise the other witness must follow that stream too, however late it says so.
+func (v sighting) passed(at landmark) (passed, sure bool) {
+	for by := 0; v.survey != nil && by < charter.Seats; by++ {
+		for of, head := range v.heads[by] {
+			if by != of && v.turns[by][of] <= v.answered && head.passed(at) {
+				passed, sure = true, sure || head.stream == at.stream || head.stream == v.heads[charter.Seats-by-of][of].stream
+			}
+		}
+	}
+	return passed, sure
 }
 
 // survey begins one if that is due. Calls need not wait for it while the last is recent enough: what was
@@ -41,13 +71,21 @@ func (s *Session) survey(h *shard, now time.Duration) {
 			s.send(witness, &frame.HeadAsk{Server: server, Shard: h.id})
 		}
 	}
-	if last == nil || now-last.beganAt >= retention*3/4 {
-		h.survey.until = now + surveyWait
-	}
+	h.survey.holdsUp = last == nil || now-last.beganAt >= retention*3/4
 }
 
 func (h *shard) awaitsSurvey(now time.Duration) bool {
-	return h.survey != nil && h.survey.awaited > 0 && now < h.survey.until
+	v := h.survey
+	if v == nil || !v.holdsUp || v.awaited <= 0 || now-v.beganAt >= surveyLongest {
+		return false
+	}
+	heard := 0
+	for _, heads := range v.heads {
+		if heads != (landmarks{}) {
+			heard++
+		}
+	}
+	return heard < 2 || now-v.beganAt < surveyWait
 }
 
 // surveyed takes in a witness's answer. The earlier of the two is a landmark.
@@ -66,7 +104,7 @@ func (s *Session) surveyed(witness *server, head *chain.Authenticator) {
 	} else if other.passed(one) {
 		h.noteLandmark(one)
 	}
-	if h.survey.awaited--; h.survey.awaited == 0 {
-		s.sendable = true
-	}
+	h.survey.answers, h.survey.awaited = h.survey.answers+1, h.survey.awaited-1
+	h.survey.turns[by][of], s.sendable = h.survey.answers, s.sendable || h.survey.holdsUp
+	s.reconsider(s.server(head.Stream.Server), h.id)
 }

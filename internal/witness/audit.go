@@ -49,6 +49,7 @@ type audit struct {
 	replaced  *chain.Authenticator // the end of a line that another has replaced, until a challenge for it is answered
 	strays    strays
 	trace     trace
+	tracing   tracing
 
 	ready, listed bool // it may be able to replay further; its firm's list has it
 	heardAt       time.Duration
@@ -397,6 +398,7 @@ func (a *audit) tick(now time.Duration, certificates *certificateBatch) {
 		a.inbox.clear()
 		a.stop()
 		a.strays.drop(func(*stray) bool { return true })
+		a.timeTracing(now)
 		a.verified.flush() // or it would keep the journal for ever
 		return
 	}
@@ -414,6 +416,7 @@ func (a *audit) tick(now time.Duration, certificates *certificateBatch) {
 	}
 	a.inbox.expire(now - messageLife)
 	a.settleStrays(now)
+	a.timeTracing(now)
 	if a.target.detach(); a.verified.tip() != nil {
 		a.verified.tip().last.detach()
 	}

@@ -38,6 +38,8 @@ const (
 	outputLife = 4 * time.Second
 	// straysEvery is the least time between two searches for a stray to challenge for.
 	straysEvery = 250 * time.Millisecond
+	// traceWithin is how long a server has to show where its strays come from, in all, before it is suspected.
+	traceWithin = 20 * time.Second
 	// reportStrayAfter is how long a stray waits before the other witness is asked to compare it.
 	reportStrayAfter = 10 * time.Second
 	// strayWait is how long an authenticator from off the followed stream waits, in case catching up reaches it.

@@ -12,6 +12,8 @@ import (
 //
 // Defence: such a segment answers for no stray until the log before it has been traced back, a segment at a time, to
 // what is verified or to a blank opening. An honest server can show all of that, unless it is released or lost.
+//
+// The rogue chooses the length of the run, and how slowly it answers. So it is suspected while the tracing is overdue.
 
 // A trace is the walk back from one stray.
 type trace struct {
@@ -19,6 +21,26 @@ type trace struct {
 	shown  *stretch // the earliest so far, or nil
 	agreed []*stray // with the segments so far
 	nextAt time.Duration
+}
+
+// A tracing is a time in which some stray has always needed a trace.
+type tracing struct {
+	since   time.Duration // or 0
+	overdue bool
+}
+
+// timeTracing has the server suspected while its tracing is overdue.
+func (a *audit) timeTracing(now time.Duration) {
+	t := &a.tracing
+	if a.lastUntraced() == nil {
+		t.since = 0
+	} else if t.since == 0 {
+		t.since = now
+	}
+	if overdue := t.since != 0 && now-t.since >= traceWithin; overdue != t.overdue {
+		t.overdue = overdue
+		a.w.Disputes.Untraced(a.server, a.shard.id, overdue)
+	}
 }
 
 // outOfSight reports whether a position may be on the line though the verified log does not show it.
