@@ -32,7 +32,7 @@ func (c *Charter) Formers(s Shard, after int) (formers []Former) {
 		if meant := c.At(v).replaced[s]; waivedNow && meant < last.Number {
 			known, _ := c.Numbered(s, meant)
 			for _, f.ID = range without(last.Seats, known.Seats) {
-				if f.Successor = true; !slices.Contains(new(c.Seats(s))[:], f.ID) {
+				if f.Successor = true; !slices.Contains(waivers[0].Seats[:], f.ID) {
 					formers = append(formers, f)
 				}
 			}

@@ -181,6 +181,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l46-waiver-leaves-out-the-signer.md](bug-l46-waiver-leaves-out-the-signer.md): a waiver that leaves out a holder begins one.
 - [bug-l47-former-arbiter-forgets.md](bug-l47-former-arbiter-forgets.md): an arbiter in doubt passes no move on.
 - [bug-l48-machine-goes-back-with-its-memory.md](bug-l48-machine-goes-back-with-its-memory.md): open; a snapshot of memory has the stamp too.
+- [bug-l49-missed-successor-gives-way.md](bug-l49-missed-successor-gives-way.md): a successor that a waiver has missed keeps its log when it is seated again.
 - [bug-l43-remedy-replaces-the-newest-disk.md](bug-l43-remedy-replaces-the-newest-disk.md): after a restore, `status` had the firms replace the disk with the latest writes.
 - [bug-l32-close-on-a-failing-disk.md](bug-l32-close-on-a-failing-disk.md): a client that was closed on a failing disk deleted receipts that it had failed to write again.
 - [bug-l34-restore-elects-a-fork.md](bug-l34-restore-elects-a-fork.md): at a restore both honest copies gave way to a rogue's fork.

@@ -21,7 +21,7 @@ The far side must confirm nothing, and make no rival move. B prevents both, sinc
 | A former arbiter, to hand over | That of each holder of its roster, unless that one is exposed |
 
 A [former](../charter/formers.go) is an arbiter that an amendment or a waiver has put out of office within `grace`, or the successor in a move that a waiver has missed.
-It *hands over* by answering once it knows that amendment. A successor first waits until two holders have all that its copy has. Holders ask for that at once, and keep it on disk, so the former can then be switched off.
+It *hands over* by answering once it knows that amendment. A successor first waits until two holders have all that its copy has, and [gives way to none](bug-l49-missed-successor-gives-way.md) meanwhile. Holders ask for that at once, and keep it on disk, so the former can then be switched off.
 A holder with an empty disk takes it from both its peers together. A restore leaves no formers, since it may lose any write.
 
 ## Why it holds

@@ -62,11 +62,21 @@ func (f *News) read(r *wire.Reader, _ *coder) {
 }
 
 // An ApprovalAsk brings a move that both stayers have certified to a server that may approve it. The answer is [News].
-type ApprovalAsk struct{ Move charter.Move }
+type ApprovalAsk struct {
+	Move charter.Move
+	// Late is set by a former arbiter that has been replaced for `grace`. The next may by then have approved a rival without it.
+	Late bool
+}
 
-func (*ApprovalAsk) kind() kind                         { return kindApprovalAsk }
-func (f *ApprovalAsk) append(b []byte, _ *coder) []byte { return f.Move.Append(b) }
-func (f *ApprovalAsk) read(r *wire.Reader, _ *coder)    { f.Move.Read(r) }
+func (*ApprovalAsk) kind() kind { return kindApprovalAsk }
+func (f *ApprovalAsk) append(b []byte, _ *coder) []byte {
+	return wire.AppendBool(f.Move.Append(b), f.Late)
+}
+
+func (f *ApprovalAsk) read(r *wire.Reader, _ *coder) {
+	f.Move.Read(r)
+	f.Late = r.Bool()
+}
 
 // A RosterAsk comes from a server that may have missed a move, or forgotten one. It asks whether the receiver knows more of some shards.
 type RosterAsk struct {

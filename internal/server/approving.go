@@ -78,7 +78,14 @@ func (n *Node) passOn(next charter.ID, move charter.Move) {
 	} else if last.Digest() != move.Digest() {
 		return
 	}
-	n.send(transport.Peer{Member: next}, &frame.ApprovalAsk{Move: move})
+	late := slices.Contains(n.charter().ArbitersAt(n.settled.version, move.Shard, move.From), next)
+	n.send(transport.Peer{Member: next}, &frame.ApprovalAsk{Move: move, Late: late})
+}
+
+func (n *Node) askedToApprove(from transport.Peer, ask *frame.ApprovalAsk) {
+	if !ask.Late || n.knowsNoMove(ask.Move.Leaver(), ask.Move.Shard) {
+		n.approve(from, ask.Move)
+	}
 }
 
 // approve gives a move its third signature. The move is on this server's disk before the signature leaves,

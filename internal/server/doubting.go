@@ -113,7 +113,20 @@ func (s *shard) reviewDoubts() {
 // spares reports whether a former's word is not needed, or no longer.
 func (s *shard) spares(f charter.Former) bool {
 	n := s.n
-	return n.handovers[check{f.ID, s.id}] >= f.Until || n.exposed(f.ID) || !f.Successor && s.hasGuiltyArbiter(f.Roster)
+	if n.handovers[check{f.ID, s.id}] >= f.Until || n.exposed(f.ID) {
+		return true
+	} else if f.Successor {
+		return s.heldBy(f.ID) // and so nothing is confirmed without it
+	}
+	return s.hasGuiltyArbiter(f.Roster)
+}
+
+// wasMissed reports whether this log is from a move that a waiver has missed. It may then have confirmed writes,
+// while one that has gone on under that waiver has none since: its holders have waited for this server.
+func (s *shard) wasMissed() bool {
+	return slices.ContainsFunc(s.n.ownOffices(s.id), func(f charter.Former) bool {
+		return f.Successor && s.replica.CommittedUnder()>>32 == f.Roster.Waiver()
+	})
 }
 
 // handOverToSelf is for a former that now has a seat.

@@ -143,7 +143,7 @@ func (n *Node) awaitedToHandOver(id charter.Shard) (ids []charter.ID) {
 	for _, f := range n.ownOffices(id) {
 		if s := n.byShard[id]; !f.Successor {
 			ids = append(ids, slices.DeleteFunc(f.Roster.Seats[:], func(holder charter.ID) bool { return n.knowsNoMove(holder, id) })...)
-		} else if s != nil && s.hasCopy() && s.holdersThat(s.supersedes) < 2 {
+		} else if s != nil && !s.seated && s.hasCopy() && s.holdersThat(s.supersedes) < 2 {
 			ids = append(ids, n.signer.Member)
 		}
 	}

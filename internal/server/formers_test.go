@@ -83,6 +83,7 @@ func TestArbiterThatMayHaveForgottenAMoveHelpsNoRival(t *testing.T) {
 			t.Parallel()
 			near := sideOfPartition(t, 1)
 			image := near.nodes[near.outside()].Disk.(*storage.Memory).Clone()
+			image.Delete(forgotRow) // its first start is long past
 			_, far := forgetMove(t, func(far *union, _ *storage.Memory) {
 				delete(far.stamps, far.outside())
 				comeBack(far, image)
@@ -114,27 +115,66 @@ func TestWaiverThatLeavesOutTheSignerOfAMoveHidesNoConfirmedWrite(t *testing.T) 
 	}
 }
 
-// The partition ends after a waiver that has missed the move. Only the successor has the confirmed write, and the firms must name it.
-func TestShardWaitsForTheSuccessorThatAWaiverHasMissed(t *testing.T) {
-	t.Parallel()
+// missMove has the partition end after a waiver that has missed the move. Only the successor has the confirmed write.
+func missMove(t *testing.T) (far *union, successor charter.ID) {
 	near, far, confirmed := writeInDoubt(t, 0)
 	far.amend(far.newest().Waiver(0, far.seats))
 	far.expectUnconfirmed(confirmed)
-
-	successor, spare := near.outside(), far.charter.Outside(0)
-	far.takeIn(near, successor)
+	far.takeIn(near, near.outside())
 	far.intercept = nil
 	far.run(patience)
 	far.get() // from which the client learns of the waiver
+	return far, near.outside()
+}
+
+// goOnFrom has the firms seat a server with two new ones, and demands the confirmed write.
+func (u *union) goOnFrom(successor charter.ID) {
+	u.t.Helper()
+	spare := u.charter.Outside(0)
+	u.start(spare[2], storage.NewMemory(), firstBoot)
+	u.amend(u.nodes[successor].charter().Waiver(0, [...]charter.ID{spare[1], spare[2], successor}))
+	u.run(promised)
+	u.startClient(13)
+	u.expectValue(newer)
+	u.confirm()
+}
+
+func TestShardWaitsForTheSuccessorThatAWaiverHasMissed(t *testing.T) {
+	t.Parallel()
+	far, successor := missMove(t)
 	far.expectUnconfirmed(far.writeUnconfirmed())
 	far.expectAwaitedArbiters(2, successor)
+	far.goOnFrom(successor)
+}
 
-	far.start(spare[2], storage.NewMemory(), firstBoot)
-	far.amend(far.nodes[successor].charter().Waiver(0, [...]charter.ID{spare[1], spare[2], successor}))
-	far.run(promised)
-	far.startClient(13)
-	far.expectValue(newer)
-	far.confirm()
+// The firms give it the rogue's seat, beside the two that have gone on without its writes.
+func TestSuccessorThatAWaiverHasMissedGivesWayToNobody(t *testing.T) {
+	t.Parallel()
+	far, successor := missMove(t)
+	far.amend(far.nodes[successor].charter().Waiver(0, [...]charter.ID{successor, far.seats[1], far.seats[2]}))
+	far.run(patience)
+	far.get()
+	far.expectUnconfirmed(far.writeUnconfirmed())
+	far.goOnFrom(successor)
+}
+
+// The former arbiter has run on for `grace`. The next has since approved a move by itself, for all that anyone knows, and lost its disk.
+func TestMoveThatIsPassedOnLateSparesNoLeaversWord(t *testing.T) {
+	t.Parallel()
+	u := bootUnionOf(t, 5, shortRetention, firstSeeds, movesSoon)
+	next := u.charter.Outside(0)[1]
+	u.amend(charter.Change{Kind: charter.DrainServer, Name: u.charter.Member(u.outside()).Name})
+	grace, leaver := u.charter.Limits().Grace, u.node(1)
+	u.run(grace + patience)
+	u.switchOff(1)
+	u.start(next, storage.NewMemory(), 2)
+	u.keep(grace/2, "no seat has moved", func() bool { return u.shard(2).roster.Number == 0 })
+	if !u.shard(2).replica.Marked() {
+		t.Fatal("no move waits for its approval")
+	}
+	u.lose(func(_, to charter.ID, f frame.Frame) bool { return to == u.seats[1] && is[*frame.ApprovalAsk](f) })
+	u.nodes[u.seats[1]] = leaver
+	u.await(patience, "the arbiter has heard the leaver, and approved", func() bool { return u.shard(2).roster.Number > 0 })
 }
 
 // The arbiter hands over and is switched off. A replica that then loses its disk has the word of its two peers for that.

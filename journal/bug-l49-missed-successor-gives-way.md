@@ -1,0 +1,14 @@
+# L49: a successor that a waiver had missed gave up confirmed writes
+
+> **Current.**
+
+**How it showed.** By going on from where [L42](bug-l42-waiver-ends-a-doubt.md)'s test stops. The shard waits for the successor, which alone has the confirmed write. The firms seat it beside a holder that has gone on without it.
+It gave way to that one's log, and the write was lost.
+
+**Cause.** A log that has gone on under a later waiver was taken for the better one. But its holders have been [in doubt](doubts.md) ever since, and have confirmed nothing.
+
+**Fix.** For `grace`, such a successor gives way only to a log that has all its writes. Its error says what to do: seat it with two new servers.
+
+**Cost.** Until the firms do so the shard confirms nothing, and it serves only if the other two can without it.
+
+**Test.** `TestSuccessorThatAWaiverHasMissedGivesWayToNobody`.
