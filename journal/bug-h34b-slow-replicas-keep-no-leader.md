@@ -23,6 +23,6 @@ Those are five scripted unions each, and four before the fix.
 
 **Limits.** A round trip counts for at most 3 s. Once a call's four messages take longer than `patience`, followers depose the leader for being slow. And a rogue that answers quickly keeps the waits of two slow replicas as short as they were.
 
-**Tests.** `TestSlowReplicasElectALeader`, `TestTwoSlowReplicasElectALeaderThatLasts`, `TestRogueThatAnswersLateLengthensNoWait`.
+**Tests.** `TestSlowReplicasElectALeader`, `TestTwoSlowReplicasElectALeaderThatLasts`, `TestSlowLeaderOutlastsItsRoundTrips`, `TestRogueThatAnswersLateLengthensNoWait`.
 
 **Cost.** None where a round trip takes under 0.13 s. Among slower replicas a split vote is retried later, a leader that is cut off steps down later, and a transfer that fails refuses writes for longer: 7.5 s at most.

@@ -353,3 +353,19 @@ func TestRogueThatAnswersLateLengthensNoWait(t *testing.T) {
 		t.Fatalf("two quick replicas have elected no leader within two seconds\n%s", u)
 	}
 }
+
+// Ten heartbeats with no answer end a term. They must not all fit in one round trip, wherever their count stands when a call comes.
+func TestSlowLeaderOutlastsItsRoundTrips(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.delay(time.Second, func(_, _ charter.ID, f frame.Frame) bool { return is[*frame.Parcel](f) })
+	s := u.shard(0)
+	s.logEvent(replica.Tick, 0)
+	term := u.view(0).Term
+	for range 10 {
+		u.run(4 * time.Second)
+		if u.expectTruth(); u.view(0).Term != term {
+			t.Fatalf("the leader of term %d has not lasted\n%s", term, u)
+		}
+	}
+}
