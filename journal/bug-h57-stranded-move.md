@@ -17,8 +17,11 @@ A replica that waits for an evicted server's join grant is `stranded` too. The a
 |---|---|
 | A stayer hears the leaver again after a while | Any time-out is a correct run. A rogue stayer could commit with the leaver while the honest one certifies the move, and those writes would be lost with no proof. |
 | It does so once it and the leaver both hold a proof | That looks safe while no disk is lost, but a rogue need never give cause for a proof. And the rogue's seat could not move, as a server signs one move from a roster (R20). So it would still take a waiver. |
-| The honest stayer, the leaver and the arbiter sign that the move is off | This is what is left to try. It is a new kind of record in the charter, which the verifier and the model must know. It was not built. |
+| The honest stayer, the leaver and the arbiter sign that the move is off | Worked out on paper, and not safe as it stands. An honest stayer cannot tell a silent rogue from an honest peer that is cut off, and may have certified the move. The only honest signer that the two records then share has signed both, so a rogue arbiter could complete both. One would have to outrank the other, as a waiver does, after the leaver may have acted on it. |
 
-**Tests.** `TestStatusNamesAMoveThatAnExposedStayerHasStranded`, `TestStatusNamesAShardThatWaitsForAnEvictedServersGrant`, `TestWaiverIsNamedForAStrandedMove`. `TestShardServesAlthoughARogueStrandsAMove` is marked as expected to fail.
+**Nor would that be enough.** The rogue can let the move take effect, and fall silent then. The successor needs its grant to join, the leaver is outside, and the honest stayer is alone. That is [P14](bug-p14-crash-while-another-is-down.md) at a moment that the rogue chooses.
+So a fix must also let a successor join on one stayer's grant and the mark. That is what is left to try, together with a call-off that outranks the move. Neither was built.
+
+**Tests.** `TestStatusNamesAMoveThatAnExposedStayerHasStranded`, `TestStatusNamesAShardThatWaitsForAnEvictedServersGrant`, `TestWaiverIsNamedForAStrandedMove`. `TestShardServesAlthoughARogueStrandsAMove` and `TestShardServesAlthoughARogueKeepsASuccessorOut` are marked as expected to fail.
 
 **Cost.** One more reason in a `Status` frame.

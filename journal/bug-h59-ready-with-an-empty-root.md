@@ -8,7 +8,7 @@
 
 **Fix.** An empty root counts as none, and only the two stayers can say that there is none ([learning.go](../internal/server/learning.go)).
 
-**What is left.** A rogue can presumably name an old root that the other stayer still keeps. The successor then has more to fetch once it is seated.
+A rogue could still name an old root, which was [H76](bug-h76-ready-with-an-old-root.md).
 
 **Test.** `TestSuccessorIsNotReadyOnOneStayersWordForAnEmptyRoot`.
 

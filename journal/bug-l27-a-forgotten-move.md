@@ -21,7 +21,7 @@ and left [L41](bug-l41-new-arbiter-ends-a-doubt.md) and [L42](bug-l42-waiver-end
 
 We also weighed letting C decide, and wait only if it had been out of touch with B for about `absence`. That is not safe. A drain or an eviction moves a seat within seconds, A can keep a consent from an earlier absence, and a C that has restarted does not know how long it was away.
 
-A rogue can keep a certified move until B has been refilled and has heard the arbiter. The move then stops the shard until a waiver. `TestMoveThatIsWithheldUntilItsSignerIsRefilledLosesNoWrite` finds no write lost.
+A rogue could also keep a certified move until B had been refilled and had heard the arbiter. That was [L50](bug-l50-a-withheld-move.md).
 
 **Tests.** `TestServerThatForgetsAMoveHidesNoConfirmedWrite`, `TestDiskThatGoesBackUnseenHidesNoConfirmedWrite`, `TestStampVouchesForNoImageFromBeforeAMove`, `TestArbiterThatMayHaveForgottenAMoveHelpsNoRival`,
 `TestLostDiskDelaysConfirmationsOnlyUntilTheArbiterIsHeard`, `TestArbiterThatHasLostItsDiskStillReplacesAHolderThatDiesLater`, `TestFormerArbiterHandsOverNoRival`.

@@ -437,3 +437,14 @@ The simulator's oracle went by two things that a server had only in memory when 
 
 A commit now counts while its process runs, and for good once it is synced. A server's proof counts once it is synced, which is stricter where a proof excuses an anomaly
 ([lasting.go](../internal/lab/sim/lasting.go), `TestCommitCountsWhileItsProcessRunsOrOnceItIsOnDisk`). Nobody else has checked this yet.
+
+## When approvers began to ask the stayers
+
+Those are for [L50](bug-l50-a-withheld-move.md) and [W29](bug-w29-stale-read-is-confirmed.md). Nobody else has checked them yet.
+
+| Test | What changed |
+|---|---|
+| `TestMoveThatIsWithheldUntilItsSignerIsRefilledLosesNoWrite` | It demanded that the withheld move goes through, and that a waiver is needed, which was the bug. It now demands that the move is not approved, and reads the write with no waiver |
+| Those in which the rogue brings an approver a move, by `askApproval` | If the approver asks, both stayers' answers are handed to it at once. So each still tests the approver's own rule, with the same demands |
+| `TestHonestSignerOfARivalMoveIsNotSuspected` | Its rogue arbiter signs the move with its cut |
+| The planted bugs `move-needs-no-third-signature` and `leaver-approves-a-rival` | They also take out the asking, which would cover for them across a partition |

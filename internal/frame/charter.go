@@ -185,3 +185,37 @@ func (f *Consent) read(r *wire.Reader, c *coder) {
 		must(r, func() error { return f.Cut.Check(c.checker) })
 	}
 }
+
+// A MoveAsk asks a stayer whether it still holds the move that has a digest. An approver sends it before it signs.
+type MoveAsk struct {
+	Shard charter.Shard
+	Move  wire.Hash
+	Token uint64
+}
+
+func (*MoveAsk) kind() kind { return kindMoveAsk }
+
+func (f *MoveAsk) append(b []byte, _ *coder) []byte {
+	return wire.AppendUint(append(wire.AppendUint(b, f.Shard), f.Move[:]...), f.Token)
+}
+
+func (f *MoveAsk) read(r *wire.Reader, c *coder) {
+	f.Shard, f.Move, f.Token = readShard(r, c), r.Hash(), r.Uint()
+}
+
+// A MoveAnswer says yes to the MoveAsk with that token.
+type MoveAnswer struct {
+	Shard  charter.Shard
+	Token  uint64
+	Stream uint64 // the number of the stayer's
+}
+
+func (*MoveAnswer) kind() kind { return kindMoveAnswer }
+
+func (f *MoveAnswer) append(b []byte, _ *coder) []byte {
+	return wire.AppendUint(wire.AppendUint(wire.AppendUint(b, f.Shard), f.Token), f.Stream)
+}
+
+func (f *MoveAnswer) read(r *wire.Reader, c *coder) {
+	f.Shard, f.Token, f.Stream = readShard(r, c), r.Uint(), r.Uint()
+}

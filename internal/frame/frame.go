@@ -86,6 +86,8 @@ const (
 	kindPointStatement
 	kindPrintsAsk
 	kindPrints
+	kindMoveAsk
+	kindMoveAnswer
 )
 
 // class is where the bytes of a frame are counted, unless it says otherwise.
@@ -138,6 +140,8 @@ var kinds = [...]struct {
 	kindSegment:      {func() Frame { return new(Segment) }, audit, transport.Bulk},
 	kindApprovalAsk:  {func() Frame { return new(ApprovalAsk) }, audit, transport.Fast},
 	kindRosterAsk:    {func() Frame { return new(RosterAsk) }, audit, transport.Fast},
+	kindMoveAsk:      {func() Frame { return new(MoveAsk) }, audit, transport.Fast},
+	kindMoveAnswer:   {func() Frame { return new(MoveAnswer) }, audit, transport.Fast},
 	kindRosterAnswer: {func() Frame { return new(RosterAnswer) }, audit, transport.Fast},
 	kindBackfillAsk:  {func() Frame { return new(BackfillAsk) }, audit, transport.Fast},
 	kindBackfill:     {func() Frame { return new(Backfill) }, audit, transport.Bulk},

@@ -143,6 +143,8 @@ func (s *scene) frames() []Frame {
 		&CharterAsk{Version: 2, Mutual: true, Moves: []MoveCount{{Shard: 3, Count: 1}}},
 		&News{Amendments: [][]byte{{1}}, Moves: []charter.Move{{Shard: 3, To: 4}}},
 		&Invite{Shard: 3, Roster: 1, Seat: 2, Leads: true, Index: 128},
+		&MoveAsk{Shard: 3, Move: wire.Hash{1}, Token: 9},
+		&MoveAnswer{Shard: 3, Token: 9, Stream: 2},
 		&Progress{Shard: 3, Ready: true},
 		&Progress{Shard: 3, Unseconded: true},
 		&Consent{Move: charter.Move{Shard: 3, To: 4}},

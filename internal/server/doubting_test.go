@@ -130,13 +130,9 @@ func TestMoveThatIsWithheldUntilItsSignerIsRefilledLosesNoWrite(t *testing.T) {
 	u.put(theKey, newer)
 	u.confirm()
 
-	u.deliver(u.seats[0], u.outside(), &frame.ApprovalAsk{Move: *move})
 	u.start(u.seats[0], branch, 9)
 	u.ignoreReminders(0)
-	u.awaitMove(1)
-	u.expectNoOtherAnswer(newer)
-	u.await(promised, "it needs a waiver", func() bool { return u.needsWaiver(1) })
-	u.amend(u.newest().Waiver(0, u.shard(1).roster.Seats))
-	u.run(promised)
+	u.deliver(u.seats[0], u.outside(), &frame.ApprovalAsk{Move: *move})
+	u.keep(promised, "the move is not approved", func() bool { return !u.nodes[u.outside()].charter().Knows(0, move.Next()) })
 	u.expectValue(newer)
 }

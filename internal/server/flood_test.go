@@ -99,6 +99,8 @@ func (u *union) dearFrames() []frame.Frame {
 		&frame.Invite{Index: index, Root: root},
 		&frame.Progress{Ready: true},
 		&frame.Consent{Move: proposed},
+		&frame.MoveAsk{},
+		&frame.MoveAnswer{},
 		&frame.ApprovalAsk{Move: proposed},
 		&frame.Ping{Incarnation: u.node(2).incarnation, Hears: true, Charter: 1},
 		&frame.StatusAsk{},

@@ -47,7 +47,7 @@ func (u *union) asBackup(disk *storage.Memory) *storage.Memory {
 func (u *union) askForRival(approver charter.ID, disk *storage.Memory) {
 	rival := u.withholdMove()
 	u.start(approver, disk, 2)
-	u.deliver(u.seats[0], approver, &frame.ApprovalAsk{Move: *rival})
+	u.askApproval(approver, rival)
 }
 
 func TestServerThatForgetsAMoveHidesNoConfirmedWrite(t *testing.T) {
@@ -165,7 +165,7 @@ func TestFormerArbiterHandsOverNoRival(t *testing.T) {
 	})
 	near.start(next, storage.NewMemory(), firstBoot)
 	for _, move := range [...]*charter.Move{moves[0], moves[1], moves[0]} {
-		near.deliver(near.seats[0], old, &frame.ApprovalAsk{Move: *move})
+		near.askApproval(old, move)
 		near.step()
 	}
 	if !slices.Equal(passed, []charter.Move{*moves[0], *moves[0]}) {

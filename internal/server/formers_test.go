@@ -76,7 +76,7 @@ func TestArbiterThatMayHaveForgottenAMoveHelpsNoRival(t *testing.T) {
 			rival := far.withholdMove()
 			far.start(far.outside(), storage.NewMemory(), 2)
 			far.amend(charter.Change{Kind: charter.DrainServer, Name: far.charter.Member(far.outside()).Name})
-			far.deliver(far.seats[0], far.outside(), &frame.ApprovalAsk{Move: *rival})
+			far.askApproval(far.outside(), rival)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

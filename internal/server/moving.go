@@ -24,7 +24,8 @@ import (
 //  4. Each certifies the move once it has committed the mark that follows it, and so holds all
 //     that was ever committed with the third's help. The two also agree on the cut: the later of
 //     the third's last signatures that they have verified.
-//  5. The leaver or the arbiter approves it, and only then does it take effect (see [charter.Move]).
+//  5. The leaver or the arbiter approves it, once both say that they still hold it (affirming.go).
+//     Only then does it take effect (see [charter.Move]).
 //     The new holder starts as if from an empty disk (R14).
 
 // moving is a replica's part in the next move.
@@ -340,6 +341,10 @@ func (s *shard) marked() *charter.Move {
 	return &move
 }
 
+func (s *shard) mayCertify() bool {
+	return s.replica.Marked() && len(s.anchors()) == 0 && !s.inDoubt()
+}
+
 // certify signs a committed move. The leader, once it has both signatures, asks for its approval.
 func (s *shard) certify(v *replica.View, now time.Duration) {
 	if s.replica.Marked() && s.markedAt == 0 {
@@ -347,10 +352,10 @@ func (s *shard) certify(v *replica.View, now time.Duration) {
 		s.n.restamp()
 		s.raiseCut(s.n.witness.Latest(s.replica.Vacating().Leaver(), s.id))
 	}
-	move := s.marked()
-	if move == nil || len(s.anchors()) > 0 || s.inDoubt() || v.Lead != s.seat && now < s.certifyAt {
+	if !s.mayCertify() || v.Lead != s.seat && now < s.certifyAt {
 		return
 	}
+	move := s.marked()
 	s.certifyAt = now + resendAfter
 	if !s.cosign(move, keys.ForMoved, v.Lead) {
 		return

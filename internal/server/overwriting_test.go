@@ -72,8 +72,8 @@ func TestSnapshotCannotMakeAReplicaForgetTheMoveThatItCertified(t *testing.T) {
 
 	near.switchOff(0)
 	near.intercept = func(from, to charter.ID, _ frame.Frame) bool { return from != arbiter || to != near.seats[2] }
-	near.deliver(rogue, near.seats[1], &frame.ApprovalAsk{Move: *removesFirst})
-	near.deliver(rogue, arbiter, &frame.ApprovalAsk{Move: *removesSecond})
+	near.askApproval(near.seats[1], removesFirst)
+	near.askApproval(arbiter, removesSecond)
 	near.run(patience)
 	near.intercept = nil
 	if near.run(promised); !near.shard(1).seated && !near.shard(2).seated {
@@ -93,7 +93,7 @@ func TestMoveThatAnEvictedArbiterApprovedBecomesKnown(t *testing.T) {
 	move, cut := u.withholdMove(), u.nodes[old]
 	u.switchOff(0)
 	u.isolate(old)
-	u.deliver(u.seats[0], old, &frame.ApprovalAsk{Move: *move})
+	u.askApproval(old, move)
 	u.run(patience)
 	u.start(next, storage.NewMemory(), firstBoot)
 	delete(u.nodes, old)
@@ -109,7 +109,7 @@ func TestLeaverThatRestartsApprovesNoRival(t *testing.T) {
 	near.withholdMove()
 	rival := far.withholdMove()
 	near.switchOff(0)
-	ask := func() { near.deliver(near.seats[0], near.seats[1], &frame.ApprovalAsk{Move: *rival}) }
+	ask := func() { near.askApproval(near.seats[1], rival) }
 	near.every(moment, ask)
 	for seed := range uint64(3) {
 		near.losePower(1, 2+seed)

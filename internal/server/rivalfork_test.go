@@ -58,7 +58,7 @@ func TestOnlyOneOfTwoRivalMovesTakesEffect(t *testing.T) {
 	near.nodes[rival.To], near.checkers[rival.To] = far.nodes[rival.To], far.checkers[rival.To]
 	near.switchOff(0)
 	for id := range near.nodes {
-		near.deliver(near.seats[0], id, &frame.ApprovalAsk{Move: *rival})
+		near.askApproval(id, rival)
 	}
 	near.expectExposure()
 	near.await(promised, "all go by one charter", func() bool {
@@ -159,7 +159,7 @@ func TestSuccessorApprovesOnlyInPlaceOfAnExposedArbiter(t *testing.T) {
 	delete(u.nodes, arbiter)
 	u.start(successor, storage.NewMemory(), firstBoot)
 	move := u.withholdMove()
-	u.deliver(u.seats[0], successor, &frame.ApprovalAsk{Move: *move})
+	u.askApproval(successor, move)
 	u.keep(promised, "no seat has moved", func() bool { return u.nodes[successor].charter().Roster(0) == roster })
 
 	stream := chain.Stream{Server: arbiter, Shard: 0, Number: 1}
@@ -225,14 +225,14 @@ func TestRivalMovesCannotMakeBothHonestReplicasGiveUpTheirLogs(t *testing.T) {
 	near.lose(func(_, to charter.ID, f frame.Frame) bool { return is[*frame.News](f) && to != near.client })
 	for seat, move := range map[replica.Seat]*charter.Move{1: removesFirst, 2: removesSecond} {
 		near.deliver(rogue, near.seats[seat], &frame.News{Moves: []charter.Move{*move}})
-		near.deliver(rogue, near.seats[seat], &frame.ApprovalAsk{Move: *move})
+		near.askApproval(near.seats[seat], move)
 	}
 	near.keep(promised, "both have their seats", func() bool { return near.shard(1).seated && near.shard(2).seated })
 
-	near.deliver(rogue, arbiter, &frame.ApprovalAsk{Move: *removesSecond})
+	near.askApproval(arbiter, removesSecond)
 	near.step()
 	near.start(arbiter, near.nodes[arbiter].Disk.(*storage.Memory).Crash(), 2)
-	near.deliver(rogue, arbiter, &frame.ApprovalAsk{Move: *removesFirst})
+	near.askApproval(arbiter, removesFirst)
 	near.intercept = nil
 	near.await(promised, "the first has gone through", func() bool { return near.shard(1).roster == removesSecond.Next() && !near.shard(2).seated })
 	near.keep(promised, "seat 1 has its log", func() bool { return near.shard(1).seated && near.view(1).Last > 0 })

@@ -63,6 +63,22 @@ func TestShardServesAlthoughARogueStrandsAMove(t *testing.T) {
 	u.expectValue(newer)
 }
 
+// The rogue certifies the move, and falls silent as it takes effect. Only its grant would let the successor join.
+func TestShardServesAlthoughARogueKeepsASuccessorOut(t *testing.T) {
+	knownbug.Open(t, "H57", "the rogue has stopped the shard")
+	u := paidUnion(t, 5, soonAbsent)
+	rogue := u.rogue(1)
+	u.lose(func(from, _ charter.ID, _ frame.Frame) bool {
+		return from == u.seats[1] && rogue.charter().Roster(0).Number > 0
+	})
+	u.amend(u.naming(charter.DrainServer, u.seats[2])...)
+	u.awaitMove(0)
+	if !u.servesWithin(promised, readOfTheKey) {
+		t.Fatalf("the rogue has stopped the shard, although the stayer, the leaver and the successor run\n%s", u)
+	}
+	u.expectValue(paid)
+}
+
 // Seats 0 and 1 lose their disks. If one of them is a rogue and says nothing of that, a gateway needs seat 2's word.
 func TestSoundReplicaSaysThatBothItsPeersHaveLostData(t *testing.T) {
 	t.Parallel()
@@ -106,6 +122,31 @@ func TestSuccessorIsNotReadyOnOneStayersWordForAnEmptyRoot(t *testing.T) {
 			u.keep(patience, "it is not ready, as it has no records", func() bool { return !u.nodes[spare].learning.of[0].fetched })
 		})
 	}
+}
+
+// The rogue stays, and names the shard's first root for the honest leader to supply. Seat 2 would leave for a successor that has next to nothing.
+func TestSuccessorIsNotReadyWithAnOldRoot(t *testing.T) {
+	t.Parallel()
+	u := paidUnion(t, 4, soonAbsent)
+	spare, old := u.outside(), new(frame.Invite)
+	old.Index, old.Root = u.shard(0).state.Latest()
+	for i := range 2 * replica.RootEvery {
+		u.put(fmt.Sprint("new ", i), "v") // an old root is supplied only while none of its values is overwritten
+	}
+	u.switchOff(2)
+	u.observe(func(from, _ charter.ID, f frame.Frame) {
+		if invite, ok := f.(*frame.Invite); ok && from == u.seats[1] {
+			invite.Index, invite.Root = old.Index, old.Root
+		}
+	})
+	u.await(absence+promised, "it has the old root", func() bool {
+		l := u.nodes[spare].learning.of[0]
+		return l != nil && l.fetch != nil && l.fetch.Want() == nil && l.index == old.Index
+	})
+	u.keep(patience, "it is not ready", func() bool { l := u.nodes[spare].learning.of[0]; return l != nil && !l.fetched })
+	u.intercept = nil
+	u.expectSeat(2, spare)
+	u.expectValue(paid)
 }
 
 // As TestReadsThatAWitnessHasCommittedOutlastTheirLeadersDisk, but the leader then opens more streams than a witness holds commits for.

@@ -93,9 +93,10 @@ var plants = []plant{
 		{"internal/server/moving.go", "\t\ts.n.send(transport.Peer{Member: id}, &frame.ApprovalAsk{Move: *move})", "s.n.approve(transport.Peer{Member: id}, *move)"},
 		{"internal/server/approving.go", "\tif !may {", "if !may && false {"},
 		{"internal/server/approving.go", "s != nil && s.replica.Marked()", "s != nil && false"},
+		asksNoStayer,
 	}},
 	{"any-successor-approves", oneMove, []edit{{"internal/server/approving.go", "return n.exposed(move.Leaver()) || ", "return true || "}}},
-	{"leaver-approves-a-rival", oneMove, []edit{{"internal/server/approving.go", "s != nil && s.replica.Marked()", "s != nil && false"}}},
+	{"leaver-approves-a-rival", oneMove, []edit{{"internal/server/approving.go", "s != nil && s.replica.Marked()", "s != nil && false"}, asksNoStayer}},
 	{"draining-keeps-its-seats", refilled, []edit{{"internal/server/moving.go", "\t\treturn draining\n", "return settled\n"}}},
 
 	// Histories.
@@ -109,6 +110,9 @@ var plants = []plant{
 	{"admitted-loss-is-awaited", confirms, []edit{{"internal/witness/report.go", "if a.admittedLost(stream, position) {", "if false {"}}},
 	{"one-relay-a-second", serves, []edit{{"internal/session/relay.go", " || h.relayCredit > 0", ""}}},
 }
+
+// asksNoStayer lets a server approve a move while it does not reach both stayers, as across a partition.
+var asksNoStayer = edit{"internal/server/approving.go", "!n.seekAffirmation(from, move)", "false"}
 
 // plantsForLongRuns take out the rules that keep the last copy, which matter most where seats come and go.
 var plantsForLongRuns = []plant{
