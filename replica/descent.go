@@ -97,12 +97,17 @@ func (r *Replica) AwaitsEnactment() bool { return r.orders.version < r.edition.R
 // So would one that a rogue has logged on a side branch, and shows once a waiver lets it start from any disk.
 // A tail from under a later waiver than the anchor stays, as the shard has gone on without that.
 func (r *Replica) cutTailFor(a Anchor) {
-	wentPast := !r.log.holds(a.Point) && !r.log.last().behind(logPoint{a.Term, a.Index})
-	underLaterWaiver := r.log.last().term>>32 > a.Term>>32
-	if wentPast && !underLaterWaiver && r.committedLessThan(a) {
+	if r.WouldCutTailFor(a) {
 		r.giveUp(r.commit)
 		r.log.cutFrom(r.commit + 1)
 	}
+}
+
+// WouldCutTailFor reports whether a join grant that names an anchor would have this replica drop its uncommitted entries.
+func (r *Replica) WouldCutTailFor(a Anchor) bool {
+	wentPast := !r.log.holds(a.Point) && !r.log.last().behind(logPoint{a.Term, a.Index})
+	underLaterWaiver := r.log.last().term>>32 > a.Term>>32
+	return wentPast && !underLaterWaiver && r.committedLessThan(a)
 }
 
 func (r *Replica) committedLessThan(a Anchor) bool {

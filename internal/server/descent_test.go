@@ -437,6 +437,31 @@ func TestDiskThatGoesBackToAForkedTailUndoesNoConfirmedWrite(t *testing.T) {
 	u.expectKept(func() bool { return true })
 }
 
+// The rogue commits a write with seat 1, and has seat 2 acknowledge a longer tail of another branch. The firms replace it.
+// Seat 2 cuts that tail off as it joins, so no grant of its own may have named it as a floor.
+func TestTailThatIsCutUnderAWaiverIsNobodysFloor(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	w := u.mirror()
+	u.confirm()
+	u.part(1, 2)
+	u.face(w, u.seats[2])
+	u.lose(func(from, _ charter.ID, _ frame.Frame) bool { return from == u.seats[2] })
+	u.put(theKey, newer)
+	u.readOften(1) // so that seat 1 hears of the commit
+	for range 10 {
+		w.shard().logEvent(replica.Checkpoint, 0) // each adds an empty entry
+	}
+	u.run(pingEvery)
+	if ahead, tail := u.view(1), u.view(2); tail.Commit >= ahead.Commit || tail.Last <= ahead.Last {
+		t.Fatalf("seat 2 has no tail past seat 1's commit, so the test shows nothing\n%s", u)
+	}
+	u.switchOff(0)
+	u.twins, u.intercept, u.seats[0] = nil, nil, u.outside()
+	u.amend(u.newest().Waiver(0, u.seats))
+	u.expectValue(newer)
+}
+
 // One rogue. To install is a local event, so the rogue need make no walk. It commits a write by an acknowledgement of seat 1's,
 // installs another branch's snapshot over it, and then commits that branch with both. No honest replica ever commits the write.
 func TestRoguesOwnSnapshotConfirmsNoEarlierReply(t *testing.T) {

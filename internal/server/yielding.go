@@ -37,6 +37,30 @@ func (s *shard) bringsOldBranch(peer *peerReplica) bool {
 	return theirs != nil && !peer.versions.leads(theirs.NewestVersion(), s.replica.NewestVersion())
 }
 
+// joinsFirst reports whether, under a new waiver, this replica must join before it lets a peer do so. It may be about to cut
+// off its tail, and a grant that named that as a floor would leave no log that could be elected. Its own grants need none of its.
+// But two that are both about to cut would wait for each other, so they go ahead, and a second waiver ends their floors.
+func (s *shard) joinsFirst() bool {
+	if v := s.replica.View(); !s.underNewWaiver() || !v.Waiting || v.Last == v.Commit {
+		return false
+	}
+	cuts := false
+	for i := range s.peers {
+		peer := &s.peers[i]
+		theirs, third := s.presentReplay(peer), s.presentReplay(s.third(peer))
+		switch {
+		case peer.server.exposed():
+		case theirs == nil: // the other peer needs its grant too, and so loses no time
+			return true
+		case third != nil && theirs.WouldCutTailFor(third.OwnAnchor()):
+			return false
+		default:
+			cuts = cuts || s.replica.WouldCutTailFor(theirs.OwnAnchor())
+		}
+	}
+	return cuts
+}
+
 // holdersUnder returns the other servers of a roster.
 func (s *shard) holdersUnder(number uint64) (others []*peerServer) {
 	roster, known := s.n.charter().Numbered(s.id, number)
