@@ -49,10 +49,7 @@ func (a *audit) displacedBefore(stream chain.Stream, position uint64) *run {
 
 // challengeDisplaced asks for the next segment after a displaced run, on the way to a stray.
 func (a *audit) challengeDisplaced(r *run, stray *chain.Authenticator) {
-	target := stray
-	if stray.Stream != r.last.stream && r.rest.handover != nil {
-		target = r.rest.handover
-	}
+	target := r.nextOnTheWayTo(stray)
 	a.challenge(*target, r.last.Position, func(answer *evidence.Answer, p *evidence.Replay) {
 		later := target.Stream != r.last.stream
 		switch {
@@ -75,6 +72,15 @@ func (a *audit) challengeDisplaced(r *run, stray *chain.Authenticator) {
 			}
 		}
 	})
+}
+
+// nextOnTheWayTo returns the signature to challenge for. The run may have reached its handover since that was
+// noted, by a segment or by a signature that came late. A challenge for that would be invalid, and nobody could answer it.
+func (r *run) nextOnTheWayTo(stray *chain.Authenticator) *chain.Authenticator {
+	if end := r.rest.handover; end != nil && stray.Stream != r.last.stream && end.Position > r.last.Position {
+		return end
+	}
+	return stray
 }
 
 func (p *pursuit) giveUp(onlyLater bool) { p.unshown, p.laterUnshown = p.unshown || !onlyLater, true }
@@ -125,9 +131,6 @@ func (a *audit) followDisplaced(r *run, p *evidence.Replay) {
 		a.verified.extendEnded(r, s.links[r.last.Position+1-s.first:], signatureOf(new(*s.end)))
 	}
 	r.rest.refusedAt = 0
-	if end := r.rest.handover; end != nil && end.Position <= p.Segment.End.Position {
-		r.rest.handover = nil
-	}
 	if len(stretches) > 1 {
 		r = a.verified.insert(i+1, stretches[1].from(p.Opened), joined)
 	}
