@@ -31,9 +31,20 @@ A seed repeats only on one commit. With the fixes for L1 and L2, seeds 2,000,000
 - A restarted client read its high-water marks before its stored moves, and so looked for those shards at their first holders. If one of them was back in another seat,
   its hint led to itself, for ever. `TestRestartedClientFindsAShardWhoseSeatsHaveChanged`.
 
-**What a wide search reports today.** About one seed in 800 fails, on a wait that the oracle does not excuse. At a1f544f four of 3,300 met [H66](bug-h66-silent-arbiter-after-a-lost-disk.md).
-Of seeds 1 to 1,500 at 5c47ece, in 1478 a replica that cannot join keeps the log of its old disk, as it should. That was [the check's mistake](replaced-tests.md#the-check-of-truncation-counted-an-old-log). In 990 a seat does not go home, as its server [keeps a copy that a waiver passed over](keeping-the-last-copy.md#what-it-costs).
-None of those lost data or gave a wrong answer.
+**What a wide search reports today.** One core plays about 2.9 light seeds a second, 1.1 heavy ones or 0.9 long ones:
+
+    go run ./cmd/ledgerwatch-lab sim --seed 1 --seeds 20000
+
+Seeds 1 to 20,000, and 4,000 from 1,000,000, were each played once, but on a series of commits from 8738175 to df92ee8. No one commit is known to pass them all. None lost a confirmed write or gave a wrong answer. These failed:
+
+| Seeds | Cause | Now |
+|---|---|---|
+| 3114, 15606, 1002563 | [A48](bug-a48-proof-leaves-after-a-revocation.md), [H91](bug-h91-floor-on-a-tail-that-is-cut.md), [A49](bug-a49-challenge-for-a-handover-that-is-reached.md) | Fixed |
+| 990, 1003242 | [H90](bug-h90-passed-over-copy-keeps-a-seat-away.md), [H92](bug-h92-doubts-that-wait-in-a-circle.md) | Open, and still reported |
+| 2448, 2738, 7598, 14598 | [H66](bug-h66-silent-arbiter-after-a-lost-disk.md) | Open. The oracle now has the silent server answer in the end |
+| 1478, 5446, 9556, 14084 | The oracle was wrong | [Replaced](replaced-tests.md) |
+
+A second pass found 1078 at df92ee8, with a rogue and two old disks. The shard waits for a second waiver, as [L35](bug-l35-copy-of-a-lost-branch.md) has it do, and the simulator's firms sign only one. That is still reported too.
 
 **Tests.** `TestPromisesHoldInLongRuns`, `TestLongPromisesHoldInLongRuns`, and the planted bugs `any-snapshot-descends` and `plantsForLongRuns`.
 

@@ -448,3 +448,8 @@ Those are for [L50](bug-l50-a-withheld-move.md) and [W29](bug-w29-stale-read-is-
 | Those in which the rogue brings an approver a move, by `askApproval` | If the approver asks, both stayers' answers are handed to it at once. So each still tests the approver's own rule, with the same demands |
 | `TestHonestSignerOfARivalMoveIsNotSuspected` | Its rogue arbiter signs the move with its cut |
 | The planted bugs `move-needs-no-third-signature` and `leaver-approves-a-rival` | They also take out the asking, which would cover for them across a partition |
+
+## A true charge against a rogue
+
+In seed 2341 at 34e27f0 a rogue forged a result into released history, and a client logged that as an error, as [A5](bug-a5-backdated-lie.md) says that it must. The simulator took the line for a fault of the client's.
+It now accepts that one line, and only if it names a rogue. Nobody else has checked this yet.

@@ -217,10 +217,21 @@ func (w *world) explains(r slog.Record) bool {
 	switch {
 	case says("a server is exposed"): // the proof is judged by checkEvidence
 		return true
+	case says("a server has signed a new result into history"):
+		return w.namesRogue(r)
 	case says("a replica has lost data"):
 		return lostDisk
 	case says("giving up a log"), says("a shard cannot go on"), says("rival moves"):
 		return lostDisk || w.rogueFirms > 0 || w.charter.Version() > 0
 	}
 	return false
+}
+
+// namesRogue reports whether the server that a line of the log is about is a rogue.
+func (w *world) namesRogue(r slog.Record) (rogue bool) {
+	r.Attrs(func(a slog.Attr) bool {
+		rogue = a.Key == "server" && slices.ContainsFunc(w.servers, func(m *member) bool { return m.rogue && m.Name == a.Value.String() })
+		return !rogue
+	})
+	return rogue
 }
