@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
@@ -28,4 +29,23 @@ func TestMarkedMoveOutlastsAPowerCutBesideAFormerArbiter(t *testing.T) {
 	}
 	u.expectValue(paid)
 	u.confirm()
+}
+
+// The arbiter has run since the union was founded, and has heard all three holders. A successor takes a seat, answers it nothing, and dies.
+func TestSeatOfASuccessorThatNeverAnsweredTheArbiterMoves(t *testing.T) {
+	knownbug.Open(t, "H93", "the dead server keeps its seat")
+	u := paidUnion(t, 6, soonAbsent)
+	u.run(patience)
+	first := u.seats
+	u.lose(func(from, _ charter.ID, f frame.Frame) bool {
+		return is[*frame.RosterAnswer](f) && !slices.Contains(first[:], from)
+	})
+	u.drainSeat()
+	u.awaitSettled(func(r charter.Roster) bool { return r.Number == 1 })
+	u.switchOff(2)
+	u.intercept = nil
+	if u.run(absence + promised); u.node(0).charter().Roster(0).Number == 1 {
+		t.Fatal("the dead server keeps its seat")
+	}
+	u.expectValue(paid)
 }
