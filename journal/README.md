@@ -207,6 +207,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-w18-bookmark-outlives-a-fork.md](bug-w18-bookmark-outlives-a-fork.md): a fork could undo an import and leave its bookmark.
 - [bug-w19-planted-history.md](bug-w19-planted-history.md): `history` believed whoever had written an imported history.
 - [bug-l50-a-withheld-move.md](bug-l50-a-withheld-move.md): a move was approved after its honest signer had lost its disk, and a waiver then undid confirmed writes.
+- [bug-h77-gone-under-an-old-roster.md](bug-h77-gone-under-an-old-roster.md): a witness that had yet to hear of a move had true reads given up.
 - [bug-h76-ready-with-an-old-root.md](bug-h76-ready-with-an-old-root.md): a rogue named an old root, and a successor was ready with that.
 - [bug-w29-stale-read-is-confirmed.md](bug-w29-stale-read-is-confirmed.md): a replica that had been replaced unawares gave a stale read, which was confirmed.
 - [bug-w24-a-colleagues-bookmark.md](bug-w24-a-colleagues-bookmark.md): an import believed any client of its own firm.

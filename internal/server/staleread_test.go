@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -219,5 +220,26 @@ func TestStayerSignsNoCutThatTheLeaverHasNotSigned(t *testing.T) {
 	for _, shown := range []*chain.Authenticator{nil, &last, &own} {
 		u.deliver(u.seats[0], u.seats[1], &frame.Consent{Move: *move, Cut: shown})
 		u.run(2 * time.Second)
+	}
+}
+
+// Seat 1 answers as it would on a disk from before a move, until it has heard of that.
+func TestWitnessOnAnOldRosterHasNoReceiptGivenUp(t *testing.T) {
+	u, spare := movingUnion(t)
+	u.switchOff(2)
+	u.expectSeat(2, spare)
+	u.must(u.session.Learn(u.node(0).charter()))
+	u.awaitVerdicts()
+	told := 0
+	u.observe(func(from, _ charter.ID, f frame.Frame) {
+		if v, ok := f.(*frame.Verdicts); ok && from == u.seats[1] && told < 3 && len(v.Rosters) > 0 {
+			told++
+			v.Verdicts = slices.Repeat([]frame.Verdict{frame.Gone}, len(v.Verdicts))
+			v.Spans, v.Rosters = slices.Repeat([]frame.Span{{Through: chain.MaxPosition}}, len(v.Verdicts)), nil
+		}
+	})
+	u.get()
+	if u.confirm(); told == 0 {
+		t.Fatal("the test needs a verdict under the old roster")
 	}
 }

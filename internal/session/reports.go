@@ -191,6 +191,10 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 		case frame.Differs:
 			show = append(show, sent.held...)
 		case frame.Gone:
+			if span.Roster < s.charter().Roster(sent.queue.sighted.stream.Shard).Number {
+				s.inquire(v) // it may be on an old disk, and know nothing of the stream yet
+				continue
+			}
 			if sent.reply {
 				sent.held[0].refuted, refuted[sent.queue] = true, true
 			} else if sent.alone {
