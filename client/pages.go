@@ -37,31 +37,48 @@ func (c *Client) Heads(ctx context.Context, shard charter.Shard, prefix []byte) 
 
 // Page returns the encoding of a page that passes [export.Ask.Open], from whichever replica first gives one.
 // It returns ErrNotKept if each says that it has no such records or changes. A page of earlier versions is
-// empty only if no replica that answers in time has any.
+// empty only if no replica that answers in time has any, nor a server that has left and says that it keeps some.
 func (c *Client) Page(ctx context.Context, shard charter.Shard, ask *export.Ask) ([]byte, error) {
 	if uint64(shard) >= uint64(c.Charter().Shards()) {
 		return nil, fmt.Errorf("%w: there is no shard %d", ErrInvalid, shard)
 	}
-	var up, down []charter.ID
+	var up, down, keepers []charter.ID
+	if !c.call(func() { up, down = c.session.Suppliers(shard); keepers = c.session.Keepers(shard) }) {
+		return nil, errClosed
+	}
+	// One replica's word that it has nothing counts for nothing. Of two, one is honest.
+	const believed = 2
+	page, empty, err := c.pageFrom(ctx, append(up, down...), shard, ask, believed, max(believed, len(up)))
+	switch {
+	case page != nil || err != nil:
+		return page, err
+	case empty < believed:
+		return nil, fmt.Errorf("%w: no server of shard %d gave a true page", ErrRefused, shard)
+	case ask.Part != export.Earlier:
+		return nil, ErrNotKept
+	}
+	if page, _, err = c.pageFrom(ctx, keepers, shard, ask, 0, len(keepers)); page != nil || err != nil {
+		return page, err
+	}
+	return new(export.Page).Append(nil), nil
+}
+
+// pageFrom asks some servers in turn for a true page, and counts those that say that they have none. It stops when
+// enough have, or when the rest are slow and at least so many have as are believed.
+func (c *Client) pageFrom(ctx context.Context, unasked []charter.ID, shard charter.Shard, ask *export.Ask, believed, enough int) (page []byte, empty int, err error) {
 	var forgets []func()
 	defer c.call(func() {
 		for _, forget := range forgets {
 			forget()
 		}
 	})
-	answers := make(chan []byte, charter.Seats)
-	if !c.call(func() { up, down = c.session.Suppliers(shard) }) {
-		return nil, errClosed
-	}
-	// One replica's word that it has nothing counts for nothing. Of two, one is honest.
-	const believed = 2
-	unasked, empty, awaited := append(up, down...), 0, 0
-	for (len(unasked) > 0 || awaited > 0) && empty < max(believed, len(up)) {
+	answers, awaited := make(chan []byte, len(unasked)), 0
+	for (len(unasked) > 0 || awaited > 0) && empty < enough {
 		if len(unasked) > 0 {
 			if !c.call(func() {
 				forgets = append(forgets, c.session.AskPage(unasked[0], shard, ask, func(page []byte) { answers <- page }))
 			}) {
-				return nil, errClosed
+				return nil, empty, errClosed
 			}
 			unasked, awaited = unasked[1:], awaited+1
 		}
@@ -69,7 +86,7 @@ func (c *Client) Page(ctx context.Context, shard charter.Shard, ask *export.Ask)
 		case encoded := <-answers:
 			awaited--
 			if err := checkPage(ask, encoded); err == nil {
-				return encoded, nil
+				return encoded, empty, nil
 			} else if errors.Is(err, export.ErrEmpty) {
 				empty++
 			}
@@ -78,16 +95,10 @@ func (c *Client) Page(ctx context.Context, shard charter.Shard, ask *export.Ask)
 				awaited = 0
 			}
 		case <-ctx.Done():
-			return nil, fmt.Errorf("%w: no server of shard %d gave the page in time", ErrRefused, shard)
+			return nil, empty, fmt.Errorf("%w: no server of shard %d gave the page in time", ErrRefused, shard)
 		}
 	}
-	switch {
-	case empty < believed:
-		return nil, fmt.Errorf("%w: no server of shard %d gave a true page", ErrRefused, shard)
-	case ask.Part == export.Earlier:
-		return new(export.Page).Append(nil), nil
-	}
-	return nil, ErrNotKept
+	return nil, empty, nil
 }
 
 func checkPage(ask *export.Ask, encoded []byte) error {

@@ -175,9 +175,29 @@ func (s *survey) checkCopies() error {
 				return fmt.Errorf("shard %d cannot do without %s yet, as %w: these have not caught up, have no leader, or do not answer: %s",
 					shard, server.Name, ErrNeededCopy, strings.Join(lacking, ", "))
 			}
+			if s.needsVersions(shard, server, byID) {
+				return fmt.Errorf("shard %d cannot do without %s yet, as %w: it says that it keeps older versions, and no two holders say that they have them all",
+					shard, server.Name, ErrNeededCopy)
+			}
 		}
 	}
 	return nil
+}
+
+// needsVersions reports whether a server that is to be evicted may have the only copy of some of a shard's history. Nobody would ask it again.
+func (s *survey) needsVersions(shard charter.Shard, server ServerStatus, byID map[charter.ID]ServerStatus) bool {
+	complete := 0
+	for _, id := range s.live.Seats(shard) {
+		if holder := byID[id]; !s.gone(holder) && slices.Contains(holder.Whole, shard) && !slices.Contains(holder.Gaps, shard) {
+			complete++
+		}
+	}
+	keeps := slices.Contains(server.Spares, shard) || slices.Contains(server.Kept, shard)
+	return keeps && complete < 2 && s.evicts(server.ID)
+}
+
+func (s *survey) evicts(id charter.ID) bool {
+	return s.next.Member(id).Standing == charter.Evicted && s.live.Member(id).Standing != charter.Evicted
 }
 
 // needs returns the other holders of a shard that do not say that they are whole, if that is a reason to keep a server.
@@ -196,7 +216,7 @@ func (s *survey) needs(shard charter.Shard, server ServerStatus, byID map[charte
 			lacking = append(lacking, byID[id].Name)
 		}
 	}
-	evicted := s.next.Member(server.ID).Standing == charter.Evicted && s.live.Member(server.ID).Standing != charter.Evicted
+	evicted := s.evicts(server.ID)
 	switch {
 	case waived && !stays(server.ID) && isWhole(server.ID) && whole == 0: // the waiver passes over a better copy
 	case !waived && evicted && whole == 0: // nothing can ever seat it again, and a waiver may yet want to

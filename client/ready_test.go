@@ -17,7 +17,7 @@ func TestNoAmendmentDoesWithoutANeededCopy(t *testing.T) {
 	type changes = []charter.Change
 	for name, c := range map[string]struct {
 		live    *charter.Charter
-		states  string // of each server: whole, recovering, silent, exposed, or nothing to say
+		states  string // of each server: whole, recovering, silent, exposed, whole but for a gap, with spares, with a kept copy, or nothing to say
 		changes changes
 		refused bool
 	}{
@@ -31,6 +31,10 @@ func TestNoAmendmentDoesWithoutANeededCopy(t *testing.T) {
 		"a proven liar":                         {founded, "err---", changes{evict("s1")}, false},
 		"a stranger to the shard":               {founded, "rrr---", changes{evict("s4")}, false},
 		"a leaver, while no holder is whole":    {moved, "-rrr--", changes{evict("s1")}, true},
+		"a leaver whose versions two have":      {moved, "vgww--", changes{evict("s1")}, false},
+		"a leaver whose versions one has":       {moved, "vggw--", changes{evict("s1")}, true},
+		"a leaver with a copy and its history":  {moved, "kggg--", changes{evict("s1")}, true},
+		"a leaver with no versions":             {moved, "-ggg--", changes{evict("s1")}, false},
 		"a waiver for one that is gone":         {founded, "srr---", changes{withoutFirst, evict("s1")}, false},
 		"a waiver that passes over the best":    {founded, "wrr---", changes{withoutFirst}, true},
 		"a waiver that keeps a whole copy":      {founded, "wwr---", changes{withoutFirst}, false},
@@ -42,6 +46,12 @@ func TestNoAmendmentDoesWithoutANeededCopy(t *testing.T) {
 			switch c.states[i] {
 			case 'w':
 				server.Whole = []charter.Shard{0}
+			case 'g':
+				server.Whole, server.Gaps = []charter.Shard{0}, []charter.Shard{0}
+			case 'v':
+				server.Spares = []charter.Shard{0}
+			case 'k':
+				server.Kept = []charter.Shard{0}
 			case 'e':
 				server.State = "exposed"
 			}

@@ -187,6 +187,10 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l34-restore-elects-a-fork.md](bug-l34-restore-elects-a-fork.md): at a restore both honest copies gave way to a rogue's fork.
 - [bug-l35-copy-of-a-lost-branch.md](bug-l35-copy-of-a-lost-branch.md): under a waiver an honest server's backup of a lost branch was elected.
 - [bug-l36-fallback-lost-at-a-blank-opening.md](bug-l36-fallback-lost-at-a-blank-opening.md): a disk that was shown to be old lost its fallback.
+- [bug-l52-old-copies-free-a-leavers-versions.md](bug-l52-old-copies-free-a-leavers-versions.md): under a waiver, holders that did not yet know what they lacked had a leaver delete it.
+- [bug-l53-eviction-loses-kept-versions.md](bug-l53-eviction-loses-kept-versions.md): the check before an eviction, and an export, overlooked the versions that a leaver keeps.
+- [bug-l54-attestations-of-an-earlier-log.md](bug-l54-attestations-of-an-earlier-log.md): attestations from before disks went back made a newer copy give way.
+- [bug-l55-versions-behind-a-withheld-stretch.md](bug-l55-versions-behind-a-withheld-stretch.md): open; holders take versions only from the newest back.
 - [bug-l37-history-freed-with-the-old-copy.md](bug-l37-history-freed-with-the-old-copy.md): an old copy was freed before its history had been fetched again.
 - [bug-l38-recheck-beside-an-old-log.md](bug-l38-recheck-beside-an-old-log.md): a replica confirmed a reply that its old log lacked.
 
@@ -331,6 +335,8 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h67-restore-from-disks-far-apart.md](bug-h67-restore-from-disks-far-apart.md): an old copy could not tell a much newer disk from a fork, and the shard stopped.
 - [bug-h69-a-point-from-the-future.md](bug-h69-a-point-from-the-future.md): a point that is borne out late was held against calls that began earlier.
 - [bug-h70-two-empty-disks-beside-an-exposed-server.md](bug-h70-two-empty-disks-beside-an-exposed-server.md): `status` took that loss for a failed election.
+- [bug-h79-restore-with-no-attestation.md](bug-h79-restore-with-no-attestation.md): open; what is left of H67.
+- [bug-h80-prints-go-with-a-refill.md](bug-h80-prints-go-with-a-refill.md): partly open; a refill deleted the prints, and a rogue can still withhold a stretch.
 - [bug-h90-passed-over-copy-keeps-a-seat-away.md](bug-h90-passed-over-copy-keeps-a-seat-away.md): open; a server that keeps a copy for the firms takes no seat of that shard.
 - [bug-h91-floor-on-a-tail-that-is-cut.md](bug-h91-floor-on-a-tail-that-is-cut.md): under a waiver, a replica cuts its tail before it names a floor.
 - [bug-h92-doubts-that-wait-in-a-circle.md](bug-h92-doubts-that-wait-in-a-circle.md): open; after a power cut, a marked move and a former arbiter wait for each other.

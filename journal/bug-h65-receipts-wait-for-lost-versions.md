@@ -13,3 +13,5 @@ A peer that is exposed or evicted counts as lacking it. Silence does not, or a s
 **Tests.** `TestReceiptsAreSettledAlthoughAllHaveLostTheOlderVersions`, `TestReceiptsWaitForVersionsThatASilentPeerMayHave`.
 
 **The cost.** If both honest replicas lack the versions, a rogue that denies having them can have true receipts given up. That takes two lost disks, and `Confirm` then fails where it would have waited.
+
+**Attacked since,** by reading. A missing version leads only to "wait" or "gone", so a rogue's denial can have no receipt confirmed. An honest peer that has yet to get the versions from a silent leaver also counts as lacking them.

@@ -23,4 +23,8 @@ To keep the whole old log for that long would have let the rogue hold up `Confir
 `TestRefilledReplicaTakesVersionsFromItsOwnSpare`, `TestHistoryHasAVersionThatOnlyAFormerHolderKeeps`, `TestOldVersionsAreFreedOnceTheHistoryIsFetched`, and those in [volumes_test.go](../internal/storage/volumes_test.go).
 
 **The cost.** The format of two rows has changed. The disk has a shard's versions once more for each refill, until they are fetched again, or for `history` at most. A version that is missing takes one more read for each spare.
-A server that has left goes on asking the holders, every two seconds or so, while it has a spare. A history that is incomplete can take up to 3 s longer, if a server that has left is gone. An export asks only the holders.
+A server that has left goes on asking the holders, every two seconds or so, while it has a spare. A history that is incomplete can take up to 3 s longer, if a server that has left is gone.
+
+**Attacked since.** That found [L52](bug-l52-old-copies-free-a-leavers-versions.md), [L53](bug-l53-eviction-loses-kept-versions.md), [L55](bug-l55-versions-behind-a-withheld-stretch.md) and [H80](bug-h80-prints-go-with-a-refill.md).
+Crashes at four stages of a refill lost nothing (`TestCrashesDuringARefillCostNoVersions`). `isOfUse` was read against expiry, forks and several gaps, and no case was found in which it frees a version that can still be reached.
+Nor was a way found, by reading, for a rogue to force ever more spares. None expires while the replica has a fallback.

@@ -390,6 +390,12 @@ They are `TestRemedyForLogsThatDifferKeepsTheSoundDisksWrites`, `TestOldCopyWait
 
 The store's check for leaks, `checkNothingLeaks`, now drops the [spare versions](bug-l37-history-freed-with-the-old-copy.md) with the other garbage, and looks for the values in the present volume.
 
+**Checked by somebody else.** The three keep every demand, limit and seed. They now show only the way round by versions, and the same restores with attestations must serve
+(`TestRestoreFromDisksFurtherApartThanHistoryServes`, `TestOldCopyGivesWayAlthoughNobodyHasTheVersionsBetween`). So they are as strict.
+`checkNothingLeaks` was not quite: it passed over the versions of every volume, where a reset used to leave none behind. It now demands that no spare is left, and no version outside the present volume.
+
+Since [L54](bug-l54-attestations-of-an-earlier-log.md), each forged attestation in `TestAttestationsLetNoForkUndoAConfirmedWrite` names the copy's incarnations. Otherwise all its cases would be refused for that alone.
+
 ## When the client stopped searching a key's history
 
 A client no longer goes on when nothing can be shown ([W2](bug-w2-a-shard-that-went-back.md)), and prints no longer expire. Nobody else has checked these yet.

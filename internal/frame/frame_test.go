@@ -155,7 +155,7 @@ func (s *scene) frames() []Frame {
 		&Strides{Shard: 3, From: 512, Strides: [][]byte{{1, 2}}},
 		&Strides{Shard: 3, From: 512, Attestations: []Attestation{*Attest(s.Signer(s.follower), 3, 2, replica.Point{Index: 512})}},
 		&AttestationAsk{Shard: 3},
-		Attest(s.Signer(s.leader), 3, 2, replica.Point{Index: 256, Hash: wire.Hash{1}}),
+		Attest(s.Signer(s.leader), 3, 2, replica.Point{Index: 256, Hash: wire.Hash{1}}, chain.Incarnation{1}),
 		&PointAsk{ID: 7, Shard: 3, Point: replica.ShortPoint{Index: 300, Print: replica.Print{1}}, Detour: true},
 		&PointStatement{PointAnswer: PointAnswer{ID: 7, Finding: Passes}, Holder: 2},
 		&PrintsAsk{Shard: 3, From: 256, To: 128},

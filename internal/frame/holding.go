@@ -46,17 +46,19 @@ type Holding struct {
 	LacksAbove uint64
 	// Wants asks for the versions from Lacks back, as the holder's peers cannot supply them.
 	Wants bool
+	// Tentative says that the shard has yet to go on under its last waiver. The holder may then take a longer log, and lack more.
+	Tentative bool
 }
 
 func (*Holding) kind() kind { return kindHolding }
 
 func (f *Holding) append(b []byte, _ *coder) []byte {
 	b = wire.AppendBool(append(wire.AppendUint(wire.AppendUint(b, f.Shard), f.Nonce), byte(f.Copy)), f.HasNewest)
-	return wire.AppendBool(wire.AppendUint(f.Lacks.Append(b), f.LacksAbove), f.Wants)
+	return wire.AppendBool(wire.AppendBool(wire.AppendUint(f.Lacks.Append(b), f.LacksAbove), f.Wants), f.Tentative)
 }
 
 func (f *Holding) read(r *wire.Reader, c *coder) {
 	f.Shard, f.Nonce, f.Copy, f.HasNewest = readShard(r, c), r.Uint(), CopyState(r.UintBelow(uint64(CopySound)+1)), r.Bool()
 	f.Lacks.Read(r)
-	f.LacksAbove, f.Wants = r.Uint(), r.Bool()
+	f.LacksAbove, f.Wants, f.Tentative = r.Uint(), r.Bool(), r.Bool()
 }

@@ -77,6 +77,8 @@ type Status struct {
 	Whole        []charter.Shard // on which it has caught up, and has a leader
 	Stalls       []Stall         // the first MaxWaits
 	Kept         []charter.Shard // in which it has no seat, but still a log
+	Spares       []charter.Shard // of which it keeps versions from before it was refilled or left
+	Gaps         []charter.Shard // in which it has a seat, and is missing versions
 	Behind       []charter.Shard // in which it has a seat, and a log that ends before the last move
 	Charter      wire.Hash       // of its newest version
 	Summary      Summary
@@ -148,7 +150,7 @@ func (f *Status) append(b []byte, c *coder) []byte {
 	b = wire.AppendList(b, f.Stalls, func(s *Stall, b []byte) []byte {
 		return wire.AppendBool(append(wire.AppendUint(wire.AppendUint(b, s.Shard), uint64(s.For)), byte(s.Cause)), s.Damaged)
 	})
-	for _, shards := range [][]charter.Shard{f.Whole, f.Kept, f.Behind} {
+	for _, shards := range [][]charter.Shard{f.Whole, f.Kept, f.Behind, f.Spares, f.Gaps} {
 		b = appendShards(b, shards)
 	}
 	return f.Summary.append(append(b, f.Charter[:]...), c)
@@ -166,7 +168,7 @@ func (f *Status) read(r *wire.Reader, c *coder) {
 	f.Stalls = wire.ReadList(r, MaxWaits, func(s *Stall, r *wire.Reader) {
 		*s = Stall{readShard(r, c), time.Duration(r.UintBelow(math.MaxInt64)), StallCause(r.UintBelow(uint64(NoMajority) + 1)), r.Bool()}
 	})
-	for _, shards := range []*[]charter.Shard{&f.Whole, &f.Kept, &f.Behind} {
+	for _, shards := range []*[]charter.Shard{&f.Whole, &f.Kept, &f.Behind, &f.Spares, &f.Gaps} {
 		*shards = readShards(r, c)
 	}
 	f.Charter = r.Hash()

@@ -8,6 +8,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -44,5 +45,13 @@ func TestHistoryHasAVersionThatOnlyAFormerHolderKeeps(t *testing.T) {
 	eventually(t, "the client finds both versions", func() bool {
 		versions, _ := c.Versions(t.Context(), 0, newest, replica.AlongKey, 0, 10)
 		return len(versions) == 2
+	})
+
+	watching := must(client.Open(client.Config{Charter: c.Charter(), Key: chartertest.Key("c2"), Watch: true, Logger: logger(t, "c2")}))
+	defer watching.Close()
+	eventually(t, "an export finds the first", func() bool {
+		link := must(c.Versions(t.Context(), 0, newest, replica.AlongKey, 0, 1))[0].OfKey
+		page, err := watching.Page(t.Context(), 0, &export.Ask{Part: export.Earlier, Links: []replica.Link{link}})
+		return err == nil && len(page) > len(new(export.Page).Append(nil))
 	})
 }

@@ -171,7 +171,7 @@ func TestAttestationsLetNoForkUndoAConfirmedWrite(t *testing.T) {
 				if d := &u.shard(1).descent; ok && from == u.seats[0] && to == u.seats[1] && d.attestations == nil {
 					strides.Strides, strides.Attestations = nil, nil
 					for _, a := range c.shown {
-						strides.Attestations = append(strides.Attestations, *frame.Attest(u.node(a.signer).signer, 0, a.roster, c.point(d.top)))
+						strides.Attestations = append(strides.Attestations, *frame.Attest(u.node(a.signer).signer, 0, a.roster, c.point(d.top), u.shard(1).attesting.past...))
 					}
 				}
 			})

@@ -142,9 +142,10 @@ func (s *shard) fillGap(byHash map[wire.Hash][]byte) int {
 	return taken
 }
 
-// dropOwnSpares frees the versions from before a refill that the replica has fetched again.
+// dropOwnSpares frees the versions and prints from before a refill that the replica has fetched again.
 func (s *shard) dropOwnSpares(now time.Duration) {
-	if s.seated && s.replica.View().CaughtUp && s.copyState(now) == frame.CopySound {
+	settled := s.seated && s.replica.View().CaughtUp && !s.replica.AwaitsEnactment()
+	if settled && s.copyState(now) == frame.CopySound && !s.lacksPrints() {
 		s.dropSpares(1, s.state.Lack())
 	}
 }

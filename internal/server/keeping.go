@@ -32,6 +32,7 @@ type answer struct {
 	copy      frame.CopyState
 	hasNewest bool
 	lacks     storage.Lack
+	tentative bool // as in [frame.Holding]
 	// hasHistory says that the holder is missing no versions that this server could give it.
 	hasHistory bool
 	// lacksSince is since when it has lacked just those, and wants says that it expects them from no peer.
@@ -101,7 +102,7 @@ func (n *Node) showHolding(to transport.Peer, ask *frame.HoldingAsk) {
 	}
 	f := &frame.Holding{Shard: s.id, Nonce: ask.Nonce, Copy: s.copyState(now), HasNewest: s.hasVersion(ask.Newest)}
 	lack := s.state.Lack()
-	f.Lacks, f.LacksAbove = lack.Newest, lack.Above
+	f.Lacks, f.LacksAbove, f.Tentative = lack.Newest, lack.Above, s.replica.AwaitsEnactment()
 	f.Wants = !s.awaitsHistory(now) && now >= n.history.fetchAt
 	n.send(to, f)
 }
@@ -145,7 +146,7 @@ func (n *Node) toldHolding(from transport.Peer, f *frame.Holding) {
 	if advanced {
 		a.lacksSince = now
 	}
-	*a = answer{at: now, copy: f.Copy, hasNewest: f.HasNewest, lacks: lacks, hasHistory: true, lacksSince: a.lacksSince, wants: f.Wants}
+	*a = answer{at: now, copy: f.Copy, hasNewest: f.HasNewest, lacks: lacks, tentative: f.Tentative, hasHistory: true, lacksSince: a.lacksSince, wants: f.Wants}
 	switch below := s.state.HeldAtOrBelow(f.Lacks.Revision); {
 	case f.Lacks.Revision == 0:
 	case s.supplies(lacks):
@@ -195,11 +196,12 @@ func (s *shard) released(now time.Duration) bool {
 
 // handOverSpares is called every tick on a server that has left the shard, and has given up all but its versions. It keeps those,
 // and offers them, until two holders are missing none of them. One of those is honest.
+// An old copy that a waiver has seated is missing nothing as far as it knows, so its word does not count yet.
 func (s *shard) handOverSpares(now time.Duration) {
 	s.askHolders(now)
 	var lacks []storage.Lack
 	for seat := range replica.NoSeat {
-		if a := s.saidBy(seat); a.sound() && a.at > s.inquiry.comparedAt {
+		if a := s.saidBy(seat); a.sound() && !a.tentative && a.at > s.inquiry.comparedAt {
 			lacks = append(lacks, a.lacks)
 		}
 	}

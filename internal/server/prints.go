@@ -34,7 +34,7 @@ func (s *shard) awaitsPrints(now time.Duration) bool {
 	return s.lacksPrints() && (w.top == 0 || w.fruitless <= 2*exhaustedAfter && now-w.beganAt < s.n.charter().Limits().Grace)
 }
 
-// fetchPrints passes the rows that are here, and asks for the next.
+// fetchPrints passes the rows that are here or in a spare, and asks for the next.
 func (s *shard) fetchPrints(now time.Duration) {
 	w := &s.printsFetch
 	for budget := frame.MaxPrintRows; budget > 0 && s.lacksPrints(); budget-- {
@@ -50,7 +50,7 @@ func (s *shard) fetchPrints(now time.Duration) {
 		if now < w.askAt {
 			return
 		}
-		row, err := s.state.Prints(w.next.End)
+		row, err := s.state.LinkedPrints(w.next)
 		s.n.fail(err)
 		var here bool
 		if w.next, here = w.next.Before(row); !here {

@@ -165,6 +165,7 @@ func (s *shard) step(in *replica.Input, from arrival) (logged chain.Point) {
 		return logged
 	}
 	heard := in.Kind == replica.KindReceive && in.Stream == s.replica.Hears(in.Seat)
+	committed := s.replica.Committed().Index
 	s.replica.Share(&n.steps)
 	var outputs []replica.Output
 	var err error
@@ -184,6 +185,9 @@ func (s *shard) step(in *replica.Input, from arrival) (logged chain.Point) {
 		s.log.Append(n.scratch, from.beside)
 	}
 	logged, n.wrote = s.log.Last, true
+	if in.Kind != replica.KindOpen && s.replica.Committed().Index > committed {
+		s.noteCommit()
+	}
 	if s.founder.present {
 		s.spendFounderMark(in)
 	}

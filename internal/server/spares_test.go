@@ -46,19 +46,8 @@ func TestLeaverKeepsTheVersionsThatNoHolderCanTake(t *testing.T) {
 // No rogue. No versions get through for longer than grace, and meanwhile both replicas that stay lose their disks.
 func TestLeaverHandsOverItsVersionsEvenAfterGrace(t *testing.T) {
 	t.Parallel()
-	u := paidUnion(t, 5, func(d *charter.Draft) {
-		d.Limits.Retention, d.Limits.Grace = charter.Duration(shortRetention), charter.Duration(promised)
-	})
-	for _, value := range []string{"first", "second", "third"} {
-		u.put("disputed", value)
-	}
-	u.writeMuch()
-	loseAll[*frame.Versions](u)
-	leaver := u.drainSeat()
-	u.seats = u.shard(0).roster.Seats
-	u.await(promised, "the successor has caught up", func() bool { return u.view(2).CaughtUp })
-	u.loseDisks(0, 1)
-	u.await(2*promised, "the leaver has given up its records", func() bool { return !u.hasCopy(leaver) })
+	u := paidUnion(t, 5, shortGrace)
+	leaver := u.leaveWithTheOnlyVersions()
 	u.run(patience)
 	u.intercept = nil
 	u.await(promised, "it has freed its versions", func() bool { return !u.hasSpares(leaver) })

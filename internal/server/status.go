@@ -17,11 +17,17 @@ func (n *Node) Status(round uint64) *frame.Status {
 	}
 	status.AuditLag = n.witness.Lag(n.reaches)
 	for _, s := range n.shards {
+		if s.state.HasSpares() {
+			status.Spares = append(status.Spares, s.id)
+		}
 		if !s.seated {
 			if s.hasCopy() {
 				status.Kept = append(status.Kept, s.id)
 			}
 			continue
+		}
+		if missing, _ := s.state.Missing(); missing.Revision != 0 {
+			status.Gaps = append(status.Gaps, s.id)
 		}
 		if !s.opening.caughtUp || s.awaitsHistory(n.Host.Now()) {
 			status.Recovering++

@@ -58,14 +58,7 @@ func (u *union) lendFollowers() {
 // sideBranch returns a union in which a write is confirmed, and a disk of the rogue's with another branch of its stream, whose log is
 // longer and which only the outside witness has signed. That log may be committed.
 func sideBranch(t *testing.T, committed bool) (u *union, fork storage.Disk) {
-	side := func() *union {
-		u := bootUnionOf(t, 5, shortRetention, firstSeeds, noMoves)
-		u.put(theKey, truth)
-		u.readOften(3)
-		u.rogue(0)
-		return u
-	}
-	u, far := side(), side()
+	u, far := rogueUnion(t), rogueUnion(t)
 	u.switchOffOutsider()
 	u.put(theKey, "confirmed")
 	u.confirm()
@@ -83,16 +76,30 @@ func sideBranch(t *testing.T, committed bool) (u *union, fork storage.Disk) {
 		far.step()
 	}
 	far.switchOff(2)
-	s, end := far.shard(0), far.head(0).Position
-	s.logEvent(replica.Checkpoint, 0)
-	far.await(20*shortRetention, "the outside witness has signed the side branch", func() bool {
-		return slices.ContainsFunc(s.certificates.list, func(c evidence.Certificate) bool { return c.Checkpoint.Position > end })
-	})
-	if got := s.replica.View().Commit > u.view(1).Commit; got != committed {
+	far.signSideBranch()
+	if got := far.view(0).Commit > u.view(1).Commit; got != committed {
 		t.Fatalf("the side branch is committed: %t", got)
 	}
 	u.switchOff(0)
 	return u, far.node(0).Disk
+}
+
+// rogueUnion is the same each time, so two of them are two futures of one union.
+func rogueUnion(t *testing.T) *union {
+	u := bootUnionOf(t, 5, shortRetention, firstSeeds, noMoves)
+	u.put(theKey, truth)
+	u.readOften(3)
+	u.rogue(0)
+	return u
+}
+
+// signSideBranch has the outside witness sign all of the rogue's log.
+func (u *union) signSideBranch() {
+	s, end := u.shard(0), u.head(0).Position
+	s.logEvent(replica.Checkpoint, 0)
+	u.await(20*shortRetention, "the outside witness has signed the side branch", func() bool {
+		return slices.ContainsFunc(s.certificates.list, func(c evidence.Certificate) bool { return c.Checkpoint.Position > end })
+	})
 }
 
 // returnWithFork has seat 2 lose its disk, and the rogue start from its fork under a waiver that seats it.

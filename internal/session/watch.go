@@ -64,6 +64,15 @@ func (s *Session) serving() []charter.ID {
 	return slices.DeleteFunc(slices.Clone(c.Servers()), c.Retired)
 }
 
+// watched adds the retired servers that may keep versions for an export. Each is asked once, and then for as long as it says so.
+func (s *Session) watched(now time.Duration) []charter.ID {
+	return slices.DeleteFunc(slices.Clone(s.charter().Servers()), func(id charter.ID) bool {
+		v := s.server(id)
+		mayKeep := v.askedAt == 0 || v.reachable(now) && len(v.status.Spares)+len(v.status.Kept) > 0
+		return s.charter().Retired(id) && (!mayKeep || s.shunned(id))
+	})
+}
+
 // watch asks the servers whose turn it is, and those whose traffic belies their
 // status. A turn takes servers from all over the list, and so from many firms.
 func (s *Session) watch(now time.Duration) {
@@ -71,7 +80,7 @@ func (s *Session) watch(now time.Duration) {
 		return
 	}
 	s.pollAt, s.round, s.turn = now+pollEvery, s.round+1, s.turn+1
-	servers := s.serving()
+	servers := s.watched(now)
 	turns := min(maxTurns, (len(servers)+pollAtOnce-1)/pollAtOnce)
 	for i, id := range servers {
 		v := s.server(id)

@@ -187,7 +187,9 @@ func (r *holder) checkNothingLeaks(t failer, tail map[uint64][]byte) {
 	for more := true; more; more = r.staleNodes.next < r.staleNodes.due || r.staleValues.next < r.staleValues.due || r.staleTries {
 		orPanic(errors.Join(r.DropRoots(1<<64-1), r.DropValues(1<<64-1)))
 	}
-	got(r.DropSpares(1, Lack{}))
+	if got(r.DropSpares(1, Lack{})); r.HasSpares() {
+		t.Fatalf("a spare is left")
+	}
 	want := map[string]bool{string(placesKey): r.latest.index > 0}
 	if r.volume != testShard {
 		want[string(volumesKey(testShard))] = true
@@ -215,7 +217,7 @@ func (r *holder) checkNothingLeaks(t failer, tail map[uint64][]byte) {
 	}
 	walk(r.latest.Ref, trie.Path{})
 	orPanic(r.disk.Scan([]byte("a"), []byte("z"), func(key, _ []byte) bool {
-		if isHistory := key[0] == rowVersion || key[0] == rowDiscarded || bytes.Equal(key, ageKey) || bytes.HasPrefix(key, Row(rowGarbage, r.volume, versionGarbage)); isHistory {
+		if isHistory := bytes.HasPrefix(key, Row(rowVersion, r.volume)) || key[0] == rowDiscarded || bytes.Equal(key, ageKey) || bytes.HasPrefix(key, Row(rowGarbage, r.volume, versionGarbage)); isHistory {
 			return true // versions_test.go has their expiry
 		}
 		if _, ok := want[string(key)]; !ok {

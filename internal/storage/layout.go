@@ -32,7 +32,7 @@ const (
 	RowFounder      = 'F' // shard → `init` lets it start with an empty log, from this waiver on
 	RowBackup       = 'B' // shard → its log is from a backup
 	RowElections    = 'E' // shard → its elections on a long tail with each peer
-	RowAttestations = 'T' // shard → its peers' newest attestations of the log
+	RowAttestations = 'T' // shard → its peers' newest attestations of the log, and the incarnations that its own name
 	RowForgot       = 'M' // the server may have forgotten a move; with a shard → that replica is in doubt
 	RowAnswered     = 'A' // shard, server → it has said since then that it knows of none
 	RowHandover     = 'O' // shard, server → the amendment up to which that former arbiter has handed over

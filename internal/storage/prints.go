@@ -22,6 +22,23 @@ func (s *State) Prints(end uint64) (replica.PrintRow, error) {
 	return s.disk.Get(slotRow(rowPrints, s.volume, end))
 }
 
+// LinkedPrints returns the row that a link names, or nil. One that only a spare has is stored anew.
+func (s *State) LinkedPrints(link replica.RowLink) (replica.PrintRow, error) {
+	row, err := s.Prints(link.End)
+	for i := 0; err == nil; i++ {
+		if _, ok := link.Before(row); ok {
+			if i > 0 {
+				s.PutPrints(link.End, row)
+			}
+			return row, nil
+		} else if i == len(s.spares) {
+			break
+		}
+		row, err = s.disk.Get(slotRow(rowPrints, s.spares[i].volume, link.End))
+	}
+	return nil, err
+}
+
 // PrintedTo returns an index up to which no row is missing.
 func (s *State) PrintedTo() uint64 { return s.printedTo }
 

@@ -16,7 +16,7 @@ const trieGarbage = 'w'
 
 // Reset starts the shard again from the empty root at index 0, with no values, versions or strides,
 // and abandons its Fetch. The roots kept so far can be read until they are
-// dropped, as by DropRoots(Ordinal(0)). The versions stay, as a spare.
+// dropped, as by DropRoots(Ordinal(0)). The versions and prints stay, as a spare.
 func (s *State) Reset() error {
 	s.abandonFetch()
 	s.discard(s.volume, s.latest)
@@ -28,9 +28,11 @@ func (s *State) Reset() error {
 	return s.startFrom(keptRoot{}, replica.Link{}, 0)
 }
 
+// discardVersions deletes what a spare has.
 func (s *State) discardVersions(volume charter.Shard) {
-	prefix := Row(rowVersion, volume)
-	s.disk.DeleteRange(prefix, beyond(prefix))
+	for _, prefix := range [...][]byte{Row(rowVersion, volume), Row(rowPrints, volume)} {
+		s.disk.DeleteRange(prefix, beyond(prefix))
+	}
 	s.disk.Delete(gapsKey(volume))
 }
 
@@ -40,11 +42,11 @@ func (s *State) abandonFetch() {
 	}
 }
 
-// discard deletes the rows of one volume but for its versions and their gaps, and lists its trie as garbage.
+// discard deletes the rows of one volume but for its versions, their gaps and its prints, and lists its trie as garbage.
 func (s *State) discard(volume charter.Shard, latest keptRoot) {
 	for _, prefix := range [...][]byte{
 		Row(rowValue, volume), Row(rowGarbage, volume, valueGarbage), Row(rowGarbage, volume, versionGarbage),
-		Row(rowStride, volume), Row(rowPrints, volume),
+		Row(rowStride, volume),
 	} {
 		s.disk.DeleteRange(prefix, beyond(prefix))
 	}
