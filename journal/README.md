@@ -351,6 +351,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h102-reads-of-a-lost-stream.md](bug-h102-reads-of-a-lost-stream.md): open, and why a read whose log is lost cannot be confirmed.
 - [bug-h103-streams-that-a-witness-missed.md](bug-h103-streams-that-a-witness-missed.md): a witness that was down follows a replaced line through its restarts.
 - [bug-h104-idle-client-hears-no-news.md](bug-h104-idle-client-hears-no-news.md): only a call made a client look for a newer charter everywhere.
+- [bug-h105-displaced-stream-never-caught.md](bug-h105-displaced-stream-never-caught.md): a busy displaced process was not followed, and its reads were given up.
 
 **Limits of a promise, numbered by the promise (P)**
 

@@ -147,3 +147,57 @@ func TestClientWhoseWitnessesAreSilentAsksEveryServerForNews(t *testing.T) {
 	u.must(u.nodes[u.outside()].disputes.Learn(&frame.News{Amendments: amended.Amendments(0)}))
 	u.await(promised, "the client has the amendment", func() bool { return u.newest().Version() == amended.Version() })
 }
+
+// displaceAtSeat2 has seat 2 hear a newer process of seat 0's, while the older one goes on answering with seat 1.
+func displaceAtSeat2(t *testing.T) *union {
+	u := newUnion(t, longRetention)
+	u.confirm()
+	u.ignoreReminders(0)
+	newest := u.clone(u.node(0), 100)
+	u.face(newest, u.seats[2])
+	u.await(patience, "seat 2 hears the newer one", func() bool { return u.shard(2).replica.Hears(0) == newest.shard().replica.Stream() })
+	u.answerFrom(u.shard(0))
+	return u
+}
+
+// expectConfirmedAfterLoss ends both of seat 0's processes, and their logs.
+func (u *union) expectConfirmedAfterLoss(read *session.Result) {
+	u.t.Helper()
+	u.everyMoment = nil
+	u.switchOff(0)
+	u.intercept = nil
+	u.loseDisk(0, storage.NewMemory(), 3)
+	u.awaitVerdicts()
+	if _, confirmed := u.session.Confirmation(read); !confirmed {
+		u.t.Errorf("the read is given up\n%s", u)
+	}
+}
+
+// Each segment that the older process shows ends with messages of seat 1's that seat 2 has yet to verify.
+func TestDisplacedProcessIsFollowedThoughItIsNeverIdle(t *testing.T) {
+	for _, every := range []time.Duration{4 * moment, 7 * moment, 10 * moment} {
+		t.Run(every.String(), func(t *testing.T) {
+			t.Parallel()
+			u := displaceAtSeat2(t)
+			u.every(every, func() { u.session.Start(readOfTheKey, promised, func(*session.Result, error) {}) })
+			u.run(time.Second)
+			read := u.get()
+			u.run(2 * patience)
+			u.expectConfirmedAfterLoss(read)
+		})
+	}
+}
+
+// Seat 2 skips a part of seat 1's log, which has the messages that the older process acted on.
+func TestDisplacedProcessIsFollowedSoonAfterItsWitnessHasSkipped(t *testing.T) {
+	t.Parallel()
+	u := displaceAtSeat2(t)
+	connected := u.intercept
+	u.intercept = func(from, to charter.ID, _ frame.Frame) bool { return from == u.seats[2] || to == u.seats[2] }
+	u.keepBusy()
+	u.run(8 * time.Second)
+	read := u.get()
+	u.everyMoment, u.intercept = nil, connected
+	u.run(8 * time.Second)
+	u.expectConfirmedAfterLoss(read)
+}

@@ -206,7 +206,7 @@ func (all *backfills) awaitsEnoughOf(a *audit) bool {
 }
 
 // mayBackfill reports whether to begin with a gap. Catching up with the present goes first, and the other
-// peer's gap is worth waiting for.
+// peer's gap is worth waiting for, unless a displaced stream of that peer's waits for this one (displaced.go).
 func (a *audit) mayBackfill(now time.Duration, after *run) bool {
 	theirs := a.third().verified.tip()
 	thirdIsBack := theirs == nil || after.gap.ended-theirs.currentAt < awayAfter && !a.third().needsSegment()
@@ -214,7 +214,8 @@ func (a *audit) mayBackfill(now time.Duration, after *run) bool {
 	if len(a.w.turns.waiting) > 0 {
 		wait = backfillAfterTurns
 	}
-	return !a.over() && a.w.Reachable(a.server) && (settled || now-after.gap.ended > wait)
+	awaited := slices.ContainsFunc(a.third().verified.runs, func(r *run) bool { return r.rest.refusedAt != 0 && !r.rest.unshown })
+	return !a.over() && a.w.Reachable(a.server) && (settled || awaited || now-after.gap.ended > wait)
 }
 
 func (all *backfills) of(a *audit) *backfill {

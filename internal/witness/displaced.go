@@ -62,16 +62,34 @@ func (a *audit) challengeDisplaced(r *run, stray *chain.Authenticator) {
 			} else {
 				r.rest.giveUp(later)
 			}
-		case a.thirdHasSent(p, r.last.Position):
-			a.followDisplaced(r, p)
-		default: // the third's replay may only be behind
-			now := a.w.World.Now()
-			r.rest.refusedAt, a.straysAt = cmp.Or(r.rest.refusedAt, now), now+strayWait
-			if now-r.rest.refusedAt > postponedStrayWait {
-				r.rest.giveUp(later)
-			}
+		default:
+			a.followVouched(r, p, later)
 		}
 	})
+}
+
+// followVouched follows as much of a segment as the third's verified log bears out. A busy process's last
+// entries are always ahead of that, so the run then ends at an earlier signature, which a client has brought.
+func (a *audit) followVouched(r *run, p *evidence.Replay, later bool) {
+	stretches, through := stretchesFrom(r, p), a.thirdHasSentThrough(p, r.last.Position)
+	if through == p.Segment.End.Position {
+		a.followDisplaced(r, p, stretches)
+		return
+	}
+	now, s := a.w.World.Now(), stretches[0]
+	a.straysAt = now + strayWait
+	for _, signed := range slices.Backward(a.strays.within(r.last.stream, r.last.Position+1, min(through, s.end.Position))) {
+		if links := s.links[:signed.Position+1-s.first]; links[len(links)-1].Hash == signed.Hash {
+			if end := a.w.authenticatorOf(signed); end != nil {
+				a.followDisplaced(r, p, []stretch{{s.first, links, end}})
+			}
+			return
+		}
+	}
+	// The third's replay may only be behind.
+	if r.rest.refusedAt = cmp.Or(r.rest.refusedAt, now); now-r.rest.refusedAt > postponedStrayWait {
+		r.rest.giveUp(later)
+	}
 }
 
 // nextOnTheWayTo returns the signature to challenge for. The run may have reached its handover since that was
@@ -102,9 +120,9 @@ func (a *audit) continues(r *run, p *evidence.Replay) bool {
 	return fits && a.displacedBefore(end.Stream, end.Position) == r
 }
 
-// thirdHasSent reports whether this witness has verified all the other servers' messages that a clean segment acts on after a position.
-func (a *audit) thirdHasSent(p *evidence.Replay, after uint64) bool {
-	for _, entry := range p.Segment.Entries[after+1-p.Segment.First():] {
+// thirdHasSentThrough returns how far, after a position, a clean segment acts on no other server's message that this witness has not verified.
+func (a *audit) thirdHasSentThrough(p *evidence.Replay, after uint64) uint64 {
+	for i, entry := range p.Segment.Entries[after+1-p.Segment.First():] {
 		if replica.KindOf(entry) != replica.KindReceive {
 			continue
 		}
@@ -114,15 +132,15 @@ func (a *audit) thirdHasSent(p *evidence.Replay, after uint64) bool {
 		}
 		sent := &chain.Authenticator{Stream: chain.StreamOf(in.From, a.shard.id, in.Stream), Position: in.Position, Prev: in.Prev, Digest: wire.Sum(in.Message.Append(nil))}
 		if sender := a.w.find(in.From, a.shard.id); sender == nil || !sender.passesThrough(sent) {
-			return false
+			return after + uint64(i)
 		}
 	}
-	return true
+	return p.Segment.End.Position
 }
 
-// followDisplaced adds a segment to the run that it continues. The replies in it can then be confirmed like any others.
-func (a *audit) followDisplaced(r *run, p *evidence.Replay) {
-	stretches, i := stretchesFrom(r, p), slices.Index(a.verified.runs, r)
+// followDisplaced adds stretches of a segment to the run that they continue. The replies in them can then be confirmed like any others.
+func (a *audit) followDisplaced(r *run, p *evidence.Replay, stretches []stretch) {
+	i := slices.Index(a.verified.runs, r)
 	if next := a.verified.runs[i+1]; next.origin == joined {
 		next.origin = beginning // it branched off before these entries, so its commits say nothing of them
 	}
@@ -134,6 +152,9 @@ func (a *audit) followDisplaced(r *run, p *evidence.Replay) {
 	if len(stretches) > 1 {
 		r = a.verified.insert(i+1, stretches[1].from(p.Opened), joined)
 	}
-	a.noteCommitOf(r, r.last.Position, p.Replica)
+	if p.Segment.End.Stream == r.last.stream {
+		a.noteCommitOf(r, p.Segment.End.Position, p.Replica)
+		a.forgetUnverified(r)
+	}
 	a.save()
 }

@@ -1,0 +1,19 @@
+# H105: a witness fell far behind a displaced process
+
+> **Current.** It follows as far as the third replica's verified log bears out, and fills a gap in that log at once.
+
+**How it showed.** The black-box check's `zombie` gave up 288 true reads: all that a displaced process had answered on one shard in twenty seconds. The rogue ended that process, and its log, before one witness had followed it.
+
+**The causes.** A segment of a displaced stream counts only if the third replica's messages in it are verified ([H22](bug-h22-true-receipts-given-up.md)).
+
+1. A busy process's segment always ends with messages that are too new for that. So none of it counted, and after 30 s the reads would have been given up.
+2. The witness had been cut off, and had skipped a part of the third's log. It put off filling that gap for 10 s, to wait for the rogue's log as well.
+
+**The fix.** The witness takes the segment up to the last signature, brought by a client, before the first such message ([displaced.go](../internal/witness/displaced.go)). A gap that a displaced stream waits for is filled first.
+
+**Tests.** `TestDisplacedProcessIsFollowedThoughItIsNeverIdle`, `TestDisplacedProcessIsFollowedSoonAfterItsWitnessHasSkipped`.
+
+**The cost.** Such a gap is filled with the other peer's messages inlined.
+
+**What is left.** `zombie` ends its processes straight after the check's last calls, and their logs go with them. In six runs at once on five cores, each then gave up 2 to 11 reads, and so failed.
+Those are in a stream that the rogue admits losing, which is [H102](bug-h102-reads-of-a-lost-stream.md). The check makes no allowance for that here, and we have added none.
