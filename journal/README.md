@@ -178,7 +178,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l40-doubt-ends-too-soon.md](bug-l40-doubt-ends-too-soon.md): writes that waited for a forgotten move were confirmed once it was learnt.
 - [bug-l41-new-arbiter-ends-a-doubt.md](bug-l41-new-arbiter-ends-a-doubt.md): a doubt waits until the former arbiter has handed over.
 - [bug-l42-waiver-ends-a-doubt.md](bug-l42-waiver-ends-a-doubt.md): no waiver ends a doubt.
-- [bug-l46-waiver-leaves-out-the-signer.md](bug-l46-waiver-leaves-out-the-signer.md): a waiver that leaves out a holder begins one.
+- [bug-l46-waiver-leaves-out-the-signer.md](bug-l46-waiver-leaves-out-the-signer.md): a waiver that leaves out a holder begins one. Open for a rogue arbiter.
 - [bug-l47-former-arbiter-forgets.md](bug-l47-former-arbiter-forgets.md): an arbiter in doubt passes no move on.
 - [bug-l48-machine-goes-back-with-its-memory.md](bug-l48-machine-goes-back-with-its-memory.md): open; a snapshot of memory has the stamp too.
 - [bug-l49-missed-successor-gives-way.md](bug-l49-missed-successor-gives-way.md): a successor that a waiver has missed keeps its log when it is seated again.

@@ -29,11 +29,14 @@ A holder with an empty disk takes it from both its peers together. A restore lea
 Suppose one rogue firm, one disk lost or rolled back, any partition shorter than `grace`, and any amendments but a restore. Take a move M from a roster, after which a write is confirmed.
 
 - If the leaver or an arbiter is the rogue, both stayers are honest, there is no fork, and the one that has kept its disk stops the old roster. So a proof against an arbiter ends a doubt.
+  **This fails if the arbiter is the rogue and a waiver leaves that stayer out,** which is [what is left of L46](bug-l46-waiver-leaves-out-the-signer.md#what-is-left).
 - If the leaver approved M, it knows of M, and confirms nothing under the old roster. Should it forget, it joins only by B's grant. Under a waiver it knows that the waiver has missed M, and waits for D.
 - Otherwise B and some arbiter X have signed M, both are honest, and X stored M first. **If B forgets,** its stamp is gone or newer than its disk, so it doubts. X remembers, and is the arbiter or a former.
   X answers only once B knows M. B's log is then outside the roster, or a waiver has missed M and B waits for D.
 - **If X forgets,** B remembers. A rival must replace B, and so needs B's word to X. A waiver that leaves B out needs X to hand over, which needs B's word too.
 - **If nobody forgets** and a waiver leaves B out, the holders wait for X.
+
+An arbiter's word is good for one roster only: it may be the rogue, and a later roster that B has forgotten may seat it. With the word of both peers it is good for all later ones (`TestArbitersWordEndsNoDoubtOfARosterThatSeatsIt`).
 
 An answer stays true. An arbiter that knows of no move and is still in office can approve one later, but that roster confirms nothing without B. A former approves nothing once it knows that it is one.
 Two servers that both doubt do answer each other: only one of them has lost anything. So a power cut of the whole union costs a second, if all come back.

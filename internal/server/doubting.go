@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -21,7 +22,8 @@ import (
 
 // doubt is a replica's reasons to think that its shard may have moved on without it.
 type doubt struct {
-	present bool // its disk may have lost a move, and the arbiter has yet to say that there is none
+	begun   bool // its disk may have lost a move
+	present bool // and it has yet to be shown that none was from this roster
 	// formers are those who have yet to hand over: to say, once out of office, that they know no more than this server.
 	formers   []charter.Former
 	awaitedBy map[charter.ID][]charter.ID // whom each of those waits for in turn
@@ -44,7 +46,7 @@ func (s *shard) doubtRow() []byte { return storage.Row(storage.RowForgot, s.id) 
 // loadDoubt also begins one, if there is a log that may be old. An empty one is shown to be, by a peer that has let it join.
 func (s *shard) loadDoubt() error {
 	row, err := s.n.Disk.Get(s.doubtRow())
-	if s.doubt.present = row != nil; s.n.forgetting.fresh && s.seated && s.log.Head.Position > 0 {
+	if s.doubt.begun = row != nil; s.n.forgetting.fresh && s.seated && s.log.Head.Position > 0 {
 		s.beginDoubt()
 	}
 	return err
@@ -52,25 +54,34 @@ func (s *shard) loadDoubt() error {
 
 func (s *shard) beginDoubt() {
 	s.n.noteForgetting()
-	s.doubt.present = true
+	s.doubt.begun, s.doubt.present = true, true
 	s.n.Disk.Set(s.doubtRow(), []byte{1})
 	s.peers[0].server.pingAt, s.peers[1].server.pingAt = 0, 0
 }
 
 func (s *shard) inDoubt() bool { return s.doubt.present || s.doubt.waived }
 
-// forgotNothing reports whether this holder is sure that it has forgotten no move since a roster's waiver.
+// forgotNothing reports whether this holder is sure that it has forgotten no move from a roster, or from one before it.
 func (s *shard) forgotNothing(roster charter.Roster) bool {
 	number, told := s.n.forgetting.answered[check{s.n.signer.Member, s.id}]
-	return !s.n.forgetting.active || told && number >= roster.Waiver()<<32
+	return !s.n.forgetting.active || told && number >= roster.Number
 }
 
-// heardPeersFromOutside reports whether both peers have answered before this server had its seat. It has then signed no move with them before.
-func (s *shard) heardPeersFromOutside() bool {
+// lastBeforeWaiver stands for all the rosters to which moves can lead from the present one.
+func (s *shard) lastBeforeWaiver() charter.Roster {
+	return charter.Roster{Number: s.roster.Number | math.MaxUint32}
+}
+
+// heardPeers reports whether the word of both peers shows that this holder had signed no move from any later roster.
+// The arbiter's word alone does not, as a later roster may seat its firm. But each takes the help of a peer that knows of it.
+func (s *shard) heardPeers() bool {
+	self, answered := s.n.signer.Member, s.n.forgetting.answered
+	_, heardArbiter := answered[check{self, s.id}]
 	heard := func(peer *peerReplica) bool {
-		number, told := s.n.forgetting.answered[check{peer.server.id, s.id}]
+		number, told := answered[check{peer.server.id, s.id}]
 		then, _ := s.n.charter().Numbered(s.id, number)
-		return told && !slices.Contains(then.Seats[:], s.n.signer.Member)
+		hadNoSeat := !slices.Contains(then.Seats[:], self)
+		return told && (hadNoSeat || s.forgotNothing(s.roster) || heardArbiter && number < s.roster.Number)
 	}
 	return heard(&s.peers[0]) && heard(&s.peers[1])
 }
@@ -95,14 +106,15 @@ func (s *shard) reviewDoubts() {
 		s.handOverToSelf()
 		s.noteStreamsOfPeers(now)
 	}
-	if s.seated && !s.forgotNothing(s.roster) && s.heardPeersFromOutside() {
-		n.noteAnswer(check{n.signer.Member, s.id})
+	if s.seated && !s.forgotNothing(s.lastBeforeWaiver()) && s.heardPeers() {
+		n.noteAnswer(check{n.signer.Member, s.id}, s.lastBeforeWaiver().Number)
 	}
 	d.waived = slices.ContainsFunc(d.formers, func(f charter.Former) bool { return f.Reseated || f.Waived && !s.forgotNothing(f.Roster) })
-	if d.present && (!s.seated || s.forgotNothing(s.roster) || len(d.formers) == 0 && s.hasGuiltyArbiter(s.roster)) {
-		d.present = false
+	if d.begun && (!s.seated || s.forgotNothing(s.lastBeforeWaiver())) {
+		d.begun = false
 		n.Disk.Delete(s.doubtRow())
 	}
+	d.present = d.begun && !s.forgotNothing(s.roster) && (len(d.formers) > 0 || !s.hasGuiltyArbiter(s.roster))
 	if !s.inDoubt() && !s.doubtsEitherPeer() {
 		d.since = 0
 	} else if d.since == 0 {
@@ -159,6 +171,11 @@ func (s *shard) toAsk() (ids []charter.ID) {
 	for _, f := range s.doubt.formers {
 		ids = append(ids, f.ID, s.peers[0].server.id, s.peers[1].server.id)
 	}
+	for i := range s.peers {
+		if id := s.peers[i].server.id; s.seated && !s.forgotNothing(s.lastBeforeWaiver()) && !s.n.knowsNoMove(id, s.id) {
+			ids = append(ids, id)
+		}
+	}
 	if s.seated && (!s.forgotNothing(s.roster) || s.doubtsEitherPeer()) {
 		ids = append(ids, s.n.charter().Arbiter(s.id, s.roster))
 	}
@@ -181,9 +198,9 @@ func (s *shard) heardOfRoster(from charter.ID, r *frame.RosterNumber, askedAt ti
 		}
 	}
 	if s.reviewDoubts(); len(s.doubt.formers) == 0 && from == s.n.charter().Arbiter(s.id, s.roster) {
-		s.doubt.vouchedAt = max(s.doubt.vouchedAt, askedAt)
+		s.doubt.vouchedAt = max(s.doubt.vouchedAt, min(askedAt, s.n.Host.Now()))
 		if !s.forgotNothing(s.roster) {
-			s.n.noteAnswer(check{s.n.signer.Member, s.id})
+			s.n.noteAnswer(check{s.n.signer.Member, s.id}, s.roster.Number)
 		}
 		s.reviewDoubts()
 	}

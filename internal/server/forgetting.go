@@ -34,7 +34,7 @@ type forgetting struct {
 	stamps uint64 // that this incarnation has made
 	// answered are the servers that have said that they know of no move, and the shard's roster then. That holds for later
 	// rosters too, since whoever had signed a forgotten move from one of those would have known of that roster by then.
-	// A holder notes under its own name that it has heard all that it had to.
+	// A holder notes under its own name the last roster for which it has heard all that it had to.
 	answered map[check]uint64
 	// checks are with the holders of each shard of which this server is, was or may become the arbiter, by the charter plannedBy.
 	checks    map[check]bool
@@ -107,8 +107,7 @@ func (n *Node) knowsNoMove(with charter.ID, id charter.Shard) bool {
 	return answered || !n.forgetting.active
 }
 
-func (n *Node) noteAnswer(k check) {
-	number := n.charter().Roster(k.shard).Number
+func (n *Node) noteAnswer(k check, number uint64) {
 	n.forgetting.answered[k] = number
 	n.Disk.Set(k.row(storage.RowAnswered), wire.AppendUint(nil, number))
 }
@@ -207,10 +206,12 @@ func (n *Node) heardOfRosters(from charter.ID, f *frame.RosterAnswer) {
 	}
 	for _, r := range f.Rosters {
 		// A move that it has certified may have been approved.
-		if k := (check{from, r.Shard}); n.forgetting.checks[k] && !r.Certified && !n.knowsNoMove(from, r.Shard) {
-			n.noteAnswer(k)
+		k, s := check{from, r.Shard}, n.byShard[r.Shard]
+		holds := s != nil && s.seated && r.Past == n.charter().PastOf(s.id)
+		if (holds || n.forgetting.checks[k]) && !r.Certified && !n.knowsNoMove(from, r.Shard) {
+			n.noteAnswer(k, n.charter().Roster(r.Shard).Number)
 		}
-		if s := n.byShard[r.Shard]; s != nil && s.seated && r.Past == n.charter().PastOf(s.id) {
+		if holds {
 			s.heardOfRoster(from, &r, f.At)
 			n.witness.Stepped(s.id)
 		}

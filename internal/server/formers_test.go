@@ -115,6 +115,26 @@ func TestWaiverThatLeavesOutTheSignerOfAMoveHidesNoConfirmedWrite(t *testing.T) 
 	}
 }
 
+// The arbiter is the rogue, and denies the move that it has approved. The firms replace both holders that know of it.
+func TestWaiverThatLeavesOutBothStayersHidesNoConfirmedWrite(t *testing.T) {
+	knownbug.Open(t, "L46", "writes are confirmed on both branches")
+	t.Parallel()
+	near, far := sideOfPartition(t, 1), sideOfPartition(t, 2)
+	arbiter, spare := near.outside(), near.charter.Outside(0)
+	before := near.nodes[arbiter].Disk.(*storage.Memory).Clone()
+	near.awaitMove(1)
+	near.put(theKey, newer)
+	near.confirm()
+
+	far.switchOff(0)
+	far.rogues[arbiter] = true
+	far.start(arbiter, before, 2)
+	far.start(spare[2], storage.NewMemory(), firstBoot)
+	far.amend(far.newest().Waiver(0, [...]charter.ID{spare[1], spare[2], far.seats[2]}))
+	far.run(patience)
+	far.expectUnconfirmed(far.writeUnconfirmed())
+}
+
 // missMove has the partition end after a waiver that has missed the move. Only the successor has the confirmed write.
 func missMove(t *testing.T) (far *union, successor charter.ID) {
 	near, far, confirmed := writeInDoubt(t, 0)
@@ -202,4 +222,29 @@ func TestArbiterThatIsReplacedEndsNoDoubtOfAReplicaThatHasNotHeardSo(t *testing.
 	u.must(u.nodes[u.outside()].disputes.Learn(&frame.News{Amendments: drained.Amendments(0)}))
 	u.loseDisk(1, storage.NewMemory(), 2)
 	u.expectUnconfirmed(u.writeUnconfirmed())
+}
+
+// The rogue was the arbiter, and has since been given a seat. It tells a replica on an old disk that nothing has moved.
+// That replica may have signed a second move with it, so it must hear the next roster's arbiter.
+func TestArbitersWordEndsNoDoubtOfARosterThatSeatsIt(t *testing.T) {
+	t.Parallel()
+	u := bootUnion(t, longRetention, firstSeeds, movesSoon)
+	u.put(theKey, truth)
+	old, leaver, rogue := u.backup(1), u.node(2), u.outside()
+	u.switchOff(2)
+	u.awaitMove(1)
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		if ask, ok := f.(*frame.RosterAsk); ok && from == u.seats[1] && to == rogue {
+			u.deliver(to, from, (*frame.RosterAnswer)(ask))
+		}
+		return to == u.seats[1]
+	})
+	u.start(u.seats[1], old, 2)
+	u.await(patience, "it believes the rogue", func() bool { return !u.shard(1).inDoubt() })
+	u.intercept = nil
+	u.await(promised, "it has caught up", func() bool { return u.shard(1).roster.Number == 1 && u.view(1).CaughtUp })
+	confirmed := u.writeUnconfirmed()
+	u.expectUnconfirmed(confirmed)
+	u.nodes[u.seats[2]] = leaver
+	u.await(promised, "the write is confirmed", confirmed)
 }

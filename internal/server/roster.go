@@ -96,7 +96,7 @@ func (s *shard) reseat(roster charter.Roster) {
 		s.snapshot.abandon() // nothing else ends a refill that has installed nothing, and the server would say for ever that it is recovering
 	}
 	s.moving, s.relays, s.rejoinAt, s.rejoinWait = moving{}, nil, 0, 0
-	s.inquiry = inquiry{}
+	s.inquiry, s.doubt.vouchedAt = inquiry{}, 0
 	s.transferAt, s.transferWait = 0, 0 // whoever made it keep the lead may have gone
 	if err := n.witness.Reseat(s.id); err != nil {
 		n.fail(err)

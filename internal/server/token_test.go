@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -27,6 +28,20 @@ func TestTokenIsGoodForOneStart(t *testing.T) {
 	}
 	if startWithToken(data, run).StoppedHere(stopped) {
 		t.Error("the token counts twice")
+	}
+}
+
+func TestOnlyTheLastStampCounts(t *testing.T) {
+	t.Parallel()
+	data, run, first, last := t.TempDir(), filepath.Join(t.TempDir(), "run"), []byte("first"), []byte("last")
+	node := startWithToken(data, run)
+	if err := errors.Join(node.NoteStamp(first), node.NoteStamp(last)); err != nil {
+		t.Fatal(err)
+	}
+	for range 2 {
+		if next := startWithToken(data, run); next.HasStamp(first) || !next.HasStamp(last) {
+			t.Error("a later start does not know which disk is current")
+		}
 	}
 }
 
