@@ -339,7 +339,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h80-prints-go-with-a-refill.md](bug-h80-prints-go-with-a-refill.md): partly open; a refill deleted the prints, and a rogue can still withhold a stretch.
 - [bug-h90-passed-over-copy-keeps-a-seat-away.md](bug-h90-passed-over-copy-keeps-a-seat-away.md): open; a server that keeps a copy for the firms takes no seat of that shard.
 - [bug-h91-floor-on-a-tail-that-is-cut.md](bug-h91-floor-on-a-tail-that-is-cut.md): under a waiver, a replica cuts its tail before it names a floor.
-- [bug-h92-doubts-that-wait-in-a-circle.md](bug-h92-doubts-that-wait-in-a-circle.md): open; after a power cut, a marked move and a former arbiter wait for each other.
+- [bug-h92-doubts-that-wait-in-a-circle.md](bug-h92-doubts-that-wait-in-a-circle.md): after a power cut, a marked move and a former arbiter wait for each other.
 - [bug-h93-arbiter-waits-for-a-later-holder.md](bug-h93-arbiter-waits-for-a-later-holder.md): open; a successor that never answers the arbiter keeps its seat for `grace`.
 - [bug-h34-elections-spoilt-in-turn.md](bug-h34-elections-spoilt-in-turn.md): when terms keep ending, each replica heeds one peer at a time.
 - [bug-h36-last-commit-of-a-run-dropped.md](bug-h36-last-commit-of-a-run-dropped.md): a witness gave up reads that it had replayed and committed, when their server lost its disk.

@@ -44,7 +44,7 @@ Seeds 1 to 20,000, and 4,000 from 1,000,000, were each played once, but on a ser
 | 2448, 2738, 7598, 14598 | [H66](bug-h66-silent-arbiter-after-a-lost-disk.md) | Open. The oracle now has the silent server answer in the end |
 | 1478, 5446, 9556, 14084 | The oracle was wrong | [Replaced](replaced-tests.md) |
 
-A second pass found 1078 at df92ee8, with a rogue and two old disks. The shard waits for a second waiver, as [L35](bug-l35-copy-of-a-lost-branch.md) has it do, and the simulator's firms sign only one. That is still reported too, and so is 2504 at 34e27f0, which is [H93](bug-h93-arbiter-waits-for-a-later-holder.md).
+A second pass found 1078 at df92ee8, and 598 once H92 was mended, each with a rogue and two old disks. The shard waits for a second waiver, as [L35](bug-l35-copy-of-a-lost-branch.md) has it do, and the simulator's firms sign only one. That is still reported too, and so is 2504 at 34e27f0, which is [H93](bug-h93-arbiter-waits-for-a-later-holder.md).
 
 **Tests.** `TestPromisesHoldInLongRuns`, `TestLongPromisesHoldInLongRuns`, and the planted bugs `any-snapshot-descends` and `plantsForLongRuns`.
 

@@ -15,8 +15,8 @@ The far side must confirm nothing, and make no rival move. B prevents both, sinc
 
 | Who doubts | Whose word it needs |
 |---|---|
-| A holder, of its disk | The arbiter's, and that of every *former* |
-| The holders, of a waiver | That of every former from before the waiver |
+| A holder, of its disk | The arbiter's, and that of every *former*, even one that is in doubt itself |
+| The holders, of a waiver | Every former from before the waiver must hand over |
 | An arbiter, to approve or pass on | The leaver's |
 | A former arbiter, to hand over | That of each holder of its roster, unless that one is exposed |
 

@@ -12,7 +12,7 @@ import (
 
 // Nobody cheats, and no disk is lost. A move is marked, and its arbiter is drained. Then the power fails before anyone has approved the move.
 func TestMarkedMoveOutlastsAPowerCutBesideAFormerArbiter(t *testing.T) {
-	knownbug.Open(t, "H92", "the seat has not moved")
+	t.Parallel()
 	u := paidUnion(t, 7, soonAbsent)
 	arbiter := u.outside()
 	loseAll[*frame.ApprovalAsk](u)

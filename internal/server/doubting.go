@@ -25,12 +25,18 @@ type doubt struct {
 	begun   bool // its disk may have lost a move
 	present bool // and it has yet to be shown that none was from this roster
 	// formers are those who have yet to hand over: to say, once out of office, that they know no more than this server.
-	formers   []charter.Former
-	awaitedBy map[charter.ID][]charter.ID // whom each of those waits for in turn
-	waived    bool                        // some of those are awaited because of a waiver
-	since     time.Duration               // when any wait began, or 0
+	formers []charter.Former
+	words   map[charter.ID]word // the last of each of those
+	waived  bool                // some of those are awaited because of a waiver
+	since   time.Duration       // when any wait began, or 0
 	// vouchedAt is when this server asked the arbiter for its last answer. That ends any doubt from before, also a peer's.
 	vouchedAt time.Duration
+}
+
+// A word is a former's answer. It has handed over only if it awaits nobody.
+type word struct {
+	version int
+	awaits  []charter.ID
 }
 
 // A peerDoubt is what a replica has to do with a peer's doubt.
@@ -109,12 +115,12 @@ func (s *shard) reviewDoubts() {
 	if s.seated && !s.forgotNothing(s.lastBeforeWaiver()) && s.heardPeers() {
 		n.noteAnswer(check{n.signer.Member, s.id}, s.lastBeforeWaiver().Number)
 	}
-	d.waived = slices.ContainsFunc(d.formers, func(f charter.Former) bool { return f.Reseated || f.Waived && !s.forgotNothing(f.Roster) })
+	d.waived = slices.ContainsFunc(d.formers, func(f charter.Former) bool { return f.Reseated || f.Waived && s.needs(f) && !s.forgotNothing(f.Roster) })
 	if d.begun && (!s.seated || s.forgotNothing(s.lastBeforeWaiver())) {
 		d.begun = false
 		n.Disk.Delete(s.doubtRow())
 	}
-	d.present = d.begun && !s.forgotNothing(s.roster) && (len(d.formers) > 0 || !s.hasGuiltyArbiter(s.roster))
+	d.present = d.begun && !s.forgotNothing(s.roster) && (s.needsFormers() || !s.hasGuiltyArbiter(s.roster))
 	if !s.inDoubt() && !s.doubtsEitherPeer() {
 		d.since = 0
 	} else if d.since == 0 {
@@ -151,12 +157,20 @@ func (s *shard) handOverToSelf() {
 
 // noteAwaited takes a former's word on whom it waits for, and reports whether it has handed over. One that is evicted is shown few proofs.
 func (s *shard) noteAwaited(former charter.ID, awaits []charter.ID) bool {
-	if s.doubt.awaitedBy == nil {
-		s.doubt.awaitedBy = map[charter.ID][]charter.ID{}
+	if s.doubt.words == nil {
+		s.doubt.words = map[charter.ID]word{}
 	}
-	s.doubt.awaitedBy[former] = slices.DeleteFunc(slices.Clone(awaits), s.n.exposed)
-	return len(s.doubt.awaitedBy[former]) == 0
+	s.doubt.words[former] = word{s.n.charter().Version(), slices.DeleteFunc(slices.Clone(awaits), s.n.exposed)}
+	return len(s.doubt.words[former].awaits) == 0
 }
+
+// needs reports whether a doubt must wait for a former that has not handed over. For a doubt of a disk any answer of an
+// arbiter will do, even one that is in doubt itself: only one of the two has lost anything.
+func (s *shard) needs(f charter.Former) bool {
+	return f.Successor || f.Reseated || f.ID == s.n.signer.Member || s.doubt.words[f.ID].version < f.Until
+}
+
+func (s *shard) needsFormers() bool { return slices.ContainsFunc(s.doubt.formers, s.needs) }
 
 // handedOver returns the version up to which no former is awaited.
 func (s *shard) handedOver() int {
@@ -197,7 +211,7 @@ func (s *shard) heardOfRoster(from charter.ID, r *frame.RosterNumber, askedAt ti
 			s.n.Disk.Set(k.row(storage.RowHandover), wire.AppendUint(nil, uint64(f.Until)))
 		}
 	}
-	if s.reviewDoubts(); len(s.doubt.formers) == 0 && from == s.n.charter().Arbiter(s.id, s.roster) {
+	if s.reviewDoubts(); !s.needsFormers() && from == s.n.charter().Arbiter(s.id, s.roster) {
 		s.doubt.vouchedAt = max(s.doubt.vouchedAt, min(askedAt, s.n.Host.Now()))
 		if !s.forgotNothing(s.roster) {
 			s.n.noteAnswer(check{s.n.signer.Member, s.id}, s.roster.Number)
@@ -214,7 +228,9 @@ func (n *Node) loadHandovers() error {
 // awaitedInDoubt returns the servers whose word would end this replica's doubts, or its peers'.
 func (s *shard) awaitedInDoubt() (ids []charter.ID) {
 	for _, f := range s.doubt.formers {
-		ids = append(append(ids, f.ID), s.doubt.awaitedBy[f.ID]...)
+		if s.needs(f) {
+			ids = append(append(ids, f.ID), s.doubt.words[f.ID].awaits...)
+		}
 	}
 	if len(ids) == 0 {
 		return []charter.ID{s.n.charter().Arbiter(s.id, s.roster)}
@@ -250,7 +266,7 @@ func (s *shard) doubtsPeer(peer *peerReplica) bool {
 		return true
 	}
 	waitedOut := s.n.Host.Now()-peer.doubt.heardAt >= s.n.charter().Limits().Grace
-	return s.doubt.vouchedAt < peer.doubt.heardAt && !waitedOut && (len(s.doubt.formers) > 0 || !s.hasGuiltyArbiter(s.roster))
+	return s.doubt.vouchedAt < peer.doubt.heardAt && !waitedOut && (s.needsFormers() || !s.hasGuiltyArbiter(s.roster))
 }
 
 func (s *shard) doubtsEitherPeer() bool {
