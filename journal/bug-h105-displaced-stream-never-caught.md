@@ -15,5 +15,5 @@
 
 **The cost.** Such a gap is filled with the other peer's messages inlined.
 
-**What is left.** `zombie` ends its processes straight after the check's last calls, and their logs go with them. In six runs at once on five cores, each then gave up 2 to 11 reads, and so failed.
+**What is left.** `zombie` ends its processes straight after the check's last calls, and their logs go with them. In six runs at once on five cores, each then gave up 2 to 11 reads, and so failed. Of two more, one gave up 8, and one 143: its rogue stopped under 5 s after the cut had healed.
 Those are in a stream that the rogue admits losing, which is [H102](bug-h102-reads-of-a-lost-stream.md). The check makes no allowance for that here, and we have added none.
