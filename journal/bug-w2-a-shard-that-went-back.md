@@ -21,7 +21,7 @@
 A client sends a shard that has gone back nothing more. A write that had left has an unknown outcome, and one that had not is refused. `status` counts the shard as `lost`, and prints the waiver.
 
 One rogue stops no call by this. The two honest holders agree, and the result that waits is then accepted, whatever stream would sign a retry.
-A witness that confirms a reply by its key's history also compares its print, or a rogue could have a point of a lost branch confirmed.
+A witness that confirms a reply by its key's history also compares its print, and confirms nothing without that, or a rogue could have a point of a lost branch confirmed.
 
 ## What the earlier fixes missed
 

@@ -34,6 +34,11 @@ func (s *shard) awaitsPrints(now time.Duration) bool {
 	return s.lacksPrints() && (w.top == 0 || w.fruitless <= 2*exhaustedAfter && now-w.beganAt < s.n.charter().Limits().Grace)
 }
 
+func (n *Node) awaitsPrints(id charter.Shard) bool {
+	s := n.byShard[id]
+	return s != nil && s.awaitsPrints(n.Host.Now())
+}
+
 // fetchPrints passes the rows that are here or in a spare, and asks for the next.
 func (s *shard) fetchPrints(now time.Duration) {
 	w := &s.printsFetch

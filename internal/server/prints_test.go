@@ -139,3 +139,20 @@ func TestAReplyOfAnotherLogIsNotConfirmedByItsKeysHistory(t *testing.T) {
 		reply.Print[0]++
 	}
 }
+
+func TestAReplyIsNotConfirmedByItsKeysHistoryUntilItsPrintIsFetched(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	report := &frame.Report{Streams: []frame.Sighting{{Stream: u.head(0).Stream, Reply: u.get().Signed().Entry}}}
+	verdict := func() frame.Verdict { return u.node(2).witness.Report(u.client, report).Verdicts[0] }
+	u.writeMuch()
+	u.writeMuch()
+	loseAll[*frame.Prints](u)
+	u.loseDisk(2, storage.NewMemory(), 9)
+	u.put("later", "v")
+	if u.run(patience); verdict() == frame.Confirmed {
+		t.Fatal("it is confirmed without the print")
+	}
+	u.intercept = nil
+	u.await(promised, "it is confirmed", func() bool { u.run(time.Second); return verdict() == frame.Confirmed })
+}

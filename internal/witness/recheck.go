@@ -51,7 +51,9 @@ func (w *Witness) recheck(stream chain.Stream, entry []byte, budget *int) frame.
 	if passed, known, err := s.state.Passed(own, reply.Point()); err != nil {
 		w.Fail(err)
 		return frame.Ahead
-	} else if known && !passed {
+	} else if !known && w.AwaitsPrints != nil && w.AwaitsPrints(s.id) {
+		return frame.Ahead
+	} else if !passed {
 		return frame.Gone
 	}
 	// A write that changed nothing leaves no version, so a history that lacks it agrees with it too. If it was decided

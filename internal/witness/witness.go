@@ -38,6 +38,8 @@ type Config struct {
 	PeerFull func(charter.ID) bool
 	// InDoubt, if set, reports whether a shard may have moved on from the roster by which a server's replies would be confirmed.
 	InDoubt func(charter.ID, charter.Shard) bool
+	// AwaitsPrints, if set, reports whether this server's replica lacks prints that a peer may still supply.
+	AwaitsPrints func(charter.Shard) bool
 	// LostVersions, if set, reports whether the versions that a shard's replica is missing are not to be had from its peers.
 	LostVersions func(charter.Shard) bool
 	// QueueBytes bounds the feeds and messages that wait, of all firms together. With 0 each firm has the most that it can use.
