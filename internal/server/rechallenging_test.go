@@ -11,7 +11,6 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -388,7 +387,6 @@ func TestDistantTrailMakesNoRoomForOverlappingOnes(t *testing.T) {
 
 // Seat 2 is cut off while a few keys are written very often, and then the leader loses its disk.
 func TestLongTensOfThousandsOfReceiptsAreLookedUpInTime(t *testing.T) {
-	knownbug.Open(t, "H96", "until every receipt is settled")
 	if os.Getenv("LEDGERWATCH_LONG") != "1" {
 		t.Skip("set LEDGERWATCH_LONG=1 to run this")
 	}

@@ -5,7 +5,7 @@ import "time"
 // To compare an old position a witness reads a row of its verified log and hashes through it, a thousand
 // entries or more. It costs a member some tens of bytes to ask for that, by a mark, a tip, a receipt,
 // a report or a feed. So every firm has one allowance for such work, whichever way it asks.
-// It has a second for what others can put into its logs (quota.senders).
+// It has others for what a stranger can put into its logs, for looking up replies, and for inheriting: see quota.
 
 // What arrives out of order is paid for in the same way, since all that waits behind it must be moved.
 

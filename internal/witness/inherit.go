@@ -31,7 +31,7 @@ type inheritance struct {
 	again bool // the audit has had a break since it began to ask
 }
 
-// inheritanceReserve is how much of a firm's allowance is left for its reports.
+// inheritanceReserve is how much of a firm's allowance for trails is never drawn on, so that they come in short bursts.
 const inheritanceReserve = allowanceSaved * 7 / 8
 
 // beginInheriting is called when a seat has moved, and after a break in the verified log.
@@ -55,7 +55,7 @@ func (a *audit) askForTrail(now time.Duration) {
 	}
 	from := a.third().server
 	mayAnswer := a.w.Reachable(from) || a.w.Disputes.Shunned(from) && !a.w.Disputes.Ended(from)
-	if mayAnswer && a.w.allowanceOf(from).has(inheritanceReserve, now) {
+	if mayAnswer && a.w.quotaOf(from).trails.has(inheritanceReserve, now) {
 		h.askAt = now + swapEvery
 		a.w.send(from, new(*h.next))
 	}
@@ -63,7 +63,7 @@ func (a *audit) askForTrail(now time.Duration) {
 
 // ShowTrail answers the other witness's request for a part that a former witness has yet to compare.
 func (w *Witness) ShowTrail(to charter.ID, ask *frame.TrailAsk) {
-	a, payer, now := w.residentAudit(ask.Stream), w.allowanceOf(to), w.World.Now()
+	a, payer, now := w.residentAudit(ask.Stream), &w.quotaOf(to).trails, w.World.Now()
 	if a == nil || a.third() == nil || a.third().server != to || !payer.has(inheritanceReserve, now) {
 		return
 	}
@@ -126,7 +126,7 @@ func (w *Witness) Inherit(from charter.ID, f *frame.Trail) {
 	}
 	h, t := &a.inherited, &f.Part
 	if h.next, h.askAt = nil, 0; len(f.Awaited) > 0 && h.hasRoomFor(t) && answers(t, &f.Ask) {
-		w.allowanceOf(from).spend(rowCost+len(t.Digests), w.World.Now())
+		w.quotaOf(from).trails.spend(rowCost+len(t.Digests), w.World.Now())
 		h.next = &frame.TrailAsk{Stream: t.To.Stream, Before: a.inherit(t, f.Awaited)}
 	} else if h.again {
 		a.beginInheriting()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
@@ -16,15 +17,30 @@ import (
 // client then brings the reply itself, and the witness looks it up in its own replica's history of that key.
 
 const (
-	// maxVersionsBack bounds the versions of a key that are read for one reply. A receipt from further back is given up.
+	// maxVersionsBack bounds the versions of a key that are read for one reply. The next try goes on by the shortcuts that this one has left.
 	maxVersionsBack = 1 << 11
+	// maxDepth is how far back those are sure to reach. A receipt from further back is given up.
+	maxDepth = maxShortcuts * shortcutLength / 2
 	// versionCost is what reading one version costs, in hashes.
 	versionCost = 64
 	// knownVersionCost is what passing one costs that was read for an earlier reply of the same report.
 	knownVersionCost = 1
+	// replyCost is what the rest of a lookup costs.
+	replyCost = 16
 	// bytesPerHash is how much of a table of sessions is parsed in the time of one hash.
 	bytesPerHash = 16
 )
+
+// recheckFor looks up a reply if its bringer's firm can pay for that.
+func (w *Witness) recheckFor(from charter.ID, s *frame.Sighting, budget *int) frame.Verdict {
+	payer, now, before := &w.quotaOf(from).lookups, w.World.Now(), *budget
+	if !payer.has(0, now) {
+		return frame.Ahead
+	}
+	verdict := w.recheck(s.Stream, s.Reply, budget)
+	payer.spend(before-*budget, now)
+	return verdict
+}
 
 // recheck reports whether this server's replica has committed what a reply says, and takes the work from a budget.
 func (w *Witness) recheck(stream chain.Stream, entry []byte, budget *int) frame.Verdict {
@@ -65,8 +81,7 @@ func (w *Witness) recheck(stream chain.Stream, entry []byte, budget *int) frame.
 			return frame.Gone
 		}
 	}
-	*budget -= versionCost // for the record
-	record, err := own.Lookup(s.state, wire.Sum(reply.Request.Key))
+	path, err := w.walkOf(s, reply.Request.Key, budget)
 	if err != nil {
 		w.Fail(err)
 		return frame.Ahead
@@ -79,29 +94,51 @@ func (w *Witness) recheck(stream chain.Stream, entry []byte, budget *int) frame.
 	}
 	var found, next *replica.Version
 	var making shortcut
-	link := replica.Newest(&record)
-	mayHaveApplied := func() bool { return reply.Status == replica.Conflict && link.Revision > reply.Request.Expect }
-	for walked := 0; link.Revision != 0 && (found == nil || mayHaveApplied()); walked++ {
-		link = w.shortcuts.follow(link, floor, &reply.Request, budget)
-		version := w.version(s, link, budget)
+	at := (*path)[0]
+	if !changedNothing { // that must see every later version
+		at = path.lastFrom(floor)
+	}
+	mayHaveApplied := func() bool { return reply.Status == replica.Conflict && at.Revision > reply.Request.Expect }
+	for walked := 0; at.Revision != 0 && (found == nil || mayHaveApplied()); walked++ {
+		at = w.shortcuts.follow(path, at, floor, &reply.Request, budget)
+		version := w.version(s, at.Link, budget)
 		if version == nil && w.expectsVersions(s) {
 			return frame.Ahead
 		}
 		switch {
-		case version == nil, walked == maxVersionsBack, changedNothing && leftBy(version, &reply.Request):
+		case version == nil, at.depth > maxDepth, changedNothing && leftBy(version, &reply.Request):
 			return frame.Gone
-		case link.Revision >= floor:
+		case walked == maxVersionsBack && at.Revision >= floor:
+			return frame.Ahead
+		case walked == 2*maxVersionsBack: // no shortcut is taken below the floor, so another try would get no further
+			return frame.Gone
+		case at.Revision >= floor:
 			next = version
 		case found == nil:
 			found = version
 		}
-		w.shortcuts.extend(&making, link, version)
-		link = version.OfKey
+		w.shortcuts.extend(&making, at.Link, version)
+		at = path.pass(at, version.OfKey, 1)
 	}
 	if reply.Heads != nil {
 		return w.verdictOnHeads(s, reply, found, budget)
 	}
 	return verdictOn(reply, found, next)
+}
+
+// walkOf returns what this report has seen of a key's versions, which is at least the link to its newest.
+func (w *Witness) walkOf(s *shard, key []byte, budget *int) (*walk, error) {
+	name := walkKey{s.id, wire.Sum(key)}
+	if w.walks[name] == nil {
+		*budget -= versionCost // for the record
+		record, err := w.Own(s.id).Lookup(s.state, name.key)
+		if err != nil {
+			return nil, err
+		}
+		w.walks[name] = &walk{{Link: replica.Newest(&record)}}
+	}
+	*budget -= replyCost
+	return w.walks[name], nil
 }
 
 // expectsVersions reports whether this server's replica is missing versions that it may yet fetch.

@@ -220,8 +220,9 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 	// A report must leave enough for the receipts that its verdicts may call for.
 	mayRead := payer.has(3*reportBudget, w.World.Now())
 	f := &frame.Verdicts{Salt: report.Salt, Verdicts: make([]frame.Verdict, n), Version: uint64(w.charter().Version())}
-	spans, searched := make([]frame.Span, n), 0
+	spans, searched, lookups := make([]frame.Span, n), 0, reportBudget
 	defer clear(w.versionsRead)
+	defer clear(w.walks)
 	for k := range n {
 		i := (k + int(report.Salt%uint64(n))) % n // so that the budget does not always go to the same sightings
 		s := &report.Streams[i]
@@ -231,9 +232,7 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 		case len(s.Reply) > 0 && !frame.MayAudit(w.charter(), from, s.Stream.Shard):
 			f.Verdicts[i] = frame.Gone // nobody has signed the reply, so a verdict would tell whether a guess at a record is right
 		case len(s.Reply) > 0:
-			if f.Verdicts[i] = frame.Ahead; mayRead {
-				f.Verdicts[i] = w.recheck(s.Stream, s.Reply, &budget)
-			}
+			f.Verdicts[i] = w.recheckFor(from, s, &lookups)
 		case a != nil && !w.isServer(from) && a.refilling():
 			f.Verdicts[i], spans[i] = frame.Later, frame.Span{Through: chain.MaxPosition}
 			a.awaitPostponed()

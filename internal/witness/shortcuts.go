@@ -2,9 +2,11 @@ package witness
 
 import (
 	"slices"
+	"sort"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // To look up a reply, a witness walks back through its key's versions. For a busy key's receipts that would cost the square of their
@@ -34,14 +36,14 @@ type shortcut struct {
 type shortcuts map[replica.Link]shortcut
 
 // follow goes on from a link for as long as shortcuts stay at or above a revision, and pass no version that a write may have left.
-func (all shortcuts) follow(link replica.Link, floor uint64, q *replica.Request, budget *int) replica.Link {
+func (all shortcuts) follow(path *walk, at waypoint, floor uint64, q *replica.Request, budget *int) waypoint {
 	for {
-		next, ok := all[link]
+		next, ok := all[at.Link]
 		if !ok || next.to.Revision < floor || slices.Contains(next.writes, nameOf(q)) {
-			return link
+			return at
 		}
 		*budget -= shortcutCost
-		link = next.to
+		at = path.pass(at, next.to, shortcutLength)
 	}
 }
 
@@ -60,4 +62,33 @@ func (all shortcuts) extend(making *shortcut, link replica.Link, v *replica.Vers
 	}
 	all[making.from] = *making
 	*making = shortcut{}
+}
+
+// A walk is the links of one key that a report's lookups have passed, newest first. The next lookup begins at the nearest.
+type walk []waypoint
+
+type walkKey struct {
+	shard charter.Shard
+	key   wire.Hash
+}
+
+// A waypoint is a link, and how many of its key's versions are newer.
+type waypoint struct {
+	replica.Link
+	depth int
+}
+
+// pass returns the waypoint so many versions behind another, and notes it if no lookup has come so far.
+func (path *walk) pass(from waypoint, to replica.Link, versions int) waypoint {
+	next := waypoint{to, from.depth + versions}
+	if next.depth > (*path)[len(*path)-1].depth {
+		*path = append(*path, next)
+	}
+	return next
+}
+
+// lastFrom returns the oldest waypoint at or above a revision, or else the newest.
+func (path *walk) lastFrom(floor uint64) waypoint {
+	below := sort.Search(len(*path), func(i int) bool { return (*path)[i].Revision < floor })
+	return (*path)[max(0, below-1)]
 }

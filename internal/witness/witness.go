@@ -83,6 +83,7 @@ type Witness struct {
 	spot       spotChecks
 
 	versionsRead map[replica.Link]*replica.Version // for the report that is being answered
+	walks        map[walkKey]*walk                 // likewise
 	shortcuts    shortcuts
 
 	steps replica.Scratch
@@ -125,6 +126,10 @@ type quota struct {
 	allowance allowance
 	// senders pays for others' signatures in its servers' logs. Anyone can have those logged, so they must not use up the firm's own.
 	senders allowance
+	// lookups pays for the replies that its clients bring. They come by the thousand, and need leave nothing for anything else.
+	lookups allowance
+	// trails pays for inheriting. A rogue can keep the firm's clients reporting its old signatures, which must not hold that up.
+	trails allowance
 }
 
 // Bounds on a firm's quota. The least has room for a few of the largest parcels.
@@ -149,7 +154,8 @@ func (w *Witness) quotaOf(member charter.ID) *quota {
 // New returns a server's witness, as far along as its disk says. Call Reseat for each shard next.
 func New(cfg Config) (*Witness, error) {
 	w := &Witness{
-		Config: cfg, shards: map[charter.Shard]*shard{}, versionsRead: map[replica.Link]*replica.Version{}, shortcuts: shortcuts{},
+		Config: cfg, shards: map[charter.Shard]*shard{}, versionsRead: map[replica.Link]*replica.Version{},
+		walks: map[walkKey]*walk{}, shortcuts: shortcuts{},
 		swaps: swaps{sent: map[charter.ID][2]*sentSwap{}},
 		spot:  spotChecks{busy: map[charter.ID]bool{}, next: map[charter.ID]time.Duration{}},
 	}
