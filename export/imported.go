@@ -101,6 +101,38 @@ func (h Imported) Merge(source wire.Hash, more ...Past) (merged Imported, whole 
 	return merged.newestThatFit()
 }
 
+// Of returns the versions from one union, newest first.
+func (h Imported) Of(union wire.Hash) []PastVersion {
+	if i := slices.IndexFunc(h, func(p Past) bool { return p.Union == union }); i >= 0 {
+		return h[i].Versions
+	}
+	return nil
+}
+
+// Behind returns the history with only those versions of the union source that some true ones lead back to, and reports whether that is all.
+func (h Imported) Behind(source wire.Hash, known []Past) (kept Imported, all bool) {
+	linked := map[replica.Link]bool{}
+	for _, p := range known {
+		for _, v := range (Imported{p}).Of(source) {
+			linked[v.Link()], linked[v.OfKey] = true, true
+		}
+	}
+	kept, all = slices.Clone(h), true
+	for i, p := range h {
+		if p.Union != source {
+			continue
+		}
+		kept[i].Versions = nil
+		for _, v := range p.Versions {
+			if linked[v.Link()] {
+				kept[i].Versions, linked[v.OfKey] = append(kept[i].Versions, v), true
+			}
+		}
+		all = all && len(kept[i].Versions) == len(p.Versions)
+	}
+	return kept, all
+}
+
 // newestThatFit cuts where the longest version might not fit. If the cut went by the size of the version that stands
 // there, a later merge could put a shorter and older one in its place, and leave a gap.
 func (h Imported) newestThatFit() (kept Imported, whole bool) {

@@ -1,12 +1,18 @@
-# H96: tens of thousands of receipts of a lost log take minutes to confirm
+# H96: tens of thousands of receipts of a lost log took minutes to confirm
 
-> **Current.** Open. No answer is wrong, and no data is lost.
+> **Current.** Lookups have an allowance of their own, and each goes on from where the last had come.
 
-**How it shows.** A witness is cut off while one client makes 80,000 writes, and then the leader loses its disk. If all the keys differ, the receipts are confirmed after 58 s, and more would take longer.
-With eight keys it takes four minutes, and 32 receipts are given up. 40,000 writes to eight keys take over a minute too.
+**How it showed.** A witness was cut off while one client made 80,000 writes, and then the leader lost its disk. If all the keys differed, the receipts were confirmed after 58 s.
+With eight keys it took four minutes, and 32 true receipts were given up.
 
-**Cause.** Each receipt is [looked up](bug-h23-receipts-wait-after-refills.md) in its key's history, at the cost of its firm's allowance. That is good for some 1,400 a second, and for fewer the further back they lie.
+**Causes.** Each receipt is [looked up](bug-h23-receipts-wait-after-refills.md) in its key's history. Lookups had to leave three quarters of the firm's allowance, and a client reports only every second and a half, so most of that went unused.
+Each walk began at its key's newest version. And one that found no shortcuts gave its receipt up after 2,048 versions.
 
-**What was tried.** Nothing yet. A larger allowance would let one firm take more of a witness's time. A walk that began where the last receipt's had ended would help busy keys, but not the others.
+**Fix** ([recheck.go](../internal/witness/recheck.go)). Each firm has a separate allowance for lookups. A report keeps the links that it has passed, and a lookup begins at the nearest.
+One that has read 2,048 versions says "not yet", and the next try goes on by its shortcuts. The 80,000 receipts now take 28 s with eight keys, and 27 s if all differ, and none is given up.
 
-**Test.** `TestLongTensOfThousandsOfReceiptsAreLookedUpInTime`, which is expected to fail.
+**Tests.** `TestLongTensOfThousandsOfReceiptsAreLookedUpInTime`, `TestLongReceiptFromThousandsOfVersionsBackIsConfirmed`.
+
+**Cost.** A rogue firm can make a witness read 8,000 more versions a second.
+
+**What is left** is [H97](bug-h97-lookups-have-a-rate.md).

@@ -39,16 +39,25 @@ type Gateway struct {
 }
 
 // call makes a request, and makes it again while it is refused or unanswered. That is safe even for a write whose outcome
-// is unknown, because each has a condition on the key's revision. Any other outcome but OK is a [gateway.Problem].
-func (g *Gateway) call(ctx context.Context, method, path string, header http.Header, body []byte) (http.Header, []byte, error) {
+// is unknown, because each has a condition on the key's revision, unless that key may be deleted meanwhile (once.go). Any other outcome but OK is a [gateway.Problem].
+func (g *Gateway) call(ctx context.Context, method, path string, header http.Header, body []byte) (got http.Header, answer []byte, err error) {
+	err = g.retry(ctx, func(ctx context.Context) (err error) {
+		got, answer, err = g.try(ctx, method, path, header, body)
+		return err
+	})
+	return got, answer, err
+}
+
+// retry takes a step again while it is refused or unanswered.
+func (g *Gateway) retry(ctx context.Context, step func(context.Context) error) error {
 	limited, cancel := context.WithTimeout(ctx, g.Patience)
 	defer cancel()
 	var last error
 	for {
-		got, answer, err := g.try(limited, method, path, header, body)
+		err := step(limited)
 		problem, _ := errors.AsType[*gateway.Problem](err)
 		if final := problem != nil && problem.Outcome != gateway.Refused && problem.Outcome != gateway.Unknown; err == nil || final {
-			return got, answer, err
+			return err
 		}
 		if last == nil || limited.Err() == nil {
 			last = err
@@ -56,9 +65,9 @@ func (g *Gateway) call(ctx context.Context, method, path string, header http.Hea
 		if pause(limited) == nil {
 			continue
 		} else if ctx.Err() != nil {
-			return nil, nil, context.Cause(ctx)
+			return context.Cause(ctx)
 		}
-		return nil, nil, &gateway.Problem{Outcome: gateway.Refused, Reason: fmt.Sprintf("gave up after trying for %v: %v", g.Patience, last)}
+		return &gateway.Problem{Outcome: gateway.Refused, Reason: fmt.Sprintf("gave up after trying for %v: %v", g.Patience, last)}
 	}
 }
 

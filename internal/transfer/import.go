@@ -43,7 +43,7 @@ type Tally struct {
 	Written int64 `json:"written"`
 	Deleted int64 `json:"deleted"`
 	Same    int64 `json:"same"`      // that were as in the export already
-	Kept    int64 `json:"conflicts"` // that hold another value, and were left alone
+	Kept    int64 `json:"conflicts"` // that hold another value or have been deleted, and were left alone
 	// Examples has the first few of those.
 	Examples []string `json:"conflict_examples,omitempty"`
 	// Shortened counts the times that a key's history did not fit in one value, so that its oldest versions are only in the export.
@@ -63,6 +63,10 @@ type bookmark struct {
 	// Waiver is the importing union's last waiver or restore when the import began. A later one
 	// may have taken other shards further back than the bookmark's own, which then says nothing.
 	Waiver uint64 `json:"waiver,omitzero"`
+	// Began is each shard's revision when the import began, if it replaces keys. What has been written since is left alone.
+	Began []uint64 `json:"began,omitempty"`
+	// Overwrites says that this export, or one that it continues, was imported with Overwrite.
+	Overwrites bool `json:"overwrites,omitzero"`
 	// All before Offset is imported, of a file that ends at End.
 	Offset int64           `json:"offset"`
 	End    export.Position `json:"end"`
@@ -101,17 +105,13 @@ type importer struct {
 	records   []record
 	histories map[string][]export.Past // by the key of their record
 	size      int
+	// postponed are the histories that wait for the last batch: see merge. The bookmark does not move past them.
+	postponed map[string][]export.Past
 }
 
 type shardRevision struct {
 	shard    charter.Shard
 	revision uint64
-}
-
-// A record is what a key is to hold.
-type record struct {
-	key, value []byte
-	deleted    bool
 }
 
 // Import loads an export, or the rest of one. It first checks the whole file, and writes nothing if that fails.
@@ -122,6 +122,7 @@ func (g *Gateway) Import(ctx context.Context, o ImportOptions, meter *Meter) (*I
 	}
 	defer file.Close()
 	m := &importer{Gateway: g, ImportOptions: o, meter: meter, file: file, overtaken: map[shardRevision]bool{}, histories: map[string][]export.Past{}}
+	m.postponed = map[string][]export.Past{}
 	if err = m.check(ctx); err == nil {
 		err = m.findPlace()
 	}
@@ -209,7 +210,7 @@ func (m *importer) findPlace() error {
 	if m.foundCounts && json.Unmarshal(m.found.value, &last) != nil {
 		return fmt.Errorf("the key %q does not hold what an import left there: delete it", m.markKey)
 	}
-	m.mark = bookmark{ID: m.report.ID, Since: m.report.Since, End: m.end, Waiver: lastWaiver(m.target)}
+	m.mark = bookmark{ID: m.report.ID, Since: m.report.Since, End: m.end, Waiver: lastWaiver(m.target), Overwrites: m.Overwrite}
 	if m.foundCounts && last.Waiver != m.mark.Waiver {
 		return m.afterWaiver()
 	}
@@ -224,11 +225,16 @@ func (m *importer) findPlace() error {
 	mayStartAfresh := !m.foundCounts || same || m.Overwrite
 	switch {
 	case same && (done || resumable):
-		m.mark = last
+		m.resume(last)
 	case full && mayStartAfresh:
 	case full:
 		return fmt.Errorf("export %.16s of the same keys has been imported here, and this may be an older one: import one taken with --since, or give --overwrite", last.ID)
-	case same && last.Since == m.mark.Since, last.ID == m.mark.Since && last.Complete:
+	case same && last.Since == m.mark.Since:
+		if !m.Overwrite { // another file of the same export
+			m.mark.Began, m.mark.Overwrites = last.Began, last.Overwrites
+		}
+	case last.ID == m.mark.Since && last.Complete:
+		m.mark.Overwrites = m.Overwrite || last.Overwrites
 	case last.ID == m.mark.Since:
 		return fmt.Errorf("it continues export %.16s, whose import was interrupted: finish that first", last.ID)
 	case !m.foundCounts:
@@ -237,6 +243,15 @@ func (m *importer) findPlace() error {
 		return fmt.Errorf("it has the changes since export %.16s, but the last imported here is %.16s: import them in the order in which they were taken", m.mark.Since, last.ID)
 	}
 	return nil
+}
+
+// resume goes on from a bookmark of the same export. The histories that another firm has begun can be checked only from their newest versions.
+func (m *importer) resume(last bookmark) {
+	if !last.Complete && !m.byColleague {
+		last.Offset, last.Tally = 0, Tally{}
+	}
+	m.mark = last
+	m.mark.Overwrites = last.Overwrites || m.Overwrite
 }
 
 // foundIsOfThisExportAlone reports whether the bookmark is of this very export, which is a full one, and by a client that could have imported it.
@@ -278,11 +293,16 @@ func (m *importer) load(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if m.replaces() && len(m.mark.Began) != m.target.Shards() {
+		if err := m.noteBeginning(ctx); err != nil {
+			return err
+		}
+	}
 	if err := m.saveMark(ctx); err != nil {
 		return err
 	}
-	// A fork must not bring back the bookmark of an earlier import, once records have changed.
-	if m.found.revision != 0 {
+	// A fork must not bring back the bookmark of an earlier import once records have changed, nor undo the note of when this one began.
+	if m.found.revision != 0 || m.replaces() {
 		if err := m.confirm(ctx); err != nil {
 			return err
 		}
@@ -335,7 +355,7 @@ func (m *importer) add(e *export.Entry, newest bool) error {
 	name := string(export.HistoryKey(key))
 	m.histories[name] = append(m.histories[name], export.PastOf(m.Charter, v))
 	if newest {
-		m.records = append(m.records, record{key, bytes.Clone(e.Value), v.Write.Op == replica.Delete})
+		m.records = append(m.records, record{v, bytes.Clone(e.Value)})
 	}
 	return nil
 }
@@ -354,14 +374,24 @@ func (m *importer) carryOver(write *replica.Request, value []byte) {
 	}
 }
 
-// flush writes the batch, which holds all before an offset. A key is in no other batch but for its history, so the order is free.
+// flush writes the batch, which holds all before an offset. The records go first, so a version that is in a key's imported history has had its turn.
 func (m *importer) flush(ctx context.Context, offset int64, complete bool) error {
 	writes := newPool(ctx, m.Parallel)
 	for _, r := range m.records {
 		writes.run(func(ctx context.Context) error { return m.set(ctx, r) })
 	}
+	if err := writes.wait(); err != nil {
+		return err
+	}
+	for key, pasts := range m.postponed {
+		if complete || m.histories[key] != nil {
+			m.histories[key] = append(m.histories[key], pasts...)
+			delete(m.postponed, key)
+		}
+	}
+	writes = newPool(ctx, m.Parallel)
 	for key, pasts := range m.histories {
-		writes.run(func(ctx context.Context) error { return m.merge(ctx, []byte(key), pasts) })
+		writes.run(func(ctx context.Context) error { return m.merge(ctx, []byte(key), pasts, complete) })
 	}
 	if err := writes.wait(); err != nil {
 		return err
@@ -373,6 +403,9 @@ func (m *importer) flush(ctx context.Context, offset int64, complete bool) error
 	clear(m.records)
 	clear(m.histories)
 	m.records, m.size, m.mark.Offset, m.mark.Complete = m.records[:0], 0, offset, complete
+	if len(m.postponed) > 0 {
+		return nil
+	}
 	return m.saveMark(ctx)
 }
 
@@ -403,41 +436,6 @@ func (m *importer) count(n *int64) {
 	*n++
 }
 
-// set gives a key the export's record. Most keys are absent, so it tries that first.
-func (m *importer) set(ctx context.Context, r record) error {
-	defer m.meter.add(0, 1)
-	replaces, t := m.Overwrite || m.mark.Since != "", &m.mark.Tally
-	method, done := http.MethodPut, &t.Written
-	if r.deleted {
-		method, done = http.MethodDelete, &t.Deleted
-	}
-	for revision := uint64(0); ; {
-		if !r.deleted || revision != 0 {
-			if swapped, err := m.swap(ctx, method, r.key, r.value, revision); err != nil {
-				return err
-			} else if swapped {
-				m.count(done)
-				return nil
-			}
-		}
-		value, found, err := m.get(ctx, r.key)
-		switch revision = found; {
-		case err != nil:
-			return err
-		case r.deleted == (revision == 0) && bytes.Equal(value, r.value):
-			m.count(&t.Same)
-			return nil
-		case revision != 0 && !replaces:
-			m.mu.Lock()
-			defer m.mu.Unlock()
-			if t.Kept++; len(t.Examples) < maxExamples {
-				t.Examples = append(t.Examples, string(r.key))
-			}
-			return nil
-		}
-	}
-}
-
 // verifies reports whether a history's versions of the exported union, if it has any, are signed by their writers.
 // They are merged with the export's, so invented ones would take the room of those, and spoil them for the verifier.
 func (m *importer) verifies(h export.Imported) bool {
@@ -447,17 +445,37 @@ func (m *importer) verifies(h export.Imported) bool {
 	})
 }
 
+// believed returns the history that a record holds, or nil if that does not count.
+func (m *importer) believed(held stored, name []byte) export.Imported {
+	h, err := export.ParseImported(held.value)
+	if err != nil || !h.WrittenByRight(m.target, held.writer, name) || held.writer != m.self && !m.verifies(h) {
+		return nil
+	}
+	return h
+}
+
 // merge adds versions to the record that holds a key's imported history. Adding them twice changes nothing.
-func (m *importer) merge(ctx context.Context, key []byte, pasts []export.Past) error {
+//
+// A writer signs no revision, so another firm can list true writes under false ones. Its versions of the exported union are
+// therefore stored again only if the export's lead back to them by hash. That is known once the export has no more of that key.
+func (m *importer) merge(ctx context.Context, key []byte, pasts []export.Past, last bool) (err error) {
 	var held stored
-	for {
-		before, err := export.ParseImported(held.value)
-		believed := err == nil && before.WrittenByRight(m.target, held.writer, key) && (held.writer == m.self || m.verifies(before))
-		if !believed {
-			before = nil
+	for source := m.Charter.Union(); ; {
+		before := m.believed(held, key)
+		believed := before != nil
+		foreign := believed && m.target.Named(held.writer).Firm != m.target.Named(m.self).Firm
+		if foreign && !last {
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			m.postponed[string(key)] = pasts
+			return nil
 		}
-		after, whole := before.Merge(m.Charter.Union(), pasts...)
+		after, whole := before.Merge(source, pasts...)
 		done := believed && bytes.Equal(after.Claim(), before.Claim())
+		if foreign && !done {
+			before, believed = before.Behind(source, pasts)
+			after, whole = before.Merge(source, pasts...)
+		}
 		if !done {
 			if after[len(after)-1].Voucher, err = m.voucher(ctx, m.target, after); err != nil {
 				return err

@@ -77,6 +77,15 @@ func TestBugAnotherFirmReplacesAKeysImportedHistory(t *testing.T) {
 	}
 }
 
+// keepingOnly returns a union in which no other keys were ever written.
+func (u *union) keepingOnly(keys ...[]byte) *union {
+	restored := start(u.T, u.Shards())
+	for _, key := range keys {
+		must(restored.client.Put(u.Context(), key, must(u.client.Get(u.Context(), key)).Value))
+	}
+	return restored
+}
+
 // A restore can take the records' shards further back than the bookmark's.
 func TestABookmarkSaysNothingAfterAWaiver(t *testing.T) {
 	t.Parallel()
@@ -85,9 +94,10 @@ func TestABookmarkSaysNothingAfterAWaiver(t *testing.T) {
 	from.put(map[string]string{"lost": "v"})
 	must(source.Export(ctx, transfer.ExportOptions{Path: path}, meter))
 	must(source.Export(ctx, transfer.ExportOptions{Path: path + ".2", Since: path}, meter))
-	must(target.Import(ctx, transfer.ImportOptions{Path: path}, meter))
 
-	must(to.client.Delete(ctx, []byte("lost")))
+	report := must(target.Import(ctx, transfer.ImportOptions{Path: path}, meter)).Export
+	to = to.keepingOnly(bookmarkKey(from, report.Scope), export.HistoryKey([]byte("lost")))
+	target = to.gateway("c1")
 	waived := chartertest.Amended(to.Charter, to.Waiver(0, to.Seats(0)))
 	after := meddling(target, "GET", func(_ int64, answer *http.Response) {
 		if answer.Request.URL.Path == "/v1/charter" {
@@ -159,6 +169,10 @@ func TestAnotherFirmsBookmarkLetsNoExportBeSkipped(t *testing.T) {
 	to.holds(target, map[string]string{"f1/own": "f2 owes f1", "open": "v"})
 }
 
+func bookmarkKey(from *union, scope string) []byte {
+	return fmt.Appendf(nil, ".imported/from/%s/%s", from.Union().Short(), wire.Sum([]byte(scope)).Short())
+}
+
 // forgeBookmark has firm f2 alter the bookmark of an export's import.
 func (u *union) forgeBookmark(from *union, of *export.Report, forge func(mark map[string]any)) {
 	u.forgeBookmarkAs("c2", from, of, forge)
@@ -167,7 +181,7 @@ func (u *union) forgeBookmark(from *union, of *export.Report, forge func(mark ma
 func (u *union) forgeBookmarkAs(name string, from *union, of *export.Report, forge func(mark map[string]any)) {
 	rogue := must(client.Open(client.Config{Charter: u.Charter, Key: chartertest.Key(name), Logger: u.logger}))
 	defer rogue.Close()
-	key, mark := fmt.Appendf(nil, ".imported/from/%s/%s", from.Union().Short(), wire.Sum([]byte(of.Scope)).Short()), map[string]any{}
+	key, mark := bookmarkKey(from, of.Scope), map[string]any{}
 	must(0, json.Unmarshal(must(rogue.Get(u.Context(), key)).Value, &mark))
 	forge(mark)
 	must(rogue.Put(u.Context(), key, must(json.Marshal(mark))))
