@@ -220,6 +220,9 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-w47-zero-time-in-a-manifest.md](bug-w47-zero-time-in-a-manifest.md): a manifest with no time hid the older copies of other shards.
 - [bug-w48-first-bookmark-undone.md](bug-w48-first-bookmark-undone.md): an import's first bookmark was not confirmed.
 - [bug-w49-import-repeated-by-a-colleague.md](bug-w49-import-repeated-by-a-colleague.md): a true bookmark was not believed, and a deleted key came back.
+- [bug-w54-import-writes-a-record-twice.md](bug-w54-import-writes-a-record-twice.md): a key's own history decides whether an import writes it.
+- [bug-w55-import-that-left-no-trace.md](bug-w55-import-that-left-no-trace.md): open; a delete can be repeated after three mishaps.
+- [bug-w56-imported-history-is-its-writers-word.md](bug-w56-imported-history-is-its-writers-word.md): open; no server signs an imported history.
 
 **Accountability and security (A)**
 
@@ -256,6 +259,8 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-a52-revoked-client-guesses.md](bug-a52-revoked-client-guesses.md): a witness's verdict told whether a made-up reply was true.
 - [bug-a53-survey-nearly-out-of-date.md](bug-a53-survey-nearly-out-of-date.md): a rogue held its answer back until the position was released.
 - [bug-a54-false-refusal-in-a-gone-span.md](bug-a54-false-refusal-in-a-gone-span.md): what a client did not accept is given up one by one.
+- [bug-a58-result-held-until-its-release.md](bug-a58-result-held-until-its-release.md): open; it looks like a true result that is late.
+- [bug-a59-lie-behind-thousands-of-refusals.md](bug-a59-lie-behind-thousands-of-refusals.md): open; a witness takes 64 signatures from a firm at a time.
 
 **Crashes (C)**
 
@@ -320,7 +325,9 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h49-old-disk-waits-to-hand-over.md](bug-h49-old-disk-waits-to-hand-over.md): an old disk was kept for the sake of a version that no peer could take.
 - [bug-h51-one-seat-keeps-another-from-home.md](bug-h51-one-seat-keeps-another-from-home.md): the wait before a seat goes home again is now that seat's, and not the shard's.
 - [bug-h62-allowance-spent-by-a-stranger.md](bug-h62-allowance-spent-by-a-stranger.md): others' signatures in a firm's logs have an allowance of their own.
-- [bug-h96-lookups-take-minutes.md](bug-h96-lookups-take-minutes.md): open; a firm's allowance pays for only so many lookups.
+- [bug-h96-lookups-take-minutes.md](bug-h96-lookups-take-minutes.md): lookups have their own allowance, and share their walks.
+- [bug-h97-lookups-have-a-rate.md](bug-h97-lookups-have-a-rate.md): open; that allowance pays for only so many.
+- [bug-h98-reports-hold-up-inheriting.md](bug-h98-reports-hold-up-inheriting.md): inheriting has its own allowance.
 - [bug-h52-forged-point-by-another-server.md](bug-h52-forged-point-by-another-server.md): a follower's false point counted if another server brought it.
 - [bug-h53-records-pile-up-for-a-full-disk.md](bug-h53-records-pile-up-for-a-full-disk.md): copies of receipts waited in memory for a failing disk, until the client stopped.
 - [bug-h57-stranded-move.md](bug-h57-stranded-move.md): a rogue stayer stops a shard whose move is committed; `status` names the waiver.

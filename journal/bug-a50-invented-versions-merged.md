@@ -12,4 +12,6 @@
 
 **Cost.** A series that passes to another client has each key's earlier signatures checked once.
 
-**Limit.** A writer signs no revision. So a firm with the right to a key can still list true writes of that key again, under revisions that it has made up.
+**Attacked since.** A writer signs no revision. So such a firm could list truly signed writes under revisions that it had made up, and the next import stored those as its own.
+Another firm's versions are now stored again only if the export's lead back to them by hash (`TestImportStoresNoWriteUnderAnInventedRevision`).
+The cost is that such histories wait in memory for the last batch, that an import which another firm resumes reads from the beginning, and that that firm's versions behind a gap, or newer than the export, are dropped and counted. What is left is [W56](bug-w56-imported-history-is-its-writers-word.md).

@@ -13,4 +13,6 @@ or the history is released, or its server has admitted the loss. Otherwise it sa
 
 **Cost.** A report has a new form of sighting. Such receipts wait one more round.
 
-**Limit.** A witness takes 64 signatures from a firm at a time. Behind 300 true refusals the proof took 18 s, so with over a thousand a rogue can put it off for more than a minute.
+**Limit.** A witness takes 64 signatures from a firm at a time. Behind 300 true refusals the proof took 18 s, so with over a thousand a rogue can put it off for more than a minute: [A59](bug-a59-lie-behind-thousands-of-refusals.md).
+
+**Attacked since.** An honest server whose 300 refusals nobody had replayed stays trusted, whether it comes back with its own disk, an old one or none (`TestTrueRefusalsThatNobodyReplayedLeaveTheirServerTrusted`).

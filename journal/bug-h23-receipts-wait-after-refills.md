@@ -15,7 +15,7 @@ so each report spent its budget on one receipt of each of a few keys. A client n
 **Nor was that, with thousands.** 12,000 receipts of 16 keys took 65 s, and three minutes if the keys were written on. Each report still read every version down to its receipts, and each receipt passed them all.
 A walk now leaves *shortcuts* of 32 versions for the next ([shortcuts.go](../internal/witness/shortcuts.go)). They go from hash to hash, so none can become false. None is taken past a version of the write that is being looked up.
 
-**What is left.** Lookups are still paid from the firm's allowance, which is good for about a thousand a second. So tens of thousands of one firm's receipts, all of a log that was lost, take more than a minute: [H96](bug-h96-lookups-take-minutes.md).
+**What was left.** Tens of thousands of one firm's receipts still took minutes: [H96](bug-h96-lookups-take-minutes.md).
 
 **Tests.** `TestReceiptsOfABusyKeyAreLookedUpInTime`, `TestReceiptsOfSeveralBusyKeysAreLookedUpInTime`, `TestThousandsOfReceiptsOfBusyKeysAreLookedUpInTime`, `TestNoShortcutPassesTheVersionThatRefutesAConflict`.
 

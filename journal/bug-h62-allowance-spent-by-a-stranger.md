@@ -13,6 +13,6 @@ and [compared](bug-a15-signatures-in-another-log.md) each by reading a row. For 
 
 **Cost.** A rogue firm can make a witness hash half a million more entries a second in its own name.
 
-**Only suspected.** A rogue can also hand a client its signatures at old positions, which that client reports at its own firm's cost. We have not tried whether many clients together can be made to hold up inheriting that way.
+**What was left.** A rogue can also hand a client its signatures at old positions, which that client reports at its own firm's cost. That held up inheriting: [H98](bug-h98-reports-hold-up-inheriting.md).
 
 **Attacked since.** During that flood the rogue had a false message logged at an old position, in the hope that it would be passed over. The fork was proven at once. That test was slow, and is not kept.

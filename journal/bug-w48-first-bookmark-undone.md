@@ -12,3 +12,5 @@ An import of the second export then said "imported already", while the key had t
 **Test.** `TestImportWritesNothingUnderABookmarkThatAForkUndoes`, with a real fork.
 
 **Cost.** Two or three seconds for each import but the first of a series.
+
+**Attacked since.** No bookmark could keep an import from writing a record twice: [W54](bug-w54-import-writes-a-record-twice.md).

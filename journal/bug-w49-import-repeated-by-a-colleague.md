@@ -11,3 +11,5 @@
 **Test.** `TestARepeatedImportThroughAnotherGatewayWritesNoKeyTwice`.
 
 **Cost.** None. Without a rule for `.imported/`, any client can still delete a bookmark, and an import then starts afresh.
+
+**Attacked since.** No bookmark could keep an import from writing a record twice: [W54](bug-w54-import-writes-a-record-twice.md).

@@ -39,7 +39,7 @@ replaying the ended stream, for the reads. But two firms can each keep a displac
 So the witness also demands that the write can no longer apply, and follows the history back to the revision that it expected. A stale read from a fork is confirmed too. We had written that
 `Confirm` rules those out, and it never did: a read that an honest leader of the losing branch answers at a shared index passes the ordinary way as well. That was [W29](bug-w29-stale-read-is-confirmed.md).
 
-**Its limit.** The lookup walks back from the key's newest version, and stops after 2,048. A receipt for a very hot key, or one that asks for a history, is still given up.
+**Its limit.** The lookup walks back from the key's newest version, and stopped after 2,048, until [H96](bug-h96-lookups-take-minutes.md) made that 65,536. A receipt for a very hot key, or one that asks for a history, is still given up.
 
 ## The same lookup, after a snapshot
 

@@ -459,3 +459,8 @@ Those are for [L50](bug-l50-a-withheld-move.md) and [W29](bug-w29-stale-read-is-
 
 In seed 2341 at 34e27f0 a rogue forged a result into released history, and a client logged that as an error, as [A5](bug-a5-backdated-lie.md) says that it must. The simulator took the line for a fault of the client's.
 It now accepts that one line, and only if it names a rogue. Nobody else has checked this yet.
+
+## A delete that stood for a lost write
+
+`TestABookmarkSaysNothingAfterAWaiver` deleted a key to stand for a restore that had lost it, and demanded that the import bring it back. To bring back a deleted key is [W54](bug-w54-import-writes-a-record-twice.md).
+The test now goes on in a union that has the bookmark and the key's imported history, and in which the key was never written. It demands the same. Nobody else has checked this yet.
