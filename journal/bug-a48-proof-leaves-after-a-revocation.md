@@ -11,3 +11,5 @@
 **Test.** `TestProofThatWaitsForASyncGoesToNoRevokedClient`. It tests that check. That the server's driver calls it is one line, which the simulator has its own copy of.
 
 **The cost.** One look at the type of each frame that a server sends.
+
+**Attacked since.** By reading only. The driver reads the charter atomically. Other answers that wait for a sync still leave, but hold nothing from after their asker's standing was looked at.

@@ -11,3 +11,5 @@
 **Test.** `TestFetchSpreadsNothingWhenServersAnswerLate`.
 
 **Cost.** A file whose mark is older than all of today's servers cannot be fetched into. `charter merge` with a newer copy takes the mark off.
+
+**Attacked since.** No order of four amendments, and no place of the mark, gave a version that would spread one: `TestNoVersionToAskWithHasAnUnpublishedAmendmentThatNeedsACheck`.

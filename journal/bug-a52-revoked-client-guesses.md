@@ -12,3 +12,5 @@ A guess must have the record's revision and writer too, which further guesses wo
 **Test.** `TestRevokedClientLearnsNoValueByGuessing`.
 
 **Cost.** A revoked client gives up those of its last receipts whose log was lost.
+
+**Attacked since.** A revoked client's last receipts are still confirmed if they are on the stream: `TestRevokedClientGivesUpNoReceiptThatIsOnTheStream`.

@@ -11,3 +11,5 @@
 **Test.** `TestDistantTrailMakesNoRoomForOverlappingOnes`.
 
 **Cost.** None.
+
+**Attacked since.** By reading only. A trail that is stored beside a run overlaps it, and one that has no digests takes one of a bounded number of runs. No way to more room was found.

@@ -11,3 +11,5 @@
 **Test.** `TestResultWithoutItsValueIsAcceptedOnce`.
 
 **Cost.** None.
+
+**Attacked since.** Refusals between the copies did not have them accepted again and again: `TestRefusalsHaveNoResultWithoutItsValueAcceptedAgain`.

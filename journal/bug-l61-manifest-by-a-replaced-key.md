@@ -12,3 +12,5 @@ With its own manifest, one firm could so be both of a shard's two copies. The te
 **Test.** `TestReplacedKeySignsForNoSeatOfItsHeir`.
 
 **Cost.** None. A key that is only replaced still speaks for the seats that it held itself, so evict one that was stolen.
+
+**Attacked since.** No choice among four true copies, across a change of key, is refused if two firms made them, or taken if one did: `TestNoChoiceOfCopiesRestsOnOneFirmsWordOrIsRefusedInVain`.

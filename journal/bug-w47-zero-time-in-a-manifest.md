@@ -11,3 +11,5 @@
 **Test.** `TestFalseTimeHidesNoOlderCopy`.
 
 **Cost.** None.
+
+**Attacked since.** No date of one firm's, however early or late, had a restore name a later time than the other firms' copies: `TestNoChoiceOfCopiesRestsOnOneFirmsWordOrIsRefusedInVain`.

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -158,4 +160,26 @@ func TestFetchSpreadsNothingWhenServersAnswerLate(t *testing.T) {
 	}
 	fetch.Wait()
 	sh.expectPublished(founded, 0)
+}
+
+// Each of four amendments needs a check or not, and the mark stands anywhere.
+func TestNoVersionToAskWithHasAnUnpublishedAmendmentThatNeedsACheck(t *testing.T) {
+	for checked := range 1 << 4 {
+		c, _ := chartertest.New(4, 4, 1, 1)
+		for i := range 4 {
+			change := chartertest.AddClient(fmt.Sprint("new", i), "f1")
+			if checked>>i&1 == 1 {
+				change = c.Waiver(0, c.Seats(0))
+			}
+			c = chartertest.Amended(c, change)
+		}
+		for published := range 5 {
+			d, key := publishedUpTo(c.Draft(), published), chartertest.Key("c1")
+			for _, version := range versionsToAskWith(c, client.StartingCharter(d, c, key).Version(), key) {
+				if slices.ContainsFunc(d.Amendments[published:max(published, version.Version())], client.NeedsCheck) {
+					t.Errorf("with checks %04b and %d published, it asks with version %d", checked, published, version.Version())
+				}
+			}
+		}
+	}
 }

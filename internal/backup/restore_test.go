@@ -174,3 +174,40 @@ func TestReplacedKeySignsForNoSeatOfItsHeir(t *testing.T) {
 		}
 	}
 }
+
+// A seat has moved to a server's new key, and each of four copies is there or not. One firm dates its own at will.
+func TestNoChoiceOfCopiesRestsOnOneFirmsWordOrIsRefusedInVain(t *testing.T) {
+	founded, _ := chartertest.New(4, 4, 1, 1)
+	home := founded.Seats(0)
+	c := chartertest.Amended(founded, chartertest.RotateKey(founded, founded.Member(home[0]).Name))
+	heir := c.Named(c.Member(home[0]).Name).ID
+	c = chartertest.Moved(c, 0, 0, heir)
+	signers, under := []charter.ID{home[0], heir, home[1], home[2]}, []*charter.Charter{founded, c, founded, c}
+	for choice := range 1 << len(signers) {
+		for liar := range signers {
+			for _, lie := range []time.Time{{}, time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)} {
+				var copies []*Manifest
+				var latest time.Time // of the other firms'
+				firms := map[charter.Firm]bool{}
+				for i, id := range signers {
+					if choice>>i&1 == 0 {
+						continue
+					}
+					m, firm := at(under[i], id, 1+i), c.Member(id).Firm
+					if firm == c.Member(signers[liar]).Firm {
+						m.Time = lie
+					} else {
+						latest = m.Time
+					}
+					m.Sign(c, chartertest.KeyOf(c, id))
+					must(t, m.Verify(c))
+					copies, firms[firm] = append(copies, m), true
+				}
+				changes, err := Restoring(c, copies)
+				if (err == nil) != (len(firms) >= 2) || err == nil && changes[0].Term > latest.Format(time.RFC3339) {
+					t.Fatalf("copies %04b, of which %d is dated %v, give %v, %v", choice, liar, lie, changes, err)
+				}
+			}
+		}
+	}
+}

@@ -159,3 +159,41 @@ func TestLongReceiptFromThousandsOfVersionsBackIsConfirmed(t *testing.T) {
 		}
 	}
 }
+
+// A client is revoked just after its writes, and none of its receipts needs to be looked up.
+func TestRevokedClientGivesUpNoReceiptThatIsOnTheStream(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.put("last", "v")
+	u.get()
+	u.amend(charter.Change{Kind: charter.RevokeClient, Name: u.charter.Member(u.client).Name})
+	if held, _ := u.session.Unconfirmed(); held == 0 {
+		t.Fatal("no receipt waits")
+	}
+	u.confirm()
+}
+
+// As TestResultWithoutItsValueIsAcceptedOnce, but between the copies the leader says that the call is to be sent again.
+func TestRefusalsHaveNoResultWithoutItsValueAcceptedAgain(t *testing.T) {
+	t.Parallel()
+	u, disk := newUnion(t, longRetention), new(failingSpool)
+	u.confirm()
+	u.session.Spool = disk
+	var parcels uint64
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		p, ok := f.(*frame.Parcel)
+		if ok = ok && to == u.client && p.Items[0].Reply.Status.Succeeded(); ok {
+			p.Items[0].Values = nil
+			refusal := frame.Item{Entry: (&replica.Reply{Request: p.Items[0].Reply.Request, Status: replica.NotLeader, Index: 1}).Append(nil)}
+			for range 300 {
+				parcels++
+				u.deliver(from, to, p)
+				u.deliver(from, to, u.forge(0, u.stream(0), 1<<20+parcels, refusal))
+			}
+		}
+		return ok
+	})
+	if u.expectTruth(); parcels == 0 || disk.records > 4 {
+		t.Fatalf("for one read %d records wait for the client's disk, after %d copies", disk.records, parcels)
+	}
+}

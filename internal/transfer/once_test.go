@@ -207,11 +207,15 @@ func (s *series) run() {
 func TestNoImportWritesARecordTwice(t *testing.T) {
 	t.Parallel()
 	stage := newStage(t)
+	var all sync.WaitGroup
 	for seed := range uint64(12) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			(&series{stage: stage, t: t, random: rand.New(rand.NewPCG(seed, 0)), prefix: fmt.Sprint(seed, "/")}).run()
+		all.Go(func() {
+			t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+				(&series{stage: stage, t: t, random: rand.New(rand.NewPCG(seed, 0)), prefix: fmt.Sprint(seed, "/")}).run()
+			})
 		})
 	}
+	all.Wait()
 }
 
 // relisted returns a key's history with a write at the next revision but one after its newest version.
