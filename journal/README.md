@@ -221,7 +221,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-w48-first-bookmark-undone.md](bug-w48-first-bookmark-undone.md): an import's first bookmark was not confirmed.
 - [bug-w49-import-repeated-by-a-colleague.md](bug-w49-import-repeated-by-a-colleague.md): a true bookmark was not believed, and a deleted key came back.
 - [bug-w54-import-writes-a-record-twice.md](bug-w54-import-writes-a-record-twice.md): a key's own history decides whether an import writes it.
-- [bug-w55-import-that-left-no-trace.md](bug-w55-import-that-left-no-trace.md): open; a delete can be repeated after three mishaps.
+- [bug-w55-import-that-left-no-trace.md](bug-w55-import-that-left-no-trace.md): open; a write can be repeated after four mishaps together.
 - [bug-w56-imported-history-is-its-writers-word.md](bug-w56-imported-history-is-its-writers-word.md): open; no server signs an imported history.
 
 **Accountability and security (A)**

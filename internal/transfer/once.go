@@ -140,17 +140,23 @@ func hasHadItsTurn(r record, imported []export.PastVersion, own gateway.Page) bo
 		lost := slices.IndexFunc(own.Writes, leftAsAny(older)) == 0 && !slices.ContainsFunc(own.Writes, leftAsAny(later))
 		return !lost || own.Next != ""
 	}
-	// An import may have ended between a record and its history. The key then had that record after the version before it, or once too often.
-	isRecord := leftAsAny([]export.PastVersion{{Version: r.Version}})
-	first, before := slices.IndexFunc(own.Writes, isRecord), slices.IndexFunc(own.Writes, leftAsAny(older[:min(1, len(older))]))
+	// An import may have ended between a record and its history. The key then had that record after the version before it,
+	// or a user has put that version back, so that the key has had one of the two more often than its imports account for.
+	this, previous := []export.PastVersion{{Version: r.Version}}, older[:min(1, len(older))]
+	first, before := slices.IndexFunc(own.Writes, leftAsAny(this)), slices.IndexFunc(own.Writes, leftAsAny(previous))
 	if first < 0 {
 		return false
 	} else if before < 0 || first < before {
 		return true
 	}
-	repeats := slices.DeleteFunc(older, func(v export.PastVersion) bool { return !isRecord(evidence.ShowAs("", "", v.Version)) })
-	writes := slices.DeleteFunc(own.Writes, func(w evidence.SignedWrite) bool { return !isRecord(w) })
-	return r.Write.Op == replica.Put && len(writes) > len(repeats)
+	counted := this
+	if r.Write.Op == replica.Delete { // all deletes look alike
+		counted = previous
+	}
+	matches := leftAsAny(counted)
+	imports := slices.DeleteFunc(slices.Clone(older), func(v export.PastVersion) bool { return !matches(evidence.ShowAs("", "", v.Version)) })
+	writes := slices.DeleteFunc(own.Writes, func(w evidence.SignedWrite) bool { return !matches(w) })
+	return len(writes) > len(imports)
 }
 
 func leftAsAny(versions []export.PastVersion) func(evidence.SignedWrite) bool {

@@ -267,13 +267,24 @@ func TestImportedHistoryWithAWriteThatNeverAppliedIsRefused(t *testing.T) {
 	}
 }
 
-// The import of the second export has deleted the key, and got no further. A user then puts back its value, and the bookmark is lost.
 func TestDeleteIsNotRepeatedAfterItsKeyIsPutBack(t *testing.T) {
+	t.Parallel()
+	putBackAfterAnInterruptedDelete(t, 1)
+}
+
+func TestDeleteIsNotRepeatedThoughTheExportHadItsValueTwice(t *testing.T) {
 	knownbug.Open(t, "W55", "is deleted again")
+	putBackAfterAnInterruptedDelete(t, 2)
+}
+
+// The import of the second export has deleted the key, and got no further. A user then puts back its value, and the bookmark is lost.
+func putBackAfterAnInterruptedDelete(t *testing.T, puts int) {
 	from, to, ctx, meter := start(t, 1), start(t, 2), t.Context(), new(transfer.Meter)
 	source, target, path := from.gateway("c1"), to.gateway("c1"), filepath.Join(t.TempDir(), "export")
 	full, changes := transfer.ImportOptions{Path: path}, transfer.ImportOptions{Path: path + ".2"}
-	from.put(map[string]string{"k": "v"})
+	for range puts {
+		from.put(map[string]string{"k": "v"})
+	}
 	report := must(source.Export(ctx, transfer.ExportOptions{Path: path}, meter))
 	must(from.client.Delete(ctx, []byte("k")))
 	must(source.Export(ctx, transfer.ExportOptions{Path: changes.Path, Since: path}, meter))
