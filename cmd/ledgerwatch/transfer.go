@@ -227,7 +227,7 @@ func describeImport(done *transfer.Imported, trusted bool) string {
 		text += fmt.Sprintf("IGNORED: %d records under %s, in the export or in this union, that were no history left by a client with a right to its key.\n", done.Ignored, export.HistoryPrefix)
 	}
 	if done.Kept > 0 {
-		text += fmt.Sprintf("LEFT ALONE: %d keys that hold something else, or that somebody has deleted here, among them %q. --overwrite makes them as in the export.\n", done.Kept, done.Examples)
+		text += fmt.Sprintf("LEFT ALONE: %d keys that hold something else, among them %q. A key that somebody has deleted here counts as one. --overwrite makes them as in the export.\n", done.Kept, done.Examples)
 	}
 	return text
 }
