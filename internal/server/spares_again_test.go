@@ -101,11 +101,7 @@ func TestStatusesSayWhoKeepsVersionsAndWhoLacksThem(t *testing.T) {
 
 // Nobody else supplies any.
 func TestRefilledReplicaTakesPrintsFromItsOwnSpare(t *testing.T) {
-	u := disputedUnion(t)
-	u.run(patience)
-	loseAll[*frame.Prints](u)
-	u.start(u.seats[1], u.markedCopy(1), 9)
-	u.await(promised, "it has opened blank", u.shard(1).empty)
+	u := blankWithout[*frame.Prints](t)
 	u.await(promised, "it has freed the spare", func() bool { return u.shard(1).replica.Installed() != 0 && !u.hasSpares(u.seats[1]) })
 	if u.shard(1).lacksPrints() {
 		t.Fatal("its prints went with its records")
@@ -116,11 +112,7 @@ func TestRefilledReplicaTakesPrintsFromItsOwnSpare(t *testing.T) {
 func TestCrashesDuringARefillCostNoVersions(t *testing.T) {
 	for _, batches := range []int{1, 2, 3, 5, 8, 13, 21, 34} {
 		t.Run("", func(t *testing.T) {
-			u := disputedUnion(t)
-			u.run(patience)
-			loseAll[*frame.Versions](u)
-			u.start(u.seats[1], u.markedCopy(1), 9)
-			u.await(promised, "it has opened blank", u.shard(1).empty)
+			u := blankWithout[*frame.Versions](t)
 			for seed, stage := range []func(*shard) bool{
 				(*shard).empty,
 				func(s *shard) bool { return !s.empty() },

@@ -55,13 +55,19 @@ func TestLeaverHandsOverItsVersionsEvenAfterGrace(t *testing.T) {
 	u.expectVersions(3, 0, 1, 2)
 }
 
-// Nobody else supplies anything.
-func TestRefilledReplicaTakesVersionsFromItsOwnSpare(t *testing.T) {
+// blankWithout has seat 1 open blank on a backup, while all frames of one kind are lost.
+func blankWithout[T frame.Frame](t *testing.T) *union {
 	u := disputedUnion(t)
 	u.run(patience)
-	loseAll[*frame.Versions](u)
+	loseAll[T](u)
 	u.start(u.seats[1], u.markedCopy(1), 9)
 	u.await(promised, "it has opened blank", u.shard(1).empty)
+	return u
+}
+
+// Nobody else supplies anything.
+func TestRefilledReplicaTakesVersionsFromItsOwnSpare(t *testing.T) {
+	u := blankWithout[*frame.Versions](t)
 	u.await(promised, "it has freed the spare", func() bool { return u.shard(1).replica.Installed() != 0 && !u.hasSpares(u.seats[1]) })
 	u.intercept = nil
 	u.expectVersions(3, 1)
