@@ -10,7 +10,7 @@
 It follows the very branch that it would follow had it never restarted. Such a witness now [certifies and releases](../internal/witness/certify.go), but only once the third replica has been out of reach for `grace`.
 
 So nothing changes while honest servers reach each other within `grace`, which the promises about forks suppose. Beyond that, a witness that has joined does the same already. The witness may be on an old disk without knowing it.
-A fork can then undo unconfirmed writes with no proof, but it takes that disk, a rogue, and a third server that is away for a day. The model has always let such a witness certify (`signedBeforeRestart`), and at any time.
+So it keeps its verified log, by which such a fork is proven: at first it did not, which was [L57](bug-l57-fork-certified-while-waiting.md). The model has always let such a witness certify (`signedBeforeRestart`), and at any time.
 
 **Still open.** If both other replicas are down, or the one that is up has lost its disk, no holder can vouch for a checkpoint. Three ways were weighed, and none was built.
 
@@ -23,4 +23,4 @@ In a scripted union the log grows by about 5 kB a minute. A client sends such a 
 **Tests.** `TestLogOfAStoppedShardStaysFlat` and `TestWitnessThatWaitsSignsOnlyAfterGraceAndOnItsOwnDisk`. `TestLogOfALoneReplicaStaysFlat` is marked as expected to fail.
 The simulator's seed 1478 was blamed on this bug, but was [a mistake in its check](replaced-tests.md#the-check-of-truncation-counted-an-old-log).
 
-**Cost.** A stopped shard still keeps about two days' log. A witness that restarts waits for `grace` anew.
+**Cost.** A stopped shard still keeps about two days' log, and a witness that waits keeps all its verified log. A witness that restarts waits for `grace` anew.

@@ -2,11 +2,14 @@ package server
 
 import (
 	"testing"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/replica/replicatest"
 )
 
 // releasingUnion has two outside witnesses, so that a log is released although both other holders are away.
@@ -73,4 +76,86 @@ func TestWitnessThatWaitsSignsOnlyAfterGraceAndOnItsOwnDisk(t *testing.T) {
 			t.Fatalf("on its own disk: %t; has signed: %t\n%s", ownDisk, signed, u)
 		}
 	}
+}
+
+// followSideBranch has the rogue go on as its twin for many times grace, and close its segments so that they are released.
+func (u *union) followSideBranch(w *twin) {
+	u.startClient(9) // or its receipts would prove the fork
+	u.nodes[u.seats[0]], u.twins, u.intercept = w.Node, nil, nil
+	u.ignoreReminders(0)
+	u.diverge(w, 0, 300)
+	u.every(shortRetention, func() { u.shard(0).logEvent(replica.Checkpoint, 0) })
+	u.run(6 * u.charter.Limits().Grace)
+}
+
+// certifySideBranch demands a proof of a fork that undoes a write.
+// The rogue has a write acknowledged by seat 1, on a branch that seat 2 replays but is sent no entries of. Seat 2 then goes down for
+// many times grace, and seat 1 goes back to an old disk. The rogue has it certify a branch without the write, for seat 2 to skip to.
+func certifySideBranch(t *testing.T, meanwhile func(*union)) {
+	u := releasingUnion(t)
+	w := u.mirror()
+	u.confirm()
+	old := u.backup(1)
+	u.face(w)
+	u.lose(func(_, to charter.ID, f frame.Frame) bool { return to == u.seats[2] && carries(f, replica.Append) })
+	u.readOften(1)
+	u.put("paid", "yes")
+	away, forked := u.backup(2), u.head(0).Position
+	u.switchOff(2)
+	u.start(u.seats[1], old, 5)
+	if u.followSideBranch(w); u.shard(0).log.Checkpoints[0].Position < forked || !u.view(1).Waiting || u.exposed(0, 1) {
+		t.Fatalf("seat 1 must wait, and have let the rogue drop the log around its fork\n%s", u)
+	}
+	meanwhile(u)
+	u.start(u.seats[2], away, 6)
+	u.expectProof()
+	u.expectTruth()
+}
+
+func TestForkIsProvenAlthoughAWitnessCertifiedItWhileItWaited(t *testing.T) {
+	t.Parallel()
+	certifySideBranch(t, func(*union) {})
+}
+
+// restartOften has seat 0 open more streams than a verified log holds.
+func (u *union) restartOften() {
+	for i := range uint64(260) {
+		u.start(u.seats[0], u.node(0).Disk, 100+i)
+		u.run(2200 * time.Millisecond)
+	}
+}
+
+func TestLongForkThatWasCertifiedWhileAWitnessWaitedIsNotCrowdedOut(t *testing.T) {
+	replicatest.Long(t)
+	t.Parallel()
+	certifySideBranch(t, (*union).restartOften)
+}
+
+// No rogue. The witness that waits has no room left in its verified log when the third replica returns.
+func TestLongStoppedShardServesAgainAfterHundredsOfRestarts(t *testing.T) {
+	replicatest.Long(t)
+	t.Parallel()
+	u := releasingUnion(t)
+	disk := u.backup(2)
+	u.switchOff(2)
+	u.losePower(1, 2)
+	u.restartOften()
+	u.start(u.seats[2], disk, 2)
+	u.expectHealth()
+}
+
+// No disk is lost. The rogue has a write acknowledged by seat 2, which then goes down for many times grace. It goes on with seat 1 on another branch.
+func TestForkIsProvenHoweverLongAWitnessIsAway(t *testing.T) {
+	knownbug.Open(t, "L65", "until the rogue is exposed")
+	u := releasingUnion(t)
+	w := u.mirror()
+	u.confirm()
+	u.face(w)
+	u.cutOff(1)
+	u.put("paid", "yes")
+	away := u.backup(2)
+	u.switchOff(2)
+	u.followSideBranch(w)
+	u.start(u.seats[2], away, 6)
+	u.expectProof()
 }

@@ -84,14 +84,17 @@ func (w *Witness) inTouch() bool {
 func (a *audit) maySign() bool {
 	c, self := a.w.charter(), a.w.Signer.Member
 	independent := c.Member(self).Firm != c.Member(a.server).Firm && c.MayRelease(a.shard.id, self)
-	return independent && (!a.present() || !a.own().View().Waiting || a.signsWhileWaiting())
+	return independent && (!a.waitsToJoin() || a.signsWhileWaiting())
 }
+
+func (a *audit) waitsToJoin() bool { return a.present() && a.own().View().Waiting }
 
 // signsWhileWaiting reports whether a witness that cannot join, as the third replica has been away for grace, may sign all the same.
 // That replica can resume only at a checkpoint which this witness has certified, so the server must keep all its log since the last.
 //
 // The witness must have joined before it restarted, and have replayed every entry since. It is then on the branch that it
 // would be following had it never restarted. One that is new, or has skipped, may have been set down on any branch.
+// So may one that is on an old disk and does not know it, which is why it drops none of its verified log: see dropReleased.
 func (a *audit) signsWhileWaiting() bool {
 	if a.w.presence.now-a.certifier.thirdMetAt <= a.w.charter().Limits().Grace {
 		return false
@@ -169,8 +172,14 @@ func (a *audit) awaitsSkipped(c *agingCheckpoint) bool {
 }
 
 // dropReleased drops the verified log up to a release, once the other witness has no more need of it or has been away for grace.
+// A witness that has not joined keeps it all. On an old disk it may have certified a side branch, which the other will skip to,
+// and then nothing else could prove the fork.
 func (a *audit) dropReleased() {
 	c, now := &a.certifier, a.w.presence.now
+	if a.waitsToJoin() {
+		c.collectedBy = now + postponedReturn // it may confirm much as soon as it has joined
+		return
+	}
 	a.noteSpent()
 	r := a.verified.covering(c.spent.stream, c.spent.Position)
 	if r == nil || r == a.verified.runs[0] && r.first == c.spent.Position {

@@ -135,8 +135,12 @@ func (a *audit) hasMet(witness charter.ID) bool {
 	return seen && !a.w.Disputes.Shunned(witness) && a.w.World.Now()-seenAt < a.w.charter().Limits().Grace
 }
 
-// outlasted reports whether a run has been kept for a witness for long enough.
+// outlasted reports whether a run has been kept for a witness for long enough. It never has while this one waits
+// for that witness to let it join, short of a waiver: see dropReleased.
 func (a *audit) outlasted(r *run, witness charter.ID) bool {
+	if a.waitsToJoin() && !a.waived() && witness == a.third().server {
+		return false
+	}
 	return a.w.World.Now()-r.movedAt >= a.w.charter().Limits().Grace && !a.hasMet(witness)
 }
 
