@@ -17,3 +17,5 @@ The check's allowance for `farewell` is gone.
 
 **The cost.** A challenge for each segment of those streams, and some more to find their ends. They may take up half of the 256 runs of a verified log; the reads of any further streams are given up.
 So are those of a whole line that both began and was replaced while the witness was down.
+
+**Attacked.** Two firms could have a stale read confirmed by way of displaced streams: [W44](bug-w44-displaced-streams-vouch-for-each-other.md).

@@ -10,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -242,4 +243,53 @@ func TestWitnessOnAnOldRosterHasNoReceiptGivenUp(t *testing.T) {
 	if u.confirm(); told == 0 {
 		t.Fatal("the test needs a verdict under the old roster")
 	}
+}
+
+// Seats 0 and 1 collude. Each keeps its process running after a newer one has displaced it, and those two give a read that misses
+// a confirmed write. They show seat 2 the rest of both streams in turns, so that each message is in its sender's log by the time it is looked for.
+func TestTwoDisplacedStreamsCannotVouchForEachOther(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.confirm()
+	old := [...]*Node{u.node(0), u.node(1)}
+	for seat := range replica.Seat(2) {
+		u.ignoreReminders(seat)
+		u.start(u.seats[seat], u.backup(seat), 2)
+	}
+	u.put(theKey, newer)
+	u.confirm()
+
+	u.startClient(9)
+	var read *session.Result
+	u.session.Start(readOfTheKey, promised, func(r *session.Result, _ error) { read = r })
+	before := u.intercept
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		if to == u.seats[0] && isCall(f) {
+			old[0].Handle(transport.Peer{Member: from, Conn: 1}, f)
+		}
+		return isCall(f)
+	})
+	u.await(patience, "the old processes have answered", func() bool {
+		for i, n := range old {
+			for _, out := range u.drive(n) {
+				if to := out.To.Member; to == u.client {
+					u.deliver(u.seats[i], to, out.Frame)
+				} else if to == u.seats[1-i] && carries(out.Frame, [...]replica.Type{replica.Round, replica.RoundAck}[i]) {
+					n.byShard[0].logEvent(replica.Checkpoint, 0) // so that each message ends a segment
+					old[1-i].Handle(transport.Peer{Member: u.seats[i]}, u.received(u.seats[i], to, out.Frame))
+				}
+			}
+		}
+		return read != nil
+	})
+	if string(read.Value) != truth {
+		t.Fatalf("the test needs a stale read, and has %q", read.Value)
+	}
+	u.intercept = before
+	for _, n := range old {
+		u.answerFrom(n.byShard[0])
+	}
+	follower := old[1].byShard[0]
+	u.deliver(u.client, u.seats[2], &frame.Tip{Why: frame.ToCompare, Authenticator: follower.authenticate(follower.log.Last)})
+	u.expectGivenUp(read)
 }

@@ -211,11 +211,11 @@ func (u *union) displaceLeader() {
 	u.start(u.seats[0], storage.NewMemory(), 2)
 }
 
-// answerFrom has one of seat 0's processes answer every audit challenge for its stream.
+// answerFrom has one of a rogue's processes answer every audit challenge for its stream.
 func (u *union) answerFrom(old *shard) {
 	u.lose(func(from, to charter.ID, f frame.Frame) bool {
 		ch := challengeIn(f)
-		if ch == nil || to != u.seats[0] || ch.Audit == nil || ch.Audit.Target.Stream != old.stream() {
+		if ch == nil || to != old.n.signer.Member || ch.Audit == nil || ch.Audit.Target.Stream != old.stream() {
 			return false
 		}
 		u.answer(to, from, &frame.Evidence{Item: &evidence.Answer{Challenge: ch.ID(), Segment: u.segmentAt(old, ch.Audit.From)}})

@@ -15,7 +15,8 @@ import (
 // go on giving true ones. So receipts beyond its end are not given up until its server has been challenged for the rest.
 //
 // Two firms could use that to have a stale read confirmed: each keeps a displaced process running, and those two give
-// the read by correct runs. So the rest counts only if each message of the third replica's in it is in that one's verified log.
+// the read by correct runs. So the rest counts only if each message of the third replica's in it is in that one's verified log,
+// and not in a rest that was followed in the same way, or the two could vouch for each other a message at a time.
 // A replica that has let the newer stream join sends the old one none.
 //
 // A witness that was down may have missed several streams of a line that has since been replaced. It follows that line through their openings.
@@ -131,11 +132,20 @@ func (a *audit) thirdHasSentThrough(p *evidence.Replay, after uint64) uint64 {
 			continue
 		}
 		sent := &chain.Authenticator{Stream: chain.StreamOf(in.From, a.shard.id, in.Stream), Position: in.Position, Prev: in.Prev, Digest: wire.Sum(in.Message.Append(nil))}
-		if sender := a.w.find(in.From, a.shard.id); sender == nil || !sender.passesThrough(sent) {
+		if sender := a.w.find(in.From, a.shard.id); sender == nil || !sender.passesThrough(sent) || sender.mayBeDisplaced(sent) {
 			return after + uint64(i)
 		}
 	}
 	return p.Segment.End.Position
+}
+
+// mayBeDisplaced reports whether a verified signature may be from a process that a newer one had displaced. It is not if
+// the server's present line leads through it, or if this witness had verified it before it followed any other stream.
+func (a *audit) mayBeDisplaced(signed *chain.Authenticator) bool {
+	r := a.verified.covering(signed.Stream, signed.Position)
+	later := a.verified.runs[slices.Index(a.verified.runs, r)+1:]
+	breaksLine := func(next *run) bool { return next.origin == beginning || next.origin == unseen }
+	return signed.Position > r.tipUntil && slices.ContainsFunc(later, breaksLine)
 }
 
 // followDisplaced adds stretches of a segment to the run that they continue. The replies in them can then be confirmed like any others.

@@ -65,6 +65,7 @@ type run struct {
 	// unsigned is the replay beyond last when the stream ended. A client may yet bring a signature for it.
 	unsigned []evidence.Link
 	rest     pursuit // of what follows last, once it is displaced
+	tipUntil uint64  // its last position when it ceased to be the tip, or 0
 }
 
 // An origin says what a witness knows of the log just before a run.
@@ -147,6 +148,9 @@ func (c *verifiedLog) insert(i int, t *evidence.Trail, from origin) *run {
 	c.w.nextRun++
 	if i > 0 {
 		r.gap = gap{after: c.runs[i-1].last.Position, began: c.runs[i-1].currentAt, ended: r.movedAt}
+	}
+	if i > 0 && i == len(c.runs) {
+		c.tip().tipUntil = c.tip().last.Position
 	}
 	c.store(r, t)
 	if c.runs = slices.Insert(c.runs, i, r); r == c.tip() {
