@@ -1,6 +1,6 @@
 # H34b: slow replicas kept no leader
 
-> **Current.** The waits of an election follow the measured round trip to the quicker peer.
+> **Current.** The waits of an election follow the measured round trip. [H85](bug-h85-late-answer-lengthens-waits.md) and [H86](bug-h86-quick-rogue-beside-slow-replicas.md) have since changed which peer's counts.
 
 **How it showed.** With no rogue, in an attack on [H34](bug-h34-elections-spoilt-in-turn.md) under overload. Every message between replicas took 0.7 s. A leader that was in office went on serving.
 But once it had stepped down, term followed term for minutes, and calls were not answered.
@@ -21,7 +21,7 @@ Waits that double with each failure were not chosen, since a rogue can cause fai
 
 Those are five scripted unions each, and four before the fix.
 
-**Limits.** A round trip counts for at most 3 s. Once a call's four messages take longer than `patience`, followers depose the leader for being slow. And a rogue that answers quickly keeps the waits of two slow replicas as short as they were.
+**Limits.** A round trip counts for at most 3 s. Once a call's four messages take longer than `patience`, followers depose the leader for being slow.
 
 **Tests.** `TestSlowReplicasElectALeader`, `TestTwoSlowReplicasElectALeaderThatLasts`, `TestSlowLeaderOutlastsItsRoundTrips`, `TestRogueThatAnswersLateLengthensNoWait`.
 

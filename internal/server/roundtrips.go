@@ -10,8 +10,8 @@ import (
 // An election takes several round trips, and a leader needs one to learn that it is still followed. Among slow replicas
 // fixed waits would end each attempt just before its answer came. So those waits follow the time that answers really take.
 //
-// They go by the quicker peer, as one answer makes a majority. A rogue that answers late can thus lengthen no wait while
-// the honest peer is heard. Nor do they grow with failures, which a rogue could cause.
+// A rogue can answer as quickly or as late as it likes, and a replica cannot tell which of its peers is the rogue. So elections
+// go first by the quicker peer, and if the shard stays without a leader, by each in turn. One of those turns suits the honest one.
 
 // maxTimed is how many unanswered questions to one peer are remembered. It is enough for heartbeats throughout maxRoundTrip.
 const maxTimed = 32
@@ -20,6 +20,7 @@ const maxTimed = 32
 type stopwatch struct {
 	asked []question    // oldest first
 	last  time.Duration // or 0 if none has been timed
+	at    time.Duration // when that was
 }
 
 type question struct {
@@ -35,18 +36,56 @@ func (w *stopwatch) sent(m *replica.Message, position uint64, now time.Duration)
 
 func (w *stopwatch) heard(m *replica.Message, now time.Duration) {
 	if i := slices.IndexFunc(w.asked, func(q question) bool { return q.position == m.Answers }); i >= 0 {
-		w.last, w.asked = min(max(1, now-w.asked[i].at), maxRoundTrip), w.asked[i+1:]
+		w.last, w.at, w.asked = min(max(1, now-w.asked[i].at), maxRoundTrip), now, w.asked[i+1:]
 	}
 }
 
-// roundTrip returns how long the quicker of the peers that this replica heeds last took to answer, or 0.
-func (s *shard) roundTrip(now time.Duration) (quickest time.Duration) {
+// lately returns the last time that was taken, or 0 if that is old.
+func (w *stopwatch) lately(now time.Duration) time.Duration {
+	if now-w.at > timedFor {
+		return 0
+	}
+	return w.last
+}
+
+// quicker returns how long the quicker of the peers that this replica heeds last took to answer, or 0.
+// One that has not been timed lately counts as quick. A replica that waits asks nothing, so a rogue could keep it waiting on an old measure.
+func (s *shard) quicker(now time.Duration) time.Duration {
+	var took []time.Duration
 	for i := range s.peers {
-		peer := &s.peers[i]
-		counts := peer.stopwatch.last != 0 && peer.server.usable() && !s.ignores(peer, now)
-		if counts && (quickest == 0 || peer.stopwatch.last < quickest) {
-			quickest = peer.stopwatch.last
+		if peer := &s.peers[i]; peer.server.usable() && !s.ignores(peer, now) {
+			took = append(took, peer.stopwatch.lately(now))
 		}
 	}
-	return quickest
+	if len(took) == 0 {
+		return 0
+	}
+	return slices.Min(took)
+}
+
+// slower is the same for the slower peer. One that is ignored counts, since a slow one is soon blamed for the terms that fail.
+func (s *shard) slower() (took time.Duration) {
+	for i := range s.peers {
+		if peer := &s.peers[i]; peer.server.usable() {
+			took = max(took, peer.stopwatch.last)
+		}
+	}
+	return took
+}
+
+// roundTrip returns the round trip that an election allows for.
+func (s *shard) roundTrip(now time.Duration) time.Duration {
+	if s.stalledFor(now)%(quickTurn+slowTurn) >= quickTurn {
+		return s.slower()
+	}
+	return s.quicker(now)
+}
+
+// tickGap returns the time between a leader's ticks. Ten with no answer end its term, so it waits for the slower peer.
+// But ten also end a transfer, during which writes are refused.
+func (s *shard) tickGap(v *replica.View, now time.Duration) time.Duration {
+	if v.Transferring {
+		return max(heartbeatGap, s.quicker(now)/4)
+	}
+	return max(heartbeatGap, s.slower()/4)
 }

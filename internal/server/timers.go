@@ -101,8 +101,13 @@ const (
 	desperate       = 5 * time.Second // without a leader; then even a suspect will do
 )
 
-// maxRoundTrip is the slowest answer that the waits of an election allow for: roundtrips.go.
-const maxRoundTrip = 3 * time.Second
+// Waits that follow the round trip: roundtrips.go.
+const (
+	maxRoundTrip = 3 * time.Second  // the slowest answer that they allow for
+	timedFor     = 4 * maxRoundTrip // how long a measure counts
+	// While a shard has no leader, its elections go by the quicker peer and by the slower in turns.
+	quickTurn, slowTurn = 15 * time.Second, 25 * time.Second
+)
 
 // Stopping: leave.go.
 const (

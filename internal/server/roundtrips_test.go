@@ -1,0 +1,103 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// Each honest replica has once had a late answer from the rogue. That now wins a term every few seconds, and never leads.
+func TestRogueThatHasAnsweredLateKeepsNoQuickReplicasWaiting(t *testing.T) {
+	t.Parallel()
+	for name, honest := range map[string]time.Duration{"that have never timed each other": 0, "that were slow long ago": maxRoundTrip} {
+		t.Run(name, func(t *testing.T) {
+			u := newUnion(t, longRetention)
+			rogue := u.rogue(0).byShard[0]
+			u.run(timedFor)
+			for _, seat := range replica.Seat(0).Others() {
+				u.shard(seat).peerAt(0).stopwatch = stopwatch{last: maxRoundTrip, at: u.now}
+				u.shard(seat).peerAt(seat.Third(0)).stopwatch = stopwatch{last: honest}
+			}
+			u.lose(func(_, to charter.ID, f frame.Frame) bool {
+				return to == u.seats[0] && (isCall(f) || carries(f, replica.VoteAck))
+			})
+			standAgain(rogue)
+			u.every(moment, func() { rogue.campaignAt = u.now + promised })
+			u.every(4*time.Second, func() { rogue.logEvent(replica.Campaign, 0) })
+			if !u.servesWithin(3*time.Second, readTheKey) {
+				t.Fatalf("two quick replicas have elected no leader within three seconds\n%s", u)
+			}
+			u.expectTruth()
+		})
+	}
+}
+
+// slowPairServes has the leader step down, and reports whether a read is answered within a minute. Messages
+// between seats 0 and 1 are slow. The rogue gives every pre-vote at once, and does nothing else.
+func slowPairServes(t *testing.T, eachWay time.Duration, seed uint64) bool {
+	u := bootUnion(t, longRetention, [...]uint64{seed, seed, seed})
+	u.put(theKey, truth)
+	u.readOften(5)
+	rogue := u.rogue(2).signer.Member
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		asks := to == rogue && (isCall(f) || carries(f, replica.Append) || carries(f, replica.Round) || carries(f, replica.Vote))
+		return asks || from == rogue && (carries(f, replica.PreVote) || carries(f, replica.Vote))
+	})
+	u.delay(eachWay, func(from, to charter.ID, f frame.Frame) bool {
+		return from != rogue && to != rogue && (is[*frame.Parcel](f) || isCall(f))
+	})
+	stepDown(u.shard(0))
+	served := u.servesWithin(promised, readTheKey)
+	if served {
+		u.expectTruth()
+	}
+	return served
+}
+
+// It is not always so, as the next test shows.
+func TestSlowReplicasMostlyElectALeaderBesideAQuickRogue(t *testing.T) {
+	t.Parallel()
+	served := 0
+	for seed := range uint64(5) {
+		if slowPairServes(t, time.Second, 1+seed) {
+			served++
+		}
+	}
+	if served < 3 {
+		t.Fatalf("two slow replicas have served within a minute in %d unions of 5", served)
+	}
+}
+
+// Some spoil each other's terms so often that they pair off, and their turns are shorter than one of their elections.
+func TestSlowReplicasAlwaysElectALeaderBesideAQuickRogue(t *testing.T) {
+	knownbug.Open(t, "H86", "have elected no leader that serves")
+	for seed := range uint64(50) {
+		if !slowPairServes(t, 70*moment, 1+seed) {
+			t.Fatalf("with seed %d, two slow replicas have elected no leader that serves", 1+seed)
+		}
+	}
+}
+
+// The rogue was quick when it was last timed, and now answers nothing. The other follower's answers take two seconds.
+func TestLeaderWaitsForASlowFollowerBesideAQuickRogue(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	s, rogue := u.shard(0), u.rogue(2).signer.Member
+	u.delay(time.Second, func(from, to charter.ID, f frame.Frame) bool {
+		return from != rogue && to != rogue && is[*frame.Parcel](f)
+	})
+	s.logEvent(replica.Tick, 0)
+	u.run(maxRoundTrip)
+	u.lose(func(_, to charter.ID, f frame.Frame) bool { return to == rogue && is[*frame.Parcel](f) })
+	term := u.view(0).Term
+	for range 3 {
+		u.run(time.Second)
+		if u.expectTruth(); u.view(0).Term != term || u.view(0).Lead != 0 {
+			t.Fatalf("the leader of term %d has not lasted\n%s", term, u)
+		}
+	}
+}
