@@ -193,6 +193,8 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l55-versions-behind-a-withheld-stretch.md](bug-l55-versions-behind-a-withheld-stretch.md): open; holders take versions only from the newest back.
 - [bug-l37-history-freed-with-the-old-copy.md](bug-l37-history-freed-with-the-old-copy.md): an old copy was freed before its history had been fetched again.
 - [bug-l38-recheck-beside-an-old-log.md](bug-l38-recheck-beside-an-old-log.md): a replica confirmed a reply that its old log lacked.
+- [bug-l57-fork-certified-while-waiting.md](bug-l57-fork-certified-while-waiting.md): a witness that waited to join dropped the proof of a fork that it had certified.
+- [bug-l65-witness-away-beyond-grace.md](bug-l65-witness-away-beyond-grace.md): open; a fork goes unproven if a witness is away for days.
 
 **Wrong answers (W)**
 
@@ -217,6 +219,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-w24-a-colleagues-bookmark.md](bug-w24-a-colleagues-bookmark.md): an import believed any client of its own firm.
 - [bug-w32-a-bookmark-for-a-narrower-importer.md](bug-w32-a-bookmark-for-a-narrower-importer.md): it still did if the importer had as few rights as the forger.
 - [bug-w39-undone-write-not-listed.md](bug-w39-undone-write-not-listed.md): a write that a fork had undone could be missing from `/v1/discarded`, or be listed at the revision of its retry.
+- [bug-w44-displaced-streams-vouch-for-each-other.md](bug-w44-displaced-streams-vouch-for-each-other.md): two firms had a stale read confirmed by way of their displaced processes.
 - [bug-w47-zero-time-in-a-manifest.md](bug-w47-zero-time-in-a-manifest.md): a manifest with no time hid the older copies of other shards.
 - [bug-w48-first-bookmark-undone.md](bug-w48-first-bookmark-undone.md): an import's first bookmark was not confirmed.
 - [bug-w49-import-repeated-by-a-colleague.md](bug-w49-import-repeated-by-a-colleague.md): a true bookmark was not believed, and a deleted key came back.
@@ -336,6 +339,8 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h60-loss-that-a-rogue-denies.md](bug-h60-loss-that-a-rogue-denies.md): a sound replica says that both its peers have lost data.
 - [bug-h61-checkpoint-ends-a-candidacy.md](bug-h61-checkpoint-ends-a-candidacy.md): a candidate forgets at a checkpoint that it stands, and any client can bring one on.
 - [bug-h34b-slow-replicas-keep-no-leader.md](bug-h34b-slow-replicas-keep-no-leader.md): with round trips of 1.4 s, term followed term. The waits of an election now follow the round trip.
+- [bug-h85-late-answer-lengthens-waits.md](bug-h85-late-answer-lengthens-waits.md): a rogue's late answer was the only measure of a round trip.
+- [bug-h86-quick-rogue-beside-slow-replicas.md](bug-h86-quick-rogue-beside-slow-replicas.md): partly open; a quick rogue keeps the waits of two slow replicas short.
 - [bug-h64-feigned-doubt.md](bug-h64-feigned-doubt.md): followers ask the arbiter themselves about a leader's doubt.
 - [bug-h65-receipts-wait-for-lost-versions.md](bug-h65-receipts-wait-for-lost-versions.md): a witness waited for a gap in its history that nobody could fill.
 - [bug-h66-silent-arbiter-after-a-lost-disk.md](bug-h66-silent-arbiter-after-a-lost-disk.md): open; the price of L27's fix.

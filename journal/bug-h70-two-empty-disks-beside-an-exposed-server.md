@@ -13,3 +13,5 @@ So the advice is that for [three empty logs](../docs/operations.md#three-logs-ar
 **Tests.** `TestStatusNamesALossBesideAnExposedServer`, `TestTwoEmptyLogsBesideAnExposedServerMakeAShardEmpty`.
 
 **Cost.** None. Nobody votes or erases anything sooner.
+
+**Reviewed, with no new test.** The new rule feeds only the reason in a status. One firm cannot have a shard called `empty`, as two holders must say so.

@@ -16,3 +16,5 @@ A server that really gets no processor for `patience` is still suspected, and mu
 `TestSuspicionOfSlowDisksEndsUnderLoad` and, on real processes, `TestLongSuspicionAmongHonestServersEndsUnderLoad` demand that such suspicion ends. That held before the fix too.
 
 **The cost.** Suspicion comes later by the challenger's own time to sync, and to check one answer.
+
+**Reviewed, with no new test.** A rogue cannot renew either wait. The first ends with the batch in which the challenge first left. The second ends with its first false answer, and a true one settles the challenge.

@@ -381,7 +381,7 @@ At 8738175 seed 5446 reported that a leaver erased a confirmed delete. It had no
 was number 36 of its session, and both holders had it. The leaver's was number 52, and was never confirmed. The oracle matched an entry to an operation by index, client, key and value, and deletes have no value.
 
 It now also compares the session and the number, from the receipt (`TestConfirmedDeleteIsToldFromOneOnAnotherBranch`). The write that a receipt is for always has both, so every confirmed write is guarded as before.
-Nobody else has checked this yet.
+A second reader finds it as strict: a reply repeats the whole body of the write that it answers, and an answered write whose reply does not parse is a breach.
 
 ## After restores had attestations
 
@@ -415,6 +415,7 @@ A client no longer goes on when nothing can be shown ([W2](bug-w2-a-shard-that-w
 The simulator demands that an honest server drops the segments that it has closed. In seed 1478 at 3418b362 a holder came back on an old disk, opened blank, and was kept from joining by a rogue.
 It dropped its new segments as they were released. But it [must keep its old log](../internal/server/oldlog.go) until it is refilled, and the check took the start of that for the start of what it retains.
 The check now passes over the segments before a blank opening, if the server has lost a disk, holds the seat, has not caught up, and has dropped the segment of that opening. Of all later segments it demands the same as before.
+A second reader finds it as strict. Only a pinned old log can leave the hole that it looks for, and a replica that has caught up is given no such excuse.
 
 `TestLogOfAStoppedShardStaysFlat` has the same demand, and now also brings the absent server back and reads the data.
 
@@ -442,7 +443,8 @@ The simulator's oracle went by two things that a server had only in memory when 
 | 14084 at 8f940eb | A rogue as proven guilty, so that the shard had to serve without its join grant | The only proof went with the crash |
 
 A commit now counts while its process runs, and for good once it is synced. A server's proof counts once it is synced, which is stricter where a proof excuses an anomaly
-([lasting.go](../internal/lab/sim/lasting.go), `TestCommitCountsWhileItsProcessRunsOrOnceItIsOnDisk`). Nobody else has checked this yet.
+([lasting.go](../internal/lab/sim/lasting.go), `TestCommitCountsWhileItsProcessRunsOrOnceItIsOnDisk`).
+A second reader finds it as strict for all that anyone was told. A commit that outlives a kill unsynced does not count while its server is down, but counts again before that server's first step.
 
 ## When approvers began to ask the stayers
 

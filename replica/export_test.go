@@ -71,3 +71,20 @@ func RecodeSessions(table []byte) ([]byte, error) {
 	t, err := parseTable(table)
 	return t.encode(), err
 }
+
+// InventRoles returns a checkpoint with every leader, candidacy and transfer that can be written, in its own term and in the lowest two.
+func InventRoles(entry []byte) (invented [][]byte) {
+	k, _ := parseCheckpoint(entry)
+	for _, k.term = range []uint64{k.term, 0, 1} {
+		for k.lead = range NoSeat + 1 {
+			for k.candidacy = range askingForVotes + 1 {
+				for k.transfer.to = range uint64(NoSeat) + 1 {
+					for _, k.transfer.ticks = range []uint64{0, electionTicks - 1} {
+						invented = append(invented, k.append(nil))
+					}
+				}
+			}
+		}
+	}
+	return invented
+}
