@@ -1,6 +1,6 @@
 # H86: a quick rogue keeps two slow replicas from electing a leader
 
-> **Current.** Fixed in most runs. Open where the two have begun to pair off.
+> **Current.** Open. Most such shards now answer within a minute.
 
 **How it showed.** In an attack on [H34b](bug-h34b-slow-replicas-keep-no-leader.md). Messages between two honest replicas took 0.7 or 1 s. A rogue answered requests for pre-votes at once, or had done so before, and did nothing else.
 In 17 of 32 scripted unions no read was answered for a minute.
@@ -11,6 +11,7 @@ In 17 of 32 scripted unions no read was answered for a minute.
 A leader always waits for the slower, except while it hands over. That left 4 of 80 such unions without a read for a minute; the others mostly took 10 to 30 s.
 
 **Still open.** In the first 15 s the two can spoil so many terms that they [pair off](../internal/server/pairing.go). Those turns are fixed, since a rogue must not be able to move them, and can be shorter than a slow election.
+Nor need a leader last: in one union the next read went unanswered for 30 s.
 
 **Tests.** `TestSlowReplicasMostlyElectALeaderBesideAQuickRogue` and `TestLeaderWaitsForASlowFollowerBesideAQuickRogue`. `TestSlowReplicasAlwaysElectALeaderBesideAQuickRogue` is marked as expected to fail.
 

@@ -51,11 +51,15 @@ func slowPairServes(t *testing.T, eachWay time.Duration, seed uint64) bool {
 		return from != rogue && to != rogue && (is[*frame.Parcel](f) || isCall(f))
 	})
 	stepDown(u.shard(0))
-	served := u.servesWithin(promised, readTheKey)
-	if served {
-		u.expectTruth()
+	for began := u.now; u.now-began < promised; {
+		if read, err := u.try(readOfTheKey); err == nil {
+			if string(read.Value) != truth {
+				t.Fatalf("the client reads %q", read.Value)
+			}
+			return u.now-began <= promised
+		}
 	}
-	return served
+	return false
 }
 
 // It is not always so, as the next test shows.
