@@ -8,12 +8,14 @@ import (
 )
 
 // A Former is a server that an amendment has put out of office in a shard, and that may know what the present holders and arbiter do not.
-// It is an arbiter, which may have approved a move. Or it is the successor in a move that a waiver has missed, and may have confirmed writes.
+// It is an arbiter, which may have approved a move, or a holder from before a waiver, which may have signed one.
+// Or it held a seat after a move that a waiver has missed, and may have confirmed writes.
 type Former struct {
 	ID        ID
 	Until     int    // the version of that amendment
 	Roster    Roster // the last that is known from before it
-	Successor bool
+	Successor bool   // it has held a seat after a missed move, and the waiver gives it none
+	Holder    bool   // it is one of that roster's three, of whom any two would know of a move
 	// Waived says that a waiver has ended that roster, and Reseated that it or a later one has left out one of its holders.
 	Waived, Reseated bool
 }
@@ -29,13 +31,14 @@ func (c *Charter) Formers(s Shard, after int) (formers []Former) {
 		if waivedNow || c.At(v).Member(f.ID).Standing != Active {
 			formers = append(formers, f)
 		}
-		if meant := c.At(v).replaced[s]; waivedNow && meant < last.Number {
-			known, _ := c.Numbered(s, meant)
-			for _, f.ID = range without(last.Seats, known.Seats) {
-				if f.Successor = true; !slices.Contains(waivers[0].Seats[:], f.ID) {
-					formers = append(formers, f)
-				}
-			}
+		if !waivedNow {
+			continue
+		}
+		missed := c.At(v).replaced[s] < last.Number
+		for _, f.ID = range last.Seats {
+			f.Successor = missed && !slices.Contains(waivers[0].Seats[:], f.ID)
+			f.Holder = !f.Successor
+			formers = append(formers, f)
 		}
 	}
 	return formers

@@ -178,7 +178,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l40-doubt-ends-too-soon.md](bug-l40-doubt-ends-too-soon.md): writes that waited for a forgotten move were confirmed once it was learnt.
 - [bug-l41-new-arbiter-ends-a-doubt.md](bug-l41-new-arbiter-ends-a-doubt.md): a doubt waits until the former arbiter has handed over.
 - [bug-l42-waiver-ends-a-doubt.md](bug-l42-waiver-ends-a-doubt.md): no waiver ends a doubt.
-- [bug-l46-waiver-leaves-out-the-signer.md](bug-l46-waiver-leaves-out-the-signer.md): a waiver that leaves out a holder begins one. Open for a rogue arbiter.
+- [bug-l46-waiver-leaves-out-the-signer.md](bug-l46-waiver-leaves-out-the-signer.md): a waiver that leaves out a holder begins one, which the arbiter and two old holders must end.
 - [bug-l47-former-arbiter-forgets.md](bug-l47-former-arbiter-forgets.md): an arbiter in doubt passes no move on.
 - [bug-l48-machine-goes-back-with-its-memory.md](bug-l48-machine-goes-back-with-its-memory.md): open; a snapshot of memory has the stamp too.
 - [bug-l49-missed-successor-gives-way.md](bug-l49-missed-successor-gives-way.md): a successor that a waiver has missed keeps its log when it is seated again.
@@ -353,6 +353,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h91-floor-on-a-tail-that-is-cut.md](bug-h91-floor-on-a-tail-that-is-cut.md): under a waiver, a replica cuts its tail before it names a floor.
 - [bug-h92-doubts-that-wait-in-a-circle.md](bug-h92-doubts-that-wait-in-a-circle.md): after a power cut, a marked move and a former arbiter wait for each other.
 - [bug-h93-arbiter-waits-for-a-later-holder.md](bug-h93-arbiter-waits-for-a-later-holder.md): open; a successor that never answers the arbiter keeps its seat for `grace`.
+- [bug-h95-waiver-waits-for-a-dead-holder.md](bug-h95-waiver-waits-for-a-dead-holder.md): open; the price of waiting for those old holders.
 - [bug-h34-elections-spoilt-in-turn.md](bug-h34-elections-spoilt-in-turn.md): when terms keep ending, each replica heeds one peer at a time.
 - [bug-h36-last-commit-of-a-run-dropped.md](bug-h36-last-commit-of-a-run-dropped.md): a witness gave up reads that it had replayed and committed, when their server lost its disk.
 - [bug-h37-dropped-before-it-was-confirmed.md](bug-h37-dropped-before-it-was-confirmed.md): a witness dropped its verified log at `retention`, though its confirmation still waited for a peer.

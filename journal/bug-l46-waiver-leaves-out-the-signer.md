@@ -1,6 +1,6 @@
 # L46: a waiver left out the only holder that knew of a move
 
-> **Current.** Fixed while the arbiter is honest. Open if it is the rogue, and the waiver keeps no stayer that has its disk.
+> **Current.** Fixed in two steps. The second has the price [H95](bug-h95-waiver-waits-for-a-dead-holder.md).
 
 **How it showed.** In writing down [the argument](doubts.md). It is [L27](bug-l27-a-forgotten-move.md)'s fork with no lost disk. On the far side B and the arbiter both seem dead, so the firms give B's seat to another server by a waiver, as `status` advised.
 That side then confirmed writes on a branch that lacks confirmed ones.
@@ -13,14 +13,24 @@ That side then confirmed writes on a branch that lacks confirmed ones.
 
 **Test.** `TestWaiverThatLeavesOutTheSignerOfAMoveHidesNoConfirmedWrite`.
 
-## What is left
+## If the arbiter is the rogue
 
-The arbiter is the rogue. Two honest stayers move C's seat while it is cut off, and writes are confirmed. The firms, who reach only C, replace both stayers by a waiver, or replace one while the other has lost its disk.
-The arbiter hands over, and denies the move. The shard then confirms writes on C's log.
+**How it showed.** Two honest stayers move C's seat while it is cut off, and writes are confirmed. The firms, who reach only C, replace both stayers by a waiver, or replace one while the other has lost its disk.
+The arbiter hands over, and denies the move. The shard then confirmed writes on C's log.
 
-To C and the firms this looks just like two dead holders beside an honest arbiter, which is what a waiver is for. A fix is left to try: such a waiver would also wait for a holder that it leaves out.
-But those are mostly dead, so after nearly every loss of two replicas the shard would confirm nothing for `grace`.
+**Cause.** The first fix took one firm's word that nothing had moved.
 
-**Meanwhile.** Before the firms replace two holders, or one beside a lost disk, have those holders' firms say that they are dead, and not just out of reach.
+**Fix.** The three holders from before a waiver are formers too. If it leaves one out, the shard confirms nothing and moves no seat until two of them have handed over. Any two include a stayer of any move, and all are honest if the arbiter is not.
 
-`TestWaiverThatLeavesOutBothStayersHidesNoConfirmedWrite` is expected to fail.
+- A holder hands over at once if it cannot have forgotten a move: since its last start without a stamp it has heard both its peers, before the waiver, or `grace` has passed. Otherwise it first hears the other two. Only one of the three has lost a disk.
+- A proof against one of the three ends the wait, since the arbiter is then honest. A proof against the arbiter does not.
+- A waiver that keeps all three causes no such wait. They must meet before any of them joins.
+- Once the missed move is known, every holder that the waiver has left out waits as a successor does, until the shard has its writes. The successor itself may be the rogue.
+
+So to replace one dead holder beside two sound ones costs nothing new.
+
+**Tests.** `TestWaiverThatLeavesOutBothStayersHidesNoConfirmedWrite`, `TestWaiverBesideALostDiskHidesNoConfirmedWrite`. `TestWaiverWaitsForADeadHolderOnlyIfNoOtherTwoCanVouch` holds the wait to its bounds.
+
+**Cost.** [H95](bug-h95-waiver-waits-for-a-dead-holder.md). After a missed move, a dead stayer is awaited as well as the successor. One more row for each shard, and no new frame.
+
+**Limit.** If both stayers have lost their disks and the rogue is both arbiter and successor, no honest server has the writes, or knows of the move.

@@ -16,11 +16,12 @@ The far side must confirm nothing, and make no rival move. B prevents both, sinc
 | Who doubts | Whose word it needs |
 |---|---|
 | A holder, of its disk | The arbiter's, and that of every *former*, even one that is in doubt itself |
-| The holders, of a waiver | Every former from before the waiver must hand over |
+| The holders, of a waiver | Every former from before the waiver must hand over. Of its three holders any two will do |
+| A former holder, to hand over | That of the other two, unless it has had both its peers' since its disk was last in doubt, and before the waiver |
 | An arbiter, to approve or pass on | The leaver's |
 | A former arbiter, to hand over | That of each holder of its roster, unless that one is exposed |
 
-A [former](../charter/formers.go) is an arbiter that an amendment or a waiver has put out of office within `grace`, or the successor in a move that a waiver has missed.
+A [former](../charter/formers.go) is an arbiter that an amendment or a waiver has put out of office within `grace`, or a holder from before a waiver. If that waiver has missed a move, each holder that it leaves out counts as a *successor*.
 It *hands over* by answering once it knows that amendment. A successor first waits until two holders have all that its copy has, and [gives way to none](bug-l49-missed-successor-gives-way.md) meanwhile. Holders ask for that at once, and keep it on disk, so the former can then be switched off.
 A holder with an empty disk takes it from both its peers together. A restore leaves no formers, since it may lose any write.
 
@@ -29,7 +30,7 @@ A holder with an empty disk takes it from both its peers together. A restore lea
 Suppose one rogue firm, one disk lost or rolled back, any partition shorter than `grace`, and any amendments but a restore. Take a move M from a roster, after which a write is confirmed.
 
 - If the leaver or an arbiter is the rogue, both stayers are honest, there is no fork, and the one that has kept its disk stops the old roster. So a proof against an arbiter ends a doubt.
-  **This fails if the arbiter is the rogue and a waiver leaves that stayer out,** which is [what is left of L46](bug-l46-waiver-leaves-out-the-signer.md#what-is-left).
+  A waiver may leave that stayer out. So [two of the old holders must then hand over](bug-l46-waiver-leaves-out-the-signer.md#if-the-arbiter-is-the-rogue), which no proof against an arbiter spares.
 - If the leaver approved M, it knows of M, and confirms nothing under the old roster. Should it forget, it joins only by B's grant. Under a waiver it knows that the waiver has missed M, and waits for D.
 - Otherwise B and some arbiter X have signed M, both are honest, and X stored M first. **If B forgets,** its stamp is gone or newer than its disk, so it doubts. X remembers, and is the arbiter or a former.
   X answers only once B knows M. B's log is then outside the roster, or a waiver has missed M and B waits for D.
@@ -49,6 +50,7 @@ Serving never waits. Confirmations and moves wait for up to `grace` if a reboot,
 
 - A holder reboots while the arbiter is down, or within `grace` of the eviction of an arbiter that never handed over.
 - The arbiter reboots while a holder is gone. A waiver then refills the seat, but the shard confirms nothing. So it is if the arbiter is down as well as that holder.
+- A waiver replaces two dead holders, or one beside a reboot or a lost disk ([H95](bug-h95-waiver-waits-for-a-dead-holder.md)).
 
 **No amendment ends the wait.** `status` names the server, and the remedy is to start it. It may be evicted, and it may be on an empty disk, unless the other disk was truly lost too.
 

@@ -56,7 +56,7 @@ func troubles(list []gateway.Trouble) string {
 		gateway.Down:       "down, without",
 		gateway.Leaderless: "no leader, says",
 		gateway.Waiting:    "waiting for a join grant from",
-		gateway.Arbiter:    "waiting for the present or former arbiter",
+		gateway.Arbiter:    "waiting for the arbiter or former holder",
 		gateway.Short:      "short of the replica on",
 		gateway.Moving:     "moving to",
 	}
@@ -81,8 +81,9 @@ func arbiterRemedy(list []gateway.Trouble) string {
 		return ""
 	}
 	return `
-A shard that waits for an arbiter serves, but confirms nothing and moves no seat.
-Start that server, even if it is evicted, and any holder of the shard that is down. Or else wait
+A shard that waits for an arbiter or a former holder serves, but confirms nothing and moves no seat.
+Start that server, even if it is evicted, and any holder of the shard that is down. If a former
+holder's disk is lost for good, and only then, start it with its key on an empty one. Or else wait
 for grace: waive-grant can refill a seat, but does not end this wait. See "Seats move" in docs/operations.md.
 `
 }

@@ -471,7 +471,7 @@ components:
             down: {type: integer, description: Two or three seats are missing.}
             leaderless: {type: integer, description: "It has had no leader for half a minute, whatever the cause."}
             waiting: {type: integer, description: "A replica has restarted, and lacks a join grant."}
-            arbiter: {type: integer, description: "It confirms nothing until its arbiter, or one that was lately replaced, has answered."}
+            arbiter: {type: integer, description: "It confirms nothing until its arbiter, or an arbiter or holder that was lately replaced, has answered."}
             short: {type: integer, description: One seat is missing.}
             moving: {type: integer, description: A server has been invited to take a seat.}
         troubles: {type: array, items: {$ref: "#/components/schemas/Trouble"}}

@@ -22,7 +22,7 @@ const (
 	Down       Condition = "down"       // two or three seats are missing
 	Leaderless Condition = "leaderless" // it has had no leader for half a minute, whatever the cause
 	Waiting    Condition = "waiting"    // a replica has restarted, and lacks a join grant
-	Arbiter    Condition = "arbiter"    // it confirms nothing until its arbiter, or one that was lately replaced, has answered
+	Arbiter    Condition = "arbiter"    // it confirms nothing until its arbiter, or an arbiter or holder that was lately replaced, has answered
 	Short      Condition = "short"      // one seat is missing
 	Moving     Condition = "moving"     // a server has been invited to take a seat
 )

@@ -114,8 +114,11 @@ func (s *shard) reviewDoubts() {
 	}
 	if s.seated && !s.forgotNothing(s.lastBeforeWaiver()) && s.heardPeers() {
 		n.noteAnswer(check{n.signer.Member, s.id}, s.lastBeforeWaiver().Number)
+		n.noteHeardPeers(s.id, s.roster)
 	}
-	d.waived = slices.ContainsFunc(d.formers, func(f charter.Former) bool { return f.Reseated || f.Waived && s.needs(f) && !s.forgotNothing(f.Roster) })
+	d.waived = slices.ContainsFunc(d.formers, func(f charter.Former) bool {
+		return f.Reseated || f.Waived && s.needs(f) && !s.forgotNothing(f.Roster)
+	})
 	if d.begun && (!s.seated || s.forgotNothing(s.lastBeforeWaiver())) {
 		d.begun = false
 		n.Disk.Delete(s.doubtRow())
@@ -131,8 +134,12 @@ func (s *shard) reviewDoubts() {
 // spares reports whether a former's word is not needed, or no longer.
 func (s *shard) spares(f charter.Former) bool {
 	n := s.n
-	if n.handovers[check{f.ID, s.id}] >= f.Until || n.exposed(f.ID) {
+	handedOver := func(id charter.ID) bool { return n.handovers[check{id, s.id}] >= f.Until }
+	if handedOver(f.ID) || n.exposed(f.ID) {
 		return true
+	} else if f.Holder { // they are asked in case the arbiter is the rogue, and two of them include a signer of any move
+		silent := slices.DeleteFunc(slices.Clone(f.Roster.Seats[:]), handedOver)
+		return len(silent) == 1 || slices.ContainsFunc(f.Roster.Seats[:], n.exposed)
 	} else if f.Successor {
 		return s.heldBy(f.ID) // and so nothing is confirmed without it
 	}
@@ -151,8 +158,17 @@ func (s *shard) wasMissed() bool {
 func (s *shard) handOverToSelf() {
 	isSelf := func(f charter.Former) bool { return f.ID == s.n.signer.Member }
 	if slices.ContainsFunc(s.doubt.formers, isSelf) && s.noteAwaited(s.n.signer.Member, s.n.awaitedToHandOver(s.id)) {
-		s.doubt.formers = slices.DeleteFunc(s.doubt.formers, isSelf)
+		for _, f := range s.n.ownOffices(s.id) {
+			s.noteHandover(f)
+		}
+		s.doubt.formers = slices.DeleteFunc(s.doubt.formers, s.spares)
 	}
+}
+
+func (s *shard) noteHandover(f charter.Former) {
+	k := check{f.ID, s.id}
+	s.n.handovers[k] = f.Until
+	s.n.Disk.Set(k.row(storage.RowHandover), wire.AppendUint(nil, uint64(f.Until)))
 }
 
 // noteAwaited takes a former's word on whom it waits for, and reports whether it has handed over. One that is evicted is shown few proofs.
@@ -167,6 +183,9 @@ func (s *shard) noteAwaited(former charter.ID, awaits []charter.ID) bool {
 // needs reports whether a doubt must wait for a former that has not handed over. For a doubt of a disk any answer of an
 // arbiter will do, even one that is in doubt itself: only one of the two has lost anything.
 func (s *shard) needs(f charter.Former) bool {
+	if f.Holder { // a waiver that keeps all three is enacted only once they have met
+		return f.Reseated
+	}
 	return f.Successor || f.Reseated || f.ID == s.n.signer.Member || s.doubt.words[f.ID].version < f.Until
 }
 
@@ -206,9 +225,8 @@ func (s *shard) heardOfRoster(from charter.ID, r *frame.RosterNumber, askedAt ti
 	first, second := &s.peers[0].doubt, &s.peers[1].doubt
 	for _, f := range s.doubt.formers {
 		byPeers := first.past == r.Past && second.past == r.Past && min(first.handedOver, second.handedOver) >= uint64(f.Until)
-		if k := (check{f.ID, s.id}); byPeers || f.ID == from && s.noteAwaited(from, r.Awaits) {
-			s.n.handovers[k] = f.Until
-			s.n.Disk.Set(k.row(storage.RowHandover), wire.AppendUint(nil, uint64(f.Until)))
+		if byPeers || f.ID == from && s.noteAwaited(from, r.Awaits) {
+			s.noteHandover(f)
 		}
 	}
 	if s.reviewDoubts(); !s.needsFormers() && from == s.n.charter().Arbiter(s.id, s.roster) {
@@ -228,8 +246,12 @@ func (n *Node) loadHandovers() error {
 // awaitedInDoubt returns the servers whose word would end this replica's doubts, or its peers'.
 func (s *shard) awaitedInDoubt() (ids []charter.ID) {
 	for _, f := range s.doubt.formers {
-		if s.needs(f) {
-			ids = append(append(ids, f.ID), s.doubt.words[f.ID].awaits...)
+		if !s.needs(f) {
+			continue
+		}
+		awaits := s.doubt.words[f.ID].awaits
+		if ids = append(ids, awaits...); !f.Holder || len(awaits) == 0 {
+			ids = append(ids, f.ID)
 		}
 	}
 	if len(ids) == 0 {

@@ -112,6 +112,22 @@ func (n *Node) noteAnswer(k check, number uint64) {
 	n.Disk.Set(k.row(storage.RowAnswered), wire.AppendUint(nil, number))
 }
 
+// bothPeers stands in a check for the two other holders of a shard, whoever they were.
+const bothPeers charter.ID = 0
+
+// noteHeardPeers notes the first roster under which this holder has had the word of both its peers.
+func (n *Node) noteHeardPeers(id charter.Shard, roster charter.Roster) {
+	if !n.knowsNoMove(bothPeers, id) {
+		n.noteAnswer(check{bothPeers, id}, roster.Number)
+	}
+}
+
+// heardPeersBy reports whether that was no later than some roster. Those whom a later waiver seats would know of no move from it.
+func (n *Node) heardPeersBy(id charter.Shard, roster charter.Roster) bool {
+	number, heard := n.forgetting.answered[check{bothPeers, id}]
+	return heard && number <= roster.Number
+}
+
 // planChecks lists the checks that the charter calls for. Any outside witness may become the arbiter,
 // and asks at once, as a holder may be dead by the time that its seat is to move.
 func (n *Node) planChecks() {
@@ -136,12 +152,15 @@ func (n *Node) ownOffices(id charter.Shard) []charter.Former {
 	return slices.DeleteFunc(n.charter().Formers(id, n.settled.version), func(f charter.Former) bool { return f.ID != n.signer.Member })
 }
 
-// awaitedToHandOver returns who keeps this server from saying, as a former, that it knows no more than its charter does. An arbiter
-// may have forgotten what it approved, until it has heard each holder. A successor names itself while it may have writes that the shard lacks.
+// awaitedToHandOver returns who keeps this server from saying, as a former, that it knows no more than its charter does. An arbiter or
+// a holder may have forgotten what it signed, until it has heard each holder. A successor names itself while it may have writes that the shard lacks.
 func (n *Node) awaitedToHandOver(id charter.Shard) (ids []charter.ID) {
 	for _, f := range n.ownOffices(id) {
+		heard := func(holder charter.ID) bool {
+			return n.knowsNoMove(holder, id) || f.Holder && (holder == n.signer.Member || n.heardPeersBy(id, f.Roster))
+		}
 		if s := n.byShard[id]; !f.Successor {
-			ids = append(ids, slices.DeleteFunc(f.Roster.Seats[:], func(holder charter.ID) bool { return n.knowsNoMove(holder, id) })...)
+			ids = append(ids, slices.DeleteFunc(f.Roster.Seats[:], heard)...)
 		} else if s != nil && !s.seated && s.hasCopy() && s.holdersThat(s.supersedes) < 2 {
 			ids = append(ids, n.signer.Member)
 		}

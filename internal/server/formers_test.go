@@ -115,26 +115,6 @@ func TestWaiverThatLeavesOutTheSignerOfAMoveHidesNoConfirmedWrite(t *testing.T) 
 	}
 }
 
-// The arbiter is the rogue, and denies the move that it has approved. The firms replace both holders that know of it.
-func TestWaiverThatLeavesOutBothStayersHidesNoConfirmedWrite(t *testing.T) {
-	knownbug.Open(t, "L46", "writes are confirmed on both branches")
-	t.Parallel()
-	near, far := sideOfPartition(t, 1), sideOfPartition(t, 2)
-	arbiter, spare := near.outside(), near.charter.Outside(0)
-	before := near.nodes[arbiter].Disk.(*storage.Memory).Clone()
-	near.awaitMove(1)
-	near.put(theKey, newer)
-	near.confirm()
-
-	far.switchOff(0)
-	far.rogues[arbiter] = true
-	far.start(arbiter, before, 2)
-	far.start(spare[2], storage.NewMemory(), firstBoot)
-	far.amend(far.newest().Waiver(0, [...]charter.ID{spare[1], spare[2], far.seats[2]}))
-	far.run(patience)
-	far.expectUnconfirmed(far.writeUnconfirmed())
-}
-
 // missMove has the partition end after a waiver that has missed the move. Only the successor has the confirmed write.
 func missMove(t *testing.T) (far *union, successor charter.ID) {
 	near, far, confirmed := writeInDoubt(t, 0)

@@ -34,8 +34,14 @@ func TestReceiptsOfADeadSignerAreSettledAfterAWaiver(t *testing.T) {
 			results := [...]*session.Result{u.do(session.Op{Kind: replica.Put, Key: []byte(theKey), Value: []byte(newer)}), u.get()}
 			u.switchOff(0)
 			u.start(u.seats[1], c.disk(old, u.backup(1)), 7)
+			dead := u.seats[0]
 			u.intercept, u.seats[0] = nil, u.outside()
 			u.amend(u.newest().Waiver(0, u.seats))
+			if name == "the other disk is no more" { // only the dead one could know of a move that seat 1 has forgotten
+				u.run(2 * patience)
+				u.expectAwaitedArbiters(2, dead)
+				u.sayNoMoveFor(dead)
+			}
 			u.awaitVerdicts()
 			u.expectValue(c.want)
 			for _, result := range results {

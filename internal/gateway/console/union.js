@@ -20,7 +20,7 @@ const conditions = {
   down: ["exposed", "Down", "No quorum without"],
   leaderless: ["exposed", "No leader", "By the word of"],
   waiting: ["suspected", "Waiting", "For a join grant from"],
-  arbiter: ["suspected", "Confirms nothing", "Waits for its present or former arbiter"],
+  arbiter: ["suspected", "Confirms nothing", "Waits for an arbiter or a former holder"],
   short: ["suspected", "Short", "Of the replica on"],
   moving: ["moving", "Moving", "To"],
 };
