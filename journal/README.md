@@ -220,6 +220,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-w32-a-bookmark-for-a-narrower-importer.md](bug-w32-a-bookmark-for-a-narrower-importer.md): it still did if the importer had as few rights as the forger.
 - [bug-w39-undone-write-not-listed.md](bug-w39-undone-write-not-listed.md): a write that a fork had undone could be missing from `/v1/discarded`, or be listed at the revision of its retry.
 - [bug-w44-displaced-streams-vouch-for-each-other.md](bug-w44-displaced-streams-vouch-for-each-other.md): two firms had a stale read confirmed by way of their displaced processes.
+- [bug-w40-one-stream-vouched-for-a-shard.md](bug-w40-one-stream-vouched-for-a-shard.md): a rogue's old stream hid from a client that a shard had gone back.
 - [bug-w47-zero-time-in-a-manifest.md](bug-w47-zero-time-in-a-manifest.md): a manifest with no time hid the older copies of other shards.
 - [bug-w48-first-bookmark-undone.md](bug-w48-first-bookmark-undone.md): an import's first bookmark was not confirmed.
 - [bug-w49-import-repeated-by-a-colleague.md](bug-w49-import-repeated-by-a-colleague.md): a true bookmark was not believed, and a deleted key came back.
@@ -253,6 +254,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-a23-a-restore-took-the-mark-off.md](bug-a23-a-restore-took-the-mark-off.md): an unpublished amendment lost its mark.
 - [bug-a26-survey-called-off.md](bug-a26-survey-called-off.md): a client asks the witnesses however silent a holder has been.
 - [bug-a27-long-invented-run.md](bug-a27-long-invented-run.md): the rogue chooses how long a trace takes, so it is suspected while that is overdue.
+- [bug-a43-a-true-run-traced-for-ever.md](bug-a43-a-true-run-traced-for-ever.md): a rogue could have an honest server's run traced again and again, and so keep it suspected.
 - [bug-a38-displaced-process-taken-for-a-liar.md](bug-a38-displaced-process-taken-for-a-liar.md): only a result with no acknowledgement at all counts as backdated.
 - [bug-a39-lie-before-a-true-reply.md](bug-a39-lie-before-a-true-reply.md): a client hands over every result that lacks a second signature before it gives it up.
 - [bug-a48-proof-leaves-after-a-revocation.md](bug-a48-proof-leaves-after-a-revocation.md): a proof that waited for a sync still went to a client that was revoked meanwhile.
@@ -349,6 +351,9 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h70-two-empty-disks-beside-an-exposed-server.md](bug-h70-two-empty-disks-beside-an-exposed-server.md): `status` took that loss for a failed election.
 - [bug-h79-restore-with-no-attestation.md](bug-h79-restore-with-no-attestation.md): open; what is left of H67.
 - [bug-h80-prints-go-with-a-refill.md](bug-h80-prints-go-with-a-refill.md): partly open; a refill deleted the prints, and a rogue can still withhold a stretch.
+- [bug-h83-one-row-spoils-an-answer.md](bug-h83-one-row-spoils-an-answer.md): a rogue could slow the fetching of prints to a row at a time.
+- [bug-h84-asks-that-are-passed-on.md](bug-h84-asks-that-are-passed-on.md): another firm could take a client's statements about a point, and have any number signed.
+- [bug-h116-silence-cost-a-true-receipt.md](bug-h116-silence-cost-a-true-receipt.md): a witness that heard no prints for half a minute gave a true receipt up.
 - [bug-h90-passed-over-copy-keeps-a-seat-away.md](bug-h90-passed-over-copy-keeps-a-seat-away.md): open; a server that keeps a copy for the firms takes no seat of that shard.
 - [bug-h91-floor-on-a-tail-that-is-cut.md](bug-h91-floor-on-a-tail-that-is-cut.md): under a waiver, a replica cuts its tail before it names a floor.
 - [bug-h92-doubts-that-wait-in-a-circle.md](bug-h92-doubts-that-wait-in-a-circle.md): after a power cut, a marked move and a former arbiter wait for each other.

@@ -15,3 +15,5 @@ Until then it must trust both or suspect both, and suspicion is what an honest s
 **Tests.** `TestLieAtTheEndOfALongInventedRunGoesOnTheRecordInTime` and `TestAnExtendedTrueRunThatNobodyFollowedEndsInTrust`.
 
 **Cost.** An honest server whose second process has gone on unheard for over 80 segments is suspected by that witness, for a second for every four more. That suspicion shows in `status`, but has no open challenge to pass on.
+
+**Attacked since.** Another firm could make a short true run overdue, which is [A43](bug-a43-a-true-run-traced-for-ever.md). That takes a stream of the honest server's that nobody followed.

@@ -12,7 +12,7 @@
 2. **A client keeps two such points for each shard** ([highwater.go](../internal/session/highwater.go)): the highest, and the highest that is confirmed. A later waiver excuses both. A proof against a signer excuses only the first.
    They are saved in its directory, and the first is [synced with the receipt](bug-l16-confirm-forgets.md#after-a-crash).
 3. A result with a lower index than the client knew when the call began shows that the shard has gone back.
-4. Others' writes can lift the index again. But a disk goes back only across a restart, which opens a new stream. So if neither signer's stream is known to have the highest point, or either is not known to have the confirmed one,
+4. Others' writes can lift the index again. But a disk goes back only across a restart, which opens a new stream. So if a signer's stream is not known to have the confirmed point, or the highest ([unless that one's leader has gone on](bug-w40-one-stream-vouched-for-a-shard.md)),
    **the result waits, and the holders are asked** ([lookback.go](../internal/session/lookback.go)). Two firms' word decides, either way. Silence decides nothing, and neither does "I do not know".
 5. **Honest holders always come to know.** Prints are kept for good. Each row of 128 names the row before by its hash, and the replicated state names the last. So a refilled or new replica
    [fetches them](../internal/server/prints.go) from either peer, and a rogue can alter none. No healthy seat moves until it has them.
@@ -40,6 +40,8 @@ The first searched a key's history for the newest change that the client had see
 
 A client that refuses would hide a server's stale answer from the tests that look for one. So the client of the servers' other tests is `Credulous`, as are the simulator's steward and half of its other clients.
 The simulator demands of the rest that they refuse no shard in the end. The firms sign a waiver for them only where two seats had failed.
+
+**Attacked since.** That found [W40](bug-w40-one-stream-vouched-for-a-shard.md), [H83](bug-h83-one-row-spoils-an-answer.md), [H84](bug-h84-asks-that-are-passed-on.md) and [H116](bug-h116-silence-cost-a-true-receipt.md).
 
 ## Cost
 

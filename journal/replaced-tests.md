@@ -398,7 +398,7 @@ Since [L54](bug-l54-attestations-of-an-earlier-log.md), each forged attestation 
 
 ## When the client stopped searching a key's history
 
-A client no longer goes on when nothing can be shown ([W2](bug-w2-a-shard-that-went-back.md)), and prints no longer expire. Nobody else has checked these yet.
+A client no longer goes on when nothing can be shown ([W2](bug-w2-a-shard-that-went-back.md)), and prints no longer expire.
 
 | Test | What changed |
 |---|---|
@@ -409,6 +409,14 @@ A client no longer goes on when nothing can be shown ([W2](bug-w2-a-shard-that-w
 | `TestAReplicaKnowsThePointsThatItHasPassed` | It demanded that a print expires. It now demands that it does not |
 | The tests that forge an offer | Its table has 32 more bytes, as every table now has |
 | `TestLookingUpRepliesIsPaidFor` | Its invented replies name the true print of their index |
+
+Somebody who wrote none of these has checked them, with the tests that the fixes for [W39](bug-w39-undone-write-not-listed.md), [A27](bug-a27-long-invented-run.md) and [A5](bug-a5-backdated-lie.md) edited.
+
+- All are as strict about wrong answers as before. The fixes for A27 and A5 only took marks off, and that for W39 only added tests.
+- Two demand less service: `TestALookbackNeedsNoVersions` and `TestOneHoldersWordOnAPointDecidesNothing` no longer demand a read while no two holders know the point. That cannot be had together with the fix.
+  What is left of it is open, as [H80](bug-h80-prints-go-with-a-refill.md).
+- `TestAReplyIsNotConfirmedByItsKeysHistoryUntilItsPrintIsFetched` was too lax. It had been changed to accept any verdict but "confirmed", which hid [H116](bug-h116-silence-cost-a-true-receipt.md).
+  It now demands for two minutes that the client is told to wait.
 
 ## The check of truncation counted an old log
 

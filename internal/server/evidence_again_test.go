@@ -165,3 +165,22 @@ func TestAnExtendedTrueRunThatNobodyFollowedEndsInTrust(t *testing.T) {
 	u.keep(patience, "nothing is on its record", func() bool { return !u.accountedFor() })
 	u.expectTruth()
 }
+
+// An honest server's second process has gone on unheard for a few segments, and only a rogue has its signatures. It brings one after another.
+func TestSignaturesOfATrueRunThatComeOneByOneFrameNobody(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	unheard := u.clone(u.node(0), 100)
+	u.start(u.seats[0], u.stop(0), 2)
+	u.await(promised, "it leads again", func() bool { return u.view(0).Lead == 0 })
+	for range 16 {
+		unheard.shard().logEvent(replica.Checkpoint, 0)
+	}
+	u.answerFrom(unheard.shard())
+	u.every(time.Second, func() {
+		u.diverge(unheard, 0, 1)
+		u.deliver(u.clientOf(2), u.seats[1], &frame.Tip{Authenticator: unheard.shard().authenticate(unheard.shard().log.Last)})
+	})
+	u.keep(promised, "nothing is on its record", func() bool { return !u.accountedFor() })
+	u.expectTruth()
+}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"slices"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
@@ -15,12 +16,29 @@ import (
 // A detour is an ask that has been passed on to a peer replica, whose statement is awaited.
 type detour struct {
 	client transport.Peer
-	id     uint64
+	ask    frame.PointAsk
 	peer   charter.ID
 }
 
-// maxDetours bounds those of a firm. The oldest is forgotten.
+// detours are those of one firm's clients.
+type detours struct {
+	awaited []detour
+	since   time.Duration // when the present second began
+	passed  int           // asks in that second
+}
+
+// maxDetours bounds how many asks of a firm are passed on in a second, since the peers take them for this server's own.
+// It also bounds the statements that are awaited. The oldest is forgotten.
 const maxDetours = 1 << 10
+
+// admit counts an ask, unless the firm has had its share.
+func (d *detours) admit(now time.Duration) bool {
+	if now-d.since >= time.Second {
+		d.since, d.passed = now, 0
+	}
+	d.passed++
+	return d.passed <= maxDetours
+}
 
 // answerPoint answers a client, or a peer that asks for one. A replica that has not committed so far says nothing, and is asked again.
 func (n *Node) answerPoint(to transport.Peer, ask *frame.PointAsk) {
@@ -42,23 +60,27 @@ func (n *Node) answerPoint(to transport.Peer, ask *frame.PointAsk) {
 }
 
 func (s *shard) passOn(client transport.Peer, ask frame.PointAsk) {
-	list := s.n.detours.Of(s.n.charter().Member(client.Member).Firm)
+	all := s.n.detours.Of(s.n.charter().Member(client.Member).Firm)
+	if !all.admit(s.n.Host.Now()) {
+		return
+	}
 	for i := range s.peers {
 		peer := s.peers[i].server
-		if d := (detour{client, ask.ID, peer.id}); !slices.Contains(*list, d) {
-			*list = append((*list)[max(0, len(*list)+1-maxDetours):], d)
+		if d := (detour{client, ask, peer.id}); !slices.Contains(all.awaited, d) {
+			all.awaited = append(all.awaited[max(0, len(all.awaited)+1-maxDetours):], d)
 		}
 		s.n.send(peer.address(), &ask)
 	}
 }
 
-// passBack hands a peer's statement to the client that it was asked for.
+// passBack hands a peer's statement to the client that it was asked for. A rogue knows the ID, and can have another point asked about under it.
 func (n *Node) passBack(from charter.ID, f *frame.PointStatement) {
 	for firm := range charter.Firm(n.charter().Firms()) {
-		list := n.detours.Of(firm)
-		if i := slices.IndexFunc(*list, func(d detour) bool { return d.id == f.ID && d.peer == from }); i >= 0 {
-			n.send((*list)[i].client, f)
-			*list = slices.Delete(*list, i, i+1)
+		all := n.detours.Of(firm)
+		i := slices.IndexFunc(all.awaited, func(d detour) bool { return d.ask.ID == f.ID && d.peer == from })
+		if i >= 0 && f.Answers(n.Checker, &all.awaited[i].ask) {
+			n.send(all.awaited[i].client, f)
+			all.awaited = slices.Delete(all.awaited, i, i+1)
 		}
 	}
 }

@@ -28,15 +28,21 @@ func (s *shard) lacksPrints() bool {
 	return chain.Accountable && s.state.PrintedTo() < s.replica.Committed().Root()
 }
 
-// awaitsPrints reports whether rows are missing that a peer may still supply.
-func (s *shard) awaitsPrints(now time.Duration) bool {
+// mayGetPrints reports whether rows are missing that a peer may still supply. One that is silent may, for up to grace.
+func (s *shard) mayGetPrints(now time.Duration) bool {
 	w := &s.printsFetch
-	return s.lacksPrints() && (w.top == 0 || w.fruitless <= 2*exhaustedAfter && now-w.beganAt < s.n.charter().Limits().Grace)
+	return s.lacksPrints() && (w.top == 0 || now-w.beganAt < s.n.charter().Limits().Grace)
 }
 
-func (n *Node) awaitsPrints(id charter.Shard) bool {
+// awaitsPrints is mayGetPrints until both peers have been asked in vain.
+func (s *shard) awaitsPrints(now time.Duration) bool {
+	return s.mayGetPrints(now) && (s.printsFetch.top == 0 || s.printsFetch.fruitless <= 2*exhaustedAfter)
+}
+
+// mayGetPrints is what the witness goes by, or a short partition would cost true receipts.
+func (n *Node) mayGetPrints(id charter.Shard) bool {
 	s := n.byShard[id]
-	return s != nil && s.awaitsPrints(n.Host.Now())
+	return s != nil && s.mayGetPrints(n.Host.Now())
 }
 
 // fetchPrints passes the rows that are here or in a spare, and asks for the next.
@@ -98,7 +104,7 @@ func (n *Node) fetchedPrints(from charter.ID, f *frame.Prints) {
 	for _, row := range f.Rows {
 		before, ok := w.next.Before(row)
 		if !ok {
-			break
+			continue // the other peer may have sent it meanwhile, to spoil this answer
 		}
 		s.state.PutPrints(w.next.End, row)
 		w.next, taken = before, taken+1

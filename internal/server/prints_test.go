@@ -150,8 +150,10 @@ func TestAReplyIsNotConfirmedByItsKeysHistoryUntilItsPrintIsFetched(t *testing.T
 	loseAll[*frame.Prints](u)
 	u.loseDisk(2, storage.NewMemory(), 9)
 	u.put("later", "v")
-	if u.run(patience); verdict() == frame.Confirmed {
-		t.Fatal("it is confirmed without the print")
+	for waited := patience; waited <= 2*promised; waited += patience {
+		if u.run(patience); verdict() != frame.Ahead {
+			t.Fatalf("after %v without the print, the verdict on a true reply is %d", waited, verdict())
+		}
 	}
 	u.intercept = nil
 	u.await(promised, "it is confirmed", func() bool { u.run(time.Second); return verdict() == frame.Confirmed })

@@ -31,7 +31,7 @@ func (n *Node) openWitness() error {
 	n.witness, err = witness.New(witness.Config{
 		World: world{n.Host, n}, Checker: n.Checker, Signer: n.signer, Disk: n.Disk, Store: n.store, Disputes: n.disputes,
 		Own: func(id charter.Shard) *replica.Replica { return n.byShard[id].replica }, Reachable: n.reaches, Deliver: n.deliver, Fail: n.fail,
-		QueueBytes: n.MemoryBytes / queuesPart, Load: n.Load, PeerFull: n.isFull, AwaitsPrints: n.awaitsPrints, InDoubt: n.inDoubt, LostVersions: n.lostVersions,
+		QueueBytes: n.MemoryBytes / queuesPart, Load: n.Load, PeerFull: n.isFull, AwaitsPrints: n.mayGetPrints, InDoubt: n.inDoubt, LostVersions: n.lostVersions,
 	})
 	if err == nil {
 		n.disputes.Compare = n.witness.Compare

@@ -26,6 +26,7 @@ type milestone struct {
 	print     replica.Print
 	waiver    uint64 // the last that those two knew of
 	signers   [2]chain.Stream
+	position  uint64          // of the reply in the first of those streams, or 0 if it is from an earlier run
 	heirs     [2]chain.Stream // later streams that were found to have it
 	confirmed bool
 	receipt   *heldReceipt // while it may yet be confirmed
@@ -71,9 +72,24 @@ func (s *Session) binds(m *milestone) bool {
 
 func (s *Session) goneBack(h *shard) bool { return s.binds(h.water.lost) }
 
-func (m *milestone) sharesStreamWith(other *milestone) bool {
-	has := func(stream chain.Stream) bool { return slices.Contains(other.signers[:], stream) }
-	return slices.ContainsFunc(m.signers[:], has) || slices.ContainsFunc(m.heirs[:], has)
+// isInStreamsOf reports whether both signers of a result are known to have the milestone. One of them is honest.
+func (m *milestone) isInStreamsOf(shown *milestone) bool {
+	has := func(stream chain.Stream) bool {
+		return slices.Contains(m.signers[:], stream) || slices.Contains(m.heirs[:], stream)
+	}
+	return has(shown.signers[0]) && has(shown.signers[1])
+}
+
+// leadsOnTo reports whether the milestone's leader has signed a result in the same stream, and later than the milestone that its call began after.
+func (m *milestone) leadsOnTo(shown, after *milestone) bool {
+	if leader := shown.signers[0]; m.signers[0] != leader {
+		return false
+	} else if after == nil {
+		return true
+	} else if after.signers[0] != leader {
+		after = m
+	}
+	return after.position != 0 && after.position < shown.position
 }
 
 // milestoneOf returns what a result with two signatures says of its shard.
@@ -82,7 +98,7 @@ func milestoneOf(p *frame.Parcel, receipt *heldReceipt) *milestone {
 	ack, _ := replica.ParseMessage(item.Ack.Entry) // decoding has checked it
 	return &milestone{
 		revision: item.Reply.Point().Index, print: item.Reply.Print, waiver: charter.Roster{Number: ack.Roster}.Waiver(),
-		signers: [...]chain.Stream{p.Seal.Stream(receipt.point), item.Ack.Authenticator.Stream}, receipt: receipt,
+		signers: [...]chain.Stream{p.Seal.Stream(receipt.point), item.Ack.Authenticator.Stream}, position: p.Seal.Points[receipt.point].Position, receipt: receipt,
 	}
 }
 
@@ -95,7 +111,7 @@ func (s *Session) follows(c *call, bringer charter.ID, p *frame.Parcel, receipt 
 	h, w, shown := c.shard, &c.shard.water, milestoneOf(p, receipt)
 	s.settle(h, c.after[0]) // Tick does so only while it is the highest
 	beyond := slices.IndexFunc(c.after[:], func(m *milestone) bool { return s.binds(m) && shown.revision < c.leastAfter(m.revision) })
-	switch sought := s.mustShow(w, shown); {
+	switch sought := s.mustShow(w, c.after[0], shown); {
 	case s.goneBack(h):
 	case w.reached != nil && shown.waiver < w.reached.waiver:
 		c.why = "it was answered by servers that have yet to hear of a waiver"

@@ -41,13 +41,13 @@ type lookback struct {
 	findings map[charter.ID]frame.Finding
 }
 
-// mustShow returns the milestone that the signers of a result are not known to have, or nil.
+// mustShow returns the milestone that the signers of a result are not known to have, or nil. Its call began after another, which may be nil.
 //
-// A log goes back only across a restart, which opens a new stream. So a stream that has had the newest milestone vouches
-// for it. If that stream is a rogue's, and has gone back all the same, the milestone's receipt shows a fork.
-// No fork may undo what is confirmed, so for that both streams must be known.
-func (s *Session) mustShow(w *highWater, shown *milestone) *milestone {
-	vouched := s.binds(w.reached) && w.reached.sharesStreamWith(shown)
+// An honest log goes back only across a restart, which opens a new stream. So two streams that have had the newest milestone vouch for it.
+// So does its leader's alone, at a later position: if that has gone back all the same, the receipts show a fork.
+// A follower's stream shows nothing, as nobody compares its acknowledgements. No fork may undo what is confirmed, so for that both streams must be known.
+func (s *Session) mustShow(w *highWater, after, shown *milestone) *milestone {
+	vouched := s.binds(w.reached) && (w.reached.leadsOnTo(shown, after) || w.reached.isInStreamsOf(shown))
 	newSigner := !slices.Contains(w.known[:], shown.signers[0]) || !slices.Contains(w.known[:], shown.signers[1])
 	switch {
 	case s.binds(w.reached) && !vouched:

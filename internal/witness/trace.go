@@ -6,6 +6,7 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // Attack: a rogue signs a lie in a stream that nobody follows. Challenged for it, it shows a correct run from a checkpoint that it has invented.
@@ -14,12 +15,14 @@ import (
 // what is verified or to a blank opening. An honest server can show all of that, unless it is released or lost.
 //
 // The rogue chooses the length of the run, and how slowly it answers. So it is suspected while the tracing is overdue.
+// No segment is traced twice, or whoever holds an honest server's signatures on such a run could keep it overdue for ever.
 
 // A trace is the walk back from one stray.
 type trace struct {
 	from   *stray
-	shown  *stretch // the earliest so far, or nil
-	agreed []*stray // with the segments so far
+	shown  *stretch    // the earliest so far, or nil
+	agreed []*stray    // with the segments so far
+	passed []wire.Hash // the hashes at which those begin
 	nextAt time.Duration
 }
 
@@ -27,7 +30,12 @@ type trace struct {
 type tracing struct {
 	since   time.Duration // or 0
 	overdue bool
+	// traced has the hashes at which the segments of finished traces begin, the latest last. Each covers all of the log before it.
+	traced []wire.Hash
 }
+
+// maxTraced bounds the segments that an audit remembers having traced.
+const maxTraced = 1 << 10
 
 // timeTracing has the server suspected while its tracing is overdue.
 func (a *audit) timeTracing(now time.Duration) {
@@ -58,11 +66,12 @@ func (a *audit) needsTrace(s *stray) bool {
 	return s.untraced && !a.outOfSight(s.stream, s.Position) && !a.onItsWayTo(s.stream, s.Position) && a.displacedBefore(s.stream, s.Position) == nil
 }
 
-// needsNoTrace reports whether a stretch of a clean segment goes on from a blank opening or from the verified log, or nothing could show that.
+// needsNoTrace reports whether a stretch of a clean segment goes on from a blank opening, the verified log or a finished trace, or nothing could show that.
 func (a *audit) needsNoTrace(p *evidence.Replay, s *stretch) bool {
 	overlaps := func(r *run) bool { return s.covers(r.last.stream, max(r.first, s.first)) && s.first <= r.last.Position }
 	fromBlank := p.Blank && s.covers(p.Segment.End.Stream, p.Opened)
-	return fromBlank || slices.ContainsFunc(a.verified.runs, overlaps) || a.outOfSight(s.end.Stream, s.first)
+	traced := len(s.links) > 0 && slices.Contains(a.tracing.traced, s.links[0].Hash)
+	return fromBlank || traced || slices.ContainsFunc(a.verified.runs, overlaps) || a.outOfSight(s.end.Stream, s.first)
 }
 
 // noteShown marks the strays that a clean segment has.
@@ -123,6 +132,9 @@ func (a *audit) stepBack(answer *evidence.Answer, p *evidence.Replay) {
 		}
 		if tied := a.needsNoTrace(p, first) || a.needsNoTrace(p, last); !tied && answer.Loss == nil {
 			t.agreed = append(t.agreed, a.compareStrays(stretches)...)
+			if len(t.passed) < maxTraced {
+				t.passed = append(t.passed, p.Links[0].Hash)
+			}
 			t.shown = &stretch{first: first.first, links: first.links, end: new(*first.end)} // it keeps no entry alive
 			return
 		}
@@ -132,7 +144,8 @@ func (a *audit) stepBack(answer *evidence.Answer, p *evidence.Replay) {
 			a.strays.markSettled(s)
 		}
 	}
-	*t = trace{nextAt: t.nextAt}
+	traced := append(a.tracing.traced, t.passed...)
+	a.tracing.traced, *t = traced[max(0, len(traced)-maxTraced):], trace{nextAt: t.nextAt}
 }
 
 // exposeMismatch exposes the server if two stretches of one stream differ at the earlier of their ends, and reports whether they do.

@@ -1,0 +1,114 @@
+package server
+
+import (
+	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// One honest disk goes back, and a rogue follower says that its own has too. So no fork can be proven.
+// It brings the next result itself, and signs its acknowledgement anew in the stream that had the write.
+func TestAFollowersOldStreamHidesNoLoss(t *testing.T) {
+	u, forged := waryUnion(t), 0
+	old := u.shard(1).stream()
+	u.goBackUnseen(false, func() { u.put(theKey, newer) })
+	u.asAnotherClient(u.writeMuch)
+	u.await(promised, "seat 0 leads", func() bool { return u.view(0).Lead == 0 })
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		relayed, ok := f.(*frame.Relayed)
+		if !ok {
+			return to == u.client && is[*frame.Parcel](f)
+		} else if from != old.Server || relayed.Receipt.Ack.Authenticator.Stream.Server != from {
+			return true
+		}
+		ack := *relayed.Receipt.Ack
+		ack.Authenticator.Stream, forged = old, forged+1
+		relayed.Receipt.Ack = u.signAnew(&ack, func(*replica.Message) {})
+		return false
+	})
+	if u.expectGoneBack(); forged == 0 {
+		t.Fatal("the rogue has brought no result")
+	}
+}
+
+// The rogue leader signs the write far ahead in its stream. Its follower's disk goes back, and the rogue goes on
+// from an earlier position. It never reaches the write's again, so no two of its signatures contradict each other.
+func TestALeadersEarlierPositionHidesNoLoss(t *testing.T) {
+	for name, restarts := range map[string]bool{"the client runs on": false, "it restarts": true} {
+		t.Run(name, func(t *testing.T) {
+			u := waryUnion(t)
+			w := u.mirror()
+			u.confirm()
+			u.twins = nil
+			u.cutOff(2)
+			old := u.backup(1)
+			u.pad(4000)
+			u.put(theKey, newer)
+			u.nodes[u.seats[0]], u.intercept = w.Node, nil
+			u.start(u.seats[1], old, 9)
+			if u.asAnotherClient(func() { u.run(patience); u.writeOften("other", 8) }); restarts {
+				u.restartWaryClient(10)
+			}
+			u.expectGoneBack()
+		})
+	}
+}
+
+// The client reaches only seat 0. The rogue in seat 1 learns the ID of its ask, and has a client of its own firm ask about another point under that.
+func TestAnotherFirmsAskTakesNoStatementFromAClient(t *testing.T) {
+	u := waryUnion(t)
+	u.restartAllSeats()
+	u.reachOnly(0)
+	u.sayOfPoints(frame.Forgotten, u.seats[1])
+	u.observe(func(from, to charter.ID, f frame.Frame) {
+		if ask, ok := f.(*frame.PointAsk); ok && from == u.client && to == u.seats[0] && ask.Detour {
+			u.deliver(u.clientOf(1), to, &frame.PointAsk{ID: ask.ID, Point: replica.ShortPoint{Index: 1}, Detour: true})
+		}
+	})
+	u.expectTruth()
+}
+
+// A statement is signed at the cost of the firm that passes the ask on.
+func TestAFloodOfAsksHasFewStatementsSigned(t *testing.T) {
+	u, statements := waryUnion(t), 0
+	u.restartAllSeats()
+	u.reachOnly(0)
+	u.observe(func(from, _ charter.ID, f frame.Frame) {
+		if is[*frame.PointStatement](f) && from == u.seats[2] {
+			statements++
+		}
+	})
+	for id := range uint64(4 * maxDetours) {
+		if u.deliver(u.clientOf(1), u.seats[0], &frame.PointAsk{ID: id, Point: replica.ShortPoint{Index: 1}, Detour: true}); id%128 == 0 {
+			u.step()
+		}
+	}
+	if u.run(3 * moment); statements > maxDetours {
+		t.Fatalf("one firm has had a peer sign %d statements within a second", statements)
+	}
+	u.expectTruth()
+}
+
+// The rogue hands over a single row just before each of the honest peer's answers, which then begins with one that has been passed.
+func TestARogueThatSendsOneRowSpoilsNoAnswerOfAnother(t *testing.T) {
+	u, answers := waryUnion(t), 0
+	for range 3 {
+		u.writeMuch()
+	}
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		prints, ok := f.(*frame.Prints)
+		if ok && from == u.seats[1] && len(prints.Rows) > 0 {
+			answers++
+			u.deliver(u.seats[0], to, &frame.Prints{Rows: prints.Rows[:1]})
+		}
+		return ok && from == u.seats[0]
+	})
+	u.loseDisk(2, storage.NewMemory(), 9)
+	u.await(promised, "it has the prints", func() bool { return u.view(2).CaughtUp && !u.shard(2).lacksPrints() })
+	if answers != 1 {
+		t.Fatalf("it took %d answers of the honest peer, each of which had all", answers)
+	}
+}

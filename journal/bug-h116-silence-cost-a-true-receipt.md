@@ -1,0 +1,13 @@
+# H116: a witness that waited for prints gave a true receipt up
+
+> **Current.** Fixed.
+
+**How it showed.** A refilled witness got no [prints](bug-w2-a-shard-that-went-back.md) for half a minute. It then said of a true reply that it would never be confirmed, so its client would have given the receipt up.
+
+**Cause.** It took the prints for lost after seven asks that brought nothing, even if nobody had answered.
+
+**Fix.** It has the client wait for as long as the row is missing, up to `grace` ([prints.go](../internal/server/prints.go)).
+
+**Test.** `TestAReplyIsNotConfirmedByItsKeysHistoryUntilItsPrintIsFetched`.
+
+**Cost.** If no holder will ever supply the row ([H80](bug-h80-prints-go-with-a-refill.md)), a receipt that must be looked up waits for `grace` before it is given up.
