@@ -70,4 +70,6 @@ Calls also wait for up to a second until two holders have answered, so that a di
 
 **Limit.** A client that has heard neither witness when it calls cannot tell (`TestFirstBackdatedResultLeavesATraceThoughNoWitnessIsHeard`, which is expected to fail). Take a run in which the result is true,
 the network holds the client's asks for an hour, and its machine is suspended meanwhile. The client gets the same bytes at the same times by its own clock. So it must either wait for a witness without limit,
-which would stop every client that reaches only one replica, or suspect an honest server for good. By reading, a lie in a lower stream also escapes if the liar restarts before the slow witness answers, or that one never does.
+which would stop every client that reaches only one replica, or suspect an honest server for good. A lie in a lower stream also escapes if the slow witness never answers
+(`TestFirstResultInALowerStreamLeavesATraceThoughAWitnessNeverAnswers`), or the liar restarts first (`TestFirstResultInALowerStreamLeavesATraceThoughItsLiarRestarts`). Both are expected to fail.
+The client then has one witness's word for the order of two streams. It does not ask the slow witness again, which would help if that was only down for a while.

@@ -12,5 +12,6 @@ So the causes below were found by reading. The first fits those times best, but 
 | A replica did not set its tail aside for a snapshot of the same term, since that term's leader had sent both. A leader that forks has two logs in one term | It always does. It does not list a write that turns out to be in the snapshot's history |
 
 **Tests.** `TestAWriteThatWasSentTwiceIsListedAtTheRevisionThatItWrote`, `TestABranchIsListedWhileItsReplicaStillSuppliesIt`, `TestLostBranchInASpareIsNoPartOfTheHistory`, `TestAWriteThatASnapshotOfTheSameTermUndoesIsGivenUp` and `TestATailThatASnapshotHasTooIsNotListed`.
+`TestALostBranchIsListedAtItsRevisionsWhileItsReplicaIsRefilled` has the first two through a real client and union. A stand-in plays the replica that lists the branch.
 
 **Cost.** The list takes up to 16 more reads of a history for each branch. A replica that installs a snapshot stores its acknowledged tail, for as long as `history`.

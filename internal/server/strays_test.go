@@ -618,7 +618,7 @@ func TestFirstBackdatedResultLeavesATraceThoughAWitnessIsSlow(t *testing.T) {
 }
 
 // lieToANewClient has seat 0 answer a client's first read at a released position of a stream, while some witnesses are slow to show their heads.
-func lieToANewClient(t *testing.T, lower bool, delay time.Duration, slow ...replica.Seat) {
+func lieToANewClient(t *testing.T, lower bool, delay time.Duration, slow ...replica.Seat) *union {
 	t.Parallel()
 	u := newUnion(t, shortRetention)
 	u.awaitDropped(0)
@@ -637,23 +637,43 @@ func lieToANewClient(t *testing.T, lower bool, delay time.Duration, slow ...repl
 			return ch != nil && to == u.seats[0] && ch.Audit != nil
 		})
 	}
-	if u.lieAs(stream, 30); !u.happens(promised, u.accountedFor) {
-		t.Fatal("it signed a false value for a fresh read, and is neither exposed nor suspected, and has admitted nothing")
+	u.lieAs(stream, 30)
+	return u
+}
+
+func (u *union) expectLieOnTheRecord() {
+	u.t.Helper()
+	if !u.happens(promised, u.accountedFor) {
+		u.t.Fatal("it signed a false value for a fresh read, and is neither exposed nor suspected, and has admitted nothing")
 	}
 }
 
 func TestFirstResultInALowerStreamLeavesATraceOnceASlowWitnessAnswers(t *testing.T) {
-	lieToANewClient(t, true, patience, 1)
+	lieToANewClient(t, true, patience, 1).expectLieOnTheRecord()
+}
+
+// For all that the client can tell, only a rogue has seen the higher stream, and its server has since lost its disk.
+func TestFirstResultInALowerStreamLeavesATraceThoughAWitnessNeverAnswers(t *testing.T) {
+	knownbug.Open(t, "A5", "is neither exposed nor suspected")
+	lieToANewClient(t, true, time.Hour, 1).expectLieOnTheRecord()
+}
+
+// The slow witness then shows a third stream, which says nothing of the order of the other two.
+func TestFirstResultInALowerStreamLeavesATraceThoughItsLiarRestarts(t *testing.T) {
+	knownbug.Open(t, "A5", "is neither exposed nor suspected")
+	u := lieToANewClient(t, true, patience, 1)
+	u.restartProcess(0, 9)
+	u.expectLieOnTheRecord()
 }
 
 func TestFirstBackdatedResultLeavesATraceAtADistantClient(t *testing.T) {
-	lieToANewClient(t, false, 500*time.Millisecond, 1, 2)
+	lieToANewClient(t, false, 500*time.Millisecond, 1, 2).expectLieOnTheRecord()
 }
 
 // For all that the client can tell, its call was long ago, and the result is true.
 func TestFirstBackdatedResultLeavesATraceThoughNoWitnessIsHeard(t *testing.T) {
 	knownbug.Open(t, "A5", "is neither exposed nor suspected")
-	lieToANewClient(t, false, patience, 1, 2)
+	lieToANewClient(t, false, patience, 1, 2).expectLieOnTheRecord()
 }
 
 // newClientIsLiedTo has seat 0 answer the first reads of a client at released positions, and give it no true result.
