@@ -30,6 +30,37 @@ const rosterBits = 21
 // They stay below the next roster's, so a stream's number says in which stay it was opened.
 func (r Roster) StreamsFrom() uint64 { return r.Waiver()<<32 + uint64(uint32(r.Number))<<rosterBits }
 
+// A Lineage names a roster of a shard and all that are known to precede it. Before any waiver the number says that.
+// But a waiver can be learnt without the moves that it has missed, so from then on Past is a digest of the rosters.
+type Lineage struct{ Number, Past uint64 }
+
+func (l *Lineage) waived() bool { return Roster{Number: l.Number}.Waiver() != 0 }
+
+// Append appends the lineage's encoding: the number, and after a waiver the digest.
+func (l *Lineage) Append(b []byte) []byte {
+	if b = wire.AppendUint(b, l.Number); l.waived() {
+		b = wire.AppendUint(b, l.Past)
+	}
+	return b
+}
+
+// Read decodes a lineage.
+func (l *Lineage) Read(r *wire.Reader) {
+	if *l = (Lineage{Number: r.Uint()}); l.waived() {
+		l.Past = r.Uint()
+	}
+}
+
+// Lineage returns that of a shard's roster, as this charter knows it.
+func (c *Charter) Lineage(s Shard, number uint64) Lineage {
+	l := Lineage{Number: number}
+	if l.waived() {
+		end, _ := find(c.history[s], number)
+		l.Past = digestOf(nil, c.history[s][:end])
+	}
+	return l
+}
+
 // MayHaveLeft reports whether a server may have lost its seat before it logged a place, by the rosters up to a number.
 // A move's [Move.Cut] says how far it had come with its seat. A waiver does not say.
 func (c *Charter) MayHaveLeft(s Shard, server ID, logged Place, through uint64) bool {

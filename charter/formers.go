@@ -64,9 +64,10 @@ func without(seats, those [Seats]ID) []ID {
 }
 
 // PastOf is equal, but for chance, only for charters that know the same amendments, and the same rosters of a shard.
-func (c *Charter) PastOf(s Shard) uint64 {
-	past := slices.Clone(c.hash[:])
-	for _, e := range c.history[s] {
+func (c *Charter) PastOf(s Shard) uint64 { return digestOf(slices.Clone(c.hash[:]), c.history[s]) }
+
+func digestOf(past []byte, eras []era) uint64 {
+	for _, e := range eras {
 		past = e.Append(past)
 	}
 	sum := wire.Sum(past)

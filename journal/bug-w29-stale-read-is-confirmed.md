@@ -55,8 +55,11 @@ A client that has not heard of a move confirms its reads a round later. These tr
 
 ## What is left
 
-The argument supposes that the leaver's streams have rising numbers. If its disk goes back unseen, a rogue may hold a signature from a higher one.
-After a waiver it supposes that the client knows the moves before that, and that an honest holder stays. Nobody is told of the receipts of a client's earlier run, so the rule is not applied to those.
+The argument supposes that the leaver's streams have rising numbers. If its disk goes back unseen, a rogue may hold a signature from a higher one ([W36](bug-w36-a-cut-from-a-lost-stream.md)).
+After a waiver the client must know the moves before that ([W35](bug-w35-a-waiver-without-the-move.md)), and an honest holder must stay. If neither does, those two and the rogue can confirm anything to a client that has not heard of the waiver either. Nobody is told of the receipts of a client's earlier run, so the rule is not applied to those.
+
+Other attacks were followed through the code, and not run. A rogue stayer's tiny cut, or a second certificate with another, gains nothing, as the honest one signs none below its own.
+A follower cannot lower a leader's place, which takes an acknowledgement only for a round that came after the request. A shelved receipt keeps its signers and loses its sequel, so it needs a new one. A listing, an export and a history rest on heads, which the tests cover.
 
 **Tests.** `TestReadFromALeaderThatWasReplacedIsNotConfirmedIfStale`, `TestNoResultOfAReplicaThatWasUnseatedIsConfirmedIfStale`, `TestReadThatAReplacedFollowerHasSignedIsNotConfirmedIfStale`,
 `TestClientThatHasNotHeardOfAMoveTakesNoConfirmationFromAfterIt`, `TestStaleReadIsNotBorneOutByAKeyThatIsAbsentAgain`, `TestStayerSignsNoCutThatTheLeaverHasNotSigned`, and for true results

@@ -456,7 +456,7 @@ A second reader finds it as strict for all that anyone was told. A commit that o
 
 ## When approvers began to ask the stayers
 
-Those are for [L50](bug-l50-a-withheld-move.md) and [W29](bug-w29-stale-read-is-confirmed.md). Nobody else has checked them yet.
+Those are for [L50](bug-l50-a-withheld-move.md) and [W29](bug-w29-stale-read-is-confirmed.md).
 
 | Test | What changed |
 |---|---|
@@ -464,6 +464,14 @@ Those are for [L50](bug-l50-a-withheld-move.md) and [W29](bug-w29-stale-read-is-
 | Those in which the rogue brings an approver a move, by `askApproval` | If the approver asks, both stayers' answers are handed to it at once. So each still tests the approver's own rule, with the same demands |
 | `TestHonestSignerOfARivalMoveIsNotSuspected` | Its rogue arbiter signs the move with its cut |
 | The planted bugs `move-needs-no-third-signature` and `leaver-approves-a-rival` | They also take out the asking, which would cover for them across a partition |
+
+Somebody else has checked these, by taking rules out of the approver.
+
+- **The first was less strict.** It would have passed had the rogue's process not answered, or the arbiter never asked. Now the rogue says yes, and the test demands that it was asked. It fails if the refilled stayer says yes too.
+- **Those that use `askApproval` are as strict.** Three fail if a marked leaver approves, two if an arbiter in doubt does, and four if any server may. But `TestConsentAloneMovesNoSeat` had been left as it was, so the asking covered for the rule that it tests. It now uses `askApproval` too.
+- **The rogue arbiter's signature and the two plants are as strict.** The demands are the same, and the oracle must notice the same harm.
+
+`TestWaiverSeatsAServerThatKeepsAPassedOverCopyAndUndoesNothing` for a time settled its receipts before its second waiver. It passes without that, and is as it was.
 
 ## A true charge against a rogue
 

@@ -116,7 +116,7 @@ func (s *scene) frames() []Frame {
 			{Stream: nextShard, Positions: []uint64{chain.MaxPosition - 1}},
 			{Stream: nextServer, Positions: []uint64{7}},
 		}},
-		&Verdicts{Salt: 9, Verdicts: []Verdict{Confirmed, Found, Gone, Ahead, Differs, Later, Exposed}, Rosters: []uint64{1 << 32}, Spans: []Span{{1, 7, 0}, {9, chain.MaxPosition, 3}}, Version: 2},
+		&Verdicts{Salt: 9, Verdicts: []Verdict{Confirmed, Found, Gone, Ahead, Differs, Later, Exposed}, Rosters: []charter.Lineage{{Number: 1 << 32, Past: 5}}, Spans: []Span{{1, 7, 0}, {9, chain.MaxPosition, 3}}, Version: 2},
 		&Receipts{Receipts: []evidence.Receipt{*l.Receipt(s.reply)}},
 		&Evidence{Item: l.Branch(s.reply, []byte("a lie")).Segment(2, s.reply+1)},
 		&Evidence{Item: ch},

@@ -124,15 +124,15 @@ type Verdicts struct {
 	Verdicts []Verdict
 	Spans    []Span // one for each verdict Gone or Later, in order
 	Version  uint64 // of the witness's charter, as a client may have no other way to hear of an amendment
-	// Rosters has, for each verdict Confirmed, the number of its shard's newest roster as the witness knows it.
-	// Other verdicts have 0, and zeros at the end are left out.
-	Rosters []uint64
+	// Rosters has, for each verdict Confirmed, its shard's newest roster as the witness knows it.
+	// Other verdicts have zero, and zeros at the end are left out.
+	Rosters []charter.Lineage
 }
 
-// Roster returns the number of the roster under which a verdict was given.
-func (f *Verdicts) Roster(i int) uint64 {
+// Roster returns the roster under which a verdict was given.
+func (f *Verdicts) Roster(i int) charter.Lineage {
 	if i >= len(f.Rosters) {
-		return 0
+		return charter.Lineage{}
 	}
 	return f.Rosters[i]
 }
@@ -156,7 +156,7 @@ func (f *Verdicts) append(b []byte, _ *coder) []byte {
 	for _, span := range f.Spans {
 		b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, span.From), span.Through), span.Roster)
 	}
-	return wire.AppendList(b, f.Rosters, func(number *uint64, b []byte) []byte { return wire.AppendUint(b, *number) })
+	return wire.AppendList(b, f.Rosters, (*charter.Lineage).Append)
 }
 
 func (f *Verdicts) read(r *wire.Reader, _ *coder) {
@@ -167,7 +167,7 @@ func (f *Verdicts) read(r *wire.Reader, _ *coder) {
 			f.Spans = append(f.Spans, Span{r.Uint(), r.Uint(), r.Uint()})
 		}
 	}
-	f.Rosters = wire.ReadList(r, len(f.Verdicts), func(number *uint64, r *wire.Reader) { *number = r.Uint() })
+	f.Rosters = wire.ReadList(r, len(f.Verdicts), (*charter.Lineage).Read)
 }
 
 func (*Verdicts) kind() kind { return kindVerdicts }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -18,6 +19,13 @@ import (
 // Defence: an approver asks both stayers whether they still hold the move. After a stayer has lost its disk nothing is confirmed
 // until a holder has asked the arbiter about moves, and the leaver has let it join. Either makes that approver ask again.
 
+// A vacancy is the seat of a move. An approver asks about each by itself, or a rogue could bring
+// a move that it has kept, again and again, and so put an end to every asking about its own seat.
+type vacancy struct {
+	shard charter.Shard
+	seat  int
+}
+
 // An affirmation is an approver's asking whether both stayers still hold a move.
 type affirmation struct {
 	from  transport.Peer // that brought it
@@ -25,34 +33,46 @@ type affirmation struct {
 	token uint64
 	until time.Duration
 	// streams are the numbers of the stayers' that have said so, or 0.
-	streams     [2]uint64
+	streams [2]uint64
+	// heard are the stayers' streams that a leaver heard when it asked. A disk that goes back can join under a lower number than it has answered in.
+	heard       [2]chain.StreamID
 	leaverAsked bool
 }
 
 // seekAffirmation reports whether both stayers have just said that they hold a move. It asks those that have not.
 func (n *Node) seekAffirmation(from transport.Peer, move charter.Move) (affirmed bool) {
-	a, now := n.affirmations[move.Shard], n.Host.Now()
-	if a == nil || now > a.until || a.move.Digest() != move.Digest() {
-		a = &affirmation{token: n.Host.Random(), until: now + n.charter().Limits().Patience}
-		n.affirmations[move.Shard] = a
+	a, now, stayers := n.affirmations[vacancy{move.Shard, move.Seat}], n.Host.Now(), move.Stayers()
+	heard := [...]chain.StreamID{n.streamHeardOf(stayers[0], move.Shard), n.streamHeardOf(stayers[1], move.Shard)}
+	if a == nil || now > a.until || a.move.Digest() != move.Digest() || a.heard != heard {
+		a = &affirmation{token: n.Host.Random(), until: now + n.charter().Limits().Patience, heard: heard}
+		n.affirmations[vacancy{move.Shard, move.Seat}] = a
 	}
 	a.from, a.move, affirmed = from, move, true
-	for i, stayer := range move.Stayers() {
-		if a.streams[i] == 0 || a.streams[i] < n.streamHeardOf(stayer, move.Shard) {
-			a.streams[i], affirmed = 0, false
+	for i, stayer := range stayers {
+		if a.streams[i] == 0 {
+			affirmed = false
 			n.send(transport.Peer{Member: stayer}, &frame.MoveAsk{Shard: move.Shard, Move: move.Digest(), Token: a.token})
 		}
 	}
 	return affirmed
 }
 
-// streamHeardOf returns the number of the stream that this server's replica hears of a peer, or 0 if it has no seat.
-func (n *Node) streamHeardOf(peer charter.ID, id charter.Shard) uint64 {
+// streamHeardOf returns the stream that this server's replica hears of a peer, or zero if it has no seat.
+func (n *Node) streamHeardOf(peer charter.ID, id charter.Shard) chain.StreamID {
 	seat, _ := n.charter().SeatOf(id, peer)
 	if s := n.byShard[id]; s != nil && s.seated {
-		return s.replica.Hears(replica.Seat(seat)).Number
+		return s.replica.Hears(replica.Seat(seat))
 	}
-	return 0
+	return chain.StreamID{}
+}
+
+func (n *Node) affirmationsOf(id charter.Shard) (list []*affirmation) {
+	for seat := range charter.Seats {
+		if a := n.affirmations[vacancy{id, seat}]; a != nil {
+			list = append(list, a)
+		}
+	}
+	return list
 }
 
 // affirm answers an approver, if this replica would certify the move now.
@@ -63,16 +83,14 @@ func (n *Node) affirm(to transport.Peer, ask *frame.MoveAsk) {
 }
 
 func (n *Node) heardAffirmation(from charter.ID, f *frame.MoveAnswer) {
-	a := n.affirmations[f.Shard]
-	if a == nil || a.token != f.Token {
-		return
-	}
-	i := slices.Index(new(a.move.Stayers())[:], from)
-	if i < 0 || f.Stream < n.streamHeardOf(from, f.Shard) {
-		return
-	}
-	if a.streams[i] = f.Stream; !slices.Contains(a.streams[:], 0) {
-		n.approve(a.from, a.move)
+	for _, a := range n.affirmationsOf(f.Shard) {
+		i := slices.Index(new(a.move.Stayers())[:], from)
+		if a.token != f.Token || i < 0 || f.Stream < a.heard[i].Number {
+			continue
+		}
+		if a.streams[i] = f.Stream; !slices.Contains(a.streams[:], 0) {
+			n.approve(a.from, a.move)
+		}
 	}
 }
 
@@ -80,15 +98,15 @@ func (n *Node) heardAffirmation(from charter.ID, f *frame.MoveAnswer) {
 // question the shards on which that server must wait. The leaver voids an affirmation only once, or it could keep its seat that way.
 func (n *Node) voidAffirmations(asker charter.ID, ask *frame.RosterAsk) {
 	ask.Rosters = slices.DeleteFunc(ask.Rosters, func(r frame.RosterNumber) (waits bool) {
-		a := n.affirmations[r.Shard]
-		if a == nil || n.Host.Now() > a.until || !slices.Contains(a.move.From.Seats[:], asker) {
-			return false
-		}
-		if asker == a.move.Leaver() {
-			waits, a.leaverAsked = a.leaverAsked, true
-		}
-		if !waits {
-			a.token, a.streams = n.Host.Random(), [2]uint64{}
+		for _, a := range n.affirmationsOf(r.Shard) {
+			isLeaver := asker == a.move.Leaver()
+			switch {
+			case n.Host.Now() > a.until || !slices.Contains(a.move.From.Seats[:], asker):
+			case isLeaver && a.leaverAsked:
+				waits = true
+			default:
+				a.token, a.streams, a.leaverAsked = n.Host.Random(), [2]uint64{}, a.leaverAsked || isLeaver
+			}
 		}
 		return waits
 	})

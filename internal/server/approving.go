@@ -112,7 +112,7 @@ func (n *Node) approve(from transport.Peer, move charter.Move) {
 	if !n.anyExposed(&move) && !n.seekAffirmation(from, move) { // with two honest stayers, one would refill the other with the mark
 		return
 	}
-	delete(n.affirmations, move.Shard)
+	delete(n.affirmations, vacancy{move.Shard, move.Seat})
 	move.Approver, move.Approval = n.signer.Member, n.signer.Sign(keys.ForMoved, move.Signed())
 	n.restamp()
 	news := &frame.News{Moves: []charter.Move{move}}

@@ -115,7 +115,7 @@ func TestLeaderThatFeignsADoubtHoldsUpNoReceipt(t *testing.T) {
 }
 
 // The rogue keeps a certified move until its other signer has lost its disk, has heard the arbiter, and has confirmed
-// a write on the other branch. The move then stops the shard, but must not cost that write.
+// a write on the other branch. The move must not be approved, though the rogue says that it holds it.
 func TestMoveThatIsWithheldUntilItsSignerIsRefilledLosesNoWrite(t *testing.T) {
 	t.Parallel()
 	u, far := sideOfPartition(t, 1), sideOfPartition(t, 2)
@@ -132,7 +132,12 @@ func TestMoveThatIsWithheldUntilItsSignerIsRefilledLosesNoWrite(t *testing.T) {
 
 	u.start(u.seats[0], branch, 9)
 	u.ignoreReminders(0)
+	asked := withholding{union: u}.affirmAsRogue()
 	u.deliver(u.seats[0], u.outside(), &frame.ApprovalAsk{Move: *move})
 	u.keep(promised, "the move is not approved", func() bool { return !u.nodes[u.outside()].charter().Knows(0, move.Next()) })
+	if *asked == 0 {
+		t.Fatal("the test needs an arbiter that lacks only seat 1's word")
+	}
+	u.expectNoOtherAnswer(newer)
 	u.expectValue(newer)
 }

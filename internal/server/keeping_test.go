@@ -469,7 +469,6 @@ func TestWaiverSeatsAServerThatKeepsAPassedOverCopyAndUndoesNothing(t *testing.T
 	u := paidUnion(t, 4, soonAbsent)
 	home := u.passOverSeat0()
 	u.await(promised, "the server has warned of its copy", func() bool { return u.nodes[home].byShard[0].inquiry.warned })
-	u.awaitVerdicts() // the receipts of what the first waiver lost are given up
 	u.seats[0] = home
 	u.amend(u.newest().Waiver(0, u.seats))
 	u.awaitSettled(func(r charter.Roster) bool { return r.Seats[0] == home })

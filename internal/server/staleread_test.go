@@ -8,8 +8,11 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -74,7 +77,10 @@ func newStaleSide(t *testing.T, leaver replica.Seat, unseat func(near *union)) s
 	near.startClient(11)
 	near.put(theKey, newer)
 	near.confirm()
+	return newStaleSideOf(near, far)
+}
 
+func newStaleSideOf(near, far *union) staleSide {
 	delete(far.nodes, far.outside())
 	far.switchOff(1)
 	far.run(near.now - far.now)
@@ -291,5 +297,73 @@ func TestTwoDisplacedStreamsCannotVouchForEachOther(t *testing.T) {
 	}
 	follower := old[1].byShard[0]
 	u.deliver(u.client, u.seats[2], &frame.Tip{Why: frame.ToCompare, Authenticator: follower.authenticate(follower.log.Last)})
+	u.expectGivenUp(read)
+}
+
+// The firms have not heard of the move, and their waiver seats the leaver again. The client gets that waiver, but not the move.
+func TestClientThatKnowsAWaiverButNotTheMoveBeforeItConfirmsNoStaleRead(t *testing.T) {
+	t.Parallel()
+	u := newStaleSide(t, 0, func(*union) {})
+	read := u.get()
+	u.heal(u.seats[2])
+	u.start(u.charter.Outside(0)[1], storage.NewMemory(), firstBoot) // the arbiter
+	u.must(u.session.Learn(chartertest.Amended(u.newest(), u.newest().Waiver(0, u.seats))))
+	u.lose(func(_, to charter.ID, f frame.Frame) bool { return to == u.client && is[*frame.News](f) })
+	u.deliver(u.client, u.seats[1], &frame.News{Amendments: u.newest().Amendments(0)})
+	confirmations := 0
+	u.observe(func(from, to charter.ID, f frame.Frame) {
+		if v, ok := f.(*frame.Verdicts); ok && from == u.seats[1] && to == u.client && slices.Contains(v.Verdicts, frame.Confirmed) {
+			confirmations++
+		}
+	})
+	u.keep(promised, "the read is not confirmed", func() bool {
+		_, confirmed := u.session.Confirmation(read)
+		return !confirmed
+	})
+	if moves := len(u.newest().Moves(0)); moves > 0 || confirmations == 0 {
+		t.Fatalf("the test needs a confirmation and a client that knows no move, and has %d and %d", confirmations, moves)
+	}
+	u.intercept = nil
+	u.expectGivenUp(read)
+}
+
+// The leader opens streams that only the rogue sees, and its disk then goes back to before them. So the stream in which it
+// joins and serves has a lower number than a signature that the rogue holds, and offers as the cut.
+func TestSignatureFromALostStreamIsNoCut(t *testing.T) {
+	knownbug.Open(t, "W36", "misses a confirmed write. It waits: false. It is confirmed: true")
+	t.Parallel()
+	side := func() (*union, chain.Authenticator) {
+		u := bootUnionOf(t, 6, longRetention, firstSeeds, movesSoon)
+		u.put(theKey, truth)
+		u.confirm()
+		u.rogue(2)
+		old := u.backup(0)
+		u.cutOff(0) // the rogue only listens
+		for seed := range uint64(3) {
+			u.restartProcess(0, 2+seed)
+			u.step()
+		}
+		lost := u.head(0)
+		u.intercept = nil
+		u.loseDisk(0, old, 7)
+		u.await(promised, "it leads again", func() bool { return u.view(0).Lead == 0 })
+		u.run(patience)
+		return u, lost
+	}
+	near, lost := side()
+	far, _ := side()
+	if !lost.Place().After(new(far.head(0)).Place()) {
+		t.Fatal("the test needs a later signature")
+	}
+	near.switchOff(0)
+	near.shard(2).cut = &lost
+	near.awaitMove(1)
+	near.startClient(11)
+	near.put(theKey, newer)
+	near.confirm()
+
+	u := newStaleSideOf(near, far)
+	read := u.get()
+	u.heal()
 	u.expectGivenUp(read)
 }

@@ -41,7 +41,7 @@ func TestConsentAloneMovesNoSeat(t *testing.T) {
 	u.await(absence+promised, "the follower consents", func() bool { return move != nil })
 	for _, purpose := range []keys.Purpose{keys.ForConsent, keys.ForMoved} {
 		move.Signatures[0] = u.node(0).signer.Sign(purpose, move.Digest())
-		u.deliver(u.seats[0], spare, &frame.ApprovalAsk{Move: *move})
+		u.askApproval(spare, move)
 		approved := *move
 		approved.Approver, approved.Approval = move.Leaver(), u.keys[move.Leaver()].Sign(keys.ForMoved, u.charter.Union(), move.Digest())
 		u.deliver(u.seats[0], spare, &frame.News{Moves: []charter.Move{*move, approved}})

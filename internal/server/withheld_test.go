@@ -16,8 +16,8 @@ import (
 // askApproval has the rogue in seat 0 bring a move. If the approver asks, both stayers have just said that they hold it, wherever they are now.
 func (u *union) askApproval(approver charter.ID, move *charter.Move) {
 	u.deliver(u.seats[0], approver, &frame.ApprovalAsk{Move: *move})
-	if n := u.nodes[approver]; n != nil && n.affirmations[0] != nil {
-		answer := &frame.MoveAnswer{Token: n.affirmations[0].token, Stream: chain.MaxPosition}
+	if n := u.nodes[approver]; n != nil && n.affirmations[vacancy{0, move.Seat}] != nil {
+		answer := &frame.MoveAnswer{Token: n.affirmations[vacancy{0, move.Seat}].token, Stream: chain.MaxPosition}
 		for _, stayer := range move.Stayers() {
 			u.deliver(stayer, approver, answer)
 		}
@@ -137,7 +137,7 @@ func TestStayersWordOnAMoveIsLostWithItsDisk(t *testing.T) {
 				u.lose(func(_, _ charter.ID, f frame.Frame) bool { return is[*frame.Parcel](f) || is[*frame.Report](f) })
 			}
 			u.deliver(u.seats[0], approver, &frame.ApprovalAsk{Move: *u.move})
-			a := u.nodes[approver].affirmations[0]
+			a := u.nodes[approver].affirmations[vacancy{0, u.move.Seat}]
 			u.await(patience, "seat 1 has answered", func() bool { return a.streams[1] != 0 })
 			u.switchOff(1)
 			u.step()
@@ -165,5 +165,52 @@ func TestLeaverKeepsNoSeatByAskingAboutMoves(t *testing.T) {
 	u.switchOff(2)
 	u.every(moment, func() { u.deliver(leaver, spare, &frame.RosterAsk{Rosters: []frame.RosterNumber{{}}}) })
 	u.expectSeat(2, spare)
+	u.expectTruth()
+}
+
+// Seat 1 restarts out of the leaver's hearing, and says that it holds the move. Its disk then goes back to
+// before the move, so the leaver lets it join under a lower number than the one that it answered in.
+func TestStayersWordOnAMoveIsLostWhenItsDiskGoesBack(t *testing.T) {
+	t.Parallel()
+	u := newWithholding(t)
+	leaver := u.seats[2]
+	for seed := range uint64(3) {
+		u.restartProcess(1, 2+seed)
+		u.run(time.Second)
+	}
+	u.takeIn(u.far, leaver)
+	u.lose(func(_, _ charter.ID, f frame.Frame) bool { return is[*frame.Parcel](f) || is[*frame.Report](f) })
+	u.deliver(u.seats[0], leaver, &frame.ApprovalAsk{Move: *u.move})
+	a := u.nodes[leaver].affirmations[vacancy{0, u.move.Seat}]
+	u.await(patience, "seat 1 has answered", func() bool { return a.streams[1] != 0 })
+	u.switchOff(1)
+	u.step()
+	u.intercept = nil
+	u.spreadNoEvidence()
+	u.lose(func(_, to charter.ID, f frame.Frame) bool { return is[*frame.RosterAsk](f) && to == leaver })
+	u.takeIn(u.far, u.seats[0])
+	u.start(u.seats[1], sideOfPartition(t, 1).backup(1), 7)
+	u.put(theKey, newer)
+	if u.confirm(); u.now > a.until || u.stream(1).Number > a.streams[1] {
+		t.Fatal("the test needs a confirmation in a lower stream, before the answer has lapsed", u.now, a.until, u.stream(1), a.streams)
+	}
+	u.deliver(u.seats[0], leaver, &frame.MoveAnswer{Token: a.token, Stream: u.stream(0).Number})
+	u.expectNoMove()
+	u.expectValue(newer)
+}
+
+// The move that the rogue has kept will never be approved. It brings that again and again, while its own seat is to move.
+func TestWithheldMoveHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	u := newWithholding(t)
+	u.refillFromOtherBranch()
+	u.run(patience)
+	u.switchOff(0)
+	u.observe(func(from, to charter.ID, f frame.Frame) {
+		if is[*frame.MoveAsk](f) && from == u.outside() && to == u.seats[2] {
+			u.deliver(u.seats[0], from, &frame.ApprovalAsk{Move: *u.move})
+		}
+	})
+	u.expectSeat(0, u.outside())
 	u.expectTruth()
 }

@@ -71,11 +71,11 @@ func (g *signers) areBeside(witness charter.ID, roster charter.Roster) bool {
 
 // confirmedUnder takes a witness's confirmation of a receipt, given under the roster of that number.
 // It returns how far the comparison has come.
-func (s *Session) confirmedUnder(q *queue, h *heldReceipt, number uint64) comparisonState {
+func (s *Session) confirmedUnder(q *queue, h *heldReceipt, number uint64, samePast bool) comparisonState {
 	c, shard := s.charter(), q.sighted.stream.Shard
 	switch roster, known := c.Numbered(shard, number); {
 	case h.signers == signers{}:
-	case !known:
+	case !known || !samePast:
 		s.inquire(q.witness)
 		return found
 	case h.signers.areBeside(q.witness.id, roster) && !h.signers.mayHaveLeft(c, shard, number):

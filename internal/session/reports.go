@@ -167,6 +167,8 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 			s.inquire(v) // it may have left the shard
 			sent.queue.later.Span, sent.queue.later.draining = span, true
 		case frame.Confirmed, frame.Found:
+			under := f.Roster(i)
+			samePast := under == s.charter().Lineage(sent.queue.sighted.stream.Shard, under.Number)
 			for _, h := range sent.held {
 				c := &h.by[sent.queue.which]
 				if readBack := h.parcel.bundle != nil; readBack && c.state == unchecked {
@@ -176,7 +178,7 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 				if !h.accepted {
 					c.state = compared
 				} else if f.Verdicts[i] == frame.Confirmed {
-					c.state = s.confirmedUnder(sent.queue, h, f.Roster(i))
+					c.state = s.confirmedUnder(sent.queue, h, under.Number, samePast)
 				}
 				settled[sent.queue] = settled[sent.queue] || c.state == compared || h.stale
 			}

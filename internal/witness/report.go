@@ -260,12 +260,13 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 		payer.spend(reportBudget-budget, w.World.Now())
 	}
 	for i, verdict := range f.Verdicts {
-		switch roster := w.charter().Roster(report.Streams[i].Stream.Shard).Number; {
+		id := report.Streams[i].Stream.Shard
+		switch roster := w.charter().Roster(id).Number; {
 		case verdict.HasSpan():
 			spans[i].Roster = max(spans[i].Roster, roster)
 			f.Spans = append(f.Spans, spans[i])
 		case verdict == frame.Confirmed && roster != 0 && !w.isServer(from):
-			f.Rosters = append(append(f.Rosters, make([]uint64, i-len(f.Rosters))...), roster)
+			f.Rosters = append(append(f.Rosters, make([]charter.Lineage, i-len(f.Rosters))...), w.charter().Lineage(id, roster))
 		}
 	}
 	return f
