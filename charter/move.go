@@ -34,8 +34,8 @@ type Move struct {
 	// Mark is zero in a consent. In a certified move it is the running hash of the shard's Raft
 	// log at the mark, an entry that both stayers have committed without the leaver.
 	Mark wire.Hash
-	// Cut is zero in a consent. In a certified move it is a place that the leaver had signed before the stayers did, and is
-	// at or beyond all of the leaver's that they acted on. A stayer may sign the same move again, with a later one.
+	// Cut is zero in a consent. In a certified move it is a place that the leaver had signed before the stayers did, in a
+	// stream that both have reached. A stayer may sign the same move again, with another one.
 	Cut Place
 	// Signatures are the stayers' on [Move.Signed], in seat order: for [keys.ForConsent]
 	// in the shard's log, and for [keys.ForMoved] in a certified move. A replica may

@@ -217,7 +217,8 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h76-ready-with-an-old-root.md](bug-h76-ready-with-an-old-root.md): a rogue named an old root, and a successor was ready with that.
 - [bug-w29-stale-read-is-confirmed.md](bug-w29-stale-read-is-confirmed.md): a replica that had been replaced unawares gave a stale read, which was confirmed.
 - [bug-w35-a-waiver-without-the-move.md](bug-w35-a-waiver-without-the-move.md): a client that knew a waiver, but not the move before it, took a stale read for confirmed.
-- [bug-w36-a-cut-from-a-lost-stream.md](bug-w36-a-cut-from-a-lost-stream.md): a signature from a stream that the leaver has lost can be a move's cut, and cover stale reads.
+- [bug-w36-a-cut-from-a-lost-stream.md](bug-w36-a-cut-from-a-lost-stream.md): a signature from a stream that the leaver had lost was a move's cut, and covered stale reads.
+- [bug-h107-reads-of-a-stream-that-a-stayer-never-saw.md](bug-h107-reads-of-a-stream-that-a-stayer-never-saw.md): true reads are given up if a leaver had restarted as planned, unseen by one stayer.
 - [bug-l51-an-answer-from-a-lost-stream.md](bug-l51-an-answer-from-a-lost-stream.md): a leaver approved a move on the word of a stayer whose disk had since gone back.
 - [bug-h78-a-kept-move-holds-up-another.md](bug-h78-a-kept-move-holds-up-another.md): a rogue kept its seat by bringing the arbiter a move that it had withheld.
 - [bug-w24-a-colleagues-bookmark.md](bug-w24-a-colleagues-bookmark.md): an import believed any client of its own firm.

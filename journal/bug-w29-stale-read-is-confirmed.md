@@ -13,7 +13,7 @@ and one of them signs every read. A leaver that has not heard of its move lacks 
 
 It is for every result that changed nothing: a read, a failed swap, a delete of nothing, and the heads on which a history, a listing or an export rests. A write that changed its key has its own place in the log.
 
-1. A certified move has a *cut*: a stream's number and a position. Each stayer demands one at or beyond the leaver's last signature that it had verified when it committed the mark. It signs none for which it has not seen the leaver's signature ([moving.go](../internal/server/moving.go)).
+1. A certified move has a *cut*: a stream's number and a position. Each stayer demands one at or beyond the leaver's last signature that it had verified when it committed the mark, unless the other has [only reached an earlier stream](bug-w36-a-cut-from-a-lost-stream.md). It signs none for which it has not seen the leaver's signature ([moving.go](../internal/server/moving.go)).
 2. A witness says under which roster it confirms. A client takes that only once it knows the roster.
 3. The client keeps, for both signers of a result, a place in its log that comes after the request. If either has lost its seat since it opened that stream, and the place is beyond that move's cut, no confirmation counts ([recent.go](../internal/session/recent.go)). A waiver has no cut, so every place is beyond it.
 4. Such a result is still confirmed if a later call of the client's finds its key unchanged, and is itself confirmed. The client makes that call if its callers do not ([sequels.go](../internal/session/sequels.go)). Otherwise it is given up.
@@ -51,14 +51,13 @@ A client that has not heard of a move confirms its reads a round later. These tr
 
 - Those of a signer that a waiver has unseated, unless the third replica had confirmed them. They are its last two seconds' worth, or all that it gave while the third was away.
 - A leaver's last replies, if they were relayed and no stayer verified them.
-- Those that a rogue stayer alone has seen and leaves out of the cut, or beside which a rogue leaver has put a false acknowledgement.
+- Those that a rogue stayer leaves out of the cut, or beside which a rogue leaver has put a false acknowledgement.
 
 ## What is left
 
-The argument supposes that the leaver's streams have rising numbers. If its disk goes back unseen, a rogue may hold a signature from a higher one ([W36](bug-w36-a-cut-from-a-lost-stream.md)).
 After a waiver the client must know the moves before that ([W35](bug-w35-a-waiver-without-the-move.md)), and an honest holder must stay. If neither does, those two and the rogue can confirm anything to a client that has not heard of the waiver either. Nobody is told of the receipts of a client's earlier run, so the rule is not applied to those.
 
-Other attacks were followed through the code, and not run. A rogue stayer's tiny cut, or a second certificate with another, gains nothing, as the honest one signs none below its own.
+Other attacks were followed through the code, and not run. A rogue stayer's tiny cut, or a second certificate with another, confirms nothing more, as a lower cut covers less.
 A follower cannot lower a leader's place, which takes an acknowledgement only for a round that came after the request. A shelved receipt keeps its signers and loses its sequel, so it needs a new one. A listing, an export and a history rest on heads, which the tests cover.
 
 **Tests.** `TestReadFromALeaderThatWasReplacedIsNotConfirmedIfStale`, `TestNoResultOfAReplicaThatWasUnseatedIsConfirmedIfStale`, `TestReadThatAReplacedFollowerHasSignedIsNotConfirmedIfStale`,

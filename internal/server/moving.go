@@ -23,7 +23,7 @@ import (
 //     From there on they do without the third.
 //  4. Each certifies the move once it has committed the mark that follows it, and so holds all
 //     that was ever committed with the third's help. The two also agree on the cut: the later of
-//     the third's last signatures that they have verified.
+//     the third's last signatures that they have verified, in a stream that both have reached.
 //  5. The leaver or the arbiter approves it, once both say that they still hold it (affirming.go).
 //     Only then does it take effect (see [charter.Move]).
 //     The new holder starts as if from an empty disk (R14).
@@ -36,8 +36,8 @@ type moving struct {
 	theirs     *charter.Move // as the other replica that stays last signed it
 	certifyAt  time.Duration
 	markedAt   time.Duration // when it first had a move to certify, or 0
-	// cut is the later of the leaver's last signature that it had verified by then, and any that the other stayer has shown.
-	cut *chain.Authenticator
+	// verified is the leaver's last signature that it had verified by then, and cut what it has made of that and the other stayer's.
+	verified, cut *chain.Authenticator
 	// unseconded holds since when each successor has said that no other replica invites it.
 	unseconded map[charter.ID]time.Duration
 }
@@ -260,22 +260,54 @@ func (n *Node) consented(from charter.ID, f *frame.Consent) {
 		return
 	}
 	if s.theirs = move; s.replica.Marked() {
-		s.raiseCut(f.Cut)
+		s.beginCut(n.Host.Now())
+		s.meetCut(f.Cut)
+		expected = s.marked()
 	}
 	// A follower would send its own back, for ever if each takes the other for the leader.
 	if s.replica.View().Lead != s.seat {
 		return
 	}
-	if s.consent(move.To); expected.Cut.After(move.Cut) {
+	if s.consent(move.To); expected.Cut != move.Cut {
 		n.send(transport.Peer{Member: from}, &frame.Consent{Move: *expected, Cut: s.cut})
 	}
 }
 
-// raiseCut moves the cut on to a genuine signature, if that is the leaver's. A rogue can show none that has yet to be made.
+// beginCut notes the leaver's last signature that this replica has verified, once it has committed the mark.
+func (s *shard) beginCut(now time.Duration) {
+	if s.replica.Marked() && s.markedAt == 0 {
+		s.markedAt = now
+		s.n.restamp()
+		s.verified = s.n.witness.Latest(s.replica.Vacating().Leaver(), s.id)
+		s.cut = s.verified
+	}
+}
+
+// meetCut brings the cut towards the other stayer's: to the earlier of their two streams, and within that to the later position.
+//
+// Attack: a rogue shows a genuine signature from a stream that the leaver has lost with a disk. Its number is
+// higher than that of the stream in which the leaver now serves, so the cut would cover all that is yet to come.
+func (s *shard) meetCut(shown *chain.Authenticator) {
+	was := s.cut
+	switch {
+	case shown == nil:
+		s.cut = nil
+	case was == nil || shown.Stream.Shard != s.id || shown.Stream.Server != was.Stream.Server:
+	case shown.Stream == was.Stream:
+		s.raiseCut(shown)
+	case was.Place().After(shown.Place()):
+		s.cut = shown
+		s.raiseCut(s.n.witness.LatestIn(shown.Stream))
+	}
+	if s.cut != was {
+		s.certifyAt = 0
+	}
+}
+
+// raiseCut moves the cut on within its stream, if this replica has verified that stream or one with a higher number.
 func (s *shard) raiseCut(signed *chain.Authenticator) {
-	ofLeaver := signed != nil && signed.Stream.Shard == s.id && signed.Stream.Server == s.replica.Vacating().Leaver()
-	if ofLeaver && (s.cut == nil || signed.Place().After(s.cut.Place())) {
-		s.cut, s.certifyAt = signed, 0
+	if signed != nil && signed.Position > s.cut.Position && (signed.Stream == s.verified.Stream || signed.Stream.Number < s.verified.Stream.Number) {
+		s.cut = signed
 	}
 }
 
@@ -347,11 +379,7 @@ func (s *shard) mayCertify() bool {
 
 // certify signs a committed move. The leader, once it has both signatures, asks for its approval.
 func (s *shard) certify(v *replica.View, now time.Duration) {
-	if s.replica.Marked() && s.markedAt == 0 {
-		s.markedAt = now
-		s.n.restamp()
-		s.raiseCut(s.n.witness.Latest(s.replica.Vacating().Leaver(), s.id))
-	}
+	s.beginCut(now)
 	if !s.mayCertify() || v.Lead != s.seat && now < s.certifyAt {
 		return
 	}

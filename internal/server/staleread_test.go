@@ -330,7 +330,6 @@ func TestClientThatKnowsAWaiverButNotTheMoveBeforeItConfirmsNoStaleRead(t *testi
 // The leader opens streams that only the rogue sees, and its disk then goes back to before them. So the stream in which it
 // joins and serves has a lower number than a signature that the rogue holds, and offers as the cut.
 func TestSignatureFromALostStreamIsNoCut(t *testing.T) {
-	knownbug.Open(t, "W36", "misses a confirmed write. It waits: false. It is confirmed: true")
 	t.Parallel()
 	side := func() (*union, chain.Authenticator) {
 		u := bootUnionOf(t, 6, longRetention, firstSeeds, movesSoon)
@@ -356,8 +355,15 @@ func TestSignatureFromALostStreamIsNoCut(t *testing.T) {
 		t.Fatal("the test needs a later signature")
 	}
 	near.switchOff(0)
-	near.shard(2).cut = &lost
-	near.awaitMove(1)
+	offered := false
+	near.observe(func(from, _ charter.ID, f frame.Frame) {
+		if consent, ok := f.(*frame.Consent); ok && from == near.seats[2] && consent.Cut != nil && !offered {
+			offered, consent.Cut = true, &lost
+		}
+	})
+	if near.awaitMove(1); !offered {
+		t.Fatal("the test needs the rogue's offer")
+	}
 	near.startClient(11)
 	near.put(theKey, newer)
 	near.confirm()
@@ -366,4 +372,44 @@ func TestSignatureFromALostStreamIsNoCut(t *testing.T) {
 	read := u.get()
 	u.heal()
 	u.expectGivenUp(read)
+}
+
+// No rogue. Only one stayer has seen the leader's last reads, and the stream that it then opens and dies in.
+func TestLastReadsOfALeaverAreConfirmedThoughOnlyOneStayerSawItRestart(t *testing.T) {
+	t.Parallel()
+	for _, unaware := range []replica.Seat{1, 2} {
+		t.Run(fmt.Sprint("seat ", unaware, " saw none"), func(t *testing.T) {
+			u, spare := movingUnion(t)
+			u.confirm()
+			u.part(0, unaware)
+			u.lose(func(from, _ charter.ID, f frame.Frame) bool { return from == u.client && is[*frame.Report](f) })
+			u.readOften(10)
+			u.restartProcess(0, 2)
+			u.await(patience, "one stayer has verified the opening", func() bool {
+				return u.node(3-unaware).witness.Latest(u.seats[0], 0).Stream.ID() == u.stream(0)
+			})
+			u.switchOff(0)
+			u.put(theKey, newer)
+			u.await(absence+promised, "the seat has moved", func() bool { return u.shard(1).roster.Seats[0] == spare })
+			u.intercept = nil
+			u.confirm()
+		})
+	}
+}
+
+// No rogue. The leader restarts as planned while seat 2 is cut off from it, serves with seat 1, and dies. The cut is in the stream before.
+func TestReadsOfAStreamThatOneStayerNeverSawAreConfirmed(t *testing.T) {
+	knownbug.Open(t, "H107", "receipts were given up")
+	u, spare := movingUnion(t)
+	u.confirm()
+	u.part(0, 2)
+	u.lose(func(from, _ charter.ID, f frame.Frame) bool { return from == u.client && is[*frame.Report](f) })
+	u.restartAsPlanned(0, 1)
+	u.await(promised, "it leads again", func() bool { return u.view(0).Lead == 0 })
+	u.readOften(10)
+	u.switchOff(0)
+	u.asAnotherClient(func() { u.put(theKey, newer) })
+	u.await(absence+promised, "the seat has moved", func() bool { return u.shard(1).roster.Seats[0] == spare })
+	u.intercept = nil
+	u.confirm()
 }

@@ -434,6 +434,18 @@ func (w *Witness) Latest(server charter.ID, id charter.Shard) *chain.Authenticat
 	return nil
 }
 
+// LatestIn returns the last signature of a stream that is verified, or nil.
+func (w *Witness) LatestIn(stream chain.Stream) *chain.Authenticator {
+	if a := w.find(stream.Server, stream.Shard); a != nil {
+		for _, r := range slices.Backward(a.verified.runs) {
+			if r.last.stream == stream {
+				return new(r.last.authenticator())
+			}
+		}
+	}
+	return nil
+}
+
 // HoldsGrant reports whether a server's join grant is verified, and waits for the third replica's stream.
 func (w *Witness) HoldsGrant(server charter.ID, id charter.Shard) bool {
 	a := w.find(server, id)
