@@ -1,13 +1,17 @@
 # H93: an arbiter that has forgotten nothing waits for a later holder
 
-> **Current.** Open. [The fix of L27](bug-l27-a-forgotten-move.md) caused it, and was kept, since that bug lost confirmed writes.
+> **Current.** Fixed. [The fix of L27](bug-l27-a-forgotten-move.md) had caused it.
 
 **How it showed.** Seed 2504 of the simulator, at 34e27f0. A rogue took a seat, never answered the arbiter, and was evicted. The arbiter had run since the union was founded, and had heard all three of the first holders.
 It did not approve the move of that seat, so the shard stayed on two copies. An honest successor that dies at once does the same.
 
-**The cause.** For `grace` after any start without a stamp, the first included, an arbiter approves a move only once it has heard from the leaver. That is so even of a leaver that took its seat after that start.
+**The cause.** For `grace` after any start without a stamp, the first included, an arbiter approved a move only once it had heard from the leaver. That was so even of a leaver that took its seat after that start.
 
-**What might mend it.** Once all three holders of one roster have answered, a move that the arbiter has forgotten would need an honest one of them to have forgotten it too. So later holders might be spared.
-That was not tried: it lets a server sign sooner, and gives up a defence against two disks that go back.
+**The fix.** Once all three holders of one roster have said that they know of no move and have certified none, the arbiter needs no word of those whom later moves seat (`forgotNoRival`).
+Had the next roster existed before the arbiter's start, an honest stayer would have certified it. So the arbiter cannot have forgotten a move from there on. A waiver needs no stayer, so its roster is asked afresh.
 
-**Test.** `TestSeatOfASuccessorThatNeverAnsweredTheArbiterMoves`, which is expected to fail. It passes if the successor answers before it dies.
+**The cost.** The arbiter signs sooner. That is wrong only if that stayer has lost its disk as well, and those two losses already allow a rival of the first move.
+
+**Tests.** `TestSeatOfASuccessorThatNeverAnsweredTheArbiterMoves`. `TestArbiterThatHasHeardOnlyTheStayersMovesNoSuccessor` shows that answers from after the move do not do.
+
+**What is left.** An arbiter that has not heard all three of any roster since its start still waits, as in [H66](bug-h66-silent-arbiter-after-a-lost-disk.md).

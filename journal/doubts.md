@@ -18,7 +18,7 @@ The far side must confirm nothing, and make no rival move. B prevents both, sinc
 | A holder, of its disk | The arbiter's, and that of every *former*, even one that is in doubt itself |
 | The holders, of a waiver | Every former from before the waiver must hand over. Of its three holders any two will do |
 | A former holder, to hand over | That of the other two, unless it has had both its peers' since its disk was last in doubt, and before the waiver |
-| An arbiter, to approve or pass on | The leaver's |
+| An arbiter, to approve or pass on | The leaver's, or [that of all three holders of an earlier roster](bug-h93-arbiter-waits-for-a-later-holder.md) since the last waiver |
 | A former arbiter, to hand over | That of each holder of its roster, unless that one is exposed |
 
 A [former](../charter/formers.go) is an arbiter that an amendment or a waiver has put out of office within `grace`, or a holder from before a waiver. If that waiver has missed a move, each holder that it leaves out counts as a *successor*.

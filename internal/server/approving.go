@@ -44,7 +44,7 @@ func (n *Node) mayApprove(from charter.ID, move *charter.Move) (may bool, passTo
 	if settled := i < len(c.ArbitersAt(n.settled.version, move.Shard, move.From)); !settled && !handedOver {
 		return false, 0
 	}
-	if !handedOver && !n.knowsNoMove(move.Leaver(), move.Shard) {
+	if !handedOver && !n.forgotNoRival(move) {
 		return false, 0
 	} else if i+1 < len(arbiters) {
 		return false, arbiters[i+1]
@@ -83,7 +83,7 @@ func (n *Node) passOn(next charter.ID, move charter.Move) {
 }
 
 func (n *Node) askedToApprove(from transport.Peer, ask *frame.ApprovalAsk) {
-	if !ask.Late || n.knowsNoMove(ask.Move.Leaver(), ask.Move.Shard) {
+	if !ask.Late || n.forgotNoRival(&ask.Move) {
 		n.approve(from, ask.Move)
 	}
 }

@@ -6,7 +6,6 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/storage"
 )
 
@@ -33,7 +32,6 @@ func TestMarkedMoveOutlastsAPowerCutBesideAFormerArbiter(t *testing.T) {
 
 // The arbiter has run since the union was founded, and has heard all three holders. A successor takes a seat, answers it nothing, and dies.
 func TestSeatOfASuccessorThatNeverAnsweredTheArbiterMoves(t *testing.T) {
-	knownbug.Open(t, "H93", "the dead server keeps its seat")
 	u := paidUnion(t, 6, soonAbsent)
 	u.run(patience)
 	first := u.seats
@@ -48,4 +46,25 @@ func TestSeatOfASuccessorThatNeverAnsweredTheArbiterMoves(t *testing.T) {
 		t.Fatal("the dead server keeps its seat")
 	}
 	u.expectValue(paid)
+}
+
+// The arbiter starts again once the successor is dead. The two that stay may be a rogue and one that it has cut off from a later move.
+func TestArbiterThatHasHeardOnlyTheStayersMovesNoSuccessor(t *testing.T) {
+	t.Parallel()
+	u := paidUnion(t, 6, soonAbsent)
+	u.run(patience)
+	leaver := u.seats[2]
+	u.drainSeat()
+	u.awaitSettled(func(r charter.Roster) bool { return r.Number == 1 })
+	u.switchOff(2)
+	c := u.node(0).charter()
+	arbiter := c.Arbiter(0, c.Roster(0))
+	delete(u.stamps, arbiter)
+	u.start(arbiter, u.nodes[arbiter].Disk.(*storage.Memory).Crash(), 7)
+	u.run(patience)
+	u.nodes[arbiter].noteAnswer(check{leaver, 0}, 1) // as if it had been asked, and knew of the move
+	u.keep(absence+promised, "no seat has moved", func() bool { return u.node(0).charter().Roster(0).Number == 1 })
+	if !u.shard(0).replica.Marked() {
+		t.Fatal("no move waits for its approval")
+	}
 }

@@ -107,6 +107,19 @@ func (n *Node) knowsNoMove(with charter.ID, id charter.Shard) bool {
 	return answered || !n.forgetting.active
 }
 
+// forgotNoRival reports whether an arbiter is sure that it has approved no rival of a move. The leaver would know of one.
+// And if all three holders of an earlier roster have said that they had certified no move, the later rosters are newer than all that it has forgotten.
+// That says nothing of a waiver's roster, which needs no holder's signature.
+func (n *Node) forgotNoRival(move *charter.Move) bool {
+	return n.knowsNoMove(move.Leaver(), move.Shard) || slices.ContainsFunc(n.charter().Moves(move.Shard), func(earlier charter.Move) bool {
+		unheard := func(holder charter.ID) bool {
+			number, answered := n.forgetting.answered[check{holder, move.Shard}]
+			return !answered || number > earlier.From.Number
+		}
+		return earlier.From.Waiver() == move.From.Waiver() && !slices.ContainsFunc(earlier.From.Seats[:], unheard)
+	})
+}
+
 func (n *Node) noteAnswer(k check, number uint64) {
 	n.forgetting.answered[k] = number
 	n.Disk.Set(k.row(storage.RowAnswered), wire.AppendUint(nil, number))
