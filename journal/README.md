@@ -363,6 +363,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h91-floor-on-a-tail-that-is-cut.md](bug-h91-floor-on-a-tail-that-is-cut.md): under a waiver, a replica cuts its tail before it names a floor.
 - [bug-h92-doubts-that-wait-in-a-circle.md](bug-h92-doubts-that-wait-in-a-circle.md): after a power cut, a marked move and a former arbiter wait for each other.
 - [bug-h93-arbiter-waits-for-a-later-holder.md](bug-h93-arbiter-waits-for-a-later-holder.md): a successor that never answered the arbiter kept its seat for `grace`.
+- [bug-h94-first-waiver-leaves-two-branches.md](bug-h94-first-waiver-leaves-two-branches.md): open; an old disk of another branch takes a second waiver, which `status` now names.
 - [bug-h95-waiver-waits-for-a-dead-holder.md](bug-h95-waiver-waits-for-a-dead-holder.md): open; the price of waiting for those old holders.
 - [bug-h34-elections-spoilt-in-turn.md](bug-h34-elections-spoilt-in-turn.md): when terms keep ending, each replica heeds one peer at a time.
 - [bug-h36-last-commit-of-a-run-dropped.md](bug-h36-last-commit-of-a-run-dropped.md): a witness gave up reads that it had replayed and committed, when their server lost its disk.

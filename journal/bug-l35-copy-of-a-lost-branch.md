@@ -12,4 +12,4 @@ until it has found its own commit in that log, or has followed its versions back
 
 **Tests.** `TestHonestCopyOfALostBranchUndoesNoConfirmedWrite`, with a restart and a second waiver, and `TestHonestCopyOfALostBranchHelpsNoRogueToGoOnWithIt`. `TestBugOldDiskIsGivenUpForAnOlderOne` has a disk that went back and is rightly ahead.
 
-**The cost.** One more kind of row. A replica that lags behind such a disk reads the versions in between twice. If that disk lacks some of them, the shard waits until one of the two is emptied or replaced.
+**The cost.** A second waiver, which is [H94](bug-h94-first-waiver-leaves-two-branches.md). One more kind of row. A replica that lags behind such a disk reads the versions in between twice. If that disk lacks some of them, the shard waits until one of the two is emptied or replaced.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -113,12 +114,25 @@ A shard with no log on any of its three servers refuses every call.
 // remedy tells how to propose a waiver for lost data. Any other is shown with the shard's reason for having no leader.
 func remedy(amendment string, troubles []gateway.Trouble) string {
 	if amendment == "" || gateway.ShardsIn(troubles, gateway.Lost) == nil && gateway.ShardsIn(troubles, gateway.Empty) == nil {
-		return ""
+		return oldBranchRemedy(amendment)
 	}
 	return `
 Where two replicas have lost data, nobody can tell whether the third has every
 acknowledged write. If this lasts, the firms must accept that by an amendment.
 The shards then go on from the most complete copy that is left. Propose it with:
+
+    ledgerwatch charter amend union.json ` + amendment + "\n"
+}
+
+// oldBranchRemedy explains a waiver that chooses between two logs, if the amendment is one.
+func oldBranchRemedy(amendment string) string {
+	if !strings.Contains(amendment, "--seats=") {
+		return ""
+	}
+	return `
+A server has gone back to a disk from another branch of a fork. This waiver replaces it, and gives up
+the writes that only it has. If the other holder has lost a disk too, first read "Replicas differ"
+in docs/operations.md, since those writes may be the confirmed ones.
 
     ledgerwatch charter amend union.json ` + amendment + "\n"
 }

@@ -109,7 +109,7 @@ func (s *scene) frames() []Frame {
 		&Busy{Batch: 300},
 		&StatusAsk{Round: 300},
 		&Status{Round: 1, Leads: 2, Waiting: 3, LogBytes: 4, AuditLag: time.Second, CPU: time.Hour, Sent: transport.Tally{Data: 5, Commitment: 6, Audit: 7, Ping: 8}, Summary: summary},
-		&Status{Stalls: []Stall{{Shard: 2, For: 70, Cause: NotJoined, Damaged: true}}, Served: 9, Charter: wire.Hash{12}, DiskFree: 10, DiskSize: 11, Waits: []Wait{{Shard: 3, For: 5, Lost: true}}, Moves: []Wait{{Shard: 1, For: 4}}, Summary: summary},
+		&Status{Stalls: []Stall{{Shard: 2, For: 70, Cause: NotJoined, Damaged: true, Waived: true, OldBranch: 3}}, Served: 9, Charter: wire.Hash{12}, DiskFree: 10, DiskSize: 11, Waits: []Wait{{Shard: 3, For: 5, Lost: true}}, Moves: []Wait{{Shard: 1, For: 4}}, Summary: summary},
 		&Status{Empty: []EmptyLog{{Shard: 2, Founder: true}}, Summary: summary},
 		&Report{Salt: 1 << 63, Streams: []Sighting{
 			{Stream: a.Stream, Positions: []uint64{1, 2, 1000}, Digest: [8]byte{1}},

@@ -107,6 +107,10 @@ type Stall struct {
 	Cause StallCause
 	// Damaged says that the replica itself has lost data, or has a disk that is shown to be old; or that its replays show both peers short of data.
 	Damaged bool
+	// Waived says that the shard has yet to go on under its last waiver.
+	Waived bool
+	// OldBranch is a peer that has gone back to a disk which is shown to lack writes that are committed here, or 0.
+	OldBranch charter.ID
 }
 
 // A StallCause is what one replica can see of the reason. If the replicas see several, the lowest is to be mended first.
@@ -148,7 +152,8 @@ func (f *Status) append(b []byte, c *coder) []byte {
 	}
 	b = wire.AppendList(b, f.Empty, func(e *EmptyLog, b []byte) []byte { return wire.AppendBool(wire.AppendUint(b, e.Shard), e.Founder) })
 	b = wire.AppendList(b, f.Stalls, func(s *Stall, b []byte) []byte {
-		return wire.AppendBool(append(wire.AppendUint(wire.AppendUint(b, s.Shard), uint64(s.For)), byte(s.Cause)), s.Damaged)
+		b = append(wire.AppendUint(wire.AppendUint(b, s.Shard), uint64(s.For)), byte(s.Cause))
+		return wire.AppendUint(wire.AppendBool(wire.AppendBool(b, s.Damaged), s.Waived), s.OldBranch)
 	})
 	for _, shards := range [][]charter.Shard{f.Whole, f.Kept, f.Behind, f.Spares, f.Gaps} {
 		b = appendShards(b, shards)
@@ -166,7 +171,7 @@ func (f *Status) read(r *wire.Reader, c *coder) {
 	}
 	f.Empty = wire.ReadList(r, MaxWaits, func(e *EmptyLog, r *wire.Reader) { *e = EmptyLog{readShard(r, c), r.Bool()} })
 	f.Stalls = wire.ReadList(r, MaxWaits, func(s *Stall, r *wire.Reader) {
-		*s = Stall{readShard(r, c), time.Duration(r.UintBelow(math.MaxInt64)), StallCause(r.UintBelow(uint64(NoMajority) + 1)), r.Bool()}
+		*s = Stall{readShard(r, c), time.Duration(r.UintBelow(math.MaxInt64)), StallCause(r.UintBelow(uint64(NoMajority) + 1)), r.Bool(), r.Bool(), charter.ID(r.Uint32())}
 	})
 	for _, shards := range []*[]charter.Shard{&f.Whole, &f.Kept, &f.Behind, &f.Spares, &f.Gaps} {
 		*shards = readShards(r, c)

@@ -193,7 +193,11 @@ func waiverForKeptCopies(c *charter.Charter, servers []client.ServerStatus, lost
 	if shards == nil {
 		return ""
 	}
-	return fmt.Sprintf("%s --seats=%s", Waiver(shards), strings.Join(c.Waiver(shards[0], chosen).Seats, ","))
+	return waiverThatSeats(c, shards, chosen)
+}
+
+func waiverThatSeats(c *charter.Charter, shards []charter.Shard, seats [charter.Seats]charter.ID) string {
+	return fmt.Sprintf("%s --seats=%s", Waiver(shards), strings.Join(c.Waiver(shards[0], seats).Seats, ","))
 }
 
 // allBehind reports whether each holder of a shard says that it has no log, or one that ends before the last move.

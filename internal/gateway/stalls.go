@@ -51,7 +51,7 @@ var stallsByCause = [...]Stall{
 		Explanation: "The replicas have committed different logs, and no proof says which to give up.",
 		Remedy: "Keep every disk as it is. After a restore, the newest disk has writes that the others lack, and cannot show that it has all of theirs: " +
 			"if you trust that disk, name the server with the older copy after the shards, which replaces it. Do that for each such server in turn. " +
-			"If there was no restore, and a waiver has just failed to end this, name the leader instead. " +
+			"If there was no restore, and a waiver has just failed to end this, name the leader instead, unless the status names a waiver with --seats. " +
 			"Otherwise, to go on from the log that two of them can take: " + keepAndWaive,
 	},
 	frame.Stranded: {
@@ -115,6 +115,9 @@ func twoAmiss(c *charter.Charter, servers []client.ServerStatus) map[charter.Sha
 func stalledShards(c *charter.Charter, servers []client.ServerStatus) map[charter.Shard]stalledShard {
 	stalled, answering := map[charter.Shard]stalledShard{}, map[charter.Shard]int{}
 	believed := twoAmiss(c, servers)
+	for shard := range oldBranches(c, servers) {
+		believed[shard] = true
+	}
 	for _, s := range servers {
 		if isMissing(c, &s) {
 			continue

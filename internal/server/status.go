@@ -49,7 +49,10 @@ func (n *Node) Status(round uint64) *frame.Status {
 			status.Behind = append(status.Behind, s.id)
 		}
 		if s.stalledSince != 0 && len(status.Stalls) < frame.MaxWaits {
-			status.Stalls = append(status.Stalls, frame.Stall{Shard: s.id, For: s.stalledFor(n.Host.Now()), Cause: s.stallCause(), Damaged: s.seesDamage()})
+			status.Stalls = append(status.Stalls, frame.Stall{
+				Shard: s.id, For: s.stalledFor(n.Host.Now()), Cause: s.stallCause(), Damaged: s.seesDamage(),
+				Waived: s.underNewWaiver(), OldBranch: s.shownOldBranch(),
+			})
 		}
 		if v := s.replica.View(); v.Waiting {
 			status.Waiting++

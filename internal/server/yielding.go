@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -35,6 +36,17 @@ func (s *shard) oldRival(peer *peerReplica) *replica.Replica {
 func (s *shard) bringsOldBranch(peer *peerReplica) bool {
 	theirs := s.oldRival(peer)
 	return theirs != nil && !peer.versions.leads(theirs.NewestVersion(), s.replica.NewestVersion())
+}
+
+// shownOldBranch returns such a peer, or 0, once its versions have been followed far enough back to show that waiting will not help.
+func (s *shard) shownOldBranch() charter.ID {
+	for i := range s.peers {
+		peer, w := &s.peers[i], &s.peers[i].versions
+		if s.bringsOldBranch(peer) && w.top == s.oldRival(peer).NewestVersion() && w.at.Revision <= s.replica.NewestVersion().Revision {
+			return peer.server.id
+		}
+	}
+	return 0
 }
 
 // joinsFirst reports whether, under a new waiver, this replica must join before it lets a peer do so. It may be about to cut

@@ -6,6 +6,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -93,6 +94,32 @@ func TestHonestCopyOfALostBranchUndoesNoConfirmedWrite(t *testing.T) {
 			u.expectValue(newer)
 		})
 	}
+}
+
+// The status asks for a waiver that keeps both honest seats.
+func TestFirstWaiverServesBesideACopyOfALostBranch(t *testing.T) {
+	knownbug.Open(t, "H94", "waiting for a join grant")
+	t.Parallel()
+	u, _ := copyOfALostBranch(t)
+	u.reseatWithoutRogue()
+	u.run(promised)
+	u.expectValue(newer)
+}
+
+// With four servers, only the rogue is left to take the seat.
+func TestWaiverThatReplacesAnOldBranchEndsTheWait(t *testing.T) {
+	t.Parallel()
+	u, _ := copyOfALostBranch(t)
+	rogue := u.seats[0]
+	u.reseatWithoutRogue()
+	u.run(patience)
+	for seat, want := range [...]charter.ID{1: u.seats[2], 2: 0} {
+		if stalls := u.node(replica.Seat(seat)).Status(0).Stalls; len(stalls) != 1 || !stalls[0].Waived || stalls[0].OldBranch != want {
+			t.Fatalf("seat %d says %+v", seat, stalls)
+		}
+	}
+	u.amend(u.newest().Waiver(0, [...]charter.ID{u.seats[0], u.seats[1], rogue}))
+	u.expectValue(newer)
 }
 
 // Here the copy could not win, as its term is behind. But it would follow the rogue, whose disk has more of that branch.
