@@ -7,12 +7,13 @@
 //
 // In the shapes of package wire:
 //
-//	file    = "ledgerwatch export 1\n" header charter, then any of (charter heads page), then end
+//	file    = "ledgerwatch export 1\n" header charter, then any of (charter heads page proofs), then end
 //	block   = length[4] kind shard[4] body checksum[4]
 //	header  = 'H' scope, flag and then the links of the export that it continues
 //	charter = 'C' a charter's file; a later one has more amendments
 //	heads   = 'R' a receipt's file
 //	page    = 'P' list of node, list of (version, flag and then value)
+//	proofs  = 'K' a proof for each entry of the page that follows, or an empty string
 //	end     = 'E' each shard's newest link, length[4]
 //
 // The length is that of the body; the end repeats it, so that it can be found from behind. The checksum is the
@@ -42,6 +43,7 @@ const (
 	KindCharter = 'C'
 	KindHeads   = 'R'
 	KindPage    = 'P'
+	KindProofs  = 'K'
 	KindEnd     = 'E'
 )
 
@@ -95,8 +97,13 @@ func ID(union wire.Hash, scope *Scope, newest []replica.Link) wire.Hash {
 // A Block is a piece of the file.
 type Block struct {
 	Kind  byte
-	Shard charter.Shard // of heads or a page; otherwise 0
+	Shard charter.Shard // of heads, a page or its proofs; otherwise 0
 	Body  []byte
+}
+
+// Proofs returns the block that goes right before a page, and has a proof or nil for each of its entries.
+func Proofs(shard charter.Shard, proofs [][]byte) Block {
+	return Block{Kind: KindProofs, Shard: shard, Body: wire.AppendStrings(nil, proofs)}
 }
 
 // End returns the last block of an export.

@@ -22,7 +22,7 @@ import (
 // keeps them there in a record of their own, whose value is a file that the old union's charter checks:
 //
 //	file    = "ledgerwatch imported history 1\n" list of past
-//	past    = union[32] name, list of (version writer firm), newest first, voucher
+//	past    = union[32] name, list of (version writer firm proof), newest first, voucher
 
 // ReservedPrefix begins the keys that imports write for themselves.
 const ReservedPrefix = ".imported/"
@@ -62,6 +62,8 @@ type Past struct {
 type PastVersion struct {
 	*replica.Version
 	Writer, Firm string
+	// Proof is empty if the version before this one in the list names it. See [NewProof].
+	Proof []byte
 }
 
 // PastOf returns some of a key's versions in a union whose charter has their writers.
@@ -69,7 +71,7 @@ func PastOf(c *charter.Charter, versions ...*replica.Version) Past {
 	p := Past{Union: c.Union(), Name: c.Name()}
 	for _, v := range versions {
 		writer := c.Member(v.Write.Client)
-		p.Versions = append(p.Versions, PastVersion{v, writer.Name, c.FirmName(writer.Firm)})
+		p.Versions = append(p.Versions, PastVersion{Version: v, Writer: writer.Name, Firm: c.FirmName(writer.Firm)})
 	}
 	return p
 }
@@ -86,8 +88,7 @@ func (h Imported) Merge(source wire.Hash, more ...Past) (merged Imported, whole 
 		}
 	}
 	for i, p := range merged {
-		slices.SortStableFunc(p.Versions, func(a, b PastVersion) int { return cmp.Compare(b.Revision, a.Revision) })
-		merged[i].Versions = slices.CompactFunc(p.Versions, func(a, b PastVersion) bool { return a.Revision == b.Revision })
+		merged[i].Versions = newestFirst(p.Versions)
 	}
 	time := func(p Past) uint64 {
 		if p.Union == source {
@@ -101,6 +102,25 @@ func (h Imported) Merge(source wire.Hash, more ...Past) (merged Imported, whole 
 	return merged.newestThatFit()
 }
 
+// newestFirst sorts versions, and keeps the first at each revision. It keeps a proof only where the chain needs
+// one, and there the last that is given, so that another export of the same versions changes no record.
+func newestFirst(versions []PastVersion) (kept []PastVersion) {
+	slices.SortStableFunc(versions, func(a, b PastVersion) int { return cmp.Compare(b.Revision, a.Revision) })
+	for _, v := range versions {
+		if last := len(kept) - 1; last < 0 || kept[last].Revision != v.Revision {
+			kept = append(kept, v)
+		} else if len(v.Proof) > 0 && kept[last].Link() == v.Link() {
+			kept[last].Proof = v.Proof
+		}
+	}
+	for i := 1; i < len(kept); i++ {
+		if kept[i-1].OfKey.Revision == kept[i].Revision {
+			kept[i].Proof = nil
+		}
+	}
+	return kept
+}
+
 // Of returns the versions from one union, newest first.
 func (h Imported) Of(union wire.Hash) []PastVersion {
 	if i := slices.IndexFunc(h, func(p Past) bool { return p.Union == union }); i >= 0 {
@@ -109,7 +129,7 @@ func (h Imported) Of(union wire.Hash) []PastVersion {
 	return nil
 }
 
-// Behind returns the history with only those versions of the union source that some true ones lead back to, and reports whether that is all.
+// Behind returns the history with only those versions of the union source that some true ones lead back to, less their proofs, and reports whether that is all.
 func (h Imported) Behind(source wire.Hash, known []Past) (kept Imported, all bool) {
 	linked := map[replica.Link]bool{}
 	for _, p := range known {
@@ -125,6 +145,7 @@ func (h Imported) Behind(source wire.Hash, known []Past) (kept Imported, all boo
 		kept[i].Versions = nil
 		for _, v := range p.Versions {
 			if linked[v.Link()] {
+				v.Proof = nil
 				kept[i].Versions, linked[v.OfKey] = append(kept[i].Versions, v), true
 			}
 		}
@@ -136,14 +157,15 @@ func (h Imported) Behind(source wire.Hash, known []Past) (kept Imported, all boo
 // newestThatFit cuts where the longest version might not fit. If the cut went by the size of the version that stands
 // there, a later merge could put a shorter and older one in its place, and leave a gap.
 func (h Imported) newestThatFit() (kept Imported, whole bool) {
-	const longest = replica.MaxVersion + 2*(2+maxName)
+	const longest = replica.MaxVersion + 2*(2+maxName) + 3
 	kept, room := h[max(0, len(h)-maxPasts):], replica.MaxValue-maxPasts*2*maxName // a voucher fits in what the names leave of that
 	var scratch []byte
 	for i := len(kept) - 1; i >= 0; i-- {
 		for k := range kept[i].Versions {
-			if room < longest && k == 0 {
+			full := room < longest+len(kept[i].Versions[k].Proof)
+			if full && k == 0 {
 				return kept[i+1:], false
-			} else if room < longest {
+			} else if full {
 				kept[i].Versions = kept[i].Versions[:k]
 				return kept[i:], false
 			}
@@ -165,6 +187,23 @@ func (h Imported) Key() (key []byte, one bool) {
 		}
 	}
 	return key, key != nil
+}
+
+// VouchedAt returns the revision, in the importing union, at which the history's voucher was made. It checks no signature.
+func (h Imported) VouchedAt(union wire.Hash) (revision uint64, known bool) {
+	if len(h) == 0 {
+		return 0, false
+	}
+	item, _ := evidence.Decode(union, h[len(h)-1].Voucher)
+	receipt, ok := item.(*evidence.Receipt)
+	if !ok {
+		return 0, false
+	}
+	reply, err := replica.ParseReply(receipt.Entry)
+	if err != nil {
+		return 0, false
+	}
+	return reply.Index, true
 }
 
 // Claim returns a short text that stands for the history, less its voucher.
@@ -203,7 +242,8 @@ func (h Imported) vouchedFor(c *charter.Charter, writer string, key []byte) bool
 }
 
 func (v *PastVersion) append(b []byte) []byte {
-	return wire.AppendBytes(wire.AppendBytes(v.Version.Append(b), []byte(v.Writer)), []byte(v.Firm))
+	b = wire.AppendBytes(wire.AppendBytes(v.Version.Append(b), []byte(v.Writer)), []byte(v.Firm))
+	return wire.AppendBytes(b, v.Proof)
 }
 
 // File returns the history's encoding.
@@ -226,7 +266,7 @@ func ParseImported(file []byte) (Imported, error) {
 		p.Versions = wire.ReadList(r, replica.MaxValue/64, func(v *PastVersion, r *wire.Reader) {
 			v.Version = new(replica.Version)
 			v.Read(r)
-			v.Writer, v.Firm = readName(r), readName(r)
+			v.Writer, v.Firm, v.Proof = readName(r), readName(r), r.Bytes(MaxProof)
 		})
 		p.Voucher = r.Bytes(maxVoucher)
 	})
@@ -245,9 +285,27 @@ func readName(r *wire.Reader) string {
 	return name
 }
 
-// Check returns the part of the history that is of a charter's union, if its versions are of one key, go back in order,
-// and are signed by the writers that it names. A writer signs neither its revision nor its link, and no server has signed any of this.
+// Check is [Imported.CheckWriters], and also demands that two firms have signed for each version: by its proof, or by that of a later one which leads back to it.
 func (h Imported) Check(c *charter.Charter) (*Past, error) {
+	p, err := h.CheckWriters(c)
+	if err != nil {
+		return nil, err
+	}
+	var next replica.Link
+	for _, v := range p.Versions {
+		if v.Link() != next {
+			if err := checkProof(c, v.Proof, v.Version); err != nil {
+				return nil, err
+			}
+		}
+		next = v.OfKey
+	}
+	return p, nil
+}
+
+// CheckWriters returns the part of the history that is of a charter's union, if its versions are of one key, go back in order,
+// and are signed by the writers that it names. A writer signs neither its revision nor its link.
+func (h Imported) CheckWriters(c *charter.Charter) (*Past, error) {
 	i := slices.IndexFunc(h, func(p Past) bool { return p.Union == c.Union() })
 	if i < 0 || len(h[i].Versions) == 0 {
 		return nil, errors.New("it has no versions from this charter's union: give the charter of the union that was exported")
@@ -262,7 +320,8 @@ func (h Imported) Check(c *charter.Charter) (*Past, error) {
 		if next, err = evidence.CheckVersions(checker, next, replica.AlongKey, []*replica.Version{v.Version}); err != nil {
 			return nil, err
 		}
-		if v != PastOf(c, v.Version).Versions[0] || p.Name != c.Name() || !bytes.Equal(v.Write.Key, p.Versions[0].Write.Key) {
+		named := PastOf(c, v.Version).Versions[0]
+		if falseName := v.Writer != named.Writer || v.Firm != named.Firm || p.Name != c.Name(); falseName || !bytes.Equal(v.Write.Key, p.Versions[0].Write.Key) {
 			return nil, fmt.Errorf("the version at revision %d has a false name, or is of another key", v.Revision)
 		}
 	}

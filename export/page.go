@@ -76,7 +76,8 @@ type Entry struct {
 	HasValue bool
 	Value    []byte
 
-	*replica.Version // set by [Ask.Open]
+	*replica.Version        // set by [Ask.Open]
+	Proof            []byte // set by a [Reader], if the export has one
 }
 
 // Append appends the page's encoding.

@@ -2,9 +2,11 @@ package export
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
@@ -21,13 +23,14 @@ type Reader struct {
 	Sections []*Section
 	Position Position
 	Visitor  Visitor
-	// Defer, if set, is given the checks of writers' signatures, which are most of the work and may run on any
+	// Defer, if set, is given the checks of writers' signatures and of proofs, which are most of the work and may run on any
 	// goroutine. The export is genuine only if they all pass.
 	Defer func(check func() error)
 
 	from    io.Reader
 	trusted *charter.Charter // may be nil
 	checker *chain.Checker
+	proofs  [][]byte // of the block before, for a page that follows it
 }
 
 // Open reads the beginning of an export. If a charter is given, the export must be of its union. Otherwise
@@ -115,6 +118,8 @@ func (r *Reader) ReadAll() (*Report, error) {
 }
 
 func (r *Reader) take(b Block) error {
+	proofs := r.proofs
+	r.proofs = nil
 	switch {
 	case b.Kind == KindCharter && b.Shard == 0:
 		c, err := parseCharter(b.Body, r.trusted)
@@ -125,12 +130,16 @@ func (r *Reader) take(b Block) error {
 		}
 		r.checker.Learn(c)
 		return nil
-	case uint64(b.Shard) >= uint64(len(r.Sections)) || b.Kind != KindHeads && b.Kind != KindPage:
+	case uint64(b.Shard) >= uint64(len(r.Sections)) || !slices.Contains([]byte{KindHeads, KindPage, KindProofs}, b.Kind):
 		return errors.New("a block is of no known kind, or of no shard")
 	case r.Sections[b.Shard].Complete():
 		return errors.New("a block comes after the shard's last")
 	case b.Kind == KindHeads:
 		return r.Sections[b.Shard].TakeHeads(r.Charter(), b.Body)
+	case b.Kind == KindProofs:
+		fields := wire.NewReader(b.Body)
+		r.proofs = fields.Strings(MaxEntries, MaxProof)
+		return fields.Done()
 	}
 	s, page, fields := r.Sections[b.Shard], new(Page), wire.NewReader(b.Body)
 	if page.Read(fields); fields.Done() != nil {
@@ -140,13 +149,30 @@ func (r *Reader) take(b Block) error {
 	if err != nil {
 		return err
 	}
+	if proofs != nil && len(proofs) != len(page.Entries) {
+		return errors.New("the proofs are not those of the page that follows them")
+	}
+	for i, proof := range proofs {
+		page.Entries[i].Proof = proof
+	}
 	c := r.Charter()
-	if check := func() error { return r.checkWriters(c, b.Shard, page) }; r.Defer != nil {
+	if check := func() error { return cmp.Or(r.checkWriters(c, b.Shard, page), checkProofs(c, page)) }; r.Defer != nil {
 		r.Defer(check)
 	} else if err := check(); err != nil {
 		return err
 	}
 	return s.Take(opened, &r.Visitor)
+}
+
+func checkProofs(c *charter.Charter, p *Page) error {
+	for _, e := range p.Entries {
+		if len(e.Proof) == 0 {
+			continue
+		} else if err := checkProof(c, e.Proof, e.Version); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkWriters checks that the versions in scope are signed by their writers, so that not even two firms can make one up.

@@ -198,16 +198,26 @@ func (s *Section) continuesWith(change *replica.Version, last bool) bool {
 
 // Lacking returns the entries of a page whose values would be owed.
 func (s *Section) Lacking(p *Opened) (lacking []*Entry) {
+	for _, i := range s.NewestIn(p) {
+		if p.Entries[i].owes() {
+			lacking = append(lacking, &p.Entries[i])
+		}
+	}
+	return lacking
+}
+
+// NewestIn returns the indexes of a page's entries that are in scope, and are their keys' newest so far.
+func (s *Section) NewestIn(p *Opened) (newest []int) {
 	replacedHere := revisions{}
 	for i := range p.Entries {
 		e := &p.Entries[i]
-		newest := s.Want().Part != Earlier && !s.repeats(e) && !s.replaced.has(e.Revision) && !replacedHere.has(e.Revision)
-		if newest && e.owes() && s.header.Scope.Has(e.Write.Key) {
-			lacking = append(lacking, e)
+		replaced := s.replaced.has(e.Revision) || replacedHere.has(e.Revision)
+		if s.Want().Part != Earlier && !s.repeats(e) && !replaced && s.header.Scope.Has(e.Write.Key) {
+			newest = append(newest, i)
 		}
 		replacedHere.add(e.OfKey.Revision)
 	}
-	return lacking
+	return newest
 }
 
 func (e *Entry) owes() bool { return e.Write.Op == replica.Put && !e.HasValue }

@@ -230,8 +230,8 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-w48-first-bookmark-undone.md](bug-w48-first-bookmark-undone.md): an import's first bookmark was not confirmed.
 - [bug-w49-import-repeated-by-a-colleague.md](bug-w49-import-repeated-by-a-colleague.md): a true bookmark was not believed, and a deleted key came back.
 - [bug-w54-import-writes-a-record-twice.md](bug-w54-import-writes-a-record-twice.md): a key's own history decides whether an import writes it.
-- [bug-w55-import-that-left-no-trace.md](bug-w55-import-that-left-no-trace.md): open; a write can be repeated after four mishaps together.
-- [bug-w56-imported-history-is-its-writers-word.md](bug-w56-imported-history-is-its-writers-word.md): open; no server signs an imported history.
+- [bug-w55-import-that-left-no-trace.md](bug-w55-import-that-left-no-trace.md): a write that is newer than its key's imported history may be an import's, and is not repeated.
+- [bug-w56-imported-history-is-its-writers-word.md](bug-w56-imported-history-is-its-writers-word.md): two firms sign for each version in an imported history.
 
 **Accountability and security (A)**
 
@@ -376,6 +376,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h103-streams-that-a-witness-missed.md](bug-h103-streams-that-a-witness-missed.md): a witness that was down follows a replaced line through its restarts.
 - [bug-h104-idle-client-hears-no-news.md](bug-h104-idle-client-hears-no-news.md): only a call made a client look for a newer charter everywhere.
 - [bug-h105-displaced-stream-never-caught.md](bug-h105-displaced-stream-never-caught.md): a busy displaced process was not followed, and its reads were given up.
+- [bug-h106-lost-write-of-a-recurring-value.md](bug-h106-lost-write-of-a-recurring-value.md): open; an import reports a lost write of a recurring value, and does not make up for it.
 
 **Limits of a promise, numbered by the promise (P)**
 

@@ -14,4 +14,4 @@
 
 **Attacked since.** A writer signs no revision. So such a firm could list truly signed writes under revisions that it had made up, and the next import stored those as its own.
 Another firm's versions are now stored again only if the export's lead back to them by hash (`TestImportStoresNoWriteUnderAnInventedRevision`).
-The cost is that such histories wait in memory for the last batch, that an import which another firm resumes reads from the beginning, and that that firm's versions behind a gap, or newer than the export, are dropped and counted. What is left is [W56](bug-w56-imported-history-is-its-writers-word.md).
+The cost is that such histories wait in memory for the last batch, that an import which another firm resumes reads from the beginning, and that that firm's versions behind a gap, or newer than the export, are dropped and counted. Since [W56](bug-w56-imported-history-is-its-writers-word.md) a history that has its proofs need not wait, and is kept whole.

@@ -1,13 +1,18 @@
-# W55: an import can repeat a write that left no trace
+# W55: an import could repeat a write that left no trace
 
-> **Current.** Open. It is what [W54](bug-w54-import-writes-a-record-twice.md) has left.
+> **Current.** A history's voucher dates it, and a record that its key has had since then is not written again. This is what [W54](bug-w54-import-writes-a-record-twice.md) had left.
 
-**How it shows.** An import of changes deletes a key, and is interrupted before it stores that key's history. A user puts back the very value that the key had. Then a waiver voids the bookmark, or somebody deletes it, and the series is imported again.
+**How it showed.** An import of changes deletes a key, and is interrupted before it stores that key's history. A user puts back the very value that the key had. Then a waiver voids the bookmark, or somebody deletes it, and the series is imported again.
 If an earlier export had that value in two versions, the key is deleted a second time, and nothing says so. A put can be repeated in the same way.
 
 **Cause.** The key's history is then the same as if imports had written both versions, with a user's delete between them. After that this delete would be due.
 
-**What was tried.** The import counts how often the key has had the value, and compares that with its imported history. That mends it if the value was there once (`TestDeleteIsNotRepeatedAfterItsKeyIsPutBack`).
-But that history does not say which of its versions were written here. A note before each write would, for a fourth write a key and a second wait for confirmation in each batch. That was not built.
+**Fix** ([once.go](../internal/transfer/once.go), `leftSince`). Counting how often the key has had the value mended it only if the value was there once. But a history is stored after its record, with a voucher:
+the receipt of a write to the key itself, which has the shard's revision. So no history accounts for a version that is newer than that. If one of those left the key as the record would, the key is left alone and reported.
+An import that writes a key again, after a restore, renews the voucher. A note before each write would say no more, and cost a write and a wait.
 
-**Test.** `TestDeleteIsNotRepeatedThoughTheExportHadItsValueTwice`, which is expected to fail.
+**Tests.** `TestDeleteIsNotRepeatedAfterItsKeyIsPutBack` has both cases. `TestImportsOfKeysThatComeAndGo` has a series whose values recur, and which must be written whole.
+
+**Cost.** A history is stored again whenever its key is written, even if it gains no version.
+
+**Limit.** If the history is deleted or lost too, or gains versions from another series in between, the voucher is newer than the interrupted write. Only the counting is then left.

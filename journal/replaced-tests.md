@@ -487,3 +487,16 @@ The test now goes on in a union that has the bookmark and the key's imported his
 
 In one of its three cases `TestReceiptsOfADeadSignerAreSettledAfterAWaiver` has one holder dead and another's disk lost, and demanded verdicts at once. [H95](bug-h95-waiver-waits-for-a-dead-holder.md) shows that to confirm anything then can lose confirmed writes.
 That case now demands that the status names the dead server. It then says that it knows of no move, and nothing else, and all the old demands follow. The old demand lives on in H95's marked test. Nobody else has checked this yet.
+
+The test now goes on in a union that has the bookmark and the key's imported history, and in which the key was never written. It demands the same.
+
+Someone who did not write that has checked it. **It is as strict.** It has the same four demands, and a key that was never written is what a restore leaves, which a delete was not. The bookmark is copied by the importer's own client, so it still counts.
+With the comparison of waivers taken out of `findPlace`, it fails at its first demand. With the old bookmark still believed for a full export, it fails at its second. Neither form of the test has a key that went back to an older value: see [H106](bug-h106-lost-write-of-a-recurring-value.md).
+
+## After imported histories came to need proofs
+
+For [W56](bug-w56-imported-history-is-its-writers-word.md) and [W55](bug-w55-import-that-left-no-trace.md). Nobody else has checked these yet.
+
+- `TestBugImportedHistoryWithAWriteLeftOutHasNoneMissing` demanded that the verifier accept a forged history with a warning. It now demands that it be refused.
+- The vector `imported`, `TestBugImportedHistoryOfABusyKeyGetsAGap` and `TestImportedHistoryShowsWhereVersionsHadExpired` give their versions the proof that an export would. The vector demands the verifier's new words, and the tests the same as before.
+- `TestDeleteIsNotRepeatedThoughTheExportHadItsValueTwice` is now a case of `TestDeleteIsNotRepeatedAfterItsKeyIsPutBack`, and is otherwise unchanged.

@@ -115,7 +115,7 @@ func verifyImported(c *charter.Charter, file []byte) report {
 		Verdict: "genuine", Exit: exitGenuine, Kind: "imported history",
 		History: &evidence.Timeline{Key: key, Writes: past.Writes(), Earlier: past.Versions[len(past.Versions)-1].OfKey.Revision},
 		Text: fmt.Sprintf("Genuine versions of key %q in union %q, each signed by its writer.\n%s"+
-			"No server has signed this file, so it does not show that they took effect, at these revisions or in this order, or that there were no others. "+
+			"Two firms have signed that they took effect, at these revisions. The file does not show that there were no later ones. "+
 			"The export that it came from does.", key, c.Name(), past),
 	}
 }

@@ -65,13 +65,30 @@ func (s *suite) exports() {
 	s.again("export", founding, genuine("only what changed"), "with the export that continues it").Answer = "export-since.evidence"
 	s.again("export-since", founding, invalid("does not continue"), "the two in the wrong order").Answer = "export.evidence"
 
-	versions := h.History([]byte(key(1))).Versions
+	history := h.History([]byte(key(1)))
+	versions := history.Versions
+	proof := must(export.NewProof(s.c, s.file(history), versions[0]))
 	past := func(change func(*export.Past)) []byte {
-		return export.Imported{*changed(new(export.PastOf(s.c, versions...)), change)}.File()
+		p := export.PastOf(s.c, versions...)
+		p.Versions[0].Proof = proof
+		return export.Imported{*changed(&p, change)}.File()
 	}
-	s.add("imported", past(func(*export.Past) {}), genuine("No server has signed this file"), "a key's two versions, as an import keeps them")
+	s.add("imported", past(func(*export.Past) {}), genuine("Two firms have signed that they took effect"), "a key's two versions, as an import keeps them")
 	s.add("imported-reordered", past(func(p *export.Past) { slices.Reverse(p.Versions) }), invalid("before the first"), "they have changed places")
 	s.add("imported-renamed", past(func(p *export.Past) { p.Versions[0].Writer = "c2" }), invalid("false name"), "another client is named as a writer")
+	s.add("imported-unproven", past(func(p *export.Past) { p.Versions = p.Versions[1:] }), invalid("no server has signed"), "the older version alone, with no proof")
+	s.add("imported-revision-changed", past(func(p *export.Past) {
+		p.Versions[0].Version = changed(new(*versions[0]), func(v *replica.Version) { v.Revision++ })
+	}), invalid("does not lead back"), "the newer version is at another revision")
+
+	blocks, _ = u.Export(&export.Header{Since: newest}, nil)
+	changes := slices.IndexFunc(blocks, func(b export.Block) bool { return b.Kind == export.KindPage })
+	proving := func(proof []byte) []byte {
+		return exporttest.File(slices.Insert(slices.Clone(blocks), changes, export.Proofs(s.ID, [][]byte{proof})))
+	}
+	deleted := h.History([]byte(key(5)))
+	s.add("export-with-proof", proving(must(export.NewProof(s.c, s.file(deleted), deleted.Versions[0]))), genuine("1 deleted keys"), "one change, and its key's proof")
+	s.add("export-with-other-proof", proving(proof), invalid("its key's heads"), "the proof is of another key")
 }
 
 func TestAValueIsFoundInAnExport(t *testing.T) {

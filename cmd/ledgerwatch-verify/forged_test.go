@@ -31,8 +31,8 @@ func verifyFile(t *testing.T, c *charter.Charter, file []byte) (exit int, said s
 	return exit, out.String()
 }
 
-// A writer signs neither its write's revision nor the link to the one before, and nobody signs an imported
-// history. So whoever holds one can leave writes out, and change their order, with no key at all.
+// A writer signs neither its write's revision nor the link to the one before. So but for its
+// proofs, whoever holds an imported history could leave writes out, and change their order, with no key at all.
 func TestBugImportedHistoryWithAWriteLeftOutHasNoneMissing(t *testing.T) {
 	c, private := chartertest.New(4, 4, 1, 1)
 	client := chain.Signer{Member: c.Clients()[0], Union: c.Union(), Key: private[c.Clients()[0]]}
@@ -45,7 +45,7 @@ func TestBugImportedHistoryWithAWriteLeftOutHasNoneMissing(t *testing.T) {
 	first := &replica.Version{Revision: 10, Write: writes[0]}
 	last := &replica.Version{Revision: 30, OfKey: first.Link(), OfShard: first.Link(), Write: writes[2]}
 	exit, said := verifyFile(t, c, export.Imported{export.PastOf(c, last, first)}.File())
-	if exit != exitGenuine || strings.Contains(said, "none missing") || !strings.Contains(said, "or that there were no others") {
+	if exit != exitInvalid || strings.Contains(said, "none missing") || !strings.Contains(said, "no server has signed") {
 		t.Fatalf("the second of three writes was cut out, but the verifier says:\n%s", said)
 	}
 }

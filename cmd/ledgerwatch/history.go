@@ -152,6 +152,6 @@ func (r *remote) importedHistory(ctx context.Context, c *charter.Charter, key st
 		pasts = append(pasts, importedPast{p.Name, p.Union.String(), p.Writes()})
 		text += fmt.Sprintf("\nBefore it was imported, it had these versions in union %q (%s):\n%s", p.Name, p.Union.Short(), &p)
 	}
-	return pasts, text + fmt.Sprintf("That is the word of %s, and not in this history's file. To check the writers' signatures, save\n"+
+	return pasts, text + fmt.Sprintf("That is the word of %s, and not in this history's file. To check it, save\n"+
 		"`ledgerwatch get %s` and give it to ledgerwatch-verify, with that union's charter.\n", writer, name)
 }

@@ -223,6 +223,9 @@ func describeImport(done *transfer.Imported, trusted bool) string {
 	if done.Shortened > 0 {
 		text += "Some keys' histories do not fit in 1 MiB, so their oldest versions are only in the export. Keep it.\n"
 	}
+	if done.Unproven > 0 {
+		text += fmt.Sprintf("The export has no separate proof for %d keys, so ledgerwatch-verify will accept their histories only from the export. Keep it.\n", done.Unproven)
+	}
 	if done.Ignored > 0 {
 		text += fmt.Sprintf("IGNORED: %d records under %s, in the export or in this union, that were no history left by a client with a right to its key.\n", done.Ignored, export.HistoryPrefix)
 	}

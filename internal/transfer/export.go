@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/replica"
 )
 
 // PartialSuffix is added to an export's name until it is complete.
@@ -172,10 +174,16 @@ func (x *exporter) reopen(ctx context.Context, o ExportOptions) (err error) {
 	return errors.Join(err, x.file.Truncate(x.at.Offset))
 }
 
-func (x *exporter) write(b export.Block) error {
+// write writes blocks with no other between them.
+func (x *exporter) write(blocks ...export.Block) error {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	return x.at.Write(x.file, b)
+	for _, b := range blocks {
+		if err := x.at.Write(x.file, b); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (x *exporter) finish(path string) error {
@@ -267,12 +275,48 @@ func (x *exporter) takePage(ctx context.Context, s *export.Section) error {
 	if err := x.checkReplaced(ctx, s.Lacking(opened)); err != nil {
 		return err
 	}
+	proofs, err := x.prove(ctx, s, opened)
+	if err != nil {
+		return err
+	}
 	before := s.Records
 	if err := s.Take(opened, new(export.Visitor)); err != nil {
 		return err
 	}
 	x.meter.add(0, s.Records-before)
-	return x.write(export.Block{Kind: export.KindPage, Shard: s.Shard, Body: encoded})
+	return x.write(export.Proofs(s.Shard, proofs), export.Block{Kind: export.KindPage, Shard: s.Shard, Body: encoded})
+}
+
+// prove returns, for each entry of a page, the proof that an import will keep with its key's history, or nil.
+func (x *exporter) prove(ctx context.Context, s *export.Section, p *export.Opened) ([][]byte, error) {
+	const atOnce = 64
+	proofs, reads := make([][]byte, len(p.Entries)), newPool(ctx, atOnce)
+	for _, i := range s.NewestIn(p) {
+		if v := p.Entries[i].Version; !export.IsReserved(v.Write.Key) {
+			reads.run(func(ctx context.Context) (err error) {
+				if proofs[i], err = x.proof(ctx, v, 1); proofs[i] == nil && err == nil { // the key has been written since
+					proofs[i], err = x.proof(ctx, v, export.MaxProof/128)
+				}
+				return err
+			})
+		}
+	}
+	return proofs, reads.wait()
+}
+
+// proof looks for a version among so many of its key's newest.
+func (x *exporter) proof(ctx context.Context, v *replica.Version, limit int) ([]byte, error) {
+	_, file, err := x.call(ctx, http.MethodGet, historyPath(v.Write.Key, limit), nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	proof, err := export.NewProof(x.terms.Load(), file, v)
+	if err == nil {
+		return proof, nil
+	} else if err := x.amend(ctx); err != nil { // a signer may have joined since
+		return nil, err
+	}
+	return export.NewProof(x.terms.Load(), file, v)
 }
 
 // checkReplaced checks that the values which a page lacks have indeed been replaced. Otherwise a rogue could

@@ -48,6 +48,8 @@ type Tally struct {
 	Examples []string `json:"conflict_examples,omitempty"`
 	// Shortened counts the times that a key's history did not fit in one value, so that its oldest versions are only in the export.
 	Shortened int64 `json:"histories_shortened"`
+	// Unproven counts the keys for which the export has no proof of their own, so that only the export shows their history to be true.
+	Unproven int64 `json:"histories_unproven"`
 	// Ignored counts the records of histories, in the export or in the union, that no writer of their key had left there.
 	Ignored int64 `json:"histories_ignored"`
 }
@@ -107,6 +109,8 @@ type importer struct {
 	size      int
 	// postponed are the histories that wait for the last batch: see merge. The bookmark does not move past them.
 	postponed map[string][]export.Past
+	// written has the histories whose keys have just been written. They get a new voucher even if they gain no version: see leftSince.
+	written sync.Map
 }
 
 type shardRevision struct {
@@ -345,7 +349,7 @@ func (m *importer) add(e *export.Entry, newest bool) error {
 		return errors.New("the file has changed since it was checked")
 	}
 	key := v.Write.Key
-	m.size += e.Size()
+	m.size += e.Size() + len(e.Proof)
 	if export.IsReserved(key) {
 		if newest && v.Write.Op == replica.Put && bytes.HasPrefix(key, []byte(export.HistoryPrefix)) { // bookmarks do not go on
 			m.carryOver(&v.Write, bytes.Clone(e.Value))
@@ -353,7 +357,12 @@ func (m *importer) add(e *export.Entry, newest bool) error {
 		return nil
 	}
 	name := string(export.HistoryKey(key))
-	m.histories[name] = append(m.histories[name], export.PastOf(m.Charter, v))
+	past := export.PastOf(m.Charter, v)
+	past.Versions[0].Proof = bytes.Clone(e.Proof)
+	m.histories[name] = append(m.histories[name], past)
+	if newest && len(e.Proof) == 0 {
+		m.mark.Tally.Unproven++
+	}
 	if newest {
 		m.records = append(m.records, record{v, bytes.Clone(e.Value)})
 	}
@@ -436,11 +445,11 @@ func (m *importer) count(n *int64) {
 	*n++
 }
 
-// verifies reports whether a history's versions of the exported union, if it has any, are signed by their writers.
+// verifies reports whether a history's versions of the exported union, if it has any, pass a check.
 // They are merged with the export's, so invented ones would take the room of those, and spoil them for the verifier.
-func (m *importer) verifies(h export.Imported) bool {
+func (m *importer) verifies(h export.Imported, check func(export.Imported, *charter.Charter) (*export.Past, error)) bool {
 	return !slices.ContainsFunc(h, func(p export.Past) bool { // each by itself, as a union may be named twice
-		_, err := export.Imported{p}.Check(m.Charter)
+		_, err := check(export.Imported{p}, m.Charter)
 		return p.Union == m.Charter.Union() && err != nil
 	})
 }
@@ -448,7 +457,7 @@ func (m *importer) verifies(h export.Imported) bool {
 // believed returns the history that a record holds, or nil if that does not count.
 func (m *importer) believed(held stored, name []byte) export.Imported {
 	h, err := export.ParseImported(held.value)
-	if err != nil || !h.WrittenByRight(m.target, held.writer, name) || held.writer != m.self && !m.verifies(h) {
+	if err != nil || !h.WrittenByRight(m.target, held.writer, name) || held.writer != m.self && !m.verifies(h, export.Imported.CheckWriters) {
 		return nil
 	}
 	return h
@@ -457,25 +466,26 @@ func (m *importer) believed(held stored, name []byte) export.Imported {
 // merge adds versions to the record that holds a key's imported history. Adding them twice changes nothing.
 //
 // A writer signs no revision, so another firm can list true writes under false ones. Its versions of the exported union are
-// therefore stored again only if the export's lead back to them by hash. That is known once the export has no more of that key.
+// therefore stored again only if they have proofs, or the export's lead back to them by hash. That is known once the export has no more of that key.
 func (m *importer) merge(ctx context.Context, key []byte, pasts []export.Past, last bool) (err error) {
 	var held stored
 	for source := m.Charter.Union(); ; {
 		before := m.believed(held, key)
 		believed := before != nil
 		foreign := believed && m.target.Named(held.writer).Firm != m.target.Named(m.self).Firm
-		if foreign && !last {
+		doubtful := foreign && !m.verifies(before, export.Imported.Check)
+		if doubtful && !last {
 			m.mu.Lock()
 			defer m.mu.Unlock()
 			m.postponed[string(key)] = pasts
 			return nil
 		}
-		after, whole := before.Merge(source, pasts...)
-		done := believed && bytes.Equal(after.Claim(), before.Claim())
-		if foreign && !done {
+		if doubtful {
 			before, believed = before.Behind(source, pasts)
-			after, whole = before.Merge(source, pasts...)
 		}
+		after, whole := before.Merge(source, pasts...)
+		_, written := m.written.Load(string(key))
+		done := believed && !doubtful && !written && bytes.Equal(after.Claim(), before.Claim())
 		if !done {
 			if after[len(after)-1].Voucher, err = m.voucher(ctx, m.target, after); err != nil {
 				return err
@@ -491,6 +501,7 @@ func (m *importer) merge(ctx context.Context, key []byte, pasts []export.Past, l
 			m.count(&m.mark.Tally.Ignored)
 		}
 		if done {
+			m.written.Delete(string(key))
 			return nil
 		}
 		if held, err = m.read(ctx, key); err != nil {

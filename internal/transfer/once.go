@@ -32,9 +32,13 @@ func leftAs(w evidence.SignedWrite, v *replica.Version) bool {
 	return w.Op == theirs.Op && w.Digest == theirs.Digest
 }
 
+func historyPath(key []byte, limit int) string {
+	return gateway.HistoryPath + url.PathEscape(string(key)) + "?limit=" + strconv.Itoa(limit)
+}
+
 // versions returns so many of a key's newest versions, deletes included.
 func (g *Gateway) versions(ctx context.Context, key []byte, limit int) (page gateway.Page, err error) {
-	_, body, err := g.try(ctx, http.MethodGet, gateway.HistoryPath+url.PathEscape(string(key))+"?format=json&limit="+strconv.Itoa(limit), nil, nil)
+	_, body, err := g.try(ctx, http.MethodGet, historyPath(key, limit)+"&format=json", nil, nil)
 	if err == nil {
 		err = json.Unmarshal(body, &page)
 	}
@@ -105,6 +109,7 @@ func (m *importer) trySet(ctx context.Context, r record) error {
 	} else if newest.Op == replica.Delete.String() {
 		expect = 0
 	}
+	m.written.Store(string(export.HistoryKey(key)), true)
 	_, _, err = m.try(ctx, method, gateway.KeyPath+url.PathEscape(string(key)), http.Header{"If-Match": {gateway.ETag(expect)}}, r.value)
 	if err == nil {
 		m.count(done)
@@ -128,7 +133,27 @@ func (m *importer) mayReplace(ctx context.Context, r record, revision uint64) (b
 		return false, err
 	}
 	page, err := m.versions(ctx, r.Write.Key, evidence.MaxPage)
-	return err == nil && !hasHadItsTurn(r, m.believed(held, name).Of(m.Charter.Union()), page), err
+	if err != nil {
+		return false, err
+	}
+	history := m.believed(held, name)
+	if at, known := history.VouchedAt(m.target.Union()); known && leftSince(at, r, page) {
+		return false, nil
+	}
+	return !hasHadItsTurn(r, history.Of(m.Charter.Union()), page), nil
+}
+
+// leftSince reports whether a key has, or may have, been as a record leaves it after a revision. An import stores a key's
+// history after its record. So a write that is newer than that history may be by an import that ended between the two.
+func leftSince(revision uint64, r record, own gateway.Page) bool {
+	for _, w := range own.Writes {
+		if w.Revision <= revision {
+			return false
+		} else if leftAs(w, r.Version) {
+			return true
+		}
+	}
+	return own.Next != ""
 }
 
 // hasHadItsTurn reports whether an earlier import may have written a record, by its key's imported history and that key's own.

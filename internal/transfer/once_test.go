@@ -18,7 +18,6 @@ import (
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/gateway"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/transfer"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
@@ -258,7 +257,6 @@ func TestImportStoresNoWriteUnderAnInventedRevision(t *testing.T) {
 
 // After the last import, a firm that may write a key and its history lists there a write that never applied.
 func TestImportedHistoryWithAWriteThatNeverAppliedIsRefused(t *testing.T) {
-	knownbug.Open(t, "W56", "the verifier accepts")
 	c, _ := chartertest.New(4, 4, 2, 1)
 	write := (&union{Charter: c}).refusedWrite("open")
 	invented := export.Imported{export.PastOf(c, &replica.Version{Revision: 7, Write: write})}
@@ -267,14 +265,21 @@ func TestImportedHistoryWithAWriteThatNeverAppliedIsRefused(t *testing.T) {
 	}
 }
 
-func TestDeleteIsNotRepeatedAfterItsKeyIsPutBack(t *testing.T) {
-	t.Parallel()
-	putBackAfterAnInterruptedDelete(t, 1)
+// together runs subtests at once, however few the processors, as they mostly wait.
+func together(t *testing.T, cases map[string]func(*testing.T)) {
+	var all sync.WaitGroup
+	for name, run := range cases {
+		all.Go(func() { t.Run(name, run) })
+	}
+	all.Wait()
 }
 
-func TestDeleteIsNotRepeatedThoughTheExportHadItsValueTwice(t *testing.T) {
-	knownbug.Open(t, "W55", "is deleted again")
-	putBackAfterAnInterruptedDelete(t, 2)
+func TestDeleteIsNotRepeatedAfterItsKeyIsPutBack(t *testing.T) {
+	t.Parallel()
+	together(t, map[string]func(*testing.T){
+		"the export had its value once":  func(t *testing.T) { putBackAfterAnInterruptedDelete(t, 1) },
+		"the export had its value twice": func(t *testing.T) { putBackAfterAnInterruptedDelete(t, 2) },
+	})
 }
 
 // The import of the second export has deleted the key, and got no further. A user then puts back its value, and the bookmark is lost.
