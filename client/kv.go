@@ -22,7 +22,7 @@ const (
 
 type (
 	// An Op is one operation on one key: its Kind, Key and Value. If If is set, a
-	// write happens only if the key's revision is Expect, where 0 means absent.
+	// write happens only if the key's revision is Expect, where 0 means absent. See also [replica.StillAbsent].
 	Op = session.Op
 	// A Result is a checked reply. A write whose condition did not hold is not an
 	// error: its Conflict is set. Its Receipt method returns the reply, signed by two firms.

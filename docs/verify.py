@@ -303,7 +303,8 @@ def body(r):
         _, seq = r.num(2**62), r.num(2**62)
         r.num(min(256, seq + 1))
         if r.num(2):
-            said += f" if at revision {r.num()}"
+            expected = r.num()
+            said += f" if absent since revision {expected - 2**61}" if expected >> 61 == 1 else f" if at revision {expected}"
     if op == PUT:
         said += f" with value {r.fixed(32).hex()} of {r.num(2**20 + 1)} bytes"
     return Body(op, client, key, said)

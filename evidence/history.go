@@ -110,7 +110,7 @@ func ShowAs(writer, firm string, v *replica.Version) SignedWrite {
 		w.Digest = q.Value.String()
 	}
 	if q.If {
-		w.If = new(q.Expect)
+		w.If = new(q.Expected())
 	}
 	return w
 }

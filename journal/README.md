@@ -232,6 +232,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-w54-import-writes-a-record-twice.md](bug-w54-import-writes-a-record-twice.md): a key's own history decides whether an import writes it.
 - [bug-w55-import-that-left-no-trace.md](bug-w55-import-that-left-no-trace.md): a write that is newer than its key's imported history may be an import's, and is not repeated.
 - [bug-w56-imported-history-is-its-writers-word.md](bug-w56-imported-history-is-its-writers-word.md): two firms sign for each version in an imported history.
+- [bug-w57-late-import-undoes-a-delete.md](bug-w57-late-import-undoes-a-delete.md): an import creates a key on a condition that cannot come true twice.
 
 **Accountability and security (A)**
 

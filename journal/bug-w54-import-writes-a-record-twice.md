@@ -20,4 +20,4 @@ But that moves only after a batch, and can be void. And a write's condition cann
 
 **Cost.** One more read for each key, and three for one that is replaced. An import that replaces keys reads every shard's heads, and has its first bookmark confirmed. A key that a user has set to the export's value, and then to another, is reported and not replaced.
 
-**What it left** was [W55](bug-w55-import-that-left-no-trace.md).
+**What it left** was [W55](bug-w55-import-that-left-no-trace.md). An attack on it found [W57](bug-w57-late-import-undoes-a-delete.md) and [H106](bug-h106-lost-write-of-a-recurring-value.md).

@@ -11,7 +11,7 @@ If an earlier export had that value in two versions, the key is deleted a second
 the receipt of a write to the key itself, which has the shard's revision. So no history accounts for a version that is newer than that. If one of those left the key as the record would, the key is left alone and reported.
 An import that writes a key again, after a restore, renews the voucher. A note before each write would say no more, and cost a write and a wait.
 
-**Tests.** `TestDeleteIsNotRepeatedAfterItsKeyIsPutBack` has both cases. `TestImportsOfKeysThatComeAndGo` has a series whose values recur, and which must be written whole.
+**Tests.** `TestDeleteIsNotRepeatedAfterItsKeyIsPutBack` has both cases. `TestImportsOfKeysThatComeAndGo` has a series whose values recur, and which must be written whole, also after a restore.
 
 **Cost.** A history is stored again whenever its key is written, even if it gains no version.
 

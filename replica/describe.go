@@ -89,7 +89,9 @@ func (d describer) request(q *Request) string {
 	if q.Op == Put {
 		text += fmt.Sprintf(" with value digest %s", q.Value.Short())
 	}
-	if q.If {
+	if q.If && IsStillAbsent(q.Expect) {
+		text += fmt.Sprintf(" if it has been absent since revision %d", q.Expect-StillAbsent)
+	} else if q.If {
 		text += fmt.Sprintf(" if its revision is %d", q.Expect)
 	}
 	return text

@@ -235,7 +235,7 @@ func (r *Replica) write(t *table, f *effect, index uint64, q *Request, rules int
 	if old.Exists() {
 		res.before = old.Revision
 	}
-	if q.If && q.Expect != res.before {
+	if !q.MayFollow(old.Revision, old.Exists()) {
 		res.status = Conflict
 		return res
 	}

@@ -45,7 +45,7 @@ type Request struct {
 	// Session and Seq name a write, so that it applies at most once (R3). Done
 	// says that the session will never again send a write numbered below it.
 	Session, Seq, Done uint64
-	// If makes a write depend on the key's revision being Expect; 0 is absent.
+	// If makes a write depend on the key's revision being Expect; 0 is absent. See also [StillAbsent].
 	If     bool
 	Expect uint64
 	// Value and Size describe the value of a Put, which travels beside it.
@@ -53,6 +53,32 @@ type Request struct {
 	Size  uint32
 	// Signature is a write's Merkle path and its client's signature on the root.
 	Signature []byte
+}
+
+// StillAbsent plus a revision is a condition too: that a key was deleted at that revision, or was never written if that is 0,
+// and has not been written since. Unlike plain absence it cannot come true again, so a write that arrives late undoes no delete.
+const StillAbsent = 1 << 61
+
+// IsStillAbsent reports whether a condition is of the kind that [StillAbsent] makes.
+func IsStillAbsent(expect uint64) bool { return expect/StillAbsent == 1 }
+
+// Expected returns the revision that a write's condition asks a caller to see, which is 0 for an absent key.
+func (q *Request) Expected() uint64 {
+	if IsStillAbsent(q.Expect) {
+		return 0
+	}
+	return q.Expect
+}
+
+// MayFollow reports whether a write's condition, if it has one, holds after its key's newest version. That is at revision 0 if there is none.
+func (q *Request) MayFollow(revision uint64, exists bool) bool {
+	switch {
+	case !q.If:
+		return true
+	case exists:
+		return q.Expect == revision
+	}
+	return q.Expect == 0 || q.Expect == StillAbsent+revision
 }
 
 // opHeads begins a Get with Heads. It follows on from the first bytes of orders.

@@ -89,7 +89,7 @@ func (g *Gateway) serveKey(w http.ResponseWriter, r *http.Request, key string) {
 		h.Set("ETag", ETag(result.Revision))
 	}
 	switch {
-	case conditional && result.Revision != expect:
+	case result.Conflict, conditional && op.Kind == client.Get && result.Revision != expect:
 		state := "absent"
 		if result.Found {
 			state = fmt.Sprint("at revision ", result.Revision)

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/replica"
 )
 
 // A shard knows one condition: that a key is at a given revision. That is enough for any Txn on one
@@ -54,7 +55,7 @@ func (t *txn) begin() {
 		t.End(&pb.TxnResponse{Header: t.header(0), Succeeded: true}, nil)
 	case len(t.compares) == 0 && t.success.blind():
 		t.perform(t.success.write, func(wrote *client.Result) { t.respond(true, basis{write: wrote}) })
-	case pinned && t.success.blind():
+	case pinned && t.success.blind() && !replica.IsStillAbsent(revision): // to etcd that is a revision like any other
 		t.swap(revision)
 	case t.success.writes() || t.failure.writes():
 		t.hasTurn = true

@@ -14,7 +14,7 @@ import (
 type Op struct {
 	Kind       replica.Op
 	Key, Value []byte
-	// If makes a write depend on the key's revision being Expect; 0 means absent.
+	// If makes a write depend on the key's revision being Expect; 0 means absent. See also [replica.StillAbsent].
 	If     bool
 	Expect uint64
 	// Heads makes a get ask for the heads of the key's history, in place of its value.

@@ -113,7 +113,7 @@ func (o onlooker) Decided(position, index uint64, outcome replica.Reply) {
 		w.Digest = q.Value.String()
 	}
 	if q.If {
-		w.If = new(q.Expect)
+		w.If = new(q.Expected())
 	}
 	switch {
 	case outcome.Status.Succeeded() && outcome.Index != index:

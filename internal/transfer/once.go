@@ -17,8 +17,8 @@ import (
 )
 
 // An import writes a record once, however often it is run and by whom. A bookmark cannot see to that: it moves only after
-// a batch, a waiver voids it, and others may delete it. Nor can a write's condition, since a key that has been deleted is as
-// absent as it was before. So each try looks at the key's own history first.
+// a batch, a waiver voids it, and others may delete it. So each try looks at the key's own history first,
+// and its write has the condition that this has not grown, even by a put and a delete.
 
 // A record is what a key is to hold.
 type record struct {
@@ -107,7 +107,7 @@ func (m *importer) trySet(ctx context.Context, r record) error {
 	if r.Write.Op == replica.Delete {
 		method, done = http.MethodDelete, &t.Deleted
 	} else if newest.Op == replica.Delete.String() {
-		expect = 0
+		expect += replica.StillAbsent
 	}
 	m.written.Store(string(export.HistoryKey(key)), true)
 	_, _, err = m.try(ctx, method, gateway.KeyPath+url.PathEscape(string(key)), http.Header{"If-Match": {gateway.ETag(expect)}}, r.value)

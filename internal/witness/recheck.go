@@ -98,7 +98,7 @@ func (w *Witness) recheck(stream chain.Stream, entry []byte, budget *int) frame.
 	if !changedNothing { // that must see every later version
 		at = path.lastFrom(floor)
 	}
-	mayHaveApplied := func() bool { return reply.Status == replica.Conflict && at.Revision > reply.Request.Expect }
+	mayHaveApplied := func() bool { return reply.Status == replica.Conflict && at.Revision > reply.Request.Expected() }
 	for walked := 0; at.Revision != 0 && (found == nil || mayHaveApplied()); walked++ {
 		at = w.shortcuts.follow(path, at, floor, &reply.Request, budget)
 		version := w.version(s, at.Link, budget)
@@ -227,14 +227,18 @@ func verdictOn(reply *replica.Reply, found, next *replica.Version) frame.Verdict
 		record = trie.Record{Revision: found.Revision, Value: found.Write.Value, Writer: uint32(found.Write.Client)}
 	}
 	q, said := &reply.Request, &reply.Record
-	agrees := said.Revision == record.Revision
+	var newest uint64
+	if found != nil {
+		newest = found.Revision
+	}
+	agrees, holds := said.Revision == record.Revision, q.MayFollow(newest, record.Revision != 0)
 	switch {
 	case q.Op == replica.Get:
 		agrees = agrees && said.Value == record.Value && said.Writer == record.Writer
 	case reply.Status == replica.Conflict:
-		agrees = agrees && q.If && q.Expect != record.Revision
+		agrees = agrees && !holds
 	case q.Op == replica.Delete && record.Revision == 0: // it leaves no version
-		agrees = agrees && (!q.If || q.Expect == 0)
+		agrees = agrees && holds
 	default:
 		agrees = agrees && leftBy(next, q) && next.Revision == reply.Index
 	}
