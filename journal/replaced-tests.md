@@ -481,13 +481,6 @@ It now accepts that one line, and only if it names a rogue. Nobody else has chec
 ## A delete that stood for a lost write
 
 `TestABookmarkSaysNothingAfterAWaiver` deleted a key to stand for a restore that had lost it, and demanded that the import bring it back. To bring back a deleted key is [W54](bug-w54-import-writes-a-record-twice.md).
-The test now goes on in a union that has the bookmark and the key's imported history, and in which the key was never written. It demands the same. Nobody else has checked this yet.
-
-## A wait for a dead holder
-
-In one of its three cases `TestReceiptsOfADeadSignerAreSettledAfterAWaiver` has one holder dead and another's disk lost, and demanded verdicts at once. [H95](bug-h95-waiver-waits-for-a-dead-holder.md) shows that to confirm anything then can lose confirmed writes.
-That case now demands that the status names the dead server. It then says that it knows of no move, and nothing else, and all the old demands follow. The old demand lives on in H95's marked test. Nobody else has checked this yet.
-
 The test now goes on in a union that has the bookmark and the key's imported history, and in which the key was never written. It demands the same.
 
 Someone who did not write that has checked it. **It is as strict.** It has the same four demands, and a key that was never written is what a restore leaves, which a delete was not. The bookmark is copied by the importer's own client, so it still counts.
@@ -500,3 +493,8 @@ For [W56](bug-w56-imported-history-is-its-writers-word.md) and [W55](bug-w55-imp
 - `TestBugImportedHistoryWithAWriteLeftOutHasNoneMissing` demanded that the verifier accept a forged history with a warning. It now demands that it be refused.
 - The vector `imported`, `TestBugImportedHistoryOfABusyKeyGetsAGap` and `TestImportedHistoryShowsWhereVersionsHadExpired` give their versions the proof that an export would. The vector demands the verifier's new words, and the tests the same as before.
 - `TestDeleteIsNotRepeatedThoughTheExportHadItsValueTwice` is now a case of `TestDeleteIsNotRepeatedAfterItsKeyIsPutBack`, and is otherwise unchanged.
+
+## A wait for a dead holder
+
+In one of its three cases `TestReceiptsOfADeadSignerAreSettledAfterAWaiver` has one holder dead and another's disk lost, and demanded verdicts at once. [H95](bug-h95-waiver-waits-for-a-dead-holder.md) shows that to confirm anything then can lose confirmed writes.
+That case now demands that the status names the dead server. It then says that it knows of no move, and nothing else, and all the old demands follow. The old demand lives on in H95's marked test. Nobody else has checked this yet.
