@@ -105,7 +105,10 @@ func (s *stage) lateWrite(t *testing.T, key string, values ...string) {
 	}
 	must(s.user.Delete(t.Context(), []byte(key)))
 
-	answer := must(first.Transport.RoundTrip(late))
+	answer, err := first.Transport.RoundTrip(late)
+	if err != nil {
+		t.Fatal(err)
+	}
 	defer answer.Body.Close()
 	if got := s.to.value(key); got != "" || answer.StatusCode != http.StatusPreconditionFailed {
 		t.Fatalf("the late put gets %s, and the deleted key holds %q", answer.Status, got)
