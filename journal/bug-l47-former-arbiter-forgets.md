@@ -6,9 +6,7 @@
 
 **Cause.** Only an arbiter that approves asked the leaver first. And what it had passed on was kept only in memory.
 
-**Fix.** It needs the leaver's word to pass a move on too, and stores the move first. Once it has been replaced for `grace`, the next may have approved a move without it. So it says so, and that one then needs the leaver's word itself.
-
-**Limit.** The two count `grace` apart. One that was cut off when it was replaced still passes a move on as if in time, for as long again. That matters only if in that time the next approves a rival and loses its disk.
+**Fix.** It needs the leaver's word to pass a move on too, and stores the move first. The next needs that word as well, [since L70](bug-l70-two-arbiters-count-grace-apart.md).
 
 **Cost.** A drained arbiter that has rebooted since a holder died no longer helps to replace that one.
 

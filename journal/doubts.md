@@ -8,7 +8,7 @@ The far side must confirm nothing, and make no rival move. B prevents both, sinc
 ## The rule
 
 1. **A server that cannot show that its disk is current doubts.** It shows that by a *stamp*: a name that is both on its disk and in the machine's memory, in `--run-dir`.
-   It changes both in any batch that signs a move, passes one on, or gives one of its shards a new roster. So a crash of the process begins no doubt. A reboot, an empty disk, a backup and an image from before such a batch do.
+   It changes both in any batch that signs a move, passes one on, learns an amendment, or gives one of its shards a new roster. So a crash of the process begins no doubt. A reboot, an empty disk, a backup and an image from before such a batch do.
 2. **Every holder doubts after a waiver that leaves out a holder.**
 3. A replica in doubt serves, but confirms nothing and signs no move. An arbiter in doubt approves, passes on and hands over nothing that depends on a holder which it has not heard.
 4. **A doubt ends only on the word of those who would know, on a proof against an arbiter, or after `grace`.** An answer counts only if both sides know the same amendments, and the same rosters of the shard.
@@ -23,7 +23,7 @@ The far side must confirm nothing, and make no rival move. B prevents both, sinc
 
 A [former](../charter/formers.go) is an arbiter that an amendment or a waiver has put out of office within `grace`, or a holder from before a waiver. If that waiver has missed a move, each holder that it leaves out counts as a *successor*.
 It *hands over* by answering once it knows that amendment. A successor first waits until two holders have all that its copy has, and [gives way to none](bug-l49-missed-successor-gives-way.md) meanwhile. Holders ask for that at once, and keep it on disk, so the former can then be switched off.
-A holder with an empty disk takes it from both its peers together. A restore leaves no formers, since it may lose any write.
+A holder with an empty disk takes it from both its peers together. It takes [the word of two firms](bug-h72-empty-disk-waits-for-the-long-gone.md) that an amendment is `grace` old. A restore leaves no formers, since it may lose any write.
 
 ## Why it holds
 
@@ -55,6 +55,12 @@ Serving never waits. Confirmations and moves wait for up to `grace` if a reboot,
 **No amendment ends the wait.** `status` names the server, and the remedy is to start it. It may be evicted, and it may be on an empty disk, unless the other disk was truly lost too.
 
 Each move costs its signers and holders a small file in `--run-dir`. There are four more kinds of row, and `RosterAsk` has more fields. While a former is silent, each holder sends three small frames a second.
+
+## What was tried against it in vain
+
+- **To forget a move from a waiver's own roster,** after peers have answered for the one before, or before the leaver has seen the new stream. Nobody joins under a waiver without the leaver's grant, so that one knows of the waiver, and shows the loss.
+- **The stamp's file,** by reading. It changes before the sync, so a crash between the two only begins a doubt, as does a full or emptied directory. A server that cannot delete it stops. Its name has the union and the key.
+  A backup has no stamp. The unit keeps its directory through a crash, and the container's is the host's.
 
 ## What we did not build
 

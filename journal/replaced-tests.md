@@ -441,6 +441,11 @@ These demanded a confirmation or a move in a history that [cannot be told](bug-h
 
 The scripted unions and the simulator keep a stamp for each machine. No copy of a disk has it, and a power cut loses it. `restartAsPlanned` keeps it. `TestCopyIsWholeOrAbsent` no longer expects a row that copies no longer get.
 
+## When a move that is handed over began to need the leaver's word
+
+`TestArbiterThatIsDrainedHandsOverAtOnce` started the next arbiter on an empty disk after the leaver had died, and demanded its approval, which is [L70](bug-l70-two-arbiters-count-grace-apart.md).
+That server now starts two seconds before the leaver dies, and the demands are the same. Nobody else has checked this yet.
+
 ## What a crash took before its sync
 
 The simulator's oracle went by two things that a server had only in memory when it lost power. No frame leaves before the sync, so nobody had been told of either.

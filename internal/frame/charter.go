@@ -62,27 +62,18 @@ func (f *News) read(r *wire.Reader, _ *coder) {
 }
 
 // An ApprovalAsk brings a move that both stayers have certified to a server that may approve it. The answer is [News].
-type ApprovalAsk struct {
-	Move charter.Move
-	// Late is set by a former arbiter that has been replaced for `grace`. The next may by then have approved a rival without it.
-	Late bool
-}
+type ApprovalAsk struct{ Move charter.Move }
 
-func (*ApprovalAsk) kind() kind { return kindApprovalAsk }
-func (f *ApprovalAsk) append(b []byte, _ *coder) []byte {
-	return wire.AppendBool(f.Move.Append(b), f.Late)
-}
-
-func (f *ApprovalAsk) read(r *wire.Reader, _ *coder) {
-	f.Move.Read(r)
-	f.Late = r.Bool()
-}
+func (*ApprovalAsk) kind() kind                         { return kindApprovalAsk }
+func (f *ApprovalAsk) append(b []byte, _ *coder) []byte { return f.Move.Append(b) }
+func (f *ApprovalAsk) read(r *wire.Reader, _ *coder)    { f.Move.Read(r) }
 
 // A RosterAsk comes from a server that may have missed a move, or forgotten one. It asks whether the receiver knows more of some shards.
 type RosterAsk struct {
 	Asker   chain.Incarnation
-	At      time.Duration // by the asker's clock
-	Rosters []RosterNumber
+	At      time.Duration  // by the asker's clock
+	Rosters []RosterNumber // in order of shard, and none twice
+	Settled uint32         // in an answer, the newest version of the charter that its sender knows to be `grace` old
 }
 
 // A RosterNumber names a shard's newest roster, and all before it. The fields after those are set only in an answer.
@@ -99,7 +90,8 @@ type RosterNumber struct {
 func (*RosterAsk) kind() kind { return kindRosterAsk }
 
 func (f *RosterAsk) append(b []byte, _ *coder) []byte {
-	return wire.AppendList(wire.AppendUint(append(b, f.Asker[:]...), uint64(f.At)), f.Rosters, func(n *RosterNumber, b []byte) []byte {
+	b = wire.AppendUint(wire.AppendUint(append(b, f.Asker[:]...), uint64(f.At)), f.Settled)
+	return wire.AppendList(b, f.Rosters, func(n *RosterNumber, b []byte) []byte {
 		b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, n.Shard), n.Number), n.Past)
 		b = wire.AppendUint(wire.AppendBool(b, n.Certified), n.HandedOver)
 		return wire.AppendList(b, n.Awaits, func(id *charter.ID, b []byte) []byte { return wire.AppendUint(b, *id) })
@@ -108,9 +100,14 @@ func (f *RosterAsk) append(b []byte, _ *coder) []byte {
 
 func (f *RosterAsk) read(r *wire.Reader, c *coder) {
 	r.Fill(f.Asker[:])
-	f.At = time.Duration(r.Uint())
+	f.At, f.Settled = time.Duration(r.Uint()), r.Uint32()
+	var least charter.Shard
 	f.Rosters = wire.ReadList(r, c.checker.Charter().Shards(), func(n *RosterNumber, r *wire.Reader) {
 		*n = RosterNumber{readShard(r, c), r.Uint(), r.Uint(), r.Bool(), r.Uint(), nil}
+		if n.Shard < least { // each costs a hash of all its shard's moves
+			r.Fail("the shards are out of order")
+		}
+		least = n.Shard + 1
 		n.Awaits = wire.ReadList(r, len(c.checker.Charter().Servers()), func(id *charter.ID, r *wire.Reader) { *id = readServer(r, c) })
 	})
 }

@@ -44,7 +44,7 @@ func (n *Node) mayApprove(from charter.ID, move *charter.Move) (may bool, passTo
 	if settled := i < len(c.ArbitersAt(n.settled.version, move.Shard, move.From)); !settled && !handedOver {
 		return false, 0
 	}
-	if !handedOver && !n.forgotNoRival(move) {
+	if !n.forgotNoRival(move) { // even if it is handed over: this server may have waited that out, and approved a rival
 		return false, 0
 	} else if i+1 < len(arbiters) {
 		return false, arbiters[i+1]
@@ -65,7 +65,7 @@ func (s *shard) awaitedArbiters(now time.Duration) []charter.ID {
 	return nil
 }
 
-// passOn hands a move to the next arbiter, but no rival after it. That one is usually new, and cannot tell its empty disk from a lost one.
+// passOn hands a move to the next arbiter, but no rival after it.
 func (n *Node) passOn(next charter.ID, move charter.Move) {
 	row, last := storage.Row(storage.RowPassedOn, move.Shard), charter.Move{}
 	encoded, err := n.Disk.Get(row)
@@ -78,14 +78,7 @@ func (n *Node) passOn(next charter.ID, move charter.Move) {
 	} else if last.Digest() != move.Digest() {
 		return
 	}
-	late := slices.Contains(n.charter().ArbitersAt(n.settled.version, move.Shard, move.From), next)
-	n.send(transport.Peer{Member: next}, &frame.ApprovalAsk{Move: move, Late: late})
-}
-
-func (n *Node) askedToApprove(from transport.Peer, ask *frame.ApprovalAsk) {
-	if !ask.Late || n.forgotNoRival(&ask.Move) {
-		n.approve(from, ask.Move)
-	}
+	n.send(transport.Peer{Member: next}, &frame.ApprovalAsk{Move: move})
 }
 
 // approve gives a move its third signature. The move is on this server's disk before the signature leaves,
@@ -132,6 +125,7 @@ type settledCharter struct {
 	version int
 	next    int // the version that is being waited out
 	since   time.Duration
+	said    charter.PerFirm[int] // the newest that each firm says is settled
 }
 
 var settledRow = []byte{storage.RowSettled}
@@ -145,10 +139,31 @@ func (s *settledCharter) load(disk storage.Reader, c *charter.Charter) error {
 
 func (s *settledCharter) tick(disk storage.Disk, c *charter.Charter, now time.Duration) {
 	if s.next > s.version && now-s.since >= c.Limits().Grace {
-		s.version = s.next
-		disk.Set(settledRow, wire.AppendUint(nil, uint64(s.version)))
+		s.advance(disk, s.next)
 	}
 	if s.next == s.version {
 		s.next, s.since = c.Version(), now
+	}
+}
+
+func (s *settledCharter) advance(disk storage.Disk, version int) {
+	if version > s.version {
+		s.version, s.next = version, max(s.next, version)
+		disk.Set(settledRow, wire.AppendUint(nil, uint64(version)))
+	}
+}
+
+// heard takes the word of two firms that a version is settled. An empty disk would otherwise wait for servers that are long gone.
+func (s *settledCharter) heard(disk storage.Disk, c *charter.Charter, from charter.ID, version int) {
+	m := c.Member(from)
+	if version = min(version, c.Version()); !m.Server || m.Standing != charter.Active || version <= s.version {
+		return
+	}
+	own := s.said.Of(m.Firm)
+	*own = version
+	for _, theirs := range s.said {
+		if theirs != nil && theirs != own {
+			s.advance(disk, min(version, *theirs))
+		}
 	}
 }

@@ -77,13 +77,21 @@ func (n *Node) loadForgetting() error {
 	return eachCheck(n.Disk, storage.RowAnswered, func(k check, r *wire.Reader) { n.forgetting.answered[k] = r.Uint() })
 }
 
-// restamp is called in each batch that signs a move, or gives one of this server's shards another roster. It puts a new name on the disk,
-// and in the machine's memory (token.go). So a disk whose stamp is there lacks no such batch.
+// restamp is called in each batch that signs a move, learns an amendment, or gives one of this server's shards another roster. It puts
+// a new name on the disk, and in the machine's memory (token.go). So a disk whose stamp is there lacks no such batch.
 func (n *Node) restamp() {
 	n.forgetting.stamps++
-	stamp := wire.AppendUint(slices.Clone(n.incarnation[:]), n.forgetting.stamps)
+	stamp := wire.AppendUint(append(wire.AppendCount(nil, n.charter().Version()), n.incarnation[:]...), n.forgetting.stamps)
 	if n.Disk.Set(stampRow, stamp); n.NoteStamp != nil {
 		n.fail(n.NoteStamp(stamp))
+	}
+}
+
+// stampAmendments keeps a server from going back unseen to an office that it has handed over.
+func (n *Node) stampAmendments() {
+	stamp, err := n.Disk.Get(stampRow)
+	if n.fail(err); !bytes.HasPrefix(stamp, wire.AppendCount(nil, n.charter().Version())) {
+		n.restamp()
 	}
 }
 
@@ -217,7 +225,7 @@ func (n *Node) checkRosters(now time.Duration) {
 // answerRosters answers for the shards of which the asker knows just what this server does. One that lacked
 // an amendment might take this server for the arbiter when it no longer is.
 func (n *Node) answerRosters(to transport.Peer, ask *frame.RosterAsk) {
-	c, answer := n.charter(), &frame.RosterAnswer{Asker: ask.Asker, At: ask.At}
+	c, answer := n.charter(), &frame.RosterAnswer{Asker: ask.Asker, At: ask.At, Settled: uint32(n.settled.version)}
 	for _, r := range ask.Rosters {
 		if r.Number != c.Roster(r.Shard).Number || r.Past != c.PastOf(r.Shard) {
 			n.disputes.Inquire(to)
@@ -236,6 +244,7 @@ func (n *Node) heardOfRosters(from charter.ID, f *frame.RosterAnswer) {
 	if f.Asker != n.incarnation {
 		return
 	}
+	n.settled.heard(n.Disk, n.charter(), from, int(f.Settled))
 	for _, r := range f.Rosters {
 		// A move that it has certified may have been approved.
 		k, s := check{from, r.Shard}, n.byShard[r.Shard]

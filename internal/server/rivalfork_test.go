@@ -131,8 +131,9 @@ func TestArbiterThatIsDrainedHandsOverAtOnce(t *testing.T) {
 	t.Parallel()
 	u := bootUnionOf(t, 5, longRetention, firstSeeds, movesSoon)
 	old, next := u.outside(), u.charter.Outside(0)[1]
-	u.switchOff(1)
 	u.start(next, storage.NewMemory(), firstBoot)
+	u.run(2 * time.Second) // in which it hears the holders
+	u.switchOff(1)
 	u.amend(charter.Change{Kind: charter.DrainServer, Name: u.charter.Member(old).Name})
 	u.awaitMove(2)
 	if approver := u.node(2).charter().Moves(0)[0].Approver; approver != next {

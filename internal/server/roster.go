@@ -22,6 +22,7 @@ func (n *Node) keepUp() {
 		}
 	}
 	n.keptUp = c
+	n.stampAmendments()
 	for _, id := range c.EverHeld(n.signer.Member) {
 		if s := n.byShard[id]; s != nil {
 			s.keepUp()

@@ -40,12 +40,14 @@ func (cfg *Config) useToken(node *NodeConfig) {
 		cfg.Logger.Warn("after any stop this server will need join grants from both peers, and will confirm nothing until its arbiters answer: mend --run-dir", "why", err)
 	}
 	path := filepath.Join(cfg.RunDir, fmt.Sprintf("%s-%.16s", cfg.Charter.Union().Short(), cfg.Key.Public()))
-	if err := checkRunDir(cfg.RunDir, cfg.Dir); err != nil {
-		warn(err)
-		return
+	var token []byte
+	err := checkRunDir(cfg.RunDir, cfg.Dir)
+	if err == nil {
+		token, err = takeFile(path)
 	}
-	token, err := takeFile(path)
 	if err != nil {
+		// What an earlier run has left must not count once the directory is mended.
+		_, _ = os.Remove(path), os.Remove(path+".stamp")
 		warn(err)
 		return
 	}

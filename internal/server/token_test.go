@@ -57,3 +57,19 @@ func TestTokenIsNotKeptWhereItCouldBeCopiedOrPlanted(t *testing.T) {
 		}
 	}
 }
+
+// The run between the two may have signed a move.
+func TestStampOutlastsNoRunThatKeptNone(t *testing.T) {
+	t.Parallel()
+	data, run, stamp := t.TempDir(), filepath.Join(t.TempDir(), "run"), []byte("old")
+	if err := errors.Join(startWithToken(data, run).NoteStamp(stamp), os.Chmod(run, 0o777)); err != nil {
+		t.Fatal(err)
+	}
+	startWithToken(data, run)
+	if err := os.Chmod(run, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if startWithToken(data, run).HasStamp(stamp) {
+		t.Error("it vouches for an image from before that run")
+	}
+}

@@ -1,0 +1,105 @@
+package server
+
+import (
+	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/storage"
+)
+
+// The arbiter hands over on the far side. Its machine stays up, and it comes back on the near side, on an image from before the waiver.
+func TestFormerArbiterThatGoesBackApprovesNothing(t *testing.T) {
+	t.Parallel()
+	near, far := sideOfPartition(t, 1), sideOfPartition(t, 2)
+	arbiter := near.outside()
+	image := near.nodes[arbiter].Disk.(*storage.Memory).Clone()
+	far.stamps[arbiter] = near.stamps[arbiter]
+	far.start(arbiter, image.Clone(), 2)
+	far.amend(far.newest().Waiver(0, [...]charter.ID{far.seats[0], far.charter.Outside(0)[1], far.seats[2]}))
+	far.run(patience)
+	far.put(theKey, newer)
+	far.confirm()
+
+	near.stamps[arbiter] = far.stamps[arbiter]
+	near.start(arbiter, image, 3)
+	near.await(promised, "a move is certified", func() bool { return near.shard(1).replica.Marked() })
+	near.expectUnconfirmed(near.writeUnconfirmed())
+	near.expectAwaitedArbiters(1, arbiter)
+	far.expectValue(newer)
+}
+
+// The former arbiter is cut off when it is drained, and so counts `grace` from later than the next. That one has
+// counted it out, may have approved a move of seat 2 by itself, and has lost its disk. Only seat 1 would know.
+func TestFormerArbiterThatCountsGraceLateSparesNoLeaversWord(t *testing.T) {
+	t.Parallel()
+	u := bootUnionOf(t, 5, promised, firstSeeds, movesSoon)
+	former, next, grace := u.outside(), u.charter.Outside(0)[1], u.charter.Limits().Grace
+	cutOff, leaver := u.nodes[former], u.node(1)
+	u.switchOffOutsider()
+	u.start(next, storage.NewMemory(), firstBoot)
+	u.amend(u.naming(charter.DrainServer, former)...)
+	u.run(grace * 3 / 4)
+	u.nodes[former] = cutOff
+	u.await(grace/2, "the next may approve by itself", func() bool { return u.nodes[next].settled.version == 1 })
+	u.switchOff(1)
+	u.start(next, storage.NewMemory(), 2)
+	u.keep(grace/2, "no seat has moved", func() bool { return u.shard(2).roster.Number == 0 })
+	if !u.shard(2).replica.Marked() {
+		t.Fatal("no move waits for its approval")
+	}
+	u.nodes[u.seats[1]] = leaver
+	u.awaitMove(2)
+}
+
+// longAfterAnArbiter returns a union whose first arbiter was evicted, and has been gone for `grace`.
+func longAfterAnArbiter(t *testing.T) (u *union, arbiter charter.ID) {
+	u = bootUnionOf(t, 5, shortRetention, firstSeeds, movesSoon)
+	arbiter = u.charter.Outside(0)[1]
+	u.put(theKey, truth)
+	u.switchOffOutsider()
+	u.start(arbiter, storage.NewMemory(), firstBoot)
+	u.amend(u.naming(charter.EvictServer, u.outside())...)
+	u.run(u.charter.Limits().Grace + patience)
+	return u, arbiter
+}
+
+// An empty disk does not know how old an amendment is.
+func TestEmptyDisksWaitForNoArbiterThatIsLongGone(t *testing.T) {
+	t.Parallel()
+	t.Run("two holders'", func(t *testing.T) {
+		t.Parallel()
+		u, _ := longAfterAnArbiter(t)
+		u.start(u.seats[1], storage.NewMemory(), 2)
+		u.start(u.seats[2], storage.NewMemory(), 2)
+		u.amend(u.newest().Waiver(0, u.seats))
+		u.run(2 * patience)
+		u.expectTruth()
+		u.await(2*patience, "a write is confirmed", u.writeUnconfirmed())
+	})
+	t.Run("the arbiter's", func(t *testing.T) {
+		t.Parallel()
+		u, arbiter := longAfterAnArbiter(t)
+		u.start(arbiter, storage.NewMemory(), 2)
+		u.run(patience)
+		u.switchOff(1)
+		u.await(promised/2+patience, "the seat has moved", func() bool { return u.shard(2).roster.Number > 0 })
+	})
+}
+
+// An evicted server's key may be in the rogue's hands.
+func TestOneFirmsWordSettlesNoAmendment(t *testing.T) {
+	t.Parallel()
+	u := bootUnionOf(t, 5, longRetention, firstSeeds)
+	u.amend(u.naming(charter.EvictServer, u.outside())...)
+	n := u.node(2)
+	for i, from := range []charter.ID{u.seats[0], u.seats[0], u.outside(), u.client, u.seats[1]} {
+		if n.settled.version != 0 {
+			t.Fatalf("it is settled after %d answers", i)
+		}
+		u.deliver(from, u.seats[2], &frame.RosterAnswer{Asker: n.incarnation, Settled: 9})
+	}
+	if n.settled.version != 1 {
+		t.Errorf("version %d is settled, and not the newest that it knows", n.settled.version)
+	}
+}

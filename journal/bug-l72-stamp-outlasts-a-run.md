@@ -1,0 +1,14 @@
+# L72: a stamp outlasted a run that kept none
+
+> **Current.**
+
+**How it showed.** In a test with real files. A server that refuses its `--run-dir`, as when another user can write to it, runs on without a [stamp](doubts.md), and may sign moves. It left the last stamp there.
+Once the directory was mended, that vouched for an image from before those moves.
+
+**Fix.** Such a start deletes the stamp and the token, if it can.
+
+**Limit.** It cannot delete them from a directory that it is no longer given, or cannot write to. That is [L48](bug-l48-machine-goes-back-with-its-memory.md). The default differs under systemd and by hand, so set `run-dir` if you start one server in both ways.
+
+**Cost.** None.
+
+**Test.** `TestStampOutlastsNoRunThatKeptNone`.
