@@ -14,7 +14,7 @@ type Former struct {
 	ID        ID
 	Until     int    // the version of that amendment
 	Roster    Roster // the last that is known from before it
-	Successor bool   // it has held a seat after a missed move, and the waiver gives it none
+	Successor bool   // it has held a seat after a missed move, and that waiver or a later one gives it none
 	Holder    bool   // it is one of that roster's three, of whom any two would know of a move
 	// Waived says that a waiver has ended that roster, and Reseated that it or a later one has left out one of its holders.
 	Waived, Reseated bool
@@ -36,11 +36,16 @@ func (c *Charter) Formers(s Shard, after int) (formers []Former) {
 		}
 		missed := c.At(v).replaced[s] < last.Number
 		for _, f.ID = range last.Seats {
-			f.Successor = missed && !slices.Contains(waivers[0].Seats[:], f.ID)
-			f.Holder = !f.Successor
-			formers = append(formers, f)
+			leftOutBy := slices.IndexFunc(waivers, func(w Roster) bool { return !slices.Contains(w.Seats[:], f.ID) })
+			if f.Holder = !missed || leftOutBy != 0; f.Holder {
+				formers = append(formers, f)
+			}
+			if missed && leftOutBy >= 0 {
+				formers = append(formers, Former{ID: f.ID, Until: int(waivers[leftOutBy].Waiver()), Roster: last, Successor: true, Waived: true, Reseated: true})
+			}
 		}
 	}
+	slices.SortStableFunc(formers, func(a, b Former) int { return a.Until - b.Until })
 	return formers
 }
 

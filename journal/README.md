@@ -182,6 +182,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l47-former-arbiter-forgets.md](bug-l47-former-arbiter-forgets.md): an arbiter in doubt passes no move on.
 - [bug-l48-machine-goes-back-with-its-memory.md](bug-l48-machine-goes-back-with-its-memory.md): open; a snapshot of memory has the stamp too.
 - [bug-l49-missed-successor-gives-way.md](bug-l49-missed-successor-gives-way.md): a successor that a waiver has missed keeps its log when it is seated again.
+- [bug-l69-missed-move-and-a-lost-successor.md](bug-l69-missed-move-and-a-lost-successor.md): L69 and L73; every holder of a missed roster is waited for, whichever waiver leaves it out.
 - [bug-l70-two-arbiters-count-grace-apart.md](bug-l70-two-arbiters-count-grace-apart.md): a move that is handed over needs the leaver's word too.
 - [bug-l71-former-arbiter-goes-back.md](bug-l71-former-arbiter-goes-back.md): every amendment changes the stamp.
 - [bug-l72-stamp-outlasts-a-run.md](bug-l72-stamp-outlasts-a-run.md): a start that refuses its `--run-dir` deletes the old stamp.
@@ -359,6 +360,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h69-a-point-from-the-future.md](bug-h69-a-point-from-the-future.md): a point that is borne out late was held against calls that began earlier.
 - [bug-h72-empty-disk-waits-for-the-long-gone.md](bug-h72-empty-disk-waits-for-the-long-gone.md): two firms tell an empty disk which amendments are old.
 - [bug-h73-one-shard-asked-many-times.md](bug-h73-one-shard-asked-many-times.md): a small `RosterAsk` could cost a tenth of a second.
+- [bug-h74-advice-to-a-missed-successor.md](bug-h74-advice-to-a-missed-successor.md): how a union of four goes on from a copy that a waiver has missed.
 - [bug-h70-two-empty-disks-beside-an-exposed-server.md](bug-h70-two-empty-disks-beside-an-exposed-server.md): `status` took that loss for a failed election.
 - [bug-h79-restore-with-no-attestation.md](bug-h79-restore-with-no-attestation.md): open; what is left of H67.
 - [bug-h80-prints-go-with-a-refill.md](bug-h80-prints-go-with-a-refill.md): partly open; a refill deleted the prints, and a rogue can still withhold a stretch.

@@ -429,7 +429,7 @@ A second reader finds it as strict. Only a pinned old log can leave the hole tha
 
 ## Waits for a silent arbiter
 
-These demanded a confirmation or a move in a history that [cannot be told](bug-h66-silent-arbiter-after-a-lost-disk.md) from one in which it hides confirmed writes. Nobody else has checked them yet.
+These demanded a confirmation or a move in a history that [cannot be told](bug-h66-silent-arbiter-after-a-lost-disk.md) from one in which it hides confirmed writes.
 
 | Test | What it demanded | What it demands now |
 |---|---|---|
@@ -440,6 +440,13 @@ These demanded a confirmation or a move in a history that [cannot be told](bug-h
 | The simulator's recovery | Confirmations and moves within a minute, whoever is silent | If those alone are lacking then, a replica's status must name an arbiter, the shard must have had a power cut, a lost disk or a waiver, and that arbiter or a holder that it waits for must be a rogue or evicted and off. That server is then [made to answer](../internal/lab/sim/summons.go), and all is demanded within another minute |
 
 The scripted unions and the simulator keep a stamp for each machine. No copy of a disk has it, and a power cut loses it. `restartAsPlanned` keeps it. `TestCopyIsWholeOrAbsent` no longer expects a row that copies no longer get.
+
+**Checked by somebody who wrote none of them.** The four tests are sound. Each old demand was made in a history that looks just like one that loses writes, and each is kept for the nearest history that does not.
+
+The simulator's concession was too wide. It believed whomever `status` named. And any power cut of the run was cause enough, even one whose doubt had been answered long before, so a doubt that never ended would have passed.
+Now the named server must have had an office in that shard by the oracle's own charter. And some honest server must have had no answer from it, about the shard as it now is, since its last power cut, lost disk or waiver.
+
+Even so the wait is proven to be needed only among four firms. In larger unions this is an allowance for the open bug H66, and is counted apart: most of the six or so servers that seeds 1 to 600 summon. It must go if that is fixed.
 
 ## When a move that is handed over began to need the leaver's word
 
@@ -481,7 +488,9 @@ Somebody else has checked these, by taking rules out of the approver.
 ## A true charge against a rogue
 
 In seed 2341 at 34e27f0 a rogue forged a result into released history, and a client logged that as an error, as [A5](bug-a5-backdated-lie.md) says that it must. The simulator took the line for a fault of the client's.
-It now accepts that one line, and only if it names a rogue. Nobody else has checked this yet.
+It now accepts that one line, and only if it names a rogue.
+
+**Checked by somebody else.** It is sound. The line still fails a run if it names an honest server, whatever disks were lost, and the oracle judges the challenge that follows as before.
 
 ## A delete that stood for a lost write
 

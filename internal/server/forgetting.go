@@ -182,7 +182,7 @@ func (n *Node) awaitedToHandOver(id charter.Shard) (ids []charter.ID) {
 		}
 		if s := n.byShard[id]; !f.Successor {
 			ids = append(ids, slices.DeleteFunc(f.Roster.Seats[:], heard)...)
-		} else if s != nil && !s.seated && s.hasCopy() && s.holdersThat(s.supersedes) < 2 {
+		} else if s != nil && !s.seated && s.hasCopy() && s.wasMissed() && s.holdersThat(s.supersedes) < 2 {
 			ids = append(ids, n.signer.Member)
 		}
 	}

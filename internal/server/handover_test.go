@@ -1,6 +1,7 @@
 package server
 
 import (
+	"strings"
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
@@ -102,4 +103,45 @@ func TestOneFirmsWordSettlesNoAmendment(t *testing.T) {
 	if n.settled.version != 1 {
 		t.Errorf("version %d is settled, and not the newest that it knows", n.settled.version)
 	}
+}
+
+// A waiver misses the move, and the successor loses its disk. Only the stayer that is left out has the confirmed write.
+func TestShardWaitsForAStayerOfAMissedMove(t *testing.T) {
+	t.Parallel()
+	for name, seatsItFirst := range map[string]bool{"that waiver leaves it out": false, "a second one does": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			near, far := forgetMove(t, func(*union, *storage.Memory) {})
+			stayer, spare := far.seats[1], far.charter.Outside(0)[1]
+			if seatsItFirst {
+				far.amend(far.newest().Waiver(0, far.seats))
+			}
+			far.amend(far.newest().Waiver(0, [...]charter.ID{far.seats[0], spare, far.seats[2]}))
+			far.run(patience)
+			far.takeIn(near, stayer)
+			far.start(far.outside(), storage.NewMemory(), 2)
+			far.run(promised)
+			far.get()
+			far.expectUnconfirmed(far.writeUnconfirmed())
+			far.expectAwaitedArbiters(2, stayer)
+			far.start(spare, storage.NewMemory(), 2)
+			far.goOnFrom(stayer)
+		})
+	}
+}
+
+// A union of four has no two new servers to seat beside a successor that a waiver has missed.
+func TestMissedSuccessorRefillsTwoHoldersThatAreEmptied(t *testing.T) {
+	t.Parallel()
+	far, successor := missMove(t)
+	if advice := far.nodes[successor].byShard[0].adviceIfPassedOver(); !strings.Contains(advice, "empty directories") {
+		t.Errorf("its log says: %s", advice)
+	}
+	far.start(far.seats[1], storage.NewMemory(), 3)
+	far.start(far.seats[2], storage.NewMemory(), 3)
+	far.amend(far.nodes[successor].charter().Waiver(0, [...]charter.ID{successor, far.seats[1], far.seats[2]}))
+	far.run(promised)
+	far.startClient(13)
+	far.expectValue(newer)
+	far.confirm()
 }

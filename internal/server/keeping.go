@@ -232,9 +232,16 @@ func (s *shard) warnIfPassedOver() {
 	if q := &s.inquiry; !s.seated && !q.warned && s.holdersThat(func(a answer) bool { return a.whole() && s.passedOver(a) }) >= 2 {
 		q.warned = true
 		s.n.Logger.Warn("a waiver has passed over this server's copy of a shard, which has writes that its holders lack; "+
-			"the copy is kept for grace, so take a backup of it now if those are wanted; "+
-			"meanwhile no seat of that shard moves here, unless a waive-grant amendment names this server beside two of its holders", "shard", s.id)
+			"the copy is kept for grace, so take a backup of it now if those are wanted; "+s.adviceIfPassedOver(), "shard", s.id)
 	}
+}
+
+func (s *shard) adviceIfPassedOver() string {
+	if s.wasMissed() {
+		return "that waiver has missed a move, so they may be confirmed: before grace is over, have a waive-grant amendment " +
+			"name this server beside two that are new to the shard, or that have been started on empty directories"
+	}
+	return "meanwhile no seat of that shard moves here, unless a waive-grant amendment names this server beside two of its holders"
 }
 
 // canBeRefilled reports whether a holder may give up a disk that is old. Until then that is kept as it is,

@@ -182,6 +182,7 @@ func (p *process) receive(sender *process, peer transport.Peer, b []byte) {
 	}
 	if !p.rogue {
 		p.heardAt[sender] = p.w.now
+		p.noteAnswers(sender.ID, f)
 	}
 	p.apply(func(q *process) {
 		if q == p {

@@ -23,14 +23,15 @@ type machine struct {
 	// behind is set from the loss of a disk, or a waiver, until the server has again,
 	// on disk, all that it may have acknowledged.
 	behind    bool
-	lostDisk  bool // at any time
-	lostPower bool // likewise
-	summoned  bool // see [recovery.summon]
+	lostDisk  bool                // at any time
+	lostPower bool                // likewise
+	summoned  bool                // see [recovery.summon]
+	told      map[question]uint64 // since it last lost either
 	slowUntil time.Duration
 	lost      []lostDisk
 }
 
-func newMachine() machine { return machine{nextDisk: storage.NewMemory()} }
+func newMachine() machine { return machine{nextDisk: storage.NewMemory(), told: map[question]uint64{}} }
 
 // A serverProcess is the part of a process that does what server.Run does for a real server.
 type serverProcess struct {

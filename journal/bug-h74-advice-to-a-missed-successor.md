@@ -1,0 +1,12 @@
+# H74: the advice after a missed move could not be followed
+
+> **Current.**
+
+**How it showed.** With real processes, in a union of four. A waiver had missed a move, and the shard confirmed nothing. The successor's log advised a waiver beside two of the holders, which [ends no wait](bug-l49-missed-successor-gives-way.md).
+The guide advised two new servers, which four servers do not have.
+
+**Fix.** Such a server now logs that its writes may be confirmed, and that two holders on empty directories will do. So does the guide.
+
+**What is left.** `status` only names that server, and proposes no amendment. Plain reads miss its writes until the firms act, and after `grace` the shard goes on without them.
+
+**Test.** `TestMissedSuccessorRefillsTwoHoldersThatAreEmptied`.
