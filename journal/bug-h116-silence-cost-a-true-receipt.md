@@ -6,8 +6,8 @@
 
 **Cause.** It took the prints for lost after seven asks that brought nothing, even if nobody had answered.
 
-**Fix.** It has the client wait for as long as the row is missing, up to `grace` ([prints.go](../internal/server/prints.go)).
+**Fix.** It has the client wait until both peers have answered that they lack the row, or for `grace` ([prints.go](../internal/server/prints.go)).
 
-**Test.** `TestAReplyIsNotConfirmedByItsKeysHistoryUntilItsPrintIsFetched`.
+**Tests.** `TestAReplyIsNotConfirmedByItsKeysHistoryUntilItsPrintIsFetched`. A first fix waited even if both had answered, which `TestReceiptsAreSettledAlthoughAllHaveLostTheOlderVersions` caught.
 
-**Cost.** If no holder will ever supply the row ([H80](bug-h80-prints-go-with-a-refill.md)), a receipt that must be looked up waits for `grace` before it is given up.
+**Cost.** If only a silent rogue has the row ([H80](bug-h80-prints-go-with-a-refill.md)), a receipt that must be looked up waits for `grace` before it is given up.

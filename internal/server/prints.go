@@ -20,8 +20,9 @@ type printsFetch struct {
 	next      replica.RowLink // the newest row that it has yet to pass
 	beganAt   time.Duration
 	askAt     time.Duration
-	asked     int // which of the peers
-	fruitless int // asks in a row that have brought nothing, of each peer in turn
+	asked     int     // which of the peers
+	fruitless int     // asks in a row that have brought nothing, of each peer in turn
+	denied    [2]bool // by peer: it has answered its last ask with no row
 }
 
 func (s *shard) lacksPrints() bool {
@@ -39,10 +40,15 @@ func (s *shard) awaitsPrints(now time.Duration) bool {
 	return s.mayGetPrints(now) && (s.printsFetch.top == 0 || s.printsFetch.fruitless <= 2*exhaustedAfter)
 }
 
-// mayGetPrints is what the witness goes by, or a short partition would cost true receipts.
+// mayGetPrints is what the witness goes by. It stops waiting early only if both peers have answered that they lack
+// the next row. Silence does not count, or a short partition would cost true receipts.
 func (n *Node) mayGetPrints(id charter.Shard) bool {
-	s := n.byShard[id]
-	return s != nil && s.mayGetPrints(n.Host.Now())
+	s, now := n.byShard[id], n.Host.Now()
+	if s == nil || !s.mayGetPrints(now) {
+		return false
+	}
+	lacks := func(i int) bool { return s.printsFetch.denied[i] || s.peers[i].server.shunned() }
+	return s.awaitsPrints(now) || !lacks(0) || !lacks(1)
 }
 
 // fetchPrints passes the rows that are here or in a spare, and asks for the next.
@@ -81,6 +87,7 @@ func (s *shard) askForPrints(now time.Duration) {
 		w.asked = 1 - w.asked
 	}
 	w.askAt, w.fruitless = now+min(askAgainAfter<<min(w.fruitless/2, 16), maxVersionsPause), w.fruitless+1
+	w.denied[w.asked] = false
 	s.n.send(s.peers[w.asked].server.address(), &frame.PrintsAsk{Shard: s.id, From: w.next.End, To: s.state.PrintedTo()})
 }
 
@@ -110,6 +117,7 @@ func (n *Node) fetchedPrints(from charter.ID, f *frame.Prints) {
 		w.next, taken = before, taken+1
 	}
 	if taken == 0 {
+		w.denied[w.asked] = w.denied[w.asked] || len(f.Rows) == 0 && from == s.peers[w.asked].server.id
 		return
 	}
 	if w.askAt, w.fruitless = 0, 0; taken < frame.MaxPrintRows {
