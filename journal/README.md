@@ -194,7 +194,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l52-old-copies-free-a-leavers-versions.md](bug-l52-old-copies-free-a-leavers-versions.md): under a waiver, holders that did not yet know what they lacked had a leaver delete it.
 - [bug-l53-eviction-loses-kept-versions.md](bug-l53-eviction-loses-kept-versions.md): the check before an eviction, and an export, overlooked the versions that a leaver keeps.
 - [bug-l54-attestations-of-an-earlier-log.md](bug-l54-attestations-of-an-earlier-log.md): attestations from before disks went back made a newer copy give way.
-- [bug-l55-versions-behind-a-withheld-stretch.md](bug-l55-versions-behind-a-withheld-stretch.md): open; holders take versions only from the newest back.
+- [bug-l55-versions-behind-a-withheld-stretch.md](bug-l55-versions-behind-a-withheld-stretch.md): holders took versions only from the newest back.
 - [bug-l37-history-freed-with-the-old-copy.md](bug-l37-history-freed-with-the-old-copy.md): an old copy was freed before its history had been fetched again.
 - [bug-l38-recheck-beside-an-old-log.md](bug-l38-recheck-beside-an-old-log.md): a replica confirmed a reply that its old log lacked.
 - [bug-l57-fork-certified-while-waiting.md](bug-l57-fork-certified-while-waiting.md): a witness that waited to join dropped the proof of a fork that it had certified.

@@ -512,3 +512,13 @@ For [W56](bug-w56-imported-history-is-its-writers-word.md) and [W55](bug-w55-imp
 
 In one of its three cases `TestReceiptsOfADeadSignerAreSettledAfterAWaiver` has one holder dead and another's disk lost, and demanded verdicts at once. [H95](bug-h95-waiver-waits-for-a-dead-holder.md) shows that to confirm anything then can lose confirmed writes.
 That case now demands that the status names the dead server. It then says that it knows of no move, and nothing else, and all the old demands follow. The old demand lives on in H95's marked test. Nobody else has checked this yet.
+
+## When holders began to search behind a withheld stretch
+
+`TestLeaverKeepsTheVersionsThatNoHolderCanTake` demanded that the holders have one version of three, which was [L55](bug-l55-versions-behind-a-withheld-stretch.md). It now also loses the asks of that search, and demands the same. Nobody else has checked this yet.
+
+## When attestations began to name their disk's past
+
+Since f3a0978 the forged attestations in `TestAttestationsLetNoForkUndoAConfirmedWrite` name the copy's own incarnations. Somebody who did not write that has checked it, and it is as strict as before.
+No case, limit or demand has changed, and the rogue is only given more. Without those incarnations the rule of [L54](bug-l54-attestations-of-an-earlier-log.md) would refuse every case, and hide a fault in the other rules.
+The case that must give way still does, so each other case is refused for its own reason.

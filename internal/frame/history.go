@@ -22,20 +22,23 @@ type VersionsAsk struct {
 	Replaced bool
 	// OwnBranch leaves out the versions that are kept from a log which was given up, as that may be a fork's lost branch.
 	OwnBranch bool
+	// OrEarlier asks a server that lacks From to begin with the next stretch of the shard's chain that it has.
+	OrEarlier bool
 }
 
 func (*VersionsAsk) kind() kind { return kindVersionsAsk }
 
 func (f *VersionsAsk) append(b []byte, _ *coder) []byte {
 	b = append(f.From.Append(wire.AppendUint(wire.AppendUint(b, f.ID), f.Shard)), byte(f.Along))
-	return wire.AppendBool(wire.AppendBool(wire.AppendUint(wire.AppendUint(b, f.Above), f.Limit), f.Replaced), f.OwnBranch)
+	b = wire.AppendUint(wire.AppendUint(b, f.Above), f.Limit)
+	return wire.AppendBool(wire.AppendBool(wire.AppendBool(b, f.Replaced), f.OwnBranch), f.OrEarlier)
 }
 
 func (f *VersionsAsk) read(r *wire.Reader, c *coder) {
 	f.ID, f.Shard = r.Uint(), readShard(r, c)
 	f.From.Read(r)
 	f.Along = replica.Along(r.UintBelow(uint64(replica.AlongShard) + 1))
-	f.Above, f.Limit, f.Replaced, f.OwnBranch = r.Uint(), r.UintBelow(MaxVersions+1), r.Bool(), r.Bool()
+	f.Above, f.Limit, f.Replaced, f.OwnBranch, f.OrEarlier = r.Uint(), r.UintBelow(MaxVersions+1), r.Bool(), r.Bool(), r.Bool()
 }
 
 // A DiscardedAsk asks a replica for the writes that it has given up after a fork: the next

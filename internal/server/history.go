@@ -31,6 +31,8 @@ type historyFetch struct {
 	// sought is what was last looked for in this server's own spares, and seeking says that they are still being read.
 	sought  replica.Link
 	seeking bool
+	// salvages has one for each server that has been asked for what lies behind the missing versions.
+	salvages map[charter.ID]*salvage
 }
 
 // A supplier is what a historyFetch knows of a peer.
@@ -116,6 +118,9 @@ func (n *Node) fetchedHistory(from charter.ID, f *frame.Versions) {
 	if s == nil || !s.seated || !s.everHeldBy(from) {
 		return
 	}
+	if s.salvaged(from, f) {
+		return
+	}
 	s.walkVersions(f)
 	b, taken := &s.historyFetch, s.fillGap(f.ByHash)
 	if b.asked != nil && b.asked.server.id == from && f.ID == b.id {
@@ -131,8 +136,11 @@ func (n *Node) fetchedHistory(from charter.ID, f *frame.Versions) {
 
 // fillGap stores the missing versions that are among some, and returns how many those are.
 func (s *shard) fillGap(byHash map[wire.Hash][]byte) int {
+	return s.tookVersions(s.state.FillGap(byHash))
+}
+
+func (s *shard) tookVersions(taken int, err error) int {
 	n := s.n
-	taken, err := s.state.FillGap(byHash)
 	if n.fail(err); taken == 0 {
 		return 0
 	}
@@ -244,14 +252,21 @@ func (n *Node) age(now time.Duration) {
 }
 
 func (n *Node) showVersions(to transport.Peer, ask *frame.VersionsAsk) {
-	read := storage.Versions
+	n.queueReading(reading{to, func(r storage.Reader) (frame.Frame, error) { return readVersions(r, ask) }})
+}
+
+func readVersions(r storage.Reader, ask *frame.VersionsAsk) (f *frame.Versions, err error) {
+	read, from := storage.Versions, ask.From
 	if ask.OwnBranch {
 		read = storage.OwnVersions
 	}
-	n.queueReading(reading{to, func(r storage.Reader) (frame.Frame, error) {
-		versions, err := read(r, ask.Shard, ask.From, ask.Along, ask.Above, int(ask.Limit), ask.Replaced)
-		return &frame.Versions{ID: ask.ID, Shard: ask.Shard, Versions: versions}, err
-	}})
+	if ask.OrEarlier {
+		if from, err = storage.StoredFrom(r, ask.Shard, from); err != nil {
+			return nil, err
+		}
+	}
+	versions, err := read(r, ask.Shard, from, ask.Along, ask.Above, int(ask.Limit), ask.Replaced)
+	return &frame.Versions{ID: ask.ID, Shard: ask.Shard, Versions: versions}, err
 }
 
 func (n *Node) showDiscarded(to transport.Peer, ask *frame.DiscardedAsk) {

@@ -132,7 +132,6 @@ func TestCrashesDuringARefillCostNoVersions(t *testing.T) {
 
 // journal/bug-l55-versions-behind-a-withheld-stretch.md
 func TestHoldersTakeTheVersionsBehindAWithheldStretch(t *testing.T) {
-	knownbug.Open(t, "L55", "versions, not 3")
 	t.Parallel()
 	u := refilledWithoutHistory(t, 2*replica.RootEvery)
 	leaver := u.seats[1]
@@ -140,6 +139,12 @@ func TestHoldersTakeTheVersionsBehindAWithheldStretch(t *testing.T) {
 	u.await(2*promised, "the leaver has given up its records", func() bool { return !u.nodes[leaver].byShard[0].seated && !u.hasCopy(leaver) })
 	u.run(promised)
 	u.seats = u.shard(0).roster.Seats
+	u.expectVersions(3, 1, 2)
+	u.start(leaver, storage.NewMemory(), 9)
+	for seat := replica.Seat(1); seat <= 2; seat++ {
+		u.loseDisks(seat)
+		u.run(promised)
+	}
 	u.expectVersions(3, 1, 2)
 }
 

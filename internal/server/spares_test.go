@@ -24,10 +24,15 @@ func (u *union) versionsOf(server charter.ID) int {
 func (u *union) hasSpares(id charter.ID) bool { return u.nodes[id].byShard[0].state.HasSpares() }
 
 // The only honest replica that has the versions is drained, while the rogue withholds those that came after them.
+// No search behind that stretch gets through.
 func TestLeaverKeepsTheVersionsThatNoHolderCanTake(t *testing.T) {
 	t.Parallel()
 	u := refilledWithoutHistory(t, 2*replica.RootEvery)
-	leaver := u.seats[1]
+	leaver, withheld := u.seats[1], u.intercept
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		ask, ok := f.(*frame.VersionsAsk)
+		return ok && ask.OrEarlier || withheld(from, to, f)
+	})
 	u.retire(charter.DrainServer, 1)
 	u.await(2*promised, "the leaver has given up its records", func() bool { return !u.nodes[leaver].byShard[0].seated && !u.hasCopy(leaver) })
 	u.run(promised)

@@ -165,6 +165,9 @@ const historyYieldsFor = time.Minute
 // A peer that had no versions to give is asked again after between these times: history.go.
 const minVersionsPause, maxVersionsPause = 500 * time.Millisecond, 15 * time.Second
 
+// maxSalvagePause is the longest between two searches of a server for versions behind a missing stretch: salvaging.go.
+const maxSalvagePause = 10 * time.Minute
+
 // versionsLostAfter is how long both peers must have lacked a version before no receipt waits for it: history.go.
 // Each has been asked again by then.
 const versionsLostAfter = maxVersionsPause + answerLasts

@@ -140,6 +140,10 @@ type gap struct {
 	// held is the highest revision at which a version from before the snapshot may still be stored.
 	held  uint64
 	since time.Duration
+	// floor is the revision of end before any split (salvage.go). A version comes with the one that it replaced, if that is above.
+	floor uint64
+	// proven says that next is on the replica's present branch. For the newest gap that goes without saying.
+	proven bool
 }
 
 func (g *gap) covers(revision uint64) bool {
@@ -151,15 +155,24 @@ const maxGaps = 64
 
 // skipVersions notes that a snapshot leads from the latest kept root to a newest version.
 func (s *State) skipVersions(newest replica.Link) {
-	g := gap{newest, s.newest, max(s.versioned, s.latest.index), s.store.age}
+	g := gap{next: newest, end: s.newest, held: max(s.versioned, s.latest.index), since: s.store.age, floor: s.newest.Revision}
 	if g.next == g.end {
 		return
 	}
-	if len(s.gaps) == maxGaps {
-		g.end, s.gaps = s.gaps[maxGaps-1].end, s.gaps[:maxGaps-1]
+	for i := range s.gaps {
+		s.gaps[i].proven = false // the snapshot may be of another branch
 	}
 	s.gaps = append(s.gaps, g)
-	s.settleGaps()
+	s.boundGaps()
+	s.settleGap(len(s.gaps) - 1)
+}
+
+func (s *State) boundGaps() {
+	if len(s.gaps) > maxGaps {
+		older, newest := s.gaps[maxGaps-1], s.gaps[maxGaps]
+		newest.end, newest.floor = older.end, older.floor
+		s.gaps = append(s.gaps[:maxGaps-1], newest)
+	}
 }
 
 // Missing returns the newest stretch of the shard's chain that is missing: the versions from a link
@@ -169,7 +182,7 @@ func (s *State) Missing() (from replica.Link, above uint64) {
 		return from, 0
 	}
 	g := &s.gaps[len(s.gaps)-1]
-	return g.next, g.end.Revision
+	return g.next, g.floor
 }
 
 // Lack returns what is missing from all of the shard's chain.
@@ -203,15 +216,22 @@ func (s *State) FillGap(versions map[wire.Hash][]byte) (taken int, err error) {
 	if len(s.gaps) == 0 {
 		return 0, nil
 	}
-	g := &s.gaps[len(s.gaps)-1]
+	return s.fill(len(s.gaps)-1, versions)
+}
+
+// lacksPredecessor reports whether a version has come without the one that it replaced.
+func (g *gap) lacksPredecessor(v *replica.Version, versions map[wire.Hash][]byte) bool {
+	return v.OfKey.Revision > g.floor && versions[v.OfKey.Hash] == nil
+}
+
+// fill is [State.FillGap] for the gap at an index.
+func (s *State) fill(index int, versions map[wire.Hash][]byte) (taken int, err error) {
+	g := &s.gaps[index]
 	first, earlier, chain := g.next.Revision, []replica.Link(nil), map[uint64][]byte{}
 	for ; g.next.Revision > g.end.Revision && taken < maxPart; taken++ {
 		b := versions[g.next.Hash]
 		v, err := replica.ParseVersion(b)
-		if err != nil || v.Revision != g.next.Revision {
-			break
-		}
-		if lacksPredecessor := v.OfKey.Revision > g.end.Revision && versions[v.OfKey.Hash] == nil; lacksPredecessor {
+		if err != nil || v.Revision != g.next.Revision || g.lacksPredecessor(v, versions) {
 			break
 		}
 		if chain[v.Revision], g.next = b, v.OfShard; v.OfKey.Revision != 0 {
@@ -230,23 +250,23 @@ func (s *State) FillGap(versions map[wire.Hash][]byte) (taken int, err error) {
 	}
 	replaced := make([]uint64, len(earlier))
 	for i, l := range earlier {
-		if replaced[i] = l.Revision; l.Revision > g.end.Revision && l.Revision <= g.next.Revision {
+		if replaced[i] = l.Revision; l.Revision > g.floor && l.Revision <= g.next.Revision {
 			err = cmp.Or(err, s.overwriteVersion(l.Revision, versions[l.Hash], g.held))
 		}
 	}
 	s.listReplaced(first, replaced)
-	s.settleGaps()
+	s.settleGap(index)
 	return taken, err
 }
 
-// settleGaps ends the newest gap if it has been fetched. If it has missed the version at which it
-// was to end, then the snapshot was of another branch of a fork, and all must be fetched anew.
-func (s *State) settleGaps() {
-	last := len(s.gaps) - 1
-	if g := s.gaps[last]; g.next == g.end {
-		s.gaps = s.gaps[:last]
+// settleGap ends the gap at an index if it has been fetched. If it has missed the version at which it
+// was to end, then the snapshot was of another branch of a fork, and all that is older must be fetched anew.
+func (s *State) settleGap(index int) {
+	if g := s.gaps[index]; g.next == g.end {
+		s.gaps = slices.Delete(s.gaps, index, index+1)
 	} else if g.next.Revision <= g.end.Revision {
-		s.gaps = slices.DeleteFunc([]gap{{next: g.next, held: g.held, since: g.since}}, func(g gap) bool { return g.next.Revision == 0 })
+		s.gaps = slices.Replace(s.gaps, 0, index+1, gap{next: g.next, held: g.held, since: g.since, proven: true})
+		s.gaps = slices.DeleteFunc(s.gaps, func(g gap) bool { return g.next.Revision == 0 })
 	}
 	s.saveGaps()
 }
@@ -257,7 +277,8 @@ func (s *State) saveGaps() {
 		return
 	}
 	s.disk.Set(gapsKey(s.volume), wire.AppendList(nil, s.gaps, func(g *gap, b []byte) []byte {
-		return wire.AppendUint(wire.AppendUint(g.end.Append(g.next.Append(b)), g.held), uint64(g.since))
+		b = wire.AppendUint(wire.AppendUint(g.end.Append(g.next.Append(b)), g.held), uint64(g.since))
+		return wire.AppendBool(wire.AppendUint(b, g.floor), g.proven)
 	}))
 }
 
@@ -271,7 +292,7 @@ func gapsOf(d Reader, volume charter.Shard) (gaps []gap, err error) {
 		gaps = wire.ReadList(r, maxGaps, func(g *gap, r *wire.Reader) {
 			g.next.Read(r)
 			g.end.Read(r)
-			g.held, g.since = r.Uint(), time.Duration(r.Uint())
+			g.held, g.since, g.floor, g.proven = r.Uint(), time.Duration(r.Uint()), r.Uint(), r.Bool()
 		})
 	})
 	return gaps, err
