@@ -198,7 +198,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l37-history-freed-with-the-old-copy.md](bug-l37-history-freed-with-the-old-copy.md): an old copy was freed before its history had been fetched again.
 - [bug-l38-recheck-beside-an-old-log.md](bug-l38-recheck-beside-an-old-log.md): a replica confirmed a reply that its old log lacked.
 - [bug-l57-fork-certified-while-waiting.md](bug-l57-fork-certified-while-waiting.md): a witness that waited to join dropped the proof of a fork that it had certified.
-- [bug-l65-witness-away-beyond-grace.md](bug-l65-witness-away-beyond-grace.md): open; a fork goes unproven if a witness is away for days.
+- [bug-l65-witness-away-beyond-grace.md](bug-l65-witness-away-beyond-grace.md): partly open; a fork went unproven if a witness was away for days.
 
 **Wrong answers (W)**
 

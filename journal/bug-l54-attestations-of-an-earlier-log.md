@@ -16,3 +16,6 @@ A copy gives way only if its own server's attestation names the copy's last. Tha
 or has restarted 32 times. If those have a gap, the restore [waits](bug-h79-restore-with-no-attestation.md).
 
 **Where it stops.** A machine that goes back with its memory keeps its incarnation ([L48](bug-l48-machine-goes-back-with-its-memory.md)).
+
+**Attacked since.** A copy whose write is only in its fallback, after a blank opening, does not give way either (`TestAttestationsFromBeforeDisksWentBackUndoNoWriteInAFallback`).
+By reading, a commit in a refilled log only makes the copy's last incarnation later, and so the rule stricter.

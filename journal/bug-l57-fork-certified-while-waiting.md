@@ -17,3 +17,5 @@ The write is still lost, as it was before H32: it was unconfirmed, and on no hon
 `TestLongStoppedShardServesAgainAfterHundredsOfRestarts` shows that a full verified log holds up no honest shard.
 
 **Cost.** While a shard is stopped, a witness that waits keeps 32 bytes for each entry of its peer's, and the signatures over them, as it did before H32.
+
+**Attacked since.** A waiver that seats the same three, followed by 260 restarts of the rogue, still ends in a proof (`TestLongForkThatWasCertifiedWhileAWitnessWaitedIsNotCrowdedOutUnderAWaiver`).

@@ -1,15 +1,22 @@
-# L65: a fork goes unproven if a witness is away for over twice `grace`
+# L65: a fork went unproven if a witness was away for over twice `grace`
 
-> **Current.** Open. The threat model has always named this limit, but no test showed it.
+> **Current.** Fixed for a witness that is down. Open for one that the rogue goes on feeding while the two witnesses are apart.
 
-**How it shows.** A rogue leader has a write acknowledged by one follower, which then goes down before it learns that the write is committed. The rogue goes on with the other follower, on a branch without the write.
-Some days later the first returns, skips to that branch, and drops the write. No disk was lost, and nobody holds a proof. The write was never confirmed.
+**How it showed.** A rogue leader had a write acknowledged by one follower, which then went down before it learnt that the write was committed. The rogue went on with the other follower, on a branch without the write.
+Some days later the first returned, skipped to that branch, and dropped the write. No disk was lost, and nobody held a proof. The write was never confirmed.
 
 It takes a client that has lost its receipt, or never reaches the follower that stays. Any other proves the fork.
 
-**Cause.** The witness that stays keeps its verified log for the absent one for only `grace` beyond the release. A proof needs both branches at one position.
+**Cause.** The witness that stays kept its verified log for the absent one for only `grace` beyond the release. A proof needs both branches at one position.
 
-**Why it is open.** To keep that log for as long as a witness is away costs 32 bytes for each entry of a shard at full load, and a rogue witness could stay away for ever. A sample of it will not do, since the rogue chooses the position.
-No fix has been built. One that is left to try: a replica that returns could keep a tail that it had acknowledged, as it keeps a lost branch, so that the write is at least listed.
+**Fix.** The branches part within what the absent witness has verified, and differ everywhere after that. So the one that stays needs only the first part that the other has yet to match.
+It now [shelves](../internal/witness/shelving.go) that part where it would have dropped it, or let restarts crowd it out. The shelf is compared like an inheritance, and is kept until it is matched, or that witness is evicted or exposed.
+The write is still lost, but the fork is proven.
 
-**Test.** `TestForkIsProvenHoweverLongAWitnessIsAway` is marked as expected to fail.
+**Tests.** `TestForkIsProvenHoweverLongAWitnessIsAway`, `TestShelvedLogOutlastsARestart`, `TestLongForkIsNotCrowdedOutWhileAWitnessIsAway` and `TestShelvedLogIsFreedOnceItsWitnessIsBack`.
+
+**Cost.** For each witness that is away, 32 bytes for each entry of about one `grace`, or of a million entries if that is more. A server that is gone for good must be evicted to free that. A stored run has a new origin.
+
+**What is open.** The shelf is bounded, to that many entries and to 64 streams. A rogue that reaches both witnesses while they are apart can fill it, and fork only then.
+It cannot be unbounded, since a rogue witness could stay away for ever and fill honest disks. A sample will not do, since the rogue chooses the position.
+`TestForkIsProvenAlthoughTheShelfWasFilledFirst` is marked as expected to fail. Nor does a successor keep what it inherits of a shelf for longer than any other verified log.

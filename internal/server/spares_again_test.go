@@ -48,15 +48,14 @@ func (u *union) leaveWithTheOnlyVersions() (leaver charter.ID) {
 	return leaver
 }
 
-// Both honest disks have gone back unseen, and the shard has gone on from there. The rogue keeps the branch from before that, with its attestations.
-func TestAttestationsFromBeforeDisksWentBackUndoNoLaterWrite(t *testing.T) {
-	t.Parallel()
+// showEarlierLog ends in a restore. Both honest disks have gone back unseen, and the shard has gone on from there. The rogue keeps the branch from before that, with its attestations.
+func showEarlierLog(t *testing.T, lengthen, meanwhile func(*union)) {
 	before, u := rogueUnion(t), rogueUnion(t)
 	for range 3 {
 		before.reelect(before.shard(0))
 		before.run(patience)
 	}
-	before.writeMuch()
+	lengthen(before)
 	before.await(promised, "the last root is attested", func() bool { return before.shard(0).stride(before.view(0).RootIndex) == nil })
 	before.switchOff(1)
 	before.switchOff(2)
@@ -70,6 +69,7 @@ func TestAttestationsFromBeforeDisksWentBackUndoNoLaterWrite(t *testing.T) {
 	u.switchOffOutsider()
 	u.put(theKey, "confirmed")
 	u.confirm()
+	meanwhile(u)
 	u.restoreSeats(before.backup(0), u.backup(1), storage.NewMemory())
 	u.offerOnlySkips()
 	u.ignoreReminders(0)
@@ -78,6 +78,27 @@ func TestAttestationsFromBeforeDisksWentBackUndoNoLaterWrite(t *testing.T) {
 	u.switchOff(0)
 	u.reseatWithoutRogue()
 	u.expectValue("confirmed")
+}
+
+func TestAttestationsFromBeforeDisksWentBackUndoNoLaterWrite(t *testing.T) {
+	t.Parallel()
+	showEarlierLog(t, (*union).writeMuch, func(*union) {})
+}
+
+// The honest copy is taken in a later incarnation, while the write is only in its fallback.
+func TestAttestationsFromBeforeDisksWentBackUndoNoWriteInAFallback(t *testing.T) {
+	t.Parallel()
+	showEarlierLog(t, func(u *union) {
+		for range 3 {
+			u.writeMuch()
+		}
+	}, func(u *union) {
+		u.writeMuch()
+		loseAll[*frame.SnapshotPart](u)
+		u.start(u.seats[1], u.markedCopy(1), 23)
+		u.await(promised, "it has opened blank", u.shard(1).empty)
+		u.intercept = nil
+	})
 }
 
 func shortGrace(d *charter.Draft) {
@@ -140,9 +161,9 @@ func TestHoldersTakeTheVersionsBehindAWithheldStretch(t *testing.T) {
 	u.run(promised)
 	u.seats = u.shard(0).roster.Seats
 	u.expectVersions(3, 1, 2)
-	u.start(leaver, storage.NewMemory(), 9)
-	for seat := replica.Seat(1); seat <= 2; seat++ {
-		u.loseDisks(seat)
+	delete(u.nodes, leaver)
+	for seat := replica.Seat(1); seat <= 2; seat++ { // each then has them from the other
+		u.start(u.seats[seat], storage.NewMemory(), 20)
 		u.run(promised)
 	}
 	u.expectVersions(3, 1, 2)

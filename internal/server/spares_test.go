@@ -28,10 +28,10 @@ func (u *union) hasSpares(id charter.ID) bool { return u.nodes[id].byShard[0].st
 func TestLeaverKeepsTheVersionsThatNoHolderCanTake(t *testing.T) {
 	t.Parallel()
 	u := refilledWithoutHistory(t, 2*replica.RootEvery)
-	leaver, withheld := u.seats[1], u.intercept
-	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+	leaver := u.seats[1]
+	u.lose(func(_, _ charter.ID, f frame.Frame) bool {
 		ask, ok := f.(*frame.VersionsAsk)
-		return ok && ask.OrEarlier || withheld(from, to, f)
+		return ok && ask.OrEarlier
 	})
 	u.retire(charter.DrainServer, 1)
 	u.await(2*promised, "the leaver has given up its records", func() bool { return !u.nodes[leaver].byShard[0].seated && !u.hasCopy(leaver) })

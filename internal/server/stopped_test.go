@@ -78,12 +78,17 @@ func TestWitnessThatWaitsSignsOnlyAfterGraceAndOnItsOwnDisk(t *testing.T) {
 	}
 }
 
-// followSideBranch has the rogue go on as its twin for many times grace, and close its segments so that they are released.
-func (u *union) followSideBranch(w *twin) {
+// becomeTwin has the rogue go on as its twin.
+func (u *union) becomeTwin(w *twin) {
 	u.startClient(9) // or its receipts would prove the fork
 	u.nodes[u.seats[0]], u.twins, u.intercept = w.Node, nil, nil
 	u.ignoreReminders(0)
 	u.diverge(w, 0, 300)
+}
+
+// followSideBranch has it do so for many times grace, and close its segments so that they are released.
+func (u *union) followSideBranch(w *twin) {
+	u.becomeTwin(w)
 	u.every(shortRetention, func() { u.shard(0).logEvent(replica.Checkpoint, 0) })
 	u.run(6 * u.charter.Limits().Grace)
 }
@@ -131,6 +136,18 @@ func TestLongForkThatWasCertifiedWhileAWitnessWaitedIsNotCrowdedOut(t *testing.T
 	certifySideBranch(t, (*union).restartOften)
 }
 
+// Under a waiver the witness that waits no longer refuses the runs that crowd the fork out.
+func TestLongForkThatWasCertifiedWhileAWitnessWaitedIsNotCrowdedOutUnderAWaiver(t *testing.T) {
+	replicatest.Long(t)
+	t.Parallel()
+	certifySideBranch(t, func(u *union) {
+		u.amend(u.newest().Waiver(0, u.seats))
+		u.charter = u.newest()
+		u.run(patience)
+		u.restartOften()
+	})
+}
+
 // No rogue. The witness that waits has no room left in its verified log when the third replica returns.
 func TestLongStoppedShardServesAgainAfterHundredsOfRestarts(t *testing.T) {
 	replicatest.Long(t)
@@ -144,10 +161,9 @@ func TestLongStoppedShardServesAgainAfterHundredsOfRestarts(t *testing.T) {
 	u.expectHealth()
 }
 
-// No disk is lost. The rogue has a write acknowledged by seat 2, which then goes down for many times grace. It goes on with seat 1 on another branch.
-func TestForkIsProvenHoweverLongAWitnessIsAway(t *testing.T) {
-	knownbug.Open(t, "L65", "until the rogue is exposed")
-	u := releasingUnion(t)
+// forkWhileAway loses no disk. The rogue has a write acknowledged by seat 2, which then goes down for many times grace.
+// It goes on with seat 1 on another branch.
+func forkWhileAway(u *union, goOn func(*twin)) {
 	w := u.mirror()
 	u.confirm()
 	u.face(w)
@@ -155,7 +171,68 @@ func TestForkIsProvenHoweverLongAWitnessIsAway(t *testing.T) {
 	u.put("paid", "yes")
 	away := u.backup(2)
 	u.switchOff(2)
-	u.followSideBranch(w)
+	goOn(w)
 	u.start(u.seats[2], away, 6)
 	u.expectProof()
+}
+
+func TestForkIsProvenHoweverLongAWitnessIsAway(t *testing.T) {
+	t.Parallel()
+	u := releasingUnion(t)
+	forkWhileAway(u, u.followSideBranch)
+}
+
+func TestShelvedLogOutlastsARestart(t *testing.T) {
+	t.Parallel()
+	u := releasingUnion(t)
+	forkWhileAway(u, func(w *twin) {
+		u.followSideBranch(w)
+		u.restartProcess(1, 5)
+		u.run(3 * u.charter.Limits().Grace)
+	})
+}
+
+// The rogue's restarts push the fork out of the verified log after grace, but before that would be dropped.
+func TestLongForkIsNotCrowdedOutWhileAWitnessIsAway(t *testing.T) {
+	replicatest.Long(t)
+	t.Parallel()
+	u := bootUnionOf(t, 5, 170*time.Second, firstSeeds, noMoves)
+	forkWhileAway(u, func(w *twin) {
+		u.becomeTwin(w)
+		u.run(patience)
+		u.restartOften()
+	})
+}
+
+// Both witnesses run, but are apart. The rogue restarts until the shelf is full, and only then forks.
+func TestForkIsProvenAlthoughTheShelfWasFilledFirst(t *testing.T) {
+	knownbug.Open(t, "L65", "until the rogue is exposed")
+	u := releasingUnion(t)
+	u.lose(func(from, to charter.ID, _ frame.Frame) bool {
+		return from == u.seats[1] && to == u.seats[2] || from == u.seats[2] && to == u.seats[1]
+	})
+	for i := range uint64(80) {
+		u.start(u.seats[0], u.backup(0), 100+i)
+		u.run(2200 * time.Millisecond)
+	}
+	forkWhileAway(u, u.followSideBranch)
+}
+
+// No rogue.
+func TestShelvedLogIsFreedOnceItsWitnessIsBack(t *testing.T) {
+	t.Parallel()
+	u := releasingUnion(t)
+	hasShelf := func() (found bool) {
+		u.must(storage.Each(u.node(1).Disk, storage.RowInherited, func(_, _ []byte) error { found = true; return nil }))
+		return found
+	}
+	away := u.backup(2)
+	u.switchOff(2)
+	u.every(shortRetention, func() { u.shard(0).logEvent(replica.Checkpoint, 0) })
+	if u.run(4 * u.charter.Limits().Grace); !hasShelf() {
+		t.Fatal("nothing is shelved")
+	}
+	u.start(u.seats[2], away, 6)
+	u.await(2*promised, "the shelf is empty", func() bool { return !hasShelf() })
+	u.expectHealth()
 }

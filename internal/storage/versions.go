@@ -197,11 +197,12 @@ func (s *State) Lack() Lack {
 func (s *State) lastVersion() uint64 { return max(s.versioned, s.newest.Revision) }
 
 // HeldAtOrBelow returns the highest revision, up to one, that is neither in a gap nor beyond the newest version.
+// What has been salvaged from within a gap does not count.
 func (s *State) HeldAtOrBelow(revision uint64) uint64 {
 	revision = min(revision, s.lastVersion())
 	for _, g := range slices.Backward(s.gaps) {
 		if g.covers(revision) {
-			revision = g.end.Revision
+			revision = g.floor
 		}
 	}
 	return revision

@@ -191,6 +191,7 @@ func (a *audit) dropReleased() {
 		if now-c.keptSince <= a.w.charter().Limits().Grace || slices.ContainsFunc(unmatched, a.hasMet) {
 			return
 		}
+		a.shelve(r, c.spent.Position, unmatched)
 		a.forgetFormerWitnesses()
 	}
 	if now >= max(c.collectedBy, postponedReturn) { // a restart forgets who has yet to come back

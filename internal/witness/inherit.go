@@ -253,17 +253,22 @@ func (a *audit) inheritsFor(witness charter.ID) bool {
 	return a.inherited.next != nil && !seated && a.w.isServer(witness)
 }
 
-// dropInherited deletes the inheritance once nobody is waited for.
+// dropInherited deletes the inheritance once nobody is waited for, but for the shelved runs that still wait.
 func (a *audit) dropInherited() {
 	h := &a.inherited
-	if h.next != nil || slices.ContainsFunc(h.runs, func(r *run) bool { return len(a.awaitedAt(r, r.last.Position, 0)) > 0 }) {
+	awaited := func(r *run) bool { return len(a.awaitedAt(r, r.last.Position, 0)) > 0 }
+	if h.next != nil || slices.ContainsFunc(h.runs, func(r *run) bool { return r.origin != shelved && awaited(r) }) {
 		return
 	}
-	for _, r := range h.runs {
-		a.w.Disk.DeleteRange(r.row(0), r.row(chain.MaxPosition))
-		h.changed = true
+	for i, r := range slices.Backward(h.runs) {
+		if awaited(r) {
+			continue
+		}
+		h.runs, h.changed = slices.Delete(h.runs, i, i+1), true
+		if h.free(r); len(h.runs) > 0 {
+			h.restartMemory()
+		}
 	}
-	h.runs = nil
 }
 
 // saveInherited writes the row that lists the inherited runs, if they have changed.

@@ -136,8 +136,11 @@ func (a *audit) hasMet(witness charter.ID) bool {
 }
 
 // outlasted reports whether a run has been kept for a witness for long enough. It never has while this one waits
-// for that witness to let it join, short of a waiver: see dropReleased.
+// for that witness to let it join, short of a waiver: see dropReleased. Nor has a shelved one, short of an eviction.
 func (a *audit) outlasted(r *run, witness charter.ID) bool {
+	if r.origin == shelved && !a.w.Disputes.Shunned(witness) {
+		return false
+	}
 	if a.waitsToJoin() && !a.waived() && witness == a.third().server {
 		return false
 	}

@@ -76,6 +76,7 @@ const (
 	skipped                 // it starts at a certified checkpoint, and what was skipped must still be replayed
 	unseen                  // likewise, but this witness never had what precedes it, and replays that only if asked
 	beginning               // there is no more to be had: a blank opening, or history that is released or lost
+	shelved                 // it has left the verified log, and is kept for a witness that is away (shelving.go)
 )
 
 func (r *run) covers(stream chain.Stream, position uint64) bool {
@@ -156,7 +157,10 @@ func (c *verifiedLog) insert(i int, t *evidence.Trail, from origin) *run {
 	if c.runs = slices.Insert(c.runs, i, r); r == c.tip() {
 		c.restartMemory()
 	}
-	if len(c.runs) > maxRuns {
+	if oldest := c.runs[0]; len(c.runs) > maxRuns {
+		if a := c.audit; c == &a.verified {
+			a.shelve(oldest, oldest.last.Position, a.unmatchedBy(oldest, oldest.last.Position))
+		}
 		c.dropBefore(c.runs[1], c.runs[1].first)
 	}
 	return r
@@ -392,13 +396,13 @@ func (c *verifiedLog) dropBefore(r *run, position uint64) {
 	c.flush()
 	i := slices.Index(c.runs, r)
 	for _, old := range c.runs[:i] {
-		c.w.Disk.DeleteRange(old.row(0), old.row(chain.MaxPosition))
-		c.w.Disk.DeleteRange(old.piece(0), old.piece(chain.MaxPosition))
+		c.deleteRows(old, chain.MaxPosition, chain.MaxPosition)
 	}
+	var piecesBelow uint64
 	if kept, found := c.readRow(r, position); found {
-		c.w.Disk.DeleteRange(r.piece(0), r.piece(kept.From.Position+1))
+		piecesBelow = kept.From.Position + 1
 	}
-	c.w.Disk.DeleteRange(r.row(0), r.row(position))
+	c.deleteRows(r, position, piecesBelow)
 	c.runs, r.first, r.origin, c.changed = slices.Delete(c.runs, 0, i), position, beginning, true
 }
 

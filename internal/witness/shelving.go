@@ -1,0 +1,85 @@
+package witness
+
+import (
+	"slices"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+)
+
+// Attack: a rogue forks just before one witness goes down, and shows the other a second branch until that has dropped its verified log.
+//
+// Defence: that log cannot be kept whole for as long as a witness is away. But the branches part within what the absent one
+// has verified, and differ at every position from there on. So the first part that it has yet to match is enough.
+// That part is shelved: it joins the inheritance, and waits there until the witness has compared it, or is evicted.
+
+// A shelf is added to until it has minShelved positions, as the first grace of an idle log has few. It takes at most maxShelvedRuns.
+const minShelved, maxShelvedRuns = 1 << 20, maxRuns / 4
+
+// shelve keeps the verified log up to a position of a run for the witnesses that are away, unless they have enough kept already.
+// Nothing is copied: a shelved run has the id, and so the rows, of the verified one.
+func (a *audit) shelve(last *run, position uint64, away []charter.ID) {
+	away = slices.DeleteFunc(slices.Clone(away), func(id charter.ID) bool { return a.w.Disputes.Shunned(id) || a.inherited.shelvedFor(id) >= minShelved })
+	a.verified.flush()
+	for _, r := range a.verified.runs[:slices.Index(a.verified.runs, last)+1] {
+		end := r.last
+		if t, found := a.verified.readRow(r, position); r == last && found {
+			end = signatureOf(&t.To)
+		}
+		end.detach()
+		for _, id := range away {
+			if slices.Contains(a.witnessesOf(r), id) && r.swapWith(id).matched < end.Position {
+				a.shelveRun(r, end, id)
+			}
+		}
+	}
+	a.saveInherited()
+}
+
+func (a *audit) shelveRun(r *run, end signature, witness charter.ID) {
+	h := &a.inherited
+	i := slices.IndexFunc(h.runs, func(kept *run) bool { return kept.id == r.id && kept.last.Position >= r.first })
+	if i < 0 {
+		if len(h.runs) >= maxShelvedRuns {
+			return
+		}
+		i, h.runs = 0, slices.Insert(h.runs, 0, &run{id: r.id, first: r.first, origin: shelved})
+	}
+	kept := h.runs[i]
+	kept.last, kept.movedAt, h.changed = end, a.w.World.Now(), true
+	kept.swapWith(witness)
+	h.restartMemory()
+}
+
+// shelvedFor returns how many positions are shelved for a witness to compare.
+func (h *inheritance) shelvedFor(witness charter.ID) (positions uint64) {
+	for _, r := range h.runs {
+		if r.origin == shelved && h.audit.awaits(r, witness) {
+			positions += r.last.Position - r.first
+		}
+	}
+	return positions
+}
+
+// deleteRows deletes a run's trails and pieces below two positions, but for those that are on the shelf.
+func (c *verifiedLog) deleteRows(r *run, trailsBelow, piecesBelow uint64) {
+	var from uint64
+	for _, kept := range c.audit.inherited.runs {
+		if kept.id == r.id && kept.origin == shelved {
+			from = max(from, kept.last.Position+1)
+		}
+	}
+	if from < trailsBelow {
+		c.w.Disk.DeleteRange(r.row(from), r.row(trailsBelow))
+	}
+	if from < piecesBelow {
+		c.w.Disk.DeleteRange(r.piece(from), r.piece(piecesBelow))
+	}
+}
+
+// free deletes the rows of a run that has left the inheritance. Those that it shares with the verified log go with that.
+func (h *inheritance) free(r *run) {
+	if !slices.ContainsFunc(h.audit.verified.runs, func(other *run) bool { return other.id == r.id }) {
+		h.deleteRows(r, chain.MaxPosition, chain.MaxPosition)
+	}
+}
