@@ -186,14 +186,19 @@ func (s *survey) checkCopies() error {
 
 // needsVersions reports whether a server that is to be evicted may have the only copy of some of a shard's history. Nobody would ask it again.
 func (s *survey) needsVersions(shard charter.Shard, server ServerStatus, byID map[charter.ID]ServerStatus) bool {
-	complete := 0
+	complete, gaps := 0, false
 	for _, id := range s.live.Seats(shard) {
-		if holder := byID[id]; !s.gone(holder) && slices.Contains(holder.Whole, shard) && !slices.Contains(holder.Gaps, shard) {
+		switch holder := byID[id]; {
+		case s.gone(holder):
+		case slices.Contains(holder.Gaps, shard):
+			gaps = true
+		case slices.Contains(holder.Whole, shard):
 			complete++
 		}
 	}
 	keeps := slices.Contains(server.Spares, shard) || slices.Contains(server.Kept, shard)
-	return keeps && complete < 2 && s.evicts(server.ID)
+	holds := gaps && slices.Contains(server.Whole, shard) && !exposed(server)
+	return (keeps || holds) && complete < 2 && s.evicts(server.ID)
 }
 
 func (s *survey) evicts(id charter.ID) bool {

@@ -199,6 +199,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l38-recheck-beside-an-old-log.md](bug-l38-recheck-beside-an-old-log.md): a replica confirmed a reply that its old log lacked.
 - [bug-l57-fork-certified-while-waiting.md](bug-l57-fork-certified-while-waiting.md): a witness that waited to join dropped the proof of a fork that it had certified.
 - [bug-l65-witness-away-beyond-grace.md](bug-l65-witness-away-beyond-grace.md): partly open; a fork went unproven if a witness was away for days.
+- [bug-l76-eviction-loses-a-holders-versions.md](bug-l76-eviction-loses-a-holders-versions.md): an eviction overlooked the versions that only a holder had.
 
 **Wrong answers (W)**
 

@@ -16,3 +16,5 @@ with any uncommitted entry waits for those. No floor is lowered, and the rules a
 **Test.** `TestTailThatIsCutUnderAWaiverIsNobodysFloor`.
 
 **The cost.** After a waiver, a request to join may have to be sent again.
+
+**Attacked since.** The rogue kept its seat, on a disk with the same tail (`TestTwoTailsThatAreCutUnderAWaiverLoseNoWrite`). Its fork was proven, and the shard served the write after one waiver. So that does not show the wait either.

@@ -15,3 +15,5 @@ If the holders have no earlier versions, an export [asks](../client/pages.go) th
 It can also make its own eviction need `--accept-possible-loss`, while another holder has a gap. A refilled replica has one for `history`, if any versions had expired.
 
 **Where it stops.** A server that does not answer is taken to keep nothing.
+
+**Attacked since.** That found [L76](bug-l76-eviction-loses-a-holders-versions.md).

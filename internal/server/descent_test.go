@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
@@ -437,10 +438,8 @@ func TestDiskThatGoesBackToAForkedTailUndoesNoConfirmedWrite(t *testing.T) {
 	u.expectKept(func() bool { return true })
 }
 
-// The rogue commits a write with seat 1, and has seat 2 acknowledge a longer tail of another branch. The firms replace it.
-// Seat 2 cuts that tail off as it joins, so no grant of its own may have named it as a floor.
-func TestTailThatIsCutUnderAWaiverIsNobodysFloor(t *testing.T) {
-	t.Parallel()
+// forkWithTail has the rogue commit a write with seat 1, and have seat 2 acknowledge a longer tail of its twin's branch.
+func forkWithTail(t *testing.T) (*union, *twin) {
 	u := newUnion(t, longRetention)
 	w := u.mirror()
 	u.confirm()
@@ -456,9 +455,33 @@ func TestTailThatIsCutUnderAWaiverIsNobodysFloor(t *testing.T) {
 	if ahead, tail := u.view(1), u.view(2); tail.Commit >= ahead.Commit || tail.Last <= ahead.Last {
 		t.Fatalf("seat 2 has no tail past seat 1's commit, so the test shows nothing\n%s", u)
 	}
+	return u, w
+}
+
+// The firms replace the rogue. Seat 2 cuts its tail off as it joins, so no grant of its own may have named that as a floor.
+func TestTailThatIsCutUnderAWaiverIsNobodysFloor(t *testing.T) {
+	t.Parallel()
+	u, _ := forkWithTail(t)
 	u.switchOff(0)
 	u.twins, u.intercept, u.seats[0] = nil, nil, u.outside()
 	u.amend(u.newest().Waiver(0, u.seats))
+	u.expectValue(newer)
+}
+
+// The rogue keeps its seat, on the disk that has the same tail. So two replicas have a tail to cut.
+func TestTwoTailsThatAreCutUnderAWaiverLoseNoWrite(t *testing.T) {
+	t.Parallel()
+	u, w := forkWithTail(t)
+	disk := w.Disk.(*storage.Memory).Clone()
+	u.switchOff(0)
+	u.start(u.seats[0], disk, 9)
+	amended := chartertest.Amended(u.newest(), u.newest().Waiver(0, u.seats))
+	u.charter = amended
+	for seat := range replica.NoSeat {
+		u.start(u.seats[seat], u.backup(seat), 10)
+	}
+	u.must(u.session.Learn(amended))
+	u.intercept = nil
 	u.expectValue(newer)
 }
 

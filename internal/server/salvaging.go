@@ -83,9 +83,11 @@ func (s *shard) salvaged(from charter.ID, f *frame.Versions) bool {
 	}
 	chain, next := f.Follow(top, replica.AlongShard, 0, frame.MaxVersions)
 	taken, now := s.tookVersions(s.state.Salvage(chain, f.ByHash)), s.n.Host.Now()
-	if v.id, v.from = 0, s.state.MissingFrom(next); taken > 0 {
+	switch v.id, v.from = 0, s.state.MissingFrom(next); {
+	case v.from.Revision == 0: // the search is over, and the next waits its turn
+	case taken > 0:
 		v.askAt, v.wait = now, 0
-	} else if v.from.Revision != 0 {
+	default:
 		v.askAt = now + minVersionsPause
 	}
 	return true
