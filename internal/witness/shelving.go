@@ -36,6 +36,11 @@ func (a *audit) shelve(last *run, position uint64, away []charter.ID) {
 	a.saveInherited()
 }
 
+// shelveCrowdedOut keeps the oldest run for the witnesses that have been away too long to hold up newer ones: see [audit.hasRoom].
+func (a *audit) shelveCrowdedOut(r *run) {
+	a.shelve(r, r.last.Position, slices.DeleteFunc(a.unmatchedBy(r, r.last.Position), func(id charter.ID) bool { return !a.outlasted(r, id) }))
+}
+
 func (a *audit) shelveRun(r *run, end signature, witness charter.ID) {
 	h := &a.inherited
 	i := slices.IndexFunc(h.runs, func(kept *run) bool { return kept.id == r.id && kept.last.Position >= r.first })

@@ -158,8 +158,8 @@ func (c *verifiedLog) insert(i int, t *evidence.Trail, from origin) *run {
 		c.restartMemory()
 	}
 	if oldest := c.runs[0]; len(c.runs) > maxRuns {
-		if a := c.audit; c == &a.verified {
-			a.shelve(oldest, oldest.last.Position, a.unmatchedBy(oldest, oldest.last.Position))
+		if c == &c.audit.verified {
+			c.audit.shelveCrowdedOut(oldest)
 		}
 		c.dropBefore(c.runs[1], c.runs[1].first)
 	}
