@@ -183,6 +183,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l48-machine-goes-back-with-its-memory.md](bug-l48-machine-goes-back-with-its-memory.md): open; a snapshot of memory has the stamp too.
 - [bug-l49-missed-successor-gives-way.md](bug-l49-missed-successor-gives-way.md): a successor that a waiver has missed keeps its log when it is seated again.
 - [bug-l69-missed-move-and-a-lost-successor.md](bug-l69-missed-move-and-a-lost-successor.md): L69 and L73; every holder of a missed roster is waited for, whichever waiver leaves it out.
+- [bug-w33-plain-reads-after-a-missed-move.md](bug-w33-plain-reads-after-a-missed-move.md): open; a shard in doubt still serves.
 - [bug-l70-two-arbiters-count-grace-apart.md](bug-l70-two-arbiters-count-grace-apart.md): a move that is handed over needs the leaver's word too.
 - [bug-l71-former-arbiter-goes-back.md](bug-l71-former-arbiter-goes-back.md): every amendment changes the stamp.
 - [bug-l72-stamp-outlasts-a-run.md](bug-l72-stamp-outlasts-a-run.md): a start that refuses its `--run-dir` deletes the old stamp.

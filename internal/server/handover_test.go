@@ -6,6 +6,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/storage"
 )
 
@@ -144,4 +145,17 @@ func TestMissedSuccessorRefillsTwoHoldersThatAreEmptied(t *testing.T) {
 	far.startClient(13)
 	far.expectValue(newer)
 	far.confirm()
+}
+
+// All are connected again, and the holders know that the waiver has missed a move. They may refuse the read.
+func TestPlainReadAfterAMissedMoveLacksNoConfirmedWrite(t *testing.T) {
+	knownbug.Open(t, "W33", "a read misses a confirmed write")
+	t.Parallel()
+	near, far := forgetMove(t, func(far *union, old *storage.Memory) { far.start(far.seats[1], old, 2) })
+	far.amend(far.newest().Waiver(0, far.seats))
+	far.takeIn(near, near.outside())
+	far.run(promised)
+	if read, err := far.try(readOfTheKey); err == nil && string(read.Value) != newer {
+		t.Fatalf("a read misses a confirmed write: it gives %q", read.Value)
+	}
 }
