@@ -207,7 +207,7 @@ It now first demands that they notice every shard. It then replaces them with ne
 
 ## Two scenarios of the outside check
 
-A storm of amendments switched to rules 5, which no program knows any more. It now switches to 7. And the one that wipes all three replicas of a shard now initialises them again before the waiver, as [W1](bug-w1-three-empty-disks.md) requires.
+A storm of amendments switched to rules 5, which no program knows any more. It now switches to the newest. And the one that wipes all three replicas of a shard now initialises them again before the waiver, as [W1](bug-w1-three-empty-disks.md) requires.
 Without that the shard waits, and gives no wrong answer.
 
 Someone else has checked both. The first is as strict. **The second was weaker:** it signed the waiver before its partition had healed, and a waiver excuses what is lost. The old one demanded right answers for 20 s
