@@ -235,6 +235,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-w47-zero-time-in-a-manifest.md](bug-w47-zero-time-in-a-manifest.md): a manifest with no time hid the older copies of other shards.
 - [bug-w48-first-bookmark-undone.md](bug-w48-first-bookmark-undone.md): an import's first bookmark was not confirmed.
 - [bug-w49-import-repeated-by-a-colleague.md](bug-w49-import-repeated-by-a-colleague.md): a true bookmark was not believed, and a deleted key came back.
+- [bug-w51-lookup-of-a-read-on-no-stream.md](bug-w51-lookup-of-a-read-on-no-stream.md): two firms could slip a stale read in among those that a witness would look up.
 - [bug-w54-import-writes-a-record-twice.md](bug-w54-import-writes-a-record-twice.md): a key's own history decides whether an import writes it.
 - [bug-w55-import-that-left-no-trace.md](bug-w55-import-that-left-no-trace.md): a write that is newer than its key's imported history may be an import's, and is not repeated.
 - [bug-w56-imported-history-is-its-writers-word.md](bug-w56-imported-history-is-its-writers-word.md): two firms sign for each version in an imported history.
@@ -382,11 +383,13 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h99-blamed-for-its-own-disk.md](bug-h99-blamed-for-its-own-disk.md): a challenge's time ran while it waited for its sender's disk.
 - [bug-h100-two-answers-a-batch.md](bug-h100-two-answers-a-batch.md): a slow server needed a sync for every two challengers.
 - [bug-h101-dropped-before-the-next-report.md](bug-h101-dropped-before-the-next-report.md): true reads were given up if a report was a little late.
-- [bug-h102-reads-of-a-lost-stream.md](bug-h102-reads-of-a-lost-stream.md): open, and why a read whose log is lost cannot be confirmed.
+- [bug-h102-reads-of-a-lost-stream.md](bug-h102-reads-of-a-lost-stream.md): open; a read whose log is lost is confirmed only if its key has not changed.
 - [bug-h103-streams-that-a-witness-missed.md](bug-h103-streams-that-a-witness-missed.md): a witness that was down follows a replaced line through its restarts.
 - [bug-h104-idle-client-hears-no-news.md](bug-h104-idle-client-hears-no-news.md): only a call made a client look for a newer charter everywhere.
 - [bug-h105-displaced-stream-never-caught.md](bug-h105-displaced-stream-never-caught.md): a busy displaced process was not followed, and its reads were given up.
 - [bug-h106-lost-write-of-a-recurring-value.md](bug-h106-lost-write-of-a-recurring-value.md): open; an import reports a lost write of a recurring value, and does not make up for it.
+- [bug-h112-replayed-reads-given-up.md](bug-h112-replayed-reads-given-up.md): an admission of loss cost reads that lacked only a signature.
+- [bug-h113-steady-feed-hid-a-stall.md](bug-h113-steady-feed-hid-a-stall.md): a replay that was stuck asked for nothing while its feed kept coming.
 
 **Limits of a promise, numbered by the promise (P)**
 

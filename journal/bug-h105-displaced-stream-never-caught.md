@@ -15,5 +15,14 @@
 
 **The cost.** Such a gap is filled with the other peer's messages inlined.
 
-**What is left.** `zombie` ends its processes straight after the check's last calls, and their logs go with them. In six runs at once on five cores, each then gave up 2 to 11 reads, and so failed. Of two more, one gave up 8, and one 143: its rogue stopped under 5 s after the cut had healed.
-Those are in a stream that the rogue admits losing, which is [H102](bug-h102-reads-of-a-lost-stream.md). The check makes no allowance for that here, and we have added none.
+**What was left.** `zombie` ends its processes straight after the check's last calls, and their logs go with them. That is [H102](bug-h102-reads-of-a-lost-stream.md), for which the check makes no allowance here.
+
+| Code | Runs that failed | Reads given up in those |
+|---|---|---|
+| 8738175, before H103 and this fix | 3 of 4 | 306 to 321 |
+| With H103 | 6 of 9 | |
+| With this fix | 9 of 9 | 2 to 11, and once 143 |
+| With H102's sequels, [H112](bug-h112-replayed-reads-given-up.md) and [H113](bug-h113-steady-feed-hid-a-stall.md) | 0 of 8 | |
+
+Those runs were under differing loads. The ones that we traced were requests for histories, made after the writes had stopped, and so a later read bears them out.
+A run can still fail if its rogue drops reads whose keys are then written.

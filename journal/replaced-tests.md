@@ -522,3 +522,13 @@ That case now demands that the status names the dead server. It then says that i
 Since f3a0978 the forged attestations in `TestAttestationsLetNoForkUndoAConfirmedWrite` name the copy's own incarnations. Somebody who did not write that has checked it, and it is as strict as before.
 No case, limit or demand has changed, and the rogue is only given more. Without those incarnations the rule of [L54](bug-l54-attestations-of-an-earlier-log.md) would refuse every case, and hide a fault in the other rules.
 The case that must give way still does, so each other case is refused for its own reason.
+
+## When a lost read could be borne out by a later one
+
+Those are for [H102](bug-h102-reads-of-a-lost-stream.md). Nobody else has checked them yet.
+
+| Test | What changed |
+|---|---|
+| `TestWriteIsConfirmedThoughItsStreamIsLost`, `TestReadOfTwoDisplacedStreamsIsNotConfirmed`, `TestLostStreamCostsOnlyItsOwnReads`, `TestReadInALostStreamIsConfirmedByAWitnessThatWasDown` | They had a true read of an unchanged key given up, which is now confirmed. The key now changes after the read, and the demands are the same. The second still fails without the rule that it guards |
+| Those that demand that nothing is given up, by `confirm`, `expectHealth` or a count | A sequel could now cover for a witness that fails to replay. So they also demand that no result needs one. The two of H105 change the key |
+| `TestReadsThatAWitnessHasCommittedOutlastACrashLoopOnANewDisk` | It counted only from the end of the crash loop, and so missed that six reads were given up before. It now counts from the start, and allows one, which it names: that one's feed was never sent, and its key has changed |

@@ -66,5 +66,9 @@ The check of acknowledgements that could refuse an honest leader's snapshots has
 | C6 | Lists whose elements are not objects | **Broke:** [C12](bug-c12-lists-in-a-charter.md) | `TestNoListMakesADraftTakeGigabytes` |
 | C8 | An end by a signal | **Broke:** [C13](bug-c13-no-restart-after-a-signal.md) | `TestSystemdRestartsAMemberThatASignalEnds` |
 | H19 | Marks that are scattered | Held. So it did, in one run, with each mark in a stream of its own: 1.5 s of 20, where 2.5 are allowed | `TestNoOrderOfMarksTakesAClientsGoroutine` |
+| H103 | A stale read, signed among those that a witness will look up | **Broke:** [W51](bug-w51-lookup-of-a-read-on-no-stream.md) | `TestOnlyWhatAWitnessHasFoundOnItsStreamIsLookedUp` |
+| H105 | A segment with two reads, of which the third's log bears out only the first | Held | `TestOnlyTheVouchedPartOfASegmentIsConfirmed` |
+| P10 | An honest server's feeds are taken for those of its earlier process, whose stream has the same number | Held | `TestFeedThatIsTakenForAnEarlierProcessFramesNobody` |
+| P10 | A rogue sends false feeds under the two bytes of its own process and of an honest server's, and then lies | Held | `TestMistakenFeedHidesNoLie` |
 | H22 | Many segments, writes among the reads, a loss of power, a second displacement, witnesses apart | Held | `TestTrueResultsOfADisplacedStreamOutlastMoreFaults` |
 | H23 | A rogue asks for lookups without end, and has the honest client report marks from all over its old log | Held | `TestRogueCannotStarveTheLookingUpOfReceipts` |

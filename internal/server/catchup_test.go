@@ -319,7 +319,7 @@ func TestWitnessThatWasPausedConfirmsTheReceiptsKeptForIt(t *testing.T) {
 	u.run(time.Second)
 	u.intercept = nil
 	u.await(promised, "every receipt is settled", func() bool { return !u.session.Awaits(u.now) })
-	if n := u.session.Missed(); n > 0 {
+	if n := u.missed(); n > 0 {
 		t.Errorf("%d receipts were given up", n)
 	}
 }

@@ -113,7 +113,7 @@ func TestComebackFetchesNothingTwice(t *testing.T) {
 					t.Errorf("it was fed server %s %d times", part, times)
 				}
 			}
-			if b.challenges > 0 || b.segmentEntries > missed/50 || b.backfillBytes > 40*missed || b.receipts > 100 || u.session.Missed() > 0 {
+			if b.challenges > 0 || b.segmentEntries > missed/50 || b.backfillBytes > 40*missed || b.receipts > 100 || u.missed() > 0 {
 				t.Errorf("%d entries cost %+v, and %d receipts were given up", missed, *b, u.session.Missed())
 			}
 		})

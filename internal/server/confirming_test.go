@@ -63,7 +63,7 @@ func confirmWhileSeatsMove(t *testing.T, firstSeed, endSeed uint64) {
 			}
 			calm = true
 			u.run(15 * time.Second)
-			if u.awaitVerdicts(); u.session.Missed() > 0 {
+			if u.awaitVerdicts(); u.missed() > 0 {
 				t.Errorf("%d receipts were given up, after %d moves", u.session.Missed(), u.newest().Roster(0).Number)
 			}
 		})

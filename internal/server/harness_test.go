@@ -364,11 +364,14 @@ func (u *union) awaitVerdicts() {
 	u.await(promised, "every receipt is settled", func() bool { return !u.session.Awaits(began) })
 }
 
+// missed counts the results that were given up, and those that would have been if their keys had changed.
+func (u *union) missed() int { return u.session.Missed() + u.session.Unreplayed() }
+
 // confirm is the client's Confirm.
 func (u *union) confirm() {
 	u.t.Helper()
-	missed := u.session.Missed()
-	if u.awaitVerdicts(); u.session.Missed() > missed {
+	missed := u.missed()
+	if u.awaitVerdicts(); u.missed() > missed {
 		u.t.Fatalf("receipts were given up\n%s", u)
 	}
 }
@@ -543,10 +546,10 @@ func (u *union) expectHealth() {
 		}
 		return u.allTrusted()
 	})
-	missed := u.session.Missed()
+	missed := u.missed()
 	u.expectTruth()
 	u.await(promised, "every receipt is confirmed", func() bool { return !u.session.Awaits(u.now) })
-	if u.run(promised / 2); u.session.Missed() > missed || !u.allTrusted() || u.view(1).Lead != 0 {
+	if u.run(promised / 2); u.missed() > missed || !u.allTrusted() || u.view(1).Lead != 0 {
 		u.t.Fatalf("the union did not stay healthy\n%s", u)
 	}
 }

@@ -106,11 +106,12 @@ func TestReadsThatARestoredDiskHasAreConfirmedAfterASnapshot(t *testing.T) {
 	u.confirm()
 }
 
-// readInALostStream returns a read of the one stream that the restored disk lacks, once all receipts are settled.
+// readInALostStream returns a read of the one stream that the restored disk lacks, once all receipts are settled. Its key changes, unlike that of the earlier reads.
 func readInALostStream(t *testing.T) (u *union, lost *session.Result) {
 	u = newUnion(t, longRetention)
 	away, copied := u.restartWhileSeat2IsDown(1)
-	lost = u.get()
+	lost = u.do(session.Op{Kind: replica.Get, Key: []byte("another")})
+	u.put("another", truth)
 	u.rollBackAndReturn(away, copied)
 	u.awaitVerdicts()
 	return u, lost
@@ -119,7 +120,7 @@ func readInALostStream(t *testing.T) (u *union, lost *session.Result) {
 func TestLostStreamCostsOnlyItsOwnReads(t *testing.T) {
 	t.Parallel()
 	u, _ := readInALostStream(t)
-	if u.session.Missed() != 1 || !u.admitsLoss(0, 2) {
+	if u.session.Missed() != 1 || u.session.Unreplayed() != 1 || !u.admitsLoss(0, 2) {
 		t.Errorf("one read must be given up, with an admission\n%s", u)
 	}
 }
@@ -164,6 +165,7 @@ func displaceAtSeat2(t *testing.T) *union {
 func (u *union) expectConfirmedAfterLoss(read *session.Result) {
 	u.t.Helper()
 	u.everyMoment = nil
+	u.put(theKey, newer) // so that only a replay can confirm it
 	u.switchOff(0)
 	u.intercept = nil
 	u.loseDisk(0, storage.NewMemory(), 3)
@@ -175,7 +177,7 @@ func (u *union) expectConfirmedAfterLoss(read *session.Result) {
 
 // Each segment that the older process shows ends with messages of seat 1's that seat 2 has yet to verify.
 func TestDisplacedProcessIsFollowedThoughItIsNeverIdle(t *testing.T) {
-	for _, every := range []time.Duration{4 * moment, 7 * moment, 10 * moment} {
+	for _, every := range []time.Duration{moment, 4 * moment, 7 * moment, 10 * moment} {
 		t.Run(every.String(), func(t *testing.T) {
 			t.Parallel()
 			u := displaceAtSeat2(t)

@@ -394,7 +394,7 @@ func TestLastReplyOfALeaderThatLostItsSeatIsConfirmedWhenItReturns(t *testing.T)
 	u.losePower(1, 5)
 	u.run(absence / 2)
 	u.start(leader, disk, 6)
-	if u.awaitVerdicts(); u.session.Missed() > 0 {
+	if u.awaitVerdicts(); u.missed() > 0 {
 		t.Fatalf("receipts were given up\n%s", u)
 	}
 }
@@ -501,6 +501,7 @@ func TestWriteIsConfirmedThoughItsStreamIsLost(t *testing.T) {
 	u.cutOff(2)
 	write := u.do(session.Op{Kind: replica.Put, Key: []byte(theKey), Value: []byte(truth)})
 	read := u.get()
+	u.put(theKey, newer)
 	u.run(patience)
 	u.intercept = nil
 	u.loseDisk(0, storage.NewMemory(), 2)

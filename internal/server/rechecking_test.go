@@ -177,7 +177,7 @@ func TestDeposedLeaderGivesUpNoTrueWrite(t *testing.T) {
 	})
 	u.start(u.seats[signer], storage.NewMemory(), 2)
 	u.run(4 * patience)
-	if lookups == 0 || u.session.Missed() > 0 {
+	if lookups == 0 || u.missed() > 0 {
 		t.Fatalf("seat 0 was asked %d times to look the writes up, and %d were given up\n%s", lookups, u.session.Missed(), u)
 	}
 	u.intercept = nil
@@ -285,7 +285,7 @@ func TestThousandsOfReceiptsOfBusyKeysAreLookedUpInTime(t *testing.T) {
 	u.start(u.seats[0], storage.NewMemory(), 2)
 	began := u.now
 	writeEach(4)
-	if u.confirm(); u.now-began > promised || u.session.Missed() > 0 {
+	if u.confirm(); u.now-began > promised || u.missed() > 0 {
 		t.Fatalf("it took %v, and %d were given up", u.now-began, u.session.Missed())
 	}
 }

@@ -159,7 +159,7 @@ func TestRogueCannotStarveTheLookingUpOfReceipts(t *testing.T) {
 	u.loseDisk(0, storage.NewMemory(), 2)
 	began := u.now
 	u.await(promised, "every result is confirmed", func() bool { return !u.session.AwaitsResult(began) })
-	if u.session.Missed() > 0 {
+	if u.missed() > 0 {
 		t.Fatalf("true writes were given up\n%s", u)
 	}
 }

@@ -157,9 +157,10 @@ func TestReadsThatAWitnessHasCommittedOutlastACrashLoopOnANewDisk(t *testing.T) 
 	u.confirm()
 	u.losePower(2, 2)
 	u.part(1, 2)
+	var reads []*session.Result
 	for i := range 40 {
 		u.put(theKey, fmt.Sprint(i))
-		u.get()
+		reads = append(reads, u.get())
 	}
 	u.start(u.seats[0], storage.NewMemory(), 3)
 	for i := range uint64(40) {
@@ -167,7 +168,10 @@ func TestReadsThatAWitnessHasCommittedOutlastACrashLoopOnANewDisk(t *testing.T) 
 		u.losePower(0, 4+i)
 	}
 	u.intercept = nil
-	u.confirm()
+	// The feed of the last two reads had not left for seat 2, and the key of the first of those has changed (H102).
+	if u.expectConfirmed(true, slices.Delete(reads, 38, 39)...); u.session.Missed() > 1 || u.session.Unreplayed() > 2 {
+		t.Errorf("other receipts were given up\n%s", u)
+	}
 }
 
 // As TestReceiptsOfADeadSignerAreSettledAfterAWaiver, with results that leave no version. After the waiver the same value is written at the same revisions.

@@ -169,7 +169,7 @@ func TestTrueResultsOfADisplacedStreamOutlastMoreFaults(t *testing.T) {
 			u.step()
 			u.displaceLeader()
 			then(u)
-			if u.awaitVerdicts(); u.session.Missed() > 0 {
+			if u.awaitVerdicts(); u.missed() > 0 {
 				t.Fatalf("true results were given up, though their server admits no loss and shows its log\n%s", u)
 			}
 			u.expectTruth()

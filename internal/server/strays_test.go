@@ -159,7 +159,7 @@ func TestBugTrueReadOfADisplacedStreamIsGivenUp(t *testing.T) {
 	u.expectTruth()
 	u.step()
 	u.displaceLeader()
-	if u.awaitVerdicts(); u.session.Missed() > 0 {
+	if u.awaitVerdicts(); u.missed() > 0 {
 		t.Fatalf("a true read was given up, though its server admits no loss and shows its log\n%s", u)
 	}
 }
@@ -180,7 +180,7 @@ func TestTrueReadsOfAProcessThatOneWitnessNoLongerHearsAreNotGivenUp(t *testing.
 		u.expectTruth()
 		u.run(time.Second)
 	}
-	u.keep(promised, "nothing is given up", func() bool { return u.session.Missed() == 0 })
+	u.keep(promised, "nothing is given up", func() bool { return u.missed() == 0 })
 	u.switchOff(0)
 	u.intercept = nil
 	u.loseDisk(0, storage.NewMemory(), 3)
@@ -196,12 +196,14 @@ func TestReadOfTwoDisplacedStreamsIsNotConfirmed(t *testing.T) {
 	u.confirm()
 	disk := u.backup(1)
 	u.cutOff(2)
-	u.expectTruth()
+	read := u.get()
 	u.step()
 	u.start(u.rogue(1).signer.Member, disk, 2)
 	u.displaceLeader()
 	u.ignoreReminders(1)
+	u.put(theKey, newer) // or a later read would bear it out
 	u.await(2*promised, "the read is given up", func() bool { return u.session.Missed() > 0 })
+	u.expectConfirmed(false, read)
 }
 
 // displaceLeader mends the network, and starts seat 0 on an empty disk. Its old process still answers for the old stream.

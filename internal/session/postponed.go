@@ -88,6 +88,7 @@ func (q *queue) takeSightings(now time.Duration, entries uint64) (list [][]*held
 		case now-h.at < reportAfter:
 		case h.by[q.which].rechecked:
 			rechecked = append(rechecked, h)
+		case h.by[q.which].unreplayed:
 		case h.by[q.which].alone:
 			alone = append(alone, h)
 		case !later.draining:

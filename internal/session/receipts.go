@@ -36,10 +36,13 @@ type ledger struct {
 	streams map[chain.Stream]*sighted
 	count   int
 	missed  toll
+	// unreplayed counts the times that a result has needed a sequel in place of a replay.
+	unreplayed int
 	// unaccepted counts the authenticators of the parcels that hold anything but accepted results: see charge.
 	unaccepted charter.PerFirm[int]
 
-	unsure map[string]*unsure // by key
+	unsure  map[string]*unsure // by key
+	rereads int                // that are under way
 
 	reportTurn int // the server whose reports are looked at next
 
@@ -81,6 +84,7 @@ type heldReceipt struct {
 	unsigned      bool          // it says that a call succeeded, and no second signature is known to have come with it
 	missed        bool          // it has been counted as given up
 	refuted       bool          // a witness that was shown the reply has not found it
+	reread        bool          // the client made its call, to be a sequel
 	stale         bool          // it may have missed a confirmed write, and nothing can show otherwise
 	signers       signers       // until it is known that both had their seats
 	sequel        *heldReceipt  // that shows it to have missed nothing, once that is confirmed
@@ -95,6 +99,7 @@ type heldReceipt struct {
 type comparison struct {
 	state       comparisonState
 	rechecked   bool  // the witness is shown the reply itself, as it cannot find it on the stream
+	unreplayed  bool  // the witness will never replay it, so it needs a sequel before it is rechecked: see unreplayed.go
 	alone       bool  // it was not accepted, and its span is gone, so it is reported by itself: see giveUpSpan
 	unconfirmed uint8 // verdicts so far
 }

@@ -67,6 +67,50 @@ func (w *watcher) answerAll(d time.Duration, verdict frame.Verdict) (by []charte
 	return by
 }
 
+// A witness has found two reads on their stream, but tied to no commit, and lets the client bring them to be looked up.
+// Two firms have meanwhile signed a stale read at a position between the two. A lookup would find that true at its index.
+func TestOnlyWhatAWitnessHasFoundOnItsStreamIsLookedUp(t *testing.T) {
+	w := newWatcher(t, 8)
+	hold := func(position uint64) []byte {
+		entry := (&replica.Reply{Request: replica.Request{Op: replica.Get, Key: []byte("k"), Nonce: position}, Status: replica.OK}).Append(nil)
+		w.Hold(&evidence.Receipt{Authenticator: chain.Authenticator{Stream: chain.Stream{Server: w.charter().Seats(0)[0]}, Position: position}, Entry: entry})
+		return entry
+	}
+	hold(10)
+	hold(30)
+	var forged []byte
+	lookups := 0
+	for end := w.now + 5*reportEvery; w.now < end; w.now += TickEvery {
+		w.Tick()
+		for _, out := range w.Flush() {
+			report, ok := out.Frame.(*frame.Report)
+			if !ok {
+				continue
+			}
+			if forged == nil {
+				forged = hold(20)
+			}
+			verdicts := &frame.Verdicts{Salt: report.Salt}
+			for _, s := range report.Streams {
+				verdict := frame.Differs
+				switch {
+				case slices.Equal(s.Reply, forged):
+					t.Fatal("the stale read is brought to be looked up")
+				case s.Reply != nil:
+					verdict, lookups = frame.Confirmed, lookups+1
+				case !slices.Contains(s.Positions, 20):
+					verdict, verdicts.Spans = frame.Gone, append(verdicts.Spans, frame.Span{From: 10, Through: 30, Roster: frame.AnyRoster})
+				}
+				verdicts.Verdicts = append(verdicts.Verdicts, verdict)
+			}
+			w.Handle(out.To, verdicts)
+		}
+	}
+	if lookups != 4 || !w.Awaits(w.now) {
+		t.Errorf("there were %d lookups, where each witness has two. The stale read waits: %t", lookups, w.Awaits(w.now))
+	}
+}
+
 func TestReceiptsWaitForTheSuccessorsOfShunnedWitnesses(t *testing.T) {
 	for name, confirmedFirst := range map[string]bool{"neither had confirmed": false, "one had": true} {
 		t.Run(name, func(t *testing.T) {

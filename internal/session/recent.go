@@ -88,6 +88,7 @@ func (s *Session) confirmedUnder(q *queue, h *heldReceipt, number uint64, samePa
 }
 
 func (s *Session) giveUpStale(q *queue) {
+	s.mournLost(q, s.miss(q, func(h *heldReceipt) bool { return h.stale && h.isUnreplayed() }))
 	missed := s.miss(q, func(h *heldReceipt) bool { return h.stale })
 	s.mourn(q, missed, "results may be stale, as their keys have changed and a server that signed them may already have lost its seat; read those keys again")
 }

@@ -61,6 +61,7 @@ func (s *Session) report(now time.Duration) {
 			s.pruneUnsure()
 			for _, q := range v.queues {
 				receipts += len(q.held)
+				s.tendUnreplayed(q)
 			}
 			if s.prune(v, now); !s.shunned(v.id) {
 				s.reportTo(v, now)
@@ -202,7 +203,7 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 			} else if sent.alone {
 				sent.held[0].by[sent.queue.which].state, settled[sent.queue] = compared, true
 			} else {
-				show = sent.appendOverdue(append(show, s.giveUpSpan(sent.queue, span)...))
+				show = sent.appendOverdue(append(show, s.giveUpSpan(&sent, span)...))
 			}
 		case frame.Exposed:
 			if s.revoked() { // it may never be shown the proof, and one witness's word is enough to give receipts up
@@ -220,6 +221,7 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 		}
 		if q := sent.queue; refuted[q] {
 			refuted[q] = false
+			s.mournLost(q, s.miss(q, func(h *heldReceipt) bool { return h.refuted && h.isUnreplayed() }))
 			missed := s.miss(q, func(h *heldReceipt) bool { return h.refuted })
 			s.mourn(q, missed, "a witness does not find receipts in its history of their keys; read those keys again", "witness", s.name(q.witness))
 		}
@@ -281,23 +283,44 @@ func (s *Session) strikeCompared(q *queue) {
 }
 
 // giveUpSpan gives up the receipts that a witness says it will never find on their stream, but for those that it
-// can look up in its history of their keys. It returns the last of them, with which that witness can make
+// can look up in its history of their keys, now or after a sequel. It returns the last of them, with which that witness can make
 // the server show its log, or admit that it has lost it.
 //
 // Attack: the last reply is true, and the server shows a correct run that only an earlier one contradicts. So what the client
 // did not accept is reported again, each by itself, until the witness has that signature or needs none.
-func (s *Session) giveUpSpan(q *queue, span frame.Span) (last []*heldReceipt) {
+//
+// Attack: two firms sign a stale read among true ones, which the witness has found on the stream and will look up. So that
+// verdict counts only for the receipts that it has compared.
+func (s *Session) giveUpSpan(sent *sentSighting, span frame.Span) (last []*heldReceipt) {
+	q := sent.queue
+	room, added := maxUnreplayed-q.countUnreplayed(), 0
 	missed := s.miss(q, func(h *heldReceipt) bool {
 		c := &h.by[q.which]
-		if !span.Holds(h.position) || c.rechecked || c.alone {
+		meant := span.Holds(h.position) && (span.Roster != frame.AnyRoster || sent.has(h))
+		if !meant || c.rechecked || c.alone || c.unreplayed {
 			return false
 		}
 		last = append(last[:0], h)
 		c.rechecked, c.alone = h.mayBeLookedUp(q.sighted.stream.Shard, span.Roster), !h.accepted
-		return !c.rechecked && !c.alone
+		if c.unreplayed = !c.rechecked && added < room && s.mayHaveSequel(h); c.unreplayed {
+			h.sequel = nil // any that it has need not repeat it
+			added++
+		}
+		return !c.rechecked && !c.alone && !c.unreplayed
 	})
-	s.mourn(q, missed, "a witness says that receipts are for history which is released or lost; read those keys again", "witness", s.name(q.witness))
+	s.mournLost(q, missed)
+	if s.ledger.unreplayed += added; added > 0 {
+		s.tendUnreplayed(q)
+	}
 	return last
+}
+
+func (sent *sentSighting) has(h *heldReceipt) bool {
+	i, _ := slices.BinarySearchFunc(sent.held, h, byPosition)
+	for i < len(sent.held) && sent.held[i] != h && sent.held[i].position == h.position {
+		i++
+	}
+	return i < len(sent.held) && sent.held[i] == h
 }
 
 func (s *Session) handOver(v *server, show []*heldReceipt) {

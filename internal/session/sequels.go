@@ -16,6 +16,9 @@ import (
 // rereadWithin is how long the client tries to read a key again, before it waits for the next verdict.
 const rereadWithin = 10 * time.Second
 
+// maxRereads may be under way at once, which leaves room for the callers' own calls.
+const maxRereads = 1 << 10
+
 // unsure are the results on one key that wait for a sequel.
 type unsure struct {
 	held      map[*heldReceipt]*replica.Reply
@@ -53,15 +56,16 @@ func (s *Session) eachReseated(visit func(charter.Shard, *heldReceipt)) {
 	}
 }
 
-func (s *Session) awaitSequel(h *heldReceipt) (key []byte, u *unsure) {
+func (s *Session) awaitSequel(h *heldReceipt) *unsure {
 	reply, _ := replica.ParseReply(h.entry) // it was accepted
-	key = reply.Request.Key
-	if u = s.ledger.unsure[string(key)]; u == nil {
+	key := string(reply.Request.Key)
+	u := s.ledger.unsure[key]
+	if u == nil {
 		u = &unsure{held: map[*heldReceipt]*replica.Reply{}}
-		s.ledger.unsure[string(key)] = u
+		s.ledger.unsure[key] = u
 	}
 	u.held[h] = reply
-	return key, u
+	return u
 }
 
 // noteSequel holds an accepted result against those on its key that had come when its call began.
@@ -73,10 +77,10 @@ func (s *Session) noteSequel(reply *replica.Reply, sequel *heldReceipt) {
 	for h, earlier := range u.held {
 		switch {
 		case h == sequel || h.at > sequel.calledAt:
-		case findsUnchanged(reply, earlier):
+		case findsUnchanged(reply, earlier) && (!h.isUnreplayed() || repeats(reply, earlier)):
 			h.sequel = sequel
 			delete(u.held, h)
-		case reply.Heads != nil:
+		case reply.Request.Op == replica.Get && reply.Request.Heads == h.rereadOf(earlier).Heads:
 			h.stale = true
 			delete(u.held, h)
 		}
@@ -95,7 +99,7 @@ func findsUnchanged(reply, earlier *replica.Reply) bool {
 	return earlier.Record.Revision != 0 && reply.Record.Revision == earlier.Record.Revision
 }
 
-// borneOut reports whether a result's sequel is confirmed. If there is none to wait for, it asks for the heads of the key.
+// borneOut reports whether a result's sequel is confirmed. If there is none to wait for, it reads the key again.
 func (s *Session) borneOut(h *heldReceipt) bool {
 	if !h.stale && h.sequel != nil && !h.sequel.missed && !h.sequel.shelved {
 		return h.sequel.left == 0
@@ -104,10 +108,15 @@ func (s *Session) borneOut(h *heldReceipt) bool {
 		return false
 	}
 	h.sequel = nil
-	if key, u := s.awaitSequel(h); !u.rereading {
+	if u := s.awaitSequel(h); !u.rereading && s.ledger.rereads < maxRereads {
 		u.rereading = true
-		s.Start(Op{Kind: replica.Get, Key: key, Heads: true}, rereadWithin, func(_ *Result, err error) {
+		s.ledger.rereads++
+		s.Start(h.rereadOf(u.held[h]), rereadWithin, func(r *Result, err error) {
 			u.rereading = false
+			s.ledger.rereads--
+			if err == nil {
+				r.held.reread = true
+			}
 			for each := range u.held {
 				each.stale = each.stale || errors.Is(err, ErrDenied)
 			}

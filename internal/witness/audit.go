@@ -258,6 +258,7 @@ func (a *audit) advance(budget int) (spent int) {
 			break
 		}
 	}
+	a.catching.noteTry(!a.ready && a.replay.head.Position == before && a.inbox.first() != nil, a.w.World.Now())
 	if a.replay.head.Position > before && a.resident() {
 		a.noteCommit()
 		if third := a.third(); third != nil {

@@ -60,6 +60,8 @@ type catching struct {
 	challengedAt  time.Duration // when a challenge was last answered to no effect
 	streamAt      time.Duration // when the server last opened a stream
 	streamWait    time.Duration
+	stuckSince    time.Duration // when the replay was first tried in vain while a signature waited, or 0
+	triedAt       time.Duration // when it was last tried
 	thirdSeenAt   time.Duration // when the other present witness was last reachable
 	// seenAt is the same for each server that has been that witness.
 	seenAt map[charter.ID]time.Duration
@@ -67,6 +69,19 @@ type catching struct {
 
 func (c *catching) progressed(now time.Duration) {
 	c.progressAt, c.stalledAt, c.feedAskAt, c.feedAskWait, c.answeredAt = now, 0, 0, 0, 0
+}
+
+// noteTry is told whether a turn of the replay has left a signature waiting, and got no nearer to it.
+func (c *catching) noteTry(inVain bool, now time.Duration) {
+	if c.stuckSince, c.triedAt = cmp.Or(c.stuckSince, now), now; !inVain {
+		c.stuckSince = 0
+	}
+}
+
+// stuck reports whether the replay has had its turns for a while, and to no effect. Each run of the feed makes
+// it ready for another, so under a steady load it might never be found waiting.
+func (c *catching) stuck(now time.Duration) bool {
+	return c.stuckSince != 0 && c.triedAt-c.stuckSince >= feedAskLater && now-c.triedAt < feedAskLater
 }
 
 // feedFails reports whether to stop asking for the feed. It has been fed again in vain, or the server has been
@@ -114,7 +129,7 @@ func (a *audit) catchUp(now time.Duration) {
 	waited := now - max(first.at, c.progressAt)
 	canFollow := !a.needsSegment()
 	switch {
-	case a.ready && canFollow:
+	case a.ready && canFollow && !c.stuck(now):
 	case a.awaitsMark(now):
 		c.asking(now)
 	case canFollow && !c.feedFails(now, patience):

@@ -173,6 +173,9 @@ func (a *audit) seek(stream chain.Stream, position uint64) (place, frame.Span) {
 		return covered, lost
 	}
 	if a.admittedLost(stream, position) {
+		if a.lacksOnlySignature(stream, position) {
+			return coming, lost
+		}
 		return offLine, lost
 	}
 	if a.displacedBefore(stream, position) != nil {
@@ -209,6 +212,15 @@ func (r *run) want(position uint64) { r.wanted = min(cmp.Or(r.wanted, position),
 
 func (r *run) awaitsSignature(stream chain.Stream, position uint64) bool {
 	return r.last.stream == stream && position > r.last.Position && position <= r.last.Position+uint64(len(r.unsigned))
+}
+
+// lacksOnlySignature reports whether a position that is lost had been replayed, so that a client can still have it verified.
+// If a signature that has been brought for it, or for a later one, disagrees with the replay, then waiting would not help.
+func (a *audit) lacksOnlySignature(stream chain.Stream, position uint64) bool {
+	return slices.ContainsFunc(a.verified.runs, func(r *run) bool {
+		refutes := func(s *stray) bool { return r.unsigned[s.Position-r.last.Position-1].Hash != s.Hash }
+		return r.awaitsSignature(stream, position) && !slices.ContainsFunc(a.strays.within(stream, position, r.last.Position+uint64(len(r.unsigned))), refutes)
+	})
 }
 
 // reportBudget bounds the hashes that one report has this server work out from its disk.
