@@ -150,6 +150,8 @@ func (s *shard) reply(out *replica.Output, ack *evidence.Ack) {
 const (
 	// maxBatchValues is as much as may wait for one connection.
 	maxBatchValues = 64 << 20
+	// The values for all firms' clients may take one part in valuesPart of a server's memory.
+	valuesPart = 4
 	// maxRelayedValues is for the calls that one follower relays in one shard. It is more than one firm's
 	// clients can have it relay, so those cannot make the leader seem to withhold a value.
 	maxRelayedValues = (maxRelays + maxRelays/4) * replica.MaxValue
@@ -169,9 +171,19 @@ func (n *Node) valuesFor(client charter.ID) valueAccount {
 	return valueAccount{firm: n.charter().Member(client).Firm}
 }
 
+// valueShare returns the bytes at which an account of a firm's clients is full. Each firm has two accounts.
+// The last value may go beyond this, so there is room for that, and an empty account takes the largest.
+func (n *Node) valueShare() int {
+	if n.MemoryBytes == 0 {
+		return maxBatchValues
+	}
+	share := n.MemoryBytes / valuesPart / (2 * n.charter().Firms())
+	return min(max(1, share-replica.MaxValue+1), maxBatchValues)
+}
+
 // spendValue returns the value at a revision, or nil if the batch has no more room for an account.
 func (s *shard) spendValue(revision uint64, account valueAccount) []byte {
-	o, most := &s.n.outbox, maxBatchValues
+	o, most := &s.n.outbox, s.n.valueShare()
 	if account.relayed != nil {
 		most = maxRelayedValues
 	}

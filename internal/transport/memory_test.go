@@ -15,6 +15,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/knownbug"
 )
 
 // The rogue's servers ask for much, and read none of it.
@@ -92,6 +93,23 @@ func TestOneFirmsAccountsFollowTheLimitOnMemory(t *testing.T) {
 	u.start(s3).Send(Peer{Member: s2}, Bulk, make([]byte, MaxFrame), Tally{})
 	if next(t, small.got); !small.Send(Peer{Member: s3}, Bulk, make([]byte, MaxFrame), Tally{}) {
 		t.Error("a server with little memory cannot send the largest frame")
+	}
+}
+
+// Each firm's servers and clients leave as much unread as they may.
+func TestAccountsOfAllFirmsFitTheLimitOnMemory(t *testing.T) {
+	knownbug.Open(t, "C31", "may wait to be sent")
+	const memory, firms = 384 << 20, 8
+	union, _ := chartertest.New(firms, firms, firms, 1)
+	server := &Transport{cfg: Config{Charter: union, MemoryBytes: memory}}
+	waiting := 0
+	for _, id := range slices.Concat(union.Servers()[1:], union.Clients()) {
+		for server.accountsOf(union.Member(id)).sending.reserve(1 << 20) {
+			waiting += 1 << 20
+		}
+	}
+	if waiting > memory {
+		t.Errorf("%d MiB may wait to be sent, with %d MiB of memory", waiting>>20, memory>>20)
 	}
 }
 

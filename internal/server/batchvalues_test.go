@@ -1,0 +1,91 @@
+package server
+
+import (
+	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// valueBytes returns the bytes of the values that a frame brings a client.
+func valueBytes(f frame.Frame) (bytes int) {
+	switch f := f.(type) {
+	case *frame.Value:
+		bytes = len(f.Value)
+	case *frame.Parcel:
+		for _, item := range f.Items {
+			for _, value := range item.Values {
+				bytes += len(value)
+			}
+		}
+	}
+	return bytes
+}
+
+// Every firm reads a large value many times at once, and asks for it as often.
+func TestValuesOfABatchFitAShareOfMemory(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ memory, most int }{
+		"a quarter":                       {384 << 20, 96 << 20},
+		"at least a value for an account": {1 << 20, 8 * replica.MaxValue},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const reads = 20
+			u, key, value := newUnion(t, longRetention), []byte("large"), make([]byte, replica.MaxValue)
+			u.node(0).MemoryBytes = c.memory
+			u.put(string(key), string(value))
+			ask := &frame.ValueAsk{Key: key, Revision: u.do(session.Op{Kind: replica.Get, Key: key}).Revision, Digest: wire.Sum(value)}
+			sent := map[charter.ID]int{}
+			u.lose(func(from, to charter.ID, f frame.Frame) bool {
+				large := from == u.seats[0] && valueBytes(f) >= len(value)
+				if large {
+					sent[to] += valueBytes(f)
+				}
+				return large
+			})
+			for _, client := range u.charter.Clients() {
+				calls := new(frame.Requests)
+				for nonce := range uint64(reads) {
+					calls.Calls = append(calls.Calls, frame.Call{Request: replica.Request{Op: replica.Get, Client: client, Nonce: nonce, Key: key}})
+					u.deliver(client, u.seats[0], ask)
+				}
+				u.deliver(client, u.seats[0], calls)
+			}
+			u.run(20 * moment)
+			all := 0
+			for _, client := range u.charter.Clients() {
+				if all += sent[client]; sent[client] < 2*len(value) || sent[client] != sent[u.client] {
+					t.Errorf("one firm got %d bytes, and another %d", sent[client], sent[u.client])
+				}
+			}
+			if all > c.most {
+				t.Errorf("with %d MiB of memory, one batch of reads and one of asks had %d MiB of values", c.memory>>20, all>>20)
+			}
+		})
+	}
+}
+
+// A firm's share is less than one value, and its client reads several different ones at once.
+func TestLargestValuesAreReadWithTheLeastShare(t *testing.T) {
+	t.Parallel()
+	const reads = 8
+	u, done := newUnion(t, longRetention), 0
+	for i := range byte(reads) {
+		u.put(string('a'+i), string(append(make([]byte, replica.MaxValue-1), i)))
+	}
+	for _, n := range u.nodes {
+		n.MemoryBytes = 1 << 20
+	}
+	for i := range byte(reads) {
+		u.session.Start(session.Op{Kind: replica.Get, Key: []byte{'a' + i}}, promised, func(r *session.Result, err error) {
+			if u.must(err); len(r.Value) == replica.MaxValue && r.Value[replica.MaxValue-1] == i {
+				done++
+			}
+		})
+	}
+	u.await(promised, "all have their value", func() bool { return done == reads })
+}
