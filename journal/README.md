@@ -296,7 +296,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-c28-answer-written-while-encoded.md](bug-c28-answer-written-while-encoded.md): a data race, on an answer that was asked for again.
 - [bug-c25-room-between-trails.md](bug-c25-room-between-trails.md): the gap between two trails counted as room.
 - [bug-c26-result-without-its-value.md](bug-c26-result-without-its-value.md): a leader could fill a client's memory with copies of one true result.
-- [bug-c31-values-beyond-the-limit-on-memory.md](bug-c31-values-beyond-the-limit-on-memory.md): the values of a batch follow `--memory-mib`; open, as the accounts for frames have no sum.
+- [bug-c31-values-beyond-the-limit-on-memory.md](bug-c31-values-beyond-the-limit-on-memory.md): the values of a batch follow `--memory-mib`; open, as the accounts for frames and for relayed values have no sum.
 
 **Hangs and other broken promises (H)**
 

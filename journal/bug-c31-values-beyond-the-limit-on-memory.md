@@ -1,6 +1,6 @@
 # C31: reads of large values took a server beyond `--memory-mib`
 
-> **Current.** The values that a batch has for clients follow the limit. It is still open that the transport's accounts have no sum.
+> **Current.** The values that a batch has for clients follow the limit. It is still open that the transport's accounts, and the values for relayed calls, have no sum.
 
 **How it showed.** In the black-box check's scenario `memory`, where 500 callers read values of a MiB. In three runs of seven a server had 385 to 459 MiB, with `--memory-mib 384`.
 The leader's heap had 179 MB of values that it had read for replies, 96 MB of their encoded copies, and 30 MB that it had fetched ahead.
@@ -21,8 +21,10 @@ So with eight firms and 384 MiB, 480 MiB may wait to be sent if no peer reads. `
 
 No fix has been tried. To divide the limit by the firms is not enough, since the largest frame must still pass. One sum for all would let a firm that reads nothing keep the others' frames out. It needs smaller frames, or turns at a shared reserve.
 
-These do not follow the limit either. We know them from reading the code, and they have no test of their own:
+**Nor have the values for relayed calls.** A batch has 20 MiB for each follower in each shard. With less, a client could make an honest leader seem to withhold a value, so the leader would have to put off the calls themselves. That has not been tried.
+`TestRelayedValuesFitAShareOfMemory`, also marked, counts 40 MiB in one shard of a server that has 128.
 
-- The values for relayed calls have 20 MiB for each follower in each shard. With less, a client could make an honest leader seem to withhold a value.
-- Values of up to 4 KiB are bounded only by the number of reads in a batch.
+Two more are only suspected, from reading the code:
+
+- Values of up to 4 KiB are bounded only by the number of reads in a batch. A full frame of such reads from each of four firms, in one shard, stayed within a quarter of 128 MiB.
 - The quarter is for one batch. It counts neither an earlier batch that is still being encoded, nor the values that are fetched ahead.

@@ -5,6 +5,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
@@ -88,4 +89,30 @@ func TestLargestValuesAreReadWithTheLeastShare(t *testing.T) {
 		})
 	}
 	u.await(promised, "all have their value", func() bool { return done == reads })
+}
+
+// Both followers relay as many reads of a large value as they may. They could do so in every shard.
+func TestRelayedValuesFitAShareOfMemory(t *testing.T) {
+	knownbug.Open(t, "C31", "over a quarter of the memory")
+	const memory = 128 << 20
+	u, bytes, most := newUnion(t, longRetention), 0, 0
+	u.node(0).MemoryBytes = memory
+	u.put("large", string(make([]byte, replica.MaxValue)))
+	u.every(moment, func() { bytes = 0 })
+	u.lose(func(from, _ charter.ID, f frame.Frame) bool {
+		if from == u.seats[0] {
+			bytes += valueBytes(f)
+			most = max(most, bytes)
+		}
+		return valueBytes(f) > 0
+	})
+	for nonce := range uint64(2 * maxRelays) {
+		for _, seat := range []replica.Seat{1, 2} {
+			read := replica.Request{Op: replica.Get, Client: u.clientOf(seat), Nonce: nonce, Key: []byte("large")}
+			u.deliver(u.seats[seat], u.seats[0], &frame.Relay{Call: frame.Call{Request: read}})
+		}
+	}
+	if u.run(20 * moment); most > memory/valuesPart {
+		t.Errorf("one batch had %d MiB of values, over a quarter of the memory", most>>20)
+	}
 }
