@@ -318,7 +318,11 @@ def version_link(r):
 def reply(r):
     """Returns the request, the reply in words, and the link to the key's newest version if it has heads."""
     need(r.fixed(1) == b"\x09", "the entry is not a reply")
-    request, status, index, newest = body(r), r.fixed(1)[0], r.num(), None
+    request, status = body(r), r.fixed(1)[0]
+    if status in (0x81, 0x82):
+        need(r.num(2**32) > 0, "the waiver is 0")
+        status -= 0x80
+    index, newest = r.num(), None
     need(1 <= status <= len(STATUSES), "the status is unknown")
     if status <= 2:
         r.num(), r.fixed(16)  # the point of the log

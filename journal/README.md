@@ -231,6 +231,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-w32-a-bookmark-for-a-narrower-importer.md](bug-w32-a-bookmark-for-a-narrower-importer.md): it still did if the importer had as few rights as the forger.
 - [bug-w39-undone-write-not-listed.md](bug-w39-undone-write-not-listed.md): a write that a fork had undone could be missing from `/v1/discarded`, or be listed at the revision of its retry.
 - [bug-w44-displaced-streams-vouch-for-each-other.md](bug-w44-displaced-streams-vouch-for-each-other.md): two firms had a stale read confirmed by way of their displaced processes.
+- [bug-w41-a-result-put-before-a-waiver.md](bug-w41-a-result-put-before-a-waiver.md): a follower could sign that a result came before a waiver, which then excused its loss.
 - [bug-w40-one-stream-vouched-for-a-shard.md](bug-w40-one-stream-vouched-for-a-shard.md): a rogue's old stream hid from a client that a shard had gone back.
 - [bug-w47-zero-time-in-a-manifest.md](bug-w47-zero-time-in-a-manifest.md): a manifest with no time hid the older copies of other shards.
 - [bug-w48-first-bookmark-undone.md](bug-w48-first-bookmark-undone.md): an import's first bookmark was not confirmed.

@@ -41,7 +41,8 @@ The first searched a key's history for the newest change that the client had see
 A client that refuses would hide a server's stale answer from the tests that look for one. So the client of the servers' other tests is `Credulous`, as are the simulator's steward and half of its other clients.
 The simulator demands of the rest that they refuse no shard in the end. The firms sign a waiver for them only where two seats had failed.
 
-**Attacked since.** That found [W40](bug-w40-one-stream-vouched-for-a-shard.md), [H83](bug-h83-one-row-spoils-an-answer.md), [H84](bug-h84-asks-that-are-passed-on.md) and [H116](bug-h116-silence-cost-a-true-receipt.md).
+**Attacked since.** That found [W40](bug-w40-one-stream-vouched-for-a-shard.md), [W41](bug-w41-a-result-put-before-a-waiver.md), [H83](bug-h83-one-row-spoils-an-answer.md), [H84](bug-h84-asks-that-are-passed-on.md) and [H116](bug-h116-silence-cost-a-true-receipt.md).
+A replica that has left a fork's lost branch did not vouch for it (`TestNoPrintOfALostBranchIsKept`).
 
 ## Cost
 

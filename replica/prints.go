@@ -82,6 +82,7 @@ func (r *Replica) CommittedAt(index uint64) (p Point, ok bool) {
 func (r *Replica) restOn(index uint64, p Reply) *Reply {
 	if p.Status.Succeeded() {
 		p.Later, p.Print = index-p.Index, r.log.pointAt(index).Short().Print
+		p.Waiver = uint32(r.edition.Roster.Waiver())
 	}
 	return &p
 }

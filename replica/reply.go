@@ -43,7 +43,12 @@ type Reply struct {
 	// Later is 0, unless the request is a later copy of a write that was decided at Index.
 	Later uint64
 	Print Print
+	// Waiver is the last that the leader knew of when it worked out a successful reply, or 0. Only a later one excuses the loss of its point.
+	Waiver uint32
 }
+
+// afterWaiver is set in the status byte of a reply whose Waiver is not 0.
+const afterWaiver = 0x80
 
 // Point returns the point of the Raft log that was committed when a successful reply was given.
 func (p *Reply) Point() ShortPoint { return ShortPoint{p.Index + p.Later, p.Print} }
@@ -51,7 +56,11 @@ func (p *Reply) Point() ShortPoint { return ShortPoint{p.Index + p.Later, p.Prin
 // Append appends the reply's entry.
 func (p *Reply) Append(b []byte) []byte {
 	b = p.Request.AppendBody(append(b, byte(KindReply)))
-	b = append(b, byte(p.Status))
+	if p.Waiver == 0 {
+		b = append(b, byte(p.Status))
+	} else {
+		b = wire.AppendUint(append(b, byte(p.Status)|afterWaiver), p.Waiver)
+	}
 	if b = wire.AppendUint(b, p.Index); p.Status.Succeeded() {
 		b = append(wire.AppendUint(b, p.Later), p.Print[:]...)
 	}
@@ -81,8 +90,14 @@ func (p *Reply) read(r *wire.Reader) {
 		r.Fail("not a reply")
 	}
 	p.Request.readBody(r)
-	if p.Status = Status(r.Byte()); p.Status < OK || p.Status > Denied {
+	status := r.Byte()
+	if p.Status = Status(status &^ afterWaiver); p.Status < OK || p.Status > Denied {
 		r.Fail("an unknown status")
+	}
+	if status&afterWaiver != 0 {
+		if p.Waiver = r.Uint32(); p.Waiver == 0 || !p.Status.Succeeded() {
+			r.Fail("a waiver that is 0, or in a refusal")
+		}
 	}
 	if p.Index = r.Uint(); p.Status.Succeeded() {
 		p.Later = r.Uint()

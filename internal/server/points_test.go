@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
@@ -111,4 +112,63 @@ func TestARogueThatSendsOneRowSpoilsNoAnswerOfAnother(t *testing.T) {
 	if answers != 1 {
 		t.Fatalf("it took %d answers of the honest peer, each of which had all", answers)
 	}
+}
+
+// Only the acknowledgement says which waiver a result comes after. A follower that brings the result can sign one that names an earlier roster.
+func TestAFollowerCannotPutAResultBeforeAWaiver(t *testing.T) {
+	u, forged := waryUnion(t), 0
+	u.amend(u.newest().Waiver(0, u.seats))
+	u.asAnotherClient(func() { u.put(theKey, truth); u.confirm() })
+	u.goBackUnseen(false, func() {
+		u.lose(func(from, to charter.ID, f frame.Frame) bool {
+			if relayed, ok := f.(*frame.Relayed); ok && relayed.Receipt.Ack.Authenticator.Stream.Server == from && forged == 0 {
+				relayed.Receipt.Ack, forged = u.signAnew(relayed.Receipt.Ack, func(m *replica.Message) { m.Roster = 0 }), 1
+			}
+			return to == u.client && is[*frame.Parcel](f)
+		})
+		u.put(theKey, newer)
+	})
+	if u.expectGoneBack(); forged == 0 {
+		t.Fatal("the rogue has brought no result")
+	}
+}
+
+// A replica that has left a fork's lost branch must not vouch for it.
+func TestNoPrintOfALostBranchIsKept(t *testing.T) {
+	t.Parallel()
+	u := forkedTrades(t, func(*union) {})
+	lost, _ := u.shard(1).replica.CommittedAt(u.shard(1).replica.Committed().Root())
+	u.await(promised, "seat 1 denies its old point", func() bool { return u.shard(1).findPoint(lost.Short()) == frame.Misses })
+	kept := u.shard(2).replica.Committed().Short()
+	u.await(promised, "it has the other's", func() bool { return u.shard(1).findPoint(kept) == frame.Passes })
+	if lost.Index == 0 || u.shard(1).findPoint(lost.Short()) != frame.Misses {
+		t.Fatalf("it has not lost the point at %d", lost.Index)
+	}
+}
+
+// A recordingSpool keeps every record.
+type recordingSpool struct{ records [][]byte }
+
+func (s *recordingSpool) Keep(record []byte) uint64 {
+	s.records = append(s.records, slices.Clone(record))
+	return uint64(len(s.records))
+}
+func (*recordingSpool) Done(uint64)   {}
+func (*recordingSpool) Failing() bool { return false }
+
+// The client has only the receipt when it is confirmed. A proof then excuses the write, unless the client knows it for confirmed.
+func TestAWriteThatIsConfirmedAfterARestartBindsAShardThatHadAWaiver(t *testing.T) {
+	u, spool := waryUnion(t), new(recordingSpool)
+	u.amend(u.newest().Waiver(0, u.seats))
+	u.put(theKey, truth)
+	u.confirm()
+	u.goBackAfterAProof(func() {
+		u.session.Spool = spool
+		u.put(theKey, newer)
+		u.restartWaryClient(10)
+		for ticket, record := range spool.records {
+			u.session.Recover(record, uint64(ticket))
+		}
+	})
+	u.expectGoneBack()
 }

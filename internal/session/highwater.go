@@ -95,9 +95,8 @@ func (m *milestone) leadsOnTo(shown, after *milestone) bool {
 // milestoneOf returns what a result with two signatures says of its shard.
 func milestoneOf(p *frame.Parcel, receipt *heldReceipt) *milestone {
 	item := &p.Items[receipt.point]
-	ack, _ := replica.ParseMessage(item.Ack.Entry) // decoding has checked it
 	return &milestone{
-		revision: item.Reply.Point().Index, print: item.Reply.Print, waiver: charter.Roster{Number: ack.Roster}.Waiver(),
+		revision: item.Reply.Point().Index, print: item.Reply.Print, waiver: uint64(item.Reply.Waiver),
 		signers: [...]chain.Stream{p.Seal.Stream(receipt.point), item.Ack.Authenticator.Stream}, position: p.Seal.Points[receipt.point].Position, receipt: receipt,
 	}
 }
@@ -121,7 +120,6 @@ func (s *Session) follows(c *call, bringer charter.ID, p *frame.Parcel, receipt 
 		c.why = whyLookingBack
 		s.lookBack(h, sought, shown, bringer, p, receipt.point)
 	default:
-		receipt.waiver = uint32(shown.waiver)
 		h.know(shown.signers)
 		s.noteReached(h, shown)
 		return true
@@ -159,7 +157,7 @@ func (s *Session) noteConfirmed(stream chain.Stream, receipt *heldReceipt) {
 	if err != nil || !reply.Status.Succeeded() || s.Credulous {
 		return
 	}
-	h, m := s.shard(stream.Shard), &milestone{revision: reply.Point().Index, print: reply.Print, waiver: uint64(receipt.waiver), confirmed: true}
+	h, m := s.shard(stream.Shard), &milestone{revision: reply.Point().Index, print: reply.Print, waiver: uint64(reply.Waiver), confirmed: true}
 	m.signers = [...]chain.Stream{stream, {Server: cmp.Or(receipt.countersigner, s.charter().Residents(h.id, stream.Server)[0]), Shard: h.id, Number: 1}}
 	if old := h.water.confirmed; s.binds(m) && (!s.binds(old) || m.revision > old.revision) {
 		h.water.confirmed = m

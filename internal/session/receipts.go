@@ -79,7 +79,6 @@ type heldReceipt struct {
 	left          int           // witnesses
 	confirmedBy   charter.ID    // the first of them
 	countersigner charter.ID    // the witness whose acknowledgement came with it, or 0 if that is not known
-	waiver        uint32        // the last that its signers knew of, if it was accepted in this run and never shelved; or else 0
 	accepted      bool          // the client acted on it
 	unsigned      bool          // it says that a call succeeded, and no second signature is known to have come with it
 	missed        bool          // it has been counted as given up
