@@ -5,7 +5,9 @@ import (
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -162,6 +164,7 @@ func TestAWriteThatIsConfirmedAfterARestartBindsAShardThatHadAWaiver(t *testing.
 	u.amend(u.newest().Waiver(0, u.seats))
 	u.put(theKey, truth)
 	u.confirm()
+	var own *session.Session
 	u.goBackAfterAProof(func() {
 		u.session.Spool = spool
 		u.put(theKey, newer)
@@ -169,6 +172,12 @@ func TestAWriteThatIsConfirmedAfterARestartBindsAShardThatHadAWaiver(t *testing.
 		for ticket, record := range spool.records {
 			u.session.Recover(record, uint64(ticket))
 		}
+		u.confirm()
+		own = u.session
+		u.startClient(11) // for the reads that set the fork up, which would be confirmed too
 	})
+	u.awaitProof(0, 1)
+	u.session, u.checkers[u.client] = own, own.Checker
+	own.Disputes().Accuse(u.node(1).disputes.Proof(u.seats[0]).(evidence.Proof))
 	u.expectGoneBack()
 }
