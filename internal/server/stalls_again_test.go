@@ -168,8 +168,13 @@ func TestReadsThatAWitnessHasCommittedOutlastACrashLoopOnANewDisk(t *testing.T) 
 		u.losePower(0, 4+i)
 	}
 	u.intercept = nil
+	u.awaitVerdicts()
 	// The feed of the last two reads had not left for seat 2, and the key of the first of those has changed (H102).
-	if u.expectConfirmed(true, slices.Delete(reads, 38, 39)...); u.session.Missed() > 1 || u.session.Unreplayed() > 2 {
+	allowed := 1
+	if _, confirmed := u.session.Confirmation(reads[38]); confirmed {
+		allowed = 0
+	}
+	if u.expectConfirmed(true, slices.Delete(reads, 38, 39)...); u.session.Missed() > allowed || u.session.Unreplayed() > 2 {
 		t.Errorf("other receipts were given up\n%s", u)
 	}
 }
