@@ -79,6 +79,7 @@ func TestEveryImportedVersionNeedsTwoFirmsSignatures(t *testing.T) {
 		"a proof that stops short":  {versions[2:], cut(seats[1], "k", 1), false},
 		"one server's signatures":   {versions, cut(seats[0], "k", 0), false},
 		"another key's heads":       {versions, cut(seats[1], "other", 0), false},
+		"a write left out":          {slices.Concat(versions[:2], versions[3:]), cut(seats[1], "k", 0), false},
 		"a write added at the end":  {append([]*replica.Version{late}, versions...), cut(seats[1], "k", 0), false},
 		"a write added after a gap": {[]*replica.Version{versions[0], &moved}, cut(seats[1], "k", 0), false},
 	} {

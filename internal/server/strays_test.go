@@ -197,6 +197,9 @@ func TestReadOfTwoDisplacedStreamsIsNotConfirmed(t *testing.T) {
 	disk := u.backup(1)
 	u.cutOff(2)
 	read := u.get()
+	if string(read.Value) != truth {
+		t.Fatalf("the client reads %q", read.Value)
+	}
 	u.step()
 	u.start(u.rogue(1).signer.Member, disk, 2)
 	u.displaceLeader()
