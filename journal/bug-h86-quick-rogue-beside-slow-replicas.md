@@ -13,7 +13,7 @@ A leader always waits for the slower, except while it hands over. That left 4 of
 **Still open.** In the first 15 s the two can spoil so many terms that they [pair off](../internal/server/pairing.go). Those turns are fixed, since a rogue must not be able to move them, and can be shorter than a slow election.
 Nor need a leader last: in one union the next read went unanswered for 30 s.
 
-**Tests.** `TestSlowReplicasMostlyElectALeaderBesideAQuickRogue` and `TestLeaderWaitsForASlowFollowerBesideAQuickRogue`. `TestSlowReplicasAlwaysElectALeaderBesideAQuickRogue` is marked as expected to fail.
+**Tests.** `TestSlowReplicasMostlyElectALeaderBesideAQuickRogue` and `TestLeaderWaitsForASlowFollowerBesideAQuickRogue`. `TestSlowReplicasAlwaysElectALeaderBesideAQuickRogue` and `TestSlowReplicasKeepTheirLeaderBesideAQuickRogue` are marked as expected to fail.
 
 **Cost.** A rogue that answers late can make a leader that is cut off step down later, and space its heartbeats 0.75 s apart. Once a shard has had no leader for 15 s, it can make each new attempt wait up to 9 s, for 25 s at a time.
 The package's ordinary tests all pass with the slower peer taken as 3 s throughout.

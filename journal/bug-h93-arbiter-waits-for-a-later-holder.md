@@ -12,6 +12,9 @@ Had the next roster existed before the arbiter's start, an honest stayer would h
 
 **The cost.** The arbiter signs sooner. That is wrong only if that stayer has lost its disk as well, and those two losses already allow a rival of the first move.
 
+**A second reader** finds that the argument holds with one rogue and one lost disk, by reading alone. If the arbiter has forgotten anything, that was the one loss. So the honest stayer of the next move still has its disk, and had it certified that move it would have said so, or named a later roster.
+It rests on a marked replica never giving up its log, as the leaver's word already did.
+
 **Tests.** `TestSeatOfASuccessorThatNeverAnsweredTheArbiterMoves`. `TestArbiterThatHasHeardOnlyTheStayersMovesNoSuccessor` shows that answers from after the move do not do.
 
 **What is left.** An arbiter that has not heard all three of any roster since its start still waits, as in [H66](bug-h66-silent-arbiter-after-a-lost-disk.md).

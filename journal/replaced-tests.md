@@ -451,7 +451,10 @@ Even so the wait is proven to be needed only among four firms. In larger unions 
 ## When a move that is handed over began to need the leaver's word
 
 `TestArbiterThatIsDrainedHandsOverAtOnce` started the next arbiter on an empty disk after the leaver had died, and demanded its approval, which is [L70](bug-l70-two-arbiters-count-grace-apart.md).
-That server now starts two seconds before the leaver dies, and the demands are the same. Nobody else has checked this yet.
+That server now starts two seconds before the leaver dies, and the demands are the same.
+
+Somebody else has judged it, by reading. **It demands less service:** the history is gentler, and in the old one the seat now stays empty for up to `grace`. The old demand was wrong, since the next arbiter cannot tell that it has not approved a rival and forgotten it.
+The test still shows that a former's handover spares the wait for `grace`.
 
 ## What a crash took before its sync
 
@@ -502,20 +505,28 @@ With the comparison of waivers taken out of `findPlace`, it fails at its first d
 
 ## After imported histories came to need proofs
 
-For [W56](bug-w56-imported-history-is-its-writers-word.md) and [W55](bug-w55-import-that-left-no-trace.md). Nobody else has checked these yet.
+For [W56](bug-w56-imported-history-is-its-writers-word.md) and [W55](bug-w55-import-that-left-no-trace.md).
 
 - `TestBugImportedHistoryWithAWriteLeftOutHasNoneMissing` demanded that the verifier accept a forged history with a warning. It now demands that it be refused.
 - The vector `imported`, `TestBugImportedHistoryOfABusyKeyGetsAGap` and `TestImportedHistoryShowsWhereVersionsHadExpired` give their versions the proof that an export would. The vector demands the verifier's new words, and the tests the same as before.
 - `TestDeleteIsNotRepeatedThoughTheExportHadItsValueTwice` is now a case of `TestDeleteIsNotRepeatedAfterItsKeyIsPutBack`, and is otherwise unchanged.
 
+Somebody else has judged these, by reading. The first is stricter, and its old demand was the bug. The others are as strict, with the same sizes and batches.
+But the first is now refused for having no proof at all, so it no longer shows that a cut is noticed. `TestEveryImportedVersionNeedsTwoFirmsSignatures` now has that case, with a true proof.
+
 ## A wait for a dead holder
 
 In one of its three cases `TestReceiptsOfADeadSignerAreSettledAfterAWaiver` has one holder dead and another's disk lost, and demanded verdicts at once. [H95](bug-h95-waiver-waits-for-a-dead-holder.md) shows that to confirm anything then can lose confirmed writes.
-That case now demands that the status names the dead server. It then says that it knows of no move, and nothing else, and all the old demands follow. The old demand lives on in H95's marked test. Nobody else has checked this yet.
+That case now demands that the status names the dead server. It then says that it knows of no move, and nothing else, and all the old demands follow. The old demand lives on in H95's marked test.
+
+Somebody else has judged it, by reading. **That case demands less:** verdicts come only once the dead server has spoken, which no dead server does. Its demands on what is confirmed are the same, and the other two cases are unchanged.
+The old demand was wrong. `TestWaiverBesideALostDiskHidesNoConfirmedWrite` has a history that looks the same to every survivor, and in which a confirmation hides a confirmed write.
 
 ## When holders began to search behind a withheld stretch
 
-`TestLeaverKeepsTheVersionsThatNoHolderCanTake` demanded that the holders have one version of three, which was [L55](bug-l55-versions-behind-a-withheld-stretch.md). It now also loses the asks of that search, and demands the same. Nobody else has checked this yet.
+`TestLeaverKeepsTheVersionsThatNoHolderCanTake` demanded that the holders have one version of three, which was [L55](bug-l55-versions-behind-a-withheld-stretch.md). It now also loses the asks of that search, and demands the same.
+
+Somebody else has judged it, by reading. It is as strict: the fault is harsher, and is needed for the leaver to have the only copy. The old history is `TestHoldersTakeTheVersionsBehindAWithheldStretch`, which demands all three versions.
 
 ## When attestations began to name their disk's past
 
@@ -525,10 +536,32 @@ The case that must give way still does, so each other case is refused for its ow
 
 ## When a lost read could be borne out by a later one
 
-Those are for [H102](bug-h102-reads-of-a-lost-stream.md). Nobody else has checked them yet.
+Those are for [H102](bug-h102-reads-of-a-lost-stream.md).
 
 | Test | What changed |
 |---|---|
 | `TestWriteIsConfirmedThoughItsStreamIsLost`, `TestReadOfTwoDisplacedStreamsIsNotConfirmed`, `TestLostStreamCostsOnlyItsOwnReads`, `TestReadInALostStreamIsConfirmedByAWitnessThatWasDown` | They had a true read of an unchanged key given up, which is now confirmed. The key now changes after the read, and the demands are the same. The second still fails without the rule that it guards |
 | Those that demand that nothing is given up, by `confirm`, `expectHealth` or a count | A sequel could now cover for a witness that fails to replay. So they also demand that no result needs one. The two of H105 change the key |
 | `TestReadsThatAWitnessHasCommittedOutlastACrashLoopOnANewDisk` | It counted only from the end of the crash loop, and so missed that six reads were given up before. It now counts from the start, and allows one, which it names: that one's feed was never sent, and its key has changed |
+
+Somebody else has judged these, by reading but where a run is named.
+
+- **The four whose key now changes are as strict about wrong answers.** To demand that a true read is given up was no promise. `TestReadOfTwoDisplacedStreamsIsNotConfirmed` had stopped checking the value that it reads, and does again.
+  H102's marked test now shows only what is left of that bug.
+- **Those that count sequels are as strict.** The simulator and the black-box check do not count them, so there a sequel can cover for a witness that fails to replay. The plant `late-receipt-is-gone` is still noticed, at seed 25.
+- **The crash loop is stricter in sum, and demands less in one respect.** Run before the change, the old test passed with six reads given up, so it was wrong. But it allowed none to be given up after the loop, and the one now is, as it first waits for its sequel. The old form fails on that.
+  The allowance would also have covered a write, had that read been confirmed. It now covers only that read.
+
+## Changes that had no entry
+
+The removed and changed lines of the tests, the lab and `.ci` from 8738175 to c793c836 were read by somebody who wrote none of them. One change demands less.
+
+**`TestSlowReplicasMostlyElectALeaderBesideAQuickRogue` was weakened at eb12d152.** After the first answered read it had demanded a second. That fails, as the new leader does not last, and the demand was dropped.
+The test was not wrong: the failure is part of [H86](bug-h86-quick-rogue-beside-slow-replicas.md), which is open. The old demand is back, with the same seeds, as `TestSlowReplicasKeepTheirLeaderBesideAQuickRogue`, and is marked as expected to fail.
+
+| Change | Verdict |
+|---|---|
+| Five plants are sought in [aimed runs](aimed-runs.md), and no longer from seed 1 | The harm that must be noticed is the same. That shows that the oracle sees it, and not that a random run would reach it |
+| The simulator passes each batch through `frame.Sendable` | That is the fix of A48, and no excuse. But the simulator calls it by itself, so it would not notice a real server that did not |
+| `TestAnUnconfirmedResultHidesNoLossOfAConfirmedOne` no longer mends the network after its restart | The demands are the same, and it passes either way |
+| The fix of H116 at 56e8c59c | It changed no test |

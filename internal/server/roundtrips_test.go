@@ -36,9 +36,9 @@ func TestRogueThatHasAnsweredLateKeepsNoQuickReplicasWaiting(t *testing.T) {
 	}
 }
 
-// slowPairServes has the leader step down, and reports whether a read is answered within a minute. Messages
-// between seats 0 and 1 are slow. The rogue gives every pre-vote at once, and does nothing else.
-func slowPairServes(t *testing.T, eachWay time.Duration, seed uint64) bool {
+// slowPair has the leader step down. Messages between seats 0 and 1 are slow.
+// The rogue gives every pre-vote at once, and does nothing else.
+func slowPair(t *testing.T, eachWay time.Duration, seed uint64) *union {
 	u := bootUnion(t, longRetention, [...]uint64{seed, seed, seed})
 	u.put(theKey, truth)
 	u.readOften(5)
@@ -51,6 +51,12 @@ func slowPairServes(t *testing.T, eachWay time.Duration, seed uint64) bool {
 		return from != rogue && to != rogue && (is[*frame.Parcel](f) || isCall(f))
 	})
 	stepDown(u.shard(0))
+	return u
+}
+
+// slowPairServes reports whether a read is answered within a minute.
+func slowPairServes(t *testing.T, eachWay time.Duration, seed uint64) bool {
+	u := slowPair(t, eachWay, seed)
 	for began := u.now; u.now-began < promised; {
 		if read, err := u.try(readOfTheKey); err == nil {
 			if string(read.Value) != truth {
@@ -73,6 +79,16 @@ func TestSlowReplicasMostlyElectALeaderBesideAQuickRogue(t *testing.T) {
 	}
 	if served < 3 {
 		t.Fatalf("two slow replicas have served within a minute in %d unions of 5", served)
+	}
+}
+
+// A shard that has answered one read must answer the next.
+func TestSlowReplicasKeepTheirLeaderBesideAQuickRogue(t *testing.T) {
+	knownbug.Open(t, "H86", "refused, with no effect")
+	for seed := range uint64(5) {
+		if u := slowPair(t, time.Second, 1+seed); u.servesWithin(promised, readTheKey) {
+			u.expectTruth()
+		}
 	}
 }
 
