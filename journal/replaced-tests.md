@@ -369,6 +369,9 @@ it reads the same write back, now demands that `differ` is shown, and fails if t
 It now runs alone, since it demands at one instant that nobody is suspected, and a server that is starved for a second rightly is. No demand, limit or workload of it has changed.
 The failure was then reproduced, and showed [H99](bug-h99-blamed-for-its-own-disk.md), [H100](bug-h100-two-answers-a-batch.md) and [C28](bug-c28-answer-written-while-encoded.md). For a while CI ran at most eight of a package's tests at once under the detector. That is undone.
 
+Under the detector the 20 tests of `internal/transfer` then failed three runs of three: a call of their set-up ran out of time. In one process they kept only five of 32 cores busy.
+With a process each, and still all at once, they passed in a third to two thirds of the time. So CI now runs them that way. No test has changed.
+
 `TestOnlyKnownCausesAllowGivingUpAReceipt` now refuses two lines that it allowed, as the black-box check has lost [two allowances](bug-t5-the-black-box-checks-allowances.md).
 
 ## After the rules became 8 and 9

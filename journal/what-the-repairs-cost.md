@@ -30,12 +30,25 @@ After that a client began to [sync each receipt before it hands out the result](
 | p99 of a write, ms | 50 (43 to 60) | **87** (61 to 146) |
 | Until the audit lagged under 10 s | 13.3 (12.3 to 13.4) | 9.4 (8.3 to 10.5) |
 
+The first command again, once the changes to moves, doubts and results were in. These are the two timed runs of each that the machine's host did not disturb:
+
+| | fc58454 | c793c83 |
+|---|---|---|
+| Servers' processor time for an operation, µs | 914 and 916 | 840 and 847 |
+| Clients', µs | 210 and 214 | **305 and 308** |
+| Median write, ms | 4.7 and 5.1 | **7.7 and 7.5** |
+| p99 of a write, ms | 8.4 and 8.9 | **18.9 and 17.4** |
+| Audit traffic against data | 6.3 and 6.1% | 5.2% |
+
+[A burst of large reads](bug-c31-values-beyond-the-limit-on-memory.md) is much slower on a server with little memory. [An export](bug-w56-imported-history-is-its-writers-word.md) makes a signed read for each key, and [an import](bug-w54-import-writes-a-record-twice.md) up to three more reads.
+
 ## Disk
 
 - A log has one more hash for each entry, and a replica keeps up to 32 bytes a write to show [descent](descent.md).
 - A server that has left a shard [keeps its copy](keeping-the-last-copy.md) until the holders say that they have it.
 - A replica that [gives way](bug-l9-giving-way.md), or whose [disk is old](bug-l7b-kept-signatures-again.md), holds the shard twice until it is refilled, and confirms nothing meanwhile.
-- A replica keeps 8 bytes a write for `history`, so that clients can [ask whether it has gone back](bug-w2-a-shard-that-went-back.md).
+- A replica keeps 16 bytes an entry **for ever**, so that clients can [ask whether it has gone back](bug-w2-a-shard-that-went-back.md). That is about 250 GB a year for each server at the design load.
+- Old versions are [kept until they are fetched again](bug-l37-history-freed-with-the-old-copy.md), and a witness [shelves](bug-l65-witness-away-beyond-grace.md) 32 bytes an entry for one that is away.
 - Proofs, and signatures that wait to be compared, are on disk.
 
 ## Availability
@@ -45,13 +58,14 @@ After that a client began to [sync each receipt before it hands out the result](
 - A planned stop spares a join grant only until the machine reboots.
 - A client refuses a shard that has gone back, until a waiver or a proof says why.
 - A gateway whose disk is full refuses calls. An import needs all three replicas of each shard.
-- A client's first call to each shard waits up to 100 ms for the witnesses.
+- A client's first call to each shard waits up to a second for the witnesses. A new stream or leader costs it a round trip.
 - Under a waiver or a restore, two logs that conflict without explanation wait for the firms.
-- After a lost disk a shard confirms nothing, and moves no seat, [until its arbiter answers](bug-h66-silent-arbiter-after-a-lost-disk.md).
+- After a reboot, a lost disk or a waiver, a shard confirms nothing and moves no seat [until those who would know of a move answer](doubts.md#what-it-costs), or for `grace`. No amendment ends that wait.
+- A move's approver [must reach both stayers](bug-l50-a-withheld-move.md). Some true reads of a leaver are [given up](bug-w29-stale-read-is-confirmed.md) if their keys have changed.
 - Once a result is given up, `Confirm` fails for as long as the client is open.
 - One firm gets at most half of a busy server's time and workers, and a quarter of `--memory-mib`.
 
 ## Formats
 
-The rules became 6 and 7, and the protocol 2. Nothing that an earlier build wrote can be read. These have changed: a log's running hash, join grants, votes, openings, checkpoints,
-the record of a client's session, waivers, a backup's manifest, the status frame, a client's directory, a signed charter's file, imported histories, and the bounds of evidence. There are new frames and new kinds of row on disk.
+The rules became 6 and 7 and then 8 and 9, and the protocol 2 and then 3. Nothing that an earlier build wrote can be read. These have changed: a log's running hash, join grants, votes, openings, checkpoints,
+the record of a client's session, waivers, a backup's manifest, the status frame, a client's directory, a signed charter's file, replies, moves, verdicts, bundles, exports, imported histories, and the bounds of evidence. There are new frames and new kinds of row on disk.
