@@ -183,7 +183,6 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l48-machine-goes-back-with-its-memory.md](bug-l48-machine-goes-back-with-its-memory.md): open; a snapshot of memory has the stamp too.
 - [bug-l49-missed-successor-gives-way.md](bug-l49-missed-successor-gives-way.md): a successor that a waiver has missed keeps its log when it is seated again.
 - [bug-l69-missed-move-and-a-lost-successor.md](bug-l69-missed-move-and-a-lost-successor.md): L69 and L73; every holder of a missed roster is waited for, whichever waiver leaves it out.
-- [bug-w33-plain-reads-after-a-missed-move.md](bug-w33-plain-reads-after-a-missed-move.md): open; a shard in doubt still serves.
 - [bug-l70-two-arbiters-count-grace-apart.md](bug-l70-two-arbiters-count-grace-apart.md): a move that is handed over needs the leaver's word too.
 - [bug-l71-former-arbiter-goes-back.md](bug-l71-former-arbiter-goes-back.md): every amendment changes the stamp.
 - [bug-l72-stamp-outlasts-a-run.md](bug-l72-stamp-outlasts-a-run.md): a start that refuses its `--run-dir` deletes the old stamp.
@@ -192,6 +191,8 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l34-restore-elects-a-fork.md](bug-l34-restore-elects-a-fork.md): at a restore both honest copies gave way to a rogue's fork.
 - [bug-l35-copy-of-a-lost-branch.md](bug-l35-copy-of-a-lost-branch.md): under a waiver an honest server's backup of a lost branch was elected.
 - [bug-l36-fallback-lost-at-a-blank-opening.md](bug-l36-fallback-lost-at-a-blank-opening.md): a disk that was shown to be old lost its fallback.
+- [bug-l50-a-withheld-move.md](bug-l50-a-withheld-move.md): a move was approved after its honest signer had lost its disk, and a waiver then undid confirmed writes.
+- [bug-l51-an-answer-from-a-lost-stream.md](bug-l51-an-answer-from-a-lost-stream.md): a leaver approved a move on the word of a stayer whose disk had since gone back.
 - [bug-l52-old-copies-free-a-leavers-versions.md](bug-l52-old-copies-free-a-leavers-versions.md): under a waiver, holders that did not yet know what they lacked had a leaver delete it.
 - [bug-l53-eviction-loses-kept-versions.md](bug-l53-eviction-loses-kept-versions.md): the check before an eviction, and an export, overlooked the versions that a leaver keeps.
 - [bug-l54-attestations-of-an-earlier-log.md](bug-l54-attestations-of-an-earlier-log.md): attestations from before disks went back made a newer copy give way.
@@ -218,15 +219,10 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-w17-bookmark-skips-an-export.md](bug-w17-bookmark-skips-an-export.md): a bookmark's writer is judged by the whole prefix.
 - [bug-w18-bookmark-outlives-a-fork.md](bug-w18-bookmark-outlives-a-fork.md): a fork could undo an import and leave its bookmark.
 - [bug-w19-planted-history.md](bug-w19-planted-history.md): `history` believed whoever had written an imported history.
-- [bug-l50-a-withheld-move.md](bug-l50-a-withheld-move.md): a move was approved after its honest signer had lost its disk, and a waiver then undid confirmed writes.
-- [bug-h77-gone-under-an-old-roster.md](bug-h77-gone-under-an-old-roster.md): a witness that had yet to hear of a move had true reads given up.
-- [bug-h76-ready-with-an-old-root.md](bug-h76-ready-with-an-old-root.md): a rogue named an old root, and a successor was ready with that.
 - [bug-w29-stale-read-is-confirmed.md](bug-w29-stale-read-is-confirmed.md): a replica that had been replaced unawares gave a stale read, which was confirmed.
+- [bug-w33-plain-reads-after-a-missed-move.md](bug-w33-plain-reads-after-a-missed-move.md): open; a shard in doubt still serves.
 - [bug-w35-a-waiver-without-the-move.md](bug-w35-a-waiver-without-the-move.md): a client that knew a waiver, but not the move before it, took a stale read for confirmed.
 - [bug-w36-a-cut-from-a-lost-stream.md](bug-w36-a-cut-from-a-lost-stream.md): a signature from a stream that the leaver had lost was a move's cut, and covered stale reads.
-- [bug-h107-reads-of-a-stream-that-a-stayer-never-saw.md](bug-h107-reads-of-a-stream-that-a-stayer-never-saw.md): true reads are given up if a leaver had restarted as planned, unseen by one stayer.
-- [bug-l51-an-answer-from-a-lost-stream.md](bug-l51-an-answer-from-a-lost-stream.md): a leaver approved a move on the word of a stayer whose disk had since gone back.
-- [bug-h78-a-kept-move-holds-up-another.md](bug-h78-a-kept-move-holds-up-another.md): a rogue kept its seat by bringing the arbiter a move that it had withheld.
 - [bug-w24-a-colleagues-bookmark.md](bug-w24-a-colleagues-bookmark.md): an import believed any client of its own firm.
 - [bug-w32-a-bookmark-for-a-narrower-importer.md](bug-w32-a-bookmark-for-a-narrower-importer.md): it still did if the importer had as few rights as the forger.
 - [bug-w39-undone-write-not-listed.md](bug-w39-undone-write-not-listed.md): a write that a fork had undone could be missing from `/v1/discarded`, or be listed at the revision of its retry.
@@ -245,10 +241,10 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 **Accountability and security (A)**
 
 - [bug-a1-new-key-on-an-old-disk.md](bug-a1-new-key-on-an-old-disk.md): a directory is labelled with its key, and not only its name.
-- [bug-a2-proof-that-no-file-holds.md](bug-a2-proof-that-no-file-holds.md): one set of bounds says what convicts, in memory and in a file alike, and proofs are kept on disk.
+- [bug-a2-proof-that-no-file-holds.md](bug-a2-proof-that-no-file-holds.md): one set of bounds says what convicts, in memory and in a file alike, and proofs are kept on disk. It is open that one can pass 8 MiB.
 - [bug-a3-lie-forgotten.md](bug-a3-lie-forgotten.md): a message expires, but its signature stays.
 - [bug-a4-lie-forgotten-at-restart.md](bug-a4-lie-forgotten-at-restart.md): signatures that wait are on disk.
-- [bug-a5-backdated-lie.md](bug-a5-backdated-lie.md): the client that asked knows that the result is new, and suspects the server.
+- [bug-a5-backdated-lie.md](bug-a5-backdated-lie.md): partly open; the client that asked knows that the result is new, and suspects the server.
 - [bug-a6-fork-in-hand.md](bug-a6-fork-in-hand.md): every signature is compared with the strays.
 - [bug-a7-slow-jobs-take-all-workers.md](bug-a7-slow-jobs-take-all-workers.md): a firm has half of the workers, and one more only answers challenges.
 - [bug-a8-relayed-audits.md](bug-a8-relayed-audits.md): a client takes up an audit challenge only on the word of several firms' servers.
@@ -350,7 +346,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h98-reports-hold-up-inheriting.md](bug-h98-reports-hold-up-inheriting.md): inheriting has its own allowance.
 - [bug-h52-forged-point-by-another-server.md](bug-h52-forged-point-by-another-server.md): a follower's false point counted if another server brought it.
 - [bug-h53-records-pile-up-for-a-full-disk.md](bug-h53-records-pile-up-for-a-full-disk.md): copies of receipts waited in memory for a failing disk, until the client stopped.
-- [bug-h57-stranded-move.md](bug-h57-stranded-move.md): a rogue stayer stops a shard whose move is committed; `status` names the waiver.
+- [bug-h57-stranded-move.md](bug-h57-stranded-move.md): open; a rogue stayer stops a shard whose move is committed; `status` names the waiver.
 - [bug-h58-relays-shaken-off.md](bug-h58-relays-shaken-off.md): a follower keeps relayed calls when a term ends.
 - [bug-h59-ready-with-an-empty-root.md](bug-h59-ready-with-an-empty-root.md): an empty root needed no supplier, and so only one holder's word.
 - [bug-h60-loss-that-a-rogue-denies.md](bug-h60-loss-that-a-rogue-denies.md): a sound replica says that both its peers have lost data.
@@ -367,6 +363,9 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h73-one-shard-asked-many-times.md](bug-h73-one-shard-asked-many-times.md): a small `RosterAsk` could cost a tenth of a second.
 - [bug-h74-advice-to-a-missed-successor.md](bug-h74-advice-to-a-missed-successor.md): how a union of four goes on from a copy that a waiver has missed.
 - [bug-h70-two-empty-disks-beside-an-exposed-server.md](bug-h70-two-empty-disks-beside-an-exposed-server.md): `status` took that loss for a failed election.
+- [bug-h76-ready-with-an-old-root.md](bug-h76-ready-with-an-old-root.md): a rogue named an old root, and a successor was ready with that.
+- [bug-h77-gone-under-an-old-roster.md](bug-h77-gone-under-an-old-roster.md): a witness that had yet to hear of a move had true reads given up.
+- [bug-h78-a-kept-move-holds-up-another.md](bug-h78-a-kept-move-holds-up-another.md): a rogue kept its seat by bringing the arbiter a move that it had withheld.
 - [bug-h79-restore-with-no-attestation.md](bug-h79-restore-with-no-attestation.md): open; what is left of H67.
 - [bug-h80-prints-go-with-a-refill.md](bug-h80-prints-go-with-a-refill.md): partly open; a refill deleted the prints, and a rogue can still withhold a stretch.
 - [bug-h83-one-row-spoils-an-answer.md](bug-h83-one-row-spoils-an-answer.md): a rogue could slow the fetching of prints to a row at a time.
@@ -390,6 +389,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h104-idle-client-hears-no-news.md](bug-h104-idle-client-hears-no-news.md): only a call made a client look for a newer charter everywhere.
 - [bug-h105-displaced-stream-never-caught.md](bug-h105-displaced-stream-never-caught.md): a busy displaced process was not followed, and its reads were given up.
 - [bug-h106-lost-write-of-a-recurring-value.md](bug-h106-lost-write-of-a-recurring-value.md): open; an import reports a lost write of a recurring value, and does not make up for it.
+- [bug-h107-reads-of-a-stream-that-a-stayer-never-saw.md](bug-h107-reads-of-a-stream-that-a-stayer-never-saw.md): open; true reads are given up if a leaver had restarted as planned, unseen by one stayer.
 - [bug-h112-replayed-reads-given-up.md](bug-h112-replayed-reads-given-up.md): an admission of loss cost reads that lacked only a signature.
 - [bug-h113-steady-feed-hid-a-stall.md](bug-h113-steady-feed-hid-a-stall.md): a replay that was stuck asked for nothing while its feed kept coming.
 

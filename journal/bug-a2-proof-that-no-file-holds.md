@@ -1,6 +1,6 @@
 # A2: a proof that the verifier refuses
 
-> **Current.** One set of bounds says what convicts, in memory and in a file alike, and proofs are kept on disk.
+> **Current.** One set of bounds says what convicts, in memory and in a file alike, and proofs are kept on disk. It is open that a proof can pass 8 MiB.
 
 **How it showed.** A member keeps the first proof against a server, and looks for no other. So a rogue got in first, with a proof against itself that no file could hold. It sent 25 MiB of signed junk as a segment; or a proof just
 under the limit of a file, which its own seat's move then pushed over; or 134,000 entries as one backfill, from which its witness built a trail that could not be read. Such a proof also stayed in every member's memory.

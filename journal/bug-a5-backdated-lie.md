@@ -1,6 +1,6 @@
 # A5: a lie in released history left nothing on the record
 
-> **Current.** The client that asked knows that the result is new, and suspects the server.
+> **Current.** The client that asked knows that the result is new, and suspects the server. It is open that some such lies leave no trace.
 
 **How it showed.** A rogue signed a false value for a fresh read at a released position, or in a made-up stream with a lower number. Nobody acted on it, and the rogue stayed trusted.
 

@@ -372,6 +372,15 @@ The failure was then reproduced, and showed [H99](bug-h99-blamed-for-its-own-dis
 Under the detector the 20 tests of `internal/transfer` then failed three runs of three: a call of their set-up ran out of time. In one process they kept only five of 32 cores busy.
 With a process each, and still all at once, they passed in a third to two thirds of the time. So CI now runs them that way. No test has changed.
 
+**Checked by somebody else.** All 20 still run, once each and under the detector, since the list comes from the test program itself. On a stand-in package, a failure, a panic, the detector's exit status, a failed build
+and an empty list each failed `race_apart`. No test's demand, limit, workload or seed has changed, so it is as strict but for three small things:
+
+- The 20 minutes now bound each test, and not the package. Every deadline within a test is as it was.
+- The detector no longer sees a race between two tests' unions, which share only package variables. A test with several unions still shows such a race, as do the other packages.
+- `go test` also fails a test that calls `os.Exit(0)`, and this does not unless it passes `-test.paniconexit0`. No code here makes that call, and the `test` stage would catch one.
+
+Why unions in one process hold each other up has not been traced. That the detector is the cause, and not the store, is likely but not shown.
+
 `TestOnlyKnownCausesAllowGivingUpAReceipt` now refuses two lines that it allowed, as the black-box check has lost [two allowances](bug-t5-the-black-box-checks-allowances.md).
 
 ## After the rules became 8 and 9
