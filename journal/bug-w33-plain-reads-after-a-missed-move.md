@@ -11,5 +11,6 @@ When the successor was back the shard confirmed nothing, as [it should](doubts.m
 That was not tried. On its word alone one rogue could stop the shard, so it would have to show versions that two firms have signed. Reads from before anyone knows of the move would stay wrong.
 
 **Meanwhile.** `status` names that server, and [its log says what to do](bug-h74-advice-to-a-missed-successor.md). A caller that asks for confirmation gets no such answer.
+A second waiver that seats it beside two holders which keep their disks brings nothing back. At eb12d15 `status` then showed no trouble at all, though nothing was confirmed.
 
 **Test.** `TestPlainReadAfterAMissedMoveLacksNoConfirmedWrite`, which is expected to fail.
