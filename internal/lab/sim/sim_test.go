@@ -5,11 +5,31 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"quayside.example/ledgerwatch/internal/knownbug"
 )
+
+// One run shows the open bug H66. A survey leaves just that breach of it to the marked test below.
+const (
+	stalledSeed   = LongFrom + 7
+	stalledBreach = "s11 has enacted amendment 2 of 3 on shard 0"
+)
+
+func showsH66(r Result) bool {
+	return r.Seed == stalledSeed && r.Broken != nil && strings.Contains(r.Broken.Error(), stalledBreach)
+}
+
+// A move is committed, the power fails, and the arbiter is a silent rogue. The leaver is sent no more entries.
+func TestMoveOutlastsAPowerCutBesideASilentArbiter(t *testing.T) {
+	knownbug.Open(t, "H66", stalledBreach)
+	if r := Run(stalledSeed, Options{}); r.Broken != nil {
+		t.Error(r.Broken)
+	}
+}
 
 func survey(t *testing.T, first uint64, count int) *Survey {
 	s := RunMany(t.Context(), first, count, min(runtime.GOMAXPROCS(0), 8), Options{}, func(r Result) {
-		if r.Broken != nil {
+		if r.Broken != nil && !showsH66(r) {
 			t.Errorf("%v\n%s\nrepeat it with: go run ./cmd/ledgerwatch-lab sim --seed %d", r.Broken, r.Plan, r.Seed)
 		}
 	})
