@@ -190,6 +190,29 @@ func (n *Node) awaitedToHandOver(id charter.Shard) (ids []charter.ID) {
 	return slices.Compact(ids)
 }
 
+// haste is the time just after a change of the charter.
+type haste struct {
+	charter      *charter.Charter
+	next, expiry time.Duration
+}
+
+// hastenHandovers asks often just then. A server that is drained or evicted can become a former by the very move that
+// takes its last seat, and is switched off as soon as it has none. It has to hear the holders first, and they it.
+func (n *Node) hastenHandovers(now time.Duration) {
+	h, c := &n.haste, n.charter()
+	if h.charter != nil && h.charter != c {
+		h.expiry = now + hasteLasts
+	}
+	if h.charter = c; now >= h.expiry || now < h.next {
+		return
+	}
+	awaitsFormer := func(s *shard) bool { return len(s.doubt.formers) > 0 }
+	if c.Member(n.signer.Member).Standing != charter.Active || slices.ContainsFunc(n.shards, awaitsFormer) {
+		h.next, n.wrote = now+hastyAskEvery, true
+		n.checkRosters(now)
+	}
+}
+
 // checkRosters is called every second or so.
 func (n *Node) checkRosters(now time.Duration) {
 	g, c := &n.forgetting, n.charter()

@@ -3,11 +3,13 @@ package server
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/replica"
 )
 
 // The arbiter hands over on the far side. Its machine stays up, and it comes back on the near side, on an image from before the waiver.
@@ -157,5 +159,22 @@ func TestPlainReadAfterAMissedMoveLacksNoConfirmedWrite(t *testing.T) {
 	far.run(promised)
 	if read, err := far.try(readOfTheKey); err == nil && string(read.Value) != newer {
 		t.Fatalf("a read misses a confirmed write: it gives %q", read.Value)
+	}
+}
+
+// A server may be switched off as soon as it has no office, at any moment between two of the holders' chores.
+func TestFormerHandsOverWithinAMoment(t *testing.T) {
+	t.Parallel()
+	for offset := time.Duration(0); offset < time.Second; offset += 250 * time.Millisecond {
+		u := bootUnionOf(t, 5, longRetention, firstSeeds, noMoves)
+		u.put(theKey, truth)
+		u.run(2*time.Second + offset)
+		u.amend(charter.Change{Kind: charter.DrainServer, Name: u.charter.Member(u.outside()).Name})
+		u.run(300 * time.Millisecond)
+		for seat := range u.seats {
+			if s := u.shard(replica.Seat(seat)); s.n.charter().Version() != 1 || len(s.doubt.formers) > 0 {
+				t.Errorf("at an offset of %v, seat %d has had no handover after 300 ms", offset, seat)
+			}
+		}
 	}
 }

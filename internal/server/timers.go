@@ -192,3 +192,9 @@ const (
 	// longPageRest lets an export go on however busy the machine is.
 	longPageRest = 400 * time.Millisecond
 )
+
+// For hasteLasts after the charter has changed, a handover is asked for every hastyAskEvery.
+const (
+	hasteLasts    = time.Second
+	hastyAskEvery = 2 * TickEvery
+)

@@ -11,8 +11,8 @@ import (
 
 // One run shows the open bug H66. A survey leaves just that breach of it to the marked test below.
 const (
-	stalledSeed   = LongFrom + 7
-	stalledBreach = "s11 has enacted amendment 2 of 3 on shard 0"
+	stalledSeed   = HeavyFrom + 77
+	stalledBreach = "s1 has enacted amendment 1 of 8 on shard 0"
 )
 
 func showsH66(r Result) bool {
