@@ -5,11 +5,9 @@ import (
 	"runtime"
 	"strings"
 	"testing"
-
-	"quayside.example/ledgerwatch/internal/knownbug"
 )
 
-// One run shows the open bug H66. A survey leaves just that breach of it to the marked test below.
+// One run may show the open bug H66. A survey leaves just that breach of it to the marked test in internal/server/leaver_test.go.
 const (
 	stalledSeed   = HeavyFrom + 77
 	stalledBreach = "s1 has enacted amendment 1 of 8 on shard 0"
@@ -17,14 +15,6 @@ const (
 
 func showsH66(r Result) bool {
 	return r.Seed == stalledSeed && r.Broken != nil && strings.Contains(r.Broken.Error(), stalledBreach)
-}
-
-// A move is committed, the power fails, and the arbiter is a silent rogue. The leaver is sent no more entries.
-func TestMoveOutlastsAPowerCutBesideASilentArbiter(t *testing.T) {
-	knownbug.Open(t, "H66", stalledBreach)
-	if r := Run(stalledSeed, Options{}); r.Broken != nil {
-		t.Error(r.Broken)
-	}
 }
 
 func survey(t *testing.T, first uint64, count int) *Survey {
