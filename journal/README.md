@@ -237,6 +237,10 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-w55-import-that-left-no-trace.md](bug-w55-import-that-left-no-trace.md): a write that is newer than its key's imported history may be an import's, and is not repeated.
 - [bug-w56-imported-history-is-its-writers-word.md](bug-w56-imported-history-is-its-writers-word.md): two firms sign for each version in an imported history.
 - [bug-w57-late-import-undoes-a-delete.md](bug-w57-late-import-undoes-a-delete.md): an import creates a key on a condition that cannot come true twice.
+- [bug-w73-an-older-call-replaced-a-point.md](bug-w73-an-older-call-replaced-a-point.md): a rogue's answer to an older call made a client forget a lost write.
+- [bug-w74-late-result-of-a-lost-branch.md](bug-w74-late-result-of-a-lost-branch.md): a client accepted a late reply to a write that the shard had lost.
+- [bug-w75-index-that-wraps-round.md](bug-w75-index-that-wraps-round.md): two firms had a false read confirmed by an index that wrapped round.
+- [bug-w76-stale-read-of-an-earlier-run.md](bug-w76-stale-read-of-an-earlier-run.md): a stale read was confirmed after its client had restarted.
 
 **Accountability and security (A)**
 

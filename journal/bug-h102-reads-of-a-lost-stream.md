@@ -23,3 +23,5 @@ Also given up are the results of a client's earlier run, those beyond 4,096 of o
 
 **Tests.** `TestResultsOfALostLogAreConfirmedIfTheirKeysAreUnchanged`, `TestReadThatWaitedForALookBackHasASequelToo`, and against harm `TestResultsOfALostLogAreNotConfirmedIfTheirKeysHaveChanged`, `TestForgedResultIsNotBorneOutByASequel` and `TestWitnessThatCallsEverythingLostCausesOneMoreReadOnly`.
 `TestReadInALostStreamIsConfirmedByAWitnessThatWasDown` is expected to fail. `TestLostStreamCostsOnlyItsOwnReads` bounds the harm.
+
+**Attacked since.** A forged index got past both the sequel and the lookup: [W75](bug-w75-index-that-wraps-round.md).

@@ -55,7 +55,7 @@ A client that has not heard of a move confirms its reads a round later. These tr
 
 ## What is left
 
-After a waiver the client must know the moves before that ([W35](bug-w35-a-waiver-without-the-move.md)), and an honest holder must stay. If neither does, those two and the rogue can confirm anything to a client that has not heard of the waiver either. Nobody is told of the receipts of a client's earlier run, so the rule is not applied to those.
+After a waiver the client must know the moves before that ([W35](bug-w35-a-waiver-without-the-move.md)), and an honest holder must stay. If neither does, those two and the rogue can confirm anything to a client that has not heard of the waiver either. The rule now covers a client's earlier runs too ([W76](bug-w76-stale-read-of-an-earlier-run.md)).
 
 Other attacks were followed through the code, and not run. A rogue stayer's tiny cut, or a second certificate with another, confirms nothing more, as a lower cut covers less.
 A follower cannot lower a leader's place, which takes an acknowledgement only for a round that came after the request. A shelved receipt keeps its signers and loses its sequel, so it needs a new one. A listing, an export and a history rest on heads, which the tests cover.

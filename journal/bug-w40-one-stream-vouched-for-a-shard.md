@@ -16,3 +16,5 @@ A client that has restarted knows no position, so it goes by the first rule alon
 **Tests.** `TestAFollowersOldStreamHidesNoLoss` and `TestALeadersEarlierPositionHidesNoLoss`.
 
 **Cost.** A client's first result after a change of leader may wait for one more round trip, and calls that are answered meanwhile are tried again. No format has changed.
+
+**Attacked since.** Calls that outlast a loss got past it in two ways: [W73](bug-w73-an-older-call-replaced-a-point.md) and [W74](bug-w74-late-result-of-a-lost-branch.md).

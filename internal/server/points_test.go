@@ -1,8 +1,10 @@
 package server
 
 import (
+	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
@@ -57,6 +59,85 @@ func TestALeadersEarlierPositionHidesNoLoss(t *testing.T) {
 			}
 			u.expectGoneBack()
 		})
+	}
+}
+
+// As before, but the rogue also keeps back a call that began before the write. It answers that once others
+// have lifted the other branch's revision above the write's, so that this result would take the write's place as the highest.
+func TestAnOlderCallsResultHidesNoLoss(t *testing.T) {
+	u := waryUnion(t)
+	w := u.mirror()
+	u.confirm()
+	u.twins = nil
+	u.cutOff(2)
+	old := u.backup(1)
+	u.pad(4000)
+	u.lose(func(from, _ charter.ID, f frame.Frame) bool { return from == u.client && isCall(f) })
+	ended := false
+	u.session.Start(session.Op{Kind: replica.Get, Key: []byte("other")}, promised/2, func(*session.Result, error) { ended = true })
+	u.step()
+	u.intercept = nil
+	u.cutOff(2)
+	if u.put(theKey, newer); ended {
+		t.Fatal("the test needs a call that outlasts the write")
+	}
+	u.nodes[u.seats[0]], u.intercept = w.Node, nil
+	u.start(u.seats[1], old, 9)
+	u.asAnotherClient(func() { u.run(patience); u.writeOften("other", 8) })
+	u.await(promised, "the older call has ended", func() bool { return ended })
+	u.expectGoneBack()
+}
+
+// The reply to a write is held up until the disks that had it have gone back, and the client has seen the shard get further without it.
+func TestALateResultOfALostBranchIsNotAccepted(t *testing.T) {
+	t.Parallel()
+	t.Run("no rogue", func(t *testing.T) {
+		u := waryUnion(t)
+		u.expectLateWriteKept(func(write func()) { u.goBackUnseen(false, write) })
+	})
+	t.Run("the leader has signed it far ahead", func(t *testing.T) {
+		u := waryUnion(t)
+		w := u.mirror()
+		u.confirm()
+		u.twins = nil
+		u.expectLateWriteKept(func(write func()) {
+			u.cutOff(2)
+			old := u.backup(1)
+			u.pad(4000)
+			write()
+			u.nodes[u.seats[0]], u.intercept = w.Node, nil
+			u.start(u.seats[1], old, 9)
+		})
+	})
+}
+
+// expectLateWriteKept has the shard lose a write whose reply is on its way. Once the client is told of that write, it must be there.
+func (u *union) expectLateWriteKept(loseIt func(write func())) {
+	put := session.Op{Kind: replica.Put, Key: []byte("a late write"), Value: []byte(newer)}
+	var late *frame.Parcel
+	var told *session.Result
+	loseIt(func() {
+		u.lose(func(_, to charter.ID, f frame.Frame) bool {
+			if p, ok := f.(*frame.Parcel); ok && to == u.client && len(p.Items) > 0 {
+				late = p
+			}
+			return to == u.client
+		})
+		u.session.Start(put, promised, func(r *session.Result, _ error) { told = r })
+		u.await(patience, "it is answered", func() bool { return late != nil })
+	})
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		encoded, _ := frame.Encode(u.checkers[from], f)
+		return from == u.client && bytes.Contains(encoded, put.Key)
+	})
+	u.asAnotherClient(func() { u.run(patience); u.writeOften("other", 8) })
+	u.get()
+	u.deliver(u.seats[0], u.client, late)
+	u.run(time.Second)
+	u.intercept = nil
+	u.await(promised, "the client is told of its write", func() bool { return told != nil })
+	if got := u.do(session.Op{Kind: replica.Get, Key: put.Key}); got.Revision != told.Index {
+		u.t.Fatalf("the client was told of a write at revision %d, and reads revision %d", told.Index, got.Revision)
 	}
 }
 

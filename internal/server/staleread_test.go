@@ -129,6 +129,28 @@ func TestNoResultOfAReplicaThatWasUnseatedIsConfirmedIfStale(t *testing.T) {
 	}
 }
 
+// The client restarts before the partition heals. Its callers' Confirm speaks for the earlier run's results too, unless one is given up.
+func TestStaleReadOfAnEarlierRunIsNotConfirmed(t *testing.T) {
+	t.Parallel()
+	for key, stale := range map[string]int{theKey: 1, "unchanged": 0} {
+		t.Run(key, func(t *testing.T) {
+			u, spool := newStaleSide(t, 0, func(*union) {}), new(recordingSpool)
+			u.session.Spool = spool
+			u.do(session.Op{Kind: replica.Get, Key: []byte(key)})
+			u.startClient(13)
+			u.session.Spool = new(recordingSpool)
+			for ticket, record := range spool.records {
+				u.session.Recover(record, uint64(ticket))
+			}
+			u.run(patience)
+			u.heal()
+			if u.awaitVerdicts(); u.session.MissedEarlier() != stale {
+				t.Fatalf("%d results are given up, and %d miss a confirmed write", u.session.MissedEarlier(), stale)
+			}
+		})
+	}
+}
+
 // The key is absent on the stale side. On the other it was there when the read was made, and is absent again when the client next reads it.
 func TestStaleReadIsNotBorneOutByAKeyThatIsAbsentAgain(t *testing.T) {
 	t.Parallel()

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/trie"
 )
 
 // Results whose part of the log is lost before one witness has verified it.
@@ -83,6 +85,7 @@ func TestForgedResultIsNotBorneOutByASequel(t *testing.T) {
 		"created":  {false, false, func(r *replica.Reply) { r.Record.Created++ }},
 		"version":  {false, false, func(r *replica.Reply) { r.Record.Version++ }},
 		"print":    {false, false, func(r *replica.Reply) { r.Print[0]++ }},
+		"index":    {false, false, absentAtTheLastIndex},
 		"no heads": {true, true, func(*replica.Reply) {}},
 		"root":     {true, false, func(r *replica.Reply) { r.Heads.Root[0]++ }},
 	} {
@@ -103,6 +106,11 @@ func TestForgedResultIsNotBorneOutByASequel(t *testing.T) {
 	}
 }
 
+// absentAtTheLastIndex denies that the key exists, as of an index from which the sum that is its point wraps round to the true one.
+func absentAtTheLastIndex(r *replica.Reply) {
+	r.Record, r.Index, r.Later = trie.Record{}, math.MaxUint64, r.Index+1
+}
+
 // doForged has seats 0 and 1 alter the reply to a call, and sign it far beyond the end of the log. Seat 1 is not asked about it.
 func (u *union) doForged(op session.Op, alter func(*replica.Reply)) *session.Result {
 	u.lose(func(from, to charter.ID, f frame.Frame) bool {
@@ -113,7 +121,9 @@ func (u *union) doForged(op session.Op, alter func(*replica.Reply)) *session.Res
 		item := p.Items[0]
 		item.Reply, _ = replica.ParseReply(item.Entry)
 		alter(item.Reply)
-		item.Entry = item.Reply.Append(nil)
+		if item.Entry = item.Reply.Append(nil); !item.Reply.Found() {
+			item.Values = nil
+		}
 		u.countersign(1, u.stream(0), &item)
 		u.answer(from, to, u.forge(0, u.stream(0), 1<<20, item))
 		return true

@@ -81,15 +81,22 @@ func (m *milestone) isInStreamsOf(shown *milestone) bool {
 }
 
 // leadsOnTo reports whether the milestone's leader has signed a result in the same stream, and later than the milestone that its call began after.
+// A result that is to take the milestone's place must be later than that itself, however old its call.
 func (m *milestone) leadsOnTo(shown, after *milestone) bool {
 	if leader := shown.signers[0]; m.signers[0] != leader {
 		return false
-	} else if after == nil {
-		return true
-	} else if after.signers[0] != leader {
+	} else if shown.revision > m.revision || after != nil && after.signers[0] != leader {
 		after = m
 	}
-	return after.position != 0 && after.position < shown.position
+	return after == nil || after.position != 0 && after.position < shown.position
+}
+
+// mayLack reports whether a result that the milestone has overtaken may be of another branch. Such a result is not remembered, and the
+// holders are not asked about it. So it must be from the milestone's own two streams, or from earlier in its leader's, where a fork would show.
+func (m *milestone) mayLack(shown *milestone) bool {
+	overtaken := shown.revision <= m.revision && shown.point() != m.point()
+	earlier := shown.signers[0] == m.signers[0] && shown.position < m.position
+	return overtaken && !earlier && shown.signers != m.signers
 }
 
 // milestoneOf returns what a result with two signatures says of its shard.
@@ -116,6 +123,8 @@ func (s *Session) follows(c *call, bringer charter.ID, p *frame.Parcel, receipt 
 		c.why = "it was answered by servers that have yet to hear of a waiver"
 	case beyond >= 0:
 		s.noteLost(h, c.after[beyond])
+	case c.after[0] != w.reached && s.binds(w.reached) && w.reached.mayLack(shown):
+		c.why = "its result came after a newer one from other servers"
 	case sought != nil:
 		c.why = whyLookingBack
 		s.lookBack(h, sought, shown, bringer, p, receipt.point)

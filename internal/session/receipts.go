@@ -173,8 +173,8 @@ type queue struct {
 	later   postponed
 }
 
-// spool writes a parcel's record, in place of any that it has: its server, which receipts were
-// accepted, and the parcel without its values. Any server can sign a success that answers no call.
+// spool writes a parcel's record, in place of any that it has: its server, a standing for each receipt,
+// and the parcel without its values. Any server can sign a success that answers no call.
 //
 // While the disk fails, only new results are left to wait for it. They are few, as no call begins meanwhile.
 func (s *Session) spool(p *heldParcel) {
@@ -185,8 +185,7 @@ func (s *Session) spool(p *heldParcel) {
 	for i := range p.receipts {
 		l.bare = append(l.bare, frame.Item{Entry: p.receipts[i].entry})
 	}
-	appendAccepted := func(h *heldReceipt, b []byte) []byte { return wire.AppendBool(b, h.accepted) }
-	l.record = wire.AppendList(wire.AppendUint(l.record[:0], p.seal.Server), p.receipts, appendAccepted)
+	l.record = wire.AppendList(wire.AppendUint(l.record[:0], p.seal.Server), p.receipts, (*heldReceipt).appendStanding)
 	l.record, _ = frame.Append(l.record, s.Checker, &frame.Parcel{Seal: p.seal, Items: l.bare})
 	ticket := s.Spool.Keep(l.record)
 	clear(l.bare)
@@ -194,6 +193,25 @@ func (s *Session) spool(p *heldParcel) {
 		s.Spool.Done(p.ticket)
 	}
 	p.ticket, p.spooled, p.spooledAt = ticket, true, s.Host.Now()
+}
+
+// withSigners stands in a record for the flag of an accepted result, if its signers follow.
+// Without those the next run could have a stale read confirmed (recent.go).
+const withSigners = 2
+
+// appendStanding appends what the next run must know of a receipt: whether it was accepted, and any signers.
+func (h *heldReceipt) appendStanding(b []byte) []byte {
+	if h.signers == (signers{}) {
+		return wire.AppendBool(b, h.accepted)
+	}
+	return h.signers.append(append(b, withSigners))
+}
+
+func (h *heldReceipt) readStanding(r *wire.Reader) {
+	flag := r.UintBelow(withSigners + 1)
+	if h.accepted = flag != 0; flag == withSigners {
+		h.signers.read(r)
+	}
 }
 
 func (p *heldParcel) hasResult() bool {
@@ -229,9 +247,12 @@ func keptEntry(item *frame.Item) []byte {
 // Hold has a genuine receipt compared, whoever it was given to.
 func (s *Session) Hold(receipt *evidence.Receipt) { s.holdAccepted(receipt, make([]heldReceipt, 1)) }
 
+// holdAccepted holds a result in one, and keeps what is noted there about its call and its signers.
 func (s *Session) holdAccepted(receipt *evidence.Receipt, one []heldReceipt) {
+	h, noted := &one[0], one[0]
 	parcel := s.holdInMemory(&frame.Parcel{Seal: receipt.Authenticator.Parcel(), Items: []frame.Item{{Entry: receipt.Entry}}}, one, false)
-	one[0].accepted = true
+	h.accepted, h.countersigner, h.signers = true, noted.countersigner, noted.signers
+	h.calledAt, h.reread = noted.calledAt, noted.reread
 	s.spool(parcel)
 }
 
@@ -239,12 +260,13 @@ func (s *Session) holdAccepted(receipt *evidence.Receipt, one []heldReceipt) {
 func (s *Session) Recover(record []byte, ticket uint64) {
 	r := wire.NewReader(record)
 	from := charter.ID(r.Uint32())
-	accepted := wire.ReadList(r, frame.MaxItems, func(flag *bool, r *wire.Reader) { *flag = r.Bool() })
+	stored := wire.ReadList(r, frame.MaxItems, (*heldReceipt).readStanding)
 	f, err := frame.Decode(s.Checker, from, s.signer.Member, r.Rest())
-	if p, ok := f.(*frame.Parcel); err == nil && ok && len(p.Items) > 0 && len(p.Items) == len(accepted) {
+	if p, ok := f.(*frame.Parcel); err == nil && ok && len(p.Items) > 0 && len(p.Items) == len(stored) {
 		parcel := s.holdInMemory(p, make([]heldReceipt, len(p.Items)), true)
 		for i := range parcel.receipts {
-			parcel.receipts[i].accepted = parcel.receipts[i].accepted && accepted[i]
+			h := &parcel.receipts[i]
+			h.accepted, h.signers = h.accepted && stored[i].accepted, stored[i].signers
 		}
 		parcel.ticket, parcel.spooled, parcel.spooledAt = ticket, true, s.Host.Now()
 		s.charge(parcel)

@@ -58,10 +58,7 @@ func (s *Session) hearAcceptedOnly(bringer charter.ID, p *frame.Parcel) {
 func (s *Session) hearIfAccepted(bringer charter.ID, p *frame.Parcel, i int) {
 	one := []heldReceipt{{point: i}}
 	if s.replied(bringer, p, &one[0]); one[0].accepted {
-		noted := one[0]
 		s.holdAccepted(p.Receipt(i), one)
-		one[0].countersigner, one[0].signers = noted.countersigner, noted.signers
-		one[0].calledAt, one[0].reread = noted.calledAt, noted.reread
 	}
 }
 

@@ -49,7 +49,8 @@ func (w *Witness) recheck(stream chain.Stream, entry []byte, budget *int) frame.
 		return frame.Ahead
 	}
 	reply, err := replica.ParseReply(entry)
-	if err != nil || !reply.Status.Succeeded() {
+	// All below rests on the index being committed here. Its point shows that only if the sum has not wrapped round.
+	if err != nil || !reply.Status.Succeeded() || reply.Point().Index < reply.Index {
 		return frame.Gone
 	}
 	own := w.Own(s.id)
