@@ -34,6 +34,8 @@ type Status struct {
 	// those that it found in its directory, which an earlier run may have had confirmed.
 	GivenUp, GivenUpEarlier int
 	Rollbacks               []Rollback
+	// Undecided are the shards whose calls wait, as no two holders can say whether they have kept what this client was told.
+	Undecided []charter.Shard
 }
 
 // ServerStatus describes one server. Its State is this client's own finding; the
@@ -130,7 +132,7 @@ func (c *Client) Poll(ctx context.Context) (status Status) {
 func (c *Client) status(round uint64) (status Status) {
 	status.Receipts, status.AuditLag = c.session.Unconfirmed()
 	status.GivenUp, status.GivenUpEarlier = c.session.Missed(), c.session.MissedEarlier()
-	status.Rollbacks = c.session.Rollbacks()
+	status.Rollbacks, status.Undecided = c.session.Rollbacks(), c.session.Undecided()
 	for _, id := range c.Charter().Servers() {
 		m, state := c.Charter().Member(id), c.session.Disputes().State(id)
 		server := ServerStatus{ID: id, Name: m.Name, Firm: c.Charter().FirmName(m.Firm), State: state.String()}

@@ -7,7 +7,7 @@
 //
 // In the shapes of package wire:
 //
-//	file    = "ledgerwatch export 1\n" header charter, then any of (charter heads page proofs), then end
+//	file    = "ledgerwatch export 2\n" header charter, then any of (charter heads page proofs), then end
 //	block   = length[4] kind shard[4] body checksum[4]
 //	header  = 'H' scope, flag and then the links of the export that it continues
 //	charter = 'C' a charter's file; a later one has more amendments
@@ -34,8 +34,11 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// Magic is how an export begins.
-const Magic = "ledgerwatch export 1\n"
+// Title is how an export of any format begins, and Magic how one of this format does.
+const (
+	Title = "ledgerwatch export "
+	Magic = Title + "2\n"
+)
 
 // The kinds of block.
 const (
@@ -144,6 +147,9 @@ var (
 // ErrNotExport reports a file of another kind.
 var ErrNotExport = errors.New("this is not a Ledgerwatch export")
 
+// ErrOtherFormat reports an export or an imported history that another version of the program has written.
+var ErrOtherFormat = errors.New("it is in another format than 2, which this program reads: use the program that wrote it, or export the records again")
+
 // Read reads the block at the position, and moves past it.
 func (p *Position) Read(r io.Reader) (Block, error) {
 	head := make([]byte, headSize)
@@ -151,9 +157,14 @@ func (p *Position) Read(r io.Reader) (Block, error) {
 		head = make([]byte, len(Magic)+headSize)
 	}
 	n, err := io.ReadFull(r, head)
-	if begins := head[:min(n, len(head)-headSize)]; !bytes.HasPrefix([]byte(Magic), begins) {
+	switch begins := head[:min(n, len(head)-headSize)]; {
+	case bytes.HasPrefix([]byte(Magic), begins):
+	case bytes.HasPrefix(begins, []byte(Title)):
+		return Block{}, ErrOtherFormat
+	default:
 		return Block{}, ErrNotExport
-	} else if err != nil {
+	}
+	if err != nil {
 		return Block{}, p.cut(err)
 	}
 	fields := head[len(head)-headSize:]

@@ -21,7 +21,7 @@ import (
 // A signature counts in one union only, so a key's versions cannot become versions of another. An import
 // keeps them there in a record of their own, whose value is a file that the old union's charter checks:
 //
-//	file    = "ledgerwatch imported history 1\n" list of past
+//	file    = "ledgerwatch imported history 2\n" list of past
 //	past    = union[32] name, list of (version writer firm proof), newest first, voucher
 
 // ReservedPrefix begins the keys that imports write for themselves.
@@ -30,8 +30,11 @@ const ReservedPrefix = ".imported/"
 // HistoryPrefix and the hash of a key name the record that holds its versions from other unions.
 const HistoryPrefix = ReservedPrefix + "history/"
 
-// ImportedMagic is how the value of such a record begins.
-const ImportedMagic = "ledgerwatch imported history 1\n"
+// ImportedTitle is how the value of such a record begins in any format, and ImportedMagic how it does in this one.
+const (
+	ImportedTitle = "ledgerwatch imported history "
+	ImportedMagic = ImportedTitle + "2\n"
+)
 
 const (
 	maxPasts   = 64
@@ -257,7 +260,9 @@ func (h Imported) File() []byte {
 // ParseImported decodes a history. It checks no signature.
 func ParseImported(file []byte) (Imported, error) {
 	body, ok := bytes.CutPrefix(file, []byte(ImportedMagic))
-	if !ok {
+	if !ok && bytes.HasPrefix(file, []byte(ImportedTitle)) {
+		return nil, ErrOtherFormat
+	} else if !ok {
 		return nil, errors.New("this is not an imported history")
 	}
 	r := wire.NewReader(body)

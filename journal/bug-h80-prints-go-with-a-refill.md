@@ -7,7 +7,7 @@
 **The fix.** Prints stay in the [spare](bug-l37-history-freed-with-the-old-copy.md) with the versions, until none is missing, or for `history`. The replica takes a row from there if its hash is the one that it seeks.
 
 **What is open.** Rows are checked from the newest back. If both honest replicas are refilled, and only the rogue has the rows since the old copy, it can withhold those. The older ones then cannot be tied to the log.
-A client whose last point is among them has no two firms' word, and waits. Its calls say so, and a waiver ends that. To trust the spare unchecked would vouch for a branch that may have been given up.
+A client whose last point is among them has no two firms' word, and waits. Its calls say so, its gateway's `status` names the shard (`TestAShardIsNamedWhileNoTwoHoldersKnowAPoint`), and a waiver ends that. To trust the spare unchecked would vouch for a branch that may have been given up.
 
 **Tests.** `TestRefilledReplicaTakesPrintsFromItsOwnSpare`. `TestClientIsServedAlthoughARogueWithholdsAStretchOfPrints` is expected to fail.
 

@@ -13,8 +13,10 @@ An import does not keep what another firm has added without one.
 
 **Tests.** `TestImportedHistoryWithAWriteThatNeverAppliedIsRefused`, `TestEveryImportedVersionNeedsTwoFirmsSignatures`, `TestImportsOfKeysThatComeAndGo`, and four vectors.
 
-**Cost.** Both formats have changed. An export makes a signed read for each key, and is larger by a receipt for each, as is each imported history. A test that exports 2,500 keys took 3 s, and takes 7 s on the same two cores.
+**Cost.** Both formats are now 2. A file of format 1 is refused with that reason, and the verifier gives it no verdict. An export makes a signed read for each key, and is larger by a receipt for each, as is each imported history. A test that exports 2,500 keys took 3 s, and takes 7 s on the same two cores.
 Large exports have not been timed again, and will be far slower: they now go at the speed of reads, and those are not paced as pages are.
 
 **Limits.** A proof has at most 60 KiB. A key gets none if it is written hundreds of times between its page and that read, or if its shard's moves fill that room. The import says so, and the verifier refuses that history: only the export shows it.
 Whoever may write the record can still delete it, or put back an older true one. `ledgerwatch history` has no charter of the old union, so it still lists the record as its writer's word, and says how to check it.
+
+**Attacked since.** A version that was moved behind a feigned gap, and a proof that only the leader had signed, were refused. Both are vectors.

@@ -12,3 +12,5 @@ look up a receipt, judge it by one function. The etcd API never sends it.
 **Tests.** `TestImportsOfKeysThatComeAndGo`, for a new key and a deleted one, and `TestLookupJudgesAConditionOnADelete`.
 
 **Cost.** The rules have changed: an expected revision from 2⁶¹ up to 2⁶², which no key reaches, now has this meaning. Such a write is eight bytes longer.
+
+**Attacked since.** A Txn that compares with such a revision fails, as in etcd (`TestEtcdClient`). The simulator sends the condition amid its faults with `--still-absent` (`TestPromisesHoldForKeysThatMustStillBeAbsent`).

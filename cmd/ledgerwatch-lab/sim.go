@@ -54,5 +54,6 @@ Seeds from 3000000 on each play one of four attacks, which only one rule stops.`
 	cmd.Flags().IntVar(&seeds, "seeds", 1, "how many seeds to run")
 	cmd.Flags().IntVar(&atOnce, "parallel", runtime.GOMAXPROCS(0), "how many to run at once")
 	cmd.Flags().BoolVar(&opts.Frames, "frames", false, "print every frame too")
+	cmd.Flags().BoolVar(&opts.StillAbsent, "still-absent", false, "have clients create keys on the condition that imports use")
 	return cmd
 }

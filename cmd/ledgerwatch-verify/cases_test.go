@@ -58,6 +58,7 @@ func makeVectors(t *testing.T) *suite {
 	s.lie = lie.Append(nil)
 
 	s.receipts()
+	s.waivers()
 	s.acknowledgements()
 	s.encodings()
 	s.signatures()
@@ -154,6 +155,28 @@ func (s *suite) receipts() {
 	a := s.leader.Receipt(s.got)
 	a.Authenticator.Signature = s.Signer(s.leader.Member).Sign(keys.ForLoss, sealDigest(&a.Authenticator))
 	s.add("receipt-other-purpose", s.file(a), invalid("signature is wrong"), "the right digest, signed for another purpose")
+}
+
+// waivers adds replies from a shard that has had a waiver.
+func (s *suite) waivers() {
+	// after returns the receipt for a reply whose status byte is followed by other bytes.
+	after := func(reply *replica.Reply, status byte, waiver ...byte) []byte {
+		entry, at := reply.Append(nil), 1+len(reply.Request.AppendBody(nil))
+		return s.file(s.receipt(slices.Concat(entry[:at], []byte{status}, waiver, entry[at+1:])))
+	}
+	read, put := must(replica.ParseReply(s.entry(s.got))), must(replica.ParseReply(s.entry(s.wrote)))
+	heads := &replica.Reply{Request: read.Request, Status: replica.OK, Heads: new(replica.Heads)}
+	heads.Request.Heads = true
+	refusal := &replica.Reply{Request: put.Request, Status: replica.Busy}
+	genuine := s.is("genuine")
+	s.add("receipt-waiver", after(read, 0x81, 7), genuine, "a read after the waiver of amendment 7")
+	s.add("receipt-waiver-heads", after(heads, 0x81, 7), genuine, "a read of heads after it")
+	s.add("receipt-waiver-conflict", after(put, 0x82, 0xff, 0xff, 0xff, 0xff, 0x0f), genuine, "a conflict, after the last waiver that there can be")
+	s.add("receipt-waiver-too-large", after(read, 0x81, 0x80, 0x80, 0x80, 0x80, 0x10), invalid("out of range"), "the waiver is 2³²")
+	s.add("receipt-waiver-zero", after(read, 0x81, 0), invalid("a waiver that is 0"), "the status says that there is a waiver, and it is 0")
+	s.add("receipt-waiver-padded", after(read, 0x81, 0x87, 0), invalid("padded"), "the waiver has a needless byte")
+	s.add("receipt-waiver-in-refusal", after(refusal, 0x84, 7), invalid("in a refusal"), "a refusal names a waiver")
+	s.add("receipt-waiver-no-status", after(refusal, 0x80, 7), invalid("unknown status"), "a waiver, and the status 0")
 }
 
 // acknowledgements adds receipts with two signatures, for the second of three reads that arrive together.

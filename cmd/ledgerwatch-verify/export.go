@@ -42,6 +42,8 @@ func verifyExports(c *charter.Charter, paths []string, key []byte) report {
 		}
 		if _, unreadable := errors.AsType[*fs.PathError](err); unreadable {
 			return noVerdict(err)
+		} else if errors.Is(err, export.ErrOtherFormat) {
+			return noVerdict(fmt.Errorf("%s: %w", path, err))
 		} else if err != nil {
 			return notValid(fmt.Errorf("%s: %w", path, err))
 		}
@@ -103,7 +105,9 @@ func verifyExport(c *charter.Charter, path string, key []byte, versions *[]*repl
 // verifyImported checks the value in which an import has kept a key's versions, by the charter of the union that they are from.
 func verifyImported(c *charter.Charter, file []byte) report {
 	history, err := export.ParseImported(file)
-	if err != nil {
+	if errors.Is(err, export.ErrOtherFormat) {
+		return noVerdict(err)
+	} else if err != nil {
 		return notValid(err)
 	}
 	past, err := history.Check(c)

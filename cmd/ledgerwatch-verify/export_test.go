@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/export/exporttest"
 	"quayside.example/ledgerwatch/replica"
@@ -49,6 +50,7 @@ func (s *suite) exports() {
 
 	s.add("export", file, genuine("17 records and 1 deleted keys, in 22 versions"), "four shards, of which one has a branch, earlier versions, and a value that was replaced during the walk")
 	s.add("export-cut", file[:len(file)-1], invalid("cut short"), "its last byte is missing")
+	s.add("export-format-1", bytes.Replace(exporttest.File(blocks[:1]), []byte("export 2"), []byte("export 1"), 1), none("another format"), "the beginning of one in an earlier format")
 	s.add("export-damaged", bytes.Replace(file, []byte("trade 7"), []byte("trade 8"), 1), invalid("checksum"), "a byte has changed")
 	s.add("export-value-changed", edited(heads+1, func(p *export.Page) { p.Entries[0].Value[0]++ }), invalid("not the one that was put"), "a value has changed, and the checksums with it")
 	s.add("export-record-removed", edited(records, func(p *export.Page) { p.Entries = p.Entries[1:] }), invalid("missing, out of place or changed"), "without one record")
@@ -74,12 +76,20 @@ func (s *suite) exports() {
 		return export.Imported{*changed(&p, change)}.File()
 	}
 	s.add("imported", past(func(*export.Past) {}), genuine("Two firms have signed that they took effect"), "a key's two versions, as an import keeps them")
+	s.add("imported-format-1", []byte(export.ImportedTitle+"1\n\x00"), none("another format"), "in an earlier format")
 	s.add("imported-reordered", past(func(p *export.Past) { slices.Reverse(p.Versions) }), invalid("before the first"), "they have changed places")
 	s.add("imported-renamed", past(func(p *export.Past) { p.Versions[0].Writer = "c2" }), invalid("false name"), "another client is named as a writer")
 	s.add("imported-unproven", past(func(p *export.Past) { p.Versions = p.Versions[1:] }), invalid("no server has signed"), "the older version alone, with no proof")
 	s.add("imported-revision-changed", past(func(p *export.Past) {
 		p.Versions[0].Version = changed(new(*versions[0]), func(v *replica.Version) { v.Revision++ })
 	}), invalid("does not lead back"), "the newer version is at another revision")
+	s.add("imported-after-a-gap", past(func(p *export.Past) {
+		p.Versions[1].Version = changed(new(*versions[1]), func(v *replica.Version) { v.Revision, v.OfShard = 1, replica.Link{} })
+	}), invalid("no server has signed"), "the older version is at a lower revision, as if some between had expired")
+	s.add("imported-one-signature", past(func(p *export.Past) {
+		alone := changed(new(*history.Receipt), func(r *evidence.Receipt) { r.Ack = nil })
+		p.Versions[0].Proof = s.file(&evidence.History{Receipt: alone})
+	}), invalid("two firms"), "only the leader has signed the proof")
 
 	blocks, _ = u.Export(&export.Header{Since: newest}, nil)
 	changes := slices.IndexFunc(blocks, func(b export.Block) bool { return b.Kind == export.KindPage })

@@ -97,7 +97,7 @@ func run(args []string, stdout, stderr io.Writer) int {
 		fmt.Fprintln(stdout, "ledgerwatch-verify", program.This())
 		return exitNoVerdict
 	}
-	if tooMany := len(paths) > 2 && !isHistory(paths[0]) && !begins(paths[0], export.Magic); *charterPath == "" || len(paths) < 1 || tooMany {
+	if tooMany := len(paths) > 2 && !isHistory(paths[0]) && !begins(paths[0], export.Title); *charterPath == "" || len(paths) < 1 || tooMany {
 		flags.Usage()
 		return exitNoVerdict
 	}
@@ -132,7 +132,7 @@ func verify(charterPath string, paths []string, key string) report {
 	if err != nil {
 		return noVerdict(fmt.Errorf("%s: %w", charterPath, err))
 	}
-	switch isExport := begins(paths[0], export.Magic); {
+	switch isExport := begins(paths[0], export.Title); {
 	case isExport && key != "":
 		return verifyExports(c, paths, []byte(key))
 	case isExport:
@@ -146,7 +146,7 @@ func verify(charterPath string, paths []string, key string) report {
 			return noVerdict(err)
 		}
 	}
-	if bytes.HasPrefix(files[0], []byte(export.ImportedMagic)) && len(paths) == 1 {
+	if bytes.HasPrefix(files[0], []byte(export.ImportedTitle)) && len(paths) == 1 {
 		return verifyImported(c, files[0])
 	}
 	v, err := evidence.Judge(c, unwrap(files[0]), files[1], files[2:]...)

@@ -41,7 +41,7 @@ func statusCommand() *cobra.Command {
 			rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%s", s.Name, s.Firm, state, rules, figures))
 		}
 		return report(cmd, status, fmt.Sprintf("%s (union %.16s, rules %d), as firm %s sees it\n%d of %d shards serving, audit lag %.1f s, %d receipts awaiting witnesses\n\n%s",
-			status.Name, status.Union, status.Rules, status.Firm, status.Serving, status.Shards, status.AuditLag, status.Receipts, table(rows)+troubles(status.Troubles)+stalls(status.Leaderless)+arbiterRemedy(status.Troubles)+emptyRemedy(status.Troubles)+remedy(status.Amendment, status.Troubles)))
+			status.Name, status.Union, status.Rules, status.Firm, status.Serving, status.Shards, status.AuditLag, status.Receipts, table(rows)+troubles(status.Troubles)+stalls(status.Leaderless)+undecided(status.Undecided)+arbiterRemedy(status.Troubles)+emptyRemedy(status.Troubles)+remedy(status.Amendment, status.Troubles)))
 	}
 	return cmd
 }
@@ -74,6 +74,20 @@ func stalls(list []gateway.Stall) (text string) {
 		text += fmt.Sprintf("\nNo leader in shards %s (%s).\n  %s\n  %s\n", gateway.ListShards(s.Shards), s.Reason, s.Explanation, s.Remedy)
 	}
 	return text
+}
+
+// undecided tells what to do about shards that cannot show the gateway that they have kept its last result, if there are any.
+func undecided(shards []charter.Shard) string {
+	if len(shards) == 0 {
+		return ""
+	}
+	return `
+This gateway's calls to shards ` + gateway.ListShards(shards) + ` wait. Their servers have restarted, and no two have said
+whether they have kept what it was last told. Start any holder that is down, and let every refill
+finish. If this lasts, the prints that would show it are lost or withheld. Only a waiver then ends
+the wait, and it accepts that writes may have been lost:
+
+    ledgerwatch charter amend union.json ` + gateway.Waiver(shards) + "\n"
 }
 
 // arbiterRemedy tells what to do about shards that wait for an arbiter, if there are any.

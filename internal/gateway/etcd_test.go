@@ -34,6 +34,7 @@ func TestEtcdClient(t *testing.T) {
 	c, rival := dial(t, g, nil), dial(t, open(t, u.config(t, "c2")), nil)
 	t.Run("reads and writes", func(t *testing.T) { readsAndWrites(t, c, rival) })
 	t.Run("swaps", func(t *testing.T) { swaps(t, c) })
+	t.Run("has no condition on a delete", func(t *testing.T) { noConditionOnADelete(t, c) })
 	t.Run("loses no update", func(t *testing.T) { losesNoUpdate(t, c, rival) })
 	t.Run("a failed Txn shows why", func(t *testing.T) { failedTxnShowsWhy(t, c, rival) })
 	t.Run("compares", func(t *testing.T) { compares(t, c) })
@@ -96,6 +97,20 @@ func swaps(t *testing.T, c *etcd.Client) {
 		gone := must(c.Txn(ctx).If(atRevision("s", swapped.Header.Revision)).Then(etcd.OpDelete("s")).Commit())
 		if !swapped.Succeeded || !gone.Succeeded || gone.Responses[0].GetResponseDeleteRange().Deleted != 1 {
 			t.Fatalf("swapping and deleting: %v, then %v", swapped, gone)
+		}
+	}
+}
+
+// To a shard these revisions mean that the key is still absent, which is so. To etcd they are revisions that the key is not at.
+func noConditionOnADelete(t *testing.T, c *etcd.Client) {
+	ctx := t.Context()
+	must(c.Put(ctx, "deleted", "v"))
+	for key, since := range map[string]int64{"never written": 0, "deleted": must(c.Delete(ctx, "deleted")).Header.Revision} {
+		for _, write := range []etcd.Op{etcd.OpPut(key, "wrong"), etcd.OpDelete(key)} {
+			got := must(c.Txn(ctx).If(atRevision(key, replica.StillAbsent+since)).Then(write).Else(etcd.OpGet(key)).Commit())
+			if got.Succeeded || must(c.Get(ctx, key)).Count != 0 {
+				t.Errorf("a write to %q under a false comparison: %v", key, got)
+			}
 		}
 	}
 }

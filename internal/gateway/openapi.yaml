@@ -475,6 +475,7 @@ components:
             short: {type: integer, description: One seat is missing.}
             moving: {type: integer, description: A server has been invited to take a seat.}
         troubles: {type: array, items: {$ref: "#/components/schemas/Trouble"}}
+        undecided: {type: array, items: {type: integer}, description: "Shards whose calls wait at this gateway, as no two holders can say whether they have kept what it was told. Left out if there are none."}
         leaderless: {type: array, items: {$ref: "#/components/schemas/Stall"}}
         needed_amendment:
           type: string

@@ -21,13 +21,15 @@ type Status struct {
 	Firm    string       `json:"firm"`            // the gateway's
 	Client  string       `json:"client"`
 	Shards  int          `json:"shards"`
-	// Serving is how many shards the reachable servers say that they lead, less any that have gone back.
+	// Serving is how many shards the reachable servers say that they lead, less any that have gone back or are undecided.
 	Serving int `json:"serving"`
 	// Ailing counts shards by condition, and Troubles says which, and whose doing it is.
 	Ailing   map[Condition]int `json:"ailing"`
 	Troubles []Trouble         `json:"troubles"`
 	// Leaderless says why shards have no leader, and what to do.
 	Leaderless []Stall `json:"leaderless"`
+	// Undecided is as in [client.Status].
+	Undecided []charter.Shard `json:"undecided,omitempty"`
 	// Amendment is what to give `ledgerwatch charter amend FILE` if any shard is [Lost], or is [Empty] while a former holder has a copy, or waits for a choice between two logs, and otherwise empty.
 	Amendment string         `json:"needed_amendment"`
 	Servers   []ServerStatus `json:"servers"`
@@ -78,7 +80,7 @@ func (g *Gateway) status(ctx context.Context) Status {
 		Name: c.Name(), Union: c.Union().String(), Version: c.Version(), Rules: c.Rules(), Build: program.This(),
 		Firm: c.FirmName(g.self.Firm), Client: g.self.Name, Shards: c.Shards(),
 		Servers: []ServerStatus{}, AuditLag: polled.AuditLag.Seconds(), Receipts: polled.Receipts, Sent: Traffic(g.client.Sent()),
-		GivenUp: polled.GivenUp, GivenUpEarlier: polled.GivenUpEarlier,
+		GivenUp: polled.GivenUp, GivenUpEarlier: polled.GivenUpEarlier, Undecided: polled.Undecided,
 	}
 	for _, s := range polled.Servers {
 		if c.Retired(s.ID) && s.State != "exposed" {
@@ -122,5 +124,5 @@ func serving(c *charter.Charter, status client.Status) int {
 			n += min(max(s.Leads, 0), len(c.ShardsOf(s.ID)))
 		}
 	}
-	return max(0, min(n, c.Shards())-len(status.Rollbacks))
+	return max(0, min(n, c.Shards())-len(status.Rollbacks)-len(status.Undecided))
 }

@@ -141,6 +141,19 @@ func (u *union) expectLateWriteKept(loseIt func(write func())) {
 	}
 }
 
+func TestAShardIsNamedWhileNoTwoHoldersKnowAPoint(t *testing.T) {
+	u := waryUnion(t)
+	u.restartAllSeats()
+	u.sayOfPoints(frame.Forgotten, u.seats[0], u.seats[1])
+	if _, err := u.try(readOfTheKey); err == nil || len(u.session.Undecided()) != 1 {
+		t.Fatalf("the client names %v, and is told: %v", u.session.Undecided(), err)
+	}
+	u.intercept = nil
+	if u.expectTruth(); u.session.Undecided() != nil {
+		t.Fatal("the shard is still named")
+	}
+}
+
 // The client reaches only seat 0. The rogue in seat 1 learns the ID of its ask, and has a client of its own firm ask about another point under that.
 func TestAnotherFirmsAskTakesNoStatementFromAClient(t *testing.T) {
 	u := waryUnion(t)

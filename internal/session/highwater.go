@@ -44,10 +44,11 @@ type highWater struct {
 
 	known [charter.Seats]chain.Stream // see [shard.know]
 
-	edition  uint64    // rises with every change to those, across runs too
-	lookback *lookback // that is under way
-	listed   bool      // among the Session's unsettled shards
-	untaken  bool      // among its shards whose changes have yet to be taken
+	edition   uint64    // rises with every change to those, across runs too
+	lookback  *lookback // that is under way
+	undecided *lookback // the last, if its time ran out
+	listed    bool      // among the Session's unsettled shards
+	untaken   bool      // among its shards whose changes have yet to be taken
 }
 
 func (w *highWater) milestones() [3]**milestone {

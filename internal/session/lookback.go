@@ -16,6 +16,8 @@ const (
 	pointAskEvery = 100 * time.Millisecond
 	// detourAfter is when each holder is also asked to ask the others, which this client may not reach.
 	detourAfter = 300 * time.Millisecond
+	// undecidedFor is how long a shard is named after a lookback that decided nothing. Only a call starts another.
+	undecidedFor = time.Minute
 )
 
 // whyLookingBack is the reason that a call is given while it waits for a lookback.
@@ -88,7 +90,8 @@ func (s *Session) tickLookback(h *shard) {
 	switch {
 	case l == nil:
 	case !s.binds(l.sought) || now-l.beganAt >= lookbackWait:
-		h.water.lookback = nil
+		l.parcel = nil
+		h.water.lookback, h.water.undecided = nil, l
 	case now >= l.askAt:
 		l.askAt, l.ask.Detour = now+pointAskEvery, now-l.beganAt >= detourAfter
 		for _, holder := range s.Holders(h.id) {
@@ -137,7 +140,7 @@ func (s *Session) heardOfPoint(from charter.ID, f *frame.PointAnswer) {
 // endLookback has the client go on with the streams that it was shown, or else refuse the shard.
 func (s *Session) endLookback(h *shard, kept bool) {
 	l := h.water.lookback
-	if h.water.lookback = nil; !s.binds(l.sought) || s.goneBack(h) {
+	if h.water.lookback, h.water.undecided = nil, nil; !s.binds(l.sought) || s.goneBack(h) {
 		return
 	}
 	if !kept {
@@ -151,4 +154,17 @@ func (s *Session) endLookback(h *shard, kept bool) {
 	for _, item := range l.items {
 		s.hearIfAccepted(l.bringer, l.parcel, item)
 	}
+}
+
+// Undecided lists the shards whose calls wait, as no two holders have lately said whether they have kept what the client was told.
+func (s *Session) Undecided() (list []charter.Shard) {
+	for _, h := range s.shards {
+		if h == nil || h.water.undecided == nil || s.goneBack(h) {
+			continue
+		}
+		if l := h.water.undecided; s.binds(l.sought) && h.servedAt < l.beganAt && s.Host.Now()-l.beganAt < undecidedFor {
+			list = append(list, h.id)
+		}
+	}
+	return list
 }

@@ -56,6 +56,9 @@ func TestCheck(t *testing.T) {
 		{"a lost write with two revisions", false, []Operation{a, lost("b"), get("b", 4), get("b", 5)}},
 		{"a lost swap that could not hold", false, []Operation{a, expecting(2, lost("b")), get("b", 4)}},
 		{"a lost delete that lets a lost create hold", true, []Operation{a, expecting(0, lost("b")), lostDelete, get("b", 6)}},
+		{"keys that are still absent", true, []Operation{expecting(stillAbsent, a), del(3, 5), del(0, 6), conflict(expecting(stillAbsent, put("b", 0, 7))), expecting(stillAbsent+5, put("c", 0, 8))}},
+		{"a late create that undoes a delete", false, []Operation{a, del(3, 5), expecting(stillAbsent, put("b", 0, 6))}},
+		{"a conflict for a key that is still absent", false, []Operation{a, del(3, 5), conflict(expecting(stillAbsent+5, put("b", 0, 6)))}},
 		{"a lost delete", true, []Operation{a, lostDelete, get("", 0)}},
 	} {
 		t.Run(c.name, func(t *testing.T) {

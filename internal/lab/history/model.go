@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sort"
 
@@ -17,8 +18,29 @@ type record struct {
 	exists bool
 	value  string
 	latest uint64 // the revision of the last put or delete
-	ended  bool
-	taken  [likenesses]int // how many writes of each likeness have happened
+	// deleted is the revision of the delete that left the key absent, or 0 if it was never written. See someDelete.
+	deleted uint64
+	ended   bool
+	taken   [likenesses]int // how many writes of each likeness have happened
+}
+
+// someDelete stands for the revision of a delete whose outcome is unknown.
+const someDelete = math.MaxUint64
+
+// stillAbsent plus a revision is the condition that the key has had no write since its delete there, or none at all for 0.
+const stillAbsent = 1 << 61
+
+// expectsStillAbsent returns the revision of such a condition.
+func (o *Operation) expectsStillAbsent() (since uint64, ok bool) {
+	return o.Expect - stillAbsent, o.If && o.Expect/stillAbsent == 1
+}
+
+// meets reports whether a write's condition holds, or may hold after a delete of unknown outcome.
+func (r record) meets(o *Operation) bool {
+	if since, ok := o.expectsStillAbsent(); ok {
+		return !r.exists && (r.deleted == since || r.deleted == someDelete && since != 0)
+	}
+	return !o.If || o.Expect == r.revision()
 }
 
 func (r record) revision() uint64 {
@@ -36,6 +58,8 @@ var theEnd = new(Operation)
 // promises it. It shares no code with the replica.
 func modelOf(operations []*Operation) porcupine.Model {
 	shown, turns := revisionsIn(operations), turnsOf(operations)
+	// A delete of unknown outcome may have come and gone with a put, and left no trace but that a key is not still absent.
+	mayHideWrites := slices.ContainsFunc(operations, func(o *Operation) bool { return o.Kind == client.Delete && o.Outcome == Unknown })
 	return porcupine.Model{
 		Init: func() any { return record{} },
 		Step: func(state, input, _ any) (ok bool, next any) {
@@ -53,7 +77,7 @@ func modelOf(operations []*Operation) porcupine.Model {
 				}
 				return ok, after
 			default:
-				ok, after := r.step(o)
+				ok, after := r.step(o, mayHideWrites)
 				after.taken = r.taken
 				return ok, after
 			}
@@ -63,28 +87,34 @@ func modelOf(operations []*Operation) porcupine.Model {
 	}
 }
 
-func (r record) step(o *Operation) (bool, record) {
-	switch {
+func (r record) step(o *Operation, mayHideWrites bool) (bool, record) {
+	switch _, ofADelete := o.expectsStillAbsent(); {
 	case o.Revision != r.revision() || o.Found != r.exists:
 		return false, r
 	case o.Kind == client.Get:
 		return o.Value == r.value && o.Index >= r.latest, r
-	case o.If && o.Expect != o.Revision:
+	case !r.meets(o), ofADelete && mayHideWrites && o.Conflict:
 		return o.Conflict, r
 	}
+	after := record{exists: o.Kind == client.Put, value: o.Value, latest: o.Index}
+	if !after.exists {
+		if after.deleted = r.deleted; r.exists {
+			after.deleted = o.Index
+		}
+	}
 	// Revisions only ever rise, across deletes too.
-	return !o.Conflict && o.Index > r.latest, record{exists: o.Kind == client.Put, value: o.Value, latest: o.Index}
+	return !o.Conflict && o.Index > r.latest, after
 }
 
 // stepUnknown lets a write of unknown outcome happen only where an answer could
 // show it. Trying every other place would double the search for each such write,
 // and refusing an order can never make a bad history pass.
 func (r record) stepUnknown(o *Operation, shown []revision) (bool, record) {
-	if o.If && o.Expect != r.revision() {
+	if !r.meets(o) {
 		return false, r
 	}
 	if o.Kind == client.Delete {
-		return r.exists, record{latest: r.latest + 1}
+		return r.exists, record{latest: r.latest + 1, deleted: someDelete}
 	}
 	// Every answer gives the key's revision, so a put that left a trace wrote the
 	// next revision that was shown.

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
@@ -106,8 +107,20 @@ func (m *member) drawOp() session.Op {
 		op.Key = fmt.Append(nil, "cold-once", len(w.load.operations))
 	} else if op.Kind != replica.Get && w.chance(0.3) {
 		op.If, op.Expect = true, w.load.revisions[key]
+	} else if op.Kind == replica.Put && w.StillAbsent && w.chance(0.7) {
+		op.If, op.Expect = true, replica.StillAbsent+w.recentDelete(key)
 	}
 	return op
+}
+
+// recentDelete returns the revision of a delete of a key that a client was told of, which is mostly the last; or 0.
+func (w *world) recentDelete(key string) uint64 {
+	for _, o := range slices.Backward(w.load.operations) {
+		if o.Key == key && o.Kind == replica.Delete && o.wrote() && o.Found && w.chance(0.7) {
+			return o.Index
+		}
+	}
+	return 0
 }
 
 // burst writes enough keys at once to cross roots, and now and then a checkpoint.
@@ -154,6 +167,9 @@ func (p *process) perform(op session.Op, timeout time.Duration, done func(*sessi
 
 func (p *process) answered(o *operation, r *session.Result) {
 	o.Outcome, o.Conflict, o.Found, o.Revision, o.Index = history.Answered, r.Conflict, r.Found, r.Revision, r.Index
+	if replica.IsStillAbsent(o.Expect) && !o.Found {
+		p.w.count(fmt.Sprint("absent keys that were still absent: ", !o.Conflict))
+	}
 	if o.Kind == replica.Get {
 		o.Value, o.writer = string(r.Value), r.Writer
 		p.w.load.revisions[o.Key] = r.Revision

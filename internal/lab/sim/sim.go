@@ -38,6 +38,8 @@ type Options struct {
 	Log io.Writer
 	// Frames adds every frame that is delivered to the log.
 	Frames bool
+	// StillAbsent has clients create keys on that condition too, as imports do. It makes another run of a seed.
+	StillAbsent bool
 }
 
 // A Result is what came of one seed.

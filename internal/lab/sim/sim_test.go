@@ -18,7 +18,11 @@ func showsH66(r Result) bool {
 }
 
 func survey(t *testing.T, first uint64, count int) *Survey {
-	s := RunMany(t.Context(), first, count, min(runtime.GOMAXPROCS(0), 8), Options{}, func(r Result) {
+	return surveyWith(t, Options{}, first, count)
+}
+
+func surveyWith(t *testing.T, options Options, first uint64, count int) *Survey {
+	s := RunMany(t.Context(), first, count, min(runtime.GOMAXPROCS(0), 8), options, func(r Result) {
 		if r.Broken != nil && !showsH66(r) {
 			t.Errorf("%v\n%s\nrepeat it with: go run ./cmd/ledgerwatch-lab sim --seed %d", r.Broken, r.Plan, r.Seed)
 		}
@@ -46,6 +50,11 @@ func expectEach(t *testing.T, s *Survey, events ...string) {
 }
 
 func TestPromisesHold(t *testing.T) { survey(t, 1, 60) }
+
+func TestPromisesHoldForKeysThatMustStillBeAbsent(t *testing.T) {
+	s := surveyWith(t, Options{StillAbsent: true}, 1, 20)
+	expectEach(t, s, "absent keys that were still absent: true", "absent keys that were still absent: false")
+}
 
 // In this run a fork's losing leader has committed more than the shard ever does, in the same term.
 func TestReceiptsOfALeaversLostBranchAreSettledOnAnIdleShard(t *testing.T) { survey(t, 1596, 1) }
