@@ -359,7 +359,8 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h61-checkpoint-ends-a-candidacy.md](bug-h61-checkpoint-ends-a-candidacy.md): a candidate forgets at a checkpoint that it stands, and any client can bring one on.
 - [bug-h34b-slow-replicas-keep-no-leader.md](bug-h34b-slow-replicas-keep-no-leader.md): with round trips of 1.4 s, term followed term. The waits of an election now follow the round trip.
 - [bug-h85-late-answer-lengthens-waits.md](bug-h85-late-answer-lengthens-waits.md): a rogue's late answer was the only measure of a round trip.
-- [bug-h86-quick-rogue-beside-slow-replicas.md](bug-h86-quick-rogue-beside-slow-replicas.md): partly open; a quick rogue keeps the waits of two slow replicas short.
+- [bug-h86-quick-rogue-beside-slow-replicas.md](bug-h86-quick-rogue-beside-slow-replicas.md): a quick rogue kept the waits of two slow replicas short.
+- [bug-h135-spoilt-elections-among-slow-replicas.md](bug-h135-spoilt-elections-among-slow-replicas.md): open; the first turns of pairing off are too short for slow replicas.
 - [bug-h64-feigned-doubt.md](bug-h64-feigned-doubt.md): followers ask the arbiter themselves about a leader's doubt.
 - [bug-h65-receipts-wait-for-lost-versions.md](bug-h65-receipts-wait-for-lost-versions.md): a witness waited for a gap in its history that nobody could fill.
 - [bug-h66-silent-arbiter-after-a-lost-disk.md](bug-h66-silent-arbiter-after-a-lost-disk.md): open; the price of L27's fix.

@@ -1,6 +1,6 @@
 # H118: on full machines a server that returns can take over a minute to catch up and to lead
 
-> **Current.** Open. In the runs that were judged no answer was wrong, and no write was lost. It is older than the latest repairs, and is what [H24](bug-h24-recovery-on-full-machines.md) has left.
+> **Current.** Open, but for the lead that was lost after a hand-over. In the runs that were judged no answer was wrong, and no write was lost. It is older than the latest repairs, and is what [H24](bug-h24-recovery-on-full-machines.md) has left.
 
 **How it showed.** In `firm-returns` of [the outside check](../docs/promises.md#the-check), 16 servers and 8 gateways share two cores under 4,000 calls a second, and a firm is killed for 45 s.
 At eb12d152, 60 s after its return, its two servers led nothing and one was still catching up. Beside a second such run a9f5741 took 19 s, so we suspected the repairs in between.
@@ -32,12 +32,13 @@ No run had a quiet machine, and these few cannot rule out that the repairs have 
 
 We have not shown that the second rule had a part in the runs above. In the one with logging, four of a returned server's shards had further elections after it had caught up, and it lost a lead that it had been handed. That is not traced.
 
-**Why it is not mended.** [More turns at once](coming-back.md#five-minutes-away-again) were slower on full machines. To wait for the slower peer lets a rogue in seat 0 prolong every
-hand-over, as in [H85 and H86](bug-h86-quick-rogue-beside-slow-replicas.md). We have tried neither. A wait that only follows a hand-over, and has a bound, is the thing to try first.
+**What is mended.** The second rule. A voter now waits for a candidate that was handed the lead, by that peer's own round trip and for at most 1.5 s ([H86](bug-h86-quick-rogue-beside-slow-replicas.md)).
+A voter that has never timed it may spoil one hand-over, and times it by doing so. The cost is that a rogue in seat 0 can prolong each hand-over by as much.
+The first rule stands: [more turns at once](coming-back.md#five-minutes-away-again) were slower on full machines.
 
 **What to do.** Leave the machines processors to spare, or lower the load for a moment. In round 3 both servers had caught up and led again within about 15 s of the load's end.
 
-**Tests.** Both are expected to fail. They run in virtual time, with late frames in place of a lack of processors, and a9f5741 fails them too.
+**Tests.** The first is expected to fail. Both run in virtual time, with late frames in place of a lack of processors, and a9f5741 fails them too.
 
 - `TestLongSlowServerCatchesUpBesideFullPeers`: with frames a second late, 18 shards take 76 s, at a9f5741 as now. Beside peers with room they take 27 s.
-- `TestSlowServerIsHandedBackItsLead`: with frames 300 ms late, seat 0 is not followed within a minute. It is with 200 ms, where a9f5741 failed even with 150.
+- `TestSlowServerIsHandedBackItsLead`: with frames 300 ms late, seat 0 must be followed within a minute.

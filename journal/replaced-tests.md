@@ -572,7 +572,7 @@ Somebody else has judged these, by reading but where a run is named.
 The removed and changed lines of the tests, the lab and `.ci` from 8738175 to c793c836 were read by somebody who wrote none of them. One change demands less.
 
 **`TestSlowReplicasMostlyElectALeaderBesideAQuickRogue` was weakened at eb12d152.** After the first answered read it had demanded a second. That fails, as the new leader does not last, and the demand was dropped.
-The test was not wrong: the failure is part of [H86](bug-h86-quick-rogue-beside-slow-replicas.md), which is open. The old demand is back, with the same seeds, as `TestSlowReplicasKeepTheirLeaderBesideAQuickRogue`, and is marked as expected to fail.
+The test was not wrong: the failure is part of [H86](bug-h86-quick-rogue-beside-slow-replicas.md). The old demand is back, with the same seeds, as `TestSlowReplicasKeepTheirLeaderBesideAQuickRogue`, and passes since that was fixed.
 
 | Change | Verdict |
 |---|---|

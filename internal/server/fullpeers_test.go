@@ -47,9 +47,9 @@ func TestLongSlowServerCatchesUpBesideFullPeers(t *testing.T) {
 	u.expectTruth()
 }
 
-// The two others vote for it each time. But they are quick, and elect one of themselves before they hear that it has won.
+// The two others vote for it each time. They are quick, but must not elect one of themselves before they hear that it has won.
 func TestSlowServerIsHandedBackItsLead(t *testing.T) {
-	knownbug.Open(t, "H118", "in vain until seat 0 leads again")
+	t.Parallel()
 	u := newUnion(t, longRetention)
 	u.cutOff(0)
 	u.expectTruth()

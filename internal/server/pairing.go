@@ -18,7 +18,19 @@ type pairing struct {
 	term       uint64
 	termSince  time.Duration
 	endedTerms int
-	partner    *peerReplica // or nil
+	partner    *peerReplica  // or nil
+	since      time.Duration // it has had a partner
+}
+
+// turn returns the length of seat 0's turns. Slow replicas cannot finish an election in a short one, so it doubles after each of the first two rounds.
+func (p *pairing) turn(now time.Duration) time.Duration {
+	switch paired := now - p.since; {
+	case paired < allTurns:
+		return shortestTurn
+	case paired < 3*allTurns:
+		return 2 * shortestTurn
+	}
+	return 4 * shortestTurn
 }
 
 // pairOff gives each peer its turn, if terms keep ending and the shard does not serve.
@@ -38,7 +50,10 @@ func (s *shard) pairOff(v *replica.View, now time.Duration) {
 		p.partner = nil
 		return
 	}
-	partner := &s.peers[now/(shortestTurn<<s.seat)%2]
+	if p.partner == nil {
+		p.since = now
+	}
+	partner := &s.peers[now/(p.turn(now)<<s.seat)%2]
 	if now < partner.nuisance.until { // blame has the first word, and ends by itself if there is no leader
 		partner = s.third(partner)
 	}

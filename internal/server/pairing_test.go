@@ -7,6 +7,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -96,12 +97,24 @@ func TestRogueCannotSpoilElectionsAtEachReplicaInTurn(t *testing.T) {
 	t.Parallel()
 	for rogue := range replica.NoSeat {
 		for after := time.Duration(0); after < 8*shortestTurn; after += 7 * time.Second {
-			spoilElections(t, rogue, after)
+			spoilElections(t, rogue, after, 0, promised)
 		}
 	}
 }
 
-func spoilElections(t *testing.T, at replica.Seat, after time.Duration) {
+// The same rogue, while messages between the others take a second. Seat 0's first turns are too short for an election.
+func TestTurnsGrowUntilSlowReplicasElectALeader(t *testing.T) {
+	t.Parallel()
+	spoilElections(t, 2, 5*time.Second, time.Second, 3*promised)
+}
+
+func TestSlowReplicasServeWithinAMinuteBesideARogueThatSpoilsElections(t *testing.T) {
+	knownbug.Open(t, "H135", "reach each other, and do not serve")
+	spoilElections(t, 2, 5*time.Second, time.Second, promised)
+}
+
+// spoilElections demands an answer within a limit. If eachWay is not 0, the honest replicas' messages take that long.
+func spoilElections(t *testing.T, at replica.Seat, after, eachWay, limit time.Duration) {
 	u := newUnion(t, longRetention)
 	u.run(after)
 	rogue, victim, spoilt := u.shard(at), at.Others()[0], 0
@@ -125,6 +138,9 @@ func spoilElections(t *testing.T, at replica.Seat, after time.Duration) {
 		}
 		return true
 	})
+	if eachWay > 0 {
+		u.slowPeersOf(at, eachWay)
+	}
 	u.outrun(at)
 	if at == 0 {
 		stepDown(rogue)
@@ -133,7 +149,7 @@ func spoilElections(t *testing.T, at replica.Seat, after time.Duration) {
 		rogue.logEvent(replica.Depose, 0)
 		u.await(patience, "seat 0 leads no longer", func() bool { return u.view(0).Lead != 0 })
 	}
-	if !u.servesWithin(promised, readTheKey) {
+	if !u.servesWithin(limit, readTheKey) {
 		t.Fatalf("the rogue at seat %d begins after %v. Two honest replicas reach each other, and do not serve\n%s", at, after, u)
 	}
 	if spoilt < maxFaults {

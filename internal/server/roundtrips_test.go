@@ -6,7 +6,6 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -47,11 +46,16 @@ func slowPair(t *testing.T, eachWay time.Duration, seed uint64) *union {
 		asks := to == rogue && (isCall(f) || carries(f, replica.Append) || carries(f, replica.Round) || carries(f, replica.Vote))
 		return asks || from == rogue && (carries(f, replica.PreVote) || carries(f, replica.Vote))
 	})
-	u.delay(eachWay, func(from, to charter.ID, f frame.Frame) bool {
-		return from != rogue && to != rogue && (is[*frame.Parcel](f) || isCall(f))
-	})
+	u.slowPeersOf(2, eachWay)
 	stepDown(u.shard(0))
 	return u
+}
+
+// slowPeersOf delays all messages and calls but those to or from one seat.
+func (u *union) slowPeersOf(quick replica.Seat, eachWay time.Duration) {
+	u.delay(eachWay, func(from, to charter.ID, f frame.Frame) bool {
+		return from != u.seats[quick] && to != u.seats[quick] && (is[*frame.Parcel](f) || isCall(f))
+	})
 }
 
 // slowPairServes reports whether a read is answered within a minute.
@@ -68,7 +72,6 @@ func slowPairServes(t *testing.T, eachWay time.Duration, seed uint64) bool {
 	return false
 }
 
-// It is not always so, as the next test shows.
 func TestSlowReplicasMostlyElectALeaderBesideAQuickRogue(t *testing.T) {
 	t.Parallel()
 	served := 0
@@ -84,7 +87,7 @@ func TestSlowReplicasMostlyElectALeaderBesideAQuickRogue(t *testing.T) {
 
 // A shard that has answered one read must answer the next.
 func TestSlowReplicasKeepTheirLeaderBesideAQuickRogue(t *testing.T) {
-	knownbug.Open(t, "H86", "refused, with no effect")
+	t.Parallel()
 	for seed := range uint64(5) {
 		if u := slowPair(t, time.Second, 1+seed); u.servesWithin(promised, readTheKey) {
 			u.expectTruth()
@@ -92,9 +95,9 @@ func TestSlowReplicasKeepTheirLeaderBesideAQuickRogue(t *testing.T) {
 	}
 }
 
-// Some spoil each other's terms so often that they pair off, and their turns are shorter than one of their elections.
+// With the rogue's pre-vote each can begin a new term before the other's answer has come. They must not spoil so many that they pair off.
 func TestSlowReplicasAlwaysElectALeaderBesideAQuickRogue(t *testing.T) {
-	knownbug.Open(t, "H86", "have elected no leader that serves")
+	t.Parallel()
 	for seed := range uint64(50) {
 		if !slowPairServes(t, 70*moment, 1+seed) {
 			t.Fatalf("with seed %d, two slow replicas have elected no leader that serves", 1+seed)
@@ -120,4 +123,33 @@ func TestLeaderWaitsForASlowFollowerBesideAQuickRogue(t *testing.T) {
 			t.Fatalf("the leader of term %d has not lasted\n%s", term, u)
 		}
 	}
+}
+
+// The rogue is always timed as slow. It wins every term that it can, and never leads.
+func TestLateRogueKeepsVotersWaitingOnlyWithinItsAllowance(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	rogue := u.rogue(0).byShard[0]
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		return to == u.seats[0] && (isCall(f) || carries(f, replica.VoteAck))
+	})
+	standAgain(rogue)
+	u.every(moment, func() {
+		rogue.campaignAt = u.now + promised
+		for _, seat := range replica.Seat(0).Others() {
+			s := u.shard(seat)
+			s.peerAt(0).stopwatch.last, s.peerAt(0).nuisance, s.pairing = maxRoundTrip, nuisance{}, pairing{} // only the allowance is left to help
+			if s.stalledSince != 0 {
+				s.stalledSince = min(s.stalledSince, u.now-patientAfter-moment)
+			}
+		}
+	})
+	u.every(3*time.Second, func() { rogue.logEvent(replica.Campaign, 0) })
+	if u.servesWithin(allowanceBurst/2, readTheKey) {
+		t.Fatalf("the voters have not waited for the rogue\n%s", u)
+	}
+	if !u.servesWithin(allowanceBurst, readTheKey) {
+		t.Fatalf("the voters still wait for the rogue\n%s", u)
+	}
+	u.expectTruth()
 }

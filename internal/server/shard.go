@@ -65,6 +65,7 @@ type peerReplica struct {
 	returning    returning
 	sent         watched
 	stopwatch    stopwatch
+	allowance    allowance
 	lagging      lagging
 	leftOut      leftOut
 	elections    elections

@@ -396,7 +396,7 @@ func TestRogueThatAnswersLateLengthensNoWait(t *testing.T) {
 	s := u.shard(0)
 	s.logEvent(replica.Tick, 0)
 	u.await(promised, "the rogue's answer is timed", func() bool { return s.peerAt(2).stopwatch.last > maxRoundTrip/2 })
-	if took := s.roundTrip(u.now); took > campaignStep/2 {
+	if took := s.quicker(u.now); took > campaignStep/2 {
 		t.Fatalf("it allows %v for a round trip", took)
 	}
 	if stepDown(s); !u.servesWithin(2*time.Second, readTheKey) {

@@ -105,8 +105,9 @@ const (
 const (
 	maxRoundTrip = 3 * time.Second  // the slowest answer that they allow for
 	timedFor     = 4 * maxRoundTrip // how long a measure counts
-	// While a shard has no leader, its elections go by the quicker peer and by the slower in turns.
-	quickTurn, slowTurn = 15 * time.Second, 25 * time.Second
+	// Once a shard has had no leader for patientAfter, its elections wait for a slow peer too:
+	// for allowanceBurst at a stretch, and for one part in allowanceShare of the time.
+	patientAfter, allowanceBurst, allowanceShare = 2 * time.Second, 15 * time.Second, 3
 )
 
 // Stopping: leave.go.
