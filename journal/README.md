@@ -202,6 +202,10 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l57-fork-certified-while-waiting.md](bug-l57-fork-certified-while-waiting.md): a witness that waited to join dropped the proof of a fork that it had certified.
 - [bug-l65-witness-away-beyond-grace.md](bug-l65-witness-away-beyond-grace.md): partly open; a fork went unproven if a witness was away for days.
 - [bug-l76-eviction-loses-a-holders-versions.md](bug-l76-eviction-loses-a-holders-versions.md): an eviction overlooked the versions that only a holder had.
+- [bug-l93-a-disk-comes-back-with-a-move.md](bug-l93-a-disk-comes-back-with-a-move.md): a stayer's first disk came back, and spoke for a move that a rogue had kept.
+- [bug-l94-displaced-process-speaks-for-a-move.md](bug-l94-displaced-process-speaks-for-a-move.md): open; so does a first process that still runs.
+- [bug-l95-two-lost-disks-and-a-rogue.md](bug-l95-two-lost-disks-and-a-rogue.md): open; no honest copy is left.
+- [bug-l96-waiver-leaves-out-the-last-honest-copy.md](bug-l96-waiver-leaves-out-the-last-honest-copy.md): open; a holder that a waiver leaves out is asked about moves, and not about writes.
 
 **Wrong answers (W)**
 

@@ -7,6 +7,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -75,9 +76,28 @@ func (n *Node) affirmationsOf(id charter.Shard) (list []*affirmation) {
 	return list
 }
 
+func (s *shard) oldMarkRow() []byte { return storage.Row(storage.RowForgot, s.id, 'm') }
+
+// loadOldMark notes a move's mark on a disk that has no stamp. Its server may since have been refilled on another disk,
+// and have confirmed writes there. The leaver would then refuse to let this one join, so its next commit settles that.
+func (s *shard) loadOldMark() error {
+	row, err := s.n.Disk.Get(s.oldMarkRow())
+	if s.oldMark = row != nil || s.n.forgetting.fresh && s.replica.Marked(); s.oldMark {
+		s.n.Disk.Set(s.oldMarkRow(), []byte{1})
+	}
+	return err
+}
+
+func (s *shard) clearOldMark() {
+	if s.oldMark {
+		s.oldMark = false
+		s.n.Disk.Delete(s.oldMarkRow())
+	}
+}
+
 // affirm answers an approver, if this replica would certify the move now.
 func (n *Node) affirm(to transport.Peer, ask *frame.MoveAsk) {
-	if s := n.byShard[ask.Shard]; s != nil && s.mayCertify() && s.marked().Digest() == ask.Move {
+	if s := n.byShard[ask.Shard]; s != nil && s.mayCertify() && !s.oldMark && s.marked().Digest() == ask.Move {
 		n.send(to, &frame.MoveAnswer{Shard: s.id, Token: ask.Token, Stream: s.replica.Stream().Number})
 	}
 }

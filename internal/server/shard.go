@@ -42,6 +42,7 @@ type shard struct {
 	inquiry inquiry
 	backup  backupMark
 	doubt   doubt
+	oldMark bool    // it has a move's mark from before a start without a stamp, and has committed nothing since
 	old     *oldLog // or nil
 	// resumptions counts the times that the chain has been cut back to an old log. A position names another entry after each.
 	resumptions int
@@ -188,6 +189,7 @@ func (s *shard) step(in *replica.Input, from arrival) (logged chain.Point) {
 	logged, n.wrote = s.log.Last, true
 	if in.Kind != replica.KindOpen && s.replica.Committed().Index > committed {
 		s.noteCommit()
+		s.clearOldMark()
 	}
 	if s.founder.present {
 		s.spendFounderMark(in)

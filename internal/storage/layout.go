@@ -33,7 +33,7 @@ const (
 	RowBackup       = 'B' // shard → its log is from a backup
 	RowElections    = 'E' // shard → its elections on a long tail with each peer
 	RowAttestations = 'T' // shard → its peers' newest attestations of the log, and the incarnations that its own name
-	RowForgot       = 'M' // the server may have forgotten a move; with a shard → that replica is in doubt
+	RowForgot       = 'M' // the server may have forgotten a move; with a shard → that replica is in doubt; with 'm' too → its mark may be old
 	RowAnswered     = 'A' // shard, server → it has said since then that it knows of none
 	RowHandover     = 'O' // shard, server → the amendment up to which that former arbiter has handed over
 	RowPassedOn     = 'Q' // shard → the last move that this server has passed on, as a former arbiter

@@ -1,0 +1,98 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/storage"
+)
+
+// supersedeStayer has seat 1 certify a move, which the rogue keeps. Seat 1 is then refilled on another disk, and helps to confirm a write.
+func supersedeStayer(t *testing.T) (u withholding, first *Node) {
+	u = newWithholding(t)
+	first = u.node(1)
+	u.refillFromOtherBranch()
+	u.put(theKey, newer)
+	u.confirm()
+	return u, first
+}
+
+// bringKeptMove has the rogue go back to its first branch while the leaver is cut off, and demands the confirmed write.
+func (u withholding) bringKeptMove() {
+	u.t.Helper()
+	u.cutOff(2)
+	u.start(u.seats[0], u.branch, 9)
+	u.ignoreReminders(0)
+	asked := u.affirmAsRogue()
+	u.run(patience)
+	u.deliver(u.seats[0], u.outside(), &frame.ApprovalAsk{Move: *u.move})
+	if u.run(patience); *asked == 0 {
+		u.t.Fatal("the test needs an arbiter that lacks only seat 1's word")
+	}
+	u.intercept = nil
+	u.run(promised)
+	u.startClient(77)
+	u.expectNoOtherAnswer(newer)
+	u.expectNoMove()
+	u.switchOff(0)
+	u.start(u.seats[1], storage.NewMemory(), 5) // its copy is of the lost branch
+	u.reseatWithoutRogue()
+	u.expectValue(newer)
+}
+
+// As when a volume was not mounted for a while.
+func TestDiskThatComesBackWithAMoveUndoesNoConfirmedWrite(t *testing.T) {
+	t.Parallel()
+	for name, crashes := range map[string]bool{"at its first start": false, "after a crash, and so with a stamp": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u, first := supersedeStayer(t)
+			u.cutOff(2)
+			if u.start(u.seats[1], first.Disk.(*storage.Memory).Crash(), 3); crashes {
+				u.run(time.Second)
+				u.restartProcess(1, 4)
+			}
+			u.bringKeptMove()
+		})
+	}
+}
+
+// Its firm took the machine for dead, and started another. The first was only cut off.
+func TestDisplacedProcessWithAMoveUndoesNoConfirmedWrite(t *testing.T) {
+	knownbug.Open(t, "L94", `after it was told that "newer" is saved`)
+	t.Parallel()
+	u, first := supersedeStayer(t)
+	u.nodes[u.seats[1]], u.checkers[u.seats[1]] = first, first.Checker
+	u.bringKeptMove()
+}
+
+// The leaver is down, and nobody cheats.
+func TestOnlyAPowerCutMakesAMoveWaitForItsLeaver(t *testing.T) {
+	t.Parallel()
+	for name, power := range map[string]bool{"a crash": false, "a power cut": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := paidUnion(t, 5, movesSoon)
+			leaver := u.node(2)
+			u.switchOff(2)
+			move := u.withholdMove()
+			if power {
+				delete(u.stamps, u.seats[1])
+			}
+			u.restartProcess(1, 2)
+			u.every(time.Second, func() { u.deliver(u.seats[0], u.outside(), &frame.ApprovalAsk{Move: *move}) })
+			if power {
+				withholding{union: u}.expectNoMove()
+				if cause := u.shard(1).stallCause(); cause != frame.PeerUnreachable {
+					t.Errorf("the status gives the cause %v", cause)
+				}
+				u.nodes[u.seats[2]] = leaver
+			}
+			u.awaitMove(1)
+			u.expectValue(paid)
+			u.confirm()
+		})
+	}
+}
