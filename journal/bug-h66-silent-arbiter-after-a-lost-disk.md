@@ -4,7 +4,7 @@
 
 **How it showed.** Four of 3,300 seeds of the simulator, at a1f544f. In seed 21778 a replica lost its disk, and the shard's arbiter was a rogue that had fallen silent. The shard served, and confirmed nothing.
 In seeds 21668, 2000218 and 2000428 a waiver came after the loss, and the server that had lost its disk was then to leave. It did not approve its move, so the shard stayed on two copies.
-So it did in seed 2000007 at 6adc512. The move of a crashed holder's seat was committed, and then the power failed. That holder came back, but a leaver is sent no more entries.
+So it did in seed 2000007 at 6adc512. The move of a crashed holder's seat was committed, and then the power failed. That holder came back, but a leaver was sent no more entries. That half is [mended](bug-h125-leaver-falls-behind.md): the shard keeps three copies while it waits.
 
 **The cause.** A server that may have forgotten a move waits for the word of one that would know, for up to `grace`. Since L27 was mended, a reboot begins that wait too, and no waiver ends it.
 
@@ -21,5 +21,5 @@ In larger unions [more witnesses could store each move](doubts.md#what-we-did-no
 
 **What to do.** `status` names the arbiter. Start it, and any holder that has been down since the arbiter's own last reboot.
 
-**Tests.** `TestSilentArbiterHoldsUpNoConfirmationAfterALostDisk` and `TestMoveOutlastsAPowerCutBesideASilentArbiter` are expected to fail. `TestOnlyAPowerCutMakesAReplicaWaitForItsArbiter` holds the wait to its bounds.
+**Tests.** `TestSilentArbiterHoldsUpNoConfirmationAfterALostDisk` is expected to fail. `TestOnlyAPowerCutMakesAReplicaWaitForItsArbiter` holds the wait to its bounds.
 The simulator demands that such a shard serves and names the server, has that server speak, and then demands all the rest ([replaced-tests.md](replaced-tests.md#waits-for-a-silent-arbiter)).

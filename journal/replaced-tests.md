@@ -461,7 +461,7 @@ Now the named server must have had an office in that shard by the oracle's own c
 Even so the wait is proven to be needed only among four firms. In larger unions this is an allowance for the open bug H66, and is counted apart: most of the six or so servers that seeds 1 to 600 summon. It must go if that is fixed.
 
 Seed 2000007 then failed at 6adc512 on the same wait, among five firms, but with a breach for which nobody is made to answer. To widen the concession was proposed, and refused by its outside check as weaker. The oracle is unchanged.
-That seed became a marked test of H66, and the surveys left that one breach of it to that test. The fix of [H119](bug-h119-handover-waits-for-the-next-second.md) then shifted the traces: 2000007 passes, and 1000077 shows the same stall. The marked test is now a scripted one, in `internal/server`, and the surveys leave that breach of 1000077 to it. Nobody else has checked those last steps.
+That seed became a marked test of H66, and the surveys left that one breach of it to that test. The fix of [H119](bug-h119-handover-waits-for-the-next-second.md) then shifted the traces: 2000007 passes, and 1000077 shows the same stall. That stall has since been [mended](bug-h125-leaver-falls-behind.md). Its test is a scripted one, and the surveys excuse no seed.
 
 ## When a move that is handed over began to need the leaver's word
 

@@ -13,7 +13,7 @@ const (
 	Depose                           // ask for votes although the leader is heard
 	Forget                           // stop believing in the leader
 	Transfer                         // hand leadership to a seat
-	Reoffer                          // offer a seat the newest snapshot
+	Reoffer                          // offer a seat the newest snapshot, or send a leaver what it lacks
 	Install                          // the offered state is stored whole
 	Rejoin                           // ask a seat for its join grant again
 	Checkpoint                       // close the segment early
@@ -47,6 +47,8 @@ func (r *Replica) handleEvent(p LocalEvent, seat Seat) {
 	case p == Transfer && leads:
 		r.node.TransferLeader(raftID(seat))
 		r.noteTransfer()
+	case p == Reoffer && r.keepsUp(seat):
+		r.keepUp(seat)
 	case p == Reoffer && leads && seat != r.seat:
 		r.node.ReportSnapshot(raftID(seat), raft.SnapshotFailure)
 		r.ask(seat, nil, true)

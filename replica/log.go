@@ -134,6 +134,15 @@ func (l *raftLog) weightOf(after, upTo uint64) int {
 	return l.at(upTo).total - first.total + int(first.weight)
 }
 
+// batchEnd returns the index after the last entry of [lo, hi) that one append may bring.
+func (l *raftLog) batchEnd(lo, hi uint64) uint64 {
+	end := lo
+	for size := 0; end < min(hi, lo+MaxRequests) && size < MaxValue; end++ {
+		size += int(l.at(end).size)
+	}
+	return end
+}
+
 // put stores an entry, dropping any that it replaces, and returns its write.
 func (l *raftLog) put(index uint64, e LogEntry) Request {
 	l.cutFrom(index)
@@ -190,11 +199,7 @@ func (s storage) Entries(lo, hi, _ uint64) ([]*pb.Entry, error) {
 	if lo <= l.base.index {
 		return nil, raft.ErrCompacted
 	}
-	end := lo
-	for size := 0; end < min(hi, lo+MaxRequests) && size < MaxValue; end++ {
-		size += int(l.at(end).size)
-	}
-	return raftEntries(lo, int(end-lo), func(i int) LogEntry { e := l.at(lo + uint64(i)); return LogEntry{e.term, e.data} }), nil
+	return raftEntries(lo, int(l.batchEnd(lo, hi)-lo), func(i int) LogEntry { e := l.at(lo + uint64(i)); return LogEntry{e.term, e.data} }), nil
 }
 
 // raftEntries returns n entries from an index on, in Raft's form.

@@ -134,23 +134,24 @@ func (r *Replica) Vacating() *charter.Move {
 }
 
 // Marked reports whether the mark is committed here: an entry that a leader appends once it
-// has committed a move, and that the leaver is never sent. A replica that has committed the
+// has committed a move, and that the leaver never helps to commit. A stayer that has committed the
 // mark holds all that was ever committed with the leaver's help, and will never vote for the
-// leaver again. Only then may it certify the move.
-func (r *Replica) Marked() bool {
-	return r.Vacating() != nil && r.orders.mark == r.edition.Roster.Number+1
-}
+// leaver again. Only then may it certify the move. For the leaver, see [Replica.StandsAside].
+func (r *Replica) Marked() bool { return r.hasMark() && !r.StandsAside() }
 
 // Mark returns the running hash of the log at the last mark that is committed here.
 func (r *Replica) Mark() wire.Hash { return r.orders.markHash }
 
 // lastRoster returns the number of the last roster that a move has made, as far as this log shows. A mark
-// of a move that never took effect shows only the roster from which that started.
+// of a move that never took effect shows only the roster from which that started. So does the leaver's: it may
+// have been sent a rogue's side branch, and the next roster has confirmed writes without asking it.
 func (r *Replica) lastRoster() uint64 {
 	if r.orders.mark == 0 {
 		return 0
 	}
-	if made, ok := r.gate.Checker.Charter().Numbered(r.gate.Shard, r.orders.mark); ok && made.Mark == r.orders.markHash {
+	move := r.orders.move
+	left := move.From.Number+1 == r.orders.mark && move.Leaver() == r.gate.Server
+	if made, ok := r.gate.Checker.Charter().Numbered(r.gate.Shard, r.orders.mark); ok && made.Mark == r.orders.markHash && !left {
 		return r.orders.mark
 	}
 	return r.orders.mark - 1

@@ -29,6 +29,8 @@ func (r *Replica) receive(in *Input) {
 		r.granted(in)
 	case !r.hear(in.Seat, in.Stream):
 		r.refuse(NotCurrent)
+	case m.Type == AppendAck && r.keepsUp(in.Seat):
+		r.keptUp(in.Seat, m)
 	case r.parted(in.Seat):
 		r.refuse(Barred)
 	case r.membership != joined:
@@ -156,7 +158,7 @@ func (r *Replica) sound(m *Message) bool {
 	case Append:
 		return r.soundAppend(m) && r.soundOrders(m)
 	case TakeOver:
-		return r.roomToLead()
+		return r.roomToLead() && !r.StandsAside()
 	}
 	return true
 }
@@ -169,7 +171,7 @@ func (r *Replica) tail() uint64 { return r.log.lastIndex() - r.commit }
 func (r *Replica) roomToLead() bool { return r.tail() < maxTail/2 }
 
 func (r *Replica) mayCampaign() bool {
-	return !r.leads() && !r.belowFloor(r.log.last()) && r.roomToLead()
+	return !r.leads() && !r.belowFloor(r.log.last()) && r.roomToLead() && !r.StandsAside()
 }
 
 func (r *Replica) soundAppend(m *Message) bool {

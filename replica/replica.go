@@ -10,7 +10,7 @@
 // Consensus is etcd's Raft, unmodified. Around it are the rules for keys (apply.go) and their history (version.go),
 // for requests and their results (serve.go, results.go), for restarts (join.go), for snapshots (descent.go), for naming the log (prints.go), for giving way (fallback.go), for messages that Raft could
 // not survive (receive.go), for the server's own decisions (events.go), for checkpoints
-// (checkpoint.go), and for amendments and moves (edition.go, orders.go).
+// (checkpoint.go), and for amendments and moves (edition.go, orders.go, leaver.go).
 package replica
 
 import (
@@ -222,9 +222,13 @@ func (r *Replica) output(out Output) {
 }
 
 func (r *Replica) tell(seat Seat, m *Message) {
-	if !m.Type.Joins() && r.parted(seat) {
-		return
+	if m.Type.Joins() || !r.parted(seat) {
+		r.address(seat, m)
 	}
+}
+
+// address is tell for any seat, even a leaver's.
+func (r *Replica) address(seat Seat, m *Message) {
 	m.Roster, m.Seat, m.To = r.edition.Roster.Number, seat, r.peers[seat].stream
 	r.scratch.entry = m.Append(r.scratch.entry[:0])
 	r.emit(Output{Message: m})

@@ -263,10 +263,11 @@ func (s *shard) awaitedInDoubt() (ids []charter.ID) {
 
 // inDoubt reports whether this server is in doubt, or the peer whose replies are to be confirmed.
 // A replica that has since learnt of the move still has the log of the other branch, which is outside the roster.
+// A leaver that stands aside confirms nothing: the next roster's log need only have what came before the mark.
 func (n *Node) inDoubt(server charter.ID, id charter.Shard) bool {
 	s := n.byShard[id]
 	peer := s.peerOf(server)
-	return s.inDoubt() || s.replica.Outside() || peer != nil && s.doubtsPeer(peer)
+	return s.inDoubt() || s.replica.Outside() || s.replica.StandsAside() || peer != nil && s.doubtsPeer(peer)
 }
 
 func (s *shard) noteStreamsOfPeers(now time.Duration) {

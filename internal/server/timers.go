@@ -98,6 +98,7 @@ const (
 	deposeAfter     = 3 * time.Second // time for a returned server to clear itself
 	maxDeposeWait   = 5 * time.Minute
 	steppedDownFor  = time.Second     // longer than a hand-over takes
+	slowMove        = 2 * time.Second // since its mark; the leaver is then sent entries again
 	desperate       = 5 * time.Second // without a leader; then even a suspect will do
 )
 

@@ -108,6 +108,6 @@ func (a *audit) mayConfirm(c *commit) bool {
 	}
 	g, third := &a.commits.agreement, a.third()
 	newerThanThird := g.fresh == c.run && g.third == c.third && c.third == a.own().Hears(third.seat)
-	// A server that has left committed nothing beyond the mark of its move, which every later log has.
+	// A server that has left gave no result beyond the mark of its move, which every later log has.
 	return (!a.present() || a.agreesThrough(c.point.Index)) && (newerThanThird || third.agreesThrough(c.point.Index))
 }

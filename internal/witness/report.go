@@ -144,7 +144,7 @@ func (a *audit) noteOwnProgress() {
 }
 
 // undone reports whether a commit that is beyond this replica's will never be reached, which takes a waiver or a fork.
-// A later term's log has all that was committed before. And the log of a later roster has all that a leaver had committed.
+// A later term's log has all that was committed before. And the log of a later roster has all that a leaver had helped to commit.
 func (a *audit) undone(c *commit) bool {
 	own := a.own()
 	roster := own.Edition().Roster.Number

@@ -7,23 +7,13 @@ import (
 	"testing"
 )
 
-// One run may show the open bug H66. A survey leaves just that breach of it to the marked test in internal/server/leaver_test.go.
-const (
-	stalledSeed   = HeavyFrom + 77
-	stalledBreach = "s1 has enacted amendment 1 of 8 on shard 0"
-)
-
-func showsH66(r Result) bool {
-	return r.Seed == stalledSeed && r.Broken != nil && strings.Contains(r.Broken.Error(), stalledBreach)
-}
-
 func survey(t *testing.T, first uint64, count int) *Survey {
 	return surveyWith(t, Options{}, first, count)
 }
 
 func surveyWith(t *testing.T, options Options, first uint64, count int) *Survey {
 	s := RunMany(t.Context(), first, count, min(runtime.GOMAXPROCS(0), 8), options, func(r Result) {
-		if r.Broken != nil && !showsH66(r) {
+		if r.Broken != nil {
 			t.Errorf("%v\n%s\nrepeat it with: go run ./cmd/ledgerwatch-lab sim --seed %d", r.Broken, r.Plan, r.Seed)
 		}
 	})
