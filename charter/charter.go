@@ -159,7 +159,7 @@ func (c *Charter) Clients() []ID { return slices.Clip(c.clients) }
 func (c *Charter) Limits() Limits { return c.limits }
 
 // FirstRules is the version of the rules that a union goes by until an amendment names a later one.
-const FirstRules = 8
+const FirstRules = 10
 
 // Rules returns the version of the rules that the union goes by.
 func (c *Charter) Rules() int { return c.rules }

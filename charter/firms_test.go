@@ -110,14 +110,14 @@ func TestSeatsFollowTheFirms(t *testing.T) {
 
 func TestTermsCanBeAmended(t *testing.T) {
 	founded, _ := chartertest.New(4, 4, 1, 4)
-	c := chartertest.Amended(founded, setTerm("retention", "48h"), setTerm("grace", "72h"), setTerm("patience", "2s"), setTerm("absence", "1h"), setTerm("rules", "9"))
-	if l := c.Limits(); l.Retention != 48*time.Hour || l.Grace != 72*time.Hour || l.Patience != 2*time.Second || l.Absence != time.Hour || c.Rules() != 9 {
+	c := chartertest.Amended(founded, setTerm("retention", "48h"), setTerm("grace", "72h"), setTerm("patience", "2s"), setTerm("absence", "1h"), setTerm("rules", "11"))
+	if l := c.Limits(); l.Retention != 48*time.Hour || l.Grace != 72*time.Hour || l.Patience != 2*time.Second || l.Absence != time.Hour || c.Rules() != 11 {
 		t.Errorf("the limits are %+v and the rules %d", l, c.Rules())
 	}
 	if c.At(0).Limits() != founded.Limits() || c.At(0).Rules() != charter.FirstRules {
 		t.Error("the past has changed")
 	}
-	for _, ch := range []change{setTerm("retention", "73h"), setTerm("patience", "0s"), setTerm("absence", "soon"), setTerm("rules", "9"), setTerm("rules", "8"), setTerm("shards", "8")} {
+	for _, ch := range []change{setTerm("retention", "73h"), setTerm("patience", "0s"), setTerm("absence", "soon"), setTerm("rules", "11"), setTerm("rules", "10"), setTerm("shards", "8")} {
 		if _, err := c.Amend(chartertest.Amend(c, ch)); err == nil {
 			t.Errorf("%s may be %s", ch.Name, ch.Term)
 		}

@@ -383,7 +383,7 @@ Why unions in one process hold each other up has not been traced. That the detec
 
 `TestOnlyKnownCausesAllowGivingUpAReceipt` now refuses two lines that it allowed, as the black-box check has lost [two allowances](bug-t5-the-black-box-checks-allowances.md).
 
-## After the rules became 8 and 9
+## After the rules became 8 and 9, and then 10 and 11
 
 The tests that name a version of the rules name the new ones, and the vectors, the scenarios' hashes and the kept disks were written afresh. Every demand is the same.
 

@@ -18,7 +18,7 @@ import (
 // What each later version changes.
 const (
 	// rulesNamingDeleters has a tombstone name the client that deleted the key, as a record names its writer.
-	rulesNamingDeleters = 9
+	rulesNamingDeleters = 11
 )
 
 // EntryRules is the oldest version of the rules that can read the entries which this package writes.

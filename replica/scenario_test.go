@@ -56,7 +56,7 @@ func TestScenarios(t *testing.T) {
 
 // The library's behaviour is part of the rules, and the scenarios cannot reach all of it.
 func TestRaftLibraryIsPinned(t *testing.T) {
-	pinned := map[int]string{8: "go.etcd.io/raft/v3 v3.7.0"}[replica.EntryRules]
+	pinned := map[int]string{10: "go.etcd.io/raft/v3 v3.7.0"}[replica.EntryRules]
 	mod, err := os.ReadFile("../go.mod")
 	if err != nil {
 		t.Fatal(err)

@@ -477,7 +477,7 @@ func (s *suite) amendments() {
 	s.under("amendment-without-owner", edit(func(d *draft) { delete(d.Amendments[0].Signatures, "f1") }), none("must sign it too"), "a quorum gives a firm a member that it did not sign for")
 
 	changing := chartertest.Amended(c, chartertest.AddFirm("f6"), chartertest.RotateFirmKey("f1", 1), charter.Change{Kind: charter.RemoveFirm, Name: "f2"})
-	changing = chartertest.Amended(changing, chartertest.AddServer("s7", "f6"), charter.Change{Kind: charter.SetTerm, Name: "rules", Term: "9"})
+	changing = chartertest.Amended(changing, chartertest.AddServer("s7", "f6"), charter.Change{Kind: charter.SetTerm, Name: "rules", Term: "11"})
 	s.under("firms-changed", changing.File(), s.is("guilty"), "old evidence, after firms have joined, left and changed a key, and the rules have been switched")
 	s.again("deviation", "charter-firms-changed.json", s.is("guilty"), "an old deviation, after the rules have been switched")
 	s.under("firm-key-without-owner", changed(changing.Draft(), func(d *draft) { delete(d.Amendments[2].Signatures, "f1") }).Encode(),

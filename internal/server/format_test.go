@@ -47,7 +47,7 @@ func TestKindsOfRowChangeOnlyWithTheRules(t *testing.T) {
 }
 
 // These are real data directories, as the first release wrote them.
-const keptDisks = "testdata/disks-of-rules-8.zip"
+const keptDisks = "testdata/disks-of-rules-10.zip"
 
 func TestDisksOfTheFirstRulesStillServe(t *testing.T) {
 	t.Parallel()

@@ -20,7 +20,7 @@ import (
 // go back to its earlier program. Rows of earlier rules stay readable, so moving a disk forwards is to label it.
 //
 // A data directory that was written under unknown rules is sound, and must be left as it is for a program that knows
-// them. Opening a Disk already rewrites some files. So the label is an empty file, such as "rules-8", that is looked for first.
+// them. Opening a Disk already rewrites some files. So the label is an empty file, such as "rules-10", that is looked for first.
 const rulesLabel = "rules-"
 
 func otherRules(cause error) error {

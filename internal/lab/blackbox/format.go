@@ -76,7 +76,7 @@ func (u *union) newestRules() (rules uint64) {
 // versions shows the verifier one false log under the union's rules, and under the first that it lacks.
 // Later rules that it knows come by an order, and not in an opening, so a rogue's run tries those.
 func (u *union) versions(*rand.Rand) {
-	const foundingRules = 8
+	const foundingRules = 10
 	lacked := u.newestRules() + 1
 	_, known := u.verify(u.write("forged", u.forge(foundingRules)))
 	said, unknown := u.verify(u.write("forged", u.forge(lacked)))
