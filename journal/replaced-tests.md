@@ -580,3 +580,8 @@ The test was not wrong: the failure is part of [H86](bug-h86-quick-rogue-beside-
 | The simulator passes each batch through `frame.Sendable` | That is the fix of A48, and no excuse. But the simulator calls it by itself, so it would not notice a real server that did not |
 | `TestAnUnconfirmedResultHidesNoLossOfAConfirmedOne` no longer mends the network after its restart | The demands are the same, and it passes either way |
 | The fix of H116 at 56e8c59c | It changed no test |
+
+## When a leaver began to be kept up
+
+`TestLossBesideAnEmptyLeaverAsksForAWaiver` relied on nobody refilling a leaver, which was [H125](bug-h125-leaver-falls-behind.md). Its shard now heals by itself, as `TestLossBesideAnEmptyLeaverNeedsNoWaiverWhileTheThirdLeads` demands.
+The old test now loses the leader's offers until that has stepped down, and its demands are the same.

@@ -88,9 +88,8 @@ func TestOldDiskBesideAnEvictedServerAsksForAWaiver(t *testing.T) {
 	u.expectValue(newer)
 }
 
-// No rogue. Seat 2 has lost its disk, and its seat is being moved, so nobody refills it. Seat 1 then loses its disk too.
-func TestLossBesideAnEmptyLeaverAsksForAWaiver(t *testing.T) {
-	t.Parallel()
+// loseDiskBesideAnEmptyLeaver has no rogue. Seat 2 has lost its disk, and its seat is being moved. Seat 1 then loses its disk too, before seat 2 is refilled.
+func loseDiskBesideAnEmptyLeaver(t *testing.T) *union {
 	u := paidUnion(t, 5, soonAbsent)
 	loseAll[*frame.ApprovalAsk](u)
 	u.amend(u.naming(charter.DrainServer, u.seats[2])...)
@@ -98,6 +97,22 @@ func TestLossBesideAnEmptyLeaverAsksForAWaiver(t *testing.T) {
 	u.start(u.seats[2], storage.NewMemory(), 7)
 	u.await(promised, "seat 2 has joined", func() bool { return !u.view(2).Waiting })
 	u.start(u.seats[1], storage.NewMemory(), 8)
+	return u
+}
+
+func TestLossBesideAnEmptyLeaverNeedsNoWaiverWhileTheThirdLeads(t *testing.T) {
+	t.Parallel()
+	u := loseDiskBesideAnEmptyLeaver(t)
+	u.keep(patience, "no status asks for a waiver while the leaver waits", func() bool { return !u.view(2).Lost || !u.needsWaiver(1) })
+	u.intercept = nil
+	u.expectValue(paid)
+}
+
+// Seat 0 steps down before its offer has reached the leaver, so nobody refills that.
+func TestLossBesideAnEmptyLeaverAsksForAWaiver(t *testing.T) {
+	t.Parallel()
+	u := loseDiskBesideAnEmptyLeaver(t)
+	u.lose(func(_, _ charter.ID, f frame.Frame) bool { return carries(f, replica.Offer) })
 	u.run(patience)
 	u.intercept = nil
 	if u.expectNoRead(); !u.needsWaiver(1) {

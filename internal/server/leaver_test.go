@@ -94,10 +94,16 @@ func TestKeptUpLeaverConfirmsNothing(t *testing.T) {
 func TestKeptUpLeaverHelpsToCommitNothing(t *testing.T) {
 	t.Parallel()
 	u, _ := keptUpLeaver(t)
+	u.shard(0).peerAt(2).lagging = lagging{commit: u.view(2).Commit, resendAt: u.now + promised}
+	u.put(theKey, truth)
 	u.part(0, 1)
 	committed := u.view(0).Commit
-	u.every(moment, func() { u.shard(0).logEvent(replica.Reoffer, 2) })
-	if _, err := u.try(session.Op{Kind: replica.Put, Key: []byte(theKey), Value: []byte(falsehood)}); err == nil || u.view(0).Commit > committed || u.view(2).Last > committed {
+	u.every(moment, func() {
+		if u.view(0).Last > committed { // the leaver lacks that entry, and the one before
+			u.shard(0).logEvent(replica.Reoffer, 2)
+		}
+	})
+	if _, err := u.try(session.Op{Kind: replica.Put, Key: []byte(theKey), Value: []byte(falsehood)}); err == nil || u.view(0).Commit > committed || u.view(2).Last != committed {
 		t.Fatalf("the leader has gone on with the leaver\n%s", u)
 	}
 }
