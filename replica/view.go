@@ -86,6 +86,9 @@ func (r *Replica) RootPoint() Point { return r.log.pointAt(r.rootIndex) }
 // End returns the point at which the log ends.
 func (r *Replica) End() Point { return r.log.pointAt(r.log.lastIndex()) }
 
+// EndsUnder returns the version of the waiver under which the log's last entry was made, or 0.
+func (r *Replica) EndsUnder() uint64 { return r.log.last().term >> 32 }
+
 // NewestVersion returns the shard's last version that is committed here.
 func (r *Replica) NewestVersion() Link { return r.newestAt(r.commit) }
 

@@ -52,6 +52,7 @@ func troubles(list []gateway.Trouble) string {
 		return ""
 	}
 	because := map[gateway.Condition]string{
+		gateway.Missed:     "stopped, as a waiver has missed the copy on",
 		gateway.Empty:      "no log on",
 		gateway.Lost:       "data lost on",
 		gateway.Down:       "down, without",
@@ -127,6 +128,9 @@ A shard with no log on any of its three servers refuses every call.
 
 // remedy tells how to propose a waiver for lost data. Any other is shown with the shard's reason for having no leader.
 func remedy(amendment string, troubles []gateway.Trouble) string {
+	if gateway.ShardsIn(troubles, gateway.Missed) != nil {
+		return missedRemedy(amendment)
+	}
 	if amendment == "" || gateway.ShardsIn(troubles, gateway.Lost) == nil && gateway.ShardsIn(troubles, gateway.Empty) == nil {
 		return oldBranchRemedy(amendment)
 	}
@@ -136,6 +140,19 @@ acknowledged write. If this lasts, the firms must accept that by an amendment.
 The shards then go on from the most complete copy that is left. Propose it with:
 
     ledgerwatch charter amend union.json ` + amendment + "\n"
+}
+
+// missedRemedy tells what to do about shards whose waiver has missed a move.
+func missedRemedy(amendment string) string {
+	text := `
+A waiver has missed a move. The server that is named may have confirmed writes which the shard lacks,
+so the shard answers no call. Keep every disk as it is, and start that server. If it has such writes,
+a waiver that seats it is then named here. If it is gone for good, evict it, which gives them up.
+`
+	if amendment == "" {
+		return text
+	}
+	return text + "\n    ledgerwatch charter amend union.json " + amendment + "\n"
 }
 
 // oldBranchRemedy explains a waiver that chooses between two logs, if the amendment is one.

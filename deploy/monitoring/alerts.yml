@@ -65,7 +65,7 @@ groups:
           action: Check that those servers' volumes are mounted. `ledgerwatch status` names them, and says what to do next.
 
       - alert: LedgerwatchShardsNeedAmendment
-        expr: max(ledgerwatch_shards_ailing{condition="lost"}) > 0
+        expr: max(ledgerwatch_shards_ailing{condition=~"lost|missed"}) > 0
         for: 1m
         labels: {severity: critical}
         annotations:

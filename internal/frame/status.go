@@ -90,7 +90,7 @@ type Wait struct {
 	Shard charter.Shard
 	For   charter.ID
 	// Lost says that waiting will not help, as too many of the shard's replicas have lost data.
-	// It takes a waive-grant amendment.
+	// It takes a waive-grant amendment. Among Arbiters it says that the replica has stopped, as a waiver has missed a move that seated the other.
 	Lost bool
 }
 

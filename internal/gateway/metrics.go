@@ -78,7 +78,7 @@ func (v view) Collect(out chan<- prometheus.Metric) {
 	gauge("shards", "Shards in the charter.", float64(status.Shards))
 	gauge("shards_serving", "Shards that a reachable server leads.", float64(status.Serving))
 	for condition, n := range status.Ailing {
-		gauge("shards_ailing", "Shards that are empty or have lost data, or are down, leaderless, waiting for a join grant or an arbiter, short of a replica, or moving.", float64(n), "condition", string(condition))
+		gauge("shards_ailing", "Shards that have missed a move, are empty or have lost data, or are down, leaderless, waiting for a join grant or an arbiter, short of a replica, or moving.", float64(n), "condition", string(condition))
 	}
 	for _, t := range status.Troubles {
 		gauge("server_ailing_shards", "Shards that are in that condition because of the server.", float64(len(t.Shards)), "server", t.Server, "condition", string(t.Condition))

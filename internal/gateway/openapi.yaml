@@ -464,13 +464,14 @@ components:
         ailing:
           type: object
           description: How many shards are in each condition. A seat is missing if its server is exposed, evicted or unreachable.
-          required: [empty, lost, down, leaderless, waiting, arbiter, short, moving]
+          required: [missed, empty, lost, down, leaderless, waiting, arbiter, short, moving]
           properties:
             empty: {type: integer, description: "None of its three replicas has a log, unless one that is exposed or evicted, and it is not being founded."}
             lost: {type: integer, description: "So many replicas have lost data that the shard waits for an amendment, or it has gone back behind what this gateway was told."}
             down: {type: integer, description: Two or three seats are missing.}
             leaderless: {type: integer, description: "It has had no leader for half a minute, whatever the cause."}
             waiting: {type: integer, description: "A replica has restarted, and lacks a join grant."}
+            missed: {type: integer, description: "A waiver has missed a move. It answers no call, as another server may have its confirmed writes."}
             arbiter: {type: integer, description: "It confirms nothing until its arbiter, or an arbiter or holder that was lately replaced, has answered."}
             short: {type: integer, description: One seat is missing.}
             moving: {type: integer, description: A server has been invited to take a seat.}
@@ -506,7 +507,7 @@ components:
       description: The shards that are in one condition because of one server.
       required: [condition, server, shards]
       properties:
-        condition: {type: string, enum: [empty, lost, down, leaderless, waiting, arbiter, short, moving]}
+        condition: {type: string, enum: [missed, empty, lost, down, leaderless, waiting, arbiter, short, moving]}
         server: {type: string, description: "The one that says it has lost data, has none or has no leader, that had signed for what is gone, that is missing, whose join grant or word as arbiter is awaited, or that is to take a seat."}
         shards: {type: array, items: {type: integer}}
     Server:

@@ -17,6 +17,7 @@ type Condition string
 // The conditions. A seat is missing if its server is exposed or evicted, or does
 // not answer this gateway.
 const (
+	Missed     Condition = "missed"     // a waiver has missed a move, and it answers no call, as another server may have its confirmed writes
 	Empty      Condition = "empty"      // no replica has a log, unless one that is exposed or evicted, and it is not being founded
 	Lost       Condition = "lost"       // so many replicas have lost data that it takes an amendment to go on
 	Down       Condition = "down"       // two or three seats are missing
@@ -27,10 +28,10 @@ const (
 	Moving     Condition = "moving"     // a server has been invited to take a seat
 )
 
-var conditions = []Condition{Empty, Lost, Down, Leaderless, Waiting, Arbiter, Short, Moving} // worst first
+var conditions = []Condition{Missed, Empty, Lost, Down, Leaderless, Waiting, Arbiter, Short, Moving} // worst first
 
 // A Trouble lists the shards that are in one condition because of one server: the one that
-// says it has lost data, has none or has no leader, that had signed for what is gone, that is missing, whose join grant or word as arbiter is awaited, or that is to take a seat.
+// says it has lost data, has none or has no leader, that had signed for what is gone, that is missing, whose join grant or word as arbiter is awaited, that is to take a seat, or that a waiver has missed.
 type Trouble struct {
 	Condition Condition       `json:"condition"`
 	Server    string          `json:"server"`
@@ -76,7 +77,7 @@ func diagnose(c *charter.Charter, servers []client.ServerStatus, rollbacks ...cl
 				}
 				// A server is believed only about its own shards, and a move is over once it is known.
 				_, holds := c.SeatOf(wait.Shard, s.ID)
-				if _, seated := c.SeatOf(wait.Shard, wait.For); !holds || seated != (condition == Waiting) {
+				if _, seated := c.SeatOf(wait.Shard, wait.For); !holds || seated != (condition == Waiting) || condition == Arbiter && wait.Lost {
 					continue
 				}
 				if condition == Waiting && wait.Lost && believed[wait.Shard] {
@@ -85,6 +86,11 @@ func diagnose(c *charter.Charter, servers []client.ServerStatus, rollbacks ...cl
 					note(condition, wait.For, wait.Shard)
 				}
 			}
+		}
+	}
+	for shard, m := range missedMoves(c, servers) {
+		for _, f := range m.successors {
+			note(Missed, f.ID, shard)
 		}
 	}
 	for _, shard := range emptyShards(c, servers) {

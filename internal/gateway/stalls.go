@@ -149,6 +149,11 @@ func stalledShards(c *charter.Charter, servers []client.ServerStatus) map[charte
 	for _, shard := range emptyShards(c, servers) { // which have their own remedy
 		delete(stalled, shard)
 	}
+	for shard, m := range missedMoves(c, servers) { // and so have these
+		if len(m.sayers) >= 2 {
+			delete(stalled, shard)
+		}
+	}
 	return stalled
 }
 

@@ -30,7 +30,7 @@ type Status struct {
 	Leaderless []Stall `json:"leaderless"`
 	// Undecided is as in [client.Status].
 	Undecided []charter.Shard `json:"undecided,omitempty"`
-	// Amendment is what to give `ledgerwatch charter amend FILE` if any shard is [Lost], or is [Empty] while a former holder has a copy, or waits for a choice between two logs, and otherwise empty.
+	// Amendment is what to give `ledgerwatch charter amend FILE` if any shard is [Lost], or is [Missed] or [Empty] while a former holder has a copy, or waits for a choice between two logs, and otherwise empty.
 	Amendment string         `json:"needed_amendment"`
 	Servers   []ServerStatus `json:"servers"`
 	AuditLag  float64        `json:"audit_lag_s"` // the worst
@@ -101,7 +101,7 @@ func (g *Gateway) status(ctx context.Context) Status {
 	status.Serving = serving(c, polled)
 	status.Ailing, status.Troubles = diagnose(c, polled.Servers, polled.Rollbacks...)
 	status.Leaderless = explainStalls(stalledShards(c, polled.Servers), ShardsIn(status.Troubles, Down))
-	status.Amendment = cmp.Or(waiverForOldBranch(c, polled.Servers), waiverForKeptCopies(c, polled.Servers, ShardsIn(status.Troubles, Lost)), neededAmendment(status.Troubles), waiverForStranded(status.Leaderless))
+	status.Amendment = cmp.Or(waiverForMissedMove(c, polled.Servers), waiverForOldBranch(c, polled.Servers), waiverForKeptCopies(c, polled.Servers, ShardsIn(status.Troubles, Lost)), neededAmendment(status.Troubles), waiverForStranded(status.Leaderless))
 	return status
 }
 

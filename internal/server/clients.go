@@ -37,6 +37,9 @@ func (n *Node) request(from transport.Peer, f *frame.Requests) {
 	for i := range f.Calls {
 		call := &f.Calls[i]
 		s := n.byShard[call.Shard]
+		if s.dropsCalls() {
+			continue
+		}
 		if call.Request.Op == replica.Get {
 			s.state.Expect(call.Request.Key, !call.Request.Heads)
 		}

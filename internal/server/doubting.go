@@ -15,7 +15,7 @@ import (
 
 // A shard's holders know of every move, since an honest one has signed it. That fails if a holder may have
 // forgotten it (forgetting.go), or if a waiver has left one out. A replica is then in doubt. It is refilled,
-// and serves. But it signs no move, and nothing that it says or witnesses is confirmed.
+// and serves, unless a move is known to be missed (missed.go). But it signs no move, and nothing that it says or witnesses is confirmed.
 //
 // A doubt ends on the word of those who would know of the move, on a proof that the rogue is elsewhere, or after `grace`.
 // No amendment but a restore spares anybody's word, since those who sign it need not know. journal/doubts.md has the argument.
@@ -60,6 +60,7 @@ func (s *shard) loadDoubt() error {
 
 func (s *shard) beginDoubt() {
 	s.n.noteForgetting()
+	s.noteCertified(0)
 	s.doubt.begun, s.doubt.present = true, true
 	s.n.Disk.Set(s.doubtRow(), []byte{1})
 	s.peers[0].server.pingAt, s.peers[1].server.pingAt = 0, 0
@@ -107,8 +108,9 @@ func (n *Node) exposed(id charter.ID) bool { return n.disputes.State(id) == disp
 // reviewDoubts is called whenever the charter changes or an answer comes, and every second or so.
 func (s *shard) reviewDoubts() {
 	d, n, now := &s.doubt, s.n, s.n.Host.Now()
+	s.reviewMissedMoves()
 	if d.formers = nil; s.seated {
-		d.formers = slices.DeleteFunc(n.charter().Formers(s.id, n.settled.version), s.spares)
+		d.formers = slices.DeleteFunc(s.formers(), s.spares)
 		s.handOverToSelf()
 		s.noteStreamsOfPeers(now)
 	}
@@ -129,6 +131,21 @@ func (s *shard) reviewDoubts() {
 	} else if d.since == 0 {
 		d.since = now
 	}
+	if d.since == 0 && s.seated && s.enactedWaiver() {
+		s.clearWaivers(s.roster.Waiver())
+	}
+}
+
+// formers returns those of the last `grace`, and the successors that are awaited for longer, the oldest first.
+func (s *shard) formers() []charter.Former {
+	formers := s.n.charter().Formers(s.id, s.n.settled.version)
+	for _, f := range s.missed.successors {
+		if !slices.Contains(formers, f) {
+			formers = append(formers, f)
+		}
+	}
+	slices.SortStableFunc(formers, func(a, b charter.Former) int { return a.Until - b.Until })
+	return formers
 }
 
 // spares reports whether a former's word is not needed, or no longer.
@@ -144,14 +161,6 @@ func (s *shard) spares(f charter.Former) bool {
 		return s.heldBy(f.ID) // and so nothing is confirmed without it
 	}
 	return s.hasGuiltyArbiter(f.Roster)
-}
-
-// wasMissed reports whether this log is from a move that a waiver has missed. It may then have confirmed writes,
-// while one that has gone on under that waiver has none since: its holders have waited for this server.
-func (s *shard) wasMissed() bool {
-	return slices.ContainsFunc(s.n.ownOffices(s.id), func(f charter.Former) bool {
-		return f.Successor && s.replica.CommittedUnder()>>32 == f.Roster.Waiver()
-	})
 }
 
 // handOverToSelf is for a former that now has a seat.
@@ -225,7 +234,7 @@ func (s *shard) heardOfRoster(from charter.ID, r *frame.RosterNumber, askedAt ti
 	first, second := &s.peers[0].doubt, &s.peers[1].doubt
 	for _, f := range s.doubt.formers {
 		byPeers := first.past == r.Past && second.past == r.Past && min(first.handedOver, second.handedOver) >= uint64(f.Until)
-		if byPeers || f.ID == from && s.noteAwaited(from, r.Awaits) {
+		if byPeers && s.peersWouldKnow(f.ID) || f.ID == from && s.noteAwaited(from, r.Awaits) {
 			s.noteHandover(f)
 		}
 	}

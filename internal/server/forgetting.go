@@ -180,11 +180,12 @@ func (n *Node) awaitedToHandOver(id charter.Shard) (ids []charter.ID) {
 		heard := func(holder charter.ID) bool {
 			return n.knowsNoMove(holder, id) || f.Holder && (holder == n.signer.Member || n.heardPeersBy(id, f.Roster))
 		}
-		if s := n.byShard[id]; !f.Successor {
+		if !f.Successor {
 			ids = append(ids, slices.DeleteFunc(f.Roster.Seats[:], heard)...)
-		} else if s != nil && !s.seated && s.hasCopy() && s.wasMissed() && s.holdersThat(s.supersedes) < 2 {
-			ids = append(ids, n.signer.Member)
 		}
+	}
+	if s := n.byShard[id]; s != nil && s.keepsMissedWrites() {
+		ids = append(ids, n.signer.Member)
 	}
 	slices.Sort(ids)
 	return slices.Compact(ids)

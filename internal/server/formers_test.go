@@ -123,7 +123,7 @@ func missMove(t *testing.T) (far *union, successor charter.ID) {
 	far.takeIn(near, near.outside())
 	far.intercept = nil
 	far.run(patience)
-	far.get() // from which the client learns of the waiver
+	far.expectStopped() // from which the client learns of the waiver
 	return far, near.outside()
 }
 
@@ -142,7 +142,6 @@ func (u *union) goOnFrom(successor charter.ID) {
 func TestShardWaitsForTheSuccessorThatAWaiverHasMissed(t *testing.T) {
 	t.Parallel()
 	far, successor := missMove(t)
-	far.expectUnconfirmed(far.writeUnconfirmed())
 	far.expectAwaitedArbiters(2, successor)
 	far.goOnFrom(successor)
 }
@@ -153,8 +152,8 @@ func TestSuccessorThatAWaiverHasMissedGivesWayToNobody(t *testing.T) {
 	far, successor := missMove(t)
 	far.amend(far.nodes[successor].charter().Waiver(0, [...]charter.ID{successor, far.seats[1], far.seats[2]}))
 	far.run(patience)
-	far.get()
-	far.expectUnconfirmed(far.writeUnconfirmed())
+	far.expectValue(newer)
+	far.confirm()
 	far.goOnFrom(successor)
 }
 

@@ -129,7 +129,7 @@ func (s *shard) mayFound() bool { return s.markInForce() && s.roster.Mark == wir
 
 // mayStand reports whether this replica's log may be elected.
 func (s *shard) mayStand() bool {
-	return (!s.empty() || s.mayFound()) && !s.fallsShort(s.replica.End().Index)
+	return (!s.empty() || s.mayFound()) && !s.fallsShort(s.replica.End().Index) && !s.leadsInVain()
 }
 
 // electsEmptyLog reports whether a message would have this replica stand with an empty log or vote for one, with no mark.

@@ -7,7 +7,6 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -124,8 +123,7 @@ func TestShardWaitsForAStayerOfAMissedMove(t *testing.T) {
 			far.takeIn(near, stayer)
 			far.start(far.outside(), storage.NewMemory(), 2)
 			far.run(promised)
-			far.get()
-			far.expectUnconfirmed(far.writeUnconfirmed())
+			far.expectStopped()
 			far.expectAwaitedArbiters(2, stayer)
 			far.start(spare, storage.NewMemory(), 2)
 			far.goOnFrom(stayer)
@@ -137,7 +135,7 @@ func TestShardWaitsForAStayerOfAMissedMove(t *testing.T) {
 func TestMissedSuccessorRefillsTwoHoldersThatAreEmptied(t *testing.T) {
 	t.Parallel()
 	far, successor := missMove(t)
-	if advice := far.nodes[successor].byShard[0].adviceIfPassedOver(); !strings.Contains(advice, "empty directories") {
+	if advice := far.nodes[successor].byShard[0].adviceIfPassedOver(); !strings.Contains(advice, "`ledgerwatch status` names") {
 		t.Errorf("its log says: %s", advice)
 	}
 	far.start(far.seats[1], storage.NewMemory(), 3)
@@ -151,7 +149,6 @@ func TestMissedSuccessorRefillsTwoHoldersThatAreEmptied(t *testing.T) {
 
 // All are connected again, and the holders know that the waiver has missed a move. They may refuse the read.
 func TestPlainReadAfterAMissedMoveLacksNoConfirmedWrite(t *testing.T) {
-	knownbug.Open(t, "W33", "a read misses a confirmed write")
 	t.Parallel()
 	near, far := forgetMove(t, func(far *union, old *storage.Memory) { far.start(far.seats[1], old, 2) })
 	far.amend(far.newest().Waiver(0, far.seats))

@@ -189,7 +189,7 @@ func (s *shard) holdersThat(passes func(answer) bool) (count int) {
 // Two will do after grace, or a rogue could pin the copy for ever, and also if two invite this server back.
 func (s *shard) released(now time.Duration) bool {
 	if since := s.inquiry.heldSince; since != 0 && now-since >= s.n.charter().Limits().Grace {
-		return s.holdersThat(answer.sound) >= 2
+		return s.holdersThat(answer.sound) >= 2 && !s.keepsMissedWrites()
 	}
 	return s.holdersThat(s.supersedes) == charter.Seats || s.mayMakeWay() && s.n.invitedByTwo(s.id, now)
 }
@@ -231,17 +231,16 @@ func (s *shard) passedOver(a answer) bool {
 func (s *shard) warnIfPassedOver() {
 	if q := &s.inquiry; !s.seated && !q.warned && s.holdersThat(func(a answer) bool { return a.whole() && s.passedOver(a) }) >= 2 {
 		q.warned = true
-		s.n.Logger.Warn("a waiver has passed over this server's copy of a shard, which has writes that its holders lack; "+
-			"the copy is kept for grace, so take a backup of it now if those are wanted; "+s.adviceIfPassedOver(), "shard", s.id)
+		s.n.Logger.Warn("a waiver has passed over this server's copy of a shard, which has writes that its holders lack; "+s.adviceIfPassedOver(), "shard", s.id)
 	}
 }
 
 func (s *shard) adviceIfPassedOver() string {
 	if s.wasMissed() {
-		return "that waiver has missed a move, so they may be confirmed: before grace is over, have a waive-grant amendment " +
-			"name this server beside two that are new to the shard, or that have been started on empty directories"
+		return "that waiver has missed a move, so they may be confirmed: keep this server and its disk, and sign the waive-grant amendment that `ledgerwatch status` names"
 	}
-	return "meanwhile no seat of that shard moves here, unless a waive-grant amendment names this server beside two of its holders"
+	return "the copy is kept for grace, so take a backup of it now if those are wanted; " +
+		"meanwhile no seat of that shard moves here, unless a waive-grant amendment names this server beside two of its holders"
 }
 
 // canBeRefilled reports whether a holder may give up a disk that is old. Until then that is kept as it is,

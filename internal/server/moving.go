@@ -385,6 +385,7 @@ func (s *shard) certify(v *replica.View, now time.Duration) {
 	}
 	move := s.marked()
 	s.certifyAt = now + resendAfter
+	s.noteCertified(move.Next().Number)
 	if !s.cosign(move, keys.ForMoved, v.Lead) {
 		return
 	}

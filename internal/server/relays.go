@@ -32,7 +32,7 @@ func digestOf(q *replica.Request) wire.Hash { return wire.Sum(q.AppendBody(nil))
 // relayed takes in a call that a client thinks is being ignored, from that client or from a follower.
 func (n *Node) relayed(from transport.Peer, call *frame.Call) {
 	s, c := n.byShard[call.Shard], n.charter()
-	if !s.seated || from.Member == n.signer.Member {
+	if !s.seated || s.stopped() || from.Member == n.signer.Member {
 		return
 	}
 	if seat, seated := c.SeatOf(s.id, from.Member); seated {

@@ -57,6 +57,7 @@ func (s *shard) keepUp() {
 			}
 		}
 		s.reseat(edition.Roster)
+		s.noteRoster()
 		s.n.restamp()
 		s.n.Logger.Info("a seat has moved", "shard", s.id, "roster", edition.Roster.Number, "seated", s.seated)
 	}

@@ -42,7 +42,8 @@ type shard struct {
 	inquiry inquiry
 	backup  backupMark
 	doubt   doubt
-	oldMark bool    // it has a move's mark from before a start without a stamp, and has committed nothing since
+	oldMark bool // it has a move's mark from before a start without a stamp, and has committed nothing since
+	missed  missedMoves
 	old     *oldLog // or nil
 	// resumptions counts the times that the chain has been cut back to an old log. A position names another entry after each.
 	resumptions int

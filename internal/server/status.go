@@ -1,6 +1,8 @@
 package server
 
 import (
+	"slices"
+
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -37,11 +39,8 @@ func (n *Node) Status(round uint64) *frame.Status {
 		if len(s.successors) > 0 && len(status.Moves) < frame.MaxWaits {
 			status.Moves = append(status.Moves, frame.Wait{Shard: s.id, For: s.successors[0].id})
 		}
-		for _, id := range s.awaitedArbiters(n.Host.Now()) {
-			if len(status.Arbiters) < frame.MaxWaits {
-				status.Arbiters = append(status.Arbiters, frame.Wait{Shard: s.id, For: id})
-			}
-		}
+		status.Arbiters = append(status.Arbiters, s.waitsForWord()...)
+		status.Arbiters = status.Arbiters[:min(len(status.Arbiters), frame.MaxWaits)]
 		if !s.hasCopy() && len(status.Empty) < frame.MaxWaits {
 			status.Empty = append(status.Empty, frame.EmptyLog{Shard: s.id, Founder: s.mayFound()})
 		}
@@ -63,6 +62,20 @@ func (n *Node) Status(round uint64) *frame.Status {
 		}
 	}
 	return status
+}
+
+// waitsForWord returns the successors for which a replica has stopped, and then the arbiters and formers that it has long awaited.
+func (s *shard) waitsForWord() (waits []frame.Wait) {
+	successors := s.awaitedSuccessors()
+	for _, id := range successors {
+		waits = append(waits, frame.Wait{Shard: s.id, For: id, Lost: true})
+	}
+	for _, id := range s.awaitedArbiters(s.n.Host.Now()) {
+		if !slices.Contains(successors, id) {
+			waits = append(waits, frame.Wait{Shard: s.id, For: id})
+		}
+	}
+	return waits
 }
 
 // endsBeforeMove reports whether there is a log that may lack some of what the last leaver had.

@@ -36,6 +36,7 @@ const (
 	RowForgot       = 'M' // the server may have forgotten a move; with a shard → that replica is in doubt; with 'm' too → its mark may be old
 	RowAnswered     = 'A' // shard, server → it has said since then that it knows of none
 	RowHandover     = 'O' // shard, server → the amendment up to which that former arbiter has handed over
+	RowMissed       = 'W' // shard → the last waiver that needs no successor's word, and the roster whose move this disk has certified
 	RowPassedOn     = 'Q' // shard → the last move that this server has passed on, as a former arbiter
 	RowStamp        = 'Z' // the name of the last batch that signed a move
 	RowDoubts       = 'D' // server → its incarnation, and the shards in which that last said that it may have forgotten a move

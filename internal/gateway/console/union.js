@@ -15,6 +15,7 @@ const kinds = {
   cleared: ["trusted", "Challenge, since answered"],
 };
 const conditions = {
+  missed: ["exposed", "Missed a move", "Confirmed writes may be only on"],
   empty: ["exposed", "Empty", "By its own word, no log on"],
   lost: ["exposed", "Data lost", "By its own word, on"],
   down: ["exposed", "Down", "No quorum without"],
@@ -45,13 +46,13 @@ const fullDisk = s => s.reachable && s.disk_free_bytes < diskLimit * s.disk_size
 function headline(by) {
   const servers = (list, what) => list?.length && (list.length === 1 ? `${list[0].name} is ${what}` : `${number(list.length)} servers are ${what}`);
   const shards = (n, what) => n && `${count(n, "shard is", "shards are")} ${what}`;
-  const grave = [shards(status.ailing.empty, "empty on all three servers"), shards(status.ailing.lost, "waiting for an amendment after losing data"), servers(by.exposed, "exposed"), shards(status.ailing.down, "down")].filter(Boolean);
+  const grave = [shards(status.ailing.missed, "stopped after a missed move"), shards(status.ailing.empty, "empty on all three servers"), shards(status.ailing.lost, "waiting for an amendment after losing data"), servers(by.exposed, "exposed"), shards(status.ailing.down, "down")].filter(Boolean);
   const news = [
     ...grave,
     servers(by.suspected, "suspected"),
     servers(by.unreachable, "unreachable"),
     shards(status.ailing.waiting, "waiting for a join grant"),
-    !status.ailing.empty && !status.ailing.lost && !status.ailing.down && !status.ailing.waiting && shards(status.shards - status.serving, "without a leader"),
+    !status.ailing.missed && !status.ailing.empty && !status.ailing.lost && !status.ailing.down && !status.ailing.waiting && shards(status.shards - status.serving, "without a leader"),
     status.audit_lag_s >= lagLimit && "the audit is over a minute behind",
     servers(status.servers.filter(fullDisk), "short of disk space"),
   ].filter(Boolean);
@@ -111,6 +112,7 @@ function shardList() {
         h("span", {class: "aside", title: `Shards ${t.shards.join(", ")}`}, numbers(t.shards))))),
       more,
       condition === "leaderless" && h("p", {}, status.leaderless.map(s => `${s.explanation} ${s.remedy}`).join(" ")),
+      condition === "missed" && h("p", {}, "Keep every disk, and start that server. ", h("code", {}, "ledgerwatch status"), " says what to do next."),
       condition === "empty" && h("p", {}, "Check that those servers' volumes are mounted. ", h("code", {}, "ledgerwatch status"), " says what to do next."),
       condition === "lost" && h("p", {}, "If this lasts, the firms must accept that writes may be lost: ",
         h("code", {}, `ledgerwatch charter amend union.json ${status.needed_amendment}`)));

@@ -1,0 +1,42 @@
+package gateway
+
+import (
+	"fmt"
+	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/client"
+)
+
+// The server's TestHoldersGiveWayToTheSuccessorThatAWaiverHasMissed takes these steps.
+func TestWaiverIsNamedForASuccessorThatTheCharterShowsToBeMissed(t *testing.T) {
+	founding, _ := chartertest.New(4, 4, 1, 1)
+	seats, successor := founding.Seats(0), founding.Outside(0)[0]
+	moved, err := founding.Moved(chartertest.Move(founding, 0, 1, successor))
+	if err != nil {
+		t.Fatal(err)
+	}
+	missed, timely := chartertest.Amended(moved, founding.Waiver(0, seats)), chartertest.Amended(moved, moved.Waiver(0, seats))
+	name := func(id charter.ID) string { return founding.Member(id).Name }
+	replacesLeaver := fmt.Sprintf("waive-grant 0 --accept-possible-loss --seats=%s,%s,%s", name(seats[0]), name(successor), name(seats[2]))
+	for about, each := range map[string]struct {
+		charter   *charter.Charter
+		kept      []charter.Shard
+		missed    int
+		amendment string
+	}{
+		"it has a copy":              {missed, []charter.Shard{0}, 1, replacesLeaver},
+		"it shows none":              {missed, nil, 1, ""},
+		"the waiver has missed none": {timely, []charter.Shard{0}, 0, ""},
+	} {
+		servers := []client.ServerStatus{{ID: successor, Reachable: true, Kept: each.kept}}
+		for _, id := range seats {
+			servers = append(servers, client.ServerStatus{ID: id, Reachable: true, Arbiters: []client.Wait{{For: successor, Lost: true}}})
+		}
+		ailing, _ := diagnose(each.charter, servers)
+		if got := waiverForMissedMove(each.charter, servers); got != each.amendment || ailing[Missed] != each.missed {
+			t.Errorf("%s: the shards are %v, and the amendment is %q", about, ailing, got)
+		}
+	}
+}
