@@ -224,7 +224,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-w18-bookmark-outlives-a-fork.md](bug-w18-bookmark-outlives-a-fork.md): a fork could undo an import and leave its bookmark.
 - [bug-w19-planted-history.md](bug-w19-planted-history.md): `history` believed whoever had written an imported history.
 - [bug-w29-stale-read-is-confirmed.md](bug-w29-stale-read-is-confirmed.md): a replica that had been replaced unawares gave a stale read, which was confirmed.
-- [bug-w33-plain-reads-after-a-missed-move.md](bug-w33-plain-reads-after-a-missed-move.md): open; a shard in doubt still serves.
+- [bug-w33-plain-reads-after-a-missed-move.md](bug-w33-plain-reads-after-a-missed-move.md): a shard stops once it knows that a waiver has missed a move; open before that.
 - [bug-w35-a-waiver-without-the-move.md](bug-w35-a-waiver-without-the-move.md): a client that knew a waiver, but not the move before it, took a stale read for confirmed.
 - [bug-w36-a-cut-from-a-lost-stream.md](bug-w36-a-cut-from-a-lost-stream.md): a signature from a stream that the leaver had lost was a move's cut, and covered stale reads.
 - [bug-w24-a-colleagues-bookmark.md](bug-w24-a-colleagues-bookmark.md): an import believed any client of its own firm.

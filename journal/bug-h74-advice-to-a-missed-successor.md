@@ -7,6 +7,6 @@ The guide advised two new servers, which four servers do not have.
 
 **Fix.** Such a server now logs that its writes may be confirmed, and that two holders on empty directories will do. So does the guide.
 
-**What is left.** `status` only names that server, and proposes no amendment. [Plain reads miss its writes](bug-w33-plain-reads-after-a-missed-move.md) until the firms act, and after `grace` the shard goes on without them.
+**Since then** `status` [names a waiver](bug-w33-plain-reads-after-a-missed-move.md) that needs no empty directory, and the log and the guide point to that.
 
 **Test.** `TestMissedSuccessorRefillsTwoHoldersThatAreEmptied`.

@@ -9,6 +9,6 @@ It gave way to that one's log, and the write was lost.
 
 **Fix.** For `grace`, such a successor gives way only to a log that has all its writes. Its error says what to do: seat it with two new servers.
 
-**Cost.** Until the firms do so the shard confirms nothing, and it serves only if the other two can without it.
+**Cost.** Until the firms do so the shard confirms nothing. Since [W33](bug-w33-plain-reads-after-a-missed-move.md) the holders give way to that successor instead, and its rule outlasts `grace`.
 
 **Test.** `TestSuccessorThatAWaiverHasMissedGivesWayToNobody`.

@@ -46,7 +46,7 @@ A leader's replies are confirmed by the other two, so its pings name its doubts.
 
 ## What it costs
 
-Serving never waits. Confirmations and moves wait for up to `grace` if a reboot, a lost disk or such a waiver meets a server that is needed and silent ([H66](bug-h66-silent-arbiter-after-a-lost-disk.md)):
+Serving waits only [once a move is known to be missed](bug-w33-plain-reads-after-a-missed-move.md), and `grace` does not end that. Confirmations and moves wait for up to `grace` if a reboot, a lost disk or such a waiver meets a server that is needed and silent ([H66](bug-h66-silent-arbiter-after-a-lost-disk.md)):
 
 - A holder reboots while the arbiter is down, or within `grace` of the eviction of an arbiter that never handed over.
 - The arbiter reboots while a holder is gone. A waiver then refills the seat, but the shard confirms nothing. So it is if the arbiter is down as well as that holder.

@@ -585,3 +585,13 @@ The test was not wrong: the failure is part of [H86](bug-h86-quick-rogue-beside-
 
 `TestLossBesideAnEmptyLeaverAsksForAWaiver` relied on nobody refilling a leaver, which was [H125](bug-h125-leaver-falls-behind.md). Its shard now heals by itself, as `TestLossBesideAnEmptyLeaverNeedsNoWaiverWhileTheThirdLeads` demands.
 The old test now loses the leader's offers until that has stepped down, and its demands are the same.
+
+## A shard that stops for a missed move
+
+These demanded an answer from a shard that was known to lack a confirmed write, which is [W33](bug-w33-plain-reads-after-a-missed-move.md). Nobody else has checked the changes yet.
+
+| Test | Change |
+|---|---|
+| `TestShardWaitsForTheSuccessorThatAWaiverHasMissed`, `TestShardWaitsForAStayerOfAMissedMove`, `TestWaiverThatLeavesOutBothStayersHidesNoConfirmedWrite`, and their `missMove` | Once the move is known they demanded a read, and a write that stays unconfirmed. They now demand that neither is answered. They read the confirmed write back as before |
+| `TestSuccessorThatAWaiverHasMissedGivesWayToNobody` | After the waiver that seats the successor it took any read. It now demands the confirmed write, and a confirmation |
+| `TestMissedSuccessorRefillsTwoHoldersThatAreEmptied` | It looks for the new advice in the log. The rest is the same |

@@ -137,6 +137,7 @@ func remedy(amendment string, troubles []gateway.Trouble) string {
 	return `
 Where two replicas have lost data, nobody can tell whether the third has every
 acknowledged write. If this lasts, the firms must accept that by an amendment.
+First start every server that is down, if you can: lost disks may have forgotten a move.
 The shards then go on from the most complete copy that is left. Propose it with:
 
     ledgerwatch charter amend union.json ` + amendment + "\n"

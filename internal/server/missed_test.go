@@ -86,6 +86,7 @@ func (m oversight) seatSuccessor(beside ...charter.ID) {
 	m.t.Helper()
 	m.amend(m.newest().Waiver(0, [...]charter.ID{beside[0], beside[1], m.successor}))
 	m.expectValue(newer)
+	m.awaitVerdicts() // on what the holders have given up
 	m.put(theKey, "newest")
 	m.confirm()
 }
