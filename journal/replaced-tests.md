@@ -595,3 +595,12 @@ These demanded an answer from a shard that was known to lack a confirmed write, 
 | `TestShardWaitsForTheSuccessorThatAWaiverHasMissed`, `TestShardWaitsForAStayerOfAMissedMove`, `TestWaiverThatLeavesOutBothStayersHidesNoConfirmedWrite`, and their `missMove` | Once the move is known they demanded a read, and a write that stays unconfirmed. They now demand that neither is answered. They read the confirmed write back as before |
 | `TestSuccessorThatAWaiverHasMissedGivesWayToNobody` | After the waiver that seats the successor it took any read. It now demands the confirmed write, and a confirmation |
 | `TestMissedSuccessorRefillsTwoHoldersThatAreEmptied` | It looks for the new advice in the log. The rest is the same |
+
+## The waiver that replaces an old branch
+
+Both are for [H94](bug-h94-first-waiver-leaves-two-branches.md). Nobody else has checked them yet.
+
+| Test | Change |
+|---|---|
+| `TestFirstWaiverServesBesideACopyOfALostBranch` | It signed a waiver that kept both honest seats, as `status` then said. It now signs what `status` says, and still only one. It demands the same read |
+| The simulator's `rescue` | It now leaves out a holder that the honest statuses show to have an old branch, as `status` does. It still signs one waiver, and has no new excuse |

@@ -140,7 +140,17 @@ acknowledged write. If this lasts, the firms must accept that by an amendment.
 First start every server that is down, if you can: lost disks may have forgotten a move.
 The shards then go on from the most complete copy that is left. Propose it with:
 
-    ledgerwatch charter amend union.json ` + amendment + "\n"
+    ledgerwatch charter amend union.json ` + amendment + "\n" + seatsCaution(amendment)
+}
+
+func seatsCaution(amendment string) string {
+	if !strings.Contains(amendment, "--seats=") {
+		return ""
+	}
+	return `
+If that leaves out a server which has a log, it has gone back to another branch of a fork, and the writes
+that only it has are given up. If the other holder has lost a disk too, first read "Replicas differ" in docs/operations.md.
+`
 }
 
 // missedRemedy tells what to do about shards whose waiver has missed a move.

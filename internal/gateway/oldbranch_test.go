@@ -45,3 +45,32 @@ func TestWaiverIsNamedForAnOldBranchOnlyBesideAProof(t *testing.T) {
 		}
 	}
 }
+
+// The server's TestFirstWaiverServesBesideACopyOfALostBranch takes these steps.
+func TestFirstWaiverReplacesAnOldBranchOnlyBesideAProofAndASoundDisk(t *testing.T) {
+	c, _ := chartertest.New(4, 4, 1, 1)
+	seats, spare := c.Seats(0), c.Outside(0)[0]
+	name := func(id charter.ID) string { return c.Member(id).Name }
+	replacesOld := fmt.Sprintf("waive-grant 0 --accept-possible-loss --seats=%s,%s,%s", name(seats[0]), name(seats[1]), name(spare))
+	for about, each := range map[string]struct {
+		state                    string
+		soundDamaged, oldDamaged bool
+		amendment                string
+	}{
+		"beside a proof":            {"exposed", false, true, replacesOld},
+		"with no proof":             {"trusted", false, true, ""},
+		"if both have lost data":    {"exposed", true, true, ""},
+		"if it says that it is not": {"exposed", false, false, ""},
+	} {
+		servers := []client.ServerStatus{
+			{ID: seats[0], Reachable: true, State: each.state},
+			{ID: seats[1], Reachable: true, Stalls: []client.Stall{{For: time.Minute, Cause: frame.NoMajority, Damaged: each.soundDamaged, OldBranch: seats[2]}}},
+			{ID: seats[2], Reachable: true, Stalls: []client.Stall{{For: time.Minute, Cause: frame.EntriesLost, Damaged: each.oldDamaged}}},
+			{ID: spare, Reachable: true},
+		}
+		reason := explainStalls(stalledShards(c, servers), nil)[0].Reason
+		if got := waiverForOldBranch(c, servers); got != each.amendment || (reason == "differ") != (got != "") {
+			t.Errorf("%s: the reason is %q, and the amendment %q", about, reason, got)
+		}
+	}
+}

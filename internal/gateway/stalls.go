@@ -51,7 +51,7 @@ var stallsByCause = [...]Stall{
 		Explanation: "The replicas have committed different logs, and no proof says which to give up.",
 		Remedy: "Keep every disk as it is. After a restore, the newest disk has writes that the others lack, and cannot show that it has all of theirs: " +
 			"if you trust that disk, name the server with the older copy after the shards, which replaces it. Do that for each such server in turn. " +
-			"If there was no restore, and a waiver has just failed to end this, name the leader instead, unless the status names a waiver with --seats. " +
+			"If the status names a waiver with --seats, sign that. If there was no restore, and a waiver has just failed to end this, name the leader instead. " +
 			"Otherwise, to go on from the log that two of them can take: " + keepAndWaive,
 	},
 	frame.Stranded: {
@@ -114,8 +114,8 @@ func twoAmiss(c *charter.Charter, servers []client.ServerStatus) map[charter.Sha
 // that answer. So while all three answer, a rogue can neither name a shard nor hide one.
 func stalledShards(c *charter.Charter, servers []client.ServerStatus) map[charter.Shard]stalledShard {
 	stalled, answering := map[charter.Shard]stalledShard{}, map[charter.Shard]int{}
-	believed := twoAmiss(c, servers)
-	for shard := range oldBranches(c, servers) {
+	believed, branched := twoAmiss(c, servers), oldBranches(c, servers)
+	for shard := range branched {
 		believed[shard] = true
 	}
 	for _, s := range servers {
@@ -132,6 +132,9 @@ func stalledShards(c *charter.Charter, servers []client.ServerStatus) map[charte
 			}
 			if asksForWaiver(said.Cause) && !believed[said.Shard] {
 				said.Cause = frame.NoMajority // which any other holder's cause comes before
+			}
+			if branched[said.Shard] != 0 && said.Cause == frame.EntriesLost { // whose remedy would keep both logs
+				said.Cause = frame.LogsDiffer
 			}
 			if !known || said.Cause < t.cause {
 				t.cause = said.Cause

@@ -98,7 +98,7 @@ func (n *Node) showHolding(to transport.Peer, ask *frame.HoldingAsk) {
 		return
 	}
 	if peer := s.peerOf(to.Member); peer != nil {
-		peer.inDoubt = true
+		peer.inDoubt, peer.asksAbout = true, ask.Newest
 	}
 	f := &frame.Holding{Shard: s.id, Nonce: ask.Nonce, Copy: s.copyState(now), HasNewest: s.hasVersion(ask.Newest)}
 	lack := s.state.Lack()

@@ -177,6 +177,7 @@ func TestRogueSuccessorOfAMissedMoveStopsNoShard(t *testing.T) {
 	u.await(patience, "the new holder has stopped", u.nodes[spare].byShard[0].stopped)
 	for range 5 {
 		u.run(5 * time.Second)
+		u.put("another", "v")
 		u.expectValue(newer)
 	}
 	u.run(u.charter.Limits().Grace + patience)

@@ -75,6 +75,7 @@ type peerReplica struct {
 	nuisance     nuisance
 	supplier     supplier
 	attester     attester
+	asksAbout    replica.Link  // the newest version of the copy that it last asked to give up
 	versions     versionWalk   // from its newest, if it has gone back to an old disk
 	awaits       []awaited     // the requests that it has relayed to this leader
 	leftOneOutAt time.Duration // when it was last seen to lead, and leave a follower out; or 0

@@ -38,11 +38,23 @@ func (s *shard) bringsOldBranch(peer *peerReplica) bool {
 	return theirs != nil && !peer.versions.leads(theirs.NewestVersion(), s.replica.NewestVersion())
 }
 
-// shownOldBranch returns such a peer, or 0, once its versions have been followed far enough back to show that waiting will not help.
+// oldNewest returns the newest version of a peer's old disk, if that is to be compared with this log. Before any waiver it is,
+// if the shard waits for that peer beside a proof against the third. The status can then name a waiver that is enough.
+func (s *shard) oldNewest(peer *peerReplica) (top replica.Link, compares bool) {
+	if theirs := s.oldRival(peer); theirs != nil {
+		return theirs.NewestVersion(), true
+	}
+	waitsForIt := s.stalledSince != 0 && peer.inDoubt && s.third(peer).server.exposed()
+	return peer.asksAbout, waitsForIt && peer.asksAbout.Revision != 0 && !s.underNewWaiver() && !s.damaged()
+}
+
+// shownOldBranch returns a peer whose old disk lacks a write that is committed here, or 0, once its versions
+// have been followed far enough back to show that waiting will not help.
 func (s *shard) shownOldBranch() charter.ID {
 	for i := range s.peers {
 		peer, w := &s.peers[i], &s.peers[i].versions
-		if s.bringsOldBranch(peer) && w.top == s.oldRival(peer).NewestVersion() && w.at.Revision <= s.replica.NewestVersion().Revision {
+		top, compares := s.oldNewest(peer)
+		if own := s.replica.NewestVersion(); compares && w.top == top && w.at.Revision <= own.Revision && !w.leads(top, own) {
 			return peer.server.id
 		}
 	}

@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // Logs that could take the place of a confirmed write under a waiver. Seat 0 is the rogue.
@@ -96,13 +98,61 @@ func TestHonestCopyOfALostBranchUndoesNoConfirmedWrite(t *testing.T) {
 	}
 }
 
-// The status asks for a waiver that keeps both honest seats.
+// waiveAsStatusSays signs the waiver that a gateway names beside a proof against seat 0. It replaces seat 2 if seat 1 has found that to have an old branch.
+func (u *union) waiveAsStatusSays() {
+	u.t.Helper()
+	sound, old := u.node(1).Status(0).Stalls[0], u.node(2).Status(0).Stalls[0]
+	if sound.OldBranch != u.seats[2] || sound.Damaged || !old.Damaged || old.Cause != frame.EntriesLost {
+		u.reseatWithoutRogue()
+		return
+	}
+	u.must(u.session.Learn(u.node(1).charter()))
+	u.amend(u.newest().Waiver(0, [...]charter.ID{u.seats[0], u.seats[1], u.outside()}))
+}
+
 func TestFirstWaiverServesBesideACopyOfALostBranch(t *testing.T) {
+	t.Parallel()
+	u, _ := copyOfALostBranch(t)
+	u.waiveAsStatusSays()
+	u.run(promised)
+	u.expectValue(newer)
+}
+
+// Seat 1 is started on a backup too. For all that anyone can tell, that is the one of a lost branch.
+func TestFirstWaiverServesBesideCopiesOfTwoBranches(t *testing.T) {
 	knownbug.Open(t, "H94", "waiting for a join grant")
 	t.Parallel()
 	u, _ := copyOfALostBranch(t)
-	u.reseatWithoutRogue()
+	u.start(u.seats[1], u.markedCopy(1), 10)
 	u.run(promised)
+	u.waiveAsStatusSays()
+	u.run(promised)
+	u.expectValue(newer)
+}
+
+// Seat 2's old disk has all that seat 1 has, and more, so it must keep its seat.
+func TestOldDiskThatIsAheadIsNoOldBranch(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.put(theKey, truth)
+	u.confirm()
+	u.cutOff(1)
+	u.put(theKey, newer)
+	u.run(patience)
+	u.rogue(0)
+	stream, signer := u.shard(0).stream(), u.node(0).signer
+	trail := func(digest byte) evidence.Trail {
+		return evidence.TrailOf(signer.Authenticate(stream, 1, wire.Hash{}, wire.Hash{digest}))
+	}
+	u.switchOff(0)
+	u.intercept = nil
+	u.start(u.seats[2], u.markedCopy(2), 9)
+	u.node(1).disputes.Accuse(&evidence.Fork{A: trail(1), B: trail(2)})
+	u.run(promised)
+	if stall := u.node(1).Status(0).Stalls[0]; stall.OldBranch != 0 || u.shard(1).peerAt(2).versions.top.Revision == 0 {
+		t.Fatalf("seat 1 says %+v, or has compared nothing\n%s", stall, u)
+	}
+	u.waiveAsStatusSays()
 	u.expectValue(newer)
 }
 

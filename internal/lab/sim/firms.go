@@ -7,6 +7,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -216,12 +217,14 @@ func (w *world) waive(shard charter.Shard, seats [charter.Seats]charter.ID) {
 	w.assess(shard)
 }
 
-// rescue does what the operators' guide says when a shard waits: it gives every seat to an honest server.
+// rescue does what the operators' guide says when a shard waits: it gives every seat to an honest server, but not to one that the status says to replace.
 func (w *world) rescue(shard charter.Shard) {
 	var seats [charter.Seats]charter.ID
 	taken := map[charter.Firm]bool{}
 	for i, m := range w.seats(shard) {
-		if !m.rogue && m.standing() != charter.Evicted {
+		if m.ID == w.oldBranch(shard) {
+			taken[m.Firm] = true
+		} else if !m.rogue && m.standing() != charter.Evicted {
 			seats[i], taken[m.Firm] = m.ID, true
 		}
 	}
@@ -234,6 +237,27 @@ func (w *world) rescue(shard charter.Shard) {
 	seats = w.withKeeper(shard, seats)
 	w.markIfLost(shard, seats)
 	w.waive(shard, seats)
+}
+
+// oldBranch returns the holder that the status says to replace, as its disk has gone back to another branch of a fork; or 0.
+func (w *world) oldBranch(shard charter.Shard) charter.ID {
+	stalls := map[charter.ID]frame.Stall{}
+	for _, m := range w.honest(w.seats(shard)) {
+		if m.process == nil {
+			continue
+		}
+		for _, stall := range m.process.status().Stalls {
+			if stall.Shard == shard {
+				stalls[m.ID] = stall
+			}
+		}
+	}
+	for _, m := range w.seats(shard) {
+		if sound, old := stalls[m.ID], stalls[stalls[m.ID].OldBranch]; !sound.Damaged && old.Damaged && old.Cause == frame.EntriesLost {
+			return sound.OldBranch
+		}
+	}
+	return 0
 }
 
 // spareServer returns an honest server of a firm that is not taken, and adds one if need be.
