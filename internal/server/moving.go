@@ -385,7 +385,9 @@ func (s *shard) certify(v *replica.View, now time.Duration) {
 	}
 	move := s.marked()
 	s.certifyAt = now + resendAfter
-	s.noteCertified(move.Next().Number)
+	if !s.doubt.begun { // or it may be signing again, on an old disk, for a move that the leaver has long approved
+		s.noteCertified(move.Next().Number)
+	}
 	if !s.cosign(move, keys.ForMoved, v.Lead) {
 		return
 	}
