@@ -53,6 +53,9 @@ func (d *Tracker) gossip(now time.Duration) {
 	if d.needsNeighbours(standings, now) {
 		hearers = append(hearers, d.neighbours(now)...)
 	}
+	if now < d.gossipTimer.charterUntil {
+		hearers = append(hearers, d.partners.retiredListeners(now)...)
+	}
 	slices.Sort(hearers)
 	for _, hearer := range slices.Compact(hearers) {
 		if hearer == d.Signer.Member || d.Shunned(hearer) {
@@ -79,7 +82,7 @@ func (d *Tracker) needsNeighbours(standings []frame.Standing, now time.Duration)
 		// A client hears no pings, and an amendment may have ended what it waits for.
 		return len(standings) > 0
 	case len(d.charter().ShardsOf(self)) == 0:
-		// A server with no seat hears no pings, and nobody gossips to one that has retired.
+		// A server with no seat hears no pings, and nobody gossips to one that has retired until that has spoken.
 		return true
 	}
 	return slices.ContainsFunc(standings, func(standing frame.Standing) bool { return standing.Exposed || standing.Losses > 0 })
@@ -100,12 +103,13 @@ func (d *Tracker) toAlert(s *serverRecord) []charter.ID {
 	return slices.DeleteFunc(near, func(id charter.ID) bool { return id == s.id })
 }
 
-// tellRetired answers the gossip of a retired server with a summary of the proofs that it lacks.
+// tellRetired answers the gossip of a retired server with a summary of the proofs that it lacks. It is told of the next change of the charter at once.
 func (d *Tracker) tellRetired(to transport.Peer, theirs *frame.Summary) {
 	retiredServer := d.isServer(to.Member) && d.charter().Retired(to.Member)
 	if !retiredServer || d.Shunned(to.Member) || d.charter().Retired(d.Signer.Member) {
 		return
 	}
+	d.partners.heardRetired(to.Member, d.World.Now())
 	var lacked []frame.Standing
 	for _, s := range d.servers.sorted {
 		exposes := func(standing frame.Standing) bool { return standing.Server == s.id && standing.Exposed }

@@ -1,6 +1,7 @@
 package dispute
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -44,6 +45,26 @@ func TestNewsGetsPastTwoFirms(t *testing.T) {
 	u.run(5 * time.Second)
 	u.everyoneKnows("the amendment", func(s *member) bool { return s.Checker.Charter().Version() == 1 })
 	u.dialledFew()
+}
+
+// Nobody picks a retired server as a partner, and its own gossip is seldom.
+func TestNewsReachesARetiredServerAsSoonAsTheOthers(t *testing.T) {
+	u := newUnionOf(t, 16, 1)
+	client := u.member(u.charter.Clients()[0])
+	amend := func(change charter.Change) {
+		if err := client.Learn(&frame.News{Amendments: [][]byte{chartertest.Amend(client.Checker.Charter(), change)}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	idle := slices.IndexFunc(u.members, func(s *member) bool { return len(u.charter.ShardsOf(s.Signer.Member)) == 0 })
+	amend(charter.Change{Kind: charter.DrainServer, Name: u.charter.Member(u.members[idle].Signer.Member).Name})
+	u.run(5 * time.Second)
+	for version := 2; version < 6; version++ {
+		u.run(2*eagerFor + time.Second)
+		amend(charter.Change{Kind: charter.SetTerm, Name: "absence", Term: fmt.Sprint(version, "h")})
+		u.run(1500 * time.Millisecond)
+		u.everyoneKnows("the amendment", func(s *member) bool { return s.Checker.Charter().Version() == version })
+	}
 }
 
 func TestSuspicionStaysNearTheAccused(t *testing.T) {

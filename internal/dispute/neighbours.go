@@ -48,6 +48,24 @@ type gossipPartners struct {
 	byFirm   []charter.ID // 0 until drawn
 	redraws  int
 	redrawAt time.Duration
+	retired  map[charter.ID]time.Duration // when each last gossiped to this member. Most are switched off, so only these are dialled
+}
+
+func (g *gossipPartners) heardRetired(id charter.ID, now time.Duration) {
+	if g.retired == nil {
+		g.retired = map[charter.ID]time.Duration{}
+	}
+	g.retired[id] = now
+}
+
+// retiredListeners returns the retired servers that are still running, in no order.
+func (g *gossipPartners) retiredListeners(now time.Duration) (list []charter.ID) {
+	for id, heardAt := range g.retired {
+		if now-heardAt < 2*eagerFor {
+			list = append(list, id)
+		}
+	}
+	return list
 }
 
 // dropOneIfDue forgets the partner whose turn it is to be drawn again.

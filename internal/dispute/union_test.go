@@ -71,11 +71,13 @@ func (s *member) Send(to transport.Peer, f frame.Frame) {
 	}
 }
 
-func newUnion(t *testing.T, servers int) *union {
+func newUnion(t *testing.T, servers int) *union { return newUnionOf(t, servers, servers) }
+
+func newUnionOf(t *testing.T, servers, shards int) *union {
 	t.Parallel()
 	const seed = 1
 	t.Logf("the seed is %d", seed)
-	c, private := chartertest.New(8, servers, 1, servers)
+	c, private := chartertest.New(8, servers, 1, shards)
 	u := &union{T: t, charter: c, random: rand.New(rand.NewPCG(seed, 0)), now: time.Second}
 	for _, id := range slices.Concat(c.Servers(), c.Clients()) {
 		s := &member{union: u, dialled: map[charter.ID]bool{}, files: map[string][]byte{}}
