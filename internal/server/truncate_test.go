@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -156,6 +157,31 @@ func TestLogOfALeaverThatHasLostItsDiskIsReleased(t *testing.T) {
 	u.await(promised, "its seat has moved", func() bool { return u.shard(0).roster.Seats[2] != leaver })
 	u.run(patience)
 	u.start(leaver, storage.NewMemory(), 3)
+	u.expectLeaversLogDropped(leaver)
+}
+
+// The disk is from before the server was refilled, so it has no copy to give up. Its new stream has the highest number, and starts behind what is verified.
+func TestLogOfALeaverThatHasGoneBackToAnOldDiskIsReleased(t *testing.T) {
+	t.Parallel()
+	u := bootUnionOf(t, 5, shortRetention, firstSeeds)
+	leaver := u.seats[2]
+	u.start(u.charter.Outside(0)[1], storage.NewMemory(), firstBoot)
+	u.start(leaver, storage.NewMemory(), 2)
+	u.await(promised, "it has opened blank above its lost stream", func() bool { return u.stream(2).Number > 1 })
+	u.step()
+	old := u.backup(2)
+	u.await(promised, "it is refilled", func() bool { return u.view(2).CaughtUp })
+	u.lose(func(from, to charter.ID, f frame.Frame) bool { // so that it takes the residents' releases
+		return from == leaver && slices.Contains(u.charter.Outside(0), to) && is[*frame.Tip](f)
+	})
+	u.amend(charter.Change{Kind: charter.DrainServer, Name: u.charter.Member(leaver).Name})
+	u.await(promised, "its seat has moved", func() bool { return u.shard(0).roster.Seats[2] != leaver })
+	u.start(leaver, old, 3)
+	u.expectLeaversLogDropped(leaver)
+}
+
+func (u *union) expectLeaversLogDropped(leaver charter.ID) {
+	u.t.Helper()
 	u.run(patience)
 	s := u.nodes[leaver].byShard[0]
 	for range 3 {

@@ -245,8 +245,12 @@ func (w *Witness) askedToRelease(signed *chain.Authenticator) {
 		return
 	}
 	a.hear(pendingAuth{signature: signatureOf(signed), at: w.World.Now(), payer: &a.quota.allowance})
-	if left := a.resident() && !a.present(); left && a.target.stream != signed.Stream && a.target.stream.Number != 0 {
+	switch tip := a.verified.tip(); {
+	case !a.resident() || a.present():
+	case a.target.stream != signed.Stream && a.target.stream.Number != 0:
 		a.showSigned(&a.target, a.w.World.Now()) // it has lost a disk since it left, and must open above that stream
+	case tip != nil && !a.level():
+		a.showSigned(&tip.last, a.w.World.Now()) // or it may have gone on from an old disk, and must open blank
 	}
 	if a.certifier.released.Position != 0 {
 		w.send(a.server, &frame.Certificates{Certificates: []evidence.Certificate{a.newRelease()}})

@@ -1,0 +1,14 @@
+# H127: the log of a leaver that had gone back to an old disk was never released
+
+> **Current.** Fixed.
+
+**How it showed.** Seed 1002090 of the simulator, at c119155. An honest server kept a shard's log for ever. Any member could have lengthened that by challenges.
+
+**The cause.** Just after its seat had moved, the server went back to a disk from before it was refilled. Its new stream began behind what its witnesses had verified, so they could not follow it.
+It had no copy to give up, and so never opened blank. [H18b](bug-h18b-log-of-a-leaver-never-released.md) had mended that only for a stream whose number is too low.
+
+**The fix.** A witness that is asked to release a leaver's stream which it has not reached shows that server its last verified signature. If the disk lacks that position, and has no copy, the server opens blank.
+
+**Test.** `TestLogOfALeaverThatHasGoneBackToAnOldDiskIsReleased`.
+
+**Cost.** One small frame in answer to such a request. No copy is given up for it.
