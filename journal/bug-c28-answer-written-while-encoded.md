@@ -11,3 +11,5 @@
 **Test.** `TestAnswerThatIsGivenAgainIsNotWrittenTo`, under the race detector.
 
 **The cost.** None.
+
+**Attacked since.** Thirty challenges were repeated by every client, so that answers kept leaving that memory while they were encoded. The race detector found nothing. That test is not kept.

@@ -12,3 +12,5 @@ A slow server is challenged by all its peers and clients at once, and so it need
 **Test.** `TestSlowDiskAnswersEveryFirmsChallengeInTime`.
 
 **The cost.** A batch may log two small challenges for each firm, beside two large ones.
+
+**Attacked since.** One firm's server and client sent a slow server a thousand challenges. Another firm's was still answered within two syncs. That test is not kept.

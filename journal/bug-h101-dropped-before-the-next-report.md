@@ -14,3 +14,5 @@ The release, and so the truncation of the log itself, is not delayed. The check'
 **Tests.** `TestReadIsConfirmedThoughItsReportComesAfterTheRelease`, `TestReadIsConfirmedThoughThatIsPossibleOnlyJustBeforeItsRelease`. The three runs, stopped in the same way, give up no read.
 
 **The cost.** 32 bytes of disk for each entry, for up to 30 s more.
+
+**Attacked since.** The report came 5 and 12 s after the log was dropped, for a key that had changed, with and without a power cut at the witness. The read was confirmed. Those tests are not kept.

@@ -11,3 +11,5 @@
 **Test.** `TestClientWhoseWitnessesAreSilentAsksEveryServerForNews`.
 
 **The cost.** Up to four questions about status a second, from each client that waits for a silent witness.
+
+**Attacked since.** A rogue witness that kept answering had the same effect as silent ones: [H145](bug-h145-a-witness-that-puts-a-client-off.md).

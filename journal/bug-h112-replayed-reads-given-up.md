@@ -14,3 +14,5 @@ One test of a crash loop lost six reads so, before it began to count.
 **The cost.** After a false feed, receipts are given up a round of reports later.
 
 **Not tested.** An admission may come before the witness has taken up the new stream. The replay is then not yet kept as an unsigned end, and such reads need a [sequel](bug-h102-reads-of-a-lost-stream.md).
+
+**Attacked since.** The admission came from the other witness while the leader was down. The read waited, and was confirmed once the leader was back on an empty disk. That test is not kept.

@@ -12,3 +12,5 @@ But each run of the feed makes it ready, and one had come before every tick.
 **Test.** `TestDisplacedProcessIsFollowedThoughItIsNeverIdle`, with a call every 10 ms.
 
 **The cost.** None.
+
+**Attacked since.** The displaced process took a write every 10 to 50 ms, and the witness's disk 200 ms for each sync. The read was confirmed. Those tests are not kept.

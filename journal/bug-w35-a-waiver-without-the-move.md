@@ -12,3 +12,5 @@ The firms had not heard of the move, and their waiver seated that leader again. 
 **Test.** `TestClientThatKnowsAWaiverButNotTheMoveBeforeItConfirmsNoStaleRead`.
 
 **Cost.** Up to ten more bytes in each confirmation for a shard that has had a waiver. A read waits a round longer while its client or its witness lacks a move that a waiver has missed.
+
+**Attacked since.** The leaver was the leader or a follower, kept its disk or lost it, and was seated again by no waiver, one or two. The rogue confirmed everything, or called for lookups. No stale read, request for a history or failed swap was confirmed. Those tests are not kept.

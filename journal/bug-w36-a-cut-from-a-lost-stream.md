@@ -14,3 +14,5 @@ A leaver serves in no stream below the honest stayer's, as that one would not le
 
 **Cost.** A rogue stayer can now lower the cut. The leaver's reads that the third replica has not confirmed then need a sequel, and are given up if their keys have changed.
 After a planned stop that can happen with no rogue: [H107](bug-h107-reads-of-a-stream-that-a-stayer-never-saw.md). Either is better than a wrong answer.
+
+**Attacked since.** The rogue offered a signature from far ahead in a lost stream with the same number as the present one: at once, after an early one of that stream, and after an empty cut. The honest stayer never signed it. A rogue that insists on it only holds up the move. Those tests are not kept.

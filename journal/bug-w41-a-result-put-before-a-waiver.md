@@ -13,3 +13,5 @@ It also kept that number only in memory. So after any waiver, a receipt that was
 **Tests.** `TestAFollowerCannotPutAResultBeforeAWaiver` and `TestAWriteThatIsConfirmedAfterARestartBindsAShardThatHadAWaiver`.
 
 **Cost.** The [reply's format](../docs/evidence-format.md) has changed. A result is a byte or two longer in a shard that has had a waiver, and as before in any other.
+
+**Attacked since.** A leader that kept the waiver out of its log got no result signed. Eight vectors have a reply's waiver, well or badly formed, and both verifiers agree on them.

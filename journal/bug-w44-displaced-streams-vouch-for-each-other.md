@@ -13,3 +13,5 @@ The two ended a segment after each message, and so showed the round, then its ac
 **Test.** `TestTwoDisplacedStreamsCannotVouchForEachOther`.
 
 **Cost.** The second of those facts is kept only in memory. So true reads of a displaced stream are given up if the other replica has lost its disk too, and the witness has since restarted.
+
+**Attacked since.** The witness lost power before the stale read, after it was shown the old streams, or both. The read was given up each time. Two firms can still have a stale read confirmed if one of them forks and the other confirms falsely, as [the threat model](../docs/threat-model.md#every-limit) now says. Those tests are not kept.

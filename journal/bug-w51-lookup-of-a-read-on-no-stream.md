@@ -12,3 +12,5 @@ But the client brought all that it held in that span, and not only what it had r
 **Test.** `TestOnlyWhatAWitnessHasFoundOnItsStreamIsLookedUp`.
 
 **The cost.** Other receipts in the span wait for their own verdicts.
+
+**Attacked since.** A rogue witness gave that verdict for every stale result of a leaver. None was confirmed. A lookup itself could be misled, which is [W75](bug-w75-index-that-wraps-round.md).

@@ -16,3 +16,5 @@ An import that writes a key again, after a restore, renews the voucher. A note b
 **Cost.** A history is stored again whenever its key is written, even if it gains no version.
 
 **Limit.** If the history is deleted or lost too, or gains versions from another series in between, the voucher is newer than the interrupted write. Only the counting is then left.
+
+**Attacked since.** `TestNoImportWritesARecordTwice` passed sixty seeds in which exports and users had only two values between them.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -136,11 +137,30 @@ func TestReadInALostStreamIsConfirmedByAWitnessThatWasDown(t *testing.T) {
 
 // The client makes no more calls, and of the servers that it knows it can reach only one that is evicted.
 func TestClientWhoseWitnessesAreSilentAsksEveryServerForNews(t *testing.T) {
+	expectNewsAfterARead(t, func(*union) {})
+}
+
+// The same, but one witness has confirmed the read. The other is a rogue that answers every report, and confirms nothing.
+func TestClientThatIsPutOffByAWitnessAsksEveryServerForNews(t *testing.T) {
+	expectNewsAfterARead(t, func(u *union) {
+		u.lose(func(from, to charter.ID, f frame.Frame) bool {
+			report, ok := f.(*frame.Report)
+			if ok = ok && from == u.client && to == u.seats[1]; ok {
+				u.answer(to, from, &frame.Verdicts{Salt: report.Salt, Verdicts: slices.Repeat([]frame.Verdict{frame.Found}, len(report.Streams))})
+			}
+			return ok
+		})
+		u.run(patience)
+	})
+}
+
+func expectNewsAfterARead(t *testing.T, meanwhile func(*union)) {
 	t.Parallel()
 	u := bootUnionOf(t, 5, longRetention, firstSeeds, noMoves)
 	u.amend(u.naming(charter.EvictServer, u.outside())...)
 	u.run(promised / 2)
 	u.get()
+	meanwhile(u)
 	u.lose(func(from, to charter.ID, _ frame.Frame) bool {
 		return from == u.client && to != u.outside() || to == u.client && from != u.outside()
 	})

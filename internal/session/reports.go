@@ -76,9 +76,11 @@ func (s *Session) reportTo(v *server, now time.Duration) {
 	probing := len(v.sent) > 0 && len(v.queues) > 0
 	if v.sent = nil; probing {
 		s.inquire(s.server(v.queues[0].sighted.stream.Server))
-		if now-v.judgedAt > s.charter().Limits().Patience {
-			s.inquireAnywhere()
-		}
+	}
+	// A witness that has lost its seat may be gone. Or it may be a rogue, which goes on answering and keeps that news back.
+	patience := s.charter().Limits().Patience
+	if probing && now-v.judgedAt > patience || slices.ContainsFunc(v.queues, func(q *queue) bool { return now-q.oldest > patience }) {
+		s.inquireAnywhere()
 	}
 	var report *frame.Report
 	var positions int

@@ -14,7 +14,7 @@ func survey(t *testing.T, first uint64, count int) *Survey {
 func surveyWith(t *testing.T, options Options, first uint64, count int) *Survey {
 	s := RunMany(t.Context(), first, count, min(runtime.GOMAXPROCS(0), 8), options, func(r Result) {
 		if r.Broken != nil {
-			t.Errorf("%v\n%s\nrepeat it with: go run ./cmd/ledgerwatch-lab sim --seed %d", r.Broken, r.Plan, r.Seed)
+			t.Errorf("%v\n%s\nrepeat it with: go run ./cmd/ledgerwatch-lab sim --seed %d --still-absent=%t", r.Broken, r.Plan, r.Seed, options.StillAbsent)
 		}
 	})
 	var text strings.Builder
