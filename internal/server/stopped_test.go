@@ -236,3 +236,37 @@ func TestShelvedLogIsFreedOnceItsWitnessIsBack(t *testing.T) {
 	u.await(2*promised, "the shelf is empty", func() bool { return !hasShelf() })
 	u.expectHealth()
 }
+
+// To seat 2 this looks the same as a fork by its leader: it has acknowledged a write, is away for long, and returns to a log without that.
+// But the leader is honest. The rogue has replaced it by a vote that seat 2 gave on another branch, and has forgotten with its disk.
+func TestLeaderWhoseAcknowledgedWriteIsDroppedMayBeHonest(t *testing.T) {
+	t.Parallel()
+	u := releasingUnion(t)
+	w := u.mirror()
+	u.confirm()
+	u.lose(func(_, _ charter.ID, f frame.Frame) bool { return carries(f, replica.TakeOver) })
+	u.shard(1).logEvent(replica.Depose, 0)
+	u.await(patience, "seat 1 leads", func() bool { return u.view(2).Lead == 1 && u.view(2).Commit == u.view(2).Last })
+	u.run(time.Second)
+	u.face(w)
+	u.lose(func(_, to charter.ID, _ frame.Frame) bool { return to == u.seats[1] })
+	u.shard(1).serve([]frame.Call{u.signedPut(u.client, 1, []byte("paid"))})
+	u.await(patience, "seat 2 has the write", func() bool { return u.view(2).Last > u.view(2).Commit })
+	old, acknowledged := u.backup(2), u.shard(2).replica.End()
+	u.run(5 * moment)
+	u.cutOff(1)
+	u.diverge(w, 0, 50)
+	for _, s := range []*shard{u.shard(0), w.shard(), u.shard(2)} {
+		s.logEvent(replica.Forget, 0)
+	}
+	u.saveVote(u.shard(0), 2)(w.shard())
+	u.switchOff(2)
+	u.followSideBranch(w)
+	u.start(u.seats[2], old, 6)
+	u.await(promised, "seat 2 has dropped the write", func() bool {
+		passed, known, err := u.shard(2).state.Passed(u.shard(2).replica, acknowledged.Short())
+		u.must(err)
+		return known && !passed
+	})
+	u.keep(promised, "all trust the leader", func() bool { return !u.distrusted(1) && !u.admitsLoss(1, 2) })
+}

@@ -657,18 +657,60 @@ func TestFirstResultInALowerStreamLeavesATraceOnceASlowWitnessAnswers(t *testing
 	lieToANewClient(t, true, patience, 1).expectLieOnTheRecord()
 }
 
-// For all that the client can tell, only a rogue has seen the higher stream, and its server has since lost its disk.
+// For all that the client can tell, only a rogue has seen the higher stream. But then its server has lost that, and can say so.
 func TestFirstResultInALowerStreamLeavesATraceThoughAWitnessNeverAnswers(t *testing.T) {
-	knownbug.Open(t, "A5", "is neither exposed nor suspected")
 	lieToANewClient(t, true, time.Hour, 1).expectLieOnTheRecord()
 }
 
 // The slow witness then shows a third stream, which says nothing of the order of the other two.
 func TestFirstResultInALowerStreamLeavesATraceThoughItsLiarRestarts(t *testing.T) {
-	knownbug.Open(t, "A5", "is neither exposed nor suspected")
 	u := lieToANewClient(t, true, patience, 1)
 	u.restartProcess(0, 9)
 	u.expectLieOnTheRecord()
+}
+
+// One witness says nothing at all to the client, which so sees only one release.
+func TestBackdatedResultLeavesATraceThoughAWitnessIsOutOfReach(t *testing.T) {
+	t.Parallel()
+	for name, lower := range map[string]bool{"in the same stream": false, "in a lower stream": true} {
+		t.Run(name, func(t *testing.T) {
+			u := lieToANewClient(t, lower, time.Hour, 1)
+			u.lose(func(from, to charter.ID, _ frame.Frame) bool { return from == u.seats[1] && to == u.client })
+			u.expectLieOnTheRecord()
+			u.keep(promised, "it is on the liar's record", u.accountedFor)
+		})
+	}
+}
+
+// Seat 0 is honest. The rogue has kept its signature from a stream that it has lost, and that is higher than its present one. It shows that to
+// a new client, and a release too. The client cannot check the second signature of its first result.
+func TestHeadOfALostStreamGetsNobodySuspected(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	kept, rogue := u.loseUnseenStream(0, 2000), u.rogue(1).signer
+	if u.view(0).Lead != 0 || u.stream(0).Number >= kept.Stream.Number {
+		t.Fatalf("seat 0 must lead, below stream %d\n%s", kept.Stream.Number, u)
+	}
+	u.startClient(2)
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		if ask, ok := f.(*frame.HeadAsk); ok && to == rogue.Member && ask.Server == u.seats[0] {
+			u.answer(to, from, &frame.Tip{Authenticator: kept})
+			return true
+		}
+		if p, ok := f.(*frame.Parcel); ok && to == u.client {
+			u.countersign(1, u.stream(0), &p.Items[0])
+			p.Items[0].Ack = u.signAnew(p.Items[0].Ack, func(m *replica.Message) { m.Roster++ })
+		}
+		return false
+	})
+	u.session.Start(readOfTheKey, time.Second, func(*session.Result, error) {})
+	u.run(time.Second)
+	u.intercept = nil
+	u.deliver(rogue.Member, u.client, &frame.Certificates{Certificates: []evidence.Certificate{evidence.NewCertificate(rogue, kept.Stream, kept.Head(), true)}})
+	u.keep(promised, "all trust it", u.allTrusted)
+	if !slices.ContainsFunc(u.session.Disputes().Files(), func(f dispute.File) bool { return f.Kind == evidence.KindLoss }) {
+		t.Fatal("it has not been challenged for the stream that it lost, so the test shows nothing")
+	}
 }
 
 func TestFirstBackdatedResultLeavesATraceAtADistantClient(t *testing.T) {

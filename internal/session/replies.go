@@ -116,7 +116,7 @@ func (s *Session) replied(bringer charter.ID, p *frame.Parcel, h *heldReceipt) {
 	}
 	h.calledAt = c.startedAt
 	s.noteSequel(reply, h)
-	c.shard.noteLandmark(landmarkIn(p, i))
+	c.shard.noteResult(p, i)
 	s.spot(p, i)
 	if c.shard.down {
 		c.shard.down, s.sendable = false, true

@@ -39,18 +39,16 @@ func (h *shard) sighting() sighting {
 	return sighting{h.survey, h.survey.answers}
 }
 
-// passed reports whether a head that one witness had shown by then lies beyond a position, and whether that is sure to date it.
-// The head is its server's own signature, so within one stream it is. But a server that loses its disk can go on in
-// a lower stream than one that only a rogue has seen. So otherwise the other witness must follow that stream too, however late it says so.
-func (v sighting) passed(at landmark) (passed, sure bool) {
+// landmarks returns the heads that any witness had shown by then. Each is its server's own signature, whoever has brought it.
+func (v sighting) landmarks() (shown []landmark) {
 	for by := 0; v.survey != nil && by < charter.Seats; by++ {
 		for of, head := range v.heads[by] {
-			if by != of && v.turns[by][of] <= v.answered && head.passed(at) {
-				passed, sure = true, sure || head.stream == at.stream || head.stream == v.heads[charter.Seats-by-of][of].stream
+			if head.signed != nil && v.turns[by][of] <= v.answered {
+				shown = append(shown, head)
 			}
 		}
 	}
-	return passed, sure
+	return shown
 }
 
 // survey begins one if that is due. Calls need not wait for it while the last is recent enough: what was
@@ -88,7 +86,7 @@ func (h *shard) awaitsSurvey(now time.Duration) bool {
 	return heard < 2 || now-v.beganAt < surveyWait
 }
 
-// surveyed takes in a witness's answer. The earlier of the two is a landmark.
+// surveyed takes in a witness's answer. The earlier of the two is a landmark for later calls too.
 func (s *Session) surveyed(witness *server, head *chain.Authenticator) {
 	h := s.shards[head.Stream.Shard]
 	if h == nil || h.survey == nil {
@@ -98,13 +96,8 @@ func (s *Session) surveyed(witness *server, head *chain.Authenticator) {
 	if by < 0 || of < 0 || by == of || h.survey.heads[by][of] != (landmark{}) {
 		return
 	}
-	one, other := landmark{head.Stream, head.Position}, h.survey.heads[charter.Seats-by-of][of]
-	if h.survey.heads[by][of] = one; one.passed(other) {
-		h.noteLandmark(other)
-	} else if other.passed(one) {
-		h.noteLandmark(one)
-	}
+	h.survey.heads[by][of] = landmarkAt(new(*head))
+	h.noteEarlier(h.survey.heads[by][of], h.survey.heads[charter.Seats-by-of][of])
 	h.survey.answers, h.survey.awaited = h.survey.answers+1, h.survey.awaited-1
 	h.survey.turns[by][of], s.sendable = h.survey.answers, s.sendable || h.survey.holdsUp
-	s.reconsider(s.server(head.Stream.Server), h.id)
 }
