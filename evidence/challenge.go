@@ -34,7 +34,7 @@ type AuditDemand struct {
 	// From is the last position that the challenger has audited, or 0. The answer
 	// holds it and what follows, or else the stream's opening.
 	From uint64
-	// Backdated is the origin's word that Target was signed after its position was released. The origin itself
+	// Backdated is the origin's word that it was given a result which a server that still has Target cannot have signed. The origin itself
 	// then takes no answer but a proof or an admission of loss. To everybody else it changes nothing.
 	Backdated bool
 }

@@ -252,7 +252,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-a2-proof-that-no-file-holds.md](bug-a2-proof-that-no-file-holds.md): one set of bounds says what convicts, in memory and in a file alike, and proofs are kept on disk. It is open that one can pass 8 MiB.
 - [bug-a3-lie-forgotten.md](bug-a3-lie-forgotten.md): a message expires, but its signature stays.
 - [bug-a4-lie-forgotten-at-restart.md](bug-a4-lie-forgotten-at-restart.md): signatures that wait are on disk.
-- [bug-a5-backdated-lie.md](bug-a5-backdated-lie.md): partly open; the client that asked knows that the result is new, and suspects the server.
+- [bug-a5-backdated-lie.md](bug-a5-backdated-lie.md): partly open; a client suspects the server for a false result, but a false message leaves no trace.
 - [bug-a6-fork-in-hand.md](bug-a6-fork-in-hand.md): every signature is compared with the strays.
 - [bug-a7-slow-jobs-take-all-workers.md](bug-a7-slow-jobs-take-all-workers.md): a firm has half of the workers, and one more only answers challenges.
 - [bug-a8-relayed-audits.md](bug-a8-relayed-audits.md): a client takes up an audit challenge only on the word of several firms' servers.
@@ -282,7 +282,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-a52-revoked-client-guesses.md](bug-a52-revoked-client-guesses.md): a witness's verdict told whether a made-up reply was true.
 - [bug-a53-survey-nearly-out-of-date.md](bug-a53-survey-nearly-out-of-date.md): a rogue held its answer back until the position was released.
 - [bug-a54-false-refusal-in-a-gone-span.md](bug-a54-false-refusal-in-a-gone-span.md): what a client did not accept is given up one by one.
-- [bug-a58-result-held-until-its-release.md](bug-a58-result-held-until-its-release.md): open; it looks like a true result that is late.
+- [bug-a58-result-held-until-its-release.md](bug-a58-result-held-until-its-release.md): a true result that is late still has another firm's signature.
 - [bug-a59-lie-behind-thousands-of-refusals.md](bug-a59-lie-behind-thousands-of-refusals.md): open; a witness takes 64 signatures from a firm at a time.
 
 **Crashes (C)**

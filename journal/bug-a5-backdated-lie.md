@@ -1,6 +1,6 @@
 # A5: a lie in released history left nothing on the record
 
-> **Current.** The client that asked knows that the result is new, and suspects the server. It is open that some such lies leave no trace.
+> **Current.** A client suspects the server for any such result: see [the rule as it is now](#a-result-with-one-signature). It is open that a false message or refusal leaves no trace.
 
 **How it showed.** A rogue signed a false value for a fresh read at a released position, or in a made-up stream with a lower number. Nobody acted on it, and the rogue stayed trusted.
 
@@ -68,8 +68,24 @@ Calls also wait for up to a second until two holders have answered, so that a di
 
 **Cost.** A client that hears only one holder waits for a second before its first call to a shard.
 
-**Limit.** A client that has heard neither witness when it calls cannot tell (`TestFirstBackdatedResultLeavesATraceThoughNoWitnessIsHeard`, which is expected to fail). Take a run in which the result is true,
-the network holds the client's asks for an hour, and its machine is suspended meanwhile. The client gets the same bytes at the same times by its own clock. So it must either wait for a witness without limit,
-which would stop every client that reaches only one replica, or suspect an honest server for good. A lie in a lower stream also escapes if the slow witness never answers
-(`TestFirstResultInALowerStreamLeavesATraceThoughAWitnessNeverAnswers`), or the liar restarts first (`TestFirstResultInALowerStreamLeavesATraceThoughItsLiarRestarts`). Both are expected to fail.
-The client then has one witness's word for the order of two streams. It does not ask the slow witness again, which would help if that was only down for a while.
+## A result with one signature
+
+Three cases were left: a client that had heard neither witness, and a lie in a lower stream if the slow witness never answered, or the liar restarted first. So was [A58](bug-a58-result-held-until-its-release.md).
+Nor did any such lie leave a trace while one witness was out of reach, since the client waited for two releases.
+
+**Cause.** The client asked only whether the result could be an old one. But an honest server sends no result without its follower's acknowledgement, and nobody can take that off on the way:
+a result comes on its signer's own connection, or else as a relayed receipt, which is refused unless both signatures are good.
+
+**Fix** ([backdated.go](../internal/session/backdated.go)). It replaces the wait for releases above. A result counts against its server unless a member of another firm has signed an acknowledgement of it, under whatever roster.
+After `patience` the client challenges the server for it. A proof or an admission of loss ends the matter. After any other answer the server is suspected, in one of two ways:
+
+- If a landmark or any one witness's head dates the result, by a `backdated` challenge. If that lies in a higher stream, the challenge is for the higher signature. An honest server that has gone on below it has lost it, and says so.
+- Otherwise for as long as the client runs. The second signer may be a new server, so the client keeps asking for amendments, and trusts the server again if one makes the signature good.
+
+**Tests.** `TestFirstBackdatedResultLeavesATraceThoughNoWitnessIsHeard`, `TestFirstResultInALowerStreamLeavesATraceThoughAWitnessNeverAnswers`, `TestFirstResultInALowerStreamLeavesATraceThoughItsLiarRestarts`,
+`TestBackdatedResultLeavesATraceThoughAWitnessIsOutOfReach` and `TestUndatedResultLeavesATraceWhateverItsSecondSignature`. For honest servers, `TestHeadOfALostStreamGetsNobodySuspected` and `TestSuspicionForASecondSignatureEndsOnceItsSignerIsKnown`.
+
+**Cost.** One more challenge, and `patience` before it. A client keeps one such result for each server, and the signatures of its landmarks. No format changes.
+
+**Limit.** A suspicion that nothing dates has no file, and ends when its client restarts. Two firms together can still backdate a result ([A38](bug-a38-displaced-process-taken-for-a-liar.md)).
+A client that is kept from an amendment for longer than `patience`, and hears the server's answer all the same, suspects an honest server until the amendment comes.

@@ -13,6 +13,6 @@ It signed a false result there, which left no trace.
 
 **Cost.** A call waits one round trip after a somewhat shorter pause.
 
-**Limit.** An answer that is held for longer than that quarter, or until its call has ended, leaves no trace: [A58](bug-a58-result-held-until-its-release.md).
+**Limit.** An answer that is held for longer than that quarter, or until its call has ended, is not dated. It left no trace until the fix of [A58](bug-a58-result-held-until-its-release.md).
 
 **Attacked since.** The suspicion that the test awaits is still there a minute later, so it is not just that of an unanswered call.

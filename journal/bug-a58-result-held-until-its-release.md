@@ -1,11 +1,12 @@
-# A58: a false result that is held until its release leaves no trace
+# A58: a false result that is held until its release left no trace
 
-> **Current.** Open. It is what [A53](bug-a53-survey-nearly-out-of-date.md) has left. Nobody acts on that result.
+> **Current.** Fixed. A result that no second firm has signed counts against its server, however late it comes.
 
-**How it shows.** The rogue holds back its answer to a call until what it logged after the client's last survey is released. It then signs a false result there. It is suspected only for as long as it leaves the call unanswered.
+**How it showed.** The rogue held back its answer to a call until what it logged after the client's last survey was released. It then signed a false result there. It was suspected only for as long as it left the call unanswered.
+That is what [A53](bug-a53-survey-nearly-out-of-date.md) had left. Nobody acted on the result.
 
-**Cause.** A client can tell a backdated result only by what it had seen before it asked. A survey before every call would not do, as the rogue can take a position from after that.
+**Cause.** A client told a backdated result only by what it had seen before it asked, and the rogue can take a position from after that.
 
-**Why no fix is possible.** The client gets the same bytes as when the network delays a true result that lacks its second signature. `TestOldResultIsNotTakenForABackdatedOne` demands that this leaves no trace. See [A5](bug-a5-backdated-lie.md).
+**Fix.** This was thought impossible, as the network might delay a true result that has lost its second signature. But a network cannot take that off. See [A5](bug-a5-backdated-lie.md#a-result-with-one-signature), which has the rule, its cost and its limits.
 
-**Test.** `TestResultThatIsHeldUntilItsReleaseLeavesATrace`, which is expected to fail.
+**Tests.** `TestResultThatIsHeldUntilItsReleaseLeavesATrace` and `TestResultThatIsHeldUntilItsCallHasEndedLeavesATrace`.

@@ -6,4 +6,6 @@
 
 **Cause.** Lookups are bounded, so that no firm can take all of a witness's time or memory. An outage can leave any number of receipts.
 
+**Why it stays.** Any rate is too low for some outage, and a higher one is only speed. The receipts wait on the client's disk meanwhile. To reach further back than 65,536 writes would let one firm's lookups take any time.
+
 **Test.** `TestAQuarterOfAMillionReceiptsAreLookedUpInAMinute`, which is expected to fail. It shows the rate.

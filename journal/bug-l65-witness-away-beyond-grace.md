@@ -20,3 +20,24 @@ The write is still lost, but the fork is proven.
 **What is open.** The shelf is bounded, to that many entries and to 64 streams. A rogue that reaches both witnesses while they are apart can fill it, and fork only then.
 It cannot be unbounded, since a rogue witness could stay away for ever and fill honest disks. A sample will not do, since the rogue chooses the position.
 `TestForkIsProvenAlthoughTheShelfWasFilledFirst` is marked as expected to fail. Nor does a successor keep what it inherits of a shelf for longer than any other verified log.
+
+## Why no proof is possible
+
+A proof needs both branches at one position. The witness that leaves has verified its branch only as far as the write. The one that stays may have been fed a common log of any length before, with no word from the other, and sees nothing at the fork.
+If it keeps a bounded number of hashes, there is a stretch of which it keeps none, and the rogue forks there. The server need not have kept that stretch either, once it is released.
+
+So one of the two witnesses would have to stop acknowledging when it has been apart from the other for as long as a shelf holds. But each sees the same if the server is honest and the other witness is a silent rogue.
+That rogue's client can fill a shelf by its calls, and one firm would then stop a shard.
+
+## A suspicion was tried, and frames an honest leader
+
+An entry that a follower has acknowledged to the leader of its term is on a majority, and Raft never drops it. So a replica was made to remember its last such entry.
+If its committed log later missed that, under the same roster, and it had not voted for the third replica since, it made a `backdated` challenge, which only an admission of loss settles.
+
+The rogue of the marked test was then suspected. It was even exposed, because the challenge reached an outside witness that still had the position. A rogue avoids that by asking for the outside witness's release only after the fork.
+
+But the third replica can have an honest leader's entry dropped too. It wins the follower's vote on a branch that has the entry, and counts it on one that does not. If the follower then comes back on a disk from before its vote,
+it sees what it would see had its leader forked, and suspects that for good. `TestLeaderWhoseAcknowledgedWriteIsDroppedMayBeHonest` failed so, and the attempt was undone. It would also have done nothing for a follower whose seat has moved meanwhile.
+
+**What is left to try.** A leader could refuse to drop its own entries until it holds the vote that deposed it, and keep that as its answer to such a challenge. That puts a new wait into every election, for a suspicion at one server. The write would still be lost.
+The replica that drops it does [list it](../docs/use/history.md#after-a-fork).

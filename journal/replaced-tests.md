@@ -604,3 +604,12 @@ Both are for [H94](bug-h94-first-waiver-leaves-two-branches.md). Nobody else has
 |---|---|
 | `TestFirstWaiverServesBesideACopyOfALostBranch` | It signed a waiver that kept both honest seats, as `status` then said. It now signs what `status` says, and still only one. It demands the same read |
 | The simulator's `rescue` | It now leaves out a holder that the honest statuses show to have an old branch, as `status` does. It still signs one waiver, and has no new excuse |
+
+## A second signature that the network took off
+
+The three tests of `TestOldResultIsNotTakenForABackdatedOne` removed the acknowledgement from an honest server's result, on that server's own connection. No network can, as connections are authenticated,
+and a relayed receipt with one signature is refused. Only the server itself can send such a result, which is what [A5](bug-a5-backdated-lie.md#a-result-with-one-signature) now holds against it.
+
+They now give the client what an honest server can send, and the client cannot check: a follower's acknowledgement under a roster that it never hears of. Their demands are the same, and all three now also demand that nobody suspects the server.
+
+The simulator accepted one error in a client's log, if that named a rogue. The line has new words, and is accepted on the same terms.

@@ -20,7 +20,7 @@ const maxReplaying = 2
 
 var errStray = errors.New("the segment is from another part of the stream than the challenge asks for")
 
-var errBackdated = errors.New("this member saw the entry signed after it was released, so only an admission of loss will do")
+var errBackdated = errors.New("this member was given a result that no server with that entry can have signed, so only an admission of loss will do")
 
 // An answerInbox holds the answers to one challenge that have yet to be found true or false.
 // It has one from the accused and one from each firm at most, so that false ones crowd out no true one.

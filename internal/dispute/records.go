@@ -41,6 +41,7 @@ type serverRecord struct {
 	overdue int        // how many of those are overdue
 
 	untraced []charter.Shard // see [Tracker.Untraced]
+	unsigned bool            // see [Tracker.Unsigned]
 
 	relay      relayPolicy
 	witnessed  witnessCache
@@ -48,7 +49,7 @@ type serverRecord struct {
 
 }
 
-func (s *serverRecord) suspected() bool { return s.overdue > 0 || len(s.untraced) > 0 }
+func (s *serverRecord) suspected() bool { return s.overdue > 0 || len(s.untraced) > 0 || s.unsigned }
 
 // standing says what evidence there is on the server.
 func (s *serverRecord) standing() frame.Standing {

@@ -19,7 +19,7 @@ type State byte
 // The states.
 const (
 	Trusted   State = iota
-	Suspected       // this member delivered a valid challenge, and is still waiting; or see [Tracker.Untraced]
+	Suspected       // this member delivered a valid challenge, and is still waiting; or see [Tracker.Untraced] and [Tracker.Unsigned]
 	Exposed         // this member holds a proof
 )
 
@@ -163,6 +163,11 @@ func (d *Tracker) Untraced(server charter.ID, shard charter.Shard, overdue bool)
 		s.untraced = append(s.untraced, shard)
 		d.Logger.Warn("a server is suspected until it has shown all of a long run of its log that nobody followed", "server", d.name(server), "shard", shard)
 	}
+}
+
+// Unsigned says whether a server has given this client a result that no other firm is seen to have signed. It is suspected meanwhile.
+func (d *Tracker) Unsigned(server charter.ID, unsigned bool) {
+	d.servers.findOrAdd(server).unsigned = unsigned
 }
 
 // Shunned reports whether a server is exposed or evicted, so that nobody acts on what it says.

@@ -1,6 +1,7 @@
 package frame
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -99,6 +100,13 @@ func (item *Item) Size() int {
 func (f *Parcel) Receipt(i int) *evidence.Receipt {
 	item := &f.Items[i]
 	return &evidence.Receipt{Authenticator: f.Seal.Authenticator(i), Entry: item.Entry, Ack: item.Ack, Path: item.Path}
+}
+
+// UncheckedReceipt is Receipt with whatever acknowledgement came with the reply, genuine or not.
+func (f *Parcel) UncheckedReceipt(i int) *evidence.Receipt {
+	receipt := f.Receipt(i)
+	receipt.Ack = cmp.Or(receipt.Ack, f.Items[i].badAck)
+	return receipt
 }
 
 func (f *Parcel) size() int {

@@ -20,7 +20,7 @@ import (
 
 // The lie is at a position from after the client's last survey, and is held until that is released.
 func TestResultThatIsHeldUntilItsReleaseLeavesATrace(t *testing.T) {
-	knownbug.Open(t, "A58", "has left nothing on the record")
+	t.Parallel()
 	u := newUnion(t, shortRetention)
 	backdateAfterIdling(u, shortRetention/4, func(*frame.Item) {})
 	if u.run(promised); !u.accountedFor() { // it was suspected only for as long as it left the call unanswered

@@ -683,7 +683,7 @@ func TestBackdatedResultLeavesATraceThoughAWitnessIsOutOfReach(t *testing.T) {
 }
 
 // Seat 0 is honest. The rogue has kept its signature from a stream that it has lost, and that is higher than its present one. It shows that to
-// a new client, and a release too. The client cannot check the second signature of its first result.
+// a new client, which has never heard of the second signer of its first result.
 func TestHeadOfALostStreamGetsNobodySuspected(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, longRetention)
@@ -698,15 +698,13 @@ func TestHeadOfALostStreamGetsNobodySuspected(t *testing.T) {
 			return true
 		}
 		if p, ok := f.(*frame.Parcel); ok && to == u.client {
-			u.countersign(1, u.stream(0), &p.Items[0])
-			p.Items[0].Ack = u.signAnew(p.Items[0].Ack, func(m *replica.Message) { m.Roster++ })
+			p.Items[0].Ack.Authenticator.Stream.Server = 1000
 		}
 		return false
 	})
 	u.session.Start(readOfTheKey, time.Second, func(*session.Result, error) {})
 	u.run(time.Second)
 	u.intercept = nil
-	u.deliver(rogue.Member, u.client, &frame.Certificates{Certificates: []evidence.Certificate{evidence.NewCertificate(rogue, kept.Stream, kept.Head(), true)}})
 	u.keep(promised, "all trust it", u.allTrusted)
 	if !slices.ContainsFunc(u.session.Disputes().Files(), func(f dispute.File) bool { return f.Kind == evidence.KindLoss }) {
 		t.Fatal("it has not been challenged for the stream that it lost, so the test shows nothing")
@@ -717,10 +715,70 @@ func TestFirstBackdatedResultLeavesATraceAtADistantClient(t *testing.T) {
 	lieToANewClient(t, false, 500*time.Millisecond, 1, 2).expectLieOnTheRecord()
 }
 
-// For all that the client can tell, its call was long ago, and the result is true.
+// For all that the client can tell, its call was long ago. But a true result would have another firm's signature.
 func TestFirstBackdatedResultLeavesATraceThoughNoWitnessIsHeard(t *testing.T) {
-	knownbug.Open(t, "A5", "is neither exposed nor suspected")
 	lieToANewClient(t, false, patience, 1, 2).expectLieOnTheRecord()
+}
+
+// Nothing dates the lie, and the rogue puts something beside it.
+func TestUndatedResultLeavesATraceWhateverItsSecondSignature(t *testing.T) {
+	t.Parallel()
+	for name, forge := range map[string]func(*union, *frame.Item){
+		"its own":             func(*union, *frame.Item) {},
+		"in another's name":   func(u *union, item *frame.Item) { item.Ack.Authenticator.Stream.Server = u.seats[1] },
+		"by a server to come": func(_ *union, item *frame.Item) { item.Ack.Authenticator.Stream.Server = 1000 },
+		"of another result": func(u *union, item *frame.Item) {
+			other := frame.Item{Entry: []byte("other")}
+			u.countersign(1, u.stream(0), &other)
+			item.Ack = other.Ack
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			u := newUnion(t, shortRetention)
+			backdateAfterIdling(u, shortRetention/4, func(item *frame.Item) {
+				u.countersign(0, u.stream(0), item)
+				forge(u, item)
+			})
+			u.run(promised)
+			u.keep(promised, "it is on the liar's record", u.accountedFor)
+		})
+	}
+}
+
+// Calls end long before a real retention does.
+func TestResultThatIsHeldUntilItsCallHasEndedLeavesATrace(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, shortRetention)
+	u.awaitDropped(0)
+	read := replica.Request{Op: replica.Get, Client: u.client, Key: []byte(theKey)}
+	u.deliver(u.seats[0], u.client, u.forge(0, u.stream(0), 30, falseResult(read)))
+	u.expectLieOnTheRecord()
+	u.keep(promised, "it is on the liar's record", u.accountedFor)
+}
+
+// No rogue. The second signature of a true result is by a new server, of which the client hears only much later.
+func TestSuspicionForASecondSignatureEndsOnceItsSignerIsKnown(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, shortRetention)
+	amended := chartertest.Amended(u.charter, chartertest.AddServer("new", u.charter.FirmName(u.charter.Member(u.seats[1]).Firm)))
+	id := amended.Named("new").ID
+	signer := chain.Signer{Member: id, Union: amended.Union(), Key: chartertest.KeyOf(amended, id)}
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		if p, ok := f.(*frame.Parcel); ok && to == u.client {
+			ack := *p.Items[0].Ack
+			stream := chain.StreamOf(signer.Member, 0, madeUp(1))
+			ack.Authenticator = signer.Authenticate(stream, 9, wire.Hash{}, ack.Authenticator.Digest)
+			p.Items[0].Ack = &ack
+		}
+		return from == u.client && to != u.seats[0]
+	})
+	u.session.Start(readOfTheKey, time.Second, func(*session.Result, error) {})
+	u.run(time.Second)
+	u.intercept = nil
+	u.await(promised, "the client suspects the server", func() bool { return u.distrusted(0) })
+	u.must(u.node(0).disputes.Learn(&frame.News{Amendments: amended.Amendments(0)}))
+	u.await(patience, "all trust it", u.allTrusted)
+	u.keep(promised, "all trust it", u.allTrusted)
 }
 
 // newClientIsLiedTo has seat 0 answer the first reads of a client at released positions, and give it no true result.
@@ -754,7 +812,7 @@ func TestAnswerToABackdatedChallengeCostsThoseWhoPassItOnNothing(t *testing.T) {
 	u.await(time.Second, "the other witness's own answer is taken", func() bool { return settled })
 }
 
-// A true result loses its second signature, and its client reaches the witnesses only when that position is released.
+// A true result has a second signature that its client cannot check, and that reaches the witnesses only when that position is released.
 func TestOldResultIsNotTakenForABackdatedOne(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, shortRetention)
@@ -806,11 +864,11 @@ func (u *union) cutOffClient() {
 	u.lose(func(from, to charter.ID, _ frame.Frame) bool { return from == u.client || to == u.client })
 }
 
-// readWithOneSignature has the client get a true result without its second signature, and keeps it from the witnesses.
+// readWithOneSignature has the client get a true result whose second signature is under a roster that it never hears of, and keeps it from the witnesses.
 func (u *union) readWithOneSignature() {
 	u.lose(func(from, to charter.ID, f frame.Frame) bool {
 		if p, ok := f.(*frame.Parcel); ok && to == u.client {
-			p.Items[0].Ack = nil
+			p.Items[0].Ack = u.signAnew(p.Items[0].Ack, func(m *replica.Message) { m.Roster++ })
 		}
 		return from == u.client && to != u.seats[0]
 	})
@@ -829,7 +887,7 @@ func (u *union) expectReleasesAndNoChallenge() {
 		}
 	})
 	u.await(promised, "the client is shown both releases", func() bool { return releases >= 2 })
-	u.run(time.Second)
+	u.keep(patience, "all trust the server", func() bool { return !u.distrusted(0) })
 }
 
 // The rogue lies in a stream that never was, and that no release covers. First it has the client bring the witnesses as many

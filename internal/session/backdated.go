@@ -1,20 +1,25 @@
 package session
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
 )
 
-// A rogue can sign a false result at a position that its witnesses have released, or in a stream below theirs. They have
-// nothing left to compare it with, and the releases would answer any challenge. Nothing dates a signature, so only the
-// client can tell: before it made the request, it had already seen that the log reached further. That takes no clock.
+// A rogue can sign a false result at a position that its witnesses have released, or in a stream below theirs. They have nothing left
+// to compare it with, and the releases would answer any challenge. But it lacks another firm's signature, and no honest server sends one so.
 //
-// So when a witness shows it a release that covers such a result, the client challenges the server for that. Unless this brings a proof or an
-// admission of loss, it makes a second challenge, which nothing else settles. That rests on its own word, so the suspicion stays its own.
+// So the client challenges the server for it. Unless that brings a proof or an admission of loss, the client suspects the server, on its own word:
+//
+//   - If it had seen the log reach further before it made the request, then by a second challenge, which only such an admission settles.
+//   - Otherwise only for as long as it runs, and cannot check the second signature. That may be by a server which it has yet to hear of.
 
 // A landmark is a position that a server's log is known to have reached: by a result that two firms have signed, or by two firms' releases.
 type landmark struct {
@@ -73,44 +78,96 @@ func landmarkOf(release *evidence.Certificate) landmark {
 	return landmark{release.Stream, release.Checkpoint.Position, nil}
 }
 
-// A backdatedResult lacks a second signature, and lies before a position that its server had signed when the call was made.
-type backdatedResult struct {
-	signed chain.Authenticator
-	// lost is what an honest server must have lost, to sign that. Within one stream it is the result itself. Otherwise it is
-	// a signature in the higher stream, since a server whose disk has gone back may go on below that.
-	lost chain.Authenticator
-}
-
-// backdating is what a client holds against one server's log of a shard.
-type backdating struct {
-	lie     *backdatedResult      // the earliest, or nil
-	release *evidence.Certificate // the last that a witness has shown, or nil
-}
-
-func (v *server) backdatingOf(id charter.Shard) *backdating {
-	if v.backdating == nil {
-		v.backdating = map[charter.Shard]*backdating{}
+// lostIfHonest returns what an honest server must have lost, to sign a result after this call was made; or nil if no landmark dates it. Within one stream
+// that is the result itself. Otherwise it is a signature in the higher stream, since a server whose disk has gone back may go on below that.
+func (c *call) lostIfHonest(result *chain.Authenticator) (lost *chain.Authenticator) {
+	at := landmarkAt(result)
+	for _, l := range append(c.sighting.landmarks(), c.landmarks[:]...) {
+		if l.passed(at) && l.stream == at.stream {
+			return result
+		} else if l.passed(at) {
+			lost = cmp.Or(lost, l.signed)
+		}
 	}
-	if v.backdating[id] == nil {
-		v.backdating[id] = new(backdating)
-	}
-	return v.backdating[id]
+	return lost
 }
 
-// noteUnsigned looks at a result that lacks a second signature. Of those that are backdated, the earliest is the first to be released.
-func (v *server) noteUnsigned(c *call, p *frame.Parcel, i int) {
-	at, known := landmarkIn(p, i), append(c.sighting.landmarks(), c.landmarks[:]...)
-	k := slices.IndexFunc(known, func(l landmark) bool { return l.passed(at) && (l.stream == at.stream || l.signed != nil) })
-	if k < 0 {
+// An unsignedResult is one that no second firm is seen to have signed. A client pursues one of a server's at a time.
+type unsignedResult struct {
+	*evidence.Receipt
+	lost  *chain.Authenticator // see [call.lostIfHonest]
+	state unsignedState
+	at    time.Duration // when it came
+}
+
+type unsignedState byte
+
+const (
+	unsignedNew         unsignedState = iota // for patience, in which a witness may prove it false, or an amendment make it good
+	unsignedChallenged                       // its server owes an answer
+	unsignedUnexplained                      // its server has answered, and is suspected
+)
+
+// noteUnsigned looks at a result whose second signature has failed its check, or is missing. Its call is nil if that has ended.
+func (s *Session) noteUnsigned(c *call, p *frame.Parcel, i int) {
+	v := s.server(p.Seal.Server)
+	if v.unsigned != nil {
 		return
 	}
-	lie := &backdatedResult{signed: p.Seal.Authenticator(i)}
-	if lie.lost = lie.signed; known[k].stream != at.stream {
-		lie.lost = *known[k].signed
+	lie := &unsignedResult{Receipt: p.UncheckedReceipt(i), at: s.Host.Now()}
+	if s.countersigned(lie.Receipt) {
+		return
 	}
-	if b := v.backdatingOf(c.shard.id); b.lie == nil || !at.passed(landmarkAt(&b.lie.signed)) {
-		b.lie = lie
+	if v.unsigned = lie; c != nil {
+		lie.lost = c.lostIfHonest(&lie.Authenticator)
 	}
+}
+
+// tickUnsigned pursues such results, and asks their servers for any amendment that would make them good.
+func (s *Session) tickUnsigned(now time.Duration) {
+	for _, v := range s.servers {
+		switch lie := v.unsigned; {
+		case lie == nil || lie.state == unsignedChallenged || now < lie.at+s.charter().Limits().Patience:
+		case s.disputes.Ended(v.id) || s.countersigned(lie.Receipt):
+			v.unsigned = nil
+			s.disputes.Unsigned(v.id, false)
+		case lie.state == unsignedNew:
+			s.challengeForResult(v, &lie.Authenticator, false)
+		default:
+			s.inquire(v)
+		}
+	}
+}
+
+// challengeForResult makes either challenge. The first lets an honest server admit losing the result's own stream, as when a displaced process has signed it.
+func (s *Session) challengeForResult(v *server, target *chain.Authenticator, backdated bool) {
+	lie, demand := v.unsigned, &evidence.AuditDemand{Target: *target, From: target.Position - 1, Backdated: backdated}
+	lie.state = unsignedChallenged
+	s.disputes.Ask(&evidence.Challenge{Accused: v.id, Shard: target.Stream.Shard, Audit: demand}, func(answer *evidence.Answer, _ evidence.Outcome) {
+		if answer == nil || answer.Loss != nil || s.countersigned(lie.Receipt) {
+			v.unsigned = nil
+			return
+		}
+		s.Logger.Error("a server has given a result that no second firm has signed, and is suspected",
+			"server", s.name(v), "stream", target.Stream.Describe(s.charter()), "position", target.Position)
+		if lie.lost != nil {
+			s.challengeForResult(v, lie.lost, true)
+			return
+		}
+		lie.state = unsignedUnexplained
+		s.disputes.Unsigned(v.id, true)
+	})
+}
+
+// countersigned reports whether a member of another firm has acknowledged a result. It goes by no roster, as a waiver may have left that out.
+func (s *Session) countersigned(p *evidence.Receipt) bool {
+	if p.Ack == nil {
+		return false
+	}
+	signed := &p.Ack.Authenticator
+	m, err := replica.ParseMessage(p.Ack.Entry)
+	covers := err == nil && wire.Sum(p.Ack.Entry) == signed.Digest && m.Results == p.Path.Root(replica.ResultLeaf(p.Entry))
+	return covers && signed.CheckSignature(s.Checker) == nil && !s.sameFirm(signed.Stream.Server, p.Authenticator.Stream.Server)
 }
 
 // shownReleases takes in the releases with which a witness answers receipts that it can no longer compare.
@@ -120,31 +177,13 @@ func (s *Session) shownReleases(witness *server, f *frame.Certificates) {
 		if !release.Release || release.Member != witness.id {
 			continue
 		}
-		v := s.server(release.Stream.Server)
-		b := v.backdatingOf(release.Stream.Shard)
-		if b.release != nil && !s.sameFirm(b.release.Member, release.Member) {
-			s.shard(release.Stream.Shard).noteEarlier(landmarkOf(b.release), landmarkOf(&release))
+		v, id := s.server(release.Stream.Server), release.Stream.Shard
+		if last := v.releases[id]; last != nil && !s.sameFirm(last.Member, release.Member) {
+			s.shard(id).noteEarlier(landmarkOf(last), landmarkOf(&release))
 		}
-		b.release = &release
-		if lie := b.lie; lie != nil && !v.backdated && release.Releases(lie.signed.Stream, lie.signed.Position) {
-			b.lie = nil
-			s.challengeBackdated(v, lie)
+		if v.releases == nil {
+			v.releases = map[charter.Shard]*evidence.Certificate{}
 		}
+		v.releases[id] = &release
 	}
-}
-
-// challengeBackdated makes the two challenges. The first lets an honest server admit losing the result's own stream, as when a displaced process has signed it.
-func (s *Session) challengeBackdated(v *server, lie *backdatedResult) {
-	s.Logger.Error("a server has signed a new result into history that was already released; it is suspected unless it admits a loss",
-		"server", s.name(v), "stream", lie.signed.Stream.Describe(s.charter()), "position", lie.signed.Position)
-	challenge := func(target chain.Authenticator, backdated bool) *evidence.Challenge {
-		demand := &evidence.AuditDemand{Target: target, From: target.Position - 1, Backdated: backdated}
-		return &evidence.Challenge{Accused: v.id, Shard: target.Stream.Shard, Audit: demand}
-	}
-	v.backdated = true
-	s.disputes.Ask(challenge(lie.signed, false), func(answer *evidence.Answer, _ evidence.Outcome) {
-		if v.backdated = answer != nil && answer.Loss == nil; v.backdated {
-			s.disputes.Ask(challenge(lie.lost, true), func(*evidence.Answer, evidence.Outcome) { v.backdated = false })
-		}
-	})
 }

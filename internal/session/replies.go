@@ -83,7 +83,14 @@ func (s *Session) replied(bringer charter.ID, p *frame.Parcel, h *heldReceipt) {
 		s.noteFlow(id, v, reply) // even if it comes too late, as under overload all may
 	}
 	var mine, theirs [160]byte
-	if c == nil || !bytes.Equal(c.request.AppendBody(mine[:0]), q.AppendBody(theirs[:0])) {
+	if c != nil && !bytes.Equal(c.request.AppendBody(mine[:0]), q.AppendBody(theirs[:0])) {
+		c = nil
+	}
+	// With an acknowledgement by a former holder it may be true, from an honest server's displaced process. No one firm can make both signatures.
+	if chain.Accountable && item.Ack == nil && reply.Status.Succeeded() {
+		s.noteUnsigned(c, p, i)
+	}
+	if c == nil {
 		return
 	}
 	switch signed := s.signedByTwo(p, item, c.shard); {
@@ -160,10 +167,6 @@ func (s *Session) supplied(f *frame.Value) {
 func (s *Session) unacceptable(c *call, p *frame.Parcel, i int) {
 	v, now := s.server(p.Seal.Server), s.Host.Now()
 	s.inquire(v)
-	// With an acknowledgement by a former holder it may be true, from an honest server's displaced process. No one firm can make both signatures.
-	if p.Items[i].Ack == nil {
-		v.noteUnsigned(c, p, i)
-	}
 	if item := &p.Items[i]; len(item.Entry) <= evidence.MaxReply && now >= v.handOverAt {
 		v.handOverAt = now + probeEvery // the others go with the reports
 		reply := evidence.Receipt{Authenticator: p.Seal.Authenticator(i), Entry: item.Entry}

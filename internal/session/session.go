@@ -18,6 +18,7 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -96,8 +97,8 @@ type server struct {
 	probeAt, inquireAt time.Duration
 	handOverAt         time.Duration // when a reply of its may next be handed to its witnesses at once
 	challenged         bool
-	backdating         map[charter.Shard]*backdating
-	backdated          bool // it is challenged for a result in one of those
+	releases           map[charter.Shard]*evidence.Certificate // of its logs, the last that a witness has shown
+	unsigned           *unsignedResult                         // or nil
 
 	window
 	polled
@@ -221,6 +222,7 @@ func (s *Session) Tick() {
 	now := s.Host.Now()
 	s.tickForbidden(now)
 	s.tickEnded(now)
+	s.tickUnsigned(now)
 	s.tickHighWaters()
 	s.tickCalls(now)
 	s.report(now)

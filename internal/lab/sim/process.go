@@ -217,7 +217,7 @@ func (w *world) explains(r slog.Record) bool {
 	switch {
 	case says("a server is exposed"): // the proof is judged by checkEvidence
 		return true
-	case says("a server has signed a new result into history"):
+	case says("a server has given a result that no second firm has signed"):
 		return w.namesRogue(r)
 	case says("a replica has lost data"):
 		return lostDisk
