@@ -9,4 +9,10 @@ The cut is in the stream before, so those reads need a sequel, and are given up 
 
 **Test.** `TestReadsOfAStreamThatOneStayerNeverSawAreConfirmed`, which is expected to fail.
 
-**What is left to try.** The other stayer could show the signed log from the cut to the later stream's opening. That proves that the earlier has ended, and which stream continues it. It needs a new frame, and no other format.
+**What would not be safe.** The other stayer could show the signed log from the cut to the later stream's opening. But that does not prove that the earlier has ended. A copy of a running server's disk opens such a stream too,
+and a rogue that has listened to it gets a cut beyond all that the first process will sign. That is W36 again. Nor is a farewell before the opening enough: two processes can start from that disk, and only one has the token.
+
+**What is left to try.** Neither of these has been built. Each needs a new frame, and decides whether a stale read is confirmed.
+
+- The other stayer shows the farewell, the opening, and a message of Raft's from the later stream, which only one that has joined sends. It would have to keep those on disk, for every restart that the first has missed.
+- The client takes the third replica's word, given after the read and under the old roster, even if that replica cannot yet confirm it. No cut is then needed. That leaves the reads which it could not report before the move, as in the test.
