@@ -672,14 +672,13 @@ func TestFirstResultInALowerStreamLeavesATraceThoughItsLiarRestarts(t *testing.T
 // One witness says nothing at all to the client, which so sees only one release.
 func TestBackdatedResultLeavesATraceThoughAWitnessIsOutOfReach(t *testing.T) {
 	t.Parallel()
-	for name, lower := range map[string]bool{"in the same stream": false, "in a lower stream": true} {
-		t.Run(name, func(t *testing.T) {
-			u := lieToANewClient(t, lower, time.Hour, 1)
-			u.lose(func(from, to charter.ID, _ frame.Frame) bool { return from == u.seats[1] && to == u.client })
-			u.expectLieOnTheRecord()
-			u.keep(promised, "it is on the liar's record", u.accountedFor)
-		})
-	}
+	u := newUnion(t, shortRetention)
+	u.awaitDropped(0)
+	u.startClient(2)
+	u.lose(func(from, to charter.ID, _ frame.Frame) bool { return from == u.seats[1] && to == u.client })
+	u.lieAt(30)
+	u.expectLieOnTheRecord()
+	u.keep(promised, "it is on the liar's record", u.accountedFor)
 }
 
 // Seat 0 is honest. The rogue has kept its signature from a stream that it has lost, and that is higher than its present one. It shows that to
@@ -706,7 +705,12 @@ func TestHeadOfALostStreamGetsNobodySuspected(t *testing.T) {
 	u.run(time.Second)
 	u.intercept = nil
 	u.keep(promised, "all trust it", u.allTrusted)
-	if !slices.ContainsFunc(u.session.Disputes().Files(), func(f dispute.File) bool { return f.Kind == evidence.KindLoss }) {
+	ofKept := func(f dispute.File) bool {
+		item, _ := u.session.Disputes().Find(f.ID)
+		loss, ok := item.(*evidence.Loss)
+		return ok && loss.Stream == kept.Stream
+	}
+	if !slices.ContainsFunc(u.session.Disputes().Files(), ofKept) {
 		t.Fatal("it has not been challenged for the stream that it lost, so the test shows nothing")
 	}
 }
