@@ -33,4 +33,4 @@ There a waiver must make the shard serve, so no rule can refuse in the one case 
 A successor may keep its copy for ever. There is one more kind of row, and one more condition in `status`.
 
 **Tests.** `TestPlainReadAfterAMissedMoveLacksNoConfirmedWrite`, `TestHoldersGiveWayToTheSuccessorThatAWaiverHasMissed`, `TestGraceEndsNoStopForAMissedMove`, `TestStopForAMissedMoveEndsIfTheSuccessorHasNothing`,
-`TestRogueSuccessorOfAMissedMoveStopsNoShard` and `TestWaiverIsNamedForASuccessorThatTheCharterShowsToBeMissed`. `TestPlainReadBeforeAMissedMoveIsKnownLacksNoConfirmedWrite` is expected to fail. Some older tests [were replaced](replaced-tests.md#a-shard-that-stops-for-a-missed-move).
+`TestRogueSuccessorOfAMissedMoveStopsNoShard`, `TestMissedMoveThatIsApprovedLateStopsNoShard` and `TestWaiverIsNamedForASuccessorThatTheCharterShowsToBeMissed`. `TestPlainReadBeforeAMissedMoveIsKnownLacksNoConfirmedWrite` is expected to fail. Some older tests [were replaced](replaced-tests.md#a-shard-that-stops-for-a-missed-move).

@@ -11,6 +11,7 @@ import (
 	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -182,4 +183,36 @@ func TestRogueSuccessorOfAMissedMoveStopsNoShard(t *testing.T) {
 	}
 	u.run(u.charter.Limits().Grace + patience)
 	u.await(promised, "a write is confirmed after grace", u.writeUnconfirmed())
+}
+
+// The leaver is the rogue. It approves its move only after a waiver has replaced a stayer, and the shard has confirmed a write.
+func TestMissedMoveThatIsApprovedLateStopsNoShard(t *testing.T) {
+	t.Parallel()
+	u := bootUnionOf(t, 5, longRetention, firstSeeds, movesSoon)
+	spare, leaver := u.charter.Outside(0)[1], u.node(2)
+	u.start(spare, storage.NewMemory(), firstBoot)
+	u.put(theKey, truth)
+	u.run(patience)
+	u.switchOff(2)
+	var move *charter.Move
+	u.lose(func(_, _ charter.ID, f frame.Frame) bool {
+		ask, ok := f.(*frame.ApprovalAsk)
+		if ok {
+			move = new(ask.Move)
+		}
+		return ok
+	})
+	u.await(promised, "a move is certified", func() bool { return move != nil })
+	u.switchOff(1)
+	u.nodes[u.seats[2]] = leaver
+	u.amend(u.newest().Waiver(0, [...]charter.ID{u.seats[0], spare, u.seats[2]}))
+	u.put(theKey, newer)
+	u.confirm()
+	u.run(patience)
+
+	move.Approver, move.Approval = u.seats[2], leaver.signer.Sign(keys.ForMoved, move.Signed())
+	u.deliver(u.seats[2], spare, &frame.News{Moves: []charter.Move{*move}})
+	u.await(patience, "the move is known", func() bool { return u.node(0).charter().Knows(0, move.Next()) })
+	u.run(2 * patience)
+	u.expectValue(newer)
 }
