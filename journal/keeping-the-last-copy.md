@@ -19,7 +19,7 @@ A server that has been answered was asking before the answer was given, so it sa
 | A holder whose disk is old | Each peer has the records, has lost nothing and waits to be filled, is shunned, or is seen to serve with the third and [has said nothing to the contrary](bug-l7b-kept-signatures-again.md). And one that has them is seen, by replay, to reach the asker's commit. It keeps [its old log](bug-l7b-kept-signatures-again.md) aside even then |
 | A holder that gives way after a fork | Its leader says so. It keeps [a fallback](bug-l9-giving-way.md) even then |
 | A server with no seat | All three holders say so, and lack no version that it has. Two will do if two invite it back, or `grace` after two first said so |
-| The same, if a waiver has unseated it | The holders must also have its newest version. Otherwise it logs a warning, and keeps the copy for `grace` |
+| The same, if a waiver has unseated it | The holders must also have its newest version, and [the last write that it has acknowledged](bug-l85-acknowledged-tail-erased.md). Otherwise it logs a warning, and keeps the copy for `grace` |
 
 An answer names the versions that its holder lacks. The asker hands those over once the holder's own peers have none, so no list of former holders is needed.
 

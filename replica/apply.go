@@ -95,9 +95,23 @@ func (r *Replica) ListTail(keeper Keeper) { r.tellOfTail(keeper, 0) }
 // giveUp tells the keeper of the acknowledged and uncommitted writes beyond an index, before they are cut from the log.
 func (r *Replica) giveUp(after uint64) { r.tellOfTail(r.keeper, after) }
 
+// lastAcked returns the last index that this replica has acknowledged to a leader, which may have answered a client on that.
+func (r *Replica) lastAcked() uint64 {
+	return min(max(r.peers[0].acked.index, r.peers[1].acked.index, r.peers[2].acked.index), r.log.lastIndex())
+}
+
+// LastWrite returns the point of the last write that is committed or acknowledged here, or zero if the log shows none.
+func (r *Replica) LastWrite() Point {
+	for index := max(r.commit, r.lastAcked()); index > r.log.base.index; index-- {
+		if entry := r.log.at(index).data; len(entry) > 0 && !isOrder(entry) {
+			return r.log.pointAt(index)
+		}
+	}
+	return Point{}
+}
+
 func (r *Replica) tellOfTail(keeper Keeper, after uint64) {
-	acked := min(max(r.peers[0].acked.index, r.peers[1].acked.index, r.peers[2].acked.index), r.log.lastIndex())
-	for index := max(after, r.commit) + 1; index <= acked && keeper != nil; index++ {
+	for index, acked := max(after, r.commit)+1, r.lastAcked(); index <= acked && keeper != nil; index++ {
 		if q := r.log.at(index).write(); q.Op != 0 {
 			keeper.GaveUp(index, q)
 		}

@@ -12,17 +12,20 @@ type HoldingAsk struct {
 	Roster uint64
 	Nonce  uint64
 	Newest replica.Link // the last version that the asker has committed
+	// LastWrite is the last in the asker's log that a client may have been told of, or zero.
+	LastWrite replica.ShortPoint
 }
 
 func (*HoldingAsk) kind() kind { return kindHoldingAsk }
 
 func (f *HoldingAsk) append(b []byte, _ *coder) []byte {
-	return f.Newest.Append(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, f.Shard), f.Roster), f.Nonce))
+	return f.LastWrite.Append(f.Newest.Append(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, f.Shard), f.Roster), f.Nonce)))
 }
 
 func (f *HoldingAsk) read(r *wire.Reader, c *coder) {
 	f.Shard, f.Roster, f.Nonce = readShard(r, c), r.Uint(), r.Uint()
 	f.Newest.Read(r)
+	f.LastWrite.Read(r)
 }
 
 // A CopyState is what a holder says of its own copy of a shard.
@@ -37,10 +40,11 @@ const (
 
 // Holding answers a HoldingAsk. It is unsigned, as only its receiver acts on it.
 type Holding struct {
-	Shard     charter.Shard
-	Nonce     uint64
-	Copy      CopyState
-	HasNewest bool // the version that the ask names
+	Shard        charter.Shard
+	Nonce        uint64
+	Copy         CopyState
+	HasNewest    bool // the version that the ask names
+	HasLastWrite bool // it has committed the ask's
 	// Lacks is the newest version that the holder is missing, or zero. It is missing none at or below LacksAbove.
 	Lacks      replica.Link
 	LacksAbove uint64
@@ -54,11 +58,13 @@ func (*Holding) kind() kind { return kindHolding }
 
 func (f *Holding) append(b []byte, _ *coder) []byte {
 	b = wire.AppendBool(append(wire.AppendUint(wire.AppendUint(b, f.Shard), f.Nonce), byte(f.Copy)), f.HasNewest)
+	b = wire.AppendBool(b, f.HasLastWrite)
 	return wire.AppendBool(wire.AppendBool(wire.AppendUint(f.Lacks.Append(b), f.LacksAbove), f.Wants), f.Tentative)
 }
 
 func (f *Holding) read(r *wire.Reader, c *coder) {
 	f.Shard, f.Nonce, f.Copy, f.HasNewest = readShard(r, c), r.Uint(), CopyState(r.UintBelow(uint64(CopySound)+1)), r.Bool()
+	f.HasLastWrite = r.Bool()
 	f.Lacks.Read(r)
 	f.LacksAbove, f.Wants, f.Tentative = r.Uint(), r.Bool(), r.Bool()
 }

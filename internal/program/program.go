@@ -16,8 +16,8 @@ import (
 // The versions of the protocol that this program speaks. A release that changes a frame raises Protocol,
 // and goes on speaking the one before until its union has switched rules, so that firms can upgrade in turn.
 const (
-	OldestProtocol = 3
-	Protocol       = 3
+	OldestProtocol = 4
+	Protocol       = 4
 )
 
 // A release sets these when it is linked.

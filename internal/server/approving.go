@@ -123,9 +123,14 @@ func (n *Node) approve(from transport.Peer, move charter.Move) {
 // that time. So an arbiter that such a version replaces has stopped approving, and all that it approved is known.
 type settledCharter struct {
 	version int
-	next    int // the version that is being waited out
-	since   time.Duration
+	aging   []agingVersion       // newer ones, the oldest first
 	said    charter.PerFirm[int] // the newest that each firm says is settled
+}
+
+// An agingVersion says since when this process has known a version.
+type agingVersion struct {
+	version int
+	since   time.Duration
 }
 
 var settledRow = []byte{storage.RowSettled}
@@ -133,22 +138,22 @@ var settledRow = []byte{storage.RowSettled}
 func (s *settledCharter) load(disk storage.Reader, c *charter.Charter) error {
 	row, err := disk.Get(settledRow)
 	s.version = min(int(wire.NewReader(row).Uint32()), c.Version())
-	s.next = s.version
 	return err
 }
 
 func (s *settledCharter) tick(disk storage.Disk, c *charter.Charter, now time.Duration) {
-	if s.next > s.version && now-s.since >= c.Limits().Grace {
-		s.advance(disk, s.next)
+	for len(s.aging) > 0 && now-s.aging[0].since >= c.Limits().Grace {
+		s.advance(disk, s.aging[0].version)
+		s.aging = s.aging[1:]
 	}
-	if s.next == s.version {
-		s.next, s.since = c.Version(), now
+	if last := len(s.aging) - 1; c.Version() > s.version && (last < 0 || c.Version() > s.aging[last].version) {
+		s.aging = append(s.aging, agingVersion{c.Version(), now})
 	}
 }
 
 func (s *settledCharter) advance(disk storage.Disk, version int) {
 	if version > s.version {
-		s.version, s.next = version, max(s.next, version)
+		s.version = version
 		disk.Set(settledRow, wire.AppendUint(nil, uint64(version)))
 	}
 }

@@ -173,6 +173,18 @@ func TestFormerArbiterHandsOverNoRival(t *testing.T) {
 	}
 }
 
+// Amendments come in turn. None has to wait until the one before has been waited out.
+func TestEachAmendmentIsSettledAfterGrace(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, shortRetention)
+	grace := u.charter.Limits().Grace
+	u.amend(charter.Change{Kind: charter.RevokeClient, Name: "c2"})
+	u.run(patience)
+	u.amend(charter.Change{Kind: charter.RevokeClient, Name: "c3"})
+	u.keep(grace-time.Second, "the second is not settled", func() bool { return u.node(0).settled.version < 2 })
+	u.await(patience, "the second is settled", func() bool { return u.node(0).settled.version == 2 })
+}
+
 // The arbiter is a rogue that answers nothing. It holds no seat, so all three replicas are honest.
 func TestSilentArbiterHoldsUpNoConfirmationAfterALostDisk(t *testing.T) {
 	knownbug.Open(t, "H66", "in vain until every receipt is settled")

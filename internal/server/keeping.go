@@ -28,11 +28,12 @@ type inquiry struct {
 
 // An answer is what a holder has said, as its asker understands it.
 type answer struct {
-	at        time.Duration // 0 if there is none
-	copy      frame.CopyState
-	hasNewest bool
-	lacks     storage.Lack
-	tentative bool // as in [frame.Holding]
+	at           time.Duration // 0 if there is none
+	copy         frame.CopyState
+	hasNewest    bool
+	hasLastWrite bool
+	lacks        storage.Lack
+	tentative    bool // as in [frame.Holding]
 	// hasHistory says that the holder is missing no versions that this server could give it.
 	hasHistory bool
 	// lacksSince is since when it has lacked just those, and wants says that it expects them from no peer.
@@ -61,7 +62,7 @@ func (s *shard) askHolders(now time.Duration) {
 		return
 	}
 	q.askAt = now + s.backOff(&q.wait, resendAfter)
-	ask := &frame.HoldingAsk{Shard: s.id, Roster: s.roster.Number, Nonce: q.nonce, Newest: s.replica.NewestVersion()}
+	ask := &frame.HoldingAsk{Shard: s.id, Roster: s.roster.Number, Nonce: q.nonce, Newest: s.replica.NewestVersion(), LastWrite: s.replica.LastWrite().Short()}
 	for _, id := range s.roster.Seats {
 		if id != s.n.signer.Member && !s.n.disputes.Shunned(id) {
 			s.n.send(transport.Peer{Member: id}, ask)
@@ -101,6 +102,7 @@ func (n *Node) showHolding(to transport.Peer, ask *frame.HoldingAsk) {
 		peer.inDoubt, peer.asksAbout = true, ask.Newest
 	}
 	f := &frame.Holding{Shard: s.id, Nonce: ask.Nonce, Copy: s.copyState(now), HasNewest: s.hasVersion(ask.Newest)}
+	f.HasLastWrite = ask.LastWrite.Index == 0 || s.findPoint(ask.LastWrite) == frame.Passes
 	lack := s.state.Lack()
 	f.Lacks, f.LacksAbove, f.Tentative = lack.Newest, lack.Above, s.replica.AwaitsEnactment()
 	f.Wants = !s.awaitsHistory(now) && now >= n.history.fetchAt
@@ -146,7 +148,10 @@ func (n *Node) toldHolding(from transport.Peer, f *frame.Holding) {
 	if advanced {
 		a.lacksSince = now
 	}
-	*a = answer{at: now, copy: f.Copy, hasNewest: f.HasNewest, lacks: lacks, tentative: f.Tentative, hasHistory: true, lacksSince: a.lacksSince, wants: f.Wants}
+	*a = answer{
+		at: now, copy: f.Copy, hasNewest: f.HasNewest, hasLastWrite: f.HasLastWrite, lacks: lacks, tentative: f.Tentative,
+		hasHistory: true, lacksSince: a.lacksSince, wants: f.Wants,
+	}
 	switch below := s.state.HeldAtOrBelow(f.Lacks.Revision); {
 	case f.Lacks.Revision == 0:
 	case s.supplies(lacks):
@@ -191,7 +196,7 @@ func (s *shard) released(now time.Duration) bool {
 	if since := s.inquiry.heldSince; since != 0 && now-since >= s.n.charter().Limits().Grace {
 		return s.holdersThat(answer.sound) >= 2 && !s.keepsMissedWrites()
 	}
-	return s.holdersThat(s.supersedes) == charter.Seats || s.mayMakeWay() && s.n.invitedByTwo(s.id, now)
+	return s.holdersThat(s.replaces) == charter.Seats || s.mayMakeWay() && s.n.invitedByTwo(s.id, now)
 }
 
 // handOverSpares is called every tick on a server that has left the shard, and has given up all but its versions. It keeps those,
@@ -216,16 +221,22 @@ func (s *shard) handOverSpares(now time.Duration) {
 	}
 }
 
-// supersedes reports whether a holder has all that this copy is good for.
-func (s *shard) supersedes(a answer) bool { return a.whole() && !s.passedOver(a) }
+// supersedes reports whether a holder has all that this copy can have confirmed.
+func (s *shard) supersedes(a answer) bool {
+	return a.whole() && (a.hasNewest || !s.replica.AwaitsEnactment())
+}
+
+// replaces reports whether a holder has all that this copy is good for.
+func (s *shard) replaces(a answer) bool { return a.whole() && !s.passedOver(a) }
 
 // mayMakeWay reports whether the copy would be released if two holders invited this server back.
-func (s *shard) mayMakeWay() bool { return s.holdersThat(s.supersedes) >= 2 }
+func (s *shard) mayMakeWay() bool { return s.holdersThat(s.replaces) >= 2 }
 
-// passedOver reports whether a waiver has had a holder go on without some of what this copy has committed.
+// passedOver reports whether a waiver has had a holder go on without some of what this copy has committed. That goes for
+// what it has only acknowledged too: a follower hears of a commit after the client does.
 // The firms then have grace in which to name this server in another.
 func (s *shard) passedOver(a answer) bool {
-	return !a.hasNewest && s.replica.AwaitsEnactment()
+	return (!a.hasNewest || !a.hasLastWrite) && s.replica.AwaitsEnactment()
 }
 
 func (s *shard) warnIfPassedOver() {

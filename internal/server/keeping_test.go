@@ -429,6 +429,33 @@ func TestCopyThatAWaiverPassesOverIsKeptOnlyIfItHasMore(t *testing.T) {
 	}
 }
 
+// The leader has answered the client, and seat 1 has yet to hear of the commit. The firms waive it, and the leader has lost its disk or not.
+func TestCopyThatAWaiverPassesOverIsKeptForAWriteThatItHasOnlyAcknowledged(t *testing.T) {
+	t.Parallel()
+	for name, onlyCopy := range map[string]bool{"it has the only copy": true, "the leader has another": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := paidUnion(t, 4, soonAbsent, noMoves)
+			u.cutOff(2)
+			u.put(theKey, newer)
+			if v := u.view(1); v.Commit == v.Last {
+				t.Fatal("seat 1 has heard of the commit")
+			}
+			waived, disk := u.seats[1], u.backup(1)
+			if u.switchOff(1); onlyCopy {
+				u.start(u.seats[0], storage.NewMemory(), 7)
+			}
+			u.intercept, u.seats[1] = nil, u.outside()
+			u.amend(u.newest().Waiver(0, u.seats))
+			u.put("after", "v")
+			u.start(waived, disk, 8)
+			if u.run(promised); u.hasCopy(waived) != onlyCopy || len(u.copiesOf(newer)) == 0 {
+				t.Fatalf("the server that was waived has a copy: %t, and the servers %v have the write", u.hasCopy(waived), u.copiesOf(newer))
+			}
+		})
+	}
+}
+
 // passOverSeat0 has a waiver give seat 0 away, while only its home server has the last write. That server then
 // comes back, and the shard has gone on. It returns that server.
 func (u *union) passOverSeat0() charter.ID {
