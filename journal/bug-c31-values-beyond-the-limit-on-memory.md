@@ -1,6 +1,6 @@
 # C31: reads of large values took a server beyond `--memory-mib`
 
-> **Current.** The values that a batch has for clients follow the limit. It is still open that the transport's accounts, and the values for relayed calls, have no sum.
+> **Current.** Fixed. The values of a batch, those for relayed calls, and the sum of the transport's accounts all follow the limit.
 
 **How it showed.** In the black-box check's scenario `memory`, where 500 callers read values of a MiB. In three runs of seven a server had 385 to 459 MiB, with `--memory-mib 384`.
 The leader's heap had 179 MB of values that it had read for replies, 96 MB of their encoded copies, and 30 MB that it had fetched ahead.
@@ -16,17 +16,34 @@ The leader's heap had 179 MB of values that it had read for replies, 96 MB of th
 **Cost.** A burst of large reads takes longer, as a value that fits in no account waits for the call's next attempt, and a call with a short deadline may fail. With four firms and 384 MiB an account has 12 MiB.
 In simulated time one client's 64 reads of different values of a MiB then take 2.2 s, where they took 0.03 s, and 200 take 10.6 s, where they took 0.8 s.
 
-## Still open
+**Attacked since.** Values of up to 4 KiB were in no account, and 4,096 asks for one put 16 MiB in a batch for one firm. Now all over 256 bytes count (`TestSmallValuesOfABatchFitAShareOfMemory`).
+Values that are read ahead were in none either, which is [C32](bug-c32-values-read-ahead.md). And one firm could pass the lowest limits in other ways, which is [C33](bug-c33-one-firms-largest-frames.md).
 
-**The transport's accounts have no sum** ([account.go](../internal/transport/account.go)). A firm's servers have one for sending and one for receiving, and so have its clients. Each has a sixteenth of the limit, and at least room for the largest frame.
-So with eight firms and 384 MiB, 480 MiB may wait to be sent if no peer reads. `TestAccountsOfAllFirmsFitTheLimitOnMemory` shows that, and is marked as expected to fail.
+## The transport's accounts
 
-No fix has been tried. To divide the limit by the firms is not enough, since the largest frame must still pass. One sum for all would let a firm that reads nothing keep the others' frames out. It needs smaller frames, or turns at a shared reserve.
+**Cause.** A firm's servers have one for sending and one for receiving, and its clients have those and one for connections. Each had a sixteenth of the limit, and at least room for the largest frame.
+They had no sum. With eight firms and 384 MiB, 480 MiB could wait to be sent.
 
-**Nor have the values for relayed calls.** A batch has 20 MiB for each follower in each shard. With less, a client could make an honest leader seem to withhold a value, so the leader would have to put off the calls themselves. That has not been tried.
-`TestRelayedValuesFitAShareOfMemory`, also marked, counts 40 MiB in one shard of a server that has 128.
+**Fix** ([account.go](../internal/transport/account.go)). The accounts of one kind share a pool, as large as four of them: a quarter of the limit, and at least 130 MiB. An account may hold only as much as it leaves free there,
+but always 2.5 MiB. So a firm that fills both its accounts leaves room for another's largest frame. Two leave 8 MiB, which takes any ordinary frame. A frame that finds no room ends those that have stalled for 5 s, whoever sends them.
 
-Two more are only suspected, from reading the code:
+Equal parts would not do: with eight firms, each would be under the largest frame unless the limit were over 2 GiB. Nor would turns at a reserve, which need a deadline that a slow, honest link can miss.
 
-- Values of up to 4 KiB are bounded only by the number of reads in a batch. A full frame of such reads from each of four firms, in one shard, stayed within a quarter of 128 MiB.
-- The quarter is for one batch. It counts neither an earlier batch that is still being encoded, nor the values that are fetched ahead.
+**Tests.** `TestAccountsOfAllFirmsFitTheLimitOnMemory`, `TestFirmsThatFillTheirAccountsLeaveRoomForAnother`, `TestStalledFirmsDoNotCutOffAnotherForGood`.
+On real processes, `TestLongSevenFirmsFloodAServerWithTheLeastMemory` took a server with a limit of 448 MiB to 375, and to 468 without the pools.
+
+**Cost.** When many firms are busy with large frames at once, each has less room than it had, so more frames are dropped and sent again. Eight firms' clients can have about 22 connections each with a limit of 1,024 MiB, where they could have 51.
+Three rogue firms together can keep frames of over 2.5 MiB from a server that has a limit.
+
+**Limit.** Other queues are still bounded only firm by firm: 32 MiB of writes that wait for room in a shard, 24 of supposed proofs, and 32 of challenges. Several rogue firms that filled all of those at once could pass a low limit. No test has done so.
+
+## Relayed values
+
+**Cause.** A batch had 20 MiB for each follower in each shard. A follower took a receipt without its value for no answer, so with less a client could have had an honest leader replaced.
+
+**Fix** ([relays.go](../internal/server/relays.go)). A leader has a sixteenth of the limit for relayed values, in equal parts for each firm's servers. A follower is a replica, so it fills in a value that the leader has left out, once it has committed that write.
+The value counts against the firm of the client that asked. If that firm's account is full, the receipt goes alone, and the client asks for the value. A value that the follower lacks still counts against the leader.
+
+**Tests.** `TestRelayedValuesFitAShareOfMemory` counted 40 MiB without the fix, where it allows 32. `TestClientCannotDeposeALeaderThatHasNoRoomForRelayedValues` fails if the follower fills in nothing. `TestFollowerFillsInAValueThatItsLeaderLeavesOut`.
+
+**Cost.** A follower may read a value from its disk, and such a read may wait a tick longer.

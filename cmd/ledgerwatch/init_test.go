@@ -56,3 +56,9 @@ func TestLostShardIsNamedAndStartsAgain(t *testing.T) {
 	})
 	sh.ok("put k again --if-absent")
 }
+
+func TestServerRefusesALimitOnMemoryThatItCouldNotKeep(t *testing.T) {
+	sh := newShell(t)
+	sh.found()
+	sh.want(exitError, "serve --charter union.json --key s1.key --data s1 --memory-mib 447", "give at least 448")
+}

@@ -35,7 +35,7 @@ func serveCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		*cacheMiB = cmp.Or(*cacheMiB, defaultCacheMiB(*memoryMiB))
 		if least := leastMemoryMiB(*cacheMiB); *memoryMiB != 0 && uint64(*memoryMiB) < least {
-			return fmt.Errorf("--memory-mib %d leaves too little beside the caches: give at least %d, or lower --cache-mib", *memoryMiB, least)
+			return fmt.Errorf("--memory-mib %d leaves too little beside the caches for what other firms may send: give at least %d, or lower --cache-mib", *memoryMiB, least)
 		}
 		if cfg.Charter, cfg.Key, err = m.loadToRun(d.logger(cmd)); err != nil {
 			return err
@@ -54,7 +54,8 @@ func serveCommand() *cobra.Command {
 // leastMemoryMiB is the lowest limit that leaves room beside the caches for a server's work and its garbage.
 func leastMemoryMiB(cacheMiB uint32) uint64 { return workMiB + 3*uint64(cacheMiB)/2 }
 
-const workMiB = 320
+// workMiB is what a server needs beside its caches while one firm sends all that it can: TestLongOneFirmSendsTheLargestFramesToServersWithTheLeastMemory.
+const workMiB = 424
 
 // defaultCacheMiB gives the caches a quarter of the limit, or what fits beside the work.
 func defaultCacheMiB(memoryMiB uint32) uint32 {

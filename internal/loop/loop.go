@@ -34,10 +34,11 @@ type Event struct {
 	Call  func()
 	Sweep bool
 
-	source *source // if it is a frame that has taken a place
-	large  bool
-	events []Event // of a sweep
-	unrun  <-chan struct{}
+	source  *source // if it is a frame that has taken a place
+	large   bool
+	handled chan struct{} // if not nil, it is closed once the frame has been
+	events  []Event       // of a sweep
+	unrun   <-chan struct{}
 }
 
 // A Handler acts on a frame.
@@ -58,7 +59,13 @@ func (e Event) Run(handle Handler) {
 	case e.Call != nil:
 		e.Call()
 	default:
-		handle(e.From, e.Frame)
+		e.handFrameTo(handle)
+	}
+}
+
+func (e Event) handFrameTo(handle Handler) {
+	if handle(e.From, e.Frame); e.handled != nil {
+		close(e.handled)
 	}
 }
 

@@ -28,10 +28,23 @@ func (l *Loop) receive(from transport.Peer, _ transport.Lane, b []byte) {
 		}
 	}
 	source.inTurn(large, func() { e.Frame = l.decode(sender, b) })
-	if e.Frame != nil {
+	switch {
+	case e.Frame != nil && len(b) > hugeFrame:
+		l.postAndWait(e)
+	case e.Frame != nil:
 		l.Post(e)
-	} else if e.source != nil {
+	case e.source != nil:
 		e.source.giveUp(e.large)
+	}
+}
+
+// postAndWait returns once a frame has been handled. Until then the transport counts it against its firm.
+func (l *Loop) postAndWait(e Event) {
+	e.handled = make(chan struct{})
+	l.Post(e)
+	select {
+	case <-e.handled:
+	case <-l.stop:
 	}
 }
 
@@ -41,10 +54,11 @@ func (l *Loop) putOut(m *charter.Member) bool {
 }
 
 // request puts a batch of requests in its firm's queue, or turns it away before any of its signatures
-// or digests is checked. That is if the queue is long, or if there might be no room for the replies.
+// or digests is checked. That is if the queue is long, if there might be no room for the replies, or if
+// it is several times as large as any that a correct client makes.
 func (l *Loop) request(sender *charter.Member, w waiter, batch uint64, b []byte) {
 	<-l.opened
-	if !l.net.Congested(w.From) {
+	if len(b) <= hugeFrame && !l.net.Congested(w.From) {
 		if queue := l.admission.reserve(sender.Firm, w.weight, w.since); queue != nil {
 			w.Frame = l.decode(sender, b)
 			l.admission.join(queue, w)

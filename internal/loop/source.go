@@ -15,6 +15,9 @@ const (
 	placesEach = 16
 	// Only so many of those may be large, or a server that catches up would hold hundreds of MiB.
 	largeEach, largeFrame = 2, 256 << 10
+	// The places of a firm would hold four of the largest frames, and what is decoded from them. So a huge one also stays in
+	// the transport's account until it has been handled.
+	hugeFrame = 8 << 20
 	// A source's other frames are decoded on one part in processorShare of the processors.
 	processorShare = 4
 	// At a server a firm's clients get one part in timeShare of the owner's time for them, and so do

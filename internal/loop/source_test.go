@@ -84,3 +84,31 @@ func TestOneFirmCannotFillAClientsEvents(t *testing.T) {
 		}
 	})
 }
+
+// The transport counts a frame against its firm until receive returns.
+func TestHugeFrameIsCountedUntilItHasBeenHandled(t *testing.T) {
+	c, _ := chartertest.New(4, 4, 1, 1)
+	for _, self := range []charter.ID{c.Servers()[0], c.Clients()[0]} {
+		synctest.Test(t, func(t *testing.T) {
+			l := &Loop{Events: make(chan Event, queued), Checker: chain.NewChecker(c), self: c.Member(self), start: time.Now(), stop: make(chan struct{})}
+			huge, _ := frame.Encode(l.Checker, &frame.SnapshotPart{Part: make([]byte, hugeFrame)})
+			var received atomic.Int32
+			go func() {
+				for range 2 {
+					l.receive(transport.Peer{Member: c.Servers()[1]}, transport.Bulk, huge)
+					received.Add(1)
+				}
+			}()
+			expect := func(want int32, when string) {
+				if synctest.Wait(); received.Load() != want {
+					t.Errorf("%s, %d frames are no longer counted", when, received.Load())
+				}
+			}
+			expect(0, "at first")
+			l.RunInTurn(<-l.Events, func(transport.Peer, frame.Frame) {})
+			expect(1, "when one has been handled")
+			close(l.stop)
+			expect(2, "when the loop is closed")
+		})
+	}
+}

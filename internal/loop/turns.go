@@ -75,7 +75,7 @@ func (s *source) runNext(handle Handler, now time.Duration) {
 }
 
 func (s *source) run(e Event, handle Handler, began time.Duration) {
-	handle(e.From, e.Frame)
+	e.handFrameTo(handle)
 	s.leave(began, e.large)
 	ended := s.loop.Now()
 	s.dueAt = min(max(s.dueAt, began-turnSaved)+contendedShare*(ended-began), ended+maxPutOff)

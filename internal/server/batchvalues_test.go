@@ -3,9 +3,9 @@ package server
 import (
 	"testing"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
@@ -93,7 +93,7 @@ func TestLargestValuesAreReadWithTheLeastShare(t *testing.T) {
 
 // Both followers relay as many reads of a large value as they may. They could do so in every shard.
 func TestRelayedValuesFitAShareOfMemory(t *testing.T) {
-	knownbug.Open(t, "C31", "over a quarter of the memory")
+	t.Parallel()
 	const memory = 128 << 20
 	u, bytes, most := newUnion(t, longRetention), 0, 0
 	u.node(0).MemoryBytes = memory
@@ -114,5 +114,82 @@ func TestRelayedValuesFitAShareOfMemory(t *testing.T) {
 	}
 	if u.run(20 * moment); most > memory/valuesPart {
 		t.Errorf("one batch had %d MiB of values, over a quarter of the memory", most>>20)
+	}
+}
+
+// The leader has room for one relayed value in a batch. A rogue client has a follower relay all the reads that it may, over
+// and over, of a key that it keeps overwriting. It also writes enough else for overwritten values to be freed.
+func TestClientCannotDeposeALeaderThatHasNoRoomForRelayedValues(t *testing.T) {
+	t.Parallel()
+	u, key := newUnion(t, longRetention), []byte("large")
+	u.node(0).MemoryBytes = 1 << 20
+	rogue, term, count := u.clientOf(2), u.view(0).Term, uint64(0)
+	write := func(key []byte, size int) frame.Call {
+		count++
+		value := wire.AppendUint(make([]byte, size), count)
+		q := replica.Request{Op: replica.Put, Client: rogue, Key: key, Session: 1, Seq: count, Done: count - min(count, replica.Window/2), Value: wire.Sum(value), Size: uint32(len(value))}
+		return frame.Call{Request: q, Value: value}
+	}
+	u.every(4*TickEvery, func() {
+		writes, requests := &frame.Requests{Calls: []frame.Call{write(key, 1<<10)}}, []*replica.Request(nil)
+		for range replica.RootEvery / 2 {
+			writes.Calls = append(writes.Calls, write([]byte("other"), 0))
+		}
+		for i := range writes.Calls {
+			requests = append(requests, &writes.Calls[i].Request)
+		}
+		replica.SignWrites(chain.Signer{Member: rogue, Union: u.charter.Union(), Key: u.keys[rogue]}, requests)
+		u.deliver(rogue, u.seats[0], writes)
+		for i := range uint64(maxRelays) {
+			u.deliver(rogue, u.seats[1], &frame.Relay{Call: frame.Call{Request: replica.Request{Op: replica.Get, Client: rogue, Nonce: count + i, Key: key}}})
+		}
+	})
+	whole := 0
+	u.observe(func(_, _ charter.ID, f frame.Frame) {
+		if r, ok := f.(*frame.Relayed); ok && r.Parcel().Items[0].Whole && r.Parcel().Items[0].Reply.Found() {
+			whole++
+		}
+	})
+	u.keep(2*patience, "the leader leads", func() bool { return u.view(1).Term == term && u.view(1).Lead == 0 })
+	if whole < 10*maxRelays {
+		t.Errorf("only %d relayed reads had their value", whole)
+	}
+}
+
+// The leader answers only its followers, and leaves out every value. Nobody answers a client's ask for one.
+func TestFollowerFillsInAValueThatItsLeaderLeavesOut(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		if p, ok := f.(*frame.Parcel); ok && from == u.seats[0] {
+			for i := range p.Items {
+				if p.Items[i].Reply != nil {
+					p.Items[i].Values = nil
+				}
+			}
+		}
+		_, asks := f.(*frame.ValueAsk)
+		return asks || from == u.seats[0] && to == u.client
+	})
+	began := u.now
+	if got := string(u.get().Value); got != truth || u.now-began > patience {
+		t.Errorf("after %v the client has read %q", u.now-began, got)
+	}
+}
+
+// A batch takes thousands of frames, and each can ask for a value.
+func TestSmallValuesOfABatchFitAShareOfMemory(t *testing.T) {
+	t.Parallel()
+	const memory = 48 << 20
+	u, key, value, sent := newUnion(t, longRetention), []byte("small"), make([]byte, 4<<10), 0
+	u.node(0).MemoryBytes = memory
+	u.put(string(key), string(value))
+	ask := &frame.ValueAsk{Key: key, Revision: u.do(session.Op{Kind: replica.Get, Key: key}).Revision, Digest: wire.Sum(value)}
+	u.observe(func(_, _ charter.ID, f frame.Frame) { sent += valueBytes(f) })
+	for range maxHandled {
+		u.deliver(u.client, u.seats[0], ask)
+	}
+	if u.step(); sent == 0 || sent > memory/valuesPart {
+		t.Errorf("one batch had %d KiB of values for one firm, with %d MiB of memory", sent>>10, memory>>20)
 	}
 }

@@ -155,17 +155,15 @@ const (
 	maxBatchValues = 64 << 20
 	// The values for all firms' clients may take one part in valuesPart of a server's memory.
 	valuesPart = 4
-	// maxRelayedValues is for the calls that one follower relays in one shard. It is more than one firm's
-	// clients can have it relay, so those cannot make the leader seem to withhold a value.
-	maxRelayedValues = (maxRelays + maxRelays/4) * replica.MaxValue
-	// Smaller values are not counted, as the number of reads in a batch bounds them well enough.
-	smallValue = 4 << 10
+	// Smaller values are not counted, as the reply that names one is about as large.
+	smallValue = 256
 )
 
 // A valueAccount names the receivers that share one bound on the values in a batch.
 type valueAccount struct {
-	firm    charter.Firm
-	relayed *shard // nil for the firm's clients
+	firm charter.Firm
+	// relayed is for the calls that the firm's servers have relayed, in any shard. They fill in what does not fit.
+	relayed bool
 	// asked is for the values that did not fit beside their replies. Those are asked for at once, often within the same batch.
 	asked bool
 }
@@ -174,32 +172,36 @@ func (n *Node) valuesFor(client charter.ID) valueAccount {
 	return valueAccount{firm: n.charter().Member(client).Firm}
 }
 
-// valueShare returns the bytes at which an account of a firm's clients is full. Each firm has two accounts.
-// The last value may go beyond this, so there is room for that, and an empty account takes the largest.
-func (n *Node) valueShare() int {
-	if n.MemoryBytes == 0 {
-		return maxBatchValues
+// hasRoomForValue reports whether an account takes one more value in this batch. Each firm's clients have two accounts, and its
+// servers one of half the size. A value's size is not known before it is read, so there must be room for the largest, unless the account is empty.
+func (n *Node) hasRoomForValue(account valueAccount) bool {
+	spent := n.outbox.values[account]
+	if n.MemoryBytes == 0 || spent == 0 {
+		return spent < maxBatchValues
 	}
 	share := n.MemoryBytes / valuesPart / (2 * n.charter().Firms())
-	return min(max(1, share-replica.MaxValue+1), maxBatchValues)
+	if account.relayed {
+		share /= 2
+	}
+	return spent+replica.MaxValue <= min(share, maxBatchValues)
 }
 
-// spendValue returns the value at a revision, or nil if the batch has no more room for an account.
-func (s *shard) spendValue(revision uint64, account valueAccount) []byte {
-	o, most := &s.n.outbox, s.n.valueShare()
-	if account.relayed != nil {
-		most = maxRelayedValues
-	}
-	if o.values[account] >= most {
-		return nil
-	}
-	value := s.value(revision)
+func (o *outbox) chargeValue(account valueAccount, value []byte) {
 	if len(value) > smallValue {
 		if o.values == nil {
 			o.values = map[valueAccount]int{}
 		}
 		o.values[account] += len(value)
 	}
+}
+
+// spendValue returns the value at a revision, or nil if the batch has no more room for an account.
+func (s *shard) spendValue(revision uint64, account valueAccount) []byte {
+	if !s.n.hasRoomForValue(account) {
+		return nil
+	}
+	value := s.value(revision)
+	s.n.outbox.chargeValue(account, value)
 	return value
 }
 

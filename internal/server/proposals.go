@@ -116,6 +116,8 @@ func (q *fairQueue) add(firm charter.Firm, p proposal) bool {
 	if *q.weight.Of(firm) >= maxQueuedWeight {
 		return false
 	}
+	// A call points into its frame, which may be thousands of times its weight.
+	p.Value, p.Request.Key, p.Request.Signature = slices.Clone(p.Value), slices.Clone(p.Request.Key), slices.Clone(p.Request.Signature)
 	l := q.queues.Of(firm)
 	l.waiting, l.had = append(l.waiting, p), max(l.had, q.level)
 	*q.weight.Of(firm) += proposalWeight(&p.Call)

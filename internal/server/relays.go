@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -19,6 +21,9 @@ type relay struct {
 	term          uint64
 	leader        *peerReplica
 	since, sendAt time.Duration
+	// receipt is the leader's latest, if that came without the value of the record that it found.
+	receipt *evidence.Receipt
+	found   trie.Record
 }
 
 // maxRelays bounds the calls that a follower relays for one firm's clients in one shard, a large one
@@ -136,7 +141,7 @@ func (s *shard) answerRelays(item *frame.Item) {
 		}
 		if at := peer.awaiting(digestOf(&item.Reply.Request)); at >= 0 {
 			peer.awaits = slices.Delete(peer.awaits, at, at+1)
-			account := valueAccount{firm: s.n.charter().Member(peer.server.id).Firm, relayed: s}
+			account := valueAccount{firm: s.n.charter().Member(peer.server.id).Firm, relayed: true}
 			s.n.outbox.add(peer.server.address(), &s.log.Last, s.withValue(*item, account))
 		}
 	}
@@ -145,14 +150,40 @@ func (s *shard) answerRelays(item *frame.Item) {
 // relayAnswered passes a receipt from the leader on to its client.
 func (s *shard) relayAnswered(from charter.ID, p *frame.Parcel, i int) {
 	item := &p.Items[i]
-	if byHolders := s.heldBy(from) && s.heldBy(item.Ack.Authenticator.Stream.Server); item.Reply == nil || !item.Whole || !byHolders {
+	if byHolders := s.heldBy(from) && s.heldBy(item.Ack.Authenticator.Stream.Server); item.Reply == nil || !byHolders {
 		return
 	}
 	request := digestOf(&item.Reply.Request)
-	if at := slices.IndexFunc(s.relays, func(r relay) bool { return r.request == request }); at >= 0 {
-		s.n.send(s.relays[at].client, &frame.Relayed{Receipt: *p.Receipt(i), Values: item.Values[:min(len(item.Values), 1)]})
-		s.relays = slices.Delete(s.relays, at, at+1)
+	at := slices.IndexFunc(s.relays, func(r relay) bool { return r.request == request })
+	if at < 0 {
+		return
 	}
+	r := &s.relays[at]
+	if !item.Whole {
+		r.receipt, r.found = p.Receipt(i), item.Reply.Record
+		s.completeRelays()
+		return
+	}
+	s.n.send(r.client, &frame.Relayed{Receipt: *p.Receipt(i), Values: item.Values[:min(len(item.Values), 1)]})
+	s.relays = slices.Delete(s.relays, at, at+1)
+}
+
+// completeRelays passes on the receipts that came without their values, once this replica has committed those itself.
+// A leader has room for only so many, and a client could otherwise make an honest one seem to withhold the rest.
+// A value that is not here counts as withheld. One that the client's firm has no room for is left for the client to ask for.
+func (s *shard) completeRelays() {
+	s.relays = slices.DeleteFunc(s.relays, func(r relay) bool {
+		if r.receipt == nil || r.found.Revision > s.replica.View().Commit {
+			return false
+		}
+		account := s.n.valuesFor(r.client.Member)
+		hadRoom, value := s.n.hasRoomForValue(account), s.spendValue(r.found.Revision, account)
+		if hadRoom && wire.Sum(value) != r.found.Value {
+			return false
+		}
+		s.n.send(r.client, &frame.Relayed{Receipt: *r.receipt, Values: [][]byte{value}})
+		return true
+	})
 }
 
 // stopRelayClocks takes the time since the last tick off what the relayed calls have waited. A leader
@@ -205,6 +236,7 @@ func (s *shard) watchRelays(v *replica.View, leader *peerReplica, now time.Durat
 		q := &r.call.Request
 		return !c.May(q.Client, q.Op != replica.Get, q.Key) || excused && now-r.since > c.Limits().Patience
 	})
+	s.completeRelays()
 	// A long tail waits for a commit as a call does. On an idle shard a rogue could otherwise lead for long enough to be cleared
 	// of ending terms, and end those of the honest replicas until their elections were paused: tails.go.
 	if longTail := v.Last >= v.Commit+replica.LongTail; longTail && len(s.relays) == 0 && !excused {

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"sync/atomic"
+
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -14,6 +16,10 @@ import (
 // another node, and a value is taken only if it has the digest that a kept root's
 // record gives, and its slot has not been written since it was asked for.
 const maxExpected = 2048
+
+// maxFetched bounds the bytes of the values that have been read ahead and are not yet taken in. A record does not give its
+// value's size, so one that does not fit is dropped when it has been read. The operating system then has it in its cache.
+const maxFetched = 8 << 20
 
 // A coldDisk may be slow to read, and runs errands. On any other Disk nothing is
 // read ahead, and no goroutine starts.
@@ -30,6 +36,8 @@ type readAhead struct {
 	values map[cacheKey]*expectation
 	out    int // errands
 	back   chan *expectation
+
+	fetched atomic.Int64 // see maxFetched
 }
 
 // An expectation is the part of a lookup that the caches cannot answer or, if the
@@ -186,6 +194,7 @@ func (s *Store) takeIn() {
 	a := &s.ahead
 	e := <-a.back
 	if a.out--; e.isForValue() {
+		a.fetched.Add(-int64(len(e.value)))
 		if a.values[e.slot] == e {
 			if delete(a.values, e.slot); e.value != nil {
 				s.values.put(e.slot, e.value, len(e.value), 1)
@@ -216,9 +225,7 @@ func (e *expectation) wants() bulkKey {
 // take gives up at an error, which whoever needs the node will meet again.
 func (e *expectation) take(row []byte) (more bool) {
 	if l := &e.lookup; e.isForValue() {
-		if row != nil && wire.Sum(row) == l.record.Value {
-			e.value = owned(row)
-		}
+		e.keep(row)
 	} else if n, err := decodeNode(row, l.next); err == nil {
 		e.nodes = append(e.nodes, placedNode{l.next.Place, n})
 		if l.step(n); !l.over() {
@@ -227,4 +234,14 @@ func (e *expectation) take(row []byte) (more bool) {
 	}
 	e.back <- e
 	return false
+}
+
+// keep takes a row as the value if there is room for it, and it has the record's digest.
+func (e *expectation) keep(row []byte) {
+	fetched, size := &e.state.store.ahead.fetched, int64(len(row))
+	if fetched.Add(size) <= maxFetched && row != nil && wire.Sum(row) == e.lookup.record.Value {
+		e.value = owned(row)
+	} else {
+		fetched.Add(-size)
+	}
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quayside.example/ledgerwatch/wire"
 )
 
 type countedDisk struct {
@@ -58,5 +60,42 @@ func TestKeysThatMayNeverBeNeededMakeNobodyWaitForTheDevice(t *testing.T) {
 	}
 	if out := s.store.ahead.out; out > maxExpected/2 {
 		t.Fatalf("they have taken %d of %d errands", out, maxExpected)
+	}
+}
+
+// A listingDisk is cold, and leaves its errands to the test.
+type listingDisk struct {
+	*testDisk
+	errands []errand
+}
+
+func (*listingDisk) cold() bool      { return true }
+func (d *listingDisk) send(e errand) { d.errands = append(d.errands, e) }
+
+// One frame can name thousands of large values, and they are read while the owner sleeps.
+func TestValuesThatAreReadAheadTakeBoundedMemory(t *testing.T) {
+	h := newHistory(1, 300, 32)
+	h.valueSize = 512 << 10
+	r := newHolder(t, h, false).applyTo(3)
+	d, p := &listingDisk{testDisk: r.disk}, h.at(3)
+	s, held := got(got(NewStore(d, 1<<20)).State(testShard)), 0
+	s.store.makeRoomForErrand()
+	for _, c := range p.records {
+		s.expectValue(c)
+	}
+	for _, e := range d.errands {
+		e.take(got(d.Get(e.wants().append(nil))))
+		held += len(e.(*expectation).value)
+	}
+	if asked := len(d.errands) * h.valueSize; held == 0 || held > maxFetched || asked < 2*maxFetched {
+		t.Errorf("of %d MiB, %d wait to be taken in", asked>>20, held>>20)
+	}
+	for _, c := range p.records {
+		if c.Exists() && wire.Sum(got(s.Value(c.Revision))) != c.Value {
+			t.Errorf("revision %d has another value", c.Revision)
+		}
+	}
+	if left := s.store.ahead.fetched.Load(); left != 0 {
+		t.Errorf("%d bytes are still counted", left)
 	}
 }

@@ -17,16 +17,26 @@ const (
 	// connBytes is the most that a connection holds besides: a frame that is not large, its own part of
 	// a queue, the socket's two buffers, and as much as one more for TLS and its goroutines.
 	connBytes = firstStep + ownQueued + 3*bufferSize
+	// A pool is as large as so many accounts. That is the least at which a firm's two, when full, leave room for a third.
+	poolAccounts = 4
+	// ownHeld is what an account may hold however full its pool is: a client's two connections, or a frame with the largest value.
+	ownHeld = 2 * connBytes
 )
 
-var errQuiet = errors.New("the peer has gone quiet, and another of its firm needs the memory")
+var errQuiet = errors.New("the peer has gone quiet, and another needs the memory")
 
 // An account bounds the memory that a firm can tie up, however many members and connections it has.
 type account struct {
 	held    atomic.Int64
 	limit   int64
+	pool    *pool    // nil if there is no limit on memory
 	holders sync.Map // of *conn: those that keep what they hold for as long as their peer likes
 }
+
+// A pool bounds the sum of all firms' accounts of one kind. Equal parts would each be too small for the largest frame, and
+// if it were first come first served a few firms could take all. So an account may hold only as much as it leaves free.
+// This is the dynamic threshold of a switch's shared buffer (Choudhury and Hahne, 1998).
+type pool struct{ held atomic.Int64 }
 
 // accounts are those of a firm's servers, or of its clients, or of all the members that are put out.
 type accounts struct {
@@ -50,19 +60,44 @@ func (t *Transport) accountsOf(m *charter.Member) *accounts {
 		share = max(minHeld, int64(t.cfg.MemoryBytes/accountsPart))
 	}
 	frames := min(share, maxHeld)
-	a, _ := t.accounts.LoadOrStore(owner, &accounts{sending: account{limit: frames}, receiving: account{limit: frames}, connections: account{limit: share}})
+	fresh := &accounts{sending: account{limit: frames}, receiving: account{limit: frames}, connections: account{limit: share}}
+	if t.cfg.MemoryBytes != 0 {
+		fresh.sending.pool, fresh.receiving.pool, fresh.connections.pool = &t.pools.sending, &t.pools.receiving, &t.pools.connections
+	}
+	a, _ := t.accounts.LoadOrStore(owner, fresh)
 	return a.(*accounts)
 }
 
-func (a *account) reserve(n int) bool {
-	if a.held.Add(int64(n)) > a.limit {
-		a.refund(n)
-		return false
+// ceiling returns the most that the account may hold, beside what the others of its pool hold now.
+func (a *account) ceiling() int64 {
+	if a.pool == nil {
+		return a.limit
 	}
-	return true
+	others := a.pool.held.Load() - a.held.Load()
+	return min(a.limit, max(ownHeld, (poolAccounts*a.limit-others)/2))
 }
 
-func (a *account) refund(n int) { a.held.Add(-int64(n)) }
+// reserving makes one step of a look at an account and its charge. Only large frames, long queues and new connections take it.
+var reserving sync.Mutex
+
+func (a *account) reserve(n int) bool {
+	reserving.Lock()
+	defer reserving.Unlock()
+	fits := a.held.Load()+int64(n) <= a.ceiling()
+	if fits {
+		a.charge(n)
+	}
+	return fits
+}
+
+// charge is reserve for bytes that are held whether they fit or not.
+func (a *account) charge(n int) {
+	if a.held.Add(int64(n)); a.pool != nil {
+		a.pool.held.Add(int64(n))
+	}
+}
+
+func (a *account) refund(n int) { a.charge(-n) }
 
 // reserveFor is reserve for a connection that is among the holders until it is deleted from them. If there is no
 // room, it makes some for the next attempt. Otherwise a firm's stalled machines would cut off its others for good.
@@ -87,6 +122,13 @@ func (a *account) endQuietest() {
 	}
 	if quietest != nil && quietest.silentFor() > quietest.t.timing.stall {
 		quietest.end(errQuiet)
+	}
+}
+
+// endStalledFrames makes room in the pool for large frames, where another firm's stalled machines may hold it.
+func (t *Transport) endStalledFrames() {
+	for _, a := range t.accounts.Range {
+		a.(*accounts).receiving.endQuietest()
 	}
 }
 

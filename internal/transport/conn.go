@@ -203,11 +203,14 @@ func (c *conn) peekSize() (size, prefix int, err error) {
 // largeFrame lets a frame grow only in proportion to the bytes that have come. Its caller refunds the frame that it returns.
 func (c *conn) largeFrame(size int) ([]byte, error) {
 	if !c.account.reserveFor(c, size) {
-		return nil, errors.New("the peer's firm has too many large frames in flight")
+		if c.account.pool != nil {
+			c.t.endStalledFrames()
+		}
+		return nil, errors.New("too many large frames are in flight, from the peer's firm or from all")
 	}
 	defer c.account.holders.Delete(c)
 	var frame []byte
-	for step := firstStep; ; step *= 4 {
+	for step := firstStep; ; step *= 16 {
 		longer := make([]byte, min(size, step))
 		if _, err := io.ReadFull(c.in, longer[copy(longer, frame):]); err != nil {
 			c.account.refund(size)

@@ -15,7 +15,6 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
-	"quayside.example/ledgerwatch/internal/knownbug"
 )
 
 // The rogue's servers ask for much, and read none of it.
@@ -98,7 +97,6 @@ func TestOneFirmsAccountsFollowTheLimitOnMemory(t *testing.T) {
 
 // Each firm's servers and clients leave as much unread as they may.
 func TestAccountsOfAllFirmsFitTheLimitOnMemory(t *testing.T) {
-	knownbug.Open(t, "C31", "may wait to be sent")
 	const memory, firms = 384 << 20, 8
 	union, _ := chartertest.New(firms, firms, firms, 1)
 	server := &Transport{cfg: Config{Charter: union, MemoryBytes: memory}}
@@ -111,6 +109,59 @@ func TestAccountsOfAllFirmsFitTheLimitOnMemory(t *testing.T) {
 	if waiting > memory {
 		t.Errorf("%d MiB may wait to be sent, with %d MiB of memory", waiting>>20, memory>>20)
 	}
+}
+
+// fill takes all that an account can have, in the largest pieces first.
+func fill(a *account) int {
+	for piece := MaxFrame; piece >= 1<<10; piece /= 2 {
+		for a.reserve(piece) {
+		}
+	}
+	return int(a.held.Load())
+}
+
+// Firm after firm has its servers and its clients take all that they can, of each kind. The last firm then asks.
+func TestFirmsThatFillTheirAccountsLeaveRoomForAnother(t *testing.T) {
+	const firms = 8
+	union, _ := chartertest.New(firms, firms, firms, 1)
+	for _, memory := range []int{448 << 20, 1 << 30, 16 << 30} {
+		for name, kind := range map[string]func(*accounts) *account{
+			"sending":     func(a *accounts) *account { return &a.sending },
+			"receiving":   func(a *accounts) *account { return &a.receiving },
+			"connections": func(a *accounts) *account { return &a.connections },
+		} {
+			server, sum := &Transport{cfg: Config{Charter: union, MemoryBytes: memory}}, 0
+			of := func(id charter.ID) *account { return kind(server.accountsOf(union.Member(id))) }
+			last := of(union.Servers()[firms-1])
+			for i, left := range [firms - 1]int{MaxFrame + frameOverhead, 8 << 20, ownHeld, ownHeld, ownHeld, ownHeld, ownHeld} {
+				sum += fill(of(union.Servers()[i])) + fill(of(union.Clients()[i]))
+				if !last.reserve(left) {
+					t.Fatalf("%s, with %d MiB: %d firms have left no room for %d KiB", name, memory>>20, i+1, left>>10)
+				}
+				last.refund(left)
+			}
+			if most := max(memory/4, poolAccounts*minHeld) + 2*firms*ownHeld; sum > most {
+				t.Errorf("%s, with %d MiB: all firms hold %d MiB, which is over %d", name, memory>>20, sum>>20, most>>20)
+			}
+		}
+	}
+}
+
+// Machines of other firms have stalled in the largest frames, and nothing else of those firms comes to make them give way.
+func TestStalledFirmsDoNotCutOffAnotherForGood(t *testing.T) {
+	u := newUnion(t)
+	u.timing.stall = 200 * time.Millisecond
+	server := u.start(s1, func(c *Config) { c.MemoryBytes = 384 << 20 })
+	for _, id := range []charter.ID{c1, c2, s2} {
+		beginLargeFrames(t, u.start(id), server, 1)
+	}
+	eventually(t, "the pool to be full", func() bool { return server.pools.receiving.held.Load() == 3*MaxFrame })
+	sender, largest := u.start(s3), make([]byte, MaxFrame)
+	eventually(t, "the largest frame to pass", func() bool {
+		sender.Send(Peer{Member: s1}, Bulk, largest, Tally{})
+		time.Sleep(20 * time.Millisecond)
+		return len(server.got) > 0
+	})
 }
 
 // A thief has filled its firm's account with frames that it never finishes. Then the key is revoked, and it tries again.

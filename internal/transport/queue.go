@@ -43,7 +43,7 @@ func (q *queue) push(frame []byte, tally Tally) bool {
 	case q.closed || q.bytes+size > maxQueued:
 		return false
 	case q.bytes+size <= ownQueued:
-		q.account.held.Add(int64(size))
+		q.account.charge(size)
 	case !q.account.reserve(size):
 		return false
 	}
@@ -85,7 +85,7 @@ func (q *queue) done(batch []outgoing) (spare []outgoing) {
 func (q *queue) congested() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.bytes > maxQueued/2 || q.bytes > ownQueued && q.account.held.Load() > q.account.limit/2
+	return q.bytes > maxQueued/2 || q.bytes > ownQueued && q.account.held.Load() > q.account.ceiling()/2
 }
 
 // chargeTo moves the queue, with what waits in it, to another account.
@@ -94,7 +94,7 @@ func (q *queue) chargeTo(a *account) {
 	defer q.mu.Unlock()
 	q.account.refund(q.bytes)
 	q.account = a
-	a.held.Add(int64(q.bytes))
+	a.charge(q.bytes)
 }
 
 func (q *queue) empty() bool {

@@ -109,6 +109,7 @@ type Transport struct {
 	builds     sync.Map                      // a charter.ID to its program.Build
 	refusedIn  sync.Map                      // a charter.ID to the hour in which its refusal was last logged
 	accounts   sync.Map                      // see accountsOf
+	pools      struct{ sending, receiving, connections pool }
 	inbound    inbound
 	sweepers   []*Sweeper
 	sent       counters

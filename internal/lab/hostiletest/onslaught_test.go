@@ -3,6 +3,7 @@ package hostiletest
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
@@ -223,11 +225,75 @@ func (s *siege) watchSuspicion(c *client.Client) (longest func() time.Duration) 
 // this test logs are those of the threat model.
 func TestLongOneFirmSendsEveryFloodAtOnce(t *testing.T) {
 	labtest.Long(t)
-	const serverMiB, gatewayMiB = 1024, 512
-	s := newSiegeOf(t, 4, serverMiB)
+	sendAtOnce(t, 1024, 512, 30*time.Second, (*onslaught).floods)
+}
+
+// largestFloods adds frames that are as large as any can be.
+func (o *onslaught) largestFloods() (ofServer, ofClient, toClient [][]byte) {
+	ofServer, ofClient, toClient = o.floods()
+	stream, shards := o.last().Stream, o.shards(true)
+	writes := o.floodAs("c1")
+	feed := o.parcel(stream.ID(), 1<<22, nil, shards[0])
+	feed.Feeds = []frame.Feed{{Shard: shards[0], Number: stream.Number, Run: make([]byte, mebibytes<<20)}}
+	entries := o.parcel(stream.ID(), 1<<21, make([]byte, replica.MaxEntry/2), slices.Repeat(shards[:1], mebibytes/2)...)
+	largest := [][]byte{o.encode(feed), o.encode(entries), make([]byte, transport.MaxFrame)}
+	ofServer, toClient = append(ofServer, largest...), append(toClient, largest...)
+	for _, call := range writes {
+		relay := o.encode(&frame.Relay{Call: call})
+		ofServer, ofClient = append(ofServer, relay), append(ofClient, relay)
+	}
+	o.repeat(o.as("c1", nil).net, transport.Peer{Member: o.victim.ID}, largest)
+	return ofServer, ofClient, toClient
+}
+
+// mebibytes fit in the largest frame.
+const mebibytes = transport.MaxFrame>>20 - 1
+
+// floodAs has a client keep sending the victim large batches of writes, which it returns. On other connections it asks for values, and reads none.
+func (s *siege) floodAs(name string) (writes []frame.Call) {
+	key, value, revision, genuine := s.receipt()
+	a, shards := s.as(name, nil), s.shards(true)
+	for i := range mebibytes {
+		q := replica.Request{Op: replica.Put, Client: a.Member, Key: s.key(shards[i%len(shards)]), Session: 2, Seq: uint64(i), Value: wire.Sum(value), Size: replica.MaxValue}
+		replica.SignWrites(a.Signer, []*replica.Request{&q})
+		writes = append(writes, frame.Call{Request: q, Value: value})
+	}
+	s.repeat(a.net, transport.Peer{Member: s.victim.ID}, [][]byte{a.encode(&frame.Requests{Calls: writes}), a.encode(&frame.Requests{Calls: writes[:7]})})
+	ask := a.encode(&frame.ValueAsk{Shard: genuine.Authenticator.Stream.Shard, Key: key, Revision: revision, Digest: wire.Sum(value)})
+	for range 16 {
+		_, _ = s.dialAs(name).Write(bytes.Repeat(append(binary.AppendUvarint(nil, uint64(len(ask))), ask...), 16))
+	}
+	return writes
+}
+
+// leastMiB is the lowest limit that a server will start with.
+const leastMiB = 448
+
+// No one firm's share is too much for the victim, but seven would be.
+func TestLongSevenFirmsFloodAServerWithTheLeastMemory(t *testing.T) {
+	labtest.Long(t)
+	s := newSiegeWith(t, lab.Terms{Firms: 8, Servers: 8, Shards: 32, Clients: 8}, leastMiB)
+	for _, name := range []string{"c1", "c3", "c4", "c5", "c6", "c7", "c8"} {
+		s.floodAs(name)
+	}
+	honest := s.Client("c2")
+	for end := time.Now().Add(5 * time.Second); time.Now().Before(end); {
+		_, err := honest.Put(labtest.Context(s), s.key(s.shards(false)[0]), make([]byte, replica.MaxValue))
+		s.Must(err)
+	}
+	s.expectPeaksUnder(leastMiB, "amid seven firms' floods", "s2")
+}
+
+func TestLongOneFirmSendsTheLargestFramesToServersWithTheLeastMemory(t *testing.T) {
+	labtest.Long(t)
+	sendAtOnce(t, leastMiB, 768, 12*time.Second, (*onslaught).largestFloods)
+}
+
+func sendAtOnce(t *testing.T, serverMiB, gatewayMiB int, lasts time.Duration, floods func(*onslaught) (ofServer, ofClient, toClient [][]byte)) {
+	s := newSiegeOf(t, 4, uint32(serverMiB))
 	o, c := newOnslaught(s), s.Client("c2")
 	o.showStreams()
-	ofServer, ofClient, toClient := o.floods()
+	ofServer, ofClient, toClient := floods(o)
 	s.Eventually("the gateways and the client to poll the rogue", func() error {
 		ctx, cancel := context.WithTimeout(s.Context(), time.Second)
 		defer cancel()
@@ -250,8 +316,8 @@ func TestLongOneFirmSendsEveryFloodAtOnce(t *testing.T) {
 		s.repeat(o.net, caller.(transport.Peer), toClient)
 	}
 	suspected := s.watchSuspicion(c)
-	done, longest := o.writeAmidReports(c, 30*time.Second)
-	if t.Logf("in 30 s %d writes are done, one at a time, and the longest takes %v", done, longest); longest > 10*time.Second {
+	done, longest := o.writeAmidReports(c, lasts)
+	if t.Logf("in %v %d writes are done, one at a time, and the longest takes %v", lasts, done, longest); longest > 10*time.Second {
 		t.Error("that has stopped a shard of three honest servers")
 	}
 	if t.Logf("an honest server was suspected for %v on end", suspected()); suspected() > 10*time.Second {

@@ -179,7 +179,11 @@ func (a *attacker) barrier() {
 
 // newSiegeOf is newSiege with a limit on each server's memory.
 func newSiegeOf(t *testing.T, servers int, memoryMiB uint32) *siege {
-	u := labtest.Stage(t, lab.Config{Terms: lab.Terms{Firms: 4, Servers: servers, Shards: 16, Clients: 2}, Procs: 4, MemoryMiB: memoryMiB})
+	return newSiegeWith(t, lab.Terms{Firms: 4, Servers: servers, Shards: 16, Clients: 2}, memoryMiB)
+}
+
+func newSiegeWith(t *testing.T, terms lab.Terms, memoryMiB uint32) *siege {
+	u := labtest.Stage(t, lab.Config{Terms: terms, Procs: 4, MemoryMiB: memoryMiB})
 	s := &siege{Scene: u, checker: chain.NewChecker(u.Charter), victim: u.Charter.Named("s2"), bytes: rand.NewChaCha8(wire.Hash{1})}
 	s.Rand = rand.New(s.bytes)
 	s.Must(u.Kill("s1"))
