@@ -276,6 +276,8 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-a38-displaced-process-taken-for-a-liar.md](bug-a38-displaced-process-taken-for-a-liar.md): only a result with no acknowledgement at all counts as backdated.
 - [bug-a39-lie-before-a-true-reply.md](bug-a39-lie-before-a-true-reply.md): a client hands over every result that lacks a second signature before it gives it up.
 - [bug-a48-proof-leaves-after-a-revocation.md](bug-a48-proof-leaves-after-a-revocation.md): a proof that waited for a sync still went to a client that was revoked meanwhile.
+- [bug-a63-answer-built-after-a-revocation.md](bug-a63-answer-built-after-a-revocation.md): a challenge that had waited for its turn was answered although its asker was revoked.
+- [bug-a64-signatures-oldest-first.md](bug-a64-signatures-oldest-first.md): a rogue could double the time that an honest server's trace takes.
 - [bug-a49-challenge-for-a-handover-that-is-reached.md](bug-a49-challenge-for-a-handover-that-is-reached.md): a witness challenged for a range with nothing in it.
 - [bug-a50-invented-versions-merged.md](bug-a50-invented-versions-merged.md): a firm with the right to a key could crowd out its true history.
 - [bug-a51-fetch-spreads-after-a-silence.md](bug-a51-fetch-spreads-after-a-silence.md): servers that were silent for three seconds were taken to be gone.
@@ -301,7 +303,9 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-c28-answer-written-while-encoded.md](bug-c28-answer-written-while-encoded.md): a data race, on an answer that was asked for again.
 - [bug-c25-room-between-trails.md](bug-c25-room-between-trails.md): the gap between two trails counted as room.
 - [bug-c26-result-without-its-value.md](bug-c26-result-without-its-value.md): a leader could fill a client's memory with copies of one true result.
-- [bug-c31-values-beyond-the-limit-on-memory.md](bug-c31-values-beyond-the-limit-on-memory.md): the values of a batch follow `--memory-mib`; open, as the accounts for frames and for relayed values have no sum.
+- [bug-c31-values-beyond-the-limit-on-memory.md](bug-c31-values-beyond-the-limit-on-memory.md): the values of a batch, and the sum of all firms' frames, follow `--memory-mib`.
+- [bug-c32-values-read-ahead.md](bug-c32-values-read-ahead.md): values that were read ahead were bounded only by their number.
+- [bug-c33-one-firms-largest-frames.md](bug-c33-one-firms-largest-frames.md): a frame left its account while it was still in memory, and the lowest limit could not be kept.
 
 **Hangs and other broken promises (H)**
 

@@ -13,4 +13,6 @@ After 20 s the witness [suspected the server](bug-a27-long-invented-run.md), tho
 
 **Cost.** Up to 32 KiB of memory for each stream audit that has made a trace.
 
-**Limit.** A witness remembers 1,024 segments of one server's shard, until it restarts. By reading, whoever has the signatures can still bring them a segment at a time, oldest first, so that one run's traces take a few times as long.
+**Limit.** A witness remembers 1,024 segments of one server's shard, until it restarts.
+
+**Attacked since.** Signatures that came oldest first made the traces take twice as long: [A64](bug-a64-signatures-oldest-first.md).

@@ -12,4 +12,4 @@
 
 **The cost.** One look at the type of each frame that a server sends.
 
-**Attacked since.** By reading only. The driver reads the charter atomically. Other answers that wait for a sync still leave, but hold nothing from after their asker's standing was looked at.
+**Attacked since.** An answer to a challenge that had waited for its turn held writes from after the revocation: [A63](bug-a63-answer-built-after-a-revocation.md).

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attacked since.** By reading only. A trail that is stored beside a run overlaps it, and one that has no digests takes one of a bounded number of runs. No way to more room was found.
+**Attacked since.** With trails between any of 500 signatures, short and long, in `TestTrailsBetweenAnySignaturesTakeBoundedRoom`. The bound held.

@@ -19,7 +19,7 @@ func (n *Node) askedForBackfill(from transport.Peer, ask *frame.BackfillAsk) {
 	if s == nil || !seated || n.disputes.Ended(from.Member) {
 		return
 	}
-	n.queueDemand(demand{from, wire.Sum(wire.AppendUint(ask.Stream.Append(nil), ask.From)), func(done func()) {
+	n.queueDemand(demand{from, wire.Sum(wire.AppendUint(ask.Stream.Append(nil), ask.From)), s, func(done func()) {
 		s.log.Flush()
 		n.afterCommit = append(n.afterCommit, func() { s.supplyBackfill(from, replica.Seat(seat), ask, done) })
 	}})

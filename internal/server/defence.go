@@ -60,6 +60,8 @@ type asker struct {
 type demand struct {
 	from transport.Peer
 	id   wire.Hash // the same for one that is repeated
+	// shows is the shard whose log it asks for, or nil.
+	shows *shard
 	// meet sends the answer, at once or later, and then calls done.
 	meet func(done func())
 }
@@ -83,7 +85,7 @@ func (n *Node) challenged(from transport.Peer, item evidence.Item) {
 		n.queueSend(from, deliverer, id, ch)
 		return
 	}
-	n.queueIn(&n.defence.segments, deliverer, demand{from, id, func(done func()) { n.answerAudit(from, id, ch, done) }})
+	n.queueIn(&n.defence.segments, deliverer, demand{from, id, n.byShard[ch.Shard], func(done func()) { n.answerAudit(from, id, ch, done) }})
 }
 
 // queueSend queues a send challenge, unless it is large and its party has many that wait. It is then delivered again later.
@@ -101,7 +103,7 @@ func (n *Node) queueSend(from transport.Peer, deliverer party, id wire.Hash, ch 
 		queue = n.defence.smallSends.Of(deliverer.firm)
 	}
 	waiting[deliverer] += size
-	if !n.queueIn(queue, party{firm: deliverer.firm}, demand{from, id, meet}) {
+	if !n.queueIn(queue, party{firm: deliverer.firm}, demand{from, id, nil, meet}) {
 		waiting[deliverer] -= size
 	}
 }
@@ -146,7 +148,7 @@ func (n *Node) defend(q *demandQueue) {
 		a := q.turns[i]
 		a.served = true
 		q.serving++
-		a.queue[0].meet(func() {
+		n.meet(a.queue[0], func() {
 			q.serving--
 			q.turns = slices.DeleteFunc(q.turns, func(o *asker) bool { return o == a })
 			q.sendToBack(a.party)
@@ -157,6 +159,15 @@ func (n *Node) defend(q *demandQueue) {
 			n.defend(q)
 		})
 	}
+}
+
+// meet drops a demand for a log if its asker was put out while it waited. The answer would have what was written since.
+func (n *Node) meet(d demand, done func()) {
+	if d.shows != nil && !frame.MayAudit(n.charter(), d.from.Member, d.shows.id) {
+		done()
+		return
+	}
+	d.meet(done)
 }
 
 func (q *demandQueue) sendToBack(p party) {

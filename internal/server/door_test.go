@@ -275,3 +275,28 @@ func TestRevokedClientNeedsNoProofToEndItsReceipts(t *testing.T) {
 		t.Fatalf("the client has the proof, or has confirmed its result\n%s", u)
 	}
 }
+
+// The client challenges the leader just before its revocation, and the workers build the answer only after a later write.
+func TestAnswerThatWaitsForAWorkerShowsARevokedClientNoLaterWrite(t *testing.T) {
+	const secret = "written after the revocation"
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	revoked, target := u.clientOf(2), u.head(0)
+	heard := u.overhear(revoked)
+	for from := target.Position - 8; from < target.Position; from++ {
+		ch := &evidence.Challenge{Accused: u.seats[0], Audit: &evidence.AuditDemand{Target: target, From: from}}
+		ch.Sign(chain.Signer{Member: revoked, Union: u.charter.Union(), Key: u.keys[revoked]})
+		u.deliver(revoked, u.seats[0], &frame.Evidence{Item: ch})
+	}
+	u.send(u.seats[0], u.drive(u.node(0)))
+	held := u.jobs
+	u.jobs = nil
+	u.amend(charter.Change{Kind: charter.RevokeClient, Name: u.charter.Member(revoked).Name})
+	u.put(secret, "v")
+	u.jobs = append(u.jobs, held...)
+	if u.run(patience); len(held) == 0 {
+		t.Error("no answer was being built")
+	} else if u.shows(*heard, secret) {
+		t.Error("a revoked client is sent a key from after its revocation")
+	}
+}

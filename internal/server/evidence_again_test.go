@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -183,4 +184,61 @@ func TestSignaturesOfATrueRunThatComeOneByOneFrameNobody(t *testing.T) {
 	})
 	u.keep(promised, "nothing is on its record", func() bool { return !u.accountedFor() })
 	u.expectTruth()
+}
+
+// The same, of a run that takes 15 s to trace. The rogue has a signature from each segment, and brings the oldest first, at various paces.
+func TestSignaturesOfATrueRunThatComeOldestFirstFrameNobody(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ stride, quarters int }{{1, 1}, {1, 2}, {2, 2}, {2, 3}, {3, 3}, {3, 4}, {5, 5}, {5, 6}} {
+		t.Run(fmt.Sprintf("%d segments in %d quarters of a second", c.stride, c.quarters), func(t *testing.T) {
+			t.Parallel()
+			u := newUnion(t, longRetention)
+			unheard := u.clone(u.node(0), 100)
+			u.start(u.seats[0], u.stop(0), 2)
+			u.await(promised, "it leads again", func() bool { return u.view(0).Lead == 0 })
+			var signatures []chain.Authenticator
+			for range 60 / c.stride {
+				for range c.stride {
+					unheard.shard().logEvent(replica.Checkpoint, 0)
+				}
+				u.diverge(unheard, 0, 1)
+				signatures = append(signatures, unheard.shard().authenticate(unheard.shard().log.Last))
+			}
+			u.answerFrom(unheard.shard())
+			u.every(time.Duration(c.quarters)*time.Second/4, func() {
+				if len(signatures) > 0 {
+					u.deliver(u.clientOf(2), u.seats[1], &frame.Tip{Authenticator: signatures[0]})
+					signatures = signatures[1:]
+				}
+			})
+			u.keep(promised, "nothing is on its record", func() bool { return !u.accountedFor() })
+			u.expectTruth()
+		})
+	}
+}
+
+// The witness remembers a true run that it has traced. The rogue then shows one from an invented checkpoint, and brings its signatures oldest first.
+func TestTracedRunExcusesNoInventedOne(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	unheard, fake := u.clone(u.node(0), 100), inventedUnion(u, 3)
+	u.start(u.seats[0], u.stop(0), 2)
+	u.await(promised, "it leads again", func() bool { return u.view(0).Lead == 0 })
+	fake.inventedDisk()
+	var marks []*frame.Parcel
+	for range 4 {
+		unheard.shard().logEvent(replica.Checkpoint, 0)
+		fake.shard(0).logEvent(replica.Checkpoint, 0)
+		marks = append(marks, fake.trueMark())
+	}
+	u.answerFrom(unheard.shard())
+	u.deliver(u.client, u.seats[1], &frame.Tip{Authenticator: unheard.shard().authenticate(unheard.shard().log.Last)})
+	u.keep(3*patience, "nothing is on its record", func() bool { return !u.accountedFor() })
+	u.intercept = nil
+	u.showInventedRun(fake)
+	for _, mark := range marks {
+		u.deliver(u.seats[0], u.seats[1], mark)
+		u.run(time.Second / 4)
+	}
+	u.await(promised, "it admits a loss", func() bool { return u.admitsLoss(0, 1) })
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"testing"
 	"time"
@@ -436,4 +437,48 @@ func (u *union) expectOverlapsToBeRefused(whole, first evidence.Trail) {
 		u.t.Fatalf("the successor stores %d bytes of digests for %d entries", stored, entries)
 	}
 	u.expectTruth()
+}
+
+// Seat 1 has a signature on every entry of a long log. It answers with trails between any two that take the successor further back.
+func TestTrailsBetweenAnySignaturesTakeBoundedRoom(t *testing.T) {
+	t.Parallel()
+	for _, longest := range []int{1, 8, 500} {
+		const entries = 500
+		u, random := bootUnion(t, longRetention, firstSeeds, movesSoon), rand.New(rand.NewPCG(1, uint64(longest)))
+		u.shard(0).logEvent(replica.Checkpoint, 0)
+		var heads []chain.Authenticator
+		for range entries {
+			u.pad(1)
+			heads = append(heads, u.head(0))
+		}
+		whole := u.openTrail(u.shard(0))
+		for range 2 {
+			u.shard(0).logEvent(replica.Checkpoint, 0)
+			u.put(theKey, truth)
+		}
+		u.confirm()
+		spare, awaited, first := u.outside(), u.seats, entries-1
+		u.lose(func(from, to charter.ID, f frame.Frame) bool {
+			ask, ok := f.(*frame.TrailAsk)
+			if !ok || from != spare || to != u.seats[1] || ask.Stream.Server != u.seats[0] || first == 0 {
+				return false
+			}
+			first--
+			start, end := heads[first].Position, heads[min(entries-1, first+1+random.IntN(longest))]
+			digests := whole.Digests[start-whole.From.Position : end.Position-whole.From.Position]
+			part := evidence.Trail{From: chain.Head{Position: start, Hash: heads[first].Hash()}, Digests: digests, To: end}
+			u.answer(to, from, &frame.Trail{Ask: *ask, Awaited: awaited[:], Part: part})
+			return true
+		})
+		u.switchOff(2)
+		u.expectSeat(2, spare)
+		u.run(promised)
+		stored := 0
+		u.must(storage.Each(u.nodes[spare].Disk, storage.RowDigests, func(_, row []byte) error { stored += len(row); return nil }))
+		// Each signature takes a row at most, with its trail's ends.
+		if shown := entries - 1 - first; shown < 4 || stored > 4*len(whole.Digests)*len(wire.Hash{})+shown*256 {
+			t.Errorf("after %d trails of up to %d entries the successor stores %d bytes", shown, longest, stored)
+		}
+		u.expectTruth()
+	}
 }

@@ -35,7 +35,7 @@ func (n *Node) askedForSegment(from transport.Peer, ask *frame.SegmentAsk) {
 	if peer := s.peerOf(from.Member); peer != nil && s.holdBack(peer, ask) {
 		return
 	}
-	n.queueDemand(demand{from, wire.Sum(ask.Stream.Append(nil)), func(done func()) {
+	n.queueDemand(demand{from, wire.Sum(ask.Stream.Append(nil)), s, func(done func()) {
 		f, start, end := s.chooseSegment(ask)
 		if f == nil {
 			done()

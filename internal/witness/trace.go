@@ -6,6 +6,7 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -22,7 +23,7 @@ type trace struct {
 	from   *stray
 	shown  *stretch    // the earliest so far, or nil
 	agreed []*stray    // with the segments so far
-	passed []wire.Hash // the hashes at which those begin
+	passed []wire.Hash // the hashes at which those begin, and the newest ends
 	nextAt time.Duration
 }
 
@@ -30,7 +31,7 @@ type trace struct {
 type tracing struct {
 	since   time.Duration // or 0
 	overdue bool
-	// traced has the hashes at which the segments of finished traces begin, the latest last. Each covers all of the log before it.
+	// traced has the hashes at which the segments of finished traces begin or end, the latest last. Each covers all of the log before it.
 	traced []wire.Hash
 }
 
@@ -76,15 +77,36 @@ func (a *audit) needsNoTrace(p *evidence.Replay, s *stretch) bool {
 
 // noteShown marks the strays that a clean segment has.
 func (a *audit) noteShown(p *evidence.Replay) {
-	tied := false
+	tied, hadStrays := false, false
 	for _, shown := range stretchesOf(p) {
 		tied = tied || a.needsNoTrace(p, &shown)
 		for _, s := range a.compareStrays([]stretch{shown}) {
+			hadStrays = true
 			if s.untraced = !tied && (s.untraced || !s.answered); !a.needsTrace(s) {
 				a.strays.markAnswered(s)
 			}
 		}
 	}
+	if tied && hadStrays {
+		a.tracing.remember(closingOf(p))
+	}
+}
+
+// closingOf returns the hash at the checkpoint that closes a clean segment, if any does. The next segment begins there, so a
+// trace need not come back to this one. Otherwise signatures that are brought oldest first would have each segment shown twice.
+func closingOf(p *evidence.Replay) []wire.Hash {
+	stretches := stretchesOf(p) // nothing ties what is before a blank opening to what follows
+	for i := len(p.Links) - 1; i > len(p.Links)-len(stretches[len(stretches)-1].links); i-- {
+		if replica.KindOf(p.Segment.Entries[i]) == replica.KindCheckpoint {
+			return []wire.Hash{p.Links[i].Hash}
+		}
+	}
+	return nil
+}
+
+func (t *tracing) remember(hashes []wire.Hash) {
+	all := append(t.traced, hashes...)
+	t.traced = all[max(0, len(all)-maxTraced):]
 }
 
 // challengeUntraced asks for the next segment of a trace, and begins one if there is need.
@@ -132,6 +154,9 @@ func (a *audit) stepBack(answer *evidence.Answer, p *evidence.Replay) {
 		}
 		if tied := a.needsNoTrace(p, first) || a.needsNoTrace(p, last); !tied && answer.Loss == nil {
 			t.agreed = append(t.agreed, a.compareStrays(stretches)...)
+			if t.shown == nil {
+				t.passed = closingOf(p)
+			}
 			if len(t.passed) < maxTraced {
 				t.passed = append(t.passed, p.Links[0].Hash)
 			}
@@ -144,8 +169,8 @@ func (a *audit) stepBack(answer *evidence.Answer, p *evidence.Replay) {
 			a.strays.markSettled(s)
 		}
 	}
-	traced := append(a.tracing.traced, t.passed...)
-	a.tracing.traced, *t = traced[max(0, len(traced)-maxTraced):], trace{nextAt: t.nextAt}
+	a.tracing.remember(t.passed)
+	*t = trace{nextAt: t.nextAt}
 }
 
 // exposeMismatch exposes the server if two stretches of one stream differ at the earlier of their ends, and reports whether they do.
