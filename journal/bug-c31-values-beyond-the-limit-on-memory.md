@@ -30,7 +30,7 @@ but always 2.5 MiB. So a firm that fills both its accounts leaves room for anoth
 Equal parts would not do: with eight firms, each would be under the largest frame unless the limit were over 2 GiB. Nor would turns at a reserve, which need a deadline that a slow, honest link can miss.
 
 **Tests.** `TestAccountsOfAllFirmsFitTheLimitOnMemory`, `TestFirmsThatFillTheirAccountsLeaveRoomForAnother`, `TestStalledFirmsDoNotCutOffAnotherForGood`.
-On real processes, `TestLongSevenFirmsFloodAServerWithTheLeastMemory` took a server with a limit of 448 MiB to 375, and to 468 without the pools.
+On real processes, `TestLongSevenFirmsFloodAServerWithTheLeastMemory` took a server with a limit of 384 MiB to 350 at most. Without the pools it took 468, of 448.
 
 **Cost.** When many firms are busy with large frames at once, each has less room than it had, so more frames are dropped and sent again. Eight firms' clients can have about 22 connections each with a limit of 1,024 MiB, where they could have 51.
 Three rogue firms together can keep frames of over 2.5 MiB from a server that has a limit.

@@ -71,7 +71,7 @@ Each such figure in the threat model comes from one of these tests. Its other nu
 | Sixteenths of the memory, and 256 MiB with no limit | `TestOneFirmsAccountsFollowTheLimitOnMemory`, `TestOneFirmsServersShareWhatMayWaitForThem`, `TestLargeFramesThatAreHeldBackTakeBoundedMemory` |
 | A connection | `TestConnectionHoldsNoMoreThanItIsChargedFor`: 1,088 KiB |
 | All floods at once | `TestLongOneFirmSendsEveryFloodAtOnce`: 421 and 307 MiB and 0.7 s on two cores; 506 and 305 MiB and 3.7 s on four that other work had overloaded |
-| The same, with the largest frames | `TestLongOneFirmSendsTheLargestFramesToServersWithTheLeastMemory`: 380 MiB of 448, up to 450 at a gateway, and 1.5 s, on three cores |
+| The same, with the largest frames | `TestLongOneFirmSendsTheLargestFramesToServersWithTheLeastMemory`: 310 to 353 MiB of 384, up to 450 at a gateway, and 1.9 s, on two or three cores |
 | What firms leave for another | `TestFirmsThatFillTheirAccountsLeaveRoomForAnother`, `TestLongSevenFirmsFloodAServerWithTheLeastMemory` |
 | Many connections | `TestLongManyConnectionsThatReadNothing`: 123 MiB on those four. It was 146 before connections were charged, so it measures, and shows no fix |
 

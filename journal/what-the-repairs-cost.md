@@ -40,7 +40,7 @@ The first command again, once the changes to moves, doubts and results were in. 
 | p99 of a write, ms | 8.4 and 8.9 | **18.9 and 17.4** |
 | Audit traffic against data | 6.3 and 6.1% | 5.2% |
 
-[A burst of large reads](bug-c31-values-beyond-the-limit-on-memory.md) is much slower on a server with little memory, and [the lowest limit](bug-c33-one-firms-largest-frames.md) is 448 MiB, where it was 344. [An export](bug-w56-imported-history-is-its-writers-word.md) makes a signed read for each key, and [an import](bug-w54-import-writes-a-record-twice.md) up to three more reads.
+[A burst of large reads](bug-c31-values-beyond-the-limit-on-memory.md) is much slower on a server with little memory, and [the lowest limit](bug-c33-one-firms-largest-frames.md) is 384 MiB, where it was 344. [An export](bug-w56-imported-history-is-its-writers-word.md) makes a signed read for each key, and [an import](bug-w54-import-writes-a-record-twice.md) up to three more reads.
 
 ## Disk
 

@@ -60,5 +60,5 @@ func TestLostShardIsNamedAndStartsAgain(t *testing.T) {
 func TestServerRefusesALimitOnMemoryThatItCouldNotKeep(t *testing.T) {
 	sh := newShell(t)
 	sh.found()
-	sh.want(exitError, "serve --charter union.json --key s1.key --data s1 --memory-mib 447", "give at least 448")
+	sh.want(exitError, "serve --charter union.json --key s1.key --data s1 --memory-mib 383", "give at least 384")
 }

@@ -55,7 +55,7 @@ func serveCommand() *cobra.Command {
 func leastMemoryMiB(cacheMiB uint32) uint64 { return workMiB + 3*uint64(cacheMiB)/2 }
 
 // workMiB is what a server needs beside its caches while one firm sends all that it can: TestLongOneFirmSendsTheLargestFramesToServersWithTheLeastMemory.
-const workMiB = 424
+const workMiB = 360
 
 // defaultCacheMiB gives the caches a quarter of the limit, or what fits beside the work.
 func defaultCacheMiB(memoryMiB uint32) uint32 {

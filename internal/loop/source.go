@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/transport"
 )
 
 // Frames other than requests cannot be turned away: a challenge must be answered
@@ -17,7 +18,7 @@ const (
 	largeEach, largeFrame = 2, 256 << 10
 	// The places of a firm would hold four of the largest frames, and what is decoded from them. So a huge one also stays in
 	// the transport's account until it has been handled.
-	hugeFrame = 8 << 20
+	hugeFrame = transport.HugeFrame
 	// A source's other frames are decoded on one part in processorShare of the processors.
 	processorShare = 4
 	// At a server a firm's clients get one part in timeShare of the owner's time for them, and so do

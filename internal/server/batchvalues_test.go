@@ -7,6 +7,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -191,5 +192,30 @@ func TestSmallValuesOfABatchFitAShareOfMemory(t *testing.T) {
 	}
 	if u.step(); sent == 0 || sent > memory/valuesPart {
 		t.Errorf("one batch had %d KiB of values for one firm, with %d MiB of memory", sent>>10, memory>>20)
+	}
+}
+
+// A rogue's server and client relay as many large writes as they may, in every shard, faster than any is committed.
+func TestRelayedWritesOfAllShardsFitAShareOfMemory(t *testing.T) {
+	t.Parallel()
+	const shards, memory = 24, 384 << 20
+	u := bootUnion(t, longRetention, firstSeeds, func(d *charter.Draft) { d.Shards = shards })
+	victim, client, value := u.node(0), u.clientOf(1), make([]byte, replica.MaxValue)
+	for i := range uint64(8 * shards) {
+		q := replica.Request{Op: replica.Put, Client: client, Key: wire.AppendUint(nil, i), Session: 1, Seq: 1 + i, Done: 1, Value: wire.Sum(value), Size: replica.MaxValue}
+		replica.SignWrites(chain.Signer{Member: client, Union: u.charter.Union(), Key: u.keys[client]}, []*replica.Request{&q})
+		call := frame.Call{Request: q, Value: value, Shard: u.charter.ShardOf(wire.Sum(q.Key))}
+		for _, from := range []charter.ID{client, u.seats[1]} {
+			if victim.byShard[call.Shard] != nil {
+				victim.Handle(transport.Peer{Member: from}, &frame.Relay{Call: call})
+			}
+		}
+	}
+	asFollower, asLeader := 0, 0
+	for _, s := range victim.shards {
+		asFollower, asLeader = asFollower+len(s.relays), asLeader+len(s.peers[0].awaits)+len(s.peers[1].awaits)
+	}
+	if min(asFollower, asLeader) == 0 || (asFollower+asLeader)*len(value) > memory/8 {
+		t.Errorf("the victim holds %d MiB to pass on, and %d to log", asFollower, asLeader)
 	}
 }

@@ -30,6 +30,42 @@ type relay struct {
 // counting for several. A leader takes in as many as a follower may have in all.
 const maxRelays = 16
 
+// maxRelayedBytes bounds the values of the large writes that a follower relays for one firm's clients, over all its
+// shards. Here too a leader takes in as much as a follower may have in all.
+const largeRelay, maxRelayedBytes = 4 << 10, 8 << 20
+
+// hasRoomForRelay reports whether a call may be kept, given how many bytes its sender has in each shard.
+func (n *Node) hasRoomForRelay(call *frame.Call, most int, bytesIn func(*shard) int) bool {
+	if len(call.Value) <= largeRelay {
+		return true
+	}
+	held := len(call.Value)
+	for _, s := range n.shards {
+		held += bytesIn(s)
+	}
+	return held <= most
+}
+
+func (s *shard) bytesRelayedFor(firm charter.Firm) (bytes int) {
+	for i := range s.relays {
+		if r := &s.relays[i]; s.n.charter().Member(r.client.Member).Firm == firm {
+			bytes += len(r.call.Value)
+		}
+	}
+	return bytes
+}
+
+func (s *shard) bytesAwaitedBy(follower charter.ID) (bytes int) {
+	if peer := s.peerOf(follower); peer != nil {
+		for _, a := range peer.awaits {
+			if a.call != nil {
+				bytes += len(a.call.Value)
+			}
+		}
+	}
+	return bytes
+}
+
 func relaySize(call *frame.Call) int { return 1 + len(call.Value)>>18 }
 
 func digestOf(q *replica.Request) wire.Hash { return wire.Sum(q.AppendBody(nil)) }
@@ -51,6 +87,9 @@ func (n *Node) relayed(from transport.Peer, call *frame.Call) {
 		} else if c.Member(r.client.Member).Firm == c.Member(from.Member).Firm {
 			others += relaySize(&r.call)
 		}
+	}
+	if !n.hasRoomForRelay(call, maxRelayedBytes, func(s *shard) int { return s.bytesRelayedFor(c.Member(from.Member).Firm) }) {
+		return
 	}
 	v := s.replica.View()
 	if follows := v.Lead != replica.NoSeat && v.Lead != s.seat; follows && from.Member == call.Request.Client && others < maxRelays {
@@ -88,6 +127,9 @@ func (s *shard) serveRelay(peer *peerReplica, call *frame.Call) {
 	}
 	// A firm's last call may take it past its bound.
 	if peer.server.shunned() || peer.awaiting(request) >= 0 || held >= (maxRelays+maxRelays/4)*s.n.charter().Firms() {
+		return
+	}
+	if !s.n.hasRoomForRelay(call, maxRelayedBytes*s.n.charter().Firms(), func(s *shard) int { return s.bytesAwaitedBy(peer.server.id) }) {
 		return
 	}
 	s.n.queue(s)

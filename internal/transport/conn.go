@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"quayside.example/ledgerwatch/internal/tuning"
 )
 
 const (
@@ -211,6 +213,9 @@ func (c *conn) largeFrame(size int) ([]byte, error) {
 	defer c.account.holders.Delete(c)
 	var frame []byte
 	for step := firstStep; ; step *= 16 {
+		if min(size, step) > HugeFrame {
+			tuning.MakeRoom(2 * size) // and for what is decoded from it
+		}
 		longer := make([]byte, min(size, step))
 		if _, err := io.ReadFull(c.in, longer[copy(longer, frame):]); err != nil {
 			c.account.refund(size)

@@ -124,7 +124,7 @@ func fill(a *account) int {
 func TestFirmsThatFillTheirAccountsLeaveRoomForAnother(t *testing.T) {
 	const firms = 8
 	union, _ := chartertest.New(firms, firms, firms, 1)
-	for _, memory := range []int{448 << 20, 1 << 30, 16 << 30} {
+	for _, memory := range []int{384 << 20, 1 << 30, 16 << 30} {
 		for name, kind := range map[string]func(*accounts) *account{
 			"sending":     func(a *accounts) *account { return &a.sending },
 			"receiving":   func(a *accounts) *account { return &a.receiving },

@@ -33,6 +33,9 @@ import (
 // MaxFrame is the size of the largest frame.
 const MaxFrame = 32 << 20
 
+// HugeFrame is a size that only a few frames pass, such as those with the longest segments.
+const HugeFrame = 8 << 20
+
 // A Peer is the other end of a connection.
 type Peer struct {
 	Member charter.ID

@@ -267,7 +267,7 @@ func (s *siege) floodAs(name string) (writes []frame.Call) {
 }
 
 // leastMiB is the lowest limit that a server will start with.
-const leastMiB = 448
+const leastMiB = 384
 
 // No one firm's share is too much for the victim, but seven would be.
 func TestLongSevenFirmsFloodAServerWithTheLeastMemory(t *testing.T) {
