@@ -2,11 +2,13 @@ package gateway
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/knownbug"
 )
 
 // The server's TestHoldersGiveWayToTheSuccessorThatAWaiverHasMissed takes these steps.
@@ -38,5 +40,29 @@ func TestWaiverIsNamedForASuccessorThatTheCharterShowsToBeMissed(t *testing.T) {
 		if got := waiverForMissedMove(each.charter, servers); got != each.amendment || ailing[Missed] != each.missed {
 			t.Errorf("%s: the shards are %v, and the amendment is %q", about, ailing, got)
 		}
+	}
+}
+
+// The rogue stayed in the missed move, and its fork is proven. The leaver is honest, and would not get a seat again for grace.
+func TestWaiverForAMissedMoveReplacesAnExposedHolder(t *testing.T) {
+	knownbug.Open(t, "H158", "the waiver keeps the exposed holder")
+	founding, _ := chartertest.New(4, 4, 1, 1)
+	seats, successor := founding.Seats(0), founding.Outside(0)[0]
+	moved, err := founding.Moved(chartertest.Move(founding, 0, 2, successor))
+	if err != nil {
+		t.Fatal(err)
+	}
+	stopped := []client.Wait{{For: successor, Lost: true}}
+	got := waiverForMissedMove(chartertest.Amended(moved, founding.Waiver(0, seats)), []client.ServerStatus{
+		{ID: seats[0], Reachable: true, State: "exposed"},
+		{ID: seats[1], Reachable: true, Arbiters: stopped},
+		{ID: seats[2], Reachable: true, Arbiters: stopped},
+		{ID: successor, Reachable: true, Kept: []charter.Shard{0}},
+	})
+	if strings.Contains(got, founding.Member(seats[0]).Name) {
+		t.Fatalf("the waiver keeps the exposed holder: %s", got)
+	}
+	if seats[0] = successor; got != waiverThatSeats(founding, []charter.Shard{0}, seats) {
+		t.Errorf("the amendment is %q", got)
 	}
 }
