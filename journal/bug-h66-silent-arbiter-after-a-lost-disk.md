@@ -6,6 +6,9 @@
 In seeds 21668, 2000218 and 2000428 a waiver came after the loss, and the server that had lost its disk was then to leave. It did not approve its move, so the shard stayed on two copies.
 So it did in seed 2000007 at 6adc512. The move of a crashed holder's seat was committed, and then the power failed. That holder came back, but a leaver was sent no more entries. That half is [mended](bug-h125-leaver-falls-behind.md): the shard keeps three copies while it waits.
 
+In seed 7261, at c119155, the arbiter was given a new key while the leaver was a silent rogue. A first start looks like a lost disk, so the new server [waited for the leaver's word](bug-l70-two-arbiters-count-grace-apart.md).
+The oracle knows no such cause, and reports that run. Only the age of the amendment could tell the two apart. No amendment has a date, and the former's clock could vouch for one only if every other wait were longer than `grace`.
+
 **The cause.** A server that may have forgotten a move waits for the word of one that would know, for up to `grace`. Since L27 was mended, a reboot begins that wait too, and no waiver ends it.
 
 **Why it cannot go.** Take four firms, with the servers A, B, C and X, and two histories.

@@ -15,6 +15,8 @@ So it is no successor for that shard for a day. That matters most where it is th
 | Give the copy up once two holders invite its server back | They invite a home server at once. A waiver that named a worse copy by mistake would erase the best within seconds |
 | Take the seat, and keep the copy as an [old log](bug-l7b-kept-signatures-again.md) | That is freed once the refill is done, which is as soon. If it were kept longer, the next waiver would take the server back to it, and drop all that it had confirmed since |
 | Keep both copies, and go back to neither | A waiver names servers, and not copies. Nobody could ever use the one that is kept aside |
+| Give up a copy that has nothing confirmed | Its writes were acknowledged, and it has their only values. The list of discarded writes has none |
+| Take a backup by itself, and then make way | A backup copies the whole disk, row by row, so it could fill it. One shard's cannot be started from: all shards share a log |
 
 A fix needs a waiver that can name a copy, or a way to export one that is kept aside.
 

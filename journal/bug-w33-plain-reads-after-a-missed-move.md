@@ -34,3 +34,5 @@ A successor may keep its copy for ever. There is one more kind of row, and one m
 
 **Tests.** `TestPlainReadAfterAMissedMoveLacksNoConfirmedWrite`, `TestHoldersGiveWayToTheSuccessorThatAWaiverHasMissed`, `TestGraceEndsNoStopForAMissedMove`, `TestStopForAMissedMoveEndsIfTheSuccessorHasNothing`,
 `TestRogueSuccessorOfAMissedMoveStopsNoShard`, `TestMissedMoveThatIsApprovedLateStopsNoShard` and `TestWaiverIsNamedForASuccessorThatTheCharterShowsToBeMissed`. `TestPlainReadBeforeAMissedMoveIsKnownLacksNoConfirmedWrite` is expected to fail. Some older tests [were replaced](replaced-tests.md#a-shard-that-stops-for-a-missed-move).
+
+**Since then.** In seed 16928 a stop that ended by itself was logged as an error. It is now a warning, and an error once it has lasted for `patience`.

@@ -66,6 +66,6 @@ Each move costs its signers and holders a small file in `--run-dir`. There are f
 
 | Idea | Why not |
 |---|---|
-| A move counts only once two of three outside witnesses have stored it, and any two end a doubt | It would survive one silent arbiter in a union of six firms or more, and is what is left to try. But the three change with the amendments, so each needs its own handover. |
+| A move counts only once two of three outside witnesses have stored it, and any two end a doubt | It would survive one silent arbiter in a union of six firms or more, and is what is left to try. But the three change with the amendments, so each needs its own handover. A rogue would skip the step unless the move carried their signatures, so the format of moves, and both verifiers, would change. And each would have to [ask the stayers again](bug-l50-a-withheld-move.md) when it ends a doubt. |
 | An eviction ends a doubt if the arbiter's own firm signs it | A signature on an amendment says nothing of rosters, and a silent rogue would not give one. That firm can start its server instead. |
 | The stamp changes with every batch | It would catch every old image, at the cost of a write for each batch. But one that lacks no move is already dealt with by [join grants](descent.md). |

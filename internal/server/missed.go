@@ -105,10 +105,12 @@ func (s *shard) reviewMissedMoves() {
 		return
 	}
 	if m.stoppedAt == 0 {
-		s.n.Logger.Error("a waiver has missed a move, so this replica may lack confirmed writes; it answers no call until the server "+
+		s.n.Logger.Warn("a waiver has missed a move, so this replica may lack confirmed writes; it answers no call until the server "+
 			"that may have them has handed over, or has a seat: see `ledgerwatch status`", "shard", s.id, "server", c.Member(awaited[0]).Name)
 	}
-	m.stoppedAt = cmp.Or(m.stoppedAt, s.n.Host.Now())
+	if m.stoppedAt = cmp.Or(m.stoppedAt, s.n.Host.Now()); s.n.Host.Now()-m.stoppedAt > c.Limits().Patience { // most stops end by themselves before then
+		s.warnOfWaiver("a waiver has missed a move: sign only the one that `ledgerwatch status` names")
+	}
 }
 
 // awaitedSuccessors returns those for which this holder stops. Once the shard has gone on from the move, and with one of them or
