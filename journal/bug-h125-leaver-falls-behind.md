@@ -23,6 +23,8 @@ An answer with a later term ends the leader's term, as any follower's does. A le
 | A stayer in doubt certifies a move that is already committed | A rogue can show it a rival from another branch. And in this seed its own commit had been lost with the power |
 | The stayers count on the leaver again after a while | Any time-out is a correct run ([H57](bug-h57-stranded-move.md)) |
 
+**What we got wrong.** At first the last rule also held once a waiver had seated the leaver again. At a second waiver its log, the newest, then gave way to an old backup (`TestLeaverThatAWaiverHasSeatedAgainGivesWayToNoOlderLog`).
+
 **Tests.** `TestMoveOutlastsAPowerCutBesideASilentArbiter`, and the others in [leaver_test.go](../internal/server/leaver_test.go), one for each rule.
 
 **Cost.** Replay changes, so the rules are 10 and 11. The leaver is sent at most one append a tick, and writes are never rationed for it, so on a busy shard it follows by snapshots.

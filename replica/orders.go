@@ -149,12 +149,16 @@ func (r *Replica) lastRoster() uint64 {
 	if r.orders.mark == 0 {
 		return 0
 	}
-	move := r.orders.move
-	left := move.From.Number+1 == r.orders.mark && move.Leaver() == r.gate.Server
-	if made, ok := r.gate.Checker.Charter().Numbered(r.gate.Shard, r.orders.mark); ok && made.Mark == r.orders.markHash && !left {
+	if made, ok := r.gate.Checker.Charter().Numbered(r.gate.Shard, r.orders.mark); ok && made.Mark == r.orders.markHash && !r.endsInOwnLeaving() {
 		return r.orders.mark
 	}
 	return r.orders.mark - 1
+}
+
+// endsInOwnLeaving reports whether the last mark is that of this server's removal, and the log has not gone on under a waiver that seats it again.
+func (r *Replica) endsInOwnLeaving() bool {
+	move := r.orders.move
+	return move.From.Number+1 == r.orders.mark && move.Leaver() == r.gate.Server && r.log.last().term>>32 == move.From.Waiver()
 }
 
 // CommittedUnder returns the number of the last roster that the committed log shows, by a move or by the enactment of a waiver.

@@ -142,3 +142,24 @@ func TestLeaverThatHasStoodInVainIsKeptUp(t *testing.T) {
 	}
 	u.await(2*patience, "the leaver has the mark", u.shard(2).replica.StandsAside)
 }
+
+// A waiver has seated the leaver again, so its log still ends in the move that removed it. It is the only one left that has the last write.
+func TestLeaverThatAWaiverHasSeatedAgainGivesWayToNoOlderLog(t *testing.T) {
+	t.Parallel()
+	u, _ := keptUpLeaver(t)
+	u.intercept = nil
+	u.awaitMove(0)
+	u.amend(u.newest().Waiver(0, u.seats))
+	u.lose(func(_, _ charter.ID, f frame.Frame) bool { return is[*frame.Invite](f) })
+	u.await(promised, "the leaver is refilled", func() bool { return u.shard(2).seated && u.view(2).CaughtUp })
+	first, second := u.markedCopy(0), u.markedCopy(1)
+	u.writeMuch()
+	u.put(theKey, sinceTheWaiver)
+	u.awaitLevelLeaver()
+	u.switchOff(0)
+	u.switchOff(1)
+	u.amend(u.newest().Waiver(0, u.seats))
+	u.start(u.seats[0], first, 3)
+	u.start(u.seats[1], second, 3)
+	u.expectValue(sinceTheWaiver)
+}
