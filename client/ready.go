@@ -197,7 +197,9 @@ func (s *survey) needsVersions(shard charter.Shard, server ServerStatus, byID ma
 		}
 	}
 	keeps := slices.Contains(server.Spares, shard) || slices.Contains(server.Kept, shard)
-	holds := gaps && slices.Contains(server.Whole, shard) && !exposed(server)
+	_, seated := s.live.SeatOf(shard, server.ID)
+	isEmpty := slices.ContainsFunc(server.Empty, func(e EmptyLog) bool { return e.Shard == shard })
+	holds := gaps && seated && server.Reachable && !isEmpty && !exposed(server) // one that is catching up still has its versions
 	return (keeps || holds) && complete < 2 && s.evicts(server.ID)
 }
 

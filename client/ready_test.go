@@ -37,6 +37,8 @@ func TestNoAmendmentDoesWithoutANeededCopy(t *testing.T) {
 		"a leaver with no versions":             {moved, "-ggg--", changes{evict("s1")}, false},
 		"a holder whose versions none has":      {founded, "wgg---", changes{evict("s1")}, true},
 		"a holder whose versions one has":       {founded, "wwg---", changes{evict("s1")}, true},
+		"such a holder, just after a restart":   {founded, "rgg---", changes{evict("s1")}, true},
+		"such a holder, if it is gone":          {founded, "sgg---", changes{evict("s1")}, false},
 		"a holder whose versions two have":      {founded, "gww---", changes{evict("s1")}, false},
 		"a waiver for one that is gone":         {founded, "srr---", changes{withoutFirst, evict("s1")}, false},
 		"a waiver that passes over the best":    {founded, "wrr---", changes{withoutFirst}, true},

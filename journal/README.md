@@ -206,6 +206,8 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l94-displaced-process-speaks-for-a-move.md](bug-l94-displaced-process-speaks-for-a-move.md): open; so does a first process that still runs.
 - [bug-l95-two-lost-disks-and-a-rogue.md](bug-l95-two-lost-disks-and-a-rogue.md): open; no honest copy is left.
 - [bug-l96-waiver-leaves-out-the-last-honest-copy.md](bug-l96-waiver-leaves-out-the-last-honest-copy.md): open; a holder that a waiver leaves out is asked about moves, and not about writes.
+- [bug-l97-waiver-forgets-a-witness.md](bug-l97-waiver-forgets-a-witness.md): a waiver ended the wait for a witness that had one branch of a fork.
+- [bug-l98-eviction-of-a-holder-that-catches-up.md](bug-l98-eviction-of-a-holder-that-catches-up.md): an eviction overlooked the versions of a holder that had just restarted.
 
 **Wrong answers (W)**
 

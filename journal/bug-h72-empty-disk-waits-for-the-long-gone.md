@@ -12,3 +12,5 @@ And after the present arbiter had lost its disk, no dead server's seat moved for
 **Cost.** A byte in the frame.
 
 **Tests.** `TestEmptyDisksWaitForNoArbiterThatIsLongGone`, `TestOneFirmsWordSettlesNoAmendment`.
+
+**Attacked since,** in vain, by [random histories](doubts.md#what-was-tried-against-it-in-vain) in which a rogue calls every amendment settled.

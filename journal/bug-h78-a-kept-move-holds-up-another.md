@@ -12,3 +12,5 @@ and brought the arbiter the old move whenever that asked about the new one. No s
 **Test.** `TestWithheldMoveHoldsUpNoOther`.
 
 **Cost.** Up to three questions in memory for a shard, in place of one.
+
+**Attacked since,** in vain, by a rogue that brings its move and asks about moves up to a hundred times a second, while answers take up to 0.6 s.

@@ -13,7 +13,7 @@ Had the next roster existed before the arbiter's start, an honest stayer would h
 **The cost.** The arbiter signs sooner. That is wrong only if that stayer has lost its disk as well, and those two losses already allow a rival of the first move.
 
 **A second reader** finds that the argument holds with one rogue and one lost disk, by reading alone. If the arbiter has forgotten anything, that was the one loss. So the honest stayer of the next move still has its disk, and had it certified that move it would have said so, or named a later roster.
-It rests on a marked replica never giving up its log, as the leaver's word already did.
+It rests on a marked replica never giving up its log, as the leaver's word already did. It has since been attacked in vain by [random histories](doubts.md#what-was-tried-against-it-in-vain).
 
 **Tests.** `TestSeatOfASuccessorThatNeverAnsweredTheArbiterMoves`. `TestArbiterThatHasHeardOnlyTheStayersMovesNoSuccessor` shows that answers from after the move do not do.
 

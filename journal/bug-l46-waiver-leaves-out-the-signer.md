@@ -34,3 +34,5 @@ So to replace one dead holder beside two sound ones costs nothing new.
 **Cost.** [H95](bug-h95-waiver-waits-for-a-dead-holder.md). After a missed move, a dead stayer is awaited as well as the successor. One more row for each shard, and no new frame.
 
 **Limit.** If both stayers have lost their disks and the rogue is both arbiter and successor, no honest server has the writes, or knows of the move. That is [L95](bug-l95-two-lost-disks-and-a-rogue.md).
+
+**Attacked since** by [random histories](doubts.md#what-was-tried-against-it-in-vain). No move stayed hidden, but a holder that is left out is not asked about its writes: [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md).

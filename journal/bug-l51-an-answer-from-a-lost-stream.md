@@ -12,3 +12,5 @@ The leaver let it join, and a write was confirmed on the rogue's other branch, a
 **Test.** `TestStayersWordOnAMoveIsLostWhenItsDiskGoesBack`.
 
 **Cost.** Another round trip if a stayer restarts during the asking.
+
+**Attacked since.** An answer that comes late does no harm (`TestLateAnswerOfALostDiskApprovesNoMove`). A first disk or process that comes back did: [L93](bug-l93-a-disk-comes-back-with-a-move.md), [L94](bug-l94-displaced-process-speaks-for-a-move.md).

@@ -13,4 +13,4 @@ The leaver had deleted its versions by then, and no server had them.
 
 **The cost.** One byte in `Holding`. Spares stay while a shard waits under a waiver.
 
-**Attacked since,** by reading only. An old copy that says it is sound holds the move's mark, and so either has the leaver's versions or names a gap. No way round was found.
+**Attacked since** by 150 random histories of reboots, waivers, moves and old copies, beside a withheld stretch or a leaver with the only versions. An old copy that says it is sound holds the move's mark, and so either has the leaver's versions or names a gap. No way round was found.

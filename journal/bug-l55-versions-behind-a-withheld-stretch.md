@@ -18,3 +18,5 @@ A version that was replaced within the withheld stretch is not known to be repla
 
 **Where it stops.** The last versions before the stretch are taken only if a record names one of them, or a later one, within four steps of its key's chain. If all their keys were written twice within the stretch,
 no hash leads to them, and no client could verify them either. The stretch itself is lost unless the rogue gives it up.
+
+**Attacked since,** in vain, by 150 random histories of reboots, waivers, moves and old copies, beside a withheld stretch or a leaver with the only versions.

@@ -41,3 +41,5 @@ it sees what it would see had its leader forked, and suspects that for good. `Te
 
 **What is left to try.** A leader could refuse to drop its own entries until it holds the vote that deposed it, and keep that as its answer to such a challenge. That puts a new wait into every election, for a suspicion at one server. The write would still be lost.
 The replica that drops it does [list it](../docs/use/history.md#after-a-fork).
+
+**Attacked since** with moves, drains, reboots, refills and waivers while the witness is away. Only a waiver that replaces it did harm: [L97](bug-l97-waiver-forgets-a-witness.md).

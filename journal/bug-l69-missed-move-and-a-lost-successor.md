@@ -14,3 +14,5 @@
 **Cost.** After a waiver that has missed a move, any of those three that is dead holds up confirmations for `grace`.
 
 **Test.** `TestShardWaitsForAStayerOfAMissedMove`.
+
+**Attacked since,** in vain, by [random histories](doubts.md#what-was-tried-against-it-in-vain).

@@ -12,3 +12,5 @@ The former passed it a rival as if in time, and it approved that without the lea
 **Cost.** If the next arbiter was first started, or rebooted, after a holder died, that seat stays empty for up to `grace` although the former hands over. So it already was for [any other arbiter](bug-h66-silent-arbiter-after-a-lost-disk.md).
 
 **Test.** `TestFormerArbiterThatCountsGraceLateSparesNoLeaversWord`.
+
+**Attacked since,** in vain, by [random histories](doubts.md#what-was-tried-against-it-in-vain).

@@ -12,3 +12,5 @@ The arbiter's disk then goes back to before the waiver, while its machine stays 
 **Cost.** A small file for each amendment. A process that crashes in the very batch that learns one has a doubt.
 
 **Test.** `TestFormerArbiterThatGoesBackApprovesNothing`.
+
+**Attacked since,** in vain, by [random histories](doubts.md#what-was-tried-against-it-in-vain).

@@ -12,3 +12,5 @@ Once the directory was mended, that vouched for an image from before those moves
 **Cost.** None.
 
 **Test.** `TestStampOutlastsNoRunThatKeptNone`.
+
+**Attacked since** by reading only, which found nothing beyond the limit.

@@ -11,3 +11,5 @@
 **Test.** `TestNoAmendmentDoesWithoutANeededCopy`.
 
 **The cost.** A refilled replica has a gap for `history`, if any versions had expired. For that long its running peers must be drained before they are evicted, or need `--accept-possible-loss`. A rogue can claim such a gap.
+
+**Attacked since.** A holder that was catching up was still overlooked: [L98](bug-l98-eviction-of-a-holder-that-catches-up.md).

@@ -5,7 +5,7 @@
 **How it shows.** As [L93](bug-l93-a-disk-comes-back-with-a-move.md), but B's first process has run all along. Its firm took that machine for dead, and started B on another. The first reaches the arbiter and the rogue, and not the leaver.
 It says that it holds the move, the move is approved, and a write that the second process had helped to confirm is lost. A first machine that has kept its [stamp](doubts.md) can do the same when its server is started again.
 
-An answer that is only delayed does no harm. It names the question, and the arbiter asks a new one whenever a holder's doubt may end.
+An answer that is only delayed does no harm. It names the question, and the arbiter asks a new one whenever a holder's doubt may end (`TestLateAnswerOfALostDiskApprovesNoMove`).
 
 **Cause.** The first process has lost nothing, and cannot know of the second. Only the arbiter has heard of both, and it keeps no note of that.
 

@@ -68,3 +68,32 @@ func TestArbiterThatHasHeardOnlyTheStayersMovesNoSuccessor(t *testing.T) {
 		t.Fatal("no move waits for its approval")
 	}
 }
+
+// Nobody cheats. Two arbiters in turn are given seats by waivers, so each is a former that must hear the other. All reboot before any has.
+func TestFormerArbitersWaitInNoCircleAfterWaiversAndAReboot(t *testing.T) {
+	t.Parallel()
+	for name, marked := range map[string]bool{"no move is under way": false, "a move is marked": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := paidUnion(t, 7, soonAbsent)
+			if loseAll[*frame.ApprovalAsk](u); marked {
+				u.amend(u.naming(charter.DrainServer, u.seats[2])...)
+				u.await(promised, "both stayers have the mark", func() bool { return u.shard(0).replica.Marked() && u.shard(1).replica.Marked() })
+			}
+			loseAll[*frame.RosterAsk](u)
+			for _, seat := range []int{2, 1} {
+				u.seats[seat] = u.newest().Arbiter(0, u.newest().Roster(0))
+				u.amend(u.newest().Waiver(0, u.seats))
+				u.run(patience)
+			}
+			clear(u.stamps)
+			for _, id := range u.charter.Servers() {
+				u.start(id, u.nodes[id].Disk.(*storage.Memory).Crash(), 7)
+			}
+			confirmed := u.writeUnconfirmed()
+			u.expectUnconfirmed(confirmed)
+			u.intercept = nil
+			u.await(patience, "a write is confirmed", confirmed)
+		})
+	}
+}

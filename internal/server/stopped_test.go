@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/storage"
@@ -180,6 +181,37 @@ func TestForkIsProvenHoweverLongAWitnessIsAway(t *testing.T) {
 	t.Parallel()
 	u := releasingUnion(t)
 	forkWhileAway(u, u.followSideBranch)
+}
+
+// The firms take the witness for dead.
+func TestForkIsProvenAlthoughAWaiverHasReplacedItsWitness(t *testing.T) {
+	t.Parallel()
+	for name, away := range map[string]time.Duration{"it is back within grace": 2 * shortRetention, "it is back long after": 14 * shortRetention} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := releasingUnion(t)
+			forkWhileAway(u, func(w *twin) {
+				u.becomeTwin(w)
+				u.every(shortRetention, func() { u.shard(0).logEvent(replica.Checkpoint, 0) })
+				u.run(patience)
+				u.amend(u.newest().Waiver(0, [...]charter.ID{u.seats[0], u.seats[1], u.outside()}))
+				u.run(away)
+				u.restartProcess(1, 5)
+			})
+		})
+	}
+}
+
+// The witness that stays has nothing to compare until after the waiver.
+func TestForkIsProvenAlthoughItsSecondBranchComesAfterAWaiver(t *testing.T) {
+	t.Parallel()
+	u := releasingUnion(t)
+	forkWhileAway(u, func(w *twin) {
+		waived := chartertest.Amended(u.charter, u.charter.Waiver(0, [...]charter.ID{u.seats[0], u.seats[1], u.outside()}))
+		u.must(u.node(1).disputes.Learn(&frame.News{Amendments: waived.Amendments(0)}))
+		u.run(time.Second)
+		u.followSideBranch(w)
+	})
 }
 
 func TestShelvedLogOutlastsARestart(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/storage"
@@ -95,4 +96,30 @@ func TestOnlyAPowerCutMakesAMoveWaitForItsLeaver(t *testing.T) {
 			u.confirm()
 		})
 	}
+}
+
+// Seat 1 answers the arbiter, and loses its disk. That answer arrives only once a write has been confirmed on the other branch.
+func TestLateAnswerOfALostDiskApprovesNoMove(t *testing.T) {
+	t.Parallel()
+	u := newWithholding(t)
+	var late frame.Frame
+	u.lose(func(from, _ charter.ID, f frame.Frame) bool {
+		held := from == u.seats[1] && is[*frame.MoveAnswer](f)
+		if held {
+			late = f
+		}
+		return held
+	})
+	u.deliver(u.seats[0], u.outside(), &frame.ApprovalAsk{Move: *u.move})
+	a := u.nodes[u.outside()].affirmations[vacancy{0, u.move.Seat}]
+	u.await(patience, "seat 1 has answered", func() bool { return late != nil })
+	u.refillFromOtherBranch()
+	u.put(theKey, newer)
+	if u.confirm(); u.now > a.until {
+		t.Fatal("the test needs a confirmation before the question has lapsed")
+	}
+	u.deliver(u.seats[1], u.outside(), late)
+	u.deliver(u.seats[0], u.outside(), &frame.MoveAnswer{Token: a.token, Stream: u.stream(0).Number})
+	u.expectNoMove()
+	u.expectValue(newer)
 }

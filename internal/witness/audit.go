@@ -82,8 +82,8 @@ func (a *audit) reseat() {
 	}
 	seat, _ := a.w.charter().Held(a.shard.id, a.server)
 	if a.waived() {
-		a.commits.waiting = nil   // the shard may start again from an older log, whose terms say nothing about these
-		a.forgetFormerWitnesses() // or one that is gone for good would keep a full verified log from taking the next stream
+		a.commits.waiting = nil // the shard may start again from an older log, whose terms say nothing about these
+		a.makeRoomUnderWaiver()
 	}
 	a.verified.changed = a.verified.changed || a.verified.tip() != nil // its server may have left, and will show its commits no more
 	if a.seat, a.grant = replica.Seat(seat), nil; !a.resident() {

@@ -41,6 +41,17 @@ func (a *audit) shelveCrowdedOut(r *run) {
 	a.shelve(r, r.last.Position, slices.DeleteFunc(a.unmatchedBy(r, r.last.Position), func(id charter.ID) bool { return !a.outlasted(r, id) }))
 }
 
+// makeRoomUnderWaiver stops waiting for former witnesses if the verified log is filling up. One that is gone for good would
+// keep it from taking the next stream. Otherwise they are waited for as after a move, since they may only have been cut off.
+func (a *audit) makeRoomUnderWaiver() {
+	if a.hasRoom(maxRuns / 2) {
+		return
+	}
+	tip, present := a.verified.tip(), a.otherWitnesses()
+	a.shelve(tip, tip.last.Position, slices.DeleteFunc(a.unmatchedBy(tip, tip.last.Position), func(id charter.ID) bool { return slices.Contains(present, id) }))
+	a.forgetFormerWitnesses()
+}
+
 func (a *audit) shelveRun(r *run, end signature, witness charter.ID) {
 	h := &a.inherited
 	i := slices.IndexFunc(h.runs, func(kept *run) bool { return kept.id == r.id && kept.last.Position >= r.first })
