@@ -22,6 +22,10 @@ A bound with no room would let a rogue's clients keep an honest server from answ
 Nor can proofs alone be held to 8 MiB, while answers may be longer. In such a shard a rogue would then lie in its longest segments, and no proof of that would count.
 Nor would it help to refuse only what is padding, such as proof nodes that the replay does not read. A rogue can invent a first checkpoint over as deep a trie as it likes, and every node is then needed.
 
+The figure is the project's own: it has been in [the list of promises](../docs/promises.md) since the reference was made to close segments by their cost.
+A trial with `segmentCost` at 3 MiB, and fewer writes in the sieges so that they fit, gave honest segments of 4.2 to 5.5 MB. So a bound of 7.2 MB may have room after all, and that is the next thing to try.
+It was not made, as two things are unchecked. A rogue's guilty entry may have 4 MiB, and a witness's proof with it must still fit. And a checkpoint of 1.5 MiB would make another due at every step.
+
 With it, an overdue challenge stays in the store across a start. It was dropped until it was overdue again, so two quick restarts forgot a suspicion.
 
 **Tests.** `TestBugOversizedProofShutsOutEveryTrueOne`, `TestBugForkProofThatAWitnessBuildsCannotBeRead`, `TestBugPaddedProofIsRefusedByTheVerifier`, `TestBugPaddedProofStaysInEveryMembersMemory`,

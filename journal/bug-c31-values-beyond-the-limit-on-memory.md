@@ -12,6 +12,7 @@ The leader's heap had 179 MB of values that it had read for replies, 96 MB of th
 **Tests.** `TestValuesOfABatchFitAShareOfMemory` counted 160 MiB without the fix, where it allows 96. `TestLargestValuesAreReadWithTheLeastShare` shows that the fix shuts no read out.
 
 **Rerun.** The scenario held in four runs of four, with seeds 4 and 6. In the three whose figures were kept, no server had more than 299 MiB.
+After the fixes below, a like load of 500 readers for 15 s took no server beyond 277 MiB of 384. Six of its 10,541 reads failed, with a deadline of 10 s.
 
 **Cost.** A burst of large reads takes longer, as a value that fits in no account waits for the call's next attempt, and a call with a short deadline may fail. With four firms and 384 MiB an account has 12 MiB.
 In simulated time one client's 64 reads of different values of a MiB then take 2.2 s, where they took 0.03 s, and 200 take 10.6 s, where they took 0.8 s.

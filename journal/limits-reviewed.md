@@ -72,6 +72,7 @@ Each such figure in the threat model comes from one of these tests. Its other nu
 | A connection | `TestConnectionHoldsNoMoreThanItIsChargedFor`: 1,088 KiB |
 | All floods at once | `TestLongOneFirmSendsEveryFloodAtOnce`: 421 and 307 MiB and 0.7 s on two cores; 506 and 305 MiB and 3.7 s on four that other work had overloaded |
 | The same, with the largest frames | `TestLongOneFirmSendsTheLargestFramesToServersWithTheLeastMemory`: 310 to 353 MiB of 384, up to 450 at a gateway, and 1.9 s, on two or three cores |
+| Nine servers at a gateway | No test keeps this. Once, those frames from nine of 36 servers, for 20 s, took a gateway to 1,047 MiB |
 | What firms leave for another | `TestFirmsThatFillTheirAccountsLeaveRoomForAnother`, `TestLongSevenFirmsFloodAServerWithTheLeastMemory` |
 | Many connections | `TestLongManyConnectionsThatReadNothing`: 123 MiB on those four. It was 146 before connections were charged, so it measures, and shows no fix |
 
