@@ -1,6 +1,7 @@
 package server
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -48,7 +49,47 @@ func TestLogOfAStoppedShardStaysFlat(t *testing.T) {
 	u.expectHealth()
 }
 
-// Two servers are down, so nobody is left to certify a checkpoint of the third.
+// Two servers are down. The client soon stops calling the third, and is served as soon as they are back.
+func TestClientAddsNothingToTheLogOfALoneReplica(t *testing.T) {
+	t.Parallel()
+	u := releasingUnion(t)
+	u.session.Credulous = false
+	disks := [...]*storage.Memory{1: u.backup(1), 2: u.backup(2)}
+	u.switchOff(1)
+	u.switchOff(2)
+	u.expectFlatLog()
+	before := u.head(0).Position
+	if _, err := u.try(readOfTheKey); err == nil || !strings.Contains(err.Error(), "ledgerwatch status") || u.head(0).Position != before {
+		t.Fatalf("a read has added %d entries, and ends with: %v", u.head(0).Position-before, err)
+	}
+	u.start(u.seats[1], disks[1], 2)
+	u.start(u.seats[2], disks[2], 2)
+	u.expectTruth()
+	u.expectHealth()
+}
+
+// The client has taken the shard to be down, and hears only the rogue. That goes on saying so once the others are back in reach.
+func TestOneHoldersWordKeepsNoCallBack(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.session.Credulous = false
+	lie := func(from, _ charter.ID, f frame.Frame) {
+		if status, ok := f.(*frame.Status); ok && from == u.seats[0] {
+			status.Stalls = []frame.Stall{{For: time.Hour, Cause: frame.PeerUnreachable}}
+		}
+	}
+	u.cutOff(1)
+	u.cutOff(2)
+	u.observe(lie)
+	if _, err := u.try(readOfTheKey); err == nil || !strings.Contains(err.Error(), "ledgerwatch status") {
+		t.Fatalf("the client does not keep its calls back: %v", err)
+	}
+	u.intercept = nil
+	u.observe(lie)
+	u.expectTruth()
+}
+
+// Two servers are down, so nobody is left to certify a checkpoint of the third. The client calls it whatever it says.
 func TestLogOfALoneReplicaStaysFlat(t *testing.T) {
 	knownbug.Open(t, "H32", "the log has grown")
 	u := releasingUnion(t)

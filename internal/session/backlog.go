@@ -98,7 +98,8 @@ func (s *Session) pick(now time.Duration) []*call {
 	s.backlogged, s.sendable = s.backlogged[:0], false // it never overtakes places
 	for ; len(places) > 0; places = places[1:] {
 		h := places[0].shard
-		if s.survey(h, now); s.goneBack(h) || h.awaitsSurvey(now) {
+		s.watchStopped(h, now)
+		if s.survey(h, now); s.goneBack(h) || h.awaitsSurvey(now) || s.stopped(h, now) {
 			s.withhold(h)
 			continue
 		}
@@ -158,7 +159,7 @@ func (h *shard) dropEnded() {
 	}
 }
 
-// withhold keeps back the calls of a shard that has gone back. A write that is never sent can be refused, and lifts no revision.
+// withhold keeps back the calls of a shard that has gone back, or stopped. A write that is never sent can be refused, and lifts no revision.
 func (s *Session) withhold(h *shard) {
 	if h.dropEnded(); len(h.backlog) > 0 {
 		s.backlogged = append(s.backlogged, backlogPlace{shard: h})

@@ -256,6 +256,8 @@ func (s *Session) giveUp(c *call) {
 	}
 	if s.goneBack(c.shard) {
 		c.why = c.shard.water.whyGoneBack()
+	} else if s.stopped(c.shard, s.Host.Now()) {
+		c.why = whyStopped
 	}
 	s.finish(c, nil, fmt.Errorf("%w (shard %d: %s)", kind, c.shard.id, c.why))
 }

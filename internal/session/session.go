@@ -47,7 +47,7 @@ type Config struct {
 	Kept  []string
 	// HighWater is what [Session.TakeHighWater] last returned in an earlier run, or nil.
 	HighWater []byte
-	// Credulous makes the Session keep no high-water marks. Only tests of servers set it: their one
+	// Credulous makes the Session keep no high-water marks, and go on calling a shard that has stopped. Only tests of servers set it: their one
 	// client stands for many, and must not hide a shard's fault by refusing it.
 	Credulous bool
 	// Shelf, if set, takes the receipts that have long waited for a witness, once there are MinBundle for
