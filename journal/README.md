@@ -357,7 +357,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h42-stream-number-goes-back.md](bug-h42-stream-number-goes-back.md): a witness waited for a stream that a waiver had left behind.
 - [bug-h43-successor-ready-with-nothing.md](bug-h43-successor-ready-with-nothing.md): that there were no records was taken on one holder's word.
 - [bug-h31-receipts-of-a-dead-signer.md](bug-h31-receipts-of-a-dead-signer.md): a witness waited for ever for the log of a server that had left and died.
-- [bug-h32-log-of-a-stopped-shard.md](bug-h32-log-of-a-stopped-shard.md): a shard with no leader logs what it refuses. It now drops that if two of its replicas are up on their own disks; the rest is open.
+- [bug-h32-log-of-a-stopped-shard.md](bug-h32-log-of-a-stopped-shard.md): a shard with no leader logs what it refuses. It now drops that if two of its replicas are up on their own disks, and clients soon stop calling it; the rest is open.
 - [bug-h46-move-waits-for-a-former-arbiter.md](bug-h46-move-waits-for-a-former-arbiter.md): a seat stayed empty for `grace`, for the sake of an arbiter that had left before its roster was made.
 - [bug-h49-old-disk-waits-to-hand-over.md](bug-h49-old-disk-waits-to-hand-over.md): an old disk was kept for the sake of a version that no peer could take.
 - [bug-h51-one-seat-keeps-another-from-home.md](bug-h51-one-seat-keeps-another-from-home.md): the wait before a seat goes home again is now that seat's, and not the shard's.
@@ -388,7 +388,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h76-ready-with-an-old-root.md](bug-h76-ready-with-an-old-root.md): a rogue named an old root, and a successor was ready with that.
 - [bug-h77-gone-under-an-old-roster.md](bug-h77-gone-under-an-old-roster.md): a witness that had yet to hear of a move had true reads given up.
 - [bug-h78-a-kept-move-holds-up-another.md](bug-h78-a-kept-move-holds-up-another.md): a rogue kept its seat by bringing the arbiter a move that it had withheld.
-- [bug-h79-restore-with-no-attestation.md](bug-h79-restore-with-no-attestation.md): open; what is left of H67.
+- [bug-h79-restore-with-no-attestation.md](bug-h79-restore-with-no-attestation.md): an old copy now follows the prints back from the newest disk; open if that has none.
 - [bug-h80-prints-go-with-a-refill.md](bug-h80-prints-go-with-a-refill.md): partly open; a refill deleted the prints, and a rogue can still withhold a stretch.
 - [bug-h83-one-row-spoils-an-answer.md](bug-h83-one-row-spoils-an-answer.md): a rogue could slow the fetching of prints to a row at a time.
 - [bug-h84-asks-that-are-passed-on.md](bug-h84-asks-that-are-passed-on.md): another firm could take a client's statements about a point, and have any number signed.

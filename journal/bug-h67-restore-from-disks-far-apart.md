@@ -24,5 +24,5 @@ Strides are dropped about ten seconds later. A rogue that attests nothing makes 
 
 **Attacked since.** Attestations from before disks went back undid a write ([L54](bug-l54-attestations-of-an-earlier-log.md)). In 200 random histories of lost disks, waivers, moves and restores, half with a rogue that showed any attestations ever signed, none undid a write that an earlier restore had not. A new key was only reasoned about.
 
-**What is left** is [H79](bug-h79-restore-with-no-attestation.md). The newest disk may lack an attestation: a peer has withheld its own for 262,144 entries, or has given none since that disk was refilled. The old copy then follows the versions back, as before.
-If those have a gap too, the shard waits with the status `differ`, and [its remedy](bug-l43-remedy-replaces-the-newest-disk.md) applies. Only one firm's word is left then.
+**What is left** is [H79](bug-h79-restore-with-no-attestation.md). The newest disk may lack an attestation: a peer has withheld its own for 262,144 entries, or has given none since that disk was refilled. The old copy then follows the prints back, and the versions.
+If both have a gap, the shard waits with the status `differ`, and [its remedy](bug-l43-remedy-replaces-the-newest-disk.md) applies. Only one firm's word is left then.

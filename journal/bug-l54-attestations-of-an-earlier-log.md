@@ -12,8 +12,8 @@ A copy gives way only if its own server's attestation names the copy's last. Tha
 
 **Test.** `TestAttestationsFromBeforeDisksWentBackUndoNoLaterWrite`.
 
-**The cost.** An attestation has up to 513 more bytes, and its row has changed. That row is written once more in each run. A copy has only the versions to go by if its server has since lost its disk and been refilled,
-or has restarted 32 times. If those have a gap, the restore [waits](bug-h79-restore-with-no-attestation.md).
+**The cost.** An attestation has up to 513 more bytes, and its row has changed. That row is written once more in each run. A copy has only the versions and the prints to go by if its server has since lost its disk and been refilled,
+or has restarted 32 times. If both have a gap, the restore [waits](bug-h79-restore-with-no-attestation.md).
 
 **Where it stops.** A machine that goes back with its memory keeps its incarnation ([L48](bug-l48-machine-goes-back-with-its-memory.md)).
 

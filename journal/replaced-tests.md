@@ -613,3 +613,9 @@ and a relayed receipt with one signature is refused. Only the server itself can 
 They now give the client what an honest server can send, and the client cannot check: a follower's acknowledgement under a roster that it never hears of. Their demands are the same, and all three now also demand that nobody suspects the server.
 
 The simulator accepted one error in a client's log, if that named a rogue. The line has new words, and is accepted on the same terms.
+
+## When an old copy began to follow the prints
+
+Four tests need a restore in which an old copy has only versions to go by. Since [H79](bug-h79-restore-with-no-attestation.md) the prints end that wait, so those tests now lose the prints as well as the attestations.
+They are `TestRemedyForLogsThatDifferKeepsTheSoundDisksWrites`, `TestOldCopyWaitsForNoVersionsThatNobodyHas`, `TestRestoreThatIsUnderWayIsNotSaidToDiffer` and `TestWalkThatOnlyDripsIsSaidToDiffer`.
+`TestRestoreGoesOnByAttestationsUnderAnyRoster` loses them too, or it would pass with no attestation. Every demand, limit and seed stays. Nobody else has checked this yet.

@@ -70,6 +70,12 @@ func (e *execution) printRow() PrintRow {
 // LastRow returns the link to the row that ends at the replica's root.
 func (r *Replica) LastRow() RowLink { return RowLink{r.rootIndex, r.executions[0].lastRow} }
 
+// LastRow returns the link to the row that ends at the root which an Offer offers.
+func (m *Message) LastRow() RowLink {
+	t, _ := parseTable(m.Table) // it has been parsed before
+	return RowLink{m.Index, t.lastRow}
+}
+
 // CommittedAt returns the point of the committed log at an index, if the log still reaches back to there.
 func (r *Replica) CommittedAt(index uint64) (p Point, ok bool) {
 	if index > r.commit || !r.log.reaches(index) {

@@ -44,6 +44,12 @@ func restoreBeyondHistory(t *testing.T) *union {
 	})
 }
 
+// showOnlyVersions has the newest disk show neither prints nor attestations, as if it had just been refilled.
+func (u *union) showOnlyVersions() {
+	loseAll[*frame.Prints](u)
+	u.hideAttestations()
+}
+
 // hideAttestations has the newest disk show none, as if a peer had withheld its own.
 func (u *union) hideAttestations() {
 	u.observe(func(_, _ charter.ID, f frame.Frame) {
@@ -82,7 +88,7 @@ func TestOldCopyGivesWayAlthoughNobodyHasTheVersionsBetween(t *testing.T) {
 func TestRemedyForLogsThatDifferKeepsTheSoundDisksWrites(t *testing.T) {
 	t.Parallel()
 	u := restoreBeyondHistory(t)
-	u.hideAttestations()
+	u.showOnlyVersions()
 	if u.run(promised); !u.twoSayDiffer() {
 		t.Fatalf("the statuses do not say that the logs differ, so the test shows nothing\n%s", u)
 	}
@@ -99,7 +105,7 @@ func TestRestoreThatIsUnderWayIsNotSaidToDiffer(t *testing.T) {
 			u.writeMuch()
 		}
 	})
-	u.hideAttestations()
+	u.showOnlyVersions()
 	nextPage, said := u.now, false
 	u.lose(func(_, to charter.ID, f frame.Frame) bool {
 		page := to == u.seats[1] && is[*frame.Versions](f)
@@ -128,7 +134,7 @@ func TestRestoreThatIsUnderWayIsNotSaidToDiffer(t *testing.T) {
 func TestWalkThatOnlyDripsIsSaidToDiffer(t *testing.T) {
 	t.Parallel()
 	u := restoreApart(t, time.Hour, func(*union, uint64) {})
-	u.hideAttestations()
+	u.showOnlyVersions()
 	u.delay(time.Second, func(_, to charter.ID, f frame.Frame) bool {
 		page, ok := f.(*frame.Versions)
 		if ok {
@@ -205,7 +211,7 @@ func TestNoRootIsAttestedThatOneReplicaLacks(t *testing.T) {
 	u.await(promised, "it attests the last root", func() bool { return attested() == u.view(0).RootIndex })
 }
 
-// No version gets through, so only attestations can tell the old copies that the newest disk continues them.
+// No version or print gets through, so only attestations can tell the old copies that the newest disk continues them.
 func TestRestoreGoesOnByAttestationsUnderAnyRoster(t *testing.T) {
 	t.Parallel()
 	move := func(u *union) {
@@ -229,6 +235,7 @@ func TestRestoreGoesOnByAttestationsUnderAnyRoster(t *testing.T) {
 			u.confirm()
 			u.await(promised, "seat 1 has dropped its strides", func() bool { return u.shard(1).stride(u.view(1).RootIndex) == nil })
 			loseAll[*frame.Versions](u)
+			loseAll[*frame.Prints](u)
 			u.restoreSeats(oldest, u.markedCopy(1), old)
 			u.await(promised, "all have caught up", func() bool { return u.view(0).CaughtUp && u.view(1).CaughtUp && u.view(2).CaughtUp })
 			u.expectValue(newer)

@@ -29,6 +29,7 @@ type descent struct {
 	exhausted    bool // the leader has answered, and has no more
 	strayed      bool // as last traced
 	versions     versionWalk
+	prints       printWalk
 	attestations []frame.Attestation // that the leader has shown instead
 }
 
@@ -163,9 +164,13 @@ func (s *shard) walkPasses(p replica.Point) bool {
 
 // offerDiverges reports whether the snapshot that a leader offers in its present term does not continue what is committed here.
 func (s *shard) offerDiverges(v *replica.View, leader *peerReplica, theirs *replica.Replica) bool {
-	o := v.Offer
-	current := o != nil && o.Seat == leader.seat && theirs.Leader() == leader.seat && theirs.Term() == o.Message.Term
-	return current && s.trace(o) == diverges
+	return offersNow(v.Offer, leader, theirs) && s.trace(v.Offer) == diverges
+}
+
+// offersNow reports whether there is an offer, and a leader has made it in the term that its replay still leads.
+func offersNow(offer *replica.Input, leader *peerReplica, theirs *replica.Replica) bool {
+	fromLeader := offer != nil && offer.Seat == leader.seat
+	return fromLeader && theirs != nil && theirs.Leader() == leader.seat && theirs.Term() == offer.Message.Term
 }
 
 // askForStrides asks the leader and the other follower in turn.

@@ -164,13 +164,13 @@ func TestLeaversLostBranchWinsNoElectionAfterAWaiver(t *testing.T) {
 }
 
 // No rogue. Seat 2's copy was taken while it was still fetching versions, and the newest that it lacks are in no copy.
-// Seat 1 has only older ones, which cannot be handed over before those. Nor are there attestations. A rogue could say the same of a fork,
+// Seat 1 has only older ones, which cannot be handed over before those. Nor are there attestations or prints. A rogue could say the same of a fork,
 // so seat 1 keeps its copy, and the statuses say why, until it is emptied.
 func TestOldCopyWaitsForNoVersionsThatNobodyHas(t *testing.T) {
 	t.Parallel()
 	restored := func(t *testing.T) (u *union, older *storage.Memory) {
 		u, older = restoreBesideAGap(t)
-		u.hideAttestations()
+		u.showOnlyVersions()
 		if u.expectNoRead(); u.shard(1).stallCause() != frame.LogsDiffer || u.shard(0).stallCause() != frame.LogsDiffer {
 			t.Fatalf("the statuses do not say that the logs differ\n%s", u)
 		}

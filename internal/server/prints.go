@@ -104,7 +104,10 @@ func (n *Node) showPrints(to transport.Peer, ask *frame.PrintsAsk) {
 // fetchedPrints stores the rows that take the walk further.
 func (n *Node) fetchedPrints(from charter.ID, f *frame.Prints) {
 	s, now := n.byShard[f.Shard], n.Host.Now()
-	if s == nil || !s.seated || s.peerOf(from) == nil || s.printsFetch.top == 0 {
+	if s == nil || !s.seated || s.peerOf(from) == nil {
+		return
+	}
+	if s.descent.prints.follow(f.Rows, now); s.printsFetch.top == 0 {
 		return
 	}
 	w, taken := &s.printsFetch, 0

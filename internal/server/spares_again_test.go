@@ -171,7 +171,6 @@ func TestHoldersTakeTheVersionsBehindAWithheldStretch(t *testing.T) {
 
 // journal/bug-h79-restore-with-no-attestation.md
 func TestRestoreServesAlthoughAnAttestationWasWithheld(t *testing.T) {
-	knownbug.Open(t, "H79", "the restore has stopped the shard")
 	t.Parallel()
 	u := restoreBeyondHistory(t)
 	u.observe(func(_, _ charter.ID, f frame.Frame) {

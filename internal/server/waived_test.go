@@ -64,7 +64,12 @@ func (u *union) lendFollowers() {
 // sideBranch returns a union in which a write is confirmed, and a disk of the rogue's with another branch of its stream, whose log is
 // longer and which only the outside witness has signed. That log may be committed.
 func sideBranch(t *testing.T, committed bool) (u *union, fork storage.Disk) {
-	u, far := rogueUnion(t), rogueUnion(t)
+	u = rogueUnion(t)
+	return u, u.partFrom(rogueUnion(t), committed)
+}
+
+// partFrom is sideBranch for two unions that have so far run alike.
+func (u *union) partFrom(far *union, committed bool) (fork storage.Disk) {
 	u.switchOffOutsider()
 	u.put(theKey, "confirmed")
 	u.confirm()
@@ -84,10 +89,10 @@ func sideBranch(t *testing.T, committed bool) (u *union, fork storage.Disk) {
 	far.switchOff(2)
 	far.signSideBranch()
 	if got := far.view(0).Commit > u.view(1).Commit; got != committed {
-		t.Fatalf("the side branch is committed: %t", got)
+		u.t.Fatalf("the side branch is committed: %t", got)
 	}
 	u.switchOff(0)
-	return u, far.node(0).Disk
+	return far.node(0).Disk
 }
 
 // rogueUnion is the same each time, so two of them are two futures of one union.

@@ -18,7 +18,8 @@ func (s *shard) waiverExplains(leader *peerReplica, theirs *replica.Replica) boo
 	last := s.replica.CommittedUnder()
 	// The leader's log has gone on by a move or a waiver, in which an honest replica took part.
 	wentOn := theirs != nil && theirs.CommittedUnder() > last
-	return wentOn || s.offerIsAttested(leader) || s.keepsWrites() || slices.ContainsFunc(s.holdersUnder(last), func(p *peerServer) bool {
+	isShown := s.offerIsAttested(leader) || s.keepsWrites() || s.printsContinue(leader, theirs)
+	return wentOn || isShown || slices.ContainsFunc(s.holdersUnder(last), func(p *peerServer) bool {
 		return p != leader.server && p.exposed() // so both logs are honest, and have all that was confirmed unless a disk has gone back
 	})
 }
@@ -100,12 +101,27 @@ func (s *shard) holdersUnder(number uint64) (others []*peerServer) {
 // further behind than any that are kept, but a rogue can say the same of a fork.
 type versionWalk struct {
 	top, at replica.Link
-	askAt   time.Duration
-	pageAt  time.Duration // when a full page last took it further, or 0
+	paging
 }
 
-// getsOn reports whether the walk is under way. A rogue must pay with real versions to make it seem so.
-func (w *versionWalk) getsOn(now time.Duration) bool {
+// paging times a walk that asks for one page after another.
+type paging struct {
+	askAt  time.Duration
+	pageAt time.Duration // when a full page last took it further, or 0
+}
+
+// took is told how much of a page has taken the walk further.
+func (w *paging) took(n, full int, now time.Duration) {
+	if n > 0 {
+		w.askAt = 0
+	}
+	if n == full {
+		w.pageAt = now
+	}
+}
+
+// getsOn reports whether the walk is under way. A rogue must pay with real pages to make it seem so.
+func (w *paging) getsOn(now time.Duration) bool {
 	return w.pageAt != 0 && now-w.pageAt < pageLasts
 }
 
@@ -115,7 +131,9 @@ func (s *shard) versionWalks() []*versionWalk {
 
 // compares reports whether this replica is still finding out if a peer's log has all of its writes.
 func (s *shard) compares() bool {
-	return s.underNewWaiver() && slices.ContainsFunc(s.versionWalks(), func(w *versionWalk) bool { return w.getsOn(s.n.Host.Now()) })
+	now := s.n.Host.Now()
+	byVersions := slices.ContainsFunc(s.versionWalks(), func(w *versionWalk) bool { return w.getsOn(now) })
+	return s.underNewWaiver() && (byVersions || s.descent.prints.getsOn(now))
 }
 
 // leads reports whether the walk has gone from one version back to another.
@@ -150,12 +168,52 @@ func (s *shard) walkVersions(f *frame.Versions) {
 	for _, w := range s.versionWalks() {
 		list, next := f.Follow(w.at, replica.AlongShard, s.replica.NewestVersion().Revision, frame.MaxVersions)
 		if len(list) > 0 {
-			w.at, w.askAt = next, 0
+			w.at = next
 		}
-		if len(list) == frame.MaxVersions {
-			w.pageAt = s.n.Host.Now()
+		w.took(len(list), frame.MaxVersions, s.n.Host.Now())
+	}
+}
+
+// A printWalk follows the rows of prints back from an offer, to what is committed here. Unlike strides and versions they
+// are kept for good, and unlike an attestation they need nobody's word. The rows are not stored, as they may be a fork's.
+type printWalk struct {
+	top, at replica.RowLink
+	goal    replica.Point
+	last    replica.PrintRow // that it has passed, or nil
+	paging
+}
+
+// askForOffersPrints takes the walk from a leader's offer further.
+func (s *shard) askForOffersPrints(leader *peerReplica, top replica.RowLink, now time.Duration) {
+	w, own := &s.descent.prints, s.replica.Committed()
+	if w.top != top || w.goal != own {
+		*w = printWalk{top: top, at: top, goal: own}
+	}
+	if own.Index > 0 && w.at.End > own.Root() && now >= w.askAt {
+		w.askAt = now + askAgainAfter
+		s.n.send(leader.server.address(), &frame.PrintsAsk{Shard: s.id, From: w.at.End, To: own.Root()})
+	}
+}
+
+// follow takes in rows, from whomever, as their hashes vouch for them.
+func (w *printWalk) follow(rows [][]byte, now time.Duration) {
+	taken := 0
+	for _, row := range rows {
+		if before, ok := w.at.Before(row); ok && w.at.End > w.goal.Root() {
+			w.at, w.last, taken = before, row, taken+1
 		}
 	}
+	w.took(taken, frame.MaxPrintRows, now)
+}
+
+// printsContinue reports whether what a leader offers in its present term is seen to pass through what is committed here.
+// The walk must end at this replica's own last row, and the row after that must have the print of its commit.
+func (s *shard) printsContinue(leader *peerReplica, theirs *replica.Replica) bool {
+	w, offer, own := &s.descent.prints, s.replica.Offered(), s.replica.Committed()
+	if !offersNow(offer, leader, theirs) || w.top != offer.Message.LastRow() || w.last == nil {
+		return false
+	}
+	return w.at == s.replica.LastRow() && w.at.End == own.Root() && (own.Index == own.Root() || w.last.Has(own.Short()))
 }
 
 // awaitsChoice reports whether, under a new waiver, this replica cannot take the leader's log because of its own commit or the third's.
