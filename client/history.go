@@ -24,6 +24,8 @@ type HistoryOptions struct {
 	From  replica.Link // for a later page: what Next returned for the page before
 	Limit int          // on its versions; at most [evidence.MaxPage]
 	// Confirm waits until the read of the history's head is confirmed, as [Client.ConfirmResults] does.
+	// No fork can then undo the history. It is off by default, as it takes about two seconds and all three replicas. Turn it on for a
+	// history that will be relied on as evidence (journal/keeping-receipts.md).
 	Confirm bool
 }
 

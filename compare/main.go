@@ -39,14 +39,24 @@ func main() {
 	flag.IntVar(&o.load.Rate, "rate", 30_000, "operations a second, in the peak mix")
 	flag.DurationVar(&o.load.Duration, "duration", 30*time.Second, "how long to keep that up")
 	flag.IntVar(&o.load.Keys, "keys", bench.DefaultKeys, "fresh keys stored beforehand")
+	// A sweep finds each system's peak. Off by default, as it takes many runs. Turn it on to compare throughput. It gains no speed
+	// (journal/comparisons.md).
 	flag.BoolVar(&o.sweep, "sweep", false, "start at the rate, find the highest with 99% of waits under 50 ms, and print its run again last")
 	flag.IntVar(&o.connections, "connections", 8, "gRPC connections, dealt to etcd's members or to the gateways in turn")
+	// This spares etcd the forwarding from followers. Off by default, as its callers connect to any member. Turn it on for etcd's best
+	// case (journal/comparisons.md, which has no figure for the gain alone).
 	flag.BoolVar(&o.leaderOnly, "leader-only", false, "connect only to etcd's leader, which spares it the forwarding")
 	flag.IntVar(&o.procs, "procs", 0, "each server's GOMAXPROCS (default twice its share of this machine)")
 	flag.IntVar(&o.servers, "servers", 8, "Ledgerwatch's servers")
 	flag.IntVar(&o.shards, "shards", 64, "Ledgerwatch's shards")
+	// A delay shows what distance costs. Off by default, as etcd gets none. Set it to count Ledgerwatch's round trips, as in
+	// journal/two-hops.md. It gains no speed.
 	flag.DurationVar(&o.rtt, "rtt", 0, "time added to each round trip between Ledgerwatch's firms, such as 2ms")
+	// As for `ledgerwatch-lab bench`: off so that runs compare with earlier ones, and on to check that no figure rests on warm caches. It
+	// gains no speed (journal/two-hops.md).
 	flag.BoolVar(&o.load.Shifting, "shifting", false, bench.ShiftingUsage)
+	// This shows the wait of a caller who shares no batch. Off by default, as it adds calls to the load. Turn it on to compare latency, as
+	// in journal/two-hops.md. It gains no speed.
 	flag.BoolVar(&o.lone, "lone", false, "also time a caller who makes one call after another, on a connection of its own")
 	flag.StringVar(&o.endpoints, "endpoints", "", "start nothing, and load these gateways or members of etcd: HOST:PORT,…")
 	flag.StringVar(&o.timeline, "timeline", "", "write a line of JSON for each second to this file")

@@ -16,6 +16,8 @@ import (
 )
 
 var (
+	// This pins new rules. It is off by default, as it would hide an accidental change. Give it after a deliberate one. Nothing was
+	// measured, and it has no journal entry.
 	update = flag.Bool("update", false, "rewrite the transcripts in testdata")
 	union  = replicatest.NewUnion("test", 1)
 )

@@ -131,8 +131,12 @@ signatures, hash chains, feeds, replay and receipts, to show what those cost.`,
 	f.DurationVar(&load.Duration, "duration", 30*time.Second, "how long to keep that up")
 	f.StringVar(&mix, "mix", bench.PeakMix.String(), "percentages of get, insert, put and compare-and-swap")
 	f.IntVar(&load.Keys, "keys", 0, fmt.Sprintf("fresh keys stored beforehand (default %d, or one for each operation if fewer)", bench.DefaultKeys))
+	// Even keys measure a shard without a few popular ones. Off by default, as the target load is skewed. Turn it on to load one shard, as
+	// in journal/busy-shard.md. It changes the load, and gains no speed.
 	f.BoolVar(&load.Uniform, "uniform", false, "choose keys evenly, and not by Zipf 0.99")
 	f.IntVar(&load.ValueSize, "value-size", bench.DefaultValueSize, "mean bytes in a value; sizes vary by half either way")
+	// A shifting load keeps a figure from resting on warm caches and one size of value. Off by default, so that runs compare with earlier
+	// ones. Turn it on to check a tuning, as in journal/shared-results.md. It gains no speed.
 	f.BoolVar(&load.Shifting, "shifting", false, bench.ShiftingUsage)
 	f.DurationVar(&load.Timeout, "timeout", bench.DefaultTimeout, "when an operation has failed")
 	f.IntVar(&load.HotRate, "hot-rate", 0, "further operations a second, all on one key; its shard and the others are reported apart")
@@ -145,10 +149,14 @@ signatures, hash chains, feeds, replay and receipts, to show what those cost.`,
 	f.Int64Var(&startAt, "start-at", 0, "the Unix time at which to start, after storing the keys, so that shares coincide")
 	f.IntVar(&clientProcs, "client-procs", 0, "the GOMAXPROCS of the clients and the generator (default 8, or a quarter of the cores if more)")
 	f.IntSliceVar(&then, "then", nil, "rates for further runs on the same keys")
+	// A sweep finds the peak. Off by default, as it takes many runs. Turn it on for a new machine. It gains no speed, and has no journal
+	// entry.
 	f.BoolVar(&sweep, "sweep", false, "find the highest rate that is carried")
 	f.StringVar(&accountability, "accountability", "on", "on, or off for comparison")
 	f.StringVar(&out.timeline, "timeline", "", "write a line of JSON for each second to this file")
 	f.StringVar(&out.profile, "cpuprofile", "", "write a profile of the clients and the generator to this file")
+	// JSON alone can be parsed. Off by default, as people read the summary. Give it in scripts. Nothing was measured, and it has no
+	// journal entry.
 	f.BoolVar(&out.onlyJSON, "json", false, "print only the JSON")
 	f.AddFlagSet(ownUnion)
 	return cmd

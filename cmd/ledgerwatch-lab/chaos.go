@@ -87,6 +87,8 @@ back within --recovery of the end, and no shard may lose two disks at once.`,
 	f.IntVar(&load.Rate, "rate", chaos.DefaultRate, "operations a second")
 	f.DurationVar(&load.Recovery, "recovery", chaos.DefaultRecovery, "how long the union then gets to be whole again")
 	f.StringVar(&dir, "dir", "", "where to make each seed's directory (default the temporary one)")
+	// This checks a union whose faults someone else makes. Off by default, as the run then makes none. Turn it on for a union on other
+	// machines. There is no gain to measure (journal/chaos.md).
 	f.BoolVar(&noFaults, "no-faults", false, "make no union and no faults: check the union that runs in --dir")
 	f.AddFlagSet(unionFlags(&union))
 	for name, value := range map[string]any{"servers": chaosServers, "shards": chaosShards, "retention": chaosRetention, "procs": chaosProcs} {

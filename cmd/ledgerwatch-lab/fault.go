@@ -59,6 +59,8 @@ lab.json names, and start it. With several hosts, partition and heal on each.`,
 	add("pause SERVER", "Freeze a server with SIGSTOP", cobra.ExactArgs(1))
 	add("resume SERVER", "Wake a paused server", cobra.ExactArgs(1))
 	add("partition NAME,…", "Cut servers, clients or whole firms off from the rest, in place of any earlier partition", cobra.MinimumNArgs(1)).
+		// A one-way cut shows what a server does that hears and is not heard. Off by default, as most cuts are of both ways. Turn it on to
+		// test elections and suspicion. There is no gain to measure (journal/lab.md).
 		Flags().BoolVar(&oneWay, "one-way", false, "lose only what the named send: they still hear the other servers")
 	add("heal", "End the partition", cobra.NoArgs)
 	add("rogue SERVER BEHAVIOUR", `Tell a server in --rogues to misbehave, or to be "honest" again`, cobra.ExactArgs(2))

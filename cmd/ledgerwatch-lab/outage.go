@@ -72,6 +72,8 @@ half of --for later. Their return is counted from when it last found them silent
 	}
 	f := cmd.Flags()
 	f.IntVar(&cfg.Down, "down", 0, "how many servers go (default 30%)")
+	// Killed servers must also join again. Off by default, as a cut alone shows what suspicion costs. Turn it on to measure restarts too
+	// (journal/gossip.md). It changes the fault, and gains nothing.
 	f.BoolVar(&cfg.Crash, "crash", false, "kill them, and do not just cut them off")
 	f.DurationVar(&cfg.For, "for", 40*time.Second, "how long they stay away")
 	f.DurationVar(&cfg.Patience, "give-up", 3*time.Minute, "how long to wait for trust after their return")
@@ -80,6 +82,8 @@ half of --for later. Their return is counted from when it last found them silent
 	f.DurationVar(&cfg.Load.Duration, "duration", 20*time.Second, "how long to measure the calm union")
 	f.StringVar(&dir, "dir", "", "measure the union that runs there, while you make the faults")
 	f.IntVar(&cfg.Load.Keys, "keys", 0, "keys stored beforehand (default as for bench)")
+	// JSON alone can be parsed. Off by default, as people read the summary. Give it in scripts. Nothing was measured, and it has no
+	// journal entry.
 	f.BoolVar(&onlyJSON, "json", false, "print only the JSON")
 	f.AddFlagSet(unionFlags(&union))
 	return cmd

@@ -37,6 +37,7 @@ func roguesCommand() *cobra.Command {
 			return table.Flush()
 		},
 	}
+	// JSON can be parsed. Off by default, as people read the list. Give it in scripts. Nothing was measured, and it has no journal entry.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
 }

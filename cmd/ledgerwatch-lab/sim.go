@@ -53,7 +53,11 @@ Seeds from 3000000 on each play one of four attacks, which only one rule stops.`
 	cmd.Flags().Uint64Var(&first, "seed", 1, "the seed, or the first of them")
 	cmd.Flags().IntVar(&seeds, "seeds", 1, "how many seeds to run")
 	cmd.Flags().IntVar(&atOnce, "parallel", runtime.GOMAXPROCS(0), "how many to run at once")
+	// Frames show why a seed fails. Off by default, as they bury the trace. Turn them on for one seed. Their cost was not measured
+	// (journal/simulator.md).
 	cmd.Flags().BoolVar(&opts.Frames, "frames", false, "print every frame too")
+	// This puts the condition of imports under faults. Off by default, as it changes what each seed does. Turn it on after a change to
+	// conditions or deletes. There is no gain to measure (journal/bug-w57-late-import-undoes-a-delete.md).
 	cmd.Flags().BoolVar(&opts.StillAbsent, "still-absent", false, "have clients create keys on the condition that imports use")
 	return cmd
 }

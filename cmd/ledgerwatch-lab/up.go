@@ -37,10 +37,16 @@ func hostsFlag(f *pflag.FlagSet, t *lab.Terms) {
 func unionFlags(cfg *lab.Config) *pflag.FlagSet {
 	f := pflag.NewFlagSet("union", pflag.ContinueOnError)
 	termsFlags(f, &cfg.Terms)
+	// A delay shows what distance costs: a read's median of 8.6 ms was 12.8 with 2 ms, and 47.9 with 20 (journal/lab.md). Off by default,
+	// as it slows every run. Set it to stand for firms that are apart.
 	f.DurationVar(&cfg.RTT, "rtt", 0, "time added to each round trip between firms, such as 2ms")
 	f.Uint32Var(&cfg.CacheMiB, "cache-mib", 0, "each server's memory for cached records (default the server's own)")
+	// This passes on `ledgerwatch serve --memory-mib`, and is off as that is. Set it to test a limit (journal/refilling.md has the
+	// figures).
 	f.Uint32Var(&cfg.MemoryMiB, "memory-mib", 0, "each server's limit on memory (default none)")
 	f.IntVar(&cfg.Procs, "procs", 0, "each server's GOMAXPROCS (default twice its share of this machine)")
+	// Profiles show where time and memory go. Off by default, as they take a port for each server. Turn them on to trace a cost, as in
+	// journal/comparisons.md. Their own cost was not measured.
 	f.BoolVar(&cfg.Pprof, "pprof", false, "serve Go's profiles from each server, at the addresses in lab.json")
 	return f
 }

@@ -81,6 +81,8 @@ func run(args []string, stdout, stderr io.Writer) int {
 	charterPath := flags.String("charter", "", "")
 	valuePath := flags.String("value", "", "")
 	key := flags.String("key", "", "")
+	// JSON can be parsed. Off by default, as people read the verdicts. Give it in scripts. Nothing was measured, and it has no journal
+	// entry.
 	asJSON := flags.Bool("json", false, "")
 	version := flags.Bool("version", false, "")
 	var paths []string

@@ -19,6 +19,8 @@ import (
 	"quayside.example/ledgerwatch/trie"
 )
 
+// This pins a new format. It is off by default, as it would hide an accidental change. Give it after a deliberate one. Nothing was
+// measured, and it has no journal entry.
 var update = flag.Bool("update", false, "write the test vectors afresh")
 
 const vectorsDir, secondVerifier = "../../docs/vectors", "../../docs/verify.py"
@@ -91,6 +93,8 @@ func TestVectors(t *testing.T) {
 	}
 }
 
+// LEDGERWATCH_PYTHON keeps a missing Python from hiding the second verifier's test. It is off by default, as only Go is required. Set
+// it where Python is installed, as CI does. Nothing was measured, and it has no journal entry.
 func findPython(t *testing.T) string {
 	python, err := exec.LookPath("python3")
 	if err != nil && os.Getenv("LEDGERWATCH_PYTHON") == "" {

@@ -84,7 +84,11 @@ func amendCommand() *cobra.Command {
 	flags.StringVar(&ch.Address, "address", "", "the `HOST:PORT` at which the other firms reach the server")
 	flags.StringVar(&ch.Key, "old-key", "", "evict the server's former self, which had this `PUBLIC_KEY` before it was rotated")
 	flags.StringSliceVar(&ch.Seats, "seats", nil, "the three `SERVERS` that a waiver seats, if not as described above")
+	// This lets a shard that waits for a lost server serve again. Off by default, as acknowledged writes can be lost. Give it only when
+	// the server or its disk will not come back. There is no gain to measure (journal/keeping-the-last-copy.md).
 	accepted := flags.Bool("accept-possible-loss", false, "accept that a waiver or a restore loses any acknowledged write that only the missing server or disks had")
+	// This saves starting a signed proposal afresh. Off by default, as every firm must then sign again. Give it once the signers have
+	// agreed to the change. There is no gain to measure (journal/amendments.md).
 	unsign := flags.Bool("drop-signatures", false, "change a pending amendment that firms have signed")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ch.Kind = charter.KindNamed(args[1])

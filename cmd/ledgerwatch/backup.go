@@ -30,6 +30,8 @@ See "Restoring" in docs/operate/changing.md.`,
 	var dataDir string
 	required(cmd, &dataDir, "data", "the running server's data `DIR`")
 	rate := cmd.Flags().Uint32("mib-per-second", 64, "how fast to copy, in `MiB`")
+	// This spares a sound disk from being replaced by an older copy in a restore. Off by default, as it makes no backup. Give it during a
+	// restore, for a server that keeps its disk. The time saved was not measured (journal/bug-l3-restore-after-moves.md).
 	keepDisk := cmd.Flags().Bool("keep-disk", false, "only describe the disk, which the server will keep in a restore")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if *keepDisk {

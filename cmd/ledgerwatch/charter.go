@@ -117,6 +117,8 @@ func readRules(path string) ([]charter.Rule, error) {
 
 // editing makes a command change the founding terms in the file that it names first.
 func editing(cmd *cobra.Command, edit func(d *charter.Draft, args []string) error) *cobra.Command {
+	// This saves starting a signed charter afresh. Off by default, as every firm must then sign again. Give it once the signers have
+	// agreed to the change. Nothing was measured, and it has no journal entry.
 	unsign := cmd.Flags().Bool("drop-signatures", false, "change a charter that firms have signed")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		d, err := readDraft(args[0])

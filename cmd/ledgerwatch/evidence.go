@@ -24,6 +24,8 @@ func evidenceCommand() *cobra.Command {
 func listCommand(name string) *cobra.Command {
 	cmd := reporting(&cobra.Command{Use: name, Short: "List the evidence that the gateway holds", Args: cobra.NoArgs})
 	r := remoteFlags(cmd)
+	// This shows who was suspected and has answered since. Off by default, as nothing there calls for action. Give it when looking back at
+	// an outage. Nothing was measured, and it has no journal entry.
 	cleared := cmd.Flags().Bool("cleared", false, "list instead the last challenges that were overdue and are now answered")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		path, none, next := "/v1/evidence", "There is no evidence against any server. --cleared lists challenges that were answered late.\n",

@@ -14,6 +14,8 @@ func keygenCommand() *cobra.Command {
 Every firm, server and client needs its own. Make it on the machine that will use
 it: whoever holds a server's key can sign a proof against that server.`,
 	})
+	// This recovers a public key that was not noted. Off by default, as the command is for making keys. Give it for a key that exists.
+	// Nothing was measured, and it has no journal entry.
 	show := cmd.Flags().Bool("show", false, "make nothing, and print the public key of the one in FILE")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		var key *keys.Private

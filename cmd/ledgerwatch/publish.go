@@ -124,6 +124,8 @@ func publishCommand() *cobra.Command {
 			"It first asks the servers whether they are ready. It refuses a switch to rules that one lacks, a waiver\n" +
 			"for a shard that has moved since, and to do without a server that may have a shard's only whole copy.",
 	}
+	// This ends the wait for the other holders to have whole copies, which a rogue can prolong. Off by default, as the server may have the
+	// only one. Give it only when that copy is gone or worthless. There is no gain to measure (journal/checks-before-publishing.md).
 	accepted := cmd.Flags().Bool("accept-possible-loss", false, "evict or unseat a server although it may have the only whole copy of a shard")
 	return polling(cmd, func(d *charter.Draft, m *member, timeout time.Duration) error {
 		if s := readinessOf(d); s.Pending != nil {

@@ -26,6 +26,8 @@ func getCommand() *cobra.Command {
 func putCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "put KEY [VALUE]", Short: "Write a key, with VALUE or else standard input", Args: cobra.RangeArgs(1, 2)}
 	op := operationFlags(cmd, http.MethodPut)
+	// This keeps a put from replacing a record. Off by default, as a plain put is expected to. Give it to create a key once. Nothing was
+	// measured, and it has no journal entry.
 	cmd.Flags().BoolVar(&op.ifAbsent, "if-absent", false, "only if the key is absent")
 	cmd.MarkFlagsMutuallyExclusive("if-absent", "if-revision")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -61,6 +63,8 @@ type operation struct {
 func operationFlags(cmd *cobra.Command, method string) *operation {
 	op := &operation{remote: remoteFlags(reporting(cmd)), method: method}
 	cmd.Flags().StringVar(&op.receiptFile, "receipt", "", "save the reply, which two firms have signed, in this `FILE`, for an audit later")
+	// No fork can undo a confirmed reply. Off by default, as it takes about two seconds and all three replicas. Give it before acting on a
+	// reply in a way that cannot be taken back (journal/keeping-receipts.md).
 	cmd.Flags().BoolVar(&op.confirm, "confirm", false, "wait, for about two seconds, until both other replicas have confirmed the reply")
 	if method != http.MethodGet {
 		cmd.Flags().Uint64Var(&op.ifRevision, "if-revision", 0, "only if the key is at revision `N`")

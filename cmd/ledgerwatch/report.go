@@ -13,6 +13,8 @@ import (
 
 // reporting gives a command the --json flag that [report] obeys.
 func reporting(cmd *cobra.Command) *cobra.Command {
+	// JSON can be parsed. Off by default, as people read the reports. Give it in scripts. Nothing was measured, and it has no journal
+	// entry.
 	cmd.Flags().Bool("json", false, "report in JSON")
 	return cmd
 }

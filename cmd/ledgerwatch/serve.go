@@ -31,6 +31,9 @@ func serveCommand() *cobra.Command {
 	cmd.Flags().StringVar(&cfg.Listen, "listen", "", "the `ADDRESS` to listen on, if not the one in the charter")
 	cacheMiB := cmd.Flags().Uint32("cache-mib", 0, "memory for cached records, with a quarter more for their index, in `MiB` (default a quarter of --memory-mib, or 128)")
 	refillMiB := cmd.Flags().Uint32("refill-mib", 64, "how much of other replicas' records to fetch in a second, in `MiB`")
+	// A limit keeps the server within its machine's memory: with 1,024 MiB it never passed 843 (journal/refilling.md). There is none by
+	// default, as the right one depends on the machine, and a low one slows bursts of large reads
+	// (journal/bug-c31-values-beyond-the-limit-on-memory.md). Set one on every server in production.
 	memoryMiB := cmd.Flags().Uint32("memory-mib", 0, "the most memory to use, caches included, in `MiB` (default no limit)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		*cacheMiB = cmp.Or(*cacheMiB, defaultCacheMiB(*memoryMiB))
@@ -82,7 +85,12 @@ unless it is given all three --tls flags, and then callers need a certificate.`,
 	flags.StringVar(&cfg.Etcd, "etcd", gateway.DefaultEtcd, "the `ADDRESS` for etcd's KV API")
 	flags.StringVar(&cfg.HTTP, "http", gateway.DefaultHTTP, "the `ADDRESS` for HTTP")
 	flags.DurationVar(&cfg.Timeout, "timeout", gateway.DefaultTimeout, "how long an operation is retried")
+	// Kept receipts prove each write later, and let `missing` name those that a restore lost. Off by default, as each write then waits for
+	// one more sync and takes 1.07 KB: its median went from 11.7 and 12.7 ms to 12.6 and 16.6. Turn it on unless callers keep their own
+	// (journal/keeping-receipts.md).
 	flags.TextVar(&keepFor, "keep-receipts", charter.Duration(0), "keep the receipt of every write for this `TIME`, like 30d, for the receipts command")
+	// TLS lets callers on other machines in, by their certificates. Off by default, as it needs the firm's own CA, and loopback is safe
+	// without one. Turn it on to listen on any other address. Its cost was not measured (journal/gateway.md).
 	flags.StringVar(&cert, "tls-cert", "", "the `FILE` with the gateway's certificate")
 	flags.StringVar(&key, "tls-key", "", "the `FILE` with that certificate's key")
 	flags.StringVar(&ca, "tls-client-ca", "", "the `FILE` with the CA that signs callers' certificates")
@@ -131,6 +139,8 @@ func daemonFlags(cmd *cobra.Command) *daemon {
 	configurable(cmd)
 	cmd.Flags().TextVar(&d.level, "log-level", slog.LevelInfo, "the least `LEVEL` that is logged: debug, info, warn or error")
 	cmd.Flags().TextVar(&d.format, "log-format", logFormat("text"), "the `FORMAT` of the log's lines: text, as key=value, or json")
+	// Profiles show where time and memory go. Off by default, as they are open to every user of the machine. Turn them on while tracing a
+	// slow or growing process, as in journal/beyond-memory.md. Their cost was not measured.
 	cmd.Flags().StringVar(&d.pprof, "pprof", "", "a loopback `ADDRESS` at which to serve Go's profiles")
 	return d
 }

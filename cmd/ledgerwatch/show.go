@@ -14,6 +14,8 @@ import (
 
 func showCharterCommand() *cobra.Command {
 	cmd := reporting(&cobra.Command{Use: "show FILE", Short: "Print a charter's terms and amendments, and who has signed them", Args: cobra.ExactArgs(1)})
+	// This shows only what is to be signed. Off by default, so that nothing is hidden. Give it to review an amendment to a long charter.
+	// Nothing was measured, and it has no journal entry.
 	onlyPending := cmd.Flags().Bool("pending", false, "leave out what is already in force")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		d, err := readDraft(args[0])

@@ -30,8 +30,13 @@ A waiver is refused if FILE shows that its shard has moved since it was proposed
 	required(cmd, &keyPath, "key", "the `FILE` with the firm's private key")
 	union := cmd.Flags().String("union", "", "sign only if the founding terms have this `HASH`, as show printed it when you read them")
 	amendment := cmd.Flags().String("amendment", "", "sign only the amendment that has this `HASH`")
+	// This frees a number whose proposal was abandoned. Off by default, as two amendments with one number split the union. Give it only if
+	// the first can never be published. There is no gain to measure (journal/amendments.md).
 	insteadOf := cmd.Flags().String("instead-of", "", "sign although you have signed the amendment with this `HASH` under the same number")
 	asker := &member{role: "client"}
+	// Asking the servers catches a late waiver, or the eviction of a needed copy, before it is signed. Off by default, so that a firm's
+	// key can sign offline. Give it whenever the servers can be reached. There is no gain to measure
+	// (journal/checks-before-publishing.md).
 	cmd.Flags().StringVar(&asker.key, "client-key", "", "sign only if the servers are ready for the amendment, and ask them with the client's key in this `FILE`")
 	asker.routesFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

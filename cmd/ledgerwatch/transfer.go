@@ -32,6 +32,8 @@ func bulkFlags(cmd *cobra.Command, parallel int, of string) *bulk {
 	b := &bulk{remote: remoteFlags(reporting(cmd))}
 	cmd.Flags().Lookup("timeout").Usage = "how long one step may keep failing"
 	cmd.Flags().IntVar(&b.parallel, "parallel", parallel, "how many "+of+" at once")
+	// This keeps progress out of logs. Off by default, as a long run would seem to hang. Give it in scripts. Nothing was measured, and it
+	// has no journal entry.
 	cmd.Flags().BoolVarP(&b.quiet, "quiet", "q", false, "show no progress")
 	return b
 }
@@ -147,6 +149,8 @@ and the digest of its value. It has values only where --prefix and the access ru
 	_ = cmd.MarkFlagRequired("out") // fails only if there is no such flag
 	prefix := flags.String("prefix", "", "only keys that begin with `P`")
 	flags.StringVar(&o.Since, "since", "", "only what has changed since the export in this `FILE`, of the same keys")
+	// This saves reading again what an interrupted export has. Off by default, as those shards are then as of the earlier run. Give it
+	// after a long export was cut short. The time saved was not measured (journal/export.md).
 	flags.BoolVar(&o.Resume, "resume", false, "go on with an export to the same file that was interrupted")
 	cmd.MarkFlagsMutuallyExclusive("prefix", "since")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -189,6 +193,9 @@ One taken with --since replaces and deletes the keys that it has.`,
 	var o transfer.ImportOptions
 	b := bulkFlags(cmd, 256, "writes are under way")
 	source := cmd.Flags().String("charter", "", "the `FILE` with the charter of the union that the export must be from")
+	// This makes the union's keys match a full export. Off by default, as it replaces and deletes live records. Give it when the export is
+	// the authority, as after a restore. There is no gain to measure (journal/export.md,
+	// journal/bug-h106-lost-write-of-a-recurring-value.md).
 	cmd.Flags().BoolVar(&o.Overwrite, "overwrite", false, "let a full export replace and delete keys too")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if o.Path, o.Parallel = args[0], b.parallel; *source != "" {

@@ -42,6 +42,8 @@ func main() {
 	x := flag.String("x", "rate", "the field to go along")
 	y := flag.String("y", "read_p99_ms,write_p99_ms", "the fields to go up")
 	flag.StringVar(&c.title, "title", "", "a heading")
+	// Powers of ten show small values beside large ones. Off by default, as they flatten differences. Turn them on for waits with spikes.
+	// Nothing was measured, and it has no journal entry.
 	flag.BoolVar(&c.log, "log", false, "go up in powers of ten")
 	flag.Float64Var(&c.limit, "limit", 0, "draw a dashed line at this height")
 	flag.Parse()

@@ -40,8 +40,11 @@ type rpc struct {
 // Metadata of a call. Each is asked for with the value "true".
 const (
 	// ReceiptMetadata asks for a trailer of the same name, with the receipt in base64.
+	// That proves the answer offline. It is off by default, as etcd's clients ignore trailers. Ask for it if the caller keeps its own
+	// receipts. Its cost was not measured (journal/keeping-receipts.md).
 	ReceiptMetadata = "ledgerwatch-receipt"
 	// ConfirmMetadata holds the answer back until it is confirmed.
+	// [ConfirmHeader] says what that gains, why it is off by default and when to ask for it (journal/keeping-receipts.md).
 	ConfirmMetadata = "ledgerwatch-confirm"
 )
 

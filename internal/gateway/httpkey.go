@@ -27,6 +27,8 @@ const (
 )
 
 // ConfirmHeader holds the answer back until it is confirmed, if a request has it as "true".
+// No fork can undo such an answer. It is off by default, as it takes about two seconds and all three replicas. Ask for it before
+// acting in a way that cannot be taken back (journal/keeping-receipts.md).
 const ConfirmHeader = "Ledgerwatch-Confirm"
 
 // maxReceipt keeps an answer's headers within the 4 KiB that proxies take.

@@ -16,6 +16,8 @@ import (
 )
 
 // Variable names a setting of the environment. If that is "fail", [Open] does nothing.
+// That shows an open bug's failure in full. It is off by default, as the suite would fail. Set it while working on such a bug. Nothing
+// was measured, and it has no journal entry.
 const Variable = "LEDGERWATCH_KNOWN_BUGS"
 
 // Open must be a test's first statement. It runs that test in a process of its own, and skips it here

@@ -49,6 +49,8 @@ type Config struct {
 	HighWater []byte
 	// Credulous makes the Session keep no high-water marks, and go on calling a shard that has stopped. Only tests of servers set it: their one
 	// client stands for many, and must not hide a shard's fault by refusing it.
+	// It gains nothing else, and would let a shard go back unnoticed: never turn it on outside a test
+	// (journal/bug-w2-a-shard-that-went-back.md).
 	Credulous bool
 	// Shelf, if set, takes the receipts that have long waited for a witness, once there are MinBundle for
 	// one. Zero means a number that suits a disk.

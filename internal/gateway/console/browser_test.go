@@ -144,6 +144,8 @@ func (b *browser) look(width int, scheme string) {
 }
 
 // screenshot saves the whole page in the directory LEDGERWATCH_SCREENSHOTS, if that is set.
+// It is off by default, as no test reads the pictures. Set it to look at a change to the console. Nothing was measured, and it has no
+// journal entry.
 func (b *browser) screenshot(name string) {
 	if dir := os.Getenv("LEDGERWATCH_SCREENSHOTS"); dir != "" {
 		clip := eval[object](b, `({x: 0, y: 0, scale: 1, width: innerWidth, height: document.documentElement.scrollHeight})`)

@@ -24,12 +24,14 @@ import (
 )
 
 var (
-	out     = flag.String("out", "", "the directory for records and copies of disks; a power cut must not touch it")
-	seed    = flag.Uint64("seed", 1, "local, prepare: for the workload and the victims")
-	only    = flag.String("only", "", "local, prepare: only the scenarios or acts that match")
-	dir     = flag.String("dir", "", "prepare, host, watch: the union's directory, of which each machine has a copy")
-	hosts   = flag.String("hosts", "", "prepare: eight machines, one for each firm")
-	port    = flag.Int("port", 0, "prepare: the first of five ports on each machine; with 0, the hosts are loopback addresses of this one")
+	out   = flag.String("out", "", "the directory for records and copies of disks; a power cut must not touch it")
+	seed  = flag.Uint64("seed", 1, "local, prepare: for the workload and the victims")
+	only  = flag.String("only", "", "local, prepare: only the scenarios or acts that match")
+	dir   = flag.String("dir", "", "prepare, host, watch: the union's directory, of which each machine has a copy")
+	hosts = flag.String("hosts", "", "prepare: eight machines, one for each firm")
+	port  = flag.Int("port", 0, "prepare: the first of five ports on each machine; with 0, the hosts are loopback addresses of this one")
+	// This leaves cuts of the network and the power to real ones. Off by default, as one machine has only the lab's. Turn it on for
+	// separate machines. There is no gain to measure (journal/blackbox.md).
 	outside = flag.Bool("outside", false, "prepare: someone else cuts the network and the power as the timetable says, and the lab does not pretend to")
 	host    = flag.String("host", "", "host: which of the hosts this is")
 	rate    = flag.Int("rate", 4000, "watch: calls a second")

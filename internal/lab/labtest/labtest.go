@@ -25,6 +25,8 @@ import (
 const Patience = 2 * time.Minute
 
 // Long skips the test unless the long suites are asked for.
+// They put real processes under faults, and sweep more seeds. They are off by default, as `go test ./...` must suit two cores. CI
+// turns them on, and so should whoever changes the protocol. What they gain was not measured (journal/chaos.md).
 func Long(t testing.TB) {
 	t.Helper()
 	if os.Getenv("LEDGERWATCH_LONG") != "1" {
@@ -102,6 +104,8 @@ func Client(t testing.TB, u *lab.Union, name string) *client.Client {
 
 // Tool returns the path of someone else's program. Without it the test is skipped,
 // or under LEDGERWATCH_TOOLS=1 fails.
+// That setting keeps a missing program from hiding a test. It is off by default, as only Go is required. Set it where they are all
+// installed, as CI does. Nothing was measured, and it has no journal entry.
 func Tool(t testing.TB, name string) string {
 	t.Helper()
 	path, err := exec.LookPath(name)

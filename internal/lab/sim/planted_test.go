@@ -178,6 +178,8 @@ func TestPlantsFitTheSource(t *testing.T) {
 
 // TestPlantedBugsAreNoticed builds the lab once for each plant, and runs seeds
 // until one breaks a promise. It may take thousands, so it has a switch of its own.
+// It shows that the oracle can still fail. CI's share of it takes some 40 minutes of processor time. Turn it on after a change to the
+// simulator (journal/bug-t8-what-ci-left-out.md).
 func TestPlantedBugsAreNoticed(t *testing.T) {
 	if os.Getenv("LEDGERWATCH_PLANTS") != "1" {
 		t.Skip("set LEDGERWATCH_PLANTS=1 to run it")
