@@ -8,7 +8,9 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/replica/replicatest"
 )
 
 // reconnectSlowly ends a cut, but has every frame to or from a server wait, as on a machine that is short of processors.
@@ -44,6 +46,24 @@ func TestLongSlowServerCatchesUpBesideFullPeers(t *testing.T) {
 	u.every(time.Second/2, func() { growPeersLogs(50) })
 	u.losePower(2, 9)
 	u.await(promised, "it has caught up", func() bool { return u.node(2).Status(0).Recovering == 0 })
+	u.expectTruth()
+}
+
+// The shard goes on being written, so the witness lacks the records, and needs a segment for each message until its replica has been refilled.
+func TestLongServerCatchesUpAlthoughEachSegmentTakesSixSeconds(t *testing.T) {
+	replicatest.Long(t)
+	t.Parallel()
+	u := bootUnion(t, longRetention, firstSeeds, noMoves)
+	u.put(theKey, truth)
+	disk := u.backup(2)
+	u.switchOff(2)
+	u.every(50*time.Millisecond, func() {
+		u.session.Start(session.Op{Kind: replica.Put, Key: []byte("other"), Value: []byte("v")}, promised, func(*session.Result, error) {})
+	})
+	u.run(30 * time.Second)
+	u.delay(6*time.Second, func(_, to charter.ID, f frame.Frame) bool { return to == u.seats[2] && is[*frame.Segment](f) })
+	u.start(u.seats[2], disk, 5)
+	u.await(promised, "it has caught up", func() bool { return u.view(2).CaughtUp && !u.node(2).witness.CatchingUp() })
 	u.expectTruth()
 }
 

@@ -415,7 +415,7 @@ func (a *audit) tick(now time.Duration, certificates *certificateBatch) {
 	if a.resident() {
 		a.keepInbox() // those for which their bringer's share had no room
 	}
-	a.inbox.expire(now - messageLife)
+	a.inbox.expire(now-messageLife, now-a.catching.messageLife(now))
 	a.settleStrays(now)
 	a.timeTracing(now)
 	if a.target.detach(); a.verified.tip() != nil {

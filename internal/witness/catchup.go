@@ -93,6 +93,15 @@ func (c *catching) feedFails(now, patience time.Duration) bool {
 	return c.stalledAt != 0 && now-max(c.stalledAt, c.restartedAt) >= patience*4/5
 }
 
+// messageLife returns how long a message may wait to be verified. Where only a segment can do that, it must outlast
+// a slow one, or each would come too late for the messages that it was asked for, and the replica would never hear any.
+func (c *catching) messageLife(now time.Duration) time.Duration {
+	if c.askedAt != 0 && now-c.askedAt < messageLife && !c.queued {
+		return slowMessageLife
+	}
+	return messageLife
+}
+
 func (c *catching) asking(now time.Duration) { c.stalledAt = cmp.Or(c.stalledAt, now) }
 
 func (c *catching) newStream(now time.Duration) {

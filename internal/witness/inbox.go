@@ -186,13 +186,14 @@ func (b *inbox) clear() {
 
 // expire gives up the messages that came before a time, whose signatures are strays by then. The first and the
 // last authenticator stay here too, so that catching up still aims that far.
-func (b *inbox) expire(before time.Duration) {
+// One that has a message goes by messagesBefore, which may be earlier.
+func (b *inbox) expire(before, messagesBefore time.Duration) {
 	if len(b.pending) == 0 || b.pending[0].at >= before {
 		return
 	}
 	kept := b.pending[:0]
 	for i, c := range b.pending {
-		if c.at < before {
+		if c.at < messagesBefore || c.at < before && c.message == nil {
 			b.count(&c, -1)
 			if i > 0 && i < len(b.pending)-1 {
 				continue

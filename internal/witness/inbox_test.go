@@ -45,7 +45,8 @@ func TestInboxKeepsItsOrderAndItsAccounts(t *testing.T) {
 					return
 				}
 				first, last := b.first().Position, b.last().Position
-				if b.expire(now - time.Duration(rapid.IntRange(0, 5).Draw(t, "life"))); b.first().Position != first || b.last().Position != last {
+				before := now - time.Duration(rapid.IntRange(0, 5).Draw(t, "life"))
+				if b.expire(before, before); b.first().Position != first || b.last().Position != last {
 					t.Fatal("the server need no longer show its log that far")
 				}
 			},
@@ -93,7 +94,7 @@ func TestCatchingUpAimsAtTheFirstMessage(t *testing.T) {
 			t.Errorf("after claim %d it aims at %d, not %d", i, b.needed(), step.want)
 		}
 	}
-	if b.expire(2); b.messages != 0 || b.needed() != 90 {
+	if b.expire(2, 2); b.messages != 0 || b.needed() != 90 {
 		t.Errorf("once its messages have expired it aims at %d", b.needed())
 	}
 }

@@ -34,6 +34,8 @@ const (
 const (
 	// messageLife is how long a message waits to be verified. By then its sender has repeated it.
 	messageLife = 5 * time.Second
+	// slowMessageLife is the same while segments are being asked for.
+	slowMessageLife = 15 * time.Second
 	// outputLife is how long a message is kept for feeds to point to.
 	outputLife = 4 * time.Second
 	// straysEvery is the least time between two searches for a stray to challenge for.
