@@ -39,6 +39,8 @@ type forgetting struct {
 	// checks are with the holders of each shard of which this server is, was or may become the arbiter, by the charter plannedBy.
 	checks    map[check]bool
 	plannedBy *charter.Charter
+	// askedBack are the servers that have been asked out of turn since the last round of questions.
+	askedBack []charter.ID
 }
 
 // A check is one question to one server: whether it knows more of a shard's moves.
@@ -222,12 +224,8 @@ func (n *Node) checkRosters(now time.Duration) {
 	} else if g.active && g.plannedBy != c {
 		n.planChecks()
 	}
-	asks := map[charter.ID][]charter.Shard{}
-	for k := range g.checks {
-		if !n.knowsNoMove(k.with, k.shard) {
-			asks[k.with] = append(asks[k.with], k.shard)
-		}
-	}
+	g.askedBack = nil
+	asks := n.openChecks()
 	for _, s := range n.shards {
 		s.reviewDoubts()
 		n.witness.Stepped(s.id)
@@ -237,12 +235,40 @@ func (n *Node) checkRosters(now time.Duration) {
 	}
 	delete(asks, n.signer.Member)
 	for _, with := range slices.Sorted(maps.Keys(asks)) {
-		ask := &frame.RosterAsk{Asker: n.incarnation, At: now}
-		slices.Sort(asks[with])
-		for _, id := range slices.Compact(asks[with]) {
-			ask.Rosters = append(ask.Rosters, frame.RosterNumber{Shard: id, Number: c.Roster(id).Number, Past: c.PastOf(id)})
+		n.askOfRosters(with, asks[with], now)
+	}
+}
+
+// openChecks returns the shards about which each server has yet to answer.
+func (n *Node) openChecks() map[charter.ID][]charter.Shard {
+	open := map[charter.ID][]charter.Shard{}
+	for k := range n.forgetting.checks {
+		if !n.knowsNoMove(k.with, k.shard) {
+			open[k.with] = append(open[k.with], k.shard)
 		}
-		n.send(transport.Peer{Member: with}, ask)
+	}
+	return open
+}
+
+func (n *Node) askOfRosters(with charter.ID, shards []charter.Shard, now time.Duration) {
+	c, ask := n.charter(), &frame.RosterAsk{Asker: n.incarnation, At: now}
+	slices.Sort(shards)
+	for _, id := range slices.Compact(shards) {
+		ask.Rosters = append(ask.Rosters, frame.RosterNumber{Shard: id, Number: c.Roster(id).Number, Past: c.PastOf(id)})
+	}
+	n.send(transport.Peer{Member: with}, ask)
+}
+
+// askBack puts any open checks to a server that has just asked something itself. It is within reach now, and may be gone
+// for good by the next round. That is done once in a round, or two that cannot answer each other would never stop.
+func (n *Node) askBack(with charter.ID) {
+	g := &n.forgetting
+	if slices.Contains(g.askedBack, with) {
+		return
+	}
+	g.askedBack = append(g.askedBack, with)
+	if shards := n.openChecks()[with]; len(shards) > 0 {
+		n.askOfRosters(with, shards, n.Host.Now())
 	}
 }
 

@@ -147,6 +147,20 @@ func TestArbiterThatHasLostItsDiskStillReplacesAHolderThatDiesLater(t *testing.T
 	u.awaitMove(2)
 }
 
+// The arbiter starts first, so its first question finds nobody. The holder then runs for less than the time until its next.
+func TestArbiterReplacesAHolderThatItHasMetOnlyBriefly(t *testing.T) {
+	t.Parallel()
+	u := bootUnionOf(t, 5, longRetention, firstSeeds, movesSoon)
+	disk := u.backup(1)
+	u.switchOff(1)
+	u.start(u.outside(), storage.NewMemory(), 2)
+	u.run(2 * TickEvery)
+	u.start(u.seats[1], disk, 2)
+	u.run(2 * TickEvery)
+	u.switchOff(1)
+	u.awaitMove(2)
+}
+
 // The next arbiter approves what it is handed, and then loses its disk.
 func TestFormerArbiterHandsOverNoRival(t *testing.T) {
 	t.Parallel()
