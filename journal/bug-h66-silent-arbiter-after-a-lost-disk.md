@@ -6,8 +6,8 @@
 In seeds 21668, 2000218 and 2000428 a waiver came after the loss, and the server that had lost its disk was then to leave. It did not approve its move, so the shard stayed on two copies.
 So it did in seed 2000007 at 6adc512. The move of a crashed holder's seat was committed, and then the power failed. That holder came back, but a leaver was sent no more entries. That half is [mended](bug-h125-leaver-falls-behind.md): the shard keeps three copies while it waits.
 
-In seed 7261, at c119155, the arbiter was given a new key while the leaver was a silent rogue. A first start looks like a lost disk, so the new server [waited for the leaver's word](bug-l70-two-arbiters-count-grace-apart.md).
-The oracle knows no such cause, and reports that run. Only the age of the amendment could tell the two apart. No amendment has a date, and the former's clock could vouch for one only if every other wait were longer than `grace`.
+In seed 7261 at c119155, and in seed 9983 at ec639f5, the arbiter was given a new key while the leaver was a silent rogue. A first start looks like a lost disk, so the new server [waited for the leaver's word](bug-l70-two-arbiters-count-grace-apart.md).
+The oracle knows no such cause, and reports those runs. Only the age of the amendment could tell the two apart. No amendment has a date, and the former's clock could vouch for one only if every other wait were longer than `grace`.
 
 **The cause.** A server that may have forgotten a move waits for the word of one that would know, for up to `grace`. Since L27 was mended, a reboot begins that wait too, and no waiver ends it.
 
@@ -24,5 +24,5 @@ In larger unions [more witnesses could store each move](doubts.md#what-we-did-no
 
 **What to do.** `status` names the arbiter. Start it, and any holder that has been down since the arbiter's own last reboot.
 
-**Tests.** `TestSilentArbiterHoldsUpNoConfirmationAfterALostDisk` is expected to fail. `TestOnlyAPowerCutMakesAReplicaWaitForItsArbiter` holds the wait to its bounds.
+**Tests.** `TestSilentArbiterHoldsUpNoConfirmationAfterALostDisk` and `TestNewArbiterReplacesAHolderThatNeverAnswersIt` are expected to fail. `TestOnlyAPowerCutMakesAReplicaWaitForItsArbiter` holds the wait to its bounds.
 The simulator demands that such a shard serves and names the server, has that server speak, and then demands all the rest ([replaced-tests.md](replaced-tests.md#waits-for-a-silent-arbiter)).

@@ -210,3 +210,14 @@ func TestSilentArbiterHoldsUpNoConfirmationAfterALostDisk(t *testing.T) {
 	u.put(theKey, newer)
 	u.confirm()
 }
+
+// The arbiter is drained, and the next is first started after a holder has fallen silent. No disk is lost.
+func TestNewArbiterReplacesAHolderThatNeverAnswersIt(t *testing.T) {
+	knownbug.Open(t, "H66", "in vain until the seat has moved")
+	t.Parallel()
+	u := bootUnionOf(t, 5, longRetention, firstSeeds, movesSoon)
+	u.switchOff(1)
+	u.start(u.charter.Outside(0)[1], storage.NewMemory(), firstBoot)
+	u.amend(u.naming(charter.DrainServer, u.outside())...)
+	u.awaitMove(2)
+}
