@@ -171,8 +171,8 @@ func (s *survey) checkCopies() error {
 	}
 	for _, server := range s.servers {
 		for _, shard := range s.live.EverHeld(server.ID) {
-			if lacking := s.needs(shard, server, byID); len(lacking) > 0 && !exposed(server) {
-				return fmt.Errorf("shard %d cannot do without %s yet, as %w: these have not caught up, have no leader, or do not answer: %s",
+			if lacking, needed := s.needs(shard, server, byID); needed && !exposed(server) {
+				return fmt.Errorf("shard %d cannot do without %s yet, as %w: these are to go too, are exposed, have not caught up, have no leader, or do not answer: %s",
 					shard, server.Name, ErrNeededCopy, strings.Join(lacking, ", "))
 			}
 			if s.needsVersions(shard, server, byID) {
@@ -207,9 +207,9 @@ func (s *survey) evicts(id charter.ID) bool {
 	return s.next.Member(id).Standing == charter.Evicted && s.live.Member(id).Standing != charter.Evicted
 }
 
-// needs returns the other holders of a shard that do not say that they are whole, if that is a reason to keep a server.
-func (s *survey) needs(shard charter.Shard, server ServerStatus, byID map[charter.ID]ServerStatus) (lacking []string) {
-	isWhole := func(id charter.ID) bool { return slices.Contains(byID[id].Whole, shard) }
+// needs reports whether a shard cannot do without a server, and names the other holders that cannot stand in for it.
+func (s *survey) needs(shard charter.Shard, server ServerStatus, byID map[charter.ID]ServerStatus) (lacking []string, needed bool) {
+	isWhole := func(id charter.ID) bool { return slices.Contains(byID[id].Whole, shard) && !exposed(byID[id]) }
 	waived := s.next.Roster(shard).Waiver() > uint64(s.live.Version())
 	stays := func(id charter.ID) bool {
 		_, seated := s.next.SeatOf(shard, id)
@@ -219,17 +219,16 @@ func (s *survey) needs(shard charter.Shard, server ServerStatus, byID map[charte
 	for _, id := range s.live.Seats(shard) {
 		if isWhole(id) && stays(id) {
 			whole++
-		} else if !isWhole(id) && !exposed(byID[id]) && id != server.ID {
-			lacking = append(lacking, byID[id].Name)
+		} else if id != server.ID {
+			lacking = append(lacking, s.live.Member(id).Name)
 		}
 	}
-	evicted := s.evicts(server.ID)
-	switch {
-	case waived && !stays(server.ID) && isWhole(server.ID) && whole == 0: // the waiver passes over a better copy
-	case !waived && evicted && whole == 0: // nothing can ever seat it again, and a waiver may yet want to
-	case !waived && evicted && isWhole(server.ID): // one other's word that it is whole is not enough
-	default:
-		return nil
+	switch evicted := s.evicts(server.ID); {
+	case evicted && isWhole(server.ID): // one other's word that it is whole is not enough
+		return lacking, whole < 2
+	case waived: // it passes over a better copy
+		return lacking, !stays(server.ID) && isWhole(server.ID) && whole == 0
+	default: // nothing can ever seat it again, and a waiver may yet want to
+		return lacking, evicted && whole == 0
 	}
-	return lacking
 }

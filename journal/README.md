@@ -208,6 +208,8 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l96-waiver-leaves-out-the-last-honest-copy.md](bug-l96-waiver-leaves-out-the-last-honest-copy.md): open; a holder that a waiver leaves out is asked about moves, and not about writes.
 - [bug-l97-waiver-forgets-a-witness.md](bug-l97-waiver-forgets-a-witness.md): a waiver ended the wait for a witness that had one branch of a fork.
 - [bug-l98-eviction-of-a-holder-that-catches-up.md](bug-l98-eviction-of-a-holder-that-catches-up.md): an eviction overlooked the versions of a holder that had just restarted.
+- [bug-l131-restore-leaves-out-a-replacements-disk.md](bug-l131-restore-leaves-out-a-replacements-disk.md): a restore left out the only sound disk, if its server had replaced another of its firm.
+- [bug-l132-one-amendment-evicts-every-holder.md](bug-l132-one-amendment-evicts-every-holder.md): one amendment could evict every holder of a shard.
 
 **Wrong answers (W)**
 
@@ -247,6 +249,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-w74-late-result-of-a-lost-branch.md](bug-w74-late-result-of-a-lost-branch.md): a client accepted a late reply to a write that the shard had lost.
 - [bug-w75-index-that-wraps-round.md](bug-w75-index-that-wraps-round.md): two firms had a false read confirmed by an index that wrapped round.
 - [bug-w76-stale-read-of-an-earlier-run.md](bug-w76-stale-read-of-an-earlier-run.md): a stale read was confirmed after its client had restarted.
+- [bug-w103-reads-share-their-bytes.md](bug-w103-reads-share-their-bytes.md): the Go client gave concurrent reads the same bytes.
 
 **Accountability and security (A)**
 
@@ -396,6 +399,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h116-silence-cost-a-true-receipt.md](bug-h116-silence-cost-a-true-receipt.md): a witness that heard no prints for half a minute gave a true receipt up.
 - [bug-h158-waiver-keeps-an-exposed-holder.md](bug-h158-waiver-keeps-an-exposed-holder.md): open; the waiver that `status` names for a missed move unseats an honest holder before an exposed one.
 - [bug-h164-messages-expire-before-their-segment.md](bug-h164-messages-expire-before-their-segment.md): a server never caught up if each segment took over five seconds.
+- [bug-h200-two-evicted-holders.md](bug-h200-two-evicted-holders.md): no waiver was named for a shard with two evicted holders.
 - [bug-h90-passed-over-copy-keeps-a-seat-away.md](bug-h90-passed-over-copy-keeps-a-seat-away.md): open; a server that keeps a copy for the firms takes no seat of that shard.
 - [bug-h91-floor-on-a-tail-that-is-cut.md](bug-h91-floor-on-a-tail-that-is-cut.md): under a waiver, a replica cuts its tail before it names a floor.
 - [bug-h92-doubts-that-wait-in-a-circle.md](bug-h92-doubts-that-wait-in-a-circle.md): after a power cut, a marked move and a former arbiter wait for each other.

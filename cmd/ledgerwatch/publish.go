@@ -137,7 +137,8 @@ func publishCommand() *cobra.Command {
 		}
 		switch err := awaitReady(cmd, m, d, c, timeout, *accepted); {
 		case errors.Is(err, client.ErrNeededCopy):
-			return fmt.Errorf("%w. Wait until `ledgerwatch status` shows the shard whole, after a waiver if it needs one. To give that copy up for good, add --accept-possible-loss", err)
+			return fmt.Errorf("%w. Wait until `ledgerwatch status` shows the shard whole, after a waiver if it needs one, and evict one of its holders at a time. "+
+				"To give that copy up for good, add --accept-possible-loss", err)
 		case err != nil:
 			return err
 		}

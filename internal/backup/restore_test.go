@@ -211,3 +211,23 @@ func TestNoChoiceOfCopiesRestsOnOneFirmsWordOrIsRefusedInVain(t *testing.T) {
 		}
 	}
 }
+
+// A firm has replaced its server since the copies, and only the new one's disk is sound. The two cannot both have a seat.
+func TestRestoreKeepsTheSoundDiskOfAServerThatReplacedItsFirmsOwn(t *testing.T) {
+	founded, _ := chartertest.New(4, 4, 1, 1)
+	home := founded.Seats(0)
+	c := chartertest.Amended(founded, chartertest.RotateKey(founded, founded.Member(home[0]).Name))
+	heir := c.Named(c.Member(home[0]).Name).ID
+	c = chartertest.Moved(c, 0, 0, heir)
+	for hour := range 4 {
+		copies := []*Manifest{at(c, heir, 9), at(founded, home[0], 2*hour), at(founded, home[1], 3), at(founded, home[2], 5)}
+		for _, given := range [][]*Manifest{copies, copies[:3]} {
+			changes, err := Restoring(c, given)
+			must(t, err)
+			restored := chartertest.Amended(c, changes...)
+			if seats := restored.Seats(0); !slices.Contains(seats[:], heir) || !slices.Contains(seats[:], home[1]) || restored.RestoredTo().Hour() != 3 {
+				t.Errorf("of %d copies the leaver's is of hour %d, and the shard is restored to %v on %v", len(given), 2*hour, restored.RestoredTo(), seats)
+			}
+		}
+	}
+}

@@ -122,7 +122,7 @@ const (
 	EntriesLost                // no replica's log reaches this one's floor
 	Comparing                  // it is still following a peer's versions back to its own, and the third may take that for LogsDiffer
 	LogsDiffer                 // it has committed what its leader lacks
-	Stranded                   // it needs a peer that is exposed or evicted, to finish a move or to join
+	Stranded                   // it needs a peer that is exposed or evicted, to finish a move, to join or to be elected
 	NotJoined
 	Refilling // there is a leader, but no follower has its log yet
 	NoMajority

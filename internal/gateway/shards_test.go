@@ -68,6 +68,10 @@ func TestAServerServesNoMoreShardsThanItHasSeats(t *testing.T) {
 	if n := serving(c, client.Status{Servers: []client.ServerStatus{{ID: s1, Reachable: true, Leads: 1000}}}); n != len(c.ShardsOf(s1)) {
 		t.Errorf("on one server's word %d shards serve, and it has %d seats", n, len(c.ShardsOf(s1)))
 	}
+	evicted := chartertest.Amended(c, charter.Change{Kind: charter.EvictServer, Name: "s1"})
+	if n := serving(evicted, client.Status{Servers: []client.ServerStatus{{ID: s1, Reachable: true, Leads: 1}}}); n != 0 {
+		t.Errorf("on an evicted server's word %d shards serve", n)
+	}
 }
 
 func TestAShardIsNamedAsLeaderlessByHalfOfItsHoldersThatAnswer(t *testing.T) {

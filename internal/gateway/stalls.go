@@ -56,7 +56,7 @@ var stallsByCause = [...]Stall{
 	},
 	frame.Stranded: {
 		Reason:      "stranded",
-		Explanation: "A replica needs a server that is exposed or evicted, to finish a move that is committed or to join after a restart.",
+		Explanation: "A replica needs a server that is exposed or evicted, to finish a move that is committed, to join after a restart, or because both of its peers are.",
 		Remedy:      "Keep every disk as it is. To go on without that server: " + keepAndWaive,
 	},
 	frame.NotJoined: {

@@ -116,11 +116,11 @@ func Label(c *charter.Charter, id charter.ID) string {
 
 // serving is capped because two servers may each claim a shard, when one was
 // polled before a handover and the other after it. No server counts for more than its seats,
-// and a shard that this gateway refuses does not serve it.
+// one that is exposed or evicted for none, and a shard that this gateway refuses does not serve it.
 func serving(c *charter.Charter, status client.Status) int {
 	n := 0
 	for _, s := range status.Servers {
-		if s.Reachable {
+		if !isMissing(c, &s) {
 			n += min(max(s.Leads, 0), len(c.ShardsOf(s.ID)))
 		}
 	}

@@ -219,3 +219,30 @@ func TestRelayedWritesOfAllShardsFitAShareOfMemory(t *testing.T) {
 		t.Errorf("the victim holds %d MiB to pass on, and %d to log", asFollower, asLeader)
 	}
 }
+
+// The replies come without their value, so one answer to an ask serves all the reads. Each caller changes its bytes in place.
+func TestReadsThatShareAnAskShareNoBytes(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	asked, read := false, []string{}
+	u.lose(func(_, to charter.ID, f frame.Frame) bool {
+		if p, ok := f.(*frame.Parcel); ok && to == u.client {
+			for i := range p.Items {
+				p.Items[i].Values = nil
+			}
+		}
+		asked = asked || is[*frame.ValueAsk](f)
+		return is[*frame.Relayed](f)
+	})
+	for range 2 {
+		u.session.Start(session.Op{Kind: replica.Get, Key: []byte(theKey)}, promised, func(r *session.Result, err error) {
+			u.must(err)
+			read = append(read, string(r.Value))
+			clear(r.Value)
+		})
+	}
+	u.await(promised, "both are answered", func() bool { return len(read) == 2 })
+	if !asked || read[0] != truth || read[1] != truth {
+		t.Fatalf("the callers have read %q; the value was asked for: %v", read, asked)
+	}
+}

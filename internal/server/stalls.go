@@ -46,7 +46,8 @@ func (s *shard) stallCause() frame.StallCause {
 		return frame.Comparing
 	case s.diverged && v.Lead != replica.NoSeat, s.awaitsChoice():
 		return frame.LogsDiffer
-	case s.moveIsStranded(), v.Waiting && (s.peers[0].server.evictedOnly() || s.peers[1].server.evictedOnly()):
+	case s.moveIsStranded(), s.peers[0].server.shunned() && s.peers[1].server.shunned(),
+		v.Waiting && (s.peers[0].server.evictedOnly() || s.peers[1].server.evictedOnly()):
 		return frame.Stranded
 	case v.Waiting:
 		return frame.NotJoined

@@ -419,3 +419,20 @@ func TestSlowLeaderOutlastsItsRoundTrips(t *testing.T) {
 		}
 	}
 }
+
+// The third holder is sound and has joined, but nobody is left to vote for it.
+func TestStatusNamesAShardWithTwoEvictedHolders(t *testing.T) {
+	t.Parallel()
+	u := paidUnion(t, 6, noMoves)
+	u.amend(append(u.naming(charter.EvictServer, u.seats[0]), u.naming(charter.EvictServer, u.seats[1])...)...)
+	u.switchOff(0)
+	u.switchOff(1)
+	u.run(promised)
+	if stalls := u.node(2).Status(0).Stalls; len(stalls) != 1 || stalls[0].Cause != frame.Stranded {
+		t.Fatalf("the third holder says %+v", stalls)
+	}
+	spare := slices.DeleteFunc(slices.Clone(u.newest().Active()), func(id charter.ID) bool { return id == u.seats[2] })
+	u.seats[0], u.seats[1] = spare[0], spare[1]
+	u.amend(u.newest().Waiver(0, u.seats))
+	u.expectValue(paid)
+}

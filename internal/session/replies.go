@@ -156,7 +156,7 @@ func (c *call) fetchesValue() bool { return c.partial != nil && c.partialOf == c
 func (s *Session) supplied(f *frame.Value) {
 	for _, c := range s.active {
 		if c.done != nil && c.partial != nil && c.digest == f.Digest {
-			c.partial.Value = f.Value
+			c.partial.Value = slices.Clone(f.Value) // each caller may change its own
 			s.finish(c, c.partial, nil)
 		}
 	}
