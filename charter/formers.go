@@ -13,7 +13,7 @@ import (
 type Former struct {
 	ID        ID
 	Until     int    // the version of that amendment
-	Roster    Roster // the last that is known from before it
+	Roster    Roster // the last that is known from before it. For a successor, the last of those that seats it
 	Successor bool   // it has held a seat after a missed move, and that waiver or a later one gives it none
 	Holder    bool   // it is one of that roster's three, of whom any two would know of a move
 	// Waived says that a waiver has ended that roster, and Reseated that it or a later one has left out one of its holders.
@@ -36,17 +36,29 @@ func (c *Charter) Formers(s Shard, after int) (formers []Former) {
 		}
 		missed := c.At(v).replaced[s] < last.Number
 		for _, f.ID = range last.Seats {
-			leftOutBy := slices.IndexFunc(waivers, func(w Roster) bool { return !slices.Contains(w.Seats[:], f.ID) })
-			if f.Holder = !missed || leftOutBy != 0; f.Holder {
+			if f.Holder = !missed || slices.Contains(waivers[0].Seats[:], f.ID); f.Holder {
 				formers = append(formers, f)
 			}
-			if missed && leftOutBy >= 0 {
-				formers = append(formers, Former{ID: f.ID, Until: int(waivers[leftOutBy].Waiver()), Roster: last, Successor: true, Waived: true, Reseated: true})
-			}
 		}
+		formers = append(formers, c.missedSuccessors(s, last, waivers)...)
 	}
 	slices.SortStableFunc(formers, func(a, b Former) int { return a.Until - b.Until })
 	return formers
+}
+
+// missedSuccessors returns the holders of each roster that the first of some waivers has missed, if one of those leaves them out.
+// The last roster's are not enough: its newcomer may never have been refilled, and then the leaver keeps what was confirmed.
+func (c *Charter) missedSuccessors(s Shard, last Roster, waivers []Roster) (successors []Former) {
+	replaced := c.At(int(waivers[0].Waiver())).replaced[s]
+	for roster, known := last, true; known && roster.Number > replaced; roster, known = c.Numbered(s, roster.Number-1) {
+		for _, id := range roster.Seats {
+			leftOutBy := slices.IndexFunc(waivers, func(w Roster) bool { return !slices.Contains(w.Seats[:], id) })
+			if leftOutBy >= 0 && !slices.ContainsFunc(successors, func(f Former) bool { return f.ID == id }) {
+				successors = append(successors, Former{ID: id, Until: int(waivers[leftOutBy].Waiver()), Roster: roster, Successor: true, Waived: true, Reseated: true})
+			}
+		}
+	}
+	return successors
 }
 
 // around returns the rosters of a shard's waivers from a version on, and the last roster before them.

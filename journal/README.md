@@ -210,6 +210,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l98-eviction-of-a-holder-that-catches-up.md](bug-l98-eviction-of-a-holder-that-catches-up.md): an eviction overlooked the versions of a holder that had just restarted.
 - [bug-l131-restore-leaves-out-a-replacements-disk.md](bug-l131-restore-leaves-out-a-replacements-disk.md): a restore left out the only sound disk, if its server had replaced another of its firm.
 - [bug-l132-one-amendment-evicts-every-holder.md](bug-l132-one-amendment-evicts-every-holder.md): one amendment could evict every holder of a shard.
+- [bug-l115-leaver-of-a-second-missed-move.md](bug-l115-leaver-of-a-second-missed-move.md): after a waiver that missed two moves, nobody waited for the server that had left in between.
 
 **Wrong answers (W)**
 
@@ -398,6 +399,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h84-asks-that-are-passed-on.md](bug-h84-asks-that-are-passed-on.md): another firm could take a client's statements about a point, and have any number signed.
 - [bug-h116-silence-cost-a-true-receipt.md](bug-h116-silence-cost-a-true-receipt.md): a witness that heard no prints for half a minute gave a true receipt up.
 - [bug-h158-waiver-keeps-an-exposed-holder.md](bug-h158-waiver-keeps-an-exposed-holder.md): open; the waiver that `status` names for a missed move unseats an honest holder before an exposed one.
+- [bug-h171-secret-move-and-a-reboot.md](bug-h171-secret-move-and-a-reboot.md): open; a rogue successor that a waiver has missed stops the shard once a stayer has rebooted.
 - [bug-h164-messages-expire-before-their-segment.md](bug-h164-messages-expire-before-their-segment.md): a server never caught up if each segment took over five seconds.
 - [bug-h200-two-evicted-holders.md](bug-h200-two-evicted-holders.md): no waiver was named for a shard with two evicted holders.
 - [bug-h90-passed-over-copy-keeps-a-seat-away.md](bug-h90-passed-over-copy-keeps-a-seat-away.md): open; a server that keeps a copy for the firms takes no seat of that shard.

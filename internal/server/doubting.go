@@ -158,7 +158,7 @@ func (s *shard) spares(f charter.Former) bool {
 		silent := slices.DeleteFunc(slices.Clone(f.Roster.Seats[:]), handedOver)
 		return len(silent) == 1 || slices.ContainsFunc(f.Roster.Seats[:], n.exposed)
 	} else if f.Successor {
-		return s.heldBy(f.ID) // and so nothing is confirmed without it
+		return s.heldBy(f.ID) || s.wentPast(f.Roster) // nothing is confirmed without one that has a seat
 	}
 	return s.hasGuiltyArbiter(f.Roster)
 }

@@ -93,7 +93,7 @@ func (s *shard) reviewMissedMoves() {
 	}
 	if m.successors = nil; s.seated && m.cleared < s.roster.Waiver() {
 		m.successors = slices.DeleteFunc(c.Formers(s.id, int(m.cleared)), func(f charter.Former) bool {
-			lacksNothing := m.certified == f.Roster.Number && s.replica.Mark() == f.Roster.Mark
+			lacksNothing := m.certified == f.Roster.Number && s.replica.Mark() == f.Roster.Mark || s.wentPast(f.Roster)
 			return !f.Successor || lacksNothing || s.n.handovers[check{f.ID, s.id}] >= f.Until || s.n.disputes.Shunned(f.ID)
 		})
 	}
@@ -113,16 +113,26 @@ func (s *shard) reviewMissedMoves() {
 	}
 }
 
-// awaitedSuccessors returns those for which this holder stops. Once the shard has gone on from the move, and with one of them or
-// the server that the move seated, another must say that it has more. Otherwise a rogue could keep the shard stopped by its silence.
+// wentPast reports whether this log has the mark of a later move than a roster's, with no waiver between. It then has all that was committed under that roster.
+func (s *shard) wentPast(roster charter.Roster) bool {
+	for number := roster.Number + 1; ; number++ {
+		if later, known := s.n.charter().Numbered(s.id, number); !known || later.Mark == s.replica.Mark() {
+			return known
+		}
+	}
+}
+
+// awaitedSuccessors returns those for which this holder stops. Once the shard has gone on from a move, and with one of them or the server
+// that the move seated, another must say that it has more, unless it is of a later move. Otherwise a rogue could keep the shard stopped by its silence.
 func (s *shard) awaitedSuccessors() (ids []charter.ID) {
-	wentOnFromOne := s.enactedWaiver() && slices.ContainsFunc(s.missed.successors, func(f charter.Former) bool {
+	wentOnFrom := slices.IndexFunc(s.missed.successors, func(f charter.Former) bool {
 		before, _ := s.n.charter().Numbered(s.id, f.Roster.Number-1)
 		seatsNewcomer := slices.ContainsFunc(f.Roster.Seats[:], func(id charter.ID) bool { return s.heldBy(id) && !slices.Contains(before.Seats[:], id) })
-		return (s.heldBy(f.ID) || seatsNewcomer) && s.replica.Mark() == f.Roster.Mark
+		return (s.heldBy(f.ID) || seatsNewcomer) && s.replica.Mark() == f.Roster.Mark && s.enactedWaiver()
 	})
 	for _, f := range s.missed.successors {
-		if hasMore := slices.Contains(s.doubt.words[f.ID].awaits, f.ID); !s.heldBy(f.ID) && (hasMore || !wentOnFromOne) {
+		mustSay := wentOnFrom >= 0 && f.Roster.Number <= s.missed.successors[wentOnFrom].Roster.Number
+		if hasMore := slices.Contains(s.doubt.words[f.ID].awaits, f.ID); !s.heldBy(f.ID) && (hasMore || !mustSay) {
 			ids = append(ids, f.ID)
 		}
 	}

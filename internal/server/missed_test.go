@@ -62,6 +62,12 @@ func missMoveOnOldDisks(t *testing.T, certified bool) oversight {
 
 	m := oversight{u, u.outside(), u.nodes[u.outside()], u.node(1).charter().Moves(0)}
 	delete(u.nodes, m.successor)
+	u.waiveOnOldDisks(images, leaver)
+	return m
+}
+
+// waiveOnOldDisks has the first roster meet again, before a new client. None of them knows of a move.
+func (u *union) waiveOnOldDisks(images [2]*storage.Memory, leaver *Node) {
 	u.start(u.seats[0], images[0], 2)
 	u.start(u.seats[1], images[1], 2)
 	u.nodes[u.seats[2]] = leaver
@@ -69,7 +75,34 @@ func missMoveOnOldDisks(t *testing.T, certified bool) oversight {
 	u.startClient(12)
 	u.amend(u.newest().Waiver(0, u.seats))
 	u.run(patience)
-	return m
+}
+
+// missTwoMoves has a waiver miss the move to a first successor, under which a write is confirmed, and the move from there to a second.
+// Both are down. The second has been refilled, and has had a later write confirmed, or else it has nothing.
+func missTwoMoves(t *testing.T, refilled bool) (first, second oversight) {
+	u := bootUnionOf(t, 5, promised, firstSeeds, movesSoon)
+	first, second = oversight{union: u, successor: u.outside()}, oversight{union: u, successor: u.charter.Outside(0)[1]}
+	u.start(second.successor, storage.NewMemory(), firstBoot)
+	first.down, second.down = u.nodes[first.successor], u.nodes[second.successor]
+	u.put(theKey, truth)
+	u.run(patience)
+	leaver, images := u.node(2), [...]*storage.Memory{u.backup(0), u.backup(1)}
+	u.switchOff(2)
+	u.awaitMove(1)
+	u.put(theKey, map[bool]string{false: newer, true: "between"}[refilled])
+	u.confirm()
+	delete(u.nodes, first.successor)
+	u.lose(func(_, to charter.ID, f frame.Frame) bool {
+		return !refilled && to == second.successor && carries(f, replica.JoinGrant)
+	})
+	if u.await(promised, "the seat has moved again", func() bool { return u.shard(1).roster.Number == 2 }); refilled {
+		u.put(theKey, newer)
+		u.confirm()
+	}
+	delete(u.nodes, second.successor)
+	u.intercept = nil
+	u.waiveOnOldDisks(images, leaver)
+	return first, second
 }
 
 func (m oversight) startSuccessor() {
@@ -110,6 +143,51 @@ func TestHoldersGiveWayToTheSuccessorThatAWaiverHasMissed(t *testing.T) {
 			m.expectStoppedFor(m.successor, m.seats[:]...)
 			m.start(m.charter.Outside(0)[1], storage.NewMemory(), firstBoot) // the arbiter since the move, whom confirmations await
 			m.seatSuccessor(m.seats[0], m.seats[1])
+		})
+	}
+}
+
+// The second successor has nothing, and hands over at once.
+func TestShardWaitsForTheLeaverOfASecondMissedMove(t *testing.T) {
+	t.Parallel()
+	first, second := missTwoMoves(t, false)
+	second.startSuccessor()
+	first.expectStoppedFor(first.successor, first.seats[:]...)
+	first.startSuccessor()
+	first.run(2 * first.charter.Limits().Grace)
+	first.expectStoppedFor(first.successor, first.seats[:]...)
+	first.seatSuccessor(first.seats[0], first.seats[1])
+}
+
+func TestShardGoesOnFromTheLaterOfTwoMissedSuccessors(t *testing.T) {
+	t.Parallel()
+	for name, goOn := range map[string]func(first, second oversight){
+		"the first is gone": func(_, second oversight) {
+			second.startSuccessor()
+			second.amend(second.newest().Waiver(0, [...]charter.ID{second.seats[0], second.seats[1], second.successor}))
+			second.expectValue(newer) // nothing is confirmed yet, as the first is the arbiter too
+		},
+		"both are seated": func(first, second oversight) {
+			first.startSuccessor()
+			second.startSuccessor()
+			second.seatSuccessor(first.successor, second.seats[1])
+		},
+		"the first is seated while the second is silent": func(first, second oversight) {
+			first.startSuccessor()
+			second.startSuccessor()
+			delete(first.nodes, second.successor)
+			first.amend(first.newest().Waiver(0, [...]charter.ID{first.seats[0], first.seats[1], first.successor}))
+			first.restartProcess(0, 3) // so that none recalls what the second has said
+			first.restartProcess(1, 3)
+			first.run(2 * patience)
+			first.expectStoppedFor(second.successor, first.seats[0], first.seats[1], first.successor)
+			second.startSuccessor()
+			second.seatSuccessor(first.successor, second.seats[1])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			goOn(missTwoMoves(t, true))
 		})
 	}
 }
@@ -155,10 +233,9 @@ func TestStopForAMissedMoveEndsIfTheSuccessorHasNothing(t *testing.T) {
 	}
 }
 
-// The rogue is the arbiter and the successor. It keeps its approval secret until a waiver has refilled the seat, and then says
-// for ever that it has more. No disk is lost, though a process crashes.
-func TestRogueSuccessorOfAMissedMoveStopsNoShard(t *testing.T) {
-	t.Parallel()
+// revealSecretMove has a rogue for arbiter and successor. It keeps its approval secret until a waiver has refilled the seat, and is
+// silent from then on. No disk is lost.
+func revealSecretMove(t *testing.T, beforeWaiver, afterWaiver func(*union)) *union {
 	u := bootUnionOf(t, 5, promised, firstSeeds, movesSoon)
 	u.put(theKey, truth)
 	u.run(patience)
@@ -168,14 +245,21 @@ func TestRogueSuccessorOfAMissedMoveStopsNoShard(t *testing.T) {
 	u.await(promised, "the move is approved", func() bool { return u.nodes[rogue].charter().Roster(0).Number == 1 })
 	moves := u.nodes[rogue].charter().Moves(0)
 	delete(u.nodes, rogue)
-	u.restartProcess(1, 2)
+	beforeWaiver(u)
 	u.start(spare, storage.NewMemory(), firstBoot)
 	u.amend(u.newest().Waiver(0, [...]charter.ID{u.seats[0], u.seats[1], spare}))
 	u.put(theKey, newer)
+	afterWaiver(u)
 
 	u.intercept = nil
 	u.deliver(rogue, u.seats[1], &frame.News{Moves: moves})
 	u.await(patience, "the new holder has stopped", u.nodes[spare].byShard[0].stopped)
+	return u
+}
+
+func TestRogueSuccessorOfAMissedMoveStopsNoShard(t *testing.T) {
+	t.Parallel()
+	u := revealSecretMove(t, func(u *union) { u.restartProcess(1, 2) }, func(*union) {})
 	for range 5 {
 		u.run(5 * time.Second)
 		u.put("another", "v")
@@ -183,6 +267,14 @@ func TestRogueSuccessorOfAMissedMoveStopsNoShard(t *testing.T) {
 	}
 	u.run(u.charter.Limits().Grace + patience)
 	u.await(promised, "a write is confirmed after grace", u.writeUnconfirmed())
+}
+
+func TestRogueSuccessorOfAMissedMoveStopsNoShardAfterAReboot(t *testing.T) {
+	knownbug.Open(t, "H171", "refused, not the leader")
+	t.Parallel()
+	u := revealSecretMove(t, func(*union) {}, func(u *union) { u.losePower(1, 2) })
+	u.run(promised)
+	u.expectValue(newer)
 }
 
 // The leaver is the rogue. It approves its move only after a waiver has replaced a stayer, and the shard has confirmed a write.
