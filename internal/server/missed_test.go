@@ -192,6 +192,36 @@ func TestShardGoesOnFromTheLaterOfTwoMissedSuccessors(t *testing.T) {
 	}
 }
 
+// No disk is lost. The waiver was proposed before both moves, and the server that left in between is dead.
+func TestLateWaiverWaitsForNoLeaverThatTheLogsHaveGonePast(t *testing.T) {
+	t.Parallel()
+	u := bootUnionOf(t, 5, promised, firstSeeds, movesSoon)
+	u.start(u.charter.Outside(0)[1], storage.NewMemory(), firstBoot)
+	late := u.newest().Waiver(0, u.seats)
+	u.switchOff(2)
+	u.awaitMove(1)
+	u.put(theKey, newer)
+	u.confirm()
+	u.switchOffOutsider()
+	u.await(promised, "the seat has moved again", func() bool { return u.shard(1).roster.Number == 2 })
+	u.start(u.seats[2], storage.NewMemory(), 2)
+	u.amend(late)
+	u.run(promised)
+	u.expectValue(newer)
+}
+
+// They have heard of the move only after `grace`, and so give way to nobody.
+func TestMissedSuccessorGivesWayToNoHoldersThatHaveNotStopped(t *testing.T) {
+	t.Parallel()
+	m := missMoveOnOldDisks(t, false)
+	m.put(theKey, "far")
+	m.run(m.charter.Limits().Grace + patience)
+	m.startSuccessor()
+	m.amend(m.newest().Waiver(0, [...]charter.ID{m.seats[0], m.seats[1], m.successor}))
+	m.run(promised)
+	m.expectACopy(newer)
+}
+
 // The successor is down for most of that time, and each holder restarts. The firms then sign a waiver that brings nothing back.
 func TestGraceEndsNoStopForAMissedMove(t *testing.T) {
 	t.Parallel()
