@@ -29,3 +29,6 @@ An answer with a later term ends the leader's term, as any follower's does. A le
 
 **Cost.** Replay changes, so the rules are 10 and 11. The leaver is sent at most one append a tick, and writes are never rationed for it, so on a busy shard it follows by snapshots.
 Once it has the mark, older receipts that it has yet to confirm wait for the move. A rogue leaver that is being kept up can end a term as often as any follower.
+
+**Attacked since,** in vain, on real processes. A move was stalled under load, while the leaver was killed, paused and emptied, and each stayer restarted. No read was stale, and plain calls never paused for 2 s.
+When both stayers then lost their disks, the named waiver went on from the leaver with every acknowledged write. In a test, a rogue leaver that kept ending terms held a write up for 5 s at most.

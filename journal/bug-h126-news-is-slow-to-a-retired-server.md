@@ -12,3 +12,5 @@ that the union has to recover in. One server did not know of it in time. It had 
 **Test.** `TestNewsReachesARetiredServerAsSoonAsTheOthers`.
 
 **Cost.** Five small frames for each change, to each retired server that runs, from about one server of each firm. A move that `grace` puts into the minute's very last second still fails a run.
+
+**Attacked since,** in vain, but only by reading: for a retired server that makes others keep or send without bound.

@@ -12,3 +12,5 @@ It had no copy to give up, and so never opened blank. [H18b](bug-h18b-log-of-a-l
 **Test.** `TestLogOfALeaverThatHasGoneBackToAnOldDiskIsReleased`.
 
 **Cost.** One small frame in answer to such a request. No copy is given up for it.
+
+**Attacked since,** in vain, but only by reading: for an old signature that costs a leaver its copy or its versions, or has it open blank without end.

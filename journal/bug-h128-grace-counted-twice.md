@@ -12,3 +12,5 @@ With the default terms that is two days, where the documents promise one.
 **Test.** `TestEachAmendmentIsSettledAfterGrace`.
 
 **Cost.** None. [The argument](doubts.md) never counted on the second `grace`, which a lone amendment did not get.
+
+**Attacked since,** in vain, but only by reading: for a version that is settled before it has had its own `grace`.

@@ -19,3 +19,5 @@ To go by its own server's attestation alone was not built: that would have the c
 `TestRestoreServesFromADiskThatCanShowNothing` is expected to fail.
 
 **The cost.** The copy fetches 16 bytes for each entry that it lacks, and stores none. It starts again if the offer changes. No frame or stored form has changed.
+
+**Attacked since,** in vain, but only by reading: for rows from another log, or an offer that changes during the walk.

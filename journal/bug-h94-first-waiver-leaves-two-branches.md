@@ -26,3 +26,5 @@ For the same reason a waiver that chooses is sure to keep every confirmed write 
 With no proof, or if the old disk lacks the versions in between, no waiver is named, and [the guide](../docs/operations.md#replicas-differ) says how to choose.
 
 **Tests.** `TestFirstWaiverServesBesideACopyOfALostBranch`, `TestOldDiskThatIsAheadIsNoOldBranch` and `TestFirstWaiverReplacesAnOldBranchOnlyBesideAProofAndASoundDisk`. `TestFirstWaiverServesBesideCopiesOfTwoBranches` is expected to fail. `TestWaiverThatReplacesAnOldBranchEndsTheWait` and `TestWaiverIsNamedForAnOldBranchOnlyBesideAProof` show the second waiver.
+
+**Attacked since,** in vain, but only by reading: for a rogue, or an old disk that is merely behind, to have `status` name the wrong server.

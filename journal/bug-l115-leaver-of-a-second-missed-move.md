@@ -11,6 +11,7 @@ Before E was refilled, both stayers went back to disks from before the first mov
 **Fix.** The holders of every missed roster count ([formers.go](../charter/formers.go)). A leaver among them is spared if the holder's log has the mark of a later move, and so all that the leaver helped to commit.
 To have gone on from an earlier move excuses no silence of a later one's successor.
 
-**Tests.** `TestShardWaitsForTheLeaverOfASecondMissedMove` fails without the fix. `TestShardGoesOnFromTheLaterOfTwoMissedSuccessors` holds the wait to its bounds.
+**Tests.** `TestShardWaitsForTheLeaverOfASecondMissedMove` fails without the fix. `TestShardGoesOnFromTheLaterOfTwoMissedSuccessors` and `TestLateWaiverWaitsForNoLeaverThatTheLogsHaveGonePast` hold the wait to its bounds.
+The run on real processes failed twice of twice before the fix. After it the shard stopped, and the named waiver brought the write back.
 
 **Cost.** Such a leaver has often left because it was dead. If no holder or successor has a later mark, the shard is then stopped until that server is evicted, or started on an empty disk.

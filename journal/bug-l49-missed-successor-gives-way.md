@@ -11,4 +11,4 @@ It gave way to that one's log, and the write was lost.
 
 **Cost.** Until the firms do so the shard confirms nothing. Since [W33](bug-w33-plain-reads-after-a-missed-move.md) the holders give way to that successor instead, and its rule outlasts `grace`.
 
-**Test.** `TestSuccessorThatAWaiverHasMissedGivesWayToNobody`.
+**Tests.** `TestMissedSuccessorGivesWayToNoHoldersThatHaveNotStopped` and `TestSuccessorThatAWaiverHasMissedGivesWayToNobody`.

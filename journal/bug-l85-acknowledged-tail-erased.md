@@ -14,3 +14,5 @@ This decides only whether the copy is kept. A successor of a missed move still h
 
 **Cost.** `HoldingAsk` and `Holding` have a field more, so the protocol is 4. A few more copies are kept, and [keep a seat away](bug-h90-passed-over-copy-keeps-a-seat-away.md): also those whose only
 write beyond the shard's changed nothing, or was sent again and is in the shard's log at another point.
+
+**Attacked since,** in vain, on real processes. The follower was killed as the client was answered, and the leader lost its disk. The follower kept its copy, and a second waiver brought the write back.

@@ -2,7 +2,7 @@
 
 > **Current.** Fixed from the moment that a holder knows of the move, and the writes are no longer lost. Open for reads before that, for which no fix is possible.
 
-**How it showed.** With real processes, and no rogue. A seat moved while its holder was cut off, and writes were confirmed. The successor went down, both stayers went back to disks from before the move, and the firms signed a waiver.
+**How it showed.** Found by the outside check of the promises. With real processes, and no rogue. A seat moved while its holder was cut off, and writes were confirmed. The successor went down, both stayers went back to disks from before the move, and the firms signed a waiver.
 When the successor was back the shard confirmed nothing, as [it should](doubts.md). But it went on answering plain reads and histories that lacked those writes, and after `grace` they were lost. A rogue's fork can stand in for one of the two disks.
 A second waiver that seated the successor beside two holders brought nothing back, and `status` then showed no trouble.
 
@@ -36,3 +36,6 @@ A successor may keep its copy for ever. There is one more kind of row, and one m
 `TestRogueSuccessorOfAMissedMoveStopsNoShard`, `TestMissedMoveThatIsApprovedLateStopsNoShard` and `TestWaiverIsNamedForASuccessorThatTheCharterShowsToBeMissed`. `TestPlainReadBeforeAMissedMoveIsKnownLacksNoConfirmedWrite` is expected to fail. Some older tests [were replaced](replaced-tests.md#a-shard-that-stops-for-a-missed-move).
 
 **Since then.** In seed 16928 a stop that ended by itself was logged as an error. It is now a warning, and an error once it has lasted for `patience`.
+
+**Attacked since,** by a tester of this fix, on real processes and by tests. After one missed move the shard stopped, and the named waiver brought the confirmed write back. After two it could lose that, which is [L115](bug-l115-leaver-of-a-second-missed-move.md).
+What a rogue can do after a reboot is now the open bug [H171](bug-h171-secret-move-and-a-reboot.md).

@@ -588,7 +588,7 @@ The old test now loses the leader's offers until that has stepped down, and its 
 
 ## A shard that stops for a missed move
 
-These demanded an answer from a shard that was known to lack a confirmed write, which is [W33](bug-w33-plain-reads-after-a-missed-move.md). Nobody else has checked the changes yet.
+These demanded an answer from a shard that was known to lack a confirmed write, which is [W33](bug-w33-plain-reads-after-a-missed-move.md).
 
 | Test | Change |
 |---|---|
@@ -598,7 +598,7 @@ These demanded an answer from a shard that was known to lack a confirmed write, 
 
 ## The waiver that replaces an old branch
 
-Both are for [H94](bug-h94-first-waiver-leaves-two-branches.md). Nobody else has checked them yet.
+Both are for [H94](bug-h94-first-waiver-leaves-two-branches.md).
 
 | Test | Change |
 |---|---|
@@ -618,4 +618,23 @@ The simulator accepted one error in a client's log, if that named a rogue. The l
 
 Four tests need a restore in which an old copy has only versions to go by. Since [H79](bug-h79-restore-with-no-attestation.md) the prints end that wait, so those tests now lose the prints as well as the attestations.
 They are `TestRemedyForLogsThatDifferKeepsTheSoundDisksWrites`, `TestOldCopyWaitsForNoVersionsThatNobodyHas`, `TestRestoreThatIsUnderWayIsNotSaidToDiffer` and `TestWalkThatOnlyDripsIsSaidToDiffer`.
-`TestRestoreGoesOnByAttestationsUnderAnyRoster` loses them too, or it would pass with no attestation. Every demand, limit and seed stays. Nobody else has checked this yet.
+`TestRestoreGoesOnByAttestationsUnderAnyRoster` loses them too, or it would pass with no attestation. Every demand, limit and seed stays.
+
+## The check of the changes for W33, H94, H125 and H79
+
+Somebody who wrote none of them read what those fixes, and those of L85, L93, L97, L98 and H126 to H128, changed in the tests and the simulator. One change demanded less.
+
+**`TestSuccessorThatAWaiverHasMissedGivesWayToNobody` no longer reached the rule of [L49](bug-l49-missed-successor-gives-way.md).** Its holders now give way first, so it passed with that rule taken out.
+`TestMissedSuccessorGivesWayToNoHoldersThatHaveNotStopped` makes the old demand, and fails without the rule.
+
+| Change | Verdict |
+|---|---|
+| The four tests that now demand a stop, and `missMove` | As strict. A write that is refused cannot be confirmed, and each still reads the confirmed write back. They fail if a successor's word is spared |
+| The advice that `TestMissedSuccessorRefillsTwoHoldersThatAreEmptied` looks for | As strict |
+| `TestFirstWaiverServesBesideACopyOfALostBranch` | As strict: one waiver, the same read. It signs the old waiver unless the statuses name the old branch. It repeats the gateway's rule, which has a test of its own |
+| The simulator's `rescue` | As strict. The holder that it leaves out has gone back to an old disk, and so counts as one loss either way. Unlike `status` it also replaces the rogue in that waiver, as it did before |
+| `TestLossBesideAnEmptyLeaverAsksForAWaiver` | As strict. The case that it had is now a test that demands more |
+| Seed 1000077's marked test became a scripted one | Stricter: the surveys excuse no seed |
+| `TestKeptUpLeaverHelpsToCommitNothing`, at e2c42e40 | Stricter: the leaver must get what is committed, and nothing more |
+| The five tests that now lose the prints | As strict. Those that wait still check that they do, and the case with prints has tests of its own |
+| `sideBranch`, `newUnion` of the disputes, and the end of `TestLogOfALeaverThatHasLostItsDiskIsReleased` | Only moved into helpers |
