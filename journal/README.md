@@ -284,6 +284,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-a48-proof-leaves-after-a-revocation.md](bug-a48-proof-leaves-after-a-revocation.md): a proof that waited for a sync still went to a client that was revoked meanwhile.
 - [bug-a63-answer-built-after-a-revocation.md](bug-a63-answer-built-after-a-revocation.md): a challenge that had waited for its turn was answered although its asker was revoked.
 - [bug-a64-signatures-oldest-first.md](bug-a64-signatures-oldest-first.md): a rogue could double the time that an honest server's trace takes.
+- [bug-a82-words-that-nobody-gathered.md](bug-a82-words-that-nobody-gathered.md): an unanswered audit challenge could fail to reach any gateway.
 - [bug-a49-challenge-for-a-handover-that-is-reached.md](bug-a49-challenge-for-a-handover-that-is-reached.md): a witness challenged for a range with nothing in it.
 - [bug-a50-invented-versions-merged.md](bug-a50-invented-versions-merged.md): a firm with the right to a key could crowd out its true history.
 - [bug-a51-fetch-spreads-after-a-silence.md](bug-a51-fetch-spreads-after-a-silence.md): servers that were silent for three seconds were taken to be gone.

@@ -126,3 +126,24 @@ func TestOneFirmCannotHaveAClientAuditEveryServerAtOnce(t *testing.T) {
 		t.Errorf("the client has asked %d servers for a segment, on three firms' word that one has handed on", open)
 	}
 }
+
+// The challenge's origin has gone, so nobody has gathered the words of those who tried it. Each hands on only its own.
+func TestClientTakesUpAnAuditThatServersHaveTriedApart(t *testing.T) {
+	u := newUnion(t, 240)
+	client, target := u.member(u.charter.Clients()[0]), u.signed(1, "entry")
+	handOn := func(by charter.ID, from uint64, tried ...charter.ID) int {
+		ch := &evidence.Challenge{Accused: 1, Shard: target.Stream.Shard, Audit: &evidence.AuditDemand{Target: target, From: from}}
+		ch.Sign(u.member(6).Signer)
+		for _, id := range append(tried, by) {
+			ch.Tried = append(ch.Tried, evidence.Say(u.member(id).Signer, keys.ForTried, ch.ID()))
+		}
+		client.Handle(transport.Peer{Member: by}, &frame.Evidence{Item: ch})
+		return len(client.challenges)
+	}
+	if handOn(2, 0)+handOn(10, 0)+handOn(3, 0)+handOn(5, 1, 2) != 0 {
+		t.Error("the client has taken up a challenge that only two firms have tried")
+	}
+	if handOn(4, 0) != 1 {
+		t.Error("the client has not taken up a challenge that three firms have tried")
+	}
+}

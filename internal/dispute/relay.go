@@ -31,6 +31,14 @@ type relayPolicy struct {
 	invitedUntil time.Duration
 	// lenientUntil is, for each firm, until when its audit challenges are given longer: see patienceFor.
 	lenientUntil charter.PerFirm[time.Duration]
+	// declined is, for each firm, the last audit challenge that it handed this client with too few words.
+	declined charter.PerFirm[declinedAudit]
+}
+
+// A declinedAudit has the words that came with a challenge.
+type declinedAudit struct {
+	id    wire.Hash
+	tried []evidence.Word
 }
 
 func (r *relayPolicy) allows(firm charter.Firm, now time.Duration) bool { return now >= r.nextAt[firm] }
@@ -67,11 +75,14 @@ func (d *Tracker) relaysFor(s *serverRecord) bool {
 // triedByEnough reports whether servers of more than a third of the firms, or of three, have waited for a challenge in
 // vain. A client takes up no other audit challenge. The charter bounds a server's witnesses, but not the clients, and
 // one firm could have each of those ask for another segment, which is more than an honest server can build in time.
-func (d *Tracker) triedByEnough(ch *evidence.Challenge) bool {
+// Servers see each other's words only through the challenge's origin, which may have gone, so those of all copies count.
+func (d *Tracker) triedByEnough(s *serverRecord, id wire.Hash) bool {
 	firms := map[charter.Firm]bool{}
-	for _, w := range ch.Tried {
-		if d.isServer(w.Member) {
-			firms[d.firm(w.Member)] = true
+	for _, declined := range s.relay.declined {
+		for _, w := range declined.tried {
+			if declined.id == id && d.isServer(w.Member) {
+				firms[d.firm(w.Member)] = true
+			}
 		}
 	}
 	return len(firms) >= min(d.charter().Firms()/3+1, charter.Seats)
@@ -178,8 +189,12 @@ func (d *Tracker) beginRelaying(from transport.Peer, id wire.Hash, ch *evidence.
 		return nil
 	}
 	if ch.Audit != nil && from != fromStore {
-		if !d.isServer(d.Signer.Member) && !d.triedByEnough(ch) {
-			return nil
+		if !d.isServer(d.Signer.Member) {
+			*s.relay.declined.Of(d.firm(from.Member)) = declinedAudit{id, ch.Tried}
+			if !d.triedByEnough(s, id) {
+				return nil
+			}
+			s.relay.declined = nil
 		}
 		paidAt := d.auditsPaidAt.Of(d.firm(from.Member))
 		if *paidAt >= now+auditsSaved*auditEvery {
