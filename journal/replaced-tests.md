@@ -638,3 +638,22 @@ Somebody who wrote none of them read what those fixes, and those of L85, L93, L9
 | `TestKeptUpLeaverHelpsToCommitNothing`, at e2c42e40 | Stricter: the leaver must get what is committed, and nothing more |
 | The five tests that now lose the prints | As strict. Those that wait still check that they do, and the case with prints has tests of its own |
 | `sideBranch`, `newUnion` of the disputes, and the end of `TestLogOfALeaverThatHasLostItsDiskIsReleased` | Only moved into helpers |
+
+`TestRestoreGoesOnByAttestationsUnderAnyRoster` loses them too, or it would pass with no attestation. Every demand, limit and seed stays. Nobody else has checked this yet.
+
+## Verdicts on the changes for A5, C31, H32, H86 and W73 to W76
+
+Somebody who wrote none of these read every changed line of a test. One change checked less, and a new test makes up for it.
+
+| Change | Verdict |
+|---|---|
+| 669b2ee6: `readWithOneSignature`, and so the three of `TestOldResultIsNotTakenForABackdatedOne` | The old tests were wrong, as said above, and the demands are stricter. But their result now counts as countersigned, so they **no longer reach the code that dates one**: they pass if it dates every result. Nor did the tests of A5 notice if a result was dated by what the client saw *after* its request. `TestOvertakenResultOfAnUnknownSignerIsNotTakenForABackdatedOne` fails for that |
+| 669b2ee6: the simulator's accepted error | As strict. It must still name a rogue |
+| eade98c3, 669b2ee6, 60a446e4, c968587d: marks taken off tests of A5, A58, H86, H118 and C31 | Stricter. Their bodies and seeds are the same |
+| 60a446e4: `TestRogueThatAnswersLateLengthensNoWait` | As strict. `quicker` is what `roundTrip` returned at that moment, and the limit of 2 s stays |
+| 60a446e4: `spoilElections`, `slowPair` | As strict. The old callers have the same limit and delays |
+| e4e0984c: `doForged`; f100fcab: `expectNewsAfterARead` | As strict. Each only gains a case |
+| cfaa1dd8: the model of a key, `surveyWith`, the vectors | As strict for every condition that a load had used. For the new one, any conflict is excused on a key that has a delete of unknown outcome. The vectors changed with their format's number |
+| c968587d: `sendAtOnce`, `newSiegeOf` | As strict. The old test has the same limits, floods and 30 s |
+| 35bb1213: 384 MiB for 448 | Stricter for the floods and the accounts. The test of the lowest limit follows the program |
+| d81b172d, 2a868740 | They only add tests. `TestLogOfALoneReplicaStaysFlat` is unchanged, and still marked |

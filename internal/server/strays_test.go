@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -764,21 +765,57 @@ func TestResultThatIsHeldUntilItsCallHasEndedLeavesATrace(t *testing.T) {
 func TestSuspicionForASecondSignatureEndsOnceItsSignerIsKnown(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, shortRetention)
-	amended := chartertest.Amended(u.charter, chartertest.AddServer("new", u.charter.FirmName(u.charter.Member(u.seats[1]).Firm)))
-	id := amended.Named("new").ID
-	signer := chain.Signer{Member: id, Union: amended.Union(), Key: chartertest.KeyOf(amended, id)}
+	amended, resign := u.newSigner()
 	u.lose(func(from, to charter.ID, f frame.Frame) bool {
 		if p, ok := f.(*frame.Parcel); ok && to == u.client {
-			ack := *p.Items[0].Ack
-			stream := chain.StreamOf(signer.Member, 0, madeUp(1))
-			ack.Authenticator = signer.Authenticate(stream, 9, wire.Hash{}, ack.Authenticator.Digest)
-			p.Items[0].Ack = &ack
+			resign(p)
 		}
 		return from == u.client && to != u.seats[0]
 	})
 	u.session.Start(readOfTheKey, time.Second, func(*session.Result, error) {})
 	u.run(time.Second)
 	u.intercept = nil
+	u.expectSuspicionUntil(amended)
+}
+
+// The same, but the result is held up until its position is released, and the client has had a later one. Neither dates it, as its call is older.
+func TestOvertakenResultOfAnUnknownSignerIsNotTakenForABackdatedOne(t *testing.T) {
+	t.Parallel()
+	u, key := newUnion(t, shortRetention), []byte("a late read")
+	amended, resign := u.newSigner()
+	var late *frame.Parcel
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		encoded, _ := frame.Encode(u.checkers[from], f)
+		if p, ok := f.(*frame.Parcel); ok && to == u.client && late == nil {
+			late = p
+		}
+		return late != nil && (from == u.client || to == u.client) && bytes.Contains(encoded, key)
+	})
+	u.session.Start(session.Op{Kind: replica.Get, Key: key}, time.Hour, func(*session.Result, error) {})
+	u.await(patience, "it is answered", func() bool { return late != nil })
+	u.get()
+	u.awaitDropped(0)
+	resign(late)
+	u.intercept = nil
+	u.deliver(u.seats[0], u.client, late)
+	u.run(2 * patience)
+	u.expectSuspicionUntil(amended)
+}
+
+// newSigner returns a charter that adds a server, and a function that has that server acknowledge a result in its follower's place.
+func (u *union) newSigner() (amended *charter.Charter, resign func(*frame.Parcel)) {
+	amended = chartertest.Amended(u.charter, chartertest.AddServer("new", u.charter.FirmName(u.charter.Member(u.seats[1]).Firm)))
+	id := amended.Named("new").ID
+	signer := chain.Signer{Member: id, Union: amended.Union(), Key: chartertest.KeyOf(amended, id)}
+	return amended, func(p *frame.Parcel) {
+		ack := *p.Items[0].Ack
+		ack.Authenticator = signer.Authenticate(chain.StreamOf(id, 0, madeUp(1)), 9, wire.Hash{}, ack.Authenticator.Digest)
+		p.Items[0].Ack = &ack
+	}
+}
+
+// expectSuspicionUntil demands that seat 0 is suspected, and trusted for good once it has an amendment to pass on.
+func (u *union) expectSuspicionUntil(amended *charter.Charter) {
 	u.await(promised, "the client suspects the server", func() bool { return u.distrusted(0) })
 	u.must(u.node(0).disputes.Learn(&frame.News{Amendments: amended.Amendments(0)}))
 	u.await(patience, "all trust it", u.allTrusted)

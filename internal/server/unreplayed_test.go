@@ -95,15 +95,21 @@ func TestForgedResultIsNotBorneOutByASequel(t *testing.T) {
 			u := loseUnreplayed(t, func(u *union) {
 				result = u.doForged(session.Op{Kind: replica.Get, Key: []byte(theKey), Heads: c.heads}, c.forge)
 			})
-			u.lose(func(from, to charter.ID, f frame.Frame) bool {
-				if report, ok := f.(*frame.Report); ok && from == u.client && to == u.seats[1] {
-					u.answer(to, from, &frame.Verdicts{Salt: report.Salt, Verdicts: slices.Repeat([]frame.Verdict{frame.Confirmed}, len(report.Streams))})
-				}
-				return from == u.client && to == u.seats[1] && is[*frame.Report](f)
-			})
+			u.confirmEverythingAt(1)
 			u.expectConfirmed(c.confirmed, result)
 		})
 	}
+}
+
+// confirmEverythingAt has a seat confirm whatever the client reports.
+func (u *union) confirmEverythingAt(seat replica.Seat) {
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		report, ok := f.(*frame.Report)
+		if ok = ok && from == u.client && to == u.seats[seat]; ok {
+			u.answer(to, from, &frame.Verdicts{Salt: report.Salt, Verdicts: slices.Repeat([]frame.Verdict{frame.Confirmed}, len(report.Streams))})
+		}
+		return ok
+	})
 }
 
 // absentAtTheLastIndex denies that the key exists, as of an index from which the sum that is its point wraps round to the true one.
@@ -220,4 +226,38 @@ func TestOnlyTheVouchedPartOfASegmentIsConfirmed(t *testing.T) {
 	u.await(2*promised, "a read is given up", func() bool { return u.session.Missed() > 0 })
 	u.expectConfirmed(true, first)
 	u.expectConfirmed(false, second)
+}
+
+// Two firms give a stale read, beyond the end of a log that is then lost. The shard's only move was before that, and the client restarts.
+func TestAnOldMoveConfirmsNoStaleReadOfAnEarlierRun(t *testing.T) {
+	t.Parallel()
+	u, spool := bootUnionOf(t, 5, longRetention, firstSeeds, noMoves), new(recordingSpool)
+	u.start(u.charter.Outside(0)[1], storage.NewMemory(), firstBoot) // the next roster's arbiter
+	u.drainSeat()
+	u.expectSeat(2, u.outside())
+	u.await(promised, "seat 0 leads", func() bool { return u.view(0).Lead == 0 })
+	var stale replica.Reply
+	u.observe(func(_, to charter.ID, f frame.Frame) {
+		if p, ok := f.(*frame.Parcel); ok && to == u.client {
+			reply, _ := replica.ParseReply(p.Items[0].Entry)
+			stale = *reply
+		}
+	})
+	u.get()
+	u.intercept = nil
+	u.put(theKey, truth)
+	u.confirm()
+	u.session.Spool = spool
+	u.doForged(readOfTheKey, func(r *replica.Reply) { stale.Request = r.Request; *r = stale })
+	moved := u.checkers[u.client].Charter()
+	u.startClient(13)
+	u.must(u.session.Learn(moved))
+	u.session.Spool = new(recordingSpool)
+	u.session.Recover(spool.records[len(spool.records)-1], 1)
+	u.intercept = nil
+	u.start(u.seats[0], storage.NewMemory(), 2)
+	u.confirmEverythingAt(1)
+	if u.awaitVerdicts(); u.session.MissedEarlier() != 1 {
+		t.Fatalf("a read that misses a confirmed write is confirmed\n%s", u)
+	}
 }

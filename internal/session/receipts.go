@@ -55,7 +55,6 @@ type ledger struct {
 type heldParcel struct {
 	seal    *chain.Parcel
 	charter *charter.Charter // as the client knew it when the parcel came, or nil if it was read from the disk
-	roster  uint64           // in place of that, for a receipt from the shelf: the number of its shard's
 	ticket  uint64
 	spooled bool    // the ticket is good
 	bundle  *bundle // that it was read back from, or nil
@@ -73,6 +72,7 @@ type heldReceipt struct {
 	at            time.Duration // when it came
 	calledAt      time.Duration // when its call began, or 0 if that is not known
 	point         int
+	roster        uint64 // the number of its shard's when it came, if it was read from the disk
 	position      uint64
 	hash          wire.Hash
 	entry         []byte
@@ -120,7 +120,7 @@ func (h *heldReceipt) foundBy(which int) bool { return h.by[which].state != unch
 // whether a write changed the key. But it cannot show that any other result was recent, so two firms could
 // have a stale read confirmed by it. That is allowed only across a move, by which they could do as much anyway.
 // The answer to a request for a history also names a root, which only a replay checks. So it must have been found on the stream.
-func (h *heldReceipt) mayBeLookedUp(shard charter.Shard, roster uint64) bool {
+func (h *heldReceipt) mayBeLookedUp(roster uint64) bool {
 	if !h.accepted || h.entry == nil {
 		return false
 	}
@@ -128,20 +128,15 @@ func (h *heldReceipt) mayBeLookedUp(shard charter.Shard, roster uint64) bool {
 	if err == nil && reply.Heads != nil {
 		return roster == frame.AnyRoster
 	}
-	return err == nil && reply.Changed() || h.precedes(shard, roster)
+	return err == nil && reply.Changed() || roster > h.cameUnder()
 }
 
-// precedes reports whether the receipt may be from before a roster of its shard.
-func (h *heldReceipt) precedes(shard charter.Shard, roster uint64) bool {
-	return roster > h.parcel.rosterOf(shard)
-}
-
-// rosterOf returns the number of a roster that a shard had reached when the parcel came.
-func (p *heldParcel) rosterOf(shard charter.Shard) uint64 {
-	if p.charter == nil {
-		return p.roster
+// cameUnder returns the number of a roster that the receipt's shard had reached when it came.
+func (h *heldReceipt) cameUnder() uint64 {
+	if p := h.parcel; p.charter != nil {
+		return p.charter.Roster(p.seal.Points[h.point].Shard).Number
 	}
-	return p.charter.Roster(shard).Number
+	return h.roster
 }
 
 // sighted is a stream of which the client holds receipts.
@@ -195,8 +190,8 @@ func (s *Session) spool(p *heldParcel) {
 	p.ticket, p.spooled, p.spooledAt = ticket, true, s.Host.Now()
 }
 
-// withSigners stands in a record for the flag of an accepted result, if its signers follow.
-// Without those the next run could have a stale read confirmed (recent.go).
+// withSigners stands in a record for the flag of an accepted result, if its roster's number and its signers follow.
+// Without either the next run could have a stale read confirmed: see mayBeLookedUp, and recent.go.
 const withSigners = 2
 
 // appendStanding appends what the next run must know of a receipt: whether it was accepted, and any signers.
@@ -204,12 +199,13 @@ func (h *heldReceipt) appendStanding(b []byte) []byte {
 	if h.signers == (signers{}) {
 		return wire.AppendBool(b, h.accepted)
 	}
-	return h.signers.append(append(b, withSigners))
+	return h.signers.append(wire.AppendUint(append(b, withSigners), h.cameUnder()))
 }
 
 func (h *heldReceipt) readStanding(r *wire.Reader) {
 	flag := r.UintBelow(withSigners + 1)
 	if h.accepted = flag != 0; flag == withSigners {
+		h.roster = r.Uint()
 		h.signers.read(r)
 	}
 }
@@ -266,7 +262,7 @@ func (s *Session) Recover(record []byte, ticket uint64) {
 		parcel := s.holdInMemory(p, make([]heldReceipt, len(p.Items)), true)
 		for i := range parcel.receipts {
 			h := &parcel.receipts[i]
-			h.accepted, h.signers = h.accepted && stored[i].accepted, stored[i].signers
+			h.accepted, h.roster, h.signers = h.accepted && stored[i].accepted, stored[i].roster, stored[i].signers
 		}
 		parcel.ticket, parcel.spooled, parcel.spooledAt = ticket, true, s.Host.Now()
 		s.charge(parcel)

@@ -303,7 +303,7 @@ func (s *Session) giveUpSpan(sent *sentSighting, span frame.Span) (last []*heldR
 			return false
 		}
 		last = append(last[:0], h)
-		c.rechecked, c.alone = h.mayBeLookedUp(q.sighted.stream.Shard, span.Roster), !h.accepted
+		c.rechecked, c.alone = h.mayBeLookedUp(span.Roster), !h.accepted
 		if c.unreplayed = !c.rechecked && added < room && s.mayHaveSequel(h); c.unreplayed {
 			h.sequel = nil // any that it has need not repeat it
 			added++
