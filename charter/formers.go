@@ -61,6 +61,15 @@ func (c *Charter) missedSuccessors(s Shard, last Roster, waivers []Roster) (succ
 	return successors
 }
 
+// LeftOut reports whether a former is a holder that its waiver or a later one has given no seat. If that waiver has missed a move it is a successor instead.
+func (c *Charter) LeftOut(s Shard, f Former) bool {
+	if !f.Holder || !f.Reseated || c.At(f.Until).replaced[s] < f.Roster.Number {
+		return false
+	}
+	_, waivers := c.around(s, f.Until)
+	return slices.ContainsFunc(waivers, func(w Roster) bool { return !slices.Contains(w.Seats[:], f.ID) })
+}
+
 // around returns the rosters of a shard's waivers from a version on, and the last roster before them.
 func (c *Charter) around(s Shard, version int) (last Roster, waivers []Roster) {
 	eras := c.history[s]

@@ -23,4 +23,6 @@ A fix needs a waiver that can name a copy, or a way to export one that is kept a
 **What to do.** Take a backup of the server. Then sign a waiver that names it beside two of the present holders, as its warning now says. The shard goes on from their log
 (`TestWaiverSeatsAServerThatKeepsAPassedOverCopyAndUndoesNothing`).
 
+If the holders still await that server, the shard [stops for its writes](bug-l96-waiver-leaves-out-the-last-honest-copy.md) instead, and that waiver brings them back.
+
 **Test.** `TestSeatGoesHomeToAServerThatKeepsAPassedOverCopy`, which is expected to fail. The simulator does not excuse this, so a search of many seeds reports it.

@@ -23,7 +23,7 @@ The arbiter hands over, and denies the move. The shard then confirmed writes on 
 **Fix.** The three holders from before a waiver are formers too. If it leaves one out, the shard confirms nothing and moves no seat until two of them have handed over. Any two include a stayer of any move, and all are honest if the arbiter is not.
 
 - A holder hands over at once if it cannot have forgotten a move: since its last start without a stamp it has heard both its peers, before the waiver, or `grace` has passed. Otherwise it first hears the other two. Only one of the three has lost a disk.
-- A proof against one of the three ends the wait, since the arbiter is then honest. A proof against the arbiter does not.
+- A proof against one of the three ends the wait, since the arbiter is then honest. Since [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md) one of the other two must still answer for the writes. A proof against the arbiter does not.
 - A waiver that keeps all three causes no such wait. They must meet before any of them joins.
 - Once the missed move is known, every holder that the waiver has left out waits as a successor does, until the shard has its writes. The successor itself may be the rogue.
 
@@ -35,4 +35,4 @@ So to replace one dead holder beside two sound ones costs nothing new.
 
 **Limit.** If both stayers have lost their disks and the rogue is both arbiter and successor, no honest server has the writes, or knows of the move. That is [L95](bug-l95-two-lost-disks-and-a-rogue.md).
 
-**Attacked since** by [random histories](doubts.md#what-was-tried-against-it-in-vain). No move stayed hidden, but a holder that is left out is not asked about its writes: [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md).
+**Attacked since** by [random histories](doubts.md#what-was-tried-against-it-in-vain). No move stayed hidden, but a holder that was left out was not asked about its writes: [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md).

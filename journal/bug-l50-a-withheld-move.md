@@ -20,4 +20,4 @@ The withheld move no longer stops the shard either, which was a cousin of [H57](
 
 **The cost.** Two frames, and a round trip in each move. An approver must now reach both stayers, and not only their leader. Until one does, the shard serves on two copies.
 
-**Not covered.** A stayer whose old process still runs beside the one with the new disk can answer the arbiter for it, which is [L94](bug-l94-displaced-process-speaks-for-a-move.md). Three other attacks on this fix worked, and are mended: [L51](bug-l51-an-answer-from-a-lost-stream.md), [H78](bug-h78-a-kept-move-holds-up-another.md) and [L93](bug-l93-a-disk-comes-back-with-a-move.md).
+**Not covered.** A stayer whose old process still runs beside the one with the new disk could answer the arbiter for it, which is [L94](bug-l94-displaced-process-speaks-for-a-move.md). Three other attacks on this fix worked, and are mended: [L51](bug-l51-an-answer-from-a-lost-stream.md), [H78](bug-h78-a-kept-move-holds-up-another.md) and [L93](bug-l93-a-disk-comes-back-with-a-move.md).

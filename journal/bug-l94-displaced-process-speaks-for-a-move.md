@@ -1,17 +1,21 @@
-# L94: a displaced process speaks for a move
+# L94: a displaced process spoke for a move
 
-> **Current.** Open. A fix is left to try.
+> **Current.** Fixed within the roster in which the second process starts. Nobody else has attacked the fix yet. A later roster is [L128](bug-l128-displaced-process-in-a-later-roster.md).
 
-**How it shows.** As [L93](bug-l93-a-disk-comes-back-with-a-move.md), but B's first process has run all along. Its firm took that machine for dead, and started B on another. The first reaches the arbiter and the rogue, and not the leaver.
-It says that it holds the move, the move is approved, and a write that the second process had helped to confirm is lost. A first machine that has kept its [stamp](doubts.md) can do the same when its server is started again.
+**How it showed.** Found by a tester of the fix of [L50](bug-l50-a-withheld-move.md). As [L93](bug-l93-a-disk-comes-back-with-a-move.md), but B's first process has run all along. Its firm took that machine for dead, and started B on another. The first reaches the arbiter and the rogue, and not the leaver.
+It said that it held the move, the move was approved, and a write that the second process had helped to confirm was lost.
 
 An answer that is only delayed does no harm. It names the question, and the arbiter asks a new one whenever a holder's doubt may end (`TestLateAnswerOfALostDiskApprovesNoMove`).
 
-**Cause.** The first process has lost nothing, and cannot know of the second. Only the arbiter has heard of both, and it keeps no note of that.
+**Cause.** The first process has lost nothing, and cannot know of the second. Only the arbiter had heard of both, and it kept no note of that.
 
-**What is left to try.** The arbiter could store each process whose doubt it has ended, and take a stayer's word only from a disk that has lived through the last one.
-The hard part is a doubt that ends because the leaver has asked. A rogue leaver must not keep its seat by naming a process that never was, and a new arbiter must inherit the notes. This was not built.
+**The fix** is in [displaced.go](../internal/server/displaced.go). The arbiter stores the last process of each seat that has asked in doubt, and names it when it asks a stayer about a move. A stayer answers only if its disk has lived through that one.
 
-**Meanwhile.** Switch a machine off before you start its server on another.
+- A doubt can also end because the leaver has asked. The leaver then shows a signature of the process that it doubts, so it cannot keep its seat by naming one that never was.
+- A leaver that approves names the stream that it hears.
+- A replaced arbiter asks the stayers before it passes a move on, so the next needs none of its notes.
+- A note lapses after `grace`. By then the first process has met an honest peer, and has been shown the second.
 
-**Test.** `TestDisplacedProcessWithAMoveUndoesNoConfirmedWrite`, which is expected to fail.
+**Cost.** Two kinds of row, more fields in `RosterAsk` and `MoveAsk`, and a round trip for a replaced arbiter. If a firm starts a second process and then goes on with the first, the arbiter approves no move in which that server stays, for up to `grace`. The leaver still can. The server logs why, and what to do.
+
+**Tests.** `TestDisplacedProcessWithAMoveUndoesNoConfirmedWrite`, `TestDisplacedProcessSpeaksForNoMoveIfOnlyTheLeaverHasAsked`, `TestDisplacedProcessSpeaksForNoMoveToTheNextArbiter` and `TestLeaverKeepsNoSeatByNamingAProcessThatNeverWas`.

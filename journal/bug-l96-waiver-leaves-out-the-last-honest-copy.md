@@ -1,17 +1,28 @@
-# L96: a waiver leaves out the last honest copy of a confirmed write
+# L96: a waiver left out the last honest copy of a confirmed write
 
-> **Current.** Open. One fix was tried and undone, and another is left to try.
+> **Current.** Fixed. Nobody else has attacked the fix yet. [L126](bug-l126-waiver-beside-a-disk-with-its-stamp.md) and [L127](bug-l127-early-eviction-of-the-last-copy.md) are where it stops.
 
-**How it shows.** A write is confirmed. C is then cut off, and B loses its disk. The firms take C for dead, and replace it by a waiver. The rogue A shows a copy from before the write, and the shard goes on from that.
-It confirms nothing until C has answered ([H95](bug-h95-waiver-waits-for-a-dead-holder.md)). But C then says only that no seat has moved, and reads that miss the write are confirmed. An honest A on an old disk does as well.
+**How it showed.** Found by a tester of [the rule for doubts](doubts.md), in random histories. A write is confirmed. C is then cut off, and B loses its disk. The firms take C for dead, and replace it by a waiver.
+The rogue A shows a copy from before the write, and the shard goes on from that. Once C had said that no seat had moved, reads that missed the write were confirmed. An honest A on an old disk did as well.
 
-**Cause.** [The rule for doubts](doubts.md) asks a holder that is left out about moves, and not about writes.
+**Cause.** The holders from before a waiver were asked about moves, and not about writes.
 
-**What was tried.** C vouched for nothing until two holders had its newest write. That passed the test. But C cannot tell a confirmed write from one that a waiver may lose, so an ordinary waiver after a lost disk then stopped confirmations too:
-seed 56 of the simulator failed, and so did two tests of missed moves. Nor was it enough. A rogue ends the wait by having itself exposed, and a B that goes back with its stamp waits for nobody.
+**The fix** is in [lastcopy.go](../internal/server/lastcopy.go). Nothing is confirmed until two of the three old holders have handed over, as before. Each must now answer for the writes too.
 
-**What is left to try.** C could hold back only for writes that it has seen both peers commit. That misses some that were confirmed while it led. And the holders could stop, as they do after a missed move.
+1. One that is left out hands over only once two holders have the last version that it may have helped to confirm.
+2. One that has not caught up since it last started without a stamp first waits for that word from each that is left out.
+3. A proof against one of the three no longer ends the wait. One of the other two must hand over.
+4. If a server that is still awaited says that the shard lacks its writes, the holders stop, as [after a missed move](bug-w33-plain-reads-after-a-missed-move.md). Neither `grace` nor a restart ends that, and the server keeps its copy meanwhile.
+5. `status` shows `missed`, and names a waiver that seats that server. A holder gives way to it only once its versions lead back to the last that the holder may itself have helped to confirm. So a rogue's fork undoes nothing that is confirmed.
 
-**Meanwhile.** C keeps its copy for `grace`, and logs that a waiver has passed over it. Take a backup of it then.
+Of two that have handed over one is honest, and it either has every confirmed write or has seen the shard go on with them. To replace one holder beside two that have lost nothing waits for nobody.
 
-**Test.** `TestWaiverThatLeavesOutTheLastHonestCopyLosesNoConfirmedWrite`, which is expected to fail.
+**Why it also stops for writes that were only acknowledged.** Let C lead, and commit a write with B. A rogue A can commit it too, confirm it together with B, and tell C nothing. Once B's disk is lost, C sees just what it would if A had been cut off.
+So C cannot hold back only for what it has seen both peers commit. A first attempt was undone because of this cost. It is now accepted, since the other choice loses confirmed writes.
+
+**Cost.** If a waiver leaves out a holder with committed writes that the shard lacks, beside a lost disk or a reboot, the shard stops when that holder returns. The firms choose: the named waiver undoes what was written since the first, and an eviction gives up the older writes.
+A rogue can feign that ([H184](bug-h184-left-out-rogue-stops-a-shard.md)). Confirmations [wait for a dead holder](bug-h95-waiver-waits-for-a-dead-holder.md) in two more cases: beside an exposed one, and beside one that had heard it since a reboot but had not caught up.
+Of the simulator's seeds 1 to 1,000, three needed an eviction and none the second waiver. There is a row for each shard, and `RosterAsk`, `HoldingAsk` and `Holding` have more fields.
+
+**Tests.** `TestWaiverThatLeavesOutTheLastHonestCopyLosesNoConfirmedWrite`, `TestGraceEndsNoStopForTheLastCopy`, `TestProofAgainstTheRogueEndsNoWaitForTheLastCopy`, `TestStopForTheLastCopyEndsIfTheFirmsGiveItUp`,
+`TestShardGoesBackToAPassedOverCopyThatItStillAwaits`, `TestRogueThatIsLeftOutStopsNoShardWhoseHoldersHaveLostNothing` and `TestHoldersGiveWayToNoCopyThatLacksAConfirmedWrite`. Some older ones [were replaced](replaced-tests.md#a-shard-that-stops-for-the-last-copy).

@@ -17,7 +17,7 @@ The far side must confirm nothing, and make no rival move. B prevents both, sinc
 |---|---|
 | A holder, of its disk | The arbiter's, and that of every *former*, even one that is in doubt itself |
 | The holders, of a waiver | Every former from before the waiver must hand over. Of its three holders any two will do |
-| A former holder, to hand over | That of the other two, unless it has had both its peers' since its disk was last in doubt, and before the waiver |
+| A former holder, to hand over | That of the other two, unless it has had both its peers' since its disk was last in doubt, and before the waiver. It also [answers for the writes](bug-l96-waiver-leaves-out-the-last-honest-copy.md) |
 | An arbiter, to approve or pass on | The leaver's, or [that of all three holders of an earlier roster](bug-h93-arbiter-waits-for-a-later-holder.md) since the last waiver |
 | A former arbiter, to hand over | That of each holder of its roster, unless that one is exposed |
 
@@ -62,7 +62,7 @@ Each move costs its signers and holders a small file in `--run-dir`. There are f
 - **The stamp's file,** by reading. It changes before the sync, so a crash between the two only begins a doubt, as does a full or emptied directory. A server that cannot delete it stops. Its name has the union and the key.
   A backup has no stamp. The unit keeps its directory through a crash, and the container's is the host's.
 - **Random histories, with a rogue.** In 2,850 scripted runs, the last 1,500 with no waiver that knew of the move and left out a holder, a write was confirmed after one or two moves on the near side. The far side then had reboots, drains, evictions and waivers, and one signer's disk went back, often several times.
-  The rogue told everybody that all had handed over, and that every amendment was `grace` old. No read that missed the write was confirmed, but for ten cases of [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md). The runs do catch an arbiter that needs no leaver's word, and one firm that settles an amendment.
+  The rogue told everybody that all had handed over, and that every amendment was `grace` old. No read that missed the write was confirmed, but for ten cases of [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md), which has since been fixed. The runs do catch an arbiter that needs no leaver's word, and one firm that settles an amendment.
 - **Random histories, with none.** In 1,550 runs of reboots, power cuts, drains, waivers, stalled moves and at most one lost disk, the shard confirmed again within two minutes of the last fault.
   Neither kind of run is kept as a test. Formers wait in no circle, since each answers whomever it awaits itself (`TestFormerArbitersWaitInNoCircleAfterWaiversAndAReboot`).
 

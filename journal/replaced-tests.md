@@ -657,3 +657,14 @@ Somebody who wrote none of these read every changed line of a test. One change c
 | c968587d: `sendAtOnce`, `newSiegeOf` | As strict. The old test has the same limits, floods and 30 s |
 | 35bb1213: 384 MiB for 448 | Stricter for the floods and the accounts. The test of the lowest limit follows the program |
 | d81b172d, 2a868740 | They only add tests. `TestLogOfALoneReplicaStaysFlat` is unchanged, and still marked |
+
+## A shard that stops for the last copy
+
+All are for [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md). Each demanded that a shard go on in a case that it cannot tell from the loss of a confirmed write. Nobody else has checked them yet.
+
+| Test | Change |
+|---|---|
+| `TestWaiverSeatsAServerThatKeepsAPassedOverCopyAndUndoesNothing`, `TestSeatGoesHomeToAServerThatKeepsAPassedOverCopy` | The server now returns after `grace`, which is shorter, and the demands are the same. The old timing is `TestShardGoesBackToAPassedOverCopyThatItStillAwaits`, which demands the stop, and the older write back |
+| `TestTwoThatOpenBlankInTurnGoBackToTheirLogsAfterAWaiver` | It demanded a confirmation while the holder that was left out was silent. It now demands that the status names that one, and the confirmation once it has answered |
+| `TestWaiverIsNamedForASuccessorThatTheCharterShowsToBeMissed` | A server that a timely waiver has left out is now named. A new case holds that one which never had a seat is not |
+| The simulator | [A new step](../internal/lab/sim/lastcopy.go): the firms seat the server for which a shard has stopped, or evict it if it is a rogue. That takes a second failed holder in that roster, and an honest server must have a write that a holder lacks. Any other stop still fails the run |

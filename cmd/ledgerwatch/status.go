@@ -153,12 +153,13 @@ that only it has are given up. If the other holder has lost a disk too, first re
 `
 }
 
-// missedRemedy tells what to do about shards whose waiver has missed a move.
+// missedRemedy tells what to do about shards whose waiver has missed a move or a copy.
 func missedRemedy(amendment string) string {
 	text := `
-A waiver has missed a move. The server that is named may have confirmed writes which the shard lacks,
-so the shard answers no call. Keep every disk as it is, and start that server. If it has such writes,
-a waiver that seats it is then named here. If it is gone for good, evict it, which gives them up.
+A waiver has missed a move, or has left out a holder with writes that no other has. The server that is named
+may have confirmed writes which the shard lacks, so the shard answers no call. Keep every disk as it is,
+and start that server. If it has such writes, a waiver that seats it is then named here. That undoes what was
+written since, none of which is confirmed. If it is gone for good, evict it, which gives them up.
 `
 	if amendment == "" {
 		return text

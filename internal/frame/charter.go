@@ -76,15 +76,21 @@ type RosterAsk struct {
 	Settled uint32         // in an answer, the newest version of the charter that its sender knows to be `grace` old
 }
 
-// A RosterNumber names a shard's newest roster, and all before it. The fields after those are set only in an answer.
+// A RosterNumber names a shard's newest roster, and all before it.
 type RosterNumber struct {
 	Shard  charter.Shard
 	Number uint64
 	Past   uint64 // see [charter.Charter.PastOf]
 
+	// These are set only in a holder's question to the arbiter.
+	InDoubt bool                  // the asker may have forgotten a move
+	Doubted []chain.Authenticator // a signature of each peer process that may have. It is not checked on decoding
+
+	// These are set only in an answer.
 	Certified  bool         // the sender holds the shard, and has certified a move from that roster
 	HandedOver uint64       // it holds the shard, and awaits no [charter.Former] up to this version
 	Awaits     []charter.ID // it is a former itself, and hands over only if these are exposed
+	HasMore    bool         // a waiver has left it out, and the shard lacks a write that it may have helped to confirm
 }
 
 func (*RosterAsk) kind() kind { return kindRosterAsk }
@@ -93,7 +99,8 @@ func (f *RosterAsk) append(b []byte, _ *coder) []byte {
 	b = wire.AppendUint(wire.AppendUint(append(b, f.Asker[:]...), uint64(f.At)), f.Settled)
 	return wire.AppendList(b, f.Rosters, func(n *RosterNumber, b []byte) []byte {
 		b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, n.Shard), n.Number), n.Past)
-		b = wire.AppendUint(wire.AppendBool(b, n.Certified), n.HandedOver)
+		b = wire.AppendList(wire.AppendBool(b, n.InDoubt), n.Doubted, (*chain.Authenticator).Append)
+		b = wire.AppendUint(wire.AppendBool(wire.AppendBool(b, n.Certified), n.HasMore), n.HandedOver)
 		return wire.AppendList(b, n.Awaits, func(id *charter.ID, b []byte) []byte { return wire.AppendUint(b, *id) })
 	})
 }
@@ -103,7 +110,9 @@ func (f *RosterAsk) read(r *wire.Reader, c *coder) {
 	f.At, f.Settled = time.Duration(r.Uint()), r.Uint32()
 	var least charter.Shard
 	f.Rosters = wire.ReadList(r, c.checker.Charter().Shards(), func(n *RosterNumber, r *wire.Reader) {
-		*n = RosterNumber{readShard(r, c), r.Uint(), r.Uint(), r.Bool(), r.Uint(), nil}
+		*n = RosterNumber{Shard: readShard(r, c), Number: r.Uint(), Past: r.Uint(), InDoubt: r.Bool()}
+		n.Doubted = wire.ReadList(r, charter.Seats-1, (*chain.Authenticator).Read)
+		n.Certified, n.HasMore, n.HandedOver = r.Bool(), r.Bool(), r.Uint()
 		if n.Shard < least { // each costs a hash of all its shard's moves
 			r.Fail("the shards are out of order")
 		}
@@ -188,16 +197,23 @@ type MoveAsk struct {
 	Shard charter.Shard
 	Move  wire.Hash
 	Token uint64
+	// Asker and Stream name the last processes of the stayer's that the approver knows of, or are zero.
+	Asker  chain.Incarnation
+	Stream chain.StreamID
 }
 
 func (*MoveAsk) kind() kind { return kindMoveAsk }
 
 func (f *MoveAsk) append(b []byte, _ *coder) []byte {
-	return wire.AppendUint(append(wire.AppendUint(b, f.Shard), f.Move[:]...), f.Token)
+	b = append(wire.AppendUint(append(wire.AppendUint(b, f.Shard), f.Move[:]...), f.Token), f.Asker[:]...)
+	return append(wire.AppendUint(b, f.Stream.Number), f.Stream.Incarnation[:]...)
 }
 
 func (f *MoveAsk) read(r *wire.Reader, c *coder) {
 	f.Shard, f.Move, f.Token = readShard(r, c), r.Hash(), r.Uint()
+	r.Fill(f.Asker[:])
+	f.Stream.Number = r.Uint()
+	r.Fill(f.Stream.Incarnation[:])
 }
 
 // A MoveAnswer says yes to the MoveAsk with that token.

@@ -14,18 +14,22 @@ type HoldingAsk struct {
 	Newest replica.Link // the last version that the asker has committed
 	// LastWrite is the last in the asker's log that a client may have been told of, or zero.
 	LastWrite replica.ShortPoint
+	// Confirmable is the last version that the asker may have helped to confirm before a waiver, or zero.
+	Confirmable replica.Link
 }
 
 func (*HoldingAsk) kind() kind { return kindHoldingAsk }
 
 func (f *HoldingAsk) append(b []byte, _ *coder) []byte {
-	return f.LastWrite.Append(f.Newest.Append(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, f.Shard), f.Roster), f.Nonce)))
+	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, f.Shard), f.Roster), f.Nonce)
+	return f.Confirmable.Append(f.LastWrite.Append(f.Newest.Append(b)))
 }
 
 func (f *HoldingAsk) read(r *wire.Reader, c *coder) {
 	f.Shard, f.Roster, f.Nonce = readShard(r, c), r.Uint(), r.Uint()
 	f.Newest.Read(r)
 	f.LastWrite.Read(r)
+	f.Confirmable.Read(r)
 }
 
 // A CopyState is what a holder says of its own copy of a shard.
@@ -40,11 +44,13 @@ const (
 
 // Holding answers a HoldingAsk. It is unsigned, as only its receiver acts on it.
 type Holding struct {
-	Shard        charter.Shard
-	Nonce        uint64
-	Copy         CopyState
-	HasNewest    bool // the version that the ask names
-	HasLastWrite bool // it has committed the ask's
+	Shard          charter.Shard
+	Nonce          uint64
+	Copy           CopyState
+	HasNewest      bool // the version that the ask names
+	HasLastWrite   bool // it has committed the ask's
+	HasConfirmable bool // the ask's
+	Awaited        bool // a waiver has left the asker out, and the holder still needs its word on its writes
 	// Lacks is the newest version that the holder is missing, or zero. It is missing none at or below LacksAbove.
 	Lacks      replica.Link
 	LacksAbove uint64
@@ -58,13 +64,13 @@ func (*Holding) kind() kind { return kindHolding }
 
 func (f *Holding) append(b []byte, _ *coder) []byte {
 	b = wire.AppendBool(append(wire.AppendUint(wire.AppendUint(b, f.Shard), f.Nonce), byte(f.Copy)), f.HasNewest)
-	b = wire.AppendBool(b, f.HasLastWrite)
+	b = wire.AppendBool(wire.AppendBool(wire.AppendBool(b, f.HasLastWrite), f.HasConfirmable), f.Awaited)
 	return wire.AppendBool(wire.AppendBool(wire.AppendUint(f.Lacks.Append(b), f.LacksAbove), f.Wants), f.Tentative)
 }
 
 func (f *Holding) read(r *wire.Reader, c *coder) {
 	f.Shard, f.Nonce, f.Copy, f.HasNewest = readShard(r, c), r.Uint(), CopyState(r.UintBelow(uint64(CopySound)+1)), r.Bool()
-	f.HasLastWrite = r.Bool()
+	f.HasLastWrite, f.HasConfirmable, f.Awaited = r.Bool(), r.Bool(), r.Bool()
 	f.Lacks.Read(r)
 	f.LacksAbove, f.Wants, f.Tentative = r.Uint(), r.Bool(), r.Bool()
 }

@@ -9,6 +9,7 @@ import (
 )
 
 // A shard stops if a waiver has missed a move, as only a successor from that move may have its confirmed writes.
+// So it does for a holder that a waiver has left out with the last copy, which counts as a successor here.
 // A second waiver brings those back, if it seats that server. The holders keep their disks, and give way only to a log that shows the move.
 
 // A missedMove is what a shard's holders say that they have stopped for.
@@ -27,7 +28,7 @@ func missedMoves(c *charter.Charter, servers []client.ServerStatus) map[charter.
 				continue
 			}
 			for _, f := range c.Formers(wait.Shard, 0) {
-				if m := found[wait.Shard]; f.Successor && f.ID == wait.For && c.Member(f.ID).Firm != c.Member(s.ID).Firm {
+				if m := found[wait.Shard]; (f.Successor || c.LeftOut(wait.Shard, f)) && f.ID == wait.For && c.Member(f.ID).Firm != c.Member(s.ID).Firm {
 					found[wait.Shard] = missedMove{including(m.sayers, s.ID), including(m.successors, f)}
 				}
 			}
@@ -54,7 +55,7 @@ func waiverForMissedMove(c *charter.Charter, servers []client.ServerStatus) stri
 				return s.ID == f.ID && !isMissing(c, &s) && slices.Contains(s.Kept, shard)
 			}
 			if slices.ContainsFunc(servers, keeps) {
-				seats = withSuccessor(c, seats, f, m.dispensable(c, shard, servers))
+				seats = withSuccessor(c, seats, f, holdersOut(c, shard, servers), m.dispensable(c, shard, servers))
 			}
 		}
 		if seats != c.Seats(shard) {
@@ -75,10 +76,21 @@ func (m missedMove) dispensable(c *charter.Charter, shard charter.Shard, servers
 	return append(ids, m.sayers...)
 }
 
-// withSuccessor gives a successor the seat of one of some holders. If it can, it keeps those of the missed roster, which may have the writes too.
-func withSuccessor(c *charter.Charter, seats [charter.Seats]charter.ID, f charter.Former, holders []charter.ID) [charter.Seats]charter.ID {
+// holdersOut returns those that are exposed or evicted. Nobody would take their logs.
+func holdersOut(c *charter.Charter, shard charter.Shard, servers []client.ServerStatus) (ids []charter.ID) {
+	for _, s := range servers {
+		if _, holds := c.SeatOf(shard, s.ID); holds && isOut(c, &s) {
+			ids = append(ids, s.ID)
+		}
+	}
+	return ids
+}
+
+// withSuccessor gives a successor the seat of a holder that is out, or else of one of some others.
+// If it can, it keeps those of the missed roster, which may have the writes too.
+func withSuccessor(c *charter.Charter, seats [charter.Seats]charter.ID, f charter.Former, out, holders []charter.ID) [charter.Seats]charter.ID {
 	strangers := slices.DeleteFunc(slices.Clone(holders), func(id charter.ID) bool { return slices.Contains(f.Roster.Seats[:], id) })
-	for _, id := range append(strangers, holders...) {
+	for _, id := range slices.Concat(out, strangers, holders) {
 		if seat := slices.Index(seats[:], id); seat >= 0 && !slices.Contains(seats[:], f.ID) {
 			seats = c.Refilled(seats, seat, []charter.ID{f.ID})
 		}

@@ -8,7 +8,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/client"
-	"quayside.example/ledgerwatch/internal/knownbug"
 )
 
 // The server's TestHoldersGiveWayToTheSuccessorThatAWaiverHasMissed takes these steps.
@@ -30,7 +29,8 @@ func TestWaiverIsNamedForASuccessorThatTheCharterShowsToBeMissed(t *testing.T) {
 	}{
 		"it has a copy":              {missed, []charter.Shard{0}, 1, replacesLeaver},
 		"it shows none":              {missed, nil, 1, ""},
-		"the waiver has missed none": {timely, []charter.Shard{0}, 0, ""},
+		"the waiver has missed none": {chartertest.Amended(founding, founding.Waiver(0, seats)), []charter.Shard{0}, 0, ""},
+		"the waiver has left it out": {timely, []charter.Shard{0}, 1, replacesLeaver},
 	} {
 		servers := []client.ServerStatus{{ID: successor, Reachable: true, Kept: each.kept}}
 		for _, id := range seats {
@@ -45,7 +45,6 @@ func TestWaiverIsNamedForASuccessorThatTheCharterShowsToBeMissed(t *testing.T) {
 
 // The rogue stayed in the missed move, and its fork is proven. The leaver is honest, and would not get a seat again for grace.
 func TestWaiverForAMissedMoveReplacesAnExposedHolder(t *testing.T) {
-	knownbug.Open(t, "H158", "the waiver keeps the exposed holder")
 	founding, _ := chartertest.New(4, 4, 1, 1)
 	seats, successor := founding.Seats(0), founding.Outside(0)[0]
 	moved, err := founding.Moved(chartertest.Move(founding, 0, 2, successor))

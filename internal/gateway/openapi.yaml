@@ -471,7 +471,7 @@ components:
             down: {type: integer, description: Two or three seats are missing.}
             leaderless: {type: integer, description: "It has had no leader for half a minute, whatever the cause."}
             waiting: {type: integer, description: "A replica has restarted, and lacks a join grant."}
-            missed: {type: integer, description: "A waiver has missed a move. It answers no call, as another server may have its confirmed writes."}
+            missed: {type: integer, description: "A waiver has missed a move or a copy. It answers no call, as another server may have its confirmed writes."}
             arbiter: {type: integer, description: "It confirms nothing until its arbiter, or an arbiter or holder that was lately replaced, has answered."}
             short: {type: integer, description: One seat is missing.}
             moving: {type: integer, description: A server has been invited to take a seat.}

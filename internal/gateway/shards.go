@@ -17,7 +17,7 @@ type Condition string
 // The conditions. A seat is missing if its server is exposed or evicted, or does
 // not answer this gateway.
 const (
-	Missed     Condition = "missed"     // a waiver has missed a move, and it answers no call, as another server may have its confirmed writes
+	Missed     Condition = "missed"     // a waiver has missed a move or a copy, and it answers no call, as another server may have its confirmed writes
 	Empty      Condition = "empty"      // no replica has a log, unless one that is exposed or evicted, and it is not being founded
 	Lost       Condition = "lost"       // so many replicas have lost data that it takes an amendment to go on
 	Down       Condition = "down"       // two or three seats are missing

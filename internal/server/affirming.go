@@ -52,7 +52,7 @@ func (n *Node) seekAffirmation(from transport.Peer, move charter.Move) (affirmed
 	for i, stayer := range stayers {
 		if a.streams[i] == 0 {
 			affirmed = false
-			n.send(transport.Peer{Member: stayer}, &frame.MoveAsk{Shard: move.Shard, Move: move.Digest(), Token: a.token})
+			n.send(transport.Peer{Member: stayer}, n.askOfStayer(stayer, a))
 		}
 	}
 	return affirmed
@@ -97,7 +97,7 @@ func (s *shard) clearOldMark() {
 
 // affirm answers an approver, if this replica would certify the move now.
 func (n *Node) affirm(to transport.Peer, ask *frame.MoveAsk) {
-	if s := n.byShard[ask.Shard]; s != nil && s.mayCertify() && !s.oldMark && s.marked().Digest() == ask.Move {
+	if s := n.byShard[ask.Shard]; s != nil && s.mayCertify() && !s.oldMark && s.marked().Digest() == ask.Move && !s.isDisplaced(ask) {
 		n.send(to, &frame.MoveAnswer{Shard: s.id, Token: ask.Token, Stream: s.replica.Stream().Number})
 	}
 }

@@ -92,7 +92,8 @@ func (n *Node) approve(from transport.Peer, move charter.Move) {
 		return
 	}
 	may, passTo := n.mayApprove(from.Member, &move)
-	if passTo != 0 {
+	if passTo != 0 && n.seekAffirmation(from, move) { // the next arbiter has none of this one's notes (displaced.go)
+		delete(n.affirmations, vacancy{move.Shard, move.Seat})
 		n.passOn(passTo, move)
 	}
 	if !may {

@@ -61,6 +61,7 @@ func (s *shard) loadDoubt() error {
 func (s *shard) beginDoubt() {
 	s.n.noteForgetting()
 	s.noteCertified(0)
+	s.noteIntactFrom(0)
 	s.doubt.begun, s.doubt.present = true, true
 	s.n.Disk.Set(s.doubtRow(), []byte{1})
 	s.peers[0].server.pingAt, s.peers[1].server.pingAt = 0, 0
@@ -136,10 +137,10 @@ func (s *shard) reviewDoubts() {
 	}
 }
 
-// formers returns those of the last `grace`, and the successors that are awaited for longer, the oldest first.
+// formers returns those of the last `grace`, and those whose writes are awaited for longer, the oldest first.
 func (s *shard) formers() []charter.Former {
 	formers := s.n.charter().Formers(s.id, s.n.settled.version)
-	for _, f := range s.missed.successors {
+	for _, f := range slices.Concat(s.missed.successors, s.lastCopies.awaited) {
 		if !slices.Contains(formers, f) {
 			formers = append(formers, f)
 		}
@@ -156,7 +157,8 @@ func (s *shard) spares(f charter.Former) bool {
 		return true
 	} else if f.Holder { // they are asked in case the arbiter is the rogue, and two of them include a signer of any move
 		silent := slices.DeleteFunc(slices.Clone(f.Roster.Seats[:]), handedOver)
-		return len(silent) == 1 || slices.ContainsFunc(f.Roster.Seats[:], n.exposed)
+		// A proof against one shows that no move was hidden, but of the other two one must still answer for the writes.
+		return len(silent) == 1 || slices.ContainsFunc(f.Roster.Seats[:], n.exposed) && len(slices.DeleteFunc(silent, n.disputes.Shunned)) <= 1
 	} else if f.Successor {
 		return s.heldBy(f.ID) || s.wentPast(f.Roster) // nothing is confirmed without one that has a seat
 	}
@@ -213,6 +215,7 @@ func (s *shard) toAsk() (ids []charter.ID) {
 	for _, f := range s.doubt.formers {
 		ids = append(ids, f.ID, s.peers[0].server.id, s.peers[1].server.id)
 	}
+	ids = append(ids, s.awaitedForWrites()...)
 	for i := range s.peers {
 		if id := s.peers[i].server.id; s.seated && !s.forgotNothing(s.lastBeforeWaiver()) && !s.n.knowsNoMove(id, s.id) {
 			ids = append(ids, id)

@@ -53,10 +53,12 @@ func (k check) row(kind byte) []byte {
 	return storage.Row(kind, k.shard, binary.BigEndian.AppendUint32(nil, uint32(k.with))...)
 }
 
+func shardOfRow(key []byte) charter.Shard { return charter.Shard(binary.BigEndian.Uint32(key[1:])) }
+
 // eachCheck reads the rows of one kind.
 func eachCheck(disk storage.Reader, kind byte, visit func(check, *wire.Reader)) error {
 	return storage.Each(disk, kind, func(key, value []byte) error {
-		visit(check{charter.ID(binary.BigEndian.Uint32(key[5:])), charter.Shard(binary.BigEndian.Uint32(key[1:]))}, wire.NewReader(value))
+		visit(check{charter.ID(binary.BigEndian.Uint32(key[5:])), shardOfRow(key)}, wire.NewReader(value))
 		return nil
 	})
 }
@@ -177,6 +179,7 @@ func (n *Node) ownOffices(id charter.Shard) []charter.Former {
 
 // awaitedToHandOver returns who keeps this server from saying, as a former, that it knows no more than its charter does. An arbiter or
 // a holder may have forgotten what it signed, until it has heard each holder. A successor names itself while it may have writes that the shard lacks.
+// A holder must also answer for the writes of its roster (lastcopy.go).
 func (n *Node) awaitedToHandOver(id charter.Shard) (ids []charter.ID) {
 	for _, f := range n.ownOffices(id) {
 		heard := func(holder charter.ID) bool {
@@ -186,8 +189,10 @@ func (n *Node) awaitedToHandOver(id charter.Shard) (ids []charter.ID) {
 			ids = append(ids, slices.DeleteFunc(f.Roster.Seats[:], heard)...)
 		}
 	}
-	if s := n.byShard[id]; s != nil && s.keepsMissedWrites() {
-		ids = append(ids, n.signer.Member)
+	if s := n.byShard[id]; s != nil {
+		if ids = append(ids, s.awaitedForWrites()...); s.keepsMissedWrites() {
+			ids = append(ids, n.signer.Member)
+		}
 	}
 	slices.Sort(ids)
 	return slices.Compact(ids)
@@ -254,7 +259,11 @@ func (n *Node) askOfRosters(with charter.ID, shards []charter.Shard, now time.Du
 	c, ask := n.charter(), &frame.RosterAsk{Asker: n.incarnation, At: now}
 	slices.Sort(shards)
 	for _, id := range slices.Compact(shards) {
-		ask.Rosters = append(ask.Rosters, frame.RosterNumber{Shard: id, Number: c.Roster(id).Number, Past: c.PastOf(id)})
+		r := frame.RosterNumber{Shard: id, Number: c.Roster(id).Number, Past: c.PastOf(id)}
+		if s := n.byShard[id]; s != nil && s.seated && with == c.Arbiter(id, s.roster) {
+			s.nameDoubts(&r)
+		}
+		ask.Rosters = append(ask.Rosters, r)
 	}
 	n.send(transport.Peer{Member: with}, ask)
 }
@@ -281,7 +290,10 @@ func (n *Node) answerRosters(to transport.Peer, ask *frame.RosterAsk) {
 			n.disputes.Inquire(to)
 			continue
 		}
-		if s := n.byShard[r.Shard]; s != nil && s.seated {
+		n.noteVouchedFor(to.Member, ask.Asker, &r)
+		r.InDoubt, r.Doubted = false, nil
+		s := n.byShard[r.Shard]
+		if r.HasMore = s != nil && s.hasLastCopy(); s != nil && s.seated {
 			r.Certified, r.HandedOver = s.replica.Marked(), uint64(s.handedOver())
 		}
 		r.Awaits = n.awaitedToHandOver(r.Shard)
@@ -298,7 +310,11 @@ func (n *Node) heardOfRosters(from charter.ID, f *frame.RosterAnswer) {
 	for _, r := range f.Rosters {
 		// A move that it has certified may have been approved.
 		k, s := check{from, r.Shard}, n.byShard[r.Shard]
-		holds := s != nil && s.seated && r.Past == n.charter().PastOf(s.id)
+		current := s != nil && r.Past == n.charter().PastOf(s.id)
+		if current {
+			s.heardOfLastCopy(from, &r)
+		}
+		holds := current && s.seated
 		if (holds || n.forgetting.checks[k]) && !r.Certified && !n.knowsNoMove(from, r.Shard) {
 			n.noteAnswer(k, n.charter().Roster(r.Shard).Number)
 		}

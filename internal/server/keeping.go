@@ -34,6 +34,8 @@ type answer struct {
 	hasLastWrite bool
 	lacks        storage.Lack
 	tentative    bool // as in [frame.Holding]
+	// hasConfirmable and awaited are as there too.
+	hasConfirmable, awaited bool
 	// hasHistory says that the holder is missing no versions that this server could give it.
 	hasHistory bool
 	// lacksSince is since when it has lacked just those, and wants says that it expects them from no peer.
@@ -63,6 +65,7 @@ func (s *shard) askHolders(now time.Duration) {
 	}
 	q.askAt = now + s.backOff(&q.wait, resendAfter)
 	ask := &frame.HoldingAsk{Shard: s.id, Roster: s.roster.Number, Nonce: q.nonce, Newest: s.replica.NewestVersion(), LastWrite: s.replica.LastWrite().Short()}
+	ask.Confirmable = s.lastCopies.confirmable
 	for _, id := range s.roster.Seats {
 		if id != s.n.signer.Member && !s.n.disputes.Shunned(id) {
 			s.n.send(transport.Peer{Member: id}, ask)
@@ -103,6 +106,8 @@ func (n *Node) showHolding(to transport.Peer, ask *frame.HoldingAsk) {
 	}
 	f := &frame.Holding{Shard: s.id, Nonce: ask.Nonce, Copy: s.copyState(now), HasNewest: s.hasVersion(ask.Newest)}
 	f.HasLastWrite = ask.LastWrite.Index == 0 || s.findPoint(ask.LastWrite) == frame.Passes
+	f.HasConfirmable = s.hasVersion(ask.Confirmable) || ask.LastWrite.Index != 0 && f.HasLastWrite // a version can expire
+	f.Awaited = s.lastCopies.awaits(to.Member)
 	lack := s.state.Lack()
 	f.Lacks, f.LacksAbove, f.Tentative = lack.Newest, lack.Above, s.replica.AwaitsEnactment()
 	f.Wants = !s.awaitsHistory(now) && now >= n.history.fetchAt
@@ -150,7 +155,7 @@ func (n *Node) toldHolding(from transport.Peer, f *frame.Holding) {
 	}
 	*a = answer{
 		at: now, copy: f.Copy, hasNewest: f.HasNewest, hasLastWrite: f.HasLastWrite, lacks: lacks, tentative: f.Tentative,
-		hasHistory: true, lacksSince: a.lacksSince, wants: f.Wants,
+		hasHistory: true, lacksSince: a.lacksSince, wants: f.Wants, hasConfirmable: f.HasConfirmable, awaited: f.Awaited,
 	}
 	switch below := s.state.HeldAtOrBelow(f.Lacks.Revision); {
 	case f.Lacks.Revision == 0:
@@ -194,7 +199,7 @@ func (s *shard) holdersThat(passes func(answer) bool) (count int) {
 // Two will do after grace, or a rogue could pin the copy for ever, and also if two invite this server back.
 func (s *shard) released(now time.Duration) bool {
 	if since := s.inquiry.heldSince; since != 0 && now-since >= s.n.charter().Limits().Grace {
-		return s.holdersThat(answer.sound) >= 2 && !s.keepsMissedWrites()
+		return s.holdersThat(func(a answer) bool { return a.sound() && !a.awaited }) >= 2 && !s.keepsMissedWrites()
 	}
 	return s.holdersThat(s.replaces) == charter.Seats || s.mayMakeWay() && s.n.invitedByTwo(s.id, now)
 }
@@ -250,7 +255,8 @@ func (s *shard) adviceIfPassedOver() string {
 	if s.wasMissed() {
 		return "that waiver has missed a move, so they may be confirmed: keep this server and its disk, and sign the waive-grant amendment that `ledgerwatch status` names"
 	}
-	return "the copy is kept for grace, so take a backup of it now if those are wanted; " +
+	return "if `ledgerwatch status` says that the shard has stopped for it, keep this server and its disk, and do as that says; otherwise " +
+		"the copy is kept for grace, so take a backup of it now if those are wanted; " +
 		"meanwhile no seat of that shard moves here, unless a waive-grant amendment names this server beside two of its holders"
 }
 

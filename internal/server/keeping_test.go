@@ -457,8 +457,8 @@ func TestCopyThatAWaiverPassesOverIsKeptForAWriteThatItHasOnlyAcknowledged(t *te
 }
 
 // passOverSeat0 has a waiver give seat 0 away, while only its home server has the last write. That server then
-// comes back, and the shard has gone on. It returns that server.
-func (u *union) passOverSeat0() charter.ID {
+// comes back after some time, and the shard has gone on. It returns that server.
+func (u *union) passOverSeat0(away time.Duration) charter.ID {
 	home := u.seats[0]
 	u.cutOff(2)
 	u.put(theKey, newer)
@@ -470,6 +470,7 @@ func (u *union) passOverSeat0() charter.ID {
 	u.amend(u.newest().Waiver(0, u.seats))
 	u.expectValue(paid)
 	u.put(theKey, sinceTheWaiver)
+	u.run(away)
 	u.start(home, disk, 8)
 	return home
 }
@@ -479,8 +480,8 @@ const sinceTheWaiver = "written since the waiver"
 // Both are promised: that the copy is kept for grace, and that a seat goes home once its server is back.
 func TestSeatGoesHomeToAServerThatKeepsAPassedOverCopy(t *testing.T) {
 	knownbug.Open(t, "H90", "the seat has not gone home")
-	u := paidUnion(t, 4, soonAbsent)
-	home := u.passOverSeat0()
+	u := paidUnion(t, 4, soonAbsent, briefGrace)
+	home := u.passOverSeat0(u.charter.Limits().Grace + patience)
 	if u.run(promised); !slices.Contains(u.copiesOf(newer), home) {
 		t.Fatal("the copy that was passed over is gone")
 	}
@@ -490,11 +491,11 @@ func TestSeatGoesHomeToAServerThatKeepsAPassedOverCopy(t *testing.T) {
 	u.expectValue(sinceTheWaiver)
 }
 
-// That is what its warning tells the operator to do.
+// That is what its warning tells the operator to do, if the holders no longer await it.
 func TestWaiverSeatsAServerThatKeepsAPassedOverCopyAndUndoesNothing(t *testing.T) {
 	t.Parallel()
-	u := paidUnion(t, 4, soonAbsent)
-	home := u.passOverSeat0()
+	u := paidUnion(t, 4, soonAbsent, briefGrace)
+	home := u.passOverSeat0(u.charter.Limits().Grace + patience)
 	u.await(promised, "the server has warned of its copy", func() bool { return u.nodes[home].byShard[0].inquiry.warned })
 	u.seats[0] = home
 	u.amend(u.newest().Waiver(0, u.seats))

@@ -88,7 +88,7 @@ func (s *shard) reviewMissedMoves() {
 	m, c := &s.missed, s.n.charter()
 	if movedSince := s.roster.Number != s.roster.Waiver()<<32; movedSince { // which no holder signs in doubt
 		s.clearWaivers(s.roster.Waiver())
-	} else if !s.seated || !s.hasCopy() {
+	} else if (!s.seated || !s.hasCopy()) && !s.wasLeftOut() && len(s.claimants()) == 0 {
 		s.clearWaivers(uint64(s.n.settled.version))
 	}
 	if m.successors = nil; s.seated && m.cleared < s.roster.Waiver() {
@@ -97,6 +97,7 @@ func (s *shard) reviewMissedMoves() {
 			return !f.Successor || lacksNothing || s.n.handovers[check{f.ID, s.id}] >= f.Until || s.n.disputes.Shunned(f.ID)
 		})
 	}
+	s.reviewLastCopies()
 	awaited := s.awaitedSuccessors()
 	if len(awaited) == 0 {
 		if m.stoppedAt = 0; s.enactedWaiver() {
@@ -105,11 +106,11 @@ func (s *shard) reviewMissedMoves() {
 		return
 	}
 	if m.stoppedAt == 0 {
-		s.n.Logger.Warn("a waiver has missed a move, so this replica may lack confirmed writes; it answers no call until the server "+
+		s.n.Logger.Warn("a waiver has missed a move or a copy, so this replica may lack confirmed writes; it answers no call until the server "+
 			"that may have them has handed over, or has a seat: see `ledgerwatch status`", "shard", s.id, "server", c.Member(awaited[0]).Name)
 	}
 	if m.stoppedAt = cmp.Or(m.stoppedAt, s.n.Host.Now()); s.n.Host.Now()-m.stoppedAt > c.Limits().Patience { // most stops end by themselves before then
-		s.warnOfWaiver("a waiver has missed a move: sign only the one that `ledgerwatch status` names")
+		s.warnOfWaiver("a waiver has missed a move or a copy: sign only the one that `ledgerwatch status` names")
 	}
 }
 
@@ -124,6 +125,7 @@ func (s *shard) wentPast(roster charter.Roster) bool {
 
 // awaitedSuccessors returns those for which this holder stops. Once the shard has gone on from a move, and with one of them or the server
 // that the move seated, another must say that it has more, unless it is of a later move. Otherwise a rogue could keep the shard stopped by its silence.
+// It also stops for one that may have the last copy of a write (lastcopy.go).
 func (s *shard) awaitedSuccessors() (ids []charter.ID) {
 	wentOnFrom := slices.IndexFunc(s.missed.successors, func(f charter.Former) bool {
 		before, _ := s.n.charter().Numbered(s.id, f.Roster.Number-1)
@@ -135,6 +137,9 @@ func (s *shard) awaitedSuccessors() (ids []charter.ID) {
 		if hasMore := slices.Contains(s.doubt.words[f.ID].awaits, f.ID); !s.heldBy(f.ID) && (hasMore || !mustSay) {
 			ids = append(ids, f.ID)
 		}
+	}
+	if s.seated {
+		ids = append(ids, s.claimants()...)
 	}
 	return ids
 }
@@ -153,8 +158,9 @@ func (s *shard) stoppedFor(m *replica.Message) bool {
 	if !s.stopped() || !m.Type.Joins() {
 		return s.stopped() && m.Results != wire.Hash{}
 	}
-	lapsed := slices.ContainsFunc(s.missed.successors, func(f charter.Former) bool { return f.Until <= s.n.settled.version })
-	return lapsed && !slices.ContainsFunc(s.missed.successors, func(f charter.Former) bool { return s.heldBy(f.ID) })
+	awaited := slices.Concat(s.missed.successors, s.lastCopies.awaited)
+	lapsed := slices.ContainsFunc(awaited, func(f charter.Former) bool { return f.Until <= s.n.settled.version })
+	return lapsed && !slices.ContainsFunc(awaited, func(f charter.Former) bool { return s.heldBy(f.ID) })
 }
 
 // leadsInVain reports whether this holder had better not lead, so that calls are refused at once. Until the waiver is enacted it still
@@ -170,7 +176,8 @@ func (s *shard) peersWouldKnow(former charter.ID) bool {
 		return theirs != nil && !theirs.AwaitsEnactment()
 	}
 	isSuccessor := slices.ContainsFunc(s.missed.successors, func(f charter.Former) bool { return f.ID == former })
-	return !isSuccessor || wentOn(&s.peers[0]) && wentOn(&s.peers[1])
+	hasMore := slices.Contains(s.claimants(), former)
+	return !isSuccessor && !hasMore || wentOn(&s.peers[0]) && wentOn(&s.peers[1])
 }
 
 // wentOnWithout reports whether this log has gone on under a waiver that missed a move, and lacks a write that a peer has from after

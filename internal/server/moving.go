@@ -39,7 +39,8 @@ type moving struct {
 	// verified is the leaver's last signature that it had verified by then, and cut what it has made of that and the other stayer's.
 	verified, cut *chain.Authenticator
 	// unseconded holds since when each successor has said that no other replica invites it.
-	unseconded map[charter.ID]time.Duration
+	unseconded    map[charter.ID]time.Duration
+	warnedOfRival bool // that another process has run with this server's key
 }
 
 // A successor is a server that is invited to a seat. It is invited to only one of a shard's at a time.

@@ -49,6 +49,9 @@ func TestTwoThatOpenBlankInTurnGoBackToTheirLogsAfterAWaiver(t *testing.T) {
 	u.expectNoRead()
 	u.reseatWithoutRogue()
 	u.expectValue(paid)
+	u.run(2 * patience)
+	u.expectAwaitedArbiters(2, rogue) // for all that seat 2 knows, that one is honest and has the last copy
+	u.start(rogue, storage.NewMemory(), 10)
 	u.confirm()
 }
 

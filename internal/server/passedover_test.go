@@ -1,11 +1,14 @@
 package server
 
 import (
+	"slices"
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/replica"
 )
 
 // Waivers that seat no honest copy of a confirmed write.
@@ -33,11 +36,14 @@ func TestTwoLostDisksBesideARogueLoseNoConfirmedWrite(t *testing.T) {
 	far.expectNoConfirmedMiss()
 }
 
-// Seat 2 is cut off, and taken for dead. Seat 1 loses its disk, and the rogue shows a copy from before the write.
-func TestWaiverThatLeavesOutTheLastHonestCopyLosesNoConfirmedWrite(t *testing.T) {
-	knownbug.Open(t, "L96", "a confirmed read misses a confirmed write")
-	t.Parallel()
-	u := paidUnion(t, 5, noMoves)
+func briefGrace(d *charter.Draft) {
+	d.Limits.Retention, d.Limits.Grace = charter.Duration(promised), charter.Duration(3*promised)
+}
+
+// leaveOutLastCopy has seat 2 cut off after a confirmed write, and taken for dead. Seat 1 loses its disk, and the rogue shows
+// a copy from before the write. It returns the process of seat 2.
+func leaveOutLastCopy(t *testing.T) (u *union, last *Node) {
+	u = paidUnion(t, 5, noMoves, briefGrace)
 	old, last := u.backup(0), u.node(2)
 	u.put(theKey, newer)
 	u.confirm()
@@ -47,8 +53,173 @@ func TestWaiverThatLeavesOutTheLastHonestCopyLosesNoConfirmedWrite(t *testing.T)
 	u.start(u.seats[1], storage.NewMemory(), 2)
 	u.amend(u.newest().Waiver(0, [...]charter.ID{u.seats[0], u.seats[1], u.charter.Outside(0)[1]}))
 	u.run(patience)
+	return u, last
+}
+
+// seatLastCopy signs the waiver that `status` names, and demands the write that only that copy has.
+func (u *union) seatLastCopy() {
+	u.t.Helper()
+	u.amend(u.newest().Waiver(0, u.seats))
+	u.expectValue(newer)
+	u.awaitVerdicts()
+	u.await(promised, "a write is confirmed", u.writeUnconfirmed())
+}
+
+func TestWaiverThatLeavesOutTheLastHonestCopyLosesNoConfirmedWrite(t *testing.T) {
+	t.Parallel()
+	u, last := leaveOutLastCopy(t)
 	u.expectNoConfirmedMiss()
 	u.nodes[u.seats[2]] = last
+	u.run(patience)
+	u.expectNoConfirmedMiss()
+	u.expectStoppedFor(u.seats[2], u.seats[1], u.charter.Outside(0)[1])
+	u.seatLastCopy()
+}
+
+// The last copy's server is down for most of that time, and each holder restarts.
+func TestGraceEndsNoStopForTheLastCopy(t *testing.T) {
+	t.Parallel()
+	u, last := leaveOutLastCopy(t)
+	grace := u.charter.Limits().Grace
+	u.put(theKey, "far")
+	u.nodes[u.seats[2]] = last
+	u.run(patience)
+	u.switchOff(2)
+	u.run(grace + patience)
+	u.restartProcess(0, 3)
+	u.restartProcess(1, 3)
+	u.nodes[u.seats[2]] = last
+	u.run(grace + 2*patience)
+	u.expectStoppedFor(u.seats[2], u.seats[1])
+	u.seatLastCopy()
+}
+
+func TestProofAgainstTheRogueEndsNoWaitForTheLastCopy(t *testing.T) {
+	t.Parallel()
+	u, _ := leaveOutLastCopy(t)
+	u.expectValue(paid)
+	u.lieAt(u.head(0).Position + 1)
+	u.put("another", "v")
+	u.await(promised, "the rogue is exposed", func() bool { return u.exposed(0, 1) })
+	u.expectNoConfirmedMiss()
+}
+
+func TestStopForTheLastCopyEndsIfTheFirmsGiveItUp(t *testing.T) {
+	t.Parallel()
+	u, last := leaveOutLastCopy(t)
+	u.nodes[u.seats[2]] = last
+	u.run(patience)
+	u.expectStopped()
+	u.amend(u.naming(charter.EvictServer, u.seats[2])...)
+	u.expectValue(paid)
+	u.await(promised, "a write is confirmed", u.writeUnconfirmed())
+}
+
+// Nobody cheats. The leader's last write was only acknowledged, but it would see the same if that had been confirmed.
+func TestShardGoesBackToAPassedOverCopyThatItStillAwaits(t *testing.T) {
+	t.Parallel()
+	u := paidUnion(t, 4, soonAbsent)
+	home := u.passOverSeat0(0)
+	u.run(patience)
+	u.expectStoppedFor(home, u.seats[:]...)
+	u.seats[0] = home
+	u.seatLastCopy()
+}
+
+// claimMore has a rogue that was left out answer every question by saying that it has writes which the shard lacks.
+func (u *union) claimMore(rogue charter.ID) {
+	u.observe(func(from, to charter.ID, f frame.Frame) {
+		if ask, ok := f.(*frame.RosterAsk); ok && to == rogue {
+			answer := &frame.RosterAnswer{Asker: ask.Asker, At: ask.At, Rosters: slices.Clone(ask.Rosters)}
+			answer.Rosters[0].HasMore, answer.Rosters[0].Awaits = true, []charter.ID{rogue}
+			u.answer(to, from, answer)
+		}
+	})
+}
+
+// leaveOutLiar has a waiver replace such a rogue, once seat 1 has started again.
+func leaveOutLiar(t *testing.T, restart func(*union, replica.Seat, uint64)) *union {
+	u := paidUnion(t, 5, noMoves)
+	u.run(patience)
+	u.claimMore(u.seats[0])
+	u.switchOff(0)
+	restart(u, 1, 2)
+	u.reseatWithoutRogue()
+	u.run(patience)
+	return u
+}
+
+func TestRogueThatIsLeftOutStopsNoShardWhoseHoldersHaveLostNothing(t *testing.T) {
+	t.Parallel()
+	u := leaveOutLiar(t, (*union).restartProcess)
+	u.expectValue(paid)
+	u.confirm()
+}
+
+func TestRogueThatIsLeftOutBesideARebootStopsNoShard(t *testing.T) {
+	knownbug.Open(t, "H184", "the shard has stopped for the rogue")
+	t.Parallel()
+	if u := leaveOutLiar(t, (*union).losePower); u.shard(1).stopped() {
+		t.Fatal("the shard has stopped for the rogue")
+	}
+}
+
+// The rogue has a fork, with later versions than the confirmed write and without that. A reboot makes the holders await it.
+func TestHoldersGiveWayToNoCopyThatLacksAConfirmedWrite(t *testing.T) {
+	t.Parallel()
+	u, far := rogueUnion(t), rogueUnion(t)
+	far.lendFollowers()
+	for range 3 {
+		far.put(theKey, "far")
+	}
+	fork, rogue, seats := u.partFrom(far, true), u.seats[0], u.seats
+	u.start(u.outside(), storage.NewMemory(), 2)
+	u.claimMore(rogue)
+	u.losePower(1, 2)
+	u.reseatWithoutRogue()
+	u.run(patience)
+	u.expectStoppedFor(rogue, seats[1], seats[2])
+
+	u.intercept, u.seats = nil, seats
+	u.amend(u.newest().Waiver(0, seats))
+	u.start(rogue, fork, 9)
+	u.offerOnlySkips()
+	u.ignoreReminders(0)
+	u.keep(promised/2, "the holders keep their logs", func() bool { return !u.shard(1).empty() && !u.shard(2).empty() })
+	if walk := u.shard(1).peerOf(rogue).lastCopy; walk.at == walk.top {
+		t.Fatal("the test needs a holder that has followed the rogue's versions")
+	}
+	u.switchOff(0)
+	u.amend(u.naming(charter.EvictServer, rogue)...)
+	u.reseatWithoutRogue()
+	u.expectValue("confirmed")
+}
+
+// The firms evict the server that they take for dead, before they can know what it has.
+func TestEarlyEvictionOfTheLastHonestCopyLosesNoConfirmedWrite(t *testing.T) {
+	knownbug.Open(t, "L127", "a confirmed read misses a confirmed write")
+	t.Parallel()
+	u, last := leaveOutLastCopy(t)
+	u.amend(u.naming(charter.EvictServer, u.seats[2])...)
+	u.nodes[u.seats[2]] = last
+	u.run(patience)
+	u.expectNoConfirmedMiss()
+}
+
+// Seat 1 goes back to an image of its disk while its machine stays up, so it takes that for a crash.
+func TestWaiverBesideADiskThatGoesBackWithItsStampLosesNoConfirmedWrite(t *testing.T) {
+	knownbug.Open(t, "L126", "a confirmed read misses a confirmed write")
+	t.Parallel()
+	u := paidUnion(t, 5, noMoves)
+	u.run(patience)
+	images := [...]*storage.Memory{u.backup(0), u.backup(1)}
+	u.put(theKey, newer)
+	u.confirm()
+	u.switchOff(2)
+	u.rogue(0)
+	u.start(u.seats[0], images[0], 2)
+	u.start(u.seats[1], images[1], 2)
+	u.amend(u.newest().Waiver(0, [...]charter.ID{u.seats[0], u.seats[1], u.charter.Outside(0)[1]}))
 	u.run(patience)
 	u.expectNoConfirmedMiss()
 }

@@ -47,6 +47,9 @@ func (n *Node) goByRules(rules int) error {
 
 func (s *shard) keepUp() {
 	edition := replica.EditionOf(s.n.charter(), s.id)
+	if edition.Roster.Waiver() > s.replica.Edition().Roster.Waiver() {
+		s.noteConfirmable()
+	}
 	if edition.Roster != s.roster {
 		for seat, home := range s.n.charter().Home(s.id) {
 			switch was, is := s.roster.Seats[seat] == home, edition.Roster.Seats[seat] == home; {

@@ -37,14 +37,16 @@ type shard struct {
 	calledAt  time.Duration  // when it last logged a request, or was asked to sign a result
 
 	steering
-	opening opening
-	founder founderMark
-	inquiry inquiry
-	backup  backupMark
-	doubt   doubt
-	oldMark bool // it has a move's mark from before a start without a stamp, and has committed nothing since
-	missed  missedMoves
-	old     *oldLog // or nil
+	opening    opening
+	founder    founderMark
+	inquiry    inquiry
+	backup     backupMark
+	doubt      doubt
+	askers     []chain.Incarnation // in which this disk has lately asked the arbiter in doubt
+	oldMark    bool                // it has a move's mark from before a start without a stamp, and has committed nothing since
+	missed     missedMoves
+	lastCopies lastCopies
+	old        *oldLog // or nil
 	// resumptions counts the times that the chain has been cut back to an old log. A position names another entry after each.
 	resumptions int
 	moving
@@ -77,6 +79,7 @@ type peerReplica struct {
 	attester     attester
 	asksAbout    replica.Link  // the newest version of the copy that it last asked to give up
 	versions     versionWalk   // from its newest, if it has gone back to an old disk
+	lastCopy     versionWalk   // from its newest, if a waiver had left it out
 	awaits       []awaited     // the requests that it has relayed to this leader
 	leftOneOutAt time.Duration // when it was last seen to lead, and leave a follower out; or 0
 	stoodIn      uint64        // the last term in which it was seen ahead of the leader
@@ -192,6 +195,7 @@ func (s *shard) step(in *replica.Input, from arrival) (logged chain.Point) {
 	if in.Kind != replica.KindOpen && s.replica.Committed().Index > committed {
 		s.noteCommit()
 		s.clearOldMark()
+		s.noteIfIntact()
 	}
 	if s.founder.present {
 		s.spendFounderMark(in)

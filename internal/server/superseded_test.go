@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/knownbug"
@@ -62,11 +63,70 @@ func TestDiskThatComesBackWithAMoveUndoesNoConfirmedWrite(t *testing.T) {
 
 // Its firm took the machine for dead, and started another. The first was only cut off.
 func TestDisplacedProcessWithAMoveUndoesNoConfirmedWrite(t *testing.T) {
-	knownbug.Open(t, "L94", `after it was told that "newer" is saved`)
 	t.Parallel()
 	u, first := supersedeStayer(t)
-	u.nodes[u.seats[1]], u.checkers[u.seats[1]] = first, first.Checker
+	u.reach(first)
 	u.bringKeptMove()
+}
+
+// reach has the others reach seat 1's first process again.
+func (u withholding) reach(first *Node) {
+	u.nodes[u.seats[1]], u.checkers[u.seats[1]] = first, first.Checker
+}
+
+// The second process never reaches the arbiter. It leads, and so need confirm nothing itself.
+func TestDisplacedProcessSpeaksForNoMoveIfOnlyTheLeaverHasAsked(t *testing.T) {
+	t.Parallel()
+	u := newWithholding(t)
+	first, arbiter := u.node(1), u.outside()
+	u.lose(func(from, to charter.ID, _ frame.Frame) bool { return from == u.seats[1] && to == arbiter })
+	u.refillFromOtherBranch()
+	u.run(patience)
+	if !u.shard(1).inDoubt() || u.shard(2).doubtsEitherPeer() {
+		t.Fatal("the test needs a leaver that would confirm the replies of a process in doubt")
+	}
+	u.start(arbiter, u.nodes[arbiter].Disk.(*storage.Memory).Crash(), 4)
+	u.intercept = nil
+	u.spreadNoEvidence()
+	u.reach(first)
+	u.bringMoveInVain(arbiter)
+}
+
+// The next arbiter has never heard of the second process.
+func TestDisplacedProcessSpeaksForNoMoveToTheNextArbiter(t *testing.T) {
+	t.Parallel()
+	u, first := supersedeStayer(t)
+	former, next := u.outside(), u.charter.Outside(0)[1]
+	u.start(next, storage.NewMemory(), firstBoot)
+	u.amend(u.naming(charter.DrainServer, former)...)
+	u.run(patience)
+	u.reach(first)
+	u.bringMoveInVain(former)
+	if u.nodes[next].affirmations[vacancy{0, u.move.Seat}] != nil || u.nodes[next].charter().Roster(0).Number != 0 {
+		t.Error("the move has been passed on")
+	}
+}
+
+// bringMoveInVain demands that an arbiter asks seat 1 about the kept move, and approves nothing.
+func (u withholding) bringMoveInVain(arbiter charter.ID) {
+	u.t.Helper()
+	u.cutOff(2)
+	u.switchOff(0)
+	u.affirmAsRogue()
+	u.deliver(u.seats[0], arbiter, &frame.ApprovalAsk{Move: *u.move})
+	if u.expectNoMove(); !u.shard(1).warnedOfRival {
+		u.t.Error("seat 1 has not said why the move waits")
+	}
+}
+
+func TestLeaverKeepsNoSeatByNamingAProcessThatNeverWas(t *testing.T) {
+	u, spare := movingUnion(t)
+	leaver, forged := u.seats[2], u.head(1)
+	forged.Stream.Number += unseenStreams
+	u.switchOff(2)
+	u.deliver(leaver, spare, &frame.RosterAsk{Rosters: []frame.RosterNumber{{Past: u.charter.PastOf(0), Doubted: []chain.Authenticator{forged}}}})
+	u.expectSeat(2, spare)
+	u.expectTruth()
 }
 
 // The leaver is down, and nobody cheats.
@@ -122,4 +182,21 @@ func TestLateAnswerOfALostDiskApprovesNoMove(t *testing.T) {
 	u.deliver(u.seats[0], u.outside(), &frame.MoveAnswer{Token: a.token, Stream: u.stream(0).Number})
 	u.expectNoMove()
 	u.expectValue(newer)
+}
+
+// Seat 1 is started on another machine, and helps to move seat 2. A first process that a rogue had kept level could then certify the next move.
+func TestArbiterOfALaterRosterNamesTheSecondProcess(t *testing.T) {
+	knownbug.Open(t, "L128", "the next arbiter would take the first process's word")
+	t.Parallel()
+	u := paidUnion(t, 5, movesSoon)
+	u.loseDisk(1, storage.NewMemory(), 2)
+	u.run(patience)
+	u.switchOff(2)
+	u.awaitMove(1)
+	u.run(patience)
+	next := u.shard(1).moveTo(0, 2)
+	arbiter := u.nodes[u.node(1).charter().Arbiter(0, next.From)]
+	if ask := arbiter.askOfStayer(u.seats[1], &affirmation{move: *next}); ask.Asker != u.node(1).incarnation && ask.Stream != u.stream(1) {
+		t.Fatal("the next arbiter would take the first process's word")
+	}
 }

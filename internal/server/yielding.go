@@ -100,7 +100,7 @@ func (s *shard) holdersUnder(number uint64) (others []*peerServer) {
 // A versionWalk follows the shard's versions back from a peer's newest, where strides will not do. An old disk may be
 // further behind than any that are kept, but a rogue can say the same of a fork.
 type versionWalk struct {
-	top, at replica.Link
+	top, at, goal replica.Link
 	paging
 }
 
@@ -126,7 +126,7 @@ func (w *paging) getsOn(now time.Duration) bool {
 }
 
 func (s *shard) versionWalks() []*versionWalk {
-	return []*versionWalk{&s.descent.versions, &s.peers[0].versions, &s.peers[1].versions}
+	return []*versionWalk{&s.descent.versions, &s.peers[0].versions, &s.peers[1].versions, &s.peers[0].lastCopy, &s.peers[1].lastCopy}
 }
 
 // compares reports whether this replica is still finding out if a peer's log has all of its writes.
@@ -151,12 +151,12 @@ func (s *shard) keepsWrites() bool {
 	return s.descent.versions.leads(top, s.replica.NewestVersion())
 }
 
-// askForVersions takes the walk from a peer's version further.
-func (s *shard) askForVersions(w *versionWalk, peer *peerReplica, top replica.Link, now time.Duration) {
+// askForVersions takes the walk from a peer's version further, towards one of this replica's.
+func (s *shard) askForVersions(w *versionWalk, peer *peerReplica, top, own replica.Link, now time.Duration) {
 	if w.top != top {
 		*w = versionWalk{top: top, at: top}
 	}
-	if own := s.replica.NewestVersion(); w.at.Revision > own.Revision && now >= w.askAt {
+	if w.goal = own; w.at.Revision > own.Revision && now >= w.askAt {
 		w.askAt = now + askAgainAfter
 		ask := &frame.VersionsAsk{Shard: s.id, From: w.at, Along: replica.AlongShard, Above: own.Revision, Limit: frame.MaxVersions, Replaced: true}
 		s.n.send(peer.server.address(), ask)
@@ -166,7 +166,7 @@ func (s *shard) askForVersions(w *versionWalk, peer *peerReplica, top replica.Li
 // walkVersions takes in versions, from whomever, as their hashes vouch for them.
 func (s *shard) walkVersions(f *frame.Versions) {
 	for _, w := range s.versionWalks() {
-		list, next := f.Follow(w.at, replica.AlongShard, s.replica.NewestVersion().Revision, frame.MaxVersions)
+		list, next := f.Follow(w.at, replica.AlongShard, w.goal.Revision, frame.MaxVersions)
 		if len(list) > 0 {
 			w.at = next
 		}
@@ -222,6 +222,9 @@ func (s *shard) awaitsChoice() bool {
 		return false
 	}
 	if s.bringsOldBranch(&s.peers[0]) || s.bringsOldBranch(&s.peers[1]) {
+		return true
+	}
+	if s.wentOnWithoutCopyOf(&s.peers[0]) != nil || s.wentOnWithoutCopyOf(&s.peers[1]) != nil {
 		return true
 	}
 	if s.replica.Offered() != nil {

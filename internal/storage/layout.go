@@ -33,10 +33,11 @@ const (
 	RowBackup       = 'B' // shard → its log is from a backup
 	RowElections    = 'E' // shard → its elections on a long tail with each peer
 	RowAttestations = 'T' // shard → its peers' newest attestations of the log, and the incarnations that its own name
-	RowForgot       = 'M' // the server may have forgotten a move; with a shard → that replica is in doubt; with 'm' too → its mark may be old
+	RowForgot       = 'M' // the server may have forgotten a move; with a shard → that replica is in doubt; with 'm' too → its mark may be old; with 'a' → who has asked
 	RowAnswered     = 'A' // shard, server → it has said since then that it knows of none
 	RowHandover     = 'O' // shard, server → the amendment up to which that former arbiter has handed over
-	RowMissed       = 'W' // shard → the last waiver that needs no successor's word, and the roster whose move this disk has certified
+	RowMissed       = 'W' // shard → the last waiver that needs no successor's word, and the roster whose move this disk has certified; with 'c' too → the copies that a waiver has left out
+	RowVouchedFor   = 'V' // shard → the processes whose doubts this server has ended, as the arbiter
 	RowPassedOn     = 'Q' // shard → the last move that this server has passed on, as a former arbiter
 	RowStamp        = 'Z' // the name of the last batch that signed a move
 	RowDoubts       = 'D' // server → its incarnation, and the shards in which that last said that it may have forgotten a move

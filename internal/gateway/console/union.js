@@ -15,7 +15,7 @@ const kinds = {
   cleared: ["trusted", "Challenge, since answered"],
 };
 const conditions = {
-  missed: ["exposed", "Missed a move", "Confirmed writes may be only on"],
+  missed: ["exposed", "Missed a copy", "Confirmed writes may be only on"],
   empty: ["exposed", "Empty", "By its own word, no log on"],
   lost: ["exposed", "Data lost", "By its own word, on"],
   down: ["exposed", "Down", "No quorum without"],
@@ -46,7 +46,7 @@ const fullDisk = s => s.reachable && s.disk_free_bytes < diskLimit * s.disk_size
 function headline(by) {
   const servers = (list, what) => list?.length && (list.length === 1 ? `${list[0].name} is ${what}` : `${number(list.length)} servers are ${what}`);
   const shards = (n, what) => n && `${count(n, "shard is", "shards are")} ${what}`;
-  const grave = [shards(status.ailing.missed, "stopped after a missed move"), shards(status.ailing.empty, "empty on all three servers"), shards(status.ailing.lost, "waiting for an amendment after losing data"), servers(by.exposed, "exposed"), shards(status.ailing.down, "down")].filter(Boolean);
+  const grave = [shards(status.ailing.missed, "stopped for a copy that a waiver has missed"), shards(status.ailing.empty, "empty on all three servers"), shards(status.ailing.lost, "waiting for an amendment after losing data"), servers(by.exposed, "exposed"), shards(status.ailing.down, "down")].filter(Boolean);
   const news = [
     ...grave,
     servers(by.suspected, "suspected"),

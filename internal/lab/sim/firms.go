@@ -115,16 +115,18 @@ func (w *world) addServer() {
 // evict evicts a server, which its firm may then switch off for good.
 func (w *world) evict() {
 	m := pick(w, w.servers...)
-	change := w.naming(charter.EvictServer, m)
-	if !w.amend(change) && !w.amend(change, chartertest.AddServer(fmt.Sprint("s", len(w.members)+1), w.charter.FirmName(m.Firm))) {
-		return
-	}
-	if w.chance(0.5) {
+	if w.evictServer(m) && w.chance(0.5) {
 		w.after(w.between(0, 5*sec), func() {
 			m.retired = true
 			w.crash(m, 0)
 		})
 	}
+}
+
+// evictServer adds another server if the union would be too small, and reports whether the firms have signed.
+func (w *world) evictServer(m *member) bool {
+	change := w.naming(charter.EvictServer, m)
+	return w.amend(change) || w.amend(change, chartertest.AddServer(fmt.Sprint("s", len(w.members)+1), w.charter.FirmName(m.Firm)))
 }
 
 func (w *world) changeClients() {

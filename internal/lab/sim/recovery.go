@@ -54,9 +54,10 @@ type recovery struct {
 
 // A probe is the steward's dealings with one shard.
 type probe struct {
-	owed     int // operations
-	servedAt time.Duration
-	rescued  bool
+	owed      int // operations
+	servedAt  time.Duration
+	rescued   bool
+	stoppedAt time.Duration // for a copy that a waiver has left out, or 0
 }
 
 type seat struct {
@@ -198,6 +199,7 @@ func (r *recovery) allowForNews() {
 
 func (r *recovery) checkAll() {
 	r.checkAnomalies()
+	r.checkLastCopies()
 	r.checkServing()
 	r.checkRollbacks()
 	r.checkProofs()
