@@ -22,7 +22,7 @@ So C cannot hold back only for what it has seen both peers commit. A first attem
 
 **Cost.** If a waiver leaves out a holder with committed writes that the shard lacks, beside a lost disk or a reboot, the shard stops when that holder returns. The firms choose: the named waiver undoes what was written since the first, and an eviction gives up the older writes.
 A rogue can feign that ([H184](bug-h184-left-out-rogue-stops-a-shard.md)). Confirmations [wait for a dead holder](bug-h95-waiver-waits-for-a-dead-holder.md) in two more cases: beside an exposed one, and beside one that had heard it since a reboot but had not caught up.
-Of the simulator's seeds 1 to 1,000, three needed an eviction and none the second waiver. There is a row for each shard, and `RosterAsk`, `HoldingAsk` and `Holding` have more fields.
+Of about 2,000 runs of the simulator, nine needed an eviction and one the second waiver. There is a row for each shard, and `RosterAsk`, `HoldingAsk` and `Holding` have more fields.
 
 **Tests.** `TestWaiverThatLeavesOutTheLastHonestCopyLosesNoConfirmedWrite`, `TestGraceEndsNoStopForTheLastCopy`, `TestProofAgainstTheRogueEndsNoWaitForTheLastCopy`, `TestStopForTheLastCopyEndsIfTheFirmsGiveItUp`,
 `TestShardGoesBackToAPassedOverCopyThatItStillAwaits`, `TestRogueThatIsLeftOutStopsNoShardWhoseHoldersHaveLostNothing` and `TestHoldersGiveWayToNoCopyThatLacksAConfirmedWrite`. Some older ones [were replaced](replaced-tests.md#a-shard-that-stops-for-the-last-copy).

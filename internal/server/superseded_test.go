@@ -120,13 +120,14 @@ func (u withholding) bringMoveInVain(arbiter charter.ID) {
 }
 
 func TestLeaverKeepsNoSeatByNamingAProcessThatNeverWas(t *testing.T) {
-	u, spare := movingUnion(t)
+	t.Parallel()
+	u := paidUnion(t, 5, movesSoon)
 	leaver, forged := u.seats[2], u.head(1)
 	forged.Stream.Number += unseenStreams
 	u.switchOff(2)
-	u.deliver(leaver, spare, &frame.RosterAsk{Rosters: []frame.RosterNumber{{Past: u.charter.PastOf(0), Doubted: []chain.Authenticator{forged}}}})
-	u.expectSeat(2, spare)
-	u.expectTruth()
+	u.deliver(leaver, u.outside(), &frame.RosterAsk{Rosters: []frame.RosterNumber{{Past: u.charter.PastOf(0), Doubted: []chain.Authenticator{forged}}}})
+	u.awaitMove(1)
+	u.expectValue(paid)
 }
 
 // The leaver is down, and nobody cheats.
