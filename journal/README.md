@@ -317,6 +317,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-c31-values-beyond-the-limit-on-memory.md](bug-c31-values-beyond-the-limit-on-memory.md): the values of a batch, and the sum of all firms' frames, follow `--memory-mib`.
 - [bug-c32-values-read-ahead.md](bug-c32-values-read-ahead.md): values that were read ahead were bounded only by their number.
 - [bug-c33-one-firms-largest-frames.md](bug-c33-one-firms-largest-frames.md): a frame left its account while it was still in memory, and the lowest limit could not be kept.
+- [bug-c41-appends-kept-for-an-absent-server.md](bug-c41-appends-kept-for-an-absent-server.md): appends to a paused server took its peers beyond their limit on memory.
 
 **Hangs and other broken promises (H)**
 

@@ -89,3 +89,8 @@ After `patience` the client challenges the server for it. A proof or an admissio
 
 **Limit.** A suspicion that nothing dates has no file, and ends when its client restarts. Two firms together can still backdate a result ([A38](bug-a38-displaced-process-taken-for-a-liar.md)).
 A client that is kept from an amendment for longer than `patience`, and hears the server's answer all the same, suspects an honest server until the amendment comes.
+
+**Found by** the review that listed the known bugs.
+
+**Attacked since.** On real processes, with `patience` of 1 s, three servers were replaced by new ones while clients kept starting from the founding charter. In 11,682 writes nobody was suspected.
+By reading, no follower or relay can have a true result arrive without a good acknowledgement: one that comes in a challenge is not acted on. The backdating itself was attacked by tests only.

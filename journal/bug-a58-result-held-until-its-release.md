@@ -10,3 +10,7 @@ That is what [A53](bug-a53-survey-nearly-out-of-date.md) had left. Nobody acted 
 **Fix.** This was thought impossible, as the network might delay a true result that has lost its second signature. But a network cannot take that off. See [A5](bug-a5-backdated-lie.md#a-result-with-one-signature), which has the rule, its cost and its limits.
 
 **Tests.** `TestResultThatIsHeldUntilItsReleaseLeavesATrace` and `TestResultThatIsHeldUntilItsCallHasEndedLeavesATrace`.
+
+**Found by** a tester of the fix of A53.
+
+**Attacked since.** With [A5](bug-a5-backdated-lie.md). No way was found to have an honest server suspected by it.

@@ -11,3 +11,7 @@
 **Test.** `TestAnswerThatWaitsForAWorkerShowsARevokedClientNoLaterWrite`.
 
 **Cost.** None.
+
+**Found by** a tester of the fix that is named above.
+
+**Attacked since.** By reading only. The door had already demanded the same standing of these askers, so nobody else loses an answer.

@@ -12,3 +12,7 @@ The tracing took 30 s, and the witness suspected the server for the last 10.
 **Tests.** `TestSignaturesOfATrueRunThatComeOldestFirstFrameNobody` tries eight paces, of which two failed. `TestTracedRunExcusesNoInventedOne` shows that a lie still goes on the record.
 
 **Cost.** None.
+
+**Found by** a tester of the fix that is named above.
+
+**Attacked since.** By reading only. A remembered end excuses only what a trace back to that segment would have excused.

@@ -48,3 +48,5 @@ The value counts against the firm of the client that asked. If that firm's accou
 **Tests.** `TestRelayedValuesFitAShareOfMemory` counted 40 MiB without the fix, where it allows 32. `TestClientCannotDeposeALeaderThatHasNoRoomForRelayedValues` fails if the follower fills in nothing. `TestFollowerFillsInAValueThatItsLeaderLeavesOut`.
 
 **Cost.** A follower may read a value from its disk, and such a read may wait a tick longer.
+
+**Attacked on real processes,** with large writes and a paused server. With 256 shards and few keys it held. With more it did not: [C41](bug-c41-appends-kept-for-an-absent-server.md).

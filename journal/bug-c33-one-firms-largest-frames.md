@@ -21,3 +21,7 @@
 A firm that has 8 MiB of writes waiting at a follower has a further large one relayed only at a later attempt.
 
 **Limit.** A leader keeps one unanswered append for each follower of each shard, to challenge for it, and so the frames that its values came in. That grows with the shards that it leads.
+
+**Found by** the developer of the fix of C31, by the test above.
+
+**Attacked since.** On real processes that limit was reached with no rogue, which is [C41](bug-c41-appends-kept-for-an-absent-server.md).

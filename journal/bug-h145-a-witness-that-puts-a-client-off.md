@@ -12,3 +12,7 @@ The client made no more calls, and never learnt the amendment that the one other
 **Test.** `TestClientThatIsPutOffByAWitnessAsksEveryServerForNews`.
 
 **Cost.** As for H104, at most four questions about status a second from each such client. Now also while a witness is merely behind.
+
+**Found by** a tester of the fix that is named above.
+
+**Attacked since.** On real processes and by a scripted test, together with [H32](bug-h32-log-of-a-stopped-shard.md). It held.

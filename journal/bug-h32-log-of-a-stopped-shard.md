@@ -30,3 +30,6 @@ The simulator's seed 1478 was blamed on this bug, but was [a mistake in its chec
 
 **Cost.** A stopped shard still keeps about two days' log, and a witness that waits keeps all its verified log. A witness that restarts waits for `grace` anew.
 A client with calls for such a shard asks each holder for its status five times a second, and so notices up to 200 ms later that the shard serves again.
+
+**Attacked since.** On real processes a Go client reached only a holder that was cut off, and kept its calls back. It was served 2 s after that holder's successor came in reach.
+That rests on [H145](bug-h145-a-witness-that-puts-a-client-off.md), since a client that keeps its calls back asks only the holders on its own account.

@@ -33,3 +33,7 @@ A leader always waits for the slower peer, except while it hands over. These are
 
 **Cost.** A rogue that answers late can make a leader that is cut off step down later, and space its heartbeats 0.75 s apart. It can put off the next attempt after a split vote by up to 13.5 s,
 after a term that it wins by 4.5 s, and after a hand-over to it by 1.5 s, all within its allowance.
+
+**Found by** a tester of the fix of H34b.
+
+**Attacked since.** By reading, and on real processes without slow links. A paused leader was replaced within a second in four runs under load, and the outside check's `kill` held. The quick rogue itself was tried by tests only.

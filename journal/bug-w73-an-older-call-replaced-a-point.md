@@ -12,3 +12,7 @@ Its follower's disk went back, and others' writes lifted the revision above the 
 **Test.** `TestAnOlderCallsResultHidesNoLoss`.
 
 **Cost.** None with an honest leader whose replies are in order. No format has changed.
+
+**Found by** a tester of the fix that is named above.
+
+**Attacked since.** By reading only, which found no way round it. The outside check's `two-unseen`, `gateways` and `kill` held on real processes; they do not hold a reply back.

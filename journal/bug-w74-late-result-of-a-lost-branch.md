@@ -13,3 +13,7 @@ Otherwise the call is tried again. A write then gets the result that it had, or 
 **Test.** `TestALateResultOfALostBranchIsNotAccepted`.
 
 **Cost.** One more try for a call whose reply is overtaken by a later leader's. No format has changed.
+
+**Found by** a tester of the fix that is named above.
+
+**Attacked since.** By reading only, also for a true result that is put off for ever. The outside check's `two-unseen`, `gateways` and `kill` held on real processes; they do not hold a reply back.

@@ -12,3 +12,7 @@ The index then wrapped round too, so the lookup went back to before the key's fi
 **Test.** `TestForgedResultIsNotBorneOutByASequel`, the case `index`.
 
 **Cost.** None.
+
+**Found by** a tester of the fix that is named above.
+
+**Attacked since.** By reading only. No other sum in a lookup can wrap round once the index is committed.

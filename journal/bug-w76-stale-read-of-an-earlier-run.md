@@ -13,3 +13,7 @@ The next run gave up nothing, so its `Confirm`, which [speaks for earlier runs t
 
 **Cost.** About twelve bytes in the client's directory for each such result. Older records are read as before.
 A run does not know what the last had confirmed. So after a waiver that unseats a signer, it may give up a read that had been confirmed, if its key has changed.
+
+**Found by** a tester of the fix that is named above.
+
+**Attacked since.** By a scripted test. The record lacked its roster's number too, which is [W93](bug-w93-recovered-receipt-forgot-its-roster.md).

@@ -3,11 +3,14 @@ package server
 import (
 	"fmt"
 	"runtime"
+	"slices"
 	"testing"
 	"weak"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
@@ -42,4 +45,29 @@ func TestWritesThatWaitKeepNoFrameInMemory(t *testing.T) {
 		t.Errorf("%d of %d frames are still in memory", kept, len(frames))
 	}
 	runtime.KeepAlive(u)
+}
+
+// A server is away, and owes an answer to one challenge already. Each shard that the victim leads then sends it a large value.
+func TestAppendsToAServerThatIsAwayKeepNoValuesInMemory(t *testing.T) {
+	t.Parallel()
+	u := bootUnion(t, longRetention, firstSeeds, noMoves, func(d *charter.Draft) { d.Shards = 24 })
+	u.lose(func(_, to charter.ID, f frame.Frame) bool {
+		return to == u.seats[2] && (is[*frame.Parcel](f) || is[*frame.Evidence](f))
+	})
+	for i := range 48 {
+		u.session.Start(session.Op{Kind: replica.Put, Key: fmt.Append(nil, i), Value: make([]byte, 64<<10)}, patience, func(*session.Result, error) {})
+	}
+	var kept []*watched
+	u.await(patience, "several appends are unanswered", func() bool {
+		kept = nil
+		for _, s := range u.node(0).shards {
+			if peer := s.peerOf(u.seats[2]); peer != nil && peer.sent.position != 0 && peer.sent.isLarge() {
+				kept = append(kept, &peer.sent)
+			}
+		}
+		return len(kept) > 2
+	})
+	u.await(promised, "a small message is watched in the place of each", func() bool {
+		return !slices.ContainsFunc(kept, func(w *watched) bool { return w.position == 0 || w.isLarge() })
+	})
 }

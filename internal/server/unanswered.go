@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
@@ -33,17 +34,24 @@ func (w *watched) answered(position uint64) {
 
 func (s *shard) watchSent(now time.Duration) {
 	for i := range s.peers {
-		peer := &s.peers[i]
-		if peer.server.usable() && peer.server.returning(now) {
-			continue // its shards catch up in turn, and this one may be waiting for its own
-		}
-		w := peer.sent
+		peer, w := &s.peers[i], s.peers[i].sent
 		// A seal is made at the end of its moment, which a paused server may not have reached.
-		if sealed := w.position != 0 && w.seal.Server != 0; sealed && now-w.at > s.n.charter().Limits().Patience/3 && !peer.server.challenged {
+		if sealed := w.position != 0 && w.seal.Server != 0; !sealed || now-w.at <= s.n.charter().Limits().Patience/3 {
+			continue
+		}
+		// A returning server's shards catch up in turn, and this one may be waiting for its own.
+		if excused := peer.server.usable() && peer.server.returning(now); !excused && !peer.server.challenged {
 			peer.sent = watched{}
 			s.challenge(peer.server, w.posted)
+		} else if w.isLarge() {
+			peer.sent = watched{} // every shard could keep one for as long as the peer is away. The next message takes its place
 		}
 	}
+}
+
+// isLarge reports whether the message has a value that may take much memory.
+func (w *watched) isLarge() bool {
+	return slices.ContainsFunc(w.item.Values, func(value []byte) bool { return len(value) > largeRelay })
 }
 
 func (s *shard) challenge(to *peerServer, p posted) {
