@@ -36,4 +36,4 @@ after a term that it wins by 4.5 s, and after a hand-over to it by 1.5 s, all wi
 
 **Found by** a tester of the fix of H34b.
 
-**Attacked since.** By reading, and on real processes without slow links. A paused leader was replaced within a second in four runs under load, and the outside check's `kill` held. The quick rogue itself was tried by tests only.
+**Attacked since.** By reading, and on real processes without slow links. A paused leader was replaced within a second in four runs under load (not in a fifth, whose servers were out of memory: C41), and the outside check's `kill` held. The quick rogue itself was tried by tests only.
