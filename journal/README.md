@@ -407,6 +407,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h158-waiver-keeps-an-exposed-holder.md](bug-h158-waiver-keeps-an-exposed-holder.md): the waiver that `status` names for a missed move unseated an honest holder before an exposed one.
 - [bug-h171-secret-move-and-a-reboot.md](bug-h171-secret-move-and-a-reboot.md): open; a rogue successor that a waiver has missed stops the shard once a stayer has rebooted.
 - [bug-h184-left-out-rogue-stops-a-shard.md](bug-h184-left-out-rogue-stops-a-shard.md): open; a rogue that is left out can claim the last copy.
+- [bug-h172-crash-loop-after-a-replacement.md](bug-h172-crash-loop-after-a-replacement.md): a holder that restarted 256 times after a dead one was replaced could not join again.
 - [bug-h164-messages-expire-before-their-segment.md](bug-h164-messages-expire-before-their-segment.md): a server never caught up if each segment took over five seconds.
 - [bug-h200-two-evicted-holders.md](bug-h200-two-evicted-holders.md): no waiver was named for a shard with two evicted holders.
 - [bug-h90-passed-over-copy-keeps-a-seat-away.md](bug-h90-passed-over-copy-keeps-a-seat-away.md): open; a server that keeps a copy for the firms takes no seat of that shard.

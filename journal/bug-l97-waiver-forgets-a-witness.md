@@ -13,3 +13,5 @@ To shelve at every waiver was not enough, since the rogue can show its second br
 **Tests.** `TestForkIsProvenAlthoughAWaiverHasReplacedItsWitness`, `TestForkIsProvenAlthoughItsSecondBranchComesAfterAWaiver`.
 
 **Cost.** As after a move: the verified log is kept for `grace`, and then a shelf until that server returns or is evicted. A rogue that first fills the log is what is open of L65.
+
+**Attacked since,** on real processes and by tests. No fork went unproven, but a crash loop after the waiver kept a holder out, which is [H172](bug-h172-crash-loop-after-a-replacement.md).

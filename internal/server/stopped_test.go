@@ -281,13 +281,7 @@ func TestLongForkIsNotCrowdedOutWhileAWitnessIsAway(t *testing.T) {
 func TestForkIsProvenAlthoughTheShelfWasFilledFirst(t *testing.T) {
 	knownbug.Open(t, "L65", "until the rogue is exposed")
 	u := releasingUnion(t)
-	u.lose(func(from, to charter.ID, _ frame.Frame) bool {
-		return from == u.seats[1] && to == u.seats[2] || from == u.seats[2] && to == u.seats[1]
-	})
-	for i := range uint64(80) {
-		u.start(u.seats[0], u.backup(0), 100+i)
-		u.run(2200 * time.Millisecond)
-	}
+	u.outrunShelf()
 	forkWhileAway(u, u.followSideBranch)
 }
 
@@ -342,4 +336,54 @@ func TestLeaderWhoseAcknowledgedWriteIsDroppedMayBeHonest(t *testing.T) {
 		return known && !passed
 	})
 	u.keep(promised, "all trust the leader", func() bool { return !u.distrusted(1) && !u.admitsLoss(1, 2) })
+}
+
+// crashLoopAfter has seat 2 die and be replaced. Seat 0 then restarts more often than a verified log has room for.
+func crashLoopAfter(t *testing.T, replace func(*union)) {
+	replicatest.Long(t)
+	t.Parallel()
+	u := bootUnion(t, longRetention, firstSeeds, movesSoon)
+	u.put(theKey, truth)
+	u.switchOff(2)
+	replace(u)
+	u.expectTruth()
+	u.restartOften()
+	u.await(promised, "seat 0 has joined", func() bool { return !u.view(0).Waiting })
+	u.expectTruth()
+}
+
+func TestLongReplicaJoinsAfterAMoveAndACrashLoop(t *testing.T) {
+	crashLoopAfter(t, func(u *union) { u.awaitMove(1) })
+}
+
+func TestLongReplicaJoinsAfterAWaiverAndACrashLoop(t *testing.T) {
+	crashLoopAfter(t, func(u *union) { u.amend(u.newest().Waiver(0, [...]charter.ID{u.seats[0], u.seats[1], u.outside()})) })
+}
+
+// outrunShelf has seat 0 restart more often than a shelf takes after grace, while its witnesses are apart.
+func (u *union) outrunShelf() {
+	u.lose(func(from, to charter.ID, _ frame.Frame) bool {
+		return from == u.seats[1] && to == u.seats[2] || from == u.seats[2] && to == u.seats[1]
+	})
+	for i := range uint64(80) {
+		u.start(u.seats[0], u.backup(0), 100+i)
+		u.run(2200 * time.Millisecond)
+	}
+}
+
+func TestLongForkIsNotCrowdedOutOnceItsWitnessIsReplaced(t *testing.T) {
+	replicatest.Long(t)
+	t.Parallel()
+	u := bootUnionOf(t, 5, longRetention, firstSeeds, noMoves)
+	u.outrunShelf()
+	forkWhileAway(u, func(w *twin) {
+		u.becomeTwin(w)
+		loseAll[*frame.Trail](u) // or the new holder would inherit the proof
+		u.run(patience)
+		u.amend(u.newest().Waiver(0, [...]charter.ID{u.seats[0], u.seats[1], u.outside()}))
+		u.run(patience)
+		u.restartOften()
+		u.restartProcess(1, 5)
+		u.switchOff(0) // so that nobody can ask it for its log
+	})
 }

@@ -279,7 +279,7 @@ func (a *audit) askForSegment(now time.Duration) {
 		ask.HaveStream, ask.Have = tip.last.stream.ID(), tip.last.Position
 		if !a.level() {
 			a.remind(&tip.last, now)
-		} else if !a.hasRoom(maxRuns / 2) {
+		} else if a.fillsUp() {
 			// Each skip is a run, and the other witness can cause any number. The rest of the verified log is for restarts.
 			ask.Need, ask.Skip = tip.last.Position, false
 		}

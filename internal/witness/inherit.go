@@ -178,10 +178,13 @@ func (a *audit) inherit(t *evidence.Trail, awaited []charter.ID) (first uint64) 
 		r = h.add(t)
 	}
 	// A former witness may have gone on beyond where this one began, so the verified log waits for it too.
+	// A later stream need not: it would have been handed over first, had it begun before that witness left.
 	for _, id := range awaited {
 		if _, held := a.w.charter().Held(a.shard.id, id); held && id != a.server && id != a.w.Signer.Member {
 			for _, each := range append(slices.Clip(a.verified.runs), r) {
-				a.noteWitness(each, id)
+				if compareInLog(each.last.stream, 0, s.end.Stream, 0) <= 0 {
+					a.noteWitness(each, id)
+				}
 			}
 		}
 	}

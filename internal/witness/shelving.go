@@ -16,6 +16,9 @@ import (
 // A shelf is added to until it has minShelved positions, as the first grace of an idle log has few. It takes at most maxShelvedRuns.
 const minShelved, maxShelvedRuns = 1 << 20, maxRuns / 4
 
+// maxRunsForFormers is how far the inheritance may grow by runs that are crowded out within grace. Only those from before a witness left wait for it.
+const maxRunsForFormers = maxRuns / 2
+
 // shelve keeps the verified log up to a position of a run for the witnesses that are away, unless they have enough kept already.
 // Nothing is copied: a shelved run has the id, and so the rows, of the verified one.
 func (a *audit) shelve(last *run, position uint64, away []charter.ID) {
@@ -29,22 +32,30 @@ func (a *audit) shelve(last *run, position uint64, away []charter.ID) {
 		end.detach()
 		for _, id := range away {
 			if slices.Contains(a.witnessesOf(r), id) && r.swapWith(id).matched < end.Position {
-				a.shelveRun(r, end, id)
+				a.shelveRun(r, end, id, maxShelvedRuns)
 			}
 		}
 	}
 	a.saveInherited()
 }
 
-// shelveCrowdedOut keeps the oldest run for the witnesses that have been away too long to hold up newer ones: see [audit.hasRoom].
+// shelveCrowdedOut keeps the oldest run for the witnesses that have left, or have been away too long to hold up newer ones: see [audit.hasRoom].
+// The former have all of it kept, however much is shelved already, as they may be back within grace.
 func (a *audit) shelveCrowdedOut(r *run) {
+	end := r.last
+	end.detach()
+	for _, id := range a.holdingUp(r) {
+		if !slices.Contains(a.otherWitnesses(), id) {
+			a.shelveRun(r, end, id, maxRunsForFormers)
+		}
+	}
 	a.shelve(r, r.last.Position, slices.DeleteFunc(a.unmatchedBy(r, r.last.Position), func(id charter.ID) bool { return !a.outlasted(r, id) }))
 }
 
 // makeRoomUnderWaiver stops waiting for former witnesses if the verified log is filling up. One that is gone for good would
 // keep it from taking the next stream. Otherwise they are waited for as after a move, since they may only have been cut off.
 func (a *audit) makeRoomUnderWaiver() {
-	if a.hasRoom(maxRuns / 2) {
+	if !a.fillsUp() {
 		return
 	}
 	tip, present := a.verified.tip(), a.otherWitnesses()
@@ -52,11 +63,11 @@ func (a *audit) makeRoomUnderWaiver() {
 	a.forgetFormerWitnesses()
 }
 
-func (a *audit) shelveRun(r *run, end signature, witness charter.ID) {
+func (a *audit) shelveRun(r *run, end signature, witness charter.ID, mostRuns int) {
 	h := &a.inherited
 	i := slices.IndexFunc(h.runs, func(kept *run) bool { return kept.id == r.id && kept.last.Position >= r.first })
 	if i < 0 {
-		if len(h.runs) >= maxShelvedRuns {
+		if len(h.runs) >= mostRuns {
 			return
 		}
 		i, h.runs = 0, slices.Insert(h.runs, 0, &run{id: r.id, first: r.first, origin: shelved})

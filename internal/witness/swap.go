@@ -160,12 +160,27 @@ func (a *audit) awaits(r *run, witness charter.ID) bool {
 
 // hasRoom reports whether the verified log can take more runs, and drop none that is still to be compared.
 // Otherwise a rogue could fork while its witnesses are apart, and restart until the fork is crowded out.
-// An evicted witness does not count, since eviction is the remedy for one that never compares.
+// A run that only former witnesses hold up goes to the shelf instead, as they may be gone for good.
 func (a *audit) hasRoom(more int) bool {
-	crowdedOut := a.verified.runs[:max(0, len(a.verified.runs)+more-maxRuns)]
+	crowdedOut := a.crowdedOutBy(more)
+	shelfIsFull := len(a.inherited.runs)+len(crowdedOut) > maxRunsForFormers
 	return !slices.ContainsFunc(crowdedOut, func(r *run) bool {
-		return slices.ContainsFunc(a.witnessesOf(r), func(id charter.ID) bool { return a.awaits(r, id) && !a.w.Disputes.Shunned(id) })
+		return slices.ContainsFunc(a.holdingUp(r), func(id charter.ID) bool { return shelfIsFull || slices.Contains(a.otherWitnesses(), id) })
 	})
+}
+
+// fillsUp reports whether the verified log is over half full, behind a run that is still to be compared.
+func (a *audit) fillsUp() bool {
+	return slices.ContainsFunc(a.crowdedOutBy(maxRuns/2), func(r *run) bool { return len(a.holdingUp(r)) > 0 })
+}
+
+func (a *audit) crowdedOutBy(more int) []*run {
+	return a.verified.runs[:max(0, len(a.verified.runs)+more-maxRuns)]
+}
+
+// holdingUp returns the witnesses for which a run must be kept. An evicted one does not count, since eviction is the remedy for one that never compares.
+func (a *audit) holdingUp(r *run) []charter.ID {
+	return slices.DeleteFunc(a.witnessesOf(r), func(id charter.ID) bool { return !a.awaits(r, id) || a.w.Disputes.Shunned(id) })
 }
 
 // withholds reports whether to leave another witness's report unsettled, because that witness has yet to

@@ -1,0 +1,19 @@
+# H172: once a dead holder was replaced, a crash loop kept another out
+
+> **Current.** Fixed. It is [H5](bug-h5-waiver-after-a-crash-loop.md) with the restarts after the replacement. Nobody else has attacked this one yet.
+
+**How it showed.** On real processes, with no rogue. A holder died, and was replaced. Another was then restarted over 256 times within `grace`, and never joined again. If both had been, the shard answered nothing, and `status` did not name the dead server.
+A tester of crashes and restarts found it after a move. A tester of [L97](bug-l97-waiver-forgets-a-witness.md) found that its fix had brought the same to waivers.
+
+**Cause.** A verified log takes 256 runs, and dropped none that the dead server had yet to compare. And at each restart the two witnesses inherited from each other, which made every newer run wait for that server too.
+
+**Fix.** A run that only former witnesses hold up goes to the [shelf](../internal/witness/shelving.go) whole, however much is there, up to 128 runs. Inheriting makes no later stream wait than the one that is handed over.
+So only the runs from before the replacement are shelved, and nothing that a former witness could compare is dropped.
+
+To shelve only as much as after `grace` was tried first. A rogue then had a fork go unproven within minutes, by 80 restarts before it and 260 after.
+
+**Tests.** `TestLongReplicaJoinsAfterAMoveAndACrashLoop` and `TestLongReplicaJoinsAfterAWaiverAndACrashLoop` fail without the fix. `TestLongForkIsNotCrowdedOutOnceItsWitnessIsReplaced` fails with that first try.
+
+**Cost.** Those runs are kept until the former witness returns or is evicted, where most had gone after `grace`.
+
+**Where it stops.** If over 128 runs already waited for the dead server when its seat moved, the verified log can still fill. Starting or evicting that server ends the wait, and so does a waiver.
