@@ -44,6 +44,6 @@ at once. Then the simulator learnt to fork across long partitions, and met it in
 | The old arbiter hands over | Not enough alone. One that is evicted is usually dead, so its shards would never get another. |
 | The stayers name the arbiter, and change it only once they have seen all three know the amendment | Dropped on paper. It is Raft's joint consensus over again, with state on disk for each shard, and a rogue leaver can block it. |
 | The new arbiter waits for `grace` | Safe, since the promises already suppose that honest servers meet within that time. But at 7429eeb it left a seat unmoved in 35 seeds of 20,000. |
-| **Whichever of the first and the last comes sooner** | Chosen. Handing over needs no state: the old arbiter passes the move on in place of approving it. |
+| **Whichever of the first and the last comes sooner** | Chosen. Handing over needs no state: the old arbiter passes the move on in place of approving it. Since [H201](bug-h201-handover-moves-no-seat.md) its word to both stayers will do too. |
 
 The price is that, for a day after a dead arbiter is evicted, the seat of another dead server in one of its shards moves only by a waiver. The simulator's firms now sign one in that case. What such a shard may confirm is in [doubts.md](doubts.md).

@@ -91,6 +91,23 @@ type RosterNumber struct {
 	HandedOver uint64       // it holds the shard, and awaits no [charter.Former] up to this version
 	Awaits     []charter.ID // it is a former itself, and hands over only if these are exposed
 	HasMore    bool         // a waiver has left it out, and the shard lacks a write that it may have helped to confirm
+	Noted      []Process    // it is a former arbiter, and would have named these of the asker's in a MoveAsk
+}
+
+// A Process names the last processes of a stayer's that an approver knows of. Either field may be zero.
+type Process struct {
+	Asker  chain.Incarnation
+	Stream chain.StreamID
+}
+
+func (p *Process) append(b []byte) []byte {
+	return append(wire.AppendUint(append(b, p.Asker[:]...), p.Stream.Number), p.Stream.Incarnation[:]...)
+}
+
+func (p *Process) read(r *wire.Reader) {
+	r.Fill(p.Asker[:])
+	p.Stream.Number = r.Uint()
+	r.Fill(p.Stream.Incarnation[:])
 }
 
 func (*RosterAsk) kind() kind { return kindRosterAsk }
@@ -101,6 +118,7 @@ func (f *RosterAsk) append(b []byte, _ *coder) []byte {
 		b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, n.Shard), n.Number), n.Past)
 		b = wire.AppendList(wire.AppendBool(b, n.InDoubt), n.Doubted, (*chain.Authenticator).Append)
 		b = wire.AppendUint(wire.AppendBool(wire.AppendBool(b, n.Certified), n.HasMore), n.HandedOver)
+		b = wire.AppendList(b, n.Noted, (*Process).append)
 		return wire.AppendList(b, n.Awaits, func(id *charter.ID, b []byte) []byte { return wire.AppendUint(b, *id) })
 	})
 }
@@ -113,6 +131,7 @@ func (f *RosterAsk) read(r *wire.Reader, c *coder) {
 		*n = RosterNumber{Shard: readShard(r, c), Number: r.Uint(), Past: r.Uint(), InDoubt: r.Bool()}
 		n.Doubted = wire.ReadList(r, charter.Seats-1, (*chain.Authenticator).Read)
 		n.Certified, n.HasMore, n.HandedOver = r.Bool(), r.Bool(), r.Uint()
+		n.Noted = wire.ReadList(r, charter.Seats, (*Process).read)
 		if n.Shard < least { // each costs a hash of all its shard's moves
 			r.Fail("the shards are out of order")
 		}
@@ -197,23 +216,18 @@ type MoveAsk struct {
 	Shard charter.Shard
 	Move  wire.Hash
 	Token uint64
-	// Asker and Stream name the last processes of the stayer's that the approver knows of, or are zero.
-	Asker  chain.Incarnation
-	Stream chain.StreamID
+	Process
 }
 
 func (*MoveAsk) kind() kind { return kindMoveAsk }
 
 func (f *MoveAsk) append(b []byte, _ *coder) []byte {
-	b = append(wire.AppendUint(append(wire.AppendUint(b, f.Shard), f.Move[:]...), f.Token), f.Asker[:]...)
-	return append(wire.AppendUint(b, f.Stream.Number), f.Stream.Incarnation[:]...)
+	return f.Process.append(wire.AppendUint(append(wire.AppendUint(b, f.Shard), f.Move[:]...), f.Token))
 }
 
 func (f *MoveAsk) read(r *wire.Reader, c *coder) {
 	f.Shard, f.Move, f.Token = readShard(r, c), r.Hash(), r.Uint()
-	r.Fill(f.Asker[:])
-	f.Stream.Number = r.Uint()
-	r.Fill(f.Stream.Incarnation[:])
+	f.Process.read(r)
 }
 
 // A MoveAnswer says yes to the MoveAsk with that token.
@@ -221,14 +235,17 @@ type MoveAnswer struct {
 	Shard  charter.Shard
 	Token  uint64
 	Stream uint64 // the number of the stayer's
+	// HandedOver is the version up to which every former arbiter has handed over to this very disk.
+	HandedOver uint64
 }
 
 func (*MoveAnswer) kind() kind { return kindMoveAnswer }
 
 func (f *MoveAnswer) append(b []byte, _ *coder) []byte {
-	return wire.AppendUint(wire.AppendUint(wire.AppendUint(b, f.Shard), f.Token), f.Stream)
+	b = wire.AppendUint(wire.AppendUint(b, f.Shard), f.Token)
+	return wire.AppendUint(wire.AppendUint(b, f.Stream), f.HandedOver)
 }
 
 func (f *MoveAnswer) read(r *wire.Reader, c *coder) {
-	f.Shard, f.Token, f.Stream = readShard(r, c), r.Uint(), r.Uint()
+	f.Shard, f.Token, f.Stream, f.HandedOver = readShard(r, c), r.Uint(), r.Uint(), r.Uint()
 }

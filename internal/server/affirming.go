@@ -35,6 +35,8 @@ type affirmation struct {
 	until time.Duration
 	// streams are the numbers of the stayers' that have said so, or 0.
 	streams [2]uint64
+	// handedOver are the versions up to which they have said that every former has handed over.
+	handedOver [2]uint64
 	// heard are the stayers' streams that a leaver heard when it asked. A disk that goes back can join under a lower number than it has answered in.
 	heard       [2]chain.StreamID
 	leaverAsked bool
@@ -56,6 +58,12 @@ func (n *Node) seekAffirmation(from transport.Peer, move charter.Move) (affirmed
 		}
 	}
 	return affirmed
+}
+
+// affirmedHandovers reports whether both stayers, in affirming a move, have said that every former arbiter has handed over to them.
+// The honest one then knows all that those have approved. It is the leaver of any rival, so one that forgets the amendment is told of it.
+func (n *Node) affirmedHandovers(move *charter.Move) bool {
+	return slices.Min(n.affirmations[vacancy{move.Shard, move.Seat}].handedOver[:]) >= uint64(n.charter().Version())
 }
 
 // streamHeardOf returns the stream that this server's replica hears of a peer, or zero if it has no seat.
@@ -97,8 +105,8 @@ func (s *shard) clearOldMark() {
 
 // affirm answers an approver, if this replica would certify the move now.
 func (n *Node) affirm(to transport.Peer, ask *frame.MoveAsk) {
-	if s := n.byShard[ask.Shard]; s != nil && s.mayCertify() && !s.oldMark && s.marked().Digest() == ask.Move && !s.isDisplaced(ask) {
-		n.send(to, &frame.MoveAnswer{Shard: s.id, Token: ask.Token, Stream: s.replica.Stream().Number})
+	if s := n.byShard[ask.Shard]; s != nil && s.mayCertify() && !s.oldMark && s.marked().Digest() == ask.Move && !s.isDisplaced(ask.Process) {
+		n.send(to, &frame.MoveAnswer{Shard: s.id, Token: ask.Token, Stream: s.replica.Stream().Number, HandedOver: uint64(s.handedOverHere())})
 	}
 }
 
@@ -108,7 +116,7 @@ func (n *Node) heardAffirmation(from charter.ID, f *frame.MoveAnswer) {
 		if a.token != f.Token || i < 0 || f.Stream < a.heard[i].Number {
 			continue
 		}
-		if a.streams[i] = f.Stream; !slices.Contains(a.streams[:], 0) {
+		if a.streams[i], a.handedOver[i] = f.Stream, f.HandedOver; !slices.Contains(a.streams[:], 0) {
 			n.approve(a.from, a.move)
 		}
 	}

@@ -27,29 +27,40 @@ func (n *Node) anyExposed(move *charter.Move) bool {
 	return n.exposed(move.Leaver()) || slices.ContainsFunc(n.charter().Arbiters(move.Shard, move.From), n.exposed)
 }
 
-// mayApprove reports whether no rival of a move can have been approved elsewhere. An arbiter that is replaced approves
-// nothing more, but passes the move on, and so tells the next that it has approved none. Failing that, the next waits.
-func (n *Node) mayApprove(from charter.ID, move *charter.Move) (may bool, passTo charter.ID) {
+// A permit says whether a server may approve a move.
+type permit byte
+
+const (
+	mayNot          permit = iota
+	mayIfHandedOver        // if both stayers say that the former arbiters have
+	may
+)
+
+// mayApprove says whether no rival of a move can have been approved elsewhere. An arbiter that is replaced approves nothing more,
+// but passes the move on, and so tells the next that it has approved none. Or it has told the holders. Failing both, the next waits.
+func (n *Node) mayApprove(from charter.ID, move *charter.Move) (_ permit, passTo charter.ID) {
 	c, self := n.charter(), n.signer.Member
 	if !slices.Contains(n.approvers(move), self) {
-		return false, 0
-	} else if n.anyExposed(move) {
-		return true, 0
+		return mayNot, 0
+	} else if n.anyExposed(move) || self == move.Leaver() && n.byShard[move.Shard].mayApproveLeaving() {
+		return may, 0
 	} else if self == move.Leaver() {
-		return n.byShard[move.Shard].mayApproveLeaving(), 0
+		return mayNot, 0
 	}
 	arbiters := c.Arbiters(move.Shard, move.From)
 	i := slices.Index(arbiters, self)
-	handedOver := i > 0 && from == arbiters[i-1]
-	if settled := i < len(c.ArbitersAt(n.settled.version, move.Shard, move.From)); !settled && !handedOver {
-		return false, 0
+	passedOn, settled := i > 0 && from == arbiters[i-1], i < len(c.ArbitersAt(n.settled.version, move.Shard, move.From))
+	switch present := i+1 == len(arbiters); {
+	case !n.forgotNoRival(move): // even if it is passed on: this server may have waited that out, and approved a rival
+		return mayNot, 0
+	case present && (settled || passedOn):
+		return may, 0
+	case present:
+		return mayIfHandedOver, 0
+	case settled || passedOn:
+		return mayNot, arbiters[i+1]
 	}
-	if !n.forgotNoRival(move) { // even if it is handed over: this server may have waited that out, and approved a rival
-		return false, 0
-	} else if i+1 < len(arbiters) {
-		return false, arbiters[i+1]
-	}
-	return true, 0
+	return mayNot, 0
 }
 
 // awaitedArbiters returns the arbiters that a replica has waited for, for longer than `patience`. A move
@@ -91,12 +102,12 @@ func (n *Node) approve(from transport.Peer, move charter.Move) {
 	if n.charter().CheckProposed(&move, keys.ForMoved) != nil {
 		return
 	}
-	may, passTo := n.mayApprove(from.Member, &move)
+	permitted, passTo := n.mayApprove(from.Member, &move)
 	if passTo != 0 && n.seekAffirmation(from, move) { // the next arbiter has none of this one's notes (displaced.go)
 		delete(n.affirmations, vacancy{move.Shard, move.Seat})
 		n.passOn(passTo, move)
 	}
-	if !may {
+	if permitted == mayNot {
 		return
 	}
 	// A leaver that has committed the mark of another move may have certified that one.
@@ -104,6 +115,9 @@ func (n *Node) approve(from transport.Peer, move charter.Move) {
 		return
 	}
 	if !n.anyExposed(&move) && !n.seekAffirmation(from, move) { // with two honest stayers, one would refill the other with the mark
+		return
+	}
+	if permitted == mayIfHandedOver && !n.affirmedHandovers(&move) {
 		return
 	}
 	delete(n.affirmations, vacancy{move.Shard, move.Seat})

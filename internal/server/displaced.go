@@ -97,11 +97,59 @@ func (n *Node) noteVouchedFor(from charter.ID, asker chain.Incarnation, r *frame
 	}
 }
 
+func (v *vouchedFor) processOf(stayer, leaver int) frame.Process {
+	return frame.Process{Asker: v.askers[stayer], Stream: v.heard[leaver][stayer]}
+}
+
+// notedOf returns what a former arbiter would name to a holder, in any move. The next arbiter has none of its notes.
+func (n *Node) notedOf(holder charter.ID, id charter.Shard) (noted []frame.Process) {
+	roster := n.charter().Roster(id)
+	if seat := slices.Index(roster.Seats[:], holder); seat >= 0 && n.charter().Arbiter(id, roster) != n.signer.Member {
+		v := n.vouchedIn(id, roster)
+		for leaver := range charter.Seats {
+			if p := v.processOf(seat, leaver); p != (frame.Process{}) {
+				noted = append(noted, p)
+			}
+		}
+	}
+	return noted
+}
+
+func (s *shard) ownHandoverRow(former charter.ID) []byte {
+	return wire.AppendUint(storage.Row(storage.RowForgot, s.id, 'h'), former)
+}
+
+// noteOwnHandover notes that a former arbiter has itself handed over, if this disk has lived through all that it names.
+func (s *shard) noteOwnHandover(from charter.ID, r *frame.RosterNumber) {
+	for _, f := range s.formerArbiters() {
+		if f.ID == from && len(r.Awaits) == 0 && !slices.ContainsFunc(r.Noted, s.isDisplaced) {
+			s.n.Disk.Set(s.ownHandoverRow(from), wire.AppendCount(nil, f.Until))
+		}
+	}
+}
+
+// formerArbiters returns the former arbiters since the last waiver.
+func (s *shard) formerArbiters() []charter.Former {
+	return slices.DeleteFunc(s.formers(), func(f charter.Former) bool { return f.Waived })
+}
+
+// handedOverHere is like handedOver, but takes no peer's word for an arbiter, since that says nothing of its notes.
+func (s *shard) handedOverHere() int {
+	version := s.handedOver()
+	for _, f := range s.formerArbiters() {
+		row, err := s.n.Disk.Get(s.ownHandoverRow(f.ID))
+		if s.n.fail(err); int(wire.NewReader(row).Uint32()) < f.Until {
+			version = min(version, f.Until-1)
+		}
+	}
+	return version
+}
+
 // askOfStayer returns an approver's question to a stayer. The leaver names the stream that it hears, and an arbiter what it has noted.
 func (n *Node) askOfStayer(stayer charter.ID, a *affirmation) *frame.MoveAsk {
 	move := &a.move
 	v, seat := n.vouchedIn(move.Shard, move.From), slices.Index(move.From.Seats[:], stayer)
-	ask := &frame.MoveAsk{Shard: move.Shard, Move: move.Digest(), Token: a.token, Asker: v.askers[seat], Stream: v.heard[move.Seat][seat]}
+	ask := &frame.MoveAsk{Shard: move.Shard, Move: move.Digest(), Token: a.token, Process: v.processOf(seat, move.Seat)}
 	if n.signer.Member == move.Leaver() {
 		ask.Stream = n.streamHeardOf(stayer, move.Shard)
 	}
@@ -142,7 +190,7 @@ func (s *shard) nameDoubts(r *frame.RosterNumber) {
 }
 
 // isDisplaced reports whether an approver names a process of this server's that this disk has neither lived through nor superseded.
-func (s *shard) isDisplaced(ask *frame.MoveAsk) bool {
+func (s *shard) isDisplaced(ask frame.Process) bool {
 	_, _, known := s.log.Span(ask.Stream)
 	superseded := ask.Stream.Number < max(s.replica.Line().Start, s.numbersFrom(), s.log.Openings[0].Stream.Number)
 	if (known || superseded) && (ask.Asker == chain.Incarnation{} || slices.Contains(s.askers, ask.Asker)) {

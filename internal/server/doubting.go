@@ -233,6 +233,7 @@ func (s *shard) heardOfRoster(from charter.ID, r *frame.RosterNumber, askedAt ti
 	if peer := s.peerOf(from); peer != nil {
 		peer.doubt.handedOver, peer.doubt.past = r.HandedOver, r.Past
 	}
+	s.noteOwnHandover(from, r)
 	// One of two peers is honest. Their word is all that an empty disk can get of a former that was switched off long ago.
 	first, second := &s.peers[0].doubt, &s.peers[1].doubt
 	for _, f := range s.doubt.formers {

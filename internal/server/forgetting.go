@@ -296,7 +296,7 @@ func (n *Node) answerRosters(to transport.Peer, ask *frame.RosterAsk) {
 		if r.HasMore = s != nil && s.hasLastCopy(); s != nil && s.seated {
 			r.Certified, r.HandedOver = s.replica.Marked(), uint64(s.handedOver())
 		}
-		r.Awaits = n.awaitedToHandOver(r.Shard)
+		r.Awaits, r.Noted = n.awaitedToHandOver(r.Shard), n.notedOf(to.Member, r.Shard)
 		answer.Rosters = append(answer.Rosters, r)
 	}
 	n.send(to, answer)

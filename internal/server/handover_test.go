@@ -175,3 +175,28 @@ func TestFormerHandsOverWithinAMoment(t *testing.T) {
 		}
 	}
 }
+
+// The drained arbiter is switched off, and only then does a holder die. Seat 0 says that the arbiter has handed over, true or not.
+func TestSeatMovesWithoutAFormerArbiterOnlyIfItHasHandedOver(t *testing.T) {
+	t.Parallel()
+	for _, handsOver := range []bool{true, false} {
+		u := bootUnionOf(t, 5, longRetention, firstSeeds, movesSoon)
+		old, next := u.outside(), u.charter.Outside(0)[1]
+		u.start(next, storage.NewMemory(), firstBoot)
+		u.put(theKey, truth)
+		u.lose(func(from, to charter.ID, _ frame.Frame) bool { return !handsOver && from == old && to != u.seats[0] })
+		u.amend(u.naming(charter.DrainServer, old)...)
+		u.run(patience)
+		delete(u.nodes, old)
+		u.switchOff(1)
+		if handsOver {
+			u.awaitMove(2)
+			u.expectTruth()
+			continue
+		}
+		u.keep(promised, "no seat has moved", func() bool { return u.shard(2).roster.Number == 0 })
+		if !u.shard(2).replica.Marked() || u.shard(0).handedOver() != 1 {
+			t.Error("no move waits on the word of one stayer")
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -104,6 +105,32 @@ func TestDisplacedProcessSpeaksForNoMoveToTheNextArbiter(t *testing.T) {
 	u.bringMoveInVain(former)
 	if u.nodes[next].affirmations[vacancy{0, u.move.Seat}] != nil || u.nodes[next].charter().Roster(0).Number != 0 {
 		t.Error("the move has been passed on")
+	}
+}
+
+// The former arbiter hands over to the first process too, and is switched off.
+func TestDisplacedProcessPassesOnNoHandover(t *testing.T) {
+	t.Parallel()
+	u, first := supersedeStayer(t)
+	former, next := u.outside(), u.charter.Outside(0)[1]
+	u.start(next, storage.NewMemory(), firstBoot)
+	u.run(patience)
+	u.switchOff(2)
+	u.switchOff(0)
+	u.reach(first)
+	u.amend(u.naming(charter.DrainServer, former)...)
+	u.await(patience, "the former has handed over", func() bool { return u.shard(1).handedOver() == 1 })
+	delete(u.nodes, former)
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		if ask, ok := f.(*frame.MoveAsk); ok && to == u.seats[0] {
+			u.answer(to, from, &frame.MoveAnswer{Token: ask.Token, Stream: 1, HandedOver: 1})
+		}
+		return false
+	})
+	u.deliver(u.seats[0], next, &frame.ApprovalAsk{Move: *u.move})
+	u.keep(patience, "the move is not approved", func() bool { return u.nodes[next].charter().Roster(0).Number == 0 })
+	if slices.Contains(u.nodes[next].affirmations[vacancy{0, u.move.Seat}].streams[:], 0) {
+		t.Error("the next arbiter lacks a stayer's word for the move, so the test shows nothing")
 	}
 }
 

@@ -91,7 +91,7 @@ var plants = []plant{
 	{"move-needs-no-third-signature", oneMove, []edit{
 		{"charter/move.go", "if m.Approver != m.Leaver() && ", "if false && "},
 		{"internal/server/moving.go", "\t\ts.n.send(transport.Peer{Member: id}, &frame.ApprovalAsk{Move: *move})", "s.n.approve(transport.Peer{Member: id}, *move)"},
-		{"internal/server/approving.go", "\tif !may {", "if !may && false {"},
+		{"internal/server/approving.go", "\tif permitted == mayNot {", "if permitted = may; false {"},
 		{"internal/server/approving.go", "s != nil && s.replica.Marked()", "s != nil && false"},
 		asksNoStayer,
 	}},
