@@ -210,13 +210,15 @@ func (s *survey) evicts(id charter.ID) bool {
 // needs reports whether a shard cannot do without a server, and names the other holders that cannot stand in for it.
 func (s *survey) needs(shard charter.Shard, server ServerStatus, byID map[charter.ID]ServerStatus) (lacking []string, needed bool) {
 	isWhole := func(id charter.ID) bool { return slices.Contains(byID[id].Whole, shard) && !exposed(byID[id]) }
+	isSound := func(id charter.ID) bool { return slices.Contains(byID[id].Sound, shard) && !exposed(byID[id]) }
 	waived := s.next.Roster(shard).Waiver() > uint64(s.live.Version())
 	stays := func(id charter.ID) bool {
 		_, seated := s.next.SeatOf(shard, id)
 		return s.next.Member(id).Standing != charter.Evicted && (seated || !waived)
 	}
-	whole := 0
+	whole, soundStays := 0, false
 	for _, id := range s.live.Seats(shard) {
+		soundStays = soundStays || isSound(id) && stays(id)
 		if isWhole(id) && stays(id) {
 			whole++
 		} else if id != server.ID {
@@ -226,6 +228,8 @@ func (s *survey) needs(shard charter.Shard, server ServerStatus, byID map[charte
 	switch evicted := s.evicts(server.ID); {
 	case evicted && isWhole(server.ID): // one other's word that it is whole is not enough
 		return lacking, whole < 2
+	case waived && !soundStays && (evicted || isSound(server.ID) && !stays(server.ID)): // without a leader nobody is whole
+		return lacking, true
 	case waived: // it passes over a better copy
 		return lacking, !stays(server.ID) && isWhole(server.ID) && whole == 0
 	default: // nothing can ever seat it again, and a waiver may yet want to

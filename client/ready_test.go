@@ -17,7 +17,7 @@ func TestNoAmendmentDoesWithoutANeededCopy(t *testing.T) {
 	type changes = []charter.Change
 	for name, c := range map[string]struct {
 		live    *charter.Charter
-		states  string // of each server: whole, recovering, silent, exposed, whole but for a gap, with spares, with a kept copy, or nothing to say
+		states  string // of each server: whole, recovering, with its disk lost, silent, exposed, whole but for a gap, with spares, with a kept copy, or nothing to say
 		changes changes
 		refused bool
 	}{
@@ -34,6 +34,9 @@ func TestNoAmendmentDoesWithoutANeededCopy(t *testing.T) {
 		"beside two liars, and it is cut off":     {founded, "see----", changes{evict("s1")}, true},
 		"a waiver that keeps only a liar":         {founded, "wer----", changes{withoutFirst}, true},
 		"a waiver that unseats all three":         {founded, "www----", changes{founded.Waiver(0, [...]charter.ID{4, 5, 6})}, true},
+		"a waiver without the last disk":          {founded, "rll----", changes{withoutFirst}, true},
+		"a waiver with the last disk":             {founded, "lrl----", changes{withoutFirst}, false},
+		"the last disk, evicted beside a waiver":  {founded, "sll----", changes{withoutFirst, evict("s1")}, true},
 		"after a fork":                            {founded, "wer----", changes{evict("s1")}, true},
 		"after a fork, and it is cut off":         {founded, "ser----", changes{evict("s1")}, true},
 		"a proven liar":                           {founded, "err----", changes{evict("s1")}, false},
@@ -58,7 +61,11 @@ func TestNoAmendmentDoesWithoutANeededCopy(t *testing.T) {
 			server := ServerStatus{ID: id, Name: c.live.Member(id).Name, Reachable: c.states[i] != 's'}
 			switch c.states[i] {
 			case 'w':
-				server.Whole = []charter.Shard{0}
+				server.Whole, server.Sound = []charter.Shard{0}, []charter.Shard{0}
+			case 'r':
+				server.Sound = []charter.Shard{0}
+			case 'l':
+				server.Empty = []EmptyLog{{}}
 			case 'g':
 				server.Whole, server.Gaps = []charter.Shard{0}, []charter.Shard{0}
 			case 'v':

@@ -55,6 +55,8 @@ type ServerStatus struct {
 	Recovering int
 	// Whole are the shards on which it has caught up, and has a leader. Kept are those that it has left, and still has a copy of.
 	Whole, Kept []charter.Shard
+	// Sound are the shards in which it has a log that is not known to lack anything, with or without a leader.
+	Sound []charter.Shard
 	// Spares are the shards of which it keeps versions from before it was refilled or left. Gaps are those of which it holds the records, and is missing versions.
 	Spares, Gaps []charter.Shard
 	// Behind are the shards in which its log ends before the last move, so that the leaver's copy may be better.
@@ -153,6 +155,7 @@ func (c *Client) status(round uint64) (status Status) {
 			}
 			server.Moves, server.Empty = slices.Clone(s.Moves), slices.Clone(s.Empty)
 			server.Stalls, server.Arbiters = slices.Clone(s.Stalls), slices.Clone(s.Arbiters)
+			server.Sound = slices.Clone(s.Sound)
 			server.Whole, server.Kept, server.Behind = slices.Clone(s.Whole), slices.Clone(s.Kept), slices.Clone(s.Behind)
 			server.Spares, server.Gaps = slices.Clone(s.Spares), slices.Clone(s.Gaps)
 			for _, line := range s.Summary.Known(c.Charter()) {

@@ -213,6 +213,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l98-eviction-of-a-holder-that-catches-up.md](bug-l98-eviction-of-a-holder-that-catches-up.md): an eviction overlooked the versions of a holder that had just restarted.
 - [bug-l131-restore-leaves-out-a-replacements-disk.md](bug-l131-restore-leaves-out-a-replacements-disk.md): a restore left out the only sound disk, if its server had replaced another of its firm.
 - [bug-l132-one-amendment-evicts-every-holder.md](bug-l132-one-amendment-evicts-every-holder.md): one amendment could evict every holder of a shard.
+- [bug-l133-waiver-without-the-last-disk.md](bug-l133-waiver-without-the-last-disk.md): `publish` let a waiver do without the only disk that was left.
 - [bug-l115-leaver-of-a-second-missed-move.md](bug-l115-leaver-of-a-second-missed-move.md): after a waiver that missed two moves, nobody waited for the server that had left in between.
 
 **Wrong answers (W)**

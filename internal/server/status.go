@@ -36,6 +36,9 @@ func (n *Node) Status(round uint64) *frame.Status {
 		} else if s.replica.View().CaughtUp && !s.shownOld() {
 			status.Whole = append(status.Whole, s.id)
 		}
+		if !s.damaged() {
+			status.Sound = append(status.Sound, s.id)
+		}
 		if len(s.successors) > 0 && len(status.Moves) < frame.MaxWaits {
 			status.Moves = append(status.Moves, frame.Wait{Shard: s.id, For: s.successors[0].id})
 		}
