@@ -255,6 +255,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-w75-index-that-wraps-round.md](bug-w75-index-that-wraps-round.md): two firms had a false read confirmed by an index that wrapped round.
 - [bug-w76-stale-read-of-an-earlier-run.md](bug-w76-stale-read-of-an-earlier-run.md): a stale read was confirmed after its client had restarted.
 - [bug-w103-reads-share-their-bytes.md](bug-w103-reads-share-their-bytes.md): the Go client gave concurrent reads the same bytes.
+- [bug-w104-three-small-wrong-answers-by-http.md](bug-w104-three-small-wrong-answers-by-http.md): three small wrong answers by HTTP.
 - [bug-w93-recovered-receipt-forgot-its-roster.md](bug-w93-recovered-receipt-forgot-its-roster.md): after a restart, an old move let two firms have a stale read confirmed.
 
 **Accountability and security (A)**

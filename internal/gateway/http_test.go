@@ -96,6 +96,7 @@ func TestHTTP(t *testing.T) {
 		const k = "/v1/kv/trade/17"
 		absent := d.want(404, "GET", k, "")
 		d.want(404, "GET", k, "", "If-None-Match", "*")
+		d.want(400, "GET", k, "", "If-Match", gateway.ETag(replica.StillAbsent))
 		d.want(412, "PUT", k, "zero", "If-Match", `"1"`)
 		made := d.want(200, "PUT", k, "one", "If-None-Match", "*")
 		first := made.header.Get("ETag")

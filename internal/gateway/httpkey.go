@@ -148,6 +148,9 @@ func parseOp(r *http.Request, key string) (client.Op, *Problem) {
 		if conditions > 1 || !op.If {
 			return op, errCondition
 		}
+		if op.Kind == client.Get && replica.IsStillAbsent(op.Expect) { // a get's result does not say when its key was deleted
+			return op, &Problem{Invalid, "only a write can have the condition that its key is still absent: use If-None-Match: * to read"}
+		}
 	}
 
 	if op.Kind == client.Put {

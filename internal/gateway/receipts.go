@@ -69,7 +69,7 @@ func newReceipts(a Archive) *receipts {
 // keeping returns an ending for a write, which keeps its receipt and then calls then.
 func (k *receipts) keeping(op client.Op, then ending) ending {
 	return func(result *client.Result, problem *Problem) {
-		if problem != nil || result.Conflict {
+		if problem != nil || result.Conflict || op.Kind == client.Delete && !result.Found {
 			then(result, problem)
 			return
 		}

@@ -115,6 +115,8 @@ func TestKeptReceiptsOutliveTheGateway(t *testing.T) {
 	door{t, first}.want(412, "PUT", "/v1/kv/a/k", "lost", "If-None-Match", "*")
 	door{t, first}.want(200, "GET", "/v1/kv/a/k", "")
 	door{t, first}.want(200, "DELETE", "/v1/kv/a/k", "")
+	door{t, first}.want(404, "DELETE", "/v1/kv/a/k", "")
+	must(c.Put(t.Context(), "/", "v"))
 	stop()
 	kept.Close()
 
@@ -139,6 +141,9 @@ func TestKeptReceiptsOutliveTheGateway(t *testing.T) {
 		t.Error(got)
 	}
 	d.want(400, "GET", "/v1/receipts/k?before=then", "")
+	if body := d.want(200, "GET", "/v1/receipts/%2F", "").body; !strings.Contains(body, "put") {
+		t.Errorf("the receipts of the key / are %s", body)
+	}
 }
 
 func TestAWishForConfirmationIsNeverIgnored(t *testing.T) {
