@@ -452,3 +452,17 @@ func TestJoinRequestFromBeforeAWaiverDoesNotSpendIt(t *testing.T) {
 	u.start(u.seats[1], storage.NewMemory(), 9)
 	u.expectHealth()
 }
+
+// No stream has the number 0. So it is no higher than that of the stream which a witness follows, even if it follows none.
+func TestSignatureUnderNumberZeroStopsNoWitnessThatHasJustStarted(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	vote := &replica.Message{Type: replica.PreVote, Term: u.view(0).Term + 1}
+	forged := []*frame.Parcel{u.forge(2, madeUp(0), 7, frame.Item{}), u.forge(2, madeUp(0), 8, frame.Item{Entry: vote.Append(nil)})}
+	u.start(u.seats[1], storage.NewMemory(), 2)
+	for _, parcel := range forged {
+		u.deliver(u.seats[2], u.seats[1], parcel)
+	}
+	u.await(promised, "it is refilled", func() bool { return u.view(1).CaughtUp })
+	u.expectTruth()
+}

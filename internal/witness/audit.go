@@ -174,8 +174,9 @@ func (a *audit) remind(signed *signature, now time.Duration) {
 	}
 }
 
+// showSigned shows nothing for the zero signature, which is the target of an audit that follows no stream yet.
 func (a *audit) showSigned(signed *signature, now time.Duration) {
-	if now >= a.remindAt {
+	if now >= a.remindAt && *signed != (signature{}) {
 		a.remindAt = now + feedAskEvery
 		a.w.send(a.server, &frame.Reminder{Roster: a.w.charter().Roster(a.shard.id).Number, Authenticator: signed.authenticator()})
 	}
