@@ -46,6 +46,20 @@ func (c *Charter) Formers(s Shard, after int) (formers []Former) {
 	return formers
 }
 
+// Prospects returns the servers that the amendments after a version have taken out of service, and that a later move could make
+// formers: each roster has arbiters of its own, back to the founding. Those that are formers already are left out.
+func (c *Charter) Prospects(s Shard, after int) (prospects []Former) {
+	for v := max(after, c.restoredAt) + 1; v <= c.Version(); v++ {
+		for _, id := range c.At(v - 1).Active() {
+			isFormer := func(f Former) bool { return f.ID == id }
+			if c.At(v).Member(id).Standing != Active && c.MayRelease(s, id) && !slices.ContainsFunc(c.Formers(s, after), isFormer) {
+				prospects = append(prospects, Former{ID: id, Until: v, Roster: c.Roster(s)})
+			}
+		}
+	}
+	return prospects
+}
+
 // missedSuccessors returns the holders of each roster that the first of some waivers has missed, if one of those leaves them out.
 // The last roster's are not enough: its newcomer may never have been refilled, and then the leaver keeps what was confirmed.
 func (c *Charter) missedSuccessors(s Shard, last Roster, waivers []Roster) (successors []Former) {

@@ -121,11 +121,17 @@ func (s *shard) ownHandoverRow(former charter.ID) []byte {
 
 // noteOwnHandover notes that a former arbiter has itself handed over, if this disk has lived through all that it names.
 func (s *shard) noteOwnHandover(from charter.ID, r *frame.RosterNumber) {
-	for _, f := range s.formerArbiters() {
+	for _, f := range append(s.formerArbiters(), s.doubt.prospects...) {
 		if f.ID == from && len(r.Awaits) == 0 && !slices.ContainsFunc(r.Noted, s.isDisplaced) {
 			s.n.Disk.Set(s.ownHandoverRow(from), wire.AppendCount(nil, f.Until))
 		}
 	}
+}
+
+func (s *shard) hasOwnHandover(f charter.Former) bool {
+	row, err := s.n.Disk.Get(s.ownHandoverRow(f.ID))
+	s.n.fail(err)
+	return int(wire.NewReader(row).Uint32()) >= f.Until
 }
 
 // formerArbiters returns the former arbiters since the last waiver.
@@ -137,8 +143,7 @@ func (s *shard) formerArbiters() []charter.Former {
 func (s *shard) handedOverHere() int {
 	version := s.handedOver()
 	for _, f := range s.formerArbiters() {
-		row, err := s.n.Disk.Get(s.ownHandoverRow(f.ID))
-		if s.n.fail(err); int(wire.NewReader(row).Uint32()) < f.Until {
+		if !s.hasOwnHandover(f) {
 			version = min(version, f.Until-1)
 		}
 	}

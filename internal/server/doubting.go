@@ -26,9 +26,11 @@ type doubt struct {
 	present bool // and it has yet to be shown that none was from this roster
 	// formers are those who have yet to hand over: to say, once out of office, that they know no more than this server.
 	formers []charter.Former
-	words   map[charter.ID]word // the last of each of those
-	waived  bool                // some of those are awaited because of a waiver
-	since   time.Duration       // when any wait began, or 0
+	// prospects are those that have yet to hand over in advance, in case a move makes them formers when they are long gone.
+	prospects []charter.Former
+	words     map[charter.ID]word // the last of each of those
+	waived    bool                // some of those are awaited because of a waiver
+	since     time.Duration       // when any wait began, or 0
 	// vouchedAt is when this server asked the arbiter for its last answer. That ends any doubt from before, also a peer's.
 	vouchedAt time.Duration
 }
@@ -110,7 +112,8 @@ func (n *Node) exposed(id charter.ID) bool { return n.disputes.State(id) == disp
 func (s *shard) reviewDoubts() {
 	d, n, now := &s.doubt, s.n, s.n.Host.Now()
 	s.reviewMissedMoves()
-	if d.formers = nil; s.seated {
+	if d.formers, d.prospects = nil, nil; s.seated {
+		s.reviewProspects()
 		d.formers = slices.DeleteFunc(s.formers(), s.spares)
 		s.handOverToSelf()
 		s.noteStreamsOfPeers(now)
@@ -134,6 +137,19 @@ func (s *shard) reviewDoubts() {
 	}
 	if d.since == 0 && s.seated && s.enactedWaiver() {
 		s.clearWaivers(s.roster.Waiver())
+	}
+}
+
+// reviewProspects lists those that have yet to answer, and counts the answer of any that has become a former arbiter. That one knew of
+// its amendment, and of no later roster, so it has approved no move from this one. Its answer says nothing of a move that a waiver has missed.
+func (s *shard) reviewProspects() {
+	s.doubt.prospects = slices.DeleteFunc(s.n.charter().Prospects(s.id, s.n.settled.version), func(f charter.Former) bool {
+		return s.hasOwnHandover(f) || s.n.exposed(f.ID)
+	})
+	for _, f := range s.formerArbiters() {
+		if s.n.handovers[check{f.ID, s.id}] < f.Until && s.hasOwnHandover(f) {
+			s.noteHandover(f)
+		}
 	}
 }
 
@@ -216,6 +232,9 @@ func (s *shard) toAsk() (ids []charter.ID) {
 		ids = append(ids, f.ID, s.peers[0].server.id, s.peers[1].server.id)
 	}
 	ids = append(ids, s.awaitedForWrites()...)
+	for _, f := range s.doubt.prospects {
+		ids = append(ids, f.ID)
+	}
 	for i := range s.peers {
 		if id := s.peers[i].server.id; s.seated && !s.forgotNothing(s.lastBeforeWaiver()) && !s.n.knowsNoMove(id, s.id) {
 			ids = append(ids, id)

@@ -172,9 +172,13 @@ func (n *Node) planChecks() {
 	}
 }
 
-// ownOffices returns what this server has to hand over in a shard.
+// ownOffices returns what this server has to hand over in a shard, or may yet have to.
 func (n *Node) ownOffices(id charter.Shard) []charter.Former {
-	return slices.DeleteFunc(n.charter().Formers(id, n.settled.version), func(f charter.Former) bool { return f.ID != n.signer.Member })
+	c, offices := n.charter(), n.charter().Formers(id, n.settled.version)
+	if c.Member(n.signer.Member).Standing != charter.Active {
+		offices = append(offices, c.Prospects(id, n.settled.version)...)
+	}
+	return slices.DeleteFunc(offices, func(f charter.Former) bool { return f.ID != n.signer.Member })
 }
 
 // awaitedToHandOver returns who keeps this server from saying, as a former, that it knows no more than its charter does. An arbiter or

@@ -200,3 +200,27 @@ func TestSeatMovesWithoutAFormerArbiterOnlyIfItHasHandedOver(t *testing.T) {
 		}
 	}
 }
+
+// The drained server is no arbiter while it runs. Then the arbiter is given a seat, which makes that server the next roster's former one.
+func TestServerThatWasSwitchedOffIsNotAwaitedAfterALaterMove(t *testing.T) {
+	t.Parallel()
+	u := bootUnionOf(t, 6, longRetention, firstSeeds, movesSoon)
+	outside := u.charter.Outside(0)
+	drained := outside[1]
+	u.start(drained, storage.NewMemory(), firstBoot)
+	u.start(outside[2], storage.NewMemory(), firstBoot)
+	u.put(theKey, truth)
+	u.amend(u.naming(charter.DrainServer, drained)...)
+	u.run(patience)
+	delete(u.nodes, drained)
+	u.switchOff(1)
+	u.awaitMove(2)
+	if formers := u.node(2).charter().Formers(0, 0); len(formers) != 1 || formers[0].ID != drained {
+		t.Fatalf("the formers are %+v, so the test shows nothing", formers)
+	}
+	u.seats = u.shard(2).roster.Seats
+	u.run(patience)
+	u.losePower(2, 9)
+	u.put(theKey, newer)
+	u.confirm()
+}
