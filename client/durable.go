@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/internal/session"
 )
 
 // A client with a directory hands out a result only once its receipt, and the high-water mark that it has raised, are synced there.
@@ -35,7 +36,7 @@ func (c *Client) start(s started) {
 		s.done(nil, fmt.Errorf("%w: the client cannot keep receipts in its directory; see to that disk: %w", ErrRefused, err))
 		return
 	}
-	deadline := c.loop.Now() + s.timeout
+	deadline := c.loop.Now() + min(s.timeout, session.MaxTimeout)
 	c.session.Start(s.op, s.timeout, func(r *Result, err error) {
 		if err != nil {
 			s.done(nil, err)

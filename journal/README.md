@@ -256,6 +256,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-w76-stale-read-of-an-earlier-run.md](bug-w76-stale-read-of-an-earlier-run.md): a stale read was confirmed after its client had restarted.
 - [bug-w103-reads-share-their-bytes.md](bug-w103-reads-share-their-bytes.md): the Go client gave concurrent reads the same bytes.
 - [bug-w104-three-small-wrong-answers-by-http.md](bug-w104-three-small-wrong-answers-by-http.md): three small wrong answers by HTTP.
+- [bug-w117-unreadable-receipt-is-forgotten.md](bug-w117-unreadable-receipt-is-forgotten.md): a receipt that could not be read back was forgotten, and `Confirm` passed.
 - [bug-w93-recovered-receipt-forgot-its-roster.md](bug-w93-recovered-receipt-forgot-its-roster.md): after a restart, an old move let two firms have a stale read confirmed.
 
 **Accountability and security (A)**
@@ -415,6 +416,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h200-two-evicted-holders.md](bug-h200-two-evicted-holders.md): no waiver was named for a shard with two evicted holders.
 - [bug-h201-handover-moves-no-seat.md](bug-h201-handover-moves-no-seat.md): no seat moved for a day after an arbiter had handed over.
 - [bug-h205-former-after-the-fact.md](bug-h205-former-after-the-fact.md): a move made a server that was long switched off a former arbiter.
+- [bug-h206-longest-timeout.md](bug-h206-longest-timeout.md): a call with the longest timeout failed at once.
 - [bug-h90-passed-over-copy-keeps-a-seat-away.md](bug-h90-passed-over-copy-keeps-a-seat-away.md): open; a server that keeps a copy for the firms takes no seat of that shard.
 - [bug-h91-floor-on-a-tail-that-is-cut.md](bug-h91-floor-on-a-tail-that-is-cut.md): under a waiver, a replica cuts its tail before it names a floor.
 - [bug-h92-doubts-that-wait-in-a-circle.md](bug-h92-doubts-that-wait-in-a-circle.md): after a power cut, a marked move and a former arbiter wait for each other.

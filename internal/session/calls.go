@@ -111,6 +111,9 @@ func (c *call) backOff(now time.Duration) {
 	c.refusals++
 }
 
+// MaxTimeout stands for any longer one, whose deadline could overflow.
+const MaxTimeout = 100 * 365 * 24 * time.Hour
+
 // Start begins an operation that has passed its Check, and calls done exactly once.
 func (s *Session) Start(op Op, timeout time.Duration, done func(*Result, error)) {
 	if err := replica.Knows(s.charter().Rules()); err != nil { // it could not judge a server's log
@@ -126,7 +129,7 @@ func (s *Session) Start(op Op, timeout time.Duration, done func(*Result, error))
 		done(nil, fmt.Errorf("%w: too many operations wait for shard %d; send fewer", ErrRefused, h.id))
 		return
 	}
-	s.begin(h, op, timeout, done)
+	s.begin(h, op, min(timeout, MaxTimeout), done)
 }
 
 func (s *Session) shard(id charter.Shard) *shard {

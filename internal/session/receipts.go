@@ -267,6 +267,8 @@ func (s *Session) Recover(record []byte, ticket uint64) {
 		parcel.ticket, parcel.spooled, parcel.spooledAt = ticket, true, s.Host.Now()
 		s.charge(parcel)
 	} else {
+		s.ledger.missed.earlier++
+		s.Logger.Warn("giving up receipts of an earlier run, as their record cannot be read", "error", err)
 		s.Spool.Done(ticket)
 	}
 }

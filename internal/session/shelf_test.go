@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/loop"
+	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -354,4 +356,23 @@ func TestShelvedReceiptsReachTheWitnessThatDidNotCountersign(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The record may name a move that the next run's charter lacks, or be of an earlier build.
+func TestReceiptThatCannotBeReadBackIsGivenUp(t *testing.T) {
+	o := newOutage(t)
+	o.accept()
+	for ticket, record := range o.disk.records {
+		o.disk.records[ticket] = record[:len(record)-1]
+	}
+	if o.restart(); o.MissedEarlier() != 1 {
+		t.Errorf("%d receipts of the earlier run count as given up", o.MissedEarlier())
+	}
+}
+
+func TestLargestTimeoutDoesNotEndACallAtOnce(t *testing.T) {
+	o := newOutage(t)
+	o.run(time.Second, 0)
+	o.Start(Op{Kind: replica.Get, Key: []byte("k")}, math.MaxInt64, func(_ *Result, err error) { t.Errorf("the call has ended: %v", err) })
+	o.run(time.Second, 0)
 }
