@@ -4,6 +4,8 @@
 
 **How it shows.** As [L27](bug-l27-a-forgotten-move.md), but B's old disk comes with its [stamp](doubts.md). That takes a snapshot of a running machine's memory, a machine from which the server was moved and that has not rebooted, or a `--run-dir` that is in the image.
 
+Such a disk also passes for current [beside a waiver](bug-l126-waiver-beside-a-disk-with-its-stamp.md) that leaves out the last honest copy.
+
 **Why it stays.** A machine that is resumed from a snapshot is in just the state of one that was paused, and C and the clients have seen the same in both cases. A pause may come between any two instructions.
 So each confirmation would need a fresh word from the arbiter, and one dead server would stop them all, with no other fault.
 

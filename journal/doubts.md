@@ -8,7 +8,7 @@ The far side must confirm nothing, and make no rival move. B prevents both, sinc
 ## The rule
 
 1. **A server that cannot show that its disk is current doubts.** It shows that by a *stamp*: a name that is both on its disk and in the machine's memory, in `--run-dir`.
-   It changes both in any batch that signs a move, passes one on, learns an amendment, or gives one of its shards a new roster. So a crash of the process begins no doubt. A reboot, an empty disk, a backup and an image from before such a batch do.
+   It changes both in any batch that signs a move, passes one on, learns an amendment, or gives one of its shards a new roster. The number of [the last synced batch](bug-l126-waiver-beside-a-disk-with-its-stamp.md) is kept beside it. So a crash of the process begins no doubt. A reboot, an empty disk, a backup and any older image do.
 2. **Every holder doubts after a waiver that leaves out a holder.**
 3. A replica in doubt serves, but confirms nothing and signs no move. An arbiter in doubt approves, passes on and hands over nothing that depends on a holder which it has not heard.
 4. **A doubt ends only on the word of those who would know, on a proof against an arbiter, or after `grace`.** An answer counts only if both sides know the same amendments, and the same rosters of the shard.
@@ -72,4 +72,4 @@ Each move costs its signers and holders a small file in `--run-dir`. There are f
 |---|---|
 | A move counts only once two of three outside witnesses have stored it, and any two end a doubt | It would survive one silent arbiter in a union of six firms or more, and is what is left to try. But the three change with the amendments, so each needs its own handover. A rogue would skip the step unless the move carried their signatures, so the format of moves, and both verifiers, would change. And each would have to [ask the stayers again](bug-l50-a-withheld-move.md) when it ends a doubt. |
 | An eviction ends a doubt if the arbiter's own firm signs it | A signature on an amendment says nothing of rosters, and a silent rogue would not give one. That firm can start its server instead. |
-| The stamp changes with every batch | It would catch every old image, at the cost of a write for each batch. But one that lacks no move is already dealt with by [join grants](descent.md). |
+| The stamp changes with every batch | It changes before the sync, so most crashes under load would begin a doubt. The number of a batch is noted after the sync instead. |

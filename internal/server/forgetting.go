@@ -63,16 +63,23 @@ func eachCheck(disk storage.Reader, kind byte, visit func(check, *wire.Reader)) 
 	})
 }
 
-var forgotRow, stampRow = []byte{storage.RowForgot}, []byte{storage.RowStamp}
+var forgotRow, stampRow, lastBatchRow = []byte{storage.RowForgot}, []byte{storage.RowStamp}, []byte{storage.RowStamp, 'b'}
+
+// batchesSkipped are left out of the numbering at each start, so that none is taken for one that an earlier process wrote and never noted.
+const batchesSkipped = 1 << 20
 
 // loadForgetting is called at a start, before any shard is opened.
 func (n *Node) loadForgetting() error {
 	forgot, err := n.Disk.Get(forgotRow)
 	stamp, stampErr := n.Disk.Get(stampRow)
-	if err := errors.Join(err, stampErr); err != nil {
+	batch, batchErr := n.Disk.Get(lastBatchRow)
+	if err := errors.Join(err, stampErr, batchErr); err != nil {
 		return err
 	}
-	if stamp == nil || n.HasStamp == nil || !n.HasStamp(bytes.Clone(stamp)) {
+	onDisk := wire.NewReader(batch).Uint()
+	n.lastBatch = onDisk + batchesSkipped
+	wentBack := n.SyncedPast != nil && n.SyncedPast(onDisk)
+	if stamp == nil || n.HasStamp == nil || !n.HasStamp(bytes.Clone(stamp)) || wentBack {
 		n.noteForgetting()
 		n.restamp()
 		return nil
@@ -89,6 +96,24 @@ func (n *Node) restamp() {
 	if n.Disk.Set(stampRow, stamp); n.NoteStamp != nil {
 		n.fail(n.NoteStamp(stamp))
 	}
+}
+
+// commitNumbered commits a batch under the next number, and notes that in the machine's memory once it is synced. So a disk that
+// ends before the noted number has gone back, and one that does not has all that this server has told anybody. A crash leaves it so.
+func (n *Node) commitNumbered() (synced func() error, err error) {
+	if n.NoteSynced == nil || n.Disk.Pending() == 0 {
+		return n.Disk.Commit()
+	}
+	n.lastBatch++
+	number := n.lastBatch
+	n.Disk.Set(lastBatchRow, wire.AppendUint(nil, number))
+	onDisk, err := n.Disk.Commit()
+	return func() error {
+		if err := onDisk(); err != nil {
+			return err
+		}
+		return n.NoteSynced(number)
+	}, err
 }
 
 // stampAmendments keeps a server from going back unseen to an office that it has handed over.

@@ -63,6 +63,8 @@ type union struct {
 
 	// stamps are in each machine's memory, until it is switched off or loses power.
 	stamps map[charter.ID]string
+	// synced, if set, has the last batch that each machine has noted. Otherwise that note goes back with any disk, as in a snapshot of memory.
+	synced map[charter.ID]uint64
 
 	slowDisks map[*Node]*slowDisk
 
@@ -151,6 +153,13 @@ func (u *union) newNode(id charter.ID, disk storage.Disk, seed uint64) *Node {
 			if u.tokens != nil {
 				u.tokens[id] = this
 			}
+		},
+		SyncedPast: func(batch uint64) bool { return !u.rogues[id] && u.synced[id] > batch },
+		NoteSynced: func(batch uint64) error {
+			if u.synced != nil {
+				u.synced[id] = batch
+			}
+			return nil
 		},
 		HasStamp:  func(stamp []byte) bool { return u.rogues[id] || u.stamps[id] == string(stamp) },
 		NoteStamp: func(stamp []byte) error { u.stamps[id] = string(stamp); return nil },

@@ -206,13 +206,13 @@ func TestEarlyEvictionOfTheLastHonestCopyLosesNoConfirmedWrite(t *testing.T) {
 	u.expectNoConfirmedMiss()
 }
 
-// Seat 1 goes back to an image of its disk while its machine stays up, so it takes that for a crash.
+// Seat 1 goes back to an image of its disk while its machine stays up, and so still has its stamp.
 func TestWaiverBesideADiskThatGoesBackWithItsStampLosesNoConfirmedWrite(t *testing.T) {
-	knownbug.Open(t, "L126", "a confirmed read misses a confirmed write")
 	t.Parallel()
 	u := paidUnion(t, 5, noMoves)
+	u.noteSyncedBatches()
 	u.run(patience)
-	images := [...]*storage.Memory{u.backup(0), u.backup(1)}
+	images, last := [...]*storage.Memory{u.backup(0), u.backup(1)}, u.node(2)
 	u.put(theKey, newer)
 	u.confirm()
 	u.switchOff(2)
@@ -222,4 +222,33 @@ func TestWaiverBesideADiskThatGoesBackWithItsStampLosesNoConfirmedWrite(t *testi
 	u.amend(u.newest().Waiver(0, [...]charter.ID{u.seats[0], u.seats[1], u.charter.Outside(0)[1]}))
 	u.run(patience)
 	u.expectNoConfirmedMiss()
+	u.nodes[u.seats[2]] = last
+	u.run(patience)
+	u.expectStoppedFor(u.seats[2], u.seats[1])
+	u.seatLastCopy()
+}
+
+func (u *union) noteSyncedBatches() { u.synced = map[charter.ID]uint64{} }
+
+func TestCrashAtAnyPointOfABatchBeginsNoDoubt(t *testing.T) {
+	t.Parallel()
+	u := paidUnion(t, 4, noMoves)
+	u.noteSyncedBatches()
+	id := u.seats[1]
+	for i, point := range []string{"before the sync", "before the note", "after the note"} {
+		u.put(theKey, point)
+		u.shard(1).logEvent(replica.Install, 0)
+		noted := u.synced[id]
+		batch, err := u.node(1).Seal()
+		if u.must(err); point != "before the sync" {
+			u.must(batch.Synced())
+		}
+		if point == "before the note" {
+			u.synced[id] = noted
+		}
+		if u.restartProcess(1, uint64(2+i)); u.node(1).forgetting.fresh {
+			t.Errorf("a crash %s begins a doubt", point)
+		}
+		u.run(patience)
+	}
 }

@@ -88,7 +88,8 @@ func (cfg *Config) serve(ctx context.Context, disk storage.Disk) (err error) {
 		Label: func(rules int) error { return storage.WriteRulesLabel(cfg.Dir, rules) },
 		Space: func() (free, size uint64) { return storage.Space(cfg.Dir) },
 	}
-	cfg.useToken(&node)
+	release := cfg.useToken(&node)
+	defer release()
 	if d.core, err = cfg.NewCore(node); err != nil {
 		return err
 	}

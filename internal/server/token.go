@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -16,7 +17,7 @@ import (
 // and a rogue that it names could serve stale reads with it. So a farewell counts only with a token: the
 // incarnation that said it, in a file that is not on the disk, and that the next start deletes.
 //
-// The stamp that shows a disk to be current (forgetting.go) is in a second file there.
+// The stamp that shows a disk to be current (forgetting.go) is in a second file there, and the number of the last synced batch in a third.
 
 // DefaultRunDir returns a directory for the token that is in memory, if the system has one, and so in no image of its disks.
 func DefaultRunDir() string {
@@ -31,10 +32,10 @@ func DefaultRunDir() string {
 }
 
 // useToken takes the token of the last stop, and has a Node leave that of the next. A server without
-// one is only slower to rejoin, so only a stamp that cannot be removed stops it.
-func (cfg *Config) useToken(node *NodeConfig) {
+// one is only slower to rejoin, so only a stamp that cannot be removed stops it. Call release once the Node has stopped.
+func (cfg *Config) useToken(node *NodeConfig) (release func()) {
 	if cfg.RunDir == "" {
-		return
+		return func() {}
 	}
 	warn := func(err error) {
 		cfg.Logger.Warn("after any stop this server will need join grants from both peers, and will confirm nothing until its arbiters answer: mend --run-dir", "why", err)
@@ -45,11 +46,14 @@ func (cfg *Config) useToken(node *NodeConfig) {
 	if err == nil {
 		token, err = takeFile(path)
 	}
+	if err == nil {
+		release, err = useBatchNote(node, path+".synced", warn)
+	}
 	if err != nil {
 		// What an earlier run has left must not count once the directory is mended.
 		_, _ = os.Remove(path), os.Remove(path+".stamp")
 		warn(err)
-		return
+		return func() {}
 	}
 	write := func(path string, content []byte) {
 		err := checkRunDir(cfg.RunDir, cfg.Dir) // it may have been cleaned away since
@@ -63,15 +67,45 @@ func (cfg *Config) useToken(node *NodeConfig) {
 	stamp, _ := os.ReadFile(path + ".stamp") // without it the server asks its arbiters
 	node.HasStamp = func(onDisk []byte) bool { return bytes.Equal(stamp, onDisk) }
 	node.NoteStamp = func(next []byte) error {
-		// The last stamp must not outlive this batch, or it would vouch for an image of the disk from before it.
-		if err := os.Remove(path + ".stamp"); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("mend --run-dir: %w", err)
+		if err := removeOutdated(path + ".stamp"); err != nil { // it must not outlive this batch
+			return err
 		}
 		write(path+".stamp", next)
 		return nil
 	}
 	node.StoppedHere = func(last chain.Incarnation) bool { return bytes.Equal(token, last[:]) }
 	node.NoteStop = func(this chain.Incarnation) { write(path, this[:]) }
+	return release
+}
+
+// useBatchNote has a Node keep the number of its last synced batch in a file. Without that number any disk may have gone back.
+func useBatchNote(node *NodeConfig, path string, warn func(error)) (release func(), err error) {
+	noted, _ := os.ReadFile(path)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	var number [8]byte
+	removed := false
+	node.SyncedPast = func(batch uint64) bool { return len(noted) != len(number) || binary.BigEndian.Uint64(noted) > batch }
+	node.NoteSynced = func(batch uint64) error {
+		binary.BigEndian.PutUint64(number[:], batch)
+		if _, err := file.WriteAt(number[:], 0); err != nil && !removed {
+			warn(err)
+			removed = true
+			return removeOutdated(path)
+		}
+		return nil
+	}
+	return func() { _ = file.Close() }, nil
+}
+
+// removeOutdated deletes a file that would vouch for an old image of the disk.
+func removeOutdated(path string) error {
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("mend --run-dir: %w", err)
+	}
+	return nil
 }
 
 // checkRunDir makes the directory if need be. It refuses one that another user could plant a token in, or that is copied with the data.

@@ -45,6 +45,23 @@ func TestOnlyTheLastStampCounts(t *testing.T) {
 	}
 }
 
+func TestOnlyADiskWithTheLastSyncedBatchCounts(t *testing.T) {
+	t.Parallel()
+	data, run := t.TempDir(), filepath.Join(t.TempDir(), "run")
+	node := startWithToken(data, run)
+	if !startWithToken(data, run).SyncedPast(7) {
+		t.Error("a disk counts with no note")
+	}
+	if err := errors.Join(node.NoteSynced(6), node.NoteSynced(7)); err != nil {
+		t.Fatal(err)
+	}
+	for range 2 {
+		if next := startWithToken(data, run); !next.SyncedPast(6) || next.SyncedPast(7) || next.SyncedPast(8) {
+			t.Error("a later start does not know which disk has gone back")
+		}
+	}
+}
+
 func TestTokenIsNotKeptWhereItCouldBeCopiedOrPlanted(t *testing.T) {
 	t.Parallel()
 	data, shared := t.TempDir(), t.TempDir()

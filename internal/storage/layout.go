@@ -39,7 +39,7 @@ const (
 	RowMissed       = 'W' // shard → the last waiver that needs no successor's word, and the roster whose move this disk has certified; with 'c' too → the copies that a waiver has left out
 	RowVouchedFor   = 'V' // shard → the processes whose doubts this server has ended, as the arbiter
 	RowPassedOn     = 'Q' // shard → the last move that this server has passed on, as a former arbiter
-	RowStamp        = 'Z' // the name of the last batch that signed a move
+	RowStamp        = 'Z' // the name of the last batch that signed a move, and the number of the last batch of all
 	RowDoubts       = 'D' // server → its incarnation, and the shards in which that last said that it may have forgotten a move
 	RowSettled      = 'm' // the newest version of the charter that the server has known for `grace`
 )

@@ -19,6 +19,7 @@ type machine struct {
 	nextDisk *storage.Memory   // that its next process starts on
 	token    chain.Incarnation // of its last planned stop, until its next start
 	stamp    string            // in its memory, until it loses power
+	synced   uint64            // the last batch that it has noted with that
 	backups  []*storage.Memory // copies of its disks as they once were
 	// behind is set from the loss of a disk, or a waiver, until the server has again,
 	// on disk, all that it may have acknowledged.
@@ -70,6 +71,8 @@ func startServer(p *process) {
 	cfg.NoteStop = func(this chain.Incarnation) { p.token = this }
 	cfg.HasStamp = func(stamp []byte) bool { return string(stamp) == p.stamp }
 	cfg.NoteStamp = func(stamp []byte) error { p.stamp = string(stamp); return nil }
+	cfg.SyncedPast = func(batch uint64) bool { return p.synced > batch }
+	cfg.NoteSynced = func(batch uint64) error { p.synced = batch; return nil }
 	node, err := server.NewNode(cfg)
 	if err != nil {
 		p.failed(err)
