@@ -175,6 +175,10 @@ func (s *survey) checkCopies() error {
 				return fmt.Errorf("shard %d cannot do without %s yet, as %w: these are to go too, are exposed, have not caught up, have no leader, or do not answer: %s",
 					shard, server.Name, ErrNeededCopy, strings.Join(lacking, ", "))
 			}
+			if unsure := s.unsureWithout(shard, server, byID); len(unsure) > 0 {
+				return fmt.Errorf("shard %d cannot do without %s yet, as %w: these are to go too, do not answer, still wait for a holder that a waiver left out, "+
+					"or have not caught up since a reboot or a lost disk: %s", shard, server.Name, ErrNeededCopy, strings.Join(unsure, ", "))
+			}
 			if s.needsVersions(shard, server, byID) {
 				return fmt.Errorf("shard %d cannot do without %s yet, as %w: it says that it keeps older versions, and no two holders say that they have them all",
 					shard, server.Name, ErrNeededCopy)
@@ -182,6 +186,34 @@ func (s *survey) checkCopies() error {
 		}
 	}
 	return nil
+}
+
+// unsureWithout names the holders that keep a server from being evicted, as it may have the last honest copy of a confirmed write.
+// That is so of a holder, and of one that a waiver has left out, until two others are sure that they have every such write. Beside a proven liar one will do.
+func (s *survey) unsureWithout(shard charter.Shard, server ServerStatus, byID map[charter.ID]ServerStatus) (unsure []string) {
+	_, seated := s.live.SeatOf(shard, server.ID)
+	leftOut := slices.ContainsFunc(s.live.Formers(shard, 0), func(f charter.Former) bool {
+		return f.ID == server.ID && (f.Successor || s.live.LeftOut(shard, f))
+	})
+	if !s.evicts(server.ID) || exposed(server) || !seated && !leftOut {
+		return nil
+	}
+	sure, wanted := 0, 2
+	for _, id := range s.live.Seats(shard) {
+		switch holder := byID[id]; {
+		case id == server.ID:
+		case exposed(holder):
+			wanted = 1
+		case slices.Contains(holder.Intact, shard) && s.next.Member(id).Standing != charter.Evicted:
+			sure++
+		default:
+			unsure = append(unsure, holder.Name)
+		}
+	}
+	if sure >= wanted {
+		return nil
+	}
+	return unsure
 }
 
 // needsVersions reports whether a server that is to be evicted may have the only copy of some of a shard's history. Nobody would ask it again.

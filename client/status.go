@@ -57,6 +57,8 @@ type ServerStatus struct {
 	Whole, Kept []charter.Shard
 	// Sound are the shards in which it has a log that is not known to lack anything, with or without a leader.
 	Sound []charter.Shard
+	// Intact are the shards of which it is sure that it has every confirmed write.
+	Intact []charter.Shard
 	// Spares are the shards of which it keeps versions from before it was refilled or left. Gaps are those of which it holds the records, and is missing versions.
 	Spares, Gaps []charter.Shard
 	// Behind are the shards in which its log ends before the last move, so that the leaver's copy may be better.
@@ -155,7 +157,7 @@ func (c *Client) status(round uint64) (status Status) {
 			}
 			server.Moves, server.Empty = slices.Clone(s.Moves), slices.Clone(s.Empty)
 			server.Stalls, server.Arbiters = slices.Clone(s.Stalls), slices.Clone(s.Arbiters)
-			server.Sound = slices.Clone(s.Sound)
+			server.Sound, server.Intact = slices.Clone(s.Sound), slices.Clone(s.Intact)
 			server.Whole, server.Kept, server.Behind = slices.Clone(s.Whole), slices.Clone(s.Kept), slices.Clone(s.Behind)
 			server.Spares, server.Gaps = slices.Clone(s.Spares), slices.Clone(s.Gaps)
 			for _, line := range s.Summary.Known(c.Charter()) {

@@ -207,7 +207,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l95-two-lost-disks-and-a-rogue.md](bug-l95-two-lost-disks-and-a-rogue.md): open; no honest copy is left.
 - [bug-l96-waiver-leaves-out-the-last-honest-copy.md](bug-l96-waiver-leaves-out-the-last-honest-copy.md): a holder that a waiver left out was asked about moves, and not about writes.
 - [bug-l126-waiver-beside-a-disk-with-its-stamp.md](bug-l126-waiver-beside-a-disk-with-its-stamp.md): each synced batch is noted in memory, so a disk that goes back without a reboot is seen to.
-- [bug-l127-early-eviction-of-the-last-copy.md](bug-l127-early-eviction-of-the-last-copy.md): open; an eviction gives up that copy, even before anybody knows of it.
+- [bug-l127-early-eviction-of-the-last-copy.md](bug-l127-early-eviction-of-the-last-copy.md): open; an eviction gives up that copy, so `publish` refuses it until two holders are sure that they need none.
 - [bug-l128-displaced-process-in-a-later-roster.md](bug-l128-displaced-process-in-a-later-roster.md): open; the arbiter of a later roster has no note of a second process.
 - [bug-l97-waiver-forgets-a-witness.md](bug-l97-waiver-forgets-a-witness.md): a waiver ended the wait for a witness that had one branch of a fork.
 - [bug-l98-eviction-of-a-holder-that-catches-up.md](bug-l98-eviction-of-a-holder-that-catches-up.md): an eviction overlooked the versions of a holder that had just restarted.

@@ -6,6 +6,6 @@
 
 **Why it stays.** The holders see the same if that server is honest, and has the last copy of a confirmed write. To serve would then be a wrong answer. They could demand that it show versions, but a rogue can make those on a fork.
 
-**What to do.** `status` names the server. Evict it, if it is not to be believed. The waiver that `status` names loses no confirmed write either, but gives it a seat again.
+**What to do.** `status` names the server. Evict it, with `--accept-possible-loss`, if it is not to be believed. The waiver that `status` names loses no confirmed write either, but gives it a seat again.
 
 **Test.** `TestRogueThatIsLeftOutBesideARebootStopsNoShard`, which is expected to fail.

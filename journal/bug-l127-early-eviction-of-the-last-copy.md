@@ -1,13 +1,22 @@
 # L127: an early eviction gives up the last honest copy
 
-> **Current.** Open. A fix is left to try. It is what remains of [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md), and was found by the developer of that fix.
+> **Current.** Open, but the tools now refuse such an eviction unless the loss is accepted. Nobody else has attacked that yet. It is what remains of [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md), and was found by the developer of that fix.
 
 **How it shows.** As L96, but the firms also evict C, which they take for dead. When it returns the shard does not stop for its writes, and confirms reads that miss them.
 
 **Cause.** An eviction is how the firms give up a copy for which a shard has stopped, since [a rogue can claim one](bug-h184-left-out-rogue-stops-a-shard.md). It counts even if they could not yet know of the copy. No waiver can seat an evicted server.
 
-**What is left to try.** An eviction could count only if it is later than the server's claim. The firms would then need another amendment to end the stop for a rogue that they had evicted before, and a way to seat an evicted server's copy. Neither exists.
+**The fix in the tools** ([`unsureWithout`](../client/ready.go)). A server's status lists the shards of which it is sure to have every confirmed write: it has caught up since it last lost its stamp, and awaits nobody whom a waiver left out.
+`charter publish` and `charter sign --client-key` refuse to evict a holder, or one that a waiver has left out, until two other holders say so. One of those is honest. Beside a proven liar one will do.
+That covers an eviction before the waiver, with it and after it. `--accept-possible-loss` overrides it.
 
-**Meanwhile.** Evict no server while `status` says that a shard waits for it, unless it is known to be gone for good.
+**Why the servers cannot mend the rest.** An amendment is valid by its signatures, so one that is signed and spread without the check still takes effect. The write is then on no server that can ever have a seat, and a shard that confirms again will miss it.
 
-**Test.** `TestEarlyEvictionOfTheLastHonestCopyLosesNoConfirmedWrite`, which is expected to fail.
+- If the holders go on awaiting an evicted server, the shard stops for good when that one returns. No amendment then ends the stop, so a rogue or a stolen key could stop it too. This was tried: the marked test then passes, and `TestStopForTheLastCopyEndsIfTheFirmsGiveItUp` fails.
+- If an eviction counted only once it was later than the claim, the firms could still do no more than give the write up, by a second amendment. That is the choice which the check now puts to them while they can still keep it.
+- To seat an evicted server's copy would take a new kind of amendment, and trust in a key that the firms have disowned. It was not built.
+
+**Cost.** One more list in a `Status`. To evict a dead holder needs `--accept-possible-loss` while a second is down, or has not caught up since a reboot or a lost disk. So does the eviction that ends [a rogue's stop](bug-h184-left-out-rogue-stops-a-shard.md). A rogue holder can force that flag by saying that it is unsure.
+
+**Tests.** `TestNoAmendmentDoesWithoutANeededCopy` has seven more cases, and `TestHoldersAreSureOfAllWritesOnlyIfNoOtherCopyCanHaveMore` shows what the holders say.
+`TestEarlyEvictionOfTheLastHonestCopyLosesNoConfirmedWrite` spreads the eviction unchecked, and is expected to fail.

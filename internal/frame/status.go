@@ -76,6 +76,7 @@ type Status struct {
 	Empty        []EmptyLog      // the first MaxWaits
 	Whole        []charter.Shard // on which it has caught up, and has a leader
 	Sound        []charter.Shard // in which it has a seat, and a log that is not known to lack anything
+	Intact       []charter.Shard // in which it has a seat, has all that it has helped to confirm, and awaits the writes of nobody who was left out
 	Stalls       []Stall         // the first MaxWaits
 	Kept         []charter.Shard // in which it has no seat, but still a log
 	Spares       []charter.Shard // of which it keeps versions from before it was refilled or left
@@ -156,7 +157,7 @@ func (f *Status) append(b []byte, c *coder) []byte {
 		b = append(wire.AppendUint(wire.AppendUint(b, s.Shard), uint64(s.For)), byte(s.Cause))
 		return wire.AppendUint(wire.AppendBool(wire.AppendBool(b, s.Damaged), s.Waived), s.OldBranch)
 	})
-	for _, shards := range [][]charter.Shard{f.Whole, f.Kept, f.Behind, f.Spares, f.Gaps, f.Sound} {
+	for _, shards := range [][]charter.Shard{f.Whole, f.Kept, f.Behind, f.Spares, f.Gaps, f.Sound, f.Intact} {
 		b = appendShards(b, shards)
 	}
 	return f.Summary.append(append(b, f.Charter[:]...), c)
@@ -174,7 +175,7 @@ func (f *Status) read(r *wire.Reader, c *coder) {
 	f.Stalls = wire.ReadList(r, MaxWaits, func(s *Stall, r *wire.Reader) {
 		*s = Stall{readShard(r, c), time.Duration(r.UintBelow(math.MaxInt64)), StallCause(r.UintBelow(uint64(NoMajority) + 1)), r.Bool(), r.Bool(), charter.ID(r.Uint32())}
 	})
-	for _, shards := range []*[]charter.Shard{&f.Whole, &f.Kept, &f.Behind, &f.Spares, &f.Gaps, &f.Sound} {
+	for _, shards := range []*[]charter.Shard{&f.Whole, &f.Kept, &f.Behind, &f.Spares, &f.Gaps, &f.Sound, &f.Intact} {
 		*shards = readShards(r, c)
 	}
 	f.Charter = r.Hash()

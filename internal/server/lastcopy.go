@@ -93,6 +93,12 @@ func (s *shard) noteIfIntact() {
 	}
 }
 
+// answersForAllWrites reports whether this holder is sure that the shard needs no other copy for a confirmed write.
+// Whoever publishes an eviction asks for that first, as nothing can bring an evicted server's copy back.
+func (s *shard) answersForAllWrites() bool {
+	return s.lastCopies.intactFrom != 0 && len(s.lastCopies.awaited) == 0 && len(s.missed.successors) == 0
+}
+
 // noteConfirmable is called just before the replica learns of a waiver. One that has been in doubt since the last has confirmed nothing more.
 // If that one has missed a move, the confirmed writes are the successors' to answer for.
 func (s *shard) noteConfirmable() {

@@ -195,7 +195,44 @@ func TestHoldersGiveWayToNoCopyThatLacksAConfirmedWrite(t *testing.T) {
 	u.expectValue("confirmed")
 }
 
-// The firms evict the server that they take for dead, before they can know what it has.
+// sureHolders counts the holders on whose word `charter publish` would pass an eviction. It takes two.
+func (u *union) sureHolders() (count int) {
+	for _, id := range u.newest().Seats(0) {
+		if n := u.nodes[id]; n != nil && (u.rogues[id] || len(n.Status(0).Intact) > 0) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestHoldersAreSureOfAllWritesOnlyIfNoOtherCopyCanHaveMore(t *testing.T) {
+	t.Parallel()
+	expect := func(u *union, when string, want int) {
+		t.Helper()
+		if got := u.sureHolders(); got != want {
+			t.Errorf("%s, %d holders say that they have every confirmed write, and not %d", when, got, want)
+		}
+	}
+	u, last := leaveOutLastCopy(t)
+	expect(u, "while the last copy is awaited", 1)
+	u.nodes[u.seats[2]] = last
+	u.run(patience)
+	expect(u, "once the shard has stopped for it", 1)
+	u.seatLastCopy()
+	u.run(patience)
+	expect(u, "once it is seated", 3)
+
+	u = paidUnion(t, 5, noMoves)
+	u.switchOff(2)
+	u.restartProcess(1, 2)
+	u.run(patience)
+	expect(u, "after a crash beside a dead holder", 2)
+	u.losePower(1, 3)
+	u.run(patience)
+	expect(u, "after a reboot beside it", 1)
+}
+
+// The firms evict the server that they take for dead, although `charter publish` has refused that.
 func TestEarlyEvictionOfTheLastHonestCopyLosesNoConfirmedWrite(t *testing.T) {
 	knownbug.Open(t, "L127", "a confirmed read misses a confirmed write")
 	t.Parallel()

@@ -39,6 +39,9 @@ func (n *Node) Status(round uint64) *frame.Status {
 		if !s.damaged() {
 			status.Sound = append(status.Sound, s.id)
 		}
+		if s.answersForAllWrites() {
+			status.Intact = append(status.Intact, s.id)
+		}
 		if len(s.successors) > 0 && len(status.Moves) < frame.MaxWaits {
 			status.Moves = append(status.Moves, frame.Wait{Shard: s.id, For: s.successors[0].id})
 		}
