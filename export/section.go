@@ -45,7 +45,8 @@ type Summary struct {
 	ReadAt time.Time    // and the time, by the reader's clock
 	Newest replica.Link // the shard's newest version then
 	Counts
-	begun bool
+	begun  bool
+	waiver uint32 // the last that its leader knew of at the last read of heads
 }
 
 // Counts are of keys, by their newest versions.
@@ -147,6 +148,7 @@ func (s *Section) TakeHeads(c *charter.Charter, file []byte) error {
 		s.changes, s.until = s.ask(Changes), until
 		s.changes.Links, s.changes.Above = []replica.Link{heads.OfShard}, above
 	}
+	s.waiver = reply.Waiver
 	s.begun, s.AsOf, s.Newest, s.ReadAt = true, reply.Index, heads.OfShard, time.UnixMilli(int64(reply.Request.Time)).UTC()
 	return nil
 }

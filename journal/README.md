@@ -257,6 +257,9 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-w103-reads-share-their-bytes.md](bug-w103-reads-share-their-bytes.md): the Go client gave concurrent reads the same bytes.
 - [bug-w104-three-small-wrong-answers-by-http.md](bug-w104-three-small-wrong-answers-by-http.md): three small wrong answers by HTTP.
 - [bug-w117-unreadable-receipt-is-forgotten.md](bug-w117-unreadable-receipt-is-forgotten.md): a receipt that could not be read back was forgotten, and `Confirm` passed.
+- [bug-w105-overtaken-version-stops-an-import.md](bug-w105-overtaken-version-stops-an-import.md): an import of changes left old values, with no fault at all.
+- [bug-w106-shortened-history-stops-an-import.md](bug-w106-shortened-history-stops-an-import.md): an import left a busy key at an old value.
+- [bug-w107-imported-history-of-two-branches.md](bug-w107-imported-history-of-two-branches.md): an imported history mixed two branches.
 - [bug-w93-recovered-receipt-forgot-its-roster.md](bug-w93-recovered-receipt-forgot-its-roster.md): after a restart, an old move let two firms have a stale read confirmed.
 
 **Accountability and security (A)**
@@ -434,7 +437,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h103-streams-that-a-witness-missed.md](bug-h103-streams-that-a-witness-missed.md): a witness that was down follows a replaced line through its restarts.
 - [bug-h104-idle-client-hears-no-news.md](bug-h104-idle-client-hears-no-news.md): only a call made a client look for a newer charter everywhere.
 - [bug-h105-displaced-stream-never-caught.md](bug-h105-displaced-stream-never-caught.md): a busy displaced process was not followed, and its reads were given up.
-- [bug-h106-lost-write-of-a-recurring-value.md](bug-h106-lost-write-of-a-recurring-value.md): open; an import reports a lost write of a recurring value, and does not make up for it.
+- [bug-h106-lost-write-of-a-recurring-value.md](bug-h106-lost-write-of-a-recurring-value.md): an import did not make up for a lost write of a recurring value.
 - [bug-h107-reads-of-a-stream-that-a-stayer-never-saw.md](bug-h107-reads-of-a-stream-that-a-stayer-never-saw.md): open; true reads are given up if a leaver had restarted as planned, unseen by one stayer.
 - [bug-h112-replayed-reads-given-up.md](bug-h112-replayed-reads-given-up.md): an admission of loss cost reads that lacked only a signature.
 - [bug-h113-steady-feed-hid-a-stall.md](bug-h113-steady-feed-hid-a-stall.md): a replay that was stuck asked for nothing while its feed kept coming.

@@ -1,16 +1,15 @@
-# H106: an import does not make up for a lost write of a value that its key had before
+# H106: an import did not make up for a lost write of a value that its key had before
 
-> **Current.** Open. The import says that it has left the key alone, and exits with 4.
+> **Current.** A key's imported history notes where its newest record was written, so an import sees that the write is gone.
 
-**How it shows.** In an attack on [W54](bug-w54-import-writes-a-record-twice.md). A series puts a key, deletes it, puts it and deletes it. A restore loses the last delete, and not the key's imported history.
-The series is imported again, and the key stays. Any value that recurs does the same.
+**How it showed.** Found by a developer, in an attack on [W54](bug-w54-import-writes-a-record-twice.md). A series puts a key, deletes it, puts it and deletes it. A restore loses the last delete, and not the key's imported history.
+The series was imported again, and the key stayed, and was reported. Any value that recurs did the same.
 
-**Cause.** The imported history has that delete, and the key has been deleted once. So it looks as if an import had done that, and a user had put the key back.
+**Cause.** The imported history has that delete, and the key has been deleted once. So it looked as if an import had done that, and a user had put the key back. Values cannot tell the two apart.
 
-**What could be tried.** The history's voucher has the key's revision from just after the lost write, which shows that the key has gone back. It does not show whose write was lost, so a user's could be undone without a word. That was not built.
-It would also fail if two writes were lost, since making up for the first renews the voucher. Nor will it do that the key's history equals the older versions:
-an import of a put and of a delete, and a user who puts that value back, give the same history as a put, a delete and a put that were all imported.
+**Fix.** The place of [W105](bug-w105-overtaken-version-stops-an-import.md). The newest record is written again if the key has not had it at its place or since, and is as an older version left it.
+A user who has put the key back has done so after the place, where the record then still is. If the history is too short to have the older version, the import of the export before notes that the key is as it left it.
 
-**Meanwhile.** Import the export that reported the key once more, with `--overwrite`.
+**Tests.** `TestLostDeleteOfAKeyThatWasDeletedBeforeIsMadeUpFor`, which was expected to fail. `TestImportsOfKeysThatComeAndGo`: "several writes are lost" and "a write of a busy key is lost".
 
-**Test.** `TestLostDeleteOfAKeyThatWasDeletedBeforeIsMadeUpFor`, which is expected to fail.
+**Limit.** Only the newest record has a place. If several writes are lost, one in the middle may be reported and passed over, and the key gets its last record all the same.

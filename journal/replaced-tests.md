@@ -668,3 +668,11 @@ All are for [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md). Each deman
 | `TestTwoThatOpenBlankInTurnGoBackToTheirLogsAfterAWaiver` | It demanded a confirmation while the holder that was left out was silent. It now demands that the status names that one, and the confirmation once it has answered |
 | `TestWaiverIsNamedForASuccessorThatTheCharterShowsToBeMissed` | A server that a timely waiver has left out is now named. A new case holds that one which never had a seat is not |
 | The simulator | [A new step](../internal/lab/sim/lastcopy.go): the firms seat the server for which a shard has stopped, or evict it if it is a rogue. That takes a second failed holder in that roster, and an honest server must have a write that a holder lacks. Any other stop still fails the run |
+
+## Imports that go by a place
+
+For [W105](bug-w105-overtaken-version-stops-an-import.md) and [H106](bug-h106-lost-write-of-a-recurring-value.md). Nobody else has checked this yet.
+
+| Test | Change |
+|---|---|
+| `importAndLose`, the set-up of `TestLostDeleteOfAKeyThatWasDeletedBeforeIsMadeUpFor` and of a case of `TestImportsOfKeysThatComeAndGo` | Its answer to a write that is to be lost now has a revision, as a gateway's has. It knows a voucher by any condition from 2⁶² up. No demand has changed, and the first test still fails on the old code |

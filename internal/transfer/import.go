@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"os"
 	"runtime"
@@ -69,6 +70,8 @@ type bookmark struct {
 	Began []uint64 `json:"began,omitempty"`
 	// Overwrites says that this export, or one that it continues, was imported with Overwrite.
 	Overwrites bool `json:"overwrites,omitzero"`
+	// Unbroken says that the series began where no import of these keys had ever been, and has not begun again. So no export of it has come twice.
+	Unbroken bool `json:"unbroken,omitzero"`
 	// All before Offset is imported, of a file that ends at End.
 	Offset int64           `json:"offset"`
 	End    export.Position `json:"end"`
@@ -91,6 +94,7 @@ type importer struct {
 	settled gateway.Settled  // before its first call about a key
 
 	report    *export.Report
+	sections  []*export.Section
 	end       export.Position
 	overtaken map[shardRevision]bool // during the export, so they are few
 
@@ -109,8 +113,8 @@ type importer struct {
 	size      int
 	// postponed are the histories that wait for the last batch: see merge. The bookmark does not move past them.
 	postponed map[string][]export.Past
-	// written has the histories whose keys have just been written. They get a new voucher even if they gain no version: see leftSince.
-	written sync.Map
+	// turns has the turn of each record whose history is still to be stored, by the key of that history.
+	turns sync.Map
 }
 
 type shardRevision struct {
@@ -187,7 +191,7 @@ func (m *importer) check(ctx context.Context) error {
 	if err = cmp.Or(signatures.wait(), err); err != nil {
 		return err
 	}
-	m.Charter, m.target, m.self, m.end = r.Charter(), target, self.Name, r.Position
+	m.Charter, m.target, m.self, m.end, m.sections = r.Charter(), target, self.Name, r.Position, r.Sections
 	return nil
 }
 
@@ -235,10 +239,10 @@ func (m *importer) findPlace() error {
 		return fmt.Errorf("export %.16s of the same keys has been imported here, and this may be an older one: import one taken with --since, or give --overwrite", last.ID)
 	case same && last.Since == m.mark.Since:
 		if !m.Overwrite { // another file of the same export
-			m.mark.Began, m.mark.Overwrites = last.Began, last.Overwrites
+			m.mark.Began, m.mark.Overwrites, m.mark.Unbroken = last.Began, last.Overwrites, last.Unbroken
 		}
 	case last.ID == m.mark.Since && last.Complete:
-		m.mark.Overwrites = m.Overwrite || last.Overwrites
+		m.mark.Overwrites, m.mark.Unbroken = m.Overwrite || last.Overwrites, last.Unbroken
 	case last.ID == m.mark.Since:
 		return fmt.Errorf("it continues export %.16s, whose import was interrupted: finish that first", last.ID)
 	case !m.foundCounts:
@@ -296,6 +300,11 @@ func (m *importer) load(ctx context.Context) error {
 	r, err := readExport(ctx, m.file, m.Charter, m.meter, "bytes loaded")
 	if err != nil {
 		return err
+	}
+	if m.found.revision == 0 && m.mark.Waiver == 0 {
+		if err := m.noteIfFirst(ctx); err != nil {
+			return err
+		}
 	}
 	if m.replaces() && len(m.mark.Began) != m.target.Shards() {
 		if err := m.noteBeginning(ctx); err != nil {
@@ -383,7 +392,7 @@ func (m *importer) carryOver(write *replica.Request, value []byte) {
 	}
 }
 
-// flush writes the batch, which holds all before an offset. The records go first, so a version that is in a key's imported history has had its turn.
+// flush writes the batch, which holds all before an offset. The records go first, so a record that is in its key's imported history has had its turn.
 func (m *importer) flush(ctx context.Context, offset int64, complete bool) error {
 	writes := newPool(ctx, m.Parallel)
 	for _, r := range m.records {
@@ -463,12 +472,22 @@ func (m *importer) believed(held stored, name []byte) export.Imported {
 	return h
 }
 
+// lastTrue returns the revision above which the export shows a history's versions to be undone.
+func (m *importer) lastTrue(t turn, h export.Imported) uint64 {
+	if t.Version != nil && m.sections[m.Charter.ShardOf(wire.Sum(t.Write.Key))].Undone(m.Charter, h.Of(m.Charter.Union())) {
+		return t.Revision
+	}
+	return math.MaxUint64
+}
+
 // merge adds versions to the record that holds a key's imported history. Adding them twice changes nothing.
 //
 // A writer signs no revision, so another firm can list true writes under false ones. Its versions of the exported union are
 // therefore stored again only if they have proofs, or the export's lead back to them by hash. That is known once the export has no more of that key.
-func (m *importer) merge(ctx context.Context, key []byte, pasts []export.Past, last bool) (err error) {
+func (m *importer) merge(ctx context.Context, key []byte, pasts []export.Past, last bool) error {
 	var held stored
+	noted, _ := m.turns.Load(string(key))
+	t, _ := noted.(turn)
 	for source := m.Charter.Union(); ; {
 		before := m.believed(held, key)
 		believed := before != nil
@@ -480,14 +499,19 @@ func (m *importer) merge(ctx context.Context, key []byte, pasts []export.Past, l
 			m.postponed[string(key)] = pasts
 			return nil
 		}
+		kept := before
 		if doubtful {
-			before, believed = before.Behind(source, pasts)
+			kept, believed = before.Behind(source, pasts)
 		}
-		after, whole := before.Merge(source, pasts...)
-		_, written := m.written.Load(string(key))
-		done := believed && !doubtful && !written && bytes.Equal(after.Claim(), before.Claim())
+		after, whole := kept.OnBranch(source, pasts, m.lastTrue(t, kept)).Merge(source, pasts...)
+		place, err := m.placeFor(ctx, t, before, after)
+		if err != nil {
+			return err
+		}
+		was, _, _ := m.noted(before)
+		done := believed && !doubtful && t.wrote == 0 && place == was && bytes.Equal(after.Claim(), before.Claim())
 		if !done {
-			if after[len(after)-1].Voucher, err = m.voucher(ctx, m.target, after); err != nil {
+			if after[len(after)-1].Voucher, err = m.voucher(ctx, m.target, after, place); err != nil {
 				return err
 			}
 			if done, err = m.swap(ctx, http.MethodPut, key, after.File(), held.revision); err != nil {
@@ -501,7 +525,7 @@ func (m *importer) merge(ctx context.Context, key []byte, pasts []export.Past, l
 			m.count(&m.mark.Tally.Ignored)
 		}
 		if done {
-			m.written.Delete(string(key))
+			m.turns.Delete(string(key))
 			return nil
 		}
 		if held, err = m.read(ctx, key); err != nil {

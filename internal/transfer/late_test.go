@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"quayside.example/ledgerwatch/internal/gateway"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/transfer"
 )
 
@@ -63,11 +62,19 @@ func TestImportsOfKeysThatComeAndGo(t *testing.T) {
 	t.Parallel()
 	s := newStage(t)
 	together(t, map[string]func(*testing.T){
-		"a series goes on after a restore":   s.goesOnAfterARestore,
-		"values recur":                       s.valuesRecur,
-		"a write is late for a new key":      func(t *testing.T) { s.lateWrite(t, "new", "v") },
-		"a write is late for a deleted key":  func(t *testing.T) { s.lateWrite(t, "deleted", "old", "", "v") },
-		"a key is written during its export": s.writtenDuringExport,
+		"a series goes on after a restore":    s.goesOnAfterARestore,
+		"values recur":                        s.valuesRecur,
+		"a write is late for a new key":       func(t *testing.T) { s.lateWrite(t, "new", "v") },
+		"a write is late for a deleted key":   func(t *testing.T) { s.lateWrite(t, "deleted", "old", "", "v") },
+		"a key is written during its export":  s.writtenDuringExport,
+		"a key is overtaken in its export":    s.overtakenInAnEarlierBatch,
+		"a history is shortened":              s.historyIsShortened,
+		"a history is deleted":                s.historyIsDeleted,
+		"a history is lost with the bookmark": s.historyIsLost,
+		"several writes are lost":             s.severalWritesAreLost,
+		"a write of a busy key is lost":       s.writeOfABusyKeyIsLost,
+		"a version is undone":                 func(t *testing.T) { s.versionIsUndone(t, "undone") },
+		"a version is undone and replaced":    func(t *testing.T) { s.versionIsUndone(t, "redone", "new") },
 	})
 }
 
@@ -116,15 +123,18 @@ func (s *stage) lateWrite(t *testing.T, key string, values ...string) {
 }
 
 // importAndLose stands for imports after which a restore loses their writes to a key, and the bookmark, but not that key's
-// imported history. Those writes are answered, and never sent.
+// imported history. Those writes are answered with a revision that the shard has not reached, and never sent.
 func (s *stage) importAndLose(t *testing.T, g *transfer.Gateway, key string, files ...transfer.ImportOptions) {
 	importAll(t, &transfer.Gateway{URL: g.URL, Patience: g.Patience, Transport: roundTripper(func(r *http.Request) (*http.Response, error) {
-		if voucher := r.Header.Get("If-Match") == gateway.ETag(1<<62); r.URL.Path == gateway.KeyPath+key && r.Method != http.MethodGet && !voucher {
-			return answering(http.StatusOK, "")
+		condition, _ := gateway.ParseETag(r.Header.Get("If-Match"))
+		if voucher := condition >= 1<<62; r.URL.Path == gateway.KeyPath+key && r.Method != http.MethodGet && !voucher {
+			answer, err := answering(http.StatusOK, "")
+			answer.Header = http.Header{"Etag": {gateway.ETag(1 << 20)}}
+			return answer, err
 		}
 		return g.Transport.RoundTrip(r)
 	})}, files...)
-	s.to.set(string(bookmarkKey(s.from, fmt.Sprintf("the keys that begin with %q", key))), "")
+	s.deleteBookmark(key)
 }
 
 // The series is imported again after a restore, and goes on. Those writes are newer than the history, and must not be taken for the next export's.
@@ -138,7 +148,7 @@ func (s *stage) goesOnAfterARestore(t *testing.T) {
 
 // A restore loses only the last export's delete.
 func TestLostDeleteOfAKeyThatWasDeletedBeforeIsMadeUpFor(t *testing.T) {
-	knownbug.Open(t, "H106", "the key stays")
+	t.Parallel()
 	s := &stage{from: start(t, 1), to: start(t, 2)}
 	s.source = s.from.gateway("c1")
 	files, target := s.exportEach(t, "k", "a", "", "b", ""), s.to.gateway("c1")

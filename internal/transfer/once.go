@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 
 	"quayside.example/ledgerwatch/charter"
@@ -18,7 +17,7 @@ import (
 
 // An import writes a record once, however often it is run and by whom. A bookmark cannot see to that: it moves only after
 // a batch, a waiver voids it, and others may delete it. So each try looks at the key's own history first,
-// and its write has the condition that this has not grown, even by a put and a delete.
+// and its write has the condition that this has not grown, even by a put and a delete. place.go has the rule for a key that has been written before.
 
 // A record is what a key is to hold.
 type record struct {
@@ -65,6 +64,15 @@ func (m *importer) noteBeginning(ctx context.Context) error {
 	return reads.wait()
 }
 
+// noteIfFirst puts in the bookmark whether there has never been one.
+func (m *importer) noteIfFirst(ctx context.Context) error {
+	return m.retry(ctx, func(ctx context.Context) error {
+		page, err := m.versions(ctx, m.markKey, 1)
+		m.mark.Unbroken = err == nil && len(page.Writes) == 0 && page.Next == ""
+		return err
+	})
+}
+
 // replaces reports whether the import may change keys that have been written before.
 func (m *importer) replaces() bool { return m.Overwrite || m.mark.Since != "" }
 
@@ -81,6 +89,8 @@ func (m *importer) set(ctx context.Context, r record) error {
 
 func (m *importer) trySet(ctx context.Context, r record) error {
 	key, t := r.Write.Key, &m.mark.Tally
+	name := string(export.HistoryKey(key))
+	m.turns.Store(name, turn{Version: r.Version})
 	page, err := m.versions(ctx, key, 1)
 	if err != nil {
 		return err
@@ -109,9 +119,10 @@ func (m *importer) trySet(ctx context.Context, r record) error {
 	} else if newest.Op == replica.Delete.String() {
 		expect += replica.StillAbsent
 	}
-	m.written.Store(string(export.HistoryKey(key)), true)
-	_, _, err = m.try(ctx, method, gateway.KeyPath+url.PathEscape(string(key)), http.Header{"If-Match": {gateway.ETag(expect)}}, r.value)
+	header, _, err := m.try(ctx, method, gateway.KeyPath+url.PathEscape(string(key)), http.Header{"If-Match": {gateway.ETag(expect)}}, r.value)
 	if err == nil {
+		wrote, _ := gateway.ParseETag(header.Get("ETag"))
+		m.turns.Store(name, turn{r.Version, wrote})
 		m.count(done)
 	}
 	return err
@@ -132,60 +143,7 @@ func (m *importer) mayReplace(ctx context.Context, r record, revision uint64) (b
 	if err != nil {
 		return false, err
 	}
-	page, err := m.versions(ctx, r.Write.Key, evidence.MaxPage)
-	if err != nil {
-		return false, err
-	}
 	history := m.believed(held, name)
-	if at, known := history.VouchedAt(m.target.Union()); known && leftSince(at, r, page) {
-		return false, nil
-	}
-	return !hasHadItsTurn(r, history.Of(m.Charter.Union()), page), nil
-}
-
-// leftSince reports whether a key has, or may have, been as a record leaves it after a revision. An import stores a key's
-// history after its record. So a write that is newer than that history may be by an import that ended between the two.
-func leftSince(revision uint64, r record, own gateway.Page) bool {
-	for _, w := range own.Writes {
-		if w.Revision <= revision {
-			return false
-		} else if leftAs(w, r.Version) {
-			return true
-		}
-	}
-	return own.Next != ""
-}
-
-// hasHadItsTurn reports whether an earlier import may have written a record, by its key's imported history and that key's own.
-// Where they cannot tell, it says that one has, and the key is then reported as left alone.
-func hasHadItsTurn(r record, imported []export.PastVersion, own gateway.Page) bool {
-	older := slices.DeleteFunc(slices.Clone(imported), func(v export.PastVersion) bool { return v.Revision >= r.Revision })
-	if later := imported[:len(imported)-len(older)]; slices.ContainsFunc(later, func(v export.PastVersion) bool { return v.Link() == r.Link() }) {
-		// An import got past it. That write is lost only if the key is as an older version left it, and never was as this or a later one did.
-		lost := slices.IndexFunc(own.Writes, leftAsAny(older)) == 0 && !slices.ContainsFunc(own.Writes, leftAsAny(later))
-		return !lost || own.Next != ""
-	}
-	// An import may have ended between a record and its history. The key then had that record after the version before it,
-	// or a user has put that version back, so that the key has had one of the two more often than its imports account for.
-	this, previous := []export.PastVersion{{Version: r.Version}}, older[:min(1, len(older))]
-	first, before := slices.IndexFunc(own.Writes, leftAsAny(this)), slices.IndexFunc(own.Writes, leftAsAny(previous))
-	if first < 0 {
-		return false
-	} else if before < 0 || first < before {
-		return true
-	}
-	counted := this
-	if r.Write.Op == replica.Delete { // all deletes look alike
-		counted = previous
-	}
-	matches := leftAsAny(counted)
-	imports := slices.DeleteFunc(slices.Clone(older), func(v export.PastVersion) bool { return !matches(evidence.ShowAs("", "", v.Version)) })
-	writes := slices.DeleteFunc(own.Writes, func(w evidence.SignedWrite) bool { return !matches(w) })
-	return len(writes) > len(imports)
-}
-
-func leftAsAny(versions []export.PastVersion) func(evidence.SignedWrite) bool {
-	return func(w evidence.SignedWrite) bool {
-		return slices.ContainsFunc(versions, func(v export.PastVersion) bool { return leftAs(w, v.Version) })
-	}
+	l, err := m.lookUp(ctx, r.Write.Key, history)
+	return err == nil && l.isDue(r.Version, history.Of(m.Charter.Union())), err
 }

@@ -1,0 +1,150 @@
+package transfer_test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/transfer"
+	"quayside.example/ledgerwatch/wire"
+)
+
+func (s *stage) deleteBookmark(key string) {
+	s.to.set(string(bookmarkKey(s.from, fmt.Sprintf("the keys that begin with %q", key))), "")
+}
+
+// expectWritten imports some exports, which must leave no key alone.
+func (s *stage) expectWritten(t *testing.T, key, value string, files ...transfer.ImportOptions) {
+	t.Helper()
+	if kept := importAll(t, s.targets[0], files...); kept > 0 || s.to.value(key) != value {
+		t.Fatalf("%d keys are left alone, and %q holds %q", kept, key, s.to.value(key))
+	}
+}
+
+// The second export reads the key, then a batch's worth of other values, and then the key again, which is back at its first value.
+func (s *stage) overtakenInAnEarlierBatch(t *testing.T) {
+	const key = "overtaken"
+	files := s.exportEach(t, key, "open", "held")
+	s.expectWritten(t, key, "held", files...)
+	for i := range 34 {
+		s.from.set(fmt.Sprint(key, "/", i), strings.Repeat("x", 1<<20))
+	}
+	s.from.set(key, "settled")
+	var once sync.Once
+	o := transfer.ExportOptions{Path: filepath.Join(t.TempDir(), "export"), Since: files[1].Path}
+	must(meddling(s.source, "POST", func(_ int64, answer *http.Response) {
+		editPage(answer, func(e *export.Entry) {
+			if bytes.Equal(e.Value, []byte("settled")) { // as if it had been replaced long before the page was read
+				e.HasValue, e.Value = false, nil
+				once.Do(func() { s.from.set(key, "open") })
+			}
+		})
+	}).Export(t.Context(), o, new(transfer.Meter)))
+	s.expectWritten(t, key, "open", transfer.ImportOptions{Path: o.Path, Parallel: 4})
+}
+
+func editPage(answer *http.Response, edit func(*export.Entry)) {
+	if answer.StatusCode != http.StatusOK {
+		return
+	}
+	page := new(export.Page)
+	page.Read(wire.NewReader(must(io.ReadAll(answer.Body))))
+	for i := range page.Entries {
+		edit(&page.Entries[i])
+	}
+	replace(answer, http.StatusOK, page.Append(nil))
+}
+
+// The first version drops out of the history, as it does after a few thousand more. Its value then recurs.
+func (s *stage) historyIsShortened(t *testing.T) {
+	const key = "shortened"
+	files := s.exportEach(t, key, "a", "b", "a")
+	s.expectWritten(t, key, "b", files[:2]...)
+	s.shortenHistory(key)
+	s.expectWritten(t, key, "a", files[2])
+}
+
+// shortenHistory leaves only a key's newest version in its imported history.
+func (s *stage) shortenHistory(key string) {
+	history := s.to.importedHistory(key)
+	history[0].Versions = history[0].Versions[:1]
+	s.to.set(string(export.HistoryKey([]byte(key))), string(history.File()))
+}
+
+// The history has no room for the version that the key has gone back to.
+func (s *stage) writeOfABusyKeyIsLost(t *testing.T) {
+	const key = "crowded"
+	files := s.exportEach(t, key, "a", "b")
+	s.expectWritten(t, key, "a", files[0])
+	s.importAndLose(t, s.targets[0], key, files[1])
+	s.shortenHistory(key)
+	s.expectWritten(t, key, "a", files[0])
+	s.shortenHistory(key)
+	s.expectWritten(t, key, "b", files[1])
+}
+
+func (s *stage) historyIsDeleted(t *testing.T) {
+	const key = "tidied"
+	values := []string{"a", "b", "a", "a", "b"}
+	for i, o := range s.exportEach(t, key, values...) {
+		if s.expectWritten(t, key, values[i], o); i < 3 {
+			s.to.set(string(export.HistoryKey([]byte(key))), "")
+		}
+	}
+}
+
+// A user has put back the first value. The series is imported again, and nothing but the key's own history tells of the first time.
+func (s *stage) historyIsLost(t *testing.T) {
+	const key = "forgotten"
+	files := s.exportEach(t, key, "a", "b", "", "c")
+	s.expectWritten(t, key, "c", files...)
+	must(s.user.Put(t.Context(), []byte(key), []byte("a")))
+	s.to.set(string(export.HistoryKey([]byte(key))), "")
+	s.deleteBookmark(key)
+	if importAll(t, s.targets[0], files...); len(s.to.versions(key)) != len(files)+1 {
+		t.Fatalf("an import has written the key again, which holds %q", s.to.value(key))
+	}
+}
+
+// The last record is made up for whatever becomes of those before it, and only once.
+func (s *stage) severalWritesAreLost(t *testing.T) {
+	const key = "lost"
+	files := s.exportEach(t, key, "a", "b", "c", "a")
+	s.expectWritten(t, key, "b", files[:2]...)
+	s.importAndLose(t, s.targets[0], key, files[2:]...)
+	importAll(t, s.targets[0], files[:3]...)
+	s.expectWritten(t, key, "a", files[3])
+
+	must(s.user.Put(t.Context(), []byte(key), []byte("b")))
+	s.deleteBookmark(key)
+	if importAll(t, s.targets[0], files...); s.to.value(key) != "b" {
+		t.Fatal("the user's write is undone")
+	}
+}
+
+// An earlier import has left a version that the exported union no longer has. The key has not been written there since, or has.
+func (s *stage) versionIsUndone(t *testing.T, key string, since ...string) {
+	full := s.exportEach(t, key, "kept")
+	s.expectWritten(t, key, "kept", full...)
+	s.from.set("beside "+key, "x")
+	undone := relisted(s.from.Charter, s.from.versions(key), s.from.refusedWrite(key))
+	s.to.set(string(export.HistoryKey([]byte(key))), string(undone.File()))
+	for range 2 {
+		s.from.set("beside "+key, "x")
+	}
+	for _, value := range since {
+		s.from.set(key, value)
+	}
+	o := transfer.ExportOptions{Path: full[0].Path + ".2", Prefix: []byte(key)}
+	must(s.source.Export(t.Context(), o, new(transfer.Meter)))
+	importAll(t, s.targets[0], transfer.ImportOptions{Path: o.Path, Overwrite: true})
+	if past, err := s.to.importedHistory(key).Check(s.from.Charter); err != nil || len(past.Versions) != 1+len(since) {
+		t.Fatalf("the history is\n%v%v", past, err)
+	}
+}
