@@ -241,15 +241,20 @@ func (s *survey) evicts(id charter.ID) bool {
 
 // needs reports whether a shard cannot do without a server, and names the other holders that cannot stand in for it.
 func (s *survey) needs(shard charter.Shard, server ServerStatus, byID map[charter.ID]ServerStatus) (lacking []string, needed bool) {
-	isWhole := func(id charter.ID) bool { return slices.Contains(byID[id].Whole, shard) && !exposed(byID[id]) }
+	isWhole := func(id charter.ID) bool { // an evicted leader may never learn that its term has ended
+		return slices.Contains(byID[id].Whole, shard) && !exposed(byID[id]) && s.live.Member(id).Standing != charter.Evicted
+	}
 	isSound := func(id charter.ID) bool { return slices.Contains(byID[id].Sound, shard) && !exposed(byID[id]) }
 	waived := s.next.Roster(shard).Waiver() > uint64(s.live.Version())
 	stays := func(id charter.ID) bool {
 		_, seated := s.next.SeatOf(shard, id)
 		return s.next.Member(id).Standing != charter.Evicted && (seated || !waived)
 	}
-	whole, soundStays := 0, false
+	whole, staying, soundStays := 0, 0, false
 	for _, id := range s.live.Seats(shard) {
+		if stays(id) && !exposed(byID[id]) {
+			staying++
+		}
 		soundStays = soundStays || isSound(id) && stays(id)
 		if isWhole(id) && stays(id) {
 			whole++
@@ -257,7 +262,10 @@ func (s *survey) needs(shard charter.Shard, server ServerStatus, byID map[charte
 			lacking = append(lacking, s.live.Member(id).Name)
 		}
 	}
+	_, holds := s.live.SeatOf(shard, server.ID)
 	switch evicted := s.evicts(server.ID); {
+	case evicted && holds && !waived && staying < 2: // no seat could move, whether it is gone or only answers late
+		return lacking, true
 	case evicted && isWhole(server.ID): // one other's word that it is whole is not enough
 		return lacking, whole < 2
 	case waived && !soundStays && (evicted || isSound(server.ID) && !stays(server.ID)): // without a leader nobody is whole

@@ -15,6 +15,7 @@ func TestNoAmendmentDoesWithoutANeededCopy(t *testing.T) {
 	moved := chartertest.Moved(founded, 0, 0, 4)
 	evict := func(name string) charter.Change { return charter.Change{Kind: charter.EvictServer, Name: name} }
 	withoutFirst := founded.Waiver(0, [...]charter.ID{4, 2, 3})
+	withOnlyThird, twoEvicted := founded.Waiver(0, [...]charter.ID{4, 5, 3}), chartertest.Amended(founded, evict("s1"), evict("s2"))
 	waived := chartertest.Amended(founded, withoutFirst)
 	type changes = []charter.Change
 	for name, c := range map[string]struct {
@@ -31,7 +32,7 @@ func TestNoAmendmentDoesWithoutANeededCopy(t *testing.T) {
 		"two that are whole":                       {founded, "www----", changes{evict("s1"), evict("s2")}, true},
 		"all three":                                {founded, "www----", changes{evict("s1"), evict("s2"), evict("s3")}, true},
 		"a second, before the first's seat moves":  {chartertest.Amended(founded, evict("s2")), "www----", changes{evict("s1")}, true},
-		"two, beside a waiver":                     {founded, "www----", changes{founded.Waiver(0, [...]charter.ID{4, 5, 3}), evict("s1"), evict("s2")}, true},
+		"two, beside a waiver":                     {founded, "www----", changes{withOnlyThird, evict("s1"), evict("s2")}, true},
 		"beside a proven liar":                     {founded, "wew----", changes{evict("s1")}, true},
 		"beside two liars, and it is cut off":      {founded, "see----", changes{evict("s1")}, true},
 		"a waiver that keeps only a liar":          {founded, "wer----", changes{withoutFirst}, true},
@@ -57,6 +58,10 @@ func TestNoAmendmentDoesWithoutANeededCopy(t *testing.T) {
 		"a waiver that passes over the best":       {founded, "wrr----", changes{withoutFirst}, true},
 		"a waiver that keeps a whole copy":         {founded, "wwr----", changes{withoutFirst}, false},
 		"a waiver that keeps everybody's seats":    {founded, "wrr----", changes{founded.Waiver(0, founded.Seats(0))}, false},
+		"two that answer late":                     {founded, "ssw----", changes{evict("s1"), evict("s2")}, true},
+		"one that answers late, beside a liar":     {founded, "sew----", changes{evict("s1")}, true},
+		"a waiver for two that were evicted":       {twoEvicted, "wwr----", changes{withOnlyThird}, false},
+		"two were evicted, and a disk is lost":     {twoEvicted, "wwl----", changes{withOnlyThird}, true},
 		"it is gone, beside a lost disk":           {founded, "swl----", changes{evict("s1")}, true},
 		"it is gone, beside a reboot and a waiver": {founded, "sro----", changes{withoutFirst, evict("s1")}, true},
 		"it is gone, beside a liar and a crash":    {founded, "ser----", changes{withoutFirst, evict("s1")}, false},

@@ -214,6 +214,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l131-restore-leaves-out-a-replacements-disk.md](bug-l131-restore-leaves-out-a-replacements-disk.md): a restore left out the only sound disk, if its server had replaced another of its firm.
 - [bug-l132-one-amendment-evicts-every-holder.md](bug-l132-one-amendment-evicts-every-holder.md): one amendment could evict every holder of a shard.
 - [bug-l133-waiver-without-the-last-disk.md](bug-l133-waiver-without-the-last-disk.md): `publish` let a waiver do without the only disk that was left.
+- [bug-l140-eviction-of-two-that-answer-late.md](bug-l140-eviction-of-two-that-answer-late.md): two holders could still be evicted at once, if they answered late.
 - [bug-l115-leaver-of-a-second-missed-move.md](bug-l115-leaver-of-a-second-missed-move.md): after a waiver that missed two moves, nobody waited for the server that had left in between.
 
 **Wrong answers (W)**
@@ -419,6 +420,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h200-two-evicted-holders.md](bug-h200-two-evicted-holders.md): no waiver was named for a shard with two evicted holders.
 - [bug-h201-handover-moves-no-seat.md](bug-h201-handover-moves-no-seat.md): no seat moved for a day after an arbiter had handed over.
 - [bug-h205-former-after-the-fact.md](bug-h205-former-after-the-fact.md): a move made a server that was long switched off a former arbiter.
+- [bug-h210-named-waiver-is-refused.md](bug-h210-named-waiver-is-refused.md): `publish` refused the waiver that `status` named for two evicted holders.
 - [bug-h206-longest-timeout.md](bug-h206-longest-timeout.md): a call with the longest timeout failed at once.
 - [bug-h90-passed-over-copy-keeps-a-seat-away.md](bug-h90-passed-over-copy-keeps-a-seat-away.md): open; a server that keeps a copy for the firms takes no seat of that shard.
 - [bug-h91-floor-on-a-tail-that-is-cut.md](bug-h91-floor-on-a-tail-that-is-cut.md): under a waiver, a replica cuts its tail before it names a floor.

@@ -84,7 +84,7 @@ func (g *Gateway) httpServer() *http.Server {
 			g.serveKey(w, r, key)
 		} else if key, ok := strings.CutPrefix(r.URL.Path, HistoryPath); ok {
 			g.serveHistory(w, r, key)
-		} else if r.URL.Path == ReceiptsPath+"/" && r.Method == http.MethodGet { // the router takes even %2F for the path's end
+		} else if r.URL.Path == ReceiptsPath+"/" && (r.Method == http.MethodGet || r.Method == http.MethodHead) { // the router takes even %2F for the path's end
 			r.SetPathValue("key", "/")
 			g.serveReceipts(w, r)
 		} else {

@@ -141,6 +141,7 @@ func TestKeptReceiptsOutliveTheGateway(t *testing.T) {
 		t.Error(got)
 	}
 	d.want(400, "GET", "/v1/receipts/k?before=then", "")
+	d.want(200, "HEAD", "/v1/receipts/%2F", "")
 	if body := d.want(200, "GET", "/v1/receipts/%2F", "").body; !strings.Contains(body, "put") {
 		t.Errorf("the receipts of the key / are %s", body)
 	}
