@@ -421,6 +421,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h201-handover-moves-no-seat.md](bug-h201-handover-moves-no-seat.md): no seat moved for a day after an arbiter had handed over.
 - [bug-h205-former-after-the-fact.md](bug-h205-former-after-the-fact.md): a move made a server that was long switched off a former arbiter.
 - [bug-h210-named-waiver-is-refused.md](bug-h210-named-waiver-is-refused.md): `publish` refused the waiver that `status` named for two evicted holders.
+- [bug-h211-advance-handover-is-not-passed-on.md](bug-h211-advance-handover-is-not-passed-on.md): a handover in advance was lost with a holder's disk.
 - [bug-h206-longest-timeout.md](bug-h206-longest-timeout.md): a call with the longest timeout failed at once.
 - [bug-h90-passed-over-copy-keeps-a-seat-away.md](bug-h90-passed-over-copy-keeps-a-seat-away.md): open; a server that keeps a copy for the firms takes no seat of that shard.
 - [bug-h91-floor-on-a-tail-that-is-cut.md](bug-h91-floor-on-a-tail-that-is-cut.md): under a waiver, a replica cuts its tail before it names a floor.

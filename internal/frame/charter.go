@@ -92,6 +92,7 @@ type RosterNumber struct {
 	Awaits     []charter.ID // it is a former itself, and hands over only if these are exposed
 	HasMore    bool         // a waiver has left it out, and the shard lacks a write that it may have helped to confirm
 	Noted      []Process    // it is a former arbiter, and would have named these of the asker's in a MoveAsk
+	InAdvance  []charter.ID // it holds the shard, and these of [charter.Charter.Prospects] have handed over
 }
 
 // A Process names the last processes of a stayer's that an approver knows of. Either field may be zero.
@@ -119,7 +120,10 @@ func (f *RosterAsk) append(b []byte, _ *coder) []byte {
 		b = wire.AppendList(wire.AppendBool(b, n.InDoubt), n.Doubted, (*chain.Authenticator).Append)
 		b = wire.AppendUint(wire.AppendBool(wire.AppendBool(b, n.Certified), n.HasMore), n.HandedOver)
 		b = wire.AppendList(b, n.Noted, (*Process).append)
-		return wire.AppendList(b, n.Awaits, func(id *charter.ID, b []byte) []byte { return wire.AppendUint(b, *id) })
+		for _, ids := range [...][]charter.ID{n.Awaits, n.InAdvance} {
+			b = wire.AppendList(b, ids, func(id *charter.ID, b []byte) []byte { return wire.AppendUint(b, *id) })
+		}
+		return b
 	})
 }
 
@@ -136,7 +140,9 @@ func (f *RosterAsk) read(r *wire.Reader, c *coder) {
 			r.Fail("the shards are out of order")
 		}
 		least = n.Shard + 1
-		n.Awaits = wire.ReadList(r, len(c.checker.Charter().Servers()), func(id *charter.ID, r *wire.Reader) { *id = readServer(r, c) })
+		for _, ids := range [...]*[]charter.ID{&n.Awaits, &n.InAdvance} {
+			*ids = wire.ReadList(r, len(c.checker.Charter().Servers()), func(id *charter.ID, r *wire.Reader) { *id = readServer(r, c) })
+		}
 	})
 }
 

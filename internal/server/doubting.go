@@ -47,6 +47,7 @@ type peerDoubt struct {
 	heardAt time.Duration  // first. A disk is lost between two streams, so before that
 	// handedOver is the version up to which it says that all formers have handed over, in the past of that digest.
 	handedOver, past uint64
+	inAdvance        []charter.ID // the prospects of which it says the same
 }
 
 func (s *shard) doubtRow() []byte { return storage.Row(storage.RowForgot, s.id) }
@@ -147,8 +148,40 @@ func (s *shard) reviewProspects() {
 		return s.hasOwnHandover(f) || s.n.exposed(f.ID)
 	})
 	for _, f := range s.formerArbiters() {
-		if s.n.handovers[check{f.ID, s.id}] < f.Until && s.hasOwnHandover(f) {
+		if s.n.handovers[check{f.ID, s.id}] < f.Until && s.hasAdvanceHandover(f) {
 			s.noteHandover(f)
+		}
+	}
+}
+
+func (s *shard) advanceRow(prospect charter.ID) []byte {
+	return wire.AppendUint(storage.Row(storage.RowForgot, s.id, 'p'), prospect)
+}
+
+// hasAdvanceHandover reports whether a prospect has handed over to this holder, or to both of its peers.
+func (s *shard) hasAdvanceHandover(f charter.Former) bool {
+	row, err := s.n.Disk.Get(s.advanceRow(f.ID))
+	s.n.fail(err)
+	return row != nil && int(wire.NewReader(row).Uint32()) >= f.Until || s.hasOwnHandover(f)
+}
+
+// handedOverInAdvance returns the prospects for which this holder gives its word.
+func (s *shard) handedOverInAdvance() (ids []charter.ID) {
+	for _, f := range s.n.charter().Prospects(s.id, s.n.settled.version) {
+		if s.hasAdvanceHandover(f) {
+			ids = append(ids, f.ID)
+		}
+	}
+	return ids
+}
+
+// noteAdvanceHandovers takes the word of both peers on the prospects, in the past of a digest. It cannot wait for the move
+// that makes one a former, as one of the peers is then new.
+func (s *shard) noteAdvanceHandovers(past uint64) {
+	for _, f := range s.doubt.prospects {
+		says := func(d *peerDoubt) bool { return d.past == past && slices.Contains(d.inAdvance, f.ID) }
+		if says(&s.peers[0].doubt) && says(&s.peers[1].doubt) && !s.hasAdvanceHandover(f) {
+			s.n.Disk.Set(s.advanceRow(f.ID), wire.AppendCount(nil, f.Until))
 		}
 	}
 }
@@ -233,7 +266,9 @@ func (s *shard) toAsk() (ids []charter.ID) {
 	}
 	ids = append(ids, s.awaitedForWrites()...)
 	for _, f := range s.doubt.prospects {
-		ids = append(ids, f.ID)
+		if ids = append(ids, f.ID); !s.hasAdvanceHandover(f) {
+			ids = append(ids, s.peers[0].server.id, s.peers[1].server.id)
+		}
 	}
 	for i := range s.peers {
 		if id := s.peers[i].server.id; s.seated && !s.forgotNothing(s.lastBeforeWaiver()) && !s.n.knowsNoMove(id, s.id) {
@@ -250,9 +285,10 @@ func (s *shard) toAsk() (ids []charter.ID) {
 // heardOfRoster takes an answer to what this holder asked at some time.
 func (s *shard) heardOfRoster(from charter.ID, r *frame.RosterNumber, askedAt time.Duration) {
 	if peer := s.peerOf(from); peer != nil {
-		peer.doubt.handedOver, peer.doubt.past = r.HandedOver, r.Past
+		peer.doubt.handedOver, peer.doubt.past, peer.doubt.inAdvance = r.HandedOver, r.Past, r.InAdvance
 	}
 	s.noteOwnHandover(from, r)
+	s.noteAdvanceHandovers(r.Past)
 	// One of two peers is honest. Their word is all that an empty disk can get of a former that was switched off long ago.
 	first, second := &s.peers[0].doubt, &s.peers[1].doubt
 	for _, f := range s.doubt.formers {

@@ -320,10 +320,10 @@ func (n *Node) answerRosters(to transport.Peer, ask *frame.RosterAsk) {
 			continue
 		}
 		n.noteVouchedFor(to.Member, ask.Asker, &r)
-		r.InDoubt, r.Doubted = false, nil
+		r.InDoubt, r.Doubted, r.InAdvance = false, nil, nil
 		s := n.byShard[r.Shard]
 		if r.HasMore = s != nil && s.hasLastCopy(); s != nil && s.seated {
-			r.Certified, r.HandedOver = s.replica.Marked(), uint64(s.handedOver())
+			r.Certified, r.HandedOver, r.InAdvance = s.replica.Marked(), uint64(s.handedOver()), s.handedOverInAdvance()
 		}
 		r.Awaits, r.Noted = n.awaitedToHandOver(r.Shard), n.notedOf(to.Member, r.Shard)
 		answer.Rosters = append(answer.Rosters, r)

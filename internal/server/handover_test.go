@@ -204,6 +204,42 @@ func TestSeatMovesWithoutAFormerArbiterOnlyIfItHasHandedOver(t *testing.T) {
 // The drained server is no arbiter while it runs. Then the arbiter is given a seat, which makes that server the next roster's former one.
 func TestServerThatWasSwitchedOffIsNotAwaitedAfterALaterMove(t *testing.T) {
 	t.Parallel()
+	u := moveAfterADrain(t, func(u *union, _ charter.ID) { u.run(patience) }, func(*union) {})
+	u.losePower(2, 9)
+	u.put(theKey, newer)
+	u.confirm()
+}
+
+// Only one of the next roster's holders has had that server's own answer.
+func TestAdvanceHandoverOutlivesALostDisk(t *testing.T) {
+	t.Parallel()
+	u := moveAfterADrain(t, func(u *union, _ charter.ID) { u.run(patience) }, refillThirdSeat)
+	u.losePower(2, 9)
+	u.put(theKey, newer)
+	u.confirm()
+}
+
+// The drained server has answered only seat 0, which could as well be lying.
+func TestOnePeersWordIsNoAdvanceHandover(t *testing.T) {
+	t.Parallel()
+	u := moveAfterADrain(t, func(u *union, drained charter.ID) {
+		u.lose(func(from, to charter.ID, f frame.Frame) bool {
+			return from == drained && to != u.seats[0] && is[*frame.RosterAnswer](f)
+		})
+		u.run(patience)
+	}, refillThirdSeat)
+	if len(u.shard(0).doubt.formers) != 0 || len(u.shard(2).doubt.formers) != 1 {
+		t.Fatalf("seat 0 awaits %v, and seat 2 %v", u.shard(0).doubt.formers, u.shard(2).doubt.formers)
+	}
+}
+
+func refillThirdSeat(u *union) {
+	u.loseDisk(2, storage.NewMemory(), 8)
+	u.run(patience)
+}
+
+// moveAfterADrain drains a server and switches it off. Seat 1 then moves, which makes that server a former arbiter.
+func moveAfterADrain(t *testing.T, whileItRuns func(u *union, drained charter.ID), beforeMove func(*union)) *union {
 	u := bootUnionOf(t, 6, longRetention, firstSeeds, movesSoon)
 	outside := u.charter.Outside(0)
 	drained := outside[1]
@@ -211,8 +247,9 @@ func TestServerThatWasSwitchedOffIsNotAwaitedAfterALaterMove(t *testing.T) {
 	u.start(outside[2], storage.NewMemory(), firstBoot)
 	u.put(theKey, truth)
 	u.amend(u.naming(charter.DrainServer, drained)...)
-	u.run(patience)
+	whileItRuns(u, drained)
 	delete(u.nodes, drained)
+	beforeMove(u)
 	u.switchOff(1)
 	u.awaitMove(2)
 	if formers := u.node(2).charter().Formers(0, 0); len(formers) != 1 || formers[0].ID != drained {
@@ -220,7 +257,5 @@ func TestServerThatWasSwitchedOffIsNotAwaitedAfterALaterMove(t *testing.T) {
 	}
 	u.seats = u.shard(2).roster.Seats
 	u.run(patience)
-	u.losePower(2, 9)
-	u.put(theKey, newer)
-	u.confirm()
+	return u
 }
