@@ -11,3 +11,5 @@ If the origin ends first, as a command does, each copy has one word for ever. Th
 **Fix** ([relay.go](../internal/dispute/relay.go)). A client keeps the words on the last such copy from each firm, and counts them together. One firm can replace only its own copy.
 
 **Test.** `TestClientTakesUpAnAuditThatServersHaveTriedApart`. **Cost.** At most 16 words for each firm and server, in a client's memory.
+
+**Attacked since.** By reading only. Each word is checked against the challenge's id before it is kept, a firm counts once, and no firm can replace another's copy.

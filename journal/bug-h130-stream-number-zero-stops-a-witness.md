@@ -12,3 +12,5 @@ All its shards stopped with it. A rogue could do the same to a successor, and ag
 **Test.** `TestSignatureUnderNumberZeroStopsNoWitnessThatHasJustStarted`.
 
 **Cost.** None.
+
+**Attacked since.** By reading only. The other places in which a witness shows a signature take it from a message or from its verified log.

@@ -12,3 +12,5 @@ A minute later it had not joined, and no receipt had been confirmed.
 **Test.** `TestLongServerCatchesUpAlthoughEachSegmentTakesSixSeconds`.
 
 **Cost.** A witness that is catching up keeps messages longer, within the same quota for each firm. It does not end H118, whose turns are as they were.
+
+**Attacked since.** By reading only, which found nothing. A segment that takes over 15 s meets the same limit.

@@ -1,6 +1,6 @@
 # H172: once a dead holder was replaced, a crash loop kept another out
 
-> **Current.** Fixed. It is [H5](bug-h5-waiver-after-a-crash-loop.md) with the restarts after the replacement. Nobody else has attacked this one yet.
+> **Current.** Fixed. It is [H5](bug-h5-waiver-after-a-crash-loop.md) with the restarts after the replacement.
 
 **How it showed.** On real processes, with no rogue. A holder died, and was replaced. Another was then restarted over 256 times within `grace`, and never joined again. If both had been, the shard answered nothing, and `status` did not name the dead server.
 A tester of crashes and restarts found it after a move. A tester of [L97](bug-l97-waiver-forgets-a-witness.md) found that its fix had brought the same to waivers.
@@ -17,3 +17,5 @@ To shelve only as much as after `grace` was tried first. A rogue then had a fork
 **Cost.** Those runs are kept until the former witness returns or is evicted, where most had gone after `grace`.
 
 **Where it stops.** If over 128 runs already waited for the dead server when its seat moved, the verified log can still fill. Starting or evicting that server ends the wait, and so does a waiver.
+
+**Attacked since.** On real processes: both stayers were killed 290 times after a move, the dead server then returned, and both were killed again. The shard confirmed writes each time, and nobody was suspected. The shelf was attacked with a rogue by reading only.

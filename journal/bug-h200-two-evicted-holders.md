@@ -9,3 +9,5 @@
 **Fix.** A replica whose peers are both exposed or evicted is `stranded`, for which `status` names a waiver. No such server's leads are counted.
 
 **Tests.** `TestStatusNamesAShardWithTwoEvictedHolders`, `TestAServerServesNoMoreShardsThanItHasSeats`. **Cost.** None.
+
+**Attacked since.** On real processes. The waiver was named, but `publish` refused it if the leader was among the evicted, which is [H210](bug-h210-named-waiver-is-refused.md).

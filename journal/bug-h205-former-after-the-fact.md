@@ -13,3 +13,5 @@ It then knows its amendment and no later roster, so it has approved no move from
 **Test.** `TestServerThatWasSwitchedOffIsNotAwaitedAfterALaterMove`.
 
 **Cost.** A row for each such server and shard. One that never answers is asked once a second for `grace`, by the holders of more shards than before.
+
+**Attacked since.** On real processes, with two later rounds of moves, reboots and a lost disk. It held for a server that was evicted, and for one that had just rebooted. It did not if a holder lost its disk before the move, which is [H211](bug-h211-advance-handover-is-not-passed-on.md).

@@ -7,3 +7,5 @@
 **Cause and fix.** The deadline overflowed. A timeout now counts as a hundred years at most.
 
 **Test.** `TestLargestTimeoutDoesNotEndACallAtOnce`. **Cost.** None.
+
+**Attacked since.** By reading only. Both places that add a timeout to the clock bound it.

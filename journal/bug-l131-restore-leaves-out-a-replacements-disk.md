@@ -12,3 +12,5 @@ After a restore by the guide, confirmed reads gave the old values, although that
 **Test.** `TestRestoreKeepsTheSoundDiskOfAServerThatReplacedItsFirmsOwn`.
 
 **Cost.** The time that the amendment names can be earlier, as it is that of another copy.
+
+**Attacked since.** On real processes, with the only sound disk on a server that had a new key, on one of two replacements, and on the last of three, beside copies of three rosters. Every confirmed write in its shards came back.

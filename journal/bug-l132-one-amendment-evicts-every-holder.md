@@ -12,3 +12,5 @@ No evicted server can be seated again, so the shard that those three held was lo
 **Test.** `TestNoAmendmentDoesWithoutANeededCopy` has eight more cases.
 
 **Cost.** Two holders of a shard are evicted in turn, or with `--accept-possible-loss`.
+
+**Attacked since.** On real processes. Two holders that answered late could still be evicted, which is [L140](bug-l140-eviction-of-two-that-answer-late.md). A dead holder can still be evicted. By reading, no step of the guides is refused.

@@ -13,3 +13,6 @@ Since [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md) the shard would a
 **Test.** `TestNoAmendmentDoesWithoutANeededCopy` has three more cases.
 
 **Cost.** One more list in a `Status`. A rogue that says that it is sound makes the firms add `--accept-possible-loss` to replace it beside two lost disks.
+
+**Attacked since.** On real processes. `publish` passed the waivers that `status` named for two lost disks and for a copy that was left out, and it refused to evict that copy.
+It refuses the named waiver if two disks are lost and the third holder, which still runs, has already been evicted. That does give up confirmed writes, and `--accept-possible-loss` ends the refusal.

@@ -9,3 +9,5 @@
 **Fix.** Each call gets a copy ([replies.go](../internal/session/replies.go)).
 
 **Test.** `TestReadsThatShareAnAskShareNoBytes`. **Cost.** One copy for each such read, not measured.
+
+**Attacked since.** On real processes, by its finder's script, with no wrong read. By reading, no two calls share a value that came in a reply.

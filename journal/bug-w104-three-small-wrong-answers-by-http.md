@@ -11,3 +11,5 @@ A tester of the clients found these on real processes, with no fault.
 | A read with the [condition of imports](bug-w57-late-import-undoes-a-delete.md) got 412, although its key had never been written | It was compared as a plain revision | It is refused with 400, as a read cannot judge it |
 
 **Tests.** `TestKeptReceiptsOutliveTheGateway` for the first two, and `TestHTTP`. **Cost.** None.
+
+**Attacked since.** On real processes, with twelve keys of slashes, dots and escapes. The receipts of each matched its history. `HEAD` of those of `/` was still "no such path", and is mended. The third case was only read.

@@ -8,3 +8,5 @@
 **Cause and fix.** [`Recover`](../internal/session/receipts.go) took such a record for done. It now counts it as given up, and logs that.
 
 **Test.** `TestReceiptThatCannotBeReadBackIsGivenUp`. **Cost.** None.
+
+**Attacked since.** By reading only. A record counts once, however many receipts it had.

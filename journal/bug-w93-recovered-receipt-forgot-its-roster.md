@@ -13,3 +13,5 @@ A shard had once had a move. Two firms then signed a stale read beyond the end o
 
 **Cost.** A byte or so for each stored result that changed nothing, and eight for each receipt in memory. A record that has signers but no number is dropped as malformed; no release has written one.
 A true read of an earlier run is now given up if its log is lost, as it always was in a shard without moves.
+
+**Attacked since.** By reading only. Both forms of a stored receipt, in the spool and on the shelf, keep the number.

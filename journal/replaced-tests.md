@@ -249,7 +249,6 @@ reads taken out, it failed on that demand after 242 s, when the first read's tim
 which have six servers for four, hold the demands on an eviction. `TestOnlyKnownCausesAllowGivingUpAReceipt` lost its case of a displaced process, which is no longer allowed.
 `floor+wipe` is played twice: first with no audit to help it, and then as it was.
 
-
 ## After revoked clients lost their right to a log in a proof
 
 The simulator demanded that every proof reach a revoked client too, which is the leak of [A11](bug-a11-revoked-keys-still-served.md). It now demands that of a fork, and of every proof for every other member, as before.
@@ -676,3 +675,20 @@ For [W105](bug-w105-overtaken-version-stops-an-import.md) and [H106](bug-h106-lo
 | Test | Change |
 |---|---|
 | `importAndLose`, the set-up of `TestLostDeleteOfAKeyThatWasDeletedBeforeIsMadeUpFor` and of a case of `TestImportsOfKeysThatComeAndGo` | Its answer to a write that is to be lost now has a revision, as a gateway's has. It knows a voucher by any condition from 2⁶² up. No demand has changed, and the first test still fails on the old code |
+
+## Verdicts on the changes for L115, L132, L133, H172 and W93
+
+Somebody who wrote none of these read each beside its earlier form. None demands less.
+
+| Change | Verdict |
+|---|---|
+| `TestNoAmendmentDoesWithoutANeededCopy`, up to d398e11d | Stricter. All 21 cases of c1191550 have the same states and verdicts, beside a seventh server that holds nothing. A server that is whole or recovering now also says that it is sound, as a real one does unless it has lost data. That is a state of its own, in three new cases. A liar now claims to be whole |
+| dc86b185: `TestRogueSuccessorOfAMissedMoveStopsNoShard` | As strict. Its set-up moved into `revealSecretMove`, with the crash at the same step. Since it was first written it has gained a write in each round |
+| 2859d6f1: `TestForkIsProvenAlthoughTheShelfWasFilledFirst` | As strict. `outrunShelf` has the same 80 restarts, seeds and pauses, and the mark expects the same failure |
+| f4f880d1: `TestNoAmendmentDoesWithoutANeededCopy` | Stricter by seven cases, with the same verdicts on the rest. Holders that are whole or recovering now also say that they have every confirmed write, and two new states do not |
+| ef1782ac: `TestSuspicionForASecondSignatureEndsOnceItsSignerIsKnown` | As strict. The signer and the demands only moved into helpers |
+| ef1782ac, e4e0984c: `TestForgedResultIsNotBorneOutByASequel` | Stricter by one forgery. `confirmEverythingAt` answers and drops the same frames |
+| 60a446e4: `TestRogueThatAnswersLateLengthensNoWait` | As strict. In a shard that has not stalled, `roundTrip` returned `quicker`. The waits that are now kept for each peer do not go through that, and are held by the election within 2 s, which is unchanged |
+
+Two more changes are that tester's own, and nobody else has checked them. `TestNoAmendmentDoesWithoutANeededCopy` gains four cases, for L140 and H210.
+The set-up of `TestServerThatWasSwitchedOffIsNotAwaitedAfterALaterMove` moved into `moveAfterADrain`, for H211.
