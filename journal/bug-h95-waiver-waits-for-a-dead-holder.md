@@ -4,6 +4,8 @@
 
 **How it shows.** A waiver replaces two dead holders. Or it replaces one, and another has lost its disk or rebooted since that one died. The shard is refilled and serves, but for up to `grace` it confirms nothing and moves no seat.
 
+So it is if a second waiver replaces a silent holder before the two others have caught up under the first ([H209](bug-h209-second-waiver-unseats-the-only-copy.md)).
+
 **Why it cannot go.** A, B and C hold the shard, and X is its arbiter. Take two histories.
 
 1. Nobody cheats, and nothing has moved. A is dead, and B is dead or has lost its disk.

@@ -17,6 +17,8 @@ The rogue A shows a copy from before the write, and the shard goes on from that.
 
 Of two that have handed over one is honest, and it either has every confirmed write or has seen the shard go on with them. To replace one holder beside two that have lost nothing waits for nobody.
 
+A second waiver got round this, until [H209](bug-h209-second-waiver-unseats-the-only-copy.md).
+
 **Why it also stops for writes that were only acknowledged.** Let C lead, and commit a write with B. A rogue A can commit it too, confirm it together with B, and tell C nothing. Once B's disk is lost, C sees just what it would if A had been cut off.
 So C cannot hold back only for what it has seen both peers commit. A first attempt was undone because of this cost. It is now accepted, since the other choice loses confirmed writes.
 

@@ -173,6 +173,7 @@ func (s *shard) awaitedForWrites() (ids []charter.ID) {
 
 // hasWritesOf reports whether this disk has all that was confirmed up to the end of a former's roster. So has one that came with that roster
 // and was never filled, once it has the move's mark: nothing has been confirmed without it. It must have lost nothing since before then.
+// A waiver has no mark. A holder that it kept may have handed over with the only copy, so one that was never filled cannot answer for that roster.
 func (s *shard) hasWritesOf(f charter.Former) bool {
 	l, g := &s.lastCopies, &s.n.forgetting
 	if l.intactFrom != 0 && l.intactFrom-1 <= f.Roster.Number {
@@ -180,7 +181,8 @@ func (s *shard) hasWritesOf(f charter.Former) bool {
 	}
 	then, answered := g.answered[check{f.ID, s.id}]
 	lostNothing := answered && then < f.Roster.Number || !g.active && !l.saysMore(f)
-	return lostNothing && (f.Roster.Number == f.Roster.Waiver()<<32 || s.replica.Mark() == f.Roster.Mark)
+	cameByMove := f.Roster.Number != f.Roster.Waiver()<<32
+	return lostNothing && (f.Roster.Number == 0 || cameByMove && s.replica.Mark() == f.Roster.Mark)
 }
 
 // wasLeftOut reports whether this log is from before a waiver that left its server out, and may have confirmed writes.

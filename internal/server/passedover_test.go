@@ -289,3 +289,61 @@ func TestCrashAtAnyPointOfABatchBeginsNoDoubt(t *testing.T) {
 		u.run(patience)
 	}
 }
+
+// denyDoubts has a rogue say that it is in no doubt, and hand over without anybody's word.
+func (u *union) denyDoubts(rogue charter.ID) {
+	u.observe(func(from, _ charter.ID, f frame.Frame) {
+		if ping, ok := f.(*frame.Ping); ok && from == rogue {
+			ping.Doubts = nil
+		} else if answer, ok := f.(*frame.RosterAnswer); ok && from == rogue {
+			for i := range answer.Rosters {
+				r := &answer.Rosters[i]
+				r.HasMore, r.Awaits, r.HandedOver = false, nil, uint64(u.newest().Version())
+			}
+		}
+	})
+}
+
+// The rogue is left out beside a lost disk, and says falsely that it has more, so `status` names a waiver that seats it. Whichever
+// holder that replaces, even the one whose disk had the last honest copy, the rogue's older copy must not be confirmed.
+func TestWaiverThatSeatsAFalseClaimantLosesNoConfirmedWrite(t *testing.T) {
+	t.Parallel()
+	for name, replaced := range map[string]int{"the newcomer": 0, "the one that lost its disk": 1, "the last copy": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := paidUnion(t, 5, noMoves, briefGrace)
+			rogue, old := u.rogue(0).signer.Member, u.backup(0)
+			u.put(theKey, newer)
+			u.confirm()
+			u.claimMore(rogue)
+			u.switchOff(0)
+			u.start(u.seats[1], storage.NewMemory(), 2)
+			u.lose(func(_, _ charter.ID, f frame.Frame) bool {
+				return is[*frame.SnapshotPart](f) || carries(f, replica.Append)
+			})
+			u.reseatWithoutRogue()
+			u.run(patience)
+			u.expectStoppedFor(rogue, u.seats[1])
+			if copies := u.copiesOf(newer); !slices.Equal(copies, u.seats[2:]) {
+				t.Fatalf("the test needs one copy of the write, and %v have it", copies)
+			}
+
+			honest := u.seats
+			u.intercept, u.seats[replaced] = nil, rogue
+			away := u.nodes[honest[replaced]]
+			delete(u.nodes, honest[replaced])
+			u.denyDoubts(rogue)
+			u.amend(u.newest().Waiver(0, u.seats))
+			u.start(rogue, old, 9)
+			u.run(patience)
+			u.expectNoConfirmedMiss()
+			u.nodes[honest[replaced]] = away
+			u.run(u.charter.Limits().Grace)
+			u.expectNoConfirmedMiss()
+
+			u.seats, u.intercept = honest, nil
+			u.amend(append(u.naming(charter.EvictServer, rogue), u.newest().Waiver(0, honest))...)
+			u.expectValue(newer)
+		})
+	}
+}
