@@ -16,6 +16,6 @@ To shelve only as much as after `grace` was tried first. A rogue then had a fork
 
 **Cost.** Those runs are kept until the former witness returns or is evicted, where most had gone after `grace`.
 
-**Where it stops.** If over 128 runs already waited for the dead server when its seat moved, the verified log can still fill. Starting or evicting that server ends the wait, and so does a waiver.
+**Where it stops.** If over 128 runs already waited for the dead server when its seat moved, the verified log could still fill. [H207](bug-h207-shelf-too-small-for-a-former-witness.md) has since made room for them all.
 
 **Attacked since.** On real processes: both stayers were killed 290 times after a move, the dead server then returned, and both were killed again. The shard confirmed writes each time, and nobody was suspected. The shelf was attacked with a rogue by reading only.

@@ -339,21 +339,39 @@ func TestLeaderWhoseAcknowledgedWriteIsDroppedMayBeHonest(t *testing.T) {
 }
 
 // crashLoopAfter has seat 2 die and be replaced. Seat 0 then restarts more often than a verified log has room for.
-func crashLoopAfter(t *testing.T, replace func(*union)) {
+func crashLoopAfter(t *testing.T, replace func(*union), before ...func(*union)) *union {
 	replicatest.Long(t)
 	t.Parallel()
 	u := bootUnion(t, longRetention, firstSeeds, movesSoon)
 	u.put(theKey, truth)
+	for _, step := range before {
+		step(u)
+	}
 	u.switchOff(2)
 	replace(u)
 	u.expectTruth()
 	u.restartOften()
 	u.await(promised, "seat 0 has joined", func() bool { return !u.view(0).Waiting })
 	u.expectTruth()
+	return u
 }
 
 func TestLongReplicaJoinsAfterAMoveAndACrashLoop(t *testing.T) {
 	crashLoopAfter(t, func(u *union) { u.awaitMove(1) })
+}
+
+// Seat 2 has compared none of the streams of an earlier crash loop, which nearly fill the verified log.
+func TestLongReplicaJoinsAfterAMoveBetweenTwoCrashLoops(t *testing.T) {
+	u := crashLoopAfter(t, func(u *union) { u.awaitMove(1) }, func(u *union) {
+		u.lose(func(from, _ charter.ID, f frame.Frame) bool { return from == u.seats[2] && is[*frame.Verdicts](f) })
+		for i := range uint64(240) {
+			u.start(u.seats[0], u.node(0).Disk, 1000+i)
+			u.run(2200 * time.Millisecond)
+		}
+		u.await(promised, "seat 0 has joined before the move", func() bool { return !u.view(0).Waiting })
+	})
+	u.restartProcess(1, 5) // which reads its shelf back
+	u.expectTruth()
 }
 
 func TestLongReplicaJoinsAfterAWaiverAndACrashLoop(t *testing.T) {

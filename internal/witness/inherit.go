@@ -144,7 +144,7 @@ func (h *inheritance) hasRoomFor(t *evidence.Trail) bool {
 			spans, copied = append(spans, frame.Span{From: r.first, Through: r.last.Position}), copied+r.copied
 		}
 	}
-	return len(h.runs) < maxRuns && uint64(copied) <= maxCopies*linksIn(spans)
+	return h.count(func(r *run) bool { return r.origin != shelved }) < maxRuns && uint64(copied) <= maxCopies*linksIn(spans)
 }
 
 // linksIn returns how many steps from one position to the next lie within any of some spans. Those between them do not count.

@@ -16,8 +16,9 @@ import (
 // A shelf is added to until it has minShelved positions, as the first grace of an idle log has few. It takes at most maxShelvedRuns.
 const minShelved, maxShelvedRuns = 1 << 20, maxRuns / 4
 
-// maxRunsForFormers is how far the inheritance may grow by runs that are crowded out within grace. Only those from before a witness left wait for it.
-const maxRunsForFormers = maxRuns / 2
+// maxRunsForFormer is how many runs may be shelved for one witness that has left. Only those from before then wait for it,
+// so there is room for all of them: a full verified log, and a full shelf.
+const maxRunsForFormer = maxRuns + maxShelvedRuns
 
 // shelve keeps the verified log up to a position of a run for the witnesses that are away, unless they have enough kept already.
 // Nothing is copied: a shelved run has the id, and so the rows, of the verified one.
@@ -32,7 +33,7 @@ func (a *audit) shelve(last *run, position uint64, away []charter.ID) {
 		end.detach()
 		for _, id := range away {
 			if slices.Contains(a.witnessesOf(r), id) && r.swapWith(id).matched < end.Position {
-				a.shelveRun(r, end, id, maxShelvedRuns)
+				a.shelveRun(r, end, id, maxShelvedRuns-len(a.inherited.runs))
 			}
 		}
 	}
@@ -46,7 +47,7 @@ func (a *audit) shelveCrowdedOut(r *run) {
 	end.detach()
 	for _, id := range a.holdingUp(r) {
 		if !slices.Contains(a.otherWitnesses(), id) {
-			a.shelveRun(r, end, id, maxRunsForFormers)
+			a.shelveRun(r, end, id, a.inherited.roomForFormer(id))
 		}
 	}
 	a.shelve(r, r.last.Position, slices.DeleteFunc(a.unmatchedBy(r, r.last.Position), func(id charter.ID) bool { return !a.outlasted(r, id) }))
@@ -63,11 +64,12 @@ func (a *audit) makeRoomUnderWaiver() {
 	a.forgetFormerWitnesses()
 }
 
-func (a *audit) shelveRun(r *run, end signature, witness charter.ID, mostRuns int) {
+// shelveRun keeps a run up to a signature for a witness. If it is not on the shelf yet, there must be room for one more.
+func (a *audit) shelveRun(r *run, end signature, witness charter.ID, room int) {
 	h := &a.inherited
 	i := slices.IndexFunc(h.runs, func(kept *run) bool { return kept.id == r.id && kept.last.Position >= r.first })
 	if i < 0 {
-		if len(h.runs) >= mostRuns {
+		if room <= 0 {
 			return
 		}
 		i, h.runs = 0, slices.Insert(h.runs, 0, &run{id: r.id, first: r.first, origin: shelved})
@@ -76,6 +78,20 @@ func (a *audit) shelveRun(r *run, end signature, witness charter.ID, mostRuns in
 	kept.last, kept.movedAt, h.changed = end, a.w.World.Now(), true
 	kept.swapWith(witness)
 	h.restartMemory()
+}
+
+// roomForFormer returns how many more runs may be shelved for a witness that has left.
+func (h *inheritance) roomForFormer(witness charter.ID) int {
+	return maxRunsForFormer - h.count(func(r *run) bool { return r.origin == shelved && h.audit.awaits(r, witness) })
+}
+
+func (h *inheritance) count(matches func(*run) bool) (n int) {
+	for _, r := range h.runs {
+		if matches(r) {
+			n++
+		}
+	}
+	return n
 }
 
 // shelvedFor returns how many positions are shelved for a witness to compare.

@@ -163,9 +163,10 @@ func (a *audit) awaits(r *run, witness charter.ID) bool {
 // A run that only former witnesses hold up goes to the shelf instead, as they may be gone for good.
 func (a *audit) hasRoom(more int) bool {
 	crowdedOut := a.crowdedOutBy(more)
-	shelfIsFull := len(a.inherited.runs)+len(crowdedOut) > maxRunsForFormers
 	return !slices.ContainsFunc(crowdedOut, func(r *run) bool {
-		return slices.ContainsFunc(a.holdingUp(r), func(id charter.ID) bool { return shelfIsFull || slices.Contains(a.otherWitnesses(), id) })
+		return slices.ContainsFunc(a.holdingUp(r), func(id charter.ID) bool {
+			return slices.Contains(a.otherWitnesses(), id) || a.inherited.roomForFormer(id) < len(crowdedOut)
+		})
 	})
 }
 

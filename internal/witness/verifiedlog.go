@@ -157,10 +157,8 @@ func (c *verifiedLog) insert(i int, t *evidence.Trail, from origin) *run {
 	if c.runs = slices.Insert(c.runs, i, r); r == c.tip() {
 		c.restartMemory()
 	}
-	if oldest := c.runs[0]; len(c.runs) > maxRuns {
-		if c == &c.audit.verified {
-			c.audit.shelveCrowdedOut(oldest)
-		}
+	if c == &c.audit.verified && len(c.runs) > maxRuns { // an inheritance is bounded by those who add to it
+		c.audit.shelveCrowdedOut(c.runs[0])
 		c.dropBefore(c.runs[1], c.runs[1].first)
 	}
 	return r
@@ -418,7 +416,7 @@ func (c *verifiedLog) append(b []byte) []byte {
 
 func (c *verifiedLog) read(in *wire.Reader) {
 	c.line.Read(in)
-	c.runs = wire.ReadList(in, maxRuns, func(each **run, in *wire.Reader) {
+	c.runs = wire.ReadList(in, len(in.Rest()), func(each **run, in *wire.Reader) {
 		r := &run{id: in.Uint32(), origin: origin(in.Byte()), first: in.Uint(), committed: in.Uint(), movedAt: c.w.World.Now()}
 		r.doubted = frame.Span{From: in.Uint(), Through: in.Uint()}
 		r.swaps = wire.ReadList(in, len(in.Rest()), func(p *swapProgress, in *wire.Reader) { p.witness = charter.ID(in.Uint32()) })
