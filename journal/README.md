@@ -206,6 +206,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l94-displaced-process-speaks-for-a-move.md](bug-l94-displaced-process-speaks-for-a-move.md): so did a first process that still ran.
 - [bug-l95-two-lost-disks-and-a-rogue.md](bug-l95-two-lost-disks-and-a-rogue.md): open; no honest copy is left.
 - [bug-l96-waiver-leaves-out-the-last-honest-copy.md](bug-l96-waiver-leaves-out-the-last-honest-copy.md): a holder that a waiver left out was asked about moves, and not about writes.
+- [bug-h209-second-waiver-unseats-the-only-copy.md](bug-h209-second-waiver-unseats-the-only-copy.md): a rogue's false claim brought a second waiver, and two holders that were never filled answered for the writes.
 - [bug-l126-waiver-beside-a-disk-with-its-stamp.md](bug-l126-waiver-beside-a-disk-with-its-stamp.md): each synced batch is noted in memory, so a disk that goes back without a reboot is seen to.
 - [bug-l127-early-eviction-of-the-last-copy.md](bug-l127-early-eviction-of-the-last-copy.md): open; an eviction gives up that copy, so `publish` refuses it until two holders are sure that they need none.
 - [bug-l128-displaced-process-in-a-later-roster.md](bug-l128-displaced-process-in-a-later-roster.md): open; the arbiter of a later roster has no note of a second process.
@@ -325,6 +326,8 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-c32-values-read-ahead.md](bug-c32-values-read-ahead.md): values that were read ahead were bounded only by their number.
 - [bug-c33-one-firms-largest-frames.md](bug-c33-one-firms-largest-frames.md): a frame left its account while it was still in memory, and the lowest limit could not be kept.
 - [bug-c41-appends-kept-for-an-absent-server.md](bug-c41-appends-kept-for-an-absent-server.md): appends to a paused server took its peers beyond their limit on memory.
+- [bug-c42-limit-on-memory-ignores-seats.md](bug-c42-limit-on-memory-ignores-seats.md): a server with many seats accepted a limit on memory that it could not keep.
+- [bug-c43-small-value-keeps-its-frame.md](bug-c43-small-value-keeps-its-frame.md): an unanswered append of one byte kept the whole frame that it came in.
 
 **Hangs and other broken promises (H)**
 
@@ -416,6 +419,8 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h171-secret-move-and-a-reboot.md](bug-h171-secret-move-and-a-reboot.md): open; a rogue successor that a waiver has missed stops the shard once a stayer has rebooted.
 - [bug-h184-left-out-rogue-stops-a-shard.md](bug-h184-left-out-rogue-stops-a-shard.md): open; a rogue that is left out can claim the last copy.
 - [bug-h172-crash-loop-after-a-replacement.md](bug-h172-crash-loop-after-a-replacement.md): a holder that restarted 256 times after a dead one was replaced could not join again.
+- [bug-h207-shelf-too-small-for-a-former-witness.md](bug-h207-shelf-too-small-for-a-former-witness.md): so it was if the dead one had also missed over 128 restarts.
+- [bug-h208-serving-without-peers.md](bug-h208-serving-without-peers.md): not a bug; `status` counts a shard that has lost two holders for a few seconds more.
 - [bug-h164-messages-expire-before-their-segment.md](bug-h164-messages-expire-before-their-segment.md): a server never caught up if each segment took over five seconds.
 - [bug-h200-two-evicted-holders.md](bug-h200-two-evicted-holders.md): no waiver was named for a shard with two evicted holders.
 - [bug-h201-handover-moves-no-seat.md](bug-h201-handover-moves-no-seat.md): no seat moved for a day after an arbiter had handed over.

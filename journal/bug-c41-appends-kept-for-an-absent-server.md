@@ -14,7 +14,7 @@ In one more run with 768 shards the three peers reached 325 to 339 MiB, and the 
 
 **Cost.** The challenge in such a shard is for a later message, so it can come a little later.
 
-**Limit.** A smaller value can still keep a large frame. And the lowest limit takes no account of the shards: with 1,500 on each, servers had 318 MiB before any load.
+**Limit.** A smaller value could still keep a large frame, until [C43](bug-c43-small-value-keeps-its-frame.md). And until [C42](bug-c42-limit-on-memory-ignores-seats.md) the lowest limit took no account of the shards: with 1,500 on each, servers had 318 MiB before any load.
 Before this fix that load and fault took them to 536, and they answered almost nothing. That was not run again.
 
 **Attacked since.** By reading only, which found no message that a rogue can now leave unchallenged for good: rounds and votes have no value, and are watched in its place.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"os"
 	"strings"
 	"testing"
@@ -61,4 +62,14 @@ func TestServerRefusesALimitOnMemoryThatItCouldNotKeep(t *testing.T) {
 	sh := newShell(t)
 	sh.found()
 	sh.want(exitError, "serve --charter union.json --key s1.key --data s1 --memory-mib 383", "give at least 384")
+}
+
+func TestServerRefusesALimitOnMemoryThatIsTooLowForItsSeats(t *testing.T) {
+	sh := newShell(t)
+	sh.draft()
+	sh.write("union.json", bytes.Replace(sh.read("union.json"), []byte(`"shards": 1,`), []byte(`"shards": 2000,`), 1))
+	for i := 1; i <= 3; i++ {
+		sh.ok("charter sign union.json --key f%d.key", i)
+	}
+	sh.want(exitError, "serve --charter union.json --key s1.key --data s1 --memory-mib 384", "1500 seats and what other firms may send: give at least 623")
 }

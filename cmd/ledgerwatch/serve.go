@@ -36,14 +36,16 @@ func serveCommand() *cobra.Command {
 	// (journal/bug-c31-values-beyond-the-limit-on-memory.md). Set one on every server in production.
 	memoryMiB := cmd.Flags().Uint32("memory-mib", 0, "the most memory to use, caches included, in `MiB` (default no limit)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		*cacheMiB = cmp.Or(*cacheMiB, defaultCacheMiB(*memoryMiB))
-		if least := leastMemoryMiB(*cacheMiB); *memoryMiB != 0 && uint64(*memoryMiB) < least {
-			return fmt.Errorf("--memory-mib %d leaves too little beside the caches for what other firms may send: give at least %d, or lower --cache-mib", *memoryMiB, least)
-		}
 		if cfg.Charter, cfg.Key, err = m.loadToRun(d.logger(cmd)); err != nil {
 			return err
 		}
-		cfg.Routes, cfg.CacheBytes, cfg.Logger = m.routesFile, int(*cacheMiB)<<20, d.logger(cmd)
+		seats := server.SeatsDealt(cfg.Charter, cfg.Charter.Owner(cfg.Key).ID)
+		cache := cmp.Or(int(*cacheMiB), server.DefaultCacheMiB(int(*memoryMiB), seats))
+		if least := server.LeastMemoryMiB(cache, seats); *memoryMiB != 0 && int(*memoryMiB) < least {
+			return fmt.Errorf("--memory-mib %d leaves too little beside the caches for this server's %d seats and what other firms may send: give at least %d, or lower --cache-mib",
+				*memoryMiB, seats, least)
+		}
+		cfg.Routes, cfg.CacheBytes, cfg.Logger = m.routesFile, cache<<20, d.logger(cmd)
 		cfg.RefillBytes = int(*refillMiB) << 20
 		if cfg.MemoryBytes = int(*memoryMiB) << 20; cfg.MemoryBytes != 0 {
 			tuning.LimitMemory(cfg.MemoryBytes, cfg.IndexBytes())
@@ -52,20 +54,6 @@ func serveCommand() *cobra.Command {
 		return d.profiled(func() error { return server.Run(cmd.Context(), cfg) })
 	}
 	return cmd
-}
-
-// leastMemoryMiB is the lowest limit that leaves room beside the caches for a server's work and its garbage.
-func leastMemoryMiB(cacheMiB uint32) uint64 { return workMiB + 3*uint64(cacheMiB)/2 }
-
-// workMiB is what a server needs beside its caches while one firm sends all that it can: TestLongOneFirmSendsTheLargestFramesToServersWithTheLeastMemory.
-const workMiB = 360
-
-// defaultCacheMiB gives the caches a quarter of the limit, or what fits beside the work.
-func defaultCacheMiB(memoryMiB uint32) uint32 {
-	if memoryMiB == 0 {
-		return 128
-	}
-	return max(16, min(memoryMiB/4, (max(memoryMiB, workMiB)-workMiB)/3*2))
 }
 
 func gatewayCommand() *cobra.Command {

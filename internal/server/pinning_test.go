@@ -16,23 +16,28 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
+// putInOwnFrame hands seat 0 a client's write of one byte, and returns the frame that it was decoded from.
+func (u *union) putInOwnFrame(client charter.ID, i uint64) weak.Pointer[byte] {
+	leader, signer := u.node(0), chain.Signer{Member: client, Union: u.charter.Union(), Key: u.keys[client]}
+	q := replica.Request{Op: replica.Put, Client: client, Key: fmt.Appendf(nil, "%01000d", i), Session: 1, Seq: i, Done: i, Value: wire.Sum([]byte("v")), Size: 1}
+	replica.SignWrites(signer, []*replica.Request{&q})
+	b, _ := frame.Encode(leader.Checker, &frame.Requests{Calls: []frame.Call{{Request: q, Value: []byte("v")}}})
+	f, err := frame.Decode(leader.Checker, client, u.seats[0], b)
+	u.must(err)
+	leader.Handle(transport.Peer{Member: client, Conn: 1}, f)
+	u.drive(leader)
+	return weak.Make(&b[0])
+}
+
 // A decoded call points into its frame. A rogue could put megabytes of calls that are done with at once beside each of these.
 // The leader hears no follower, so the first writes stay uncommitted, and the others wait for room.
 func TestWritesThatWaitKeepNoFrameInMemory(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, longRetention)
 	rogue, leader := u.clientOf(2), u.node(0)
-	signer := chain.Signer{Member: rogue, Union: u.charter.Union(), Key: u.keys[rogue]}
 	var frames []weak.Pointer[byte]
 	for i := uint64(1); leader.queuedWeight == nil || *leader.queuedWeight.Of(u.charter.Member(rogue).Firm) < 20; i++ {
-		q := replica.Request{Op: replica.Put, Client: rogue, Key: fmt.Appendf(nil, "%01000d", i), Session: 1, Seq: i, Done: i, Value: wire.Sum([]byte("v")), Size: 1}
-		replica.SignWrites(signer, []*replica.Request{&q})
-		b, _ := frame.Encode(leader.Checker, &frame.Requests{Calls: []frame.Call{{Request: q, Value: []byte("v")}}})
-		f, err := frame.Decode(leader.Checker, rogue, u.seats[0], b)
-		u.must(err)
-		frames = append(frames, weak.Make(&b[0]))
-		leader.Handle(transport.Peer{Member: rogue, Conn: 1}, f)
-		u.drive(leader)
+		frames = append(frames, u.putInOwnFrame(rogue, i))
 	}
 	runtime.GC()
 	kept := 0
@@ -70,4 +75,19 @@ func TestAppendsToAServerThatIsAwayKeepNoValuesInMemory(t *testing.T) {
 	u.await(promised, "a small message is watched in the place of each", func() bool {
 		return !slices.ContainsFunc(kept, func(w *watched) bool { return w.position == 0 || w.isLarge() })
 	})
+}
+
+func TestSmallValueOfAnUnansweredAppendKeepsNoFrameInMemory(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.run(patience)
+	u.lose(func(_, to charter.ID, f frame.Frame) bool { return to == u.seats[2] && is[*frame.Parcel](f) })
+	sent := u.putInOwnFrame(u.clientOf(2), 1)
+	u.run(10 * TickEvery)
+	if runtime.GC(); sent.Value() != nil {
+		t.Error("the frame is still in memory")
+	}
+	if kept := u.shard(0).peerOf(u.seats[2]).sent.item.Values; len(kept) != 1 || string(kept[0]) != "v" {
+		t.Errorf("the append that is kept for a challenge has the values %q", kept)
+	}
 }

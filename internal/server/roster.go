@@ -23,6 +23,7 @@ func (n *Node) keepUp() {
 	}
 	n.keptUp = c
 	n.stampAmendments()
+	n.checkMemory()
 	for _, id := range c.EverHeld(n.signer.Member) {
 		if s := n.byShard[id]; s != nil {
 			s.keepUp()

@@ -15,6 +15,7 @@ type watched struct {
 	posted
 	position uint64 // 0 if none is watched
 	at       time.Duration
+	detached bool // its values are copies
 }
 
 func (w *watched) watch(p posted, position uint64, now time.Duration) {
@@ -35,6 +36,7 @@ func (w *watched) answered(position uint64) {
 func (s *shard) watchSent(now time.Duration) {
 	for i := range s.peers {
 		peer, w := &s.peers[i], s.peers[i].sent
+		peer.sent.detach()
 		// A seal is made at the end of its moment, which a paused server may not have reached.
 		if sealed := w.position != 0 && w.seal.Server != 0; !sealed || now-w.at <= s.n.charter().Limits().Patience/3 {
 			continue
@@ -49,9 +51,24 @@ func (s *shard) watchSent(now time.Duration) {
 	}
 }
 
-// isLarge reports whether the message has a value that may take much memory.
+// isLarge reports whether the message's values take much memory.
 func (w *watched) isLarge() bool {
-	return slices.ContainsFunc(w.item.Values, func(value []byte) bool { return len(value) > largeRelay })
+	size := 0
+	for _, value := range w.item.Values {
+		size += len(value)
+	}
+	return size > largeRelay
+}
+
+// detach copies small values, since each points into the frame that it came in. Most messages are answered before a tick calls it.
+func (w *watched) detach() {
+	if w.detached || len(w.item.Values) == 0 || w.isLarge() {
+		return
+	}
+	w.detached, w.item.Values = true, slices.Clone(w.item.Values) // the parcel has the same list
+	for i, value := range w.item.Values {
+		w.item.Values[i] = slices.Clone(value)
+	}
 }
 
 func (s *shard) challenge(to *peerServer, p posted) {
