@@ -23,20 +23,21 @@ func (r *Replica) Lookup(state trie.State, key wire.Hash) (trie.Record, error) {
 	return r.recordAt(state, key, r.commit)
 }
 
-// Spent reports whether the committed log has decided a write, or would refuse it for ever. It also
-// returns how many bytes it has read.
-func (r *Replica) Spent(q *Request) (spent bool, read int) {
+// Spent reports whether the committed log has decided a write, or would refuse it for ever, and whether it still
+// remembers that this very write met a conflict. It also returns how many bytes it has read.
+func (r *Replica) Spent(q *Request) (spent, conflicted bool, read int) {
 	for index := r.rootIndex + 1; index <= r.commit; index++ {
 		entry := r.log.at(index)
 		logged := entry.write()
 		if read += len(entry.data); logged.Op != 0 && logged.Client == q.Client && logged.Session == q.Session && logged.Seq == q.Seq {
-			if k, i := r.place(index); r.executions[k].effects[i].result.status != Denied {
-				return true, read
+			k, i := r.place(index)
+			if status := r.executions[k].effects[i].result.status; status != Denied {
+				return true, status == Conflict && fingerprintOf(&logged) == fingerprintOf(q), read
 			}
 		}
 	}
 	t, _ := parseTable(r.rootTable) // it has been parsed before
-	return t.spent(q), read + len(r.rootTable)
+	return t.spent(q), t.conflicted(q), read + len(r.rootTable)
 }
 
 // apply applies the committed entry at index, the next in order.

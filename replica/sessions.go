@@ -124,6 +124,16 @@ func (t *sessions) spent(q *Request) bool {
 	}))
 }
 
+// conflicted reports whether the table remembers that a write met a conflict.
+func (t *sessions) conflicted(q *Request) bool {
+	i := slices.IndexFunc(t.clients, func(c clientSessions) bool { return c.id == q.Client })
+	return i >= 0 && slices.ContainsFunc(t.clients[i].open, func(s session) bool {
+		return s.id == q.Session && slices.ContainsFunc(s.results, func(r result) bool {
+			return r.seq == q.Seq && r.status == Conflict && r.write == fingerprintOf(q)
+		})
+	})
+}
+
 func (t *sessions) closeOldest(c *clientSessions) {
 	c.closed = c.open[0].id
 	t.size -= 1 + len(c.open[0].results)

@@ -7,6 +7,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -36,6 +37,8 @@ type Sighting struct {
 	Digest    [8]byte
 	// Reply is a reply's entry, in place of any positions. The witness compares it with its own history of the key.
 	Reply []byte
+	// After goes with Reply. It is a point that the client had been shown before it signed the reply's write, or zero.
+	After replica.ShortPoint
 	// Alone says that there is one position, and that its signature must be compared even if a later one of the stream has been.
 	Alone bool
 }
@@ -69,7 +72,7 @@ func (f *Report) append(b []byte, _ *coder) []byte {
 			return append(appendPositions(b, 0, s.Positions), s.Digest[:]...)
 		}
 		if b = appendPositions(b, 0, s.Positions); len(s.Positions) == 0 {
-			return wire.AppendBytes(b, s.Reply)
+			return s.After.Append(wire.AppendBytes(b, s.Reply))
 		}
 		return append(b, s.Digest[:]...)
 	})
@@ -88,6 +91,9 @@ func (f *Report) read(r *wire.Reader, _ *coder) {
 		s.Stream, s.Positions = last, readPositions(r, 0, MaxPositions)
 		if len(s.Positions) == 0 {
 			s.Reply = r.Bytes(evidence.MaxReply)
+		}
+		if len(s.Reply) > 0 {
+			s.After.Read(r)
 		}
 		if s.Alone = s.Weight() == 0; s.Alone {
 			s.Reply, s.Positions = nil, readPositions(r, 0, 1)

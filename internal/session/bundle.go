@@ -28,6 +28,7 @@ func (h *heldReceipt) append(b []byte) []byte {
 	a := h.parcel.seal.Authenticator(h.point)
 	b = wire.AppendBytes(a.Append(b), h.entry)
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, uint64(h.at)), h.cameUnder()), h.confirmedBy)
+	b = h.appendAfter(b)
 	for _, flag := range [...]bool{h.awaits[0], h.awaits[1], h.foundBy(0), h.foundBy(1), h.missed, h.parcel.earlier} {
 		b = wire.AppendBool(b, flag)
 	}
@@ -48,6 +49,7 @@ func parseBundle(content []byte, b *bundle) []*heldReceipt {
 		h := &heldReceipt{parcel: &heldParcel{seal: a.Parcel(), bundle: b, left: 1}, position: a.Position, accepted: true}
 		h.hash, h.entry = h.parcel.seal.Hash(0), bytes.Clone(r.Bytes(evidence.MaxReply))
 		h.at, h.roster, h.confirmedBy = time.Duration(r.Uint()), r.Uint(), charter.ID(r.Uint32())
+		h.readAfter(r)
 		h.awaits = [...]bool{r.Bool(), r.Bool()}
 		for which := range h.by {
 			if r.Bool() {

@@ -89,6 +89,9 @@ type heldReceipt struct {
 	sequel        *heldReceipt  // that shows it to have missed nothing, once that is confirmed
 	by            [2]comparison // of each witness
 
+	// after is, for a conflict, the highest point of its shard when its call began. A lookup need go back no further.
+	after replica.ShortPoint
+
 	shelveAt time.Duration // when it has had its time in memory
 	shelved  bool          // it is in no queue, and a bundle stands for it
 	awaits   [2]bool       // by witness, once it is shelved: it was in that queue
@@ -196,17 +199,35 @@ const withSigners = 2
 
 // appendStanding appends what the next run must know of a receipt: whether it was accepted, and any signers.
 func (h *heldReceipt) appendStanding(b []byte) []byte {
-	if h.signers == (signers{}) {
+	if b = h.appendAfter(b); h.signers == (signers{}) {
 		return wire.AppendBool(b, h.accepted)
 	}
 	return h.signers.append(wire.AppendUint(append(b, withSigners), h.cameUnder()))
 }
 
 func (h *heldReceipt) readStanding(r *wire.Reader) {
+	h.readAfter(r)
 	flag := r.UintBelow(withSigners + 1)
 	if h.accepted = flag != 0; flag == withSigners {
 		h.roster = r.Uint()
 		h.signers.read(r)
+	}
+}
+
+// withAfter comes before a flag, in a record or a bundle, and is followed by the receipt's after. No flag is as high.
+const withAfter = 3
+
+func (h *heldReceipt) appendAfter(b []byte) []byte {
+	if h.after.Index == 0 {
+		return b
+	}
+	return h.after.Append(append(b, withAfter))
+}
+
+func (h *heldReceipt) readAfter(r *wire.Reader) {
+	if rest := r.Rest(); len(rest) > 0 && rest[0] == withAfter {
+		r.Byte()
+		h.after.Read(r)
 	}
 }
 
@@ -248,7 +269,7 @@ func (s *Session) holdAccepted(receipt *evidence.Receipt, one []heldReceipt) {
 	h, noted := &one[0], one[0]
 	parcel := s.holdInMemory(&frame.Parcel{Seal: receipt.Authenticator.Parcel(), Items: []frame.Item{{Entry: receipt.Entry}}}, one, false)
 	h.accepted, h.countersigner, h.signers = true, noted.countersigner, noted.signers
-	h.calledAt, h.reread = noted.calledAt, noted.reread
+	h.calledAt, h.reread, h.after = noted.calledAt, noted.reread, noted.after
 	s.spool(parcel)
 }
 
@@ -262,7 +283,7 @@ func (s *Session) Recover(record []byte, ticket uint64) {
 		parcel := s.holdInMemory(p, make([]heldReceipt, len(p.Items)), true)
 		for i := range parcel.receipts {
 			h := &parcel.receipts[i]
-			h.accepted, h.roster, h.signers = h.accepted && stored[i].accepted, stored[i].roster, stored[i].signers
+			h.accepted, h.roster, h.signers, h.after = h.accepted && stored[i].accepted, stored[i].roster, stored[i].signers, stored[i].after
 		}
 		parcel.ticket, parcel.spooled, parcel.spooledAt = ticket, true, s.Host.Now()
 		s.charge(parcel)

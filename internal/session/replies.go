@@ -122,6 +122,9 @@ func (s *Session) replied(bringer charter.ID, p *frame.Parcel, h *heldReceipt) {
 		h.countersigner, h.signers = item.Ack.Authenticator.Stream.Server, signersOf(bringer, p, i)
 	}
 	h.calledAt = c.startedAt
+	if reply.Status == replica.Conflict && c.after[0] != nil {
+		h.after = c.after[0].point()
+	}
 	s.noteSequel(reply, h)
 	c.shard.noteResult(p, i)
 	s.spot(p, i)

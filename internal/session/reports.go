@@ -105,7 +105,7 @@ func (s *Session) reportTo(v *server, now time.Duration) {
 
 func (q *queue) sightingOf(chunk []*heldReceipt, salt uint64) frame.Sighting {
 	if chunk[0].by[q.which].rechecked {
-		return frame.Sighting{Stream: q.sighted.stream, Reply: chunk[0].entry}
+		return frame.Sighting{Stream: q.sighted.stream, Reply: chunk[0].entry, After: chunk[0].after}
 	}
 	positions, hashes := make([]uint64, len(chunk)), make([]wire.Hash, len(chunk))
 	for i, h := range chunk {

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"bytes"
+	"math"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
@@ -37,13 +38,13 @@ func (w *Witness) recheckFor(from charter.ID, s *frame.Sighting, budget *int) fr
 	if !payer.has(0, now) {
 		return frame.Ahead
 	}
-	verdict := w.recheck(s.Stream, s.Reply, budget)
+	verdict := w.recheck(s.Stream, s.Reply, s.After, budget)
 	payer.spend(before-*budget, now)
 	return verdict
 }
 
 // recheck reports whether this server's replica has committed what a reply says, and takes the work from a budget.
-func (w *Witness) recheck(stream chain.Stream, entry []byte, budget *int) frame.Verdict {
+func (w *Witness) recheck(stream chain.Stream, entry []byte, after replica.ShortPoint, budget *int) frame.Verdict {
 	s := w.shards[stream.Shard]
 	if !w.seatedIn(stream.Shard) || *budget < maxVersionsBack*versionCost {
 		return frame.Ahead
@@ -76,8 +77,10 @@ func (w *Witness) recheck(stream chain.Stream, entry []byte, budget *int) frame.
 	// A write that changed nothing leaves no version, so a history that lacks it agrees with it too. If it was decided
 	// only on another branch of a fork, a rogue could still have it applied here, over a later write.
 	changedNothing := reply.Request.Op != replica.Get && !reply.Changed()
+	mayHaveApplied := reply.Status == replica.Conflict
 	if changedNothing {
-		spent, read := own.Spent(&reply.Request)
+		spent, conflicted, read := own.Spent(&reply.Request)
+		mayHaveApplied = mayHaveApplied && !conflicted
 		if *budget -= read / bytesPerHash; !spent {
 			return frame.Gone
 		}
@@ -87,9 +90,14 @@ func (w *Witness) recheck(stream chain.Stream, entry []byte, budget *int) frame.
 		w.Fail(err)
 		return frame.Ahead
 	}
-	// The walk ends at the version that the request found. But a swap that failed may have applied before that, at any
-	// time since its condition held, and the condition that a key is absent can hold again and again.
-	floor := reply.Index
+	// The walk ends at the version that the request found. But a swap that failed may have applied before that, from earliest on.
+	floor, earliest := reply.Index, reply.Index
+	if mayHaveApplied {
+		if earliest, err = w.earliestApplied(s, &reply.Request, after, budget); err != nil {
+			w.Fail(err)
+			return frame.Ahead
+		}
+	}
 	if reply.Request.Op == replica.Get {
 		floor++
 	}
@@ -99,8 +107,10 @@ func (w *Witness) recheck(stream chain.Stream, entry []byte, budget *int) frame.
 	if !changedNothing { // that must see every later version
 		at = path.lastFrom(floor)
 	}
-	mayHaveApplied := func() bool { return reply.Status == replica.Conflict && at.Revision > reply.Request.Expected() }
-	for walked := 0; at.Revision != 0 && (found == nil || mayHaveApplied()); walked++ {
+	for walked := 0; at.Revision != 0 && (found == nil || at.Revision >= earliest); walked++ {
+		if found != nil {
+			floor = earliest
+		}
 		at = w.shortcuts.follow(path, at, floor, &reply.Request, budget)
 		version := w.version(s, at.Link, budget)
 		if version == nil && w.expectsVersions(s) {
@@ -109,13 +119,12 @@ func (w *Witness) recheck(stream chain.Stream, entry []byte, budget *int) frame.
 		switch {
 		case version == nil, at.depth > maxDepth, changedNothing && leftBy(version, &reply.Request):
 			return frame.Gone
-		case walked == maxVersionsBack && at.Revision >= floor:
+		case walked == maxVersionsBack:
 			return frame.Ahead
-		case walked == 2*maxVersionsBack: // no shortcut is taken below the floor, so another try would get no further
-			return frame.Gone
+		case found != nil:
 		case at.Revision >= floor:
 			next = version
-		case found == nil:
+		default:
 			found = version
 		}
 		w.shortcuts.extend(&making, at.Link, version)
@@ -125,6 +134,24 @@ func (w *Witness) recheck(stream chain.Stream, entry []byte, budget *int) frame.
 		return w.verdictOnHeads(s, reply, found, budget)
 	}
 	return verdictOn(reply, found, next)
+}
+
+// earliestApplied returns the lowest revision at which a conditional write may have applied. That is after its condition
+// first held, but the condition that a key is absent holds from the start, and again after each delete.
+//
+// It is also after any point of this log that its client had seen before it signed. A print covers every entry before it,
+// and nobody can foresee a signature. So it does not matter who showed the client that point, if this log has passed it.
+func (w *Witness) earliestApplied(s *shard, q *replica.Request, after replica.ShortPoint, budget *int) (uint64, error) {
+	earliest := min(q.Expected(), math.MaxUint64-1) + 1
+	if after.Index < earliest {
+		return earliest, nil
+	}
+	*budget -= replyCost
+	passed, _, err := s.state.Passed(w.Own(s.id), after)
+	if passed {
+		earliest = after.Index + 1
+	}
+	return earliest, err
 }
 
 // walkOf returns what this report has seen of a key's versions, which is at least the link to its newest.
