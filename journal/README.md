@@ -419,6 +419,8 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h116-silence-cost-a-true-receipt.md](bug-h116-silence-cost-a-true-receipt.md): a witness that heard no prints for half a minute gave a true receipt up.
 - [bug-h158-waiver-keeps-an-exposed-holder.md](bug-h158-waiver-keeps-an-exposed-holder.md): the waiver that `status` names for a missed move unseated an honest holder before an exposed one.
 - [bug-h171-secret-move-and-a-reboot.md](bug-h171-secret-move-and-a-reboot.md): open; a rogue successor that a waiver has missed stops the shard once a stayer has rebooted.
+- [bug-h173-holder-starts-with-the-second-waiver.md](bug-h173-holder-starts-with-the-second-waiver.md): a holder that was down for the waiver which seats the last copy never gave way to it.
+- [bug-h174-former-arbiter-names-a-lost-process.md](bug-h174-former-arbiter-names-a-lost-process.md): after a drained arbiter and a lost disk, no seat moved for a day.
 - [bug-h184-left-out-rogue-stops-a-shard.md](bug-h184-left-out-rogue-stops-a-shard.md): open; a rogue that is left out can claim the last copy.
 - [bug-h172-crash-loop-after-a-replacement.md](bug-h172-crash-loop-after-a-replacement.md): a holder that restarted 256 times after a dead one was replaced could not join again.
 - [bug-h207-shelf-too-small-for-a-former-witness.md](bug-h207-shelf-too-small-for-a-former-witness.md): so it was if the dead one had also missed over 128 restarts.

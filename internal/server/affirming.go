@@ -105,7 +105,7 @@ func (s *shard) clearOldMark() {
 
 // affirm answers an approver, if this replica would certify the move now.
 func (n *Node) affirm(to transport.Peer, ask *frame.MoveAsk) {
-	if s := n.byShard[ask.Shard]; s != nil && s.mayCertify() && !s.oldMark && s.marked().Digest() == ask.Move && !s.isDisplaced(ask.Process) {
+	if s := n.byShard[ask.Shard]; s != nil && s.mayCertify() && !s.oldMark && s.marked().Digest() == ask.Move && !s.isDisplaced(to.Member, ask.Process) {
 		n.send(to, &frame.MoveAnswer{Shard: s.id, Token: ask.Token, Stream: s.replica.Stream().Number, HandedOver: uint64(s.handedOverHere())})
 	}
 }

@@ -121,8 +121,9 @@ func (s *shard) ownHandoverRow(former charter.ID) []byte {
 
 // noteOwnHandover notes that a former arbiter has itself handed over, if this disk has lived through all that it names.
 func (s *shard) noteOwnHandover(from charter.ID, r *frame.RosterNumber) {
+	displaced := func(noted frame.Process) bool { return s.isDisplaced(from, noted) }
 	for _, f := range append(s.formerArbiters(), s.doubt.prospects...) {
-		if f.ID == from && len(r.Awaits) == 0 && !slices.ContainsFunc(r.Noted, s.isDisplaced) {
+		if f.ID == from && len(r.Awaits) == 0 && !slices.ContainsFunc(r.Noted, displaced) {
 			s.n.Disk.Set(s.ownHandoverRow(from), wire.AppendCount(nil, f.Until))
 		}
 	}
@@ -175,6 +176,24 @@ func (s *shard) loadAskers() error {
 	return err
 }
 
+func (s *shard) askedRow(arbiter charter.ID) []byte {
+	return wire.AppendUint(storage.Row(storage.RowForgot, s.id, 'q'), arbiter)
+}
+
+// hasAskedInDoubt reports whether this disk has done so of an arbiter, under the present roster.
+func (s *shard) hasAskedInDoubt(arbiter charter.ID) bool {
+	row, err := s.n.Disk.Get(s.askedRow(arbiter))
+	s.n.fail(err)
+	return row != nil && wire.NewReader(row).Uint() == s.roster.Number
+}
+
+// outdatesNoteOf reports whether this disk has asked a later arbiter in doubt. Had the earlier still been in office, that would have replaced its note.
+func (s *shard) outdatesNoteOf(arbiter charter.ID) bool {
+	arbiters := s.n.charter().Arbiters(s.id, s.roster)
+	i := slices.Index(arbiters, arbiter)
+	return i >= 0 && slices.ContainsFunc(arbiters[i+1:], s.hasAskedInDoubt)
+}
+
 // nameDoubts adds to a question to the arbiter whose doubts the answer may end.
 func (s *shard) nameDoubts(r *frame.RosterNumber) {
 	if r.InDoubt = !s.forgotNothing(s.roster); r.InDoubt && !slices.Contains(s.askers, s.n.incarnation) {
@@ -184,6 +203,9 @@ func (s *shard) nameDoubts(r *frame.RosterNumber) {
 			row = append(row, incarnation[:]...)
 		}
 		s.n.Disk.Set(s.askersRow(), row)
+	}
+	if arbiter := s.n.charter().Arbiter(s.id, s.roster); r.InDoubt && !s.hasAskedInDoubt(arbiter) {
+		s.n.Disk.Set(s.askedRow(arbiter), wire.AppendUint(nil, s.roster.Number))
 	}
 	for i := range s.peers {
 		peer := &s.peers[i]
@@ -195,10 +217,10 @@ func (s *shard) nameDoubts(r *frame.RosterNumber) {
 }
 
 // isDisplaced reports whether an approver names a process of this server's that this disk has neither lived through nor superseded.
-func (s *shard) isDisplaced(ask frame.Process) bool {
+func (s *shard) isDisplaced(approver charter.ID, ask frame.Process) bool {
 	_, _, known := s.log.Span(ask.Stream)
 	superseded := ask.Stream.Number < max(s.replica.Line().Start, s.numbersFrom(), s.log.Openings[0].Stream.Number)
-	if (known || superseded) && (ask.Asker == chain.Incarnation{} || slices.Contains(s.askers, ask.Asker)) {
+	if (known || superseded) && (ask.Asker == chain.Incarnation{} || slices.Contains(s.askers, ask.Asker) || s.outdatesNoteOf(approver)) {
 		return false
 	}
 	if !s.warnedOfRival {

@@ -126,6 +126,9 @@ func (s *shard) reviewDoubts() {
 	d.waived = slices.ContainsFunc(d.formers, func(f charter.Former) bool {
 		return f.Reseated || f.Waived && s.needs(f) && !s.forgotNothing(f.Roster)
 	})
+	if s.seated && !d.waived {
+		s.noteHeldBack(false)
+	}
 	if d.begun && (!s.seated || s.forgotNothing(s.lastBeforeWaiver())) {
 		d.begun = false
 		n.Disk.Delete(s.doubtRow())

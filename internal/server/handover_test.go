@@ -259,3 +259,16 @@ func moveAfterADrain(t *testing.T, whileItRuns func(u *union, drained charter.ID
 	u.run(patience)
 	return u
 }
+
+// The drained arbiter runs on, with its note of the process that seat 2 had before it lost its disk.
+func TestFormerArbitersNoteHoldsUpNoMoveAfterALostDisk(t *testing.T) {
+	t.Parallel()
+	u := paidUnion(t, 5, movesSoon)
+	u.amend(u.naming(charter.DrainServer, u.outside())...)
+	u.run(patience)
+	u.loseDisk(2, storage.NewMemory(), 2)
+	u.run(patience)
+	u.switchOff(1)
+	u.awaitMove(2)
+	u.expectValue(paid)
+}

@@ -33,8 +33,10 @@ type lastCopies struct {
 	intactFrom uint64
 	// confirmable is the newest version that this disk may have helped to confirm before the last waiver.
 	confirmable replica.Link
-	reports     map[charter.ID]copyReport
-	awaited     []charter.Former // those that are left out, and have yet to say that the shard has their writes
+	// heldBack says that it has confirmed nothing since then: whenever it has had a seat, it has been in doubt because of a waiver.
+	heldBack bool
+	reports  map[charter.ID]copyReport
+	awaited  []charter.Former // those that are left out, and have yet to say that the shard has their writes
 }
 
 // A copyReport is the last word of a holder that was left out, as of a version of the charter.
@@ -50,11 +52,13 @@ func (s *shard) loadLastCopies() error {
 	l.reports = map[charter.ID]copyReport{}
 	row, err := s.n.Disk.Get(s.lastCopiesRow())
 	if row == nil {
+		s.noteHeldBack(s.log.Head.Position == 0 && s.roster.Waiver() != 0)
 		return err
 	}
 	r := wire.NewReader(row)
 	l.intactFrom = r.Uint()
 	l.confirmable.Read(r)
+	l.heldBack = r.Bool()
 	wire.ReadList(r, len(row), func(id *charter.ID, r *wire.Reader) {
 		*id = charter.ID(r.Uint32())
 		l.reports[*id] = copyReport{int(r.Uint32()), r.Bool()}
@@ -70,7 +74,7 @@ func (s *shard) loadLastCopies() error {
 
 func (s *shard) saveLastCopies() {
 	l := &s.lastCopies
-	row := l.confirmable.Append(wire.AppendUint(nil, l.intactFrom))
+	row := wire.AppendBool(l.confirmable.Append(wire.AppendUint(nil, l.intactFrom)), l.heldBack)
 	s.n.Disk.Set(s.lastCopiesRow(), wire.AppendList(row, slices.Sorted(maps.Keys(l.reports)), func(id *charter.ID, b []byte) []byte {
 		return wire.AppendBool(wire.AppendCount(wire.AppendUint(b, *id), l.reports[*id].version), l.reports[*id].hasMore)
 	}))
@@ -79,6 +83,13 @@ func (s *shard) saveLastCopies() {
 func (s *shard) noteIntactFrom(number uint64) {
 	if s.lastCopies.intactFrom != number {
 		s.lastCopies.intactFrom = number
+		s.saveLastCopies()
+	}
+}
+
+func (s *shard) noteHeldBack(heldBack bool) {
+	if s.lastCopies.heldBack != heldBack {
+		s.lastCopies.heldBack = heldBack
 		s.saveLastCopies()
 	}
 }
@@ -99,16 +110,17 @@ func (s *shard) answersForAllWrites() bool {
 	return s.lastCopies.intactFrom != 0 && len(s.lastCopies.awaited) == 0 && len(s.missed.successors) == 0
 }
 
-// noteConfirmable is called just before the replica learns of a waiver. One that has been in doubt since the last has confirmed nothing more.
-// If that one has missed a move, the confirmed writes are the successors' to answer for.
+// noteConfirmable is called just before the replica learns of a waiver, which may be at a start, before any doubt has been reviewed.
+// If the last waiver has missed a move, the confirmed writes are the successors' to answer for.
 func (s *shard) noteConfirmable() {
-	switch inDoubtSince := s.doubt.waived && s.missed.cleared < s.roster.Waiver(); {
+	switch {
 	case s.replica.Outside():
-	case !inDoubtSince:
+	case !s.lastCopies.heldBack:
 		s.lastCopies.confirmable = s.replica.NewestVersion()
 	case len(s.missed.successors) > 0 && s.enactedWaiver():
 		s.lastCopies.confirmable = replica.Link{}
 	}
+	s.lastCopies.heldBack = true
 	s.saveLastCopies()
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/knownbug"
@@ -92,6 +93,20 @@ func TestGraceEndsNoStopForTheLastCopy(t *testing.T) {
 	u.run(grace + 2*patience)
 	u.expectStoppedFor(u.seats[2], u.seats[1])
 	u.seatLastCopy()
+}
+
+// Seat 1 is down when the firms sign, and is started with their new charter file.
+func TestHolderThatStartsWithTheSecondWaiverGivesWayToTheLastCopy(t *testing.T) {
+	t.Parallel()
+	u, last := leaveOutLastCopy(t)
+	u.put(theKey, "far")
+	u.nodes[u.seats[2]] = last
+	u.run(patience)
+	id, disk := u.seats[1], u.stop(1)
+	u.amend(u.newest().Waiver(0, u.seats))
+	u.checkers[id] = chain.NewChecker(u.newest())
+	u.nodes[id] = u.newNode(id, disk, 3)
+	u.expectValue(newer)
 }
 
 func TestProofAgainstTheRogueEndsNoWaitForTheLastCopy(t *testing.T) {
