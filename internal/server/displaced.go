@@ -194,9 +194,10 @@ func (s *shard) outdatesNoteOf(arbiter charter.ID) bool {
 	return i >= 0 && slices.ContainsFunc(arbiters[i+1:], s.hasAskedInDoubt)
 }
 
-// nameDoubts adds to a question to the arbiter whose doubts the answer may end.
+// nameDoubts adds to a question to the arbiter whose doubts the answer may end. A loss in another shard makes this replica ask too,
+// but puts it in no doubt. A first process must not then take the second's place in the note.
 func (s *shard) nameDoubts(r *frame.RosterNumber) {
-	if r.InDoubt = !s.forgotNothing(s.roster); r.InDoubt && !slices.Contains(s.askers, s.n.incarnation) {
+	if r.InDoubt = !s.forgotNothing(s.roster) && (s.doubt.begun || s.empty()); r.InDoubt && !slices.Contains(s.askers, s.n.incarnation) {
 		s.askers = append(s.askers[max(0, len(s.askers)+1-maxAskers):], s.n.incarnation)
 		var row []byte
 		for _, incarnation := range s.askers {

@@ -70,6 +70,44 @@ func TestDisplacedProcessWithAMoveUndoesNoConfirmedWrite(t *testing.T) {
 	u.bringKeptMove()
 }
 
+// The first process is shown a loss in another shard, after which it asks the arbiters of all its shards again.
+func TestDisplacedProcessThatAsksAgainUndoesNoConfirmedWrite(t *testing.T) {
+	t.Parallel()
+	u := newWithholding(t)
+	u.restartProcess(1, 7)
+	first := u.node(1)
+	u.refillFromOtherBranch()
+	u.put(theKey, newer)
+	u.confirm()
+	u.reach(first)
+	first.noteForgetting()
+	u.bringKeptMove()
+}
+
+// The first process has rebooted and joined, but reaches the arbiter only after the second has helped to confirm a write.
+func TestArbiterNamesTheSecondProcessIfTheFirstAsksLater(t *testing.T) {
+	knownbug.Open(t, "L117", "the arbiter would take the first process's word")
+	t.Parallel()
+	u := paidUnion(t, 5, noMoves)
+	id, arbiter := u.seats[1], u.outside()
+	u.lose(func(from, to charter.ID, _ frame.Frame) bool { return to == arbiter && from != u.client })
+	u.losePower(1, 2)
+	u.run(patience)
+	first := u.node(1)
+	u.intercept = nil
+	u.loseDisk(1, storage.NewMemory(), 3)
+	u.put(theKey, newer)
+	u.confirm()
+
+	u.nodes[id], u.checkers[id] = first, first.Checker
+	u.lose(func(from, to charter.ID, _ frame.Frame) bool { return from == id && to != arbiter || to == id && from != arbiter })
+	u.run(patience)
+	ask := u.nodes[arbiter].askOfStayer(id, &affirmation{move: *u.shard(1).moveTo(u.charter.Outside(0)[1], 2)})
+	if !u.shard(1).inDoubt() && !u.shard(1).isDisplaced(arbiter, ask.Process) {
+		t.Fatal("the arbiter would take the first process's word")
+	}
+}
+
 // reach has the others reach seat 1's first process again.
 func (u withholding) reach(first *Node) {
 	u.nodes[u.seats[1]], u.checkers[u.seats[1]] = first, first.Checker
