@@ -11,3 +11,5 @@ so it keeps its copy, and [takes no seat for `grace`](bug-h90-passed-over-copy-k
 **The fix.** An exposed or evicted holder goes first. Nobody would take its log. That costs nothing.
 
 **Test.** `TestWaiverForAMissedMoveReplacesAnExposedHolder`.
+
+**Attacked.** By another tester, by reading and its test only. Nothing was found.

@@ -17,3 +17,5 @@ The old arbiter's [notes of second processes](bug-l94-displaced-process-speaks-f
 **Tests.** `TestDisplacedProcessPassesOnNoHandover`, and `TestSeatMovesWithoutAFormerArbiterOnlyIfItHasHandedOver`, which also shows that one stayer's word is not enough.
 
 **Cost.** More fields in `MoveAnswer` and `RosterAnswer`, and a row. If a stayer has since lost its disk and the leaver is gone, or two holders have lost theirs, the old arbiter must be started again within `grace` ([H66](bug-h66-silent-arbiter-after-a-lost-disk.md)).
+
+**Attacked.** By another tester, on real processes. A seat moved after the arbiter was drained, but not if a stayer had also lost its disk, even with the old arbiter running ([H174](bug-h174-former-arbiter-names-a-lost-process.md)). Reading found no way to two approvals; no rogue was run.

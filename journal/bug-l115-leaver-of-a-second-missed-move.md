@@ -1,6 +1,6 @@
 # L115: after a waiver that missed two moves, confirmed writes were lost
 
-> **Current.** Fixed. It was a way round the fix of [W33](bug-w33-plain-reads-after-a-missed-move.md). Nobody else has attacked this one yet.
+> **Current.** Fixed. It was a way round the fix of [W33](bug-w33-plain-reads-after-a-missed-move.md).
 
 **How it showed.** With real processes, two old disks and no rogue. Found by a tester of that fix. C's seat moved to D, and a write was confirmed. D went down, and the seat moved on to E.
 Before E was refilled, both stayers went back to disks from before the first move, and the firms signed the waiver that `status` named. D and E then came back.
@@ -15,3 +15,5 @@ To have gone on from an earlier move excuses no silence of a later one's success
 The run on real processes failed twice of twice before the fix. After it the shard stopped, and the named waiver brought the write back.
 
 **Cost.** Such a leaver has often left because it was dead. If no holder or successor has a later mark, the shard is then stopped until that server is evicted, or started on an empty disk.
+
+**Attacked.** By another tester, by reading, and by running the finder's case again on real processes, with E empty and with E refilled. The confirmed write came back both times. No new case was run.

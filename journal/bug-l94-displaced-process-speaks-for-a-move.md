@@ -1,6 +1,6 @@
 # L94: a displaced process spoke for a move
 
-> **Current.** Fixed within the roster in which the second process starts. Nobody else has attacked the fix yet. A later roster is [L128](bug-l128-displaced-process-in-a-later-roster.md).
+> **Current.** Fixed within the roster in which the second process starts. A later roster is [L128](bug-l128-displaced-process-in-a-later-roster.md), and a first process in doubt is [L117](bug-l117-first-process-asks-last.md).
 
 **How it showed.** Found by a tester of the fix of [L50](bug-l50-a-withheld-move.md). As [L93](bug-l93-a-disk-comes-back-with-a-move.md), but B's first process has run all along. Its firm took that machine for dead, and started B on another. The first reaches the arbiter and the rogue, and not the leaver.
 It said that it held the move, the move was approved, and a write that the second process had helped to confirm was lost.
@@ -19,3 +19,5 @@ An answer that is only delayed does no harm. It names the question, and the arbi
 **Cost.** Two kinds of row, more fields in `RosterAsk` and `MoveAsk`, and a round trip for a replaced arbiter. If a firm starts a second process and then goes on with the first, the arbiter approves no move in which that server stays, for up to `grace`. The leaver still can. The server logs why, and what to do.
 
 **Tests.** `TestDisplacedProcessWithAMoveUndoesNoConfirmedWrite`, `TestDisplacedProcessSpeaksForNoMoveIfOnlyTheLeaverHasAsked`, `TestDisplacedProcessSpeaksForNoMoveToTheNextArbiter` and `TestLeaverKeepsNoSeatByNamingAProcessThatNeverWas`.
+
+**Attacked.** By another tester. On real processes with no rogue, a former arbiter's note held up a move ([H174](bug-h174-former-arbiter-names-a-lost-process.md)). In tests only, a first process took the note back in two ways ([L116](bug-l116-displaced-process-asks-again.md), [L117](bug-l117-first-process-asks-last.md)).

@@ -1,6 +1,6 @@
 # L96: a waiver left out the last honest copy of a confirmed write
 
-> **Current.** Fixed. Nobody else has attacked the fix yet. [L126](bug-l126-waiver-beside-a-disk-with-its-stamp.md) extends it to a disk that goes back without a reboot. [L127](bug-l127-early-eviction-of-the-last-copy.md) is where it stops.
+> **Current.** Fixed. [L126](bug-l126-waiver-beside-a-disk-with-its-stamp.md) extends it to a disk that goes back without a reboot. [L127](bug-l127-early-eviction-of-the-last-copy.md) is where it stops.
 
 **How it showed.** Found by a tester of [the rule for doubts](doubts.md), in random histories. A write is confirmed. C is then cut off, and B loses its disk. The firms take C for dead, and replace it by a waiver.
 The rogue A shows a copy from before the write, and the shard goes on from that. Once C had said that no seat had moved, reads that missed the write were confirmed. An honest A on an old disk did as well.
@@ -28,3 +28,7 @@ Of about 2,000 runs of the simulator, nine needed an eviction and one the second
 
 **Tests.** `TestWaiverThatLeavesOutTheLastHonestCopyLosesNoConfirmedWrite`, `TestGraceEndsNoStopForTheLastCopy`, `TestProofAgainstTheRogueEndsNoWaitForTheLastCopy`, `TestStopForTheLastCopyEndsIfTheFirmsGiveItUp`,
 `TestShardGoesBackToAPassedOverCopyThatItStillAwaits`, `TestRogueThatIsLeftOutStopsNoShardWhoseHoldersHaveLostNothing` and `TestHoldersGiveWayToNoCopyThatLacksAConfirmedWrite`. Some older ones [were replaced](replaced-tests.md#a-shard-that-stops-for-the-last-copy).
+
+**Attacked.** By another tester. On real processes, with an old disk and an empty one, the shard stopped and the named waiver brought the write back, also across restarts. One way of restarting was [H173](bug-h173-holder-starts-with-the-second-waiver.md).
+With that fixed, about 800 random histories in tests lost no confirmed write, and all served again. They had reboots, lost disks, partitions, moves and further waivers, but no rogue, and none outlasted `grace`.
+Not tried: a leader in doubt whose followers confirm its writes, and which a later waiver leaves out. Its note of what may be confirmed would lack those.

@@ -659,7 +659,7 @@ Somebody who wrote none of these read every changed line of a test. One change c
 
 ## A shard that stops for the last copy
 
-All are for [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md). Each demanded that a shard go on in a case that it cannot tell from the loss of a confirmed write. Nobody else has checked them yet.
+All are for [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md). Each demanded that a shard go on in a case that it cannot tell from the loss of a confirmed write.
 
 | Test | Change |
 |---|---|
@@ -667,6 +667,15 @@ All are for [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md). Each deman
 | `TestTwoThatOpenBlankInTurnGoBackToTheirLogsAfterAWaiver` | It demanded a confirmation while the holder that was left out was silent. It now demands that the status names that one, and the confirmation once it has answered |
 | `TestWaiverIsNamedForASuccessorThatTheCharterShowsToBeMissed` | A server that a timely waiver has left out is now named. A new case holds that one which never had a seat is not |
 | The simulator | [A new step](../internal/lab/sim/lastcopy.go): the firms seat the server for which a shard has stopped, or evict it if it is a rogue. That takes a second failed holder in that roster, and an honest server must have a write that a holder lacks. Any other stop still fails the run |
+
+A tester who did not write them has checked them, by reading.
+
+- The two tests of a passed-over copy demand the same, of a later return. What they demanded of an early one is given up, as the fix must, and the new test pins what happens instead.
+- `TestTwoThatOpenBlankInTurn…` no longer demands a confirmation beside a silent holder. That is the fix's stated cost. It demands the value as before, and now the status too.
+- The gateway's test is as strict: one case has changed sides with the rule, and a new one keeps the refusal.
+- `TestLeaverKeepsNoSeatByNamingAProcessThatNeverWas` is stricter, since no note now lapses while it runs.
+- The simulator's step excuses no stop that the status does not name, and the shard must serve after it. It is looser than the table says in two ways. The second holder may have failed at any time in the run, and not only in that roster.
+  And its waiver counts the holder that it unseats as one more failed seat, so it can be the third, after which the oracle concedes confirmed writes too. It never demands that the last copy's writes come back. Only the server's tests do.
 
 ## Imports that go by a place
 

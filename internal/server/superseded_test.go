@@ -100,7 +100,9 @@ func TestArbiterNamesTheSecondProcessIfTheFirstAsksLater(t *testing.T) {
 	u.confirm()
 
 	u.nodes[id], u.checkers[id] = first, first.Checker
-	u.lose(func(from, to charter.ID, _ frame.Frame) bool { return from == id && to != arbiter || to == id && from != arbiter })
+	u.lose(func(from, to charter.ID, _ frame.Frame) bool {
+		return from == id && to != arbiter || to == id && from != arbiter
+	})
 	u.run(patience)
 	ask := u.nodes[arbiter].askOfStayer(id, &affirmation{move: *u.shard(1).moveTo(u.charter.Outside(0)[1], 2)})
 	if !u.shard(1).inDoubt() && !u.shard(1).isDisplaced(arbiter, ask.Process) {
