@@ -378,6 +378,33 @@ func TestLongReplicaJoinsAfterAWaiverAndACrashLoop(t *testing.T) {
 	crashLoopAfter(t, func(u *union) { u.amend(u.newest().Waiver(0, [...]charter.ID{u.seats[0], u.seats[1], u.outside()})) })
 }
 
+// Seat 2 returns, and must replay more streams than a verified log takes before it can confirm the reads in the first.
+// The client hears from it only when that is over, and seat 2 has restarted once more.
+func TestLongReadsBeforeACrashLoopAreConfirmed(t *testing.T) {
+	replicatest.Long(t)
+	t.Parallel()
+	u := bootUnion(t, longRetention, firstSeeds, noMoves)
+	u.confirm()
+	disk := u.backup(2)
+	u.switchOff(2)
+	for range 3 {
+		u.put(theKey, truth)
+		u.get()
+	}
+	u.put(theKey, newer)
+	u.run(patience)
+	u.restartOften()
+	u.lose(func(from, to charter.ID, _ frame.Frame) bool { return from == u.client && to == u.seats[2] })
+	u.start(u.seats[2], disk, 2)
+	u.await(promised, "seat 2 has caught up", func() bool { return u.view(2).CaughtUp })
+	u.run(patience)
+	u.start(u.seats[2], u.node(2).Disk, 3)
+	u.intercept = nil
+	if u.confirm(); u.missed() > 0 {
+		t.Fatalf("reads were given up\n%s", u)
+	}
+}
+
 // outrunShelf has seat 0 restart more often than a shelf takes after grace, while its witnesses are apart.
 func (u *union) outrunShelf() {
 	u.lose(func(from, to charter.ID, _ frame.Frame) bool {

@@ -22,6 +22,7 @@ const (
 	RowAudit        = 'i' // shard, server → what a witness has verified of that server's log
 	RowWentBack     = 'G' // shard, server → a waiver has let that server go back behind what was verified
 	RowInherited    = 'I' // shard, server → what it has taken over from the other witness, to compare with a former one
+	RowOverflow     = 'X' // shard, server → the runs that were crowded out of what it has verified, and are kept for clients
 	RowDigests      = 'h' // run, position → the digests of verified entries, up to an authenticator there
 	RowNewDigests   = 'H' // run, position → the digests that one batch added, which RowDigests then leaves out
 	RowVerified     = 'P' // batch → the signatures that those lead to, until RowDigests has later ones

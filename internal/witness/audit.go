@@ -42,6 +42,7 @@ type audit struct {
 	replay    replay
 	verified  verifiedLog
 	inherited inheritance
+	overflow  verifiedLog // see overflow.go
 	catching  catching
 	commits   commits
 	certifier certifier
@@ -66,7 +67,7 @@ type audit struct {
 func newAudit(w *Witness, gate replica.Gate) *audit {
 	a := &audit{w: w, shard: w.shard(gate.Shard), server: gate.Server, gate: gate, quota: w.quotaOf(gate.Server)}
 	a.inbox.quota, a.replay.feed.quota, a.verified = a.quota, a.quota, verifiedLog{w: w, audit: a}
-	a.inherited.verifiedLog = verifiedLog{w: w, audit: a}
+	a.inherited.verifiedLog, a.overflow = verifiedLog{w: w, audit: a}, verifiedLog{w: w, audit: a}
 	a.waiver, a.heardAt = w.charter().Roster(gate.Shard).Waiver(), w.World.Now()
 	a.choresAt = w.World.Now() + time.Duration(w.World.Random()%uint64(choresEvery)) // to spread the writes to disk
 	a.catching.seenAt, a.strays.audit = map[charter.ID]time.Duration{}, a
@@ -424,7 +425,8 @@ func (a *audit) tick(now time.Duration, certificates *certificateBatch) {
 	}
 	a.release(certificates)
 	a.dropInherited()
-	if a.noteWitnesses(); a.verified.changed || now >= a.saveAt {
+	a.expireOverflow()
+	if a.noteWitnesses(); a.verified.changed || a.overflow.changed || now >= a.saveAt {
 		a.save()
 	}
 	a.verified.trim(now)

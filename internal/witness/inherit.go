@@ -216,9 +216,13 @@ func (h *inheritance) add(t *evidence.Trail) *run {
 	return r
 }
 
-// compareInherited exposes the server if a signature differs from what is inherited.
+// compareInherited exposes the server if a signature differs from what is inherited, or in the overflow.
 func (a *audit) compareInherited(c *pendingAuth) {
-	h := &a.inherited
+	a.compareWith(&a.inherited.verifiedLog, c)
+	a.compareWith(&a.overflow, c)
+}
+
+func (a *audit) compareWith(h *verifiedLog, c *pendingAuth) {
 	if hash, known := h.paidHashAt(c.stream, c.Position, c.payer); known && hash != c.Hash && !a.provingFork() {
 		if trail, ok := h.trail(h.covering(c.stream, c.Position), c.Position); ok {
 			a.proveFork(&evidence.Fork{A: c.trail(), B: trail})
@@ -239,13 +243,13 @@ func (a *audit) judgeInherited(from charter.ID, salt uint64, s *frame.Sighting) 
 	return frame.Differs, frame.DigestOf(salt, []wire.Hash{hash}) != s.Digest
 }
 
-// paidHashAt returns the hash at a position, if that is inherited and somebody's allowance pays for reading it.
-func (h *inheritance) paidHashAt(stream chain.Stream, position uint64, payer *allowance) (hash wire.Hash, known bool) {
-	r, now := h.covering(stream, position), h.w.World.Now()
-	if r == nil || !h.atHand(r, position) && !payer.has(0, now) {
+// paidHashAt returns the hash at a position, if a run covers that and somebody's allowance pays for reading it.
+func (c *verifiedLog) paidHashAt(stream chain.Stream, position uint64, payer *allowance) (hash wire.Hash, known bool) {
+	r, now := c.covering(stream, position), c.w.World.Now()
+	if r == nil || !c.atHand(r, position) && !payer.has(0, now) {
 		return hash, false
 	}
-	hash, cost, known := h.hashAt(r, position)
+	hash, cost, known := c.hashAt(r, position)
 	payer.spend(cost, now)
 	return hash, known
 }
@@ -275,14 +279,4 @@ func (a *audit) dropInherited() {
 }
 
 // saveInherited writes the row that lists the inherited runs, if they have changed.
-func (a *audit) saveInherited() {
-	h := &a.inherited
-	switch {
-	case !h.changed:
-	case len(h.runs) == 0:
-		a.w.Disk.Delete(a.row(storage.RowInherited))
-	default:
-		a.w.Disk.Set(a.row(storage.RowInherited), h.append(a.appendName(nil)))
-	}
-	h.changed = false
-}
+func (a *audit) saveInherited() { a.inherited.saveAs(storage.RowInherited) }

@@ -256,7 +256,7 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 			searched += a.searchCost(s)
 			var settled bool
 			if f.Verdicts[i], settled = a.judgeInherited(from, report.Salt, s); !settled {
-				f.Verdicts[i], spans[i] = a.judge(report.Salt, s, &budget, mayRead)
+				f.Verdicts[i], spans[i] = a.judge(from, report.Salt, s, &budget, mayRead)
 				if waits := f.Verdicts[i] == frame.Ahead || f.Verdicts[i] == frame.Later; waits && !w.isServer(from) && a.leftAndSilent() {
 					f.Verdicts[i], spans[i] = a.giveUpUnverified(s)
 				}
@@ -307,7 +307,7 @@ func (a *audit) giveUpUnverified(s *frame.Sighting) (frame.Verdict, frame.Span) 
 // report may have only reportBudget looked at. The first few are free, so that no such server keeps others from their turn.
 func (a *audit) searchCost(s *frame.Sighting) int {
 	const freeRuns = 8
-	return max(0, len(a.verified.runs)+len(a.inherited.runs)-freeRuns) * bits.Len(uint(len(s.Positions))|1)
+	return max(0, len(a.verified.runs)+len(a.inherited.runs)+len(a.overflow.runs)-freeRuns) * bits.Len(uint(len(s.Positions))|1)
 }
 
 // giveVerdict fits a verdict to the member that is to get it, and does what giving it calls for.
@@ -370,14 +370,18 @@ func (a *audit) contradicts(salt uint64, s *frame.Sighting) bool {
 	return waits && frame.DigestOf(salt, []wire.Hash{hash}) != s.Digest
 }
 
-// judge compares one sighting with the verified log.
-func (a *audit) judge(salt uint64, s *frame.Sighting, budget *int, mayRead bool) (frame.Verdict, frame.Span) {
+// judge compares one sighting with the verified log, and a client's with the overflow too.
+func (a *audit) judge(from charter.ID, salt uint64, s *frame.Sighting, budget *int, mayRead bool) (frame.Verdict, frame.Span) {
 	hashes, verdict, gone := make([]wire.Hash, len(s.Positions)), frame.Confirmed, frame.Span{}
 	var r *run
 	for i, position := range s.Positions {
 		if r == nil || !r.covers(s.Stream, position) {
 			r = a.verified.covering(s.Stream, position)
 			*budget -= len(a.verified.runs)
+			if r == nil && !a.w.isServer(from) {
+				r = a.overflow.covering(s.Stream, position)
+				*budget -= len(a.overflow.runs)
+			}
 		}
 		if r == nil {
 			if place, span := a.seek(s.Stream, position); place != coming {

@@ -16,6 +16,7 @@ func (a *audit) save() {
 	a.saveAt = a.w.World.Now() + saveEvery
 	a.noteWitnesses()
 	a.saveInherited()
+	a.overflow.saveAs(storage.RowOverflow)
 	if a.verified.flush(); !a.verified.changed {
 		return
 	}
@@ -51,14 +52,29 @@ func (w *Witness) readName(in *wire.Reader) *audit {
 	return w.auditOf(charter.ID(in.Uint32()), charter.Shard(in.Uint32()))
 }
 
-func (w *Witness) loadInherited(_, row []byte) error {
-	in := wire.NewReader(row)
-	if a := w.readName(in); a != nil {
-		if a.inherited.read(in); in.Done() != nil {
-			return fmt.Errorf("the inherited log of an audit: %w", in.Err())
-		}
+// saveAs writes the row that lists the runs of an inheritance or an overflow, if they have changed.
+func (c *verifiedLog) saveAs(kind byte) {
+	switch a := c.audit; {
+	case !c.changed:
+	case len(c.runs) == 0:
+		c.w.Disk.Delete(a.row(kind))
+	default:
+		c.w.Disk.Set(a.row(kind), c.append(a.appendName(nil)))
 	}
-	return in.Err()
+	c.changed = false
+}
+
+// loadRuns reads the rows that saveAs has written, each into one of its audit's logs.
+func (w *Witness) loadRuns(kind byte, name string, logOf func(*audit) *verifiedLog) error {
+	return storage.Each(w.Disk, kind, func(_, row []byte) error {
+		in := wire.NewReader(row)
+		if a := w.readName(in); a != nil {
+			if logOf(a).read(in); in.Done() != nil {
+				return fmt.Errorf("the %s of an audit: %w", name, in.Err())
+			}
+		}
+		return in.Err()
+	})
 }
 
 func (w *Witness) loadAudit(_, row []byte) error {

@@ -104,8 +104,11 @@ func (h *inheritance) shelvedFor(witness charter.ID) (positions uint64) {
 	return positions
 }
 
-// deleteRows deletes a run's trails and pieces below two positions, but for those that are on the shelf.
+// deleteRows deletes a run's trails and pieces below two positions, but for those that are on the shelf or in the overflow.
 func (c *verifiedLog) deleteRows(r *run, trailsBelow, piecesBelow uint64) {
+	if slices.ContainsFunc(c.audit.overflow.runs, func(kept *run) bool { return kept.id == r.id }) {
+		return
+	}
 	var from uint64
 	for _, kept := range c.audit.inherited.runs {
 		if kept.id == r.id && kept.origin == shelved {
@@ -120,7 +123,7 @@ func (c *verifiedLog) deleteRows(r *run, trailsBelow, piecesBelow uint64) {
 	}
 }
 
-// free deletes the rows of a run that has left the inheritance. Those that it shares with the verified log go with that.
+// free deletes the rows of a run that has left the inheritance or the overflow. Those that it shares with the verified log go with that.
 func (h *inheritance) free(r *run) {
 	if !slices.ContainsFunc(h.audit.verified.runs, func(other *run) bool { return other.id == r.id }) {
 		h.deleteRows(r, chain.MaxPosition, chain.MaxPosition)

@@ -159,6 +159,7 @@ func (c *verifiedLog) insert(i int, t *evidence.Trail, from origin) *run {
 	}
 	if c == &c.audit.verified && len(c.runs) > maxRuns { // an inheritance is bounded by those who add to it
 		c.audit.shelveCrowdedOut(c.runs[0])
+		c.audit.keepForClients(c.runs[0])
 		c.dropBefore(c.runs[1], c.runs[1].first)
 	}
 	return r

@@ -276,3 +276,32 @@ func TestAnOldHashIsWorkedOutOnceForAllWhoAskAndNotKeptForEver(t *testing.T) {
 		t.Errorf("they cost %d and then %d, and %d are kept", first, second, b.w.oldHashes.count)
 	}
 }
+
+// A crash loop fills the overflow too. The run that had served outlasts the others there, and a restart, and is never confirmed by itself.
+func TestOverflowIsBoundedAndKeepsItsLongestRun(t *testing.T) {
+	b := newBench(t)
+	b.shard.seated, b.shard.seat = true, 1
+	b.verify(40)
+	for range maxRuns + maxOverflow + 10 {
+		b.open(2, joined)
+	}
+	b.commit()
+	b.boot(b.disk.Crash())
+	client := benchCharter.Clients()[0]
+	for hash, want := range map[wire.Hash]frame.Verdict{b.heads[20].Hash: frame.Found, {}: frame.Differs} {
+		sighting := &frame.Sighting{Stream: b.streams[20], Positions: []uint64{20}, Digest: frame.DigestOf(0, []wire.Hash{hash})}
+		if verdict, span := b.judge(client, 0, sighting, new(reportBudget), true); verdict != want || span.Roster != frame.AnyRoster {
+			t.Errorf("the verdict is %d for %v, and not %d", verdict, span, want)
+		}
+	}
+	if len(b.overflow.runs) != maxOverflow {
+		t.Fatalf("the overflow has %d runs", len(b.overflow.runs))
+	}
+	for len(b.overflow.runs) > 0 {
+		b.dropFromOverflow(b.overflow.runs[0])
+	}
+	b.save()
+	if b.commit(); b.rows(storage.RowDigests) != maxRuns || b.rows(storage.RowOverflow) != 0 {
+		t.Fatalf("%d rows of digests are left", b.rows(storage.RowDigests))
+	}
+}

@@ -162,7 +162,10 @@ func New(cfg Config) (*Witness, error) {
 	if err := storage.Each(w.Disk, storage.RowAudit, w.loadAudit); err != nil {
 		return nil, err
 	}
-	if err := storage.Each(w.Disk, storage.RowInherited, w.loadInherited); err != nil {
+	if err := w.loadRuns(storage.RowInherited, "inherited log", func(a *audit) *verifiedLog { return &a.inherited.verifiedLog }); err != nil {
+		return nil, err
+	}
+	if err := w.loadRuns(storage.RowOverflow, "overflow", func(a *audit) *verifiedLog { return &a.overflow }); err != nil {
 		return nil, err
 	}
 	if err := storage.Each(w.Disk, storage.RowStray, w.loadStray); err != nil {
