@@ -389,6 +389,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h96-lookups-take-minutes.md](bug-h96-lookups-take-minutes.md): lookups have their own allowance, and share their walks.
 - [bug-h220-conflicts-on-a-much-written-key.md](bug-h220-conflicts-on-a-much-written-key.md): the lookup of a conflict goes back only to a point that its client had seen before it signed.
 - [bug-h221-reads-crowded-out-by-a-crash-loop.md](bug-h221-reads-crowded-out-by-a-crash-loop.md): a run that is crowded out of a verified log is kept for clients.
+- [bug-h222-restarts-renew-a-wait.md](bug-h222-restarts-renew-a-wait.md): open. A replica that restarts within every `grace` never ends its wait for a silent arbiter.
 - [bug-h223-conflict-with-no-recent-point.md](bug-h223-conflict-with-no-recent-point.md): open. A client with no recent point can still have a true conflict given up.
 - [bug-h97-lookups-have-a-rate.md](bug-h97-lookups-have-a-rate.md): open; that allowance pays for only so many.
 - [bug-h98-reports-hold-up-inheriting.md](bug-h98-reports-hold-up-inheriting.md): inheriting has its own allowance.

@@ -211,6 +211,41 @@ func TestSilentArbiterHoldsUpNoConfirmationAfterALostDisk(t *testing.T) {
 	u.confirm()
 }
 
+// waitOutSilentArbiter has seat 1 lose its disk while the arbiter is gone, and then lets four times grace go by.
+func waitOutSilentArbiter(t *testing.T, eachHalfGrace func(u *union, seed uint64)) {
+	t.Parallel()
+	u := bootUnion(t, shortRetention, firstSeeds, noMoves)
+	u.switchOffOutsider()
+	u.start(u.seats[1], storage.NewMemory(), 2)
+	for i := range uint64(8) {
+		u.run(u.charter.Limits().Grace / 2)
+		eachHalfGrace(u, 3+i)
+	}
+	result := u.do(session.Op{Kind: replica.Put, Key: []byte(theKey)})
+	u.run(u.charter.Limits().Grace / 2)
+	if _, confirmed := u.session.Confirmation(result); !confirmed {
+		t.Fatalf("the wait for the arbiter has not ended\n%s", u)
+	}
+}
+
+func TestWaitForASilentArbiterEndsAfterGrace(t *testing.T) {
+	waitOutSilentArbiter(t, func(*union, uint64) {})
+}
+
+func TestWaitForASilentArbiterEndsAlthoughItsReplicaKeepsRestarting(t *testing.T) {
+	knownbug.Open(t, "H222", "the wait for the arbiter has not ended")
+	waitOutSilentArbiter(t, func(u *union, seed uint64) { u.restartProcess(1, seed) })
+}
+
+// A restart that comes once the wait is over begins no other.
+func TestWaitForASilentArbiterStaysOverAfterARestart(t *testing.T) {
+	waitOutSilentArbiter(t, func(u *union, seed uint64) {
+		if seed > 5 {
+			u.restartProcess(1, seed)
+		}
+	})
+}
+
 // The arbiter is drained, and the next is first started after a holder has fallen silent. No disk is lost.
 func TestNewArbiterReplacesAHolderThatNeverAnswersIt(t *testing.T) {
 	knownbug.Open(t, "H66", "in vain until the seat has moved")
