@@ -7,11 +7,11 @@
 **Cause.** The import counted how often the key had had the value, against a history that keeps about 2,500 versions. Its own first write was taken for a user's.
 
 **Fix.** The place of [W105](bug-w105-overtaken-version-stops-an-import.md), which outlives any shortening. For a key with no history, the bookmark says whether the series is *unbroken*: there had never been a bookmark
-or a waiver before it, and it has not begun again. No export of such a series has come before, so all writes from before the import began are accounted for.
+or a waiver before it, and it has not begun again. No export of such a series has come before, so the place is the last write before the import began, if that is conditional and by the importer.
 
 **Tests.** `TestImportsOfKeysThatComeAndGo`: "a history is shortened" and "a history is deleted".
 
 **Cost.** One more read for the first import of a series.
 
 **Limit.** If the history is deleted and the series is not unbroken, nothing tells a value that recurs from a record that has been written. The key is then reported and left alone, as the guide says.
-A bookmark knows only its own prefix. So if two series overlap and a key's history is deleted between their imports, each may write the same record.
+A bookmark knows only its own prefix, which leaves [W108](bug-w108-overlapping-series-without-a-history.md).

@@ -72,6 +72,7 @@ func TestImportsOfKeysThatComeAndGo(t *testing.T) {
 		"a history is deleted":                s.historyIsDeleted,
 		"a history is lost with the bookmark": s.historyIsLost,
 		"several writes are lost":             s.severalWritesAreLost,
+		"two series overlap":                  s.seriesOverlap,
 		"a write of a busy key is lost":       s.writeOfABusyKeyIsLost,
 		"a version is undone":                 func(t *testing.T) { s.versionIsUndone(t, "undone") },
 		"a version is undone and replaced":    func(t *testing.T) { s.versionIsUndone(t, "redone", "new") },

@@ -49,9 +49,21 @@ func (m *importer) lookUp(ctx context.Context, key []byte, h export.Imported) (l
 	})
 	l, known := lookup{writes: page.Writes, whole: page.Next == ""}, false
 	if l.place, l.vouchedAt, known = m.noted(h); !known && m.goesOnUnbroken() {
-		l.place = l.upTo(m.mark.Began[m.target.ShardOf(wire.Sum(key))])
+		l.place = m.lastImported(l, m.mark.Began[m.target.ShardOf(wire.Sum(key))])
 	}
 	return l, err
+}
+
+// lastImported returns the revision of a key's last write up to a revision, if that looks like an import's, or else 0.
+// Somebody else's may follow a record that a series with another prefix has written.
+func (m *importer) lastImported(l lookup, upTo uint64) uint64 {
+	last := l.upTo(upTo)
+	if slices.ContainsFunc(l.writes, func(w evidence.SignedWrite) bool {
+		return w.Revision == last && w.If != nil && (w.Writer == m.self || w.Writer == m.found.writer)
+	}) {
+		return last
+	}
+	return 0
 }
 
 func (m *importer) goesOnUnbroken() bool { return m.mark.Unbroken && m.mark.Since != "" }

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/transfer"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -146,5 +147,46 @@ func (s *stage) versionIsUndone(t *testing.T, key string, since ...string) {
 	importAll(t, s.targets[0], transfer.ImportOptions{Path: o.Path, Overwrite: true})
 	if past, err := s.to.importedHistory(key).Check(s.from.Charter); err != nil || len(past.Versions) != 1+len(since) {
 		t.Fatalf("the history is\n%v%v", past, err)
+	}
+}
+
+// overlapping has two series of other prefixes hold a key at "a" and then at "b". It imports both but for the second's last export, which it returns.
+func (s *stage) overlapping(t *testing.T, key string) transfer.ImportOptions {
+	exports := []transfer.ExportOptions{{Prefix: []byte(key)}, {Prefix: []byte(key[:len(key)-1])}}
+	var files []transfer.ImportOptions
+	for _, value := range []string{"a", "b"} {
+		s.from.set(key, value)
+		for i := range exports {
+			o := &exports[i]
+			o.Since, o.Path = o.Path, filepath.Join(t.TempDir(), "export")
+			must(s.source.Export(t.Context(), *o, new(transfer.Meter)))
+			files = append(files, transfer.ImportOptions{Path: o.Path})
+		}
+	}
+	s.expectWritten(t, key, "b", files[:3]...)
+	return files[3]
+}
+
+// The second series is unbroken, but the first has written its record already, and a user has written since.
+func (s *stage) seriesOverlap(t *testing.T) {
+	const key = "twofold"
+	last := s.overlapping(t, key)
+	must(s.user.Put(t.Context(), []byte(key), []byte("the user's")))
+	s.to.set(string(export.HistoryKey([]byte(key))), "")
+	if importAll(t, s.targets[0], last); s.to.value(key) != "the user's" {
+		t.Fatal("the user's write is undone")
+	}
+}
+
+// As in seriesOverlap, but the write is conditional and by the importer's own client, as an import's is.
+func TestOverlappingSeriesWriteARecordOnceWithoutItsHistory(t *testing.T) {
+	knownbug.Open(t, "W108", "the record is written again")
+	const key = "twofold"
+	s := newStage(t)
+	last := s.overlapping(t, key)
+	must(s.to.client.CompareAndSwap(t.Context(), []byte(key), must(s.to.client.Get(t.Context(), []byte(key))).Revision, []byte("later")))
+	s.to.set(string(export.HistoryKey([]byte(key))), "")
+	if importAll(t, s.targets[0], last); s.to.value(key) != "later" {
+		t.Fatal("the record is written again")
 	}
 }
