@@ -26,6 +26,8 @@ type audit struct {
 	// target is a signature on the highest-numbered stream that the server has itself sent. The
 	// inbox and the feed are of that stream, and none with a lower number is heard again.
 	target signature
+	// next is a signature on a later stream, which waits for the end of the target's to be replayed: see finishesFirst.
+	next *pendingAuth
 	// ended is a stream that the server has admitted losing, or that it has left and that cannot be followed.
 	ended chain.Stream
 	// losses are its latest admissions, of any stream. What they cover will never be verified.
@@ -151,6 +153,9 @@ func (a *audit) hear(c pendingAuth) {
 	case !a.reads():
 		return
 	case c.stream == a.target.stream:
+	case c.stream.Number > a.target.stream.Number && a.finishesFirst(c.at):
+		a.putOff(c.signature, c.at)
+		c.message = nil
 	case c.stream.Number > a.target.stream.Number || rejoins:
 		a.retarget(c.signature, c.at)
 	default:
@@ -160,10 +165,35 @@ func (a *audit) hear(c pendingAuth) {
 	a.compare(c)
 }
 
+// finishesFirst reports whether to go on with the stream that is followed, although a later one has opened. A server that has
+// left opens blank as soon as it is back in touch, and nothing leads from there to its last replies. No shard waits for it.
+func (a *audit) finishesFirst(now time.Duration) bool {
+	return a.resident() && !a.present() && a.inbox.first() != nil && (a.next == nil || now-a.next.at < finishWithin)
+}
+
+// putOff notes the newest signature of the streams that wait. The wait runs from the first.
+func (a *audit) putOff(signed signature, now time.Duration) {
+	if a.next == nil {
+		a.next = &pendingAuth{at: now, payer: &a.quota.allowance}
+	}
+	if signed.stream.Number >= a.next.stream.Number {
+		a.next.signature = signed
+		a.next.detach()
+	}
+}
+
+// turnToNext follows the stream that has waited, once it need wait no more.
+func (a *audit) turnToNext(now time.Duration) {
+	if next := a.next; next != nil && !a.finishesFirst(now) {
+		a.retarget(next.signature, now)
+		a.compare(*next)
+	}
+}
+
 // retarget turns to another stream. All that the old one signed must still be accounted for.
 func (a *audit) retarget(to signature, now time.Duration) {
 	a.leaveInbox()
-	a.target, a.grant = to, nil
+	a.target, a.next, a.grant = to, nil, nil
 	a.catching.newStream(now)
 }
 
@@ -378,7 +408,7 @@ func (a *audit) stop() {
 	a.leaveInbox()
 	a.leaveTip()
 	a.replay.becomeAbsent()
-	a.grant, a.catching.queued = nil, false
+	a.next, a.grant, a.catching.queued = nil, nil, false
 	a.setRequest(idle)
 }
 
@@ -405,6 +435,7 @@ func (a *audit) tick(now time.Duration, certificates *certificateBatch) {
 		a.verified.flush() // or it would keep the journal for ever
 		return
 	}
+	a.turnToNext(now)
 	a.tryGrant()
 	a.accuse(now)
 	a.catchUp(now)

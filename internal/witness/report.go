@@ -201,8 +201,10 @@ func (a *audit) seek(stream chain.Stream, position uint64) (place, frame.Span) {
 		return offLine, lost
 	}
 	// A server that has left opens no more streams, and of two with one number only one is ever followed.
+	// If it left before this server came, it has yet to show any.
 	known := (stream == a.target.stream || stream.Number < a.target.stream.Number) && a.target.stream != a.ended
-	if awaited := a.present() || known && a.mayReturn(a.w.World.Now()); awaited && a.resident() && stream != a.ended {
+	unheard := a.target.stream == chain.Stream{}
+	if awaited := a.present() || (known || unheard) && a.mayReturn(a.w.World.Now()); awaited && a.resident() && stream != a.ended {
 		return coming, lost
 	}
 	return offLine, lost
@@ -262,9 +264,8 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 				}
 				f.Verdicts[i] = a.giveVerdict(from, s, f.Verdicts[i], spans[i])
 			}
-		case w.residentAudit(s.Stream) != nil: // its server left the shard before this one came
-			f.Verdicts[i], spans[i] = frame.Gone, frame.Span{Through: chain.MaxPosition}
 		default:
+			w.residentAudit(s.Stream) // if its server left the shard before this one came, the wait for it begins
 			f.Verdicts[i] = frame.Ahead
 		}
 	}

@@ -67,6 +67,8 @@ const (
 	oldHashesFor = time.Minute
 	// replayFor is how long the replay of a server that has left the shard outlasts its last word.
 	replayFor = 30 * time.Second
+	// finishWithin is how long its next stream waits for the end of the last to be replayed.
+	finishWithin = 10 * time.Second
 	// swapEvery is how often two witnesses compare the streams that have moved, and maxSwapWait
 	// how seldom if one does not answer.
 	swapEvery, maxSwapWait = time.Second, 8 * time.Second
