@@ -1,16 +1,27 @@
-# L128: a displaced process can speak for a move from a later roster
+# L128: a displaced process spoke for a move from a later roster
 
-> **Current.** Open. A fix is left to try. It is what remains of [L94](bug-l94-displaced-process-speaks-for-a-move.md). The developer of that fix found it by reading, and has not run the whole attack.
+> **Current.** Fixed. Nobody else has attacked the fix yet. It was what remained of [L94](bug-l94-displaced-process-speaks-for-a-move.md). The developer of that fix found it by reading, and another ran the attack.
 
-**How it would show.** B runs twice. The second process helps to move a seat, while the rogue A keeps the first level with that log, out of the other holders' reach. A then forks, and has the first certify another move.
-The arbiter of the new roster has no note of the second process, and approves. Writes that the second has confirmed meanwhile are lost.
+**How it showed.** B runs twice. The second process helps to move a seat, while the rogue A keeps the first level with that log, out of the other holders' reach. A then has the first certify another move.
+The arbiter of the new roster approved it. A confirmed read then missed a write that the second process had helped to confirm.
 
-**Cause.** A holder that has heard the arbiter and both its peers has [no doubt of later rosters](doubts.md), and so asks no later arbiter.
+**Cause.** A holder that has heard the arbiter and both its peers has [no doubt of later rosters](doubts.md), and so asked no later arbiter. That one had no note of it.
 
-**What does not work.** It could ask each new arbiter for `grace` after a start without a stamp. But with four firms the new arbiter is the server that has just left, which is mostly dead. Each such move would hold up confirmations for a day.
+**The fix** is in [announcing.go](../internal/server/announcing.go). For `grace` after a doubt of its disk begins, a holder that has joined tells its stream to its peers, the outside witnesses and the arbiter. It does so again under a waiver.
+Each stores the highest, and names it when it asks that holder about a move from any roster. The first process has not lived through that stream, and does not answer.
+A note lapses after `grace`, and an arbiter drops it when that holder asks in doubt, since a shard that is founded again numbers its streams anew.
+Under a roster whose arbiter it has neither asked in doubt nor told, the holder is in doubt. So it is while a former arbiter has neither been told nor handed over.
 
-**What is left to try.** A move could name each stayer's stream, under its signature. The next arbiter would then take those as its first notes. That changes the format of moves, and both verifiers.
+To ask each new arbiter would not do: with four firms that is the server which has just left, and is mostly dead. But it was a peer, and has been told.
+A move could have named the stayers' streams instead. That needs no wait, but changes the format of moves, and both verifiers.
 
-**Meanwhile.** Switch a machine off before you start its server on another.
+**Cost.** A field in `RosterAsk`, and two kinds of row. After a reboot a holder sends each of those servers a small frame every second until it answers.
+If a seat moves within `grace` of a reboot or a lost disk, and the new arbiter has been silent since that holder joined, the shard confirms nothing until it answers, or for `grace`. That is one more case of [H66](bug-h66-silent-arbiter-after-a-lost-disk.md), and `status` names the server.
 
-**Test.** `TestArbiterOfALaterRosterNamesTheSecondProcess` is expected to fail. It shows the cause, and not the loss.
+If all three holders are founded again, a later arbiter may approve no move until its old note lapses.
+
+**Limit.** A first process that is itself in doubt has the arbiter drop its note. That is [L117](bug-l117-first-process-asks-last.md).
+
+**Not tested.** A second process that leads just as it falls into this doubt: its followers hear of that only with its next ping.
+
+**Tests.** `TestDisplacedProcessInALaterRosterUndoesNoConfirmedWrite` shows the loss without the fix, with and without an arbiter that the second process has reached. `TestArbiterOfALaterRosterNamesTheSecondProcess` shows the cause, and `TestSecondProcessIsAnnouncedAgainUnderAWaiver` the same across a waiver.

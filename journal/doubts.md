@@ -49,6 +49,7 @@ A leader's replies are confirmed by the other two, so its pings name its doubts.
 Serving waits only [once a move is known to be missed](bug-w33-plain-reads-after-a-missed-move.md), and `grace` does not end that. Confirmations and moves wait for up to `grace` if a reboot, a lost disk or such a waiver meets a server that is needed and silent ([H66](bug-h66-silent-arbiter-after-a-lost-disk.md)):
 
 - A holder reboots while the arbiter is down, or within `grace` of the eviction of an arbiter that never handed over.
+- A seat moves after a holder's reboot, and the new arbiter has been [silent since then](bug-l128-displaced-process-in-a-later-roster.md).
 - The arbiter reboots while a holder is gone. A waiver then refills the seat, but the shard confirms nothing. So it is if the arbiter is down as well as that holder.
 - A waiver replaces two dead holders, or one beside a reboot or a lost disk ([H95](bug-h95-waiver-waits-for-a-dead-holder.md)).
 

@@ -701,3 +701,12 @@ Somebody who wrote none of these read each beside its earlier form. None demands
 
 Two more changes are that tester's own, and nobody else has checked them. `TestNoAmendmentDoesWithoutANeededCopy` gains four cases, for L140 and H210.
 The set-up of `TestServerThatWasSwitchedOffIsNotAwaitedAfterALaterMove` moved into `moveAfterADrain`, for H211.
+
+## A second process that announces itself
+
+For [L128](bug-l128-displaced-process-in-a-later-roster.md). Nobody else has checked these yet.
+
+| Test | Change |
+|---|---|
+| `TestDisplacedProcessPassesOnNoHandover` | The second process's notices to the next arbiter are lost. Otherwise the first is refused before the handover matters, and the test says that it shows nothing. Its demands are the same |
+| `TestWaiverBesideADiskThatGoesBackWithItsStampLosesNoConfirmedWrite` | For [L126](bug-l126-waiver-beside-a-disk-with-its-stamp.md). Its machines keep the note of synced batches. It now also demands the stop, and the write back |

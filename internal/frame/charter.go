@@ -86,6 +86,9 @@ type RosterNumber struct {
 	InDoubt bool                  // the asker may have forgotten a move
 	Doubted []chain.Authenticator // a signature of each peer process that may have. It is not checked on decoding
 
+	// Joined, if set, makes this a holder's notice of the stream in which it has joined, and no question. The answer repeats it once it is noted.
+	Joined chain.StreamID
+
 	// These are set only in an answer.
 	Certified  bool         // the sender holds the shard, and has certified a move from that roster
 	HandedOver uint64       // it holds the shard, and awaits no [charter.Former] up to this version
@@ -120,6 +123,9 @@ func (f *RosterAsk) append(b []byte, _ *coder) []byte {
 		b = wire.AppendList(wire.AppendBool(b, n.InDoubt), n.Doubted, (*chain.Authenticator).Append)
 		b = wire.AppendUint(wire.AppendBool(wire.AppendBool(b, n.Certified), n.HasMore), n.HandedOver)
 		b = wire.AppendList(b, n.Noted, (*Process).append)
+		if b = wire.AppendUint(b, n.Joined.Number); n.Joined.Number != 0 {
+			b = append(b, n.Joined.Incarnation[:]...)
+		}
 		for _, ids := range [...][]charter.ID{n.Awaits, n.InAdvance} {
 			b = wire.AppendList(b, ids, func(id *charter.ID, b []byte) []byte { return wire.AppendUint(b, *id) })
 		}
@@ -136,6 +142,9 @@ func (f *RosterAsk) read(r *wire.Reader, c *coder) {
 		n.Doubted = wire.ReadList(r, charter.Seats-1, (*chain.Authenticator).Read)
 		n.Certified, n.HasMore, n.HandedOver = r.Bool(), r.Bool(), r.Uint()
 		n.Noted = wire.ReadList(r, charter.Seats, (*Process).read)
+		if n.Joined.Number = r.Uint(); n.Joined.Number != 0 {
+			r.Fill(n.Joined.Incarnation[:])
+		}
 		if n.Shard < least { // each costs a hash of all its shard's moves
 			r.Fail("the shards are out of order")
 		}

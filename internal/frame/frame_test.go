@@ -162,6 +162,7 @@ func (s *scene) frames() []Frame {
 		&Prints{Shard: 3, Rows: [][]byte{make([]byte, replica.PrintRowSize)}},
 		&PointAnswer{ID: 7, Finding: Misses},
 		&RosterAsk{Asker: chain.Incarnation{1}, Rosters: []RosterNumber{{Shard: 3, Number: 2, InDoubt: true, Doubted: []chain.Authenticator{a}}}},
+		&RosterAsk{Rosters: []RosterNumber{{Shard: 3, Joined: chain.StreamID{Number: 4, Incarnation: chain.Incarnation{2}}}}},
 		&RosterAnswer{Asker: chain.Incarnation{1}, Settled: 5, Rosters: []RosterNumber{{Shard: 3, Number: 2, HasMore: true, InAdvance: []charter.ID{2}, Noted: []Process{{Asker: chain.Incarnation{2}}}}}},
 		&HoldingAsk{Shard: 3, Roster: 2, Nonce: 7, Newest: replica.Link{Revision: 300, Hash: wire.Hash{1}}, LastWrite: replica.ShortPoint{Index: 302, Print: replica.Print{3}}},
 		&HoldingAsk{Shard: 3, Confirmable: replica.Link{Revision: 299, Hash: wire.Hash{2}}},

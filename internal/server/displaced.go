@@ -83,6 +83,7 @@ func (n *Node) noteVouchedFor(from charter.ID, asker chain.Incarnation, r *frame
 	v := was
 	if r.InDoubt {
 		v.askers[seat] = asker
+		n.Disk.Delete(announcedRow(from, r.Shard)) // a shard that is founded again numbers its streams anew
 	}
 	for _, signed := range r.Doubted {
 		other := slices.Index(roster.Seats[:], signed.Stream.Server)
@@ -97,17 +98,22 @@ func (n *Node) noteVouchedFor(from charter.ID, asker chain.Incarnation, r *frame
 	}
 }
 
-func (v *vouchedFor) processOf(stayer, leaver int) frame.Process {
-	return frame.Process{Asker: v.askers[stayer], Stream: v.heard[leaver][stayer]}
+// processOf returns what this arbiter knows of the last process in a stayer's seat.
+func (n *Node) processOf(id charter.Shard, roster charter.Roster, stayer, leaver int) frame.Process {
+	v := n.vouchedIn(id, roster)
+	p := frame.Process{Asker: v.askers[stayer], Stream: v.heard[leaver][stayer]}
+	if announced := n.announced(roster.Seats[stayer], id); announced.Number > p.Stream.Number {
+		p.Stream = announced
+	}
+	return p
 }
 
 // notedOf returns what a former arbiter would name to a holder, in any move. The next arbiter has none of its notes.
 func (n *Node) notedOf(holder charter.ID, id charter.Shard) (noted []frame.Process) {
 	roster := n.charter().Roster(id)
 	if seat := slices.Index(roster.Seats[:], holder); seat >= 0 && n.charter().Arbiter(id, roster) != n.signer.Member {
-		v := n.vouchedIn(id, roster)
 		for leaver := range charter.Seats {
-			if p := v.processOf(seat, leaver); p != (frame.Process{}) {
+			if p := n.processOf(id, roster, seat, leaver); p != (frame.Process{}) {
 				noted = append(noted, p)
 			}
 		}
@@ -154,8 +160,8 @@ func (s *shard) handedOverHere() int {
 // askOfStayer returns an approver's question to a stayer. The leaver names the stream that it hears, and an arbiter what it has noted.
 func (n *Node) askOfStayer(stayer charter.ID, a *affirmation) *frame.MoveAsk {
 	move := &a.move
-	v, seat := n.vouchedIn(move.Shard, move.From), slices.Index(move.From.Seats[:], stayer)
-	ask := &frame.MoveAsk{Shard: move.Shard, Move: move.Digest(), Token: a.token, Process: v.processOf(seat, move.Seat)}
+	seat := slices.Index(move.From.Seats[:], stayer)
+	ask := &frame.MoveAsk{Shard: move.Shard, Move: move.Digest(), Token: a.token, Process: n.processOf(move.Shard, move.From, seat, move.Seat)}
 	if n.signer.Member == move.Leaver() {
 		ask.Stream = n.streamHeardOf(stayer, move.Shard)
 	}

@@ -24,6 +24,7 @@ import (
 type doubt struct {
 	begun   bool // its disk may have lost a move
 	present bool // and it has yet to be shown that none was from this roster
+	unknown bool // an arbiter may know only an earlier process of this server's (announcing.go)
 	// formers are those who have yet to hand over: to say, once out of office, that they know no more than this server.
 	formers []charter.Former
 	// prospects are those that have yet to hand over in advance, in case a move makes them formers when they are long gone.
@@ -54,6 +55,9 @@ func (s *shard) doubtRow() []byte { return storage.Row(storage.RowForgot, s.id) 
 
 // loadDoubt also begins one, if there is a log that may be old. An empty one is shown to be, by a peer that has let it join.
 func (s *shard) loadDoubt() error {
+	if err := s.loadAnnouncing(); err != nil {
+		return err
+	}
 	row, err := s.n.Disk.Get(s.doubtRow())
 	if s.doubt.begun = row != nil; s.n.forgetting.fresh && s.seated && s.log.Head.Position > 0 {
 		s.beginDoubt()
@@ -62,6 +66,7 @@ func (s *shard) loadDoubt() error {
 }
 
 func (s *shard) beginDoubt() {
+	s.beginAnnouncing()
 	s.n.noteForgetting()
 	s.noteCertified(0)
 	s.noteIntactFrom(0)
@@ -70,7 +75,7 @@ func (s *shard) beginDoubt() {
 	s.peers[0].server.pingAt, s.peers[1].server.pingAt = 0, 0
 }
 
-func (s *shard) inDoubt() bool { return s.doubt.present || s.doubt.waived }
+func (s *shard) inDoubt() bool { return s.doubt.present || s.doubt.waived || s.doubt.unknown }
 
 // forgotNothing reports whether this holder is sure that it has forgotten no move from a roster, or from one before it.
 func (s *shard) forgotNothing(roster charter.Roster) bool {
@@ -118,6 +123,8 @@ func (s *shard) reviewDoubts() {
 		d.formers = slices.DeleteFunc(s.formers(), s.spares)
 		s.handOverToSelf()
 		s.noteStreamsOfPeers(now)
+	} else {
+		s.endAnnouncing()
 	}
 	if s.seated && !s.forgotNothing(s.lastBeforeWaiver()) && s.heardPeers() {
 		n.noteAnswer(check{n.signer.Member, s.id}, s.lastBeforeWaiver().Number)
@@ -134,6 +141,10 @@ func (s *shard) reviewDoubts() {
 		n.Disk.Delete(s.doubtRow())
 	}
 	d.present = d.begun && !s.forgotNothing(s.roster) && (s.needsFormers() || !s.hasGuiltyArbiter(s.roster))
+	wasUnknown := d.unknown
+	if d.unknown = s.unknownToArbiter(); d.unknown && !wasUnknown {
+		s.peers[0].server.pingAt, s.peers[1].server.pingAt = 0, 0
+	}
 	if !s.inDoubt() && !s.doubtsEitherPeer() {
 		d.since = 0
 	} else if d.since == 0 {
@@ -304,6 +315,7 @@ func (s *shard) heardOfRoster(from charter.ID, r *frame.RosterNumber, askedAt ti
 		s.doubt.vouchedAt = max(s.doubt.vouchedAt, min(askedAt, s.n.Host.Now()))
 		if !s.forgotNothing(s.roster) {
 			s.n.noteAnswer(check{s.n.signer.Member, s.id}, s.roster.Number)
+			s.noteAskedInDoubt(from)
 		}
 		s.reviewDoubts()
 	}

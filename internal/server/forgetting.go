@@ -271,6 +271,7 @@ func (n *Node) checkRosters(now time.Duration) {
 	for _, with := range slices.Sorted(maps.Keys(asks)) {
 		n.askOfRosters(with, asks[with], now)
 	}
+	n.announce()
 }
 
 // openChecks returns the shards about which each server has yet to answer.
@@ -290,7 +291,9 @@ func (n *Node) askOfRosters(with charter.ID, shards []charter.Shard, now time.Du
 	for _, id := range slices.Compact(shards) {
 		r := frame.RosterNumber{Shard: id, Number: c.Roster(id).Number, Past: c.PastOf(id)}
 		if s := n.byShard[id]; s != nil && s.seated && with == c.Arbiter(id, s.roster) {
-			s.nameDoubts(&r)
+			if s.nameDoubts(&r); r.InDoubt {
+				s.tellAgain(with)
+			}
 		}
 		ask.Rosters = append(ask.Rosters, r)
 	}
@@ -315,6 +318,12 @@ func (n *Node) askBack(with charter.ID) {
 func (n *Node) answerRosters(to transport.Peer, ask *frame.RosterAsk) {
 	c, answer := n.charter(), &frame.RosterAnswer{Asker: ask.Asker, At: ask.At, Settled: uint32(n.settled.version)}
 	for _, r := range ask.Rosters {
+		if r.Joined.Number != 0 {
+			if n.takeNotice(to.Member, &r) {
+				answer.Rosters = append(answer.Rosters, frame.RosterNumber{Shard: r.Shard, Joined: r.Joined})
+			}
+			continue
+		}
 		if r.Number != c.Roster(r.Shard).Number || r.Past != c.PastOf(r.Shard) {
 			n.disputes.Inquire(to)
 			continue
@@ -337,6 +346,10 @@ func (n *Node) heardOfRosters(from charter.ID, f *frame.RosterAnswer) {
 	}
 	n.settled.heard(n.Disk, n.charter(), from, int(f.Settled))
 	for _, r := range f.Rosters {
+		if r.Joined.Number != 0 {
+			n.heardOfNotice(from, &r)
+			continue
+		}
 		// A move that it has certified may have been approved.
 		k, s := check{from, r.Shard}, n.byShard[r.Shard]
 		current := s != nil && r.Past == n.charter().PastOf(s.id)

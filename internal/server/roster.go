@@ -50,6 +50,7 @@ func (s *shard) keepUp() {
 	edition := replica.EditionOf(s.n.charter(), s.id)
 	if edition.Roster.Waiver() > s.replica.Edition().Roster.Waiver() {
 		s.noteConfirmable()
+		s.announceAgain()
 	}
 	if edition.Roster != s.roster {
 		for seat, home := range s.n.charter().Home(s.id) {

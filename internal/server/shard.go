@@ -43,7 +43,8 @@ type shard struct {
 	backup     backupMark
 	doubt      doubt
 	askers     []chain.Incarnation // in which this disk has lately asked the arbiter in doubt
-	oldMark    bool                // it has a move's mark from before a start without a stamp, and has committed nothing since
+	announcing announcing
+	oldMark    bool // it has a move's mark from before a start without a stamp, and has committed nothing since
 	missed     missedMoves
 	lastCopies lastCopies
 	old        *oldLog // or nil

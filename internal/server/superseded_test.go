@@ -9,7 +9,9 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/replica"
 )
 
 // supersedeStayer has seat 1 certify a move, which the rogue keeps. Seat 1 is then refilled on another disk, and helps to confirm a write.
@@ -154,6 +156,10 @@ func TestDisplacedProcessPassesOnNoHandover(t *testing.T) {
 	u, first := supersedeStayer(t)
 	former, next := u.outside(), u.charter.Outside(0)[1]
 	u.start(next, storage.NewMemory(), firstBoot)
+	u.lose(func(_, to charter.ID, f frame.Frame) bool { // or the next would know of the second process itself
+		ask, asks := f.(*frame.RosterAsk)
+		return asks && to == next && ask.Rosters[0].Joined.Number != 0
+	})
 	u.run(patience)
 	u.switchOff(2)
 	u.switchOff(0)
@@ -254,7 +260,6 @@ func TestLateAnswerOfALostDiskApprovesNoMove(t *testing.T) {
 
 // Seat 1 is started on another machine, and helps to move seat 2. A first process that a rogue had kept level could then certify the next move.
 func TestArbiterOfALaterRosterNamesTheSecondProcess(t *testing.T) {
-	knownbug.Open(t, "L128", "the next arbiter would take the first process's word")
 	t.Parallel()
 	u := paidUnion(t, 5, movesSoon)
 	u.loseDisk(1, storage.NewMemory(), 2)
@@ -266,5 +271,71 @@ func TestArbiterOfALaterRosterNamesTheSecondProcess(t *testing.T) {
 	arbiter := u.nodes[u.node(1).charter().Arbiter(0, next.From)]
 	if ask := arbiter.askOfStayer(u.seats[1], &affirmation{move: *next}); ask.Asker != u.node(1).incarnation && ask.Stream != u.stream(1) {
 		t.Fatal("the next arbiter would take the first process's word")
+	}
+}
+
+// moveBesideFirstProcess returns two sides that know the same move of seat 2. On the far side seat 1 is a second process, and on the near side the first.
+// The rogue runs on both, and the first process has restarted with its grant alone, which keeps the two logs level. The next arbiter is on the near side.
+func moveBesideFirstProcess(t *testing.T, hearsSecond bool) (near, far *union) {
+	near, far = paidUnion(t, 6, movesSoon), paidUnion(t, 6, movesSoon)
+	next := near.charter.Outside(0)[1]
+	near.run(patience)
+	near.rogue(0)
+	near.switchOff(2)
+	near.restartAsPlanned(1, 0)
+
+	far.run(patience)
+	if far.rogue(0); !hearsSecond {
+		delete(far.nodes, next)
+	}
+	far.loseDisk(1, storage.NewMemory(), 2)
+	far.run(patience)
+	far.switchOff(2)
+	if hearsSecond {
+		near.start(next, far.nodes[next].Disk.(*storage.Memory).Clone(), 2)
+		delete(far.nodes, next)
+	}
+	far.awaitMove(1)
+
+	near.withholdMove()
+	delete(near.nodes, near.outside())
+	near.deliver(near.seats[0], near.seats[1], &frame.News{Moves: far.node(1).charter().Moves(0)})
+	if near.shard(1).roster != far.shard(1).roster || near.shard(1).replica.Outside() {
+		t.Fatal("the test needs a first process that is level with the move")
+	}
+	return near, far
+}
+
+func TestDisplacedProcessInALaterRosterUndoesNoConfirmedWrite(t *testing.T) {
+	t.Parallel()
+	for name, hearsSecond := range map[string]bool{"the next arbiter has heard the second": true, "it has not": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			near, far := moveBesideFirstProcess(t, hearsSecond)
+			far.startClient(11)
+			write := far.do(session.Op{Kind: replica.Put, Key: []byte(theKey), Value: []byte(newer)})
+			confirmed := far.happens(promised/2, func() bool { _, confirmed := far.session.Confirmation(write); return confirmed })
+			near.await(promised, "the first process certifies the next move", func() bool {
+				return near.shard(1).roster.Number > 1 || near.shard(1).replica.Marked()
+			})
+			if near.run(3 * patience); confirmed {
+				near.expectNoConfirmedMiss()
+			}
+			if confirmed != hearsSecond || near.shard(1).warnedOfRival != hearsSecond {
+				t.Errorf("the write is confirmed: %t; the first process knows that it is displaced: %t", confirmed, near.shard(1).warnedOfRival)
+			}
+		})
+	}
+}
+
+func TestSecondProcessIsAnnouncedAgainUnderAWaiver(t *testing.T) {
+	t.Parallel()
+	u := paidUnion(t, 5, noMoves)
+	u.loseDisk(1, storage.NewMemory(), 2)
+	u.run(patience)
+	u.amend(u.newest().Waiver(0, u.seats))
+	u.run(2 * patience)
+	if named := u.nodes[u.outside()].processOf(0, u.shard(1).roster, 1, 1); named.Stream != u.stream(1) {
+		t.Errorf("the arbiter names the stream %v, and not %v", named.Stream, u.stream(1))
 	}
 }
