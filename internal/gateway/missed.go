@@ -15,6 +15,7 @@ import (
 // A missedMove is what a shard's holders say that they have stopped for.
 type missedMove struct {
 	sayers     []charter.ID
+	siblings   []charter.ID // holders that say so of a server of their own firm, which shows only that they have stopped themselves
 	successors []charter.Former
 }
 
@@ -28,12 +29,20 @@ func missedMoves(c *charter.Charter, servers []client.ServerStatus) map[charter.
 				continue
 			}
 			for _, f := range c.Formers(wait.Shard, 0) {
-				if m := found[wait.Shard]; (f.Successor || c.LeftOut(wait.Shard, f)) && f.ID == wait.For && c.Member(f.ID).Firm != c.Member(s.ID).Firm {
-					found[wait.Shard] = missedMove{including(m.sayers, s.ID), including(m.successors, f)}
+				if f.ID != wait.For || !f.Successor && !c.LeftOut(wait.Shard, f) {
+					continue
 				}
+				m := found[wait.Shard]
+				if c.Member(f.ID).Firm == c.Member(s.ID).Firm {
+					m.siblings = including(m.siblings, s.ID)
+				} else {
+					m.sayers, m.successors = including(m.sayers, s.ID), including(m.successors, f)
+				}
+				found[wait.Shard] = m
 			}
 		}
 	}
+	maps.DeleteFunc(found, func(_ charter.Shard, m missedMove) bool { return len(m.sayers) == 0 })
 	return found
 }
 
@@ -45,31 +54,50 @@ func including[T comparable](list []T, item T) []T {
 }
 
 // waiverForMissedMove is like neededAmendment, for the first of those shards whose successor has kept a copy.
-// It seats every one that has, so that no false claim keeps a true one out.
 func waiverForMissedMove(c *charter.Charter, servers []client.ServerStatus) string {
-	found := missedMoves(c, servers)
-	for _, shard := range slices.Sorted(maps.Keys(found)) {
-		seats, m := c.Seats(shard), found[shard]
-		for _, f := range m.successors {
-			keeps := func(s client.ServerStatus) bool {
-				return s.ID == f.ID && !isMissing(c, &s) && slices.Contains(s.Kept, shard)
-			}
-			if slices.ContainsFunc(servers, keeps) {
-				seats = withSuccessor(c, seats, f, holdersOut(c, shard, servers), m.dispensable(c, shard, servers))
-			}
-		}
-		if seats != c.Seats(shard) {
+	for _, shard := range slices.Sorted(maps.Keys(missedMoves(c, servers))) {
+		if seats, found := SeatsForMissedMove(c, shard, servers); found {
 			return waiverThatSeats(c, []charter.Shard{shard}, seats)
 		}
 	}
 	return ""
 }
 
-// dispensable returns the holders that may be replaced, the missing first. One that has not stopped may have confirmed writes of its own,
-// and only the word of two that have shows that it has none.
-func (m missedMove) dispensable(c *charter.Charter, shard charter.Shard, servers []client.ServerStatus) (ids []charter.ID) {
+// SeatsForMissedMove returns the seats of the waiver that the status names for a shard that is [Missed], if it names one.
+// It seats every successor that has kept a copy, so that no false claim keeps a true one out.
+func SeatsForMissedMove(c *charter.Charter, shard charter.Shard, servers []client.ServerStatus) (seats [charter.Seats]charter.ID, found bool) {
+	seats, m := c.Seats(shard), missedMoves(c, servers)[shard]
+	for _, f := range m.successors {
+		keeps := func(s client.ServerStatus) bool {
+			return s.ID == f.ID && !isMissing(c, &s) && slices.Contains(s.Kept, shard)
+		}
+		if slices.ContainsFunc(servers, keeps) {
+			seats = withSuccessor(c, seats, f, holdersOut(c, shard, servers), m.dispensable(c, shard, f.ID, servers))
+		}
+	}
+	if seats == c.Seats(shard) {
+		return seats, false
+	}
+	return withoutEvicted(c, shard, seats), true
+}
+
+// withoutEvicted gives the seats of evicted servers to others, since no waiver may name one.
+func withoutEvicted(c *charter.Charter, shard charter.Shard, seats [charter.Seats]charter.ID) [charter.Seats]charter.ID {
+	for seat, id := range seats {
+		if c.Member(id).Standing == charter.Evicted {
+			seats = c.Refilled(seats, seat, slices.Concat(c.Successors(shard, seat), c.Active()))
+		}
+	}
+	return seats
+}
+
+// dispensable returns the holders that a successor may replace, the missing first. One that has not stopped may have confirmed writes of its own,
+// and only the word of two that have shows that it has none. A holder of the successor's own firm is the only one whose seat it can take.
+func (m missedMove) dispensable(c *charter.Charter, shard charter.Shard, successor charter.ID, servers []client.ServerStatus) (ids []charter.ID) {
 	for _, s := range servers {
-		if _, holds := c.SeatOf(shard, s.ID); holds && len(m.sayers) >= 2 && isMissing(c, &s) {
+		_, holds := c.SeatOf(shard, s.ID)
+		sameFirm := c.Member(s.ID).Firm == c.Member(successor).Firm
+		if holds && (len(m.sayers) >= 2 && (isMissing(c, &s) || sameFirm) || sameFirm && slices.Contains(m.siblings, s.ID)) {
 			ids = append(ids, s.ID)
 		}
 	}

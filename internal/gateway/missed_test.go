@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -63,5 +64,53 @@ func TestWaiverForAMissedMoveReplacesAnExposedHolder(t *testing.T) {
 	}
 	if seats[0] = successor; got != waiverThatSeats(founding, []charter.Shard{0}, seats) {
 		t.Errorf("the amendment is %q", got)
+	}
+}
+
+// A waiver has left out s1. The charter takes no second one that seats two servers of a firm, or keeps an evicted one.
+func TestWaiverForTheLastCopyCanBeSignedAndSeatsIt(t *testing.T) {
+	founding, _ := chartertest.New(6, 6, 1, 1)
+	keeper := founding.Named("s1")
+	founding = chartertest.Amended(founding, chartertest.AddServer("sibling", founding.FirmName(keeper.Firm)))
+	for about, each := range map[string]struct {
+		holders, stopped, evicted string
+		named                     bool
+	}{
+		"its firm has a seat":                       {"sibling s2 s3", "sibling s2 s3", "", true},
+		"its firm's holder has not stopped":         {"sibling s2 s3", "s2 s3", "", true},
+		"its firm's holder and one more have":       {"sibling s2 s3", "sibling s2", "", true},
+		"its firm has a seat, beside one evicted":   {"sibling s2 s3", "sibling s2", "s3", true},
+		"one holder is evicted":                     {"s4 s2 s3", "s4 s2", "s3", true},
+		"two holders are evicted":                   {"s4 s2 s3", "s4", "s2 s3", true},
+		"only its own firm says so":                 {"sibling s2 s3", "sibling", "", false},
+		"one firm would unseat its firm's own copy": {"sibling s2 s3", "s2", "", false},
+	} {
+		t.Run(about, func(t *testing.T) {
+			c := chartertest.Amended(founding, charter.Change{Kind: charter.WaiveGrant, Seats: strings.Fields(each.holders)})
+			for _, name := range strings.Fields(each.evicted) {
+				c = chartertest.Amended(c, charter.Change{Kind: charter.EvictServer, Name: name})
+			}
+			servers := []client.ServerStatus{{ID: keeper.ID, Reachable: true, Kept: []charter.Shard{0}}}
+			for _, name := range strings.Fields(each.holders) {
+				holder := client.ServerStatus{ID: c.Named(name).ID, Reachable: true}
+				if slices.Contains(strings.Fields(each.stopped), name) {
+					holder.Arbiters = []client.Wait{{For: keeper.ID, Lost: true}}
+				}
+				servers = append(servers, holder)
+			}
+			_, seats, named := strings.Cut(waiverForMissedMove(c, servers), "--seats=")
+			if named != each.named {
+				t.Fatalf("the waiver's seats are %q", seats)
+			} else if !named {
+				return
+			}
+			next, err := c.Amend(chartertest.Amend(c, charter.Change{Kind: charter.WaiveGrant, Seats: strings.Split(seats, ",")}))
+			if err != nil {
+				t.Fatalf("the waiver for %s cannot be signed: %v", seats, err)
+			}
+			if _, seated := next.SeatOf(0, keeper.ID); !seated {
+				t.Errorf("the waiver for %s leaves out the copy", seats)
+			}
+		})
 	}
 }

@@ -5,14 +5,19 @@ import (
 	"slices"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/gateway"
 )
 
 // A shard stops if a waiver has left out a copy with writes that it lacks, and a second holder cannot answer for those. No server can
 // tell whether they were confirmed (journal/bug-l96-waiver-leaves-out-the-last-honest-copy.md). So the oracle demands that the status
 // names that copy, that the run bears it out, and that all else follows once the firms have seated its server, or have evicted a rogue.
 
-// checkLastCopies has the firms do that for a stop that lasts.
+// maxRemedies is how often the firms end such a stop of one shard: once for each holder that a waiver can leave out.
+const maxRemedies = charter.Seats
+
+// checkLastCopies has the firms do that for a stop that lasts. Only an amendment that they have signed gives the union more time.
 func (r *recovery) checkLastCopies() {
 	for shard := range charter.Shard(r.shards) {
 		probe, formers := &r.probes[shard], r.charter.Formers(shard, 0)
@@ -22,24 +27,40 @@ func (r *recovery) checkLastCopies() {
 			continue
 		}
 		r.lacks(serves, "shard %d has stopped for the copy on %s", shard, r.member(formers[i].ID))
-		if probe.stoppedAt = cmp.Or(probe.stoppedAt, r.now); r.now-probe.stoppedAt >= rescueAfter/2 { // before they would try anything else
-			r.endStop(shard, formers[i])
+		probe.stoppedAt = cmp.Or(probe.stoppedAt, r.now)
+		lasts := r.now-probe.stoppedAt >= rescueAfter/2 // before they would try anything else
+		if lasts && probe.remedies < maxRemedies && r.endStop(shard, r.member(formers[i].ID)) {
+			probe.remedies++
 			probe.stoppedAt, probe.servedAt, r.deadline, r.settleBy = 0, r.now, r.now+recoveryLimit, r.now+recoveryLimit
 			return // a new server may be yet to start
 		}
 	}
 }
 
-func (r *recovery) endStop(shard charter.Shard, f charter.Former) {
-	keeper, seats := r.member(f.ID), r.charter.Seats(shard)
+// endStop evicts a rogue, or signs the waiver that the status names. It reports whether the firms have signed anything.
+func (r *recovery) endStop(shard charter.Shard, keeper *member) bool {
+	version := r.charter.Version()
 	if r.logf("shard %d has stopped for the copy on %s", shard, keeper); keeper.rogue {
 		r.count("rogues evicted that a shard has stopped for (H184)")
 		r.evictServer(keeper)
-		return
+	} else if seats, named := gateway.SeatsForMissedMove(r.charter, shard, r.statuses()); named {
+		r.count("waivers that seat a copy which another had left out")
+		r.waive(shard, seats)
 	}
-	r.count("waivers that seat a copy which another had left out")
-	stranger := slices.IndexFunc(seats[:], func(id charter.ID) bool { return !slices.Contains(f.Roster.Seats[:], id) })
-	r.waive(shard, r.charter.Refilled(seats, max(stranger, 0), []charter.ID{f.ID}))
+	return r.charter.Version() > version
+}
+
+// statuses returns as much of a poll as that waiver depends on. No rogue answers it.
+func (r *recovery) statuses() (servers []client.ServerStatus) {
+	for _, m := range r.servers {
+		s := client.ServerStatus{ID: m.ID, State: r.steward.process.disputes().State(m.ID).String()}
+		if m.process != nil && !m.rogue {
+			said := m.process.status()
+			s.Reachable, s.Arbiters, s.Kept = true, said.Arbiters, said.Kept
+		}
+		servers = append(servers, s)
+	}
+	return servers
 }
 
 // stoppedFor reports whether an honest holder's status names a former that the charter still leaves out, and has not evicted.

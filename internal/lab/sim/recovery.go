@@ -58,6 +58,7 @@ type probe struct {
 	servedAt  time.Duration
 	rescued   bool
 	stoppedAt time.Duration // for a copy that a waiver has left out, or 0
+	remedies  int           // amendments that were to end such stops
 }
 
 type seat struct {
