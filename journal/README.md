@@ -374,6 +374,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h128-grace-counted-twice.md](bug-h128-grace-counted-twice.md): after two amendments, a wait of up to `grace` could last twice as long.
 - [bug-h129-arbiter-misses-a-holder-that-it-has-met.md](bug-h129-arbiter-misses-a-holder-that-it-has-met.md): a seat stayed empty because the arbiter asked only once a second.
 - [bug-h130-stream-number-zero-stops-a-witness.md](bug-h130-stream-number-zero-stops-a-witness.md): a rogue could make a server that had just started panic.
+- [bug-h131-no-waiver-for-the-last-copy.md](bug-h131-no-waiver-for-the-last-copy.md): `status` named no waiver that could seat the last copy, and the simulator excused a stop without end.
 - [bug-l85-acknowledged-tail-erased.md](bug-l85-acknowledged-tail-erased.md): a follower that a waiver left out erased the only copy of a write that it had acknowledged.
 - [bug-h25-receipts-of-a-lost-branch.md](bug-h25-receipts-of-a-lost-branch.md): a witness waited for a commit that a leaver had made on a lost branch.
 - [bug-h26-waiver-spent-by-an-old-request.md](bug-h26-waiver-spent-by-an-old-request.md): a join request from before a waiver spent it, and a lost disk then never joined.

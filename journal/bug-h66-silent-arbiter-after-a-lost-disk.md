@@ -8,6 +8,7 @@ So it did in seed 2000007 at 6adc512. The move of a crashed holder's seat was co
 
 In seed 7261 at c119155, and in seed 9983 at ec639f5, the arbiter was given a new key while the leaver was a silent rogue. A first start looks like a lost disk, so the new server [waited for the leaver's word](bug-l70-two-arbiters-count-grace-apart.md).
 The oracle knows no such cause, and reports those runs. Only the age of the amendment could tell the two apart. No amendment has a date, and the former's clock could vouch for one only if every other wait were longer than `grace`.
+Seed 16524 at a658171a is the same, with a leaver that is evicted. The old arbiter had heard it, and passed the move on. The new one had heard only the stayers.
 
 In seed 12028, at ec639f5 and among four firms, the holder of the first seat lost its disk, and its move was committed while it was down. The arbiter was a silent rogue, and the leaver could not approve without its word.
 The shard served on three copies. But a leaver that has the mark never leads, so the oracle reports that the lead has not gone back to the first seat. The move cannot be called off, since the arbiter may have approved it unseen.

@@ -710,3 +710,11 @@ For [L128](bug-l128-displaced-process-in-a-later-roster.md). Nobody else has che
 |---|---|
 | `TestDisplacedProcessPassesOnNoHandover` | The second process's notices to the next arbiter are lost. Otherwise the first is refused before the handover matters, and the test says that it shows nothing. Its demands are the same |
 | `TestWaiverBesideADiskThatGoesBackWithItsStampLosesNoConfirmedWrite` | For [L126](bug-l126-waiver-beside-a-disk-with-its-stamp.md). Its machines keep the note of synced batches. It now also demands the stop, and the write back |
+
+## Stops without end
+
+For [H131](bug-h131-no-waiver-for-the-last-copy.md). Nobody else has checked this yet.
+
+| Test | Change |
+|---|---|
+| The simulator's `checkLastCopies` | Stricter. It used to start the time for recovery again at every stop for a last copy, so a stop without end never failed. Now only a signed amendment does that, three times for a shard at most. The waiver has the seats that `status` names when no rogue answers, and none is signed if it names none. A rogue that claims the copy is evicted, as before. No seed, workload or other limit has changed |
