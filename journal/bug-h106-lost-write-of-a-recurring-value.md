@@ -13,3 +13,5 @@ A user who has put the key back has done so after the place, where the record th
 **Tests.** `TestLostDeleteOfAKeyThatWasDeletedBeforeIsMadeUpFor`, which was expected to fail. `TestImportsOfKeysThatComeAndGo`: "several writes are lost" and "a write of a busy key is lost".
 
 **Limit.** Only the newest record has a place. If several writes are lost, one in the middle may be reported and passed over, and the key gets its last record all the same.
+
+**Attacked** by another, on real processes. The new union was restored to before two imports, so that it gave out their revisions again, and a third of 600 keys got their later histories back. After the series was imported again every key had its last record, and so after two more exports.

@@ -21,3 +21,5 @@ The place moves to a write that the import has just made. Otherwise it moves onl
 **Tests.** `TestImportsOfKeysThatComeAndGo`: "a key is overtaken in its export" fails without the fix. "A history is lost with the bookmark" holds what the counting used to catch.
 
 **Cost.** One or two more reads of a key's history for each record that is not written. A voucher from an earlier build has the place 0, so a value that recurs in a series begun by that build is reported and left alone.
+
+**Attacked** by another, on real processes. Random series of puts and deletes over 600 keys, with four states that recur and imports that were killed and resumed, left every key right. Importing all again undid no write of a user. With histories taken further back than their keys, it found [W121](bug-w121-record-that-needed-no-write.md).

@@ -15,3 +15,5 @@ or a waiver before it, and it has not begun again. No export of such a series ha
 
 **Limit.** If the history is deleted and the series is not unbroken, nothing tells a value that recurs from a record that has been written. The key is then reported and left alone, as the guide says.
 A bookmark knows only its own prefix, which leaves [W108](bug-w108-overlapping-series-without-a-history.md).
+
+**Attacked** by another, on real processes. Two series that overlap, with one import killed, found [W120](bug-w120-overlapping-series-write-a-record-twice.md).

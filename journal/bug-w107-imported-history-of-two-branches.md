@@ -15,3 +15,5 @@ That is so if its shard knew of a later waiver than their proof did, or of the s
 **Tests.** `TestImportedHistoryFollowsOneBranch`, `TestAnExportUndoesOnlyWhatCameBeforeIt`, and two cases of `TestImportsOfKeysThatComeAndGo`.
 
 **Cost.** The undone versions are then only in the earlier export's file. A key that the new export lacks is not touched, as ever, so it keeps its value and its history.
+
+**Attacked** by another, on real processes. The old union was restored, some keys were written again and some not, and a full export was imported. Each of 200 histories verified, and had exactly the old union's revisions.

@@ -679,11 +679,16 @@ A tester who did not write them has checked them, by reading.
 
 ## Imports that go by a place
 
-For [W105](bug-w105-overtaken-version-stops-an-import.md) and [H106](bug-h106-lost-write-of-a-recurring-value.md). Nobody else has checked this yet.
+For [W105](bug-w105-overtaken-version-stops-an-import.md) and [H106](bug-h106-lost-write-of-a-recurring-value.md).
 
 | Test | Change |
 |---|---|
 | `importAndLose`, the set-up of `TestLostDeleteOfAKeyThatWasDeletedBeforeIsMadeUpFor` and of a case of `TestImportsOfKeysThatComeAndGo` | Its answer to a write that is to be lost now has a revision, as a gateway's has. It knows a voucher by any condition from 2⁶² up. No demand has changed, and the first test still fails on the old code |
+
+**Verdict**, by somebody who wrote none of it: as strict. The same writes are lost, the demands are the same, and with this set-up the first test fails on the code before d383c4b9.
+The revision that it makes up is one that the shard never reaches, whereas a restored shard gives out the lost ones again. That was [tried on real processes](bug-h106-lost-write-of-a-recurring-value.md), and held.
+
+For [W121](bug-w121-record-that-needed-no-write.md), `exportEach` can now put several writes in one export. No earlier caller's writes have changed.
 
 ## Verdicts on the changes for L115, L132, L133, H172 and W93
 

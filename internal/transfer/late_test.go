@@ -28,10 +28,13 @@ func hasty(g *transfer.Gateway) *transfer.Gateway {
 }
 
 // exportEach gives a key some values, of which the empty one is a delete, and takes an export of that key after each.
+// Values that are joined by a comma go in one export.
 func (s *stage) exportEach(t *testing.T, key string, values ...string) (files []transfer.ImportOptions) {
 	o := transfer.ExportOptions{Prefix: []byte(key)}
 	for i, value := range values {
-		s.from.set(key, value)
+		for value := range strings.SplitSeq(value, ",") {
+			s.from.set(key, value)
+		}
 		o.Since, o.Path = o.Path, filepath.Join(t.TempDir(), fmt.Sprint(i))
 		must(s.source.Export(t.Context(), o, new(transfer.Meter)))
 		files = append(files, transfer.ImportOptions{Path: o.Path})
@@ -71,8 +74,11 @@ func TestImportsOfKeysThatComeAndGo(t *testing.T) {
 		"a history is shortened":              s.historyIsShortened,
 		"a history is deleted":                s.historyIsDeleted,
 		"a history is lost with the bookmark": s.historyIsLost,
-		"several writes are lost":             s.severalWritesAreLost,
 		"two series overlap":                  s.seriesOverlap,
+		"an overlapping import ends":          s.overlappingImportEnds,
+		"a value needed no write":             func(t *testing.T) { s.recordNeededNoWrite(t, "steady", "a", "a", "b") },
+		"a delete needed no write":            func(t *testing.T) { s.recordNeededNoWrite(t, "fleeting", "", "a,", "b") },
+		"several writes are lost":             s.severalWritesAreLost,
 		"a write of a busy key is lost":       s.writeOfABusyKeyIsLost,
 		"a version is undone":                 func(t *testing.T) { s.versionIsUndone(t, "undone") },
 		"a version is undone and replaced":    func(t *testing.T) { s.versionIsUndone(t, "redone", "new") },

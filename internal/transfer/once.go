@@ -44,6 +44,15 @@ func (g *Gateway) versions(ctx context.Context, key []byte, limit int) (page gat
 	return page, err
 }
 
+// versionsPatiently is versions, tried again after a passing failure.
+func (g *Gateway) versionsPatiently(ctx context.Context, key []byte, limit int) (page gateway.Page, err error) {
+	err = g.retry(ctx, func(ctx context.Context) (err error) {
+		page, err = g.versions(ctx, key, limit)
+		return err
+	})
+	return page, err
+}
+
 // noteBeginning puts in the bookmark how far each shard has come.
 func (m *importer) noteBeginning(ctx context.Context) error {
 	m.mark.Began = make([]uint64, m.target.Shards())
@@ -66,11 +75,9 @@ func (m *importer) noteBeginning(ctx context.Context) error {
 
 // noteIfFirst puts in the bookmark whether there has never been one.
 func (m *importer) noteIfFirst(ctx context.Context) error {
-	return m.retry(ctx, func(ctx context.Context) error {
-		page, err := m.versions(ctx, m.markKey, 1)
-		m.mark.Unbroken = err == nil && len(page.Writes) == 0 && page.Next == ""
-		return err
-	})
+	page, err := m.versionsPatiently(ctx, m.markKey, 1)
+	m.mark.Unbroken = err == nil && len(page.Writes) == 0 && page.Next == ""
+	return err
 }
 
 // replaces reports whether the import may change keys that have been written before.

@@ -6,7 +6,6 @@ import (
 
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/export"
-	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -30,6 +29,8 @@ type lookup struct {
 	place  uint64
 	// vouchedAt is the shard's revision when the place was noted, or 0.
 	vouchedAt uint64
+	// again says that this export may have been imported before.
+	again bool
 }
 
 // noted returns the place in a history, if an import from this export's union has left one.
@@ -40,18 +41,28 @@ func (m *importer) noted(h export.Imported) (place, vouchedAt uint64, known bool
 	return h.Place(m.target.Union())
 }
 
-// lookUp reads a key's own history. If no place is noted, nothing there is accounted for, unless no import of this export can have come before this one.
+// lookUp reads a key's own history. If no place is noted, nothing there is accounted for, unless the place is gone and no import of this export can have come before this one.
 func (m *importer) lookUp(ctx context.Context, key []byte, h export.Imported) (lookup, error) {
-	var page gateway.Page
-	err := m.retry(ctx, func(ctx context.Context) (err error) {
-		page, err = m.versions(ctx, key, evidence.MaxPage)
-		return err
-	})
-	l, known := lookup{writes: page.Writes, whole: page.Next == ""}, false
-	if l.place, l.vouchedAt, known = m.noted(h); !known && m.goesOnUnbroken() {
+	page, err := m.versionsPatiently(ctx, key, evidence.MaxPage)
+	l, known := lookup{writes: page.Writes, whole: page.Next == "", again: !m.goesOnUnbroken()}, false
+	if l.place, l.vouchedAt, known = m.noted(h); known || err != nil || l.again {
+		return l, err
+	}
+	gone, err := m.hadPlace(ctx, key, h)
+	if gone {
 		l.place = m.lastImported(l, m.mark.Began[m.target.ShardOf(wire.Sum(key))])
 	}
 	return l, err
+}
+
+// hadPlace reports whether a key with no place may once have had one. If not, its writes may be by
+// another series with the same records, whose import ended before it stored the key's first history.
+func (m *importer) hadPlace(ctx context.Context, key []byte, h export.Imported) (bool, error) {
+	if h != nil {
+		return h.Of(m.Charter.Union()) != nil, nil
+	}
+	page, err := m.versionsPatiently(ctx, export.HistoryKey(key), 1)
+	return len(page.Writes) > 0, err
 }
 
 // lastImported returns the revision of a key's last write up to a revision, if that looks like an import's, or else 0.
@@ -86,9 +97,12 @@ func (l lookup) last() uint64 {
 	return l.writes[0].Revision
 }
 
-// lacks reports whether the key is known not to have had a record at its place or since. A key that was never written needed no delete.
-func (l lookup) lacks(r export.PastVersion) bool {
-	return l.reaches(l.place) && !l.had(l.place, r) && (l.place > 0 || r.Write.Op != replica.Delete)
+// lacks reports whether the key is known not to have had a record at its place or since.
+func (l lookup) lacks(r export.PastVersion) bool { return l.reaches(l.place) && !l.hasBeenAs(r) }
+
+// hasBeenAs reports whether the key is seen to have been as a record leaves it, at its place or since. A key that was never written needed no delete.
+func (l lookup) hasBeenAs(r export.PastVersion) bool {
+	return l.had(l.place, r) || l.place == 0 && r.Write.Op == replica.Delete
 }
 
 // reaches reports whether all the writes after a revision are in sight.
@@ -127,7 +141,11 @@ func (l lookup) isDue(r *replica.Version, imported []export.PastVersion) bool {
 }
 
 // isNew reports whether the key has not had a record since its place. If it has, that may be by an import which did not get to store the history.
+// If the key was so at its place, an earlier import of the record wrote nothing, and left its only trace in a history that may be lost.
 func (l lookup) isNew(r export.PastVersion) bool {
+	if l.again && l.hasBeenAs(r) {
+		return false
+	}
 	return !l.had(l.place+1, r) && (l.vouchedAt == 0 || l.reaches(l.vouchedAt))
 }
 

@@ -190,3 +190,37 @@ func TestOverlappingSeriesWriteARecordOnceWithoutItsHistory(t *testing.T) {
 		t.Fatal("the record is written again")
 	}
 }
+
+// An import of a wider prefix ends between the key's record and its first history. A program swaps the key through the importer's client, and then that record comes in this series too.
+func (s *stage) overlappingImportEnds(t *testing.T) {
+	const key = "overlapping"
+	files, g := s.exportEach(t, key, "", "imported"), s.targets[0]
+	s.expectWritten(t, key, "", files[0])
+	wider := transfer.ExportOptions{Path: filepath.Join(t.TempDir(), "export"), Prefix: []byte("overlap")}
+	must(s.source.Export(t.Context(), wider, new(transfer.Meter)))
+	ending := &transfer.Gateway{URL: g.URL, Patience: g.Patience, Transport: roundTripper(func(r *http.Request) (*http.Response, error) {
+		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, export.HistoryPrefix) {
+			return answering(http.StatusBadRequest, `{"outcome": "invalid", "error": "interrupted"}`)
+		}
+		return g.Transport.RoundTrip(r)
+	})}
+	wantError(t, "interrupted")(hasty(ending).Import(t.Context(), transfer.ImportOptions{Path: wider.Path}, new(transfer.Meter)))
+	must(s.to.client.CompareAndSwap(t.Context(), []byte(key), must(s.to.client.Get(t.Context(), []byte(key))).Revision, []byte("the user's")))
+	if kept := importAll(t, g, files[1]); kept != 1 || s.to.value(key) != "the user's" {
+		t.Fatalf("%d keys are left alone, and the key holds %q", kept, s.to.value(key))
+	}
+}
+
+// The second export's record needs no write, since the key is so already. A restore takes the history back to before that export, and not the key.
+func (s *stage) recordNeededNoWrite(t *testing.T, key string, values ...string) {
+	files, name := s.exportEach(t, key, values...), string(export.HistoryKey([]byte(key)))
+	s.expectWritten(t, key, values[0], files[0])
+	early := s.to.value(name)
+	s.expectWritten(t, key, values[2], files[1:]...)
+	must(s.user.Put(t.Context(), []byte(key), []byte("the user's")))
+	s.to.set(name, early)
+	s.deleteBookmark(key)
+	if importAll(t, s.targets[0], files...); s.to.value(key) != "the user's" {
+		t.Fatalf("an import has written the key again, which holds %q", s.to.value(key))
+	}
+}
