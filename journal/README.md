@@ -210,7 +210,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l126-waiver-beside-a-disk-with-its-stamp.md](bug-l126-waiver-beside-a-disk-with-its-stamp.md): each synced batch is noted in memory, so a disk that goes back without a reboot is seen to.
 - [bug-l127-early-eviction-of-the-last-copy.md](bug-l127-early-eviction-of-the-last-copy.md): open; an eviction gives up that copy, so `publish` refuses it until two holders are sure that they need none.
 - [bug-l116-displaced-process-asks-again.md](bug-l116-displaced-process-asks-again.md): a loss in another shard put a displaced process back in the arbiter's note.
-- [bug-l117-first-process-asks-last.md](bug-l117-first-process-asks-last.md): open; so does a doubt that it had when it was displaced.
+- [bug-l117-first-process-asks-last.md](bug-l117-first-process-asks-last.md): so did a doubt that it had when it was displaced.
 - [bug-l128-displaced-process-in-a-later-roster.md](bug-l128-displaced-process-in-a-later-roster.md): a second process announces itself to every server that may become the arbiter.
 - [bug-l97-waiver-forgets-a-witness.md](bug-l97-waiver-forgets-a-witness.md): a waiver ended the wait for a witness that had one branch of a fork.
 - [bug-l98-eviction-of-a-holder-that-catches-up.md](bug-l98-eviction-of-a-holder-that-catches-up.md): an eviction overlooked the versions of a holder that had just restarted.

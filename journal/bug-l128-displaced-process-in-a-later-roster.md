@@ -9,8 +9,8 @@ The arbiter of the new roster approved it. A confirmed read then missed a write 
 
 **The fix** is in [announcing.go](../internal/server/announcing.go). For `grace` after a doubt of its disk begins, a holder that has joined tells its stream to its peers, the outside witnesses and the arbiter. It does so again under a waiver.
 Each stores the highest, and names it when it asks that holder about a move from any roster. The first process has not lived through that stream, and does not answer.
-A note lapses after `grace`, and an arbiter drops it when that holder asks in doubt, since a shard that is founded again numbers its streams anew.
-Under a roster whose arbiter it has neither asked in doubt nor told, the holder is in doubt. So it is while a former arbiter has neither been told nor handed over.
+A note lapses after `grace`.
+Under a roster whose arbiter it has not told, the holder is in doubt. So it is while a former arbiter has neither been told nor handed over.
 
 To ask each new arbiter would not do: with four firms that is the server which has just left, and is mostly dead. But it was a peer, and has been told.
 A move could have named the stayers' streams instead. That needs no wait, but changes the format of moves, and both verifiers.
@@ -20,7 +20,7 @@ If a seat moves within `grace` of a reboot or a lost disk, and the new arbiter h
 
 If all three holders are founded again, a later arbiter may approve no move until its old note lapses.
 
-**Limit.** A first process that is itself in doubt has the arbiter drop its note. That is [L117](bug-l117-first-process-asks-last.md).
+At first a process that asked in doubt had the arbiter drop its note. That was [L117](bug-l117-first-process-asks-last.md).
 
 **Not tested.** A second process that leads just as it falls into this doubt: its followers hear of that only with its next ping.
 

@@ -723,3 +723,7 @@ For [H131](bug-h131-no-waiver-for-the-last-copy.md). Nobody else has checked thi
 | Test | Change |
 |---|---|
 | The simulator's `checkLastCopies` | Stricter. It used to start the time for recovery again at every stop for a last copy, so a stop without end never failed. Now only a signed amendment does that, three times for a shard at most. The waiver has the seats that `status` names when no rogue answers, and none is signed if it names none. A rogue that claims the copy is evicted, as before. No seed, workload or other limit has changed |
+
+## A doubt that lasts until a stream is noted
+
+Since [L117](bug-l117-first-process-asks-last.md), no answer ends all of a replica's doubt before it has joined. `TestArbitersWordEndsNoDoubtOfARosterThatSeatsIt` waited for that in its set-up, and now waits for the part that the arbiter's answer does end. Its demands are as they were.

@@ -18,14 +18,14 @@ import (
 // Attack: a rogue keeps the first process level with the log while the second helps to move a seat. It then has the first certify the next move.
 //
 // Defence: a holder that may have displaced another process announces its stream to every server that may become the arbiter, as soon as it has joined.
-// Each names the highest such stream when it asks about a move. Under a roster whose arbiter has neither been asked nor told, the holder is in doubt.
+// Each names the highest such stream when it asks about a move. Under a roster whose arbiter has not been told, the holder is in doubt.
+// To have asked that arbiter is not enough: the first process may ask later, and only stream numbers say which is the second.
 // Its peers are told too, since with four firms a leaver is the next arbiter, and may be dead by then.
 
 // announcing is a holder's record of who has noted its process. It counts until `grace` after the start without a stamp.
 type announcing struct {
-	due     bool   // the disk has been in doubt, so another process may still run
-	askedIn uint64 // one more than the number of the roster whose arbiter has answered this disk in doubt, or 0
-	told    []charter.ID
+	due  bool // the disk has been in doubt, so another process may still run
+	told []charter.ID
 }
 
 func (s *shard) announcingRow() []byte { return storage.Row(storage.RowForgot, s.id, 't') }
@@ -39,7 +39,7 @@ func (s *shard) loadAnnouncing() error {
 		return nil
 	}
 	a, r := &s.announcing, wire.NewReader(row)
-	a.due, a.askedIn = r.Bool(), r.Uint()
+	a.due = r.Bool()
 	a.told = wire.ReadList(r, len(row), func(id *charter.ID, r *wire.Reader) { *id = charter.ID(r.Uint32()) })
 	if err := r.Done(); err != nil {
 		return fmt.Errorf("the note of who has heard of this process is damaged: %w", err)
@@ -49,37 +49,20 @@ func (s *shard) loadAnnouncing() error {
 
 func (s *shard) saveAnnouncing() {
 	a := &s.announcing
-	row := wire.AppendUint(wire.AppendBool(nil, a.due), a.askedIn)
+	row := wire.AppendBool(nil, a.due)
 	s.n.Disk.Set(s.announcingRow(), wire.AppendList(row, a.told, func(id *charter.ID, b []byte) []byte { return wire.AppendUint(b, *id) }))
 }
 
-// beginAnnouncing is called when a doubt of the disk begins. An arbiter's answer to this very process still stands.
+// beginAnnouncing is called when a doubt of the disk begins.
 func (s *shard) beginAnnouncing() {
-	if s.announcing.due, s.announcing.told = true, nil; !s.n.forgetting.fresh {
-		s.announcing.askedIn = 0
-	}
+	s.announcing.due, s.announcing.told = true, nil
 	s.saveAnnouncing()
-}
-
-func (s *shard) noteAskedInDoubt(arbiter charter.ID) {
-	if s.hasAskedInDoubt(arbiter) {
-		s.announcing.askedIn = s.roster.Number + 1
-		s.saveAnnouncing()
-	}
 }
 
 // announceAgain is called at a waiver, under which every process numbers its streams above all that was noted.
 func (s *shard) announceAgain() {
 	if s.announcing.due {
 		s.announcing.told = nil
-		s.saveAnnouncing()
-	}
-}
-
-// tellAgain is called when this holder asks its arbiter in doubt, which has that one drop the stream that it has noted.
-func (s *shard) tellAgain(arbiter charter.ID) {
-	if i := slices.Index(s.announcing.told, arbiter); i >= 0 {
-		s.announcing.told = slices.Delete(s.announcing.told, i, i+1)
 		s.saveAnnouncing()
 	}
 }
@@ -96,7 +79,7 @@ func (s *shard) announces() bool { return s.seated && s.announcing.due && s.n.fo
 
 // unknownToArbiter reports whether a server that could approve a move from this roster may know only an earlier process of this holder's.
 func (s *shard) unknownToArbiter() bool {
-	if !s.announces() || s.announcing.askedIn == s.roster.Number+1 || s.hasGuiltyArbiter(s.roster) {
+	if !s.announces() || s.hasGuiltyArbiter(s.roster) {
 		return false
 	}
 	untold := func(id charter.ID) bool { return !slices.Contains(s.announcing.told, id) }

@@ -83,7 +83,6 @@ func (n *Node) noteVouchedFor(from charter.ID, asker chain.Incarnation, r *frame
 	v := was
 	if r.InDoubt {
 		v.askers[seat] = asker
-		n.Disk.Delete(announcedRow(from, r.Shard)) // a shard that is founded again numbers its streams anew
 	}
 	for _, signed := range r.Doubted {
 		other := slices.Index(roster.Seats[:], signed.Stream.Server)

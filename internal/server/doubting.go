@@ -315,7 +315,6 @@ func (s *shard) heardOfRoster(from charter.ID, r *frame.RosterNumber, askedAt ti
 		s.doubt.vouchedAt = max(s.doubt.vouchedAt, min(askedAt, s.n.Host.Now()))
 		if !s.forgotNothing(s.roster) {
 			s.n.noteAnswer(check{s.n.signer.Member, s.id}, s.roster.Number)
-			s.noteAskedInDoubt(from)
 		}
 		s.reviewDoubts()
 	}

@@ -291,9 +291,7 @@ func (n *Node) askOfRosters(with charter.ID, shards []charter.Shard, now time.Du
 	for _, id := range slices.Compact(shards) {
 		r := frame.RosterNumber{Shard: id, Number: c.Roster(id).Number, Past: c.PastOf(id)}
 		if s := n.byShard[id]; s != nil && s.seated && with == c.Arbiter(id, s.roster) {
-			if s.nameDoubts(&r); r.InDoubt {
-				s.tellAgain(with)
-			}
+			s.nameDoubts(&r)
 		}
 		ask.Rosters = append(ask.Rosters, r)
 	}

@@ -219,7 +219,7 @@ func TestArbitersWordEndsNoDoubtOfARosterThatSeatsIt(t *testing.T) {
 		return to == u.seats[1]
 	})
 	u.start(u.seats[1], old, 2)
-	u.await(patience, "it believes the rogue", func() bool { return !u.shard(1).inDoubt() })
+	u.await(patience, "it believes the rogue", func() bool { return u.shard(1).doubt.begun && !u.shard(1).doubt.present })
 	u.intercept = nil
 	u.await(promised, "it has caught up", func() bool { return u.shard(1).roster.Number == 1 && u.view(1).CaughtUp })
 	confirmed := u.writeUnconfirmed()

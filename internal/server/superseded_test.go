@@ -8,7 +8,6 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
@@ -88,7 +87,6 @@ func TestDisplacedProcessThatAsksAgainUndoesNoConfirmedWrite(t *testing.T) {
 
 // The first process has rebooted and joined, but reaches the arbiter only after the second has helped to confirm a write.
 func TestArbiterNamesTheSecondProcessIfTheFirstAsksLater(t *testing.T) {
-	knownbug.Open(t, "L117", "the arbiter would take the first process's word")
 	t.Parallel()
 	u := paidUnion(t, 5, noMoves)
 	id, arbiter := u.seats[1], u.outside()
@@ -110,6 +108,22 @@ func TestArbiterNamesTheSecondProcessIfTheFirstAsksLater(t *testing.T) {
 	if !u.shard(1).inDoubt() && !u.shard(1).isDisplaced(arbiter, ask.Process) {
 		t.Fatal("the arbiter would take the first process's word")
 	}
+}
+
+// The arbiter would forget the question if a first process asked after it.
+func TestSecondProcessConfirmsNothingUntilTheArbiterHasNotedItsStream(t *testing.T) {
+	t.Parallel()
+	u := paidUnion(t, 5, noMoves)
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		ask, asks := f.(*frame.RosterAsk)
+		return asks && from == u.seats[1] && to == u.outside() && ask.Rosters[0].Joined.Number != 0
+	})
+	u.loseDisk(1, storage.NewMemory(), 3)
+	confirmed := u.writeUnconfirmed()
+	u.expectUnconfirmed(confirmed)
+	u.expectAwaitedArbiters(1, u.outside())
+	u.intercept = nil
+	u.await(promised, "the write is confirmed", confirmed)
 }
 
 // reach has the others reach seat 1's first process again.
