@@ -441,6 +441,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h211-advance-handover-is-not-passed-on.md](bug-h211-advance-handover-is-not-passed-on.md): a handover in advance was lost with a holder's disk.
 - [bug-h206-longest-timeout.md](bug-h206-longest-timeout.md): a call with the longest timeout failed at once.
 - [bug-h226-end-of-a-leavers-stream.md](bug-h226-end-of-a-leavers-stream.md): true histories were given up, though their leader came back soon after its seat had moved.
+- [bug-h240-leaver-that-shows-no-stream.md](bug-h240-leaver-that-shows-no-stream.md): a leaver could renew a new witness's wait for it for ever, and stay trusted.
 - [bug-h90-passed-over-copy-keeps-a-seat-away.md](bug-h90-passed-over-copy-keeps-a-seat-away.md): open; a server that keeps a copy for the firms takes no seat of that shard.
 - [bug-h91-floor-on-a-tail-that-is-cut.md](bug-h91-floor-on-a-tail-that-is-cut.md): under a waiver, a replica cuts its tail before it names a floor.
 - [bug-h92-doubts-that-wait-in-a-circle.md](bug-h92-doubts-that-wait-in-a-circle.md): after a power cut, a marked move and a former arbiter wait for each other.
@@ -461,6 +462,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h106-lost-write-of-a-recurring-value.md](bug-h106-lost-write-of-a-recurring-value.md): an import did not make up for a lost write of a recurring value.
 - [bug-h107-reads-of-a-stream-that-a-stayer-never-saw.md](bug-h107-reads-of-a-stream-that-a-stayer-never-saw.md): open; true reads are given up if a leaver had restarted as planned, unseen by one stayer.
 - [bug-h227-leaver-that-returns-late.md](bug-h227-leaver-that-returns-late.md): open; true histories are given up if their leader loses its seat and returns late.
+- [bug-h241-suspected-leaver-that-keeps-talking.md](bug-h241-suspected-leaver-that-keeps-talking.md): open; a suspected leaver that keeps talking holds up its last receipts until it is evicted.
 - [bug-h112-replayed-reads-given-up.md](bug-h112-replayed-reads-given-up.md): an admission of loss cost reads that lacked only a signature.
 - [bug-h113-steady-feed-hid-a-stall.md](bug-h113-steady-feed-hid-a-stall.md): a replay that was stuck asked for nothing while its feed kept coming.
 - [bug-h145-a-witness-that-puts-a-client-off.md](bug-h145-a-witness-that-puts-a-client-off.md): a rogue witness kept an idle client from asking others for news.

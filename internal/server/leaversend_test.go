@@ -13,18 +13,17 @@ import (
 	"quayside.example/ledgerwatch/replica"
 )
 
-// leaveUnreplayed has the leader answer a request for a history that seat 2 misses. No lookup can confirm that, and it gets
-// no sequel, as the key changes. The leader is then cut off until its seat has moved, and for a second move so is seat 2.
-// Both are back after a further time.
-func leaveUnreplayed(t *testing.T, moves uint64, further time.Duration) (*union, *session.Result) {
+// cutOffAfter has the leader answer a call that seat 2 misses, and the key changes. The leader is then cut off until
+// its seat has moved, and for a second move so is seat 2. They stay so until they are taken out of away.
+func cutOffAfter(t *testing.T, call session.Op, moves uint64) (u *union, result *session.Result, away map[charter.ID]bool) {
 	t.Parallel()
-	u := bootUnionOf(t, 5, longRetention, firstSeeds, movesSoon)
+	u = bootUnionOf(t, 5, longRetention, firstSeeds, movesSoon)
 	u.start(u.charter.Outside(0)[1], storage.NewMemory(), firstBoot)
 	u.put(theKey, truth)
 	u.confirm()
-	away := map[charter.ID]bool{u.seats[2]: true}
+	away = map[charter.ID]bool{u.seats[2]: true}
 	u.lose(func(from, to charter.ID, _ frame.Frame) bool { return away[from] || away[to] })
-	heads := u.do(session.Op{Kind: replica.Get, Key: []byte(theKey), Heads: true})
+	result = u.do(call)
 	away = map[charter.ID]bool{u.seats[0]: true}
 	u.put(theKey, newer)
 	for moved := range moves {
@@ -32,6 +31,13 @@ func leaveUnreplayed(t *testing.T, moves uint64, further time.Duration) (*union,
 		u.await(promised, "a seat has moved", func() bool { return u.shard(1).roster.Number > moved })
 		u.run(patience / 2)
 	}
+	return u, result, away
+}
+
+// leaveUnreplayed is cutOffAfter for a request for a history. No lookup can confirm that, and it gets no sequel.
+// Both servers are back after a further time.
+func leaveUnreplayed(t *testing.T, moves uint64, further time.Duration) (*union, *session.Result) {
+	u, heads, away := cutOffAfter(t, session.Op{Kind: replica.Get, Key: []byte(theKey), Heads: true}, moves)
 	u.run(further)
 	clear(away)
 	return u, heads
@@ -51,4 +57,33 @@ func TestLastResultsOfALeaverAreConfirmedThoughItReturnsLate(t *testing.T) {
 	knownbug.Open(t, "H227", "is confirmed: false")
 	u, heads := leaveUnreplayed(t, 1, promised)
 	u.expectConfirmed(true, heads)
+}
+
+var putTheKey = session.Op{Kind: replica.Put, Key: []byte(theKey), Value: []byte(truth)}
+
+// expectConfirmedAmidNoise has the leaver keep sending seat 2's holder a signature under the number 0, which no stream has.
+func (u *union) expectConfirmedAmidNoise(write *session.Result) {
+	noise := u.forge(0, madeUp(0), 7, frame.Item{})
+	for began := u.now; u.now-began < time.Minute; u.run(patience) {
+		u.deliver(u.seats[0], u.shard(1).roster.Seats[2], noise)
+	}
+	if _, confirmed := u.session.Confirmation(write); !confirmed {
+		u.t.Fatalf("a write still waits for the leaver, which is %v", u.node(1).disputes.State(u.seats[0]))
+	}
+}
+
+// The leaver answers every challenge, so nobody suspects it. But it shows the new witness no stream to follow.
+func TestLeaverThatShowsANewWitnessNoStreamHoldsUpNoReceipt(t *testing.T) {
+	u, write, away := cutOffAfter(t, putTheKey, 2)
+	delete(away, u.seats[0])
+	u.lose(func(from, _ charter.ID, f frame.Frame) bool {
+		return from == u.seats[0] && !is[*frame.Ping](f) && !is[*frame.Evidence](f) && !is[*frame.Summary](f) && !is[*frame.Want](f)
+	})
+	u.expectConfirmedAmidNoise(write)
+}
+
+func TestLeaverThatAnswersNoChallengeHoldsUpNoReceipt(t *testing.T) {
+	knownbug.Open(t, "H241", "a write still waits for the leaver, which is suspected")
+	u, write, _ := cutOffAfter(t, putTheKey, 1)
+	u.expectConfirmedAmidNoise(write)
 }

@@ -201,9 +201,9 @@ func (a *audit) seek(stream chain.Stream, position uint64) (place, frame.Span) {
 		return offLine, lost
 	}
 	// A server that has left opens no more streams, and of two with one number only one is ever followed.
-	// If it left before this server came, it has yet to show any.
+	// If it left before this server came, it has yet to show any, and nothing else that it sends lengthens the wait.
 	known := (stream == a.target.stream || stream.Number < a.target.stream.Number) && a.target.stream != a.ended
-	unheard := a.target.stream == chain.Stream{}
+	unheard := a.target.stream == chain.Stream{} && a.w.World.Now()-a.beganAt <= replayFor
 	if awaited := a.present() || (known || unheard) && a.mayReturn(a.w.World.Now()); awaited && a.resident() && stream != a.ended {
 		return coming, lost
 	}
