@@ -723,6 +723,7 @@ For [H131](bug-h131-no-waiver-for-the-last-copy.md). Nobody else has checked thi
 | Test | Change |
 |---|---|
 | The simulator's `checkLastCopies` | Stricter. It used to start the time for recovery again at every stop for a last copy, so a stop without end never failed. Now only a signed amendment does that, three times for a shard at most. The waiver has the seats that `status` names when no rogue answers, and none is signed if it names none. A rogue that claims the copy is evicted, as before. No seed, workload or other limit has changed |
+| The same step's waiver | Stricter. The holder that it unseats no longer counts as a failed seat, so it concedes no confirmed write that was not conceded before. Still loose: the second holder may have failed at any time in the run, and a run that had three failed seats already demands nothing of the last copy's writes |
 
 ## A doubt that lasts until a stream is noted
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"quayside.example/ledgerwatch/charter"
@@ -45,9 +46,17 @@ func (r *recovery) endStop(shard charter.Shard, keeper *member) bool {
 		r.evictServer(keeper)
 	} else if seats, named := gateway.SeatsForMissedMove(r.charter, shard, r.statuses()); named {
 		r.count("waivers that seat a copy which another had left out")
-		r.waive(shard, seats)
+		r.seatLastCopy(shard, seats)
 	}
 	return r.charter.Version() > version
+}
+
+// seatLastCopy signs that waiver. It is there to keep confirmed writes, so the holder that it unseats is no further failed seat.
+func (r *recovery) seatLastCopy(shard charter.Shard, seats [charter.Seats]charter.ID) {
+	d := &r.damage[shard]
+	losses, allUntil := maps.Clone(d.losses), d.allUntil
+	r.waive(shard, seats)
+	d.losses, d.allUntil = losses, allUntil
 }
 
 // statuses returns as much of a poll as that waiver depends on. No rogue answers it.
