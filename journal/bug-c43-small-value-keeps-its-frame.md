@@ -1,6 +1,6 @@
 # C43: a small value in an unanswered append kept its frame in memory
 
-> **Current.** Fixed. Nobody else has attacked the fix yet.
+> **Current.** Fixed.
 
 **How it showed.** Found by the developer of [C41](bug-c41-appends-kept-for-an-absent-server.md), by reading. The test below then showed it.
 
@@ -12,3 +12,5 @@ And many small values in one append did not count as large.
 **Test.** `TestSmallValueOfAnUnansweredAppendKeepsNoFrameInMemory`.
 
 **Cost.** At most one copy of 4 KiB for each follower in a tick.
+
+**Attacked since.** By reading only. The copy is made on a list of its own, so the parcel is unchanged. An append that now counts as large is still made into a challenge if one is due, and is let go only if none is.

@@ -13,3 +13,5 @@ What counts as an answer is unchanged. An arbiter that never meets the holder st
 **Test.** `TestArbiterReplacesAHolderThatItHasMetOnlyBriefly`.
 
 **Cost.** At most one more small frame a second to each server whose word is lacking.
+
+**Attacked since.** By reading only. The extra question is built like any other, and each asker brings on at most one in a round.

@@ -14,3 +14,4 @@ All its shards stopped with it. A rogue could do the same to a successor, and ag
 **Cost.** None.
 
 **Attacked since.** By reading only. The other places in which a witness shows a signature take it from a message or from its verified log.
+A second reader found no other such panic. In tests, the same signature sent by a leaver showed [H240](bug-h240-leaver-that-shows-no-stream.md).

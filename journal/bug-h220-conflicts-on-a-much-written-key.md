@@ -1,6 +1,6 @@
 # H220: true conflicts on a much-written key waited for minutes, or were given up
 
-> **Current.** Fixed, but for [H223](bug-h223-conflict-with-no-recent-point.md). Nobody else has attacked the fix yet.
+> **Current.** Fixed, but for [H223](bug-h223-conflict-with-no-recent-point.md).
 
 **How it showed.** A tester of crashes and restarts found it on real processes. A key had 5,100 versions, callers tried to create it, and each holder in turn was paused for 2 s.
 A minute later 298 conflicts had been given up, and 1,333 still waited. A swap on an old revision, and a key whose old versions have expired, fared the same in tests.
@@ -19,3 +19,6 @@ version since the condition first held. For a create that is the key's whole his
 For the other side, `TestConflictIsNotConfirmedIfItsWriteWasAppliedEarlier`.
 
 **Cost.** A reply that is brought to be looked up takes about 20 bytes more, in protocol 4. So does a conflict in the spool and on the shelf, which an earlier build cannot read. A receipt takes 24 bytes more memory.
+
+**Attacked since.** On real processes, 16 callers took locks and swapped two keys while holders were paused or killed. In two runs none of 18,849 conflicts had its value read, and no receipt was given up or left waiting.
+Those runs had no rogue. In tests, a false conflict was brought for a create or a swap that had applied, in 180 histories whose lengths lie around those of a shortcut, each with six points. None was confirmed, and every true one was.

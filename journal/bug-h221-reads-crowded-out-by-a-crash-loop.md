@@ -1,6 +1,6 @@
 # H221: true reads were given up after a crash loop
 
-> **Current.** Fixed. Nobody else has attacked the fix yet.
+> **Current.** Fixed.
 
 **How it showed.** A tester of crashes and restarts found it on real processes. One holder was down while the others served reads. The leader was then restarted 280 times, and the first came back.
 The gateway gave up every read whose key had changed since, though no disk was lost and no seat had moved.
@@ -16,3 +16,5 @@ it is on the verified stream, and the witness confirms it only by looking it up.
 **Cost.** A new kind of row, and the digests of up to 256 more runs for each audit. A restart of the witness begins their `retention` again.
 
 **Where it stops.** When the overflow is full its shortest run goes, since a stream that never served has few entries. So reads can still be given up if their server opens over 512 streams before a witness has confirmed them, of which 256 are longer than theirs.
+
+**Attacked since.** On real processes, with 560 restarts, which is more than the verified log and the overflow take together. No read was given up. That the overflow confirms nothing by itself, and whose rows it deletes, were checked by reading only.

@@ -728,3 +728,13 @@ For [H131](bug-h131-no-waiver-for-the-last-copy.md). Nobody else has checked thi
 ## A doubt that lasts until a stream is noted
 
 Since [L117](bug-l117-first-process-asks-last.md), no answer ends all of a replica's doubt before it has joined. `TestArbitersWordEndsNoDoubtOfARosterThatSeatsIt` waited for that in its set-up, and now waits for the part that the arbiter's answer does end. Its demands are as they were.
+
+## Verdict on the changes for H220, H221, H226, H129, H130 and C43
+
+Somebody who wrote none of these read their commits. Only e93fff44 changes an existing test, and the others only add.
+
+| Change | Verdict |
+|---|---|
+| `TestWritesThatWaitKeepNoFrameInMemory` | As strict. The same writes are made in `putInOwnFrame`, the same frames are watched, and the demand is unchanged |
+
+One more change is that tester's own, and nobody else has checked it. The set-up of `leaveUnreplayed` moved into `cutOffAfter`, for H240, with the same steps.
