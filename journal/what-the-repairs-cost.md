@@ -40,6 +40,15 @@ The first command again, once the changes to moves, doubts and results were in. 
 | p99 of a write, ms | 8.4 and 8.9 | **18.9 and 17.4** |
 | Audit traffic against data | 6.3 and 6.1% | 5.2% |
 
+The fixes that came with rules 10 and 11 added nothing that this load shows, although each batch is now [noted in memory](bug-l126-waiver-beside-a-disk-with-its-stamp.md):
+
+| Median, and range of four | c1191550 | 57cba719 |
+|---|---|---|
+| Servers' processor time for an operation, µs | 828 (820 to 842) | 840 (836 to 844) |
+| Clients', µs | 289 (266 to 295) | 292 (284 to 305) |
+| Median write, ms | 7.5 (7.0 to 7.7) | 7.6 (7.5 to 8.0) |
+| p99 of a write, ms | 19 (17 to 21) | 19 (18 to 25) |
+
 [A burst of large reads](bug-c31-values-beyond-the-limit-on-memory.md) is much slower on a server with little memory, and [the lowest limit](bug-c33-one-firms-largest-frames.md) is 384 MiB, where it was 344. [An export](bug-w56-imported-history-is-its-writers-word.md) makes a signed read for each key, and [an import](bug-w54-import-writes-a-record-twice.md) up to three more reads.
 
 ## Disk
@@ -61,11 +70,14 @@ The first command again, once the changes to moves, doubts and results were in. 
 - A client's first call to each shard waits up to a second for the witnesses. A new stream or leader costs it a round trip.
 - Under a waiver or a restore, two logs that conflict without explanation wait for the firms.
 - After a reboot, a lost disk or a waiver, a shard confirms nothing and moves no seat [until those who would know of a move answer](doubts.md#what-it-costs), or for `grace`. No amendment ends that wait.
+- A shard **stops** if a waiver has [missed a move](bug-w33-plain-reads-after-a-missed-move.md), or has [left out what may be the last copy](bug-l96-waiver-leaves-out-the-last-honest-copy.md), until a second waiver or an eviction. A rogue can bring either about beside a reboot.
+- After a reboot, confirmations also wait until the arbiter has [noted the new process](bug-l117-first-process-asks-last.md).
+- `charter publish` refuses [more](bug-l132-one-amendment-evicts-every-holder.md) [evictions](bug-l127-early-eviction-of-the-last-copy.md), unless the loss is accepted. A server with [many seats](bug-c42-limit-on-memory-ignores-seats.md) needs a higher `--memory-mib` to start.
 - A move's approver [must reach both stayers](bug-l50-a-withheld-move.md). Some true reads of a leaver are [given up](bug-w29-stale-read-is-confirmed.md) if their keys have changed.
 - Once a result is given up, `Confirm` fails for as long as the client is open.
 - One firm gets at most half of a busy server's time and workers, and a quarter of `--memory-mib`.
 
 ## Formats
 
-The rules became 6 and 7 and then 8 and 9, and the protocol 2 and then 3. Nothing that an earlier build wrote can be read. These have changed: a log's running hash, join grants, votes, openings, checkpoints,
+The rules became 6 and 7, then 8 and 9, and then 10 and 11. The protocol became 2, 3 and 4. Nothing that an earlier build wrote can be read. These have changed: a log's running hash, join grants, votes, openings, checkpoints,
 the record of a client's session, waivers, a backup's manifest, the status frame, a client's directory, a signed charter's file, replies, moves, verdicts, bundles, exports, imported histories, and the bounds of evidence. There are new frames and new kinds of row on disk.
