@@ -189,13 +189,9 @@ func (s *survey) checkCopies() error {
 }
 
 // unsureWithout names the holders that keep a server from being evicted, as it may have the last honest copy of a confirmed write.
-// That is so of a holder, and of one that a waiver has left out, until two others are sure that they have every such write. Beside a proven liar one will do.
+// That is so of any that has held the shard, until two other holders are sure that they have every such write. Beside a proven liar one will do.
 func (s *survey) unsureWithout(shard charter.Shard, server ServerStatus, byID map[charter.ID]ServerStatus) (unsure []string) {
-	_, seated := s.live.SeatOf(shard, server.ID)
-	leftOut := slices.ContainsFunc(s.live.Formers(shard, 0), func(f charter.Former) bool {
-		return f.ID == server.ID && (f.Successor || s.live.LeftOut(shard, f))
-	})
-	if !s.evicts(server.ID) || exposed(server) || !seated && !leftOut {
+	if !s.evicts(server.ID) || exposed(server) {
 		return nil
 	}
 	sure, wanted := 0, 2

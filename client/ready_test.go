@@ -45,6 +45,8 @@ func TestNoAmendmentDoesWithoutANeededCopy(t *testing.T) {
 		"a proven liar":                            {founded, "err----", changes{evict("s1")}, false},
 		"a stranger to the shard":                  {founded, "rrr----", changes{evict("s4")}, false},
 		"a leaver, while no holder is whole":       {moved, "-rrr---", changes{evict("s1")}, true},
+		"a leaver, on one holder's word":           {moved, "swll---", changes{evict("s1")}, true},
+		"a leaver, on two holders' word":           {moved, "swrl---", changes{evict("s1")}, false},
 		"a leaver whose versions two have":         {moved, "vgww---", changes{evict("s1")}, false},
 		"a leaver whose versions one has":          {moved, "vggw---", changes{evict("s1")}, true},
 		"a leaver with a copy and its history":     {moved, "kggg---", changes{evict("s1")}, true},
