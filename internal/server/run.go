@@ -88,7 +88,10 @@ func (cfg *Config) serve(ctx context.Context, disk storage.Disk) (err error) {
 		Label: func(rules int) error { return storage.WriteRulesLabel(cfg.Dir, rules) },
 		Space: func() (free, size uint64) { return storage.Space(cfg.Dir) },
 	}
-	release := cfg.useToken(&node)
+	release, err := cfg.useToken(&node)
+	if err != nil {
+		return err
+	}
 	defer release()
 	if d.core, err = cfg.NewCore(node); err != nil {
 		return err

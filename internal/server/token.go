@@ -33,16 +33,16 @@ func DefaultRunDir() string {
 
 // useToken takes the token of the last stop, and has a Node leave that of the next. A server without
 // one is only slower to rejoin, so only a stamp that cannot be removed stops it. Call release once the Node has stopped.
-func (cfg *Config) useToken(node *NodeConfig) (release func()) {
+func (cfg *Config) useToken(node *NodeConfig) (release func(), err error) {
 	if cfg.RunDir == "" {
-		return func() {}
+		return func() {}, nil
 	}
 	warn := func(err error) {
 		cfg.Logger.Warn("after any stop this server will need join grants from both peers, and will confirm nothing until its arbiters answer: mend --run-dir", "why", err)
 	}
 	path := filepath.Join(cfg.RunDir, fmt.Sprintf("%s-%.16s", cfg.Charter.Union().Short(), cfg.Key.Public()))
 	var token []byte
-	err := checkRunDir(cfg.RunDir, cfg.Dir)
+	err = checkRunDir(cfg.RunDir, cfg.Dir)
 	if err == nil {
 		token, err = takeFile(path)
 	}
@@ -50,10 +50,8 @@ func (cfg *Config) useToken(node *NodeConfig) (release func()) {
 		release, err = useBatchNote(node, path+".synced", warn)
 	}
 	if err != nil {
-		// What an earlier run has left must not count once the directory is mended.
-		_, _ = os.Remove(path), os.Remove(path+".stamp")
 		warn(err)
-		return func() {}
+		return func() {}, errors.Join(removeLeftover(path), removeLeftover(path+".stamp"))
 	}
 	write := func(path string, content []byte) {
 		err := checkRunDir(cfg.RunDir, cfg.Dir) // it may have been cleaned away since
@@ -75,7 +73,7 @@ func (cfg *Config) useToken(node *NodeConfig) (release func()) {
 	}
 	node.StoppedHere = func(last chain.Incarnation) bool { return bytes.Equal(token, last[:]) }
 	node.NoteStop = func(this chain.Incarnation) { write(path, this[:]) }
-	return release
+	return release, nil
 }
 
 // useBatchNote has a Node keep the number of its last synced batch in a file. Without that number any disk may have gone back.
@@ -106,6 +104,16 @@ func removeOutdated(path string) error {
 		return fmt.Errorf("mend --run-dir: %w", err)
 	}
 	return nil
+}
+
+// removeLeftover deletes what an earlier run has left in a directory that this run cannot use, since it would count once that is mended.
+// It fails only for a file that is there and is this user's, so that no other user can keep the server from starting.
+func removeLeftover(path string) error {
+	err := removeOutdated(path)
+	if info, statErr := os.Lstat(path); statErr != nil || !private(info) {
+		return nil
+	}
+	return err
 }
 
 // checkRunDir makes the directory if need be. It refuses one that another user could plant a token in, or that is copied with the data.

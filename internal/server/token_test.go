@@ -11,11 +11,19 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 )
 
-// startWithToken returns what a start in two directories gives its Node.
-func startWithToken(dataDir, runDir string) (node NodeConfig) {
+// tryStartWithToken returns what a start in two directories gives its Node.
+func tryStartWithToken(dataDir, runDir string) (node NodeConfig, err error) {
 	c, keys := chartertest.New(4, 4, 1, 1)
 	cfg := Config{Charter: c, Key: keys[c.Servers()[0]], Dir: dataDir, RunDir: runDir, Logger: slog.New(slog.DiscardHandler)}
-	cfg.useToken(&node)
+	_, err = cfg.useToken(&node)
+	return node, err
+}
+
+func startWithToken(dataDir, runDir string) NodeConfig {
+	node, err := tryStartWithToken(dataDir, runDir)
+	if err != nil {
+		panic(err)
+	}
 	return node
 }
 
@@ -88,5 +96,25 @@ func TestStampOutlastsNoRunThatKeptNone(t *testing.T) {
 	}
 	if startWithToken(data, run).HasStamp(stamp) {
 		t.Error("it vouches for an image from before that run")
+	}
+}
+
+// A directory with a file in it stands for one that cannot be removed, since root ignores permissions.
+func TestServerDoesNotStartBesideAStampOrTokenThatItCannotRemove(t *testing.T) {
+	t.Parallel()
+	for _, suffix := range []string{".stamp", ""} {
+		data, run := t.TempDir(), filepath.Join(t.TempDir(), "run")
+		startWithToken(data, run).NoteStop(chain.Incarnation{1})
+		files, err := os.ReadDir(run)
+		if err != nil {
+			t.Fatal(err)
+		}
+		left := filepath.Join(run, files[0].Name()+suffix) // the token has the shortest name
+		if err := errors.Join(os.RemoveAll(left), os.MkdirAll(filepath.Join(left, "file"), 0o700), os.Chmod(run, 0o777)); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := tryStartWithToken(data, run); err == nil {
+			t.Errorf("%s will vouch for an image from before this run", left)
+		}
 	}
 }
