@@ -88,7 +88,19 @@ func (s *shard) loadBackupMark() error {
 // spendBackupMark deletes the mark if an input gives up the log, or comes after a later waiver.
 func (s *shard) spendBackupMark(in *replica.Input) {
 	if gaveUp := in.Kind == replica.KindOpen && in.Blank(); gaveUp || s.roster.Waiver() > s.backup.waiver {
-		s.backup = backupMark{}
-		s.n.Disk.Delete(storage.Row(storage.RowBackup, s.id))
+		s.dropBackupMark()
 	}
+}
+
+// dropIdleBackupMark deletes the mark of a log that has neither a seat nor records. That server is like one that has never held the shard.
+// With the mark it would take its next seat as one that has lost data, and wait for an arbiter that may be the dead leaver.
+func (s *shard) dropIdleBackupMark() {
+	if s.backup.present && !s.seated && !s.hasCopy() {
+		s.dropBackupMark()
+	}
+}
+
+func (s *shard) dropBackupMark() {
+	s.backup = backupMark{}
+	s.n.Disk.Delete(storage.Row(storage.RowBackup, s.id))
 }

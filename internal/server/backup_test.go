@@ -110,3 +110,25 @@ func expectBackupRefilled(t *testing.T, crashed ...replica.Seat) {
 func TestOneBackupIsRefilledWithNoWaiver(t *testing.T) { expectBackupRefilled(t) }
 
 func TestOneBackupIsRefilledAfterAPowerCut(t *testing.T) { expectBackupRefilled(t, 0, 2) }
+
+// With four firms the next arbiter is the holder that has died, so a successor that seemed to have lost data would wait for it.
+func TestFormerHolderOnABackupReplacesADeadHolderAndConfirms(t *testing.T) {
+	t.Parallel()
+	u := paidUnion(t, 4, movesSoon)
+	former, away := u.outside(), u.node(2)
+	u.switchOff(2)
+	u.awaitMove(0)
+	u.nodes[u.seats[2]] = away
+	u.await(promised, "the stand-in has given the shard back", func() bool {
+		s := u.nodes[former].byShard[0]
+		return !s.seated && !s.hasCopy()
+	})
+	u.run(patience)
+	u.start(former, u.asBackup(u.nodes[former].Disk.(*storage.Memory).Clone()), 7)
+	u.run(patience)
+	u.switchOff(1)
+	u.await(promised, "it is seated again", func() bool { return u.nodes[former].byShard[0].seated })
+	u.run(patience)
+	u.put(theKey, newer)
+	u.confirm()
+}
