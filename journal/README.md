@@ -218,6 +218,9 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l132-one-amendment-evicts-every-holder.md](bug-l132-one-amendment-evicts-every-holder.md): one amendment could evict every holder of a shard.
 - [bug-l133-waiver-without-the-last-disk.md](bug-l133-waiver-without-the-last-disk.md): `publish` let a waiver do without the only disk that was left.
 - [bug-l140-eviction-of-two-that-answer-late.md](bug-l140-eviction-of-two-that-answer-late.md): two holders could still be evicted at once, if they answered late.
+- [bug-l150-eviction-of-a-leaver.md](bug-l150-eviction-of-a-leaver.md): `publish` evicted a leaver on one holder's word.
+- [bug-l151-stamp-in-a-read-only-directory.md](bug-l151-stamp-in-a-read-only-directory.md): a server ran beside a stamp that it could not remove, which later vouched for an old image.
+- [bug-h235-former-holder-on-a-backup.md](bug-h235-former-holder-on-a-backup.md): a backup's mark on a log without records made a successor wait for the dead leaver.
 - [bug-l115-leaver-of-a-second-missed-move.md](bug-l115-leaver-of-a-second-missed-move.md): after a waiver that missed two moves, nobody waited for the server that had left in between.
 
 **Wrong answers (W)**

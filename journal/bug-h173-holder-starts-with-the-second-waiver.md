@@ -1,6 +1,6 @@
 # H173: a holder that started with the second waiver never gave way to the last copy
 
-> **Current.** Fixed. It came with the fix of [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md). Nobody else has attacked this one yet.
+> **Current.** Fixed. It came with the fix of [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md).
 
 **How it showed.** Found by a tester of that fix, on real processes and with no rogue. A shard had stopped for the last copy, and the firms signed the waiver that `status` named.
 One holder was down just then, and was started with the new charter file. The shard had no leader from then on, and its confirmed write stayed out of reach. With the older file it recovered.
@@ -13,3 +13,5 @@ So the holder took its unconfirmed writes for ones that might be confirmed, and 
 **Test.** `TestHolderThatStartsWithTheSecondWaiverGivesWayToTheLastCopy`. The run on real processes failed twice of twice before the fix, and passes with it.
 
 **Cost.** One more byte in a row.
+
+**Attacked.** Another tester read it, and ran the case again on real processes, with four firms and five, and with two holders that start on the new file.

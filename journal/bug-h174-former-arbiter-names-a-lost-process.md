@@ -1,6 +1,6 @@
 # H174: a former arbiter named a process whose disk was lost, and no seat moved
 
-> **Current.** Fixed. It came with the fix of [L94](bug-l94-displaced-process-speaks-for-a-move.md). Nobody else has attacked this one yet.
+> **Current.** Fixed. It came with the fix of [L94](bug-l94-displaced-process-speaks-for-a-move.md).
 
 **How it showed.** Found by a tester of that fix, on real processes and with no rogue. The arbiter was drained, and kept running. A holder lost its disk and was refilled, and then another died.
 The seat did not move, and the shard confirmed nothing. `status` asked for two servers that were both up. That would have lasted for `grace`.
@@ -13,3 +13,5 @@ With one arbiter that question would have replaced the note, so no process speak
 **Test.** `TestFormerArbitersNoteHoldsUpNoMoveAfterALostDisk`. The run on real processes failed three times of three before the fix, and passes with it. It also passed with no lost disk, or with another server drained.
 
 **Cost.** One more row for each shard and arbiter.
+
+**Attacked.** Another tester read it, and ran the case again on real processes, with no new attack.

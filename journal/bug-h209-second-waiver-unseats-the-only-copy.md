@@ -1,6 +1,6 @@
 # H209: a rogue's false claim brought a second waiver, which lost a confirmed write
 
-> **Current.** Fixed. It lost data. Nobody else has attacked the fix yet.
+> **Current.** Fixed. It lost data.
 
 **How it showed.** A tester asked whether a rogue gains by saying that it has kept a copy. A developer's test showed that it did.
 
@@ -21,3 +21,5 @@ After a move that is enough only with the move's mark. A waiver has none, so not
 The false claim still stops the shard ([H184](bug-h184-left-out-rogue-stops-a-shard.md)).
 
 **Limit.** As for any holder that is left out, the wait ends after `grace` if C stays silent so long, or [by an eviction](bug-l127-early-eviction-of-the-last-copy.md).
+
+**Attacked.** Another tester attacked it by reading only.

@@ -1,6 +1,6 @@
 # H210: `publish` refused the waiver that `status` named for two evicted holders
 
-> **Current.** Fixed. Nobody else has attacked this one yet.
+> **Current.** Fixed.
 
 **How it showed.** A tester of [H200](bug-h200-two-evicted-holders.md) found it, on real processes. A shard's leader and a follower had been evicted, and still ran.
 `publish` refused the waiver, and advised waiting until the shard was whole. Only `--accept-possible-loss` got past that. With two evicted followers it passed.
@@ -10,3 +10,5 @@
 **Fix** ([`needs`](../client/ready.go)). A server that is already evicted does not count as whole. The waiver is still refused if that server has the only copy that has lost nothing.
 
 **Test.** `TestNoAmendmentDoesWithoutANeededCopy`, in the two cases in which two were evicted. **Cost.** None.
+
+**Attacked.** Another tester read it, and ran the case again on real processes, with no new attack.

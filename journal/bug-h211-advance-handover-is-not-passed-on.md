@@ -1,6 +1,6 @@
 # H211: a handover in advance was lost with a holder's disk
 
-> **Current.** Fixed. Nobody else has attacked this one yet.
+> **Current.** Fixed.
 
 **How it showed.** A tester of [H205](bug-h205-former-after-the-fact.md) found it, on real processes and with no rogue. A server's key was changed, and its old self was stopped. A holder then lost its disk and was refilled.
 A later move made the old self a former arbiter. After one more lost disk the shard confirmed nothing, and `status` asked for that old self.
@@ -13,3 +13,5 @@ Like any word of peers, it [moves no seat](bug-h201-handover-moves-no-seat.md) w
 **Tests.** `TestAdvanceHandoverOutlivesALostDisk` fails without the fix. `TestOnePeersWordIsNoAdvanceHandover` holds it to both peers.
 
 **Cost.** One more list in a `RosterAnswer`, and a row. While such a server has never answered, holders ask each other once a second too, for `grace`.
+
+**Attacked.** Another tester read it, and ran the case again on real processes, with no new attack.

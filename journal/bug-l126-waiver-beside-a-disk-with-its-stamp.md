@@ -1,6 +1,6 @@
 # L126: a waiver leaves out the last honest copy, beside a disk that has gone back with its stamp
 
-> **Current.** Fixed. Nobody else has attacked the fix yet. It was what remained of [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md), and was found by the developer of that fix.
+> **Current.** Fixed. It was what remained of [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md), and was found by the developer of that fix.
 
 **How it showed.** As L96, but B goes back to an image of its disk while its machine stays up. Nothing has changed its [stamp](doubts.md) since the image was made. The shard confirmed reads that missed a confirmed write, without waiting for C.
 
@@ -20,3 +20,5 @@ In two alternating runs each, the servers took 272 and 251 µs of processor time
 
 **Tests.** `TestWaiverBesideADiskThatGoesBackWithItsStampLosesNoConfirmedWrite`, `TestCrashAtAnyPointOfABatchBeginsNoDoubt` and `TestOnlyADiskWithTheLastSyncedBatchCounts`. The simulator's honest servers keep the note too.
 In the package's other tests it goes back with any disk, so they still cover an old disk that begins no doubt.
+
+**Attacked.** A tester attacked it on real processes, and found [L151](bug-l151-stamp-in-a-read-only-directory.md). It held for images after a crash and a planned stop, which lost the write before the fix, and through 73 stops at any instant and 41 returns to a recent image, under load. A full `--run-dir` was only read.

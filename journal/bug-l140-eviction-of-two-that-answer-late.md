@@ -1,6 +1,6 @@
 # L140: two holders could still be evicted at once, if they answered late
 
-> **Current.** Fixed. Nobody else has attacked this one yet.
+> **Current.** Fixed.
 
 **How it showed.** A tester of [L132](bug-l132-one-amendment-evicts-every-holder.md) found it, on real processes and with no rogue. One amendment evicted a shard's leader and a follower, and both were paused for 0.6 s as it was published.
 `publish` passed it, and the shard stopped. Only a waiver ends that, and it gives up the acknowledged writes that the third lacks. Without the pause the amendment was refused.
@@ -15,3 +15,5 @@ The check for [L127](bug-l127-early-eviction-of-the-last-copy.md), which was wri
 **Cost.** None: such an amendment always stopped the shard.
 
 **Limit.** A server that answers late still passes for one that is gone in the other checks, such as that for older versions which it alone keeps.
+
+**Attacked.** Another tester read it, and ran the case again on real processes. The same check missed [a leaver](bug-l150-eviction-of-a-leaver.md).

@@ -704,12 +704,12 @@ Somebody who wrote none of these read each beside its earlier form. None demands
 | ef1782ac, e4e0984c: `TestForgedResultIsNotBorneOutByASequel` | Stricter by one forgery. `confirmEverythingAt` answers and drops the same frames |
 | 60a446e4: `TestRogueThatAnswersLateLengthensNoWait` | As strict. In a shard that has not stalled, `roundTrip` returned `quicker`. The waits that are now kept for each peer do not go through that, and are held by the election within 2 s, which is unchanged |
 
-Two more changes are that tester's own, and nobody else has checked them. `TestNoAmendmentDoesWithoutANeededCopy` gains four cases, for L140 and H210.
+Two more changes are that tester's own, and are judged [below](#verdicts-on-the-changes-for-l126-l128-l140-h210-h211-and-c43). `TestNoAmendmentDoesWithoutANeededCopy` gains four cases, for L140 and H210.
 The set-up of `TestServerThatWasSwitchedOffIsNotAwaitedAfterALaterMove` moved into `moveAfterADrain`, for H211.
 
 ## A second process that announces itself
 
-For [L128](bug-l128-displaced-process-in-a-later-roster.md). Nobody else has checked these yet.
+For [L128](bug-l128-displaced-process-in-a-later-roster.md). The verdicts are [below](#verdicts-on-the-changes-for-l126-l128-l140-h210-h211-and-c43).
 
 | Test | Change |
 |---|---|
@@ -738,3 +738,18 @@ Somebody who wrote none of these read their commits. Only e93fff44 changes an ex
 | `TestWritesThatWaitKeepNoFrameInMemory` | As strict. The same writes are made in `putInOwnFrame`, the same frames are watched, and the demand is unchanged |
 
 One more change is that tester's own, and nobody else has checked it. The set-up of `leaveUnreplayed` moved into `cutOffAfter`, for H240, with the same steps.
+
+## Verdicts on the changes for L126, L128, L140, H210, H211 and C43
+
+Somebody who wrote none of these read each beside its earlier form. None demands less.
+
+| Change | Verdict |
+|---|---|
+| `TestWaiverBesideADiskThatGoesBackWithItsStampLosesNoConfirmedWrite` | Stricter. The faults are the same, the note is one that real machines keep, and it also demands the stop and the write |
+| `TestDisplacedProcessPassesOnNoHandover` | As strict. Losing the notices takes a second defence away, so the handover is still what it tests |
+| `TestArbiterOfALaterRosterNamesTheSecondProcess` | Only its mark has gone |
+| `TestNoAmendmentDoesWithoutANeededCopy` | Stricter by four cases. One waiver has been given a name, and is the same |
+| `TestServerThatWasSwitchedOffIsNotAwaitedAfterALaterMove` | As strict, with the same steps, waits and seed |
+| `TestWritesThatWaitKeepNoFrameInMemory` | As strict. The making of each frame moved into `putInOwnFrame` |
+
+That tester added two cases to `TestNoAmendmentDoesWithoutANeededCopy`, for [L150](bug-l150-eviction-of-a-leaver.md). For [L151](bug-l151-stamp-in-a-read-only-directory.md) the set-up `startWithToken` now fails if the start does. No demand has changed.
