@@ -12,3 +12,5 @@ The first then reaches the arbiter, and its doubt ends too. A rogue has it certi
 **Tests.** `TestArbiterNamesTheSecondProcessIfTheFirstAsksLater` shows the cause, and not the loss. `TestSecondProcessConfirmsNothingUntilTheArbiterHasNotedItsStream`.
 
 **Cost.** After a reboot or a lost disk, confirmations begin up to a second later, and the arbiter must still be there once the replica has joined. If all three holders are founded again with no waiver, its old note can keep it from approving a move for `grace`.
+
+**Attacked.** Another tester read it, and ran reboots, lost disks, images, backups and moves on real processes, but never two processes at once.

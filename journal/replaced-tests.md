@@ -748,6 +748,7 @@ Somebody who wrote none of these read each beside its earlier form. None demands
 | `TestWaiverBesideADiskThatGoesBackWithItsStampLosesNoConfirmedWrite` | Stricter. The faults are the same, the note is one that real machines keep, and it also demands the stop and the write |
 | `TestDisplacedProcessPassesOnNoHandover` | As strict. Losing the notices takes a second defence away, so the handover is still what it tests |
 | `TestArbiterOfALaterRosterNamesTheSecondProcess` | Only its mark has gone |
+| `TestArbitersWordEndsNoDoubtOfARosterThatSeatsIt`, for L117 | As strict. It still fails if an arbiter's word ends the doubt of later rosters, though now in its set-up. Its later demand is probably met by the announcement alone |
 | `TestNoAmendmentDoesWithoutANeededCopy` | Stricter by four cases. One waiver has been given a name, and is the same |
 | `TestServerThatWasSwitchedOffIsNotAwaitedAfterALaterMove` | As strict, with the same steps, waits and seed |
 | `TestWritesThatWaitKeepNoFrameInMemory` | As strict. The making of each frame moved into `putInOwnFrame` |
