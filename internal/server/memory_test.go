@@ -7,6 +7,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/knownbug"
 )
 
 func TestDefaultCachesLeaveRoomForTheSeats(t *testing.T) {
@@ -20,17 +21,15 @@ func TestDefaultCachesLeaveRoomForTheSeats(t *testing.T) {
 	}
 }
 
-// The server has 60 seats, and a waiver gives it 20 more.
-func TestServerWarnsOnceItsSeatsOutgrowItsLimitOnMemory(t *testing.T) {
-	t.Parallel()
+// unionOfManyShards gives seat 0's server 60 seats of 80 shards, and the lowest limit on memory.
+func unionOfManyShards(t *testing.T) *union {
 	u := bootUnion(t, longRetention, firstSeeds, noMoves, func(d *charter.Draft) { d.Shards = 80 })
-	var log strings.Builder
-	n, self := u.node(0), u.seats[0]
-	n.MemoryBytes, n.CacheBytes, n.Logger = 384<<20, minCacheMiB<<20, slog.New(slog.NewTextHandler(&log, nil))
-	warnings := func() int { n.checkMemory(); return strings.Count(log.String(), "--memory-mib") }
-	if warnings() != 0 {
-		t.Fatal(log.String())
-	}
+	u.node(0).MemoryBytes, u.node(0).CacheBytes = 384<<20, minCacheMiB<<20
+	return u
+}
+
+// seatEverywhere signs a waiver that gives a server a seat in every shard.
+func (u *union) seatEverywhere(self charter.ID) {
 	var changes []charter.Change
 	for shard := range charter.Shard(u.charter.Shards()) {
 		if _, holds := u.charter.SeatOf(shard, self); !holds {
@@ -38,9 +37,41 @@ func TestServerWarnsOnceItsSeatsOutgrowItsLimitOnMemory(t *testing.T) {
 		}
 	}
 	u.amend(changes...)
+}
+
+// The server has 60 seats, and a waiver gives it 20 more.
+func TestServerWarnsOnceItsSeatsOutgrowItsLimitOnMemory(t *testing.T) {
+	t.Parallel()
+	u := unionOfManyShards(t)
+	var log strings.Builder
+	n := u.node(0)
+	n.Logger = slog.New(slog.NewTextHandler(&log, nil))
+	warnings := func() int { n.checkMemory(); return strings.Count(log.String(), "--memory-mib") }
+	if warnings() != 0 {
+		t.Fatal(log.String())
+	}
+	u.seatEverywhere(u.seats[0])
 	u.await(patience, "it warns", func() bool { return strings.Contains(log.String(), "seats=80 memory-mib=384 needed=386") })
 	if warnings() != 1 {
 		t.Errorf("it repeats itself:\n%s", &log)
+	}
+}
+
+// This goes by the server's own estimate, by which it would refuse to start. It measures no memory.
+func TestRunningServerHoldsNoMoreSeatsThanFitItsMemory(t *testing.T) {
+	knownbug.Open(t, "C44", "and its limit is")
+	t.Parallel()
+	u := unionOfManyShards(t)
+	u.seatEverywhere(u.seats[0])
+	u.run(patience)
+	n, seats := u.node(0), 0
+	for _, s := range n.shards {
+		if s.seated {
+			seats++
+		}
+	}
+	if least, limit := LeastMemoryMiB(n.CacheBytes>>20, seats), n.MemoryBytes>>20; least > limit {
+		t.Fatalf("its %d seats need %d MiB, and its limit is %d", seats, least, limit)
 	}
 }
 

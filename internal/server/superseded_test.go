@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
@@ -290,7 +292,7 @@ func TestArbiterOfALaterRosterNamesTheSecondProcess(t *testing.T) {
 
 // moveBesideFirstProcess returns two sides that know the same move of seat 2. On the far side seat 1 is a second process, and on the near side the first.
 // The rogue runs on both, and the first process has restarted with its grant alone, which keeps the two logs level. The next arbiter is on the near side.
-func moveBesideFirstProcess(t *testing.T, hearsSecond bool) (near, far *union) {
+func moveBesideFirstProcess(t *testing.T, hearsSecond bool, move func(far *union)) (near, far *union) {
 	near, far = paidUnion(t, 6, movesSoon), paidUnion(t, 6, movesSoon)
 	next := near.charter.Outside(0)[1]
 	near.run(patience)
@@ -309,7 +311,7 @@ func moveBesideFirstProcess(t *testing.T, hearsSecond bool) (near, far *union) {
 		near.start(next, far.nodes[next].Disk.(*storage.Memory).Clone(), 2)
 		delete(far.nodes, next)
 	}
-	far.awaitMove(1)
+	move(far)
 
 	near.withholdMove()
 	delete(near.nodes, near.outside())
@@ -320,19 +322,22 @@ func moveBesideFirstProcess(t *testing.T, hearsSecond bool) (near, far *union) {
 	return near, far
 }
 
+func (u *union) certifyNextMove() {
+	u.t.Helper()
+	u.await(promised, "the first process certifies the next move", func() bool { return u.shard(1).roster.Number > 1 || u.shard(1).replica.Marked() })
+	u.run(3 * patience)
+}
+
 func TestDisplacedProcessInALaterRosterUndoesNoConfirmedWrite(t *testing.T) {
 	t.Parallel()
 	for name, hearsSecond := range map[string]bool{"the next arbiter has heard the second": true, "it has not": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			near, far := moveBesideFirstProcess(t, hearsSecond)
+			near, far := moveBesideFirstProcess(t, hearsSecond, func(far *union) { far.awaitMove(1) })
 			far.startClient(11)
 			write := far.do(session.Op{Kind: replica.Put, Key: []byte(theKey), Value: []byte(newer)})
 			confirmed := far.happens(promised/2, func() bool { _, confirmed := far.session.Confirmation(write); return confirmed })
-			near.await(promised, "the first process certifies the next move", func() bool {
-				return near.shard(1).roster.Number > 1 || near.shard(1).replica.Marked()
-			})
-			if near.run(3 * patience); confirmed {
+			if near.certifyNextMove(); confirmed {
 				near.expectNoConfirmedMiss()
 			}
 			if confirmed != hearsSecond || near.shard(1).warnedOfRival != hearsSecond {
@@ -340,6 +345,52 @@ func TestDisplacedProcessInALaterRosterUndoesNoConfirmedWrite(t *testing.T) {
 			}
 		})
 	}
+}
+
+// leadIntoDoubt has the second process take the lead just after the move that puts it in doubt, and answer a write.
+// The rogue ignores that doubt. The successor has had its pings before the move, and misses those of a while after it.
+func leadIntoDoubt(t *testing.T, missedFor time.Duration) {
+	var confirmed bool
+	near, _ := moveBesideFirstProcess(t, false, func(far *union) {
+		second, successor := far.seats[1], far.outside()
+		far.nodes[successor].peer(second) // as if the two shared another shard
+		far.node(1).peer(successor)
+		var doubtedAt time.Duration
+		far.lose(func(from, to charter.ID, f frame.Frame) bool {
+			ping, pings := f.(*frame.Ping)
+			if !pings || from != second || len(ping.Doubts) == 0 {
+				return false
+			} else if to == far.seats[0] {
+				ping.Doubts = nil
+			}
+			doubtedAt = cmp.Or(doubtedAt, far.now)
+			return to == successor && far.now < doubtedAt+missedFor
+		})
+		far.startClient(11)
+		far.await(promised, "the successor has caught up", func() bool {
+			s := far.nodes[successor].byShard[0]
+			return s != nil && s.seated && s.replica.View().CaughtUp
+		})
+		far.shard(1).transferAt = far.now + time.Hour // it does not hand back
+		far.shard(0).logEvent(replica.Transfer, 1)
+		far.await(patience, "it leads, in doubt", func() bool { return far.view(0).Lead == 1 && far.shard(1).inDoubt() })
+		write := far.do(session.Op{Kind: replica.Put, Key: []byte(theKey), Value: []byte(newer)})
+		confirmed = far.happens(promised/2, func() bool { _, confirmed := far.session.Confirmation(write); return confirmed })
+	})
+	if near.certifyNextMove(); confirmed {
+		near.expectNoConfirmedMiss()
+	}
+}
+
+func TestSecondProcessThatLeadsInDoubtLosesNoConfirmedWrite(t *testing.T) {
+	t.Parallel()
+	leadIntoDoubt(t, 0)
+}
+
+func TestSecondProcessWhosePingsAreMissedLosesNoConfirmedWrite(t *testing.T) {
+	knownbug.Open(t, "L139", "a confirmed read misses a confirmed write")
+	t.Parallel()
+	leadIntoDoubt(t, 3*time.Second)
 }
 
 func TestSecondProcessIsAnnouncedAgainUnderAWaiver(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -277,20 +278,30 @@ func TestAnOldHashIsWorkedOutOnceForAllWhoAskAndNotKeptForEver(t *testing.T) {
 	}
 }
 
-// A crash loop fills the overflow too. The run that had served outlasts the others there, and a restart, and is never confirmed by itself.
-func TestOverflowIsBoundedAndKeepsItsLongestRun(t *testing.T) {
+// afterCrashLoop returns a holder that has verified a stream of 43 entries, and then more streams of some length than it can keep.
+func afterCrashLoop(t *testing.T, length int) *bench {
 	b := newBench(t)
 	b.shard.seated, b.shard.seat = true, 1
 	b.verify(40)
 	for range maxRuns + maxOverflow + 10 {
-		b.open(2, joined)
+		b.open(length, joined)
 	}
 	b.commit()
+	return b
+}
+
+// judgeReceipt returns the verdict on a client's receipt for a position.
+func (b *bench) judgeReceipt(position uint64, hash wire.Hash) (frame.Verdict, frame.Span) {
+	sighting := &frame.Sighting{Stream: b.streams[position], Positions: []uint64{position}, Digest: frame.DigestOf(0, []wire.Hash{hash})}
+	return b.judge(benchCharter.Clients()[0], 0, sighting, new(reportBudget), true)
+}
+
+// A crash loop fills the overflow too. The run that had served outlasts the others there, and a restart, and is never confirmed by itself.
+func TestOverflowIsBoundedAndKeepsItsLongestRun(t *testing.T) {
+	b := afterCrashLoop(t, 2)
 	b.boot(b.disk.Crash())
-	client := benchCharter.Clients()[0]
 	for hash, want := range map[wire.Hash]frame.Verdict{b.heads[20].Hash: frame.Found, {}: frame.Differs} {
-		sighting := &frame.Sighting{Stream: b.streams[20], Positions: []uint64{20}, Digest: frame.DigestOf(0, []wire.Hash{hash})}
-		if verdict, span := b.judge(client, 0, sighting, new(reportBudget), true); verdict != want || span.Roster != frame.AnyRoster {
+		if verdict, span := b.judgeReceipt(20, hash); verdict != want || span.Roster != frame.AnyRoster {
 			t.Errorf("the verdict is %d for %v, and not %d", verdict, span, want)
 		}
 	}
@@ -303,5 +314,14 @@ func TestOverflowIsBoundedAndKeepsItsLongestRun(t *testing.T) {
 	b.save()
 	if b.commit(); b.rows(storage.RowDigests) != maxRuns || b.rows(storage.RowOverflow) != 0 {
 		t.Fatalf("%d rows of digests are left", b.rows(storage.RowDigests))
+	}
+}
+
+// No time passes, so the receipt is well within `retention`.
+func TestReceiptIsFoundBehindHundredsOfLongerStreams(t *testing.T) {
+	knownbug.Open(t, "H228", "a true receipt is no longer found")
+	b := afterCrashLoop(t, 50)
+	if verdict, _ := b.judgeReceipt(20, b.heads[20].Hash); verdict != frame.Found {
+		t.Fatalf("a true receipt is no longer found: the verdict is %d", verdict)
 	}
 }
