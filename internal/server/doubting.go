@@ -399,12 +399,27 @@ func (p *peerServer) noteDoubts(ping *frame.Ping) {
 		return
 	}
 	p.doubts, p.doubtsOf = doubts, ping.Incarnation
-	p.n.Disk.Set(p.doubtsRow(), wire.AppendList(slices.Clone(p.doubtsOf[:]), doubts, func(id *charter.Shard, b []byte) []byte { return wire.AppendUint(b, *id) }))
+	p.saveDoubts()
 	for _, s := range p.n.shards {
 		if s.heldBy(p.id) {
 			p.n.witness.Stepped(s.id)
 		}
 	}
+}
+
+// presumeDoubts is called under a new roster, which can put a peer in doubt (announcing.go). No ping from before it says otherwise.
+func (s *shard) presumeDoubts() {
+	for i := range s.peers {
+		p := s.peers[i].server
+		if s.seated && s.roster.Number > 0 && !slices.Contains(p.doubts, s.id) {
+			p.doubts = append(slices.Clip(p.doubts), s.id)
+			p.saveDoubts()
+		}
+	}
+}
+
+func (p *peerServer) saveDoubts() {
+	p.n.Disk.Set(p.doubtsRow(), wire.AppendList(slices.Clone(p.doubtsOf[:]), p.doubts, func(id *charter.Shard, b []byte) []byte { return wire.AppendUint(b, *id) }))
 }
 
 func (p *peerServer) doubtsRow() []byte { return wire.AppendUint([]byte{storage.RowDoubts}, p.id) }

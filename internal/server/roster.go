@@ -30,6 +30,8 @@ func (n *Node) keepUp() {
 		} else if err := n.openShard(id); err != nil {
 			n.fail(fmt.Errorf("shard %d: %w", id, err))
 			return
+		} else if s := n.byShard[id]; s.empty() {
+			s.presumeDoubts()
 		}
 	}
 }
@@ -63,6 +65,7 @@ func (s *shard) keepUp() {
 		}
 		s.reseat(edition.Roster)
 		s.noteRoster()
+		s.presumeDoubts()
 		s.n.restamp()
 		s.n.Logger.Info("a seat has moved", "shard", s.id, "roster", edition.Roster.Number, "seated", s.seated)
 	}

@@ -9,7 +9,6 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
@@ -388,7 +387,6 @@ func TestSecondProcessThatLeadsInDoubtLosesNoConfirmedWrite(t *testing.T) {
 }
 
 func TestSecondProcessWhosePingsAreMissedLosesNoConfirmedWrite(t *testing.T) {
-	knownbug.Open(t, "L139", "a confirmed read misses a confirmed write")
 	t.Parallel()
 	leadIntoDoubt(t, 3*time.Second)
 }
