@@ -212,6 +212,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l116-displaced-process-asks-again.md](bug-l116-displaced-process-asks-again.md): a loss in another shard put a displaced process back in the arbiter's note.
 - [bug-l117-first-process-asks-last.md](bug-l117-first-process-asks-last.md): so did a doubt that it had when it was displaced.
 - [bug-l128-displaced-process-in-a-later-roster.md](bug-l128-displaced-process-in-a-later-roster.md): a second process announces itself to every server that may become the arbiter.
+- [bug-l139-successor-misses-a-leaders-doubt.md](bug-l139-successor-misses-a-leaders-doubt.md): open; a successor that misses that process's pings confirms its writes all the same.
 - [bug-l97-waiver-forgets-a-witness.md](bug-l97-waiver-forgets-a-witness.md): a waiver ended the wait for a witness that had one branch of a fork.
 - [bug-l98-eviction-of-a-holder-that-catches-up.md](bug-l98-eviction-of-a-holder-that-catches-up.md): an eviction overlooked the versions of a holder that had just restarted.
 - [bug-l131-restore-leaves-out-a-replacements-disk.md](bug-l131-restore-leaves-out-a-replacements-disk.md): a restore left out the only sound disk, if its server had replaced another of its firm.
@@ -336,6 +337,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-c41-appends-kept-for-an-absent-server.md](bug-c41-appends-kept-for-an-absent-server.md): appends to a paused server took its peers beyond their limit on memory.
 - [bug-c42-limit-on-memory-ignores-seats.md](bug-c42-limit-on-memory-ignores-seats.md): a server with many seats accepted a limit on memory that it could not keep.
 - [bug-c43-small-value-keeps-its-frame.md](bug-c43-small-value-keeps-its-frame.md): an unanswered append of one byte kept the whole frame that it came in.
+- [bug-c44-more-seats-than-fit.md](bug-c44-more-seats-than-fit.md): open; a running server that gains too many seats only warns.
 
 **Hangs and other broken promises (H)**
 
@@ -380,6 +382,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h129-arbiter-misses-a-holder-that-it-has-met.md](bug-h129-arbiter-misses-a-holder-that-it-has-met.md): a seat stayed empty because the arbiter asked only once a second.
 - [bug-h130-stream-number-zero-stops-a-witness.md](bug-h130-stream-number-zero-stops-a-witness.md): a rogue could make a server that had just started panic.
 - [bug-h131-no-waiver-for-the-last-copy.md](bug-h131-no-waiver-for-the-last-copy.md): `status` named no waiver that could seat the last copy, and the simulator excused a stop without end.
+- [bug-h229-simulator-demands-service-of-two-rogues.md](bug-h229-simulator-demands-service-of-two-rogues.md): open; the simulator blames the store for a shard that two rogues keep slow.
 - [bug-l85-acknowledged-tail-erased.md](bug-l85-acknowledged-tail-erased.md): a follower that a waiver left out erased the only copy of a write that it had acknowledged.
 - [bug-h25-receipts-of-a-lost-branch.md](bug-h25-receipts-of-a-lost-branch.md): a witness waited for a commit that a leaver had made on a lost branch.
 - [bug-h26-waiver-spent-by-an-old-request.md](bug-h26-waiver-spent-by-an-old-request.md): a join request from before a waiver spent it, and a lost disk then never joined.
@@ -398,6 +401,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h221-reads-crowded-out-by-a-crash-loop.md](bug-h221-reads-crowded-out-by-a-crash-loop.md): a run that is crowded out of a verified log is kept for clients.
 - [bug-h222-restarts-renew-a-wait.md](bug-h222-restarts-renew-a-wait.md): open. A replica that restarts within every `grace` never ends its wait for a silent arbiter.
 - [bug-h223-conflict-with-no-recent-point.md](bug-h223-conflict-with-no-recent-point.md): open. A client with no recent point can still have a true conflict given up.
+- [bug-h228-reads-behind-hundreds-of-streams.md](bug-h228-reads-behind-hundreds-of-streams.md): open; a stream that is crowded out of the overflow too has its reads given up.
 - [bug-h97-lookups-have-a-rate.md](bug-h97-lookups-have-a-rate.md): open; that allowance pays for only so many.
 - [bug-h98-reports-hold-up-inheriting.md](bug-h98-reports-hold-up-inheriting.md): inheriting has its own allowance.
 - [bug-h52-forged-point-by-another-server.md](bug-h52-forged-point-by-another-server.md): a follower's false point counted if another server brought it.

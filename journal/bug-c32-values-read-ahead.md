@@ -3,6 +3,7 @@
 > **Current.** Fixed. At most 8 MiB of them wait to be taken in.
 
 **How it showed.** In an attack on [C31](bug-c31-values-beyond-the-limit-on-memory.md). All of 16 MiB of values that a test asked for were in memory beside a cache of 1 MiB. By arithmetic one frame of reads could hold 2 GiB so.
+Who found it is not recorded.
 
 **Cause.** Other goroutines read up to 2,048 values ahead. Each stays in memory until the main goroutine next looks, and only their number was bounded.
 

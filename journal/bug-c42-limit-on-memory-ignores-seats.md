@@ -1,6 +1,6 @@
 # C42: the lowest `--memory-mib` took no account of a server's seats
 
-> **Current.** Fixed.
+> **Current.** Fixed at a start. [C44](bug-c44-more-seats-than-fit.md) is what is left.
 
 **How it showed.** Found by a tester of [C33](bug-c33-one-firms-largest-frames.md), on real processes, beside [C41](bug-c41-appends-kept-for-an-absent-server.md).
 Servers with 1,500 seats each started with a limit of 384 MiB. They had 318 when idle, and went far beyond the limit under load.
@@ -16,6 +16,6 @@ The first case was run again once, on three cores: 2,000 shards on four servers,
 
 **Cost.** An amendment, even a waiver, can deal a server so many seats that its next start needs a higher limit.
 
-**Limit.** A running server that is given too many seats takes them, warns, and may pass its limit. A rogue's floods were not tried with many seats.
+**Limit.** A running server that is given too many seats takes them, warns, and may pass its limit ([C44](bug-c44-more-seats-than-fit.md)). A rogue's floods were not tried with many seats.
 
 **Attacked.** Another tester read it, and tried limits on either side of the lowest on a real process, with no load.

@@ -4,6 +4,7 @@
 
 **How it showed.** Seed 1000077 of the simulator, at c119155. The move of a crashed holder's seat was committed, and a stayer then lost power. That one certifies nothing until it has heard the arbiter, a rogue that had fallen silent.
 The leaver came back, and was sent nothing. For up to `grace` every new write was on two disks.
+Who found it is not recorded.
 
 **The cause.** The stayers must commit the mark without the leaver, and never count on it again. The rule for that was wider than it had to be: no message at all passed between them.
 

@@ -4,6 +4,7 @@
 
 **How it showed.** Seeds 4206, 1000096 and 1000641 of the simulator, at c119155. In each a move had waited out `grace` for a silent server ([H66](bug-h66-silent-arbiter-after-a-lost-disk.md), [H95](bug-h95-waiver-waits-for-a-dead-holder.md)), and was made in the last seconds of the minute
 that the union has to recover in. One server did not know of it in time. It had been drained, and was still running.
+Who found it is not recorded.
 
 **The cause.** Nobody gossips to a retired server, as most are switched off. So it learnt of a change only through its own summaries, which go out every ten seconds.
 

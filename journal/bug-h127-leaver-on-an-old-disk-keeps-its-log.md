@@ -3,6 +3,7 @@
 > **Current.** Fixed.
 
 **How it showed.** Seed 1002090 of the simulator, at c119155. An honest server kept a shard's log for ever. Any member could have lengthened that by challenges.
+Who found it is not recorded.
 
 **The cause.** Just after its seat had moved, the server went back to a disk from before it was refilled. Its new stream began behind what its witnesses had verified, so they could not follow it.
 It had no copy to give up, and so never opened blank. [H18b](bug-h18b-log-of-a-leaver-never-released.md) had mended that only for a stream whose number is too low.

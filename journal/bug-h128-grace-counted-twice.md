@@ -4,6 +4,7 @@
 
 **How it showed.** Seed 1002530 of the simulator, just after [H127](bug-h127-leaver-on-an-old-disk-keeps-its-log.md) was mended. A waiver replaced two dead holders ([H95](bug-h95-waiver-waits-for-a-dead-holder.md)), and `grace` was 36 s. The shard confirmed nothing for 71 s.
 With the default terms that is two days, where the documents promise one.
+Who found it is not recorded.
 
 **The cause.** A server waited out one version of the charter at a time. An amendment that came meanwhile began its own `grace` only when that had ended.
 

@@ -2,7 +2,7 @@
 
 > **Current.** Fixed.
 
-**How it showed.** Found by a sweep of the simulator. At a658171a, seeds 7368, 8870 and 13785 never ended: [L96's stop](bug-l96-waiver-leaves-out-the-last-honest-copy.md) repeated for ever.
+**How it showed.** Found by a developer, in a sweep of the simulator. At a658171a, seeds 7368, 8870 and 13785 never ended: [L96's stop](bug-l96-waiver-leaves-out-the-last-honest-copy.md) repeated for ever.
 
 **Causes.** The simulator chose its own seats for the second waiver. In 7368 and 13785 they left the copy out again, and in 8870 they kept an evicted holder, so nothing could be signed.
 It gave the union another minute each time, whatever had happened. That would have excused any stop without end.

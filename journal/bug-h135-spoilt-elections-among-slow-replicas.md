@@ -4,6 +4,7 @@
 
 **How it showed.** In an attack on the fix of [H86](bug-h86-quick-rogue-beside-slow-replicas.md). The rogue of [H34](bug-h34-elections-spoilt-in-turn.md) ends the terms of each honest replica in turn, and messages between those are slow.
 Of 24 scripted unions with 0.7 s each way, one answered nothing in three minutes. With 1 s, five did.
+Who found it is not recorded.
 
 **Cause.** The two [pair off](../internal/server/pairing.go), and seat 0 changes its partner every 5 s. An election and a first commit take over three round trips.
 

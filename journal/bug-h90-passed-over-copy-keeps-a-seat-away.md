@@ -4,6 +4,7 @@
 
 **How it showed.** Seed 990 of the simulator, at 5c47ece. A leader was cut off, the follower that had its last writes lost its disk, and a waiver gave the leader's seat away. It came back with writes that no holder had.
 Its seat did not go home. The shard served on three copies, and nothing was lost but what the waiver had given up.
+Seed 4410 at b545917b shows the same: s3 keeps a copy of shard 2 that a waiver passed over, and does not take the seat that is due to it.
 
 **The cause.** Two rules meet. Such a copy is kept for `grace`, so that the firms can still name it in another waiver. And a server learns a shard only once it has given up its former copy.
 So it is no successor for that shard for a day. That matters most where it is the only spare: if a holder then fails, the shard stays on two copies.

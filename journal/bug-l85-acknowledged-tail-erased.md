@@ -4,6 +4,7 @@
 
 **How it showed.** Seeds 8126 and 13130 of the simulator, at c119155. In 13130 there was no rogue. The leader answered a client on one follower's acknowledgement, and lost its disk.
 A waiver then left that follower out. Five seconds later it had erased its copy, which it should have [kept for `grace`](keeping-the-last-copy.md) so that the firms could still name it.
+Who found it is not recorded.
 
 **The cause.** It asked the holders only about the newest version that it had committed. A follower hears of a commit after the client does.
 

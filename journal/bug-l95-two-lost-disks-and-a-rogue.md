@@ -4,6 +4,7 @@
 
 **How it shows.** A and B give C's seat to the arbiter X while C is cut off, and writes are confirmed. A and B then lose their disks. X is a rogue, and denies the move.
 Under the waiver that `status` names, the shard goes on from C's copy, and confirms reads that miss those writes. It is the same with no move, if a shard's third holder is the rogue and shows an older disk.
+Who found it is not recorded.
 
 **Why it cannot go.** No honest server has the writes, or knows of them. All see just what they would if X were honest, and nothing had been written. A waiver is then the right remedy, and must work.
 

@@ -754,3 +754,13 @@ Somebody who wrote none of these read each beside its earlier form. None demands
 | `TestWritesThatWaitKeepNoFrameInMemory` | As strict. The making of each frame moved into `putInOwnFrame` |
 
 That tester added two cases to `TestNoAmendmentDoesWithoutANeededCopy`, for [L150](bug-l150-eviction-of-a-leaver.md). For [L151](bug-l151-stamp-in-a-read-only-directory.md) the set-up `startWithToken` now fails if the start does. No demand has changed.
+
+## Set-up that is shared with the tests of L139, C44 and H228
+
+Nobody else has checked this yet. No step or demand has changed.
+
+| Test | Change |
+|---|---|
+| `TestDisplacedProcessInALaterRosterUndoesNoConfirmedWrite` | It passes its wait for the move to `moveBesideFirstProcess`, and its wait for the next is `certifyNextMove` |
+| `TestServerWarnsOnceItsSeatsOutgrowItsLimitOnMemory` | Its union is `unionOfManyShards`, and its waiver `seatEverywhere` |
+| `TestOverflowIsBoundedAndKeepsItsLongestRun` | Its streams are opened by `afterCrashLoop`, and it asks by `judgeReceipt` |

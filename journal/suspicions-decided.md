@@ -9,7 +9,7 @@
 | Suspicion | Verdict | Test |
 |---|---|---|
 | **Lost data** | | |
-| An arbiter starts from nothing on an empty disk | **Real, and open:** [L27](bug-l27-a-forgotten-move.md) | `TestServerThatForgetsAMoveHidesNoConfirmedWrite` |
+| An arbiter starts from nothing on an empty disk | **Real,** and since mended: [L27](bug-l27-a-forgotten-move.md) | `TestServerThatForgetsAMoveHidesNoConfirmedWrite` |
 | A gateway whose memory goes back has a new write answered with an old one's result | Mended | `TestAWriteIsNotGivenTheResultOfAnotherWithItsNumber` |
 | A waiver makes two histories, and a snapshot between them loses values, with no rogue | Not so | `TestTwoHistoriesThatAWaiverMadeLoseNoValue` |
 | Records that are staged from another branch, or over a replica's own, overwrite its values | Mended | `TestSnapshotOfAnotherBranchKeepsEveryValue`, `TestFallbackHasEveryValueOfItsOwnBranch` |

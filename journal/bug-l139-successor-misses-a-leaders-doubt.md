@@ -1,0 +1,21 @@
+# L139: a successor that misses its leader's pings confirms in spite of that one's doubt
+
+> **Current.** Open. It loses confirmed writes. It is a way round the fix of [L128](bug-l128-displaced-process-in-a-later-roster.md). No fix has been tried yet.
+
+**How it shows.** The developer of that fix named the case as untested. Another developer found the loss, in a test and not on real processes.
+
+1. B runs twice, beside the rogue A. Its second process has not reached the next arbiter. It helps to give C's seat to D, and is then in doubt.
+2. D already exchanges pings with B, as two servers do that share another shard. It misses B's pings just after the move, but gets its other frames.
+3. A hands B the lead. B answers a write, and A and D confirm it, within two seconds of D's catching up.
+4. A has B's first process certify another move, which the next arbiter approves. A confirmed read then misses the write.
+
+**Cause.** Witnesses hear of a leader's doubt only in its pings, which list just the shards that the two share. D takes [the last ping](../internal/server/doubting.go) for a denial, though it was sent before D had the seat.
+The older doubts begin with a new process, whose first ping is awaited. This one begins with a roster.
+
+**What is not shown.** The test drops the pings by hand, and has B and D exchange them with no second shard. Pings and log messages share a connection, so on a real network it would take one that breaks, or a queue that overflows, just then.
+
+**A fix to try.** Count a peer's denial only if its ping was sent under the present roster.
+
+**What to do.** Switch a machine off before you start its server on another.
+
+**Tests.** `TestSecondProcessWhosePingsAreMissedLosesNoConfirmedWrite`, which is expected to fail. `TestSecondProcessThatLeadsInDoubtLosesNoConfirmedWrite` is the same with no ping lost, and passes.
