@@ -212,7 +212,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l116-displaced-process-asks-again.md](bug-l116-displaced-process-asks-again.md): a loss in another shard put a displaced process back in the arbiter's note.
 - [bug-l117-first-process-asks-last.md](bug-l117-first-process-asks-last.md): so did a doubt that it had when it was displaced.
 - [bug-l128-displaced-process-in-a-later-roster.md](bug-l128-displaced-process-in-a-later-roster.md): a second process announces itself to every server that may become the arbiter.
-- [bug-l139-successor-misses-a-leaders-doubt.md](bug-l139-successor-misses-a-leaders-doubt.md): open; a successor that misses that process's pings confirms its writes all the same.
+- [bug-l139-successor-misses-a-leaders-doubt.md](bug-l139-successor-misses-a-leaders-doubt.md): a successor that missed that process's pings confirmed its writes all the same.
 - [bug-l97-waiver-forgets-a-witness.md](bug-l97-waiver-forgets-a-witness.md): a waiver ended the wait for a witness that had one branch of a fork.
 - [bug-l98-eviction-of-a-holder-that-catches-up.md](bug-l98-eviction-of-a-holder-that-catches-up.md): an eviction overlooked the versions of a holder that had just restarted.
 - [bug-l131-restore-leaves-out-a-replacements-disk.md](bug-l131-restore-leaves-out-a-replacements-disk.md): a restore left out the only sound disk, if its server had replaced another of its firm.
@@ -469,6 +469,8 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h106-lost-write-of-a-recurring-value.md](bug-h106-lost-write-of-a-recurring-value.md): an import did not make up for a lost write of a recurring value.
 - [bug-h107-reads-of-a-stream-that-a-stayer-never-saw.md](bug-h107-reads-of-a-stream-that-a-stayer-never-saw.md): open; true reads are given up if a leaver had restarted as planned, unseen by one stayer.
 - [bug-h227-leaver-that-returns-late.md](bug-h227-leaver-that-returns-late.md): open; true histories are given up if their leader loses its seat and returns late.
+- [bug-h255-dead-signers-reads-wait-for-a-round.md](bug-h255-dead-signers-reads-wait-for-a-round.md): the reads that a dead server had signed waited too long for the third replica's word.
+- [bug-h256-reads-of-a-waived-signer.md](bug-h256-reads-of-a-waived-signer.md): open; true reads that a waived server had signed are given up.
 - [bug-h241-suspected-leaver-that-keeps-talking.md](bug-h241-suspected-leaver-that-keeps-talking.md): open; a suspected leaver that keeps talking holds up its last receipts until it is evicted.
 - [bug-h112-replayed-reads-given-up.md](bug-h112-replayed-reads-given-up.md): an admission of loss cost reads that lacked only a signature.
 - [bug-h113-steady-feed-hid-a-stall.md](bug-h113-steady-feed-hid-a-stall.md): a replay that was stuck asked for nothing while its feed kept coming.

@@ -1,6 +1,6 @@
 # L128: a displaced process spoke for a move from a later roster
 
-> **Current.** Fixed, but for [L139](bug-l139-successor-misses-a-leaders-doubt.md). It was what remained of [L94](bug-l94-displaced-process-speaks-for-a-move.md). The developer of that fix found it by reading, and another ran the attack.
+> **Current.** Fixed, with [L139](bug-l139-successor-misses-a-leaders-doubt.md). It was what remained of [L94](bug-l94-displaced-process-speaks-for-a-move.md). The developer of that fix found it by reading, and another ran the attack.
 
 **How it showed.** B runs twice. The second process helps to move a seat, while the rogue A keeps the first level with that log, out of the other holders' reach. A then has the first certify another move.
 The arbiter of the new roster approved it. A confirmed read then missed a write that the second process had helped to confirm.
@@ -25,4 +25,4 @@ At first a process that asked in doubt had the arbiter drop its note. That was [
 **Tests.** `TestDisplacedProcessInALaterRosterUndoesNoConfirmedWrite` shows the loss without the fix, with and without an arbiter that the second process has reached. `TestArbiterOfALaterRosterNamesTheSecondProcess` shows the cause, and `TestSecondProcessIsAnnouncedAgainUnderAWaiver` the same across a waiver.
 
 **Attacked.** A tester attacked it on real processes with reboots, lost disks, images, backups and moves, and found [H235](bug-h235-former-holder-on-a-backup.md). That tester attacked two processes at once only by reading.
-A developer then did so in a test, with a second process that leads just as it falls into this doubt. The fix holds if its pings arrive. If the successor misses them, a confirmed write is lost: [L139](bug-l139-successor-misses-a-leaders-doubt.md).
+A developer then did so in a test, with a second process that leads just as it falls into this doubt. The fix holds if its pings arrive. If the successor missed them, a confirmed write was lost: [L139](bug-l139-successor-misses-a-leaders-doubt.md).

@@ -1,8 +1,8 @@
-# L139: a successor that misses its leader's pings confirms in spite of that one's doubt
+# L139: a successor that missed its leader's pings confirmed in spite of that one's doubt
 
-> **Current.** Open. It loses confirmed writes. It is a way round the fix of [L128](bug-l128-displaced-process-in-a-later-roster.md). No fix has been tried yet.
+> **Current.** Fixed. It was a way round the fix of [L128](bug-l128-displaced-process-in-a-later-roster.md).
 
-**How it shows.** The developer of that fix named the case as untested. Another developer found the loss, in a test and not on real processes.
+**How it showed.** The developer of that fix named the case as untested. Another developer found the loss, in a test and not on real processes.
 
 1. B runs twice, beside the rogue A. Its second process has not reached the next arbiter. It helps to give C's seat to D, and is then in doubt.
 2. D already exchanges pings with B, as two servers do that share another shard. It misses B's pings just after the move, but gets its other frames.
@@ -14,8 +14,8 @@ The older doubts begin with a new process, whose first ping is awaited. This one
 
 **What is not shown.** The test drops the pings by hand, and has B and D exchange them with no second shard. Pings and log messages share a connection, so on a real network it would take one that breaks, or a queue that overflows, just then.
 
-**A fix to try.** Count a peer's denial only if its ping was sent under the present roster.
+**Fix** (`presumeDoubts`). Under a new roster a holder takes both peers to be in doubt, until it has a ping from the same charter, or has asked the arbiter itself. It stores that.
 
-**What to do.** Switch a machine off before you start its server on another.
+**Cost.** The first confirmation after a move or a waiver waits for one of those.
 
-**Tests.** `TestSecondProcessWhosePingsAreMissedLosesNoConfirmedWrite`, which is expected to fail. `TestSecondProcessThatLeadsInDoubtLosesNoConfirmedWrite` is the same with no ping lost, and passes.
+**Tests.** `TestSecondProcessWhosePingsAreMissedLosesNoConfirmedWrite`. `TestSecondProcessThatLeadsInDoubtLosesNoConfirmedWrite` is the same with no ping lost.

@@ -320,6 +320,7 @@ func (s *Session) tickCalls(now time.Duration) {
 func (s *Session) Closed(id charter.ID) {
 	v := s.server(id)
 	v.disconnected(s.Host.Now())
+	s.hurryReports(v)
 	for _, c := range s.active {
 		if c.done != nil && c.at == v {
 			s.unanswered(c, true)

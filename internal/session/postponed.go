@@ -85,7 +85,7 @@ func (q *queue) takeSightings(now time.Duration, entries uint64) (list [][]*held
 	var due, old, rechecked, alone []*heldReceipt
 	for _, h := range q.held {
 		switch {
-		case now-h.at < reportAfter:
+		case now-h.at < reportAfter && h.at > q.witness.hurriedAt:
 		case h.by[q.which].rechecked:
 			rechecked = append(rechecked, h)
 		case h.by[q.which].unreplayed:

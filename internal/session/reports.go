@@ -17,6 +17,9 @@ const (
 	reportEvery = 1500 * time.Millisecond
 	// reportAfter gives the witness time to see a seal beyond the receipt.
 	reportAfter = 900 * time.Millisecond
+	// When a connection closes, the witnesses of that server's shards get a report in every hurriedEvery, for hurriedFor.
+	// A rogue can close one at will, so that happens only once in hurriedOnceIn.
+	hurriedEvery, hurriedFor, hurriedOnceIn = 100 * time.Millisecond, time.Second, 10 * time.Second
 	// freshFor is how long a witness is likely to have a receipt's hash in memory.
 	freshFor = 4 * time.Second
 	// A receipt is handed over after so many rounds with no verdict on it, and then
@@ -38,6 +41,33 @@ type reports struct {
 	reportAt time.Duration
 	sent     []sentReport // those of the last round that have no verdicts yet
 	judgedAt time.Duration
+	// hurriedAt is when the connection to one of its peers last closed, or 0. Its own may hurry others again from hurriesAt.
+	hurriedAt, hurriesAt time.Duration
+}
+
+// hurryReports is called when a server may have died. If a waiver replaces it, the reads that it has signed count only
+// by the word that the third replica gave before that (recent.go). So the client asks while that one is still there.
+func (s *Session) hurryReports(closed *server) {
+	now := s.Host.Now()
+	if now < closed.hurriesAt {
+		return
+	}
+	closed.hurriesAt = now + hurriedOnceIn
+	shared := func(q *queue) bool {
+		_, seated := s.charter().SeatOf(q.sighted.stream.Shard, closed.id)
+		return seated && len(q.held) > 0
+	}
+	for _, v := range s.servers {
+		if v != closed && slices.ContainsFunc(v.queues, shared) {
+			v.hurriedAt = now
+		}
+	}
+}
+
+// reportIsDue reports whether to begin a round. A hurried one waits for the verdicts on the last.
+func (v *reports) reportIsDue(now time.Duration) bool {
+	hurried := v.hurriedAt != 0 && now < v.hurriedAt+hurriedFor && len(v.sent) == 0
+	return now >= v.reportAt || hurried && now >= v.reportAt-reportEvery+hurriedEvery
 }
 
 type sentReport struct {
@@ -55,7 +85,7 @@ type sentSighting struct {
 func (s *Session) report(now time.Duration) {
 	for looked, receipts := 0, 0; looked < len(s.servers) && receipts < reportsAtOnce; looked++ {
 		v := s.servers[s.ledger.reportTurn]
-		if s.ledger.reportTurn = (s.ledger.reportTurn + 1) % len(s.servers); len(v.queues)+len(v.bundles) > 0 && now >= v.reportAt {
+		if s.ledger.reportTurn = (s.ledger.reportTurn + 1) % len(s.servers); len(v.queues)+len(v.bundles) > 0 && v.reportIsDue(now) {
 			v.reportAt = now + reportEvery
 			s.tendShelf(v, now)
 			s.pruneUnsure()
