@@ -271,6 +271,8 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-w108-overlapping-series-without-a-history.md](bug-w108-overlapping-series-without-a-history.md): open; two series that overlap may each write a record, if its key's history is deleted.
 - [bug-w120-overlapping-series-write-a-record-twice.md](bug-w120-overlapping-series-write-a-record-twice.md): two series of imports that overlap wrote one record twice.
 - [bug-w121-record-that-needed-no-write.md](bug-w121-record-that-needed-no-write.md): a series that was imported again undid a user's write.
+- [bug-w135-older-record-after-an-unfinished-import.md](bug-w135-older-record-after-an-unfinished-import.md): an overlapping series wrote an older record after a newer one.
+- [bug-w136-record-that-was-left-alone.md](bug-w136-record-that-was-left-alone.md): a record that had been left alone undid a user's write after a restore.
 - [bug-w93-recovered-receipt-forgot-its-roster.md](bug-w93-recovered-receipt-forgot-its-roster.md): after a restart, an old move let two firms have a stale read confirmed.
 
 **Accountability and security (A)**

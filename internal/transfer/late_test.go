@@ -78,6 +78,8 @@ func TestImportsOfKeysThatComeAndGo(t *testing.T) {
 		"an overlapping import ends":          s.overlappingImportEnds,
 		"a value needed no write":             func(t *testing.T) { s.recordNeededNoWrite(t, "steady", "a", "a", "b") },
 		"a delete needed no write":            func(t *testing.T) { s.recordNeededNoWrite(t, "fleeting", "", "a,", "b") },
+		"a record was left alone":             s.recordWasLeftAlone,
+		"an older record follows an import":   s.olderRecordFollowsAnImportThatEnded,
 		"several writes are lost":             s.severalWritesAreLost,
 		"a write of a busy key is lost":       s.writeOfABusyKeyIsLost,
 		"a version is undone":                 func(t *testing.T) { s.versionIsUndone(t, "undone") },

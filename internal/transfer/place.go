@@ -31,6 +31,8 @@ type lookup struct {
 	vouchedAt uint64
 	// again says that this export may have been imported before.
 	again bool
+	// lastLikeImport is the revision of the last write that looks like an import's, or 0.
+	lastLikeImport uint64
 }
 
 // noted returns the place in a history, if an import from this export's union has left one.
@@ -45,6 +47,9 @@ func (m *importer) noted(h export.Imported) (place, vouchedAt uint64, known bool
 func (m *importer) lookUp(ctx context.Context, key []byte, h export.Imported) (lookup, error) {
 	page, err := m.versionsPatiently(ctx, key, evidence.MaxPage)
 	l, known := lookup{writes: page.Writes, whole: page.Next == "", again: !m.goesOnUnbroken()}, false
+	if i := slices.IndexFunc(l.writes, m.looksImported); i >= 0 {
+		l.lastLikeImport = l.writes[i].Revision
+	}
 	if l.place, l.vouchedAt, known = m.noted(h); known || err != nil || l.again {
 		return l, err
 	}
@@ -69,12 +74,15 @@ func (m *importer) hadPlace(ctx context.Context, key []byte, h export.Imported) 
 // Somebody else's may follow a record that a series with another prefix has written.
 func (m *importer) lastImported(l lookup, upTo uint64) uint64 {
 	last := l.upTo(upTo)
-	if slices.ContainsFunc(l.writes, func(w evidence.SignedWrite) bool {
-		return w.Revision == last && w.If != nil && (w.Writer == m.self || w.Writer == m.found.writer)
-	}) {
+	if slices.ContainsFunc(l.writes, func(w evidence.SignedWrite) bool { return w.Revision == last && m.looksImported(w) }) {
 		return last
 	}
 	return 0
+}
+
+// looksImported reports whether a write is conditional, and by this importer or the last.
+func (m *importer) looksImported(w evidence.SignedWrite) bool {
+	return w.If != nil && (w.Writer == m.self || w.Writer == m.found.writer)
 }
 
 func (m *importer) goesOnUnbroken() bool { return m.mark.Unbroken && m.mark.Since != "" }
@@ -142,8 +150,9 @@ func (l lookup) isDue(r *replica.Version, imported []export.PastVersion) bool {
 
 // isNew reports whether the key has not had a record since its place. If it has, that may be by an import which did not get to store the history.
 // If the key was so at its place, an earlier import of the record wrote nothing, and left its only trace in a history that may be lost.
+// An import's write after the place may be of a later record, which this one must not follow.
 func (l lookup) isNew(r export.PastVersion) bool {
-	if l.again && l.hasBeenAs(r) {
+	if l.again && l.hasBeenAs(r) || l.lastLikeImport > l.place {
 		return false
 	}
 	return !l.had(l.place+1, r) && (l.vouchedAt == 0 || l.reaches(l.vouchedAt))

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/transfer"
 	"quayside.example/ledgerwatch/wire"
@@ -191,12 +192,9 @@ func TestOverlappingSeriesWriteARecordOnceWithoutItsHistory(t *testing.T) {
 	}
 }
 
-// An import of a wider prefix ends between the key's record and its first history. A program swaps the key through the importer's client, and then that record comes in this series too.
-func (s *stage) overlappingImportEnds(t *testing.T) {
-	const key = "overlapping"
-	files, g := s.exportEach(t, key, "", "imported"), s.targets[0]
-	s.expectWritten(t, key, "", files[0])
-	wider := transfer.ExportOptions{Path: filepath.Join(t.TempDir(), "export"), Prefix: []byte("overlap")}
+// interruptWiderImport has an import of a prefix end between its key's record and that key's first history.
+func (s *stage) interruptWiderImport(t *testing.T, prefix string) {
+	wider, g := transfer.ExportOptions{Path: filepath.Join(t.TempDir(), "export"), Prefix: []byte(prefix)}, s.targets[0]
 	must(s.source.Export(t.Context(), wider, new(transfer.Meter)))
 	ending := &transfer.Gateway{URL: g.URL, Patience: g.Patience, Transport: roundTripper(func(r *http.Request) (*http.Response, error) {
 		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, export.HistoryPrefix) {
@@ -205,18 +203,61 @@ func (s *stage) overlappingImportEnds(t *testing.T) {
 		return g.Transport.RoundTrip(r)
 	})}
 	wantError(t, "interrupted")(hasty(ending).Import(t.Context(), transfer.ImportOptions{Path: wider.Path}, new(transfer.Meter)))
+}
+
+// After such an import a program swaps the key through the importer's client, and then that record comes in this series too.
+func (s *stage) overlappingImportEnds(t *testing.T) {
+	const key = "overlapping"
+	files, g := s.exportEach(t, key, "", "imported"), s.targets[0]
+	s.expectWritten(t, key, "", files[0])
+	s.interruptWiderImport(t, "overlap")
 	must(s.to.client.CompareAndSwap(t.Context(), []byte(key), must(s.to.client.Get(t.Context(), []byte(key))).Revision, []byte("the user's")))
 	if kept := importAll(t, g, files[1]); kept != 1 || s.to.value(key) != "the user's" {
 		t.Fatalf("%d keys are left alone, and the key holds %q", kept, s.to.value(key))
 	}
 }
 
-// The second export's record needs no write, since the key is so already. A restore takes the history back to before that export, and not the key.
+// After such an import a user writes the key. This series then brings an older record, and that one.
+func (s *stage) olderRecordFollowsAnImportThatEnded(t *testing.T) {
+	const key = "preceded"
+	files := s.exportEach(t, key, "", "older", "imported")
+	s.expectWritten(t, key, "", files[0])
+	s.interruptWiderImport(t, "preced")
+	must(s.user.Put(t.Context(), []byte(key), []byte("the user's")))
+	if kept := importAll(t, s.targets[0], files[1:]...); kept != 2 || s.to.value(key) != "the user's" {
+		t.Fatalf("%d keys are left alone, and the key holds %q", kept, s.to.value(key))
+	}
+}
+
+// The second export's record needs no write, since the key is so already.
 func (s *stage) recordNeededNoWrite(t *testing.T, key string, values ...string) {
+	s.repeatAfterUnevenRestore(t, key, values, func(second transfer.ImportOptions) { s.expectWritten(t, key, values[0], second) })
+}
+
+// The second export's record is left alone, since a user writes the key once that import has begun.
+func (s *stage) recordWasLeftAlone(t *testing.T) {
+	const key = "passed"
+	s.repeatAfterUnevenRestore(t, key, []string{"a", "b", "c"}, func(second transfer.ImportOptions) {
+		g, once := s.targets[0], new(sync.Once)
+		overtaken := &transfer.Gateway{URL: g.URL, Patience: g.Patience, Transport: roundTripper(func(r *http.Request) (*http.Response, error) {
+			if r.URL.Path == gateway.HistoryPath+key {
+				once.Do(func() { must(s.user.Put(t.Context(), []byte(key), []byte("meanwhile"))) })
+			}
+			return g.Transport.RoundTrip(r)
+		})}
+		if importAll(t, overtaken, second) != 1 {
+			t.Fatal("the test needs a key that is left alone")
+		}
+	})
+}
+
+// repeatAfterUnevenRestore imports three exports, and a user writes the key. A restore takes the history back to the first, and not the key.
+func (s *stage) repeatAfterUnevenRestore(t *testing.T, key string, values []string, importSecond func(transfer.ImportOptions)) {
 	files, name := s.exportEach(t, key, values...), string(export.HistoryKey([]byte(key)))
 	s.expectWritten(t, key, values[0], files[0])
 	early := s.to.value(name)
-	s.expectWritten(t, key, values[2], files[1:]...)
+	importSecond(files[1])
+	s.expectWritten(t, key, values[2], files[2])
 	must(s.user.Put(t.Context(), []byte(key), []byte("the user's")))
 	s.to.set(name, early)
 	s.deleteBookmark(key)
