@@ -221,6 +221,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l140-eviction-of-two-that-answer-late.md](bug-l140-eviction-of-two-that-answer-late.md): two holders could still be evicted at once, if they answered late.
 - [bug-l150-eviction-of-a-leaver.md](bug-l150-eviction-of-a-leaver.md): `publish` evicted a leaver on one holder's word.
 - [bug-l151-stamp-in-a-read-only-directory.md](bug-l151-stamp-in-a-read-only-directory.md): a server ran beside a stamp that it could not remove, which later vouched for an old image.
+- [bug-l160-stamp-that-a-group-may-write.md](bug-l160-stamp-that-a-group-may-write.md): a stamp that could not be removed was passed over if its group could write to it.
 - [bug-h235-former-holder-on-a-backup.md](bug-h235-former-holder-on-a-backup.md): a backup's mark on a log without records made a successor wait for the dead leaver.
 - [bug-l115-leaver-of-a-second-missed-move.md](bug-l115-leaver-of-a-second-missed-move.md): after a waiver that missed two moves, nobody waited for the server that had left in between.
 

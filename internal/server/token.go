@@ -107,10 +107,10 @@ func removeOutdated(path string) error {
 }
 
 // removeLeftover deletes what an earlier run has left in a directory that this run cannot use, since it would count once that is mended.
-// It fails only for a file that is there and is this user's, so that no other user can keep the server from starting.
+// It fails only for a file that is there and is this user's or root's, so that no other user can keep the server from starting.
 func removeLeftover(path string) error {
 	err := removeOutdated(path)
-	if info, statErr := os.Lstat(path); statErr != nil || !private(info) {
+	if info, statErr := os.Lstat(path); statErr != nil || !ours(info) {
 		return nil
 	}
 	return err

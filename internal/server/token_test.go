@@ -116,5 +116,11 @@ func TestServerDoesNotStartBesideAStampOrTokenThatItCannotRemove(t *testing.T) {
 		if _, err := tryStartWithToken(data, run); err == nil {
 			t.Errorf("%s will vouch for an image from before this run", left)
 		}
+		if err := os.Chmod(left, 0o770); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := tryStartWithToken(data, run); err == nil {
+			t.Errorf("%s is passed over, as its group may write to it", left)
+		}
 	}
 }
