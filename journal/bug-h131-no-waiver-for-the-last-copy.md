@@ -23,3 +23,6 @@ The simulator now signs the seats that `status` names, and [its patience is boun
 **Not tried.** Two servers of one firm that each have a copy which the shard awaits. A waiver can seat only one at a time.
 
 Seed 16524 of that sweep, in which an evicted holder keeps its seat, is [H66](bug-h66-silent-arbiter-after-a-lost-disk.md).
+
+**Attacked** by another tester, on real processes and with no rogue. The waiver that `status` named was published and brought the confirmed write back beside a holder of the keeper's firm, running or dead, and beside one or two evicted holders.
+If a holder of another firm is dead too, that waiver keeps it. `status` then says to replace it, and after that third waiver the write is read. It was confirmed once the dead server was back ([H95](bug-h95-waiver-waits-for-a-dead-holder.md)).

@@ -23,3 +23,6 @@ The false claim still stops the shard ([H184](bug-h184-left-out-rogue-stops-a-sh
 **Limit.** As for any holder that is left out, the wait ends after `grace` if C stays silent so long, or [by an eviction](bug-l127-early-eviction-of-the-last-copy.md).
 
 **Attacked.** Another tester attacked it by reading only.
+
+**Attacked** by another tester, on real processes, but with an honest A that goes back to a backup. After the second waiver the shard confirmed nothing while C was down. It stopped when C returned, and the waiver that `status` named brought the write back.
+An honest A would not hand over either, so that run may not have needed the fix. The rogue's part was checked only by reading and by the test.

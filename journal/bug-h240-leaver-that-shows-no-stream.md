@@ -1,6 +1,6 @@
 # H240: a leaver that showed a new witness no stream held up receipts for ever
 
-> **Current.** Fixed. Nobody else has attacked the fix yet.
+> **Current.** Fixed.
 
 **How it showed.** Found by the tester who attacked the fix of [H226](bug-h226-end-of-a-leavers-stream.md), in a test, and not on real processes. It came with that fix.
 A rogue leader lost its seat, and then so did a witness that had missed its last results. The rogue kept sending that witness's successor a signature under the stream number 0.
@@ -13,3 +13,5 @@ Those results, writes too, were never confirmed. The rogue answered every challe
 **Test.** `TestLeaverThatShowsANewWitnessNoStreamHoldsUpNoReceipt`.
 
 **Cost.** None. A leaver that answers no challenge can still hold receipts up, which is [H241](bug-h241-suspected-leaver-that-keeps-talking.md).
+
+**Attacked** by another tester, by reading and by its test only. Nothing that the leaver sends moves the start of that wait, though a restart of the witness begins it again.

@@ -1,6 +1,6 @@
 # L151: a stamp that could not be removed vouched for an old image
 
-> **Current.** Fixed. Nobody else has attacked this one yet.
+> **Current.** Fixed.
 
 **How it showed.** A tester of [L126](bug-l126-waiver-beside-a-disk-with-its-stamp.md) found it, on real processes. Two holders ran once with a `--run-dir` that they could not write to, and helped to confirm a write.
 The directories were mended, both disks went back to images from before that run, and a waiver left out the third holder. A read that missed the write was confirmed. With writable directories the shard waited for the third.
@@ -14,3 +14,5 @@ The directories were mended, both disks went back to images from before that run
 **Cost.** Such a server stays down until the directory is mended.
 
 **Limit.** It cannot see into a directory that it may not search, or that is not mounted. Empty such a one when you mend it, as when you change `--run-dir` ([L48](bug-l48-machine-goes-back-with-its-memory.md)).
+
+**Attacked** by another tester, on real processes. Its own case held. A stamp that its group may write to got round it, which is [L160](bug-l160-stamp-that-a-group-may-write.md).

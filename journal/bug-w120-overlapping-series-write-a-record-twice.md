@@ -14,3 +14,5 @@ A bookmark says nothing of other prefixes, and here there had never been a histo
 **Test.** `TestImportsOfKeysThatComeAndGo`: "an overlapping import ends".
 
 **Cost.** One more read for a record of an unbroken series whose key has been written, or needs no write, and for which no history is at hand.
+
+**Attacked** by another tester, on real processes. Its own case held. An export between two of the other series' got round it, which is [W135](bug-w135-older-record-after-an-unfinished-import.md).

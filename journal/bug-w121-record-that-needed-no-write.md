@@ -14,3 +14,5 @@ The delete of a key that had never been written did the same.
 **Tests.** `TestImportsOfKeysThatComeAndGo`: "a value needed no write" and "a delete needed no write".
 
 **Cost.** In a series that is not unbroken, two more cases are reported and left alone, until `--overwrite` is given: a key that a user has changed, if the export repeats its last imported value; and a key with no place, if the export deletes it.
+
+**Attacked** by another tester, on real processes. Its own case held. A record that had been left alone got round it, which is [W136](bug-w136-record-that-was-left-alone.md).

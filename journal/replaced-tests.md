@@ -638,8 +638,6 @@ Somebody who wrote none of them read what those fixes, and those of L85, L93, L9
 | The five tests that now lose the prints | As strict. Those that wait still check that they do, and the case with prints has tests of its own |
 | `sideBranch`, `newUnion` of the disputes, and the end of `TestLogOfALeaverThatHasLostItsDiskIsReleased` | Only moved into helpers |
 
-`TestRestoreGoesOnByAttestationsUnderAnyRoster` loses them too, or it would pass with no attestation. Every demand, limit and seed stays. Nobody else has checked this yet.
-
 ## Verdicts on the changes for A5, C31, H32, H86 and W73 to W76
 
 Somebody who wrote none of these read every changed line of a test. One change checked less, and a new test makes up for it.
@@ -718,7 +716,7 @@ For [L128](bug-l128-displaced-process-in-a-later-roster.md). The verdicts are [b
 
 ## Stops without end
 
-For [H131](bug-h131-no-waiver-for-the-last-copy.md). Nobody else has checked this yet.
+For [H131](bug-h131-no-waiver-for-the-last-copy.md). The verdicts are [below](#verdicts-on-the-changes-for-h131-h240-l150-l151-and-w121).
 
 | Test | Change |
 |---|---|
@@ -737,7 +735,7 @@ Somebody who wrote none of these read their commits. Only e93fff44 changes an ex
 |---|---|
 | `TestWritesThatWaitKeepNoFrameInMemory` | As strict. The same writes are made in `putInOwnFrame`, the same frames are watched, and the demand is unchanged |
 
-One more change is that tester's own, and nobody else has checked it. The set-up of `leaveUnreplayed` moved into `cutOffAfter`, for H240, with the same steps.
+One more change is that tester's own, and is judged [below](#verdicts-on-the-changes-for-h131-h240-l150-l151-and-w121). The set-up of `leaveUnreplayed` moved into `cutOffAfter`, for H240, with the same steps.
 
 ## Verdicts on the changes for L126, L128, L140, H210, H211 and C43
 
@@ -764,3 +762,19 @@ Nobody else has checked this yet. No step or demand has changed.
 | `TestDisplacedProcessInALaterRosterUndoesNoConfirmedWrite` | It passes its wait for the move to `moveBesideFirstProcess`, and its wait for the next is `certifyNextMove` |
 | `TestServerWarnsOnceItsSeatsOutgrowItsLimitOnMemory` | Its union is `unionOfManyShards`, and its waiver `seatEverywhere` |
 | `TestOverflowIsBoundedAndKeepsItsLongestRun` | Its streams are opened by `afterCrashLoop`, and it asks by `judgeReceipt` |
+
+## Verdicts on the changes for H131, H240, L150, L151 and W121
+
+Somebody who wrote none of these read each beside its earlier form. None demands less.
+
+| Change | Verdict |
+|---|---|
+| The simulator's `checkLastCopies` | Stricter. The same stops are excused, but more time takes a new amendment, three at most. It asks the gateway's own function for the seats, with a poll that it makes up, so it would not notice if `status` named some other amendment first |
+| The same step's waiver | Stricter. It takes back only what that waiver had conceded. A first waiver that leaves no honest holder with the records still concedes every write, so only the server's tests demand the last copy's writes back then |
+| `exportEach` | As strict. No earlier caller has a comma in a value, and the empty value is still one delete |
+| `leaveUnreplayed` and `cutOffAfter` | As strict, with the same call, cuts and waits |
+| `TestNoAmendmentDoesWithoutANeededCopy`, for L150 | Stricter by two cases |
+| `startWithToken` | Stricter. It also fails if the start does |
+
+Three more changes are that tester's own, and nobody else has checked them. For W135 and W136 the set-up of `overlappingImportEnds` moved into `interruptWiderImport`, and that of `recordNeededNoWrite` into `repeatAfterUnevenRestore`, which also checks the value after the second export.
+For L160, `TestServerDoesNotStartBesideAStampOrTokenThatItCannotRemove` gains a demand.
