@@ -222,6 +222,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l150-eviction-of-a-leaver.md](bug-l150-eviction-of-a-leaver.md): `publish` evicted a leaver on one holder's word.
 - [bug-l151-stamp-in-a-read-only-directory.md](bug-l151-stamp-in-a-read-only-directory.md): a server ran beside a stamp that it could not remove, which later vouched for an old image.
 - [bug-l160-stamp-that-a-group-may-write.md](bug-l160-stamp-that-a-group-may-write.md): a stamp that could not be removed was passed over if its group could write to it.
+- [bug-l161-stamp-of-a-third-user.md](bug-l161-stamp-of-a-third-user.md): open; a stamp that cannot be removed is passed over if a third user owns it.
 - [bug-h235-former-holder-on-a-backup.md](bug-h235-former-holder-on-a-backup.md): a backup's mark on a log without records made a successor wait for the dead leaver.
 - [bug-l115-leaver-of-a-second-missed-move.md](bug-l115-leaver-of-a-second-missed-move.md): after a waiver that missed two moves, nobody waited for the server that had left in between.
 
@@ -274,6 +275,8 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-w121-record-that-needed-no-write.md](bug-w121-record-that-needed-no-write.md): a series that was imported again undid a user's write.
 - [bug-w135-older-record-after-an-unfinished-import.md](bug-w135-older-record-after-an-unfinished-import.md): an overlapping series wrote an older record after a newer one.
 - [bug-w136-record-that-was-left-alone.md](bug-w136-record-that-was-left-alone.md): a record that had been left alone undid a user's write after a restore.
+- [bug-w137-imports-through-two-clients.md](bug-w137-imports-through-two-clients.md): open; an import through another client can undo a user's write.
+- [bug-w138-resumed-import-leaves-a-key-behind.md](bug-w138-resumed-import-leaves-a-key-behind.md): open; after a resumed import, later exports leave alone a key that a user had written.
 - [bug-w93-recovered-receipt-forgot-its-roster.md](bug-w93-recovered-receipt-forgot-its-roster.md): after a restart, an old move let two firms have a stale read confirmed.
 
 **Accountability and security (A)**

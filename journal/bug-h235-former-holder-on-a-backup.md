@@ -1,6 +1,6 @@
 # H235: a former holder on a backup held up confirmations once it was seated
 
-> **Current.** Fixed. It came with the fix of [L128](bug-l128-displaced-process-in-a-later-roster.md). Nobody else has attacked this one yet.
+> **Current.** Fixed. It came with the fix of [L128](bug-l128-displaced-process-in-a-later-roster.md).
 
 **How it showed.** A tester of that fix found it, on real processes of four firms and with no rogue. A server that had once stood in for a holder was started on a backup. Later it took a dead holder's seat.
 The shard confirmed nothing, and `status` asked for the dead one. That would have lasted for `grace`. It passed on an empty disk, and before that fix.
@@ -13,3 +13,6 @@ and had to announce itself to the new arbiter, which with four firms is the leav
 **Test.** `TestFormerHolderOnABackupReplacesADeadHolderAndConfirms`.
 
 **Cost.** None.
+
+**Attacked** by another tester, on real processes. Its own case held, and so did an empty disk, and a backup with records that was started 8 s before the holder died.
+When the holder died just as that backup was started, the shard moved no seat for the two minutes that it was watched. That server was then the arbiter, so this is the wait of [H66](bug-h66-silent-arbiter-after-a-lost-disk.md).

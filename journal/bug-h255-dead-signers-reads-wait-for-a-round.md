@@ -13,3 +13,6 @@ A client reports a receipt after 0.9 to 2.4 s, and by then the third replica had
 **Tests.** `TestReadThatADeadServerSignedIsConfirmedAtOnce`. The test on real processes is unchanged, and then passed 16 runs of 16 side by side.
 
 **Cost.** Up to ten more reports to each such witness, at most once in 10 s for each server.
+
+**Attacked** by another tester, by reading and on real processes, with one shard. Each follower in turn was killed a second before the other, and replaced by a waiver. In a third run all three holders were restarted twice.
+No read was stale or given up. The old program was not run beside it. By reading, a connection that had already closed in the last 10 s hurries nothing, which leaves H256.

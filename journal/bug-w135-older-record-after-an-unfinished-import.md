@@ -1,6 +1,6 @@
 # W135: an overlapping series wrote an older record after a newer one
 
-> **Current.** Fixed where both series go through one client. Nobody else has attacked the fix yet.
+> **Current.** Fixed where both series go through one client.
 
 **How it showed.** Found by a tester of the fix of [W120](bug-w120-overlapping-series-write-a-record-twice.md), on real processes.
 An import of all keys was killed after it had written a balance of 100, and before it had stored that key's history. A user wrote 0.
@@ -15,3 +15,5 @@ A series of one prefix then wrote an older balance of 50, and 100 a second time,
 **Cost.** Two more keys are reported and left alone, until `--overwrite` is given: one that a program has written conditionally through the importer's own gateway, and one whose history is gone in a series that was begun again.
 
 **Limit.** The unfinished import's write looks like a user's if it went through another client. Finish an import before beginning one that overlaps it.
+
+**Attacked** by another tester, on real processes. Its own case held. The limit showed, and is [W137](bug-w137-imports-through-two-clients.md). The fix also leaves alone a key that nobody has written since its import, which is [W138](bug-w138-resumed-import-leaves-a-key-behind.md).

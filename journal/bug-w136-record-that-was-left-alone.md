@@ -1,6 +1,6 @@
 # W136: a record that had been left alone undid a user's write after a restore
 
-> **Current.** Fixed where the series is imported again through the same client. Nobody else has attacked the fix yet.
+> **Current.** Fixed where the series is imported again through the same client.
 
 **How it showed.** Found by a tester of the fix of [W121](bug-w121-record-that-needed-no-write.md), on real processes.
 The second of three exports was left alone, since users wrote its keys while its import was interrupted. The third was imported, and users wrote again.
@@ -11,3 +11,5 @@ After a restore from copies of two ages the series was imported again. It wrote 
 **Fix, cost and limit.** Those of [W135](bug-w135-older-record-after-an-unfinished-import.md). The third record's write follows the place, so the second is left alone.
 
 **Test.** `TestImportsOfKeysThatComeAndGo`: "a record was left alone".
+
+**Attacked** by another tester, on real processes. Through the same client none of 64 users' writes was undone. Through another 28 were, which is [W137](bug-w137-imports-through-two-clients.md).

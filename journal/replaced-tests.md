@@ -755,7 +755,7 @@ That tester added two cases to `TestNoAmendmentDoesWithoutANeededCopy`, for [L15
 
 ## Set-up that is shared with the tests of L139, C44 and H228
 
-Nobody else has checked this yet. No step or demand has changed.
+No step or demand has changed. The verdicts are [below](#verdicts-on-the-changes-for-l139-c44-h228-w135-w136-and-l160).
 
 | Test | Change |
 |---|---|
@@ -776,5 +776,22 @@ Somebody who wrote none of these read each beside its earlier form. None demands
 | `TestNoAmendmentDoesWithoutANeededCopy`, for L150 | Stricter by two cases |
 | `startWithToken` | Stricter. It also fails if the start does |
 
-Three more changes are that tester's own, and nobody else has checked them. For W135 and W136 the set-up of `overlappingImportEnds` moved into `interruptWiderImport`, and that of `recordNeededNoWrite` into `repeatAfterUnevenRestore`, which also checks the value after the second export.
+Three more changes are that tester's own, and are judged below. For W135 and W136 the set-up of `overlappingImportEnds` moved into `interruptWiderImport`, and that of `recordNeededNoWrite` into `repeatAfterUnevenRestore`, which also checks the value after the second export.
 For L160, `TestServerDoesNotStartBesideAStampOrTokenThatItCannotRemove` gains a demand.
+
+## Verdicts on the changes for L139, C44, H228, W135, W136 and L160
+
+Somebody who wrote none of these read each beside its earlier form. None demands less. The tests of L139, H235, H255, W135, W136 and L160 were also run with those fixes taken out, and each failed.
+
+| Change | Verdict |
+|---|---|
+| `TestDisplacedProcessInALaterRosterUndoesNoConfirmedWrite` | As strict, with the same two waits in the same places |
+| `TestServerWarnsOnceItsSeatsOutgrowItsLimitOnMemory` | As strict, with the same limits, waiver and demands |
+| `TestOverflowIsBoundedAndKeepsItsLongestRun` | As strict. It opens as many streams, of the same length, and asks the same after the same crash |
+| `overlappingImportEnds` | As strict. The same prefix is interrupted at the same request |
+| `recordNeededNoWrite` | Stricter. It also demands the value after the second export, which in both cases is the first one's |
+| `TestServerDoesNotStartBesideAStampOrTokenThatItCannotRemove` | Stricter by one demand |
+| `TestSecondProcessWhosePingsAreMissedLosesNoConfirmedWrite` | Only its mark has gone |
+
+Three more changes are that tester's own, and nobody else has checked them. For W137, the cases of W135 and W136 are told which gateway to use, and pass the one that they had.
+For W138 a part of `interruptWiderImport` moved into `interruptBeforeHistory`. For L161 the set-up of the test of L151 moved into `leaveUnremovable`.

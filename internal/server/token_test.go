@@ -9,6 +9,7 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/knownbug"
 )
 
 // tryStartWithToken returns what a start in two directories gives its Node.
@@ -99,20 +100,26 @@ func TestStampOutlastsNoRunThatKeptNone(t *testing.T) {
 	}
 }
 
-// A directory with a file in it stands for one that cannot be removed, since root ignores permissions.
+// leaveUnremovable returns the directories of a server that cannot use the second, nor remove the file with some suffix from it.
+// A directory with a file in it stands for that, since root ignores permissions.
+func leaveUnremovable(t *testing.T, suffix string) (data, run, left string) {
+	data, run = t.TempDir(), filepath.Join(t.TempDir(), "run")
+	startWithToken(data, run).NoteStop(chain.Incarnation{1})
+	files, err := os.ReadDir(run)
+	if err != nil {
+		t.Fatal(err)
+	}
+	left = filepath.Join(run, files[0].Name()+suffix) // the token has the shortest name
+	if err := errors.Join(os.RemoveAll(left), os.MkdirAll(filepath.Join(left, "file"), 0o700), os.Chmod(run, 0o777)); err != nil {
+		t.Fatal(err)
+	}
+	return data, run, left
+}
+
 func TestServerDoesNotStartBesideAStampOrTokenThatItCannotRemove(t *testing.T) {
 	t.Parallel()
 	for _, suffix := range []string{".stamp", ""} {
-		data, run := t.TempDir(), filepath.Join(t.TempDir(), "run")
-		startWithToken(data, run).NoteStop(chain.Incarnation{1})
-		files, err := os.ReadDir(run)
-		if err != nil {
-			t.Fatal(err)
-		}
-		left := filepath.Join(run, files[0].Name()+suffix) // the token has the shortest name
-		if err := errors.Join(os.RemoveAll(left), os.MkdirAll(filepath.Join(left, "file"), 0o700), os.Chmod(run, 0o777)); err != nil {
-			t.Fatal(err)
-		}
+		data, run, left := leaveUnremovable(t, suffix)
 		if _, err := tryStartWithToken(data, run); err == nil {
 			t.Errorf("%s will vouch for an image from before this run", left)
 		}
@@ -122,5 +129,18 @@ func TestServerDoesNotStartBesideAStampOrTokenThatItCannotRemove(t *testing.T) {
 		if _, err := tryStartWithToken(data, run); err == nil {
 			t.Errorf("%s is passed over, as its group may write to it", left)
 		}
+	}
+}
+
+// The stamp would count once the directory has been given back.
+func TestServerDoesNotStartBesideAStampThatAThirdUserOwns(t *testing.T) {
+	knownbug.Open(t, "L161", "will vouch for an image")
+	t.Parallel()
+	data, run, left := leaveUnremovable(t, ".stamp")
+	if err := os.Chown(left, os.Getuid()+1, -1); err != nil {
+		t.Skip("only root can give a file away:", err)
+	}
+	if _, err := tryStartWithToken(data, run); err == nil {
+		t.Errorf("%s will vouch for an image from before this run", left)
 	}
 }

@@ -193,16 +193,33 @@ func TestOverlappingSeriesWriteARecordOnceWithoutItsHistory(t *testing.T) {
 }
 
 // interruptWiderImport has an import of a prefix end between its key's record and that key's first history.
-func (s *stage) interruptWiderImport(t *testing.T, prefix string) {
-	wider, g := transfer.ExportOptions{Path: filepath.Join(t.TempDir(), "export"), Prefix: []byte(prefix)}, s.targets[0]
+func (s *stage) interruptWiderImport(t *testing.T, g *transfer.Gateway, prefix string) {
+	wider := transfer.ExportOptions{Path: filepath.Join(t.TempDir(), "export"), Prefix: []byte(prefix)}
 	must(s.source.Export(t.Context(), wider, new(transfer.Meter)))
+	interruptBeforeHistory(t, g, transfer.ImportOptions{Path: wider.Path})
+}
+
+// interruptBeforeHistory has an import end between a key's record and that key's history.
+func interruptBeforeHistory(t *testing.T, g *transfer.Gateway, file transfer.ImportOptions) {
 	ending := &transfer.Gateway{URL: g.URL, Patience: g.Patience, Transport: roundTripper(func(r *http.Request) (*http.Response, error) {
 		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, export.HistoryPrefix) {
 			return answering(http.StatusBadRequest, `{"outcome": "invalid", "error": "interrupted"}`)
 		}
 		return g.Transport.RoundTrip(r)
 	})}
-	wantError(t, "interrupted")(hasty(ending).Import(t.Context(), transfer.ImportOptions{Path: wider.Path}, new(transfer.Meter)))
+	wantError(t, "interrupted")(hasty(ending).Import(t.Context(), file, new(transfer.Meter)))
+}
+
+// The user's write is older than the second import, which replaces it. Nobody but the imports writes the key after that.
+func TestSeriesGoesOnAfterAResumedImportOfAKeyThatAUserHadWritten(t *testing.T) {
+	knownbug.Open(t, "W138", `1 keys are left alone, and "resumed" holds "b"`)
+	const key = "resumed"
+	s := newStage(t)
+	files := s.exportEach(t, key, "a", "b", "c")
+	s.expectWritten(t, key, "a", files[0])
+	must(s.user.Put(t.Context(), []byte(key), []byte("the user's")))
+	interruptBeforeHistory(t, s.targets[0], files[1])
+	s.expectWritten(t, key, "c", files[1:]...)
 }
 
 // After such an import a program swaps the key through the importer's client, and then that record comes in this series too.
@@ -210,7 +227,7 @@ func (s *stage) overlappingImportEnds(t *testing.T) {
 	const key = "overlapping"
 	files, g := s.exportEach(t, key, "", "imported"), s.targets[0]
 	s.expectWritten(t, key, "", files[0])
-	s.interruptWiderImport(t, "overlap")
+	s.interruptWiderImport(t, g, "overlap")
 	must(s.to.client.CompareAndSwap(t.Context(), []byte(key), must(s.to.client.Get(t.Context(), []byte(key))).Revision, []byte("the user's")))
 	if kept := importAll(t, g, files[1]); kept != 1 || s.to.value(key) != "the user's" {
 		t.Fatalf("%d keys are left alone, and the key holds %q", kept, s.to.value(key))
@@ -218,26 +235,32 @@ func (s *stage) overlappingImportEnds(t *testing.T) {
 }
 
 // After such an import a user writes the key. This series then brings an older record, and that one.
-func (s *stage) olderRecordFollowsAnImportThatEnded(t *testing.T) {
+func (s *stage) olderRecordFollowsAnImportThatEnded(t *testing.T, interrupted *transfer.Gateway) {
 	const key = "preceded"
 	files := s.exportEach(t, key, "", "older", "imported")
 	s.expectWritten(t, key, "", files[0])
-	s.interruptWiderImport(t, "preced")
+	s.interruptWiderImport(t, interrupted, "preced")
 	must(s.user.Put(t.Context(), []byte(key), []byte("the user's")))
 	if kept := importAll(t, s.targets[0], files[1:]...); kept != 2 || s.to.value(key) != "the user's" {
 		t.Fatalf("%d keys are left alone, and the key holds %q", kept, s.to.value(key))
 	}
 }
 
+func TestOlderRecordDoesNotFollowAnotherClientsUnfinishedImport(t *testing.T) {
+	knownbug.Open(t, "W137", `the key holds "imported"`)
+	s := newStage(t)
+	s.olderRecordFollowsAnImportThatEnded(t, s.targets[1])
+}
+
 // The second export's record needs no write, since the key is so already.
 func (s *stage) recordNeededNoWrite(t *testing.T, key string, values ...string) {
-	s.repeatAfterUnevenRestore(t, key, values, func(second transfer.ImportOptions) { s.expectWritten(t, key, values[0], second) })
+	s.repeatAfterUnevenRestore(t, s.targets[0], key, values, func(second transfer.ImportOptions) { s.expectWritten(t, key, values[0], second) })
 }
 
 // The second export's record is left alone, since a user writes the key once that import has begun.
-func (s *stage) recordWasLeftAlone(t *testing.T) {
+func (s *stage) recordWasLeftAlone(t *testing.T, again *transfer.Gateway) {
 	const key = "passed"
-	s.repeatAfterUnevenRestore(t, key, []string{"a", "b", "c"}, func(second transfer.ImportOptions) {
+	s.repeatAfterUnevenRestore(t, again, key, []string{"a", "b", "c"}, func(second transfer.ImportOptions) {
 		g, once := s.targets[0], new(sync.Once)
 		overtaken := &transfer.Gateway{URL: g.URL, Patience: g.Patience, Transport: roundTripper(func(r *http.Request) (*http.Response, error) {
 			if r.URL.Path == gateway.HistoryPath+key {
@@ -251,8 +274,15 @@ func (s *stage) recordWasLeftAlone(t *testing.T) {
 	})
 }
 
+func TestRecordThatWasLeftAloneIsNotWrittenThroughAnotherClient(t *testing.T) {
+	knownbug.Open(t, "W137", "an import has written the key again")
+	s := newStage(t)
+	s.recordWasLeftAlone(t, s.targets[1])
+}
+
 // repeatAfterUnevenRestore imports three exports, and a user writes the key. A restore takes the history back to the first, and not the key.
-func (s *stage) repeatAfterUnevenRestore(t *testing.T, key string, values []string, importSecond func(transfer.ImportOptions)) {
+// All three are then imported again, through some gateway.
+func (s *stage) repeatAfterUnevenRestore(t *testing.T, again *transfer.Gateway, key string, values []string, importSecond func(transfer.ImportOptions)) {
 	files, name := s.exportEach(t, key, values...), string(export.HistoryKey([]byte(key)))
 	s.expectWritten(t, key, values[0], files[0])
 	early := s.to.value(name)
@@ -261,7 +291,7 @@ func (s *stage) repeatAfterUnevenRestore(t *testing.T, key string, values []stri
 	must(s.user.Put(t.Context(), []byte(key), []byte("the user's")))
 	s.to.set(name, early)
 	s.deleteBookmark(key)
-	if importAll(t, s.targets[0], files...); s.to.value(key) != "the user's" {
+	if importAll(t, again, files...); s.to.value(key) != "the user's" {
 		t.Fatalf("an import has written the key again, which holds %q", s.to.value(key))
 	}
 }
