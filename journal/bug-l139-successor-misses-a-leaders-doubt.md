@@ -22,6 +22,6 @@ The older doubts begin with a new process, whose first ping is awaited. This one
 
 **Attacked** by another tester, by reading and by tests, and not on real processes. Its test fails without the fix.
 
-**A gap that this found.** A holder with records presumes nothing if it first learns of the roster from its charter file, at a start. In a test a stayer was restarted so, as planned, and got none of its leader's pings afterwards.
+**A gap that this found.** A holder with records presumed nothing if it first learnt of the roster from its charter file, at a start. In a test a stayer was restarted so, as planned, and got none of its leader's pings afterwards.
 It confirmed a write although that leader was in doubt. It did not when it learnt of the move while running, or after a crash, when it did not join. No lost write has been shown: the rogue would have to be the successor,
-and no way was found for that one to keep the first process level. [`keepUp`](../internal/server/roster.go) could presume whenever the log's roster is older than the charter's.
+and no way was found for that one to keep the first process level. [`keepUp`](../internal/server/roster.go) now presumes whenever the log's roster is not the charter's (`TestPingFromBeforeAStartOnANewRosterDeniesNoDoubt`). Nobody else has attacked that change.

@@ -65,9 +65,11 @@ func (s *shard) keepUp() {
 		}
 		s.reseat(edition.Roster)
 		s.noteRoster()
-		s.presumeDoubts()
 		s.n.restamp()
 		s.n.Logger.Info("a seat has moved", "shard", s.id, "roster", edition.Roster.Number, "seated", s.seated)
+	}
+	if edition.Roster != s.replica.Edition().Roster {
+		s.presumeDoubts()
 	}
 	s.reviewDoubts()
 	if s.resumeOldLog(); edition != s.replica.Edition() {

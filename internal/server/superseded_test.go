@@ -8,6 +8,7 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
@@ -400,5 +401,17 @@ func TestSecondProcessIsAnnouncedAgainUnderAWaiver(t *testing.T) {
 	u.run(2 * patience)
 	if named := u.nodes[u.outside()].processOf(0, u.shard(1).roster, 1, 1); named.Stream != u.stream(1) {
 		t.Errorf("the arbiter names the stream %v, and not %v", named.Stream, u.stream(1))
+	}
+}
+
+// The holder has records, and first learns of the roster from the file that it is started on.
+func TestPingFromBeforeAStartOnANewRosterDeniesNoDoubt(t *testing.T) {
+	t.Parallel()
+	u := paidUnion(t, 5, noMoves)
+	u.run(patience)
+	u.charter = chartertest.Moved(u.charter, 0, 0, u.outside())
+	u.restartProcess(2, 7)
+	if s := u.shard(2); s.roster.Number != 1 || !s.doubtsPeer(s.peerOf(u.seats[1])) {
+		t.Errorf("under roster %d it takes the other stayer's last ping for a denial", s.roster.Number)
 	}
 }
