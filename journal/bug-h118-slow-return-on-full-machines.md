@@ -42,3 +42,6 @@ The first rule stands: [more turns at once](coming-back.md#five-minutes-away-aga
 
 - `TestLongSlowServerCatchesUpBesideFullPeers`: with frames a second late, 18 shards take 76 s, at a9f5741 as now. Beside peers with room they take 27 s.
 - `TestSlowServerIsHandedBackItsLead`: with frames 300 ms late, seat 0 must be followed within a minute.
+
+**Seen since.** `TestLongComebackShortOfProcessors` failed once at 223ab737, while other work ran on the machine: an operation cost the servers 502 µs, and the audit still lagged 29 s at the end.
+On a machine with nothing else, three runs each of that commit and of c1191550 took 379 to 436 µs, and all ended with a lag under 2.5 s. So we put it down to this bug, and not to a later change. That is not traced further.
