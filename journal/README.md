@@ -222,7 +222,8 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l150-eviction-of-a-leaver.md](bug-l150-eviction-of-a-leaver.md): `publish` evicted a leaver on one holder's word.
 - [bug-l151-stamp-in-a-read-only-directory.md](bug-l151-stamp-in-a-read-only-directory.md): a server ran beside a stamp that it could not remove, which later vouched for an old image.
 - [bug-l160-stamp-that-a-group-may-write.md](bug-l160-stamp-that-a-group-may-write.md): a stamp that could not be removed was passed over if its group could write to it.
-- [bug-l161-stamp-of-a-third-user.md](bug-l161-stamp-of-a-third-user.md): open; a stamp that cannot be removed is passed over if a third user owns it.
+- [bug-l161-stamp-of-a-third-user.md](bug-l161-stamp-of-a-third-user.md): a stamp of a third user's was passed over; a server no longer starts with a `--run-dir` that it cannot use.
+- [bug-l170-stamp-in-an-earlier-directory.md](bug-l170-stamp-in-an-earlier-directory.md): a stamp outlasted a run with another `--run-dir`.
 - [bug-h235-former-holder-on-a-backup.md](bug-h235-former-holder-on-a-backup.md): a backup's mark on a log without records made a successor wait for the dead leaver.
 - [bug-l115-leaver-of-a-second-missed-move.md](bug-l115-leaver-of-a-second-missed-move.md): after a waiver that missed two moves, nobody waited for the server that had left in between.
 

@@ -1,13 +1,13 @@
 # L160: a stamp that its group could write to was passed over
 
-> **Current.** Fixed.
+> **Superseded** by [bug-l161-stamp-of-a-third-user.md](bug-l161-stamp-of-a-third-user.md): a server no longer runs with a directory that it cannot use. [L170](bug-l170-stamp-in-an-earlier-directory.md) narrows the limit.
 
 **How it showed.** A tester of the fix of [L151](bug-l151-stamp-in-a-read-only-directory.md) found it, on real processes. The run was the same, but the directory and its files were also made writable by their group.
 The servers started, and a read that missed a confirmed write was confirmed.
 
 **Cause.** A stamp that could not be removed stopped the start only if nobody else could write to it. Once the directory is mended, it counts whatever its mode.
 
-**Fix** ([`removeLeftover`](../internal/server/token.go)). Only the owner matters, which may also be root.
+**Fix** (`removeLeftover`). Only the owner matters, which may also be root.
 
 **Test.** `TestServerDoesNotStartBesideAStampOrTokenThatItCannotRemove`. Root's case has no test.
 

@@ -1,13 +1,17 @@
-# L161: a stamp that a third user owns is passed over
+# L161: a stamp that a third user owned was passed over
 
-> **Current.** Open. Empty a `--run-dir` when you give it back to the server's user.
+> **Current.** Fixed.
 
-**How it shows.** It is what remains of [L160](bug-l160-stamp-that-a-group-may-write.md), whose developer named it. A tester of that fix showed it, on real processes.
+**How it showed.** It is what remained of [L160](bug-l160-stamp-that-a-group-may-write.md), whose developer named it. A tester of that fix showed it, on real processes.
 The run is that of [L151](bug-l151-stamp-in-a-read-only-directory.md), but the two directories and their files belong to another user for one run, and are then given back.
-The servers warned and started. Both disks later went back, a waiver left out the third holder, and a read that missed a confirmed write was confirmed. With root as that user, the start was refused.
+The servers warned and started. Both disks later went back, a waiver left out the third holder, and a read that missed a confirmed write was confirmed.
 
-**Cause.** [`removeLeftover`](../internal/server/token.go) passes over a file of any user but the server's and root, so that nobody can stop a server by planting one. Such a stamp counts again once its owner is changed back.
+**Cause.** A server ran on with a `--run-dir` that it could not use, and guessed whether what was left there could count later. [L72](bug-l72-stamp-outlasts-a-run.md), L151 and L160 each mended one guess.
 
-**What is left to try.** No fix has been tried. The start could be refused if the file holds the very stamp that is on the disk, but the server may be unable to read it. Or it could be refused for any owner, which would let a local user keep a server down.
+**Fix** ([`useToken`](../internal/server/token.go)). It no longer guesses. It starts only if the directory is its user's alone, is outside the data directory, and lets it delete the token and open the note of its batches for writing.
+Every batch then outdates all earlier images. The error says what to do. [L170](bug-l170-stamp-in-an-earlier-directory.md) covers a start with another directory.
 
-**Test.** `TestServerDoesNotStartBesideAStampThatAThirdUserOwns`, which is expected to fail. It shows only the start, and is skipped unless it runs as root, since nobody else can give a file away.
+**Cost.** A server that used to warn now stays down. A local user who makes the default directory in `/dev/shm` first can keep it down, until it is given another `--run-dir`. The systemd unit's directory is not open to that.
+
+**Tests.** `TestServerDoesNotStartBesideAStampThatAThirdUserOwns` and `TestStampOutlastsNoRunThatKeptNone`. Both fail without the fix, as root and as another user.
+On real processes the first case lost the write before the fix, and is now refused. So are a directory of root's, a read-only one, one that its group may write to, and one whose note cannot be opened.

@@ -2,7 +2,7 @@
 
 > **Current.** Open. No fix is possible, short of asking the arbiter before every confirmation.
 
-**How it shows.** As [L27](bug-l27-a-forgotten-move.md), but B's old disk comes with its [stamp](doubts.md). That takes a snapshot of a running machine's memory, a machine from which the server was moved and that has not rebooted, or a `--run-dir` that is in the image.
+**How it shows.** As [L27](bug-l27-a-forgotten-move.md), but B's old disk comes with its [stamp](doubts.md). That takes a snapshot of a running machine's memory, a machine from which the server was moved and that has not rebooted, or a `--run-dir` that is in the image, or was [out of the server's sight](bug-l170-stamp-in-an-earlier-directory.md) for a run.
 
 Such a disk also passes for current [beside a waiver](bug-l126-waiver-beside-a-disk-with-its-stamp.md) that leaves out the last honest copy.
 

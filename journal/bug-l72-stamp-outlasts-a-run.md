@@ -1,6 +1,6 @@
 # L72: a stamp outlasted a run that kept none
 
-> **Current.**
+> **Superseded** by [bug-l161-stamp-of-a-third-user.md](bug-l161-stamp-of-a-third-user.md): a server no longer runs with a directory that it cannot use. [L170](bug-l170-stamp-in-an-earlier-directory.md) narrows the limit.
 
 **How it showed.** In a test with real files. A server that refuses its `--run-dir`, as when another user can write to it, runs on without a [stamp](doubts.md), and may sign moves. It left the last stamp there.
 Once the directory was mended, that vouched for an image from before those moves.

@@ -795,3 +795,13 @@ Somebody who wrote none of these read each beside its earlier form. None demands
 
 Three more changes are that tester's own, and nobody else has checked them. For W137, the cases of W135 and W136 are told which gateway to use, and pass the one that they had.
 For W138 a part of `interruptWiderImport` moved into `interruptBeforeHistory`. For L161 the set-up of the test of L151 moved into `leaveUnremovable`.
+
+## Changes for L161
+
+Nobody else has checked these yet.
+
+| Test | Change |
+|---|---|
+| `TestTokenIsNotKeptWhereItCouldBeCopiedOrPlanted` | It also demands that the start be refused |
+| `TestStampOutlastsNoRunThatKeptNone` | It demanded that a run with a shared directory delete the stamp. It now demands that there be no such run |
+| `TestServerDoesNotStartBesideAStampThatAThirdUserOwns` | Its mark has gone. Without root it takes `/` for the other user's directory, where it was skipped |

@@ -18,6 +18,15 @@ import (
 // incarnation that said it, in a file that is not on the disk, and that the next start deletes.
 //
 // The stamp that shows a disk to be current (forgetting.go) is in a second file there, and the number of the last synced batch in a third.
+//
+// Attack: a server runs once without keeping those files up to date. Its disk later goes back to an image from before that run, and they vouch for it.
+//
+// Defence: a server does not start unless it can keep them, and has deleted those in the directory that its disk last ran with, if that is another.
+//
+// Limit: files that were out of its sight for a run, and come back together with the old disk, still count.
+
+// lastRunDirFile is in the data directory, and names the run directory of the last start.
+const lastRunDirFile = "run-dir"
 
 // DefaultRunDir returns a directory for the token that is in memory, if the system has one, and so in no image of its disks.
 func DefaultRunDir() string {
@@ -31,27 +40,30 @@ func DefaultRunDir() string {
 	return filepath.Join(parent, fmt.Sprint("ledgerwatch-", os.Getuid()))
 }
 
-// useToken takes the token of the last stop, and has a Node leave that of the next. A server without
-// one is only slower to rejoin, so only a stamp that cannot be removed stops it. Call release once the Node has stopped.
+// useToken takes the token of the last stop, and has a Node leave that of the next. Call release once the Node has stopped.
 func (cfg *Config) useToken(node *NodeConfig) (release func(), err error) {
 	if cfg.RunDir == "" {
-		return func() {}, nil
+		return func() {}, cfg.switchRunDir("")
+	}
+	unusable := func(err error) error {
+		return fmt.Errorf("cannot use --run-dir: empty %s and make it this user's alone, or name another directory in memory: %w", cfg.RunDir, err)
 	}
 	warn := func(err error) {
 		cfg.Logger.Warn("after any stop this server will need join grants from both peers, and will confirm nothing until its arbiters answer: mend --run-dir", "why", err)
 	}
-	path := filepath.Join(cfg.RunDir, fmt.Sprintf("%s-%.16s", cfg.Charter.Union().Short(), cfg.Key.Public()))
-	var token []byte
-	err = checkRunDir(cfg.RunDir, cfg.Dir)
-	if err == nil {
-		token, err = takeFile(path)
+	if err := checkRunDir(cfg.RunDir, cfg.Dir); err != nil {
+		return nil, unusable(err)
 	}
-	if err == nil {
-		release, err = useBatchNote(node, path+".synced", warn)
+	if err := cfg.switchRunDir(realPath(cfg.RunDir)); err != nil {
+		return nil, err
 	}
+	path := cfg.tokenPath(cfg.RunDir)
+	token, err := takeFile(path)
 	if err != nil {
-		warn(err)
-		return func() {}, errors.Join(removeLeftover(path), removeLeftover(path+".stamp"))
+		return nil, unusable(err)
+	}
+	if release, err = useBatchNote(node, path+".synced", warn); err != nil {
+		return nil, unusable(err)
 	}
 	write := func(path string, content []byte) {
 		err := checkRunDir(cfg.RunDir, cfg.Dir) // it may have been cleaned away since
@@ -74,6 +86,41 @@ func (cfg *Config) useToken(node *NodeConfig) (release func(), err error) {
 	node.StoppedHere = func(last chain.Incarnation) bool { return bytes.Equal(token, last[:]) }
 	node.NoteStop = func(this chain.Incarnation) { write(path, this[:]) }
 	return release, nil
+}
+
+func (cfg *Config) tokenPath(runDir string) string {
+	return filepath.Join(runDir, fmt.Sprintf("%s-%.16s", cfg.Charter.Union().Short(), cfg.Key.Public()))
+}
+
+// switchRunDir notes this start's run directory. If the last start had another, it first deletes the token and the stamp there.
+// The note needs no sync, since a machine that loses it loses its run directories too.
+func (cfg *Config) switchRunDir(next string) error {
+	note := filepath.Join(cfg.Dir, lastRunDirFile)
+	last, err := os.ReadFile(note)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("cannot tell the last --run-dir: %w", err)
+	}
+	if string(last) == next {
+		return nil
+	}
+	if len(last) > 0 {
+		path := cfg.tokenPath(string(last))
+		if err := errors.Join(ensureAbsent(path), ensureAbsent(path+".stamp")); err != nil {
+			return fmt.Errorf("the last --run-dir may hold a stamp that would vouch for an old disk: delete %s, or empty it and delete %s: %w", last, note, err)
+		}
+	}
+	if err := os.WriteFile(note, []byte(next), 0o600); err != nil {
+		return fmt.Errorf("cannot note --run-dir in the data directory: %w", err)
+	}
+	return nil
+}
+
+// ensureAbsent deletes a file. It looks first, as a read-only file system refuses to delete even one that is not there.
+func ensureAbsent(path string) error {
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return os.Remove(path)
 }
 
 // useBatchNote has a Node keep the number of its last synced batch in a file. Without that number any disk may have gone back.
@@ -104,16 +151,6 @@ func removeOutdated(path string) error {
 		return fmt.Errorf("mend --run-dir: %w", err)
 	}
 	return nil
-}
-
-// removeLeftover deletes what an earlier run has left in a directory that this run cannot use, since it would count once that is mended.
-// It fails only for a file that is there and is this user's or root's, so that no other user can keep the server from starting.
-func removeLeftover(path string) error {
-	err := removeOutdated(path)
-	if info, statErr := os.Lstat(path); statErr != nil || !ours(info) {
-		return nil
-	}
-	return err
 }
 
 // checkRunDir makes the directory if need be. It refuses one that another user could plant a token in, or that is copied with the data.

@@ -9,7 +9,6 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter/chartertest"
-	"quayside.example/ledgerwatch/internal/knownbug"
 )
 
 // tryStartWithToken returns what a start in two directories gives its Node.
@@ -78,7 +77,7 @@ func TestTokenIsNotKeptWhereItCouldBeCopiedOrPlanted(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, run := range []string{data, filepath.Join(data, "run"), shared} {
-		if startWithToken(data, run).StoppedHere != nil {
+		if node, err := tryStartWithToken(data, run); err == nil || node.StoppedHere != nil {
 			t.Errorf("a token in %s would count", run)
 		}
 	}
@@ -91,12 +90,45 @@ func TestStampOutlastsNoRunThatKeptNone(t *testing.T) {
 	if err := errors.Join(startWithToken(data, run).NoteStamp(stamp), os.Chmod(run, 0o777)); err != nil {
 		t.Fatal(err)
 	}
-	startWithToken(data, run)
-	if err := os.Chmod(run, 0o700); err != nil {
+	if _, err := tryStartWithToken(data, run); err == nil {
+		t.Error("it runs, and keeps no stamp")
+	}
+}
+
+func TestStampOutlastsNoRunWithAnotherDirectory(t *testing.T) {
+	t.Parallel()
+	for _, other := range []string{"", filepath.Join(t.TempDir(), "other")} {
+		data, run, image := t.TempDir(), filepath.Join(t.TempDir(), "run"), t.TempDir()
+		stamp, stopped := []byte("old"), chain.Incarnation{1}
+		first := startWithToken(data, run)
+		first.NoteStop(stopped)
+		if err := errors.Join(first.NoteStamp(stamp), os.CopyFS(image, os.DirFS(data))); err != nil {
+			t.Fatal(err)
+		}
+		startWithToken(data, other)
+		if back := startWithToken(image, run); back.HasStamp(stamp) || back.StoppedHere(stopped) {
+			t.Errorf("an image from before the run with --run-dir %q passes for current", other)
+		}
+	}
+}
+
+// A link to itself stands for a directory that may not be searched, since root ignores permissions.
+func TestServerDoesNotStartWhileItCannotSeeItsLastStamp(t *testing.T) {
+	t.Parallel()
+	data, run, other := t.TempDir(), filepath.Join(t.TempDir(), "run"), filepath.Join(t.TempDir(), "other")
+	if err := errors.Join(startWithToken(data, run).NoteStamp([]byte("old")), os.Rename(run, run+".hidden"), os.Symlink(run, run)); err != nil {
 		t.Fatal(err)
 	}
-	if startWithToken(data, run).HasStamp(stamp) {
-		t.Error("it vouches for an image from before that run")
+	for _, next := range []string{run, other, "", other} {
+		if _, err := tryStartWithToken(data, next); err == nil {
+			t.Errorf("it starts with --run-dir %q", next)
+		}
+	}
+	if err := os.Remove(run); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := tryStartWithToken(data, other); err != nil {
+		t.Errorf("it does not start once that directory is deleted: %v", err)
 	}
 }
 
@@ -134,11 +166,10 @@ func TestServerDoesNotStartBesideAStampOrTokenThatItCannotRemove(t *testing.T) {
 
 // The stamp would count once the directory has been given back.
 func TestServerDoesNotStartBesideAStampThatAThirdUserOwns(t *testing.T) {
-	knownbug.Open(t, "L161", "will vouch for an image")
 	t.Parallel()
 	data, run, left := leaveUnremovable(t, ".stamp")
 	if err := os.Chown(left, os.Getuid()+1, -1); err != nil {
-		t.Skip("only root can give a file away:", err)
+		run = "/" // only root can give a file away, so take a directory that is another user's already
 	}
 	if _, err := tryStartWithToken(data, run); err == nil {
 		t.Errorf("%s will vouch for an image from before this run", left)

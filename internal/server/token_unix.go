@@ -13,9 +13,3 @@ func private(file fs.FileInfo) bool {
 	stat, ok := file.Sys().(*syscall.Stat_t)
 	return ok && int(stat.Uid) == os.Getuid() && file.Mode().Perm()&0o022 == 0
 }
-
-// ours reports whether a file is this user's or root's, whoever may write to it.
-func ours(file fs.FileInfo) bool {
-	stat, ok := file.Sys().(*syscall.Stat_t)
-	return ok && (int(stat.Uid) == os.Getuid() || stat.Uid == 0)
-}
