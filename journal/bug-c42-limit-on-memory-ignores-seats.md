@@ -14,6 +14,15 @@ The first case was run again once, on three cores: 2,000 shards on four servers,
 
 **Tests.** `TestServerRefusesALimitOnMemoryThatIsTooLowForItsSeats`, `TestServerWarnsOnceItsSeatsOutgrowItsLimitOnMemory`, `TestDefaultCachesLeaveRoomForTheSeats`, `TestSeatThatHasMovedCountsAgainstNoStart`.
 
+Somebody else has run each with its part of the fix taken out, at cadf5465, and each fails.
+
+| Test | What was taken out |
+|---|---|
+| The refusal | The seats, from the lowest limit. The server then started, and the test hung. It now gives an address that nobody can listen on, and fails at once |
+| The warning | The same; and, apart from that, the call of `checkMemory` |
+| The default caches | The seats, from `DefaultCacheMiB`. It passes if they are taken out of the lowest limit too, since it only demands that the two agree |
+| A seat that has moved | `SeatsDealt` counted the seats that are held. This guards the fix against going too far, so the old code had nothing for it to test |
+
 **Cost.** An amendment, even a waiver, can deal a server so many seats that its next start needs a higher limit.
 
 **Limit.** A running server that is given too many seats takes them, warns, and may pass its limit ([C44](bug-c44-more-seats-than-fit.md)). A rogue's floods were not tried with many seats.

@@ -71,5 +71,6 @@ func TestServerRefusesALimitOnMemoryThatIsTooLowForItsSeats(t *testing.T) {
 	for i := 1; i <= 3; i++ {
 		sh.ok("charter sign union.json --key f%d.key", i)
 	}
-	sh.want(exitError, "serve --charter union.json --key s1.key --data s1 --memory-mib 384", "1500 seats and what other firms may send: give at least 623")
+	// If the limit were accepted, the address would end the run, which would otherwise last until the tests time out.
+	sh.want(exitError, "serve --charter union.json --key s1.key --data s1 --memory-mib 384 --listen nowhere", "1500 seats and what other firms may send: give at least 623")
 }
