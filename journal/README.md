@@ -389,7 +389,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h129-arbiter-misses-a-holder-that-it-has-met.md](bug-h129-arbiter-misses-a-holder-that-it-has-met.md): a seat stayed empty because the arbiter asked only once a second.
 - [bug-h130-stream-number-zero-stops-a-witness.md](bug-h130-stream-number-zero-stops-a-witness.md): a rogue could make a server that had just started panic.
 - [bug-h131-no-waiver-for-the-last-copy.md](bug-h131-no-waiver-for-the-last-copy.md): `status` named no waiver that could seat the last copy, and the simulator excused a stop without end.
-- [bug-h229-simulator-demands-service-of-two-rogues.md](bug-h229-simulator-demands-service-of-two-rogues.md): open; the simulator blames the store for a shard that two rogues keep slow.
+- [bug-h229-simulator-demands-service-of-two-rogues.md](bug-h229-simulator-demands-service-of-two-rogues.md): the simulator blamed the store for a shard that two rogues kept slow.
 - [bug-l85-acknowledged-tail-erased.md](bug-l85-acknowledged-tail-erased.md): a follower that a waiver left out erased the only copy of a write that it had acknowledged.
 - [bug-h25-receipts-of-a-lost-branch.md](bug-h25-receipts-of-a-lost-branch.md): a witness waited for a commit that a leaver had made on a lost branch.
 - [bug-h26-waiver-spent-by-an-old-request.md](bug-h26-waiver-spent-by-an-old-request.md): a join request from before a waiver spent it, and a lost disk then never joined.
@@ -500,6 +500,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-t6-no-fork-undid-a-write.md](bug-t6-no-fork-undid-a-write.md): a rogue in the lab whose fork really undoes an acknowledged write.
 - [bug-t7-snapshots-in-the-model.md](bug-t7-snapshots-in-the-model.md): the model loses a confirmed write without any part of the rule of descent, and none with it.
 - [bug-t8-what-ci-left-out.md](bug-t8-what-ci-left-out.md): CI plays a part of the black-box check, seeks planted bugs, and takes nothing from the cache.
+- [bug-t9-simulator-blames-the-waiver-for-the-last-copy.md](bug-t9-simulator-blames-the-waiver-for-the-last-copy.md): the oracle demanded an unconfirmed write that the waiver for a last copy must undo.
 
 **Shared rules, and smaller mends**
 

@@ -721,7 +721,7 @@ For [H131](bug-h131-no-waiver-for-the-last-copy.md). The verdicts are [below](#v
 | Test | Change |
 |---|---|
 | The simulator's `checkLastCopies` | Stricter. It used to start the time for recovery again at every stop for a last copy, so a stop without end never failed. Now only a signed amendment does that, three times for a shard at most. The waiver has the seats that `status` names when no rogue answers, and none is signed if it names none. A rogue that claims the copy is evicted, as before. No seed, workload or other limit has changed |
-| The same step's waiver | Stricter. The holder that it unseats no longer counts as a failed seat, so it concedes no confirmed write that was not conceded before. Still loose: the second holder may have failed at any time in the run, and a run that had three failed seats already demands nothing of the last copy's writes |
+| The same step's waiver | Stricter. The holder that it unseats no longer counts as a failed seat, so it concedes no confirmed write that was not conceded before. Still loose: the second holder may have failed at any time in the run, and a run that had three failed seats already demands nothing of the last copy's writes. Both have since been [tightened](#the-oracle-for-two-rogues-and-for-the-last-copy) |
 
 ## A doubt that lasts until a stream is noted
 
@@ -805,3 +805,18 @@ Nobody else has checked these yet.
 | `TestTokenIsNotKeptWhereItCouldBeCopiedOrPlanted` | It also demands that the start be refused |
 | `TestStampOutlastsNoRunThatKeptNone` | It demanded that a run with a shared directory delete the stamp. It now demands that there be no such run |
 | `TestServerDoesNotStartBesideAStampThatAThirdUserOwns` | Its mark has gone. Without root it takes `/` for the other user's directory, where it was skipped |
+
+## The oracle for two rogues, and for the last copy
+
+For [H229](bug-h229-simulator-demands-service-of-two-rogues.md), [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md) and [T9](bug-t9-simulator-blames-the-waiver-for-the-last-copy.md). No seed, workload or fault has changed. Nobody else has checked these yet.
+
+| Check | Change |
+|---|---|
+| Service of a shard with fewer than two honest holders | **It demands less,** as nothing is promised there. The firms also step in when the minute ends, if nothing else is lacking |
+| `TestNoServiceIsDemandedOfAShardWithOneHonestReplica` | Its mark has gone. It now takes a whole look, and also demands the rescue, and a breach if the shard then does not serve |
+| The second failed holder, which a stop for a last copy takes | Stricter. A lost disk or a reboot no longer counts if that holder's status showed it made good when the waiver was signed (`TestFailureThatWasMadeGoodBeforeAWaiverExcusesNoStop`) |
+| The last copy's writes | Stricter. If that copy has every confirmed write, the last reads must show them once it is seated, even after three failed seats (`TestLastCopyMustBringItsConfirmedWritesBack`) |
+| Unconfirmed results from before that waiver | **It demands less.** After two failed seats they are conceded until the waiver that undoes them, which is T9 |
+| `TestServerRefusesALimitOnMemoryThatIsTooLowForItsSeats` | The same demand. [Without its fix](bug-c42-limit-on-memory-ignores-seats.md) it now fails, where it hung |
+
+Still loose: any failure after the first waiver counts, however late, and so does an earlier one of a holder that was down or had no leader just then. A write from the other branch with a higher revision passes for one that has overwritten the last copy's.

@@ -15,7 +15,7 @@ import (
 //
 //   - Two failed seats can lose or contradict what has not passed Confirm. Two empty
 //     disks cannot: the shard waits instead.
-//   - Three failed seats can lose anything.
+//   - Three failed seats can lose anything, but for what a last copy brings back (lastcopy.go).
 //   - With two failed seats, and a new holder of the third that has yet to get the records, no honest
 //     disk has them. Even so, only a waiver or two rogue firms can make the shard go on without them.
 //   - A shard may wait for an amendment in the cases of [world.whyWait]. The firms then
@@ -135,13 +135,16 @@ func (w *world) recovered(m *member) {
 	}
 }
 
+// outnumbered reports whether a shard has fewer than two honest holders.
+func (w *world) outnumbered(shard charter.Shard) bool { return len(w.honest(w.seats(shard))) < 2 }
+
 // whyWait says why a shard may wait for an amendment once every fault has ended, or
 // returns "" if it must serve.
 func (w *world) whyWait(shard charter.Shard) string {
 	d, seats := &w.damage[shard], w.seats(shard)
 	honest := w.honest(seats)
 	switch failed, _ := w.failedSeats(shard); {
-	case len(honest) < 2:
+	case w.outnumbered(shard):
 		return "it has no two honest replicas"
 	case d.contested:
 		return "two failed seats have certified rival moves"

@@ -184,7 +184,7 @@ func (w *world) crash(m *member, down time.Duration) {
 	// What was written and not synced survives a kill, but not a loss of power.
 	if m.Server && w.chance(0.7) {
 		m.nextDisk, m.stamp, m.lostPower = p.disk.Crash(), "", true
-		clear(m.told)
+		m.forget()
 	} else if m.Server {
 		m.nextDisk = p.disk.Clone()
 	}
@@ -229,7 +229,7 @@ func (w *world) replaceDisk(m *member, old bool) loss {
 	m.lost = append(m.lost, lostDisk{m.nextDisk, w.now})
 	cause := emptyDisk
 	m.nextDisk, m.lostDisk = storage.NewMemory(), true
-	clear(m.told)
+	m.forget()
 	if old && len(m.backups) > 0 {
 		cause, m.nextDisk = oldDisk, pick(w, m.backups...).Clone()
 	}

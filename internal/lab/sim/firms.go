@@ -196,7 +196,7 @@ func (w *world) reseatOne() {
 // waive reseats a shard by an amendment, which does without the join grants of those who leave.
 func (w *world) waive(shard charter.Shard, seats [charter.Seats]charter.ID) {
 	before, number := w.seats(shard), w.charter.Roster(shard).Number
-	if !w.amend(w.charter.Waiver(shard, seats)) {
+	if w.noteMadeGood(shard); !w.amend(w.charter.Waiver(shard, seats)) {
 		return
 	}
 	w.damage[shard].waived = true

@@ -47,16 +47,45 @@ func (r *recovery) endStop(shard charter.Shard, keeper *member) bool {
 	} else if seats, named := gateway.SeatsForMissedMove(r.charter, shard, r.statuses()); named {
 		r.count("waivers that seat a copy which another had left out")
 		r.seatLastCopy(shard, seats)
+		r.demandBack(shard, keeper)
 	}
 	return r.charter.Version() > version
 }
 
 // seatLastCopy signs that waiver. It is there to keep confirmed writes, so the holder that it unseats is no further failed seat.
+// It undoes all that was written without the copy, also once every server had caught up. That is conceded if it is unconfirmed, and two seats had failed.
 func (r *recovery) seatLastCopy(shard charter.Shard, seats [charter.Seats]charter.ID) {
 	d := &r.damage[shard]
 	losses, allUntil := maps.Clone(d.losses), d.allUntil
+	if d.unconfirmedUntil != 0 {
+		d.unconfirmedUntil = max(d.unconfirmedUntil, r.now)
+	}
 	r.waive(shard, seats)
 	d.losses, d.allUntil = losses, allUntil
+}
+
+// demandBack has later reads show the confirmed writes of a copy that has been seated again, however many seats had failed.
+// That takes a copy which has them all, as no holder gives up one confirmed write for another.
+func (r *recovery) demandBack(shard charter.Shard, keeper *member) {
+	if _, seated := r.charter.SeatOf(shard, keeper.ID); !seated || r.damage[shard].contested {
+		return
+	}
+	var kept []*operation
+	for e := keeper.lastingLog(shard); e != nil; e = e.parent {
+		if o := r.confirmedAs(shard, e); o != nil {
+			kept = append(kept, o)
+		}
+	}
+	lacked := func(o *operation) bool {
+		return o.shard == shard && o.wrote() && o.confirmed() && !slices.Contains(kept, o)
+	}
+	if slices.ContainsFunc(r.load.operations, lacked) {
+		return
+	}
+	for _, o := range kept {
+		r.count("confirmed writes that a last copy must bring back")
+		o.dueBackAt = r.now
+	}
 }
 
 // statuses returns as much of a poll as that waiver depends on. No rogue answers it.
@@ -82,12 +111,30 @@ func (r *recovery) stoppedFor(shard charter.Shard, f charter.Former) bool {
 	})
 }
 
-// mayBeLastCopy reports whether another of a former's roster has failed. An honest former must also have a write that an honest holder lacks.
+// noteMadeGood is called before a waiver. It notes the holders that have all their writes and await nobody's word, whatever befell them earlier.
+// That goes by their own status, which can only take an excuse away.
+func (w *world) noteMadeGood(shard charter.Shard) {
+	roster := w.charter.Roster(shard)
+	for _, m := range w.honest(w.seats(shard)) {
+		if m.process == nil || m.process.checker.Charter().Roster(shard) != roster {
+			continue
+		}
+		said := m.process.status()
+		waits := slices.ContainsFunc(said.Arbiters, func(wait frame.Wait) bool { return wait.Shard == shard })
+		if slices.Contains(said.Intact, shard) && slices.Contains(said.Whole, shard) && !waits {
+			m.madeGood = append(m.madeGood, rosterName{shard, roster})
+		}
+	}
+}
+
+// mayBeLastCopy reports whether another of a former's roster has failed, and had not made that good by the waiver.
+// An honest former must also have a write that an honest holder lacks.
 func (r *recovery) mayBeLastCopy(shard charter.Shard, f charter.Former) bool {
 	keeper := r.member(f.ID)
 	failed := func(id charter.ID) bool {
 		m := r.member(id)
-		return m != keeper && (m.lostDisk || m.lostPower || r.silent(id))
+		forgot := (m.lostDisk || m.lostPower) && !slices.Contains(m.madeGood, rosterName{shard, f.Roster})
+		return m != keeper && (forgot || r.silent(id))
 	}
 	if !slices.ContainsFunc(f.Roster.Seats[:], failed) {
 		return false

@@ -36,6 +36,7 @@ type operation struct {
 	sentAs writeName  // of a write that was answered
 	// confirmedAt is when a Confirm that was called at its return passed, or 0.
 	confirmedAt time.Duration
+	dueBackAt   time.Duration // see [recovery.demandBack], or 0
 
 	// What Confirm goes by: the client's own time at the return, and how many receipts
 	// it had given up before the call.

@@ -123,7 +123,11 @@ func findLost(operations []*operation, d *damage) error {
 		}
 	}
 	for _, o := range operations {
-		if read := lastRead[o.Key]; read != nil && !d.concedes(o) && read.misses(o, operations) {
+		read := lastRead[o.Key]
+		if read == nil || d.concedes(o) && (o.dueBackAt == 0 || read.Call < o.dueBackAt) {
+			continue
+		}
+		if read.misses(o, operations) {
 			return fmt.Errorf("an erased write: %s, confirmed at %v; then %s", o.describe(), o.confirmedAt, read.describe())
 		}
 	}

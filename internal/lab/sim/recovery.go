@@ -224,6 +224,7 @@ func (r *recovery) checkAll() {
 	if r.phase == truncating {
 		r.checkTruncation()
 	}
+	r.checkOutnumbered()
 }
 
 func (r *recovery) advance() {
@@ -304,9 +305,30 @@ func (r *recovery) checkServing() {
 		if probe.owed == 0 {
 			continue
 		}
-		r.lacks(serves, "shard %d, on %v, owes %d operations", shard, r.seats(shard), probe.owed)
+		if !r.outnumbered(shard) {
+			r.lacksAnswers(shard)
+		}
 		if r.now-probe.servedAt >= rescueAfter && r.stepIn(shard, r.whyWait(shard)) {
+			r.lacksAnswers(shard)
 			return // a new server may be yet to start
+		}
+	}
+}
+
+func (r *recovery) lacksAnswers(shard charter.Shard) {
+	r.lacks(serves, "shard %d, on %v, owes %d operations", shard, r.seats(shard), r.probes[shard].owed)
+}
+
+// checkOutnumbered is checkServing for the shards without two honest replicas, whose rogues may answer just often enough to keep
+// the firms away. So those also step in when the time is up. It comes last, since they then do so only if nothing else is lacking.
+func (r *recovery) checkOutnumbered() {
+	othersMet := r.unmet == nil
+	for shard := range charter.Shard(r.shards) {
+		if r.probes[shard].owed == 0 || !r.outnumbered(shard) {
+			continue
+		}
+		if r.lacksAnswers(shard); othersMet && r.now > r.deadline && r.stepIn(shard, r.whyWait(shard)) {
+			return
 		}
 	}
 }

@@ -28,11 +28,18 @@ type machine struct {
 	lostPower bool                // likewise
 	summoned  bool                // see [recovery.summon]
 	told      map[question]uint64 // since it last lost either
+	madeGood  []rosterName        // likewise. See [world.noteMadeGood]
 	slowUntil time.Duration
 	lost      []lostDisk
 }
 
 func newMachine() machine { return machine{nextDisk: storage.NewMemory(), told: map[question]uint64{}} }
+
+// forget is called when a machine loses its power or its disk.
+func (m *machine) forget() {
+	clear(m.told)
+	m.madeGood = nil
+}
 
 // A serverProcess is the part of a process that does what server.Run does for a real server.
 type serverProcess struct {

@@ -112,10 +112,18 @@ func (w *world) maxEvents() int {
 	return 1_000_000
 }
 
-// Run simulates one seed.
-func Run(seed uint64, opts Options) (result Result) {
+func newWorld(seed uint64, opts Options) *world {
 	w := &world{Options: opts, rand: rand.New(rand.NewPCG(seed, 0x6c6564676572)), trace: crc64.New(crc64.MakeTable(crc64.ECMA)), oldLogs: map[string]*logEntry{}}
 	w.result = Result{Seed: seed, Counts: map[string]int{}}
+	return w
+}
+
+// Run simulates one seed.
+func Run(seed uint64, opts Options) Result { return runPlanned(seed, opts, (*world).drawPlan) }
+
+// runPlanned lets a test make the plan.
+func runPlanned(seed uint64, opts Options, makePlan func(*world)) (result Result) {
+	w := newWorld(seed, opts)
 	defer func() {
 		if p := recover(); p != nil {
 			w.breach(noError, "a panic: %v\n%s", p, debug.Stack())
@@ -123,7 +131,7 @@ func Run(seed uint64, opts Options) (result Result) {
 		w.result.Trace = w.trace.Sum64()
 		result = w.result
 	}()
-	w.drawPlan()
+	makePlan(w)
 	w.found()
 	w.scheduleFaults()
 	w.after(w.storm, w.heal)
