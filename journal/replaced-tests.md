@@ -793,8 +793,55 @@ Somebody who wrote none of these read each beside its earlier form. None demands
 | `TestServerDoesNotStartBesideAStampOrTokenThatItCannotRemove` | Stricter by one demand |
 | `TestSecondProcessWhosePingsAreMissedLosesNoConfirmedWrite` | Only its mark has gone |
 
-Three more changes are that tester's own, and nobody else has checked them. For W137, the cases of W135 and W136 are told which gateway to use, and pass the one that they had.
+Three more changes are that tester's own, and are judged next. For W137, the cases of W135 and W136 are told which gateway to use, and pass the one that they had.
 For W138 a part of `interruptWiderImport` moved into `interruptBeforeHistory`. For L161 the set-up of the test of L151 moved into `leaveUnremovable`.
+
+Somebody who wrote none of the three read each beside its earlier form, and ran it at cadf5465.
+
+| Change | Verdict | With what taken out it fails |
+|---|---|---|
+| The gateways of the cases of W135 and W136 | As strict. Each passes the gateway that it had, and so do the two of W121 | Both, without `lastLikeImport`. Those of W121, without that and their own rule |
+| `interruptBeforeHistory` | As strict. The same request is refused, and the same error demanded | The case of W135, as above. That of W120, if `hadPlace` is not heeded |
+| `leaveUnremovable` | As strict, with the same steps for both files | For both files: all demands without `removeLeftover` (L151), and the second with `private` for `ours` (L160) |
+
+## Verdicts on the oldest entries
+
+These are the sections from "The oracle's time for a move" to "After clients came to refuse a shard that has gone back" that had no verdict. Somebody who wrote none of them compared the tests below with their earlier forms.
+The runs were at cadf5465, with several rules taken out at once, and each test failed on the demand for its own unless that is said.
+
+| Test | Verdict | With what taken out it fails |
+|---|---|---|
+| `TestReceiptsAreFoundAcrossDaysUntilTheyExpire` | As strict, with the same lists | The expiry |
+| `TestRestoringSaysWhatMayBeLostAndFindsTheCopies`, `TestBugRestoreErasesSoundDisks` | Stricter, by six cases and by five. The old third seat was the bug | The third seat for a later holder, in three cases and in five |
+| `TestBugSuccessorKeepsToTheRootOfADiscardedBranch` | Stricter. It takes a second defence away | The turn at a part that does not match |
+| `TestOneFirmCannotHaveAClientAuditEveryServerAtOnce`, `TestBugRelayedAuditsMakeAnHonestServerSuspected` | Stricter | `triedByEnough` |
+| `TestChallengesThatHonestMembersRelayKeepNoServerSuspected` | As strict | The longer wait after a late answer |
+| `TestLeaderCannotKeepARevokedClientWritingByAFalseFeed` | As strict | The rule that only a verified amendment counts |
+| `TestBugLosingManySeatsAtOnceOverflowsABatch` | Stricter in its demands, with less data | The wait for the next batch |
+| `TestLongLosingManySeatsAtOnceOverflowsNoBatch` | It bounds the batch that stopped the server. But **it no longer starts that server again,** as the old test did three times | Not run |
+| `TestBugSlowAnswerMakesAnHonestServerSuspected` | As strict about the workers. Only the long test of [A7](bug-a7-slow-jobs-take-all-workers.md) has real processes | The worker that is kept for the server's own answers |
+| `TestTwoProcessesWithOneKeyBackOff` | As strict, with the same bounds | The wait between openings |
+| `TestServerThatIsShownAHigherNumberOpensAboveIt` | As strict | The number that it was shown, though in its set-up |
+
+The rest were only read.
+
+| Test | Verdict |
+|---|---|
+| `TestLongLogsStayFlat` | The same limits. It no longer covers a union that keeps versions for longer, whose disks must grow |
+| `TestNoCutConvicts`, `TestUnknownRulesConvictNobody` | As strict. Every cut must still be invalid |
+| `TestBugPaddedProofStaysInEveryMembersMemory` | Stricter about memory. It dropped the 8 MiB, which the marked `TestNoProofHasEightMiB` demands |
+| `TestBugStoredProofTakesItsMemoryAgainAtEveryStart` | Stricter, with the same limit |
+| `TestCommitAfterASnapshotConfirmsNoEarlierReply`, `TestOverlappingRefillsLeaveNoGapInTheSteps`, `TestStayerCannotPlantRecordsOnASuccessor`, `TestLateAnswersThatAMemberKeepsTakeBoundedMemory` | The same demands. Only the way to the attack has changed |
+| `TestBugOneRogueKeepsAllOfAClientsReceiptsOnItsDisk` | Stricter in its counts, on a disk in memory |
+| `TestLongBugReportsOfOneServerStopAShardOfThreeOthers` | Stricter. It has the same 65 s and 10 s, and is not skipped on a slow machine |
+| `TestBugReportsSilenceAServer`, `TestBugDescendingMarksTakeAClientsGoroutine` | The same limits. The race detector no longer sees these two |
+| `TestForkIsProvenThoughItsWitnessRestartsBeforeComparingIt` | Made up for: the test with the three ticks has lost its mark |
+| The three that initialise their disks again, and `TestRecordsMoveToAUnionWithOtherShards` | As strict. Only the set-up has changed |
+| `TestSeenToFailWhenEveryDiskIsOld` | Stricter by one demand |
+| The four tests that returned early | They were weaker, which was [T1](bug-t1-attacks-that-returned-early.md) |
+
+These still have no verdict: the oracle's time for a move and its waiver for a shard that has gone back; the three changes after the rules became 6 and 7, and those after 8 to 11; `TestLongFaults`; the two tests of L7; the frames that must not decode;
+`TestBugOneFrameOfEvidenceTakesGigabytesOfAServer`; `TestSilentServerIsPursuedAfterItsWitnessRestarts`; the two that only became long tests; and those that replaced package `hunger`.
 
 ## Changes for L161
 
