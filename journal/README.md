@@ -142,7 +142,7 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 
 ## Bugs
 
-A review of fc58454 found most of these, and attacks on the fixes found the rest. The README lists [those that are open](../README.md#known-issues).
+A review of fc58454 found the first of these, and tests and attacks on the fixes found the rest. Where an entry names no finder, none was recorded. The README lists [those that are open](../README.md#known-issues).
 
 - [what-the-repairs-cost.md](what-the-repairs-cost.md): the fixes' cost in speed, disk and availability, and the formats that changed.
 - [suspicions-decided.md](suspicions-decided.md): verdicts on what was only suspected, and attacks on fixes.
@@ -494,6 +494,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 **Tests that hid things (T)**
 
 - [bug-t1-attacks-that-returned-early.md](bug-t1-attacks-that-returned-early.md): they now demand each step, and read the data back.
+- [bug-t2-tests-that-were-dropped.md](bug-t2-tests-that-were-dropped.md): the tests of a witness's restart and of a flooded batch are back.
 - [bug-t3-the-simulators-excuses.md](bug-t3-the-simulators-excuses.md): a receipt is given up only for a cause, no proof excuses confirmed results, and leaders and audits must recover.
 - [bug-t4-runs-that-the-simulator-lacked.md](bug-t4-runs-that-the-simulator-lacked.md): no honest server may erase the last copy of a write, in long runs in which seats come and go.
 - [bug-t5-the-black-box-checks-allowances.md](bug-t5-the-black-box-checks-allowances.md): a lost disk may cost only reads, and rogues are judged while they are at work.

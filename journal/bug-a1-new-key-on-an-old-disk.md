@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** After `rotate-key`, a server was started with its new key on its old directory. In seat 0 it signed the old key's entries when a rogue asked for them, which was a valid proof against it. In another seat it stopped for good.
+**How it showed.** Found by the review of fc58454. After `rotate-key`, a server was started with its new key on its old directory. In seat 0 it signed the old key's entries when a rogue asked for them, which was a valid proof against it. In another seat it stopped for good.
 
 **The cause.** The directory was labelled with its server's name, which outlives a key.
 

@@ -2,7 +2,7 @@
 
 > **Current.** Witnesses compare the signatures that they could not verify, too.
 
-**How it showed.** A rogue forked while one witness was cut off, and afterwards withheld the segments that it needed. In nine runs of fourteen there was no proof.
+**How it showed.** Found by the review of fc58454. A rogue forked while one witness was cut off, and afterwards withheld the segments that it needed. In nine runs of fourteen there was no proof.
 
 **Cause.** The witnesses reported to each other only what they had verified. The one that returned held signed messages of its branch, at positions that the other had verified otherwise, and never showed them.
 

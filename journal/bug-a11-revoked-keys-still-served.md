@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** A revoked client added 13,000 entries a second to an honest log, and was sent writes from after its revocation. An evicted server could audit any shard for ever.
+**How it showed.** Found by the review of fc58454. A revoked client added 13,000 entries a second to an honest log, and was sent writes from after its revocation. An evicted server could audit any shard for ever.
 
 **The cause.** Three handlers looked at the sender's standing, and the others did not.
 

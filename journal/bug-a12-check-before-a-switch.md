@@ -2,7 +2,7 @@
 
 > **Current.** Only the amendment itself shows that it is spreading.
 
-**How it showed.** A server put the hash of the pending amendment in its status. The switch was then published although another server had never answered.
+**How it showed.** Found by the review of fc58454. A server put the hash of the pending amendment in its status. The switch was then published although another server had never answered.
 
 **Cause.** The check was skipped for a switch that is spreading already, and took a status as proof of that.
 

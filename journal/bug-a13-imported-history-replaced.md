@@ -2,7 +2,7 @@
 
 > **Current.** An import believes a history only from a client that had the right to write its key when it made that history.
 
-**How it showed.** A firm with no right to a key wrote `.imported/history/HASH` in the old union. The import stored its 3,000 invented versions under the importer's signature, and they crowded out the true one.
+**How it showed.** Found by the review of fc58454. A firm with no right to a key wrote `.imported/history/HASH` in the old union. The import stored its 3,000 invented versions under the importer's signature, and they crowded out the true one.
 
 **Cause.** Access rules go by prefixes, and that name is a hash. The import merged whatever it found under it, in the export and in the new union alike.
 

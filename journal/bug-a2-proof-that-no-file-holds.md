@@ -2,7 +2,7 @@
 
 > **Current.** One set of bounds says what convicts, in memory and in a file alike, and proofs are kept on disk. It is open that a proof can pass 8 MiB.
 
-**How it showed.** A member keeps the first proof against a server, and looks for no other. So a rogue got in first, with a proof against itself that no file could hold. It sent 25 MiB of signed junk as a segment; or a proof just
+**How it showed.** Found by the review of fc58454. A member keeps the first proof against a server, and looks for no other. So a rogue got in first, with a proof against itself that no file could hold. It sent 25 MiB of signed junk as a segment; or a proof just
 under the limit of a file, which its own seat's move then pushed over; or 134,000 entries as one backfill, from which its witness built a trail that could not be read. Such a proof also stayed in every member's memory.
 
 **Cause.** The bounds were the decoder's. What was built in memory, or came in another frame, met none, and nothing kept a segment clear of the limit of a file.

@@ -2,7 +2,7 @@
 
 > **Current.** A message expires, but its signature stays.
 
-**How it showed.** A rogue sent a false snapshot between two true marks, and its feed seven seconds late. The witness verified that very position with another hash, and the rogue stayed trusted.
+**How it showed.** Found by the review of fc58454. A rogue sent a false snapshot between two true marks, and its feed seven seconds late. The witness verified that very position with another hash, and the rogue stayed trusted.
 
 **Cause.** When messages expired, only the first and the last signature stayed. The same happened at a new stream and at a skip.
 

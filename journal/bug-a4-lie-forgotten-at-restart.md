@@ -2,7 +2,7 @@
 
 > **Current.** Signatures that wait are on disk.
 
-**How it showed.** A witness lost power three seconds after a false message, and the rogue was never challenged for it.
+**How it showed.** Found by the review of fc58454. A witness lost power three seconds after a false message, and the rogue was never challenged for it.
 
 **Cause.** What waited was only in memory. Two tests of this had been dropped.
 

@@ -2,7 +2,7 @@
 
 > **Current.** Every signature is compared with the strays.
 
-**How it showed.** Both witnesses were handed two replies at one position, in an unknown stream or in released history, and had no proof.
+**How it showed.** Found by the review of fc58454. Both witnesses were handed two replies at one position, in an unknown stream or in released history, and had no proof.
 
 **Cause.** Only the inbox compared signatures with each other, and it holds only what lies ahead in the followed stream.
 

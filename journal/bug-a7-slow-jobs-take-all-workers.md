@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** A rogue sent two answers, or three segments, that took many seconds to replay. The honest server could then not build its own answer to a challenge in time, and was suspected.
+**How it showed.** Found by the review of fc58454. A rogue sent two answers, or three segments, that took many seconds to replay. The honest server could then not build its own answer to a challenge in time, and was suspected.
 
 **The cause.** A small server has two workers, which took all jobs in their order.
 

@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** A rogue handed each client an audit challenge for another segment. Of 100 clients, 46 suspected the honest server at once, and it lost the lead. With 400 that went on for minutes.
+**How it showed.** Found by the review of fc58454. A rogue handed each client an audit challenge for another segment. Of 100 clients, 46 suspected the honest server at once, and it lost the lead. With 400 that went on for minutes.
 
 **The cause.** A client took up any challenge. The charter bounds a server's witnesses, but not the clients.
 

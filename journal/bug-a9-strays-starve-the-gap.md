@@ -2,7 +2,7 @@
 
 > **Current.** The reasons to challenge a server take turns.
 
-**How it showed.** With no rogue, a witness that had skipped over two streams made 2,608 challenges for a log of 55 segments, and still lagged after ten minutes.
+**How it showed.** Found by the review of fc58454. With no rogue, a witness that had skipped over two streams made 2,608 challenges for a log of 55 segments, and still lagged after ten minutes.
 
 **Cause.** One challenge to a server is open at a time, and strays always went first. Clients brought new ones from the gap in every round, and the answers filled nothing.
 

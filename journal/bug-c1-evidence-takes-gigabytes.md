@@ -2,7 +2,7 @@
 
 > **Current.** A replay is of one segment and makes a bounded number of nodes, and a member judges one supposed proof at a time.
 
-**How it showed.** A segment of 3 MiB began from an invented trie whose keys lay 63 nodes deep, and wrote them again and again. To judge it took 1.5 GiB. With a lie at its end it was a proof, so
+**How it showed.** Found by the review of fc58454. A segment of 3 MiB began from an invented trie whose keys lay 63 nodes deep, and wrote them again and again. To judge it took 1.5 GiB. With a lie at its end it was a proof, so
 honest members passed it on, replayed all the copies at once, and did so again at every start.
 
 **Cause.** A replay went on for any number of checkpoints, and kept every node that it made. It ran while its frame was decoded, where nothing knows what else is being judged.

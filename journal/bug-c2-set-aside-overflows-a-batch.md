@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** A server came back after 27 of its seats had moved. It stopped with "a batch of 1323154413 bytes is too large for the log", and again at every start.
+**How it showed.** Found by the review of fc58454. A server came back after 27 of its seats had moved. It stopped with "a batch of 1323154413 bytes is too large for the log", and again at every start.
 
 **The cause.** Each shard that gives up its log sets up to 32,768 versions aside, about 46 MB at most, and all did so in one batch. A batch was bounded in frames, and not in bytes.
 

@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** A follower ran correctly, and padded each run of its feed with 8 MiB. After 100 small writes its witness held 802 MiB, where the firm's share is 96.
+**How it showed.** Found by the review of fc58454. A follower ran correctly, and padded each run of its feed with 8 MiB. After 100 small writes its witness held 802 MiB, where the firm's share is 96.
 
 **The cause.** Inputs were parsed in place, so the replay's Raft log kept each whole run alive after it had left the firm's quota.
 

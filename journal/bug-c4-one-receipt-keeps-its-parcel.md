@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** Each of a rogue's parcels repeated one true reply 4,095 times, and had one mark that no witness could compare. 140 marks kept 819 MiB of memory and 590 MiB of disk.
+**How it showed.** Found by the review of fc58454. Each of a rogue's parcels repeated one true reply 4,095 times, and had one mark that no witness could compare. 140 marks kept 819 MiB of memory and 590 MiB of disk.
 
 **The cause.** A firm may leave a client 32,768 authenticators that it has not asked for, and each was counted alone. But any one keeps all of its parcel.
 

@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** A rogue sent two marks a second. Every confirmed receipt stayed on the disk with them, and the next start loaded them all.
+**How it showed.** Found by the review of fc58454. A rogue sent two marks a second. Every confirmed receipt stayed on the disk with them, and the next start loaded them all.
 
 **The cause.** The spool has a file for each second, which stays until all of it is settled. Marks are never shelved, and nor are accepted results while they are few.
 

@@ -2,7 +2,7 @@
 
 > **Current.** An export's charter is looked at before it is built.
 
-**How it showed.** An export of 13 KiB took the verifier 2.8 GiB. Its charter was made up, with 131,072 shards and a few restores.
+**How it showed.** Found by the review of fc58454. An export of 13 KiB took the verifier 2.8 GiB. Its charter was made up, with 131,072 shards and a few restores.
 
 **Cause.** The charter was built before its union was compared with the trusted one.
 

@@ -2,7 +2,7 @@
 
 > **Current.** A gRPC call counts towards its connection's bound for as long as it keeps a request or a value.
 
-**How it showed.** While a shard was down, 200 compressed calls of 7 KB each held 2.8 GB, and a connection may make 16,384.
+**How it showed.** Found by the review of fc58454. While a shard was down, 200 compressed calls of 7 KB each held 2.8 GB, and a connection may make 16,384.
 
 **Cause.** A request stopped counting once its handler had it, and its bytes stayed beside the decoded message. Values that a call had read and then waited with, for its write or for confirmation, were never counted.
 

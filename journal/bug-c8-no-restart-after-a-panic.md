@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** A server or gateway that panicked, or ran out of memory, stayed down.
+**How it showed.** Found by the review of fc58454. A server or gateway that panicked, or ran out of memory, stayed down.
 
 **The cause.** The units did not restart after status 2, which is that of wrong settings. Go's runtime exits with it too.
 

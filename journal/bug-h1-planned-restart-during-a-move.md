@@ -2,7 +2,7 @@
 
 > **Current.** A replica with no leader makes itself heard by both peers.
 
-**How it showed.** The server that was to leave came back from a planned stop, and joined on one grant while the other peer was cut off. The peer that had granted it then crashed. With all three up, the shard never served again.
+**How it showed.** Found by the review of fc58454. The server that was to leave came back from a planned stop, and joined on one grant while the other peer was cut off. The peer that had granted it then crashed. With all three up, the shard never served again.
 
 **Cause.** The leaver had joined, so it asked no more. It could not stand, and was sent nothing. So one peer never heard its new stream, and the two grants to the restarted peer named different streams and never paired.
 

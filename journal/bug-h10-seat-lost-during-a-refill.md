@@ -2,7 +2,7 @@
 
 > **Current.** A refill ends with its seat.
 
-**How it showed.** A stand-in was being refilled when the seat went home. Its pings said that it was recovering until it restarted, so it was handed the lead of no shard.
+**How it showed.** Found by the review of fc58454. A stand-in was being refilled when the seat went home. Its pings said that it was recovering until it restarted, so it was handed the lead of no shard.
 
 **Cause.** Only a blank opening ended a fetch, and a replica that had installed nothing had no log to give up.
 

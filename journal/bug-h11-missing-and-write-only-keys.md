@@ -2,7 +2,7 @@
 
 > **Current.** Such a write is listed as unsure.
 
-**How it showed.** A gateway had written a key that it may not read. `missing` then answered 503, and listed none of its other lost writes.
+**How it showed.** Found by the review of fc58454. A gateway had written a key that it may not read. `missing` then answered 503, and listed none of its other lost writes.
 
 **Cause.** The refusal of one read failed the whole page.
 

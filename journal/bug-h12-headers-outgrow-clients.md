@@ -2,7 +2,7 @@
 
 > **Current.** A receipt in a header leaves out its shard's moves once they would not fit.
 
-**How it showed.** After 30 long absences of a server, no client with Node's limit of 16 KiB could read an answer from its shards. A write applied, and its caller got an error.
+**How it showed.** Found by the review of fc58454. After 30 long absences of a server, no client with Node's limit of 16 KiB could read an answer from its shards. A write applied, and its caller got an error.
 
 **Cause.** Every receipt carried every move that its shard had ever had, so that the founding charter would be enough to verify it.
 

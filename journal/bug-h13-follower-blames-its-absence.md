@@ -2,7 +2,7 @@
 
 > **Current.** A leader answers only for the time in which the follower was running, and following it.
 
-**How it showed.** A follower was cut off with a call to relay. On its return it ignored an honest leader for ten seconds, and nothing was confirmed.
+**How it showed.** Found by the review of fc58454. A follower was cut off with a call to relay. On its return it ignored an honest leader for ten seconds, and nothing was confirmed.
 
 **Cause.** All the time that the call had waited counted against the leader.
 

@@ -2,7 +2,7 @@
 
 > **Current.** A peer that is ignored as a leader may still follow.
 
-**How it showed.** While a peer was ignored, for up to ten minutes, the shard had two copies and confirmed nothing. That happened to honest servers too.
+**How it showed.** Found by the review of fc58454. While a peer was ignored, for up to ten minutes, the shard had two copies and confirmed nothing. That happened to honest servers too.
 
 **Cause.** Its acknowledgements were dropped with all else, so Raft sent it nothing.
 

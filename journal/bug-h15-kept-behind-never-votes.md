@@ -2,7 +2,7 @@
 
 > **Current.** Elections on a long tail are slowed, and never barred.
 
-**How it showed.** A rogue leader kept one follower behind, and had the other stand in vain 64 times. It then stopped, and the two honest replicas never elected a leader.
+**How it showed.** Found by the review of fc58454. A rogue leader kept one follower behind, and had the other stand in vain 64 times. It then stopped, and the two honest replicas never elected a leader.
 
 **Cause.** The voter measured the candidate's log against its own commit index, counted requests that it refused, and after 64 heeded no more until a commit, which needed that very vote.
 

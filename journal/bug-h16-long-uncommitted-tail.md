@@ -2,7 +2,7 @@
 
 > **Current.** Only elections that an honest replica counts add to a long tail, and a follower checks the tail that it is handed.
 
-**How it showed.** A rogue handed one replica 2,048 uncommitted entries, and stopped. That replica might not stand, and would not vote for the other's shorter log.
+**How it showed.** Found by the review of fc58454. A rogue handed one replica 2,048 uncommitted entries, and stopped. That replica might not stand, and would not vote for the other's shorter log.
 
 **Cause.** The bound was kept by the voter, who did not know the tail. The rogue overlooked a commit index, or won on one branch of a fork by votes that were given to another.
 

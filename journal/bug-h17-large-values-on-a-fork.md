@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** Both branches of a fork had passed a root, and one had over 64 MiB of values at revisions that the other had used. The loser's storage refused the winner's snapshot, and started again, for ever.
+**How it showed.** Found by the review of fc58454. Both branches of a fork had passed a root, and one had over 64 MiB of values at revisions that the other had used. The loser's storage refused the winner's snapshot, and started again, for ever.
 
 **The cause.** The winner's log no longer reached back to the loser's commit, so the loser never saw that they differed, and never gave way.
 

@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** A rogue showed 256 streams, and then sent reports that took 80 ms each. Sixteen at a time made every ping 1.3 s late, and a shard of three honest servers did no write for 50 s.
+**How it showed.** Found by the review of fc58454. A rogue showed 256 streams, and then sent reports that took 80 ms each. Sixteen at a time made every ping 1.3 s late, and a shard of three honest servers did no write for 50 s.
 
 **The cause.** Servers had no share of another server's main goroutine, and searching the runs of a verified log was free.
 

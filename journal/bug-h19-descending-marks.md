@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** One server took 16 s of a client's main goroutine in 20 s, and half a second for one frame.
+**How it showed.** Found by the review of fc58454. One server took 16 s of a client's main goroutine in 20 s, and half a second for one frame.
 
 **The cause.** Each receipt's place was searched for from the end of a queue of up to 32,768, and all behind it were moved.
 

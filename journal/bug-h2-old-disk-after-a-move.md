@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** One stayer crashed as a seat moved, and the other went back to a recent copy. Only the empty successor could show that. The old disk waited to be refilled for ever.
+**How it showed.** Found by the review of fc58454. One stayer crashed as a seat moved, and the other went back to a recent copy. Only the empty successor could show that. The old disk waited to be refilled for ever.
 
 **The cause.** A peer that had not joined did not count as having records, lest it be old too. It could not join without the old disk's grant.
 

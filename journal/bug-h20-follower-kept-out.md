@@ -2,7 +2,7 @@
 
 > **Current.** After a take-over, neither follower votes for the old leader for half a minute.
 
-**How it showed.** A rogue leader sent one follower nothing. Whenever the other took over, the rogue stood again at once and won. New writes had one honest copy, and nobody was suspected. Seed 1003156 of the simulator showed it too.
+**How it showed.** Found by the review of fc58454. A rogue leader sent one follower nothing. Whenever the other took over, the rogue stood again at once and won. New writes had one honest copy, and nobody was suspected. Seed 1003156 of the simulator showed it too.
 
 **Cause.** One election in 35 s was too few to count as a nuisance. The watch also began again with each term, and with each entry that the follower committed.
 

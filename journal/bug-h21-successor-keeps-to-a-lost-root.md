@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** A successor was fetching the records of a fork's losing branch. Its supplier gave that branch up, and the successor went on asking for it. The guilty server kept its seat.
+**How it showed.** Found by the review of fc58454. A successor was fetching the records of a fork's losing branch. Its supplier gave that branch up, and the successor went on asking for it. The guilty server kept its seat.
 
 **The cause.** A successor turned to a newer root only if its supplier said that the old one was gone. This supplier still had the old trie, with the new branch's values.
 

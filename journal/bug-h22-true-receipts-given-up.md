@@ -2,7 +2,7 @@
 
 > **Current.** A displaced stream is followed to its end, and a request for a history is looked up.
 
-**How it showed.** `Confirm` failed for true reads: when their server opened a new line just after answering, or showed one witness a newer process, and, with no rogue, for requests for a history while disks were lost.
+**How it showed.** Found by the review of fc58454. `Confirm` failed for true reads: when their server opened a new line just after answering, or showed one witness a newer process, and, with no rogue, for requests for a history while disks were lost.
 
 **Causes.** A witness that heard a newer stream called the rest of the old one gone, though the server would show it. And a witness that doubts a reply, because its stream later installed a snapshot, looks it up in its own history, which it could not do for a request for a history.
 

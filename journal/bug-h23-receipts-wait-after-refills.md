@@ -2,7 +2,7 @@
 
 > **Current.** A report pays for reading each version only once, and has the receipts of a key together.
 
-**How it showed.** After a storm of lost disks on a full machine, 23,000 receipts waited for 20 s, and the last thousand left at some 30 a second.
+**How it showed.** Found by the review of fc58454. After a storm of lost disks on a full machine, 23,000 receipts waited for 20 s, and the last thousand left at some 30 a second.
 
 **Causes.** Two were found, each by a test that fails every time; the run itself depends on timing, and was not traced. A refilled witness fills its gap by challenges, which receipts starved: that is [A9](bug-a9-strays-starve-the-gap.md).
 And a receipt whose log is lost is looked up by walking back through its key's versions. Each receipt paid for its whole walk from its firm's allowance, so a busy key's cost grew with the square of their number.

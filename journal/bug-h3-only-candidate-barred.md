@@ -2,7 +2,7 @@
 
 > **Current.** A bar on a candidate ends once the replica has had no useful leader for five seconds, whatever it believes.
 
-**How it showed.** Two replicas were below their floors, and the third was being drained. It led, and stepped down when their answers were late. They dropped its requests for votes for ever.
+**How it showed.** Found by the review of fc58454. Two replicas were below their floors, and the third was being drained. It led, and stepped down when their answers were late. They dropped its requests for votes for ever.
 
 **Cause.** To step down raises no term and sends nothing, so they believed that they had a leader. The bar on a suspect or a leaver ended only after time without one.
 

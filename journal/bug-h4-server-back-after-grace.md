@@ -2,7 +2,7 @@
 
 > **Current.** A replica with no leader keeps its log from the last checkpoint that a holder has certified.
 
-**How it showed.** After a power cut one server stayed down for longer than `grace`. It came back on its own disk, and the shard did not serve.
+**How it showed.** Found by the review of fc58454. After a power cut one server stayed down for longer than `grace`. It came back on its own disk, and the shard did not serve.
 
 **Cause.** Outside witnesses had released the logs of the other two. Those two had not joined, so they certified nothing, and the third had no checkpoint to skip to.
 

@@ -2,7 +2,7 @@
 
 > **Current.** A verified log does not wait for a witness that a waiver has replaced.
 
-**How it showed.** One server was gone, and another was restarted over 256 times. The firms signed the waiver, and the shard did not serve.
+**How it showed.** Found by the review of fc58454. One server was gone, and another was restarted over 256 times. The firms signed the waiver, and the shard did not serve.
 
 **Cause.** The third server's verified log had a run for each restart, and was full. It would drop none before the server that was gone had compared it, or `grace` had passed.
 

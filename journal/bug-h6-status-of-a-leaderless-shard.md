@@ -2,7 +2,7 @@
 
 > **Current.** Every shard that has had no leader for half a minute is named, with a reason and a remedy.
 
-**How it showed.** Two disks were lost in turn, the second after the first had joined and before it was refilled. No log reached their floors, so nobody could be elected, which is right. The status listed no trouble.
+**How it showed.** Found by the review of fc58454. Two disks were lost in turn, the second after the first had joined and before it was refilled. No log reached their floors, so nobody could be elected, which is right. The status listed no trouble.
 
 **Cause.** The status knew a list of causes, all of them about replicas that could not join. A shard that stopped for any other was in no list.
 

@@ -2,7 +2,7 @@
 
 > **Current.** An evicted server's seat goes to another.
 
-**How it showed.** After any `evict-server`, a restore from earlier copies was invalid for the whole union.
+**How it showed.** Found by the review of fc58454. After any `evict-server`, a restore from earlier copies was invalid for the whole union.
 
 **Cause.** It seated the copies' roster as it was, and no amendment may seat an evicted server.
 

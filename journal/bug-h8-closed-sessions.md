@@ -2,7 +2,7 @@
 
 > **Current.** A shard that refuses a write's session names the client's highest, and tells two writes of one number apart.
 
-**How it showed.** A gateway outlived more than eight other runs under its key, or started before its clock was set. Every second write then had an unknown outcome, thousands of times on each shard.
+**How it showed.** Found by the review of fc58454. A gateway outlived more than eight other runs under its key, or started before its clock was set. Every second write then had an unknown outcome, thousands of times on each shard.
 
 **Cause.** A shard keeps eight sessions for a client, and closes the lowest. It named the highest closed one, and the client went just above that. So the new session was still the lowest, and its own first write closed it.
 

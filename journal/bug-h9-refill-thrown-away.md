@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** With one replica down, a leader kept stepping down while its only follower fetched a snapshot. Each new term started the fetch again, so the shard never served.
+**How it showed.** Found by the review of fc58454. With one replica down, a leader kept stepping down while its only follower fetched a snapshot. Each new term started the fetch again, so the shard never served.
 
 **The cause.** A fetch was abandoned whenever there was no offer of the present term.
 

@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** A shard's three servers went down in turn, two with a dead disk, and their seats moved and came home. The last had kept its disk. It showed both others signatures from their earlier stays, and both opened blank. No rogue was needed.
+**How it showed.** Found by the review of fc58454. A shard's three servers went down in turn, two with a dead disk, and their seats moved and came home. The last had kept its disk. It showed both others signatures from their earlier stays, and both opened blank. No rogue was needed.
 
 **The cause.** A wiped server numbered its streams from 1 again, if nobody was there to remind it. And each replica took the other's log, as last replayed, for a reason to give up its own.
 

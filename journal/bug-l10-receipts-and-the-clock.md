@@ -2,7 +2,7 @@
 
 > **Current.** Kept receipts expire by the time for which their archive has been open, and never by the wall clock.
 
-**How it showed.** One write while a gateway's clock was a year ahead deleted every receipt that `--keep-receipts` had kept. So did setting a clock that had started in 1970.
+**How it showed.** Found by the review of fc58454. One write while a gateway's clock was a year ahead deleted every receipt that `--keep-receipts` had kept. So did setting a clock that had started in 1970.
 
 **Cause.** Each write deleted the days that lay more than the term before its own time.
 

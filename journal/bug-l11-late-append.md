@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** A rogue had one honest replica install a snapshot over a write that it had committed. After the proof, two late appends had the other commit that write and confirm it.
+**How it showed.** Found by the review of fc58454. A rogue had one honest replica install a snapshot over a write that it had committed. After the proof, two late appends had the other commit that write and confirm it.
 
 **The cause.** A replica that had acknowledged nothing installed any snapshot of a later term, and so lost what it had committed.
 

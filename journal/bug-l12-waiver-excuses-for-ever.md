@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** Long after a waiver or a restore, an honest replica restarted. Until it had caught up it installed any snapshot, and the rogue chose how long that took.
+**How it showed.** Found by the review of fc58454. Long after a waiver or a restore, an honest replica restarted. Until it had caught up it installed any snapshot, and the rogue chose how long that took.
 
 **The cause.** A waiver counted as an excuse until the replica had caught up, which was kept in memory.
 

@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** After a fork, an honest replica installed the other's snapshot and said that it had recovered. It lacked the values of hundreds of confirmed records.
+**How it showed.** Found by the review of fc58454. After a fork, an honest replica installed the other's snapshot and said that it had recovered. It lacked the values of hundreds of confirmed records.
 
 **The cause.** When a staged record replaced an old one, the staging deleted whatever it had at the old one's revision. On the other branch that revision was another key's.
 

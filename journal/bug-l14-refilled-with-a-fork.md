@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** One honest replica lost its disk, and a rogue refilled it with a log of a later term that lacked a confirmed write. The healthy replica then gave way to that, or had its seat moved by the two.
+**How it showed.** Found by the review of fc58454. One honest replica lost its disk, and a rogue refilled it with a log of a later term that lacked a confirmed write. The healthy replica then gave way to that, or had its seat moved by the two.
 
 **The cause.** A floor is a term and an index, so any log of a later term satisfied it.
 

@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** One honest replica confirmed a write and lost its disk. The other granted its new stream, and only then got the write and confirmed it. A rogue refilled the first without it.
+**How it showed.** Found by the review of fc58454. One honest replica confirmed a write and lost its disk. The other granted its new stream, and only then got the write and confirmed it. A rogue refilled the first without it.
 
 **The cause.** The client added up two confirmations, of which one no longer had a copy behind it, and no grant named the write.
 

@@ -2,7 +2,7 @@
 
 > **Current.** Once any result is given up, `Confirm` fails for every caller, and after a restart or a crash too.
 
-**How it showed.** Two parts of a program shared a client, and a fork undid a write of each. The first part's `Confirm` failed, and the second's succeeded. It also succeeded after a restart, having waited for the receipt and seen it given up.
+**How it showed.** Found by the review of fc58454. Two parts of a program shared a client, and a fork undid a write of each. The first part's `Confirm` failed, and the second's succeeded. It also succeeded after a restart, having waited for the receipt and seen it given up.
 
 **Cause.** `Confirm` reported only what had been given up since its last call, and only this run's receipts.
 

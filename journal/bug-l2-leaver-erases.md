@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** Both stayers lost their disks as a seat moved, or a waiver named servers that had left long before. The one sound copy was erased as soon as its server was unseated, and the waiver started the shard empty.
+**How it showed.** Found by the review of fc58454. Both stayers lost their disks as a seat moved, or a waiver named servers that had left long before. The one sound copy was erased as soon as its server was unseated, and the waiver started the shard empty.
 
 **The cause.** A leaver erased on the charter's word alone, and three empty logs could elect a leader.
 

@@ -2,7 +2,7 @@
 
 > **Current.** A restore goes by the disks that servers will start from.
 
-**How it showed.** A restore reseated each shard on the servers that held it when the copies were taken, while the guide told servers with sound disks to keep them.
+**How it showed.** Found by the review of fc58454. A restore reseated each shard on the servers that held it when the copies were taken, while the guide told servers with sound disks to keep them.
 So present holders that had every write were unseated, and former holders started on disks that had long given the shard up. It came back old, or empty.
 
 **Cause.** The amendment was worked out from one set of disks, and the union was started from another.

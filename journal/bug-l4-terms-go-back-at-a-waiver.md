@@ -2,7 +2,7 @@
 
 > **Current.** Terms rise with each waiver.
 
-**How it showed.** Two disks of a shard were lost, and after a waiver it went on from the third. A later restore had two recent copies and
+**How it showed.** Found by the review of fc58454. Two disks of a shard were lost, and after a waiver it went on from the third. A later restore had two recent copies and
 one from before that waiver. It brought back the old one's records, and lost writes that had been confirmed long before the recent copies were taken.
 
 **Cause.** The third replica had been cut off, so the shard went on in an earlier term than the lost disks had reached. Raft prefers the log whose

@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** One disk was lost and another went back a little, while the third replica was far behind. The most complete copy erased itself, and the waiver went on from the worst.
+**How it showed.** Found by the review of fc58454. One disk was lost and another went back a little, while the third replica was far behind. The most complete copy erased itself, and the waiver went on from the worst.
 
 **The cause.** Any peer with a log at all counted as able to refill it.
 

@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** The three holders were absent in turn, while each successor was still fetching old versions. Each leaver deleted its own when it returned.
+**How it showed.** Found by the review of fc58454. The three holders were absent in turn, while each successor was still fetching old versions. Each leaver deleted its own when it returned.
 
 **The cause.** Only present peers were asked for versions, and a leaver did not know what they lacked.
 

@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** Each honest server had once lost a disk. A rogue had kept a signature of each from before, and showed both, at once or in turn. Each opened blank, and only the rogue had the records.
+**How it showed.** Found by the review of fc58454. Each honest server had once lost a disk. A rogue had kept a signature of each from before, and showed both, at once or in turn. Each opened blank, and only the rogue had the records.
 
 **The cause.** Each took the other's log, as last replayed, for a reason to give up its own.
 

@@ -2,7 +2,7 @@
 
 > **Current.** No manifest is believed alone.
 
-**How it showed.** A firm edited the seats and the time in its `backup.json`. The restore seated the servers that it named, none of which had the shard.
+**How it showed.** Found by the review of fc58454. A firm edited the seats and the time in its `backup.json`. The restore seated the servers that it named, none of which had the shard.
 
 **Cause.** The seats were taken from the one newest manifest, and checked against nothing.
 

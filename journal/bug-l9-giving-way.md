@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** After a fork one honest replica opened blank, to be refilled by the other. If that other then lost its disk, the shard started again empty and confirmed "not found". If it was evicted, a waiver lost every record.
+**How it showed.** Found by the review of fc58454. After a fork one honest replica opened blank, to be refilled by the other. If that other then lost its disk, the shard started again empty and confirmed "not found". If it was evicted, a waiver lost every record.
 
 **The cause.** For the whole refill there was one honest copy, and the replica that had given way did not count as having lost data.
 

@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** Five tests of undoing a confirmed write ended as soon as their write was not confirmed, and then overwrote the key before they read it. A sixth ended when a read was refused, before its demand for a proof.
+**How it showed.** Found by the review of fc58454. Five tests of undoing a confirmed write ended as soon as their write was not confirmed, and then overwrote the key before they read it. A sixth ended when a read was refused, before its demand for a proof.
 
 **The cause.** A fix had stopped each attack early, and the tests were let off instead of being told so.
 

@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** Runs passed in which true receipts were given up, or a server never led again.
+**How it showed.** Found by the review of fc58454. Runs passed in which true receipts were given up, or a server never led again.
 
 **The cause.** The oracle did not ask.
 
@@ -18,7 +18,7 @@
 
 The first try at confirmed results had Porcupine check them, with all the rest as of unknown outcome. That search did not end in a minute for one run in 400, so they are compared by their revisions instead.
 
-**Tests.** Every run is judged so. The planted bugs `late-receipt-is-gone` and `lead-is-not-handed-back` show two of the demands at work.
+**Tests.** Every run of `TestPromisesHold` is judged so. In `TestPlantedBugsAreNoticed`, the planted bugs `late-receipt-is-gone` and `lead-is-not-handed-back` show two of the demands at work.
 
 **What is still excused.** A receipt that has been on a client's shelf is not judged when it is given up. Beside a rogue any receipt may be, since a witness can always say that it cannot find one.
 The proof that excuses an unconfirmed anomaly may be about another of that server's shards, as members keep one proof against each. With two failed seats,

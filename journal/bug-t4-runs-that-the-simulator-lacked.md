@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** Thousands of seeds passed on code in which a returning server made both its peers erase a shard (L1), and a leaver deleted the last copy (L2).
+**How it showed.** Found by the review of fc58454. Thousands of seeds passed on code in which a returning server made both its peers erase a shard (L1), and a leaver deleted the last copy (L2).
 
 **The cause.** No run wiped a server that had no seat, or was free of both rogues and lost disks, and no storm lasted 40 s. And the oracle judged only what clients
 were told. Where enough disks had failed it conceded any loss, even one that an honest server had completed by erasing a sound copy.

@@ -2,7 +2,7 @@
 
 > **Current.** Without them it found [H36](bug-h36-last-commit-of-a-run-dropped.md) and [H37](bug-h37-dropped-before-it-was-confirmed.md).
 
-**How it showed.** `blackbox` passed runs in which thousands of true receipts were given up, and helped some scenarios to pass.
+**How it showed.** Found by the review of fc58454. `blackbox` passed runs in which thousands of true receipts were given up, and helped some scenarios to pass.
 
 **The cause.** Each allowance was added for one failure, and excused far more than that.
 

@@ -2,7 +2,7 @@
 
 > **Current.** One does now, on real processes.
 
-**How it showed.** The lab's forks differ only by an idle input, so both branches give the same results. That a confirmed write survives a fork, and that an undone one is listed, had been checked only in virtual time.
+**How it showed.** Found by the review of fc58454. The lab's forks differ only by an idle input, so both branches give the same results. That a confirmed write survives a fork, and that an undone one is listed, had been checked only in virtual time.
 
 **Fix.** A rogue can restart as two Nodes that write the very same stream, since they are given the same frames, times and random numbers ([`rewind.go`](../internal/lab/rogue/rewind.go)).
 It stops one, and acknowledges a write with the other and one follower. It then goes back to the first, and commits 1,500 writes with the other follower. The test keeps the two followers apart until then.

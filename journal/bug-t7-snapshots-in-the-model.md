@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** Every search passed, while a rogue could undo a confirmed write by a snapshot.
+**How it showed.** Found by the review of fc58454. Every search passed, while a rogue could undo a confirmed write by a snapshot.
 
 **The cause.** An append carried the whole log, so a replica always saw whether it continued its own. That is the rule of descent, which the servers did not have.
 And `Confirm` passed only when both honest replicas held a write at once, where a client adds up two answers that may be far apart.

@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** `blackbox` and the simulator's planted bugs ran only by hand, so either could break unseen. And a flaky test that had passed once was not run again.
+**How it showed.** Found by the review of fc58454. `blackbox` and the simulator's planted bugs ran only by hand, so either could break unseen. And a flaky test that had passed once was not run again.
 
 **The cause.** `.ci/run` had no stage for those two, and its test and race stages took results from Go's cache.
 

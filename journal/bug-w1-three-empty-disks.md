@@ -2,7 +2,7 @@
 
 > **Current.** This also mends the part of L2 in which a waiver started a shard empty.
 
-**How it showed.** A shard's three servers started on empty directories, as when volumes are not mounted. Confirmed keys read as absent, and a create-if-absent succeeded a second time. A waiver that named three servers with no log did the same.
+**How it showed.** Found by the review of fc58454. A shard's three servers started on empty directories, as when volumes are not mounted. Confirmed keys read as absent, and a create-if-absent succeeded a second time. A waiver that named three servers with no log did the same.
 
 **The cause.** An empty disk was taken for a first boot.
 

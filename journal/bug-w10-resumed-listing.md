@@ -2,7 +2,7 @@
 
 > **Current.** A listing finishes each shard as of the heads at which it began it, or fails.
 
-**How it showed.** Trades moved from one key to another between an interruption and `list --resume`. A fifth were listed under neither.
+**How it showed.** Found by the review of fc58454. Trades moved from one key to another between an interruption and `list --resume`. A fifth were listed under neither.
 
 **Cause.** The listing took new heads, and went on from the same hash. It did the same, unasked, when a page was not to be had.
 

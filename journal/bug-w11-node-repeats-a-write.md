@@ -2,7 +2,7 @@
 
 > **Current.** One function picks the gRPC code for every call that may have had its effect.
 
-**How it showed.** With 512 MiB of replies unread on a connection, a write with a large reply applied and then ended as `Unknown`. Node's `etcd3` repeats a call on that code.
+**How it showed.** Found by the review of fc58454. With 512 MiB of replies unread on a connection, a write with a large reply applied and then ended as `Unknown`. Node's `etcd3` repeats a call on that code.
 
 **Cause.** The gateway knew to give Node another code, but the gRPC server chose its own when it dropped a reply.
 

@@ -2,7 +2,7 @@
 
 > **Current.** A client accepts a result only once its log is known to pass through what the client was shown before, or a waiver or a proof says why not.
 
-**How it showed.** One replica was cut off. The other two went back to old disks, or one did and the other was wiped. The shard served again within seconds, and a gateway read "absent" for a key that it had just written.
+**How it showed.** Found by the review of fc58454. One replica was cut off. The other two went back to old disks, or one did and the other was wiped. The shard served again within seconds, and a gateway read "absent" for a key that it had just written.
 
 **Cause.** The three disks are those of a run in which the later writes were never made, so no server can know. The clients could, but they remembered nothing.
 

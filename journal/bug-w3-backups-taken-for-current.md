@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** Three servers started from copies that `ledgerwatch backup` had made, or one from a copy and one from nothing while the third had been away. The shard served old records, with no amendment.
+**How it showed.** Found by the review of fc58454. Three servers started from copies that `ledgerwatch backup` had made, or one from a copy and one from nothing while the third had been away. The shard served old records, with no amendment.
 
 **The cause.** Only a peer's signature could show that a disk was old, and no such peer was left. The command that made the copy knew, and did not write it down.
 

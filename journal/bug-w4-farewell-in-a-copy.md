@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** A server went back to a copy of its disk that was taken while it was stopped. It joined on one grant, from a rogue or from a server that a waiver had replaced, and the two served stale reads with no proof.
+**How it showed.** Found by the review of fc58454. A server went back to a copy of its disk that was taken while it was stopped. It joined on one grant, from a rogue or from a server that a waiver had replaced, and the two served stale reads with no proof.
 
 **The cause.** A [farewell](farewell.md) says that a disk lacks nothing. It is on the disk, so every copy says so for ever.
 

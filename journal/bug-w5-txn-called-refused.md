@@ -2,7 +2,7 @@
 
 > **Current.** A Txn that has sent a write is never said to have had no effect.
 
-**How it showed.** A leader forked. A Txn's write conflicted on one branch, and applied on the one that survived. The leader ignored the read that followed the conflict, and the caller was told "refused, with no effect; it is safe to send again".
+**How it showed.** Found by the review of fc58454. A leader forked. A Txn's write conflicted on one branch, and applied on the one that survived. The leader ignored the read that followed the conflict, and the caller was told "refused, with no effect; it is safe to send again".
 
 **Cause.** The failure of a Txn's last operation was given as the Txn's, whatever had been sent before.
 

@@ -2,7 +2,7 @@
 
 > **Current.** It looks at every kept receipt.
 
-**How it showed.** After a restore, a gateway whose clock was three hours behind checked no write, and exited with 0.
+**How it showed.** Found by the review of fc58454. After a restore, a gateway whose clock was three hours behind checked no write, and exited with 0.
 
 **Cause.** It looked from an hour before the time that the restore names. That time is by servers' clocks, and the archive's are by the gateway's.
 

@@ -2,7 +2,7 @@
 
 > **Current.** A reply counts only if it is signed for its key's own shard.
 
-**How it showed.** Any two firms that shared some shard could sign a receipt for any key of the union, and both verifiers called it genuine. A live client was safe, as it matches replies to its own calls.
+**How it showed.** Found by the review of fc58454. Any two firms that shared some shard could sign a receipt for any key of the union, and both verifiers called it genuine. A live client was safe, as it matches replies to its own calls.
 
 **Cause.** Only a history compared the key's shard with that of the signatures.
 

@@ -2,7 +2,7 @@
 
 > **Current.** The verifier says of an imported history only that each write is signed by its writer.
 
-**How it showed.** With one of three writes cut out of an imported history, and the link mended, the verifier still said "with none missing between them".
+**How it showed.** Found by the review of fc58454. With one of three writes cut out of an imported history, and the link mended, the verifier still said "with none missing between them".
 
 **Cause.** A writer signs neither its revision nor its link, and no server signs the file. So the chain in it proves nothing.
 

@@ -2,7 +2,7 @@
 
 > **Current.** Where a full history is cut no longer depends on the size of the version that stands there.
 
-**How it showed.** A key had over 1 MiB of versions, in two of an import's batches. The stored history did not verify.
+**How it showed.** Found by the review of fc58454. A key had over 1 MiB of versions, in two of an import's batches. The stored history did not verify.
 
 **Cause.** The first batch was cut at a long version. A shorter and older one of the second batch then fitted in the room that was left.
 
