@@ -845,13 +845,14 @@ These still have no verdict: the oracle's time for a move and its waiver for a s
 
 ## Changes for L161
 
-Nobody else has checked these yet.
-
 | Test | Change |
 |---|---|
 | `TestTokenIsNotKeptWhereItCouldBeCopiedOrPlanted` | It also demands that the start be refused |
 | `TestStampOutlastsNoRunThatKeptNone` | It demanded that a run with a shared directory delete the stamp. It now demands that there be no such run |
 | `TestServerDoesNotStartBesideAStampThatAThirdUserOwns` | Its mark has gone. Without root it takes `/` for the other user's directory, where it was skipped |
+
+**Verdict**, by somebody who wrote none of them: as strict. All three fail on the code before d904b3c8. But the directory of `leaveUnremovable` is now refused for its mode alone,
+so its two tests no longer reach the file that cannot be removed.
 
 ## The oracle for two rogues, and for the last copy
 
