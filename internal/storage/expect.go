@@ -49,6 +49,7 @@ type expectation struct {
 	lookup    lookup
 	withValue bool
 	slot      cacheKey // zero unless it is for the value
+	row       bulkKey  // of the value. The state may turn to another volume meanwhile
 	back      chan<- *expectation
 
 	nodes []placedNode
@@ -161,7 +162,7 @@ func (s *State) found(root trie.Ref, l *lookup, withValue bool) {
 func (s *State) expectValue(c trie.Record) {
 	a, slot := &s.store.ahead, s.slot(c.Revision)
 	if stored := c.Exists() && c.Revision <= s.latest.index; stored && s.store.values.get(slot) == nil && a.values[slot] == nil {
-		a.values[slot] = &expectation{state: s, lookup: lookup{record: c}, slot: slot, back: a.back}
+		a.values[slot] = &expectation{state: s, lookup: lookup{record: c}, slot: slot, row: bulkOf(rowValue, s.volume, slot.number), back: a.back}
 		a.send(a.values[slot])
 	}
 }
@@ -217,7 +218,7 @@ func (e *expectation) isForValue() bool { return e.slot != cacheKey{} }
 
 func (e *expectation) wants() bulkKey {
 	if e.isForValue() {
-		return bulkOf(rowValue, e.state.volume, e.slot.number)
+		return e.row
 	}
 	return bulkOf(rowNode, 0, e.lookup.next.Place)
 }

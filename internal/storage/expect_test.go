@@ -99,3 +99,30 @@ func TestValuesThatAreReadAheadTakeBoundedMemory(t *testing.T) {
 		t.Errorf("%d bytes are still counted", left)
 	}
 }
+
+// A holdingDisk is cold, and keeps its errands.
+type holdingDisk struct {
+	stalledDisk
+	held []errand
+}
+
+func (d *holdingDisk) send(e errand) { d.held = append(d.held, e) }
+
+// A runner finds a row by its key, and then checks it against that key. If the two differ, a sound disk is taken for a damaged one.
+func TestErrandWantsTheSameRowAfterItsShardIsEmptied(t *testing.T) {
+	r := newHolder(t, newHistory(1, 300, 32), true).applyTo(30)
+	flush(r.disk)
+	d := &holdingDisk{stalledDisk: stalledDisk{r.disk}}
+	s := got(got(NewStore(d, 1<<20)).State(testShard))
+	s.store.makeRoomForErrand()
+	for _, record := range r.h.at(30).records {
+		s.expectValue(record)
+	}
+	before := d.held[0].wants()
+	if err := s.GiveWay(nil); err != nil {
+		t.Fatal(err)
+	}
+	if after := d.held[0].wants(); after != before {
+		t.Fatalf("it wanted %v, and now wants %v", before, after)
+	}
+}
