@@ -9,12 +9,13 @@ import (
 
 // A Former is a server that an amendment has put out of office in a shard, and that may know what the present holders and arbiter do not.
 // It is an arbiter, which may have approved a move, or a holder from before a waiver, which may have signed one.
-// Or it held a seat after a move that a waiver has missed, and may have confirmed writes.
+// Or it held a seat after a move that a waiver has missed, and may have confirmed writes. Or it lost one by a move before a waiver, and may have kept those.
 type Former struct {
 	ID        ID
 	Until     int    // the version of that amendment
 	Roster    Roster // the last that is known from before it. For a successor, the last of those that seats it
 	Successor bool   // it has held a seat after a missed move, and that waiver or a later one gives it none
+	Leaver    bool   // a move has ended that roster and taken its seat, and it has had none from then up to that waiver, which gives it none
 	Holder    bool   // it is one of that roster's three, of whom any two would know of a move
 	// Waived says that a waiver has ended that roster, and Reseated that it or a later one has left out one of its holders.
 	Waived, Reseated bool
@@ -41,6 +42,7 @@ func (c *Charter) Formers(s Shard, after int) (formers []Former) {
 			}
 		}
 		formers = append(formers, c.missedSuccessors(s, last, waivers)...)
+		formers = append(formers, c.leavers(s, last, waivers[0])...)
 	}
 	slices.SortStableFunc(formers, func(a, b Former) int { return a.Until - b.Until })
 	return formers
@@ -51,7 +53,7 @@ func (c *Charter) Formers(s Shard, after int) (formers []Former) {
 func (c *Charter) Prospects(s Shard, after int) (prospects []Former) {
 	for v := max(after, c.restoredAt) + 1; v <= c.Version(); v++ {
 		for _, id := range c.At(v - 1).Active() {
-			isFormer := func(f Former) bool { return f.ID == id }
+			isFormer := func(f Former) bool { return f.ID == id && !f.Leaver }
 			if c.At(v).Member(id).Standing != Active && c.MayRelease(s, id) && !slices.ContainsFunc(c.Formers(s, after), isFormer) {
 				prospects = append(prospects, Former{ID: id, Until: v, Roster: c.Roster(s)})
 			}
@@ -75,8 +77,27 @@ func (c *Charter) missedSuccessors(s Shard, last Roster, waivers []Roster) (succ
 	return successors
 }
 
-// LeftOut reports whether a former is a holder that its waiver or a later one has given no seat. If that waiver has missed a move it is a successor instead.
+// leavers returns those whom the moves before a waiver have unseated, back to the waiver before, unless they are successors or that waiver seats them.
+// If a newcomer was never filled, the leaver has the third copy of what was confirmed before the move.
+func (c *Charter) leavers(s Shard, last, waiver Roster) (leavers []Former) {
+	replaced := c.At(int(waiver.Waiver())).replaced[s]
+	seen := waiver.Seats[:]
+	for roster, known := last, true; known && roster.Waiver() == last.Waiver(); roster, known = c.Numbered(s, roster.Number-1) {
+		for _, id := range roster.Seats {
+			if roster != last && roster.Number <= replaced && !slices.Contains(seen, id) {
+				leavers = append(leavers, Former{ID: id, Until: int(waiver.Waiver()), Roster: roster, Leaver: true, Waived: true, Reseated: true})
+			}
+			seen = append(seen, id)
+		}
+	}
+	return leavers
+}
+
+// LeftOut reports whether a former is a leaver, or a holder that its waiver or a later one has given no seat. If that waiver has missed a move it is a successor instead.
 func (c *Charter) LeftOut(s Shard, f Former) bool {
+	if f.Leaver {
+		return true
+	}
 	if !f.Holder || !f.Reseated || c.At(f.Until).replaced[s] < f.Roster.Number {
 		return false
 	}

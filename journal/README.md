@@ -224,6 +224,9 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-l160-stamp-that-a-group-may-write.md](bug-l160-stamp-that-a-group-may-write.md): a stamp that could not be removed was passed over if its group could write to it.
 - [bug-l161-stamp-of-a-third-user.md](bug-l161-stamp-of-a-third-user.md): a stamp of a third user's was passed over; a server no longer starts with a `--run-dir` that it cannot use.
 - [bug-l170-stamp-in-an-earlier-directory.md](bug-l170-stamp-in-an-earlier-directory.md): a stamp outlasted a run with another `--run-dir`.
+- [bug-l180-leaver-of-an-unfilled-move.md](bug-l180-leaver-of-an-unfilled-move.md): a waiver did not wait for a leaver whose newcomer was never filled.
+- [bug-l182-leaver-erases-the-third-copy.md](bug-l182-leaver-erases-the-third-copy.md): such a leaver erased its copy when it was invited back.
+- [bug-l183-third-copy-erased-after-grace.md](bug-l183-third-copy-erased-after-grace.md): and after `grace`.
 - [bug-h235-former-holder-on-a-backup.md](bug-h235-former-holder-on-a-backup.md): a backup's mark on a log without records made a successor wait for the dead leaver.
 - [bug-l115-leaver-of-a-second-missed-move.md](bug-l115-leaver-of-a-second-missed-move.md): after a waiver that missed two moves, nobody waited for the server that had left in between.
 
@@ -313,6 +316,7 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-a63-answer-built-after-a-revocation.md](bug-a63-answer-built-after-a-revocation.md): a challenge that had waited for its turn was answered although its asker was revoked.
 - [bug-a64-signatures-oldest-first.md](bug-a64-signatures-oldest-first.md): a rogue could double the time that an honest server's trace takes.
 - [bug-a82-words-that-nobody-gathered.md](bug-a82-words-that-nobody-gathered.md): an unanswered audit challenge could fail to reach any gateway.
+- [bug-a90-admission-after-a-resumed-copy.md](bug-a90-admission-after-a-resumed-copy.md): open; a leaver that goes back to its copy admits a loss.
 - [bug-a49-challenge-for-a-handover-that-is-reached.md](bug-a49-challenge-for-a-handover-that-is-reached.md): a witness challenged for a range with nothing in it.
 - [bug-a50-invented-versions-merged.md](bug-a50-invented-versions-merged.md): a firm with the right to a key could crowd out its true history.
 - [bug-a51-fetch-spreads-after-a-silence.md](bug-a51-fetch-spreads-after-a-silence.md): servers that were silent for three seconds were taken to be gone.
@@ -345,6 +349,7 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-c42-limit-on-memory-ignores-seats.md](bug-c42-limit-on-memory-ignores-seats.md): a server with many seats accepted a limit on memory that it could not keep.
 - [bug-c43-small-value-keeps-its-frame.md](bug-c43-small-value-keeps-its-frame.md): an unanswered append of one byte kept the whole frame that it came in.
 - [bug-c44-more-seats-than-fit.md](bug-c44-more-seats-than-fit.md): open; a running server that gains too many seats only warns.
+- [bug-c50-sound-row-taken-for-damaged.md](bug-c50-sound-row-taken-for-damaged.md): a read ahead that met a blank opening stopped the server.
 
 **Hangs and other broken promises (H)**
 
@@ -478,6 +483,7 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-h227-leaver-that-returns-late.md](bug-h227-leaver-that-returns-late.md): open; true histories are given up if their leader loses its seat and returns late.
 - [bug-h255-dead-signers-reads-wait-for-a-round.md](bug-h255-dead-signers-reads-wait-for-a-round.md): the reads that a dead server had signed waited too long for the third replica's word.
 - [bug-h256-reads-of-a-waived-signer.md](bug-h256-reads-of-a-waived-signer.md): open; true reads that a waived server had signed are given up.
+- [bug-h280-holder-pins-a-leavers-copy.md](bug-h280-holder-pins-a-leavers-copy.md): open; one holder can keep a leaver from freeing its copy.
 - [bug-h241-suspected-leaver-that-keeps-talking.md](bug-h241-suspected-leaver-that-keeps-talking.md): open; a suspected leaver that keeps talking holds up its last receipts until it is evicted.
 - [bug-h112-replayed-reads-given-up.md](bug-h112-replayed-reads-given-up.md): an admission of loss cost reads that lacked only a signature.
 - [bug-h113-steady-feed-hid-a-stall.md](bug-h113-steady-feed-hid-a-stall.md): a replay that was stuck asked for nothing while its feed kept coming.

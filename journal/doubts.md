@@ -21,7 +21,7 @@ The far side must confirm nothing, and make no rival move. B prevents both, sinc
 | An arbiter, to approve or pass on | The leaver's, or [that of all three holders of an earlier roster](bug-h93-arbiter-waits-for-a-later-holder.md) since the last waiver |
 | A former arbiter, to hand over | That of each holder of its roster, unless that one is exposed |
 
-A [former](../charter/formers.go) is an arbiter that an amendment or a waiver has put out of office within `grace`, or a holder from before a waiver. If that waiver has missed any moves, each holder [of any of their rosters](bug-l115-leaver-of-a-second-missed-move.md) that it leaves out counts as a *successor*.
+A [former](../charter/formers.go) is an arbiter that an amendment or a waiver has put out of office within `grace`, or a holder from before a waiver. If that waiver has missed any moves, each holder [of any of their rosters](bug-l115-leaver-of-a-second-missed-move.md) that it leaves out counts as a *successor*. So does [an earlier leaver](bug-l180-leaver-of-an-unfilled-move.md) count as a former, for a holder whose log ends before its move.
 It *hands over* by answering once it knows that amendment. A successor first waits until two holders have all that its copy has, and [gives way to none](bug-l49-missed-successor-gives-way.md) meanwhile. Holders ask for that at once, and keep it on disk, so the former can then be switched off.
 A holder with an empty disk takes it from both its peers together. It takes [the word of two firms](bug-h72-empty-disk-waits-for-the-long-gone.md) that an amendment is `grace` old. A restore leaves no formers, since it may lose any write.
 

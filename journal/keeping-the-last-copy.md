@@ -18,7 +18,7 @@ A server that has been answered was asking before the answer was given, so it sa
 |---|---|
 | A holder whose disk is old | Each peer has the records, has lost nothing and waits to be filled, is shunned, or is seen to serve with the third and [has said nothing to the contrary](bug-l7b-kept-signatures-again.md). And one that has them is seen, by replay, to reach the asker's commit. It keeps [its old log](bug-l7b-kept-signatures-again.md) aside even then |
 | A holder that gives way after a fork | Its leader says so. It keeps [a fallback](bug-l9-giving-way.md) even then |
-| A server with no seat | All three holders say so, and lack no version that it has. Two will do if two invite it back, or `grace` after two first said so |
+| A server with no seat | All three holders say so, and lack no version that it has. [However long](bug-l183-third-copy-erased-after-grace.md) that takes. If two invite it back it [keeps the copy aside](bug-l182-leaver-erases-the-third-copy.md) |
 | The same, if a waiver has unseated it | The holders must also have its newest version, and [the last write that it has acknowledged](bug-l85-acknowledged-tail-erased.md). Otherwise it logs a warning, and keeps the copy for `grace` |
 
 An answer names the versions that its holder lacks. The asker hands those over once the holder's own peers have none, so no list of former holders is needed.
@@ -30,12 +30,12 @@ A replica that has lost data or given way now says `Lost` until its log reaches 
 | Option | Why not |
 |---|---|
 | Keep every unseated copy for `grace` | A seat that comes home would wait a day. And one rogue's invitation must not end the wait |
-| Demand the successor's word | A rogue successor could pin a copy for ever. As it is, any holder can pin one for `grace` |
+| Do without one holder's word after `grace` | We did, so that a rogue could not [pin a copy](bug-h280-holder-pins-a-leavers-copy.md). It lost confirmed writes |
 | Let the first of two old disks give way | Shown their signatures in turn, both still erased |
 
 ## What it costs
 
-- A leaver keeps its values for a second or two longer, and for `grace` if a holder is silent. Meanwhile it sends three small frames every two seconds.
+- A leaver keeps its values for a second or two longer, and for as long as a holder is silent. Meanwhile it sends three small frames every two seconds.
 - A server whose copy a waiver has passed over cannot take that shard again for `grace` ([H90](bug-h90-passed-over-copy-keeps-a-seat-away.md)), and nor can one that has history which the holders cannot yet take.
 - A second lost disk waits until the first is refilled. The shard could commit nothing meanwhile in any case.
 - Two new frames. The meaning of `Lost` changes entries, so the rules are now 6 and 7, and the protocol is 2.

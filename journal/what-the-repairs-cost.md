@@ -55,6 +55,7 @@ The fixes that came with rules 10 and 11 added nothing that this load shows, alt
 
 - A log has one more hash for each entry, and a replica keeps up to 32 bytes a write to show [descent](descent.md).
 - A server that has left a shard [keeps its copy](keeping-the-last-copy.md) until the holders say that they have it.
+  All three must say so, [however long that takes](bug-l183-third-copy-erased-after-grace.md). If it is invited back meanwhile, it [holds the shard twice](bug-l182-leaver-erases-the-third-copy.md).
 - A replica that [gives way](bug-l9-giving-way.md), or whose [disk is old](bug-l7b-kept-signatures-again.md), holds the shard twice until it is refilled, and confirms nothing meanwhile.
 - A replica keeps 16 bytes an entry **for ever**, so that clients can [ask whether it has gone back](bug-w2-a-shard-that-went-back.md). That is about 250 GB a year for each server at the design load.
 - Old versions are [kept until they are fetched again](bug-l37-history-freed-with-the-old-copy.md), and a witness [shelves](bug-l65-witness-away-beyond-grace.md) 32 bytes an entry for one that is away.
@@ -71,6 +72,7 @@ The fixes that came with rules 10 and 11 added nothing that this load shows, alt
 - Under a waiver or a restore, two logs that conflict without explanation wait for the firms.
 - After a reboot, a lost disk or a waiver, a shard confirms nothing and moves no seat [until those who would know of a move answer](doubts.md#what-it-costs), or for `grace`. No amendment ends that wait.
 - A shard **stops** if a waiver has [missed a move](bug-w33-plain-reads-after-a-missed-move.md), or has [left out what may be the last copy](bug-l96-waiver-leaves-out-the-last-honest-copy.md), until a second waiver or an eviction. A rogue can bring either about beside a reboot.
+- If every log ends before a move, confirmations after a waiver [wait for that move's leaver](bug-l180-leaver-of-an-unfilled-move.md) too.
 - After a reboot, confirmations also wait until the arbiter has [noted the new process](bug-l117-first-process-asks-last.md).
 - `charter publish` refuses [more](bug-l132-one-amendment-evicts-every-holder.md) [evictions](bug-l127-early-eviction-of-the-last-copy.md), unless the loss is accepted. A server with [many seats](bug-c42-limit-on-memory-ignores-seats.md) needs a higher `--memory-mib` to start.
 - A move's approver [must reach both stayers](bug-l50-a-withheld-move.md). Some true reads of a leaver are [given up](bug-w29-stale-read-is-confirmed.md) if their keys have changed.

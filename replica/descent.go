@@ -119,7 +119,7 @@ func (r *Replica) committedLessThan(a Anchor) bool {
 // It goes by the newest charter, so it is for the server's decisions alone.
 func (r *Replica) Rivals(other *Replica) bool {
 	a := other.OwnAnchor()
-	unsettled := r.log.last().term>>32 == a.Term>>32 && r.lastRoster() <= other.lastRoster()
+	unsettled := r.log.last().term>>32 == a.Term>>32 && r.LastRoster() <= other.LastRoster()
 	return a.Index > 0 && unsettled && !r.log.holds(a.Point) && !r.committedLessThan(a)
 }
 

@@ -142,10 +142,10 @@ func (r *Replica) Marked() bool { return r.hasMark() && !r.StandsAside() }
 // Mark returns the running hash of the log at the last mark that is committed here.
 func (r *Replica) Mark() wire.Hash { return r.orders.markHash }
 
-// lastRoster returns the number of the last roster that a move has made, as far as this log shows. A mark
+// LastRoster returns the number of the last roster that a move has made, as far as this log shows. A mark
 // of a move that never took effect shows only the roster from which that started. So does the leaver's: it may
 // have been sent a rogue's side branch, and the next roster has confirmed writes without asking it.
-func (r *Replica) lastRoster() uint64 {
+func (r *Replica) LastRoster() uint64 {
 	if r.orders.mark == 0 {
 		return 0
 	}
@@ -166,9 +166,9 @@ func (r *Replica) endsInOwnLeaving() bool {
 func (r *Replica) CommittedUnder() uint64 {
 	enacted := r.gate.Checker.Charter().At(int(r.orders.version))
 	if enacted == nil {
-		return r.lastRoster()
+		return r.LastRoster()
 	}
-	return max(r.lastRoster(), enacted.Roster(r.gate.Shard).Waiver()<<32)
+	return max(r.LastRoster(), enacted.Roster(r.gate.Shard).Waiver()<<32)
 }
 
 // NewestVersion returns the shard's last version as of an offer.
@@ -183,7 +183,7 @@ func (m *Message) NewestVersion() Link {
 func (r *Replica) Usurps(other *Replica) bool {
 	own, theirs := r.log.last(), other.log.point(other.commit) // its tail is in no floor, and so stops no election
 	couldWin := own.term>>32 == theirs.term>>32 && !own.behind(theirs)
-	return couldWin && r.lastRoster() < other.lastRoster() && !r.log.holds(other.Committed())
+	return couldWin && r.LastRoster() < other.LastRoster() && !r.log.holds(other.Committed())
 }
 
 // parted reports whether another seat is being vacated, and is no longer needed. A

@@ -222,6 +222,8 @@ func (s *shard) spares(f charter.Former) bool {
 		silent := slices.DeleteFunc(slices.Clone(f.Roster.Seats[:]), handedOver)
 		// A proof against one shows that no move was hidden, but of the other two one must still answer for the writes.
 		return len(silent) == 1 || slices.ContainsFunc(f.Roster.Seats[:], n.exposed) && len(slices.DeleteFunc(silent, n.disputes.Shunned)) <= 1
+	} else if f.Leaver {
+		return s.needsNoCopyOf(f)
 	} else if f.Successor {
 		return s.heldBy(f.ID) || s.wentPast(f.Roster) // nothing is confirmed without one that has a seat
 	}

@@ -189,7 +189,9 @@ func (n *Node) planChecks() {
 			holders = roster.Seats[:]
 		}
 		for _, f := range n.ownOffices(id) {
-			holders = append(holders, f.Roster.Seats[:]...)
+			if !f.Leaver {
+				holders = append(holders, f.Roster.Seats[:]...)
+			}
 		}
 		for _, with := range holders {
 			g.checks[check{with, id}] = true
@@ -214,7 +216,7 @@ func (n *Node) awaitedToHandOver(id charter.Shard) (ids []charter.ID) {
 		heard := func(holder charter.ID) bool {
 			return n.knowsNoMove(holder, id) || f.Holder && (holder == n.signer.Member || n.heardPeersBy(id, f.Roster))
 		}
-		if !f.Successor {
+		if !f.Successor && !f.Leaver {
 			ids = append(ids, slices.DeleteFunc(f.Roster.Seats[:], heard)...)
 		}
 	}

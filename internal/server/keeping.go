@@ -195,13 +195,42 @@ func (s *shard) holdersThat(passes func(answer) bool) (count int) {
 	return count
 }
 
-// released reports whether a server with no seat may give up its copy. That takes the word of all three holders.
-// Two will do after grace, or a rogue could pin the copy for ever, and also if two invite this server back.
-func (s *shard) released(now time.Duration) bool {
-	if since := s.inquiry.heldSince; since != 0 && now-since >= s.n.charter().Limits().Grace {
-		return s.holdersThat(func(a answer) bool { return a.sound() && !a.awaited }) >= 2 && !s.keepsMissedWrites()
+// released reports whether a server with no seat may give up its copy. That takes the word of all three holders,
+// however long one is silent: it may never have been filled.
+func (s *shard) released() bool { return s.holdersThatReplaceCopy() == charter.Seats }
+
+// holdersThatReplaceCopy counts those that have all that it is good for. After grace they need not have what a waiver has passed over, unless they await it.
+func (s *shard) holdersThatReplaceCopy() int {
+	if since := s.inquiry.heldSince; since == 0 || s.n.Host.Now()-since < s.n.charter().Limits().Grace {
+		return s.holdersThat(s.replaces)
 	}
-	return s.holdersThat(s.replaces) == charter.Seats || s.mayMakeWay() && s.n.invitedByTwo(s.id, now)
+	if s.keepsMissedWrites() {
+		return 0
+	}
+	return s.holdersThat(func(a answer) bool { return a.sound() && !a.awaited })
+}
+
+// giveUpIfReleased is called every tick on a server with no seat. If two holders invite it back before its copy is released,
+// it keeps that as an old log while it learns the shard (oldlog.go). The third may never have been filled.
+func (s *shard) giveUpIfReleased(now time.Duration) {
+	switch {
+	case !s.hasCopy():
+		if s.state.HasSpares() {
+			s.handOverSpares(now)
+		}
+	case s.hasOnlyOldLog():
+		if s.released() { // an opening would discard what it has learnt
+			s.giveUpOldLog()
+			s.dropSpentFallback()
+			s.n.wrote = true
+		}
+	case s.released():
+		s.openBlank(false)
+	case s.mayMakeWay() && s.n.invitedByTwo(s.id, now):
+		s.openBlankKeeping(false, true)
+	default:
+		s.listWhileKept(now)
+	}
 }
 
 // handOverSpares is called every tick on a server that has left the shard, and has given up all but its versions. It keeps those,
@@ -234,8 +263,8 @@ func (s *shard) supersedes(a answer) bool {
 // replaces reports whether a holder has all that this copy is good for.
 func (s *shard) replaces(a answer) bool { return a.whole() && !s.passedOver(a) }
 
-// mayMakeWay reports whether the copy would be released if two holders invited this server back.
-func (s *shard) mayMakeWay() bool { return s.holdersThat(s.replaces) >= 2 }
+// mayMakeWay reports whether the copy would be put aside if two holders invited this server back.
+func (s *shard) mayMakeWay() bool { return s.holdersThatReplaceCopy() >= 2 }
 
 // passedOver reports whether a waiver has had a holder go on without some of what this copy has committed. That goes for
 // what it has only acknowledged too: a follower hears of a commit after the client does.

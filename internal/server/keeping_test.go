@@ -388,18 +388,32 @@ func TestLeaverGivesUpItsCopyOnceAllThreeHoldersHaveTheRecords(t *testing.T) {
 	}
 }
 
-// The copy lists its last writes meanwhile, as they may be those of a fork's losing branch.
-func TestOneHolderPinsALeaversCopyOnlyForGrace(t *testing.T) {
-	t.Parallel()
-	u := paidUnion(t, 5, func(d *charter.Draft) {
+// pinLeaversCopy has one holder never answer a leaver, and returns just before grace has passed.
+func pinLeaversCopy(t *testing.T) (u *union, leaver charter.ID) {
+	u = paidUnion(t, 5, func(d *charter.Draft) {
 		d.Limits.Retention, d.Limits.Grace = charter.Duration(shortRetention), charter.Duration(promised)
 	})
 	u.lose(func(from, _ charter.ID, f frame.Frame) bool { return from == u.seats[0] && is[*frame.Holding](f) })
-	leaver := u.drainSeat()
+	leaver = u.drainSeat()
 	u.keep(promised-time.Second, "the leaver keeps its copy", func() bool { return u.hasCopy(leaver) })
+	return u, leaver
+}
+
+// They may be those of a fork's losing branch.
+func TestLeaverListsItsLastWritesWhileOneHolderPinsItsCopy(t *testing.T) {
+	t.Parallel()
+	u, leaver := pinLeaversCopy(t)
 	if listed, err := storage.Discarded(u.nodes[leaver].Disk, 0, 0, 1); err != nil || len(listed) == 0 {
 		t.Fatalf("the leaver lists none of its last writes (%v)", err)
 	}
+	u.intercept = nil
+	u.await(patience, "it has given up its copy", func() bool { return !u.hasCopy(leaver) })
+}
+
+func TestOneHolderPinsALeaversCopyOnlyForGrace(t *testing.T) {
+	knownbug.Open(t, "H280", "in vain until it has given that up")
+	t.Parallel()
+	u, leaver := pinLeaversCopy(t)
 	u.await(patience, "it has given that up", func() bool { return !u.hasCopy(leaver) })
 }
 

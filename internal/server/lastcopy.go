@@ -22,6 +22,8 @@ import (
 // If one that is left out and still awaited says that the shard lacks such a write, the holders stop, as after a missed move (missed.go).
 // It cannot know that the write was confirmed, since a leader need not hear of that. A waiver that seats it again has them give way to it.
 //
+// A leaver counts as left out too, for a holder whose log ends before its move: the newcomer may never have been filled.
+//
 // Attack: a rogue that is left out says so falsely, and is seated with a fork that lacks a confirmed write.
 //
 // Defence: it is not awaited if the other two have lost nothing. And a holder gives way only to a log whose
@@ -110,11 +112,11 @@ func (s *shard) answersForAllWrites() bool {
 	return s.lastCopies.intactFrom != 0 && len(s.lastCopies.awaited) == 0 && len(s.missed.successors) == 0
 }
 
-// noteConfirmable is called just before the replica learns of a waiver, which may be at a start, before any doubt has been reviewed.
+// noteConfirmable is called just before the replica learns of a waiver or of its own leaving, which may be at a start, before any doubt has been reviewed.
 // If the last waiver has missed a move, the confirmed writes are the successors' to answer for.
 func (s *shard) noteConfirmable() {
 	switch {
-	case s.replica.Outside():
+	case s.replica.Outside(), s.old != nil && s.replica.NewestVersion().Revision < s.lastCopies.confirmable.Revision:
 	case !s.lastCopies.heldBack:
 		s.lastCopies.confirmable = s.replica.NewestVersion()
 	case len(s.missed.successors) > 0 && s.enactedWaiver():
@@ -151,6 +153,11 @@ func (s *shard) heardOfLastCopy(from charter.ID, r *frame.RosterNumber) {
 	}
 }
 
+// needsNoCopyOf reports whether a holder can do without a leaver's word. A log that shows the move has all that was committed before it.
+func (s *shard) needsNoCopyOf(leaver charter.Former) bool {
+	return s.replica.LastRoster() > leaver.Roster.Number || s.missed.cleared >= uint64(leaver.Until) || s.n.disputes.Shunned(leaver.ID)
+}
+
 func (l *lastCopies) awaits(id charter.ID) bool {
 	return slices.ContainsFunc(l.awaited, func(f charter.Former) bool { return f.ID == id })
 }
@@ -162,7 +169,8 @@ func (l *lastCopies) saysMore(f charter.Former) bool {
 // claimants returns the servers without a seat that are awaited, and say that the shard lacks writes which may be confirmed.
 func (s *shard) claimants() (ids []charter.ID) {
 	for _, f := range s.lastCopies.awaited {
-		if s.lastCopies.saysMore(f) && !s.heldBy(f.ID) && !slices.Contains(ids, f.ID) {
+		unfilled := f.Leaver && s.seated && s.replica.CommittedUnder()>>32 < uint64(f.Until) // its peers may have the move
+		if s.lastCopies.saysMore(f) && !unfilled && !s.heldBy(f.ID) && !slices.Contains(ids, f.ID) {
 			ids = append(ids, f.ID)
 		}
 	}
@@ -173,7 +181,7 @@ func (s *shard) claimants() (ids []charter.ID) {
 func (s *shard) awaitedForWrites() (ids []charter.ID) {
 	self := s.n.signer.Member
 	for _, f := range s.lastCopies.awaited {
-		if f.ID != self && slices.Contains(f.Roster.Seats[:], self) && !s.hasWritesOf(f) {
+		if f.ID != self && !f.Leaver && slices.Contains(f.Roster.Seats[:], self) && !s.hasWritesOf(f) {
 			ids = append(ids, f.ID)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 
 // A holder cannot tell a disk that is really old from one that a rogue only calls so, by a signature that it has kept. And
 // the only peer that has the records may be that rogue. So a holder that opens blank erases nothing: it keeps its old log
-// and records until it has been refilled with as much.
+// and records until it has been refilled with as much. So does a leaver that is invited back while it may have the third copy.
 //
 // They are no part of the new stream, and serve nobody. But if a waiver comes first, the server cuts its chain back to just
 // before the blank opening, and goes on from there. To its peers that is an old disk, which a waiver lets it start from.
@@ -57,7 +57,7 @@ func (s *shard) loadOldLog() error {
 	return nil
 }
 
-// keepOldLog is called just before a holder opens blank. Of two old logs it keeps the first, as the second is shorter.
+// keepOldLog is called just before a holder, or such a leaver, opens blank. Of two old logs it keeps the first, as the second is shorter.
 func (s *shard) keepOldLog() {
 	if s.old != nil || !s.hasCopy() {
 		return
@@ -95,6 +95,8 @@ func (s *shard) restoreRecords(old *oldLog) error {
 	return errors.Join(s.state.Discarded(), s.state.Describe(old.gaveWay))
 }
 
+func (s *shard) hasOnlyOldLog() bool { return s.old != nil && s.empty() && !s.replica.HasFallback() }
+
 // giveUpOldLog lets its records be dropped as a spent fallback.
 func (s *shard) giveUpOldLog() {
 	s.old = nil
@@ -119,6 +121,10 @@ func (s *shard) resumeOldLog() {
 	}
 	s.n.Logger.Warn("a waiver has come before a replica was refilled, so it goes back to the log that it had before it opened blank", "shard", s.id)
 	s.endStream()
+	if l := s.n.learning.of[s.id]; l != nil { // what it has learnt goes with the blank log
+		l.abandon()
+		s.n.learning.forget(l)
+	}
 	old := s.old
 	s.old, s.opening.shown = nil, s.replica.Stream().Number
 	s.resumptions++

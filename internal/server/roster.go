@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"slices"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/replica"
@@ -53,6 +54,8 @@ func (s *shard) keepUp() {
 	if edition.Roster.Waiver() > s.replica.Edition().Roster.Waiver() {
 		s.noteConfirmable()
 		s.announceAgain()
+	} else if self, was := s.n.signer.Member, s.replica.Edition().Roster; slices.Contains(was.Seats[:], self) && !slices.Contains(edition.Roster.Seats[:], self) {
+		s.noteConfirmable()
 	}
 	if edition.Roster != s.roster {
 		for seat, home := range s.n.charter().Home(s.id) {

@@ -117,7 +117,7 @@ var asksNoStayer = edit{"internal/server/approving.go", "!n.seekAffirmation(from
 // plantsForLongRuns take out the rules that keep the last copy, which matter most where seats come and go.
 var plantsForLongRuns = []plant{
 	{"old-disk-does-not-ask", lastCopy, []edit{{"internal/server/opening.go", "case !atStake || s.canBeRefilled():", "case true:"}, keepsNoOldLog}},
-	{"leaver-does-not-ask", lastCopy, []edit{{"internal/server/opening.go", " && s.released(now) {", " {"}}},
+	{"leaver-does-not-ask", lastCopy, []edit{{"internal/server/keeping.go", "case s.released():", "case true:"}}},
 	{"unfilled-holder-says-that-it-has-records", lastCopy, []edit{{"internal/server/keeping.go", "return a.copy == frame.CopySound }", "return a.given() }"}, {"internal/server/keeping.go", "return a.sound() && a.hasHistory }", "return a.sound() }"}}},
 	{"two-old-disks-rely-on-each-other", lastCopy, []edit{
 		{"internal/server/opening.go", "above = max(above, s.blankFrom())", ""},

@@ -1,0 +1,195 @@
+package server
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// Moves whose newcomer is never filled, so that the leaver has the third copy of a confirmed write.
+
+// A halfMove is a union of five in which seat 2 has moved so. Its leaver is down.
+type halfMove struct {
+	*union
+	leaver   *Node
+	newcomer charter.ID
+	image    *storage.Memory // of seat 0, from before the confirmed write
+}
+
+func moveWithoutFilling(t *testing.T) halfMove {
+	u := paidUnion(t, 5, movesSoon, briefGrace)
+	m := halfMove{u, u.node(2), u.outside(), u.backup(0)}
+	u.put(theKey, newer)
+	u.confirm()
+	u.switchOff(2)
+	u.lose(func(_, to charter.ID, f frame.Frame) bool { return to == m.newcomer && carries(f, replica.JoinGrant) })
+	u.await(promised, "the seat has moved", func() bool { return u.shard(0).roster.Number == 1 && u.shard(1).roster.Number == 1 })
+	u.must(u.session.Learn(u.node(0).charter()))
+	return m
+}
+
+// loseStayers leaves the confirmed write on the leaver's disk alone.
+func (m halfMove) loseStayers() {
+	m.start(m.seats[0], m.image, 2)
+	m.start(m.seats[1], storage.NewMemory(), 2)
+	m.intercept = nil
+	m.run(patience)
+}
+
+func (m halfMove) waiveAll() {
+	m.amend(m.newest().Waiver(0, m.newest().Seats(0)))
+	m.run(patience)
+}
+
+func TestWaiverAfterAMoveWaitsForTheLeaversCopy(t *testing.T) {
+	t.Parallel()
+	for name, beforeItDies := range map[string]func(halfMove){
+		"it learns of the move with the waiver": func(halfMove) {},
+		"it has learnt of the move": func(m halfMove) {
+			m.lose(func(_, _ charter.ID, f frame.Frame) bool {
+				return is[*frame.Invite](f) || carries(f, replica.JoinGrant)
+			})
+			m.nodes[m.seats[2]] = m.leaver
+			m.await(promised, "it has left", func() bool { return !m.shard(2).seated })
+			m.switchOff(2)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := moveWithoutFilling(t)
+			beforeItDies(m)
+			m.loseStayers()
+			m.waiveAll()
+			m.expectValue(paid)
+			m.expectNoConfirmedMiss()
+			m.nodes[m.seats[2]] = m.leaver
+			m.run(patience)
+			m.expectStoppedFor(m.seats[2], m.seats[0], m.seats[1], m.newcomer)
+			m.run(m.charter.Limits().Grace + patience)
+			m.expectStoppedFor(m.seats[2], m.seats[0], m.seats[1], m.newcomer)
+			m.seatLastCopy()
+		})
+	}
+}
+
+// The leaver is dead in one case, and a rogue that claims to have more in the other.
+func TestWaiverWaitsForNoLeaverIfALogShowsItsMove(t *testing.T) {
+	t.Parallel()
+	for _, claims := range []bool{false, true} {
+		m := moveWithoutFilling(t)
+		m.start(m.seats[1], storage.NewMemory(), 2)
+		if m.intercept = nil; claims {
+			m.claimMore(m.seats[2])
+		}
+		m.waiveAll()
+		m.expectValue(newer)
+		m.await(promised, "a write is confirmed", m.writeUnconfirmed())
+	}
+}
+
+func TestEvictionEndsTheWaitForALeaver(t *testing.T) {
+	t.Parallel()
+	m := moveWithoutFilling(t)
+	m.loseStayers()
+	m.waiveAll()
+	confirmed := m.writeUnconfirmed()
+	m.keep(patience, "nothing is confirmed", func() bool { return !confirmed() })
+	m.amend(m.naming(charter.EvictServer, m.seats[2])...)
+	m.await(promised, "a write is confirmed", confirmed)
+}
+
+// inviteLeaverBack lets the newcomer die, and returns once the leaver has made way for what it is to learn. Some frames are lost.
+func (m halfMove) inviteLeaverBack(lost func(frame.Frame) bool) (newcomer *Node) {
+	newcomer = m.nodes[m.newcomer]
+	delete(m.nodes, m.newcomer)
+	m.lose(func(_, to charter.ID, f frame.Frame) bool {
+		return to == m.seats[2] && lost(f) || to != m.seats[2] && is[*frame.Invite](f)
+	})
+	m.nodes[m.seats[2]] = m.leaver
+	m.await(promised, "the leaver has made way", func() bool { return m.shard(2).empty() })
+	return newcomer
+}
+
+func TestLeaverThatIsInvitedBackKeepsItsCopyUntilItIsRefilled(t *testing.T) {
+	t.Parallel()
+	learning := func(m halfMove) *Node { return m.inviteLeaverBack(is[*frame.SnapshotPart]) }
+	for name, play := range map[string]func(halfMove){
+		"the waiver seats it": func(m halfMove) {
+			newcomer := learning(m)
+			m.restartProcess(2, 3)
+			m.loseStayers()
+			m.nodes[m.newcomer] = newcomer
+			if !slices.Contains(m.node(2).Status(0).Kept, 0) {
+				m.t.Fatal("the leaver does not say that it has kept a copy")
+			}
+			m.seatLastCopy()
+		},
+		"a first waiver leaves it out": func(m halfMove) {
+			newcomer := learning(m)
+			m.loseStayers()
+			m.nodes[m.newcomer] = newcomer
+			m.waiveAll()
+			m.expectNoConfirmedMiss()
+			m.expectStoppedFor(m.seats[2], m.seats[0], m.seats[1])
+			m.seatLastCopy()
+		},
+		"the seat has moved back": func(m halfMove) {
+			newcomer := m.inviteLeaverBack(func(f frame.Frame) bool { return carries(f, replica.JoinGrant) })
+			m.await(promised, "it has the seat", func() bool { return m.shard(2).seated })
+			m.must(m.session.Learn(m.node(2).charter()))
+			m.loseStayers()
+			m.nodes[m.newcomer] = newcomer
+			m.seatLastCopy()
+		},
+		"nothing is lost": func(m halfMove) {
+			m.inviteLeaverBack(func(frame.Frame) bool { return false })
+			m.await(promised, "it is refilled, and keeps one copy", func() bool { return m.view(2).CaughtUp && !m.shard(2).state.HasFallback() })
+			m.expectValue(newer)
+		},
+		"the newcomer is filled after all": func(m halfMove) {
+			m.nodes[m.newcomer] = learning(m)
+			m.intercept = nil
+			m.lose(func(_, to charter.ID, f frame.Frame) bool { return to == m.seats[2] && is[*frame.SnapshotPart](f) })
+			m.await(promised, "it has given up its copy", func() bool { return !m.shard(2).hasCopy() && !m.shard(2).state.HasFallback() })
+			m.intercept = nil
+			m.await(5*promised, "it has its seat again", func() bool { return m.shard(2).seated && m.view(2).CaughtUp })
+			m.expectValue(newer)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			play(moveWithoutFilling(t))
+		})
+	}
+}
+
+// No seat can move meanwhile, as every invitation is lost.
+func TestLeaverKeepsItsCopyBeyondGraceWhileTheNewcomerIsSilent(t *testing.T) {
+	t.Parallel()
+	m := moveWithoutFilling(t)
+	newcomer := m.nodes[m.newcomer]
+	delete(m.nodes, m.newcomer)
+	loseAll[*frame.Invite](m.union)
+	m.nodes[m.seats[2]] = m.leaver
+	m.run(m.charter.Limits().Grace + 2*patience)
+	m.loseStayers()
+	m.nodes[m.newcomer] = newcomer
+	m.seatLastCopy()
+}
+
+func TestLeaverThatGoesBackToItsCopyAdmitsNoLoss(t *testing.T) {
+	knownbug.Open(t, "A90", "no longer true that the leaver has admitted no loss")
+	t.Parallel()
+	m := moveWithoutFilling(t)
+	m.nodes[m.newcomer] = m.inviteLeaverBack(is[*frame.SnapshotPart])
+	m.run(time.Second)
+	m.intercept = nil
+	m.amend(m.newest().Waiver(0, m.seats))
+	m.keep(promised, "the leaver has admitted no loss", func() bool { return !m.admitsLoss(2, 2) })
+}
