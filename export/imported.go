@@ -57,7 +57,7 @@ type Past struct {
 	Name     string
 	Versions []PastVersion // newest first
 	// Voucher is empty but in the last. There it is the receipt of a write that its importer made to the key itself, in
-	// the union that it imported to. That write conflicted, and its value was the history's [Imported.Claim]. Its condition has the [Imported.Place].
+	// the union that it imported to. That write conflicted, and its value was the history's [Imported.Claim].
 	Voucher []byte
 }
 
@@ -192,26 +192,8 @@ func (h Imported) Key() (key []byte, one bool) {
 	return key, key != nil
 }
 
-// NoRevision plus a history's place is the condition of its voucher's write, which no key can meet.
+// NoRevision is the condition of a voucher's write, which no key can meet.
 const NoRevision = 1 << 62
-
-// Place returns the revision, in the importing union, up to which the importer has accounted for the key's own
-// writes, and the shard's revision when it said so. It checks no signature.
-func (h Imported) Place(union wire.Hash) (place, vouchedAt uint64, known bool) {
-	if len(h) == 0 {
-		return 0, 0, false
-	}
-	item, _ := evidence.Decode(union, h[len(h)-1].Voucher)
-	receipt, ok := item.(*evidence.Receipt)
-	if !ok {
-		return 0, 0, false
-	}
-	reply, err := replica.ParseReply(receipt.Entry)
-	if err != nil || reply.Request.Expect < NoRevision {
-		return 0, 0, false
-	}
-	return reply.Request.Expect - NoRevision, reply.Index, true
-}
 
 // Claim returns a short text that stands for the history, less its voucher.
 func (h Imported) Claim() []byte {

@@ -10,7 +10,10 @@ import (
 )
 
 // A restore, a waiver or a fork can undo versions that have been exported, and the shard then gives out their revisions again.
-// A history follows one branch: that of the export which was imported last.
+// A history follows one branch: that of the export which was imported last, unless that is known to be the undone one.
+
+// Waiver returns the last waiver or restore that the shard knew of when it was read, or 0.
+func (s *Summary) Waiver() uint32 { return s.waiver }
 
 // Undone reports whether some of a key's versions, newest first, are undone if they are above its newest in this section.
 // They are unless they may have come after the section was read, which their proof and their revision tell.
@@ -18,12 +21,28 @@ func (s *Summary) Undone(c *charter.Charter, versions []PastVersion) bool {
 	if len(versions) == 0 {
 		return false
 	}
-	if page, _, err := openHistory(c, versions[0].Proof); err == nil {
-		if reply, err := replica.ParseReply(page.Receipt.Entry); err == nil && reply.Waiver != s.waiver {
-			return reply.Waiver < s.waiver
-		}
+	if waiver, proven := waiverOf(c, versions[0]); proven && waiver != s.waiver {
+		return waiver < s.waiver
 	}
 	return versions[0].Revision <= s.AsOf
+}
+
+// Predates reports whether one of a key's versions was proven after a waiver or a restore that came after this section was read.
+func (s *Summary) Predates(c *charter.Charter, versions []PastVersion) bool {
+	return slices.ContainsFunc(versions, func(v PastVersion) bool {
+		waiver, _ := waiverOf(c, v)
+		return waiver > s.waiver
+	})
+}
+
+// waiverOf returns the last waiver that a version's shard knew of when it gave its proof, if it has one.
+func waiverOf(c *charter.Charter, v PastVersion) (waiver uint32, proven bool) {
+	if page, _, err := openHistory(c, v.Proof); err == nil {
+		if reply, err := replica.ParseReply(page.Receipt.Entry); err == nil {
+			return reply.Waiver, true
+		}
+	}
+	return 0, false
 }
 
 // OnBranch returns the history without the versions of the union source that are above a revision, or cannot be on one branch with some true ones.

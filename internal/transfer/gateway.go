@@ -211,10 +211,10 @@ func (g *Gateway) swap(ctx context.Context, method string, key, value []byte, re
 	return err == nil, err
 }
 
-// voucher has two firms sign that the gateway, which may write a key at this moment, stands by a history of it, and its place. The write that it makes for that always conflicts.
-func (g *Gateway) voucher(ctx context.Context, c *charter.Charter, history export.Imported, place uint64) ([]byte, error) {
+// voucher has two firms sign that the gateway, which may write a key at this moment, stands by a history of it. The write that it makes for that always conflicts.
+func (g *Gateway) voucher(ctx context.Context, c *charter.Charter, history export.Imported) ([]byte, error) {
 	key, _ := history.Key()
-	header, _, err := g.call(ctx, http.MethodPut, gateway.KeyPath+url.PathEscape(string(key)), http.Header{"If-Match": {gateway.ETag(export.NoRevision + place)}}, history.Claim())
+	header, _, err := g.call(ctx, http.MethodPut, gateway.KeyPath+url.PathEscape(string(key)), http.Header{"If-Match": {gateway.ETag(export.NoRevision)}}, history.Claim())
 	if is(err, gateway.Denied) { // the history was carried over for a key that is not in the export
 		return nil, nil
 	} else if !is(err, gateway.Conflict) {

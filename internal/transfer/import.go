@@ -26,7 +26,7 @@ type ImportOptions struct {
 	Path string
 	// Charter, if set, is of the union that the export must be from.
 	Charter *charter.Charter
-	// Overwrite lets a full export replace and delete what the union holds. One that continues another always does.
+	// Overwrite lets the export replace and delete whatever the union holds. Without it, one that continues another replaces only what imports have written.
 	Overwrite bool
 	// Parallel is how many writes are under way at once.
 	Parallel int
@@ -66,12 +66,10 @@ type bookmark struct {
 	// Waiver is the importing union's last waiver or restore when the import began. A later one
 	// may have taken other shards further back than the bookmark's own, which then says nothing.
 	Waiver uint64 `json:"waiver,omitzero"`
-	// Began is each shard's revision when the import began, if it replaces keys. What has been written since is left alone.
+	// Began is each shard's revision when the import began, if it replaces keys. What users have written since is left alone even with Overwrite.
 	Began []uint64 `json:"began,omitempty"`
-	// Overwrites says that this export, or one that it continues, was imported with Overwrite.
+	// Overwrites says that this import, or an interrupted run of it, was given Overwrite.
 	Overwrites bool `json:"overwrites,omitzero"`
-	// Unbroken says that the series began where no import of these keys had ever been, and has not begun again. So no export of it has come twice.
-	Unbroken bool `json:"unbroken,omitzero"`
 	// All before Offset is imported, of a file that ends at End.
 	Offset int64           `json:"offset"`
 	End    export.Position `json:"end"`
@@ -113,8 +111,8 @@ type importer struct {
 	size      int
 	// postponed are the histories that wait for the last batch: see merge. The bookmark does not move past them.
 	postponed map[string][]export.Past
-	// turns has the turn of each record whose history is still to be stored, by the key of that history.
-	turns sync.Map
+	// newest has the revision of each record whose history is still to be stored, by the key of that history.
+	newest sync.Map
 }
 
 type shardRevision struct {
@@ -185,7 +183,7 @@ func (m *importer) check(ctx context.Context) error {
 		}
 		m.meter.add(0, 1)
 		m.coversExport = m.coversExport && target.May(writer.ID, true, e.Write.Key) && target.May(writer.ID, true, export.HistoryKey(e.Write.Key))
-		return errors.Join(may(e.Write.Key), may(export.HistoryKey(e.Write.Key)))
+		return errors.Join(may(e.Write.Key), may(export.HistoryKey(e.Write.Key)), may(intentsKey(e.Write.Key)))
 	}
 	m.report, err = r.ReadAll()
 	if err = cmp.Or(signatures.wait(), err); err != nil {
@@ -239,10 +237,9 @@ func (m *importer) findPlace() error {
 		return fmt.Errorf("export %.16s of the same keys has been imported here, and this may be an older one: import one taken with --since, or give --overwrite", last.ID)
 	case same && last.Since == m.mark.Since:
 		if !m.Overwrite { // another file of the same export
-			m.mark.Began, m.mark.Overwrites, m.mark.Unbroken = last.Began, last.Overwrites, last.Unbroken
+			m.mark.Began, m.mark.Overwrites = last.Began, last.Overwrites
 		}
 	case last.ID == m.mark.Since && last.Complete:
-		m.mark.Overwrites, m.mark.Unbroken = m.Overwrite || last.Overwrites, last.Unbroken
 	case last.ID == m.mark.Since:
 		return fmt.Errorf("it continues export %.16s, whose import was interrupted: finish that first", last.ID)
 	case !m.foundCounts:
@@ -300,11 +297,6 @@ func (m *importer) load(ctx context.Context) error {
 	r, err := readExport(ctx, m.file, m.Charter, m.meter, "bytes loaded")
 	if err != nil {
 		return err
-	}
-	if m.found.revision == 0 && m.mark.Waiver == 0 {
-		if err := m.noteIfFirst(ctx); err != nil {
-			return err
-		}
 	}
 	if m.replaces() && len(m.mark.Began) != m.target.Shards() {
 		if err := m.noteBeginning(ctx); err != nil {
@@ -373,6 +365,7 @@ func (m *importer) add(e *export.Entry, newest bool) error {
 		m.mark.Tally.Unproven++
 	}
 	if newest {
+		m.newest.Store(name, v.Revision)
 		m.records = append(m.records, record{v, bytes.Clone(e.Value)})
 	}
 	return nil
@@ -392,7 +385,7 @@ func (m *importer) carryOver(write *replica.Request, value []byte) {
 	}
 }
 
-// flush writes the batch, which holds all before an offset. The records go first, so a record that is in its key's imported history has had its turn.
+// flush writes the batch, which holds all before an offset.
 func (m *importer) flush(ctx context.Context, offset int64, complete bool) error {
 	writes := newPool(ctx, m.Parallel)
 	for _, r := range m.records {
@@ -472,12 +465,26 @@ func (m *importer) believed(held stored, name []byte) export.Imported {
 	return h
 }
 
-// lastTrue returns the revision above which the export shows a history's versions to be undone.
-func (m *importer) lastTrue(t turn, h export.Imported) uint64 {
-	if t.Version != nil && m.sections[m.Charter.ShardOf(wire.Sum(t.Write.Key))].Undone(m.Charter, h.Of(m.Charter.Union())) {
-		return t.Revision
+func (m *importer) sectionOf(key []byte) *export.Section {
+	return m.sections[m.Charter.ShardOf(wire.Sum(key))]
+}
+
+// lastTrue returns the revision above which the export shows the versions of the history with some name to be undone.
+func (m *importer) lastTrue(name []byte, h export.Imported) uint64 {
+	key, _ := h.Key()
+	if newest, ok := m.newest.Load(string(name)); ok && m.sectionOf(key).Undone(m.Charter, h.Of(m.Charter.Union())) {
+		return newest.(uint64)
 	}
 	return math.MaxUint64
+}
+
+// notUndone returns the export's versions of a key. If its history comes from after a restore and the export from before,
+// it returns only those that the history leads back to. With Overwrite the key gets the export's record, so its history follows the export.
+func (m *importer) notUndone(pasts []export.Past, h export.Imported) []export.Past {
+	if key, one := h.Key(); one && !m.mark.Overwrites && m.sectionOf(key).Predates(m.Charter, h.Of(m.Charter.Union())) {
+		pasts, _ = export.Imported(pasts).Behind(m.Charter.Union(), h)
+	}
+	return pasts
 }
 
 // merge adds versions to the record that holds a key's imported history. Adding them twice changes nothing.
@@ -486,8 +493,6 @@ func (m *importer) lastTrue(t turn, h export.Imported) uint64 {
 // therefore stored again only if they have proofs, or the export's lead back to them by hash. That is known once the export has no more of that key.
 func (m *importer) merge(ctx context.Context, key []byte, pasts []export.Past, last bool) error {
 	var held stored
-	noted, _ := m.turns.Load(string(key))
-	t, _ := noted.(turn)
 	for source := m.Charter.Union(); ; {
 		before := m.believed(held, key)
 		believed := before != nil
@@ -503,15 +508,12 @@ func (m *importer) merge(ctx context.Context, key []byte, pasts []export.Past, l
 		if doubtful {
 			kept, believed = before.Behind(source, pasts)
 		}
-		after, whole := kept.OnBranch(source, pasts, m.lastTrue(t, kept)).Merge(source, pasts...)
-		place, err := m.placeFor(ctx, t, before, after)
-		if err != nil {
-			return err
-		}
-		was, _, _ := m.noted(before)
-		done := believed && !doubtful && t.wrote == 0 && place == was && bytes.Equal(after.Claim(), before.Claim())
+		more := m.notUndone(pasts, kept)
+		after, whole := kept.OnBranch(source, more, m.lastTrue(key, kept)).Merge(source, more...)
+		var err error
+		done := believed && !doubtful && bytes.Equal(after.Claim(), before.Claim())
 		if !done {
-			if after[len(after)-1].Voucher, err = m.voucher(ctx, m.target, after, place); err != nil {
+			if after[len(after)-1].Voucher, err = m.voucher(ctx, m.target, after); err != nil {
 				return err
 			}
 			if done, err = m.swap(ctx, http.MethodPut, key, after.File(), held.revision); err != nil {
@@ -525,7 +527,7 @@ func (m *importer) merge(ctx context.Context, key []byte, pasts []export.Past, l
 			m.count(&m.mark.Tally.Ignored)
 		}
 		if done {
-			m.turns.Delete(string(key))
+			m.newest.Delete(string(key))
 			return nil
 		}
 		if held, err = m.read(ctx, key); err != nil {

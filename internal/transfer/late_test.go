@@ -80,6 +80,8 @@ func TestImportsOfKeysThatComeAndGo(t *testing.T) {
 		"a delete needed no write":            func(t *testing.T) { s.recordNeededNoWrite(t, "fleeting", "", "a,", "b") },
 		"a record was left alone":             func(t *testing.T) { s.recordWasLeftAlone(t, s.targets[0]) },
 		"an older record follows an import":   func(t *testing.T) { s.olderRecordFollowsAnImportThatEnded(t, s.targets[0]) },
+		"intents are a stranger's":            s.intentsAreAStrangers,
+		"an export is from before a restore":  s.exportIsFromBeforeARestore,
 		"several writes are lost":             s.severalWritesAreLost,
 		"a write of a busy key is lost":       s.writeOfABusyKeyIsLost,
 		"a version is undone":                 func(t *testing.T) { s.versionIsUndone(t, "undone") },

@@ -2,7 +2,7 @@ package transfer
 
 import (
 	"context"
-	"encoding/json"
+	"errors"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -17,7 +17,9 @@ import (
 
 // An import writes a record once, however often it is run and by whom. A bookmark cannot see to that: it moves only after
 // a batch, a waiver voids it, and others may delete it. So each try looks at the key's own history first,
-// and its write has the condition that this has not grown, even by a put and a delete. place.go has the rule for a key that has been written before.
+// and its write has the condition that this has not grown, even by a put and a delete.
+//
+// Without Overwrite it replaces only a version that is shown to be an import's own write of an older record: see intent.go.
 
 // A record is what a key is to hold.
 type record struct {
@@ -25,32 +27,32 @@ type record struct {
 	value            []byte
 }
 
-// leftAs reports whether a write in the importing union left its key as a version of the exported one did.
-func leftAs(w evidence.SignedWrite, v *replica.Version) bool {
-	theirs := evidence.ShowAs("", "", v)
-	return w.Op == theirs.Op && w.Digest == theirs.Digest
+// leftAs reports whether a key's newest version in the importing union, or the lack of one, leaves it as a record would.
+func leftAs(newest *replica.Version, r record) bool {
+	if newest == nil || newest.Write.Op == replica.Delete {
+		return r.Write.Op == replica.Delete
+	}
+	return r.Write.Op == replica.Put && r.Write.Value == newest.Write.Value
 }
 
 func historyPath(key []byte, limit int) string {
 	return gateway.HistoryPath + url.PathEscape(string(key)) + "?limit=" + strconv.Itoa(limit)
 }
 
-// versions returns so many of a key's newest versions, deletes included.
-func (g *Gateway) versions(ctx context.Context, key []byte, limit int) (page gateway.Page, err error) {
-	_, body, err := g.try(ctx, http.MethodGet, historyPath(key, limit)+"&format=json", nil, nil)
-	if err == nil {
-		err = json.Unmarshal(body, &page)
+// newestVersion returns a key's newest version, which may be a delete, or nil if it was never written.
+func (m *importer) newestVersion(ctx context.Context, key []byte) (*replica.Version, error) {
+	_, file, err := m.try(ctx, http.MethodGet, historyPath(key, 1), nil, nil)
+	if err != nil {
+		return nil, err
 	}
-	return page, err
-}
-
-// versionsPatiently is versions, tried again after a passing failure.
-func (g *Gateway) versionsPatiently(ctx context.Context, key []byte, limit int) (page gateway.Page, err error) {
-	err = g.retry(ctx, func(ctx context.Context) (err error) {
-		page, err = g.versions(ctx, key, limit)
-		return err
-	})
-	return page, err
+	item, err := evidence.Decode(m.target.Union(), file)
+	page, ok := item.(*evidence.History)
+	if !ok {
+		return nil, errors.Join(errors.New("the gateway has not sent a key's history"), err)
+	} else if len(page.Versions) == 0 {
+		return nil, nil
+	}
+	return page.Versions[0], nil
 }
 
 // noteBeginning puts in the bookmark how far each shard has come.
@@ -73,15 +75,8 @@ func (m *importer) noteBeginning(ctx context.Context) error {
 	return reads.wait()
 }
 
-// noteIfFirst puts in the bookmark whether there has never been one.
-func (m *importer) noteIfFirst(ctx context.Context) error {
-	page, err := m.versionsPatiently(ctx, m.markKey, 1)
-	m.mark.Unbroken = err == nil && len(page.Writes) == 0 && page.Next == ""
-	return err
-}
-
 // replaces reports whether the import may change keys that have been written before.
-func (m *importer) replaces() bool { return m.Overwrite || m.mark.Since != "" }
+func (m *importer) replaces() bool { return m.mark.Overwrites || m.mark.Since != "" }
 
 // set gives a key the export's record. A write whose outcome is unknown is not simply sent again.
 func (m *importer) set(ctx context.Context, r record) error {
@@ -96,61 +91,72 @@ func (m *importer) set(ctx context.Context, r record) error {
 
 func (m *importer) trySet(ctx context.Context, r record) error {
 	key, t := r.Write.Key, &m.mark.Tally
-	name := string(export.HistoryKey(key))
-	m.turns.Store(name, turn{Version: r.Version})
-	page, err := m.versions(ctx, key, 1)
+	newest, err := m.newestVersion(ctx, key)
 	if err != nil {
 		return err
 	}
-	newest := evidence.SignedWrite{Op: replica.Delete.String()}
-	if len(page.Writes) > 0 {
-		newest = page.Writes[0]
-	}
-	if leftAs(newest, r.Version) {
-		m.count(&t.Same)
-		return nil
-	}
-	if may, err := m.mayReplace(ctx, r, newest.Revision); err != nil {
+	log, err := m.readIntents(ctx, key)
+	if err != nil {
 		return err
-	} else if !may {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		if t.Kept++; len(t.Examples) < maxExamples {
-			t.Examples = append(t.Examples, string(key))
+	}
+	this := origin{m.Charter.Union(), m.sectionOf(key).Waiver(), r.Revision}
+	var present intent
+	var imported bool
+	if newest != nil {
+		present.write = nameOf(newest.OfKey, &newest.Write)
+		present.record, imported = log.find(present.write)
+	}
+	switch forced := m.overwrites(key, newest); {
+	case leftAs(newest, r):
+		// The version now stands for this record too, so that none in between follows it.
+		if newest != nil && (forced || imported && this.exportedAfter(present.record)) {
+			err = m.logIntent(ctx, log, intent{present.write, this})
 		}
-		return nil
+		if err == nil {
+			m.count(&t.Same)
+		}
+		return err
+	case newest == nil || forced || imported && m.replaces() && this.follows(present.record):
+		return m.write(ctx, r, this, newest, log)
 	}
-	method, done, expect := http.MethodPut, &t.Written, newest.Revision
-	if r.Write.Op == replica.Delete {
-		method, done = http.MethodDelete, &t.Deleted
-	} else if newest.Op == replica.Delete.String() {
-		expect += replica.StillAbsent
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if t.Kept++; len(t.Examples) < maxExamples {
+		t.Examples = append(t.Examples, string(key))
 	}
-	header, _, err := m.try(ctx, method, gateway.KeyPath+url.PathEscape(string(key)), http.Header{"If-Match": {gateway.ETag(expect)}}, r.value)
+	return nil
+}
+
+// overwrites reports whether the import may take a key's newest version for its own, whoever wrote it.
+func (m *importer) overwrites(key []byte, newest *replica.Version) bool {
+	return m.mark.Overwrites && (newest == nil || newest.Revision <= m.mark.Began[m.target.ShardOf(wire.Sum(key))])
+}
+
+// write logs the intent to write a record after its key's newest version, and then does so if that is still the newest.
+func (m *importer) write(ctx context.Context, r record, this origin, newest *replica.Version, log intentLog) error {
+	q := replica.Request{Op: r.Write.Op, Client: m.target.Named(m.self).ID, Key: r.Write.Key, If: true, Value: r.Write.Value}
+	var after replica.Link
+	if newest != nil {
+		after = newest.Link()
+	}
+	if q.Expect = after.Revision; newest == nil || newest.Write.Op == replica.Delete {
+		q.Expect += replica.StillAbsent
+	}
+	next := intent{nameOf(after, &q), this}
+	// The same write may be on its way for a later record with the same value.
+	if other, found := log.find(next.write); found && other.exportedAfter(this) && !m.overwrites(q.Key, newest) {
+		next.record = other
+	}
+	if err := m.logIntent(ctx, log, next); err != nil {
+		return err
+	}
+	method, done := http.MethodPut, &m.mark.Tally.Written
+	if q.Op == replica.Delete {
+		method, done = http.MethodDelete, &m.mark.Tally.Deleted
+	}
+	_, _, err := m.try(ctx, method, gateway.KeyPath+url.PathEscape(string(q.Key)), http.Header{"If-Match": {gateway.ETag(q.Expect)}}, r.value)
 	if err == nil {
-		wrote, _ := gateway.ParseETag(header.Get("ETag"))
-		m.turns.Store(name, turn{r.Version, wrote})
 		m.count(done)
 	}
 	return err
-}
-
-// mayReplace reports whether a record may follow its key's version at a revision, which is 0 if that key was never written.
-func (m *importer) mayReplace(ctx context.Context, r record, revision uint64) (bool, error) {
-	switch {
-	case revision == 0:
-		return true, nil
-	case !m.replaces() || revision > m.mark.Began[m.target.ShardOf(wire.Sum(r.Write.Key))]:
-		return false, nil
-	case m.mark.Overwrites:
-		return true, nil
-	}
-	name := export.HistoryKey(r.Write.Key)
-	held, err := m.read(ctx, name)
-	if err != nil {
-		return false, err
-	}
-	history := m.believed(held, name)
-	l, err := m.lookUp(ctx, r.Write.Key, history)
-	return err == nil && l.isDue(r.Version, history.Of(m.Charter.Union())), err
 }

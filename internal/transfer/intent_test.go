@@ -10,10 +10,13 @@ import (
 	"sync"
 	"testing"
 
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/gateway"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/transfer"
+	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -181,7 +184,7 @@ func (s *stage) seriesOverlap(t *testing.T) {
 
 // As in seriesOverlap, but the write is conditional and by the importer's own client, as an import's is.
 func TestOverlappingSeriesWriteARecordOnceWithoutItsHistory(t *testing.T) {
-	knownbug.Open(t, "W108", "the record is written again")
+	t.Parallel()
 	const key = "twofold"
 	s := newStage(t)
 	last := s.overlapping(t, key)
@@ -210,16 +213,57 @@ func interruptBeforeHistory(t *testing.T, g *transfer.Gateway, file transfer.Imp
 	wantError(t, "interrupted")(hasty(ending).Import(t.Context(), file, new(transfer.Meter)))
 }
 
-// The user's write is older than the second import, which replaces it. Nobody but the imports writes the key after that.
+// The user's write is older than the second import, which replaces it only with Overwrite. Nobody but the imports writes the key after that.
 func TestSeriesGoesOnAfterAResumedImportOfAKeyThatAUserHadWritten(t *testing.T) {
-	knownbug.Open(t, "W138", `1 keys are left alone, and "resumed" holds "b"`)
+	t.Parallel()
 	const key = "resumed"
 	s := newStage(t)
-	files := s.exportEach(t, key, "a", "b", "c")
+	files := s.exportEach(t, key, "a", "b", "c", "d")
 	s.expectWritten(t, key, "a", files[0])
 	must(s.user.Put(t.Context(), []byte(key), []byte("the user's")))
-	interruptBeforeHistory(t, s.targets[0], files[1])
-	s.expectWritten(t, key, "c", files[1:]...)
+	s.expectLeftAlone(t, key, "the user's", files[1])
+	interruptBeforeHistory(t, s.targets[0], transfer.ImportOptions{Path: files[1].Path, Overwrite: true})
+	s.expectWritten(t, key, "c", files[1:3]...)
+
+	// Overwrite was for that export alone.
+	must(s.user.Put(t.Context(), []byte(key), []byte("the user's")))
+	s.expectLeftAlone(t, key, "the user's", files[3])
+}
+
+func (s *stage) expectLeftAlone(t *testing.T, key, value string, file transfer.ImportOptions) {
+	t.Helper()
+	if kept := importAll(t, s.targets[0], file); kept != 1 || s.to.value(key) != value {
+		t.Fatalf("%d keys are left alone, and %q holds %q", kept, key, s.to.value(key))
+	}
+}
+
+// Firm f2 may not write the key, but no rule keeps it from writing its intents. It copies true ones, which would do if they were believed.
+func (s *stage) intentsAreAStrangers(t *testing.T) {
+	const key = "f1/guarded"
+	files, name := s.exportEach(t, key, "a", "b"), ".imported/intents/"+wire.Sum([]byte(key)).String()
+	s.expectWritten(t, key, "a", files[0])
+	rogue := must(client.Open(client.Config{Charter: s.to.Charter, Key: chartertest.Key("c2"), Logger: s.to.logger}))
+	defer rogue.Close()
+	must(rogue.Put(t.Context(), []byte(name), []byte(s.to.value(name))))
+	s.expectLeftAlone(t, key, "a", files[1])
+}
+
+// The export has a version that a restore has undone since. Another series has brought the one that took its place.
+func (s *stage) exportIsFromBeforeARestore(t *testing.T) {
+	const key = "outdated"
+	stale, c := s.exportEach(t, key, "kept,undone"), s.from.Charter
+	history := relisted(c, s.from.versions(key)[:1], s.from.refusedWrite(key))
+	newest := &history[0].Versions[0]
+	read := replica.Request{Op: replica.Get, Heads: true, Client: c.Clients()[0], Key: []byte(key)}
+	reply := &replica.Reply{Request: read, Status: replica.OK, Heads: &replica.Heads{OfKey: newest.Link()}, Index: newest.Revision, Waiver: 1}
+	newest.Proof = evidence.File(c, &evidence.History{Receipt: signedByTwo(c, 0, reply)})
+	s.to.set(key, "after the restore")
+	s.to.set(string(export.HistoryKey([]byte(key))), string(history.File()))
+
+	s.expectLeftAlone(t, key, "after the restore", stale[0])
+	if past, err := s.to.importedHistory(key).Check(c); err != nil || len(past.Versions) != 2 || past.Versions[0].Link() != newest.Link() {
+		t.Fatalf("the history is\n%v%v", past, err)
+	}
 }
 
 // After such an import a program swaps the key through the importer's client, and then that record comes in this series too.
@@ -247,14 +291,14 @@ func (s *stage) olderRecordFollowsAnImportThatEnded(t *testing.T, interrupted *t
 }
 
 func TestOlderRecordDoesNotFollowAnotherClientsUnfinishedImport(t *testing.T) {
-	knownbug.Open(t, "W137", `the key holds "imported"`)
+	t.Parallel()
 	s := newStage(t)
 	s.olderRecordFollowsAnImportThatEnded(t, s.targets[1])
 }
 
 // The second export's record needs no write, since the key is so already.
 func (s *stage) recordNeededNoWrite(t *testing.T, key string, values ...string) {
-	s.repeatAfterUnevenRestore(t, s.targets[0], key, values, func(second transfer.ImportOptions) { s.expectWritten(t, key, values[0], second) })
+	s.repeatAfterUnevenRestore(t, s.targets[0], key, values, func(second transfer.ImportOptions) { s.expectWritten(t, key, values[0], second) }, false)
 }
 
 // The second export's record is left alone, since a user writes the key once that import has begun.
@@ -271,23 +315,23 @@ func (s *stage) recordWasLeftAlone(t *testing.T, again *transfer.Gateway) {
 		if importAll(t, overtaken, second) != 1 {
 			t.Fatal("the test needs a key that is left alone")
 		}
-	})
+	}, true)
 }
 
 func TestRecordThatWasLeftAloneIsNotWrittenThroughAnotherClient(t *testing.T) {
-	knownbug.Open(t, "W137", "an import has written the key again")
+	t.Parallel()
 	s := newStage(t)
 	s.recordWasLeftAlone(t, s.targets[1])
 }
 
 // repeatAfterUnevenRestore imports three exports, and a user writes the key. A restore takes the history back to the first, and not the key.
 // All three are then imported again, through some gateway.
-func (s *stage) repeatAfterUnevenRestore(t *testing.T, again *transfer.Gateway, key string, values []string, importSecond func(transfer.ImportOptions)) {
+func (s *stage) repeatAfterUnevenRestore(t *testing.T, again *transfer.Gateway, key string, values []string, importSecond func(transfer.ImportOptions), thirdOverwrites bool) {
 	files, name := s.exportEach(t, key, values...), string(export.HistoryKey([]byte(key)))
 	s.expectWritten(t, key, values[0], files[0])
 	early := s.to.value(name)
 	importSecond(files[1])
-	s.expectWritten(t, key, values[2], files[2])
+	s.expectWritten(t, key, values[2], transfer.ImportOptions{Path: files[2].Path, Overwrite: thirdOverwrites})
 	must(s.user.Put(t.Context(), []byte(key), []byte("the user's")))
 	s.to.set(name, early)
 	s.deleteBookmark(key)
