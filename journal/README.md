@@ -274,13 +274,14 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-w105-overtaken-version-stops-an-import.md](bug-w105-overtaken-version-stops-an-import.md): an import of changes left old values, with no fault at all.
 - [bug-w106-shortened-history-stops-an-import.md](bug-w106-shortened-history-stops-an-import.md): an import left a busy key at an old value.
 - [bug-w107-imported-history-of-two-branches.md](bug-w107-imported-history-of-two-branches.md): an imported history mixed two branches.
-- [bug-w108-overlapping-series-without-a-history.md](bug-w108-overlapping-series-without-a-history.md): open; two series that overlap may each write a record, if its key's history is deleted.
+- [bug-w108-overlapping-series-without-a-history.md](bug-w108-overlapping-series-without-a-history.md): two series that overlap each wrote a record, if its key's history was deleted.
 - [bug-w120-overlapping-series-write-a-record-twice.md](bug-w120-overlapping-series-write-a-record-twice.md): two series of imports that overlap wrote one record twice.
 - [bug-w121-record-that-needed-no-write.md](bug-w121-record-that-needed-no-write.md): a series that was imported again undid a user's write.
 - [bug-w135-older-record-after-an-unfinished-import.md](bug-w135-older-record-after-an-unfinished-import.md): an overlapping series wrote an older record after a newer one.
 - [bug-w136-record-that-was-left-alone.md](bug-w136-record-that-was-left-alone.md): a record that had been left alone undid a user's write after a restore.
-- [bug-w137-imports-through-two-clients.md](bug-w137-imports-through-two-clients.md): open; an import through another client can undo a user's write.
-- [bug-w138-resumed-import-leaves-a-key-behind.md](bug-w138-resumed-import-leaves-a-key-behind.md): open; after a resumed import, later exports leave alone a key that a user had written.
+- [bug-w137-imports-through-two-clients.md](bug-w137-imports-through-two-clients.md): an import through another client undid a user's write; imports now log their intents.
+- [bug-w138-resumed-import-leaves-a-key-behind.md](bug-w138-resumed-import-leaves-a-key-behind.md): after a resumed import, later exports left alone a key that a user had written.
+- [bug-w145-export-from-before-a-restore.md](bug-w145-export-from-before-a-restore.md): an export from before a restore replaced a key's true history, and its value.
 - [bug-w93-recovered-receipt-forgot-its-roster.md](bug-w93-recovered-receipt-forgot-its-roster.md): after a restart, an old move let two firms have a stale read confirmed.
 
 **Accountability and security (A)**

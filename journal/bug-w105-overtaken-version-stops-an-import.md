@@ -1,6 +1,6 @@
 # W105: an import of changes left old values, with no fault at all
 
-> **Current.** A key's imported history notes which of the key's writes stands for its newest record. An import goes by that, and no longer guesses from values.
+> **Current.** Fixed, but no longer in this way: the intents of [W137](bug-w137-imports-through-two-clients.md) have replaced the rule below. Its tests remain.
 
 **How it showed.** Found by a tester of the clients, on real processes. A union was moved by the guide, under writes. One export with `--since` was larger than a batch of the import, and slow enough to read its heads twice.
 Its import left about one key in twenty alone, as if somebody had written those in the new union. Nobody had.
@@ -8,7 +8,7 @@ Its import left about one key in twenty alone, as if somebody had written those 
 **Cause.** A version that is overtaken during an export gets no write, but enters the imported history with its batch. The rule of [W54](bug-w54-import-writes-a-record-twice.md) took the newest version there for what the last import had written,
 and compared positions and counts of values in the two histories. Any value that the key had had before then looked written. [W106](bug-w106-shortened-history-stops-an-import.md) and [H106](bug-h106-lost-write-of-a-recurring-value.md) are of the same rule.
 
-**Fix** ([place.go](../internal/transfer/place.go)). The history's voucher now has a *place*: the revision of the write that stands for the newest record. It is in the condition of the voucher's write, so no layout has changed.
+**Fix** (place.go). The history's voucher now has a *place*: the revision of the write that stands for the newest record. It is in the condition of the voucher's write, so no layout has changed.
 
 | The record is | It is written if |
 |---|---|

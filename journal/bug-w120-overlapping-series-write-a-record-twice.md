@@ -1,6 +1,6 @@
 # W120: two series that overlap wrote one record twice
 
-> **Current.** An unbroken series accounts for a key's earlier writes only if that key has had an imported history.
+> **Current.** Fixed, but no longer in this way: the intents of [W137](bug-w137-imports-through-two-clients.md) have replaced the rule below. Its tests remain.
 
 **How it showed.** Found by a tester of the fix of [W106](bug-w106-shortened-history-stops-an-import.md), on real processes. That fix caused it.
 An import of all keys was killed after it had written a new key, and before it had stored that key's history. A program then swapped the key's value, through the same gateway.
@@ -9,7 +9,7 @@ A series of one prefix then brought the same record, wrote it over the program's
 **Cause.** For a key with no history, an unbroken series took the writes from before its import as accounted for, if the last [looked like an import's](bug-w108-overlapping-series-without-a-history.md). That was meant for a history that has been deleted.
 A bookmark says nothing of other prefixes, and here there had never been a history.
 
-**Fix** ([place.go](../internal/transfer/place.go), `hadPlace`). The import looks whether the history's record has ever been written. If not, nothing is accounted for, and the key is reported and left alone.
+**Fix** (place.go, `hadPlace`). The import looks whether the history's record has ever been written. If not, nothing is accounted for, and the key is reported and left alone.
 
 **Test.** `TestImportsOfKeysThatComeAndGo`: "an overlapping import ends".
 

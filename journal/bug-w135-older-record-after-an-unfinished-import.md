@@ -1,6 +1,6 @@
 # W135: an overlapping series wrote an older record after a newer one
 
-> **Current.** Fixed where both series go through one client.
+> **Current.** Fixed, but no longer in this way: the intents of [W137](bug-w137-imports-through-two-clients.md) have replaced the rule below. Its tests remain.
 
 **How it showed.** Found by a tester of the fix of [W120](bug-w120-overlapping-series-write-a-record-twice.md), on real processes.
 An import of all keys was killed after it had written a balance of 100, and before it had stored that key's history. A user wrote 0.
@@ -8,7 +8,7 @@ A series of one prefix then wrote an older balance of 50, and 100 a second time,
 
 **Cause.** The key had never had the older record, so that looked new. Its write moved the place past the first write of 100, which then looked new too.
 
-**Fix** ([place.go](../internal/transfer/place.go), `isNew`). No record is new if a write after the place looks like an import's: it is conditional, and by this importer or the last of its series. The key is reported and left alone.
+**Fix** (place.go, `isNew`). No record is new if a write after the place looks like an import's: it is conditional, and by this importer or the last of its series. The key is reported and left alone.
 
 **Test.** `TestImportsOfKeysThatComeAndGo`: "an older record follows an import".
 

@@ -1,6 +1,6 @@
 # W137: an import through another client can undo a user's write
 
-> **Current.** Open. Import through one gateway, also after a restore, and finish an import before beginning one that overlaps it.
+> **Current.** An import replaces only a version that a logged intent shows to be an import's write of an older record.
 
 **How it shows.** It is what remains of [W135](bug-w135-older-record-after-an-unfinished-import.md) and [W136](bug-w136-record-that-was-left-alone.md), whose developer named it. A tester of their fix showed both cases, on real processes.
 
@@ -9,8 +9,28 @@
 
 With one gateway neither undid any.
 
-**Cause.** [`looksImported`](../internal/transfer/place.go) knows an import's write by its condition and its client. Another importer's looks like a user's conditional write, which a newer export is meant to replace.
+**Cause.** The importer guessed whose a version was, by its value, its condition and its client. Another importer's write looked like a user's, which a newer export was meant to replace.
+Five fixes had each refined that guess, and each had left or caused another bug.
 
-**What is left to try.** No fix has been tried. An import could mark its writes, or record its client under `.imported/` before its first. To count every conditional write would leave alone each key that a program has swapped.
+**Fix** ([intent.go](../internal/transfer/intent.go), [once.go](../internal/transfer/once.go)). The guess is gone, with the history's place and the bookmark's unbroken series. Before each write an import logs an *intent*, in a record of its own for each key.
+That names the write by the hash of the version that it follows, its client, its condition and its value, and says which record it stands for.
 
-**Tests.** `TestOlderRecordDoesNotFollowAnotherClientsUnfinishedImport` and `TestRecordThatWasLeftAloneIsNotWrittenThroughAnotherClient`, which are expected to fail.
+| A key's newest version is | An export that continues another |
+|---|---|
+| None | Writes its record |
+| Named by an intent, for an older record of the same union | Replaces it |
+| Anything else | Leaves it alone, and reports it |
+
+So the loss of any record under `.imported/` can only leave a key alone. A version that needs no write comes to stand for the newer record, if it is an import's or `--overwrite` is given.
+
+**Tests.** `TestOlderRecordDoesNotFollowAnotherClientsUnfinishedImport` and `TestRecordThatWasLeftAloneIsNotWrittenThroughAnotherClient` fail without the fix.
+So do 11 of the 16 runs of `TestImportsReplaceOnlyTheirOwnOlderWrites`, a [model test](../internal/transfer/model_test.go) with three clients, three series that overlap, interruptions, late writes, users' writes, deleted notes and uneven restores.
+With the fix 900 more runs passed (`-model-source`, `-model-seeds`). On real processes both cases now undo no write, where the build before undid 1 of 1 and 29 of 64.
+
+**Cost.**
+
+- One more record for each key, and one more read and write for each record. A key that is replaced takes fewer reads than before.
+- An export taken with `--since` no longer replaces a user's write, nor takes over `--overwrite` from the one before it.
+- A key is left alone until `--overwrite` is given if its intents are deleted, or restored further back than the key. So is one that an earlier build imported, one that a user wrote first with the export's value, and one that a restore takes back by 32 intents or more.
+
+**Limit.** A program may send the very request that an import has logged and not made, through the same client. Nothing tells the two apart, and the key is as that import would have left it. It counts as the import's.

@@ -1,6 +1,6 @@
 # W55: an import could repeat a write that left no trace
 
-> **Current.** A record that its key has had since its history's place is not written again. [W105](bug-w105-overtaken-version-stops-an-import.md) put that in the stead of the date and the counting below. This is what [W54](bug-w54-import-writes-a-record-twice.md) had left.
+> **Current.** Fixed, but no longer in this way: the intents of [W137](bug-w137-imports-through-two-clients.md) have replaced the rule below. Its tests remain.
 
 **How it showed.** An import of changes deletes a key, and is interrupted before it stores that key's history. A user puts back the very value that the key had. Then a waiver voids the bookmark, or somebody deletes it, and the series is imported again.
 If an earlier export had that value in two versions, the key is deleted a second time, and nothing says so. A put can be repeated in the same way.

@@ -868,3 +868,14 @@ For [H229](bug-h229-simulator-demands-service-of-two-rogues.md), [L96](bug-l96-w
 | `TestServerRefusesALimitOnMemoryThatIsTooLowForItsSeats` | The same demand. [Without its fix](bug-c42-limit-on-memory-ignores-seats.md) it now fails, where it hung |
 
 Still loose: any failure after the first waiver counts, however late, and so does an earlier one of a holder that was down or had no leader just then. A write from the other branch with a higher revision passes for one that has overwritten the last copy's.
+
+## Imports that log their intents
+
+By the fix of [W137](bug-w137-imports-through-two-clients.md) an import replaces a user's write only with `--overwrite`. Two tests had relied on its doing so without. Their developer changed them, and both still fail on the code before the fix.
+
+| Test | Change |
+|---|---|
+| `TestSeriesGoesOnAfterAResumedImportOfAKeyThatAUserHadWritten` | It first demands that the user's write stays. The import that is interrupted then has `Overwrite`, and its next run and the next export have not. It also demands that a later write of a user stays |
+| `recordWasLeftAlone`, in `TestRecordThatWasLeftAloneIsNotWrittenThroughAnotherClient` and `TestImportsOfKeysThatComeAndGo` | The first import of the third export has `Overwrite`, so that it still writes the key. The imports after the restore have not, and the demand is the same |
+
+The tests of W108 and W137 have lost their marks, and place_test.go is now intent_test.go.

@@ -188,7 +188,8 @@ The records get new revisions, and the gateway's client as their writer. Their o
 are kept under ` + export.HistoryPrefix + `, and ledgerwatch history shows them.
 
 A full export leaves alone a key that holds another value, and the exit status is then 4.
-One taken with --since replaces and deletes the keys that it has.`,
+One taken with --since replaces and deletes what earlier imports have written, and leaves
+alone any other key likewise.`,
 	}
 	var o transfer.ImportOptions
 	b := bulkFlags(cmd, 256, "writes are under way")
@@ -196,7 +197,7 @@ One taken with --since replaces and deletes the keys that it has.`,
 	// This makes the union's keys match a full export. Off by default, as it replaces and deletes live records. Give it when the export is
 	// the authority, as after a restore. There is no gain to measure (journal/export.md,
 	// journal/bug-h106-lost-write-of-a-recurring-value.md).
-	cmd.Flags().BoolVar(&o.Overwrite, "overwrite", false, "let a full export replace and delete keys too")
+	cmd.Flags().BoolVar(&o.Overwrite, "overwrite", false, "replace and delete keys whoever has written them")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if o.Path, o.Parallel = args[0], b.parallel; *source != "" {
 			if o.Charter, err = readCharter(*source); err != nil {

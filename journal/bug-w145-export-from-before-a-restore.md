@@ -1,0 +1,17 @@
+# W145: an export from before a restore replaced a key's true history, and its value
+
+> **Current.** Such an export adds only the versions that the history leads back to.
+
+**How it showed.** Found by the developer of [W137](bug-w137-imports-through-two-clients.md)'s fix, from a tester's suspicion, and shown on real processes. The old union was restored, a key was written again, and that was imported.
+A series of another prefix, exported before the restore, was imported next. The key got an undone value, with exit status 0. Its imported history lost the true version, and listed the undone ones.
+
+**Cause.** By [W107](bug-w107-imported-history-of-two-branches.md)'s fix a history followed the export that was imported last. A bookmark keeps exports in order only for one prefix.
+
+**Fix** ([undone.go](../export/undone.go), `Predates`). If a version in the history was proven after a later waiver than the export's shard knew of, the export drops none, and adds only those that the history leads back to.
+An intent has its export's waiver too, so the key is left alone and reported. With `--overwrite` the key and its history both follow the export.
+
+**Test.** `TestImportsOfKeysThatComeAndGo`: "an export is from before a restore".
+
+**Cost.** True versions from before a gap in that history stay only in the older export's file.
+
+**Limit.** The history must have a proof from after the restore. If it has only versions that were first imported before that, the older export still adds its undone ones, though it drops none.
