@@ -91,7 +91,7 @@ func (h Imported) Merge(source wire.Hash, more ...Past) (merged Imported, whole 
 		}
 	}
 	for i, p := range merged {
-		merged[i].Versions = newestFirst(p.Versions)
+		merged[i].Versions = newestFirst(p.Union, p.Versions)
 	}
 	time := func(p Past) uint64 {
 		if p.Union == source {
@@ -106,13 +106,13 @@ func (h Imported) Merge(source wire.Hash, more ...Past) (merged Imported, whole 
 }
 
 // newestFirst sorts versions, and keeps the first at each revision. It keeps a proof only where the chain needs
-// one, and there the last that is given, so that another export of the same versions changes no record.
-func newestFirst(versions []PastVersion) (kept []PastVersion) {
+// one, and there the last that is given, so that another export of the same versions changes no record, unless a waiver has come between.
+func newestFirst(union wire.Hash, versions []PastVersion) (kept []PastVersion) {
 	slices.SortStableFunc(versions, func(a, b PastVersion) int { return cmp.Compare(b.Revision, a.Revision) })
 	for _, v := range versions {
 		if last := len(kept) - 1; last < 0 || kept[last].Revision != v.Revision {
 			kept = append(kept, v)
-		} else if len(v.Proof) > 0 && kept[last].Link() == v.Link() {
+		} else if len(v.Proof) > 0 && kept[last].Link() == v.Link() && !provenEarlier(union, v, kept[last]) {
 			kept[last].Proof = v.Proof
 		}
 	}

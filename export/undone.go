@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -21,7 +22,7 @@ func (s *Summary) Undone(c *charter.Charter, versions []PastVersion) bool {
 	if len(versions) == 0 {
 		return false
 	}
-	if waiver, proven := waiverOf(c, versions[0]); proven && waiver != s.waiver {
+	if waiver, proven := waiverOf(c.Union(), versions[0]); proven && waiver != s.waiver {
 		return waiver < s.waiver
 	}
 	return versions[0].Revision <= s.AsOf
@@ -30,19 +31,27 @@ func (s *Summary) Undone(c *charter.Charter, versions []PastVersion) bool {
 // Predates reports whether one of a key's versions was proven after a waiver or a restore that came after this section was read.
 func (s *Summary) Predates(c *charter.Charter, versions []PastVersion) bool {
 	return slices.ContainsFunc(versions, func(v PastVersion) bool {
-		waiver, _ := waiverOf(c, v)
+		waiver, _ := waiverOf(c.Union(), v)
 		return waiver > s.waiver
 	})
 }
 
 // waiverOf returns the last waiver that a version's shard knew of when it gave its proof, if it has one.
-func waiverOf(c *charter.Charter, v PastVersion) (waiver uint32, proven bool) {
-	if page, _, err := openHistory(c, v.Proof); err == nil {
+func waiverOf(union wire.Hash, v PastVersion) (waiver uint32, proven bool) {
+	item, _ := evidence.Decode(union, v.Proof)
+	if page, ok := item.(*evidence.History); ok && page.Receipt != nil {
 		if reply, err := replica.ParseReply(page.Receipt.Entry); err == nil {
 			return reply.Waiver, true
 		}
 	}
 	return 0, false
+}
+
+// provenEarlier reports whether one proof of a version is from before a waiver that another knew of.
+func provenEarlier(union wire.Hash, v, than PastVersion) bool {
+	earlier, _ := waiverOf(union, v)
+	later, _ := waiverOf(union, than)
+	return earlier < later
 }
 
 // OnBranch returns the history without the versions of the union source that are above a revision, or cannot be on one branch with some true ones.
@@ -56,7 +65,7 @@ func (h Imported) OnBranch(source wire.Hash, known []Past, upTo uint64) Imported
 	if i < 0 {
 		return h
 	}
-	branch = newestFirst(branch)
+	branch = newestFirst(source, branch)
 	undone := map[replica.Link]bool{}
 	for _, v := range slices.Backward(h[i].Versions) {
 		undone[v.Link()] = v.Revision > upTo || undone[v.OfKey] || contradicts(v.Version, branch)

@@ -74,3 +74,19 @@ func TestAnExportUndoesOnlyWhatCameBeforeIt(t *testing.T) {
 		}
 	}
 }
+
+// A version has outlived a restore, and is exported before it and after. Only the later proof shows that what followed it before is undone.
+func TestHistoryKeepsTheProofFromAfterARestore(t *testing.T) {
+	c, versions := busyKey(1)
+	var exported [2]export.Past
+	for waiver := range exported {
+		exported[waiver] = export.PastOf(c, versions...)
+		exported[waiver].Versions[0].Proof = evidence.File(c, &evidence.History{Receipt: headsAfter(c, versions[0], 3, uint32(waiver))})
+	}
+	for held := range exported {
+		merged, _ := export.Imported{exported[held]}.Merge(c.Union(), exported[1-held])
+		if !new(export.Summary).Predates(c, merged.Of(c.Union())) {
+			t.Errorf("export %d was imported first, and the history does not tell of the restore", held)
+		}
+	}
+}

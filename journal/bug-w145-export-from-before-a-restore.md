@@ -8,10 +8,11 @@ A series of another prefix, exported before the restore, was imported next. The 
 **Cause.** By [W107](bug-w107-imported-history-of-two-branches.md)'s fix a history followed the export that was imported last. A bookmark keeps exports in order only for one prefix.
 
 **Fix** ([undone.go](../export/undone.go), `Predates`). If a version in the history was proven after a later waiver than the export's shard knew of, the export drops none, and adds only those that the history leads back to.
+Of two proofs of one version, a history keeps the one from after the later waiver.
 An intent has its export's waiver too, so the key is left alone and reported. With `--overwrite` the key and its history both follow the export.
 
-**Test.** `TestImportsOfKeysThatComeAndGo`: "an export is from before a restore".
+**Tests.** `TestImportsOfKeysThatComeAndGo`: "an export is from before a restore". `TestHistoryKeepsTheProofFromAfterARestore`.
 
 **Cost.** True versions from before a gap in that history stay only in the older export's file.
 
-**Limit.** The history must have a proof from after the restore. If it has only versions that were first imported before that, the older export still adds its undone ones, though it drops none.
+**Limit.** A history tells of a restore only by a proof from after it. Until it has one, an older export is believed, as it would have been before the restore.
