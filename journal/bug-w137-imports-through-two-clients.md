@@ -24,8 +24,8 @@ That names the write by the hash of the version that it follows, its client, its
 So the loss of any record under `.imported/` can only leave a key alone. A version that needs no write comes to stand for the newer record, if it is an import's or `--overwrite` is given.
 
 **Tests.** `TestOlderRecordDoesNotFollowAnotherClientsUnfinishedImport` and `TestRecordThatWasLeftAloneIsNotWrittenThroughAnotherClient` fail without the fix.
-So do 11 of the 16 runs of `TestImportsReplaceOnlyTheirOwnOlderWrites`, a [model test](../internal/transfer/model_test.go) with three clients, three series that overlap, interruptions, late writes, users' writes, deleted notes and uneven restores.
-With the fix 900 more runs passed (`-model-source`, `-model-seeds`). On real processes both cases now undo no write, where the build before undid 1 of 1 and 29 of 64.
+So do 9 of the 16 runs of `TestImportsReplaceOnlyTheirOwnOlderWrites`, a [model test](../internal/transfer/model_test.go) with three clients, three series that overlap, interruptions, late writes, users' writes, deleted notes and uneven restores.
+With the fix one of 1,900 more runs (`-model-source`, `-model-seeds`) failed, and showed the second limit below, which the test now allows. On real processes both cases now undo no write, where the build before undid 1 of 1 and 29 of 64.
 
 **Cost.**
 
@@ -33,4 +33,7 @@ With the fix 900 more runs passed (`-model-source`, `-model-seeds`). On real pro
 - An export taken with `--since` no longer replaces a user's write, nor takes over `--overwrite` from the one before it.
 - A key is left alone until `--overwrite` is given if its intents are deleted, or restored further back than the key. So is one that an earlier build imported, one that a user wrote first with the export's value, and one that a restore takes back by 32 intents or more.
 
-**Limit.** A program may send the very request that an import has logged and not made, through the same client. Nothing tells the two apart, and the key is as that import would have left it. It counts as the import's.
+**Limits.** A program may send the very request that an import has logged and not made, through the same client. Nothing tells the two apart, and the key is as that import would have left it. It counts as the import's.
+
+So too, one client may log the same request for two records with one value, if the first write was never made or was lost. If a restore then loses the later intent, the write counts as the earlier record's, and those in between may follow it.
+The key's history is then just as if each record had been written once and in order, and no user's write is undone. Only a mark in the write itself could tell the two apart.
