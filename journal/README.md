@@ -485,7 +485,7 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-h255-dead-signers-reads-wait-for-a-round.md](bug-h255-dead-signers-reads-wait-for-a-round.md): the reads that a dead server had signed waited too long for the third replica's word.
 - [bug-h256-reads-of-a-waived-signer.md](bug-h256-reads-of-a-waived-signer.md): open; true reads that a waived server had signed are given up.
 - [bug-h280-holder-pins-a-leavers-copy.md](bug-h280-holder-pins-a-leavers-copy.md): open; one holder can keep a leaver from freeing its copy.
-- [bug-h241-suspected-leaver-that-keeps-talking.md](bug-h241-suspected-leaver-that-keeps-talking.md): open; a suspected leaver that keeps talking holds up its last receipts until it is evicted.
+- [bug-h241-suspected-leaver-that-keeps-talking.md](bug-h241-suspected-leaver-that-keeps-talking.md): a suspected leaver that kept talking held up its last receipts until it was evicted.
 - [bug-h112-replayed-reads-given-up.md](bug-h112-replayed-reads-given-up.md): an admission of loss cost reads that lacked only a signature.
 - [bug-h113-steady-feed-hid-a-stall.md](bug-h113-steady-feed-hid-a-stall.md): a replay that was stuck asked for nothing while its feed kept coming.
 - [bug-h145-a-witness-that-puts-a-client-off.md](bug-h145-a-witness-that-puts-a-client-off.md): a rogue witness kept an idle client from asking others for news.

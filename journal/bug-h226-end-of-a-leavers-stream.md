@@ -21,5 +21,5 @@ For the same reason this does nothing for [H107](bug-h107-reads-of-a-stream-that
 
 **Cost.** If a leaver never returns, its receipts that pass to a witness which was seated later are looked up 30 s later than before. That includes writes. A leaver's next stream is replayed up to 10 s later.
 
-**Attacked since.** In tests, with a rogue leaver. It could make the new wait endless and stay trusted, which was [H240](bug-h240-leaver-that-shows-no-stream.md). [H241](bug-h241-suspected-leaver-that-keeps-talking.md) is open.
+**Attacked since.** In tests, with a rogue leaver. It could make the new wait endless and stay trusted, which was [H240](bug-h240-leaver-that-shows-no-stream.md). So could one that was suspected, which was [H241](bug-h241-suspected-leaver-that-keeps-talking.md).
 On real processes, with H240's fix, the three runs of two moves and their control broke no promise. That no stale read passes was checked by reading only.

@@ -12,6 +12,6 @@ Those results, writes too, were never confirmed. The rogue answered every challe
 
 **Test.** `TestLeaverThatShowsANewWitnessNoStreamHoldsUpNoReceipt`.
 
-**Cost.** None. A leaver that answers no challenge can still hold receipts up, which is [H241](bug-h241-suspected-leaver-that-keeps-talking.md).
+**Cost.** None. A leaver that answers no challenge could still hold receipts up, which was [H241](bug-h241-suspected-leaver-that-keeps-talking.md).
 
 **Attacked** by another tester, by reading and by its test only. Nothing that the leaver sends moves the start of that wait, though a restart of the witness begins it again.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/knownbug"
@@ -61,12 +62,22 @@ func TestLastResultsOfALeaverAreConfirmedThoughItReturnsLate(t *testing.T) {
 
 var putTheKey = session.Op{Kind: replica.Put, Key: []byte(theKey), Value: []byte(truth)}
 
-// expectConfirmedAmidNoise has the leaver keep sending seat 2's holder a signature under the number 0, which no stream has.
-func (u *union) expectConfirmedAmidNoise(write *session.Result) {
-	noise := u.forge(0, madeUp(0), 7, frame.Item{})
+// A noise says where a leaver claims to be in its log, at some time.
+type noise func(u *union) (chain.StreamID, uint64)
+
+// inNoStream is a signature under the number 0, which no stream has.
+func inNoStream(*union) (chain.StreamID, uint64) { return madeUp(0), 7 }
+
+// makeNoise has the leaver keep sending seat 2's holder signatures, for a minute.
+func (u *union) makeNoise(next noise) {
 	for began := u.now; u.now-began < time.Minute; u.run(patience) {
-		u.deliver(u.seats[0], u.shard(1).roster.Seats[2], noise)
+		stream, position := next(u)
+		u.deliver(u.seats[0], u.shard(1).roster.Seats[2], u.forge(0, stream, position, frame.Item{}))
 	}
+}
+
+func (u *union) expectConfirmedAmidNoise(write *session.Result, next noise) {
+	u.makeNoise(next)
 	if _, confirmed := u.session.Confirmation(write); !confirmed {
 		u.t.Fatalf("a write still waits for the leaver, which is %v", u.node(1).disputes.State(u.seats[0]))
 	}
@@ -79,11 +90,30 @@ func TestLeaverThatShowsANewWitnessNoStreamHoldsUpNoReceipt(t *testing.T) {
 	u.lose(func(from, _ charter.ID, f frame.Frame) bool {
 		return from == u.seats[0] && !is[*frame.Ping](f) && !is[*frame.Evidence](f) && !is[*frame.Summary](f) && !is[*frame.Want](f)
 	})
-	u.expectConfirmedAmidNoise(write)
+	u.expectConfirmedAmidNoise(write, inNoStream)
 }
 
 func TestLeaverThatAnswersNoChallengeHoldsUpNoReceipt(t *testing.T) {
-	knownbug.Open(t, "H241", "a write still waits for the leaver, which is suspected")
-	u, write, _ := cutOffAfter(t, putTheKey, 1)
-	u.expectConfirmedAmidNoise(write)
+	t.Parallel()
+	for name, next := range map[string]noise{
+		"no stream":      inNoStream,
+		"its own stream": func(u *union) (chain.StreamID, uint64) { return u.stream(0), uint64(u.now) },
+		"new streams":    func(u *union) (chain.StreamID, uint64) { return madeUp(uint64(u.now / time.Second)), 7 },
+	} {
+		for _, moves := range []uint64{1, 2} {
+			t.Run(fmt.Sprint(name, " after ", moves, " moves"), func(t *testing.T) {
+				u, write, _ := cutOffAfter(t, putTheKey, moves)
+				u.expectConfirmedAmidNoise(write, next)
+			})
+		}
+	}
+}
+
+// The end of the wait confirms nothing by itself. No third firm has checked the root that this result names.
+func TestHistoryThatASuspectedLeaverHidesIsGivenUp(t *testing.T) {
+	u, heads, _ := cutOffAfter(t, session.Op{Kind: replica.Get, Key: []byte(theKey), Heads: true}, 1)
+	u.makeNoise(inNoStream)
+	if waits, confirmed := u.session.Confirmation(heads); waits || confirmed {
+		t.Fatalf("It waits: %t. It is confirmed: %t", waits, confirmed)
+	}
 }

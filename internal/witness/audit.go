@@ -56,6 +56,7 @@ type audit struct {
 
 	ready, listed bool // it may be able to replay further; its firm's list has it
 	beganAt       time.Duration
+	leftAt        time.Duration // when its server lost its seat, or the audit began if that was later
 	heardAt       time.Duration
 	choresAt      time.Duration
 	saveAt        time.Duration
@@ -72,6 +73,7 @@ func newAudit(w *Witness, gate replica.Gate) *audit {
 	a.inbox.quota, a.replay.feed.quota, a.verified = a.quota, a.quota, verifiedLog{w: w, audit: a}
 	a.inherited.verifiedLog, a.overflow = verifiedLog{w: w, audit: a}, verifiedLog{w: w, audit: a}
 	a.waiver, a.beganAt, a.heardAt = w.charter().Roster(gate.Shard).Waiver(), w.World.Now(), w.World.Now()
+	a.leftAt = a.beganAt
 	a.choresAt = w.World.Now() + time.Duration(w.World.Random()%uint64(choresEvery)) // to spread the writes to disk
 	a.catching.seenAt, a.strays.audit = map[charter.ID]time.Duration{}, a
 	a.certifier.thirdMetAt = w.presence.now

@@ -259,7 +259,7 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 			var settled bool
 			if f.Verdicts[i], settled = a.judgeInherited(from, report.Salt, s); !settled {
 				f.Verdicts[i], spans[i] = a.judge(from, report.Salt, s, &budget, mayRead)
-				if waits := f.Verdicts[i] == frame.Ahead || f.Verdicts[i] == frame.Later; waits && !w.isServer(from) && a.leftAndSilent() {
+				if waits := f.Verdicts[i] == frame.Ahead || f.Verdicts[i] == frame.Later; waits && !w.isServer(from) && a.leftForGood() {
 					f.Verdicts[i], spans[i] = a.giveUpUnverified(s)
 				}
 				f.Verdicts[i] = a.giveVerdict(from, s, f.Verdicts[i], spans[i])
@@ -285,9 +285,18 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 	return f
 }
 
-// leftAndSilent reports whether the server has left the shard, and shows no more of its log.
-func (a *audit) leftAndSilent() bool {
-	return a.resident() && !a.present() && a.w.World.Now()-a.heardAt > replayFor && (a.over() || !a.w.Reachable(a.server))
+// leftForGood reports whether the server has left the shard, and shows no more of its log.
+//
+// Attack: it hides the end of its log, and keeps sending something else, so that it is never silent. Defence: nothing that a
+// suspected server sends lengthens the wait. An honest one is suspected too while it is cut off, so it still has replayFor to return.
+func (a *audit) leftForGood() bool {
+	if !a.resident() || a.present() {
+		return false
+	}
+	now := a.w.World.Now()
+	silent := now-a.heardAt > replayFor && (a.over() || !a.w.Reachable(a.server))
+	stalls := now-a.leftAt > replayFor && a.w.Disputes.State(a.server) == dispute.Suspected
+	return silent || stalls
 }
 
 // giveUpUnverified tells a client not to wait for the positions from the first that is not verified, so that it brings the replies

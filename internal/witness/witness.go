@@ -212,6 +212,11 @@ func (w *Witness) shard(id charter.Shard) *shard {
 func (w *Witness) Reseat(id charter.Shard) (err error) {
 	s, roster := w.shard(id), w.charter().Roster(id)
 	seat := slices.Index(roster.Seats[:], w.Signer.Member)
+	for _, a := range s.peers {
+		if a != nil && !slices.Contains(roster.Seats[:], a.server) {
+			a.leftAt = w.World.Now()
+		}
+	}
 	s.seated, s.seat, s.peers = seat >= 0, replica.Seat(max(seat, 0)), [charter.Seats]*audit{}
 	if s.state, err = w.Store.State(id); err != nil {
 		return err
