@@ -16,3 +16,5 @@ and a rogue that has listened to it gets a cut beyond all that the first process
 
 - The other stayer shows the farewell, the opening, and a message of Raft's from the later stream, which only one that has joined sends. It would have to keep those on disk, for every restart that the first has missed.
 - The client takes the third replica's word, given after the read and under the old roster, even if that replica cannot yet confirm it. No cut is then needed. That leaves the reads which it could not report before the move, as in the test.
+
+The note that mends [H256](bug-h256-reads-of-a-waived-signer.md) does not carry over to a move like this one. The third replica is the stayer that never saw the stream, so it has nothing to note.

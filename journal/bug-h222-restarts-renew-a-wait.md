@@ -1,6 +1,6 @@
 # H222: each restart begins the wait for a silent arbiter again
 
-> **Current.** Open. It was suspected from the code, and a developer has shown it by a test. No fix has been tried yet.
+> **Current.** Open. It was suspected from the code, and a developer has shown it by a test. No fix has been built.
 
 **How it shows.** A replica loses its disk or reboots while the arbiter is silent, so the shard confirms nothing for `grace` ([H66](bug-h66-silent-arbiter-after-a-lost-disk.md)).
 If that replica's process then restarts at least once in every `grace`, the wait never ends. Nothing is lost or wrong. Starting the arbiter ends it, and so does one whole `grace` without a restart.
@@ -10,5 +10,8 @@ The waits for a peer in doubt, for an amendment to settle, for a leaver's copy a
 
 **What is left to try.** Store the time that has been waited, and go on from it if the stamp shows that the disk is current. After a reboot the wait must still begin again, as the disk may have gone back once more.
 That would let a server approve a move sooner than it does now. This wait keeps confirmed writes, so it must first be shown that honest servers meet within many short runs, as they do within one long one.
+
+**Why that was not built.** It cannot be shown. A process that keeps dying before its first question is answered would add up `grace` without having heard anybody, and then sign a rival of a move that it has forgotten.
+To count only runs of some least length leaves the bug for shorter ones, and a crash may still cut off every answer that is on its way. The fix would trade a wait, which an operator can end, for a risk to confirmed writes.
 
 **Tests.** `TestWaitForASilentArbiterEndsAlthoughItsReplicaKeepsRestarting` is expected to fail. Its controls are `TestWaitForASilentArbiterEndsAfterGrace` and `TestWaitForASilentArbiterStaysOverAfterARestart`.

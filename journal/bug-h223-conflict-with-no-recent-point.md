@@ -11,5 +11,6 @@
 **What was tried.** H220's three ways all fail here. To stop at the first missing version would confirm a conflict that two firms have made up for a write that had applied. A version's time is its writer's word.
 
 **What is left to try.** A client could read before a conditional write, if it has no recent point of the shard. That costs such calls a round trip.
+It was not built. The read would need the right to read that key, and would be one more result that can be given up. The test brings no point, so it would have to be replaced too.
 
 **Test.** `TestFirstConflictOfANewClientThatWritesOnIsConfirmed`, marked as expected to fail.

@@ -1,13 +1,25 @@
-# H256: true reads that a waived server had signed are given up
+# H256: true reads that a waived server had signed were given up
 
-> **Current.** Open. No write is lost, and no answer is wrong. It is a price of [W29](bug-w29-stale-read-is-confirmed.md), and was set apart by the developer of [H255](bug-h255-dead-signers-reads-wait-for-a-round.md).
+> **Current.** Fixed if the third replica could have confirmed them before the waiver. [H270](bug-h270-third-replica-with-no-note.md) is what is left.
 
-**How it shows.** A server signs a read, and a waiver replaces it before the third replica has confirmed that read to its client. If another client has changed the key since, the read is given up.
+**How it showed.** Set apart by the developer of [H255](bug-h255-dead-signers-reads-wait-for-a-round.md), as a price of [W29](bug-w29-stale-read-is-confirmed.md).
+A server signs a read, and a waiver replaces it before the third replica has confirmed that read to its client. If another client had changed the key since, the read was given up.
 
-**Cause.** A waiver does not say how far its server had come, so the client cannot tell the read from one that was given after it.
+**Cause.** A waiver does not say how far its server had come. So only a confirmation under the old roster shows that the read was recent, and a witness named only its newest.
+
+**Fix.** No frame or rule has changed.
+
+- When a holder learns of a waiver that leaves it its seat, it notes how far it could then confirm each run of its peers' logs ([beforewaiver.go](../internal/witness/beforewaiver.go)).
+  A sighting that it confirms, and that lies wholly within the note, is confirmed under the old roster.
+- The client reports such reads to the third replica apart from all others, and gives none up as stale before that one has answered ([recent.go](../internal/session/recent.go)). Any verdict ends that wait.
+
+**Why no stale read passes.** The witness would have given that very verdict a moment before it learnt of the waiver, and a client could always be handed it late. The note never grows.
+None is made at a start, or by a holder whose log has the waiver already. It is void once a move is known that the waiver has missed.
 
 **What would not be safe.** A later result that the third replica has signed under the old roster. That one signs even while it may have forgotten a move.
+To note what is only verified, and not yet committed here, would confirm more than the witness could have before. That was not built.
 
-**What is left to try.** A holder that is in no doubt could note how far it has verified each peer when it learns of a waiver, and confirm up to there under the old roster. The client would have to wait for that verdict before it gives a read up. This was not built.
+**Tests.** `TestReadThatADeadServerSignedIsConfirmedAfterItsWaiver`. For the other side, `TestThirdReplicaConfirmsNoLaterReadUnderTheRosterBeforeAWaiver` and `TestOneLaterResultKeepsASightingFromTheRosterBeforeAWaiver`.
+No test has a note beside a missed move.
 
-**Test.** `TestReadThatADeadServerSignedIsConfirmedAfterItsWaiver`, which is expected to fail.
+**Cost.** While the third replica is out of reach, such a read waits for it like any other receipt, where it was given up at once.

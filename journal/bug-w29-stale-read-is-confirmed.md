@@ -49,7 +49,7 @@ A leader logs its reply later than that, so its place is that of the message whi
 A move has a few more bytes, and may take one more round trip. A verdict has the roster's number once a shard has moved, and a receipt on the shelf has its signers.
 A client that has not heard of a move confirms its reads a round later. These true results are now given up if another client has changed their key, or for heads any key of the shard:
 
-- Those of a signer that a waiver has unseated, unless the third replica had confirmed them. They are its last two seconds' worth, or all that it gave while the third was away.
+- Those of a signer that a waiver has unseated, unless the third replica had confirmed them, or [could have](bug-h256-reads-of-a-waived-signer.md). They are mostly those that it gave while the third was away.
 - A leaver's last replies, if they were relayed and no stayer verified them.
 - Those that a rogue stayer leaves out of the cut, or beside which a rogue leaver has put a false acknowledgement.
 

@@ -879,3 +879,14 @@ By the fix of [W137](bug-w137-imports-through-two-clients.md) an import replaces
 | `recordWasLeftAlone`, in `TestRecordThatWasLeftAloneIsNotWrittenThroughAnotherClient` and `TestImportsOfKeysThatComeAndGo` | The first import of the third export has `Overwrite`, so that it still writes the key. The imports after the restore have not, and the demand is the same |
 
 The tests of W108 and W137 have lost their marks, and place_test.go is now intent_test.go.
+
+## Changes for H241 and H256
+
+Nobody else has checked these yet.
+
+| Test | Change |
+|---|---|
+| `TestLeaverThatAnswersNoChallengeHoldsUpNoReceipt` | Its mark has gone. The old case is one of six |
+| `TestLeaverThatShowsANewWitnessNoStreamHoldsUpNoReceipt` | The same signature is now passed to its set-up |
+| `TestReadThatADeadServerSignedIsConfirmedAtOnce` | The third replica restarts after the waiver, or H256's fix would hide a loss of H255's. It also counts results that were given up before its last wait |
+| `TestReadThatADeadServerSignedIsConfirmedAfterItsWaiver` | Its mark has gone, and it has four cases. It counts likewise, and its client is no longer told of the closed connection |

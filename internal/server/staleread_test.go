@@ -435,32 +435,3 @@ func TestReadsOfAStreamThatOneStayerNeverSawAreConfirmed(t *testing.T) {
 	u.intercept = nil
 	u.confirm()
 }
-
-// waiveCountersigner has seat 1 countersign a read, and die. The key is changed. After a while the client no longer
-// reaches seat 2, until the firms have replaced seat 1.
-func waiveCountersigner(t *testing.T, inReachFor time.Duration) {
-	u := paidUnion(t, 5, noMoves)
-	u.cutOff(2)
-	u.get()
-	u.intercept = nil
-	u.switchOff(1)
-	u.session.Closed(u.seats[1])
-	u.asAnotherClient(func() { u.put(theKey, newer) })
-	u.run(inReachFor)
-	u.lose(func(from, to charter.ID, _ frame.Frame) bool { return from == u.client && to == u.seats[2] })
-	u.seats[1] = u.outside()
-	u.start(u.charter.Outside(0)[1], storage.NewMemory(), firstBoot) // the next arbiter
-	u.amend(u.newest().Waiver(0, u.seats))
-	u.intercept = nil
-	u.confirm()
-}
-
-func TestReadThatADeadServerSignedIsConfirmedAtOnce(t *testing.T) {
-	t.Parallel()
-	waiveCountersigner(t, 400*time.Millisecond)
-}
-
-func TestReadThatADeadServerSignedIsConfirmedAfterItsWaiver(t *testing.T) {
-	knownbug.Open(t, "H256", "receipts were given up")
-	waiveCountersigner(t, 0)
-}

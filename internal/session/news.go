@@ -63,7 +63,7 @@ func (s *Session) reroute() {
 		q.witness, q.later = s.witnessOf(q), postponed{}
 		q.witness.queues = append(q.witness.queues, q)
 		for _, h := range q.held {
-			h.by[q.which].state = unchecked
+			h.by[q.which].state, h.by[q.which].lastWord = unchecked, false
 		}
 	}
 	// A firm that has changed seats must not count twice.

@@ -82,7 +82,7 @@ func (q *queue) takeSightings(now time.Duration, entries uint64) (list [][]*held
 	later := &q.later
 	later.probe = nil
 	q.noteUnchecked(now)
-	var due, old, rechecked, alone []*heldReceipt
+	var due, old, rechecked, alone, lastWord []*heldReceipt
 	for _, h := range q.held {
 		switch {
 		case now-h.at < reportAfter && h.at > q.witness.hurriedAt:
@@ -91,6 +91,8 @@ func (q *queue) takeSightings(now time.Duration, entries uint64) (list [][]*held
 		case h.by[q.which].unreplayed:
 		case h.by[q.which].alone:
 			alone = append(alone, h)
+		case h.by[q.which].lastWord:
+			lastWord = append(lastWord, h)
 		case !later.draining:
 			due = append(due, h)
 		case later.Holds(h.position):
@@ -103,6 +105,7 @@ func (q *queue) takeSightings(now time.Duration, entries uint64) (list [][]*held
 		}
 	}
 	list = slices.Collect(slices.Chunk(append(byKey(rechecked), alone...), 1))
+	list = slices.AppendSeq(list, slices.Chunk(lastWord, frame.MaxOldPositions))
 	if later.probe != nil {
 		list = append(list, []*heldReceipt{later.probe})
 	} else {

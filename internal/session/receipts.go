@@ -103,6 +103,7 @@ type comparison struct {
 	rechecked   bool  // the witness is shown the reply itself, as it cannot find it on the stream
 	unreplayed  bool  // the witness will never replay it, so it needs a sequel before it is rechecked: see unreplayed.go
 	alone       bool  // it was not accepted, and its span is gone, so it is reported by itself: see giveUpSpan
+	lastWord    bool  // the witness may yet confirm it under the roster before a waiver, so it is reported apart: see awaitLastWord
 	unconfirmed uint8 // verdicts so far
 }
 
@@ -418,6 +419,7 @@ func (s *Session) strike(q *queue, gone func(*heldReceipt) bool) {
 		if !gone(h) {
 			return false
 		}
+		h.by[q.which].lastWord = false
 		if h.left--; h.left == 0 {
 			s.ledger.count--
 			s.release(h.parcel)

@@ -87,8 +87,22 @@ func (s *Session) confirmedUnder(q *queue, h *heldReceipt, number uint64, samePa
 	return compared
 }
 
+// awaitLastWord keeps a result from being given up as stale until its third replica has been asked once more. After a waiver that one
+// still confirms under the old roster what it could have before. But a verdict names one roster, so no later result may share the sighting.
+func (s *Session) awaitLastWord(q *queue, h *heldReceipt) {
+	c, shard := s.charter(), q.sighted.stream.Shard
+	then, known := c.Numbered(shard, h.cameUnder())
+	waived := known && then.Waiver() != c.Roster(shard).Waiver()
+	h.by[q.which].lastWord = waived && h.signers.areBeside(q.witness.id, then) && !q.later.draining
+}
+
+// mayBeStale reports whether a result's key has changed, and no witness has shown or may yet show that it was recent.
+func (h *heldReceipt) mayBeStale() bool {
+	return h.stale && h.signers != signers{} && !h.by[0].lastWord && !h.by[1].lastWord
+}
+
 func (s *Session) giveUpStale(q *queue) {
 	s.mournLost(q, s.miss(q, func(h *heldReceipt) bool { return h.stale && h.isUnreplayed() }))
-	missed := s.miss(q, func(h *heldReceipt) bool { return h.stale })
+	missed := s.miss(q, (*heldReceipt).mayBeStale)
 	s.mourn(q, missed, "results may be stale, as their keys have changed and a server that signed them may already have lost its seat; read those keys again")
 }

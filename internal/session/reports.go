@@ -80,6 +80,8 @@ type sentSighting struct {
 	held  []*heldReceipt
 	reply bool // it brought the reply itself
 	alone bool
+	// lastWord says that it had only results for which the witness is asked once more.
+	lastWord bool
 }
 
 func (s *Session) report(now time.Duration) {
@@ -128,7 +130,7 @@ func (s *Session) reportTo(v *server, now time.Duration) {
 			sighting := q.sightingOf(chunk, report.Salt)
 			report.Streams, positions = append(report.Streams, sighting), positions+sighting.Weight()
 			sent := &v.sent[len(v.sent)-1]
-			sent.sightings = append(sent.sightings, sentSighting{q, chunk, sighting.Reply != nil, sighting.Alone})
+			sent.sightings = append(sent.sightings, sentSighting{q, chunk, sighting.Reply != nil, sighting.Alone, chunk[0].by[q.which].lastWord})
 		}
 	}
 }
@@ -189,6 +191,7 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 		if sent.queue.witness != v {
 			continue
 		}
+		sent.noteLastWord()
 		if sent.held[0] == sent.queue.later.probe && f.Verdicts[i] != frame.Later {
 			sent.queue.later.Span = frame.Span{}
 		}
@@ -260,6 +263,15 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 	}
 	s.handOver(v, slices.Concat(unsigned, show, unaccepted))
 	s.readBack(v, v.judgedAt)
+}
+
+// noteLastWord takes any verdict for the one that was awaited, so that no witness can draw out the wait by its answers.
+func (sent *sentSighting) noteLastWord() {
+	if sent.lastWord {
+		for _, h := range sent.held {
+			h.by[sent.queue.which].lastWord = false
+		}
+	}
 }
 
 // appendUnsigned appends the results that lack a second signature, which no honest server gives. They are handed over first, and

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"time"
 
-	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -28,15 +27,16 @@ type unsure struct {
 // noteUnseated is called as the client learns that seats have changed, so that the callers' own calls can serve as sequels.
 func (s *Session) noteUnseated() {
 	c := s.charter()
-	s.eachReseated(func(shard charter.Shard, h *heldReceipt) {
-		if h.sequel == nil && h.signers.mayHaveLeft(c, shard, c.Roster(shard).Number) {
+	s.eachReseated(func(q *queue, h *heldReceipt) {
+		if shard := q.sighted.stream.Shard; h.sequel == nil && h.signers.mayHaveLeft(c, shard, c.Roster(shard).Number) {
 			s.awaitSequel(h)
+			s.awaitLastWord(q, h)
 		}
 	})
 	if len(s.ledger.unsure) == 0 {
 		return
 	}
-	s.eachReseated(func(_ charter.Shard, h *heldReceipt) {
+	s.eachReseated(func(_ *queue, h *heldReceipt) {
 		if reply, err := replica.ParseReply(h.entry); err == nil && !h.missed {
 			s.noteSequel(reply, h)
 		}
@@ -44,12 +44,12 @@ func (s *Session) noteUnseated() {
 }
 
 // eachReseated visits the receipts of the shards whose new seats the client has yet to follow.
-func (s *Session) eachReseated(visit func(charter.Shard, *heldReceipt)) {
+func (s *Session) eachReseated(visit func(*queue, *heldReceipt)) {
 	for _, v := range s.servers {
 		for _, q := range v.queues {
 			if shard := s.shards[q.sighted.stream.Shard]; shard != nil && shard.seats != s.charter().Seats(shard.id) {
 				for _, h := range q.held {
-					visit(shard.id, h)
+					visit(q, h)
 				}
 			}
 		}

@@ -346,6 +346,7 @@ func (s *Session) holdAgain(list []*heldReceipt) {
 	for _, h := range list {
 		sighted := s.sighted(h.parcel.seal.Stream(h.point))
 		h.shelved, h.by[0].state, h.by[1].state = false, min(h.by[0].state, found), min(h.by[1].state, found)
+		h.by[0].lastWord, h.by[1].lastWord = false, false
 		s.ledger.count++
 		for which, awaits := range h.awaits {
 			if !awaits {

@@ -279,7 +279,7 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 			spans[i].Roster = max(spans[i].Roster, roster)
 			f.Spans = append(f.Spans, spans[i])
 		case verdict == frame.Confirmed && roster != 0 && !w.isServer(from):
-			f.Rosters = append(append(f.Rosters, make([]charter.Lineage, i-len(f.Rosters))...), w.charter().Lineage(id, roster))
+			f.Rosters = append(append(f.Rosters, make([]charter.Lineage, i-len(f.Rosters))...), w.confirmsUnder(&report.Streams[i]))
 		}
 	}
 	return f

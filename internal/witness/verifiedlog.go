@@ -66,6 +66,8 @@ type run struct {
 	unsigned []evidence.Link
 	rest     pursuit // of what follows last, once it is displaced
 	tipUntil uint64  // its last position when it ceased to be the tip, or 0
+	// beforeWaiver is what was committed of it when this witness learnt of the last waiver, or nil (beforewaiver.go).
+	beforeWaiver *frame.Span
 }
 
 // An origin says what a witness knows of the log just before a run.

@@ -99,6 +99,8 @@ type shard struct {
 	executions replica.Executions
 	// When its turn to catch up ends, and until when it needs none.
 	turnEnds, urgentUntil time.Duration
+	// lineage is that of the roster which the witness follows, and beforeWaiver that of the one which the last waiver ended.
+	lineage, beforeWaiver charter.Lineage
 	// The rest is set only while this server has a seat.
 	seated    bool
 	seat      replica.Seat
@@ -212,6 +214,7 @@ func (w *Witness) shard(id charter.Shard) *shard {
 func (w *Witness) Reseat(id charter.Shard) (err error) {
 	s, roster := w.shard(id), w.charter().Roster(id)
 	seat := slices.Index(roster.Seats[:], w.Signer.Member)
+	w.noteWaiver(s, roster)
 	for _, a := range s.peers {
 		if a != nil && !slices.Contains(roster.Seats[:], a.server) {
 			a.leftAt = w.World.Now()
