@@ -22,4 +22,6 @@ To note what is only verified, and not yet committed here, would confirm more th
 **Tests.** `TestReadThatADeadServerSignedIsConfirmedAfterItsWaiver`. For the other side, `TestThirdReplicaConfirmsNoLaterReadUnderTheRosterBeforeAWaiver` and `TestOneLaterResultKeepsASightingFromTheRosterBeforeAWaiver`.
 No test has a note beside a missed move.
 
+**On real processes.** `TestLongAWaiverEndsTheWait` is unchanged. To force its race, a build left out H255's fix and reported receipts only after 6 s. That failed 2 runs of 2 without this fix, and passed 6 of 6 with it.
+
 **Cost.** While the third replica is out of reach, such a read waits for it like any other receipt, where it was given up at once.
