@@ -4,6 +4,7 @@ package docs
 import (
 	"os"
 	"regexp"
+	"strings"
 	"testing"
 )
 
@@ -23,5 +24,12 @@ func TestPromisesNameTestsThatExist(t *testing.T) {
 		if !declared[string(match[1])] {
 			t.Errorf("promises.md names %s, which does not exist: name the test that holds that promise now", match[1])
 		}
+	}
+}
+
+// A condition does not make that library's retries safe.
+func TestGuideDemandsThatNodesRetriesBeOff(t *testing.T) {
+	if guide := read(t, "docs/use/calling.md"); !strings.Contains(guide, "**So turn that off,**") || strings.Contains(guide, "Give each write a condition") {
+		t.Error("the guide to calling must tell users of Node's etcd3 to turn its retries off")
 	}
 }

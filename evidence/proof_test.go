@@ -361,6 +361,7 @@ A genuine receipt, which proves no guilt.
 Server s1 of firm f1 signed, at position 181 of s1's stream for shard 0, number 1 (incarnation a00000000001),
   a reply to c1's get of key "k0.2": value digest cba06b5736faf67e, revision 122, written by c2, as of index 130
 Server s2 of firm f2 signed for that result too, at position 32 of s2's stream for shard 0, number 1 (incarnation a00000000002).
+The value at revision 122 has the SHA-256 cba06b5736faf67e54b07b561eae94395e774c517a7d910a54369e1263ccfbd4.
 
 A genuine reply with one signature, which is no receipt and proves no guilt.
 Server s1 of firm f1 signed, at position 6 of s1's stream for shard 0, number 1 (incarnation a00000000001),

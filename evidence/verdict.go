@@ -98,7 +98,8 @@ func (j judge) proof(p Proof) (*Verdict, error) {
 }
 
 func (j judge) receipt(p *Receipt) (*Verdict, error) {
-	if _, err := p.Check(j.Checker); err != nil {
+	reply, err := p.Check(j.Checker)
+	if err != nil {
 		return nil, err
 	}
 	a := &p.Authenticator
@@ -110,7 +111,18 @@ func (j judge) receipt(p *Receipt) (*Verdict, error) {
 		text = fmt.Sprintf("A genuine receipt, which proves no guilt.\n%s\nServer %s signed for that result too, at position %d of %s.",
 			signed, j.name(second.Stream.Server), second.Position, second.Stream.Describe(j.Charter()))
 	}
-	return &Verdict{Kind: KindReceipt, Server: a.Stream.Server, Alone: p.Ack == nil, Text: text}, nil
+	return &Verdict{Kind: KindReceipt, Server: a.Stream.Server, Alone: p.Ack == nil, Text: text + wholeDigests(reply)}, nil
+}
+
+// wholeDigests gives what a description abbreviates. Whoever chooses a value can find a second whose digest starts the same.
+func wholeDigests(reply *replica.Reply) (text string) {
+	if reply.Request.Op == replica.Put {
+		text += fmt.Sprintf("\nThe value in the request has the SHA-256 %x.", reply.Request.Value[:])
+	}
+	if reply.Record.Exists() {
+		text += fmt.Sprintf("\nThe value at revision %d has the SHA-256 %x.", reply.Record.Revision, reply.Record.Value[:])
+	}
+	return text
 }
 
 func (j judge) loss(l *Loss) (*Verdict, error) {

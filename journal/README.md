@@ -227,6 +227,7 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-l180-leaver-of-an-unfilled-move.md](bug-l180-leaver-of-an-unfilled-move.md): a waiver did not wait for a leaver whose newcomer was never filled.
 - [bug-l182-leaver-erases-the-third-copy.md](bug-l182-leaver-erases-the-third-copy.md): such a leaver erased its copy when it was invited back.
 - [bug-l183-third-copy-erased-after-grace.md](bug-l183-third-copy-erased-after-grace.md): and after `grace`.
+- [bug-l184-leaver-of-a-missed-move.md](bug-l184-leaver-of-a-missed-move.md): nor did a waiver wait for the leaver of a move that it had missed.
 - [bug-h235-former-holder-on-a-backup.md](bug-h235-former-holder-on-a-backup.md): a backup's mark on a log without records made a successor wait for the dead leaver.
 - [bug-l115-leaver-of-a-second-missed-move.md](bug-l115-leaver-of-a-second-missed-move.md): after a waiver that missed two moves, nobody waited for the server that had left in between.
 
@@ -282,6 +283,13 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-w137-imports-through-two-clients.md](bug-w137-imports-through-two-clients.md): an import through another client undid a user's write; imports now log their intents.
 - [bug-w138-resumed-import-leaves-a-key-behind.md](bug-w138-resumed-import-leaves-a-key-behind.md): after a resumed import, later exports left alone a key that a user had written.
 - [bug-w145-export-from-before-a-restore.md](bug-w145-export-from-before-a-restore.md): an export from before a restore replaced a key's true history, and its value.
+- [bug-w137-imports-through-two-clients.md](bug-w137-imports-through-two-clients.md): open; an import through another client can undo a user's write.
+- [bug-w138-resumed-import-leaves-a-key-behind.md](bug-w138-resumed-import-leaves-a-key-behind.md): open; after a resumed import, later exports leave alone a key that a user had written.
+- [bug-w162-wish-for-confirmation-dropped.md](bug-w162-wish-for-confirmation-dropped.md): a repeated or contrary header hid a wish for confirmation.
+- [bug-w163-piped-files-called-invalid.md](bug-w163-piped-files-called-invalid.md): the verifier read a pipe twice.
+- [bug-w164-half-done-import-called-refused.md](bug-w164-half-done-import-called-refused.md): an import that gave up said that it had had no effect.
+- [bug-w165-guide-lets-node-deposit-twice.md](bug-w165-guide-lets-node-deposit-twice.md): a condition does not make a library's retries safe.
+- [bug-w166-receipt-shows-a-short-digest.md](bug-w166-receipt-shows-a-short-digest.md): the verifier showed only 64 bits of a value's digest.
 - [bug-w93-recovered-receipt-forgot-its-roster.md](bug-w93-recovered-receipt-forgot-its-roster.md): after a restart, an old move let two firms have a stale read confirmed.
 
 **Accountability and security (A)**

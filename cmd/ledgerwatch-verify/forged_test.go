@@ -12,9 +12,11 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -99,6 +101,24 @@ func TestOneFirmsReplyIsNotOfTheKindReceipt(t *testing.T) {
 	for name, want := range map[string]string{"receipt": "signed reply", "receipt-acknowledged": "receipt"} {
 		if got := verify(filepath.Join(vectorsDir, founding), []string{filepath.Join(vectorsDir, name+".evidence")}, ""); got.Kind != want {
 			t.Errorf("%s is of the kind %q", name, got.Kind)
+		}
+	}
+}
+
+// It took eight minutes to find two payments whose digests start with the same 16 digits.
+func TestReceiptGivesTheWholeDigestOfItsValue(t *testing.T) {
+	c, private := chartertest.New(4, 4, 1, 1)
+	server := chain.Signer{Member: c.Seats(0)[0], Union: c.Union(), Key: private[c.Seats(0)[0]]}
+	stream := chain.Stream{Server: server.Member, Incarnation: chain.Incarnation{1}, Number: 1}
+	digest, key := wire.Sum([]byte("f2 pays f3 EUR 10")), []byte("k")
+	for _, reply := range []replica.Reply{
+		{Request: replica.Request{Op: replica.Put, Client: c.Clients()[0], Key: key, Value: digest}, Status: replica.OK, Index: 2},
+		{Request: replica.Request{Op: replica.Get, Client: c.Clients()[0], Key: key}, Status: replica.OK, Index: 2, Record: trie.Record{Key: wire.Sum(key), Revision: 2, Version: 1, Value: digest}},
+	} {
+		entry := reply.Append(nil)
+		receipt := &evidence.Receipt{Authenticator: server.Authenticate(stream, 1, wire.Hash{}, wire.Sum(entry)), Entry: entry}
+		if exit, said := verifyFile(t, c, evidence.Encode(c.Union(), receipt)); exit != exitGenuine || !strings.Contains(said, hex.EncodeToString(digest[:])) {
+			t.Errorf("exit %d and %s", exit, said)
 		}
 	}
 }

@@ -99,7 +99,7 @@ func run(args []string, stdout, stderr io.Writer) int {
 		fmt.Fprintln(stdout, "ledgerwatch-verify", program.This())
 		return exitNoVerdict
 	}
-	if tooMany := len(paths) > 2 && !isHistory(paths[0]) && !begins(paths[0], export.Title); *charterPath == "" || len(paths) < 1 || tooMany {
+	if tooMany := len(paths) > 2 && !mayBeHistory(paths[0]) && !begins(paths[0], export.Title); *charterPath == "" || len(paths) < 1 || tooMany {
 		flags.Usage()
 		return exitNoVerdict
 	}
@@ -120,7 +120,11 @@ func run(args []string, stdout, stderr io.Writer) int {
 	return r.Exit
 }
 
-func isHistory(path string) bool {
+// mayBeHistory leaves a pipe unread.
+func mayBeHistory(path string) bool {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return true
+	}
 	file, _ := read(path, evidence.MaxFile)
 	return evidence.KindOf(file) == evidence.KindHistory
 }
@@ -148,7 +152,12 @@ func verify(charterPath string, paths []string, key string) report {
 			return noVerdict(err)
 		}
 	}
-	if bytes.HasPrefix(files[0], []byte(export.ImportedTitle)) && len(paths) == 1 {
+	switch {
+	case bytes.HasPrefix(files[0], []byte(export.Title)):
+		return noVerdict(errors.New("an export cannot come by a pipe: save it, and give the file"))
+	case len(paths) > 2 && evidence.KindOf(files[0]) != evidence.KindHistory:
+		return noVerdict(errors.New("only a history or an export takes more than two files"))
+	case bytes.HasPrefix(files[0], []byte(export.ImportedTitle)) && len(paths) == 1:
 		return verifyImported(c, files[0])
 	}
 	v, err := evidence.Judge(c, unwrap(files[0]), files[1], files[2:]...)

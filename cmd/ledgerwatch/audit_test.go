@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/base64"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -53,6 +54,7 @@ func TestAudits(t *testing.T) {
 		t.Errorf("the trace is %+v", traced)
 	}
 	sh.want(0, "trace trade/17 --limit 1 --server "+traced.Replicas[2]+as, "Only the newest 1")
+	sh.want(0, "trace trade/17"+as, fmt.Sprint(writes[3].Digest, " ("))
 	sh.want(0, "trace never"+as, "A read finds it absent")
 	sh.want(exitError, "trace never --server s9"+as, "choose from [s")
 

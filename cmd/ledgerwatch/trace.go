@@ -20,7 +20,7 @@ func traceCommand() *cobra.Command {
 		Long: `Fetch the log that one replica retains for the key's shard, replay it, and list
 the writes to that key. This needs a client key, but no gateway.
 
-VALUE is the start of the value's SHA-256; --json gives all of it. SIGNED BY is the
+VALUE is the value's SHA-256, and its size. SIGNED BY is the
 client whose signature was checked here. AUDITED BY names the other replicas that
 say they have audited the same log beyond that write, which takes a second or two.
 Logs are dropped after the charter's retention, and older writes with them.
@@ -103,7 +103,7 @@ func (r *traceReport) String() string {
 	if r.Now != nil && r.Now.Revision == 0 {
 		text += "A read finds it absent.\n"
 	} else if r.Now != nil {
-		text += fmt.Sprintf("A read finds revision %d, value %.16s, written by %s.\n", r.Now.Revision, r.Now.Digest, r.Now.Writer)
+		text += fmt.Sprintf("A read finds revision %d, value %s, written by %s.\n", r.Now.Revision, r.Now.Digest, r.Now.Writer)
 	}
 	if len(r.Writes) > 0 {
 		rows := []string{"REVISION\tOPERATION\tVALUE\tSIGNED BY\tAUDITED BY\tAPPLIED"}
@@ -134,7 +134,7 @@ func writeRow(w client.Write) string {
 		op += fmt.Sprint(" if at ", *w.If)
 	}
 	if w.Digest != "" {
-		value = fmt.Sprintf("%.16s (%d B)", w.Digest, w.Size)
+		value = fmt.Sprintf("%s (%d B)", w.Digest, w.Size)
 	}
 	if !w.Signed {
 		signer = "NOBODY: it names " + w.Client

@@ -11,9 +11,14 @@ import (
 )
 
 // parseWish reads a header by which a caller asks for something. One that is not understood
-// is refused: a caller must not take an answer for confirmed because of a slip in its spelling.
-func parseWish(text string) (wanted, understood bool) {
-	return text == "true", text == "true" || text == "false" || text == ""
+// is refused: a caller must not take an answer for confirmed because of a slip in its spelling, or because it has given the header twice.
+func parseWish(values []string) (wanted, understood bool) {
+	if len(values) == 0 {
+		return false, true
+	}
+	text := values[0]
+	agree := !slices.ContainsFunc(values, func(other string) bool { return other != text })
+	return text == "true", agree && (text == "true" || text == "false" || text == "")
 }
 
 // A basis is the results on which an answer rests.

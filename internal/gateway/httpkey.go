@@ -64,7 +64,7 @@ func (g *Gateway) serveKey(w http.ResponseWriter, r *http.Request, key string) {
 	givesUp, _ := r.Context().Deadline()
 	c := &call{Gateway: g, door: httpDoor, caller: webCaller{r.Context()}, deadline: g.deadlineFor(givesUp)}
 	var understood bool
-	if c.confirms, understood = parseWish(r.Header.Get(ConfirmHeader)); !understood {
+	if c.confirms, understood = parseWish(r.Header.Values(ConfirmHeader)); !understood {
 		sendProblem(w, errConfirm)
 		return
 	}

@@ -36,7 +36,7 @@ func (g *Gateway) serveHeads(w http.ResponseWriter, r *http.Request) {
 	if !ok {
 		sendProblem(w, errShard)
 		return
-	} else if wanted, understood := parseWish(r.Header.Get(ConfirmHeader)); wanted || !understood {
+	} else if wanted, understood := parseWish(r.Header.Values(ConfirmHeader)); wanted || !understood {
 		sendProblem(w, errNoConfirm)
 		return
 	}

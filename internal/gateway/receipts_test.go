@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -160,4 +161,32 @@ func TestAWishForConfirmationIsNeverIgnored(t *testing.T) {
 	cfg := u.config(t, "c2")
 	cfg.Timeout = 3 * time.Second
 	door{t, open(t, cfg)}.want(503, "GET", "/v1/history/k", "", gateway.ConfirmHeader, "true")
+}
+
+// With a replica down, no answer may be a plain success.
+func TestWishForConfirmationIsNeverDropped(t *testing.T) {
+	t.Parallel()
+	u, _ := serving(t, 1)
+	cfg := u.config(t, "c2")
+	cfg.Timeout = 3 * time.Second
+	g := open(t, cfg)
+	eventually(t, "the first seat leads", func() bool { return door{t, g}.status().Servers[u.Seats(0)[0]-1].Leads == 1 })
+	u.stop[u.Seats(0)[2]]()
+
+	var different []string
+	for i := range 8 {
+		different = append(different, "ledgerwatch-note", strings.Repeat("x", i))
+	}
+	for want, earlier := range map[codes.Code][][]string{
+		codes.Unknown:         {slices.Repeat([]string{gateway.ReceiptMetadata, "true"}, 20)},
+		codes.InvalidArgument: {different, {gateway.ConfirmMetadata, "false"}},
+	} {
+		for _, pairs := range earlier {
+			ctx := asking(metadata.AppendToOutgoingContext(t.Context(), pairs...), gateway.ConfirmMetadata)
+			if _, err := dial(t, g, nil).Put(ctx, "k", "v"); status.Code(err) != want {
+				t.Errorf("after %q: got %v, want %v", pairs, err, want)
+			}
+		}
+	}
+	door{t, g}.want(400, "PUT", "/v1/kv/k", "v", gateway.ConfirmHeader, "false", gateway.ConfirmHeader, "true")
 }

@@ -72,7 +72,7 @@ func (g *Gateway) serveHistory(w http.ResponseWriter, r *http.Request, key strin
 	if problem == nil && !ok {
 		problem = errHistoryQuery
 	}
-	if options.Confirm, ok = parseWish(r.Header.Get(ConfirmHeader)); !ok {
+	if options.Confirm, ok = parseWish(r.Header.Values(ConfirmHeader)); !ok {
 		problem = errConfirm
 	}
 	if problem != nil {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/knownbug"
@@ -192,4 +193,24 @@ func TestLeaverThatGoesBackToItsCopyAdmitsNoLoss(t *testing.T) {
 	m.intercept = nil
 	m.amend(m.newest().Waiver(0, m.seats))
 	m.keep(promised, "the leaver has admitted no loss", func() bool { return !m.admitsLoss(2, 2) })
+}
+
+// Only the newcomer knows of the move. It is down when the firms replace the leaver, and then tells of it.
+func TestWaiverThatMissesAMoveWaitsForItsLeaversCopy(t *testing.T) {
+	t.Parallel()
+	m := moveWithoutFilling(t)
+	newcomer, spare := m.nodes[m.newcomer], m.charter.Outside(0)[1]
+	delete(m.nodes, m.newcomer)
+	m.start(spare, storage.NewMemory(), 2)
+	m.checkers[m.client] = chain.NewChecker(m.charter)
+	m.startClient(12)
+	m.loseStayers()
+	m.amend(m.newest().Waiver(0, [...]charter.ID{m.seats[0], m.seats[1], spare}))
+	m.nodes[m.newcomer] = newcomer
+	m.run(2 * patience)
+	m.expectNoConfirmedMiss()
+	m.nodes[m.seats[2]] = m.leaver
+	m.run(patience)
+	m.expectStoppedFor(m.seats[2], m.seats[0], m.seats[1])
+	m.seatLastCopy()
 }

@@ -138,6 +138,9 @@ func (g *Gateway) Import(ctx context.Context, o ImportOptions, meter *Meter) (*I
 	already := m.mark.Complete
 	if !already {
 		if err := m.load(ctx); err != nil {
+			if p, ok := errors.AsType[*gateway.Problem](err); ok && p.Outcome == gateway.Refused { // which would say that it had no effect
+				err = &gateway.Problem{Outcome: gateway.Unknown, Reason: err.Error()}
+			}
 			return nil, fmt.Errorf("%w\nPart of the export may be loaded: run the same command again, and it goes on from there", err)
 		}
 	}

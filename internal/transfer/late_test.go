@@ -2,12 +2,14 @@ package transfer_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/transfer"
@@ -188,5 +190,25 @@ func (s *stage) writtenDuringExport(t *testing.T) {
 	importAll(t, s.targets[2], transfer.ImportOptions{Path: o.Path})
 	if past := must(s.to.importedHistory("busy").Check(s.from.Charter)); writes != 3 || !leaves(s.to.value("busy"))(past.Versions[0].Version) {
 		t.Fatalf("after %d writes its history is\n%v", writes, past)
+	}
+}
+
+// The gateway refuses one of two keys for good.
+func TestImportThatGivesUpHalfwayIsNotCalledRefused(t *testing.T) {
+	t.Parallel()
+	s := newStage(t)
+	s.from.set("half/a", "v")
+	o := s.exportEach(t, "half/", "v")[0]
+	g := hasty(s.targets[0])
+	next := g.Transport
+	g.Patience, g.Transport = 3*time.Second, roundTripper(func(r *http.Request) (*http.Response, error) {
+		if r.Method == http.MethodPut && r.URL.Path == gateway.KeyPath+"half/a" {
+			return answering(http.StatusServiceUnavailable, `{"outcome": "refused", "error": "no leader"}`)
+		}
+		return next.RoundTrip(r)
+	})
+	_, err := g.Import(t.Context(), o, new(transfer.Meter))
+	if p, _ := errors.AsType[*gateway.Problem](err); p == nil || p.Outcome != gateway.Unknown {
+		t.Fatalf("the outcome is %+v", p)
 	}
 }

@@ -42,14 +42,14 @@ type Call struct {
 // Gone reports whether the caller has given up, or its connection has ended.
 func (c *Call) Gone() bool { return c.gone.Load() }
 
-// Metadata returns the value of a header whose name has the server's MetadataPrefix, or "".
-func (c *Call) Metadata(name string) string {
+// Metadata returns the different values of a header whose name has the server's MetadataPrefix.
+func (c *Call) Metadata(name string) (values []string) {
 	for _, f := range c.metadata {
 		if f.Name == name {
-			return f.Value
+			values = append(values, f.Value)
 		}
 	}
-	return ""
+	return values
 }
 
 // SetTrailer adds a header to those that will end the call. It comes before End.

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -41,9 +42,10 @@ type heading struct {
 	method, path, contentType, timeout string
 	authority, agent, encoding         string
 	metadata                           []hpack.HeaderField
+	tooMuchMetadata                    bool
 }
 
-// maxMetadata bounds the headers that a call keeps. One byte on the wire can repeat a long one.
+// maxMetadata bounds the different headers that a call keeps. One with more is refused, as any of them may matter.
 const maxMetadata = 8
 
 func (c *conn) note(f hpack.HeaderField) {
@@ -63,7 +65,11 @@ func (c *conn) note(f hpack.HeaderField) {
 	case "user-agent":
 		h.agent = f.Value
 	default:
-		if strings.HasPrefix(f.Name, c.MetadataPrefix) && len(h.metadata) < maxMetadata {
+		same := func(kept hpack.HeaderField) bool { return kept.Name == f.Name && kept.Value == f.Value }
+		if !strings.HasPrefix(f.Name, c.MetadataPrefix) || slices.ContainsFunc(h.metadata, same) {
+			return
+		}
+		if h.tooMuchMetadata = len(h.metadata) == maxMetadata; !h.tooMuchMetadata {
 			h.metadata = append(h.metadata, f)
 		}
 	}
@@ -241,6 +247,8 @@ func (c *conn) begin(id uint32, h *heading) {
 		c.fail(call, c.Unknown(h.path[:min(len(h.path), maxReason)]))
 	case h.endsStream:
 		c.fail(call, errNotOne)
+	case h.tooMuchMetadata:
+		c.fail(call, status.Errorf(codes.InvalidArgument, "send at most %d different entries of metadata whose names begin with %s", maxMetadata, c.MetadataPrefix))
 	case ok:
 		call.Deadline = time.Now().Add(timeout)
 	case h.timeout != "":

@@ -1,0 +1,13 @@
+# W162: a wish for confirmation was dropped, and the caller was told OK
+
+> **Current.** Fixed.
+
+**How it showed.** Found by a tester of the clients, on real processes. With a replica down, a put with `ledgerwatch-confirm: true` succeeded at once if eight other `ledgerwatch-` entries came before it, as the guide's own snippet adds in a loop. So it did after an earlier `false`, over HTTP too.
+
+**Cause.** A gateway kept only the first eight entries, and took the first value of each name.
+
+**Fix.** An exact repeat takes no room. A call with more than eight different entries is refused, and so is one whose values for a wish differ.
+
+**Test.** `TestWishForConfirmationIsNeverDropped`.
+
+**Cost.** Such calls now get `InvalidArgument`, or 400.

@@ -1,0 +1,13 @@
+# W164: an import that had written keys exited as "refused, with no effect"
+
+> **Current.** Fixed.
+
+**How it showed.** Found by a tester of the clients, on real processes. Its gateway was away for `--timeout`, after 1,255 keys. The text said that a part might be loaded, but a script saw only status 5.
+
+**Cause.** The outcome of the last call was given as that of the whole import.
+
+**Fix.** Once it has begun to load, an import that gives up exits with 6, for an unknown outcome.
+
+**Test.** `TestImportThatGivesUpHalfwayIsNotCalledRefused`.
+
+**Cost.** None.
