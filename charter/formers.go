@@ -105,6 +105,12 @@ func (c *Charter) LeftOut(s Shard, f Former) bool {
 	return slices.ContainsFunc(waivers, func(w Roster) bool { return !slices.Contains(w.Seats[:], f.ID) })
 }
 
+// HeldThroughout reports whether a server has had a seat in each of a shard's rosters from one number to another.
+func (c *Charter) HeldThroughout(s Shard, id ID, from, to uint64) bool {
+	lacksSeat := func(r Roster) bool { return from <= r.Number && r.Number <= to && !slices.Contains(r.Seats[:], id) }
+	return from <= to && !lacksSeat(c.Roster(s)) && !slices.ContainsFunc(c.history[s], func(e era) bool { return lacksSeat(e.Roster) })
+}
+
 // around returns the rosters of a shard's waivers from a version on, and the last roster before them.
 func (c *Charter) around(s Shard, version int) (last Roster, waivers []Roster) {
 	eras := c.history[s]

@@ -228,6 +228,7 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-l182-leaver-erases-the-third-copy.md](bug-l182-leaver-erases-the-third-copy.md): such a leaver erased its copy when it was invited back.
 - [bug-l183-third-copy-erased-after-grace.md](bug-l183-third-copy-erased-after-grace.md): and after `grace`.
 - [bug-l184-leaver-of-a-missed-move.md](bug-l184-leaver-of-a-missed-move.md): nor did a waiver wait for the leaver of a move that it had missed.
+- [bug-l185-reseated-on-a-stale-copy.md](bug-l185-reseated-on-a-stale-copy.md): a disk counted as having every confirmed write across a roster without it.
 - [bug-h235-former-holder-on-a-backup.md](bug-h235-former-holder-on-a-backup.md): a backup's mark on a log without records made a successor wait for the dead leaver.
 - [bug-l115-leaver-of-a-second-missed-move.md](bug-l115-leaver-of-a-second-missed-move.md): after a waiver that missed two moves, nobody waited for the server that had left in between.
 

@@ -96,9 +96,15 @@ func (s *shard) noteHeldBack(heldBack bool) {
 	}
 }
 
+// intactThrough reports whether this disk has all that was confirmed up to the end of a roster. Any roster that gave it no seat has confirmed without it.
+func (s *shard) intactThrough(roster charter.Roster) bool {
+	from := s.lastCopies.intactFrom
+	return from != 0 && (from-1 == roster.Number || s.n.charter().HeldThroughout(s.id, s.n.signer.Member, from-1, roster.Number))
+}
+
 // noteIfIntact is called in every step that commits anything. A replica that has reached its anchors has all that its peers had committed.
 func (s *shard) noteIfIntact() {
-	if s.lastCopies.intactFrom != 0 || !s.seated || s.shownOld() {
+	if !s.seated || s.intactThrough(s.roster) || s.shownOld() {
 		return
 	}
 	if v := s.replica.View(); v.CaughtUp && !v.Lost && len(s.anchors()) == 0 {
@@ -109,7 +115,7 @@ func (s *shard) noteIfIntact() {
 // answersForAllWrites reports whether this holder is sure that the shard needs no other copy for a confirmed write.
 // Whoever publishes an eviction asks for that first, as nothing can bring an evicted server's copy back.
 func (s *shard) answersForAllWrites() bool {
-	return s.lastCopies.intactFrom != 0 && len(s.lastCopies.awaited) == 0 && len(s.missed.successors) == 0
+	return s.intactThrough(s.roster) && len(s.lastCopies.awaited) == 0 && len(s.missed.successors) == 0
 }
 
 // noteConfirmable is called just before the replica learns of a waiver or of its own leaving, which may be at a start, before any doubt has been reviewed.
@@ -196,7 +202,7 @@ func (s *shard) awaitedForWrites() (ids []charter.ID) {
 // A waiver has no mark. A holder that it kept may have handed over with the only copy, so one that was never filled cannot answer for that roster.
 func (s *shard) hasWritesOf(f charter.Former) bool {
 	l, g := &s.lastCopies, &s.n.forgetting
-	if l.intactFrom != 0 && l.intactFrom-1 <= f.Roster.Number {
+	if s.intactThrough(f.Roster) {
 		return true
 	}
 	then, answered := g.answered[check{f.ID, s.id}]

@@ -214,3 +214,27 @@ func TestWaiverThatMissesAMoveWaitsForItsLeaversCopy(t *testing.T) {
 	m.expectStoppedFor(m.seats[2], m.seats[0], m.seats[1])
 	m.seatLastCopy()
 }
+
+// A write is confirmed without the leaver, which a waiver then seats on its own disk. It is not refilled before a second leaves out seat 0.
+func TestLeaverThatIsSeatedOnItsOldCopyAnswersForNoLaterWrite(t *testing.T) {
+	t.Parallel()
+	u := paidUnion(t, 5, movesSoon)
+	leaver := u.node(2)
+	u.switchOff(2)
+	u.awaitMove(0)
+	u.must(u.session.Learn(u.node(0).charter()))
+	u.put(theKey, newer)
+	u.confirm()
+	delete(u.nodes, u.outside())
+	u.amend(u.newest().Waiver(0, u.seats))
+	u.lose(func(_, to charter.ID, f frame.Frame) bool { return to == u.seats[2] && is[*frame.Parcel](f) })
+	u.nodes[u.seats[2]] = leaver
+	if u.run(patience); !u.shard(2).seated || len(leaver.Status(0).Intact) > 0 {
+		t.Error("the leaver has no seat, or says that it has every confirmed write")
+	}
+	u.switchOff(0)
+	u.amend(u.newest().Waiver(0, [...]charter.ID{u.charter.Outside(0)[1], u.seats[1], u.seats[2]}))
+	if u.run(patience); !slices.Contains(leaver.awaitedToHandOver(0), u.seats[0]) {
+		t.Error("the leaver hands over without the word of the holder that is left out")
+	}
+}
