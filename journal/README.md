@@ -284,8 +284,6 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-w137-imports-through-two-clients.md](bug-w137-imports-through-two-clients.md): an import through another client undid a user's write; imports now log their intents.
 - [bug-w138-resumed-import-leaves-a-key-behind.md](bug-w138-resumed-import-leaves-a-key-behind.md): after a resumed import, later exports left alone a key that a user had written.
 - [bug-w145-export-from-before-a-restore.md](bug-w145-export-from-before-a-restore.md): an export from before a restore replaced a key's true history, and its value.
-- [bug-w137-imports-through-two-clients.md](bug-w137-imports-through-two-clients.md): open; an import through another client can undo a user's write.
-- [bug-w138-resumed-import-leaves-a-key-behind.md](bug-w138-resumed-import-leaves-a-key-behind.md): open; after a resumed import, later exports leave alone a key that a user had written.
 - [bug-w162-wish-for-confirmation-dropped.md](bug-w162-wish-for-confirmation-dropped.md): a repeated or contrary header hid a wish for confirmation.
 - [bug-w163-piped-files-called-invalid.md](bug-w163-piped-files-called-invalid.md): the verifier read a pipe twice.
 - [bug-w164-half-done-import-called-refused.md](bug-w164-half-done-import-called-refused.md): an import that gave up said that it had had no effect.
