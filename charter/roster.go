@@ -167,6 +167,16 @@ func (c *Charter) Held(s Shard, id ID) (seat int, ok bool) {
 	return 0, false
 }
 
+// LastHeld returns the last of a shard's rosters, up to some number, that seats a member.
+func (c *Charter) LastHeld(s Shard, id ID, upTo uint64) (Roster, bool) {
+	for _, e := range slices.Backward(c.history[s]) {
+		if _, seated := seatIn(e.Seats, id); seated && e.Number <= upTo {
+			return e.Roster, true
+		}
+	}
+	return Roster{}, false
+}
+
 // Holders returns who has or had a seat in a shard, the latest first.
 func (c *Charter) Holders(s Shard) []ID {
 	seats := c.Seats(s)

@@ -53,7 +53,7 @@ type Manifest struct {
 	Server string    `json:"server"`
 	Time   time.Time `json:"time"` // by the server's clock; the copy has all that it had by then
 	Rules  int       `json:"rules"`
-	Shards []Shard   `json:"shards"` // in which its replica was taking part
+	Shards []Shard   `json:"shards"` // in which its replica was taking part, or which it has left and still has
 	// Kept says that there is no copy: the server's operator has said that its disk is sound, and that it will keep that.
 	Kept      bool   `json:"kept,omitempty"`
 	Signature []byte `json:"signature"`
@@ -65,6 +65,7 @@ type Shard struct {
 	Roster uint64                    `json:"roster"`
 	Seats  [charter.Seats]charter.ID `json:"seats"`
 	// Leaderless says that the replica had no leader, so its seat may have moved without its knowing.
+	// One that knows it has, and keeps its records, is listed so too, under the last roster in which its log took part.
 	Leaderless bool `json:"leaderless,omitempty"`
 }
 

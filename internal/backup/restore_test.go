@@ -231,3 +231,38 @@ func TestRestoreKeepsTheSoundDiskOfAServerThatReplacedItsFirmsOwn(t *testing.T) 
 		}
 	}
 }
+
+// asLeft returns a manifest whose server has lost its seat, and still has its copy.
+func asLeft(m *Manifest, kept bool) *Manifest {
+	m.Kept = kept
+	return leaderless(m)
+}
+
+// The seat of a server that was down has moved, and then the holders have lost their disks. Its own may have later writes than their copies.
+func TestRestoreSeatsTheCopyOfAServerWhoseSeatHasMoved(t *testing.T) {
+	founded, _ := chartertest.New(5, 5, 1, 1)
+	home, spare, other := founded.Seats(0), founded.Outside(0)[0], founded.Outside(0)[1]
+	once := chartertest.Moved(founded, 0, 0, spare)
+	twice := chartertest.Moved(once, 0, 0, other)
+	old := []*Manifest{at(founded, home[1], 2), at(founded, home[2], 3)}
+	for name, c := range map[string]struct {
+		under  *charter.Charter
+		copies []*Manifest
+		seated []charter.ID
+		hour   int
+	}{
+		"a sound disk":                 {once, append(old, asLeft(at(founded, home[0], 9), true)), home[:], 2},
+		"a later backup":               {once, append(old, asLeft(at(founded, home[0], 9), false), at(founded, spare, 2)), home[:], 2},
+		"a later roster has more":      {once, append(old, asLeft(at(founded, home[0], 9), true), at(once, spare, 4)), []charter.ID{spare}, 2},
+		"a sound disk of a later one":  {twice, append(old, asLeft(at(once, spare, 9), true)), []charter.ID{spare}, 2},
+		"and a backup of that one too": {twice, []*Manifest{at(founded, home[0], 1), old[1], at(once, home[1], 4), asLeft(at(once, spare, 9), true)}, []charter.ID{spare, home[1]}, 3},
+	} {
+		changes, err := Restoring(c.under, c.copies)
+		must(t, err)
+		restored := chartertest.Amended(c.under, changes...)
+		seats := restored.Seats(0)
+		if slices.ContainsFunc(c.seated, func(id charter.ID) bool { return !slices.Contains(seats[:], id) }) || restored.RestoredTo().Hour() != c.hour {
+			t.Errorf("%s: the shard is restored to %v on %v", name, restored.RestoredTo(), seats)
+		}
+	}
+}

@@ -38,7 +38,11 @@ func (n *Node) giveSnapshot() {
 			v := s.replica.View()
 			entry := backup.Shard{Shard: s.id, Roster: s.roster.Number, Seats: s.roster.Seats, Leaderless: v.Lead == replica.NoSeat}
 			switch lacksRecords := s.empty() || v.Outside || v.Lost || v.BelowFloor || s.shownOld(); {
-			case !s.seated || lacksRecords:
+			case !s.seated:
+				if left, ok := n.charter().LastHeld(s.id, n.signer.Member, s.replica.CommittedUnder()); ok && !s.empty() {
+					snapshot.Shards = append(snapshot.Shards, backup.Shard{Shard: s.id, Roster: left.Number, Seats: left.Seats, Leaderless: true})
+				}
+			case lacksRecords:
 			case v.Waiting:
 				snapshot.Unjoined = append(snapshot.Unjoined, entry)
 			default:

@@ -132,3 +132,23 @@ func TestFormerHolderOnABackupReplacesADeadHolderAndConfirms(t *testing.T) {
 	u.put(theKey, newer)
 	u.confirm()
 }
+
+// It may be the only disk that survives, since its server was down.
+func TestManifestListsTheCopyOfAServerWhoseSeatHasMoved(t *testing.T) {
+	t.Parallel()
+	u := paidUnion(t, 4, movesSoon)
+	leaver, disk := u.seats[2], u.stop(2)
+	u.awaitMove(1)
+	u.charter = u.node(1).charter()
+	clear(u.nodes)
+	u.start(leaver, disk, 2)
+	var got backup.Snapshot
+	asks := make(chan func(backup.Snapshot), 1)
+	asks <- func(s backup.Snapshot) { got = s }
+	u.nodes[leaver].Backups = asks
+	u.nodes[leaver].giveSnapshot()
+	defer got.View.Close()
+	if want := (backup.Shard{Seats: u.charter.Home(0), Leaderless: true}); len(got.Shards) != 1 || got.Shards[0] != want {
+		t.Errorf("it lists %+v, and not %+v", got.Shards, want)
+	}
+}
