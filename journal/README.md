@@ -229,6 +229,8 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-l183-third-copy-erased-after-grace.md](bug-l183-third-copy-erased-after-grace.md): and after `grace`.
 - [bug-l184-leaver-of-a-missed-move.md](bug-l184-leaver-of-a-missed-move.md): nor did a waiver wait for the leaver of a move that it had missed.
 - [bug-l185-reseated-on-a-stale-copy.md](bug-l185-reseated-on-a-stale-copy.md): a disk counted as having every confirmed write across a roster without it.
+- [bug-l171-leader-in-doubt-is-left-out.md](bug-l171-leader-in-doubt-is-left-out.md): a leader in doubt that a second waiver left out did not answer for what its followers had confirmed.
+- [bug-l181-restore-ignores-a-leavers-disk.md](bug-l181-restore-ignores-a-leavers-disk.md): a restore ignored the sound disk of a server whose seats had moved.
 - [bug-h235-former-holder-on-a-backup.md](bug-h235-former-holder-on-a-backup.md): a backup's mark on a log without records made a successor wait for the dead leaver.
 - [bug-l115-leaver-of-a-second-missed-move.md](bug-l115-leaver-of-a-second-missed-move.md): after a waiver that missed two moves, nobody waited for the server that had left in between.
 
@@ -494,6 +496,7 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-h256-reads-of-a-waived-signer.md](bug-h256-reads-of-a-waived-signer.md): true reads that a waived server had signed were given up.
 - [bug-h270-third-replica-with-no-note.md](bug-h270-third-replica-with-no-note.md): open; they still are if the third replica was behind, or restarts.
 - [bug-h241-suspected-leaver-that-keeps-talking.md](bug-h241-suspected-leaver-that-keeps-talking.md): a suspected leaver that kept talking held up its last receipts until it was evicted.
+- [bug-h265-feigned-doubt-after-a-waiver.md](bug-h265-feigned-doubt-after-a-waiver.md): open; a leader that feigns a doubt after a waiver holds up `Confirm`.
 - [bug-h112-replayed-reads-given-up.md](bug-h112-replayed-reads-given-up.md): an admission of loss cost reads that lacked only a signature.
 - [bug-h113-steady-feed-hid-a-stall.md](bug-h113-steady-feed-hid-a-stall.md): a replay that was stuck asked for nothing while its feed kept coming.
 - [bug-h145-a-witness-that-puts-a-client-off.md](bug-h145-a-witness-that-puts-a-client-off.md): a rogue witness kept an idle client from asking others for news.

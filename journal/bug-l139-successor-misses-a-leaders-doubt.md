@@ -24,4 +24,8 @@ The older doubts begin with a new process, whose first ping is awaited. This one
 
 **A gap that this found.** A holder with records presumed nothing if it first learnt of the roster from its charter file, at a start. In a test a stayer was restarted so, as planned, and got none of its leader's pings afterwards.
 It confirmed a write although that leader was in doubt. It did not when it learnt of the move while running, or after a crash, when it did not join. No lost write has been shown: the rogue would have to be the successor,
-and no way was found for that one to keep the first process level. [`keepUp`](../internal/server/roster.go) now presumes whenever the log's roster is not the charter's (`TestPingFromBeforeAStartOnANewRosterDeniesNoDoubt`). Nobody else has attacked that change.
+and no way was found for that one to keep the first process level. [`keepUp`](../internal/server/roster.go) now presumes whenever the log's roster is not the charter's (`TestPingFromBeforeAStartOnANewRosterDeniesNoDoubt`).
+
+**That change was attacked** by another developer, by reading and by tests, and not on real processes. It held. A stayer was started on a move or a waiver after a crash, a reboot, a planned stop, a stale farewell, a backup and an empty disk,
+and crashed once more, with no ping and no arbiter. It doubted its peer throughout (`TestNoWayOfLearningARosterLetsAnEarlierPingDenyADoubt`). Without the change ten of the twelve cases fail, all but the empty disks.
+By reading, no ping names a charter before its sender has reviewed its doubts under that one, and the presumption is in the batch that logs the roster.

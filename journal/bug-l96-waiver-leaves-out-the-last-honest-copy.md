@@ -31,4 +31,4 @@ Of about 2,000 runs of the simulator, nine needed an eviction and one the second
 
 **Attacked.** By another tester. On real processes, with an old disk and an empty one, the shard stopped and the named waiver brought the write back, also across restarts. One way of restarting was [H173](bug-h173-holder-starts-with-the-second-waiver.md).
 With that fixed, about 800 random histories in tests lost no confirmed write, and all served again. They had reboots, lost disks, partitions, moves and further waivers, but no rogue, and none outlasted `grace`.
-Not tried: a leader in doubt whose followers confirm its writes, and which a later waiver leaves out. Its note of what may be confirmed would lack those.
+A leader in doubt whose followers confirm its writes, and which a later waiver leaves out, got round it. That is [L171](bug-l171-leader-in-doubt-is-left-out.md).

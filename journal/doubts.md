@@ -43,6 +43,7 @@ An answer stays true. An arbiter that knows of no move and is still in office ca
 Two servers that both doubt do answer each other: only one of them has lost anything. So a power cut of the whole union costs a second, if all come back.
 
 A leader's replies are confirmed by the other two, so its pings name its doubts. A follower takes a process that has not yet pinged it to be in doubt. It also asks the arbiter for itself, after it has first heard the leader's stream, so a [feigned doubt](bug-h64-feigned-doubt.md) costs a second.
+For `grace` after a waiver, though, [only the leader's own word will do](bug-l171-leader-in-doubt-is-left-out.md).
 
 ## What it costs
 

@@ -10,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -34,6 +35,11 @@ type doubt struct {
 	since     time.Duration       // when any wait began, or 0
 	// vouchedAt is when this server asked the arbiter for its last answer. That ends any doubt from before, also a peer's.
 	vouchedAt time.Duration
+	// recentWaiver says that a peer may be in doubt because of a waiver, even if this replica no longer is.
+	recentWaiver bool
+	// leaderSince is when this replica began to wait for such a leader, or 0.
+	leaderSince    time.Duration
+	warnedOfLeader bool
 }
 
 // A word is a former's answer. It has handed over only if it awaits nobody.
@@ -120,7 +126,9 @@ func (s *shard) reviewDoubts() {
 	s.reviewMissedMoves()
 	if d.formers, d.prospects = nil, nil; s.seated {
 		s.reviewProspects()
-		d.formers = slices.DeleteFunc(s.formers(), s.spares)
+		formers := s.formers()
+		d.recentWaiver = slices.ContainsFunc(formers, func(f charter.Former) bool { return f.Waived })
+		d.formers = slices.DeleteFunc(formers, s.spares)
 		s.handOverToSelf()
 		s.noteStreamsOfPeers(now)
 	} else {
@@ -150,6 +158,7 @@ func (s *shard) reviewDoubts() {
 	} else if d.since == 0 {
 		d.since = now
 	}
+	s.watchHeldBackLeader(now)
 	if d.since == 0 && s.seated && s.enactedWaiver() {
 		s.clearWaivers(s.roster.Waiver())
 	}
@@ -351,7 +360,32 @@ func (s *shard) awaitedInDoubt() (ids []charter.ID) {
 func (n *Node) inDoubt(server charter.ID, id charter.Shard) bool {
 	s := n.byShard[id]
 	peer := s.peerOf(server)
-	return s.inDoubt() || s.replica.Outside() || s.replica.StandsAside() || peer != nil && s.doubtsPeer(peer)
+	return s.inDoubt() || s.replica.Outside() || s.replica.StandsAside() || peer != nil && (s.doubtsPeer(peer) || s.mayBeHeldBack(peer))
+}
+
+// mayBeHeldBack reports whether a peer has yet to say that it is free of doubt since a waiver. Until then it would not answer for its
+// own results if another waiver left it out (lastcopy.go). So they are not confirmed, whatever the arbiter has told this replica.
+func (s *shard) mayBeHeldBack(peer *peerReplica) bool {
+	return s.seated && s.doubt.recentWaiver && slices.Contains(peer.server.doubts, s.id)
+}
+
+// watchHeldBackLeader warns once of a leader that stays so, since this replica's status shows only its own doubts.
+func (s *shard) watchHeldBackLeader(now time.Duration) {
+	d, c := &s.doubt, s.n.charter()
+	var leader *peerReplica
+	if seat := s.replica.Leader(); seat != replica.NoSeat {
+		leader = s.peerOf(s.roster.Seats[seat])
+	}
+	switch {
+	case leader == nil || d.since != 0 || !s.mayBeHeldBack(leader):
+		d.leaderSince, d.warnedOfLeader = 0, false
+	case d.leaderSince == 0:
+		d.leaderSince = now
+	case now-d.leaderSince > c.Limits().Patience && !d.warnedOfLeader:
+		d.warnedOfLeader = true
+		s.n.Logger.Warn("the leader says that it is in doubt since a waiver, so none of its results is confirmed; "+
+			"if `ledgerwatch status` names nobody that it waits for, ask its firm", "shard", s.id, "server", c.Member(leader.server.id).Name)
+	}
 }
 
 func (s *shard) noteStreamsOfPeers(now time.Duration) {

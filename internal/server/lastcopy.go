@@ -36,6 +36,7 @@ type lastCopies struct {
 	// confirmable is the newest version that this disk may have helped to confirm before the last waiver.
 	confirmable replica.Link
 	// heldBack says that it has confirmed nothing since then: whenever it has had a seat, it has been in doubt because of a waiver.
+	// Nor has any result been confirmed that it gave as the leader, since its peers wait for the end of that doubt.
 	heldBack bool
 	reports  map[charter.ID]copyReport
 	awaited  []charter.Former // those that are left out, and have yet to say that the shard has their writes

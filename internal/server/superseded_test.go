@@ -415,3 +415,40 @@ func TestPingFromBeforeAStartOnANewRosterDeniesNoDoubt(t *testing.T) {
 		t.Errorf("under roster %d it takes the other stayer's last ping for a denial", s.roster.Number)
 	}
 }
+
+// The other stayer denied any doubt under the last roster. None of its later pings arrives, and no arbiter answers.
+func TestNoWayOfLearningARosterLetsAnEarlierPingDenyADoubt(t *testing.T) {
+	t.Parallel()
+	starts := map[string]func(u *union){
+		"a crash":          func(u *union) { u.restartProcess(2, 7) },
+		"a reboot":         func(u *union) { u.losePower(2, 7) },
+		"a planned stop":   func(u *union) { u.start(u.seats[2], u.stop(2), 7) },
+		"a stale farewell": func(u *union) { disk := u.stop(2); clear(u.tokens); u.start(u.seats[2], disk, 7) },
+		"a backup":         func(u *union) { u.start(u.seats[2], u.markedCopy(2), 7) },
+		"an empty disk":    func(u *union) { u.start(u.seats[2], storage.NewMemory(), 7) },
+	}
+	for name, start := range starts {
+		for _, change := range []string{"a move", "a waiver"} {
+			t.Run(change+" and "+name, func(t *testing.T) {
+				t.Parallel()
+				u := paidUnion(t, 5, noMoves)
+				u.keepTokens()
+				u.run(patience)
+				stayer, successor := u.seats[1], u.outside()
+				u.lose(func(from, to charter.ID, f frame.Frame) bool {
+					return to == u.seats[2] && (from == stayer && is[*frame.Ping](f) || is[*frame.RosterAnswer](f))
+				})
+				if change == "a move" {
+					u.charter = chartertest.Moved(u.charter, 0, 0, successor)
+				} else {
+					u.charter = chartertest.Amended(u.charter, u.charter.Waiver(0, [...]charter.ID{successor, stayer, u.seats[2]}))
+				}
+				doubts := func() bool { return u.shard(2).doubtsPeer(u.shard(2).peerOf(stayer)) }
+				start(u)
+				u.keep(patience/2, "it doubts the other stayer", doubts)
+				u.restartProcess(2, 8)
+				u.keep(patience/2, "it does after a crash too", doubts)
+			})
+		}
+	}
+}

@@ -1,0 +1,22 @@
+# L171: a leader that was in doubt did not answer for the writes that its followers confirmed
+
+> **Current.** Fixed. It was a way round the fix of [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md).
+
+**How it showed.** A tester of that fix named the case as untried. A developer showed the loss, in a test and not on real processes.
+
+1. After a waiver C leads, and stays in doubt, since the former arbiter's answers do not reach it. Its followers have had theirs, and confirm a write.
+2. C is cut off, B loses its disk, and a second waiver leaves C out. The rogue A shows a copy from before the write.
+3. C returns, and says that the shard has all its writes. A read that misses the write is confirmed.
+
+**Cause.** A holder that has been in doubt since a waiver has confirmed nothing, so it answered only for the writes from before that. But a leader's results are confirmed by the other two.
+
+**Fix** (`mayBeHeldBack` in [doubting.go](../internal/server/doubting.go)). For `grace` after a waiver, a holder confirms no result of a peer until that peer's ping, under the same charter, denies any doubt. The arbiter's word does not stand in for that.
+The batch that sends such a ping has noted that its server answers for all its writes again.
+
+**Tried first.** A leader in doubt answered for all that it had committed. That closed the loss too. But the waiver that `status` names after a missed move then stopped the shard again, with no rogue, for writes that were never confirmed. Two older tests failed, so it was dropped.
+
+**Cost.** In that time confirmations wait for a leader that cannot end its doubt, though its followers can. A rogue can feign that ([H265](bug-h265-feigned-doubt-after-a-waiver.md)). No format changes.
+
+**Limit.** Like every doubt, the wait ends after `grace`.
+
+**Tests.** `TestWaiverThatLeavesOutALeaderInDoubtLosesNoConfirmedWrite`, which loses the write without the fix, and `TestWriteOfALeaderInDoubtIsConfirmedOnceThatDoubtEnds`.
