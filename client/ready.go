@@ -30,14 +30,14 @@ func NeedsCheck(a charter.Amendment) bool {
 // StartingCharter returns what a member goes by when it is started on a file, of which whole is the charter. A member spreads
 // all that it has, so this ends before the first unpublished amendment that needs a check. It learns that from the servers once they have it.
 //
-// There are two exceptions. Servers are started on a restore, as there is nobody to publish it to. And an amendment that enrols the
-// member is safe with it, since no server that lacks that amendment will speak to it.
+// There are two exceptions. Servers are started on a restore, as there is nobody to publish it to, and clients learn it from them.
+// And an amendment that enrols the member is safe with it, since no server that lacks that amendment will speak to it.
 func StartingCharter(file *charter.Draft, whole *charter.Charter, key *keys.Private) *charter.Charter {
-	start := whole
+	start, self := whole, whole.Owner(key)
 	for _, a := range file.Amendments[file.Published():] {
 		restores := slices.ContainsFunc(a.Changes, func(ch charter.Change) bool { return ch.Kind == charter.Restore })
 		switch before := whole.At(a.Number - 1); {
-		case restores:
+		case restores && self != nil && self.Server:
 			start = whole
 		case start == whole && NeedsCheck(a) && before.Owner(key) != nil:
 			start, _ = before.Moved(whole.AllMoves()...) // those that follow a waiver are of no use before it

@@ -230,6 +230,8 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-l184-leaver-of-a-missed-move.md](bug-l184-leaver-of-a-missed-move.md): nor did a waiver wait for the leaver of a move that it had missed.
 - [bug-l185-reseated-on-a-stale-copy.md](bug-l185-reseated-on-a-stale-copy.md): a disk counted as having every confirmed write across a roster without it.
 - [bug-l171-leader-in-doubt-is-left-out.md](bug-l171-leader-in-doubt-is-left-out.md): a leader in doubt that a second waiver left out did not answer for what its followers had confirmed.
+- [bug-l172-client-spreads-an-abandoned-restore.md](bug-l172-client-spreads-an-abandoned-restore.md): a gateway spread a restore that the firms had signed and abandoned.
+- [bug-l173-server-obeys-an-abandoned-restore.md](bug-l173-server-obeys-an-abandoned-restore.md): open; a server that is started on such a file obeys it.
 - [bug-l181-restore-ignores-a-leavers-disk.md](bug-l181-restore-ignores-a-leavers-disk.md): a restore ignored the sound disk of a server whose seats had moved.
 - [bug-h235-former-holder-on-a-backup.md](bug-h235-former-holder-on-a-backup.md): a backup's mark on a log without records made a successor wait for the dead leaver.
 - [bug-l115-leaver-of-a-second-missed-move.md](bug-l115-leaver-of-a-second-missed-move.md): after a waiver that missed two moves, nobody waited for the server that had left in between.

@@ -8,7 +8,7 @@
 
 **Fix.** `sign` and `merge` mark the file when they put in force an amendment that [needs a check](checks-before-publishing.md). `publish` and `fetch` take the mark off once the servers have it.
 `serve`, `gateway`, `audit` and the Go client's `ReadConfig` [start from the version before](../client/ready.go), and learn the rest from the servers. So a copy whose mark is out of date stops nobody from starting.
-A restore is still taken from the file. `init` goes by the whole file, so that no waiver from before it counts.
+A restore is still taken from the file, [by servers alone](bug-l172-client-spreads-an-abandoned-restore.md). `init` goes by the whole file, so that no waiver from before it counts.
 
 **What is left.** The mark prevents a slip, and nobody signs it. Whoever has a quorum's signatures, and means to, can spread them. So can a program that calls `charter.Parse` and `client.Open` itself.
 

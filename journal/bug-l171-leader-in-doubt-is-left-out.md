@@ -2,7 +2,7 @@
 
 > **Current.** Fixed. It was a way round the fix of [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md).
 
-**How it showed.** A tester of that fix named the case as untried. A developer showed the loss, in a test and not on real processes.
+**How it showed.** A tester of that fix named the case as untried. A developer showed the loss in a test, as follows. Another tester showed it on real processes with no rogue: the leader died in doubt, and both followers then lost their disks.
 
 1. After a waiver C leads, and stays in doubt, since the former arbiter's answers do not reach it. Its followers have had theirs, and confirm a write.
 2. C is cut off, B loses its disk, and a second waiver leaves C out. The rogue A shows a copy from before the write.
@@ -15,8 +15,9 @@ The batch that sends such a ping has noted that its server answers for all its w
 
 **Tried first.** A leader in doubt answered for all that it had committed. That closed the loss too. But the waiver that `status` names after a missed move then stopped the shard again, with no rogue, for writes that were never confirmed. Two older tests failed, so it was dropped.
 
-**Cost.** In that time confirmations wait for a leader that cannot end its doubt, though its followers can. A rogue can feign that ([H265](bug-h265-feigned-doubt-after-a-waiver.md)). No format changes.
+**Cost.** In that time confirmations wait for a leader that cannot end its doubt, though its followers can. That includes one that has died in doubt, until it returns or is replaced. A rogue can feign a doubt ([H265](bug-h265-feigned-doubt-after-a-waiver.md)). No format changes.
 
 **Limit.** Like every doubt, the wait ends after `grace`.
 
 **Tests.** `TestWaiverThatLeavesOutALeaderInDoubtLosesNoConfirmedWrite`, which loses the write without the fix, and `TestWriteOfALeaderInDoubtIsConfirmedOnceThatDoubtEnds`.
+On real processes that tester's write is no longer confirmed while the leader is dead. Its control, in which the leader's doubt ends first, still keeps the write.

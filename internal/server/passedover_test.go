@@ -362,3 +362,19 @@ func TestWaiverThatSeatsAFalseClaimantLosesNoConfirmedWrite(t *testing.T) {
 		})
 	}
 }
+
+// The second run of journal/bug-l127: the evicted server is the rogue, and says just what the last honest copy's would.
+func TestEvictedRogueThatClaimsTheLastCopyHoldsUpNothing(t *testing.T) {
+	t.Parallel()
+	u := paidUnion(t, 5, noMoves)
+	rogue := u.seats[2]
+	u.switchOff(2)
+	u.start(u.seats[1], storage.NewMemory(), 2)
+	u.amend(u.newest().Waiver(0, [...]charter.ID{u.seats[0], u.seats[1], u.charter.Outside(0)[1]}))
+	u.run(patience)
+	u.amend(u.naming(charter.EvictServer, rogue)...)
+	u.claimMore(rogue)
+	u.run(patience)
+	u.expectValue(paid)
+	u.await(promised, "a write is confirmed", u.writeUnconfirmed())
+}
