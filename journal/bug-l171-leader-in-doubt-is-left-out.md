@@ -13,11 +13,13 @@
 **Fix** (`mayBeHeldBack` in [doubting.go](../internal/server/doubting.go)). For `grace` after a waiver, a holder confirms no result of a peer until that peer's ping, under the same charter, denies any doubt. The arbiter's word does not stand in for that.
 The batch that sends such a ping has noted that its server answers for all its writes again.
 
+Its developer then found a way round: once a move has taken that leader's seat, the stayers confirm its results. So a server that a move takes from a waiver's roster answers for its whole log (`noteLeftAfterWaiver` in [lastcopy.go](../internal/server/lastcopy.go)).
+
 **Tried first.** A leader in doubt answered for all that it had committed. That closed the loss too. But the waiver that `status` names after a missed move then stopped the shard again, with no rogue, for writes that were never confirmed. Two older tests failed, so it was dropped.
 
 **Cost.** In that time confirmations wait for a leader that cannot end its doubt, though its followers can. That includes one that has died in doubt, until it returns or is replaced. A rogue can feign a doubt ([H265](bug-h265-feigned-doubt-after-a-waiver.md)). No format changes.
 
 **Limit.** Like every doubt, the wait ends after `grace`.
 
-**Tests.** `TestWaiverThatLeavesOutALeaderInDoubtLosesNoConfirmedWrite`, which loses the write without the fix, and `TestWriteOfALeaderInDoubtIsConfirmedOnceThatDoubtEnds`.
+**Tests.** `TestWaiverThatLeavesOutALeaderInDoubtLosesNoConfirmedWrite` and `TestLeaderThatLeavesInDoubtLosesNoConfirmedWrite`, which each lose the write without their part of the fix, and `TestWriteOfALeaderInDoubtIsConfirmedOnceThatDoubtEnds`.
 On real processes that tester's write is no longer confirmed while the leader is dead. Its control, in which the leader's doubt ends first, still keeps the write.

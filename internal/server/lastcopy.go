@@ -133,8 +133,23 @@ func (s *shard) noteConfirmable() {
 	s.saveLastCopies()
 }
 
+// noteLeftAfterWaiver has a server answer for its whole log if a move has taken its seat from a waiver's roster, even if it was held back.
+// The stayers were free of doubt, and confirm its results once it has left. It may learn of that move only after a later waiver.
+func (s *shard) noteLeftAfterWaiver() {
+	c, self, under := s.n.charter(), s.n.signer.Member, s.replica.CommittedUnder()
+	from, _ := c.Numbered(s.id, under)
+	to, moved := c.Numbered(s.id, under+1)
+	isWaivers := under != 0 && under == from.Waiver()<<32
+	left := moved && slices.Contains(from.Seats[:], self) && !slices.Contains(to.Seats[:], self)
+	if newest := s.replica.NewestVersion(); isWaivers && left && newest.Revision > s.lastCopies.confirmable.Revision {
+		s.lastCopies.confirmable = newest
+		s.saveLastCopies()
+	}
+}
+
 // reviewLastCopies lists the holders whose word on their writes this server lacks.
 func (s *shard) reviewLastCopies() {
+	s.noteLeftAfterWaiver()
 	l, c := &s.lastCopies, s.n.charter()
 	if !s.seated && !s.hasCopy() && (l.intactFrom != 0 || l.confirmable.Revision != 0) {
 		l.intactFrom, l.confirmable = 0, replica.Link{}

@@ -13,8 +13,8 @@ import (
 
 // writeThroughLeaderInDoubt has a waiver give seat 2 to a rogue. Seat 0 leads, and stays in doubt, as neither the former arbiter nor the rogue
 // answers it. Its followers are free of doubt, and it writes the newer value. old is an image of the rogue's disk from before that.
-func writeThroughLeaderInDoubt(t *testing.T) (u *union, old *storage.Memory, confirmed func() bool) {
-	u = paidUnion(t, 6, noMoves)
+func writeThroughLeaderInDoubt(t *testing.T, moves func(*charter.Draft)) (u *union, old *storage.Memory, confirmed func() bool) {
+	u = paidUnion(t, 6, moves)
 	u.run(patience)
 	leader, former := u.seats[0], u.outside()
 	u.seats[2] = u.charter.Outside(0)[1]
@@ -42,7 +42,7 @@ func TestWaiverThatLeavesOutALeaderInDoubtLosesNoConfirmedWrite(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			u, old, confirmed := writeThroughLeaderInDoubt(t)
+			u, old, confirmed := writeThroughLeaderInDoubt(t, noMoves)
 			meanwhile(u)
 			wasConfirmed, last := u.happens(promised/2, confirmed), u.node(0)
 			if !wasConfirmed && !u.shard(0).inDoubt() {
@@ -64,9 +64,40 @@ func TestWaiverThatLeavesOutALeaderInDoubtLosesNoConfirmedWrite(t *testing.T) {
 	}
 }
 
+// Its seat moves, and the newcomer is never filled. Then seat 1 loses its disk, and the rogue shows its old one.
+func TestLeaderThatLeavesInDoubtLosesNoConfirmedWrite(t *testing.T) {
+	t.Parallel()
+	for name, learnsAlone := range map[string]bool{"it learns of the move with the waiver": false, "it has learnt of the move": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u, old, confirmed := writeThroughLeaderInDoubt(t, movesSoon)
+			last := u.node(0)
+			delete(u.nodes, u.seats[0])
+			u.lose(func(_, _ charter.ID, f frame.Frame) bool { return carries(f, replica.JoinGrant) })
+			u.await(promised, "the seat has moved", func() bool { return u.shard(1).roster.Seats[0] != u.seats[0] })
+			u.must(u.session.Learn(u.node(1).charter()))
+			u.await(promised, "the stayers have confirmed the write", confirmed)
+			if learnsAlone {
+				u.must(last.disputes.Learn(&frame.News{Moves: u.newest().Moves(0)}))
+			}
+			u.intercept = nil
+			u.denyDoubts(u.seats[2])
+			u.start(u.seats[1], storage.NewMemory(), 2)
+			u.start(u.seats[2], old, 2)
+			u.amend(u.newest().Waiver(0, u.newest().Seats(0)))
+			u.run(patience)
+			u.nodes[u.seats[0]] = last
+			u.run(2 * patience)
+			u.expectNoConfirmedMiss()
+			u.expectStoppedFor(u.seats[0], u.seats[1])
+			u.seatLastCopy()
+		})
+	}
+}
+
 func TestWriteOfALeaderInDoubtIsConfirmedOnceThatDoubtEnds(t *testing.T) {
 	t.Parallel()
-	u, _, confirmed := writeThroughLeaderInDoubt(t)
+	u, _, confirmed := writeThroughLeaderInDoubt(t, noMoves)
 	if u.happens(promised/2, confirmed) || !u.shard(1).doubt.warnedOfLeader {
 		t.Fatal("a follower has confirmed the write, or has not said why it waits")
 	}
