@@ -12,3 +12,5 @@ A gateway was then restarted on the file with the restore. The shard went back t
 **Cost.** None that was seen.
 
 **Test.** `TestClientThatStartsOnAnAbandonedRestoreLosesNoConfirmedWrite`.
+
+On real processes the restarted gateway now spreads nothing, and the write is kept.
