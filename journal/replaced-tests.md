@@ -852,7 +852,7 @@ These still have no verdict: the oracle's time for a move and its waiver for a s
 | `TestServerDoesNotStartBesideAStampThatAThirdUserOwns` | Its mark has gone. Without root it takes `/` for the other user's directory, where it was skipped |
 
 **Verdict**, by somebody who wrote none of them: as strict. All three fail on the code before d904b3c8. But the directory of `leaveUnremovable` is now refused for its mode alone,
-so its two tests no longer reach the file that cannot be removed.
+so its two tests no longer reach the file that cannot be removed. `TestServerDoesNotRunInItsOwnDirectoryBesideAFileThatItCannotReplace` was added for that.
 
 ## The oracle for two rogues, and for the last copy
 

@@ -175,3 +175,17 @@ func TestServerDoesNotStartBesideAStampThatAThirdUserOwns(t *testing.T) {
 		t.Errorf("%s will vouch for an image from before this run", left)
 	}
 }
+
+// The directory's mode and owner are right, so only the file itself can stop the server.
+func TestServerDoesNotRunInItsOwnDirectoryBesideAFileThatItCannotReplace(t *testing.T) {
+	t.Parallel()
+	for _, suffix := range []string{"", ".stamp", ".synced"} {
+		data, run, left := leaveUnremovable(t, suffix)
+		if err := os.Chmod(run, 0o700); err != nil {
+			t.Fatal(err)
+		}
+		if node, err := tryStartWithToken(data, run); err == nil && node.NoteStamp([]byte("next")) == nil {
+			t.Errorf("it runs beside %s", left)
+		}
+	}
+}
