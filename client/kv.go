@@ -39,6 +39,9 @@ var (
 	ErrUnknown = session.ErrUnknown
 	// ErrDenied is the ErrRefused of an operation that the access rules forbid.
 	ErrDenied = session.ErrDenied
+	// ErrReadAgain is the ErrRefused of a write whose condition names a revision that a waiver or a fork
+	// may have given to another value. Get the key with the same client, and decide again.
+	ErrReadAgain = session.ErrReadAgain
 )
 
 // DefaultTimeout is how long an operation is retried if its context has no deadline.

@@ -293,6 +293,9 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-w164-half-done-import-called-refused.md](bug-w164-half-done-import-called-refused.md): an import that gave up said that it had had no effect.
 - [bug-w165-guide-lets-node-deposit-twice.md](bug-w165-guide-lets-node-deposit-twice.md): a condition does not make a library's retries safe.
 - [bug-w166-receipt-shows-a-short-digest.md](bug-w166-receipt-shows-a-short-digest.md): the verifier showed only 64 bits of a value's digest.
+- [bug-w160-revision-from-before-a-waiver.md](bug-w160-revision-from-before-a-waiver.md): after a waiver, a conditional write replaced a value that its caller had never read.
+- [bug-w161-revision-from-another-branch.md](bug-w161-revision-from-another-branch.md): so it did after a fork.
+- [bug-w170-revisions-that-repeat.md](bug-w170-revisions-that-repeat.md): three ways in which it still can (W170 to W172).
 - [bug-w93-recovered-receipt-forgot-its-roster.md](bug-w93-recovered-receipt-forgot-its-roster.md): after a restart, an old move let two firms have a stale read confirmed.
 
 **Accountability and security (A)**

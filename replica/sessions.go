@@ -63,6 +63,9 @@ func find[T any, K cmp.Ordered](list *[]T, key func(T) K, fresh T) (element *T, 
 // forgotten writes that were applied, so none that was numbered before it is applied any more.
 func FirstSeq(r charter.Roster) uint64 { return r.Waiver() << 40 }
 
+// WaiverOfSeq returns the last waiver from before a write's number.
+func WaiverOfSeq(seq uint64) uint64 { return seq >> 40 }
+
 // once returns the write's result, calling apply only if it has none yet.
 func (t *sessions) once(q *Request, firstSeq uint64, apply func() result) result {
 	if q.Seq < firstSeq && !t.spent(q) { // so it has left no effect here, and never will

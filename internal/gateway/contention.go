@@ -58,12 +58,12 @@ type earlyGet struct {
 	then   func(*client.Result)
 }
 
-func (c *call) getEarly(key []byte) *earlyGet {
+func (c *call) getEarly(get client.Op) *earlyGet {
 	// The Txn may succeed and be answered just as the get begins. That must not count as a refusal.
 	e, detached := new(earlyGet), *c
 	detached.caller = webCaller{context.Background()}
 	e.timer = time.AfterFunc(earlyAfter, func() {
-		detached.start(client.Op{Kind: client.Get, Key: key}, func(result *client.Result, _ *Problem) {
+		detached.start(get, func(result *client.Result, _ *Problem) {
 			e.mu.Lock()
 			then := e.then
 			e.ended, e.result = true, result

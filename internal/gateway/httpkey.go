@@ -168,6 +168,8 @@ func parseOp(r *http.Request, key string) (client.Op, *Problem) {
 func sendProblem(w http.ResponseWriter, p *Problem) {
 	code := http.StatusBadRequest
 	switch {
+	case errors.Is(p, errReadAgain): // with no Retry-After, as waiting will not help
+		code = http.StatusServiceUnavailable
 	case p.Outcome == Refused:
 		code = http.StatusServiceUnavailable
 		w.Header().Set("Retry-After", "1")

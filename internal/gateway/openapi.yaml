@@ -375,8 +375,9 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Refused:
       description: It had no effect, and may be sent again. A write is refused only if it never left the gateway.
+        With no Retry-After, its condition names a revision that may have been given to another value. Read the key through this gateway, and decide anew.
       headers:
-        Retry-After: {required: true, schema: {type: integer}}
+        Retry-After: {schema: {type: integer}}
       content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Unknown:
       description: The write may have taken effect, or may yet. Repeat it only with a condition.

@@ -37,9 +37,10 @@ type Problem struct {
 func (p *Problem) Error() string { return p.Reason }
 
 var (
-	errNoKey    = &Problem{Invalid, fmt.Sprintf("the key is empty: give one of 1 to %d bytes", replica.MaxKey)}
-	errLongKey  = &Problem{Invalid, fmt.Sprintf("the key is too long: the limit is %d bytes (1 KiB), so shorten it or use its hash", replica.MaxKey)}
-	errBigValue = &Problem{Invalid, fmt.Sprintf("the value is too large: the limit is %d bytes (1 MiB), so split it over several keys", replica.MaxValue)}
+	errNoKey     = &Problem{Invalid, fmt.Sprintf("the key is empty: give one of 1 to %d bytes", replica.MaxKey)}
+	errLongKey   = &Problem{Invalid, fmt.Sprintf("the key is too long: the limit is %d bytes (1 KiB), so shorten it or use its hash", replica.MaxKey)}
+	errReadAgain = &Problem{Refused, client.ErrReadAgain.Error()}
+	errBigValue  = &Problem{Invalid, fmt.Sprintf("the value is too large: the limit is %d bytes (1 MiB), so split it over several keys", replica.MaxValue)}
 )
 
 // A door is a way in to the gateway.
@@ -131,6 +132,8 @@ func explain(kind client.Kind, err error) *Problem {
 		return &Problem{Invalid, err.Error()}
 	case errors.Is(err, client.ErrDenied):
 		return &Problem{Denied, err.Error()}
+	case errors.Is(err, client.ErrReadAgain):
+		return errReadAgain
 	case errors.Is(err, client.ErrRefused) || kind == client.Get:
 		return &Problem{Refused, fmt.Sprintf("%v; it is safe to send again", err)}
 	}

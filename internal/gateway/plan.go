@@ -113,6 +113,16 @@ func (p *plan) parseBranch(b *branch, requests []*pb.RequestOp) error {
 	return nil
 }
 
+// assumed returns the mod revision that the comparisons ask the key to be at, or not to be at, or else 0.
+func (p *plan) assumed() uint64 {
+	for _, c := range p.compares {
+		if c.Target == pb.Compare_MOD && (c.Result == pb.Compare_EQUAL || c.Result == pb.Compare_NOT_EQUAL) {
+			return uint64(c.GetModRevision())
+		}
+	}
+	return 0
+}
+
 // holds judges the comparisons as etcd does. An absent key, a nil record, has 0 for every
 // number, and no comparison of its value is true.
 func (p *plan) holds(record *mvccpb.KeyValue) bool {

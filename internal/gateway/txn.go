@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 )
 
 // A shard knows one condition: that a key is at a given revision. That is enough for any Txn on one
-// key, because a key's revisions never repeat. The gateway reads the key and judges the comparisons
+// key, because a key's revisions do not repeat within one log. The gateway reads the key and judges the comparisons
 // itself. If the branch that they choose has no write, the Txn happened at that read. Otherwise the write
 // goes out on the condition that the revision is still the one read, and the Txn happens with it.
 //
@@ -69,9 +70,18 @@ func (t *txn) begin() {
 func (t *txn) swap(revision uint64) {
 	var early *earlyGet
 	if len(t.failure.requests) > 0 && t.contention.likely(t.key) {
-		early = t.getEarly(t.key)
+		early = t.getEarly(t.get())
 	}
-	t.perform(conditional(t.success.write, revision), func(wrote *client.Result) {
+	t.start(conditional(t.success.write, revision), func(wrote *client.Result, problem *Problem) {
+		switch {
+		case errors.Is(problem, errReadAgain): // if the key is at another revision, the Txn can still be answered
+			early.cancel()
+			t.read()
+			return
+		case problem != nil:
+			t.fail(problem)
+			return
+		}
 		t.contention.note(t.key, wrote.Conflict)
 		if !wrote.Conflict || len(t.failure.requests) == 0 {
 			early.cancel()
@@ -96,7 +106,10 @@ func conditional(write client.Op, revision uint64) client.Op {
 	return write
 }
 
-func (t *txn) read() { t.perform(client.Op{Kind: client.Get, Key: t.key}, t.decide) }
+// get returns the Txn's own read. That must not vouch for a revision which the caller has read earlier: see [client.ErrReadAgain].
+func (t *txn) get() client.Op { return client.Op{Kind: client.Get, Key: t.key, Assumes: t.assumed()} }
+
+func (t *txn) read() { t.perform(t.get(), t.decide) }
 
 // decide carries out the branch that a read calls for.
 func (t *txn) decide(got *client.Result) {

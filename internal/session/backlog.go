@@ -119,6 +119,11 @@ func (s *Session) pick(now time.Duration) []*call {
 				break
 			}
 			if h.backlog[0], h.backlog, c.queued = nil, h.backlog[1:], false; c.done != nil && c.at == nil {
+				if s.checkCondition(c) != nil {
+					c.actAt = now + 1 // Tick ends it, since to end a call may start others
+					s.activate(c)
+					continue
+				}
 				if !c.sent {
 					c.landmarks, c.sighting = h.landmarks, h.sighting()
 				}

@@ -65,6 +65,10 @@ type call struct {
 	landmarks landmarks     // of its shard, when it was first sent
 	sighting  sighting      // and the heads that its witnesses had shown
 
+	lastReading uint64 // the number of the Session's, when it began
+	assumes     uint64 // these two are its Op's
+	unseen      bool
+
 	active, dormant bool // listed as such in the Session
 
 	at         *server       // where the attempt in flight went, or nil
@@ -145,6 +149,7 @@ func (s *Session) begin(h *shard, op Op, timeout time.Duration, done func(*Resul
 	c := &call{
 		request: replica.Request{Op: op.Kind, Client: s.signer.Member, Key: op.Key, If: op.If, Heads: op.Heads},
 		value:   op.Value, shard: h, after: [...]*milestone{h.water.reached, h.water.confirmed}, done: done, deadline: now + timeout, shedAt: now + timeout/2, startedAt: now, why: "no server answered",
+		lastReading: s.readings.last, assumes: op.Assumes, unseen: op.unseen,
 	}
 	s.underWay++
 	s.activate(c)

@@ -29,6 +29,7 @@ type milestone struct {
 	position  uint64          // of the reply in the first of those streams, or 0 if it is from an earlier run
 	heirs     [2]chain.Stream // later streams that were found to have it
 	confirmed bool
+	excused   bool         // its shard need no longer have it, and that is noted: see [Session.noteExcused]
 	receipt   *heldReceipt // while it may yet be confirmed
 }
 
@@ -43,6 +44,9 @@ type highWater struct {
 	lost      *milestone // one that the shard was then found to lack
 
 	known [charter.Seats]chain.Stream // see [shard.know]
+
+	reusable     reusable
+	toldOfWaiver uint64 // the last that a receipt has named, which the charter may yet lack
 
 	edition   uint64    // rises with every change to those, across runs too
 	lookback  *lookback // that is under way
@@ -150,6 +154,8 @@ func (c *call) leastAfter(reached uint64) uint64 {
 }
 
 func (s *Session) noteReached(h *shard, shown *milestone) {
+	h.water.toldOfWaiver = max(h.water.toldOfWaiver, shown.waiver)
+	s.noteExcused(h)
 	switch old := h.water.reached; {
 	case !s.binds(old) || shown.revision > old.revision:
 	case shown.point() == old.point() && old.heirs != [2]chain.Stream{}: // so that the heirs are saved

@@ -10,9 +10,10 @@ import (
 
 // A client's high-water marks outlast its restart in one file, and its changes since that was saved in records of the same form:
 //
-//	file      = checksum[32] "ledgerwatch high water 3" union[32], and then for each shard: number, edition, reached, confirmed, lost
+//	file      = checksum[32] "ledgerwatch high water 4" union[32], and then for each shard: number, edition, reached, confirmed, lost, reusable
+//	reusable  = from through
 //	milestone = false, or: true revision print[16] waiver stream stream confirmed
-const highWaterMagic = "ledgerwatch high water 3"
+const highWaterMagic = "ledgerwatch high water 4"
 
 // ErrHighWater reports a Config whose HighWater cannot be used.
 var ErrHighWater = errors.New("the record of how far each shard had got is damaged, or is of another union")
@@ -53,6 +54,7 @@ func (s *Session) encodeHighWater(shards []*shard) []byte {
 			for _, m := range h.water.milestones() {
 				body = appendMilestone(body, *m)
 			}
+			body = wire.AppendUint(wire.AppendUint(body, h.water.reusable.from), h.water.reusable.through)
 		}
 	}
 	checksum := wire.Sum(body)
@@ -70,9 +72,10 @@ func (s *Session) RecoverHighWater(file []byte) error {
 	for len(r.Rest()) > 0 && r.Err() == nil {
 		h := s.shard(charter.Shard(r.UintBelow(uint64(len(s.shards)))))
 		edition, reached, confirmed, lost := r.Uint(), readMilestone(r), readMilestone(r), readMilestone(r)
+		span := reusable{from: r.Uint(), through: r.Uint()}
 		if w := &h.water; edition >= w.edition {
 			s.unsettle(h)
-			w.edition, w.reached, w.confirmed, w.lost = edition, reached, confirmed, lost
+			w.edition, w.reached, w.confirmed, w.lost, w.reusable = edition, reached, confirmed, lost, span
 		}
 	}
 	if r.Done() != nil {

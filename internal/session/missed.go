@@ -52,6 +52,9 @@ func (s *Session) miss(q *queue, gone func(*heldReceipt) bool) (missed toll) {
 		if !gone(h) {
 			return false
 		}
+		if reply, err := replica.ParseReply(h.entry); err == nil && h.accepted && !h.missed {
+			s.noteGivenUp(q.sighted.stream, reply)
+		}
 		missed.add(h)
 		return true
 	})

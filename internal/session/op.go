@@ -19,6 +19,11 @@ type Op struct {
 	Expect uint64
 	// Heads makes a get ask for the heads of the key's history, in place of its value.
 	Heads bool
+	// Assumes is for a get that is made on behalf of a write with a condition on this revision. If it finds the key
+	// there, that does not count as the new read for which [ErrReadAgain] asks. Otherwise leave it 0.
+	Assumes uint64
+
+	unseen bool // the Session makes this get for itself
 }
 
 // Every failure wraps one of these.

@@ -126,6 +126,7 @@ func (s *Session) replied(bringer charter.ID, p *frame.Parcel, h *heldReceipt) {
 		h.after = c.after[0].point()
 	}
 	s.noteSequel(reply, h)
+	s.noteRead(c, reply)
 	c.shard.noteResult(p, i)
 	s.spot(p, i)
 	if c.shard.down {
@@ -133,6 +134,10 @@ func (s *Session) replied(bringer charter.ID, p *frame.Parcel, h *heldReceipt) {
 	}
 	v.grow(v.heardAt)
 	c.shard.leader = max(0, slices.Index(c.shard.seats[:], v.id))
+	if err := s.checkCondition(c); err != nil && reply.Changed() {
+		s.finish(c, nil, err)
+		return
+	}
 	result := &Result{
 		Conflict: reply.Status == replica.Conflict, Found: reply.Record.Revision != 0, Revision: reply.Record.Revision, Index: reply.Index,
 		Created: reply.Record.Created, Version: reply.Record.Version, Writer: charter.ID(reply.Record.Writer), Heads: reply.Heads,
@@ -235,8 +240,10 @@ type ended struct {
 // was not applied under its old number. But after a fork the third may have applied it, so the receipt must be confirmed first.
 func (s *Session) renumber(c *call, first uint64, receipt *heldReceipt) {
 	c.shard.firstSeq = max(c.shard.firstSeq, min(first, 1<<61))
+	c.shard.water.toldOfWaiver = max(c.shard.water.toldOfWaiver, replica.WaiverOfSeq(first))
 	c.shard.down, s.sendable = false, true
 	again := &call{request: c.request, value: c.value, shard: c.shard, after: c.after, landmarks: c.landmarks, sighting: c.sighting, done: c.done, deadline: c.deadline, shedAt: c.shedAt, startedAt: c.startedAt, sent: true}
+	again.lastReading = c.lastReading
 	again.why = "a waiver has ended it, and that is not confirmed"
 	c.done = func(*Result, error) {}
 	s.underWay++

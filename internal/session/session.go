@@ -4,7 +4,7 @@
 // (backlog.go), once its server has room (window.go). Handle keeps the receipt (receipts.go),
 // and then ends the call or has it tried again (replies.go), as when its shard has gone back (highwater.go). Tick reports the receipt
 // until both witnesses have compared it (reports.go), or no longer can (missed.go). If that
-// takes long, it waits on disk (shelf.go).
+// takes long, it waits on disk (shelf.go). No write is sent whose condition names a revision that may have been undone (reuse.go).
 //
 // Like a server's Node it is driven by one goroutine and has no clock or socket of its
 // own, so the simulator runs it as it is. Package client wraps it for programs.
@@ -72,6 +72,7 @@ type Session struct {
 	active    []*call // new, in flight or pausing; Tick removes the others
 	underWay  int
 	ledger    ledger
+	readings  readings
 	toSpot    int     // bytes of data until the next tip
 	forbidden []*call // writes that wait to hear whether the charter still forbids them
 	ended     []ended

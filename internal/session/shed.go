@@ -51,8 +51,12 @@ func (s *Session) shed(c *call, now time.Duration) bool {
 	return true
 }
 
-// retry has a call sent again, unless it is to be shed.
+// retry has a call sent again, unless it is to be shed, or its condition can no longer be trusted.
 func (s *Session) retry(c *call, now time.Duration) {
+	if err := s.checkCondition(c); err != nil {
+		s.finish(c, nil, err)
+		return
+	}
 	s.relay(c, now)
 	if !s.shed(c, now) {
 		s.enqueue(c)

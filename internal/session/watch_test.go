@@ -47,6 +47,10 @@ func (w *watcher) pass(d time.Duration) (asks int) {
 
 func newWatcher(t *testing.T, servers int) *watcher {
 	c, _ := chartertest.New(8, servers, 1, 8)
+	return newWatcherOf(t, c)
+}
+
+func newWatcherOf(t *testing.T, c *charter.Charter) *watcher {
 	w := &watcher{now: time.Second, asked: map[charter.ID]int{}}
 	var err error
 	w.Session, err = New(Config{Checker: chain.NewChecker(c), Key: chartertest.Key("c1"), Host: w, Logger: slog.New(slog.DiscardHandler), Clock: time.Now, Watch: true})

@@ -1,0 +1,149 @@
+package gateway_test
+
+import (
+	"errors"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	etcd "go.etcd.io/etcd/client/v3"
+
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
+)
+
+// In these tests a caller writes and reads the key "k", and then another value takes a revision that it was shown.
+
+// showRevision has a client write the key many times, so that another log can catch up, and read it.
+func showRevision(t *testing.T, c *client.Client) uint64 {
+	for range 30 {
+		must(c.Put(t.Context(), []byte("k"), []byte("seen")))
+	}
+	return must(c.Get(t.Context(), []byte("k"))).Revision
+}
+
+// reuseRevision has a client write the key until it is at one of the last revisions that were shown, and returns that.
+// An election may take any one index, so it aims a little short.
+func reuseRevision(t *testing.T, c *client.Client, revision uint64) (at uint64) {
+	eventually(t, "the key is at that revision again", func() bool {
+		if r, err := c.Put(t.Context(), []byte("k"), []byte("unseen")); err == nil {
+			at = r.Index
+		}
+		return at >= revision-5
+	})
+	if at > revision {
+		t.Fatalf("the key went past revision %d, to %d", revision, at)
+	}
+	return at
+}
+
+// reuseAfterAWaiver returns the gateway that showed the revision, which has restarted since, and one that did not.
+func reuseAfterAWaiver(t *testing.T) (same, other door, revision uint64) {
+	u := newUnion(t, 1)
+	u.start(t, u.Servers()...)
+	cfg := u.config(t, "c1")
+	first := door{t, must(gateway.Open(cfg))}
+	stopFirst := labtest.Background(t, first.Gateway.Run)
+	first.want(200, "PUT", "/v1/kv/k", "old", gateway.ConfirmHeader, "true")
+	goBack := u.copyDisks(t)
+	for range 30 {
+		first.want(200, "PUT", "/v1/kv/k", "seen")
+	}
+	revision, _ = gateway.ParseETag(first.want(200, "GET", "/v1/kv/k", "").header.Get("ETag"))
+	stopFirst()
+	goBack()
+
+	waived := chartertest.Amended(u.Charter, u.Waiver(0, u.Seats(0)))
+	same, other = door{t, open(t, cfg)}, door{t, open(t, u.config(t, "c2"))}
+	for _, d := range []door{same, other} {
+		d.want(200, "POST", "/v1/charter", string(waived.File()))
+	}
+	writer := must(client.Open(client.Config{Charter: waived, Key: chartertest.Key("c2"), Logger: logger(t, "writer")}))
+	defer writer.Close()
+	return same, other, reuseRevision(t, writer, revision)
+}
+
+func (d door) swapAt(revision uint64) response {
+	return d.send("PUT", "/v1/kv/k", strings.NewReader("swapped"), "If-Match", gateway.ETag(revision))
+}
+
+func TestRevisionFromBeforeAWaiverMustBeReadAgain(t *testing.T) {
+	t.Parallel()
+	d, _, revision := reuseAfterAWaiver(t)
+	c, put := dial(t, d.Gateway, nil), etcd.OpPut("k", "swapped")
+	for range 2 { // no try, nor any read that the gateway makes for one, may clear the way for the next
+		if got := d.swapAt(revision); got.code != 503 || got.header.Get("Retry-After") != "" || got.problem().Reason != client.ErrReadAgain.Error() {
+			t.Fatalf("the write gets %d %s", got.code, got.body)
+		}
+		for _, then := range [][]etcd.Op{{put}, {etcd.OpGet("k"), put}} {
+			_, err := c.Txn(t.Context()).If(atRevision("k", int64(revision))).Then(then...).Else(etcd.OpGet("k")).Commit()
+			if err == nil || !strings.Contains(err.Error(), client.ErrReadAgain.Error()) {
+				t.Fatalf("a Txn of %d requests ends with: %v", len(then), err)
+			}
+		}
+	}
+	// A Txn on a revision that the key has left fails as usual, and shows its caller the key.
+	got := must(c.Txn(t.Context()).If(atRevision("k", int64(revision-1))).Then(put).Else(etcd.OpGet("k")).Commit())
+	if got.Succeeded || string(got.Responses[0].GetResponseRange().Kvs[0].Value) != "unseen" {
+		t.Fatalf("a Txn on an older revision gets %v", got)
+	}
+	if got := d.swapAt(revision); got.code != 200 {
+		t.Fatalf("after a new read the write gets %d %s", got.code, got.body)
+	}
+}
+
+func TestRevisionFromABranchThatIsGivenUpMustBeReadAgain(t *testing.T) {
+	t.Parallel()
+	u := startForkable(t)
+	c := u.client(t, "c2")
+	u.fork(t, func(*frame.Requests) [2]bool { return [2]bool{} })
+	revision := reuseRevision(t, u.padder, showRevision(t, c))
+	for range 16 { // so that this branch is the longer
+		must(u.padder.Put(t.Context(), []byte("other"), nil))
+	}
+	if value := u.end(t, "k"); value != "unseen" {
+		t.Fatalf("the branch with %q was kept", value)
+	}
+	eventually(t, "the client knows of the fork", func() bool { return c.Status().GivenUp > 0 })
+
+	if _, err := c.CompareAndSwap(t.Context(), []byte("k"), revision, nil); !errors.Is(err, client.ErrReadAgain) {
+		t.Fatalf("the write ends with: %v", err)
+	}
+	if r := must(c.CompareAndSwap(t.Context(), []byte("k"), must(c.Get(t.Context(), []byte("k"))).Revision, nil)); r.Conflict || r.Revision != revision {
+		t.Fatalf("after a new read the write finds revision %d", r.Revision)
+	}
+}
+
+const replacedUnseen = "a conditional write has replaced a value that its caller never saw"
+
+func TestWriteSentDuringAForkReplacesNoUnseenValue(t *testing.T) {
+	knownbug.Open(t, "W170", replacedUnseen)
+	u := startForkable(t)
+	c := u.client(t, "c1")
+	var diverted atomic.Bool
+	u.fork(t, func(*frame.Requests) [2]bool { return [2]bool{!diverted.Load(), diverted.Load()} })
+	revision := reuseRevision(t, u.padder, showRevision(t, c))
+	diverted.Store(true)
+	c.Start(client.Op{Kind: client.Put, Key: []byte("k"), Value: []byte("swapped"), If: true, Expect: revision}, patience, func(*client.Result, error) {})
+	eventually(t, "the write is applied", func() bool { return string(must(u.padder.Get(t.Context(), []byte("k"))).Value) == "swapped" })
+	t.Fatal(replacedUnseen)
+}
+
+func TestAnotherCallersReadLetsNoOldConditionPass(t *testing.T) {
+	knownbug.Open(t, "W171", replacedUnseen)
+	d, _, revision := reuseAfterAWaiver(t)
+	if d.want(200, "GET", "/v1/kv/k", ""); d.swapAt(revision).code == 200 {
+		t.Fatal(replacedUnseen)
+	}
+}
+
+func TestAnotherGatewayLetsNoOldConditionPass(t *testing.T) {
+	knownbug.Open(t, "W172", replacedUnseen)
+	if _, other, revision := reuseAfterAWaiver(t); other.swapAt(revision).code == 200 {
+		t.Fatal(replacedUnseen)
+	}
+}

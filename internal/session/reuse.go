@@ -1,0 +1,156 @@
+package session
+
+import (
+	"fmt"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A revision is an index in a shard's log. If a fork or a waiver cuts that log short, its indexes are used again,
+// and a key can come back to a revision with another value. A condition names only the revision.
+//
+// Attack: a rogue shows a caller one value at a revision, and has another confirmed at the same revision on a second
+// branch. The caller's conditional write then replaces a value that it has never seen.
+//
+// Defence: the client notes the span of the revisions that it has shown and that may have been undone.
+// It sends no condition on one of those, until a caller has read the key again and found it at that revision.
+//
+// Limits: it cannot recall a write that left before it knew (W170), tell one caller from
+// another (W171), or know what other clients have shown (W172). See journal/bug-w170-revisions-that-repeat.md.
+
+// ErrReadAgain is an ErrRefused that only a new read will mend.
+var ErrReadAgain = fmt.Errorf("%w: a waiver or a fork may have given the revision in its condition to another value; "+
+	"do not send it again, but read the key through this same client or gateway, and decide anew", ErrRefused)
+
+var errMayHaveReplaced = fmt.Errorf("%w (a waiver or a fork may have given the revision in its condition to another value, "+
+	"which it may have replaced: see the key's history)", ErrUnknown)
+
+// reusable is the span of a shard's revisions that the client may have shown with values which are now undone. It never shrinks.
+type reusable struct {
+	from, through uint64 // both 0 if there are none
+	since         uint64 // no reading counts that has a number up to this
+}
+
+func (r *reusable) holds(revision uint64) bool {
+	return revision != 0 && r.from <= revision && revision <= r.through
+}
+
+// maxReadings is how many later ones a reading is sure to outlast. To forget one costs a caller another read.
+const maxReadings = 1 << 17
+
+// A reading says that a caller has found a key at a reusable revision. Readings are kept in memory only.
+type reading struct {
+	key      [16]byte // of its hash
+	revision uint64
+}
+
+func readingOf(key []byte, revision uint64) reading {
+	hash := wire.Sum(key)
+	return reading{[16]byte(hash[:]), revision}
+}
+
+// readings are numbered as they come. When the newer ones are too many, the older ones are dropped.
+type readings struct {
+	newer, older map[reading]uint64
+	last         uint64
+}
+
+// number returns a reading's, or 0 if there is no such reading.
+func (r *readings) number(of reading) uint64 { return max(r.newer[of], r.older[of]) }
+
+// note keeps the number of a reading that still counts, since a write may be under way that rests on it.
+func (r *readings) note(of reading, since uint64) {
+	number := r.number(of)
+	if number <= since {
+		r.last++
+		number = r.last
+	}
+	if r.newer == nil || len(r.newer) >= maxReadings {
+		r.newer, r.older = map[reading]uint64{}, r.newer
+	}
+	r.newer[of] = number
+}
+
+func (r *readings) forget(of reading) {
+	delete(r.newer, of)
+	delete(r.older, of)
+}
+
+// revisionShown returns the revision at which a result leaves its key.
+func revisionShown(reply *replica.Reply) uint64 {
+	switch {
+	case reply.Heads != nil:
+		return reply.Heads.OfKey.Revision
+	case reply.Changed():
+		return reply.Index
+	}
+	return reply.Record.Revision
+}
+
+func (s *Session) noteReusable(h *shard, from, through uint64) {
+	r := &h.water.reusable
+	if from = max(from, 1); from > through || r.holds(from) && r.holds(through) {
+		return
+	}
+	if r.through != 0 {
+		from, through = min(from, r.from), max(through, r.through)
+	}
+	r.from, r.through = from, through
+	s.revise(h)
+}
+
+// noteExcused notes what may be undone, if a shard need no longer have the highest point that the client was shown.
+// After a proof that is all which was not confirmed. A waiver can give up confirmed writes too.
+func (s *Session) noteExcused(h *shard) {
+	w := &h.water
+	if w.reached == nil || w.reached.excused {
+		return
+	}
+	waived := max(w.toldOfWaiver, s.charter().Roster(h.id).Waiver()) > w.reached.waiver
+	if !waived && s.binds(w.reached) {
+		return
+	}
+	var kept uint64
+	if !waived && s.binds(w.confirmed) {
+		kept = w.confirmed.revision
+	}
+	w.reached.excused, w.reusable.since = true, s.readings.last
+	s.noteReusable(h, kept+1, w.reached.revision)
+}
+
+// noteGivenUp is told of an accepted result that will never be confirmed. Its branch may be one that the highest point has left since.
+func (s *Session) noteGivenUp(stream chain.Stream, reply *replica.Reply) {
+	if revision := revisionShown(reply); !s.Credulous {
+		s.noteReusable(s.shard(stream.Shard), revision, revision)
+		s.readings.forget(readingOf(reply.Request.Key, revision))
+	}
+}
+
+// noteRead is told of an accepted result. Only a get shows a caller what it must decide on.
+func (s *Session) noteRead(c *call, reply *replica.Reply) {
+	r, revision := &c.shard.water.reusable, revisionShown(reply)
+	if c.request.Op == replica.Get && !c.unseen && revision != c.assumes && r.holds(revision) {
+		s.readings.note(readingOf(c.request.Key, revision), r.since)
+	}
+}
+
+// checkCondition returns why a call must end, if its condition may hold of a value that its caller has not seen.
+// A reading counts only for the calls that begin after it.
+func (s *Session) checkCondition(c *call) error {
+	q, r := &c.request, &c.shard.water.reusable
+	if !q.If {
+		return nil
+	}
+	if s.noteExcused(c.shard); !r.holds(q.Expect) {
+		return nil
+	}
+	switch number := s.readings.number(readingOf(q.Key, q.Expect)); {
+	case r.since < number && number <= c.lastReading:
+		return nil
+	case c.inDoubt():
+		return errMayHaveReplaced
+	}
+	return ErrReadAgain
+}

@@ -1,0 +1,215 @@
+package session
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A forgetful shard stands for the servers of a session. Its log has one write at each index, and a waiver cuts that short.
+type forgetful struct {
+	*watcher
+	terms    *charter.Charter // as the servers know them
+	log      []written
+	writes   int
+	position uint64
+	replaced written // by the session's last write
+}
+
+// A written value is told from all others by its number.
+type written struct {
+	key      string
+	revision uint64
+	number   int
+}
+
+func (f *forgetful) newest(key string) (newest written) {
+	for _, w := range f.log {
+		if w.key == key {
+			newest = w
+		}
+	}
+	return newest
+}
+
+func (f *forgetful) write(key string) {
+	f.writes++
+	f.log = append(f.log, written{key, uint64(len(f.log) + 1), f.writes})
+}
+
+func (f *forgetful) reply(q replica.Request) *replica.Reply {
+	key, roster := string(q.Key), f.terms.Roster(0)
+	reply := &replica.Reply{Request: q, Status: replica.OK, Waiver: uint32(roster.Waiver())}
+	reply.Record.Revision = f.newest(key).revision
+	switch {
+	case q.Op == replica.Get:
+	case q.Seq < replica.FirstSeq(roster):
+		reply.Status, reply.Waiver, reply.Record.Revision = replica.Expired, 0, replica.FirstSeq(roster)
+	case q.MayFollow(reply.Record.Revision, reply.Record.Revision != 0):
+		f.replaced = f.newest(key)
+		f.write(key)
+	default:
+		reply.Status = replica.Conflict
+		f.write("")
+	}
+	reply.Index = uint64(len(f.log))
+	return reply
+}
+
+// signed returns a reply as two holders give it. Their streams are new after each waiver.
+func (f *forgetful) signed(reply *replica.Reply) *frame.Parcel {
+	seats, number, entry := f.terms.Seats(0), 1+f.terms.Roster(0).Waiver(), reply.Append(nil)
+	signer := chain.Signer{Member: seats[0], Union: f.terms.Union(), Key: chartertest.KeyOf(f.terms, seats[0])}
+	f.position++
+	signed := signer.Authenticate(chain.Stream{Server: seats[0], Number: number}, f.position, wire.Hash{}, wire.Sum(entry))
+	ack := &evidence.Ack{Authenticator: chain.Authenticator{Stream: chain.Stream{Server: seats[1], Number: number}}, Entry: (&replica.Message{Type: replica.RoundAck}).Append(nil)}
+	return &frame.Parcel{Seal: signed.Parcel(), Items: []frame.Item{{Entry: entry, Reply: reply, Ack: ack, Whole: true, Values: [][]byte{nil}}}}
+}
+
+// do serves the session until an operation ends. The session hears of a waiver only when it asks for news.
+func (f *forgetful) do(t *testing.T, op Op) (result *Result, err error) {
+	f.Start(op, time.Minute, func(r *Result, e error) { result, err = r, e })
+	for ; result == nil && err == nil; f.now += 5 * TickEvery {
+		f.Tick()
+		for _, out := range f.Flush() {
+			switch ask := out.Frame.(type) {
+			case *frame.Requests:
+				for _, c := range ask.Calls {
+					f.Handle(out.To, f.signed(f.reply(c.Request)))
+				}
+			case *frame.Report:
+				verdicts := &frame.Verdicts{Salt: ask.Salt}
+				for range ask.Streams {
+					verdicts.Verdicts = append(verdicts.Verdicts, frame.Confirmed)
+				}
+				f.Handle(out.To, verdicts)
+			case *frame.StatusAsk:
+				f.learn(t)
+			case *frame.PointAsk: // it has kept all that no waiver excuses
+				f.learn(t)
+				f.Handle(out.To, &frame.PointAnswer{ID: ask.ID, Finding: frame.Passes})
+			}
+		}
+	}
+	return result, err
+}
+
+func (f *forgetful) learn(t *testing.T) {
+	if err := f.Learn(f.terms); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (f *forgetful) restart(t *testing.T) {
+	cfg := f.Config
+	if saved := f.TakeHighWater(); saved != nil {
+		cfg.HighWater = saved
+	}
+	cfg.Checker = chain.NewChecker(f.charter())
+	var err error
+	if f.Session, err = New(cfg); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// One caller reads and swaps two keys, amid other writers, waivers and restarts of its client.
+func TestNoSwapReplacesAnUnseenValueAcrossWaivers(t *testing.T) {
+	refused := 0
+	for seed := range uint64(30) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			c, _ := chartertest.New(4, 4, 1, 1)
+			f, random := &forgetful{watcher: newWatcherOf(t, c), terms: c}, rand.New(rand.NewPCG(seed, 0))
+			f.Watch = false
+			seen := map[string]written{}
+			read := func(key string) {
+				if _, err := f.do(t, Op{Kind: replica.Get, Key: []byte(key)}); err != nil {
+					t.Fatal(err)
+				}
+				seen[key] = f.newest(key)
+			}
+			swap := func(key string) error {
+				f.replaced = seen[key]
+				_, err := f.do(t, Op{Kind: replica.Put, Key: []byte(key), If: true, Expect: seen[key].revision})
+				if f.replaced != seen[key] {
+					t.Fatalf("the caller saw %v, and has replaced %v", seen[key], f.replaced)
+				}
+				return err
+			}
+			for range 100 {
+				switch key, p := fmt.Sprint(random.IntN(2)), random.IntN(100); {
+				case p < 40:
+					f.write(key)
+				case p < 65:
+					read(key)
+				case p < 75:
+					f.log = f.log[:max(0, len(f.log)-random.IntN(4))]
+					f.terms = chartertest.Amended(f.terms, f.terms.Waiver(0, f.terms.Seats(0)))
+				case p < 80:
+					f.learn(t)
+				case p < 85:
+					f.restart(t)
+				default:
+					err := swap(key)
+					if errors.Is(err, ErrReadAgain) || errors.Is(err, errMayHaveReplaced) {
+						refused++
+						read(key)
+						err = swap(key)
+					}
+					if err != nil {
+						t.Fatal(err)
+					}
+				}
+			}
+		})
+	}
+	if refused == 0 {
+		t.Error("no swap was ever refused")
+	}
+}
+
+// The highest point may have gone on to another branch by then, so the receipt alone must do.
+func TestRevisionOfAResultThatIsGivenUpMustBeReadAgain(t *testing.T) {
+	c, _ := chartertest.New(4, 4, 1, 1)
+	f, key := &forgetful{watcher: newWatcherOf(t, c), terms: c}, []byte("k")
+	f.write("k")
+	get, swap := Op{Kind: replica.Get, Key: key}, Op{Kind: replica.Put, Key: key, If: true, Expect: 1}
+	if _, err := f.do(t, get); err != nil {
+		t.Fatal(err)
+	}
+	f.now += 2 * c.Limits().Grace
+	if f.pass(3 * reportEvery); f.Missed() != 1 {
+		t.Fatal("the read is not given up")
+	}
+	for _, before := range []Op{{Kind: replica.Get, Key: key, Assumes: 1}, {Kind: replica.Get, Key: key, unseen: true}, get} {
+		if _, err := f.do(t, swap); !errors.Is(err, ErrReadAgain) {
+			t.Fatalf("with no new read the swap ends with: %v", err)
+		}
+		if _, err := f.do(t, before); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if r, err := f.do(t, swap); err != nil || r.Conflict {
+		t.Fatalf("after a new read the swap ends with: %v", err)
+	}
+}
+
+func TestReadingsAreBounded(t *testing.T) {
+	var r readings
+	const all = 2*maxReadings + 10
+	for revision := range uint64(all) {
+		r.note(reading{revision: revision}, 0)
+	}
+	if len(r.newer)+len(r.older) > 2*maxReadings || r.number(reading{revision: all - maxReadings}) == 0 {
+		t.Errorf("%d readings are kept, or a recent one is not", len(r.newer)+len(r.older))
+	}
+}

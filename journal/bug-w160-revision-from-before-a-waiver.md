@@ -1,0 +1,21 @@
+# W160: after a waiver, a conditional write replaced a value that its caller had never read
+
+> **Current.** Fixed for the client that showed the revision. [W170 to W172](bug-w170-revisions-that-repeat.md) are what is left. Found by a tester of the clients, on real processes.
+
+**How it showed.** A caller read a balance at revision 22. Two disks were lost, and the firms signed a waiver. Another firm wrote the key until it was at revision 22 again, and had that confirmed.
+The first caller's write with `If-Match: "22"` replaced it, and was confirmed too.
+
+**Cause.** A revision is an index of the Raft log, which goes on from the end of the copy that is left. A condition names nothing else.
+
+**Fix.** When a waiver excuses the highest point that a client was shown, all of the shard's revisions up to there are *reusable* (`internal/session/reuse.go`). That span is saved with the high-water marks.
+The client sends no condition on one, and ends the call with `ErrReadAgain`, until a caller has read the key and found it at that revision. Reads that the client or the gateway makes for itself, or on behalf of that very condition, do not count.
+A write that is sent before the client knows of a waiver which the shard has applied is expired by its number, and is not sent again.
+
+**Tests.** `TestRevisionFromBeforeAWaiverMustBeReadAgain`, by both doors and across a restart, and the randomized `TestNoSwapReplacesAnUnseenValueAcrossWaivers`.
+
+**Cost.** Until a waiver, a proof or a result that is given up, none but a few bytes for each shard in `high-water`, whose version is now 4. After that:
+
+- A condition in the span needs a read through the same client first, even if nothing was lost. The span never shrinks, and a restart forgets the reads.
+- The client remembers at least the last 131,072 such reads, and at most twice as many. One that is forgotten must be made again.
+- A conditional write that is under way at that moment ends as unknown, and an import may have to be run again.
+- A client that may write a key but not read it cannot use a condition in the span.
