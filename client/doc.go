@@ -4,7 +4,7 @@
 // whatever is under way, signs writes, retries safely, and accepts a result only
 // if the servers of two firms have signed it. It needs the union's charter and a client key that
 // the charter names: see [ReadConfig] and [Open]. Open one, and share it between
-// goroutines. It follows amendments and moves by itself.
+// goroutines. It follows amendments and moves by itself. At most eight processes may write with one key at a time.
 //
 // # Records
 //

@@ -233,6 +233,7 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-l172-client-spreads-an-abandoned-restore.md](bug-l172-client-spreads-an-abandoned-restore.md): a gateway spread a restore that the firms had signed and abandoned.
 - [bug-l173-server-obeys-an-abandoned-restore.md](bug-l173-server-obeys-an-abandoned-restore.md): open; a server that is started on such a file obeys it.
 - [bug-l181-restore-ignores-a-leavers-disk.md](bug-l181-restore-ignores-a-leavers-disk.md): a restore ignored the sound disk of a server whose seats had moved.
+- [bug-l186-move-hides-a-left-out-holder.md](bug-l186-move-hides-a-left-out-holder.md): an old disk that learnt of a move forgot whom an earlier waiver had left out.
 - [bug-h235-former-holder-on-a-backup.md](bug-h235-former-holder-on-a-backup.md): a backup's mark on a log without records made a successor wait for the dead leaver.
 - [bug-l115-leaver-of-a-second-missed-move.md](bug-l115-leaver-of-a-second-missed-move.md): after a waiver that missed two moves, nobody waited for the server that had left in between.
 
@@ -296,6 +297,8 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-w160-revision-from-before-a-waiver.md](bug-w160-revision-from-before-a-waiver.md): after a waiver, a conditional write replaced a value that its caller had never read.
 - [bug-w161-revision-from-another-branch.md](bug-w161-revision-from-another-branch.md): so it did after a fork.
 - [bug-w170-revisions-that-repeat.md](bug-w170-revisions-that-repeat.md): three ways in which it still can (W170 to W172).
+- [bug-w167-redirect-to-another-key.md](bug-w167-redirect-to-another-key.md): a path with a doubled slash was redirected to another key.
+- [bug-w168-undone-receipt-listed-first.md](bug-w168-undone-receipt-listed-first.md): after a waiver or a restore, the newest receipt was not listed first.
 - [bug-w93-recovered-receipt-forgot-its-roster.md](bug-w93-recovered-receipt-forgot-its-roster.md): after a restart, an old move let two firms have a stale read confirmed.
 
 **Accountability and security (A)**
@@ -498,6 +501,9 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-h227-leaver-that-returns-late.md](bug-h227-leaver-that-returns-late.md): open; true histories are given up if their leader loses its seat and returns late.
 - [bug-h255-dead-signers-reads-wait-for-a-round.md](bug-h255-dead-signers-reads-wait-for-a-round.md): the reads that a dead server had signed waited too long for the third replica's word.
 - [bug-h280-holder-pins-a-leavers-copy.md](bug-h280-holder-pins-a-leavers-copy.md): open; one holder can keep a leaver from freeing its copy.
+- [bug-h281-named-waiver-keeps-an-unstopped-holder.md](bug-h281-named-waiver-keeps-an-unstopped-holder.md): the named waiver kept the one holder that would not give way.
+- [bug-h282-two-firms-change-keys-in-place.md](bug-h282-two-firms-change-keys-in-place.md): `amend` let several firms change their servers' keys in place at once.
+- [bug-h283-nine-writers-with-one-key.md](bug-h283-nine-writers-with-one-key.md): open; over eight writers with one key close each other's sessions.
 - [bug-h256-reads-of-a-waived-signer.md](bug-h256-reads-of-a-waived-signer.md): true reads that a waived server had signed were given up.
 - [bug-h270-third-replica-with-no-note.md](bug-h270-third-replica-with-no-note.md): open; they still are if the third replica was behind, or restarts.
 - [bug-h241-suspected-leaver-that-keeps-talking.md](bug-h241-suspected-leaver-that-keeps-talking.md): a suspected leaver that kept talking held up its last receipts until it was evicted.

@@ -68,6 +68,19 @@ func usageOf(kind charter.Kind) string {
 	return regexp.MustCompile(`(?m)^  (` + kind.String() + `( [-A-Z\[]\S*)*)`).FindStringSubmatch(aboutAmend)[1]
 }
 
+// changingKeysInPlace returns the firms with a drained server that still has seats, and whose address an active one has taken.
+func changingKeysInPlace(c *charter.Charter) (firms []string) {
+	for _, id := range c.Servers() {
+		old := c.Member(id)
+		sameAddress := func(other charter.ID) bool { return c.Member(other).Address == old.Address }
+		firm := c.FirmName(old.Firm)
+		if old.Standing == charter.Draining && !c.Retired(id) && slices.ContainsFunc(c.Active(), sameAddress) && !slices.Contains(firms, firm) {
+			firms = append(firms, firm)
+		}
+	}
+	return firms
+}
+
 func amendCommand() *cobra.Command {
 	cmd := reporting(&cobra.Command{
 		Use: "amend FILE CHANGE [ARGUMENT...]", Short: "Propose a change to a union", Long: aboutAmend, Args: cobra.MinimumNArgs(2),
@@ -141,6 +154,10 @@ func amendCommand() *cobra.Command {
 		s := readinessOf(d)
 		if s.proposed == nil {
 			return errors.New(s.Pending.Problem)
+		}
+		if firms := changingKeysInPlace(s.proposed); ch.Kind == charter.RotateKey && len(firms) > 1 && ch.Address == "" {
+			return fmt.Errorf("the firms %s would each have to stop a server before its seats have moved, and shards would wait for those: give the new key another --address, "+
+				"or wait until the other's seats are at home, and run `ledgerwatch charter fetch`", strings.Join(firms, " and "))
 		}
 		if err := writeFile(args[0], d.Encode()); err != nil {
 			return err

@@ -168,3 +168,15 @@ func TestAShardThatHasUsedUpItsMovesCanBeReseated(t *testing.T) {
 	sh.write("union.json", c.File())
 	sh.want(0, "charter amend union.json waive-voucher 0 s3 --accept-possible-loss", "Seat s1, s2, s4 in shard 0") // its name in the file
 }
+
+// Each old self must stop before its new one starts.
+func TestTwoFirmsDoNotChangeServersKeysInPlaceAtOnce(t *testing.T) {
+	sh := newShell(t)
+	sh.found()
+	sh.ok("charter amend union.json rotate-key s1 %s", sh.ok("keygen s1-next.key"))
+	second := "charter amend union.json rotate-key s2 " + sh.ok("keygen s2-next.key")
+	sh.want(exitError, second, "another --address")
+	sh.agree()
+	sh.want(exitError, second, "another --address")
+	sh.ok("%s --address s2-next.example:7400", second)
+}

@@ -103,15 +103,23 @@ func (r *remote) fetchHistory(ctx context.Context, key string, limit, pages int)
 	return files, false, nil
 }
 
-// judgeHistory checks pages as the verifier will, but by the gateway's copy of the charter, which it returns too.
-func (r *remote) judgeHistory(ctx context.Context, files [][]byte) (*evidence.Verdict, *charter.Charter, error) {
+func (r *remote) fetchCharter(ctx context.Context) (*charter.Charter, error) {
 	file, err := r.fetch(ctx, "/v1/charter")
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	c, err := charter.Parse(file)
 	if err != nil {
-		return nil, nil, fmt.Errorf("the gateway's charter: %w", err)
+		return nil, fmt.Errorf("the gateway's charter: %w", err)
+	}
+	return c, nil
+}
+
+// judgeHistory checks pages as the verifier will, but by the gateway's copy of the charter, which it returns too.
+func (r *remote) judgeHistory(ctx context.Context, files [][]byte) (*evidence.Verdict, *charter.Charter, error) {
+	c, err := r.fetchCharter(ctx)
+	if err != nil {
+		return nil, nil, err
 	}
 	var second []byte
 	if len(files) > 1 {

@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"cmp"
 	_ "embed"
 	"encoding/json"
 	"fmt"
 	"log/slog"
 	"net/http"
+	"path"
 	"strings"
 	"time"
 
@@ -87,6 +89,9 @@ func (g *Gateway) httpServer() *http.Server {
 		} else if r.URL.Path == ReceiptsPath+"/" && (r.Method == http.MethodGet || r.Method == http.MethodHead) { // the router takes even %2F for the path's end
 			r.SetPathValue("key", "/")
 			g.serveReceipts(w, r)
+		} else if sent := r.URL.EscapedPath(); path.Clean(sent) != cmp.Or(strings.TrimSuffix(sent, "/"), "/") || sent == "//" {
+			// The router would redirect to a tidied path, which may name another key.
+			fail(w, http.StatusNotFound, Invalid, "the path has a doubled slash, or a segment of dots: see that the gateway's address does not end in a slash")
 		} else {
 			routes.ServeHTTP(w, r)
 		}

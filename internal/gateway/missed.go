@@ -72,7 +72,7 @@ func SeatsForMissedMove(c *charter.Charter, shard charter.Shard, servers []clien
 			return s.ID == f.ID && !isMissing(c, &s) && slices.Contains(s.Kept, shard)
 		}
 		if slices.ContainsFunc(servers, keeps) {
-			seats = withSuccessor(c, seats, f, holdersOut(c, shard, servers), m.dispensable(c, shard, f.ID, servers))
+			seats = withSuccessor(c, seats, f, append(holdersOut(c, shard, servers), m.unstopped(c, shard, f)...), m.dispensable(c, shard, f.ID, servers))
 		}
 	}
 	if seats == c.Seats(shard) {
@@ -102,6 +102,14 @@ func (m missedMove) dispensable(c *charter.Charter, shard charter.Shard, success
 		}
 	}
 	return append(ids, m.sayers...)
+}
+
+// unstopped returns the third holder if only two have stopped for a last copy. It does not await that, and so would not give way to it.
+func (m missedMove) unstopped(c *charter.Charter, shard charter.Shard, f charter.Former) []charter.ID {
+	if seats := c.Seats(shard); len(m.sayers) == 2 && !f.Successor {
+		return slices.DeleteFunc(seats[:], func(id charter.ID) bool { return slices.Contains(m.sayers, id) })
+	}
+	return nil
 }
 
 // holdersOut returns those that are exposed or evicted. Nobody would take their logs.

@@ -114,3 +114,24 @@ func TestWaiverForTheLastCopyCanBeSignedAndSeatsIt(t *testing.T) {
 		})
 	}
 }
+
+// The third took the others' word before they lost their disks. It would win the election, and not give way.
+func TestWaiverForTheLastCopyReplacesTheHolderThatHasNotStopped(t *testing.T) {
+	founding, _ := chartertest.New(5, 5, 1, 1)
+	seats := founding.Seats(0)
+	keeper, stopped := seats[0], []client.Wait{{For: seats[0], Lost: true}}
+	seats[0] = founding.Outside(0)[0]
+	c := chartertest.Amended(founding, founding.Waiver(0, seats))
+	for third := range seats {
+		servers := []client.ServerStatus{{ID: keeper, Reachable: true, Kept: []charter.Shard{0}}}
+		for _, id := range seats {
+			servers = append(servers, client.ServerStatus{ID: id, Reachable: true, Arbiters: stopped})
+		}
+		servers[1+third].Arbiters = nil
+		want := seats
+		want[third] = keeper
+		if got, _ := SeatsForMissedMove(c, 0, servers); got != want {
+			t.Errorf("the waiver seats %v, and not %v", got, want)
+		}
+	}
+}

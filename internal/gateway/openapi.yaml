@@ -117,7 +117,7 @@ paths:
     get:
       operationId: receipts
       tags: [records]
-      summary: The receipts of this gateway's writes to a key, newest first, if it runs with `--keep-receipts`.
+      summary: The receipts of this gateway's writes to a key, the highest revision first, if it runs with `--keep-receipts`.
       parameters:
         - {name: key, in: path, required: true, description: Percent-encoded., schema: {type: string, minLength: 1}}
         - {name: before, in: query, description: Only those of a lower revision. Give the last of one page to get the next., schema: {type: integer, format: int64}}

@@ -5,6 +5,8 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -189,4 +191,16 @@ func TestWishForConfirmationIsNeverDropped(t *testing.T) {
 		}
 	}
 	door{t, g}.want(400, "PUT", "/v1/kv/k", "v", gateway.ConfirmHeader, "false", gateway.ConfirmHeader, "true")
+}
+
+// Such a path comes of an address that ends in a slash. A redirect would escape the key again.
+func TestUntidyPathIsNotRedirectedToAnotherKey(t *testing.T) {
+	t.Parallel()
+	_, g := serving(t, 1)
+	for _, path := range []string{"//v1/kv/acme%2Ftrade", "//v1/kv/a//b", "/./v1/history/a%2Fb", "/v1/receipts/a//b", "//"} {
+		got := must(new(http.Transport).RoundTrip(must(http.NewRequestWithContext(t.Context(), "GET", "http://"+g.HTTPAddress()+path, nil))))
+		if body := must(io.ReadAll(got.Body)); got.Body.Close() != nil || got.StatusCode != 404 || !strings.Contains(string(body), "doubled slash") {
+			t.Errorf("%s: got %d %s", path, got.StatusCode, body)
+		}
+	}
 }

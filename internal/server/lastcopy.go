@@ -155,7 +155,7 @@ func (s *shard) reviewLastCopies() {
 		l.intactFrom, l.confirmable = 0, replica.Link{}
 		s.saveLastCopies()
 	}
-	if l.awaited = nil; s.missed.cleared >= s.roster.Waiver() {
+	if l.awaited = nil; s.cleared() >= s.roster.Waiver() {
 		return
 	}
 	l.awaited = slices.DeleteFunc(c.Formers(s.id, int(s.missed.cleared)), func(f charter.Former) bool {
@@ -177,7 +177,7 @@ func (s *shard) heardOfLastCopy(from charter.ID, r *frame.RosterNumber) {
 
 // needsNoCopyOf reports whether a holder can do without a leaver's word. A log that shows the move has all that was committed before it.
 func (s *shard) needsNoCopyOf(leaver charter.Former) bool {
-	return s.replica.LastRoster() > leaver.Roster.Number || s.missed.cleared >= uint64(leaver.Until) || s.n.disputes.Shunned(leaver.ID)
+	return s.replica.LastRoster() > leaver.Roster.Number || s.cleared() >= uint64(leaver.Until) || s.n.disputes.Shunned(leaver.ID)
 }
 
 func (l *lastCopies) awaits(id charter.ID) bool {

@@ -238,3 +238,28 @@ func TestLeaverThatIsSeatedOnItsOldCopyAnswersForNoLaterWrite(t *testing.T) {
 		t.Error("the leaver hands over without the word of the holder that is left out")
 	}
 }
+
+// Neither the server that the first waiver seats nor the next in that seat is ever filled.
+func TestLaterMoveHidesNoHolderThatAWaiverHasLeftOut(t *testing.T) {
+	t.Parallel()
+	u := paidUnion(t, 6, movesSoon)
+	m, first := halfMove{union: u, leaver: u.node(2), image: u.backup(0)}, u.charter.Outside(0)[2]
+	u.put(theKey, newer)
+	u.confirm()
+	u.switchOff(2)
+	u.lose(func(_, to charter.ID, f frame.Frame) bool { return !slices.Contains(u.seats[:], to) && carries(f, replica.Append) })
+	u.amend(u.newest().Waiver(0, [...]charter.ID{u.seats[0], u.seats[1], first}))
+	u.run(patience)
+	unfilled := u.nodes[first]
+	delete(u.nodes, first)
+	u.await(promised, "that seat has moved", func() bool { return u.shard(0).movedSinceWaiver() && u.shard(1).movedSinceWaiver() })
+	u.must(u.session.Learn(u.node(0).charter()))
+	m.loseStayers()
+	u.nodes[first] = unfilled
+	m.waiveAll()
+	m.expectNoConfirmedMiss()
+	m.nodes[m.seats[2]] = m.leaver
+	m.run(patience)
+	m.expectStoppedFor(m.seats[2], m.seats[0], m.seats[1])
+	m.seatLastCopy()
+}

@@ -70,7 +70,7 @@ func (s *shard) noteCertified(roster uint64) {
 func (s *shard) noteRoster() {
 	if s.missed.certified == s.roster.Number && s.missed.certified != 0 {
 		s.saveMissedMoves()
-	} else if s.roster.Number != s.roster.Waiver()<<32 || !s.seated {
+	} else if s.movedSinceWaiver() || !s.seated {
 		s.noteCertified(0)
 	}
 }
@@ -83,15 +83,26 @@ func (s *shard) clearWaivers(version uint64) {
 	}
 }
 
+func (s *shard) movedSinceWaiver() bool { return s.roster.Number != s.roster.Waiver()<<32 }
+
+// cleared returns the last waiver for which nobody is awaited. No holder signs a move in doubt, so the log that has made one lacks nothing.
+// That says nothing of an older log, from which a later waiver may have the shard go on.
+func (s *shard) cleared() uint64 {
+	if s.movedSinceWaiver() {
+		return s.roster.Waiver()
+	}
+	return s.missed.cleared
+}
+
 // reviewMissedMoves lists the successors, and decides whether to stop.
 func (s *shard) reviewMissedMoves() {
 	m, c := &s.missed, s.n.charter()
-	if movedSince := s.roster.Number != s.roster.Waiver()<<32; movedSince { // which no holder signs in doubt
+	if s.movedSinceWaiver() && s.enactedWaiver() {
 		s.clearWaivers(s.roster.Waiver())
-	} else if (!s.seated || !s.hasCopy()) && !s.wasLeftOut() && len(s.claimants()) == 0 {
+	} else if s.movedSinceWaiver() || (!s.seated || !s.hasCopy()) && !s.wasLeftOut() && len(s.claimants()) == 0 {
 		s.clearWaivers(uint64(s.n.settled.version))
 	}
-	if m.successors = nil; s.seated && m.cleared < s.roster.Waiver() {
+	if m.successors = nil; s.seated && s.cleared() < s.roster.Waiver() {
 		m.successors = slices.DeleteFunc(c.Formers(s.id, int(m.cleared)), func(f charter.Former) bool {
 			lacksNothing := m.certified == f.Roster.Number && s.replica.Mark() == f.Roster.Mark || s.wentPast(f.Roster)
 			return !f.Successor || lacksNothing || s.n.handovers[check{f.ID, s.id}] >= f.Until || s.n.disputes.Shunned(f.ID)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -76,4 +77,20 @@ func TestAWriteIsNotGivenTheResultOfAnotherWithItsNumber(t *testing.T) {
 	}
 	u.put(theKey, "newest")
 	u.expectValue("newest")
+}
+
+func TestNineWritersWithOneKeyAreAllAnswered(t *testing.T) {
+	knownbug.Open(t, "H283", "has closed this client's session")
+	t.Parallel()
+	u, clock := newUnion(t, longRetention), new(time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC))
+	var writers []*session.Session
+	for i := range uint64(9) {
+		*clock = clock.Add(time.Hour)
+		startClientAt(u, 100+i, clock)
+		u.put("first", "v")
+		writers = append(writers, u.session)
+	}
+	for _, u.session = range writers {
+		u.put("second", "v")
+	}
 }

@@ -278,7 +278,7 @@ func (s *Session) expired(c *call, highest uint64) {
 	if highest = max(highest, h.session); c.request.Session == h.session && highest < 1<<62-1<<41 {
 		h.session, h.next, h.numbered = highest+1+s.Host.Random()>>28, 0, nil
 	}
-	c.why = "the shard has closed this client's session"
+	c.why = "the shard has closed this client's session, perhaps as over eight processes write with one key"
 	s.giveUp(c)
 }
 

@@ -1,0 +1,13 @@
+# W167: a gateway redirected a call to another key
+
+> **Current.** Fixed.
+
+**How it showed.** Found by a tester of the clients, on real processes. With an address that ends in a slash, a call for `acme%2Ftrade` was redirected to `acme%252Ftrade`, and Node followed that. A read of a key that existed gave 404, and a confirmed create succeeded, on the other key.
+
+**Cause.** Go's router tidies a path that has a doubled slash, and redirects to the result, which it escapes again.
+
+**Fix.** Such a path gets 404, with the likely reason. A key's own slashes and dots are kept, as before.
+
+**Test.** `TestUntidyPathIsNotRedirectedToAnotherKey`.
+
+**Cost.** A caller that relied on the redirect must mend its address.
