@@ -247,7 +247,9 @@ func TestLaterMoveHidesNoHolderThatAWaiverHasLeftOut(t *testing.T) {
 	u.put(theKey, newer)
 	u.confirm()
 	u.switchOff(2)
-	u.lose(func(_, to charter.ID, f frame.Frame) bool { return !slices.Contains(u.seats[:], to) && carries(f, replica.Append) })
+	u.lose(func(_, to charter.ID, f frame.Frame) bool {
+		return !slices.Contains(u.seats[:], to) && carries(f, replica.Append)
+	})
 	u.amend(u.newest().Waiver(0, [...]charter.ID{u.seats[0], u.seats[1], first}))
 	u.run(patience)
 	unfilled := u.nodes[first]
