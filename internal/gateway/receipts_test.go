@@ -198,7 +198,10 @@ func TestUntidyPathIsNotRedirectedToAnotherKey(t *testing.T) {
 	t.Parallel()
 	_, g := serving(t, 1)
 	for _, path := range []string{"//v1/kv/acme%2Ftrade", "//v1/kv/a//b", "/./v1/history/a%2Fb", "/v1/receipts/a//b", "//"} {
-		got := must(new(http.Transport).RoundTrip(must(http.NewRequestWithContext(t.Context(), "GET", "http://"+g.HTTPAddress()+path, nil))))
+		got, err := new(http.Transport).RoundTrip(must(http.NewRequestWithContext(t.Context(), "GET", "http://"+g.HTTPAddress()+path, nil)))
+		if err != nil {
+			t.Fatal(err)
+		}
 		if body := must(io.ReadAll(got.Body)); got.Body.Close() != nil || got.StatusCode != 404 || !strings.Contains(string(body), "doubled slash") {
 			t.Errorf("%s: got %d %s", path, got.StatusCode, body)
 		}
