@@ -234,6 +234,7 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-l173-server-obeys-an-abandoned-restore.md](bug-l173-server-obeys-an-abandoned-restore.md): open; a server that is started on such a file obeys it.
 - [bug-l181-restore-ignores-a-leavers-disk.md](bug-l181-restore-ignores-a-leavers-disk.md): a restore ignored the sound disk of a server whose seats had moved.
 - [bug-l186-move-hides-a-left-out-holder.md](bug-l186-move-hides-a-left-out-holder.md): an old disk that learnt of a move forgot whom an earlier waiver had left out.
+- [bug-l187-lost-disks-after-grace.md](bug-l187-lost-disks-after-grace.md): a doubt that had lapsed let a lost disk answer for the writes.
 - [bug-h235-former-holder-on-a-backup.md](bug-h235-former-holder-on-a-backup.md): a backup's mark on a log without records made a successor wait for the dead leaver.
 - [bug-l115-leaver-of-a-second-missed-move.md](bug-l115-leaver-of-a-second-missed-move.md): after a waiver that missed two moves, nobody waited for the server that had left in between.
 

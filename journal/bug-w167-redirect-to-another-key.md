@@ -6,7 +6,7 @@
 
 **Cause.** Go's router tidies a path that has a doubled slash, and redirects to the result, which it escapes again.
 
-**Fix.** Such a path gets 404, with the likely reason. A key's own slashes and dots are kept, as before.
+**Fix.** Such a path gets 400, with the likely reason. The first fix gave 404, and the finder pointed out that this says that a key is absent. A key's own slashes and dots are kept, as before.
 
 **Test.** `TestUntidyPathIsNotRedirectedToAnotherKey`.
 

@@ -91,7 +91,7 @@ func (g *Gateway) httpServer() *http.Server {
 			g.serveReceipts(w, r)
 		} else if sent := r.URL.EscapedPath(); path.Clean(sent) != cmp.Or(strings.TrimSuffix(sent, "/"), "/") || sent == "//" {
 			// The router would redirect to a tidied path, which may name another key.
-			fail(w, http.StatusNotFound, Invalid, "the path has a doubled slash, or a segment of dots: see that the gateway's address does not end in a slash")
+			fail(w, http.StatusBadRequest, Invalid, "the path has a doubled slash, or a segment of dots: see that the gateway's address does not end in a slash")
 		} else {
 			routes.ServeHTTP(w, r)
 		}

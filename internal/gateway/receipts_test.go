@@ -202,7 +202,7 @@ func TestUntidyPathIsNotRedirectedToAnotherKey(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if body := must(io.ReadAll(got.Body)); got.Body.Close() != nil || got.StatusCode != 404 || !strings.Contains(string(body), "doubled slash") {
+		if body := must(io.ReadAll(got.Body)); got.Body.Close() != nil || got.StatusCode != 400 || !strings.Contains(string(body), "doubled slash") {
 			t.Errorf("%s: got %d %s", path, got.StatusCode, body)
 		}
 	}

@@ -257,6 +257,9 @@ func (n *Node) checkRosters(now time.Duration) {
 	g, c := &n.forgetting, n.charter()
 	if g.active && now-g.since >= c.Limits().Grace {
 		n.resetForgetting(false)
+		for _, s := range n.shards {
+			s.noteForgettingLapsed()
+		}
 	} else if g.active && g.plannedBy != c {
 		n.planChecks()
 	}

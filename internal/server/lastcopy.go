@@ -213,6 +213,22 @@ func (s *shard) awaitedForWrites() (ids []charter.ID) {
 	return ids
 }
 
+func (s *shard) currentRow() []byte { return storage.Row(storage.RowMissed, s.id, 'g') }
+
+// noteForgettingLapsed is called `grace` after a start without a stamp. Time brings any move that the disk has lost, but no write.
+func (s *shard) noteForgettingLapsed() {
+	s.n.Disk.Set(s.currentRow(), wire.AppendUint(nil, s.roster.Number+1))
+}
+
+// currentFrom returns the first roster that began after that, or 0.
+func (s *shard) currentFrom() uint64 {
+	row, err := s.n.Disk.Get(s.currentRow())
+	if s.n.fail(err); row == nil {
+		return 0
+	}
+	return wire.NewReader(row).Uint()
+}
+
 // hasWritesOf reports whether this disk has all that was confirmed up to the end of a former's roster. So has one that came with that roster
 // and was never filled, once it has the move's mark: nothing has been confirmed without it. It must have lost nothing since before then.
 // A waiver has no mark. A holder that it kept may have handed over with the only copy, so one that was never filled cannot answer for that roster.
@@ -222,7 +238,7 @@ func (s *shard) hasWritesOf(f charter.Former) bool {
 		return true
 	}
 	then, answered := g.answered[check{f.ID, s.id}]
-	lostNothing := answered && then < f.Roster.Number || !g.active && !l.saysMore(f)
+	lostNothing := answered && then < f.Roster.Number || !g.active && !l.saysMore(f) && f.Roster.Number >= s.currentFrom()
 	cameByMove := f.Roster.Number != f.Roster.Waiver()<<32
 	return lostNothing && (f.Roster.Number == 0 || cameByMove && s.replica.Mark() == f.Roster.Mark)
 }

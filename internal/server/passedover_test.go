@@ -3,6 +3,7 @@ package server
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
@@ -377,4 +378,29 @@ func TestEvictedRogueThatClaimsTheLastCopyHoldsUpNothing(t *testing.T) {
 	u.run(patience)
 	u.expectValue(paid)
 	u.await(promised, "a write is confirmed", u.writeUnconfirmed())
+}
+
+// Two disks are lost, and the firms take so long to sign that grace ends just before or after. The third holder has died by then.
+func TestLostDisksAnswerForNoWriteAfterGrace(t *testing.T) {
+	t.Parallel()
+	for name, late := range map[string]time.Duration{"before the waiver": patience, "after it": -3 * patience} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := paidUnion(t, 5, noMoves, briefGrace)
+			old, last := u.backup(0), u.node(2)
+			u.put(theKey, newer)
+			u.confirm()
+			u.start(u.seats[0], old, 2)
+			u.start(u.seats[1], storage.NewMemory(), 2)
+			u.run(u.charter.Limits().Grace + late)
+			u.switchOff(2)
+			u.amend(u.newest().Waiver(0, [...]charter.ID{u.seats[0], u.seats[1], u.charter.Outside(0)[1]}))
+			u.run(patience)
+			u.expectNoConfirmedMiss()
+			u.nodes[u.seats[2]] = last
+			u.run(patience)
+			u.expectStoppedFor(u.seats[2], u.seats[0], u.seats[1])
+			u.seatLastCopy()
+		})
+	}
 }

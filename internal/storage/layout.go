@@ -37,7 +37,7 @@ const (
 	RowForgot       = 'M' // the server may have forgotten a move; with a shard → that replica is in doubt; with 'h' and a former arbiter → the version at which that itself handed over; with 'p' → the same by both peers' word; with 'm' → its mark may be old; with 'a' → who has asked; with 'q' and an arbiter → the roster under which this disk has asked it in doubt; with 't' → who has been told of this process; with 'j' and a holder → the stream that it has announced
 	RowAnswered     = 'A' // shard, server → it has said since then that it knows of none
 	RowHandover     = 'O' // shard, server → the amendment up to which that former arbiter has handed over
-	RowMissed       = 'W' // shard → the last waiver that needs no successor's word, and the roster whose move this disk has certified; with 'c' too → the copies that a waiver has left out
+	RowMissed       = 'W' // shard → the last waiver that needs no successor's word, and the roster whose move this disk has certified; with 'c' too → the copies that a waiver has left out; with 'g' → the first roster after its doubts lapsed
 	RowVouchedFor   = 'V' // shard → the processes whose doubts this server has ended, as the arbiter
 	RowPassedOn     = 'Q' // shard → the last move that this server has passed on, as a former arbiter
 	RowStamp        = 'Z' // the name of the last batch that signed a move, and the number of the last batch of all
