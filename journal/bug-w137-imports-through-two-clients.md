@@ -37,3 +37,11 @@ With the fix one of 1,900 more runs (`-model-source`, `-model-seeds`) failed, an
 
 So too, one client may log the same request for two records with one value, if the first write was never made or was lost. If a restore then loses the later intent, the write counts as the earlier record's, and those in between may follow it.
 The key's history is then just as if each record had been written once and in order, and no user's write is undone. Only a mark in the write itself could tell the two apart.
+
+**Attacked**, by a tester who wrote none of it, on real processes. Two series ran at once through two firms, beside a user and a server's crash, and their imports were killed over 50 times.
+None of 48 users' writes was undone, no record was written twice or out of order, and every imported history was whole. Odd keys, empty and 1 MiB values, and the guide's steps after a restore held too.
+
+- The first limit breaks no promise for an unfinished import, which the guide excepts. After a restore it holds of a finished one too: [W146](bug-w146-users-write-repeats-a-lost-import.md).
+- The second breaks the promise that no key is written twice: [W147](bug-w147-restore-brings-back-an-earlier-intent.md).
+- A delete of a key that was never written logs no intent. So an older export of another prefix brings that key back, with exit status 0, even with a value that a restore has undone. The build before did so too.
+- Two series that run at once can leave the older record, both with exit status 0. A key goes from "a" to "b" and back. One import finds "a" and ends while the other's "b" is on its way. That series' next export mends it. The build before did so too.

@@ -16,3 +16,7 @@ An intent has its export's waiver too, so the key is left alone and reported. Wi
 **Cost.** True versions from before a gap in that history stay only in the older export's file.
 
 **Limit.** A history tells of a restore only by a proof from after it. Until it has one, an older export is believed, as it would have been before the restore.
+
+**Attacked**, by a tester who wrote none of it, on real processes. The limit breaks the guide's promise: [W148](bug-w148-unproven-history-and-an-export-from-before-a-restore.md).
+The fix also made a new way to spoil a history. `Predates` believes any version's proof, and `Check` looks only at those that the chain needs.
+Another firm that may write the key and its history put an unsigned proof, of a waiver that never was, on the second version. The next import wrote its record, left its versions out of the history, and reported nothing. The build before kept them.

@@ -880,6 +880,17 @@ By the fix of [W137](bug-w137-imports-through-two-clients.md) an import replaces
 
 The tests of W108 and W137 have lost their marks, and place_test.go is now intent_test.go.
 
+**Verdicts**, by somebody who wrote none of them.
+
+| Test | Verdict |
+|---|---|
+| `TestSeriesGoesOnAfterAResumedImportOfAKeyThatAUserHadWritten` | As strict, under the new rule: the series must still go on after an interrupted import has replaced a user's write. On the code before the fix it fails at its new first demand, so that failure does not show W138 itself |
+| `recordWasLeftAlone` | As strict. Through another client it fails on the code before the fix, at the same demand. Its restore takes back only the history, which no longer decides anything, so lost intents are left to the model test |
+| `TestImportsReplaceOnlyTheirOwnOlderWrites`, as 0ede412c loosened it | **Not as strict.** What it now allows is a bug, [W147](bug-w147-restore-brings-back-an-earlier-intent.md), which has its own test. It also allows more: once any note is lost, the same client, key and value will do, whatever version the write follows. With a fault planted, so that an older record with the same value takes over a version's intent, it excused 5 of 77 writes out of order. It caught the rest |
+
+The model's seeds do not repeat: with one planted fault, two runs failed on different seeds. Its 16 seeds passed eight times out of eight on the true code.
+Three rules have no test. The whole package passes if a write's name leaves out the version that it follows, a version that needs no write keeps its older record, and the earlier of two intents for one write is kept.
+
 ## Changes for H241 and H256
 
 Nobody else has checked these yet.

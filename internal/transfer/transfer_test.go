@@ -68,13 +68,20 @@ func (l *liar) Handle(from transport.Peer, f frame.Frame) {
 	l.Node.Handle(from, f)
 }
 
-func start(t *testing.T, shards int) *union {
+func start(t *testing.T, shards int) *union { return startEmpty(t, newCharter(t, shards)) }
+
+func newCharter(t *testing.T, shards int) *charter.Charter {
 	c, _ := chartertest.New(4, 4, 2, shards, func(d *charter.Draft) {
 		d.Access = []charter.Rule{{Prefix: "f1/", Read: []string{"f1"}, Write: []string{"f1"}}}
 		for i := range d.Servers {
 			d.Servers[i].Address = labtest.Address(t)
 		}
 	})
+	return c
+}
+
+// startEmpty starts a charter's servers, with no records.
+func startEmpty(t *testing.T, c *charter.Charter) *union {
 	u := &union{T: t, Charter: c, stop: map[charter.ID]func(){}, logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelError}))}
 	for _, id := range c.Servers() {
 		cfg := server.Config{Charter: c, Key: chartertest.KeyOf(c, id), Dir: labtest.FounderDir(t, c, id), Logger: u.logger}

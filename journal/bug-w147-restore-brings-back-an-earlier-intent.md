@@ -1,0 +1,17 @@
+# W147: a record is written twice if a restore brings back an earlier intent for its write
+
+> **Current.** Open. No user's write is undone. It is the second limit of [W137](bug-w137-imports-through-two-clients.md)'s fix.
+
+**How it shows.** That fix's model test came upon it, and a tester of the fix showed it on real processes. Some keys held "a", "b" and "a" in the old union. An import of the first record is killed between its intents and its writes.
+Another series writes the third, through the same client. A restore from copies of two ages keeps some of those writes, and loses their intents. Both series are imported again.
+The first writes "b" over the newer record, and the second then writes that record once more. That was 6 of 12 keys, in both of two runs, and none without the killed import.
+
+The history looks as if each record had been written once. But a reader who has seen the third record then sees the second, and the key stays so until an export with the third is imported. A repeated import is promised to write no key twice.
+
+**Cause.** Both imports log the same request, and the intent that is left says that it stands for the first record.
+
+**What was weighed.** Nothing has been tried. As with [W146](bug-w146-users-write-repeats-a-lost-import.md), nothing in the write tells which import sent it.
+
+**Test.** `TestRecordIsWrittenOnceAlthoughARestoreBringsBackAnEarlierIntent`, which is expected to fail.
+
+**What to do.** After a restore, import every series up to its last export before programs use the keys.
