@@ -121,10 +121,15 @@ func (s *shard) answersForAllWrites() bool {
 
 // noteConfirmable is called just before the replica learns of a waiver or of its own leaving, which may be at a start, before any doubt has been reviewed.
 // If the last waiver has missed a move, the confirmed writes are the successors' to answer for.
+//
+// One that was held back and now loses its seat answers for its whole log, as its peers then stop waiting for the end of its doubt.
+// One that has stopped need not, since it is replaced in order to undo that log.
 func (s *shard) noteConfirmable() {
+	_, stays := s.n.charter().SeatOf(s.id, s.n.signer.Member)
+	mayHaveLed := !s.replica.AwaitsEnactment() && !s.stopped() && len(s.missed.successors) == 0
 	switch {
 	case s.replica.Outside(), s.old != nil && s.replica.NewestVersion().Revision < s.lastCopies.confirmable.Revision:
-	case !s.lastCopies.heldBack:
+	case !s.lastCopies.heldBack, !stays && mayHaveLed:
 		s.lastCopies.confirmable = s.replica.NewestVersion()
 	case len(s.missed.successors) > 0 && s.enactedWaiver():
 		s.lastCopies.confirmable = replica.Link{}

@@ -120,3 +120,27 @@ func TestLeaderThatFeignsADoubtAfterAWaiverHoldsUpNoReceipt(t *testing.T) {
 		t.Fatal("the leader's word holds up a receipt")
 	}
 }
+
+// A waiver takes its seat, and the newcomer is never filled. Then seat 1 loses its disk, and the rogue shows its old one.
+func TestLeaderThatIsWaivedInDoubtAnswersForItsWrites(t *testing.T) {
+	t.Parallel()
+	u, old, _ := writeThroughLeaderInDoubt(t, noMoves)
+	last, seats := u.node(0), [...]charter.ID{u.charter.Outside(0)[2], u.seats[1], u.seats[2]}
+	delete(u.nodes, u.seats[0])
+	u.lose(func(_, to charter.ID, f frame.Frame) bool { return to == seats[0] && is[*frame.SnapshotPart](f) })
+	u.amend(u.newest().Waiver(0, seats))
+	u.await(promised, "neither that stays is in doubt, so they may confirm the write", func() bool {
+		return !u.node(1).inDoubt(u.seats[0], 0) && !u.node(2).inDoubt(u.seats[0], 0)
+	})
+	u.intercept = nil
+	u.denyDoubts(u.seats[2])
+	u.start(u.seats[1], storage.NewMemory(), 2)
+	u.start(u.seats[2], old, 2)
+	u.amend(u.newest().Waiver(0, seats))
+	u.run(patience)
+	u.nodes[u.seats[0]] = last
+	u.run(2 * patience)
+	u.expectNoConfirmedMiss()
+	u.expectStoppedFor(u.seats[0], u.seats[1])
+	u.seatLastCopy()
+}
