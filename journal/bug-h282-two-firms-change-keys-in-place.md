@@ -11,3 +11,5 @@
 **Test.** `TestTwoFirmsDoNotChangeServersKeysInPlaceAtOnce`.
 
 **Cost.** Firms that keep their addresses take turns, and must fetch the charter in between.
+
+**Attacked.** A tester got round the first fix, on real processes, by giving the old address with `--address`. That is now refused too.

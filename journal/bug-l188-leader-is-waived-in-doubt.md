@@ -4,6 +4,7 @@
 
 **How it showed.** Found by a tester of the core, on real processes and with no rogue, in two runs of two. A leader that was in doubt after a waiver acknowledged a write, and died. A second waiver replaced it, and the write was then confirmed.
 Two disks were lost while the newcomer was being filled. The leader came back and handed over at once, and a confirmed read missed the write.
+A tester of L171 found the same with a leader that stays dead until `grace` has ended its followers' wait.
 
 **Cause.** Followers wait for the end of their leader's doubt only while it has a seat. A leader that lost its seat by a move answered for its whole log, but one that lost it by a waiver did not.
 

@@ -176,7 +176,8 @@ func TestTwoFirmsDoNotChangeServersKeysInPlaceAtOnce(t *testing.T) {
 	sh.ok("charter amend union.json rotate-key s1 %s", sh.ok("keygen s1-next.key"))
 	second := "charter amend union.json rotate-key s2 " + sh.ok("keygen s2-next.key")
 	sh.want(exitError, second, "another --address")
-	sh.agree()
+	address := sh.agree().Named("s2").Address
 	sh.want(exitError, second, "another --address")
+	sh.want(exitError, second+" --address "+address, "another --address")
 	sh.ok("%s --address s2-next.example:7400", second)
 }

@@ -138,6 +138,20 @@ func (s *shard) noteConfirmable() {
 	s.saveLastCopies()
 }
 
+// forgetUnusedHandovers is called at the same time. A holder's word that the shard has some writes is about the log that went on from that waiver.
+// If this one never did, the next waiver may go on from an older log, since that holder may have lost its disk meanwhile. So it is asked again.
+func (s *shard) forgetUnusedHandovers() {
+	if !s.replica.AwaitsEnactment() {
+		return
+	}
+	for _, f := range s.n.charter().Formers(s.id, int(s.missed.cleared)) {
+		if k := (check{f.ID, s.id}); (f.Holder || f.Leaver) && f.Reseated && !s.intactThrough(f.Roster) && s.n.handovers[k] >= f.Until {
+			delete(s.n.handovers, k)
+			s.n.Disk.Delete(k.row(storage.RowHandover))
+		}
+	}
+}
+
 // noteLeftAfterWaiver has a server answer for its whole log if a move has taken its seat from a waiver's roster, even if it was held back.
 // The stayers were free of doubt, and confirm its results once it has left. It may learn of that move only after a later waiver.
 func (s *shard) noteLeftAfterWaiver() {

@@ -242,6 +242,11 @@ func TestLeaverThatIsSeatedOnItsOldCopyAnswersForNoLaterWrite(t *testing.T) {
 // Neither the server that the first waiver seats nor the next in that seat is ever filled.
 func TestLaterMoveHidesNoHolderThatAWaiverHasLeftOut(t *testing.T) {
 	t.Parallel()
+	t.Run("it returns after the second waiver", func(t *testing.T) { moveOnFromAWaiver(t, false) })
+	t.Run("it returns before that", func(t *testing.T) { moveOnFromAWaiver(t, true) })
+}
+
+func moveOnFromAWaiver(t *testing.T, returnsEarly bool) {
 	u := paidUnion(t, 6, movesSoon)
 	m, first := halfMove{union: u, leaver: u.node(2), image: u.backup(0)}, u.charter.Outside(0)[2]
 	u.put(theKey, newer)
@@ -257,7 +262,10 @@ func TestLaterMoveHidesNoHolderThatAWaiverHasLeftOut(t *testing.T) {
 	u.await(promised, "that seat has moved", func() bool { return u.shard(0).movedSinceWaiver() && u.shard(1).movedSinceWaiver() })
 	u.must(u.session.Learn(u.node(0).charter()))
 	m.loseStayers()
-	u.nodes[first] = unfilled
+	if u.nodes[first] = unfilled; returnsEarly {
+		u.nodes[u.seats[2]] = m.leaver
+		u.run(patience)
+	}
 	m.waiveAll()
 	m.expectNoConfirmedMiss()
 	m.nodes[m.seats[2]] = m.leaver

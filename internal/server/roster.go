@@ -53,6 +53,7 @@ func (s *shard) keepUp() {
 	edition := replica.EditionOf(s.n.charter(), s.id)
 	if edition.Roster.Waiver() > s.replica.Edition().Roster.Waiver() {
 		s.noteConfirmable()
+		s.forgetUnusedHandovers()
 		s.announceAgain()
 	} else if self, was := s.n.signer.Member, s.replica.Edition().Roster; slices.Contains(was.Seats[:], self) && !slices.Contains(edition.Roster.Seats[:], self) {
 		s.noteConfirmable()
