@@ -3,6 +3,7 @@ package backup
 import (
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -263,6 +264,103 @@ func TestRestoreSeatsTheCopyOfAServerWhoseSeatHasMoved(t *testing.T) {
 		seats := restored.Seats(0)
 		if slices.ContainsFunc(c.seated, func(id charter.ID) bool { return !slices.Contains(seats[:], id) }) || restored.RestoredTo().Hour() != c.hour {
 			t.Errorf("%s: the shard is restored to %v on %v", name, restored.RestoredTo(), seats)
+		}
+	}
+}
+
+// sound returns a manifest as `backup --keep-disk` writes it.
+func sound(m *Manifest) *Manifest {
+	m.Kept = true
+	return m
+}
+
+// A waiver may have lost writes that earlier copies have, and a disk from after it would win over them.
+func TestRestorePromisesNothingAcrossAWaiver(t *testing.T) {
+	founded, _ := chartertest.New(4, 4, 1, 1)
+	home, spare := founded.Seats(0), founded.Outside(0)[0]
+	a, b := at(founded, home[0], 2), at(founded, home[1], 3)
+	for _, first := range []charter.Change{founded.Waiver(0, home), {Kind: charter.Restore, Term: "2030-01-01T01:00:00Z"}} {
+		waived := chartertest.Amended(founded, first)
+		moved := chartertest.Moved(waived, 0, 2, spare)
+		for name, c := range map[string]struct {
+			under  *charter.Charter
+			copies []*Manifest
+			hour   int // or 0 if it is refused
+		}{
+			"a sound disk from after it":    {waived, []*Manifest{a, b, sound(at(waived, home[2], 9))}, 0},
+			"a copy from after it":          {waived, []*Manifest{a, b, at(waived, home[2], 9)}, 0},
+			"one from each side":            {waived, []*Manifest{a, at(waived, home[2], 9)}, 0},
+			"a leaver's disk from after it": {moved, []*Manifest{a, b, asLeft(at(waived, home[2], 9), true)}, 0},
+			"none from after it":            {waived, []*Manifest{a, b}, 2},
+			"two from after it":             {waived, []*Manifest{a, at(waived, home[1], 8), at(waived, home[2], 9)}, 8},
+			"two from after it, and a move": {moved, []*Manifest{a, b, at(waived, home[2], 8), at(moved, spare, 9)}, 8},
+		} {
+			changes, err := Restoring(c.under, c.copies)
+			switch {
+			case c.hour == 0 && (err == nil || !strings.Contains(err.Error(), "both sides of a waiver")):
+				t.Errorf("%s, %s: it gives %v, %v", first.Kind, name, changes, err)
+			case c.hour != 0 && (err != nil || chartertest.Amended(c.under, changes...).RestoredTo().Hour() != c.hour):
+				t.Errorf("%s, %s: it gives %v, %v", first.Kind, name, changes, err)
+			}
+		}
+	}
+}
+
+// A stand-in describes its disk, and then its seat goes home and it frees the records.
+func TestRestoreRefusesADescriptionThatAMoveHasOvertaken(t *testing.T) {
+	founded, _ := chartertest.New(4, 4, 1, 1)
+	home, standIn := founded.Seats(0), founded.Outside(0)[0]
+	away := chartertest.Moved(founded, 0, 0, standIn)
+	back := chartertest.Moved(away, 0, 0, home[0])
+	copies := []*Manifest{at(founded, home[1], 1), at(founded, home[2], 2)}
+	for _, stale := range []*Manifest{sound(at(away, standIn, 9)), asLeft(at(founded, home[0], 9), true)} {
+		if changes, err := Restoring(back, append(copies, stale)); err == nil || !strings.Contains(err.Error(), "the disks of "+stale.Server+" were described") {
+			t.Errorf("the description of %s gives %v, %v", stale.Server, changes, err)
+		}
+	}
+	changes, err := Restoring(back, append(copies, sound(at(back, standIn, 10)), sound(at(back, home[0], 10))))
+	must(t, err)
+	if seats := chartertest.Amended(back, changes...).Seats(0); seats != home {
+		t.Errorf("once the disks are described again, the shard goes to %v", seats)
+	}
+}
+
+// Seats move and waivers are signed at random, and each server's manifest is of a random moment.
+func TestRestoreCountsOnNoSoundDiskAndSeatsNoneThatWouldUndoItsCopies(t *testing.T) {
+	founded, _ := chartertest.New(5, 5, 1, 1)
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 40 {
+		history, c := []*charter.Charter{founded}, founded
+		for range 3 {
+			if outside := c.Outside(0); random.IntN(3) > 0 {
+				c = chartertest.Moved(c, 0, random.IntN(charter.Seats), outside[random.IntN(len(outside))])
+			} else {
+				c = chartertest.Amended(c, c.Waiver(0, c.Seats(0)))
+			}
+			history = append(history, c)
+		}
+		for range 10 {
+			var manifests []*Manifest
+			for _, id := range c.Servers() {
+				hour := random.IntN(len(history))
+				if m := at(history[hour], id, hour); len(m.Shards) > 0 {
+					m.Kept, m.Shards[0].Leaderless = random.IntN(4) == 0, random.IntN(4) == 0
+					manifests = append(manifests, m)
+				}
+			}
+			changes, err := Restoring(c, manifests)
+			if err != nil {
+				continue
+			}
+			restored := chartertest.Amended(c, changes...)
+			for _, m := range manifests {
+				id := c.Named(m.Server).ID
+				_, seated := restored.SeatOf(0, id)
+				isLater := m.Shards[0].Roster>>32 > history[restored.RestoredTo().Hour()].Roster(0).Waiver()
+				if seated && isLater || m.Kept && restored.CountsOn(0, id) {
+					t.Fatalf("%v is proposed beside %+v", changes, m)
+				}
+			}
 		}
 	}
 }

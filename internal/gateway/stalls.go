@@ -51,6 +51,8 @@ var stallsByCause = [...]Stall{
 		Explanation: "The replicas have committed different logs, and no proof says which to give up.",
 		Remedy: "Keep every disk as it is. After a restore, the newest disk has writes that the others lack, and cannot show that it has all of theirs: " +
 			"if you trust that disk, name the server with the older copy after the shards, which replaces it. Do that for each such server in turn. " +
+			"But if the copies are from before an earlier waiver or restore, they may have confirmed writes that it lacks: " +
+			"first read \"Disks from both sides of a waiver\" in docs/operate/changing.md. " +
 			"If the status names a waiver with --seats, sign that. If there was no restore, and a waiver has just failed to end this, name the leader instead. " +
 			"Otherwise, to go on from the log that two of them can take: " + keepAndWaive,
 	},

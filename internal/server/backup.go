@@ -64,7 +64,8 @@ func (s *shard) checkRestoredFrom() error {
 	isNews := roster.Number == roster.Waiver()<<32 && s.replica.Edition().Roster.Number < roster.Number
 	if isNews && c.CountsOn(s.id, s.n.signer.Member) && s.log.Head.Position > 0 && !s.hasCopy() {
 		return fmt.Errorf("amendment %d restores shard %d from this server's copy, and this disk has given that shard up: "+
-			"move the data directory aside, and start from the copy whose %s you sent, or from nothing if the shard serves already", roster.Waiver(), s.id, backup.ManifestFile)
+			"move the data directory aside and keep it, and start from the copy whose %s you sent. If this disk may have the only later writes of other shards, "+
+			"or there is no such copy, leave it in place: have the firms sign `waive-grant` for this shard, which then goes on without that copy, and start with that charter", roster.Waiver(), s.id, backup.ManifestFile)
 	}
 	return nil
 }

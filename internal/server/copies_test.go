@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -253,6 +254,25 @@ func TestBugRestoreCountsOnCopiesThatSoundDisksReplace(t *testing.T) {
 	r.expectTruth()
 }
 
+// Other shards may need such a disk, so there must be a way to keep it.
+func TestDiskThatARestoreRefusesStartsAfterAWaiver(t *testing.T) {
+	t.Parallel()
+	r := newRestoring(t, 5)
+	leaver := r.seats[0]
+	r.takeCopies(r.seats[:2]...)
+	r.replace(charter.DrainServer, 0)
+	r.await(10*promised, "the leaver has given up its log", func() bool { return r.nodes[leaver].byShard[0].empty() })
+	r.run(time.Second)
+	r.disks[leaver] = r.nodes[leaver].Disk.(*storage.Memory).Clone()
+	r.sign()
+	if !r.charter.CountsOn(0, leaver) {
+		t.Fatal("the restore does not count on the leaver")
+	}
+	r.charter = chartertest.Amended(r.charter, r.charter.Waiver(0, r.seats))
+	r.startAll()
+	r.expectTruth()
+}
+
 // No two disks that are left held the shard at the same time.
 func TestRestoreFromASoundDiskAndACopyOfAnEarlierRoster(t *testing.T) {
 	t.Parallel()
@@ -292,5 +312,44 @@ func TestDiskThatIsABackupIsNotDescribedAsSound(t *testing.T) {
 	r.start(id, disk, 7)
 	if r.keepDisks(id); len(r.manifests[id].Shards) > 0 {
 		t.Fatalf("its manifest lists %v", r.manifests[id].Shards)
+	}
+}
+
+// A restore from Monday's copies is made again from Tuesday's. The third holder starts on the disk that the first restore has filled,
+// of which no manifest tells, or a false one.
+func TestCopiesThatARestoreCountsOnGiveNoWayToALogThatLacksTheirWrites(t *testing.T) {
+	t.Parallel()
+	for name, tuesdayIsLost := range map[string]bool{"the first restore has lost a write": true, "it has lost none": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRestoring(t, 4, noMoves)
+			r.takeCopies(r.seats[:2]...)
+			mondays, mondaysDisks := maps.Clone(r.manifests), maps.Clone(r.disks)
+			r.put(theKey, newer)
+			r.confirm()
+			r.takeCopies(r.seats[:2]...)
+			tuesdays, tuesdaysDisks := r.manifests, r.disks
+			if !tuesdayIsLost {
+				mondays, mondaysDisks = tuesdays, map[charter.ID]*storage.Memory{}
+				for id, disk := range tuesdaysDisks {
+					mondaysDisks[id] = disk.Clone()
+				}
+			}
+			r.manifests, r.disks = mondays, mondaysDisks
+			r.restore()
+			r.put("since", "the first restore")
+			r.confirm()
+			tuesdaysDisks[r.seats[2]] = r.backup(2)
+			r.manifests, r.disks = tuesdays, tuesdaysDisks
+			r.restore()
+			if tuesdayIsLost {
+				r.expectNoRead()
+				r.amend(r.newest().Waiver(0, r.seats))
+				r.expectNoRead()
+				r.start(r.seats[2], storage.NewMemory(), 11)
+				r.amend(r.newest().Waiver(0, r.seats))
+			}
+			r.expectValue(newer)
+		})
 	}
 }

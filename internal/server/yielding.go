@@ -16,12 +16,29 @@ import (
 // waiverExplains reports whether, under a new waiver, a leader's log may take the place of this replica's.
 func (s *shard) waiverExplains(leader *peerReplica, theirs *replica.Replica) bool {
 	last := s.replica.CommittedUnder()
+	if s.restoredOverAWaiver() && (theirs == nil || theirs.EndsUnder() > last>>32) {
+		return s.keepsWrites() || s.printsContinue(leader, theirs)
+	}
 	// The leader's log has gone on by a move or a waiver, in which an honest replica took part.
 	wentOn := theirs != nil && theirs.CommittedUnder() > last
 	isShown := s.offerIsAttested(leader) || s.keepsWrites() || s.printsContinue(leader, theirs)
 	return wentOn || isShown || slices.ContainsFunc(s.holdersUnder(last), func(p *peerServer) bool {
 		return p != leader.server && p.exposed() // so both logs are honest, and have all that was confirmed unless a disk has gone back
 	})
+}
+
+// restoredOverAWaiver reports whether a restore has counted on this copy, although it is from before an earlier waiver. The firms were told
+// that its writes survive. A log from after that waiver may lack them, however well it is attested. Further waivers do not change that.
+func (s *shard) restoredOverAWaiver() bool {
+	c, own := s.n.charter(), s.replica.CommittedUnder()>>32
+	for waiver := s.roster.Waiver(); waiver > own; {
+		earlier := c.At(int(waiver) - 1).Roster(s.id).Waiver()
+		if earlier > own && c.At(int(waiver)).CountsOn(s.id, s.n.signer.Member) {
+			return true
+		}
+		waiver = earlier
+	}
+	return false
 }
 
 // oldRival returns the replica of a peer that has gone back to a disk whose log rivals this one's, or nil.
