@@ -28,6 +28,10 @@ var errSlowDisk = errors.New("the disk is too slow")
 
 // start has the session begin an operation, unless its result could not be kept.
 func (c *Client) start(s started) {
+	if s.shown != nil {
+		c.session.Shown(s.shown)
+		return
+	}
 	if c.dir == nil || !chain.Accountable {
 		c.session.Start(s.op, s.timeout, s.done)
 		return
@@ -37,7 +41,9 @@ func (c *Client) start(s started) {
 		return
 	}
 	deadline := c.loop.Now() + min(s.timeout, session.MaxTimeout)
-	c.session.Start(s.op, s.timeout, func(r *Result, err error) {
+	op := s.op
+	op.Unseen = true // until it is handed out
+	c.session.Start(op, s.timeout, func(r *Result, err error) {
 		if err != nil {
 			s.done(nil, err)
 			return
@@ -67,7 +73,11 @@ func (c *Client) spoolForHeld() {
 func (c *Client) handOut() {
 	synced, n := c.dir.synced.Load(), 0
 	for ; n < len(c.held) && c.held[n].records != 0 && c.held[n].records <= synced; n++ {
-		c.held[n].done(c.held[n].result, nil)
+		h := &c.held[n]
+		if !h.op.Unseen {
+			c.session.Shown(h.result)
+		}
+		h.done(h.result, nil)
 	}
 	c.held = slices.Delete(c.held, 0, n)
 }

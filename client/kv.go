@@ -65,9 +65,14 @@ func (c *Client) Do(ctx context.Context, op Op) (*Result, error) {
 	done := make(chan outcome, 1)
 	// The operation may outlive this call, and the caller its hold on these bytes.
 	op.Key, op.Value = slices.Clone(op.Key), slices.Clone(op.Value)
+	shows := !op.Unseen
+	op.Unseen = true // until it is known that the caller has waited for it
 	c.Start(op, timeout, func(r *Result, err error) { done <- outcome{r, err} })
 	select {
 	case o := <-done:
+		if shows && o.err == nil {
+			c.Shown(o.result)
+		}
 		return o.result, o.err
 	case <-ctx.Done():
 		if op.Kind == Get {
@@ -102,7 +107,19 @@ func (c *Client) Create(ctx context.Context, key, value []byte) (*Result, error)
 	return c.CompareAndSwap(ctx, key, 0, value)
 }
 
+// Shown says that a caller is being given the value that an Unseen get has found. For the operations that start
+// afterwards, that get is then the new read for which [ErrReadAgain] asks. It returns at once, and may be called wherever Start may.
+func (c *Client) Shown(r *Result) {
+	if r.IsNewRead() {
+		c.mu.Lock()
+		c.started = append(c.started, started{shown: r})
+		c.mu.Unlock()
+		signal(c.wake)
+	}
+}
+
 type started struct {
+	shown   *Result // if set, nothing else is
 	op      Op
 	timeout time.Duration
 	done    func(*Result, error)
@@ -125,7 +142,7 @@ func (c *Client) Start(op Op, timeout time.Duration, done func(*Result, error)) 
 		case len(c.started) >= maxStarted:
 			err = fmt.Errorf("%w: the client is overloaded; send fewer operations", ErrRefused)
 		default:
-			c.started = append(c.started, started{op, timeout, done})
+			c.started = append(c.started, started{op: op, timeout: timeout, done: done})
 			first = len(c.started) == 1 && !c.batching
 		}
 		c.mu.Unlock()

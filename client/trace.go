@@ -144,7 +144,7 @@ func (c *Client) trace(ctx context.Context, key []byte, server charter.ID, recei
 func (c *Client) readForTrace(ctx context.Context, key []byte) (*Result, *evidence.Receipt) {
 	ctx, cancel := context.WithTimeout(ctx, traceRead)
 	defer cancel()
-	result, err := c.Get(ctx, key)
+	result, err := c.Do(ctx, Op{Kind: Get, Key: key, Unseen: true})
 	if err != nil {
 		return nil, nil
 	}

@@ -8,7 +8,7 @@ The first caller's write with `If-Match: "22"` replaced it, and was confirmed to
 **Cause.** A revision is an index of the Raft log, which goes on from the end of the copy that is left. A condition names nothing else.
 
 **Fix.** When a waiver excuses the highest point that a client was shown, all of the shard's revisions up to there are *reusable* (`internal/session/reuse.go`). That span is saved with the high-water marks.
-The client sends no condition on one, and ends the call with `ErrReadAgain`, until a caller has read the key and found it at that revision. Reads that the client or the gateway makes for itself, or on behalf of that very condition, do not count.
+The client sends no condition on one, and ends the call with `ErrReadAgain`, until a caller has read the key and found it at that revision. Only an answer with the value counts ([W173](bug-w173-reads-that-show-no-value.md)).
 A write that is sent before the client knows of a waiver which the shard has applied is expired by its number, and is not sent again.
 
 **Tests.** `TestRevisionFromBeforeAWaiverMustBeReadAgain`, by both doors and across a restart, and the randomized `TestNoSwapReplacesAnUnseenValueAcrossWaivers`.

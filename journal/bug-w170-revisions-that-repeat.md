@@ -9,8 +9,7 @@ The outcome is unknown if the client has learned of it when the result comes, bu
 That takes two seconds and all three replicas, and on a busy key the write would then always conflict. So it is left to the caller. Test: `TestWriteSentDuringAForkReplacesNoUnseenValue`.
 
 **W171: another caller has read the key again.** A gateway has then shown two values at one revision, and the two callers' writes look the same. To refuse both would leave the key stuck for all who use conditions.
-To write the key again, so that its revision moves, would have the firm sign a write that no caller asked for. A request for the key's history counts as a read, since imports decide on that, and so
-does the read of a Txn that asks for no one mod revision. So a Txn that compares only a version, a create revision or a range of mod revisions has no guard. Test: `TestAnotherCallersReadLetsNoOldConditionPass`.
+To write the key again, so that its revision moves, would have the firm sign a write that no caller asked for. Test: `TestAnotherCallersReadLetsNoOldConditionPass`.
 
 **W172: the write goes through another client.** That one does not know what was shown, or has itself shown the new value. The same goes for a client that has restarted with no directory, or without its `high-water` file.
 Test: `TestAnotherGatewayLetsNoOldConditionPass`.

@@ -25,6 +25,7 @@ func parseWish(values []string) (wanted, understood bool) {
 type basis struct {
 	read, write *client.Result   // either may be nil
 	lost        []*client.Result // earlier writes of the call, which conflicted
+	showsValue  bool             // the answer has the value that was read
 }
 
 func basisOf(kind client.Kind, result *client.Result) basis {

@@ -166,16 +166,23 @@ func (r *rpc) answer(reply proto.Message, on basis) {
 		r.SetTrailer(ReceiptMetadata, r.receiptText(on.decisive()))
 	}
 	if !r.confirms {
-		r.End(reply, nil)
+		r.show(reply, on)
 		return
 	}
 	go func() {
 		if problem := r.confirm(on); problem != nil {
 			r.fail(problem)
 		} else {
-			r.End(reply, nil)
+			r.show(reply, on)
 		}
 	}()
+}
+
+func (r *rpc) show(reply proto.Message, on basis) {
+	if on.showsValue && !r.caller.Gone() {
+		r.client.Shown(on.read)
+	}
+	r.End(reply, nil)
 }
 
 func (g *Gateway) header(revision uint64) *pb.ResponseHeader {
@@ -192,7 +199,7 @@ func (r *rpc) get(q *pb.RangeRequest) error {
 			if r.confirms && !r.mayKeep(result) {
 				r.fail(errCrowded)
 			} else {
-				r.answer(r.got(q, recordOf(q.Key, result), result.Index), basis{read: result})
+				r.answer(r.got(q, recordOf(q.Key, result), result.Index), basis{read: result, showsValue: showsValue(q)})
 			}
 		})
 	}
@@ -208,8 +215,10 @@ func getOp(q *pb.RangeRequest) (op client.Op, err error) {
 	case q.MinModRevision != 0 || q.MaxModRevision != 0 || q.MinCreateRevision != 0 || q.MaxCreateRevision != 0:
 		err = unsupported("filters on revisions", "get the key and look at its revisions")
 	}
-	return client.Op{Kind: client.Get, Key: q.Key}, err
+	return client.Op{Kind: client.Get, Key: q.Key, Unseen: true}, err
 }
+
+func showsValue(q *pb.RangeRequest) bool { return q != nil && !q.KeysOnly && !q.CountOnly }
 
 // recordOf returns what a get found, or nil if the key is absent.
 func recordOf(key []byte, got *client.Result) *mvccpb.KeyValue {

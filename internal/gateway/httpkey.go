@@ -71,9 +71,12 @@ func (g *Gateway) serveKey(w http.ResponseWriter, r *http.Request, key string) {
 	// A get has no condition of its own, so one in the request is judged here.
 	conditional, expect := op.If, op.Expect
 	if op.Kind == client.Get {
-		op.If, op.Expect = false, 0
+		op.If, op.Expect, op.Unseen = false, 0, true
 	}
 	result, problem := c.do(r.Context(), op)
+	if problem == nil && conditional && result.MustReadAgain(expect) && result.Revision == expect {
+		problem = errReadAgain
+	}
 	if problem != nil {
 		sendProblem(w, problem)
 		return
@@ -104,6 +107,9 @@ func (g *Gateway) serveKey(w http.ResponseWriter, r *http.Request, key string) {
 	default:
 		if writer := g.charter().Member(result.Writer); writer != nil {
 			h.Set(WriterHeader, writer.Name)
+		}
+		if r.Method == http.MethodGet && !c.caller.Gone() {
+			g.client.Shown(result)
 		}
 		send(w, "application/octet-stream", result.Value)
 	}

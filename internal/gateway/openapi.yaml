@@ -56,7 +56,7 @@ paths:
         "404": {$ref: "#/components/responses/Absent"}
         "412": {$ref: "#/components/responses/Conflict"}
         "414": {$ref: "#/components/responses/Invalid"}
-        "503": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/RefusedOrReadAgain"}
     put:
       operationId: put
       tags: [records]
@@ -71,7 +71,7 @@ paths:
         "412": {$ref: "#/components/responses/Conflict"}
         "413": {$ref: "#/components/responses/Invalid"}
         "414": {$ref: "#/components/responses/Invalid"}
-        "503": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/RefusedOrReadAgain"}
         "504": {$ref: "#/components/responses/Unknown"}
     delete:
       operationId: delete
@@ -84,7 +84,7 @@ paths:
         "404": {$ref: "#/components/responses/Absent"}
         "412": {$ref: "#/components/responses/Conflict"}
         "414": {$ref: "#/components/responses/Invalid"}
-        "503": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/RefusedOrReadAgain"}
         "504": {$ref: "#/components/responses/Unknown"}
   /v1/history/{key}:
     get:
@@ -375,7 +375,12 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Refused:
       description: It had no effect, and may be sent again. A write is refused only if it never left the gateway.
-        With no Retry-After, its condition names a revision that may have been given to another value. Read the key through this gateway, and decide anew.
+      headers:
+        Retry-After: {required: true, schema: {type: integer}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    RefusedOrReadAgain:
+      description: It had no effect. With Retry-After it may be sent again. A write is refused only if it never left the gateway.
+        Retry-After is left out only if the condition names a revision that may have been given to another value. Then read the key through this gateway, and decide anew.
       headers:
         Retry-After: {schema: {type: integer}}
       content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}

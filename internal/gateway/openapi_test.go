@@ -14,6 +14,7 @@ import (
 	"github.com/getkin/kin-openapi/openapi3filter"
 	"github.com/getkin/kin-openapi/routers"
 
+	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway"
 )
 
@@ -57,6 +58,13 @@ func (d door) conform(request *http.Request, got response) {
 			d.Errorf("openapi.yaml lacks %s %.60s, which gave %d", request.Method, request.URL.Path, got.code)
 		}
 		return
+	}
+	// The file cannot say which 503 of a key has no Retry-After.
+	if got.code == http.StatusServiceUnavailable {
+		readAgain := request.Header.Get("If-Match") != "" && got.problem().Reason == client.ErrReadAgain.Error()
+		if retries := got.header.Get("Retry-After") != ""; retries == readAgain {
+			d.Errorf("%s %.60s gave a 503 with Retry-After %q: %s", request.Method, request.URL.Path, got.header.Get("Retry-After"), got.body)
+		}
 	}
 	route := &routers.Route{Spec: described(), PathItem: item, Method: request.Method, Operation: item.GetOperation(request.Method)}
 	if err := openapi3filter.ValidateResponse(d.Context(), &openapi3filter.ResponseValidationInput{

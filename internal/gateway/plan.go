@@ -27,6 +27,7 @@ type branch struct {
 	requests    []*pb.RequestOp
 	write       client.Op
 	needsRecord bool // to answer one of the requests
+	showsValue  bool // one of its gets asks for the value
 }
 
 func (b *branch) writes() bool { return b.write.Kind != 0 }
@@ -89,7 +90,7 @@ func (p *plan) parseBranch(b *branch, requests []*pb.RequestOp) error {
 		switch q := q.Request.(type) {
 		case *pb.RequestOp_RequestRange:
 			op, err = getOp(q.RequestRange)
-			b.needsRecord = true
+			b.needsRecord, b.showsValue = true, b.showsValue || showsValue(q.RequestRange)
 		case *pb.RequestOp_RequestPut:
 			op, err = putOp(q.RequestPut)
 			b.needsRecord = b.needsRecord || q.RequestPut.PrevKv
@@ -113,14 +114,22 @@ func (p *plan) parseBranch(b *branch, requests []*pb.RequestOp) error {
 	return nil
 }
 
-// assumed returns the mod revision that the comparisons ask the key to be at, or not to be at, or else 0.
-func (p *plan) assumed() uint64 {
+// recalled returns those of a key's revisions that the comparisons judge by a number which the caller may have from an
+// earlier read. A comparison with 0 asks only whether the key exists, and one with the value needs no revision.
+func (p *plan) recalled(got *client.Result) (revisions []uint64) {
 	for _, c := range p.compares {
-		if c.Target == pb.Compare_MOD && (c.Result == pb.Compare_EQUAL || c.Result == pb.Compare_NOT_EQUAL) {
-			return uint64(c.GetModRevision())
+		isOtherMod := c.Target == pb.Compare_MOD && uint64(c.GetModRevision()) != got.Revision
+		switch {
+		case isOtherMod && c.Result == pb.Compare_EQUAL:
+			return nil // the Txn fails, whatever the caller has seen
+		case isOtherMod && c.Result == pb.Compare_NOT_EQUAL:
+		case c.GetModRevision() != 0, c.GetVersion() != 0:
+			revisions = append(revisions, got.Revision)
+		case c.GetCreateRevision() != 0:
+			revisions = append(revisions, got.Created)
 		}
 	}
-	return 0
+	return revisions
 }
 
 // holds judges the comparisons as etcd does. An absent key, a nil record, has 0 for every

@@ -21,7 +21,7 @@ func (g *Gateway) seemsQuorate(key []byte) bool {
 // outage stays in doubt, but one that was never sent can be refused. Suspecting an
 // outage wrongly costs one read.
 func (c *call) probe(write client.Op, then ending) {
-	c.send(client.Op{Kind: client.Get, Key: write.Key, Assumes: write.Expect}, func(_ *client.Result, problem *Problem) {
+	c.send(client.Op{Kind: client.Get, Key: write.Key, Unseen: true}, func(_ *client.Result, problem *Problem) {
 		// A client that may write a key but not read it cannot tell, and has to try.
 		if problem != nil && problem.Outcome != Denied {
 			then(nil, problem)

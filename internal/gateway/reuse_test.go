@@ -96,6 +96,49 @@ func TestRevisionFromBeforeAWaiverMustBeReadAgain(t *testing.T) {
 	}
 }
 
+func TestOnlyAnAnswerWithTheValueIsANewRead(t *testing.T) {
+	t.Parallel()
+	d, _, revision := reuseAfterAWaiver(t)
+	c, put, at := dial(t, d.Gateway, nil), etcd.OpPut("k", "swapped"), int64(revision)
+	mod, wrongValue := etcd.ModRevision("k"), etcd.Compare(etcd.Value("k"), "=", "seen")
+	txn := func(conditions ...etcd.Cmp) etcd.Txn { return c.Txn(t.Context()).If(conditions...) }
+	created := must(c.Get(t.Context(), "k", etcd.WithKeysOnly())).Kvs[0].CreateRevision
+	for name, step := range map[string]func(){
+		"HEAD":              func() { d.want(200, "HEAD", "/v1/kv/k", "") },
+		"HEAD, if there":    func() { d.send("HEAD", "/v1/kv/k", nil, "If-Match", gateway.ETag(revision)) },
+		"GET, if there":     func() { d.want(503, "GET", "/v1/kv/k", "", "If-Match", gateway.ETag(revision)) },
+		"GET, if elsewhere": func() { d.want(412, "GET", "/v1/kv/k", "", "If-Match", gateway.ETag(revision-1)) },
+		"history":           func() { d.want(200, "GET", "/v1/history/k", "") },
+		"count":             func() { must(c.Get(t.Context(), "k", etcd.WithCountOnly())) },
+		"older revision":    func() { must(txn(atRevision("k", at-1)).Then(put).Commit()) },
+		"wrong value":       func() { must(txn(wrongValue).Then(put).Else(etcd.OpGet("k", etcd.WithKeysOnly())).Commit()) },
+		"exists":            func() { must(txn(etcd.Compare(etcd.Version("k"), ">", 0)).Commit()) },
+	} {
+		if step(); d.swapAt(revision).code != 503 {
+			t.Fatalf("after the step %q the old condition is served", name)
+		}
+	}
+	for i, stale := range []etcd.Txn{
+		txn(etcd.Compare(mod, "!=", 0), atRevision("k", at)).Then(etcd.OpGet("k"), put),
+		txn(etcd.Compare(mod, "!=", at)).Else(put),
+		txn(etcd.Compare(mod, "<", at+1)).Then(put),
+		txn(etcd.Compare(etcd.Version("k"), ">", 1)).Then(put),
+		txn(etcd.Compare(etcd.CreateRevision("k"), "=", created)).Then(put),
+		txn(atRevision("k", at)),
+	} {
+		if _, err := stale.Commit(); err == nil || !strings.Contains(err.Error(), client.ErrReadAgain.Error()) {
+			t.Fatalf("Txn %d ends with: %v", i, err)
+		}
+	}
+	if !must(txn(etcd.Compare(etcd.Value("k"), "=", "unseen")).Then(put).Commit()).Succeeded {
+		t.Fatal("a Txn that names the value fails")
+	}
+	must(c.Get(t.Context(), "k"))
+	if !must(txn(etcd.Compare(etcd.CreateRevision("k"), "=", created)).Then(put).Commit()).Succeeded {
+		t.Fatal("after a new read a Txn on the create revision fails")
+	}
+}
+
 func TestRevisionFromABranchThatIsGivenUpMustBeReadAgain(t *testing.T) {
 	t.Parallel()
 	u := startForkable(t)

@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -106,26 +107,33 @@ func conditional(write client.Op, revision uint64) client.Op {
 	return write
 }
 
-// get returns the Txn's own read. That must not vouch for a revision which the caller has read earlier: see [client.ErrReadAgain].
-func (t *txn) get() client.Op { return client.Op{Kind: client.Get, Key: t.key, Assumes: t.assumed()} }
+func (t *txn) get() client.Op { return client.Op{Kind: client.Get, Key: t.key, Unseen: true} }
 
 func (t *txn) read() { t.perform(t.get(), t.decide) }
 
 // decide carries out the branch that a read calls for.
 func (t *txn) decide(got *client.Result) {
 	succeeded := t.holds(recordOf(t.key, got))
-	b := t.branch(succeeded)
+	b, recalled := t.branch(succeeded), t.recalled(got)
+	if slices.ContainsFunc(recalled, got.MustReadAgain) {
+		t.leave()
+		t.fail(errReadAgain)
+		return
+	}
 	if waits := b.writes() || t.confirms; waits && !t.mayKeep(got) {
 		t.leave()
 		t.fail(errCrowded)
 		return
 	}
 	if !b.writes() {
-		t.respond(succeeded, basis{read: got})
+		t.respond(succeeded, basis{read: got, showsValue: b.showsValue})
 		return
 	}
-	began := time.Now()
-	t.perform(conditional(b.write, got.Revision), func(wrote *client.Result) {
+	began, write := time.Now(), conditional(b.write, got.Revision)
+	if !slices.Contains(recalled, got.Revision) {
+		write.Basis = got
+	}
+	t.perform(write, func(wrote *client.Result) {
 		if !wrote.Conflict {
 			t.respond(succeeded, basis{read: got, write: wrote})
 			return

@@ -66,8 +66,8 @@ type call struct {
 	sighting  sighting      // and the heads that its witnesses had shown
 
 	lastReading uint64 // the number of the Session's, when it began
-	assumes     uint64 // these two are its Op's
-	unseen      bool
+	unseen      bool   // these two are its Op's
+	basis       *Result
 
 	active, dormant bool // listed as such in the Session
 
@@ -149,7 +149,7 @@ func (s *Session) begin(h *shard, op Op, timeout time.Duration, done func(*Resul
 	c := &call{
 		request: replica.Request{Op: op.Kind, Client: s.signer.Member, Key: op.Key, If: op.If, Heads: op.Heads},
 		value:   op.Value, shard: h, after: [...]*milestone{h.water.reached, h.water.confirmed}, done: done, deadline: now + timeout, shedAt: now + timeout/2, startedAt: now, why: "no server answered",
-		lastReading: s.readings.last, assumes: op.Assumes, unseen: op.unseen,
+		lastReading: s.readings.last, unseen: op.Unseen, basis: op.Basis,
 	}
 	s.underWay++
 	s.activate(c)
@@ -253,6 +253,9 @@ func (s *Session) finish(c *call, result *Result, err error) {
 	}
 	if c.done, c.value = nil, nil; c.request.Op != replica.Get {
 		s.number(c.shard)
+	}
+	if result != nil && !c.unseen {
+		s.Shown(result)
 	}
 	done(result, err)
 }

@@ -29,7 +29,7 @@ type milestone struct {
 	position  uint64          // of the reply in the first of those streams, or 0 if it is from an earlier run
 	heirs     [2]chain.Stream // later streams that were found to have it
 	confirmed bool
-	excused   bool         // its shard need no longer have it, and that is noted: see [Session.noteExcused]
+	excused   uint64       // 0, or one more than the last waiver that was known when its loss was excused: see [Session.noteExcused]
 	receipt   *heldReceipt // while it may yet be confirmed
 }
 

@@ -19,11 +19,11 @@ type Op struct {
 	Expect uint64
 	// Heads makes a get ask for the heads of the key's history, in place of its value.
 	Heads bool
-	// Assumes is for a get that is made on behalf of a write with a condition on this revision. If it finds the key
-	// there, that does not count as the new read for which [ErrReadAgain] asks. Otherwise leave it 0.
-	Assumes uint64
-
-	unseen bool // the Session makes this get for itself
+	// Unseen is for a get whose value may reach no caller. It does not count as the new read for
+	// which [ErrReadAgain] asks, unless its result is then passed to the client's Shown.
+	Unseen bool
+	// Basis is for a write whose Expect is not from a caller, but from this result of an Unseen get.
+	Basis *Result
 }
 
 // Every failure wraps one of these.
@@ -83,6 +83,7 @@ type Result struct {
 	ack     *evidence.Ack
 	path    chain.Path
 	held    *heldReceipt // belongs to the Session
+	doubt   *doubt       // nil unless it is of a get that found a reusable revision
 }
 
 // Receipt returns the reply with both of its signatures, as an evidence file.

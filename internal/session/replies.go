@@ -126,7 +126,6 @@ func (s *Session) replied(bringer charter.ID, p *frame.Parcel, h *heldReceipt) {
 		h.after = c.after[0].point()
 	}
 	s.noteSequel(reply, h)
-	s.noteRead(c, reply)
 	c.shard.noteResult(p, i)
 	s.spot(p, i)
 	if c.shard.down {
@@ -141,7 +140,7 @@ func (s *Session) replied(bringer charter.ID, p *frame.Parcel, h *heldReceipt) {
 	result := &Result{
 		Conflict: reply.Status == replica.Conflict, Found: reply.Record.Revision != 0, Revision: reply.Record.Revision, Index: reply.Index,
 		Created: reply.Record.Created, Version: reply.Record.Version, Writer: charter.ID(reply.Record.Writer), Heads: reply.Heads,
-		charter: s.charter(), parcel: p.Seal, point: i, entry: item.Entry, ack: item.Ack, path: item.Path, held: h,
+		charter: s.charter(), parcel: p.Seal, point: i, entry: item.Entry, ack: item.Ack, path: item.Path, held: h, doubt: s.doubtOf(c, reply),
 	}
 	if !item.Whole {
 		// Bytes that miss their digest are no value at all, but any replica may have it.
@@ -243,7 +242,7 @@ func (s *Session) renumber(c *call, first uint64, receipt *heldReceipt) {
 	c.shard.water.toldOfWaiver = max(c.shard.water.toldOfWaiver, replica.WaiverOfSeq(first))
 	c.shard.down, s.sendable = false, true
 	again := &call{request: c.request, value: c.value, shard: c.shard, after: c.after, landmarks: c.landmarks, sighting: c.sighting, done: c.done, deadline: c.deadline, shedAt: c.shedAt, startedAt: c.startedAt, sent: true}
-	again.lastReading = c.lastReading
+	again.lastReading, again.basis = c.lastReading, c.basis
 	again.why = "a waiver has ended it, and that is not confirmed"
 	c.done = func(*Result, error) {}
 	s.underWay++

@@ -2,6 +2,7 @@ package session
 
 import (
 	"fmt"
+	"slices"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/replica"
@@ -15,7 +16,7 @@ import (
 // branch. The caller's conditional write then replaces a value that it has never seen.
 //
 // Defence: the client notes the span of the revisions that it has shown and that may have been undone.
-// It sends no condition on one of those, until a caller has read the key again and found it at that revision.
+// It sends no condition on one of those, until a caller has been shown the key's value at that revision again.
 //
 // Limits: it cannot recall a write that left before it knew (W170), tell one caller from
 // another (W171), or know what other clients have shown (W172). See journal/bug-w170-revisions-that-repeat.md.
@@ -31,6 +32,7 @@ var errMayHaveReplaced = fmt.Errorf("%w (a waiver or a fork may have given the r
 type reusable struct {
 	from, through uint64 // both 0 if there are none
 	since         uint64 // no reading counts that has a number up to this
+	era           uint64 // rises whenever the readings so far stop counting
 }
 
 func (r *reusable) holds(revision uint64) bool {
@@ -40,7 +42,7 @@ func (r *reusable) holds(revision uint64) bool {
 // maxReadings is how many later ones a reading is sure to outlast. To forget one costs a caller another read.
 const maxReadings = 1 << 17
 
-// A reading says that a caller has found a key at a reusable revision. Readings are kept in memory only.
+// A reading says that a caller has been shown the value of a key that has, or was created at, a reusable revision. Readings are kept in memory only.
 type reading struct {
 	key      [16]byte // of its hash
 	revision uint64
@@ -105,10 +107,11 @@ func (s *Session) noteReusable(h *shard, from, through uint64) {
 // After a proof that is all which was not confirmed. A waiver can give up confirmed writes too.
 func (s *Session) noteExcused(h *shard) {
 	w := &h.water
-	if w.reached == nil || w.reached.excused {
+	waiver := max(w.toldOfWaiver, s.charter().Roster(h.id).Waiver())
+	if w.reached == nil || w.reached.excused > waiver {
 		return
 	}
-	waived := max(w.toldOfWaiver, s.charter().Roster(h.id).Waiver()) > w.reached.waiver
+	waived := waiver > w.reached.waiver
 	if !waived && s.binds(w.reached) {
 		return
 	}
@@ -116,8 +119,25 @@ func (s *Session) noteExcused(h *shard) {
 	if !waived && s.binds(w.confirmed) {
 		kept = w.confirmed.revision
 	}
-	w.reached.excused, w.reusable.since = true, s.readings.last
+	w.reached.excused = waiver + 1
+	s.doubtAllAbove(h, kept)
+}
+
+// doubtAllAbove makes reusable all that a shard has shown above a revision, and voids its readings.
+func (s *Session) doubtAllAbove(h *shard, kept uint64) {
+	w := &h.water
+	w.reusable.since = s.readings.last
+	w.reusable.era++
 	s.noteReusable(h, kept+1, w.reached.revision)
+}
+
+// noteBundleGivenUp is told that results are given up unread, whatever revisions they have shown.
+func (s *Session) noteBundleGivenUp(b *bundle) {
+	for _, h := range s.shards {
+		if h != nil && h.water.reached != nil && b.mayBeOf(s.charter(), h.id) {
+			s.doubtAllAbove(h, 0)
+		}
+	}
 }
 
 // noteGivenUp is told of an accepted result that will never be confirmed. Its branch may be one that the highest point has left since.
@@ -128,26 +148,71 @@ func (s *Session) noteGivenUp(stream chain.Stream, reply *replica.Reply) {
 	}
 }
 
-// noteRead is told of an accepted result. Only a get shows a caller what it must decide on.
-func (s *Session) noteRead(c *call, reply *replica.Reply) {
-	r, revision := &c.shard.water.reusable, revisionShown(reply)
-	if c.request.Op == replica.Get && !c.unseen && revision != c.assumes && r.holds(revision) {
-		s.readings.note(readingOf(c.request.Key, revision), r.since)
+// A doubt goes with the result of a get that found its key at a reusable revision, or created at one.
+type doubt struct {
+	shard    *shard
+	era      uint64
+	readings []reading // that it gives, if its value is shown
+	unread   []uint64  // the revisions of those that did not count yet when the get began
+}
+
+// doubtOf returns an accepted result's, or nil.
+func (s *Session) doubtOf(c *call, reply *replica.Reply) *doubt {
+	r, record := &c.shard.water.reusable, &reply.Record
+	if !c.request.IsPlainGet() || !r.holds(record.Revision) && !r.holds(record.Created) {
+		return nil
+	}
+	d := &doubt{shard: c.shard, era: r.era}
+	for _, revision := range [...]uint64{record.Revision, record.Created} {
+		if !r.holds(revision) {
+			continue
+		}
+		if d.readings = append(d.readings, readingOf(c.request.Key, revision)); !s.wasRead(c, revision) {
+			d.unread = append(d.unread, revision)
+		}
+	}
+	return d
+}
+
+// settlesDoubt reports whether a result has a doubt, and nothing is known since that may have undone the result itself.
+func (r *Result) settlesDoubt() bool {
+	return r.doubt != nil && r.doubt.era == r.doubt.shard.water.reusable.era && !r.held.missed
+}
+
+// MustReadAgain reports whether a get's Revision, or its Created, may have stood for another value when a caller last saw it.
+// Whoever compares that with a number from a caller must then answer [ErrReadAgain].
+func (r *Result) MustReadAgain(revision uint64) bool {
+	return r.doubt != nil && slices.Contains(r.doubt.unread, revision)
+}
+
+// IsNewRead reports whether it can matter that a result is passed to [Session.Shown].
+func (r *Result) IsNewRead() bool { return r.doubt != nil }
+
+// Shown notes that a caller has been given the value in a result.
+func (s *Session) Shown(r *Result) {
+	if r.settlesDoubt() {
+		for _, of := range r.doubt.readings {
+			s.readings.note(of, r.doubt.shard.water.reusable.since)
+		}
 	}
 }
 
+// wasRead reports whether a reading of the call's key counts for it. That must be from before the call began.
+func (s *Session) wasRead(c *call, revision uint64) bool {
+	number := s.readings.number(readingOf(c.request.Key, revision))
+	return c.shard.water.reusable.since < number && number <= c.lastReading
+}
+
 // checkCondition returns why a call must end, if its condition may hold of a value that its caller has not seen.
-// A reading counts only for the calls that begin after it.
 func (s *Session) checkCondition(c *call) error {
-	q, r := &c.request, &c.shard.water.reusable
+	q := &c.request
 	if !q.If {
 		return nil
 	}
-	if s.noteExcused(c.shard); !r.holds(q.Expect) {
+	switch s.noteExcused(c.shard); {
+	case !c.shard.water.reusable.holds(q.Expect):
 		return nil
-	}
-	switch number := s.readings.number(readingOf(q.Key, q.Expect)); {
-	case r.since < number && number <= c.lastReading:
+	case c.basis != nil && c.basis.settlesDoubt(), c.basis == nil && s.wasRead(c, q.Expect):
 		return nil
 	case c.inDoubt():
 		return errMayHaveReplaced

@@ -179,18 +179,12 @@ func TestNoSwapReplacesAnUnseenValueAcrossWaivers(t *testing.T) {
 
 // The highest point may have gone on to another branch by then, so the receipt alone must do.
 func TestRevisionOfAResultThatIsGivenUpMustBeReadAgain(t *testing.T) {
-	c, _ := chartertest.New(4, 4, 1, 1)
-	f, key := &forgetful{watcher: newWatcherOf(t, c), terms: c}, []byte("k")
-	f.write("k")
-	get, swap := Op{Kind: replica.Get, Key: key}, Op{Kind: replica.Put, Key: key, If: true, Expect: 1}
-	if _, err := f.do(t, get); err != nil {
-		t.Fatal(err)
-	}
-	f.now += 2 * c.Limits().Grace
+	f, key, get, swap := newForgetful(t), getK.Key, getK, swapK
+	f.now += 2 * f.terms.Limits().Grace
 	if f.pass(3 * reportEvery); f.Missed() != 1 {
 		t.Fatal("the read is not given up")
 	}
-	for _, before := range []Op{{Kind: replica.Get, Key: key, Assumes: 1}, {Kind: replica.Get, Key: key, unseen: true}, get} {
+	for _, before := range []Op{{Kind: replica.Get, Key: key, Heads: true}, {Kind: replica.Get, Key: key, Unseen: true}, get} {
 		if _, err := f.do(t, swap); !errors.Is(err, ErrReadAgain) {
 			t.Fatalf("with no new read the swap ends with: %v", err)
 		}
@@ -201,6 +195,72 @@ func TestRevisionOfAResultThatIsGivenUpMustBeReadAgain(t *testing.T) {
 	if r, err := f.do(t, swap); err != nil || r.Conflict {
 		t.Fatalf("after a new read the swap ends with: %v", err)
 	}
+}
+
+// newForgetful returns a session that has read the key "k" at revision 1.
+func newForgetful(t *testing.T) *forgetful {
+	c, _ := chartertest.New(4, 4, 1, 1)
+	f := &forgetful{watcher: newWatcherOf(t, c), terms: c}
+	f.write("k")
+	f.want(t, getK, nil)
+	return f
+}
+
+var getK, swapK = Op{Kind: replica.Get, Key: []byte("k")}, Op{Kind: replica.Put, Key: []byte("k"), If: true, Expect: 1}
+
+func (f *forgetful) want(t *testing.T, op Op, want error) *Result {
+	t.Helper()
+	result, err := f.do(t, op)
+	if !errors.Is(err, want) {
+		t.Fatalf("%+v ends with: %v", op, err)
+	}
+	return result
+}
+
+func (f *forgetful) waive(t *testing.T) {
+	f.terms = chartertest.Amended(f.terms, f.terms.Waiver(0, f.terms.Seats(0)))
+	f.learn(t)
+}
+
+func TestReadFromBeforeAWaiverCountsForNothingAfterIt(t *testing.T) {
+	f, get, swap := newForgetful(t), getK, swapK
+	f.waive(t)
+	get.Unseen = true
+	swap.Basis = f.want(t, get, nil)
+	f.waive(t)
+	f.want(t, get, nil)
+	f.Shown(swap.Basis)
+	f.want(t, swap, ErrReadAgain)
+	f.want(t, swapK, ErrReadAgain)
+}
+
+func TestRevisionsInABundleThatIsGivenUpMustBeReadAgain(t *testing.T) {
+	f := newForgetful(t)
+	f.Shelf = emptyShelf{}
+	f.RecoverBundle(Label{Witness: f.terms.Seats(0)[2], Receipts: 1})
+	if f.pass(3 * reportEvery); f.MissedEarlier() != 1 {
+		t.Fatal("the bundle is not given up")
+	}
+	f.want(t, swapK, ErrReadAgain)
+	f.want(t, getK, nil)
+	f.want(t, swapK, nil)
+}
+
+// An emptyShelf has lost its files.
+type emptyShelf struct{ Shelf }
+
+func (emptyShelf) Get(Label) ([]byte, error) { return nil, nil }
+func (emptyShelf) Delete(Label)              {}
+
+// A proof leaves what is confirmed, and a waiver does not.
+func TestAProofHidesNoLaterWaiver(t *testing.T) {
+	f := newForgetful(t)
+	f.write("other")
+	f.want(t, getK, nil)
+	w := &f.shards[0].water
+	w.reached.excused, w.reusable = 1, reusable{from: 2, through: 2} // as a proof leaves it
+	f.waive(t)
+	f.want(t, swapK, ErrReadAgain)
 }
 
 func TestReadingsAreBounded(t *testing.T) {

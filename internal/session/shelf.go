@@ -71,6 +71,15 @@ type bundle struct {
 	toll           toll          // of giving it up
 	unsettled      int           // receipts that were read back
 	turnBegan      time.Duration
+	shards         map[charter.Shard]bool // of its receipts, or nil if an earlier run made it
+}
+
+func (b *bundle) mayBeOf(c *charter.Charter, shard charter.Shard) bool {
+	if b.shards != nil {
+		return b.shards[shard]
+	}
+	_, held := c.Held(shard, b.Witness)
+	return held
 }
 
 // shelving is a session's knowledge of its shelf.
@@ -214,10 +223,11 @@ func (s *Session) shelve(v *server, list []*heldReceipt) {
 // writeBundle puts receipts on the shelf. Only then may the spool, or their last bundle, let go of them.
 func (s *Session) writeBundle(v *server, list []*heldReceipt) {
 	b := &bundle{Label: Label{Number: s.nextBundle, Witness: v.id, Receipts: len(list)}, oldest: list[0].at, newest: list[len(list)-1].at}
+	b.shards = map[charter.Shard]bool{}
 	s.joinLine(v, b)
 	copies := make([]heldReceipt, len(list)) // for the worker
 	for i, h := range list {
-		copies[i] = *h
+		copies[i], b.shards[h.parcel.seal.Points[h.point].Shard] = *h, true
 		b.toll.add(new(*h))
 		if b.uncheckedSince == 0 && s.awaitsCheck(h, v) {
 			b.uncheckedSince = h.at
@@ -386,6 +396,7 @@ func (s *Session) expireBundles(v *server, now time.Duration) {
 func (s *Session) giveUpBundle(v *server, b *bundle, why string) {
 	s.leaveLine(v, b)
 	s.deleteBundle(b)
+	s.noteBundleGivenUp(b)
 	s.ledger.missed = s.ledger.missed.plus(b.toll)
 	s.Logger.Warn(why, "witness", s.name(v), "receipts", b.Receipts)
 }

@@ -59,7 +59,7 @@ func repeats(reply, earlier *replica.Reply) bool {
 
 // rereadOf returns the call that settles whether a result has a sequel.
 func (h *heldReceipt) rereadOf(earlier *replica.Reply) Op {
-	return Op{Kind: replica.Get, Key: earlier.Request.Key, Heads: !h.isUnreplayed() || !earlier.Found(), unseen: true}
+	return Op{Kind: replica.Get, Key: earlier.Request.Key, Heads: !h.isUnreplayed() || !earlier.Found(), Unseen: true}
 }
 
 func (s *Session) mournLost(q *queue, missed toll) {

@@ -326,7 +326,7 @@ func (x *exporter) checkReplaced(ctx context.Context, lacking []*export.Entry) e
 	reads := newPool(ctx, atOnce)
 	for _, e := range lacking {
 		reads.run(func(ctx context.Context) error {
-			_, revision, err := x.get(ctx, e.Write.Key)
+			revision, err := x.revisionOf(ctx, e.Write.Key)
 			if revision == e.Revision {
 				return errWithheld
 			}

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/gateway"
@@ -200,6 +201,22 @@ func (g *Gateway) read(ctx context.Context, key []byte) (stored, error) {
 func (g *Gateway) get(ctx context.Context, key []byte) (value []byte, revision uint64, err error) {
 	held, err := g.read(ctx, key)
 	return held.value, held.revision, err
+}
+
+// revisionOf is get without the value, and so lets no caller's condition pass: see [mustReadAgain].
+func (g *Gateway) revisionOf(ctx context.Context, key []byte) (uint64, error) {
+	header, _, err := g.call(ctx, http.MethodGet, gateway.KeyPath+url.PathEscape(string(key)), http.Header{"If-None-Match": {"*"}}, nil)
+	if is(err, gateway.Absent) || is(err, gateway.Conflict) {
+		err = nil
+	}
+	revision, _ := gateway.ParseETag(header.Get("ETag"))
+	return revision, err
+}
+
+// mustReadAgain reports whether the gateway takes a write's condition only after it has shown the key's value.
+func mustReadAgain(err error) bool {
+	problem, ok := errors.AsType[*gateway.Problem](err)
+	return ok && problem.Reason == client.ErrReadAgain.Error()
 }
 
 // swap puts or deletes a key if it is at a revision, and reports whether it is known to have done so.

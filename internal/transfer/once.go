@@ -82,7 +82,14 @@ func (m *importer) replaces() bool { return m.mark.Overwrites || m.mark.Since !=
 func (m *importer) set(ctx context.Context, r record) error {
 	defer m.meter.add(0, 1)
 	for {
-		err := m.retry(ctx, func(ctx context.Context) error { return m.trySet(ctx, r) })
+		err := m.retry(ctx, func(ctx context.Context) error {
+			if err := m.trySet(ctx, r); !mustReadAgain(err) {
+				return err
+			} else if _, err := m.read(ctx, r.Write.Key); err != nil { // a history has no values, and so is no such read
+				return err
+			}
+			return m.trySet(ctx, r)
+		})
 		if !is(err, gateway.Conflict) {
 			return err
 		}

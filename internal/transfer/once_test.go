@@ -2,6 +2,7 @@ package transfer_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"quayside.example/ledgerwatch/chain"
@@ -301,5 +303,29 @@ func putBackAfterAnInterruptedDelete(t *testing.T, puts int) {
 	must(target.Import(ctx, full, meter))
 	if done := must(target.Import(ctx, changes, meter)); done.Deleted > 0 {
 		t.Fatal("the key is deleted again")
+	}
+}
+
+// After a waiver a gateway takes a condition on an old revision only once it has shown the value.
+func TestImportReadsAValueAgainIfItMust(t *testing.T) {
+	t.Parallel()
+	from, to, key := start(t, 1), start(t, 1), []byte("k")
+	must(from.client.Put(t.Context(), key, []byte("exported")))
+	must(to.client.Put(t.Context(), key, []byte("present")))
+	path, g := filepath.Join(t.TempDir(), "export"), to.gateway("c1")
+	must(from.gateway("c1").Export(t.Context(), transfer.ExportOptions{Path: path}, new(transfer.Meter)))
+	var shown atomic.Bool
+	guarded := &transfer.Gateway{URL: g.URL, Patience: g.Patience, Transport: roundTripper(func(r *http.Request) (*http.Response, error) {
+		if r.URL.Path == gateway.KeyPath+"k" && r.Method == http.MethodGet {
+			shown.Store(true)
+		} else if r.URL.Path == gateway.KeyPath+"k" && !shown.Load() {
+			refusal := must(json.Marshal(gateway.Problem{Outcome: gateway.Refused, Reason: client.ErrReadAgain.Error()}))
+			return &http.Response{StatusCode: http.StatusServiceUnavailable, Body: io.NopCloser(bytes.NewReader(refusal))}, nil
+		}
+		return g.Transport.RoundTrip(r)
+	})}
+	must(guarded.Import(t.Context(), transfer.ImportOptions{Path: path, Overwrite: true}, new(transfer.Meter)))
+	if got := must(to.client.Get(t.Context(), key)).Value; string(got) != "exported" {
+		t.Fatalf("the key has %q", got)
 	}
 }
