@@ -11,3 +11,5 @@
 **Test.** `TestErrandWantsTheSameRowAfterItsShardIsEmptied`.
 
 **Cost.** None.
+
+**Attacked.** Another tester reran the finder's case on real processes. No server exited in 24 rounds. A build with the fix undone did once in 24, so that is weak evidence by itself. By reading, the other goroutine no longer looks at the volume.

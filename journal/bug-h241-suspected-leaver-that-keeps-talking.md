@@ -16,3 +16,5 @@ To stop at once would undo H226's fix, since an honest leaver is suspected while
 **Tests.** `TestLeaverThatAnswersNoChallengeHoldsUpNoReceipt`, with signatures in no stream, in its own and in ever new ones. `TestHistoryThatASuspectedLeaverHidesIsGivenUp`.
 
 **Cost.** An honest leaver that is back, but is still suspected 30 s after its move, is treated like one that [returns late](bug-h227-leaver-that-returns-late.md). A restart of the witness begins the 30 s again.
+
+**Attacked.** Another tester read it, and found no way to confirm more. No real run had a rogue that keeps talking.

@@ -25,3 +25,7 @@ No test has a note beside a missed move.
 **On real processes.** `TestLongAWaiverEndsTheWait` is unchanged. To force its race, a build left out H255's fix and reported receipts only after 6 s. That failed 2 runs of 2 without this fix, and passed 6 of 6 with it.
 
 **Cost.** While the third replica is out of reach, such a read waits for it like any other receipt, where it was given up at once.
+
+**Attacked.** By another tester, on real processes with no rogue. A waiver replaced two holders that were cut off with a gateway, and they went on answering after a newer write was confirmed.
+In eight runs none of their stale reads was confirmed, nor the write that two runs added. The runs included a second waiver and a restart of the third replica. In six the third had 5 s to replay their logs before the gateway reported.
+Such a run did confirm stale reads in a build whose note had no end. A rogue and a missed move were considered by reading only.

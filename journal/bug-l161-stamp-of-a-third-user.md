@@ -15,3 +15,5 @@ Every batch then outdates all earlier images. The error says what to do. [L170](
 
 **Tests.** `TestServerDoesNotStartBesideAStampThatAThirdUserOwns` and `TestStampOutlastsNoRunThatKeptNone`. Both fail without the fix, as root and as another user.
 On real processes the first case lost the write before the fix, and is now refused. So are a directory of root's, a read-only one, one that its group may write to, and one whose note cannot be opened.
+
+**Attacked.** Another tester read it, and reran two cases on real processes: a directory of a third user's, and one that its group may write to. Both starts were refused. No new case was run.

@@ -15,3 +15,5 @@ Two holders ran once with another `--run-dir`, as a start by hand has in place o
 Such a start looks like one after a reboot. If those files come back together with the old disk, that is [L48](bug-l48-machine-goes-back-with-its-memory.md).
 
 **Tests.** `TestStampOutlastsNoRunWithAnotherDirectory` and `TestServerDoesNotStartWhileItCannotSeeItsLastStamp`. On real processes the shard now waits for the third holder and keeps the write, also after a run with `--run-dir ""`.
+
+**Attacked.** By another tester, on real processes: a run with another directory, with none, and with the same path as a link to another. Each time the shard waited for the third holder and kept the write. The stated limit was not tried.

@@ -23,3 +23,9 @@ Its developer then found a way round: once a move has taken that leader's seat, 
 
 **Tests.** `TestWaiverThatLeavesOutALeaderInDoubtLosesNoConfirmedWrite` and `TestLeaderThatLeavesInDoubtLosesNoConfirmedWrite`, which each lose the write without their part of the fix, and `TestWriteOfALeaderInDoubtIsConfirmedOnceThatDoubtEnds`.
 On real processes that tester's write is no longer confirmed while the leader is dead. Its control, in which the leader's doubt ends first, still keeps the write.
+
+**Attacked.** By another tester, on real processes with no rogue. No shard waited for good. `Confirm` came back when the leader returned from a cut, a crash, a reboot or a lost disk, and when a move, a waiver or an eviction took its seat.
+It also came back after each of 54 rounds of random kills, cuts and moves, with 41 waivers, in which no confirmed read was stale.
+
+The limit above did lose a confirmed write. The leader died in doubt, `grace` ended, its followers confirmed its write and then lost their disks, and a waiver replaced it. The fix of [L188](bug-l188-leader-is-waived-in-doubt.md) closed that.
+At 93e813c2 the write was still lost, in three runs of three, if a waiver in between kept that leader and replaced a follower, and the leader learnt of it but reached no holder.

@@ -14,3 +14,6 @@ A gateway was then restarted on the file with the restore. The shard went back t
 **Test.** `TestClientThatStartsOnAnAbandonedRestoreLosesNoConfirmedWrite`.
 
 On real processes the restarted gateway now spreads nothing, and the write is kept.
+
+**Attacked.** By another tester, on real processes and with no seat moved. An abandoned restore was signed on copies, which were merged. No server learnt of it from gateways on old or empty directories, from `charter fetch`, or from a gateway that a later amendment in that file enrols.
+When the restore was used, gateways that had been started on its file learnt it from the servers. Auditors and Go programs were not run.

@@ -856,7 +856,7 @@ so its two tests no longer reach the file that cannot be removed. `TestServerDoe
 
 ## The oracle for two rogues, and for the last copy
 
-For [H229](bug-h229-simulator-demands-service-of-two-rogues.md), [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md) and [T9](bug-t9-simulator-blames-the-waiver-for-the-last-copy.md). No seed, workload or fault has changed. Nobody else has checked these yet.
+For [H229](bug-h229-simulator-demands-service-of-two-rogues.md), [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md) and [T9](bug-t9-simulator-blames-the-waiver-for-the-last-copy.md). No seed, workload or fault has changed.
 
 | Check | Change |
 |---|---|
@@ -868,6 +868,14 @@ For [H229](bug-h229-simulator-demands-service-of-two-rogues.md), [L96](bug-l96-w
 | `TestServerRefusesALimitOnMemoryThatIsTooLowForItsSeats` | The same demand. [Without its fix](bug-c42-limit-on-memory-ignores-seats.md) it now fails, where it hung |
 
 Still loose: any failure after the first waiver counts, however late, and so does an earlier one of a holder that was down or had no leader just then. A write from the other branch with a higher revision passes for one that has overwritten the last copy's.
+
+**Verdicts**, by somebody who wrote none of them. With each rule taken out of the oracle, its test failed. No survey of seeds was run.
+
+| Check | Verdict |
+|---|---|
+| H229 | It demands less, and rightly. The rescue comes once, only with fewer than two honest holders, and only if all else is met. Every shard's later phases are then timed from it |
+| L96, both rules | Stricter. They only take excuses away |
+| T9 | It demands less, and rightly: that waiver undoes such results by design, and no confirmed one is conceded. It is a little wider than it need be, as two failed seats at any earlier time will do |
 
 ## Imports that log their intents
 
@@ -893,11 +901,21 @@ Three rules have no test. The whole package passes if a write's name leaves out 
 
 ## Changes for H241 and H256
 
-Nobody else has checked these yet.
-
 | Test | Change |
 |---|---|
 | `TestLeaverThatAnswersNoChallengeHoldsUpNoReceipt` | Its mark has gone. The old case is one of six |
 | `TestLeaverThatShowsANewWitnessNoStreamHoldsUpNoReceipt` | The same signature is now passed to its set-up |
 | `TestReadThatADeadServerSignedIsConfirmedAtOnce` | The third replica restarts after the waiver, or H256's fix would hide a loss of H255's. It also counts results that were given up before its last wait |
 | `TestReadThatADeadServerSignedIsConfirmedAfterItsWaiver` | Its mark has gone, and it has four cases. It counts likewise, and its client is no longer told of the closed connection |
+
+**Verdict**, by somebody who wrote none of them: as strict. The first fails in five of its six cases without H241's fix, the old case among them. The second still fails without H240's fix, and the third without H255's.
+The fourth fails in all four cases without the witness's note. Its old case, in which the client is told of the closed connection and still cannot reach the third replica, is no longer run.
+
+## Changes for L183
+
+Judged by somebody who wrote neither.
+
+| Change | Verdict |
+|---|---|
+| `TestOneHolderPinsALeaversCopyOnlyForGrace` was split in two | No demand, limit or fault is lost. `TestLeaverListsItsLastWritesWhileOneHolderPinsItsCopy` adds one, and fails if the leaver lists nothing. But the store no longer meets the other half, which is now marked as [H280](bug-h280-holder-pins-a-leavers-copy.md) |
+| The plant `leaver-does-not-ask` moved to keeping.go | The same bug: a leaver erases its copy without asking. Seed 2000015 notices it at b11b62ec |
