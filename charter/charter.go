@@ -167,6 +167,9 @@ func (c *Charter) Rules() int { return c.rules }
 // RestoredTo returns the time that the last [Restore] names, or the zero time.
 func (c *Charter) RestoredTo() time.Time { return c.restoredTo }
 
+// RestoredAt returns the number of the amendment with the last [Restore], or 0.
+func (c *Charter) RestoredAt() int { return c.restoredAt }
+
 // Shards returns the number of shards.
 func (c *Charter) Shards() int { return c.shards }
 

@@ -30,20 +30,16 @@ func NeedsCheck(a charter.Amendment) bool {
 // StartingCharter returns what a member goes by when it is started on a file, of which whole is the charter. A member spreads
 // all that it has, so this ends before the first unpublished amendment that needs a check. It learns that from the servers once they have it.
 //
-// There are two exceptions. Servers are started on a restore, as there is nobody to publish it to, and clients learn it from them.
-// And an amendment that enrols the member is safe with it, since no server that lacks that amendment will speak to it.
+// The exception is an amendment that enrols the member. That is safe with it, since no server that lacks that amendment will speak to it.
+// A restore is left out too. A server takes that from the file only if its disk is prepared for one.
 func StartingCharter(file *charter.Draft, whole *charter.Charter, key *keys.Private) *charter.Charter {
-	start, self := whole, whole.Owner(key)
 	for _, a := range file.Amendments[file.Published():] {
-		restores := slices.ContainsFunc(a.Changes, func(ch charter.Change) bool { return ch.Kind == charter.Restore })
-		switch before := whole.At(a.Number - 1); {
-		case restores && self != nil && self.Server:
-			start = whole
-		case start == whole && NeedsCheck(a) && before.Owner(key) != nil:
-			start, _ = before.Moved(whole.AllMoves()...) // those that follow a waiver are of no use before it
+		if before := whole.At(a.Number - 1); NeedsCheck(a) && before.Owner(key) != nil {
+			start, _ := before.Moved(whole.AllMoves()...) // those that follow a waiver are of no use before it
+			return start
 		}
 	}
-	return start
+	return whole
 }
 
 // CheckReady asks the servers whether the amendments of a charter that they lack are safe to spread. It refuses

@@ -231,7 +231,10 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-l185-reseated-on-a-stale-copy.md](bug-l185-reseated-on-a-stale-copy.md): a disk counted as having every confirmed write across a roster without it.
 - [bug-l171-leader-in-doubt-is-left-out.md](bug-l171-leader-in-doubt-is-left-out.md): a leader in doubt that a second waiver left out did not answer for what its followers had confirmed.
 - [bug-l172-client-spreads-an-abandoned-restore.md](bug-l172-client-spreads-an-abandoned-restore.md): a gateway spread a restore that the firms had signed and abandoned.
-- [bug-l173-server-obeys-an-abandoned-restore.md](bug-l173-server-obeys-an-abandoned-restore.md): open; a server that is started on such a file obeys it.
+- [bug-l173-server-obeys-an-abandoned-restore.md](bug-l173-server-obeys-an-abandoned-restore.md): a server that was started on such a file obeyed it.
+- [bug-l197-prepared-disk-obeys-an-abandoned-restore.md](bug-l197-prepared-disk-obeys-an-abandoned-restore.md): open; on a backup, or a disk that was just described, it still does.
+- [bug-l196-restore-ignores-a-holder-that-is-behind.md](bug-l196-restore-ignores-a-holder-that-is-behind.md): a restore ignored the sound disk of a holder that was catching up.
+- [bug-l198-guide-overwrites-newer-values.md](bug-l198-guide-overwrites-newer-values.md): the guide to restoring had firms overwrite newer values.
 - [bug-l181-restore-ignores-a-leavers-disk.md](bug-l181-restore-ignores-a-leavers-disk.md): a restore ignored the sound disk of a server whose seats had moved.
 - [bug-l186-move-hides-a-left-out-holder.md](bug-l186-move-hides-a-left-out-holder.md): an old disk that learnt of a move forgot whom an earlier waiver had left out.
 - [bug-l187-lost-disks-after-grace.md](bug-l187-lost-disks-after-grace.md): a doubt that had lapsed let a lost disk answer for the writes.

@@ -1,17 +1,22 @@
-# L173: a server obeys a restore that the firms have abandoned
+# L173: a server obeyed a restore that the firms had abandoned
 
-> **Current.** Open. Destroy every file with a signed restore that you do not use.
+> **Current.** Fixed, except on a disk that is prepared for a restore. That is open, as [L197](bug-l197-prepared-disk-obeys-an-abandoned-restore.md).
 
-**How it shows.** As [L172](bug-l172-client-spreads-an-abandoned-restore.md), and found with it, on real processes, but a server is started on the file. It spreads the restore, which names the seats of its day and awaits no later holder.
+**How it showed.** As [L172](bug-l172-client-spreads-an-abandoned-restore.md), and found with it by a developer, on real processes, but a server was started on the file. It spread the restore, which names the seats of its day and awaits no later holder.
 With all three seats moved since, a confirmed write was lost. With two moved, the one holder that had stayed brought it along.
 
-**Cause.** To start a server on that file is how a restore is carried out. Neither its disk nor the file says that the firms have changed their minds, and the signatures never lapse.
+**Cause.** To start a server on that file is how a restore is carried out, so every server obeyed it, on any disk. The signatures never lapse.
 
-**What is left to try.** These were worked out on paper, and none was built.
+**Fix** ([`chooseCharter`](../internal/server/prepared.go)). A server takes an unpublished restore from its file only if its disk is
 
-- A flag of `serve`, without which a restore is left out like any unpublished amendment. That ends the slip, and is small. But the documented steps of a restore would no longer work as they stand.
-- A server refuses a restore if its disk knows a later move. The server in this run was down, and knew of none. And a true restore would be refused if a seat had moved just after a disk was described.
-- A server takes a restore only on a disk that is empty, a fresh copy, or just described. An empty disk would still spread it, and [`checkRestoredFrom`](../internal/server/backup.go) would no longer catch a start on the wrong disk.
-- A server asks the others first, and goes on only if servers of two more firms were started on the restore too. That needs new frames.
+- a backup whose logs have been neither accepted nor given up,
+- described by `backup --keep-disk` since the server last started, or
+- one that has gone by this very restore before. The file may keep its mark for good.
 
-**Test.** `TestServerThatStartsOnAnAbandonedRestoreLosesNoConfirmedWrite`, which is expected to fail.
+Any other server leaves it out, says so, and learns it from those. It still refuses to start if the restore counts on a copy that its disk lacks. The steps of a restore are as they were.
+
+**Cost.** A disk has a new kind of row, and `--keep-disk` leaves an empty file, `described-for-restore`, in the data directory. In a restore, empty and undescribed servers run under the old charter until they reach a prepared one.
+If no server starts on a backup, and every described one has been restarted on another file in between, nobody takes the restore. Describe one disk again and restart its server.
+
+**Tests.** `TestServerThatStartsOnAnAbandonedRestoreLosesNoConfirmedWrite`, `TestDiskDecidesWhichUnpublishedRestoreIsTaken` and `TestServerTakesARestoreOnlyOnADiskThatWasJustDescribed`.
+On real processes the first case read the old value before the fix, and the confirmed one after.

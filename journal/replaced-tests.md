@@ -919,3 +919,11 @@ Judged by somebody who wrote neither.
 |---|---|
 | `TestOneHolderPinsALeaversCopyOnlyForGrace` was split in two | No demand, limit or fault is lost. `TestLeaverListsItsLastWritesWhileOneHolderPinsItsCopy` adds one, and fails if the leaver lists nothing. But the store no longer meets the other half, which is now marked as [H280](bug-h280-holder-pins-a-leavers-copy.md) |
 | The plant `leaver-does-not-ask` moved to keeping.go | The same bug: a leaver erases its copy without asking. Seed 2000015 notices it at b11b62ec |
+
+## Changes for L173
+
+Nobody else has checked this yet.
+
+| Test | Change |
+|---|---|
+| `TestServerThatStartsOnAnAbandonedRestoreLosesNoConfirmedWrite` | Its mark has gone. Its server's charter now comes from `chooseCharter`, as in `serve`. The same attack on a described disk is L197's marked test |

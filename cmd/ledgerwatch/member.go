@@ -45,19 +45,32 @@ func (m *member) load() (*charter.Charter, *keys.Private, error) {
 
 // loadToRun is load for a member that will spread its charter.
 func (m *member) loadToRun(log *slog.Logger) (*charter.Charter, *keys.Private, error) {
+	c, _, key, err := m.loadWithRestores(log)
+	return c, key, err
+}
+
+// loadWithRestores is loadToRun. It also returns what a server would go by if it took each of the unpublished restores.
+func (m *member) loadWithRestores(log *slog.Logger) (c *charter.Charter, restores []*charter.Charter, key *keys.Private, err error) {
 	d, whole, err := readInForce(m.charter)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
-	key, err := m.keyIn(whole)
-	if err != nil {
-		return nil, nil, err
+	if key, err = m.keyIn(whole); err != nil {
+		return nil, nil, nil, err
 	}
-	c := client.StartingCharter(d, whole, key)
-	if c != whole {
-		log.Warn("leaving out an amendment until the servers have it; if they do not, run `ledgerwatch charter publish`", "file", m.charter, "amendment", c.Version()+1)
+	c = client.StartingCharter(d, whole, key)
+	furthest := c
+	for v := c.Version() + 1; v <= whole.Version() && m.role == "server"; v++ {
+		if whole.At(v).RestoredAt() == v {
+			d.Unpublished = v + 1
+			furthest = client.StartingCharter(d, whole, key)
+			restores = append(restores, furthest)
+		}
 	}
-	return c, key, nil
+	if furthest != whole {
+		log.Warn("leaving out an amendment until the servers have it; if they do not, run `ledgerwatch charter publish`", "file", m.charter, "amendment", furthest.Version()+1)
+	}
+	return c, restores, key, nil
 }
 
 // keyIn reads the member's key, which must be one of a charter's.

@@ -183,3 +183,33 @@ func TestNoVersionToAskWithHasAnUnpublishedAmendmentThatNeedsACheck(t *testing.T
 		}
 	}
 }
+
+// The firms sign a restore and start their servers without it. Later they carry it out after all, with the file's mark still on.
+func TestServerTakesARestoreOnlyOnADiskThatWasJustDescribed(t *testing.T) {
+	sh := newShell(t)
+	founded := sh.found()
+	sh.write("founded.json", founded.File())
+	stop := sh.serve()
+	restartAll := func(file string) {
+		for _, stopServer := range stop {
+			stopServer()
+		}
+		for name := range stop {
+			stop[name] = sh.background("serve --charter %s --key %s.key --data %[2]s", file, name)
+		}
+	}
+	sh.ok("put k v")
+	sh.ok("backup --keep-disk --data s1 kept-s1")
+	sh.ok("backup --keep-disk --data s2 kept-s2")
+	sh.ok("charter amend union.json restore kept-s1 kept-s2 --accept-possible-loss")
+	sh.agree()
+	for _, file := range []string{"founded.json", "union.json"} {
+		restartAll(file)
+		sh.want(0, "get k", "v")
+		sh.expectPublished(founded, 0)
+	}
+	sh.ok("backup --keep-disk --data s1 again-s1")
+	restartAll("union.json")
+	sh.want(0, "get k", "v")
+	sh.expectPublished(founded, 1)
+}

@@ -36,10 +36,14 @@ func serveCommand() *cobra.Command {
 	// (journal/bug-c31-values-beyond-the-limit-on-memory.md). Set one on every server in production.
 	memoryMiB := cmd.Flags().Uint32("memory-mib", 0, "the most memory to use, caches included, in `MiB` (default no limit)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		if cfg.Charter, cfg.Key, err = m.loadToRun(d.logger(cmd)); err != nil {
+		if cfg.Charter, cfg.Restores, cfg.Key, err = m.loadWithRestores(d.logger(cmd)); err != nil {
 			return err
 		}
-		seats := server.SeatsDealt(cfg.Charter, cfg.Charter.Owner(cfg.Key).ID)
+		self := cfg.Charter.Owner(cfg.Key).ID
+		seats := server.SeatsDealt(cfg.Charter, self)
+		for _, restored := range cfg.Restores {
+			seats = max(seats, server.SeatsDealt(restored, self))
+		}
 		cache := cmp.Or(int(*cacheMiB), server.DefaultCacheMiB(int(*memoryMiB), seats))
 		if least := server.LeastMemoryMiB(cache, seats); *memoryMiB != 0 && int(*memoryMiB) < least {
 			return fmt.Errorf("--memory-mib %d leaves too little beside the caches for this server's %d seats and what other firms may send: give at least %d, or lower --cache-mib",

@@ -35,6 +35,8 @@ const (
 
 const (
 	requestFile = "backup-request"
+	// describedFile is in a data directory from when it is described until its server next starts.
+	describedFile = "described-for-restore"
 
 	lookEvery = time.Second
 	// patience is how long either side waits for the other.
@@ -67,6 +69,8 @@ type Shard struct {
 	// Leaderless says that the replica had no leader, so its seat may have moved without its knowing.
 	// One that knows it has, and keeps its records, is listed so too, under the last roster in which its log took part.
 	Leaderless bool `json:"leaderless,omitempty"`
+	// Behind says that the replica was still catching up. It is listed under the last roster in which its log took part.
+	Behind bool `json:"behind,omitempty"`
 }
 
 // A Snapshot is a server's disk as of one commit. Whoever receives it closes the view.
@@ -74,7 +78,7 @@ type Snapshot struct {
 	View    storage.View
 	Charter *charter.Charter
 	Shards  []Shard
-	// Unjoined are replicas that wait for join grants. Only the server's operator can know that their logs are not old.
+	// Unjoined are replicas that wait for join grants, or have yet to catch up. Only the server's operator can know that their logs are not old.
 	Unjoined []Shard
 	Key      *keys.Private // signs the manifest, if set
 }
@@ -181,7 +185,30 @@ func Take(ctx context.Context, dataDir, to string, bytesPerSecond int) (*Manifes
 
 // Describe is like [Take], but copies no rows. It is for a restore in which the server keeps its disk.
 func Describe(ctx context.Context, dataDir, to string) (*Manifest, error) {
-	return receive(ctx, dataDir, to, nil)
+	m, err := receive(ctx, dataDir, to, nil)
+	if err != nil {
+		return nil, err
+	}
+	return m, MarkDescribed(dataDir)
+}
+
+// MarkDescribed lets the next start in a data directory take an unpublished restore.
+func MarkDescribed(dataDir string) error {
+	return errors.Join(writeSynced(filepath.Join(dataDir, describedFile), nil), syncPath(dataDir))
+}
+
+// IsDescribed reports whether a data directory has been described since [ForgetDescription].
+func IsDescribed(dataDir string) bool {
+	_, err := os.Stat(filepath.Join(dataDir, describedFile))
+	return err == nil
+}
+
+// ForgetDescription is called when a server has started, with the restore or without.
+func ForgetDescription(dataDir string) error {
+	if !IsDescribed(dataDir) {
+		return nil
+	}
+	return errors.Join(os.Remove(filepath.Join(dataDir, describedFile)), syncPath(dataDir))
 }
 
 // CheckNotJustADescription refuses, as a data directory, one that [Describe] has made. It would pass for an empty disk.

@@ -27,6 +27,12 @@ func leaderless(m *Manifest) *Manifest {
 	return m
 }
 
+// behind makes a manifest that of a sound disk that is catching up.
+func behind(m *Manifest) *Manifest {
+	m.Kept, m.Shards[0].Behind = true, true
+	return m
+}
+
 func TestRestoringSaysWhatMayBeLostAndFindsTheCopies(t *testing.T) {
 	founded, _ := chartertest.New(4, 4, 1, 1)
 	home, spare := founded.Seats(0), founded.Outside(0)[0]
@@ -254,6 +260,8 @@ func TestRestoreSeatsTheCopyOfAServerWhoseSeatHasMoved(t *testing.T) {
 	}{
 		"a sound disk":                 {once, append(old, asLeft(at(founded, home[0], 9), true)), home[:], 2},
 		"a later backup":               {once, append(old, asLeft(at(founded, home[0], 9), false), at(founded, spare, 2)), home[:], 2},
+		"a holder that is catching up": {once, append(old[:1:1], at(founded, home[0], 3), behind(at(once, home[2], 9))), home[:], 2},
+		"and has yet to see the move":  {once, append(old[:1:1], at(founded, home[0], 3), behind(at(founded, home[2], 9))), home[:], 2},
 		"a later roster has more":      {once, append(old, asLeft(at(founded, home[0], 9), true), at(once, spare, 4)), []charter.ID{spare}, 2},
 		"a sound disk of a later one":  {twice, append(old, asLeft(at(once, spare, 9), true)), []charter.ID{spare}, 2},
 		"and a backup of that one too": {twice, []*Manifest{at(founded, home[0], 1), old[1], at(once, home[1], 4), asLeft(at(once, spare, 9), true)}, []charter.ID{spare, home[1]}, 3},

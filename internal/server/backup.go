@@ -37,12 +37,17 @@ func (n *Node) giveSnapshot() {
 		for _, s := range n.shards {
 			v := s.replica.View()
 			entry := backup.Shard{Shard: s.id, Roster: s.roster.Number, Seats: s.roster.Seats, Leaderless: v.Lead == replica.NoSeat}
-			switch lacksRecords := s.empty() || v.Outside || v.Lost || v.BelowFloor || s.shownOld(); {
+			last, tookPart := n.charter().LastHeld(s.id, n.signer.Member, s.replica.CommittedUnder())
+			switch lacksRecords := s.empty() || v.Outside || v.Lost || s.shownOld(); {
 			case !s.seated:
-				if left, ok := n.charter().LastHeld(s.id, n.signer.Member, s.replica.CommittedUnder()); ok && !s.empty() {
-					snapshot.Shards = append(snapshot.Shards, backup.Shard{Shard: s.id, Roster: left.Number, Seats: left.Seats, Leaderless: true})
+				if tookPart && !s.empty() {
+					snapshot.Shards = append(snapshot.Shards, backup.Shard{Shard: s.id, Roster: last.Number, Seats: last.Seats, Leaderless: true})
 				}
 			case lacksRecords:
+			case v.BelowFloor: // it still has all that it had before it fell behind, which no backup may have
+				if tookPart {
+					snapshot.Unjoined = append(snapshot.Unjoined, backup.Shard{Shard: s.id, Roster: last.Number, Seats: last.Seats, Behind: true})
+				}
 			case v.Waiting:
 				snapshot.Unjoined = append(snapshot.Unjoined, entry)
 			default:
@@ -60,10 +65,14 @@ func (n *Node) giveSnapshot() {
 // It is for a start only. A server that hears of a restore while it runs may just have lost its disk, years later.
 func (s *shard) checkRestoredFrom() error {
 	c := s.n.charter()
+	if later := s.n.LeftOut; later != nil && later.Version() > c.Version() {
+		c = later
+	}
 	roster := c.Roster(s.id)
 	isNews := roster.Number == roster.Waiver()<<32 && s.replica.Edition().Roster.Number < roster.Number
 	if isNews && c.CountsOn(s.id, s.n.signer.Member) && s.log.Head.Position > 0 && !s.hasCopy() {
-		return fmt.Errorf("amendment %d restores shard %d from this server's copy, and this disk has given that shard up: "+
+		return fmt.Errorf("amendment %d restores shard %d from this server's copy, and this disk has given that shard up. "+
+			"If the firms have abandoned that restore, start with a charter that lacks it. Otherwise "+
 			"move the data directory aside and keep it, and start from the copy whose %s you sent. If this disk may have the only later writes of other shards, "+
 			"or there is no such copy, leave it in place: have the firms sign `waive-grant` for this shard, which then goes on without that copy, and start with that charter", roster.Waiver(), s.id, backup.ManifestFile)
 	}

@@ -227,6 +227,25 @@ func TestBugRestoreErasesSoundDisks(t *testing.T) {
 	}
 }
 
+// A seat moves after the copies are taken. One holder then misses some writes, and is catching up when the other two lose their disks.
+func TestRestoreKeepsTheDiskOfAHolderThatIsCatchingUp(t *testing.T) {
+	t.Parallel()
+	r := newRestoring(t, 5)
+	r.takeCopies(r.seats[:2]...)
+	r.replace(charter.DrainServer, 0)
+	r.put(theKey, newer)
+	r.confirm()
+	late, disk := r.seats[2], r.stop(2)
+	r.writeMuch()
+	r.start(late, disk, 7)
+	r.await(promised, "it is catching up", func() bool { v := r.view(2); return v.BelowFloor && !v.Waiting })
+	r.cutOff(2)
+	r.keepDisks(late)
+	r.intercept = nil
+	r.restore()
+	r.expectValue(newer)
+}
+
 // Two seats move after the copies are taken, and then the three holders lose their disks.
 // The servers that left have sound disks, which no longer have the shard.
 func TestBugRestoreCountsOnCopiesThatSoundDisksReplace(t *testing.T) {

@@ -22,6 +22,7 @@ func (n *Node) keepUp() {
 			return
 		}
 	}
+	n.noteRestore(c)
 	n.keptUp = c
 	n.stampAmendments()
 	n.checkMemory()

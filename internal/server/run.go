@@ -22,6 +22,8 @@ type Config struct {
 	Charter *charter.Charter
 	Key     *keys.Private
 	Dir     string
+	// Restores has a charter for each unpublished restore that Charter lacks, the oldest first. The disk decides which is taken (prepared.go).
+	Restores []*charter.Charter
 	// RunDir is where the token of a planned stop is kept, and the disk's stamp. If it is empty, every restart needs both join grants, and the arbiters.
 	RunDir string
 	// Listen and Routes are as in package transport.
@@ -71,7 +73,14 @@ func (cfg *Config) withDisk(use func(storage.Disk) error) (err error) {
 }
 
 func (cfg *Config) serve(ctx context.Context, disk storage.Disk) (err error) {
-	l, err := loop.Open(loop.Config{Charter: cfg.Charter, Key: cfg.Key, Listen: cfg.Listen, Routes: cfg.Routes, Logger: cfg.Logger, MemoryBytes: cfg.MemoryBytes})
+	start, leftOut, err := cfg.chooseCharter(disk)
+	if err != nil {
+		return err
+	} else if leftOut != nil {
+		cfg.Logger.Warn("leaving out a restore until another server has it, as this disk is no backup and has not just been described; "+
+			"if the firms have abandoned it, start with another file", "amendment", leftOut.RestoredAt())
+	}
+	l, err := loop.Open(loop.Config{Charter: start, Key: cfg.Key, Listen: cfg.Listen, Routes: cfg.Routes, Logger: cfg.Logger, MemoryBytes: cfg.MemoryBytes})
 	if err != nil {
 		return err
 	}
@@ -82,7 +91,7 @@ func (cfg *Config) serve(ctx context.Context, disk storage.Disk) (err error) {
 	d.batchBytes = disk.Pending
 	node := NodeConfig{
 		Checker: l.Checker, Key: cfg.Key, Disk: disk, CacheBytes: cfg.CacheBytes, RefillBytes: cfg.RefillBytes, MemoryBytes: cfg.MemoryBytes,
-		Host: l, Backups: backups, Logger: cfg.Logger,
+		LeftOut: leftOut, Host: l, Backups: backups, Logger: cfg.Logger,
 		Usage: func() (time.Duration, transport.Tally) { return tuning.ProcessorTime(), l.Sent() },
 		Pace:  d.pace, PeakMemory: tuning.PeakMemory, Load: d.measureLoad,
 		Label: func(rules int) error { return storage.WriteRulesLabel(cfg.Dir, rules) },
@@ -94,6 +103,9 @@ func (cfg *Config) serve(ctx context.Context, disk storage.Disk) (err error) {
 	}
 	defer release()
 	if d.core, err = cfg.NewCore(node); err != nil {
+		return err
+	}
+	if err := backup.ForgetDescription(cfg.Dir); err != nil {
 		return err
 	}
 	cfg.Logger.Info("serving", "union", cfg.Charter.Name(), "server", cfg.Charter.Owner(cfg.Key).Name)

@@ -32,6 +32,7 @@ const (
 	RowOwner        = 'l' // whose disk this is
 	RowFounder      = 'F' // shard → `init` lets it start with an empty log, from this waiver on
 	RowBackup       = 'B' // shard → its log is from a backup
+	RowRestore      = 'R' // the hash of the charter as of the last restore that the server has gone by
 	RowElections    = 'E' // shard → its elections on a long tail with each peer
 	RowAttestations = 'T' // shard → its peers' newest attestations of the log, and the incarnations that its own name
 	RowForgot       = 'M' // the server may have forgotten a move; with a shard → that replica is in doubt; with 'h' and a former arbiter → the version at which that itself handed over; with 'p' → the same by both peers' word; with 'm' → its mark may be old; with 'a' → who has asked; with 'q' and an arbiter → the roster under which this disk has asked it in doubt; with 't' → who has been told of this process; with 'j' and a holder → the stream that it has announced

@@ -1,0 +1,9 @@
+# L198: the guide to restoring had firms overwrite newer values
+
+> **Current.** Fixed.
+
+**How it showed.** A tester of the operator's tools found that step 5 said to write again what `missing` lists, although that includes keys with newer confirmed values.
+
+**Cause.** `missing` lists writes that a key's history lacks. It does not say that the key's value is older.
+
+**Fix.** [The step](../docs/operate/changing.md#restoring) now has the firms compare their lists with each key's history, and write only on the condition of a confirmed read. No code has changed, so there is no test.
