@@ -13,3 +13,5 @@
 **Cost.** Firms that keep their addresses take turns, and must fetch the charter in between.
 
 **Attacked.** A tester got round the first fix, on real processes, by giving the old address with `--address`. That is now refused too.
+
+On real processes that tester then saw the refusal, and two firms that took turns at their old addresses were both let through, with a confirmed read after each.

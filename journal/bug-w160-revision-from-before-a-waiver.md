@@ -19,3 +19,9 @@ A write that is sent before the client knows of a waiver which the shard has app
 - The client remembers at least the last 131,072 such reads, and at most twice as many. One that is forgotten must be made again.
 - A conditional write that is under way at that moment ends as unknown, and an import may have to be run again.
 - A client that may write a key but not read it cannot use a condition in the span.
+
+**Attacked** by a tester of the clients, on real processes. After a waiver or a restore, 25 keys came back to the revision that a caller held, and each got another kind of call before the stale write, or none.
+Thirteen of those got round the first fix: see [W173 and W174](bug-w173-reads-that-show-no-value.md). None does now, also if the gateway is killed before the waiver or after it.
+Six callers then read and swapped through two gateways, while servers crashed, paused, lost a disk or gave up seats, and a gateway restarted. In four runs, two of them after a restore, 37,503 swaps applied.
+None was lost, applied twice, or applied though refused, and the guard was not seen to refuse one that followed its own read. With no restore it refused no old `ETag` either, nor after an eviction, nor after a gateway was down for longer than retention.
+Not tried: the Go client by itself, and more reads than the client remembers.

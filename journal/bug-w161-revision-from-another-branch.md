@@ -13,3 +13,6 @@ The client may have gone on to the other branch before the proof comes, so the r
 **Tests.** `TestRevisionFromABranchThatIsGivenUpMustBeReadAgain`, `TestRevisionOfAResultThatIsGivenUpMustBeReadAgain`.
 
 **Cost.** That of W160. A true result that is given up widens the span like any other.
+
+**Attacked** by a tester of the clients, on real processes, with a leader that forks. A proof, a refused condition and then a waiver let a stale write through, which is [W176](bug-w173-reads-that-show-no-value.md).
+That case now ends in a refusal, and so does the first one, also after the discarded writes have been listed. Not tried: a fork by a follower.

@@ -11,3 +11,5 @@
 **Test.** `TestWishForConfirmationIsNeverDropped`.
 
 **Cost.** Such calls now get `InvalidArgument`, or 400.
+
+**Attacked** by a tester of the clients, on real processes. With a replica down, the finder's calls no longer succeed. Over HTTP, `true, false`, `True` and `1` get 400 for a key, a history and a shard's heads.

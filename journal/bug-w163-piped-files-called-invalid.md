@@ -11,3 +11,5 @@
 **Test.** `TestFileThatComesByAPipeGetsNoOtherVerdict`.
 
 **Cost.** None.
+
+**Rerun** by a tester of the clients, on real processes. A history of two or three pages is genuine with its first page by a pipe, and a piped export gets no verdict. Nothing else was tried.

@@ -11,3 +11,5 @@
 **Test.** `TestImportThatGivesUpHalfwayIsNotCalledRefused`.
 
 **Cost.** None.
+
+**Rerun** by a tester of the clients, on real processes. An import whose gateway stopped after 64 keys exited with 6. Nothing else was tried.

@@ -11,3 +11,5 @@
 **Test.** `TestReceiptGivesTheWholeDigestOfItsValue`.
 
 **Cost.** Longer lines.
+
+**Attacked** by a tester of the clients, on real processes. The receipt of a put gives all 64 digits. The line above them still has the first 16, which fit both payments, so a reader must use the last lines. Proofs still give only 16.

@@ -11,3 +11,5 @@
 **Test.** `TestUntidyPathIsNotRedirectedToAnotherKey`.
 
 **Cost.** A caller that relied on the redirect must mend its address.
+
+**Attacked** by a tester of the clients, on real processes. None of 12,000 paths, made of empty segments, dots and escapes, was redirected. Eleven keys such as `..`, `//` and `a/../b` work with `put`, `get`, `history` and `receipts`.

@@ -11,3 +11,5 @@
 **Test.** `TestReceiptFromAfterAWaiverIsListedFirst`.
 
 **What is left.** A write that a fork has undone is still listed by its revision. `ledgerwatch missing` names such writes.
+
+**Attacked** by a tester of the clients, on real processes. After two restores a key had 2,851 receipts, up to three for a revision. As many were listed, and `--out` saved the one that stands, with `--revision` and without.

@@ -21,3 +21,8 @@ A Txn that compares the value needs no such read. Test: the first above.
 
 **Not guarded.** A version is no revision: it can repeat on a key whose revision has not, and so can the truth of a range of revisions. A condition that a key is still absent replaces no value.
 A read by any caller counts, an import's too ([W171](bug-w170-revisions-that-repeat.md)).
+
+**Attacked** by the tester who found W174, on real processes. The cases of W173, W174 and W176 now end in a refusal, and a read of the value lets the next write pass. A full import and its sequel, into a restored union, left all 200 keys right.
+
+W175's fix has a further cost. Each bundle that expires voids even the newest reads of its shards. With a replica down for longer than `grace`, and its seat not moved, that happened every few seconds under load.
+In two runs, callers that took 2 s from read to write were refused 14 times in 40, and those that took 5 s, 12 times in 16. Six writes that were under way ended as unknown. Before that fix the same run had no refusal.

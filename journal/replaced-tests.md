@@ -927,3 +927,14 @@ Nobody else has checked this yet.
 | Test | Change |
 |---|---|
 | `TestServerThatStartsOnAnAbandonedRestoreLosesNoConfirmedWrite` | Its mark has gone. Its server's charter now comes from `chooseCharter`, as in `serve`. The same attack on a described disk is L197's marked test |
+
+## Changes for W160 to W176
+
+Judged by somebody who wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| `TestRevisionOfAResultThatIsGivenUpMustBeReadAgain` asks for heads, where it made a get on behalf of a condition | As strict: that kind of get has gone. It still fails if a result that is given up is not noted |
+| The OpenAPI file, against which the tests check answers, let every 503 lack `Retry-After` | That was weaker. It is strict again: only the refusal that asks for a new read may lack it, and that one must |
+| `TestUntidyPathIsNotRedirectedToAnotherKey` demands 400 for 404 | As strict |
+| The pinned verdict on a receipt has the whole digest, and `TestAudits` demands it of `trace` | Stricter |
