@@ -240,6 +240,8 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-l187-lost-disks-after-grace.md](bug-l187-lost-disks-after-grace.md): a doubt that had lapsed let a lost disk answer for the writes.
 - [bug-l188-leader-is-waived-in-doubt.md](bug-l188-leader-is-waived-in-doubt.md): a leader that a waiver replaced in doubt did not answer for its writes.
 - [bug-l189-word-for-another-log.md](bug-l189-word-for-another-log.md): a holder's word on the writes was kept by one whose log had not gone on from that waiver.
+- [bug-l200-report-for-another-log.md](bug-l200-report-for-another-log.md): nor was a left-out holder's own report forgotten.
+- [bug-l201-leader-in-doubt-is-kept-once.md](bug-l201-leader-in-doubt-is-kept-once.md): a leader in doubt did not answer for its writes if one waiver had kept it.
 - [bug-l190-restore-across-a-waiver.md](bug-l190-restore-across-a-waiver.md): a disk from after a waiver undid the newer copies of a later restore.
 - [bug-l191-description-overtaken-by-a-move.md](bug-l191-description-overtaken-by-a-move.md): a restore counted on a sound disk that had given the shard up since it was described.
 - [bug-h235-former-holder-on-a-backup.md](bug-h235-former-holder-on-a-backup.md): a backup's mark on a log without records made a successor wait for the dead leaver.

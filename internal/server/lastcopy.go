@@ -126,7 +126,7 @@ func (s *shard) answersForAllWrites() bool {
 // One that has stopped need not, since it is replaced in order to undo that log.
 func (s *shard) noteConfirmable() {
 	_, stays := s.n.charter().SeatOf(s.id, s.n.signer.Member)
-	mayHaveLed := !s.replica.AwaitsEnactment() && !s.stopped() && len(s.missed.successors) == 0
+	mayHaveLed := s.replica.NewestVersion().Revision > s.lastCopies.confirmable.Revision && !s.stopped() && len(s.missed.successors) == 0
 	switch {
 	case s.replica.Outside(), s.old != nil && s.replica.NewestVersion().Revision < s.lastCopies.confirmable.Revision:
 	case !s.lastCopies.heldBack, !stays && mayHaveLed:
@@ -145,9 +145,16 @@ func (s *shard) forgetUnusedHandovers() {
 		return
 	}
 	for _, f := range s.n.charter().Formers(s.id, int(s.missed.cleared)) {
-		if k := (check{f.ID, s.id}); (f.Holder || f.Leaver) && f.Reseated && !s.intactThrough(f.Roster) && s.n.handovers[k] >= f.Until {
+		if !f.Holder && !f.Leaver || !f.Reseated || s.intactThrough(f.Roster) {
+			continue
+		}
+		if k := (check{f.ID, s.id}); s.n.handovers[k] >= f.Until {
 			delete(s.n.handovers, k)
 			s.n.Disk.Delete(k.row(storage.RowHandover))
+		}
+		if !s.lastCopies.reports[f.ID].hasMore {
+			delete(s.lastCopies.reports, f.ID)
+			s.saveLastCopies()
 		}
 	}
 }

@@ -124,7 +124,15 @@ func TestLeaderThatFeignsADoubtAfterAWaiverHoldsUpNoReceipt(t *testing.T) {
 // A waiver takes its seat, and the newcomer is never filled. Then seat 1 loses its disk, and the rogue shows its old one.
 func TestLeaderThatIsWaivedInDoubtAnswersForItsWrites(t *testing.T) {
 	t.Parallel()
+	t.Run("by the next waiver", func(t *testing.T) { waiveLeaderInDoubt(t, false) })
+	t.Run("after one that keeps it", func(t *testing.T) { waiveLeaderInDoubt(t, true) })
+}
+
+func waiveLeaderInDoubt(t *testing.T, keptOnce bool) {
 	u, old, _ := writeThroughLeaderInDoubt(t, noMoves)
+	if keptOnce {
+		u.amend(u.newest().Waiver(0, u.seats))
+	}
 	last, seats := u.node(0), [...]charter.ID{u.charter.Outside(0)[2], u.seats[1], u.seats[2]}
 	delete(u.nodes, u.seats[0])
 	u.lose(func(_, to charter.ID, f frame.Frame) bool { return to == seats[0] && is[*frame.SnapshotPart](f) })

@@ -273,3 +273,25 @@ func moveOnFromAWaiver(t *testing.T, returnsEarly bool) {
 	m.expectStoppedFor(m.seats[2], m.seats[0], m.seats[1])
 	m.seatLastCopy()
 }
+
+// The holder that is left out is up, and sees two holders with its writes. Those lose their disks before the newcomer is filled,
+// and ask it while it still goes by their former word.
+func TestWordOfALeftOutHolderIsAskedAgainAfterALaterWaiver(t *testing.T) {
+	t.Parallel()
+	u := paidUnion(t, 5, noMoves)
+	m, newcomer := halfMove{union: u, image: u.backup(0)}, u.charter.Outside(0)[1]
+	u.put(theKey, newer)
+	u.confirm()
+	u.lose(func(_, to charter.ID, f frame.Frame) bool { return to == newcomer && is[*frame.SnapshotPart](f) })
+	u.amend(u.newest().Waiver(0, [...]charter.ID{u.seats[0], u.seats[1], newcomer}))
+	u.run(patience)
+	u.lose(func(_, to charter.ID, f frame.Frame) bool { return to == u.seats[2] && is[*frame.Holding](f) })
+	u.start(u.seats[0], m.image, 2)
+	u.start(u.seats[1], storage.NewMemory(), 2)
+	u.run(patience)
+	u.intercept = nil
+	m.waiveAll()
+	m.expectNoConfirmedMiss()
+	m.expectStoppedFor(m.seats[2], m.seats[0], m.seats[1])
+	m.seatLastCopy()
+}

@@ -1,0 +1,14 @@
+# L200: a left-out holder's report outlived the log that it was about
+
+> **Current.** Fixed. It was a way round the fix of [L189](bug-l189-word-for-another-log.md).
+
+**How it showed.** Found by a tester of that fix, on real processes and with no rogue, in four runs of four. A waiver left out C, which was up, and saw two holders with its writes. Both lost their disks before the newcomer was filled.
+For five seconds C still went by their word, and told the two new processes that the shard had its writes. After the next waiver a confirmed read missed a confirmed write.
+
+**Cause.** A holder keeps that report apart from the handover, and only the handover was forgotten.
+
+**Fix.** The report is forgotten with it, unless it says that C has more.
+
+**Test.** `TestWordOfALeftOutHolderIsAskedAgainAfterALaterWaiver`.
+
+**Cost.** As L189.
