@@ -1,12 +1,21 @@
 # W170 to W172: a condition can still hold of a value that its caller never read
 
-> **Current.** Open. They are what a fix in the client leaves of [W160](bug-w160-revision-from-before-a-waiver.md) and [W161](bug-w161-revision-from-another-branch.md), and were found by the developer of that fix.
+> **Current.** Open, but W170 is fixed for a write that asks for confirmation. They are what a fix in the client leaves of [W160](bug-w160-revision-from-before-a-waiver.md) and [W161](bug-w161-revision-from-another-branch.md), and were found by the developer of that fix.
 
 Each needs a read that is undone, and a key that comes back to the same revision. A rogue leader can aim at that. A caller is safe if it [has its read confirmed](../docs/use/calling.md#revisions-that-repeat).
 
 **W170: the write leaves before the client knows.** A rogue shows the read on one branch, and applies the signed write on the other. So may a shard whose disks have gone back unnoticed, before any waiver.
-The outcome is unknown if the client has learned of it when the result comes, but the value is replaced. To prevent that, the client would have to hold back each conditional write until its read is confirmed.
-That takes two seconds and all three replicas, and on a busy key the write would then always conflict. So it is left to the caller. Test: `TestWriteSentDuringAForkReplacesNoUnseenValue`.
+The outcome is unknown if the client has learned of it when the result comes, but the value is replaced.
+
+*Fixed for a write that asks for confirmation* (`internal/session/premise.go`; in Go, `Op.AwaitsPremises`). It is held back until every result by which its client had shown that revision of the shard
+is confirmed. If one is given up, or the time ends, the write is refused and has never left. So is a confirmed Txn that compares a revision, a version or the value. Results at other revisions are not waited for: they
+say nothing of this value, and on a busy shard there are always some. A held write has no number, so it holds up no other. A revision from a listing or an export is not covered.
+Tests: `TestConfirmedWriteDuringAForkReplacesNoUnseenValue`, and `TestHeldWrite…`.
+
+*Cost.* Such a write takes up to 0.1 s longer, and about twice as long if the key has just been read, so it needs a longer time-out. Meanwhile others may write the key, so on a busy one it conflicts more often.
+Txns that the gateway must read for take turns, and each now holds its turn while it waits. With a replica away it is refused, where it used to apply with an unknown outcome. While any wait, the client looks through their shards' unconfirmed receipts ten times a second.
+
+*Open for any other write.* To hold those back too would take all three replicas for every swap, which is promised on two, and on a busy key they would always conflict. Test: `TestWriteSentDuringAForkReplacesNoUnseenValue`.
 
 **W171: another caller has read the key again.** A gateway has then shown two values at one revision, and the two callers' writes look the same. To refuse both would leave the key stuck for all who use conditions.
 To write the key again, so that its revision moves, would have the firm sign a write that no caller asked for. Test: `TestAnotherCallersReadLetsNoOldConditionPass`.

@@ -70,6 +70,7 @@ func (g *Gateway) serveKey(w http.ResponseWriter, r *http.Request, key string) {
 	}
 	// A get has no condition of its own, so one in the request is judged here.
 	conditional, expect := op.If, op.Expect
+	op.AwaitsPremises = c.confirms
 	if op.Kind == client.Get {
 		op.If, op.Expect, op.Unseen = false, 0, true
 	}

@@ -37,7 +37,8 @@ paths:
         in: header
         description: |
           Answer only when both other replicas have confirmed the reply, which takes about two seconds. If they
-          do not, a write gets 504 and a read 503, each with its receipt.
+          do not, a write gets 504 and a read 503, each with its receipt. A write with If-Match first waits until the answers that
+          showed that revision are confirmed, and gets 503 if they are not.
         schema: {type: boolean}
     get:
       operationId: get

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -130,6 +131,10 @@ func (p *plan) recalled(got *client.Result) (revisions []uint64) {
 		}
 	}
 	return revisions
+}
+
+func (p *plan) comparesValue() bool {
+	return slices.ContainsFunc(p.compares, func(c *pb.Compare) bool { return c.Target == pb.Compare_VALUE })
 }
 
 // holds judges the comparisons as etcd does. An absent key, a nil record, has 0 for every

@@ -2,9 +2,12 @@ package gateway_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	etcd "go.etcd.io/etcd/client/v3"
 
@@ -174,6 +177,43 @@ func TestWriteSentDuringAForkReplacesNoUnseenValue(t *testing.T) {
 	c.Start(client.Op{Kind: client.Put, Key: []byte("k"), Value: []byte("swapped"), If: true, Expect: revision}, patience, func(*client.Result, error) {})
 	eventually(t, "the write is applied", func() bool { return string(must(u.padder.Get(t.Context(), []byte("k"))).Value) == "swapped" })
 	t.Fatal(replacedUnseen)
+}
+
+// The rogue shows the gateway one branch, and would apply its writes on the other.
+func TestConfirmedWriteDuringAForkReplacesNoUnseenValue(t *testing.T) {
+	t.Parallel()
+	u := startForkable(t)
+	cfg := u.config(t, "c1")
+	cfg.Timeout = 2 * time.Second
+	d := door{t, open(t, cfg)}
+	c := dial(t, d.Gateway, nil)
+	eventually(t, "the gateway serves", func() bool { return d.status().Serving == 1 && d.send("PUT", "/v1/kv/k", nil).code == 200 })
+	u.fork(t, func(f *frame.Requests) [2]bool {
+		diverted := slices.ContainsFunc(f.Calls, func(c frame.Call) bool { return c.Request.If })
+		return [2]bool{!diverted, diverted}
+	})
+	var shown uint64
+	for range 30 {
+		shown, _ = gateway.ParseETag(d.want(200, "PUT", "/v1/kv/k", "seen").header.Get("ETag"))
+	}
+	revision, put := reuseRevision(t, u.padder, shown), etcd.OpPut("k", "swapped")
+
+	var writes sync.WaitGroup
+	for _, condition := range []etcd.Cmp{
+		atRevision("k", int64(revision)), etcd.Compare(etcd.ModRevision("k"), "<", int64(shown+1)), etcd.Compare(etcd.Value("k"), "=", "seen"),
+	} {
+		writes.Go(func() {
+			_, err := c.Txn(asking(t.Context(), gateway.ConfirmMetadata)).If(condition).Then(put).Commit()
+			if err == nil || !strings.Contains(err.Error(), client.ErrRefused.Error()) {
+				t.Errorf("a Txn ends with: %v", err)
+			}
+		})
+	}
+	got := d.send("PUT", "/v1/kv/k", strings.NewReader("swapped"), "If-Match", gateway.ETag(revision), gateway.ConfirmHeader, "true")
+	writes.Wait()
+	if value := must(u.padder.Get(t.Context(), []byte("k"))).Value; got.code != 503 || string(value) != "unseen" {
+		t.Fatalf("the write gets %d %s, and the other branch has %q", got.code, got.body, value)
+	}
 }
 
 func TestAnotherCallersReadLetsNoOldConditionPass(t *testing.T) {

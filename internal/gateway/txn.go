@@ -73,7 +73,9 @@ func (t *txn) swap(revision uint64) {
 	if len(t.failure.requests) > 0 && t.contention.likely(t.key) {
 		early = t.getEarly(t.get())
 	}
-	t.start(conditional(t.success.write, revision), func(wrote *client.Result, problem *Problem) {
+	write := conditional(t.success.write, revision)
+	write.AwaitsPremises = t.confirms
+	t.start(write, func(wrote *client.Result, problem *Problem) {
 		switch {
 		case errors.Is(problem, errReadAgain): // if the key is at another revision, the Txn can still be answered
 			early.cancel()
@@ -133,6 +135,7 @@ func (t *txn) decide(got *client.Result) {
 	if !slices.Contains(recalled, got.Revision) {
 		write.Basis = got
 	}
+	write.AwaitsPremises = t.confirms && (write.Basis == nil || t.comparesValue())
 	t.perform(write, func(wrote *client.Result) {
 		if !wrote.Conflict {
 			t.respond(succeeded, basis{read: got, write: wrote})

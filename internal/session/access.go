@@ -31,7 +31,7 @@ func (s *Session) tickForbidden(now time.Duration) {
 		switch {
 		case c.done == nil:
 		case s.charter().May(s.signer.Member, true, c.request.Key):
-			s.queueWrite(c)
+			s.admitWrite(c)
 		case now-c.startedAt >= forbiddenFor || now >= c.deadline || s.agreeing(c) >= 2:
 			s.finish(c, nil, s.denial())
 		default:

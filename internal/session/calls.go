@@ -18,6 +18,8 @@ const (
 	probeEvery = 200 * time.Millisecond
 )
 
+const whyUnanswered = "no server answered"
+
 // shard is a client's knowledge of one shard.
 type shard struct {
 	id          charter.Shard
@@ -65,9 +67,10 @@ type call struct {
 	landmarks landmarks     // of its shard, when it was first sent
 	sighting  sighting      // and the heads that its witnesses had shown
 
-	lastReading uint64 // the number of the Session's, when it began
-	unseen      bool   // these two are its Op's
-	basis       *Result
+	lastReading    uint64 // the number of the Session's, when it began
+	unseen         bool   // these three are its Op's
+	basis          *Result
+	awaitsPremises bool
 
 	active, dormant bool // listed as such in the Session
 
@@ -148,8 +151,8 @@ func (s *Session) begin(h *shard, op Op, timeout time.Duration, done func(*Resul
 	now := s.Host.Now()
 	c := &call{
 		request: replica.Request{Op: op.Kind, Client: s.signer.Member, Key: op.Key, If: op.If, Heads: op.Heads},
-		value:   op.Value, shard: h, after: [...]*milestone{h.water.reached, h.water.confirmed}, done: done, deadline: now + timeout, shedAt: now + timeout/2, startedAt: now, why: "no server answered",
-		lastReading: s.readings.last, unseen: op.Unseen, basis: op.Basis,
+		value:   op.Value, shard: h, after: [...]*milestone{h.water.reached, h.water.confirmed}, done: done, deadline: now + timeout, shedAt: now + timeout/2, startedAt: now, why: whyUnanswered,
+		lastReading: s.readings.last, unseen: op.Unseen, basis: op.Basis, awaitsPremises: op.AwaitsPremises,
 	}
 	s.underWay++
 	s.activate(c)
@@ -169,7 +172,7 @@ func (s *Session) begin(h *shard, op Op, timeout time.Duration, done func(*Resul
 		c.request.Nonce = s.Host.Random()
 		s.launch(c)
 	case s.charter().May(s.signer.Member, true, op.Key):
-		s.queueWrite(c)
+		s.admitWrite(c)
 	default:
 		s.holdForbidden(c)
 	}

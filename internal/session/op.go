@@ -24,6 +24,9 @@ type Op struct {
 	Unseen bool
 	// Basis is for a write whose Expect is not from a caller, but from this result of an Unseen get.
 	Basis *Result
+	// AwaitsPremises holds a conditional write back until every result by which this client has shown the revision Expect is confirmed.
+	// No fork can then make it replace another value. That may take two seconds, and all three replicas.
+	AwaitsPremises bool
 }
 
 // Every failure wraps one of these.

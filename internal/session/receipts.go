@@ -85,6 +85,8 @@ type heldReceipt struct {
 	refuted       bool          // a witness that was shown the reply has not found it
 	reread        bool          // the client made its call, to be a sequel
 	stale         bool          // it may have missed a confirmed write, and nothing can show otherwise
+	parsed        bool          // so shown is set
+	shown         uint64        // the revision at which it leaves its key
 	signers       signers       // until it is known that both had their seats
 	sequel        *heldReceipt  // that shows it to have missed nothing, once that is confirmed
 	by            [2]comparison // of each witness

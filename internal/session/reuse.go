@@ -18,7 +18,7 @@ import (
 // Defence: the client notes the span of the revisions that it has shown and that may have been undone.
 // It sends no condition on one of those, until a caller has been shown the key's value at that revision again.
 //
-// Limits: it cannot recall a write that left before it knew (W170), tell one caller from
+// Limits: it cannot recall a write that left before it knew (W170, but see premise.go), tell one caller from
 // another (W171), or know what other clients have shown (W172). See journal/bug-w170-revisions-that-repeat.md.
 
 // ErrReadAgain is an ErrRefused that only a new read will mend.

@@ -4,7 +4,8 @@
 // (backlog.go), once its server has room (window.go). Handle keeps the receipt (receipts.go),
 // and then ends the call or has it tried again (replies.go), as when its shard has gone back (highwater.go). Tick reports the receipt
 // until both witnesses have compared it (reports.go), or no longer can (missed.go). If that
-// takes long, it waits on disk (shelf.go). No write is sent whose condition names a revision that may have been undone (reuse.go).
+// takes long, it waits on disk (shelf.go). No write is sent whose condition names a revision that may have been undone (reuse.go),
+// and one may wait until that revision is confirmed (premise.go).
 //
 // Like a server's Node it is driven by one goroutine and has no clock or socket of its
 // own, so the simulator runs it as it is. Package client wraps it for programs.
@@ -79,6 +80,7 @@ type Session struct {
 	out       []frame.Outgoing
 
 	backlogs
+	premising
 	highWaters
 	shelving
 	watching
@@ -225,6 +227,7 @@ func (s *Session) Tick() {
 	now := s.Host.Now()
 	s.tickForbidden(now)
 	s.tickEnded(now)
+	s.tickPremised(now)
 	s.tickUnsigned(now)
 	s.tickHighWaters()
 	s.tickCalls(now)

@@ -38,7 +38,7 @@ func (s *Session) noteFlow(id charter.Shard, v *server, reply *replica.Reply) {
 
 // shed gives up a call if it waits for an overloaded server, and reports whether it did.
 func (s *Session) shed(c *call, now time.Duration) bool {
-	if c.at != nil || c.inDoubt() || now < c.shedAt || c.why == whyLookingBack {
+	if c.at != nil || c.inDoubt() || now < c.shedAt || c.why == whyLookingBack || c.why == whyAwaitsPremises {
 		return false
 	}
 	v := s.server(c.shard.seats[c.shard.leader])
