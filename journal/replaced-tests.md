@@ -938,3 +938,11 @@ Judged by somebody who wrote none of them.
 | The OpenAPI file, against which the tests check answers, let every 503 lack `Retry-After` | That was weaker. It is strict again: only the refusal that asks for a new read may lack it, and that one must |
 | `TestUntidyPathIsNotRedirectedToAnotherKey` demands 400 for 404 | As strict |
 | The pinned verdict on a receipt has the whole digest, and `TestAudits` demands it of `trace` | Stricter |
+
+## The rehearsal of a restore, after W160
+
+Nobody else has checked these yet.
+
+| Test | Change |
+|---|---|
+| `TestLongRestore` | It demanded an answer to every call after the restore, and failed since W160's fix. Its load takes conditions from writes' answers and from conflicts, which show no value, so a gateway must refuse some. It now allows just those: `ErrReadAgain`, from a gateway, for a revision that the shard had reached before, and at which that gateway had not shown the key since. The load is the same |

@@ -16,6 +16,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/lab/chaos"
+	"quayside.example/ledgerwatch/internal/lab/history"
 )
 
 const (
@@ -42,6 +43,8 @@ type rehearsal struct {
 	front   front
 	program string            // the operators' ledgerwatch
 	keys    map[string]string // the key file of each firm that signs amendments
+	// sift, if set, takes out the calls that are bound to be refused.
+	sift func(history.History) history.History
 }
 
 // A step is one numbered part of a procedure.
@@ -105,11 +108,15 @@ func (r *rehearsal) judge(ctx context.Context) error {
 	if err := report.Err(); err != nil {
 		return err
 	}
-	if err := r.trial.History().NoneFailed(); err != nil {
+	calls := r.trial.History()
+	if r.sift != nil {
+		calls = r.sift(calls)
+	}
+	if err := calls.NoneFailed(); err != nil {
 		return err
 	}
 	r.say("\nAll %d calls were answered, 99%% within %v. The history is linearizable, no write is lost, and every honest server is trusted.",
-		len(r.trial.History().Operations), report.P99.Round(time.Millisecond))
+		len(calls.Operations), report.P99.Round(time.Millisecond))
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/lab/history"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // uncopied is a server whose copy is lost too.
@@ -88,9 +90,28 @@ func (r *restore) destroyAndRestore(ctx context.Context) error {
 	}
 	err := r.startLoad()
 	if err == nil {
-		r.trial.DisksLost = servers
+		r.trial.DisksLost, r.sift = servers, r.withoutReadAgain
 	}
 	return err
+}
+
+// withoutReadAgain takes out the writes that a gateway has rightly refused with [client.ErrReadAgain]. The condition of each names
+// a revision that its shard had reached before the restore, and at which that gateway had not shown the key's value since.
+func (r *restore) withoutReadAgain(after history.History) history.History {
+	shardOf := func(o history.Operation) charter.Shard { return r.Charter.ShardOf(wire.Sum([]byte(o.Key))) }
+	reached := map[charter.Shard]uint64{}
+	for _, o := range r.before.Operations {
+		reached[shardOf(o)] = max(reached[shardOf(o)], o.Index)
+	}
+	all := after.Operations
+	after.Operations = slices.DeleteFunc(slices.Clone(all), func(w history.Operation) bool {
+		refused := w.Outcome == history.Refused && strings.Contains(w.Error, client.ErrReadAgain.Error())
+		return refused && w.Client >= terms.Clients && 0 < w.Expect && w.Expect <= reached[shardOf(w)] && !slices.ContainsFunc(all, func(o history.Operation) bool {
+			return o.Kind == client.Get && o.Client == w.Client && o.Key == w.Key && o.Revision == w.Expect && o.Return < w.Call
+		})
+	})
+	r.say("\nThe gateways refused %d conditions on revisions that the restore has given out again, as their keys had not been read since.", len(all)-len(after.Operations))
+	return after
 }
 
 func (r *restore) signRestore(ctx context.Context, copies []string) error {
