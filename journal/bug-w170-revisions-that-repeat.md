@@ -12,7 +12,7 @@ is confirmed. If one is given up, or the time ends, the write is refused and has
 say nothing of this value, and on a busy shard there are always some. A held write has no number, so it holds up no other. A revision from a listing or an export is not covered.
 Tests: `TestConfirmedWriteDuringAForkReplacesNoUnseenValue`, and `TestHeldWrite…`.
 
-*Cost.* Such a write takes up to 0.1 s longer, and about twice as long if the key has just been read, so it needs a longer time-out. Meanwhile others may write the key, so on a busy one it conflicts more often.
+*Cost.* Such a write takes up to 0.1 s longer, and about twice as long if the key has just been read (3.0 s against 1.5 s, on idle processes), so it needs a longer time-out. Meanwhile others may write the key, so on a busy one it conflicts more often.
 Txns that the gateway must read for take turns, and each now holds its turn while it waits. With a replica away it is refused, where it used to apply with an unknown outcome. While any wait, the client looks through their shards' unconfirmed receipts ten times a second.
 
 *Open for any other write.* To hold those back too would take all three replicas for every swap, which is promised on two, and on a busy key they would always conflict. Test: `TestWriteSentDuringAForkReplacesNoUnseenValue`.
