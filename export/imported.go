@@ -294,6 +294,21 @@ func (h Imported) Check(c *charter.Charter) (*Past, error) {
 	return p, nil
 }
 
+// WithoutSpareProofs returns the history less the proofs that [Imported.Check] does not look at. Anybody may have made those up.
+func (h Imported) WithoutSpareProofs() Imported {
+	h = slices.Clone(h)
+	for i := range h {
+		versions := slices.Clone(h[i].Versions)
+		for k := 1; k < len(versions); k++ {
+			if len(versions[k].Proof) > 0 && versions[k].Link() == versions[k-1].OfKey {
+				versions[k].Proof = nil
+			}
+		}
+		h[i].Versions = versions
+	}
+	return h
+}
+
 // CheckWriters returns the part of the history that is of a charter's union, if its versions are of one key, go back in order,
 // and are signed by the writers that it names. A writer signs neither its revision nor its link.
 func (h Imported) CheckWriters(c *charter.Charter) (*Past, error) {

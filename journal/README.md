@@ -299,9 +299,13 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-w137-imports-through-two-clients.md](bug-w137-imports-through-two-clients.md): an import through another client undid a user's write; imports now log their intents.
 - [bug-w138-resumed-import-leaves-a-key-behind.md](bug-w138-resumed-import-leaves-a-key-behind.md): after a resumed import, later exports left alone a key that a user had written.
 - [bug-w145-export-from-before-a-restore.md](bug-w145-export-from-before-a-restore.md): an export from before a restore replaced a key's true history, and its value.
-- [bug-w146-users-write-repeats-a-lost-import.md](bug-w146-users-write-repeats-a-lost-import.md): open; after a restore, a user's write that repeats an import's lost write is replaced.
-- [bug-w147-restore-brings-back-an-earlier-intent.md](bug-w147-restore-brings-back-an-earlier-intent.md): open; a record is written twice if a restore brings back an earlier intent for its write.
-- [bug-w148-unproven-history-and-an-export-from-before-a-restore.md](bug-w148-unproven-history-and-an-export-from-before-a-restore.md): open; an export from before a restore replaces a history that has no proof.
+- [bug-w146-users-write-repeats-a-lost-import.md](bug-w146-users-write-repeats-a-lost-import.md): after a restore, a user's write that repeats an import's lost write is replaced.
+- [bug-w147-restore-brings-back-an-earlier-intent.md](bug-w147-restore-brings-back-an-earlier-intent.md): a record is written twice if a restore brings back an earlier intent for its write.
+- [bug-w148-unproven-history-and-an-export-from-before-a-restore.md](bug-w148-unproven-history-and-an-export-from-before-a-restore.md): an export from before a restore replaces a history that has no proof.
+- [bug-w149-forged-spare-proof.md](bug-w149-forged-spare-proof.md): an unsigned proof in another firm's record kept an export's versions out of a history.
+- [bug-w150-older-export-brings-back-a-deleted-key.md](bug-w150-older-export-brings-back-a-deleted-key.md): an older export brought back a key whose delete had needed no write.
+- [bug-w151-two-imports-at-once.md](bug-w151-two-imports-at-once.md): two overlapping imports at once left the older record, and neither said so.
+- [bug-w152-pending-intent-is-deleted.md](bug-w152-pending-intent-is-deleted.md): open; a record can be written twice if its intent is deleted while its write is on its way.
 - [bug-w162-wish-for-confirmation-dropped.md](bug-w162-wish-for-confirmation-dropped.md): a repeated or contrary header hid a wish for confirmation.
 - [bug-w163-piped-files-called-invalid.md](bug-w163-piped-files-called-invalid.md): the verifier read a pipe twice.
 - [bug-w164-half-done-import-called-refused.md](bug-w164-half-done-import-called-refused.md): an import that gave up said that it had had no effect.

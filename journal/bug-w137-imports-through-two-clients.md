@@ -25,7 +25,7 @@ So the loss of any record under `.imported/` can only leave a key alone. A versi
 
 **Tests.** `TestOlderRecordDoesNotFollowAnotherClientsUnfinishedImport` and `TestRecordThatWasLeftAloneIsNotWrittenThroughAnotherClient` fail without the fix.
 So do 9 of the 16 runs of `TestImportsReplaceOnlyTheirOwnOlderWrites`, a [model test](../internal/transfer/model_test.go) with three clients, three series that overlap, interruptions, late writes, users' writes, deleted notes and uneven restores.
-With the fix one of 1,900 more runs (`-model-source`, `-model-seeds`) failed, and showed the second limit below, which the test now allows. On real processes both cases now undo no write, where the build before undid 1 of 1 and 29 of 64.
+With the fix one of 1,900 more runs (`-model-source`, `-model-seeds`) failed, and showed the second limit below. On real processes both cases now undo no write, where the build before undid 1 of 1 and 29 of 64.
 
 **Cost.**
 
@@ -41,7 +41,9 @@ The key's history is then just as if each record had been written once and in or
 **Attacked**, by a tester who wrote none of it, on real processes. Two series ran at once through two firms, beside a user and a server's crash, and their imports were killed over 50 times.
 None of 48 users' writes was undone, no record was written twice or out of order, and every imported history was whole. Odd keys, empty and 1 MiB values, and the guide's steps after a restore held too.
 
+All four of these have since been fixed.
+
 - The first limit breaks no promise for an unfinished import, which the guide excepts. After a restore it holds of a finished one too: [W146](bug-w146-users-write-repeats-a-lost-import.md).
 - The second breaks the promise that no key is written twice: [W147](bug-w147-restore-brings-back-an-earlier-intent.md).
-- A delete of a key that was never written logs no intent. So an older export of another prefix brings that key back, with exit status 0, even with a value that a restore has undone. The build before did so too.
-- Two series that run at once can leave the older record, both with exit status 0. A key goes from "a" to "b" and back. One import finds "a" and ends while the other's "b" is on its way. That series' next export mends it. The build before did so too.
+- A delete of a key that was never written logs no intent. So an older export of another prefix brings that key back, with exit status 0, even with a value that a restore has undone. The build before did so too: [W150](bug-w150-older-export-brings-back-a-deleted-key.md).
+- Two series that run at once can leave the older record, both with exit status 0. A key goes from "a" to "b" and back. One import finds "a" and ends while the other's "b" is on its way. That series' next export mends it. The build before did so too: [W151](bug-w151-two-imports-at-once.md).

@@ -19,4 +19,4 @@ An intent has its export's waiver too, so the key is left alone and reported. Wi
 
 **Attacked**, by a tester who wrote none of it, on real processes. The limit breaks the guide's promise: [W148](bug-w148-unproven-history-and-an-export-from-before-a-restore.md).
 The fix also made a new way to spoil a history. `Predates` believes any version's proof, and `Check` looks only at those that the chain needs.
-Another firm that may write the key and its history put an unsigned proof, of a waiver that never was, on the second version. The next import wrote its record, left its versions out of the history, and reported nothing. The build before kept them.
+Another firm that may write the key and its history put an unsigned proof, of a waiver that never was, on the second version. The next import wrote its record, left its versions out of the history, and reported nothing. The build before kept them. That is [W149](bug-w149-forged-spare-proof.md). Both have since been fixed.

@@ -1,6 +1,6 @@
 # W146: after a restore, a user's write that repeats an import's lost write is replaced
 
-> **Current.** Open. It is the first limit of [W137](bug-w137-imports-through-two-clients.md)'s fix, in a case that [the guide](../docs/use/export.md#importing) does not allow for.
+> **Current.** Fixed. After a waiver or a restore, only an intent that names the very version counts.
 
 **How it shows.** Found by a tester of that fix, on real processes. An import changes some keys from "open" to "settled", and ends well. The new union is restored from copies of two ages, which loses some of those writes but not their intents.
 A program makes the same change through the importer's gateway, on the condition of the key's revision, and has it confirmed. The series is imported again, and its next export replaces that write, without `--overwrite` and without reporting the key.
@@ -8,8 +8,10 @@ That was 4 of 12 such writes, in both of two runs, and none if they had no condi
 
 **Cause.** An intent names a write by its request and by the version that it follows. A restore brings that version back, so the intent of a write that was made long ago can be met again.
 
-**What was weighed.** Nothing has been tried. Intents from before a restore cannot simply be dropped, since they tell which of the surviving versions are an import's. A mark in the write itself would change the rules.
+**Fix** ([intent.go](../internal/transfer/intent.go)). An intent is *pending* until its write is made. The import then *seals* it: it names the version by its hash, which no repeated request has.
+The name of a pending intent includes the importing union's last waiver or restore, so the next one voids it. A resumed import seals a pending intent that it finds met, once it has seen that no waiver has come.
 
-**Test.** `TestUsersWriteStaysAlthoughAFinishedImportHadMadeItBeforeARestore`, which is expected to fail.
+**Tests.** `TestUsersWriteStaysAlthoughAFinishedImportHadMadeItBeforeARestore` and, in `TestRulesOfIntents`, "a restore brings back a pending intent" fail without the fix. The model test no longer excuses such a write.
 
-**What to do.** Import through a client that no program uses. The replaced write is still in the key's history.
+**Cost.** Two more reads and one more write for each record. The format of intents is now 2, and a key that has only those of format 1 is left alone until `--overwrite` is given.
+So is a key whose intent had not been sealed when a waiver came, or in the copy that was restored.

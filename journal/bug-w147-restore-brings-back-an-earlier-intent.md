@@ -1,6 +1,6 @@
 # W147: a record is written twice if a restore brings back an earlier intent for its write
 
-> **Current.** Open. No user's write is undone. It is the second limit of [W137](bug-w137-imports-through-two-clients.md)'s fix.
+> **Current.** Fixed. A waiver or a restore voids pending intents.
 
 **How it shows.** That fix's model test came upon it, and a tester of the fix showed it on real processes. Some keys held "a", "b" and "a" in the old union. An import of the first record is killed between its intents and its writes.
 Another series writes the third, through the same client. A restore from copies of two ages keeps some of those writes, and loses their intents. Both series are imported again.
@@ -10,8 +10,8 @@ The history looks as if each record had been written once. But a reader who has 
 
 **Cause.** Both imports log the same request, and the intent that is left says that it stands for the first record.
 
-**What was weighed.** Nothing has been tried. As with [W146](bug-w146-users-write-repeats-a-lost-import.md), nothing in the write tells which import sent it.
+**Fix.** That of [W146](bug-w146-users-write-repeats-a-lost-import.md). The intent that comes back is pending, so it counts for nothing, and the key is left alone and reported. Deleting intents can still do the same harm: [W152](bug-w152-pending-intent-is-deleted.md).
 
-**Test.** `TestRecordIsWrittenOnceAlthoughARestoreBringsBackAnEarlierIntent`, which is expected to fail.
+**Tests.** `TestRecordIsWrittenOnceAlthoughARestoreBringsBackAnEarlierIntent` fails without the fix. The model test has its strict check again.
 
-**What to do.** After a restore, import every series up to its last export before programs use the keys.
+**Cost.** As for W146.

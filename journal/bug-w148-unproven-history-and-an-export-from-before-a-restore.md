@@ -1,6 +1,6 @@
 # W148: an export from before a restore replaces a history that has no proof
 
-> **Current.** Open. The key keeps its true value. It is the limit of [W145](bug-w145-export-from-before-a-restore.md)'s fix.
+> **Current.** Fixed. Only `--overwrite` lets an export drop versions from a history whose newest has no proof.
 
 **How it shows.** Shown by a tester of that fix, on real processes. The old union is restored, and a key is written 640 times just as it is exported, so that export has no proof for it. It is imported with `--overwrite`.
 An export of another prefix, from before the restore, is imported next. The key is left alone and reported, but its imported history loses the true version, and lists three that were undone.
@@ -8,8 +8,11 @@ That was so in both of two runs, and not if the key was quiet during its export.
 
 **Cause.** `Predates` ([undone.go](../export/undone.go)) learns of a restore only from a proof in the history.
 
-**What was weighed.** Nothing has been tried. The key's intent has the later waiver, so the history could go by that too.
+**Fix** ([import.go](../internal/transfer/import.go), `notUndone`). If an export contradicts such a history, nothing shows which is the later. The history stays, gains only the versions that it leads back to, and its record is reported as left alone.
+Going by the key's intents was weighed, but another firm may write those, and they can be lost.
 
-**Test.** `TestUnprovenHistoryOutlivesAnExportFromBeforeARestore`, which is expected to fail.
+**Test.** `TestUnprovenHistoryOutlivesAnExportFromBeforeARestore` fails without the fix. It now also demands the report.
 
-**What to do.** Import no export from before a restore of the old union. If one has been, import the later one again, with `--overwrite`.
+**Cost.** An export from after a restore needs `--overwrite` to correct such a history, as the guide asks anyway.
+
+**Limit.** An export from before a restore that only continues an unproven history contradicts nothing, and adds its versions as it would have before the restore. None is lost.

@@ -57,7 +57,7 @@ func (g *Gateway) retry(ctx context.Context, step func(context.Context) error) e
 	for {
 		err := step(limited)
 		problem, _ := errors.AsType[*gateway.Problem](err)
-		if final := problem != nil && problem.Outcome != gateway.Refused && problem.Outcome != gateway.Unknown; err == nil || final {
+		if final := problem != nil && problem.Outcome != gateway.Refused && problem.Outcome != gateway.Unknown; err == nil || final || errors.Is(err, errWaived) {
 			return err
 		}
 		if last == nil || limited.Err() == nil {

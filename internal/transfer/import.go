@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"net/http"
 	"os"
@@ -56,6 +57,8 @@ type Tally struct {
 }
 
 const maxExamples = 10
+
+var errWaived = errors.New("a waiver or a restore came during the import, and may have lost part of it")
 
 // A bookmark is the record in which the importing union notes how far it has come with one union's keys in one scope. It keeps
 // exports in order, and lets an import resume from any machine.
@@ -339,9 +342,14 @@ func (m *importer) load(ctx context.Context) error {
 	if err := m.flush(ctx, r.Position.Offset, true); err != nil {
 		return err
 	}
+	return m.checkNoWaiver(ctx)
+}
+
+// checkNoWaiver fails if a waiver or a restore has come since the import began. No retry mends that.
+func (m *importer) checkNoWaiver(ctx context.Context) error {
 	now, err := m.charter(ctx)
 	if err == nil && lastWaiver(now) != m.mark.Waiver {
-		return errors.New("a waiver or a restore came during the import, and may have lost part of it")
+		return errWaived
 	}
 	return err
 }
@@ -404,7 +412,8 @@ func (m *importer) flush(ctx context.Context, offset int64, complete bool) error
 		}
 	}
 	writes = newPool(ctx, m.Parallel)
-	for key, pasts := range m.histories {
+	for _, key := range slices.Sorted(maps.Keys(m.histories)) { // so that a seed of the model test repeats
+		pasts := m.histories[key]
 		writes.run(func(ctx context.Context) error { return m.merge(ctx, []byte(key), pasts, complete) })
 	}
 	if err := writes.wait(); err != nil {
@@ -483,11 +492,19 @@ func (m *importer) lastTrue(name []byte, h export.Imported) uint64 {
 
 // notUndone returns the export's versions of a key. If its history comes from after a restore and the export from before,
 // it returns only those that the history leads back to. With Overwrite the key gets the export's record, so its history follows the export.
-func (m *importer) notUndone(pasts []export.Past, h export.Imported) []export.Past {
-	if key, one := h.Key(); one && !m.mark.Overwrites && m.sectionOf(key).Predates(m.Charter, h.Of(m.Charter.Union())) {
-		pasts, _ = export.Imported(pasts).Behind(m.Charter.Union(), h)
+// A history with no proof does not tell which came first. If the export contradicts it, it stays all the same, and is disputed.
+func (m *importer) notUndone(name []byte, pasts []export.Past, h export.Imported) (more []export.Past, disputed bool) {
+	source := m.Charter.Union()
+	held := h.Of(source)
+	if len(held) == 0 || m.mark.Overwrites {
+		return pasts, false
 	}
-	return pasts
+	predates := m.sectionOf(held[0].Write.Key).Predates(m.Charter, held)
+	disputed = !predates && len(held[0].Proof) == 0 && len(h.OnBranch(source, pasts, m.lastTrue(name, h)).Of(source)) < len(held)
+	if predates || disputed {
+		pasts, _ = export.Imported(pasts).Behind(source, h)
+	}
+	return pasts, disputed
 }
 
 // merge adds versions to the record that holds a key's imported history. Adding them twice changes nothing.
@@ -507,12 +524,15 @@ func (m *importer) merge(ctx context.Context, key []byte, pasts []export.Past, l
 			m.postponed[string(key)] = pasts
 			return nil
 		}
-		kept := before
+		kept := before.WithoutSpareProofs()
 		if doubtful {
 			kept, believed = before.Behind(source, pasts)
 		}
-		more := m.notUndone(pasts, kept)
-		after, whole := kept.OnBranch(source, more, m.lastTrue(key, kept)).Merge(source, more...)
+		more, disputed := m.notUndone(key, pasts, kept)
+		if !disputed {
+			kept = kept.OnBranch(source, more, m.lastTrue(key, kept))
+		}
+		after, whole := kept.Merge(source, more...)
 		var err error
 		done := believed && !doubtful && bytes.Equal(after.Claim(), before.Claim())
 		if !done {
@@ -522,6 +542,9 @@ func (m *importer) merge(ctx context.Context, key []byte, pasts []export.Past, l
 			if done, err = m.swap(ctx, http.MethodPut, key, after.File(), held.revision); err != nil {
 				return err
 			}
+		}
+		if done && disputed {
+			m.leaveAlone(key)
 		}
 		if done && !whole {
 			m.count(&m.mark.Tally.Shortened)

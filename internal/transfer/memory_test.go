@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -37,7 +38,13 @@ func newMemoryUnion(c *charter.Charter) *memoryUnion {
 	return &memoryUnion{Charter: c, keys: map[string][]*memoryVersion{}, revisions: make([]uint64, c.Shards())}
 }
 
-func (u *memoryUnion) shardOf(key string) charter.Shard { return u.ShardOf(wire.Sum([]byte(key))) }
+// shardOf leaves the exported union out of a bookmark's name, since its hash differs from one run to the next.
+func (u *memoryUnion) shardOf(key string) charter.Shard {
+	if strings.HasPrefix(key, ".imported/from/") {
+		key = path.Base(key)
+	}
+	return u.ShardOf(wire.Sum([]byte(key)))
+}
 
 // newest returns a delete at revision 0 for a key that was never written.
 func (u *memoryUnion) newest(key string) *memoryVersion {

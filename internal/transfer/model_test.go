@@ -2,7 +2,6 @@ package transfer_test
 
 import (
 	"bytes"
-	"cmp"
 	"flag"
 	"fmt"
 	"io"
@@ -30,7 +29,8 @@ import (
 //  4. If only imports write the keys, and no shard is restored, they all end as in the exported union.
 //
 // The first has one exception. A user may send, through an importer's own client, the very request that its unfinished import was about to send.
-// So may an import of a later record with the same value. Once notes have been lost, the second lets that write count as the earlier record's.
+//
+// A seed always makes the same run. Among many seeds, some may show the open bug W152.
 
 var (
 	modelSource = flag.Uint64("model-source", 0, "the seed of the exported union's writes, in the model test")
@@ -102,20 +102,9 @@ type model struct {
 	late   []func()
 	copies [][]uint64 // the shards' revisions at earlier moments
 
-	imported          map[*memoryVersion]int // the number of the record, or 0 for the exception
-	released          map[*memoryVersion]bool
-	asEarly           map[*memoryVersion]int // the first record for which that very request may have been meant
-	begun, unfinished firstRecords
-	notesLost         bool
-}
-
-// firstRecords has the number of the first record for which some imports may send each value.
-type firstRecords map[sending]int
-
-func (f firstRecords) add(more firstRecords) {
-	for s, number := range more {
-		f[s] = min(cmp.Or(f[s], number), number)
-	}
+	imported   map[*memoryVersion]int // the number of the record, or 0 for the exception
+	released   map[*memoryVersion]bool
+	unfinished map[sending]bool
 }
 
 // judge holds an import's write to the first two rules.
@@ -129,14 +118,13 @@ func (m *model) judge(made *memoryVersion, e modelExport) {
 	if m.imported[made] = r.number; r.number == 0 || r.value != string(made.value) {
 		m.t.Errorf("the export has no such record of %q", key)
 	}
-	m.asEarly[made] = min(r.number, cmp.Or(m.unfinished[sending{m.Member(made.Write.Client).Name, key, r.value}], r.number))
 	for _, v := range slices.Backward(versions[:len(versions)-1]) {
 		if number, imported := m.imported[v]; m.released[v] {
 			return
 		} else if !imported {
 			m.t.Errorf("a user's write of %q is undone", key)
 			return
-		} else if number >= r.number && (!m.notesLost || m.asEarly[v] >= r.number) {
+		} else if number >= r.number {
 			m.t.Errorf("record %d of %q is written after record %d", r.number, key, number)
 			return
 		}
@@ -151,7 +139,7 @@ func (m *model) userWrites() {
 	}
 	m.t.Logf("a user writes %v, on the condition %t", s, q.If)
 	_, afterImport := m.imported[last]
-	if made := m.apply(q, []byte(s.value)); made != nil && q.Expect != 0 && m.unfinished[s] != 0 && (afterImport || m.released[last]) {
+	if made := m.apply(q, []byte(s.value)); made != nil && q.Expect != 0 && m.unfinished[s] && (afterImport || m.released[last]) {
 		m.imported[made] = 0
 	}
 }
@@ -176,8 +164,6 @@ func (m *model) restoreUnevenly() {
 	}
 	m.t.Logf("a restore from %v to %v", m.revisions, revisions)
 	m.restore(revisions)
-	m.unfinished.add(m.begun)
-	m.notesLost = true
 	clear(m.next)
 }
 
@@ -197,7 +183,6 @@ func (m *model) event(nested bool) {
 		m.userWrites()
 	case n == 10:
 		m.deleteNotes(export.ReservedPrefix)
-		m.notesLost = true
 		clear(m.next)
 	case n == 11:
 		m.restoreUnevenly()
@@ -242,13 +227,12 @@ func (m *model) gatewayFor(client string, e modelExport, overwrite, troubled boo
 
 func (m *model) importNext(series int, overwrite, troubled bool) {
 	number, client, events := min(m.next[series], len(m.series[series])-1), pick(m.random, modelClients), m.events
-	e, sendings := m.series[series][number], firstRecords{}
+	e, sendings := m.series[series][number], map[sending]bool{}
 	for key, r := range e.records {
-		sendings[sending{client, key, r.value}] = r.number
+		sendings[sending{client, key, r.value}] = true
 	}
 	unfinished := maps.Clone(m.unfinished)
-	m.begun.add(sendings)
-	m.unfinished.add(sendings)
+	maps.Copy(m.unfinished, sendings)
 	m.t.Logf("%s imports export %d of series %d, with overwrite %t", client, number, series, overwrite)
 	done, err := m.gatewayFor(client, e, overwrite, troubled).Import(m.t.Context(), transfer.ImportOptions{Path: e.path, Overwrite: overwrite}, new(transfer.Meter))
 	if err != nil {
@@ -304,8 +288,7 @@ func TestImportsReplaceOnlyTheirOwnOlderWrites(t *testing.T) {
 			(&model{
 				memoryUnion: newMemoryUnion(c), t: t, random: rand.New(rand.NewPCG(*modelSource, seed+1)),
 				series: series, next: make([]int, len(series)), calm: seed%4 == 0, copies: [][]uint64{make([]uint64, c.Shards())},
-				imported: map[*memoryVersion]int{}, released: map[*memoryVersion]bool{}, asEarly: map[*memoryVersion]int{},
-				begun: firstRecords{}, unfinished: firstRecords{},
+				imported: map[*memoryVersion]int{}, released: map[*memoryVersion]bool{}, unfinished: map[sending]bool{},
 			}).run(last)
 		})
 	}

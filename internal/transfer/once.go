@@ -97,7 +97,7 @@ func (m *importer) set(ctx context.Context, r record) error {
 }
 
 func (m *importer) trySet(ctx context.Context, r record) error {
-	key, t := r.Write.Key, &m.mark.Tally
+	key := r.Write.Key
 	newest, err := m.newestVersion(ctx, key)
 	if err != nil {
 		return err
@@ -107,31 +107,45 @@ func (m *importer) trySet(ctx context.Context, r record) error {
 		return err
 	}
 	this := origin{m.Charter.Union(), m.sectionOf(key).Waiver(), r.Revision}
-	var present intent
-	var imported bool
-	if newest != nil {
-		present.write = nameOf(newest.OfKey, &newest.Write)
-		present.record, imported = log.find(present.write)
-	}
-	switch forced := m.overwrites(key, newest); {
-	case leftAs(newest, r):
-		// The version now stands for this record too, so that none in between follows it.
-		if newest != nil && (forced || imported && this.exportedAfter(present.record)) {
-			err = m.logIntent(ctx, log, intent{present.write, this})
-		}
-		if err == nil {
-			m.count(&t.Same)
-		}
+	present, imported, err := m.standsFor(ctx, log, newest)
+	if err != nil {
 		return err
-	case newest == nil || forced || imported && m.replaces() && this.follows(present.record):
+	}
+	forced, same := m.overwrites(key, newest), leftAs(newest, r)
+	// Another import's write may be on its way. Only a new version stops it, and a delete of an absent key makes none.
+	threatened := same && log.awaitsOlder(newest, this)
+	mayWrite := forced || imported && m.replaces() && this.follows(present)
+	if newest == nil { // an import may have found it as a later delete would leave it
+		mayWrite = forced || !threatened && (!imported || !present.exportedAfter(this))
+	}
+	if mayWrite && (!same || threatened && r.Write.Op == replica.Put) {
 		return m.write(ctx, r, this, newest, log)
 	}
+	if same && (mayWrite || imported && this.exportedAfter(present)) {
+		// The version now stands for this record too, so that none in between follows it.
+		err = m.seal(ctx, log, newest, this)
+	} else if imported {
+		err = m.seal(ctx, log, newest, present)
+	}
+	if err != nil {
+		return err
+	}
+	// With Overwrite the threat is told only once, as an interrupted import leaves its intent for ever.
+	if same && (!threatened || forced && present == this) {
+		m.count(&m.mark.Tally.Same)
+	} else {
+		m.leaveAlone(key)
+	}
+	return nil
+}
+
+func (m *importer) leaveAlone(key []byte) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	t := &m.mark.Tally
 	if t.Kept++; len(t.Examples) < maxExamples {
 		t.Examples = append(t.Examples, string(key))
 	}
-	return nil
 }
 
 // overwrites reports whether the import may take a key's newest version for its own, whoever wrote it.
@@ -142,14 +156,11 @@ func (m *importer) overwrites(key []byte, newest *replica.Version) bool {
 // write logs the intent to write a record after its key's newest version, and then does so if that is still the newest.
 func (m *importer) write(ctx context.Context, r record, this origin, newest *replica.Version, log intentLog) error {
 	q := replica.Request{Op: r.Write.Op, Client: m.target.Named(m.self).ID, Key: r.Write.Key, If: true, Value: r.Write.Value}
-	var after replica.Link
-	if newest != nil {
-		after = newest.Link()
-	}
+	after := linkTo(newest)
 	if q.Expect = after.Revision; newest == nil || newest.Write.Op == replica.Delete {
 		q.Expect += replica.StillAbsent
 	}
-	next := intent{nameOf(after, &q), this}
+	next := intent{m.nameOfRequest(after, &q), nameOfVersion(newest), this}
 	// The same write may be on its way for a later record with the same value.
 	if other, found := log.find(next.write); found && other.exportedAfter(this) && !m.overwrites(q.Key, newest) {
 		next.record = other
@@ -161,9 +172,32 @@ func (m *importer) write(ctx context.Context, r record, this origin, newest *rep
 	if q.Op == replica.Delete {
 		method, done = http.MethodDelete, &m.mark.Tally.Deleted
 	}
-	_, _, err := m.try(ctx, method, gateway.KeyPath+url.PathEscape(string(q.Key)), http.Header{"If-Match": {gateway.ETag(q.Expect)}}, r.value)
+	header, _, err := m.try(ctx, method, gateway.KeyPath+url.PathEscape(string(q.Key)), http.Header{"If-Match": {gateway.ETag(q.Expect)}}, r.value)
+	if err == nil {
+		revision, _ := gateway.ParseETag(header.Get("ETag"))
+		err = m.retry(ctx, func(ctx context.Context) error { return m.sealWritten(ctx, q.Key, revision, next) })
+	}
 	if err == nil {
 		m.count(done)
 	}
 	return err
+}
+
+// sealWritten seals the intent of a write that this import has made at a revision, unless the key has been written again.
+func (m *importer) sealWritten(ctx context.Context, key []byte, revision uint64, pending intent) error {
+	made, err := m.newestVersion(ctx, key)
+	if err != nil || made == nil || made.Revision != revision || m.nameOfRequest(made.OfKey, &made.Write) != pending.write {
+		return err
+	}
+	log, err := m.readIntents(ctx, key)
+	if err != nil {
+		return err
+	}
+	// Another import may since have taken it for a later record with the same value.
+	for _, name := range []wire.Hash{pending.write, nameOfVersion(made)} {
+		if other, found := log.find(name); found && other.exportedAfter(pending.record) {
+			pending.record = other
+		}
+	}
+	return m.seal(ctx, log, made, pending.record)
 }

@@ -1,8 +1,11 @@
 package transfer_test
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"net/http"
+	"net/http/httptest"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -12,7 +15,6 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/gateway"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/transfer"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -21,15 +23,17 @@ import (
 type splitStage struct {
 	stage
 	*memoryUnion
-	key, intents string
-	target       *transfer.Gateway
+	prefix, key, intents string
+	target               *transfer.Gateway
 }
 
-func newSplitStage(from *union) *splitStage {
+func newSplitStage(from *union) *splitStage { return newSplitStageUnder(from, "") }
+
+func newSplitStageUnder(from *union, prefix string) *splitStage {
 	c, _ := chartertest.New(4, 4, 2, 2)
-	s := &splitStage{stage: stage{from: from}, memoryUnion: newMemoryUnion(c)}
+	s := &splitStage{stage: stage{from: from}, memoryUnion: newMemoryUnion(c), prefix: prefix}
 	for i := 0; s.shardOf(s.key) == s.shardOf(s.intents); i++ {
-		s.key = fmt.Sprint("key", i)
+		s.key = fmt.Sprint(prefix, "key", i)
 		s.intents = ".imported/intents/" + wire.Sum([]byte(s.key)).String()
 	}
 	s.source = s.from.gateway("c1")
@@ -51,9 +55,30 @@ func (s *splitStage) backUp(key string) (restore func()) {
 	}
 }
 
+// exportAll begins a series that overlaps that of exportEach.
+func (s *splitStage) exportAll(t *testing.T) transfer.ImportOptions {
+	o := transfer.ExportOptions{Path: filepath.Join(t.TempDir(), "export"), Prefix: []byte(s.prefix)}
+	must(s.source.Export(t.Context(), o, new(transfer.Meter)))
+	return transfer.ImportOptions{Path: o.Path}
+}
+
+// interrupt ends an import between its intent and its put. That is still on its way, and arrives when the result is called.
+func (s *splitStage) interrupt(t *testing.T, file transfer.ImportOptions) (arrive func()) {
+	ending := &transfer.Gateway{URL: s.target.URL, Patience: s.target.Patience, Transport: roundTripper(func(r *http.Request) (*http.Response, error) {
+		if r.Method != http.MethodPut || r.URL.Path != gateway.KeyPath+s.key {
+			return s.target.Transport.RoundTrip(r)
+		}
+		r.Body = io.NopCloser(bytes.NewReader(must(io.ReadAll(r.Body))))
+		arrive = func() { s.serveWrite(httptest.NewRecorder(), r, "c1", s.key) }
+		return answering(http.StatusBadRequest, `{"outcome": "invalid", "error": "interrupted"}`)
+	})}
+	wantError(t, "interrupted")(ending.Import(t.Context(), file, new(transfer.Meter)))
+	return arrive
+}
+
 // The second import ends well, and a restore then loses its write but not its intent. A program makes that change itself, through the importer's client.
 func TestUsersWriteStaysAlthoughAFinishedImportHadMadeItBeforeARestore(t *testing.T) {
-	knownbug.Open(t, "W146", "the user's write is undone")
+	t.Parallel()
 	s := newSplitStage(start(t, 1))
 	files := s.exportEach(t, s.key, "open", "settled", "reopened")
 	importAll(t, s.target, files[0])
@@ -75,20 +100,13 @@ func TestUsersWriteStaysAlthoughAFinishedImportHadMadeItBeforeARestore(t *testin
 // One series logs the intent to write its first record, and is interrupted. Another writes the third, which has the same value.
 // A restore loses the second intent, and keeps the write.
 func TestRecordIsWrittenOnceAlthoughARestoreBringsBackAnEarlierIntent(t *testing.T) {
-	knownbug.Open(t, "W147", "the third record is written again")
+	t.Parallel()
 	s := newSplitStage(start(t, 1))
 	files := s.exportEach(t, s.key, "a", "b", "a")
-	wider := transfer.ExportOptions{Path: filepath.Join(t.TempDir(), "export")}
-	must(s.source.Export(t.Context(), wider, new(transfer.Meter)))
-	ending := &transfer.Gateway{URL: s.target.URL, Patience: s.target.Patience, Transport: roundTripper(func(r *http.Request) (*http.Response, error) {
-		if r.Method == http.MethodPut && r.URL.Path == gateway.KeyPath+s.key {
-			return answering(http.StatusBadRequest, `{"outcome": "invalid", "error": "interrupted"}`)
-		}
-		return s.target.Transport.RoundTrip(r)
-	})}
-	wantError(t, "interrupted")(ending.Import(t.Context(), files[0], new(transfer.Meter)))
+	wider := s.exportAll(t)
+	s.interrupt(t, files[0])
 	restore := s.backUp(s.intents)
-	importAll(t, s.target, transfer.ImportOptions{Path: wider.Path})
+	importAll(t, s.target, wider)
 	restore()
 
 	if importAll(t, s.target, files...); len(s.keys[s.key]) > 1 {
@@ -98,7 +116,7 @@ func TestRecordIsWrittenOnceAlthoughARestoreBringsBackAnEarlierIntent(t *testing
 
 // The old union goes back to its beginning, under a waiver. The key is then too busy for its export to get a proof.
 func TestUnprovenHistoryOutlivesAnExportFromBeforeARestore(t *testing.T) {
-	knownbug.Open(t, "W148", "the undone version has taken the place of the true one")
+	t.Parallel()
 	c, stale := newCharter(t, 1), transfer.ExportOptions{Path: filepath.Join(t.TempDir(), "export")}
 	var s *splitStage
 	t.Run("before the restore", func(t *testing.T) { // so that none of its clients tells the restored servers of what they have lost
@@ -126,7 +144,9 @@ func TestUnprovenHistoryOutlivesAnExportFromBeforeARestore(t *testing.T) {
 		t.Fatal("the test needs a key with no proof")
 	}
 
-	importAll(t, s.target, transfer.ImportOptions{Path: stale.Path})
+	if kept := importAll(t, s.target, transfer.ImportOptions{Path: stale.Path}); kept != 2 {
+		t.Errorf("%d are reported, and not the key and its history", kept)
+	}
 	history := must(export.ParseImported(s.newest(string(export.HistoryKey([]byte(s.key)))).value))
 	if history[0].Versions[0].Write.Value != wire.Sum([]byte("true")) {
 		t.Fatalf("the undone version has taken the place of the true one:\n%v", &history[0])
