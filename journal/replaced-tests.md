@@ -899,12 +899,13 @@ The tests of W108 and W137 have lost their marks, and place_test.go is now inten
 The model's seeds do not repeat: with one planted fault, two runs failed on different seeds. Its 16 seeds passed eight times out of eight on the true code.
 Three rules have no test. The whole package passes if a write's name leaves out the version that it follows, a version that needs no write keeps its older record, and the earlier of two intents for one write is kept.
 
-**Since then**, with the fixes of W146 to W151. Nobody else has checked these changes yet.
+**Since then**, with the fixes of W146 to W151 and W153. Nobody else has checked these changes yet.
 
 | Test | Change |
 |---|---|
 | `TestImportsReplaceOnlyTheirOwnOlderWrites` | The loosening is undone, and after a restore it no longer excuses a user's write that repeats a finished import's. Its seeds now repeat: histories are stored in order, and a bookmark's shard does not depend on the exported union's hash |
 | The tests of W146, W147 and W148 | Their marks have gone. The set-up of W147's moved into `exportAll` and `interrupt`. W148's also demands the report |
+| `memoryUnion` | A history comes with a receipt, as from a gateway, for W153 |
 | `TestRulesOfIntents` | New. It has cases for the three rules, each of which fails with its rule taken out |
 
 ## Changes for H241 and H256

@@ -134,13 +134,19 @@ func (u *memoryUnion) serveWrite(w http.ResponseWriter, r *http.Request, client,
 		return made
 	}
 	reply := replica.Reply{Request: q, Status: replica.Conflict, Index: u.revisions[u.shardOf(key)]}
-	w.Header().Set(gateway.ReceiptHeader, base64.StdEncoding.EncodeToString(evidence.Encode(u.Union(), &evidence.Receipt{Entry: reply.Append(nil), Authenticator: chain.Authenticator{Position: 1}})))
+	w.Header().Set(gateway.ReceiptHeader, base64.StdEncoding.EncodeToString(evidence.Encode(u.Union(), unsigned(&reply))))
 	refuse(w, http.StatusPreconditionFailed, gateway.Conflict)
 	return nil
 }
 
+func unsigned(reply *replica.Reply) *evidence.Receipt {
+	return &evidence.Receipt{Entry: reply.Append(nil), Authenticator: chain.Authenticator{Position: 1}}
+}
+
 func (u *memoryUnion) serveHistory(w http.ResponseWriter, r *http.Request, key string) {
-	var history evidence.History
+	read := replica.Request{Op: replica.Get, Heads: true, Client: u.Clients()[0], Key: []byte(key)}
+	reply := replica.Reply{Request: read, Status: replica.OK, Heads: new(replica.Heads), Index: u.revisions[u.shardOf(key)], Waiver: uint32(u.Roster(0).Waiver())}
+	history := evidence.History{Receipt: unsigned(&reply)}
 	var page gateway.Page
 	limit := must(strconv.Atoi(r.URL.Query().Get("limit")))
 	for _, v := range slices.Backward(u.keys[key]) {

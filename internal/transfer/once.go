@@ -49,10 +49,22 @@ func (m *importer) newestVersion(ctx context.Context, key []byte) (*replica.Vers
 	page, ok := item.(*evidence.History)
 	if !ok {
 		return nil, errors.Join(errors.New("the gateway has not sent a key's history"), err)
+	} else if m.afterNewWaiver(page.Receipt) {
+		return nil, errWaived
 	} else if len(page.Versions) == 0 {
 		return nil, nil
 	}
 	return page.Versions[0], nil
+}
+
+// afterNewWaiver reports whether a receipt's shard knew of a waiver or a restore that came after the import began.
+// It may then have given out revisions again, so they no longer show what users have written since.
+func (m *importer) afterNewWaiver(receipt *evidence.Receipt) bool {
+	if receipt == nil {
+		return false
+	}
+	reply, err := replica.ParseReply(receipt.Entry)
+	return err == nil && uint64(reply.Waiver) > m.mark.Waiver
 }
 
 // noteBeginning puts in the bookmark how far each shard has come.

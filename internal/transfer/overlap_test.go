@@ -2,12 +2,14 @@ package transfer_test
 
 import (
 	"fmt"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/transfer"
 	"quayside.example/ledgerwatch/replica"
@@ -26,6 +28,7 @@ func TestRulesOfIntents(t *testing.T) {
 		"the earlier record is logged first":         func(s *splitStage, t *testing.T) { s.oneRequestForTwoRecords(t, false) },
 		"the later record is logged first":           func(s *splitStage, t *testing.T) { s.oneRequestForTwoRecords(t, true) },
 		"a restore brings back a pending intent":     (*splitStage).pendingIntentComesBack,
+		"a restore comes during an overwrite":        (*splitStage).restoreDuringOverwrite,
 		"a sealed intent counts after a restore too": (*splitStage).sealedIntentOutlivesARestore,
 	}
 	tests := map[string]func(*testing.T){}
@@ -167,6 +170,22 @@ func (s *splitStage) sealedIntentOutlivesARestore(t *testing.T) {
 	restore()
 	s.expectKept(t, 0, files...)
 	s.expectValues(t, "a", "b")
+}
+
+// The user's write comes after the import has begun, but has a revision from before.
+func (s *splitStage) restoreDuringOverwrite(t *testing.T) {
+	file, restore := s.exportEach(t, s.key, "imported")[0], s.backUp(s.key)
+	s.swap("lost")
+	overtaken := &transfer.Gateway{URL: s.target.URL, Patience: s.target.Patience, Transport: roundTripper(func(r *http.Request) (*http.Response, error) {
+		if r.URL.Path == gateway.HistoryPath+s.key && string(s.newest(s.key).value) == "lost" {
+			restore()
+			s.swap("the user's")
+		}
+		return s.target.Transport.RoundTrip(r)
+	})}
+	_, err := overtaken.Import(t.Context(), transfer.ImportOptions{Path: file.Path, Overwrite: true}, new(transfer.Meter))
+	s.expectValues(t, "the user's")
+	wantError(t, "a restore came during the import")(nil, err)
 }
 
 // The put of the third record is on its way when its intent is deleted. Another series logs the same request for the first.
