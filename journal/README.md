@@ -315,7 +315,7 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-w160-revision-from-before-a-waiver.md](bug-w160-revision-from-before-a-waiver.md): after a waiver, a conditional write replaced a value that its caller had never read.
 - [bug-w161-revision-from-another-branch.md](bug-w161-revision-from-another-branch.md): so it did after a fork.
 - [bug-w170-revisions-that-repeat.md](bug-w170-revisions-that-repeat.md): three ways in which it still can (W170 to W172).
-- [bug-w173-reads-that-show-no-value.md](bug-w173-reads-that-show-no-value.md): reads with no value, and other forms of condition, got round that guard (W173 to W176).
+- [bug-w173-reads-that-show-no-value.md](bug-w173-reads-that-show-no-value.md): reads with no value, and other forms of condition, got round that guard (W173 to W177).
 - [bug-w167-redirect-to-another-key.md](bug-w167-redirect-to-another-key.md): a path with a doubled slash was redirected to another key.
 - [bug-w168-undone-receipt-listed-first.md](bug-w168-undone-receipt-listed-first.md): after a waiver or a restore, the newest receipt was not listed first.
 - [bug-w93-recovered-receipt-forgot-its-roster.md](bug-w93-recovered-receipt-forgot-its-roster.md): after a restart, an old move let two firms have a stale read confirmed.

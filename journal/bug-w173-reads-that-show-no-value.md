@@ -1,4 +1,4 @@
-# W173 to W176: ways round the guard of revisions that repeat
+# W173 to W177: ways round the guard of revisions that repeat
 
 > **Current.** Fixed. All were gaps in the fix of [W160](bug-w160-revision-from-before-a-waiver.md) and [W161](bug-w161-revision-from-another-branch.md).
 > Found by two testers of the clients: W175 by reading, and the others on real processes.
@@ -13,7 +13,7 @@ An import that is refused reads the value, and decides again. Tests: `TestOnlyAn
 a Txn with no write and a read with `If-Match`. Each is refused if the key's present revision (for a create revision, that one) may have been given out twice, and its value has not been shown since.
 A Txn that compares the value needs no such read. Test: the first above.
 
-**W175: results that were given up on the shelf made no revision reusable.** A bundle is given up unread, so now all the revisions of its shards become reusable. Test: `TestRevisionsInABundleThatIsGivenUpMustBeReadAgain`.
+**W175: results that were given up on the shelf made no revision reusable.** A bundle is given up unread, so now all the revisions that its shards had reached become reusable. Test: `TestRevisionsInABundleThatIsGivenUpMustBeReadAgain`.
 
 **W176: a proof hid a waiver that came before the next result.** The confirmed revisions then stayed unguarded. The client now notes at which waiver it excused a point. Test: `TestAProofHidesNoLaterWaiver`.
 
@@ -24,5 +24,6 @@ A read by any caller counts, an import's too ([W171](bug-w170-revisions-that-rep
 
 **Attacked** by the tester who found W174, on real processes. The cases of W173, W174 and W176 now end in a refusal, and a read of the value lets the next write pass. A full import and its sequel, into a restored union, left all 200 keys right.
 
-W175's fix has a further cost. Each bundle that expires voids even the newest reads of its shards. With a replica down for longer than `grace`, and its seat not moved, that happened every few seconds under load.
+**W177: W175's fix refused fresh reads.** Found by that tester. Each bundle that expired voided even the newest reads of its shards. With a replica down for longer than `grace`, and its seat not moved, that happened every few seconds under load.
 In two runs, callers that took 2 s from read to write were refused 14 times in 40, and those that took 5 s, 12 times in 16. Six writes that were under way ended as unknown. Before that fix the same run had no refusal.
+A bundle now notes how far its shards and the readings had got when it was written, and casts doubt on nothing later. The same run on real processes then had no refusal. A bundle from an earlier run still widens the span to the newest revision. Test: `TestBundleThatIsGivenUpVoidsOnlyReadsFromBeforeIt`.

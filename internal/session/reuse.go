@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -120,23 +121,32 @@ func (s *Session) noteExcused(h *shard) {
 		kept = w.confirmed.revision
 	}
 	w.reached.excused = waiver + 1
-	s.doubtAllAbove(h, kept)
-}
-
-// doubtAllAbove makes reusable all that a shard has shown above a revision, and voids its readings.
-func (s *Session) doubtAllAbove(h *shard, kept uint64) {
-	w := &h.water
-	w.reusable.since = s.readings.last
-	w.reusable.era++
+	w.reusable.voidReadings(s.readings.last)
 	s.noteReusable(h, kept+1, w.reached.revision)
 }
 
-// noteBundleGivenUp is told that results are given up unread, whatever revisions they have shown.
+func (r *reusable) voidReadings(through uint64) { r.since, r.era = max(r.since, through), r.era+1 }
+
+func (s *Session) highestShown(id charter.Shard) uint64 {
+	if int(id) >= len(s.shards) || s.shards[id] == nil || s.shards[id].water.reached == nil {
+		return 0
+	}
+	return s.shards[id].water.reached.revision
+}
+
+// noteBundleGivenUp is told that results are given up unread. They may have shown any revision that their shard had reached.
+// What was shown after they were shelved is not among them.
 func (s *Session) noteBundleGivenUp(b *bundle) {
 	for _, h := range s.shards {
-		if h != nil && h.water.reached != nil && b.mayBeOf(s.charter(), h.id) {
-			s.doubtAllAbove(h, 0)
+		if h == nil || !b.mayBeOf(s.charter(), h.id) {
+			continue
 		}
+		through, known := b.reached[h.id]
+		if !known {
+			through = s.highestShown(h.id)
+		}
+		h.water.reusable.voidReadings(b.lastReading)
+		s.noteReusable(h, 1, through)
 	}
 }
 

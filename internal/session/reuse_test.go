@@ -246,9 +246,30 @@ func TestRevisionsInABundleThatIsGivenUpMustBeReadAgain(t *testing.T) {
 	f.want(t, swapK, nil)
 }
 
-// An emptyShelf has lost its files.
-type emptyShelf struct{ Shelf }
+func TestBundleThatIsGivenUpVoidsOnlyReadsFromBeforeIt(t *testing.T) {
+	f := newForgetful(t)
+	f.write("later")
+	f.want(t, getK, nil)
+	f.waive(t)
+	getLater, swapLater := Op{Kind: replica.Get, Key: []byte("later")}, Op{Kind: replica.Put, Key: []byte("later"), If: true, Expect: 2}
+	read, witness := f.want(t, getK, nil), f.server(f.terms.Seats(0)[2])
+	f.Shelf = emptyShelf{}
+	f.shelve(witness, []*heldReceipt{read.held})
+	b := witness.bundles[0]
+	b.state = bundleReading // so that it stays on the shelf
+	f.write("newest")
+	f.want(t, getLater, nil)
+	f.want(t, Op{Kind: replica.Get, Key: []byte("newest")}, nil)
+	f.giveUpBundle(witness, b, "")
+	f.want(t, swapK, ErrReadAgain)
+	f.want(t, swapLater, nil)
+	f.want(t, Op{Kind: replica.Put, Key: []byte("newest"), If: true, Expect: 3}, nil)
+}
 
+// An emptyShelf has lost its files.
+type emptyShelf struct{}
+
+func (emptyShelf) Put(Label, []byte) error   { return nil }
 func (emptyShelf) Get(Label) ([]byte, error) { return nil, nil }
 func (emptyShelf) Delete(Label)              {}
 

@@ -71,12 +71,14 @@ type bundle struct {
 	toll           toll          // of giving it up
 	unsettled      int           // receipts that were read back
 	turnBegan      time.Duration
-	shards         map[charter.Shard]bool // of its receipts, or nil if an earlier run made it
+	// reached has the shards of its receipts, each with how far it had got by then. It is nil if an earlier run made the bundle.
+	reached     map[charter.Shard]uint64
+	lastReading uint64 // the number of the Session's, by then
 }
 
 func (b *bundle) mayBeOf(c *charter.Charter, shard charter.Shard) bool {
-	if b.shards != nil {
-		return b.shards[shard]
+	if _, has := b.reached[shard]; b.reached != nil {
+		return has
 	}
 	_, held := c.Held(shard, b.Witness)
 	return held
@@ -223,11 +225,12 @@ func (s *Session) shelve(v *server, list []*heldReceipt) {
 // writeBundle puts receipts on the shelf. Only then may the spool, or their last bundle, let go of them.
 func (s *Session) writeBundle(v *server, list []*heldReceipt) {
 	b := &bundle{Label: Label{Number: s.nextBundle, Witness: v.id, Receipts: len(list)}, oldest: list[0].at, newest: list[len(list)-1].at}
-	b.shards = map[charter.Shard]bool{}
+	b.reached, b.lastReading = map[charter.Shard]uint64{}, s.readings.last
 	s.joinLine(v, b)
 	copies := make([]heldReceipt, len(list)) // for the worker
 	for i, h := range list {
-		copies[i], b.shards[h.parcel.seal.Points[h.point].Shard] = *h, true
+		shard := h.parcel.seal.Points[h.point].Shard
+		copies[i], b.reached[shard] = *h, s.highestShown(shard)
 		b.toll.add(new(*h))
 		if b.uncheckedSince == 0 && s.awaitsCheck(h, v) {
 			b.uncheckedSince = h.at
