@@ -14,3 +14,6 @@ A holder whose log has the mark of that move, or of a later one, has all that th
 On real processes the shard now stops when C returns, and `status` names the waiver that seats it.
 
 **Cost.** If every log ends before a move, or is empty, the shard confirms nothing after a waiver until that move's leaver has answered or is evicted, or for `grace`. Many a leaver is dead. A rogue leaver can then stop the shard, as in [H184](bug-h184-left-out-rogue-stops-a-shard.md).
+
+**Attacked.** By a tester who wrote none of it, on real processes, with one shard and no rogue. In 92 random runs of moves, unfilled newcomers, drains, waivers, restores and restarts, 19 of them with two empty disks, no confirmed write was lost, and the shard always confirmed again once every server was up.
+Of 18 runs in which servers also went for good, five ended in a wait for a former holder or an arbiter that the build from before this fix showed too. One more was caused by the fix of [L200](bug-l200-report-for-another-log.md).

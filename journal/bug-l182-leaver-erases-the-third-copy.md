@@ -13,3 +13,6 @@ It gives that up once it has been refilled, or all three holders have the record
 **Test.** `TestLeaverThatIsInvitedBackKeepsItsCopyUntilItIsRefilled`. Three of its cases fail without the fix, and the other two show that the copy is freed. On real processes the confirmed write now comes back.
 
 **Cost.** That server holds the shard twice until it is refilled.
+
+**Attacked.** In [the same runs as L180](bug-l180-leaver-of-an-unfilled-move.md). In 49 of them a leaver came back while its successor was down, and restarts, reboots, backups, restores, waivers or two empty disks followed. In 46 of the 92 a server went back to an old log.
+No server crashed or was exposed. Most runs also checked that no server without a seat still kept a copy: one did, which a restore had passed over ([H90](bug-h90-passed-over-copy-keeps-a-seat-away.md)). The size of the disks was not measured.

@@ -12,3 +12,5 @@ The other two handed over at once, and a confirmed read missed a confirmed write
 **Test.** `TestLostDisksAnswerForNoWriteAfterGrace`. Its case in which `grace` ends just after the waiver fails without the fix. On real processes the finder's run now stops for the third holder, and the named waiver brings the write back.
 
 **Cost.** One more row for each shard.
+
+**Attacked.** By a tester who wrote none of it, on real processes. A confirmed write was still lost, in seven runs of seven, if the two disks went during the refill after an earlier waiver, and the firms then took longer than `grace` to sign. The wait for the holder that the earlier waiver had left out lapsed, although that was up and had the write.

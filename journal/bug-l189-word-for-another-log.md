@@ -12,3 +12,5 @@ The test of L188 showed a second way: a newcomer takes the word of two holders, 
 **Tests.** `TestLaterMoveHidesNoHolderThatAWaiverHasLeftOut` and `TestLeaderThatIsWaivedInDoubtAnswersForItsWrites` each fail without it.
 
 **Cost.** After two waivers in quick succession, confirmations can wait for a server that had handed over, and has since been switched off.
+
+**Attacked.** By a tester who wrote none of it, on real processes. A left-out holder that was up before the two disks went got round it, which is [L200](bug-l200-report-for-another-log.md). If it came up later, or the two stayed down for 15 s, the shard stopped for it.

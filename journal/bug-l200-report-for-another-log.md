@@ -12,3 +12,5 @@ For five seconds C still went by their word, and told the two new processes that
 **Test.** `TestWordOfALeftOutHolderIsAskedAgainAfterALaterWaiver`.
 
 **Cost.** As L189.
+
+**Attacked.** By its finder, on real processes. As first made, this fix also had a server with no seat forget its reports at every waiver, if it had been named once and never filled. As an arbiter it then waited for a server that had handed over and was switched off, and the shard confirmed nothing, in four runs of four. No disk was lost in those.
