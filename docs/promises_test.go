@@ -33,3 +33,16 @@ func TestGuideDemandsThatNodesRetriesBeOff(t *testing.T) {
 		t.Error("the guide to calling must tell users of Node's etcd3 to turn its retries off")
 	}
 }
+
+// A key may have a newer, confirmed value than the write that its history lacks.
+func TestGuideForbidsReplayingWhatIsMissing(t *testing.T) {
+	guide := read(t, "docs/operate/changing.md")
+	for _, words := range []string{"**Do not replay the list.**", "Read the key with confirmation.", "write with confirmation and [on the condition]"} {
+		if !strings.Contains(guide, words) {
+			t.Errorf("the last step of restoring must say %q", words)
+		}
+	}
+	if strings.Contains(guide, "and writes that again") {
+		t.Error("the guide to restoring must not have firms write again all that is missing")
+	}
+}

@@ -523,6 +523,8 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-h281-named-waiver-keeps-an-unstopped-holder.md](bug-h281-named-waiver-keeps-an-unstopped-holder.md): the named waiver kept the one holder that would not give way.
 - [bug-h282-two-firms-change-keys-in-place.md](bug-h282-two-firms-change-keys-in-place.md): `amend` let several firms change their servers' keys in place at once.
 - [bug-h283-nine-writers-with-one-key.md](bug-h283-nine-writers-with-one-key.md): open; over eight writers with one key close each other's sessions.
+- [bug-h284-expired-bundles-void-fresh-reads.md](bug-h284-expired-bundles-void-fresh-reads.md): open in part; a bundle of receipts that expires can void a fresh read.
+- [bug-h285-read-shown-after-it-was-shelved.md](bug-h285-read-shown-after-it-was-shelved.md): a read that was shown late still counted when its bundle was given up.
 - [bug-h256-reads-of-a-waived-signer.md](bug-h256-reads-of-a-waived-signer.md): true reads that a waived server had signed were given up.
 - [bug-h270-third-replica-with-no-note.md](bug-h270-third-replica-with-no-note.md): open; they still are if the third replica was behind, or restarts.
 - [bug-h241-suspected-leaver-that-keeps-talking.md](bug-h241-suspected-leaver-that-keeps-talking.md): a suspected leaver that kept talking held up its last receipts until it was evicted.

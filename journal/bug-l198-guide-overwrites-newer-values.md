@@ -6,4 +6,6 @@
 
 **Cause.** `missing` lists writes that a key's history lacks. It does not say that the key's value is older.
 
-**Fix.** [The step](../docs/operate/changing.md#restoring) now has the firms compare their lists with each key's history, and write only on the condition of a confirmed read. No code has changed, so there is no test.
+**Fix.** [The step](../docs/operate/changing.md#restoring) now has the firms compare their lists with each key's history, and write only on the condition of a confirmed read.
+
+**Test.** No code has changed, so `TestGuideForbidsReplayingWhatIsMissing` checks the guide's words. It fails on the old step.

@@ -199,8 +199,9 @@ func (r *Result) MustReadAgain(revision uint64) bool {
 func (r *Result) IsNewRead() bool { return r.doubt != nil }
 
 // Shown notes that a caller has been given the value in a result.
+// That gives no reading if its receipt is on the shelf already, since the reading would outlast that bundle.
 func (s *Session) Shown(r *Result) {
-	if r.settlesDoubt() {
+	if r.settlesDoubt() && !r.held.shelved {
 		for _, of := range r.doubt.readings {
 			s.readings.note(of, r.doubt.shard.water.reusable.since)
 		}
