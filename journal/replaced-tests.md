@@ -899,7 +899,7 @@ The tests of W108 and W137 have lost their marks, and place_test.go is now inten
 The model's seeds do not repeat: with one planted fault, two runs failed on different seeds. Its 16 seeds passed eight times out of eight on the true code.
 Three rules have no test. The whole package passes if a write's name leaves out the version that it follows, a version that needs no write keeps its older record, and the earlier of two intents for one write is kept.
 
-**Since then**, with the fixes of W146 to W151 and W153. Nobody else has checked these changes yet.
+**Since then**, with the fixes of W146 to W151 and W153:
 
 | Test | Change |
 |---|---|
@@ -907,6 +907,9 @@ Three rules have no test. The whole package passes if a write's name leaves out 
 | The tests of W146, W147 and W148 | Their marks have gone. The set-up of W147's moved into `exportAll` and `interrupt`. W148's also demands the report |
 | `memoryUnion` | A history comes with a receipt, as from a gateway, for W153 |
 | `TestRulesOfIntents` | New. It has cases for the three rules, each of which fails with its rule taken out |
+
+**Verdict**, by somebody who wrote none of them: as strict, and the model is stricter. Seven rules were taken out in turn (the waiver in a pending intent's name, sealing, and those of W148 to W151 and W153), and the test of each failed.
+The model's 16 seeds noticed none of the seven, so those rest on the single cases. None of these tests fails without the look for a new waiver in `standsFor`.
 
 ## Changes for H241 and H256
 
@@ -931,11 +934,12 @@ Judged by somebody who wrote neither.
 
 ## Changes for L173
 
-Nobody else has checked this yet.
-
 | Test | Change |
 |---|---|
 | `TestServerThatStartsOnAnAbandonedRestoreLosesNoConfirmedWrite` | Its mark has gone. Its server's charter now comes from `chooseCharter`, as in `serve`. The same attack on a described disk is L197's marked test |
+
+**Verdict**, by somebody who did not write it: as strict. Its faults, timing and demand are the same, and it fails if `chooseCharter` takes a restore on any disk.
+It fills in `Config.Restores` itself, so it does not cover how `serve` reads the file. `TestServerTakesARestoreOnlyOnADiskThatWasJustDescribed` runs that.
 
 ## Changes for W160 to W176
 

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 
 	"quayside.example/ledgerwatch/evidence"
@@ -199,4 +201,52 @@ func TestRecordIsWrittenOnceAlthoughItsPendingIntentIsDeleted(t *testing.T) {
 	arrive()
 	importAll(t, s.target, files...)
 	s.expectValues(t, "a")
+}
+
+// An import finds its value in the key. Before it reads the intents, another series writes the record before its own, and seals that.
+func TestNewerRecordStaysAlthoughAnOlderIsWrittenBetweenTwoReads(t *testing.T) {
+	knownbug.Open(t, "W181", `nothing is reported, and the key holds "b"`)
+	s := newSplitStage(start(t, 1))
+	s.from.set(s.key, "a")
+	wider := s.exportAll(t)
+	files := s.exportEach(t, s.key, "a", "b", "a")
+	next := transfer.ExportOptions{Path: filepath.Join(t.TempDir(), "export"), Since: wider.Path}
+	must(s.source.Export(t.Context(), next, new(transfer.Meter)))
+	importAll(t, s.target, wider, files[0])
+	var once sync.Once
+	slow := &transfer.Gateway{URL: s.target.URL, Patience: s.target.Patience, Transport: roundTripper(func(r *http.Request) (*http.Response, error) {
+		if r.URL.Path == gateway.KeyPath+s.intents {
+			once.Do(func() { importAll(t, s.target, files[1]) })
+		}
+		return s.target.Transport.RoundTrip(r)
+	})}
+	if kept, value := importAll(t, slow, transfer.ImportOptions{Path: next.Path}), string(s.newest(s.key).value); kept == 0 && value != "a" {
+		t.Fatalf("nothing is reported, and the key holds %q", value)
+	}
+}
+
+// The first batch leaves alone a key that a user has just written. The import is interrupted in the second, and run again.
+func TestResumedOverwriteLeavesAloneWhatItsFirstRunDid(t *testing.T) {
+	knownbug.Open(t, "W180", "the user's write is undone")
+	s := newSplitStage(start(t, 1))
+	for i := range 40 {
+		s.from.set(fmt.Sprint("large", i), strings.Repeat("x", 1<<20))
+	}
+	file, written, bookmarks := transfer.ImportOptions{Path: s.exportAll(t).Path, Overwrite: true}, "", 0
+	ending := &transfer.Gateway{URL: s.target.URL, Patience: s.target.Patience, Transport: roundTripper(func(r *http.Request) (*http.Response, error) {
+		switch key, looks := strings.CutPrefix(r.URL.Path, gateway.HistoryPath); {
+		case r.Method == http.MethodPut && strings.Contains(r.URL.Path, ".imported/from/"):
+			bookmarks++
+		case looks && written == "":
+			written = key
+			s.apply(s.request("c2", key, []byte("the user's")), []byte("the user's"))
+		case looks && bookmarks == 2:
+			return answering(http.StatusBadRequest, `{"outcome": "invalid", "error": "interrupted"}`)
+		}
+		return s.target.Transport.RoundTrip(r)
+	})}
+	wantError(t, "interrupted")(ending.Import(t.Context(), file, new(transfer.Meter)))
+	if importAll(t, s.target, file); string(s.newest(written).value) != "the user's" {
+		t.Fatal("the user's write is undone")
+	}
 }
