@@ -242,6 +242,7 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-l189-word-for-another-log.md](bug-l189-word-for-another-log.md): a holder's word on the writes was kept by one whose log had not gone on from that waiver.
 - [bug-l200-report-for-another-log.md](bug-l200-report-for-another-log.md): nor was a left-out holder's own report forgotten.
 - [bug-l201-leader-in-doubt-is-kept-once.md](bug-l201-leader-in-doubt-is-kept-once.md): a leader in doubt did not answer for its writes if one waiver had kept it.
+- [bug-l202-grace-ends-before-a-claim.md](bug-l202-grace-ends-before-a-claim.md): the wait for a left-out holder lapsed while the shard was still down.
 - [bug-l190-restore-across-a-waiver.md](bug-l190-restore-across-a-waiver.md): a disk from after a waiver undid the newer copies of a later restore.
 - [bug-l191-description-overtaken-by-a-move.md](bug-l191-description-overtaken-by-a-move.md): a restore counted on a sound disk that had given the shard up since it was described.
 - [bug-h235-former-holder-on-a-backup.md](bug-h235-former-holder-on-a-backup.md): a backup's mark on a log without records made a successor wait for the dead leaver.
@@ -527,6 +528,7 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-h283-nine-writers-with-one-key.md](bug-h283-nine-writers-with-one-key.md): open; over eight writers with one key close each other's sessions.
 - [bug-h284-expired-bundles-void-fresh-reads.md](bug-h284-expired-bundles-void-fresh-reads.md): open in part; a bundle of receipts that expires can void a fresh read.
 - [bug-h285-read-shown-after-it-was-shelved.md](bug-h285-read-shown-after-it-was-shelved.md): a read that was shown late still counted when its bundle was given up.
+- [bug-h286-seatless-server-forgets-handovers.md](bug-h286-seatless-server-forgets-handovers.md): a server with no seat forgot handovers at every waiver.
 - [bug-h256-reads-of-a-waived-signer.md](bug-h256-reads-of-a-waived-signer.md): true reads that a waived server had signed were given up.
 - [bug-h270-third-replica-with-no-note.md](bug-h270-third-replica-with-no-note.md): open; they still are if the third replica was behind, or restarts.
 - [bug-h241-suspected-leaver-that-keeps-talking.md](bug-h241-suspected-leaver-that-keeps-talking.md): a suspected leaver that kept talking held up its last receipts until it was evicted.

@@ -334,6 +334,9 @@ func (n *Node) answerRosters(to transport.Peer, ask *frame.RosterAsk) {
 		n.noteVouchedFor(to.Member, ask.Asker, &r)
 		r.InDoubt, r.Doubted, r.InAdvance = false, nil, nil
 		s := n.byShard[r.Shard]
+		if s != nil && s.wasLeftOut() {
+			s.noteAsker(to.Member, ask.Asker)
+		}
 		if r.HasMore = s != nil && s.hasLastCopy(); s != nil && s.seated {
 			r.Certified, r.HandedOver, r.InAdvance = s.replica.Marked(), uint64(s.handedOver()), s.handedOverInAdvance()
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
@@ -29,7 +30,7 @@ import (
 // Defence: it is not awaited if the other two have lost nothing. And a holder gives way only to a log whose
 // versions lead back to the last that it may itself have helped to confirm.
 
-// lastCopies is what a server knows of the copies that a waiver may have left out. All but awaited is on the disk.
+// lastCopies is what a server knows of the copies that a waiver may have left out. All but askers and awaited is on the disk.
 type lastCopies struct {
 	// intactFrom is one more than the first roster under which this disk is known to have had all that its server has helped to confirm, or 0.
 	intactFrom uint64
@@ -39,13 +40,30 @@ type lastCopies struct {
 	// Nor has any result been confirmed that it gave as the leader, since its peers wait for the end of that doubt.
 	heldBack bool
 	reports  map[charter.ID]copyReport
-	awaited  []charter.Former // those that are left out, and have yet to say that the shard has their writes
+	askers   [charter.Seats]chain.Incarnation // the holders' processes that last asked for this server's word
+	awaited  []charter.Former                 // those that are left out, and have yet to say that the shard has their writes
 }
 
 // A copyReport is the last word of a holder that was left out, as of a version of the charter.
 type copyReport struct {
 	version int
 	hasMore bool
+}
+
+// undecided is the report of one that runs, and cannot yet tell whether the shard has its writes, as that has not gone on.
+var undecided = copyReport{hasMore: true}
+
+// clearSettledWaivers ends the wait for those that have been silent for grace. It goes on for one that is undecided.
+func (s *shard) clearSettledWaivers() {
+	version := s.n.settled.version
+	if s.seated && uint64(version) > s.missed.cleared && s.missed.cleared < s.roster.Waiver() {
+		for _, f := range s.n.charter().Formers(s.id, int(s.missed.cleared)) {
+			if s.lastCopies.reports[f.ID] == undecided && s.n.charter().LeftOut(s.id, f) && !s.spares(f) && !s.n.disputes.Shunned(f.ID) {
+				version = min(version, f.Until-1)
+			}
+		}
+	}
+	s.clearWaivers(uint64(version))
 }
 
 func (s *shard) lastCopiesRow() []byte { return storage.Row(storage.RowMissed, s.id, 'c') }
@@ -141,7 +159,7 @@ func (s *shard) noteConfirmable() {
 // forgetUnusedHandovers is called at the same time. A holder's word that the shard has some writes is about the log that went on from that waiver.
 // If this one never did, the next waiver may go on from an older log, since that holder may have lost its disk meanwhile. So it is asked again.
 func (s *shard) forgetUnusedHandovers() {
-	if !s.replica.AwaitsEnactment() {
+	if _, stays := s.n.charter().SeatOf(s.id, s.n.signer.Member); !s.replica.AwaitsEnactment() || !stays && !s.seated {
 		return
 	}
 	for _, f := range s.n.charter().Formers(s.id, int(s.missed.cleared)) {
@@ -195,6 +213,10 @@ func (s *shard) reviewLastCopies() {
 func (s *shard) heardOfLastCopy(from charter.ID, r *frame.RosterNumber) {
 	l, report := &s.lastCopies, copyReport{s.n.charter().Version(), r.HasMore}
 	settles := r.HasMore || !slices.Contains(r.Awaits, from)
+	isLate := !s.enactedWaiver() && s.doubt.since != 0 && s.n.Host.Now()-s.doubt.since > s.n.charter().Limits().Patience
+	if _, reported := l.reports[from]; !settles && !reported && isLate {
+		settles, report = true, undecided
+	}
 	if settles && l.awaits(from) && l.reports[from] != report {
 		l.reports[from] = report
 		s.saveLastCopies()
@@ -279,6 +301,14 @@ func (s *shard) wasLeftOut() bool {
 	return slices.ContainsFunc(c.Formers(s.id, int(s.replica.CommittedUnder()>>32)), func(f charter.Former) bool {
 		return f.ID == s.n.signer.Member && c.LeftOut(s.id, f)
 	})
+}
+
+// noteAsker voids a holder's answer if a new process of its asks for this server's word, as that may have another disk.
+func (s *shard) noteAsker(holder charter.ID, process chain.Incarnation) {
+	if seat := slices.Index(s.roster.Seats[:], holder); !s.seated && seat >= 0 && s.lastCopies.askers[seat] != process {
+		s.lastCopies.askers[seat], s.inquiry.answers[seat] = process, answer{}
+		s.inquiry.askAt, s.inquiry.wait = 0, 0
+	}
 }
 
 // withholdsWord reports whether this server has such a log, and has yet to see the shard go on with its writes.

@@ -295,3 +295,52 @@ func TestWordOfALeftOutHolderIsAskedAgainAfterALaterWaiver(t *testing.T) {
 	m.expectStoppedFor(m.seats[2], m.seats[0], m.seats[1])
 	m.seatLastCopy()
 }
+
+// Two disks are lost before the newcomer is filled, and the firms take longer than grace to sign. The holder that is left out runs from then on.
+func TestGraceEndsNoWaitForAHolderThatCannotYetAnswer(t *testing.T) {
+	t.Parallel()
+	t.Run("it was down until then", func(t *testing.T) { signLate(t, true) })
+	t.Run("it had seen its writes on those disks", func(t *testing.T) { signLate(t, false) })
+}
+
+func signLate(t *testing.T, wasDown bool) {
+	u := paidUnion(t, 5, noMoves, briefGrace)
+	m, newcomer := halfMove{union: u, leaver: u.node(2), image: u.backup(0)}, u.charter.Outside(0)[1]
+	u.put(theKey, newer)
+	u.confirm()
+	if wasDown {
+		u.switchOff(2)
+	}
+	u.lose(func(_, to charter.ID, f frame.Frame) bool { return to == newcomer && is[*frame.SnapshotPart](f) })
+	u.amend(u.newest().Waiver(0, [...]charter.ID{u.seats[0], u.seats[1], newcomer}))
+	u.run(patience)
+	m.loseStayers()
+	u.nodes[u.seats[2]] = m.leaver
+	u.run(u.charter.Limits().Grace + patience)
+	u.restartProcess(1, 3)
+	m.waiveAll()
+	m.expectNoConfirmedMiss()
+	m.expectStoppedFor(m.seats[2], m.seats[0], m.seats[1])
+	m.seatLastCopy()
+}
+
+// No disk is lost. A server that a waiver once named in vain is the arbiter in the end, and one that has handed over is switched off.
+func TestServerWithNoSeatForgetsNobodysWordAtAWaiver(t *testing.T) {
+	t.Parallel()
+	u := paidUnion(t, 8, noMoves)
+	waive := func(seats ...charter.ID) { u.amend(u.newest().Waiver(0, [charter.Seats]charter.ID(seats))) }
+	first, second, spares := u.seats[0], u.seats[1], u.charter.Outside(0)
+	neverFilled := u.nodes[spares[2]]
+	u.lose(func(_, to charter.ID, f frame.Frame) bool { return to == spares[2] && is[*frame.Parcel](f) })
+	waive(first, second, spares[2])
+	waive(first, second, spares[0])
+	u.intercept = nil
+	u.run(3 * patience)
+	waive(first, spares[1], spares[0])
+	u.run(3 * patience)
+	delete(u.nodes, second)
+	waive(first, spares[1], spares[4])
+	if u.run(3 * patience); slices.Contains(neverFilled.awaitedToHandOver(0), second) {
+		t.Error("it waits again for a server that had handed over")
+	}
+}

@@ -100,7 +100,7 @@ func (s *shard) reviewMissedMoves() {
 	if s.movedSinceWaiver() && s.enactedWaiver() {
 		s.clearWaivers(s.roster.Waiver())
 	} else if s.movedSinceWaiver() || (!s.seated || !s.hasCopy()) && !s.wasLeftOut() && len(s.claimants()) == 0 {
-		s.clearWaivers(uint64(s.n.settled.version))
+		s.clearSettledWaivers()
 	}
 	if m.successors = nil; s.seated && s.cleared() < s.roster.Waiver() {
 		m.successors = slices.DeleteFunc(c.Formers(s.id, int(m.cleared)), func(f charter.Former) bool {
@@ -112,7 +112,7 @@ func (s *shard) reviewMissedMoves() {
 	awaited := s.awaitedSuccessors()
 	if len(awaited) == 0 {
 		if m.stoppedAt = 0; s.enactedWaiver() {
-			s.clearWaivers(uint64(s.n.settled.version))
+			s.clearSettledWaivers()
 		}
 		return
 	}
