@@ -233,7 +233,7 @@ func (m *importer) findPlace() error {
 	}
 	same, full := last.ID == m.mark.ID, m.mark.Since == ""
 	done := last.Complete && !m.Overwrite
-	resumable := !last.Complete && last.End == m.end && (last.Tally.Kept == 0 || !m.Overwrite)
+	resumable := !last.Complete && last.End == m.end && (last.Tally.Kept == 0 || !m.Overwrite || last.Overwrites)
 	mayStartAfresh := !m.foundCounts || same || m.Overwrite
 	switch {
 	case same && (done || resumable):

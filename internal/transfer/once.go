@@ -142,6 +142,13 @@ func (m *importer) trySet(ctx context.Context, r record) error {
 	if err != nil {
 		return err
 	}
+	if same { // another import may have written and sealed between the two reads, which leaves nothing pending
+		if now, err := m.newestVersion(ctx, key); err != nil {
+			return err
+		} else if linkTo(now) != linkTo(newest) {
+			return &gateway.Problem{Outcome: gateway.Conflict}
+		}
+	}
 	// With Overwrite the threat is told only once, as an interrupted import leaves its intent for ever.
 	if same && (!threatened || forced && present == this) {
 		m.count(&m.mark.Tally.Same)

@@ -205,7 +205,7 @@ func TestRecordIsWrittenOnceAlthoughItsPendingIntentIsDeleted(t *testing.T) {
 
 // An import finds its value in the key. Before it reads the intents, another series writes the record before its own, and seals that.
 func TestNewerRecordStaysAlthoughAnOlderIsWrittenBetweenTwoReads(t *testing.T) {
-	knownbug.Open(t, "W181", `nothing is reported, and the key holds "b"`)
+	t.Parallel()
 	s := newSplitStage(start(t, 1))
 	s.from.set(s.key, "a")
 	wider := s.exportAll(t)
@@ -227,7 +227,7 @@ func TestNewerRecordStaysAlthoughAnOlderIsWrittenBetweenTwoReads(t *testing.T) {
 
 // The first batch leaves alone a key that a user has just written. The import is interrupted in the second, and run again.
 func TestResumedOverwriteLeavesAloneWhatItsFirstRunDid(t *testing.T) {
-	knownbug.Open(t, "W180", "the user's write is undone")
+	t.Parallel()
 	s := newSplitStage(start(t, 1))
 	for i := range 40 {
 		s.from.set(fmt.Sprint("large", i), strings.Repeat("x", 1<<20))
