@@ -310,6 +310,7 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-w153-restore-during-an-overwrite.md](bug-w153-restore-during-an-overwrite.md): an import with `--overwrite` that ran across a restore replaced a user's later write.
 - [bug-w180-resumed-overwrite-begins-anew.md](bug-w180-resumed-overwrite-begins-anew.md): a resumed import with `--overwrite` replaced a user's write that its first run had left alone.
 - [bug-w181-older-import-between-two-reads.md](bug-w181-older-import-between-two-reads.md): an older record that was imported between another import's two reads stayed, and neither said so.
+- [bug-w182-overwrite-begins-anew-after-a-restore.md](bug-w182-overwrite-begins-anew-after-a-restore.md): open; an import with `--overwrite` that a restore has stopped replaces a user's later write when it is run again.
 - [bug-w162-wish-for-confirmation-dropped.md](bug-w162-wish-for-confirmation-dropped.md): a repeated or contrary header hid a wish for confirmation.
 - [bug-w163-piped-files-called-invalid.md](bug-w163-piped-files-called-invalid.md): the verifier read a pipe twice.
 - [bug-w164-half-done-import-called-refused.md](bug-w164-half-done-import-called-refused.md): an import that gave up said that it had had no effect.

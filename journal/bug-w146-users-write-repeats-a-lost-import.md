@@ -15,3 +15,6 @@ The name of a pending intent includes the importing union's last waiver or resto
 
 **Cost.** Two more reads and one more write for each record. The format of intents is now 2, and a key that has only those of format 1 is left alone until `--overwrite` is given.
 So is a key whose intent had not been sealed when a waiver came, or in the copy that was restored.
+
+**Attacked** by a tester, on real processes. The cases of W146, W147, W148, W150 and W151 pass. So did a series that was imported again after a restore to just after its deletes, and 9,000 records with three kills and a server's crash.
+So did two series at once, killed at random beside a user. [W180](bug-w180-resumed-overwrite-begins-anew.md) was found, which is older than this fix.

@@ -12,3 +12,5 @@ If it may not replace that version, or its record is a delete, it reports the ke
 **Tests.** `TestRulesOfIntents`: "an older put is on its way", and the same "past a delete". Both fail without the fix.
 
 **Cost.** A killed import leaves its pending intents. So a key can be reported although it is as in the export, or be written with the value that it has. With `--overwrite` it is reported only by the first import of that record.
+
+**Attacked** by a tester, on real processes. Its case passes, but [W181](bug-w181-older-import-between-two-reads.md) got round the fix.

@@ -12,3 +12,5 @@ A write that a user made after the restore fares the same, though the guide says
 **Test.** `TestRulesOfIntents`: "a restore comes during an overwrite". It fails without the fix.
 
 **Cost.** None.
+
+**Attacked** by a tester, on real processes. The import stops, and the user's write stays. But running it again replaces that: [W182](bug-w182-overwrite-begins-anew-after-a-restore.md).

@@ -176,7 +176,11 @@ func (s *splitStage) sealedIntentOutlivesARestore(t *testing.T) {
 
 // The user's write comes after the import has begun, but has a revision from before.
 func (s *splitStage) restoreDuringOverwrite(t *testing.T) {
-	file, restore := s.exportEach(t, s.key, "imported")[0], s.backUp(s.key)
+	s.overtakeByRestore(t, s.exportEach(t, s.key, "imported")[0])
+}
+
+func (s *splitStage) overtakeByRestore(t *testing.T, file transfer.ImportOptions) {
+	restore := s.backUp(s.key)
 	s.swap("lost")
 	overtaken := &transfer.Gateway{URL: s.target.URL, Patience: s.target.Patience, Transport: roundTripper(func(r *http.Request) (*http.Response, error) {
 		if r.URL.Path == gateway.HistoryPath+s.key && string(s.newest(s.key).value) == "lost" {
@@ -188,6 +192,17 @@ func (s *splitStage) restoreDuringOverwrite(t *testing.T) {
 	_, err := overtaken.Import(t.Context(), transfer.ImportOptions{Path: file.Path, Overwrite: true}, new(transfer.Meter))
 	s.expectValues(t, "the user's")
 	wantError(t, "a restore came during the import")(nil, err)
+}
+
+// The operator runs the same command again, as the stopped import has told them to.
+func TestOverwriteThatARestoreStoppedLeavesLaterWritesAlone(t *testing.T) {
+	knownbug.Open(t, "W182", `the key has held ["the user's" "imported"]`)
+	s := newSplitStage(start(t, 1))
+	file := s.exportEach(t, s.key, "imported")[0]
+	file.Overwrite = true
+	s.overtakeByRestore(t, file)
+	importAll(t, s.target, file)
+	s.expectValues(t, "the user's")
 }
 
 // The put of the third record is on its way when its intent is deleted. Another series logs the same request for the first.
