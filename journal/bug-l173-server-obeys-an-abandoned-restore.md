@@ -20,3 +20,6 @@ If no server starts on a backup, and every described one has been restarted on a
 
 **Tests.** `TestServerThatStartsOnAnAbandonedRestoreLosesNoConfirmedWrite`, `TestDiskDecidesWhichUnpublishedRestoreIsTaken` and `TestServerTakesARestoreOnlyOnADiskThatWasJustDescribed`.
 On real processes the first case read the old value before the fix, and the confirmed one after.
+
+**Attacked** by another tester, on real processes. Its own case held. No server took an abandoned restore after it had started on a backup and been refilled, or after a true restore.
+Three whose copies the abandoned one counted on refused to start on that file, and said what to do. A true restore held although servers on empty or undescribed disks started 35 s before the others, with an `absence` of 15 s.

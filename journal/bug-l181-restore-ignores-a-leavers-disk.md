@@ -16,3 +16,5 @@ If one backup is of its roster, and later than all others, both are seated.
 **Limit.** There are three seats. Of two such disks of one roster, only the one that was described last gets one.
 
 **Tests.** `TestManifestListsTheCopyOfAServerWhoseSeatHasMoved` and `TestRestoreSeatsTheCopyOfAServerWhoseSeatHasMoved`. On real processes the first case lost 16 of 16 writes before the fix, and none after.
+
+**Attacked** by another tester, on real processes. Its own case held. So did three random runs of moves, waivers, lost disks and restores under load. A false file can take the third seat, as under [L196](bug-l196-restore-ignores-a-holder-that-is-behind.md).

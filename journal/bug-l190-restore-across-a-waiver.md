@@ -21,3 +21,7 @@ On real processes the first case is now refused, or shows `differ` if no manifes
 An attestation no longer makes such a copy give way, so [H79](bug-h79-restore-with-no-attestation.md)'s wait is a little likelier. One firm can force that choice, for a shard that it has held since a waiver. No format changes.
 
 **Limit.** If two firms have disks from after the waiver, the shard goes on from those with no question. The restore then does not bring back what the waiver lost.
+
+**Attacked** by another tester, on real processes, with up to 24 shards. Each choice in the guide kept the side that it names, also with copies far apart, and with the sound disk started last.
+In other runs a server sent the file of its copy and started on its disk from after the waiver. The shard stopped and gave no wrong answer, and the steps in the guide brought the writes of the copies back.
+But a third copy, on which the restore did not count, gave way at once. And `status` showed `differ` only after calls had failed.

@@ -16,3 +16,5 @@ A server that refuses to start now says to keep its disk, and what to sign if ot
 On real processes the first case is now refused. With the disks described again every server starts, and only the shards that lost all three disks go back.
 
 **Cost.** Some disks must be described twice. The file of a firm that will not do so can be left out. No format changes.
+
+**Attacked** by another tester, by reading and on real processes. Its own case held with 12 shards: three disks were described again, and the restore was then taken. In three random runs no description was refused for good.

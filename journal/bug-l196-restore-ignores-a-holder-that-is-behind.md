@@ -14,3 +14,6 @@ The restore gave its seat to an empty disk, and confirmed reads gave the backups
 **Limit.** As for L181, only one such disk gets a seat. A backup that is taken while its replica catches up still does not list it.
 
 **Tests.** `TestRestoreKeepsTheDiskOfAHolderThatIsCatchingUp`, and two cases of `TestRestoreSeatsTheCopyOfAServerWhoseSeatHasMoved`. On real processes 24 of 24 writes were lost before the fix, and none after.
+
+**Attacked** by another tester, on real processes. It held when the holder was killed and restarted, early or late in catching up. It does not hold against one false file. A holder whose disk was lost signed one that said `behind`, with a later time, and got the third seat.
+The 24 confirmed writes on the sound disk were then missing, in two of two runs. They were after the time that the restore named, and `amend` said that the shard would go on without that copy.
