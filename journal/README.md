@@ -243,6 +243,7 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-l200-report-for-another-log.md](bug-l200-report-for-another-log.md): nor was a left-out holder's own report forgotten.
 - [bug-l201-leader-in-doubt-is-kept-once.md](bug-l201-leader-in-doubt-is-kept-once.md): a leader in doubt did not answer for its writes if one waiver had kept it.
 - [bug-l202-grace-ends-before-a-claim.md](bug-l202-grace-ends-before-a-claim.md): the wait for a left-out holder lapsed while the shard was still down.
+- [bug-l203-forged-manifest-takes-the-third-seat.md](bug-l203-forged-manifest-takes-the-third-seat.md): open; a forged manifest can take a restore's third seat from a sound disk.
 - [bug-l190-restore-across-a-waiver.md](bug-l190-restore-across-a-waiver.md): a disk from after a waiver undid the newer copies of a later restore.
 - [bug-l191-description-overtaken-by-a-move.md](bug-l191-description-overtaken-by-a-move.md): a restore counted on a sound disk that had given the shard up since it was described.
 - [bug-h235-former-holder-on-a-backup.md](bug-h235-former-holder-on-a-backup.md): a backup's mark on a log without records made a successor wait for the dead leaver.

@@ -11,3 +11,5 @@
 **Test.** `TestServerWithNoSeatForgetsNobodysWordAtAWaiver`.
 
 **Cost.** None.
+
+**Attacked.** Its finder ran the case again, and it confirmed in three runs of three. No new case was run.

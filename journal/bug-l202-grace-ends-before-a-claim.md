@@ -13,3 +13,5 @@ If C had been up before the loss, it also gave its word to the new processes on 
 **Test.** `TestGraceEndsNoWaitForAHolderThatCannotYetAnswer`, with a case for each.
 
 **Cost.** If such a holder then dies, or is a rogue, confirmations wait until it returns or is evicted.
+
+**Attacked** by its finder, briefly, on real processes. The write came back in two runs of two. A holder that died undecided was awaited past `grace`, as it should be.

@@ -100,7 +100,8 @@ func arbiterRemedy(list []gateway.Trouble) string {
 A shard that waits for an arbiter or a former holder serves, but confirms nothing and moves no seat.
 Start that server, even if it is evicted, and any holder of the shard that is down. If a former
 holder's disk is lost for good, and only then, start it with its key on an empty one. Or else wait
-for grace: waive-grant can refill a seat, but does not end this wait. See "Seats move" in docs/operations.md.
+for grace: waive-grant can refill a seat, but does not end this wait. If it lasts longer, evict that server.
+See "Seats move" in docs/operations.md.
 `
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/knownbug"
 )
 
 // at returns the manifest of a server's copy, taken at some hour under a charter.
@@ -370,5 +371,18 @@ func TestRestoreCountsOnNoSoundDiskAndSeatsNoneThatWouldUndoItsCopies(t *testing
 				}
 			}
 		}
+	}
+}
+
+// Both that have come after the copies say that they are catching up. One has lost its disk, and names a later time.
+func TestForgedManifestTakesNoSeatFromASoundDisk(t *testing.T) {
+	knownbug.Open(t, "L203", "the sound disk gets no seat")
+	founded, _ := chartertest.New(5, 5, 1, 1)
+	home, liar := founded.Seats(0), founded.Outside(0)[0]
+	moved := chartertest.Moved(founded, 0, 0, liar)
+	changes, err := Restoring(moved, []*Manifest{at(founded, home[0], 1), at(founded, home[1], 1), behind(at(moved, home[2], 5)), behind(at(moved, liar, 9))})
+	must(t, err)
+	if _, seated := chartertest.Amended(moved, changes...).SeatOf(0, home[2]); !seated {
+		t.Error("the sound disk gets no seat")
 	}
 }

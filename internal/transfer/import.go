@@ -140,7 +140,9 @@ func (g *Gateway) Import(ctx context.Context, o ImportOptions, meter *Meter) (*I
 	}
 	already := m.mark.Complete
 	if !already {
-		if err := m.load(ctx); err != nil {
+		if err := m.load(ctx); errors.Is(err, errWaived) && m.Overwrite {
+			return nil, fmt.Errorf("%w\nRun it again without --overwrite, and look at the keys that it reports: users may have written those since it began", err)
+		} else if err != nil {
 			if p, ok := errors.AsType[*gateway.Problem](err); ok && p.Outcome == gateway.Refused { // which would say that it had no effect
 				err = &gateway.Problem{Outcome: gateway.Unknown, Reason: err.Error()}
 			}

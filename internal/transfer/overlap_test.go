@@ -192,9 +192,10 @@ func (s *splitStage) overtakeByRestore(t *testing.T, file transfer.ImportOptions
 	_, err := overtaken.Import(t.Context(), transfer.ImportOptions{Path: file.Path, Overwrite: true}, new(transfer.Meter))
 	s.expectValues(t, "the user's")
 	wantError(t, "a restore came during the import")(nil, err)
+	wantError(t, "again without --overwrite")(nil, err)
 }
 
-// The operator runs the same command again, as the stopped import has told them to.
+// The operator runs the same command again.
 func TestOverwriteThatARestoreStoppedLeavesLaterWritesAlone(t *testing.T) {
 	knownbug.Open(t, "W182", `the key has held ["the user's" "imported"]`)
 	s := newSplitStage(start(t, 1))
