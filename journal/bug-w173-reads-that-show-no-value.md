@@ -19,7 +19,7 @@ A Txn that compares the value needs no such read. Test: the first above.
 
 **Cost.** None before a waiver, a proof or a result that is given up. After that more conditions need a read of the value first, and an import makes four more calls for each such key that it replaces.
 
-**Not guarded.** A version is no revision: it can repeat on a key whose revision has not, and so can the truth of a range of revisions. A condition that a key is still absent replaces no value.
+**Not guarded.** A version is no revision: it can repeat on a key whose revision has not, and so can the truth of a range of revisions ([W185](bug-w185-version-that-repeats.md)). A condition that a key is still absent replaces no value.
 A read by any caller counts, an import's too ([W171](bug-w170-revisions-that-repeat.md)).
 
 **Attacked** by the tester who found W174, on real processes. The cases of W173, W174 and W176 now end in a refusal, and a read of the value lets the next write pass. A full import and its sequel, into a restored union, left all 200 keys right.

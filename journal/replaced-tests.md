@@ -954,8 +954,10 @@ Judged by somebody who wrote none of them.
 
 ## The rehearsal of a restore, after W160
 
-Nobody else has checked these yet.
-
 | Test | Change |
 |---|---|
 | `TestLongRestore` | It demanded an answer to every call after the restore, and failed since W160's fix. Its load takes conditions from writes' answers and from conflicts, which show no value, so a gateway must refuse some. It now allows just those: `ErrReadAgain`, from a gateway, for a revision that the shard had reached before, and at which that gateway had not shown the key since. The load is the same |
+
+**Verdict**, by somebody who did not write it: sound, and as strict as W160's fix allows. The old demand cannot be met by a gateway with that fix. The new one gives up only its recorded cost, which was 91 of 5,071 calls in one run.
+The load, the faults and the check before the restore are the same, and the refused writes still go to the check of linearizability. The test fails if a new read does not lift the refusal (tried, with `Shown` doing nothing).
+It is a little wider than need be, as it takes the highest revision that any client had seen, and not that gateway's. It does not demand a refusal: other tests do.

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -46,6 +47,15 @@ func reuseRevision(t *testing.T, c *client.Client, revision uint64) (at uint64) 
 
 // reuseAfterAWaiver returns the gateway that showed the revision, which has restarted since, and one that did not.
 func reuseAfterAWaiver(t *testing.T) (same, other door, revision uint64) {
+	same, other, writer, revision := undoByAWaiver(t)
+	return same, other, reuseRevision(t, writer, revision)
+}
+
+// undoneWrites follow the key's first.
+const undoneWrites = 30
+
+// undoByAWaiver is reuseAfterAWaiver up to the waiver. It also returns a client to write with.
+func undoByAWaiver(t *testing.T) (same, other door, writer *client.Client, revision uint64) {
 	u := newUnion(t, 1)
 	u.start(t, u.Servers()...)
 	cfg := u.config(t, "c1")
@@ -53,7 +63,7 @@ func reuseAfterAWaiver(t *testing.T) (same, other door, revision uint64) {
 	stopFirst := labtest.Background(t, first.Gateway.Run)
 	first.want(200, "PUT", "/v1/kv/k", "old", gateway.ConfirmHeader, "true")
 	goBack := u.copyDisks(t)
-	for range 30 {
+	for range undoneWrites {
 		first.want(200, "PUT", "/v1/kv/k", "seen")
 	}
 	revision, _ = gateway.ParseETag(first.want(200, "GET", "/v1/kv/k", "").header.Get("ETag"))
@@ -65,9 +75,9 @@ func reuseAfterAWaiver(t *testing.T) (same, other door, revision uint64) {
 	for _, d := range []door{same, other} {
 		d.want(200, "POST", "/v1/charter", string(waived.File()))
 	}
-	writer := must(client.Open(client.Config{Charter: waived, Key: chartertest.Key("c2"), Logger: logger(t, "writer")}))
-	defer writer.Close()
-	return same, other, reuseRevision(t, writer, revision)
+	writer = must(client.Open(client.Config{Charter: waived, Key: chartertest.Key("c2"), Logger: logger(t, "writer")}))
+	t.Cleanup(func() { writer.Close() })
+	return same, other, writer, revision
 }
 
 func (d door) swapAt(revision uint64) response {
@@ -228,5 +238,67 @@ func TestAnotherGatewayLetsNoOldConditionPass(t *testing.T) {
 	knownbug.Open(t, "W172", replacedUnseen)
 	if _, other, revision := reuseAfterAWaiver(t); other.swapAt(revision).code == 200 {
 		t.Fatal(replacedUnseen)
+	}
+}
+
+func TestVersionThatRepeatsLetsNoOldConditionPass(t *testing.T) {
+	knownbug.Open(t, "W185", replacedUnseen)
+	d, _, writer, revision := undoByAWaiver(t)
+	eventually(t, "the shard is past the revisions that were shown", func() bool {
+		r, err := writer.Put(t.Context(), []byte("other"), nil)
+		return err == nil && r.Index > revision
+	})
+	for range undoneWrites {
+		must(writer.Put(t.Context(), []byte("k"), []byte("unseen")))
+	}
+	asShown := etcd.Compare(etcd.Version("k"), "=", 1+undoneWrites)
+	if got, err := dial(t, d.Gateway, nil).Txn(t.Context()).If(asShown).Then(etcd.OpPut("k", "swapped")).Commit(); err == nil && got.Succeeded {
+		t.Fatal(replacedUnseen)
+	}
+}
+
+// rewrite puts back the value that the key has, by a Txn that compares it.
+func rewrite(ctx context.Context, c *etcd.Client) error {
+	_, err := c.Txn(ctx).If(etcd.Compare(etcd.Value("k"), "=", "open")).Then(etcd.OpPut("k", "open")).Commit()
+	return err
+}
+
+func TestHeldTxnHoldsUpNoPlainTxn(t *testing.T) {
+	const heldUp = "a plain Txn waits behind one that cannot be confirmed"
+	knownbug.Open(t, "H290", heldUp)
+	u, _ := serving(t, 1)
+	cfg := u.config(t, "c2")
+	cfg.Timeout = time.Minute
+	d := door{t, open(t, cfg)}
+	c := dial(t, d.Gateway, nil)
+	u.stop[u.Seats(0)[2]]()
+	eventually(t, "two replicas serve", func() bool { return d.send("PUT", "/v1/kv/k", strings.NewReader("open")).code == 200 })
+
+	go func() { _ = rewrite(asking(t.Context(), gateway.ConfirmMetadata), c) }()
+	for range 10 {
+		time.Sleep(50 * time.Millisecond)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		err := rewrite(ctx, c)
+		if cancel(); err != nil {
+			t.Fatalf("%s: %v", heldUp, err)
+		}
+	}
+}
+
+func TestConfirmedTxnOnTheValueOfABusyKeyApplies(t *testing.T) {
+	const starves = "a confirmed Txn does not apply, although its comparison always holds"
+	knownbug.Open(t, "H291", starves)
+	_, g := serving(t, 1)
+	c := dial(t, g, nil)
+	must(c.Put(t.Context(), "k", "open"))
+	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
+	defer cancel()
+	go func() {
+		for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+			_, _ = c.Put(ctx, "k", "open")
+		}
+	}()
+	if err := rewrite(asking(ctx, gateway.ConfirmMetadata), c); err != nil {
+		t.Fatalf("%s: %v", starves, err)
 	}
 }
