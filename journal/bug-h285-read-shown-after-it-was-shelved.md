@@ -11,3 +11,5 @@
 **Cost.** Such a caller must read again.
 
 **Test.** `TestReadThatIsShownLateGoesWithItsBundle`.
+
+**Attacked** by a tester, with W177's fix, on real processes. A replica was down for longer than `grace`, under 20 readers, and 12 bundles expired. All 1,123 swaps that followed a read applied, some of them 5 s later. One run, with no slow disk.
