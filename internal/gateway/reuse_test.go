@@ -263,8 +263,9 @@ func rewrite(ctx context.Context, c *etcd.Client) error {
 	return err
 }
 
+const heldUp = "a plain Txn waits behind one that cannot be confirmed"
+
 func TestHeldTxnHoldsUpNoPlainTxn(t *testing.T) {
-	const heldUp = "a plain Txn waits behind one that cannot be confirmed"
 	knownbug.Open(t, "H290", heldUp)
 	u, _ := serving(t, 1)
 	cfg := u.config(t, "c2")
@@ -285,8 +286,9 @@ func TestHeldTxnHoldsUpNoPlainTxn(t *testing.T) {
 	}
 }
 
+const starves = "a confirmed Txn does not apply, although its comparison always holds"
+
 func TestConfirmedTxnOnTheValueOfABusyKeyApplies(t *testing.T) {
-	const starves = "a confirmed Txn does not apply, although its comparison always holds"
 	knownbug.Open(t, "H291", starves)
 	_, g := serving(t, 1)
 	c := dial(t, g, nil)
