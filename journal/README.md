@@ -532,8 +532,9 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-h284-expired-bundles-void-fresh-reads.md](bug-h284-expired-bundles-void-fresh-reads.md): open in part; a bundle of receipts that expires can void a fresh read.
 - [bug-h285-read-shown-after-it-was-shelved.md](bug-h285-read-shown-after-it-was-shelved.md): a read that was shown late still counted when its bundle was given up.
 - [bug-h286-seatless-server-forgets-handovers.md](bug-h286-seatless-server-forgets-handovers.md): a server with no seat forgot handovers at every waiver.
-- [bug-h290-held-txn-keeps-its-turn.md](bug-h290-held-txn-keeps-its-turn.md): open; a Txn that waits for confirmation holds up plain ones on its key.
+- [bug-h290-held-txn-keeps-its-turn.md](bug-h290-held-txn-keeps-its-turn.md): a Txn that waited for confirmation held up plain ones on its key.
 - [bug-h291-confirmed-txn-starves.md](bug-h291-confirmed-txn-starves.md): open; a confirmed Txn that compares the value does not apply on a busy key.
+- [bug-h292-a-lie-fails-conditional-writes.md](bug-h292-a-lie-fails-conditional-writes.md): after any proof, conditional writes were refused.
 - [bug-h256-reads-of-a-waived-signer.md](bug-h256-reads-of-a-waived-signer.md): true reads that a waived server had signed were given up.
 - [bug-h270-third-replica-with-no-note.md](bug-h270-third-replica-with-no-note.md): open; they still are if the third replica was behind, or restarts.
 - [bug-h241-suspected-leaver-that-keeps-talking.md](bug-h241-suspected-leaver-that-keeps-talking.md): a suspected leaver that kept talking held up its last receipts until it was evicted.

@@ -9,6 +9,6 @@ They ended as unknown after about 5 s, but for the last, which outlasted the put
 So a key takes one such Txn in that time at most, and none while anybody writes it more often. A caller's own read and confirmed swap fare alike: beside two plain swaps a second, 4 of 4 conflicted, against 1 of 8.
 
 **What would fix it.** Not to hold back such a Txn, which lets a rogue apply it to a value that fails its comparison. It would then end as unknown. Or a condition on the value that the shard itself judges, which changes the rules of replay.
-Neither was tried. Meanwhile, send the Txn without confirmation and then ask for `/v1/settled`, which leaves W170 open for it.
+Neither was tried. The fix of W170 stays, since without it one rogue can have a confirmed value overwritten, which is worse. Meanwhile, send the Txn without confirmation and then ask for `/v1/settled`, which leaves W170 open for it.
 
 **Test.** `TestConfirmedTxnOnTheValueOfABusyKeyApplies`, which is expected to fail.

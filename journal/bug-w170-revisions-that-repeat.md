@@ -13,11 +13,11 @@ say nothing of this value, and on a busy shard there are always some. A held wri
 Tests: `TestConfirmedWriteDuringAForkReplacesNoUnseenValue`, and `TestHeldWrite…`.
 
 *Cost.* Such a write takes up to 0.1 s longer, and about twice as long if the key has just been read (3.0 s against 1.5 s, on idle processes), so it needs a longer time-out. Meanwhile others may write the key, so on a busy one it conflicts more often.
-Txns that the gateway must read for take turns, and each now holds its turn while it waits. With a replica away it is refused, where it used to apply with an unknown outcome. While any wait, the client looks through their shards' unconfirmed receipts ten times a second.
+With a replica away it is refused, where it used to apply with an unknown outcome. While any wait, the client looks through their shards' unconfirmed receipts ten times a second.
 
 *Attacked* by a tester, on real processes. A confirmed swap and a confirmed Txn on the mod revision, sent as a fork healed, were refused in 2 runs of 2. Before the fix they had left, and ended as unknown.
 Under load a follower was killed, then returned or lost its seats, and the gateway restarted. Confirmed swaps were served again within seconds of confirmed puts, and none hung.
-But on a busy key the fix holds up plain Txns ([H290](bug-h290-held-txn-keeps-its-turn.md)) and starves confirmed ones ([H291](bug-h291-confirmed-txn-starves.md)). It does not cover a version or a range ([W185](bug-w185-version-that-repeats.md)).
+But on a busy key the fix held up plain Txns ([H290](bug-h290-held-txn-keeps-its-turn.md)) and it starves confirmed ones ([H291](bug-h291-confirmed-txn-starves.md)). It does not cover a version or a range ([W185](bug-w185-version-that-repeats.md)).
 By the code, nor is a Txn on the create revision held back once its key has been written again. Not tried: a long run for memory, and the Go client by itself.
 
 *Open for any other write.* To hold those back too would take all three replicas for every swap, which is promised on two, and on a busy key they would always conflict. Test: `TestWriteSentDuringAForkReplacesNoUnseenValue`.

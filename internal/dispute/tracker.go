@@ -155,6 +155,12 @@ func (d *Tracker) State(server charter.ID) State {
 	return Trusted
 }
 
+// Forked reports whether the proof that is held against a server is of a fork.
+func (d *Tracker) Forked(server charter.ID) bool {
+	s := d.servers.find(server)
+	return s != nil && s.proof != nil && s.proof.Kind == evidence.KindFork
+}
+
 // Untraced says whether a server has taken too long to show, by one answer after another, where a signature of its in a shard comes from.
 // It is suspected for as long as that holds.
 func (d *Tracker) Untraced(server charter.ID, shard charter.Shard, overdue bool) {

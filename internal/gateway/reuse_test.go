@@ -263,10 +263,8 @@ func rewrite(ctx context.Context, c *etcd.Client) error {
 	return err
 }
 
-const heldUp = "a plain Txn waits behind one that cannot be confirmed"
-
 func TestHeldTxnHoldsUpNoPlainTxn(t *testing.T) {
-	knownbug.Open(t, "H290", heldUp)
+	t.Parallel()
 	u, _ := serving(t, 1)
 	cfg := u.config(t, "c2")
 	cfg.Timeout = time.Minute
@@ -281,7 +279,7 @@ func TestHeldTxnHoldsUpNoPlainTxn(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		err := rewrite(ctx, c)
 		if cancel(); err != nil {
-			t.Fatalf("%s: %v", heldUp, err)
+			t.Fatalf("a plain Txn waits behind one that cannot be confirmed: %v", err)
 		}
 	}
 }

@@ -136,6 +136,9 @@ func (t *txn) decide(got *client.Result) {
 		write.Basis = got
 	}
 	write.AwaitsPremises = t.confirms && (write.Basis == nil || t.comparesValue())
+	if write.AwaitsPremises { // that takes seconds, and all three replicas, which the Txns behind it need not have
+		t.leave()
+	}
 	t.perform(write, func(wrote *client.Result) {
 		if !wrote.Conflict {
 			t.respond(succeeded, basis{read: got, write: wrote})
@@ -179,6 +182,7 @@ func (t *txn) fail(problem *Problem) {
 
 func (t *txn) leave() {
 	if t.hasTurn {
+		t.hasTurn = false
 		t.turns.pass(t.key)
 	}
 }

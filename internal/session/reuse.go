@@ -105,7 +105,8 @@ func (s *Session) noteReusable(h *shard, from, through uint64) {
 }
 
 // noteExcused notes what may be undone, if a shard need no longer have the highest point that the client was shown.
-// After a proof that is all which was not confirmed. A waiver can give up confirmed writes too.
+// After a proof of a fork that is all which was not confirmed. A waiver can give up confirmed writes too.
+// Any other lie undoes nothing. If it hides a fork, the results of the lost branch are given up one by one.
 func (s *Session) noteExcused(h *shard) {
 	w := &h.water
 	waiver := max(w.toldOfWaiver, s.charter().Roster(h.id).Waiver())
@@ -113,7 +114,8 @@ func (s *Session) noteExcused(h *shard) {
 		return
 	}
 	waived := waiver > w.reached.waiver
-	if !waived && s.binds(w.reached) {
+	forked := s.disputes.Forked(w.reached.signers[0].Server) || s.disputes.Forked(w.reached.signers[1].Server)
+	if !waived && (s.binds(w.reached) || !forked) {
 		return
 	}
 	var kept uint64
@@ -214,6 +216,15 @@ func (s *Session) wasRead(c *call, revision uint64) bool {
 	return c.shard.water.reusable.since < number && number <= c.lastReading
 }
 
+// hasOnlyHadLiar reports whether a holder of a shard has been exposed, and no fork or waiver is known there. Many true results of that
+// server are given up. Only a write that asks for confirmation is refused for those, as no other is safe from a hidden fork in any case (W170).
+func (s *Session) hasOnlyHadLiar(h *shard) bool {
+	c := s.charter()
+	holders := c.Holders(h.id)
+	waived := max(h.water.toldOfWaiver, c.Roster(h.id).Waiver()) != 0
+	return !waived && slices.ContainsFunc(holders, s.exposed) && !slices.ContainsFunc(holders, s.disputes.Forked)
+}
+
 // checkCondition returns why a call must end, if its condition may hold of a value that its caller has not seen.
 func (s *Session) checkCondition(c *call) error {
 	q := &c.request
@@ -221,7 +232,7 @@ func (s *Session) checkCondition(c *call) error {
 		return nil
 	}
 	switch s.noteExcused(c.shard); {
-	case !c.shard.water.reusable.holds(q.Expect):
+	case !c.shard.water.reusable.holds(q.Expect), !c.awaitsPremises && s.hasOnlyHadLiar(c.shard):
 		return nil
 	case c.basis != nil && c.basis.settlesDoubt(), c.basis == nil && s.wasRead(c, q.Expect):
 		return nil

@@ -1,0 +1,13 @@
+# H292: a proven lie made conditional writes fail
+
+> **Current.** Fixed. The fix of [W161](bug-w161-revision-from-another-branch.md) caused it.
+
+**How it showed.** A developer found `TestLongUpgrade` failing, in four runs of four. After a server was exposed for a false reply, about ten conditional writes were refused or ended as unknown. None had failed before that fix.
+
+**Cause.** Any proof made the client doubt all that was unconfirmed, and so did each of the liar's true results that it gave up.
+
+**Fix** ([reuse.go](../internal/session/reuse.go)). Only a proof of a fork casts doubt on all that is unconfirmed. Where a holder is exposed for another lie, and no fork or waiver is known, only a write that asks for confirmation is refused for a result that was given up.
+
+**Test.** `TestLongUpgrade`, unchanged, which then passed five runs of five.
+
+**Cost.** A rogue can hide a fork behind a proof of another lie. A write that asks for no confirmation then has no guard in that shard, which adds to [W170](bug-w170-revisions-that-repeat.md).
