@@ -12,3 +12,5 @@ took 9.8 s or was refused. So it did beside two such callers with one follower d
 **Cost.** Plain Txns now overtake a held one, so [H291](bug-h291-confirmed-txn-starves.md) shows beside them too: beside ten a second, none of 24 confirmed Txns applied.
 
 **Test.** `TestHeldTxnHoldsUpNoPlainTxn`.
+
+**Attacked** by a tester, on real processes, in one run. 32 callers counted up one key with plain and confirmed Txns, amid short deadlines, cancellations and a follower's crash. No count was given twice, no plain Txn that had time took over 0.13 s, and the key's turn was free afterwards.

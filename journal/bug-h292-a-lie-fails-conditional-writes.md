@@ -11,3 +11,6 @@
 **Test.** `TestLongUpgrade`, unchanged, which then passed five runs of five.
 
 **Cost.** A rogue can hide a fork behind a proof of another lie. A write that asks for no confirmation then has no guard in that shard, which adds to [W170](bug-w170-revisions-that-repeat.md).
+
+**Attacked** by a tester, on real processes. A rogue forked, and was first exposed for a lie on the branch that was then lost. A confirmed swap and confirmed Txns on the mod revision and the version were refused, in 2 runs of 2,
+in one of which the gateway was killed just after the read. A plain swap replaced a confirmed value, as the cost says. But so did a confirmed Txn on the create revision ([W190](bug-w190-create-revision-after-a-lie.md)). Not tried: a rogue that follows, and the Go client by itself.

@@ -12,7 +12,9 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/replica/replicatest"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -23,7 +25,9 @@ type forgetful struct {
 	log      []written
 	writes   int
 	position uint64
+	leader   int     // the seat that signs replies, which seat 1 acknowledges
 	replaced written // by the session's last write
+	created  uint64  // what every reply gives as its key's create revision
 }
 
 // A written value is told from all others by its number.
@@ -50,7 +54,7 @@ func (f *forgetful) write(key string) {
 func (f *forgetful) reply(q replica.Request) *replica.Reply {
 	key, roster := string(q.Key), f.terms.Roster(0)
 	reply := &replica.Reply{Request: q, Status: replica.OK, Waiver: uint32(roster.Waiver())}
-	reply.Record.Revision = f.newest(key).revision
+	reply.Record.Revision, reply.Record.Created = f.newest(key).revision, f.created
 	switch {
 	case q.Op == replica.Get:
 	case q.Seq < replica.FirstSeq(roster):
@@ -66,12 +70,17 @@ func (f *forgetful) reply(q replica.Request) *replica.Reply {
 	return reply
 }
 
+func (f *forgetful) signer() chain.Signer {
+	id := f.terms.Seats(0)[f.leader]
+	return chain.Signer{Member: id, Union: f.terms.Union(), Key: chartertest.KeyOf(f.terms, id)}
+}
+
 // signed returns a reply as two holders give it. Their streams are new after each waiver.
 func (f *forgetful) signed(reply *replica.Reply) *frame.Parcel {
 	seats, number, entry := f.terms.Seats(0), 1+f.terms.Roster(0).Waiver(), reply.Append(nil)
-	signer := chain.Signer{Member: seats[0], Union: f.terms.Union(), Key: chartertest.KeyOf(f.terms, seats[0])}
+	signer := f.signer()
 	f.position++
-	signed := signer.Authenticate(chain.Stream{Server: seats[0], Number: number}, f.position, wire.Hash{}, wire.Sum(entry))
+	signed := signer.Authenticate(chain.Stream{Server: signer.Member, Number: number}, f.position, wire.Hash{}, wire.Sum(entry))
 	ack := &evidence.Ack{Authenticator: chain.Authenticator{Stream: chain.Stream{Server: seats[1], Number: number}}, Entry: (&replica.Message{Type: replica.RoundAck}).Append(nil)}
 	return &frame.Parcel{Seal: signed.Parcel(), Items: []frame.Item{{Entry: entry, Reply: reply, Ack: ack, Whole: true, Values: [][]byte{nil}}}}
 }
@@ -282,6 +291,26 @@ func TestAProofHidesNoLaterWaiver(t *testing.T) {
 	w.reached.excused, w.reusable = 1, reusable{from: 2, through: 2} // as a proof leaves it
 	f.waive(t)
 	f.want(t, swapK, ErrReadAgain)
+}
+
+const createdUnguarded = "a comparison of the create revision is not refused"
+
+// The liar may also have forked, and the key may have been created at the same revision on the other branch.
+func TestCreateRevisionThatALiarShowedMustBeReadAgain(t *testing.T) {
+	knownbug.Open(t, "W190", createdUnguarded)
+	c, _ := chartertest.New(4, 4, 1, 1)
+	f, liar := &forgetful{watcher: newWatcherOf(t, c), terms: c, created: 1}, c.Seats(0)[0]
+	f.write("k")
+	f.write("k")
+	f.want(t, getK, nil)
+	f.disputes.Accuse(replicatest.Junk(f.signer(), 0, []byte("lie")))
+	if f.pass(3 * reportEvery); !f.exposed(liar) || f.Missed() != 1 {
+		t.Fatal("the liar is not exposed, or its result is not given up")
+	}
+	f.leader = 2
+	if !f.want(t, Op{Kind: replica.Get, Key: getK.Key, Unseen: true}, nil).MustReadAgain(f.created) {
+		t.Fatal(createdUnguarded)
+	}
 }
 
 func TestReadingsAreBounded(t *testing.T) {
