@@ -322,7 +322,7 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-w170-revisions-that-repeat.md](bug-w170-revisions-that-repeat.md): three ways in which it still can (W170 to W172).
 - [bug-w173-reads-that-show-no-value.md](bug-w173-reads-that-show-no-value.md): reads with no value, and other forms of condition, got round that guard (W173 to W177).
 - [bug-w185-version-that-repeats.md](bug-w185-version-that-repeats.md): open; a Txn on a version or a range of revisions gets round it still.
-- [bug-w190-create-revision-after-a-lie.md](bug-w190-create-revision-after-a-lie.md): open; a lie that hides a fork lets an old comparison of the create revision pass.
+- [bug-w190-create-revision-after-a-lie.md](bug-w190-create-revision-after-a-lie.md): a lie that hid a fork let an old comparison of the create revision pass.
 - [bug-w167-redirect-to-another-key.md](bug-w167-redirect-to-another-key.md): a path with a doubled slash was redirected to another key.
 - [bug-w168-undone-receipt-listed-first.md](bug-w168-undone-receipt-listed-first.md): after a waiver or a restore, the newest receipt was not listed first.
 - [bug-w93-recovered-receipt-forgot-its-roster.md](bug-w93-recovered-receipt-forgot-its-roster.md): after a restart, an old move let two firms have a stale read confirmed.

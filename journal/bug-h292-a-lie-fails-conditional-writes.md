@@ -6,7 +6,7 @@
 
 **Cause.** Any proof made the client doubt all that was unconfirmed, and so did each of the liar's true results that it gave up.
 
-**Fix** ([reuse.go](../internal/session/reuse.go)). Only a proof of a fork casts doubt on all that is unconfirmed. Where a holder is exposed for another lie, and no fork or waiver is known, only a write that asks for confirmation is refused for a result that was given up.
+**Fix** ([reuse.go](../internal/session/reuse.go)). Where a holder is exposed for another lie, and no fork or waiver is known, only a write that asks for confirmation is refused. At first a lie also cast no doubt on all that was unconfirmed, which was undone for [W190](bug-w190-create-revision-after-a-lie.md).
 
 **Test.** `TestLongUpgrade`, unchanged, which then passed five runs of five.
 

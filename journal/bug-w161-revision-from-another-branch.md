@@ -7,7 +7,7 @@ The first caller's write with `If-Match: "35"` replaced the confirmed balance, a
 
 **Cause.** The client knew that the read was given up, but nothing tied a later condition to it.
 
-**Fix.** As for [W160](bug-w160-revision-from-before-a-waiver.md). A proof [of a fork](bug-h292-a-lie-fails-conditional-writes.md) against a signer of the highest point makes reusable all revisions between the highest that is confirmed and that point.
+**Fix.** As for [W160](bug-w160-revision-from-before-a-waiver.md). A proof against a signer of the highest point makes reusable all revisions between the highest that is confirmed and that point.
 The client may have gone on to the other branch before the proof comes, so the revision of every result that it gives up is reusable too. The guide now says to have the read confirmed.
 
 **Tests.** `TestRevisionFromABranchThatIsGivenUpMustBeReadAgain`, `TestRevisionOfAResultThatIsGivenUpMustBeReadAgain`.

@@ -78,8 +78,15 @@ The fixes that came with rules 10 and 11 added nothing that this load shows, alt
 - A move's approver [must reach both stayers](bug-l50-a-withheld-move.md). Some true reads of a leaver are [given up](bug-w29-stale-read-is-confirmed.md) if their keys have changed.
 - Once a result is given up, `Confirm` fails for as long as the client is open.
 - One firm gets at most half of a busy server's time and workers, and a quarter of `--memory-mib`.
+- After a waiver, [a leader in doubt](bug-l171-leader-in-doubt-is-left-out.md) has nothing confirmed, and a holder that [could not yet answer](bug-l202-grace-ends-before-a-claim.md) is awaited beyond `grace`.
+- After a waiver, a restore or a proof, a condition on an earlier revision [is refused](bug-w160-revision-from-before-a-waiver.md) until its key has been read again through the same gateway.
+- A conditional write that asks for confirmation [first waits](bug-w170-revisions-that-repeat.md) for its read to be confirmed: 3 s in all, where it took 1.5. **On a key that is written more often than every 1.5 s, it [keeps conflicting](bug-h291-confirmed-txn-starves.md).**
+- An import makes three more reads and two more writes for each record, and leaves alone any key that it [cannot show to be its own](bug-w137-imports-through-two-clients.md).
+- `amend restore` refuses copies from before a waiver if a disk is from after it. A server refuses [a `--run-dir` that it cannot use](bug-l161-stamp-of-a-third-user.md).
 
 ## Formats
 
 The rules became 6 and 7, then 8 and 9, and then 10 and 11. The protocol became 2, 3 and 4. Nothing that an earlier build wrote can be read. These have changed: a log's running hash, join grants, votes, openings, checkpoints,
 the record of a client's session, waivers, a backup's manifest, the status frame, a client's directory, a signed charter's file, replies, moves, verdicts, bundles, exports, imported histories, and the bounds of evidence. There are new frames and new kinds of row on disk.
+
+Since rules 10 a client's `high-water` file has version 4, so an older one must be deleted. A backup's manifest has a further field, imports keep intents under `.imported/`, and a server's disk has more rows. The rules and the protocol are unchanged by those.

@@ -105,8 +105,7 @@ func (s *Session) noteReusable(h *shard, from, through uint64) {
 }
 
 // noteExcused notes what may be undone, if a shard need no longer have the highest point that the client was shown.
-// After a proof of a fork that is all which was not confirmed. A waiver can give up confirmed writes too.
-// Any other lie undoes nothing. If it hides a fork, the results of the lost branch are given up one by one.
+// After a proof, which may hide a fork, that is all which was not confirmed. A waiver can give up confirmed writes too.
 func (s *Session) noteExcused(h *shard) {
 	w := &h.water
 	waiver := max(w.toldOfWaiver, s.charter().Roster(h.id).Waiver())
@@ -114,8 +113,7 @@ func (s *Session) noteExcused(h *shard) {
 		return
 	}
 	waived := waiver > w.reached.waiver
-	forked := s.disputes.Forked(w.reached.signers[0].Server) || s.disputes.Forked(w.reached.signers[1].Server)
-	if !waived && (s.binds(w.reached) || !forked) {
+	if !waived && s.binds(w.reached) {
 		return
 	}
 	var kept uint64

@@ -12,7 +12,6 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/replica/replicatest"
 	"quayside.example/ledgerwatch/wire"
@@ -293,11 +292,8 @@ func TestAProofHidesNoLaterWaiver(t *testing.T) {
 	f.want(t, swapK, ErrReadAgain)
 }
 
-const createdUnguarded = "a comparison of the create revision is not refused"
-
 // The liar may also have forked, and the key may have been created at the same revision on the other branch.
 func TestCreateRevisionThatALiarShowedMustBeReadAgain(t *testing.T) {
-	knownbug.Open(t, "W190", createdUnguarded)
 	c, _ := chartertest.New(4, 4, 1, 1)
 	f, liar := &forgetful{watcher: newWatcherOf(t, c), terms: c, created: 1}, c.Seats(0)[0]
 	f.write("k")
@@ -309,7 +305,7 @@ func TestCreateRevisionThatALiarShowedMustBeReadAgain(t *testing.T) {
 	}
 	f.leader = 2
 	if !f.want(t, Op{Kind: replica.Get, Key: getK.Key, Unseen: true}, nil).MustReadAgain(f.created) {
-		t.Fatal(createdUnguarded)
+		t.Fatal("a comparison of the create revision is not refused")
 	}
 }
 
