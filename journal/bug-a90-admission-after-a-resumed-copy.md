@@ -9,3 +9,4 @@
 **Why it is open.** A replica can go back to [a fallback](bug-l9-giving-way.md) without cutting its chain, but not across the blank opening with which a newcomer takes its seat. That would take new rules, and was not built. To erase the copy, as before, loses confirmed writes.
 
 **Test.** `TestLeaverThatGoesBackToItsCopyAdmitsNoLoss`, which is expected to fail. The simulator still counts such an admission as a broken promise.
+It did in 7 of seeds 1 to 6,000, at 5f477d46.

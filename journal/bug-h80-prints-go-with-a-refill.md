@@ -24,3 +24,5 @@ A rogue cannot bring this about alone, since a refilled replica asks both peers.
 **Tests.** `TestRefilledReplicaTakesPrintsFromItsOwnSpare`. `TestClientIsServedAlthoughARogueWithholdsAStretchOfPrints` is expected to fail.
 
 **The cost.** The disk has the prints twice until they are fetched again. While any is missing, the spare's versions stay too.
+
+**Seen with no rogue.** At seed 1000140 of the simulator two holders each lose their disk twice, in turn. All three then say that they lack the print of a returning client's point, and it is not served. Why the third lacks it has not been traced.
