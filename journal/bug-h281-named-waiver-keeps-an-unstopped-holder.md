@@ -12,3 +12,5 @@ The named waiver kept the third. That won the election and would not give way, a
 **Test.** `TestWaiverForTheLastCopyReplacesTheHolderThatHasNotStopped`.
 
 **Cost.** None.
+
+**Attacked** only in that another tester ran the finder's case again on real processes, once, after the later fixes. It passed.

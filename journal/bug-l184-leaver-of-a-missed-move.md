@@ -10,3 +10,5 @@ The shard waited for C until D told of that move. Then a confirmed read missed a
 **Fix.** That leaver is awaited like any other. The finder's run now stops for C, and the named waiver brings the write back.
 
 **Test.** `TestWaiverThatMissesAMoveWaitsForItsLeaversCopy`.
+
+**Attacked** only in that another tester ran the finder's case again on real processes, once, after the later fixes. It passed.

@@ -12,3 +12,5 @@ After the named waiver a confirmed read missed a confirmed write, and the shard 
 **Test.** `TestLaterMoveHidesNoHolderThatAWaiverHasLeftOut`.
 
 **Cost.** After two lost disks, confirmations can wait for a holder that any waiver of the last `grace` has left out.
+
+**Attacked** only in that another tester ran the finder's case again on real processes, once, after the later fixes. It passed.

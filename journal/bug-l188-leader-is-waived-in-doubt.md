@@ -13,3 +13,5 @@ A tester of L171 found the same with a leader that stays dead until `grace` has 
 **Test.** `TestLeaderThatIsWaivedInDoubtAnswersForItsWrites`. It shows that the shard stops for that leader and gets the write back, but does not wait for the write's confirmation. On real processes the finder's run now ends with the confirmed write.
 
 **Cost.** After two lost disks a shard can also stop for writes that such a holder had only acknowledged, [as for any other](bug-l96-waiver-leaves-out-the-last-honest-copy.md).
+
+**Attacked** only in that another tester ran the finder's case again on real processes, once, after the later fixes. It passed.

@@ -12,3 +12,5 @@ One waiver kept that leader, which heard of it and died again. The next replaced
 **Test.** `TestLeaderThatIsWaivedInDoubtAnswersForItsWrites`, in its second case.
 
 **Cost.** As L188.
+
+**Attacked** only in that another tester ran the finder's case again on real processes, once, after the later fixes. It passed.

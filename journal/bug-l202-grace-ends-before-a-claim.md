@@ -15,3 +15,6 @@ If C had been up before the loss, it also gave its word to the new processes on 
 **Cost.** If such a holder then dies, or is a rogue, confirmations wait until it returns or is evicted.
 
 **Attacked** by its finder, briefly, on real processes. The write came back in two runs of two. A holder that died undecided was awaited past `grace`, as it should be.
+
+Another tester found that the cost takes no lost disk. A waiver replaced two holders that ran, and both were stopped 6 s into the refill. Nothing was confirmed after `grace` had passed, in four runs of four. An earlier program confirmed again at its end, in one run.
+Starting the two, on their disks or on empty ones, ended the wait within 3 s. `publish` refused to evict both unless the loss was accepted, which was not tried. With one holder replaced and stopped, the shard confirmed after 6 s. The finder's case passed once more.

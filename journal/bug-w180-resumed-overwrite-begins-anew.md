@@ -14,3 +14,5 @@ A fresh start takes a new note of when the import began, and the user's write is
 **Test.** `TestResumedOverwriteLeavesAloneWhatItsFirstRunDid` fails without the fix. The case passes on real processes too.
 
 **Cost.** None.
+
+**Attacked** only in that another tester ran the finder's case again on real processes, once, after the later fixes. It passed.

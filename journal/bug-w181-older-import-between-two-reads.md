@@ -12,3 +12,5 @@ Its read of the intents is slow, and meanwhile the other series writes "b". Both
 **Test.** `TestNewerRecordStaysAlthoughAnOlderIsWrittenBetweenTwoReads` fails without the fix. The case passes on real processes too.
 
 **Cost.** One more read for each such key.
+
+**Attacked** only in that another tester ran the finder's case again on real processes, once, after the later fixes. It passed.
