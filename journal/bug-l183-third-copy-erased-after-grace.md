@@ -8,7 +8,7 @@
 
 **Fix.** It always takes all three. After `grace` they need no longer have what a waiver has passed over, as before.
 
-**Test.** `TestLeaverKeepsItsCopyBeyondGraceWhileTheNewcomerIsSilent`. It was not run on real processes.
+**Test.** `TestLeaverKeepsItsCopyBeyondGraceWhileTheNewcomerIsSilent`.
 
 **Attacked** by a tester, who has since run it on real processes, once. The newcomer stayed down for over twice `grace`, and two disks were then lost. The named waiver brought the confirmed write back. Before this fix a confirmed read missed it.
 Of four random series of drains, waivers, restores and restarts, none lost a confirmed write. One met [H95](bug-h95-waiver-waits-for-a-dead-holder.md), after a restore, a drain and a waiver of the dead newcomer, as it did before this fix.

@@ -13,3 +13,5 @@ It was refused without the lie, and before that fix, in one run each.
 **Test.** `TestCreateRevisionThatALiarShowedMustBeReadAgain`.
 
 **Cost.** After any proof, more confirmed conditional writes must read their keys again.
+
+**Not attacked** by anyone but its finder, who wrote the fix. One lead is untested: a result that is given up marks only its mod revision, so a create revision may be unguarded if the client moves to the other branch before any proof arrives.
