@@ -961,3 +961,8 @@ Judged by somebody who wrote none of them.
 **Verdict**, by somebody who did not write it: sound, and as strict as W160's fix allows. The old demand cannot be met by a gateway with that fix. The new one gives up only its recorded cost, which was 91 of 5,071 calls in one run.
 The load, the faults and the check before the restore are the same, and the refused writes still go to the check of linearizability. The test fails if a new read does not lift the refusal (tried, with `Shown` doing nothing).
 It is a little wider than need be, as it takes the highest revision that any client had seen, and not that gateway's. It does not demand a refusal: other tests do.
+
+## A replica that was stopped before its shard had begun
+
+`TestHeldTxnHoldsUpNoPlainTxn` failed once under the race detector, in its set-up: two replicas did not serve. It stopped the third as soon as the servers were started, and a new shard begins only once its three replicas have met.
+It now has a write confirmed first. Its limits and its demand are unchanged.

@@ -270,6 +270,7 @@ func TestHeldTxnHoldsUpNoPlainTxn(t *testing.T) {
 	cfg.Timeout = time.Minute
 	d := door{t, open(t, cfg)}
 	c := dial(t, d.Gateway, nil)
+	d.want(200, "PUT", "/v1/kv/k", "open", gateway.ConfirmHeader, "true") // a new shard begins only once all three have met
 	u.stop[u.Seats(0)[2]]()
 	eventually(t, "two replicas serve", func() bool { return d.send("PUT", "/v1/kv/k", strings.NewReader("open")).code == 200 })
 
