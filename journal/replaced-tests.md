@@ -966,3 +966,7 @@ It is a little wider than need be, as it takes the highest revision that any cli
 
 `TestHeldTxnHoldsUpNoPlainTxn` failed once under the race detector, in its set-up: two replicas did not serve. It stopped the third as soon as the servers were started, and a new shard begins only once its three replicas have met.
 It now has a write confirmed first. Its limits and its demand are unchanged.
+
+**Verdict**, by somebody who did not write it: the test was wrong, and the new one is as strict.
+`docs/operate/founding.md` says that a shard begins to serve once all three of its servers have started, and the old set-up stopped one without waiting for that; this is the likely cause, but the failure was not reproduced, and its log shows only that one server was suspected and no write succeeded.
+The changed test passes 3 of 3 runs, and with H290's `t.leave()` taken out of `decide` it fails 3 of 3, at its own demand (both without the race detector).
