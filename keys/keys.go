@@ -46,6 +46,7 @@ const (
 	ForPoint       Purpose = "point"       // a replica says whether its log passes through a point
 	ForManifest    Purpose = "manifest"    // a server says what a copy of its disk holds
 	ForAttestation Purpose = "attestation" // a replica has seen all three commit the log up to a point
+	ForDecisions   Purpose = "decisions"   // a councillor has applied a block of the council's log
 )
 
 // SeedSize is the size of a private key's seed.
