@@ -1,0 +1,102 @@
+// Package durable writes files and makes folders so that a power cut cannot undo it.
+//
+// A file survives only if its bytes are synced, and so is the folder that names it, and so is
+// the name of each new folder above it. When a function here returns nil, its part of that is done.
+package durable
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+)
+
+// TempPrefix begins the name of a file that [WriteFile] has not yet put in place.
+// A crash can leave one behind, so whoever lists a folder should skip these.
+const TempPrefix = ".ledgerwatch-"
+
+// WriteFile makes or replaces a file, whole or not at all. It gets exactly the mode perm.
+func WriteFile(path string, content []byte, perm fs.FileMode) error {
+	f, err := os.CreateTemp(filepath.Dir(path), TempPrefix+"*")
+	if err != nil {
+		// The temporary name would mean nothing to whoever reads the error.
+		return &fs.PathError{Op: "create", Path: path, Err: errors.Unwrap(err)}
+	}
+	err = errors.Join(f.Chmod(perm), finish(f, content))
+	if err == nil {
+		err = os.Rename(f.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(f.Name()))
+	}
+	return SyncDir(filepath.Dir(path))
+}
+
+// CreateFile makes a new file. If one exists it is left alone, and the error wraps [fs.ErrExist].
+func CreateFile(path string, content []byte, perm fs.FileMode) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, perm)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(finish(f, content), SyncDir(filepath.Dir(path))); err != nil {
+		// Half a file would only make the next attempt fail too.
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
+}
+
+// finish writes a file's content, syncs it and closes it.
+func finish(f *os.File, content []byte) error {
+	_, err := f.Write(content)
+	return errors.Join(err, f.Sync(), f.Close())
+}
+
+// Rename renames a file or folder, whose content the caller has synced.
+func Rename(from, to string) error {
+	if err := os.Rename(from, to); err != nil {
+		return err
+	}
+	if err := SyncDir(parent(to)); err != nil || parent(from) == parent(to) {
+		return err
+	}
+	return SyncDir(parent(from))
+}
+
+// Remove removes a file or an empty folder.
+func Remove(path string) error {
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	return SyncDir(parent(path))
+}
+
+// MkdirAll makes a folder and any that is missing above it.
+func MkdirAll(path string, perm fs.FileMode) error {
+	above := parent(path)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || above == path {
+		return os.MkdirAll(path, perm) // which says why it cannot be used
+	}
+	if err := MkdirAll(above, perm); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, perm); err != nil {
+		return err
+	}
+	return SyncDir(above)
+}
+
+// SyncDir syncs the names in a folder. Windows has no way to ask for that, so there it does nothing.
+func SyncDir(path string) error {
+	if runtime.GOOS == "windows" {
+		return nil
+	}
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// parent returns the folder that names path, even if path ends in a slash.
+func parent(path string) string { return filepath.Dir(filepath.Clean(path)) }
