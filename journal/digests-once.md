@@ -7,7 +7,7 @@
 The second design took disk traffic from 1,775 to 3,351 bytes an operation, where we had expected a third more
 ([verify-then-act.md](verify-then-act.md#what-it-costs)). We added up one server's log by kind of row. Four servers with 333 shards at 6,667 operations a
 second have the seats and the rate of each of 24 with 2,000 shards at 40,000. `up --servers 4 --firms 4 --shards 333`, `bench --dir DIR --rate 6667 --keys 17000`,
-on three cores of an AMD EPYC virtual machine, once each. `go test ./internal/storage -v -run Breakdown -breakdown FILE` now prints such a list, without the rows' headers.
+on three cores of an AMD EPYC virtual machine, once each. `go test ./internal/disk -v -run Breakdown -breakdown FILE` now prints such a list, without the rows' headers.
 
 | Bytes an operation, over all three replicas | 03a5866 | 658954d |
 |---|---|---|

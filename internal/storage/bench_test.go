@@ -107,7 +107,7 @@ func BenchmarkState(b *testing.B) {
 				commit, size := committer(b, l.disk), 0
 				for b.Loop() {
 					l.root(16)
-					size += len(l.disk.(*fileDisk).pending.bytes)
+					size += l.disk.Pending()
 					commit()
 				}
 				b.ReportMetric(float64(size)/float64(b.N)/128, "disk-B/write")
@@ -152,15 +152,10 @@ func BenchmarkSustained(b *testing.B) {
 		commit()
 		worst = max(worst, time.Since(start))
 	}
-	d, size := store.disk.(*fileDisk), int64(0)
-	for _, n := range d.files.sizes() {
-		size += n
-	}
-	m := d.index.Metrics()
-	total := m.Total()
+	size, written := store.disk.(interface{ Usage() (uint64, uint64) }).Usage()
 	b.ReportMetric(float64(128*b.N)/b.Elapsed().Seconds(), "writes/s")
-	b.ReportMetric(float64(total.TableBytesFlushed+total.TableBytesCompacted)/1e6, "index-written-MB")
-	b.ReportMetric(float64(size+int64(m.DiskSpaceUsage()))/1e6, "disk-MB")
+	b.ReportMetric(float64(written)/1e6, "index-written-MB")
+	b.ReportMetric(float64(size)/1e6, "disk-MB")
 	b.ReportMetric(float64(worst.Milliseconds()), "worst-ms")
 }
 

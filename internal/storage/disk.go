@@ -5,80 +5,57 @@
 // after a crash its state is never ahead of its streams or behind them. One
 // goroutine owns the [Disk], the [Store] and every [State]; others read a [View].
 //
-// There are two halves. A Disk is an ordered map, on files (filedisk.go) or in memory
-// (memory.go). On it are built the [Log] of streams (log.go), and the Store of records
+// A Disk is an ordered map, from package disk.
+// On it are built the [Log] of streams (log.go), and the Store of records
 // (state.go), which can also fetch a snapshot from another replica (fetch.go).
 // layout.go lists the keys of both.
 package storage
 
-// A Reader reads keys and values.
-type Reader interface {
-	// Get returns a key's value, which is then the caller's. It is nil if the
-	// key is absent, and empty but not nil if the value is empty.
-	Get(key []byte) ([]byte, error)
-	// Scan calls each for the keys in [lo, hi), ascending, until it returns
-	// false. Its arguments are valid only during the call. It may write to the
-	// Disk; the scan does not see those writes.
-	Scan(lo, hi []byte, each func(key, value []byte) bool) error
-}
+import (
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/disk"
+)
 
-// A View is a Disk as of one commit. Another goroutine may use it.
-type View interface {
-	Reader
-	Close()
-}
+type (
+	// Disk is [disk.Disk].
+	Disk = disk.Disk
+	// Reader is [disk.Reader].
+	Reader = disk.Reader
+	// View is [disk.View].
+	View = disk.View
+	// Memory is [disk.Memory].
+	Memory = disk.Memory
+	// Options is [disk.Options].
+	Options = disk.Options
+)
 
-// A Disk is an ordered map with atomic, durable batches. Its reads see the
-// writes that are not committed yet, and its writes copy their arguments. A key is not
-// empty, does not begin with 0xff, and is no longer than bulkLength allows.
-type Disk interface {
-	Reader
-	Set(key, value []byte)
-	Delete(key []byte)
-	// DeleteRange deletes the keys in [lo, hi).
-	DeleteRange(lo, hi []byte)
-	// Pending returns about how many bytes have been written since the last Commit, which refuses a gigabyte.
-	Pending() int
-	// Commit applies the pending writes as one batch, without waiting. The
-	// batch is durable when synced returns nil. Call each synced once, in order
-	// of commit, from any goroutine. After an error from either, the server must
-	// stop. With nothing pending there is no I/O.
-	Commit() (synced func() error, err error)
-	// View returns all that is committed so far, synced or not.
-	View() View
-	// Close drops the pending writes. Views must be closed, and every synced
-	// that was called must have returned.
-	Close() error
-}
+// These are package disk's.
+var (
+	ErrDamaged    = disk.ErrDamaged
+	NewMemory     = disk.NewMemory
+	OpenDisk      = disk.Open
+	CommitAndSync = disk.CommitAndSync
+	Each          = disk.Each
+	Space         = disk.Space
 
-// CommitAndSync commits a batch, and waits until it is durable.
-func CommitAndSync(disk Disk) error {
-	synced, err := disk.Commit()
-	if err != nil {
-		return err
-	}
-	return synced()
-}
+	each             = disk.EachIn
+	damage           = disk.Damage
+	cannotWrite      = disk.CannotWrite
+	getAll           = disk.GetAll
+	rememberingPages = disk.RememberingPages
+)
 
-func nothingToSync() error { return nil }
+type (
+	bulkKey = disk.BulkKey
+	errand  = disk.Errand
+	varints = disk.Varints
+)
+
+func bulkOf(kind byte, shard charter.Shard, number uint64) bulkKey {
+	return disk.BulkOf(kind, uint32(shard), number)
+}
 
 // owned copies a value and keeps an empty one apart from an absent one.
 func owned(value []byte) []byte { return append([]byte{}, value...) }
 
-// each is Scan for a function that can fail.
-func each(r Reader, lo, hi []byte, visit func(key, value []byte) error) error {
-	var failed error
-	err := r.Scan(lo, hi, func(key, value []byte) bool {
-		failed = visit(key, value)
-		return failed == nil
-	})
-	if err != nil {
-		return err
-	}
-	return failed
-}
-
-// Each calls visit for every row of one kind, in order, until it fails.
-func Each(r Reader, kind byte, visit func(key, value []byte) error) error {
-	return each(r, []byte{kind}, []byte{kind + 1}, visit)
-}
+const maxBatch = disk.MaxBatch

@@ -25,8 +25,8 @@ const maxFetched = 8 << 20
 // read ahead, and no goroutine starts.
 type coldDisk interface {
 	// cold reports whether many lookups have lately had to read it. It is asked once for each.
-	cold() bool
-	send(errand)
+	Cold() bool
+	Send(errand)
 }
 
 // readAhead is what a Store has asked for and not yet taken in.
@@ -64,7 +64,7 @@ type placedNode struct {
 // prepareErrand makes room for an errand if reading ahead pays, and reports whether it does.
 func (s *Store) prepareErrand() bool {
 	a := &s.ahead
-	if a.disk == nil || !a.disk.cold() {
+	if a.disk == nil || !a.disk.Cold() {
 		return false
 	}
 	s.makeRoomForErrand()
@@ -143,7 +143,7 @@ func (s *State) expect(root trie.Ref, key wire.Hash, withValue bool) {
 	}
 	if l := (lookup{key: key, next: root}); !s.walk(&l) {
 		a.keys[key] = &expectation{state: s, life: s.life, root: root, lookup: l, withValue: withValue, back: a.back}
-		a.send(a.keys[key])
+		a.Send(a.keys[key])
 	} else {
 		s.found(root, &l, withValue)
 	}
@@ -163,13 +163,13 @@ func (s *State) expectValue(c trie.Record) {
 	a, slot := &s.store.ahead, s.slot(c.Revision)
 	if stored := c.Exists() && c.Revision <= s.latest.index; stored && s.store.values.get(slot) == nil && a.values[slot] == nil {
 		a.values[slot] = &expectation{state: s, lookup: lookup{record: c}, slot: slot, row: bulkOf(rowValue, s.volume, slot.number), back: a.back}
-		a.send(a.values[slot])
+		a.Send(a.values[slot])
 	}
 }
 
-func (a *readAhead) send(e *expectation) {
+func (a *readAhead) Send(e *expectation) {
 	a.out++
-	a.disk.send(e)
+	a.disk.Send(e)
 }
 
 // awaitKey waits until an expected key's nodes have been read, and its value is on its way.
@@ -216,7 +216,7 @@ func (s *Store) takeIn() {
 
 func (e *expectation) isForValue() bool { return e.slot != cacheKey{} }
 
-func (e *expectation) wants() bulkKey {
+func (e *expectation) Wants() bulkKey {
 	if e.isForValue() {
 		return e.row
 	}
@@ -224,7 +224,7 @@ func (e *expectation) wants() bulkKey {
 }
 
 // take gives up at an error, which whoever needs the node will meet again.
-func (e *expectation) take(row []byte) (more bool) {
+func (e *expectation) Take(row []byte) (more bool) {
 	if l := &e.lookup; e.isForValue() {
 		e.keep(row)
 	} else if n, err := decodeNode(row, l.next); err == nil {

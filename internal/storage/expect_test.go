@@ -49,8 +49,8 @@ func TestExpectedKeysAreNotReadByTheOwner(t *testing.T) {
 // A stalledDisk is cold, and runs no errand.
 type stalledDisk struct{ *testDisk }
 
-func (stalledDisk) cold() bool  { return true }
-func (stalledDisk) send(errand) {}
+func (stalledDisk) Cold() bool  { return true }
+func (stalledDisk) Send(errand) {}
 
 func TestKeysThatMayNeverBeNeededMakeNobodyWaitForTheDevice(t *testing.T) {
 	r := newHolder(t, newHistory(1, 300, 32), true).applyTo(30)
@@ -69,8 +69,8 @@ type listingDisk struct {
 	errands []errand
 }
 
-func (*listingDisk) cold() bool      { return true }
-func (d *listingDisk) send(e errand) { d.errands = append(d.errands, e) }
+func (*listingDisk) Cold() bool      { return true }
+func (d *listingDisk) Send(e errand) { d.errands = append(d.errands, e) }
 
 // One frame can name thousands of large values, and they are read while the owner sleeps.
 func TestValuesThatAreReadAheadTakeBoundedMemory(t *testing.T) {
@@ -84,7 +84,7 @@ func TestValuesThatAreReadAheadTakeBoundedMemory(t *testing.T) {
 		s.expectValue(c)
 	}
 	for _, e := range d.errands {
-		e.take(got(d.Get(e.wants().append(nil))))
+		e.Take(got(d.Get(e.Wants().Append(nil))))
 		held += len(e.(*expectation).value)
 	}
 	if asked := len(d.errands) * h.valueSize; held == 0 || held > maxFetched || asked < 2*maxFetched {
@@ -106,7 +106,7 @@ type holdingDisk struct {
 	held []errand
 }
 
-func (d *holdingDisk) send(e errand) { d.held = append(d.held, e) }
+func (d *holdingDisk) Send(e errand) { d.held = append(d.held, e) }
 
 // A runner finds a row by its key, and then checks it against that key. If the two differ, a sound disk is taken for a damaged one.
 func TestErrandWantsTheSameRowAfterItsShardIsEmptied(t *testing.T) {
@@ -118,11 +118,11 @@ func TestErrandWantsTheSameRowAfterItsShardIsEmptied(t *testing.T) {
 	for _, record := range r.h.at(30).records {
 		s.expectValue(record)
 	}
-	before := d.held[0].wants()
+	before := d.held[0].Wants()
 	if err := s.GiveWay(nil); err != nil {
 		t.Fatal(err)
 	}
-	if after := d.held[0].wants(); after != before {
+	if after := d.held[0].Wants(); after != before {
 		t.Fatalf("it wanted %v, and now wants %v", before, after)
 	}
 }

@@ -164,7 +164,7 @@ func (s *ShardLog) Flush() {
 		return
 	}
 	l := s.log
-	l.key = bulkOf(rowPiece, s.shard, s.unflushed).append(l.key[:0])
+	l.key = bulkOf(rowPiece, s.shard, s.unflushed).Append(l.key[:0])
 	l.packed = s.packer.pack(l.packed[:0])
 	l.disk.Set(l.key, l.packed)
 	s.grown += uint64(len(l.packed))

@@ -87,12 +87,12 @@ func (p *packer) warm() {
 
 // unpack appends a piece's entries to those of its segment so far.
 func unpack(entries, piece []byte) (_ []byte, ok bool) {
-	in := varints{rest: piece}
+	in := varints{Rest: piece}
 	for {
-		if entries = append(entries, in.take(in.uint())...); len(in.rest) == 0 {
-			return entries, !in.failed
+		if entries = append(entries, in.Take(in.Uint())...); len(in.Rest) == 0 {
+			return entries, !in.Failed
 		}
-		length, distance := in.uint(), in.uint()
+		length, distance := in.Uint(), in.Uint()
 		if distance == 0 || distance > uint64(len(entries)) || length > maxBatch {
 			return nil, false
 		}

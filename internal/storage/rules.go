@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -48,7 +49,7 @@ func CheckRulesLabel(dir string) error {
 func WriteRulesLabel(dir string, rules int) error {
 	err := os.WriteFile(filepath.Join(dir, rulesLabel+strconv.Itoa(rules)), nil, 0o600)
 	if err == nil {
-		err = syncDir(vfs.Default, dir)
+		err = disk.SyncDir(vfs.Default, dir)
 	}
 	if err != nil {
 		return cannotWrite("the label of the rules version", err)

@@ -25,7 +25,7 @@ func BenchmarkShape(b *testing.B) {
 						l.write(every, random)
 						orPanic(l.DropRoots(l.latest.index - uint64(every)))
 						b.StopTimer()
-						size += len(d.(*fileDisk).pending.bytes)
+						size += d.Pending()
 						flush(d)
 						b.StartTimer()
 					}

@@ -113,7 +113,7 @@ func appendSlots(b []byte, v Reader, volume charter.Shard, revisions []uint64, a
 	var a arrival
 	count := 0
 	err := getAll(v, keys, func(k bulkKey, row []byte) bool {
-		if k.kind() == rowVersion {
+		if k.Kind() == rowVersion {
 			a.version = bytes.Clone(row)
 			return true
 		}

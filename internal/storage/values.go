@@ -68,7 +68,7 @@ func (s *State) slotKey(revision uint64) []byte { return s.rowKey(rowValue, revi
 
 // rowKey returns a key that is valid until the next.
 func (s *State) rowKey(kind byte, revision uint64) []byte {
-	s.store.key = bulkOf(kind, s.volume, revision).append(s.store.key[:0])
+	s.store.key = bulkOf(kind, s.volume, revision).Append(s.store.key[:0])
 	return s.store.key
 }
 

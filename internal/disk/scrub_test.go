@@ -1,4 +1,4 @@
-package storage
+package disk
 
 import (
 	"bytes"
@@ -14,7 +14,7 @@ func TestScrubFindsRotInAnyFile(t *testing.T) {
 	const values, dead = 200, 7
 	value := func(i uint64) []byte { return bytes.Repeat(numbered([]byte("value"), i), 40) }
 	fs := vfs.NewCrashableMem()
-	d := got(OpenDisk(testDir, tiny(fs)))
+	d := got(Open(testDir, tiny(fs)))
 	for i := range uint64(values) {
 		d.Set(slotKey(testShard, i), value(i))
 		flush(d)
@@ -34,7 +34,7 @@ func TestScrubFindsRotInAnyFile(t *testing.T) {
 				return file
 			})
 		}
-		d := got(OpenDisk(testDir, tiny(harmed))).(*fileDisk)
+		d := got(Open(testDir, tiny(harmed))).(*fileDisk)
 		close(d.stopped) // the test does the maintainer's work
 		<-d.maintained
 		d.stopped, d.collector.scrubber = make(chan struct{}), scrubber{every: -time.Second}

@@ -1,4 +1,4 @@
-package storage
+package disk
 
 import (
 	"bytes"
@@ -13,11 +13,24 @@ import (
 	"pgregory.net/rapid"
 )
 
-const testDir = "/var/data"
+const (
+	testDir   = "/var/data"
+	testShard = 3
+	rowValue  = 'v'
+)
+
+type failer interface {
+	Helper()
+	Fatalf(format string, args ...any)
+}
+
+func nodeKey(place uint64) []byte { return BulkOf(rowNode, 0, place).Append(nil) }
+
+func slotKey(shard uint32, number uint64) []byte { return BulkOf(rowValue, shard, number).Append(nil) }
 
 // tiny makes files fill, layers reach the index and garbage go within a few batches.
 func tiny(fs vfs.FS) Options {
-	return Options{FS: fs, FileBytes: 16 << 10, eager: true, Logger: slog.New(slog.DiscardHandler)}
+	return Options{FS: fs, FileBytes: 16 << 10, Eager: true, Logger: slog.New(slog.DiscardHandler)}
 }
 
 // A scribbler makes the same random writes to several Disks.
@@ -32,7 +45,7 @@ func (s scribbler) key() []byte {
 	case 0:
 		return nodeKey(number)
 	case 1:
-		return Row("nvx"[s.IntN(3)], testShard, byte(s.IntN(9)))
+		return []byte{"nvx"[s.IntN(3)], 0, 0, 0, testShard, byte(s.IntN(9))}
 	case 2:
 		return slotKey(testShard+1, number)
 	}
@@ -229,37 +242,6 @@ func TestIdleDiskDoesNotGrow(t *testing.T) {
 	if after := fileBytes(d.Disk); after != before {
 		t.Fatalf("%d bytes became %d", before, after)
 	}
-}
-
-func TestPiecesUnpack(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		s := newScribbler(rapid.Uint64().Draw(t, "seed"))
-		var p packer
-		var want, records []byte
-		for range rapid.IntRange(1, 100).Draw(t, "pieces") {
-			if s.IntN(30) == 0 {
-				p.restart()
-				want, records = nil, nil
-			}
-			before := len(want)
-			for range 1 + s.IntN(4) {
-				from, size, copies := s.IntN(len(want)+1), 1+s.IntN([...]int{10, 100, 5000}[s.IntN(3)]), s.IntN(2) == 0
-				for i := range size {
-					if copies && from+i < len(want) {
-						want = append(want, want[from+i])
-					} else {
-						want = append(want, byte(s.Uint32()))
-					}
-				}
-			}
-			p.entries = append(p.entries, want[before:]...)
-			piece, ok := p.pack(nil), false
-			unpack(slices.Clip(records), piece[:s.IntN(len(piece))]) // must not panic
-			if records, ok = unpack(records, piece); !ok || !bytes.Equal(records, want) {
-				t.Fatalf("the piece at %d unpacks to something else", before)
-			}
-		}
-	})
 }
 
 func TestCollectorWaitsForFilesThatAreStillEmptying(t *testing.T) {

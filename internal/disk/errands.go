@@ -1,4 +1,4 @@
-package storage
+package disk
 
 import (
 	"slices"
@@ -6,12 +6,12 @@ import (
 	"time"
 )
 
-// An errand reads bulk rows, each chosen by the last, away from the owner's goroutine.
-type errand interface {
-	wants() bulkKey
-	// take may use row only during the call. It is nil if it cannot be had, and may also be what the row
+// An Errand reads bulk rows, each chosen by the last, away from the owner's goroutine.
+type Errand interface {
+	Wants() BulkKey
+	// Take may use row only during the call. It is nil if it cannot be had, and may also be what the row
 	// held some time ago, since the top layer is the owner's alone.
-	take(row []byte) (more bool)
+	Take(row []byte) (more bool)
 }
 
 // A goroutine that waits for the device costs two turns of the kernel's scheduler and
@@ -24,12 +24,13 @@ const (
 // errands are those that wait for a runner. Their sender bounds them.
 type errands struct {
 	mu      sync.Mutex
-	waiting []errand
+	waiting []Errand
 	running int
 	runners sync.WaitGroup
 }
 
-func (d *fileDisk) send(e errand) {
+// Send has an Errand run.
+func (d *fileDisk) Send(e Errand) {
 	q := &d.errands
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -40,7 +41,7 @@ func (d *fileDisk) send(e errand) {
 }
 
 // refill adds waiting errands to a runner's own. If it then has none, it must end.
-func (q *errands) refill(own []errand) []errand {
+func (q *errands) refill(own []Errand) []Errand {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	n := min(len(q.waiting), runnerErrands-len(own))
@@ -68,10 +69,10 @@ func (d *fileDisk) runErrands() {
 }
 
 // round reads a row for each errand, and returns those that want more.
-func (r *reading) round(list []errand, buf []byte) []errand {
+func (r *reading) round(list []Errand, buf []byte) []Errand {
 	var extents [runnerErrands]extent
 	for i, e := range list {
-		found, err := r.find(e.wants())
+		found, err := r.find(e.Wants())
 		if r.d.cannotRead(err) == nil && found.at != 0 {
 			extents[i] = found
 			r.d.files.prefetch(found.at, int64(found.size)+checksumSize)
@@ -82,10 +83,10 @@ func (r *reading) round(list []errand, buf []byte) []errand {
 		var row []byte
 		if extents[i].at != 0 {
 			var err error
-			row, _, err = r.load(e.wants(), extents[i], buf)
+			row, _, err = r.load(e.Wants(), extents[i], buf)
 			_ = r.d.cannotRead(err) // which stops the server
 		}
-		if e.take(row) {
+		if e.Take(row) {
 			more = append(more, e)
 		}
 	}
@@ -100,7 +101,7 @@ const slowRead = 30 * time.Microsecond
 // it is asked. A lost update does not matter.
 func (d *fileDisk) noteDearRead() { d.chill.Store(min(d.chill.Load()+32, 2048)) }
 
-func (d *fileDisk) cold() bool {
+func (d *fileDisk) Cold() bool {
 	chill := d.chill.Load()
 	if chill > 0 {
 		d.chill.Store(chill - 1)

@@ -1,4 +1,4 @@
-package storage
+package disk
 
 import (
 	"bytes"
@@ -101,7 +101,7 @@ func losePower(t *testing.T, seeds uint64, within [2]int) {
 			}
 			changes := rng.IntN(within[rng.IntN(2)])
 			s.synced.Store(durable)
-			d := got(OpenDisk(testDir, tiny(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			d := got(Open(testDir, tiny(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 				mu.Lock()
 				defer mu.Unlock()
 				if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
@@ -128,7 +128,7 @@ func losePower(t *testing.T, seeds uint64, within [2]int) {
 func TestWhatARestartBelievesIsDurable(t *testing.T) {
 	s, fs := newStory(1), vfs.NewCrashableMem()
 	var killed atomic.Bool
-	d := got(OpenDisk(testDir, tiny(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	d := got(Open(testDir, tiny(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if killed.Load() && op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".batches") {
 			return errorfs.ErrInjected
 		}
@@ -140,7 +140,7 @@ func TestWhatARestartBelievesIsDurable(t *testing.T) {
 	orPanic(d.Close())
 	for range 2 {
 		rewritten := false
-		d = got(OpenDisk(testDir, tiny(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		d = got(Open(testDir, tiny(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(op.Path, ".batches") {
 				rewritten = true
 			}
@@ -165,7 +165,7 @@ func TestFailedWriteStopsTheDiskAndLosesNothing(t *testing.T) {
 		}
 		var countdown atomic.Int64
 		countdown.Store(-1)
-		d := got(OpenDisk(testDir, tiny(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		d := got(Open(testDir, tiny(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			// It fails only once: a second try that succeeds proves nothing.
 			if slices.Contains(kinds, op.Kind) && strings.HasSuffix(op.Path, suffix) && countdown.Add(-1) == 0 {
 				return cause
@@ -180,7 +180,7 @@ func TestFailedWriteStopsTheDiskAndLosesNothing(t *testing.T) {
 			}
 		}
 		orPanic(d.Close())
-		d = got(OpenDisk(testDir, tiny(fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: s.Rand}))))
+		d = got(Open(testDir, tiny(fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: s.Rand}))))
 		s.resume(t, d, s.synced.Load())
 		orPanic(errors.Join(s.tell(d, 5), d.Close()))
 	})
@@ -201,7 +201,7 @@ func TestDamageInTheLogIsNotATornTail(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	var batches []*batch
 	for range 3 { // each start begins a file
-		d := got(OpenDisk(testDir, Options{FS: fs}))
+		d := got(Open(testDir, Options{FS: fs}))
 		for range 3 {
 			d.Set(nodeKey(uint64(len(batches))), bytes.Repeat([]byte{7}, 40))
 			b := *d.(*fileDisk).pending
@@ -226,7 +226,7 @@ func TestDamageInTheLogIsNotATornTail(t *testing.T) {
 			var said strings.Builder
 			harmed := fs.CrashClone(vfs.CrashCloneCfg{})
 			rewrite(harmed, fileName(b.at.file()), harm)
-			d, err := OpenDisk(testDir, Options{FS: harmed, Logger: slog.New(slog.NewTextHandler(&said, nil))})
+			d, err := Open(testDir, Options{FS: harmed, Logger: slog.New(slog.NewTextHandler(&said, nil))})
 			if i < len(batches)-1 {
 				wantError(t, fmt.Sprintf("%s in batch %d", name, i), err, ErrDamaged)
 				continue
@@ -238,14 +238,14 @@ func TestDamageInTheLogIsNotATornTail(t *testing.T) {
 		}
 	}
 	orPanic(fs.Remove(fs.PathJoin(testDir, fileName(batches[3].at.file()))))
-	_, err := OpenDisk(testDir, Options{FS: fs})
+	_, err := Open(testDir, Options{FS: fs})
 	wantError(t, "without a file", err, ErrDamaged)
 }
 
 // Half of a batch is in the index, so leaving out the rest would not be atomic.
 func TestDamagedLastBatchThatTheIndexHasSeen(t *testing.T) {
 	fs := vfs.NewCrashableMem()
-	d := got(OpenDisk(testDir, Options{FS: fs})).(*fileDisk)
+	d := got(Open(testDir, Options{FS: fs})).(*fileDisk)
 	close(d.stopped) // the test does the maintainer's work
 	<-d.maintained
 	d.Set([]byte("a"), nil)
@@ -254,14 +254,14 @@ func TestDamagedLastBatchThatTheIndexHasSeen(t *testing.T) {
 	flush(d)
 	orPanic(errors.Join(d.catchUp(), d.flushIndex(), d.closeFiles()))
 	rewrite(fs, fileName(2), func(file []byte) []byte { return file[:d.committed.offset()-1] })
-	_, err := OpenDisk(testDir, Options{FS: fs})
+	_, err := Open(testDir, Options{FS: fs})
 	wantError(t, "opening", err, ErrDamaged)
 }
 
 // Whatever happens to a file, a read gives the right answer or stops the disk.
 func TestDamageIsNeverBelieved(t *testing.T) {
 	s, fs := newStory(1), vfs.NewCrashableMem()
-	d := got(OpenDisk(testDir, tiny(fs)))
+	d := got(Open(testDir, tiny(fs)))
 	orPanic(errors.Join(s.tell(d, 60), d.Close()))
 	want, noticed := everything(s.after[60]), 0
 	names := slices.DeleteFunc(got(fs.List(testDir)), func(name string) bool {
@@ -280,7 +280,7 @@ func TestDamageIsNeverBelieved(t *testing.T) {
 		if luck == 1 {
 			orPanic(harmed.Remove(harmed.PathJoin(testDir, name)))
 		}
-		d, err := OpenDisk(testDir, Options{FS: harmed, Logger: slog.New(slog.DiscardHandler)})
+		d, err := Open(testDir, Options{FS: harmed, Logger: slog.New(slog.DiscardHandler)})
 		if err != nil {
 			if noticed++; !strings.Contains(err.Error(), `follow "Damaged" in docs/operations.md`) {
 				t.Fatalf("with %s damaged, the error does not say what to do: %v", name, err)
@@ -310,21 +310,21 @@ func TestDamageIsNeverBelieved(t *testing.T) {
 
 func TestLostIndexIsNotAnEmptyDisk(t *testing.T) {
 	fs := vfs.NewMem()
-	d := got(OpenDisk(testDir, tiny(fs)))
+	d := got(Open(testDir, tiny(fs)))
 	orPanic(errors.Join(newStory(1).tell(d, 3), d.Close()))
 	for _, name := range got(fs.List(testDir)) {
 		if !strings.HasSuffix(name, ".batches") {
 			orPanic(fs.Remove(fs.PathJoin(testDir, name)))
 		}
 	}
-	_, err := OpenDisk(testDir, tiny(fs))
+	_, err := Open(testDir, tiny(fs))
 	wantError(t, "opening", err, ErrDamaged)
 }
 
 // recycling returns a disk whose log has just gone on in a file that is full of old batches. All
 // batches have one size, so wherever the log ends an old header comes next.
 func recycling(t *testing.T, fs vfs.FS) (d *fileDisk, write func(), written *uint64) {
-	d, written = got(OpenDisk(testDir, tiny(fs))).(*fileDisk), new(uint64)
+	d, written = got(Open(testDir, tiny(fs))).(*fileDisk), new(uint64)
 	write = func() {
 		*written++
 		d.Set(nodeKey(1), bytes.Repeat(numbered(nil, *written), 100))
@@ -371,7 +371,7 @@ func TestRecycledFileHoldsNoOldBatch(t *testing.T) {
 		var said strings.Builder
 		harmed := fs.CrashClone(vfs.CrashCloneCfg{})
 		rewrite(harmed, name, func([]byte) []byte { file := slices.Clone(versions[last]); test.harm(file); return file })
-		again, err := OpenDisk(testDir, Options{FS: harmed, Logger: slog.New(slog.NewTextHandler(&said, nil))})
+		again, err := Open(testDir, Options{FS: harmed, Logger: slog.New(slog.NewTextHandler(&said, nil))})
 		if test.batches == 0 {
 			wantError(t, "after "+test.what, err, ErrDamaged)
 			continue

@@ -1,4 +1,4 @@
-package storage
+package disk
 
 import (
 	"bytes"
@@ -22,18 +22,18 @@ type reading struct {
 	index   pebble.Reader
 	pending *batch
 	readers *atomic.Int32
-	pages   map[bulkKey][]byte // that the index has given; nil unless it is to remember them
+	pages   map[BulkKey][]byte // that the index has given; nil unless it is to remember them
 }
 
-// rememberingPages returns a Reader of a View that looks up each page of the index only once, for one
+// RememberingPages returns a Reader of a View that looks up each page of the index only once, for one
 // goroutine and a bounded number of rows. Rows that were written lately share a few pages.
-func rememberingPages(v Reader) Reader {
+func RememberingPages(v Reader) Reader {
 	r, onFiles := v.(*reading)
 	if !onFiles {
 		return v
 	}
 	own := *r
-	own.pages = map[bulkKey][]byte{}
+	own.pages = map[BulkKey][]byte{}
 	return &own
 }
 
@@ -141,14 +141,14 @@ func (r *reading) findRow(key []byte) (value []byte, touched bool) {
 }
 
 // find returns a key's extent, which has no address if the key is absent.
-func (r *reading) find(k bulkKey) (found extent, err error) {
-	name := k.with(0).append(make([]byte, 0, 16))
+func (r *reading) find(k BulkKey) (found extent, err error) {
+	name := k.with(0).Append(make([]byte, 0, 16))
 	for _, l := range slices.Backward(r.layers) {
 		list, emptied := l.changes(k.with(0), name, r.limit)
 		for _, e := range slices.Backward(list) {
-			if e.last == byte(k.number) && e.size == deleted {
+			if e.last == byte(k.Number) && e.size == deleted {
 				return extent{}, nil
-			} else if e.last == byte(k.number) {
+			} else if e.last == byte(k.Number) {
 				return e, nil
 			}
 		}
@@ -157,20 +157,20 @@ func (r *reading) find(k bulkKey) (found extent, err error) {
 		}
 	}
 	if stored, known := r.pages[k.with(0)]; known {
-		return findExtent(stored, byte(k.number))
+		return findExtent(stored, byte(k.Number))
 	}
 	err = r.fromIndex(owned(name), func(stored []byte) (err error) {
 		if r.pages != nil {
 			r.pages[k.with(0)] = owned(stored)
 		}
-		found, err = findExtent(stored, byte(k.number))
+		found, err = findExtent(stored, byte(k.Number))
 		return err
 	})
 	return found, err
 }
 
 // load reads and checks a value, in buf if that suffices, and reports whether it was slow.
-func (r *reading) load(k bulkKey, e extent, buf []byte) (value []byte, slow bool, err error) {
+func (r *reading) load(k BulkKey, e extent, buf []byte) (value []byte, slow bool, err error) {
 	b := slices.Grow(buf[:0], int(e.size)+checksumSize)[:e.size+checksumSize]
 	if !r.pending.copyTo(b, e.at) && !r.d.copyUnsynced(b, e.at) {
 		start := time.Now()
@@ -180,12 +180,12 @@ func (r *reading) load(k bulkKey, e extent, buf []byte) (value []byte, slow bool
 		slow = time.Since(start) > slowRead
 		// A node takes long to find, check and decode even from memory. The collector, which has no
 		// index here, and a View, which has a snapshot of it, say nothing of what the owner will meet.
-		if r.index == pebble.Reader(r.d.index) && (slow || k.kind() == rowNode) {
+		if r.index == pebble.Reader(r.d.index) && (slow || k.Kind() == rowNode) {
 			r.d.noteDearRead()
 		}
 	}
 	if value = b[:e.size]; binary.LittleEndian.Uint32(b[e.size:]) != k.checksum(value) {
-		return nil, false, damage("the row at %v fails its checksum", e.at)
+		return nil, false, Damage("the row at %v fails its checksum", e.at)
 	}
 	return value, slow, nil
 }
@@ -202,7 +202,7 @@ func (d *fileDisk) copyUnsynced(to []byte, at address) bool {
 
 // loadAll visits the values of some of a page's keys. Once one has to wait for
 // the device, it asks for all the others at once.
-func (r *reading) loadAll(page bulkKey, list []extent, each func(k bulkKey, value []byte) bool) (more bool, err error) {
+func (r *reading) loadAll(page BulkKey, list []extent, each func(k BulkKey, value []byte) bool) (more bool, err error) {
 	var buf []byte
 	asked := false
 	for i, e := range list {
@@ -218,14 +218,14 @@ func (r *reading) loadAll(page bulkKey, list []extent, each func(k bulkKey, valu
 	return true, nil
 }
 
-// getAll visits bulk rows in the order given, until each returns false. A value is nil if its
+// GetAll visits bulk rows in the order given, until each returns false. A value is nil if its
 // key is absent, and is valid only during the call.
-func getAll(r Reader, keys []bulkKey, each func(k bulkKey, value []byte) bool) error {
+func GetAll(r Reader, keys []BulkKey, each func(k BulkKey, value []byte) bool) error {
 	if r, onFiles := r.(*reading); onFiles {
 		return r.d.cannotRead(r.getAll(keys, each))
 	}
 	for _, k := range keys {
-		if value, err := r.Get(k.append(nil)); err != nil || !each(k, value) {
+		if value, err := r.Get(k.Append(nil)); err != nil || !each(k, value) {
 			return err
 		}
 	}
@@ -236,7 +236,7 @@ func getAll(r Reader, keys []bulkKey, each func(k bulkKey, value []byte) bool) e
 const readsAtOnce = 32
 
 // getAll asks the device for a group of rows together, once one of them has had to wait.
-func (r *reading) getAll(keys []bulkKey, each func(k bulkKey, value []byte) bool) (err error) {
+func (r *reading) getAll(keys []BulkKey, each func(k BulkKey, value []byte) bool) (err error) {
 	buf := make([]byte, rowBufferSize)
 	var extents [readsAtOnce]extent
 	for group := range slices.Chunk(keys, readsAtOnce) {
@@ -276,7 +276,7 @@ func (r *reading) Scan(lo, hi []byte, each func(key, value []byte) bool) error {
 	}
 	from := lo
 	if page, ok := pageAround(lo); ok {
-		from = page.append(nil)
+		from = page.Append(nil)
 	} else if len(lo) == 0 {
 		from = []byte{0} // Pebble wants a key
 	}
@@ -338,8 +338,8 @@ func (r *reading) visit(name, stored, lo, hi []byte, each func(key, value []byte
 	}
 	var key []byte
 	list := slices.DeleteFunc(p.live(nil), func(e extent) bool {
-		key = first.with(e.last).append(key[:0])
+		key = first.with(e.last).Append(key[:0])
 		return !within(key, lo, hi)
 	})
-	return r.loadAll(first, list, func(k bulkKey, value []byte) bool { return each(k.append(key[:0]), value) })
+	return r.loadAll(first, list, func(k BulkKey, value []byte) bool { return each(k.Append(key[:0]), value) })
 }

@@ -1,4 +1,4 @@
-package storage
+package disk
 
 import (
 	"errors"
@@ -216,7 +216,7 @@ func (f *files) create(number uint32) error {
 	if err := f.openOne(number); err != nil {
 		return err
 	}
-	return syncDir(f.fs, f.dir)
+	return SyncDir(f.fs, f.dir)
 }
 
 // grow is called before a file is written up to a new size.
@@ -240,14 +240,14 @@ func writeAndSync(f tuning.File, at address, b []byte) error {
 func (f *files) read(at address, b []byte) error {
 	file := f.get(at.file())
 	if file == nil {
-		return damage("%s is missing", fileName(at.file()))
+		return Damage("%s is missing", fileName(at.file()))
 	}
 	n, err := file.ReadAt(b, at.offset())
 	switch {
 	case n == len(b):
 		return nil
 	case err == nil || errors.Is(err, io.EOF):
-		return damage("%s has lost its end", fileName(at.file()))
+		return Damage("%s has lost its end", fileName(at.file()))
 	}
 	return fmt.Errorf("cannot read %v; check the disk: %w", at, err)
 }
@@ -308,10 +308,11 @@ func makeDir(fs vfs.FS, dir string) error {
 	if err := fs.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return syncDir(fs, parent)
+	return SyncDir(fs, parent)
 }
 
-func syncDir(fs vfs.FS, dir string) error {
+// SyncDir makes the names in a directory durable.
+func SyncDir(fs vfs.FS, dir string) error {
 	f, err := fs.OpenDir(dir)
 	if err != nil {
 		return err

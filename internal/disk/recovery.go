@@ -1,4 +1,4 @@
-package storage
+package disk
 
 import (
 	"bytes"
@@ -24,11 +24,11 @@ func (d *fileDisk) recover(logger *slog.Logger) error {
 	}
 	from := d.indexed
 	if from.offset() > sizes[from.file()] {
-		return damage("the log ends before %v, which the index has seen", from)
+		return Damage("the log ends before %v, which the index has seen", from)
 	}
 	// After a kill, what is about to be believed may still be only in memory.
-	if err := syncDir(d.files.fs, d.files.dir); err != nil {
-		return cannotWrite("the log", err)
+	if err := SyncDir(d.files.fs, d.files.dir); err != nil {
+		return CannotWrite("the log", err)
 	}
 	d.committed, d.synced = from, from
 	var torn address
@@ -38,7 +38,7 @@ func (d *fileDisk) recover(logger *slog.Logger) error {
 			continue
 		}
 		if err := d.files.get(number).SyncData(); err != nil {
-			return cannotWrite("the log", err)
+			return CannotWrite("the log", err)
 		}
 		at := max(from, startOf(number))
 		rest := make([]byte, sizes[number]-at.offset())
@@ -54,12 +54,12 @@ func (d *fileDisk) recover(logger *slog.Logger) error {
 		}
 	}
 	if seen > 0 && seen >= d.committed {
-		return damage("the log is broken at %v, in a batch that the index has seen", d.committed)
+		return Damage("the log is broken at %v, in a batch that the index has seen", d.committed)
 	}
 	// After a failed sync, Linux goes on showing bytes that it will never write.
 	if last != nil {
 		if err := writeAndSync(d.files.get(last.at.file()), last.at, last.bytes); err != nil {
-			return cannotWrite("the log", err)
+			return CannotWrite("the log", err)
 		}
 	}
 	if torn != 0 {
@@ -75,14 +75,14 @@ func (d *fileDisk) readMark(noFiles bool) (seen address, err error) {
 	mark, closer, err := d.index.Get(markKey)
 	switch {
 	case err == nil && len(mark) != 24:
-		return 0, errors.Join(damage("the index's mark is malformed"), closer.Close())
+		return 0, errors.Join(Damage("the index's mark is malformed"), closer.Close())
 	case err == nil:
 		d.salt, d.indexed, seen = salt(mark), address(lastNumber(mark[:16])), address(lastNumber(mark))
 		return seen, closer.Close()
 	case !errors.Is(err, pebble.ErrNotFound):
 		return 0, d.cannotRead(err)
 	case !noFiles || d.index.Metrics().Total().TablesCount > 0:
-		return 0, damage("unless another version of this program wrote it, the index is lost")
+		return 0, Damage("unless another version of this program wrote it, the index is lost")
 	}
 	_, _ = rand.Read(d.salt[:]) // it never fails
 	if err := d.absorb(newLayer()); err != nil {
@@ -105,12 +105,12 @@ func (d *fileDisk) replay(at address, rest []byte, last *batch) (_ *batch, clean
 		case b != nil && b.isEndMark() && at == d.committed:
 			clean, skip = true, headerSize
 		case b != nil && b.follows != d.committed:
-			return nil, false, damage("the log is broken between %v and %v", d.committed, at)
+			return nil, false, Damage("the log is broken between %v and %v", d.committed, at)
 		case b != nil && b.isEndMark(): // of a torn batch
 			clean, skip = false, headerSize
 		case b != nil && b.bytes != nil:
 			if !b.replay(d.top) {
-				return nil, false, damage("the batch at %v is malformed", at)
+				return nil, false, Damage("the batch at %v is malformed", at)
 			}
 			last, skip, d.committed, d.synced = b, len(b.bytes), b.end(), b.end()
 			if d.top.bytes += int64(skip); d.topIsFull() {

@@ -1,4 +1,4 @@
-package storage
+package disk
 
 import (
 	"cmp"
@@ -41,8 +41,8 @@ func (d *fileDisk) indexOptions(o Options) *pebble.Options {
 		MemTableStopWritesThreshold: 64,
 		L0StopWritesThreshold:       1000,
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { _ = d.fail(cannotWrite("the index", err)) },
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = d.fail(damage("%s: %v", info.Path, info.Details)) },
+			BackgroundError: func(err error) { _ = d.fail(CannotWrite("the index", err)) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = d.fail(Damage("%s: %v", info.Path, info.Details)) },
 		},
 	}
 	p.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
@@ -112,7 +112,7 @@ func (d *fileDisk) absorb(l *layer) error {
 
 func (d *fileDisk) commitIndex(b *pebble.Batch) error {
 	if err := cmp.Or(b.Commit(pebble.NoSync), b.Close()); err != nil {
-		return cannotWrite("the index", err)
+		return CannotWrite("the index", err)
 	}
 	return nil
 }
@@ -121,7 +121,7 @@ func (d *fileDisk) commitIndex(b *pebble.Batch) error {
 func (d *fileDisk) flushIndex() error {
 	done, err := d.index.AsyncFlush()
 	if err != nil {
-		return cannotWrite("the index", err)
+		return CannotWrite("the index", err)
 	}
 	select {
 	case <-done:
@@ -141,14 +141,14 @@ func (fs orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	if !strings.HasPrefix(fs.PathBase(name), "marker.") {
 		return fs.FS.Create(name, category)
 	}
-	if err := syncDir(fs, fs.PathDir(name)); err != nil {
+	if err := SyncDir(fs, fs.PathDir(name)); err != nil {
 		return nil, err
 	}
 	f, err := fs.FS.Create(name, category)
 	if err != nil {
 		return nil, err
 	}
-	if err := syncDir(fs, fs.PathDir(name)); err != nil {
+	if err := SyncDir(fs, fs.PathDir(name)); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
 	return f, nil
@@ -160,11 +160,11 @@ func (fs orderedFS) Unwrap() vfs.FS { return fs.FS }
 type pebbleLog struct{ *slog.Logger }
 
 func (l pebbleLog) Infof(format string, args ...any) {
-	l.Debug("storage: " + fmt.Sprintf(format, args...))
+	l.Debug("disk: " + fmt.Sprintf(format, args...))
 }
 
 func (l pebbleLog) Errorf(format string, args ...any) {
-	l.Error("storage: " + fmt.Sprintf(format, args...))
+	l.Error("disk: " + fmt.Sprintf(format, args...))
 }
 
 // Fatalf writes to standard error, which no choice of logger can silence.

@@ -1,4 +1,4 @@
-package storage
+package disk
 
 import (
 	"cmp"
@@ -83,7 +83,7 @@ func (c *collector) collect() error {
 	sizes := d.files.sizes()
 	for number := range holdings {
 		if sizes[number] == 0 {
-			return damage("%s is missing or empty", fileName(number))
+			return Damage("%s is missing or empty", fileName(number))
 		}
 	}
 	if err := c.scrub(holdings, sizes); err != nil {
@@ -157,7 +157,7 @@ func (c *collector) removeRetired() error {
 	for ; len(c.retired) > 0 && c.retired[0].readers.Load() == 0; c.retired = c.retired[1:] {
 		for _, number := range c.retired[0].files {
 			if err := c.d.files.discard(number); err != nil {
-				return cannotWrite("the data directory", err)
+				return CannotWrite("the data directory", err)
 			}
 		}
 	}
@@ -171,14 +171,14 @@ type holding struct {
 }
 
 // A span is the pages from one name to another.
-type span struct{ first, last bulkKey }
+type span struct{ first, last BulkKey }
 
 // census returns each file's holding. On the way it rewrites the pages that would be
 // a fifth smaller as one chunk.
 func (c *collector) census() (map[uint32]holding, error) {
 	var all []span
 	for _, kind := range slices.Sorted(slices.Values(bulkKinds[:])) {
-		all = append(all, span{bulkKey{uint64(kind) << 32, 0}, bulkKey{uint64(kind)<<32 | math.MaxUint32, math.MaxUint64}})
+		all = append(all, span{BulkKey{uint64(kind) << 32, 0}, BulkKey{uint64(kind)<<32 | math.MaxUint32, math.MaxUint64}})
 	}
 	holdings := map[uint32]holding{}
 	var whole []byte
@@ -237,8 +237,8 @@ func (c *collector) evacuate(victim uint32, h holding, size int64) error {
 		if len(c.copies) == 0 && (c.next == 0 || c.next.offset() >= d.files.full) {
 			c.next = d.files.unused(false)
 		}
-		_, err := r.loadAll(parseBulk(name), leaving, func(k bulkKey, value []byte) bool {
-			p[byte(k.number)].at = c.next + address(len(c.copies))
+		_, err := r.loadAll(parseBulk(name), leaving, func(k BulkKey, value []byte) bool {
+			p[byte(k.Number)].at = c.next + address(len(c.copies))
 			c.copies = appendChecked(c.copies, k, value)
 			return len(c.copies) < stepBytes
 		})
@@ -248,7 +248,7 @@ func (c *collector) evacuate(victim uint32, h holding, size int64) error {
 			return nil
 		}
 		if err := d.files.append(c.next, c.copies); err != nil {
-			return cannotWrite("the survivors of old files", err)
+			return CannotWrite("the survivors of old files", err)
 		}
 		c.next, c.copies = c.next+address(len(c.copies)), c.copies[:0]
 		return nil
@@ -296,7 +296,7 @@ func (c *collector) step(b *pebble.Batch, spans []span, visit pageVisit) (_ []sp
 	defer func() { err = cmp.Or(err, it.Close()) }()
 	var list []extent
 	for pages := 0; len(spans) > 0; spans = spans[1:] {
-		it.SetBounds(spans[0].first.append(nil), append(spans[0].last.append(nil), 0))
+		it.SetBounds(spans[0].first.Append(nil), append(spans[0].last.Append(nil), 0))
 		for it.First(); it.Valid(); it.Next() {
 			if !isBulk(it.Key()) {
 				continue

@@ -1,4 +1,4 @@
-package storage
+package disk
 
 import (
 	"github.com/cockroachdb/pebble/v2/vfs"

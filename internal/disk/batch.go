@@ -1,4 +1,4 @@
-package storage
+package disk
 
 import (
 	"encoding/binary"
@@ -30,7 +30,8 @@ const (
 	opDelete      = 2
 	opDeleteRange = 3
 
-	maxBatch = 1 << 30 // so that an offset in a file fits an address
+	// MaxBatch bounds the bytes of one Commit, so that an offset in a file fits an address.
+	MaxBatch = 1 << 30
 )
 
 type salt [8]byte
@@ -40,8 +41,8 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // checksum binds bytes to a number, so that good bytes in the wrong place fail too.
 func checksum(n uint64, b []byte) uint32 { return crc32.Update(uint32(n^n>>32), castagnoli, b) }
 
-func (k bulkKey) checksum(value []byte) uint32 {
-	return checksum(k.series*0x9e3779b97f4a7c15+k.number, value)
+func (k BulkKey) checksum(value []byte) uint32 {
+	return checksum(k.series*0x9e3779b97f4a7c15+k.Number, value)
 }
 
 // A batch is the bytes of one Commit, and their place in the log.
@@ -60,18 +61,18 @@ func (b *batch) addOrdinary(op byte, fields ...[]byte) {
 }
 
 // addBulk adds a value of that size, or a deletion.
-func (b *batch) addBulk(k bulkKey, size int32, value []byte) extent {
-	b.bytes = binary.AppendUvarint(append(b.bytes, k.kind()), uint64(uint32(k.series)))
-	b.bytes = binary.AppendUvarint(binary.AppendUvarint(b.bytes, k.number), uint64(size+1))
+func (b *batch) addBulk(k BulkKey, size int32, value []byte) extent {
+	b.bytes = binary.AppendUvarint(append(b.bytes, k.Kind()), uint64(uint32(k.series)))
+	b.bytes = binary.AppendUvarint(binary.AppendUvarint(b.bytes, k.Number), uint64(size+1))
 	if size == deleted {
-		return extent{b.end() - 1, deleted, byte(k.number)}
+		return extent{b.end() - 1, deleted, byte(k.Number)}
 	}
-	e := extent{b.end(), size, byte(k.number)}
+	e := extent{b.end(), size, byte(k.Number)}
 	b.bytes = appendChecked(b.bytes, k, value)
 	return e
 }
 
-func appendChecked(b []byte, k bulkKey, value []byte) []byte {
+func appendChecked(b []byte, k BulkKey, value []byte) []byte {
 	return binary.LittleEndian.AppendUint32(append(b, value...), k.checksum(value))
 }
 
@@ -115,12 +116,12 @@ func parseBatch(s salt, at address, rest []byte) *batch {
 
 // replay makes the batch's writes in a layer, and reports whether they all parse.
 func (b *batch) replay(l *layer) bool {
-	in := varints{rest: b.bytes[headerSize:]}
-	field := func() []byte { return in.take(in.uint()) }
-	here := func() address { return b.end() - address(len(in.rest)) }
-	for len(in.rest) > 0 {
+	in := Varints{Rest: b.bytes[headerSize:]}
+	field := func() []byte { return in.Take(in.Uint()) }
+	here := func() address { return b.end() - address(len(in.Rest)) }
+	for len(in.Rest) > 0 {
 		at := here()
-		switch op := in.byte(); {
+		switch op := in.Byte(); {
 		case op == opSet:
 			l.setRow(at, field(), owned(field()))
 		case op == opDelete:
@@ -128,16 +129,16 @@ func (b *batch) replay(l *layer) bool {
 		case op == opDeleteRange:
 			l.deleteRange(at, field(), field())
 		case bulkLength[op] > 0:
-			k := bulkKey{uint64(op)<<32 | uint64(uint32(in.uint())), in.uint()}
-			e := extent{at, int32(in.uint() - 1), byte(k.number)}
+			k := BulkKey{uint64(op)<<32 | uint64(uint32(in.Uint())), in.Uint()}
+			e := extent{at, int32(in.Uint() - 1), byte(k.Number)}
 			if e.size != deleted {
 				e.at = here()
-				in.take(uint64(uint32(e.size)) + checksumSize)
+				in.Take(uint64(uint32(e.size)) + checksumSize)
 			}
 			l.setBulk(k, e)
 		default:
 			return false
 		}
 	}
-	return !in.failed
+	return !in.Failed
 }

@@ -1,12 +1,10 @@
-package storage
+package disk
 
 import (
 	"bytes"
 	"encoding/binary"
 	"errors"
 	"math/bits"
-
-	"quayside.example/ledgerwatch/charter"
 )
 
 // Nearly all of a server's bytes are in a few kinds of row whose keys end in a
@@ -16,52 +14,62 @@ import (
 
 // bulkLength gives the length of a bulk key by its first byte. A shorter key with
 // that byte is an ordinary one, and there is none longer.
-var bulkLength = [256]int{RowVerified: 9, RowDigests: 13, RowNewDigests: 13, rowSeals: 9, rowPiece: 13, rowNode: 9, rowValue: 13, rowVersion: 13}
+var bulkLength = [256]int{'P': 9, 'h': 13, 'H': 13, 'a': 9, 'c': 13, 'n': 9, 'v': 13, 'w': 13}
 
 // bulkKinds lists those first bytes.
-var bulkKinds = [...]byte{rowPiece, rowValue, rowVersion, rowNode, rowSeals, RowVerified, RowDigests, RowNewDigests}
+var bulkKinds = [...]byte{'c', 'v', 'w', 'n', 'a', 'P', 'h', 'H'}
+
+// rowNode is the kind of bulk row that holds a trie's nodes.
+const rowNode = 'n'
 
 func isBulk(key []byte) bool { return len(key) > 0 && len(key) == bulkLength[key[0]] }
 
-// A bulkKey is a bulk row's key, taken apart.
-type bulkKey struct {
+// A BulkKey is a bulk row's key, taken apart.
+type BulkKey struct {
 	series uint64 // the first byte, above the shard if there is one
-	number uint64
+	Number uint64
 }
 
-// bulkOf takes shard 0 for a kind of row that has none.
-func bulkOf(kind byte, shard charter.Shard, number uint64) bulkKey {
-	return bulkKey{uint64(kind)<<32 | uint64(shard), number}
+// BulkOf takes shard 0 for a kind of row that has none.
+func BulkOf(kind byte, shard uint32, number uint64) BulkKey {
+	return BulkKey{uint64(kind)<<32 | uint64(shard), number}
 }
 
-func parseBulk(key []byte) bulkKey {
-	k := bulkKey{uint64(key[0]) << 32, lastNumber(key)}
+func parseBulk(key []byte) BulkKey {
+	k := BulkKey{uint64(key[0]) << 32, lastNumber(key)}
 	if len(key) == 13 {
 		k.series |= uint64(binary.BigEndian.Uint32(key[1:]))
 	}
 	return k
 }
 
-func (k bulkKey) kind() byte { return byte(k.series >> 32) }
+// Kind returns the key's first byte.
+func (k BulkKey) Kind() byte { return byte(k.series >> 32) }
 
-func (k bulkKey) append(b []byte) []byte {
-	if b = append(b, k.kind()); bulkLength[k.kind()] == 13 {
+// Append appends the key.
+func (k BulkKey) Append(b []byte) []byte {
+	if b = append(b, k.Kind()); bulkLength[k.Kind()] == 13 {
 		b = binary.BigEndian.AppendUint32(b, uint32(k.series))
 	}
-	return numbered(b, k.number)
+	return numbered(b, k.Number)
 }
 
 // with returns the key on the same page that ends in a byte. A page goes by the
 // name of its first key.
-func (k bulkKey) with(last byte) bulkKey { return bulkKey{k.series, k.number&^0xff | uint64(last)} }
+func (k BulkKey) with(last byte) BulkKey { return BulkKey{k.series, k.Number&^0xff | uint64(last)} }
 
 // pageAround returns the page that a bound of a range falls within, if any.
-func pageAround(bound []byte) (page bulkKey, ok bool) {
+func pageAround(bound []byte) (page BulkKey, ok bool) {
 	if len(bound) == 0 || bulkLength[bound[0]] == 0 || len(bound) < bulkLength[bound[0]] {
 		return page, false
 	}
 	return parseBulk(bound[:bulkLength[bound[0]]]).with(0), true
 }
+
+func numbered(key []byte, n uint64) []byte { return binary.BigEndian.AppendUint64(key, n) }
+
+// lastNumber returns the number that a key ends in.
+func lastNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
 
 func within(key, lo, hi []byte) bool {
 	return bytes.Compare(lo, key) <= 0 && bytes.Compare(key, hi) < 0
@@ -136,11 +144,11 @@ var errPage = errors.New("a page of the index is malformed")
 
 // eachChunk visits the chunks of a stored page, oldest first.
 func eachChunk(stored []byte, visit func(chunk)) error {
-	for in := (varints{rest: stored}); len(in.rest) > 0; {
-		count, widths := in.uint(), int(in.byte())
-		c := chunk{base: address(in.uint()), lasts: in.take(count), sizeWidth: widths >> 4, addressWidth: widths & 15}
-		c.fields = in.take(uint64(len(c.lasts) * (c.sizeWidth + c.addressWidth)))
-		if in.failed || c.sizeWidth > 4 || c.addressWidth > 8 {
+	for in := (Varints{Rest: stored}); len(in.Rest) > 0; {
+		count, widths := in.Uint(), int(in.Byte())
+		c := chunk{base: address(in.Uint()), lasts: in.Take(count), sizeWidth: widths >> 4, addressWidth: widths & 15}
+		c.fields = in.Take(uint64(len(c.lasts) * (c.sizeWidth + c.addressWidth)))
+		if in.Failed || c.sizeWidth > 4 || c.addressWidth > 8 {
 			return errPage
 		}
 		visit(c)

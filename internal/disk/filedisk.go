@@ -1,4 +1,4 @@
-package storage
+package disk
 
 import (
 	"bytes"
@@ -24,18 +24,20 @@ type Options struct {
 	FS         vfs.FS       // the operating system's if nil
 	// Holding, if set, says whether a batch keeps its processor while it is written and synced: see [tuning.Holding].
 	Holding func() bool
-
-	eager bool // collect garbage without a pause, for tests
+	// Eager collects garbage without a pause, for tests.
+	Eager bool
 }
 
 // ErrDamaged is wrapped when a disk does not hold what was written to it.
 var ErrDamaged = errors.New("the data directory is damaged; keep it, check the disk, and follow \"Damaged\" in docs/operations.md")
 
-func damage(format string, args ...any) error {
+// Damage returns an error that wraps [ErrDamaged].
+func Damage(format string, args ...any) error {
 	return fmt.Errorf("%s: %w", fmt.Sprintf(format, args...), ErrDamaged)
 }
 
-func cannotWrite(what string, err error) error {
+// CannotWrite says what to do about a failure to write.
+func CannotWrite(what string, err error) error {
 	return fmt.Errorf("cannot write %s; check the disk and its free space, and restart: %w", what, err)
 }
 
@@ -89,12 +91,12 @@ type fileDisk struct {
 	err      error         // the first failure; no later batch is written
 }
 
-// OpenDisk opens the data directory dir, and creates it if there is none.
+// Open opens the data directory dir, and creates it if there is none.
 //
 // Any failure to write, and any damage that a read finds on any goroutine, is also
 // returned by every later Commit and synced. If Pebble has no way to go on, the
 // process says why and exits: to the union that is a crash, which it tolerates.
-func OpenDisk(dir string, o Options) (Disk, error) {
+func Open(dir string, o Options) (Disk, error) {
 	o.FS, o.Logger = cmp.Or(o.FS, vfs.Default), cmp.Or(o.Logger, slog.Default())
 	if err := makeDir(o.FS, dir); err != nil {
 		return nil, fmt.Errorf("cannot create the data directory: %w", err)
@@ -108,10 +110,10 @@ func OpenDisk(dir string, o Options) (Disk, error) {
 		top: newLayer(), frozenAt: time.Now(), readers: new(atomic.Int32),
 		wake: make(chan struct{}, 1), stopped: make(chan struct{}), maintained: make(chan struct{}), failed: make(chan struct{}),
 	}
-	d.progress.L, d.collector = &d.mu, collector{d: d, due: true, eager: o.eager, notBefore: time.Now().Add(collectEvery)}
+	d.progress.L, d.collector = &d.mu, collector{d: d, due: true, eager: o.Eager, notBefore: time.Now().Add(collectEvery)}
 	d.collector.scrubber = scrubber{every: scrubEvery, at: time.Now().Add(scrubEvery)}
 	if d.index, err = pebble.Open(dir, d.indexOptions(o)); errors.Is(err, syscall.ENOSPC) {
-		return nil, errors.Join(cannotWrite(dir, err), lock.Close())
+		return nil, errors.Join(CannotWrite(dir, err), lock.Close())
 	} else if err != nil {
 		return nil, errors.Join(fmt.Errorf("cannot open %s; keep it, check the permissions and the version of this program, and if those are right follow \"Damaged\" in docs/operations.md: %w", dir, err), lock.Close())
 	}
@@ -158,7 +160,7 @@ func (d *fileDisk) Set(key, value []byte) {
 		k := parseBulk(key)
 		d.top.setBulk(k, b.addBulk(k, int32(len(value)), value))
 	} else if _, long := pageAround(key); long || len(key) == 0 || key[0] == markKey[0] {
-		panic(fmt.Sprintf("storage: %x cannot be a key", key))
+		panic(fmt.Sprintf("disk: %x cannot be a key", key))
 	} else {
 		d.top.setRow(b.end(), key, owned(value))
 		b.addOrdinary(opSet, key, value)
@@ -200,7 +202,7 @@ func (d *fileDisk) Pending() int {
 
 func (d *fileDisk) Commit() (func() error, error) {
 	b := d.pending
-	if b != nil && len(b.bytes) > maxBatch {
+	if b != nil && len(b.bytes) > MaxBatch {
 		_ = d.fail(fmt.Errorf("a batch of %d bytes is too large for the log; restart, and report this", len(b.bytes)))
 	}
 	if err := d.failure(); err != nil {
@@ -265,7 +267,7 @@ func (d *fileDisk) sync(b *batch) error {
 		return d.fail(errors.New("batches were synced out of order; restart, and report this"))
 	}
 	if err := d.files.appendToLog(b.at, b.withTrailer(d.salt)); err != nil {
-		return d.fail(cannotWrite("the log", err))
+		return d.fail(CannotWrite("the log", err))
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()

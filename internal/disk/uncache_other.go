@@ -1,6 +1,6 @@
 //go:build !linux
 
-package storage
+package disk
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 

@@ -1,4 +1,4 @@
-package storage
+package disk
 
 import (
 	"cmp"
@@ -15,7 +15,7 @@ import (
 var breakdownFile = flag.String("breakdown", "", "for TestBreakdown, a `file` of a server's log")
 
 // TestBreakdown is run by hand, with -v. It lists the bytes in a file of the log by the first byte
-// of their keys (layout.go), and for each value that was written.
+// of their keys, and for each value that was written.
 func TestBreakdown(t *testing.T) {
 	if *breakdownFile == "" {
 		t.Skip("it needs -breakdown")

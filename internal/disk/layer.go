@@ -1,4 +1,4 @@
-package storage
+package disk
 
 import (
 	"bytes"
@@ -32,20 +32,20 @@ type layer struct {
 type bulkWrites struct {
 	mu     sync.Mutex
 	loose  []bulkWrite
-	sorted map[bulkKey]*[]extent
+	sorted map[BulkKey]*[]extent
 }
 
 type bulkWrite struct {
-	page bulkKey
+	page BulkKey
 	extent
 }
 
 // pages returns the changes to each page, oldest first.
-func (w *bulkWrites) pages() map[bulkKey]*[]extent {
+func (w *bulkWrites) pages() map[BulkKey]*[]extent {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if len(w.loose) > 0 && w.sorted == nil {
-		w.sorted = map[bulkKey]*[]extent{}
+		w.sorted = map[BulkKey]*[]extent{}
 	}
 	var list *[]extent
 	for i, write := range w.loose {
@@ -106,8 +106,8 @@ func (l *layer) row(key []byte) *[]rowWrite {
 	return list
 }
 
-func (l *layer) setBulk(k bulkKey, e extent) {
-	w := l.ofKind(k.kind())
+func (l *layer) setBulk(k BulkKey, e extent) {
+	w := l.ofKind(k.Kind())
 	if len(w.loose) == cap(w.loose) {
 		w.loose = slices.Grow(w.loose, len(w.loose)) // append alone would copy five times as much
 	}
@@ -123,13 +123,13 @@ func (l *layer) deleteRange(at address, lo, hi []byte) {
 		page, ok := pageAround(bound)
 		for last := 0; ok && last < 256; last++ {
 			k := page.with(byte(last))
-			if key = k.append(key[:0]); within(key, lo, hi) {
+			if key = k.Append(key[:0]); within(key, lo, hi) {
 				l.setBulk(k, extent{at, deleted, byte(last)})
 			}
 		}
 	}
 	if page, ok := pageAround(hi); ok {
-		r.hi = page.append(nil)
+		r.hi = page.Append(nil)
 	}
 	if bytes.Compare(r.lo, r.hi) < 0 {
 		l.ranges = append(l.ranges, r)
@@ -165,9 +165,9 @@ func (l *layer) findRow(key []byte, limit address) (value []byte, touched bool) 
 
 // changes returns what the layer did to a page before limit, and whether that
 // began by emptying it.
-func (l *layer) changes(page bulkKey, name []byte, limit address) (list []extent, emptied bool) {
+func (l *layer) changes(page BulkKey, name []byte, limit address) (list []extent, emptied bool) {
 	cut := l.cut(name, limit)
-	if all := l.ofKind(page.kind()).pages()[page]; all != nil {
+	if all := l.ofKind(page.Kind()).pages()[page]; all != nil {
 		list = *all
 	}
 	for len(list) > 0 && list[0].at <= cut {
@@ -190,7 +190,7 @@ func (l *layer) appendKeys(keys [][]byte, lo, hi []byte) [][]byte {
 			continue
 		}
 		for page := range l.ofKind(kind).pages() {
-			if name = page.append(name[:0]); within(name, lo, hi) {
+			if name = page.Append(name[:0]); within(name, lo, hi) {
 				keys = append(keys, owned(name))
 			}
 		}

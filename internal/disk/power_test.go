@@ -1,4 +1,4 @@
-package storage
+package disk
 
 import (
 	"bytes"
@@ -29,7 +29,7 @@ func TestRealPowerLoss(t *testing.T) {
 		_, _ = source.Read(value) // it never fails
 		return value
 	}
-	d := got(OpenDisk(*powerDir, Options{FileBytes: 1 << 20, eager: true}))
+	d := got(Open(*powerDir, Options{FileBytes: 1 << 20, Eager: true}))
 	var last uint64
 	if b := got(d.Get([]byte("batch"))); b != nil {
 		last = lastNumber(b)

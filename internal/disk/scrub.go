@@ -1,4 +1,4 @@
-package storage
+package disk
 
 import (
 	"maps"
@@ -47,6 +47,6 @@ func (c *collector) scrub(holdings map[uint32]holding, sizes map[uint32]int64) e
 	c.warm(number, h, sizes[number])
 	return c.walk(slices.Clone(h.spans), func(_ *pebble.Batch, name []byte, list []extent, _ int) (bool, error) {
 		list = slices.DeleteFunc(list, func(e extent) bool { return e.at.file() != number })
-		return r.loadAll(parseBulk(name), list, func(bulkKey, []byte) bool { return true })
+		return r.loadAll(parseBulk(name), list, func(BulkKey, []byte) bool { return true })
 	}, nothingToSync)
 }
