@@ -1,0 +1,96 @@
+package trie
+
+import (
+	"bytes"
+
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A Source supplies nodes. It answers for their hashes; this package checks
+// that each stands where it may.
+type Source interface {
+	// Load returns the node of a subtree that is not empty.
+	Load(ref Ref) (*Node, error)
+}
+
+func load(src Source, ref Ref, at Path) (*Node, error) {
+	n, err := src.Load(ref)
+	if err != nil {
+		return nil, err
+	}
+	return n, n.Check(ref, at)
+}
+
+// Descend follows a path from the root. It returns the node at its end or the
+// leaf that it meets before that, with that node's Ref and depth. The node is
+// nil if the path leads into an empty subtree.
+func Descend(src Source, ref Ref, to Path) (*Node, Ref, int, error) {
+	at := Path{Prefix: to.Prefix}
+	for ; !ref.IsEmpty(); at.Depth++ { // Check ends this at MaxDepth
+		n, err := load(src, ref, at)
+		if err != nil {
+			return nil, Ref{}, 0, err
+		}
+		if n.Children == nil || at.Depth == to.Depth {
+			return n, ref, at.Depth, nil
+		}
+		ref = n.Children[Nibble(&to.Prefix, at.Depth)]
+	}
+	return nil, Ref{}, at.Depth, nil
+}
+
+// Found is what a lookup finds. It depends only on the root and the key.
+type Found struct {
+	Value []byte // nil if the key is absent
+	Cost  int    // at least the bytes of the nodes that prove it
+}
+
+// Lookup finds a key's value.
+func Lookup(src Source, root Ref, key wire.Hash) (Found, error) {
+	leaf, _, depth, err := Descend(src, root, Path{Prefix: key, Depth: MaxDepth})
+	found := Found{Cost: depth * maxBranchSize}
+	if leaf == nil {
+		return found, err
+	}
+	found.Cost += leaf.sizeBound()
+	for i := range leaf.Items {
+		if leaf.Items[i].Key == key {
+			found.Value = leaf.Items[i].Value
+		}
+	}
+	return found, nil
+}
+
+// Walk visits the items at or after a key, in order, until each returns false. It loads only the
+// nodes on the way to those, parents first, and reports whether it came to the end.
+func Walk(src Source, root Ref, from wire.Hash, each func(*Item) bool) (ended bool, err error) {
+	return walk(src, root, Path{}, &from, each)
+}
+
+func walk(src Source, ref Ref, at Path, from *wire.Hash, each func(*Item) bool) (ended bool, err error) {
+	if ref.IsEmpty() {
+		return true, nil
+	}
+	n, err := load(src, ref, at)
+	if err != nil {
+		return false, err
+	}
+	for i := range n.Items {
+		if c := &n.Items[i]; bytes.Compare(c.Key[:], from[:]) >= 0 && !each(c) {
+			return false, nil
+		}
+	}
+	if n.Children == nil {
+		return true, nil
+	}
+	first := 0
+	if at.Holds(from) {
+		first = Nibble(from, at.Depth)
+	}
+	for i := first; i < Fanout; i++ {
+		if ended, err = walk(src, n.Children[i], at.Child(i), from, each); !ended {
+			return false, err
+		}
+	}
+	return true, nil
+}
