@@ -1,0 +1,149 @@
+package charter
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"quayside.example/ledgerwatch/wire"
+)
+
+// Everyone stands for all clients in a [Rule].
+const Everyone = "*"
+
+// Bounds on access rules.
+const (
+	MaxRules  = 1 << 12
+	MaxPrefix = 1 << 10
+)
+
+// A Right is something that a client may be allowed to do to a key.
+type Right uint8
+
+// The rights. Write implies Create and Credit, and none implies Read.
+const (
+	Read Right = iota
+	Write
+	Create // to write a key that has never been written
+	Credit // to add to an amount, but not to take from it
+)
+
+func (r Right) String() string { return [...]string{"read", "write", "create", "credit"}[r] }
+
+// A Rule says who has each right to the keys that start with a prefix.
+// It names clients, firms (for all their clients) or [Everyone].
+type Rule struct {
+	Prefix string   `json:"prefix"`
+	Read   []string `json:"read,omitempty"`
+	Write  []string `json:"write,omitempty"`
+	Create []string `json:"create,omitempty"`
+	Credit []string `json:"credit,omitempty"`
+}
+
+// holders returns the rule's lists of names, by right.
+func (r *Rule) holders() []*[]string {
+	return []*[]string{Read: &r.Read, Write: &r.Write, Create: &r.Create, Credit: &r.Credit}
+}
+
+func (r *Rule) append(b []byte) []byte {
+	b = appendText(&r.Prefix, b)
+	for _, names := range r.holders() {
+		b = appendTexts(b, *names)
+	}
+	return b
+}
+
+func (r *Rule) read(from *wire.Reader) {
+	readText(&r.Prefix, from)
+	for _, names := range r.holders() {
+		*names = readTexts(from)
+	}
+}
+
+// access is a list of rules, indexed for [Charter.May].
+type access struct {
+	list    []Rule
+	lengths []int                     // of the prefixes, ascending
+	grants  map[string]map[grant]bool // by prefix
+}
+
+type grant struct {
+	name  string
+	right Right
+}
+
+func (t *terms) setAccess(rules []Rule) error {
+	if len(rules) > MaxRules {
+		return fmt.Errorf("there are %d access rules: list at most %d", len(rules), MaxRules)
+	}
+	a := access{grants: map[string]map[grant]bool{}}
+	for _, r := range rules {
+		if len(r.Prefix) > MaxPrefix || strings.ContainsFunc(r.Prefix, unprintable) || a.grants[r.Prefix] != nil {
+			return fmt.Errorf("access rule %q: give each rule a prefix of its own, of up to %d bytes of printable text", r.Prefix, MaxPrefix)
+		}
+		grants := map[grant]bool{}
+		for right, names := range r.holders() {
+			*names = slices.Clone(*names)
+			for _, name := range *names {
+				client := t.named[name] != 0 && t.members[t.named[name]-1].Role == Client
+				if _, firm := t.firmNamed(name); !firm && !client && name != Everyone {
+					return fmt.Errorf("access rule %q: there is no client or firm %q: name one, or %s for everyone", r.Prefix, name, Everyone)
+				}
+				grants[grant{name, Right(right)}] = true
+			}
+		}
+		for _, name := range r.Write {
+			grants[grant{name, Create}], grants[grant{name, Credit}] = true, true
+		}
+		a.grants[r.Prefix], a.lengths = grants, append(a.lengths, len(r.Prefix))
+		a.list = append(a.list, r)
+	}
+	slices.Sort(a.lengths)
+	a.lengths = slices.Compact(a.lengths)
+	t.access = a
+	return nil
+}
+
+func (t *terms) firmNamed(name string) (Firm, bool) {
+	i := slices.IndexFunc(t.firms, func(f firm) bool { return f.name == name })
+	return Firm(max(i, 0)), i >= 0
+}
+
+// May reports whether a client has a right to a key. The rule with the
+// longest matching prefix decides, and a key that matches none is open to all.
+// Whoever is not an active client may do nothing.
+func (c *Charter) May(client ID, right Right, key []byte) bool {
+	m := c.Member(client)
+	if m == nil || m.Role != Client || m.Standing != Active {
+		return false
+	}
+	for _, n := range slices.Backward(c.access.lengths) {
+		if n > len(key) {
+			continue
+		}
+		if grants, ok := c.access.grants[string(key[:n])]; ok {
+			return c.grantedTo(grants, m, right)
+		}
+	}
+	return true
+}
+
+func (c *Charter) grantedTo(grants map[grant]bool, m *Member, right Right) bool {
+	return grants[grant{Everyone, right}] || grants[grant{c.firms[m.Firm].name, right}] || grants[grant{m.Name, right}]
+}
+
+// MayReadAll reports whether a client may read every key that starts with a prefix.
+func (c *Charter) MayReadAll(client ID, prefix []byte) bool {
+	if !c.May(client, Read, prefix) {
+		return false
+	}
+	for longer, grants := range c.access.grants {
+		if strings.HasPrefix(longer, string(prefix)) && !c.grantedTo(grants, c.Member(client), Read) {
+			return false
+		}
+	}
+	return true
+}
+
+// Access returns the access rules. The caller must not change their lists of names.
+func (c *Charter) Access() []Rule { return slices.Clone(c.access.list) }

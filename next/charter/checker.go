@@ -1,0 +1,110 @@
+package charter
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A Checker's memory of good signatures grows with use, between these numbers of pairs.
+const minRemembered, maxRemembered = 1 << 9, 1 << 16
+
+// A Checker verifies members' signatures under the newest charter that its owner
+// knows. One signature covers many entries, so it remembers recent good ones; that
+// never changes an answer, as a member has one key for ever. It is safe for
+// concurrent use.
+type Checker struct {
+	charter atomic.Pointer[Charter]
+	*memory
+	batch *Batch // nil but in [Batch.Checker]
+}
+
+type memory struct {
+	mu    sync.Mutex
+	good  [][2]wire.Hash
+	added int
+}
+
+// places returns where a name may be, the newer of the two first.
+func (m *memory) places(name wire.Hash) *[2]wire.Hash {
+	return &m.good[binary.LittleEndian.Uint32(name[:])&uint32(len(m.good)-1)]
+}
+
+func (m *memory) knows(name wire.Hash) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Contains(m.places(name)[:], name)
+}
+
+func (m *memory) remember(names ...wire.Hash) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.added += len(names); m.added > len(m.good)/2 && len(m.good) < maxRemembered {
+		m.good = append(m.good, m.good...) // a name's places stay, or move up by half
+	}
+	for _, name := range names {
+		pair := m.places(name)
+		pair[0], pair[1] = name, pair[0]
+	}
+}
+
+// NewChecker returns a Checker for the charter's members.
+func NewChecker(c *Charter) *Checker {
+	return (&Checker{memory: &memory{good: make([][2]wire.Hash, minRemembered)}}).Beside(c)
+}
+
+// Beside returns a Checker that shares c's memory, and goes by an older or a newer
+// copy of the same charter.
+func (c *Checker) Beside(other *Charter) *Checker {
+	checker := &Checker{memory: c.memory}
+	checker.Learn(other)
+	return checker
+}
+
+// Charter returns the newest charter.
+func (c *Checker) Charter() *Charter { return c.charter.Load() }
+
+// Learn replaces the charter by one that holds all that it did, and more.
+func (c *Checker) Learn(newer *Charter) { c.charter.Store(newer) }
+
+// Signed reports whether member signed digest for that purpose.
+func (c *Checker) Signed(member ID, purpose keys.Purpose, digest wire.Hash, sig keys.Signature) bool {
+	m := c.Charter().Member(member)
+	if m == nil {
+		return false
+	}
+	var buf [128]byte
+	b := wire.AppendUint(buf[:0], member)
+	b = append(append(b, digest[:]...), sig[:]...)
+	switch name := wire.Sum(append(b, purpose...)); {
+	case c.knows(name):
+	case c.batch != nil:
+		c.batch.add(name, keys.Claim{Key: m.Key, Purpose: purpose, Digest: digest, Signature: sig})
+	case m.Key.Verify(purpose, c.Charter().Union(), digest, sig):
+		c.remember(name)
+	default:
+		return false
+	}
+	return true
+}
+
+// A Signer signs as one member of one union.
+type Signer struct {
+	Member ID
+	Key    *keys.Private
+	Union  wire.Hash
+}
+
+// NewSigner returns the signer of the member whose key that is. Its Member is 0 if there is none.
+func NewSigner(c *Charter, key *keys.Private) Signer {
+	return Signer{Member: c.withKey[key.Public().Bytes()], Key: key, Union: c.union}
+}
+
+// Sign signs digest for a purpose.
+func (s Signer) Sign(purpose keys.Purpose, digest wire.Hash) keys.Signature {
+	return s.Key.Sign(purpose, s.Union, digest)
+}
