@@ -1,0 +1,137 @@
+package reference
+
+import (
+	"fmt"
+
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A Status says how one copy of a request ended.
+type Status byte
+
+// The first four decide a write: no other copy of it, earlier or later, has another effect. The others say only
+// that this copy did nothing. A leader can bring about some of those at will, so none may be reported as a refusal.
+const (
+	OK       Status = 1 + iota
+	Conflict        // the write's condition did not hold
+	Denied          // the charter's access rules forbid it
+	Reused          // the firm has used this idempotency key, on this key, for a different write
+
+	Expired    // its session is done with that number, or gave it to another write; the outcome is unknown
+	OldEra     // the shard has been recovered since the write's era; the outcome is unknown
+	Busy       // the entry had no room for it, or its era has not begun; send it again
+	Unsigned   // no client of the ledger's charter has signed this copy; send it again
+	WrongShard // the key belongs to another shard
+)
+
+// Decided reports whether the status is the request's outcome for ever.
+func (s Status) Decided() bool { return s >= OK && s <= Reused }
+
+// Succeeded reports whether the result says something about the key.
+func (s Status) Succeeded() bool { return s == OK || s == Conflict }
+
+// String returns the status in a word or two.
+func (s Status) String() string {
+	if s < OK || s > WrongShard {
+		return "no status"
+	}
+	return [...]string{
+		OK: "ok", Conflict: "conflict", Denied: "denied", Reused: "idempotency key reused",
+		Expired: "expired", OldEra: "old era", Busy: "busy", Unsigned: "unsigned", WrongShard: "wrong shard",
+	}[s]
+}
+
+// A Result answers one request.
+type Result struct {
+	Request wire.Hash // its digest
+	Status  Status
+	Clock   Time // the shard's, after the request; no revision so far is above it
+	Era     int  // the shard's
+
+	// Record answers a Get. It may be a tombstone, so ask Exists.
+	Record Record
+	// Heads answers a GetHeads.
+	Heads Heads
+
+	// Revision is the one that a write gave its key, or 0 if it changed nothing.
+	Revision uint64
+	// Before is the key's revision just before a write. It is 0 if the key was absent, or if the client may not read it.
+	Before uint64
+	// Repeated says that the write did nothing itself, and that Status, Revision and Before are those of
+	// an earlier write of its firm with the same [Idempotency].
+	Repeated bool
+}
+
+// ShowsValue reports whether the record's value goes to the caller beside the result.
+func (p *Result) ShowsValue() bool { return p.Record.Exists() }
+
+// Changed reports whether a write, or the one that it repeats, left a version.
+func (p *Result) Changed() bool { return p.Revision != 0 }
+
+const resultTag = 'R'
+
+// The forms of a result say which of its fields are not zero.
+const (
+	formBare byte = iota
+	formRecord
+	formHeads
+	formWrite
+)
+
+func (p *Result) form() byte {
+	switch {
+	case p.Record.Revision != 0:
+		return formRecord
+	case p.Heads != Heads{}:
+		return formHeads
+	case p.Revision != 0 || p.Before != 0 || p.Repeated:
+		return formWrite
+	}
+	return formBare
+}
+
+// Append appends the result's encoding.
+func (p *Result) Append(b []byte) []byte {
+	b = append(append(append(b, resultTag), p.Request[:]...), byte(p.Status))
+	form := p.form()
+	b = append(wire.AppendCount(wire.AppendUint(b, p.Clock), p.Era), form)
+	switch form {
+	case formRecord:
+		return p.Record.Append(b)
+	case formHeads:
+		return p.Heads.OfShard.Append(p.Heads.OfKey.Append(b))
+	case formWrite:
+		return wire.AppendBool(wire.AppendUint(wire.AppendUint(b, p.Revision), p.Before), p.Repeated)
+	}
+	return b
+}
+
+// Read decodes the result.
+func (p *Result) Read(r *wire.Reader) {
+	if r.Byte() != resultTag {
+		r.Fail("not a result")
+	}
+	*p = Result{Request: r.Hash(), Status: Status(r.Byte()), Clock: Time(r.UintBelow(EndOfTime)), Era: int(r.UintBelow(maxCharter))}
+	form := r.Byte()
+	switch form {
+	case formRecord:
+		p.Record.Read(r)
+	case formHeads:
+		p.Heads.OfKey.Read(r)
+		p.Heads.OfShard.Read(r)
+	case formWrite:
+		p.Revision, p.Before, p.Repeated = r.UintBelow(EndOfTime), r.UintBelow(EndOfTime), r.Bool()
+	}
+	if p.Status < OK || p.Status > WrongShard || form != p.form() {
+		r.Fail("a result of an unknown status or form")
+	}
+}
+
+// ParseResult decodes a result.
+func ParseResult(b []byte) (*Result, error) {
+	p, r := new(Result), wire.NewReader(b)
+	if p.Read(r); r.Done() != nil {
+		return nil, fmt.Errorf("result: %w", r.Err())
+	}
+	return p, nil
+}
