@@ -1,0 +1,88 @@
+package transport
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"sync"
+	"time"
+
+	"quayside.example/ledgerwatch/next/charter"
+)
+
+// No frame is sent by routes older than routesFresh. The file is looked at when
+// one is sent, and only seldom otherwise, so that an idle member can sleep.
+const routesFresh, routesPoll = 100 * time.Millisecond, 2 * time.Second
+
+// route returns where to dial a server. A wrong route can only lose frames:
+// whoever answers must still hold the server's key.
+func (t *Transport) route(to *charter.Member) string {
+	return cmp.Or((*t.routes.Load())[to.Name], to.Address)
+}
+
+// A routesFile keeps a transport's routes equal to those in its file.
+type routesFile struct {
+	t *Transport
+
+	mu       sync.Mutex
+	polledAt time.Time
+	seen     fs.FileInfo // nil while the file is missing
+	// settled is set once the file has been read twice unchanged. Timestamps are
+	// coarse, so a write just after the first read may leave no other trace.
+	settled bool
+}
+
+func (f *routesFile) run() {
+	ticker := time.NewTicker(routesPoll)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			f.refresh()
+		case <-f.t.ctx.Done():
+			return
+		}
+	}
+}
+
+// refresh polls the file, if there is one and that is due.
+func (f *routesFile) refresh() {
+	if f == nil {
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if time.Since(f.polledAt) >= routesFresh {
+		f.polledAt = time.Now()
+		f.poll()
+	}
+}
+
+func (f *routesFile) poll() {
+	t := f.t
+	info, _ := os.Stat(t.cfg.Routes) // reading reports any error
+	same := info == nil && f.seen == nil ||
+		info != nil && f.seen != nil && os.SameFile(info, f.seen) && info.Size() == f.seen.Size() && info.ModTime().Equal(f.seen.ModTime())
+	if same && f.settled {
+		return
+	}
+	f.seen, f.settled = info, same
+
+	var routes map[string]string
+	text, err := os.ReadFile(t.cfg.Routes)
+	if err == nil {
+		err = json.Unmarshal(text, &routes)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if f.settled { // and so not merely half written
+			t.log.Warn(`keeping the old routes; write the file like {"s3": "host:port"}`, "file", t.cfg.Routes, "why", err)
+		}
+		return
+	}
+	t.routes.Store(&routes)
+	for _, l := range t.links.Range {
+		l.(*link).reroute()
+	}
+}

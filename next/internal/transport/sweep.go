@@ -1,0 +1,163 @@
+package transport
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/tuning"
+	"quayside.example/ledgerwatch/next/charter"
+)
+
+// Waking a thread for a frame costs more than most frames do, and an owner that
+// works in batches gains nothing by hearing of one early. So a busy Fast connection
+// is lent to whoever calls Sweep, and the kernel wakes nobody for it meanwhile. It
+// goes back to its own goroutine for anything that may wait or take long.
+const (
+	maxSwept    = 256 << 10 // bytes from one connection in one sweep
+	maxLentEach = 4         // connections of one member
+	// idleFor is how long sweeps may find nothing on a connection, before it goes back.
+	idleFor = 100 * time.Millisecond
+	// timeEach is one firm's in a sweep. Bytes are no measure of it, as a peer can make
+	// TLS change keys fifteen times for each.
+	timeEach = 4 * time.Millisecond
+)
+
+var (
+	// TLS takes a deadline for an error that leaves the connection sound.
+	errNothing = os.ErrDeadlineExceeded
+	errLarge   = errors.New("a frame is too large for a sweep")
+	errHurried = errors.New("the peer's TLS called for an answer during a sweep")
+)
+
+// A Sweeper reads the busy connections of some firms, for one goroutine.
+type Sweeper struct {
+	open atomic.Bool // changed under mu
+	mu   sync.Mutex
+	lent []*conn
+
+	// These are its goroutine's own.
+	round []*conn // a copy of lent
+	spent charter.PerFirm[time.Duration]
+}
+
+// A loan is a connection's state while it is lent.
+type loan struct {
+	back    chan struct{}
+	firm    charter.Firm
+	heardAt time.Time
+	frame   []byte // for its own goroutine to deliver
+	err     error  // or to end with
+}
+
+// Sweepers returns as many as Config asked for. Each firm has one of them.
+func (t *Transport) Sweepers() []*Sweeper { return t.sweepers }
+
+// lend waits while sweeps read the connection, if any are wanted. It returns what
+// the last one left.
+func (c *conn) lend() (frame []byte, err error) {
+	firm := c.t.charter().Member(c.peer.Member).Firm
+	s := c.t.sweepers[int(firm)%len(c.t.sweepers)]
+	if fit := c.lane == Fast && !c.socket.behind && c.in.Buffered() == 0; !s.open.Load() || !fit || !s.admit(c, firm) {
+		return nil, nil
+	}
+	<-c.loan.back
+	tuning.WakeAt(c.socket.raw, 1)
+	return c.loan.frame, c.loan.err
+}
+
+func (s *Sweeper) admit(c *conn, firm charter.Firm) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	same := 0
+	for _, other := range s.lent {
+		if other.peer.Member == c.peer.Member {
+			same++
+		}
+	}
+	if !s.open.Load() || same == maxLentEach || !tuning.WakeAt(c.socket.raw, maxSwept/4) {
+		return false
+	}
+	c.loan, s.lent = loan{back: make(chan struct{}), heardAt: time.Now(), firm: firm}, append(s.lent, c)
+	return true
+}
+
+// Sweep reads the frames that have come on busy connections, and never waits for a
+// peer. It offers each to take, and then calls deliver. A frame that is not taken goes
+// to Config.Receive after that, so a connection's frames keep their order. One goroutine
+// sweeps, every few milliseconds until it calls End, which Close waits for.
+func (s *Sweeper) Sweep(take func(from Peer, frame []byte) bool, deliver func()) {
+	s.mu.Lock()
+	s.open.Store(true)
+	s.round = append(s.round[:0], s.lent...)
+	s.mu.Unlock()
+	s.spent.Clear()
+	now := time.Now()
+	done := slices.DeleteFunc(s.round, func(c *conn) bool {
+		began, spent := now, s.spent.Of(c.loan.firm)
+		c.socket.until = began.Add(timeEach - *spent)
+		stays := c.sweep(now, take)
+		now = time.Now()
+		*spent += now.Sub(began)
+		return stays && *spent < timeEach
+	})
+	if deliver(); len(done) == 0 {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lent = slices.DeleteFunc(s.lent, func(c *conn) bool { return slices.Contains(done, c) })
+	giveBack(done)
+}
+
+// End gives every connection back to its own goroutine.
+func (s *Sweeper) End() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.open.Store(false)
+	giveBack(s.lent)
+	s.lent = nil
+}
+
+func giveBack(list []*conn) {
+	for _, c := range list {
+		close(c.loan.back)
+	}
+	clear(list)
+}
+
+// sweep reports whether the connection stays lent.
+func (c *conn) sweep(now time.Time, take func(Peer, []byte) bool) (stays bool) {
+	c.socket.drained = false
+	for bytes := 0; bytes < maxSwept && c.ctx.Err() == nil; {
+		frame, err := c.frameNow()
+		switch {
+		case errors.Is(err, errNothing):
+			return now.Sub(c.loan.heardAt) < idleFor
+		case errors.Is(err, errLarge) || err == nil && frame == nil:
+			return false
+		case err != nil || !take(c.peer, frame):
+			c.loan.frame, c.loan.err = frame, err
+			return false
+		}
+		c.loan.heardAt, bytes = now, bytes+frameOverhead+len(frame)
+	}
+	return false
+}
+
+// frameNow is nextFrame with no waiting, or nothing if that cannot be promised. A peer
+// can make TLS write from within a read, which would wait for any write under way.
+func (c *conn) frameNow() ([]byte, error) {
+	if c.queue != nil {
+		if !c.queue.writing.TryLock() {
+			return nil, nil
+		}
+		defer c.queue.writing.Unlock()
+	}
+	c.socket.hurried = true
+	defer func() { c.socket.hurried = false }()
+	return c.nextFrame()
+}
