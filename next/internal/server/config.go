@@ -1,0 +1,32 @@
+package server
+
+import (
+	"log/slog"
+
+	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/internal/tuning"
+	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/next/charter"
+)
+
+// Config describes a server process.
+type Config struct {
+	Charter *charter.Charter
+	Key     *keys.Private
+	Dir     string
+	// Listen and Routes are as in package transport.
+	Listen, Routes string
+	CacheBytes     int // for records and values, and a quarter more for the index; 128 MiB if zero
+	RefillBytes    int // of records fetched in a second; 64 MiB if zero
+	MemoryBytes    int // that the process may use, from which the bounds on its queues follow; no limit if zero
+	Logger         *slog.Logger
+	// Processors is set if the server has its process to itself.
+	Processors *tuning.Server
+}
+
+// IndexBytes is the memory of the disk's index, which is not Go's if the program is built with cgo.
+func (cfg *Config) IndexBytes() int { return cfg.diskOptions().MemoryBytes() }
+
+func (cfg *Config) diskOptions() disk.Options {
+	return disk.Options{CacheBytes: int64(cfg.CacheBytes / 4), Logger: cfg.Logger, Holding: cfg.Processors.Single}
+}
