@@ -319,3 +319,9 @@ func SyncDir(fs vfs.FS, dir string) error {
 	}
 	return errors.Join(f.Sync(), f.Close())
 }
+
+// IsDataFile reports whether a name in a data directory is that of a file of batches or survivors.
+func IsDataFile(name string) bool {
+	_, ok := parseFileName(name)
+	return ok
+}

@@ -14,10 +14,10 @@ import (
 
 // bulkLength gives the length of a bulk key by its first byte. A shorter key with
 // that byte is an ordinary one, and there is none longer.
-var bulkLength = [256]int{'P': 9, 'h': 13, 'H': 13, 'a': 9, 'c': 13, 'n': 9, 'v': 13, 'w': 13}
+var bulkLength = [256]int{'P': 9, 'h': 13, 'H': 13, 'a': 9, 'b': 13, 'c': 13, 'n': 9, 'v': 13, 'w': 13}
 
 // bulkKinds lists those first bytes.
-var bulkKinds = [...]byte{'c', 'v', 'w', 'n', 'a', 'P', 'h', 'H'}
+var bulkKinds = [...]byte{'c', 'v', 'w', 'b', 'n', 'a', 'P', 'h', 'H'}
 
 // rowNode is the kind of bulk row that holds a trie's nodes.
 const rowNode = 'n'

@@ -221,8 +221,13 @@ func (r *reading) loadAll(page BulkKey, list []extent, each func(k BulkKey, valu
 // GetAll visits bulk rows in the order given, until each returns false. A value is nil if its
 // key is absent, and is valid only during the call.
 func GetAll(r Reader, keys []BulkKey, each func(k BulkKey, value []byte) bool) error {
-	if r, onFiles := r.(*reading); onFiles {
+	switch r := r.(type) {
+	case *reading:
 		return r.d.cannotRead(r.getAll(keys, each))
+	case *fileDisk:
+		own := r.beginOwn(nil)
+		defer own.end()
+		return r.cannotRead(own.getAll(keys, each))
 	}
 	for _, k := range keys {
 		if value, err := r.Get(k.Append(nil)); err != nil || !each(k, value) {

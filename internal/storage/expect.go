@@ -3,6 +3,7 @@ package storage
 import (
 	"sync/atomic"
 
+	"quayside.example/ledgerwatch/internal/cache"
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -33,7 +34,7 @@ type coldDisk interface {
 type readAhead struct {
 	disk   coldDisk // nil unless the Disk is one
 	keys   map[wire.Hash]*expectation
-	values map[cacheKey]*expectation
+	values map[cache.Key]*expectation
 	out    int // errands
 	back   chan *expectation
 
@@ -48,8 +49,8 @@ type expectation struct {
 	root      trie.Ref
 	lookup    lookup
 	withValue bool
-	slot      cacheKey // zero unless it is for the value
-	row       bulkKey  // of the value. The state may turn to another volume meanwhile
+	slot      cache.Key // zero unless it is for the value
+	row       bulkKey   // of the value. The state may turn to another volume meanwhile
 	back      chan<- *expectation
 
 	nodes []placedNode
@@ -74,7 +75,7 @@ func (s *Store) prepareErrand() bool {
 func (s *Store) makeRoomForErrand() {
 	a := &s.ahead
 	if a.back == nil {
-		a.keys, a.values, a.back = map[wire.Hash]*expectation{}, map[cacheKey]*expectation{}, make(chan *expectation, maxExpected)
+		a.keys, a.values, a.back = map[wire.Hash]*expectation{}, map[cache.Key]*expectation{}, make(chan *expectation, maxExpected)
 	}
 	for len(a.back) > 0 || a.out == maxExpected {
 		s.takeIn()
@@ -161,8 +162,8 @@ func (s *State) found(root trie.Ref, l *lookup, withValue bool) {
 
 func (s *State) expectValue(c trie.Record) {
 	a, slot := &s.store.ahead, s.slot(c.Revision)
-	if stored := c.Exists() && c.Revision <= s.latest.index; stored && s.store.values.get(slot) == nil && a.values[slot] == nil {
-		a.values[slot] = &expectation{state: s, lookup: lookup{record: c}, slot: slot, row: bulkOf(rowValue, s.volume, slot.number), back: a.back}
+	if stored := c.Exists() && c.Revision <= s.latest.index; stored && s.store.values.Get(slot) == nil && a.values[slot] == nil {
+		a.values[slot] = &expectation{state: s, lookup: lookup{record: c}, slot: slot, row: bulkOf(rowValue, s.volume, slot.Number), back: a.back}
 		a.Send(a.values[slot])
 	}
 }
@@ -179,14 +180,14 @@ func (s *Store) awaitKey(key *wire.Hash) {
 	}
 }
 
-func (s *Store) awaitValue(slot cacheKey) {
+func (s *Store) awaitValue(slot cache.Key) {
 	for len(s.ahead.values) > 0 && s.ahead.values[slot] != nil {
 		s.takeIn()
 	}
 }
 
-func (s *Store) forgetValue(slot cacheKey) {
-	s.values.remove(slot)
+func (s *Store) forgetValue(slot cache.Key) {
+	s.values.Remove(slot)
 	delete(s.ahead.values, slot)
 }
 
@@ -198,14 +199,14 @@ func (s *Store) takeIn() {
 		a.fetched.Add(-int64(len(e.value)))
 		if a.values[e.slot] == e {
 			if delete(a.values, e.slot); e.value != nil {
-				s.values.put(e.slot, e.value, len(e.value), 1)
+				s.values.Put(e.slot, e.value, len(e.value), 1)
 			}
 		}
 		return
 	}
 	delete(a.keys, e.lookup.key)
 	for _, n := range e.nodes {
-		if s.nodes.get(cacheKey{number: n.place}) == nil {
+		if s.nodes.Get(cache.Key{Number: n.place}) == nil {
 			s.cacheNode(n.place, n.node)
 		}
 	}
@@ -214,7 +215,7 @@ func (s *Store) takeIn() {
 	}
 }
 
-func (e *expectation) isForValue() bool { return e.slot != cacheKey{} }
+func (e *expectation) isForValue() bool { return e.slot != cache.Key{} }
 
 func (e *expectation) Wants() bulkKey {
 	if e.isForValue() {

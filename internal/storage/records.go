@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
-	"unsafe"
 
+	"quayside.example/ledgerwatch/internal/cache"
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -22,17 +22,17 @@ type knownRecord struct {
 
 // newRecordCache uses at most so many bytes. Its entries are all table, so it
 // stops short of what would make the tables double again.
-func newRecordCache(bytes int) *cache[knownRecord] {
-	entries := 1 << bits.Len(uint(bytes/int(unsafe.Sizeof(cacheEntry[knownRecord]{})))) / 2
-	return newCache[knownRecord](entries * 7 / 10 * cacheOverhead)
+func newRecordCache(bytes int) *cache.Cache[knownRecord] {
+	entries := 1 << bits.Len(uint(bytes/cache.EntryBytes[knownRecord]())) / 2
+	return cache.New[knownRecord](entries * 7 / 10 * cache.Overhead)
 }
 
-func (s *State) recordKey(key *wire.Hash) cacheKey {
-	return cacheKey{s.life, binary.BigEndian.Uint64(key[24:])}
+func (s *State) recordKey(key *wire.Hash) cache.Key {
+	return cache.Key{Series: s.life, Number: binary.BigEndian.Uint64(key[24:])}
 }
 
 func (s *State) known(key *wire.Hash) *knownRecord {
-	if k := s.store.records.get(s.recordKey(key)); k != nil && k.Key == *key {
+	if k := s.store.records.Get(s.recordKey(key)); k != nil && k.Key == *key {
 		return k
 	}
 	return nil
@@ -72,7 +72,7 @@ func (s *State) remember(l *lookup) {
 	for i := 0; i < len(s.recent) && s.recent[i].life == s.life && 0 < l.last && l.last <= s.recent[i].Place; i++ {
 		k.since = s.recent[i].ordinal
 	}
-	s.store.records.put(s.recordKey(&l.key), k, 0, 1)
+	s.store.records.Put(s.recordKey(&l.key), k, 0, 1)
 }
 
 // revise follows the changes that have led to the latest kept root.

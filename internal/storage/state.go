@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/cache"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
@@ -189,7 +190,7 @@ func (src source) Load(ref trie.Ref) (*trie.Node, error) {
 
 // inMemory returns nil, or a node that is valid until the cache next changes.
 func (s *State) inMemory(place uint64) *trie.Node {
-	if n := s.store.nodes.get(cacheKey{number: place}); n != nil {
+	if n := s.store.nodes.Get(cache.Key{Number: place}); n != nil {
 		return n
 	}
 	return s.fresh[place]

@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/cache"
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -14,9 +15,9 @@ import (
 // pending batch and never commits.
 type Store struct {
 	disk         Disk
-	nodes        *cache[trie.Node] // by place
-	records      *cache[knownRecord]
-	values       *cache[[]byte]
+	nodes        *cache.Cache[trie.Node] // by place
+	records      *cache.Cache[knownRecord]
+	values       *cache.Cache[[]byte]
 	states       map[charter.Shard]*State
 	nextPlace    uint64     // places rise, so nodes are appended to the key space
 	lives        uint64     // given out to States
@@ -32,9 +33,9 @@ type Store struct {
 func NewStore(d Disk, cacheBytes int) (*Store, error) {
 	s := &Store{
 		disk:      d,
-		nodes:     newCache[trie.Node](cacheBytes / 2),
+		nodes:     cache.New[trie.Node](cacheBytes / 2),
 		records:   newRecordCache(cacheBytes / 4),
-		values:    newCache[[]byte](cacheBytes / 4),
+		values:    cache.New[[]byte](cacheBytes / 4),
 		states:    map[charter.Shard]*State{},
 		nextPlace: 1,
 	}
@@ -93,7 +94,7 @@ func (s *Store) writeNode(place uint64, n *trie.Node) {
 
 func (s *Store) deleteNode(place uint64) {
 	s.disk.Delete(s.nodeKey(place))
-	s.nodes.remove(cacheKey{number: place})
+	s.nodes.Remove(cache.Key{Number: place})
 }
 
 // nodeKey returns a key that is valid until the next.
@@ -110,9 +111,9 @@ func (s *Store) retire(places []uint64) {
 	if len(places) > 0 {
 		s.retired, s.retiredCount = append(s.retired, places), s.retiredCount+len(places)
 	}
-	for s.retiredCount > s.nodes.limit/4/nodeBytes {
+	for s.retiredCount > s.nodes.Limit()/4/nodeBytes {
 		for _, place := range s.retired[0] {
-			s.nodes.remove(cacheKey{number: place})
+			s.nodes.Remove(cache.Key{Number: place})
 		}
 		s.retiredCount -= len(s.retired[0])
 		s.retired[0], s.retired = nil, s.retired[1:]
@@ -131,5 +132,5 @@ func (s *Store) cacheNode(place uint64, n *trie.Node) {
 	if n.Children != nil {
 		size, worth = int(unsafe.Sizeof(*n.Children)), branchWorth
 	}
-	s.nodes.put(cacheKey{number: place}, *n, size, worth)
+	s.nodes.Put(cache.Key{Number: place}, *n, size, worth)
 }

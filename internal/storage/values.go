@@ -1,11 +1,14 @@
 package storage
 
-import "quayside.example/ledgerwatch/wire"
+import (
+	"quayside.example/ledgerwatch/internal/cache"
+	"quayside.example/ledgerwatch/wire"
+)
 
 // A slot is where the value written at a Raft index is kept. A record's
 // revision is that index, so a value is written once, when it enters the log,
 // and never moves.
-func (s *State) slot(revision uint64) cacheKey { return cacheKey{s.life, revision} }
+func (s *State) slot(revision uint64) cache.Key { return cache.Key{Series: s.life, Number: revision} }
 
 func (s *State) beginLife() {
 	s.store.lives++
@@ -37,7 +40,7 @@ func (s *State) mustClaimSlots(index uint64) {
 // A new key's is likely never to be read.
 func (s *State) CacheValue(key []byte, index uint64, value []byte) {
 	if k := s.known(new(wire.Sum(key))); k != nil && k.Revision != 0 {
-		s.store.values.put(s.slot(index), owned(value), len(value), 1)
+		s.store.values.Put(s.slot(index), owned(value), len(value), 1)
 	}
 }
 
@@ -45,12 +48,12 @@ func (s *State) CacheValue(key []byte, index uint64, value []byte) {
 // checks it against its digest, and must not change it.
 func (s *State) Value(index uint64) ([]byte, error) {
 	s.store.awaitValue(s.slot(index))
-	if value := s.store.values.get(s.slot(index)); value != nil {
+	if value := s.store.values.Get(s.slot(index)); value != nil {
 		return *value, nil
 	}
 	value, err := s.Logged(index)
 	if value != nil {
-		s.store.values.put(s.slot(index), value, len(value), 1)
+		s.store.values.Put(s.slot(index), value, len(value), 1)
 	}
 	return value, err
 }

@@ -1,6 +1,9 @@
 package reference
 
-import "quayside.example/ledgerwatch/wire"
+import (
+	"quayside.example/ledgerwatch/next/trie"
+	"quayside.example/ledgerwatch/wire"
+)
 
 // The header is the state that belongs to no key. It lies under the root, so the root alone is enough to open a machine.
 type header struct {
@@ -28,4 +31,23 @@ func (h *header) read(r *wire.Reader) {
 	h.charter, h.charterHash, h.era = int(r.UintBelow(maxCharter)), r.Hash(), int(r.UintBelow(maxCharter))
 	h.newest.Read(r)
 	h.memos = queue{first: r.Uint(), next: r.Uint(), oldest: Time(r.UintBelow(EndOfTime))}
+}
+
+// A Summary says where in its ledger a state stands.
+type Summary struct {
+	Point  Point
+	Clock  Time
+	Newest Link // the shard's newest version
+}
+
+// Summarize reads the summary of the state under a root. Unlike [Open], it needs neither the charter nor the rules.
+func Summarize(src trie.Source, root trie.Ref) (Summary, error) {
+	found, err := trie.Lookup(src, root, headerKey)
+	if err != nil {
+		return Summary{}, err
+	}
+	var h header
+	r := wire.NewReader(found.Value)
+	h.read(r)
+	return Summary{h.point, h.clock, h.newest}, r.Done()
 }

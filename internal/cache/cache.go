@@ -1,15 +1,19 @@
-package storage
+// Package cache is a cache that is bounded in bytes, for one goroutine.
+package cache
 
-import "math/bits"
+import (
+	"math/bits"
+	"unsafe"
+)
 
-// A cache holds at most limit bytes, and evicts by the clock algorithm: a hit
+// A Cache holds at most limit bytes, and evicts by the clock algorithm: a hit
 // gives an entry its lives back, and a hand passes over the entries, taking a life
 // from each and evicting the first that has none.
 //
 // Hundreds of shards take turns, so what a hit costs is the lines of memory that it
 // touches. A map touches three or four; here key, lives and value lie together in a
 // table with linear probing. There are several tables so that none takes long to grow.
-type cache[V any] struct {
+type Cache[V any] struct {
 	limit, size int
 	tables      [1 << tableBits]table[V]
 }
@@ -17,35 +21,43 @@ type cache[V any] struct {
 const tableBits = 5
 
 type table[V any] struct {
-	entries     []cacheEntry[V] // a power of two of them
+	entries     []entry[V] // a power of two of them
 	count, hand int
 }
 
-type cacheEntry[V any] struct {
-	key          cacheKey
+type entry[V any] struct {
+	key          Key
 	size         int32 // 0 if the entry is vacant
 	lives, worth uint8 // a hit restores the one to the other
 	value        V
 }
 
-type cacheKey struct{ series, number uint64 }
+// A Key names an entry.
+type Key struct{ Series, Number uint64 }
 
-// cacheOverhead is about what an entry costs beside its value.
-const cacheOverhead = 128
+// Overhead is about what an entry costs beside its value.
+const Overhead = 128
 
-func newCache[V any](limit int) *cache[V] { return &cache[V]{limit: limit} }
+// EntryBytes returns the room that an entry takes in a table.
+func EntryBytes[V any]() int { return int(unsafe.Sizeof(entry[V]{})) }
 
-func (k cacheKey) hash() uint64 {
-	high, low := bits.Mul64(k.number^0xa0761d6478bd642f, k.series^0xe7037ed1a0b428db)
+// New returns a Cache of at most limit bytes.
+func New[V any](limit int) *Cache[V] { return &Cache[V]{limit: limit} }
+
+// Limit returns the most bytes that the cache holds.
+func (c *Cache[V]) Limit() int { return c.limit }
+
+func (k Key) hash() uint64 {
+	high, low := bits.Mul64(k.Number^0xa0761d6478bd642f, k.Series^0xe7037ed1a0b428db)
 	return (high ^ low) * 0x9e3779b97f4a7c15
 }
 
-func (c *cache[V]) table(key cacheKey) *table[V] { return &c.tables[key.hash()>>(64-tableBits)] }
+func (c *Cache[V]) table(key Key) *table[V] { return &c.tables[key.hash()>>(64-tableBits)] }
 
-func (t *table[V]) home(key cacheKey) int { return int(key.hash()>>24) & (len(t.entries) - 1) }
+func (t *table[V]) home(key Key) int { return int(key.hash()>>24) & (len(t.entries) - 1) }
 
 // find returns where a key is, or else the vacant entry that would take it.
-func (t *table[V]) find(key cacheKey) (i int, found bool) {
+func (t *table[V]) find(key Key) (i int, found bool) {
 	if len(t.entries) == 0 {
 		return 0, false
 	}
@@ -57,8 +69,8 @@ func (t *table[V]) find(key cacheKey) (i int, found bool) {
 	return i, false
 }
 
-// get returns nil, or a value that is valid until the cache next changes.
-func (c *cache[V]) get(key cacheKey) *V {
+// Get returns nil, or a value that is valid until the cache next changes.
+func (c *Cache[V]) Get(key Key) *V {
 	t := c.table(key)
 	i, found := t.find(key)
 	if !found {
@@ -68,9 +80,10 @@ func (c *cache[V]) get(key cacheKey) *V {
 	return &t.entries[i].value
 }
 
-func (c *cache[V]) put(key cacheKey, value V, size int, worth uint8) {
-	c.remove(key)
-	if size += cacheOverhead; size > c.limit/4 {
+// Put adds a value of so many bytes, which survives worth passes of the hand after each hit.
+func (c *Cache[V]) Put(key Key, value V, size int, worth uint8) {
+	c.Remove(key)
+	if size += Overhead; size > c.limit/4 {
 		return
 	}
 	for i := key.hash() >> (64 - tableBits); c.size+size > c.limit; i++ {
@@ -81,11 +94,12 @@ func (c *cache[V]) put(key cacheKey, value V, size int, worth uint8) {
 		t.grow()
 	}
 	i, _ := t.find(key)
-	t.entries[i] = cacheEntry[V]{key: key, size: int32(size), lives: worth - 1, worth: worth, value: value}
+	t.entries[i] = entry[V]{key: key, size: int32(size), lives: worth - 1, worth: worth, value: value}
 	c.size += size
 }
 
-func (c *cache[V]) remove(key cacheKey) {
+// Remove forgets a key.
+func (c *Cache[V]) Remove(key Key) {
 	t := c.table(key)
 	if i, found := t.find(key); found {
 		c.size -= t.vacate(i)
@@ -94,7 +108,7 @@ func (c *cache[V]) remove(key cacheKey) {
 
 func (t *table[V]) grow() {
 	old := t.entries
-	t.entries = make([]cacheEntry[V], max(4, 2*len(old)))
+	t.entries = make([]entry[V], max(4, 2*len(old)))
 	for j := range old {
 		if old[j].size > 0 {
 			i, _ := t.find(old[j].key)
@@ -126,7 +140,7 @@ func (t *table[V]) vacate(gap int) (size int) {
 			t.entries[gap], gap = t.entries[i], i
 		}
 	}
-	t.entries[gap] = cacheEntry[V]{}
+	t.entries[gap] = entry[V]{}
 	t.count--
 	return size
 }

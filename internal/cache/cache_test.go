@@ -1,6 +1,7 @@
-package storage
+package cache
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -10,22 +11,22 @@ import (
 func TestCacheAgainstMap(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const keys = 600
-		s, roomy := newScribbler(rapid.Uint64().Draw(t, "seed")), rapid.Bool().Draw(t, "roomy")
-		c, model := newCache[int](40*cacheOverhead), map[cacheKey]int{}
+		s, roomy := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 3)), rapid.Bool().Draw(t, "roomy")
+		c, model := New[int](40*Overhead), map[Key]int{}
 		if roomy {
-			c.limit = 2 * keys * cacheOverhead
+			c.limit = 2 * keys * Overhead
 		}
 		for i := range 3000 {
-			key := cacheKey{s.Uint64N(2), s.Uint64N(keys / 2)}
+			key := Key{s.Uint64N(2), s.Uint64N(keys / 2)}
 			want, present := model[key]
-			if value := c.get(key); value != nil && (!present || *value != want) || value == nil && present && roomy {
+			if value := c.Get(key); value != nil && (!present || *value != want) || value == nil && present && roomy {
 				t.Fatalf("step %d: %v has %v, want %d, %v", i, key, value, want, present)
 			}
 			if s.IntN(3) == 0 {
-				c.remove(key)
+				c.Remove(key)
 				delete(model, key)
 			} else {
-				c.put(key, i, s.IntN(cacheOverhead), uint8(1+s.IntN(4)))
+				c.Put(key, i, s.IntN(Overhead), uint8(1+s.IntN(4)))
 				model[key] = i
 			}
 		}

@@ -1,0 +1,37 @@
+// Package store keeps a server's copies of shards on its disk: for each a ledger, the records
+// that the ledger leads to, and their values and versions.
+//
+// One goroutine owns a [Store] and every [Copy]. They write to the disk's pending batch and never commit.
+// Every call leaves the rows consistent once [Store.EndBatch] has run, so a crash may follow any commit.
+//
+// # What is written when
+//
+// An entry and its values are written when the entry is appended, and a value is never written again. Each
+// write in an entry takes a slot: a number that this copy gives out once, and under which it files the value and
+// later the version. What running an entry changes stays in memory until a checkpoint after it is final. Only
+// then is the checkpoint stored, with its nodes and versions. So nothing on the disk ever has to be undone:
+// both undoing and restarting go back to a checkpoint, from which the owner runs the entries again.
+//
+// Whatever makes a row unnecessary also lists it as garbage, with the condition on which it may go (garbage.go).
+//
+// # Rows
+//
+// Every key but the first two has the shard after its first byte. Numbers that order keys are big-endian.
+//
+//	'x'                           the [Format]
+//	'a' number                    a row of the server's own log
+//	's'                           the copy's state (state.go)
+//	'c' index                     hash[32] heard said (first slot) entry
+//	'o' index hash[32]            the same, for an entry that was set aside
+//	'h' index                     a [Final]: point checkpoint proof
+//	't' index                     a stored checkpoint: point ref clock
+//	'b' place                     a node of the trie, and then the places of its children
+//	'v' slot                      a value
+//	'w' slot                      a version
+//	'r' revision index position   the slot of a version, in order of revision
+//	'k' key 0 0 revision          the same, in order of key; a byte 0 in the key is followed by 255
+//	'f'                           the fill that is under way: final ref (first place)
+//	'g' queue at serial           a list of garbage
+//
+// where ref = hash[32] count place. A place, like a slot, is given out once.
+package store
