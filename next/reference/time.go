@@ -5,7 +5,7 @@ import "time"
 // A Time is nanoseconds since 2026 began. Revisions are on the same scale.
 type Time uint64
 
-// EndOfTime, in the year 2099, is above every time and revision.
+// EndOfTime is above every time and revision. It falls in the year 2099.
 const EndOfTime = 1 << 61
 
 var beginning = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
