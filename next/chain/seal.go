@@ -1,0 +1,162 @@
+// Package chain is how a server signs: one seal for all the statements of a batch, and one hash chain of seals for each run of its program.
+//
+// A seal is a signature, for [keys.ForSeal], on the hash of
+//
+//	'Z' server incarnation[16] number previous[32] SHA-256(nonce)[32] root[32]
+//
+// where root is that of a Merkle tree whose leaves are the statements, and previous is the hash of the seal before,
+// or zeros in an incarnation's first. The server reveals the nonce only once it has synced the batch, and the seal's number with it.
+// So it can sign and send while it syncs, and yet nobody can show that it has stored what it may still lose.
+//
+// In the shapes of package wire:
+//
+//	process       = server incarnation[16]
+//	seal          = process number previous[32] (1 nonce[16] | 0 SHA-256(nonce)[32]) signature[64]
+//	authenticator = seal path
+//	head          = seal root[32]
+//	parcel        = seal path, list of statements
+package chain
+
+import (
+	"encoding/hex"
+	"errors"
+
+	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/merkle"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// ErrUnsigned reports a seal that its server has not signed.
+var ErrUnsigned = errors.New("a seal's signature is wrong")
+
+// An Incarnation names one run of a server's program. It is random.
+type Incarnation [16]byte
+
+// String returns its first bytes in hexadecimal, for people to read.
+func (i Incarnation) String() string { return hex.EncodeToString(i[:6]) }
+
+// A Process is a server in one incarnation.
+type Process struct {
+	Server      charter.ID
+	Incarnation Incarnation
+}
+
+// Append appends the process's encoding.
+func (p *Process) Append(b []byte) []byte {
+	return append(wire.AppendUint(b, p.Server), p.Incarnation[:]...)
+}
+
+// Read decodes the process.
+func (p *Process) Read(r *wire.Reader) {
+	p.Server = charter.ID(r.Uint32())
+	r.Fill(p.Incarnation[:])
+}
+
+// A Nonce is the secret by which a server says that it has synced a batch.
+type Nonce [16]byte
+
+// A Seal is a process's signature on a batch. It does not hold the batch's root, which follows from any statement and its path.
+// It never changes once it is made, so many statements can share it.
+type Seal struct {
+	Process
+	Number    uint64
+	Previous  wire.Hash
+	Signature keys.Signature
+
+	nonceHash wire.Hash
+	nonce     Nonce
+	synced    bool
+}
+
+// Synced reports whether the seal comes with its nonce.
+func (s *Seal) Synced() bool { return s.synced }
+
+// Hash returns what the seal signs, if its batch has that root.
+func (s *Seal) Hash(root wire.Hash) wire.Hash {
+	var buf [160]byte
+	b := wire.AppendUint(s.Process.Append(append(buf[:0], 'Z')), s.Number)
+	return wire.Sum(append(append(append(b, s.Previous[:]...), s.nonceHash[:]...), root[:]...))
+}
+
+// Check returns an error unless the seal is a server's on that root.
+func (s *Seal) Check(c *charter.Checker, root wire.Hash) error {
+	if c.Charter().Member(s.Server) == nil {
+		return charter.ErrEarly
+	}
+	if !c.Charter().Is(s.Server, charter.Server) || !c.Signed(s.Server, keys.ForSeal, s.Hash(root), s.Signature) {
+		return ErrUnsigned
+	}
+	return nil
+}
+
+// Append appends the seal's encoding.
+func (s *Seal) Append(b []byte) []byte {
+	b = append(wire.AppendUint(s.Process.Append(b), s.Number), s.Previous[:]...)
+	if b = wire.AppendBool(b, s.synced); s.synced {
+		b = append(b, s.nonce[:]...)
+	} else {
+		b = append(b, s.nonceHash[:]...)
+	}
+	return append(b, s.Signature[:]...)
+}
+
+// Read decodes the seal.
+func (s *Seal) Read(r *wire.Reader) {
+	s.Process.Read(r)
+	s.Number, s.Previous = r.Uint(), r.Hash()
+	if s.synced = r.Bool(); s.synced {
+		r.Fill(s.nonce[:])
+		s.nonceHash = wire.Sum(s.nonce[:])
+	} else {
+		s.nonceHash = r.Hash()
+	}
+	r.Fill(s.Signature[:])
+}
+
+// An Authenticator shows that a process has made a statement.
+type Authenticator struct {
+	Seal *Seal
+	Path merkle.Path
+}
+
+// Head returns the seal with the root to which the statement leads.
+func (a *Authenticator) Head(statement []byte) Head {
+	return Head{Seal: a.Seal, Root: a.Path.Root(merkle.Leaf(statement))}
+}
+
+// Check returns an error unless the seal covers the statement.
+func (a *Authenticator) Check(c *charter.Checker, statement []byte) error {
+	return a.Seal.Check(c, a.Head(statement).Root)
+}
+
+// Append appends the authenticator's encoding.
+func (a *Authenticator) Append(b []byte, t *Table) []byte { return a.Path.Append(t.append(b, a.Seal)) }
+
+// Read decodes the authenticator.
+func (a *Authenticator) Read(r *wire.Reader, t *Table) {
+	a.Seal = t.read(r)
+	a.Path.Read(r)
+}
+
+// A Head is a seal that can be checked without any of its statements.
+type Head struct {
+	Seal *Seal
+	Root wire.Hash
+}
+
+// Hash returns the hash by which the next seal names this one.
+func (h *Head) Hash() wire.Hash { return h.Seal.Hash(h.Root) }
+
+// Check returns an error unless the seal is genuine.
+func (h *Head) Check(c *charter.Checker) error { return h.Seal.Check(c, h.Root) }
+
+// Append appends the head's encoding.
+func (h *Head) Append(b []byte) []byte { return append(h.Seal.Append(b), h.Root[:]...) }
+
+// Read decodes the head.
+func (h *Head) Read(r *wire.Reader) {
+	h.Seal = new(Seal)
+	h.Seal.Read(r)
+	h.Root = r.Hash()
+}
