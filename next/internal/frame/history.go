@@ -1,0 +1,46 @@
+package frame
+
+import (
+	"quayside.example/ledgerwatch/next/reference"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// MaxVersions bounds the versions of a [History].
+const MaxVersions = 1 << 10
+
+// A HistoryAsk asks a server for a key's versions, from a link back. Only a client that may read the key gets any.
+type HistoryAsk struct {
+	ID    uint64
+	Key   []byte
+	From  reference.Link
+	Limit int
+}
+
+func (*HistoryAsk) kind() kind { return kindHistoryAsk }
+
+func (f *HistoryAsk) append(b []byte, _ *coder) []byte {
+	return wire.AppendCount(f.From.Append(wire.AppendBytes(wire.AppendUint(b, f.ID), f.Key)), f.Limit)
+}
+
+func (f *HistoryAsk) read(r *wire.Reader, _ *coder) {
+	f.ID, f.Key = r.Uint(), r.Bytes(reference.MaxKey)
+	f.From.Read(r)
+	f.Limit = int(r.UintBelow(MaxVersions + 1))
+}
+
+// A History answers the [HistoryAsk] with its ID. The asker checks each version against the link that leads to it.
+type History struct {
+	ID       uint64
+	Versions [][]byte // newest first
+}
+
+func (*History) kind() kind  { return kindHistory }
+func (f *History) size() int { return 512 * len(f.Versions) }
+
+func (f *History) append(b []byte, _ *coder) []byte {
+	return wire.AppendStrings(wire.AppendUint(b, f.ID), f.Versions)
+}
+
+func (f *History) read(r *wire.Reader, _ *coder) {
+	f.ID, f.Versions = r.Uint(), r.Strings(MaxVersions, reference.MaxValue)
+}

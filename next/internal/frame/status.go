@@ -1,0 +1,61 @@
+package frame
+
+import (
+	"encoding/json"
+	"time"
+
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/internal/transport"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A StatusAsk asks a server for its [Status].
+type StatusAsk struct{}
+
+func (*StatusAsk) kind() kind                       { return kindStatusAsk }
+func (*StatusAsk) append(b []byte, _ *coder) []byte { return b }
+func (*StatusAsk) read(*wire.Reader, *coder)        {}
+
+// A Status is a server's word about itself. Nothing rests on it, so it travels as JSON, to which a release can add.
+// Decoding checks none of its numbers.
+type Status struct {
+	Starting bool // it waits for the councillors to say whether its disk is old
+	Charter  int
+	Serving  []charter.Shard // those that it leads, and that have lately had a receipt
+	// Seats are those of its seats, and of its home shards, in which it is not a full member of a shard that serves.
+	Seats []SeatStatus
+	// Councillors are those that it hears, and that say that they can decide. Silent are the servers that it pings and does not hear.
+	Councillors, Silent []charter.ID
+
+	AuditLag, CPU      time.Duration
+	Sent               transport.Tally
+	LogBytes           uint64
+	Served             uint64 // the requests that it has answered since it started
+	DiskFree, DiskSize uint64 // in bytes; zero if unknown
+	PeakMemory         uint64
+}
+
+// A SeatStatus describes one server's part in one shard.
+type SeatStatus struct {
+	Shard     charter.Shard
+	Epoch     uint64
+	State     string        // "outside", "joining", "open", "stopped", "lost" or "frozen"
+	Full      bool          `json:",omitempty"`
+	Filling   bool          `json:",omitempty"` // it is fetching records, ledger or old versions that it lacks
+	Stalled   time.Duration `json:",omitempty"` // how long it has seen no receipt, if that is too long
+	Complains []charter.ID  `json:",omitempty"`
+}
+
+const maxStatus = 4 << 20
+
+func (*Status) kind() kind { return kindStatus }
+
+func (f *Status) append(b []byte, _ *coder) []byte {
+	text, _ := json.Marshal(f) // it holds nothing that JSON cannot
+	return wire.AppendBytes(b, text)
+}
+
+func (f *Status) read(r *wire.Reader, c *coder) {
+	text := r.Bytes(maxStatus)
+	c.must(r, func() error { return json.Unmarshal(text, f) })
+}

@@ -1,0 +1,70 @@
+package member
+
+import (
+	"log/slog"
+	"time"
+
+	"quayside.example/ledgerwatch/next/chain"
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/epoch"
+	"quayside.example/ledgerwatch/next/internal/fetch"
+	"quayside.example/ledgerwatch/next/internal/frame"
+	"quayside.example/ledgerwatch/next/internal/policy"
+	"quayside.example/ledgerwatch/next/internal/transport"
+	"quayside.example/ledgerwatch/next/reference"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A Server is what all the Members of one process share.
+type Server struct {
+	Host
+	Out     Outbox
+	Self    chain.Process
+	Checker *charter.Checker
+	Peers   *policy.Peers
+	Fetches *fetch.Pool
+	Logger  *slog.Logger
+	// Leaving says that the process is about to stop, as planned.
+	Leaving bool
+
+	backlog  int           // the bytes of the calls that its leaders and followers hold
+	replayed time.Duration // when the pace of catching up will have covered all that has been run
+	view     policy.View   // room for one Member at a time
+}
+
+// A Host is the rest of the server, as a Member sees it.
+type Host interface {
+	fetch.Host
+	Wall() time.Time
+	// Batch returns the number of the seal that will cover what is said or stored now, and Synced that of the newest which is synced.
+	Batch() uint64
+	Synced() uint64
+	// Save stores what [Restore] takes. It is synced no later than the present batch.
+	Save(s charter.Shard, row []byte)
+	// IsHeirOf reports whether the disk has all that an incarnation of this server has synced, as far as is known.
+	IsHeirOf(chain.Incarnation) bool
+	// Logged returns a process's vouch for an entry, if the server has heard or said it in that batch, or nil.
+	Logged(batch uint64, by chain.Process, s charter.Shard, entry reference.Point) *epoch.SignedVouch
+	CouncilIsAlive() bool
+	HasRoom() bool
+	// Contradicted is given a peer's vouch that cannot be right if this server's own ledger and results are.
+	Contradicted(e *epoch.Certified, v *epoch.SignedVouch)
+}
+
+// An Outbox collects what the Members say in one batch.
+type Outbox interface {
+	// Lead sends an entry to the followers with the leader's vouch, without waiting for the sync.
+	// Once that vouch counts, it comes back to [Member.Hear].
+	Lead(followers [2]charter.ID, e *reference.Entry, v epoch.Vouch)
+	// Say sends a statement once the batch is synced, or at once if it is a vouch that needs no nonce.
+	// One for this server itself comes back to [Member.Hear].
+	Say(to charter.ID, s epoch.Statement)
+	// Answer sends a result, and the value that load gives if that is not nil.
+	Answer(to transport.Peer, v *epoch.Vouches, a frame.Answer, load func() reference.Value)
+	Shed(to transport.Peer, request wire.Hash)
+	Forward(leader charter.ID, call *frame.Call)
+	Pass(follower charter.ID, v *epoch.Vouches)
+	Relay(to charter.ID, r frame.SignedReport)
+	Tell(to transport.Peer, e *epoch.Certified)
+	Propose(p *epoch.Proposal)
+}

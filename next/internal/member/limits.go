@@ -1,0 +1,72 @@
+package member
+
+import "time"
+
+// The package's timers. None bears on safety. Those that judge a peer are counted in the time-outs of package policy.
+const (
+	// tickEvery is how often a leader moves the clock, even with no calls. All shards do so at the same moment, and share the seals and syncs.
+	tickEvery = time.Second
+	// clockLead is how far an entry's time may be ahead of a member's own clock.
+	clockLead = 100 * time.Millisecond
+	// clockLag is how far a leader may leave the shard's clock behind, besides two time-outs.
+	clockLag = 2 * time.Second
+	// passEvery is how often a leader passes a receipt on to its followers.
+	passEvery = 400 * time.Millisecond
+	// receiptEvery is the longest that a member of a working shard sees no receipt.
+	receiptEvery = tickEvery + passEvery + 100*time.Millisecond
+
+	// What may have been lost is sent again after repeatFirst, and then half as often each time, down to every repeatLast.
+	repeatFirst = 250 * time.Millisecond
+	repeatLast  = 8 * time.Second
+	// relayEvery is how often a report is passed on again. It is well within the time for which a complaint counts.
+	relayEvery = 200 * time.Millisecond
+
+	// followEvery is how often a home server with no seat asks for the newest receipt. It has caught up if it has run
+	// the ledger to one that was the newest within caughtUpFor.
+	followEvery = 400 * time.Millisecond
+	caughtUpFor = 2 * time.Second
+	// A fetch that has failed is tried again after retryFirst, and then half as often each time, down to every retryLast.
+	retryFirst = 10 * time.Millisecond
+	retryLast  = time.Second
+	// bulkWait is how long an answer that is not urgent may take, besides a time-out.
+	bulkWait = 3 * time.Second
+	// replayCost is what each request and each entry counts for, when catching up is paced so that it leaves the server time to serve.
+	replayCost  = 10 * time.Microsecond
+	replayBurst = 50 * time.Millisecond
+)
+
+// Bounds on what a Member holds.
+const (
+	// A leader has at most this much in entries that have no receipt yet.
+	windowEntries, windowBytes = 128, 8 << 20
+	// It passes a receipt on early after this much.
+	passEntries, passBytes = 256, 4 << 20
+	// A follower takes at most this much beyond the newest receipt that it knows of, which is more than an honest leader sends.
+	unsettledEntries, unsettledBytes = 1024, 32 << 20
+	// A closer takes at most this much beyond that receipt, so that a stand-in can always fetch it all.
+	tailBytes = 96 << 20
+
+	// A leader queues this much for one shard. Once all shards together hold serverBacklog, it queues only shortQueueBytes.
+	queueBytes, shortQueueBytes, serverBacklog = 8 << 20, 32 << 10, 64 << 20
+	// A follower waits for the answers to this many calls that it has forwarded.
+	forwardedCalls, forwardedBytes = 256, 2 << 20
+	// This many callers are told of a new epoch.
+	mostCallers = 1024
+
+	// nearGap is the most entries of a gap that are asked for with no receipt in between.
+	nearGap = 64
+	// A gap is given up for a fill after this many fetches in a row have failed.
+	missesBeforeFill = 4
+	// turnLength is how many fetches in a row go to one source, so that none can hold a fill up by supplying a little at a time.
+	turnLength = 8
+)
+
+// A repeater says when to send again what may have been lost. The zero repeater is due.
+type repeater struct{ at, every time.Duration }
+
+func (r *repeater) isDue(now time.Duration) bool { return now >= r.at }
+
+func (r *repeater) sent(now time.Duration) {
+	r.every = min(max(2*r.every, repeatFirst), repeatLast)
+	r.at = now + r.every
+}

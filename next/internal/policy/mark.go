@@ -1,0 +1,27 @@
+package policy
+
+import "time"
+
+// A Mark is one server's memory that its pair with another has failed. Both ends keep one, or a rogue could forget its own slander.
+// The zero Mark has never been struck.
+type Mark struct {
+	epoch   uint64
+	until   time.Duration
+	strikes int
+}
+
+// Strike notes a complaint in an epoch. While the mark stands that only renews it. After it has lapsed, that doubles its life.
+func (m *Mark) Strike(now time.Duration, epoch uint64) {
+	if quiet := now - m.until; quiet >= 0 {
+		m.strikes = min(max(m.strikes-int(quiet/strikeLasts), 0)+1, mostStrikes)
+	}
+	m.epoch, m.until = epoch, now+firstMark<<(m.strikes-1)
+}
+
+// Epoch returns that of the last complaint while the mark stands, and otherwise 0.
+func (m *Mark) Epoch(now time.Duration) uint64 {
+	if now >= m.until {
+		return 0
+	}
+	return m.epoch
+}

@@ -1,0 +1,31 @@
+package policy
+
+import "time"
+
+// The policy's times. journal/who-is-replaced.md says what goes wrong without each.
+const (
+	// PingEvery is how often a server pings those that watch it.
+	PingEvery = 100 * time.Millisecond
+	// FailingFor is how long a complaint counts. It is the same everywhere, or members would choose from different facts.
+	FailingFor = 500 * time.Millisecond
+
+	// A time-out and the start of lag are these, or so many times the median delay from an entry to a vouch, if that is more.
+	leastTimeout = 500 * time.Millisecond
+	mostTimeout  = 10 * time.Second
+	leastLag     = 50 * time.Millisecond
+	timesUsual   = 4
+
+	// Lag is a ground once it adds up to lagLimit in about lagWindow.
+	lagLimit  = 10 * time.Second
+	lagWindow = 10 * time.Minute
+	// A delay is forgotten if it is not measured again in this time.
+	delayLasts = 3 * time.Second
+
+	// A server whose ticks are further apart than this was paused, and its absence is no evidence against others.
+	pause = 250 * time.Millisecond
+
+	// A mark lasts firstMark, doubled for each earlier one up to mostStrikes. One of those is forgiven in each quiet strikeLasts.
+	firstMark   = 4 * time.Second
+	mostStrikes = 8
+	strikeLasts = 10 * time.Minute
+)
