@@ -71,6 +71,8 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 
 **The store**
 
+- [reference-sessions.md](reference-sessions.md): sessions that are never forgotten, and who can test a guess through an idempotency key.
+- [reference-checkpoints.md](reference-checkpoints.md): the rule for checkpoints that keeps a proof small.
 - [vouchers.md](vouchers.md): restarts, old disks and floors.
 - [keeping-the-last-copy.md](keeping-the-last-copy.md): why a server gives up a copy only on the present word of the holders.
 - [two-hops.md](two-hops.md): receipts straight from the follower, which were faster and broke two promises.

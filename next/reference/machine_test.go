@@ -200,7 +200,7 @@ func BenchmarkRun(b *testing.B) {
 	for _, size := range []int{1, 16} {
 		b.Run(fmt.Sprint("requests=", size), func(b *testing.B) {
 			for b.Loop() {
-				m, ledger := r.open(trie.RecordOpened(r.state), r.Checkpoint()), r.ledger
+				m, ledger := r.open(r.state, r.Checkpoint()), r.ledger
 				for some := range slices.Chunk(calls, size) {
 					must(m.Run(ledger.Append(0, some...)))
 				}
