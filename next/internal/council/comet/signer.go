@@ -1,0 +1,93 @@
+package comet
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	dbm "github.com/cometbft/cometbft-db"
+	"github.com/cometbft/cometbft/crypto"
+	pb "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
+	"quayside.example/ledgerwatch/internal/durable"
+)
+
+// A signer never signs two things for one step, and never goes back. It replaces the library's,
+// which renames its state into place without syncing the folder.
+type signer struct {
+	key    crypto.PrivKey
+	db     dbm.DB
+	failed chan error
+	// The write-ahead log and the database begin new files in these, and do not sync their names.
+	folders []string
+	floor   int64 // it signs nothing at this height or below
+	last    signed
+}
+
+// signed is the last thing that a signer has signed.
+type signed struct {
+	Height      int64
+	Round, Step int32
+	Time        time.Time
+	Bytes       []byte
+}
+
+var signedKey = []byte("signed")
+
+func (s *signer) load() error {
+	row, err := s.db.Get(signedKey)
+	if row != nil {
+		err = json.Unmarshal(row, &s.last)
+	}
+	return err
+}
+
+func (s *signer) abstainThrough(height int64) { s.floor = max(s.floor, height) }
+
+func (s *signer) GetPubKey() (crypto.PubKey, error) { return s.key.PubKey(), nil }
+
+func (s *signer) SignProposal(chain string, p *pb.Proposal) (err error) {
+	p.Signature, err = s.sign(signed{Height: p.Height, Round: p.Round}, &p.Timestamp,
+		func() []byte { return types.ProposalSignBytes(chain, p) })
+	return err
+}
+
+func (s *signer) SignVote(chain string, v *pb.Vote) (err error) {
+	v.Signature, err = s.sign(signed{Height: v.Height, Round: v.Round, Step: int32(v.Type)}, &v.Timestamp,
+		func() []byte { return types.VoteSignBytes(chain, v) })
+	return err
+}
+
+func (s *signer) sign(next signed, stamp *time.Time, encode func() []byte) ([]byte, error) {
+	order := cmp.Or(cmp.Compare(next.Height, s.last.Height), cmp.Compare(next.Round, s.last.Round), cmp.Compare(next.Step, s.last.Step))
+	switch {
+	case next.Height <= s.floor:
+		return nil, errors.New("this councillor has not caught up")
+	case order < 0:
+		return nil, errors.New("a later step is signed already")
+	case order == 0: // a replay after a crash, in which only the time may differ
+		*stamp = s.last.Time
+		if !bytes.Equal(encode(), s.last.Bytes) {
+			return nil, errors.New("something else is signed for this step already")
+		}
+	default:
+		next.Time, next.Bytes = *stamp, encode()
+		row, err := json.Marshal(next)
+		if err == nil {
+			err = s.db.SetSync(signedKey, row)
+		}
+		for _, folder := range s.folders {
+			err = errors.Join(err, durable.SyncDir(folder))
+		}
+		if err != nil {
+			offer(s.failed, fmt.Errorf("cannot record a vote: %w", err))
+			return nil, err
+		}
+		s.last = next
+	}
+	return s.key.Sign(s.last.Bytes)
+}

@@ -1,0 +1,110 @@
+package comet
+
+import (
+	"sync"
+	"time"
+
+	"github.com/cometbft/cometbft/config"
+	rounds "github.com/cometbft/cometbft/consensus/types"
+)
+
+// No timer matters to safety. Those of a round grow with its number, so any network is fast enough in the end.
+const (
+	beatEvery   = 200 * time.Millisecond // on each link
+	silentAfter = 450 * time.Millisecond // before the servers of a silent firm have been replaced
+	proposeWait = 250 * time.Millisecond // for a proposer that is not silent
+	gossipEvery = 4 * time.Millisecond   // how often the library looks for something to send,
+	gossipFor   = 100 * time.Millisecond // and for how long after anything has happened
+)
+
+func settings(dir string) *config.ConsensusConfig {
+	const ms = time.Millisecond
+	c := config.DefaultConsensusConfig()
+	c.RootDir, c.WalPath = dir, "wal/wal"
+	c.TimeoutPropose, c.TimeoutProposeDelta = proposeWait, 150*ms
+	c.TimeoutPrevote, c.TimeoutPrevoteDelta = 30*ms, 50*ms
+	c.TimeoutPrecommit, c.TimeoutPrecommitDelta = 2*ms, 10*ms
+	c.TimeoutCommit = 0
+	c.CreateEmptyBlocks = false
+	c.PeerGossipSleepDuration = gossipEvery
+	c.PeerQueryMaj23SleepDuration = beatEvery
+	return c
+}
+
+// TxsAvailable tells the library when to begin a height. The library asks before each of its steps,
+// on the one goroutine that changes its state and reads its time-outs, so both are safe to touch here.
+func (c *chain) TxsAvailable() <-chan struct{} {
+	c.pace.stir()
+	c.setProposeWait()
+	state := &c.core.RoundState
+	if state.Step != rounds.RoundStepNewRound {
+		return nil
+	}
+	// A councillor with nothing to propose joins a height that another has begun, or that one might never get its turn.
+	drain(c.log.wake)
+	if c.log.wanted.Load() || !state.Votes.Prevotes(0).BitArray().IsEmpty() {
+		offer(c.log.wake, struct{}{})
+	}
+	return c.log.wake
+}
+
+// setProposeWait gives the next proposer no time if it is silent. Once all have had a turn at this
+// height everyone gets time again, because a proposal can also come by way of others.
+func (c *chain) setProposeWait() {
+	round, validators := c.core.Round, c.core.Validators
+	switch {
+	case c.core.Step <= rounds.RoundStepNewRound:
+	case c.core.TriggeredTimeoutPrecommit:
+		round, validators = round+1, validators.CopyIncrementProposerPriority(1)
+	default:
+		c.settings.TimeoutPropose = proposeWait
+		return
+	}
+	c.settings.TimeoutPropose = proposeWait
+	proposer, isOther := c.others[string(validators.GetProposer().Address)]
+	if isOther && c.log.isSilent(proposer) && int(round) < validators.Size() {
+		c.settings.TimeoutPropose -= c.settings.Propose(round)
+	}
+}
+
+// A pacer parks the library's gossip, which polls, while nothing happens.
+type pacer struct {
+	mu      sync.Mutex
+	stirred time.Time
+	parked  chan struct{} // closed to release those that wait; nil if there are none
+}
+
+// stir says that there may soon be something to send.
+func (p *pacer) stir() {
+	p.mu.Lock()
+	p.stirred = time.Now()
+	p.mu.Unlock()
+	p.release()
+}
+
+// release lets each parked goroutine look once.
+func (p *pacer) release() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.parked != nil {
+		close(p.parked)
+		p.parked = nil
+	}
+}
+
+func (p *pacer) wait(quit <-chan struct{}) {
+	p.mu.Lock()
+	if time.Since(p.stirred) < gossipFor {
+		p.mu.Unlock()
+		return
+	}
+	if p.parked == nil {
+		p.parked = make(chan struct{})
+	}
+	released := p.parked
+	p.mu.Unlock()
+	select {
+	case <-released:
+	case <-quit:
+	}
+}
