@@ -478,7 +478,9 @@ def skip_moves(r):
 
 def judge(charter, file, page):
     if re.fullmatch(rb"[A-Za-z0-9+/=\r\n]+", file.strip()):
-        file = base64.b64decode(file)
+        file = base64.b64decode(file + b"==")
+    elif not file.startswith(b"ledgerwatch ") and base64.b64encode(b"ledgerwatch evidence ") in file.replace(b"\0", b""):
+        return "none", "the evidence is within other text: give its base64 alone, or use ledgerwatch-verify", None
     r = Reader(file)
     need(len(file) <= 24 << 20 and r.fixed(23) == b"ledgerwatch evidence 2\n", "this is no evidence file")
     need(r.fixed(32) == charter.union, "the file is from another union")

@@ -250,6 +250,9 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-l191-description-overtaken-by-a-move.md](bug-l191-description-overtaken-by-a-move.md): a restore counted on a sound disk that had given the shard up since it was described.
 - [bug-h235-former-holder-on-a-backup.md](bug-h235-former-holder-on-a-backup.md): a backup's mark on a log without records made a successor wait for the dead leaver.
 - [bug-l115-leaver-of-a-second-missed-move.md](bug-l115-leaver-of-a-second-missed-move.md): after a waiver that missed two moves, nobody waited for the server that had left in between.
+- [bug-l210-empty-by-accident.md](bug-l210-empty-by-accident.md): no command takes an empty value, flag, setting or variable for a wish.
+- [bug-l211-damaged-backup.md](bug-l211-damaged-backup.md): a copy lists its files, and is checked when it is first shown.
+- [bug-l212-unsynced-folders.md](bug-l212-unsynced-folders.md): commands sync the folder of each file that they save.
 
 **Wrong answers (W)**
 
@@ -328,6 +331,8 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-w167-redirect-to-another-key.md](bug-w167-redirect-to-another-key.md): a path with a doubled slash was redirected to another key.
 - [bug-w168-undone-receipt-listed-first.md](bug-w168-undone-receipt-listed-first.md): after a waiver or a restore, the newest receipt was not listed first.
 - [bug-w93-recovered-receipt-forgot-its-roster.md](bug-w93-recovered-receipt-forgot-its-roster.md): after a restart, an old move let two firms have a stale read confirmed.
+- [bug-w200-settings-misread.md](bug-w200-settings-misread.md): quotes and comments became part of a path, and 0512 was octal.
+- [bug-w201-genuine-receipt-called-invalid.md](bug-w201-genuine-receipt-called-invalid.md): a receipt is found in whatever text holds it, or gets no verdict.
 
 **Accountability and security (A)**
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/program"
 )
 
@@ -27,16 +28,14 @@ func main() {
 	go followGoRun(stop)
 
 	root := &cobra.Command{
-		Use:           "ledgerwatch-lab",
-		Short:         "Run a Ledgerwatch union on this machine, load it, and break it",
-		Version:       program.This().String(),
-		SilenceUsage:  true,
-		SilenceErrors: true,
+		Use:     "ledgerwatch-lab",
+		Short:   "Run a Ledgerwatch union on this machine, load it, and break it",
+		Version: program.This().String(),
 	}
 	root.SetOut(os.Stdout)
 	root.CompletionOptions.DisableDefaultCmd = true
 	root.AddCommand(demoCommand(), upCommand(), prepareCommand(), faultCommand(), benchCommand(), comebackCommand(), chaosCommand(), rehearseCommand(), outageCommand(), roguesCommand(), serveRogueCommand(), simCommand())
-	if err := root.ExecuteContext(ctx); err != nil {
+	if _, err := cli.Execute(ctx, root, os.Args[1:]); err != nil {
 		if !errors.Is(err, errReported) {
 			fmt.Fprintln(os.Stderr, "ledgerwatch-lab:", err)
 		}

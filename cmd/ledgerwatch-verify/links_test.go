@@ -37,13 +37,14 @@ func under(path string, roots ...string) bool {
 // The next two tests list what is allowed, so that a new dependency is a decision.
 
 func TestLinksNoNetworkOrStorage(t *testing.T) {
+	around := []string{"cmd/ledgerwatch-verify", "internal/program", "internal/pasted", "internal/textfile"}
 	libraries := []string{
-		"github.com/oasisprotocol/curve25519-voi", "golang.org/x/crypto", "golang.org/x/sys/cpu",
+		"github.com/oasisprotocol/curve25519-voi", "golang.org/x/crypto", "golang.org/x/sys/cpu", "golang.org/x/text",
 		"go.etcd.io/raft/v3", "google.golang.org/protobuf",
 	}
 	for _, path := range list(t, "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", ".") {
 		name, ours := strings.CutPrefix(path, module)
-		if ours && !slices.Contains(pure, name) && name != "cmd/ledgerwatch-verify" && name != "internal/program" || !ours && !under(path, libraries...) {
+		if ours && !slices.Contains(pure, name) && !slices.Contains(around, name) || !ours && !under(path, libraries...) {
 			t.Errorf("the verifier links %s", path)
 		}
 	}

@@ -4,7 +4,6 @@ package main
 
 import (
 	"bytes"
-	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -15,6 +14,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/pasted"
 	"quayside.example/ledgerwatch/internal/program"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -25,8 +25,8 @@ const usage = `Usage: ledgerwatch-verify --charter FILE [--json] EVIDENCE [ANSWE
        ledgerwatch-verify --version
 
 Says who did what, from the union's charter and the evidence alone. EVIDENCE is
-a proof, a challenge, an admission of loss or a receipt; a receipt may be in
-base64, as the Ledgerwatch-Receipt header gives it. ANSWER answers a challenge.
+a proof, a challenge, an admission of loss or a receipt; it may be in base64,
+alone or within a header, JSON or a letter. ANSWER answers a challenge.
 
 HISTORY is a record's history, and each PAGE goes further back than the file
 before it. With --value, it also says which versions had that file's bytes.
@@ -78,9 +78,9 @@ func run(args []string, stdout, stderr io.Writer) int {
 	flags := flag.NewFlagSet("ledgerwatch-verify", flag.ContinueOnError)
 	flags.SetOutput(stderr)
 	flags.Usage = func() { fmt.Fprint(stderr, usage) }
-	charterPath := flags.String("charter", "", "")
-	valuePath := flags.String("value", "", "")
-	key := flags.String("key", "", "")
+	charterPath := nonEmpty(flags, "charter")
+	valuePath := nonEmpty(flags, "value")
+	key := nonEmpty(flags, "key")
 	// JSON can be parsed. Off by default, as people read the verdicts. Give it in scripts. Nothing was measured, and it has no journal
 	// entry.
 	asJSON := flags.Bool("json", false, "")
@@ -125,7 +125,8 @@ func mayBeHistory(path string) bool {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return true
 	}
-	file, _ := read(path, evidence.MaxFile)
+	file, _ := read(path, pasted.Growth*evidence.MaxFile)
+	file, _ = pasted.Evidence(file, func([]byte) error { return nil }) // only its beginning matters here
 	return evidence.KindOf(file) == evidence.KindHistory
 }
 
@@ -148,7 +149,7 @@ func verify(charterPath string, paths []string, key string) report {
 	}
 	files := make([][]byte, max(2, len(paths)))
 	for i, path := range paths {
-		if files[i], err = read(path, evidence.MaxFile); err != nil {
+		if files[i], err = readEvidence(c, path); err != nil {
 			return noVerdict(err)
 		}
 	}
@@ -160,7 +161,7 @@ func verify(charterPath string, paths []string, key string) report {
 	case bytes.HasPrefix(files[0], []byte(export.ImportedTitle)) && len(paths) == 1:
 		return verifyImported(c, files[0])
 	}
-	v, err := evidence.Judge(c, unwrap(files[0]), files[1], files[2:]...)
+	v, err := evidence.Judge(c, files[0], files[1], files[2:]...)
 	if errors.Is(err, replica.ErrUnknownRules) || errors.Is(err, replica.ErrUnknownCharter) {
 		return noVerdict(err)
 	} else if err != nil {
@@ -222,11 +223,30 @@ func read(path string, limit int64) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(f, limit+1))
 }
 
-// unwrap decodes a file that is in base64. No evidence file is so by chance, as
-// its first line has spaces.
-func unwrap(file []byte) []byte {
-	if decoded, err := base64.StdEncoding.AppendDecode(nil, bytes.TrimSpace(file)); err == nil {
-		return decoded
+// readEvidence reads evidence of c's union, however it was saved or pasted.
+func readEvidence(c *charter.Charter, path string) ([]byte, error) {
+	file, err := read(path, pasted.Growth*evidence.MaxFile)
+	if err != nil {
+		return nil, err
 	}
-	return file
+	file, err = pasted.Evidence(file, func(b []byte) error {
+		_, err := evidence.Decode(c.Union(), b)
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return file, nil
+}
+
+// nonEmpty adds a string flag that refuses what an unset variable gives, since a check would then be left out.
+func nonEmpty(flags *flag.FlagSet, name string) *string {
+	value := new(string)
+	flags.Func(name, "", func(text string) error {
+		if *value = text; text == "" {
+			return errors.New("it is empty, as when a variable is unset")
+		}
+		return nil
+	})
+	return value
 }

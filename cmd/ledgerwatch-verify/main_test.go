@@ -47,6 +47,10 @@ func files(t *testing.T) string {
 	receipt := file(&evidence.Receipt{Authenticator: first(reply), Entry: reply})
 	write("receipt", receipt)
 	write("receipt.txt", []byte(base64.StdEncoding.EncodeToString(receipt)+"\r\n"))
+	write("receipt.edited", append(receipt, '\n'))
+	write("receipt.headers", []byte("\ufeffLedgerwatch-Receipt: "+base64.StdEncoding.EncodeToString(receipt)+"\r\nDate: today\r\n"))
+	write("receipt.json", []byte(`{"outcome":"ok","receipt":"`+base64.StdEncoding.EncodeToString(receipt)+`"}`))
+	write("receipt.dos", []byte(strings.ReplaceAll(string(receipt), "\n", "\r\n")))
 	write("deviation", segment(reply))
 	write("honest", segment((&replica.Input{Kind: replica.KindOpen, Stream: stream.ID(), Edition: new(replica.EditionOf(c, 0))}).Append(nil)))
 	write("future", segment([]byte{byte(replica.KindOpen), replica.EntryRules + 1}))
@@ -64,7 +68,9 @@ func files(t *testing.T) string {
 	challenge := &evidence.Challenge{Accused: server.Member, Send: &evidence.SendDemand{Entry: input, Values: [][]byte{nil}}}
 	challenge.Sign(client)
 	write("challenge", file(challenge))
-	write("answer", file(&evidence.Answer{Challenge: challenge.ID(), Logged: new(first(input))}))
+	answer := file(&evidence.Answer{Challenge: challenge.ID(), Logged: new(first(input))})
+	write("answer", answer)
+	write("answer.txt", base64.StdEncoding.AppendEncode(nil, answer))
 	return c.Member(server.Member).Name
 }
 
@@ -94,6 +100,11 @@ func TestVerdicts(t *testing.T) {
 		{"--charter unsigned.json fork", 2, "none", "signatures"},
 		{"--charter charter.json receipt", 3, "genuine", "trade/17"},
 		{"--charter charter.json receipt.txt", 3, "genuine", "trade/17"},
+		{"--charter charter.json receipt.edited", 3, "genuine", "trade/17"},
+		{"--charter charter.json receipt.headers", 3, "genuine", "trade/17"},
+		{"--charter charter.json receipt.json", 3, "genuine", "trade/17"},
+		{"--charter charter.json receipt.dos", 2, "none", "sent as text"},
+		{"--charter charter.json challenge answer.txt", 3, "cleared", "CLEARED"},
 		{"--charter charter.json loss", 3, "genuine", "admission of loss"},
 		{"--charter charter.json challenge", 3, "open", "OPEN"},
 		{"challenge --charter charter.json answer", 3, "cleared", "CLEARED: server " + server},
@@ -112,7 +123,7 @@ func TestVerdicts(t *testing.T) {
 }
 
 func TestUsageIsNoConviction(t *testing.T) {
-	for _, args := range []string{"", "--help", "-h", "--nonsense", "fork", "--charter", "--charter c", "--charter c a b c"} {
+	for _, args := range []string{"", "--help", "-h", "--nonsense", "fork", "--charter", "--charter c", "--charter c a b c", "--charter c a --value=", "--charter c a --key="} {
 		var out strings.Builder
 		if exit := run(strings.Fields(args), &out, &out); exit != exitNoVerdict || !strings.Contains(out.String(), "Usage:") {
 			t.Errorf("%q: exit %d:\n%s", args, exit, &out)

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/cli"
 )
 
 const aboutAmend = `Add a change to the charter's pending amendment. It takes effect once more than two
@@ -82,7 +83,7 @@ func changingKeysInPlace(c *charter.Charter) (firms []string) {
 }
 
 func amendCommand() *cobra.Command {
-	cmd := reporting(&cobra.Command{
+	cmd := cli.Reporting(&cobra.Command{
 		Use: "amend FILE CHANGE [ARGUMENT...]", Short: "Propose a change to a union", Long: aboutAmend, Args: cobra.MinimumNArgs(2),
 		ValidArgsFunction: func(_ *cobra.Command, args []string, _ string) ([]string, cobra.ShellCompDirective) {
 			if len(args) != 1 {
@@ -108,21 +109,21 @@ func amendCommand() *cobra.Command {
 		form, known := forms[ch.Kind]
 		keepsSeats := ch.Kind == charter.WaiveGrant && len(args) == 3 // it names no server
 		if !known {
-			return usageError(fmt.Sprintf("there is no change %q: choose from %s", ch.Kind, strings.Join(changeKinds(), ", ")))
+			return cli.UsageError(fmt.Sprintf("there is no change %q: choose from %s", ch.Kind, strings.Join(changeKinds(), ", ")))
 		}
 		if manyCopies := ch.Kind == charter.Restore && len(args) > 3; len(args) != 2+form.args && !keepsSeats && !manyCopies {
-			return usageError(fmt.Sprintf("%s takes %d arguments, not %d: write %s", ch.Kind, form.args, len(args)-2, usageOf(ch.Kind)))
+			return cli.UsageError(fmt.Sprintf("%s takes %d arguments, not %d: write %s", ch.Kind, form.args, len(args)-2, usageOf(ch.Kind)))
 		}
 		for _, flag := range []string{"firm", "address", "old-key", "seats", "accept-possible-loss"} {
 			if flags.Changed(flag) && !slices.Contains(strings.Fields(form.flags), flag) {
-				return usageError(fmt.Sprintf("%s does not take --%s", ch.Kind, flag))
+				return cli.UsageError(fmt.Sprintf("%s does not take --%s", ch.Kind, flag))
 			}
 		}
 		if ch.Kind == charter.WaiveGrant && !*accepted {
-			return usageError("a waiver loses any acknowledged write that only the missing server or disks had: bring them back if you can, or give --accept-possible-loss")
+			return cli.UsageError("a waiver loses any acknowledged write that only the missing server or disks had: bring them back if you can, or give --accept-possible-loss")
 		}
 		if ch.Kind == charter.Restore && !*accepted {
-			return usageError("a restore loses the writes that were acknowledged after the copies were taken: give --accept-possible-loss")
+			return cli.UsageError("a restore loses the writes that were acknowledged after the copies were taken: give --accept-possible-loss")
 		}
 		d, c, err := readInForce(args[0])
 		if err != nil {
@@ -159,10 +160,10 @@ func amendCommand() *cobra.Command {
 			return fmt.Errorf("the firms %s would each have to stop a server before its seats have moved, and shards would wait for those: give the new key another --address, "+
 				"or wait until the other's seats are at home, and run `ledgerwatch charter fetch`", strings.Join(firms, " and "))
 		}
-		if err := writeFile(args[0], d.Encode()); err != nil {
+		if err := cli.WriteFile(args[0], d.Encode()); err != nil {
 			return err
 		}
-		return report(cmd, s, describePending(s, d.Pending)+"\n"+s.String())
+		return cli.Report(cmd, s, describePending(s, d.Pending)+"\n"+s.String())
 	}
 	return cmd
 }

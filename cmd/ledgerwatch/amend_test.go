@@ -142,9 +142,9 @@ func TestConfiguration(t *testing.T) {
 	sh := newShell(t)
 	sh.found()
 	for conf, says := range map[string]string{
-		"chartr = union.json": "line 1: write NAME = VALUE",
+		"chartr = union.json": `line 1: there is no setting "chartr"`,
 		"data":                "line 1: write NAME = VALUE",
-		"data = a\ndata = b":  "line 2: write NAME = VALUE",
+		"data = a\ndata = b":  "line 2: data is set on line 1 too",
 		"cache-mib = lots":    "line 1: invalid argument",
 		"data = s1":           `"charter", "key" not set`,
 	} {

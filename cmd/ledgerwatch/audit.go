@@ -13,14 +13,15 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/wire"
 )
 
 // findings are the verdicts that have an exit status of their own.
-var findings = map[string]error{"proof": finding(exitProof), "open": finding(exitOpen), "none": finding(exitNoVerdict)}
+var findings = map[string]error{"proof": cli.Finding(exitProof), "open": cli.Finding(exitOpen), "none": cli.Finding(exitNoVerdict)}
 
 func auditCommand() *cobra.Command {
-	cmd := reporting(&cobra.Command{
+	cmd := cli.Reporting(&cobra.Command{
 		Use: "audit --charter FILE --key FILE (RECEIPT | --server NAME --shard N)", Short: "Fetch a server's log and replay it yourself", Args: cobra.MaximumNArgs(1),
 		Long: `Fetch the log that a server retains for one shard, and replay it on the reference
 replica. This trusts no witness and no gateway, and needs only a client key.
@@ -38,7 +39,7 @@ verdict, if the receipt's part of the log is released or lost, or all of the log
 	cmd.MarkFlagsRequiredTogether("server", "shard")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if (len(args) == 1) == flags.Changed("server") {
-			return usageError("give either a receipt, or --server and --shard")
+			return cli.UsageError("give either a receipt, or --server and --shard")
 		}
 		c, cl, err := m.openAuditor(cmd)
 		if err != nil {
@@ -66,7 +67,7 @@ verdict, if the receipt's part of the log is released or lost, or all of the log
 		} else if r.Verdict == "clean" {
 			r.Text += "That is the history which the server showed you; its witnesses have not confirmed it here.\n"
 		}
-		return cmp.Or(report(cmd, r, r.Text), findings[r.Verdict])
+		return cmp.Or(cli.Report(cmd, r, r.Text), findings[r.Verdict])
 	}
 	return cmd
 }
@@ -74,7 +75,7 @@ verdict, if the receipt's part of the log is released or lost, or all of the log
 // openAuditor is openClient with the newest charter that the servers know. Seats move
 // with nobody's help, so a file is often behind.
 func (m *member) openAuditor(cmd *cobra.Command) (*charter.Charter, *client.Client, error) {
-	c, key, err := m.loadToRun(logger(cmd, slog.LevelWarn))
+	c, key, err := m.loadToRun(cli.Logger(cmd, slog.LevelWarn))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -89,7 +90,7 @@ func (m *member) openAuditor(cmd *cobra.Command) (*charter.Charter, *client.Clie
 }
 
 func auditReceipt(ctx context.Context, c *charter.Charter, cl *client.Client, path string, progress func(client.Audit)) (*client.Audit, error) {
-	receipt, err := readEvidence("the receipt", path)
+	receipt, err := readEvidence(c, "the receipt", path)
 	if err != nil {
 		return nil, err
 	}
@@ -159,7 +160,7 @@ func concludeAudit(c *charter.Charter, charterPath string, a *client.Audit, out 
 		r.Text = fmt.Sprintf("CLEAN: server %s followed the rules on shard %d, in the %d entries (%d segments) that were replayed.\n", a.Server, a.Shard, a.Entries, a.Segments)
 	default:
 		r.File = cmp.Or(out, fmt.Sprintf("%s-%s.evidence", a.Server, wire.Sum(a.File).Short()))
-		if err := writeFile(r.File, a.File); err != nil {
+		if err := cli.WriteFile(r.File, a.File); err != nil {
 			return nil, fmt.Errorf("the verdict is %q, but its file is not saved: %w", a.Verdict, err)
 		}
 		v, err := evidence.Judge(c, a.File, nil)

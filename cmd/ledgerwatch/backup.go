@@ -13,11 +13,12 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/backup"
+	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/gateway"
 )
 
 func backupCommand() *cobra.Command {
-	cmd := reporting(&cobra.Command{
+	cmd := cli.Reporting(&cobra.Command{
 		Use: "backup --data DIR COPY", Short: "Take a consistent copy of a running server's disk", Args: cobra.ExactArgs(1),
 		Long: `Copy the disk of the server that runs in DIR, as of one moment, to the new directory COPY.
 Run this on the server's machine, as its user. The server goes on serving. COPY is a data
@@ -28,7 +29,7 @@ from. That is for a server whose disk has survived, and is the one that it last 
 See "Restoring" in docs/operate/changing.md.`,
 	})
 	var dataDir string
-	required(cmd, &dataDir, "data", "the running server's data `DIR`")
+	cli.Required(cmd, &dataDir, "data", "the running server's data `DIR`")
 	rate := cmd.Flags().Uint32("mib-per-second", 64, "how fast to copy, in `MiB`")
 	// This spares a sound disk from being replaced by an older copy in a restore. Off by default, as it makes no backup. Give it during a
 	// restore, for a server that keeps its disk. The time saved was not measured (journal/bug-l3-restore-after-moves.md).
@@ -39,16 +40,16 @@ See "Restoring" in docs/operate/changing.md.`,
 			if err != nil {
 				return err
 			}
-			return report(cmd, m, fmt.Sprintf("%s describes the disk of %s, with its replicas of %d shards. It is not a copy: keep that disk.\n", args[0], m.Server, len(m.Shards)))
+			return cli.Report(cmd, m, fmt.Sprintf("%s describes the disk of %s, with its replicas of %d shards. It is not a copy: keep that disk.\n", args[0], m.Server, len(m.Shards)))
 		}
 		if *rate == 0 {
-			return usageError("--mib-per-second is 0: give at least 1")
+			return cli.UsageError("--mib-per-second is 0: give at least 1")
 		}
 		m, err := backup.Take(cmd.Context(), dataDir, args[0], int(*rate)<<20)
 		if err != nil {
 			return err
 		}
-		return report(cmd, m, fmt.Sprintf("%s holds %s as of %s, with its replicas of %d shards.\n", args[0], m.Server, m.Time.Format(time.RFC3339), len(m.Shards)))
+		return cli.Report(cmd, m, fmt.Sprintf("%s holds %s as of %s, with its replicas of %d shards.\n", args[0], m.Server, m.Time.Format(time.RFC3339), len(m.Shards)))
 	}
 	return cmd
 }
@@ -70,6 +71,9 @@ func restoring(c *charter.Charter, earlier []charter.Change, paths []string) ([]
 		}
 		if err := m.Verify(c); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		if err := m.CheckCopy(path); err != nil {
+			return nil, err
 		}
 		manifests = append(manifests, m)
 	}
@@ -99,7 +103,7 @@ func withChartersOf(c *charter.Charter, paths []string) (*charter.Charter, error
 }
 
 func missingCommand() *cobra.Command {
-	cmd := reporting(&cobra.Command{
+	cmd := cli.Reporting(&cobra.Command{
 		Use: "missing", Short: "List a gateway's acknowledged writes that the union no longer has", Args: cobra.NoArgs,
 		Long: `Look for each write whose receipt the gateway has kept in the history of its key, as after a
 restore. The gateway must have run with --keep-receipts. The exit status is 1 if any is missing.`,
@@ -121,7 +125,7 @@ restore. The gateway must have run with --keep-receipts. The exit status is 1 if
 		}
 		text := fmt.Sprintf("Of %d writes %s, %d are missing.\n", all.Checked, which, len(all.Writes))
 		if len(all.Writes) == 0 {
-			return report(cmd, all, text)
+			return cli.Report(cmd, all, text)
 		}
 		slices.SortStableFunc(all.Writes, func(a, b gateway.MissingWrite) int { return a.Time.Compare(b.Time) })
 		rows := []string{"TIME\tOPERATION\tKEY\tREVISION\tNOTE"}
@@ -132,7 +136,7 @@ restore. The gateway must have run with --keep-receipts. The exit status is 1 if
 			}
 			rows = append(rows, fmt.Sprintf("%s\t%s\t%+q\t%d\t%s", w.Time.Format(time.RFC3339), w.Op, w.Key, w.Revision, note))
 		}
-		return cmp.Or[error](report(cmd, all, text+"\n"+table(rows)), finding(exitError))
+		return cmp.Or[error](cli.Report(cmd, all, text+"\n"+cli.Table(rows)), cli.Finding(exitError))
 	}
 	return cmd
 }

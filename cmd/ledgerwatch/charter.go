@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/keyfile"
 )
 
@@ -42,7 +43,7 @@ each on a copy, and the copies are merged. Amendments are signed in the same way
 func draftCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "draft FILE --name NAME", Short: "Begin a charter in a new file", Args: cobra.ExactArgs(1)}
 	d, flags := &charter.Draft{Firms: []charter.DraftFirm{}, Servers: []charter.DraftMember{}}, cmd.Flags()
-	required(cmd, &d.Name, "name", "the union's `NAME`")
+	cli.Required(cmd, &d.Name, "name", "the union's `NAME`")
 	flags.IntVar(&d.Shards, "shards", 64, "the number of shards")
 	flags.IntVar(&d.Scatter, "scatter", charter.DefaultScatter, "about how many peers a server shares its shards with")
 	limit := func(value *charter.Duration, name string, usual time.Duration, usage string) {
@@ -67,10 +68,10 @@ func addCommand(role string) *cobra.Command {
 	cmd := &cobra.Command{Use: "add-" + role + " FILE NAME PUBLIC_KEY", Short: "Add a " + role + " to a draft", Args: cobra.ExactArgs(3)}
 	var m charter.DraftMember
 	if role != "firm" {
-		required(cmd, &m.Firm, "firm", "the `NAME` of its firm")
+		cli.Required(cmd, &m.Firm, "firm", "the `NAME` of its firm")
 	}
 	if role == "server" {
-		required(cmd, &m.Address, "address", "the `HOST:PORT` at which the other firms reach it")
+		cli.Required(cmd, &m.Address, "address", "the `HOST:PORT` at which the other firms reach it")
 	}
 	return editing(cmd, func(d *charter.Draft, args []string) error {
 		m.Name, m.Key = args[0], args[1]
@@ -103,7 +104,7 @@ func setAccessCommand() *cobra.Command {
 }
 
 func readRules(path string) ([]charter.Rule, error) {
-	file, err := readFile("the access rules", path, charter.MaxFile)
+	file, err := cli.ReadFile("the access rules", path, charter.MaxFile)
 	if err != nil {
 		return nil, err
 	}
@@ -160,5 +161,5 @@ func saveUnfinished(path string, d *charter.Draft) error {
 	if err := trial.Validate(); err != nil {
 		return err
 	}
-	return writeFile(path, d.Encode())
+	return cli.WriteFile(path, d.Encode())
 }

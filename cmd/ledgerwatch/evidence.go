@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/gateway"
 )
 
@@ -22,7 +23,7 @@ func evidenceCommand() *cobra.Command {
 }
 
 func listCommand(name string) *cobra.Command {
-	cmd := reporting(&cobra.Command{Use: name, Short: "List the evidence that the gateway holds", Args: cobra.NoArgs})
+	cmd := cli.Reporting(&cobra.Command{Use: name, Short: "List the evidence that the gateway holds", Args: cobra.NoArgs})
 	r := remoteFlags(cmd)
 	// This shows who was suspected and has answered since. Off by default, as nothing there calls for action. Give it when looking back at
 	// an outage. Nothing was measured, and it has no journal entry.
@@ -39,19 +40,19 @@ func listCommand(name string) *cobra.Command {
 			return err
 		}
 		if len(list) == 0 {
-			return report(cmd, list, none)
+			return cli.Report(cmd, list, none)
 		}
 		rows := []string{"ID\tKIND\tSERVER\tHELD SINCE"}
 		for _, e := range list {
 			rows = append(rows, e.ID+"\t"+e.Kind+"\t"+e.Server+"\t"+e.Since.Format(time.RFC3339))
 		}
-		return report(cmd, list, table(rows)+"\n"+next)
+		return cli.Report(cmd, list, cli.Table(rows)+"\n"+next)
 	}
 	return cmd
 }
 
 func saveCommand() *cobra.Command {
-	cmd := reporting(&cobra.Command{Use: "get ID", Short: "Save an evidence file", Args: cobra.ExactArgs(1)})
+	cmd := cli.Reporting(&cobra.Command{Use: "get ID", Short: "Save an evidence file", Args: cobra.ExactArgs(1)})
 	r := remoteFlags(cmd)
 	out := cmd.Flags().StringP("out", "o", "", "the `FILE` to write, or - for standard output (default ID.evidence)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -65,17 +66,17 @@ func saveCommand() *cobra.Command {
 			return err
 		}
 		path := cmp.Or(*out, id+".evidence")
-		if err := writeFile(path, file); err != nil {
+		if err := cli.WriteFile(path, file); err != nil {
 			return err
 		}
-		return report(cmd, map[string]any{"file": path, "bytes": len(file)},
+		return cli.Report(cmd, map[string]any{"file": path, "bytes": len(file)},
 			fmt.Sprintf("Saved %s (%d bytes).\nAnyone can check it with: ledgerwatch-verify --charter FILE %[1]s\n", path, len(file)))
 	}
 	return cmd
 }
 
 func answerCommand() *cobra.Command {
-	cmd := reporting(&cobra.Command{
+	cmd := cli.Reporting(&cobra.Command{
 		Use: "answer ID", Short: "Save a challenge that was cleared, with its answer", Args: cobra.ExactArgs(1),
 		Long: `Save the two files that clear a server offline: the challenge and its answer.
 "ledgerwatch evidence --cleared" lists those that the gateway holds, until it stops.
@@ -94,17 +95,17 @@ For any other challenge, give its file to "ledgerwatch evidence retry".`,
 			return err
 		}
 		challengePath, answerPath := cmp.Or(*out, id)+".evidence", cmp.Or(*out, id)+".answer"
-		if err := errors.Join(writeFile(challengePath, challenge), writeFile(answerPath, answer)); err != nil {
+		if err := errors.Join(cli.WriteFile(challengePath, challenge), cli.WriteFile(answerPath, answer)); err != nil {
 			return err
 		}
-		return report(cmd, map[string]any{"challenge": challengePath, "file": answerPath, "bytes": len(answer)},
+		return cli.Report(cmd, map[string]any{"challenge": challengePath, "file": answerPath, "bytes": len(answer)},
 			fmt.Sprintf("Saved %s and %s.\nAnyone can check them with: ledgerwatch-verify --charter FILE %[1]s %[2]s\n", challengePath, answerPath))
 	}
 	return cmd
 }
 
 func retryCommand() *cobra.Command {
-	cmd := reporting(&cobra.Command{
+	cmd := cli.Reporting(&cobra.Command{
 		Use: "retry --charter FILE --key FILE CHALLENGE", Short: "Deliver anyone's challenge again, and save the answer", Args: cobra.ExactArgs(1),
 		Long: `Deliver a challenge to its server yourself, so that you need not take anyone's
 word that the server is silent. This is also how an accused firm answers a challenge
@@ -119,15 +120,15 @@ it open, and is saved when the time is up.`,
 	out := cmd.Flags().StringP("out", "o", "", "the `FILE` for the answer (default CHALLENGE.answer)")
 	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "how long to wait for an answer")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		challenge, err := readEvidence("the challenge", args[0])
-		if err != nil {
-			return err
-		}
 		c, cl, err := m.openAuditor(cmd)
 		if err != nil {
 			return err
 		}
 		defer cl.Close()
+		challenge, err := readEvidence(c, "the challenge", args[0])
+		if err != nil {
+			return err
+		}
 		v, err := judge(c, args[0], challenge, evidence.KindChallenge)
 		if err != nil {
 			return err
@@ -151,13 +152,13 @@ it open, and is saved when the time is up.`,
 				return err
 			}
 			r.File = cmp.Or(*out, args[0]+".answer")
-			if err := writeFile(r.File, answer); err != nil {
+			if err := cli.WriteFile(r.File, answer); err != nil {
 				return err
 			}
 			r.Text = fmt.Sprintf("%s\nAnyone can check this with: ledgerwatch-verify --charter %s %s %s\n", v.Text, m.charter, args[0], r.File)
 		}
 		r.Verdict = verdictOf(v)
-		return cmp.Or(report(cmd, r, r.Text), findings[r.Verdict])
+		return cmp.Or(cli.Report(cmd, r, r.Text), findings[r.Verdict])
 	}
 	return cmd
 }

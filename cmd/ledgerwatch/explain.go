@@ -13,14 +13,16 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/trace"
 )
 
 func showEvidenceCommand() *cobra.Command {
-	cmd := reporting(&cobra.Command{
+	cmd := cli.Reporting(&cobra.Command{
 		Use: "show --charter FILE (FILE | ID)", Short: "Say what a piece of evidence shows, and whom a proof touches", Args: cobra.ExactArgs(1),
 		Long: `Check a file, or the one that the gateway lists under an ID, and say what it shows.
 For a proof, also list the keys and clients that the deviation touches, the writes
@@ -31,13 +33,13 @@ Exit status: 7 for a proof, 8 for an open challenge, and 0 for any other genuine
 	})
 	r := remoteFlags(cmd)
 	var charterPath string
-	required(cmd, &charterPath, "charter", "the union's charter `FILE`")
+	cli.Required(cmd, &charterPath, "charter", "the union's charter `FILE`")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		c, err := readCharter(charterPath)
 		if err != nil {
 			return err
 		}
-		file, answer, err := findEvidence(cmd.Context(), r, args[0])
+		file, answer, err := findEvidence(cmd.Context(), r, c, args[0])
 		if err != nil {
 			return err
 		}
@@ -69,7 +71,7 @@ Exit status: 7 for a proof, 8 for an open challenge, and 0 for any other genuine
 			shown.Steps = trace.Steps(v.Kind, shown.Server)
 			shown.Text += "\n" + describeSteps(shown.Steps)
 		}
-		return cmp.Or(report(cmd, shown, shown.Text), findings[shown.Verdict])
+		return cmp.Or(cli.Report(cmd, shown, shown.Text), findings[shown.Verdict])
 	}
 	return cmd
 }
@@ -78,9 +80,9 @@ var evidenceID = regexp.MustCompile(`^[0-9a-f]{24}$`)
 
 // findEvidence reads a file, or fetches what the gateway holds under an ID: a file
 // and, if that is a challenge that was cleared, its answer.
-func findEvidence(ctx context.Context, r *remote, name string) (file, answer []byte, err error) {
+func findEvidence(ctx context.Context, r *remote, c *charter.Charter, name string) (file, answer []byte, err error) {
 	if _, err := os.Stat(name); !errors.Is(err, fs.ErrNotExist) || !evidenceID.MatchString(name) {
-		file, err = readEvidence("the evidence", name)
+		file, err = readEvidence(c, "the evidence", name)
 		return file, nil, err
 	}
 	if file, err = r.fetch(ctx, "/v1/evidence/"+url.PathEscape(name)); err != nil {
@@ -113,7 +115,7 @@ func describeDamage(d *trace.Damage, guilt *evidence.Guilt) (text string) {
 		for _, t := range d.Touches {
 			rows = append(rows, fmt.Sprintf("%q\t%s\t%s\t%s\t%s", t.Key, t.Client, t.Firm, t.Op, places[t.Place]))
 		}
-		text = table(rows) + "\nClients to tell: " + strings.Join(d.Clients, ", ") + ".\n"
+		text = cli.Table(rows) + "\nClients to tell: " + strings.Join(d.Clients, ", ") + ".\n"
 	} else {
 		text = "The proof names no key and no client.\n"
 	}

@@ -13,11 +13,12 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/gateway"
 )
 
 func historyCommand() *cobra.Command {
-	cmd := reporting(&cobra.Command{
+	cmd := cli.Reporting(&cobra.Command{
 		Use: "history KEY", Short: "Save who wrote a key, and when, in a file that two firms have signed for", Args: cobra.ExactArgs(1),
 		Long: `Fetch a key's versions, deletes included, and save them in a file that
 ledgerwatch-verify checks offline, now or at any later time.
@@ -35,9 +36,9 @@ FILE.2, FILE.3 and so on. Give them all to the verifier, in that order.`,
 	limit := flags.Int("limit", evidence.MaxPage, "the most versions in one file")
 	pages := flags.Int("pages", 1, "the most files, or 0 for as many as it takes")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		raw := *out == "-" || *out == "" && !toTerminal(cmd) && !wantsJSON(cmd)
+		raw := *out == "-" || *out == "" && !cli.ToTerminal(cmd) && !cli.WantsJSON(cmd)
 		if *pages < 0 || raw && *pages != 1 {
-			return usageError("--pages takes a number from 0 up, and several pages need --out FILE")
+			return cli.UsageError("--pages takes a number from 0 up, and several pages need --out FILE")
 		}
 		files, ended, err := r.fetchHistory(cmd.Context(), args[0], *limit, *pages)
 		if err != nil {
@@ -63,7 +64,7 @@ FILE.2, FILE.3 and so on. Give them all to the verifier, in that order.`,
 			if i > 0 {
 				path += fmt.Sprint(".", i+1)
 			}
-			if err := writeFile(path, files[i]); err != nil {
+			if err := cli.WriteFile(path, files[i]); err != nil {
 				return err
 			}
 			shown.Files = append(shown.Files, path)
@@ -75,9 +76,9 @@ FILE.2, FILE.3 and so on. Give them all to the verifier, in that order.`,
 			text += "--pages asks for them.\n"
 		}
 		if text += before; *out == "" {
-			return report(cmd, shown, text+"\n--out FILE saves this with its signatures.\n")
+			return cli.Report(cmd, shown, text+"\n--out FILE saves this with its signatures.\n")
 		}
-		return report(cmd, shown, fmt.Sprintf("%s\nSaved. Anyone can check it with: ledgerwatch-verify --charter FILE %s\n", text, strings.Join(shown.Files, " ")))
+		return cli.Report(cmd, shown, fmt.Sprintf("%s\nSaved. Anyone can check it with: ledgerwatch-verify --charter FILE %s\n", text, strings.Join(shown.Files, " ")))
 	}
 	return cmd
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/server"
 )
@@ -23,8 +24,8 @@ start again with no records. See "Three logs are empty" in docs/operations.md.`,
 	}
 	var cfg server.Config
 	m := memberFlags(cmd, "server")
-	configurableAs(cmd, "serve")
-	required(cmd, &cfg.Dir, "data", "the `DIR` for the server's log and records")
+	cli.ConfigurableAs(cmd, "serve")
+	cli.Required(cmd, &cfg.Dir, "data", "the `DIR` for the server's log and records")
 	numbers := cmd.Flags().UintSlice("shard", nil, "the `NUMBERS` of lost shards, like 1,4,6, to start again empty under the next waiver")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if cfg.Charter, cfg.Key, err = m.load(); err != nil {
@@ -33,11 +34,11 @@ start again with no records. See "Three logs are empty" in docs/operations.md.`,
 		var lost []charter.Shard
 		for _, number := range *numbers {
 			if number >= uint(cfg.Charter.Shards()) {
-				return usageError(fmt.Sprintf("the union has no shard %d: its shards are 0 to %d", number, cfg.Charter.Shards()-1))
+				return cli.UsageError(fmt.Sprintf("the union has no shard %d: its shards are 0 to %d", number, cfg.Charter.Shards()-1))
 			}
 			lost = append(lost, charter.Shard(number))
 		}
-		cfg.Logger = logger(cmd, slog.LevelWarn)
+		cfg.Logger = cli.Logger(cmd, slog.LevelWarn)
 		if err := server.Init(cfg, lost...); err != nil {
 			return err
 		}

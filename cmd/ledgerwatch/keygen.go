@@ -3,12 +3,13 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/keyfile"
 	"quayside.example/ledgerwatch/keys"
 )
 
 func keygenCommand() *cobra.Command {
-	cmd := reporting(&cobra.Command{
+	cmd := cli.Reporting(&cobra.Command{
 		Use: "keygen FILE", Short: "Make a private key, and print its public key", Args: cobra.ExactArgs(1),
 		Long: `Make a private key in a new FILE, and print the public key for the charter.
 Every firm, server and client needs its own. Make it on the machine that will use
@@ -29,7 +30,7 @@ it: whoever holds a server's key can sign a proof against that server.`,
 			return err
 		}
 		public := key.Public().String()
-		return report(cmd, map[string]string{"file": args[0], "public_key": public}, public+"\n")
+		return cli.Report(cmd, map[string]string{"file": args[0], "public_key": public}, public+"\n")
 	}
 	return cmd
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/program"
 )
@@ -43,16 +44,6 @@ var exitOf = map[gateway.Outcome]int{
 	gateway.Absent: exitAbsent, gateway.Conflict: exitConflict, gateway.Refused: exitRefused, gateway.Unknown: exitUnknown,
 }
 
-// A finding ends a command that has already reported it, with that exit status.
-type finding int
-
-func (f finding) Error() string { return fmt.Sprint("exit status ", int(f)) }
-
-// A usageError is a mistake in the command line that cobra cannot see.
-type usageError string
-
-func (e usageError) Error() string { return string(e) }
-
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal kills
@@ -60,48 +51,25 @@ func main() {
 }
 
 func run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	root := &cobra.Command{Use: "ledgerwatch", Long: about, Version: program.This().String(), SilenceErrors: true, SilenceUsage: true}
-	for _, group := range []struct {
-		title    string
-		commands []*cobra.Command
-	}{
-		{"Found a union:", []*cobra.Command{keygenCommand(), charterCommand(), initCommand()}},
-		{"Run a firm's part:", []*cobra.Command{serveCommand(), gatewayCommand(), backupCommand(), missingCommand()}},
-		{"Use records:", []*cobra.Command{getCommand(), putCommand(), deleteCommand(), historyCommand(), receiptsCommand()}},
-		{"Move records in bulk:", []*cobra.Command{listKeysCommand(), exportCommand(), importCommand()}},
-		{"Hold servers to account:", []*cobra.Command{statusCommand(), evidenceCommand(), auditCommand(), traceCommand()}},
-	} {
-		root.AddGroup(&cobra.Group{ID: group.title, Title: group.title})
-		for _, cmd := range group.commands {
-			cmd.GroupID = group.title
-			root.AddCommand(cmd)
-		}
-	}
+	root := &cobra.Command{Use: "ledgerwatch", Long: about, Version: program.This().String()}
+	cli.AddGroup(root, "Found a union:", keygenCommand(), charterCommand(), initCommand())
+	cli.AddGroup(root, "Run a firm's part:", serveCommand(), gatewayCommand(), backupCommand(), missingCommand())
+	cli.AddGroup(root, "Use records:", getCommand(), putCommand(), deleteCommand(), historyCommand(), receiptsCommand())
+	cli.AddGroup(root, "Move records in bulk:", listKeysCommand(), exportCommand(), importCommand())
+	cli.AddGroup(root, "Hold servers to account:", statusCommand(), evidenceCommand(), auditCommand(), traceCommand())
 	root.AddCommand(versionCommand())
-	root.SetArgs(args)
 	root.SetIn(stdin)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
-
-	// Whatever fails before a command begins is the command line's fault.
-	began := false
-	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
-		if err := configure(cmd); err != nil {
-			return err
-		}
-		err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
-		began = err == nil
-		return err
-	}
-	cmd, err := root.ExecuteContextC(ctx)
+	cmd, err := cli.Execute(ctx, root, args)
 	if err == nil {
 		return 0
 	}
-	if f, ok := errors.AsType[finding](err); ok {
+	if f, ok := errors.AsType[cli.Finding](err); ok {
 		return int(f)
 	}
 	fmt.Fprintln(stderr, "ledgerwatch:", err)
-	if _, ok := errors.AsType[usageError](err); ok || !began {
+	if _, ok := errors.AsType[cli.UsageError](err); ok {
 		fmt.Fprintf(stderr, "Usage: %s\nRun `%s --help` for more.\n", cmd.UseLine(), cmd.CommandPath())
 		return exitUsage
 	}
@@ -111,21 +79,15 @@ func run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	return exitError
 }
 
-// required adds a string flag that must be given.
-func required(cmd *cobra.Command, value *string, name, usage string) {
-	cmd.Flags().StringVar(value, name, "", usage+" (required)")
-	_ = cmd.MarkFlagRequired(name) // fails only if there is no such flag
-}
-
 func versionCommand() *cobra.Command {
-	return reporting(&cobra.Command{
+	return cli.Reporting(&cobra.Command{
 		Use: "version", Short: "Print the program's version, and that of its rules", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			build := struct {
 				program.Build
 				Go string `json:"go"`
 			}{program.This(), runtime.Version()}
-			return report(cmd, build, fmt.Sprintf("ledgerwatch %s, built with %s\n", build.Build, build.Go))
+			return cli.Report(cmd, build, fmt.Sprintf("ledgerwatch %s, built with %s\n", build.Build, build.Go))
 		},
 	})
 }

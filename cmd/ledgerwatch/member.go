@@ -8,6 +8,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/keyfile"
 	"quayside.example/ledgerwatch/keys"
 )
@@ -20,13 +21,13 @@ type member struct {
 
 func memberFlags(cmd *cobra.Command, role string) *member {
 	m := &member{role: role}
-	required(cmd, &m.charter, "charter", "the union's charter `FILE`")
+	cli.Required(cmd, &m.charter, "charter", "the union's charter `FILE`")
 	m.keyFlags(cmd)
 	return m
 }
 
 func (m *member) keyFlags(cmd *cobra.Command) {
-	required(cmd, &m.key, "key", "the `FILE` with the "+m.role+"'s private key")
+	cli.Required(cmd, &m.key, "key", "the `FILE` with the "+m.role+"'s private key")
 	m.routesFlag(cmd)
 }
 
@@ -87,9 +88,5 @@ func (m *member) keyIn(c *charter.Charter) (*keys.Private, error) {
 
 // openClient returns a client that keeps nothing on disk.
 func (m *member) openClient(cmd *cobra.Command, c *charter.Charter, key *keys.Private) (*client.Client, error) {
-	return client.Open(client.Config{Charter: c, Key: key, Routes: m.routesFile, Logger: logger(cmd, slog.LevelWarn)})
-}
-
-func logger(cmd *cobra.Command, level slog.Level) *slog.Logger {
-	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+	return client.Open(client.Config{Charter: c, Key: key, Routes: m.routesFile, Logger: cli.Logger(cmd, slog.LevelWarn)})
 }

@@ -8,10 +8,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/cli"
 )
 
 func mergeCommand() *cobra.Command {
-	return reporting(&cobra.Command{
+	return cli.Reporting(&cobra.Command{
 		Use: "merge FILE COPY...", Short: "Gather into FILE the signatures and amendments in copies of it", Args: cobra.MinimumNArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			d, err := readDraft(args[0])

@@ -15,6 +15,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/keys"
 )
 
@@ -93,7 +94,7 @@ func awaitAmendments(cmd *cobra.Command, cl *client.Client, timeout time.Duratio
 			return t, fmt.Errorf("no server answered in %v: check that they run, and that --key is that of a client which they already know", timeout)
 		case time.Since(began) > timeout && (len(t.Differ) > 0 || len(t.Agree) == 0):
 			return t, fmt.Errorf("after %v, %s: try again, and if that stays so ask their firms whether they hold another amendment under that number", timeout, t)
-		case t.String() != last && time.Since(began) > 2*pollEvery && !wantsJSON(cmd):
+		case t.String() != last && time.Since(began) > 2*pollEvery && !cli.WantsJSON(cmd):
 			last = t.String()
 			fmt.Fprintf(cmd.ErrOrStderr(), "%s …\n", last)
 		}
@@ -114,7 +115,7 @@ func polling(cmd *cobra.Command, do func(d *charter.Draft, m *member, timeout ti
 		}
 		return do(d, m, *timeout)
 	}
-	return reporting(cmd)
+	return cli.Reporting(cmd)
 }
 
 func publishCommand() *cobra.Command {
@@ -156,11 +157,11 @@ func publishCommand() *cobra.Command {
 			return err
 		}
 		if d.Unpublished != 0 {
-			if err := writeFile(m.charter, publishedUpTo(d, c.Version()).Encode()); err != nil {
+			if err := cli.WriteFile(m.charter, publishedUpTo(d, c.Version()).Encode()); err != nil {
 				fmt.Fprintf(cmd.ErrOrStderr(), "The file still says that an amendment is unpublished, which does no harm: %v\n", err)
 			}
 		}
-		return report(cmd, t, t.String()+".\n")
+		return cli.Report(cmd, t, t.String()+".\n")
 	})
 }
 
@@ -206,7 +207,7 @@ func (m *member) openWithoutSpreading(cmd *cobra.Command, d *charter.Draft, c *c
 	}
 	versions := versionsToAskWith(c, client.StartingCharter(d, c, key).Version(), key)
 	for i, version := range versions {
-		cl, err = client.Open(client.Config{Charter: version, Key: key, Routes: m.routesFile, Logger: logger(cmd, slog.LevelError)})
+		cl, err = client.Open(client.Config{Charter: version, Key: key, Routes: m.routesFile, Logger: cli.Logger(cmd, slog.LevelError)})
 		// If none of a version's servers is left, then what followed it was published long ago.
 		if err != nil || i == len(versions)-1 || anyAnswers(cmd.Context(), cl, min(stragglers, timeout)) {
 			break
@@ -266,7 +267,7 @@ func fetchCharterCommand() *cobra.Command {
 		if len(t.Agree) > 0 {
 			published = max(published, t.Version)
 		}
-		if err := cmp.Or(writeFile(m.charter, publishedUpTo(settled(c, d.Pending), published).Encode()), failed); err != nil {
+		if err := cmp.Or(cli.WriteFile(m.charter, publishedUpTo(settled(c, d.Pending), published).Encode()), failed); err != nil {
 			return err
 		}
 		r := struct {
@@ -280,6 +281,6 @@ func fetchCharterCommand() *cobra.Command {
 		if c.Version() > t.Version {
 			text += fmt.Sprintf("\nThe servers lack amendment %d of this file: see `ledgerwatch charter publish`.", t.Version+1)
 		}
-		return report(cmd, r, fmt.Sprintf("%s. Saved in %s.\n%s\n", t, m.charter, text))
+		return cli.Report(cmd, r, fmt.Sprintf("%s. Saved in %s.\n%s\n", t, m.charter, text))
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -52,11 +53,11 @@ func (s *readiness) consider(a *charter.Amendment) {
 
 // save writes a charter's file and reports its readiness.
 func save(cmd *cobra.Command, path string, d *charter.Draft) error {
-	if err := writeFile(path, d.Encode()); err != nil {
+	if err := cli.WriteFile(path, d.Encode()); err != nil {
 		return err
 	}
 	s := readinessOf(d)
-	return report(cmd, s, s.String())
+	return cli.Report(cmd, s, s.String())
 }
 
 func readinessOf(d *charter.Draft) readiness {
@@ -110,7 +111,7 @@ func (s readiness) String() string {
 }
 
 func checkCommand() *cobra.Command {
-	return reporting(&cobra.Command{
+	return cli.Reporting(&cobra.Command{
 		Use: "check FILE", Short: "Exit with 0 only if a charter is in force, and no amendment is pending", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			d, err := readDraft(args[0])
@@ -118,10 +119,10 @@ func checkCommand() *cobra.Command {
 				return err
 			}
 			s := readinessOf(d)
-			if err := report(cmd, s, s.String()); err != nil || s.InForce && s.Pending == nil {
+			if err := cli.Report(cmd, s, s.String()); err != nil || s.InForce && s.Pending == nil {
 				return err
 			}
-			return finding(exitError)
+			return cli.Finding(exitError)
 		},
 	})
 }

@@ -12,12 +12,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/wire"
 )
 
 func receiptsCommand() *cobra.Command {
-	cmd := reporting(&cobra.Command{
+	cmd := cli.Reporting(&cobra.Command{
 		Use: "receipts KEY", Short: "Find the receipts of a gateway's writes to a key", Args: cobra.ExactArgs(1),
 		Long: `List the receipts that a gateway has kept of its own writes to a key, newest first.
 It keeps them only if it runs with --keep-receipts. ledgerwatch-verify checks one offline.`,
@@ -56,7 +57,7 @@ It keeps them only if it runs with --keep-receipts. ledgerwatch-verify checks on
 			return err
 		}
 		if sortReceipts(c.Union(), all); *out != "" {
-			if err := writeFile(*out, all[0].Receipt); err != nil {
+			if err := cli.WriteFile(*out, all[0].Receipt); err != nil {
 				return err
 			}
 		}
@@ -64,7 +65,7 @@ It keeps them only if it runs with --keep-receipts. ledgerwatch-verify checks on
 		for _, k := range all {
 			rows = append(rows, fmt.Sprintf("%d\t%s\t%s", k.Revision, k.Op, k.Time.Format(time.RFC3339)))
 		}
-		return report(cmd, all, table(rows))
+		return cli.Report(cmd, all, cli.Table(rows))
 	}
 	return cmd
 }

@@ -2,16 +2,15 @@ package main
 
 import (
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
-	"os"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
+	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -30,17 +29,13 @@ func putCommand() *cobra.Command {
 	// measured, and it has no journal entry.
 	cmd.Flags().BoolVar(&op.ifAbsent, "if-absent", false, "only if the key is absent")
 	cmd.MarkFlagsMutuallyExclusive("if-absent", "if-revision")
+	value := cli.ValueFlags(cmd, 1, replica.MaxValue)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if len(args) == 2 {
-			return op.run(cmd, args[0], []byte(args[1]))
-		}
-		value, err := readAll("the value", cmd.InOrStdin(), replica.MaxValue)
-		if errors.Is(err, errTooLarge) {
-			return fmt.Errorf("%w (1 MiB), so split it over several keys; nothing was written", err)
-		} else if err != nil {
+		content, err := value.Read(args)
+		if err != nil {
 			return err
 		}
-		return op.run(cmd, args[0], value)
+		return op.run(cmd, args[0], content)
 	}
 	return cmd
 }
@@ -61,7 +56,7 @@ type operation struct {
 }
 
 func operationFlags(cmd *cobra.Command, method string) *operation {
-	op := &operation{remote: remoteFlags(reporting(cmd)), method: method}
+	op := &operation{remote: remoteFlags(cli.Reporting(cmd)), method: method}
 	cmd.Flags().StringVar(&op.receiptFile, "receipt", "", "save the reply, which two firms have signed, in this `FILE`, for an audit later")
 	// No fork can undo a confirmed reply. Off by default, as it takes about two seconds and all three replicas. Give it before acting on a
 	// reply in a way that cannot be taken back (journal/keeping-receipts.md).
@@ -112,15 +107,15 @@ func (op *operation) run(cmd *cobra.Command, key string, value []byte) error {
 		if r.Bytes, text = a.body, string(a.body); utf8.Valid(a.body) {
 			r.Value = new(text)
 		}
-		if toTerminal(cmd) && !strings.HasSuffix(text, "\n") { // a file or pipe gets the value exactly
+		if cli.ToTerminal(cmd) && !strings.HasSuffix(text, "\n") { // a file or pipe gets the value exactly
 			text += "\n"
 		}
 	}
-	if err := report(cmd, r, text); err != nil {
+	if err := cli.Report(cmd, r, text); err != nil {
 		return err
 	}
 	if op.receiptFile != "" && len(r.Receipt) > 0 {
-		if err := writeFile(op.receiptFile, r.Receipt); err != nil {
+		if err := cli.WriteFile(op.receiptFile, r.Receipt); err != nil {
 			return fmt.Errorf("the outcome was %q, but the receipt is not saved: %w\nIn base64 it is %s", r.Outcome, err, a.header.Get(gateway.ReceiptHeader))
 		}
 	}
@@ -128,13 +123,4 @@ func (op *operation) run(cmd *cobra.Command, key string, value []byte) error {
 		return a.problem
 	}
 	return nil
-}
-
-func toTerminal(cmd *cobra.Command) bool {
-	f, ok := cmd.OutOrStdout().(*os.File)
-	if !ok {
-		return false
-	}
-	info, err := f.Stat()
-	return err == nil && info.Mode()&os.ModeCharDevice != 0
 }

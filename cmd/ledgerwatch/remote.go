@@ -2,14 +2,12 @@ package main
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
-	"os"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -17,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/gateway"
 )
 
@@ -28,14 +27,10 @@ type remote struct {
 
 func remoteFlags(cmd *cobra.Command) *remote {
 	r := new(remote)
-	flag := func(value *string, name, otherwise, usage string) {
-		variable := "LEDGERWATCH_" + strings.ToUpper(strings.ReplaceAll(name, "-", "_"))
-		cmd.Flags().StringVar(value, name, cmp.Or(os.Getenv(variable), otherwise), usage+", or $"+variable)
-	}
-	flag(&r.address, "gateway", gateway.DefaultHTTP, "the gateway's HTTP `ADDRESS`")
-	flag(&r.cert, "tls-cert", "", "the `FILE` with your certificate, for a gateway with TLS")
-	flag(&r.key, "tls-key", "", "the `FILE` with that certificate's key")
-	flag(&r.ca, "tls-ca", "", "the `FILE` with the CA that signed the gateway's certificate")
+	cli.WithVariable(cmd, &r.address, "gateway", gateway.DefaultHTTP, "the gateway's HTTP `ADDRESS`")
+	cli.WithVariable(cmd, &r.cert, "tls-cert", "", "the `FILE` with your certificate, for a gateway with TLS")
+	cli.WithVariable(cmd, &r.key, "tls-key", "", "the `FILE` with that certificate's key")
+	cli.WithVariable(cmd, &r.ca, "tls-ca", "", "the `FILE` with the CA that signed the gateway's certificate")
 	cmd.Flags().DurationVar(&r.timeout, "timeout", time.Minute, "how long to wait for the gateway")
 	return r
 }
@@ -88,7 +83,7 @@ func (r *remote) connection() (base string, transport *http.Transport, err error
 	}
 	base = scheme + "://" + strings.TrimSuffix(strings.TrimPrefix(r.address, scheme+"://"), "/")
 	if u, err := url.Parse(base); err != nil || u.Host == "" || base != scheme+"://"+u.Host {
-		return "", nil, usageError(fmt.Sprintf("%q is not a gateway's address: write host:port, and give the --tls flags for https", r.address))
+		return "", nil, cli.UsageError(fmt.Sprintf("%q is not a gateway's address: write host:port, and give the --tls flags for https", r.address))
 	}
 	return base, transport, nil
 }
@@ -100,7 +95,7 @@ func exchange(transport *http.Transport, request *http.Request) (*answer, error)
 	}
 	defer response.Body.Close()
 	a := &answer{header: response.Header}
-	if a.body, err = readAll("the response", response.Body, evidence.MaxFile); err != nil {
+	if a.body, err = cli.ReadAll("the response", response.Body, evidence.MaxFile); err != nil {
 		return nil, err
 	}
 	if response.StatusCode != http.StatusOK {

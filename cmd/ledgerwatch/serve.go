@@ -4,15 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"log/slog"
-	"net/http"
-	"net/http/pprof"
 	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/gateway/archive"
 	"quayside.example/ledgerwatch/internal/server"
@@ -25,9 +23,10 @@ func serveCommand() *cobra.Command {
 		Long: "Run the server whose key is given, until interrupted. It holds and witnesses the shards that the charter deals to it.",
 	}
 	var cfg server.Config
-	m, d := memberFlags(cmd, "server"), daemonFlags(cmd)
-	required(cmd, &cfg.Dir, "data", "the `DIR` for the server's log and records")
+	m, d := memberFlags(cmd, "server"), cli.DaemonFlags(cmd)
+	cli.Required(cmd, &cfg.Dir, "data", "the `DIR` for the server's log and records")
 	cmd.Flags().StringVar(&cfg.RunDir, "run-dir", server.DefaultRunDir(), "a `DIR` in memory, and in no backup, for the files that show the next start a planned stop, and that its disk is current")
+	cli.AllowEmptyFlag(cmd, "run-dir") // every start then doubts its disk, which is only slower
 	cmd.Flags().StringVar(&cfg.Listen, "listen", "", "the `ADDRESS` to listen on, if not the one in the charter")
 	cacheMiB := cmd.Flags().Uint32("cache-mib", 0, "memory for cached records, with a quarter more for their index, in `MiB` (default a quarter of --memory-mib, or 128)")
 	refillMiB := cmd.Flags().Uint32("refill-mib", 64, "how much of other replicas' records to fetch in a second, in `MiB`")
@@ -36,7 +35,7 @@ func serveCommand() *cobra.Command {
 	// (journal/bug-c31-values-beyond-the-limit-on-memory.md). Set one on every server in production.
 	memoryMiB := cmd.Flags().Uint32("memory-mib", 0, "the most memory to use, caches included, in `MiB` (default no limit)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		if cfg.Charter, cfg.Restores, cfg.Key, err = m.loadWithRestores(d.logger(cmd)); err != nil {
+		if cfg.Charter, cfg.Restores, cfg.Key, err = m.loadWithRestores(d.Logger()); err != nil {
 			return err
 		}
 		self := cfg.Charter.Owner(cfg.Key).ID
@@ -49,13 +48,13 @@ func serveCommand() *cobra.Command {
 			return fmt.Errorf("--memory-mib %d leaves too little beside the caches for this server's %d seats and what other firms may send: give at least %d, or lower --cache-mib",
 				*memoryMiB, seats, least)
 		}
-		cfg.Routes, cfg.CacheBytes, cfg.Logger = m.routesFile, cache<<20, d.logger(cmd)
+		cfg.Routes, cfg.CacheBytes, cfg.Logger = m.routesFile, cache<<20, d.Logger()
 		cfg.RefillBytes = int(*refillMiB) << 20
 		if cfg.MemoryBytes = int(*memoryMiB) << 20; cfg.MemoryBytes != 0 {
 			tuning.LimitMemory(cfg.MemoryBytes, cfg.IndexBytes())
 		}
 		cfg.Processors = tuning.ForServer()
-		return d.profiled(func() error { return server.Run(cmd.Context(), cfg) })
+		return d.Profiled(func() error { return server.Run(cmd.Context(), cfg) })
 	}
 	return cmd
 }
@@ -72,8 +71,8 @@ unless it is given all three --tls flags, and then callers need a certificate.`,
 	var cfg gateway.Config
 	var cert, key, ca string
 	var keepFor charter.Duration
-	m, d, flags := memberFlags(cmd, "client"), daemonFlags(cmd), cmd.Flags()
-	required(cmd, &cfg.Dir, "data", "the `DIR` for receipts and evidence")
+	m, d, flags := memberFlags(cmd, "client"), cli.DaemonFlags(cmd), cmd.Flags()
+	cli.Required(cmd, &cfg.Dir, "data", "the `DIR` for receipts and evidence")
 	flags.StringVar(&cfg.Etcd, "etcd", gateway.DefaultEtcd, "the `ADDRESS` for etcd's KV API")
 	flags.StringVar(&cfg.HTTP, "http", gateway.DefaultHTTP, "the `ADDRESS` for HTTP")
 	flags.DurationVar(&cfg.Timeout, "timeout", gateway.DefaultTimeout, "how long an operation is retried")
@@ -88,7 +87,7 @@ unless it is given all three --tls flags, and then callers need a certificate.`,
 	flags.StringVar(&ca, "tls-client-ca", "", "the `FILE` with the CA that signs callers' certificates")
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key", "tls-client-ca")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		if cfg.Charter, cfg.Key, err = m.loadToRun(d.logger(cmd)); err != nil {
+		if cfg.Charter, cfg.Key, err = m.loadToRun(d.Logger()); err != nil {
 			return err
 		}
 		if cmd.Flags().Changed("tls-cert") {
@@ -96,9 +95,9 @@ unless it is given all three --tls flags, and then callers need a certificate.`,
 				return err
 			}
 		}
-		cfg.Routes, cfg.Logger = m.routesFile, d.logger(cmd)
+		cfg.Routes, cfg.Logger = m.routesFile, d.Logger()
 		if keepFor < 0 {
-			return usageError("--keep-receipts is negative: give a time like 30d")
+			return cli.UsageError("--keep-receipts is negative: give a time like 30d")
 		} else if keepFor > 0 {
 			kept, openErr := archive.Open(filepath.Join(cfg.Dir, "kept-receipts"), time.Duration(keepFor), cfg.Logger)
 			if openErr != nil {
@@ -107,7 +106,7 @@ unless it is given all three --tls flags, and then callers need a certificate.`,
 			defer func() { err = errors.Join(err, kept.Close()) }()
 			cfg.Archive = kept
 		}
-		return d.profiled(func() error {
+		return d.Profiled(func() error {
 			g, err := gateway.Open(cfg)
 			if err != nil {
 				return err
@@ -117,60 +116,4 @@ unless it is given all three --tls flags, and then callers need a certificate.`,
 		})
 	}
 	return cmd
-}
-
-// A daemon is the flags of a command that runs until interrupted.
-type daemon struct {
-	level  slog.Level
-	format logFormat
-	pprof  string
-}
-
-func daemonFlags(cmd *cobra.Command) *daemon {
-	d := new(daemon)
-	configurable(cmd)
-	cmd.Flags().TextVar(&d.level, "log-level", slog.LevelInfo, "the least `LEVEL` that is logged: debug, info, warn or error")
-	cmd.Flags().TextVar(&d.format, "log-format", logFormat("text"), "the `FORMAT` of the log's lines: text, as key=value, or json")
-	// Profiles show where time and memory go. Off by default, as they are open to every user of the machine. Turn them on while tracing a
-	// slow or growing process, as in journal/beyond-memory.md. Their cost was not measured.
-	cmd.Flags().StringVar(&d.pprof, "pprof", "", "a loopback `ADDRESS` at which to serve Go's profiles")
-	return d
-}
-
-type logFormat string
-
-func (f logFormat) MarshalText() ([]byte, error) { return []byte(f), nil }
-
-func (f *logFormat) UnmarshalText(text []byte) error {
-	if *f = logFormat(text); *f != "text" && *f != "json" {
-		return errors.New("choose text or json")
-	}
-	return nil
-}
-
-func (d *daemon) logger(cmd *cobra.Command) *slog.Logger {
-	if d.format == "json" {
-		return slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: d.level}))
-	}
-	return logger(cmd, d.level)
-}
-
-// profiled serves profiles, if they were asked for, while run runs.
-func (d *daemon) profiled(run func() error) error {
-	if d.pprof == "" {
-		return run()
-	}
-	listener, err := gateway.ListenOnLoopback(d.pprof)
-	if err != nil {
-		return fmt.Errorf("cannot listen for --pprof: %w", err)
-	}
-	routes := http.NewServeMux()
-	routes.HandleFunc("/debug/pprof/", pprof.Index)
-	routes.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	routes.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
-	routes.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	profiles := &http.Server{Handler: gateway.LoopbackHosts(routes), ReadHeaderTimeout: 10 * time.Second}
-	defer profiles.Close()
-	go func() { _ = profiles.Serve(listener) }() // profiles are no reason to stop serving
-	return run()
 }

@@ -9,11 +9,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/gateway"
 )
 
 func showCharterCommand() *cobra.Command {
-	cmd := reporting(&cobra.Command{Use: "show FILE", Short: "Print a charter's terms and amendments, and who has signed them", Args: cobra.ExactArgs(1)})
+	cmd := cli.Reporting(&cobra.Command{Use: "show FILE", Short: "Print a charter's terms and amendments, and who has signed them", Args: cobra.ExactArgs(1)})
 	// This shows only what is to be signed. Off by default, so that nothing is hidden. Give it to review an amendment to a long charter.
 	// Nothing was measured, and it has no journal entry.
 	onlyPending := cmd.Flags().Bool("pending", false, "leave out what is already in force")
@@ -37,27 +38,27 @@ func showCharterCommand() *cobra.Command {
 		if s.proposed != nil {
 			parts = append(parts, describePending(s, d.Pending))
 		}
-		return report(cmd, s, strings.Join(append(parts, s.String()), "\n"))
+		return cli.Report(cmd, s, strings.Join(append(parts, s.String()), "\n"))
 	}
 	return cmd
 }
 
 func describeTerms(d *charter.Draft) string {
-	rows := []string{plainRow("ROLE", "NAME", "FIRM", "ADDRESS", "PUBLIC KEY")}
+	rows := []string{cli.PlainRow("ROLE", "NAME", "FIRM", "ADDRESS", "PUBLIC KEY")}
 	for _, f := range d.Firms {
-		rows = append(rows, plainRow("firm", f.Name, "", "", f.Key))
+		rows = append(rows, cli.PlainRow("firm", f.Name, "", "", f.Key))
 	}
 	for i, m := range slices.Concat(d.Servers, d.Clients) {
 		role := "client"
 		if i < len(d.Servers) {
 			role = "server"
 		}
-		rows = append(rows, plainRow(role, m.Name, m.Firm, m.Address, m.Key))
+		rows = append(rows, cli.PlainRow(role, m.Name, m.Firm, m.Address, m.Key))
 	}
 	limits := d.Limits.WithDefaults()
-	return fmt.Sprintf("%s\n%d shards, scatter %d, retention %v, grace %v, patience %v, absence %v, history %v\n\n%s\n%s", plainRow(d.Name), d.Shards,
+	return fmt.Sprintf("%s\n%d shards, scatter %d, retention %v, grace %v, patience %v, absence %v, history %v\n\n%s\n%s", cli.PlainRow(d.Name), d.Shards,
 		cmp.Or(d.Scatter, charter.DefaultScatter), limits.Retention, limits.Grace,
-		limits.Patience, limits.Absence, charter.Duration(limits.History), table(rows), describeRules("", d.Access))
+		limits.Patience, limits.Absence, charter.Duration(limits.History), cli.Table(rows), describeRules("", d.Access))
 }
 
 func describeRules(indent string, rules []charter.Rule) string {
@@ -67,12 +68,12 @@ func describeRules(indent string, rules []charter.Rule) string {
 	names := func(list []string) string { return cmp.Or(strings.Join(list, " "), "(nobody)") }
 	rows := []string{indent + "PREFIX\tREAD\tWRITE"}
 	for _, r := range rules {
-		rows = append(rows, indent+plainRow(fmt.Sprintf("%+q", r.Prefix), names(r.Read), names(r.Write)))
+		rows = append(rows, indent+cli.PlainRow(fmt.Sprintf("%+q", r.Prefix), names(r.Read), names(r.Write)))
 	}
 	if !slices.ContainsFunc(rules, func(r charter.Rule) bool { return r.Prefix == "" }) {
 		rows = append(rows, indent+"(any other)\t*\t*")
 	}
-	return table(rows)
+	return cli.Table(rows)
 }
 
 // describeChanges says in words what valid changes do to c.
@@ -205,5 +206,5 @@ func describeServers(c *charter.Charter) string {
 		m := c.Member(id)
 		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d\t%d\t%s\t%s", m.Name, c.FirmName(m.Firm), m.Standing, len(c.ShardsOf(id)), due[id], m.Address, m.Key))
 	}
-	return "The servers now, by the moves in this file:\n" + table(rows)
+	return "The servers now, by the moves in this file:\n" + cli.Table(rows)
 }

@@ -11,11 +11,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/keyfile"
+	"quayside.example/ledgerwatch/internal/textfile"
 )
 
 func signCommand() *cobra.Command {
-	cmd := reporting(&cobra.Command{
+	cmd := cli.Reporting(&cobra.Command{
 		Use: "sign FILE --key FILE", Short: "Sign a charter, or its pending amendment, as one firm", Args: cobra.ExactArgs(1),
 		Long: `Sign the pending amendment if the charter has one, and otherwise its founding terms.
 
@@ -27,7 +29,7 @@ A waiver is refused if FILE shows that its shard has moved since it was proposed
 --client-key the servers are asked too, as "charter publish" will ask them.`,
 	})
 	var keyPath string
-	required(cmd, &keyPath, "key", "the `FILE` with the firm's private key")
+	cli.Required(cmd, &keyPath, "key", "the `FILE` with the firm's private key")
 	union := cmd.Flags().String("union", "", "sign only if the founding terms have this `HASH`, as show printed it when you read them")
 	amendment := cmd.Flags().String("amendment", "", "sign only the amendment that has this `HASH`")
 	// This frees a number whose proposal was abandoned. Off by default, as two amendments with one number split the union. Give it only if
@@ -100,8 +102,11 @@ func recordSigning(keyPath string, next *charter.Charter, insteadOf string) erro
 		return fmt.Errorf("cannot read the record of what you have signed: %w", err)
 	}
 	slot, hash, earlier := fmt.Sprintf("%s %d ", next.Union(), next.Version()), next.Hash().String(), ""
-	for line := range strings.Lines(string(record)) {
-		if rest, ok := strings.CutPrefix(strings.TrimSpace(line), slot); ok {
+	var kept []byte // in whole lines of UTF-8, however an editor has left the record
+	for line := range strings.Lines(string(textfile.Decode(record))) {
+		line = strings.TrimSpace(line)
+		kept = fmt.Appendln(kept, line)
+		if rest, ok := strings.CutPrefix(line, slot); ok {
 			earlier = rest
 		}
 	}
@@ -112,14 +117,7 @@ func recordSigning(keyPath string, next *charter.Charter, insteadOf string) erro
 		return fmt.Errorf("you have signed another amendment %d, says %s, and that signature cannot be taken back: if all firms agree that it will never be put in force, give --instead-of %s",
 			next.Version(), path, earlier)
 	}
-	if err := writeFile(path, fmt.Appendf(record, "%s%s\n", slot, hash)); err != nil {
-		return err
-	}
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return cli.WriteFile(path, fmt.Appendf(kept, "%s%s\n", slot, hash))
 }
 
 // settled returns the file of c with a pending amendment, which may be nil, in

@@ -7,11 +7,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/gateway"
 )
 
 func statusCommand() *cobra.Command {
-	cmd := reporting(&cobra.Command{Use: "status", Short: "Show the union as your firm's gateway sees it", Args: cobra.NoArgs})
+	cmd := cli.Reporting(&cobra.Command{Use: "status", Short: "Show the union as your firm's gateway sees it", Args: cobra.NoArgs})
 	r := remoteFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		var status gateway.Status
@@ -40,8 +41,8 @@ func statusCommand() *cobra.Command {
 			}
 			rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%s", s.Name, s.Firm, state, rules, figures))
 		}
-		return report(cmd, status, fmt.Sprintf("%s (union %.16s, rules %d), as firm %s sees it\n%d of %d shards serving, audit lag %.1f s, %d receipts awaiting witnesses\n\n%s",
-			status.Name, status.Union, status.Rules, status.Firm, status.Serving, status.Shards, status.AuditLag, status.Receipts, table(rows)+troubles(status.Troubles)+stalls(status.Leaderless)+undecided(status.Undecided)+arbiterRemedy(status.Troubles)+emptyRemedy(status.Troubles)+remedy(status.Amendment, status.Troubles)))
+		return cli.Report(cmd, status, fmt.Sprintf("%s (union %.16s, rules %d), as firm %s sees it\n%d of %d shards serving, audit lag %.1f s, %d receipts awaiting witnesses\n\n%s",
+			status.Name, status.Union, status.Rules, status.Firm, status.Serving, status.Shards, status.AuditLag, status.Receipts, cli.Table(rows)+troubles(status.Troubles)+stalls(status.Leaderless)+undecided(status.Undecided)+arbiterRemedy(status.Troubles)+emptyRemedy(status.Troubles)+remedy(status.Amendment, status.Troubles)))
 	}
 	return cmd
 }
@@ -66,7 +67,7 @@ func troubles(list []gateway.Trouble) string {
 	for _, t := range list {
 		rows = append(rows, because[t.Condition]+" "+t.Server+"\t"+gateway.ListShards(t.Shards))
 	}
-	return "\n" + table(rows)
+	return "\n" + cli.Table(rows)
 }
 
 // stalls tells why shards have no leader, and what to do.

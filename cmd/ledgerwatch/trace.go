@@ -11,11 +11,12 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/wire"
 )
 
 func traceCommand() *cobra.Command {
-	cmd := reporting(&cobra.Command{
+	cmd := cli.Reporting(&cobra.Command{
 		Use: "trace --charter FILE --key FILE KEY", Short: "Show who wrote what to a key, from a replica's signed log", Args: cobra.ExactArgs(1),
 		Long: `Fetch the log that one replica retains for the key's shard, replay it, and list
 the writes to that key. This needs a client key, but no gateway.
@@ -61,7 +62,7 @@ the key on another replica, with --server.`,
 		if r.Audit, err = concludeAudit(c, m.charter, &t.Audit, *out); err != nil {
 			return err
 		}
-		return cmp.Or(report(cmd, r, r.String()), findings[t.Verdict])
+		return cmp.Or(cli.Report(cmd, r, r.String()), findings[t.Verdict])
 	}
 	return cmd
 }
@@ -110,7 +111,7 @@ func (r *traceReport) String() string {
 		for _, w := range r.Writes {
 			rows = append(rows, writeRow(w))
 		}
-		text += "\n" + table(rows)
+		text += "\n" + cli.Table(rows)
 	}
 	var spans []string
 	for _, s := range r.Seen {

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/transfer"
 )
 
@@ -29,7 +30,7 @@ type bulk struct {
 }
 
 func bulkFlags(cmd *cobra.Command, parallel int, of string) *bulk {
-	b := &bulk{remote: remoteFlags(reporting(cmd))}
+	b := &bulk{remote: remoteFlags(cli.Reporting(cmd))}
 	cmd.Flags().Lookup("timeout").Usage = "how long one step may keep failing"
 	cmd.Flags().IntVar(&b.parallel, "parallel", parallel, "how many "+of+" at once")
 	// This keeps progress out of logs. Off by default, as a long run would seem to hang. Give it in scripts. Nothing was measured, and it
@@ -41,7 +42,7 @@ func bulkFlags(cmd *cobra.Command, parallel int, of string) *bulk {
 // run calls work, and shows its progress meanwhile.
 func (b *bulk) run(cmd *cobra.Command, work func(*transfer.Gateway, *transfer.Meter) error) error {
 	if b.parallel < 1 || b.parallel > 4096 {
-		return usageError("--parallel takes a number from 1 to 4096")
+		return cli.UsageError("--parallel takes a number from 1 to 4096")
 	}
 	base, transport, err := b.connection()
 	if err != nil {
@@ -93,7 +94,7 @@ It reads every key of the union, however few have the prefix.`,
 		err := b.run(cmd, func(g *transfer.Gateway, meter *transfer.Meter) error {
 			return g.List(cmd.Context(), l, meter, func(keys [][]byte) error {
 				for _, key := range keys {
-					fmt.Fprintln(out, showKey(key, wantsJSON(cmd)))
+					fmt.Fprintln(out, showKey(key, cli.WantsJSON(cmd)))
 				}
 				return out.Flush()
 			})
@@ -168,7 +169,7 @@ and the digest of its value. It has values only where --prefix and the access ru
 			return err
 		}
 		took := time.Since(began).Seconds()
-		return report(cmd, struct {
+		return cli.Report(cmd, struct {
 			*export.Report
 			Bytes   int64   `json:"bytes"`
 			Seconds float64 `json:"seconds"`
@@ -211,10 +212,10 @@ alone any other key likewise.`,
 		}); err != nil {
 			return err
 		}
-		if err := report(cmd, done, describeImport(done, o.Charter != nil)); err != nil || done.Kept == 0 {
+		if err := cli.Report(cmd, done, describeImport(done, o.Charter != nil)); err != nil || done.Kept == 0 {
 			return err
 		}
-		return finding(exitConflict)
+		return cli.Finding(exitConflict)
 	}
 	return cmd
 }

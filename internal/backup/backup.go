@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/durable"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/keys"
 )
@@ -59,6 +60,8 @@ type Manifest struct {
 	// Kept says that there is no copy: the server's operator has said that its disk is sound, and that it will keep that.
 	Kept      bool   `json:"kept,omitempty"`
 	Signature []byte `json:"signature"`
+	// Files show whether the copy has been damaged. They are written after the server has signed, and so are not its word.
+	Files []File `json:"files,omitempty"`
 }
 
 // A Shard is one replica in a copy.
@@ -194,29 +197,18 @@ func Describe(ctx context.Context, dataDir, to string) (*Manifest, error) {
 
 // MarkDescribed lets the next start in a data directory take an unpublished restore.
 func MarkDescribed(dataDir string) error {
-	return errors.Join(writeSynced(filepath.Join(dataDir, describedFile), nil), syncPath(dataDir))
+	return durable.WriteFile(filepath.Join(dataDir, describedFile), nil, 0o600)
 }
 
 // IsDescribed reports whether a data directory has been described since [ForgetDescription].
-func IsDescribed(dataDir string) bool {
-	_, err := os.Stat(filepath.Join(dataDir, describedFile))
-	return err == nil
-}
+func IsDescribed(dataDir string) bool { return exists(dataDir, describedFile) }
 
 // ForgetDescription is called when a server has started, with the restore or without.
 func ForgetDescription(dataDir string) error {
 	if !IsDescribed(dataDir) {
 		return nil
 	}
-	return errors.Join(os.Remove(filepath.Join(dataDir, describedFile)), syncPath(dataDir))
-}
-
-// CheckNotJustADescription refuses, as a data directory, one that [Describe] has made. It would pass for an empty disk.
-func CheckNotJustADescription(dir string) error {
-	if m, _ := ReadManifest(dir); m != nil && m.Kept {
-		return fmt.Errorf("%s only describes the disk of %s, and has no records: start from that disk", dir, m.Server)
-	}
-	return nil
+	return durable.Remove(filepath.Join(dataDir, describedFile))
 }
 
 // receive makes a directory with a server's manifest and charter, and has fill add the rows unless that is nil.
@@ -254,13 +246,17 @@ func receive(ctx context.Context, dataDir, to string, fill func(dir string, h *h
 			return nil, err
 		}
 	}
+	// The charter is not listed: it has signatures of its own, and a restore replaces it.
+	if h.Manifest.Files, err = listFiles(partial); err != nil {
+		return nil, err
+	}
 	manifest, _ := json.Marshal(h.Manifest)
 	err = errors.Join(
-		writeSynced(filepath.Join(partial, ManifestFile), manifest), writeSynced(filepath.Join(partial, CharterFile), h.Charter),
-		syncPath(partial),
+		durable.WriteFile(filepath.Join(partial, ManifestFile), manifest, 0o600),
+		durable.WriteFile(filepath.Join(partial, CharterFile), h.Charter, 0o600),
 	)
 	if err == nil {
-		err = errors.Join(os.Rename(partial, to), syncPath(filepath.Dir(to)))
+		err = durable.Rename(partial, to)
 	}
 	return &h.Manifest, err
 }
@@ -309,19 +305,4 @@ func receiveRows(dir string, read func(any) error, bytesPerSecond int) (err erro
 		}
 		due = due.Add(chunkBytes * time.Second / time.Duration(bytesPerSecond))
 	}
-}
-
-func writeSynced(path string, content []byte) error {
-	if err := os.WriteFile(path, content, 0o600); err != nil {
-		return err
-	}
-	return syncPath(path)
-}
-
-func syncPath(path string) error {
-	f, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
 }

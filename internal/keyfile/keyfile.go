@@ -10,14 +10,19 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 
+	"quayside.example/ledgerwatch/internal/durable"
+	"quayside.example/ledgerwatch/internal/textfile"
 	"quayside.example/ledgerwatch/keys"
 )
 
 const blockType = "PRIVATE KEY"
+
+// maxFile is far more than a key takes. No more is read of a file that was named by mistake.
+const maxFile = 64 << 10
 
 // Generate returns a new random key.
 func Generate() *keys.Private {
@@ -33,37 +38,24 @@ func Write(path string, key *keys.Private) error {
 	if err != nil {
 		return err
 	}
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	err = durable.CreateFile(path, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: der}), 0o600)
 	if errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("%w: a key is never overwritten, so choose another path", err)
 	} else if err != nil {
-		return fmt.Errorf("cannot create the key file: %w", err)
-	}
-	err = errors.Join(pem.Encode(f, &pem.Block{Type: blockType, Bytes: der}), f.Sync(), f.Close(), syncDir(filepath.Dir(path)))
-	if err != nil {
-		// Half a key would only make the next attempt fail too.
-		return fmt.Errorf("cannot write the key file: %w", errors.Join(err, os.Remove(path)))
+		return fmt.Errorf("cannot write the key file: %w", err)
 	}
 	return nil
 }
 
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
-
 // Read returns the key in a file.
 func Read(path string) (*keys.Private, error) {
-	text, err := os.ReadFile(path)
+	text, err := readStart(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w: check the path, or make a key with `ledgerwatch keygen`", err)
 	} else if err != nil {
 		return nil, fmt.Errorf("cannot read the key file: %w", err)
 	}
-	block, rest := pem.Decode(text)
+	block, rest := pem.Decode(textfile.Decode(text))
 	if block == nil || block.Type != blockType || len(bytes.TrimSpace(rest)) != 0 {
 		return nil, fmt.Errorf("%s does not hold exactly one unencrypted private key: give a file made by `ledgerwatch keygen`", path)
 	}
@@ -76,4 +68,13 @@ func Read(path string) (*keys.Private, error) {
 		return nil, fmt.Errorf("the key in %s is not an Ed25519 key: make one with `ledgerwatch keygen`", path)
 	}
 	return keys.FromSeed([keys.SeedSize]byte(key.Seed())), nil
+}
+
+func readStart(path string) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return io.ReadAll(io.LimitReader(f, maxFile))
 }

@@ -58,3 +58,19 @@ func TestReadRefuses(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyIsReadAsEditorsSaveIt(t *testing.T) {
+	path, key := filepath.Join(t.TempDir(), "key"), Generate()
+	if err := Write(path, key); err != nil {
+		t.Fatal(err)
+	}
+	text := strings.ReplaceAll(string(must(os.ReadFile(path))), "\n", "\r\n")
+	for _, saved := range []string{text, strings.TrimSpace(text), "\ufeff" + text, "\xfe\xff\x00" + strings.Join(strings.Split(text, ""), "\x00")} {
+		if err := os.WriteFile(path, []byte(saved), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := Read(path); err != nil || !got.Standard().Equal(key.Standard()) {
+			t.Errorf("%.20q: %v", saved, err)
+		}
+	}
+}

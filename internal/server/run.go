@@ -61,7 +61,10 @@ func Run(ctx context.Context, cfg Config) error {
 
 // withDisk opens the data directory for as long as use runs.
 func (cfg *Config) withDisk(use func(storage.Disk) error) (err error) {
-	if err := errors.Join(backup.CheckNotJustADescription(cfg.Dir), storage.CheckRulesLabel(cfg.Dir)); err != nil {
+	if err := storage.CheckRulesLabel(cfg.Dir); err != nil {
+		return err
+	}
+	if err := backup.BeginUse(cfg.Dir); err != nil {
 		return err
 	}
 	disk, err := storage.OpenDisk(cfg.Dir, cfg.diskOptions())

@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"net/http"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +16,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/durable"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -190,13 +190,7 @@ func (x *exporter) finish(path string) error {
 	if err := errors.Join(x.write(export.End(export.NewestOf(x.sections))), x.file.Sync()); err != nil {
 		return err
 	}
-	if err := os.Rename(x.file.Name(), path); err != nil {
-		return err
-	}
-	if dir, err := os.Open(filepath.Dir(path)); err == nil {
-		_, _ = dir.Sync(), dir.Close() // not every system can sync a directory
-	}
-	return nil
+	return durable.Rename(x.file.Name(), path)
 }
 
 // Reasons to try a step again.

@@ -1,9 +1,10 @@
-package main
+package cli
 
 import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 	"text/tabwriter"
 	"unicode"
@@ -11,30 +12,30 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// reporting gives a command the --json flag that [report] obeys.
-func reporting(cmd *cobra.Command) *cobra.Command {
+// Reporting gives a command the --json flag that [Report] obeys.
+func Reporting(cmd *cobra.Command) *cobra.Command {
 	// JSON can be parsed. Off by default, as people read the reports. Give it in scripts. Nothing was measured, and it has no journal
 	// entry.
 	cmd.Flags().Bool("json", false, "report in JSON")
 	return cmd
 }
 
-func wantsJSON(cmd *cobra.Command) bool {
+func WantsJSON(cmd *cobra.Command) bool {
 	wanted, _ := cmd.Flags().GetBool("json")
 	return wanted
 }
 
-// report prints v as one line of JSON if that was asked for, and otherwise text.
-func report(cmd *cobra.Command, v any, text string) error {
-	if wantsJSON(cmd) {
+// Report prints v as one line of JSON if that was asked for, and otherwise text.
+func Report(cmd *cobra.Command, v any, text string) error {
+	if WantsJSON(cmd) {
 		return json.NewEncoder(cmd.OutOrStdout()).Encode(v)
 	}
 	_, err := io.WriteString(cmd.OutOrStdout(), text)
 	return err
 }
 
-// table lines up rows whose cells are separated by tabs.
-func table(rows []string) string {
+// Table lines up rows whose cells are separated by tabs.
+func Table(rows []string) string {
 	var b strings.Builder
 	w := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(w, strings.Join(rows, "\n"))
@@ -42,13 +43,23 @@ func table(rows []string) string {
 	return b.String()
 }
 
-// plainRow joins cells for [table]. A draft is another firm's work and may be
+// PlainRow joins cells for [Table]. A draft is another firm's work and may be
 // invalid, so it must not be able to move the cursor over what a signer reads.
-func plainRow(cells ...string) string {
+func PlainRow(cells ...string) string {
 	for i, cell := range cells {
 		if strings.ContainsFunc(cell, func(r rune) bool { return !unicode.IsPrint(r) }) {
 			cells[i] = fmt.Sprintf("%q", cell)
 		}
 	}
 	return strings.Join(cells, "\t")
+}
+
+// ToTerminal reports whether a person sees the output, and not a file or another program.
+func ToTerminal(cmd *cobra.Command) bool {
+	f, ok := cmd.OutOrStdout().(*os.File)
+	if !ok {
+		return false
+	}
+	info, err := f.Stat()
+	return err == nil && info.Mode()&os.ModeCharDevice != 0
 }

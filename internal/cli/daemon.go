@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"quayside.example/ledgerwatch/internal/loopback"
+)
+
+// A Daemon is the flags of a command that runs until interrupted.
+type Daemon struct {
+	cmd    *cobra.Command
+	level  slog.Level
+	format logFormat
+	pprof  string
+}
+
+// DaemonFlags gives a command the flags for its settings, its log and its profiles.
+func DaemonFlags(cmd *cobra.Command) *Daemon {
+	d := &Daemon{cmd: cmd}
+	Configurable(cmd)
+	cmd.Flags().TextVar(&d.level, "log-level", slog.LevelInfo, "the least `LEVEL` that is logged: debug, info, warn or error")
+	cmd.Flags().TextVar(&d.format, "log-format", logFormat("text"), "the `FORMAT` of the log's lines: text, as key=value, or json")
+	// Profiles show where time and memory go. Off by default, as they are open to every user of the machine. Turn them on while tracing a
+	// slow or growing process, as in journal/beyond-memory.md. Their cost was not measured.
+	cmd.Flags().StringVar(&d.pprof, "pprof", "", "a loopback `ADDRESS` at which to serve Go's profiles")
+	return d
+}
+
+type logFormat string
+
+func (f logFormat) MarshalText() ([]byte, error) { return []byte(f), nil }
+
+func (f *logFormat) UnmarshalText(text []byte) error {
+	if *f = logFormat(text); *f != "text" && *f != "json" {
+		return errors.New("choose text or json")
+	}
+	return nil
+}
+
+// Logger returns the log that the flags ask for.
+func (d *Daemon) Logger() *slog.Logger {
+	if d.format == "json" {
+		return slog.New(slog.NewJSONHandler(d.cmd.ErrOrStderr(), &slog.HandlerOptions{Level: d.level}))
+	}
+	return Logger(d.cmd, d.level)
+}
+
+// Logger returns a log of text on a command's standard error.
+func Logger(cmd *cobra.Command, level slog.Level) *slog.Logger {
+	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+}
+
+// Profiled serves profiles, if they were asked for, while run runs.
+func (d *Daemon) Profiled(run func() error) error {
+	if d.pprof == "" {
+		return run()
+	}
+	address, err := loopback.Resolve(d.pprof)
+	if err != nil {
+		return fmt.Errorf("cannot use --pprof: %w", err)
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return fmt.Errorf("cannot listen for --pprof: %w", err)
+	}
+	routes := http.NewServeMux()
+	routes.HandleFunc("/debug/pprof/", pprof.Index)
+	routes.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	routes.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	routes.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	serve := func(w http.ResponseWriter, r *http.Request) {
+		if !loopback.IsHost(r.Host) {
+			http.Error(w, "call this address as localhost or 127.0.0.1", http.StatusForbidden)
+			return
+		}
+		routes.ServeHTTP(w, r)
+	}
+	profiles := &http.Server{Handler: http.HandlerFunc(serve), ReadHeaderTimeout: 10 * time.Second}
+	defer profiles.Close()
+	go func() { _ = profiles.Serve(listener) }() // profiles are no reason to stop serving
+	return run()
+}
