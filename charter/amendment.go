@@ -171,8 +171,11 @@ func (c *Charter) Preview(a *Amendment) (*Charter, error) {
 }
 
 // Sign adds to the next amendment the signatures of the firms that hold the
-// given keys, without judging it.
+// given keys, and judges it only by [Charter.CheckSlips].
 func (c *Charter) Sign(a *Amendment, firmKeys ...*keys.Private) error {
+	if err := c.CheckSlips(a); err != nil {
+		return err
+	}
 	for _, key := range firmKeys {
 		i := slices.IndexFunc(c.firms, func(f firm) bool { return !f.left && f.key.Bytes() == key.Public().Bytes() })
 		if i < 0 {

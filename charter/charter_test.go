@@ -169,12 +169,12 @@ func TestMisleadingFiles(t *testing.T) {
 	for _, test := range []struct{ old, new, want string }{
 		{`"shards"`, `"master": "f1", "shards"`, "unknown field"},
 		{`"shards"`, `"shards": 1, "shards"`, "repeated"},
-		{`"shards"`, `"Shards"`, "oddly spelt"},
-		{`"shards"`, `"ſhards"`, "oddly spelt"},
+		{`"shards"`, `"Shards"`, "unknown field"},
+		{`"shards"`, `"ſhards"`, "unknown field"},
 		{`"firm": "f2"`, `"firm": "f1", "firm": "f2"`, "repeated"},
 		{`"shards"`, `"limits": {"grace": "a day"}, "shards"`, "not a time"},
 		{`"signatures": {`, `"signatures": {"s1": "",`, "not one of its firms"},
-		{"\n}\n", "\n}{}", "followed by"},
+		{"\n}\n", "\n}{}", "after top-level value"},
 	} {
 		_, err := charter.Parse([]byte(strings.Replace(file, test.old, test.new, 1)))
 		refused(t, err, test.want)

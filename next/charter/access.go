@@ -33,7 +33,7 @@ func (r Right) String() string { return [...]string{"read", "write", "create", "
 // A Rule says who has each right to the keys that start with a prefix.
 // It names clients, firms (for all their clients) or [Everyone].
 type Rule struct {
-	Prefix string   `json:"prefix"`
+	Prefix string   `json:"prefix" strict:"required"` // left out by a slip, it would mean every key
 	Read   []string `json:"read,omitempty"`
 	Write  []string `json:"write,omitempty"`
 	Create []string `json:"create,omitempty"`

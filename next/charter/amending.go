@@ -15,9 +15,10 @@ import (
 // An amending is the next version while an amendment's changes are made to it.
 type amending struct {
 	*Charter
-	taken claims
-	heirs map[ID]ID // of the servers whose keys were rotated
-	added []ID
+	taken     claims
+	heirs     map[ID]ID // of the servers whose keys were rotated
+	added     []ID
+	recovered map[Shard]*Recovery // by this amendment
 }
 
 // apply returns the version that an amendment's changes make. It checks no signature.
@@ -28,10 +29,10 @@ func (c *Charter) apply(a *Amendment) (*Charter, error) {
 		return nil, fmt.Errorf("give it from 1 to %d changes, of at most %d bytes in all", MaxServers, MaxAmendment)
 	}
 	next.members, next.servers, next.clients = slices.Clone(c.members), c.Servers(), c.Clients()
-	next.firms, next.councillors, next.recoveries = slices.Clone(c.firms), slices.Clone(c.councillors), maps.Clone(c.recoveries)
+	next.firms, next.councillors, next.succession = slices.Clone(c.firms), slices.Clone(c.councillors), nil
 	next.named, next.withKey = maps.Clone(c.named), maps.Clone(c.withKey)
 
-	r := &amending{Charter: &next, taken: claims{}, heirs: map[ID]ID{}}
+	r := &amending{Charter: &next, taken: claims{}, heirs: map[ID]ID{}, recovered: map[Shard]*Recovery{}}
 	for _, f := range c.firms {
 		r.taken[[2]string{"name", f.name}], r.taken[[2]string{"key", f.key.String()}] = f.name, f.name
 	}
@@ -44,11 +45,23 @@ func (c *Charter) apply(a *Amendment) (*Charter, error) {
 		}
 	}
 	next.councillors = next.active(next.councillors)
-	if err := cmp.Or(r.check(), r.checkSeats(a.Changes)); err != nil {
+	if err := cmp.Or(r.check(), r.checkSeats()); err != nil {
 		return nil, err
 	}
 	if !slices.Equal(c.Active(), next.Active()) {
 		next.layout = r.place()
+	}
+	switch {
+	case a.Succession != nil && len(r.recovered) > 0:
+		return nil, errors.New("a succession gives every shard its base: leave out the changes that recover one")
+	case a.Succession != nil:
+		if err := next.succeed(a.Succession); err != nil {
+			return nil, err
+		}
+	case len(r.recovered) > 0:
+		next.recoveries = map[Shard]*Recovery{}
+		maps.Copy(next.recoveries, c.recoveries)
+		maps.Copy(next.recoveries, r.recovered)
 	}
 	return &next, nil
 }

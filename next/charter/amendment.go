@@ -44,6 +44,7 @@ type Amendment struct {
 	Changes    []Change          `json:"changes"`
 	Signatures map[string]string `json:"signatures,omitempty"` // by firm's name
 	Decision   string            `json:"decision,omitempty"`   // its encoding in hexadecimal, once there is one
+	Succession *Succession       `json:"succession,omitempty"` // only if it founds a successor union
 }
 
 func (a *Amendment) appendTerms(b []byte) []byte {
@@ -122,9 +123,10 @@ func (c *Charter) At(version int) *Charter {
 }
 
 // Amendments returns the certified amendments after a version, in order, as [Charter.Amend] takes them.
+// Those up to the founding of a successor are left out, since each of its members has them.
 func (c *Charter) Amendments(after int) [][]byte {
 	var list [][]byte
-	for v := max(after, 0); v < c.Version(); v++ {
+	for v := max(after, c.founded); v < c.Version(); v++ {
 		list = append(list, c.At(v+1).certified)
 	}
 	return list
@@ -155,7 +157,12 @@ func (c *Charter) Adopt(a *Amendment) (*Charter, error) {
 // signed.
 func (c *Charter) adopt(a *Amendment) (*Charter, error) {
 	before := c.At(a.Number - 1)
-	if before == nil {
+	switch {
+	case a.Succession != nil:
+		return nil, errSuccession
+	case a.Number <= c.founded:
+		return nil, errors.New("it is from before this union was founded")
+	case before == nil:
 		return nil, ErrEarly
 	}
 	hash := before.hashOf(a)
@@ -236,6 +243,9 @@ func (c *Charter) approve(a *Amendment) (*Charter, error) {
 }
 
 func (c *Charter) hashOf(next *Amendment) wire.Hash {
+	if next.Succession != nil {
+		return wire.Sum(next.Succession.append(next.appendTerms(append([]byte("ledgerwatch succession 2"), c.hash[:]...))))
+	}
 	return wire.Sum(next.appendTerms(append([]byte("ledgerwatch amendment 2"), c.hash[:]...)))
 }
 
@@ -257,8 +267,11 @@ func (c *Charter) Preview(a *Amendment) (*Charter, error) {
 }
 
 // Sign adds to the next amendment the signatures of the firms that hold the
-// given keys, without judging it.
+// given keys, and judges it only by [Charter.CheckSlips].
 func (c *Charter) Sign(a *Amendment, firmKeys ...*keys.Private) error {
+	if err := c.CheckSlips(a); err != nil {
+		return err
+	}
 	for _, key := range firmKeys {
 		i := slices.IndexFunc(c.firms, func(f firm) bool { return !f.left && f.key.Bytes() == key.Public().Bytes() })
 		if i < 0 {

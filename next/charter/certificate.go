@@ -71,6 +71,9 @@ func (c *Certificate) Check(checker *Checker) error {
 	if then == nil {
 		return fmt.Errorf("a certificate goes by version %d of the charter: %w", c.Version, ErrEarly)
 	}
+	if then.union != checker.Charter().union {
+		return fmt.Errorf("%w: it is from before this union was founded", ErrUncertified)
+	}
 	if len(c.Signatures) < then.Quorum() {
 		return fmt.Errorf("%w: it has %d of the %d signatures that it needs", ErrUncertified, len(c.Signatures), then.Quorum())
 	}

@@ -18,6 +18,7 @@
 //
 // Afterwards the firms may sign an [Amendment], which changes the union's firms, members or
 // terms, and so where shards belong. It has force once the council has ordered it, which a [Decision] shows.
+// If the council itself is lost, the firms found a successor union by a [Succession].
 package charter
 
 import (
@@ -99,6 +100,8 @@ type Charter struct {
 	certified        []byte              // the last amendment, with its decision
 	layout           *layout             // shared by versions that do not differ in it
 	recoveries       map[Shard]*Recovery // the newest of each shard that has had one
+	founded          int                 // the union's first version
+	succession       *Succession         // that of the last amendment, if it has one
 }
 
 // Parse returns the charter in file, if its terms are valid and a quorum of

@@ -65,6 +65,15 @@ func (c *Checker) Beside(other *Charter) *Checker {
 	return checker
 }
 
+// At returns the Checker for what was signed under a version of the charter. That is c, unless the version is of a
+// union that this one succeeds: a ledger's entries from then hold signatures that name the predecessor.
+func (c *Checker) At(version int) *Checker {
+	if charter := c.Charter(); 0 <= version && version < charter.founded {
+		return c.Beside(charter.At(version))
+	}
+	return c
+}
+
 // Charter returns the newest charter.
 func (c *Checker) Charter() *Charter { return c.charter.Load() }
 
@@ -73,18 +82,19 @@ func (c *Checker) Learn(newer *Charter) { c.charter.Store(newer) }
 
 // Signed reports whether member signed digest for that purpose.
 func (c *Checker) Signed(member ID, purpose keys.Purpose, digest wire.Hash, sig keys.Signature) bool {
-	m := c.Charter().Member(member)
+	charter := c.Charter()
+	m := charter.Member(member)
 	if m == nil {
 		return false
 	}
 	var buf [128]byte
-	b := wire.AppendUint(buf[:0], member)
+	b := wire.AppendUint(wire.AppendCount(buf[:0], charter.founded), member) // a union shares the memory with its predecessors
 	b = append(append(b, digest[:]...), sig[:]...)
 	switch name := wire.Sum(append(b, purpose...)); {
 	case c.knows(name):
 	case c.batch != nil:
 		c.batch.add(name, keys.Claim{Key: m.Key, Purpose: purpose, Digest: digest, Signature: sig})
-	case m.Key.Verify(purpose, c.Charter().Union(), digest, sig):
+	case m.Key.Verify(purpose, charter.union, digest, sig):
 		c.remember(name)
 	default:
 		return false

@@ -1,7 +1,6 @@
 package charter
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/hex"
 	"encoding/json"
@@ -9,10 +8,11 @@ import (
 	"fmt"
 	"math"
 	"regexp"
-	"slices"
 	"strconv"
 	"time"
 
+	"quayside.example/ledgerwatch/internal/strictjson"
+	"quayside.example/ledgerwatch/internal/textfile"
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -20,12 +20,9 @@ import (
 // MaxFile is above the size of a charter's file with every list full.
 const MaxFile = 64 << 20
 
-// Bounds on the elements of all of a file's lists. Once decoded, a member, a change or the like takes up to eighty times the
+// fileBounds limit the elements of all of a file's lists. Once decoded, a member, a change or the like takes up to eighty times the
 // bytes of whatever stands in its place. Names take less, and [Draft.Encode] gives each a line of over twelve bytes.
-const maxObjects, maxTexts = 1 << 18, MaxFile / 12
-
-// textLists are the fields that hold lists of names.
-var textLists = []string{"read", "write", "create", "credit", "seats"}
+var fileBounds = strictjson.Bounds{Others: 1 << 18, Strings: MaxFile / 12}
 
 // A Draft is the content of a charter's file, which may still lack signatures
 // or be invalid. Keys and signatures are in lower-case hexadecimal.
@@ -121,65 +118,34 @@ func (d *Duration) UnmarshalText(text []byte) error {
 
 // ParseDraft decodes a charter's file, without judging its terms or signatures.
 func ParseDraft(file []byte) (*Draft, error) {
-	scan := fieldScan{Decoder: json.NewDecoder(bytes.NewReader(file))}
-	var oddity error
-	if json.Valid(file) { // which bounds its depth
-		oddity = scan.check("")
-	} else if json.NewDecoder(bytes.NewReader(file)).Decode(new(json.RawMessage)) == nil {
-		oddity = errors.New("the charter is followed by other text: remove it")
-	}
-	if oddity != nil {
-		return nil, oddity
-	}
 	d := new(Draft)
-	dec := json.NewDecoder(bytes.NewReader(file))
-	dec.DisallowUnknownFields()
-	if err := dec.Decode(d); err != nil {
+	err := strictjson.Decode(file, d, fileBounds)
+	if d.Councillors == nil && isSecondDesign(file) {
+		return nil, ErrSecondDesign
+	}
+	if err != nil {
 		return nil, fmt.Errorf("not a charter: %w; correct the file, or make one with `ledgerwatch charter`", err)
 	}
 	return d, nil
 }
 
-// A fieldScan goes through a file before it is decoded, and counts the elements of its lists.
-type fieldScan struct {
-	*json.Decoder
-	objects, texts int
+// ErrSecondDesign reports a signed charter from before unions had a council.
+var ErrSecondDesign = errors.New("this charter has no councillors, so it is of Ledgerwatch's second design, which this program neither runs nor verifies: " +
+	"use the build of commit 700a3bcd for that union and its evidence; to carry its records over, export them and import them into a new union")
+
+// isSecondDesign reports whether a file lists servers and has been signed, but has no field for councillors.
+func isSecondDesign(file []byte) bool {
+	var has struct{ Servers, Signatures, Councillors json.RawMessage }
+	return json.Unmarshal(textfile.Decode(file), &has) == nil && has.Servers != nil && has.Signatures != nil && has.Councillors == nil
 }
 
-// check refuses the value of a field if its lists are too long, or if it spells a field twice or oddly. The
-// decoder would take the last one, in any case, so a firm could be led to sign terms other than those it read.
-func (s *fieldScan) check(of string) error {
-	open, err := s.Token()
-	if err != nil || (open != json.Delim('{') && open != json.Delim('[')) {
-		return err
+// ParseRules decodes a file that lists access rules, without judging them.
+func ParseRules(file []byte) ([]Rule, error) {
+	var rules []Rule
+	if err := strictjson.Decode(file, &rules, fileBounds); err != nil {
+		return nil, fmt.Errorf(`not a list of rules: %w; write it like [{"prefix": "acme/", "read": ["*"], "write": ["acme"]}]`, err)
 	}
-	seen := map[string]bool{}
-	for s.More() {
-		var field string
-		switch {
-		case open == json.Delim('{'):
-			token, err := s.Token()
-			if err != nil {
-				return err
-			}
-			if field, _ = token.(string); seen[field] || !plainName.MatchString(field) {
-				return fmt.Errorf("field %q is repeated or oddly spelt: write each field once, in lower case", field)
-			}
-			seen[field] = true
-		case slices.Contains(textLists, of):
-			s.texts++
-		default:
-			s.objects++
-		}
-		if s.objects > maxObjects || s.texts > maxTexts || len(seen) > maxObjects {
-			return errors.New("not a charter: it has more parts than any can")
-		}
-		if err := s.check(field); err != nil {
-			return err
-		}
-	}
-	_, err = s.Token()
-	return err
+	return rules, nil
 }
 
 // Encode returns the draft as a file.
@@ -236,7 +202,11 @@ func (d *Draft) Charter() (*Charter, error) {
 		if d.Amendments[i].Number != i+1 {
 			return nil, errors.New("the amendments are not numbered 1, 2, 3 and so on: get a whole copy with `ledgerwatch charter fetch`")
 		}
-		if c, err = c.Adopt(&d.Amendments[i]); err != nil {
+		take := c.Adopt
+		if d.Amendments[i].Succession != nil {
+			take = c.Succeed
+		}
+		if c, err = take(&d.Amendments[i]); err != nil {
 			return nil, err
 		}
 	}
@@ -254,6 +224,7 @@ func (c *Charter) Draft() *Draft {
 		if err := d.Amendments[i].readCertified(c.At(i + 1).certified); err != nil {
 			panic(err) // Certify wrote it
 		}
+		d.Amendments[i].Succession = c.At(i + 1).succession.clone()
 	}
 	return d
 }

@@ -3,6 +3,8 @@ package charter
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -23,6 +25,9 @@ type Recovery struct {
 	Seats     [Seats]ID // the leader first
 	BaseIndex uint64
 	BaseHash  wire.Hash
+
+	// Founding says that it is part of a [Succession]. It then gives the seats and base of the successor's epoch 0, and never lapses.
+	Founding bool
 }
 
 // Recovery returns the recovery of a shard by the amendment of that number, or nil.
@@ -76,7 +81,7 @@ func (r *amending) recover(ch Change) (err error) {
 	switch {
 	case !r.has(ch.Shard):
 		err = fmt.Errorf("there is no shard %d: choose from 0 to %d", ch.Shard, r.shards-1)
-	case r.Recovery(ch.Shard, rec.Era) != nil:
+	case r.recovered[ch.Shard] != nil:
 		err = fmt.Errorf("it recovers shard %d a second time: leave one of the changes out", ch.Shard)
 	case (ch.Name != "") == (len(ch.Seats) > 0 || ch.Base != ""):
 		err = errors.New("name one survivor, or else three servers and a base")
@@ -88,10 +93,7 @@ func (r *amending) recover(ch Change) (err error) {
 	if err != nil {
 		return err
 	}
-	if r.recoveries == nil {
-		r.recoveries = map[Shard]*Recovery{}
-	}
-	r.recoveries[ch.Shard] = rec
+	r.recovered[ch.Shard] = rec
 	return nil
 }
 
@@ -115,14 +117,11 @@ func (r *amending) reseat(rec *Recovery, ch Change) (err error) {
 }
 
 // checkSeats checks that no recovery of this amendment seats a server that is evicted, perhaps by a later change.
-func (r *amending) checkSeats(changes []Change) error {
-	for _, ch := range changes {
-		if ch.Kind != Recover {
-			continue
-		}
-		for _, id := range r.recoveries[ch.Shard].Seats {
+func (r *amending) checkSeats() error {
+	for _, s := range slices.Sorted(maps.Keys(r.recovered)) {
+		for _, id := range r.recovered[s].Seats {
 			if m := r.Member(id); m != nil && m.Standing == Evicted {
-				return fmt.Errorf("it seats %s, which is evicted, in shard %d: choose another server", m.Name, ch.Shard)
+				return fmt.Errorf("it seats %s, which is evicted, in shard %d: choose another server", m.Name, s)
 			}
 		}
 	}

@@ -16,9 +16,12 @@ func (d *Draft) Quorum() int { return quorum(len(d.Firms)) }
 func quorum(firms int) int { return 2*firms/3 + 1 }
 
 // Sign adds the signatures of the firms that hold the given keys. Changing the
-// terms afterwards voids them.
+// terms afterwards voids them. It refuses terms that fail [Draft.CheckSlips].
 func (d *Draft) Sign(firmKeys ...*keys.Private) error {
 	union, err := d.Union()
+	if err == nil {
+		err = d.CheckSlips()
+	}
 	if err != nil {
 		return err
 	}

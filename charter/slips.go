@@ -1,0 +1,65 @@
+package charter
+
+import (
+	"slices"
+
+	"quayside.example/ledgerwatch/internal/slips"
+)
+
+// CheckSlips refuses rules and addresses that are almost surely not what was meant, such as the prefix "f1/*"
+// or a server at 0.0.0.0. The draft need not be complete. A charter that firms have already signed is not judged so.
+func (d *Draft) CheckSlips() error {
+	if err := (access{}).checkSlips(d.Access); err != nil {
+		return err
+	}
+	var listeners []slips.Listener
+	for _, m := range d.Servers {
+		listeners = append(listeners, slips.Listener{Name: m.Name, Address: m.Address})
+	}
+	return slips.Addresses(listeners, nil)
+}
+
+// CheckSlips is [Draft.CheckSlips] for what the next amendment brings in.
+func (c *Charter) CheckSlips(a *Amendment) error {
+	var added, settled []slips.Listener
+	for _, ch := range a.Changes {
+		if err := c.access.checkSlips(ch.Rules); err != nil {
+			return err
+		}
+		if ch.Address != "" {
+			added = append(added, slips.Listener{Name: ch.Name, Address: ch.Address})
+		}
+	}
+	for _, m := range c.members {
+		if m.Address != "" && m.Standing == Active {
+			settled = append(settled, slips.Listener{Name: m.Name, Address: m.Address})
+		}
+	}
+	return slips.Addresses(added, settled)
+}
+
+// checkSlips judges the rules that are to replace these. A prefix that is in force
+// may stay: keys may really start with it, and to drop its rule would open them.
+func (a access) checkSlips(rules []Rule) error {
+	for _, r := range rules {
+		if err := slips.Prefix(r.Prefix); err != nil && a.grants[r.Prefix] == nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// OpenKeys says in sentences, for those who are to sign some rules, which keys those leave open to every client.
+func OpenKeys(rules []Rule) []string {
+	everyone := map[string][]string{}
+	for _, r := range rules {
+		everyone[r.Prefix] = nil
+		if slices.Contains(r.Read, Everyone) {
+			everyone[r.Prefix] = []string{"read"}
+		}
+		if slices.Contains(r.Write, Everyone) {
+			everyone[r.Prefix] = append(everyone[r.Prefix], "write")
+		}
+	}
+	return slips.Open(everyone)
+}
