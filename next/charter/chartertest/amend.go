@@ -2,6 +2,7 @@ package chartertest
 
 import (
 	"strings"
+	"time"
 
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/next/charter"
@@ -62,17 +63,26 @@ func RotateKey(c *charter.Charter, name string) charter.Change {
 
 // Amend returns c's next amendment, valid or not, signed by every firm and certified.
 func Amend(c *charter.Charter, changes ...charter.Change) []byte {
-	a := signed(c, changes)
+	a := signed(c, changes, nil)
 	return charter.Certify(a.Encode(), Decide(c, uint64(a.Number), c.Leaf(a))[0])
 }
 
 // Propose returns c's next amendment, valid or not, signed by every firm but not certified.
 func Propose(c *charter.Charter, changes ...charter.Change) []byte {
-	return signed(c, changes).Encode()
+	return signed(c, changes, nil).Encode()
 }
 
-func signed(c *charter.Charter, changes []charter.Change) *charter.Amendment {
-	a := &charter.Amendment{Number: c.Version() + 1, Changes: changes}
+// Succession returns what [charter.Charter.Succeed] takes: an amendment, signed by every firm, that replaces every councillor.
+func Succession(c *charter.Charter, at time.Time, bases []string) *charter.Amendment {
+	var changes []charter.Change
+	for _, id := range c.Councillors() {
+		changes = append(changes, RotateKey(c, c.Member(id).Name))
+	}
+	return signed(c, changes, &charter.Succession{Predecessor: c.Union().String(), Time: at.Format(time.RFC3339), Bases: bases})
+}
+
+func signed(c *charter.Charter, changes []charter.Change, s *charter.Succession) *charter.Amendment {
+	a := &charter.Amendment{Number: c.Version() + 1, Changes: changes, Succession: s}
 	for f := range charter.Firm(c.Firms()) {
 		if c.FirmKey(f) == nil {
 			continue
