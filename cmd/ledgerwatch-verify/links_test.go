@@ -14,7 +14,7 @@ import (
 const module = "quayside.example/ledgerwatch/"
 
 // pure lists the packages on which a verdict rests.
-var pure = []string{"wire", "keys", "charter", "chain", "trie", "replica", "evidence", "export"}
+var pure = []string{"wire", "keys", "charter", "chain", "trie", "replica", "evidence", "export", "internal/slips", "internal/strictjson", "internal/textfile"}
 
 // impure matches the I/O, clocks and goroutines that the allowed imports would still let in.
 var impure = regexp.MustCompile(`\bfmt\.(Print|Scan)|\btime\.(Now|Since|Until|Sleep|After|Tick|New)|(?m)^\s*go \w`)
@@ -60,7 +60,7 @@ func TestVerdictRestsOnNoIO(t *testing.T) {
 	allowed := []string{
 		"bytes", "cmp", "crypto/ed25519", "crypto/sha256", "encoding/binary", "encoding/hex", "encoding/json",
 		"errors", "fmt", "iter", "maps", "math", "math/bits", "net/netip", "regexp", "slices", "sort", "strconv",
-		"strings", "sync", "sync/atomic", "unicode", "unicode/utf8",
+		"strings", "sync", "sync/atomic", "unicode", "unicode/utf8", "reflect", "golang.org/x/text/encoding/unicode", "golang.org/x/text/transform",
 		"github.com/oasisprotocol/curve25519-voi/curve", "github.com/oasisprotocol/curve25519-voi/primitives/ed25519",
 		"go.etcd.io/raft/v3", "go.etcd.io/raft/v3/raftpb", "go.etcd.io/raft/v3/tracker",
 	}
