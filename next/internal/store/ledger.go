@@ -38,7 +38,7 @@ func (c *Copy) Head() reference.Point { return c.top().last }
 func (c *Copy) Floor() reference.Point { return c.top().after }
 
 // finalIndex returns the index through which the line is known to be final.
-func (c *Copy) finalIndex() uint64 { return max(c.final.Index, c.Floor().Index, c.stored.Index) }
+func (c *Copy) finalIndex() uint64 { return max(c.final.Index, c.skippedTo, c.stored.Index) }
 
 // Has reports whether a point is on the line, which the point before each stretch is too.
 func (c *Copy) Has(p reference.Point) bool {
@@ -74,7 +74,7 @@ func (c *Copy) Append(e *reference.Entry, note Note) {
 func (c *Copy) Skip(p reference.Point) {
 	if c.require(p.Index > c.finalIndex(), "a gap follows all that is final") {
 		c.SetAside(c.finalIndex())
-		c.line = append(c.line, stretch{after: p, last: p})
+		c.line, c.skippedTo = append(c.line, stretch{after: p, last: p}), p.Index
 		c.touch()
 	}
 }

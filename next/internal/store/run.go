@@ -59,8 +59,8 @@ func (c *Copy) Run() *reference.Outcome {
 		closed := c.open
 		closed.root.Point, closed.root.clock = o.Point, o.Clock
 		c.closed, c.open = append(c.closed, &closed), segment{}
-		c.storeFinalSegments()
 	}
+	c.storeFinalSegments()
 	return o
 }
 

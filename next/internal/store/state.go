@@ -11,7 +11,7 @@ import (
 
 // A Copy is one shard's ledger and records.
 //
-// The ledger is a line of entries that may have gaps. It is final through [Copy.Final], through [Copy.Floor],
+// The ledger is a line of entries that may have gaps. It is final through [Copy.Final], through each [Copy.Skip],
 // and through the checkpoint of a fill that has ended. What follows all three may still be set aside.
 type Copy struct {
 	store *Store
@@ -32,11 +32,12 @@ type Copy struct {
 
 // state is what a copy keeps in one row, which it writes once in each batch that changes it.
 type state struct {
-	line     []stretch // ascending, with gaps between them; never empty
-	stored   root      // the newest checkpoint whose records are on the disk
-	oldest   uint64    // the index of the oldest one that is kept
-	bytes    uint64    // of the entries that have not been freed
-	diverged bool
+	line      []stretch // ascending, with gaps between them; never empty
+	skippedTo uint64    // the index after the newest gap, even if that has been closed
+	stored    root      // the newest checkpoint whose records are on the disk
+	oldest    uint64    // the index of the oldest one that is kept
+	bytes     uint64    // of the entries that have not been freed
+	diverged  bool
 
 	lastSlot, lastPlace, lastSerial uint64 // that were given out
 
@@ -46,14 +47,14 @@ type state struct {
 
 func (t *state) append(b []byte) []byte {
 	b = t.stored.append(wire.AppendList(b, t.line, (*stretch).append))
-	b = appendNumbers(b, t.oldest, t.bytes, t.lastSlot, t.lastPlace, t.lastSerial, t.fetchedTo)
+	b = appendNumbers(b, t.skippedTo, t.oldest, t.bytes, t.lastSlot, t.lastPlace, t.lastSerial, t.fetchedTo)
 	return t.missing.append(wire.AppendBool(b, t.diverged))
 }
 
 func (t *state) read(r *wire.Reader) {
 	t.line = wire.ReadList(r, maxList, (*stretch).read)
 	t.stored.read(r)
-	readNumbers(r, &t.oldest, &t.bytes, &t.lastSlot, &t.lastPlace, &t.lastSerial, &t.fetchedTo)
+	readNumbers(r, &t.skippedTo, &t.oldest, &t.bytes, &t.lastSlot, &t.lastPlace, &t.lastSerial, &t.fetchedTo)
 	t.diverged = r.Bool()
 	t.missing.read(r)
 }

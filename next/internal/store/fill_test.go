@@ -1,0 +1,146 @@
+package store_test
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/next/internal/store"
+	"quayside.example/ledgerwatch/next/reference"
+	"quayside.example/ledgerwatch/next/reference/referencetest"
+)
+
+func sum(sizes []int) (n int) {
+	for _, size := range sizes {
+		n += size
+	}
+	return n
+}
+
+// Both sides are on files here, and the power fails after every seventh reply.
+func TestLargeFillTurnsAndRestarts(t *testing.T) {
+	t.Parallel()
+	u := newTruth()
+	open := func(fs vfs.FS) *server {
+		return u.serverOn(must(disk.Open("/data", disk.Options{FS: fs, FileBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)})), 64<<10)
+	}
+	u.put(0, 3000, 200)
+	u.put(3000, 3006, reference.MaxValue)
+	fs := vfs.NewCrashableMem()
+	supplier, s := open(vfs.NewMem()), open(fs)
+	defer func() { orPanic(errors.Join(supplier.disk.Close(), s.disk.Close())) }()
+
+	fetched, rounds := 0, 0
+	for ; s.Ran().Index == 0; rounds++ {
+		u.put(rounds*10, rounds*10+20, 200)
+		s.FillTo(supplier.follow(u.last()).Final())
+		supplier.Truncate(forEver)
+		supplier.store.Maintain(u.now)
+		for i := 0; i < 7 && s.FillWant() != nil; i++ {
+			reply := supplier.Supply(s.FillWant())
+			fetched += len(reply)
+			orPanic(s.FillTake(reply))
+		}
+		s.commit()
+		fs = fs.CrashClone(vfs.CrashCloneCfg{})
+		orPanic(s.disk.Close())
+		s = open(fs)
+	}
+	atOnce := u.newServer()
+	atOnce.FillTo(supplier.Final())
+	sizes := atOnce.fetch(supplier)
+	if rounds < 2 || fetched > sum(sizes)*5/4 || slices.Max(sizes) > 4<<20+64<<10 {
+		t.Errorf("%d rounds took %d bytes, and an undisturbed fill takes %v", rounds, fetched, sizes)
+	}
+	s.fetch(supplier)
+	s.checkHistories(t, 0)
+	s.checkNothingLeaks(t)
+}
+
+func TestOldCopyFetchesOnlyWhatDiffers(t *testing.T) {
+	t.Parallel()
+	u := newTruth()
+	u.put(0, 1000, 1000)
+	s := u.newServer().follow(u.last())
+	u.put(0, 10, 1000)
+	s.FillTo(u.final(u.last()))
+	if n := sum(s.fetch(u.newServer().follow(u.last()))); n > 50<<10 {
+		t.Errorf("ten records took %d bytes", n)
+	}
+	s.checkHistories(t, 0)
+}
+
+// One node of the target may stand for more items than a step removes, and one list of garbage for more entries.
+func TestFillPassesOverMuch(t *testing.T) {
+	t.Parallel()
+	u := newTruth()
+	for i := range 25 {
+		var calls []referencetest.Call
+		for j := range 100 {
+			calls = append(calls, u.client.Put("key", "", referencetest.Idempotent(fmt.Sprint(i, j))))
+		}
+		u.add(time.Minute, calls...)
+	}
+	s := u.newServer().follow(u.last())
+	before := s.checkCheckpoint(t, s.Final().Checkpoint)
+	for range 700 {
+		u.add(time.Hour, u.client.Put("key", "data"))
+		s.Append(u.entries[u.last()], store.Note{})
+	}
+	s.FillTo(u.final(u.last()))
+	s.fetch(u.newServer().follow(u.last()))
+	if after := s.checkCheckpoint(t, s.Final().Checkpoint); after > before/5 {
+		t.Fatalf("the idempotency keys have not expired: %d nodes became %d", before, after)
+	}
+	s.checkNothingLeaks(t)
+}
+
+func TestSupplierThatCannotHelpIsTold(t *testing.T) {
+	u := newTruth()
+	u.put(0, 50, 10)
+	early := u.final(u.last())
+	u.put(0, 50, 10)
+	supplier, s := u.newServer().follow(u.last()), u.newServer()
+	supplier.tidy()
+	s.FillTo(early)
+	if err := s.FillTake(supplier.Supply(s.FillWant())); !errors.Is(err, store.ErrGone) {
+		t.Fatalf("a truncated checkpoint: %v", err)
+	}
+	s.FillTo(supplier.Final())
+	for want := s.FillWant(); want != nil; want = s.FillWant() {
+		orPanic(s.FillTake(supplier.Supply(want)))
+	}
+	// It has each newest version, and none of those that they replaced.
+	if err := s.VersionsTake(s.Supply(s.VersionsWant())); !errors.Is(err, store.ErrShort) || s.VersionsWant() == nil {
+		t.Fatalf("withheld versions: %v", err)
+	}
+}
+
+// FuzzFill gives any bytes to both sides of a fill, which must then end as if nothing had happened.
+func FuzzFill(f *testing.F) {
+	u := newTruth()
+	u.put(0, 20, 5)
+	u.put(0, 5, 5)
+	supplier, s := u.newServer().follow(u.last()), u.newServer()
+	s.FillTo(supplier.Final())
+	for want := s.FillWant(); want != nil; want = s.FillWant() {
+		f.Add(want)
+		f.Add(supplier.Supply(want))
+		orPanic(s.FillTake(supplier.Supply(want)))
+	}
+	f.Add(s.VersionsWant())
+	f.Fuzz(func(t *testing.T, b []byte) {
+		s := u.newServer()
+		s.FillTo(supplier.Final())
+		_, _ = s.FillTake(b), s.FillTake(supplier.Supply(b))
+		s.fetch(supplier)
+		s.checkHistories(t, 0)
+		orPanic(errors.Join(s.store.Err(), supplier.store.Err()))
+	})
+}
