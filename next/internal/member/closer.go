@@ -196,13 +196,14 @@ func (c *closer) sign(era int, base reference.Point, seats epoch.Seats) {
 	if !slices.ContainsFunc(c.signed, func(s *epoch.Successor) bool { return s.Next == next }) {
 		s := &epoch.Successor{Next: next, Excuse: c.excuse}
 		c.signed = slices.Insert(c.signed[:min(len(c.signed), epoch.MaxWishes)], 0, s)
+		m.srv.Out.Keep(s)
 		c.say(s)
 	}
 }
 
 func (c *closer) say(s *epoch.Successor) {
 	for _, p := range s.Next.Seats {
-		if c.m.epoch.Seats.Has(p.Server) || p == c.m.srv.Self {
+		if c.m.epoch.Seats.Has(p.Server) && p != c.m.srv.Self {
 			c.m.srv.Out.Say(p.Server, s)
 		}
 	}

@@ -206,7 +206,8 @@ func (f *filler) reachBase() {
 			return
 		}
 		if start.Index > m.epoch.Base.Index { // this server has vouched for that entry, and its disk has gone back since
-			m.state = Lost
+			m.srv.Disinherit(m.epoch.Seats[m.seat()].Incarnation)
+			f.ended(false)
 			return
 		}
 		stretch := fetch.Stretch{To: m.epoch.Base, Floor: start.Index, Likely: m.copy.Head().Index, Own: m.copy}

@@ -64,7 +64,7 @@ func (f *follower) at(index uint64) *vouched {
 }
 
 // hear takes an entry with the leader's vouch.
-func (f *follower) hear(o offer) {
+func (f *follower) hear(o offer) (keeps bool) {
 	m, e, head := f.m, o.entry, f.m.copy.Head()
 	last := head
 	if len(f.offers) > 0 {
@@ -78,7 +78,9 @@ func (f *follower) hear(o offer) {
 		f.say(again)
 	case e.Before() == last && len(f.offers)+len(f.vouched) < unsettledEntries && f.bytes < unsettledBytes:
 		f.offers, f.bytes = append(f.offers, o), f.bytes+e.Size()
+		return true
 	}
+	return false
 }
 
 func (f *follower) step() {

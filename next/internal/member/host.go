@@ -43,6 +43,8 @@ type Host interface {
 	Save(s charter.Shard, row []byte)
 	// IsHeirOf reports whether the disk has all that an incarnation of this server has synced, as far as is known.
 	IsHeirOf(chain.Incarnation) bool
+	// Disinherit records for good that it has not, and calls [Member.Doubt] on every Member.
+	Disinherit(chain.Incarnation)
 	// Logged returns a process's vouch for an entry, if the server has heard or said it in that batch, or nil.
 	Logged(batch uint64, by chain.Process, s charter.Shard, entry reference.Point) *epoch.SignedVouch
 	CouncilIsAlive() bool
@@ -57,8 +59,9 @@ type Outbox interface {
 	// Once that vouch counts, it comes back to [Member.Hear].
 	Lead(followers [2]charter.ID, e *reference.Entry, v epoch.Vouch)
 	// Say sends a statement once the batch is synced, or at once if it is a vouch that needs no nonce.
-	// One for this server itself comes back to [Member.Hear].
 	Say(to charter.ID, s epoch.Statement)
+	// Keep has a statement sealed. Once that is synced, it comes back to [Member.Hear].
+	Keep(s epoch.Statement)
 	// Answer sends a result, and the value that load gives if that is not nil.
 	Answer(to transport.Peer, v *epoch.Vouches, a frame.Answer, load func() reference.Value)
 	Shed(to transport.Peer, request wire.Hash)

@@ -237,9 +237,10 @@ func (m *Member) Tick() {
 }
 
 // Hear takes a genuine statement about the present epoch, and the entry that came with it, if any.
-func (m *Member) Hear(said epoch.Statement, by chain.Authenticator, e *reference.Entry) {
+// It reports whether it keeps that entry, in which case the server must log the statement in this batch.
+func (m *Member) Hear(said epoch.Statement, by chain.Authenticator, e *reference.Entry) (keeps bool) {
 	if _, number := said.Within(); number != m.epoch.Number {
-		return
+		return false
 	}
 	switch s := said.(type) {
 	case *epoch.Vouch:
@@ -247,7 +248,7 @@ func (m *Member) Hear(said epoch.Statement, by chain.Authenticator, e *reference
 		if m.leader != nil && seat >= 0 {
 			m.leader.hear(seat, &epoch.SignedVouch{Vouch: *s, By: by})
 		} else if seat == 0 && e != nil {
-			m.hearEntry(offer{entry: e, vouch: epoch.SignedVouch{Vouch: *s, By: by}, heardIn: m.srv.Batch()})
+			return m.hearEntry(offer{entry: e, vouch: epoch.SignedVouch{Vouch: *s, By: by}, heardIn: m.srv.Batch()})
 		}
 	case *epoch.Report:
 		m.standing.hear(frame.SignedReport{Report: s, By: by}, true)
@@ -257,14 +258,16 @@ func (m *Member) Hear(said epoch.Statement, by chain.Authenticator, e *reference
 		m.closer.hear(s, by)
 		m.standing.hasNews = true
 	}
+	return false
 }
 
-func (m *Member) hearEntry(o offer) {
-	if m.follower != nil {
-		m.follower.hear(o)
-	} else if m.state == Joining && len(o.entry.Requests) == 0 {
-		m.opening = &o
+func (m *Member) hearEntry(o offer) (keeps bool) {
+	if m.state == Joining && m.opening == nil && len(o.entry.Requests) == 0 {
+		opening := o
+		m.opening = &opening
+		return true
 	}
+	return m.follower != nil && m.follower.hear(o)
 }
 
 // HearRelayed takes a genuine report that a third server has passed on.

@@ -1,0 +1,63 @@
+package server
+
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/next/chain"
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/epoch"
+	"quayside.example/ledgerwatch/next/internal/store"
+	"quayside.example/ledgerwatch/next/reference"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A log is the server's record of what it has heard and said. It has a row for each seal, which is a run of parcels:
+// those in which leaders have sent it entries since the seal before, and then its own.
+type log struct {
+	store *store.Store
+	row   []byte
+	ages  []age // one for each second or so, oldest first
+}
+
+// An age says that the seals below a number were made before some time.
+type age struct {
+	number uint64
+	at     time.Duration
+}
+
+func (l *log) hear(p *chain.Parcel) { l.row = p.Append(l.row) }
+
+func (l *log) append(b *chain.Batch, now time.Duration) {
+	for i := range b.Parcels {
+		l.row = b.Parcels[i].Append(l.row)
+	}
+	number := b.Parcels[0].Seal.Number
+	l.store.AppendLog(number, l.row)
+	if l.row = l.row[:0]; len(l.ages) == 0 || now-l.ages[len(l.ages)-1].at >= time.Second {
+		l.ages = append(l.ages, age{number, now})
+	}
+}
+
+func (l *log) truncate(now, retention time.Duration) {
+	for len(l.ages) > 0 && now-l.ages[0].at > max(retention, leastLog) {
+		l.store.TruncateLog(l.ages[0].number)
+		l.ages = l.ages[1:]
+	}
+}
+
+// find returns a process's vouch for an entry from one seal's row, or nil.
+func (l *log) find(number uint64, by chain.Process, s charter.Shard, entry reference.Point) *epoch.SignedVouch {
+	for r := wire.NewReader(l.store.ReadLog(number)); len(r.Rest()) > 0; {
+		var p chain.Parcel
+		if p.Read(r); r.Err() != nil || p.Seal.Process != by {
+			continue
+		}
+		for i, b := range p.Statements {
+			said, _ := epoch.ParseStatement(b) // the first seal's is none
+			if v, ok := said.(*epoch.Vouch); ok && v.Shard == s && v.Point == entry {
+				return &epoch.SignedVouch{Vouch: *v, By: p.Authenticator(i)}
+			}
+		}
+	}
+	return nil
+}

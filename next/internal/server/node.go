@@ -1,0 +1,182 @@
+// Package server is a server's process. It routes frames to its shards (package member), and batches, seals and syncs all that they say.
+//
+// A [Node] makes the decisions. It is deterministic, runs on one goroutine, and is given its clock, network and disk, so a simulator can run it.
+// [Run] gives it real ones.
+package server
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+
+	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/next/chain"
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/epoch"
+	"quayside.example/ledgerwatch/next/internal/fetch"
+	"quayside.example/ledgerwatch/next/internal/frame"
+	"quayside.example/ledgerwatch/next/internal/loop"
+	"quayside.example/ledgerwatch/next/internal/member"
+	"quayside.example/ledgerwatch/next/internal/policy"
+	"quayside.example/ledgerwatch/next/internal/store"
+	"quayside.example/ledgerwatch/next/reference"
+)
+
+// A Setup is a [Node]'s surroundings.
+type Setup struct {
+	loop.Host
+	Checker                 *charter.Checker
+	Key                     *keys.Private
+	Disk                    disk.Disk
+	CacheBytes, RefillBytes int
+	Logger                  *slog.Logger
+	// Sync must run wait elsewhere, and then have the owner call [Node.Synced] with its result, and then [Node.Flush].
+	Sync func(wait func() error)
+	// HasRoom, if set, says whether the disk can take another seat.
+	HasRoom func() bool
+	// Measure, if set, adds the process's own figures to a status.
+	Measure func(*frame.Status)
+}
+
+// A Node is a server's decisions.
+type Node struct {
+	setup    Setup
+	rows     *rows
+	store    *store.Store
+	batcher  *batcher
+	council  *liaison
+	pinger   *pinger
+	shared   *member.Server
+	shards   shards
+	admitted int    // calls since the last Flush
+	served   uint64 // calls since the start
+}
+
+// NewNode starts a new incarnation on a disk. It takes no part in any shard until the councillors have said whether that disk is old.
+func NewNode(setup Setup) (*Node, error) {
+	setup.Logger = cmp.Or(setup.Logger, slog.Default())
+	self := setup.Checker.Charter().Owner(setup.Key)
+	if self == nil || self.Role != charter.Server {
+		return nil, errors.New("the charter has no server with this key")
+	}
+	n := &Node{setup: setup}
+	var err error
+	if n.store, err = store.Open(setup.Disk, setup.Checker, cmp.Or(setup.CacheBytes, 128<<20)); err != nil {
+		return nil, err
+	}
+	if n.rows, err = openRows(setup.Disk, setup.Checker, self.ID); err != nil {
+		return nil, err
+	}
+	process := chain.Process{Server: self.ID}
+	setup.Random(process.Incarnation[:])
+	if n.batcher, err = newBatcher(n, process); err != nil {
+		return nil, err
+	}
+	n.shared = &member.Server{
+		Host: host{setup.Host, n}, Out: &n.batcher.out, Self: process, Checker: setup.Checker, Logger: setup.Logger,
+		Peers: new(policy.Peers), Fetches: fetch.NewPool(cmp.Or(setup.RefillBytes, 64<<20), n.batcher.sealer.Next()<<20),
+	}
+	n.council, n.pinger, n.shards.n = newLiaison(n), newPinger(n), n
+	return n, nil
+}
+
+func (n *Node) charter() *charter.Charter { return n.setup.Checker.Charter() }
+
+// Tick lets time pass. Call it each [TickEvery], and then [Node.Flush].
+func (n *Node) Tick() {
+	now := n.setup.Now()
+	n.shared.Peers.Tick(now)
+	n.council.tick(now)
+	n.pinger.tick(now)
+	n.shards.tick()
+	n.batcher.log.truncate(now, n.charter().Limits().Retention)
+	n.store.Maintain(reference.TimeOf(n.setup.Wall()))
+}
+
+// Flush ends a batch. After an error the server must stop.
+func (n *Node) Flush() error {
+	n.admitted = 0
+	for again := true; again; again = n.shards.hasWork() {
+		n.shards.step()
+		if err := n.batcher.flush(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Synced says that the wait which [Setup.Sync] was given has ended.
+func (n *Node) Synced(err error) { n.batcher.synced(err) }
+
+// Room returns how many more calls the server would take before the next Flush.
+func (n *Node) Room() int {
+	if n.setup.Disk.Pending() >= mostUnsynced {
+		return 0
+	}
+	return max(0, batchCalls-n.admitted)
+}
+
+// Leave begins a planned stop. The server goes on serving while its peers replace it.
+func (n *Node) Leave() {
+	n.shared.Leaving = true
+	n.pinger.pingNow()
+}
+
+// HasLeft reports whether nothing is to be gained by waiting any longer.
+func (n *Node) HasLeft() bool { return !n.council.isAlive() || !n.shards.holdUpLeaving() }
+
+// amend learns the next amendments, as far as they are certified.
+func (n *Node) amend(amendments [][]byte) {
+	known := n.charter()
+	newest := known
+	for _, a := range amendments {
+		next, err := newest.Amend(a)
+		if err != nil {
+			break
+		}
+		newest = next
+	}
+	if newest == known {
+		return
+	}
+	n.setup.Checker.Learn(newest)
+	n.rows.keepAmendments(newest)
+	n.setup.Logger.Info("the charter is amended", "version", newest.Version())
+	n.pinger.watchNeighbours()
+	n.shards.amended()
+}
+
+// disinherit records that the disk lacks some of what an incarnation has synced.
+func (n *Node) disinherit(i chain.Incarnation) {
+	if i != n.shared.Self.Incarnation && n.rows.isHeirOf(i) {
+		n.setup.Logger.Warn("this disk is older than what the server has signed; its shards will catch up before they count", "incarnation", i)
+		n.rows.disinherit(i)
+		n.shards.doubt()
+	}
+}
+
+// A host is the Node as its Members see it.
+type host struct {
+	loop.Host
+	n *Node
+}
+
+func (h host) Batch() uint64                     { return h.n.batcher.sealer.Next() }
+func (h host) Synced() uint64                    { return h.n.batcher.newest.Seal.Number }
+func (h host) Save(s charter.Shard, row []byte)  { h.n.rows.keepShard(s, row) }
+func (h host) IsHeirOf(i chain.Incarnation) bool { return h.n.rows.isHeirOf(i) }
+func (h host) Disinherit(i chain.Incarnation)    { h.n.disinherit(i) }
+func (h host) CouncilIsAlive() bool              { return h.n.council.isAlive() }
+func (h host) HasRoom() bool                     { return h.n.setup.HasRoom == nil || h.n.setup.HasRoom() }
+
+func (h host) Logged(batch uint64, by chain.Process, s charter.Shard, entry reference.Point) *epoch.SignedVouch {
+	return h.n.batcher.log.find(batch, by, s, entry)
+}
+
+func (h host) Contradicted(_ *epoch.Certified, v *epoch.SignedVouch) {
+	if peer := h.n.shared.Peers.Watch(v.By.Seal.Server, h.Now()); !peer.Exposed {
+		peer.Exposed = true
+		h.n.setup.Logger.Error("a server has vouched for what the rules do not give", "server", h.n.charter().Member(peer.ID).Name, "shard", v.Shard, "index", v.Point.Index)
+	}
+}

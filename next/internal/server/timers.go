@@ -1,0 +1,26 @@
+package server
+
+import "time"
+
+// TickEvery is how often a [Node] must be ticked.
+const TickEvery = 50 * time.Millisecond
+
+const (
+	// pollEvery is how often a server asks each councillor for decisions, and leaves its newest seal there.
+	pollEvery = 500 * time.Millisecond
+	// startEvery is how often a server that is starting asks again for its seals.
+	startEvery = 100 * time.Millisecond
+	// A councillor's word that it can decide lasts for aliveFor.
+	aliveFor = 4 * pollEvery
+	// syncEvery is the longest that anything stays unsynced, even if nothing waits for it.
+	syncEvery = time.Second
+	// leastLog is the least time for which the server's own log is kept. A follower needs it for the excuse after a leader's fork.
+	leastLog = 10 * time.Minute
+)
+
+const (
+	// batchCalls bounds the calls in one batch, and so how long pings and vouches wait for it.
+	batchCalls = 2048
+	// mostUnsynced is the bytes that may wait for a sync before the server takes no more calls.
+	mostUnsynced = 32 << 20
+)
