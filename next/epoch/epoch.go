@@ -69,8 +69,11 @@ type Epoch struct {
 // First returns a shard's epoch 0, which the founding charter fixes. It names no incarnation, and so never opens.
 func First(c *charter.Charter, s charter.Shard) Epoch {
 	e := Epoch{Shard: s}
-	for i, id := range c.At(0).Home(s) {
+	for i, id := range c.Founding().Home(s) {
 		e.Seats[i].Server = id
+	}
+	if r := c.Founding().NewestRecovery(s); r != nil { // the union succeeds another
+		e.Era, e.Base = r.Era, reference.Point{Index: r.BaseIndex, Hash: r.BaseHash}
 	}
 	return e
 }
