@@ -49,7 +49,8 @@ func (f *Poll) read(r *wire.Reader, c *coder) {
 // known already and some need the amendments that come with them: the receiver checks those that are news to it.
 type Decisions struct {
 	// Polled is set in a councillor's answer to a [Poll]. The answer is then complete through Height,
-	// and Voting says that this councillor has caught up, and is in touch with enough others to decide.
+	// which falls short of the newest if it would be too long: ask again from there.
+	// Voting says that this councillor has caught up, and is in touch with enough others to decide.
 	Polled, Voting bool
 	Height         uint64
 	Amendments     [][]byte // in order, for [charter.Charter.Amend]
@@ -139,4 +140,34 @@ func (f *Seals) append(b []byte, _ *coder) []byte {
 func (f *Seals) read(r *wire.Reader, _ *coder) {
 	r.Fill(f.Incarnation[:])
 	f.Heads = wire.ReadList(r, MaxSeals, (*chain.Head).Read)
+}
+
+// Amend asks a councillor to order the next amendment. Send it to every councillor, and again until one answers.
+// The answer is [Decisions] with the certified amendment of that number, which may be a rival, or a [Refusal].
+type Amend struct {
+	Signed []byte // as [charter.Amendment.Encode] gives it
+}
+
+func (*Amend) kind() kind                         { return kindAmend }
+func (f *Amend) size() int                        { return len(f.Signed) }
+func (f *Amend) append(b []byte, _ *coder) []byte { return wire.AppendBytes(b, f.Signed) }
+func (f *Amend) read(r *wire.Reader, _ *coder)    { f.Signed = r.Bytes(charter.MaxAmendment) }
+
+const maxReason = 1 << 10
+
+// A Refusal says why a councillor will not order an amendment. That one may be behind or a rogue,
+// so give up only when too few are left for a quorum.
+type Refusal struct {
+	Of     wire.Hash // the hash of [Amend.Signed]
+	Reason string
+}
+
+func (*Refusal) kind() kind { return kindRefusal }
+
+func (f *Refusal) append(b []byte, _ *coder) []byte {
+	return wire.AppendBytes(append(b, f.Of[:]...), []byte(f.Reason[:min(len(f.Reason), maxReason)]))
+}
+
+func (f *Refusal) read(r *wire.Reader, _ *coder) {
+	f.Of, f.Reason = r.Hash(), string(r.Bytes(maxReason))
 }

@@ -49,6 +49,13 @@ const (
 	kindStatus
 	kindHistoryAsk
 	kindHistory
+	kindAmend
+	kindRefusal
+	kindConsensus
+	kindTip
+	kindTableAsk
+	kindTablePage
+	kindSplit
 )
 
 // class is where the bytes of a frame are counted, unless it says otherwise.
@@ -92,6 +99,13 @@ var kinds = [...]struct {
 	kindStatus:     {func() Frame { return new(Status) }, ping, servers},
 	kindHistoryAsk: {func() Frame { return new(HistoryAsk) }, data, clients},
 	kindHistory:    {func() Frame { return new(History) }, data, servers},
+	kindAmend:      {func() Frame { return new(Amend) }, council, anyone},
+	kindRefusal:    {func() Frame { return new(Refusal) }, council, councillors},
+	kindConsensus:  {func() Frame { return new(Consensus) }, council, councillors},
+	kindTip:        {func() Frame { return new(Tip) }, council, councillors},
+	kindTableAsk:   {func() Frame { return new(TableAsk) }, council, councillors},
+	kindTablePage:  {func() Frame { return new(TablePage) }, council, councillors},
+	kindSplit:      {func() Frame { return new(Split) }, council, councillors},
 }
 
 // Lane returns the connection that a frame travels on.
