@@ -246,6 +246,8 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-l201-leader-in-doubt-is-kept-once.md](bug-l201-leader-in-doubt-is-kept-once.md): a leader in doubt did not answer for its writes if one waiver had kept it.
 - [bug-l202-grace-ends-before-a-claim.md](bug-l202-grace-ends-before-a-claim.md): the wait for a left-out holder lapsed while the shard was still down.
 - [bug-l203-forged-manifest-takes-the-third-seat.md](bug-l203-forged-manifest-takes-the-third-seat.md): open; a forged manifest can take a restore's third seat from a sound disk.
+- [bug-l220-archive-after-a-power-cut.md](bug-l220-archive-after-a-power-cut.md): its folder and its manifest were not synced in order.
+- [bug-l221-requests-that-were-misread.md](bug-l221-requests-that-were-misread.md): compressed, multipart and missing bodies, ignored conditions, and empty parameters.
 - [bug-l190-restore-across-a-waiver.md](bug-l190-restore-across-a-waiver.md): a disk from after a waiver undid the newer copies of a later restore.
 - [bug-l191-description-overtaken-by-a-move.md](bug-l191-description-overtaken-by-a-move.md): a restore counted on a sound disk that had given the shard up since it was described.
 - [bug-h235-former-holder-on-a-backup.md](bug-h235-former-holder-on-a-backup.md): a backup's mark on a log without records made a successor wait for the dead leaver.
@@ -543,6 +545,8 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-h290-held-txn-keeps-its-turn.md](bug-h290-held-txn-keeps-its-turn.md): a Txn that waited for confirmation held up plain ones on its key.
 - [bug-h291-confirmed-txn-starves.md](bug-h291-confirmed-txn-starves.md): open; a confirmed Txn that compares the value does not apply on a busy key.
 - [bug-h292-a-lie-fails-conditional-writes.md](bug-h292-a-lie-fails-conditional-writes.md): after any proof, conditional writes were refused.
+- [bug-h300-one-program-takes-a-gateway.md](bug-h300-one-program-takes-a-gateway.md): connections and memory are now shared out among callers.
+- [bug-h301-certificate-read-once.md](bug-h301-certificate-read-once.md): the TLS files are read again, and the etcd port answers `/version` and `/health`.
 - [bug-h256-reads-of-a-waived-signer.md](bug-h256-reads-of-a-waived-signer.md): true reads that a waived server had signed were given up.
 - [bug-h270-third-replica-with-no-note.md](bug-h270-third-replica-with-no-note.md): open; they still are if the third replica was behind, or restarts.
 - [bug-h241-suspected-leaver-that-keeps-talking.md](bug-h241-suspected-leaver-that-keeps-talking.md): a suspected leaver that kept talking held up its last receipts until it was evicted.

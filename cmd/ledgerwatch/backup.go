@@ -3,10 +3,12 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -114,7 +116,9 @@ restore. The gateway must have run with --keep-receipts. The exit status is 1 if
 		all := gateway.Missing{Writes: []gateway.MissingWrite{}}
 		for more := true; more; more = all.Next != "" {
 			var page gateway.Missing
-			if err := r.fetchJSON(cmd.Context(), gateway.MissingPath+"?"+url.Values{"since": {*since}, "after": {all.Next}}.Encode(), &page); err != nil {
+			query := url.Values{"since": {*since}, "after": {all.Next}}
+			maps.DeleteFunc(query, func(_ string, values []string) bool { return values[0] == "" })
+			if err := r.fetchJSON(cmd.Context(), strings.TrimSuffix(gateway.MissingPath+"?"+query.Encode(), "?"), &page); err != nil {
 				return err
 			}
 			all.Since, all.Next, all.Checked, all.Writes = page.Since, page.Next, all.Checked+page.Checked, append(all.Writes, page.Writes...)

@@ -17,6 +17,7 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/gateway/front"
 )
 
 // A remote is the flags of a command that calls a gateway.
@@ -77,7 +78,7 @@ func (r *remote) connection() (base string, transport *http.Transport, err error
 	scheme, transport := "http", &http.Transport{DisableKeepAlives: true}
 	if r.cert+r.key+r.ca != "" {
 		scheme = "https"
-		if transport.TLSClientConfig, err = gateway.CallerTLS(r.cert, r.key, r.ca); err != nil {
+		if transport.TLSClientConfig, err = front.CallerTLS(r.cert, r.key, r.ca); err != nil {
 			return "", nil, err
 		}
 	}

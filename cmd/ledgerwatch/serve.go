@@ -13,6 +13,7 @@ import (
 	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/gateway/archive"
+	"quayside.example/ledgerwatch/internal/gateway/front"
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/tuning"
 )
@@ -91,7 +92,7 @@ unless it is given all three --tls flags, and then callers need a certificate.`,
 			return err
 		}
 		if cmd.Flags().Changed("tls-cert") {
-			if cfg.TLS, err = gateway.ServerTLS(cert, key, ca); err != nil {
+			if cfg.TLS, err = front.ServerTLS(cert, key, ca, d.Logger()); err != nil {
 				return err
 			}
 		}

@@ -29,7 +29,7 @@ const (
 
 func (d *fileDisk) indexOptions(o Options) *pebble.Options {
 	p := &pebble.Options{
-		FS:                 orderedFS{o.FS},
+		FS:                 Ordered(o.FS),
 		Lock:               d.lock,
 		Logger:             pebbleLog{o.Logger},
 		FormatMajorVersion: pebble.FormatValueSeparation,
@@ -132,9 +132,12 @@ func (d *fileDisk) flushIndex() error {
 	}
 }
 
-// orderedFS syncs the directory around the creation of a marker. Pebble creates a
+// Ordered returns the file system that every Pebble database needs. It syncs the
+// directory around the creation of a marker. Pebble creates a
 // manifest, creates the marker that names it and removes the old marker with no sync
 // between them, and not every file system keeps that order through a power failure.
+func Ordered(fs vfs.FS) vfs.FS { return orderedFS{fs} }
+
 type orderedFS struct{ vfs.FS }
 
 func (fs orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {

@@ -20,6 +20,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/gateway/front"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 )
 
@@ -42,13 +43,13 @@ func TestTLSAdmitsOnlyCertifiedCallers(t *testing.T) {
 	u := newUnion(t, 1)
 	u.start(t, u.Servers()...)
 	cfg := u.config(t, "c1")
-	cfg.TLS = must(gateway.ServerTLS(own, own, caller))
+	cfg.TLS = must(front.ServerTLS(own, own, caller, cfg.Logger))
 	g := open(t, cfg)
 
-	certified := must(gateway.CallerTLS(caller, caller, own))
+	certified := must(front.CallerTLS(caller, caller, own))
 	must(dial(t, g, certified).Put(t.Context(), "k", "v"))
 	for name, secure := range map[string]*tls.Config{
-		"certified": certified, "a stranger": must(gateway.CallerTLS(stranger, stranger, own)), "anonymous": {RootCAs: certified.RootCAs},
+		"certified": certified, "a stranger": must(front.CallerTLS(stranger, stranger, own)), "anonymous": {RootCAs: certified.RootCAs},
 	} {
 		request := must(http.NewRequest(http.MethodGet, "https://"+g.HTTPAddress()+"/v1/kv/k", nil))
 		request.Host = "gateway.firm.example"

@@ -3,13 +3,14 @@ package gateway
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"net/http"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/gateway/front"
 )
+
+var errBigCharter = Invalid.Because("the body is too large for a charter: send its file, of at most %d bytes", charter.MaxFile)
 
 // amend adopts and spreads the amendments in a charter's file. It needs no right of
 // the caller's, as the firms' signatures are the authority.
@@ -19,21 +20,22 @@ func (g *Gateway) amend(w http.ResponseWriter, r *http.Request) {
 		fail(w, http.StatusForbidden, Invalid, "another site's page may not do that: use curl, or `ledgerwatch charter publish`")
 		return
 	}
-	switch err := g.adopt(r.Context(), http.MaxBytesReader(w, r.Body, charter.MaxFile)); {
+	file, problem := front.ReadBody(w, r, charter.MaxFile, errBigCharter)
+	if problem != nil {
+		sendProblem(w, problem)
+		return
+	}
+	switch err := g.adopt(r.Context(), file); {
 	case errors.Is(err, charter.ErrConflict), errors.Is(err, client.ErrRefused):
 		fail(w, http.StatusConflict, Conflict, err.Error())
 	case err != nil:
 		fail(w, http.StatusBadRequest, Invalid, err.Error())
 	default:
-		sendJSON(w, http.StatusOK, map[string]int{"charter_version": g.charter().Version()})
+		front.SendJSON(w, http.StatusOK, map[string]int{"charter_version": g.charter().Version()})
 	}
 }
 
-func (g *Gateway) adopt(ctx context.Context, body io.Reader) error {
-	file, err := io.ReadAll(body)
-	if err != nil {
-		return fmt.Errorf("the charter did not arrive whole (%w): send its file as the body", err)
-	}
+func (g *Gateway) adopt(ctx context.Context, file []byte) error {
 	g.judging.Lock()
 	defer g.judging.Unlock()
 	draft, err := charter.ParseDraft(file)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"strconv"
@@ -65,6 +66,14 @@ func (r *rpc) health(q *health.HealthCheckRequest) error {
 	}
 	r.End(&health.HealthCheckResponse{Status: health.HealthCheckResponse_SERVING}, nil)
 	return nil
+}
+
+// ailment is why etcd's /health fails: only that no shard serves, which is how a gateway that is cut off sees the union.
+func (g *Gateway) ailment() string {
+	if serving(g.charter(), g.client.Status()) > 0 || serving(g.charter(), g.client.Refresh(context.Background())) > 0 {
+		return ""
+	}
+	return "no shard serves this gateway: see `ledgerwatch status`"
 }
 
 var errWatch = unsupported("watches", "read the key again when you need it")

@@ -3,23 +3,12 @@ package gateway
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/gateway/front"
 )
-
-// parseWish reads a header by which a caller asks for something. One that is not understood
-// is refused: a caller must not take an answer for confirmed because of a slip in its spelling, or because it has given the header twice.
-func parseWish(values []string) (wanted, understood bool) {
-	if len(values) == 0 {
-		return false, true
-	}
-	text := values[0]
-	agree := !slices.ContainsFunc(values, func(other string) bool { return other != text })
-	return text == "true", agree && (text == "true" || text == "false" || text == "")
-}
 
 // A basis is the results on which an answer rests.
 type basis struct {
@@ -63,9 +52,9 @@ func (c *call) confirm(on basis) *Problem {
 	case err == nil:
 		return nil
 	case on.write == nil && len(on.lost) == 0:
-		return &Problem{Refused, fmt.Sprintf("refused, with no effect: the read was answered, but %v; it is safe to send again", err)}
+		return Refused.Because("refused, with no effect: the read was answered, but %v; it is safe to send again", err)
 	}
-	return &Problem{Unknown, fmt.Sprintf("outcome unknown: two firms signed a result at revision %d, but %v; do not send it again, but read the key, and ask to have that confirmed", on.decisive().Index, err)}
+	return Unknown.Because("outcome unknown: two firms signed a result at revision %d, but %v; do not send it again, but read the key, and ask to have that confirmed", on.decisive().Index, err)
 }
 
 // SettledPath is where a caller waits for the confirmation of all its calls at once.
@@ -79,16 +68,16 @@ type Settled struct {
 }
 
 func (g *Gateway) serveSettled(w http.ResponseWriter, r *http.Request) {
-	ctx, cancel := context.WithTimeout(r.Context(), g.cfg.Timeout+transferTimeout/2)
+	ctx, cancel := context.WithTimeout(r.Context(), g.cfg.Timeout+front.TransferTimeout/2)
 	defer cancel()
 	if err := g.client.Confirm(ctx); err != nil && !errors.Is(err, client.ErrUnconfirmed) {
-		sendProblem(w, &Problem{Refused, fmt.Sprintf("the gateway's results are not all confirmed (%v): that takes all three replicas of each shard", err)})
+		sendProblem(w, Refused.Because("the gateway's results are not all confirmed (%v): that takes all three replicas of each shard", err))
 		return
 	}
 	status := g.client.Status()
 	if status.Servers == nil {
-		sendProblem(w, &Problem{Refused, "the gateway is stopping"})
+		sendProblem(w, Refused.Because("the gateway is stopping"))
 		return
 	}
-	sendJSON(w, http.StatusOK, Settled{g.run, status.GivenUp})
+	front.SendJSON(w, http.StatusOK, Settled{g.run, status.GivenUp})
 }

@@ -7,12 +7,12 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
 	health "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/gateway/front"
 	"quayside.example/ledgerwatch/internal/gateway/unary"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -25,8 +25,6 @@ const (
 	// gRPC library, which then tells the gateway the time that they had before they waited.
 	// So it is high enough for a flood to wait here, where it can be refused in time.
 	maxStreams = 1 << 14
-	// maxHeld is the bytes of unfinished requests and unread replies on one connection, and again those that its waiting calls keep.
-	maxHeld = 512 * replica.MaxValue
 )
 
 // An rpc is a call of the part of etcd's KV service that concerns one key at a time.
@@ -49,7 +47,7 @@ const (
 )
 
 func (g *Gateway) etcdServer() *unary.Server {
-	s := &unary.Server{
+	return &unary.Server{
 		Methods: map[string]func(*unary.Call){
 			pb.KV_Range_FullMethodName:       method(g, (*rpc).get),
 			pb.KV_Put_FullMethodName:         method(g, (*rpc).put),
@@ -62,13 +60,9 @@ func (g *Gateway) etcdServer() *unary.Server {
 			pb.Maintenance_Alarm_FullMethodName:  method(g, (*rpc).alarms),
 			health.Health_Check_FullMethodName:   method(g, (*rpc).health),
 		},
-		Streams: map[string]bool{pb.Watch_Watch_FullMethodName: true}, MetadataPrefix: "ledgerwatch-",
-		Unknown: unknownMethod, InDoubt: inDoubt, Handshake: headerTimeout, MaxRequest: maxMessage, MaxCalls: maxStreams, MaxHeld: maxHeld,
+		Streams: map[string]bool{pb.Watch_Watch_FullMethodName: true}, Metadata: []string{ReceiptMetadata, ConfirmMetadata}, Page: front.EtcdPages(g.ailment),
+		Unknown: unknownMethod, InDoubt: inDoubt, Handshake: front.GreetTimeout, MaxRequest: maxMessage, MaxCalls: maxStreams,
 	}
-	if g.cfg.TLS != nil {
-		s.Credentials = credentials.NewTLS(g.cfg.TLS)
-	}
-	return s
 }
 
 // method decodes a request for serve, which either refuses it or sees that the call ends.
@@ -79,8 +73,8 @@ func method[T any, Request interface {
 	return func(c *unary.Call) {
 		q, r := Request(new(T)), &rpc{call: call{Gateway: g, door: etcdDoor, caller: c, deadline: g.deadlineFor(c.Deadline)}, Call: c}
 		var receiptOK, confirmOK bool
-		r.wantsReceipt, receiptOK = parseWish(c.Metadata(ReceiptMetadata))
-		r.confirms, confirmOK = parseWish(c.Metadata(ConfirmMetadata))
+		r.wantsReceipt, receiptOK = front.Wish(c.Metadata(ReceiptMetadata))
+		r.confirms, confirmOK = front.Wish(c.Metadata(ConfirmMetadata))
 		if err := proto.Unmarshal(c.Request, q); err != nil {
 			c.End(nil, status.Errorf(codes.Internal, "the request cannot be decoded (%v): use version 3 of etcd's API", err))
 		} else if !receiptOK || !confirmOK {
@@ -148,7 +142,7 @@ func (r *rpc) perform(op client.Op, then func(*client.Result)) {
 	})
 }
 
-var errCrowded = &Problem{Refused, "refused, with no effect (the connection's calls that wait hold too many values); make fewer calls at once"}
+var errCrowded = Refused.Because("refused, with no effect (the connection's calls that wait hold too many values); make fewer calls at once")
 
 // mayKeep reports whether the connection has room for the call to wait with the result of a read, in place of any before.
 func (r *rpc) mayKeep(got *client.Result) bool {

@@ -10,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/gateway/front"
 	"quayside.example/ledgerwatch/internal/trace"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -76,7 +77,7 @@ func serveFile(suffix string, find func(id string) []byte, otherwise string) htt
 			return
 		}
 		w.Header().Set("Content-Disposition", fmt.Sprintf("attachment; filename=%q", id+"."+suffix))
-		send(w, "application/octet-stream", file)
+		front.Send(w, "application/octet-stream", file)
 	}
 }
 
@@ -87,7 +88,7 @@ func (g *Gateway) serveVerdict(w http.ResponseWriter, r *http.Request) {
 	case v == nil:
 		fail(w, http.StatusNotFound, Absent, noEvidence)
 	default:
-		sendJSON(w, http.StatusOK, v)
+		front.SendJSON(w, http.StatusOK, v)
 	}
 }
 

@@ -4,9 +4,7 @@
 //
 // A request at either door (etcd.go and txn.go, or httpkey.go) becomes operations
 // (operation.go), which package client carries out.
-//
-// Whoever reaches a gateway acts as that client. So it listens on loopback only,
-// unless its callers must show a certificate.
+// Package front listens for the requests.
 package gateway
 
 import (
@@ -18,15 +16,13 @@ import (
 	"fmt"
 	"hash/maphash"
 	"log/slog"
-	"net"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
-	"quayside.example/ledgerwatch/internal/tuning"
+	"quayside.example/ledgerwatch/internal/gateway/front"
 	"quayside.example/ledgerwatch/keys"
 )
 
@@ -45,7 +41,7 @@ type Config struct {
 	Dir, Routes string
 	// Etcd and HTTP are the addresses of the two doors.
 	Etcd, HTTP string
-	// TLS, if set, guards both doors and must verify callers: see [ServerTLS].
+	// TLS, if set, guards both doors and must verify callers: see [front.ServerTLS].
 	TLS *tls.Config
 	// Timeout is how long an operation is retried.
 	Timeout time.Duration
@@ -61,7 +57,7 @@ type Gateway struct {
 	run        string // random
 	client     *client.Client
 	metrics    *metrics
-	etcd, http net.Listener
+	doors      *front.Doors
 	seen       atomic.Pointer[map[charter.ID]sight] // at the last look
 	history    *history
 	contention contention
@@ -79,29 +75,22 @@ func Open(cfg Config) (*Gateway, error) {
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	g := &Gateway{cfg: cfg, self: cfg.Charter.Owner(cfg.Key), run: rand.Text(), paging: make(chan struct{}, maxPages)}
-	listen := ListenOnLoopback
 	switch {
 	case g.self == nil || g.self.Server:
 		return nil, fmt.Errorf("the charter has no client with the key %s: give the gateway a client key of its firm", cfg.Key.Public())
 	case cfg.Timeout < 0:
 		return nil, errors.New("the timeout is negative: give one like 10s")
-	case cfg.TLS == nil:
-	case cfg.TLS.ClientAuth != tls.RequireAndVerifyClientCert || cfg.TLS.ClientCAs == nil:
-		return nil, errors.New("TLS alone would let anyone act as this firm: also give the authority that signs callers' certificates")
-	default:
-		listen = listenAnywhere
 	}
-
 	var err error
-	if g.etcd, err = listen(cmp.Or(cfg.Etcd, DefaultEtcd)); err != nil {
-		return nil, explainDoor("etcd's API", err)
-	}
-	if g.http, err = listen(cmp.Or(cfg.HTTP, DefaultHTTP)); err != nil {
-		return nil, errors.Join(explainDoor("HTTP", err), g.etcd.Close())
+	g.doors, err = front.Open(front.Config{
+		Etcd: cmp.Or(cfg.Etcd, DefaultEtcd), HTTP: cmp.Or(cfg.HTTP, DefaultHTTP), TLS: cfg.TLS, Timeout: cfg.Timeout, Logger: cfg.Logger,
+	})
+	if err != nil {
+		return nil, err
 	}
 	g.client, err = client.Open(client.Config{Charter: cfg.Charter, Key: cfg.Key, Dir: cfg.Dir, Routes: cfg.Routes, Watch: true, Logger: cfg.Logger})
 	if err != nil {
-		return nil, errors.Join(err, g.etcd.Close(), g.http.Close())
+		return nil, errors.Join(err, g.doors.Close())
 	}
 	if cfg.Archive != nil {
 		g.receipts = newReceipts(cfg.Archive)
@@ -111,62 +100,27 @@ func Open(cfg Config) (*Gateway, error) {
 	return g, nil
 }
 
-func explainDoor(door string, err error) error {
-	if errors.Is(err, ErrNotLoopback) {
-		return fmt.Errorf("cannot listen for %s: %w, or give a TLS certificate, its key and a client CA", door, err)
-	}
-	return fmt.Errorf("cannot listen for %s: %w", door, err)
-}
-
 // EtcdAddress returns where the gateway serves etcd's API.
-func (g *Gateway) EtcdAddress() string { return g.etcd.Addr().String() }
+func (g *Gateway) EtcdAddress() string { return g.doors.EtcdAddress() }
 
 // HTTPAddress returns where the gateway serves HTTP.
-func (g *Gateway) HTTPAddress() string { return g.http.Addr().String() }
+func (g *Gateway) HTTPAddress() string { return g.doors.HTTPAddress() }
 
 // Run serves until ctx ends, lets the operations under way finish, and closes
 // the gateway.
 func (g *Gateway) Run(ctx context.Context) error {
 	g.look()
-	// A write that was cut off would leave its caller not knowing the outcome, so
-	// each gets its full time.
-	web, patience := g.httpServer(), g.cfg.Timeout+time.Second
-	ctx, shut := context.WithCancel(ctx)
-	stopped := make(chan error, 2)
-	go func() { stopped <- g.etcdServer().Serve(ctx, tuning.Listener{Listener: g.etcd}, patience) }()
-	go func() {
-		if web.TLSConfig != nil {
-			stopped <- web.ServeTLS(g.http, "", "")
-		} else {
-			stopped <- web.Serve(g.http)
-		}
-	}()
+	var serving sync.WaitGroup
+	serving.Go(func() { g.doors.Serve(ctx, g.etcdServer(), g.httpHandler()) })
 	g.cfg.Logger.Info("gateway is serving", "client", g.self.Name, "etcd", g.EtcdAddress(), "http", g.HTTPAddress(), "tls", g.cfg.TLS != nil)
-
-	var err error
-	running := cap(stopped)
-	for looks := time.Tick(lookEvery); ctx.Err() == nil && running == cap(stopped); {
+	for looks := time.Tick(lookEvery); ctx.Err() == nil; {
 		select {
 		case <-looks:
 			g.look()
 		case <-ctx.Done():
-		case err = <-stopped:
-			running--
 		}
 	}
-	shut()
-	drain(web, patience)
-	for range running {
-		<-stopped //nolint:errcheck // it only says that the door was shut
-	}
+	serving.Wait()
 	defer g.receipts.close()
-	return errors.Join(err, g.client.Close())
-}
-
-func drain(web *http.Server, patience time.Duration) {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
-	defer cancel()
-	if web.Shutdown(ctx) != nil {
-		_ = web.Close() // it can only say that the listener is closed already
-	}
+	return g.client.Close()
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/gateway/front"
 )
 
 // A Sample is one item in the body of /v1/history, and covers the time since the
@@ -104,7 +105,12 @@ func (h *history) before(unixMilli int64) int {
 }
 
 func (h *history) serve(w http.ResponseWriter, r *http.Request) {
-	from, err := strconv.ParseInt(cmp.Or(r.URL.Query().Get("from"), "0"), 10, 64)
+	query, problem := front.Query(r, "from")
+	if problem != nil {
+		sendProblem(w, problem)
+		return
+	}
+	from, err := strconv.ParseInt(cmp.Or(query.Get("from"), "0"), 10, 64)
 	if err != nil {
 		fail(w, http.StatusBadRequest, Invalid, "from is not a time: give milliseconds since 1970, as in a sample's unix_ms")
 		return
@@ -113,5 +119,5 @@ func (h *history) serve(w http.ResponseWriter, r *http.Request) {
 	// The newest is always sent, so that a caller learns the gateway's time.
 	samples := h.samples[min(h.before(from), len(h.samples)-1):]
 	h.mu.Unlock()
-	sendJSON(w, http.StatusOK, samples)
+	front.SendJSON(w, http.StatusOK, samples)
 }

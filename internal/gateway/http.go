@@ -3,21 +3,12 @@ package gateway
 import (
 	"cmp"
 	_ "embed"
-	"encoding/json"
-	"fmt"
-	"log/slog"
 	"net/http"
 	"path"
 	"strings"
-	"time"
 
 	"quayside.example/ledgerwatch/internal/gateway/console"
-)
-
-const (
-	headerTimeout   = 10 * time.Second
-	transferTimeout = time.Minute // for a value to come in, or a file to go out
-	maxHeader       = 64 << 10
+	"quayside.example/ledgerwatch/internal/gateway/front"
 )
 
 //go:embed openapi.yaml
@@ -29,11 +20,11 @@ func (g *Gateway) routes() map[string]http.HandlerFunc {
 		"GET /{$}":            console.Serve,
 		"GET /console/{file}": console.Serve,
 		// Health is the gateway's own. Whether the union serves is in the status.
-		"GET /healthz":                 func(w http.ResponseWriter, _ *http.Request) { send(w, "text/plain", []byte("ok\n")) },
+		"GET /healthz":                 func(w http.ResponseWriter, _ *http.Request) { front.Send(w, "text/plain", []byte("ok\n")) },
 		"GET /metrics":                 g.metrics.handler.ServeHTTP,
-		"GET /v1/openapi.yaml":         func(w http.ResponseWriter, _ *http.Request) { send(w, "application/yaml", openAPI) },
-		"GET /v1/status":               func(w http.ResponseWriter, r *http.Request) { sendJSON(w, http.StatusOK, g.status(r.Context())) },
-		"GET /v1/charter":              func(w http.ResponseWriter, _ *http.Request) { send(w, "application/json", g.charter().File()) },
+		"GET /v1/openapi.yaml":         func(w http.ResponseWriter, _ *http.Request) { front.Send(w, "application/yaml", openAPI) },
+		"GET /v1/status":               func(w http.ResponseWriter, r *http.Request) { front.SendJSON(w, http.StatusOK, g.status(r.Context())) },
+		"GET /v1/charter":              func(w http.ResponseWriter, _ *http.Request) { front.Send(w, "application/json", g.charter().File()) },
 		"POST /v1/charter":             g.amend,
 		"GET /v1/shards/{shard}/heads": g.serveHeads,
 		"POST /v1/shards/{shard}/page": g.servePage,
@@ -42,9 +33,11 @@ func (g *Gateway) routes() map[string]http.HandlerFunc {
 		"GET " + SettledPath:           g.serveSettled,
 		"GET /v1/history":              g.history.serve,
 		"GET /v1/evidence": func(w http.ResponseWriter, _ *http.Request) {
-			sendJSON(w, http.StatusOK, g.listed(g.client.Evidence()))
+			front.SendJSON(w, http.StatusOK, g.listed(g.client.Evidence()))
 		},
-		"GET /v1/cleared":               func(w http.ResponseWriter, _ *http.Request) { sendJSON(w, http.StatusOK, g.listed(g.client.Cleared())) },
+		"GET /v1/cleared": func(w http.ResponseWriter, _ *http.Request) {
+			front.SendJSON(w, http.StatusOK, g.listed(g.client.Cleared()))
+		},
 		"GET /v1/evidence/{id}":         serveFile("evidence", g.client.EvidenceFile, noEvidence),
 		"GET /v1/evidence/{id}/answer":  serveFile("answer", g.client.AnswerFile, noAnswer),
 		"GET /v1/evidence/{id}/verdict": g.serveVerdict,
@@ -57,7 +50,7 @@ func (g *Gateway) routes() map[string]http.HandlerFunc {
 const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
 
-func (g *Gateway) httpServer() *http.Server {
+func (g *Gateway) httpHandler() http.Handler {
 	routes := http.NewServeMux()
 	for pattern, serve := range g.routes() {
 		routes.Handle(pattern, serve)
@@ -73,14 +66,8 @@ func (g *Gateway) httpServer() *http.Server {
 		fail(w, http.StatusMethodNotAllowed, Invalid, "that method is not served there: PUT or DELETE /v1/kv/{key}, or POST /v1/charter")
 	})
 
-	var handler http.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		// A stored copy would be a stale read; and values are written by other
-		// firms, so no browser may run one or hand it to another site.
-		h := w.Header()
-		h.Set("Cache-Control", "no-store")
-		h.Set("X-Content-Type-Options", "nosniff")
-		h.Set("Cross-Origin-Resource-Policy", "same-origin")
-		h.Set("Content-Security-Policy", policy)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Security-Policy", policy)
 		// Keys go round the router, which would tidy away their slashes and dots.
 		if key, ok := strings.CutPrefix(r.URL.Path, KeyPath); ok {
 			g.serveKey(w, r, key)
@@ -96,34 +83,8 @@ func (g *Gateway) httpServer() *http.Server {
 			routes.ServeHTTP(w, r)
 		}
 	})
-	if g.cfg.TLS == nil {
-		handler = LoopbackHosts(handler)
-	}
-	return &http.Server{
-		Handler:           handler,
-		TLSConfig:         g.cfg.TLS.Clone(),
-		MaxHeaderBytes:    maxHeader,
-		ReadHeaderTimeout: headerTimeout,
-		ReadTimeout:       transferTimeout + g.cfg.Timeout,
-		WriteTimeout:      2*transferTimeout + g.cfg.Timeout,
-		ErrorLog:          slog.NewLogLogger(g.cfg.Logger.Handler(), slog.LevelWarn),
-	}
-}
-
-// Errors in writing a response mean that the caller has gone, and are dropped.
-
-func send(w http.ResponseWriter, contentType string, body []byte) {
-	w.Header().Set("Content-Type", contentType)
-	w.Header().Set("Content-Length", fmt.Sprint(len(body)))
-	_, _ = w.Write(body)
-}
-
-func sendJSON(w http.ResponseWriter, code int, body any) {
-	w.Header().Set("Content-Type", "application/json")
-	w.WriteHeader(code)
-	_ = json.NewEncoder(w).Encode(body)
 }
 
 func fail(w http.ResponseWriter, code int, outcome Outcome, reason string) {
-	sendJSON(w, code, Problem{Outcome: outcome, Reason: reason})
+	front.SendJSON(w, code, Problem{Outcome: outcome, Reason: reason})
 }

@@ -5,14 +5,11 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"slices"
-	"strconv"
-	"strings"
 
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/gateway/front"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -45,18 +42,13 @@ func (g *Gateway) receiptText(result *client.Result) string {
 }
 
 // ETag returns the entity tag of a revision.
-func ETag(revision uint64) string { return `"` + strconv.FormatUint(revision, 10) + `"` }
+func ETag(revision uint64) string { return front.ETag(revision) }
 
 // ParseETag returns the revision in an entity tag. The quotes are optional.
-func ParseETag(tag string) (revision uint64, ok bool) {
-	revision, err := strconv.ParseUint(strings.Trim(tag, `"`), 10, 64)
-	return revision, err == nil
-}
+func ParseETag(tag string) (revision uint64, ok bool) { return front.ParseETag(tag) }
 
 func (g *Gateway) serveKey(w http.ResponseWriter, r *http.Request, key string) {
-	op, problem := parseOp(r, key)
-	// A caller that is cut off while still sending sees a reset, and not the reason.
-	_, _ = io.CopyN(io.Discard, r.Body, maxMessage)
+	op, problem := parseOp(w, r, key)
 	if problem != nil {
 		sendProblem(w, problem)
 		return
@@ -64,7 +56,7 @@ func (g *Gateway) serveKey(w http.ResponseWriter, r *http.Request, key string) {
 	givesUp, _ := r.Context().Deadline()
 	c := &call{Gateway: g, door: httpDoor, caller: webCaller{r.Context()}, deadline: g.deadlineFor(givesUp)}
 	var understood bool
-	if c.confirms, understood = parseWish(r.Header.Values(ConfirmHeader)); !understood {
+	if c.confirms, understood = front.Wish(r.Header.Values(ConfirmHeader)); !understood {
 		sendProblem(w, errConfirm)
 		return
 	}
@@ -112,19 +104,16 @@ func (g *Gateway) serveKey(w http.ResponseWriter, r *http.Request, key string) {
 		if r.Method == http.MethodGet && !c.caller.Gone() {
 			g.client.Shown(result)
 		}
-		send(w, "application/octet-stream", result.Value)
+		front.Send(w, "application/octet-stream", result.Value)
 	}
 }
 
 var (
-	errMethod    = &Problem{Invalid, "a key takes GET, HEAD, PUT or DELETE"}
-	errQuery     = &Problem{Invalid, "a key takes no query: write a question mark in a key as %3F"}
-	errConfirm   = &Problem{Invalid, "give " + ConfirmHeader + " as true or false"}
-	errPart      = &Problem{Invalid, "a value is written whole: send all of it, with no Content-Range"}
-	errCondition = &Problem{Invalid, `the condition is not understood: send either If-Match with one revision, like "17", or If-None-Match: * for a key that must be absent`}
+	errMethod  = Invalid.Because("a key takes GET, HEAD, PUT or DELETE").WithCode(http.StatusMethodNotAllowed)
+	errConfirm = Invalid.Because("give %s as true or false", ConfirmHeader)
 )
 
-func parseOp(r *http.Request, key string) (client.Op, *Problem) {
+func parseOp(w http.ResponseWriter, r *http.Request, key string) (client.Op, *Problem) {
 	op := client.Op{Key: []byte(key)}
 	switch r.Method {
 	case http.MethodGet, http.MethodHead:
@@ -134,65 +123,26 @@ func parseOp(r *http.Request, key string) (client.Op, *Problem) {
 	case http.MethodDelete:
 		op.Kind = client.Delete
 	default:
+		w.Header().Set("Allow", "GET, HEAD, PUT, DELETE")
 		return op, errMethod
 	}
-	if r.URL.RawQuery != "" || r.URL.ForceQuery {
-		return op, errQuery // or the write would go to a shorter key than was meant
+	var problem *Problem
+	switch op.Expect, op.If, problem = front.Condition(r); {
+	case problem != nil:
+	case op.Kind == client.Get && replica.IsStillAbsent(op.Expect): // a get's result does not say when its key was deleted
+		problem = Invalid.Because("only a write can have the condition that its key is still absent: use If-None-Match: * to read")
+	case op.Kind == client.Put:
+		op.Value, problem = front.ReadBody(w, r, replica.MaxValue, errBigValue)
 	}
-
-	// A condition that is ignored would overwrite a record, so none ever is. On a
-	// get If-None-Match with a tag only offers to save bytes, and the offer is declined.
-	match, noneMatch := r.Header.Values("If-Match"), r.Header.Values("If-None-Match")
-	if op.Kind == client.Get && !slices.Contains(noneMatch, "*") {
-		noneMatch = nil
-	}
-	if conditions := len(match) + len(noneMatch); conditions > 0 {
-		if len(match) == 1 {
-			op.Expect, op.If = ParseETag(match[0])
-		} else if len(noneMatch) == 1 {
-			op.If = noneMatch[0] == "*"
-		}
-		if conditions > 1 || !op.If {
-			return op, errCondition
-		}
-		if op.Kind == client.Get && replica.IsStillAbsent(op.Expect) { // a get's result does not say when its key was deleted
-			return op, &Problem{Invalid, "only a write can have the condition that its key is still absent: use If-None-Match: * to read"}
-		}
-	}
-
-	if op.Kind == client.Put {
-		if r.Header.Get("Content-Range") != "" {
-			return op, errPart // or that part would replace the value
-		}
-		var err error
-		if op.Value, err = io.ReadAll(io.LimitReader(r.Body, replica.MaxValue+1)); err != nil {
-			return op, &Problem{Invalid, fmt.Sprintf("the value did not arrive whole (%v): nothing was written", err)}
-		}
-	}
-	return op, nil
+	return op, problem
 }
 
 func sendProblem(w http.ResponseWriter, p *Problem) {
-	code := http.StatusBadRequest
-	switch {
-	case errors.Is(p, errReadAgain): // with no Retry-After, as waiting will not help
-		code = http.StatusServiceUnavailable
-	case p.Outcome == Refused:
-		code = http.StatusServiceUnavailable
-		w.Header().Set("Retry-After", "1")
-	case p.Outcome == Denied:
-		code = http.StatusForbidden
-	case p.Outcome == Unknown:
-		code = http.StatusGatewayTimeout
-	case errors.Is(p, errLongKey):
-		code = http.StatusRequestURITooLong
-	case errors.Is(p, errBigValue):
-		code = http.StatusRequestEntityTooLarge
-	case errors.Is(p, errMethod):
-		code = http.StatusMethodNotAllowed
-		w.Header().Set("Allow", "GET, HEAD, PUT, DELETE")
+	if errors.Is(p, errReadAgain) { // with no Retry-After, as waiting will not help
+		front.SendJSON(w, http.StatusServiceUnavailable, p)
+	} else {
+		front.SendProblem(w, p)
 	}
-	sendJSON(w, code, p)
 }
 
 // webCaller is whoever sent an HTTP request.

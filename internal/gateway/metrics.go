@@ -73,6 +73,12 @@ func (v view) Collect(out chan<- prometheus.Metric) {
 	gauge, counter := emitter(prometheus.GaugeValue), emitter(prometheus.CounterValue)
 	flag := map[bool]float64{true: 1}
 
+	usage := v.doors.Usage()
+	gauge("caller_connections", "Connections that callers have open.", float64(usage.Connections))
+	gauge("caller_free_bytes", "What is left of the memory for callers' requests and replies.", float64(usage.FreeBytes))
+	counter("caller_evictions_total", "Callers' connections that were closed to make room for others.", float64(usage.Evicted))
+	counter("caller_refusals_total", "Calls that failed because their callers had used up their shares.", float64(usage.Refused))
+
 	status := v.status(context.Background())
 	gauge("charter_version", "Amendments to the charter that this gateway knows.", float64(status.Version))
 	gauge("shards", "Shards in the charter.", float64(status.Shards))

@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
-	"fmt"
 	"math"
 	"net/http"
 	"slices"
@@ -15,6 +14,8 @@ import (
 
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/gateway/archive"
+	"quayside.example/ledgerwatch/internal/gateway/front"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -46,17 +47,22 @@ type MissingWrite struct {
 
 // A keptWrite is a kept receipt with the reply in it.
 type keptWrite struct {
-	KeptReceipt
+	archive.Receipt
 	reply *replica.Reply
 }
 
 func (g *Gateway) serveMissing(w http.ResponseWriter, r *http.Request) {
-	page, problem := g.findMissing(r.Context(), r.URL.Query().Get("since"), r.URL.Query().Get("after"))
+	query, problem := front.Query(r, "since", "after")
 	if problem != nil {
 		sendProblem(w, problem)
 		return
 	}
-	sendJSON(w, http.StatusOK, page)
+	page, problem := g.findMissing(r.Context(), query.Get("since"), query.Get("after"))
+	if problem != nil {
+		sendProblem(w, problem)
+		return
+	}
+	front.SendJSON(w, http.StatusOK, page)
 }
 
 func (g *Gateway) findMissing(ctx context.Context, since, after string) (*Missing, *Problem) {
@@ -70,7 +76,7 @@ func (g *Gateway) findMissing(ctx context.Context, since, after string) (*Missin
 		page.Since, err = time.Parse(time.RFC3339, since)
 	}
 	if err != nil {
-		return nil, &Problem{Invalid, "give since as a time like 2027-01-31T09:00:00Z, and after as the last page gave it"}
+		return nil, Invalid.Because("give since as a time like 2027-01-31T09:00:00Z, and after as the last page gave it")
 	}
 	kept, next, err := g.cfg.Archive.Since(page.Since, cursor, missingPage)
 	if err == nil {
@@ -78,13 +84,13 @@ func (g *Gateway) findMissing(ctx context.Context, since, after string) (*Missin
 		err = g.lookUp(ctx, kept, page)
 	}
 	if err != nil {
-		return nil, &Problem{Refused, fmt.Sprintf("cannot look for the writes: %v", err)}
+		return nil, Refused.Because("cannot look for the writes: %v", err)
 	}
 	return page, nil
 }
 
 // lookUp adds to a page the writes that are missing.
-func (g *Gateway) lookUp(ctx context.Context, kept []KeptReceipt, page *Missing) (failed error) {
+func (g *Gateway) lookUp(ctx context.Context, kept []archive.Receipt, page *Missing) (failed error) {
 	byKey := map[string][]keptWrite{}
 	for _, k := range kept {
 		item, err := evidence.Decode(g.charter().Union(), k.Receipt)

@@ -7,6 +7,9 @@ info:
     listens on loopback, or else demands a TLS client certificate. Without TLS it answers
     403 to any `Host` but a loopback name. Whatever takes GET takes HEAD too.
 
+    A header or parameter that is described here may be left out, but not left empty. A path that takes
+    parameters refuses any other, and any that is repeated. Any request gets 503 while its caller has used up its share of the gateway.
+
     Fields may be added to any object: ignore those that you do not know.
   license: {name: Apache-2.0}
 servers:
@@ -63,15 +66,19 @@ paths:
       tags: [records]
       summary: Write a key.
       requestBody:
-        description: The value, of up to 1 MiB.
+        description: |
+          The value, of up to 1 MiB, byte for byte. A body with a `Content-Encoding`, or a multipart one, gets 415.
+          An empty value needs `Content-Length: 0`, and a request with no body at all gets 411.
         content: {"*/*": {schema: {type: string, format: binary, maxLength: 1048576}}}
       responses:
         "200": {$ref: "#/components/responses/Written"}
         "400": {$ref: "#/components/responses/Invalid"}
         "403": {$ref: "#/components/responses/Denied"}
+        "411": {$ref: "#/components/responses/Invalid"}
         "412": {$ref: "#/components/responses/Conflict"}
         "413": {$ref: "#/components/responses/Invalid"}
         "414": {$ref: "#/components/responses/Invalid"}
+        "415": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/RefusedOrReadAgain"}
         "504": {$ref: "#/components/responses/Unknown"}
     delete:
@@ -244,6 +251,8 @@ paths:
         "409":
           description: The firms have signed another amendment with the same number.
           content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "411": {$ref: "#/components/responses/Invalid"}
+        "415": {$ref: "#/components/responses/Invalid"}
 
   /v1/evidence:
     get:

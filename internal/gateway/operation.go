@@ -3,44 +3,40 @@ package gateway
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"time"
 
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/gateway/front"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/replica"
 )
 
-// An Outcome says how an operation ended, in the same word at both doors and in
-// the metrics.
-type Outcome string
+type (
+	// An Outcome says how an operation ended.
+	Outcome = front.Outcome
+	// A Problem is an outcome that is not OK, and the body of every HTTP error.
+	Problem = front.Problem
+)
 
-// The outcomes. A write has taken effect after OK, and may have after Unknown.
+// The outcomes are those of package front.
 const (
-	OK       Outcome = "ok"
-	Absent   Outcome = "absent"   // there is no such key, or no such file
-	Conflict Outcome = "conflict" // the condition did not hold
-	Invalid  Outcome = "invalid"  // sending it again will not help
-	Denied   Outcome = "denied"   // the charter's access rules forbid it
-	Refused  Outcome = "refused"  // it had no effect, and may be sent again
-	Unknown  Outcome = "unknown"  // the write may have taken effect, or may yet
+	OK       = front.OK
+	Absent   = front.Absent
+	Conflict = front.Conflict
+	Invalid  = front.Invalid
+	Denied   = front.Denied
+	Refused  = front.Refused
+	Unknown  = front.Unknown
 )
 
 var outcomes = []Outcome{OK, Absent, Conflict, Invalid, Denied, Refused, Unknown}
 
-// A Problem is an outcome that is not OK, and the body of every HTTP error.
-type Problem struct {
-	Outcome Outcome `json:"outcome"`
-	Reason  string  `json:"error"`
-}
-
-// Error returns the reason.
-func (p *Problem) Error() string { return p.Reason }
-
 var (
-	errNoKey     = &Problem{Invalid, fmt.Sprintf("the key is empty: give one of 1 to %d bytes", replica.MaxKey)}
-	errLongKey   = &Problem{Invalid, fmt.Sprintf("the key is too long: the limit is %d bytes (1 KiB), so shorten it or use its hash", replica.MaxKey)}
-	errReadAgain = &Problem{Refused, client.ErrReadAgain.Error()}
-	errBigValue  = &Problem{Invalid, fmt.Sprintf("the value is too large: the limit is %d bytes (1 MiB), so split it over several keys", replica.MaxValue)}
+	errNoKey     = Invalid.Because("the key is empty: give one of 1 to %d bytes", replica.MaxKey)
+	errLongKey   = Invalid.Because("the key is too long: the limit is %d bytes (1 KiB), so shorten it or use its hash", replica.MaxKey).WithCode(http.StatusRequestURITooLong)
+	errReadAgain = Refused.Because("%v", client.ErrReadAgain)
+	errBigValue  = Invalid.Because("the value is too large: the limit is %d bytes (1 MiB), so split it over several keys", replica.MaxValue).WithCode(http.StatusRequestEntityTooLarge)
 )
 
 // A door is a way in to the gateway.
@@ -129,15 +125,15 @@ func check(op client.Op) *Problem {
 func explain(kind client.Kind, err error) *Problem {
 	switch {
 	case errors.Is(err, client.ErrInvalid):
-		return &Problem{Invalid, err.Error()}
+		return Invalid.Because("%v", err)
 	case errors.Is(err, client.ErrDenied):
-		return &Problem{Denied, err.Error()}
+		return Denied.Because("%v", err)
 	case errors.Is(err, client.ErrReadAgain):
 		return errReadAgain
 	case errors.Is(err, client.ErrRefused) || kind == client.Get:
-		return &Problem{Refused, fmt.Sprintf("%v; it is safe to send again", err)}
+		return Refused.Because("%v; it is safe to send again", err)
 	}
-	return &Problem{Unknown, fmt.Sprintf("%v; repeat it only with a condition on the key's revision", err)}
+	return Unknown.Because("%v; repeat it only with a condition on the key's revision", err)
 }
 
 func outcomeOf(kind client.Kind, result *client.Result, problem *Problem) Outcome {

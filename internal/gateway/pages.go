@@ -1,15 +1,16 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"io"
 	"net/http"
 	"strconv"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/gateway/front"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -20,10 +21,10 @@ import (
 const maxPages = 32
 
 var (
-	errShard     = &Problem{Invalid, "give the shard as a number"}
-	errAsk       = &Problem{Invalid, "the body does not ask for a page: use `ledgerwatch list` or `ledgerwatch export`"}
-	errNoConfirm = &Problem{Invalid, "only a key or its history can be confirmed: leave " + ConfirmHeader + " out"}
-	errGone      = &Problem{Absent, "no replica that answers keeps those records or changes"}
+	errShard     = Invalid.Because("give the shard as a number")
+	errAsk       = Invalid.Because("the body does not ask for a page: use `ledgerwatch list` or `ledgerwatch export`")
+	errNoConfirm = Invalid.Because("only a key or its history can be confirmed: leave " + ConfirmHeader + " out")
+	errGone      = Absent.Because("no replica that answers keeps those records or changes")
 )
 
 func shardOf(r *http.Request) (charter.Shard, bool) {
@@ -33,32 +34,33 @@ func shardOf(r *http.Request) (charter.Shard, bool) {
 
 func (g *Gateway) serveHeads(w http.ResponseWriter, r *http.Request) {
 	shard, ok := shardOf(r)
-	if !ok {
-		sendProblem(w, errShard)
+	query, problem := front.Query(r, "prefix")
+	if !ok || problem != nil {
+		sendProblem(w, cmp.Or(problem, errShard))
 		return
-	} else if wanted, understood := parseWish(r.Header.Values(ConfirmHeader)); wanted || !understood {
+	} else if wanted, understood := front.Wish(r.Header.Values(ConfirmHeader)); wanted || !understood {
 		sendProblem(w, errNoConfirm)
 		return
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), g.cfg.Timeout)
 	defer cancel()
-	if result, err := g.client.Heads(ctx, shard, []byte(r.URL.Query().Get("prefix"))); err != nil {
+	if result, err := g.client.Heads(ctx, shard, []byte(query.Get("prefix"))); err != nil {
 		sendProblem(w, explain(client.Get, err))
 	} else {
-		send(w, "application/octet-stream", result.Receipt())
+		front.Send(w, "application/octet-stream", result.Receipt())
 	}
 }
 
 func (g *Gateway) servePage(w http.ResponseWriter, r *http.Request) {
 	shard, ok := shardOf(r)
-	body, err := io.ReadAll(io.LimitReader(r.Body, export.MaxAsk))
+	body, problem := front.ReadBody(w, r, export.MaxAsk, errAsk)
 	ask, fields := new(export.Ask), wire.NewReader(body)
 	switch ask.Read(fields); {
 	case !ok:
 		sendProblem(w, errShard)
 		return
-	case err != nil || fields.Done() != nil:
-		sendProblem(w, errAsk)
+	case problem != nil || fields.Done() != nil:
+		sendProblem(w, cmp.Or(problem, errAsk))
 		return
 	case !g.charter().May(g.self.ID, false, ask.Prefix):
 		sendProblem(w, explain(client.Get, client.ErrDenied))
@@ -66,18 +68,19 @@ func (g *Gateway) servePage(w http.ResponseWriter, r *http.Request) {
 	}
 	select {
 	case g.paging <- struct{}{}:
-		defer func() { <-g.paging }()
 	case <-r.Context().Done():
 		return
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), g.cfg.Timeout)
 	defer cancel()
-	switch page, err := g.client.Page(ctx, shard, ask); {
+	page, err := g.client.Page(ctx, shard, ask)
+	<-g.paging // before the page is sent, or callers that never read would hold every token
+	switch {
 	case errors.Is(err, client.ErrNotKept):
-		sendJSON(w, http.StatusNotFound, errGone)
+		front.SendJSON(w, http.StatusNotFound, errGone)
 	case err != nil:
 		sendProblem(w, explain(client.Get, err))
 	default:
-		send(w, "application/octet-stream", page)
+		front.Send(w, "application/octet-stream", page)
 	}
 }

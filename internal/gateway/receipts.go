@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"fmt"
 	"math"
 	"net/http"
 	"strconv"
@@ -9,6 +8,8 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/gateway/archive"
+	"quayside.example/ledgerwatch/internal/gateway/front"
 )
 
 // ReceiptsPath comes before a key, percent-encoded, in the URL of its kept receipts.
@@ -29,12 +30,12 @@ type KeptReceipt struct {
 // An Archive stores receipts, and is safe for concurrent use. Package archive has one.
 type Archive interface {
 	// Add returns once the receipts are on the disk.
-	Add([]KeptReceipt) error
+	Add([]archive.Receipt) error
 	// Find returns up to limit of a key's receipts below a revision, the highest first.
-	Find(key []byte, before uint64, limit int) ([]KeptReceipt, error)
+	Find(key []byte, before uint64, limit int) ([]archive.Receipt, error)
 	// Since returns up to limit of the receipts from a time on, in no order, and where to go on from, or nil at the end.
 	// It starts from such a place, or from the beginning if that is empty.
-	Since(t time.Time, from []byte, limit int) (found []KeptReceipt, next []byte, err error)
+	Since(t time.Time, from []byte, limit int) (found []archive.Receipt, next []byte, err error)
 }
 
 // receipts keeps the receipt of every write that takes effect. A caller hears of its write only
@@ -88,13 +89,13 @@ func (k *receipts) store() {
 	batch := k.waiting
 	k.waiting = nil
 	k.mu.Unlock()
-	entries, now := make([]KeptReceipt, len(batch)), time.Now()
+	entries, now := make([]archive.Receipt, len(batch)), time.Now()
 	for i, u := range batch {
-		entries[i] = KeptReceipt{Key: u.op.Key, Revision: u.result.Index, Op: u.op.Kind.String(), Time: now, Receipt: u.result.Receipt()}
+		entries[i] = archive.Receipt{Key: u.op.Key, Revision: u.result.Index, Op: u.op.Kind.String(), Time: now, Receipt: u.result.Receipt()}
 	}
 	var problem *Problem
 	if err := k.archive.Add(entries); err != nil {
-		problem = &Problem{Unknown, fmt.Sprintf("outcome unknown: the write was accepted, but its receipt could not be kept (%v); do not send it again, but read the key", err)}
+		problem = Unknown.Because("outcome unknown: the write was accepted, but its receipt could not be kept (%v); do not send it again, but read the key", err)
 	}
 	for _, u := range batch {
 		u.then(u.result, problem)
@@ -110,8 +111,8 @@ func (k *receipts) close() {
 }
 
 var (
-	errNotKept = &Problem{Invalid, "this gateway keeps no receipts: start it with --keep-receipts, like --keep-receipts 30d"}
-	errBefore  = &Problem{Invalid, "give before as a revision, like before=17"}
+	errNotKept = Invalid.Because("this gateway keeps no receipts: start it with --keep-receipts, like --keep-receipts 30d")
+	errBefore  = Invalid.Because("give before as a revision, like before=17")
 )
 
 func (g *Gateway) serveReceipts(w http.ResponseWriter, r *http.Request) {
@@ -119,8 +120,13 @@ func (g *Gateway) serveReceipts(w http.ResponseWriter, r *http.Request) {
 		sendProblem(w, errNotKept)
 		return
 	}
+	query, problem := front.Query(r, "before")
+	if problem != nil {
+		sendProblem(w, problem)
+		return
+	}
 	before := uint64(math.MaxUint64)
-	if query := r.URL.Query(); query.Has("before") {
+	if query.Has("before") {
 		var err error
 		if before, err = strconv.ParseUint(query.Get("before"), 10, 64); err != nil {
 			sendProblem(w, errBefore)
@@ -129,8 +135,12 @@ func (g *Gateway) serveReceipts(w http.ResponseWriter, r *http.Request) {
 	}
 	list, err := g.cfg.Archive.Find([]byte(r.PathValue("key")), before, ReceiptsPage)
 	if err != nil {
-		sendProblem(w, &Problem{Refused, fmt.Sprintf("cannot read the receipts: %v", err)})
+		sendProblem(w, Refused.Because("cannot read the receipts: %v", err))
 		return
 	}
-	sendJSON(w, http.StatusOK, append([]KeptReceipt{}, list...))
+	page := make([]KeptReceipt, len(list))
+	for i, kept := range list {
+		page[i] = KeptReceipt(kept)
+	}
+	front.SendJSON(w, http.StatusOK, page)
 }

@@ -177,7 +177,7 @@ func TestWishForConfirmationIsNeverDropped(t *testing.T) {
 
 	var different []string
 	for i := range 8 {
-		different = append(different, "ledgerwatch-note", strings.Repeat("x", i))
+		different = append(different, gateway.ReceiptMetadata, strings.Repeat("x", i))
 	}
 	for want, earlier := range map[codes.Code][][]string{
 		codes.Unknown:         {slices.Repeat([]string{gateway.ReceiptMetadata, "true"}, 20)},

@@ -46,7 +46,7 @@ type slowArchive struct {
 	behind time.Duration
 }
 
-func (a slowArchive) Add(entries []gateway.KeptReceipt) error {
+func (a slowArchive) Add(entries []archive.Receipt) error {
 	for i := range entries {
 		entries[i].Time = entries[i].Time.Add(-a.behind)
 	}

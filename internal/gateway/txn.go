@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -102,7 +101,7 @@ func (t *txn) swap(revision uint64) {
 	})
 }
 
-var errContended = &Problem{Unknown, "outcome unknown: other writers kept changing the key between reading and writing it, until the time was up; read the key before you send it again"}
+var errContended = Unknown.Because("outcome unknown: other writers kept changing the key between reading and writing it, until the time was up; read the key before you send it again")
 
 func conditional(write client.Op, revision uint64) client.Op {
 	write.If, write.Expect = true, revision
@@ -175,7 +174,7 @@ func (t *txn) fail(problem *Problem) {
 		if problem.Outcome == Denied {
 			why = "the access rules do not let this gateway finish it"
 		}
-		problem = &Problem{Unknown, fmt.Sprintf("outcome unknown: the Txn's write met a conflict (%d in all), and then %s; read the key before you send it again", len(t.lost), why)}
+		problem = Unknown.Because("outcome unknown: the Txn's write met a conflict (%d in all), and then %s; read the key before you send it again", len(t.lost), why)
 	}
 	t.rpc.fail(problem)
 }

@@ -14,6 +14,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/gateway/front"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -29,8 +30,8 @@ type Page struct {
 	Next   string                 `json:"next,omitempty"` // as in NextHeader
 }
 
-var errHistoryQuery = &Problem{Invalid, fmt.Sprintf("a history takes only limit (1 to %d), from (the %s header of the page before) and format=json: write a question mark in a key as %%3F",
-	evidence.MaxPage, NextHeader)}
+var errHistoryQuery = Invalid.Because("a history takes only limit (1 to %d), from (the %s header of the page before) and format=json: write a question mark in a key as %%3F",
+	evidence.MaxPage, NextHeader)
 
 func formatLink(l replica.Link) string { return fmt.Sprint(l.Revision, "-", l.Hash) }
 
@@ -69,10 +70,10 @@ func (g *Gateway) serveHistory(w http.ResponseWriter, r *http.Request, key strin
 	}
 	options, asJSON, ok := parseHistoryQuery(r.URL.RawQuery)
 	problem := check(client.Op{Key: []byte(key)})
-	if problem == nil && !ok {
+	if problem == nil && (!ok || r.URL.ForceQuery) {
 		problem = errHistoryQuery
 	}
-	if options.Confirm, ok = parseWish(r.Header.Values(ConfirmHeader)); !ok {
+	if options.Confirm, ok = front.Wish(r.Header.Values(ConfirmHeader)); !ok {
 		problem = errConfirm
 	}
 	if problem != nil {
@@ -95,13 +96,13 @@ func (g *Gateway) serveHistory(w http.ResponseWriter, r *http.Request, key strin
 		w.Header().Set(NextHeader, page.Next)
 	}
 	if !asJSON {
-		send(w, "application/octet-stream", evidence.File(g.charter(), history))
+		front.Send(w, "application/octet-stream", evidence.File(g.charter(), history))
 		return
 	}
 	for _, v := range history.Versions {
 		page.Writes = append(page.Writes, evidence.Show(g.charter(), v))
 	}
-	sendJSON(w, http.StatusOK, page)
+	front.SendJSON(w, http.StatusOK, page)
 }
 
 func (g *Gateway) serveDiscarded(w http.ResponseWriter, r *http.Request) {
@@ -116,6 +117,6 @@ func (g *Gateway) serveDiscarded(w http.ResponseWriter, r *http.Request) {
 	if discards, err := g.client.Discarded(ctx, c.Servers()[i]); err != nil {
 		sendProblem(w, explain(client.Get, err))
 	} else {
-		sendJSON(w, http.StatusOK, discards)
+		front.SendJSON(w, http.StatusOK, discards)
 	}
 }

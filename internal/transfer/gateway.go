@@ -166,7 +166,11 @@ func (g *Gateway) scope(ctx context.Context, prefix []byte) (*charter.Charter, e
 }
 
 func (g *Gateway) heads(ctx context.Context, shard charter.Shard, prefix []byte) ([]byte, error) {
-	_, file, err := g.call(ctx, http.MethodGet, fmt.Sprintf("/v1/shards/%d/heads?prefix=%s", shard, url.QueryEscape(string(prefix))), nil, nil)
+	path := fmt.Sprintf("/v1/shards/%d/heads", shard)
+	if len(prefix) > 0 {
+		path += "?prefix=" + url.QueryEscape(string(prefix))
+	}
+	_, file, err := g.call(ctx, http.MethodGet, path, nil, nil)
 	return file, err
 }
 

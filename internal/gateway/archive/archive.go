@@ -23,9 +23,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"quayside.example/ledgerwatch/internal/gateway"
-	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/internal/durable"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -35,7 +36,21 @@ const (
 	headSize = 1 + 8 // of a row's value
 )
 
-// An Archive is a [gateway.Archive].
+// The bytes that stand for a write's kind.
+const opPut, opDelete = 2, 3
+
+var opNames = map[byte]string{opPut: "put", opDelete: "delete"}
+
+// A Receipt is that of one of a gateway's writes.
+type Receipt struct {
+	Key      []byte // not set by Find and Since
+	Revision uint64
+	Op       string    // put or delete
+	Time     time.Time // by the gateway's clock
+	Receipt  []byte
+}
+
+// An Archive is safe for concurrent use.
 type Archive struct {
 	expiry expiry
 
@@ -46,14 +61,18 @@ type Archive struct {
 // Open opens the archive in a directory, and makes one if there is none.
 // A receipt is deleted within a day after it has been kept for that long, while others are added. Time for which the archive is closed does not count.
 func Open(dir string, keepFor time.Duration, logger *slog.Logger) (*Archive, error) {
-	options := &pebble.Options{Logger: pebbleLog{logger}, FormatMajorVersion: pebble.FormatValueSeparation, MemTableSize: 32 << 20}
+	if err := durable.MkdirAll(dir, 0o700); err != nil {
+		return nil, fmt.Errorf("cannot keep receipts: %w", err)
+	}
+	return open(vfs.Default, dir, keepFor, logger)
+}
+
+func open(fs vfs.FS, dir string, keepFor time.Duration, logger *slog.Logger) (*Archive, error) {
+	options := &pebble.Options{FS: disk.Ordered(fs), Logger: pebbleLog{logger}, FormatMajorVersion: pebble.FormatValueSeparation, MemTableSize: 32 << 20}
 	// Keys come in random order, so a row is merged many times. This leaves the receipt itself where it is.
 	options.Experimental.EnableColumnarBlocks = func() bool { return true }
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: 100, RewriteMinimumAge: day, TargetGarbageRatio: 0.5}
-	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, fmt.Errorf("cannot keep receipts: %w", err)
 	}
 	db, err := pebble.Open(dir, options)
 	if err != nil {
@@ -89,7 +108,7 @@ func rowKey(day uint32, key wire.Hash, revision uint64) []byte {
 }
 
 // Add stores entries, and syncs them.
-func (a *Archive) Add(entries []gateway.KeptReceipt) error {
+func (a *Archive) Add(entries []Receipt) error {
 	a.expiry.mu.Lock()
 	defer a.expiry.mu.Unlock()
 	batch := a.db.NewBatch()
@@ -97,11 +116,11 @@ func (a *Archive) Add(entries []gateway.KeptReceipt) error {
 	var value []byte
 	for _, e := range entries {
 		a.expiry.touch(batch, dayOf(e.Time))
-		op := replica.Put
-		if e.Op != op.String() {
-			op = replica.Delete
+		op := byte(opPut)
+		if e.Op != opNames[opPut] {
+			op = opDelete
 		}
-		value = binary.BigEndian.AppendUint64(append(value[:0], byte(op)), uint64(e.Time.UnixMilli()))
+		value = binary.BigEndian.AppendUint64(append(value[:0], op), uint64(e.Time.UnixMilli()))
 		value = append(value, e.Receipt...)
 		_ = batch.Set(append(rowKey(dayOf(e.Time), wire.Sum(e.Key), e.Revision), value[1:headSize]...), value, nil) // a batch in memory does not fail
 	}
@@ -109,7 +128,7 @@ func (a *Archive) Add(entries []gateway.KeptReceipt) error {
 }
 
 // Find returns up to limit of a key's entries below a revision, the highest first.
-func (a *Archive) Find(key []byte, before uint64, limit int) (found []gateway.KeptReceipt, err error) {
+func (a *Archive) Find(key []byte, before uint64, limit int) (found []Receipt, err error) {
 	a.mu.RLock()
 	defer a.mu.RUnlock()
 	if a.db == nil {
@@ -140,14 +159,14 @@ func (a *Archive) Find(key []byte, before uint64, limit int) (found []gateway.Ke
 			return nil, rows.Error()
 		}
 		// A clock can go back, so a later day need not have the higher revisions.
-		slices.SortFunc(found, func(a, b gateway.KeptReceipt) int { return cmp.Compare(b.Revision, a.Revision) })
+		slices.SortFunc(found, func(a, b Receipt) int { return cmp.Compare(b.Revision, a.Revision) })
 		found = found[:min(len(found), limit)]
 	}
 	return found, nil
 }
 
 // Since returns up to limit of the receipts from a time on, starting from a row's key, and the key of the row after those.
-func (a *Archive) Since(t time.Time, from []byte, limit int) (found []gateway.KeptReceipt, next []byte, err error) {
+func (a *Archive) Since(t time.Time, from []byte, limit int) (found []Receipt, next []byte, err error) {
 	a.mu.RLock()
 	defer a.mu.RUnlock()
 	if a.db == nil {
@@ -176,13 +195,13 @@ func (a *Archive) Since(t time.Time, from []byte, limit int) (found []gateway.Ke
 
 var errClosed = errors.New("the archive is closed")
 
-func receiptAt(row *pebble.Iterator) (gateway.KeptReceipt, error) {
+func receiptAt(row *pebble.Iterator) (Receipt, error) {
 	value, err := row.ValueAndErr()
 	if err != nil {
-		return gateway.KeptReceipt{}, err
+		return Receipt{}, err
 	}
-	return gateway.KeptReceipt{
-		Revision: ^binary.BigEndian.Uint64(row.Key()[daySize+len(wire.Hash{}):]), Op: replica.Op(value[0]).String(),
+	return Receipt{
+		Revision: ^binary.BigEndian.Uint64(row.Key()[daySize+len(wire.Hash{}):]), Op: opNames[value[0]],
 		Time: time.UnixMilli(int64(binary.BigEndian.Uint64(value[1:]))).UTC(), Receipt: slices.Clone(value[headSize:]),
 	}, nil
 }

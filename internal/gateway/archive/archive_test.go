@@ -8,10 +8,12 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
-	"quayside.example/ledgerwatch/internal/gateway"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 func TestReceiptsAreFoundAcrossDaysUntilTheyExpire(t *testing.T) {
@@ -25,11 +27,11 @@ func TestReceiptsAreFoundAcrossDaysUntilTheyExpire(t *testing.T) {
 	var uptime time.Duration
 	a.expiry.uptime = func() time.Duration { return uptime }
 	for i, days := range []int{0, 0, 3, 3, 1} { // the clock went back
-		var entries []gateway.KeptReceipt
+		var entries []Receipt
 		revision := uint64(i + 1)
 		uptime = max(uptime, time.Duration(days)*day)
 		for _, key := range []string{"j", "k", "l"} {
-			entries = append(entries, gateway.KeptReceipt{Key: []byte(key), Revision: revision, Time: noon.AddDate(0, 0, days), Receipt: receipt(revision)})
+			entries = append(entries, Receipt{Key: []byte(key), Revision: revision, Time: noon.AddDate(0, 0, days), Receipt: receipt(revision)})
 		}
 		if err := a.Add(entries); err != nil || a.db.Flush() != nil {
 			t.Fatal(err)
@@ -53,7 +55,7 @@ func TestReceiptsAreFoundAcrossDaysUntilTheyExpire(t *testing.T) {
 	want("k", 0, 3, "[]")
 	want("m", math.MaxUint64, 10, "[]")
 	uptime = 6 * day
-	if err := a.Add([]gateway.KeptReceipt{{Key: []byte("m"), Revision: 6, Time: noon.Add(6 * day)}}); err != nil {
+	if err := a.Add([]Receipt{{Key: []byte("m"), Revision: 6, Time: noon.Add(6 * day)}}); err != nil {
 		t.Fatal(err)
 	}
 	want("k", math.MaxUint64, 10, "[5 4 3]")
@@ -73,7 +75,7 @@ func TestBugOneWrongReadingOfTheClockDeletesKeptReceipts(t *testing.T) {
 			}
 			defer a.Close()
 			for i, at := range clock {
-				if err := a.Add([]gateway.KeptReceipt{{Key: []byte("k"), Revision: uint64(i + 1), Op: "put", Time: at, Receipt: []byte("receipt")}}); err != nil {
+				if err := a.Add([]Receipt{{Key: []byte("k"), Revision: uint64(i + 1), Op: "put", Time: at, Receipt: []byte("receipt")}}); err != nil {
 					t.Fatal(err)
 				}
 			}
@@ -94,7 +96,7 @@ func TestReceiptsAgeAcrossRestarts(t *testing.T) {
 			t.Fatal(err)
 		}
 		a.expiry.uptime = func() time.Duration { return 2 * day }
-		err = a.Add([]gateway.KeptReceipt{{Key: []byte("k"), Revision: uint64(run + 1), Time: noon.AddDate(0, 0, -run)}})
+		err = a.Add([]Receipt{{Key: []byte("k"), Revision: uint64(run + 1), Time: noon.AddDate(0, 0, -run)}})
 		found, _, searchErr := a.Since(time.Time{}, nil, 10)
 		if err := errors.Join(err, searchErr, a.Close()); err != nil || len(found) != want {
 			t.Fatalf("run %d has %d receipts, and should have %d (%v)", run, len(found), want, err)
@@ -109,7 +111,7 @@ func TestNoClockAndNoCrashShortensTheTerm(t *testing.T) {
 	clocks := []time.Time{{}, time.Unix(-1, 0), time.Unix(0, 0), time.Unix(18e8, 0), time.Unix(1<<40, 0), time.Unix(1<<50, 0)}
 	var addedAt []time.Duration // by revision, less one
 	var served time.Duration
-	var found []gateway.KeptReceipt
+	var found []Receipt
 	for range 12 {
 		a, err := Open(dir, term, slog.Default())
 		if err != nil {
@@ -121,7 +123,7 @@ func TestNoClockAndNoCrashShortensTheTerm(t *testing.T) {
 			served += []time.Duration{0, time.Second, time.Hour, day}[random.IntN(4)]
 			addedAt = append(addedAt, served)
 			at := clocks[random.IntN(len(clocks))].AddDate(0, 0, random.IntN(20))
-			err = errors.Join(err, a.Add([]gateway.KeptReceipt{{Key: []byte("k"), Revision: uint64(len(addedAt)), Time: at}}))
+			err = errors.Join(err, a.Add([]Receipt{{Key: []byte("k"), Revision: uint64(len(addedAt)), Time: at}}))
 		}
 		stop := []func() error{a.Close, a.db.Close}[random.IntN(2)]
 		found, _ = a.Find([]byte("k"), math.MaxUint64, len(addedAt))
@@ -129,7 +131,7 @@ func TestNoClockAndNoCrashShortensTheTerm(t *testing.T) {
 			t.Fatal(err)
 		}
 		for i, at := range addedAt {
-			kept := slices.ContainsFunc(found, func(r gateway.KeptReceipt) bool { return r.Revision == uint64(i+1) })
+			kept := slices.ContainsFunc(found, func(r Receipt) bool { return r.Revision == uint64(i+1) })
 			if !kept && served-at <= term {
 				t.Fatalf("receipt %d is gone after %v", i+1, served-at)
 			}
@@ -137,5 +139,48 @@ func TestNoClockAndNoCrashShortensTheTerm(t *testing.T) {
 	}
 	if len(found) == len(addedAt) {
 		t.Errorf("after %v none has expired", served)
+	}
+}
+
+// A power cut keeps any part of what was not synced. It comes before each sync and each removal in turn.
+func TestReceiptsSurviveAPowerCutAtAnyMoment(t *testing.T) {
+	seed := rand.Uint64()
+	t.Log("seed", seed)
+	random, memory, quiet := rand.New(rand.NewPCG(seed, 0)), vfs.NewCrashableMem(), slog.New(slog.DiscardHandler)
+	var mu sync.Mutex
+	var kept int
+	cuts := map[*vfs.MemFS]int{}
+	cutting := errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpRemove {
+			for range 8 {
+				cuts[memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})] = kept
+			}
+		}
+		return nil
+	}))
+	for revision := range uint64(3) {
+		a, err := open(cutting, "", day, quiet)
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = a.Add([]Receipt{{Key: []byte("k"), Revision: revision + 1, Time: time.Now()}})
+		mu.Lock()
+		kept++
+		mu.Unlock()
+		if err := errors.Join(err, a.Close()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for left, want := range cuts {
+		a, err := open(left, "", day, quiet)
+		if err != nil {
+			t.Fatalf("with %d receipts kept: %v", want, err)
+		}
+		found, err := a.Find([]byte("k"), math.MaxUint64, 10)
+		if err := errors.Join(err, a.Close()); err != nil || len(found) < want {
+			t.Fatalf("%d receipts were kept, and %d are left: %v", want, len(found), err)
+		}
 	}
 }

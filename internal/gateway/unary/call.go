@@ -32,9 +32,10 @@ type Call struct {
 	handled  bool  // the handler has the request
 	heardOut bool  // the caller has sent all that it will
 	window   int64 // bytes of the reply that the caller has room for
-	held     int   // bytes that count towards MaxHeld
-	reserved int   // and those that its handler keeps
+	held     int   // bytes of its unfinished request or unsent reply
+	reserved int   // and those that it counts for until it ends
 	reply    proto.Message
+	page     *Page // in place of a reply
 	err      error
 	unsent   []byte // of the encoded reply
 }
@@ -42,7 +43,7 @@ type Call struct {
 // Gone reports whether the caller has given up, or its connection has ended.
 func (c *Call) Gone() bool { return c.gone.Load() }
 
-// Metadata returns the different values of a header whose name has the server's MetadataPrefix.
+// Metadata returns the different values of a header that the server's Metadata names.
 func (c *Call) Metadata(name string) (values []string) {
 	for _, f := range c.metadata {
 		if f.Name == name {
@@ -59,16 +60,25 @@ func (c *Call) SetTrailer(name, value string) {
 }
 
 // Reserve counts bytes that the handler keeps until the call ends, and reports whether the
-// connection has room for them. Those of the request, as inflated, are counted already.
+// caller has room for them. Those of the request, as inflated, are counted already.
 func (c *Call) Reserve(bytes int) bool {
 	conn := c.conn
 	conn.mu.Lock()
 	defer conn.mu.Unlock()
-	if conn.reserved+bytes > conn.MaxHeld {
+	return c.reserve(bytes)
+}
+
+func (c *Call) reserve(bytes int) bool {
+	if bytes > 0 && !c.conn.account.Take(bytes) {
 		return false
 	}
-	conn.reserved, c.reserved = conn.reserved+bytes, c.reserved+bytes
+	c.reserved += bytes
 	return true
+}
+
+func (c *Call) release() {
+	c.conn.account.Give(c.reserved)
+	c.reserved = 0
 }
 
 // carriedOut returns the error for a call that has had its effect, and so must not be repeated.
@@ -90,7 +100,8 @@ func (c *Call) End(reply proto.Message, err error) {
 	} else if size > frameSize && !conn.hold(c, size) { // MaxCalls bounds the small ones
 		reply, err = nil, c.carriedOut("too many replies are unread to keep this one: make fewer calls at once")
 	}
-	conn.reserved -= c.reserved
+	c.release()
+	conn.account.End()
 	c.reply, c.err = reply, err
 	conn.answered = append(conn.answered, c)
 	first := len(conn.answered) == 1

@@ -13,6 +13,8 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"quayside.example/ledgerwatch/internal/gateway/share"
 )
 
 const (
@@ -33,30 +35,26 @@ const (
 // A conn is a caller's connection.
 type conn struct {
 	*Server
-	socket net.Conn
-	wake   chan struct{} // for the writer
+	socket  net.Conn
+	account *share.Conn
+	wake    chan struct{} // for the writer
 	reader
 
 	mu       sync.Mutex
 	open     map[uint32]*Call // the streams that are still owed a reply
 	last     uint32           // the newest stream that was considered
 	handling int              // calls that handlers have had and the writer has not, though their callers may be gone
-	held     int              // the sum of the open calls' held
-	reserved int              // the sum of the reserved of the calls that have not ended, though their callers may be gone
 	draining bool             // no new stream is served
 	ended    bool             // nor any old one
 	writer
 }
 
 // greet shakes hands, and queues the server's settings.
-func (s *Server) greet(socket net.Conn) (c *conn, err error) {
-	if err = socket.SetDeadline(time.Now().Add(s.Handshake)); err == nil && s.Credentials != nil {
-		socket, _, err = s.Credentials.ServerHandshake(socket)
-	}
-	if err != nil {
+func (s *Server) greet(socket net.Conn, account *share.Conn) (c *conn, err error) {
+	if err = socket.SetDeadline(time.Now().Add(s.Handshake)); err != nil {
 		return nil, err
 	}
-	c = &conn{Server: s, socket: socket, wake: make(chan struct{}, 1), open: map[uint32]*Call{}}
+	c = &conn{Server: s, socket: socket, account: account, wake: make(chan struct{}, 1), open: map[uint32]*Call{}}
 	c.window, c.firstWindow = defaultWindow, defaultWindow
 	in := bufio.NewReaderSize(socket, readSize)
 	c.from, c.to = http2.NewFramer(nil, in), http2.NewFramer(&c.out, nil)
@@ -129,14 +127,26 @@ func (c *conn) forget(call *Call) {
 	delete(c.open, call.id)
 	call.gone.Store(true)
 	c.hold(call, 0)
+	if !call.handled {
+		call.release()
+	}
 	call.reply, call.unsent = nil, nil
 }
 
 // hold sets the bytes that a call counts for, and reports whether they fit.
 func (c *conn) hold(call *Call, bytes int) bool {
-	if c.held-call.held+bytes > c.MaxHeld {
+	if bytes < call.held {
+		c.account.Give(call.held - bytes)
+	} else if bytes > call.held && !c.account.Take(bytes-call.held) {
 		return false
 	}
-	c.held, call.held = c.held-call.held+bytes, bytes
+	call.held = bytes
 	return true
+}
+
+// takeInHand counts a call that a handler is about to get.
+func (c *conn) takeInHand(call *Call) {
+	call.handled = true
+	c.handling++
+	c.account.Begin()
 }

@@ -16,6 +16,8 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"quayside.example/ledgerwatch/internal/gateway/share"
 )
 
 // A caller writes frames by hand.
@@ -137,11 +139,11 @@ func TestACallerThatNeverReadsIsCutOff(t *testing.T) {
 
 func TestAConnectionHoldsOnlySoManyBytes(t *testing.T) {
 	s := newFixture()
-	s.MaxHeld = 4 * frameSize
+	const room = 4*(frameSize+share.CallBytes) + frameSize
 	near, far := net.Pipe()
 	defer near.Close()
 	near.SetDeadline(time.Now().Add(patience))
-	go s.serve(t.Context(), far, patience)
+	go s.serve(t.Context(), far, room)
 	c := caller{http2.NewFramer(near, near)}
 	c.ReadMetaHeaders = hpack.NewDecoder(tableSize, nil)
 	await[*http2.WindowUpdateFrame](t, c)
@@ -159,7 +161,7 @@ func TestAConnectionHoldsOnlySoManyBytes(t *testing.T) {
 	}
 	answer := func(id uint32) {
 		c.call(id, "Hold", nil)
-		(<-s.held).End(wrapperspb.Bytes(make([]byte, 3*frameSize)), nil)
+		(<-s.held).End(wrapperspb.Bytes(make([]byte, room*2/3)), nil)
 	}
 
 	for id := uint32(1); id <= 9; id += 2 {
@@ -229,7 +231,7 @@ func FuzzFrames(f *testing.F) {
 	f.Fuzz(func(t *testing.T, frames []byte) {
 		s, conn := newFixture(), &recorded{in: bytes.NewReader(append([]byte(http2.ClientPreface), frames...))}
 		delete(s.Methods, "/t/Fail")
-		s.serve(context.Background(), conn, patience)
+		s.serve(context.Background(), conn, maxRequest)
 		from := http2.NewFramer(nil, &conn.out)
 		from.SetMaxReadFrameSize(frameSize)
 		from.ReadMetaHeaders = hpack.NewDecoder(tableSize, nil)

@@ -15,6 +15,8 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"quayside.example/ledgerwatch/internal/gateway/share"
 )
 
 // prefixSize is of what goes before a message: whether it is compressed, and its length.
@@ -66,7 +68,7 @@ func (c *conn) note(f hpack.HeaderField) {
 		h.agent = f.Value
 	default:
 		same := func(kept hpack.HeaderField) bool { return kept.Name == f.Name && kept.Value == f.Value }
-		if !strings.HasPrefix(f.Name, c.MetadataPrefix) || slices.ContainsFunc(h.metadata, same) {
+		if !slices.Contains(c.Metadata, f.Name) || slices.ContainsFunc(h.metadata, same) {
 			return
 		}
 		if h.tooMuchMetadata = len(h.metadata) == maxMetadata; !h.tooMuchMetadata {
@@ -240,15 +242,17 @@ func (c *conn) begin(id uint32, h *heading) {
 	c.open[id] = call
 	timeout, ok := parseTimeout(h.timeout)
 	switch {
+	case !call.reserve(share.CallBytes):
+		c.fail(call, errCrowded)
 	case h.method != "POST" || !strings.HasPrefix(h.contentType, contentType):
-		c.header(":status", "415")
-		c.finish(call)
+		c.takeInHand(call)
+		go c.servePage(call, h.method, h.path)
 	case call.handle == nil:
 		c.fail(call, c.Unknown(h.path[:min(len(h.path), maxReason)]))
 	case h.endsStream:
 		c.fail(call, errNotOne)
 	case h.tooMuchMetadata:
-		c.fail(call, status.Errorf(codes.InvalidArgument, "send at most %d different entries of metadata whose names begin with %s", maxMetadata, c.MetadataPrefix))
+		c.fail(call, status.Errorf(codes.InvalidArgument, "send at most %d different entries of the metadata %s", maxMetadata, strings.Join(c.Metadata, ", ")))
 	case ok:
 		call.Deadline = time.Now().Add(timeout)
 	case h.timeout != "":
@@ -273,7 +277,7 @@ func parseTimeout(text string) (timeout time.Duration, ok bool) {
 
 var errNotOne = status.Error(codes.Internal, "the call does not hold exactly one request: send one whole message")
 
-var errCrowded = status.Error(codes.Unavailable, "the connection holds too many unfinished requests or unread replies: make fewer calls at once")
+var errCrowded = status.Error(codes.Unavailable, "refused, with no effect (the calls that wait hold too many values, or are too many); make fewer calls at once")
 
 // data takes in part of a request, which grows only as its bytes come.
 func (c *conn) data(call *Call, f *http2.DataFrame) (whole *Call, err error) {
@@ -301,9 +305,9 @@ func (c *conn) data(call *Call, f *http2.DataFrame) (whole *Call, err error) {
 	case missing < 0 && !call.stream || missing > 0 && call.heardOut:
 		c.fail(call, errNotOne)
 	case call.heardOut || missing <= 0 && call.stream:
-		call.Request, call.handled = body[:prefixSize+size], true
+		call.Request = body[:prefixSize+size]
 		c.hold(call, 0)
-		c.handling++
+		c.takeInHand(call)
 		return call, nil
 	case !c.hold(call, len(body)):
 		c.fail(call, errCrowded)

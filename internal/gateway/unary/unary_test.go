@@ -20,6 +20,8 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"quayside.example/ledgerwatch/internal/gateway/share"
 )
 
 // patience bounds waits that end at once on a healthy machine.
@@ -50,9 +52,16 @@ func newFixture() *fixture {
 			"/t/Hold": func(c *Call) { f.held <- c },
 		},
 		Unknown:   func(path string) error { return status.Error(codes.Unimplemented, path) },
-		Handshake: patience, MaxRequest: maxRequest, MaxCalls: maxCalls, MaxHeld: maxCalls * maxRequest,
+		Handshake: patience, MaxRequest: maxRequest, MaxCalls: maxCalls,
+		Page: func(string) Page { return Page{Code: http.StatusNotFound} },
 	}
 	return f
+}
+
+// serve answers a connection that may hold so many bytes.
+func (f *fixture) serve(ctx context.Context, socket net.Conn, bytes int) {
+	account := share.NewPool(1, 2*bytes).Admit(socket)
+	f.Serve(ctx, account, account, patience)
 }
 
 func start(t *testing.T) *fixture {
@@ -62,8 +71,11 @@ func start(t *testing.T) *fixture {
 	f.address, f.stop = l.Addr().String(), stop
 	go func() {
 		defer close(f.stopped)
-		if err := f.Serve(ctx, l, patience); err != nil {
-			t.Error(err)
+		var conns sync.WaitGroup
+		defer conns.Wait()
+		context.AfterFunc(ctx, func() { l.Close() })
+		for socket, err := l.Accept(); err == nil; socket, err = l.Accept() {
+			conns.Go(func() { f.serve(ctx, socket, 2*maxCalls*maxRequest) })
 		}
 	}()
 	t.Cleanup(func() { stop(); <-f.stopped })
@@ -190,7 +202,7 @@ func TestAnotherClient(t *testing.T) {
 		"two":          {append(framed(nil), framed(nil)...), "", "200 13"},
 		"compressed":   {append([]byte{1}, whole[1:]...), "", "200 12"},
 		"bad time-out": {whole, "grpc-timeout=-1S", "200 13"},
-		"not gRPC":     {whole, "content-type=text/plain", "415 "},
+		"not gRPC":     {whole, "content-type=text/plain", "404 "},
 	} {
 		q := must(http.NewRequestWithContext(t.Context(), "POST", "http://"+f.address+"/t/Echo", bytes.NewReader(c.body)))
 		q.Header.Set("content-type", "application/grpc+proto")

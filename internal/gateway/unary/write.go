@@ -77,6 +77,10 @@ func (c *conn) answer(call *Call) {
 	if call.Gone() {
 		return
 	}
+	if call.page != nil {
+		c.beginPage(call)
+		return
+	}
 	if call.reply == nil {
 		c.fail(call, call.err)
 		return
@@ -105,7 +109,12 @@ func (c *conn) send(call *Call) (done bool) {
 		_ = c.to.WriteData(call.id, false, call.unsent[:n])
 		call.unsent, call.window, c.window = call.unsent[n:], call.window-n, c.window-n
 	}
-	if !call.Gone() {
+	switch {
+	case call.Gone():
+	case call.page != nil:
+		_ = c.to.WriteData(call.id, true, nil)
+		c.finish(call)
+	default:
 		c.conclude(call, call.err)
 	}
 	return true
@@ -129,6 +138,7 @@ func (c *conn) conclude(call *Call, err error) {
 	for _, f := range call.trailer {
 		_ = c.encoder.WriteField(f)
 	}
+	c.writeBlock(call, true)
 	c.finish(call)
 }
 
@@ -151,9 +161,9 @@ func (c *conn) writeBlock(call *Call, last bool) {
 	c.block.Reset()
 }
 
-// finish sends a call's last headers, and stops a caller that is still sending.
+// finish follows a call's last frame, and stops a caller that is still sending.
 func (c *conn) finish(call *Call) {
-	if c.writeBlock(call, true); !call.heardOut {
+	if !call.heardOut {
 		_ = c.to.WriteRSTStream(call.id, http2.ErrCodeNo)
 	}
 	c.forget(call)

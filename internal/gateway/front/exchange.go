@@ -1,0 +1,125 @@
+package front
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"net"
+	"net/http"
+	"strconv"
+
+	"quayside.example/ledgerwatch/internal/gateway/share"
+)
+
+const (
+	// smallReply is covered by what every call counts for. So no answer to a write is ever refused for want of room.
+	smallReply = share.CallBytes / 2
+	// maxUnread bytes of a body are read and dropped before an answer. A caller that is cut off while
+	// still sending sees a reset, and not the reason.
+	maxUnread = 8 << 20
+)
+
+// ErrCrowded refuses a call whose caller has used up its share of the gateway.
+var ErrCrowded = Refused.Because("refused, with no effect (the calls that wait hold too many values, or are too many); make fewer calls at once")
+
+// An exchange is a request and its answer. It holds bytes of its caller's share until the handler returns.
+type exchange struct {
+	http.ResponseWriter
+	body    io.Reader
+	account *share.Conn
+	held    int
+}
+
+type accountKey struct{}
+
+func withAccount(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, accountKey{}, accountOf(conn))
+}
+
+// metered holds requests to their callers' shares, and keeps answers from caches and other sites.
+func metered(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// A stored copy would be a stale read; and values are written by other
+		// firms, so no browser may run one or hand it to another site.
+		h := w.Header()
+		h.Set("Cache-Control", "no-store")
+		h.Set("X-Content-Type-Options", "nosniff")
+		h.Set("Cross-Origin-Resource-Policy", "same-origin")
+
+		e := &exchange{ResponseWriter: w, body: r.Body, account: r.Context().Value(accountKey{}).(*share.Conn)}
+		e.account.Begin()
+		defer e.end()
+		if e.hold(share.CallBytes) {
+			next.ServeHTTP(e, r)
+		} else {
+			SendProblem(e, ErrCrowded)
+		}
+	})
+}
+
+func (e *exchange) hold(bytes int) bool {
+	if !e.account.Take(bytes) {
+		return false
+	}
+	e.held += bytes
+	return true
+}
+
+func (e *exchange) end() {
+	e.account.Give(e.held)
+	e.account.End()
+}
+
+// Read holds the body's bytes as they come.
+func (e *exchange) Read(b []byte) (int, error) {
+	n, err := e.body.Read(b)
+	if n > 0 && !e.hold(n) {
+		return 0, ErrCrowded
+	}
+	return n, err
+}
+
+// awaitCaller runs a transfer whose pace is up to the caller.
+func (e *exchange) awaitCaller(transfer func()) {
+	e.account.End()
+	defer e.account.Begin()
+	transfer()
+}
+
+// Send answers a request with a body, if the caller has room for it.
+func Send(w http.ResponseWriter, contentType string, body []byte) {
+	send(w, http.StatusOK, contentType, body)
+}
+
+// SendJSON answers a request with a value in JSON, if the caller has room for it.
+func SendJSON(w http.ResponseWriter, code int, value any) {
+	body, err := json.Marshal(value)
+	if err != nil {
+		SendProblem(w, Invalid.Because("the answer cannot be encoded: %v", err).WithCode(http.StatusInternalServerError))
+		return
+	}
+	send(w, code, "application/json", append(body, '\n'))
+}
+
+// send drops errors, which mean that the caller has gone.
+func send(w http.ResponseWriter, code int, contentType string, body []byte) {
+	write := func() {
+		w.Header().Set("Content-Type", contentType)
+		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+		w.WriteHeader(code)
+		_, _ = w.Write(body)
+	}
+	switch e, isMetered := w.(*exchange); {
+	case !isMetered:
+		write()
+	case len(body) > smallReply && !e.hold(len(body)):
+		SendProblem(e, ErrCrowded)
+	default:
+		e.awaitCaller(func() {
+			if e.body != http.NoBody {
+				_, _ = io.CopyN(io.Discard, e.body, maxUnread)
+			}
+			write()
+		})
+	}
+}

@@ -1,0 +1,110 @@
+package front
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+
+	"quayside.example/ledgerwatch/internal/textfile"
+)
+
+// ServerTLS returns the TLS configuration of a gateway that admits only callers with a certificate
+// from the authority in caFile. All three files are PEM. They are read again for each new connection,
+// so renewing any of them takes no restart.
+func ServerTLS(certFile, keyFile, caFile string, logger *slog.Logger) (*tls.Config, error) {
+	r := &renewer{files: tlsFiles{certFile, keyFile, caFile}, logger: logger}
+	if _, err := r.load(); err != nil {
+		return nil, err
+	}
+	cfg := r.config.Clone()
+	cfg.GetConfigForClient = r.forCaller
+	return cfg, nil
+}
+
+// CallerTLS returns the TLS configuration for calling a gateway whose
+// certificate is from the authority in caFile.
+func CallerTLS(certFile, keyFile, caFile string) (*tls.Config, error) {
+	files := tlsFiles{certFile, keyFile, caFile}
+	texts, err := files.read()
+	if err != nil {
+		return nil, err
+	}
+	return files.parse(texts)
+}
+
+// A renewer gives the newest configuration that its files have made whole. A certificate and its
+// key are seldom replaced at the same instant, and the gateway must serve in between.
+type renewer struct {
+	files  tlsFiles
+	logger *slog.Logger
+
+	mu        sync.Mutex
+	texts     tlsFiles // from which config was made
+	config    *tls.Config
+	complaint string // the last that was logged, while it lasts
+}
+
+func (r *renewer) forCaller(*tls.ClientHelloInfo) (*tls.Config, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	changed, err := r.load()
+	if err == nil {
+		r.complaint = ""
+	} else if err.Error() != r.complaint {
+		r.complaint = err.Error()
+		r.logger.Warn("the TLS files cannot be used, so the gateway goes on with those that it last read", "error", err)
+	}
+	if changed {
+		r.logger.Info("the TLS files have changed, and new connections use them", "expires", r.config.Certificates[0].Leaf.NotAfter)
+	}
+	return r.config, nil
+}
+
+func (r *renewer) load() (changed bool, err error) {
+	texts, err := r.files.read()
+	if err != nil || r.config != nil && texts == r.texts {
+		return false, err
+	}
+	cfg, err := r.files.parse(texts)
+	if err != nil {
+		return false, err
+	}
+	cfg.ClientAuth, cfg.NextProtos = tls.RequireAndVerifyClientCert, []string{"h2", "http/1.1"}
+	cfg.SessionTicketsDisabled = true // or a caller could go on for days by the old files
+	r.texts, r.config = texts, cfg
+	return true, nil
+}
+
+// tlsFiles are the names of the three files, or their texts.
+type tlsFiles struct{ cert, key, ca string }
+
+func (f tlsFiles) read() (texts tlsFiles, err error) {
+	if f.cert == "" || f.key == "" || f.ca == "" {
+		return texts, errors.New("both ends of a gateway's TLS are authenticated: give a certificate, its key, and the CA of the other end")
+	}
+	read := func(what, name string) string {
+		text, readErr := os.ReadFile(name)
+		if readErr != nil && err == nil {
+			err = fmt.Errorf("cannot load the %s: %w", what, readErr)
+		}
+		return string(textfile.Decode(text))
+	}
+	texts = tlsFiles{read("TLS certificate", f.cert), read("TLS certificate's key", f.key), read("CA", f.ca)}
+	return texts, err
+}
+
+func (f tlsFiles) parse(texts tlsFiles) (*tls.Config, error) {
+	cert, err := tls.X509KeyPair([]byte(texts.cert), []byte(texts.key))
+	if err != nil {
+		return nil, fmt.Errorf("cannot load the TLS certificate in %s with the key in %s (%w): give both as PEM files", f.cert, f.key, err)
+	}
+	authority := x509.NewCertPool()
+	if !authority.AppendCertsFromPEM([]byte(texts.ca)) {
+		return nil, fmt.Errorf("%s holds no certificate: give the CA's certificate as a PEM file", f.ca)
+	}
+	return &tls.Config{Certificates: []tls.Certificate{cert}, RootCAs: authority, ClientCAs: authority, MinVersion: tls.VersionTLS12}, nil
+}

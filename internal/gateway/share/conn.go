@@ -1,0 +1,114 @@
+package share
+
+import (
+	"net"
+	"sync"
+	"sync/atomic"
+)
+
+// A Conn is a connection with a place in a pool, and the account of what it holds.
+type Conn struct {
+	net.Conn
+	pool *Pool
+
+	// These change under mu, but the pool reads them without it.
+	held   atomic.Int64 // bytes
+	inHand atomic.Int64 // calls that wait for the gateway, and not for the caller
+	active atomic.Int64 // when a call last ended, or the connection began to hold bytes
+
+	mu     sync.Mutex
+	caller *caller // changes under the pool's lock too
+	closed bool
+}
+
+// Identify joins the connection with all others of a name. It comes before the first Take.
+func (c *Conn) Identify(name string) {
+	p := c.pool
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.remove(c) {
+		return
+	}
+	if p.callers[name] == nil {
+		p.callers[name] = &caller{name: name}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.caller = p.callers[name]
+	c.caller.conns++
+	p.conns[c] = struct{}{}
+}
+
+// Take claims bytes, and reports whether there was room. If so, Give must follow.
+func (c *Conn) Take(bytes int) bool {
+	for !c.take(int64(bytes)) {
+		stalled := c.pool.removeStalled(c)
+		if stalled == nil {
+			c.pool.refused.Add(1)
+			return false
+		}
+		c.pool.evict(stalled)
+	}
+	return true
+}
+
+func (c *Conn) take(bytes int64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.held.Load() == 0 {
+		c.touch()
+	}
+	c.add(bytes)
+	if c.held.Load() > assured && c.caller.held.Load() > c.pool.free.Load() {
+		c.add(-bytes)
+		return false
+	}
+	return true
+}
+
+// Give returns bytes, unless closing the connection has done so.
+func (c *Conn) Give(bytes int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.add(-min(int64(bytes), c.held.Load()))
+}
+
+func (c *Conn) add(bytes int64) {
+	c.held.Add(bytes)
+	c.caller.held.Add(bytes)
+	c.pool.free.Add(-bytes)
+}
+
+func (c *Conn) touch() { c.active.Store(int64(c.pool.now())) }
+
+// Begin says that the gateway has a call in hand. End must follow.
+func (c *Conn) Begin() { c.inHand.Add(1) }
+
+// End says that the gateway has an answer, or must wait for the caller.
+func (c *Conn) End() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.touch()
+	c.inHand.Add(-1)
+	c.settle()
+}
+
+// settle frees all that a closed connection held, once its calls have ended. Until then they
+// still count, or a caller could queue any number by hanging up.
+func (c *Conn) settle() {
+	if c.closed && c.inHand.Load() == 0 {
+		c.add(-c.held.Load())
+	}
+}
+
+// Close closes the connection, and gives up its place.
+func (c *Conn) Close() error {
+	c.pool.mu.Lock()
+	c.pool.remove(c)
+	c.pool.mu.Unlock()
+	c.mu.Lock()
+	c.closed = true
+	c.settle()
+	c.mu.Unlock()
+	return c.Conn.Close()
+}

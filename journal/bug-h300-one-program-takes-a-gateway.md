@@ -1,0 +1,21 @@
+# H300: one program could use up a gateway
+
+> **Current.** Fixed.
+
+**How it shows.** Connections had no bound, so a program that leaked them took all the gateway's files. Memory had a bound for each connection to etcd's API, of 1 GiB, and none over HTTP or in all.
+
+**Options.**
+
+| | Why not |
+|---|---|
+| Stop accepting at a limit | The leak then holds every place, which is the same outage |
+| A fixed quota for each address or certificate | On loopback, or behind a proxy, all programs have the same one |
+| Ask the kernel which process owns a socket | It differs on each system, and takes a search for every connection |
+| Short time-outs for idle connections | gRPC keeps its connections for good, and a fast leak outruns any time-out |
+
+**Fix.** Package `share` has rules that hold whether or not callers can be told apart. A newcomer displaces the idlest connection of the caller with the most. A caller may hold as many bytes as it leaves free, as in a switch's shared buffer.
+That alone fails against nameless connections: each takes half of what is left, and thirty leave nothing. So every connection is assured of one small call, and one that has stalled gives up its bytes to whoever lacks room.
+
+**What is left.** Without certificates, a program that keeps thousands of connections busy is thousands of callers. Others still connect and make small calls, but a large one may be refused. A mutex and a few atomic additions for each call are the cost, which was not measured.
+
+**Tests.** `TestLeakedConnectionsKeepNobodyOut`, `TestStalledUploadsKeepNobodyOut`, `TestAFloodUnderOneCertificateLeavesRoomForAnother`, and those of package `share`.
