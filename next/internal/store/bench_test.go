@@ -143,7 +143,7 @@ func BenchmarkShard(b *testing.B) {
 	})
 }
 
-// BenchmarkIdle is one second of 750 idle shards, each of which is settled at its checkpoints.
+// BenchmarkIdle is one second of 750 idle shards.
 func BenchmarkIdle(b *testing.B) {
 	const shards = 750
 	c, _ := chartertest.New(4, 4, 1, shards)
@@ -154,9 +154,8 @@ func BenchmarkIdle(b *testing.B) {
 			e := (&referencetest.Ledger{Charter: c, Shard: shard, Head: own.Head()}).Append(now)
 			l.timed(func() {
 				own.Append(e, store.Note{})
-				if o := own.Run(); o.IsCheckpoint() {
-					own.Settle(store.Final{Point: o.Point, Checkpoint: o.Checkpoint, Proof: l.proof})
-				}
+				o := own.Run()
+				own.Settle(store.Final{Point: o.Point, Checkpoint: o.Checkpoint, Proof: l.proof})
 				own.Truncate(now - reference.Time(time.Minute))
 			})
 		}

@@ -52,7 +52,7 @@ func (row *entryRow) slots() iter.Seq2[int, uint64] {
 func (c *Copy) writeEntry(e *reference.Entry, note Note) bool {
 	s, row := c.store, &entryRow{e, note, c.lastSlot + 1}
 	for i, slot := range row.slots() {
-		c.lastSlot = slot
+		c.lastSlot, c.lastWrite = slot, max(c.lastWrite, e.Index)
 		if size := e.Requests[i].ValueSize(); size > 0 {
 			if !c.require(i < len(e.Values) && len(e.Values[i]) == size, "an entry comes with its values") {
 				return false

@@ -110,12 +110,13 @@ func (c *Copy) takeRecords(p *pieces) (changes []trie.Item, complete bool) {
 	wanted := f.nextRecords()
 	replaced := replacements{copy: c, index: f.target.Checkpoint.Index}
 	for _, d := range wanted {
-		v := c.takeVersion(p, d.link, true)
-		if v == nil {
+		v, ok := p.fetch(d.link, true)
+		if !ok {
 			break
 		}
+		c.writeFetched(v)
 		changes = append(changes, d.item)
-		replaced.add(d.old, v.Write.Key, v.Revision)
+		replaced.add(d.old, v.key, d.link.Revision)
 	}
 	replaced.flush()
 	f.records = slices.Delete(f.records, 0, len(changes))

@@ -39,12 +39,17 @@ func (m *mark) read(r *wire.Reader) { *m = mark{r.Uint(), r.Uint(), r.Bool()} }
 
 // Settle says that the line is final through a point on it. That may be ahead of [Copy.Ran], or below
 // [Copy.Final]. The copy keeps the first Final for each checkpoint, and the last of each stretch.
+//
+// A Final that covers no new write and no new checkpoint is only kept in memory, so that an idle shard does not
+// write a receipt with each tick. After a restart, [Copy.Final] may thus be back before some reads and ticks.
 func (c *Copy) Settle(f Final) {
 	isKnown := f.Point == c.final.Point && f.Checkpoint == c.final.Checkpoint && bytes.Equal(f.Proof, c.final.Proof)
 	if f.Index == 0 || isKnown || !c.require(c.Has(f.Point), "a settled point is on the line") {
 		return
 	}
-	c.keepFinal(&f)
+	if !c.addsNothing(&f) {
+		c.keepFinal(&f)
+	}
 	if f.Index >= c.final.Index {
 		f.Proof = bytes.Clone(f.Proof)
 		c.final = f
@@ -60,12 +65,33 @@ func (c *Copy) Settle(f Final) {
 	c.storeFinalSegments()
 }
 
+func (c *Copy) addsNothing(f *Final) bool {
+	m := c.top().settled
+	return m.index != 0 && m.index <= f.Index && m.checkpoint == f.Checkpoint.Index && c.lastWrite <= m.index
+}
+
+// keepNewestFinal writes the newest Final, if it is only in memory.
+func (c *Copy) keepNewestFinal() {
+	if c.final.Index > newestMark(c.line).index {
+		c.keepFinal(&c.final)
+	}
+}
+
+func newestMark(line []stretch) mark {
+	for _, s := range slices.Backward(line) {
+		if s.settled.index != 0 {
+			return s.settled
+		}
+	}
+	return mark{}
+}
+
 func (c *Copy) keepFinal(f *Final) {
 	i, _ := c.locate(f.Index)
-	s := &c.line[i]
-	isFirst := s.settled.index == 0 || s.settled.checkpoint != f.Checkpoint.Index
+	s, before := &c.line[i], newestMark(c.line[:i+1])
+	isFirst := before.index == 0 || before.checkpoint != f.Checkpoint.Index
 	if f.Index < s.settled.index {
-		if lowest, _ := c.finalFrom(f.Checkpoint.Index); lowest.Index <= f.Index {
+		if c.finalFrom(f.Checkpoint.Index).Index <= f.Index {
 			return
 		}
 		isFirst = true
@@ -91,11 +117,8 @@ func (c *Copy) raiseMark(s *stretch, m mark) {
 }
 
 func (c *Copy) loadFinal() {
-	for _, s := range slices.Backward(c.line) {
-		if s.settled.index != 0 {
-			c.decode("a receipt", c.get(rowFinal, s.settled.index), c.final.read)
-			return
-		}
+	if m := newestMark(c.line); m.index != 0 {
+		c.decode("a receipt", c.get(rowFinal, m.index), c.final.read)
 	}
 }
 
@@ -107,15 +130,20 @@ func (c *Copy) FinalAfter(index uint64) (Final, bool) {
 	if index >= c.final.Index {
 		return Final{}, false
 	}
-	return c.finalFrom(index + 1)
+	return c.finalFrom(index + 1), c.store.err == nil
 }
 
-func (c *Copy) finalFrom(index uint64) (f Final, ok bool) {
+// finalFrom returns the lowest Final at or above an index, which must not be above the newest.
+func (c *Copy) finalFrom(index uint64) Final {
+	f := c.final
+	if index == f.Index {
+		return f
+	}
 	c.scanFrom(rowFinal, max(index, c.oldest), func(row []byte) bool {
-		ok = c.decode("a receipt", row, f.read)
+		c.decode("a receipt", row, f.read)
 		return false
 	})
-	return f, ok
+	return f
 }
 
 // contradicts reports whether an entry's outcome differs from what was settled before it ran.
@@ -125,7 +153,7 @@ func (c *Copy) contradicts(o *reference.Outcome) bool {
 		return false
 	}
 	if c.expected.Index < index {
-		c.expected, _ = c.finalFrom(index)
+		c.expected = c.finalFrom(index)
 	}
 	return c.expected.Checkpoint.Index <= index && c.expected.Checkpoint != o.Checkpoint
 }

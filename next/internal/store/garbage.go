@@ -147,31 +147,37 @@ func (c *Copy) sweep(now reference.Time, budget int) (cost int) {
 	h := c.horizonAt(now)
 	before := [queues]uint64{ofLedger: never.at, ofFill: never.at, ofValues: h.values, ofVersions: h.versions}
 	for q := range queues {
-		head := &c.queueHeads[q]
-		isDue := func() bool { return head.index <= c.oldest && head.at < before[q] && cost < budget }
-		if !isDue() {
-			continue
+		if cost < budget && c.isDue(q, before[q]) {
+			cost += readCost + c.sweepQueue(q, before[q], budget-cost)
 		}
-		from := head.at
-		*head = never
-		c.store.scan(c.queueKey(q, from), c.queueKey(q+1, 0), func(key, row []byte) bool {
-			var g garbage
-			if !c.decode("a list of garbage", row, g.read) {
-				return false
-			}
-			*head = g.due()
-			if !isDue() {
-				return false
-			}
-			cost += c.free(q, key, &g)
-			if g.unrun.after < g.unrun.last {
-				return false
-			}
-			*head = never
-			return true
-		})
-		cost += readCost
 	}
+	return cost
+}
+
+func (c *Copy) isDue(q queue, before uint64) bool {
+	return c.queueHeads[q].index <= c.oldest && c.queueHeads[q].at < before
+}
+
+func (c *Copy) sweepQueue(q queue, before uint64, budget int) (cost int) {
+	head := &c.queueHeads[q]
+	from := head.at
+	*head = never
+	c.store.scan(c.queueKey(q, from), c.queueKey(q+1, 0), func(key, row []byte) bool {
+		var g garbage
+		if !c.decode("a list of garbage", row, g.read) {
+			return false
+		}
+		*head = g.due()
+		if cost >= budget || !c.isDue(q, before) {
+			return false
+		}
+		cost += c.free(q, key, &g)
+		if g.unrun.after < g.unrun.last {
+			return false
+		}
+		*head = never
+		return true
+	})
 	return cost
 }
 

@@ -74,6 +74,7 @@ func (c *Copy) Append(e *reference.Entry, note Note) {
 func (c *Copy) Skip(p reference.Point) {
 	if c.require(p.Index > c.finalIndex(), "a gap follows all that is final") {
 		c.SetAside(c.finalIndex())
+		c.keepNewestFinal()
 		c.line, c.skippedTo = append(c.line, stretch{after: p, last: p}), p.Index
 		c.touch()
 	}

@@ -25,6 +25,7 @@ type model struct {
 
 	head, final uint64
 	firm        uint64 // the line is known to be final through here
+	reached     uint64 // by a skip or a fill
 	stored      uint64 // the newest checkpoint that a restart keeps
 	filling     uint64 // the index of the Final that is being filled to
 }
@@ -66,6 +67,7 @@ func (m *model) reach(p reference.Point) {
 	if m.points[p.Index] != p && p.Index > m.firm {
 		m.setAside(m.firm)
 	}
+	m.reached = max(m.reached, p.Index)
 	m.points[p.Index], m.head, m.firm = p, max(m.head, p.Index), max(m.firm, p.Index)
 }
 
@@ -223,6 +225,19 @@ func (r *trial) forgetUnstored() {
 	})
 }
 
+// forgetIdleFinals follows a restart, which may lose a Final that covers no more writes or checkpoints than an earlier one.
+func (r *trial) forgetIdleFinals(t *rapid.T) {
+	m := &r.now
+	for ; m.final > r.Final().Index; m.final-- {
+		e := m.entries[m.final]
+		if e == nil || r.truth.outcomes[e.Index].IsCheckpoint() || slices.ContainsFunc(e.Requests, func(q reference.Request) bool { return !q.IsRead() }) {
+			t.Fatalf("entry %d is no longer settled", m.final)
+		}
+		delete(m.settled, m.final)
+	}
+	m.firm = max(m.final, m.reached)
+}
+
 // noteStored follows a call that stores the checkpoints which are final.
 func (r *trial) noteStored() {
 	for index := range r.now.checkpoints {
@@ -363,6 +378,7 @@ func (r *trial) actions() map[string]func(*rapid.T) {
 			}
 			r.crash()
 			r.now = r.durable.clone()
+			r.forgetIdleFinals(t)
 			r.forgetUnstored()
 		},
 		"delete": func(t *rapid.T) {

@@ -95,7 +95,7 @@ func (c *Copy) VersionsTake(reply []byte) error {
 	steps := 0
 	for ; steps < maxWanted && w.isOpen(); steps++ {
 		v, _ := p.version(w.from)
-		if v == nil || v.OfKey.Revision != 0 && c.takeVersion(p, v.OfKey, v.Revision >= w.values) == nil {
+		if v == nil || !c.takeReplaced(p, v.OfKey, v.Revision >= w.values) {
 			break
 		}
 		replaced.add(v.OfKey, v.Write.Key, v.Revision)
@@ -108,4 +108,16 @@ func (c *Copy) VersionsTake(reply []byte) error {
 	}
 	c.touch()
 	return cmp.Or(c.store.err, p.verdict(steps == maxWanted || !w.isOpen()))
+}
+
+// takeReplaced stores a version that was replaced, if there was one, and reports whether the reply has it.
+func (c *Copy) takeReplaced(p *pieces, l reference.Link, withValue bool) bool {
+	if l.Revision == 0 {
+		return true
+	}
+	f, ok := p.fetch(l, withValue)
+	if ok && c.storedSlot(l) == 0 {
+		c.writeFetched(f)
+	}
+	return ok
 }

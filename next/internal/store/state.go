@@ -21,8 +21,10 @@ type Copy struct {
 	state
 	isChanged bool // the state differs from its row
 
-	final    Final // the newest
-	expected Final // the lowest that is kept at or above the last entry run, or any older one
+	final     Final  // the newest
+	expected  Final  // the lowest that is kept at or above the last entry run, or any older one
+	lastWrite uint64 // no later entry has a write
+
 	running
 	fill *fill // nil unless one is under way
 
@@ -66,7 +68,7 @@ func (c *Copy) reset() {
 
 func (c *Copy) load(row []byte) {
 	if c.decode("the state", row, c.state.read) {
-		c.ran = c.stored.Point
+		c.ran, c.lastWrite = c.stored.Point, c.Head().Index
 		c.loadFinal()
 		c.loadFill()
 	}

@@ -226,14 +226,17 @@ func TestIdleShardWritesLittle(t *testing.T) {
 	written := 0
 	for range ticks {
 		u.add(time.Second)
-		s.follow(u.last()).Truncate(u.now - reference.Time(time.Minute))
+		s.Append(u.entries[u.last()], store.Note{})
+		o := s.Run()
+		s.Settle(store.Final{Point: o.Point, Checkpoint: o.Checkpoint, Proof: make([]byte, 2600)})
+		s.Truncate(u.now - reference.Time(time.Minute))
 		s.store.Maintain(u.now)
 		s.store.EndBatch()
 		written += s.disk.Pending()
 		s.commit()
 	}
 	t.Logf("%d bytes for each tick", written/ticks)
-	if written/ticks > 600 {
+	if written/ticks > 700 {
 		t.Fatal("that is too much")
 	}
 }
@@ -267,5 +270,39 @@ func TestLog(t *testing.T) {
 		if row := s.store.ReadLog(number); string(row) != want {
 			t.Errorf("row %d is %q", number, row)
 		}
+	}
+}
+
+func TestValueThatIsGoneIsNoFailure(t *testing.T) {
+	u, fork := newTruth(), newTruth()
+	u.add(time.Second, u.client.Put("key", "true"))
+	fork.add(time.Second, fork.client.Put("key", "false")) // at the same revision
+	s := u.newServer()
+	s.Append(fork.entries[1], store.Note{})
+	undone := s.Run().Changes[0].Record
+	s.SetAside(0)
+	s.follow(1)
+	if value := s.Value(&undone); value != nil || s.store.Err() != nil {
+		t.Fatalf("an undone record has %q: %v", value, s.store.Err())
+	}
+	s.Delete()
+	if value := s.Value(&u.outcomes[1].Changes[0].Record); value != nil || s.store.Err() != nil {
+		t.Fatalf("a deleted copy has %q: %v", value, s.store.Err())
+	}
+}
+
+// A server that is not seated learns of each receipt first, and then fetches the entries before it.
+func TestFollowingFromOutsideKeepsFewReceipts(t *testing.T) {
+	u := newTruth()
+	s := u.newServer()
+	for i := range 20 {
+		u.add(200*time.Millisecond, u.client.Put(keyOf(i), ""))
+		s.Skip(u.point(u.last()))
+		s.Settle(u.final(u.last()))
+		s.Insert(u.entries[u.last()])
+		s.runAll()
+	}
+	if n := strings.Count(rowsOf(s.disk), "h"); n != 2 || s.Ran() != u.point(20) || !s.Has(reference.Point{}) {
+		t.Fatalf("it keeps %d receipts, and has run %d entries", n, s.Ran().Index)
 	}
 }

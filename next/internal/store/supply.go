@@ -178,19 +178,23 @@ func (p *pieces) verdict(complete bool) error {
 	return ErrShort
 }
 
-// takeVersion stores the version that a link names, with its value if that is wanted and there is one. It
-// returns nil, and stores nothing, if the reply lacks either.
-func (c *Copy) takeVersion(p *pieces, l reference.Link, withValue bool) *reference.Version {
+// A fetched is a version from another server, with its value if it has one and that was wanted.
+type fetched struct {
+	link         reference.Link
+	key, encoded []byte
+	value        reference.Value
+}
+
+// fetch returns the version that a link names, and reports whether the reply has all of it.
+func (p *pieces) fetch(l reference.Link, withValue bool) (f fetched, ok bool) {
 	v, encoded := p.version(l)
 	if v == nil {
-		return nil
+		return f, false
 	}
-	var value reference.Value
-	if withValue && v.Write.ValueSize() > 0 {
-		if value = p.other(v.Write.Value); value == nil {
-			return nil
-		}
+	f = fetched{link: l, key: v.Write.Key, encoded: encoded}
+	if !withValue || v.Write.ValueSize() == 0 {
+		return f, true
 	}
-	c.writeFetched(l, v.Write.Key, encoded, value)
-	return v
+	f.value = p.other(v.Write.Value)
+	return f, f.value != nil
 }

@@ -88,7 +88,7 @@ func randomTruth(seed uint64) *truth {
 	u, r := newTruth(), rand.New(rand.NewPCG(seed, 0))
 	for range 80 {
 		var calls []referencetest.Call
-		for range r.IntN(8) {
+		for range r.IntN(2) * r.IntN(14) {
 			key, data := keyOf(r.IntN(1+r.IntN(90))), strings.Repeat("x", r.IntN(40))
 			switch r.IntN(10) {
 			case 0, 1, 2:

@@ -54,16 +54,13 @@ func (c *Copy) removeVersion(n name) {
 	c.store.disk.Delete(c.byKey(n.key, n.Revision))
 }
 
-// writeFetched stores a version from another server, with its value if there is one, unless it is here already.
-func (c *Copy) writeFetched(l reference.Link, key, encoded []byte, value reference.Value) {
-	if c.storedSlot(l) != 0 {
-		return
-	}
+// writeFetched stores a version that the copy lacks.
+func (c *Copy) writeFetched(f fetched) {
 	c.lastSlot++
 	c.touch()
-	c.writeVersion(name{l, key, c.lastSlot}, encoded)
-	if value != nil {
-		c.set(rowValue, c.lastSlot, value)
+	c.writeVersion(name{f.link, f.key, c.lastSlot}, f.encoded)
+	if f.value != nil {
+		c.set(rowValue, c.lastSlot, f.value)
 	}
 }
 
@@ -112,8 +109,8 @@ type cachedValue struct {
 	value  reference.Value
 }
 
-// Value returns the value of a record, or nil if the record has none. The record must come from a
-// result of the last Run, from [Copy.Records] or from [Copy.Nodes]. The caller must not change the value.
+// Value returns the value of a record, which the caller must not change. It is nil if the record has none. It
+// may also be nil if the record has since been replaced or undone, or the copy deleted.
 func (c *Copy) Value(r *reference.Record) reference.Value {
 	if !r.Exists() {
 		return nil
@@ -124,9 +121,22 @@ func (c *Copy) Value(r *reference.Record) reference.Value {
 	}
 	value := c.get(rowValue, c.slotOf(r.Link()))
 	if !r.Holds(value) {
-		c.damaged("a value")
+		if c.isCurrent(r) {
+			c.damaged("a value")
+		}
 		return nil
 	}
 	c.store.values.Put(key, cachedValue{r.Value, value}, cap(value), 1)
 	return value
+}
+
+// isCurrent reports whether a record is the one that its key has now.
+func (c *Copy) isCurrent(r *reference.Record) bool {
+	v, _, _ := c.version(r.Link())
+	records := c.Records()
+	if v == nil || records == nil {
+		return false
+	}
+	now, err := records.Lookup(v.Write.Key)
+	return err == nil && now == *r
 }
