@@ -132,6 +132,18 @@ func (c *Charter) Amendments(after int) [][]byte {
 	return list
 }
 
+// Certificate returns the one that gave this version its force, or nil if the version founded a union.
+func (c *Charter) Certificate() *Certificate {
+	if c.Version() == c.founded {
+		return nil
+	}
+	var d Decision
+	r := wire.NewReader(c.certified)
+	new(Amendment).read(r)
+	d.Read(r)
+	return d.Certificate
+}
+
 // Amend is [Charter.Adopt] for what [Certify] returns.
 func (c *Charter) Amend(certified []byte) (*Charter, error) {
 	if len(certified) > MaxCertified {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 
@@ -48,7 +49,7 @@ func Init(dir string) (*keys.Public, error) {
 			return nil, fmt.Errorf("%s has no councillor's key, but holds %s: give a new councillor an empty folder", dir, name)
 		}
 	}
-	table, err := openTable(dir)
+	table, err := openTable(dir, slog.New(slog.DiscardHandler))
 	if err != nil {
 		return nil, err
 	}
@@ -61,13 +62,13 @@ func Init(dir string) (*keys.Public, error) {
 	return key.Public(), keyfile.Write(filepath.Join(dir, keyFile), key)
 }
 
-func openTable(dir string) (disk.Disk, error) {
-	return disk.Open(filepath.Join(dir, tableFolder), disk.Options{})
+func openTable(dir string, logger *slog.Logger) (disk.Disk, error) {
+	return disk.Open(filepath.Join(dir, tableFolder), disk.Options{CacheBytes: 1 << 20, FileBytes: 4 << 20, Logger: logger})
 }
 
 // openFolder returns the key and the table that Init made together. A key without its table
 // is a councillor that has forgotten its votes, and might cast others in their place.
-func openFolder(dir string) (*keys.Private, disk.Disk, error) {
+func openFolder(dir string, logger *slog.Logger) (*keys.Private, disk.Disk, error) {
 	const remedy = "run `ledgerwatch council init` on an empty folder, and have the charter name that key (in a running union, by a rotate-key amendment)"
 	key, err := keyfile.Read(filepath.Join(dir, keyFile))
 	if dir == "" || errors.Is(err, fs.ErrNotExist) {
@@ -75,7 +76,7 @@ func openFolder(dir string) (*keys.Private, disk.Disk, error) {
 	} else if err != nil {
 		return nil, nil, err
 	}
-	table, err := openTable(dir)
+	table, err := openTable(dir, logger)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -36,6 +36,7 @@ type chain struct {
 	log      *Log
 	term     councillor.Term
 	settings *config.ConsensusConfig
+	signer   *signer
 	core     *consensus.State
 	reactor  *consensus.Reactor
 	peers    *p2p.PeerSet
@@ -96,24 +97,24 @@ func (c *chain) start(genesis *types.GenesisDoc, dir string) error {
 	if state, err = states.Load(); err != nil {
 		return err
 	}
-	votes := &signer{key: ed25519.PrivKey(c.log.cfg.Key.Standard()), db: db, failed: c.log.failed, folders: []string{filepath.Dir(c.settings.WalFile()), filepath.Join(dir, "blocks.db")}}
-	if err := votes.load(); err != nil {
+	c.signer = &signer{key: ed25519.PrivKey(c.log.cfg.Key.Standard()), db: db, failed: c.log.failed, folders: []string{filepath.Dir(c.settings.WalFile()), filepath.Join(dir, "blocks.db")}}
+	if err := c.signer.load(); err != nil {
 		return err
 	}
-	votes.abstainThrough(int64(c.term.Decided))
+	c.signer.abstainThrough(int64(c.term.Decided))
 	kept, err := mendWAL(c.settings.WalFile(), state.LastBlockHeight)
 	if err != nil {
 		return err
 	}
 	if !kept { // and so any lock is forgotten
-		votes.abstainThrough(votes.last.Height)
+		c.signer.abstainThrough(c.signer.last.Height)
 	}
 
 	logger := logger{c.log}
 	executor := sm.NewBlockExecutor(states, logger, conns.Consensus(), &mempool.NopMempool{}, sm.EmptyEvidencePool{}, blocks)
 	c.core = consensus.NewState(c.settings, state, executor, blocks, c, sm.EmptyEvidencePool{})
 	c.core.SetLogger(logger)
-	c.core.SetPrivValidator(votes)
+	c.core.SetPrivValidator(c.signer)
 	c.reactor = consensus.NewReactor(c.core, false)
 	c.reactor.SetEventBus(bus)
 	c.reactor.SetLogger(logger)

@@ -112,14 +112,18 @@ func (l *Log) Run(ctx context.Context) (err error) {
 				return fmt.Errorf("cannot begin term %d of the council's log: %w", t.Number, err)
 			}
 		case <-beats.C:
-		}
-		if l.chain != nil {
-			l.chain.beat()
+			if l.chain != nil {
+				l.chain.beat()
+			}
 		}
 	}
 }
 
 func (l *Log) enter(t councillor.Term) error {
+	if l.chain != nil && l.chain.term.Number == t.Number {
+		l.chain.signer.abstainThrough(int64(t.Decided))
+		return nil
+	}
 	if err := l.leave(); err != nil {
 		return err
 	}
@@ -137,10 +141,14 @@ func (l *Log) enter(t councillor.Term) error {
 		l.heard.LoadOrStore(m.ID, time.Now())
 	}
 	c, err := startChain(l, t, dir)
+	if err != nil {
+		return err
+	}
 	l.mu.Lock()
-	defer l.mu.Unlock()
 	l.chain = c
-	return err
+	l.mu.Unlock()
+	c.beat()
+	return nil
 }
 
 func (l *Log) isSelf(m *charter.Member) bool { return m.Key.Bytes() == l.cfg.Key.Public().Bytes() }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	dbm "github.com/cometbft/cometbft-db"
@@ -24,7 +25,7 @@ type signer struct {
 	failed chan error
 	// The write-ahead log and the database begin new files in these, and do not sync their names.
 	folders []string
-	floor   int64 // it signs nothing at this height or below
+	floor   atomic.Int64 // it signs nothing at this height or below
 	last    signed
 }
 
@@ -46,7 +47,7 @@ func (s *signer) load() error {
 	return err
 }
 
-func (s *signer) abstainThrough(height int64) { s.floor = max(s.floor, height) }
+func (s *signer) abstainThrough(height int64) { s.floor.Store(max(s.floor.Load(), height)) }
 
 func (s *signer) GetPubKey() (crypto.PubKey, error) { return s.key.PubKey(), nil }
 
@@ -65,7 +66,7 @@ func (s *signer) SignVote(chain string, v *pb.Vote) (err error) {
 func (s *signer) sign(next signed, stamp *time.Time, encode func() []byte) ([]byte, error) {
 	order := cmp.Or(cmp.Compare(next.Height, s.last.Height), cmp.Compare(next.Round, s.last.Round), cmp.Compare(next.Step, s.last.Step))
 	switch {
-	case next.Height <= s.floor:
+	case next.Height <= s.floor.Load():
 		return nil, errors.New("this councillor has not caught up")
 	case order < 0:
 		return nil, errors.New("a later step is signed already")

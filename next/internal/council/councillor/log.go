@@ -21,7 +21,7 @@ type Term struct {
 type Value struct {
 	Term  uint64
 	Index uint64    // from 1 in each term
-	Time  time.Time // the same for all, and not after every honest councillor's clock
+	Time  time.Time // the same for all, and not after every honest councillor's clock; zero if the log cannot tell
 	Bytes []byte    // whatever a councillor proposed, perhaps nothing
 }
 
@@ -33,7 +33,7 @@ type Value struct {
 //
 // The Node calls these methods, so they neither wait nor call the Node.
 type Log interface {
-	// Begin takes part in a term, and forgets all earlier ones.
+	// Begin takes part in a term, and forgets all earlier ones. For the present term it only raises Decided.
 	Begin(Term)
 	// Want says whether this councillor has something to propose. While none has, the log is idle.
 	Want(bool)

@@ -1,0 +1,14 @@
+package councillor
+
+import "time"
+
+// TickEvery is how often the owner calls [Node.Tick]. Servers' seals are synced then.
+const TickEvery = 200 * time.Millisecond
+
+const (
+	tipEvery     = time.Second
+	unheardAfter = 5 * tipEvery / 2
+	pageWait     = 2 * time.Second // before another councillor is asked for the table
+	// A log's time is that of its last decision, and a `recover` lapses by it. So an idle log decides an empty block this often.
+	freshenEvery = 5 * time.Minute
+)
