@@ -6,6 +6,7 @@ import (
 	"quayside.example/ledgerwatch/next/charter"
 	"quayside.example/ledgerwatch/next/epoch"
 	"quayside.example/ledgerwatch/next/merkle"
+	"quayside.example/ledgerwatch/next/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -14,15 +15,26 @@ const maxResult = 1 << 20
 
 // A Receipt shows that a result is final, whoever brings it: all three members of a certified epoch have vouched for its entry.
 //
-//	receipt = certified epoch, vouches, result as a string, path
+//	receipt = certified epoch, vouches, result as a string, path, the request's body, salt[16]
 type Receipt struct {
 	Epoch   *epoch.Certified
 	Vouches *epoch.Vouches
 	Result  []byte      // the encoding of a reference.Result
 	Path    merkle.Path // from the result to the root that the vouches name
+
+	Request reference.Request // the one that the result names; its signature is left out
+	// Salt is that of the value which was put or got. With it, whoever has the data can show that, or test a guess.
+	// It is zero if there is no value, or if the holder has withheld it.
+	Salt Salt
 }
 
-// Check returns an error unless the receipt is genuine.
+// A Salt is that of a [reference.Value]. The zero Salt is an unknown one.
+type Salt = [reference.SaltSize]byte
+
+// Kind returns KindReceipt.
+func (*Receipt) Kind() Kind { return KindReceipt }
+
+// Check returns an error unless the result is final. It does not look at the request.
 func (p *Receipt) Check(c *charter.Checker) error {
 	if !p.Vouches.Of(&p.Epoch.Epoch) {
 		return errors.New("the vouches are not those of the epoch's members")
@@ -36,9 +48,27 @@ func (p *Receipt) Check(c *charter.Checker) error {
 	return p.Vouches.Check(c)
 }
 
+// Open returns the result, if it is final and answers the request.
+func (p *Receipt) Open(c *charter.Checker) (*reference.Result, error) {
+	if err := p.Check(c); err != nil {
+		return nil, err
+	}
+	result, err := reference.ParseResult(p.Result)
+	switch {
+	case err != nil:
+		return nil, err
+	case result.Request != p.Request.Digest():
+		return nil, errors.New("the result answers another request")
+	case c.Charter().ShardOf(p.Request.Key) != p.Epoch.Shard: // or the members of any one shard could speak for every key
+		return nil, errors.New("the key belongs to another shard than the one that has signed")
+	}
+	return result, nil
+}
+
 // Append appends the receipt's encoding.
 func (p *Receipt) Append(b []byte) []byte {
-	return p.Path.Append(wire.AppendBytes(p.Vouches.Append(p.Epoch.Append(b), nil), p.Result))
+	b = p.Path.Append(wire.AppendBytes(p.Vouches.Append(p.Epoch.Append(b), nil), p.Result))
+	return append(p.Request.AppendBody(b), p.Salt[:]...)
 }
 
 // Read decodes the receipt.
@@ -48,4 +78,6 @@ func (p *Receipt) Read(r *wire.Reader) {
 	p.Vouches.Read(r, nil)
 	p.Result = r.Bytes(maxResult)
 	p.Path.Read(r)
+	p.Request.ReadBody(r)
+	r.Fill(p.Salt[:])
 }

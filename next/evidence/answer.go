@@ -1,0 +1,133 @@
+package evidence
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/epoch"
+	"quayside.example/ledgerwatch/next/reference"
+	"quayside.example/ledgerwatch/next/trie"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// An Answer settles a [Challenge]. It is true whoever brings it, so only a loss is signed. It is the first of these that it has:
+//
+//   - Loss: an admission.
+//   - Entry: the one that a stand-in has vouched for.
+//   - Segment: the way to the vouch's results, from the empty state or from the checkpoint that Final names.
+//     So a server that has invented a state root cannot answer from it.
+//   - Header: the ledger is truncated. Final names a checkpoint at or after the entry, and these nodes show its clock.
+//   - Final alone: the server may have deleted its copy, since that is of a later epoch in which it has no seat.
+//
+// Its encoding is each of the first four fields after a flag that says whether it is there, and then the nodes as a list of strings.
+type Answer struct {
+	Loss    *Loss
+	Entry   *reference.Entry
+	Segment *Segment
+	Final   *epoch.Final
+	Header  [][]byte
+}
+
+// NewTruncatedAnswer returns the answer of a server that has dropped the ledger up to a checkpoint, whose nodes the source has.
+func NewTruncatedAnswer(c *charter.Checker, f *epoch.Final, nodes trie.Source) (*Answer, error) {
+	recorder := trie.NewRecorder(nodes)
+	if _, err := reference.Open(c, f.Epoch.Shard, recorder, f.Vouches.Agreed().Checkpoint); err != nil {
+		return nil, err
+	}
+	return &Answer{Final: f, Header: recorder.ProofNodes()}, nil
+}
+
+// A Settlement says how a challenge was answered.
+type Settlement struct {
+	Means string // in words
+	// TruncatedAt is the clock of the checkpoint up to which the ledger was dropped, or 0. This package has no clock:
+	// a member that suspects the server takes such an answer only once that is `retention` ago.
+	TruncatedAt reference.Time
+}
+
+// Settle returns an error unless the answer settles a valid challenge.
+func (a *Answer) Settle(c *charter.Checker, ch *Challenge) (Settlement, error) {
+	v := &ch.Vouch
+	final, err := a.checkpoint(c, v.Shard)
+	switch {
+	case err != nil:
+		return Settlement{}, err
+	case a.Loss != nil:
+		if bytes.Equal(a.Loss.Vouch.Append(nil), v.Append(nil)) {
+			return Settlement{Means: "an admission of loss"}, a.Loss.Check(c)
+		}
+	case a.Entry != nil:
+		if !v.HasResults() && a.Entry.Point() == v.Point {
+			return Settlement{Means: "the entry"}, nil
+		}
+	case a.Segment != nil:
+		return a.settleByReplay(c, &v.Vouch, final)
+	case a.Final == nil:
+	case len(a.Header) > 0:
+		return a.settleByTruncation(c, &v.Vouch, final)
+	case a.Final.Epoch.Number > v.Epoch && !a.Final.Epoch.Seats.Has(ch.Accused()):
+		return Settlement{Means: fmt.Sprintf("a receipt of epoch %d, in which it has no seat", a.Final.Epoch.Number)}, nil
+	}
+	return Settlement{}, errors.New("it does not answer this challenge")
+}
+
+// checkpoint returns the one that Final names, or else the empty state.
+func (a *Answer) checkpoint(c *charter.Checker, shard charter.Shard) (reference.Checkpoint, error) {
+	switch {
+	case a.Final == nil:
+		return reference.Checkpoint{}, nil
+	case a.Final.Epoch.Shard != shard:
+		return reference.Checkpoint{}, errors.New("its receipt is of another shard")
+	}
+	return a.Final.Vouches.Agreed().Checkpoint, a.Final.Check(c)
+}
+
+func (a *Answer) settleByReplay(c *charter.Checker, v *epoch.Vouch, final reference.Checkpoint) (Settlement, error) {
+	if a.Segment.From != final {
+		return Settlement{}, errors.New("it starts from a state root that has no receipt")
+	}
+	o, err := a.Segment.replay(c, v)
+	if err == nil && !agrees(v, o) {
+		err = errors.New("its ledger does not give what the server has vouched for")
+	}
+	return Settlement{Means: fmt.Sprintf("entries %d to %d, which replay cleanly", final.Index+1, v.Point.Index)}, err
+}
+
+func (a *Answer) settleByTruncation(c *charter.Checker, v *epoch.Vouch, final reference.Checkpoint) (Settlement, error) {
+	if final.Index < v.Point.Index {
+		return Settlement{}, errors.New("its checkpoint is before the entry")
+	}
+	state, err := trie.Open(a.Header)
+	if err != nil {
+		return Settlement{}, err
+	}
+	m, err := reference.Open(c, v.Shard, state, final)
+	if err != nil {
+		return Settlement{}, err
+	}
+	means := fmt.Sprintf("the receipt of a checkpoint at entry %d, which lets it drop that ledger from %s on",
+		final.Index, m.Clock().Wall().Add(c.Charter().Limits().Retention).Format(TimeLayout))
+	return Settlement{Means: means, TruncatedAt: m.Clock()}, nil
+}
+
+// Kind returns KindAnswer.
+func (*Answer) Kind() Kind { return KindAnswer }
+
+// Append appends the answer's encoding.
+func (a *Answer) Append(b []byte) []byte {
+	b = appendOptional(b, a.Loss, (*Loss).Append)
+	b = appendOptional(b, a.Entry, (*reference.Entry).Append)
+	b = appendOptional(b, a.Segment, (*Segment).append)
+	return wire.AppendStrings(appendOptional(b, a.Final, (*epoch.Final).Append), a.Header)
+}
+
+// Read decodes the answer.
+func (a *Answer) Read(r *wire.Reader) {
+	a.Loss = readOptional(r, (*Loss).Read)
+	a.Entry = readOptional(r, (*reference.Entry).Read)
+	a.Segment = readOptional(r, (*Segment).read)
+	a.Final = readOptional(r, (*epoch.Final).Read)
+	a.Header = r.Strings(trie.MaxDepth+1, trie.MaxNodeSize)
+}

@@ -1,0 +1,193 @@
+// Package evidence defines what can be shown against a server, or in its defence, and gives the
+// verdict on each. Only this code convicts, whoever runs it. It does no I/O.
+//
+// There are two kinds of proof. A fork is two things that one process has signed, and that cannot lie on
+// one hash chain: a [LedgerFork] or a [SealFork]. A deviation is something that it has signed against the
+// rules: a [WrongResult], a [ShortBase] or a [LateVouch]. Every byte that bears on a verdict is bound by the
+// accused's own signature or by the charter. No proof rests on another server's word, or on an epoch's
+// certificate. Anything missing makes the proof invalid, and never the server guilty.
+//
+// The other items are genuine or not, but prove no guilt.
+//
+// In the shapes of package wire:
+//
+//	file = "ledgerwatch evidence 3\n" union[32] tag item check[4]
+//
+// The tag is a byte for the item's type, whose comment gives its encoding. The check begins the SHA-256 of all
+// between it and the first line. It proves nothing, but tells a damaged file from one that needs a newer charter.
+package evidence
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/wire"
+)
+
+const (
+	title     = "ledgerwatch evidence 3\n"
+	checkSize = 4
+)
+
+// MaxFile bounds an evidence file. Any item fits in it: see [MaxSegment].
+const MaxFile = MaxSegment + 1<<20
+
+// Why a file can have no verdict from this program.
+var (
+	ErrSecondDesign = errors.New("this file is of the second design, which this program does not read: " +
+		"the reproducible build of ledgerwatch-verify at commit 700a3bcd checks it, with the charter of that time")
+	ErrUnknownItem = errors.New("the file holds a kind of evidence that this program does not know: use a later release")
+)
+
+// A Kind says what a file holds.
+type Kind byte
+
+// The kinds of file.
+const (
+	KindFork Kind = 1 + iota
+	KindDeviation
+	KindReceipt
+	KindChallenge
+	KindAnswer
+	KindLoss
+	KindHistory
+)
+
+// String returns the kind's name, as the gateway lists it.
+func (k Kind) String() string {
+	if k < KindFork || k > KindHistory {
+		return "unknown"
+	}
+	return [...]string{"fork", "deviation", "receipt", "challenge", "answer", "loss", "history"}[k-1]
+}
+
+// An Item is what a file holds.
+type Item interface {
+	Kind() Kind
+	Append(b []byte) []byte
+	Read(r *wire.Reader)
+	tag() byte
+}
+
+func (*LedgerFork) tag() byte  { return 'F' }
+func (*SealFork) tag() byte    { return 'Z' }
+func (*WrongResult) tag() byte { return 'W' }
+func (*ShortBase) tag() byte   { return 'B' }
+func (*LateVouch) tag() byte   { return 'V' }
+func (*Receipt) tag() byte     { return 'R' }
+func (*History) tag() byte     { return 'H' }
+func (*Challenge) tag() byte   { return 'C' }
+func (*Answer) tag() byte      { return 'A' }
+func (*Loss) tag() byte        { return 'L' }
+
+// newItem returns an empty item of the type with that tag, or nil.
+func newItem(tag byte) Item {
+	for _, fresh := range itemTypes {
+		if item := fresh(); item.tag() == tag {
+			return item
+		}
+	}
+	return nil
+}
+
+var itemTypes = []func() Item{
+	func() Item { return new(Receipt) },
+	func() Item { return new(History) },
+	func() Item { return new(LedgerFork) },
+	func() Item { return new(SealFork) },
+	func() Item { return new(WrongResult) },
+	func() Item { return new(ShortBase) },
+	func() Item { return new(LateVouch) },
+	func() Item { return new(Challenge) },
+	func() Item { return new(Answer) },
+	func() Item { return new(Loss) },
+}
+
+// File returns the file that holds an item of c's union.
+func File(c *charter.Charter, item Item) []byte { return Encode(c.Union(), item) }
+
+// Encode returns the file that holds an item.
+func Encode(union wire.Hash, item Item) []byte {
+	const usual = 2048
+	b := append(append(make([]byte, 0, usual), title...), union[:]...)
+	b = item.Append(append(b, item.tag()))
+	check := wire.Sum(b[len(title):])
+	return append(b, check[:checkSize]...)
+}
+
+// checkedBody returns what lies between a file's first line and its check, or nil if the check fails.
+func checkedBody(file []byte) []byte {
+	end := len(file) - checkSize
+	if end <= len(title)+len(wire.Hash{}) {
+		return nil
+	}
+	if check := wire.Sum(file[len(title):end]); !bytes.Equal(check[:checkSize], file[end:]) {
+		return nil
+	}
+	return file[len(title):end]
+}
+
+// KindOf returns what a file claims to hold, or 0.
+func KindOf(file []byte) Kind {
+	if at := len(title) + len(wire.Hash{}); len(file) > at && bytes.HasPrefix(file, []byte(title)) {
+		if item := newItem(file[at]); item != nil {
+			return item.Kind()
+		}
+	}
+	return 0
+}
+
+// IsSecondDesign reports whether a file is evidence, an export or an imported history from before this design.
+func IsSecondDesign(file []byte) bool {
+	for _, old := range []string{"ledgerwatch evidence 2\n", "ledgerwatch export 1\n", "ledgerwatch imported history 1\n"} {
+		if bytes.HasPrefix(file, []byte(old)) {
+			return checkedBody(file) == nil // or else only its first line is damaged
+		}
+	}
+	return false
+}
+
+// Decode returns the item in a file of that union. It checks no signature.
+func Decode(union wire.Hash, file []byte) (Item, error) {
+	switch {
+	case IsSecondDesign(file):
+		return nil, ErrSecondDesign
+	case !bytes.HasPrefix(file, []byte(title)):
+		return nil, errors.New("this is not a Ledgerwatch evidence file")
+	case len(file) > MaxFile:
+		return nil, errors.New("the file is larger than any evidence can be")
+	}
+	r := wire.NewReader(checkedBody(file))
+	other, item := r.Hash(), newItem(r.Byte())
+	switch {
+	case r.Err() != nil:
+		return nil, errors.New("the file is damaged or cut short")
+	case other != union:
+		return nil, fmt.Errorf("the file is from union %s, but the charter is of union %s", other.Short(), union.Short())
+	case item == nil:
+		return nil, ErrUnknownItem
+	}
+	if item.Read(r); r.Done() != nil {
+		return nil, fmt.Errorf("the file is damaged: %w", r.Err())
+	}
+	return item, nil
+}
+
+// appendOptional and readOptional encode a pointer as a flag and then its value.
+func appendOptional[T any](b []byte, v *T, each func(*T, []byte) []byte) []byte {
+	if b = wire.AppendBool(b, v != nil); v == nil {
+		return b
+	}
+	return each(v, b)
+}
+
+func readOptional[T any](r *wire.Reader, each func(*T, *wire.Reader)) *T {
+	if !r.Bool() {
+		return nil
+	}
+	v := new(T)
+	each(v, r)
+	return v
+}

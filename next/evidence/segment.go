@@ -1,0 +1,121 @@
+package evidence
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/epoch"
+	"quayside.example/ledgerwatch/next/reference"
+	"quayside.example/ledgerwatch/next/trie"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// Whatever convicts must fit in a file and be cheap to judge, since anybody may send a member a supposed proof.
+// The reference takes a checkpoint at half of these bounds or sooner, so a rogue cannot hide behind them.
+const (
+	MaxSegment = 16 << 20                 // bytes in a segment's encoding
+	MaxEntries = 2 * reference.MaxSegment // entries in a segment
+
+	maxNodes = 1 << 16
+)
+
+// ErrTooLarge is wrapped by the errors for evidence that is beyond the bounds.
+var ErrTooLarge = errors.New("it is larger than evidence may be")
+
+// A Segment is all that the reference needs to run an entry, from a checkpoint before it.
+//
+// It discloses the writes since that checkpoint and the reads of the last entry: their keys, clients, times, conditions and
+// sizes. It also discloses the hashed keys and the revisions of some neighbours in the trie. It has no value, and no salt.
+//
+//	segment = checkpoint, list of abridged entries, entry, list of the trie's nodes as strings
+type Segment struct {
+	From   reference.Checkpoint
+	Passed []*reference.Entry // those between the checkpoint and Last, which may be abridged
+	Last   *reference.Entry
+	Nodes  [][]byte // just those that the replay needs, in the order in which it does
+}
+
+// NewSegment builds the segment from a checkpoint to the entry of a vouch. The source has the nodes under that checkpoint's root.
+func NewSegment(c *charter.Checker, from reference.Checkpoint, to *epoch.Vouch, l Entries, nodes trie.Source) (*Segment, error) {
+	if from.Index >= to.Point.Index || nodes == nil && from.Root != trie.Empty {
+		return nil, fmt.Errorf("a state root before entry %d: %w", to.Point.Index, ErrLacking)
+	}
+	var entries []*reference.Entry
+	if _, err := walkBack(l, to.Point, from.Index, MaxEntries, func(e *reference.Entry) { entries = append(entries, e) }); err != nil {
+		return nil, err
+	}
+	s, recorder := &Segment{From: from, Last: entries[0], Passed: entries[1:]}, trie.NewRecorder(nodes)
+	slices.Reverse(s.Passed)
+	if _, err := s.run(c, to.Shard, recorder); errors.Is(err, trie.ErrMissing) {
+		return nil, fmt.Errorf("%w: %w", ErrLacking, err)
+	} else if err != nil {
+		return nil, err
+	}
+	if s.Nodes = recorder.ProofNodes(); len(s.append(nil)) > MaxSegment {
+		return nil, ErrTooLarge
+	}
+	return s, nil
+}
+
+// replay returns the outcome of the entry that a vouch names, if the segment leads to it.
+func (s *Segment) replay(c *charter.Checker, to *epoch.Vouch) (*reference.Outcome, error) {
+	// The hashes come first, so that an entry which nobody has signed costs no work, and cannot ask for a newer charter.
+	end := to.Point
+	for _, e := range slices.Backward(append(slices.Clip(s.Passed), s.Last)) {
+		if e.Point() != end {
+			return nil, errors.New("the entries do not lead to the ledger that the vouch names")
+		}
+		end = e.Before()
+	}
+	state, err := trie.Open(s.Nodes)
+	if err != nil {
+		return nil, err
+	}
+	recorder := trie.RecordOpened(state)
+	o, err := s.run(c, to.Shard, recorder)
+	if err == nil && !slices.EqualFunc(s.Nodes, recorder.ProofNodes(), bytes.Equal) {
+		return nil, errors.New("it has parts of the state that the replay does not need")
+	}
+	return o, err
+}
+
+func (s *Segment) run(c *charter.Checker, shard charter.Shard, state trie.State) (*reference.Outcome, error) {
+	m, err := reference.Open(c, shard, state, s.From)
+	if err != nil {
+		return nil, err
+	}
+	for _, e := range s.Passed {
+		if err := m.Pass(e); err != nil {
+			return nil, err
+		}
+	}
+	return m.Run(s.Last)
+}
+
+// agrees reports whether a vouch gives just that outcome.
+func agrees(v *epoch.Vouch, o *reference.Outcome) bool {
+	return v.Results == o.Root && v.Checkpoint == o.Checkpoint
+}
+
+func (s *Segment) append(b []byte) []byte {
+	b = wire.AppendList(s.From.Append(b), s.Passed, func(e **reference.Entry, b []byte) []byte { return (*e).AppendAbridged(b) })
+	return wire.AppendStrings(s.Last.Append(b), s.Nodes)
+}
+
+func (s *Segment) read(r *wire.Reader) {
+	size := len(r.Rest())
+	s.From.Read(r)
+	s.Passed = wire.ReadList(r, MaxEntries-1, func(e **reference.Entry, r *wire.Reader) {
+		*e = new(reference.Entry)
+		(*e).ReadAbridged(r)
+	})
+	s.Last = new(reference.Entry)
+	s.Last.Read(r)
+	s.Nodes = r.Strings(maxNodes, trie.MaxNodeSize)
+	if size-len(r.Rest()) > MaxSegment {
+		r.Fail("too large a segment")
+	}
+}

@@ -1,0 +1,161 @@
+package evidence
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/reference"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A Verdict is the judgement on a genuine file.
+type Verdict struct {
+	Kind     Kind
+	Server   charter.ID    // whom the file is about; for a receipt or a history, the leader
+	Guilt    *Guilt        // nil unless guilt is proven
+	Open     bool          // it is a challenge that is not settled
+	Timeline *Timeline     // of a history
+	Values   []StoredValue // those that a receipt or a history shows its key to have had, oldest first
+	Text     string        // the verdict in plain words
+}
+
+// A StoredValue is one that a key had at a revision. Nobody has signed its salt, which may be unknown.
+// So a match proves what the data was, but a failure to match proves nothing.
+type StoredValue struct {
+	Revision uint64
+	Digest   wire.Hash
+	Salt     Salt
+}
+
+// Matches reports whether the salt and that data have the digest.
+func (v *StoredValue) Matches(data []byte) bool {
+	return reference.NewValue(v.Salt, data).Digest() == v.Digest
+}
+
+// IsUndecided reports whether an error of this package leaves open whether the evidence is valid: it takes a newer
+// charter, or another program, to tell.
+func IsUndecided(err error) bool {
+	causes := []error{charter.ErrEarly, reference.ErrUnknownCharter, reference.ErrUnknownRules, ErrUnknownItem, ErrSecondDesign}
+	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
+}
+
+// Judge gives the verdict on an evidence file. A challenge may be followed by its answer, and the first page of a
+// history by the later ones, in order. An error means that the evidence is invalid, unless it [IsUndecided].
+func Judge(c *charter.Charter, file []byte, more ...[]byte) (*Verdict, error) {
+	item, err := Decode(c.Union(), file)
+	if err != nil {
+		return nil, err
+	}
+	if kind := item.Kind(); len(more) > 0 && kind != KindChallenge && kind != KindHistory {
+		return nil, fmt.Errorf("only a challenge or a history takes a second file, and the first is of kind %s", kind)
+	}
+	j := judge{charter.NewChecker(c)}
+	switch item := item.(type) {
+	case Proof:
+		return j.proof(item)
+	case *Receipt:
+		return j.receipt(item)
+	case *History:
+		return j.history(item, more)
+	case *Challenge:
+		return j.challenge(item, more)
+	case *Loss:
+		return j.loss(item)
+	}
+	return nil, errors.New("this is an answer: give the challenge's file first, and then this one")
+}
+
+type judge struct{ *charter.Checker }
+
+func (j judge) name(id charter.ID) string { return describeMember(j.Charter(), id) }
+
+func (j judge) proof(p Proof) (*Verdict, error) {
+	g, err := p.Convict(j.Checker)
+	if err != nil {
+		return nil, err
+	}
+	text := fmt.Sprintf("GUILTY: server %s, by a %s.\nAs incarnation %s, at %s,\n", j.name(g.Server), p.Kind(), g.Incarnation, g.Where)
+	if g.After != "" {
+		text += "  after:              " + g.After + "\n"
+	}
+	text += "  it signed:          " + g.Signed + "\n  the rules required: " + g.Required
+	return &Verdict{Kind: p.Kind(), Server: g.Server, Guilt: g, Text: text}, nil
+}
+
+func (j judge) receipt(p *Receipt) (*Verdict, error) {
+	result, err := p.Open(j.Checker)
+	if err != nil {
+		return nil, err
+	}
+	q, signers := &p.Request, describeSeats(j.Charter(), &p.Epoch.Seats)
+	v := &Verdict{Kind: KindReceipt, Server: p.Epoch.Leader()}
+	v.Text = fmt.Sprintf("A genuine receipt, which proves no guilt.\nServers %s, %s and %s signed %s, at %s by the shard's clock.\n  request: %s\n  result:  %s",
+		signers[0], signers[1], signers[2], describeEntry(p.Vouches.Agreed()), result.Clock.Wall().Format(TimeLayout),
+		DescribeRequest(j.Charter(), q), describeResult(q, result))
+	switch {
+	case result.ShowsValue():
+		v.Values = []StoredValue{{result.Record.Revision, result.Record.Value, p.Salt}}
+	case q.Op == reference.Put && result.Changed() && !result.Repeated: // that a repeat has the same data is only its client's word
+		v.Values = []StoredValue{{result.Revision, q.Value, p.Salt}}
+	}
+	for _, value := range v.Values {
+		v.Text += fmt.Sprintf("\nThe value at revision %d has the salted SHA-256 %s.", value.Revision, value.Digest)
+	}
+	return v, nil
+}
+
+func (j judge) loss(l *Loss) (*Verdict, error) {
+	if err := l.Check(j.Checker); err != nil {
+		return nil, err
+	}
+	weight := "is a fault but proves no guilt"
+	if !l.IsFault() {
+		weight = "is no fault, as the server had not said that it had synced the entry"
+	}
+	text := fmt.Sprintf("A genuine admission of loss, which %s.\nServer %s has lost %s.", weight, j.name(l.Server()), describeEntry(&l.Vouch.Vouch))
+	return &Verdict{Kind: KindLoss, Server: l.Server(), Text: text}, nil
+}
+
+func (j judge) challenge(ch *Challenge, answers [][]byte) (*Verdict, error) {
+	if err := ch.Check(j.Checker); err != nil {
+		return nil, err
+	}
+	v := &Verdict{Kind: KindChallenge, Server: ch.Accused()}
+	if len(answers) == 0 {
+		v.Open, v.Text = true, "OPEN: a valid challenge with no answer. Silence proves no guilt.\n"+j.demand(ch)
+		return v, nil
+	}
+	settlement, err := j.answer(ch, answers)
+	if err != nil {
+		return nil, fmt.Errorf("the answer: %w", err)
+	}
+	v.Text = fmt.Sprintf("CLEARED: server %s answered the challenge, with %s.\n%s", j.name(v.Server), settlement.Means, j.demand(ch))
+	return v, nil
+}
+
+func (j judge) answer(ch *Challenge, files [][]byte) (Settlement, error) {
+	item, err := Decode(j.Charter().Union(), files[0])
+	if err != nil {
+		return Settlement{}, err
+	}
+	answer, ok := item.(*Answer)
+	if !ok || len(files) > 1 {
+		return Settlement{}, errors.New("a challenge must be followed by one answer, and nothing else")
+	}
+	return answer.Settle(j.Checker, ch)
+}
+
+func (j judge) demand(ch *Challenge) string {
+	text := fmt.Sprintf("%s challenged server %s to show the ledger behind its vouch for %s", j.name(ch.Origin.Member), j.name(ch.Accused()), describeEntry(&ch.Vouch.Vouch))
+	var tried []string
+	for _, w := range ch.Tried {
+		tried = append(tried, j.name(w.Member))
+	}
+	if len(tried) > 0 {
+		text += ".\nThese members signed that they delivered it and waited: " + strings.Join(tried, ", ")
+	}
+	return text + "."
+}
