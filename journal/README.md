@@ -90,6 +90,7 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 - [beyond-memory.md](beyond-memory.md): reading ahead, caches, and the space and time that storage takes.
 - [placement.md](placement.md): which servers hold a shard.
 - [scatter.md](scatter.md): few peers against many.
+- [successor-charter.md](successor-charter.md): the third design's charter, and why a successor union's file continues its predecessor's.
 - [amendments.md](amendments.md): changing members, keys and homes without a master.
 - [moving-seats.md](moving-seats.md): refilling a seat, and how a replay knows the charter.
 - [one-follower.md](one-follower.md): a read's quorum round, and replaying less.
@@ -333,6 +334,7 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-w167-redirect-to-another-key.md](bug-w167-redirect-to-another-key.md): a path with a doubled slash was redirected to another key.
 - [bug-w168-undone-receipt-listed-first.md](bug-w168-undone-receipt-listed-first.md): after a waiver or a restore, the newest receipt was not listed first.
 - [bug-w93-recovered-receipt-forgot-its-roster.md](bug-w93-recovered-receipt-forgot-its-roster.md): after a restart, an old move let two firms have a stale read confirmed.
+- [bug-w230-rule-that-protects-nothing.md](bug-w230-rule-that-protects-nothing.md): the prefix `f1/*` left `f1/trade` open, and a rules file of `null` opened everything.
 - [bug-w200-settings-misread.md](bug-w200-settings-misread.md): quotes and comments became part of a path, and 0512 was octal.
 - [bug-w201-genuine-receipt-called-invalid.md](bug-w201-genuine-receipt-called-invalid.md): a receipt is found in whatever text holds it, or gets no verdict.
 

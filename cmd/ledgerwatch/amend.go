@@ -156,6 +156,9 @@ func amendCommand() *cobra.Command {
 		if s.proposed == nil {
 			return errors.New(s.Pending.Problem)
 		}
+		if err := c.CheckSlips(d.Pending); err != nil {
+			return err
+		}
 		if firms := changingKeysInPlace(s.proposed); ch.Kind == charter.RotateKey && len(firms) > 1 && slices.Contains(firms, s.proposed.FirmName(s.proposed.Named(args[2]).Firm)) {
 			return fmt.Errorf("the firms %s would each have to stop a server before its seats have moved, and shards would wait for those: give the new key another --address, "+
 				"or wait until the other's seats are at home, and run `ledgerwatch charter fetch`", strings.Join(firms, " and "))

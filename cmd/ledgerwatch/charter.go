@@ -1,7 +1,7 @@
 package main
 
 import (
-	"encoding/json"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -93,12 +93,15 @@ const aboutRules = `RULES is a JSON file that names clients, firms, or * for eve
    {"prefix": "", "read": ["*"]}]
 
 The longest prefix that a key starts with decides. A key that matches no rule is
-open to every client.`
+open to every client. A prefix is taken literally, and has no wildcards.`
 
 func setAccessCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "set-access FILE RULES", Short: "Say in a draft who may read and write which keys", Long: aboutRules, Args: cobra.ExactArgs(2)}
+	var rules []charter.Rule
+	cmd.PostRun = func(cmd *cobra.Command, _ []string) { fmt.Fprint(cmd.OutOrStdout(), describeRules("", rules)) }
 	return editing(cmd, func(d *charter.Draft, args []string) (err error) {
-		d.Access, err = readRules(args[0])
+		rules, err = readRules(args[0])
+		d.Access = rules
 		return err
 	})
 }
@@ -108,12 +111,11 @@ func readRules(path string) ([]charter.Rule, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A misspelt "prefix" would make a rule for every key, so be as strict as for a charter.
-	d, err := charter.ParseDraft(fmt.Appendf(nil, `{"access": %s}`, file))
-	if err != nil || !json.Valid(file) {
-		return nil, fmt.Errorf(`%s is not a list of rules: write it like [{"prefix": "acme/", "read": ["*"], "write": ["acme"]}]`, path)
+	rules, err := charter.ParseRules(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s is %w", path, err)
 	}
-	return d.Access, nil
+	return rules, nil
 }
 
 // editing makes a command change the founding terms in the file that it names first.
@@ -158,7 +160,7 @@ func saveUnfinished(path string, d *charter.Draft) error {
 			trial.Servers = append(trial.Servers, charter.DraftMember{Name: name, Firm: f.Name, Key: key, Address: name + ":1"})
 		}
 	}
-	if err := trial.Validate(); err != nil {
+	if err := cmp.Or(trial.Validate(), d.CheckSlips()); err != nil {
 		return err
 	}
 	return cli.WriteFile(path, d.Encode())

@@ -62,18 +62,16 @@ func describeTerms(d *charter.Draft) string {
 }
 
 func describeRules(indent string, rules []charter.Rule) string {
+	open := indent + strings.Join(charter.OpenKeys(rules), "\n"+indent) + "\n"
 	if len(rules) == 0 {
-		return indent + "Every client may read and write every key.\n"
+		return open
 	}
 	names := func(list []string) string { return cmp.Or(strings.Join(list, " "), "(nobody)") }
 	rows := []string{indent + "PREFIX\tREAD\tWRITE"}
 	for _, r := range rules {
 		rows = append(rows, indent+cli.PlainRow(fmt.Sprintf("%+q", r.Prefix), names(r.Read), names(r.Write)))
 	}
-	if !slices.ContainsFunc(rules, func(r charter.Rule) bool { return r.Prefix == "" }) {
-		rows = append(rows, indent+"(any other)\t*\t*")
-	}
-	return cli.Table(rows)
+	return cli.Table(rows) + open
 }
 
 // describeChanges says in words what valid changes do to c.

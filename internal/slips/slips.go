@@ -22,6 +22,7 @@ var prefixSlips = []struct {
 	{regexp.MustCompile(`\*|^\^|\.\+|\[\w-\w|\(.*\|.*\)|([?%$…]|\.\.\.|/[#+]|\.>)$|/\+/`), `there are no wildcards or patterns, so write only how the keys start, or "" for every key`},
 	{regexp.MustCompile(`/\s*[,;|]|/\s+\S+/$`), "give each prefix a rule of its own"},
 	{regexp.MustCompile(`(^|/)v1/kv/|%(2[0fF]|3[aA]|7[bB])`), "write how the keys start, and not how their URLs do"},
+	{regexp.MustCompile(`[A-Za-z][\x{300}-\x{328}]|[\x{1161}-\x{1175}\x{3099}\x{309A}]`), "its letters and their accents are stored apart, unlike those that are typed, so type it again"},
 	{regexp.MustCompile(`\\$`), "end it with / in place of the backslash, or with neither"},
 }
 

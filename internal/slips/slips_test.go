@@ -12,7 +12,7 @@ func TestPrefixes(t *testing.T) {
 	for _, prefix := range []string{
 		"*", "f1/*", "f1/**", "f1/*/trade", "f1/.*", "^f1/", "f1/.+", "f1/%", "f1/?", "f1/...", "f1/…", "f1/#", "f1/+/x", "f1.>", "f[1-3]/", "(f1|f2)/",
 		"f1/ ", " f1/", " ", `"f1/"`, "'f1/'", "“f1/”", `""`, "$FIRM/", "${firm}/", "%FIRM%/", "{{ firm }}/", "<firm>/",
-		"f1/,f2/", "f1/, f2/", "f1/ f2/", "f1/|f2/", "/v1/kv/f1/", "f1%2F", `f1\`,
+		"f1/,f2/", "f1/, f2/", "f1/ f2/", "f1/|f2/", "/v1/kv/f1/", "f1%2F", "cafe\u0301/", `f1\`,
 	} {
 		if slips.Prefix(prefix) == nil {
 			t.Errorf("%q is accepted", prefix)
