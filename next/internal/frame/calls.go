@@ -34,6 +34,12 @@ type Call struct {
 // Size is about the bytes of the call.
 func (q *Call) Size() int { return 256 + len(q.Request.Key) + len(q.Value) }
 
+func (q *Call) read(r *wire.Reader) {
+	q.Epoch = r.Uint()
+	q.Request.Read(r)
+	q.Value = r.Bytes(maxValue)
+}
+
 func (*Requests) kind() kind { return kindRequests }
 
 func (f *Requests) size() (n int) {
@@ -54,9 +60,7 @@ func (f *Requests) read(r *wire.Reader, c *coder) {
 	union := c.checker.Charter()
 	direct := union.Is(c.from, charter.Client)
 	f.Calls = wire.ReadList(r, MaxCalls, func(q *Call, r *wire.Reader) {
-		q.Epoch = r.Uint()
-		q.Request.Read(r)
-		q.Value = r.Bytes(maxValue)
+		q.read(r)
 		c.must(r, func() error {
 			q.Shard = union.ShardOf(q.Request.Key)
 			switch {

@@ -110,6 +110,9 @@ var kinds = [...]struct {
 
 // Lane returns the connection that a frame travels on.
 func Lane(f Frame) transport.Lane {
+	if f.kind() == kindPing {
+		return transport.Urgent
+	}
 	if l, ok := f.(interface{ isBulk() bool }); ok && l.isBulk() {
 		return transport.Bulk
 	}

@@ -22,6 +22,8 @@ type Config struct {
 	Logger         *slog.Logger
 	// Processors is set if the server has its process to itself.
 	Processors *tuning.Server
+	// NewCore is NewNode if nil, as it is in the unmodified program.
+	NewCore func(Setup) (Core, error)
 }
 
 // IndexBytes is the memory of the disk's index, which is not Go's if the program is built with cgo.

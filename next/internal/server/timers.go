@@ -19,6 +19,17 @@ const (
 )
 
 const (
+	// The batch interval lies between these, by the machine's load.
+	shortestInterval, longestInterval = 500 * time.Microsecond, 12 * time.Millisecond
+	// calmFor is how long a server goes on batching after its last busy batch.
+	calmFor = 56 * time.Millisecond
+	// leaveWithin bounds a planned stop.
+	leaveWithin = 5 * time.Second
+	// spaceEvery is how often the disk's free space is read.
+	spaceEvery = time.Second
+)
+
+const (
 	// batchCalls bounds the calls in one batch, and so how long pings and vouches wait for it.
 	batchCalls = 2048
 	// mostUnsynced is the bytes that may wait for a sync before the server takes no more calls.

@@ -33,7 +33,7 @@ func certificate(key *keys.Private, build program.Build) (tls.Certificate, error
 // key that two unions share cannot connect one to the other.
 func (t *Transport) protocols() []string {
 	prefix := "ledgerwatch/1 " + t.cfg.Charter.Union().String()
-	return []string{Fast: prefix + " fast", Bulk: prefix + " bulk"}
+	return []string{Fast: prefix + " fast", Bulk: prefix + " bulk", Urgent: prefix + " urgent"}
 }
 
 // tlsConfig admits only want, or any member if want is nil.

@@ -44,13 +44,14 @@ type Peer struct {
 	Conn uint64
 }
 
-// A Lane has its own connection, so that bulk transfers never delay requests.
+// A Lane has its own connection, so that bulk transfers never delay requests, and neither delays pings.
 type Lane uint8
 
 // The lanes.
 const (
 	Fast Lane = iota
 	Bulk
+	Urgent
 	lanes
 )
 
@@ -75,9 +76,9 @@ type Config struct {
 	// Receive is called on the connection's goroutine, and owns frame. Blocking
 	// holds the sender back. Calls for one process and lane never overlap.
 	Receive func(from Peer, lane Lane, frame []byte)
-	// Closed is optional. It is called after the last frame of a client's Fast
-	// connection, and whenever a Fast connection to a server breaks or cannot be
-	// made. It is not called for one that is closed for being idle, or by Close.
+	// Closed is optional. It is called after the last frame of a client's connection,
+	// and whenever a connection to a server breaks or cannot be made. It is not
+	// called for the Bulk lane, or for a connection that is closed as idle or by Close.
 	Closed func(Peer)
 	// Sweepers is how many goroutines will sweep, if more than one.
 	Sweepers int
@@ -90,7 +91,7 @@ type timing struct {
 	handshake time.Duration // to connect and authenticate
 	stall     time.Duration // for a peer to take any of the bytes that wait for it
 	bulkIdle  time.Duration // before an unused Bulk connection is closed
-	fastIdle  time.Duration // and an unused Fast one between servers
+	fastIdle  time.Duration // and any other unused one between servers
 }
 
 var defaultTiming = timing{handshake: 4 * time.Second, stall: 5 * time.Second, bulkIdle: time.Minute, fastIdle: 30 * time.Second}
@@ -237,7 +238,7 @@ func (t *Transport) Close() error {
 }
 
 func (t *Transport) reportClosed(peer Peer, lane Lane) {
-	if lane == Fast && t.cfg.Closed != nil && t.ctx.Err() == nil {
+	if lane != Bulk && t.cfg.Closed != nil && t.ctx.Err() == nil {
 		t.cfg.Closed(peer)
 	}
 }

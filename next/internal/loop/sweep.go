@@ -1,0 +1,192 @@
+package loop
+
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/internal/frame"
+	"quayside.example/ledgerwatch/next/internal/transport"
+)
+
+// A crowded owner answers in batches, so it may as well hear in batches. Once in each batch
+// interval, one goroutine sweeps: it reads all that has come, and checks its signatures together. It does
+// a bounded amount for each firm. The rest is left to the connections' own goroutines,
+// where it holds up nobody else.
+const (
+	bytesEach      = 512 << 10
+	signaturesEach = 128
+	// A bad signature spoils the batch, so its sender is kept out of sweeps for a while.
+	keptOutFor = 10 * time.Second
+)
+
+// A client of a large union finds one or two signatures with each reply, as few replies share a
+// seal. That is more than one processor can check, so the firms are dealt to several sweepers.
+const serversEach, maxSweepers = 48, 4
+
+func sweepersFor(self *charter.Member, c *charter.Charter) int {
+	if self == nil || self.Role != charter.Client {
+		return 1
+	}
+	n := 1
+	for n < maxSweepers && n*serversEach <= len(c.Servers()) {
+		n *= 2
+	}
+	return n
+}
+
+type sweeper struct {
+	*Loop
+	conns *transport.Sweeper
+	begun chan struct{} // signalled when the interval stops being 0
+	// unrun has a token for each sweep that the owner has yet to run. A server's sweeps wait for
+	// it, so that its senders are held back. A client's may be one ahead, and overlap with its work.
+	unrun chan struct{}
+
+	// These belong to the goroutine that sweeps.
+	batch   *charter.Batch
+	heard   []heard
+	spent   charter.PerFirm[spent]
+	keptOut map[charter.ID]time.Duration
+}
+
+type heard struct {
+	waiter
+	bytes []byte
+	queue *firmQueue // in which room is reserved, if it is a server's batch of requests
+}
+
+type spent struct{ bytes, signatures int }
+
+func (l *Loop) startSweeper(conns *transport.Sweeper) {
+	ahead := 2
+	if l.isServer() {
+		ahead = 1
+	}
+	b := &sweeper{
+		Loop: l, conns: conns, begun: make(chan struct{}, 1), unrun: make(chan struct{}, ahead),
+		batch: l.Checker.NewBatch(), keptOut: map[charter.ID]time.Duration{},
+	}
+	l.sweepers = append(l.sweepers, b)
+	l.jobs.Go(b.run)
+}
+
+// SetInterval has most frames come together, in events with Sweep set. Each sweeper posts one
+// in every interval, even if it is empty. With 0, frames come as they arrive.
+func (l *Loop) SetInterval(interval time.Duration) {
+	if was := l.interval.Swap(int64(interval)); was != 0 || interval == 0 {
+		return
+	}
+	for _, b := range l.sweepers {
+		select {
+		case b.begun <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (b *sweeper) run() {
+	defer b.conns.End()
+	take, deliver := b.take, b.deliver
+	for last := b.Now(); ; {
+		interval := time.Duration(b.interval.Load())
+		if interval == 0 {
+			b.conns.End()
+			select {
+			case <-b.stop:
+				return
+			case <-b.begun:
+				last = b.Now()
+				continue
+			}
+		}
+		time.Sleep(last + interval - b.Now())
+		select {
+		case <-b.stop:
+			return
+		case b.unrun <- struct{}{}:
+		}
+		last = b.Now()
+		b.spent.Clear()
+		b.conns.Sweep(take, deliver)
+	}
+}
+
+// take reports whether a frame could be given a place and be decoded, with no waiting and within its firm's part of the sweep.
+func (b *sweeper) take(from transport.Peer, bytes []byte) bool {
+	sender := b.Checker.Charter().Member(from.Member)
+	h := heard{waiter: waiter{Event: Event{From: from}, since: b.Now()}, bytes: bytes}
+	spent := b.spent.Of(sender.Firm)
+	if isPutOut(sender) || !frame.Routine(bytes) || h.since < b.keptOut[sender.ID] {
+		return false
+	}
+	if spent.bytes += len(bytes); spent.bytes > bytesEach || !b.place(sender, &h) {
+		return false
+	}
+	before := b.batch.Len()
+	h.Frame = b.decodeOnTrust(&h)
+	if spent.signatures += b.batch.Len() - before; h.Frame == nil || spent.signatures > signaturesEach {
+		b.batch.Truncate(before)
+		b.displace(&h)
+		return false
+	}
+	b.heard = append(b.heard, h)
+	return true
+}
+
+func (b *sweeper) place(sender *charter.Member, h *heard) bool {
+	if !b.isServer() {
+		return true
+	}
+	if weight, ok := b.weighRequests(sender, h.bytes); ok {
+		h.weight = weight
+		h.queue = b.reserveFor(sender, &h.waiter)
+		return h.queue != nil
+	}
+	h.source = b.sourceOf(sender, h.bytes)
+	return h.source.enterNow()
+}
+
+func (b *sweeper) displace(h *heard) {
+	switch {
+	case h.queue != nil:
+		b.admission.cancel(h.queue, h.weight)
+	case h.source != nil:
+		h.source.giveUp(false)
+	}
+}
+
+// decodeOnTrust leaves a frame's signatures to the batch. It returns nil for a bad frame.
+func (b *sweeper) decodeOnTrust(h *heard) frame.Frame {
+	f, _ := frame.Decode(b.batch.Checker(), h.From.Member, h.bytes) // it is decoded again, and the error logged then
+	return f
+}
+
+// deliver checks the signatures that take assumed, before anything is acted on.
+func (b *sweeper) deliver() {
+	good, events := b.batch.Verify(), make([]Event, 0, len(b.heard))
+	for i := range b.heard {
+		h := &b.heard[i]
+		if !good {
+			b.decodeAgain(h)
+		}
+		switch {
+		case h.queue != nil:
+			b.admission.join(h.queue, h.waiter)
+		case h.Frame != nil:
+			events = append(events, h.Event)
+		case h.source != nil:
+			h.source.giveUp(false)
+		}
+	}
+	clear(b.heard)
+	b.heard = b.heard[:0]
+	b.Post(Event{Sweep: true, events: events, unrun: b.unrun})
+}
+
+// decodeAgain looks for the frames that spoiled a batch. Such a frame may be valid, as an entry can hold a badly signed request.
+func (b *sweeper) decodeAgain(h *heard) {
+	if h.Frame = b.decodeOnTrust(h); !b.batch.Verify() {
+		h.Frame = b.decode(b.Checker.Charter().Member(h.From.Member), h.bytes)
+		b.keptOut[h.From.Member] = b.Now() + keptOutFor
+	}
+}

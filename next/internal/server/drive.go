@@ -1,0 +1,213 @@
+package server
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/tuning"
+	"quayside.example/ledgerwatch/next/internal/frame"
+	"quayside.example/ledgerwatch/next/internal/loop"
+	"quayside.example/ledgerwatch/next/internal/transport"
+)
+
+// A Core is what [Run] drives. A [Node] is the honest one.
+type Core interface {
+	Handle(from transport.Peer, f frame.Frame)
+	Closed(transport.Peer)
+	Tick()
+	Flush() error
+	Synced(error)
+	Room() int
+	Leave()
+	HasLeft() bool
+}
+
+const (
+	// loneFrames is the most that a lone client causes in one batch.
+	loneFrames = 3
+	// With mostPending bytes waiting for a stalled disk, a server reads only what is urgent.
+	mostPending = 2 * mostUnsynced
+)
+
+// A driver is the server's one goroutine. Pings and councillors come first, then other
+// servers, and clients' requests get the room that is left.
+//
+// A batch costs a signature and a sync here, and a verification at every receiver, however little it
+// holds. So on a crowded machine a busy server waits for each sweep of its connections, and answers all
+// that it brings together. Otherwise a batch is whatever came while the last one was made.
+type driver struct {
+	core       Core
+	loop       *loop.Loop
+	pending    func() int     // the bytes that are written and not committed
+	processors *tuning.Server // or nil
+
+	waits    chan func() error
+	synced   chan error
+	syncTime atomic.Int64 // a time.Duration: of all syncs so far
+
+	tickAt  time.Duration
+	leaveBy time.Duration // 0 until a planned stop begins
+
+	pace      loop.Pace
+	interval  time.Duration // between sweeps, or 0 while there are none
+	busyUntil time.Duration // when sweeps stop, unless a busy batch comes first
+	frames    int           // in this batch, but for urgent ones
+	isDue     bool          // this batch is not to wait for another sweep
+}
+
+func newDriver(pending func() int, processors *tuning.Server) *driver {
+	return &driver{
+		pending: pending, processors: processors, waits: make(chan func() error, 1), synced: make(chan error, 1),
+		pace: loop.Pace{Shortest: shortestInterval, Longest: longestInterval},
+	}
+}
+
+// drive runs until ctx ends and the server has left, or until a batch fails.
+func (d *driver) drive(ctx context.Context) error {
+	go d.syncAll()
+	defer d.endSyncs()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		d.handleArrived()
+		if now := d.loop.Now(); now >= d.tickAt {
+			if ctx.Err() != nil && d.leave(now) {
+				return nil
+			}
+			d.tick(now)
+			timer.Reset(d.tickAt - d.loop.Now())
+		}
+		if d.isDue || d.interval == 0 {
+			if err := d.endBatch(); err != nil {
+				return err
+			}
+		}
+		if !d.isDue {
+			d.await(timer.C)
+		}
+	}
+}
+
+// events is nil while the disk is too far behind.
+func (d *driver) events() <-chan loop.Event {
+	if d.pending() >= mostPending {
+		return nil
+	}
+	return d.loop.Events
+}
+
+// handleArrived takes no more than has come already, so that no flood can hold up a tick or a batch.
+func (d *driver) handleArrived() {
+	if len(d.synced) > 0 {
+		d.endSync(<-d.synced)
+	}
+	for range len(d.loop.Urgent) {
+		d.loop.RunInTurn(<-d.loop.Urgent, d.core.Handle)
+	}
+	began := d.loop.Now()
+	d.loop.RunDue(d.core.Handle)
+	for n := len(d.loop.Events); n > 0 && d.events() != nil; n-- {
+		if d.handle(<-d.loop.Events); d.loop.Now()-began >= TickEvery {
+			break
+		}
+	}
+}
+
+// await returns when there is something to do.
+func (d *driver) await(tick <-chan time.Time) {
+	if d.loop.RunEarly(d.core.Handle) {
+		return
+	}
+	knock := d.loop.Knock()
+	if d.interval != 0 { // the next sweep will do
+		knock = nil
+	}
+	select {
+	case e := <-d.loop.Urgent:
+		d.loop.RunInTurn(e, d.core.Handle)
+	case e := <-d.events():
+		d.handle(e)
+	case err := <-d.synced:
+		d.endSync(err)
+	case <-knock:
+	case <-tick:
+	}
+}
+
+func (d *driver) handle(e loop.Event) {
+	d.loop.RunInTurn(e, d.handleFrame)
+	d.isDue = d.isDue || e.Sweep
+}
+
+func (d *driver) handleFrame(from transport.Peer, f frame.Frame) {
+	d.frames++
+	d.core.Handle(from, f)
+}
+
+func (d *driver) tick(now time.Duration) {
+	d.core.Tick()
+	d.tickAt, d.isDue = now+TickEvery, true
+	if d.processors != nil {
+		d.processors.Follow(now, tuning.Activity{
+			Batching: d.interval != 0, Processor: tuning.ProcessorTime(), Syncing: time.Duration(d.syncTime.Load()), Background: d.loop.Worked(),
+		})
+	}
+}
+
+// leave begins or goes on with a planned stop, and reports whether that is over.
+func (d *driver) leave(now time.Duration) bool {
+	if d.leaveBy == 0 {
+		d.leaveBy = now + leaveWithin
+		d.core.Leave()
+	}
+	return now >= d.leaveBy || d.core.HasLeft()
+}
+
+// endBatch takes in the requests that there is room for, and has the core seal and send.
+func (d *driver) endBatch() error {
+	filled := d.loop.Admit(d.core.Room(), d.handleFrame)
+	if err := d.core.Flush(); err != nil {
+		return err
+	}
+	d.chooseInterval()
+	d.frames, d.isDue = 0, filled && d.core.Room() > 0
+	return nil
+}
+
+func (d *driver) chooseInterval() {
+	now := d.loop.Now()
+	if d.frames > loneFrames {
+		d.busyUntil = now + calmFor
+	}
+	d.interval = 0
+	if now < d.busyUntil {
+		d.pace.Measure(now)
+		d.interval = d.pace.Interval()
+	}
+	d.loop.SetInterval(d.interval)
+}
+
+func (d *driver) beginSync(wait func() error) { d.waits <- wait }
+
+func (d *driver) endSync(err error) {
+	d.core.Synced(err)
+	d.isDue = true
+}
+
+func (d *driver) syncAll() {
+	defer close(d.synced)
+	for wait := range d.waits {
+		began := d.loop.Now()
+		err := wait()
+		d.syncTime.Add(int64(d.loop.Now() - began))
+		d.synced <- err
+	}
+}
+
+// endSyncs returns once the disk is left alone.
+func (d *driver) endSyncs() {
+	close(d.waits)
+	for range d.synced {
+	}
+}

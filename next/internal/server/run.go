@@ -1,0 +1,93 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/internal/tuning"
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/internal/frame"
+	"quayside.example/ledgerwatch/next/internal/loop"
+	"quayside.example/ledgerwatch/next/internal/store"
+	"quayside.example/ledgerwatch/next/internal/transport"
+)
+
+// Run serves until ctx ends and the server has handed over its seats, or until it must not go on.
+func Run(ctx context.Context, cfg Config) (err error) {
+	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
+	cfg.CacheBytes = cmp.Or(cfg.CacheBytes, 128<<20)
+	if cfg.NewCore == nil {
+		cfg.NewCore = func(s Setup) (Core, error) { return NewNode(s) }
+	}
+	if self := cfg.Charter.Owner(cfg.Key); self == nil || self.Role != charter.Server {
+		return errors.New("the charter has no server with this key: check that the key file and the charter belong together")
+	}
+	if err := store.ClaimFolder(cfg.Dir); err != nil {
+		return err
+	}
+	data, err := disk.Open(cfg.Dir, cfg.diskOptions())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, data.Close()) }()
+	return cfg.serve(ctx, data)
+}
+
+func (cfg *Config) serve(ctx context.Context, data disk.Disk) (err error) {
+	d := newDriver(data.Pending, cfg.Processors)
+	d.loop, err = loop.Open(loop.Config{
+		Charter: cfg.Charter, Key: cfg.Key, Listen: cfg.Listen, Routes: cfg.Routes, Logger: cfg.Logger, MemoryBytes: cfg.MemoryBytes,
+		Closed: func(peer transport.Peer) { d.core.Closed(peer) },
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, d.loop.Close()) }()
+	gauges := &gauges{dir: cfg.Dir, logger: cfg.Logger}
+	d.core, err = cfg.NewCore(Setup{
+		Host: d.loop, Checker: d.loop.Checker, Key: cfg.Key, Disk: data, CacheBytes: cfg.CacheBytes, RefillBytes: cfg.RefillBytes,
+		Logger: cfg.Logger, Sync: d.beginSync, HasRoom: gauges.checkRoom, Measure: gauges.measure,
+	})
+	if err != nil {
+		return err
+	}
+	cfg.Logger.Info("serving", "union", cfg.Charter.Name(), "server", cfg.Charter.Owner(cfg.Key).Name)
+	if err := d.drive(ctx); err != nil {
+		return fmt.Errorf("the server has stopped signing: %w", err)
+	}
+	return nil
+}
+
+// A server takes a seat only while its disk has enoughFree bytes free, or one part in freePart of its size.
+const enoughFree, freePart = 1 << 30, 20
+
+// gauges read what the operating system knows of the process and its disk.
+type gauges struct {
+	dir    string
+	logger *slog.Logger
+	readAt time.Time
+	isFull bool
+}
+
+// checkRoom reports whether the disk can take another seat, and warns when that stops being so.
+func (g *gauges) checkRoom() bool {
+	if time.Since(g.readAt) >= spaceEvery {
+		free, size := disk.Space(g.dir)
+		isFull := free < min(enoughFree, size/freePart)
+		if isFull && !g.isFull {
+			g.logger.Warn("the disk is nearly full, so this server takes no seats: free some space", "data", g.dir, "free-mib", free>>20)
+		}
+		g.readAt, g.isFull = time.Now(), isFull
+	}
+	return !g.isFull
+}
+
+func (g *gauges) measure(s *frame.Status) {
+	s.CPU, s.PeakMemory = tuning.ProcessorTime(), tuning.PeakMemory()
+	s.DiskFree, s.DiskSize = disk.Space(g.dir)
+}
