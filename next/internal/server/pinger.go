@@ -77,3 +77,7 @@ func (p *pinger) hear(from charter.ID, f *frame.Ping) {
 		n.setup.Send(transport.Peer{Member: from}, &frame.Poll{Charter: n.charter().Version()})
 	}
 }
+
+func (p *pinger) showSeals(to transport.Peer, f *frame.SealsAsk) {
+	p.n.setup.Send(to, &frame.Seals{Incarnation: f.Incarnation, Heads: slices.Clone(p.seals[to.Member])})
+}
