@@ -71,6 +71,9 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 
 **The store**
 
+- [third-design.md](third-design.md): why all three members sign every result, and what that costs.
+- [closing.md](closing.md): what the rule for closing an epoch left to decide.
+- [who-is-replaced.md](who-is-replaced.md): the policy, and what goes wrong without each of its rules.
 - [reference-sessions.md](reference-sessions.md): sessions that are never forgotten, and who can test a guess through an idempotency key.
 - [reference-checkpoints.md](reference-checkpoints.md): the rule for checkpoints that keeps a proof small.
 - [vouchers.md](vouchers.md): restarts, old disks and floors.

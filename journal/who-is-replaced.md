@@ -1,0 +1,34 @@
+# Who is replaced
+
+> **Current.**
+
+Nobody can tell which end of a failing pair is at fault. A first, plainer policy hung in 18 of 49 scenarios of a simulator of one shard with no queues.
+The present one (package `policy`, and `grounds.go` and `wishes.go` in package `member`) failed in none. There a shard served again 0.59 s after a crash and 0.95 s after a pause, at the median.
+A lone rogue stalled it for at most 1.1% of an hour, and ejected nobody.
+
+| Rule | Without it, in that simulator |
+|---|---|
+| A follower waits twice as long, and excuses a leader that blames the other | An hour's hang, and 4,080 ejections |
+| Reports are passed on by the third member | A cut pair hangs |
+| No consent in time is a ground, and so is no signature | Each hangs |
+| Stopping alone is a ground | 78% stalled |
+| The accused keeps the mark too | 91% stalled, by slander |
+| A mark's life doubles | 24% stalled |
+| A complaint counts for the same time everywhere | One seed hangs |
+| Lag and clocks are grounds only while the shard serves | Two scenarios hang |
+| Lag adds up | 87% slow |
+| Time-outs follow the median delay | 17 epochs in place of 2, when all are slow |
+| A server that was paused restarts its timers | 2 needless epochs |
+| Stop only if the council is alive | 55 s in place of 1 |
+| A follower refuses only a time that is ahead of its clock | 19% stalled |
+| A leader that leaves the clock behind is a ground | The clock stands for the hour |
+
+## From one shard to 2,000
+
+In that simulator every ping carried every server's report. With one server down that would be about 420,000 reports a second in the whole union (arithmetic).
+
+- **Rejected: complaints for a server, and not for a shard.** One shard's hiccup would move a hundred others, which is how overload feeds on itself.
+- **Chosen: a report is a state.** It is sent when it changes, and stands for as long as its process's pings arrive. It is sent again at doubling intervals, and when a peer is heard anew.
+  A shard that works looks only at its members and its home, so the death of a spare server changes no report.
+- A report is passed on only while its pair is failing. Consents are not passed on: a member adopts its peer's wish if that has the line-up which it has chosen itself.
+- A planned stop is a complaint that leaves no mark. A flag in the pings alone would give two members different views if one had missed it.
