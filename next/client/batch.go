@@ -1,0 +1,64 @@
+package client
+
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/next/internal/loop"
+	"quayside.example/ledgerwatch/next/internal/session"
+)
+
+// A batch of requests costs a signature here, and a verification at every server that its writes
+// reach. So on a crowded machine many callers are served in batches: the client sleeps for the
+// batch interval, hears every reply that has come, and sends all that was started.
+const (
+	// The batch interval lies between these, by the machine's load.
+	shortestInterval, longestInterval = 400 * time.Microsecond, 5 * time.Millisecond
+
+	busyFrom = 12                    // operations under way
+	calmFor  = 24 * time.Millisecond // with fewer, and batching stops
+)
+
+// runSweep hears a sweep's replies, and sends a batch if one is due. There may be several sweeps in an interval.
+func (c *Client) runSweep(e loop.Event) {
+	began := c.loop.Now()
+	e.Run(c.session.Handle)
+	if began < c.batchedAt+c.interval*2/3 {
+		return
+	}
+	c.batchedAt = began
+	c.take()
+	c.flush()
+	if c.loop.Now() >= c.tickedAt+session.TickEvery-c.interval/2 {
+		c.tick()
+	}
+}
+
+// flush sends what waits, and starts or stops batching.
+func (c *Client) flush() {
+	c.session.Flush()
+	now, was := c.loop.Now(), c.interval
+	if c.session.UnderWay() >= busyFrom {
+		c.busyUntil = now + calmFor
+	}
+	if c.interval = 0; now < c.busyUntil {
+		c.intervals.Measure(now)
+		c.interval = c.intervals.Interval()
+	}
+	c.loop.SetInterval(c.interval)
+	if batching := c.interval != 0; batching != (was != 0) {
+		c.setBatching(batching)
+	}
+}
+
+// setBatching says whether sweeps wake the client's goroutine, or each operation and tick does.
+func (c *Client) setBatching(batching bool) {
+	c.mu.Lock()
+	c.batching = batching
+	c.mu.Unlock()
+	if batching {
+		c.ticker.Stop()
+		return
+	}
+	c.ticker.Reset(session.TickEvery)
+	signal(c.wake) // for any that were started meanwhile
+}

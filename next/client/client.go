@@ -1,0 +1,155 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/keyfile"
+	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/internal/frame"
+	"quayside.example/ledgerwatch/next/internal/loop"
+	"quayside.example/ledgerwatch/next/internal/session"
+	"quayside.example/ledgerwatch/next/internal/transport"
+)
+
+// Config describes a client.
+type Config struct {
+	Charter *charter.Charter
+	Key     *keys.Private // of one of the charter's clients
+	// Dir keeps the amendments that the client has heard of, and how far each shard has got, across restarts, for one process at
+	// a time. They are saved each second, and no result waits for that. If it is empty they are kept in memory only.
+	Dir string
+	// Routes optionally names a JSON file that maps the names of servers and councillors to the addresses
+	// to dial in place of the charter's.
+	Routes string
+	// Watch polls the servers in turn, each at least every 7 s, for [Client.Status].
+	// It is off by default, as a client that only reads and writes needs no such traffic. Turn it on to monitor the union, as gateways do.
+	// Its cost alone was not measured (journal/gossip.md).
+	Watch bool
+	// Beside is optionally another client of the union in this process. A server signs
+	// its replies to all clients at once, so they need verify each signature only once.
+	// It is unset by default, as it helps only a process with several clients: set it there. Its gain alone was not measured
+	// (journal/client-cost.md).
+	Beside *Client
+	Logger *slog.Logger
+}
+
+// A Client is a connection to a union. It is safe for concurrent use.
+type Client struct {
+	loop   *loop.Loop
+	dir    *dir // nil if there is none
+	saving sync.WaitGroup
+
+	mu       sync.Mutex
+	started  []started // operations that the client's goroutine has not taken yet
+	closed   bool
+	batching bool // so an operation that is started need wake nobody
+
+	wake, stop, stopped chan struct{}
+
+	// These belong to the client's goroutine.
+	session   *session.Session
+	intervals loop.Pace
+	interval  time.Duration // 0 while each operation is sent at once
+	batchedAt time.Duration
+	busyUntil time.Duration // when batching stops, unless many operations are under way by then
+	spare     []started
+	ticker    *time.Ticker // stopped while the client batches
+	tickedAt  time.Duration
+	waiters   []func() (done bool)
+}
+
+// ReadConfig returns a Config with the charter and the client's key from the files
+// that `ledgerwatch charter` and `ledgerwatch keygen` write.
+func ReadConfig(charterFile, keyFile string) (cfg Config, err error) {
+	file, err := os.ReadFile(charterFile)
+	if err != nil {
+		return cfg, fmt.Errorf("cannot read the charter: %w", err)
+	}
+	if cfg.Charter, err = charter.Parse(file); err != nil {
+		return cfg, fmt.Errorf("%s: %w", charterFile, err)
+	}
+	cfg.Key, err = keyfile.Read(keyFile)
+	return cfg, err
+}
+
+// Open returns a client. It connects to servers and councillors as it needs them.
+func Open(cfg Config) (*Client, error) {
+	if cfg.Charter == nil || cfg.Key == nil {
+		return nil, errors.New("a client needs a Charter and a Key: see ReadConfig")
+	}
+	if m := cfg.Charter.Owner(cfg.Key); m == nil || m.Role != charter.Client {
+		return nil, session.ErrNotClient
+	}
+	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
+	c := &Client{
+		wake: make(chan struct{}, 1), stop: make(chan struct{}), stopped: make(chan struct{}),
+		intervals: loop.Pace{Shortest: shortestInterval, Longest: longestInterval},
+	}
+	var marks []session.Mark
+	if cfg.Dir != "" {
+		var err error
+		if c.dir, marks, err = openDir(cfg.Dir, cfg.Charter); err != nil {
+			return nil, err
+		}
+		cfg.Charter = c.dir.charter
+	}
+	if err := c.connect(cfg, marks); err != nil {
+		return nil, errors.Join(err, c.dir.close())
+	}
+	c.ticker = time.NewTicker(session.TickEvery)
+	signal(c.wake) // for the first poll
+	go c.run()
+	if c.dir != nil {
+		c.saving.Go(func() { c.keepSaving(cfg.Logger) })
+	}
+	return c, nil
+}
+
+// A host lets the client's goroutine go on while many frames are written.
+type host struct{ *loop.Loop }
+
+func (h host) SendAll(frames []frame.Outgoing) { h.SendSoon(frames) }
+
+func (c *Client) connect(cfg Config, marks []session.Mark) (err error) {
+	var beside *charter.Checker
+	if cfg.Beside != nil && cfg.Beside.Charter().Union() == cfg.Charter.Union() {
+		beside = cfg.Beside.loop.Checker
+	}
+	c.loop, err = loop.Open(loop.Config{
+		Charter: cfg.Charter, Key: cfg.Key, Routes: cfg.Routes, Logger: cfg.Logger, Beside: beside,
+		Closed: func(peer transport.Peer) { c.session.Closed(peer) },
+	})
+	if err != nil {
+		return err
+	}
+	c.session, err = session.New(session.Config{Host: host{c.loop}, Checker: c.loop.Checker, Key: cfg.Key, Logger: cfg.Logger, Watch: cfg.Watch, Marks: marks})
+	if err != nil {
+		return errors.Join(err, c.loop.Close())
+	}
+	return nil
+}
+
+// Close fails the operations that are under way, and disconnects.
+func (c *Client) Close() (err error) {
+	c.mu.Lock()
+	again := c.closed
+	c.closed = true
+	c.mu.Unlock()
+	if again {
+		return nil
+	}
+	close(c.stop)
+	<-c.stopped
+	c.saving.Wait()
+	if c.dir != nil {
+		err = c.dir.save(c.Charter(), c.session.Marks())
+	}
+	return errors.Join(err, c.loop.Close(), c.dir.close())
+}

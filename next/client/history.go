@@ -1,0 +1,120 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/evidence"
+	"quayside.example/ledgerwatch/next/internal/frame"
+	"quayside.example/ledgerwatch/next/internal/session"
+	"quayside.example/ledgerwatch/next/reference"
+)
+
+// versionsWait is how long one server may take over one ask, before the next is tried.
+const versionsWait = 2 * time.Second
+
+// HistoryOptions adjust [Client.History]. The zero value asks for the first page, as long as can be.
+type HistoryOptions struct {
+	From  reference.Link // for a later page: what Next returned for the page before
+	Limit int            // on its versions; at most [evidence.MaxPage]
+}
+
+// ErrNotKept says that no server which answers has a version of the key. It has expired, or is still being fetched.
+var ErrNotKept = errors.New("no server that answers keeps that version of this key")
+
+// History returns a page of a key's versions, newest first, deletes included. [evidence.File] makes
+// it a file that anyone can check. A page ends early only where no server that answers has the next version.
+func (c *Client) History(ctx context.Context, key []byte, options HistoryOptions) (*evidence.History, error) {
+	ctx, cancel := bounded(ctx)
+	defer cancel()
+	if options.Limit <= 0 || options.Limit > evidence.MaxPage {
+		options.Limit = evidence.MaxPage
+	}
+	result, err := c.Do(ctx, Op{Kind: Get, Key: key, Heads: true}) // for a later page too, which the same access rules govern
+	if err != nil {
+		return nil, err
+	}
+	page, from := new(evidence.History), options.From
+	if from == (reference.Link{}) {
+		page.Receipt, from = result.Signed(), result.Heads.OfKey
+	}
+	page.Versions, err = c.versions(ctx, key, from, options.Limit)
+	switch {
+	case err != nil:
+		return nil, err
+	case slices.ContainsFunc(page.Versions, func(v *reference.Version) bool { return c.Charter().Member(v.Write.Client) == nil }):
+		return nil, fmt.Errorf("%w: a writer is named by an amendment that this client has yet to hear of", ErrRefused)
+	case len(page.Versions) == 0 && page.Receipt == nil:
+		return nil, ErrNotKept
+	case len(page.Versions) == 0 && from.Revision != 0: // a newest version never expires
+		return nil, fmt.Errorf("%w: no server that answers has the key's newest version", ErrRefused)
+	}
+	return page, nil
+}
+
+// versions returns up to limit of a key's versions, from a link back. Each has the hash that the link before it names.
+// A server is asked until it gives less than it could. Then the next has its turn, so that none can feed the client slowly.
+func (c *Client) versions(ctx context.Context, key []byte, from reference.Link, limit int) (list []*reference.Version, err error) {
+	var holders []charter.ID
+	shard := c.Charter().ShardOf(key)
+	c.call(func() { holders = c.session.Holders(shard) })
+	for turn, inVain := 0, 0; len(list) < limit && from.Revision != 0 && inVain < len(holders); {
+		turn %= len(holders)
+		ask := frame.HistoryAsk{Key: slices.Clone(key), From: from, Limit: min(limit-len(list), frame.MaxVersions)}
+		encoded, answered, err := c.askHistory(ctx, holders[turn], ask)
+		if err != nil {
+			return nil, err
+		}
+		if !answered {
+			holders, inVain = slices.Delete(holders, turn, turn+1), 0
+			continue
+		}
+		found := follow(&ask, encoded)
+		inVain++
+		if len(found) > 0 {
+			list, from, inVain = append(list, found...), found[len(found)-1].OfKey, 0
+		}
+		if len(found) < ask.Limit {
+			turn++
+		}
+	}
+	if len(holders) == 0 {
+		return nil, fmt.Errorf("%w: no server of shard %d answers", ErrRefused, shard)
+	}
+	return list, nil
+}
+
+// follow returns as many of an answer's versions as are truly those that were asked for.
+func follow(ask *frame.HistoryAsk, encoded [][]byte) (list []*reference.Version) {
+	link := ask.From
+	for _, b := range encoded[:min(len(encoded), ask.Limit)] {
+		v, err := link.Open(b)
+		if err != nil || !bytes.Equal(v.Write.Key, ask.Key) {
+			break
+		}
+		list, link = append(list, v), v.OfKey
+	}
+	return list
+}
+
+func (c *Client) askHistory(ctx context.Context, server charter.ID, ask frame.HistoryAsk) (encoded [][]byte, answered bool, err error) {
+	answers := make(chan [][]byte, 1)
+	var forget func()
+	if !c.call(func() { forget = c.session.AskHistory(server, ask, func(versions [][]byte) { answers <- versions }) }) {
+		return nil, false, session.ErrClosed
+	}
+	select {
+	case encoded = <-answers:
+		return encoded, true, nil
+	case <-time.After(versionsWait):
+	case <-ctx.Done():
+		err = fmt.Errorf("%w: the versions did not come in time: %w", ErrRefused, ctx.Err())
+	}
+	c.call(forget)
+	return nil, false, err
+}

@@ -1,0 +1,109 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"quayside.example/ledgerwatch/next/internal/loop"
+	"quayside.example/ledgerwatch/next/internal/session"
+)
+
+// run is the client's one goroutine, which owns the session.
+func (c *Client) run() {
+	defer close(c.stopped)
+	defer c.ticker.Stop()
+	for handle := c.session.Handle; ; {
+		select {
+		case <-c.wake:
+			c.take()
+		case e := <-c.loop.Events:
+			if e.Sweep && c.interval != 0 {
+				c.runSweep(e)
+			} else {
+				e.Run(handle)
+			}
+		case <-c.ticker.C:
+			c.tick()
+		case <-c.stop:
+			c.take()
+			c.session.Abandon()
+			return
+		}
+		if c.interval == 0 && !c.session.Idle() {
+			c.flush()
+		}
+	}
+}
+
+func (c *Client) tick() {
+	c.tickedAt = c.loop.Now()
+	c.session.Tick()
+	c.waiters = slices.DeleteFunc(c.waiters, func(done func() bool) bool { return done() })
+}
+
+// take hands the session the operations that were started.
+func (c *Client) take() {
+	c.mu.Lock()
+	batch := c.started
+	c.started = c.spare[:0]
+	c.mu.Unlock()
+	for _, s := range batch {
+		c.session.Start(s.op, s.timeout, s.done)
+	}
+	clear(batch)
+	c.spare = batch
+}
+
+// signal fills a channel of capacity one, and reports whether it was empty.
+func signal(c chan struct{}) bool {
+	select {
+	case c <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
+// call runs f on the client's goroutine, and reports whether it did.
+func (c *Client) call(f func()) bool {
+	done := make(chan struct{})
+	if !c.loop.Post(loop.Event{Call: func() { f(); close(done) }}) {
+		return false
+	}
+	select {
+	case <-done:
+		return true
+	case <-c.stopped:
+		return false
+	}
+}
+
+// await runs begin on the client's goroutine, and then ready every so often until
+// that is true or ctx ends. Neither runs after await has returned.
+func (c *Client) await(ctx context.Context, begin func(), ready func() bool) error {
+	done, abandoned := make(chan struct{}), false
+	waiter := func() bool {
+		if !abandoned && !ready() {
+			return false
+		}
+		close(done)
+		return true
+	}
+	start := func() {
+		if begin(); !waiter() {
+			c.waiters = append(c.waiters, waiter)
+		}
+	}
+	if !c.call(start) {
+		return session.ErrClosed
+	}
+	select {
+	case <-done:
+		return nil
+	case <-c.stopped:
+		return session.ErrClosed
+	case <-ctx.Done():
+		c.call(func() { abandoned = true })
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,87 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/internal/program"
+	"quayside.example/ledgerwatch/next/internal/session"
+	"quayside.example/ledgerwatch/next/internal/transport"
+)
+
+type (
+	// Status is the union as one client sees it: its Servers, Councillors and Shards.
+	Status = session.Status
+	// ServerStatus describes one server. The figures are the server's word.
+	ServerStatus = session.ServerStatus
+	// CouncillorStatus says whether a councillor is Reachable, and Voting.
+	CouncillorStatus = session.CouncillorStatus
+	// ShardStatus has a shard's Epoch, Members and StandIns. If it is not Serving it has a Cause, and a Reason with the remedy.
+	ShardStatus = session.ShardStatus
+	// A Cause says why a shard does not serve.
+	Cause = session.Cause
+	// Traffic counts bytes sent, by class.
+	Traffic = transport.Tally
+	// A Build names a program's version, and the rules and protocols that it knows.
+	Build = program.Build
+)
+
+// The causes. Where several hold, the first is given, as it must be mended first.
+const (
+	GoneBack    = session.GoneBack    // it has lost entries that this client knows to be final
+	DisksLost   = session.DisksLost   // two members have lost their disks
+	MembersAway = session.MembersAway // fewer than two members that have their disks answer
+	NoCouncil   = session.NoCouncil   // it needs a new epoch, and the council cannot decide
+	NoThirdFirm = session.NoThirdFirm // no server can take the third seat
+	CutOff      = session.CutOff      // no two members hear each other
+	Filling     = session.Filling     // fewer than two servers have its records
+	Changing    = session.Changing    // it needs a new epoch, and nothing is known to be in the way
+	Slow        = session.Slow        // its members are all at work, and give no results
+)
+
+// Status returns the union as last polled. See [Config.Watch].
+func (c *Client) Status() Status { return c.statusSince(0) }
+
+// Refresh returns the union as it was at most three seconds ago, asking only the
+// members that were not asked lately. It waits a second at most.
+func (c *Client) Refresh(ctx context.Context) Status {
+	ctx, cancel := context.WithTimeout(ctx, session.AnswerIn)
+	defer cancel()
+	_ = c.await(ctx, c.session.Refresh, c.session.Refreshed) // whoever has not answered is unreachable
+	return c.Status()
+}
+
+// Poll asks every server and councillor now. It returns when each has answered or is found to be
+// out of reach, or when ctx ends, or after [DefaultTimeout] if that has no deadline.
+func (c *Client) Poll(ctx context.Context) Status {
+	ctx, cancel := bounded(ctx)
+	defer cancel()
+	var since time.Duration
+	_ = c.await(ctx, func() { since = c.session.Poll() }, func() bool { return c.session.Polled(since) })
+	return c.statusSince(since)
+}
+
+func (c *Client) statusSince(since time.Duration) (status Status) {
+	c.call(func() { status = c.session.Status(since) })
+	for i := range status.Servers {
+		s := &status.Servers[i]
+		s.Build, s.Refused = c.buildOf(s.ID)
+	}
+	for i := range status.Councillors {
+		s := &status.Councillors[i]
+		s.Build, s.Refused = c.buildOf(s.ID)
+	}
+	return status
+}
+
+func (c *Client) buildOf(member charter.ID) (build Build, refused error) {
+	build, known := c.loop.BuildOf(member)
+	if !known {
+		return build, nil
+	}
+	return build, program.This().Admits(build, c.Charter().Rules())
+}
+
+// Sent returns the bytes that this client has sent.
+func (c *Client) Sent() Traffic { return c.loop.Sent() }

@@ -1,0 +1,55 @@
+package session
+
+import (
+	"slices"
+
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/internal/frame"
+)
+
+// A historyKey names an ask that is not answered yet.
+type historyKey struct {
+	server charter.ID
+	id     uint64
+}
+
+// AskHistory asks a server for versions. It calls done with the unchecked answer, unless forget is called first.
+func (s *Session) AskHistory(server charter.ID, ask frame.HistoryAsk, done func(versions [][]byte)) (forget func()) {
+	ask.ID = s.random()
+	key := historyKey{server, ask.ID}
+	s.histories[key] = done
+	s.send(server, &ask)
+	return func() { delete(s.histories, key) }
+}
+
+func (s *Session) takeHistory(from *peer, f *frame.History) {
+	key := historyKey{from.id, f.ID}
+	if done := s.histories[key]; done != nil {
+		delete(s.histories, key)
+		done(f.Versions)
+	}
+}
+
+// Holders returns the servers that may have a shard's versions: its members, and then the rest of its home. Those that are down come last.
+func (s *Session) Holders(shard charter.Shard) []charter.ID {
+	var up, down []charter.ID
+	members, home := s.membersOf(&s.shards[shard]), s.charter().Home(shard)
+	for _, id := range append(members[:], home[:]...) {
+		switch {
+		case slices.Contains(up, id) || slices.Contains(down, id):
+		case s.peer(id).down:
+			down = append(down, id)
+		default:
+			up = append(up, id)
+		}
+	}
+	return append(up, down...)
+}
+
+// membersOf returns the servers of a shard's newest epoch, which is epoch 0 if no other is known.
+func (s *Session) membersOf(h *shard) [charter.Seats]charter.ID {
+	if h.epoch() == nil {
+		return s.charter().At(0).Home(h.id)
+	}
+	return h.epoch().Seats.Servers()
+}

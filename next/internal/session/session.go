@@ -1,0 +1,161 @@
+// Package session is a client's decisions. It runs on one goroutine and sees the world only through a [loop.Host],
+// so a simulator can run it.
+//
+// A call waits in its shard (shard.go) until there is room for it (window.go). It then becomes a request, which never
+// changes, so that it is always safe to send it again (send.go, retry.go). It ends when a receipt names that request
+// (accept.go), or when its time is up. Receipts count only under an epoch that the council has certified (decisions.go).
+//
+// A receipt is final, so there is nothing to store or to confirm. The session only notes how far each ledger has got,
+// and refuses a shard that goes back (marks.go).
+//
+// The rest asks members for things that no call depends on: what they say of themselves (watch.go, status.go,
+// diagnose.go), old versions (history.go), and the ordering of an amendment (publish.go). All waits are in timers.go.
+package session
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"time"
+
+	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/internal/frame"
+	"quayside.example/ledgerwatch/next/internal/loop"
+	"quayside.example/ledgerwatch/next/internal/transport"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// ErrNotClient reports a key that is not that of one of the charter's clients.
+var ErrNotClient = errors.New("the key is not that of a client in this charter: use a client's key, or a charter that has the amendment which adds it")
+
+// Config describes a session.
+type Config struct {
+	Host    loop.Host
+	Checker *charter.Checker // the session teaches it amendments
+	Key     *keys.Private
+	Logger  *slog.Logger // optional
+	Watch   bool         // ask the servers for their status in turn
+	Marks   []Mark       // what [Session.Marks] gave in an earlier run
+}
+
+// A Session is one process's use of a client's key. Its owner calls [Session.Tick] every [TickEvery], and
+// [Session.Flush] after any number of other calls.
+type Session struct {
+	host    loop.Host
+	checker *charter.Checker
+	signer  charter.Signer
+	logger  *slog.Logger
+
+	shards   []shard
+	active   []*shard            // all that have calls, and some that lately had
+	ready    []*shard            // those that may have a call to send
+	sent     map[wire.Hash]*call // the open calls that have left, by their request's digest
+	underWay int
+	closed   bool
+	latency  time.Duration // a moving average, of calls that were sent once
+
+	peers     map[charter.ID]*peer
+	outbox    outbox
+	council   councilPolls
+	watching  watching
+	histories map[historyKey]func([][]byte)
+}
+
+// A peer is what a session knows of a server or a councillor.
+type peer struct {
+	id           charter.ID
+	down         bool          // its connection has closed, and nothing has come from it since
+	charterAskAt time.Duration // when it may next be asked for amendments that its decisions need
+	inquiry
+
+	status *frame.Status // a server's last
+	batch  batch
+
+	height  uint64 // of a councillor's last answer
+	voting  bool
+	refusal *frame.Refusal // its last, of an amendment
+}
+
+// New returns a session, which asks the council for the shards' epochs at its first Flush.
+func New(cfg Config) (*Session, error) {
+	c := cfg.Checker.Charter()
+	s := &Session{
+		host: cfg.Host, checker: cfg.Checker, signer: charter.NewSigner(c, cfg.Key),
+		logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
+		shards: make([]shard, c.Shards()), sent: map[wire.Hash]*call{}, peers: map[charter.ID]*peer{},
+		watching: watching{on: cfg.Watch}, histories: map[historyKey]func([][]byte){},
+	}
+	if !c.Is(s.signer.Member, charter.Client) {
+		return nil, ErrNotClient
+	}
+	name := s.random()
+	for i := range s.shards {
+		s.shards[i] = shard{id: charter.Shard(i), mark: Mark{Shard: charter.Shard(i)}, numbers: numbers{session: name}, window: fullWindow()}
+	}
+	s.council.turn = int(s.random() % charter.MaxFirms) // so that clients spread over the councillors
+	if err := s.restoreMarks(cfg.Marks); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// Handle acts on a frame that [frame.Decode] has passed.
+func (s *Session) Handle(from transport.Peer, f frame.Frame) {
+	p, now := s.peer(from.Member), s.host.Now()
+	p.down = false
+	switch f := f.(type) {
+	case *frame.Replies:
+		s.takeReplies(p, f, now)
+	case *frame.Busy:
+		s.takeBusy(p, f, now)
+	case *frame.Decisions:
+		s.takeDecisions(p, f, now)
+	case *frame.Status:
+		p.status = f
+		p.answered(now)
+	case *frame.History:
+		s.takeHistory(p, f)
+	}
+}
+
+// Closed says that the connection to a member has broken, or could not be made.
+func (s *Session) Closed(to transport.Peer) {
+	p := s.peer(to.Member)
+	p.down = true
+	p.failed(s.host.Now())
+	for _, h := range s.active {
+		if h.isLedBy(p.id) {
+			s.resendDirectCalls(h)
+		}
+	}
+}
+
+// Tick does whatever is due.
+func (s *Session) Tick() {
+	now := s.host.Now()
+	s.tickCalls(now)
+	s.seekEpochs(now)
+	s.watch(now)
+}
+
+// UnderWay counts the calls that have not ended.
+func (s *Session) UnderWay() int { return s.underWay }
+
+func (s *Session) charter() *charter.Charter { return s.checker.Charter() }
+
+func (s *Session) peer(id charter.ID) *peer {
+	p := s.peers[id]
+	if p == nil {
+		p = &peer{id: id}
+		s.peers[id] = p
+	}
+	return p
+}
+
+func (s *Session) random() uint64 {
+	var b [8]byte
+	s.host.Random(b[:])
+	return binary.BigEndian.Uint64(b[:])
+}

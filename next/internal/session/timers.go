@@ -1,0 +1,56 @@
+package session
+
+import "time"
+
+// No wait in this package bears on safety.
+
+// TickEvery is how often a session needs [Session.Tick].
+const TickEvery = 20 * time.Millisecond
+
+// MaxTimeout stands for any longer one, whose deadline could overflow.
+const MaxTimeout = 100 * 365 * 24 * time.Hour
+
+// Sending again.
+const (
+	// A call is overdue after four times the usual latency, within these bounds. That doubles with each try, twice at most.
+	minPatience, maxPatience = 300 * time.Millisecond, time.Second
+	// A shard is sent nothing for so long after a Busy. That doubles each time that one call is turned away, three times at most.
+	busyPause = 20 * time.Millisecond
+	// A window grows slowly for so long after it has shrunk.
+	waryFor = 400 * time.Millisecond
+)
+
+// Shedding.
+const (
+	shedAfter = time.Second // a call may usually wait so long for a shard that is at work
+	flowGap   = time.Second // a shard that has said nothing for so long is not at work
+)
+
+// Learning epochs.
+const (
+	followEvery  = time.Second            // a councillor is polled so often in any case
+	stalledAfter = 100 * time.Millisecond // a shard that answers none of its calls for so long may have a new epoch
+	// Councillors are then polled at each tick. As the stall grows old, polls come after a sixteenth of its age, up to this.
+	slowestPoll = 500 * time.Millisecond
+	// The shard's candidates are asked too, if no councillor has answered for councilPatience, or the stall has lasted candidatesAfter.
+	councilPatience, candidatesAfter = 200 * time.Millisecond, time.Second
+)
+
+// Watching.
+const (
+	watchEvery = time.Second     // some of the servers are asked
+	statusFor  = 3 * time.Second // an answer counts as fresh
+	// lagFor is how long a server's word on its lag counts. A client that does not watch may have asked only once, at a bad moment.
+	lagFor = 10 * time.Second
+)
+
+// AnswerIn is how soon a member is expected to say how it is.
+const AnswerIn = time.Second
+
+// patience returns how long to wait for an answer after so many tries in vain.
+func (s *Session) patience(inVain int) time.Duration {
+	return min(max(4*s.latency, minPatience), maxPatience) << min(inVain, 2)
+}
+
+// pollInterval returns how often to ask for a new epoch during a stall of that age.
+func pollInterval(age time.Duration) time.Duration { return min(age/16, slowestPoll) }

@@ -1,0 +1,129 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/internal/frame"
+)
+
+// A watching client asks about watchAtOnce members at a time, and more if that would take over maxTurns to get round.
+const watchAtOnce, maxTurns = 16, 7
+
+// watching is a session's place in asking the members how they are.
+type watching struct {
+	on    bool
+	dueAt time.Duration
+	turn  int
+}
+
+// An inquiry is what a client has asked of one member, and heard.
+type inquiry struct {
+	phase       phase
+	hasAnswered bool // since its connection last failed
+
+	askedAt, answeredAt, failedAt time.Duration
+	awaitedSince                  time.Duration // the first ask since the last answer
+}
+
+type phase uint8
+
+const (
+	unasked phase = iota
+	awaited       // an ask has had no answer
+	settled
+)
+
+func (q *inquiry) asked(now time.Duration) {
+	if q.phase != awaited {
+		q.phase, q.awaitedSince = awaited, now
+	}
+	q.askedAt = now
+}
+
+func (q *inquiry) answered(now time.Duration) {
+	q.phase, q.hasAnswered, q.answeredAt = settled, true, now
+}
+
+func (q *inquiry) failed(now time.Duration) { q.hasAnswered, q.failedAt = false, now }
+
+func (q *inquiry) isLate(now, after time.Duration) bool {
+	return q.phase == awaited && now-q.awaitedSince >= after
+}
+
+// isAwaited reports whether the member has been asked since that time, and has neither answered nor been found out of reach.
+func (q *inquiry) isAwaited(since time.Duration) bool {
+	return q.askedAt >= since && max(q.answeredAt, q.failedAt) < since
+}
+
+// isReachable is true of a member that answered when it was last asked, however long ago, or that has answered lately.
+func (q *inquiry) isReachable(now time.Duration) bool {
+	return q.hasAnswered && (!q.isLate(now, AnswerIn) || now-q.answeredAt < statusFor)
+}
+
+// watched returns the councillors, and the servers that have not been evicted.
+func (s *Session) watched() []charter.ID {
+	c := s.charter()
+	return slices.DeleteFunc(slices.Concat(c.Councillors(), c.Servers()), func(id charter.ID) bool { return c.Member(id).Standing == charter.Evicted })
+}
+
+func (s *Session) inquire(id charter.ID, now time.Duration) {
+	p := s.peer(id)
+	if s.charter().Is(id, charter.Councillor) {
+		s.pollCouncillor(p, now)
+		return
+	}
+	p.asked(now)
+	s.send(id, new(frame.StatusAsk))
+}
+
+// watch asks the members whose turn it is. A turn takes them from all over the list, and so from many firms.
+func (s *Session) watch(now time.Duration) {
+	w := &s.watching
+	if !w.on || now < w.dueAt {
+		return
+	}
+	w.dueAt, w.turn = now+watchEvery, w.turn+1
+	members := s.watched()
+	turns := min(maxTurns, (len(members)+watchAtOnce-1)/watchAtOnce)
+	for i, id := range members {
+		if i%turns == w.turn%turns {
+			s.inquire(id, now)
+		}
+	}
+}
+
+// Poll asks every member how it is, and returns the time at which it did.
+func (s *Session) Poll() (at time.Duration) {
+	now := s.host.Now()
+	for _, id := range s.watched() {
+		s.inquire(id, now)
+	}
+	return now
+}
+
+// Polled reports whether every member has answered since that time, or has been found out of reach.
+func (s *Session) Polled(since time.Duration) bool {
+	return !slices.ContainsFunc(s.watched(), func(id charter.ID) bool { return s.peer(id).isAwaited(since) })
+}
+
+// Refresh asks every member that was not asked lately.
+func (s *Session) Refresh() {
+	now := s.host.Now()
+	for _, id := range s.watched() {
+		if p := s.peer(id); p.phase == unasked || now-p.askedAt > watchEvery+2*TickEvery {
+			s.inquire(id, now)
+		}
+	}
+}
+
+// Refreshed reports whether, after a Refresh, no answer is worth waiting for.
+func (s *Session) Refreshed() bool {
+	now := s.host.Now()
+	return !slices.ContainsFunc(s.watched(), func(id charter.ID) bool {
+		p := s.peer(id)
+		isFresh := p.hasAnswered && now-p.answeredAt < statusFor
+		return p.phase == awaited && !isFresh && p.failedAt < p.askedAt && now-p.askedAt < AnswerIn
+	})
+}
