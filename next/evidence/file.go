@@ -141,7 +141,7 @@ func KindOf(file []byte) Kind {
 
 // IsSecondDesign reports whether a file is evidence, an export or an imported history from before this design.
 func IsSecondDesign(file []byte) bool {
-	for _, old := range []string{"ledgerwatch evidence 2\n", "ledgerwatch export 1\n", "ledgerwatch imported history 1\n"} {
+	for _, old := range []string{"ledgerwatch evidence 2\n", "ledgerwatch export 2\n", "ledgerwatch imported history 2\n"} {
 		if bytes.HasPrefix(file, []byte(old)) {
 			return checkedBody(file) == nil // or else only its first line is damaged
 		}

@@ -1,0 +1,117 @@
+// Ledgerwatch-verify gives the verdict on an evidence file. It reads the files
+// that it is given and nothing else, and links no network or storage code.
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+
+	"quayside.example/ledgerwatch/next/evidence"
+	"quayside.example/ledgerwatch/next/internal/program"
+	"quayside.example/ledgerwatch/next/reference"
+)
+
+const usage = `Usage: ledgerwatch-verify --charter FILE [--json] EVIDENCE [ANSWER]
+       ledgerwatch-verify --charter FILE [--json] [--value FILE] RECEIPT
+       ledgerwatch-verify --charter FILE [--json] [--value FILE] HISTORY [PAGE...]
+       ledgerwatch-verify --version
+
+Says who did what, from the union's charter and the evidence alone. EVIDENCE is
+a proof, a challenge or an admission of loss. ANSWER answers a challenge. Any
+of these files may be in base64, alone or within a header, JSON or a letter.
+
+HISTORY is a record's history, and each PAGE goes further back than the file
+before it. With --value, it also says which versions had that file's bytes.
+
+Exit status:
+  0  guilt is proven, and the server is named
+  1  the evidence is invalid
+  2  no verdict: wrong usage, an unreadable file, a bad or outdated charter,
+     unknown rules, or a file that another release checks
+  3  the evidence is genuine, but proves no guilt
+`
+
+func main() { os.Exit(run(os.Args[1:], os.Stdout, os.Stderr)) }
+
+func run(args []string, stdout, stderr io.Writer) int {
+	flags := flag.NewFlagSet("ledgerwatch-verify", flag.ContinueOnError)
+	flags.SetOutput(stderr)
+	flags.Usage = func() { fmt.Fprint(stderr, usage) }
+	charterPath := nonEmpty(flags, "charter")
+	valuePath := nonEmpty(flags, "value")
+	// JSON can be parsed. Off by default, as people read the verdicts. Give it in scripts. Nothing was measured, and it has no journal
+	// entry.
+	asJSON := flags.Bool("json", false, "")
+	version := flags.Bool("version", false, "")
+	var paths []string
+	for { // package flag stops at the first file, but flags may follow it
+		if flags.Parse(args) != nil {
+			return exitNoVerdict
+		}
+		if flags.NArg() == 0 {
+			break
+		}
+		paths, args = append(paths, flags.Arg(0)), flags.Args()[1:]
+	}
+	if *version {
+		fmt.Fprintln(stdout, "ledgerwatch-verify", program.This())
+		return exitNoVerdict
+	}
+	if *charterPath == "" || len(paths) == 0 {
+		flags.Usage()
+		return exitNoVerdict
+	}
+
+	r := verify(*charterPath, paths, *valuePath)
+	switch {
+	case *asJSON:
+		line, _ := json.Marshal(r) // a report holds only strings, numbers and times that JSON can spell
+		fmt.Fprintf(stdout, "%s\n", line)
+	case r.Exit == exitNoVerdict:
+		fmt.Fprintln(stderr, r.Text)
+	default:
+		fmt.Fprintln(stdout, r.Text)
+	}
+	return r.Exit
+}
+
+// nonEmpty adds a string flag that refuses what an unset variable gives, since a check would then be left out.
+func nonEmpty(flags *flag.FlagSet, name string) *string {
+	value := new(string)
+	flags.Func(name, "", func(text string) error {
+		if *value = text; text == "" {
+			return errors.New("it is empty, as when a variable is unset")
+		}
+		return nil
+	})
+	return value
+}
+
+func verify(charterPath string, paths []string, valuePath string) report {
+	c, files, err := readAll(charterPath, paths)
+	if err != nil {
+		return noVerdict(err)
+	}
+	v, err := evidence.Judge(c, files[0], files[1:]...)
+	switch {
+	case evidence.IsUndecided(err):
+		return noVerdict(err)
+	case err != nil:
+		return notValid(err)
+	case valuePath == "":
+		return genuine(c, v)
+	case v.Kind != evidence.KindReceipt && v.Kind != evidence.KindHistory:
+		return noVerdict(errors.New("--value goes with a receipt or a history, and this is neither"))
+	}
+	data, err := read(valuePath, reference.MaxValue)
+	if err != nil {
+		return noVerdict(err)
+	}
+	r := genuine(c, v)
+	r.findValue(v.Values, valuePath, data)
+	return r
+}
