@@ -54,6 +54,7 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 
 **Accountability**
 
+- [proofs-from-signed-roots.md](proofs-from-signed-roots.md): the third design's proofs, three ways in which they could have framed a server, and what they leave to challenges.
 - [verify-then-act.md](verify-then-act.md): how the first design failed, the second, and what that costs.
 - [descent.md](descent.md): checking a snapshot by the log's hash, anchors, and confirming after a restart.
 - [snapshots-after-forks.md](snapshots-after-forks.md): how a snapshot could undo a confirmed write, and the arguments that failed.
@@ -75,6 +76,7 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 - [closing.md](closing.md): what the rule for closing an epoch left to decide.
 - [who-is-replaced.md](who-is-replaced.md): the policy, and what goes wrong without each of its rules.
 - [reference-sessions.md](reference-sessions.md): sessions that are never forgotten, and who can test a guess through an idempotency key.
+- [bug-era-under-an-old-charter.md](bug-era-under-an-old-charter.md): a leader could keep an era from beginning.
 - [reference-checkpoints.md](reference-checkpoints.md): the rule for checkpoints that keeps a proof small.
 - [vouchers.md](vouchers.md): restarts, old disks and floors.
 - [keeping-the-last-copy.md](keeping-the-last-copy.md): why a server gives up a copy only on the present word of the holders.

@@ -19,6 +19,7 @@ package evidence
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -147,6 +148,15 @@ func IsSecondDesign(file []byte) bool {
 		}
 	}
 	return false
+}
+
+// Open is Decode for a file of c's union, or of one that c succeeds. It also returns that union's charter.
+func Open(c *charter.Charter, file []byte) (Item, *charter.Charter, error) {
+	r := wire.NewReader(file)
+	r.Fixed(len(title))
+	c = cmp.Or(c.Of(r.Hash()), c)
+	item, err := Decode(c.Union(), file)
+	return item, c, err
 }
 
 // Decode returns the item in a file of that union. It checks no signature.

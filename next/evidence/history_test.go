@@ -50,6 +50,22 @@ func TestAHistoryIsWholeOrSaysThatItIsNot(t *testing.T) {
 	wantText(t, "does not begin with the receipt", &evidence.History{Receipt: s.Receipt(denied, 0)})
 }
 
+func TestReceiptsAndHistoriesOutliveTheirUnion(t *testing.T) {
+	s := newScene()
+	old, end := evidence.File(union, s.Receipt(s.line[2], 0)), s.line[4].Point
+	successor := must(union.Succeed(chartertest.Succession(union, hour.Wall(), []string{charter.FormatBase(end.Index, end.Hash)})))
+	s.Checker.Learn(successor)
+	for seat, m := range s.Members {
+		s.Members[seat] = evidencetest.NewProcess(successor, m.Server, 2)
+	}
+	s.NextEpoch(end)
+	for _, file := range [][]byte{old, evidence.File(successor, s.history())} {
+		if _, err := evidence.Judge(successor, file); err != nil {
+			t.Errorf("a %v: %v", evidence.KindOf(file), err)
+		}
+	}
+}
+
 func TestAReceiptShowsOnlyAValueThatWasStored(t *testing.T) {
 	s := newScene()
 	once := referencetest.Idempotent("x")

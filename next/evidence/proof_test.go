@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"quayside.example/ledgerwatch/next/chain"
+	"quayside.example/ledgerwatch/next/charter/chartertest"
 	"quayside.example/ledgerwatch/next/epoch"
 	"quayside.example/ledgerwatch/next/evidence"
 	"quayside.example/ledgerwatch/next/evidence/evidencetest"
@@ -194,6 +195,29 @@ func TestNothingThatAnHonestServerSignsConvictsIt(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestWhatIsCloseToALieIsNone(t *testing.T) {
+	s := newScene()
+	v, successor := s.Vouch(s.line[2]), s.Successor(s.line[2].Point)
+	both := s.accused.Sealer.Seal(chain.Nonce{}, [][]byte{v.Append(nil), successor.Append(nil)}).Parcels[0]
+	closing := evidence.Closing{Vouch: epoch.SignedVouch{Vouch: v, By: both.Authenticator(0)}, Successor: successor, By: both.Authenticator(1)}
+	wantText(t, "not under a later seal", &evidence.LateVouch{Closing: closing})
+
+	ofAnotherShard := s.vouch(s.rival[2], func(v *epoch.Vouch) { v.Shard++ })
+	wantText(t, "not of one process, shard and epoch", must(evidence.NewLedgerFork(&closing.Vouch, ofAnotherShard, s)))
+
+	grown, x := chartertest.Amended(union, chartertest.AddServer("s9", "f4")), s.excuse(s.rival[2])
+	x[1] = *evidencetest.NewProcess(grown, grown.Named("s9").ID, 1).Sign(x[1].Vouch)
+	if _, err := judge(must(evidence.NewShortBase(s.closing(&closing.Vouch, s.rival[2].Point, 0, x), s))); !evidence.IsUndecided(err) {
+		t.Errorf("an excuse by a server that this charter lacks: %v", err)
+	}
+}
+
+func TestARecoveryExcusesOnlyTheEpochThatItNames(t *testing.T) {
+	s := newScene()
+	s.NextEpoch(reference.Point{})
+	wantText(t, "GUILTY", must(evidence.NewShortBase(s.closing(s.vouch(s.line[1]), reference.Point{}, 1, nil), s)))
 }
 
 // The file's check is made anew each time, as a forger would.

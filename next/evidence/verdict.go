@@ -45,7 +45,7 @@ func IsUndecided(err error) bool {
 // Judge gives the verdict on an evidence file. A challenge may be followed by its answer, and the first page of a
 // history by the later ones, in order. An error means that the evidence is invalid, unless it [IsUndecided].
 func Judge(c *charter.Charter, file []byte, more ...[]byte) (*Verdict, error) {
-	item, err := Decode(c.Union(), file)
+	item, c, err := Open(c, file)
 	if err != nil {
 		return nil, err
 	}

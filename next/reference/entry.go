@@ -84,10 +84,11 @@ func (e *Entry) NeedsSync() bool {
 	return e.Time != 0 || e.Index%syncEvery == 0
 }
 
-// KnownTo reports whether c has the version of the charter that the entry names, if it names one.
-// No machine can run an entry that names an invented one, so a server must not take it.
+// KnownTo reports whether c has the version of the charter that the entry names, if it names one, and that version has its era.
+// A server must take no other entry. No machine can run one that names an invented version, and by naming
+// an old one a leader could keep an era from beginning.
 func (e *Entry) KnownTo(c *charter.Charter) bool {
-	return e.Time == 0 || hasVersion(c, e.Charter, e.CharterHash)
+	return e.Time == 0 || e.Era <= e.Charter && hasVersion(c, e.Charter, e.CharterHash)
 }
 
 // Size returns about the length of the entry's encoding with its values.

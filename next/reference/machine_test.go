@@ -147,6 +147,17 @@ func TestAnUnknownCharterOrRulesChangeNothing(t *testing.T) {
 	}
 }
 
+func TestAnEntryThatAServerMayTakeBeginsItsEra(t *testing.T) {
+	for version := range amended.Version() + 1 {
+		r := newRig(amended)
+		r.ledger.Charter, r.ledger.Era = amended.At(version), 3
+		e := r.ledger.Append(1)
+		if o := must(r.Run(e)); e.KnownTo(amended) != (r.Era() == 3 && o.Clock == recoveredAt) {
+			t.Errorf("by version %d the era is %d, and the clock %d", version, r.Era(), o.Clock)
+		}
+	}
+}
+
 func TestAMachineThatLacksStateGivesNoResult(t *testing.T) {
 	r, c := newRig(founded), referencetest.NewClient(founded, "c1", 0)
 	for i := range 40 {

@@ -27,7 +27,7 @@ func readAll(charterPath string, paths []string) (c *charter.Charter, files [][]
 		return nil, nil, err
 	}
 	wellFormed := func(b []byte) error {
-		_, err := evidence.Decode(c.Union(), b)
+		_, _, err := evidence.Open(c, b)
 		return err
 	}
 	for i, path := range paths {

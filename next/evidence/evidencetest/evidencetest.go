@@ -6,6 +6,7 @@ import (
 	"quayside.example/ledgerwatch/next/charter"
 	"quayside.example/ledgerwatch/next/charter/chartertest"
 	"quayside.example/ledgerwatch/next/epoch"
+	"quayside.example/ledgerwatch/next/epoch/epochtest"
 	"quayside.example/ledgerwatch/next/evidence"
 	"quayside.example/ledgerwatch/next/reference"
 	"quayside.example/ledgerwatch/next/reference/referencetest"
@@ -63,8 +64,7 @@ func NewShard(c *charter.Charter, shard charter.Shard) *Shard {
 
 // NextEpoch certifies a successor, which seats Members.
 func (s *Shard) NextEpoch(base reference.Point) {
-	next := s.Successor(base).Next
-	s.Epoch = &epoch.Certified{Epoch: next, Decision: chartertest.Decide(s.Checker.Charter(), next.Number, next.Leaf())[0]}
+	s.Epoch = epochtest.Certify(s.Checker.Charter(), s.Successor(base).Next)
 }
 
 // Successor returns one of the present epoch, which seats Members.
