@@ -21,13 +21,13 @@
 //	'x'                           the [Format]
 //	'a' number                    a row of the server's own log
 //	's'                           the copy's state (state.go)
-//	'c' index                     hash[32] heard said (first slot) entry
+//	'c' index                     hash[32] heard said (first slot) (a salt for each write) entry
 //	'o' index hash[32]            the same, for an entry that was set aside
 //	'h' index                     a [Final]: point checkpoint proof
 //	't' index                     a stored checkpoint: point ref clock
 //	'b' place                     a node of the trie, and then the places of its children
 //	'v' slot                      a value
-//	'w' slot                      a version
+//	'w' slot                      salt[16] version
 //	'r' revision index position   the slot of a version, in order of revision
 //	'k' key 0 0 revision          the same, in order of key; a byte 0 in the key is followed by 255
 //	'f'                           the fill that is under way: final ref (first place)

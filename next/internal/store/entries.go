@@ -16,17 +16,19 @@ type entryRow struct {
 	*reference.Entry
 	note      Note
 	firstSlot uint64
+	salts     []byte // one for each slot, so that to run the entry needs no values
 }
 
 func (row *entryRow) append(b []byte) []byte {
 	hash := row.Point().Hash
-	return row.Append(appendNumbers(append(b, hash[:]...), row.note.Heard, row.note.Said, row.firstSlot))
+	b = appendNumbers(append(b, hash[:]...), row.note.Heard, row.note.Said, row.firstSlot)
+	return row.Append(wire.AppendBytes(b, row.salts))
 }
 
 func (row *entryRow) read(r *wire.Reader) {
 	hash := r.Hash()
 	readNumbers(r, &row.note.Heard, &row.note.Said, &row.firstSlot)
-	row.Entry = new(reference.Entry)
+	row.salts, row.Entry = r.Bytes(reference.MaxRequests*reference.SaltSize), new(reference.Entry)
 	row.Read(r)
 	if r.Err() == nil && row.Point().Hash != hash {
 		r.Fail("an entry with the wrong hash")
@@ -49,16 +51,23 @@ func (row *entryRow) slots() iter.Seq2[int, uint64] {
 	}
 }
 
+func (row *entryRow) salt(slot uint64) []byte {
+	return row.salts[(slot-row.firstSlot)*reference.SaltSize:][:reference.SaltSize]
+}
+
 func (c *Copy) writeEntry(e *reference.Entry, note Note) bool {
-	s, row := c.store, &entryRow{e, note, c.lastSlot + 1}
+	s, row := c.store, &entryRow{Entry: e, note: note, firstSlot: c.lastSlot + 1}
 	for i, slot := range row.slots() {
 		c.lastSlot, c.lastWrite = slot, max(c.lastWrite, e.Index)
+		var salt [reference.SaltSize]byte
 		if size := e.Requests[i].ValueSize(); size > 0 {
 			if !c.require(i < len(e.Values) && len(e.Values[i]) == size, "an entry comes with its values") {
 				return false
 			}
 			c.set(rowValue, slot, e.Values[i])
+			salt = e.Values[i].Salt()
 		}
+		row.salts = append(row.salts, salt[:]...)
 	}
 	s.row = row.append(s.row[:0])
 	c.set(rowEntry, e.Index, s.row)

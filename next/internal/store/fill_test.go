@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -113,13 +114,78 @@ func TestSupplierThatCannotHelpIsTold(t *testing.T) {
 		t.Fatalf("a truncated checkpoint: %v", err)
 	}
 	s.FillTo(supplier.Final())
-	for want := s.FillWant(); want != nil; want = s.FillWant() {
-		orPanic(s.FillTake(supplier.Supply(want)))
-	}
+	s.fill(supplier)
 	// It has each newest version, and none of those that they replaced.
 	if err := s.VersionsTake(s.Supply(s.VersionsWant())); !errors.Is(err, store.ErrShort) || s.VersionsWant() == nil {
 		t.Fatalf("withheld versions: %v", err)
 	}
+}
+
+func TestVersionsThatTwoFillsLeftOutAreFetched(t *testing.T) {
+	u := newTruth()
+	supplier, s := u.newServer(), u.newServer()
+	for range 2 {
+		u.put(0, 5, 10)
+		u.put(0, 5, 10)
+		u.add(45 * time.Minute)
+		s.FillTo(supplier.follow(u.last()).Final())
+		s.fill(supplier)
+	}
+	supplier.tidy()
+	s.fetch(supplier)
+	s.checkHistories(t, 0)
+	first := u.outcomes[1].Changes[0].Record
+	s.checkSalt(t, first)
+	if s.Value(&first) != nil {
+		t.Fatal("a value that has expired was fetched")
+	}
+}
+
+// beginFill returns a copy that has run an unsettled checkpoint, and then begun to fill.
+func beginFill() (s, supplier *server) {
+	u := newTruth()
+	u.put(0, 600, 1)
+	s = u.newServer().follow(u.last())
+	u.add(time.Minute, u.client.Put(keyOf(0), ""))
+	s.Append(u.entries[u.last()], store.Note{})
+	s.runAll()
+	u.add(time.Minute, u.client.Put(keyOf(1), ""))
+	u.put(0, 600, 1)
+	supplier = u.newServer().follow(u.last())
+	s.FillTo(supplier.Final())
+	return s, supplier
+}
+
+func TestTruncationSparesWhatAFillShares(t *testing.T) {
+	t.Parallel()
+	s, supplier := beginFill()
+	s.Settle(s.truth.final(s.Head().Index))
+	s.tidy()
+	s.checkHistories(t, 0)
+	s.fetch(supplier)
+	s.checkNothingLeaks(t)
+}
+
+func TestFillThatWasGivenUpLeavesNothing(t *testing.T) {
+	t.Parallel()
+	s, supplier := beginFill()
+	for strings.Count(rowsOf(s.disk), "w") == 600 {
+		orPanic(s.FillTake(supplier.Supply(s.FillWant())))
+	}
+	u := s.truth
+	for _, e := range u.entries[s.Head().Index+1:] {
+		s.Append(e, store.Note{})
+	}
+	s.Settle(u.final(u.last()))
+	if s.FillWant() == nil || s.Run() == nil || s.FillWant() != nil {
+		t.Fatal("running did not take the fill's place")
+	}
+	// What that fill brought is replaced and expires, and another fill is asked for before the ledger has run.
+	u.put(0, 600, 1)
+	u.add(2 * history)
+	s.FillTo(supplier.follow(u.last()).Final())
+	s.fetch(supplier)
+	s.follow(u.last()).checkNothingLeaks(t)
 }
 
 // FuzzFill gives any bytes to both sides of a fill, which must then end as if nothing had happened.

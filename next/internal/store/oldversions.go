@@ -64,11 +64,11 @@ func (c *Copy) VersionsWant() []byte {
 
 func (c *Copy) supplyVersions(out *reply, w versionsWant) {
 	for steps := 0; steps < maxWanted && w.isOpen() && !out.isFull(); steps++ {
-		v, encoded, _ := c.version(w.from)
+		v, row, _ := c.version(w.from)
 		if v == nil {
 			return
 		}
-		out.add(true, encoded)
+		out.add(true, row)
 		if v.OfKey.Revision != 0 {
 			_, replaced, slot := c.version(v.OfKey)
 			out.add(true, replaced)

@@ -109,7 +109,7 @@ func (c *Copy) noteChanges(row *entryRow, changes []reference.Change) {
 		change := &changes[0]
 		changes = changes[1:]
 		// The key is copied, or it would keep the entry's values in memory.
-		v := &version{name{change.Record.Link(), bytes.Clone(change.Key), slot}, change.Version, change.Old.Link()}
+		v := &version{name{change.Record.Link(), bytes.Clone(change.Key), slot}, slices.Concat(row.salt(slot), change.Version), change.Old.Link()}
 		if c.newVersions == nil {
 			c.newVersions = map[wire.Hash]*version{}
 		}
@@ -170,7 +170,7 @@ func (c *Copy) storeSegment(s *segment) {
 		if v.Index <= c.fetchedTo && c.storedSlot(v.Link) != 0 {
 			s.garbage.slots = append(s.garbage.slots, v.slot)
 		} else {
-			c.writeVersion(v.name, v.encoded)
+			c.writeVersion(v.name, v.row)
 		}
 		replaced.add(v.replaces, v.key, v.Revision)
 	}

@@ -306,3 +306,18 @@ func TestFollowingFromOutsideKeepsFewReceipts(t *testing.T) {
 		t.Fatalf("it keeps %d receipts, and has run %d entries", n, s.Ran().Index)
 	}
 }
+
+func TestLastFinalOfAStretchOutlivesARestart(t *testing.T) {
+	u := newTruth()
+	for range 6 {
+		u.add(time.Second)
+	}
+	s := u.newServer().follow(3)
+	s.Skip(u.point(6))
+	s.Settle(u.final(6))
+	s.commit()
+	s.crash()
+	if f, _ := s.FinalAfter(1); f.Index != 3 || s.Final().Index != 6 {
+		t.Fatalf("it keeps the Finals %d and %d", f.Index, s.Final().Index)
+	}
+}

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/next/reference"
@@ -16,7 +17,7 @@ import (
 //	      | 'V' link above values versions                    a versionGap and a horizon
 //	path  = depth, and the bytes that hold so many nibbles
 //	reply = 0                                                 the supplier lacks the checkpoint
-//	      | 1, and then any number of: isVersion string
+//	      | 1, and then any number of: isVersion string     a versionRow, or a node or value
 //
 // A reply does not say what it answers. Its taker files each piece under its hash, and looks up what it needs.
 // So a reply that is late, repeated or false can do no harm.
@@ -25,7 +26,7 @@ const (
 	wantVersions = 'V'
 
 	// maxWanted bounds the nodes, and the versions, of one want. So it bounds the time that either side spends.
-	maxWanted = 512
+	maxWanted = 256
 	maxPieces = 3 * maxWanted
 	// A reply is full at fullReply bytes, and its last pieces take it no further than maxReply.
 	fullReply = 3 << 20
@@ -100,7 +101,7 @@ func (c *Copy) supplyRecords(out *reply, links []reference.Link) {
 	for _, l := range links {
 		slot := c.slotOf(l)
 		if v := c.newVersions[l.Hash]; v != nil {
-			unstored[slot] = v.encoded
+			unstored[slot] = v.row
 		}
 		keys = append(keys, disk.BulkOf(rowVersion, uint32(c.shard), slot), disk.BulkOf(rowValue, uint32(c.shard), slot))
 	}
@@ -141,7 +142,7 @@ func readReply(b []byte) (*pieces, error) {
 		case count == maxPieces || len(b) > maxReply:
 			r.Fail("more than was asked for")
 		case isVersion:
-			p.versions[reference.VersionHash(piece)] = piece
+			p.versions[reference.VersionHash(versionRow(piece).encoded())] = piece
 		default:
 			p.others[wire.Sum(piece)] = piece
 		}
@@ -152,15 +153,12 @@ func readReply(b []byte) (*pieces, error) {
 	return p, nil
 }
 
-// version returns the version that a link names, and its encoding, or nil.
-func (p *pieces) version(l reference.Link) (*reference.Version, []byte) {
-	encoded := p.versions[l.Hash]
-	if encoded == nil {
-		return nil, nil
-	}
-	v, _ := l.Open(encoded)
-	p.used += len(encoded)
-	return v, encoded
+// version returns the version that a link names, or nil.
+func (p *pieces) version(l reference.Link) (*reference.Version, versionRow) {
+	row := versionRow(p.versions[l.Hash])
+	v, _ := l.Open(row.encoded())
+	p.used += len(row)
+	return v, row
 }
 
 // other returns the node or value that has a hash, or nil.
@@ -180,21 +178,24 @@ func (p *pieces) verdict(complete bool) error {
 
 // A fetched is a version from another server, with its value if it has one and that was wanted.
 type fetched struct {
-	link         reference.Link
-	key, encoded []byte
-	value        reference.Value
+	link  reference.Link
+	key   []byte
+	row   versionRow
+	value reference.Value
 }
 
 // fetch returns the version that a link names, and reports whether the reply has all of it.
 func (p *pieces) fetch(l reference.Link, withValue bool) (f fetched, ok bool) {
-	v, encoded := p.version(l)
+	v, row := p.version(l)
 	if v == nil {
 		return f, false
 	}
-	f = fetched{link: l, key: v.Write.Key, encoded: encoded}
+	f = fetched{link: l, key: v.Write.Key, row: row}
 	if !withValue || v.Write.ValueSize() == 0 {
 		return f, true
 	}
 	f.value = p.other(v.Write.Value)
+	salt := f.value.Salt() // which, unlike that in the row, has been checked
+	f.row = slices.Concat(salt[:], row.encoded())
 	return f, f.value != nil
 }

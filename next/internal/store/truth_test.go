@@ -173,13 +173,19 @@ func (s *server) commit() {
 
 func (s *server) crash() { *s = *s.truth.serverOn(s.disk.(*disk.Memory).Crash(), s.cacheBytes) }
 
-// fetch ends the fill, if there is one, and takes the old versions. It returns the size of each reply to the fill.
-func (s *server) fetch(from *server) (sizes []int) {
+// fill ends the fill, if there is one, and returns the size of each reply.
+func (s *server) fill(from *server) (sizes []int) {
 	for want := s.FillWant(); want != nil; want = s.FillWant() {
 		reply := from.Supply(want)
 		sizes = append(sizes, len(reply))
 		orPanic(s.FillTake(reply))
 	}
+	return sizes
+}
+
+// fetch is fill, and then takes the old versions.
+func (s *server) fetch(from *server) []int {
+	sizes := s.fill(from)
 	for want := s.VersionsWant(); want != nil; want = s.VersionsWant() {
 		orPanic(s.VersionsTake(from.Supply(want)))
 	}
@@ -240,6 +246,13 @@ func (s *server) checkValue(t failer, r reference.Record) {
 	}
 }
 
+func (s *server) checkSalt(t failer, r reference.Record) {
+	t.Helper()
+	if salt, ok := s.Salt(r.Link()); !ok || salt != s.truth.entries[r.Index].Values[r.Position].Salt() {
+		t.Fatalf("the salt of revision %d is %x, %v", r.Revision, salt, ok)
+	}
+}
+
 // checkHistories wants only true versions, and all of those that were replaced at or after a time.
 func (s *server) checkHistories(t failer, since reference.Time) {
 	t.Helper()
@@ -248,6 +261,7 @@ func (s *server) checkHistories(t failer, since reference.Time) {
 			t.Fatalf("%s has the record %+v, want %+v", key, record, changes[0].Record)
 		}
 		s.checkValue(t, changes[0].Record)
+		s.checkSalt(t, changes[0].Record)
 		list := s.History([]byte(key), changes[0].Record.Link(), len(changes)+1)
 		for i, encoded := range list {
 			if string(encoded) != string(changes[i].Version) {

@@ -15,10 +15,16 @@ type name struct {
 	slot uint64
 }
 
+// A versionRow is the salt of a version's value, and then the version. With the salt, whoever has kept
+// an old value's data can show that it is the version's.
+type versionRow []byte
+
+func (row versionRow) encoded() []byte { return row[min(len(row), reference.SaltSize):] }
+
 // A version is one that has not been stored yet.
 type version struct {
 	name
-	encoded  []byte
+	row      versionRow
 	replaces reference.Link
 }
 
@@ -40,9 +46,9 @@ func (c *Copy) byKey(key []byte, revision uint64) []byte {
 	return c.store.key
 }
 
-func (c *Copy) writeVersion(n name, encoded []byte) {
+func (c *Copy) writeVersion(n name, row versionRow) {
 	s := c.store
-	c.set(rowVersion, n.slot, encoded)
+	c.set(rowVersion, n.slot, row)
 	s.row = wire.AppendUint(s.row[:0], n.slot)
 	s.disk.Set(c.byRevision(n.Link), s.row)
 	s.disk.Set(c.byKey(n.key, n.Revision), s.row)
@@ -58,7 +64,7 @@ func (c *Copy) removeVersion(n name) {
 func (c *Copy) writeFetched(f fetched) {
 	c.lastSlot++
 	c.touch()
-	c.writeVersion(name{f.link, f.key, c.lastSlot}, f.encoded)
+	c.writeVersion(name{f.link, f.key, c.lastSlot}, f.row)
 	if f.value != nil {
 		c.set(rowValue, c.lastSlot, f.value)
 	}
@@ -78,28 +84,36 @@ func (c *Copy) slotOf(l reference.Link) uint64 {
 	return c.storedSlot(l)
 }
 
-// version returns the version that a link names, and its encoding, or nil. The link may be anybody's word.
-func (c *Copy) version(l reference.Link) (v *reference.Version, encoded []byte, slot uint64) {
+// version returns the version that a link names, or nil. The link may be anybody's word.
+func (c *Copy) version(l reference.Link) (v *reference.Version, row versionRow, slot uint64) {
 	if unstored := c.newVersions[l.Hash]; unstored != nil {
-		encoded, slot = unstored.encoded, unstored.slot
+		row, slot = unstored.row, unstored.slot
 	} else if slot = c.storedSlot(l); slot != 0 {
-		encoded = c.get(rowVersion, slot)
+		row = c.get(rowVersion, slot)
 	}
-	v, err := l.Open(encoded)
+	v, err := l.Open(row.encoded())
 	if err != nil {
 		return nil, nil, 0
 	}
-	return v, encoded, slot
+	return v, row, slot
+}
+
+// Salt returns the salt of a version's value, for as long as the version is kept. If the value had expired when
+// the version was fetched, the salt is only the supplier's word. A wrong one makes no false value pass.
+func (c *Copy) Salt(l reference.Link) (salt [reference.SaltSize]byte, ok bool) {
+	v, row, _ := c.version(l)
+	copy(salt[:], row)
+	return salt, v != nil
 }
 
 // History returns at most limit encoded versions of a key, from a link back, as far as they are kept.
 func (c *Copy) History(key []byte, from reference.Link, limit int) (list [][]byte) {
 	for len(list) < limit && from.Revision != 0 {
-		v, encoded, _ := c.version(from)
+		v, row, _ := c.version(from)
 		if v == nil || !bytes.Equal(v.Write.Key, key) {
 			break
 		}
-		list, from = append(list, encoded), v.OfKey
+		list, from = append(list, row.encoded()), v.OfKey
 	}
 	return list
 }
