@@ -1,0 +1,99 @@
+package bench
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"quayside.example/ledgerwatch/next/reference"
+)
+
+// What a run does when its Config does not say.
+const (
+	DefaultKeys      = 100_000
+	DefaultValueSize = 1024
+	DefaultTimeout   = 10 * time.Second
+)
+
+// ShiftingUsage describes Config.Shifting as a flag.
+const ShiftingUsage = "move the popular keys every 5 s, and spread the sizes of values from a ninth of the mean to 3.6 times it"
+
+// maxOperations bounds all that one Load ever sends, and so its tables.
+const maxOperations = 1 << 32
+
+// Config describes the load. Only Rate and Duration are required.
+type Config struct {
+	Rate     int // operations a second, over all clients
+	Duration time.Duration
+	// Began, if set, is called as the schedule starts. Closing Stop ends it early.
+	Began func()
+	Stop  <-chan struct{}
+	Mix   Mix
+	// Keys is how many fresh keys are stored beforehand, for gets, puts and swaps
+	// to choose from. The default is DefaultKeys, or one for each operation of a
+	// run that has fewer.
+	Keys      int
+	Uniform   bool // choose keys evenly, and not by Zipf's law
+	ValueSize int  // the mean
+	// Shifting moves the popular keys every few seconds, and spreads the sizes of values
+	// from a ninth of the mean to over three times it.
+	Shifting bool
+	// HotRate is how many further operations a second go to one key. They follow
+	// the mix, with puts in place of inserts.
+	HotRate int
+	// Victim, if set, is a server, a councillor, or a firm with both, on this host. At FaultAt it suffers the
+	// Fault, which is kill unless it is stop, pause or cut. That is undone after
+	// RestartAfter, unless that is zero. The Fault "outside" is one that somebody else makes
+	// at those times, and then the victim may be on any host.
+	Victim, Fault         string
+	FaultAt, RestartAfter time.Duration
+	// Relapse, if set, has the victim fail again so long after its return, for as long.
+	Relapse time.Duration
+	// With several hosts loading one union, this one is Share of Shares, from 1. It
+	// takes that part of the load clients, and is charged that part of the servers' costs.
+	Share, Shares int
+	StartAt       time.Time // so that their runs coincide
+	Timeout       time.Duration
+	Logger        *slog.Logger
+}
+
+func (c *Config) totalRate() int { return c.Rate + c.HotRate }
+
+// returnAt is when the victim is back for good.
+func (c *Config) returnAt() time.Duration { return c.FaultAt + c.RestartAfter + 2*c.Relapse }
+
+func (c *Config) operations() int { return int(float64(c.totalRate()) * c.Duration.Seconds()) }
+
+// Check fills in the defaults, and refuses a load that cannot be run.
+func (c *Config) Check() error {
+	c.Mix = cmp.Or(c.Mix, PeakMix)
+	c.Keys = cmp.Or(c.Keys, min(DefaultKeys, c.operations()))
+	c.ValueSize = cmp.Or(c.ValueSize, DefaultValueSize)
+	c.Timeout = cmp.Or(c.Timeout, DefaultTimeout)
+	c.FaultAt = cmp.Or(c.FaultAt, c.Duration/3)
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	c.Fault, c.Share, c.Shares = cmp.Or(c.Fault, "kill"), cmp.Or(c.Share, 1), cmp.Or(c.Shares, 1)
+	minMean, maxMean := MinValue, reference.MaxValue*2/3
+	if c.Shifting {
+		minMean, maxMean = 5*MinValue, reference.MaxValue/4
+	}
+	switch {
+	case c.Rate < 1 || c.HotRate < 0 || c.operations() < 1 || c.operations() > maxOperations/2:
+		return fmt.Errorf("cannot run %d operations a second for %v: choose a rate and a duration that make from 1 to %d operations", c.totalRate(), c.Duration, maxOperations/2)
+	case c.Keys < 1 || c.Keys >= maxOperations/2 || c.Timeout < 0:
+		return errors.New("the number of keys or the time-out is out of range: make it positive, or leave it out")
+	case c.ValueSize < minMean || c.ValueSize > maxMean:
+		return fmt.Errorf("values cannot average %d bytes: choose from %d to %d, as they vary either way", c.ValueSize, minMean, maxMean)
+	case c.Share < 1 || c.Share > c.Shares:
+		return fmt.Errorf("there is no share %d of %d: number them from 1", c.Share, c.Shares)
+	case undo[c.Fault] == "":
+		return fmt.Errorf("a run cannot make the fault %q: choose kill, stop, pause, cut or outside", c.Fault)
+	case c.Victim != "" && c.HotRate > 0:
+		return errors.New("a fault and a hot key each set some shards apart: measure them in separate runs")
+	case c.Victim != "" && (c.FaultAt < 0 || c.RestartAfter < 0 || c.Relapse < 0 || c.returnAt() >= c.Duration):
+		return errors.New("the fault or the restart falls outside the run: make it earlier, or the run longer")
+	}
+	return nil
+}

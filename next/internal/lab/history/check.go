@@ -1,0 +1,71 @@
+package history
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"quayside.example/ledgerwatch/next/client"
+)
+
+// The ways in which a check fails.
+var (
+	ErrNotLinearizable = errors.New("the history is not linearizable")
+	ErrUndecided       = errors.New("the history could not be decided in time")
+)
+
+// Check returns nil if every key's operations are linearizable, searching for
+// up to patience on each. Otherwise it leaves the whole history in dir as JSON,
+// beside a page that draws the key at fault.
+func (h History) Check(dir string, patience time.Duration) error {
+	byKey := map[string][]*Operation{}
+	for i := range h.Operations {
+		if o := &h.Operations[i]; o.Outcome == Answered || o.Outcome == Unknown && o.Kind != client.Get {
+			byKey[o.Key] = append(byKey[o.Key], o)
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(byKey)) {
+		var search []porcupine.Operation
+		var last int64
+		for _, o := range byKey[key] {
+			returned := int64(o.Return)
+			last = max(last, int64(o.Call), returned)
+			if o.Outcome == Unknown {
+				returned = math.MaxInt64
+			}
+			search = append(search, porcupine.Operation{ClientId: o.Client, Input: o, Call: int64(o.Call), Return: returned})
+		}
+		search = append(search, porcupine.Operation{Input: theEnd, Call: last + 1, Return: last + 2})
+		model := modelOf(byKey[key])
+		if result := porcupine.CheckOperationsTimeout(model, search, patience); result != porcupine.Ok {
+			verdict := ErrNotLinearizable
+			if result == porcupine.Unknown {
+				verdict = ErrUndecided
+			}
+			_, info := porcupine.CheckOperationsVerbose(model, search, patience)
+			return errors.Join(fmt.Errorf("%w at key %q: see history.html and history.json in %s", verdict, key, dir), h.save(dir, model, info))
+		}
+	}
+	return nil
+}
+
+func (h History) save(dir string, model porcupine.Model, info porcupine.LinearizationInfo) error {
+	for _, n := range h.Notes {
+		info.AddAnnotations([]porcupine.Annotation{{Tag: "faults", Start: int64(n.At), Description: n.Text}})
+	}
+	return errors.Join(h.Save(dir), porcupine.VisualizePath(model, info, filepath.Join(dir, "history.html")))
+}
+
+// Save writes history.json into a directory.
+func (h History) Save(dir string) error {
+	file, _ := json.MarshalIndent(h, "", " ") // strings and numbers always encode
+	return os.WriteFile(filepath.Join(dir, "history.json"), file, 0o644)
+}
