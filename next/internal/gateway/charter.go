@@ -1,0 +1,73 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"quayside.example/ledgerwatch/internal/gateway/front"
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/client"
+)
+
+var (
+	errBigCharter = Invalid.Because("the body is too large for a charter: send its file, of at most %d bytes", charter.MaxFile)
+	errCrossSite  = Invalid.Because("another site's page may not do that: use curl, or `ledgerwatch charter publish`").WithCode(http.StatusForbidden)
+)
+
+// amend takes the certified amendments in a charter's file, and gives the pending one to the council.
+// It needs no right of the caller's, as the firms' signatures are the authority.
+func (g *Gateway) amend(w http.ResponseWriter, r *http.Request) *Problem {
+	// Unlike a PUT, a POST can be sent by any web page.
+	if new(http.CrossOriginProtection).Check(r) != nil {
+		return errCrossSite
+	}
+	file, problem := front.ReadBody(w, r, charter.MaxFile, errBigCharter)
+	if problem != nil {
+		return problem
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), g.cfg.Timeout)
+	defer cancel()
+	switch err := g.publish(ctx, file); {
+	case errors.Is(err, charter.ErrConflict), errors.Is(err, charter.ErrLate), errors.Is(err, client.ErrRefused):
+		return Conflict.Because("%v", err).WithCode(http.StatusConflict)
+	case errors.Is(err, client.ErrUnknown):
+		return Unknown.Because("%v", err)
+	case err != nil:
+		return Invalid.Because("%v", err)
+	}
+	return sendJSON(w, map[string]int{"charter_version": g.charter().Version()})
+}
+
+func (g *Gateway) publish(ctx context.Context, file []byte) error {
+	pending, preview, err := g.learn(file)
+	if err != nil || pending == nil {
+		return err
+	}
+	if err := g.client.CheckReady(ctx, preview); err != nil {
+		return err
+	}
+	return g.client.Publish(ctx, pending.Encode())
+}
+
+// learn takes a file's certified amendments. It returns the pending one, if there is one, and the charter that it would make.
+func (g *Gateway) learn(file []byte) (pending *charter.Amendment, preview *charter.Charter, err error) {
+	g.judging.Lock()
+	defer g.judging.Unlock()
+	draft, err := charter.ParseDraft(file)
+	if err != nil {
+		return nil, nil, err
+	}
+	c, err := draft.Charter()
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := g.client.Learn(c); err != nil || draft.Pending == nil {
+		return nil, nil, err
+	}
+	if _, err := c.Approved(draft.Pending.Encode()); err != nil {
+		return nil, nil, err
+	}
+	preview, err = c.Preview(draft.Pending)
+	return draft.Pending, preview, err
+}

@@ -1,0 +1,283 @@
+package gateway
+
+import (
+	"encoding/binary"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc/codes"
+	health "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"quayside.example/ledgerwatch/internal/gateway/front"
+	"quayside.example/ledgerwatch/internal/gateway/unary"
+	"quayside.example/ledgerwatch/next/client"
+	"quayside.example/ledgerwatch/next/reference"
+)
+
+const (
+	// maxMessage is well above the largest valid request, so that a value that is
+	// somewhat too large is refused in our words and not in gRPC's.
+	maxMessage = 8 * reference.MaxValue
+	// maxStreams bounds the calls under way on one connection. Any more wait in the caller's
+	// gRPC library, which then tells the gateway the time that they had before they waited.
+	// So it is high enough for a flood to wait here, where it can be refused in time.
+	maxStreams = 1 << 14
+)
+
+// An rpc is a call of the part of etcd's KV service that concerns one key at a time.
+type rpc struct {
+	call
+	*unary.Call
+	wantsReceipt   bool
+	idempotencyKey string
+	reserved       int // bytes, for a value that it has read
+}
+
+// Metadata of a call.
+const (
+	// ReceiptMetadata, as "true", asks for a trailer of the same name, with the receipt in base64.
+	// That proves the answer offline. It is off by default, as etcd's clients ignore trailers. Ask for it if the caller keeps its own
+	// receipts. Its cost was not measured (journal/keeping-receipts.md).
+	ReceiptMetadata = "ledgerwatch-receipt"
+	// IdempotencyMetadata is as [IdempotencyHeader], and RepeatedMetadata is a trailer like [RepeatedHeader].
+	IdempotencyMetadata, RepeatedMetadata = "idempotency-key", "ledgerwatch-repeated"
+)
+
+func (g *Gateway) etcdServer() *unary.Server {
+	return &unary.Server{
+		Methods: map[string]func(*unary.Call){
+			pb.KV_Range_FullMethodName:       method(g, (*rpc).get),
+			pb.KV_Put_FullMethodName:         method(g, (*rpc).put),
+			pb.KV_DeleteRange_FullMethodName: method(g, (*rpc).delete),
+			pb.KV_Txn_FullMethodName:         method(g, (*rpc).txn),
+
+			pb.Watch_Watch_FullMethodName:        method(g, (*rpc).watch),
+			pb.Cluster_MemberList_FullMethodName: method(g, (*rpc).memberList),
+			pb.Maintenance_Status_FullMethodName: method(g, (*rpc).endpointStatus),
+			pb.Maintenance_Alarm_FullMethodName:  method(g, (*rpc).alarms),
+			health.Health_Check_FullMethodName:   method(g, (*rpc).health),
+		},
+		Streams: map[string]bool{pb.Watch_Watch_FullMethodName: true}, Metadata: []string{ReceiptMetadata, IdempotencyMetadata}, Page: front.EtcdPages(g.ailment),
+		Unknown: unknownMethod, InDoubt: inDoubt, Handshake: front.GreetTimeout, MaxRequest: maxMessage, MaxCalls: maxStreams,
+	}
+}
+
+// method decodes a request for serve, which either refuses it or sees that the call ends.
+func method[T any, Request interface {
+	*T
+	proto.Message
+}](g *Gateway, serve func(*rpc, Request) error) func(*unary.Call) {
+	return func(c *unary.Call) {
+		q, r := Request(new(T)), &rpc{call: call{Gateway: g, door: etcdDoor, caller: c, deadline: g.deadlineFor(c.Deadline)}, Call: c}
+		if err := proto.Unmarshal(c.Request, q); err != nil {
+			c.End(nil, status.Errorf(codes.Internal, "the request cannot be decoded (%v): use version 3 of etcd's API", err))
+		} else if problem := r.readMetadata(); problem != nil {
+			r.fail(problem)
+		} else if err := serve(r, q); err != nil {
+			c.End(nil, err)
+		}
+	}
+}
+
+func (r *rpc) readMetadata() (problem *Problem) {
+	var understood bool
+	if r.wantsReceipt, understood = front.Wish(r.Metadata(ReceiptMetadata)); !understood {
+		return Invalid.Because("give %s as true or false", ReceiptMetadata)
+	}
+	r.idempotencyKey, problem = parseIdempotencyKey(r.Metadata(IdempotencyMetadata))
+	return problem
+}
+
+func unknownMethod(path string) error {
+	switch path {
+	case pb.KV_RangeStream_FullMethodName:
+		return unsupported("RangeStream", "use Range, on one key")
+	case pb.KV_Compact_FullMethodName:
+		return unsupported("Compact", "old revisions are not kept, so there is no need for it")
+	}
+	return unsupported(path, "it offers Range, Put, DeleteRange and Txn, on one key at a time")
+}
+
+func unsupported(what, instead string) error {
+	return status.Errorf(codes.Unimplemented, "Ledgerwatch does not support %s: %s", what, instead)
+}
+
+var errRange = unsupported("ranges or prefixes of keys", "keys are spread over shards by their hash, so name one key")
+
+// A write in doubt must not be sent again unasked, as it could then apply twice.
+// Proxies repeat a call on Unavailable, and etcd's client repeats even a write on
+// DeadlineExceeded or Canceled, so it gets none of those.
+var codeOf = map[Outcome]codes.Code{
+	Invalid: codes.InvalidArgument, Denied: codes.PermissionDenied, Refused: codes.Unavailable, Unknown: codes.Unknown,
+}
+
+// fromNode reports whether the caller is npm's etcd3, or another user of Node's gRPC library.
+func fromNode(c *unary.Call) bool { return strings.Contains(c.Agent, "grpc-node") }
+
+// inDoubt returns the code for a call that may have had its effect. npm's etcd3 repeats any call on Unknown too, unless it is told not to.
+func inDoubt(c *unary.Call) codes.Code {
+	if fromNode(c) {
+		return codes.FailedPrecondition
+	}
+	return codeOf[Unknown]
+}
+
+// fail ends the call with a problem.
+func (r *rpc) fail(problem *Problem) {
+	code := codeOf[problem.Outcome]
+	if problem.Outcome == Unknown {
+		code = inDoubt(r.Call)
+	}
+	r.End(nil, status.Error(code, problem.Reason))
+}
+
+// perform starts an operation. A problem ends the call, and a result is left to then.
+func (r *rpc) perform(op client.Op, then func(*client.Result)) { r.start(op, either(then, r.fail)) }
+
+func either(succeed func(*client.Result), fail func(*Problem)) ending {
+	return func(result *client.Result, problem *Problem) {
+		if problem != nil {
+			fail(problem)
+		} else {
+			succeed(result)
+		}
+	}
+}
+
+// named gives a call's only write its idempotency key, if it has one.
+func (r *rpc) named(write client.Op) client.Op {
+	write.IdempotencyKey = r.idempotencyKey
+	return write
+}
+
+// keep claims room for the call to wait with the result of a read, in place of any before, and reports whether there is any.
+func (r *rpc) keep(got *client.Result) bool {
+	more := max(0, len(got.Value)-r.reserved)
+	if !r.Reserve(more) {
+		return false
+	}
+	r.reserved += more
+	return true
+}
+
+// answer ends the call with a reply that a result has decided.
+func (r *rpc) answer(reply proto.Message, decisive *client.Result) {
+	r.describe(decisive)
+	r.End(reply, nil)
+}
+
+func (r *rpc) describe(decisive *client.Result) {
+	if r.wantsReceipt {
+		r.SetTrailer(ReceiptMetadata, receiptText(decisive))
+	}
+	r.noteRepeat(decisive)
+}
+
+func (r *rpc) noteRepeat(result *client.Result) {
+	if result.Repeated {
+		r.SetTrailer(RepeatedMetadata, "true")
+	}
+}
+
+func (g *Gateway) header(revision uint64) *pb.ResponseHeader {
+	union := g.cfg.Charter.Union()
+	return &pb.ResponseHeader{ClusterId: binary.BigEndian.Uint64(union[:]), MemberId: uint64(g.self.ID), Revision: int64(revision)}
+}
+
+// get reads one key. Limits and orders cannot change the answer, and a
+// serializable read is served as a linearizable one.
+func (r *rpc) get(q *pb.RangeRequest) error {
+	op, err := getOp(q)
+	if err == nil {
+		r.perform(op, func(result *client.Result) {
+			r.answer(r.got(q, recordOf(q.Key, result), result.Index), result)
+		})
+	}
+	return err
+}
+
+func getOp(q *pb.RangeRequest) (op client.Op, err error) {
+	switch {
+	case len(q.RangeEnd) > 0:
+		err = errRange
+	case q.Revision > 0:
+		err = unsupported("reading at a revision", "only a key's newest value is kept, so leave the revision out")
+	case q.MinModRevision != 0 || q.MaxModRevision != 0 || q.MinCreateRevision != 0 || q.MaxCreateRevision != 0:
+		err = unsupported("filters on revisions", "get the key and look at its revisions")
+	}
+	return client.Op{Kind: client.Get, Key: q.Key}, err
+}
+
+// recordOf returns what a get found, or nil if the key is absent.
+func recordOf(key []byte, got *client.Result) *mvccpb.KeyValue {
+	if !got.Found {
+		return nil
+	}
+	return &mvccpb.KeyValue{Key: key, Value: got.Value, CreateRevision: int64(got.Created), ModRevision: int64(got.Revision), Version: int64(got.Version)}
+}
+
+func (g *Gateway) got(q *pb.RangeRequest, record *mvccpb.KeyValue, revision uint64) *pb.RangeResponse {
+	response := &pb.RangeResponse{Header: g.header(revision)}
+	if record == nil {
+		return response
+	}
+	if q.KeysOnly {
+		record = &mvccpb.KeyValue{Key: record.Key, CreateRevision: record.CreateRevision, ModRevision: record.ModRevision, Version: record.Version}
+	}
+	if response.Count = 1; !q.CountOnly {
+		response.Kvs = []*mvccpb.KeyValue{record}
+	}
+	return response
+}
+
+func (r *rpc) put(q *pb.PutRequest) error {
+	if q.PrevKv {
+		return r.alone(&pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: q}}, func(a *pb.ResponseOp) proto.Message { return a.GetResponsePut() })
+	}
+	op, err := putOp(q)
+	if err == nil {
+		r.perform(r.named(op), func(result *client.Result) {
+			r.answer(&pb.PutResponse{Header: r.header(result.Index)}, result)
+		})
+	}
+	return err
+}
+
+func putOp(q *pb.PutRequest) (op client.Op, err error) {
+	switch {
+	case q.Lease != 0 || q.IgnoreLease:
+		err = unsupported("leases", "a key stays until it is deleted, so leave the lease out")
+	case q.IgnoreValue:
+		err = unsupported("ignore_value", "send the value")
+	}
+	return client.Op{Kind: client.Put, Key: q.Key, Value: q.Value}, err
+}
+
+func (r *rpc) delete(q *pb.DeleteRangeRequest) error {
+	if q.PrevKv {
+		return r.alone(&pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: q}}, func(a *pb.ResponseOp) proto.Message { return a.GetResponseDeleteRange() })
+	}
+	op, err := deleteOp(q)
+	if err == nil {
+		r.perform(r.named(op), func(result *client.Result) { r.answer(r.deleted(result), result) })
+	}
+	return err
+}
+
+func deleteOp(q *pb.DeleteRangeRequest) (op client.Op, err error) {
+	if len(q.RangeEnd) > 0 {
+		err = errRange
+	}
+	return client.Op{Kind: client.Delete, Key: q.Key}, err
+}
+
+func (g *Gateway) deleted(result *client.Result) *pb.DeleteRangeResponse {
+	response := &pb.DeleteRangeResponse{Header: g.header(result.Index)}
+	if result.Changed {
+		response.Deleted = 1
+	}
+	return response
+}

@@ -1,0 +1,125 @@
+// Package gateway is a firm's own door to the union. It offers etcd's KV API and
+// HTTP to the firm's applications, and speaks for them with one client key. To
+// the firm's operators it offers the console, metrics, and the evidence it holds.
+//
+// A request at either door (etcd.go and txn.go, or httpkey.go) becomes operations
+// (operation.go), which package client carries out.
+// Package front listens for the requests.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/gateway/front"
+	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/client"
+)
+
+// Defaults for a [Config].
+const (
+	DefaultEtcd    = "127.0.0.1:2379"
+	DefaultHTTP    = "127.0.0.1:8080"
+	DefaultTimeout = 10 * time.Second
+)
+
+// Config says whom a gateway speaks for, and where it listens.
+type Config struct {
+	Charter *charter.Charter
+	Key     *keys.Private // a client's
+	// Dir and Routes are as in [client.Config].
+	Dir, Routes string
+	// Etcd and HTTP are the addresses of the two doors.
+	Etcd, HTTP string
+	// TLS, if set, guards both doors and must verify callers: see [front.ServerTLS].
+	TLS *tls.Config
+	// Timeout is how long an operation is retried.
+	Timeout time.Duration
+	// Archive, if set, gets the receipt of every write. Its owner closes it after [Gateway.Run].
+	Archive Archive
+	// Evidence, if set, returns what is held against servers, oldest first. The gateway serves it, and goes by it for their states.
+	Evidence func() []Exhibit
+	Logger   *slog.Logger
+}
+
+// A Gateway has its doors open, and answers at them once it runs.
+type Gateway struct {
+	cfg        Config
+	self       *charter.Member
+	client     *client.Client
+	metrics    *metrics
+	doors      *front.Doors
+	seen       atomic.Pointer[glance] // at the last look
+	history    *history
+	contention contention
+	turns      turns
+	receipts   *receipts  // nil unless they are kept
+	judging    sync.Mutex // checking evidence or a charter can take a core and megabytes
+}
+
+func (g *Gateway) charter() *charter.Charter { return g.client.Charter() }
+
+// Open claims the gateway's addresses and its directory. [Gateway.Run] must
+// follow, and gives them back.
+func Open(cfg Config) (*Gateway, error) {
+	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	g := &Gateway{cfg: cfg, self: cfg.Charter.Owner(cfg.Key)}
+	switch {
+	case g.self == nil || g.self.Role != charter.Client:
+		return nil, fmt.Errorf("the charter has no client with the key %s: give the gateway a client key of its firm", cfg.Key.Public())
+	case cfg.Timeout < 0:
+		return nil, errors.New("the timeout is negative: give one like 10s")
+	}
+	var err error
+	g.doors, err = front.Open(front.Config{
+		Etcd: cmp.Or(cfg.Etcd, DefaultEtcd), HTTP: cmp.Or(cfg.HTTP, DefaultHTTP), TLS: cfg.TLS, Timeout: cfg.Timeout, Logger: cfg.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	g.client, err = client.Open(client.Config{Charter: cfg.Charter, Key: cfg.Key, Dir: cfg.Dir, Routes: cfg.Routes, Watch: true, Logger: cfg.Logger})
+	if err != nil {
+		return nil, errors.Join(err, g.doors.Close())
+	}
+	if cfg.Archive != nil {
+		g.receipts = newReceipts(cfg.Archive)
+	}
+	g.metrics, g.history, g.contention.seed = newMetrics(g), newHistory(), maphash.MakeSeed()
+	g.seen.Store(new(glance))
+	return g, nil
+}
+
+// EtcdAddress returns where the gateway serves etcd's API.
+func (g *Gateway) EtcdAddress() string { return g.doors.EtcdAddress() }
+
+// HTTPAddress returns where the gateway serves HTTP.
+func (g *Gateway) HTTPAddress() string { return g.doors.HTTPAddress() }
+
+// Run serves until ctx ends, lets the operations under way finish, and closes
+// the gateway.
+func (g *Gateway) Run(ctx context.Context) error {
+	g.look()
+	var serving sync.WaitGroup
+	serving.Go(func() { g.doors.Serve(ctx, g.etcdServer(), g.httpHandler()) })
+	g.cfg.Logger.Info("gateway is serving", "client", g.self.Name, "etcd", g.EtcdAddress(), "http", g.HTTPAddress(), "tls", g.cfg.TLS != nil)
+	for looks := time.Tick(lookEvery); ctx.Err() == nil; {
+		select {
+		case <-looks:
+			g.look()
+		case <-ctx.Done():
+		}
+	}
+	serving.Wait()
+	defer g.receipts.close()
+	return g.client.Close()
+}

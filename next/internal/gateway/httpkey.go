@@ -1,0 +1,157 @@
+package gateway
+
+import (
+	"context"
+	"encoding/base64"
+	"fmt"
+	"net/http"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/gateway/front"
+	"quayside.example/ledgerwatch/next/client"
+	"quayside.example/ledgerwatch/next/reference"
+)
+
+// KeyPath comes before a key in a URL. The rest of the path, with its escapes
+// undone, is the key: no slash or dot in it means anything.
+const KeyPath = "/v1/kv/"
+
+// IdempotencyHeader names a write, so that a repeat through any gateway of the firm gets the first outcome.
+const IdempotencyHeader = "Idempotency-Key"
+
+// Headers of a response about a key.
+const (
+	ReceiptHeader  = "Ledgerwatch-Receipt"  // an evidence file, in base64
+	WriterHeader   = "Ledgerwatch-Writer"   // the client that wrote the value
+	RepeatedHeader = "Ledgerwatch-Repeated" // "true" if the outcome is that of an earlier request with this idempotency key
+)
+
+// ETag returns the entity tag of a revision.
+func ETag(revision uint64) string { return front.ETag(revision) }
+
+// ParseETag returns the revision in an entity tag. The quotes are optional.
+func ParseETag(tag string) (revision uint64, ok bool) { return front.ParseETag(tag) }
+
+func receiptText(result *client.Result) string {
+	return base64.StdEncoding.EncodeToString(result.Receipt())
+}
+
+var (
+	errMethod      = Invalid.Because("a key takes GET, HEAD, PUT or DELETE").WithCode(http.StatusMethodNotAllowed)
+	errStillAbsent = Invalid.Because("only a write can have the condition that its key is still absent: use If-None-Match: * to read")
+	errAbsent      = Absent.Because("the key is absent")
+)
+
+func (g *Gateway) serveKey(w http.ResponseWriter, r *http.Request, key string) *Problem {
+	op, problem := parseOp(w, r, key)
+	if problem != nil {
+		return problem
+	}
+	c := &call{Gateway: g, door: httpDoor, caller: webCaller{r.Context()}, deadline: g.deadlineFor(time.Time{})}
+	if op.Kind == client.Get {
+		return c.serveRead(w, op)
+	}
+	return c.serveWrite(w, op)
+}
+
+var kindOf = map[string]client.Kind{http.MethodGet: client.Get, http.MethodHead: client.Get, http.MethodPut: client.Put, http.MethodDelete: client.Delete}
+
+func parseOp(w http.ResponseWriter, r *http.Request, key string) (op client.Op, problem *Problem) {
+	op = client.Op{Kind: kindOf[r.Method], Key: []byte(key)}
+	if op.Kind == 0 {
+		w.Header().Set("Allow", "GET, HEAD, PUT, DELETE")
+		return op, errMethod
+	}
+	if op.Expect, op.If, problem = front.Condition(r); problem != nil {
+		return op, problem
+	}
+	if op.IdempotencyKey, problem = parseIdempotencyKey(r.Header[IdempotencyHeader]); problem != nil {
+		return op, problem
+	}
+	if op.Kind == client.Put {
+		op.Value, problem = front.ReadBody(w, r, reference.MaxValue, errBigValue)
+	}
+	return op, problem
+}
+
+// serveRead judges a read's condition itself, as a shard knows only those of writes.
+func (c *call) serveRead(w http.ResponseWriter, op client.Op) *Problem {
+	if reference.IsStillAbsent(op.Expect) {
+		return errStillAbsent
+	}
+	result, problem := c.do(client.Op{Kind: client.Get, Key: op.Key})
+	if problem != nil {
+		return problem
+	}
+	describe(w.Header(), result)
+	switch {
+	case op.If && result.Revision != op.Expect:
+		return Conflict.Because("%s", conflictText(result))
+	case !result.Found:
+		return errAbsent
+	}
+	if writer := c.charter().Member(result.Writer); writer != nil {
+		w.Header().Set(WriterHeader, writer.Name)
+	}
+	front.Send(w, "application/octet-stream", result.Value)
+	return nil
+}
+
+func (c *call) serveWrite(w http.ResponseWriter, op client.Op) *Problem {
+	result, problem := c.do(op)
+	if problem != nil {
+		return problem
+	}
+	describe(w.Header(), result)
+	if result.Changed {
+		return nil
+	}
+	// A proxy or a library may have sent the request before, unknown to its caller and to this gateway.
+	effect := "this copy of the request changed nothing, but if it was sent before, as a proxy may do, an earlier copy may have applied: " +
+		"read the key before you decide again, or send writes with an " + IdempotencyHeader
+	if op.IdempotencyKey != "" {
+		effect = "no request with this idempotency key has changed anything"
+	}
+	if result.Conflict {
+		return Conflict.Because("%s; %s", conflictText(result), effect)
+	}
+	return Absent.Because("the key was absent; %s", effect)
+}
+
+// conflictText never calls the key absent, since to a client that may not read it every key seems so.
+func conflictText(result *client.Result) string {
+	if result.Found {
+		return fmt.Sprint("the condition did not hold, as the key was at revision ", result.Revision)
+	}
+	return "the condition did not hold"
+}
+
+func describe(h http.Header, result *client.Result) {
+	h.Set(ReceiptHeader, receiptText(result))
+	if result.Repeated {
+		h.Set(RepeatedHeader, "true")
+	}
+	if result.Changed {
+		h.Set("ETag", ETag(result.Index))
+	} else if result.Found {
+		h.Set("ETag", ETag(result.Revision))
+	}
+}
+
+// webCaller is whoever sent an HTTP request.
+type webCaller struct{ context.Context }
+
+func (w webCaller) Gone() bool { return w.Err() != nil }
+
+// do carries out an operation for the HTTP door. It waits even for a caller that has gone, so
+// that the operation counts towards that caller's share until it ends.
+func (c *call) do(op client.Op) (*client.Result, *Problem) {
+	var result *client.Result
+	ended := make(chan *Problem, 1)
+	c.start(op, func(r *client.Result, problem *Problem) {
+		result = r
+		ended <- problem
+	})
+	problem := <-ended
+	return result, problem
+}

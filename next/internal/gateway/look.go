@@ -1,0 +1,71 @@
+package gateway
+
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/client"
+)
+
+const lookEvery = time.Second // as often as the client polls
+
+// A glance is what the gateway noted at its last look, so that operations need not ask the client.
+type glance struct {
+	servers map[charter.ID]sight
+	shards  []client.ShardStatus
+}
+
+// seemsToServe reports whether a key's shard served at the last look.
+func (g *Gateway) seemsToServe(key []byte) bool {
+	shards, shard := g.seen.Load().shards, g.charter().ShardOf(key)
+	return int(shard) < len(shards) && shards[shard].Serving
+}
+
+// A sight is what the gateway has noted of one server.
+type sight struct {
+	reachable bool
+	rates     rates
+	// The figures from which the next rates are reckoned, and when the server gave them.
+	served uint64
+	sent   client.Traffic
+	at     time.Time
+}
+
+// rates are operations and bytes a second.
+type rates struct{ served, data, audit float64 }
+
+// look notes what the client knows by now, and tells the history. It
+// asks no server anything.
+func (g *Gateway) look() {
+	status, held, now := g.client.Status(), g.exhibits(), time.Now()
+	before, seen := g.seen.Load().servers, make(map[charter.ID]sight, len(status.Servers))
+	var union rates
+	for i := range status.Servers {
+		s := before[status.Servers[i].ID].update(&status.Servers[i], now)
+		if held.stateOf(status.Servers[i].ID) == Exposed {
+			s.rates = rates{} // its word is worthless
+		}
+		seen[status.Servers[i].ID] = s
+		union = rates{union.served + s.rates.served, union.data + s.rates.data, union.audit + s.rates.audit}
+	}
+	g.seen.Store(&glance{seen, status.Shards})
+	if failed, last := g.history.sample(now, union, status.AuditLag); failed > 0 {
+		g.cfg.Logger.Warn("operations failed", "count", failed, "last_outcome", last.Outcome, "last_error", last.Reason)
+	}
+}
+
+// update reckons the rates between two of the server's own reports. Servers are
+// polled at different times, and some seldom, so rates add up and counts do not.
+func (s sight) update(server *client.ServerStatus, now time.Time) sight {
+	next := sight{reachable: server.Reachable, served: server.Served, sent: server.Sent, at: now.Add(-server.Age)}
+	elapsed := next.at.Sub(s.at).Seconds()
+	switch restarted := next.served < s.served || next.sent.Data < s.sent.Data || next.sent.Audit < s.sent.Audit; {
+	case !server.Reachable || !s.reachable || restarted:
+	case elapsed < 0.5: // the same report, or too short a time to go by
+		return s
+	default:
+		rate := func(from, to uint64) float64 { return float64(to-from) / elapsed }
+		next.rates = rates{rate(s.served, next.served), rate(s.sent.Data, next.sent.Data), rate(s.sent.Audit, next.sent.Audit)}
+	}
+	return next
+}

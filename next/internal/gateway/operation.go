@@ -1,0 +1,167 @@
+package gateway
+
+import (
+	"errors"
+	"net/http"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/gateway/front"
+	"quayside.example/ledgerwatch/next/client"
+	"quayside.example/ledgerwatch/next/internal/session"
+	"quayside.example/ledgerwatch/next/reference"
+)
+
+type (
+	// An Outcome says how an operation ended.
+	Outcome = front.Outcome
+	// A Problem is an outcome that is not OK, and the body of every HTTP error.
+	Problem = front.Problem
+)
+
+// The outcomes are those of package front.
+const (
+	OK       = front.OK
+	Absent   = front.Absent
+	Conflict = front.Conflict
+	Invalid  = front.Invalid
+	Denied   = front.Denied
+	Refused  = front.Refused
+	Unknown  = front.Unknown
+)
+
+var outcomes = []Outcome{OK, Absent, Conflict, Invalid, Denied, Refused, Unknown}
+
+var (
+	errNoKey   = Invalid.Because("the key is empty: give one of 1 to %d bytes", reference.MaxKey)
+	errLongKey = Invalid.Because("the key is too long: the limit is %d bytes (1 KiB), so shorten it or use its hash", reference.MaxKey).
+			WithCode(http.StatusRequestURITooLong)
+	errBigValue = Invalid.Because("the value is too large: the limit is %d bytes (1 MiB), so split it over several keys", reference.MaxValue).
+			WithCode(http.StatusRequestEntityTooLarge)
+	errReused = Invalid.Because("%v", client.ErrReused).WithCode(http.StatusUnprocessableEntity)
+	errLate   = Refused.Because("%v (its time ran out before it was sent); it is safe to send again", client.ErrRefused)
+)
+
+// A door is a way in to the gateway.
+type door int
+
+const (
+	etcdDoor door = iota
+	httpDoor
+)
+
+// A call is one request at a door. It may take several operations.
+type call struct {
+	*Gateway
+	door     door
+	caller   interface{ Gone() bool }
+	deadline time.Time
+}
+
+// An ending is told how an operation ended. A conflict or an absent key is a result,
+// with a receipt, and no problem. It runs on a goroutine that all calls share, and must not wait.
+type ending func(*client.Result, *Problem)
+
+// deadlineFor bounds a call whose caller gives up at a time, unless that is zero. It
+// ends a little sooner, so that the caller hears whether a write was refused or is in
+// doubt. The client keeps that time with one ticker, so a call needs no timer.
+func (g *Gateway) deadlineFor(givesUp time.Time) time.Time {
+	now, timeout := time.Now(), g.cfg.Timeout
+	if !givesUp.IsZero() {
+		left := givesUp.Sub(now)
+		timeout = min(timeout, left-min(left/10, 250*time.Millisecond))
+	}
+	return now.Add(timeout - min(timeout/4, 2*session.TickEvery))
+}
+
+// start begins one operation, whose bytes must not change afterwards.
+func (c *call) start(op client.Op, then ending) {
+	kind, began := op.Kind, time.Now()
+	end := func(result *client.Result, problem *Problem) {
+		took := time.Since(began)
+		c.metrics.observe(c.door, kind, outcomeOf(kind, result, problem), took)
+		c.history.observe(kind, problem, took)
+		then(result, problem)
+	}
+	switch problem := check(op); {
+	case problem != nil:
+		end(nil, problem)
+	case kind != client.Get && !c.seemsToServe(op.Key):
+		c.probe(op, end)
+	default:
+		c.send(op, end)
+	}
+}
+
+// probe holds a write back until its key can be read. A write that is sent into an
+// outage stays in doubt, but one that was never sent can be refused. Suspecting an
+// outage wrongly costs one read.
+func (c *call) probe(write client.Op, then ending) {
+	c.send(client.Op{Kind: client.Get, Key: write.Key, Heads: true}, func(_ *client.Result, problem *Problem) {
+		// A shard that denies the read has answered too.
+		if problem != nil && problem.Outcome != Denied {
+			then(nil, problem)
+		} else {
+			c.send(write, then)
+		}
+	})
+}
+
+func (c *call) send(op client.Op, then ending) {
+	timeout := time.Until(c.deadline)
+	if timeout <= 0 || c.caller.Gone() {
+		then(nil, errLate)
+		return
+	}
+	if c.receipts != nil && op.Kind != client.Get {
+		then = c.receipts.keeping(op, then)
+	}
+	kind, isIdempotent := op.Kind, op.IdempotencyKey != ""
+	c.client.Start(op, timeout, func(result *client.Result, err error) {
+		if err != nil {
+			then(nil, explain(kind, isIdempotent, err))
+		} else {
+			then(result, nil)
+		}
+	})
+}
+
+func check(op client.Op) *Problem {
+	switch {
+	case len(op.Key) == 0:
+		return errNoKey
+	case len(op.Key) > reference.MaxKey:
+		return errLongKey
+	case len(op.Value) > reference.MaxValue:
+		return errBigValue
+	}
+	return nil
+}
+
+// explain calls a write refused only when the client is certain of it.
+func explain(kind client.Kind, isIdempotent bool, err error) *Problem {
+	switch {
+	case errors.Is(err, client.ErrInvalid):
+		return Invalid.Because("%v", err)
+	case errors.Is(err, client.ErrDenied):
+		return Denied.Because("%v", err)
+	case errors.Is(err, client.ErrReused):
+		return errReused
+	case errors.Is(err, client.ErrRefused) || kind == client.Get:
+		return Refused.Because("%v; it is safe to send again", err)
+	case isIdempotent:
+		return Unknown.Because("%v; send it again with the same idempotency key, within an hour", err)
+	}
+	return Unknown.Because("%v; with no idempotency key, repeat it only with a condition on the key's revision", err)
+}
+
+func outcomeOf(kind client.Kind, result *client.Result, problem *Problem) Outcome {
+	switch {
+	case problem != nil:
+		return problem.Outcome
+	case result.Conflict:
+		return Conflict
+	case kind == client.Get && !result.Found, kind == client.Delete && !result.Changed:
+		return Absent
+	}
+	return OK
+}

@@ -1,0 +1,138 @@
+package gateway
+
+import (
+	"cmp"
+	"math"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/gateway/archive"
+	"quayside.example/ledgerwatch/internal/gateway/front"
+	"quayside.example/ledgerwatch/next/client"
+)
+
+// ReceiptsPath comes before a key in the URL of its kept receipts, as [KeyPath] does.
+const ReceiptsPath = "/v1/receipts/"
+
+// ReceiptsPage is the most receipts in one response.
+const ReceiptsPage = 100
+
+// A KeptReceipt is the receipt of one of the gateway's writes.
+type KeptReceipt struct {
+	Revision uint64    `json:"revision,string"`
+	Op       string    `json:"op"`
+	Time     time.Time `json:"time"` // by the gateway's clock
+	Receipt  []byte    `json:"receipt"`
+}
+
+// An Archive stores receipts, and is safe for concurrent use. Package archive has one.
+type Archive interface {
+	// Add returns once the receipts are on the disk.
+	Add([]archive.Receipt) error
+	// Find returns up to limit of a key's receipts below a revision, the highest first.
+	Find(key []byte, before uint64, limit int) ([]archive.Receipt, error)
+}
+
+// receipts keeps the receipt of every write that takes effect. A caller hears of its write only
+// once that is on the disk, so no crash leaves a firm relying on a write for which it has nothing to show.
+// All that come during one sync share the next.
+type receipts struct {
+	archive Archive
+
+	mu      sync.Mutex
+	waiting []unkept // no more than the calls under way
+	wake    chan struct{}
+	stopped chan struct{}
+}
+
+type unkept struct {
+	op     client.Op
+	result *client.Result
+	then   ending
+}
+
+func newReceipts(a Archive) *receipts {
+	k := &receipts{archive: a, wake: make(chan struct{}, 1), stopped: make(chan struct{})}
+	go func() {
+		defer close(k.stopped)
+		for range k.wake {
+			k.store()
+		}
+	}()
+	return k
+}
+
+// keeping returns an ending for a write, which keeps its receipt and then calls then.
+func (k *receipts) keeping(op client.Op, then ending) ending {
+	return func(result *client.Result, problem *Problem) {
+		if problem != nil || !result.Changed {
+			then(result, problem)
+			return
+		}
+		k.mu.Lock()
+		k.waiting = append(k.waiting, unkept{op, result, then})
+		k.mu.Unlock()
+		select {
+		case k.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (k *receipts) store() {
+	k.mu.Lock()
+	batch := k.waiting
+	k.waiting = nil
+	k.mu.Unlock()
+	entries, now := make([]archive.Receipt, len(batch)), time.Now()
+	for i, u := range batch {
+		entries[i] = archive.Receipt{Key: u.op.Key, Revision: u.result.Index, Op: u.op.Kind.String(), Time: now, Receipt: u.result.Receipt()}
+	}
+	var problem *Problem
+	if err := k.archive.Add(entries); err != nil {
+		problem = Unknown.Because("outcome unknown: the write was accepted, but its receipt could not be kept (%v); do not send it again, but read the key", err)
+	}
+	for _, u := range batch {
+		u.then(u.result, problem)
+	}
+}
+
+// close comes after the client's, so that no more receipts do.
+func (k *receipts) close() {
+	if k != nil {
+		close(k.wake)
+		<-k.stopped
+	}
+}
+
+var (
+	errNotKept = Invalid.Because("this gateway keeps no receipts: start it with --keep-receipts, like --keep-receipts 30d")
+	errBefore  = Invalid.Because("give before as a revision, like before=17")
+)
+
+func (g *Gateway) serveReceipts(w http.ResponseWriter, r *http.Request, key []byte) *Problem {
+	query, problem := front.Query(r, "before")
+	if problem = cmp.Or(problem, check(client.Op{Key: key})); problem != nil {
+		return problem
+	}
+	if g.receipts == nil {
+		return errNotKept
+	}
+	before, err := strconv.ParseUint(query.Get("before"), 10, 64)
+	if !query.Has("before") {
+		before = math.MaxUint64
+	} else if err != nil {
+		return errBefore
+	}
+	list, err := g.cfg.Archive.Find(key, before, ReceiptsPage)
+	if err != nil {
+		return Refused.Because("cannot read the receipts: %v", err)
+	}
+	page := make([]KeptReceipt, len(list))
+	for i, kept := range list {
+		page[i] = KeptReceipt{kept.Revision, kept.Op, kept.Time, kept.Receipt}
+	}
+	return sendJSON(w, page)
+}

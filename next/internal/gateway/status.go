@@ -1,0 +1,168 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/client"
+	"quayside.example/ledgerwatch/next/internal/program"
+)
+
+// Status is the body of /v1/status: the union as one firm sees it. A server's
+// state is this gateway's own judgement; its other figures are its own word.
+type Status struct {
+	Name    string       `json:"name"`            // the union's
+	Union   string       `json:"union"`           // the hash of its charter
+	Version int          `json:"charter_version"` // the number of amendments
+	Rules   int          `json:"rules"`           // the version that the union goes by
+	Build   client.Build `json:"build"`           // the gateway's
+	Firm    string       `json:"firm"`            // the gateway's
+	Client  string       `json:"client"`
+
+	Shards  int `json:"shards"`
+	Serving int `json:"serving"`
+	// AtHome counts the shards that have the servers and the leader which the charter gives them.
+	AtHome int `json:"at_home"`
+	// Stopped has each shard that does not serve, the worst causes first.
+	Stopped []Stoppage `json:"stopped"`
+	// StandIns are the members that lack a shard's records. Filling are the servers that are fetching what they lack.
+	StandIns []Duty `json:"stand_ins"`
+	Filling  []Duty `json:"filling"`
+
+	Council Council `json:"council"`
+	// Warnings say what would make the next failure costly, and what to do.
+	Warnings []string `json:"warnings"`
+
+	Servers  []ServerStatus `json:"servers"`
+	AuditLag float64        `json:"audit_lag_s"` // the worst
+	Sent     Traffic        `json:"sent_bytes"`  // by the gateway
+}
+
+// ServerStatus is one server in a [Status].
+type ServerStatus struct {
+	Name      string       `json:"name"`
+	Firm      string       `json:"firm"`
+	State     string       `json:"state"`    // trusted, suspected or exposed
+	Standing  string       `json:"standing"` // active, draining or evicted
+	Reachable bool         `json:"reachable"`
+	Build     client.Build `json:"build,omitzero"`
+	Refused   string       `json:"refused,omitempty"` // why the gateway cannot work with that build
+	Seats     int          `json:"seats"`
+	Leads     int          `json:"leads"`
+	Filling   int          `json:"filling"`  // shards for which it is fetching records, ledger or old versions
+	Starting  bool         `json:"starting"` // it waits for the councillors to say whether its disk is old
+	AuditLag  float64      `json:"audit_lag_s"`
+	Served    uint64       `json:"served"` // operations, since it started
+	Rate      float64      `json:"ops_s"`
+	CPU       float64      `json:"cpu_s"`
+	LogBytes  uint64       `json:"log_bytes"`
+	DiskFree  uint64       `json:"disk_free_bytes"`
+	DiskSize  uint64       `json:"disk_size_bytes"`
+	Sent      Traffic      `json:"sent_bytes"`
+}
+
+// Council is the council in a [Status]. With fewer than Quorum voting, no member of a shard can be replaced.
+type Council struct {
+	Voting      int                `json:"voting"`
+	Quorum      int                `json:"quorum"`
+	Councillors []CouncillorStatus `json:"councillors"`
+}
+
+// CouncillorStatus is one councillor in a [Council].
+type CouncillorStatus struct {
+	Name      string       `json:"name"`
+	Firm      string       `json:"firm"`
+	Reachable bool         `json:"reachable"`
+	Voting    bool         `json:"voting"`
+	Height    uint64       `json:"height"`
+	Build     client.Build `json:"build,omitzero"`
+	Refused   string       `json:"refused,omitempty"`
+}
+
+// Traffic is bytes by class.
+type Traffic struct {
+	Data       uint64 `json:"data"`
+	Commitment uint64 `json:"commitment"`
+	Audit      uint64 `json:"audit"`
+	Ping       uint64 `json:"ping"`
+	Council    uint64 `json:"council"`
+}
+
+func (g *Gateway) status(ctx context.Context) Status {
+	polled := g.client.Refresh(ctx)
+	c, seen, held := g.charter(), g.seen.Load(), g.exhibits()
+	status := Status{
+		Name: c.Name(), Union: c.Union().String(), Version: c.Version(), Rules: c.Rules(), Build: program.This(),
+		Firm: c.FirmName(g.self.Firm), Client: g.self.Name,
+		Shards: c.Shards(), Serving: serving(polled), AtHome: countShards(polled, func(h *client.ShardStatus) bool { return h.AtHome }),
+		Stopped:  stoppages(polled),
+		StandIns: duties(c, polled, func(h *client.ShardStatus) []charter.ID { return h.StandIns }),
+		Filling:  duties(c, polled, func(h *client.ShardStatus) []charter.ID { return h.Filling }),
+		Council:  describeCouncil(polled),
+		Servers:  []ServerStatus{}, AuditLag: polled.AuditLag.Seconds(), Sent: Traffic(g.client.Sent()),
+	}
+	status.Warnings = status.Council.warnings()
+	for _, s := range polled.Servers {
+		standing, state := c.Member(s.ID).Standing, held.stateOf(s.ID)
+		if hasRetired := standing != charter.Active && s.Seats == 0; hasRetired && state != Exposed {
+			continue
+		}
+		status.Servers = append(status.Servers, ServerStatus{
+			Name: c.Called(s.ID), Firm: s.Firm, State: state, Standing: standing.String(), Reachable: s.Reachable,
+			Build: s.Build, Refused: textOf(s.Refused),
+			Seats: s.Seats, Leads: s.Leads, Filling: s.Filling, Starting: s.Starting, AuditLag: s.AuditLag.Seconds(),
+			Served: s.Served, Rate: seen.servers[s.ID].rates.served, CPU: s.CPU.Seconds(),
+			LogBytes: s.LogBytes, DiskFree: s.DiskFree, DiskSize: s.DiskSize, Sent: Traffic(s.Sent),
+		})
+	}
+	return status
+}
+
+func textOf(err error) string {
+	if err == nil {
+		return ""
+	}
+	return err.Error()
+}
+
+func describeCouncil(polled client.Status) Council {
+	council := Council{Voting: polled.Voting, Quorum: polled.Quorum, Councillors: []CouncillorStatus{}}
+	for _, m := range polled.Councillors {
+		council.Councillors = append(council.Councillors, CouncillorStatus{
+			Name: m.Name, Firm: m.Firm, Reachable: m.Reachable, Voting: m.Voting, Height: m.Height, Build: m.Build, Refused: textOf(m.Refused),
+		})
+	}
+	return council
+}
+
+func (c Council) warnings() []string {
+	const stake = "no shard can replace a member that fails or restarts, and no amendment can pass"
+	switch {
+	case c.Voting < c.Quorum:
+		return []string{fmt.Sprintf("The council has lost its quorum of %d, so %s. %s", c.Quorum, stake, c.remedy())}
+	case c.Voting == c.Quorum:
+		return []string{fmt.Sprintf("The council is one failure from losing its quorum of %d. Without it %s. %s", c.Quorum, stake, c.remedy())}
+	}
+	return []string{}
+}
+
+// remedy names the councillors that do not answer first, since without them the others cannot vote either.
+func (c Council) remedy() string {
+	var silent, idle []string
+	for _, m := range c.Councillors {
+		if !m.Voting && !m.Reachable {
+			silent = append(silent, m.Name)
+		} else if !m.Voting {
+			idle = append(idle, m.Name)
+		}
+	}
+	switch {
+	case silent != nil:
+		return "Start or reconnect " + strings.Join(silent, ", ") + "."
+	case idle != nil:
+		return "See that " + strings.Join(idle, ", ") + " can reach the other councillors."
+	}
+	return "It takes four firms to have a councillor to spare."
+}

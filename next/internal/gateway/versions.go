@@ -1,0 +1,89 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"errors"
+	"net/http"
+	"strconv"
+
+	"quayside.example/ledgerwatch/internal/gateway/front"
+	"quayside.example/ledgerwatch/next/client"
+	"quayside.example/ledgerwatch/next/evidence"
+	"quayside.example/ledgerwatch/next/reference"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// HistoryPath comes before a key in a URL, as [KeyPath] does.
+const HistoryPath = "/v1/history/"
+
+// NextHeader holds the query's from for the next page of a history, if the key had earlier versions.
+const NextHeader = "Ledgerwatch-Next"
+
+// A Page is a page of a history in JSON, for a reader who trusts the gateway.
+type Page struct {
+	Writes []evidence.SignedWrite `json:"versions"`       // newest first
+	Next   string                 `json:"next,omitempty"` // as in NextHeader
+}
+
+var (
+	errHistoryQuery = Invalid.Because("give limit as 1 to %d, from as the %s header of the page before, and format as json", evidence.MaxPage, NextHeader)
+	errExpired      = Absent.Because("no server that answers keeps the versions from there back: they have expired, unless `ledgerwatch status` shows servers that are unreachable or filling")
+)
+
+func formatLink(l reference.Link) string { return base64.RawURLEncoding.EncodeToString(l.Append(nil)) }
+
+func parseLink(text string) (l reference.Link, ok bool) {
+	encoded, err := base64.RawURLEncoding.DecodeString(text)
+	r := wire.NewReader(encoded)
+	l.Read(r)
+	return l, err == nil && r.Done() == nil && l.Revision != 0
+}
+
+func parseHistoryQuery(r *http.Request) (options client.HistoryOptions, asJSON bool, problem *Problem) {
+	query, problem := front.Query(r, "limit", "from", "format")
+	for name, values := range query {
+		var ok bool
+		switch name {
+		case "limit":
+			options.Limit, _ = strconv.Atoi(values[0])
+			ok = options.Limit >= 1 && options.Limit <= evidence.MaxPage
+		case "from":
+			options.From, ok = parseLink(values[0])
+		case "format":
+			ok = values[0] == "json"
+		}
+		if !ok {
+			problem = errHistoryQuery
+		}
+	}
+	return options, query.Has("format"), problem
+}
+
+func (g *Gateway) serveHistory(w http.ResponseWriter, r *http.Request, key []byte) *Problem {
+	options, asJSON, problem := parseHistoryQuery(r)
+	if problem = cmp.Or(check(client.Op{Key: key}), problem); problem != nil {
+		return problem
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), g.cfg.Timeout)
+	defer cancel()
+	history, err := g.client.History(ctx, key, options)
+	if errors.Is(err, client.ErrNotKept) {
+		return errExpired
+	} else if err != nil {
+		return explain(client.Get, false, err)
+	}
+	page := Page{Writes: []evidence.SignedWrite{}}
+	if next := history.Next(); next.Revision != 0 {
+		page.Next = formatLink(next)
+		w.Header().Set(NextHeader, page.Next)
+	}
+	if !asJSON {
+		return send(w, "application/octet-stream", evidence.File(g.charter(), history))
+	}
+	for _, v := range history.Versions {
+		page.Writes = append(page.Writes, evidence.Show(g.charter(), v))
+	}
+	return sendJSON(w, page)
+}
