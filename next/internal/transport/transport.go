@@ -71,7 +71,7 @@ type Config struct {
 	// Listen defaults to the server's address in the charter.
 	Listen string
 	// Routes optionally names a JSON file, like {"s3": "host:port"}, that
-	// overrides where servers are dialled. It may be missing, and may change.
+	// overrides where servers are dialled. It may change, or be removed, while the transport runs.
 	Routes string
 	// Receive is called on the connection's goroutine, and owns frame. Blocking
 	// holds the sender back. Calls for one process and lane never overlap.
@@ -137,6 +137,10 @@ func open(cfg Config, timing timing) (*Transport, error) {
 	if err != nil {
 		return nil, err
 	}
+	routes, err := readRoutes(cfg.Routes)
+	if err != nil {
+		return nil, err
+	}
 	t := &Transport{
 		cfg: cfg, timing: timing, self: self, cert: cert,
 		log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
@@ -151,7 +155,7 @@ func open(cfg Config, timing timing) (*Transport, error) {
 		}
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
-	t.routes.Store(new(map[string]string))
+	t.routes.Store(&routes)
 	if cfg.Routes != "" {
 		t.routesFile = &routesFile{t: t}
 		t.routesFile.refresh()

@@ -78,6 +78,7 @@ func newUnion(t testing.TB) *union {
 			d.Servers[i].Address = fmt.Sprint("127.0.0.1:", 1+i) // where nothing listens
 		}
 	})
+	must(0, os.WriteFile(u.routes, []byte("\ufeff{}"), 0o600))
 	return u
 }
 
@@ -323,6 +324,12 @@ func TestOpenRefuses(t *testing.T) {
 	cfg.Listen = u.where[s1]
 	if _, err := Open(cfg); err == nil || !strings.Contains(err.Error(), "stop whatever uses that port") {
 		t.Errorf("a port in use: %v", err)
+	}
+	must(0, os.WriteFile(u.routes+".bad", []byte("s1: here"), 0o600))
+	for _, cfg.Routes = range []string{u.routes + ".bad", u.routes + ".missing"} {
+		if _, err := Open(cfg); err == nil || !strings.Contains(err.Error(), "cannot read the routes") {
+			t.Errorf("%s: %v", cfg.Routes, err)
+		}
 	}
 	cfg.Key = chartertest.Key("f1")
 	if _, err := Open(cfg); err == nil || !strings.Contains(err.Error(), "no member") {

@@ -1,0 +1,106 @@
+package loop
+
+import (
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/charter/chartertest"
+	"quayside.example/ledgerwatch/next/internal/frame"
+	"quayside.example/ledgerwatch/next/internal/transport"
+	"quayside.example/ledgerwatch/next/reference"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A server that logged a forged write could be convicted of it.
+func TestAForgeryInASweepIsDroppedAndSpoilsNothingElse(t *testing.T) {
+	c, keys := chartertest.New(4, 4, 2, 1)
+	server, honest, forger := c.Servers()[0], c.Clients()[0], c.Clients()[1]
+	open := opener(t, c, keys)
+	l := open(server)
+	clients := map[charter.ID]*Loop{honest: open(honest), forger: open(forger)}
+	var seq uint64
+	write := func(id charter.ID, forged bool) {
+		seq++
+		f := &frame.Requests{Calls: []frame.Call{{Request: reference.Request{Op: reference.Delete, Client: id, Key: []byte("k"), Seq: seq, Done: seq, If: forged}}}}
+		q := &f.Calls[0].Request
+		if reference.SignWrites(charter.Signer{Member: id, Union: c.Union(), Key: keys[id]}, []*reference.Request{q}); forged {
+			q.Expect++
+		}
+		clients[id].Send(transport.Peer{Member: server}, f)
+	}
+
+	l.SetInterval(10 * time.Millisecond)
+	for round, deadline := 0, time.After(time.Minute); round < 20; round++ {
+		write(honest, false)
+		write(forger, round >= 10)
+		write(forger, false)
+		write(honest, false)
+		for missing := 4 - min(1, round/10); missing > 0; {
+			select {
+			case e := <-l.Events:
+				e.Run(func(transport.Peer, frame.Frame) {})
+			case <-deadline:
+				t.Fatalf("round %d: %d good writes never came", round, missing)
+			}
+			l.Admit(maxQueueWeight, func(_ transport.Peer, f frame.Frame) {
+				if missing--; f.(*frame.Requests).Calls[0].Request.If {
+					t.Fatal("a forged write was let in")
+				}
+			})
+		}
+	}
+}
+
+// A client of a large union has several sweepers, and another goroutine writes its larger batches.
+func TestSeveralSweepersKeepEachServersFramesInOrder(t *testing.T) {
+	const each, rounds = 5, 40
+	c, keys := chartertest.New(4, 2*serversEach, 2, 1)
+	open := opener(t, c, keys)
+	servers := c.Servers()[:4]
+	for _, id := range servers {
+		l := open(id)
+		echo := func(from transport.Peer, f frame.Frame) {
+			l.Send(from, &frame.Busy{Requests: make([]wire.Hash, f.(*frame.Poll).Since)})
+		}
+		go func() {
+			for {
+				select {
+				case e := <-l.Events:
+					e.Run(echo)
+				case <-l.stop:
+					return
+				}
+			}
+		}()
+	}
+	client := open(c.Clients()[0])
+	if len(client.sweepers) != maxSweepers {
+		t.Fatalf("the client has %d sweepers", len(client.sweepers))
+	}
+	next, deadline := map[charter.ID]uint64{}, time.After(time.Minute)
+	for round := range rounds {
+		client.SetInterval(time.Duration(min(round%10, 1)) * time.Millisecond)
+		var frames []frame.Outgoing
+		for i := range each {
+			for _, id := range servers {
+				frames = append(frames, frame.Outgoing{To: transport.Peer{Member: id}, Frame: &frame.Poll{Since: uint64(round*each + i)}})
+			}
+		}
+		client.SendSoon(frames)
+		for missing := len(frames); missing > 0; {
+			select {
+			case e := <-client.Events:
+				e.Run(func(from transport.Peer, f frame.Frame) {
+					if got := uint64(len(f.(*frame.Busy).Requests)); got != next[from.Member] {
+						t.Fatalf("frame %d came in place of %d", got, next[from.Member])
+					}
+					next[from.Member]++
+					missing--
+				})
+			case <-deadline:
+				t.Fatalf("round %d: %d frames never came", round, missing)
+			}
+		}
+	}
+}
