@@ -1,0 +1,51 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"quayside.example/ledgerwatch/internal/cli"
+	"quayside.example/ledgerwatch/internal/tuning"
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/internal/server"
+)
+
+func serveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "serve --charter FILE --key FILE --data DIR", Short: "Run a server", Args: cobra.NoArgs,
+		Long: "Run the server whose key is given, until interrupted. It holds and witnesses the shards that the charter deals to it.\n" +
+			"DIR needs no preparing, whether the union is new or the disk was lost.",
+	}
+	var cfg server.Config
+	m, d := memberFlags(cmd, charter.Server), cli.DaemonFlags(cmd)
+	cli.Required(cmd, &cfg.Dir, "data", "the `DIR` for the server's log and records")
+	listenFlag(cmd, &cfg.Listen)
+	cacheMiB := cmd.Flags().Uint32("cache-mib", 0, "memory for cached records, with a quarter more for their index, in `MiB` (default a quarter of --memory-mib, or 128)")
+	refillMiB := cmd.Flags().Uint32("refill-mib", 64, "how much of other servers' records to fetch in a second, in `MiB`")
+	// A limit keeps the server within its machine's memory: with 1,024 MiB it never passed 843 (journal/refilling.md). There is none by
+	// default, as the right one depends on the machine, and a low one slows bursts of large reads
+	// (journal/bug-c31-values-beyond-the-limit-on-memory.md). Set one on every server in production.
+	memoryMiB := cmd.Flags().Uint32("memory-mib", 0, "the most memory to use, caches included, in `MiB` (default no limit)")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if cfg.Charter, cfg.Key, err = m.load(); err != nil {
+			return err
+		}
+		self := cfg.Charter.Owner(cfg.Key).ID
+		seats := server.SeatsDealt(cfg.Charter, self)
+		cache := cmp.Or(int(*cacheMiB), server.DefaultCacheMiB(int(*memoryMiB), seats))
+		if least := server.LeastMemoryMiB(cache, seats); *memoryMiB != 0 && int(*memoryMiB) < least {
+			return fmt.Errorf("--memory-mib %d leaves too little beside the caches for this server's %d seats and what other firms may send: give at least %d, or lower --cache-mib",
+				*memoryMiB, seats, least)
+		}
+		cfg.Routes, cfg.CacheBytes, cfg.Logger = m.routesFile, cache<<20, d.Logger()
+		cfg.RefillBytes = int(*refillMiB) << 20
+		if cfg.MemoryBytes = int(*memoryMiB) << 20; cfg.MemoryBytes != 0 {
+			tuning.LimitMemory(cfg.MemoryBytes, cfg.IndexBytes())
+		}
+		cfg.Processors = tuning.ForServer()
+		return d.Profiled(func() error { return server.Run(cmd.Context(), cfg) })
+	}
+	return cmd
+}

@@ -1,0 +1,122 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"quayside.example/ledgerwatch/internal/cli"
+	"quayside.example/ledgerwatch/internal/keyfile"
+	"quayside.example/ledgerwatch/internal/textfile"
+	"quayside.example/ledgerwatch/next/charter"
+)
+
+func signCommand() *cobra.Command {
+	cmd := cli.Reporting(&cobra.Command{
+		Use: "sign FILE --key FILE", Short: "Sign a charter, or its pending amendment, as one firm", Args: cobra.ExactArgs(1),
+		Long: `Sign the pending amendment if the charter has one, and otherwise its founding terms.
+
+A signature cannot be taken back. If the firms sign two amendments under one number,
+anyone who holds them can choose which comes into force. So each amendment that you sign
+is recorded beside your key, in a file whose name ends in .signed. Keep the two together.
+
+With --client-key the union is first asked whether it is ready, as "charter publish" will ask it.`,
+	})
+	var keyPath string
+	cli.Required(cmd, &keyPath, "key", "the `FILE` with the firm's private key")
+	union := cmd.Flags().String("union", "", "sign only if the founding terms have this `HASH`, as show printed it when you read them")
+	amendment := cmd.Flags().String("amendment", "", "sign only the amendment that has this `HASH`")
+	// This frees a number whose proposal was abandoned. Off by default, as either amendment may then come into force. Give it only if
+	// the first can never be published. There is no gain to measure (journal/amendments.md).
+	insteadOf := cmd.Flags().String("instead-of", "", "sign although you have signed the amendment with this `HASH` under the same number")
+	asker := &member{role: charter.Client}
+	// Asking the servers catches a number that is taken, or rules that a server lacks, before it is signed. Off by default, so that a firm's
+	// key can sign offline. Give it whenever the servers can be reached. There is no gain to measure
+	// (journal/checks-before-publishing.md).
+	cmd.Flags().StringVar(&asker.key, "client-key", "", "sign only if the servers are ready for the amendment, and ask them with the client's key in this `FILE`")
+	routesFlag(cmd, &asker.routesFile)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		d, err := readDraft(args[0])
+		if err != nil {
+			return err
+		}
+		key, err := keyfile.Read(keyPath)
+		if err != nil {
+			return err
+		}
+		s, expects := readinessOf(d), cmd.Flags().Changed
+		switch {
+		case expects("union") && s.Union != "" && s.Union != *union:
+			return fmt.Errorf("these terms have the hash %s, not the one you gave: read them again before you sign", s.Union)
+		case d.Pending == nil && (s.Version > 0 || expects("amendment")):
+			return fmt.Errorf("no amendment is pending, and %d are in force: there is nothing to sign", s.Version)
+		case d.Pending == nil:
+			if err := d.Sign(key); err != nil {
+				return err
+			}
+			return save(cmd, args[0], d, describeOpenKeys("", d.Access)+"\n")
+		case !s.InForce:
+			return errors.New(s.Problem)
+		case s.proposed == nil:
+			return errors.New(s.Pending.Problem)
+		// Whoever says that it has read the founding terms has not agreed to more.
+		case (expects("amendment") || expects("union")) && s.Pending.Hash != *amendment:
+			return fmt.Errorf("the pending amendment has the hash %s, which you did not give with --amendment: read it again before you sign", s.Pending.Hash)
+		}
+		if asker.key != "" {
+			cl, err := asker.openClient(cmd, s.now)
+			if err != nil {
+				return err
+			}
+			defer cl.Close()
+			if err := checkReady(cmd.Context(), cl, s.proposed); err != nil {
+				return err
+			}
+		}
+		if err := s.now.Sign(d.Pending, key); err != nil {
+			return err
+		}
+		if err := recordSigning(keyPath, s.proposed, *insteadOf); err != nil {
+			return err
+		}
+		return save(cmd, args[0], d, describeOpenKeys("", s.proposed.Access())+"\n")
+	}
+	return cmd
+}
+
+// recordSigning durably notes that a firm signs the last amendment of next,
+// unless its last under that number was another. Each line of the record is a
+// union, a number and a hash.
+func recordSigning(keyPath string, next *charter.Charter, insteadOf string) error {
+	keyPath, err := filepath.EvalSymlinks(keyPath) // one key has one record, whatever it is called
+	if err != nil {
+		return err
+	}
+	path := keyPath + ".signed"
+	record, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("cannot read the record of what you have signed: %w", err)
+	}
+	slot, hash, earlier := fmt.Sprintf("%s %d ", next.Union(), next.Version()), next.Hash().String(), ""
+	var kept []byte // in whole lines of UTF-8, however an editor has left the record
+	for line := range strings.Lines(string(textfile.Decode(record))) {
+		line = strings.TrimSpace(line)
+		kept = fmt.Appendln(kept, line)
+		if rest, ok := strings.CutPrefix(line, slot); ok {
+			earlier = rest
+		}
+	}
+	if earlier == hash {
+		return nil
+	}
+	if earlier != "" && earlier != insteadOf {
+		return fmt.Errorf("you have signed another amendment %d, says %s, and that signature cannot be taken back: if all firms agree that it will never be put in force, give --instead-of %s",
+			next.Version(), path, earlier)
+	}
+	return cli.WriteFile(path, fmt.Appendf(kept, "%s%s\n", slot, hash))
+}
