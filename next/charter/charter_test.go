@@ -169,6 +169,7 @@ func TestMisleadingFiles(t *testing.T) {
 	for _, test := range []struct{ old, new, want string }{
 		{`"shards"`, `"master": "f1", "shards"`, "unknown field"},
 		{`"shards"`, `"shards": 1, "shards"`, "repeated"},
+		{`"councillors"`, `"councilors"`, "unknown field"},
 		{`"shards"`, `"Shards"`, "unknown field"},
 		{`"shards"`, `"ſhards"`, "unknown field"},
 		{`"firm": "f2"`, `"firm": "f1", "firm": "f2"`, "repeated"},

@@ -120,7 +120,7 @@ func (d *Duration) UnmarshalText(text []byte) error {
 func ParseDraft(file []byte) (*Draft, error) {
 	d := new(Draft)
 	err := strictjson.Decode(file, d, fileBounds)
-	if d.Councillors == nil && isSecondDesign(file) {
+	if d.Councillors == nil && isSecondDesign(file, err == nil) {
 		return nil, ErrSecondDesign
 	}
 	if err != nil {
@@ -133,10 +133,17 @@ func ParseDraft(file []byte) (*Draft, error) {
 var ErrSecondDesign = errors.New("this charter has no councillors, so it is of Ledgerwatch's second design, which this program neither runs nor verifies: " +
 	"use the build of commit 700a3bcd for that union and its evidence; to carry its records over, export them and import them into a new union")
 
-// isSecondDesign reports whether a file lists servers and has been signed, but has no field for councillors.
-func isSecondDesign(file []byte) bool {
-	var has struct{ Servers, Signatures, Councillors json.RawMessage }
-	return json.Unmarshal(textfile.Decode(file), &has) == nil && has.Servers != nil && has.Signatures != nil && has.Councillors == nil
+// isSecondDesign reports whether a file has been signed but has no councillors. If it is not well formed by
+// today's fields, it must also have one of the old ones: otherwise "councillors" may only be misspelt.
+func isSecondDesign(file []byte, wellFormed bool) bool {
+	var has struct {
+		Signatures, Councillors, Moves, Unpublished json.RawMessage
+		Limits                                      struct{ Grace json.RawMessage }
+	}
+	if json.Unmarshal(textfile.Decode(file), &has) != nil || has.Signatures == nil || has.Councillors != nil {
+		return false
+	}
+	return wellFormed || has.Moves != nil || has.Unpublished != nil || has.Limits.Grace != nil
 }
 
 // ParseRules decodes a file that lists access rules, without judging them.
