@@ -30,6 +30,7 @@ type (
 // The causes. Where several hold, the first is given, as it must be mended first.
 const (
 	GoneBack    = session.GoneBack    // it has lost entries that this client knows to be final
+	Frozen      = session.Frozen      // a member has set its copy aside, as that has final writes which the shard may lack
 	DisksLost   = session.DisksLost   // two members have lost their disks
 	MembersAway = session.MembersAway // fewer than two members that have their disks answer
 	NoCouncil   = session.NoCouncil   // it needs a new epoch, and the council cannot decide

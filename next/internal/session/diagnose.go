@@ -14,6 +14,7 @@ type Cause string
 // The causes. Where several hold, the first is given, as it must be mended first.
 const (
 	GoneBack    Cause = "gone back"     // it has lost entries that this client knows to be final
+	Frozen      Cause = "frozen"        // a member has set its copy aside, as that has final writes which the shard may lack
 	DisksLost   Cause = "disks lost"    // two members have lost their disks
 	MembersAway Cause = "members away"  // fewer than two members that have their disks answer
 	NoCouncil   Cause = "no council"    // it needs a new epoch, and the council cannot decide
@@ -25,14 +26,24 @@ const (
 )
 
 // The states of a [frame.SeatStatus] that matter here.
-const seatOpen, seatLost = "open", "lost"
+const seatOpen, seatLost, seatFrozen = "open", "lost", "frozen"
 
 // A survey is what the members that answer have said.
 type survey struct {
 	charter *charter.Charter
 	reports map[charter.ID]*report
+	frozen  map[charter.Shard][]charter.ID
 	// These are the councillors that cannot decide, and those of them that do not answer.
 	notVoting, silentCouncillors []charter.ID
+}
+
+func (v *survey) add(server charter.ID, r *report) {
+	v.reports[server] = r
+	for shard, seat := range r.seats {
+		if seat.State == seatFrozen {
+			v.frozen[shard] = append(v.frozen[shard], server)
+		}
+	}
 }
 
 // hearsVote reports whether servers of two firms say that a councillor can decide.
@@ -77,7 +88,7 @@ func (v *survey) names(members []charter.ID) string {
 func (v *survey) describe(h *shard, members [charter.Seats]charter.ID) ShardStatus {
 	home := v.charter.Home(h.id)
 	status := ShardStatus{
-		Shard: h.id, Epoch: h.newest(), Era: h.mark.Era, Members: members, AtHome: members == home,
+		Shard: h.id, Epoch: h.newest(), Era: h.mark.Era, Members: members, AtHome: members == home, Frozen: v.frozen[h.id],
 		StandIns: v.where(members[:], func(r *report) bool { return !r.seat(h.id).Full }),
 		Filling:  v.where(append(members[:], home[:]...), func(r *report) bool { return r.seat(h.id).Filling }),
 	}
@@ -118,7 +129,10 @@ func (v *survey) diagnose(h *ShardStatus) (Cause, string) {
 	})
 	candidates := v.charter.Candidates(h.Shard)
 	voting := len(v.charter.Councillors()) - len(v.notVoting)
+	frozen := v.where(members, func(r *report) bool { return r.seat(h.Shard).State == seatFrozen })
 	switch {
+	case len(frozen) > 0:
+		return Frozen, fmt.Sprintf("the copies at %s have final writes that its ledger may lack: back up those disks, and do as their logs say", v.names(frozen))
 	case len(lost) >= 2:
 		return DisksLost, fmt.Sprintf("%s have empty or old disks: start them on their newest disks; if those are gone, have the firms sign a `recover`", v.names(lost))
 	case len(closers) < 2:

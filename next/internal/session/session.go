@@ -115,6 +115,8 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 	case *frame.Status:
 		p.status = f
 		p.answered(now)
+	case *frame.Refusal:
+		p.refusal = f
 	case *frame.History:
 		s.takeHistory(p, f)
 	}

@@ -71,7 +71,9 @@ type ShardStatus struct {
 	AtHome  bool                      // those are the servers and the leader that the charter gives it
 	// StandIns are the members that lack its records. Filling are the members and home servers that are fetching what they lack.
 	StandIns, Filling []charter.ID
-	Serving           bool
+	// Frozen are the servers, seated or not, that keep a copy with final writes which the shard may lack. That needs an operator.
+	Frozen  []charter.ID
+	Serving bool
 	// If it does not serve, Cause says why, and Reason says so in words, with the remedy.
 	Cause  Cause
 	Reason string
@@ -81,10 +83,10 @@ type ShardStatus struct {
 func (s *Session) Status(since time.Duration) Status {
 	c, now := s.charter(), s.host.Now()
 	reachable := func(p *peer) bool { return p.isReachable(now) && p.answeredAt >= since }
-	view := survey{charter: c, reports: map[charter.ID]*report{}}
+	view := survey{charter: c, reports: map[charter.ID]*report{}, frozen: map[charter.Shard][]charter.ID{}}
 	for _, id := range c.Servers() {
 		if p := s.peer(id); reachable(p) && c.Member(id).Standing != charter.Evicted {
-			view.reports[id] = newReport(p.status)
+			view.add(id, newReport(p.status))
 		}
 	}
 	status := Status{Quorum: c.Quorum(), Shards: make([]ShardStatus, len(s.shards))}

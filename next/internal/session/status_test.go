@@ -43,6 +43,10 @@ func TestStatusGivesTheTrueCause(t *testing.T) {
 	type seats = [3]*frame.SeatStatus
 	for want, arrange := range map[session.Cause]func(w *world, m [3]charter.ID, seat seats) (named []charter.ID){
 		session.Slow: func(_ *world, m [3]charter.ID, _ seats) []charter.ID { return m[:] },
+		session.Frozen: func(_ *world, m [3]charter.ID, seat seats) []charter.ID {
+			seat[2].State = "frozen"
+			return m[2:]
+		},
 		session.DisksLost: func(_ *world, m [3]charter.ID, seat seats) []charter.ID {
 			seat[1].State, seat[2].State = "lost", "lost"
 			return m[1:]

@@ -74,8 +74,22 @@ func (s *Session) inquire(id charter.ID, now time.Duration) {
 		s.pollCouncillor(p, now)
 		return
 	}
+	if !s.council.isReachable(now) { // a status means little without the epochs that it is about
+		s.askForEpochs(id, s.heldBy(id))
+	}
 	p.asked(now)
 	s.send(id, new(frame.StatusAsk))
+}
+
+// heldBy returns the shards in which a server is at home, or is known to be seated.
+func (s *Session) heldBy(server charter.ID) (list []charter.Shard) {
+	for i := range s.shards {
+		h := &s.shards[i]
+		if members, home := s.membersOf(h), s.charter().Home(h.id); slices.Contains(members[:], server) || slices.Contains(home[:], server) {
+			list = append(list, h.id)
+		}
+	}
+	return list
 }
 
 // watch asks the members whose turn it is. A turn takes them from all over the list, and so from many firms.
