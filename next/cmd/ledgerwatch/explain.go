@@ -31,18 +31,18 @@ Exit status: 7 for a proof, 8 for an open challenge, and 0 for any other genuine
 		if err != nil {
 			return err
 		}
-		file, err := findEvidence(cmd.Context(), r, c, args[0])
+		file, answers, err := findEvidence(cmd.Context(), r, c, args[0])
 		if err != nil {
 			return err
 		}
-		v, err := evidence.Judge(c, file)
+		v, err := evidence.Judge(c, file, answers...)
 		if evidence.IsUndecided(err) {
 			return fmt.Errorf("there is no verdict on %s: %w", args[0], err)
 		} else if err != nil {
 			return fmt.Errorf("%s shows nothing (%w): check the charter, or get the file again from its source", args[0], err)
 		}
 		shown := struct {
-			Verdict string `json:"verdict"` // proof, open or genuine
+			Verdict string `json:"verdict"` // proof, open, cleared or genuine
 			Kind    string `json:"kind"`
 			Server  string `json:"server"`
 			Text    string `json:"text"`
@@ -54,12 +54,20 @@ Exit status: 7 for a proof, 8 for an open challenge, and 0 for any other genuine
 
 var evidenceID = regexp.MustCompile(`^[0-9a-f]{24}$`)
 
-// findEvidence reads a file, or fetches the one that the gateway holds under an ID.
-func findEvidence(ctx context.Context, r *remote, c *charter.Charter, name string) ([]byte, error) {
+// findEvidence reads a file, or fetches what the gateway holds under an ID: a file
+// and, if that is a challenge that was cleared, its answer.
+func findEvidence(ctx context.Context, r *remote, c *charter.Charter, name string) (file []byte, answers [][]byte, err error) {
 	if _, err := os.Stat(name); !errors.Is(err, fs.ErrNotExist) || !evidenceID.MatchString(name) {
-		return readEvidence(c, "the evidence", name)
+		file, err = readEvidence(c, "the evidence", name)
+		return file, nil, err
 	}
-	return r.fetch(ctx, "/v1/evidence/"+name)
+	if file, err = r.fetch(ctx, "/v1/evidence/"+name); err != nil {
+		return nil, nil, err
+	}
+	if answer, err := r.fetch(ctx, "/v1/evidence/"+name+"/answer"); err == nil { // most have none
+		answers = append(answers, answer)
+	}
+	return file, answers, nil
 }
 
 // findings are the verdicts that have an exit status of their own.
@@ -71,6 +79,8 @@ func verdictOf(v *evidence.Verdict) string {
 		return "proof"
 	case v.Open:
 		return "open"
+	case v.Kind == evidence.KindChallenge:
+		return "cleared"
 	}
 	return "genuine"
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quayside.example/ledgerwatch/internal/cli"
+	"quayside.example/ledgerwatch/next/client"
 	"quayside.example/ledgerwatch/next/internal/gateway"
 	"quayside.example/ledgerwatch/next/internal/program"
 )
@@ -54,7 +55,7 @@ func run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	cli.AddGroup(root, "Found a union:", keygenCommand(), charterCommand())
 	cli.AddGroup(root, "Run a firm's part:", serveCommand(), councilCommand(), gatewayCommand())
 	cli.AddGroup(root, "Use records:", getCommand(), putCommand(), deleteCommand(), historyCommand(), receiptsCommand())
-	cli.AddGroup(root, "Hold servers to account:", evidenceCommand())
+	cli.AddGroup(root, "Hold servers to account:", statusCommand(), evidenceCommand())
 	root.AddCommand(versionCommand())
 	root.SetIn(stdin)
 	root.SetOut(stdout)
@@ -73,6 +74,9 @@ func run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	}
 	if p, ok := errors.AsType[*gateway.Problem](err); ok && exitOf[p.Outcome] != 0 {
 		return exitOf[p.Outcome]
+	}
+	if errors.Is(err, client.ErrUnknown) { // an amendment that the council may yet certify
+		return exitUnknown
 	}
 	return exitError
 }

@@ -133,11 +133,11 @@ func (v *visit) fetch(ctx context.Context) error {
 	return cli.Report(v.cmd, r, fmt.Sprintf("%s. Saved in %s.\n%s\n", t, v.path, text))
 }
 
-// fullMembers returns a shard's members, with 0 for any that is still to be filled.
+// fullMembers returns a shard's members, with 0 for any that is not known to be filled.
 // An operator stops a drained server once every seat is at home, so such a seat must not count.
 func fullMembers(s client.ShardStatus) [charter.Seats]charter.ID {
 	for seat, id := range s.Members {
-		if slices.Contains(s.StandIns, id) || slices.Contains(s.Filling, id) {
+		if !s.Serving || slices.Contains(s.StandIns, id) || slices.Contains(s.Filling, id) {
 			s.Members[seat] = 0
 		}
 	}

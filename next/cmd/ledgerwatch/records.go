@@ -75,6 +75,7 @@ type record struct {
 	Bytes    []byte          `json:"value_base64,omitzero"`
 	Writer   string          `json:"writer,omitempty"`
 	Receipt  []byte          `json:"receipt,omitempty"`
+	Repeated bool            `json:"repeated,omitempty"` // the outcome is that of an earlier write with this idempotency key
 }
 
 func (op *operation) run(cmd *cobra.Command, key string, value []byte) error {
@@ -93,6 +94,7 @@ func (op *operation) run(cmd *cobra.Command, key string, value []byte) error {
 	}
 
 	r, text := record{Outcome: gateway.OK, Writer: a.header.Get(gateway.WriterHeader)}, ""
+	r.Repeated = a.header.Get(gateway.RepeatedHeader) == "true"
 	r.Revision, _ = gateway.ParseETag(a.header.Get("ETag"))
 	r.Receipt, _ = base64.StdEncoding.DecodeString(a.header.Get(gateway.ReceiptHeader))
 	switch {
@@ -109,6 +111,9 @@ func (op *operation) run(cmd *cobra.Command, key string, value []byte) error {
 		if cli.ToTerminal(cmd) && !strings.HasSuffix(text, "\n") { // a file or pipe gets the value exactly
 			text += "\n"
 		}
+	}
+	if r.Repeated && !cli.WantsJSON(cmd) {
+		fmt.Fprintln(cmd.ErrOrStderr(), "This idempotency key was used before, so this is that write's outcome.")
 	}
 	if err := cli.Report(cmd, r, text); err != nil {
 		return err
