@@ -78,6 +78,7 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 - [reference-sessions.md](reference-sessions.md): sessions that are never forgotten, and who can test a guess through an idempotency key.
 - [bug-era-under-an-old-charter.md](bug-era-under-an-old-charter.md): a leader could keep an era from beginning.
 - [reference-checkpoints.md](reference-checkpoints.md): the rule for checkpoints that keeps a proof small.
+- [model-of-epochs.md](model-of-epochs.md): the model of the third design, and three faults that it found in recovery.
 - [vouchers.md](vouchers.md): restarts, old disks and floors.
 - [keeping-the-last-copy.md](keeping-the-last-copy.md): why a server gives up a copy only on the present word of the holders.
 - [two-hops.md](two-hops.md): receipts straight from the follower, which were faster and broke two promises.

@@ -1,0 +1,69 @@
+package model
+
+// A recovery is the kind of `recover` that the firms may sign in a scenario, once. They need not be right that the other
+// members are gone. The amendment has no effect but on the council's choice, so it is one step with that choice.
+type recovery uint8
+
+const (
+	noRecovery recovery = iota
+	soundSurvivor
+	anySurvivor
+	namedBase
+	asWayOut // of either kind, and only where liveness is judged
+)
+
+// recoveries yields each epoch with which the second era could begin.
+func (w *world) recoveries(closers []signature, yield func(epoch)) {
+	switch {
+	case w.recovery == noRecovery, w.recovery == asWayOut, w.epochs[w.last].era > 0:
+	case w.recovery != namedBase:
+		for _, s := range closers {
+			if w.maySurvive(s) {
+				w.seatBeside(s, yield)
+			}
+		}
+	case w.hasStoppedMember(&w.epochs[w.last]) || w.without(recoverStops):
+		held := w.heldByHonest()
+		for base := range held.each {
+			isFinal := w.extends(w.newest[0], base) || w.extends(w.epochs[w.last].base, base)
+			if held.covers(w.prefixes[base]) && (isFinal || w.without(recoverFinal)) {
+				w.seat(epoch{base: base, era: 1}, yield)
+			}
+		}
+	}
+}
+
+func (w *world) maySurvive(s signature) bool {
+	namedEarlier := w.last > 0 && w.epochs[w.last-1].has(s.server) && !w.isRogue(s.member)
+	return s.sound || w.recovery == anySurvivor || namedEarlier && w.without(recoverOnce)
+}
+
+// seatBeside yields the epochs that a survivor leads.
+func (w *world) seatBeside(survivor signature, yield func(epoch)) {
+	w.seat(epoch{base: survivor.base, era: 1}, func(next epoch) {
+		if next.seats[leader] == survivor.member {
+			yield(next)
+		}
+	}, survivor.member)
+}
+
+func (w *world) hasStoppedMember(e *epoch) bool {
+	for _, m := range e.seats {
+		if p := w.processOf(m); !w.isRogue(m) && (p == nil || p.stopped && w.epochOf(p) == e) {
+			return true
+		}
+	}
+	return false
+}
+
+// compareEras judges the writes that clients have accepted in two histories.
+func (w *world) compareEras() {
+	for later := range w.beyond(w.newest[1], w.newest[0]).each {
+		for earlier := range w.beyond(w.newest[0], w.newest[1]).each {
+			if w.isWrite(earlier) && w.isWrite(later) {
+				w.failIf(w.revision[earlier] == w.revision[later], repeatedRevision)
+				w.failIf(w.lastInput(earlier) == w.lastInput(later), appliedTwice)
+			}
+		}
+	}
+}
