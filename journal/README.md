@@ -110,6 +110,7 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 - [gateway-cost.md](gateway-cost.md): where a gateway's processor time goes.
 - [client-cost.md](client-cost.md): the Go client under load, and what it adds to the slowest percentile.
 - [console.md](console.md): the console, polling, metrics and the OpenAPI file.
+- [amending-through-the-council.md](amending-through-the-council.md): a signed amendment stays pending until `charter publish` has it certified.
 
 **Checking and measuring**
 

@@ -20,6 +20,7 @@ func Reporting(cmd *cobra.Command) *cobra.Command {
 	return cmd
 }
 
+// WantsJSON reports whether --json was given.
 func WantsJSON(cmd *cobra.Command) bool {
 	wanted, _ := cmd.Flags().GetBool("json")
 	return wanted

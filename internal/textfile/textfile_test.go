@@ -8,14 +8,14 @@ import (
 
 func TestDecode(t *testing.T) {
 	for file, want := range map[string]string{
-		"":                       "",
-		"a":                      "a",
-		"a€\r\n":                 "a€\r\n",
-		"\xef\xbb\xbfa€":         "a€",
-		"\xff\xfea\x00\xac\x20":  "a€",
-		"\xfe\xff\x00a\x20\xac":  "a€",
-		"\xff\xfea\x00b":         "a\ufffd",
-		"\xff\xfe":               "",
+		"":                        "",
+		"a":                       "a",
+		"a€\r\n":                  "a€\r\n",
+		"\xef\xbb\xbfa€":          "a€",
+		"\xff\xfea\x00\xac\x20":   "a€",
+		"\xfe\xff\x00a\x20\xac":   "a€",
+		"\xff\xfea\x00b":          "a\ufffd",
+		"\xff\xfe":                "",
 		"binary \x00\xff\xfe\x80": "binary \x00\xff\xfe\x80",
 	} {
 		if got := string(textfile.Decode([]byte(file))); got != want {

@@ -61,7 +61,7 @@ func operationFlags(cmd *cobra.Command, method string) *operation {
 	cmd.Flags().StringVar(&op.receiptFile, "receipt", "", "save the reply, which three firms have signed, in this `FILE`")
 	if method != http.MethodGet {
 		cmd.Flags().Uint64Var(&op.ifRevision, "if-revision", 0, "only if the key is at revision `N`")
-		cmd.Flags().StringVar(&op.idempotencyKey, "idempotency-key", "", "a `NAME` for this one write: a repeat with it, through any gateway of your firm, gets the first outcome and changes nothing")
+		cmd.Flags().StringVar(&op.idempotencyKey, "idempotency-key", "", "a `NAME` for this one write: a repeat within an hour, through any gateway of your firm, gets the first outcome and changes nothing")
 	}
 	return op
 }

@@ -10,6 +10,10 @@ import (
 	"testing"
 )
 
+var units = []string{
+	"../../../deploy/ledgerwatch-server@.service", "../../../deploy/ledgerwatch-gateway@.service", "../../deploy/ledgerwatch-council@.service",
+}
+
 // A panic, or a fatal error of the runtime such as a lack of memory, must be one of the failures after which systemd starts a member again.
 func TestBugSystemdDoesNotRestartAMemberThatPanics(t *testing.T) {
 	const crash = "LEDGERWATCH_TEST_PANIC"
@@ -18,7 +22,7 @@ func TestBugSystemdDoesNotRestartAMemberThatPanics(t *testing.T) {
 		go panic("a bug")
 		select {}
 	}
-	for _, path := range []string{"../../../deploy/ledgerwatch-server@.service", "../../../deploy/ledgerwatch-gateway@.service"} {
+	for _, path := range units {
 		unit, err := os.ReadFile(path)
 		if err != nil {
 			t.Fatal(err)
@@ -43,15 +47,23 @@ func TestBugSystemdDoesNotRestartAMemberThatPanics(t *testing.T) {
 // A Go program dies of a hang-up, and of a write to a log whose reader has gone, as when the journal's daemon restarts.
 // systemd takes an end by either signal for a clean one, after which Restart=on-failure starts nothing.
 func TestSystemdRestartsAMemberThatASignalEnds(t *testing.T) {
-	for _, member := range []string{"server", "gateway"} {
-		unit, err := os.ReadFile("../../../deploy/ledgerwatch-" + member + "@.service")
+	for _, path := range units {
+		unit, err := os.ReadFile(path)
 		if err != nil {
 			t.Fatal(err)
 		}
 		for _, signal := range []string{"SIGHUP", "SIGPIPE"} {
 			if !regexp.MustCompile(`(?m)^RestartForceExitStatus=.*\b` + signal + `\b`).Match(unit) {
-				t.Errorf("a %s that is ended by %s stays down", member, signal)
+				t.Errorf("under %s, a member that is ended by %s stays down", path, signal)
 			}
 		}
 	}
+}
+
+func TestTheCouncillorsExampleSettingsWork(t *testing.T) {
+	example := shell{T: t}.read("../../deploy/council.conf")
+	sh := newShell(t)
+	sh.write("conf", regexp.MustCompile(`(?m)^#(\w)`).ReplaceAll(example, []byte("$1")))
+	sh.ok("council init --config conf --data here")
+	sh.want(exitError, "council --config conf --data here --charter absent.json", "cannot read the charter")
 }
