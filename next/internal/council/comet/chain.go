@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	dbm "github.com/cometbft/cometbft-db"
@@ -33,17 +34,19 @@ const maxBlock = councillor.MaxValue + 256<<10
 
 // A chain is the library at work on one term.
 type chain struct {
-	log      *Log
-	term     councillor.Term
-	settings *config.ConsensusConfig
-	signer   *signer
-	core     *consensus.State
-	reactor  *consensus.Reactor
-	peers    *p2p.PeerSet
-	links    map[charter.ID]*link
-	others   map[string]charter.ID // by the library's address
-	pace     pacer
-	started  []func() error // what stops each part
+	log       *Log
+	term      councillor.Term
+	settings  *config.ConsensusConfig
+	signer    *signer
+	core      *consensus.State
+	reactor   *consensus.Reactor
+	peers     *p2p.PeerSet
+	links     map[charter.ID]*link
+	others    map[string]charter.ID // by the library's address
+	pace      pacer
+	isResting atomic.Bool
+	ticks     int
+	started   []func() error // what stops each part
 }
 
 func startChain(l *Log, t councillor.Term, dir string) (*chain, error) {
@@ -137,6 +140,9 @@ func (c *chain) run(p part) error {
 }
 
 func (c *chain) beat() {
+	if c.ticks++; c.isResting.Load() && c.ticks%restingBeats != 1 {
+		return
+	}
 	for _, k := range c.links {
 		k.beat()
 	}
@@ -198,7 +204,7 @@ func (l logger) With(...any) cmtlog.Logger { return l }
 
 func (l logger) Error(message string, fields ...any) {
 	if message == "CONSENSUS FAILURE!!!" {
-		offer(l.log.failed, fmt.Errorf("the council's log has failed: %v", fields))
+		offer(l.log.failed, fmt.Errorf("consensus has panicked: %v", fields))
 	}
 	l.log.cfg.Logger.Debug("CometBFT: "+message, fields...)
 }

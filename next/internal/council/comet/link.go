@@ -24,12 +24,16 @@ const (
 // roundBytes bounds what one councillor can make the library write to its disk in one round.
 const roundBytes = 3 * maxBlock
 
+// beatStarts bounds how often between two beats it can make the library send everything again.
+const beatStarts = 4
+
 // A link gives the library the connection that it expects: one that loses nothing while it lasts.
 // After a loss both ends start afresh, and the library sends again what the other lacks.
 type link struct {
-	chain *chain
-	to    charter.ID
-	peer  atomic.Pointer[peer] // nil while the link is down
+	chain  *chain
+	to     charter.ID
+	peer   atomic.Pointer[peer] // nil while the link is down
+	starts atomic.Int64         // since the last beat
 
 	sending sync.Mutex
 	sent    uint64
@@ -50,6 +54,7 @@ func (k *link) send(kind byte, body []byte) {
 }
 
 func (k *link) beat() {
+	k.starts.Store(0)
 	if k.peer.Load() == nil {
 		k.send(hello, nil)
 	} else {
@@ -63,12 +68,14 @@ func (k *link) receive(number uint64, kind byte, body []byte) {
 	isNext := number == k.received+1
 	k.received = number
 	switch p := k.peer.Load(); {
-	case kind == hello:
+	case kind == hello || kind == welcome:
 		k.disconnect()
-		k.send(welcome, nil)
-		k.connect()
-	case kind == welcome:
-		k.disconnect()
+		if k.starts.Add(1) > beatStarts {
+			return
+		}
+		if kind == hello {
+			k.send(welcome, nil)
+		}
 		k.connect()
 	case !isNext:
 		k.disconnect()

@@ -65,7 +65,10 @@ func New(cfg Config) *Log {
 
 // Begin implements [councillor.Log]. Calls must not overlap.
 func (l *Log) Begin(t councillor.Term) {
-	drain(l.begun)
+	select {
+	case <-l.begun:
+	default:
+	}
 	l.begun <- t
 }
 
@@ -101,15 +104,16 @@ func (l *Log) Run(ctx context.Context) (err error) {
 	defer func() { err = cmp.Or(err, l.leave()) }()
 	beats := time.NewTicker(beatEvery)
 	defer beats.Stop()
-	for {
+	for err == nil {
 		select {
 		case <-ctx.Done():
 			return nil
-		case err := <-l.failed:
-			return err
+		case err = <-l.failed:
 		case t := <-l.begun:
-			if err := l.enter(t); err != nil {
-				return fmt.Errorf("cannot begin term %d of the council's log: %w", t.Number, err)
+			err = l.enter(t)
+		case <-l.wake:
+			if l.chain != nil {
+				err = l.chain.nudge()
 			}
 		case <-beats.C:
 			if l.chain != nil {
@@ -117,6 +121,7 @@ func (l *Log) Run(ctx context.Context) (err error) {
 			}
 		}
 	}
+	return fmt.Errorf("the council's log in %s has failed: %w", l.cfg.Dir, err)
 }
 
 func (l *Log) enter(t councillor.Term) error {
@@ -179,14 +184,6 @@ func (l *Log) prune(before uint64) error {
 func offer[T any](c chan T, v T) {
 	select {
 	case c <- v:
-	default:
-	}
-}
-
-// drain empties a channel of capacity one.
-func drain[T any](c chan T) {
-	select {
-	case <-c:
 	default:
 	}
 }

@@ -221,15 +221,14 @@ func TestNonsenseFromOneCouncillorStopsNobody(t *testing.T) {
 	b := newBench(t)
 	all := b.startAll(seats - 1)
 	b.awaitIndex(0, 1, all...)
-	for _, p := range all {
-		p.Want(true)
-		for channel := byte(0x1f); channel <= 0x24; channel++ {
-			for field := range byte(12) {
-				p.Receive(3, []byte{0, 1, 0})                        // hello
-				p.Receive(3, []byte{0, 2, channel, field<<3 | 2, 0}) // an empty message of each type
-				p.Receive(3, []byte{0, 3, channel, field})
-			}
+	for field := range byte(11) {
+		for seat, p := range all {
+			p.Want(true)
+			channel := byte(0x20 + seat)
+			p.Receive(3, []byte{0, 1, 0})                        // hello
+			p.Receive(3, []byte{0, 2, channel, field<<3 | 2, 0}) // an empty message of each type
+			p.Receive(3, []byte{0, 3, channel, field})
 		}
+		b.awaitIndex(0, b.count()+1, all...)
 	}
-	b.awaitIndex(0, b.count()+2, all...)
 }

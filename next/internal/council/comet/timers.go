@@ -6,15 +6,17 @@ import (
 
 	"github.com/cometbft/cometbft/config"
 	rounds "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/types"
 )
 
 // No timer matters to safety. Those of a round grow with its number, so any network is fast enough in the end.
 const (
-	beatEvery   = 200 * time.Millisecond // on each link
-	silentAfter = 450 * time.Millisecond // before the servers of a silent firm have been replaced
-	proposeWait = 250 * time.Millisecond // for a proposer that is not silent
-	gossipEvery = 4 * time.Millisecond   // how often the library looks for something to send,
-	gossipFor   = 100 * time.Millisecond // and for how long after anything has happened
+	beatEvery    = 200 * time.Millisecond // on each link, while a height is being decided, and by the next proposer
+	restingBeats = 5                      // the others send one beat in so many
+	silentAfter  = 450 * time.Millisecond // before the servers of a silent firm have been replaced
+	proposeWait  = 250 * time.Millisecond // for a proposer that is not silent
+	gossipEvery  = 4 * time.Millisecond   // how often the library looks for something to send,
+	gossipFor    = 100 * time.Millisecond // and for how long after anything has happened
 )
 
 func settings(dir string) *config.ConsensusConfig {
@@ -37,30 +39,33 @@ func (c *chain) TxsAvailable() <-chan struct{} {
 	c.pace.stir()
 	c.setProposeWait()
 	state := &c.core.RoundState
-	if state.Step != rounds.RoundStepNewRound {
-		return nil
-	}
+	_, isOthersTurn := c.others[string(state.Validators.GetProposer().Address)]
+	c.isResting.Store(state.Step == rounds.RoundStepNewRound && isOthersTurn)
 	// A councillor with nothing to propose joins a height that another has begun, or that one might never get its turn.
-	drain(c.log.wake)
-	if c.log.wanted.Load() || !state.Votes.Prevotes(0).BitArray().IsEmpty() {
-		offer(c.log.wake, struct{}{})
+	if state.Step == rounds.RoundStepNewRound && (c.log.wanted.Load() || !state.Votes.Prevotes(0).BitArray().IsEmpty()) {
+		now := make(chan struct{})
+		close(now)
+		return now
 	}
-	return c.log.wake
+	return nil
+}
+
+// nudge has the library ask TxsAvailable again, by way of a block's part for height 0, which it ignores.
+// If a channel woke it directly, it would go by who was silent when it fell asleep.
+func (c *chain) nudge() error {
+	return c.core.AddProposalBlockPart(0, 0, types.NewPartSetFromData([]byte{0}, types.BlockPartSizeBytes).GetPart(0), "")
 }
 
 // setProposeWait gives the next proposer no time if it is silent. Once all have had a turn at this
 // height everyone gets time again, because a proposal can also come by way of others.
 func (c *chain) setProposeWait() {
 	round, validators := c.core.Round, c.core.Validators
-	switch {
-	case c.core.Step <= rounds.RoundStepNewRound:
-	case c.core.TriggeredTimeoutPrecommit:
+	c.settings.TimeoutPropose = proposeWait
+	if c.core.TriggeredTimeoutPrecommit { // the round is ending
 		round, validators = round+1, validators.CopyIncrementProposerPriority(1)
-	default:
-		c.settings.TimeoutPropose = proposeWait
+	} else if c.core.Step > rounds.RoundStepNewRound {
 		return
 	}
-	c.settings.TimeoutPropose = proposeWait
 	proposer, isOther := c.others[string(validators.GetProposer().Address)]
 	if isOther && c.log.isSilent(proposer) && int(round) < validators.Size() {
 		c.settings.TimeoutPropose -= c.settings.Propose(round)
