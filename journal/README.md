@@ -88,6 +88,7 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 - [history.md](history.md): versions that outlive the logs, and the writes that a fork discards.
 - [trie-shape.md](trie-shape.md): fanout, leaf size and the distance between roots.
 - [one-log.md](one-log.md): Pebble's log as the only one, since replaced.
+- [store-of-copies.md](store-of-copies.md): a ledger with gaps, records that are stored only when final, and a fill that edits a draft.
 - [own-log.md](own-log.md): a log of our own, so that bytes reach the disk once.
 - [digests-once.md](digests-once.md): where the log's bytes went, and a witness's record that is written once.
 - [overwriting-the-log.md](overwriting-the-log.md): zeros and recycled files halve a sync, and how recovery still finds the end.
