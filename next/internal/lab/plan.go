@@ -107,6 +107,9 @@ func (u *Union) planSettings(cfg Config) (err error) {
 		if cfg.MemoryMiB > 0 && !n.rogue {
 			n.command = append(n.command, "--memory-mib", fmt.Sprint(cfg.MemoryMiB))
 		}
+		if cfg.LogLevel != "" && !n.rogue {
+			n.command = append(n.command, "--log-level", cfg.LogLevel)
+		}
 		if cfg.Pprof && !n.rogue {
 			if n.pprof, err = u.NewAddress(); err != nil {
 				return err

@@ -38,6 +38,8 @@ type Config struct {
 	CacheMiB, MemoryMiB uint32
 	// Pprof has each honest server serve Go's profiles on loopback.
 	Pprof bool
+	// LogLevel, if set, is that of each honest server.
+	LogLevel string
 	// Logger is optional.
 	Logger *slog.Logger
 }

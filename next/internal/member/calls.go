@@ -18,12 +18,6 @@ type call struct {
 // Call takes a request from a client, or from a follower.
 func (m *Member) Call(from transport.Peer, q *frame.Call) {
 	c, isForwarded := call{q, from, m.srv.Now()}, from.Member != q.Request.Client
-	if isForwarded {
-		if m.leader != nil && m.epoch.Seats.Has(from.Member) {
-			m.leader.takeForwarded(c)
-		}
-		return
-	}
 	if q.Epoch < m.epoch.Number {
 		m.srv.Out.Tell(from, m.epoch)
 	}
@@ -33,9 +27,11 @@ func (m *Member) Call(from transport.Peer, q *frame.Call) {
 		m.early.add(m.srv, c)
 	case m.state != Open:
 		m.notify(from)
+	case m.leader != nil && isForwarded:
+		m.leader.takeForwarded(c)
 	case m.leader != nil:
 		m.leader.queue.add(m.srv, c)
-	default:
+	case !isForwarded:
 		m.notify(from)
 		m.follower.forward(c)
 	}

@@ -183,7 +183,7 @@ func (f *filler) fits(final *epoch.Final) bool {
 // jump makes the ledger final through a receipt. If it does not pass through there, that leaves a gap.
 func (f *filler) jump(final *epoch.Final) {
 	m, point := f.m, final.Vouches[0].Point
-	own := m.copy.Final().Index
+	own := max(m.copy.Final().Index, m.copy.Floor().Index)
 	if point.Index <= own {
 		return
 	}

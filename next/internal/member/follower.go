@@ -8,7 +8,6 @@ import (
 	"quayside.example/ledgerwatch/next/internal/frame"
 	"quayside.example/ledgerwatch/next/internal/policy"
 	"quayside.example/ledgerwatch/next/internal/store"
-	"quayside.example/ledgerwatch/next/internal/transport"
 	"quayside.example/ledgerwatch/next/reference"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -45,10 +44,9 @@ type vouched struct {
 }
 
 type forwarded struct {
-	request wire.Hash
-	client  transport.Peer
-	bytes   int
-	at      time.Duration
+	call
+	request    wire.Hash
+	isRepeated bool
 }
 
 func newFollower(m *Member) *follower {
@@ -158,20 +156,19 @@ func (f *follower) settle(vouches *epoch.Vouches) {
 
 // forward passes on the call of a client that the leader has not served. If the leader does not serve this server either, that is a ground.
 func (f *follower) forward(c call) {
-	w, bytes := forwarded{request: c.Request.Digest(), client: c.from, bytes: c.Size(), at: c.at}, 0
-	isNew := true
+	request, bytes := c.Request.Digest(), 0
 	for _, earlier := range f.forwarded {
-		bytes += earlier.bytes
-		isNew = isNew && (earlier.request != w.request || earlier.client != w.client)
+		if bytes += earlier.Size(); earlier.request == request && earlier.from == c.from {
+			return
+		}
 	}
-	if isNew && (len(f.forwarded) >= forwardedCalls || bytes >= forwardedBytes) {
-		f.m.srv.Out.Shed(c.from, w.request)
+	if len(f.forwarded) >= forwardedCalls || bytes >= forwardedBytes {
+		f.m.srv.Out.Shed(c.from, request)
 		return
 	}
-	if isNew {
-		f.forwarded = append(f.forwarded, w)
-		f.m.srv.Out.Forward(f.leader.ID, c.Call)
-	}
+	c.Call = &frame.Call{Epoch: f.m.epoch.Number, Request: c.Request, Value: c.Value}
+	f.forwarded = append(f.forwarded, forwarded{call: c, request: request})
+	f.m.srv.Out.Forward(f.leader.ID, c.Call)
 }
 
 // passBack gives clients the answers to the calls that were forwarded for them.
@@ -181,7 +178,7 @@ func (f *follower) passBack(r *frame.Reply) {
 			if w.request != a.Result.Request {
 				return false
 			}
-			f.m.srv.Out.Answer(w.client, r.Vouches, a, nil)
+			f.m.srv.Out.Answer(w.from, r.Vouches, a, nil)
 			return true
 		})
 	}
@@ -191,6 +188,12 @@ func (f *follower) tick() {
 	if f == nil || len(f.forwarded) == 0 {
 		return
 	}
-	expired := f.m.srv.Now() - 3*f.m.srv.Peers.Timeout()
-	f.forwarded = slices.DeleteFunc(f.forwarded, func(w forwarded) bool { return w.at < expired })
+	now, timeout := f.m.srv.Now(), f.m.srv.Peers.Timeout()
+	f.forwarded = slices.DeleteFunc(f.forwarded, func(w forwarded) bool { return now-w.at > 3*timeout })
+	for i := range f.forwarded {
+		if w := &f.forwarded[i]; now-w.at > timeout && !w.isRepeated { // so that one lost frame is no ground
+			w.isRepeated = true
+			f.m.srv.Out.Forward(f.leader.ID, w.Call)
+		}
+	}
 }
