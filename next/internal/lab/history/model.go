@@ -95,18 +95,15 @@ func (r record) step(o *Operation, mayHideWrites bool) (bool, record) {
 		return o.Value == r.value && o.Index >= r.latest, r
 	case !r.meets(o), ofADelete && mayHideWrites && o.Conflict:
 		return o.Conflict, r
+	case !o.changed():
+		return !o.Conflict && o.Index >= r.latest, r
 	}
 	after := record{exists: o.Kind == client.Put, value: o.Value, latest: o.Index}
 	if !after.exists {
-		if after.deleted = r.deleted; r.exists {
-			after.deleted = o.Index
-		}
-	}
-	if !r.exists && !after.exists { // the delete of an absent key makes no revision, and gives the shard's clock
-		return !o.Conflict && o.Index >= r.latest, after
+		after.deleted = o.Index
 	}
 	// Revisions only ever rise, across deletes too.
-	return !o.Conflict && o.Index > r.latest, after
+	return o.Index > r.latest, after
 }
 
 // stepUnknown lets a write of unknown outcome happen only where an answer could
@@ -188,7 +185,7 @@ func revisionsIn(operations []*Operation) []revision {
 			found.read, found.value = true, o.Value
 		}
 		shown[o.Revision] = found
-		if o.Outcome == Answered && o.Kind != client.Get && !o.Conflict {
+		if o.changed() {
 			made := shown[o.Index]
 			made.number, made.answered = o.Index, true
 			shown[o.Index] = made
