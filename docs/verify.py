@@ -499,10 +499,25 @@ def judge(charter, file, page):
                      f"on shard {stream.shard} of union {charter.union.hex()}, {deed}"), page
 
 
+def judge_as_saved(charter, file, page):
+    if re.match(rb"ledgerwatch evidence 2\r|[\x80-\xff]{2,3}ledgerwatch evidence ", file[:64].replace(b"\0", b"")):
+        return "none", "this binary file was saved as text, which has changed its bytes", None
+    try:
+        return judge(charter, file, page)
+    except Invalid:
+        for ending in b"\n", b"\r\n":  # which an editor may have added
+            try:
+                if file.endswith(ending):
+                    return judge(charter, file.removesuffix(ending), page)
+            except Invalid:
+                pass
+        raise
+
+
 def verdict_on(charter, path, page):
     try:
         with open(path, "rb") as f:
-            return judge(charter, f.read((32 << 20) + 1), page)
+            return judge_as_saved(charter, f.read((32 << 20) + 1), page)
     except (Invalid, ValueError) as why:
         return "invalid", why, None
     except OSError as why:

@@ -105,7 +105,7 @@ func scan(text string, start int) (decoded []byte, ends []end, stop int) {
 		}
 		digits = append(digits, standardAlphabet.Replace(rest[:len(rest)-len(after)])...)
 		ends = append(ends[max(0, len(ends)+1-maxEnds):], end{len(text) - len(after), base64.RawStdEncoding.DecodedLen(len(digits))})
-		rest = after[len(gap.FindString(after)):]
+		rest = skipGap(after)
 	}
 	for len(digits)%4 != 0 {
 		digits = append(digits, 'A')
@@ -114,11 +114,17 @@ func scan(text string, start int) (decoded []byte, ends []end, stop int) {
 	return decoded, ends, len(text) - len(rest)
 }
 
-var (
-	standardAlphabet = strings.NewReplacer("-", "+", "_", "/")
-	// gap matches padding, and what wrapping, quoting in a reply or escaping in a string puts within base64.
-	gap = regexp.MustCompile(`^(\\[nr]|[\pZ\pC=>\\])*`)
-)
+var standardAlphabet = strings.NewReplacer("-", "+", "_", "/")
+
+// skipGap skips padding, and what wrapping, quoting in a reply or escaping in a string puts within base64.
+func skipGap(text string) string {
+	var previous rune
+	return strings.TrimLeftFunc(text, func(r rune) bool {
+		escaped := previous == '\\' && (r == 'n' || r == 'r')
+		previous = r
+		return escaped || strings.ContainsRune(` =>\`, r) || !unicode.IsPrint(r)
+	})
+}
 
 func isDigit(r rune) bool {
 	return r < utf8.RuneSelf && (unicode.IsLetter(r) || unicode.IsDigit(r) || strings.ContainsRune("+/-_", r))
