@@ -230,6 +230,18 @@ func TestGarbageIsCollectedButNotUnderAView(t *testing.T) {
 	}
 }
 
+func TestADiskWithNoBulkRowsLevelsOff(t *testing.T) {
+	d := newTestDisk(true)
+	defer func() { orPanic(d.Close()) }()
+	for i := 0; i < 2000 || fileBytes(d.Disk) > 256<<10; i++ {
+		if i > 20000 {
+			t.Fatalf("one row takes %d bytes", fileBytes(d.Disk))
+		}
+		d.Set([]byte("T"), fmt.Appendf(nil, "%0500d", i))
+		flush(d)
+	}
+}
+
 func TestIdleDiskDoesNotGrow(t *testing.T) {
 	d := newTestDisk(true)
 	defer func() { orPanic(d.Close()) }()

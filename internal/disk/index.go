@@ -102,7 +102,8 @@ func (d *fileDisk) absorb(l *layer) error {
 	if err := d.commitIndex(b); err != nil {
 		return err
 	}
-	d.collector.due = d.collector.due || l.deletes
+	// Ordinary rows are garbage in the log as soon as the index has them.
+	d.collector.due = d.collector.due || l.deletes || l.resume.file() != d.indexed.file()
 	d.indexed = l.resume
 	if d.unflushed += l.bytes; d.unflushed >= 2*d.files.full { // which bounds what a restart replays
 		return d.flushIndex()
