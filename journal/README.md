@@ -117,6 +117,7 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 **Checking and measuring**
 
 - [lab.md](lab.md): faults, load and histories on real processes.
+- [lab-third-design.md](lab-third-design.md): councillors in the lab, what the council costs, and a wrong guess in the model of a delete.
 - [chaos.md](chaos.md): random faults and hostile input on real processes, and what they found.
 - [blackbox.md](blackbox.md): checking the promises from outside, on one machine and on eight.
 - [deploying.md](deploying.md): trying the systemd units and the dashboard, and what is still untried.
