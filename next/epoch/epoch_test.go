@@ -140,6 +140,7 @@ func TestOnlyTheSurvivorClosesAloneAndOnlyInTime(t *testing.T) {
 	for name, err := range map[string]error{
 		"after an hour":       propose(union, next, 0).Check(recovering(3), &present, now.Add(epoch.RecoveryLapse+time.Second)),
 		"in another epoch":    propose(union, next, 0).Check(recovering(2), &present, now),
+		"before its time":     propose(union, next, 0).Check(recovering(3), &present, now.AddDate(-1, 0, 0)),
 		"by another member":   propose(union, another, 0).Check(recovering(3), &present, now),
 		"with a mere consent": propose(union, next, 1).Check(recovering(3), &present, now),
 		"in the old era":      propose(union, successor(func(*epoch.Epoch) {}), 0).Check(recovering(3), &present, now),

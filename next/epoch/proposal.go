@@ -10,7 +10,7 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// RecoveryLapse is how long after its time a `recover` can be acted on.
+// RecoveryLapse is how far from its time a `recover` can be acted on. One from the future would take the shard's clock there.
 const RecoveryLapse = time.Hour
 
 // ErrNotNext reports a proposal that is for another epoch than the one after the present.
@@ -128,7 +128,7 @@ func (p *Proposal) checkRecovery(r *charter.Recovery, present *Epoch) error {
 // Recovery returns the `recover` under which an epoch may be ended now, or nil. Only a shard's newest counts.
 func Recovery(c *charter.Charter, e *Epoch, now time.Time) *charter.Recovery {
 	r := c.NewestRecovery(e.Shard)
-	if r == nil || r.Epoch != e.Number || r.Era <= e.Era || now.Sub(r.Time) > RecoveryLapse {
+	if r == nil || r.Epoch != e.Number || r.Era <= e.Era || now.Sub(r.Time).Abs() > RecoveryLapse {
 		return nil
 	}
 	return r
