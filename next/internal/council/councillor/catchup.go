@@ -28,11 +28,12 @@ func (p *peer) height() uint64 {
 	return p.tip.Certificate.Height
 }
 
-// colleagues returns the other councillors: those of the table's charter, and those of the newest.
+// colleagues returns the other firms' councillors: those of the table's charter, and those of the newest.
 func (n *Node) colleagues() []charter.ID {
-	all := slices.Concat(n.inForce.Charter().Councillors(), n.newest.Charter().Councillors())
+	c := n.newest.Charter()
+	all := slices.Concat(n.inForce.Charter().Councillors(), c.Councillors())
 	slices.Sort(all)
-	return slices.DeleteFunc(slices.Compact(all), func(id charter.ID) bool { return id == n.signer.Member })
+	return slices.DeleteFunc(slices.Compact(all), func(id charter.ID) bool { return c.Member(id).Firm == c.Member(n.signer.Member).Firm })
 }
 
 func (n *Node) tip(asks bool) *frame.Tip {
