@@ -105,6 +105,7 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 - [connections.md](connections.md): the transport.
 - [gateway.md](gateway.md): etcd's API and HTTP.
 - [any-txn.md](any-txn.md): every Txn on one key from one condition, and what other people's clients do.
+- [idempotent-txns.md](idempotent-txns.md): how the repeat of a Txn that reads first gets the first outcome.
 - [keeping-receipts.md](keeping-receipts.md): receipts and confirmation for every caller.
 - [export.md](export.md): reading a whole shard while it changes, and importing with history.
 - [waiting-receipts.md](waiting-receipts.md): receipts that wait for a witness which is away go to the disk.

@@ -87,6 +87,12 @@ func TestHTTP(t *testing.T) {
 		d.want(400, "GET", path+"?other", "")
 		d.want(400, "GET", gateway.HistoryPath, "")
 		d.want(405, "PUT", path, "")
+		for range 20 {
+			d.want(200, "PUT", gateway.KeyPath+"long", "")
+		}
+		if got := d.want(200, "GET", gateway.HistoryPath+"long?format=json", "").body; strings.Count(got, `"revision"`) != 20 {
+			t.Errorf("after 20 writes: %s", got)
+		}
 		d.want(200, "GET", "/v1/discarded/s1", "")
 		d.want(404, "GET", "/v1/discarded/nobody", "")
 	})

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -62,6 +63,22 @@ func parseHistoryQuery(raw string) (options client.HistoryOptions, asJSON, ok bo
 	return options, asJSON, err == nil
 }
 
+// fetchHistory counts a long page towards its caller's share before fetching it. Most are short, and need no more than any call.
+func (g *Gateway) fetchHistory(ctx context.Context, w http.ResponseWriter, key []byte, options client.HistoryOptions) (*evidence.History, error) {
+	const short, versionBytes = 16, 1 << 10
+	limit := cmp.Or(options.Limit, evidence.MaxPage)
+	options.Limit = min(limit, short)
+	history, err := g.client.History(ctx, key, options)
+	switch {
+	case err != nil || limit <= short || len(history.Versions) < short:
+		return history, err
+	case !front.Hold(w, limit*(versionBytes+len(key))):
+		return nil, front.ErrCrowded
+	}
+	options.Limit = limit
+	return g.client.History(ctx, key, options)
+}
+
 func (g *Gateway) serveHistory(w http.ResponseWriter, r *http.Request, key string) {
 	if r.Method != http.MethodGet && r.Method != http.MethodHead {
 		w.Header().Set("Allow", "GET, HEAD")
@@ -82,7 +99,7 @@ func (g *Gateway) serveHistory(w http.ResponseWriter, r *http.Request, key strin
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), g.cfg.Timeout)
 	defer cancel()
-	history, err := g.client.History(ctx, []byte(key), options)
+	history, err := g.fetchHistory(ctx, w, []byte(key), options)
 	if errors.Is(err, client.ErrNotKept) {
 		fail(w, http.StatusNotFound, Absent, "no replica that answers keeps the versions from there back: they have expired, unless `ledgerwatch status` shows servers that are unreachable or recovering")
 		return

@@ -57,6 +57,9 @@ func metered(next http.Handler) http.Handler {
 	})
 }
 
+// Hold claims bytes of the caller's share until a request's handler returns, and reports whether there was room.
+func Hold(w http.ResponseWriter, bytes int) bool { return w.(*exchange).hold(bytes) }
+
 func (e *exchange) hold(bytes int) bool {
 	if !e.account.Take(bytes) {
 		return false

@@ -163,6 +163,8 @@ func TestNothingThatChangesARequestsMeaningIsIgnored(t *testing.T) {
 		{"PUT /k", "If-Unmodified-Since: Fri, 01 Jan 2027 00:00:00 GMT|" + body, "400"},
 		{"PUT /k", "X-HTTP-Method-Override: PATCH|" + body, "400"},
 		{"DELETE /k", body, "400"},
+		{"DELETE /k", "Transfer-Encoding: chunked||3|abc|0||", "400"},
+		{"DELETE /k", "Transfer-Encoding: chunked||0||", "200"},
 		{"DELETE /k?", "|", "400"},
 		{"DELETE /k?&", "|", "400"},
 		{"DELETE /k?cas=7", "|", "400"},

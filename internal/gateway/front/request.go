@@ -109,7 +109,7 @@ func Condition(r *http.Request) (revision uint64, has bool, problem *Problem) {
 	if _, problem := Query(r); problem != nil {
 		return 0, false, problem
 	}
-	if r.Method != http.MethodPut && r.ContentLength > 0 {
+	if r.Method != http.MethodPut && hasBody(r) {
 		return 0, false, errStrayBody
 	}
 	reads := r.Method == http.MethodGet || r.Method == http.MethodHead
@@ -136,6 +136,15 @@ func Condition(r *http.Request) (revision uint64, has bool, problem *Problem) {
 		return 0, false, errCondition
 	}
 	return revision, true, nil
+}
+
+// hasBody has to read, as a body of unknown length may be empty.
+func hasBody(r *http.Request) bool {
+	if r.ContentLength >= 0 {
+		return r.ContentLength > 0
+	}
+	_, err := io.ReadFull(r.Body, make([]byte, 1))
+	return !errors.Is(err, io.EOF)
 }
 
 // Wish reads the values of a header by which a caller asks for something. They must all be "true", or all "false".

@@ -42,8 +42,10 @@ const (
 	// That proves the answer offline. It is off by default, as etcd's clients ignore trailers. Ask for it if the caller keeps its own
 	// receipts. Its cost was not measured (journal/keeping-receipts.md).
 	ReceiptMetadata = "ledgerwatch-receipt"
-	// IdempotencyMetadata is as [IdempotencyHeader], and RepeatedMetadata is a trailer like [RepeatedHeader].
-	IdempotencyMetadata, RepeatedMetadata = "idempotency-key", "ledgerwatch-repeated"
+	// IdempotencyMetadata is as [IdempotencyHeader].
+	IdempotencyMetadata = "idempotency-key"
+	// RepeatedMetadata is a trailer, and as [RepeatedHeader].
+	RepeatedMetadata = "ledgerwatch-repeated"
 )
 
 func (g *Gateway) etcdServer() *unary.Server {

@@ -83,17 +83,18 @@ func (g *Gateway) httpHandler() http.Handler {
 		router.Handle(pattern, serve)
 	}
 	router.Handle("/", route(unrouted))
+	// Keys go round the router, which would tidy away their slashes and dots.
+	keyed := map[string]func(http.ResponseWriter, *http.Request, []byte) *Problem{
+		KeyPath: g.serveKey, HistoryPath: g.serveHistory, ReceiptsPath: g.serveReceipts,
+	}
 	return route(func(w http.ResponseWriter, r *http.Request) *Problem {
 		w.Header().Set("Content-Security-Policy", policy)
-		// Keys go round the router, which would tidy away their slashes and dots.
-		if key, ok := strings.CutPrefix(r.URL.Path, KeyPath); ok {
-			return g.serveKey(w, r, key)
-		}
-		if key, ok := strings.CutPrefix(r.URL.Path, HistoryPath); ok && isRead(r) {
-			return g.serveHistory(w, r, []byte(key))
-		}
-		if key, ok := strings.CutPrefix(r.URL.Path, ReceiptsPath); ok && isRead(r) {
-			return g.serveReceipts(w, r, []byte(key))
+		for prefix, serve := range keyed {
+			if key, ok := strings.CutPrefix(r.URL.Path, prefix); ok && (prefix == KeyPath || isRead(r)) {
+				return serve(w, r, []byte(key))
+			} else if ok {
+				return unrouted(w, r)
+			}
 		}
 		if sent := r.URL.EscapedPath(); path.Clean(sent) != cmp.Or(strings.TrimSuffix(sent, "/"), "/") || sent == "//" {
 			return errUntidy // The router would redirect to a tidied path, which may name another key.

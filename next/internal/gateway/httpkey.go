@@ -42,7 +42,7 @@ var (
 	errAbsent      = Absent.Because("the key is absent")
 )
 
-func (g *Gateway) serveKey(w http.ResponseWriter, r *http.Request, key string) *Problem {
+func (g *Gateway) serveKey(w http.ResponseWriter, r *http.Request, key []byte) *Problem {
 	op, problem := parseOp(w, r, key)
 	if problem != nil {
 		return problem
@@ -56,8 +56,8 @@ func (g *Gateway) serveKey(w http.ResponseWriter, r *http.Request, key string) *
 
 var kindOf = map[string]client.Kind{http.MethodGet: client.Get, http.MethodHead: client.Get, http.MethodPut: client.Put, http.MethodDelete: client.Delete}
 
-func parseOp(w http.ResponseWriter, r *http.Request, key string) (op client.Op, problem *Problem) {
-	op = client.Op{Kind: kindOf[r.Method], Key: []byte(key)}
+func parseOp(w http.ResponseWriter, r *http.Request, key []byte) (op client.Op, problem *Problem) {
+	op = client.Op{Kind: kindOf[r.Method], Key: key}
 	if op.Kind == 0 {
 		w.Header().Set("Allow", "GET, HEAD, PUT, DELETE")
 		return op, errMethod

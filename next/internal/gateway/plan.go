@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 	"cmp"
-	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -113,28 +112,6 @@ func (p *plan) parseBranch(b *branch, requests []*pb.RequestOp) error {
 		b.write = op
 	}
 	return nil
-}
-
-// recalled returns those of a key's revisions that the comparisons judge by a number which the caller may have from an
-// earlier read. A comparison with 0 asks only whether the key exists, and one with the value needs no revision.
-func (p *plan) recalled(got *client.Result) (revisions []uint64) {
-	for _, c := range p.compares {
-		isOtherMod := c.Target == pb.Compare_MOD && uint64(c.GetModRevision()) != got.Revision
-		switch {
-		case isOtherMod && c.Result == pb.Compare_EQUAL:
-			return nil // the Txn fails, whatever the caller has seen
-		case isOtherMod && c.Result == pb.Compare_NOT_EQUAL:
-		case c.GetModRevision() != 0, c.GetVersion() != 0:
-			revisions = append(revisions, got.Revision)
-		case c.GetCreateRevision() != 0:
-			revisions = append(revisions, got.Created)
-		}
-	}
-	return revisions
-}
-
-func (p *plan) comparesValue() bool {
-	return slices.ContainsFunc(p.compares, func(c *pb.Compare) bool { return c.Target == pb.Compare_VALUE })
 }
 
 // holds judges the comparisons as etcd does. An absent key, a nil record, has 0 for every

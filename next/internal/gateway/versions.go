@@ -61,6 +61,22 @@ func parseHistoryQuery(r *http.Request) (options client.HistoryOptions, asJSON b
 	return options, query.Has("format"), problem
 }
 
+// fetchHistory counts a long page towards its caller's share before fetching it. Most are short, and need no more than any call.
+func (g *Gateway) fetchHistory(ctx context.Context, w http.ResponseWriter, key []byte, options client.HistoryOptions) (*evidence.History, error) {
+	const short, versionBytes = 16, 1 << 10
+	limit := cmp.Or(options.Limit, evidence.MaxPage)
+	options.Limit = min(limit, short)
+	history, err := g.client.History(ctx, key, options)
+	switch {
+	case err != nil || limit <= short || len(history.Versions) < short:
+		return history, err
+	case !front.Hold(w, limit*(versionBytes+len(key))):
+		return nil, front.ErrCrowded
+	}
+	options.Limit = limit
+	return g.client.History(ctx, key, options)
+}
+
 func (g *Gateway) serveHistory(w http.ResponseWriter, r *http.Request, key []byte) *Problem {
 	options, asJSON, problem := parseHistoryQuery(r)
 	if problem = cmp.Or(check(client.Op{Key: key}), problem); problem != nil {
@@ -68,7 +84,7 @@ func (g *Gateway) serveHistory(w http.ResponseWriter, r *http.Request, key []byt
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), g.cfg.Timeout)
 	defer cancel()
-	history, err := g.client.History(ctx, key, options)
+	history, err := g.fetchHistory(ctx, w, key, options)
 	if errors.Is(err, client.ErrNotKept) {
 		return errExpired
 	} else if err != nil {

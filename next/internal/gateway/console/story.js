@@ -46,7 +46,7 @@ export const section = (title, ...content) => h("section", {}, h("div", {class: 
 function guilt({where, after, signed, required}) {
   const side = (mood, title, text, other) => h("div", {class: `card side ${mood}`}, h("h3", {}, sign(mood), title), h("p", {}, prose(text, other)));
   return [
-    section("Where it happened", h("div", {class: "card prose"}, h("p", {}, prose(where)), after && h("p", {}, "In answer to ", prose(after)))),
+    section("Where it happened", h("div", {class: "card prose"}, h("p", {}, "At ", prose(where)), after && h("p", {}, "In answer to ", prose(after)))),
     section("What it did", h("div", {class: "pair"}, side("exposed", "It signed", signed, required), side("trusted", "The rules required", required, signed))),
   ];
 }

@@ -133,7 +133,7 @@ function matching(servers) {
 
 function serverTable() {
   const rank = s => 2 * ranks.indexOf(moodOf(s)) + (s.starting || s.filling || s.standing !== "active" || fullDisk(s) || s.audit_lag_s >= lagLimit ? 0 : 1);
-  const [rows, more] = few("servers", matching(status.servers).sort((a, b) => rank(a) - rank(b)), 12);
+  const [rows, more] = few("servers", matching(status.servers).sort((a, b) => rank(a) - rank(b)), 10);
   if (!rows.length) return h("p", {class: "empty"}, "No server, firm or state has that name.");
   const against = Map.groupBy(evidence.filter(e => e.kind !== "cleared"), e => e.server);
   const figure = (text, alarming) => h("td", {class: alarming ? "figure alarming" : "figure"}, text);

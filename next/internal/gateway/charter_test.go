@@ -1,0 +1,54 @@
+package gateway_test
+
+import (
+	"strconv"
+	"strings"
+	"testing"
+
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/charter/chartertest"
+	"quayside.example/ledgerwatch/next/reference"
+)
+
+// proposal returns a charter's content with a pending amendment that every firm has signed.
+func proposal(c *charter.Charter, changes ...charter.Change) *charter.Draft {
+	d := c.Draft()
+	d.Pending = must(charter.ParseAmendment(chartertest.Propose(c, changes...)))
+	return d
+}
+
+func TestAGatewayPublishesAmendmentsAndTheOthersFollow(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 1)
+	d, other := door{t, g}, door{t, open(t, u.config(t, "c2"))}
+	restrict := charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: "f1/", Read: []string{"f1"}, Write: []string{"f1"}}}}
+	signed := string(proposal(u.Charter, restrict).Encode())
+
+	t.Log("only the firms' signatures amend")
+	unsigned, uncertified := proposal(u.Charter, restrict), proposal(u.Charter, restrict)
+	unsigned.Pending.Signatures = nil
+	uncertified.Amendments, uncertified.Pending = []charter.Amendment{*uncertified.Pending}, nil
+	foreign, _ := chartertest.New(4, 4, 1, 1)
+	for _, file := range [][]byte{nil, unsigned.Encode(), uncertified.Encode(), foreign.File()} {
+		d.want(400, "POST", "/v1/charter", string(file))
+	}
+	d.want(403, "POST", "/v1/charter", signed, "Sec-Fetch-Site", "cross-site")
+	for range 2 {
+		if got := d.want(200, "POST", "/v1/charter", signed).body; got != `{"charter_version":1}`+"\n" {
+			t.Error(got)
+		}
+	}
+	rival := chartertest.AddClient("c9", "f1")
+	d.want(409, "POST", "/v1/charter", string(proposal(u.Charter, rival).Encode()))
+	eventually(t, "the other firm is denied", func() bool { return other.send("GET", "/v1/kv/f1/a", nil).code == 403 })
+	eventually(t, "its gateway has the amendment", func() bool { return other.status().Version == 1 })
+	d.want(200, "PUT", "/v1/kv/f1/a", "kept")
+
+	t.Log("the rules are not switched while a server that may lack them is silent")
+	amended := must(charter.Parse([]byte(other.want(200, "GET", "/v1/charter", "").body)))
+	u.Stop("s1")
+	toNewest := charter.Change{Kind: charter.SetTerm, Name: "rules", Term: strconv.Itoa(reference.NewestRules)}
+	if got := d.want(409, "POST", "/v1/charter", string(proposal(amended, rival, toNewest).Encode())); !strings.Contains(got.body, "s1 does not answer") || d.status().Version != 1 {
+		t.Error(got.body)
+	}
+}

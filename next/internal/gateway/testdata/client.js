@@ -1,0 +1,23 @@
+// npm's etcd3 against a gateway: node client.js ADDRESS
+const assert = require('assert');
+const { Etcd3 } = require('etcd3');
+
+const client = new Etcd3({ hosts: process.argv[2], grpcOptions: { 'grpc.default_compression_algorithm': 2 } }); // gzip
+
+async function works() {
+  await client.put('js').value('1');
+  assert.equal(await client.get('js').string(), '1');
+  assert.equal((await client.put('js').value('2').getPrevious()).value, '1');
+  const swap = () => client.if('js', 'Value', '==', '2').then(client.put('js').value('3')).else(client.get('js')).commit();
+  assert((await swap()).succeeded);
+  assert.equal((await swap()).responses[0].response_range.kvs[0].value, '3');
+  await Promise.all([1, 2, 3].map(() => client.stm({ retries: 20 }).transact(async tx => tx.put('js').value(await tx.get('js').number() + 1))));
+  assert.equal((await client.delete().key('js').getPrevious())[0].value, '6');
+  assert.equal((await client.cluster.memberList({})).members.length, 1);
+  assert((await client.maintenance.status()).version);
+  for (const attempt of [1, 2]) {
+    await assert.rejects(client.watch().key('js').create(), /does not support watches/, `watch ${attempt}`);
+  }
+}
+
+works().then(() => process.exit(0), error => { console.error(error); process.exit(1); });

@@ -1,0 +1,24 @@
+"""Python's etcd3 against a gateway: python3 client.py HOST PORT. It prints a receipt."""
+import sys
+
+import etcd3
+
+client = etcd3.client(sys.argv[1], int(sys.argv[2]), timeout=60, grpc_options=[("grpc.default_compression_algorithm", 2)])  # gzip
+client.put("py", "1")
+assert client.get("py")[0] == b"1"
+assert client.put("py", "2", prev_kv=True).prev_kv.value == b"1"
+assert client.replace("py", "2", "3") and not client.replace("py", "2", "4")
+assert not client.put_if_not_exists("py", "5")
+t = client.transactions
+assert client.transaction([t.version("py") == 3], [t.put("py", "6"), t.get("py")], [])[1][1][0][0] == b"6"
+assert client.delete("py", prev_kv=True, return_response=True).prev_kvs[0].value == b"6"
+assert client.status().leader.name == next(client.members).name
+
+try:
+    next(client.watch("py")[0])
+    sys.exit("the watch gave an event")
+except Exception as error:
+    assert "does not support watches" in str(error), error
+
+_, call = client.kvstub.Put.with_call(etcd3.etcdrpc.PutRequest(key=b"py"), metadata=[("ledgerwatch-receipt", "true")])
+print(dict(call.trailing_metadata())["ledgerwatch-receipt"], end="")
