@@ -80,6 +80,7 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 - [bug-era-under-an-old-charter.md](bug-era-under-an-old-charter.md): a leader could keep an era from beginning.
 - [reference-checkpoints.md](reference-checkpoints.md): the rule for checkpoints that keeps a proof small.
 - [model-of-epochs.md](model-of-epochs.md): the model of the third design, and three faults that it found in recovery.
+- [driving-the-third-design.md](driving-the-third-design.md): pings that pass every queue, a server started twice, and what batching gains and costs.
 - [vouchers.md](vouchers.md): restarts, old disks and floors.
 - [keeping-the-last-copy.md](keeping-the-last-copy.md): why a server gives up a copy only on the present word of the holders.
 - [two-hops.md](two-hops.md): receipts straight from the follower, which were faster and broke two promises.
