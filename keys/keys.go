@@ -47,6 +47,8 @@ const (
 	ForManifest    Purpose = "manifest"    // a server says what a copy of its disk holds
 	ForAttestation Purpose = "attestation" // a replica has seen all three commit the log up to a point
 	ForDecisions   Purpose = "decisions"   // a councillor has applied a block of the council's log
+
+	ForAcknowledgement Purpose = "acknowledgement" // a challenge has reached its server
 )
 
 // SeedSize is the size of a private key's seed.

@@ -12,6 +12,7 @@ import (
 	"quayside.example/ledgerwatch/internal/keyfile"
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/internal/docket"
 	"quayside.example/ledgerwatch/next/internal/frame"
 	"quayside.example/ledgerwatch/next/internal/loop"
 	"quayside.example/ledgerwatch/next/internal/session"
@@ -129,7 +130,11 @@ func (c *Client) connect(cfg Config, marks []session.Mark) (err error) {
 	if err != nil {
 		return err
 	}
-	c.session, err = session.New(session.Config{Host: host{c.loop}, Checker: c.loop.Checker, Key: cfg.Key, Logger: cfg.Logger, Watch: cfg.Watch, Marks: marks})
+	var files docket.Shelf
+	if c.dir != nil {
+		files = &shelf{dir: cfg.Dir, logger: cfg.Logger, unsaved: docket.Memory{}}
+	}
+	c.session, err = session.New(session.Config{Host: host{c.loop}, Checker: c.loop.Checker, Key: cfg.Key, Logger: cfg.Logger, Watch: cfg.Watch, Marks: marks, Shelf: files})
 	if err != nil {
 		return errors.Join(err, c.loop.Close())
 	}

@@ -70,7 +70,7 @@ func (a *Answer) Settle(c *charter.Checker, ch *Challenge) (Settlement, error) {
 	case a.Final.Epoch.Number > v.Epoch && !a.Final.Epoch.Seats.Has(ch.Accused()):
 		return Settlement{Means: fmt.Sprintf("a receipt of epoch %d, in which it has no seat", a.Final.Epoch.Number)}, nil
 	}
-	return Settlement{}, errors.New("it does not answer this challenge")
+	return Settlement{}, errNoAnswer
 }
 
 // checkpoint returns the one that Final names, or else the empty state.

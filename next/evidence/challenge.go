@@ -19,10 +19,55 @@ const MaxTried = 16
 //	challenge = (vouch authenticator) word, list of words
 //	word      = member signature[64]
 type Challenge struct {
-	Vouch  epoch.SignedVouch
+	Vouch epoch.SignedVouch
+	Words
+}
+
+// A Demand is a [Challenge] or a [Summons].
+type Demand interface {
+	Item
+	// ID names what is demanded. It is the same whoever demands it, so that one answer settles all.
+	ID() wire.Hash
+	// Accused returns the server that must answer.
+	Accused() charter.ID
+	Signers() *Words
+	// Check is the one test of whether it is valid, for the accused, for whoever relays it, and for the verifier.
+	Check(c *charter.Checker) error
+	// SettledBy returns an error unless an answer settles the demand, which must be valid.
+	SettledBy(c *charter.Checker, answer Item) (Settlement, error)
+	asksFor() string
+}
+
+var errNoAnswer = errors.New("it does not answer this challenge")
+
+// OpenDemand returns the demand in a file, if it is valid.
+func OpenDemand(c *charter.Checker, file []byte) (Demand, error) {
+	item, err := Decode(c.Charter().Union(), file)
+	if err != nil {
+		return nil, err
+	}
+	d, ok := item.(Demand)
+	if !ok {
+		return nil, fmt.Errorf("the file is of kind %s, and a challenge is needed", item.Kind())
+	}
+	return d, d.Check(c)
+}
+
+// Words are the signatures on a demand.
+type Words struct {
 	Origin Word // for [keys.ForChallenge]
 	// Tried is the word, for [keys.ForTried], of members who delivered the challenge and waited in vain. It convicts nobody.
 	Tried []Word
+}
+
+// Signers returns the words of a [Demand].
+func (ws *Words) Signers() *Words { return ws }
+
+// AddTried adds the signer's word on the demand with that ID, if it is missing and there is room.
+func (ws *Words) AddTried(s charter.Signer, id wire.Hash) {
+	if len(ws.Tried) < MaxTried && !slices.ContainsFunc(ws.Tried, func(w Word) bool { return w.Member == s.Member }) {
+		ws.Tried = append(ws.Tried, Word{s.Member, s.Sign(keys.ForTried, id)})
+	}
 }
 
 // A Word is a member's signature on the ID of a challenge.
@@ -46,27 +91,54 @@ func (ch *Challenge) TriedBy(s charter.Signer) Word {
 // Kind returns KindChallenge.
 func (*Challenge) Kind() Kind { return KindChallenge }
 
-// ID names what is demanded. It is the same whoever demands it, so that one answer settles all.
+// ID implements [Demand].
 func (ch *Challenge) ID() wire.Hash { return wire.Sum(ch.Vouch.Append(nil)) }
 
-// Accused returns the server that must answer.
+// Accused implements [Demand].
 func (ch *Challenge) Accused() charter.ID { return ch.Vouch.By.Seal.Server }
 
-// Check is the one test of whether a challenge is valid, for the accused, for whoever relays it, and for the verifier.
+// Check implements [Demand].
 func (ch *Challenge) Check(c *charter.Checker) error {
-	id := ch.ID()
-	if err := ch.Origin.check(c, keys.ForChallenge, id); err != nil {
+	if err := ch.check(c, ch.ID()); err != nil {
 		return err
 	}
-	for i, w := range ch.Tried {
-		if slices.ContainsFunc(ch.Tried[:i], func(v Word) bool { return v.Member == w.Member }) {
+	if int(ch.Vouch.Shard) >= c.Charter().Shards() {
+		return errors.New("the challenge names no shard")
+	}
+	return ch.Vouch.Check(c)
+}
+
+// SettledBy implements [Demand].
+func (ch *Challenge) SettledBy(c *charter.Checker, answer Item) (Settlement, error) {
+	switch a := answer.(type) {
+	case *Answer:
+		return a.Settle(c, ch)
+	case *Acknowledgement:
+		if e := a.Left; e != nil && e.Shard == ch.Vouch.Shard && e.Number > ch.Vouch.Epoch && !e.Seats.Has(ch.Accused()) {
+			means := fmt.Sprintf("its word that it has deleted its copy, and epoch %d, in which it has no seat", e.Number)
+			return Settlement{Means: means}, errors.Join(a.Check(c, ch), e.Check(c))
+		}
+	}
+	return Settlement{}, errNoAnswer
+}
+
+func (ch *Challenge) asksFor() string {
+	return "show the ledger behind its vouch for " + describeEntry(&ch.Vouch.Vouch)
+}
+
+func (ws *Words) check(c *charter.Checker, id wire.Hash) error {
+	if err := ws.Origin.check(c, keys.ForChallenge, id); err != nil {
+		return err
+	}
+	for i, w := range ws.Tried {
+		if slices.ContainsFunc(ws.Tried[:i], func(v Word) bool { return v.Member == w.Member }) {
 			return errors.New("a member's word that it tried the challenge is repeated")
 		}
 		if err := w.check(c, keys.ForTried, id); err != nil {
 			return err
 		}
 	}
-	return ch.Vouch.Check(c)
+	return nil
 }
 
 func (w *Word) check(c *charter.Checker, purpose keys.Purpose, id wire.Hash) error {
@@ -80,15 +152,21 @@ func (w *Word) check(c *charter.Checker, purpose keys.Purpose, id wire.Hash) err
 }
 
 // Append appends the challenge's encoding.
-func (ch *Challenge) Append(b []byte) []byte {
-	return wire.AppendList(ch.Origin.append(ch.Vouch.Append(b)), ch.Tried, (*Word).append)
-}
+func (ch *Challenge) Append(b []byte) []byte { return ch.append(ch.Vouch.Append(b)) }
 
 // Read decodes the challenge.
 func (ch *Challenge) Read(r *wire.Reader) {
 	ch.Vouch.Read(r)
-	ch.Origin.read(r)
-	ch.Tried = wire.ReadList(r, MaxTried, (*Word).read)
+	ch.read(r)
+}
+
+func (ws *Words) append(b []byte) []byte {
+	return wire.AppendList(ws.Origin.append(b), ws.Tried, (*Word).append)
+}
+
+func (ws *Words) read(r *wire.Reader) {
+	ws.Origin.read(r)
+	ws.Tried = wire.ReadList(r, MaxTried, (*Word).read)
 }
 
 func (w *Word) append(b []byte) []byte {

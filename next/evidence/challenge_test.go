@@ -69,9 +69,9 @@ func TestAChallengeNeedsEverySignatureThatItShows(t *testing.T) {
 	if ch.Tried = []evidence.Word{word}; !wantText(t, "delivered it and waited", ch).Open {
 		t.Error("it is not open")
 	}
-	wantText(t, "is repeated", &evidence.Challenge{Vouch: *v, Origin: ch.Origin, Tried: []evidence.Word{word, word}})
-	wantText(t, "not signed by", &evidence.Challenge{Vouch: *v, Origin: ch.Origin, Tried: []evidence.Word{ch.Origin}})
-	wantText(t, "not signed by", &evidence.Challenge{Vouch: *v, Origin: word})
+	wantText(t, "is repeated", &evidence.Challenge{Vouch: *v, Words: evidence.Words{Origin: ch.Origin, Tried: []evidence.Word{word, word}}})
+	wantText(t, "not signed by", &evidence.Challenge{Vouch: *v, Words: evidence.Words{Origin: ch.Origin, Tried: []evidence.Word{ch.Origin}}})
+	wantText(t, "not signed by", &evidence.Challenge{Vouch: *v, Words: evidence.Words{Origin: word}})
 	v.Point.Index++
 	wantText(t, "signature is wrong", evidence.NewChallenge(s.client.Signer, v))
 }

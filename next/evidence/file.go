@@ -72,16 +72,18 @@ type Item interface {
 	tag() byte
 }
 
-func (*LedgerFork) tag() byte  { return 'F' }
-func (*SealFork) tag() byte    { return 'Z' }
-func (*WrongResult) tag() byte { return 'W' }
-func (*ShortBase) tag() byte   { return 'B' }
-func (*LateVouch) tag() byte   { return 'V' }
-func (*Receipt) tag() byte     { return 'R' }
-func (*History) tag() byte     { return 'H' }
-func (*Challenge) tag() byte   { return 'C' }
-func (*Answer) tag() byte      { return 'A' }
-func (*Loss) tag() byte        { return 'L' }
+func (*LedgerFork) tag() byte      { return 'F' }
+func (*SealFork) tag() byte        { return 'Z' }
+func (*WrongResult) tag() byte     { return 'W' }
+func (*ShortBase) tag() byte       { return 'B' }
+func (*LateVouch) tag() byte       { return 'V' }
+func (*Receipt) tag() byte         { return 'R' }
+func (*History) tag() byte         { return 'H' }
+func (*Challenge) tag() byte       { return 'C' }
+func (*Answer) tag() byte          { return 'A' }
+func (*Loss) tag() byte            { return 'L' }
+func (*Summons) tag() byte         { return 'U' }
+func (*Acknowledgement) tag() byte { return 'K' }
 
 // newItem returns an empty item of the type with that tag, or nil.
 func newItem(tag byte) Item {
@@ -104,6 +106,8 @@ var itemTypes = []func() Item{
 	func() Item { return new(Challenge) },
 	func() Item { return new(Answer) },
 	func() Item { return new(Loss) },
+	func() Item { return new(Summons) },
+	func() Item { return new(Acknowledgement) },
 }
 
 // File returns the file that holds an item of c's union.

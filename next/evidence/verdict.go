@@ -60,7 +60,7 @@ func Judge(c *charter.Charter, file []byte, more ...[]byte) (*Verdict, error) {
 		return j.receipt(item)
 	case *History:
 		return j.history(item, more)
-	case *Challenge:
+	case Demand:
 		return j.challenge(item, more)
 	case *Loss:
 		return j.loss(item)
@@ -119,7 +119,7 @@ func (j judge) loss(l *Loss) (*Verdict, error) {
 	return &Verdict{Kind: KindLoss, Server: l.Server(), Text: text}, nil
 }
 
-func (j judge) challenge(ch *Challenge, answers [][]byte) (*Verdict, error) {
+func (j judge) challenge(ch Demand, answers [][]byte) (*Verdict, error) {
 	if err := ch.Check(j.Checker); err != nil {
 		return nil, err
 	}
@@ -136,22 +136,21 @@ func (j judge) challenge(ch *Challenge, answers [][]byte) (*Verdict, error) {
 	return v, nil
 }
 
-func (j judge) answer(ch *Challenge, files [][]byte) (Settlement, error) {
+func (j judge) answer(ch Demand, files [][]byte) (Settlement, error) {
 	item, err := Decode(j.Charter().Union(), files[0])
 	if err != nil {
 		return Settlement{}, err
 	}
-	answer, ok := item.(*Answer)
-	if !ok || len(files) > 1 {
+	if item.Kind() != KindAnswer || len(files) > 1 {
 		return Settlement{}, errors.New("a challenge must be followed by one answer, and nothing else")
 	}
-	return answer.Settle(j.Checker, ch)
+	return ch.SettledBy(j.Checker, item)
 }
 
-func (j judge) demand(ch *Challenge) string {
-	text := fmt.Sprintf("%s challenged server %s to show the ledger behind its vouch for %s", j.name(ch.Origin.Member), j.name(ch.Accused()), describeEntry(&ch.Vouch.Vouch))
+func (j judge) demand(ch Demand) string {
+	text := fmt.Sprintf("%s challenged server %s to %s", j.name(ch.Signers().Origin.Member), j.name(ch.Accused()), ch.asksFor())
 	var tried []string
-	for _, w := range ch.Tried {
+	for _, w := range ch.Signers().Tried {
 		tried = append(tried, j.name(w.Member))
 	}
 	if len(tried) > 0 {

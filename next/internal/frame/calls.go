@@ -83,7 +83,12 @@ const maxValue = reference.MaxValue + 16
 
 // Replies answer [Requests]. Decoding checks that the vouches agree and are genuine, that each result is among those vouched for,
 // and that each value matches. The receiver must still see that the vouches are those of a certified epoch's members.
-type Replies struct{ Replies []Reply }
+type Replies struct {
+	Replies []Reply
+
+	// Strays are set by decoding: the genuine vouches of the first reply that is no receipt. That reply and all after it are left out.
+	Strays []epoch.SignedVouch
+}
 
 // A Reply is the results of one entry that go to one receiver.
 type Reply struct {
@@ -131,15 +136,39 @@ func (f *Replies) append(b []byte, c *coder) []byte {
 }
 
 func (f *Replies) read(r *wire.Reader, c *coder) {
+	sound := 0
 	f.Replies = wire.ReadList(r, MaxCalls, func(p *Reply, r *wire.Reader) {
-		p.Vouches = c.readVouches(r)
+		p.Vouches = new(epoch.Vouches)
+		p.Vouches.Read(r, &c.seals)
+		if c.checkShard(r, p.Vouches[0].Shard); f.Strays == nil {
+			c.must(r, func() error { return f.check(c.checker, p.Vouches) })
+		}
 		p.Answers = wire.ReadList(r, reference.MaxRequests, func(a *Answer, r *wire.Reader) {
 			a.Encoded = r.Bytes(maxValue)
 			a.Path.Read(r)
-			a.Value = r.Bytes(maxValue)
-			c.must(r, func() error { return a.open(p.Vouches.Agreed().Results) })
+			if a.Value = r.Bytes(maxValue); f.Strays == nil {
+				c.must(r, func() error { return a.open(p.Vouches.Agreed().Results) })
+			}
 		})
+		if f.Strays == nil {
+			sound++
+		}
 	})
+	f.Replies = f.Replies[:min(sound, len(f.Replies))]
+}
+
+// check returns an error unless the vouches are a receipt, or some of them are genuine, and so may prove a lie.
+func (f *Replies) check(c *charter.Checker, v *epoch.Vouches) error {
+	err := v.Check(c)
+	if err == nil || errors.Is(err, charter.ErrEarly) {
+		return err
+	}
+	for i := range v {
+		if v[i].Check(c) == nil {
+			f.Strays, err = append(f.Strays, v[i]), nil
+		}
+	}
+	return err
 }
 
 func (c *coder) readVouches(r *wire.Reader) *epoch.Vouches {

@@ -56,6 +56,11 @@ const (
 	kindTableAsk
 	kindTablePage
 	kindSplit
+	kindDocket
+	kindEvidence
+	kindDemand
+	kindDefence
+	kindSightings
 )
 
 // class is where the bytes of a frame are counted, unless it says otherwise.
@@ -106,6 +111,11 @@ var kinds = [...]struct {
 	kindTableAsk:   {func() Frame { return new(TableAsk) }, council, councillors},
 	kindTablePage:  {func() Frame { return new(TablePage) }, council, councillors},
 	kindSplit:      {func() Frame { return new(Split) }, council, councillors},
+	kindDocket:     {func() Frame { return new(Docket) }, audit, clients | servers},
+	kindEvidence:   {func() Frame { return new(Evidence) }, audit, clients | servers},
+	kindDemand:     {func() Frame { return new(Demand) }, audit, clients | servers},
+	kindDefence:    {func() Frame { return new(Defence) }, audit, clients | servers},
+	kindSightings:  {func() Frame { return new(Sightings) }, audit, clients | servers},
 }
 
 // Lane returns the connection that a frame travels on.

@@ -7,17 +7,9 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/client"
 	"quayside.example/ledgerwatch/next/evidence"
 )
-
-// An Exhibit is evidence against a server that has been checked: a proof, a challenge that is or was overdue, or an admission of loss.
-type Exhibit struct {
-	ID     string
-	Server charter.ID
-	Since  time.Time // when it was first held
-	File   []byte
-	Answer []byte // the file that has settled a challenge, or nil
-}
 
 // Evidence is one item in the body of /v1/evidence.
 type Evidence struct {
@@ -53,9 +45,9 @@ type Guilt struct {
 
 // The states of a server, by the evidence against it.
 const (
-	Trusted   = "trusted"
-	Suspected = "suspected" // it leaves a challenge unanswered
-	Exposed   = "exposed"   // there is a proof
+	Trusted   = string(client.Trusted)
+	Suspected = string(client.Suspected)
+	Exposed   = string(client.Exposed)
 )
 
 var (
@@ -63,62 +55,31 @@ var (
 	errNoAnswer   = Absent.Because("no challenge with that id has been answered: GET /v1/cleared lists those that have")
 )
 
-type exhibits []Exhibit
-
-func (g *Gateway) exhibits() exhibits {
-	if g.cfg.Evidence == nil {
-		return nil
-	}
-	return g.cfg.Evidence()
-}
-
-// find returns the zero Exhibit if none has that id.
-func (all exhibits) find(id string) Exhibit {
-	if i := slices.IndexFunc(all, func(e Exhibit) bool { return e.ID == id }); i >= 0 {
-		return all[i]
-	}
-	return Exhibit{}
-}
-
-func (all exhibits) stateOf(server charter.ID) string {
-	state := Trusted
-	for _, e := range all {
-		if e.Server != server || e.Answer != nil {
-			continue
-		}
-		switch evidence.KindOf(e.File) {
-		case evidence.KindFork, evidence.KindDeviation:
-			return Exposed
-		case evidence.KindChallenge:
-			state = Suspected
-		}
-	}
-	return state
-}
-
-func (e *Exhibit) listing(c *charter.Charter) Evidence {
-	return Evidence{ID: e.ID, Kind: evidence.KindOf(e.File).String(), Server: c.Called(e.Server), Since: e.Since}
+func describeEvidence(c *charter.Charter, e client.Evidence) Evidence {
+	return Evidence{ID: e.ID, Kind: e.Kind, Server: c.Called(e.Member), Since: e.Since}
 }
 
 // listed returns either the challenges that have been answered, or all the rest.
 func (g *Gateway) listed(answered bool) []Evidence {
+	held := g.client.Evidence
+	if answered {
+		held = g.client.Cleared
+	}
 	list := []Evidence{} // none is [], not null
-	for _, e := range g.exhibits() {
-		if (e.Answer != nil) == answered {
-			list = append(list, e.listing(g.charter()))
-		}
+	for _, e := range held() {
+		list = append(list, describeEvidence(g.charter(), e))
 	}
 	return list
 }
 
 func (g *Gateway) serveEvidence(w http.ResponseWriter, r *http.Request) *Problem {
-	e := g.exhibits().find(r.PathValue("id"))
-	return sendFile(w, e.ID+".evidence", e.File, errNoEvidence)
+	id := r.PathValue("id")
+	return sendFile(w, id+".evidence", g.client.EvidenceFile(id), errNoEvidence)
 }
 
 func (g *Gateway) serveAnswer(w http.ResponseWriter, r *http.Request) *Problem {
-	e := g.exhibits().find(r.PathValue("id"))
-	return sendFile(w, e.ID+".answer", e.Answer, errNoAnswer)
+	id := r.PathValue("id")
+	return sendFile(w, id+".answer", g.client.AnswerFile(id), errNoAnswer)
 }
 
 func sendFile(w http.ResponseWriter, name string, file []byte, absent *Problem) *Problem {
@@ -130,11 +91,12 @@ func sendFile(w http.ResponseWriter, name string, file []byte, absent *Problem) 
 }
 
 func (g *Gateway) serveVerdict(w http.ResponseWriter, r *http.Request) *Problem {
-	e := g.exhibits().find(r.PathValue("id"))
-	if e.File == nil {
+	held := append(g.client.Evidence(), g.client.Cleared()...)
+	i := slices.IndexFunc(held, func(e client.Evidence) bool { return e.ID == r.PathValue("id") })
+	if i < 0 {
 		return errNoEvidence
 	}
-	v, err := g.judge(&e)
+	v, err := g.judge(held[i])
 	if err != nil {
 		return Invalid.Because("the file cannot be judged (%v): download it, and try ledgerwatch-verify", err).WithCode(http.StatusInternalServerError)
 	}
@@ -142,21 +104,22 @@ func (g *Gateway) serveVerdict(w http.ResponseWriter, r *http.Request) *Problem 
 }
 
 // judge judges the very bytes that a download gives, with the verifier's own code.
-func (g *Gateway) judge(e *Exhibit) (*Verdict, error) {
+func (g *Gateway) judge(e client.Evidence) (*Verdict, error) {
 	g.judging.Lock()
 	defer g.judging.Unlock()
+	file, answer := g.client.EvidenceFile(e.ID), g.client.AnswerFile(e.ID)
 	var answers [][]byte
-	if e.Answer != nil {
-		answers = append(answers, e.Answer)
+	if answer != nil {
+		answers = append(answers, answer)
 	}
 	c := g.charter()
-	judged, err := evidence.Judge(c, e.File, answers...)
+	judged, err := evidence.Judge(c, file, answers...)
 	if err != nil {
 		return nil, err
 	}
 	v := &Verdict{
-		Evidence: e.listing(c), Firm: c.FirmName(c.Member(judged.Server).Firm),
-		Finding: "cleared", Text: judged.Text, Bytes: len(e.File), Answered: e.Answer != nil,
+		Evidence: describeEvidence(c, e), Firm: c.FirmName(c.Member(judged.Server).Firm),
+		Finding: "cleared", Text: judged.Text, Bytes: len(file), Answered: answer != nil,
 	}
 	switch guilt := judged.Guilt; {
 	case guilt != nil:

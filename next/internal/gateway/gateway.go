@@ -46,9 +46,7 @@ type Config struct {
 	Timeout time.Duration
 	// Archive, if set, gets the receipt of every write. Its owner closes it after [Gateway.Run].
 	Archive Archive
-	// Evidence, if set, returns what is held against servers, oldest first. The gateway serves it, and goes by it for their states.
-	Evidence func() []Exhibit
-	Logger   *slog.Logger
+	Logger  *slog.Logger
 }
 
 // A Gateway has its doors open, and answers at them once it runs.

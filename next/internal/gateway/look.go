@@ -37,12 +37,12 @@ type rates struct{ served, data, audit float64 }
 // look notes what the client knows by now, and tells the history. It
 // asks no server anything.
 func (g *Gateway) look() {
-	status, held, now := g.client.Status(), g.exhibits(), time.Now()
+	status, now := g.client.Status(), time.Now()
 	before, seen := g.seen.Load().servers, make(map[charter.ID]sight, len(status.Servers))
 	var union rates
 	for i := range status.Servers {
 		s := before[status.Servers[i].ID].update(&status.Servers[i], now)
-		if held.stateOf(status.Servers[i].ID) == Exposed {
+		if status.Servers[i].State == client.Exposed {
 			s.rates = rates{} // its word is worthless
 		}
 		seen[status.Servers[i].ID] = s

@@ -92,7 +92,7 @@ type Traffic struct {
 
 func (g *Gateway) status(ctx context.Context) Status {
 	polled := g.client.Refresh(ctx)
-	c, seen, held := g.charter(), g.seen.Load(), g.exhibits()
+	c, seen := g.charter(), g.seen.Load()
 	status := Status{
 		Name: c.Name(), Union: c.Union().String(), Version: c.Version(), Rules: c.Rules(), Build: program.This(),
 		Firm: c.FirmName(g.self.Firm), Client: g.self.Name,
@@ -105,7 +105,7 @@ func (g *Gateway) status(ctx context.Context) Status {
 	}
 	status.Warnings = status.Council.warnings()
 	for _, s := range polled.Servers {
-		standing, state := c.Member(s.ID).Standing, held.stateOf(s.ID)
+		standing, state := c.Member(s.ID).Standing, string(s.State)
 		if hasRetired := standing != charter.Active && s.Seats == 0; hasRetired && state != Exposed {
 			continue
 		}

@@ -30,6 +30,9 @@ func (s *standing) complainOf(places policy.Set, lineup policy.Lineup, now time.
 		isAlone := lineup.Seats.Has(i) && p.is(epoch.Alone) && !p.seenAlone && !s.isAlone
 		p.seenAlone = p.seenAlone || isAlone
 		ground := s.ground(i, lineup, now)
+		if ground != "" && lineup.Seats.Has(i) && s.m.epoch.Number > 0 && !p.peer.IsLeaving() {
+			s.m.srv.Unanswered(p.id, s.m.shard)
+		}
 		if isAlone {
 			ground = "it has restarted, or stopped by itself"
 		}

@@ -51,6 +51,8 @@ type Host interface {
 	HasRoom() bool
 	// Contradicted is given a peer's vouch that cannot be right if this server's own ledger and results are.
 	Contradicted(e *epoch.Certified, v *epoch.SignedVouch)
+	// Unanswered is told, again and again, of a member of which this server complains.
+	Unanswered(peer charter.ID, s charter.Shard)
 }
 
 // An Outbox collects what the Members say in one batch.

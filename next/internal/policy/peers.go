@@ -13,6 +13,7 @@ import (
 type Peers struct {
 	all          []*Peer
 	byID         map[charter.ID]*Peer
+	exposed      []charter.ID
 	ticked, woke time.Duration
 	usual        time.Duration // the median delay from an entry to a vouch
 }
@@ -24,10 +25,17 @@ func (ps *Peers) Watch(id charter.ID, now time.Duration) *Peer {
 		if ps.byID == nil {
 			ps.byID = map[charter.ID]*Peer{}
 		}
-		p = &Peer{ID: id, peers: ps, heard: now}
+		p = &Peer{ID: id, peers: ps, heard: now, Exposed: slices.Contains(ps.exposed, id)}
 		ps.all, ps.byID[id] = append(ps.all, p), p
 	}
 	return p
+}
+
+// Expose notes a proof against a server, whether or not that is watched yet.
+func (ps *Peers) Expose(id charter.ID) {
+	if ps.exposed = append(ps.exposed, id); ps.byID[id] != nil {
+		ps.byID[id].Exposed = true
+	}
 }
 
 // All returns the servers that are watched.

@@ -47,17 +47,27 @@ func (l *log) truncate(now, retention time.Duration) {
 
 // find returns a process's vouch for an entry from one seal's row, or nil.
 func (l *log) find(number uint64, by chain.Process, s charter.Shard, entry reference.Point) *epoch.SignedVouch {
+	for _, v := range l.vouches(number, s, entry) {
+		if v.By.Seal.Process == by {
+			return v
+		}
+	}
+	return nil
+}
+
+// vouches returns all those for an entry in one seal's row.
+func (l *log) vouches(number uint64, s charter.Shard, entry reference.Point) (found []*epoch.SignedVouch) {
 	for r := wire.NewReader(l.store.ReadLog(number)); len(r.Rest()) > 0; {
 		var p chain.Parcel
-		if p.Read(r); r.Err() != nil || p.Seal.Process != by {
-			continue
+		if p.Read(r); r.Err() != nil {
+			break
 		}
 		for i, b := range p.Statements {
 			said, _ := epoch.ParseStatement(b) // the first seal's is none
 			if v, ok := said.(*epoch.Vouch); ok && v.Shard == s && v.Point == entry {
-				return &epoch.SignedVouch{Vouch: *v, By: p.Authenticator(i)}
+				found = append(found, &epoch.SignedVouch{Vouch: *v, By: p.Authenticator(i)})
 			}
 		}
 	}
-	return nil
+	return found
 }

@@ -14,12 +14,14 @@ import (
 	"quayside.example/ledgerwatch/next/chain"
 	"quayside.example/ledgerwatch/next/charter"
 	"quayside.example/ledgerwatch/next/epoch"
+	"quayside.example/ledgerwatch/next/internal/docket"
 	"quayside.example/ledgerwatch/next/internal/fetch"
 	"quayside.example/ledgerwatch/next/internal/frame"
 	"quayside.example/ledgerwatch/next/internal/loop"
 	"quayside.example/ledgerwatch/next/internal/member"
 	"quayside.example/ledgerwatch/next/internal/policy"
 	"quayside.example/ledgerwatch/next/internal/store"
+	"quayside.example/ledgerwatch/next/internal/witness"
 	"quayside.example/ledgerwatch/next/reference"
 )
 
@@ -47,6 +49,8 @@ type Node struct {
 	batcher  *batcher
 	council  *liaison
 	pinger   *pinger
+	docket   *docket.Docket
+	witness  *witness.Witness
 	shared   *member.Server
 	shards   shards
 	admitted int    // calls since the last Flush
@@ -78,7 +82,7 @@ func NewNode(setup Setup) (*Node, error) {
 		Peers: new(policy.Peers), Fetches: fetch.NewPool(cmp.Or(setup.RefillBytes, 64<<20), n.batcher.sealer.Next()<<20),
 	}
 	n.council, n.pinger, n.shards.n = newLiaison(n), newPinger(n), n
-	return n, nil
+	return n, n.openEvidence()
 }
 
 func (n *Node) charter() *charter.Charter { return n.setup.Checker.Charter() }
@@ -90,6 +94,8 @@ func (n *Node) Tick() {
 	n.council.tick(now)
 	n.pinger.tick(now)
 	n.shards.tick()
+	n.witness.Tick()
+	n.docket.Tick()
 	n.batcher.log.truncate(now, n.charter().Limits().Retention)
 	n.store.Maintain(reference.TimeOf(n.setup.Wall()))
 }
@@ -172,11 +178,4 @@ func (h host) HasRoom() bool                     { return h.n.setup.HasRoom == n
 
 func (h host) Logged(batch uint64, by chain.Process, s charter.Shard, entry reference.Point) *epoch.SignedVouch {
 	return h.n.batcher.log.find(batch, by, s, entry)
-}
-
-func (h host) Contradicted(_ *epoch.Certified, v *epoch.SignedVouch) {
-	if peer := h.n.shared.Peers.Watch(v.By.Seal.Server, h.Now()); !peer.Exposed {
-		peer.Exposed = true
-		h.n.setup.Logger.Error("a server has vouched for what the rules do not give", "server", h.n.charter().Member(peer.ID).Name, "shard", v.Shard, "index", v.Point.Index)
-	}
 }

@@ -25,7 +25,14 @@ func (n *Node) Handle(from transport.Peer, f frame.Frame) {
 	case *frame.Seals:
 		n.council.hearSeals(from.Member, f)
 	case *frame.StatusAsk:
+		n.docket.Show(from)
 		n.setup.Send(from, n.Status())
+	case *frame.Docket, *frame.Evidence, *frame.Defence:
+		n.docket.Handle(from, f)
+	case *frame.Demand:
+		n.hearDemand(from, f)
+	case *frame.Sightings:
+		n.witness.Sighted(from.Member, f)
 	default:
 		if n.shards.haveStarted() {
 			n.route(from, f)
@@ -46,10 +53,14 @@ func (n *Node) route(from transport.Peer, f frame.Frame) {
 	case *frame.Finals:
 		for _, v := range f.Vouches {
 			n.shards.touch(v[0].Shard).HearReceipt(v)
+			n.witness.Settled(v)
 		}
 	case *frame.Replies:
 		for i := range f.Replies {
 			n.shards.touch(f.Replies[i].Vouches[0].Shard).HearReply(&f.Replies[i])
+		}
+		for i := range f.Strays {
+			n.witness.Stray(from.Member, &f.Strays[i])
 		}
 	case *frame.Relay:
 		for _, r := range f.Reports {
@@ -75,7 +86,13 @@ func (n *Node) route(from transport.Peer, f frame.Frame) {
 func (n *Node) hearStatements(from transport.Peer, f *frame.Statements) {
 	var behind []charter.Shard
 	isLogged := false
+	n.witness.Sealed(f.Parcel.Head())
 	for i, said := range f.Said {
+		var e *reference.Entry
+		if len(f.Entries) > 0 {
+			e = f.Entries[i]
+		}
+		by, isKept := f.Parcel.Authenticator(i), false
 		shard, number := said.Within()
 		switch m := n.shards.touch(shard); {
 		case number < m.Epoch().Number:
@@ -83,15 +100,13 @@ func (n *Node) hearStatements(from transport.Peer, f *frame.Statements) {
 		case number > m.Epoch().Number:
 			behind = append(behind[:min(len(behind), n.charter().Shards()-1)], shard)
 		default:
-			var e *reference.Entry
-			if len(f.Entries) > 0 {
-				e = f.Entries[i]
-			}
-			if m.Hear(said, f.Parcel.Authenticator(i), e) && !isLogged {
-				n.batcher.log.hear(f.Parcel)
-				isLogged = true
-			}
+			isKept = m.Hear(said, by, e)
 		}
+		if isKept && !isLogged {
+			n.batcher.log.hear(f.Parcel)
+			isLogged = true
+		}
+		n.witness.Heard(said, by, e, isKept)
 	}
 	if len(behind) > 0 {
 		n.setup.Send(from, &frame.Poll{Charter: n.charter().Version(), Shards: behind})

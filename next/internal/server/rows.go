@@ -19,6 +19,8 @@ const (
 	rowIncarnation = 'I' // incarnation[16] → the number of its newest seal. A disk that is known to lack some of what it synced has no such row
 	rowNextSeal    = 'N' // a number above those of all the seals of incarnations that have no row
 	rowShard       = 'E' // shard → its newest epoch, as package member saves it. It is never deleted
+	rowEvidence    = 'X' // name → an evidence file
+	rowHeldSince   = 'W' // name → when that was first held, in seconds since 1970
 )
 
 // rows are what the server as a whole keeps on its disk.

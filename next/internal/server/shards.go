@@ -30,6 +30,7 @@ func (s *shards) start() error {
 		m, err := member.Restore(n.shared, number, n.store.Copy(number), row)
 		if err == nil {
 			s.add(number, m)
+			n.witness.Enter(m.Epoch())
 		}
 		return err
 	})
@@ -74,6 +75,7 @@ func (s *shards) learn(e *epoch.Certified) bool {
 		return false
 	}
 	s.touch(e.Shard).Enter(e)
+	s.n.witness.Enter(e)
 	return true
 }
 

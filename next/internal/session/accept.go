@@ -23,10 +23,15 @@ func (s *Session) takeReplies(from *peer, f *frame.Replies, now time.Duration) {
 		switch e := h.epochNumbered(agreed.Epoch); {
 		case agreed.Epoch > h.newest() && h.count > 0:
 			ahead = append(ahead, h.id)
+			s.handIn(from, reply.Vouches[:], now)
 		case e != nil && reply.Vouches.Of(&e.Epoch) && e.Era == h.epoch().Era: // a `recover` may have undone an older era's
 			s.takeReceipts(from, e, reply, now)
+			s.sampleSeal(reply.Vouches, now)
+		default:
+			s.handIn(from, reply.Vouches[:], now)
 		}
 	}
+	s.handIn(from, f.Strays, now)
 	if len(ahead) > 0 { // The calls go again once that epoch is known, and get the same outcomes.
 		slices.Sort(ahead)
 		s.askForEpochs(from.id, slices.Compact(ahead))

@@ -174,4 +174,5 @@ func (s *Session) probe(h *shard, now time.Duration) {
 	h.probes, h.probedAt = h.probes+1, now
 	newest.last.route = detour
 	s.post(newest)
+	s.docket.Summon(h.epoch().Leader(), h.id)
 }

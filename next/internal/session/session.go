@@ -21,6 +21,7 @@ import (
 
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/internal/docket"
 	"quayside.example/ledgerwatch/next/internal/frame"
 	"quayside.example/ledgerwatch/next/internal/loop"
 	"quayside.example/ledgerwatch/next/internal/transport"
@@ -38,6 +39,7 @@ type Config struct {
 	Logger  *slog.Logger // optional
 	Watch   bool         // ask the servers for their status in turn
 	Marks   []Mark       // what [Session.Marks] gave in an earlier run
+	Shelf   docket.Shelf // keeps evidence; optional
 }
 
 // A Session is one process's use of a client's key. Its owner calls [Session.Tick] every [TickEvery], and
@@ -60,6 +62,8 @@ type Session struct {
 	outbox    outbox
 	council   councilPolls
 	watching  watching
+	docket    *docket.Docket
+	sampleAt  time.Duration // when a seal is next passed on
 	histories map[historyKey]func([][]byte)
 }
 
@@ -68,6 +72,7 @@ type peer struct {
 	id           charter.ID
 	down         bool          // its connection has closed, and nothing has come from it since
 	charterAskAt time.Duration // when it may next be asked for amendments that its decisions need
+	handedIn     time.Duration // when the pace will have covered the vouches from it that were handed in
 	inquiry
 
 	status *frame.Status // a server's last
@@ -98,7 +103,7 @@ func New(cfg Config) (*Session, error) {
 	if err := s.restoreMarks(cfg.Marks); err != nil {
 		return nil, err
 	}
-	return s, nil
+	return s, s.openDocket(cfg.Shelf)
 }
 
 // Handle acts on a frame that [frame.Decode] has passed.
@@ -119,6 +124,8 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 		p.refusal = f
 	case *frame.History:
 		s.takeHistory(p, f)
+	case *frame.Docket, *frame.Evidence, *frame.Demand, *frame.Defence:
+		s.docket.Handle(from, f)
 	}
 }
 
@@ -140,6 +147,7 @@ func (s *Session) Tick() {
 	s.tickCalls(now)
 	s.seekEpochs(now)
 	s.watch(now)
+	s.docket.Tick()
 }
 
 // UnderWay counts the calls that have not ended.

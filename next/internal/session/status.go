@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/internal/docket"
 	"quayside.example/ledgerwatch/next/internal/frame"
 	"quayside.example/ledgerwatch/next/internal/program"
 	"quayside.example/ledgerwatch/next/internal/transport"
@@ -30,6 +31,7 @@ type ServerStatus struct {
 	ID         charter.ID
 	Name, Firm string
 	Reachable  bool
+	State      docket.State // by the evidence that this client holds
 	// Build is what it said of its program when it last connected, or zero. Refused says why this client cannot work with that.
 	Build   program.Build
 	Refused error
@@ -110,7 +112,7 @@ func (s *Session) Status(since time.Duration) Status {
 	}
 	for _, id := range c.Servers() {
 		one := describeServer(c, s.peer(id), now)
-		one.Reachable = view.reports[id] != nil
+		one.Reachable, one.State = view.reports[id] != nil, s.docket.State(id)
 		if one.Reachable && one.Age < lagFor {
 			status.AuditLag = max(status.AuditLag, one.AuditLag)
 		}

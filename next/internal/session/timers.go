@@ -54,3 +54,10 @@ func (s *Session) patience(inVain int) time.Duration {
 
 // pollInterval returns how often to ask for a new epoch during a stall of that age.
 func pollInterval(age time.Duration) time.Duration { return min(age/16, slowestPoll) }
+
+// Evidence.
+const (
+	// What one server brings is handed in at one vouch each handInEvery, after a burst.
+	handInEvery, handInBurst = 20 * time.Millisecond, 2 * time.Second
+	sampleEvery              = time.Second // a watching client passes on one seal
+)

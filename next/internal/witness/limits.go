@@ -1,0 +1,25 @@
+package witness
+
+import "time"
+
+// The package's timers. None bears on guilt.
+const (
+	// swapEvery is how often a follower shows the other the leader's newest vouch.
+	swapEvery = time.Second
+	// A vouch for a ledger that is not here is looked at again after lookAgain, up to mostLooks times in all, as the ledger may be on its way.
+	lookAgain, mostLooks = 700 * time.Millisecond, 4
+	// The work takes one part in workShare of the server's goroutine, after a burst of workBurst.
+	workShare, workBurst = 5, 20 * time.Millisecond
+)
+
+// Bounds on what others can make a witness hold or do.
+const (
+	keptEpochs     = 3   // of one shard
+	keptSuccessors = 8   // of one process in an epoch
+	keptStrays     = 4   // vouches of one process in an epoch, for ledgers that are not here
+	keptSeals      = 128 // of one peer
+	mostQueued     = 128 // tasks in one lane
+	mostPerTick    = 512 // tasks
+	mostJobs       = 2   // that workers have at a time
+	longestTrail   = 4096
+)

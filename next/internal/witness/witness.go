@@ -1,0 +1,133 @@
+// Package witness is a server's part in holding the others to account.
+//
+// A member already compares each vouch of the entries under way with its own. This package compares all the rest, and turns
+// any contradiction into a proof, for which it needs nothing from the accused:
+//
+//   - It remembers the newest statements of each member of a shard's last epochs, and swaps them with the others (record.go).
+//   - It holds every other vouch against those, and against the server's own ledger and log (examine.go).
+//     One that it can neither confirm nor disprove draws a challenge.
+//   - It sees that each peer's recent seals lie on one chain (seals.go).
+//   - It answers the challenges to its own server (defend.go).
+//
+// Nothing here convicts. What it builds goes to the server's docket, which has package evidence judge it.
+// All of it runs on the server's one goroutine, at a pace (work.go).
+package witness
+
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/next/chain"
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/epoch"
+	"quayside.example/ledgerwatch/next/internal/docket"
+	"quayside.example/ledgerwatch/next/internal/frame"
+	"quayside.example/ledgerwatch/next/internal/store"
+	"quayside.example/ledgerwatch/next/internal/transport"
+	"quayside.example/ledgerwatch/next/reference"
+)
+
+// Config is a Witness's surroundings.
+type Config struct {
+	docket.Host
+	Checker *charter.Checker
+	Signer  charter.Signer
+	Self    chain.Process
+	Store   *store.Store
+	Docket  *docket.Docket
+	// Logged returns the vouches for an entry that the server has heard or said in a batch.
+	Logged func(batch uint64, s charter.Shard, entry reference.Point) []*epoch.SignedVouch
+	// IsHeirOf reports whether the disk has all that an incarnation of this server has synced.
+	IsHeirOf func(chain.Incarnation) bool
+}
+
+// A Witness belongs to one process of a server.
+type Witness struct {
+	cfg    Config
+	epochs []*epoch.Certified // the newest of each shard, or nil
+	shards [][]*sitting       // the last epochs of each in which this server has sat, oldest first
+	chains map[charter.ID]*recentSeals
+	work   work
+	swap   swap
+	swapAt time.Duration
+}
+
+// New returns a Witness that has seen nothing.
+func New(cfg Config) *Witness {
+	shards := cfg.Checker.Charter().Shards()
+	return &Witness{
+		cfg: cfg, epochs: make([]*epoch.Certified, shards), shards: make([][]*sitting, shards),
+		chains: map[charter.ID]*recentSeals{}, work: work{host: cfg.Host}, swap: swap{},
+	}
+}
+
+// ignores reports whether nothing is to be gained by checking a server.
+func (w *Witness) ignores(server charter.ID) bool {
+	return server == w.cfg.Self.Server || w.cfg.Docket.IsExposed(server)
+}
+
+// Heard takes a genuine statement that its maker has sent. isKept says that the member has kept the entry that came with it.
+func (w *Witness) Heard(said epoch.Statement, by chain.Authenticator, e *reference.Entry, isKept bool) {
+	if v, ok := said.(*epoch.Vouch); ok {
+		if r := w.recordOf(said, by); r != nil && (isKept || w.leaderCompares(r, v)) {
+			r.note(&epoch.SignedVouch{Vouch: *v, By: by})
+			w.checkClosings(r)
+			return
+		}
+	}
+	w.sight(by.Seal.Server, said, by, e)
+}
+
+// leaderCompares reports whether this server leads the epoch, and still waits for that vouch.
+func (w *Witness) leaderCompares(r *record, v *epoch.Vouch) bool {
+	e := r.sitting.epoch
+	isNext := v.Point.Index == max(r.highest.Point.Index, e.Base.Index)+1
+	return isNext && e == w.epochs[v.Shard] && e.Seats[0] == w.cfg.Self && v.Point.Index <= w.cfg.Store.Copy(v.Shard).Head().Index
+}
+
+// Contradicted takes a peer's vouch that cannot be right if this server's own ledger and results are.
+func (w *Witness) Contradicted(v *epoch.SignedVouch) {
+	w.queue(lane{v.By.Seal.Server, contradiction}, &inquiry{vouch: *v, mayChallenge: true})
+}
+
+// Sighted takes genuine statements and seals of third servers.
+func (w *Witness) Sighted(from charter.ID, f *frame.Sightings) {
+	for _, s := range f.Statements {
+		w.Sealed(s.By.Head(s.Said.Append(nil)))
+		w.sight(from, s.Said, s.By, nil)
+	}
+	for _, h := range f.Heads {
+		w.Sealed(h)
+	}
+}
+
+// Stray takes a genuine vouch from a reply that was no receipt.
+func (w *Witness) Stray(from charter.ID, v *epoch.SignedVouch) { w.sight(from, &v.Vouch, v.By, nil) }
+
+func (w *Witness) sight(from charter.ID, said epoch.Statement, by chain.Authenticator, e *reference.Entry) {
+	switch said := said.(type) {
+	case *epoch.Vouch:
+		// A server that passes a vouch on has its ledger, or will challenge it itself.
+		isSwapped := from != by.Seal.Server && w.cfg.Checker.Charter().Is(from, charter.Server)
+		q := &inquiry{vouch: epoch.SignedVouch{Vouch: *said, By: by}, mayChallenge: !isSwapped && e == nil}
+		if e != nil {
+			q.step = &step{e.Before(), e.Digest()}
+		}
+		w.queue(lane{from, sighting}, q)
+	case *epoch.Successor:
+		if r := w.recordOf(said, by); r != nil && r.noteSuccessor(said, by) {
+			w.checkClosings(r)
+			w.share(r, frame.Sighting{Said: said, By: by})
+		}
+	}
+}
+
+// Tick lets time pass.
+func (w *Witness) Tick() {
+	now := w.cfg.Now()
+	if now >= w.swapAt {
+		w.swapAt = now + swapEvery
+		w.shareLeaders()
+	}
+	w.swap.flush(func(to charter.ID, f frame.Frame) { w.cfg.Send(transport.Peer{Member: to}, f) })
+	w.work.run()
+}
