@@ -3,9 +3,13 @@ package client_test
 import (
 	"bytes"
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +18,7 @@ import (
 	"quayside.example/ledgerwatch/next/charter/chartertest"
 	"quayside.example/ledgerwatch/next/client"
 	"quayside.example/ledgerwatch/next/evidence"
+	"quayside.example/ledgerwatch/next/internal/lab/labtest"
 	"quayside.example/ledgerwatch/next/reference"
 	"quayside.example/ledgerwatch/next/reference/referencetest"
 )
@@ -58,26 +63,31 @@ func TestHistoryInPages(t *testing.T) {
 }
 
 func TestARepeatThroughAnotherClientOfTheFirm(t *testing.T) {
+	u := ownUnion(t)
 	op := client.Op{Kind: client.Put, Key: fresh(t), Value: []byte("v"), IdempotencyKey: "once"}
-	first, err := open(t, shared.config("c1")).Do(ctx, op)
+	first, err := open(t, u.ClientConfig("c1")).Do(ctx, op)
 	expect(t, err, nil)
-	again, err := open(t, shared.config("c5")).Do(ctx, op)
+	again, err := open(t, u.ClientConfig("c5")).Do(ctx, op)
 	if expect(t, err, nil); !again.Repeated || again.Index != first.Index {
 		t.Errorf("%+v, and then %+v", first, again)
 	}
 }
 
 func TestAClientThatReachesNeitherTheLeaderNorTheCouncil(t *testing.T) {
-	cfg := shared.config("c3")
-	cfg.Routes = shared.routesWithout(t, append(shared.charter.Councillors(), awaitStatus(t, c, allServe).Shards[0].Members[0])...)
+	u := ownUnion(t)
+	c := u.Client("c2")
+	cfg := u.ClientConfig("c3")
+	cfg.Routes = routesWithout(t, u.Charter, append(u.Charter.Councillors(), awaitStatus(t, c, allServe).Shards[0].Members[0])...)
 	cutOff := open(t, cfg)
-	_, err := cutOff.Put(ctx, []byte(referencetest.Key(shared.charter, 0, "cut off")), nil)
+	_, err := cutOff.Put(ctx, []byte(referencetest.Key(u.Charter, 0, "cut off")), nil)
 	expect(t, err, nil)
 	awaitStatus(t, cutOff, func(s client.Status) bool { return allServe(s) && s.Voting >= s.Quorum })
 }
 
 func TestPublishingAnAmendment(t *testing.T) {
-	cfg := shared.config("c3")
+	u := ownUnion(t)
+	c := u.Client("c2")
+	cfg := u.ClientConfig("c3")
 	cfg.Dir = t.TempDir()
 	publisher := open(t, cfg)
 	publisher.CatchUp(ctx)
@@ -90,7 +100,7 @@ func TestPublishingAnAmendment(t *testing.T) {
 	expect(t, c.Publish(ctx, chartertest.Propose(before, chartertest.AddClient("rival", "f1"))), charter.ErrLate)
 	expect(t, publisher.Close(), nil)
 
-	cfg.Routes = shared.routesWithout(t, shared.charter.Councillors()...)
+	cfg.Routes = routesWithout(t, u.Charter, u.Charter.Councillors()...)
 	kept := open(t, cfg).Charter()
 	added := open(t, client.Config{Charter: kept, Key: chartertest.Key(name)})
 	_, err := added.Put(ctx, fresh(t), nil)
@@ -104,11 +114,13 @@ func TestPublishingAnAmendment(t *testing.T) {
 }
 
 func TestTheCouncilRefusesToEvictTwoMembers(t *testing.T) {
+	u := ownUnion(t)
+	c := u.Client("c2")
 	members := awaitStatus(t, c, allServe).Shards[0].Members
 	var changes []charter.Change
 	for _, id := range members[:2] {
-		m := shared.charter.Member(id)
-		added := chartertest.AddServer(m.Name+"b", shared.charter.FirmName(m.Firm))
+		m := u.Charter.Member(id)
+		added := chartertest.AddServer(m.Name+"b", u.Charter.FirmName(m.Firm))
 		added.Address = deadEnd(t)
 		changes = append(changes, added, charter.Change{Kind: charter.EvictServer, Name: m.Name})
 	}
@@ -123,7 +135,8 @@ func TestRulesThatTheServersLackAreNotReady(t *testing.T) {
 }
 
 func TestADirectoryThatCannotBeTrusted(t *testing.T) {
-	cfg := shared.config("c4")
+	u := ownUnion(t)
+	cfg := u.ClientConfig("c4")
 	cfg.Dir = t.TempDir()
 	refused := func(cfg client.Config, why string) {
 		t.Helper()
@@ -140,12 +153,14 @@ func TestADirectoryThatCannotBeTrusted(t *testing.T) {
 	other := cfg
 	other.Charter, _ = chartertest.New(4, 4, 4, shards)
 	refused(other, "another union")
-	must(os.Truncate(filepath.Join(cfg.Dir, "marks"), 40))
+	expect(t, os.Truncate(filepath.Join(cfg.Dir, "marks"), 40), nil)
 	refused(cfg, "damaged")
 }
 
 func TestWhatNeverLeftIsRefused(t *testing.T) {
-	closed := open(t, shared.config("c4"))
+	u := ownUnion(t)
+	c := u.Client("c2")
+	closed := open(t, u.ClientConfig("c4"))
 	expect(t, closed.Close(), nil)
 	_, err := closed.Put(ctx, fresh(t), nil)
 	expect(t, err, client.ErrRefused)
@@ -156,15 +171,12 @@ func TestWhatNeverLeftIsRefused(t *testing.T) {
 }
 
 func TestLosingALeaderAndThenEveryDisk(t *testing.T) {
-	u := found(t.TempDir())
-	defer u.close()
-	cfg := u.config("c1")
-	cfg.Dir = t.TempDir()
-	c, key := open(t, cfg), []byte(referencetest.Key(u.charter, 0, "k"))
+	u := ownUnion(t)
+	c, key := u.Client("c1"), []byte(referencetest.Key(u.Charter, 0, "k"))
 	leader := awaitStatus(t, c, allServe).Shards[0].Members[0]
 
 	left := make(chan struct{}, 1)
-	go func() { u.stop(leader); left <- struct{}{} }()
+	go func() { u.Stop(u.Charter.Member(leader).Name); left <- struct{}{} }()
 	var revision uint64
 	for after := 0; after < 10; after += len(left) {
 		result, err := c.CompareAndSwap(ctx, key, revision, nil)
@@ -174,14 +186,79 @@ func TestLosingALeaderAndThenEveryDisk(t *testing.T) {
 		revision = result.Index
 	}
 
-	u.close()
-	for _, id := range u.charter.Servers() {
-		must(os.RemoveAll(u.data(id)))
+	servers, councillors := []string{"s1", "s2", "s3", "s4"}, []string{"council-f1", "council-f2", "council-f3", "council-f4"}
+	u.Stop(slices.Concat(servers, councillors)...)
+	for _, name := range servers {
+		expect(t, os.RemoveAll(u.DataDir(name)), nil)
 	}
-	u.start(append(u.charter.Councillors(), u.charter.Servers()...)...)
+	u.Start(slices.Concat(councillors, servers)...)
 	awaitStatus(t, c, func(s client.Status) bool { return s.Shards[0].Cause == client.DisksLost })
 	brief, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
 	defer cancel()
 	_, err := c.Get(brief, key)
 	expect(t, err, client.ErrRefused)
 }
+
+// ownUnion starts a union for one test, in which c1 and c5 are of one firm.
+func ownUnion(t *testing.T) *labtest.Local {
+	t.Parallel()
+	return labtest.InProcess(t, 4, 4, 5, shards)
+}
+
+const shards = 4
+
+// deadEnd returns an address at which every connection is dropped.
+func deadEnd(t *testing.T) string {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	expect(t, err, nil)
+	t.Cleanup(func() { expect(t, l.Close(), nil) })
+	go func() {
+		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+			_ = conn.Close()
+		}
+	}()
+	return l.Addr().String()
+}
+
+// routesWithout returns a routes file under which those members cannot be reached.
+func routesWithout(t *testing.T, c *charter.Charter, members ...charter.ID) string {
+	routes := map[string]string{}
+	for _, id := range members {
+		routes[c.Member(id).Name] = deadEnd(t)
+	}
+	file, err := json.Marshal(routes)
+	path := filepath.Join(t.TempDir(), "routes.json")
+	expect(t, errors.Join(err, os.WriteFile(path, file, 0o600)), nil)
+	return path
+}
+
+func open(t *testing.T, cfg client.Config) *client.Client {
+	t.Helper()
+	c, err := client.Open(cfg)
+	expect(t, err, nil)
+	t.Cleanup(func() { expect(t, c.Close(), nil) })
+	return c
+}
+
+func expect(t *testing.T, err, want error) {
+	t.Helper()
+	if !errors.Is(err, want) {
+		t.Fatalf("the error is %v; want %v", err, want)
+	}
+}
+
+// awaitStatus polls until the status passes a test.
+func awaitStatus(t *testing.T, c *client.Client, test func(client.Status) bool) client.Status {
+	t.Helper()
+	for end := time.Now().Add(time.Minute); ; {
+		status := c.Poll(ctx)
+		if test(status) {
+			return status
+		}
+		if time.Now().After(end) {
+			t.Fatalf("the status stays %+v", status)
+		}
+	}
+}
+
+func allServe(status client.Status) bool { return len(status.Stopped()) == 0 }
