@@ -113,6 +113,7 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 - [gateway-pipeline.md](gateway-pipeline.md): a gateway that overlaps its work; each tuning trick on and off; grpc-go again.
 - [gateway-cost.md](gateway-cost.md): where a gateway's processor time goes.
 - [client-cost.md](client-cost.md): the Go client under load, and what it adds to the slowest percentile.
+- [sending-again.md](sending-again.md): when the third design's client sends a call again, what it does under overload, and what a call costs.
 - [console.md](console.md): the console, polling, metrics and the OpenAPI file.
 - [amending-through-the-council.md](amending-through-the-council.md): a signed amendment stays pending until `charter publish` has it certified.
 
@@ -427,6 +428,7 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-h4b-leader-without-followers.md](bug-h4b-leader-without-followers.md): an idle leader dropped the log that its absent followers needed.
 - [bug-h5-waiver-after-a-crash-loop.md](bug-h5-waiver-after-a-crash-loop.md): a full verified log no longer waits for the server that a waiver replaced.
 - [bug-h6-status-of-a-leaderless-shard.md](bug-h6-status-of-a-leaderless-shard.md): the status names every shard that has no leader, whatever the cause.
+- [bug-status-without-the-council.md](bug-status-without-the-council.md): a client that reached no councillor called serving shards stopped.
 - [bug-h6b-backup-during-a-refill.md](bug-h6b-backup-during-a-refill.md): a backup stopped a shard during another replica's refill.
 - [bug-h7-restore-after-an-eviction.md](bug-h7-restore-after-an-eviction.md): an evicted server's seat goes to another, in a restore and in a waiver.
 - [bug-h8-closed-sessions.md](bug-h8-closed-sessions.md): a shard that refuses a write's session names the client's highest, and tells two writes of one number apart.

@@ -52,8 +52,8 @@ func (s *Session) noteAnswer(c *call, bringer *peer, now time.Duration) {
 	}
 	if c.tries == 1 {
 		s.latency += (now - c.last.at - s.latency) / 64
+		h.window.adapt(c.last.at, now)
 	}
-	h.window.grow(now)
 	h.flow.goesOn(now)
 }
 
@@ -100,7 +100,6 @@ func (s *Session) turnAway(c *call, by *peer, now time.Duration) {
 	h.window.shrink(c.last.at, now)
 	h.window.pausedUntil = max(h.window.pausedUntil, now+busyPause<<min(c.turnedAway, 3))
 	h.flow.goesOn(now)
-	h.flow.busyUntil = now + flowGap
 	c.turnedAway++
 	s.resend(c)
 }

@@ -184,3 +184,22 @@ func TestOverloadIsRefusedQuicklyAndEnds(t *testing.T) {
 		}
 	}
 }
+
+// The leader answers 40 calls in a tick, and queues the rest without a word. It is offered three times as many.
+func TestAQueueThatNobodyReportsStaysShort(t *testing.T) {
+	const capacity = 40
+	w := newWorld(t, 1)
+	var queue []frame.Call
+	w.onCalls(func(_ charter.ID, calls []frame.Call) bool { queue = append(queue, calls...); return true })
+	for tick := range 300 {
+		for range 3 * capacity {
+			w.start(get("k"))
+		}
+		w.run(session.TickEvery)
+		if len(queue) < capacity || tick > 150 && len(queue) > 20*capacity {
+			t.Fatalf("at tick %d the leader has %d calls", tick, len(queue))
+		}
+		w.serveCalls(w.members(0)[0], queue[:capacity])
+		queue = queue[capacity:]
+	}
+}

@@ -16,6 +16,8 @@ const (
 	minPatience, maxPatience = 300 * time.Millisecond, time.Second
 	// A shard is sent nothing for so long after a Busy. That doubles each time that one call is turned away, three times at most.
 	busyPause = 20 * time.Millisecond
+	// A window shrinks if its calls seem to wait so long in queues.
+	queueFor = 150 * time.Millisecond
 	// A window grows slowly for so long after it has shrunk.
 	waryFor = 400 * time.Millisecond
 )

@@ -2,8 +2,8 @@ package session
 
 import "time"
 
-// A client has only so much in flight to one shard, resends included, and less once the leader turns calls away or lets them
-// grow overdue. The others wait here, and are refused if that takes long. So the load on a server does not grow with the excess.
+// A client has only so much in flight to one shard, resends included, and less once the leader turns calls away or they grow
+// slow. The others wait here, and are refused if that takes long. So the load on a server does not grow with the excess.
 const (
 	minWindow, maxWindow = 4, 1024
 	weightBytes          = 8 << 10 // of a value count as one more call
@@ -17,6 +17,7 @@ func weight(c *call) int { return 1 + len(c.value)/weightBytes }
 type window struct {
 	size, used  int
 	answers     int
+	quickest    time.Duration // about what an answer takes with no queue; 0 before the first
 	shrunkAt    time.Duration
 	pausedUntil time.Duration
 }
@@ -32,6 +33,23 @@ func (w *window) shrink(sentAt, now time.Duration) {
 	}
 }
 
+// adapt takes the time of a call that was sent once. A queue can build up where nobody says Busy, as in a connection
+// or before a starved process. So an answer that took far longer than the quickest is a sign of overload too.
+func (w *window) adapt(sentAt, now time.Duration) {
+	took := now - sentAt
+	if w.quickest == 0 || took < w.quickest {
+		w.quickest = max(took, 1)
+	}
+	switch {
+	case took < 2*w.quickest+queueFor:
+		w.grow(now)
+	case w.used <= minWindow: // This client has not made the queue, and the shard may just have become slower.
+		w.quickest += (took - w.quickest) / 8
+	default:
+		w.shrink(sentAt, now)
+	}
+}
+
 func (w *window) grow(now time.Duration) {
 	w.answers++
 	if w.answers%growEvery == 0 || now-w.shrunkAt > waryFor {
@@ -42,9 +60,8 @@ func (w *window) grow(now time.Duration) {
 // A flow is a shard's latest run of being at work: of answering calls, or of turning them away. A call that waits
 // through one does so for the load alone. The time of an outage does not count, so what that has piled up can drain.
 type flow struct {
-	since, last time.Duration
-	// Until these times, the leader has lately said Busy, and a call has lately been shed.
-	busyUntil, sheddingUntil time.Duration
+	since, last   time.Duration
+	sheddingUntil time.Duration // a call has lately been shed
 }
 
 func (f *flow) goesOn(now time.Duration) {
@@ -59,7 +76,7 @@ func (f *flow) goesOn(now time.Duration) {
 func (f *flow) hasOutlasted(c *call, now time.Duration) bool {
 	timeout := c.deadline - c.startedAt
 	allowed := min(max(shedAfter, timeout/10), timeout/2)
-	if now < f.busyUntil && now < f.sheddingUntil {
+	if now < f.sheddingUntil {
 		allowed /= 10
 	}
 	return f.last-max(c.startedAt, f.since) >= allowed
