@@ -22,6 +22,7 @@ func TestAShardThatGoesBackIsRefusedUntilItIsRecovered(t *testing.T) {
 		"a shorter base":             func(w *world) { w.rollBack(0, 1); w.replaceLeader(0) },
 		"another base of its length": func(w *world) { w.rollBack(0, 1); w.othersWrite("x"); w.replaceLeader(0) },
 		"within the epoch":           func(w *world) { w.rollBack(0, 1) },
+		"far back within the epoch":  func(w *world) { w.rollBack(0, 0) },
 		"while the client is down":   func(w *world) { w.rollBack(0, 1); w.replaceLeader(0); w.restart(w.s.Marks()) },
 		"behind a read":              func(w *world) { w.othersWrite("k"); w.do(get("k")); w.rollBack(0, 2); w.replaceLeader(0) },
 		"two epochs of one number": func(w *world) {
