@@ -35,9 +35,14 @@ from the newest charter: "charter fetch".
   set-term TERM VALUE             retention, patience, absence, history: a time;
                                   rules: a later version, once every server knows it
   set-access RULES                replace all rules; see "charter set-access --help"
+  recover SHARD/EPOCH/SURVIVOR... [--evict SERVERS]
+                                  end epochs that have lost two members, within the hour;
+                                  "charter disks" prints the arguments
   withdraw                        drop the pending amendment`
 
 const withdraw charter.Kind = "withdraw"
+
+const oneOrMore = -1
 
 // forms gives each change's number of arguments, and the flags that it takes.
 var forms = map[charter.Kind]struct {
@@ -47,7 +52,7 @@ var forms = map[charter.Kind]struct {
 	charter.AddServer: {2, "firm address"}, charter.DrainServer: {1, ""}, charter.EvictServer: {1, "old-key"},
 	charter.AddClient: {2, "firm"}, charter.RevokeClient: {1, ""}, charter.RotateKey: {2, "address"}, charter.SetAccess: {1, ""},
 	charter.AddFirm: {4, "address"}, charter.RemoveFirm: {1, ""}, charter.RotateFirmKey: {2, ""}, charter.SetTerm: {2, ""},
-	withdraw: {0, ""},
+	charter.Recover: {oneOrMore, "evict"}, withdraw: {0, ""},
 }
 
 func changeKinds() (kinds []string) {
@@ -101,6 +106,7 @@ func amendCommand() *cobra.Command {
 	flags.StringVar(&ch.Firm, "firm", "", "the `NAME` of the new member's firm")
 	flags.StringVar(&ch.Address, "address", "", "the `HOST:PORT` at which the other firms reach the server")
 	flags.StringVar(&ch.Key, "old-key", "", "evict the server's former self, which had this `PUBLIC_KEY` before it was rotated")
+	evicted := flags.StringSlice("evict", nil, "the `SERVERS` to evict with a recover that has no survivor: each old member that is not known to have stopped")
 	// This saves starting a signed proposal afresh. Off by default, as every firm must then sign again. Give it once the signers have
 	// agreed to the change. There is no gain to measure (journal/amendments.md).
 	unsign := flags.Bool("drop-signatures", false, "change a pending amendment that firms have signed")
@@ -110,10 +116,13 @@ func amendCommand() *cobra.Command {
 		if !known {
 			return cli.UsageError(fmt.Sprintf("there is no change %q: choose from %s", ch.Kind, strings.Join(changeKinds(), ", ")))
 		}
-		if len(args) != 2+form.args {
+		if form.args == oneOrMore && len(args) == 2 {
+			return cli.UsageError(fmt.Sprintf("%s takes arguments: write %s", ch.Kind, usageOf(ch.Kind)))
+		}
+		if form.args != oneOrMore && len(args) != 2+form.args {
 			return cli.UsageError(fmt.Sprintf("%s takes %d arguments, not %d: write %s", ch.Kind, form.args, len(args)-2, usageOf(ch.Kind)))
 		}
-		for _, flag := range []string{"firm", "address", "old-key"} {
+		for _, flag := range []string{"firm", "address", "old-key", "evict"} {
 			if flags.Changed(flag) && !slices.Contains(strings.Fields(form.flags), flag) {
 				return cli.UsageError(fmt.Sprintf("%s does not take --%s", ch.Kind, flag))
 			}
@@ -132,7 +141,7 @@ func amendCommand() *cobra.Command {
 		if len(d.Pending.Signatures) > 0 && !*unsign {
 			return errors.New("firms have signed the pending amendment: put it in force first, or give --drop-signatures and have them sign again")
 		}
-		changes, err := complete(ch, args[2:])
+		changes, err := complete(c, ch, args[2:], *evicted)
 		if err != nil {
 			return err
 		}
@@ -154,7 +163,7 @@ func amendCommand() *cobra.Command {
 }
 
 // complete fills in a change from its arguments. A new firm takes a second change, for its councillor.
-func complete(ch charter.Change, args []string) (_ []charter.Change, err error) {
+func complete(c *charter.Charter, ch charter.Change, args, evicted []string) (_ []charter.Change, err error) {
 	switch ch.Kind {
 	case charter.AddServer, charter.AddClient, charter.RotateKey, charter.RotateFirmKey:
 		ch.Name, ch.Key = args[0], args[1]
@@ -163,6 +172,8 @@ func complete(ch charter.Change, args []string) (_ []charter.Change, err error) 
 			{Kind: charter.AddFirm, Name: args[0], Key: args[1]},
 			{Kind: charter.AddCouncillor, Firm: args[0], Name: args[2], Key: args[3], Address: ch.Address},
 		}, nil
+	case charter.Recover:
+		return recovering(c, args, evicted)
 	case charter.SetTerm:
 		ch.Name, ch.Term = args[0], args[1]
 	case charter.SetAccess:

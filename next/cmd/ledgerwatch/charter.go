@@ -38,7 +38,8 @@ signed in the same way, and is in force once "charter publish" has had the counc
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.AddCommand(draftCommand(), addCommand("firm"), addCommand("server"), addCommand("councillor"), addCommand("client"), setAccessCommand(),
-		amendCommand(), signCommand(), mergeCommand(), showCharterCommand(), checkCommand(), publishCommand(), fetchCharterCommand())
+		amendCommand(), signCommand(), mergeCommand(), showCharterCommand(), checkCommand(), publishCommand(), fetchCharterCommand(),
+		disksCommand())
 	return cmd
 }
 

@@ -38,6 +38,9 @@ func describeStatus(s *gateway.Status) string {
 	for _, stopped := range s.Stopped {
 		parts = append(parts, fmt.Sprintf("STOPPED: shards %s (%s).\n  %s\n", gateway.ListShards(stopped.Shards), stopped.Cause, stopped.Reason))
 	}
+	if s.Amendment != "" {
+		parts = append(parts, describeNeeded("union.json", s.Amendment))
+	}
 	for _, warning := range s.Warnings {
 		parts = append(parts, "WARNING: "+warning+"\n")
 	}

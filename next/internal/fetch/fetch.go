@@ -13,7 +13,6 @@ import (
 	"quayside.example/ledgerwatch/next/internal/frame"
 	"quayside.example/ledgerwatch/next/internal/transport"
 	"quayside.example/ledgerwatch/next/reference"
-	"quayside.example/ledgerwatch/wire"
 )
 
 // MaxBytes bounds the entries of one fetch, which are held in memory until it ends.
@@ -105,10 +104,12 @@ func (f *Fetcher) Next(from Source, c *charter.Checker, after uint64, done func(
 }
 
 func (f *Fetcher) openFinal(c *charter.Checker, s *frame.Supply, after uint64) *epoch.Final {
-	final, r := new(epoch.Final), wire.NewReader(s.Bytes)
-	final.Read(r)
-	if r.Done() != nil || final.Epoch.Shard != f.shard || final.Vouches[0].Point.Index <= after || final.Check(c) != nil {
+	final, err := epoch.OpenFinal(c, s.Bytes)
+	if err != nil || final.Epoch.Shard != f.shard || final.Vouches[0].Point.Index <= after {
 		return nil
+	}
+	if final.IsInherited(c.Charter()) && final.Vouches[0].Point.Index > epoch.First(c.Charter(), f.shard).Base.Index {
+		return nil // the successor has given that entry up
 	}
 	return final
 }

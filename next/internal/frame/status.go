@@ -44,6 +44,10 @@ type SeatStatus struct {
 	Filling   bool          `json:",omitempty"` // it is fetching records, ledger or old versions that it lacks
 	Stalled   time.Duration `json:",omitempty"` // how long it has seen no receipt, if that is too long
 	Complains []charter.ID  `json:",omitempty"`
+	End       uint64        `json:",omitempty"` // of its ledger
+	// While the shard does not serve, HasReceipt says that it has the records as of some receipt. If there is room, Receipt is the newest such.
+	HasReceipt bool   `json:",omitempty"`
+	Receipt    []byte `json:",omitempty"`
 }
 
 const maxStatus = 4 << 20

@@ -383,7 +383,7 @@ components:
         charter_version: {type: integer, description: The number of amendments that the gateway now knows.}
     Status:
       type: object
-      required: [name, union, charter_version, rules, build, firm, client, shards, serving, at_home, stopped, stand_ins, filling, council, warnings, servers, audit_lag_s, sent_bytes]
+      required: [name, union, charter_version, rules, build, firm, client, shards, serving, at_home, stopped, needed_amendment, stand_ins, filling, council, warnings, servers, audit_lag_s, sent_bytes]
       properties:
         name: {type: string, description: The union's.}
         union: {type: string, description: The hash of the founding charter.}
@@ -399,6 +399,7 @@ components:
         stand_ins: {type: array, description: "The members that keep a shard's new entries, and lack its records.", items: {$ref: "#/components/schemas/Duty"}}
         filling: {type: array, description: The servers that are fetching what they lack., items: {$ref: "#/components/schemas/Duty"}}
         council: {$ref: "#/components/schemas/Council"}
+        needed_amendment: {type: string, description: "The arguments of `ledgerwatch charter amend FILE` that recover the shards which have lost two disks, or empty."}
         warnings: {type: array, description: "What would make the next failure costly, and what to do.", items: {type: string}}
         servers:
           type: array

@@ -38,7 +38,7 @@ type ShardStatus struct {
 
 // causes lists why a shard may not serve, the worst first.
 var causes = []client.Cause{
-	client.GoneBack, client.DisksLost, client.MembersAway, client.NoCouncil, client.NoThirdFirm, client.CutOff, client.Filling, client.Changing, client.Slow,
+	client.GoneBack, client.Frozen, client.DisksLost, client.MembersAway, client.NoCouncil, client.NoThirdFirm, client.CutOff, client.Filling, client.Changing, client.Slow,
 }
 
 func (g *Gateway) shards(ctx context.Context) []ShardStatus {

@@ -27,6 +27,8 @@ type Status struct {
 	AtHome int `json:"at_home"`
 	// Stopped has each shard that does not serve, the worst causes first.
 	Stopped []Stoppage `json:"stopped"`
+	// Amendment has the arguments of `ledgerwatch charter amend FILE` that recover the shards which have lost two disks, if any have.
+	Amendment string `json:"needed_amendment"`
 	// StandIns are the members that lack a shard's records. Filling are the servers that are fetching what they lack.
 	StandIns []Duty `json:"stand_ins"`
 	Filling  []Duty `json:"filling"`
@@ -97,13 +99,17 @@ func (g *Gateway) status(ctx context.Context) Status {
 		Name: c.Name(), Union: c.Union().String(), Version: c.Version(), Rules: c.Rules(), Build: program.This(),
 		Firm: c.FirmName(g.self.Firm), Client: g.self.Name,
 		Shards: c.Shards(), Serving: serving(polled), AtHome: countShards(polled, func(h *client.ShardStatus) bool { return h.AtHome }),
-		Stopped:  stoppages(polled),
+		Stopped: stoppages(polled), Amendment: polled.NeededAmendment(c),
 		StandIns: duties(c, polled, func(h *client.ShardStatus) []charter.ID { return h.StandIns }),
 		Filling:  duties(c, polled, func(h *client.ShardStatus) []charter.ID { return h.Filling }),
 		Council:  describeCouncil(polled),
 		Servers:  []ServerStatus{}, AuditLag: polled.AuditLag.Seconds(), Sent: Traffic(g.client.Sent()),
 	}
 	status.Warnings = status.Council.warnings()
+	for _, d := range duties(c, polled, func(h *client.ShardStatus) []charter.ID { return h.Frozen }) {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("%s takes no part in some shards, since its copies may have final writes that they lack. "+
+			"Back it up, stop it, run `ledgerwatch discard --data DIR %s`, and start it.", d.Server, ListShards(d.Shards)))
+	}
 	for _, s := range polled.Servers {
 		standing, state := c.Member(s.ID).Standing, string(s.State)
 		if hasRetired := standing != charter.Active && s.Seats == 0; hasRetired && state != Exposed {

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/next/charter"
@@ -56,6 +57,13 @@ func (f *filler) wantsRecords() bool {
 // Only the ledger can show that they were kept. Until it does they are neither replaced nor deleted.
 func (f *filler) isUnproven() bool { return f.m.provenEra < f.m.epoch.Era }
 
+func (f *filler) prove() {
+	if f.isUnproven() {
+		f.m.provenEra = f.m.epoch.Era
+		f.m.save()
+	}
+}
+
 func (f *filler) tick() {
 	m, now := f.m, f.m.srv.Now()
 	f.fetch.Tick()
@@ -87,10 +95,9 @@ func (f *filler) step() {
 		f.caughtUpUntil = f.newestAt + caughtUpFor
 	}
 	if f.isUnproven() && (ran == 0 || m.hasBase() && ran >= m.epoch.Base.Index) {
-		m.provenEra = m.epoch.Era
-		m.save()
+		f.prove()
 	}
-	if !f.fetch.IsBusy() && now >= f.notBefore && m.epoch.Number > 0 {
+	if !f.fetch.IsBusy() && now >= f.notBefore && (m.epoch.Number > 0 || m.epoch.Base.Index > 0) {
 		f.fetchNext(now)
 	}
 }
@@ -140,6 +147,9 @@ func (f *filler) source(urgent bool) fetch.Source {
 			others = append(others, p.id)
 		}
 	}
+	if m.epoch.Number == 0 { // a successor's base may be on the adopted disk of any server
+		others = append(others, slices.DeleteFunc(slices.Clone(m.srv.Checker.Charter().Servers()), func(id charter.ID) bool { return m.standing.placeOf(id) >= 0 })...)
+	}
 	order := append(append(full, members...), others...)
 	if len(order) == 0 {
 		order = append(order, m.epoch.Seats[(m.seat()+1)%charter.Seats].Server)
@@ -172,12 +182,13 @@ func (f *filler) fits(final *epoch.Final) bool {
 	if final == nil {
 		return false
 	}
-	if final.Epoch.Number > m.epoch.Number {
+	isOwn := !final.IsInherited(m.srv.Checker.Charter())
+	if isOwn && final.Epoch.Number > m.epoch.Number {
 		m.Enter(final.Epoch)
 		return false
 	}
 	point := final.Vouches[0].Point
-	return final.Epoch.Number == m.epoch.Number || point.Index < m.epoch.Base.Index || point == m.epoch.Base
+	return isOwn && final.Epoch.Number == m.epoch.Number || point.Index < m.epoch.Base.Index || point == m.epoch.Base
 }
 
 // jump makes the ledger final through a receipt. If it does not pass through there, that leaves a gap.
@@ -218,6 +229,9 @@ func (f *filler) reachBase() {
 			}
 			if ok && final != nil && before == start {
 				f.jump(final)
+				if final.Epoch.Era == m.provenEra { // a later receipt of the records' own era leads to the base
+					f.prove()
+				}
 			}
 			if ok = ok && m.copy.Has(before); ok {
 				m.splice(entries)

@@ -18,6 +18,11 @@ func (m *Member) hasBase() bool {
 	return m.copy.Final().Index >= m.epoch.Base.Index || m.copy.Has(m.epoch.Base)
 }
 
+// hasReceiptBeyond reports whether a base cannot hold all that is final in a copy.
+func hasReceiptBeyond(c *store.Copy, base reference.Point) bool {
+	return c.Final().Index >= base.Index && c.Final().Point != base
+}
+
 // Has implements [epoch.Ledger].
 func (m *Member) Has(p reference.Point) bool {
 	if p == m.epoch.Base {
@@ -88,8 +93,9 @@ func (m *Member) splice(entries []*reference.Entry) {
 }
 
 // Supply answers a want. The records are secret from all but the shard's members and its home.
+// A frozen copy may be of a ledger that was given up, and would lead the asker astray.
 func (m *Member) Supply(asker charter.ID, w *frame.Want) *frame.Supply {
-	if home := m.srv.Checker.Charter().Home(m.shard); !m.epoch.Seats.Has(asker) && !slices.Contains(home[:], asker) {
+	if home := m.srv.Checker.Charter().Home(m.shard); m.state == Frozen || !m.epoch.Seats.Has(asker) && !slices.Contains(home[:], asker) {
 		return fetch.Refuse(w)
 	}
 	s := fetch.Supply(m.copy, w)

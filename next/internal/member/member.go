@@ -24,7 +24,6 @@ import (
 	"quayside.example/ledgerwatch/next/internal/store"
 	"quayside.example/ledgerwatch/next/internal/transport"
 	"quayside.example/ledgerwatch/next/reference"
-	"quayside.example/ledgerwatch/wire"
 )
 
 // A State is a server's part in one epoch. Within an epoch it only moves down this list.
@@ -75,15 +74,18 @@ func New(srv *Server, s charter.Shard, c *store.Copy) *Member {
 }
 
 // Restore returns the Member that has saved a row.
-func Restore(srv *Server, s charter.Shard, c *store.Copy, row []byte) (*Member, error) {
-	m, e, r := newMember(srv, s, c), new(epoch.Certified), wire.NewReader(row)
-	if e.Read(r); r.Bool() {
+func Restore(srv *Server, s charter.Shard, c *store.Copy, saved []byte) (*Member, error) {
+	w, err := decodeRow(s, saved)
+	if err != nil {
+		return nil, err
+	}
+	m := newMember(srv, s, c)
+	if m.provenEra = w.provenEra; w.isFrozen {
 		m.state = Frozen
 	}
-	if m.provenEra = int(r.Uint32()); r.Done() != nil {
-		return nil, fmt.Errorf("the epoch of shard %d: %w", s, r.Err())
+	if m.begin(w.epoch); w.isLost && m.state == Stopped {
+		m.state = Lost
 	}
-	m.begin(e)
 	for m.state != Frozen && m.runNext() != nil { // the records were stored only up to a checkpoint
 	}
 	return m, nil
@@ -96,7 +98,7 @@ func newMember(srv *Server, s charter.Shard, c *store.Copy) *Member {
 }
 
 func (m *Member) save() {
-	m.srv.Save(m.shard, wire.AppendCount(wire.AppendBool(m.epoch.Append(nil), m.state == Frozen), m.provenEra))
+	m.srv.Save(m.shard, row{m.epoch, m.state == Frozen, m.state == Lost, m.provenEra}.encode())
 }
 
 // Epoch returns the newest that it knows.
@@ -117,10 +119,14 @@ func (m *Member) Enter(e *epoch.Certified) {
 	}
 	m.callers = nil
 
-	if final := m.copy.Final(); final.Index >= e.Base.Index && final.Point != e.Base && m.state != Frozen {
+	if e.Era > m.epoch.Era {
+		m.copy.ForgetGap()
+		m.filler.newest, m.filler.caughtUpUntil = reference.Point{}, 0
+	}
+	if hasReceiptBeyond(m.copy, e.Base) && m.state != Frozen {
 		m.state = Frozen
 		m.srv.Logger.Error("a shard's new epoch lacks writes that have a receipt; this server's copy of it is frozen, and is kept until you discard it",
-			"shard", m.shard, "epoch", e.Number, "base", e.Base.Index, "receipt", final.Index)
+			"shard", m.shard, "epoch", e.Number, "base", e.Base.Index, "receipt", m.copy.Final().Index)
 	}
 	if m.state != Frozen && m.copy.Head().Index > e.Base.Index {
 		m.copy.SetAside(e.Base.Index)

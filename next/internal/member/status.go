@@ -10,18 +10,24 @@ import (
 // Describe adds this shard to a server's status.
 func (m *Member) Describe(status *frame.Status) {
 	now := m.srv.Now()
-	if m.seat() < 0 && !m.isHome() && m.state != Frozen {
+	if m.seat() < 0 && !m.isHome() && m.state != Frozen && m.copy.IsEmpty() {
 		return
 	}
 	seat := frame.SeatStatus{Shard: m.shard, Epoch: m.epoch.Number, State: m.state.String(), Complains: slices.Clone(m.standing.complaints)}
 	seat.Full = m.isFull() || m.filler.hasCaughtUp()
 	seat.Filling = m.filler.wantsRecords() && (!seat.Full || !m.filler.hasVersions)
-	if m.filler.isUnproven() && m.filler.misses > 4*missesBeforeFill {
+	if m.filler.isUnproven() && m.filler.misses > 4*missesBeforeFill || m.copy.Diverged() {
 		seat.State = Frozen.String()
 	}
 	serves := m.servedAt > m.standing.began && now-m.servedAt < receiptEvery+m.srv.Peers.Timeout() && m.state == Open
 	if m.isSeated() && !serves {
 		seat.Stalled = max(now-m.servedAt, 1)
+	}
+	if seat.End = m.copy.Head().Index; !serves {
+		held := m.copy.Held()
+		if seat.HasReceipt = held.Index > 0; len(status.Seats) < mostReceipts {
+			seat.Receipt = held.Proof
+		}
 	}
 	if serves && m.leader != nil {
 		status.Serving = append(status.Serving, m.shard)

@@ -138,7 +138,7 @@ func (s *standing) restore(r *charter.Recovery, now time.Duration) {
 	if m.isSeated() {
 		s.stop()
 	}
-	if r.Seats[0] != m.srv.Self.Server || !m.copy.Has(base) || m.copy.Ran().Index < base.Index || m.copy.Final().Index > base.Index {
+	if r.Seats[0] != m.srv.Self.Server || !m.copy.MayBeginAt(base) {
 		return
 	}
 	if seats, consented := s.ask(r.Seats, now); consented {

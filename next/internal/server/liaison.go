@@ -62,9 +62,9 @@ func (l *liaison) askForSeals() {
 }
 
 func (l *liaison) poll() {
-	n, newest := l.n, l.n.batcher.newest
+	n, newest, awaited := l.n, l.n.batcher.newest, l.n.shards.awaited()
 	for _, id := range n.charter().Councillors() {
-		n.setup.Send(transport.Peer{Member: id}, &frame.Poll{Charter: n.charter().Version(), Since: l.of(id).height, Newest: &newest})
+		n.setup.Send(transport.Peer{Member: id}, &frame.Poll{Charter: n.charter().Version(), Since: l.of(id).height, Newest: &newest, Shards: awaited})
 	}
 }
 

@@ -33,10 +33,13 @@ type rows struct {
 
 // openRows checks that a disk is this server's, and has the checker learn the amendments that are kept there.
 func openRows(d disk.Disk, checker *charter.Checker, self charter.ID) (*rows, error) {
-	r, union := &rows{disk: d, newest: map[chain.Incarnation]uint64{}, nextSeal: 1}, checker.Charter()
-	name := union.Union()
-	owner := wire.AppendUint(name[:], self)
+	r, union := newRows(d), checker.Charter()
+	r.version = union.Founding().Version()
+	owner := ownerRow(union.Union(), self)
 	err := r.each(rowOwner, func(_, kept []byte) error {
+		if of := union.Of(wire.NewReader(kept).Hash()); of != nil && of != union {
+			return errors.New("this data directory belongs to a union that this one succeeds: run `ledgerwatch adopt` on it")
+		}
 		if !bytes.Equal(kept, owner) {
 			return errors.New("this data directory belongs to another server, or to another union: check --data, --key and --charter")
 		}
@@ -54,6 +57,24 @@ func openRows(d disk.Disk, checker *charter.Checker, self charter.ID) (*rows, er
 			union, r.version = next, r.version+1
 			return nil
 		}),
+		r.loadSeals())
+	if err != nil {
+		return nil, err
+	}
+	d.Set([]byte{rowOwner}, owner)
+	checker.Learn(union)
+	r.keepAmendments(union)
+	return r, nil
+}
+
+func newRows(d disk.Disk) *rows {
+	return &rows{disk: d, newest: map[chain.Incarnation]uint64{}, nextSeal: 1}
+}
+
+func ownerRow(union wire.Hash, server charter.ID) []byte { return wire.AppendUint(union[:], server) }
+
+func (r *rows) loadSeals() error {
+	return errors.Join(
 		r.each(rowIncarnation, func(key, number []byte) error {
 			n := wire.NewReader(number).Uint()
 			r.newest[chain.Incarnation(key)], r.nextSeal = n, max(r.nextSeal, n+1)
@@ -63,13 +84,6 @@ func openRows(d disk.Disk, checker *charter.Checker, self charter.ID) (*rows, er
 			r.nextSeal = max(r.nextSeal, wire.NewReader(number).Uint())
 			return nil
 		}))
-	if err != nil {
-		return nil, err
-	}
-	d.Set([]byte{rowOwner}, owner)
-	checker.Learn(union)
-	r.keepAmendments(union)
-	return r, nil
 }
 
 // each visits the rows of one kind, whose keys it gives without their first byte.

@@ -107,6 +107,17 @@ func (s *shards) amended() {
 	}
 }
 
+// awaited returns the shards that a `recover` has this server begin again, and whose last epoch it has yet to learn.
+func (s *shards) awaited() (list []charter.Shard) {
+	for number := range charter.Shard(len(s.byShard)) {
+		r := s.n.charter().NewestRecovery(number)
+		if r != nil && r.Seats[0] == s.n.shared.Self.Server && (s.find(number) == nil || s.find(number).Epoch().Number < r.Epoch) {
+			list = append(list, number)
+		}
+	}
+	return list
+}
+
 func (s *shards) doubt() {
 	for _, sh := range s.all {
 		sh.Doubt()

@@ -132,12 +132,12 @@ func (v *survey) diagnose(h *ShardStatus) (Cause, string) {
 	frozen := v.where(members, func(r *report) bool { return r.seat(h.Shard).State == seatFrozen })
 	switch {
 	case len(frozen) > 0:
-		return Frozen, fmt.Sprintf("the copies at %s have final writes that its ledger may lack: back up those disks, and do as their logs say", v.names(frozen))
+		return Frozen, fmt.Sprintf("the copies at %s have final writes that its ledger may lack: back up those disks, and run `ledgerwatch discard` on them, one server at a time", v.names(frozen))
 	case len(lost) >= 2:
-		return DisksLost, fmt.Sprintf("%s have empty or old disks: start them on their newest disks; if those are gone, have the firms sign a `recover`", v.names(lost))
+		return DisksLost, fmt.Sprintf("%s have empty or old disks: start them on their newest disks or backups; if that does not help, have the firms sign the `recover` that `ledgerwatch charter disks` prints", v.names(lost))
 	case len(closers) < 2:
 		return MembersAway, fmt.Sprintf("it needs two members that have their disks, and there is no answer from %s: start or reconnect %d of those; "+
-			"only if they are gone for good, have the firms sign a `recover`", v.names(away), 2-len(closers))
+			"only if they are gone for good, have the firms sign the `recover` that `ledgerwatch charter disks --gone` prints", v.names(away), 2-len(closers))
 	case len(atWork) == charter.Seats && h.Epoch > 0:
 		return Slow, fmt.Sprintf("%s all run, and have lately given no result: look at their load and their disks", v.names(members))
 	case voting < v.charter.Quorum():

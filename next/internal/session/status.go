@@ -79,6 +79,7 @@ type ShardStatus struct {
 	// If it does not serve, Cause says why, and Reason says so in words, with the remedy.
 	Cause  Cause
 	Reason string
+	Disks  []Disk // what is left of it then, the best first
 }
 
 // Status returns the union as it was last heard. Only members that have answered since that time count as reachable.
@@ -109,6 +110,9 @@ func (s *Session) Status(since time.Duration) Status {
 	status.Voting = len(status.Councillors) - len(view.notVoting)
 	for i := range s.shards {
 		status.Shards[i] = view.describe(&s.shards[i], s.membersOf(&s.shards[i]))
+		if h := &status.Shards[i]; slices.Contains([]Cause{GoneBack, Frozen, DisksLost, MembersAway}, h.Cause) {
+			h.Disks = view.rankDisks(s.checker, h)
+		}
 	}
 	for _, id := range c.Servers() {
 		one := describeServer(c, s.peer(id), now)
