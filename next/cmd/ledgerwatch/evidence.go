@@ -16,7 +16,7 @@ import (
 func evidenceCommand() *cobra.Command {
 	cmd := listCommand("evidence")
 	cmd.Short = "List, explain and fetch proofs and challenges"
-	cmd.AddCommand(listCommand("list"), showEvidenceCommand(), saveCommand(), answerCommand())
+	cmd.AddCommand(listCommand("list"), showEvidenceCommand(), saveCommand(), answerCommand(), retryCommand())
 	return cmd
 }
 

@@ -28,6 +28,9 @@ func serveCommand() *cobra.Command {
 	// default, as the right one depends on the machine, and a low one slows bursts of large reads
 	// (journal/bug-c31-values-beyond-the-limit-on-memory.md). Set one on every server in production.
 	memoryMiB := cmd.Flags().Uint32("memory-mib", 0, "the most memory to use, caches included, in `MiB` (default no limit)")
+	// This stops a machine that is resumed from a snapshot of its memory before it signs anything. It is off by default, as hypervisors
+	// have no common place for the id. Give it wherever snapshots are possible. It costs one small read for each batch (journal/witnessing.md).
+	cmd.Flags().StringVar(&cfg.Generation, "generation", "", "a `FILE` with the machine's generation id, which changes when it is resumed from a snapshot")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if cfg.Charter, cfg.Key, err = m.load(); err != nil {
 			return err

@@ -54,6 +54,9 @@ func (ps *Peers) Waited(since, now time.Duration) time.Duration {
 	return now - max(since, ps.woke)
 }
 
+// Wake restarts all waits, after a time in which this server has said nothing.
+func (ps *Peers) Wake(now time.Duration) { ps.woke = now }
+
 // Tick adds up lag, and notices a pause. Call it several times within [PingEvery].
 func (ps *Peers) Tick(now time.Duration) {
 	passed := now - ps.ticked

@@ -20,6 +20,8 @@ type Config struct {
 	RefillBytes    int // of records fetched in a second; 64 MiB if zero
 	MemoryBytes    int // that the process may use, from which the bounds on its queues follow; no limit if zero
 	Logger         *slog.Logger
+	// Generation optionally names a file whose contents change when the machine is resumed from a snapshot.
+	Generation string
 	// Processors is set if the server has its process to itself.
 	Processors *tuning.Server
 	// NewCore is NewNode if nil, as it is in the unmodified program.

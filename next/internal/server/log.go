@@ -1,6 +1,7 @@
 package server
 
 import (
+	"iter"
 	"time"
 
 	"quayside.example/ledgerwatch/next/chain"
@@ -55,13 +56,21 @@ func (l *log) find(number uint64, by chain.Process, s charter.Shard, entry refer
 	return nil
 }
 
+// parcels visits one seal's row.
+func (l *log) parcels(number uint64) iter.Seq[*chain.Parcel] {
+	return func(yield func(*chain.Parcel) bool) {
+		for r := wire.NewReader(l.store.ReadLog(number)); len(r.Rest()) > 0; {
+			p := new(chain.Parcel)
+			if p.Read(r); r.Err() != nil || !yield(p) {
+				return
+			}
+		}
+	}
+}
+
 // vouches returns all those for an entry in one seal's row.
 func (l *log) vouches(number uint64, s charter.Shard, entry reference.Point) (found []*epoch.SignedVouch) {
-	for r := wire.NewReader(l.store.ReadLog(number)); len(r.Rest()) > 0; {
-		var p chain.Parcel
-		if p.Read(r); r.Err() != nil {
-			break
-		}
+	for p := range l.parcels(number) {
 		for i, b := range p.Statements {
 			said, _ := epoch.ParseStatement(b) // the first seal's is none
 			if v, ok := said.(*epoch.Vouch); ok && v.Shard == s && v.Point == entry {

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
+	"time"
 
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/keys"
@@ -37,6 +38,8 @@ type Setup struct {
 	Sync func(wait func() error)
 	// HasRoom, if set, says whether the disk can take another seat.
 	HasRoom func() bool
+	// CheckMachine, if set, is called before each batch is signed. An error ends the incarnation: see [ErrResumed].
+	CheckMachine func() error
 	// Measure, if set, adds the process's own figures to a status.
 	Measure func(*frame.Status)
 }
@@ -49,6 +52,7 @@ type Node struct {
 	batcher  *batcher
 	council  *liaison
 	pinger   *pinger
+	vigil    vigil
 	docket   *docket.Docket
 	witness  *witness.Witness
 	shared   *member.Server
@@ -72,8 +76,7 @@ func NewNode(setup Setup) (*Node, error) {
 	if n.rows, err = openRows(setup.Disk, setup.Checker, self.ID); err != nil {
 		return nil, err
 	}
-	process := chain.Process{Server: self.ID}
-	setup.Random(process.Incarnation[:])
+	process := chain.Process{Server: self.ID, Incarnation: freshIncarnation(&setup)}
 	if n.batcher, err = newBatcher(n, process); err != nil {
 		return nil, err
 	}
@@ -82,6 +85,7 @@ func NewNode(setup Setup) (*Node, error) {
 		Peers: new(policy.Peers), Fetches: fetch.NewPool(cmp.Or(setup.RefillBytes, 64<<20), n.batcher.sealer.Next()<<20),
 	}
 	n.council, n.pinger, n.shards.n = newLiaison(n), newPinger(n), n
+	n.vigil = vigil{n: n, closedAt: map[charter.ID]time.Duration{}}
 	return n, n.openEvidence()
 }
 
@@ -91,6 +95,9 @@ func (n *Node) charter() *charter.Charter { return n.setup.Checker.Charter() }
 func (n *Node) Tick() {
 	now := n.setup.Now()
 	n.shared.Peers.Tick(now)
+	if n.vigil.tick(now); n.vigil.state == asking {
+		return
+	}
 	n.council.tick(now)
 	n.pinger.tick(now)
 	n.shards.tick()
@@ -103,6 +110,10 @@ func (n *Node) Tick() {
 // Flush ends a batch. After an error the server must stop.
 func (n *Node) Flush() error {
 	n.admitted = 0
+	n.vigil.notePause(n.setup.Now())
+	if ok, err := n.vigil.maySign(); !ok || err != nil {
+		return err
+	}
 	for again := true; again; again = n.shards.hasWork() {
 		n.shards.step()
 		if err := n.batcher.flush(); err != nil {

@@ -52,7 +52,7 @@ func (p *pinger) tick(now time.Duration) {
 // pingNow pings every peer. A server that has not started stays silent, so that nobody counts on it.
 func (p *pinger) pingNow() {
 	n := p.n
-	if p.pingAt = n.setup.Now() + policy.PingEvery; !n.shards.haveStarted() {
+	if p.pingAt = n.setup.Now() + policy.PingEvery; !n.shards.haveStarted() || n.vigil.state == asking {
 		return
 	}
 	ping := &frame.Ping{Clock: reference.TimeOf(n.setup.Wall()), Charter: n.charter().Version(), Leaving: n.shared.Leaving, Newest: n.batcher.newest}
@@ -69,13 +69,24 @@ func (p *pinger) hear(from charter.ID, f *frame.Ping) {
 	n, now, incarnation := p.n, p.n.setup.Now(), f.Newest.Seal.Incarnation
 	n.shared.Peers.Watch(from, now).Pinged(now, incarnation, f.Clock, f.Leaving)
 
-	seals := slices.DeleteFunc(p.seals[from], func(h chain.Head) bool { return h.Seal.Incarnation == incarnation })
-	p.seals[from] = slices.Insert(seals[:min(len(seals), keptIncarnations-1)], 0, f.Newest)
+	p.keepSeal(f.Newest)
 
 	if f.Charter > n.charter().Version() && now >= p.askAt[from] {
 		p.askAt[from] = now + pollEvery
 		n.setup.Send(transport.Peer{Member: from}, &frame.Poll{Charter: n.charter().Version()})
 	}
+}
+
+// keepSeal never goes back within an incarnation, or a process whose memory has would wipe out the sign of that.
+func (p *pinger) keepSeal(newest chain.Head) {
+	seals := p.seals[newest.Seal.Server]
+	if i := slices.IndexFunc(seals, func(h chain.Head) bool { return h.Seal.Process == newest.Seal.Process }); i >= 0 {
+		if seals[i].Seal.Number > newest.Seal.Number {
+			return
+		}
+		seals = slices.Delete(seals, i, i+1)
+	}
+	p.seals[newest.Seal.Server] = slices.Insert(seals[:min(len(seals), keptIncarnations-1)], 0, newest)
 }
 
 func (p *pinger) showSeals(to transport.Peer, f *frame.SealsAsk) {

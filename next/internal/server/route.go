@@ -24,6 +24,7 @@ func (n *Node) Handle(from transport.Peer, f frame.Frame) {
 		n.pinger.showSeals(from, f)
 	case *frame.Seals:
 		n.council.hearSeals(from.Member, f)
+		n.vigil.hear(from.Member, f)
 	case *frame.StatusAsk:
 		n.docket.Show(from)
 		n.setup.Send(from, n.Status())
@@ -34,7 +35,7 @@ func (n *Node) Handle(from transport.Peer, f frame.Frame) {
 	case *frame.Sightings:
 		n.witness.Sighted(from.Member, f)
 	default:
-		if n.shards.haveStarted() {
+		if n.shards.haveStarted() && !n.vigil.isDeaf() {
 			n.route(from, f)
 		}
 	}
@@ -137,6 +138,7 @@ func (n *Node) Closed(peer transport.Peer) {
 	switch n.charter().Member(peer.Member).Role {
 	case charter.Server:
 		n.shared.Peers.Watch(peer.Member, n.setup.Now()).Closed()
+		n.vigil.closed(peer.Member)
 	case charter.Councillor:
 		n.council.closed(peer.Member)
 	default:

@@ -18,8 +18,18 @@ import (
 )
 
 // Run serves until ctx ends and the server has handed over its seats, or until it must not go on.
-func Run(ctx context.Context, cfg Config) (err error) {
+func Run(ctx context.Context, cfg Config) error {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
+	for {
+		err := runIncarnation(ctx, cfg)
+		if !errors.Is(err, ErrResumed) {
+			return err
+		}
+		cfg.Logger.Warn("starting again, as a new incarnation", "cause", err)
+	}
+}
+
+func runIncarnation(ctx context.Context, cfg Config) (err error) {
 	cfg.CacheBytes = cmp.Or(cfg.CacheBytes, 128<<20)
 	if cfg.NewCore == nil {
 		cfg.NewCore = func(s Setup) (Core, error) { return NewNode(s) }
@@ -39,6 +49,10 @@ func Run(ctx context.Context, cfg Config) (err error) {
 }
 
 func (cfg *Config) serve(ctx context.Context, data disk.Disk) (err error) {
+	machine, err := openMachine(cfg.Generation)
+	if err != nil {
+		return err
+	}
 	d := newDriver(data.Pending, cfg.Processors)
 	d.loop, err = loop.Open(loop.Config{
 		Charter: cfg.Charter, Key: cfg.Key, Listen: cfg.Listen, Routes: cfg.Routes, Logger: cfg.Logger, MemoryBytes: cfg.MemoryBytes,
@@ -51,7 +65,7 @@ func (cfg *Config) serve(ctx context.Context, data disk.Disk) (err error) {
 	gauges := &gauges{dir: cfg.Dir, logger: cfg.Logger}
 	d.core, err = cfg.NewCore(Setup{
 		Host: d.loop, Checker: d.loop.Checker, Key: cfg.Key, Disk: data, CacheBytes: cfg.CacheBytes, RefillBytes: cfg.RefillBytes,
-		Logger: cfg.Logger, Sync: d.beginSync, HasRoom: gauges.checkRoom, Measure: gauges.measure,
+		Logger: cfg.Logger, Sync: d.beginSync, HasRoom: gauges.checkRoom, Measure: gauges.measure, CheckMachine: machine.check,
 	})
 	if err != nil {
 		return err

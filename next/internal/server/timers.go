@@ -12,6 +12,10 @@ const (
 	startEvery = 100 * time.Millisecond
 	// A councillor's word that it can decide lasts for aliveFor.
 	aliveFor = 4 * pollEvery
+	// After a longPause, or when all its connections have closed within one, a server asks for its newest seal before it signs again.
+	longPause = 2 * time.Second
+	// clockJump is how far the wall clock may step before the incarnation ends.
+	clockJump = time.Second
 	// syncEvery is the longest that anything stays unsynced, even if nothing waits for it.
 	syncEvery = time.Second
 	// leastLog is the least time for which the server's own log is kept. A follower needs it for the excuse after a leader's fork.

@@ -2,6 +2,7 @@ package witness_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -15,6 +16,9 @@ import (
 	"quayside.example/ledgerwatch/next/epoch"
 	"quayside.example/ledgerwatch/next/evidence"
 	"quayside.example/ledgerwatch/next/internal/frame"
+	"quayside.example/ledgerwatch/next/internal/lab/labtest"
+	"quayside.example/ledgerwatch/next/internal/loop"
+	"quayside.example/ledgerwatch/next/internal/transport"
 )
 
 const laterSeal = 1 << 30
@@ -72,6 +76,34 @@ func TestEachLieThatIsHandedInIsProven(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALieToAClientIsProvenAfterTheLiarHasWipedItsDisk(t *testing.T) {
+	s := newScene(t)
+	vouches := s.write()
+	liar, lie := s.Charter.Member(vouches[0].By.Seal.Server), s.wrongResult(&vouches[0])[0]
+	vouches[0] = epoch.SignedVouch{Vouch: *lie.Said.(*epoch.Vouch), By: lie.By}
+	s.Stop(liar.Name)
+	l := must(loop.Open(loop.Config{Charter: s.Charter, Key: s.signer(liar.Name).Key, Logger: s.ClientConfig("c1").Logger, Closed: func(transport.Peer) {}}))
+	labtest.Background(t, func(ctx context.Context) error {
+		reply := func(from transport.Peer, f frame.Frame) {
+			if _, ok := f.(*frame.StatusAsk); ok {
+				l.Send(from, &frame.Replies{Replies: []frame.Reply{{Vouches: vouches}}})
+				l.Send(from, new(frame.Status))
+			}
+		}
+		for {
+			select {
+			case e := <-l.Events:
+				e.Run(reply)
+			case e := <-l.Urgent:
+				e.Run(reply)
+			case <-ctx.Done():
+				return l.Close()
+			}
+		}
+	})
+	s.awaitProof(liar.ID)
 }
 
 func TestAProofNeedsNoAccusedAndOutlivesDisks(t *testing.T) {
