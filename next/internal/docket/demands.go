@@ -172,10 +172,11 @@ func (d *Docket) wait(m *demand, now, passed time.Duration) {
 }
 
 // send gives a demand to the accused, and to witnesses who deliver it too, so that a cut link makes nobody suspect.
-// A challenge always goes to its shard's home, which is owed the ledger even if this member is not.
+// A new challenge goes to its shard's home at once, which is owed the ledger even if this member is not.
+// One that was settled does not, or two home servers would hand it back and forth for ever.
 func (d *Docket) send(m *demand, isLate bool) {
 	to := []charter.ID{m.topic.Server}
-	if ch, ok := m.Demand.(*evidence.Challenge); ok {
+	if ch, ok := m.Demand.(*evidence.Challenge); ok && (isLate || d.settled[m.topic] == 0) {
 		home := d.charter().Home(ch.Vouch.Shard)
 		to = append(to, home[:]...)
 	}
