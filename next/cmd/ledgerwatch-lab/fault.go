@@ -34,6 +34,11 @@ lab.json names, and start it. With several hosts, partition and heal on each.`,
 			case "heal":
 			case "partition":
 				f.Names = strings.Split(strings.Join(args, ","), ",")
+			case "rogue":
+				f.Server, f.Behaviour = args[0], args[1]
+				if err := checkBehaviour(f.Behaviour); err != nil {
+					return err
+				}
 			default:
 				f.Server = args[0]
 			}
@@ -46,6 +51,9 @@ lab.json names, and start it. With several hosts, partition and heal on each.`,
 		cmd.AddCommand(sub)
 		return sub
 	}
+	list := roguesCommand()
+	list.Flags().String("dir", "", "not needed") // hides the flag that faults require
+	cmd.AddCommand(list)
 	add("kill SERVER", "Crash a server with SIGKILL", cobra.ExactArgs(1))
 	add("stop SERVER", "Stop a server gracefully, with SIGTERM", cobra.ExactArgs(1))
 	add("start SERVER", "Start a server that is down", cobra.ExactArgs(1))
@@ -56,5 +64,6 @@ lab.json names, and start it. With several hosts, partition and heal on each.`,
 		// test complaints and suspicion. There is no gain to measure (journal/lab.md).
 		Flags().BoolVar(&oneWay, "one-way", false, "lose only what the named send: they still hear the other servers")
 	add("heal", "End the partition", cobra.NoArgs)
+	add("rogue SERVER BEHAVIOUR", `Tell a server in --rogues to misbehave, or to be "honest" again`, cobra.ExactArgs(2))
 	return cmd
 }

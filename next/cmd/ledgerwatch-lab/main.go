@@ -1,5 +1,5 @@
 // Command ledgerwatch-lab runs unions of real processes, loads them, and makes
-// things go wrong in them.
+// things go wrong in them. It is the only program with code that misbehaves.
 package main
 
 import (
@@ -35,6 +35,7 @@ func main() {
 	root.SetOut(os.Stdout)
 	root.CompletionOptions.DisableDefaultCmd = true
 	root.AddCommand(upCommand(), prepareCommand(), faultCommand(), benchCommand(), comebackCommand())
+	root.AddCommand(demoCommand(), roguesCommand(), serveRogueCommand())
 	if _, err := cli.Execute(ctx, root, os.Args[1:]); err != nil {
 		if !errors.Is(err, errReported) {
 			fmt.Fprintln(os.Stderr, "ledgerwatch-lab:", err)

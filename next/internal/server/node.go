@@ -42,6 +42,8 @@ type Setup struct {
 	CheckMachine func() error
 	// Measure, if set, adds the process's own figures to a status.
 	Measure func(*frame.Status)
+	// Interpose, if set, may wrap what the shards share, before there are any. The unmodified program leaves it nil.
+	Interpose func(*member.Server)
 }
 
 // A Node is a server's decisions.
@@ -83,6 +85,9 @@ func NewNode(setup Setup) (*Node, error) {
 	n.shared = &member.Server{
 		Host: host{setup.Host, n}, Out: &n.batcher.out, Self: process, Checker: setup.Checker, Logger: setup.Logger,
 		Peers: new(policy.Peers), Fetches: fetch.NewPool(cmp.Or(setup.RefillBytes, 64<<20), n.batcher.sealer.Next()<<20),
+	}
+	if setup.Interpose != nil {
+		setup.Interpose(n.shared)
 	}
 	n.council, n.pinger, n.shards.n = newLiaison(n), newPinger(n), n
 	n.vigil = vigil{n: n, closedAt: map[charter.ID]time.Duration{}}

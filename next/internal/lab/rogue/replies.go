@@ -1,0 +1,146 @@
+package rogue
+
+import (
+	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/next/chain"
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/epoch"
+	"quayside.example/ledgerwatch/next/evidence"
+	"quayside.example/ledgerwatch/next/internal/frame"
+	"quayside.example/ledgerwatch/next/merkle"
+	"quayside.example/ledgerwatch/next/reference"
+)
+
+// WrongValue is what a rogue says that a key holds.
+const WrongValue = "f2 owes f3 nothing"
+
+func wrongData() reference.Value { return reference.NewValue(evidence.Salt{}, []byte(WrongValue)) }
+
+// reply sends a caller a result of the rogue's choice, for the entry of a vouch. Its own signature on that is genuine.
+// It cannot make those of the other two members, and so takes them from a true receipt.
+func (r *Rogue) reply(a answer, v epoch.Vouch, sent func()) {
+	a.Encoded = a.Result.Append(nil)
+	v.Results = a.Path.Root(merkle.Leaf(a.Encoded))
+	vouches := *a.vouches
+	r.struck = true
+	r.sign(&v, func(by chain.Authenticator) {
+		vouches[0] = epoch.SignedVouch{Vouch: v, By: by}
+		r.setup.Send(a.to, &frame.Replies{Replies: []frame.Reply{{Vouches: &vouches, Answers: []frame.Answer{a.Answer}}}})
+		if sent != nil {
+			sent()
+		}
+	})
+}
+
+// lieOnce gives a client the first answer that alter changes, in place of the true one. The followers are told the truth.
+func (r *Rogue) lieOnce(alter func(*answer) bool, sent func()) conduct {
+	return conduct{answer: func(a answer) bool {
+		if r.struck || a.call == nil || !alter(&a) {
+			return false
+		}
+		r.reply(a, a.vouches[0].Vouch, sent)
+		return true
+	}}
+}
+
+func changeValue(a *answer) bool {
+	if !a.Result.ShowsValue() {
+		return false
+	}
+	a.Value = wrongData()
+	a.Result.Record.Value, a.Result.Record.Size = a.Value.Digest(), uint32(len(WrongValue))
+	return true
+}
+
+func wrongValue(r *Rogue) conduct { return r.lieOnce(changeValue, nil) }
+
+func falseAbsent(r *Rogue) conduct {
+	return r.lieOnce(func(a *answer) bool {
+		exists := a.Result.ShowsValue()
+		a.Result.Record = reference.Record{}
+		return exists
+	}, nil)
+}
+
+func staleRead(r *Rogue) conduct {
+	old := map[string]answer{} // the first put of each key
+	return r.lieOnce(func(a *answer) bool {
+		q := &a.call.Request
+		put, isKnown := old[string(q.Key)]
+		if !isKnown && q.Op == reference.Put && a.Result.Changed() && len(old) < keptRequests {
+			old[string(q.Key)] = *a
+		}
+		if !isKnown || a.Result.Record.Revision <= put.Result.Revision {
+			return false
+		}
+		revision := put.Result.Revision
+		version := reference.Version{Revision: revision, Index: put.vouches[0].Point.Index, Created: revision, Count: 1, Write: put.call.Request}
+		a.Result.Record, a.Value = version.Record(), put.call.Value
+		return true
+	}, nil)
+}
+
+func falseExpired(r *Rogue) conduct {
+	return r.lieOnce(func(a *answer) bool {
+		applied := a.Result.Changed()
+		a.Result.Status, a.Result.Revision, a.Result.Before = reference.Expired, 0, 0
+		return applied
+	}, nil)
+}
+
+func lieThenSilent(r *Rogue) conduct {
+	return r.lieOnce(changeValue, func() { r.conduct = silent(r) })
+}
+
+func lieThenWipe(r *Rogue) conduct {
+	return r.lieOnce(changeValue, func() {
+		r.conduct = silent(r)
+		r.conduct.tick = func() {
+			if !r.isSyncing {
+				r.conduct, r.err = conduct{}, r.wipe()
+			}
+		}
+	})
+}
+
+// wipe starts again on an empty disk.
+func (r *Rogue) wipe() error {
+	r.setup.Disk.DeleteRange([]byte{0}, []byte{0xff})
+	if err := disk.CommitAndSync(r.setup.Disk); err != nil {
+		return err
+	}
+	return r.start()
+}
+
+// noQuorumRound keeps a read of each shard that it leads, and gives its result once more after it has closed that epoch.
+func noQuorumRound(r *Rogue) conduct {
+	reads, closed := make([]answer, len(r.seats)), make([]uint64, len(r.seats))
+	c := r.quarrel()
+	c.answer = func(a answer) bool {
+		if a.call != nil && a.call.Request.IsRead() {
+			reads[a.call.Shard] = a
+		}
+		return false
+	}
+	c.say = func(_ charter.ID, s epoch.Statement) epoch.Statement {
+		if shard, number := s.Within(); is[*epoch.Successor](s) {
+			closed[shard] = number
+		}
+		return s
+	}
+	c.tick = func() {
+		for shard, a := range reads {
+			if !r.struck && a.call != nil && a.vouches[0].Epoch == closed[shard] && r.seats[shard].epoch.Number > closed[shard] {
+				r.reply(a, a.vouches[0].Vouch, nil)
+			}
+		}
+	}
+	return r.untilStruck(c)
+}
+
+func censor(r *Rogue) conduct {
+	return conduct{answer: func(answer) bool {
+		r.struck = true
+		return true
+	}}
+}
