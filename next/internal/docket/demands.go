@@ -3,7 +3,6 @@ package docket
 import (
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"quayside.example/ledgerwatch/next/charter"
@@ -90,13 +89,31 @@ func (d *Docket) relay(from transport.Peer, valid evidence.Demand) {
 	}
 }
 
-// resume takes a challenge or an answer of an earlier run off the shelf. If the challenge was open, the wait begins anew.
-func (d *Docket) resume(name string, file []byte) {
-	name = strings.TrimSuffix(name, answerSuffix)
-	if valid, err := evidence.OpenDemand(d.cfg.Checker, file); err == nil && d.cfg.Shelf.Load(name+answerSuffix) == nil {
-		d.open(valid)
+// resume takes up a challenge that was overdue in an earlier run.
+func (d *Docket) resume(label Label, file []byte) error {
+	valid, err := evidence.OpenDemand(d.cfg.Checker, file)
+	if err != nil {
+		return err
 	}
-	d.unshelve(name)
+	e := &exhibit{Exhibit{Kind: evidence.KindChallenge, Server: valid.Accused()}, topicOf(valid)}
+	if e.Answered = d.cfg.Shelf.Load(label.Name+answerSuffix) != nil; e.Answered {
+		d.hold(e, label)
+	} else if m := d.open(valid); m != nil && m.overdue == nil {
+		m.overdue, m.waited = e, d.charter().Limits().Patience
+		d.hold(e, label)
+	} else {
+		d.unshelve(label.Name)
+	}
+	return nil
+}
+
+func topicOf(valid evidence.Demand) frame.Topic {
+	id := valid.ID()
+	t := frame.Topic{Server: valid.Accused(), Charge: frame.Silent, Detail: [16]byte(id[:])}
+	if _, ok := valid.(*evidence.Challenge); ok {
+		t.Charge = frame.Withheld
+	}
+	return t
 }
 
 func (d *Docket) unshelve(id string) {
@@ -118,10 +135,7 @@ func (d *Docket) open(valid evidence.Demand) *demand {
 	if m := d.find(id); m != nil {
 		return m
 	}
-	m := &demand{Demand: valid, id: id, topic: frame.Topic{Server: valid.Accused(), Charge: frame.Silent, Detail: [16]byte(id[:])}}
-	if _, ok := valid.(*evidence.Challenge); ok {
-		m.topic.Charge = frame.Withheld
-	}
+	m := &demand{Demand: valid, id: id, topic: topicOf(valid)}
 	origin, alike := c.Member(valid.Signers().Origin.Member), 0
 	for _, o := range d.demands {
 		if o.topic.Server == m.topic.Server && o.topic.Charge == m.topic.Charge && c.Member(o.Signers().Origin.Member).Firm == origin.Firm {
@@ -166,6 +180,7 @@ func (d *Docket) wait(m *demand, now, passed time.Duration) {
 	if m.overdue == nil && m.waited >= patience {
 		m.Signers().AddTried(d.cfg.Signer, m.id)
 		m.overdue = &exhibit{Exhibit{ID: nameOf(m.id), Kind: evidence.KindChallenge, Server: m.topic.Server}, m.topic}
+		d.unshelve(m.overdue.ID) // it may have been answered once before
 		d.shelve(m.overdue, evidence.File(d.charter(), m.Demand))
 		d.cfg.Logger.Warn("a server is suspected, as it has not answered a challenge", "server", d.charter().Called(m.topic.Server), "id", m.overdue.ID)
 	}

@@ -95,16 +95,26 @@ func Open(cfg Config) (*Docket, error) {
 	labels, err := cfg.Shelf.List()
 	slices.SortStableFunc(labels, func(a, b Label) int { return a.Since.Compare(b.Since) })
 	for _, label := range labels {
-		file := cfg.Shelf.Load(label.Name)
-		if kind := evidence.KindOf(file); kind == evidence.KindChallenge || kind == evidence.KindAnswer {
-			d.resume(label.Name, file)
-		} else if e, err := judge(cfg.Checker, file); err != nil {
+		if err := d.restore(label); err != nil {
 			cfg.Logger.Warn("passing over a stored evidence file", "id", label.Name, "error", err)
-		} else if d.lacks(e.topic) {
-			d.hold(e, label.Since)
 		}
 	}
 	return d, err
+}
+
+func (d *Docket) restore(label Label) error {
+	file := d.cfg.Shelf.Load(label.Name)
+	switch evidence.KindOf(file) {
+	case evidence.KindAnswer:
+		return nil
+	case evidence.KindChallenge:
+		return d.resume(label, file)
+	}
+	e, err := judge(d.cfg.Checker, file)
+	if err == nil && d.lacks(e.topic) {
+		d.hold(e, label)
+	}
+	return err
 }
 
 func (d *Docket) charter() *charter.Charter { return d.cfg.Checker.Charter() }
@@ -165,12 +175,13 @@ func (d *Docket) keep(e *exhibit, file []byte) bool {
 }
 
 func (d *Docket) shelve(e *exhibit, file []byte) {
-	d.hold(e, d.cfg.Wall().Truncate(time.Second))
-	d.cfg.Shelf.Keep(Label{e.ID, e.Since}, file)
+	label := Label{e.ID, d.cfg.Wall().Truncate(time.Second)}
+	d.hold(e, label)
+	d.cfg.Shelf.Keep(label, file)
 }
 
-func (d *Docket) hold(e *exhibit, since time.Time) {
-	e.Since, d.exhibits = since.UTC(), append(d.exhibits, e)
+func (d *Docket) hold(e *exhibit, label Label) {
+	e.ID, e.Since, d.exhibits = label.Name, label.Since.UTC(), append(d.exhibits, e)
 	if e.topic.Charge != frame.Guilty {
 		return
 	}

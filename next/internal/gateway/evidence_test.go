@@ -16,7 +16,7 @@ func TestEvidenceIsListedJudgedAndSetsEachServersState(t *testing.T) {
 	u := silentUnion(t)
 	held := gatewaytest.Exhibits(u.Charter, "k")
 	cfg := u.config(t, "c1")
-	cfg.Evidence = func() []gateway.Exhibit { return held }
+	cfg.Dir = gatewaytest.Dir(t, held)
 	d := door{t, open(t, cfg)}
 	for path, want := range map[string]string{"/v1/evidence": "deviation challenge loss", "/v1/cleared": "challenge"} {
 		var list []gateway.Evidence

@@ -123,8 +123,8 @@ func TestToolsFindFiguresForEveryPanel(t *testing.T) {
 		t.Fatal(err)
 	}
 	u, _ := serving(t, 1)
-	cfg, held := u.config(t, "c2"), gatewaytest.Exhibits(silentUnion(t).Charter, "k") // metrics judge no file
-	cfg.Evidence = func() []gateway.Exhibit { return held }
+	cfg, held := u.config(t, "c2"), gatewaytest.Exhibits(u.Charter, "k")
+	cfg.Dir = gatewaytest.Dir(t, held)
 	g := open(t, cfg)
 	query, writes := prometheus(t, g), 0
 	write := func() {

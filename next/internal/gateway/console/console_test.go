@@ -88,9 +88,9 @@ func must[T any](v T, err error) T {
 }
 
 // serve runs a gateway, and returns the console's address.
-func serve(t *testing.T, c *charter.Charter, held ...gateway.Exhibit) (origin string, stop func()) {
+func serve(t *testing.T, c *charter.Charter, held ...gatewaytest.Exhibit) (origin string, stop func()) {
 	g := must(gateway.Open(gateway.Config{
-		Charter: c, Key: chartertest.Key("c1"), Etcd: "127.0.0.1:0", HTTP: "127.0.0.1:0", Evidence: func() []gateway.Exhibit { return held },
+		Charter: c, Key: chartertest.Key("c1"), Etcd: "127.0.0.1:0", HTTP: "127.0.0.1:0", Dir: gatewaytest.Dir(t, held),
 	}))
 	return "http://" + g.HTTPAddress(), labtest.Background(t, g.Run)
 }

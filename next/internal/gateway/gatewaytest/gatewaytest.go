@@ -2,19 +2,46 @@
 package gatewaytest
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
 	"time"
 
 	"quayside.example/ledgerwatch/next/charter"
 	"quayside.example/ledgerwatch/next/evidence"
 	"quayside.example/ledgerwatch/next/evidence/evidencetest"
-	"quayside.example/ledgerwatch/next/internal/gateway"
 	"quayside.example/ledgerwatch/next/reference"
 	"quayside.example/ledgerwatch/next/reference/referencetest"
 )
 
+// An Exhibit is a file against a server, with its answer if it has one.
+type Exhibit struct {
+	ID           string
+	Server       charter.ID
+	File, Answer []byte
+}
+
+// Dir returns a gateway's directory that holds some exhibits, oldest first.
+func Dir(t testing.TB, held []Exhibit) string {
+	t.Helper()
+	dir := t.TempDir()
+	for i, e := range held {
+		path, since := filepath.Join(dir, e.ID+".evidence"), time.Now().Add(time.Duration(i-len(held))*time.Second)
+		err := errors.Join(os.WriteFile(path, e.File, 0o600), os.Chtimes(path, since, since))
+		if err == nil && e.Answer != nil {
+			err = os.WriteFile(filepath.Join(dir, e.ID+"-answer.evidence"), e.Answer, 0o600)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	return dir
+}
+
 // Exhibits returns genuine evidence about a put of a key, in a union of package chartertest that has one shard.
 // Each has its finding as its ID: "guilty" for the leader, "open" for one follower, and "cleared" and "loss" for the other.
-func Exhibits(c *charter.Charter, key string) []gateway.Exhibit {
+func Exhibits(c *charter.Charter, key string) []Exhibit {
 	shard := evidencetest.NewShard(c, 0)
 	outcome := shard.Run(reference.Point{}, 1, referencetest.NewClient(c, "c1", 0).Put(key, "EUR 100", referencetest.Alone))
 	liar, silent, forgetful := shard.Members[0], shard.Members[1], shard.Members[2]
@@ -24,14 +51,14 @@ func Exhibits(c *charter.Charter, key string) []gateway.Exhibit {
 	if err != nil {
 		panic(err)
 	}
-	exhibit := func(id string, against *evidencetest.Process, item evidence.Item) gateway.Exhibit {
-		return gateway.Exhibit{ID: id, Server: against.Server, Since: time.Now(), File: evidence.File(c, item)}
+	exhibit := func(id string, against *evidencetest.Process, item evidence.Item) Exhibit {
+		return Exhibit{ID: id, Server: against.Server, File: evidence.File(c, item)}
 	}
 	forgotten := forgetful.Sign(truth)
 	loss := evidence.NewLoss(forgetful.Signer, forgetful.Incarnation, forgotten)
 	cleared := exhibit("cleared", forgetful, evidence.NewChallenge(silent.Signer, forgotten))
 	cleared.Answer = evidence.File(c, &evidence.Answer{Loss: loss})
-	return []gateway.Exhibit{
+	return []Exhibit{
 		exhibit("guilty", liar, proof), exhibit("open", silent, evidence.NewChallenge(forgetful.Signer, silent.Sign(truth))), cleared, exhibit("loss", forgetful, loss),
 	}
 }
