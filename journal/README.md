@@ -74,6 +74,7 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 
 - [third-design.md](third-design.md): why all three members sign every result, and what that costs.
 - [closing.md](closing.md): what the rule for closing an epoch left to decide.
+- [witnessing.md](witnessing.md): how proofs are built and spread, what a challenge may demand, and the guards of a resumed machine.
 - [council.md](council.md): why the council runs one short CometBFT chain for each term, and the traps of that library.
 - [who-is-replaced.md](who-is-replaced.md): the policy, and what goes wrong without each of its rules.
 - [reference-sessions.md](reference-sessions.md): sessions that are never forgotten, and who can test a guess through an idempotency key.
