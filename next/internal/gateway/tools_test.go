@@ -123,7 +123,7 @@ func TestToolsFindFiguresForEveryPanel(t *testing.T) {
 		t.Fatal(err)
 	}
 	u, _ := serving(t, 1)
-	cfg, held := u.config(t, "c2"), gatewaytest.Exhibits(u.Charter, "k")
+	cfg, held := u.config(t, "c2"), []gatewaytest.Exhibit{gatewaytest.Fork(u.Charter, u.Charter.Home(0)[0])}
 	cfg.Dir = gatewaytest.Dir(t, held)
 	g := open(t, cfg)
 	query, writes := prometheus(t, g), 0

@@ -8,7 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"quayside.example/ledgerwatch/next/chain"
 	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/epoch"
 	"quayside.example/ledgerwatch/next/evidence"
 	"quayside.example/ledgerwatch/next/evidence/evidencetest"
 	"quayside.example/ledgerwatch/next/reference"
@@ -61,4 +63,14 @@ func Exhibits(c *charter.Charter, key string) []Exhibit {
 	return []Exhibit{
 		exhibit("guilty", liar, proof), exhibit("open", silent, evidence.NewChallenge(forgetful.Signer, silent.Sign(truth))), cleared, exhibit("loss", forgetful, loss),
 	}
+}
+
+// Fork returns a genuine proof that a server has made two seals of one number. It needs no epoch, and so no councillor's key.
+func Fork(c *charter.Charter, server charter.ID) Exhibit {
+	seal := func(said uint64) chain.Head {
+		consent := &epoch.Consent{Number: said}
+		by := evidencetest.NewProcess(c, server, 1).Say(consent)
+		return by.Head(consent.Append(nil))
+	}
+	return Exhibit{ID: "fork", Server: server, File: evidence.File(c, evidence.NewSealFork(seal(1), seal(2)))}
 }
