@@ -64,7 +64,13 @@ func (d *dir) read(name string, take func([]byte) error) error {
 	return fmt.Errorf("%s: %w: check the directory and the charter, or delete that file to go on without it", path, err)
 }
 
-var errOtherUnion = errors.New("it is of another union")
+// leaveBehind passes over a file of a union that the client's succeeds, and refuses that of any other.
+func (d *dir) leaveBehind(union wire.Hash) error {
+	if d.charter.Of(union) == nil {
+		return errors.New("it is of another union")
+	}
+	return nil
+}
 
 func (d *dir) takeCharter(file []byte) error {
 	kept, err := charter.Parse(file)
@@ -72,7 +78,7 @@ func (d *dir) takeCharter(file []byte) error {
 		return err
 	}
 	if kept.Union() != d.charter.Union() {
-		return errOtherUnion
+		return d.leaveBehind(kept.Union())
 	}
 	for _, amendment := range kept.Amendments(0) {
 		next, err := d.charter.Amend(amendment)
@@ -92,7 +98,8 @@ func (d *dir) takeMarks(file []byte) error {
 	case r.Done() != nil || sum != wire.Sum(file[:len(file)-len(sum)]):
 		return errors.New("it is damaged")
 	case union != d.charter.Union():
-		return errOtherUnion
+		d.marks = nil
+		return d.leaveBehind(union)
 	}
 	return nil
 }

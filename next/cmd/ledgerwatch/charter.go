@@ -39,7 +39,7 @@ signed in the same way, and is in force once "charter publish" has had the counc
 	}
 	cmd.AddCommand(draftCommand(), addCommand("firm"), addCommand("server"), addCommand("councillor"), addCommand("client"), setAccessCommand(),
 		amendCommand(), signCommand(), mergeCommand(), showCharterCommand(), checkCommand(), publishCommand(), fetchCharterCommand(),
-		disksCommand())
+		disksCommand(), succeedCommand(), foundCommand())
 	return cmd
 }
 

@@ -82,7 +82,7 @@ func (v *visit) publish(ctx context.Context) error {
 // certify returns nil once the council has put the pending amendment in force.
 func (v *visit) certify(ctx context.Context) error {
 	s := readinessOf(v.draft)
-	if !s.Pending.Approved {
+	if !s.Pending.Approved || v.draft.Pending.Succession != nil {
 		return fmt.Errorf("amendment %d cannot be published: %s", s.Pending.Number, s.Pending.Problem)
 	}
 	if err := checkReady(ctx, v.client, s.proposed); err != nil {

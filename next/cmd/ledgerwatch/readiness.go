@@ -46,7 +46,12 @@ func (s *readiness) consider(a *charter.Amendment) {
 	s.Pending = &pending{Number: a.Number, Problem: "it has all the signatures that it needs: put it in force with `ledgerwatch charter publish`"}
 	if s.proposed, err = s.now.Preview(a); err == nil {
 		s.Pending.Hash, s.Pending.Signed = s.proposed.Hash().String(), slices.Sorted(maps.Keys(a.Signatures))
-		_, err = s.now.Approved(a.Encode())
+		if a.Succession == nil {
+			_, err = s.now.Approved(a.Encode())
+		} else {
+			s.Pending.Problem = "it has all the signatures that it needs: found the successor with `ledgerwatch charter found`"
+			_, err = s.now.Succeed(a)
+		}
 	}
 	s.Pending.Approved = err == nil
 	if err != nil {

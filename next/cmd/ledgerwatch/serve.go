@@ -9,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/tuning"
 	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/internal/backup"
 	"quayside.example/ledgerwatch/next/internal/server"
 )
 
@@ -48,7 +49,7 @@ func serveCommand() *cobra.Command {
 			tuning.LimitMemory(cfg.MemoryBytes, cfg.IndexBytes())
 		}
 		cfg.Processors = tuning.ForServer()
-		return d.Profiled(func() error { return server.Run(cmd.Context(), cfg) })
+		return d.Profiled(func() error { return backup.Run(cmd.Context(), cfg) })
 	}
 	return cmd
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"log/slog"
 
 	"quayside.example/ledgerwatch/internal/disk"
@@ -24,6 +25,8 @@ type Config struct {
 	Generation string
 	// Processors is set if the server has its process to itself.
 	Processors *tuning.Server
+	// Beside, if set, runs on its own goroutine until its context ends. take reports false once the server is stopping.
+	Beside func(ctx context.Context, take func() (Snapshot, bool))
 	// NewCore is NewNode if nil, as it is in the unmodified program.
 	NewCore func(Setup) (Core, error)
 }

@@ -42,6 +42,7 @@ type driver struct {
 	pending    func() int     // the bytes that are written and not committed
 	processors *tuning.Server // or nil
 
+	errands  chan func() // from other goroutines; one is run at each tick
 	waits    chan func() error
 	synced   chan error
 	syncTime atomic.Int64 // a time.Duration: of all syncs so far
@@ -59,7 +60,7 @@ type driver struct {
 func newDriver(pending func() int, processors *tuning.Server) *driver {
 	return &driver{
 		pending: pending, processors: processors, waits: make(chan func() error, 1), synced: make(chan error, 1),
-		pace: loop.Pace{Shortest: shortestInterval, Longest: longestInterval},
+		errands: make(chan func()), pace: loop.Pace{Shortest: shortestInterval, Longest: longestInterval},
 	}
 }
 
@@ -146,6 +147,11 @@ func (d *driver) handleFrame(from transport.Peer, f frame.Frame) {
 }
 
 func (d *driver) tick(now time.Duration) {
+	select {
+	case errand := <-d.errands:
+		errand()
+	default:
+	}
 	d.core.Tick()
 	d.tickAt, d.isDue = now+TickEvery, true
 	if d.processors != nil {

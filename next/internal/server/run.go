@@ -71,6 +71,7 @@ func (cfg *Config) serve(ctx context.Context, data disk.Disk) (err error) {
 		return err
 	}
 	cfg.Logger.Info("serving", "union", cfg.Charter.Name(), "server", cfg.Charter.Owner(cfg.Key).Name)
+	defer cfg.runBeside(d, data)()
 	if err := d.drive(ctx); err != nil {
 		return fmt.Errorf("the server has stopped signing: %w", err)
 	}

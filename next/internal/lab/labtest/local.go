@@ -15,6 +15,7 @@ import (
 	"quayside.example/ledgerwatch/next/charter"
 	"quayside.example/ledgerwatch/next/charter/chartertest"
 	"quayside.example/ledgerwatch/next/client"
+	"quayside.example/ledgerwatch/next/internal/backup"
 	"quayside.example/ledgerwatch/next/internal/council"
 	"quayside.example/ledgerwatch/next/internal/lab"
 	"quayside.example/ledgerwatch/next/internal/server"
@@ -43,12 +44,19 @@ func InProcess(t testing.TB, firms, servers, clients, shards int, edit ...func(*
 	l.log = slog.New(slog.NewTextHandler(logFile, nil))
 	l.Charter, _ = chartertest.New(firms, servers, clients, shards, slices.Insert(slices.Clone(edit), 0, l.settle)...)
 	t.Cleanup(l.stopAll)
+	l.Found(l.Charter)
+	return l
+}
+
+// Found starts every server and councillor under a charter, such as a successor's, and returns once every shard serves at home.
+func (l *Local) Found(c *charter.Charter) {
+	l.t.Helper()
+	l.Charter = c
 	for _, id := range slices.Concat(l.Charter.Councillors(), l.Charter.Servers()) {
 		l.Start(l.Charter.Member(id).Name)
 	}
 	l.watcher = l.Client("c1")
 	l.AwaitHome()
-	return l
 }
 
 // settle gives a draft free addresses, and councillors that have folders.
@@ -89,7 +97,7 @@ func (l *Local) Start(names ...string) {
 			})
 		default:
 			l.running[name] = start(l.t, func(ctx context.Context) error {
-				return server.Run(ctx, server.Config{Charter: c, Key: chartertest.KeyOf(c, m.ID), Dir: dir, CacheBytes: 16 << 20, Logger: log})
+				return backup.Run(ctx, server.Config{Charter: c, Key: chartertest.KeyOf(c, m.ID), Dir: dir, CacheBytes: 16 << 20, Logger: log})
 			})
 		}
 	}

@@ -1,0 +1,109 @@
+package backup
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"quayside.example/ledgerwatch/internal/durable"
+)
+
+// usedFile is in a copy from when a server first opens it, and so begins to change its files.
+const usedFile = "backup-in-use"
+
+// A File is one file of a copy, as it was when the copy was made.
+type File struct {
+	Name   string `json:"name"` // within the copy, with slashes
+	Size   int64  `json:"size"`
+	SHA256 string `json:"sha256"`
+}
+
+// listFiles describes every file in a directory and below it.
+func listFiles(dir string) (files []File, err error) {
+	tree := os.DirFS(dir)
+	err = fs.WalkDir(tree, ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		file, err := describeFile(tree, name)
+		files = append(files, file)
+		return err
+	})
+	return files, err
+}
+
+func describeFile(tree fs.FS, name string) (File, error) {
+	// Another firm may have sent the directory, and a device or pipe in it would never end.
+	if info, err := fs.Stat(tree, name); err == nil && !info.Mode().IsRegular() {
+		return File{}, fmt.Errorf("%s is not a plain file", name)
+	}
+	f, err := tree.Open(name)
+	if err != nil {
+		return File{}, err
+	}
+	defer f.Close()
+	sum := sha256.New()
+	size, err := io.Copy(sum, f)
+	return File{name, size, hex.EncodeToString(sum.Sum(nil))}, err
+}
+
+// checkFiles reads a whole copy, and names the first file that is not as it was made.
+func (m *Manifest) checkFiles(dir string) error {
+	for _, want := range m.Files {
+		got, err := describeFile(os.DirFS(dir), want.Name)
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+			err = fmt.Errorf("%s is missing", want.Name)
+		case err != nil:
+		case got.Size != want.Size:
+			err = fmt.Errorf("%s has %d bytes, and had %d", want.Name, got.Size, want.Size)
+		case got != want:
+			err = fmt.Errorf("the bytes of %s have changed", want.Name)
+		}
+		if err != nil {
+			return fmt.Errorf("the copy in %s is damaged: %w. Fetch it again from where it is kept, or use another copy", dir, err)
+		}
+	}
+	return nil
+}
+
+// CheckCopy refuses a damaged copy, given the path from which its manifest was read.
+// A manifest that has come with none of the copy's files passes, since firms send each other only that.
+func (m *Manifest) CheckCopy(path string) error {
+	dir := filepath.Dir(manifestPath(path))
+	isThere := func(f File) bool { return exists(dir, f.Name) }
+	if exists(dir, usedFile) || !slices.ContainsFunc(m.Files, isThere) {
+		return nil
+	}
+	return m.checkFiles(dir)
+}
+
+// BeginUse must be called before a server opens a data directory. It refuses a copy that is damaged, which could
+// pass for a sound disk with fewer writes, and a directory that [Describe] has made, which would pass for an empty one.
+func BeginUse(dir string) error {
+	if !exists(dir, ManifestFile) || exists(dir, usedFile) {
+		return nil
+	}
+	m, err := ReadManifest(dir)
+	if err != nil {
+		return err
+	}
+	if m.Kept {
+		return fmt.Errorf("%s only describes the disk of %s, and has no records: start from that disk", dir, m.Server)
+	}
+	if err := m.checkFiles(dir); err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(dir, usedFile), nil, 0o600)
+}
+
+func exists(dir, name string) bool {
+	_, err := fs.Stat(os.DirFS(dir), name)
+	return err == nil
+}
