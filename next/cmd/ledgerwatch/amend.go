@@ -106,7 +106,7 @@ func amendCommand() *cobra.Command {
 	flags.StringVar(&ch.Firm, "firm", "", "the `NAME` of the new member's firm")
 	flags.StringVar(&ch.Address, "address", "", "the `HOST:PORT` at which the other firms reach the server")
 	flags.StringVar(&ch.Key, "old-key", "", "evict the server's former self, which had this `PUBLIC_KEY` before it was rotated")
-	evicted := flags.StringSlice("evict", nil, "the `SERVERS` to evict with a recover that has no survivor: each old member that is not known to have stopped")
+	evicted := flags.StringSlice("evict", nil, "the `SERVERS` to evict with a recover: the members that are gone for good")
 	// This saves starting a signed proposal afresh. Off by default, as every firm must then sign again. Give it once the signers have
 	// agreed to the change. There is no gain to measure (journal/amendments.md).
 	unsign := flags.Bool("drop-signatures", false, "change a pending amendment that firms have signed")

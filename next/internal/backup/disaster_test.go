@@ -19,6 +19,7 @@ import (
 	"quayside.example/ledgerwatch/next/internal/lab/labtest"
 	"quayside.example/ledgerwatch/next/internal/member"
 	"quayside.example/ledgerwatch/next/internal/server"
+	"quayside.example/ledgerwatch/next/reference"
 )
 
 // A scene is a union with one shard. Its home is a, b and c.
@@ -52,8 +53,14 @@ func (s *scene) do(op client.Op) (result *client.Result) {
 	return result
 }
 
+// put writes a key just after a new checkpoint, so that only a fill and a replay together bring it to an empty disk.
 func (s *scene) put(key string) (revision uint64) {
 	s.t.Helper()
+	for bulk := make([]byte, reference.MaxValue); ; {
+		if v := s.do(client.Op{Kind: client.Put, Key: []byte("bulk"), Value: bulk}).Signed().Vouches.Agreed(); v.Point.Index-v.Checkpoint.Index < 2 && v.Checkpoint.Index > 0 {
+			break
+		}
+	}
 	return s.do(client.Op{Kind: client.Put, Key: []byte(key), Value: []byte(key)}).Index
 }
 
@@ -64,18 +71,17 @@ func (s *scene) expect(key string, isThere bool) {
 	}
 }
 
-// backUp returns a copy that has a receipt for all that is written. A receipt is passed on some time after its write, and the
-// first that comes after this call may be for an earlier entry. The second cannot be.
+// backUp returns a copy that has a receipt for all that is written. A member learns of that some time after the caller.
 func (s *scene) backUp(name string) (dir string) {
 	s.t.Helper()
-	seen := map[uint64]bool{}
+	written := s.do(client.Op{Kind: client.Put, Key: []byte("last")}).Signed().Vouches[0].Point.Index
 	s.Await(func(client.Status) error {
 		dir = filepath.Join(s.t.TempDir(), name)
 		m, err := backup.Take(s.t.Context(), s.DataDir(name), dir, 1<<30)
 		s.must(err)
 		_, bases, err := backup.Bases(s.Charter, []*backup.Manifest{m})
 		s.must(err)
-		if seen[bases[0].Index] = true; len(seen) < 3 {
+		if bases[0].Index < written {
 			return errors.New("no newer receipt comes")
 		}
 		return nil
@@ -243,14 +249,14 @@ func TestAStandInThatCannotFillIsFrozenUntilItIsDiscarded(t *testing.T) {
 }
 
 func TestASuccessorServesFromOneBackup(t *testing.T) {
-	s := newScene(t, 4)
+	s := newScene(t, 8)
 	s.Amend(charter.Change{Kind: charter.SetTerm, Name: "absence", Term: "20m"})
 	older := s.backUp(s.a)
 	s.put("kept")
 	newer := s.backUp(s.c)
 	lost := s.put("lost")
 	s.wipe(s.councillors()...)
-	s.wipe("s1", "s2", "s3", "s4")
+	s.wipe("s1", "s2", "s3", "s4", "s5", "s6", "s7", "s8")
 
 	var manifests []*backup.Manifest
 	for _, dir := range []string{older, newer} {

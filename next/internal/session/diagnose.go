@@ -138,7 +138,7 @@ func (v *survey) diagnose(h *ShardStatus) (Cause, string) {
 	case len(closers) < 2:
 		return MembersAway, fmt.Sprintf("it needs two members that have their disks, and there is no answer from %s: start or reconnect %d of those; "+
 			"only if they are gone for good, have the firms sign the `recover` that `ledgerwatch charter disks --gone` prints", v.names(away), 2-len(closers))
-	case len(atWork) == charter.Seats && h.Epoch > 0:
+	case len(atWork) == charter.Seats && h.Epoch > 0 && len(h.StandIns) < 2:
 		return Slow, fmt.Sprintf("%s all run, and have lately given no result: look at their load and their disks", v.names(members))
 	case voting < v.charter.Quorum():
 		return NoCouncil, fmt.Sprintf("it needs a new epoch, and the council has %d of the %d votes that it needs: start or reconnect %s",

@@ -72,8 +72,8 @@ func (s *Session) restoreMarks(list []Mark) error {
 // markReceipt holds a call's receipt against the mark, and moves the mark up to it.
 func (s *Session) markReceipt(c *call, e *epoch.Certified, v *epoch.Vouches, result *reference.Result) {
 	h, point := c.shard, v.Agreed().Point
-	// The request's nonce is fresh, so no entry that was final before it left can hold it.
-	if point.Index <= c.after || e.Number >= h.mark.Epoch && h.mark.clashesWith(point) {
+	// The request's nonce is fresh, so no entry that was final before it left can hold it. A later era may use those indexes again.
+	if e.Era == c.request.Era && point.Index <= c.after || e.Number >= h.mark.Epoch && h.mark.clashesWith(point) {
 		s.raiseAlarm(h, fmt.Sprintf("epoch %d has answered a new call at entry %d, though entry %d was final before", e.Number, point.Index, h.mark.Point.Index))
 		return
 	}

@@ -57,8 +57,8 @@ func (s *Status) NeededAmendment(c *charter.Charter, gone ...charter.ID) string 
 			args = append(args, fmt.Sprintf("%d/%d/%s", h.Shard, h.Epoch, c.Called(survivor)))
 		} else if seats, base := p.reseat(); len(seats) == charter.Seats {
 			args = append(args, fmt.Sprintf("%d/%d/%s/%s", h.Shard, h.Epoch, strings.Join(seats, ","), base.Base()))
-			evicted = append(evicted, p.unstopped()...)
 		}
+		evicted = append(evicted, p.toEvict()...)
 	}
 	if len(args) == 0 {
 		return ""
@@ -120,7 +120,7 @@ func (p *rescue) survivor() charter.ID {
 // reseat returns servers of three firms that answer, of which the first has the best disk, and that disk's receipt.
 func (p *rescue) reseat() (seats []string, base epoch.Rank) {
 	best, firms := p.best(), map[charter.Firm]bool{}
-	for _, id := range append([]charter.ID{best.Server}, p.charter.Candidates(p.Shard)...) {
+	for _, id := range slices.Concat([]charter.ID{best.Server}, p.charter.Candidates(p.Shard), p.charter.Active()) {
 		answers := slices.ContainsFunc(p.status.Servers, func(s ServerStatus) bool { return s.ID == id && s.Reachable })
 		if !answers || p.isGone(id) || slices.Contains(p.Frozen, id) || len(seats) == charter.Seats {
 			continue
@@ -132,8 +132,9 @@ func (p *rescue) reseat() (seats []string, base epoch.Rank) {
 	return seats, best.Receipt
 }
 
-// unstopped returns the members that may, for all that is known, still vouch in the epoch.
-func (p *rescue) unstopped() (names []string) {
+// toEvict returns the members that are gone. For all that is known they still vouch in the epoch,
+// and while they are its candidates no other server of their firms can be.
+func (p *rescue) toEvict() (names []string) {
 	for _, id := range p.Members {
 		if p.isGone(id) && p.charter.Member(id).Standing != charter.Evicted {
 			names = append(names, p.charter.Called(id))

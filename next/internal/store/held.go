@@ -38,7 +38,13 @@ func (c *Copy) ForgetGap() {
 	if i+1 == len(c.line) || c.hasEntriesAbove(i) {
 		return
 	}
+	if c.line[i].last.Index == 0 {
+		c.Delete()
+		return
+	}
+	// Running may never reach the versions that the fill has brought, and they must not bar the next fill.
 	c.abandonFill()
+	c.fetchedTo = min(c.fetchedTo, c.stored.Index)
 	c.line = c.line[:i+1]
 	c.store.disk.DeleteRange(numbered(c.prefix(rowFinal), c.Head().Index+1), c.end(rowFinal))
 	c.skippedTo, c.final, c.expected = c.Head().Index, Final{}, Final{}
