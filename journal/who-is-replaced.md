@@ -32,3 +32,11 @@ In that simulator every ping carried every server's report. With one server down
   A shard that works looks only at its members and its home, so the death of a spare server changes no report.
 - A report is passed on only while its pair is failing. Consents are not passed on: a member adopts its peer's wish if that has the line-up which it has chosen itself.
 - A planned stop is a complaint that leaves no mark. A flag in the pings alone would give two members different views if one had missed it.
+
+## What real processes added
+
+- **The median delay did not notice starvation.** With eight unions on six cores, epochs changed about once a second for minutes, with no fault in force: most delays stayed short, and a few were very long.
+  A time-out is now also three times the longest recent wait for the median peer.
+- **A leader that had just come home was replaced within a second,** in half of its shards. It had dropped a forwarded call that came before its epoch opened, and the follower took that for censorship.
+  Such calls now wait, and a follower forwards each a second time.
+- A server that was late to the founding got a mark, which doubled its next absence. Epoch 0 now leaves none.

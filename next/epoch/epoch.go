@@ -120,6 +120,32 @@ func (e *Certified) Check(c *charter.Checker) error {
 	return nil
 }
 
+// ErrRetired reports a decision of councillors who have since been replaced.
+var ErrRetired = errors.New("its councillors are no longer in force")
+
+// CheckNew is Check for whoever is about to go by the epoch. That takes the word of the newest councillors known, since
+// retired keys may have leaked. New councillors certify every present epoch again.
+func (e *Certified) CheckNew(c *charter.Checker) error {
+	if err := e.Check(c); err != nil || !e.IsRetired(c.Charter()) {
+		return err
+	}
+	return fmt.Errorf("epoch %d of shard %d: %w", e.Number, e.Shard, ErrRetired)
+}
+
+// IsRetired reports whether too few of those who have signed the decision are councillors still.
+func (e *Certified) IsRetired(c *charter.Charter) bool {
+	if e.Number == 0 {
+		return false
+	}
+	inForce := 0
+	for _, s := range e.Decision.Certificate.Signatures {
+		if slices.Contains(c.Councillors(), s.Councillor) {
+			inForce++
+		}
+	}
+	return inForce < c.Quorum()
+}
+
 // Append appends the epoch and then the decision.
 func (e *Certified) Append(b []byte) []byte { return e.Decision.Append(e.Epoch.Append(b)) }
 

@@ -218,3 +218,16 @@ func FuzzStatementsHaveOneEncoding(f *testing.F) {
 		}
 	})
 }
+
+func TestRetiredCouncillorsBeginNoEpoch(t *testing.T) {
+	e := epochtest.Certify(union, present)
+	signer := union.Member(e.Decision.Certificate.Signatures[0].Councillor).Name
+	amended := chartertest.Amended(union, chartertest.RotateKey(union, signer))
+	checker := charter.NewChecker(amended)
+	if e.Check(checker) != nil || e.CheckNew(checker) == nil {
+		t.Error("an old decision must still stand in a receipt, and must begin no epoch")
+	}
+	if err := epochtest.Certify(amended, present).CheckNew(checker); err != nil {
+		t.Errorf("the new councillors' decision: %v", err)
+	}
+}

@@ -175,11 +175,11 @@ func (f *filler) ended(succeeded bool) {
 	}
 }
 
-// fits reports whether a receipt is of the ledger that the present epoch has, or will have. A newer epoch is entered first.
+// fits reports whether a receipt is of the ledger that the present epoch has, or will have.
 // Within one era all receipts are of one ledger. One from an earlier era must be shown to lead to the base.
 func (f *filler) fits(final *epoch.Final) bool {
 	m := f.m
-	if final == nil {
+	if final == nil || final.Epoch.Number > m.epoch.Number {
 		return false
 	}
 	isOwn := !final.IsInherited(m.srv.Checker.Charter())
@@ -210,11 +210,11 @@ func (f *filler) jump(final *epoch.Final) {
 func (f *filler) reachBase() {
 	m, from := f.m, f.source(true)
 	f.fetch.Newest(from, m.srv.Checker, func(final *epoch.Final) {
-		start, number := m.copy.Final().Point, m.epoch.Number
+		start := m.copy.Final().Point
 		if f.fits(final) && final.Vouches[0].Point.Index > start.Index {
 			start = final.Vouches[0].Point
-		} else if final = nil; m.epoch.Number != number {
-			return
+		} else {
+			final = nil
 		}
 		if start.Index > m.epoch.Base.Index { // this server has vouched for that entry, and its disk has gone back since
 			m.srv.Disinherit(m.epoch.Seats[m.seat()].Incarnation)

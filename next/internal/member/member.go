@@ -136,6 +136,14 @@ func (m *Member) Enter(e *epoch.Certified) {
 	m.srv.Logger.Debug("new epoch", "shard", m.shard, "epoch", e.Number, "seats", e.Seats.Servers(), "base", e.Base.Index, "state", m.state)
 }
 
+// Renew takes the new councillors' decision for the present epoch, so that others will still believe it.
+func (m *Member) Renew(e *epoch.Certified) {
+	if e.Epoch == m.epoch.Epoch && m.epoch.IsRetired(m.srv.Checker.Charter()) && e.CheckNew(m.srv.Checker) == nil {
+		m.epoch = e
+		m.save()
+	}
+}
+
 // begin works out the state in an epoch. Only the process that the epoch names ever vouches in it.
 func (m *Member) begin(e *epoch.Certified) {
 	if !m.isSeated() {

@@ -16,6 +16,7 @@ type Peers struct {
 	exposed      []charter.ID
 	ticked, woke time.Duration
 	usual        time.Duration // the median delay from an entry to a vouch
+	stall        time.Duration // the median of the longest recent waits
 }
 
 // Watch returns what is known of a server, which is pinged from then on.
@@ -43,7 +44,7 @@ func (ps *Peers) All() []*Peer { return ps.all }
 
 // Timeout returns how long another server may take over anything. It grows when all are slow, so that overload does not feed on itself.
 func (ps *Peers) Timeout() time.Duration {
-	return min(max(leastTimeout, timesUsual*ps.usual), mostTimeout)
+	return min(max(leastTimeout, timesUsual*ps.usual, timesStall*ps.stall), mostTimeout)
 }
 
 // Waited returns how long this server has been waiting since some time, counting only from its own last pause.
@@ -63,23 +64,31 @@ func (ps *Peers) Tick(now time.Duration) {
 	if ps.ticked = now; passed > pause {
 		ps.woke, passed = now, 0
 	}
-	var buf [32]time.Duration
-	delays := buf[:0]
+	var buf [2][32]time.Duration
+	delays, stalls := buf[0][:0], buf[1][:0]
 	for _, p := range ps.all {
+		if p.stall -= time.Duration(float64(p.stall) * float64(passed) / float64(stallLasts)); p.clock != 0 && !p.closed {
+			stalls = append(stalls, p.stall)
+		}
 		if p.following.isRecent(now) {
 			delays = append(delays, p.following.delay)
 		} else if p.leading.isRecent(now) {
 			delays = append(delays, p.leading.delay)
 		}
 	}
-	if slices.Sort(delays); len(delays) > 0 {
-		ps.usual = delays[(len(delays)-1)/2]
-	}
+	ps.usual, ps.stall = median(delays, ps.usual), median(stalls, 0)
 	from := max(leastLag, timesUsual*ps.usual)
 	for _, p := range ps.all {
 		p.following.addUp(now, passed, from, lagLimit)
 		p.leading.addUp(now, passed, from, 2*lagLimit)
 	}
+}
+
+func median(list []time.Duration, otherwise time.Duration) time.Duration {
+	if slices.Sort(list); len(list) > 0 {
+		return list[(len(list)-1)/2]
+	}
+	return otherwise
 }
 
 // A Peer is what a server knows of one other.
@@ -94,13 +103,17 @@ type Peer struct {
 	heard              time.Duration
 	clock              reference.Time // at that time
 	closed, leaving    bool
-	following, leading lag // of it as a follower, and as a leader
+	following, leading lag           // of it as a follower, and as a leader
+	stall              time.Duration // the longest recent wait for its ping or its vouch
 }
 
 // Pinged notes a ping.
 func (p *Peer) Pinged(now time.Duration, incarnation chain.Incarnation, clock reference.Time, leaving bool) {
 	if p.IsSilent(now) || incarnation != p.incarnation {
 		p.meetings++
+	}
+	if incarnation == p.incarnation && !p.closed {
+		p.waited(now - p.heard)
 	}
 	p.heard, p.incarnation, p.clock, p.leaving, p.closed = now, incarnation, clock, leaving, false
 }
@@ -131,7 +144,13 @@ func (p *Peer) Clock(now time.Duration) reference.Time {
 }
 
 // Vouched notes how long it took, as a follower, to vouch for an entry.
-func (p *Peer) Vouched(now, delay time.Duration) { p.following.measure(now, delay) }
+func (p *Peer) Vouched(now, delay time.Duration) {
+	p.following.measure(now, delay)
+	p.waited(delay)
+}
+
+// waited notes a wait that has ended. One counts for at most a time-out, so that a single outage does not slow the next failover much.
+func (p *Peer) waited(d time.Duration) { p.stall = max(p.stall, min(d, p.peers.Timeout())) }
 
 // Settled notes how long it took, as a leader, to turn this server's vouch into a receipt.
 func (p *Peer) Settled(now, delay time.Duration) { p.leading.measure(now, delay) }

@@ -112,3 +112,26 @@ func TestOnlyAPeerThatIsSlowerThanTheRestLags(t *testing.T) {
 		}
 	}
 }
+
+// Starved peers are mostly prompt, and now and then stall for longer than the least time-out.
+func TestStallsOfAllPeersSoonStopBeingGrounds(t *testing.T) {
+	var ps policy.Peers
+	lastGround := time.Duration(0)
+	now := run(&ps, 0, time.Minute, func(now time.Duration) {
+		for id := range charter.ID(5) {
+			if p := ps.Watch(id, now); (now+time.Duration(id)*time.Second)%(5*time.Second) > 800*time.Millisecond {
+				p.Pinged(now, chain.Incarnation{}, 1, false)
+			} else if p.IsSilent(now) {
+				lastGround = now
+			}
+		}
+	})
+	run(&ps, now, 30*time.Second, func(now time.Duration) {
+		for _, p := range ps.All() {
+			p.Pinged(now, chain.Incarnation{}, 1, false)
+		}
+	})
+	if lastGround > 5*time.Second || ps.Timeout() != 500*time.Millisecond {
+		t.Errorf("a stall was a ground after %v, and 30 s after the last the time-out is %v", lastGround, ps.Timeout())
+	}
+}

@@ -15,6 +15,11 @@ const (
 	leastLag     = 50 * time.Millisecond
 	timesUsual   = 4
 
+	// On starved machines most delays are short and some are very long. So a time-out is also at least so many times
+	// the longest recent wait for the median peer. Such a wait fades over about stallLasts.
+	timesStall = 3
+	stallLasts = 15 * time.Second
+
 	// Lag is a ground once it adds up to lagLimit in about lagWindow.
 	lagLimit  = 10 * time.Second
 	lagWindow = 10 * time.Minute

@@ -69,9 +69,10 @@ func (s *shards) mark(sh *shard) {
 // learn enters an epoch, if it is news and is certified. It reports false if it is news that cannot be believed.
 func (s *shards) learn(e *epoch.Certified) bool {
 	if m := s.find(e.Shard); m != nil && m.Epoch().Number >= e.Number {
+		m.Renew(e)
 		return true
 	}
-	if e.Check(s.n.setup.Checker) != nil {
+	if e.CheckNew(s.n.setup.Checker) != nil {
 		return false
 	}
 	s.touch(e.Shard).Enter(e)

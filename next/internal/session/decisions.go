@@ -71,7 +71,7 @@ func (s *Session) takeEpoch(e *epoch.Certified, now time.Duration) error {
 	if !isNewer && !isRival {
 		return nil
 	}
-	if err := e.Check(s.checker); err != nil {
+	if err := e.CheckNew(s.checker); err != nil {
 		return err
 	}
 	for _, seat := range e.Seats {
