@@ -179,12 +179,11 @@ func (f *filler) ended(succeeded bool) {
 // Within one era all receipts are of one ledger. One from an earlier era must be shown to lead to the base.
 func (f *filler) fits(final *epoch.Final) bool {
 	m := f.m
-	if final == nil || final.Epoch.Number > m.epoch.Number {
+	if final == nil {
 		return false
 	}
 	isOwn := !final.IsInherited(m.srv.Checker.Charter())
 	if isOwn && final.Epoch.Number > m.epoch.Number {
-		m.Enter(final.Epoch)
 		return false
 	}
 	point := final.Vouches[0].Point
