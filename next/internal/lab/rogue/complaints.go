@@ -101,7 +101,8 @@ func zombie(r *Rogue) conduct {
 func (r *Rogue) shun(isShunned func(charter.ID) bool) conduct {
 	drop := func(peer transport.Peer, f frame.Frame) frame.Frame {
 		d, isDemand := f.(*frame.Demand)
-		if !isShunned(peer.Member) && (!isDemand || !isShunned(d.Demand.Signers().Origin.Member)) {
+		isRelayed := isDemand && d.Demand != nil && isShunned(d.Demand.Signers().Origin.Member)
+		if !isShunned(peer.Member) && !isRelayed {
 			return f
 		}
 		r.struck = true

@@ -44,6 +44,11 @@ func (r *Rogue) split(show func(offer)) conduct {
 			show(o)
 		}
 		return o.vouch.Shard == forked.Shard && o.vouch.Epoch == forked.Epoch
+	}, say: func(_ charter.ID, s epoch.Statement) epoch.Statement {
+		if shard, number := s.Within(); is[*epoch.Successor](s) && shard == forked.Shard && number == forked.Epoch {
+			return nil // any base would lack one side, which is a proof of its own
+		}
+		return s
 	}}
 }
 

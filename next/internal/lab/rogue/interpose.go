@@ -96,6 +96,7 @@ type offer struct {
 	followers [2]charter.ID
 	entry     *reference.Entry
 	vouch     epoch.Vouch
+	isNew     bool // it has not been sent before
 }
 
 // An answer is a true result on its way to a caller.
@@ -107,8 +108,9 @@ type answer struct {
 }
 
 func (o outbox) Lead(followers [2]charter.ID, e *reference.Entry, v epoch.Vouch) {
-	led, s := offer{followers, e, v}, &o.r.seats[v.Shard]
-	if s.noteVouch(v) {
+	s := &o.r.seats[v.Shard]
+	led := offer{followers, e, v, s.noteVouch(v) && e != s.led.entry}
+	if led.isNew {
 		s.led = led
 	}
 	if o.r.conduct.lead == nil || !o.r.conduct.lead(led) {

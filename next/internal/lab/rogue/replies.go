@@ -112,9 +112,10 @@ func (r *Rogue) wipe() error {
 	return r.start()
 }
 
-// noQuorumRound keeps a read of each shard that it leads, and gives its result once more after it has closed that epoch.
+// noQuorumRound keeps a read of each shard that it leads, and answers it from a new entry of that epoch once it has ended.
 func noQuorumRound(r *Rogue) conduct {
 	reads, closed := make([]answer, len(r.seats)), make([]uint64, len(r.seats))
+	led := make([]offer, len(r.seats)) // last in the epoch that was closed
 	c := r.quarrel()
 	c.answer = func(a answer) bool {
 		if a.call != nil && a.call.Request.IsRead() {
@@ -124,14 +125,14 @@ func noQuorumRound(r *Rogue) conduct {
 	}
 	c.say = func(_ charter.ID, s epoch.Statement) epoch.Statement {
 		if shard, number := s.Within(); is[*epoch.Successor](s) {
-			closed[shard] = number
+			closed[shard], led[shard] = number, r.seats[shard].led
 		}
 		return s
 	}
 	c.tick = func() {
 		for shard, a := range reads {
 			if !r.struck && a.call != nil && a.vouches[0].Epoch == closed[shard] && r.seats[shard].epoch.Number > closed[shard] {
-				r.reply(a, a.vouches[0].Vouch, nil)
+				r.reply(a, r.invent(led[shard], led[shard].entry.Point(), a.call).vouch, nil)
 			}
 		}
 	}

@@ -108,3 +108,20 @@ func is[T any](v any) bool {
 	_, ok := v.(T)
 	return ok
 }
+
+// spoilWrites orders each write without its signature. All three members then vouch, truly, that this copy did nothing.
+func spoilWrites(r *Rogue) conduct {
+	return conduct{hear: func(_ transport.Peer, f frame.Frame) frame.Frame {
+		requests, ok := f.(*frame.Requests)
+		if !ok {
+			return f
+		}
+		calls := slices.Clone(requests.Calls)
+		for i := range calls {
+			if q := &calls[i].Request; !q.IsRead() && r.seats[calls[i].Shard].leads() {
+				q.Signature, r.struck = nil, true
+			}
+		}
+		return &frame.Requests{Calls: calls}
+	}}
+}

@@ -1,0 +1,95 @@
+package hostiletest
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/keyfile"
+	"quayside.example/ledgerwatch/next/chain"
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/epoch"
+	"quayside.example/ledgerwatch/next/internal/frame"
+	"quayside.example/ledgerwatch/next/internal/lab/labtest"
+	"quayside.example/ledgerwatch/next/internal/loop"
+	"quayside.example/ledgerwatch/next/internal/transport"
+	"quayside.example/ledgerwatch/next/reference"
+)
+
+// A few bytes can ask for a megabyte, and their sender need not read the answers. Through a follower, those also cross between servers.
+func TestLongAskingForMuchAndReadingNothing(t *testing.T) {
+	labtest.Long(t)
+	for seat, name := range []string{"leaders", "followers"} {
+		t.Run(name, func(t *testing.T) {
+			s := newSiege(t)
+			large, asked := s.write(s.noise(reference.MaxValue)), uint64(0)
+			before := s.honest.Poll(s.Context()).Shards
+			s.flood("c1", func(attacker *loop.Loop) {
+				for shard, key := range large {
+					calls := make([]frame.Call, 16)
+					for i := range calls {
+						asked++
+						calls[i].Request = reference.Request{Op: reference.Get, Client: s.Charter.Named("c1").ID, Key: key}
+						binary.BigEndian.PutUint64(calls[i].Request.Nonce[:], asked)
+					}
+					attacker.Send(transport.Peer{Member: s.Charter.Home(charter.Shard(shard))[seat]}, &frame.Requests{Calls: calls})
+				}
+			})
+			s.withstood("reads of large values")
+			var ended uint64
+			for shard, now := range s.honest.Poll(s.Context()).Shards {
+				ended += now.Epoch - before[shard].Epoch
+			}
+			t.Logf("%d epochs ended", ended)
+		})
+	}
+}
+
+// An incarnation costs a signature, and may say anything of any shard.
+func TestInventedIncarnations(t *testing.T) {
+	s := newSiege(t)
+	s.Must(s.Kill(villain))
+	s.write(nil)
+	key, err := keyfile.Read(s.KeyFile(villain))
+	s.Must(err)
+	var said [][]byte
+	for _, shard := range s.honest.Poll(s.Context()).Shards {
+		end := reference.Point{Index: 1 << 40}
+		for _, statement := range []epoch.Statement{
+			&epoch.Report{Shard: shard.Shard, Epoch: shard.Epoch, Flags: epoch.Stopped | epoch.HasEnd, End: end, Asks: s.Charter.Servers()},
+			&epoch.Consent{Shard: shard.Shard, Number: shard.Epoch + 1},
+			&epoch.Vouch{Shard: shard.Shard, Epoch: shard.Epoch, Point: end},
+			&epoch.Successor{Next: epoch.Epoch{Shard: shard.Shard, Number: shard.Epoch + 1, Base: end}},
+		} {
+			said = append(said, statement.Append(nil))
+		}
+	}
+	var invented uint64
+	s.flood(villain, func(attacker *loop.Loop) {
+		for range 20 {
+			var incarnation chain.Incarnation
+			invented++
+			binary.BigEndian.PutUint64(incarnation[:], invented)
+			parcel := &chain.NewSealer(charter.NewSigner(s.Charter, key), incarnation, 1).Seal(chain.Nonce{}, said).Revealed()[0]
+			attacker.Send(transport.Peer{Member: s.victim.ID}, &frame.Ping{Newest: parcel.Head()})
+			attacker.Send(transport.Peer{Member: s.victim.ID}, &frame.Statements{Parcel: parcel})
+		}
+	})
+	s.withstood("invented incarnations")
+}
+
+// A bound for each shard is no bound for a server that shares dozens with a rogue.
+func TestLongHoardsInEveryShardAtOnce(t *testing.T) {
+	labtest.Long(t)
+	for _, behaviour := range []string{"heavy-offers", "endless-ledger"} {
+		t.Run(behaviour, func(t *testing.T) {
+			s := newSiege(t)
+			s.Must(s.Rogue(villain, behaviour))
+			s.serveFor(8 * time.Second)
+			if _, struck := s.Struck(villain, behaviour); !struck {
+				t.Fatal("the rogue has had no opportunity")
+			}
+			s.withstood(behaviour)
+		})
+	}
+}
