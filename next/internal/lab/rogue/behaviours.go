@@ -57,6 +57,7 @@ var scripts = []script{
 	{Behaviour{"slander", "complains of every other server, all the time", Harmless}, slander},
 	{Behaviour{"stop-alone", "stops in every epoch, with no peer's wish", Harmless}, stopAlone},
 	{Behaviour{"feign-stop", "says in every epoch that it has stopped at a peer's wish", Harmless}, feignStop},
+	{Behaviour{"whisper-stop", "as a follower, stops in every epoch, and hides that from the leader", Harmless}, whisperStop},
 	{Behaviour{"feign-leaving", "announces a planned stop in every other second, and stays", Harmless}, feignLeaving},
 	{Behaviour{"withhold-consent", "has epochs closed, and consents to no seat", Harmless}, withholdConsent},
 	{Behaviour{"drag", "holds back each statement and receipt for just under a time-out", Harmless}, drag},

@@ -120,3 +120,19 @@ func ignoreFirm(r *Rogue) conduct {
 		return r.charter().Member(id) != nil && r.charter().Member(id).Firm == ignored
 	})
 }
+
+// whisperStop tells only the other follower that it has stopped alone. No line-up needs that pair, so a mark on it changes nothing.
+func whisperStop(r *Rogue) conduct {
+	stopped := stopAlone(r).say
+	open := rewrite(func(report *epoch.Report) { report.Flags &^= epoch.Stopped })
+	return conduct{say: func(to charter.ID, s epoch.Statement) epoch.Statement {
+		shard, _ := s.Within()
+		switch e := r.seats[shard].epoch; {
+		case e == nil || e.Leader() == r.self.Server:
+			return s
+		case to == e.Leader():
+			return open(to, s)
+		}
+		return stopped(to, s)
+	}}
+}

@@ -3,6 +3,7 @@ package rogue
 import (
 	"slices"
 
+	"quayside.example/ledgerwatch/next/charter"
 	"quayside.example/ledgerwatch/next/epoch"
 	"quayside.example/ledgerwatch/next/internal/frame"
 	"quayside.example/ledgerwatch/next/internal/transport"
