@@ -23,8 +23,8 @@ once more than two thirds of the firms have signed it. It holds public keys only
 
 Anyone drafts it, from the public keys that "ledgerwatch keygen" and "ledgerwatch
 council init" printed at each firm. Each firm then reads it and signs it on its own
-machine: either in turn, or each on a copy, and the copies are merged. An amendment is
-signed in the same way, and is in force once "charter publish" has had the council certify it.`,
+machine: either in turn, or each on a copy, and the copies are merged. An amendment goes
+through the running union: one firm runs "charter propose", and the others "charter approve".`,
 		Example: `  ledgerwatch charter draft union.json --name "Quayside Clearing Union" --shards 2000
   ledgerwatch charter add-firm union.json acme PUBLIC_KEY
   ledgerwatch charter add-server union.json acme-1 PUBLIC_KEY --firm acme --address 10.0.0.1:7400
@@ -39,7 +39,7 @@ signed in the same way, and is in force once "charter publish" has had the counc
 	}
 	cmd.AddCommand(draftCommand(), addCommand("firm"), addCommand("server"), addCommand("councillor"), addCommand("client"), setAccessCommand(),
 		amendCommand(), signCommand(), mergeCommand(), showCharterCommand(), checkCommand(), publishCommand(), fetchCharterCommand(),
-		disksCommand(), succeedCommand(), foundCommand())
+		proposeCommand(), proposalsCommand(), approveCommand(), disksCommand(), succeedCommand(), foundCommand())
 	return cmd
 }
 

@@ -17,6 +17,7 @@ import (
 type member struct {
 	role                     charter.Role
 	charter, key, routesFile string
+	firm                     charter.Firm // once the key is read
 }
 
 func memberFlags(cmd *cobra.Command, role charter.Role) *member {
@@ -61,6 +62,7 @@ func (m *member) keyIn(c *charter.Charter) (*keys.Private, error) {
 	if self := c.Owner(key); self == nil || self.Role != m.role {
 		return nil, fmt.Errorf("the key in %s is not that of a %s in the charter: `ledgerwatch charter show` lists them, and this one is %s", m.key, m.role, key.Public())
 	}
+	m.firm = c.Owner(key).Firm
 	return key, nil
 }
 

@@ -20,6 +20,7 @@ type visit struct {
 	path   string
 	draft  *charter.Draft // as it was read
 	client *client.Client
+	firm   charter.Firm // the client's
 }
 
 // visiting makes a command take a charter's file and a client's key. The context ends with the command's --timeout.
@@ -40,7 +41,7 @@ func visiting(cmd *cobra.Command, do func(*visit, context.Context) error) *cobra
 		defer cl.Close()
 		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
 		defer cancel()
-		return do(&visit{cmd, args[0], d, cl}, ctx)
+		return do(&visit{cmd, args[0], d, cl, m.firm}, ctx)
 	}
 	return cli.Reporting(cmd)
 }

@@ -78,10 +78,7 @@ With --client-key the union is first asked whether it is ready, as "charter publ
 				return err
 			}
 		}
-		if err := s.now.Sign(d.Pending, key); err != nil {
-			return err
-		}
-		if err := recordSigning(keyPath, s.proposed, *insteadOf); err != nil {
+		if err := signPending(s, d.Pending, keyPath, *insteadOf); err != nil {
 			return err
 		}
 		return save(cmd, args[0], d, describeOpenKeys("", s.proposed.Access())+"\n")

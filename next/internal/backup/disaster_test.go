@@ -241,7 +241,13 @@ func TestAStandInThatCannotFillIsFrozenUntilItIsDiscarded(t *testing.T) {
 		}
 	}
 	s.Await(isFrozen(true))
-	s.must(s.discard(s.Charter.Member(standIn).Name))
+	name := s.Charter.Member(standIn).Name
+	s.Await(func(client.Status) error { // a backup comes first, and shows when the freezing has reached the disk
+		dir := filepath.Join(t.TempDir(), name)
+		_, err := backup.Take(t.Context(), s.DataDir(name), dir, 1<<30)
+		return errors.Join(err, server.WithOffline(dir, func(o *server.Offline) error { return o.Discard(0) }))
+	})
+	s.must(s.discard(name))
 	s.Await(isFrozen(false))
 	if err := s.discard(s.b); !errors.Is(err, member.ErrSound) {
 		t.Fatalf("discarding a sound copy gives %v", err)

@@ -61,6 +61,7 @@ const (
 	kindDemand
 	kindDefence
 	kindSightings
+	kindApproval
 )
 
 // class is where the bytes of a frame are counted, unless it says otherwise.
@@ -115,6 +116,7 @@ var kinds = [...]struct {
 	kindEvidence:   {func() Frame { return new(Evidence) }, audit, clients | servers},
 	kindDemand:     {func() Frame { return new(Demand) }, audit, clients | servers},
 	kindDefence:    {func() Frame { return new(Defence) }, audit, clients | servers},
+	kindApproval:   {func() Frame { return new(Approval) }, council, clients | councillors},
 	kindSightings:  {func() Frame { return new(Sightings) }, audit, clients | servers},
 }
 

@@ -55,8 +55,9 @@ func (g *Gateway) routes() map[string]route {
 		"GET /v1/charter": func(w http.ResponseWriter, _ *http.Request) *Problem {
 			return send(w, "application/json", g.charter().File())
 		},
-		"POST /v1/charter": g.amend,
-		"GET /v1/history":  g.history.serve,
+		"GET " + MissingPath: g.serveMissing,
+		"POST /v1/charter":   g.amend,
+		"GET /v1/history":    g.history.serve,
 
 		"GET /v1/evidence":              func(w http.ResponseWriter, _ *http.Request) *Problem { return sendJSON(w, g.listed(false)) },
 		"GET /v1/cleared":               func(w http.ResponseWriter, _ *http.Request) *Problem { return sendJSON(w, g.listed(true)) },

@@ -137,6 +137,21 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Refused"}
 
+  /v1/missing:
+    get:
+      operationId: missing
+      tags: [records]
+      summary: Which of the writes whose receipts this gateway has kept are not in their keys' histories, as after a disaster.
+      parameters:
+        - {name: since, in: query, description: "From when to look, by the gateway's clock. The default is to look at every receipt that is kept.", schema: {type: string}}
+        - {name: after, in: query, description: The `next` of the page before., schema: {type: string}}
+      responses:
+        "200":
+          description: What was found among up to 2,048 receipts.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Missing"}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Refused"}
+
   /v1/status:
     get:
       operationId: status
@@ -348,6 +363,47 @@ components:
       properties:
         outcome: {type: string, enum: [absent, conflict, invalid, denied, refused, unknown]}
         error: {type: string, description: "What happened, and what to do."}
+
+    Missing:
+      type: object
+      required: [since, checked, missing]
+      properties:
+        since: {type: string, format: date-time}
+        checked: {type: integer}
+        next: {type: string, description: Absent on the last page.}
+        missing:
+          type: array
+          items:
+            type: object
+            required: [key, revision, op, time, unsure]
+            properties:
+              key: {type: string, format: byte}
+              revision: {type: string}
+              op: {type: string, enum: [put, delete]}
+              time: {type: string, format: date-time, description: By the gateway's clock.}
+              unsure: {type: boolean, description: "The gateway may not read the key, or its history is not to be had that far back, or not in time, so it may be there."}
+    Traffic:
+      type: object
+      required: [data, commitment, audit, ping]
+      properties:
+        data: {type: integer, description: "Requests, replies and replication."}
+        commitment: {type: integer, description: The authenticators and clients' signatures on those.}
+        audit: {type: integer, description: "Feeds, reports, challenges, answers, releases and evidence."}
+        ping: {type: integer}
+    Sample:
+      type: object
+      description: |
+        A figure is absent if there was nothing to measure. While nobody asks for the status, a server may be
+        polled only every 7 s, so in a large union the union's figures are averages over a longer time.
+      required: [unix_ms, ops_s, audit_lag_s, gateway_ops_s]
+      properties:
+        unix_ms: {type: integer, format: int64}
+        ops_s: {type: number, description: The whole union's.}
+        audit_lag_s: {type: number}
+        audit_ratio: {type: number, description: "Audit ÷ data, of the bytes that servers send."}
+        gateway_ops_s: {type: number}
+        read_p99_ms: {type: number, description: "At this gateway, failures included."}
+        write_p99_ms: {type: number}
 
     KeptReceipt:
       type: object

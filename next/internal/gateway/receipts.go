@@ -33,6 +33,8 @@ type Archive interface {
 	Add([]archive.Receipt) error
 	// Find returns up to limit of a key's receipts below a revision, the highest first.
 	Find(key []byte, before uint64, limit int) ([]archive.Receipt, error)
+	// Since returns up to limit receipts from a time on, or after a cursor, and the cursor for the rest.
+	Since(from time.Time, after []byte, limit int) ([]archive.Receipt, []byte, error)
 }
 
 // receipts keeps the receipt of every write that takes effect. A caller hears of its write only

@@ -60,7 +60,7 @@ func (u *Union) Enrol(ctx context.Context, change charter.Change) (name string, 
 	} else if change.Kind == charter.AddServer {
 		role = charter.Server
 	}
-	name = labName(c, &charter.Member{ID: charter.ID(len(membersOf(c)) + 1), Name: change.Name})
+	name = NextName(c, change.Name)
 	if change.Key, err = u.newKey(name, role); err != nil {
 		return "", err
 	}
@@ -107,6 +107,11 @@ func (u *Union) StartEnrolled(ctx context.Context, c *charter.Charter, m *charte
 	defer u.mu.Unlock()
 	*peers = append(*peers, n)
 	return u.publish()
+}
+
+// NextName returns the name by which the lab will know the next member to be enrolled.
+func NextName(c *charter.Charter, name string) string {
+	return labName(c, &charter.Member{ID: charter.ID(len(membersOf(c)) + 1), Name: name})
 }
 
 // labName names a member's process and files. After a rotation two members have one

@@ -9,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/next/chain"
 	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -60,6 +61,9 @@ func openRows(d disk.Disk, checker *charter.Checker, self charter.ID) (*rows, er
 		r.loadSeals())
 	if err != nil {
 		return nil, err
+	}
+	if err := reference.Knows(union.Rules()); err != nil {
+		return nil, fmt.Errorf("the data directory is sound, so keep it, but the union has switched its rules: %w", err)
 	}
 	d.Set([]byte{rowOwner}, owner)
 	checker.Learn(union)

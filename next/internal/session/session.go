@@ -78,9 +78,10 @@ type peer struct {
 	status *frame.Status // a server's last
 	batch  batch
 
-	height  uint64 // of a councillor's last answer
-	voting  bool
-	refusal *frame.Refusal // its last, of an amendment
+	height    uint64 // of a councillor's last answer
+	voting    bool
+	refusal   *frame.Refusal          // its last, of an amendment
+	approvals map[charter.Firm][]byte // that it keeps; nil unless they have been asked for
 }
 
 // New returns a session, which asks the council for the shards' epochs at its first Flush.
@@ -120,6 +121,8 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 	case *frame.Status:
 		p.status = f
 		p.answered(now)
+	case *frame.Approval:
+		s.takeApproval(p, f)
 	case *frame.Refusal:
 		p.refusal = f
 	case *frame.History:

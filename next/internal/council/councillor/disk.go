@@ -22,6 +22,7 @@ const (
 	summaryRow     = 'T' // the summary, and the decision on it
 	certificateRow = 'C' // height: the certificate
 	epochRow       = 'E' // shard: the row, and its path
+	approvalRow    = 'P' // firm: the pending amendment that it has last signed
 	depositRow     = 'S' // process: order, head
 )
 

@@ -111,6 +111,8 @@ func (n *Node) Handle(from transport.Peer, f frame.Frame) {
 		n.onPropose(from, f)
 	case *frame.Amend:
 		n.onAmend(from, f)
+	case *frame.Approval:
+		n.onApproval(from, f)
 	case *frame.Decisions:
 		n.onDecisions(from, f)
 	case *frame.SealsAsk:

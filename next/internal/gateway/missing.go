@@ -1,0 +1,153 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"math"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/gateway/archive"
+	"quayside.example/ledgerwatch/internal/gateway/front"
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/client"
+	"quayside.example/ledgerwatch/next/evidence"
+	"quayside.example/ledgerwatch/next/reference"
+)
+
+// MissingPath is where a gateway says which of its acknowledged writes are not in their keys' histories.
+const MissingPath = "/v1/missing"
+
+const (
+	missingPage = 2048 // receipts that one request looks at
+	keysAtOnce  = 64
+)
+
+// Missing is one page of the search for missing writes.
+type Missing struct {
+	Since   time.Time      `json:"since"`
+	Checked int            `json:"checked"`
+	Writes  []MissingWrite `json:"missing"`
+	Next    string         `json:"next,omitempty"` // what to give as after, unless this page is the last
+}
+
+// A MissingWrite was acknowledged, and is not in its key's history.
+type MissingWrite struct {
+	Key      []byte    `json:"key"`
+	Revision uint64    `json:"revision,string"`
+	Op       string    `json:"op"`
+	Time     time.Time `json:"time"`
+	Unsure   bool      `json:"unsure"` // the gateway may not read the key, or its history is not to be had that far back, or not in time
+}
+
+func (g *Gateway) serveMissing(w http.ResponseWriter, r *http.Request) *Problem {
+	query, problem := front.Query(r, "since", "after")
+	if problem != nil {
+		return problem
+	}
+	page, problem := g.findMissing(r.Context(), query.Get("since"), query.Get("after"))
+	if problem != nil {
+		return problem
+	}
+	return sendJSON(w, page)
+}
+
+func (g *Gateway) findMissing(ctx context.Context, since, after string) (*Missing, *Problem) {
+	if g.receipts == nil {
+		return nil, errNotKept
+	}
+	page := &Missing{Since: time.Unix(0, 0).UTC(), Writes: []MissingWrite{}}
+	cursor, err := hex.DecodeString(after)
+	if since != "" && err == nil {
+		page.Since, err = time.Parse(time.RFC3339, since)
+	}
+	if err != nil {
+		return nil, Invalid.Because("give since as a time like 2027-01-31T09:00:00Z, and after as the last page gave it")
+	}
+	kept, next, err := g.cfg.Archive.Since(page.Since, cursor, missingPage)
+	if err == nil {
+		page.Checked, page.Next = len(kept), hex.EncodeToString(next)
+		err = g.lookUp(ctx, kept, page)
+	}
+	if err != nil {
+		return nil, Refused.Because("cannot look for the writes: %v", err)
+	}
+	return page, nil
+}
+
+// lookUp adds to a page the writes that are missing.
+func (g *Gateway) lookUp(ctx context.Context, kept []archive.Receipt, page *Missing) (failed error) {
+	byKey := map[string][]archive.Receipt{}
+	for _, k := range kept {
+		receipt, err := decodeKept(g.charter(), k.Receipt)
+		if err != nil {
+			return err
+		}
+		key := string(receipt.Request.Key)
+		byKey[key] = append(byKey[key], k)
+	}
+	var mu sync.Mutex
+	var looking sync.WaitGroup
+	turns := make(chan struct{}, keysAtOnce)
+	for key, writes := range byKey {
+		turns <- struct{}{}
+		looking.Go(func() {
+			missing, err := g.missingOf(ctx, []byte(key), writes)
+			<-turns
+			mu.Lock()
+			defer mu.Unlock()
+			page.Writes, failed = append(page.Writes, missing...), cmp.Or(failed, err)
+		})
+	}
+	looking.Wait()
+	return failed
+}
+
+// decodeKept decodes a receipt of a union, or of one that it succeeds.
+func decodeKept(c *charter.Charter, file []byte) (*evidence.Receipt, error) {
+	for ; c != nil; c = c.Predecessor() {
+		item, _ := evidence.Decode(c.Union(), file)
+		if receipt, ok := item.(*evidence.Receipt); ok {
+			return receipt, nil
+		}
+	}
+	return nil, errors.New("a kept receipt is damaged, or is of another union")
+}
+
+// missingOf follows a key's history back past some writes, and returns those that it does not meet. If there are more
+// versions than can be read in time, it stops as where they have expired: one busy key must not fail the search for all.
+func (g *Gateway) missingOf(ctx context.Context, key []byte, writes []archive.Receipt) ([]MissingWrite, error) {
+	ctx, cancel := context.WithTimeout(ctx, g.cfg.Timeout)
+	defer cancel()
+	oldest := slices.MinFunc(writes, func(a, b archive.Receipt) int { return cmp.Compare(a.Revision, b.Revision) }).Revision
+	var next reference.Link
+	unread := uint64(math.MaxUint64)
+	for unread >= max(oldest, 1) {
+		page, err := g.client.History(ctx, key, client.HistoryOptions{From: next})
+		isOutOfTime := err != nil && ctx.Err() != nil && next.Revision != 0
+		if isOutOfTime || errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrNotKept) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		next = reference.Link{}
+		for _, v := range page.Versions {
+			writes = slices.DeleteFunc(writes, func(w archive.Receipt) bool { return w.Revision == v.Revision }) // no era gives out a revision again
+			next = v.OfKey
+		}
+		unread = next.Revision
+	}
+	return listMissing(key, writes, unread), nil
+}
+
+// listMissing describes writes that were not met in a history, of which the revisions up to unread could not be read.
+func listMissing(key []byte, writes []archive.Receipt, unread uint64) (missing []MissingWrite) {
+	for _, w := range writes {
+		missing = append(missing, MissingWrite{Key: key, Revision: w.Revision, Op: w.Op, Time: w.Time, Unsure: w.Revision <= unread})
+	}
+	return missing
+}
