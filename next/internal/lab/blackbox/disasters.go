@@ -1,0 +1,111 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// recoverIfAsked signs the `recover` that the status names, as long as it goes on naming one.
+func (t *trial) recoverIfAsked() (signed bool) {
+	for range 3 {
+		began := t.now()
+		if t.within(20*time.Second, func() bool { return t.unserved(began) == nil }) {
+			break
+		}
+		v, stopped := t.view(), t.unserved(began)
+		for _, s := range v.Stopped {
+			stopped = slices.DeleteFunc(stopped, func(shard int) bool { return slices.Contains(s.Shards, shard) })
+		}
+		t.rule(statusTrue, len(stopped) == 0, "shards %v have not served for 20 s, and status shows %v", stopped, v.Stopped)
+		if v.Needed != "" {
+			t.signRecover(v.Needed)
+			signed = true
+		}
+	}
+	return signed
+}
+
+// signRecover passes the amendment. It excuses a shard's losses unless it names a survivor whose disk was never touched.
+func (t *trial) signRecover(change string) {
+	t.draft(change)
+	t.sign(t.firmKeys(t.quorum()))
+	_, evicted, _ := strings.Cut(change, "--evict ")
+	for s := range strings.SplitSeq(evicted, ",") {
+		t.evicted[s] = true
+	}
+	for arg := range strings.FieldsSeq(change) {
+		parts := strings.Split(arg, "/")
+		shard, err := strconv.Atoi(parts[0])
+		if hasSoundSurvivor := len(parts) == 3 && !t.lostDisk[parts[2]]; err != nil || hasSoundSurvivor {
+			continue
+		}
+		t.setbacks[shard] = setback{signed: t.now()}
+	}
+	must(t.publish())
+}
+
+// allGoBack rolls back every server and councillor, so that only the gateways know better. They must refuse
+// what a gateway with no memory is given, and go on refusing after a restart.
+func allGoBack(t *trial) {
+	nodes := append(t.names(), t.councillors()...)
+	t.saveDisks(false, nodes...)
+	t.pass(8)
+	t.replaced()
+	t.do("pause", nodes...)
+	t.loseDisks(true, nodes...)
+	since := t.now()
+	t.do("start", nodes...)
+	newcomer := t.newGateway("c1", "charter.json")
+	t.reach("the old disks serve a new gateway", func() bool { return newcomer.statusOf("PUT", "/v1/kv/"+unrecorded) == http.StatusOK })
+	t.pass(10)
+	t.do("kill", "gateway-f1")
+	t.do("start", "gateway-f1")
+	for end := t.now() + 10*time.Second; t.now() < end; t.pass(0.002) { // until the new ledgers are the longer
+		newcomer.statusOf("PUT", fmt.Sprint("/v1/kv/", unrecorded, t.rng.IntN(100)))
+	}
+	t.pass(3)
+	for _, c := range t.during(since, t.now()) {
+		t.rule(goneBack, !c.answered(), "%v", c)
+	}
+}
+
+// restore loses every disk, and founds a successor union on backups that were taken under load, as docs/operate/recovering.md says.
+func restore(t *trial) {
+	k := t.newKeeper()
+	k.writeAndCrash()
+	backedUp := t.now()
+	succeed := "succeed amended.json"
+	for _, s := range t.shuffled() {
+		t.say("backup", "--data", "data/"+s, "old-"+s)
+		succeed += " old-" + s
+		k.writeAndCrash()
+	}
+	t.draft()
+	k.kill()
+	t.do("kill", t.gatewayNames()...)
+	t.loseDisks(false, t.councillors()...)
+	t.loseDisks(true, t.names()...)
+
+	for _, c := range t.councillors() {
+		must(t.charter(fmt.Sprintf("amend amended.json rotate-key %s %s", c, t.newCouncillorKey(c))))
+	}
+	must(t.charter(succeed))
+	t.sign(t.firmKeys(t.firms))
+	must(t.charter("found amended.json"))
+	must(os.Rename(t.path("amended.json"), t.path("charter.json")))
+	for shard := range t.shards {
+		t.setbacks[shard] = setback{from: backedUp, signed: t.now()}
+	}
+	for _, s := range t.names() {
+		t.say("adopt", "--charter", "charter.json", "--data", "data/"+s)
+	}
+	t.mend()
+	k.start()
+	t.expectService(restored, "the founding of a successor")
+	k.checkMissing()
+}

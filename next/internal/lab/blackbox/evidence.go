@@ -1,0 +1,122 @@
+package main
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// A finding is what ledgerwatch-verify says of a file.
+type finding struct {
+	Kind, Server, Text string
+	Exit               int
+	Exports            []struct{ Records int }
+}
+
+// verify gives the verifier a file, and the newest charter.
+func (t *trial) verify(file []byte) (f finding) {
+	must(os.WriteFile(t.path("file.evidence"), file, 0o644))
+	return t.verifyFile("file.evidence")
+}
+
+func (t *trial) verifyFile(name string) (f finding) {
+	charter, err := t.gateways[len(t.gateways)-1].fetch(t.ctx, "/v1/charter")
+	must(err)
+	must(os.WriteFile(t.path("newest.json"), charter, 0o644))
+	out, exit, _ := t.run("ledgerwatch-verify", "--json", "--charter", "newest.json", name)
+	json.Unmarshal(out, &f) // the status alone will do
+	f.Exit = exit
+	return f
+}
+
+type evidence struct {
+	ID, Kind, Server string
+	file             []byte
+}
+
+func (t *trial) evidence(g *gateway) (list []evidence) {
+	g.fetchJSON(t.ctx, "/v1/evidence", &list) // a gateway that does not answer shows none
+	for i := range list {
+		list[i].file, _ = g.fetch(t.ctx, "/v1/evidence/"+list[i].ID) // a challenge may be answered meanwhile
+	}
+	return list
+}
+
+func (e evidence) isProof() bool { return e.Kind == "fork" || e.Kind == "deviation" }
+
+// checkEvidence gives the verifier every file that any gateway holds.
+func (t *trial) checkEvidence() {
+	done := map[string]bool{}
+	for _, g := range t.gateways {
+		for _, e := range t.evidence(g) {
+			if done[e.ID] || e.file == nil {
+				continue
+			}
+			done[e.ID] = true
+			f := t.verify(e.file)
+			frames := e.isProof() && t.honest(e.Server) || f.Exit == guilty && t.honest(f.Server)
+			t.rule(neverFramed, !frames, "%s %s against %s: %.300s", e.Kind, e.ID, e.Server, f.Text)
+			if !e.isProof() {
+				t.rule(silenceShown, f.Exit == genuine, "the verifier's status for %s %s is %d", e.Kind, e.ID, f.Exit)
+				continue
+			}
+			t.rule(noValuesLogged, !bytes.Contains(e.file, []byte(marker)), "proof %s holds a value", e.ID)
+			for range 6 {
+				damaged := slices.Clone(e.file)
+				damaged[t.rng.IntN(len(damaged))] ^= 1 << t.rng.IntN(8)
+				flipped, cut := t.verify(damaged), t.verify(e.file[:t.rng.IntN(len(e.file))])
+				t.rule(damageInvalid, cut.Exit != 0 && (flipped.Exit != 0 || flipped.Server == f.Server), "statuses %d and %d", flipped.Exit, cut.Exit)
+			}
+		}
+	}
+	t.rule(neverFramed, true, "%d files", len(done))
+}
+
+// The verifier's exit statuses.
+const guilty, genuine = 0, 3
+
+var signer = regexp.MustCompile(`(\S+) of firm ([^\s,]+)`)
+
+// signersOf gives the verifier a call's receipt, and returns the servers that signed it, by firm.
+func (t *trial) signersOf(c *Call) (servers map[string]string, f finding) {
+	f, servers = t.verify([]byte(c.Receipt)), map[string]string{}
+	who, _, _ := strings.Cut(f.Text, " signed ")
+	for _, m := range signer.FindAllStringSubmatch(who, -1) {
+		servers[m[2]] = m[1]
+	}
+	return servers, f
+}
+
+// checkReceipts wants a receipt with every answer, and verifies a sample.
+func (t *trial) checkReceipts() {
+	salted := map[string]map[int64]string{}
+	for _, c := range t.record() {
+		if c.Salted != nil && c.answered() {
+			salted[c.Key] = c.Salted
+		}
+	}
+	calls := slices.DeleteFunc(t.record(), func(c *Call) bool { return !c.answered() || c.Op != "get" && !c.writes() })
+	for _, c := range calls {
+		receipt, err := base64.StdEncoding.DecodeString(c.Receipt)
+		if err != nil || len(receipt) == 0 {
+			t.rule(receipts, false, "%v has none", c)
+		}
+		if want, _ := hex.DecodeString(salted[c.Key][c.Rev]); !c.Conflict && !bytes.Contains(receipt, want) {
+			t.rule(historyTrue, false, "%v: its receipt lacks the digest that the key's history gives", c)
+		}
+	}
+	for range min(len(calls), 12) {
+		c := calls[t.rng.IntN(len(calls))]
+		firms, f := t.signersOf(c)
+		if f.Exit != genuine || len(firms) != 3 || c.Rev != 0 && !strings.Contains(f.Text, fmt.Sprint(c.Rev)) {
+			t.rule(receipts, false, "%v: status %d, %.400s", c, f.Exit, f.Text)
+		}
+	}
+	t.rule(receipts, true, "%d answers", len(calls))
+}

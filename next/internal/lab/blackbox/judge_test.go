@@ -1,0 +1,52 @@
+package main
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestJudge(t *testing.T) {
+	call := func(start, end time.Duration, op, value, outcome string, rev int64) *Call {
+		c := &Call{Op: op, Key: "k", IfRev: always, Start: start, End: end, Outcome: outcome, Rev: rev}
+		if op == "put" {
+			c.Value, c.Size = value, 1
+		} else {
+			c.Got = value
+		}
+		return c
+	}
+	with := func(c *Call, change func(*Call)) *Call { change(c); return c }
+	history := func(versions ...Version) *Call {
+		return &Call{Op: "history", Key: "k", IfRev: always, Final: true, Start: 90, End: 91, Outcome: saw, Rev: versions[len(versions)-1].Rev, Versions: versions}
+	}
+	putA, putB := call(1, 2, "put", "a", wrote, 5), call(3, 10, "put", "b", wrote, 7)
+	a, b, gone := Version{5, "put", "", "a"}, Version{7, "put", "", "b"}, Version{7, "delete", "", ""}
+	for _, test := range []struct {
+		name   string
+		record []*Call
+		broken promise
+	}{
+		{"a read beside a write", []*Call{putA, putB, call(4, 11, "get", "a", saw, 5), history(a, b)}, 0},
+		{"a write in doubt applies late", []*Call{putA, call(3, 4, "put", "b", unknown, 0), call(5, 6, "get", "a", saw, 5), history(a, b)}, 0},
+		{"a delete in doubt", []*Call{putA, call(3, 4, "delete", "", unknown, 0), call(5, 6, "get", "", absent, 0), history(a, gone)}, 0},
+		{"a stale read", []*Call{putA, putB, call(11, 12, "get", "a", saw, 5)}, linearizable},
+		{"new and then old", []*Call{putA, putB, call(4, 5, "get", "b", saw, 7), call(6, 7, "get", "a", saw, 5)}, linearizable},
+		{"falsely absent", []*Call{putA, call(3, 4, "get", "", absent, 0), call(5, 6, "delete", "", wrote, 7)}, linearizable},
+		{"absent and then back", []*Call{putA, call(3, 4, "delete", "", unknown, 0), call(5, 6, "get", "", absent, 0), call(7, 8, "get", "a", saw, 5), history(a, gone)}, linearizable},
+		{"a read from the future", []*Call{call(1, 2, "get", "b", saw, 7), putB}, linearizable},
+		{"a lost write", []*Call{putA, putB, history(b)}, survives},
+		{"a value that was read is lost", []*Call{call(1, 2, "put", "a", unknown, 0), call(2, 3, "get", "a", saw, 5), putB, history(b)}, final},
+		{"an invented value", []*Call{putA, call(3, 4, "get", "x", saw, 6)}, notInvented},
+		{"a refused write applies", []*Call{putA, call(3, 4, "put", "b", refused, 0), history(a, b)}, refusedNoTrace},
+		{"a write applies twice", []*Call{putA, putB, call(11, 12, "get", "a", saw, 9)}, atMostOnce},
+		{"a false condition", []*Call{putA, with(call(3, 4, "put", "b", wrote, 7), func(c *Call) { c.IfRev = 0 }), history(a, b)}, conditions},
+		{"a false conflict", []*Call{putA, with(call(3, 4, "put", "b", saw, 5), func(c *Call) { c.IfRev, c.Conflict = 5, true })}, conditions},
+		{"a listing lacks a key", []*Call{putA, call(3, 4, "list", "", absent, 0)}, listingTrue},
+	} {
+		found := judge(test.record)
+		if test.broken == 0 && found != nil || test.broken != 0 && !slices.ContainsFunc(found, func(b breach) bool { return b.promise == test.broken }) {
+			t.Errorf("%s: want promise %d broken, got %v", test.name, test.broken, found)
+		}
+	}
+}

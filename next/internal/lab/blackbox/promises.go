@@ -1,0 +1,114 @@
+package main
+
+// A promise is a row of PROMISES.md, by its number.
+type promise int
+
+const (
+	survives       promise = 1
+	onThreeDisks   promise = 2
+	linearizable   promise = 3
+	proven         promise = 4
+	provenIfHidden promise = 5
+	neverFramed    promise = 6
+	clears         promise = 7
+	silenceShown   promise = 8
+	notSmeared     promise = 9
+	auditCheap     promise = 10
+	truncated      promise = 11
+	threeMembers   promise = 12
+	servesAgain    promise = 13
+	twoServe       promise = 14
+	catchesUp      promise = 15
+	neverAbsent    promise = 16
+	proofsKept     promise = 17
+	notInvented    promise = 19
+	final          promise = 20
+	rogueNoStall   promise = 21
+	refusedNoTrace promise = 22
+	atMostOnce     promise = 23
+	conditions     promise = 24
+	wellFormed     promise = 25
+	receipts       promise = 26
+	signersRan     promise = 27
+	notHeldUp      promise = 29
+	historyTrue    promise = 30
+	listingTrue    promise = 31
+	gracefulClean  promise = 32
+	quickFailover  promise = 33
+	plannedRejoin  promise = 34
+	leadsReturn    promise = 35
+	recoverMends   promise = 36
+	noCrash        promise = 37
+	overloadFair   promise = 38
+	damageInvalid  promise = 39
+	noValuesLogged promise = 40
+	quorumAmends   promise = 41
+	damageStops    promise = 42
+	receiptsKept   promise = 43
+	imported       promise = 44
+	accessBinds    promise = 45
+	strangers      promise = 46
+	changes        promise = 47
+	restored       promise = 48
+	overloadEnds   promise = 52
+	powerCut       promise = 53
+	goneBack       promise = 54
+	statusTrue     promise = 55
+	audited        promise = 56
+	hidden         promise = 57
+)
+
+var titles = map[promise]string{
+	survives:       "an acknowledged write survives",
+	onThreeDisks:   "nothing is answered without three firms",
+	linearizable:   "each key is linearizable",
+	proven:         "a deviation is proven within 60 s",
+	provenIfHidden: "also if the liar hides its log",
+	neverFramed:    "no proof against an honest server",
+	clears:         "honest servers are trusted within 60 s",
+	silenceShown:   "an unanswered challenge is evidence",
+	notSmeared:     "a rogue keeps nobody honest suspected",
+	auditCheap:     "audit traffic is under 10% of data",
+	truncated:      "logs are truncated",
+	threeMembers:   "every shard has three full members again",
+	servesAgain:    "every shard serves after the faults",
+	twoServe:       "two members with their disks serve",
+	catchesUp:      "an old or empty disk catches up first",
+	neverAbsent:    "lost disks give no wrong answer",
+	proofsKept:     "proofs are kept",
+	notInvented:    "no invented value",
+	final:          "every answer is final",
+	rogueNoStall:   "one rogue stops no shard for 60 s",
+	refusedNoTrace: "refused means no effect",
+	atMostOnce:     "a write applies at most once",
+	conditions:     "conditions and revisions are exact",
+	wellFormed:     "both APIs work, up to the limits",
+	receipts:       "every answer has a receipt",
+	signersRan:     "no receipt names a server that was paused",
+	notHeldUp:      "the audit lag stays under 60 s",
+	historyTrue:    "histories are whole and true",
+	listingTrue:    "listings and exports are whole and true",
+	gracefulClean:  "a graceful restart fails no call",
+	quickFailover:  "a dead leader is soon replaced",
+	plannedRejoin:  "a planned stop rejoins with one peer",
+	leadsReturn:    "leaderships return",
+	recoverMends:   "the `recover` that status names mends",
+	noCrash:        "no honest process ends by itself",
+	overloadFair:   "a flood costs the flooder",
+	damageInvalid:  "a damaged proof convicts nobody",
+	noValuesLogged: "no log or proof holds a value",
+	quorumAmends:   "an amendment needs a quorum",
+	damageStops:    "a damaged disk gives no wrong answer",
+	receiptsKept:   "a gateway keeps every receipt",
+	restored:       "a restore names what it lost",
+	imported:       "an import is whole, and writes no key twice",
+	accessBinds:    "access rules and revocations bind",
+	strangers:      "strangers are kept out",
+	changes:        "firms join, leave and change keys under load",
+	overloadEnds:   "an overload is refused, and ends",
+	powerCut:       "all serve after a crash of all, less one firm",
+	goneBack:       "a shard that has gone back is refused",
+	statusTrue:     "status gives true reasons and remedies",
+	audited:        "audits work, and catch two rogues",
+	hidden:         "hidden keys and values stay hidden",
+}

@@ -1,0 +1,100 @@
+package main
+
+import "slices"
+
+// A scenario is a union, a load, and a script of faults. Whatever the script leaves broken is mended after it.
+type scenario struct {
+	name                   string
+	firms, servers, shards int    // by default 5, one a firm, and 5
+	flags                  string // for ledgerwatch-lab up
+	mix                    mix
+	rogue                  string  // what s1 will be told to do
+	accomplice             string  // and s2
+	disks                  promise // the promise about disks that a wrong answer breaks here
+	manyDisks              bool    // a shard may lose two, so the firms sign the `recover` that the status names
+	seatsChange            bool
+	alone                  bool // nothing is played beside it
+	cores                  int  // if set, the union gets only so many
+	ruinous                bool // it takes more faults than a union need recover from, so nothing is read back
+	script                 func(*trial)
+	sequel                 func(*trial) // played once the load has ended and been read back
+}
+
+func scenarios(lies []behaviour) []scenario {
+	// In a union of four, every three servers share shards, in every order of leading.
+	several := func(name string, script func(*trial)) scenario {
+		return scenario{name: name, firms: 4, shards: 8, disks: neverAbsent, manyDisks: true, seatsChange: true, script: script}
+	}
+	moving := func(s scenario) scenario {
+		s.firms, s.shards, s.flags, s.seatsChange = 5, 5, "--absence 5s --rtt 80ms", true
+		return s
+	}
+	all := []scenario{
+		{name: "storm", script: storm},
+		{name: "storm-wide", firms: 4, servers: 8, shards: 16, flags: "--rtt 2ms", script: storm},
+		{name: "storm-busy", firms: 4, shards: 1, flags: "--cache-mib 1", mix: mix{rate: 600}, script: storm},
+		{name: "storm-short-retention", firms: 5, shards: 2, flags: "--retention 2s --patience 1s", mix: mix{rate: 400}, script: storm},
+		{name: "storm-refills", firms: 4, shards: 2, mix: mix{rate: 400}, disks: catchesUp, script: stormOfRefills},
+		{name: "storm-amendments", firms: 6, shards: 4, seatsChange: true, script: stormOfAmendments},
+		moving(scenario{name: "storm-moves", script: storm}),
+		several("storm-two-disks", stormOfDisks),
+		moving(several("storm-two-disks-moves", stormOfDisks)),
+		{name: "crash-while-down", firms: 4, shards: 8, script: restartWhileDown("kill", twoServe)},
+		{name: "stop-while-down", firms: 4, shards: 8, script: restartWhileDown("stop", plannedRejoin)},
+		{name: "firm-dies", firms: 8, shards: 16, mix: mix{rate: 300}, script: firmDies},
+		{name: "power-cut", firms: 8, shards: 16, mix: mix{rate: 300}, script: crashOfAll},
+		{name: "power-cut-small", firms: 4, shards: 8, script: crashOfAll},
+		{name: "started-twice", firms: 4, shards: 4, script: startedTwice},
+		{name: "councillors", script: councillorFaults},
+		{name: "status", firms: 4, shards: 4, script: reasons},
+		{name: "kill", script: kill},
+		{name: "pause", script: pause},
+		{name: "partition", script: partitions()},
+		{name: "one-way", script: partitions("--one-way")},
+		{name: "graceful", script: graceful},
+		{name: "kill-all", script: killAll},
+		{name: "gateways", script: gatewayFaults},
+		{name: "wipe", disks: catchesUp, script: eachDisk(empty)},
+		{name: "old-disk", disks: catchesUp, script: eachDisk(copied)},
+		{name: "old-planned", disks: catchesUp, script: eachDisk(planned)},
+		{name: "amnesia-wipe", firms: 4, shards: 8, disks: catchesUp, script: amnesia(empty)},
+		{name: "amnesia-old", firms: 4, shards: 8, disks: catchesUp, script: amnesia(copied)},
+		{name: "amnesia-planned", firms: 4, shards: 8, disks: catchesUp, script: amnesia(planned)},
+		several("two-wipes", loseTogether(empty, "s1", "s2")),
+		several("two-old", loseTogether(copied, "s1", "s2")),
+		several("two-planned", loseTogether(planned, "s1", "s2")),
+		several("two-planned-alone", twoPlannedAlone),
+		several("two-unseen", twoUnseen),
+		several("two-in-turn", twoInTurn),
+		several("three-wipes", loseTogether(empty, "s1", "s2", "s3")),
+		several("three-old", loseTogether(copied, "s1", "s2", "s3")),
+		moving(scenario{name: "move-wipe", disks: catchesUp, script: moveAndLose("s2")}),
+		moving(several("move-two-wipes", moveAndLose("s2", "s3"))),
+		{name: "drain-wipe", disks: catchesUp, seatsChange: true, script: drainAndWipe},
+		{name: "large-values", firms: 4, shards: 1, disks: catchesUp, script: largeValues},
+		{name: "damage", firms: 4, shards: 2, mix: mix{rate: 300}, disks: damageStops, script: damage},
+		{name: "restore", firms: 4, shards: 4, seatsChange: true, script: restore},
+		{name: "kept-receipts", firms: 4, shards: 4, script: keptReceipts},
+		{name: "gone-back", firms: 4, shards: 2, disks: goneBack, ruinous: true, script: allGoBack},
+		{name: "theseus", firms: 4, shards: 6, seatsChange: true, script: theseus},
+		{name: "firms", firms: 4, shards: 8, seatsChange: true, script: firmJoinsAndLeaves},
+		{name: "relapse", shards: 6, disks: catchesUp, seatsChange: true, script: relapse},
+		{name: "absences", shards: 6, flags: "--absence 4s", disks: catchesUp, script: absences},
+		{name: "interlude", firms: 4, shards: 1, flags: "--retention 10s", disks: catchesUp, script: interlude},
+		{name: "rot", firms: 4, shards: 2, disks: damageStops, script: rot},
+		{name: "access", firms: 4, shards: 4, script: access},
+		{name: "secrets", firms: 4, shards: 1, script: secrets},
+		{name: "transfer", firms: 4, shards: 4, script: exportAmidCrash, sequel: importElsewhere},
+		{name: "minority", firms: 4, shards: 1, script: minority},
+		{name: "calm", script: calm},
+	}
+	return slices.Concat(drawnStorms(), all, rogueScenarios(lies), []scenario{
+		{name: "steady", alone: true, firms: 8, shards: 16, flags: "--retention 5s", mix: mix{3000, true}, script: steady},
+		{name: "overload", alone: true, cores: 2, mix: mix{200, true}, script: overload},
+		{name: "surge", alone: true, cores: 2, firms: 8, servers: 16, shards: 32, mix: mix{200, true}, script: surge},
+		{name: "firm-returns", alone: true, cores: 2, firms: 8, servers: 16, shards: 32, mix: mix{4000, true}, script: firmReturns},
+	})
+}
+
+// forCI names the scenarios of -ci.
+var forCI = []string{"power-cut-small", "amnesia-old", "two-wipes", "wrong-value", "fork"}

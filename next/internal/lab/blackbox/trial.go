@@ -1,0 +1,193 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	theRogue      = "s1"
+	theAccomplice = "s2"
+	minute        = 60 * time.Second // the brief's one bound on time
+)
+
+// A trial is one run of a scenario, on a union of its own.
+type trial struct {
+	scenario
+	recorder
+	ctx      context.Context
+	bin, dir string
+	rng      *rand.Rand
+	planted  bool
+	gateways []*gateway
+
+	ailing                     map[string]string // the last fault made on each node
+	lostDisk, mayStop, evicted map[string]bool
+	setbacks                   map[int]setback // by shard
+	cleanUps                   []func()
+	leads                      map[string]int // before any fault
+	events                     []string
+	verdicts                   map[promise]verdict
+}
+
+type verdict struct {
+	broken bool
+	text   string
+}
+
+// rule gives a verdict. The first that finds a promise broken stands.
+func (t *trial) rule(p promise, held bool, format string, args ...any) {
+	if !t.verdicts[p].broken {
+		t.verdicts[p] = verdict{!held, fmt.Sprintf(format, args...)}
+	}
+}
+
+// play runs the scenario under load, ends its faults, and judges what was seen.
+func (t *trial) play() (err error) {
+	defer func() {
+		if r := recover(); r != nil {
+			a, ok := r.(aborted)
+			if err = a.error; !ok {
+				panic(r)
+			}
+		}
+	}()
+	must(os.MkdirAll(t.dir, 0o755))
+	defer t.readLogs()
+	defer t.up()()
+	defer func() {
+		for _, cleanUp := range t.cleanUps {
+			cleanUp()
+		}
+	}()
+	defer t.connect()()
+	stop := t.load(t.ctx, t.gateways, t.shards, t.mix, rand.New(rand.NewPCG(t.rng.Uint64(), 0)))
+	defer t.judgeRecord()
+	defer stop()
+	t.note("%d firms, %d servers, %d shards, %s; load %+v", t.firms, t.servers, t.shards, t.flags, t.mix)
+	t.pass(4)
+	t.reach("every shard is at home", func() bool {
+		v := t.view()
+		t.leads = leads(v)
+		return v.AtHome == t.shards && t.unwell(v) == ""
+	})
+	t.script(t)
+	if t.ruinous {
+		stop()
+		t.checkEvidence()
+		return nil
+	}
+	t.list(false)
+	t.recovery()
+	stop()
+	t.note("the load has ended")
+	t.readBack()
+	t.checkEvidence()
+	t.checkReceipts()
+	if t.sequel != nil {
+		t.sequel(t)
+	}
+	return nil
+}
+
+// do1 makes one plain call, by HTTP unless it says otherwise.
+func (t *trial) do1(g *gateway, c *Call) *Call {
+	c.Door, c.IfRev = cmp.Or(c.Door, "http"), always
+	return t.recorder.do(t.ctx, g, c, nil)
+}
+
+var ended = regexp.MustCompile(`ended by itself" name=(\S+) how="(.*?)"`)
+
+// readLogs looks for crashes and values.
+func (t *trial) readLogs() {
+	files, _ := filepath.Glob(t.path("logs", "*.log"))
+	for _, name := range append(files, t.path("lab.log")) {
+		log, _ := os.ReadFile(name)
+		t.rule(noValuesLogged, !bytes.Contains(log, []byte(marker)), "in %d logs", len(files))
+		for line := range strings.Lines(string(log)) {
+			m := ended.FindStringSubmatch(line)
+			unexpected := m != nil && t.honest(m[1]) && !t.evicted[m[1]] && (!t.mayStop[m[1]] || m[2] != "exit status 1")
+			panicked := strings.HasPrefix(line, "panic: ") || strings.HasPrefix(line, "fatal error: ")
+			if unexpected || panicked && t.honest(strings.TrimSuffix(filepath.Base(name), ".log")) {
+				t.rule(noCrash, false, "%s: %.400s", filepath.Base(name), strings.TrimSpace(line))
+			}
+		}
+	}
+	t.rule(noCrash, true, "")
+}
+
+// judgeRecord gives the verdicts that rest on the calls alone.
+func (t *trial) judgeRecord() {
+	calls := t.record()
+	withPlants := plant(calls)
+	if t.planted && withPlants != nil {
+		calls = withPlants
+	}
+	found := judgeAround(calls, t.setbacks)
+	counts, first := map[promise]int{}, map[promise]string{}
+	for _, b := range found {
+		t.note("breach of %d: %s", b.promise, b.text)
+		if wrong := b.promise == survives || b.promise == linearizable; wrong && t.disks != 0 {
+			counts[t.disks], first[t.disks] = counts[t.disks]+1, cmp.Or(first[t.disks], b.text)
+		}
+		counts[b.promise], first[b.promise] = counts[b.promise]+1, cmp.Or(first[b.promise], b.text)
+	}
+	tally := map[string]int{}
+	for _, c := range calls {
+		if c.Op != "list" {
+			tally[c.Outcome]++
+		}
+		if c.Outcome == odd {
+			t.rule(wellFormed, false, "%v", c)
+		}
+	}
+	readBack := slices.ContainsFunc(calls, func(c *Call) bool { return c.Final })
+	for _, p := range []promise{survives, linearizable, notInvented, final, refusedNoTrace, atMostOnce, conditions, wellFormed, historyTrue, listingTrue, t.disks} {
+		switch {
+		case counts[p] > 0:
+			t.rule(p, false, "%d breaches, the first: %s", counts[p], first[p])
+		case p == linearizable:
+			t.rule(p, true, "%v", tally)
+		case p != 0 && readBack && (p != listingTrue || !*noExport):
+			t.rule(p, true, "")
+		}
+	}
+	if len(found) == 0 && len(t.setbacks) == 0 && withPlants != nil && !noticesPlants(withPlants) {
+		must(errors.New("the judge misses a planted stale read or lost write"))
+	}
+}
+
+// noticesPlants reports whether the judge finds both of the faults that plant has added.
+func noticesPlants(calls []*Call) bool {
+	staleKey, caught := calls[len(calls)-3].Key, map[promise]bool{}
+	for _, b := range judge(slices.DeleteFunc(slices.Clone(calls), func(c *Call) bool { return c.Key != "planted" && c.Key != staleKey })) {
+		caught[b.promise] = caught[b.promise] || b.promise != linearizable || strings.HasPrefix(b.text, "call -1 ")
+	}
+	return caught[linearizable] && caught[survives] && caught[final]
+}
+
+// save leaves the record, the events and the logs, and drops the disks.
+func (t *trial) save() {
+	var record bytes.Buffer
+	for _, c := range t.record() {
+		json.NewEncoder(&record).Encode(c)
+	}
+	os.WriteFile(t.path("record.jsonl"), record.Bytes(), 0o644)
+	os.WriteFile(t.path("events.txt"), []byte(strings.Join(t.events, "\n")+"\n"), 0o644)
+	old, _ := filepath.Glob(t.path("old-*"))
+	exports, _ := filepath.Glob(t.path("*.export"))
+	for _, name := range append(slices.Concat(old, exports), t.path("data"), t.path("second", "data")) {
+		os.RemoveAll(name)
+	}
+}
