@@ -116,6 +116,7 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 - [client-cost.md](client-cost.md): the Go client under load, and what it adds to the slowest percentile.
 - [sending-again.md](sending-again.md): when the third design's client sends a call again, what it does under overload, and what a call costs.
 - [console.md](console.md): the console, polling, metrics and the OpenAPI file.
+- [disasters-in-the-third-design.md](disasters-in-the-third-design.md): ranking disks by their receipts, successors, and approving an amendment with no file passed round.
 - [amending-through-the-council.md](amending-through-the-council.md): a signed amendment stays pending until `charter publish` has it certified.
 
 **Checking and measuring**
@@ -429,6 +430,7 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-h4b-leader-without-followers.md](bug-h4b-leader-without-followers.md): an idle leader dropped the log that its absent followers needed.
 - [bug-h5-waiver-after-a-crash-loop.md](bug-h5-waiver-after-a-crash-loop.md): a full verified log no longer waits for the server that a waiver replaced.
 - [bug-h6-status-of-a-leaderless-shard.md](bug-h6-status-of-a-leaderless-shard.md): the status names every shard that has no leader, whatever the cause.
+- [bug-h500-new-era-below-known-receipts.md](bug-h500-new-era-below-known-receipts.md): a shard did not serve after a `recover` that named a base.
 - [bug-status-without-the-council.md](bug-status-without-the-council.md): a client that reached no councillor called serving shards stopped.
 - [bug-h6b-backup-during-a-refill.md](bug-h6b-backup-during-a-refill.md): a backup stopped a shard during another replica's refill.
 - [bug-h7-restore-after-an-eviction.md](bug-h7-restore-after-an-eviction.md): an evicted server's seat goes to another, in a restore and in a waiver.

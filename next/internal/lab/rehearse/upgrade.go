@@ -42,7 +42,7 @@ func Upgrade(ctx context.Context, o Options) (err error) {
 	})
 }
 
-// install gives the honest servers and the gateway of each firm another program.
+// install gives the honest servers, the councillor and the gateway of each firm another program.
 func (u *upgrade) install(ctx context.Context, program string, firms ...string) error {
 	for _, firm := range firms {
 		putBack := u.front.takeOut(firm)
@@ -50,10 +50,11 @@ func (u *upgrade) install(ctx context.Context, program string, firms ...string) 
 		if putBack(); err != nil {
 			return err
 		}
-		for _, server := range u.serversOf(firm) {
-			if firm == rogueFirm {
-				break
-			}
+		members := []string{lab.CouncillorOf(firm)}
+		if firm != rogueFirm {
+			members = append(members, u.serversOf(firm)...)
+		}
+		for _, server := range members {
 			if err := errors.Join(u.Replace(server, program), u.awaitWhole(ctx)); err != nil {
 				return err
 			}
