@@ -179,9 +179,17 @@ func (f *follower) passBack(r *frame.Reply) {
 				return false
 			}
 			f.m.srv.Out.Answer(w.from, r.Vouches, a, nil)
-			return true
+			return f.isServed(&w.Request, a.Result.Status)
 		})
 	}
+}
+
+// isServed reports whether a result is all that the leader could do for a request that this server has checked.
+//
+// Attack: it orders each write without its signature, or last in an entry that is full, and all three vouch that this copy did nothing.
+// Defence: such a call still waits, and so becomes a ground.
+func (f *follower) isServed(q *reference.Request, s reference.Status) bool {
+	return s != reference.Unsigned && (s != reference.Busy || q.Era > f.m.epoch.Era)
 }
 
 func (f *follower) tick() {

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/next/charter"
@@ -27,7 +28,7 @@ func (s *standing) complainOf(places policy.Set, lineup policy.Lineup, now time.
 	for i := range (places &^ policy.Only(s.self)).All() {
 		p := s.places[i]
 		// A restart is a ground once, unless this member has restarted too.
-		isAlone := lineup.Seats.Has(i) && p.is(epoch.Alone) && !p.seenAlone && !s.isAlone
+		isAlone := lineup.Seats.Has(i) && (p.is(epoch.Alone) || p.isSudden) && !p.seenAlone && !s.isAlone
 		p.seenAlone = p.seenAlone || isAlone
 		ground := s.ground(i, lineup, now)
 		if ground != "" && lineup.Seats.Has(i) && s.m.epoch.Number > 0 && !p.peer.IsLeaving() {
@@ -45,6 +46,23 @@ func (s *standing) complainOf(places policy.Set, lineup policy.Lineup, now time.
 		p.ground = ground
 	}
 	s.note(s.self, s.complaints, now)
+}
+
+// judgeFirstStop decides whether the members that have just stopped count as alone, whatever they say.
+//
+// Attack: a member stops in every epoch, and claims a peer's wish. With no complaint, the same three are seated each time, and never serve.
+// Defence: an honest pair stops only for a cause, which the third member sees too.
+func (s *standing) judgeFirstStop(lineup policy.Lineup, now time.Duration) {
+	v := s.view(lineup, now)
+	v.Stopped = false
+	_, choice := policy.Decide(v)
+	hasCause := choice != policy.Stay || slices.ContainsFunc(s.places, func(p *place) bool { return p.asked.isRunning })
+	for i := range lineup.Seats.All() {
+		hasCause = hasCause || s.places[i].is(epoch.Alone)
+	}
+	for _, p := range s.places {
+		p.isSudden = !hasCause && p.is(epoch.Stopped)
+	}
 }
 
 // isLate reports whether this server has been waiting for over so many time-outs, and an allowance besides.

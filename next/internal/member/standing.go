@@ -54,6 +54,7 @@ type exchange struct {
 	asked     timer // for its consent
 	owed      timer // its signature on the successor
 	seenAlone bool
+	isSudden  bool   // it was the first to stop, for no cause that this server can see
 	ground    string // of this server's complaint, if it has one
 	isTold    bool   // of the epoch
 	isCurrent bool   // it was sent this server's newest report
@@ -202,12 +203,16 @@ func (p *place) isFresh(now time.Duration) bool {
 func (s *standing) step() {
 	m, now := s.m, s.m.srv.Now()
 	s.hasNews = false
+	hadSeenStop := s.sawStop
 	s.readReports(now)
 	m.closer.fix()
 	s.complaints = s.complaints[:0]
 	if r := s.recovery(); r != nil && r.Survivor == 0 && slices.Contains(r.Seats[:], m.srv.Self.Server) {
 		s.restore(r, now)
 	} else if lineup, ok := s.lineup(&m.epoch.Seats); ok && m.isSeated() {
+		if s.sawStop && !hadSeenStop {
+			s.judgeFirstStop(lineup, now)
+		}
 		s.complain(lineup, now)
 		s.choose(s.view(lineup, now), now)
 	}
@@ -361,6 +366,7 @@ func (s *standing) send(p *place, r epoch.Report) {
 }
 
 // relay passes on the reports that a member cannot hear for itself, so that all choose from the same facts.
+// That of a member which has stopped alone goes to the third in any case, since it may have been hidden from that one.
 func (s *standing) relay(now time.Duration) {
 	if !s.m.isSeated() {
 		return
@@ -370,7 +376,7 @@ func (s *standing) relay(now time.Duration) {
 			continue
 		}
 		for _, member := range s.m.epoch.Seats {
-			if b := s.placeOf(member.Server); b >= 0 && b != s.self && s.isFailing(a, b, now) {
+			if b := s.placeOf(member.Server); b >= 0 && b != s.self && b != a && (p.seenAlone || s.isFailing(a, b, now)) {
 				s.m.srv.Out.Relay(member.Server, p.report)
 				p.relayAt = now + relayEvery
 			}
