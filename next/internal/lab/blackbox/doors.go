@@ -28,7 +28,12 @@ type gateway struct {
 	kv                    pb.KVClient
 }
 
-func (g *gateway) request(ctx context.Context, method, path string, header http.Header, body []byte) (*http.Response, []byte, error) {
+type reply struct {
+	StatusCode int
+	Header     http.Header
+}
+
+func (g *gateway) request(ctx context.Context, method, path string, header http.Header, body []byte) (*reply, []byte, error) {
 	req, err := http.NewRequestWithContext(ctx, method, "http://"+g.HTTP+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, nil, err
@@ -40,7 +45,7 @@ func (g *gateway) request(ctx context.Context, method, path string, header http.
 	}
 	defer resp.Body.Close()
 	body, err = io.ReadAll(resp.Body)
-	return resp, body, err
+	return &reply{resp.StatusCode, resp.Header}, body, err
 }
 
 func (g *gateway) fetch(ctx context.Context, path string) ([]byte, error) {
@@ -48,7 +53,7 @@ func (g *gateway) fetch(ctx context.Context, path string) ([]byte, error) {
 	defer cancel()
 	resp, body, err := g.request(ctx, "GET", path, http.Header{}, nil)
 	if err == nil && resp.StatusCode != 200 {
-		err = fmt.Errorf("%s: %s", resp.Status, bytes.TrimSpace(body))
+		err = fmt.Errorf("%d: %s", resp.StatusCode, bytes.TrimSpace(body))
 	}
 	return body, err
 }

@@ -30,7 +30,7 @@ func (t *trial) verifyFile(name string) (f finding) {
 	must(err)
 	must(os.WriteFile(t.path("newest.json"), charter, 0o644))
 	out, exit, _ := t.run("ledgerwatch-verify", "--json", "--charter", "newest.json", name)
-	json.Unmarshal(out, &f) // the status alone will do
+	_ = json.Unmarshal(out, &f) // the status alone will do
 	f.Exit = exit
 	return f
 }
@@ -41,7 +41,7 @@ type evidence struct {
 }
 
 func (t *trial) evidence(g *gateway) (list []evidence) {
-	g.fetchJSON(t.ctx, "/v1/evidence", &list) // a gateway that does not answer shows none
+	_ = g.fetchJSON(t.ctx, "/v1/evidence", &list) // a gateway that does not answer shows none
 	for i := range list {
 		list[i].file, _ = g.fetch(t.ctx, "/v1/evidence/"+list[i].ID) // a challenge may be answered meanwhile
 	}
@@ -63,7 +63,9 @@ func (t *trial) checkEvidence() {
 			frames := e.isProof() && t.honest(e.Server) || f.Exit == guilty && t.honest(f.Server)
 			t.rule(neverFramed, !frames, "%s %s against %s: %.300s", e.Kind, e.ID, e.Server, f.Text)
 			if !e.isProof() {
-				t.rule(silenceShown, f.Exit == genuine, "the verifier's status for %s %s is %d", e.Kind, e.ID, f.Exit)
+				if f.Exit != genuine {
+					t.rule(silenceShown, false, "the verifier's status for %s %s is %d", e.Kind, e.ID, f.Exit)
+				}
 				continue
 			}
 			t.rule(noValuesLogged, !bytes.Contains(e.file, []byte(marker)), "proof %s holds a value", e.ID)

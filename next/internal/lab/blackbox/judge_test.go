@@ -50,3 +50,28 @@ func TestJudge(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyWhatTheFirmsGaveUpIsExcused(t *testing.T) {
+	put := func(at time.Duration) *Call {
+		return &Call{Op: "put", Key: "k", Value: "a", Size: 1, IfRev: always, Start: at, End: at + 1, Outcome: wrote, Rev: 5}
+	}
+	miss := func(at time.Duration) *Call {
+		return &Call{Op: "get", Key: "k", IfRev: always, Start: at, End: at + 1, Outcome: absent}
+	}
+	for _, test := range []struct {
+		name    string
+		record  []*Call
+		shard   int
+		excused bool
+	}{
+		{"a write since the backups", []*Call{put(15), miss(25)}, 0, true},
+		{"a write before the backups", []*Call{put(5), miss(25)}, 0, false},
+		{"a wrong answer before the firms signed", []*Call{put(12), miss(15)}, 0, false},
+		{"a write after the firms signed", []*Call{put(22), miss(25)}, 0, false},
+		{"a write of another shard", []*Call{put(15), miss(25)}, 1, false},
+	} {
+		if found := judgeAround(test.record, map[int]setback{test.shard: {from: 10, signed: 20}}); (found == nil) != test.excused {
+			t.Errorf("%s: want excused to be %v, got %v", test.name, test.excused, found)
+		}
+	}
+}

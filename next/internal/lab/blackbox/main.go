@@ -113,8 +113,8 @@ func check() (status int, err error) {
 			t := newTrial(ctx, s, bin, filepath.Join(dir, s.name))
 			if err := t.play(); r.add(t, err) && !*keep {
 				os.RemoveAll(t.dir)
-			} else {
-				t.save()
+			} else if err := t.save(); err != nil {
+				fmt.Fprintln(os.Stderr, "blackbox:", err)
 			}
 		})
 	}

@@ -1,6 +1,6 @@
 package main
 
-// A promise is a row of PROMISES.md, by its number.
+// A promise is a row of docs/promises.md, by its number.
 type promise int
 
 const (

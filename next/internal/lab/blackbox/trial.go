@@ -178,16 +178,16 @@ func noticesPlants(calls []*Call) bool {
 }
 
 // save leaves the record, the events and the logs, and drops the disks.
-func (t *trial) save() {
+func (t *trial) save() (err error) {
 	var record bytes.Buffer
 	for _, c := range t.record() {
-		json.NewEncoder(&record).Encode(c)
+		err = errors.Join(err, json.NewEncoder(&record).Encode(c))
 	}
-	os.WriteFile(t.path("record.jsonl"), record.Bytes(), 0o644)
-	os.WriteFile(t.path("events.txt"), []byte(strings.Join(t.events, "\n")+"\n"), 0o644)
 	old, _ := filepath.Glob(t.path("old-*"))
 	exports, _ := filepath.Glob(t.path("*.export"))
 	for _, name := range append(slices.Concat(old, exports), t.path("data"), t.path("second", "data")) {
 		os.RemoveAll(name)
 	}
+	return errors.Join(err, os.WriteFile(t.path("record.jsonl"), record.Bytes(), 0o644),
+		os.WriteFile(t.path("events.txt"), []byte(strings.Join(t.events, "\n")+"\n"), 0o644))
 }

@@ -61,9 +61,9 @@ func (t *trial) up() (down func()) {
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, tiedToChecker()
 	must(cmd.Start())
 	return func() {
-		cmd.Process.Signal(syscall.SIGINT)
-		defer time.AfterFunc(20*time.Second, func() { cmd.Process.Kill() }).Stop()
-		cmd.Wait()
+		_ = cmd.Process.Signal(syscall.SIGINT) // it may have ended
+		defer time.AfterFunc(20*time.Second, func() { _ = cmd.Process.Kill() }).Stop()
+		_ = cmd.Wait() // its log is judged
 	}
 }
 
