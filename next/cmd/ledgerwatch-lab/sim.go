@@ -1,0 +1,58 @@
+package main
+
+import (
+	"errors"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"quayside.example/ledgerwatch/next/internal/lab/sim"
+)
+
+func simCommand() *cobra.Command {
+	var first uint64
+	var seeds, atOnce int
+	var opts sim.Options
+	cmd := &cobra.Command{
+		Use:   "sim [--seed N] [--seeds COUNT]",
+		Short: "Simulate unions under faults and rogues, and demand every promise",
+		Long: `Simulate unions under faults and rogues, and demand every promise.
+
+A seed fixes the union and all that befalls it, so a run repeats exactly. One
+seed tells its story; several give a summary, and name those that failed.
+Any seed may have crashes, pauses, cuts, wrong clocks and amendments. Its last
+digit says what else: 2 and 3 have empty disks, old disks and twins; 5 to 7 a
+rogue; 8 a rogue and empty disks; 9 disasters that take a recover; and 4 both
+bad disks and disasters.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if seeds < 1 || opts.Frames && seeds > 1 {
+				return errors.New("give --seeds 1 or more, and --frames with one seed only")
+			}
+			if seeds == 1 {
+				opts.Log = cmd.OutOrStdout()
+			}
+			debug.SetGCPercent(400) // a run holds little, and drops a great deal
+			survey := sim.RunMany(cmd.Context(), first, seeds, atOnce, opts, func(r sim.Result) {
+				if r.Broken != nil {
+					cmd.Printf("seed %d BROKE %v\n", r.Seed, r.Broken)
+				}
+			})
+			if err := errors.Join(survey.Print(cmd.OutOrStdout()), cmd.Context().Err()); err != nil || len(survey.Broken) == 0 {
+				return err
+			}
+			return errReported
+		},
+	}
+	cmd.Flags().Uint64Var(&first, "seed", 1, "the seed, or the first of them")
+	cmd.Flags().IntVar(&seeds, "seeds", 1, "how many seeds to run")
+	cmd.Flags().IntVar(&atOnce, "parallel", runtime.GOMAXPROCS(0), "how many to run at once")
+	// Frames show why a seed fails. Off by default, as they bury the trace. Turn them on for one seed. Their cost was not measured
+	// (journal/simulator.md).
+	cmd.Flags().BoolVar(&opts.Frames, "frames", false, "print every frame too")
+	// This puts the condition of imports under faults. Off by default, as it changes what each seed does. Turn it on after a change to
+	// conditions or deletes. There is no gain to measure (journal/bug-w57-late-import-undoes-a-delete.md).
+	cmd.Flags().BoolVar(&opts.StillAbsent, "still-absent", false, "have clients create keys on the condition that imports use")
+	return cmd
+}

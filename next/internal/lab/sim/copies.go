@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/epoch"
+	"quayside.example/ledgerwatch/next/internal/store"
+	"quayside.example/ledgerwatch/next/reference"
+)
+
+// synced returns a shard's copy as a power cut would leave it now.
+func (l *ledger) synced(d *disk.Memory) *store.Copy {
+	s, err := store.Open(d.Crash(), l.w.checker, 0)
+	if err != nil {
+		panic(err)
+	}
+	return s.Copy(l.shard)
+}
+
+// holds reports whether a disk has synced a final entry, or records that come after it.
+func (l *ledger) holds(d *disk.Memory, p reference.Point) bool {
+	c := l.synced(d)
+	return c.Ran().Index >= p.Index && l.leadsTo(p, c.Ran()) || c.Find(p) != nil
+}
+
+// isFull reports whether a disk has synced the records, and all of the ledger from there to the present base.
+func (l *ledger) isFull(d *disk.Memory) bool {
+	c := l.synced(d)
+	_, _, hasGap := c.Gap()
+	return !hasGap && l.leadsTo(l.present.Base, c.Head())
+}
+
+// checkAcknowledged demands that a write is on three firms' disks at the moment when a client accepts it.
+func (l *ledger) checkAcknowledged(v *epoch.Vouches) {
+	for i := range v {
+		if p := l.w.processes[v[i].By.Seal.Process]; !p.isRogue() && !l.holds(p.ownDisk, v[i].Point) {
+			l.checkCopies(v[i].Point) // the shard may have moved while the receipt was on its way
+		}
+	}
+}
+
+// checkCopies demands that three firms hold a final entry. A rogue counts as one, and so does a disk that is lost and not yet made good.
+func (l *ledger) checkCopies(p reference.Point) {
+	firms := map[charter.Firm]bool{}
+	for _, m := range l.w.servers {
+		if m.ID == l.w.storm.rogue || l.w.isHurt(m) || l.holds(m.disk, p) {
+			firms[m.Firm] = true
+		}
+	}
+	if len(firms) < charter.Seats {
+		l.w.breach(durable, "shard %d: entry %d is synced at only %d firms", l.shard, p.Index, len(firms))
+	}
+}
+
+// auditCopies checks that some acknowledged write, and the newest, are still where they must be.
+func (w *world) auditCopies() (isLast bool) {
+	if writes := w.load.acknowledged; len(writes) > 0 {
+		for _, c := range []*call{pick(w, writes...), writes[len(writes)-1]} {
+			if !c.ledger.hasUndone(c.claim) {
+				c.ledger.checkCopies(c.point)
+			}
+		}
+	}
+	return false
+}

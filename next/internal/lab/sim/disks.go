@@ -1,0 +1,106 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/next/chain"
+	"quayside.example/ledgerwatch/next/epoch"
+)
+
+// A backup is a copy of a disk that nothing marks as one.
+type backup struct {
+	disk *disk.Memory
+}
+
+func (w *world) isHurt(m *machine) bool { return slices.Contains(w.storm.hurt, m) }
+
+// isLost reports whether the member in a seat cannot be counted on to close its epoch.
+func (w *world) isLost(seat chain.Process) bool {
+	m, p := w.machines[seat.Server], w.processes[seat]
+	return m.isGone || p != nil && p.diskNumber != m.replaced || m.ID == w.storm.rogue && w.storm.rogueIsLost
+}
+
+// mayBeDeceived reports whether a process may be on a disk that is old for an epoch, without knowing it.
+func (w *world) mayBeDeceived(p *process, e *epoch.Epoch) bool {
+	if !e.Seats.Has(p.ID) {
+		return false
+	}
+	seated := w.processes[e.Seats[e.Seats.Of(p.ID)]]
+	return seated != nil && seated != p && seated.began <= p.copiedAt
+}
+
+// tendDisks takes backups, and notices when every shard has three full members again.
+func (w *world) tendDisks() (isLast bool) {
+	for _, m := range w.servers {
+		if !w.isCalm() && (w.theme.disks || w.theme.disaster) {
+			m.backups = append(m.backups, backup{m.disk.Crash()})
+		}
+	}
+	hasTwin := slices.ContainsFunc(w.servers, func(m *machine) bool { return len(m.running) > 1 })
+	if len(w.storm.hurt) > 0 && !hasTwin && !slices.ContainsFunc(w.ledgers, (*ledger).isShort) {
+		w.logf("every shard has three full members")
+		w.storm.hurt = nil
+	}
+	return false
+}
+
+// isShort reports whether the shard has fewer than three full members.
+func (l *ledger) isShort() bool {
+	return slices.ContainsFunc(l.present.Seats[:], func(seat chain.Process) bool {
+		return l.w.isLost(seat) || !l.isFull(l.w.machines[seat.Server].disk)
+	})
+}
+
+// hurtDisk empties a disk, takes it back, or starts a second process on a copy. Only an empty one is no fault beside a rogue.
+func (w *world) hurtDisk(m *machine, d time.Duration) {
+	switch {
+	case slices.ContainsFunc(w.storm.hurt, func(other *machine) bool { return other != m }) || len(m.backups) == 0 || m.isGone:
+	case w.oneIn(3) || w.theme.rogue && m.ID != w.storm.rogue:
+		w.note("empty disks", m)
+		w.replaceDisk(m, disk.NewMemory(), d)
+	case len(m.running) == 1 && w.oneIn(2):
+		w.note("twins", m)
+		w.hurt(m)
+		m.copiedAt = w.now
+		w.after(d, pick(w, m.running[0], w.launch(m, m.disk.Crash())).end)
+	default:
+		w.note("old disks", m)
+		w.takeBack(m, d)
+	}
+}
+
+func (w *world) hurt(m *machine) {
+	m.replaced++
+	w.storm.hurt = append(w.storm.hurt, m)
+}
+
+func (w *world) takeBack(m *machine, d time.Duration) {
+	m.copiedAt = w.now
+	w.replaceDisk(m, pick(w, m.backups[len(m.backups)-1], pick(w, m.backups...)).disk.Crash(), d)
+}
+
+func (w *world) replaceDisk(m *machine, with *disk.Memory, d time.Duration) {
+	w.crash(m, d)
+	w.hurt(m)
+	m.disk = with
+}
+
+// destroy empties the disks of two of a shard's members. In a union of one shard it may take the third back too, so that nobody survives.
+func (w *world) destroy(_ *machine, d time.Duration) {
+	l := pick(w, w.ledgers...)
+	if len(w.storm.hurt) > 0 || l.present.Number == 0 || w.now < time.Second {
+		return
+	}
+	seats, spared := l.present.Seats.Servers(), w.rand.IntN(len(l.present.Seats))
+	w.note("disasters", seats, "but for", seats[spared])
+	for seat, id := range seats {
+		if seat != spared {
+			w.replaceDisk(w.machines[id], disk.NewMemory(), w.upTo(d))
+		} else if w.shards == 1 && w.oneIn(2) {
+			w.note("disasters with no survivor")
+			w.takeBack(w.machines[id], w.upTo(d))
+		}
+	}
+}

@@ -1,0 +1,119 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/charter/chartertest"
+	"quayside.example/ledgerwatch/next/reference"
+)
+
+// amend has the firms sign an amendment, and a client publish it for a while. They sign one at a time.
+func (w *world) amend(changes ...charter.Change) {
+	c := w.charter
+	if w.council.isAmending {
+		return
+	}
+	signed, deadline := chartertest.Propose(c, changes...), w.now+3*time.Second
+	w.logf("the firms sign %v", changes)
+	w.council.isAmending = true
+	w.until(300*time.Millisecond, func() bool {
+		if w.charter != c || w.now > deadline {
+			w.council.isAmending = false
+			return true
+		}
+		for _, p := range pick(w, w.clients...).running {
+			p.do(func() { p.session.Publish(signed) })
+		}
+		return false
+	})
+}
+
+func (w *world) newServerBeside(m *machine) charter.Change {
+	return chartertest.AddServer(fmt.Sprint("s", len(w.machines)+1), w.charter.FirmName(m.Firm))
+}
+
+func (w *world) changeMembers(m *machine, _ time.Duration) {
+	if w.charter.Version() >= 4 {
+		return
+	}
+	drain := charter.Change{Kind: charter.DrainServer, Name: m.Name}
+	w.amend(pick(w, [][]charter.Change{
+		{w.newServerBeside(m)},
+		{drain},
+		{w.newServerBeside(m), drain},
+		{chartertest.RotateKey(w.charter, m.Name)},
+		{chartertest.RotateKey(w.charter, pick(w, w.councillors...).Name)},
+		{{Kind: charter.SetTerm, Name: pick(w, "retention", "absence", "history"), Term: "2s"}},
+	}...)...)
+}
+
+// replaceGone evicts a server that is gone for good, and gives its firm another.
+func (w *world) replaceGone() {
+	for _, m := range w.servers {
+		if m.isGone && w.charter.Member(m.ID).Standing != charter.Evicted {
+			w.amend(w.newServerBeside(m), charter.Change{Kind: charter.EvictServer, Name: m.Name, Key: m.Key.String()})
+		}
+	}
+}
+
+// recoverAfter is how long the firms watch a shard that has lost two members.
+const recoverAfter = 3 * time.Second
+
+// recoverShards signs a `recover` for an epoch that has lost two members, and for no other.
+func (w *world) recoverShards() (isLast bool) {
+	for _, l := range w.ledgers {
+		e := l.present
+		sound := slices.DeleteFunc(slices.Clone(e.Seats[:]), w.isLost)
+		if len(sound) >= 2 || w.now-l.movedAt < recoverAfter {
+			continue
+		}
+		change := charter.Change{Kind: charter.Recover, Shard: l.shard, Epoch: e.Number, Term: dawn.Add(w.now).Format(time.RFC3339)}
+		hasSurvivor := len(sound) == 1 && l.isAllHeld()
+		if r := w.charter.NewestRecovery(l.shard); r != nil && r.Epoch == e.Number && l.canCarryOut(r, hasSurvivor) {
+			continue
+		}
+		if hasSurvivor {
+			change.Name = w.charter.Called(sound[0].Server)
+		} else {
+			change.Seats, change.Base = l.bestBase()
+		}
+		w.amend(change)
+	}
+	return false
+}
+
+func (l *ledger) canCarryOut(r *charter.Recovery, hasSurvivor bool) bool {
+	if r.Survivor != 0 {
+		return hasSurvivor
+	}
+	isGone := func(id charter.ID) bool { return l.w.machines[id].isGone }
+	return !slices.ContainsFunc(r.Seats[:], isGone) && l.synced(l.w.machines[r.Seats[0]].disk).Held().Index == r.BaseIndex
+}
+
+// isAllHeld reports whether each final entry is still on some disk.
+func (l *ledger) isAllHeld() bool {
+	for _, p := range l.line[1:] {
+		if !slices.ContainsFunc(l.w.servers, func(m *machine) bool { return !m.isGone && l.holds(m.disk, p) }) {
+			return false
+		}
+	}
+	return true
+}
+
+// bestBase returns the newest receipt that any disk has the records for, with that server and two of other firms.
+func (l *ledger) bestBase() (seats []string, base string) {
+	w := l.w
+	held := func(m *machine) reference.Point { return l.synced(m.disk).Held().Point }
+	ranked := slices.DeleteFunc(slices.Clone(w.servers), func(m *machine) bool { return m.ID == w.storm.rogue || !l.leadsTo(held(m), l.end()) })
+	slices.SortStableFunc(ranked, func(a, b *machine) int { return int(held(b).Index) - int(held(a).Index) })
+	firms := map[charter.Firm]bool{}
+	for _, m := range ranked {
+		if !firms[m.Firm] && len(seats) < charter.Seats {
+			seats, firms[m.Firm] = append(seats, w.charter.Called(m.ID)), true
+		}
+	}
+	return seats, charter.FormatBase(held(ranked[0]).Index, held(ranked[0]).Hash)
+}

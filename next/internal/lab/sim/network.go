@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/epoch"
+	"quayside.example/ledgerwatch/next/internal/frame"
+	"quayside.example/ledgerwatch/next/internal/transport"
+)
+
+// A link is one direction between two machines. Each lane keeps its order, as a connection does.
+type link struct {
+	cutUntil, lossyUntil, slowUntil time.Duration
+	holds                           bool // the cut delays frames to its end, and does not drop them
+	delay                           time.Duration
+	arrival                         [3]time.Duration // of each lane's last frame
+	refusedAt                       time.Duration
+	twin                            int // which of two processes it leads to
+}
+
+func (w *world) link(from, to charter.ID) *link {
+	l := w.links[[2]charter.ID{from, to}]
+	if l == nil {
+		l = &link{twin: w.rand.IntN(2)}
+		w.links[[2]charter.ID{from, to}] = l
+	}
+	return l
+}
+
+func (p *process) SendAll(frames []frame.Outgoing) {
+	for _, f := range frames {
+		p.Send(f.To, f.Frame)
+	}
+}
+
+func (p *process) Send(to transport.Peer, f frame.Frame) {
+	w, m := p.w, p.w.machines[to.Member]
+	b, _ := frame.Encode(f)
+	w.result.Trace = crc32.Update(w.result.Trace^uint32(w.now), crc32.IEEETable, b)
+	if w.overhear(p, f); m == nil || m == p.machine {
+		return
+	}
+	l, delay := w.link(p.ID, m.ID), w.latency/2+w.upTo(w.latency/2)
+	switch {
+	case w.now < l.cutUntil && !l.holds:
+		return
+	case w.now < l.cutUntil:
+		delay += l.cutUntil - w.now
+	case w.now < l.lossyUntil && w.oneIn(4):
+		if w.oneIn(4) {
+			p.refuse(l, to)
+		}
+		return
+	case w.now < l.slowUntil:
+		delay += w.upTo(l.delay)
+	}
+	if len(m.running) == 0 {
+		if !m.isDark {
+			p.refuse(l, to)
+		}
+		return
+	}
+	if receiver, arrival := m.running[l.twin%len(m.running)], &l.arrival[frame.Lane(f)]; receiver.peer == to {
+		*arrival = max(*arrival, w.now+delay)
+		receiver.after(*arrival-w.now, func() { receiver.receive(p, b) })
+	}
+}
+
+// refuse tells the process that a connection has failed, about as often as it would dial.
+func (p *process) refuse(l *link, to transport.Peer) {
+	if p.w.now-l.refusedAt > 50*time.Millisecond {
+		l.refusedAt = p.w.now
+		p.after(p.w.latency, func() { p.core.Closed(to) })
+	}
+}
+
+// hangUp closes the connections of a process that has ended.
+func (w *world) hangUp(p *process) {
+	for _, m := range slices.Concat(w.servers, w.clients, w.councillors) {
+		hasSpoken := w.link(m.ID, p.ID).arrival[transport.Fast] > p.began
+		for _, other := range m.running {
+			if hasSpoken && w.now >= w.link(p.ID, m.ID).cutUntil {
+				other.after(w.latency, func() { other.core.Closed(p.peer) })
+			}
+		}
+	}
+}
+
+func (p *process) receive(from *process, b []byte) {
+	if p.checker.Charter().Member(from.ID) == nil { // the transport would refuse its key
+		return
+	}
+	switch f, err := frame.Decode(p.checker, from.ID, b); {
+	case err == nil:
+		if p.w.Frames {
+			p.w.logf("%v > %v %s", from, p, describe(f))
+		}
+		p.core.Handle(from.peer, f)
+	case !from.isRogue() && !errors.Is(err, charter.ErrEarly):
+		p.w.breach(noCrash, "%v cannot decode a frame of %v: %v", p, from, err)
+	}
+}
+
+func describe(f frame.Frame) string {
+	var parts []string
+	add := func(format string, args ...any) { parts = append(parts, fmt.Sprintf(format, args...)) }
+	switch f := f.(type) {
+	case *frame.Statements:
+		for _, said := range f.Said {
+			switch s := said.(type) {
+			case *epoch.Vouch:
+				add("vouch %d/%d for %d:%s results=%t;", s.Shard, s.Epoch, s.Point.Index, s.Point.Hash.Short(), s.HasResults())
+			case *epoch.Report:
+				add("report %d/%d flags=%06b end=%d:%s complains=%v asks=%v marks=%v wishes=%v;",
+					s.Shard, s.Epoch, s.Flags, s.End.Index, s.End.Hash.Short(), s.Complains, s.Asks, s.Marks, s.Wishes)
+			default:
+				add("%T%+v;", s, s)
+			}
+		}
+	case *frame.Want:
+		add("%.200s", fmt.Sprintf("%+v", *f))
+	case *frame.Supply:
+		add("shard %d: %d entries, %d bytes", f.Shard, len(f.Entries), len(f.Bytes))
+	}
+	return fmt.Sprintf("%T %v", f, parts)
+}

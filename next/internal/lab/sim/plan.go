@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/charter/chartertest"
+)
+
+// A plan is a union and the conditions that it runs in.
+type plan struct {
+	theme                    theme
+	firms, size, shards      int
+	stormFor, faultEvery     time.Duration
+	callEvery                time.Duration
+	latency, syncIn, batchIn time.Duration // at most, while nothing is wrong
+	roundEvery               time.Duration // of the council
+	retention, absence       time.Duration
+	cacheBytes               int
+}
+
+// A theme says what may happen besides crashes, pauses, cuts and amendments.
+type theme struct{ disks, rogue, disaster bool }
+
+// themes go by a seed's last digit.
+var themes = [10]theme{
+	2: {disks: true}, 3: {disks: true}, 4: {disks: true, disaster: true},
+	5: {rogue: true}, 6: {rogue: true}, 7: {rogue: true}, 8: {rogue: true, disks: true}, 9: {disaster: true},
+}
+
+func (w *world) drawPlan() {
+	const ms, s = time.Millisecond, time.Second
+	firms := pick(w, 4, 4, 5, 5, 7)
+	w.plan = plan{
+		theme: themes[w.result.Seed%10], firms: firms, size: firms + pick(w, 0, 0, 1, 2), shards: pick(w, 1, 1, 2, 3),
+		stormFor: pick(w, 10*s, 20*s, 40*s), faultEvery: pick(w, 500*ms, 1500*ms, 4*s), callEvery: pick(w, 30*ms, 100*ms, 300*ms),
+		latency: pick(w, ms/4, 2*ms, 20*ms), syncIn: pick(w, ms/4, 4*ms, 30*ms), batchIn: pick(w, 0, 0, ms, 12*ms),
+		roundEvery: pick(w, 20*ms, 50*ms, 200*ms),
+		retention:  pick(w, s, 5*s, time.Hour), absence: pick(w, s, 5*s, 10*time.Minute), cacheBytes: pick(w, 16<<10, 1<<20),
+	}
+	w.logf("%+v, %d firms, %d servers, %d shards, a storm of %v, latency %v, syncs %v, retention %v, absence %v",
+		w.theme, w.firms, w.size, w.shards, w.stormFor, w.latency, w.syncIn, w.retention, w.absence)
+}
+
+// found makes the charter, and starts its members.
+func (w *world) found() {
+	c, _ := chartertest.New(w.firms, w.size, 2, w.shards, func(d *charter.Draft) {
+		d.Limits = charter.DraftLimits{
+			Retention: charter.Duration(w.retention), Absence: charter.Duration(w.absence), History: charter.Duration(pick(w, 0, 3*time.Second)),
+		}
+	})
+	w.checker = charter.NewChecker(c)
+	for s := range charter.Shard(w.shards) {
+		w.ledgers = append(w.ledgers, newLedger(w, c, s))
+	}
+	if home := c.Home(0); w.theme.rogue {
+		w.storm.rogue = pick(w, home[0], home[0], home[1], home[2])
+	}
+	w.adopt(c)
+}

@@ -1,0 +1,197 @@
+package sim
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/internal/council/councillor"
+	"quayside.example/ledgerwatch/next/internal/frame"
+	"quayside.example/ledgerwatch/next/internal/loop"
+	"quayside.example/ledgerwatch/next/internal/server"
+	"quayside.example/ledgerwatch/next/internal/session"
+	"quayside.example/ledgerwatch/next/internal/transport"
+)
+
+// A machine is where one member runs.
+type machine struct {
+	*charter.Member
+	file      *charter.Charter // that it is started with
+	disk      *disk.Memory
+	backups   []backup
+	replaced  int           // how often its disk has been
+	copiedAt  time.Duration // when it was last started on a copy of that
+	running   []*process    // two if it has a twin
+	skew      time.Duration
+	slowUntil time.Duration // its disk
+	fullUntil time.Duration // likewise
+	isDark    bool          // while no process runs, it does not even refuse connections
+	isGone    bool          // for good
+}
+
+func (m *machine) String() string { return m.Name }
+
+// A core is a member's decisions.
+type core interface {
+	Handle(transport.Peer, frame.Frame)
+	Closed(transport.Peer)
+	Tick()
+}
+
+// A process is one run of a member's program, and the [loop.Host] of its core.
+type process struct {
+	w *world
+	*machine
+	peer    transport.Peer // as others see it
+	checker *charter.Checker
+	began   time.Duration
+
+	core       core
+	flush      func()
+	server     server.Core // one of these three is the core
+	session    *session.Session
+	councillor *councillor.Node
+
+	ownDisk    *disk.Memory
+	diskNumber int // its machine's count of replaced disks, when it had that one
+
+	hasEnded, isFlushDue bool
+	pausedUntil          time.Duration
+	held                 []func() // by a pause
+}
+
+func (w *world) start(m *machine) {
+	if len(m.running) == 0 && !m.isGone {
+		w.launch(m, m.disk)
+	}
+}
+
+func (w *world) launch(m *machine, d *disk.Memory) *process {
+	p := &process{w: w, machine: m, peer: transport.Peer{Member: m.ID}, checker: w.checker.Beside(m.file), began: w.now, ownDisk: d, diskNumber: m.replaced}
+	m.running, m.isDark = append(m.running, p), false
+	w.logf("%v starts", m)
+	open, period := p.openServer, server.TickEvery
+	if m.Role == charter.Client {
+		open, period = p.openSession, session.TickEvery
+	} else if m.Role == charter.Councillor {
+		open, period = p.openCouncillor, councillor.TickEvery
+	}
+	p.must(open())
+	tick := func() { p.core.Tick() }
+	w.until(period+w.upTo(period/100), func() bool {
+		if !p.isPaused() {
+			p.do(tick)
+		}
+		return p.hasEnded
+	})
+	return p
+}
+
+func (p *process) must(err error) {
+	if err != nil {
+		p.w.breach(noCrash, "%v has failed: %v", p, err)
+	}
+}
+
+func (p *process) isPaused() bool { return p.w.now < p.pausedUntil }
+
+// do runs something on the process's goroutine, and ends the batch then or a little later.
+func (p *process) do(act func()) {
+	switch {
+	case p.hasEnded:
+	case p.isPaused() || len(p.held) > 0:
+		p.held = append(p.held, act)
+	case p.w.batchIn == 0:
+		act()
+		p.flush()
+	default:
+		if act(); !p.isFlushDue {
+			p.isFlushDue = true
+			p.w.after(p.w.upTo(p.w.batchIn), p.endBatch)
+		}
+	}
+}
+
+func (p *process) endBatch() {
+	if p.isFlushDue = false; !p.hasEnded && !p.isPaused() {
+		p.flush()
+	}
+}
+
+func (p *process) after(d time.Duration, act func()) { p.w.after(d, func() { p.do(act) }) }
+
+func (p *process) pause(d time.Duration) {
+	p.pausedUntil = max(p.pausedUntil, p.w.now+d)
+	p.w.after(d, func() {
+		held := p.held
+		p.held = nil
+		for _, act := range held {
+			p.do(act)
+		}
+	})
+}
+
+// end kills the process. What it had committed but not synced may or may not be on its disk.
+func (p *process) end() {
+	if p.hasEnded {
+		return
+	}
+	w, m := p.w, p.machine
+	p.hasEnded, m.running = true, slices.DeleteFunc(slices.Clone(m.running), func(other *process) bool { return other == p })
+	m.disk = pick(w, p.ownDisk.Crash, p.ownDisk.Crash, p.ownDisk.Clone)()
+	for _, twin := range m.running {
+		m.disk, twin.diskNumber = twin.ownDisk, m.replaced
+	}
+	w.checkDocket(p)
+	if p.councillor != nil {
+		w.council.Log(m.ID).Crash()
+	}
+	if !m.isDark {
+		w.hangUp(p)
+	}
+}
+
+func (m *machine) kill() {
+	for _, p := range m.running {
+		p.end()
+	}
+}
+
+func (p *process) Now() time.Duration          { return p.w.now - p.began }
+func (p *process) Wall() time.Time             { return dawn.Add(p.w.now + p.skew) }
+func (*process) Congested(transport.Peer) bool { return false }
+func (*process) Sent() transport.Tally         { return transport.Tally{} }
+
+func (p *process) Random(b []byte) {
+	for i := range b {
+		b[i] = byte(p.w.rand.Uint32())
+	}
+}
+
+func (p *process) Go(_ loop.Payer, job func() func()) {
+	p.after(p.w.upTo(5*time.Millisecond), func() {
+		if then := job(); then != nil {
+			p.after(p.w.upTo(5*time.Millisecond), then)
+		}
+	})
+}
+
+func (p *process) logger() *slog.Logger {
+	if p.w.Log == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(p, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+		if a.Key == slog.TimeKey || a.Key == slog.LevelKey {
+			return slog.Attr{}
+		}
+		return a
+	}}))
+}
+
+// Write takes a line of the process's log.
+func (p *process) Write(line []byte) (int, error) {
+	p.w.logf("%v %s", p, line[:len(line)-1])
+	return len(line), nil
+}
