@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/next/internal/lab/rogue"
+	"quayside.example/ledgerwatch/next/internal/member"
+	"quayside.example/ledgerwatch/next/internal/server"
 	"quayside.example/ledgerwatch/next/internal/session"
 	"quayside.example/ledgerwatch/next/reference"
 	"quayside.example/ledgerwatch/next/reference/referencetest"
@@ -60,6 +62,7 @@ func (w *world) insist(op session.Op, open []int) {
 
 func (w *world) awaitHome() (isDone bool) {
 	w.replaceGone()
+	w.discardFrozen()
 	w.result.Home = w.now - w.stormFor
 	if away := slices.IndexFunc(w.ledgers, (*ledger).isAway); away >= 0 {
 		if w.result.Home > homeWithin {
@@ -98,4 +101,21 @@ func (l *ledger) String() string {
 		}
 	}
 	return string(text)
+}
+
+// discardFrozen does as an operator would with a copy that a `recover` has left frozen. Nothing else may freeze one.
+func (w *world) discardFrozen() {
+	for _, m := range w.servers {
+		for _, p := range m.running {
+			for _, seat := range p.node().Status().Seats {
+				if seat.State == member.Frozen.String() && w.ledgers[seat.Shard].present.Era > 0 {
+					w.note("frozen copies", m, seat.Shard)
+					w.crash(m, 100*time.Millisecond)
+					w.logf("discarding gives: %v", server.WithOfflineDisk(m.disk, func(o *server.Offline) error { return o.Discard(seat.Shard) }))
+					w.storm.hurt = append(w.storm.hurt, m)
+					return
+				}
+			}
+		}
+	}
 }

@@ -27,6 +27,7 @@ type call struct {
 	claim  // of its receipt
 	place
 	request wire.Hash
+	result  []byte
 }
 
 const busyKeys = 3 // of each shard
@@ -96,7 +97,7 @@ func (w *world) endCall(c *call, r *session.Result, err error) {
 
 func (w *world) accept(c *call, r *session.Result) {
 	receipt := r.Signed()
-	c.request = receipt.Request.Digest()
+	c.request, c.result = receipt.Request.Digest(), receipt.Result
 	c.Outcome, c.Conflict, c.Found, c.Revision, c.Index = history.Answered, r.Conflict, r.Found, r.Revision, r.Index
 	c.claim, w.load.seen[c.Key] = claim{receipt.Epoch.Number, receipt.Vouches[0].Point}, r.Revision
 	if c.Kind == reference.Get {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -30,12 +31,12 @@ func (l *ledger) checkHistory() {
 		case c.Outcome == history.Unknown || l.hasUndone(c.claim):
 			unknown = append(unknown, c)
 		case c.Kind == reference.Get:
-			answered, c.place = append(answered, c), l.placeOfRead(c)
+			answered = append(answered, c)
 		default:
 			answered, writes[c.request] = append(answered, c), c
 		}
 	}
-	l.replayWrites(func(at place, o history.Operation, request wire.Hash, hasChanged bool) {
+	outcomes := l.replay(func(at place, o history.Operation, request wire.Hash, hasChanged bool) {
 		if c := writes[request]; c != nil {
 			c.place = at
 			return
@@ -50,6 +51,11 @@ func (l *ledger) checkHistory() {
 			answered, unknown = append(answered, &call{Operation: o, place: at}), slices.Delete(unknown, i, i+1)
 		}
 	})
+	for _, c := range answered {
+		if c.Kind == reference.Get {
+			c.place = l.placeOfRead(c, outcomes[c.point])
+		}
+	}
 	slices.SortStableFunc(answered, func(a, b *call) int { return cmp.Or(cmp.Compare(a.index, b.index), a.position-b.position) })
 	var h history.History
 	for _, c := range answered {
@@ -61,15 +67,21 @@ func (l *ledger) checkHistory() {
 }
 
 // placeOfRead puts the reads of entries that need no sync, which may not be in the final ledger, after the last entry that does.
-func (l *ledger) placeOfRead(c *call) place {
-	if synced := l.lastSynced(c.point); synced != c.point {
-		return place{synced.Index, reference.MaxRequests}
+func (l *ledger) placeOfRead(c *call, o *reference.Outcome) place {
+	synced := l.lastSynced(c.point)
+	if synced == c.point && o != nil {
+		for i := range o.Results {
+			if bytes.Equal(o.Encoded(i), c.result) {
+				return place{synced.Index, i}
+			}
+		}
 	}
-	return place{c.point.Index, slices.IndexFunc(l.entries[c.point].Requests, func(q reference.Request) bool { return q.Digest() == c.request })}
+	return place{synced.Index, reference.MaxRequests}
 }
 
-// replayWrites runs the final ledger, and visits each write where it is decided.
-func (l *ledger) replayWrites(visit func(at place, o history.Operation, request wire.Hash, hasChanged bool)) {
+// replay runs the final ledger, and visits each write where it is decided.
+func (l *ledger) replay(visit func(at place, o history.Operation, request wire.Hash, hasChanged bool)) map[reference.Point]*reference.Outcome {
+	outcomes := map[reference.Point]*reference.Outcome{}
 	replay, decided := l.synced(disk.NewMemory()), map[wire.Hash]bool{}
 	for _, p := range l.line[1:] {
 		e := l.entries[p]
@@ -77,8 +89,9 @@ func (l *ledger) replayWrites(visit func(at place, o history.Operation, request 
 		outcome := replay.Run()
 		if outcome == nil {
 			l.w.breach(serves, "shard %d: the final entry %d cannot be run", l.shard, p.Index)
-			return
+			break
 		}
+		outcomes[p] = outcome
 		for i, r := range outcome.Results {
 			q := &e.Requests[i]
 			if q.IsRead() || !r.Status.Succeeded() || decided[r.Request] {
@@ -93,6 +106,7 @@ func (l *ledger) replayWrites(visit func(at place, o history.Operation, request 
 			}, r.Request, r.Changed())
 		}
 	}
+	return outcomes
 }
 
 // eraAt returns the era in which an entry became final.

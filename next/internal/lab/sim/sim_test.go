@@ -1,0 +1,31 @@
+package sim_test
+
+import (
+	"io"
+	"runtime"
+	"testing"
+
+	"quayside.example/ledgerwatch/next/internal/lab/sim"
+)
+
+func TestSeedsKeepEveryPromise(t *testing.T) {
+	survey := sim.RunMany(t.Context(), 1, 40, runtime.GOMAXPROCS(0), sim.Options{}, func(r sim.Result) {
+		if r.Broken != nil {
+			t.Errorf("`ledgerwatch-lab sim --seed %d` breaks %v", r.Seed, r.Broken)
+		}
+	})
+	for _, what := range []string{"calls answered", "calls unknown", "epochs", "eras", "amendments", "old disks", "power cuts", "rogues exposed"} {
+		if survey.Counts[what] == 0 {
+			t.Errorf("these seeds have no %s", what)
+		}
+	}
+}
+
+func TestASeedRepeatsWhateverItTells(t *testing.T) {
+	for _, seed := range []uint64{1, 4, 8} {
+		first, second := sim.Run(seed, sim.Options{StillAbsent: true}), sim.Run(seed, sim.Options{StillAbsent: true, Log: io.Discard, Frames: true})
+		if first.Trace != second.Trace || first.Broken != nil {
+			t.Errorf("seed %d gave the traces %x and %x, and broke %v", seed, first.Trace, second.Trace, first.Broken)
+		}
+	}
+}
