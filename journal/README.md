@@ -123,6 +123,7 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 
 - [lab.md](lab.md): faults, load and histories on real processes.
 - [lab-third-design.md](lab-third-design.md): councillors in the lab, what the council costs, and a wrong guess in the model of a delete.
+- [rogues-third-design.md](rogues-third-design.md): how a rogue wraps the real server, and what playing them found.
 - [chaos.md](chaos.md): random faults and hostile input on real processes, and what they found.
 - [blackbox.md](blackbox.md): checking the promises from outside, on one machine and on eight.
 - [deploying.md](deploying.md): trying the systemd units and the dashboard, and what is still untried.
@@ -395,6 +396,7 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-a54-false-refusal-in-a-gone-span.md](bug-a54-false-refusal-in-a-gone-span.md): what a client did not accept is given up one by one.
 - [bug-a58-result-held-until-its-release.md](bug-a58-result-held-until-its-release.md): a true result that is late still has another firm's signature.
 - [bug-a59-lie-behind-thousands-of-refusals.md](bug-a59-lie-behind-thousands-of-refusals.md): open; a witness takes 64 signatures from a firm at a time.
+- [bug-a442-stray-hides-the-other-side.md](bug-a442-stray-hides-the-other-side.md): a swapped vouch displaced the one that would have proven a fork.
 
 **Crashes (C)**
 
@@ -564,6 +566,9 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-h290-held-txn-keeps-its-turn.md](bug-h290-held-txn-keeps-its-turn.md): a Txn that waited for confirmation held up plain ones on its key.
 - [bug-h291-confirmed-txn-starves.md](bug-h291-confirmed-txn-starves.md): open; a confirmed Txn that compares the value does not apply on a busy key.
 - [bug-h292-a-lie-fails-conditional-writes.md](bug-h292-a-lie-fails-conditional-writes.md): after any proof, conditional writes were refused.
+- [bug-h440-leader-spoils-writes.md](bug-h440-leader-spoils-writes.md): a leader that stripped signatures gave no ground for a complaint.
+- [bug-h441-feigned-stop.md](bug-h441-feigned-stop.md): a member could end every epoch by claiming a peer's wish.
+- [bug-h443-large-reads-through-a-follower.md](bug-h443-large-reads-through-a-follower.md): a follower held every value that a client did not read.
 - [bug-h300-one-program-takes-a-gateway.md](bug-h300-one-program-takes-a-gateway.md): connections and memory are now shared out among callers.
 - [bug-h301-certificate-read-once.md](bug-h301-certificate-read-once.md): the TLS files are read again, and the etcd port answers `/version` and `/health`.
 - [bug-h256-reads-of-a-waived-signer.md](bug-h256-reads-of-a-waived-signer.md): true reads that a waived server had signed were given up.

@@ -162,7 +162,7 @@ func (f *follower) forward(c call) {
 			return
 		}
 	}
-	if len(f.forwarded) >= forwardedCalls || bytes >= forwardedBytes {
+	if len(f.forwarded) >= forwardedCalls || bytes >= forwardedBytes || f.m.srv.Congested(c.from) {
 		f.m.srv.Out.Shed(c.from, request)
 		return
 	}

@@ -49,6 +49,8 @@ type Host interface {
 	Logged(batch uint64, by chain.Process, s charter.Shard, entry reference.Point) *epoch.SignedVouch
 	CouncilIsAlive() bool
 	HasRoom() bool
+	// Congested reports whether a client has left many replies unread.
+	Congested(client transport.Peer) bool
 	// Contradicted is given a peer's vouch that cannot be right if this server's own ledger and results are.
 	Contradicted(e *epoch.Certified, v *epoch.SignedVouch)
 	// Unanswered is told, again and again, of a member of which this server complains.

@@ -17,6 +17,8 @@ const (
 	frameBytes = 2 << 20
 	// mostAnswers bounds those that wait for a receiver that does not read. It will ask again for the rest.
 	mostAnswers = 1 << 14
+	// mostHeld bounds their values in the same way. Only a follower holds any: those that it passes back.
+	mostHeld = 8 << 20
 )
 
 // An Outbox is for one goroutine. The zero value is empty.
@@ -37,6 +39,7 @@ type receiver struct {
 	forwarded []frame.Call
 	shed      []wire.Hash
 	answers   []answer
+	held      int // the bytes of their values
 }
 
 type answer struct {
@@ -59,8 +62,8 @@ func (o *Outbox) to(peer transport.Peer) *receiver {
 
 // Answer queues a result. Its value is loaded only when the receiver has room for it, so a few small requests cannot fill the server's memory.
 func (o *Outbox) Answer(to transport.Peer, v *epoch.Vouches, a frame.Answer, load func() reference.Value) {
-	if r := o.to(to); len(r.answers) < mostAnswers {
-		r.answers = append(r.answers, answer{a, v, load})
+	if r := o.to(to); len(r.answers) < mostAnswers && r.held+len(a.Value) <= mostHeld {
+		r.answers, r.held = append(r.answers, answer{a, v, load}), r.held+len(a.Value)
 	}
 }
 
@@ -156,7 +159,7 @@ func (r *receiver) frames(out []frame.Outgoing, shards int) []frame.Outgoing {
 		send(&frame.Requests{Calls: calls[:n]})
 		calls = calls[n:]
 	}
-	*r = receiver{peer: r.peer, answers: r.answers}
+	*r = receiver{peer: r.peer, answers: r.answers, held: r.held}
 	return out
 }
 
@@ -166,7 +169,7 @@ func (r *receiver) replies() *frame.Replies {
 	all := make([]frame.Answer, 0, min(len(r.answers), frame.MaxCalls))
 	for bytes, first := 0, 0; n < cap(all) && bytes < frameBytes; n++ {
 		a := &r.answers[n]
-		if a.load != nil {
+		if r.held -= len(a.Value); a.load != nil {
 			if a.Value = a.load(); a.Value == nil {
 				continue
 			}

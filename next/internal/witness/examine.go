@@ -6,6 +6,7 @@ import (
 
 	"quayside.example/ledgerwatch/next/epoch"
 	"quayside.example/ledgerwatch/next/evidence"
+	"quayside.example/ledgerwatch/next/internal/frame"
 	"quayside.example/ledgerwatch/next/internal/loop"
 	"quayside.example/ledgerwatch/next/internal/store"
 	"quayside.example/ledgerwatch/next/reference"
@@ -64,7 +65,7 @@ func (w *Witness) examine(l lane, q *inquiry) {
 		return
 	}
 	if q.looks++; !isHere && r != nil && q.looks == 1 {
-		r.strays = append(r.strays[max(0, len(r.strays)+1-keptStrays):], v)
+		w.noteStray(c, r, v, others)
 	}
 	start, canReplay := startFor(c, v, others)
 	switch {
@@ -75,6 +76,18 @@ func (w *Witness) examine(l lane, q *inquiry) {
 		w.queue(l, q)
 	case own != nil, q.mayChallenge && !isHere && v.Point.Index > c.Floor().Index && !c.IsEmpty():
 		w.cfg.Docket.Challenge(v)
+	}
+}
+
+// noteStray keeps a vouch for a ledger that is not here, and shows the third member the nearest that is.
+// The swap would not: it passes on only the newest, which may now be the stray itself.
+func (w *Witness) noteStray(c *store.Copy, r *record, v *epoch.SignedVouch, others []*epoch.SignedVouch) {
+	if slices.ContainsFunc(r.strays, func(o *epoch.SignedVouch) bool { return o.Point == v.Point }) {
+		return
+	}
+	r.strays = append(r.strays[max(0, len(r.strays)+1-keptStrays):], v)
+	if i := slices.IndexFunc(others, func(o *epoch.SignedVouch) bool { return c.Has(o.Point) }); i >= 0 {
+		w.share(r, frame.Sighting{Said: &others[i].Vouch, By: others[i].By})
 	}
 }
 

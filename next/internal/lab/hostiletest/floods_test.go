@@ -23,7 +23,7 @@ func TestLongAskingForMuchAndReadingNothing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newSiege(t)
 			large, asked := s.write(s.noise(reference.MaxValue)), uint64(0)
-			before := s.honest.Poll(s.Context()).Shards
+			before := s.poll().Shards
 			s.flood("c1", func(attacker *loop.Loop) {
 				for shard, key := range large {
 					calls := make([]frame.Call, 16)
@@ -37,7 +37,7 @@ func TestLongAskingForMuchAndReadingNothing(t *testing.T) {
 			})
 			s.withstood("reads of large values")
 			var ended uint64
-			for shard, now := range s.honest.Poll(s.Context()).Shards {
+			for shard, now := range s.poll().Shards {
 				ended += now.Epoch - before[shard].Epoch
 			}
 			t.Logf("%d epochs ended", ended)
@@ -53,7 +53,7 @@ func TestInventedIncarnations(t *testing.T) {
 	key, err := keyfile.Read(s.KeyFile(villain))
 	s.Must(err)
 	var said [][]byte
-	for _, shard := range s.honest.Poll(s.Context()).Shards {
+	for _, shard := range s.poll().Shards {
 		end := reference.Point{Index: 1 << 40}
 		for _, statement := range []epoch.Statement{
 			&epoch.Report{Shard: shard.Shard, Epoch: shard.Epoch, Flags: epoch.Stopped | epoch.HasEnd, End: end, Asks: s.Charter.Servers()},

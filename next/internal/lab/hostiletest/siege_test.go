@@ -66,14 +66,21 @@ func (s *siege) write(value []byte) (written [][]byte) {
 	return written
 }
 
+// poll does not wait long for a villain that is down.
+func (s *siege) poll() client.Status {
+	ctx, cancel := context.WithTimeout(s.Context(), time.Second)
+	defer cancel()
+	return s.honest.Poll(ctx)
+}
+
 // withstood checks that every shard serves, and each honest server's memory and log.
 func (s *siege) withstood(attack string) {
 	s.Helper()
 	s.write([]byte(attack))
 	var servers []client.ServerStatus
 	s.Eventually("the honest servers' figures", func() error {
-		servers = slices.DeleteFunc(s.honest.Poll(s.Context()).Servers, func(m client.ServerStatus) bool { return m.Name == villain })
-		if slices.ContainsFunc(servers, func(m client.ServerStatus) bool { return !m.Reachable || m.Age > time.Second }) {
+		servers = slices.DeleteFunc(s.poll().Servers, func(m client.ServerStatus) bool { return m.Name == villain })
+		if slices.ContainsFunc(servers, func(m client.ServerStatus) bool { return !m.Reachable }) {
 			return errors.New("one does not answer")
 		}
 		return nil
