@@ -47,6 +47,7 @@ const (
 	ForManifest    Purpose = "manifest"    // a server says what a copy of its disk holds
 	ForAttestation Purpose = "attestation" // a replica has seen all three commit the log up to a point
 	ForDecisions   Purpose = "decisions"   // a councillor has applied a block of the council's log
+	ForClaim       Purpose = "claim"       // a member says which keys a range held at a revision
 
 	ForAcknowledgement Purpose = "acknowledgement" // a challenge has reached its server
 )

@@ -138,6 +138,9 @@ func (s *scan) object(t reflect.Type) error {
 		if i < 0 {
 			return s.errorAt(at, "unknown field %s: the fields here are %s", name, strings.Join(known, ", "))
 		}
+		if strings.HasSuffix(t.Field(i).Tag.Get("json"), ",string") {
+			return s.value(reflect.TypeFor[string](), name, slices.Contains(required, field))
+		}
 		return s.value(t.Field(i).Type, name, slices.Contains(required, field))
 	})
 	if err != nil {

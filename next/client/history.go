@@ -39,11 +39,11 @@ func (c *Client) History(ctx context.Context, key []byte, options HistoryOptions
 	if err != nil {
 		return nil, err
 	}
-	page, from := new(evidence.History), options.From
+	page, from := &evidence.History{Salts: map[uint64]evidence.Salt{}}, options.From
 	if from == (reference.Link{}) {
 		page.Receipt, from = result.Signed(), result.Heads.OfKey
 	}
-	page.Versions, err = c.versions(ctx, key, from, options.Limit)
+	page.Versions, err = c.versions(ctx, key, from, options.Limit, page.Salts)
 	switch {
 	case err != nil:
 		return nil, err
@@ -59,7 +59,7 @@ func (c *Client) History(ctx context.Context, key []byte, options HistoryOptions
 
 // versions returns up to limit of a key's versions, from a link back. Each has the hash that the link before it names.
 // A server is asked until it gives less than it could. Then the next has its turn, so that none can feed the client slowly.
-func (c *Client) versions(ctx context.Context, key []byte, from reference.Link, limit int) (list []*reference.Version, err error) {
+func (c *Client) versions(ctx context.Context, key []byte, from reference.Link, limit int, salts map[uint64]evidence.Salt) (list []*reference.Version, err error) {
 	var holders []charter.ID
 	shard := c.Charter().ShardOf(key)
 	c.call(func() { holders = c.session.Holders(shard) })
@@ -74,7 +74,7 @@ func (c *Client) versions(ctx context.Context, key []byte, from reference.Link, 
 			holders, inVain = slices.Delete(holders, turn, turn+1), 0
 			continue
 		}
-		found := follow(&ask, encoded)
+		found := follow(&ask, encoded, salts)
 		inVain++
 		if len(found) > 0 {
 			list, from, inVain = append(list, found...), found[len(found)-1].OfKey, 0
@@ -89,13 +89,18 @@ func (c *Client) versions(ctx context.Context, key []byte, from reference.Link, 
 	return list, nil
 }
 
-// follow returns as many of an answer's versions as are truly those that were asked for.
-func follow(ask *frame.HistoryAsk, encoded [][]byte) (list []*reference.Version) {
+// follow returns as many of an answer's versions as are truly those that were asked for, and notes their salts.
+// Those are only the server's word, but a wrong one makes no false value pass.
+func follow(ask *frame.HistoryAsk, encoded [][]byte, salts map[uint64]evidence.Salt) (list []*reference.Version) {
 	link := ask.From
 	for _, b := range encoded[:min(len(encoded), ask.Limit)] {
-		v, err := link.Open(b)
+		var salt evidence.Salt
+		v, err := link.Open(b[copy(salt[:], b):])
 		if err != nil || !bytes.Equal(v.Write.Key, ask.Key) {
 			break
+		}
+		if v.Write.Op == Put {
+			salts[v.Revision] = salt
 		}
 		list, link = append(list, v), v.OfKey
 	}

@@ -118,7 +118,7 @@ func (m *model) apply(c *modelCall) seen {
 		return seen{status: reference.Conflict, before: s.before}
 	case written && !m.terms.May(c.Client, charter.Write, c.Key):
 		return seen{status: reference.Denied}
-	case c.Op == reference.Delete && old.version == 0:
+	case c.Op == reference.Delete && old.version == 0 && (written || !stillAbsent):
 		return s
 	}
 	m.clock++

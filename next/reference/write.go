@@ -66,7 +66,8 @@ func (m *Machine) decide(w write) decision {
 }
 
 // apply is the whole of the rules for keys. To a caller a deleted key is absent, and at revision 0.
-// Its tombstone carries its history on, and shows that it has been written.
+// Its tombstone carries its history on, and shows that it has been written. The delete of an absent key leaves none,
+// unless its condition is that the key has never been written: that is how an import carries a deleted key over.
 func (m *Machine) apply(w write) decision {
 	key := RecordKey(w.Key)
 	old, err := ParseRecord(m.state.get(key))
@@ -80,7 +81,7 @@ func (m *Machine) apply(w write) decision {
 		d.status = Conflict
 	case old.Revision != 0 && !m.terms.May(w.Client, charter.Write, w.Key):
 		d = decision{status: Denied}
-	case w.Op == Put || old.Exists():
+	case w.Op == Put || old.Exists() || w.If && w.Expect == StillAbsent:
 		d.revision = m.proposal()
 		m.header.clock = Time(d.revision)
 		m.leaveVersion(w, key, &old, d.revision)

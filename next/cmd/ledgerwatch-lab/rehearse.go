@@ -15,6 +15,7 @@ var procedures = map[string]func(context.Context, rehearse.Options) error{
 	"upgrade": rehearse.Upgrade,
 	"restore": rehearse.Restore,
 	"recover": rehearse.Recover,
+	"migrate": rehearse.Migrate,
 	"firms":   rehearse.Firms,
 }
 

@@ -14,7 +14,7 @@ const module = "quayside.example/ledgerwatch/"
 // pure lists the packages on which a verdict rests.
 var pure = []string{
 	"wire", "keys", "internal/textfile", "internal/slips", "internal/strictjson",
-	"next/merkle", "next/charter", "next/chain", "next/trie", "next/reference", "next/epoch", "next/evidence",
+	"next/merkle", "next/charter", "next/chain", "next/trie", "next/reference", "next/epoch", "next/evidence", "next/export",
 }
 
 // impure matches the I/O, clocks and goroutines that the allowed imports would still let in.
@@ -56,7 +56,7 @@ func TestLinksNoNetworkOrStorage(t *testing.T) {
 func TestVerdictRestsOnNoIO(t *testing.T) {
 	allowed := []string{
 		"bytes", "cmp", "crypto/ed25519", "crypto/hmac", "crypto/sha256", "encoding/binary", "encoding/hex", "encoding/json",
-		"errors", "fmt", "iter", "maps", "math", "math/bits", "net/netip", "reflect", "regexp", "slices", "sort", "strconv",
+		"errors", "fmt", "hash", "io", "iter", "maps", "math", "math/bits", "net/netip", "reflect", "regexp", "slices", "sort", "strconv",
 		"strings", "sync", "sync/atomic", "time", "unicode", "unicode/utf8",
 	}
 	for _, name := range pure {

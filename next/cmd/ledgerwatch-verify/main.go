@@ -3,6 +3,7 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -11,13 +12,14 @@ import (
 	"os"
 
 	"quayside.example/ledgerwatch/next/evidence"
+	"quayside.example/ledgerwatch/next/export"
 	"quayside.example/ledgerwatch/next/internal/program"
-	"quayside.example/ledgerwatch/next/reference"
 )
 
 const usage = `Usage: ledgerwatch-verify --charter FILE [--json] EVIDENCE [ANSWER]
        ledgerwatch-verify --charter FILE [--json] [--value FILE] RECEIPT
        ledgerwatch-verify --charter FILE [--json] [--value FILE] HISTORY [PAGE...]
+       ledgerwatch-verify --charter FILE [--json] [--key KEY [--value FILE]] EXPORT...
        ledgerwatch-verify --version
 
 Says who did what, from the union's charter and the evidence alone. EVIDENCE is
@@ -26,6 +28,8 @@ of these files may be in base64, alone or within a header, JSON or a letter.
 
 HISTORY is a record's history, and each PAGE goes further back than the file
 before it. With --value, it also says which versions had that file's bytes.
+
+Each EXPORT continues the one before it. --key lists one key's versions in them.
 
 Exit status:
   0  guilt is proven, and the server is named
@@ -43,6 +47,7 @@ func run(args []string, stdout, stderr io.Writer) int {
 	flags.Usage = func() { fmt.Fprint(stderr, usage) }
 	charterPath := nonEmpty(flags, "charter")
 	valuePath := nonEmpty(flags, "value")
+	key := nonEmpty(flags, "key")
 	// JSON can be parsed. Off by default, as people read the verdicts. Give it in scripts. Nothing was measured, and it has no journal
 	// entry.
 	asJSON := flags.Bool("json", false, "")
@@ -66,7 +71,7 @@ func run(args []string, stdout, stderr io.Writer) int {
 		return exitNoVerdict
 	}
 
-	r := verify(*charterPath, paths, *valuePath)
+	r := verify(*charterPath, paths, *key, *valuePath)
 	switch {
 	case *asJSON:
 		line, _ := json.Marshal(r) // a report holds only strings, numbers and times that JSON can spell
@@ -91,10 +96,16 @@ func nonEmpty(flags *flag.FlagSet, name string) *string {
 	return value
 }
 
-func verify(charterPath string, paths []string, valuePath string) report {
+func verify(charterPath string, paths []string, key, valuePath string) report {
+	if isExport(paths[0]) {
+		return verifyExports(charterPath, paths, key, valuePath)
+	}
 	c, files, err := readAll(charterPath, paths)
 	if err != nil {
 		return noVerdict(err)
+	}
+	if key != "" || bytes.HasPrefix(files[0], []byte(export.Title)) {
+		return noVerdict(errors.New("--key goes only with exports, and an export must be a plain file"))
 	}
 	v, err := evidence.Judge(c, files[0], files[1:]...)
 	switch {
@@ -107,11 +118,5 @@ func verify(charterPath string, paths []string, valuePath string) report {
 	case v.Kind != evidence.KindReceipt && v.Kind != evidence.KindHistory:
 		return noVerdict(errors.New("--value goes with a receipt or a history, and this is neither"))
 	}
-	data, err := read(valuePath, reference.MaxValue)
-	if err != nil {
-		return noVerdict(err)
-	}
-	r := genuine(c, v)
-	r.findValue(v.Values, valuePath, data)
-	return r
+	return genuine(c, v).withValue(v.Values, valuePath)
 }

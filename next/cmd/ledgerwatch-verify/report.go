@@ -5,6 +5,8 @@ import (
 
 	"quayside.example/ledgerwatch/next/charter"
 	"quayside.example/ledgerwatch/next/evidence"
+	"quayside.example/ledgerwatch/next/export"
+	"quayside.example/ledgerwatch/next/reference"
 )
 
 // Scripts take 0 for a conviction, so nothing else may exit with it: not even --help or --version.
@@ -23,6 +25,7 @@ type report struct {
 	Firm     string             `json:"firm,omitempty"`
 	Guilt    *guilty            `json:"guilt,omitempty"`
 	History  *evidence.Timeline `json:"history,omitempty"`
+	Exports  []*export.Report   `json:"exports,omitempty"`
 	Holding  []string           `json:"value_revisions,omitzero"`     // with --value
 	Untested []string           `json:"untested_revisions,omitempty"` // with --value: those that come with no salt
 	Text     string             `json:"text"`
@@ -62,8 +65,15 @@ func noVerdict(err error) report {
 	return report{Verdict: "none", Exit: exitNoVerdict, Text: "NO VERDICT: " + err.Error()}
 }
 
-// findValue adds which of the stored values had the data of a file.
-func (r *report) findValue(values []evidence.StoredValue, path string, data []byte) {
+// withValue adds which of the stored values had the data of a file, if one is given.
+func (r report) withValue(values []evidence.StoredValue, path string) report {
+	if path == "" {
+		return r
+	}
+	data, err := read(path, reference.MaxValue)
+	if err != nil {
+		return noVerdict(err)
+	}
 	r.Holding = []string{}
 	for _, v := range values {
 		switch {
@@ -79,4 +89,5 @@ func (r *report) findValue(values []evidence.StoredValue, path string, data []by
 	} else if len(r.Holding) == 0 {
 		r.Text += fmt.Sprintf("\nThe value in %s matches NONE that is shown here, by the salts that the file gives. Every byte counts, a final newline too.", path)
 	}
+	return r
 }

@@ -14,6 +14,7 @@ import (
 	"quayside.example/ledgerwatch/next/charter"
 	"quayside.example/ledgerwatch/next/evidence"
 	"quayside.example/ledgerwatch/next/internal/gateway"
+	"quayside.example/ledgerwatch/next/internal/transfer"
 )
 
 func historyCommand() *cobra.Command {
@@ -53,8 +54,13 @@ FILE.2, FILE.3 and so on. Give them all to the verifier, in that order.`,
 		}
 		shown := struct {
 			*evidence.Timeline
-			Files []string `json:"files,omitempty"`
+			Files    []string                `json:"files,omitempty"`
+			Imported []transfer.ImportedPast `json:"imported,omitempty"`
 		}{Timeline: v.Timeline}
+		var before string
+		if shown.Imported, before, err = r.importedHistory(cmd, args[0]); err != nil {
+			return err
+		}
 		for i := 0; i < len(files) && *out != ""; i++ {
 			path := *out
 			if i > 0 {
@@ -71,7 +77,7 @@ FILE.2, FILE.3 and so on. Give them all to the verifier, in that order.`,
 		} else if v.Timeline.Earlier != 0 {
 			text += "--pages asks for them.\n"
 		}
-		if *out == "" {
+		if text += before; *out == "" {
 			return cli.Report(cmd, shown, text+"\n--out FILE saves this with its signatures.\n")
 		}
 		return cli.Report(cmd, shown, fmt.Sprintf("%s\nSaved. Anyone can check it with: ledgerwatch-verify --charter FILE %s\n", text, strings.Join(shown.Files, " ")))

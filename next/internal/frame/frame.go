@@ -62,6 +62,8 @@ const (
 	kindDefence
 	kindSightings
 	kindApproval
+	kindPageAsk
+	kindPage
 )
 
 // class is where the bytes of a frame are counted, unless it says otherwise.
@@ -118,6 +120,8 @@ var kinds = [...]struct {
 	kindDefence:    {func() Frame { return new(Defence) }, audit, clients | servers},
 	kindApproval:   {func() Frame { return new(Approval) }, council, clients | councillors},
 	kindSightings:  {func() Frame { return new(Sightings) }, audit, clients | servers},
+	kindPageAsk:    {func() Frame { return new(PageAsk) }, data, clients},
+	kindPage:       {func() Frame { return new(Page) }, data, servers},
 }
 
 // Lane returns the connection that a frame travels on.

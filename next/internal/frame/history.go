@@ -31,7 +31,7 @@ func (f *HistoryAsk) read(r *wire.Reader, _ *coder) {
 // A History answers the [HistoryAsk] with its ID. The asker checks each version against the link that leads to it.
 type History struct {
 	ID       uint64
-	Versions [][]byte // newest first
+	Versions [][]byte // newest first, each after its value's salt
 }
 
 func (*History) kind() kind  { return kindHistory }

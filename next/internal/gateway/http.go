@@ -59,6 +59,10 @@ func (g *Gateway) routes() map[string]route {
 		"POST /v1/charter":   g.amend,
 		"GET /v1/history":    g.history.serve,
 
+		"GET /v1/shards/{shard}/heads": g.serveHeads,
+		"POST /v1/shards/{shard}/page": g.servePage,
+		"POST " + LoadPath:             g.serveLoad,
+
 		"GET /v1/evidence":              func(w http.ResponseWriter, _ *http.Request) *Problem { return sendJSON(w, g.listed(false)) },
 		"GET /v1/cleared":               func(w http.ResponseWriter, _ *http.Request) *Problem { return sendJSON(w, g.listed(true)) },
 		"GET /v1/evidence/{id}":         g.serveEvidence,

@@ -171,6 +171,52 @@ paths:
         "200":
           description: The shards, by number.
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Shard"}}}}
+  /v1/shards/{shard}/heads:
+    get:
+      operationId: heads
+      tags: [records]
+      summary: A fresh receipt of a shard, at which its pages are read.
+      parameters:
+        - {name: shard, in: path, required: true, schema: {type: integer, minimum: 0}}
+        - {name: prefix, in: query, description: One that the gateway may read., schema: {type: string}}
+      responses:
+        "200":
+          description: The receipt's file.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Denied"}
+        "503": {$ref: "#/components/responses/Refused"}
+  /v1/shards/{shard}/page:
+    post:
+      operationId: page
+      tags: [records]
+      summary: A range of a shard's keys at a receipt, signed by two members. `ledgerwatch list` and `export` call this.
+      requestBody:
+        description: A query, as package export defines it.
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "200":
+          description: A claim, as package export defines it.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Denied"}
+        "503": {$ref: "#/components/responses/Refused"}
+  /v1/load:
+    post:
+      operationId: load
+      tags: [records]
+      summary: Writes up to 512 keys, each by itself. `ledgerwatch import` calls this.
+      description: After any error, some of the keys may have been written. The request is safe to repeat.
+      requestBody:
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "200":
+          description: A letter for each key. W is written, S was the same already, and D differs and was left alone.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Denied"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "504": {$ref: "#/components/responses/Unknown"}
   /v1/history:
     get:
       operationId: history

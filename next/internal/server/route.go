@@ -76,11 +76,9 @@ func (n *Node) route(from transport.Peer, f frame.Frame) {
 	case *frame.Supply:
 		n.shards.touch(f.Shard).Supplied(from.Member, f)
 	case *frame.HistoryAsk:
-		history := &frame.History{ID: f.ID}
-		if n.charter().May(from.Member, charter.Read, f.Key) {
-			history.Versions = n.store.Copy(n.charter().ShardOf(f.Key)).History(f.Key, f.From, f.Limit)
-		}
-		n.setup.Send(from, history)
+		n.setup.Send(from, n.history(from.Member, f))
+	case *frame.PageAsk:
+		n.setup.Send(from, n.claim(from.Member, f))
 	}
 }
 

@@ -7,27 +7,31 @@ import (
 	"quayside.example/ledgerwatch/next/internal/frame"
 )
 
-// A historyKey names an ask that is not answered yet.
-type historyKey struct {
+// asks are those that servers have not answered yet, each with what is to be done with its answer.
+type asks[T any] map[askKey]func(T)
+
+type askKey struct {
 	server charter.ID
 	id     uint64
+}
+
+func (a asks[T]) add(server charter.ID, id uint64, done func(T)) (forget func()) {
+	a[askKey{server, id}] = done
+	return func() { delete(a, askKey{server, id}) }
+}
+
+func (a asks[T]) answer(server charter.ID, id uint64, answer T) {
+	if done := a[askKey{server, id}]; done != nil {
+		delete(a, askKey{server, id})
+		done(answer)
+	}
 }
 
 // AskHistory asks a server for versions. It calls done with the unchecked answer, unless forget is called first.
 func (s *Session) AskHistory(server charter.ID, ask frame.HistoryAsk, done func(versions [][]byte)) (forget func()) {
 	ask.ID = s.random()
-	key := historyKey{server, ask.ID}
-	s.histories[key] = done
 	s.send(server, &ask)
-	return func() { delete(s.histories, key) }
-}
-
-func (s *Session) takeHistory(from *peer, f *frame.History) {
-	key := historyKey{from.id, f.ID}
-	if done := s.histories[key]; done != nil {
-		delete(s.histories, key)
-		done(f.Versions)
-	}
+	return s.histories.add(server, ask.ID, done)
 }
 
 // Holders returns the servers that may have a shard's versions: its members, and then the rest of its home. Those that are down come last.

@@ -64,7 +64,8 @@ type Session struct {
 	watching  watching
 	docket    *docket.Docket
 	sampleAt  time.Duration // when a seal is next passed on
-	histories map[historyKey]func([][]byte)
+	histories asks[[][]byte]
+	pages     asks[*frame.Page]
 }
 
 // A peer is what a session knows of a server or a councillor.
@@ -91,7 +92,7 @@ func New(cfg Config) (*Session, error) {
 		host: cfg.Host, checker: cfg.Checker, signer: charter.NewSigner(c, cfg.Key),
 		logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
 		shards: make([]shard, c.Shards()), sent: map[wire.Hash]*call{}, peers: map[charter.ID]*peer{},
-		watching: watching{on: cfg.Watch}, histories: map[historyKey]func([][]byte){},
+		watching: watching{on: cfg.Watch}, histories: asks[[][]byte]{}, pages: asks[*frame.Page]{},
 	}
 	if !c.Is(s.signer.Member, charter.Client) {
 		return nil, ErrNotClient
@@ -126,7 +127,9 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 	case *frame.Refusal:
 		p.refusal = f
 	case *frame.History:
-		s.takeHistory(p, f)
+		s.histories.answer(p.id, f.ID, f.Versions)
+	case *frame.Page:
+		s.pages.answer(p.id, f.ID, f)
 	case *frame.Docket, *frame.Evidence, *frame.Demand, *frame.Defence:
 		s.docket.Handle(from, f)
 	}

@@ -1,0 +1,54 @@
+package main
+
+import (
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+
+	"quayside.example/ledgerwatch/next/charter/chartertest"
+	"quayside.example/ledgerwatch/next/internal/gateway"
+	"quayside.example/ledgerwatch/next/internal/lab/labtest"
+	"quayside.example/ledgerwatch/next/internal/transfer"
+)
+
+func TestExports(t *testing.T) {
+	t.Chdir(t.TempDir())
+	u, ctx := labtest.InProcess(t, 4, 4, 1, 2), labtest.Context(t)
+	door := must(gateway.Open(gateway.Config{Charter: u.Charter, Key: chartertest.Key("c1"), Etcd: "127.0.0.1:0", HTTP: "127.0.0.1:0"}))
+	labtest.Background(t, door.Run)
+	g := &transfer.Gateway{URL: "http://" + door.HTTPAddress(), Transport: http.DefaultTransport, Patience: labtest.Patience, Parallel: 2}
+	must(g, g.Connect(ctx))
+	c, before := u.Client("c1"), ""
+	for _, day := range []string{"monday", "tuesday", "wednesday"} {
+		must(c.Put(ctx, []byte("a/1"), []byte(day+" morning")))
+		must(c.Put(ctx, []byte("a/1"), []byte(day+" evening")))
+		must(g.Export(ctx, transfer.ExportOptions{Path: day, Prefix: []byte("a/"), Since: before}))
+		before = day
+	}
+	monday := must(os.ReadFile("monday"))
+	for name, content := range map[string][]byte{"charter": u.Charter.File(), "cut": monday[:len(monday)-40], "ours": []byte("monday morning")} {
+		must(name, os.WriteFile(name, content, 0o600))
+	}
+	for _, c := range []struct {
+		line string
+		exit int
+		says string
+	}{
+		{"monday tuesday wednesday", exitGenuine, "1 records and 0 deleted keys, in 2 versions"},
+		{"monday tuesday --key a/1 --value ours", exitGenuine, "is the one that was put"},
+		{"tuesday --key a/1 --value ours", exitGenuine, "matches NONE"},
+		{"tuesday --key a/1", exitGenuine, "INCOMPLETE"},
+		{"monday --key a/2", exitGenuine, "never been written"},
+		{"tuesday --key a/2", exitGenuine, "had not changed"},
+		{"monday --key b/1", exitNoVerdict, "not of key"},
+		{"monday absent", exitNoVerdict, "absent"},
+		{"monday wednesday", exitInvalid, "does not continue"},
+		{"cut", exitInvalid, "cut short"},
+	} {
+		var said strings.Builder
+		if exit := run(strings.Fields("--charter charter "+c.line), &said, &said); exit != c.exit || !strings.Contains(said.String(), c.says) {
+			t.Errorf("%s: exit %d, want %d and %q in:\n%s", c.line, exit, c.exit, c.says, &said)
+		}
+	}
+}

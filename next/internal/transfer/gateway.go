@@ -1,0 +1,181 @@
+// Package transfer lists, exports and imports a union's records, through a gateway's HTTP door.
+// Package export defines the pages and the file. This one fetches them, tries again, and writes files.
+// Neither a gateway nor a server keeps any state for it.
+package transfer
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/evidence"
+	"quayside.example/ledgerwatch/next/export"
+	"quayside.example/ledgerwatch/next/internal/gateway"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// retryPause is the time between two tries of anything.
+const retryPause = 200 * time.Millisecond
+
+// A Gateway is where a gateway is, and how to call it.
+type Gateway struct {
+	URL       string
+	Transport http.RoundTripper
+	Patience  time.Duration // how long one step may keep failing before the whole is given up
+	Parallel  int           // how many shards are read, or batches written, at once
+	Keys      atomic.Int64  // counts those that were read or written so far
+
+	checker *charter.Checker
+	client  charter.ID // the gateway's
+}
+
+// Connect learns the gateway's charter and client, and must come first. It tries only once, so that a wrong address is told at once.
+func (g *Gateway) Connect(ctx context.Context) error {
+	var status gateway.Status
+	body, err := g.try(ctx, "/v1/status", nil)
+	if err == nil {
+		err = json.Unmarshal(body, &status)
+	}
+	if err != nil {
+		return gateway.Refused.Because("no gateway at %s answered (%v): give its HTTP address with --gateway", g.URL, err)
+	}
+	c, err := g.fetchCharter(ctx)
+	if err != nil {
+		return err
+	}
+	self := c.Named(status.Client)
+	if self == nil {
+		return fmt.Errorf("the gateway's charter has no client %q", status.Client)
+	}
+	g.checker, g.client = charter.NewChecker(c), self.ID
+	return nil
+}
+
+func (g *Gateway) fetchCharter(ctx context.Context) (*charter.Charter, error) {
+	file, err := g.call(ctx, g.Patience, "/v1/charter", nil)
+	if err != nil {
+		return nil, err
+	}
+	return charter.Parse(file)
+}
+
+func (g *Gateway) charter() *charter.Charter { return g.checker.Charter() }
+
+// scope returns all that the gateway may read under a prefix.
+func (g *Gateway) scope(prefix []byte) (export.Scope, error) {
+	s := export.Scope{Reader: g.client, Charter: g.charter().Version(), Prefix: prefix}
+	switch {
+	case len(prefix) > export.MaxPrefix:
+		return s, fmt.Errorf("the prefix has %d bytes, and the limit is %d", len(prefix), export.MaxPrefix)
+	case !s.Has(g.charter(), prefix):
+		return s, gateway.Denied.Because("the access rules do not let this gateway read the prefix %q: give one that it may read", prefix)
+	}
+	return s, nil
+}
+
+// heads returns a fresh receipt of a shard.
+func (g *Gateway) heads(ctx context.Context, shard charter.Shard, prefix []byte) (*evidence.Receipt, error) {
+	file, err := g.call(ctx, g.Patience, fmt.Sprintf("/v1/shards/%d/heads?prefix=%s", shard, url.QueryEscape(string(prefix))), nil)
+	if err != nil {
+		return nil, err
+	}
+	return decode[*evidence.Receipt](g.charter(), file)
+}
+
+func decode[T evidence.Item](c *charter.Charter, file []byte) (T, error) {
+	item, err := evidence.Decode(c.Union(), file)
+	wanted, ok := item.(T)
+	if !ok {
+		return wanted, errors.Join(errors.New("the gateway has answered with another file than was asked for"), err)
+	}
+	return wanted, nil
+}
+
+// page returns the claim that answers a query. The gateway has checked it.
+func (g *Gateway) page(ctx context.Context, patience time.Duration, q *export.Query) (*export.Claim, error) {
+	body, err := g.call(ctx, patience, fmt.Sprintf("/v1/shards/%d/page", q.At.Epoch.Shard), q.Append(nil))
+	if err != nil {
+		return nil, err
+	}
+	claim, r := new(export.Claim), wire.NewReader(body)
+	claim.Read(r)
+	g.Keys.Add(int64(len(claim.Rows)))
+	return claim, r.Done()
+}
+
+// call makes a request that is safe to repeat: a POST if there is a body, and otherwise a GET.
+func (g *Gateway) call(ctx context.Context, patience time.Duration, path string, body []byte) (answer []byte, err error) {
+	err = retry(ctx, patience, func() (err error) {
+		answer, err = g.try(ctx, path, body)
+		return err
+	})
+	return answer, err
+}
+
+// retry takes a step again while it is refused or unanswered.
+func retry(ctx context.Context, patience time.Duration, step func() error) error {
+	for began := time.Now(); ; {
+		err := step()
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if !mayPass(err) || time.Since(began) >= patience {
+			return err
+		}
+		time.Sleep(retryPause)
+	}
+}
+
+func mayPass(err error) bool { return is(err, gateway.Refused) || is(err, gateway.Unknown) }
+
+func is(err error, outcome gateway.Outcome) bool {
+	problem, ok := errors.AsType[*gateway.Problem](err)
+	return ok && problem.Outcome == outcome
+}
+
+func (g *Gateway) try(ctx context.Context, path string, body []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, g.Patience)
+	defer cancel()
+	method := http.MethodGet
+	if body != nil {
+		method = http.MethodPost
+	}
+	request, err := http.NewRequestWithContext(ctx, method, g.URL+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	response, err := g.Transport.RoundTrip(request)
+	if err != nil {
+		return nil, gateway.Refused.Because("the gateway does not answer: %v", err)
+	}
+	defer response.Body.Close()
+	answer, err := io.ReadAll(io.LimitReader(response.Body, max(charter.MaxFile, export.MaxClaim)))
+	if err == nil && response.StatusCode == http.StatusOK {
+		return answer, nil
+	}
+	problem := new(gateway.Problem)
+	if json.Unmarshal(answer, problem) != nil || problem.Outcome == "" {
+		return nil, gateway.Refused.Because("the answer, with the status %s, is cut short or is not a gateway's", response.Status)
+	}
+	return nil, problem
+}
+
+// each does something for the numbers below n, some at a time, until that fails.
+func each(ctx context.Context, n, atOnce int, do func(context.Context, int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
+	for i := range n {
+		group.Go(func() error { return do(ctx, i) })
+	}
+	return group.Wait()
+}
