@@ -24,8 +24,18 @@ func OpenFinal(c *charter.Checker, b []byte) (*Final, error) {
 // IsInherited reports whether the receipt is from before a union was founded.
 func (f *Final) IsInherited(c *charter.Charter) bool { return f.Epoch.Era < c.Founding().Version() }
 
-// Rank returns the receipt's place among those of its shard.
-func (f *Final) Rank() Rank { return Rank{f.Epoch.Era, f.Vouches[0].Point} }
+// OpenRank checks the proof that a point is final, which is either a [Final] or a [Certified] epoch with that base.
+func OpenRank(c *charter.Checker, proof []byte) (charter.Shard, Rank, error) {
+	e, r := new(Certified), wire.NewReader(proof)
+	if e.Read(r); r.Done() == nil {
+		return e.Shard, Rank{e.Era, e.Base}, e.Check(c)
+	}
+	f, err := OpenFinal(c, proof)
+	if err != nil {
+		return 0, Rank{}, err
+	}
+	return f.Epoch.Shard, Rank{f.Epoch.Era, f.Vouches[0].Point}, nil
+}
 
 // A Rank orders the disks that survive a disaster by their receipts. The length of a ledger would
 // not do: anyone can append to one, and an honest server's may end on a branch that was abandoned.

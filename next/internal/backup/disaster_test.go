@@ -207,15 +207,8 @@ func TestAShardWhoseServersAreAllGoneBeginsEmptyOnOthers(t *testing.T) {
 	s.expect("lost", false)
 }
 
-// The stand-in has writes that nobody has the records for. So it cannot close, and its copy must outlast the new era.
-func TestAStandInThatCannotFillIsFrozenUntilItIsDiscarded(t *testing.T) {
-	s := newScene(t, 4)
-	s.put("kept")
-	old := s.backUp(s.a)
-	s.put("lost")
-	s.backUp(s.a)
+func (s *scene) seatStandIn() (standIn charter.ID) {
 	s.wipe(s.c)
-	var standIn charter.ID
 	s.Await(func(status client.Status) error {
 		if h := status.Shards[0]; h.Serving && len(h.StandIns) == 1 {
 			standIn = h.StandIns[0]
@@ -223,6 +216,35 @@ func TestAStandInThatCannotFillIsFrozenUntilItIsDiscarded(t *testing.T) {
 		}
 		return errors.New("nobody stands in")
 	})
+	return standIn
+}
+
+func TestAStandInAndABackupTogetherKeepEveryWrite(t *testing.T) {
+	s := newScene(t, 4)
+	s.put("early")
+	standIn := s.seatStandIn()
+	old := s.backUp(s.a)
+	s.put("late")
+	s.lose(s.a, s.b)
+	s.must(os.Rename(old, s.DataDir(s.a)))
+	s.Start(s.a, s.b, s.c)
+	advice := s.advice("recover")
+	if !strings.HasSuffix(advice, "/"+s.Charter.Member(standIn).Name) {
+		t.Fatalf("the first advice is %q", advice)
+	}
+	s.follow(advice)
+	s.expect("early", true)
+	s.expect("late", true)
+}
+
+// The stand-in has writes that nobody has the records for. So it cannot close, and its copy must outlast the new era.
+func TestAStandInThatCannotFillIsFrozenUntilItIsDiscarded(t *testing.T) {
+	s := newScene(t, 4)
+	s.put("kept")
+	old := s.backUp(s.a)
+	s.put("lost")
+	s.backUp(s.a)
+	standIn := s.seatStandIn()
 	s.put("frozen")
 	s.lose(s.a, s.b)
 	s.must(os.Rename(old, s.DataDir(s.a)))

@@ -83,12 +83,12 @@ func Bases(c *charter.Charter, manifests []*Manifest) (_ *charter.Charter, bases
 	bases = make([]Base, c.Shards())
 	for _, m := range manifests {
 		for _, receipt := range m.Receipts {
-			f, err := epoch.OpenFinal(checker, receipt)
+			shard, rank, err := epoch.OpenRank(checker, receipt)
 			if err != nil {
 				return nil, nil, fmt.Errorf("the manifest of %q has a receipt that is not genuine (%w): leave it out", m.Server, err)
 			}
-			if best := &bases[f.Epoch.Shard]; f.Rank().Compare(best.Rank) > 0 {
-				*best = Base{f.Rank(), m}
+			if best := &bases[shard]; rank.Compare(best.Rank) > 0 {
+				*best = Base{rank, m}
 			}
 		}
 	}

@@ -38,6 +38,23 @@ func decodeRow(s charter.Shard, saved []byte) (row, error) {
 	return w, nil
 }
 
+// Held returns the proof, for [epoch.OpenRank], of the newest final point at which a copy can work out the records, or nil.
+func Held(s charter.Shard, c *store.Copy, saved []byte) ([]byte, error) {
+	w, err := decodeRow(s, saved)
+	if err != nil {
+		return nil, err
+	}
+	return held(c, w.epoch), nil
+}
+
+func held(c *store.Copy, e *epoch.Certified) []byte {
+	receipt := c.Held()
+	if e.Number > 0 && e.Base.Index > receipt.Index && c.MayBeginAt(e.Base) {
+		return e.Append(nil)
+	}
+	return receipt.Proof
+}
+
 // ErrSound reports that a copy is not one that an operator may discard.
 var ErrSound = errors.New("this server has no frozen or diverged copy of it: see `ledgerwatch status`")
 

@@ -16,7 +16,7 @@ func (m *Member) Describe(status *frame.Status) {
 	seat := frame.SeatStatus{Shard: m.shard, Epoch: m.epoch.Number, State: m.state.String(), Complains: slices.Clone(m.standing.complaints)}
 	seat.Full = m.isFull() || m.filler.hasCaughtUp()
 	seat.Filling = m.filler.wantsRecords() && (!seat.Full || !m.filler.hasVersions)
-	if m.filler.isUnproven() && m.filler.misses > 4*missesBeforeFill || m.copy.Diverged() {
+	if m.filler.isUnproven() && (m.filler.misses > 4*missesBeforeFill || !m.filler.wantsRecords() && m.copy.Ran().Index > 0) || m.copy.Diverged() {
 		seat.State = Frozen.String()
 	}
 	serves := m.servedAt > m.standing.began && now-m.servedAt < receiptEvery+m.srv.Peers.Timeout() && m.state == Open
@@ -24,9 +24,10 @@ func (m *Member) Describe(status *frame.Status) {
 		seat.Stalled = max(now-m.servedAt, 1)
 	}
 	if seat.End = m.copy.Head().Index; !serves {
-		held := m.copy.Held()
-		if seat.HasReceipt = held.Index > 0; len(status.Seats) < mostReceipts {
-			seat.Receipt = held.Proof
+		// One that is still catching up shows none, so that nobody is advised to give up what it is about to have.
+		proof, isAdvancing := held(m.copy, m.epoch), m.state != Frozen && seat.Filling && !seat.Full && m.filler.misses < 2
+		if seat.HasReceipt = len(proof) > 0; len(status.Seats) < mostReceipts && !isAdvancing {
+			seat.Receipt = proof
 		}
 	}
 	if serves && m.leader != nil {

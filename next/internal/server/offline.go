@@ -85,13 +85,14 @@ func (o *Offline) MarkOld() {
 	}
 }
 
-// Receipts returns, for each shard whose records the disk has, the receipt of [store.Copy.Held].
+// Receipts returns, for each shard whose records the disk has, the proof that [member.Held] gives.
 func (o *Offline) Receipts() (receipts [][]byte, err error) {
-	err = o.rows.eachShard(func(s charter.Shard, _ []byte) error {
-		if held := o.store.Copy(s).Held(); held.Index > 0 {
-			receipts = append(receipts, held.Proof)
+	err = o.rows.eachShard(func(s charter.Shard, row []byte) error {
+		proof, err := member.Held(s, o.store.Copy(s), row)
+		if len(proof) > 0 {
+			receipts = append(receipts, proof)
 		}
-		return nil
+		return err
 	})
 	return receipts, err
 }

@@ -31,8 +31,8 @@ func (v *survey) rankDisks(c *charter.Checker, h *ShardStatus) (disks []Disk) {
 		case r.Starting || isListed && isMember && seat.Epoch != h.Epoch:
 		case isListed:
 			d := Disk{Server: id, State: seat.State, Full: seat.Full, Unshown: seat.HasReceipt, end: seat.End}
-			if f, err := epoch.OpenFinal(c, seat.Receipt); err == nil && f.Epoch.Shard == h.Shard {
-				d.Receipt, d.Unshown = f.Rank(), false
+			if shard, rank, err := epoch.OpenRank(c, seat.Receipt); err == nil && shard == h.Shard {
+				d.Receipt, d.Unshown = rank, false
 			}
 			disks = append(disks, d)
 		case isMember:
