@@ -15,7 +15,7 @@ import (
 	"quayside.example/ledgerwatch/next/reference"
 )
 
-// MaxBytes bounds the entries of one fetch, which are held in memory until it ends.
+// MaxBytes bounds the entries that all unfinished fetches have had from one server, since those are held in memory.
 const MaxBytes = 128 << 20
 
 // A Host is a [Fetcher]'s surroundings.
@@ -41,6 +41,7 @@ type Fetcher struct {
 	id       uint64
 	deadline time.Duration
 	then     func(*frame.Supply) // nil while idle
+	held     int                 // the bytes that the fetch has had so far
 }
 
 // New returns an idle Fetcher.
@@ -56,7 +57,8 @@ func (f *Fetcher) Cancel() {
 	if f.IsBusy() && !f.source.Urgent {
 		f.pool.open--
 	}
-	f.then = nil
+	f.pool.held[f.source.Server] -= f.held
+	f.then, f.held = nil, 0
 }
 
 // Tick gives up on an answer that is overdue.
@@ -151,6 +153,8 @@ func (w *walk) proceed() {
 		after = max(after, w.Likely)
 	}
 	w.fetcher.ask(w.from, frame.Want{Need: frame.NeedEntries, After: after, To: w.To}, w.take)
+	w.fetcher.held = w.bytes
+	w.fetcher.pool.held[w.from.Server] += w.bytes
 }
 
 func (w *walk) take(s *frame.Supply) {
@@ -161,7 +165,7 @@ func (w *walk) take(s *frame.Supply) {
 		}
 		w.entries, w.To, w.bytes = append(w.entries, e), e.Before(), w.bytes+e.Size()
 	}
-	if len(w.entries) == had || w.bytes > MaxBytes {
+	if len(w.entries) == had || !w.hasArrived() && w.bytes+w.fetcher.pool.held[w.from.Server] > MaxBytes {
 		w.done(nil, false)
 		return
 	}

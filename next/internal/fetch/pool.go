@@ -1,6 +1,10 @@
 package fetch
 
-import "time"
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/next/charter"
+)
 
 // mostOpen bounds the wants that are not urgent and wait for an answer, and so the memory that answers take.
 const mostOpen = 16
@@ -13,12 +17,13 @@ type Pool struct {
 	bytesPerSecond int
 	lastID         uint64
 	open           int
-	paidAt         time.Duration // when the rate will have covered all that has come
+	held           map[charter.ID]int // by source: see [MaxBytes]
+	paidAt         time.Duration      // when the rate will have covered all that has come
 }
 
 // NewPool returns a pool with the given rate. Its wants are numbered from above firstID, which should differ from one start to the next.
 func NewPool(bytesPerSecond int, firstID uint64) *Pool {
-	return &Pool{bytesPerSecond: bytesPerSecond, lastID: firstID}
+	return &Pool{bytesPerSecond: bytesPerSecond, lastID: firstID, held: map[charter.ID]int{}}
 }
 
 // HasRoom reports whether another such fetch may begin.

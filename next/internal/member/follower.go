@@ -95,6 +95,16 @@ func (f *follower) step() {
 		f.take(&f.offers[taken])
 	}
 	f.offers = slices.Delete(f.offers, 0, taken)
+
+	// An honest leader's entries seldom wait, and it sends them again. A rogue's could wait for ever, in every shard that it leads.
+	waiting := 0
+	f.offers = slices.DeleteFunc(f.offers, func(o offer) bool {
+		if waiting += o.entry.Size(); waiting <= waitingBytes {
+			return false
+		}
+		f.bytes -= o.entry.Size()
+		return true
+	})
 }
 
 func (f *follower) take(o *offer) {

@@ -33,6 +33,7 @@ type standing struct {
 	needsFill  timer  // runs while no line-up will do
 	said       []byte // the encoding of its last report
 	saying     repeater
+	strangerAt time.Duration // when a server with no place may next be answered
 	complaints []charter.ID
 }
 
@@ -173,7 +174,8 @@ func (s *standing) hear(r frame.SignedReport, isDirect bool) {
 
 // answerStranger reports to a server that holds a copy but is a candidate no longer, so that it learns when it may delete that.
 func (s *standing) answerStranger(id charter.ID) {
-	if s.m.isSeated() {
+	if now := s.m.srv.Now(); s.m.isSeated() && now >= s.strangerAt {
+		s.strangerAt = now + repeatFirst
 		s.m.srv.Out.Say(id, &epoch.Report{Shard: s.m.shard, Epoch: s.m.epoch.Number, Flags: s.flags() &^ epoch.HasEnd})
 	}
 }
