@@ -70,7 +70,8 @@ func (f *filler) tick() {
 	limits, timeout := m.srv.Checker.Charter().Limits(), m.srv.Peers.Timeout()
 	if need := m.standing.needsFill; m.isSeated() && !f.isWanted {
 		isStalled := m.srv.Peers.Waited(m.servedAt, now) > receiptEvery+8*timeout && m.srv.CouncilIsAlive()
-		f.isWanted = isStalled || need.isRunning && m.srv.Peers.Waited(need.since, now) > timeout || now-f.seatedAt.since > limits.Absence
+		isForGood := slices.ContainsFunc(m.standing.places[:charter.Seats], func(p *place) bool { return p.peer != nil && p.peer.Exposed })
+		f.isWanted = isStalled || isForGood || need.isRunning && m.srv.Peers.Waited(need.since, now) > timeout || now-f.seatedAt.since > limits.Absence
 	}
 	if now < f.tidyAt {
 		return
@@ -119,7 +120,7 @@ func (f *filler) fetchNext(now time.Duration) {
 	case !m.isSeated() && now >= f.followAt && (!hasGap || f.misses > 0):
 		f.follow()
 	case !m.srv.Fetches.HasRoom(now):
-	case m.copy.FillWant() != nil && f.misses%missesBeforeFill != missesBeforeFill-1:
+	case m.copy.FillWant() != nil:
 		f.fill()
 	case mayFill && m.copy.FillWant() == nil && (after.Index == 0 || f.misses >= missesBeforeFill):
 		f.misses, f.turn, f.hasVersions = 0, 0, false
@@ -293,7 +294,15 @@ func (f *filler) fill() {
 		m.copy.FillTo(m.copy.Final()) // the root may have been truncated, and a newer one shares most of it
 	}
 	if want := m.copy.FillWant(); want != nil {
-		f.fetch.Records(f.source(false), want, func(reply []byte) { f.ended(m.copy.FillTake(reply) == nil) })
+		from := f.source(false)
+		f.fetch.Records(from, want, func(reply []byte) {
+			err := m.copy.FillTake(reply)
+			if after, to, hasGap := m.copy.Gap(); err != nil && hasGap { // one that lacks the records may have the ledger
+				f.bridge(from, after, to)
+				return
+			}
+			f.ended(err == nil)
+		})
 	}
 }
 

@@ -205,7 +205,7 @@ func (l *leader) tick() {
 	}
 	l.queue.expire(l.m.srv)
 	now := l.m.srv.Now()
-	if len(l.pending) == 0 || l.followers[0].IsSilent(now) || l.followers[1].IsSilent(now) {
+	if len(l.pending) == 0 || l.followers[0].IsSilent(now) && l.followers[1].IsSilent(now) {
 		return
 	}
 	stuckSince := max(l.pending[0].at, l.m.servedAt)
