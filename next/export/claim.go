@@ -31,8 +31,10 @@ import (
 // Bounds on a page.
 const (
 	MaxRows = 2048
-	// MaxClaim bounds the encoding of a claim, and MaxQuery that of a query.
-	MaxClaim, MaxQuery = 16 << 20, 64 << 10
+	// MaxClaim bounds the encoding of a claim.
+	MaxClaim = 16 << 20
+	// MaxQuery bounds that of a query.
+	MaxQuery = 64 << 10
 
 	maxBound = reference.MaxKey + 1
 )

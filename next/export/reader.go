@@ -130,7 +130,7 @@ func (r *Reader) ReadAll(visit Visitor) (*Report, error) {
 	return r.summarize(), nil
 }
 
-// Sequel, in place of ReadAll, returns the header of an export that continues this one. It checks only the receipts.
+// Sequel returns the header of an export that continues this one. It takes the place of ReadAll, and checks only the receipts.
 func (r *Reader) Sequel() (*Header, error) {
 	for _, shard := range r.Shards(r.Union()) {
 		_, _, err := r.begin(shard)

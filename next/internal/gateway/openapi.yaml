@@ -428,28 +428,6 @@ components:
               op: {type: string, enum: [put, delete]}
               time: {type: string, format: date-time, description: By the gateway's clock.}
               unsure: {type: boolean, description: "The gateway may not read the key, or its history is not to be had that far back, or not in time, so it may be there."}
-    Traffic:
-      type: object
-      required: [data, commitment, audit, ping]
-      properties:
-        data: {type: integer, description: "Requests, replies and replication."}
-        commitment: {type: integer, description: The authenticators and clients' signatures on those.}
-        audit: {type: integer, description: "Feeds, reports, challenges, answers, releases and evidence."}
-        ping: {type: integer}
-    Sample:
-      type: object
-      description: |
-        A figure is absent if there was nothing to measure. While nobody asks for the status, a server may be
-        polled only every 7 s, so in a large union the union's figures are averages over a longer time.
-      required: [unix_ms, ops_s, audit_lag_s, gateway_ops_s]
-      properties:
-        unix_ms: {type: integer, format: int64}
-        ops_s: {type: number, description: The whole union's.}
-        audit_lag_s: {type: number}
-        audit_ratio: {type: number, description: "Audit ÷ data, of the bytes that servers send."}
-        gateway_ops_s: {type: number}
-        read_p99_ms: {type: number, description: "At this gateway, failures included."}
-        write_p99_ms: {type: number}
 
     KeptReceipt:
       type: object
