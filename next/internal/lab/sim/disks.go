@@ -6,12 +6,51 @@ import (
 
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/next/chain"
+	"quayside.example/ledgerwatch/next/charter"
 	"quayside.example/ledgerwatch/next/epoch"
+	"quayside.example/ledgerwatch/next/internal/frame"
 )
 
 // A backup is a copy of a disk that nothing marks as one.
 type backup struct {
 	disk *disk.Memory
+	at   time.Duration
+}
+
+// deposits follow the seals that a server leaves with the councillors, and so tell whether it can know that a disk is old.
+type deposits struct {
+	polledAt    time.Duration
+	syncedAfter map[uint64]time.Duration     // by seal
+	held        map[charter.ID]time.Duration // that time, for the newest seal that each councillor has synced
+	mayBeMissed bool                         // its machine has had a copy of its disk that no councillor's seal need show to be old
+	unsynced    []func()                     // at a councillor
+}
+
+func (p *process) notePoll(f *frame.Poll) {
+	if _, isKnown := p.syncedAfter[f.Newest.Seal.Number]; !isKnown {
+		p.syncedAfter[f.Newest.Seal.Number] = p.polledAt
+	}
+	p.polledAt = p.w.now
+}
+
+func (p *process) takeDeposit(from *process, f *frame.Poll) {
+	p.unsynced = append(p.unsynced, func() { from.deposits.held[p.ID] = from.syncedAfter[f.Newest.Seal.Number] })
+}
+
+func (p *process) syncDeposits() {
+	for _, keep := range p.unsynced {
+		keep()
+	}
+	p.unsynced = nil
+}
+
+// noteCopy says that a machine is about to run on a copy of its disk, as that was at some time.
+func (w *world) noteCopy(m *machine, of time.Duration) {
+	for _, p := range w.processes {
+		if p.machine == m && slices.ContainsFunc(w.councillors, func(c *machine) bool { return p.deposits.held[c.ID] <= of }) {
+			p.mayBeMissed = true
+		}
+	}
 }
 
 func (w *world) isHurt(m *machine) bool { return slices.Contains(w.storm.hurt, m) }
@@ -28,14 +67,14 @@ func (w *world) mayBeDeceived(p *process, e *epoch.Epoch) bool {
 		return false
 	}
 	seated := w.processes[e.Seats[e.Seats.Of(p.ID)]]
-	return seated != nil && seated != p && seated.began <= p.copiedAt
+	return seated != nil && seated != p && seated.mayBeMissed
 }
 
 // tendDisks takes backups, and notices when every shard has three full members again.
 func (w *world) tendDisks() (isLast bool) {
 	for _, m := range w.servers {
 		if !w.isCalm() && (w.theme.disks || w.theme.disaster) {
-			m.backups = append(m.backups, backup{m.disk.Crash()})
+			m.backups = append(m.backups, backup{m.disk.Crash(), w.now})
 		}
 	}
 	hasTwin := slices.ContainsFunc(w.servers, func(m *machine) bool { return len(m.running) > 1 })
@@ -63,7 +102,7 @@ func (w *world) hurtDisk(m *machine, d time.Duration) {
 	case len(m.running) == 1 && w.oneIn(2):
 		w.note("twins", m)
 		w.hurt(m)
-		m.copiedAt = w.now
+		w.noteCopy(m, w.now)
 		w.after(d, pick(w, m.running[0], w.launch(m, m.disk.Crash())).end)
 	default:
 		w.note("old disks", m)
@@ -77,8 +116,9 @@ func (w *world) hurt(m *machine) {
 }
 
 func (w *world) takeBack(m *machine, d time.Duration) {
-	m.copiedAt = w.now
-	w.replaceDisk(m, pick(w, m.backups[len(m.backups)-1], pick(w, m.backups...)).disk.Crash(), d)
+	b := pick(w, m.backups[len(m.backups)-1], pick(w, m.backups...))
+	w.noteCopy(m, b.at)
+	w.replaceDisk(m, b.disk.Crash(), d)
 }
 
 func (w *world) replaceDisk(m *machine, with *disk.Memory, d time.Duration) {

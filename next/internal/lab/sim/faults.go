@@ -48,7 +48,8 @@ func (w *world) beginStorm() {
 		{"lossy links", (*world).loseFrames}, {"slow links", (*world).delayFrames}, {"wrong clocks", (*world).skewClock},
 		{"slow disks", func(w *world, m *machine, d time.Duration) { m.slowUntil = w.now + d }},
 		{"full disks", func(w *world, m *machine, d time.Duration) { m.fullUntil = w.now + d }},
-		{"faults of councillors", (*world).hitCouncil}, {"faults of clients", (*world).hitClient}, {"changes of members", (*world).changeMembers},
+		{"faults of councillors", (*world).hitCouncil}, {"faults of clients", (*world).hitClient},
+		{"changes of members", (*world).changeMembers}, {"late recovers", (*world).recoverLate},
 	} {
 		w.storm.faults = append(w.storm.faults, slices.Repeat([]fault{f}, pick(w, 0, 0, 1, 2))...)
 	}

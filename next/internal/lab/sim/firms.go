@@ -8,7 +8,11 @@ import (
 	"quayside.example/ledgerwatch/next/charter"
 	"quayside.example/ledgerwatch/next/charter/chartertest"
 	"quayside.example/ledgerwatch/next/reference"
+	"quayside.example/ledgerwatch/wire"
 )
+
+// mostAmendments bounds those of a storm, since each may add a member.
+const mostAmendments = 4
 
 // amend has the firms sign an amendment, and a client publish it for a while. They sign one at a time.
 func (w *world) amend(changes ...charter.Change) {
@@ -36,7 +40,7 @@ func (w *world) newServerBeside(m *machine) charter.Change {
 }
 
 func (w *world) changeMembers(m *machine, _ time.Duration) {
-	if w.charter.Version() >= 4 {
+	if w.charter.Version() >= mostAmendments {
 		return
 	}
 	drain := charter.Change{Kind: charter.DrainServer, Name: m.Name}
@@ -59,6 +63,24 @@ func (w *world) replaceGone() {
 	}
 }
 
+// recoverLate signs a `recover` that would empty a shard, for an epoch that has ended. It must come to nothing.
+func (w *world) recoverLate(*machine, time.Duration) {
+	l := pick(w, w.ledgers...)
+	if l.present.Number < 2 || w.charter.Version() >= mostAmendments {
+		return
+	}
+	change, candidates := l.recovery(l.present.Number-1), w.charter.Candidates(l.shard)
+	for _, id := range slices.Backward(candidates[len(candidates)-charter.Seats:]) {
+		change.Seats = append(change.Seats, w.charter.Called(id))
+	}
+	change.Base = charter.FormatBase(0, wire.Hash{})
+	w.amend(change)
+}
+
+func (l *ledger) recovery(epoch uint64) charter.Change {
+	return charter.Change{Kind: charter.Recover, Shard: l.shard, Epoch: epoch, Term: dawn.Add(l.w.now).Format(time.RFC3339)}
+}
+
 // recoverAfter is how long the firms watch a shard that has lost two members.
 const recoverAfter = 3 * time.Second
 
@@ -70,7 +92,7 @@ func (w *world) recoverShards() (isLast bool) {
 		if len(sound) >= 2 || w.now-l.movedAt < recoverAfter {
 			continue
 		}
-		change := charter.Change{Kind: charter.Recover, Shard: l.shard, Epoch: e.Number, Term: dawn.Add(w.now).Format(time.RFC3339)}
+		change := l.recovery(e.Number)
 		hasSurvivor := len(sound) == 1 && l.isAllHeld()
 		if r := w.charter.NewestRecovery(l.shard); r != nil && r.Epoch == e.Number && l.canCarryOut(r, hasSurvivor) {
 			continue

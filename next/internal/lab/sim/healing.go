@@ -26,7 +26,7 @@ func (w *world) heal() {
 	} else if m != nil {
 		w.order(rogue.Honest)
 	}
-	open := make([]int, w.shards)
+	absent, open := w.keepAway(), make([]int, w.shards)
 	for _, key := range w.load.keys {
 		w.insist(session.Op{Kind: reference.Get, Key: []byte(key)}, open)
 	}
@@ -37,12 +37,36 @@ func (w *world) heal() {
 		w.result.Served = w.now - w.stormFor
 		stalled := slices.IndexFunc(open, func(calls int) bool { return calls > 0 })
 		if stalled < 0 {
+			for _, m := range absent {
+				m.isAbsent = false
+				w.start(m)
+			}
 			w.until(500*time.Millisecond, w.awaitHome)
 		} else if w.result.Served > serveWithin {
 			w.breach(serves, "%v", w.ledgers[stalled])
 		}
 		return stalled < 0
 	})
+}
+
+// keepAway switches off, in half of the runs, as many as the shards must serve without: under a third of the councillors,
+// and one server if none is lost already.
+func (w *world) keepAway() (absent []*machine) {
+	if w.oneIn(2) {
+		return nil
+	}
+	for range w.firms - w.charter.Quorum() {
+		absent = append(absent, pick(w, w.councillors...))
+	}
+	if len(w.storm.hurt) == 0 && !w.storm.rogueIsLost {
+		absent = append(absent, w.victim(0))
+	}
+	w.note("healings with some away", absent)
+	for _, m := range absent {
+		m.isAbsent = true
+		w.crash(m, 0)
+	}
+	return absent
 }
 
 // insist makes a call until it is answered, and counts it as open in its shard meanwhile.

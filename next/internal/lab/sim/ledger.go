@@ -42,8 +42,10 @@ func (w *world) overhear(p *process, f frame.Frame) {
 		w.readDecisions(p)
 	}
 	switch f := f.(type) {
-	case *frame.SealsAsk:
-		w.processes[chain.Process{Server: p.ID, Incarnation: f.Incarnation}] = p
+	case *frame.Poll:
+		if f.Newest != nil {
+			p.notePoll(f)
+		}
 	case *frame.Statements:
 		w.processes[f.Parcel.Seal.Process] = p
 		w.overhearEntries(f.Entries)

@@ -100,6 +100,9 @@ func (p *process) receive(from *process, b []byte) {
 		if p.w.Frames {
 			p.w.logf("%v > %v %s", from, p, describe(f))
 		}
+		if poll, ok := f.(*frame.Poll); ok && poll.Newest != nil {
+			p.takeDeposit(from, poll)
+		}
 		p.core.Handle(from.peer, f)
 	case !from.isRogue() && !errors.Is(err, charter.ErrEarly):
 		p.w.breach(noCrash, "%v cannot decode a frame of %v: %v", p, from, err)

@@ -21,13 +21,13 @@ type machine struct {
 	file      *charter.Charter // that it is started with
 	disk      *disk.Memory
 	backups   []backup
-	replaced  int           // how often its disk has been
-	copiedAt  time.Duration // when it was last started on a copy of that
-	running   []*process    // two if it has a twin
+	replaced  int        // how often its disk has been
+	running   []*process // two if it has a twin
 	skew      time.Duration
 	slowUntil time.Duration // its disk
 	fullUntil time.Duration // likewise
 	isDark    bool          // while no process runs, it does not even refuse connections
+	isAbsent  bool          // until the shards serve without it
 	isGone    bool          // for good
 }
 
@@ -56,6 +56,7 @@ type process struct {
 
 	ownDisk    *disk.Memory
 	diskNumber int // its machine's count of replaced disks, when it had that one
+	deposits
 
 	hasEnded, isFlushDue bool
 	pausedUntil          time.Duration
@@ -63,7 +64,7 @@ type process struct {
 }
 
 func (w *world) start(m *machine) {
-	if len(m.running) == 0 && !m.isGone {
+	if len(m.running) == 0 && !m.isGone && !m.isAbsent {
 		w.launch(m, m.disk)
 	}
 }
@@ -71,6 +72,7 @@ func (w *world) start(m *machine) {
 func (w *world) launch(m *machine, d *disk.Memory) *process {
 	p := &process{w: w, machine: m, peer: transport.Peer{Member: m.ID}, checker: w.checker.Beside(m.file), began: w.now, ownDisk: d, diskNumber: m.replaced}
 	m.running, m.isDark = append(m.running, p), false
+	p.deposits = deposits{syncedAfter: map[uint64]time.Duration{}, held: map[charter.ID]time.Duration{}}
 	w.logf("%v starts", m)
 	open, period := p.openServer, server.TickEvery
 	if m.Role == charter.Client {
@@ -79,7 +81,10 @@ func (w *world) launch(m *machine, d *disk.Memory) *process {
 		open, period = p.openCouncillor, councillor.TickEvery
 	}
 	p.must(open())
-	tick := func() { p.core.Tick() }
+	tick := func() {
+		p.core.Tick()
+		p.syncDeposits()
+	}
 	w.until(period+w.upTo(period/100), func() bool {
 		if !p.isPaused() {
 			p.do(tick)

@@ -1,0 +1,141 @@
+package sim_test
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"fmt"
+	"go/parser"
+	"go/token"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"quayside.example/ledgerwatch/next/internal/lab/sim"
+)
+
+const root = "../../.."
+
+// A plant is a bug. All are put into one build, each behind a switch, and the tree is never touched.
+type plant struct {
+	name  string
+	edits []edit
+}
+
+// An edit finds some text in a file, and inserts code where that has the marks « and ». In that code, BUG is the plant's switch.
+type edit struct{ file, text, opening, closing string }
+
+func always(file, condition string) edit { return edit{file, condition, "(BUG || (", "))"} }
+func never(file, condition string) edit  { return edit{file, condition, "(!BUG && (", "))"} }
+
+// before runs some code ahead of the statement that begins with text.
+func before(file, text, code string) edit {
+	return edit{file, "«»" + text, "if BUG { " + code + " }; ", ""}
+}
+
+// plantedSources returns the files that the plants change or add, by name.
+func plantedSources(t *testing.T) map[string]string {
+	type insertion struct {
+		at   int
+		code string
+	}
+	sources, insertions := map[string]string{}, map[string][]insertion{}
+	for _, p := range slices.Concat(plants, unnoticed) {
+		for _, e := range p.edits {
+			source, err := os.ReadFile(filepath.Join(root, e.file))
+			if err != nil {
+				t.Fatal(err)
+			}
+			head, rest, _ := strings.Cut(e.text, "«")
+			marked, tail, _ := strings.Cut(rest, "»")
+			if n := strings.Count(string(source), head+marked+tail); n != 1 {
+				t.Errorf("%s has %q %d times, not once: bring the plant %s up to date", e.file, e.text, n, p.name)
+				continue
+			}
+			at, opening := strings.Index(string(source), head+marked+tail)+len(head), strings.ReplaceAll(e.opening, "BUG", fmt.Sprintf("(planted == %q)", p.name))
+			sources[e.file], insertions[e.file] = string(source), append(insertions[e.file], insertion{at, opening}, insertion{at + len(marked), e.closing})
+		}
+	}
+	for name, list := range insertions {
+		slices.SortStableFunc(list, func(a, b insertion) int { return b.at - a.at })
+		for _, i := range list {
+			sources[name] = sources[name][:i.at] + i.code + sources[name][i.at:]
+		}
+		file, err := parser.ParseFile(token.NewFileSet(), name, sources[name], 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		sources[filepath.Join(filepath.Dir(name), "planted.go")] = "package " + file.Name.Name + `; import "os"; var planted = os.Getenv("LEDGERWATCH_PLANT")`
+	}
+	return sources
+}
+
+func TestPlantsFitTheSource(t *testing.T) { plantedSources(t) }
+
+// TestPlantedBugsAreNoticed shows that the oracle can still fail. It runs seeds with each plant until one breaks a promise.
+// It is off by default, as it takes minutes. Turn it on after a change to the simulator (journal/third-simulator.md).
+// With LEDGERWATCH_PLANTS=all it also tries the plants that no seed is known to notice.
+func TestPlantedBugsAreNoticed(t *testing.T) {
+	list := map[string][]plant{"1": plants, "all": slices.Concat(plants, unnoticed)}[os.Getenv("LEDGERWATCH_PLANTS")]
+	if list == nil {
+		t.Skip("set LEDGERWATCH_PLANTS=1 to run it")
+	}
+	program := buildPlanted(t)
+	for _, p := range list {
+		t.Run(p.name, func(t *testing.T) {
+			t.Parallel()
+			expectNoticed(t, program, p.name)
+		})
+	}
+}
+
+func expectNoticed(t *testing.T, program, name string) {
+	ctx, stop := context.WithCancel(t.Context())
+	lab := exec.CommandContext(ctx, program, "sim", "--seeds", "5000", "--parallel", "6")
+	lab.Env = append(os.Environ(), "LEDGERWATCH_PLANT="+name)
+	out, err := lab.StdoutPipe()
+	if err == nil {
+		err = lab.Start()
+	}
+	defer func() {
+		stop()
+		_ = lab.Wait() // it was killed
+	}()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for lines := bufio.NewScanner(out); lines.Scan(); {
+		// The seed must keep its promises without the plant, or it shows nothing.
+		var seed uint64
+		if _, err := fmt.Sscanf(lines.Text(), "seed %d BROKE", &seed); err == nil && sim.Run(seed, sim.Options{}).Broken == nil {
+			t.Logf("%.200s", lines.Text())
+			return
+		}
+	}
+	t.Error("no seed noticed")
+}
+
+func buildPlanted(t *testing.T) (program string) {
+	dir := t.TempDir()
+	write := func(name, content string) string {
+		if err := os.WriteFile(filepath.Join(dir, name), []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return filepath.Join(dir, name)
+	}
+	replace := map[string]string{}
+	for name, source := range plantedSources(t) {
+		replace[name] = write(fmt.Sprint(len(replace), ".go"), source)
+	}
+	overlay, _ := json.Marshal(map[string]any{"Replace": replace}) // strings always encode
+	program = filepath.Join(dir, "lab")
+	build := exec.CommandContext(t.Context(), "go", "build", "-ldflags=-w", "-overlay", write("overlay.json", string(overlay)), "-o", program, "./cmd/ledgerwatch-lab")
+	build.Dir = root
+	if out, err := build.CombinedOutput(); err != nil || t.Failed() {
+		t.Fatalf("the plants do not build: %v\n%s", err, out)
+	}
+	return program
+}
