@@ -98,7 +98,7 @@ func lateVouch(r *Rogue) conduct {
 func closingFork(r *Rogue) conduct {
 	c := r.quarrel()
 	c.say = rewrite(func(report *epoch.Report) {
-		if s := &r.seats[report.Shard]; !r.struck && s.leads() && len(report.Asks) > 0 && !report.Is(epoch.Stopped) {
+		if s := &r.seats[report.Shard]; !r.struck && s.leads() && s.led.entry != nil && len(report.Asks) > 0 && !report.Is(epoch.Stopped) {
 			r.struck = true
 			r.leadOne(0, r.invent(s.led, s.led.entry.Point()).bare())
 			r.leadOne(1, r.invent(s.led, s.led.entry.Point()).bare())

@@ -141,7 +141,7 @@ func (o outbox) Say(to charter.ID, s epoch.Statement) {
 func (o outbox) Answer(to transport.Peer, v *epoch.Vouches, a frame.Answer, load func() reference.Value) {
 	r, given := o.r, answer{Answer: a, to: to, vouches: v}
 	r.seats[v[0].Shard].receipt = v
-	if r.charter().Is(to.Member, charter.Client) {
+	if r.charter().Is(to.Member, charter.Client) && r.seats[v[0].Shard].led.entry != nil {
 		given.call = r.requests[a.Result.Request]
 	}
 	if r.conduct.answer == nil || !r.conduct.answer(given) {

@@ -44,13 +44,26 @@ func (p *process) syncDeposits() {
 	p.unsynced = nil
 }
 
-// noteCopy says that a machine is about to run on a copy of its disk, as that was at some time.
-func (w *world) noteCopy(m *machine, of time.Duration) {
+// mayBeMissed returns the processes that may have synced more than a copy of their disk holds, with no seal at the councillors to show it.
+func (w *world) mayBeMissed(m *machine, copiedAt time.Duration) (list []*process) {
 	for _, p := range w.processes {
-		if p.machine == m && slices.ContainsFunc(w.councillors, func(c *machine) bool { return p.deposits.held[c.ID] <= of }) {
-			p.mayBeMissed = true
+		isUnshown := slices.ContainsFunc(w.councillors, func(c *machine) bool { return p.deposits.held[c.ID] <= copiedAt })
+		if p.machine == m && (!p.hasEnded || p.endedAt >= copiedAt) && p.began <= copiedAt && isUnshown {
+			list = append(list, p)
 		}
 	}
+	return list
+}
+
+// noteCopy says that a machine is about to run on a copy of its disk.
+func (w *world) noteCopy(m *machine, copiedAt time.Duration) {
+	for _, p := range w.mayBeMissed(m, copiedAt) {
+		p.mayBeMissed = true
+	}
+}
+
+func (w *world) someBackup(m *machine) backup {
+	return pick(w, m.backups[max(0, len(m.backups)-pick(w, 1, 6, 100)):]...)
 }
 
 func (w *world) isHurt(m *machine) bool { return slices.Contains(w.storm.hurt, m) }
@@ -92,21 +105,24 @@ func (l *ledger) isShort() bool {
 	})
 }
 
-// hurtDisk empties a disk, takes it back, or starts a second process on a copy. Only an empty one is no fault beside a rogue.
+// hurtDisk empties a disk, takes it back, or starts a second process on a copy. Beside a rogue, the server must be able to know.
 func (w *world) hurtDisk(m *machine, d time.Duration) {
+	if slices.ContainsFunc(w.storm.hurt, func(other *machine) bool { return other != m }) || len(m.backups) == 0 {
+		return
+	}
+	b, mayBeFaulty := w.someBackup(m), !w.theme.rogue || m.ID == w.storm.rogue
 	switch {
-	case slices.ContainsFunc(w.storm.hurt, func(other *machine) bool { return other != m }) || len(m.backups) == 0 || m.isGone:
-	case w.oneIn(3) || w.theme.rogue && m.ID != w.storm.rogue:
+	case w.oneIn(3) || !mayBeFaulty && len(w.mayBeMissed(m, b.at)) > 0:
 		w.note("empty disks", m)
 		w.replaceDisk(m, disk.NewMemory(), d)
-	case len(m.running) == 1 && w.oneIn(2):
+	case mayBeFaulty && len(m.running) == 1 && w.oneIn(2):
 		w.note("twins", m)
 		w.hurt(m)
 		w.noteCopy(m, w.now)
 		w.after(d, pick(w, m.running[0], w.launch(m, m.disk.Crash())).end)
 	default:
 		w.note("old disks", m)
-		w.takeBack(m, d)
+		w.takeBack(m, b, d)
 	}
 }
 
@@ -115,8 +131,7 @@ func (w *world) hurt(m *machine) {
 	w.storm.hurt = append(w.storm.hurt, m)
 }
 
-func (w *world) takeBack(m *machine, d time.Duration) {
-	b := pick(w, m.backups[len(m.backups)-1], pick(w, m.backups...))
+func (w *world) takeBack(m *machine, b backup, d time.Duration) {
 	w.noteCopy(m, b.at)
 	w.replaceDisk(m, b.disk.Crash(), d)
 }
@@ -140,7 +155,7 @@ func (w *world) destroy(_ *machine, d time.Duration) {
 			w.replaceDisk(w.machines[id], disk.NewMemory(), w.upTo(d))
 		} else if w.shards == 1 && w.oneIn(2) {
 			w.note("disasters with no survivor")
-			w.takeBack(w.machines[id], w.upTo(d))
+			w.takeBack(w.machines[id], w.someBackup(w.machines[id]), w.upTo(d))
 		}
 	}
 }

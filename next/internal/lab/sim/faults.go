@@ -14,6 +14,7 @@ type storm struct {
 	aimed  [moments]int
 
 	rogue       charter.ID // or 0
+	habits      []rogue.Behaviour
 	rogueIsLost bool       // it has done what it cannot come back from
 	hurt        []*machine // whose disks are lost, old or doubled, since every shard last had three full members
 }
@@ -61,6 +62,7 @@ func (w *world) beginStorm() {
 	often(w.theme.disks, fault{"threats to a disk", (*world).hurtDisk})
 	often(w.theme.disaster, fault{"threats of disaster", (*world).destroy})
 	often(w.theme.rogue, fault{"orders to the rogue", (*world).orderRogue})
+	often(w.theme.rogue && w.oneIn(3), fault{"conspiracies", (*world).conspire})
 	w.until(500*time.Millisecond, w.tendDisks)
 	w.until(time.Second, w.recoverShards)
 	for range w.stormFor / w.faultEvery {
@@ -203,17 +205,4 @@ func (w *world) hitCouncil(_ *machine, d time.Duration) {
 
 func (w *world) hitClient(_ *machine, d time.Duration) {
 	pick(w, w.crash, w.pause, w.isolate, w.skewClock)(pick(w, w.clients...), d)
-}
-
-func (w *world) orderRogue(*machine, time.Duration) {
-	b := pick(w, rogue.Behaviours()...)
-	w.storm.rogueIsLost = w.storm.rogueIsLost || b.Ends == rogue.Proven || b.Ends == rogue.Admitted
-	w.order(b.Name)
-}
-
-func (w *world) order(behaviour string) {
-	for _, p := range w.machines[w.storm.rogue].running {
-		w.logf("%v is ordered: %s", p, behaviour)
-		p.do(func() { p.must(p.server.(*rogue.Rogue).Order(behaviour)) })
-	}
 }

@@ -103,6 +103,9 @@ func (p *process) receive(from *process, b []byte) {
 		if poll, ok := f.(*frame.Poll); ok && poll.Newest != nil {
 			p.takeDeposit(from, poll)
 		}
+		if seals, ok := f.(*frame.Seals); ok && p.isRogue() {
+			seals.Heads = nil
+		}
 		p.core.Handle(from.peer, f)
 	case !from.isRogue() && !errors.Is(err, charter.ErrEarly):
 		p.w.breach(noCrash, "%v cannot decode a frame of %v: %v", p, from, err)

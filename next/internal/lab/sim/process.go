@@ -44,9 +44,9 @@ type core interface {
 type process struct {
 	w *world
 	*machine
-	peer    transport.Peer // as others see it
-	checker *charter.Checker
-	began   time.Duration
+	peer           transport.Peer // as others see it
+	checker        *charter.Checker
+	began, endedAt time.Duration
 
 	core       core
 	flush      func()
@@ -149,6 +149,7 @@ func (p *process) end() {
 	for _, twin := range m.running {
 		m.disk, twin.diskNumber = twin.ownDisk, m.replaced
 	}
+	p.endedAt = w.now
 	w.checkDocket(p)
 	if p.councillor != nil {
 		w.council.Log(m.ID).Crash()
