@@ -11,7 +11,7 @@ import (
 )
 
 func simCommand() *cobra.Command {
-	var first uint64
+	var first, step uint64
 	var seeds, atOnce int
 	var opts sim.Options
 	cmd := &cobra.Command{
@@ -34,7 +34,7 @@ bad disks and disasters.`,
 				opts.Log = cmd.OutOrStdout()
 			}
 			debug.SetGCPercent(400) // a run holds little, and drops a great deal
-			survey := sim.RunMany(cmd.Context(), first, seeds, atOnce, opts, func(r sim.Result) {
+			survey := sim.RunMany(cmd.Context(), first, step, seeds, atOnce, opts, func(r sim.Result) {
 				if r.Broken != nil {
 					cmd.Printf("seed %d BROKE %v\n", r.Seed, r.Broken)
 				}
@@ -47,6 +47,7 @@ bad disks and disasters.`,
 	}
 	cmd.Flags().Uint64Var(&first, "seed", 1, "the seed, or the first of them")
 	cmd.Flags().IntVar(&seeds, "seeds", 1, "how many seeds to run")
+	cmd.Flags().Uint64Var(&step, "step", 1, "from one seed to the next; 10 keeps the last digit")
 	cmd.Flags().IntVar(&atOnce, "parallel", runtime.GOMAXPROCS(0), "how many to run at once")
 	// Frames show why a seed fails. Off by default, as they bury the trace. Turn them on for one seed. Their cost was not measured
 	// (journal/simulator.md).

@@ -35,6 +35,8 @@ func (w *world) accuseVouch(v *epoch.SignedVouch) {
 	if said.longest != nil {
 		w.try(evidence.NewLedgerFork(said.longest, v, w.ledgers[v.Shard]))
 		w.try(evidence.NewSealFork(headOf(said.longest), headOf(v)), nil)
+	} else if earlier := w.words[tenure{v.By.Seal.Process, v.Shard, v.Epoch - 1}]; earlier != nil && len(earlier.successors) > 0 {
+		w.accuseClosing(earlier.successors[0], v)
 	}
 	if said.longest == nil || v.Point.Index > said.longest.Point.Index {
 		said.longest = v
@@ -61,15 +63,13 @@ func (w *world) compareResults(v *epoch.SignedVouch) {
 
 type results map[reference.Point]*epoch.SignedVouch
 
-// accuseSuccessor holds a successor against the server's vouches in that epoch, and against some that no court should admit.
+// accuseSuccessor holds a successor against the server's vouches in that epoch, even those of an earlier process.
 func (w *world) accuseSuccessor(s *epoch.Successor, by chain.Authenticator) {
 	said, c := w.wordsOf(s, by), evidence.Closing{Successor: *s, By: by}
 	said.successors = append(said.successors, c)
-	for _, number := range []uint64{s.Next.Number - 1, s.Next.Number - 2} {
-		if e := w.ledgers[s.Next.Shard].epochs[number]; e != nil && e.Seats.Has(by.Seal.Server) {
-			if earlier := w.words[tenure{e.Seats[e.Seats.Of(by.Seal.Server)], e.Shard, number}]; earlier != nil && earlier.longest != nil {
-				w.accuseClosing(c, earlier.longest)
-			}
+	if e := w.ledgers[s.Next.Shard].epochs[s.Next.Number-1]; e != nil && e.Seats.Has(by.Seal.Server) {
+		if seated := w.words[tenure{e.Seats[e.Seats.Of(by.Seal.Server)], e.Shard, e.Number}]; seated != nil && seated.longest != nil {
+			w.accuseClosing(c, seated.longest)
 		}
 	}
 }

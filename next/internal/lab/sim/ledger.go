@@ -140,7 +140,9 @@ func (l *ledger) vouch(v *epoch.SignedVouch) {
 	switch p := l.lastSynced(v.Point); {
 	case p.Index <= l.end().Index && l.line[p.Index] == p:
 	case e == l.present && l.leadsTo(l.end(), p):
-		l.extend(p)
+		if l.extend(p); p != v.Point { // a read has overtaken the entry before it
+			l.checkCopies(p)
+		}
 	default:
 		l.w.breach(final, "shard %d: entry %d has a receipt in epoch %d, and is not in the ledger of epoch %d", l.shard, p.Index, e.Number, l.present.Number)
 	}

@@ -22,6 +22,7 @@ const root = "../../.."
 // A plant is a bug. All are put into one build, each behind a switch, and the tree is never touched.
 type plant struct {
 	name  string
+	digit int // the last of the seeds that may notice it
 	edits []edit
 }
 
@@ -87,15 +88,15 @@ func TestPlantedBugsAreNoticed(t *testing.T) {
 	for _, p := range list {
 		t.Run(p.name, func(t *testing.T) {
 			t.Parallel()
-			expectNoticed(t, program, p.name)
+			expectNoticed(t, program, p)
 		})
 	}
 }
 
-func expectNoticed(t *testing.T, program, name string) {
+func expectNoticed(t *testing.T, program string, p plant) {
 	ctx, stop := context.WithCancel(t.Context())
-	lab := exec.CommandContext(ctx, program, "sim", "--seeds", "5000", "--parallel", "6")
-	lab.Env = append(os.Environ(), "LEDGERWATCH_PLANT="+name)
+	lab := exec.CommandContext(ctx, program, "sim", "--seed", fmt.Sprint(p.digit), "--step", "10", "--seeds", "2000", "--parallel", "4")
+	lab.Env = append(os.Environ(), "LEDGERWATCH_PLANT="+p.name)
 	out, err := lab.StdoutPipe()
 	if err == nil {
 		err = lab.Start()

@@ -9,7 +9,7 @@ import (
 )
 
 func TestSeedsKeepEveryPromise(t *testing.T) {
-	survey := sim.RunMany(t.Context(), 1, 40, runtime.GOMAXPROCS(0), sim.Options{}, func(r sim.Result) {
+	survey := sim.RunMany(t.Context(), 1, 1, 40, runtime.GOMAXPROCS(0), sim.Options{}, func(r sim.Result) {
 		if r.Broken != nil {
 			t.Errorf("`ledgerwatch-lab sim --seed %d` breaks %v", r.Seed, r.Broken)
 		}

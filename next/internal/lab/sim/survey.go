@@ -19,8 +19,8 @@ type Survey struct {
 	served, home []time.Duration // of the runs that broke nothing
 }
 
-// RunMany plays seeds from first on, so many at once, until ctx ends. It gives each result to each, one at a time.
-func RunMany(ctx context.Context, first uint64, seeds, atOnce int, opts Options, each func(Result)) *Survey {
+// RunMany plays seeds from first on, a step apart and so many at once, until ctx ends. It gives each result to each, one at a time.
+func RunMany(ctx context.Context, first, step uint64, seeds, atOnce int, opts Options, each func(Result)) *Survey {
 	s := &Survey{Counts: map[string]int{}}
 	var taken atomic.Int64
 	var mu sync.Mutex
@@ -28,7 +28,7 @@ func RunMany(ctx context.Context, first uint64, seeds, atOnce int, opts Options,
 	for range max(1, min(atOnce, seeds)) {
 		workers.Go(func() {
 			for n := taken.Add(1); n <= int64(seeds) && ctx.Err() == nil; n = taken.Add(1) {
-				r := Run(first+uint64(n-1), opts)
+				r := Run(first+step*uint64(n-1), opts)
 				mu.Lock()
 				s.add(r)
 				each(r)
