@@ -54,12 +54,13 @@ FILE.2, FILE.3 and so on. Give them all to the verifier, in that order.`,
 		}
 		shown := struct {
 			*evidence.Timeline
-			Files    []string                `json:"files,omitempty"`
-			Imported []transfer.ImportedPast `json:"imported,omitempty"`
+			Files         []string                `json:"files,omitempty"`
+			Imported      []transfer.ImportedPast `json:"imported,omitempty"`
+			ImportedError string                  `json:"imported_error,omitempty"`
 		}{Timeline: v.Timeline}
 		var before string
 		if shown.Imported, before, err = r.importedHistory(cmd, args[0]); err != nil {
-			return err
+			shown.ImportedError = err.Error()
 		}
 		for i := 0; i < len(files) && *out != ""; i++ {
 			path := *out

@@ -16,6 +16,7 @@ import (
 
 	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/client"
 	"quayside.example/ledgerwatch/next/export"
 	"quayside.example/ledgerwatch/next/internal/transfer"
 )
@@ -244,12 +245,18 @@ func describeImport(done *transfer.Imported, trusted bool) (text string) {
 	return text
 }
 
-// importedHistory returns what imports have kept of a key's versions in other unions, and a text that lists them.
+// importedHistory returns what imports have kept of a key's versions in other unions, and a text that lists them. They lie
+// in another shard, whose outage must not withhold the key's own history. So the text also tells of an error.
 func (r *remote) importedHistory(cmd *cobra.Command, key string) (pasts []transfer.ImportedPast, text string, err error) {
-	err = (&bulk{remote: r, parallel: 1, quiet: true}).run(cmd, func(g *transfer.Gateway) (err error) {
+	brief := *r
+	brief.timeout = min(r.timeout, client.DefaultTimeout)
+	err = (&bulk{remote: &brief, parallel: 1, quiet: true}).run(cmd, func(g *transfer.Gateway) (err error) {
 		pasts, err = g.Pasts(cmd.Context(), []byte(key))
 		return err
 	})
+	if err != nil {
+		return nil, fmt.Sprintf("\nWhether it has versions from another union could NOT BE READ: %v\n", err), err
+	}
 	for i := range pasts {
 		text += "\n" + pasts[i].String() + "They are not in this history's file. The export that they came from proves them.\n"
 	}

@@ -191,6 +191,8 @@ paths:
       operationId: page
       tags: [records]
       summary: A range of a shard's keys at a receipt, signed by two members. `ledgerwatch list` and `export` call this.
+      parameters:
+        - {name: shard, in: path, required: true, schema: {type: integer, minimum: 0}}
       requestBody:
         description: A query, as package export defines it.
         content: {application/octet-stream: {schema: {type: string, format: binary}}}

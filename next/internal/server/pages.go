@@ -6,6 +6,7 @@ import (
 	"quayside.example/ledgerwatch/next/export"
 	"quayside.example/ledgerwatch/next/internal/frame"
 	"quayside.example/ledgerwatch/next/internal/store"
+	"quayside.example/ledgerwatch/next/internal/transport"
 	"quayside.example/ledgerwatch/next/reference"
 )
 
@@ -14,9 +15,9 @@ import (
 const pageBudget = 512 * store.KeyCost
 
 // claim signs a page, for a client that may read exactly the keys of the query's scope.
-func (n *Node) claim(client charter.ID, f *frame.PageAsk) *frame.Page {
+func (n *Node) claim(client transport.Peer, f *frame.PageAsk) *frame.Page {
 	answer, q := &frame.Page{ID: f.ID}, &f.Query
-	if !q.At.Epoch.Seats.Has(n.shared.Self.Server) || !q.IsThatOf(n.charter(), client) {
+	if n.setup.Congested(client) || !q.At.Epoch.Seats.Has(n.shared.Self.Server) || !q.IsThatOf(n.charter(), client.Member) {
 		return answer
 	}
 	page, ok := n.readPage(f)

@@ -78,7 +78,7 @@ func (n *Node) route(from transport.Peer, f frame.Frame) {
 	case *frame.HistoryAsk:
 		n.setup.Send(from, n.history(from.Member, f))
 	case *frame.PageAsk:
-		n.setup.Send(from, n.claim(from.Member, f))
+		n.setup.Send(from, n.claim(from, f))
 	}
 }
 

@@ -113,7 +113,7 @@ func writeLines(w io.Writer, r *export.Reader, origin *export.Origin) error {
 }
 
 // escapes matches each escape in JSON. Its group is half of a surrogate pair, which the decoder would silently replace.
-var escapes = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|(\\ud[89a-f]..)|\\.`)
+var escapes = regexp.MustCompile(`\\(?i:ud[89ab]..\\ud[c-f]..|(ud[89a-f]..)|.)`)
 
 func parseLine(text []byte) (*line, error) {
 	l := new(line)
@@ -122,7 +122,7 @@ func parseLine(text []byte) (*line, error) {
 	}
 	for _, match := range escapes.FindAllSubmatch(text, -1) {
 		if match[1] != nil {
-			return nil, fmt.Errorf("%s is no character: give bytes that are not text in base64", match[1])
+			return nil, fmt.Errorf("%s is no character: give bytes that are not text in base64", match[0])
 		}
 	}
 	return l, l.check()

@@ -309,3 +309,23 @@ func TestABadFileWritesNothing(t *testing.T) {
 	must(u.gateway().Import(t.Context(), strings.NewReader("\ufeff"+`{"key": "\ud83d\ude00", "value": "\\ud800"}`+"\r\n\r\n"), nil))
 	u.holds(u.export(transfer.ExportOptions{}), records{"\U0001F600": `\ud800`})
 }
+
+func TestAPageWhoseValuesHaveExpiredIsRefusedAndNeverShort(t *testing.T) {
+	t.Parallel()
+	u := labtest.InProcess(t, 4, 4, 1, 1, func(d *charter.Draft) {
+		d.Limits.Retention, d.Limits.History = charter.Duration(time.Second), charter.Duration(2*time.Second)
+	})
+	c, ctx := u.Client("c1"), labtest.Context(t)
+	must(c.Put(ctx, []byte("a"), []byte("then")))
+	q := export.Query{At: must(c.Heads(ctx, 0, nil)).Signed(), Scope: export.Scope{Reader: u.Charter.Named("c1").ID}, Values: true}
+	for range time.Tick(50 * time.Millisecond) {
+		must(c.Put(ctx, []byte("a"), []byte("later")))
+		claim, err := c.Page(ctx, q)
+		if errors.Is(err, client.ErrRefused) && ctx.Err() == nil {
+			return
+		}
+		if err != nil || len(claim.Rows) != 1 || string(claim.Rows[0].Value.Data()) != "then" {
+			t.Fatalf("the page is %v, with the error %v", claim, err)
+		}
+	}
+}

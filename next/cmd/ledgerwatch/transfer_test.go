@@ -1,0 +1,35 @@
+package main
+
+import (
+	"testing"
+
+	"quayside.example/ledgerwatch/next/charter/chartertest"
+	"quayside.example/ledgerwatch/next/internal/gateway"
+	"quayside.example/ledgerwatch/next/internal/lab/labtest"
+)
+
+func TestMovingRecordsInBulk(t *testing.T) {
+	sh, u := newShell(t), labtest.InProcess(t, 4, 4, 1, 2)
+	g, err := gateway.Open(gateway.Config{Charter: u.Charter, Key: chartertest.Key("c1"), Etcd: "127.0.0.1:0", HTTP: "127.0.0.1:0"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	labtest.Background(t, g.Run)
+	t.Setenv("LEDGERWATCH_GATEWAY", g.HTTPAddress())
+	sh.write("union.json", u.Charter.File())
+
+	sh.stdin = `{"key": "b", "value": "2"}` + "\n" + `{"key": "a\nz", "value": "1"}`
+	sh.want(0, "import -", "Wrote 2 records")
+	if listed, rest := sh.ok("list"), sh.ok("list --resume 62"); listed != `"a\nz"`+"\nb\n" || rest != "b\n" {
+		t.Errorf("the listings are %q and %q", listed, rest)
+	}
+	sh.want(0, "export --out full", "2 records")
+	sh.want(0, "export --out lines --format jsonl --prefix b", "1 records")
+	sh.ok("put b 3")
+	sh.want(exitError, "export --out full --since full", "another file")
+	sh.want(0, "export --out changes --since full", "1 records")
+	sh.want(exitConflict, "import full --charter union.json", `["b"]`)
+	sh.want(exitError, "import lines --charter union.json", "Nothing was written")
+	sh.want(0, "history b --out b.history", "before it was imported")
+	sh.want(exitRefused, "list --gateway "+labtest.Address(t), "no gateway")
+}
