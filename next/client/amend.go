@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -88,26 +89,35 @@ func holds(c *charter.Charter, a *charter.Amendment) bool {
 }
 
 // CheckReady asks the servers whether it is safe to publish the amendment that leads to next, which may be a [charter.Charter.Preview].
-// It refuses a switch to rules that some server is not known to have, as such a server would give no more results.
+// It refuses a switch to rules that some server or councillor is not known to have, as the others would then refuse it.
 // The council itself refuses an eviction that a shard cannot bear.
 func (c *Client) CheckReady(ctx context.Context, next *charter.Charter) error {
 	if next.Rules() <= c.Charter().Rules() {
 		return nil
 	}
 	var unready []string
-	for _, server := range c.Poll(ctx).Servers {
-		switch m := next.Member(server.ID); {
-		case m == nil || m.Standing == charter.Evicted || m.Standing == charter.Draining && server.Seats == 0:
-		case !server.Reachable:
-			unready = append(unready, server.Name+" does not answer")
-		case server.Build.Rules < next.Rules():
-			unready = append(unready, fmt.Sprintf("%s knows them only up to %d", server.Name, server.Build.Rules))
+	check := func(name string, reachable bool, build Build) {
+		if !reachable {
+			unready = append(unready, name+" does not answer")
+		} else if build.Rules < next.Rules() {
+			unready = append(unready, fmt.Sprintf("%s knows them only up to %d", name, build.Rules))
+		}
+	}
+	status := c.Poll(ctx)
+	for _, s := range status.Servers {
+		if m := next.Member(s.ID); m != nil && (m.Standing == charter.Active || m.Standing == charter.Draining && s.Seats > 0) {
+			check(s.Name, s.Reachable, s.Build)
+		}
+	}
+	for _, m := range status.Councillors {
+		if slices.Contains(next.Councillors(), m.ID) {
+			check(m.Name, m.Reachable, m.Build)
 		}
 	}
 	if len(unready) == 0 {
 		return nil
 	}
 	const most = 8
-	return fmt.Errorf("%w: %d servers are not ready for version %d of the rules (%s): have their firms upgrade and start them, or evict them in the same amendment",
+	return fmt.Errorf("%w: %d servers or councillors are not ready for version %d of the rules (%s): have their firms upgrade and start them, or evict or replace them in the same amendment",
 		ErrRefused, len(unready), next.Rules(), strings.Join(unready[:min(len(unready), most)], ", "))
 }

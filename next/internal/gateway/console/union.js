@@ -114,6 +114,8 @@ function shardList() {
   const limit = Math.ceil(4 / groups.length);
   const numbers = shards => `${shards.length > 1 ? "shards" : "shard"} ${shards.slice(0, 3).join(", ")}` +
     (shards.length > 3 ? ` and ${number(shards.length - 3)} more` : "");
+  const needed = status.needed_amendment
+    ? [h("p", {}, commands(`If no newer disk can be started, sign \`ledgerwatch charter amend union.json ${status.needed_amendment}\``))] : [];
   return groups.map(({mood, title, list, say}) => {
     const [rows, more] = few(title, list, list[0].reason ? 1 : limit);
     return h("div", {class: "group"},
@@ -122,7 +124,7 @@ function shardList() {
         h("span", {}, say(row)),
         h("span", {class: "aside", title: `Shards ${row.shards.join(", ")}`}, numbers(row.shards))))),
       more);
-  });
+  }).concat(needed);
 }
 
 function matching(servers) {

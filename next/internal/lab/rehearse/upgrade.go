@@ -82,7 +82,7 @@ func (u *upgrade) switchEarly(ctx context.Context) error {
 	if err := u.sign(ctx, "f1", "f2", "f3", "f4"); err != nil {
 		return err
 	}
-	return u.refused(ctx, "not ready", u.program, u.asObserver("publish")...)
+	return u.refused(ctx, "10 servers or councillors are not ready", u.program, u.asObserver("publish")...)
 }
 
 func (u *upgrade) switchRules(ctx context.Context) error {
