@@ -104,7 +104,7 @@ type answer struct {
 	frame.Answer
 	to      transport.Peer
 	vouches *epoch.Vouches
-	call    *frame.Call // nil if it has not come straight from its client, or is forgotten
+	call    *frame.Call // nil unless the rogue leads, and remembers it from its client
 }
 
 func (o outbox) Lead(followers [2]charter.ID, e *reference.Entry, v epoch.Vouch) {
@@ -140,9 +140,11 @@ func (o outbox) Say(to charter.ID, s epoch.Statement) {
 
 func (o outbox) Answer(to transport.Peer, v *epoch.Vouches, a frame.Answer, load func() reference.Value) {
 	r, given := o.r, answer{Answer: a, to: to, vouches: v}
-	r.seats[v[0].Shard].receipt = v
-	if r.charter().Is(to.Member, charter.Client) && r.seats[v[0].Shard].led.entry != nil {
-		given.call = r.requests[a.Result.Request]
+	if s := &r.seats[v[0].Shard]; v[0].By.Seal.Process == r.self { // otherwise it only passes the leader's answer back
+		s.receipt = v
+		if s.leads() && r.charter().Is(to.Member, charter.Client) {
+			given.call = r.requests[a.Result.Request]
+		}
 	}
 	if r.conduct.answer == nil || !r.conduct.answer(given) {
 		o.Outbox.Answer(to, v, a, load)
