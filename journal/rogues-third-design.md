@@ -20,6 +20,8 @@ Only the last was built.
 
 - `no-quorum-round` first repeated a true result after its epoch had ended. That is a valid receipt, and nobody hands it in. It now answers from a new entry.
 - `fork-offset` was first convicted of a short base, which its Node signed unasked. That hid A442. The forks now sign no successor.
+- The test of `lying-supplier` first wiped a follower while the rogue led and lied. In one run of two the shard then stayed down for the 30 s that it waited: the rogue was one of only two closers, and the other got no signature from it.
+  The rule for closing allows no mend but `recover`. The rogue now lies before that closing and during the fill, but not in between.
 - `heavy-offers` and `endless-ledger` were meant to exhaust a server of 512 MiB with 48 shards. It peaked at 348 and 249 MiB. But their bounds, 32 and 128 MiB, are still for each shard and not for the server.
 
 **Not played.** Two members that collude, and a councillor that signs two votes.

@@ -88,7 +88,7 @@ func harmless(tr *trial, behaviour string) {
 	}
 	tr.within(servesWithin, "every shard's clock to be right", tr.clocksAreRight)
 	if behaviour == "lying-supplier" {
-		tr.refillNeighbour()
+		tr.refillNeighbour(behaviour)
 	}
 	tr.awaitStrike(behaviour)
 }
@@ -114,11 +114,14 @@ func (tr *trial) clocksAreRight() error {
 }
 
 // refillNeighbour wipes a follower of the villain, and waits until it has filled again.
-func (tr *trial) refillNeighbour() {
+// The villain is honest until that epoch has closed: beside a lost disk it is one of only two closers, and can hold the shard until a `recover`.
+func (tr *trial) refillNeighbour(behaviour string) {
 	for shard := range charter.Shard(tr.Charter.Shards()) {
 		if home := tr.Charter.Home(shard); home[0] == tr.Charter.Named(villain).ID {
 			name := tr.Charter.Member(home[1]).Name
-			tr.Must(tr.Wipe(name), tr.Start(name))
+			tr.Must(tr.Rogue(villain, rogue.Honest), tr.Wipe(name))
+			tr.awaitService()
+			tr.Must(tr.Rogue(villain, behaviour), tr.Start(name))
 			break
 		}
 	}
