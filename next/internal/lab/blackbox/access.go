@@ -51,6 +51,7 @@ func access(t *trial) {
 	t.pass(3)
 	get, del, kept := extra.statusOf("GET", path), extra.statusOf("DELETE", path), t.statusOf(t.lastGateway(), "GET", path)
 	t.rule(accessBinds, get != http.StatusOK && del != http.StatusOK && kept == http.StatusOK, "a revoked client's get and delete got %d and %d, and a read after them %d", get, del, kept)
+	t.setAccess("[]") // so that all can be read back
 }
 
 // secrets has a firm that does not hold the one shard gather all that it is given, and searches that for what the rules hide from it.
