@@ -84,7 +84,7 @@ func secrets(t *trial) {
 		given["the listing of "+under], _, _ = t.run("ledgerwatch", "list", "--quiet", "--gateway", g.HTTP, "--prefix", under) // most are refused
 		_, _, err := t.run("ledgerwatch", "export", "--quiet", "--gateway", g.HTTP, "--prefix", under, "--out", file)
 		given["the export of "+under], _ = os.ReadFile(t.path(file))
-		if isOpen := under == prefix+"hot-2"; isOpen && !*noExport {
+		if isOpen := under == prefix+"hot-2"; isOpen {
 			must(err)
 		}
 	}

@@ -40,7 +40,6 @@ var (
 	verbose  = flag.Bool("v", false, "print each scenario's verdicts on the promises that held, too")
 	keep     = flag.Bool("keep", false, "keep the records and logs of scenarios that pass, too")
 	planted  = flag.Bool("plant", false, "add a stale read and a lost write to each record, which must then fail")
-	noExport = flag.Bool("no-export", false, "do not end each scenario with a listing and an export")
 	list     = flag.Bool("list", false, "print the scenarios' names")
 )
 

@@ -72,9 +72,7 @@ func (t *trial) readBack() {
 	file, err := t.lastGateway().fetch(t.ctx, "/v1/history/"+url.PathEscape(prefix+"hot-1"))
 	f := t.verify(file)
 	t.rule(historyTrue, err == nil && f.Exit == genuine, "the verifier's status for a history is %d (%v)", f.Exit, err)
-	if !*noExport {
-		t.checkExport()
-	}
+	t.checkExport()
 }
 
 func (t *trial) checkExport() {

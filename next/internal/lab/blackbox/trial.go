@@ -159,7 +159,7 @@ func (t *trial) judgeRecord() {
 			t.rule(p, false, "%d breaches, the first: %s", counts[p], first[p])
 		case p == linearizable:
 			t.rule(p, true, "%v", tally)
-		case p != 0 && readBack && (p != listingTrue || !*noExport):
+		case p != 0 && readBack:
 			t.rule(p, true, "")
 		}
 	}
