@@ -86,7 +86,7 @@ func (r *amending) recover(ch Change) (err error) {
 	case (ch.Name != "") == (len(ch.Seats) > 0 || ch.Base != ""):
 		err = errors.New("name one survivor, or else three servers and a base")
 	case ch.Name != "":
-		rec.Survivor, err = r.serverCalled(ch.Name) // even an evicted one may have the only copy
+		rec.Survivor, err = r.survivor(ch.Name)
 	default:
 		err = r.reseat(rec, ch)
 	}
@@ -95,6 +95,16 @@ func (r *amending) recover(ch Change) (err error) {
 	}
 	r.recovered[ch.Shard] = rec
 	return nil
+}
+
+// survivor returns the server that a recovery names as such. An evicted one may have the only
+// copy. Nobody would listen to it or seat it, so it becomes draining, until the firms evict it again.
+func (r *amending) survivor(name string) (ID, error) {
+	id, err := r.serverCalled(name)
+	if err == nil && r.At(r.Version()-1).Is(id, Server) && r.At(r.Version()-1).Member(id).Standing == Evicted {
+		r.Member(id).Standing = Draining
+	}
+	return id, err
 }
 
 // reseat fills in the seats and base of a recovery that has no survivor.

@@ -139,7 +139,7 @@ func describeChanges(c *charter.Charter, a *charter.Amendment) string {
 func describeRecovery(ch charter.Change) string {
 	text := fmt.Sprintf("  End epoch %d of shard %d without two of its members, as proposed at %s.\n", ch.Epoch, ch.Shard, ch.Term)
 	if ch.Name != "" {
-		return text + fmt.Sprintf("    It goes on from the copy at %s. WRITES THAT THIS COPY LACKS ARE LOST.\n", ch.Name)
+		return text + fmt.Sprintf("    It goes on from the copy at %s. If that was evicted, it is draining again. WRITES THAT THIS COPY LACKS ARE LOST.\n", ch.Name)
 	}
 	return text + fmt.Sprintf("    It goes on at %s, from the base %s. ALL LATER WRITES ARE LOST.\n", strings.Join(ch.Seats, ", "), ch.Base)
 }
