@@ -274,7 +274,7 @@ func (f *filler) bridge(from fetch.Source, after, to reference.Point) {
 
 func (f *filler) insert(from fetch.Source, after, to reference.Point, final *epoch.Final) {
 	m := f.m
-	f.fetch.Entries(from, fetch.Stretch{To: to, Floor: after.Index}, func(entries []*reference.Entry, ok bool) {
+	take := func(entries []*reference.Entry, ok bool) {
 		gap, _, hasGap := m.copy.Gap()
 		if ok = ok && hasGap && gap == after && entries[0].Before() == after; ok {
 			for _, e := range entries {
@@ -285,7 +285,25 @@ func (f *filler) insert(from fetch.Source, after, to reference.Point, final *epo
 			m.settle(final)
 		}
 		f.ended(ok)
-	})
+	}
+	if own := f.setAside(after, to); own != nil {
+		take(own, true)
+	} else {
+		f.fetch.Entries(from, fetch.Stretch{To: to, Floor: after.Index}, take)
+	}
+}
+
+// setAside returns the entries between two points, if this server has set them all aside. It may be the last that has them.
+func (f *filler) setAside(after, to reference.Point) (entries []*reference.Entry) {
+	for to.Index > after.Index {
+		e := f.m.copy.Find(to)
+		if e == nil {
+			return nil
+		}
+		entries, to = append(entries, e), e.Before()
+	}
+	slices.Reverse(entries)
+	return entries
 }
 
 func (f *filler) fill() {
