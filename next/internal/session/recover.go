@@ -45,6 +45,7 @@ func (v *survey) rankDisks(c *charter.Checker, h *ShardStatus) (disks []Disk) {
 
 // NeededAmendment returns the arguments of `ledgerwatch charter amend FILE` that recover each shard which nothing else can help, or "".
 // A member that does not answer may yet return with its disk, so its shards are left out unless it is among those gone for good.
+// So is a shard with no survivor, while any server at all does not answer.
 func (s *Status) NeededAmendment(c *charter.Charter, gone ...charter.ID) string {
 	var args, evicted []string
 	for _, h := range s.Stopped() {
@@ -55,6 +56,8 @@ func (s *Status) NeededAmendment(c *charter.Charter, gone ...charter.ID) string 
 		}
 		if survivor := p.survivor(); survivor != 0 {
 			args = append(args, fmt.Sprintf("%d/%d/%s", h.Shard, h.Epoch, c.Called(survivor)))
+		} else if p.mayMissACopy() {
+			continue
 		} else if seats, base := p.reseat(); len(seats) == charter.Seats {
 			args = append(args, fmt.Sprintf("%d/%d/%s/%s", h.Shard, h.Epoch, strings.Join(seats, ","), base.Base()))
 		}
@@ -115,6 +118,11 @@ func (p *rescue) survivor() charter.ID {
 		}
 	}
 	return 0
+}
+
+// mayMissACopy reports whether some server has not said what it has, and is not gone. Any that was once a member may have the last copy.
+func (p *rescue) mayMissACopy() bool {
+	return slices.ContainsFunc(p.status.Servers, func(s ServerStatus) bool { return (!s.Reachable || s.Starting) && !p.isGone(s.ID) })
 }
 
 // reseat returns servers of three firms that answer, of which the first has the best disk, and that disk's receipt.
