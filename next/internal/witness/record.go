@@ -105,7 +105,21 @@ func (w *Witness) Enter(e *epoch.Certified) {
 	for seat, process := range e.Seats {
 		s.records[seat] = record{sitting: s, process: process}
 	}
+	w.recall(&s.records[0])
 	w.shards[e.Shard] = append(sittings[max(0, len(sittings)+1-keptEpochs):], s)
+}
+
+// recall finds the leader's last vouch in the log. A follower that has restarted may hold one side of a fork, and have shown it to nobody.
+func (w *Witness) recall(leader *record) {
+	e := leader.sitting.epoch
+	c := w.cfg.Store.Copy(e.Shard)
+	if head := c.Head(); head.Index > e.Base.Index {
+		for _, v := range w.cfg.Logged(c.Note(head.Index).Heard, e.Shard, head) {
+			if v.By.Seal.Process == leader.process && v.Epoch == e.Number {
+				leader.note(v)
+			}
+		}
+	}
 }
 
 // Settled takes a genuine receipt, which is all that a follower sees of the other's vouches.
