@@ -272,6 +272,10 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-l210-empty-by-accident.md](bug-l210-empty-by-accident.md): no command takes an empty value, flag, setting or variable for a wish.
 - [bug-l211-damaged-backup.md](bug-l211-damaged-backup.md): a copy lists its files, and is checked when it is first shown.
 - [bug-l212-unsynced-folders.md](bug-l212-unsynced-folders.md): commands sync the folder of each file that they save.
+- [bug-l560-evicted-survivor.md](bug-l560-evicted-survivor.md): an evicted server could not be the survivor of a `recover`, so its last copy was of no use.
+- [bug-l561-own-entries-set-aside.md](bug-l561-own-entries-set-aside.md): a server asked others for entries that only it had, set aside.
+- [bug-l562-advice-without-the-last-copy.md](bug-l562-advice-without-the-last-copy.md): `status` advised an empty base while the last copy was merely down.
+- [bug-l563-last-records-outside-the-home.md](bug-l563-last-records-outside-the-home.md): the last records were at a former stand-in, and the newest writes at the next.
 
 **Wrong answers (W)**
 
@@ -396,6 +400,7 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-a54-false-refusal-in-a-gone-span.md](bug-a54-false-refusal-in-a-gone-span.md): what a client did not accept is given up one by one.
 - [bug-a58-result-held-until-its-release.md](bug-a58-result-held-until-its-release.md): a true result that is late still has another firm's signature.
 - [bug-a59-lie-behind-thousands-of-refusals.md](bug-a59-lie-behind-thousands-of-refusals.md): open; a witness takes 64 signatures from a firm at a time.
+- [bug-a560-fork-forgotten-at-a-restart.md](bug-a560-fork-forgotten-at-a-restart.md): a follower that restarted showed nobody its side of a fork.
 - [bug-a442-stray-hides-the-other-side.md](bug-a442-stray-hides-the-other-side.md): a swapped vouch displaced the one that would have proven a fork.
 
 **Crashes (C)**

@@ -33,7 +33,6 @@ type call struct {
 const busyKeys = 3 // of each shard
 
 func (w *world) beginLoad() {
-	w.load = load{seen: map[string]uint64{}, revisions: map[uint64]bool{}}
 	w.until(300*time.Millisecond, w.auditCopies)
 	w.until(w.callEvery, func() bool {
 		for range pick(w, 0, 0, 1, 1, 3) {
@@ -65,20 +64,25 @@ func (w *world) callAtRandom() {
 // call has some client make a call, and records it.
 func (w *world) call(op session.Op, timeout time.Duration, done func(isAnswered bool)) {
 	for _, p := range pick(w, w.clients...).running {
-		c := &call{ledger: w.ledgers[w.charter.ShardOf(op.Key)], Operation: history.Operation{
-			Client: int(p.ID), Call: w.now, Kind: op.Kind, Key: string(op.Key), Value: string(op.Value), If: op.If, Expect: op.Expect, Outcome: history.Unknown,
-		}}
-		if _, isKnown := w.load.seen[c.Key]; !isKnown {
-			w.load.keys, w.load.seen[c.Key] = append(w.load.keys, c.Key), 0
-		}
-		w.load.calls = append(w.load.calls, c)
-		p.do(func() {
-			p.session.Start(op, timeout, func(r *session.Result, err error) {
-				w.endCall(c, r, err)
-				done(err == nil)
-			})
-		})
+		p.call(op, timeout, func(_ *session.Result, err error) { done(err == nil) })
 	}
+}
+
+func (p *process) call(op session.Op, timeout time.Duration, done func(*session.Result, error)) {
+	w := p.w
+	c := &call{ledger: w.ledgers[w.charter.ShardOf(op.Key)], Operation: history.Operation{
+		Client: int(p.ID), Call: w.now, Kind: op.Kind, Key: string(op.Key), Value: string(op.Value), If: op.If, Expect: op.Expect, Outcome: history.Unknown,
+	}}
+	if _, isKnown := w.load.seen[c.Key]; !isKnown {
+		w.load.keys, w.load.seen[c.Key] = append(w.load.keys, c.Key), 0
+	}
+	w.load.calls = append(w.load.calls, c)
+	p.do(func() {
+		p.session.Start(op, timeout, func(r *session.Result, err error) {
+			w.endCall(c, r, err)
+			done(r, err)
+		})
+	})
 }
 
 func (w *world) endCall(c *call, r *session.Result, err error) {

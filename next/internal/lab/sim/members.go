@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"time"
 
 	"quayside.example/ledgerwatch/internal/disk"
@@ -50,8 +51,18 @@ func (p *process) openServer() (err error) {
 	} else {
 		p.server, err = server.NewNode(setup)
 	}
-	p.core, p.flush = p.server, func() { p.must(p.server.Flush()) }
+	p.core, p.flush = p.server, p.flushServer
 	return err
+}
+
+// flushServer restarts a server that finds that its memory has gone back, as the program does.
+func (p *process) flushServer() {
+	if err := p.server.Flush(); p.isResumed && errors.Is(err, server.ErrResumed) {
+		p.end()
+		p.w.start(p.machine)
+	} else {
+		p.must(err)
+	}
 }
 
 func (p *process) isRogue() bool { return p.ID == p.w.storm.rogue }

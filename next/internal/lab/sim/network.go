@@ -40,6 +40,11 @@ func (p *process) SendAll(frames []frame.Outgoing) {
 
 func (p *process) Send(to transport.Peer, f frame.Frame) {
 	w, m := p.w, p.w.machines[to.Member]
+	if w.tamper != nil {
+		if f = w.tamper(p.ID, to.Member, f); f == nil {
+			return
+		}
+	}
 	b, _ := frame.Encode(f)
 	w.result.Trace = crc32.Update(w.result.Trace^uint32(w.now), crc32.IEEETable, b)
 	if w.overhear(p, f); m == nil || m == p.machine {

@@ -59,6 +59,7 @@ type process struct {
 	deposits
 
 	hasEnded, isFlushDue bool
+	isResumed            bool // from a snapshot of its memory
 	pausedUntil          time.Duration
 	held                 []func() // by a pause
 }
@@ -81,17 +82,21 @@ func (w *world) launch(m *machine, d *disk.Memory) *process {
 		open, period = p.openCouncillor, councillor.TickEvery
 	}
 	p.must(open())
+	p.tickEvery(period)
+	return p
+}
+
+func (p *process) tickEvery(period time.Duration) {
 	tick := func() {
 		p.core.Tick()
 		p.syncDeposits()
 	}
-	w.until(period+w.upTo(period/100), func() bool {
+	p.w.until(period+p.w.upTo(period/100), func() bool {
 		if !p.isPaused() {
 			p.do(tick)
 		}
 		return p.hasEnded
 	})
-	return p
 }
 
 func (p *process) must(err error) {

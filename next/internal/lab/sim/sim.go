@@ -85,6 +85,7 @@ type world struct {
 	processes                     map[chain.Process]*process // of servers, ended ones too
 
 	links   map[[2]charter.ID]*link
+	tamper  Tamper // or nil
 	council council
 	storm   storm
 	load    load
@@ -95,13 +96,17 @@ type world struct {
 
 // Run plays one seed.
 func Run(seed uint64, opts Options) Result {
-	w := &world{
-		Options: opts, rand: rand.New(rand.NewPCG(seed, 0x6c6564676572)), result: Result{Seed: seed, Counts: map[string]int{}},
-		machines: map[charter.ID]*machine{}, processes: map[chain.Process]*process{}, links: map[[2]charter.ID]*link{},
-		words: map[tenure]*words{}, results: results{},
-	}
+	w := newWorld(seed, opts)
 	w.play()
 	return w.result
+}
+
+func newWorld(seed uint64, opts Options) *world {
+	return &world{
+		Options: opts, rand: rand.New(rand.NewPCG(seed, 0x6c6564676572)), result: Result{Seed: seed, Counts: map[string]int{}},
+		machines: map[charter.ID]*machine{}, processes: map[chain.Process]*process{}, links: map[[2]charter.ID]*link{},
+		words: map[tenure]*words{}, results: results{}, load: load{seen: map[string]uint64{}, revisions: map[uint64]bool{}},
+	}
 }
 
 func (w *world) play() {

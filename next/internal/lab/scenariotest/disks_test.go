@@ -1,0 +1,153 @@
+package scenariotest
+
+import (
+	"testing"
+
+	"quayside.example/ledgerwatch/next/chain"
+	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/internal/frame"
+	"quayside.example/ledgerwatch/next/internal/lab/sim"
+)
+
+// eachCast plays a script with the home servers in three different parts.
+func eachCast(t *testing.T, script func(s *scene, one, other, third charter.ID)) {
+	t.Parallel()
+	for name, cast := range map[string]ids{"abc": {a, b, c}, "bca": {b, c, a}, "cab": {c, a, b}} {
+		t.Run(name, func(t *testing.T) {
+			play(t, sim.Setting{}, func(s *scene) { script(s, cast[0], cast[1], cast[2]) })
+		})
+	}
+}
+
+func TestAShardServesAfterACrashWhileAnotherMemberIsDown(t *testing.T) {
+	eachCast(t, func(s *scene, one, other, _ charter.ID) {
+		s.put(alice, "k", "new")
+		s.Kill(one, other)
+		s.Start(other)
+		s.expect(bob, "k", "new")
+		s.put(bob, "k", "newer")
+	})
+}
+
+func TestTwoDisksFromBeforeAMoveBringNoOldEpochBack(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.Isolate(c)
+		imageA, imageB := s.Image(a), s.Image(b)
+		s.put(alice, "k", "new")
+		s.StartOn(a, imageA)
+		s.StartOn(b, imageB)
+		s.Heal()
+		s.forget(bob)
+		if r, err := s.try(bob, get("k"), 5*second); err != nil {
+			s.recoverAsAdvised()
+		} else if string(r.Value) != "new" {
+			s.Fatalf("a new client reads %q", r.Value)
+		}
+		s.expect(bob, "k", "new")
+	})
+}
+
+func TestThreeEmptyDisksAreNoNewUnion(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.Kill(a, b, c)
+		imageA, imageB := s.Image(a), s.Image(b)
+		s.wipe(a, b, c)
+		s.forget(bob)
+		s.expectNoAnswer(bob, "k")
+		s.StartOn(a, imageA) // the volumes are mounted at last
+		s.StartOn(b, imageB)
+		s.expect(bob, "k", "old")
+	})
+}
+
+func TestDisksThatAreLostInTurnNeedNoAmendment(t *testing.T) {
+	play(t, sim.Setting{Retention: second}, func(s *scene) {
+		for _, id := range (ids{a, b, c}) {
+			s.put(alice, union.Called(id), "kept")
+			s.wipe(id)
+			s.Wait(3 * second)
+			s.awaitHome()
+		}
+		for _, id := range (ids{a, b, c}) {
+			s.expect(bob, union.Called(id), "kept")
+		}
+		s.expectTrusted(servers...)
+	})
+}
+
+// The records are then only at the member that was away, and the newest writes only at its stand-in.
+func TestAnAbsentMemberAndItsStandInHaveEveryWriteBetweenThem(t *testing.T) {
+	play(t, sim.Setting{Retention: second}, func(s *scene) {
+		s.Tamper(drop[*frame.Finals](a, c)) // it goes down before it hears that its last write has a receipt
+		s.put(alice, "k", "new")
+		s.Wait(second)
+		s.Kill(c)
+		s.Tamper(nil)
+		s.put(alice, "later", "kept")
+		s.Wait(10 * second)
+		s.wipe(a, b)
+		s.Start(c)
+		s.Wait(15 * second)
+		s.recoverAsAdvised()
+		s.expect(bob, "k", "new")
+		s.expect(bob, "later", "kept")
+	})
+}
+
+func TestAMachineThatGoesBackWithItsMemoryHidesNoWrite(t *testing.T) {
+	t.Parallel()
+	for name, hidesPause := range map[string]bool{"its clock shows the pause": false, "nothing shows": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, sim.Setting{}, func(s *scene) {
+				snapshot := newScene(s.T, s.seed, s.setting)
+				s.Isolate(c, bob)
+				s.put(alice, "k", "new")
+				s.Heal()
+				s.Isolate(b, c, bob)
+				s.Resume(b, snapshot.Stage, hidesPause)
+				s.isBeyondPromise = hidesPause // it signs seals a second time, for which it can be convicted
+				s.expectNoAnswer(bob, "k")
+				s.Heal()
+				s.expect(bob, "k", "new")
+				if !hidesPause {
+					s.awaitHome()
+					s.Wait(10 * second)
+					s.expectTrusted(servers...)
+				}
+			})
+		})
+	}
+}
+
+// A rogue keeps every seal that it is sent, and shows them all to each server that starts.
+func TestKeptSealsMakeNoSoundDiskOld(t *testing.T) {
+	play(t, sim.Setting{Rogue: a}, func(s *scene) {
+		kept := map[chain.Process]chain.Head{}
+		s.Tamper(func(from, to charter.ID, f frame.Frame) frame.Frame {
+			switch f := f.(type) {
+			case *frame.Statements:
+				kept[f.Parcel.Seal.Process] = f.Parcel.Head()
+			case *frame.SealsAsk:
+				for process, head := range kept {
+					if process.Server == from && to == a {
+						s.Send(a, from, &frame.Seals{Incarnation: f.Incarnation, Heads: []chain.Head{head}})
+					}
+				}
+			}
+			return f
+		})
+		s.Wait(10 * second) // so that these seals have higher numbers than the empty disks will reach
+		for _, id := range (ids{b, c}) {
+			s.wipe(id)
+			s.Wait(2 * second)
+			s.awaitHome()
+		}
+		s.put(alice, "k", "new")
+		s.Kill(b, c)
+		s.Start(b, c)
+		s.Wait(4 * moment)
+		s.Kill(a)
+		s.Tamper(nil)
+		s.expect(bob, "k", "new")
+	})
+}
