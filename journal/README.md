@@ -607,6 +607,7 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 
 **Shared rules, and smaller mends**
 
+- [old-attacks.md](old-attacks.md): what became of each earlier attack, and of each L, W and A bug, in the third design.
 - [limits-reviewed.md](limits-reviewed.md): which limits of the threat model were bugs, why the others stay, and where each figure was measured.
 - [checks-before-publishing.md](checks-before-publishing.md): late waivers, and evictions of a needed copy, are refused before they spread.
 - [crawling-witness.md](crawling-witness.md): it asks for the feed from before a checkpoint whose signature it lacks.

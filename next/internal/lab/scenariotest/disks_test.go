@@ -1,12 +1,18 @@
 package scenariotest
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"quayside.example/ledgerwatch/next/chain"
 	"quayside.example/ledgerwatch/next/charter"
+	"quayside.example/ledgerwatch/next/charter/chartertest"
 	"quayside.example/ledgerwatch/next/internal/frame"
 	"quayside.example/ledgerwatch/next/internal/lab/sim"
+	"quayside.example/ledgerwatch/next/internal/server"
+	"quayside.example/ledgerwatch/next/internal/session"
+	"quayside.example/ledgerwatch/next/reference"
 )
 
 // eachCast plays a script with the home servers in three different parts.
@@ -149,5 +155,49 @@ func TestKeptSealsMakeNoSoundDiskOld(t *testing.T) {
 		s.Kill(a)
 		s.Tamper(nil)
 		s.expect(bob, "k", "new")
+	})
+}
+
+// All three are drained at once. Each deletes its copy as soon as it may, and by then no ledger has the old versions.
+func TestRecordsAndHistoryOutliveEveryServerThatHadThem(t *testing.T) {
+	play(t, sim.Setting{Retention: second}, func(s *scene) {
+		s.put(alice, "k", "new")
+		s.Wait(5 * second)
+		var drains []charter.Change
+		for _, id := range (ids{a, b, c}) {
+			drains = append(drains, charter.Change{Kind: charter.DrainServer, Name: union.Called(id)})
+		}
+		s.amend(drains...)
+		s.await("the shard has moved", 30*second, func() bool { return !slices.ContainsFunc(ids{a, b, c}, s.isSeated) })
+		s.await("an old copy is deleted", 30*second, func() bool {
+			return slices.ContainsFunc(ids{a, b, c}, func(id charter.ID) bool { return len(s.Node(id).Status().Seats) == 0 })
+		})
+		s.Kill(a, b, c)
+		s.expect(bob, "k", "new")
+		ask := frame.HistoryAsk{Key: []byte("k"), Limit: 10}
+		// The oracle would take this call for a plain get.
+		s.Session(bob).Start(session.Op{Kind: reference.Get, Key: ask.Key, Heads: true}, second, func(r *session.Result, err error) {
+			if err != nil {
+				s.Fatal(err)
+			}
+			ask.From = r.Heads.OfKey
+		})
+		s.Wait(2 * second)
+		for _, seat := range s.Epoch().Seats {
+			versions := 0
+			s.Session(bob).AskHistory(seat.Server, ask, func(found [][]byte) { versions = len(found) })
+			s.await("each member has both versions", second, func() bool { return versions == 2 })
+		}
+	})
+}
+
+func TestADiskServesOnlyTheKeyThatHasWrittenIt(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.amend(chartertest.RotateKey(s.Charter(), union.Called(b)))
+		key := chartertest.KeyOf(s.Charter(), s.Charter().Named(union.Called(b)).ID)
+		_, err := server.NewNode(server.Setup{Checker: charter.NewChecker(s.Charter()), Key: key, Disk: s.Image(b)})
+		if err == nil || !strings.Contains(err.Error(), "another server") {
+			s.Fatalf("a start with the new key on the old disk gives %v", err)
+		}
 	})
 }

@@ -16,6 +16,7 @@ type plan struct {
 	latency, syncIn, batchIn time.Duration // at most, while nothing is wrong
 	roundEvery               time.Duration // of the council
 	retention, absence       time.Duration
+	history                  time.Duration // the charter's default, if zero
 	cacheBytes               int
 }
 
@@ -37,6 +38,7 @@ func (w *world) drawPlan() {
 		latency: pick(w, ms/4, 2*ms, 20*ms), syncIn: pick(w, ms/4, 4*ms, 30*ms), batchIn: pick(w, 0, 0, ms, 12*ms),
 		roundEvery: pick(w, 20*ms, 50*ms, 200*ms),
 		retention:  pick(w, s, 5*s, time.Hour), absence: pick(w, s, 5*s, 10*time.Minute), cacheBytes: pick(w, 16<<10, 1<<20),
+		history: pick(w, 0, 3*s),
 	}
 	w.logf("%+v, %d firms, %d servers, %d shards, a storm of %v, latency %v, syncs %v, retention %v, absence %v",
 		w.theme, w.firms, w.size, w.shards, w.stormFor, w.latency, w.syncIn, w.retention, w.absence)
@@ -46,7 +48,7 @@ func (w *world) drawPlan() {
 func (w *world) found() {
 	c, _ := chartertest.New(w.firms, w.size, 2, w.shards, func(d *charter.Draft) {
 		d.Limits = charter.DraftLimits{
-			Retention: charter.Duration(w.retention), Absence: charter.Duration(w.absence), History: charter.Duration(pick(w, 0, 3*time.Second)),
+			Retention: charter.Duration(w.retention), Absence: charter.Duration(w.absence), History: charter.Duration(w.history),
 		}
 	})
 	w.checker = charter.NewChecker(c)

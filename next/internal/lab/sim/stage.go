@@ -152,7 +152,7 @@ func (s *Stage) StartOn(id charter.ID, d *disk.Memory) {
 
 func (s *Stage) swapDisk(m *machine, d *disk.Memory) {
 	s.w.hurt(m)
-	m.disk, m.copiedAt = d, s.w.now
+	m.disk = d
 }
 
 // Resume takes a server back to a snapshot of its memory and its disk. The snapshot is the same server on another stage, which
