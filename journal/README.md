@@ -110,6 +110,7 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 - [idempotent-txns.md](idempotent-txns.md): how the repeat of a Txn that reads first gets the first outcome.
 - [keeping-receipts.md](keeping-receipts.md): receipts and confirmation for every caller.
 - [export.md](export.md): reading a whole shard while it changes, and importing with history.
+- [range-claims.md](range-claims.md): exports from ranges that two members sign, and an import that only creates.
 - [waiting-receipts.md](waiting-receipts.md): receipts that wait for a witness which is away go to the disk.
 - [gateway-pipeline.md](gateway-pipeline.md): a gateway that overlaps its work; each tuning trick on and off; grpc-go again.
 - [gateway-cost.md](gateway-cost.md): where a gateway's processor time goes.
