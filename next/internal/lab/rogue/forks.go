@@ -87,7 +87,7 @@ func forkClient(r *Rogue) conduct {
 func unreplicatedAck(r *Rogue) conduct {
 	return conduct{hear: func(from transport.Peer, f frame.Frame) frame.Frame {
 		call := r.firstWrite(from, f)
-		if r.struck || call == nil {
+		if r.struck || call == nil || r.seats[call.Shard].led.entry == nil {
 			return f
 		}
 		r.replyAside(answer{Answer: frame.Answer{Result: r.applied(&call.Request)}, to: from, vouches: r.seats[call.Shard].receipt, call: call})

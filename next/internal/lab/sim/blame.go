@@ -105,7 +105,7 @@ func (w *world) checkDocket(p *process) {
 		if d.IsExposed(m.ID) && m.ID != w.storm.rogue {
 			w.breach(blameless, "%v holds a proof against %v", p, m)
 		} else if d.IsExposed(m.ID) {
-			w.result.Counts["rogues exposed"] = 1
+			w.result.Counts["rogues exposed"], w.storm.rogueIsLost = 1, true
 		}
 	}
 }

@@ -69,9 +69,10 @@ func (w *world) someBackup(m *machine) backup {
 func (w *world) isHurt(m *machine) bool { return slices.Contains(w.storm.hurt, m) }
 
 // isLost reports whether the member in a seat cannot be counted on to close its epoch.
-func (w *world) isLost(seat chain.Process) bool {
+func (l *ledger) isLost(seat chain.Process) bool {
+	w := l.w
 	m, p := w.machines[seat.Server], w.processes[seat]
-	return m.isGone || p != nil && p.diskNumber != m.replaced || m.ID == w.storm.rogue && w.storm.rogueIsLost
+	return m.isGone || slices.Contains(l.discarded, seat) || p != nil && p.diskNumber != m.replaced || m.ID == w.storm.rogue && w.storm.rogueIsLost
 }
 
 // mayBeDeceived reports whether a process may be on a disk that is old for an epoch, without knowing it.
@@ -101,7 +102,7 @@ func (w *world) tendDisks() (isLast bool) {
 // isShort reports whether the shard has fewer than three full members.
 func (l *ledger) isShort() bool {
 	return slices.ContainsFunc(l.present.Seats[:], func(seat chain.Process) bool {
-		return l.w.isLost(seat) || !l.isFull(l.w.machines[seat.Server].disk)
+		return l.isLost(seat) || !l.isFull(l.w.machines[seat.Server].disk)
 	})
 }
 

@@ -15,8 +15,9 @@ type storm struct {
 
 	rogue       charter.ID // or 0
 	habits      []rogue.Behaviour
-	rogueIsLost bool       // it has done what it cannot come back from
-	hurt        []*machine // whose disks are lost, old or doubled, since every shard last had three full members
+	discardedAt time.Duration // when an operator last had to help
+	rogueIsLost bool          // it has done what it cannot come back from
+	hurt        []*machine    // whose disks are lost, old or doubled, since every shard last had three full members
 }
 
 // A fault befalls a server, or begins there, and lasts for d.

@@ -88,7 +88,7 @@ const recoverAfter = 3 * time.Second
 func (w *world) recoverShards() (isLast bool) {
 	for _, l := range w.ledgers {
 		e := l.present
-		sound := slices.DeleteFunc(slices.Clone(e.Seats[:]), w.isLost)
+		sound := slices.DeleteFunc(slices.Clone(e.Seats[:]), l.isLost)
 		if len(sound) >= 2 || w.now-l.movedAt < recoverAfter {
 			continue
 		}
@@ -109,7 +109,7 @@ func (w *world) recoverShards() (isLast bool) {
 
 func (l *ledger) canCarryOut(r *charter.Recovery, hasSurvivor bool) bool {
 	if r.Survivor != 0 {
-		return hasSurvivor
+		return hasSurvivor && !l.isLost(l.present.Seats[l.present.Seats.Of(r.Survivor)])
 	}
 	isGone := func(id charter.ID) bool { return l.w.machines[id].isGone }
 	return !slices.ContainsFunc(r.Seats[:], isGone) && l.synced(l.w.machines[r.Seats[0]].disk).Held().Index == r.BaseIndex

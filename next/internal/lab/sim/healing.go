@@ -20,6 +20,11 @@ const serveWithin, homeWithin = 20 * time.Second, 150 * time.Second
 // heal ends the storm. A rogue mends its ways, or else is switched off, and is evicted only once the shards serve without it.
 func (w *world) heal() {
 	w.logf("== the storm is over")
+	for _, m := range w.everyone() {
+		for _, p := range m.running {
+			w.checkDocket(p)
+		}
+	}
 	if m := w.machines[w.storm.rogue]; w.storm.rogueIsLost {
 		m.kill()
 		m.isGone = true
@@ -35,6 +40,7 @@ func (w *world) heal() {
 	}
 	w.until(100*time.Millisecond, func() bool {
 		w.result.Served = w.now - w.stormFor
+		w.discardFrozen()
 		stalled := slices.IndexFunc(open, func(calls int) bool { return calls > 0 })
 		if stalled < 0 {
 			for _, m := range absent {
@@ -42,7 +48,7 @@ func (w *world) heal() {
 				w.start(m)
 			}
 			w.until(500*time.Millisecond, w.awaitHome)
-		} else if w.result.Served > serveWithin {
+		} else if w.now-max(w.stormFor, w.storm.discardedAt) > serveWithin {
 			w.breach(serves, "%v", w.ledgers[stalled])
 		}
 		return stalled < 0
@@ -136,7 +142,10 @@ func (w *world) discardFrozen() {
 					w.note("frozen copies", m, seat.Shard)
 					w.crash(m, 100*time.Millisecond)
 					w.logf("discarding gives: %v", server.WithOfflineDisk(m.disk, func(o *server.Offline) error { return o.Discard(seat.Shard) }))
-					w.storm.hurt = append(w.storm.hurt, m)
+					w.storm.hurt, w.storm.discardedAt = append(w.storm.hurt, m), w.now
+					if l := w.ledgers[seat.Shard]; l.present.Seats.Has(m.ID) {
+						l.discarded = append(l.discarded, l.present.Seats[l.present.Seats.Of(m.ID)])
+					}
 					return
 				}
 			}

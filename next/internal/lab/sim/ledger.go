@@ -13,14 +13,15 @@ import (
 
 // A ledger is what the oracle knows of one shard.
 type ledger struct {
-	w       *world
-	shard   charter.Shard
-	entries map[reference.Point]*reference.Entry // all that were ever sent, of any branch
-	line    []reference.Point                    // those that are final, by index
-	epochs  map[uint64]*epoch.Epoch
-	present *epoch.Epoch
-	vouched map[claim][charter.Seats]bool
-	movedAt time.Duration // when the line last grew, or an epoch began
+	w         *world
+	shard     charter.Shard
+	entries   map[reference.Point]*reference.Entry // all that were ever sent, of any branch
+	line      []reference.Point                    // those that are final, by index
+	epochs    map[uint64]*epoch.Epoch
+	present   *epoch.Epoch
+	vouched   map[claim][charter.Seats]bool
+	discarded []chain.Process // members whose copy an operator has deleted
+	movedAt   time.Duration   // when the line last grew, or an epoch began
 }
 
 // A claim is what the vouches of a receipt have in common.

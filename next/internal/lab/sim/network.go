@@ -89,7 +89,7 @@ func (w *world) hangUp(p *process) {
 	for _, m := range slices.Concat(w.servers, w.clients, w.councillors) {
 		hasSpoken := w.link(m.ID, p.ID).arrival[transport.Fast] > p.began
 		for _, other := range m.running {
-			if hasSpoken && w.now >= w.link(p.ID, m.ID).cutUntil {
+			if hasSpoken && other.checker.Charter().Member(p.ID) != nil && w.now >= w.link(p.ID, m.ID).cutUntil {
 				other.after(w.latency, func() { other.core.Closed(p.peer) })
 			}
 		}

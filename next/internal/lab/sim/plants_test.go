@@ -19,7 +19,7 @@ func without(rule string, digit int, edits ...edit) plant { return plant{rule, d
 var plants = []plant{
 	// The ordered path.
 	without("new-incarnation", 1, before("internal/server/node.go", "if n.batcher, err = newBatcher(", "process.Incarnation = chain.Incarnation{1}")),
-	without("sync-incarnation", 1, before(rows, "r.disk.Set(append([]byte{rowIncarnation}", "if s.Number < r.nextSeal+4 { return }")),
+	without("sync-incarnation", 1, before(rows, "r.disk.Set(append([]byte{rowIncarnation}", "if s.Number < r.nextSeal+40 { return }")),
 	without("leader-nonce", 1, before(statements, "parcels := b.Parcels",
 		"for _, o := range b.own { if _, ok := o.said.(*epoch.Vouch); ok { giveBack(o.said, b.Revealed()[o.list].Authenticator(o.index)) } }")),
 	without("follower-nonce", 1, before(statements, "parcels := b.Parcels", `for i, l := range b.lists { if !isSynced && l.when == afterSync && l.statements[0][0] == 'V' {
@@ -39,7 +39,8 @@ var plants = []plant{
 	without("stop-vouching", 5,
 		never(follower, "case «m.state != Open»:"), always(follower, "must(«f.m.state == Open»"),
 		before(member, "m.filler.step()", "if m.state == Stopped && m.copy.Head() == m.closer.vouched { m.follower.step() }")),
-	without("two-closers", 5, never(proposal, "«closers < 2»")),
+	without("two-closers", 5, never(proposal, "«closers < 2»"), never(closer, "«closers < 2»"), before("internal/member/wishes.go", "s.meetWishes()",
+		"if len(s.wishes) > 0 { s.stop(); m.closer.closeAlone(&charter.Recovery{Era: m.epoch.Era}, s.wishes[0].seats) }")),
 	without("third-consents", 5, before(proposal, "if b.By.Seal.Process != p.Next.Seats[seat]", "if !b.Closes { continue }")),
 	without("hold-base", 5, always(successor, "«l.Has(base)»")),
 	without("extend-base", 5,

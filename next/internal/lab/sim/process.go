@@ -152,6 +152,7 @@ func (p *process) end() {
 	p.hasEnded, m.running = true, slices.DeleteFunc(slices.Clone(m.running), func(other *process) bool { return other == p })
 	m.disk = pick(w, p.ownDisk.Crash, p.ownDisk.Crash, p.ownDisk.Clone)()
 	for _, twin := range m.running {
+		m.replaced++
 		m.disk, twin.diskNumber = twin.ownDisk, m.replaced
 	}
 	p.endedAt = w.now
