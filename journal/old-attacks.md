@@ -28,7 +28,7 @@ A name in italics is a rogue's behaviour, which `TestRogues` or `TestLongRogues`
 | L2, L6, L13, L37, L52, L55, L182, L183 | Hold | `TestRecordsAndHistoryOutliveEveryServerThatHadThem`†, `TestVersionsThatTwoFillsLeftOutAreFetched`, *false-full*, *lying-supplier* |
 | L132, L140 | Hold | `TestAnEvictionMustLeaveTwoClosersOrASurvivor` |
 | L53, L76, L98, L127, L150 | **L560.** An eviction that takes the last old versions was not played | `TestAnEvictedServerWithTheLastCopyCanBeTheSurvivor`† |
-| L3, L43, L131, L133, L181, L191, L196, L198 | **L561, L562, L563** | `TestAnAbsentMemberAndItsStandInHaveEveryWriteBetweenThem`†, `TestNoWriteIsGivenUpWhileAServerThatMayHaveItIsAway`† |
+| L3, L43, L131, L133, L181, L191, L196, L198 | **L561, L562, L563** | `TestAnAbsentMemberAndItsStandInHaveEveryWriteBetweenThem`†, `TestTwoStandInsHaveEveryWriteBetweenThem`†, `TestNoWriteIsGivenUpWhileAServerThatMayHaveItIsAway`† |
 | L8, L61, L203, W47 | No loss. With no survivor, a rogue costs a second amendment | `TestAFalseAccountOfADiskTakesNoSeatFromASurvivor`†, `TestAFalseAccountOfADiskCostsARestoreOnlyASecondAmendment`† |
 | L34, L35, L190 | Hold | `TestACopyOfALostBranchNeverServes`† |
 | Traps on false expiry, kept writes, deletes of nothing and colliding nonces | Hold | *false-expired*, `TestKeptWritesApplyOnceThroughLostDisksAndNewEpochs`†, `TestAWriteFromBeforeARestoreCannotApplyAgain`†, `TestAnOldReceiptAnswersNoNewRead`, `TestACopyOfTheProcessMovesToANewSession` |

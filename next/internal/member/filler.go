@@ -50,7 +50,7 @@ func (f *filler) hasCaughtUp() bool { return f.m.srv.Now() < f.caughtUpUntil }
 
 // wantsRecords reports whether it is to have more than a stand-in does.
 func (f *filler) wantsRecords() bool {
-	return f.isWanted || f.m.isHome() || f.m.seat() >= 0 && f.m.copy.Ran().Index > 0
+	return f.isWanted || f.m.isHome() || f.m.copy.Ran().Index > 0 && (f.m.seat() >= 0 || f.m.standing.lacksRecords())
 }
 
 // isUnproven reports whether its records are of an earlier era, and may have writes that a `recover` has lost.

@@ -386,6 +386,17 @@ func (s *standing) relay(now time.Duration) {
 	}
 }
 
+// lacksRecords reports whether two members say that they are not full. A former member may then have the last records, and only they the ledger since.
+func (s *standing) lacksRecords() bool {
+	lacking := 0
+	for i, p := range s.places {
+		if s.m.epoch.Seats.Has(p.id) && (i == s.self && !s.m.isFull() || p.report.Report != nil && !p.is(epoch.Full)) {
+			lacking++
+		}
+	}
+	return lacking >= 2
+}
+
 // areAllWhole reports whether each of the epoch's three processes has signed that it is full, old versions included.
 func (s *standing) areAllWhole() bool {
 	for _, member := range s.m.epoch.Seats {

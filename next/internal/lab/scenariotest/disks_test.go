@@ -100,6 +100,24 @@ func TestAnAbsentMemberAndItsStandInHaveEveryWriteBetweenThem(t *testing.T) {
 	})
 }
 
+// The records are then only at a stand-in that had filled and is away, and the newest writes only at the next stand-in.
+func TestTwoStandInsHaveEveryWriteBetweenThem(t *testing.T) {
+	play(t, sim.Setting{Retention: second, Absence: 10 * second}, func(s *scene) {
+		s.Kill(c)
+		s.put(alice, "k", "new")
+		s.Wait(15 * second)
+		s.Kill(x)
+		s.put(alice, "later", "kept")
+		s.Wait(5 * second)
+		s.wipe(a, b)
+		s.Start(x)
+		s.Wait(20 * second)
+		s.recoverAsAdvised(c)
+		s.expect(bob, "k", "new")
+		s.expect(bob, "later", "kept")
+	})
+}
+
 func TestAMachineThatGoesBackWithItsMemoryHidesNoWrite(t *testing.T) {
 	t.Parallel()
 	for name, hidesPause := range map[string]bool{"its clock shows the pause": false, "nothing shows": true} {
