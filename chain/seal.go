@@ -1,117 +1,162 @@
+// Package chain is how a server signs: one seal for all the statements of a batch, and one hash chain of seals for each run of its program.
+//
+// A seal is a signature, for [keys.ForSeal], on the hash of
+//
+//	'Z' server incarnation[16] number previous[32] SHA-256(nonce)[32] root[32]
+//
+// where root is that of a Merkle tree whose leaves are the statements, and previous is the hash of the seal before,
+// or zeros in an incarnation's first. The server reveals the nonce only once it has synced the batch, and the seal's number with it.
+// So it can sign and send while it syncs, and yet nobody can show that it has stored what it may still lose.
+//
+// In the shapes of package wire:
+//
+//	process       = server incarnation[16]
+//	seal          = process number previous[32] (1 nonce[16] | 0 SHA-256(nonce)[32]) signature[64]
+//	authenticator = seal path
+//	head          = seal root[32]
+//	parcel        = seal path, list of statements
 package chain
 
 import (
+	"encoding/hex"
 	"errors"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/merkle"
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A Point is one position in a parcel.
-type Point struct {
-	Shard    charter.Shard
-	Number   uint64 // of the stream
-	Position uint64
-	Prev     wire.Hash
-	Digest   wire.Hash
-}
+// ErrUnsigned reports a seal that its server has not signed.
+var ErrUnsigned = errors.New("a seal's signature is wrong")
 
-// Hash returns the chain's hash at the point.
-func (p *Point) Hash() wire.Hash { return Link(p.Prev, p.Position, p.Digest) }
+// An Incarnation names one run of a server's program. It is random.
+type Incarnation [16]byte
 
-// A Parcel is the part of a seal that goes to one receiver. Its points form one
-// subtree, which the receiver rebuilds, so that all of them travel under one
-// path and one signature; yet each yields an authenticator of its own.
-type Parcel struct {
+// String returns its first bytes in hexadecimal, for people to read.
+func (i Incarnation) String() string { return hex.EncodeToString(i[:6]) }
+
+// A Process is a server in one incarnation.
+type Process struct {
 	Server      charter.ID
 	Incarnation Incarnation
-	Points      []Point // one or more
-	Path        Path    // from the subtree's root to the seal's
-	Signature   keys.Signature
-
-	tree   Tree
-	hashes []wire.Hash // at the points
 }
 
-func (p *Parcel) build() wire.Hash {
-	n := len(p.Points)
-	buf := make([]wire.Hash, 2*n, n+treeSize(n))
-	p.hashes = buf[:n:n]
-	for i := range p.Points {
-		point := &p.Points[i]
-		buf[i] = point.Hash()
-		buf[n+i] = PositionLeaf(point.Shard, point.Number, point.Position, buf[i])
-	}
-	p.tree = growTree(buf[n:])
-	return p.tree.Root()
+// Append appends the process's encoding.
+func (p *Process) Append(b []byte) []byte {
+	return append(wire.AppendUint(b, p.Server), p.Incarnation[:]...)
 }
 
-// Seal signs one or more parcels of one incarnation with a single signature.
-func (s Signer) Seal(incarnation Incarnation, parcels []*Parcel) {
-	if !Accountable {
-		return
-	}
-	roots := make([]wire.Hash, len(parcels))
-	for i, p := range parcels {
-		roots[i] = p.build()
-	}
-	top := NewTree(roots)
-	signature := s.Sign(keys.ForSeal, sealed(s.Member, incarnation, top.Root()))
-	for i, p := range parcels {
-		p.Server, p.Incarnation, p.Path, p.Signature = s.Member, incarnation, top.Path(i), signature
-	}
+// Read decodes the process.
+func (p *Process) Read(r *wire.Reader) {
+	p.Server = charter.ID(r.Uint32())
+	r.Fill(p.Incarnation[:])
 }
 
-// MaxPoints is the greatest number of points in a parcel.
-const MaxPoints = 1 << 16
+// A Nonce is the secret by which a server says that it has synced a batch.
+type Nonce [16]byte
 
-// Check reports whether every authenticator of the parcel would pass its own
-// Check and survive encoding. What a receiver accepts here, it can later show.
-func (p *Parcel) Check(c *Checker) error {
-	if len(p.Points) == 0 || len(p.Points) > MaxPoints || len(p.Path.Siblings) > MaxPath/2 || p.Path.Lefts>>len(p.Path.Siblings) != 0 {
-		return errors.New("a parcel is empty or too large")
+// A Seal is a process's signature on a batch. It does not hold the batch's root, which follows from any statement and its path.
+// It never changes once it is made, so many statements can share it.
+type Seal struct {
+	Process
+	Number    uint64
+	Previous  wire.Hash
+	Signature keys.Signature
+
+	nonceHash wire.Hash
+	nonce     Nonce
+	synced    bool
+}
+
+// Synced reports whether the seal comes with its nonce.
+func (s *Seal) Synced() bool { return s.synced }
+
+// Hash returns what the seal signs, if its batch has that root.
+func (s *Seal) Hash(root wire.Hash) wire.Hash {
+	var buf [160]byte
+	b := wire.AppendUint(s.Process.Append(append(buf[:0], 'Z')), s.Number)
+	return wire.Sum(append(append(append(b, s.Previous[:]...), s.nonceHash[:]...), root[:]...))
+}
+
+// Check returns an error unless the seal is a server's on that root.
+func (s *Seal) Check(c *charter.Checker, root wire.Hash) error {
+	if c.Charter().Member(s.Server) == nil {
+		return charter.ErrEarly
 	}
-	for i := range p.Points {
-		if position := p.Points[i].Position; position == 0 || position >= MaxPosition || p.Points[i].Number >= MaxPosition {
-			return errors.New("a parcel names a position that no entry can have")
-		}
-		if _, ok := c.Charter().Held(p.Points[i].Shard, p.Server); !ok {
-			return errors.New("a parcel names a shard that its server has never held")
-		}
-	}
-	if Accountable && !c.Signed(p.Server, keys.ForSeal, sealed(p.Server, p.Incarnation, p.Path.Root(p.build())), p.Signature) {
-		return errors.New("a parcel's signature is wrong")
+	if !c.Charter().Is(s.Server, charter.Server) || !c.Signed(s.Server, keys.ForSeal, s.Hash(root), s.Signature) {
+		return ErrUnsigned
 	}
 	return nil
 }
 
-// Leaves returns the leaves of a sealed or checked parcel.
-func (p *Parcel) Leaves() []wire.Hash { return p.tree.Leaves() }
-
-// Hash returns the chain's hash at point i of a sealed or checked parcel.
-func (p *Parcel) Hash(i int) wire.Hash { return p.hashes[i] }
-
-// Stream returns the stream of point i.
-func (p *Parcel) Stream(i int) Stream {
-	return Stream{Server: p.Server, Incarnation: p.Incarnation, Shard: p.Points[i].Shard, Number: p.Points[i].Number}
+// Append appends the seal's encoding.
+func (s *Seal) Append(b []byte) []byte {
+	b = append(wire.AppendUint(s.Process.Append(b), s.Number), s.Previous[:]...)
+	if b = wire.AppendBool(b, s.synced); s.synced {
+		b = append(b, s.nonce[:]...)
+	} else {
+		b = append(b, s.nonceHash[:]...)
+	}
+	return append(b, s.Signature[:]...)
 }
 
-// Authenticator returns the authenticator for point i of a sealed or checked parcel.
-func (p *Parcel) Authenticator(i int) Authenticator {
-	point := &p.Points[i]
-	return Authenticator{
-		Stream: p.Stream(i), Position: point.Position, Prev: point.Prev, Digest: point.Digest,
-		Path: p.tree.pathBelow(i, p.Path), Signature: p.Signature,
+// Read decodes the seal.
+func (s *Seal) Read(r *wire.Reader) {
+	s.Process.Read(r)
+	s.Number, s.Previous = r.Uint(), r.Hash()
+	if s.synced = r.Bool(); s.synced {
+		r.Fill(s.nonce[:])
+		s.nonceHash = wire.Sum(s.nonce[:])
+	} else {
+		s.nonceHash = r.Hash()
 	}
+	r.Fill(s.Signature[:])
 }
 
-// Parcel returns a genuine authenticator as a checked parcel of one point.
-func (a *Authenticator) Parcel() *Parcel {
-	p := &Parcel{
-		Server: a.Stream.Server, Incarnation: a.Stream.Incarnation, Path: a.Path, Signature: a.Signature,
-		Points: []Point{{Shard: a.Stream.Shard, Number: a.Stream.Number, Position: a.Position, Prev: a.Prev, Digest: a.Digest}},
-	}
-	p.build()
-	return p
+// An Authenticator shows that a process has made a statement.
+type Authenticator struct {
+	Seal *Seal
+	Path merkle.Path
+}
+
+// Head returns the seal with the root to which the statement leads.
+func (a *Authenticator) Head(statement []byte) Head {
+	return Head{Seal: a.Seal, Root: a.Path.Root(merkle.Leaf(statement))}
+}
+
+// Check returns an error unless the seal covers the statement.
+func (a *Authenticator) Check(c *charter.Checker, statement []byte) error {
+	return a.Seal.Check(c, a.Head(statement).Root)
+}
+
+// Append appends the authenticator's encoding.
+func (a *Authenticator) Append(b []byte, t *Table) []byte { return a.Path.Append(t.append(b, a.Seal)) }
+
+// Read decodes the authenticator.
+func (a *Authenticator) Read(r *wire.Reader, t *Table) {
+	a.Seal = t.read(r)
+	a.Path.Read(r)
+}
+
+// A Head is a seal that can be checked without any of its statements.
+type Head struct {
+	Seal *Seal
+	Root wire.Hash
+}
+
+// Hash returns the hash by which the next seal names this one.
+func (h *Head) Hash() wire.Hash { return h.Seal.Hash(h.Root) }
+
+// Check returns an error unless the seal is genuine.
+func (h *Head) Check(c *charter.Checker) error { return h.Seal.Check(c, h.Root) }
+
+// Append appends the head's encoding.
+func (h *Head) Append(b []byte) []byte { return append(h.Seal.Append(b), h.Root[:]...) }
+
+// Read decodes the head.
+func (h *Head) Read(r *wire.Reader) {
+	h.Seal = new(Seal)
+	h.Seal.Read(r)
+	h.Root = r.Hash()
 }

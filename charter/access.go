@@ -17,21 +17,47 @@ const (
 	MaxPrefix = 1 << 10
 )
 
-// A Rule says who may read and who may write the keys that start with a prefix.
+// A Right is something that a client may be allowed to do to a key.
+type Right uint8
+
+// The rights. Write implies Create and Credit, and none implies Read.
+const (
+	Read Right = iota
+	Write
+	Create // to write a key that has never been written
+	Credit // to add to an amount, but not to take from it
+)
+
+func (r Right) String() string { return [...]string{"read", "write", "create", "credit"}[r] }
+
+// A Rule says who has each right to the keys that start with a prefix.
 // It names clients, firms (for all their clients) or [Everyone].
 type Rule struct {
-	Prefix string   `json:"prefix"`
+	Prefix string   `json:"prefix" strict:"required"` // left out by a slip, it would mean every key
 	Read   []string `json:"read,omitempty"`
 	Write  []string `json:"write,omitempty"`
+	Create []string `json:"create,omitempty"`
+	Credit []string `json:"credit,omitempty"`
+}
+
+// holders returns the rule's lists of names, by right.
+func (r *Rule) holders() []*[]string {
+	return []*[]string{Read: &r.Read, Write: &r.Write, Create: &r.Create, Credit: &r.Credit}
 }
 
 func (r *Rule) append(b []byte) []byte {
-	return appendTexts(appendTexts(appendText(&r.Prefix, b), r.Read), r.Write)
+	b = appendText(&r.Prefix, b)
+	for _, names := range r.holders() {
+		b = appendTexts(b, *names)
+	}
+	return b
 }
 
 func (r *Rule) read(from *wire.Reader) {
 	readText(&r.Prefix, from)
-	r.Read, r.Write = readTexts(from), readTexts(from)
+	for _, names := range r.holders() {
+		*names = readTexts(from)
+	}
 }
 
 // access is a list of rules, indexed for [Charter.May].
@@ -43,7 +69,7 @@ type access struct {
 
 type grant struct {
 	name  string
-	write bool
+	right Right
 }
 
 func (t *terms) setAccess(rules []Rule) error {
@@ -56,15 +82,21 @@ func (t *terms) setAccess(rules []Rule) error {
 			return fmt.Errorf("access rule %q: give each rule a prefix of its own, of up to %d bytes of printable text", r.Prefix, MaxPrefix)
 		}
 		grants := map[grant]bool{}
-		for i, name := range slices.Concat(r.Read, r.Write) {
-			client := t.named[name] != 0 && !t.members[t.named[name]-1].Server
-			if _, firm := t.firmNamed(name); !firm && !client && name != Everyone {
-				return fmt.Errorf("access rule %q: there is no client or firm %q: name one, or %s for everyone", r.Prefix, name, Everyone)
+		for right, names := range r.holders() {
+			*names = slices.Clone(*names)
+			for _, name := range *names {
+				client := t.named[name] != 0 && t.members[t.named[name]-1].Role == Client
+				if _, firm := t.firmNamed(name); !firm && !client && name != Everyone {
+					return fmt.Errorf("access rule %q: there is no client or firm %q: name one, or %s for everyone", r.Prefix, name, Everyone)
+				}
+				grants[grant{name, Right(right)}] = true
 			}
-			grants[grant{name, i >= len(r.Read)}] = true
+		}
+		for _, name := range r.Write {
+			grants[grant{name, Create}], grants[grant{name, Credit}] = true, true
 		}
 		a.grants[r.Prefix], a.lengths = grants, append(a.lengths, len(r.Prefix))
-		a.list = append(a.list, Rule{r.Prefix, slices.Clone(r.Read), slices.Clone(r.Write)})
+		a.list = append(a.list, r)
 	}
 	slices.Sort(a.lengths)
 	a.lengths = slices.Compact(a.lengths)
@@ -77,12 +109,12 @@ func (t *terms) firmNamed(name string) (Firm, bool) {
 	return Firm(max(i, 0)), i >= 0
 }
 
-// May reports whether a client may write, or else read, a key. The rule with the
+// May reports whether a client has a right to a key. The rule with the
 // longest matching prefix decides, and a key that matches none is open to all.
 // Whoever is not an active client may do nothing.
-func (c *Charter) May(client ID, write bool, key []byte) bool {
+func (c *Charter) May(client ID, right Right, key []byte) bool {
 	m := c.Member(client)
-	if m == nil || m.Server || m.Standing != Active {
+	if m == nil || m.Role != Client || m.Standing != Active {
 		return false
 	}
 	for _, n := range slices.Backward(c.access.lengths) {
@@ -90,7 +122,24 @@ func (c *Charter) May(client ID, write bool, key []byte) bool {
 			continue
 		}
 		if grants, ok := c.access.grants[string(key[:n])]; ok {
-			return grants[grant{Everyone, write}] || grants[grant{c.firms[m.Firm].name, write}] || grants[grant{m.Name, write}]
+			return c.grantedTo(grants, m, right)
+		}
+	}
+	return true
+}
+
+func (c *Charter) grantedTo(grants map[grant]bool, m *Member, right Right) bool {
+	return grants[grant{Everyone, right}] || grants[grant{c.firms[m.Firm].name, right}] || grants[grant{m.Name, right}]
+}
+
+// MayReadAll reports whether a client may read every key that starts with a prefix.
+func (c *Charter) MayReadAll(client ID, prefix []byte) bool {
+	if !c.May(client, Read, prefix) {
+		return false
+	}
+	for longer, grants := range c.access.grants {
+		if strings.HasPrefix(longer, string(prefix)) && !c.grantedTo(grants, c.Member(client), Read) {
+			return false
 		}
 	}
 	return true

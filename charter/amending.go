@@ -15,26 +15,24 @@ import (
 // An amending is the next version while an amendment's changes are made to it.
 type amending struct {
 	*Charter
-	taken    claims
-	heirs    map[ID]ID // of the servers whose keys were rotated
-	added    []ID
-	waived   map[Shard][Seats]ID
-	counted  map[Shard][]ID // see [Charter.CountsOn]
-	restores bool
+	taken     claims
+	heirs     map[ID]ID // of the servers whose keys were rotated
+	added     []ID
+	recovered map[Shard]*Recovery // by this amendment
 }
 
 // apply returns the version that an amendment's changes make. It checks no signature.
 func (c *Charter) apply(a *Amendment) (*Charter, error) {
 	next := *c
-	next.past, next.hash, next.signed = append(slices.Clip(c.past), c), c.hashOf(a), a.Encode()
-	if len(a.Changes) == 0 || len(a.Changes) > MaxServers || len(next.signed) > MaxAmendment {
+	next.past, next.hash, next.certified = append(slices.Clip(c.past), c), c.hashOf(a), a.Encode()
+	if len(a.Changes) == 0 || len(a.Changes) > MaxServers || len(next.certified) > MaxAmendment {
 		return nil, fmt.Errorf("give it from 1 to %d changes, of at most %d bytes in all", MaxServers, MaxAmendment)
 	}
 	next.members, next.servers, next.clients = slices.Clone(c.members), c.Servers(), c.Clients()
-	next.firms, next.replaced = slices.Clone(c.firms), map[Shard]uint64{}
+	next.firms, next.councillors, next.succession = slices.Clone(c.firms), slices.Clone(c.councillors), nil
 	next.named, next.withKey = maps.Clone(c.named), maps.Clone(c.withKey)
 
-	r := &amending{Charter: &next, taken: claims{}, heirs: map[ID]ID{}, waived: map[Shard][Seats]ID{}, counted: map[Shard][]ID{}}
+	r := &amending{Charter: &next, taken: claims{}, heirs: map[ID]ID{}, recovered: map[Shard]*Recovery{}}
 	for _, f := range c.firms {
 		r.taken[[2]string{"name", f.name}], r.taken[[2]string{"key", f.key.String()}] = f.name, f.name
 	}
@@ -46,20 +44,24 @@ func (c *Charter) apply(a *Amendment) (*Charter, error) {
 			return nil, fmt.Errorf("change %d (%q): %w", i+1, ch.Kind, err)
 		}
 	}
-	if r.restores {
-		next.restoredAt = next.Version()
-	}
-	for s := 0; r.restores && s < r.shards; s++ {
-		r.waived[Shard(s)] = cmp.Or(r.waived[Shard(s)], c.Home(Shard(s)))
-	}
-	if err := r.check(); err != nil {
+	next.councillors = next.active(next.councillors)
+	if err := cmp.Or(r.check(), r.checkSeats()); err != nil {
 		return nil, err
 	}
-	if len(r.waived) > 0 || !slices.Equal(c.Active(), next.Active()) {
+	if !slices.Equal(c.Active(), next.Active()) {
 		next.layout = r.place()
 	}
-	if len(r.waived) > 0 {
-		r.recordWaivers()
+	switch {
+	case a.Succession != nil && len(r.recovered) > 0:
+		return nil, errors.New("a succession gives every shard its base: leave out the changes that recover one")
+	case a.Succession != nil:
+		if err := next.succeed(a.Succession); err != nil {
+			return nil, err
+		}
+	case len(r.recovered) > 0:
+		next.recoveries = map[Shard]*Recovery{}
+		maps.Copy(next.recoveries, c.recoveries)
+		maps.Copy(next.recoveries, r.recovered)
 	}
 	return &next, nil
 }
@@ -70,16 +72,18 @@ func (r *amending) make(ch Change) (err error) {
 	switch ch.Kind {
 	case AddServer:
 		takes.Firm, takes.Address = ch.Firm, ch.Address
-		err = r.add(ch, true)
+		err = r.add(ch, Server)
 		r.added = append(r.added, r.named[ch.Name])
 	case AddClient:
-		takes.Firm, err = ch.Firm, r.add(ch, false)
+		takes.Firm, err = ch.Firm, r.add(ch, Client)
+	case AddCouncillor:
+		takes.Firm, takes.Address, err = ch.Firm, ch.Address, r.add(ch, Councillor)
 	case DrainServer:
-		err = r.retire(ch, Draining)
+		err = r.retire(ch, Server, Draining)
 	case EvictServer:
-		err = r.retire(ch, Evicted)
+		err = r.retire(ch, Server, Evicted)
 	case RevokeClient:
-		err = r.retire(ch, Revoked)
+		err = r.retire(ch, Client, Revoked)
 	case RotateKey:
 		takes.Address, err = ch.Address, r.rotate(ch)
 	case SetAccess:
@@ -92,10 +96,8 @@ func (r *amending) make(ch Change) (err error) {
 		err = r.rotateFirmKey(ch)
 	case SetTerm:
 		takes, err = Change{Kind: ch.Kind, Name: ch.Name, Term: ch.Term}, r.setTerm(ch.Name, ch.Term)
-	case Restore:
-		takes, err = Change{Kind: ch.Kind, Term: ch.Term}, r.restore(ch.Term)
-	case WaiveGrant:
-		takes, err = Change{Kind: ch.Kind, Name: ch.Name, Term: ch.Term, Shard: ch.Shard, Seats: ch.Seats}, r.waive(ch)
+	case Recover:
+		takes, err = Change{Kind: ch.Kind, Name: ch.Name, Term: ch.Term, Shard: ch.Shard, Epoch: ch.Epoch, Seats: ch.Seats, Base: ch.Base}, r.recover(ch)
 	default:
 		return errors.New("there is no such change: see `ledgerwatch charter amend --help`, or use a newer version of this program")
 	}
@@ -105,45 +107,41 @@ func (r *amending) make(ch Change) (err error) {
 	return err
 }
 
-func (r *amending) add(ch Change, server bool) error {
+func (r *amending) add(ch Change, role Role) error {
 	firm, err := r.presentFirm(ch.Firm)
 	if err != nil {
 		return err
 	}
 	key, err := r.taken.identity(ch.Name, ch.Key)
-	if err == nil && server {
+	if err == nil && role != Client {
 		err = claims{}.address(ch.Name, ch.Address) // whether it is free is known only at the end
 	}
 	if err != nil {
 		return err
 	}
 	id := ID(len(r.members) + 1)
-	r.members = append(r.members, Member{ID: id, Name: ch.Name, Firm: firm, Server: server, Key: key, Address: ch.Address})
+	r.members = append(r.members, Member{ID: id, Name: ch.Name, Firm: firm, Role: role, Key: key, Address: ch.Address})
 	r.named[ch.Name], r.withKey[key.Bytes()] = id, id
-	if server {
-		r.servers = append(r.servers, id)
-	} else {
-		r.clients = append(r.clients, id)
-	}
+	r.list(r.members[id-1])
 	return nil
 }
 
 // subject returns the server or client that a change is about.
-func (r *amending) subject(ch Change, server bool) (*Member, error) {
+func (r *amending) subject(ch Change, role Role) (*Member, error) {
 	m := r.Named(ch.Name)
 	if key := [32]byte{}; unhex(key[:], ch.Key) {
 		m = r.WithKey(key)
 	} else if ch.Key != "" {
 		m = nil
 	}
-	if m == nil || m.Name != ch.Name || m.Server != server {
-		return nil, fmt.Errorf("%q is not such a member: see `ledgerwatch charter show`", ch.Name)
+	if m == nil || m.Name != ch.Name || m.Role != role {
+		return nil, fmt.Errorf("%q is not a %s of the union: see `ledgerwatch charter show`", ch.Name, role)
 	}
 	return m, nil
 }
 
-func (r *amending) retire(ch Change, to Standing) error {
-	m, err := r.subject(ch, to != Revoked)
+func (r *amending) retire(ch Change, role Role, to Standing) error {
+	m, err := r.subject(ch, role)
 	if err != nil {
 		return err
 	}
@@ -160,15 +158,15 @@ func (r *amending) rotate(ch Change) error {
 	switch {
 	case old == nil || old.Standing != Active:
 		return fmt.Errorf("%q is not an active member: add it under a new name", ch.Name)
-	case old.Server:
+	case old.Role == Server:
 		old.Standing, r.heirs[old.ID] = Draining, ID(len(r.members)+1)
-	case ch.Address != "":
+	case old.Role == Client && ch.Address != "":
 		return errors.New("a client does not listen: remove its address")
 	default:
 		old.Standing = Revoked
 	}
 	delete(r.taken, [2]string{"name", ch.Name})
-	return r.add(Change{Name: ch.Name, Firm: r.FirmName(old.Firm), Key: ch.Key, Address: cmp.Or(ch.Address, old.Address)}, old.Server)
+	return r.add(Change{Name: ch.Name, Firm: r.FirmName(old.Firm), Key: ch.Key, Address: cmp.Or(ch.Address, old.Address)}, old.Role)
 }
 
 func (r *amending) setTerm(name, value string) error {
@@ -181,7 +179,7 @@ func (r *amending) setTerm(name, value string) error {
 		return nil
 	}
 	l := &r.limits
-	limit := map[string]*time.Duration{"retention": &l.Retention, "grace": &l.Grace, "patience": &l.Patience, "absence": &l.Absence, "history": &l.History}[name]
+	limit := map[string]*time.Duration{"retention": &l.Retention, "patience": &l.Patience, "absence": &l.Absence, "history": &l.History}[name]
 	if limit == nil {
 		return fmt.Errorf("%q is not a term that can be amended: choose from %s; for more shards, export the records and import them into a new union", name, strings.Join(Terms, ", "))
 	}
@@ -195,44 +193,33 @@ func (r *amending) setTerm(name, value string) error {
 	return nil
 }
 
-func (r *amending) restore(term string) (err error) {
-	r.restores = true
-	if r.restoredTo, err = time.Parse(time.RFC3339, term); err != nil {
-		return fmt.Errorf("%q is not a time like 2027-01-31T09:00:00Z", term)
-	}
-	return nil
-}
-
 // check judges the union that all the changes together leave.
 func (r *amending) check() error {
-	if len(r.servers) > MaxServers || len(r.clients) > MaxClients {
-		return fmt.Errorf("a union can enrol %d servers and %d clients in its life: found another", MaxServers, MaxClients)
+	if councillors := len(r.members) - len(r.servers) - len(r.clients); len(r.servers) > MaxServers || len(r.clients) > MaxClients || councillors > MaxCouncillors {
+		return fmt.Errorf("a union can enrol %d servers, %d clients and %d councillors in its life: found another", MaxServers, MaxClients, MaxCouncillors)
 	}
-	if err := r.limits.check(); err != nil {
+	if err := r.checkCouncil(); err != nil {
 		return err
+	}
+	for _, id := range slices.Concat(r.Active(), r.councillors) {
+		m := r.Member(id)
+		if err := r.taken.address(m.Name, m.Address); err != nil {
+			return fmt.Errorf("%s %q: %w", m.Role, m.Name, err)
+		}
 	}
 	staffed := map[Firm]bool{}
 	for _, id := range r.Active() {
-		m := r.Member(id)
-		staffed[m.Firm] = true
-		if err := r.taken.address(m.Name, m.Address); err != nil {
-			return fmt.Errorf("server %q: %w", m.Name, err)
-		}
+		staffed[r.Member(id).Firm] = true
 	}
 	if len(staffed) < MinFirms {
 		return fmt.Errorf("it leaves %d firms with an active server: add servers, so that there are at least %d", len(staffed), MinFirms)
-	}
-	for _, s := range slices.Sorted(maps.Keys(r.waived)) {
-		for _, id := range r.waived[s] {
-			if m := r.Member(id); m.Standing == Evicted {
-				return fmt.Errorf("it seats %s, which is evicted, in shard %d: choose another server", m.Name, s)
-			}
-		}
 	}
 	return nil
 }
 
 // Active returns the active servers, in order.
-func (c *Charter) Active() []ID {
-	return slices.DeleteFunc(slices.Clone(c.servers), func(id ID) bool { return c.Member(id).Standing != Active })
+func (c *Charter) Active() []ID { return c.active(c.servers) }
+
+func (c *Charter) active(among []ID) []ID {
+	return slices.DeleteFunc(slices.Clone(among), func(id ID) bool { return c.Member(id).Standing != Active })
 }

@@ -3,6 +3,7 @@ package charter_test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -11,7 +12,6 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
-	"quayside.example/ledgerwatch/wire"
 )
 
 type draft = charter.Draft
@@ -33,31 +33,26 @@ func refused(t *testing.T, err error, want string) {
 
 func TestLookups(t *testing.T) {
 	c, private := chartertest.New(4, 6, 3, 10)
-	if !slices.Equal(c.Servers(), []charter.ID{1, 2, 3, 4, 5, 6}) || !slices.Equal(c.Clients(), []charter.ID{7, 8, 9}) {
-		t.Errorf("servers %v, clients %v", c.Servers(), c.Clients())
+	if !slices.Equal(c.Servers(), []charter.ID{1, 2, 3, 4, 5, 6}) || !slices.Equal(c.Clients(), []charter.ID{7, 8, 9}) || !slices.Equal(c.Councillors(), []charter.ID{10, 11, 12, 13}) {
+		t.Errorf("servers %v, clients %v, councillors %v", c.Servers(), c.Clients(), c.Councillors())
 	}
 	m := c.Named("c2")
-	if m != c.Member(8) || m != c.WithKey(private[8].Public().Bytes()) || m.Server || c.FirmName(m.Firm) != "f2" {
+	if m != c.Member(8) || m != c.WithKey(private[8].Public().Bytes()) || !c.Is(8, charter.Client) || c.Is(8, charter.Server) || c.Is(99, charter.Server) || c.FirmName(m.Firm) != "f2" {
 		t.Errorf("c2 is %+v", m)
 	}
-	if want := (charter.Limits{Retention: time.Hour, Grace: 24 * time.Hour, Patience: 5 * time.Second, Absence: 10 * time.Minute, History: 720 * time.Hour}); c.Limits() != want {
+	if want := (charter.Limits{Retention: time.Hour, Patience: 5 * time.Second, Absence: 10 * time.Minute, History: 720 * time.Hour}); c.Limits() != want {
 		t.Errorf("limits %v", c.Limits())
 	}
-	if c.Member(0) != nil || c.Member(10) != nil || c.Named("f1") != nil || c.WithKey(chartertest.Key("f1").Public().Bytes()) != nil {
+	if c.Member(0) != nil || c.Member(14) != nil || c.Named("f1") != nil || c.WithKey(chartertest.Key("f1").Public().Bytes()) != nil {
 		t.Error("found a member that is none")
 	}
 	for _, s := range []charter.Shard{10, math.MaxUint32} {
-		_, nobody := c.SeatOf(s, 0)
-		_, somebody := c.SeatOf(s, 1)
-		if nobody || somebody || len(c.Outside(s)) != 0 {
+		if first, last := c.Range(s); first <= last || c.Candidates(s) != nil || c.Home(s)[0] != 0 {
 			t.Errorf("shard %d has servers", s)
 		}
 	}
-	if c.ShardsOf(0) != nil || c.ShardsOf(7) != nil || c.ShardsOf(math.MaxUint32) != nil || c.FirmName(4) != "" {
+	if c.FirmName(4) != "" {
 		t.Error("an answer for what does not exist")
-	}
-	if got := c.ShardOf(wire.Hash{0: 9, 23: 9, 30: 1, 31: 1}); got != 257%10 {
-		t.Errorf("ShardOf gives %d", got)
 	}
 }
 
@@ -72,11 +67,15 @@ func TestInvalidTerms(t *testing.T) {
 		{"at least 4", func(d *draft) { d.Firms = d.Firms[:3] }},
 		{"too large", func(d *draft) { d.Servers = make([]charter.DraftMember, charter.MaxServers+1) }},
 		{"has no server", func(d *draft) { d.Servers = d.Servers[:3] }},
+		{"has 0 councillors", func(d *draft) { d.Councillors = d.Councillors[1:] }},
+		{"has 2 councillors", func(d *draft) { d.Councillors[1].Firm = "f1" }},
+		{"not an address", func(d *draft) { d.Councillors[0].Address = "" }},
+		{"address is already", func(d *draft) { d.Councillors[0].Address = d.Servers[0].Address }},
+		{"key is already", func(d *draft) { d.Councillors[0].Key = d.Servers[0].Key }},
 		{"shards", func(d *draft) { d.Shards = 0 }},
 		{"shards", func(d *draft) { d.Shards = charter.MaxShards + 1 }},
 		{"scatter", func(d *draft) { d.Scatter = -1 }},
 		{"negative", func(d *draft) { d.Limits.Patience = -1 }},
-		{"shorter than retention", func(d *draft) { d.Limits.Grace = 1 }},
 		{"choose a name", func(d *draft) { d.Servers[0].Name = "../s1" }},
 		{"choose a name", func(d *draft) { d.Servers[0].Name = "s1\n" }},
 		{"choose a name", func(d *draft) { d.Firms[0].Name = "F1" }},
@@ -123,10 +122,11 @@ func TestSignaturesBindEveryTerm(t *testing.T) {
 		func(d *draft) { d.Shards++ },
 		func(d *draft) { d.Scatter = 5 },
 		func(d *draft) { d.Limits.Retention = 1 },
-		func(d *draft) { d.Limits.Grace = charter.Duration(time.Hour) },
 		func(d *draft) { d.Limits.Patience = 1 },
 		func(d *draft) { d.Limits.Absence = 1 },
 		func(d *draft) { d.Access = []charter.Rule{{Prefix: "a"}} },
+		func(d *draft) { d.Councillors[3].Key = other },
+		func(d *draft) { d.Councillors[3].Address = "x:1" },
 		func(d *draft) { d.Firms[3].Key = other },
 		func(d *draft) { d.Servers[4].Name = "x" },
 		func(d *draft) { d.Servers[4].Firm = "f2" },
@@ -159,7 +159,7 @@ func TestUnionIgnoresSpelling(t *testing.T) {
 		t.Errorf("another union, or %v", err)
 	}
 	// Every signature in a union depends on this.
-	if got := want.Union().Short(); got != "a76330f512a32ebb" {
+	if got := want.Union().Short(); got != "bc9b3ecfc87f0257" {
 		t.Errorf("the encoding of the terms changed: %s", got)
 	}
 }
@@ -169,10 +169,11 @@ func TestMisleadingFiles(t *testing.T) {
 	for _, test := range []struct{ old, new, want string }{
 		{`"shards"`, `"master": "f1", "shards"`, "unknown field"},
 		{`"shards"`, `"shards": 1, "shards"`, "repeated"},
+		{`"councillors"`, `"councilors"`, "unknown field"},
 		{`"shards"`, `"Shards"`, "unknown field"},
 		{`"shards"`, `"ſhards"`, "unknown field"},
 		{`"firm": "f2"`, `"firm": "f1", "firm": "f2"`, "repeated"},
-		{`"shards"`, `"limits": {"grace": "a day"}, "shards"`, "not a time"},
+		{`"shards"`, `"limits": {"absence": "a day"}, "shards"`, "not a time"},
 		{`"signatures": {`, `"signatures": {"s1": "",`, "not one of its firms"},
 		{"\n}\n", "\n}{}", "after top-level value"},
 	} {
@@ -181,20 +182,20 @@ func TestMisleadingFiles(t *testing.T) {
 	}
 }
 
-func FuzzParse(f *testing.F) {
-	d := signed(f, chartertest.Draft(4, 4, 1, 8))
-	want, _ := d.Union()
-	f.Add(d.Encode())
-	c, _ := d.Charter()
-	c = chartertest.Amended(c, chartertest.AddServer("s5", "f1"))
-	c = chartertest.Moved(c, 0, 0, c.Successors(0, 0)[0])
-	f.Add(c.File())
-	signed := []uint64{c.Digest(), c.At(0).Digest(), chartertest.Amended(c.At(0), chartertest.AddServer("s5", "f1")).Digest()}
-	f.Fuzz(func(t *testing.T, file []byte) {
-		if c, err := charter.Parse(file); err == nil && (c.Union() != want || !slices.Contains(signed, c.Digest())) {
-			t.Error("accepted terms that nobody signed")
+func TestACharterOfTheSecondDesignIsCalledThat(t *testing.T) {
+	for _, file := range []string{
+		`{"name": "old", "firms": [], "servers": [], "shards": 8, "signatures": {"f1": "00"}}`,
+		`{"name": "old", "firms": [], "servers": [], "shards": 8, "limits": {"grace": "48h"}, "signatures": {"f1": "00"}, "moves": ["00"]}`,
+	} {
+		if _, err := charter.Parse([]byte(file)); !errors.Is(err, charter.ErrSecondDesign) {
+			t.Errorf("%s: %v", file, err)
 		}
-	})
+	}
+	unfinished := chartertest.Draft(4, 4, 0, 8)
+	unfinished.Councillors = nil
+	if _, err := charter.ParseDraft(unfinished.Encode()); err != nil {
+		t.Errorf("a draft that has no councillors yet: %v", err)
+	}
 }
 
 func TestDurationsTakeDays(t *testing.T) {

@@ -8,11 +8,11 @@ import (
 	"fmt"
 	"math"
 	"regexp"
-	"slices"
 	"strconv"
 	"time"
 
 	"quayside.example/ledgerwatch/internal/strictjson"
+	"quayside.example/ledgerwatch/internal/textfile"
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -21,17 +21,18 @@ import (
 const MaxFile = 64 << 20
 
 // fileBounds limit the elements of all of a file's lists. Once decoded, a member, a change or the like takes up to eighty times the
-// bytes of whatever stands in its place. Names and moves take less, and [Draft.Encode] gives each a line of over twelve bytes.
+// bytes of whatever stands in its place. Names take less, and [Draft.Encode] gives each a line of over twelve bytes.
 var fileBounds = strictjson.Bounds{Others: 1 << 18, Strings: MaxFile / 12}
 
 // A Draft is the content of a charter's file, which may still lack signatures
 // or be invalid. Keys and signatures are in lower-case hexadecimal.
 type Draft struct {
-	Name    string        `json:"name"`
-	Firms   []DraftFirm   `json:"firms"`
-	Servers []DraftMember `json:"servers"`
-	Clients []DraftMember `json:"clients,omitempty"`
-	Shards  int           `json:"shards"`
+	Name        string        `json:"name"`
+	Firms       []DraftFirm   `json:"firms"`
+	Servers     []DraftMember `json:"servers"`
+	Clients     []DraftMember `json:"clients,omitempty"`
+	Councillors []DraftMember `json:"councillors"` // one for each firm
+	Shards      int           `json:"shards"`
 	// Scatter is about how many peers a server shares its shards with. It moves
 	// in steps of up to four, and 0 means DefaultScatter.
 	Scatter    int               `json:"scatter,omitzero"`
@@ -40,19 +41,8 @@ type Draft struct {
 	Signatures map[string]string `json:"signatures,omitempty"` // by firm's name
 
 	Amendments []Amendment `json:"amendments,omitempty"`
-	// Pending is the next amendment, while it collects signatures. It has no effect.
+	// Pending is the next amendment, while it collects signatures and until the council has certified it. It has no effect.
 	Pending *Amendment `json:"pending,omitempty"`
-	Moves   []string   `json:"moves,omitempty"` // each a [Move]'s encoding in hexadecimal
-	// Unpublished, unless it is 0, is the number of the first amendment that the servers are not known to have. Nobody signs it.
-	Unpublished int `json:"unpublished,omitzero"`
-}
-
-// Published returns how many of the amendments the servers are taken to have.
-func (d *Draft) Published() int {
-	if d.Unpublished > 0 {
-		return min(d.Unpublished-1, len(d.Amendments))
-	}
-	return len(d.Amendments)
 }
 
 // A DraftFirm is a firm and the key with which it signs charters.
@@ -61,7 +51,7 @@ type DraftFirm struct {
 	Key  string `json:"key"`
 }
 
-// A DraftMember is a server, or a client, which has no address.
+// A DraftMember is a server, a councillor, or a client, which has no address.
 type DraftMember struct {
 	Name    string `json:"name"`
 	Firm    string `json:"firm"`
@@ -72,7 +62,6 @@ type DraftMember struct {
 // DraftLimits are the [Limits] in a file. Zero means the default.
 type DraftLimits struct {
 	Retention Duration `json:"retention,omitzero"`
-	Grace     Duration `json:"grace,omitzero"`
 	Patience  Duration `json:"patience,omitzero"`
 	Absence   Duration `json:"absence,omitzero"`
 	History   Duration `json:"history,omitzero"`
@@ -82,7 +71,6 @@ type DraftLimits struct {
 func (l DraftLimits) WithDefaults() Limits {
 	return Limits{
 		Retention: cmp.Or(time.Duration(l.Retention), DefaultRetention),
-		Grace:     cmp.Or(time.Duration(l.Grace), DefaultGrace),
 		Patience:  cmp.Or(time.Duration(l.Patience), DefaultPatience),
 		Absence:   cmp.Or(time.Duration(l.Absence), DefaultAbsence),
 		History:   cmp.Or(time.Duration(l.History), DefaultHistory),
@@ -131,26 +119,38 @@ func (d *Duration) UnmarshalText(text []byte) error {
 // ParseDraft decodes a charter's file, without judging its terms or signatures.
 func ParseDraft(file []byte) (*Draft, error) {
 	d := new(Draft)
-	if err := strictjson.Decode(file, d, fileBounds); err != nil {
+	err := strictjson.Decode(file, d, fileBounds)
+	if d.Councillors == nil && isSecondDesign(file, err == nil) {
+		return nil, ErrSecondDesign
+	}
+	if err != nil {
 		return nil, fmt.Errorf("not a charter: %w; correct the file, or make one with `ledgerwatch charter`", err)
 	}
 	return d, nil
 }
 
+// ErrSecondDesign reports a signed charter from before unions had a council.
+var ErrSecondDesign = errors.New("this charter has no councillors, so it is of Ledgerwatch's second design, which this program neither runs nor verifies: " +
+	"use the build of commit 700a3bcd for that union and its evidence; to carry its records over, export them and import them into a new union")
+
+// isSecondDesign reports whether a file has been signed but has no councillors. If it is not well formed by
+// today's fields, it must also have one of the old ones: otherwise "councillors" may only be misspelt.
+func isSecondDesign(file []byte, wellFormed bool) bool {
+	var has struct {
+		Signatures, Councillors, Moves, Unpublished json.RawMessage
+		Limits                                      struct{ Grace json.RawMessage }
+	}
+	if json.Unmarshal(textfile.Decode(file), &has) != nil || has.Signatures == nil || has.Councillors != nil {
+		return false
+	}
+	return wellFormed || has.Moves != nil || has.Unpublished != nil || has.Limits.Grace != nil
+}
+
 // ParseRules decodes a file that lists access rules, without judging them.
 func ParseRules(file []byte) ([]Rule, error) {
-	// A rule without a prefix would be for every key. Charters that have one have been signed, so only this file demands it.
-	var written []struct {
-		Prefix string   `json:"prefix" strict:"required"`
-		Read   []string `json:"read"`
-		Write  []string `json:"write"`
-	}
-	if err := strictjson.Decode(file, &written, fileBounds); err != nil {
+	var rules []Rule
+	if err := strictjson.Decode(file, &rules, fileBounds); err != nil {
 		return nil, fmt.Errorf(`not a list of rules: %w; write it like [{"prefix": "acme/", "read": ["*"], "write": ["acme"]}]`, err)
-	}
-	rules := make([]Rule, len(written))
-	for i, r := range written {
-		rules[i] = Rule(r)
 	}
 	return rules, nil
 }
@@ -179,23 +179,21 @@ func (d *Draft) Union() (wire.Hash, error) {
 	return t.union, nil
 }
 
-// Weight is about how many rosters and members the charter would hold, over all its versions.
+// Weight is about how many homes, recoveries and members the charter would hold, over all its versions.
 // Each takes some hundred bytes, and a small file can stand for millions.
 func (d *Draft) Weight() int {
 	const memberWeight = 4 // it is in two maps as well
-	rosters, members := 1, len(d.Servers)+len(d.Clients)
+	members := len(d.Servers) + len(d.Clients) + len(d.Councillors)
 	weight := d.Shards + memberWeight*members
 	for _, a := range d.Amendments {
-		if members += len(a.Changes); slices.ContainsFunc(a.Changes, func(ch Change) bool { return ch.Kind == Restore || ch.Kind == WaiveGrant }) {
-			rosters++
-		}
-		weight += rosters*d.Shards + memberWeight*members
+		members += len(a.Changes)
+		weight += d.Shards + memberWeight*members
 	}
 	return weight
 }
 
 // Charter returns the charter, if the terms are valid, every signature is
-// genuine and there is a quorum of them, and so for every amendment and move.
+// genuine and there is a quorum of them, and so for every amendment and its decision.
 func (d *Draft) Charter() (*Charter, error) {
 	t, err := d.terms()
 	if err != nil {
@@ -205,26 +203,19 @@ func (d *Draft) Charter() (*Charter, error) {
 		return nil, err
 	}
 	c, founding := newCharter(t), *d
-	founding.Amendments, founding.Pending, founding.Moves, founding.Unpublished = nil, nil, nil, 0
+	founding.Amendments, founding.Pending = nil, nil
 	c.founding = founding.Encode()
 	for i := range d.Amendments {
 		if d.Amendments[i].Number != i+1 {
 			return nil, errors.New("the amendments are not numbered 1, 2, 3 and so on: get a whole copy with `ledgerwatch charter fetch`")
 		}
-		if c, err = c.Adopt(&d.Amendments[i]); err != nil {
+		take := c.Adopt
+		if d.Amendments[i].Succession != nil {
+			take = c.Succeed
+		}
+		if c, err = take(&d.Amendments[i]); err != nil {
 			return nil, err
 		}
-	}
-	moves := make([]Move, len(d.Moves))
-	for i, text := range d.Moves {
-		b := make([]byte, len(text)/2)
-		r, spelt := wire.NewReader(b), unhex(b, text)
-		if moves[i].Read(r); !spelt || r.Done() != nil {
-			return nil, fmt.Errorf("move %d in the charter is damaged: get a whole copy with `ledgerwatch charter fetch`", i+1)
-		}
-	}
-	if c, err = c.Moved(moves...); err != nil {
-		return nil, err
 	}
 	return c, nil
 }
@@ -236,16 +227,16 @@ func (c *Charter) Draft() *Draft {
 		panic(err) // Encode wrote it
 	}
 	d.Amendments = make([]Amendment, c.Version())
-	for i, signed := range c.Amendments(0) {
-		d.Amendments[i].read(wire.NewReader(signed))
-	}
-	for _, m := range c.AllMoves() {
-		d.Moves = append(d.Moves, hex.EncodeToString(m.Append(nil)))
+	for i := range d.Amendments {
+		if err := d.Amendments[i].readCertified(c.At(i + 1).certified); err != nil {
+			panic(err) // Certify wrote it
+		}
+		d.Amendments[i].Succession = c.At(i + 1).succession.clone()
 	}
 	return d
 }
 
-// File returns the charter with all its amendments and moves, for [Parse].
+// File returns the charter with all its amendments, for [Parse].
 func (c *Charter) File() []byte { return c.Draft().Encode() }
 
 // unhex fills dst from text, which must be exactly its lower-case hexadecimal.

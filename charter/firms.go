@@ -34,8 +34,8 @@ func (c *Charter) FirmKey(f Firm) *keys.Public {
 	return c.firms[f].key
 }
 
-// Quorum returns how many firms must sign the next amendment.
-func (c *Charter) Quorum() int { return quorum(len(c.signers())) }
+// Quorum returns how many firms must sign the next amendment, and how many councillors a certificate: over two thirds.
+func (c *Charter) Quorum() int { return quorum(len(c.councillors)) }
 
 // signers returns the firms that have not left.
 func (t *terms) signers() []firm {
@@ -81,7 +81,7 @@ func (r *amending) addFirm(ch Change) error {
 	return err
 }
 
-// removeFirm drains a firm's servers, so that its seats move with its help, and revokes its clients.
+// removeFirm drains a firm's servers, so that its seats move with its help, and revokes its clients and its councillor.
 func (r *amending) removeFirm(ch Change) error {
 	f, err := r.presentFirm(ch.Name)
 	if err != nil {
@@ -91,7 +91,7 @@ func (r *amending) removeFirm(ch Change) error {
 	for i := range r.members {
 		switch m := &r.members[i]; {
 		case m.Firm != f || m.Standing != Active:
-		case m.Server:
+		case m.Role == Server:
 			m.Standing = Draining
 		default:
 			m.Standing = Revoked
@@ -115,8 +115,9 @@ func (r *amending) rotateFirmKey(ch Change) error {
 func (c *Charter) checkConsent(a *Amendment, next *Charter) error {
 	for _, m := range next.members[len(c.members):] {
 		switch name := next.FirmName(m.Firm); {
-		case int(m.Firm) >= len(c.firms):
+		case c.isPremature(m):
 			return errNewFirm
+		case int(m.Firm) >= len(c.firms):
 		case a.Signatures[name] == "":
 			return fmt.Errorf("it gives %s a key, so firm %s must sign it too", m.Name, name)
 		}
@@ -124,6 +125,26 @@ func (c *Charter) checkConsent(a *Amendment, next *Charter) error {
 	for i, f := range c.firms {
 		if next.firms[i].key != f.key && a.Signatures[f.name] == "" {
 			return fmt.Errorf("it gives firm %s a new key, so that firm must sign it with the old one; if that is lost, remove the firm and add it under a new name", f.name)
+		}
+	}
+	return nil
+}
+
+// isPremature reports whether a member would be enrolled for a firm that cannot yet sign for it.
+// A councillor joins with its firm. That frames nobody, since its votes are never evidence.
+func (c *Charter) isPremature(m Member) bool {
+	return int(m.Firm) >= len(c.firms) && m.Role != Councillor
+}
+
+// checkCouncil checks that each firm that has not left has one councillor in force.
+func (t *terms) checkCouncil() error {
+	seats := make([]int, len(t.firms))
+	for _, m := range t.members {
+		seats[m.Firm] += count(m.Role == Councillor && m.Standing == Active)
+	}
+	for i, f := range t.firms {
+		if !f.left && seats[i] != 1 {
+			return fmt.Errorf("firm %q has %d councillors: give it exactly one, with the key that `ledgerwatch council init` prints", f.name, seats[i])
 		}
 	}
 	return nil

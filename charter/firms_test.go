@@ -16,6 +16,11 @@ import (
 func removeFirm(name string) change    { return change{Kind: charter.RemoveFirm, Name: name} }
 func setTerm(name, term string) change { return change{Kind: charter.SetTerm, Name: name, Term: term} }
 
+// certified has the council take an amendment, whatever signatures it has.
+func certified(c *charter.Charter, a *charter.Amendment) []byte {
+	return charter.Certify(a.Encode(), chartertest.Decide(c, 1, c.Leaf(a))[0])
+}
+
 // adoptedWith has the holders of some keys sign the next amendment, each under the name of its firm.
 func adoptedWith(c *charter.Charter, signers string, changes ...change) error {
 	a := &charter.Amendment{Number: c.Version() + 1, Changes: changes}
@@ -24,13 +29,13 @@ func adoptedWith(c *charter.Charter, signers string, changes ...change) error {
 			return err
 		}
 	}
-	_, err := c.Adopt(a)
+	_, err := c.Amend(certified(c, a))
 	return err
 }
 
 func TestQuorumFollowsTheFirms(t *testing.T) {
 	five, _ := chartertest.New(5, 5, 5, 10)
-	six := chartertest.Amended(five, chartertest.AddFirm("f6"))
+	six := chartertest.Amended(five, chartertest.AddFirm("f6"), chartertest.AddCouncillor("f6"))
 	four := chartertest.Amended(five, removeFirm("f1"))
 	rotated := chartertest.Amended(five, chartertest.RotateFirmKey("f1", 1))
 	some := setTerm("patience", "3s")
@@ -40,8 +45,8 @@ func TestQuorumFollowsTheFirms(t *testing.T) {
 		changes []change
 		refusal string
 	}{
-		{five, "f1 f2 f3 f4", []change{chartertest.AddFirm("f6")}, ""},
-		{five, "f1 f2 f3 f4 f5", []change{chartertest.AddFirm("f6"), chartertest.AddServer("s6", "f6")}, "by the next amendment"},
+		{five, "f1 f2 f3 f4", []change{chartertest.AddFirm("f6"), chartertest.AddCouncillor("f6")}, ""},
+		{five, "f1 f2 f3 f4 f5", []change{chartertest.AddFirm("f6"), chartertest.AddCouncillor("f6"), chartertest.AddServer("s6", "f6")}, "by the next amendment"},
 		{five, "f1 f2 f3 f4 f5", []change{chartertest.AddFirm("s1")}, "already"},
 		{six, "f1 f2 f3 f4", []change{some}, "4 of the 5"},
 		{six, "f1 f2 f3 f4 f6", []change{chartertest.AddServer("s6", "f6")}, ""},
@@ -70,14 +75,14 @@ func TestFormerKeysOfFirmsSignNothing(t *testing.T) {
 		if err := c.Sign(a, chartertest.Key("f2"), chartertest.Key("f3"), chartertest.Key("f4"), chartertest.Key("f5")); err != nil {
 			t.Fatal(err)
 		}
-		next, err := c.Adopt(a)
+		next, err := c.Amend(certified(c, a))
 		if err != nil {
 			t.Fatal(err)
 		}
 		forged := &charter.Amendment{Number: 2, Changes: a.Changes, Signatures: maps.Clone(a.Signatures)}
 		signature := chartertest.Key("f1").Sign(keys.ForAmendment, c.Union(), next.Hash())
 		forged.Signatures["f1"] = hex.EncodeToString(signature[:])
-		if _, err := c.Adopt(forged); err == nil {
+		if _, err := c.Amend(certified(c, forged)); err == nil {
 			t.Errorf("after %s the old key still signs", end.Kind)
 		}
 	}
@@ -85,7 +90,7 @@ func TestFormerKeysOfFirmsSignNothing(t *testing.T) {
 
 func TestSeatsFollowTheFirms(t *testing.T) {
 	c, _ := chartertest.New(4, 8, 4, 60)
-	c = chartertest.Amended(c, chartertest.AddFirm("f5"))
+	c = chartertest.Amended(c, chartertest.AddFirm("f5"), chartertest.AddCouncillor("f5"))
 	c = chartertest.Amended(c, chartertest.AddServer("s9", "f5"), chartertest.AddServer("s10", "f5"))
 	c = chartertest.Amended(c, removeFirm("f1"))
 	c, err := charter.Parse(c.File())
@@ -103,21 +108,21 @@ func TestSeatsFollowTheFirms(t *testing.T) {
 			t.Fatalf("shard %d is to be held by %v", shard, firms)
 		}
 	}
-	if seats["f1"] != 0 || seats["f5"] < 40 || c.May(c.Named("c1").ID, false, []byte("k")) {
+	if seats["f1"] != 0 || seats["f5"] < 40 || c.May(c.Named("c1").ID, charter.Read, []byte("k")) {
 		t.Errorf("the seats are dealt as %v, and c1 is %v", seats, c.Named("c1").Standing)
 	}
 }
 
 func TestTermsCanBeAmended(t *testing.T) {
 	founded, _ := chartertest.New(4, 4, 1, 4)
-	c := chartertest.Amended(founded, setTerm("retention", "48h"), setTerm("grace", "72h"), setTerm("patience", "2s"), setTerm("absence", "1h"), setTerm("rules", "11"))
-	if l := c.Limits(); l.Retention != 48*time.Hour || l.Grace != 72*time.Hour || l.Patience != 2*time.Second || l.Absence != time.Hour || c.Rules() != 11 {
+	c := chartertest.Amended(founded, setTerm("retention", "48h"), setTerm("patience", "2s"), setTerm("absence", "1h"), setTerm("rules", "11"))
+	if l := c.Limits(); l.Retention != 48*time.Hour || l.Patience != 2*time.Second || l.Absence != time.Hour || c.Rules() != 11 {
 		t.Errorf("the limits are %+v and the rules %d", l, c.Rules())
 	}
 	if c.At(0).Limits() != founded.Limits() || c.At(0).Rules() != charter.FirstRules {
 		t.Error("the past has changed")
 	}
-	for _, ch := range []change{setTerm("retention", "73h"), setTerm("patience", "0s"), setTerm("absence", "soon"), setTerm("rules", "11"), setTerm("rules", "10"), setTerm("shards", "8")} {
+	for _, ch := range []change{setTerm("retention", "-1h"), setTerm("patience", "0s"), setTerm("absence", "soon"), setTerm("rules", "11"), setTerm("rules", "10"), setTerm("shards", "8")} {
 		if _, err := c.Amend(chartertest.Amend(c, ch)); err == nil {
 			t.Errorf("%s may be %s", ch.Name, ch.Term)
 		}

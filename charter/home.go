@@ -3,18 +3,22 @@ package charter
 import (
 	"math"
 	"slices"
+	"sync"
 )
 
-// A layout is where one version wants the shards and their witnesses. It names
+// A layout is where one version wants the shards. It names
 // active servers only. Like the founding placement it depends on no key, and any
 // change to its results is a new version of the charter.
 type layout struct {
 	home    [][Seats]ID
 	ring    ring
 	nearest [][]ID // by ID: the next server of each other firm round the ring
+
+	listed     sync.Once
+	candidates [][]ID // by shard, once listed
 }
 
-// Home returns where the amendments want a shard. Its replicas move it there.
+// Home returns where the amendments want a shard: three active servers of three firms, its leader first.
 func (c *Charter) Home(s Shard) [Seats]ID {
 	if !c.has(s) {
 		return [Seats]ID{}
@@ -39,9 +43,6 @@ func (m *mover) cost(load, strangers int) int { return 20*load + m.fair*stranger
 func (r *amending) place() *layout {
 	active := r.Active()
 	m := &mover{amending: r, home: slices.Clone(r.layout.home), load: make([]int, len(r.members)+1), fair: Seats * r.shards / len(active)}
-	for s, seats := range r.waived {
-		m.home[s] = seats
-	}
 	was := slices.Clone(m.home)
 	for s := range m.home {
 		for seat, id := range m.home[s] {
@@ -55,13 +56,13 @@ func (r *amending) place() *layout {
 	var circle ring
 	for _, p := range r.layout.ring {
 		if id := r.heir(p.id); id != 0 {
-			circle = append(circle, place{id, p.firm})
+			circle = append(circle, stop{id, p.firm})
 		}
 	}
 	for _, id := range r.added {
 		if id = r.heir(id); id != 0 {
 			m.share(id)
-			circle = circle.with(place{id, int(r.Member(id).Firm)})
+			circle = circle.with(stop{id, int(r.Member(id).Firm)})
 		}
 	}
 	return &layout{home: m.home, ring: circle, nearest: circle.nearest(len(r.firms))}
@@ -152,7 +153,7 @@ func (m *mover) share(id ID) {
 }
 
 // with returns the ring with one more server, as far as can be from its firm's.
-func (r ring) with(p place) ring {
+func (r ring) with(p stop) ring {
 	at, widest := len(r), 0
 	for i := range r {
 		if r[i].firm != p.firm {
@@ -167,6 +168,23 @@ func (r ring) with(p place) ring {
 		}
 	}
 	return slices.Insert(r, at, p)
+}
+
+// others returns the holders of all seats but one, in seat order.
+func others(seats [Seats]ID, seat int) [2]ID {
+	switch seat {
+	case 0:
+		return [2]ID{seats[1], seats[2]}
+	case 1:
+		return [2]ID{seats[0], seats[2]}
+	}
+	return [2]ID{seats[0], seats[1]}
+}
+
+// fits reports whether a server is of another firm than those who stay.
+func (c *Charter) fits(id ID, stay [2]ID) bool {
+	firm := c.Member(id).Firm
+	return !slices.ContainsFunc(stay[:], func(other ID) bool { return other != 0 && c.Member(other).Firm == firm })
 }
 
 // count returns how many of the facts are true.

@@ -2,7 +2,6 @@ package charter_test
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"testing"
 
@@ -13,10 +12,6 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-func active(c *charter.Charter) []charter.ID {
-	return slices.DeleteFunc(slices.Clone(c.Servers()), func(id charter.ID) bool { return c.Member(id).Standing != charter.Active })
-}
-
 // wellPlaced checks what must hold of every shard of every charter.
 func wellPlaced(t interface{ Fatalf(string, ...any) }, c *charter.Charter) {
 	firmsOf := func(ids ...charter.ID) map[charter.Firm]bool {
@@ -26,25 +21,16 @@ func wellPlaced(t interface{ Fatalf(string, ...any) }, c *charter.Charter) {
 		}
 		return firms
 	}
-	live := active(c)
+	live := c.Active()
 	for s := range charter.Shard(c.Shards()) {
-		home, seats, outside := c.Home(s), c.Seats(s), c.Outside(s)
-		seen := firmsOf(slices.Concat(seats[:], outside)...)
-		if len(firmsOf(home[:]...)) != 3 || len(outside) == 0 || len(seen) != 3+len(outside) || !maps.Equal(seen, firmsOf(slices.Concat(seats[:], live)...)) {
-			t.Fatalf("shard %d has home %v, seats %v and outside %v", s, home, seats, outside)
+		home, candidates := c.Home(s), c.Candidates(s)
+		want := min(len(firmsOf(live...)), charter.MaxCandidates)
+		if len(candidates) != want || len(firmsOf(candidates...)) != want || [charter.Seats]charter.ID(candidates) != home {
+			t.Fatalf("shard %d has home %v and candidates %v", s, home, candidates)
 		}
-		for _, id := range slices.Concat(home[:], outside) {
-			if !slices.Contains(live, id) || !c.MayRelease(s, id) {
-				t.Fatalf("shard %d: %d is not active, or may not release", s, id)
-			}
-		}
-		for seat := range charter.Seats {
-			stay := (&charter.Move{From: c.Roster(s), Seat: seat}).Stayers()
-			may := slices.DeleteFunc(slices.Clone(live), func(id charter.ID) bool { return id == seats[seat] || len(firmsOf(id, stay[0], stay[1])) != 3 })
-			order := c.Successors(s, seat)
-			if len(order) < min(3, len(may)) || len(slices.Compact(slices.Sorted(slices.Values(order)))) != len(order) ||
-				slices.ContainsFunc(order, func(id charter.ID) bool { return !slices.Contains(may, id) }) || slices.Contains(may, home[seat]) && order[0] != home[seat] {
-				t.Fatalf("shard %d, seat %d of %v: the order is %v", s, seat, seats, order)
+		for _, id := range candidates {
+			if !slices.Contains(live, id) {
+				t.Fatalf("shard %d: %d is not active", s, id)
 			}
 		}
 	}
@@ -68,11 +54,11 @@ func homes(c *charter.Charter) (l loads, hash wire.Hash) {
 			}
 			peers[id][home[0]], peers[id][home[1]], peers[id][home[2]] = true, true, true
 		}
-		for _, id := range c.Outside(s) {
+		for _, id := range c.Candidates(s)[charter.Seats:] {
 			all = wire.AppendUint(all, id)
 		}
 	}
-	for _, id := range active(c) {
+	for _, id := range c.Active() {
 		l.seats, l.leads, l.peers = append(l.seats, seats[id]), append(l.leads, leads[id]), append(l.peers, max(0, len(peers[id])-1))
 	}
 	return l, wire.Sum(all)
@@ -99,41 +85,26 @@ func TestAnyHistoryKeepsShardsWellPlaced(t *testing.T) {
 		c := union(sizes, rapid.IntRange(1, 30).Draw(t, "shards"), 0)
 		for step := range rapid.IntRange(1, 8).Draw(t, "steps") {
 			before := c
-			if rapid.Bool().Draw(t, "move") {
-				s, seat := charter.Shard(rapid.IntRange(0, c.Shards()-1).Draw(t, "shard")), rapid.IntRange(0, 2).Draw(t, "seat")
-				c = chartertest.Moved(c, s, seat, rapid.SampledFrom(c.Successors(s, seat)).Draw(t, "to"))
-			} else {
-				var changes []change
-				for i := range rapid.IntRange(1, 3).Draw(t, "changes") {
-					name := c.Member(rapid.SampledFrom(active(c)).Draw(t, "server")).Name
-					added := chartertest.AddServer(fmt.Sprint("n", step, "-", i), fmt.Sprint("f", rapid.IntRange(1, len(sizes)).Draw(t, "firm")))
-					changes = append(changes, rapid.SampledFrom([]change{added, drain(name), evict(name), chartertest.RotateKey(c, name)}).Draw(t, "change"))
-				}
-				next, err := c.Amend(chartertest.Amend(c, changes...))
-				if err != nil {
-					continue // too few firms are left, or a server is named twice
-				}
-				c = next
+			var changes []change
+			for i := range rapid.IntRange(1, 3).Draw(t, "changes") {
+				name := c.Member(rapid.SampledFrom(c.Active()).Draw(t, "server")).Name
+				added := chartertest.AddServer(fmt.Sprint("n", step, "-", i), fmt.Sprint("f", rapid.IntRange(1, len(sizes)).Draw(t, "firm")))
+				changes = append(changes, rapid.SampledFrom([]change{added, drain(name), evict(name), chartertest.RotateKey(c, name)}).Draw(t, "change"))
 			}
+			next, err := c.Amend(chartertest.Amend(c, changes...))
+			if err != nil {
+				continue // too few firms are left, or a server is named twice
+			}
+			c = next
 			wellPlaced(t, c)
 			onlyWhatMust(t, before, c)
-			for _, id := range c.Servers() {
-				for s := range charter.Shard(c.Shards()) {
-					_, seated := c.SeatOf(s, id)
-					_, held := c.Held(s, id)
-					_, heldBefore := before.Held(s, id)
-					if seated != slices.Contains(c.ShardsOf(id), s) || held != slices.Contains(c.EverHeld(id), s) || held != (seated || heldBefore) || before.MayRelease(s, id) && !c.MayRelease(s, id) {
-						t.Fatalf("the lookups disagree on server %d and shard %d", id, s)
-					}
-				}
-			}
 		}
 		again, err := charter.Parse(c.File())
 		if err != nil {
 			t.Fatal(err)
 		}
 		_, want := homes(c)
-		if _, got := homes(again); got != want || again.Digest() != c.Digest() {
+		if _, got := homes(again); got != want || again.Hash() != c.Hash() {
 			t.Fatal("the file gives another charter")
 		}
 	})
@@ -143,7 +114,7 @@ func TestHomesStayBalancedAndArePinned(t *testing.T) {
 	for _, test := range []struct {
 		servers, shards int
 		pin             string
-	}{{8, 64, "b685c8d6dbb96c7d"}, {8, 2000, "1d1186cc113e33c7"}, {240, 2000, "36df0fc67eb4069c"}, {1000, 10000, "5e18276deaea2cc9"}} {
+	}{{8, 64, "ba85aa681ba68346"}, {8, 2000, "9464a60ccefc4252"}, {240, 2000, "89c9845eefa6918b"}, {1000, 10000, "6c9c8a6c02cf65b9"}} {
 		c, _ := chartertest.New(8, test.servers, 0, test.shards)
 		step := func(what string, most int, changes ...change) {
 			next := chartertest.Amended(c, changes...)
@@ -167,13 +138,13 @@ func TestHomesStayBalancedAndArePinned(t *testing.T) {
 		}
 		step("add an eighth", len(added)*fair, added...)
 		var firm []change
-		for _, id := range active(c) {
+		for _, id := range c.Active() {
 			if m := c.Member(id); m.Firm == 7 {
 				firm = append(firm, evict(m.Name))
 			}
 		}
 		step("evict a firm", len(firm)*fair*9/8, firm...)
-		// Members that place differently disagree on who may release history.
+		// Members that place differently disagree on who closes epoch 0.
 		if _, hash := homes(c); hash.Short() != test.pin {
 			t.Errorf("%d servers, %d shards: homes changed: %s", test.servers, test.shards, hash.Short())
 		}

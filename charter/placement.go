@@ -14,9 +14,10 @@ import (
 
 // A ring is a circle of all the servers, in which those of one firm are far
 // apart. A shard takes three neighbours, so a ring gives a server four peers.
-type ring []place
+type ring []stop
 
-type place struct {
+// A stop is a server on a ring.
+type stop struct {
 	id   ID
 	firm int
 }
@@ -36,7 +37,7 @@ func makeRing(staff [][]ID, number int) ring {
 	next := 0
 	for _, f := range firms {
 		for _, id := range shuffled(staff[f], number, 1+f) {
-			rows[next] = append(rows[next], place{id, f})
+			rows[next] = append(rows[next], stop{id, f})
 			next = (next + 1) % len(rows)
 		}
 	}
@@ -118,7 +119,7 @@ func (r *rota) startLap(firm int) {
 }
 
 // next takes the turn of the first server whose firm is eligible.
-func (r *rota) next(eligible func(firm int) bool) place {
+func (r *rota) next(eligible func(firm int) bool) stop {
 	first, when := 0, math.MaxInt
 	for f, due := range r.due {
 		if due[0].when < when && eligible(f) {
@@ -129,7 +130,7 @@ func (r *rota) next(eligible func(firm int) bool) place {
 	if r.due[first] = r.due[first][1:]; len(r.due[first]) == 0 {
 		r.startLap(first)
 	}
-	return place{id, first}
+	return stop{id, first}
 }
 
 // deal gives each shard three servers of different firms.
@@ -162,7 +163,7 @@ func deal(rings []ring, firms, shards int) [][Seats]ID {
 }
 
 // nearest returns, by ID, the next server of each other firm round the ring.
-// Neighbours get nearly the same list, so a server has few outside witnesses.
+// Neighbours get nearly the same list, so a server has few peers that may stand in for it.
 func (r ring) nearest(firms int) [][]ID {
 	last, present := ID(0), map[int]bool{}
 	for _, p := range r {

@@ -2,7 +2,6 @@ package charter_test
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"testing"
 
@@ -36,14 +35,25 @@ type loads struct {
 
 func spread(list []int) int { return slices.Max(list) - slices.Min(list) }
 
+func shardsByServer(c *charter.Charter) map[charter.ID][]charter.Shard {
+	held := map[charter.ID][]charter.Shard{}
+	for s := range charter.Shard(c.Shards()) {
+		for _, id := range c.Home(s) {
+			held[id] = append(held[id], s)
+		}
+	}
+	return held
+}
+
 func measure(c *charter.Charter) (l loads) {
+	held := shardsByServer(c)
 	for _, id := range c.Servers() {
 		leads, heir := 0, 0
 		peers, outside, heirs := map[charter.ID]bool{id: true}, map[charter.ID]bool{}, map[charter.ID]int{}
-		for _, s := range c.ShardsOf(id) {
-			seats := c.Seats(s)
+		for _, s := range held[id] {
+			seats := c.Home(s)
 			peers[seats[0]], peers[seats[1]], peers[seats[2]] = true, true, true
-			for _, witness := range c.Outside(s) {
+			for _, witness := range c.Candidates(s)[charter.Seats:] {
 				outside[witness] = true
 			}
 			if seats[0] == id {
@@ -52,39 +62,16 @@ func measure(c *charter.Charter) (l loads) {
 				heir = max(heir, heirs[seats[1]])
 			}
 		}
-		l.seats, l.leads, l.heir = append(l.seats, len(c.ShardsOf(id))), append(l.leads, leads), append(l.heir, heir)
+		l.seats, l.leads, l.heir = append(l.seats, len(held[id])), append(l.leads, leads), append(l.heir, heir)
 		l.peers, l.outside = append(l.peers, len(peers)-1), append(l.outside, len(outside))
 	}
 	return l
 }
 
-func TestEveryFirmSeesEveryShardOnce(t *testing.T) {
+func TestAnyFoundingPlacesShardsWell(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		sizes := rapid.SliceOfN(rapid.IntRange(1, 20), 4, 9).Draw(t, "sizes")
-		c := union(sizes, rapid.IntRange(1, 600).Draw(t, "shards"), rapid.IntRange(0, 200).Draw(t, "scatter"))
-		held := map[charter.ID][]charter.Shard{}
-		for s := range charter.Shard(c.Shards()) {
-			seats := c.Seats(s)
-			all, firms := append(seats[:], c.Outside(s)...), map[charter.Firm]bool{}
-			for i, id := range all {
-				firms[c.Member(id).Firm] = true
-				seat, ok := c.SeatOf(s, id)
-				if ok != (i < charter.Seats) || ok && seat != i {
-					t.Fatalf("shard %d of %v: SeatOf(%d) is %d, %v", s, all, id, seat, ok)
-				}
-				if ok {
-					held[id] = append(held[id], s)
-				}
-			}
-			if len(all) != len(sizes) || len(firms) != len(sizes) {
-				t.Fatalf("shard %d has servers %v of firms %v", s, all, slices.Sorted(maps.Keys(firms)))
-			}
-		}
-		for _, id := range c.Servers() {
-			if !slices.Equal(c.ShardsOf(id), held[id]) {
-				t.Fatalf("ShardsOf(%d) is %v, not %v", id, c.ShardsOf(id), held[id])
-			}
-		}
+		sizes := rapid.SliceOfN(rapid.IntRange(1, 20), 4, 10).Draw(t, "sizes")
+		wellPlaced(t, union(sizes, rapid.IntRange(1, 100).Draw(t, "shards"), rapid.IntRange(0, 200).Draw(t, "scatter")))
 	})
 }
 
@@ -101,7 +88,7 @@ func TestEqualFirmsAreLoadedEvenly(t *testing.T) {
 			t.Fatalf("of leaderships %v, one peer inherits %v", l.leads, l.heir)
 		}
 		if scatter == 0 && (slices.Max(l.peers) > 4 || slices.Max(l.outside) > 2*len(sizes)) {
-			t.Fatalf("peers %v, outside witnesses %v", l.peers, l.outside)
+			t.Fatalf("peers %v, successors %v", l.peers, l.outside)
 		}
 	})
 }
@@ -112,13 +99,14 @@ func TestUnequalFirmsAreLoadedAsEvenlyAsTheyCanBe(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		sizes := rapid.SliceOfN(rapid.IntRange(1, 20), 4, 9).Draw(t, "sizes")
 		c := union(sizes, rapid.IntRange(1, 600).Draw(t, "shards"), rapid.IntRange(0, 20).Draw(t, "scatter"))
+		held := shardsByServer(c)
 		for _, busy := range c.Servers() {
 			for _, idle := range c.Servers() {
-				if len(c.ShardsOf(busy)) < len(c.ShardsOf(idle))+2 {
+				if len(held[busy]) < len(held[idle])+2 {
 					continue
 				}
-				for _, s := range c.ShardsOf(busy) {
-					seats := c.Seats(s)
+				for _, s := range held[busy] {
+					seats := c.Home(s)
 					if !slices.ContainsFunc(seats[:], func(id charter.ID) bool { return id != busy && c.Member(id).Firm == c.Member(idle).Firm }) {
 						t.Fatalf("server %d could give shard %d to %d: seats %v", busy, s, idle, measure(c).seats)
 					}
@@ -138,7 +126,7 @@ func TestSmallFirmIsNotLeftUntilTooLate(t *testing.T) {
 	}
 }
 
-// Evidence names seats, so every build must place shards alike. With -v this
+// The charter fixes epoch 0, so every build must place shards alike. With -v this
 // prints the table in journal/placement.md.
 func TestPlacementIsPinned(t *testing.T) {
 	equal := func(size int) []int { return slices.Repeat([]int{size}, 8) }
@@ -153,8 +141,8 @@ func TestPlacementIsPinned(t *testing.T) {
 	} {
 		c := union(test.sizes, test.shards, test.scatter)
 		for s := range charter.Shard(c.Shards()) {
-			seats := c.Seats(s)
-			for _, id := range append(seats[:], c.Outside(s)...) {
+			seats := c.Home(s)
+			for _, id := range append(seats[:], c.Candidates(s)[charter.Seats:]...) {
 				all = wire.AppendUint(all, id)
 			}
 		}
@@ -174,7 +162,7 @@ func TestKeysDoNotMoveShards(t *testing.T) {
 		d.Name, d.Servers[0].Name, d.Servers[0].Key = "x", "x", chartertest.Key("x").Public().String()
 	})
 	for s := range charter.Shard(100) {
-		if a.Seats(s) != b.Seats(s) || !slices.Equal(a.Outside(s), b.Outside(s)) {
+		if !slices.Equal(a.Candidates(s), b.Candidates(s)) {
 			t.Fatalf("shard %d moved", s)
 		}
 	}

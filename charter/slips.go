@@ -13,7 +13,7 @@ func (d *Draft) CheckSlips() error {
 		return err
 	}
 	var listeners []slips.Listener
-	for _, m := range d.Servers {
+	for _, m := range slices.Concat(d.Servers, d.Councillors) {
 		listeners = append(listeners, slips.Listener{Name: m.Name, Address: m.Address})
 	}
 	return slips.Addresses(listeners, nil)
@@ -54,11 +54,10 @@ func OpenKeys(rules []Rule) []string {
 	everyone := map[string][]string{}
 	for _, r := range rules {
 		everyone[r.Prefix] = nil
-		if slices.Contains(r.Read, Everyone) {
-			everyone[r.Prefix] = []string{"read"}
-		}
-		if slices.Contains(r.Write, Everyone) {
-			everyone[r.Prefix] = append(everyone[r.Prefix], "write")
+		for right, names := range r.holders() {
+			if slices.Contains(*names, Everyone) {
+				everyone[r.Prefix] = append(everyone[r.Prefix], Right(right).String())
+			}
 		}
 	}
 	return slips.Open(everyone)

@@ -19,18 +19,18 @@ import (
 
 // Bounds on a charter.
 const (
-	MinFirms   = Seats + 1 // every shard needs an outside witness
-	MaxFirms   = 1 << 10
-	MaxServers = 1 << 12
-	MaxClients = 1 << 13 // each may have a line in every checkpoint
-	MaxShards  = 1 << 17
+	MinFirms       = Seats + 1 // a fourth firm stands in when one of a shard's three is away
+	MaxFirms       = 1 << 10
+	MaxServers     = 1 << 12
+	MaxClients     = 1 << 13 // each may have a line in every checkpoint
+	MaxCouncillors = 1 << 12
+	MaxShards      = 1 << 17
 )
 
 // What a charter means when it does not say.
 const (
 	DefaultScatter   = 4
 	DefaultRetention = time.Hour
-	DefaultGrace     = 24 * time.Hour
 	DefaultPatience  = 5 * time.Second
 	DefaultAbsence   = 10 * time.Minute
 	DefaultHistory   = 30 * day
@@ -70,8 +70,8 @@ func (d *Draft) terms() (*terms, error) {
 	case d.Name == "" || len(d.Name) > 128 || strings.ContainsFunc(d.Name, unprintable):
 		return nil, errors.New("give the union a name of 1 to 128 bytes of printable text")
 	case len(d.Firms) < MinFirms:
-		return nil, fmt.Errorf("the union has %d firms: list at least %d, so that every shard has a witness outside its three firms", len(d.Firms), MinFirms)
-	case len(d.Firms) > MaxFirms || len(d.Servers) > MaxServers || len(d.Clients) > MaxClients:
+		return nil, fmt.Errorf("the union has %d firms: list at least %d, so that a fourth can stand in when one of a shard's three is away", len(d.Firms), MinFirms)
+	case max(len(d.Firms), len(d.Councillors)) > MaxFirms || len(d.Servers) > MaxServers || len(d.Clients) > MaxClients:
 		return nil, fmt.Errorf("the union is too large: list at most %d firms, %d servers and %d clients", MaxFirms, MaxServers, MaxClients)
 	case t.shards < 1 || t.shards > MaxShards:
 		return nil, fmt.Errorf("the union has %d shards: choose from 1 to %d", t.shards, MaxShards)
@@ -87,16 +87,13 @@ func (d *Draft) terms() (*terms, error) {
 	if err := t.setAccess(d.Access); err != nil {
 		return nil, err
 	}
-	t.union = wire.Sum(t.encode(len(d.Servers)))
+	t.union = wire.Sum(t.encode())
 	return t, nil
 }
 
 func (l *Limits) check() error {
-	switch {
-	case min(l.Retention, l.Grace, l.Patience, l.Absence, l.History) < 0:
+	if min(l.Retention, l.Patience, l.Absence, l.History) < 0 {
 		return errors.New("a time limit is negative: make it positive, or leave it out")
-	case l.Grace < l.Retention:
-		return fmt.Errorf("grace (%v) is shorter than retention (%v): lengthen it, or outside witnesses would release history before the residents", l.Grace, l.Retention)
 	}
 	return nil
 }
@@ -116,30 +113,41 @@ func (t *terms) enrol(d *Draft) error {
 		t.firms = append(t.firms, firm{name: f.Name, key: key})
 	}
 	staffed := make([]bool, len(d.Firms))
-	for i, m := range slices.Concat(d.Servers, d.Clients) {
-		id, server := ID(i+1), i < len(d.Servers)
+	for role, m := range d.members {
+		id := ID(len(t.members) + 1)
 		key, err := taken.identity(m.Name, m.Key)
 		firm, listed := firms[m.Firm]
 		switch {
 		case err != nil:
 		case !listed:
 			err = fmt.Errorf("there is no firm %q: list it among the firms", m.Firm)
-		case server:
-			staffed[firm] = true
+		case role != Client:
+			staffed[firm] = staffed[firm] || role == Server
 			err = taken.address(m.Name, m.Address)
 		case m.Address != "":
 			err = errors.New("a client does not listen: remove its address")
 		}
 		if err != nil {
-			return fmt.Errorf("member %q: %w", m.Name, err)
+			return fmt.Errorf("%s %q: %w", role, m.Name, err)
 		}
-		t.members = append(t.members, Member{ID: id, Name: m.Name, Firm: firm, Server: server, Key: key, Address: m.Address})
+		t.members = append(t.members, Member{ID: id, Name: m.Name, Firm: firm, Role: role, Key: key, Address: m.Address})
 		t.named[m.Name], t.withKey[key.Bytes()] = id, id
 	}
 	if i := slices.Index(staffed, false); i >= 0 {
-		return fmt.Errorf("firm %q has no server, so it could witness nothing: list one for it", d.Firms[i].Name)
+		return fmt.Errorf("firm %q has no server, so it could hold nothing: list one for it", d.Firms[i].Name)
 	}
-	return nil
+	return t.checkCouncil()
+}
+
+// members yields the members in the order of their IDs.
+func (d *Draft) members(yield func(Role, DraftMember) bool) {
+	for role, list := range [][]DraftMember{Server: d.Servers, Client: d.Clients, Councillor: d.Councillors} {
+		for _, m := range list {
+			if !yield(Role(role), m) {
+				return
+			}
+		}
+	}
 }
 
 // claims records who has each name, key and address, as none may be shared.
@@ -182,33 +190,28 @@ func (c claims) address(name, address string) error {
 }
 
 // encode returns the terms in the form that the package comment defines.
-func (t *terms) encode(servers int) []byte {
+func (t *terms) encode() []byte {
 	appendKey := func(b []byte, key *keys.Public) []byte {
 		k := key.Bytes()
 		return append(b, k[:]...)
 	}
 	member := func(m *Member, b []byte) []byte {
 		b = appendKey(wire.AppendUint(wire.AppendBytes(b, []byte(m.Name)), m.Firm), m.Key)
-		if m.Server {
+		if m.Role != Client {
 			b = wire.AppendBytes(b, []byte(m.Address))
 		}
 		return b
 	}
-	b := wire.AppendBytes([]byte("ledgerwatch charter 1"), []byte(t.name))
+	b := wire.AppendBytes([]byte("ledgerwatch charter 2"), []byte(t.name))
 	b = wire.AppendList(b, t.firms, func(f *firm, b []byte) []byte {
 		return appendKey(wire.AppendBytes(b, []byte(f.name)), f.key)
 	})
-	b = wire.AppendList(b, t.members[:servers], member)
-	b = wire.AppendList(b, t.members[servers:], member)
+	for _, role := range []Role{Server, Client, Councillor} {
+		b = wire.AppendList(b, slices.DeleteFunc(slices.Clone(t.members), func(m Member) bool { return m.Role != role }), member)
+	}
 	b = wire.AppendCount(wire.AppendCount(b, t.shards), t.scatter)
-	for _, limit := range []time.Duration{t.limits.Retention, t.limits.Grace, t.limits.Patience} {
+	for _, limit := range []time.Duration{t.limits.Retention, t.limits.Patience, t.limits.Absence, t.limits.History} {
 		b = wire.AppendUint(b, uint64(limit))
 	}
-	if t.limits.Absence != DefaultAbsence || len(t.access.list) > 0 || t.limits.History != DefaultHistory {
-		b = wire.AppendList(wire.AppendUint(b, uint64(t.limits.Absence)), t.access.list, (*Rule).append)
-	}
-	if t.limits.History != DefaultHistory {
-		b = wire.AppendUint(b, uint64(t.limits.History))
-	}
-	return b
+	return wire.AppendList(b, t.access.list, (*Rule).append)
 }

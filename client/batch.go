@@ -7,7 +7,7 @@ import (
 	"quayside.example/ledgerwatch/internal/session"
 )
 
-// A batch of requests costs a signature here, and a verification at every replica that its writes
+// A batch of requests costs a signature here, and a verification at every server that its writes
 // reach. So on a crowded machine many callers are served in batches: the client sleeps for the
 // batch interval, hears every reply that has come, and sends all that was started.
 const (
@@ -35,7 +35,7 @@ func (c *Client) runSweep(e loop.Event) {
 
 // flush sends what waits, and starts or stops batching.
 func (c *Client) flush() {
-	c.loop.SendSoon(c.session.Flush())
+	c.session.Flush()
 	now, was := c.loop.Now(), c.interval
 	if c.session.UnderWay() >= busyFrom {
 		c.busyUntil = now + calmFor

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log"
@@ -20,7 +21,7 @@ func Example() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	cfg.Dir = "receipts"
+	cfg.Dir = "client-data"
 	c, err := client.Open(cfg)
 	if err != nil {
 		log.Fatal(err)
@@ -112,17 +113,28 @@ func ExampleClient_Start() {
 	// Output: all written
 }
 
-// Before acting on an answer, wait until two other firms have audited it, and keep
-// the server's signature on it.
-func ExampleClient_Confirm() {
+// With an idempotency key, a repeat gets the first outcome, and not a conflict with its own write.
+func ExampleClient_Do() {
+	pay := client.Op{Kind: client.Put, Key: []byte("payment-8"), Value: []byte("EUR 75"), If: true, IdempotencyKey: rand.Text()}
+	for range 2 {
+		result, err := c.Do(ctx, pay)
+		if err != nil {
+			log.Fatal(err)
+		}
+		fmt.Printf("conflict: %v, repeated: %v\n", result.Conflict, result.Repeated)
+	}
+	// Output:
+	// conflict: false, repeated: false
+	// conflict: false, repeated: true
+}
+
+// Whoever has the charter can check a receipt offline.
+func Example_receipt() {
 	got, err := c.Get(ctx, []byte("sanctions/f4"))
 	if err != nil {
 		log.Fatal(err)
 	}
-	if err := c.Confirm(ctx); err != nil {
-		log.Fatal(err, c.Evidence())
-	}
-	verdict, err := evidence.Judge(c.Charter(), got.Receipt(), nil)
+	verdict, err := evidence.Judge(c.Charter(), got.Receipt())
 	if err != nil {
 		log.Fatal(err)
 	}

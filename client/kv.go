@@ -7,25 +7,25 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/internal/session"
-	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // A Kind says what an [Op] does.
-type Kind = replica.Op
+type Kind = reference.Op
 
 // The kinds of operation.
 const (
-	Get    = replica.Get
-	Put    = replica.Put
-	Delete = replica.Delete
+	Get    = reference.Get
+	Put    = reference.Put
+	Delete = reference.Delete
 )
 
 type (
 	// An Op is one operation on one key: its Kind, Key and Value. If If is set, a
-	// write happens only if the key's revision is Expect, where 0 means absent. See also [replica.StillAbsent].
+	// write happens only if the key's revision is Expect, where 0 means absent. See also [reference.StillAbsent].
 	Op = session.Op
-	// A Result is a checked reply. A write whose condition did not hold is not an
-	// error: its Conflict is set. Its Receipt method returns the reply, signed by two firms.
+	// A Result is a checked and final reply. A write whose condition did not hold is not an
+	// error: its Conflict is set. Its Receipt method returns the reply, signed by three firms.
 	Result = session.Result
 )
 
@@ -39,13 +39,27 @@ var (
 	ErrUnknown = session.ErrUnknown
 	// ErrDenied is the ErrRefused of an operation that the access rules forbid.
 	ErrDenied = session.ErrDenied
-	// ErrReadAgain is the ErrRefused of a write whose condition names a revision that a waiver or a fork
-	// may have given to another value. Get the key with the same client, and decide again.
-	ErrReadAgain = session.ErrReadAgain
+	// ErrReused is the ErrRefused of a write whose idempotency key the firm has used for a different write to that key.
+	ErrReused = session.ErrReused
+	// ErrOverloaded is the ErrRefused of an operation for which the client or the shard had no room.
+	ErrOverloaded = session.ErrOverloaded
+	// ErrGoneBack is the ErrRefused of an operation on a shard that has lost what this client knows to be final.
+	ErrGoneBack = session.ErrGoneBack
 )
 
 // DefaultTimeout is how long an operation is retried if its context has no deadline.
 const DefaultTimeout = 10 * time.Second
+
+// MaxIdempotencyKey bounds the bytes of an Op's IdempotencyKey.
+const MaxIdempotencyKey = session.MaxIdempotencyKey
+
+// bounded gives a context the DefaultTimeout, unless it has a deadline.
+func bounded(ctx context.Context) (context.Context, context.CancelFunc) {
+	if _, ok := ctx.Deadline(); ok {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, DefaultTimeout)
+}
 
 // Do performs an operation, retrying until ctx ends.
 func (c *Client) Do(ctx context.Context, op Op) (*Result, error) {
@@ -64,15 +78,10 @@ func (c *Client) Do(ctx context.Context, op Op) (*Result, error) {
 	}
 	done := make(chan outcome, 1)
 	// The operation may outlive this call, and the caller its hold on these bytes.
-	op.Key, op.Value = slices.Clone(op.Key), slices.Clone(op.Value)
-	shows := !op.Unseen
-	op.Unseen = true // until it is known that the caller has waited for it
+	op.Key, op.Value, op.IdempotencyBody = slices.Clone(op.Key), slices.Clone(op.Value), slices.Clone(op.IdempotencyBody)
 	c.Start(op, timeout, func(r *Result, err error) { done <- outcome{r, err} })
 	select {
 	case o := <-done:
-		if shows && o.err == nil {
-			c.Shown(o.result)
-		}
 		return o.result, o.err
 	case <-ctx.Done():
 		if op.Kind == Get {
@@ -107,19 +116,7 @@ func (c *Client) Create(ctx context.Context, key, value []byte) (*Result, error)
 	return c.CompareAndSwap(ctx, key, 0, value)
 }
 
-// Shown says that a caller is being given the value that an Unseen get has found. For the operations that start
-// afterwards, that get is then the new read for which [ErrReadAgain] asks. It returns at once, and may be called wherever Start may.
-func (c *Client) Shown(r *Result) {
-	if r.IsNewRead() {
-		c.mu.Lock()
-		c.started = append(c.started, started{shown: r})
-		c.mu.Unlock()
-		signal(c.wake)
-	}
-}
-
 type started struct {
-	shown   *Result // if set, nothing else is
 	op      Op
 	timeout time.Duration
 	done    func(*Result, error)
@@ -138,9 +135,9 @@ func (c *Client) Start(op Op, timeout time.Duration, done func(*Result, error)) 
 		c.mu.Lock()
 		switch {
 		case c.closed:
-			err = errClosed
+			err = session.ErrClosed
 		case len(c.started) >= maxStarted:
-			err = fmt.Errorf("%w: the client is overloaded; send fewer operations", ErrRefused)
+			err = ErrOverloaded
 		default:
 			c.started = append(c.started, started{op: op, timeout: timeout, done: done})
 			first = len(c.started) == 1 && !c.batching

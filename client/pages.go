@@ -2,112 +2,127 @@ package client
 
 import (
 	"context"
-	"encoding/binary"
-	"errors"
 	"fmt"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/export"
-	"quayside.example/ledgerwatch/replica"
-	"quayside.example/ledgerwatch/wire"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/keys"
 )
 
-// pageWait is how long one replica has to itself, before the next is asked as well.
-// It allows for a few asks before it at a busy server.
-const pageWait = 3 * time.Second
+// pageWait is how long one member has to itself, before another is asked as well.
+const pageWait = 250 * time.Millisecond
 
-// MaxPrefix bounds the prefix of a listing or an export.
-const MaxPrefix = replica.MaxKey - 8
-
-// Heads returns two firms' receipt for the state of a shard, from which [Client.Page] reads its keys with
-// a prefix. The client must be allowed to read that prefix.
+// Heads returns a fresh result of a shard, at whose receipt [Client.Page] reads its keys with a prefix.
+// The client must be allowed to read that prefix.
 func (c *Client) Heads(ctx context.Context, shard charter.Shard, prefix []byte) (*Result, error) {
 	terms := c.Charter()
-	if len(prefix) > MaxPrefix || uint64(shard) >= uint64(terms.Shards()) {
-		return nil, fmt.Errorf("%w: give a prefix of up to %d bytes, and a shard below %d", ErrInvalid, MaxPrefix, terms.Shards())
+	if len(prefix) > export.MaxPrefix || int(shard) >= terms.Shards() || charter.Tag(prefix) != nil && terms.ShardOf(prefix) != shard {
+		return nil, fmt.Errorf("%w: give a prefix of up to %d bytes, and a shard that can have such keys", ErrInvalid, export.MaxPrefix)
 	}
 	// Any key of the shard will do. No access rule has a zero byte, so this one is under the prefix's.
-	key := append(append(make([]byte, 0, len(prefix)+5), prefix...), 0, 0, 0, 0, 0)
-	for n := uint32(1); terms.ShardOf(wire.Sum(key)) != shard; n++ {
-		binary.BigEndian.PutUint32(key[len(key)-4:], n)
+	for n := 0; ; n++ {
+		if key := fmt.Appendf(nil, "%s\x00%d", prefix, n); terms.ShardOf(key) == shard {
+			return c.Do(ctx, Op{Kind: Get, Key: key, Heads: true})
+		}
 	}
-	return c.Do(ctx, Op{Kind: Get, Key: key, Heads: true})
 }
 
-// Page returns the encoding of a page that passes [export.Ask.Open], from whichever replica first gives one.
-// It returns ErrNotKept if each says that it has no such records or changes. A page of earlier versions is
-// empty only if no replica that answers in time has any, nor a server that has left and says that it keeps some.
-func (c *Client) Page(ctx context.Context, shard charter.Shard, ask *export.Ask) ([]byte, error) {
-	if uint64(shard) >= uint64(c.Charter().Shards()) {
-		return nil, fmt.Errorf("%w: there is no shard %d", ErrInvalid, shard)
+// Page returns the first page of what a query asks for, signed by two members. The query's scope must be just what this
+// client may read under its prefix. Replaced values are kept for [reference.HistoryWindow], so an older receipt may be refused.
+func (c *Client) Page(ctx context.Context, q export.Query) (*export.Claim, error) {
+	ctx, cancel := bounded(ctx)
+	defer cancel()
+	at, err := q.Open(c.loop.Checker)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	var up, down, keepers []charter.ID
-	if !c.call(func() { up, down = c.session.Suppliers(shard); keepers = c.session.Keepers(shard) }) {
-		return nil, errClosed
+	s := &pageSearch{Client: c, query: q, at: at, answers: make(chan pageAnswer, charter.Seats*charter.Seats)}
+	c.call(func() { s.members = c.session.Claimants(&q.At.Epoch.Epoch) })
+	defer c.call(s.forget)
+	for _, member := range s.members {
+		s.unasked = append(s.unasked, pageAsk{server: member})
 	}
-	// One replica's word that it has nothing counts for nothing. Of two, one is honest.
-	const believed = 2
-	page, empty, err := c.pageFrom(ctx, append(up, down...), shard, ask, believed, max(believed, len(up)))
-	switch {
-	case page != nil || err != nil:
-		return page, err
-	case empty < believed:
-		return nil, fmt.Errorf("%w: no server of shard %d gave a true page", ErrRefused, shard)
-	case ask.Part != export.Earlier:
-		return nil, ErrNotKept
-	}
-	if page, _, err = c.pageFrom(ctx, keepers, shard, ask, 0, len(keepers)); page != nil || err != nil {
-		return page, err
-	}
-	return new(export.Page).Append(nil), nil
-}
-
-// pageFrom asks some servers in turn for a true page, and counts those that say that they have none. It stops when
-// enough have, or when the rest are slow and at least so many have as are believed.
-func (c *Client) pageFrom(ctx context.Context, unasked []charter.ID, shard charter.Shard, ask *export.Ask, believed, enough int) (page []byte, empty int, err error) {
-	var forgets []func()
-	defer c.call(func() {
-		for _, forget := range forgets {
-			forget()
-		}
-	})
-	answers, awaited := make(chan []byte, len(unasked)), 0
-	for (len(unasked) > 0 || awaited > 0) && empty < enough {
-		if len(unasked) > 0 {
-			if !c.call(func() {
-				forgets = append(forgets, c.session.AskPage(unasked[0], shard, ask, func(page []byte) { answers <- page }))
-			}) {
-				return nil, empty, errClosed
-			}
-			unasked, awaited = unasked[1:], awaited+1
-		}
+	for len(s.unasked) > 0 || s.awaited > 0 {
+		s.askNext()
 		select {
-		case encoded := <-answers:
-			awaited--
-			if err := checkPage(ask, encoded); err == nil {
-				return encoded, empty, nil
-			} else if errors.Is(err, export.ErrEmpty) {
-				empty++
+		case a := <-s.answers:
+			if claim := s.take(a); claim != nil {
+				return claim, nil
 			}
 		case <-time.After(pageWait):
-			if len(unasked) == 0 && empty >= believed {
-				awaited = 0
-			}
+		case <-c.stopped:
+			return nil, session.ErrClosed
 		case <-ctx.Done():
-			return nil, empty, fmt.Errorf("%w: no server of shard %d gave the page in time", ErrRefused, shard)
+			return nil, fmt.Errorf("%w: two members of shard %d did not sign a page in time: %w", ErrRefused, q.At.Epoch.Shard, ctx.Err())
 		}
 	}
-	return nil, empty, nil
+	return nil, fmt.Errorf("%w: no two members of shard %d sign that page; they may lack the records of that moment, or the access rules have changed",
+		ErrRefused, q.At.Epoch.Shard)
 }
 
-func checkPage(ask *export.Ask, encoded []byte) error {
-	page, r := new(export.Page), wire.NewReader(encoded)
-	if page.Read(r); r.Done() != nil {
-		return r.Err()
+// A pageSearch asks one member for a page and another to second it, until two agree.
+type pageSearch struct {
+	*Client
+	query   export.Query
+	at      export.Moment
+	members []charter.ID
+	unasked []pageAsk
+	awaited int
+	answers chan pageAnswer
+	forgets []func()
+}
+
+type pageAsk struct {
+	server charter.ID
+	first  *pageAnswer // which it is to second, or nil
+}
+
+type pageAnswer struct {
+	pageAsk
+	*frame.Page
+}
+
+func (s *pageSearch) askNext() {
+	if len(s.unasked) == 0 {
+		return
 	}
-	if _, err := ask.Open(page); err != nil || ask.Part != export.Earlier || len(page.Entries) > 0 {
-		return err
+	next, ask := s.unasked[0], frame.PageAsk{Query: s.query}
+	s.unasked, s.awaited = s.unasked[1:], s.awaited+1
+	if next.first != nil {
+		ask.Seconds, ask.To = true, next.first.Page.Page.To
 	}
-	return export.ErrEmpty
+	s.call(func() {
+		s.forgets = append(s.forgets, s.session.AskPage(next.server, ask, func(f *frame.Page) { s.answers <- pageAnswer{next, f} }))
+	})
+}
+
+// take returns the claim that an answer completes, if any.
+func (s *pageSearch) take(a pageAnswer) *export.Claim {
+	s.awaited--
+	switch {
+	case a.Signature == keys.Signature{}:
+	case a.first == nil:
+		var others []pageAsk
+		for _, member := range s.members {
+			if member != a.server {
+				others = append(others, pageAsk{member, &a})
+			}
+		}
+		s.unasked = append(others, s.unasked...)
+	default:
+		claim := &export.Claim{Page: a.first.Page.Page, Servers: [2]charter.ID{a.first.server, a.server}, Signatures: [2]keys.Signature{a.first.Signature, a.Signature}}
+		if claim.Check(s.loop.Checker, &s.query, s.at) == nil {
+			return claim
+		}
+	}
+	return nil
+}
+
+func (s *pageSearch) forget() {
+	for _, forget := range s.forgets {
+		forget()
+	}
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/session"
@@ -11,10 +12,6 @@ import (
 func (c *Client) run() {
 	defer close(c.stopped)
 	defer c.ticker.Stop()
-	var written <-chan struct{}
-	if c.dir != nil {
-		written = c.dir.wrote
-	}
 	for handle := c.session.Handle; ; {
 		select {
 		case <-c.wake:
@@ -25,8 +22,6 @@ func (c *Client) run() {
 			} else {
 				e.Run(handle)
 			}
-		case <-written:
-			c.handOut()
 		case <-c.ticker.C:
 			c.tick()
 		case <-c.stop:
@@ -37,19 +32,13 @@ func (c *Client) run() {
 		if c.interval == 0 && !c.session.Idle() {
 			c.flush()
 		}
-		c.commit()
 	}
 }
 
 func (c *Client) tick() {
 	c.tickedAt = c.loop.Now()
 	c.session.Tick()
-	c.noteDoubts()
-	c.checkWaiters()
-	c.failHeld(c.tickedAt - session.TickEvery) // one that was answered just in time gets a tick for the disk
-	c.commit()
-	c.dir.tick()
-	c.water.tick(c.session)
+	c.waiters = slices.DeleteFunc(c.waiters, func(done func() bool) bool { return done() })
 }
 
 // take hands the session the operations that were started.
@@ -59,7 +48,7 @@ func (c *Client) take() {
 	c.started = c.spare[:0]
 	c.mu.Unlock()
 	for _, s := range batch {
-		c.start(s)
+		c.session.Start(s.op, s.timeout, s.done)
 	}
 	clear(batch)
 	c.spare = batch
@@ -100,26 +89,21 @@ func (c *Client) await(ctx context.Context, begin func(), ready func() bool) err
 		close(done)
 		return true
 	}
-	if !c.call(func() { begin(); c.waiters = append(c.waiters, waiter) }) {
-		return errClosed
+	start := func() {
+		if begin(); !waiter() {
+			c.waiters = append(c.waiters, waiter)
+		}
+	}
+	if !c.call(start) {
+		return session.ErrClosed
 	}
 	select {
 	case <-done:
 		return nil
 	case <-c.stopped:
-		return errClosed
+		return session.ErrClosed
 	case <-ctx.Done():
 		c.call(func() { abandoned = true })
 		return ctx.Err()
 	}
-}
-
-func (c *Client) checkWaiters() {
-	kept := c.waiters[:0]
-	for _, waiter := range c.waiters {
-		if !waiter() {
-			kept = append(kept, waiter)
-		}
-	}
-	c.waiters = kept
 }

@@ -1,63 +1,60 @@
 package client
 
 import (
-	"cmp"
 	"errors"
-	"fmt"
+	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
+	"strings"
 
-	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/docket"
+	"quayside.example/ledgerwatch/internal/durable"
 )
 
-// shelf is the dir as a session.Shelf: a file for each bundle of receipts that wait for a witness which is away.
-type shelf struct{ *dir }
+const evidenceSuffix = ".evidence"
 
-const (
-	shelfDir    = "waiting"
-	labelFormat = "%d-%d-%d" // number, witness and receipts
-	unfinished  = ".new"
-)
-
-func (d shelf) pathOf(label session.Label) string {
-	return filepath.Join(d.path, shelfDir, fmt.Sprintf(labelFormat, label.Number, label.Witness, label.Receipts))
+// A shelf keeps evidence in the client's directory, as files that the verifier reads. A file's time is when it was first held.
+type shelf struct {
+	dir     string
+	logger  *slog.Logger
+	unsaved docket.Memory // what the directory could not take
 }
 
-// labels lists the bundles of earlier runs, oldest first, and removes any that was never finished.
-func (d shelf) labels() (labels []session.Label, err error) {
-	entries, err := os.ReadDir(filepath.Join(d.path, shelfDir))
-	for _, e := range entries {
-		var label session.Label
-		if filepath.Ext(e.Name()) == unfinished {
-			err = errors.Join(err, os.Remove(filepath.Join(d.path, shelfDir, e.Name())))
-		} else if _, bad := fmt.Sscanf(e.Name(), labelFormat, &label.Number, &label.Witness, &label.Receipts); bad == nil && label.Receipts > 0 {
-			labels = append(labels, label)
+func (s *shelf) path(name string) string { return filepath.Join(s.dir, name+evidenceSuffix) }
+
+func (s *shelf) List() (labels []docket.Label, err error) {
+	files, err := os.ReadDir(s.dir)
+	for _, f := range files {
+		if name, ok := strings.CutSuffix(f.Name(), evidenceSuffix); ok {
+			info, err := f.Info()
+			if err != nil {
+				return nil, err
+			}
+			labels = append(labels, docket.Label{Name: name, Since: info.ModTime()})
 		}
 	}
-	slices.SortFunc(labels, func(a, b session.Label) int { return cmp.Compare(a.Number, b.Number) })
 	return labels, err
 }
 
-func (d shelf) Put(label session.Label, content []byte) error {
-	path := d.pathOf(label)
-	err := replaceFile(path, path+unfinished, content)
+func (s *shelf) Keep(l docket.Label, file []byte) {
+	if err := errors.Join(durable.WriteFile(s.path(l.Name), file, 0o600), os.Chtimes(s.path(l.Name), l.Since, l.Since)); err != nil {
+		s.logger.Error("cannot save evidence to the client's directory; it is kept in memory", "error", err)
+		s.unsaved.Keep(l, file)
+	}
+}
+
+func (s *shelf) Load(name string) []byte {
+	file, err := os.ReadFile(s.path(name))
 	if err != nil {
-		_ = os.Remove(path + unfinished) // if it is there at all
+		return s.unsaved.Load(name)
 	}
-	return err
+	return file
 }
 
-func (d shelf) Get(label session.Label) ([]byte, error) {
-	content, err := os.ReadFile(d.pathOf(label))
-	if errors.Is(err, os.ErrNotExist) {
-		return nil, nil
-	}
-	return content, err
-}
-
-func (d shelf) Delete(label session.Label) {
-	if err := os.Remove(d.pathOf(label)); !errors.Is(err, os.ErrNotExist) {
-		d.check(err)
+func (s *shelf) Drop(name string) {
+	s.unsaved.Drop(name)
+	if err := os.Remove(s.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.logger.Warn("cannot delete a settled challenge", "error", err)
 	}
 }

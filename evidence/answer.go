@@ -1,26 +1,115 @@
 package evidence
 
 import (
+	"bytes"
 	"errors"
-	"slices"
+	"fmt"
 
-	"quayside.example/ledgerwatch/chain"
-	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
 
-// An Answer meets a challenge. It holds no value, and may travel by any route.
+// An Answer settles a [Challenge]. It is true whoever brings it, so only a loss is signed. It is the first of these that it has:
+//
+//   - Loss: an admission.
+//   - Entry: the one that a stand-in has vouched for.
+//   - Segment: the way to the vouch's results, from the empty state or from the checkpoint that Final names.
+//     So a server that has invented a state root cannot answer from it.
+//   - Header: the ledger is truncated. Final names a checkpoint at or after the entry, and these nodes show its clock.
+//   - Final alone: the server may have deleted its copy, since that is of a later epoch in which it has no seat.
+//
+// Its encoding is each of the first four fields after a flag that says whether it is there, and then the nodes as a list of strings.
 type Answer struct {
-	Challenge wire.Hash // the challenge's ID
+	Loss    *Loss
+	Entry   *reference.Entry
+	Segment *Segment
+	Final   *epoch.Final
+	Header  [][]byte
+}
 
-	// To a send challenge: the entry that logs the input.
-	Logged *chain.Authenticator
+// NewTruncatedAnswer returns the answer of a server that has dropped the ledger up to a checkpoint, whose nodes the source has.
+func NewTruncatedAnswer(c *charter.Checker, f *epoch.Final, nodes trie.Source) (*Answer, error) {
+	recorder := trie.NewRecorder(nodes)
+	if _, err := reference.Open(c, f.Epoch.Shard, recorder, f.Vouches.Agreed().Checkpoint); err != nil {
+		return nil, err
+	}
+	return &Answer{Final: f, Header: recorder.ProofNodes()}, nil
+}
 
-	// To an audit challenge, one of: a segment in self-contained form; two releases beyond
-	// From; or an admission of loss. A segment that stops short comes with a loss.
-	Segment  *Segment
-	Releases []Certificate
-	Loss     *Loss
+// A Settlement says how a challenge was answered.
+type Settlement struct {
+	Means string // in words
+	// TruncatedAt is the clock of the checkpoint up to which the ledger was dropped, or 0. This package has no clock:
+	// a member that suspects the server takes such an answer only once that is `retention` ago.
+	TruncatedAt reference.Time
+}
+
+// Settle returns an error unless the answer settles a valid challenge.
+func (a *Answer) Settle(c *charter.Checker, ch *Challenge) (Settlement, error) {
+	v := &ch.Vouch
+	final, err := a.checkpoint(c, v.Shard)
+	switch {
+	case err != nil:
+		return Settlement{}, err
+	case a.Loss != nil:
+		if bytes.Equal(a.Loss.Vouch.Append(nil), v.Append(nil)) {
+			return Settlement{Means: "an admission of loss"}, a.Loss.Check(c)
+		}
+	case a.Entry != nil:
+		if !v.HasResults() && a.Entry.Point() == v.Point {
+			return Settlement{Means: "the entry"}, nil
+		}
+	case a.Segment != nil:
+		return a.settleByReplay(c, &v.Vouch, final)
+	case a.Final == nil:
+	case len(a.Header) > 0:
+		return a.settleByTruncation(c, &v.Vouch, final)
+	case a.Final.Epoch.Number > v.Epoch && !a.Final.Epoch.Seats.Has(ch.Accused()):
+		return Settlement{Means: fmt.Sprintf("a receipt of epoch %d, in which it has no seat", a.Final.Epoch.Number)}, nil
+	}
+	return Settlement{}, errNoAnswer
+}
+
+// checkpoint returns the one that Final names, or else the empty state.
+func (a *Answer) checkpoint(c *charter.Checker, shard charter.Shard) (reference.Checkpoint, error) {
+	switch {
+	case a.Final == nil:
+		return reference.Checkpoint{}, nil
+	case a.Final.Epoch.Shard != shard:
+		return reference.Checkpoint{}, errors.New("its receipt is of another shard")
+	}
+	return a.Final.Vouches.Agreed().Checkpoint, a.Final.Check(c)
+}
+
+func (a *Answer) settleByReplay(c *charter.Checker, v *epoch.Vouch, final reference.Checkpoint) (Settlement, error) {
+	if a.Segment.From != final {
+		return Settlement{}, errors.New("it starts from a state root that has no receipt")
+	}
+	o, err := a.Segment.replay(c, v)
+	if err == nil && !agrees(v, o) {
+		err = errors.New("its ledger does not give what the server has vouched for")
+	}
+	return Settlement{Means: fmt.Sprintf("entries %d to %d, which replay cleanly", final.Index+1, v.Point.Index)}, err
+}
+
+func (a *Answer) settleByTruncation(c *charter.Checker, v *epoch.Vouch, final reference.Checkpoint) (Settlement, error) {
+	if final.Index < v.Point.Index {
+		return Settlement{}, errors.New("its checkpoint is before the entry")
+	}
+	state, err := trie.Open(a.Header)
+	if err != nil {
+		return Settlement{}, err
+	}
+	m, err := reference.Open(c, v.Shard, state, final)
+	if err != nil {
+		return Settlement{}, err
+	}
+	means := fmt.Sprintf("the receipt of a checkpoint at entry %d, which lets it drop that ledger from %s on",
+		final.Index, m.Clock().Wall().Add(c.Charter().Limits().Retention).Format(TimeLayout))
+	return Settlement{Means: means, TruncatedAt: m.Clock()}, nil
 }
 
 // Kind returns KindAnswer.
@@ -28,112 +117,17 @@ func (*Answer) Kind() Kind { return KindAnswer }
 
 // Append appends the answer's encoding.
 func (a *Answer) Append(b []byte) []byte {
-	b = appendOptional(append(b, a.Challenge[:]...), a.Logged, (*chain.Authenticator).Append)
-	b = appendOptional(b, a.Segment, (*Segment).Append)
-	b = wire.AppendList(b, a.Releases, (*Certificate).Append)
-	return appendOptional(b, a.Loss, (*Loss).Append)
+	b = appendOptional(b, a.Loss, (*Loss).Append)
+	b = appendOptional(b, a.Entry, (*reference.Entry).Append)
+	b = appendOptional(b, a.Segment, (*Segment).append)
+	return wire.AppendStrings(appendOptional(b, a.Final, (*epoch.Final).Append), a.Header)
 }
 
 // Read decodes the answer.
 func (a *Answer) Read(r *wire.Reader) {
-	a.Challenge = r.Hash()
-	a.Logged = readOptional(r, (*chain.Authenticator).Read)
-	a.Segment = readOptional(r, (*Segment).Read)
-	a.Releases = wire.ReadList(r, 2, (*Certificate).Read)
 	a.Loss = readOptional(r, (*Loss).Read)
-}
-
-// An Outcome is what a genuine answer does to its challenge.
-type Outcome struct {
-	// Replay is that of the answer's segment, if it has one.
-	Replay *Replay
-	// Proof is set if the answer convicts the server that gave it.
-	Proof Proof
-}
-
-// Settle is the one test of whether an answer meets a challenge that has passed
-// its Check. An error means that it is no answer at all.
-func (a *Answer) Settle(c *chain.Checker, ch *Challenge) (Outcome, error) {
-	if a.Challenge != ch.ID() {
-		return Outcome{}, errors.New("the answer is to another challenge")
-	}
-	others := len(a.Releases) > 0 || a.Segment != nil || a.Loss != nil
-	switch {
-	case ch.Send != nil && a.Logged != nil && !others:
-		if s := a.Logged.Stream; s.Server != ch.Accused || s.Shard != ch.Shard || a.Logged.Digest != wire.Sum(ch.Send.Entry) {
-			return Outcome{}, errors.New("the answer's entry is not the input that was sent")
-		}
-		return Outcome{}, a.Logged.Check(c)
-	case ch.Audit == nil || a.Logged != nil:
-	case len(a.Releases) == 2 && a.Segment == nil && a.Loss == nil:
-		return Outcome{}, checkReleases(c, ch.Audit, a.Releases)
-	case len(a.Releases) == 0 && a.Segment != nil:
-		return a.settleBySegment(c, ch.Audit)
-	case len(a.Releases) == 0 && a.Segment == nil && a.Loss != nil:
-		return Outcome{}, a.Loss.covers(c, ch.Audit, ch.Audit.From)
-	}
-	return Outcome{}, errors.New("the answer is not of a form that meets this challenge")
-}
-
-// Strays reports whether the answer's positions alone show that its segment neither
-// meets the challenge nor contradicts its target. Settle would replay it before saying
-// so, in case it deviates.
-func (a *Answer) Strays(ch *Challenge) bool {
-	s, demand := a.Segment, ch.Audit
-	if s == nil || demand == nil {
-		return false
-	}
-	opens := func(entry []byte) bool { return replica.KindOf(entry) == replica.KindOpen }
-	return s.End.Position <= demand.From || s.First() > demand.Target.Position ||
-		s.First() > demand.From && s.End.Position < demand.Target.Position && !slices.ContainsFunc(s.Entries, opens)
-}
-
-// checkReleases accepts two firms' words that the server may drop what is asked for
-// (R15).
-func checkReleases(c *chain.Checker, demand *AuditDemand, releases []Certificate) error {
-	for i := range releases {
-		if err := releases[i].Check(c); err != nil {
-			return err
-		}
-		if !releases[i].Releases(demand.Target.Stream, demand.From) {
-			return errors.New("a release does not cover what the challenge asks for")
-		}
-	}
-	if sameFirm(c, releases[0].Member, releases[1].Member) {
-		return errors.New("both releases are from one firm")
-	}
-	return nil
-}
-
-// settleBySegment accepts the self-contained segment of the segment that follows From. One that
-// deviates, or contradicts the target, is a proof instead.
-func (a *Answer) settleBySegment(c *chain.Checker, demand *AuditDemand) (Outcome, error) {
-	s := a.Segment
-	if s.Full == nil || s.End.Stream != demand.Target.Stream {
-		return Outcome{}, errors.New("the segment is not the self-contained segment of the challenged stream")
-	}
-	replay, err := s.Replay(c)
-	if err != nil {
-		return Outcome{}, err
-	}
-	if replay.Guilt != nil {
-		return Outcome{Proof: s}, nil
-	}
-	if fork := replay.Contradicts(&demand.Target); fork != nil {
-		return Outcome{Proof: fork}, nil
-	}
-	// A stream opens before any position that it signs, so a later opening is a way round them.
-	startsLate := s.First() > demand.From && replay.Opened == 0
-	if s.End.Position <= demand.From || startsLate || replay.Opened > demand.Target.Position {
-		return Outcome{}, errors.New("the segment is not the one that the challenge asks for")
-	}
-	whole := s.End.Position >= demand.Target.Position || replica.KindOf(s.Entries[len(s.Entries)-1]) == replica.KindCheckpoint
-	if a.Loss != nil {
-		if err := a.Loss.covers(c, demand, s.End.Position); err != nil {
-			return Outcome{}, err
-		}
-	} else if !whole {
-		return Outcome{}, errors.New("the segment stops short of both a checkpoint and the challenged position")
-	}
-	return Outcome{Replay: replay}, nil
+	a.Entry = readOptional(r, (*reference.Entry).Read)
+	a.Segment = readOptional(r, (*Segment).read)
+	a.Final = readOptional(r, (*epoch.Final).Read)
+	a.Header = r.Strings(trie.MaxDepth+1, trie.MaxNodeSize)
 }

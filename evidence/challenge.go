@@ -5,59 +5,168 @@ import (
 	"fmt"
 	"slices"
 
-	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/keys"
-	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A Challenge demands something that an honest server can always give (R11).
-// Exactly one of Audit and Send is set.
-type Challenge struct {
-	Origin    charter.ID
-	Accused   charter.ID
-	Shard     charter.Shard
-	Audit     *AuditDemand
-	Send      *SendDemand
-	Signature keys.Signature // the origin's, on the ID
+// MaxTried bounds the words on a challenge.
+const MaxTried = 16
 
-	// Tried is the word of members who delivered the challenge and waited in vain.
-	// It is no part of the ID, and convicts nobody.
+// A Challenge demands that a server show the ledger and state behind one of its vouches. An honest server can always give an [Answer].
+//
+//	challenge = (vouch authenticator) word, list of words
+//	word      = member signature[64]
+type Challenge struct {
+	Vouch epoch.SignedVouch
+	Words
+}
+
+// A Demand is a [Challenge] or a [Summons].
+type Demand interface {
+	Item
+	// ID names what is demanded. It is the same whoever demands it, so that one answer settles all.
+	ID() wire.Hash
+	// Accused returns the server that must answer.
+	Accused() charter.ID
+	Signers() *Words
+	// Check is the one test of whether it is valid, for the accused, for whoever relays it, and for the verifier.
+	Check(c *charter.Checker) error
+	// SettledBy returns an error unless an answer settles the demand, which must be valid.
+	SettledBy(c *charter.Checker, answer Item) (Settlement, error)
+	asksFor() string
+}
+
+var errNoAnswer = errors.New("it does not answer this challenge")
+
+// OpenDemand returns the demand in a file, if it is valid.
+func OpenDemand(c *charter.Checker, file []byte) (Demand, error) {
+	item, err := Decode(c.Charter().Union(), file)
+	if err != nil {
+		return nil, err
+	}
+	d, ok := item.(Demand)
+	if !ok {
+		return nil, fmt.Errorf("the file is of kind %s, and a challenge is needed", item.Kind())
+	}
+	return d, d.Check(c)
+}
+
+// Words are the signatures on a demand.
+type Words struct {
+	Origin Word // for [keys.ForChallenge]
+	// Tried is the word, for [keys.ForTried], of members who delivered the challenge and waited in vain. It convicts nobody.
 	Tried []Word
 }
 
-// An AuditDemand asks for the next segment on the way to the accused's own
-// authenticator.
-type AuditDemand struct {
-	Target chain.Authenticator
-	// From is the last position that the challenger has audited, or 0. The answer
-	// holds it and what follows, or else the stream's opening.
-	From uint64
-	// Backdated is the origin's word that it was given a result which a server that still has Target cannot have signed. The origin itself
-	// then takes no answer but a proof or an admission of loss. To everybody else it changes nothing.
-	Backdated bool
+// Signers returns the words of a [Demand].
+func (ws *Words) Signers() *Words { return ws }
+
+// AddTried adds the signer's word on the demand with that ID, if it is missing and there is room.
+func (ws *Words) AddTried(s charter.Signer, id wire.Hash) {
+	if len(ws.Tried) < MaxTried && !slices.ContainsFunc(ws.Tried, func(w Word) bool { return w.Member == s.Member }) {
+		ws.Tried = append(ws.Tried, Word{s.Member, s.Sign(keys.ForTried, id)})
+	}
 }
 
-// A SendDemand asks the accused to log an input from the origin.
-type SendDemand struct {
-	Entry  []byte   // a receive entry, or one request
-	Sender *Sender  // for a receive entry
-	Values [][]byte // one for each write; their digests bind them, not the ID
-}
-
-// A Word is a member's signature on something that the context names.
+// A Word is a member's signature on the ID of a challenge.
 type Word struct {
 	Member    charter.ID
 	Signature keys.Signature
 }
 
-// MaxTried bounds the words on a challenge.
-const MaxTried = 16
+// NewChallenge returns the signer's challenge of a vouch.
+func NewChallenge(s charter.Signer, v *epoch.SignedVouch) *Challenge {
+	ch := &Challenge{Vouch: *v}
+	ch.Origin = Word{s.Member, s.Sign(keys.ForChallenge, ch.ID())}
+	return ch
+}
 
-// Say returns the signer's word on a digest.
-func Say(s chain.Signer, purpose keys.Purpose, digest wire.Hash) Word {
-	return Word{Member: s.Member, Signature: s.Sign(purpose, digest)}
+// TriedBy returns the signer's word that it has delivered the challenge, and has waited in vain.
+func (ch *Challenge) TriedBy(s charter.Signer) Word {
+	return Word{s.Member, s.Sign(keys.ForTried, ch.ID())}
+}
+
+// Kind returns KindChallenge.
+func (*Challenge) Kind() Kind { return KindChallenge }
+
+// ID implements [Demand].
+func (ch *Challenge) ID() wire.Hash { return wire.Sum(ch.Vouch.Append(nil)) }
+
+// Accused implements [Demand].
+func (ch *Challenge) Accused() charter.ID { return ch.Vouch.By.Seal.Server }
+
+// Check implements [Demand].
+func (ch *Challenge) Check(c *charter.Checker) error {
+	if err := ch.check(c, ch.ID()); err != nil {
+		return err
+	}
+	if int(ch.Vouch.Shard) >= c.Charter().Shards() {
+		return errors.New("the challenge names no shard")
+	}
+	return ch.Vouch.Check(c)
+}
+
+// SettledBy implements [Demand].
+func (ch *Challenge) SettledBy(c *charter.Checker, answer Item) (Settlement, error) {
+	switch a := answer.(type) {
+	case *Answer:
+		return a.Settle(c, ch)
+	case *Acknowledgement:
+		if e := a.Left; e != nil && e.Shard == ch.Vouch.Shard && e.Number > ch.Vouch.Epoch && !e.Seats.Has(ch.Accused()) {
+			means := fmt.Sprintf("its word that it has deleted its copy, and epoch %d, in which it has no seat", e.Number)
+			return Settlement{Means: means}, errors.Join(a.Check(c, ch), e.Check(c))
+		}
+	}
+	return Settlement{}, errNoAnswer
+}
+
+func (ch *Challenge) asksFor() string {
+	return "show the ledger behind its vouch for " + describeEntry(&ch.Vouch.Vouch)
+}
+
+func (ws *Words) check(c *charter.Checker, id wire.Hash) error {
+	if err := ws.Origin.check(c, keys.ForChallenge, id); err != nil {
+		return err
+	}
+	for i, w := range ws.Tried {
+		if slices.ContainsFunc(ws.Tried[:i], func(v Word) bool { return v.Member == w.Member }) {
+			return errors.New("a member's word that it tried the challenge is repeated")
+		}
+		if err := w.check(c, keys.ForTried, id); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *Word) check(c *charter.Checker, purpose keys.Purpose, id wire.Hash) error {
+	switch {
+	case c.Charter().Member(w.Member) == nil:
+		return fmt.Errorf("the challenge names member %d: %w", w.Member, charter.ErrEarly)
+	case !c.Signed(w.Member, purpose, id, w.Signature):
+		return fmt.Errorf("the challenge is not signed by %s", describeMember(c.Charter(), w.Member))
+	}
+	return nil
+}
+
+// Append appends the challenge's encoding.
+func (ch *Challenge) Append(b []byte) []byte { return ch.append(ch.Vouch.Append(b)) }
+
+// Read decodes the challenge.
+func (ch *Challenge) Read(r *wire.Reader) {
+	ch.Vouch.Read(r)
+	ch.read(r)
+}
+
+func (ws *Words) append(b []byte) []byte {
+	return wire.AppendList(ws.Origin.append(b), ws.Tried, (*Word).append)
+}
+
+func (ws *Words) read(r *wire.Reader) {
+	ws.Origin.read(r)
+	ws.Tried = wire.ReadList(r, MaxTried, (*Word).read)
 }
 
 func (w *Word) append(b []byte) []byte {
@@ -67,121 +176,4 @@ func (w *Word) append(b []byte) []byte {
 func (w *Word) read(r *wire.Reader) {
 	w.Member = charter.ID(r.Uint32())
 	r.Fill(w.Signature[:])
-}
-
-// Kind returns KindChallenge.
-func (*Challenge) Kind() Kind { return KindChallenge }
-
-func (ch *Challenge) appendBody(b []byte) []byte {
-	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, ch.Origin), ch.Accused), ch.Shard)
-	b = appendOptional(b, ch.Audit, func(a *AuditDemand, b []byte) []byte {
-		return wire.AppendBool(wire.AppendUint(a.Target.Append(b), a.From), a.Backdated)
-	})
-	return appendOptional(b, ch.Send, func(s *SendDemand, b []byte) []byte {
-		return appendOptional(wire.AppendBytes(b, s.Entry), s.Sender, (*Sender).Append)
-	})
-}
-
-// Append appends the challenge's encoding.
-func (ch *Challenge) Append(b []byte) []byte {
-	if b = append(ch.appendBody(b), ch.Signature[:]...); ch.Send != nil {
-		b = wire.AppendStrings(b, ch.Send.Values)
-	}
-	return wire.AppendList(b, ch.Tried, (*Word).append)
-}
-
-// Read decodes the challenge.
-func (ch *Challenge) Read(r *wire.Reader) {
-	ch.Origin, ch.Accused, ch.Shard = charter.ID(r.Uint32()), charter.ID(r.Uint32()), charter.Shard(r.Uint32())
-	ch.Audit = readOptional(r, func(a *AuditDemand, r *wire.Reader) {
-		a.Target.Read(r)
-		a.From, a.Backdated = r.Uint(), r.Bool()
-	})
-	ch.Send = readOptional(r, func(s *SendDemand, r *wire.Reader) {
-		s.Entry = r.Bytes(replica.MaxEntry)
-		s.Sender = readOptional(r, (*Sender).Read)
-	})
-	if r.Fill(ch.Signature[:]); ch.Send != nil {
-		ch.Send.Values = r.Strings(replica.MaxRequests, replica.MaxValue)
-	}
-	ch.Tried = wire.ReadList(r, MaxTried, (*Word).read)
-}
-
-// ID names the challenge.
-func (ch *Challenge) ID() wire.Hash { return wire.Sum(ch.appendBody(nil)) }
-
-// Sign makes the signer the challenge's origin.
-func (ch *Challenge) Sign(s chain.Signer) {
-	ch.Origin = s.Member
-	ch.Signature = s.Sign(keys.ForChallenge, ch.ID())
-}
-
-// Check is the one test of whether a challenge is valid, for the accused, for
-// whoever relays it, and for the verifier.
-func (ch *Challenge) Check(c *chain.Checker) error {
-	gate, err := replica.NewGate(c, ch.Shard, ch.Accused)
-	if err != nil {
-		return err
-	}
-	id := ch.ID()
-	if !c.Signed(ch.Origin, keys.ForChallenge, id, ch.Signature) {
-		return errors.New("the challenge is not signed by its origin")
-	}
-	for i, w := range ch.Tried {
-		repeated := slices.ContainsFunc(ch.Tried[:i], func(v Word) bool { return v.Member == w.Member })
-		if repeated || !c.Signed(w.Member, keys.ForTried, id, w.Signature) {
-			return errors.New("a member's word that it tried the challenge is repeated or not signed")
-		}
-	}
-	switch {
-	case (ch.Audit == nil) == (ch.Send == nil):
-		return errors.New("a challenge demands either an audit or a send")
-	case ch.Audit != nil:
-		return ch.checkAudit(c)
-	}
-	return ch.checkSend(gate)
-}
-
-// checkAudit makes sure that the accused has signed what it is asked to show.
-func (ch *Challenge) checkAudit(c *chain.Checker) error {
-	a := ch.Audit
-	if s := a.Target.Stream; s.Server != ch.Accused || s.Shard != ch.Shard {
-		return errors.New("the challenge carries another server's or another shard's authenticator")
-	}
-	if a.From >= a.Target.Position {
-		return errors.New("the challenge asks for a range that ends before it begins")
-	}
-	return a.Target.Check(c)
-}
-
-// checkSend makes sure that the accused may log the input, and is given all that it
-// needs to.
-func (ch *Challenge) checkSend(gate replica.Gate) error {
-	s := ch.Send
-	in, err := gate.Admit(s.Entry)
-	if err != nil {
-		return fmt.Errorf("the challenge carries an input that may not be logged: %w", err)
-	}
-	var requests []replica.Request
-	switch {
-	case in.Kind == replica.KindRequests && s.Sender == nil && len(in.Requests) == 1 && in.Requests[0].Client == ch.Origin:
-		requests = in.Requests // the origin's signature on the challenge signs even a read
-	case in.Verified:
-		return errors.New("the challenge demands that a message be logged as verified, which only its receiver can decide")
-	case in.Kind == replica.KindReceive && s.Sender != nil && in.From == ch.Origin:
-		roster, known := gate.Checker.Charter().Numbered(ch.Shard, in.Message.Roster)
-		if !known || roster.Seats[in.Seat] != ch.Origin || roster.Seats[in.Message.Seat] != ch.Accused {
-			return errors.New("the challenge carries a message that may not be logged, as it is not between these two in the roster that it names")
-		}
-		if _, err := gate.Sender(in, s.Sender.Path, s.Sender.Signature); err != nil {
-			return err
-		}
-		requests = in.Message.Writes()
-	default:
-		return errors.New("the challenge does not carry one request or message of its origin")
-	}
-	if !replica.Accompany(requests, s.Values) {
-		return errors.New("the values beside the challenge do not match their digests")
-	}
-	return nil
 }

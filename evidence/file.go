@@ -1,23 +1,25 @@
-// Package evidence defines what can be shown against a server, or in its defence,
-// and gives the verdict on each. Only this code convicts (R8), whoever runs it.
+// Package evidence defines what can be shown against a server, or in its defence, and gives the
+// verdict on each. Only this code convicts, whoever runs it. It does no I/O.
 //
-// There are two kinds of proof and no more (R10). A [Fork] shows two signed hashes
-// at one position of one stream. A deviation is a signed [Segment] in which the
-// reference does something else. Every byte that bears on either verdict is bound
-// by the accused's signature or by the charter; anything missing makes the proof
-// invalid, never the server guilty.
+// There are two kinds of proof. A fork is two things that one process has signed, and that cannot lie on
+// one hash chain: a [LedgerFork] or a [SealFork]. A deviation is something that it has signed against the
+// rules: a [WrongResult], a [ShortBase] or a [LateVouch]. Every byte that bears on a verdict is bound by the
+// accused's own signature or by the charter. No proof rests on another server's word, or on an epoch's
+// certificate. Anything missing makes the proof invalid, and never the server guilty.
 //
-// A [Receipt], a [Challenge], an [Answer], a [Loss] and a [History] are genuine or not, but
-// prove no guilt.
+// The other items are genuine or not, but prove no guilt.
 //
-// A file is the text "ledgerwatch evidence 2\n", the union's hash, one byte for
-// the kind, and then the item in the encoding of package wire. If seats of the
-// item's shard have moved, the list of those moves may follow, so that the charter
-// alone is still enough to judge it.
+// In the shapes of package wire:
+//
+//	file = "ledgerwatch evidence 3\n" union[32] tag item check[4]
+//
+// The tag is a byte for the item's type, whose comment gives its encoding. The check begins the SHA-256 of all
+// between it and the first line. It proves nothing, but tells a damaged file from one that needs a newer charter.
 package evidence
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -25,10 +27,20 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-const magic = "ledgerwatch evidence 2\n"
+const (
+	title     = "ledgerwatch evidence 3\n"
+	checkSize = 4
+)
 
-// MaxFile bounds an evidence file. Any item fits in it, with the longest list of moves: see [MaxSegment].
-const MaxFile = 24 << 20
+// MaxFile bounds an evidence file. Any item fits in it: see [MaxSegment].
+const MaxFile = MaxSegment + 1<<20
+
+// Why a file can have no verdict from this program.
+var (
+	ErrSecondDesign = errors.New("this file is of the second design, which this program does not read: " +
+		"the reproducible build of ledgerwatch-verify at commit 700a3bcd checks it, with the charter of that time")
+	ErrUnknownItem = errors.New("the file holds a kind of evidence that this program does not know: use a later release")
+)
 
 // A Kind says what a file holds.
 type Kind byte
@@ -52,136 +64,129 @@ func (k Kind) String() string {
 	return [...]string{"fork", "deviation", "receipt", "challenge", "answer", "loss", "history"}[k-1]
 }
 
-// An Item is what a file holds: a *Fork, a *Segment (as a deviation), a *Receipt,
-// a *Challenge, an *Answer, a *Loss or a *History.
+// An Item is what a file holds.
 type Item interface {
 	Kind() Kind
 	Append(b []byte) []byte
 	Read(r *wire.Reader)
+	tag() byte
 }
+
+func (*LedgerFork) tag() byte      { return 'F' }
+func (*SealFork) tag() byte        { return 'Z' }
+func (*WrongResult) tag() byte     { return 'W' }
+func (*ShortBase) tag() byte       { return 'B' }
+func (*LateVouch) tag() byte       { return 'V' }
+func (*Receipt) tag() byte         { return 'R' }
+func (*History) tag() byte         { return 'H' }
+func (*Challenge) tag() byte       { return 'C' }
+func (*Answer) tag() byte          { return 'A' }
+func (*Loss) tag() byte            { return 'L' }
+func (*Summons) tag() byte         { return 'U' }
+func (*Acknowledgement) tag() byte { return 'K' }
+
+// newItem returns an empty item of the type with that tag, or nil.
+func newItem(tag byte) Item {
+	for _, fresh := range itemTypes {
+		if item := fresh(); item.tag() == tag {
+			return item
+		}
+	}
+	return nil
+}
+
+var itemTypes = []func() Item{
+	func() Item { return new(Receipt) },
+	func() Item { return new(History) },
+	func() Item { return new(LedgerFork) },
+	func() Item { return new(SealFork) },
+	func() Item { return new(WrongResult) },
+	func() Item { return new(ShortBase) },
+	func() Item { return new(LateVouch) },
+	func() Item { return new(Challenge) },
+	func() Item { return new(Answer) },
+	func() Item { return new(Loss) },
+	func() Item { return new(Summons) },
+	func() Item { return new(Acknowledgement) },
+}
+
+// File returns the file that holds an item of c's union.
+func File(c *charter.Charter, item Item) []byte { return Encode(c.Union(), item) }
 
 // Encode returns the file that holds an item.
 func Encode(union wire.Hash, item Item) []byte {
-	b := append([]byte(magic), union[:]...)
-	return item.Append(append(b, byte(item.Kind())))
+	const usual = 2048
+	b := append(append(make([]byte, 0, usual), title...), union[:]...)
+	b = item.Append(append(b, item.tag()))
+	check := wire.Sum(b[len(title):])
+	return append(b, check[:checkSize]...)
+}
+
+// checkedBody returns what lies between a file's first line and its check, or nil if the check fails.
+func checkedBody(file []byte) []byte {
+	end := len(file) - checkSize
+	if end <= len(title)+len(wire.Hash{}) {
+		return nil
+	}
+	if check := wire.Sum(file[len(title):end]); !bytes.Equal(check[:checkSize], file[end:]) {
+		return nil
+	}
+	return file[len(title):end]
 }
 
 // KindOf returns what a file claims to hold, or 0.
 func KindOf(file []byte) Kind {
-	if at := len(magic) + len(wire.Hash{}); len(file) > at && bytes.HasPrefix(file, []byte(magic)) {
-		return Kind(file[at])
+	if at := len(title) + len(wire.Hash{}); len(file) > at && bytes.HasPrefix(file, []byte(title)) {
+		if item := newItem(file[at]); item != nil {
+			return item.Kind()
+		}
 	}
 	return 0
 }
 
-// maxMoves bounds the moves in a file.
-const maxMoves = 1 << 12
-
-// File is Encode with the moves of the item's shard, for a reader who may lack them.
-// If there are too many it takes the oldest, so that a file which could be judged once always can.
-func File(c *charter.Charter, item Item) []byte {
-	file := Encode(c.Union(), item)
-	if moves := c.Moves(shardOf(item)); len(moves) > 0 {
-		file = wire.AppendList(file, moves[:min(len(moves), maxMoves)], (*charter.Move).Append)
-	}
-	return file
-}
-
-// shardOf returns the shard that an item is about, or else one that no union has.
-func shardOf(item Item) charter.Shard {
-	switch item := item.(type) {
-	case *Fork:
-		return item.A.To.Stream.Shard
-	case *Segment:
-		return item.End.Stream.Shard
-	case *Receipt:
-		return item.Authenticator.Stream.Shard
-	case *Challenge:
-		return item.Shard
-	case *Loss:
-		return item.Stream.Shard
-	case *History:
-		if item.Receipt != nil {
-			return shardOf(item.Receipt)
-		}
-	case *Answer:
-		switch {
-		case item.Logged != nil:
-			return item.Logged.Stream.Shard
-		case item.Segment != nil:
-			return shardOf(item.Segment)
-		case item.Loss != nil:
-			return shardOf(item.Loss)
-		case len(item.Releases) > 0:
-			return item.Releases[0].Stream.Shard
+// IsSecondDesign reports whether a file is evidence, an export or an imported history from before this design.
+func IsSecondDesign(file []byte) bool {
+	for _, old := range []string{"ledgerwatch evidence 2\n", "ledgerwatch export 2\n", "ledgerwatch imported history 2\n"} {
+		if bytes.HasPrefix(file, []byte(old)) {
+			return checkedBody(file) == nil // or else only its first line is damaged
 		}
 	}
-	return charter.MaxShards
+	return false
 }
 
-// Open returns the item in a file, and the charter with the file's moves. It checks
-// the signatures on those moves, and no other.
+// Open is Decode for a file of c's union, or of one that c succeeds. It also returns that union's charter.
 func Open(c *charter.Charter, file []byte) (Item, *charter.Charter, error) {
-	item, moves, err := decode(c.Union(), file)
-	if err != nil {
-		return nil, nil, err
-	}
-	c, err = c.Moved(moves...)
-	// Those that the charter passes over count too, or damage would show with one copy of it and not another.
-	for i := 0; i < len(moves) && err == nil; i++ {
-		err = c.CheckApproved(&moves[i])
-	}
-	if err != nil {
-		return nil, nil, fmt.Errorf("the file is damaged, or needs amendments that this charter lacks: %w", err)
-	}
-	return item, c, nil
+	r := wire.NewReader(file)
+	r.Fixed(len(title))
+	c = cmp.Or(c.Of(r.Hash()), c)
+	item, err := Decode(c.Union(), file)
+	return item, c, err
 }
 
 // Decode returns the item in a file of that union. It checks no signature.
 func Decode(union wire.Hash, file []byte) (Item, error) {
-	item, _, err := decode(union, file)
-	return item, err
-}
-
-func decode(union wire.Hash, file []byte) (item Item, moves []charter.Move, err error) {
-	body, ok := bytes.CutPrefix(file, []byte(magic))
-	if !ok {
-		return nil, nil, errors.New("this is not a Ledgerwatch evidence file")
+	switch {
+	case IsSecondDesign(file):
+		return nil, ErrSecondDesign
+	case !bytes.HasPrefix(file, []byte(title)):
+		return nil, errors.New("this is not a Ledgerwatch evidence file")
+	case len(file) > MaxFile:
+		return nil, errors.New("the file is larger than any evidence can be")
 	}
-	if len(file) > MaxFile {
-		return nil, nil, errors.New("the file is larger than any evidence can be")
+	r := wire.NewReader(checkedBody(file))
+	other, item := r.Hash(), newItem(r.Byte())
+	switch {
+	case r.Err() != nil:
+		return nil, errors.New("the file is damaged or cut short")
+	case other != union:
+		return nil, fmt.Errorf("the file is from union %s, but the charter is of union %s", other.Short(), union.Short())
+	case item == nil:
+		return nil, ErrUnknownItem
 	}
-	r := wire.NewReader(body)
-	if other := r.Hash(); r.Err() == nil && other != union {
-		return nil, nil, fmt.Errorf("the file is from union %s, but the charter is of union %s", other.Short(), union.Short())
+	if item.Read(r); r.Done() != nil {
+		return nil, fmt.Errorf("the file is damaged: %w", r.Err())
 	}
-	switch Kind(r.Byte()) {
-	case KindFork:
-		item = new(Fork)
-	case KindDeviation:
-		item = new(Segment)
-	case KindReceipt:
-		item = new(Receipt)
-	case KindChallenge:
-		item = new(Challenge)
-	case KindAnswer:
-		item = new(Answer)
-	case KindLoss:
-		item = new(Loss)
-	case KindHistory:
-		item = new(History)
-	default:
-		return nil, nil, errors.New("the file is damaged: it is of no known kind")
-	}
-	if item.Read(r); len(r.Rest()) > 0 {
-		if moves = wire.ReadList(r, maxMoves, (*charter.Move).Read); len(moves) == 0 {
-			r.Fail("bytes after the end")
-		}
-	}
-	if r.Done() != nil {
-		return nil, nil, fmt.Errorf("the file is damaged: %w", r.Err())
-	}
-	return item, moves, nil
+	return item, nil
 }
 
 // appendOptional and readOptional encode a pointer as a flag and then its value.

@@ -1,89 +1,125 @@
 package evidence
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A Trail shows that a server signed a hash at some position: the digests of the
-// entries after it lead to an authenticator. With no digests it is that
-// authenticator alone.
-type Trail struct {
-	From    chain.Head
-	Digests []wire.Hash
-	To      chain.Authenticator
+// A LedgerFork proves that one process has vouched, in one epoch of a shard, for two ledgers of which neither is
+// a prefix of the other. An honest one sets entries aside only once it has stopped vouching in that epoch.
+//
+//	ledger fork = (vouch authenticator) (vouch authenticator) trail
+type LedgerFork struct {
+	Shorter, Longer epoch.SignedVouch
+	Trail           Trail // along the longer ledger, from the index of the shorter
 }
 
-// TrailOf returns the trail that is an authenticator alone.
-func TrailOf(a chain.Authenticator) Trail {
-	return Trail{From: chain.Head{Position: a.Position, Hash: a.Hash()}, To: a}
-}
-
-// Append appends the trail's encoding.
-func (t *Trail) Append(b []byte) []byte {
-	b = append(wire.AppendUint(b, t.From.Position), t.From.Hash[:]...)
-	return t.To.Append(wire.AppendHashes(b, t.Digests))
-}
-
-// Read decodes the trail.
-func (t *Trail) Read(r *wire.Reader) {
-	t.From = chain.Head{Position: r.UintBelow(chain.MaxPosition), Hash: r.Hash()}
-	t.Digests = r.Hashes(MaxTrail)
-	t.To.Read(r)
-}
-
-// Check reports whether the digests lead to the authenticator, and that is genuine.
-func (t *Trail) Check(c *chain.Checker) error {
-	if len(t.Digests) > MaxTrail {
-		return errors.New("a trail is longer than a file can hold")
+// NewLedgerFork builds the proof from two vouches. It needs the entries of the longer ledger beyond the shorter's index.
+func NewLedgerFork(a, b *epoch.SignedVouch, l Entries) (*LedgerFork, error) {
+	if a.Point.Index > b.Point.Index {
+		a, b = b, a
 	}
-	head := t.From
-	for _, digest := range t.Digests {
-		head = head.Next(digest)
-	}
-	if head.Position != t.To.Position || head.Hash != t.To.Hash() {
-		return errors.New("a trail does not lead to its authenticator")
-	}
-	return t.To.Check(c)
-}
-
-// A Fork proves that one stream has two signed hashes at one position. An honest
-// process extends each of its chains in one way only, and no other process has
-// its incarnation.
-type Fork struct{ A, B Trail }
-
-// Kind returns KindFork.
-func (*Fork) Kind() Kind { return KindFork }
-
-// Append appends the fork's encoding.
-func (f *Fork) Append(b []byte) []byte { return f.B.Append(f.A.Append(b)) }
-
-// Read decodes the fork.
-func (f *Fork) Read(r *wire.Reader) { f.A.Read(r); f.B.Read(r) }
-
-// Accused returns the server of its first side.
-func (f *Fork) Accused() charter.ID { return f.A.To.Stream.Server }
-
-// Convict returns the guilt that the fork proves.
-func (f *Fork) Convict(c *chain.Checker) (*Guilt, error) {
-	if err := errors.Join(f.A.Check(c), f.B.Check(c)); err != nil {
+	trail, err := newTrail(l, a.Point.Index, b.Point)
+	if err != nil {
 		return nil, err
 	}
-	stream, a, b := f.A.To.Stream, f.A.From, f.B.From
-	if stream != f.B.To.Stream || a.Position != b.Position {
-		return nil, errors.New("the two sides are not about one position of one stream")
+	return &LedgerFork{Shorter: *a, Longer: *b, Trail: trail}, nil
+}
+
+// Kind returns KindFork.
+func (*LedgerFork) Kind() Kind { return KindFork }
+
+// Accused implements [Proof].
+func (f *LedgerFork) Accused() charter.ID { return f.Shorter.By.Seal.Server }
+
+// Convict implements [Proof].
+func (f *LedgerFork) Convict(c *charter.Checker) (*Guilt, error) {
+	a, b := &f.Shorter, &f.Longer
+	if a.Point.Index > b.Point.Index || !f.Trail.avoids(a.Point, b.Point) {
+		return nil, errors.New("the two ledgers are not shown to differ")
 	}
-	if a.Hash == b.Hash {
-		return nil, errors.New("the two sides agree")
+	if err := checkBeside(c, a, &b.Vouch, &b.By); err != nil {
+		return nil, err
+	}
+	signed := fmt.Sprintf("two histories: one with the hash %s there (under its seal %d), and one with %s (under its seal %d, for entry %d)",
+		a.Point.Hash.Short(), a.By.Seal.Number, f.Trail.From.Hash.Short(), b.By.Seal.Number, b.Point.Index)
+	return guiltAt(a, signed, "one history, the same for everyone"), nil
+}
+
+// Append appends the proof's encoding.
+func (f *LedgerFork) Append(b []byte) []byte {
+	return f.Trail.append(f.Longer.Append(f.Shorter.Append(b)))
+}
+
+// Read decodes the proof.
+func (f *LedgerFork) Read(r *wire.Reader) {
+	f.Shorter.Read(r)
+	f.Longer.Read(r)
+	f.Trail.read(r)
+}
+
+// A SealFork proves that one process has made two seals that cannot be on one chain.
+//
+//	seal fork = head head
+type SealFork struct{ First, Second chain.Head }
+
+// NewSealFork builds the proof from two seals.
+func NewSealFork(a, b chain.Head) *SealFork {
+	if a.Seal.Number > b.Seal.Number {
+		a, b = b, a
+	}
+	return &SealFork{a, b}
+}
+
+// Kind returns KindFork.
+func (*SealFork) Kind() Kind { return KindFork }
+
+// Accused implements [Proof].
+func (f *SealFork) Accused() charter.ID { return f.First.Seal.Server }
+
+// mayBeOneChain reports whether some chain could have both seals, the first not after the second.
+func (f *SealFork) mayBeOneChain() bool {
+	a, b := f.First.Seal, f.Second.Seal
+	switch b.Number - a.Number {
+	case 0:
+		return f.First.Hash() == f.Second.Hash()
+	case 1:
+		return b.Previous == f.First.Hash()
+	}
+	return b.Previous != f.First.Hash() && b.Previous != a.Previous
+}
+
+// Convict implements [Proof].
+func (f *SealFork) Convict(c *charter.Checker) (*Guilt, error) {
+	a, b := f.First.Seal, f.Second.Seal
+	if a.Process != b.Process || a.Number > b.Number {
+		return nil, errors.New("the two seals are not of one process, in order")
+	}
+	if f.mayBeOneChain() {
+		return nil, errors.New("the two seals can be on one chain")
+	}
+	if err := cmp.Or(f.First.Check(c), f.Second.Check(c)); err != nil {
+		return nil, err
 	}
 	return &Guilt{
-		Stream: stream, Position: a.Position,
-		Signed: fmt.Sprintf("two histories: one with the hash %s there (under its seal on position %d), and one with %s (under its seal on position %d)",
-			a.Hash.Short(), f.A.To.Position, b.Hash.Short(), f.B.To.Position),
-		Required: "one history, the same for everyone",
+		Process: a.Process, Position: a.Number, Where: fmt.Sprintf("seal %d of its log", a.Number),
+		Signed: fmt.Sprintf("two histories: one in which that seal has the hash %s, and one in which seal %d has the hash %s and follows %s",
+			f.First.Hash().Short(), b.Number, f.Second.Hash().Short(), b.Previous.Short()),
+		Required: "one chain of seals, the same for everyone",
 	}, nil
+}
+
+// Append appends the proof's encoding.
+func (f *SealFork) Append(b []byte) []byte { return f.Second.Append(f.First.Append(b)) }
+
+// Read decodes the proof.
+func (f *SealFork) Read(r *wire.Reader) {
+	f.First.Read(r)
+	f.Second.Read(r)
 }

@@ -4,56 +4,62 @@ import (
 	"errors"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A Loss is a server's admission that it has nothing of a stream beyond a
-// position, as after a return to an old or empty disk. It is a fault and not
-// guilt, but it ends the stream and stays on the server's record.
+// A Loss is a server's admission that it no longer has a ledger for which it has vouched, as after a return
+// to an old or empty disk. It is never guilt.
+//
+//	loss = (vouch authenticator) incarnation[16] signature[64]
+//
+// The server signs the hash of all before the signature, for [keys.ForLoss].
 type Loss struct {
-	Stream    chain.Stream
-	Kept      uint64
+	Vouch     epoch.SignedVouch // as the challenge has it
+	Admitter  chain.Incarnation
 	Signature keys.Signature
 }
 
-// NewLoss returns the signer's admission of loss.
-func NewLoss(s chain.Signer, stream chain.Stream, kept uint64) *Loss {
-	return &Loss{Stream: stream, Kept: kept, Signature: s.Sign(keys.ForLoss, positionDigest(stream, kept))}
-}
-
-func positionDigest(stream chain.Stream, position uint64) wire.Hash {
-	return wire.Sum(wire.AppendUint(stream.Append(nil), position))
+// NewLoss returns the admission of the signer, in its present incarnation.
+func NewLoss(s charter.Signer, present chain.Incarnation, v *epoch.SignedVouch) *Loss {
+	l := &Loss{Vouch: *v, Admitter: present}
+	l.Signature = s.Sign(keys.ForLoss, wire.Sum(l.appendBody(nil)))
+	return l
 }
 
 // Kind returns KindLoss.
 func (*Loss) Kind() Kind { return KindLoss }
 
-// Append appends the loss's encoding.
-func (l *Loss) Append(b []byte) []byte {
-	return append(wire.AppendUint(l.Stream.Append(b), l.Kept), l.Signature[:]...)
+// Server returns who admits the loss.
+func (l *Loss) Server() charter.ID { return l.Vouch.By.Seal.Server }
+
+// IsFault reports whether the loss goes on the server's record. Any crash may lose what a process had not said that it had synced.
+func (l *Loss) IsFault() bool {
+	seal := l.Vouch.By.Seal
+	return seal.Incarnation == l.Admitter || l.Vouch.NeedsNonce && seal.Synced()
 }
 
-// Read decodes the loss.
-func (l *Loss) Read(r *wire.Reader) {
-	l.Stream.Read(r)
-	l.Kept = r.UintBelow(chain.MaxPosition)
-	r.Fill(l.Signature[:])
-}
-
-// Check reports whether the stream's server signed the admission.
-func (l *Loss) Check(c *chain.Checker) error {
-	_, holds := c.Charter().Held(l.Stream.Shard, l.Stream.Server)
-	if !holds || !c.Signed(l.Stream.Server, keys.ForLoss, positionDigest(l.Stream, l.Kept), l.Signature) {
-		return errors.New("the admission of loss is not signed by a server of the shard")
+// Check returns an error unless the server has made both the vouch and the admission.
+func (l *Loss) Check(c *charter.Checker) error {
+	if err := l.Vouch.Check(c); err != nil {
+		return err
+	}
+	if !c.Signed(l.Server(), keys.ForLoss, wire.Sum(l.appendBody(nil)), l.Signature) {
+		return errors.New("the admission of loss is not signed by the server that has vouched")
 	}
 	return nil
 }
 
-// covers reports whether the loss excuses everything in the demand beyond shown.
-func (l *Loss) covers(c *chain.Checker, demand *AuditDemand, shown uint64) error {
-	if l.Stream != demand.Target.Stream || l.Kept > shown {
-		return errors.New("the admission of loss does not cover what the challenge asks for")
-	}
-	return l.Check(c)
+func (l *Loss) appendBody(b []byte) []byte { return append(l.Vouch.Append(b), l.Admitter[:]...) }
+
+// Append appends the loss's encoding.
+func (l *Loss) Append(b []byte) []byte { return append(l.appendBody(b), l.Signature[:]...) }
+
+// Read decodes the loss.
+func (l *Loss) Read(r *wire.Reader) {
+	l.Vouch.Read(r)
+	r.Fill(l.Admitter[:])
+	r.Fill(l.Signature[:])
 }

@@ -3,384 +3,236 @@ package evidence_test
 import (
 	"bytes"
 	"errors"
-	"regexp"
-	"slices"
-	"strings"
 	"testing"
 
+	"pgregory.net/rapid"
+
 	"quayside.example/ledgerwatch/chain"
-	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
-	"quayside.example/ledgerwatch/replica"
-	"quayside.example/ledgerwatch/replica/replicatest"
-	"quayside.example/ledgerwatch/wire"
+	"quayside.example/ledgerwatch/evidence/evidencetest"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/trie"
 )
 
-var union = replicatest.NewUnion("test", 4)
+func (s *scene) closing(v *epoch.SignedVouch, base reference.Point, era int, x *epoch.Excuse) evidence.Closing {
+	successor := s.Successor(base)
+	successor.Next.Era, successor.Excuse = era, x
+	return evidence.Closing{Vouch: *v, Successor: successor, By: s.accused.Say(&successor)}
+}
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
+func (s *scene) sealOfTwin(said, number uint64) (h chain.Head) {
+	twin, consent := evidencetest.NewProcess(union, s.accused.Server, 1), &epoch.Consent{Number: said}
+	for range number {
+		by := twin.Say(consent)
+		h = by.Head(consent.Append(nil))
 	}
-	return v
-}
-
-func encode(u *replicatest.Union, item evidence.Item) []byte {
-	return evidence.Encode(u.Charter().Union(), item)
-}
-
-func judge(item evidence.Item) (*evidence.Verdict, error) {
-	return evidence.Judge(union.Charter(), encode(union, item), nil)
-}
-
-func convicts(t *testing.T, u *replicatest.Union, proof evidence.Proof, server charter.ID) string {
-	t.Helper()
-	v, err := evidence.Judge(u.Charter(), encode(u, proof), nil)
-	if err != nil || v.Guilt == nil || v.Server != server || v.Guilt.Stream.Server != server || v.Kind != proof.Kind() {
-		t.Fatalf("member %d is not convicted: %+v, %v", server, v, err)
-	}
-	return v.Text
-}
-
-// invalid checks that an item is no evidence, and why.
-func invalid(t *testing.T, name string, item evidence.Item, why string) {
-	t.Helper()
-	if v, err := judge(item); err == nil || !strings.Contains(err.Error(), why) {
-		t.Errorf("%s: the verdict is %+v, %v; want an error with %q", name, v, err, why)
-	}
-}
-
-// A history is an honest shard, and some positions in its leader's log.
-type history struct {
-	*replicatest.Shard
-	log              replicatest.Log
-	start, end       uint64 // two checkpoints, with all of the following between them
-	put, read, reply uint64 // a write's arrival, and a read's arrival and reply
-	refusal          uint64 // a reply that says nothing about its key, before start
-	opening          uint64 // of the second stream, after end
-}
-
-func newHistory(t testing.TB, u *replicatest.Union, shard charter.Shard) *history {
-	h := &history{Shard: u.New(t, shard)}
-	s := h.Servers[0]
-	s.Serve(h.Get(h.Key(0, 0)))
-	h.refusal = s.Head().Position
-	h.Join()
-	s.LogEvent(replica.Campaign, 0)
-	h.Settle()
-	var writes []replica.Request
-	for i := range replica.RootEvery - 1 {
-		writes = append(writes, h.Sign(replica.Request{
-			Op: replica.Put, Client: h.Client(1), Key: h.Key(i%40, 0), Session: 1, Seq: uint64(i), Done: uint64(i), Value: wire.Sum([]byte("old")), Size: 3,
-		}))
-	}
-	s.Serve(writes...)
-	h.Settle()
-	checkpoint := func() uint64 {
-		s.LogEvent(replica.Checkpoint, 0)
-		h.Settle()
-		return s.Starts()[len(s.Starts())-1]
-	}
-	h.start = checkpoint()
-	h.put = s.Head().Position + 1
-	s.Serve(h.Put(h.Key(1, 0), "new"))
-	h.Settle()
-	h.read = s.Head().Position + 1
-	s.Serve(h.Get(h.Key(0, 0)))
-	h.Settle()
-	h.reply = h.Replies[len(h.Replies)-1].Position
-	h.end = checkpoint()
-	h.opening = s.Head().Position + 1
-	s.Restart()
-	h.Settle()
-	h.log = s.Log
 	return h
 }
 
-func (h *history) entry(position uint64) []byte { return h.log.Entries[position-1].Bytes }
-
-// lie returns the deviation of a server that logged other entries from a position on.
-func (h *history) lie(position uint64, entries ...[]byte) *evidence.Segment {
-	return h.log.Branch(position-1, entries...).Segment(h.start, position-1+uint64(len(entries)))
+// trueNodes are those of an honest member.
+func (s *scene) trueNodes(at reference.Checkpoint) trie.Source {
+	if at != s.line[1].Checkpoint {
+		return nil
+	}
+	return s.Nodes(at)
 }
 
-func (h *history) wrongReply(change func(*replica.Reply)) []byte {
-	p := must(replica.ParseReply(h.entry(h.reply)))
-	change(p)
-	return p.Append(nil)
-}
-
-func (h *history) wrongValue() []byte {
-	return h.wrongReply(func(p *replica.Reply) { p.Record.Value = wire.Sum([]byte("false")) })
-}
-
-// open returns an opening, which is blank if it continues nothing.
-func (h *history) open(stream, continues chain.StreamID) []byte {
-	edition := replica.EditionOf(h.Charter(), h.ID)
-	return (&replica.Input{Kind: replica.KindOpen, Stream: stream, Continues: continues, Edition: &edition}).Append(nil)
-}
-
-// proofs returns a proof against the leader of every shape there is, by a phrase of its verdict.
-func (h *history) proofs() map[string]evidence.Proof {
-	forged := must(replica.ParseInput(h.entry(h.put)))
-	forged.Requests[0].Value[0]++
-	checkpoint := bytes.Clone(h.entry(h.end))
-	checkpoint[len(checkpoint)-20]++
-
-	unsigned := h.log.Full(h.start, h.reply)
-	unsigned.Full.Senders[1].Signature[3]++
-	unsigned.SignFull(h.Signer(h.log.Member))
-
-	twin := h.log.Segment(h.start, h.reply)
-	twin.End.Stream.Incarnation[15]++
-	twin.End = h.Signer(h.log.Member).Authenticate(twin.End.Stream, twin.End.Position, twin.End.Prev, twin.End.Digest)
-
-	renumbered := h.log.Segment(h.start, h.reply)
-	renumbered.End.Stream.Number++
-	renumbered.End = h.Signer(h.log.Member).Authenticate(renumbered.End.Stream, h.reply, renumbered.End.Prev, renumbered.End.Digest)
-
-	branch := h.log.Branch(h.reply-1, h.wrongValue())
-	honest := must(h.log.Segment(h.start, h.end).Replay(h.Checker))
+// lies has the accused commit every offence, and returns the proofs.
+func (s *scene) lies() map[string]evidence.Proof {
+	line, rival := &s.line, &s.rival
+	wrong := func(v, earlier *epoch.SignedVouch) evidence.Proof {
+		return must(evidence.NewWrongResult(s.Checker, v, earlier, s, s.trueNodes))
+	}
+	short := func(base reference.Point, era int, x *epoch.Excuse) evidence.Proof {
+		return must(evidence.NewShortBase(s.closing(s.vouch(line[3]), base, era, x), s))
+	}
+	excusedBy := func(second *epoch.SignedVouch) evidence.Proof {
+		return short(rival[4].Point, 0, &epoch.Excuse{s.excuse(rival[2])[0], *second})
+	}
+	late := s.closing(s.vouch(line[2]), line[2].Point, 0, nil)
+	late.Vouch = *s.vouch(line[3])
+	colleague := evidencetest.NewProcess(union, (s.accused.Server+3)%8+1, 1)
+	forged, elsewhere := s.excuse(line[2])[1], s.Vouch(rival[2])
+	forged.Point, elsewhere.Epoch = rival[2].Point, 9
 	return map[string]evidence.Proof{
-		"value digest " + wire.Sum([]byte("false")).Short(): h.lie(h.reply, h.wrongValue()),
-
-		": absent":                           h.lie(h.reply, h.wrongReply(func(p *replica.Reply) { p.Record.Revision = 0 })),
-		"required: to ":                      h.lie(h.read+1, h.entry(h.reply)),
-		"nothing more until a further input": h.lie(h.read+2, h.entry(h.reply)),
-		"it signed:          the arrival":    h.lie(h.reply, h.entry(h.read)),
-		"is not signed by its client":        h.lie(h.put, forged.Append(nil)),
-		"required: a checkpoint":             h.lie(h.end, checkpoint),
-		"0 bytes that are no valid entry":    h.lie(h.put, nil),
-		"continues the stream before":        h.lie(h.put, h.open(chain.StreamID{Number: 9}, chain.StreamID{Number: 1})),
-		"under a higher number":              h.lie(h.put, h.open(chain.StreamID{Number: 1}, h.stream().ID())),
-		"the blank opening of stream 1":      h.lie(h.put, h.open(h.stream().ID(), chain.StreamID{})),
-		"number 2 (incarnation":              renumbered,
-		"a stream must begin":                h.log.Branch(0, h.entry(h.read)).Segment(1, 1),
-		"an authenticator's signature":       unsigned,
-		"which it belongs to":                twin,
-		"two histories":                      &evidence.Fork{A: evidence.TrailOf(h.log.Authenticator(h.reply)), B: evidence.TrailOf(branch.Authenticator(h.reply))},
-		"one history":                        honest.Contradicts(new(branch.Authenticator(h.reply))),
+		"two entries at one index":          must(evidence.NewLedgerFork(s.vouch(line[2]), s.vouch(rival[2], asStandIn), nil)),
+		"two ledgers of different lengths":  must(evidence.NewLedgerFork(s.vouch(line[4]), s.vouch(rival[2]), s)),
+		"two seals of one number":           evidence.NewSealFork(s.sealOfTwin(1, 1), s.sealOfTwin(2, 1)),
+		"a seal that follows another":       evidence.NewSealFork(s.sealOfTwin(1, 3), s.sealOfTwin(2, 2)),
+		"two first seals":                   evidence.NewSealFork(s.sealOfTwin(1, 1), chain.NewSealer(s.accused.Signer, s.accused.Incarnation, 9).Seal(chain.Nonce{}, [][]byte{{0}}).Parcels[0].Head()),
+		"false results":                     wrong(s.vouch(line[3], falseResults), nil),
+		"a false first checkpoint":          wrong(s.vouch(line[1], falseRoot), nil),
+		"a false later checkpoint":          wrong(s.vouch(line[4], falseRoot), s.vouch(line[2])),
+		"a turn to an invented state":       wrong(s.vouch(s.Replay(s.invented(), line[3].Point)), s.vouch(line[1])),
+		"a vouch after closing":             &evidence.LateVouch{Closing: late},
+		"a base that is too short":          short(line[2].Point, 0, nil),
+		"a base on another branch":          short(rival[4].Point, 0, nil),
+		"a base that no amendment names":    short(line[2].Point, 1, nil),
+		"a survivor's empty base":           short(reference.Point{}, 2, nil),
+		"an excuse for a later entry":       short(rival[4].Point, 0, s.excuse(rival[4])),
+		"an excuse on its own ledger":       short(line[2].Point, 0, s.excuse(line[2])),
+		"an excuse from its own firm":       excusedBy(colleague.Sign(s.Vouch(rival[2]))),
+		"an excuse with one vouch twice":    excusedBy(&s.excuse(rival[2])[0]),
+		"an excuse whose vouches disagree":  excusedBy(&s.excuse(line[2])[1]),
+		"an excuse with a forged vouch":     excusedBy(&forged),
+		"an excuse partly of another epoch": excusedBy(s.Members[1].Sign(elsewhere)),
 	}
 }
 
-func TestEveryProofConvicts(t *testing.T) {
-	h := newHistory(t, union, 0)
-	h.Audit()
-	for phrase, proof := range h.proofs() {
-		if text := convicts(t, union, proof, h.log.Member); !strings.Contains(text, phrase) {
-			t.Errorf("the verdict lacks %q:\n%s", phrase, text)
-		}
-	}
-}
-
-func TestVerdictsInPlainWords(t *testing.T) {
-	h := newHistory(t, union, 0)
-	proofs := h.proofs()
-	ch := h.audit(h.reply, h.start)
-	ch.Tried = []evidence.Word{h.tried(ch, h.Servers[2].Member)}
-	var got []string
-	for _, item := range []evidence.Item{proofs[": absent"], proofs["one history"], h.log.Receipt(h.reply), h.log.Receipt(h.refusal), h.loss(h.start), ch} {
-		got = append(got, must(judge(item)).Text)
-	}
-	got = append(got, must(settle(ch, &evidence.Answer{Segment: h.log.Full(h.start, h.end)})).Text)
-	got = append(got, must(settle(ch, &evidence.Answer{Segment: h.log.Full(h.start, h.read), Loss: h.loss(h.read)})).Text)
-	// Chain hashes are for the golden traces to pin.
-	text := hashes.ReplaceAllString(strings.Join(got, "\n\n"), "hash H there$1 H")
-	if text != plainWords {
-		t.Errorf("the verdicts are now:\n%s", text)
-	}
-}
-
-// Every byte of a proof is bound by a signature or a root, or bears on nothing.
-func TestCorruptProofs(t *testing.T) {
-	h := newHistory(t, union, 0)
-	proofs := h.proofs()
-	for _, name := range []string{": absent", "an authenticator's signature", "two histories", "one history"} {
-		file := encode(union, proofs[name])
-		want := must(evidence.Judge(union.Charter(), file, nil))
-		for i := range file {
-			if _, err := evidence.Judge(union.Charter(), file[:i], nil); err == nil {
-				t.Fatalf("%q is valid when cut to %d bytes", name, i)
-			}
-			for _, flip := range []byte{1, 0x80} {
-				file[i] ^= flip
-				if v, err := evidence.Judge(union.Charter(), file, nil); err == nil && (v.Guilt == nil || *v.Guilt != *want.Guilt) {
-					t.Fatalf("%q with byte %d changed gives %+v", name, i, v)
-				}
-				file[i] ^= flip
-			}
-		}
-		if _, err := evidence.Judge(union.Charter(), append(file, 0), nil); err == nil {
-			t.Fatalf("%q is valid with a byte more", name)
-		}
-	}
-}
-
-// An honest segment is genuine, or of no use, wherever it is cut. Cutting one
-// between a receive and its reply frames a node of PeerReview's library.
-func TestNoCutConvicts(t *testing.T) {
-	h := newHistory(t, union, 0)
-	for first := h.start - 2; first <= h.log.Head().Position; first++ {
-		for last := first; last <= h.log.Head().Position; last++ {
-			why := "usable checkpoint"
-			if slices.Contains(h.log.Starts(), first) {
-				why = "just what the rules require"
-			} else if last > first+1 {
-				break
-			}
-			beyond := func(checkpoint uint64) bool {
-				isInput := func(e replicatest.Entry) bool { return replica.KindOf(e.Bytes).IsInput() }
-				return first+1 < checkpoint && checkpoint < last && slices.ContainsFunc(h.log.Entries[checkpoint:last], isInput)
-			}
-			if slices.ContainsFunc(h.log.Starts(), beyond) {
-				why = "follows its closing checkpoint"
-			}
-			invalid(t, "a cut", h.log.Segment(first, last), why)
-			invalid(t, "a cut in self-contained form", h.log.Full(first, last), why)
-		}
-	}
-}
-
-func TestDoctoredProofs(t *testing.T) {
-	h := newHistory(t, union, 0)
-	rogue, untrue := union.Signer(h.Servers[1].Member), h.wrongValue()
-	extend := func(s *evidence.Segment) {
-		s.Entries = append(s.Entries, untrue)
-		s.End.Position, s.End.Prev, s.End.Digest = s.End.Position+1, s.End.Hash(), wire.Sum(untrue)
-	}
-	for name, test := range map[string]struct {
-		doctor func(*evidence.Segment)
-		why    string
-	}{
-		"one unsigned entry more": {func(s *evidence.Segment) { s.Entries = append(s.Entries, untrue) }, "do not hash"},
-		"with a made-up end":      {extend, "signature is wrong"},
-		"with the accuser's seal": {func(s *evidence.Segment) {
-			extend(s)
-			s.End = rogue.Authenticate(s.End.Stream, s.End.Position, s.End.Prev, s.End.Digest)
-		}, "signature is wrong"},
-		"the reply left out":    {func(s *evidence.Segment) { s.Entries = s.Entries[:len(s.Entries)-1] }, "do not hash"},
-		"reversed":              {func(s *evidence.Segment) { slices.Reverse(s.Entries) }, "do not hash"},
-		"no entries":            {func(s *evidence.Segment) { s.Entries, s.Prev = nil, s.End.Hash() }, "no entries"},
-		"before position 1":     {func(s *evidence.Segment) { s.End.Position = 2 }, "more than its position"},
-		"another shard":         {func(s *evidence.Segment) { s.End.Stream.Shard = 1 }, "authenticator"},
-		"another incarnation":   {func(s *evidence.Segment) { s.End.Stream.Incarnation[0]++ }, "signature is wrong"},
-		"another number":        {func(s *evidence.Segment) { s.End.Stream.Number++ }, "signature is wrong"},
-		"no proof nodes":        {func(s *evidence.Segment) { s.ProofNodes = nil }, "no proof node for"},
-		"a false proof node":    {func(s *evidence.Segment) { s.ProofNodes[len(s.ProofNodes)-1][40]++ }, "no proof node for"},
-		"a sender spoilt":       {func(s *evidence.Segment) { s.Full.Senders[0].Signature[0]++ }, "self-contained segment's signature"},
-		"and signed by another": {func(s *evidence.Segment) { s.Full.Senders[0].Signature[0]++; s.SignFull(rogue) }, "self-contained segment's signature"},
-		"senders swapped":       {func(s *evidence.Segment) { slices.Reverse(s.Full.Senders) }, "self-contained segment's signature"},
-		"a longer one's form":   {func(s *evidence.Segment) { s.Full = h.log.Full(2, h.reply).Full }, "self-contained segment's signature"},
-	} {
-		s := h.log.Full(h.start, h.reply)
-		test.doctor(s)
-		invalid(t, name, s, test.why)
-	}
-
-	other := newHistory(t, replicatest.NewUnion("other", 4), 0)
-	invalid(t, "another union's proof", other.lie(other.reply, other.wrongValue()), "signature is wrong")
-	if _, err := evidence.Judge(other.Charter(), encode(union, h.lie(h.reply, untrue)), nil); err == nil || !strings.Contains(err.Error(), "is from union") {
-		t.Errorf("under another charter: %v", err)
-	}
-}
-
-func TestFalseForks(t *testing.T) {
-	h := newHistory(t, union, 0)
-	at := func(l replicatest.Log, position uint64) evidence.Trail {
-		return evidence.TrailOf(l.Authenticator(position))
-	}
-	honest := must(h.log.Segment(h.start, h.end).Replay(h.Checker))
-
-	// On an old disk the server signs the same positions again, in a new incarnation.
-	s := h.Servers[0]
-	s.RestartFrom(h.log.Branch(h.put - 1))
-	moved, bare := at(h.log, h.put+1), at(h.log, h.put)
-	// One process signs a position twice if it opens blank on an empty disk, under a new number.
-	again := h.stream()
-	again.Number++
-	renumbered := evidence.TrailOf(h.Signer(h.log.Member).Authenticate(again, h.put, wire.Hash{}, wire.Hash{}))
-	moved.From.Position--
-	bare.From.Hash[0]++
-	for name, test := range map[string]struct {
-		other evidence.Trail
-		why   string
-	}{
-		"itself":              {at(h.log, h.put), "agree"},
-		"a later seal":        {honest.Trail(h.put), "agree"},
-		"another position":    {at(h.log, h.put+1), "not about one position"},
-		"another incarnation": {at(s.Log, h.put), "not about one position"},
-		"another number":      {renumbered, "not about one position"},
-		"another server":      {at(h.Servers[1].Log, 1), "not about one position"},
-		"a moved position":    {moved, "does not lead"},
-		"an unsigned hash":    {bare, "does not lead"},
-	} {
-		invalid(t, name, &evidence.Fork{A: at(h.log, h.put), B: test.other}, test.why)
-	}
-	if fork := honest.Contradicts(new(s.Authenticator(h.put))); fork != nil {
-		t.Error("a segment contradicts another incarnation")
-	}
-	// One incarnation of a server writes a stream for each of its shards.
-	a := h.log.Authenticator(h.put)
-	a.Stream.Shard = union.Charter().ShardsOf(h.log.Member)[1]
-	a = union.Signer(h.log.Member).Authenticate(a.Stream, a.Position, wire.Hash{}, a.Digest)
-	invalid(t, "another shard", &evidence.Fork{A: at(h.log, h.put), B: evidence.TrailOf(a)}, "not about one position")
-}
-
-func TestUnknownRulesConvictNobody(t *testing.T) {
-	h := newHistory(t, union, 0)
-	newer := func(position uint64) []byte {
-		return slices.Concat(h.entry(position)[:1], []byte{replica.EntryRules + 1}, h.entry(position)[2:], []byte("and more"))
-	}
-	for name, s := range map[string]*evidence.Segment{
-		"a first opening": h.log.Branch(0, newer(1), h.entry(h.reply)).Segment(1, 2),
-		"a checkpoint":    h.lie(h.start, newer(h.start), h.entry(h.reply)),
-		"an upgrade":      h.log.Branch(h.opening-1, newer(h.opening), newer(h.opening+1)).Segment(h.end, h.opening+1),
-	} {
-		if v, err := judge(s); !errors.Is(err, replica.ErrUnknownRules) {
+func TestEveryLieIsProven(t *testing.T) {
+	s := newScene()
+	for name, p := range s.lies() {
+		if v, err := judge(p); err != nil || v.Guilt == nil || v.Guilt.Process != s.accused.Process || p.Accused() != v.Server {
 			t.Errorf("%s: %+v, %v", name, v, err)
 		}
 	}
-	// But a version is no shield within a stream that began under this one.
-	convicts(t, union, h.lie(h.end, newer(h.end)), h.log.Member)
 }
 
-var hashes = regexp.MustCompile(`hash \w{16} there(.* with) \w{16}`)
+func TestAProofHasNoValueNoSaltAndNoEarlierRead(t *testing.T) {
+	s := newScene()
+	p := s.lies()["false results"]
+	salt := s.Find(s.line[2].Point).Values[0].Salt()
+	for _, secret := range []string{"SECRET", string(salt[:]), "earlier read"} {
+		if bytes.Contains(evidence.File(union, p), []byte(secret)) {
+			t.Errorf("it has %q", secret)
+		}
+	}
+	wantText(t, `get "trade/17", from c1 of firm f1`, p)
+}
 
-const plainWords = `GUILTY: server s1 of firm f1, by a deviation.
-At position 181 of s1's stream for shard 0, number 1 (incarnation a00000000001),
-  after:              the arrival from s2, in term 2, an answer to the round at position 179, for the results with root 86282684b9a07648
-  it signed:          a reply to c1's get of key "k0.2": absent, as of index 130
-  the rules required: a reply to c1's get of key "k0.2": value digest cba06b5736faf67e, revision 122, written by c2, as of index 130
+func TestWhatTheBuilderLacksCallsForAChallenge(t *testing.T) {
+	s := newScene()
+	unknown := s.vouch(s.line[3], func(v *epoch.Vouch) { v.Point.Hash[0]++ })
+	for _, v := range []*epoch.SignedVouch{unknown, s.vouch(s.line[3], falseRoot), s.vouch(s.line[4], falseResults)} {
+		if _, err := evidence.NewWrongResult(s.Checker, v, nil, s, s.Nodes); !errors.Is(err, evidence.ErrLacking) {
+			t.Errorf("%+v: %v", v.Vouch, err)
+		}
+	}
+	if _, err := evidence.NewLedgerFork(unknown, s.vouch(s.line[2]), s); !errors.Is(err, evidence.ErrLacking) {
+		t.Errorf("a fork: %v", err)
+	}
+}
 
-GUILTY: server s1 of firm f1, by a fork.
-At position 181 of s1's stream for shard 0, number 1 (incarnation a00000000001),
-  it signed:          two histories: one with the hash H there (under its seal on position 181), and one with H (under its seal on position 183)
-  the rules required: one history, the same for everyone
+// A career is all that an honest server signs over some epochs, among colleagues who fork and invent states.
+type career struct {
+	*scene
+	vouches    []*epoch.SignedVouch
+	successors []evidence.Closing
+}
 
-A genuine receipt, which proves no guilt.
-Server s1 of firm f1 signed, at position 181 of s1's stream for shard 0, number 1 (incarnation a00000000001),
-  a reply to c1's get of key "k0.2": value digest cba06b5736faf67e, revision 122, written by c2, as of index 130
-Server s2 of firm f2 signed for that result too, at position 32 of s2's stream for shard 0, number 1 (incarnation a00000000002).
-The value at revision 122 has the SHA-256 cba06b5736faf67e54b07b561eae94395e774c517a7d910a54369e1263ccfbd4.
+func (c *career) serve(t *rapid.T) {
+	if rapid.Bool().Draw(t, "restarts") {
+		c.accused = evidencetest.NewProcess(union, c.accused.Server, c.accused.Incarnation[0]+1)
+	}
+	own, other := &c.line, &c.rival
+	if rapid.Bool().Draw(t, "is given the rival") {
+		own, other = other, own
+	}
+	fills, last, misled := rapid.IntRange(0, 3).Draw(t, "fills"), rapid.IntRange(2, 4).Draw(t, "last"), rapid.Bool().Draw(t, "from an invented state")
+	for i := 1; i <= last; i++ {
+		switch {
+		case i <= fills:
+			c.vouches = append(c.vouches, c.vouch(own[i], asStandIn))
+		case fills > 0 && misled:
+			c.vouches = append(c.vouches, c.vouch(c.Replay(c.invented(), own[i].Point)))
+		default:
+			c.vouches = append(c.vouches, c.vouch(own[i]))
+		}
+	}
+	sign := func(base reference.Point, era int, x *epoch.Excuse) {
+		c.successors = append(c.successors, c.closing(c.vouches[0], base, era, x))
+	}
+	sign(own[rapid.IntRange(last, 4).Draw(t, "base")].Point, 0, nil)
+	sign(other[rapid.IntRange(2, 4).Draw(t, "excused base")].Point, 0, c.excuse(other[2]))
+	if c.Epoch.Number == 1 {
+		sign(reference.Point{}, 1, nil)
+	}
+	if rapid.Bool().Draw(t, "closes from an old disk") {
+		c.accused = evidencetest.NewProcess(union, c.accused.Server, c.accused.Incarnation[0]+1)
+		sign(own[1].Point, 0, nil)
+	}
+	c.NextEpoch(reference.Point{})
+}
 
-A genuine reply with one signature, which is no receipt and proves no guilt.
-Server s1 of firm f1 signed, at position 6 of s1's stream for shard 0, number 1 (incarnation a00000000001),
-  a reply to c1's get of key "k0.2": refused, waiting for a join grant
+// attempts returns every proof that can be put together against one vouch.
+func (c *career) attempts(v *epoch.SignedVouch) (proofs []evidence.Proof) {
+	for _, w := range c.vouches {
+		proofs = append(proofs, must(evidence.NewLedgerFork(v, w, c)), evidence.NewSealFork(v.By.Head(v.Vouch.Append(nil)), w.By.Head(w.Vouch.Append(nil))),
+			&evidence.LedgerFork{Shorter: *v, Longer: *w, Trail: evidence.Trail{From: w.Point}},
+			&evidence.SealFork{First: v.By.Head(v.Vouch.Append(nil)), Second: w.By.Head(w.Vouch.Append(nil))})
+	}
+	for _, from := range []reference.Checkpoint{{}, c.line[1].Checkpoint, c.invented()} {
+		if segment, err := evidence.NewSegment(c.Checker, from, &v.Vouch, c, c.Nodes(from)); err == nil {
+			proofs = append(proofs, &evidence.WrongResult{Vouch: *v, Segment: *segment})
+			for _, start := range c.vouches {
+				proofs = append(proofs, &evidence.WrongResult{Vouch: *v, Start: start, Segment: *segment})
+			}
+		}
+	}
+	for _, closing := range c.successors {
+		closing.Vouch = *v
+		p := must(evidence.NewShortBase(closing, c))
+		proofs = append(proofs, p, &evidence.LateVouch{Closing: closing}, &evidence.ShortBase{Closing: closing, Trail: evidence.Trail{From: closing.Successor.Next.Base}})
+		for _, from := range []reference.Point{v.Point, c.line[2].Point, c.rival[2].Point} {
+			proofs = append(proofs, &evidence.ShortBase{Closing: closing, Trail: p.Trail, Refutation: &evidence.Trail{From: from}})
+		}
+	}
+	return proofs
+}
 
-A genuine admission of loss, which is a fault but proves no guilt.
-Server s1 of firm f1 has nothing beyond position 167 of s1's stream for shard 0, number 1 (incarnation a00000000001).
+func TestNothingThatAnHonestServerSignsConvictsIt(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		c := career{scene: newScene()}
+		c.serve(t)
+		c.serve(t)
+		for _, v := range c.vouches {
+			for _, p := range c.attempts(v) {
+				if g, err := p.Convict(c.Checker); err == nil {
+					t.Fatalf("framed by a %T: %+v", p, g)
+				}
+			}
+		}
+	})
+}
 
-OPEN: a valid challenge with no answer. Silence proves no guilt.
-s2 of firm f2 challenged server s1 of firm f1, on shard 0,
-  to show its log after position 167, on the way to its own seal on position 181
-These members signed that they delivered it and waited: s3 of firm f3.
+func TestWhatIsCloseToALieIsNone(t *testing.T) {
+	s := newScene()
+	v, successor := s.Vouch(s.line[2]), s.Successor(s.line[2].Point)
+	both := s.accused.Sealer.Seal(chain.Nonce{}, [][]byte{v.Append(nil), successor.Append(nil)}).Parcels[0]
+	closing := evidence.Closing{Vouch: epoch.SignedVouch{Vouch: v, By: both.Authenticator(0)}, Successor: successor, By: both.Authenticator(1)}
+	wantText(t, "not under a later seal", &evidence.LateVouch{Closing: closing})
 
-CLEARED: server s1 of firm f1 answered the challenge, with positions 167 to 183 of its log, which replay cleanly.
-s2 of firm f2 challenged server s1 of firm f1, on shard 0,
-  to show its log after position 167, on the way to its own seal on position 181
-These members signed that they delivered it and waited: s3 of firm f3.
+	ofAnotherShard := s.vouch(s.rival[2], func(v *epoch.Vouch) { v.Shard++ })
+	wantText(t, "not of one process, shard and epoch", must(evidence.NewLedgerFork(&closing.Vouch, ofAnotherShard, s)))
 
-CLEARED: server s1 of firm f1 answered the challenge, with positions 167 to 178 of its log, which replay cleanly, and an admission that it lost the rest.
-s2 of firm f2 challenged server s1 of firm f1, on shard 0,
-  to show its log after position 167, on the way to its own seal on position 181
-These members signed that they delivered it and waited: s3 of firm f3.`
+	grown, x := chartertest.Amended(union, chartertest.AddServer("s9", "f4")), s.excuse(s.rival[2])
+	x[1] = *evidencetest.NewProcess(grown, grown.Named("s9").ID, 1).Sign(x[1].Vouch)
+	if _, err := judge(must(evidence.NewShortBase(s.closing(&closing.Vouch, s.rival[2].Point, 0, x), s))); !evidence.IsUndecided(err) {
+		t.Errorf("an excuse by a server that this charter lacks: %v", err)
+	}
+}
+
+func TestARecoveryExcusesOnlyTheEpochThatItNames(t *testing.T) {
+	s := newScene()
+	s.NextEpoch(reference.Point{})
+	wantText(t, "GUILTY", must(evidence.NewShortBase(s.closing(s.vouch(s.line[1]), reference.Point{}, 1, nil), s)))
+}
+
+// The file's check is made anew each time, as a forger would.
+func TestNoByteOfAProofCanChange(t *testing.T) {
+	s := newScene()
+	for name, p := range s.lies() {
+		file := evidence.File(union, p)
+		for i := itemStart; i < len(file)-checkSize; i += 1 + i/512 {
+			file[i] ^= 1
+			if item, err := evidence.Decode(union.Union(), rechecked(file)); err == nil {
+				if _, err := item.(evidence.Proof).Convict(s.Checker); err == nil {
+					t.Errorf("%s: byte %d of %d can change", name, i, len(file))
+				}
+			}
+			file[i] ^= 1
+		}
+	}
+}

@@ -2,95 +2,82 @@ package evidence
 
 import (
 	"errors"
-	"slices"
 
-	"quayside.example/ledgerwatch/chain"
-	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/merkle"
+	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A Receipt is a reply to a client, signed by the servers of two firms: the leader that gave it,
-// and a follower that had verified it. Without Ack it is only a signed reply. A refusal needs no
-// more, but a client accepts no result on that alone.
+// maxResult bounds the encoding of a result in a receipt.
+const maxResult = 1 << 20
+
+// A Receipt shows that a result is final, whoever brings it: all three members of a certified epoch have vouched for its entry.
+//
+//	receipt = certified epoch, vouches, result as a string, path, the request's body, salt[16]
 type Receipt struct {
-	Authenticator chain.Authenticator
-	Entry         []byte
-	Ack           *Ack
-	Path          chain.Path // from the reply to the root of results in Ack
+	Epoch   *epoch.Certified
+	Vouches *epoch.Vouches
+	Result  []byte      // the encoding of a reference.Result
+	Path    merkle.Path // from the result to the root that the vouches name
+
+	Request reference.Request // the one that the result names; its signature is left out
+	// Salt is that of the value which was put or got. With it, whoever has the data can show that, or test a guess.
+	// It is zero if there is no value, or if the holder has withheld it.
+	Salt Salt
 }
 
-// An Ack is a follower's acknowledgement of some results, with its authenticator.
-type Ack struct {
-	Authenticator chain.Authenticator
-	Entry         []byte
-}
-
-// Bounds on a reply's entry, and on an acknowledgement's.
-const (
-	MaxReply = replica.MaxKey + 256
-	MaxAck   = 256
-)
+// A Salt is that of a [reference.Value]. The zero Salt is an unknown one.
+type Salt = [reference.SaltSize]byte
 
 // Kind returns KindReceipt.
 func (*Receipt) Kind() Kind { return KindReceipt }
 
+// Check returns an error unless the result is final. It does not look at the request.
+func (p *Receipt) Check(c *charter.Checker) error {
+	if !p.Vouches.Of(&p.Epoch.Epoch) {
+		return errors.New("the vouches are not those of the epoch's members")
+	}
+	if p.Path.Root(merkle.Leaf(p.Result)) != p.Vouches.Agreed().Results {
+		return errors.New("the result is not among those that are vouched for")
+	}
+	if err := p.Epoch.Check(c); err != nil {
+		return err
+	}
+	return p.Vouches.Check(c)
+}
+
+// Open returns the result, if it is final and answers the request.
+func (p *Receipt) Open(c *charter.Checker) (*reference.Result, error) {
+	if err := p.Check(c); err != nil {
+		return nil, err
+	}
+	result, err := reference.ParseResult(p.Result)
+	switch {
+	case err != nil:
+		return nil, err
+	case result.Request != p.Request.Digest():
+		return nil, errors.New("the result answers another request")
+	case c.Charter().ShardOf(p.Request.Key) != p.Epoch.Shard: // or the members of any one shard could speak for every key
+		return nil, errors.New("the key belongs to another shard than the one that has signed")
+	}
+	return result, nil
+}
+
 // Append appends the receipt's encoding.
 func (p *Receipt) Append(b []byte) []byte {
-	return appendOptional(wire.AppendBytes(p.Authenticator.Append(b), p.Entry), p.Ack, func(k *Ack, b []byte) []byte {
-		return p.Path.Append(wire.AppendBytes(k.Authenticator.Append(b), k.Entry))
-	})
+	b = p.Path.Append(wire.AppendBytes(p.Vouches.Append(p.Epoch.Append(b), nil), p.Result))
+	return append(p.Request.AppendBody(b), p.Salt[:]...)
 }
 
 // Read decodes the receipt.
 func (p *Receipt) Read(r *wire.Reader) {
-	p.Authenticator.Read(r)
-	p.Entry = r.Bytes(MaxReply)
-	p.Ack = readOptional(r, func(k *Ack, r *wire.Reader) {
-		k.Authenticator.Read(r)
-		k.Entry = r.Bytes(MaxAck)
-		p.Path.Read(r)
-	})
-}
-
-// Check returns the reply, if a server of its key's shard signed it and any acknowledgement with it is of that reply.
-func (p *Receipt) Check(c *chain.Checker) (*replica.Reply, error) {
-	if wire.Sum(p.Entry) != p.Authenticator.Digest {
-		return nil, errors.New("the reply does not match its authenticator")
-	}
-	if err := p.Authenticator.Check(c); err != nil {
-		return nil, err
-	}
-	if p.Ack != nil {
-		leader, results, err := p.Ack.Check(c)
-		if err != nil {
-			return nil, err
-		}
-		if leader != p.Authenticator.Stream || results != p.Path.Root(replica.ResultLeaf(p.Entry)) {
-			return nil, errors.New("the acknowledgement is not of this reply")
-		}
-	}
-	reply, err := replica.ParseReply(p.Entry)
-	if err != nil {
-		return nil, err
-	}
-	// Or any two firms that share some shard could speak for every key of the union.
-	if c.Charter().ShardOf(wire.Sum(reply.Request.Key)) != p.Authenticator.Stream.Shard {
-		return nil, errors.New("the key belongs to another shard than the one that the reply is signed for")
-	}
-	return reply, nil
-}
-
-// Check returns the root of results that a follower has signed, and the leader's stream that it
-// signed them for. The two hold different seats of one roster, and so are of different firms.
-func (k *Ack) Check(c *chain.Checker) (leader chain.Stream, results wire.Hash, err error) {
-	follower := k.Authenticator.Stream
-	m, err := replica.ParseMessage(k.Entry)
-	if err != nil || wire.Sum(k.Entry) != k.Authenticator.Digest || !m.Type.Acknowledges() || m.Results == (wire.Hash{}) {
-		return leader, results, errors.New("the second signature is not on an acknowledgement of results")
-	}
-	roster, known := c.Charter().Numbered(follower.Shard, m.Roster)
-	if !known || !slices.Contains(roster.Seats[:], follower.Server) || roster.Seats[m.Seat] == follower.Server {
-		return leader, results, errors.New("the acknowledgement is not between two seats of a roster that the charter knows: if seats have moved, get the newest charter with `ledgerwatch charter fetch`")
-	}
-	return chain.StreamOf(roster.Seats[m.Seat], follower.Shard, m.To), m.Results, k.Authenticator.CheckSignature(c)
+	p.Epoch, p.Vouches = new(epoch.Certified), new(epoch.Vouches)
+	p.Epoch.Read(r)
+	p.Vouches.Read(r, nil)
+	p.Result = r.Bytes(maxResult)
+	p.Path.Read(r)
+	p.Request.ReadBody(r)
+	r.Fill(p.Salt[:])
 }

@@ -1,106 +1,121 @@
 package evidence
 
 import (
-	"quayside.example/ledgerwatch/chain"
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/keys"
-	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A Segment is a run of entries from a checkpoint, or from a blank opening, up
-// to an authenticator. Entries that hash to that authenticator are signed by its
-// server, whoever assembled them. As a file it claims to be a deviation.
+// Whatever convicts must fit in a file and be cheap to judge, since anybody may send a member a supposed proof.
+// The reference takes a checkpoint at half of these bounds or sooner, so a rogue cannot hide behind them.
+const (
+	MaxSegment = 16 << 20                 // bytes in a segment's encoding
+	MaxEntries = 2 * reference.MaxSegment // entries in a segment
+
+	maxNodes = 1 << 16
+)
+
+// ErrTooLarge is wrapped by the errors for evidence that is beyond the bounds.
+var ErrTooLarge = errors.New("it is larger than evidence may be")
+
+// A Segment is all that the reference needs to run an entry, from a checkpoint before it.
+//
+// It discloses the writes since that checkpoint and the reads of the last entry: their keys, clients, times, conditions and
+// sizes. It also discloses the hashed keys and the revisions of some neighbours in the trie. It has no value, and no salt.
+//
+//	segment = checkpoint, list of abridged entries, entry, list of the trie's nodes as strings
 type Segment struct {
-	Prev       wire.Hash // the chain's hash before the first entry
-	Entries    [][]byte
-	End        chain.Authenticator
-	ProofNodes [][]byte // trie nodes, which the state roots bind
-	Full       *Full    // only the server itself can add this
+	From   reference.Checkpoint
+	Passed []*reference.Entry // those between the checkpoint and Last, which may be abridged
+	Last   *reference.Entry
+	Nodes  [][]byte // just those that the replay needs, in the order in which it does
 }
 
-// Full is what turns a segment into its self-contained form: the signatures that were kept
-// beside the entries, and the server's own signature on all of it.
-type Full struct {
-	Senders []Sender // one for each receive entry
-	// Handover is present if the segment opens a stream that continues
-	// another. It is on that other's last entry, so that it can be audited too.
-	Handover  *chain.Authenticator
-	Signature keys.Signature
+// NewSegment builds the segment from a checkpoint to the entry of a vouch. The source has the nodes under that checkpoint's root.
+func NewSegment(c *charter.Checker, from reference.Checkpoint, to *epoch.Vouch, l Entries, nodes trie.Source) (*Segment, error) {
+	if from.Index >= to.Point.Index || nodes == nil && from.Root != trie.Empty {
+		return nil, fmt.Errorf("a state root before entry %d: %w", to.Point.Index, ErrLacking)
+	}
+	var entries []*reference.Entry
+	if _, err := walkBack(l, to.Point, from.Index, MaxEntries, func(e *reference.Entry) { entries = append(entries, e) }); err != nil {
+		return nil, err
+	}
+	s, recorder := &Segment{From: from, Last: entries[0], Passed: entries[1:]}, trie.NewRecorder(nodes)
+	slices.Reverse(s.Passed)
+	if _, err := s.run(c, to.Shard, recorder); errors.Is(err, trie.ErrMissing) {
+		return nil, fmt.Errorf("%w: %w", ErrLacking, err)
+	} else if err != nil {
+		return nil, err
+	}
+	if s.Nodes = recorder.ProofNodes(); len(s.append(nil)) > MaxSegment {
+		return nil, ErrTooLarge
+	}
+	return s, nil
 }
 
-// A Sender completes the authenticator that a receive entry claims.
-type Sender struct {
-	Path      chain.Path
-	Signature keys.Signature
+// replay returns the outcome of the entry that a vouch names, if the segment leads to it.
+func (s *Segment) replay(c *charter.Checker, to *epoch.Vouch) (*reference.Outcome, error) {
+	// The hashes come first, so that an entry which nobody has signed costs no work, and cannot ask for a newer charter.
+	end := to.Point
+	for _, e := range slices.Backward(append(slices.Clip(s.Passed), s.Last)) {
+		if e.Point() != end {
+			return nil, errors.New("the entries do not lead to the ledger that the vouch names")
+		}
+		end = e.Before()
+	}
+	state, err := trie.Open(s.Nodes)
+	if err != nil {
+		return nil, err
+	}
+	recorder := trie.RecordOpened(state)
+	o, err := s.run(c, to.Shard, recorder)
+	if err == nil && !slices.EqualFunc(s.Nodes, recorder.ProofNodes(), bytes.Equal) {
+		return nil, errors.New("it has parts of the state that the replay does not need")
+	}
+	return o, err
 }
 
-// SenderOf returns what is kept of the authenticator that a message came with.
-func SenderOf(a chain.Authenticator) *Sender { return &Sender{Path: a.Path, Signature: a.Signature} }
-
-// Append appends the sender's encoding.
-func (s *Sender) Append(b []byte) []byte { return append(s.Path.Append(b), s.Signature[:]...) }
-
-// Read decodes the sender.
-func (s *Sender) Read(r *wire.Reader) { s.Path.Read(r); r.Fill(s.Signature[:]) }
-
-func (f *Full) appendBody(b []byte) []byte {
-	return appendOptional(wire.AppendList(b, f.Senders, (*Sender).Append), f.Handover, (*chain.Authenticator).Append)
+func (s *Segment) run(c *charter.Checker, shard charter.Shard, state trie.State) (*reference.Outcome, error) {
+	m, err := reference.Open(c, shard, state, s.From)
+	if err != nil {
+		return nil, err
+	}
+	for _, e := range s.Passed {
+		if err := m.Pass(e); err != nil {
+			return nil, err
+		}
+	}
+	return m.Run(s.Last)
 }
 
-// Kind returns KindDeviation.
-func (*Segment) Kind() Kind { return KindDeviation }
-
-// Append appends the segment's encoding.
-func (s *Segment) Append(b []byte) []byte {
-	b = wire.AppendStrings(append(b, s.Prev[:]...), s.Entries)
-	b = wire.AppendStrings(s.End.Append(b), s.ProofNodes)
-	return appendOptional(b, s.Full, func(f *Full, b []byte) []byte { return append(f.appendBody(b), f.Signature[:]...) })
+// agrees reports whether a vouch gives just that outcome.
+func agrees(v *epoch.Vouch, o *reference.Outcome) bool {
+	return v.Results == o.Root && v.Checkpoint == o.Checkpoint
 }
 
-// Read decodes the segment.
-func (s *Segment) Read(r *wire.Reader) {
-	before := len(r.Rest())
-	s.Prev = r.Hash()
-	s.Entries = r.Strings(MaxEntries, replica.MaxEntry)
-	s.End.Read(r)
-	s.ProofNodes = r.Strings(maxProofNodes, maxProofNode)
-	s.Full = readOptional(r, func(f *Full, r *wire.Reader) {
-		f.Senders = wire.ReadList(r, MaxEntries, (*Sender).Read)
-		f.Handover = readOptional(r, (*chain.Authenticator).Read)
-		r.Fill(f.Signature[:])
+func (s *Segment) append(b []byte) []byte {
+	b = wire.AppendList(s.From.Append(b), s.Passed, func(e **reference.Entry, b []byte) []byte { return (*e).AppendAbridged(b) })
+	return wire.AppendStrings(s.Last.Append(b), s.Nodes)
+}
+
+func (s *Segment) read(r *wire.Reader) {
+	size := len(r.Rest())
+	s.From.Read(r)
+	s.Passed = wire.ReadList(r, MaxEntries-1, func(e **reference.Entry, r *wire.Reader) {
+		*e = new(reference.Entry)
+		(*e).ReadAbridged(r)
 	})
-	if err := s.checkBounds(before - len(r.Rest())); r.Err() == nil && err != nil {
-		r.Fail(err.Error())
+	s.Last = new(reference.Entry)
+	s.Last.Read(r)
+	s.Nodes = r.Strings(maxNodes, trie.MaxNodeSize)
+	if size-len(r.Rest()) > MaxSegment {
+		r.Fail("too large a segment")
 	}
-}
-
-// Accused returns the server whose log it claims to be.
-func (s *Segment) Accused() charter.ID { return s.End.Stream.Server }
-
-// First returns the position of the first entry.
-func (s *Segment) First() uint64 { return s.End.Position + 1 - uint64(len(s.Entries)) }
-
-// StartsBlank reports whether the segment begins where a replica has no state: at the very
-// beginning of a chain, or at a blank opening.
-func (s *Segment) StartsBlank() bool {
-	if s.First() == 1 && s.Prev == (wire.Hash{}) {
-		return true
-	}
-	if len(s.Entries) == 0 || replica.KindOf(s.Entries[0]) != replica.KindOpen {
-		return false
-	}
-	in, err := replica.ParseInput(s.Entries[0])
-	return err == nil && in.Blank()
-}
-
-// fullDigest is what the self-contained segment's signature covers. The authenticator stands
-// for the entries.
-func (s *Segment) fullDigest() wire.Hash {
-	return wire.Sum(s.Full.appendBody(wire.AppendCount(s.End.Append(nil), len(s.Entries))))
-}
-
-// SignFull signs the self-contained segment, whose other fields are set.
-func (s *Segment) SignFull(signer chain.Signer) {
-	s.Full.Signature = signer.Sign(keys.ForSegment, s.fullDigest())
 }

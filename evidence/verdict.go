@@ -3,194 +3,158 @@ package evidence
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
-	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
 )
-
-// A Proof is a *Fork or a *Segment.
-type Proof interface {
-	Item
-	// Accused returns the server that it claims to convict, which may be no member.
-	Accused() charter.ID
-	// Convict returns the guilt that is proven, or why none is.
-	Convict(c *chain.Checker) (*Guilt, error)
-}
-
-// Guilt says who did what.
-type Guilt struct {
-	Stream   chain.Stream
-	Position uint64
-	After    string // the last input before, if there is one
-	Signed   string // what the server signed
-	Required string // what the rules required
-}
 
 // A Verdict is the judgement on a genuine file.
 type Verdict struct {
-	Kind   Kind
-	Server charter.ID // whom the file is about
-	Guilt  *Guilt     // nil unless guilt is proven
-	// Open is set for a challenge that is not settled.
-	Open bool
-	// Alone is set for a reply that only one server has signed, which is no receipt.
-	Alone bool
-	// Timeline is set for a history.
-	Timeline *Timeline
-	Text     string // the verdict in plain words
+	Kind     Kind
+	Server   charter.ID    // whom the file is about; for a receipt or a history, the leader
+	Guilt    *Guilt        // nil unless guilt is proven
+	Open     bool          // it is a challenge that is not settled
+	Timeline *Timeline     // of a history
+	Values   []StoredValue // those that a receipt or a history shows its key to have had, oldest first
+	Text     string        // the verdict in plain words
 }
 
-// Judge gives the verdict on an evidence file. answer is nil, or the file of an
-// answer to the challenge in the first. After the first page of a history, it and
-// more are the pages that follow, in order. An error means that the evidence is
-// invalid, unless it wraps [replica.ErrUnknownRules] or [replica.ErrUnknownCharter].
-func Judge(c *charter.Charter, file, answer []byte, more ...[]byte) (*Verdict, error) {
+// A StoredValue is one that a key had at a revision. Nobody has signed its salt, which may be unknown.
+// So a match proves what the data was, but a failure to match proves nothing.
+type StoredValue struct {
+	Revision uint64
+	Digest   wire.Hash
+	Salt     Salt
+}
+
+// Matches reports whether the salt and that data have the digest.
+func (v *StoredValue) Matches(data []byte) bool {
+	return reference.NewValue(v.Salt, data).Digest() == v.Digest
+}
+
+// IsUndecided reports whether an error of this package leaves open whether the evidence is valid: it takes a newer
+// charter, or another program, to tell.
+func IsUndecided(err error) bool {
+	causes := []error{charter.ErrEarly, reference.ErrUnknownCharter, reference.ErrUnknownRules, ErrUnknownItem, ErrSecondDesign}
+	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
+}
+
+// Judge gives the verdict on an evidence file. A challenge may be followed by its answer, and the first page of a
+// history by the later ones, in order. An error means that the evidence is invalid, unless it [IsUndecided].
+func Judge(c *charter.Charter, file []byte, more ...[]byte) (*Verdict, error) {
 	item, c, err := Open(c, file)
 	if err != nil {
 		return nil, err
 	}
-	j := judge{chain.NewChecker(c)}
-	if h, ok := item.(*History); ok && answer == nil {
-		return j.history(h, nil)
-	} else if ok {
-		return j.history(h, append([][]byte{answer}, more...))
+	if kind := item.Kind(); len(more) > 0 && kind != KindChallenge && kind != KindHistory {
+		return nil, fmt.Errorf("only a challenge or a history takes a second file, and the first is of kind %s", kind)
 	}
-	if len(more) > 0 {
-		return nil, fmt.Errorf("only a history has more than two files, and the first is of kind %s", item.Kind())
-	}
-	if ch, ok := item.(*Challenge); ok {
-		return j.challenge(ch, answer)
-	}
-	if answer != nil {
-		return nil, fmt.Errorf("only a challenge has an answer, and the first file is of kind %s", item.Kind())
-	}
+	j := judge{charter.NewChecker(c)}
 	switch item := item.(type) {
 	case Proof:
 		return j.proof(item)
 	case *Receipt:
 		return j.receipt(item)
+	case *History:
+		return j.history(item, more)
+	case Demand:
+		return j.challenge(item, more)
 	case *Loss:
 		return j.loss(item)
 	}
 	return nil, errors.New("this is an answer: give the challenge's file first, and then this one")
 }
 
-type judge struct{ *chain.Checker }
+type judge struct{ *charter.Checker }
 
-func (j judge) name(id charter.ID) string {
-	m := j.Charter().Member(id)
-	return fmt.Sprintf("%s of firm %s", m.Name, j.Charter().FirmName(m.Firm))
-}
+func (j judge) name(id charter.ID) string { return describeMember(j.Charter(), id) }
 
 func (j judge) proof(p Proof) (*Verdict, error) {
 	g, err := p.Convict(j.Checker)
 	if err != nil {
 		return nil, err
 	}
-	text := fmt.Sprintf("GUILTY: server %s, by a %s.\nAt position %d of %s,\n", j.name(g.Stream.Server), p.Kind(), g.Position, g.Stream.Describe(j.Charter()))
+	text := fmt.Sprintf("GUILTY: server %s, by a %s.\nAs incarnation %s, at %s,\n", j.name(g.Server), p.Kind(), g.Incarnation, g.Where)
 	if g.After != "" {
 		text += "  after:              " + g.After + "\n"
 	}
 	text += "  it signed:          " + g.Signed + "\n  the rules required: " + g.Required
-	return &Verdict{Kind: p.Kind(), Server: g.Stream.Server, Guilt: g, Text: text}, nil
+	return &Verdict{Kind: p.Kind(), Server: g.Server, Guilt: g, Text: text}, nil
 }
 
 func (j judge) receipt(p *Receipt) (*Verdict, error) {
-	reply, err := p.Check(j.Checker)
+	result, err := p.Open(j.Checker)
 	if err != nil {
 		return nil, err
 	}
-	a := &p.Authenticator
-	signed := fmt.Sprintf("Server %s signed, at position %d of %s,\n  %s", j.name(a.Stream.Server),
-		a.Position, a.Stream.Describe(j.Charter()), replica.Describe(j.Charter(), a.Stream.Shard, p.Entry))
-	text := "A genuine reply with one signature, which is no receipt and proves no guilt.\n" + signed
-	if p.Ack != nil {
-		second := &p.Ack.Authenticator
-		text = fmt.Sprintf("A genuine receipt, which proves no guilt.\n%s\nServer %s signed for that result too, at position %d of %s.",
-			signed, j.name(second.Stream.Server), second.Position, second.Stream.Describe(j.Charter()))
+	q, signers := &p.Request, describeSeats(j.Charter(), &p.Epoch.Seats)
+	v := &Verdict{Kind: KindReceipt, Server: p.Epoch.Leader()}
+	v.Text = fmt.Sprintf("A genuine receipt, which proves no guilt.\nServers %s, %s and %s signed %s, at %s by the shard's clock.\n  request: %s\n  result:  %s",
+		signers[0], signers[1], signers[2], describeEntry(p.Vouches.Agreed()), result.Clock.Wall().Format(TimeLayout),
+		DescribeRequest(j.Charter(), q), describeResult(q, result))
+	switch {
+	case result.ShowsValue():
+		v.Values = []StoredValue{{result.Record.Revision, result.Record.Value, p.Salt}}
+	case q.Op == reference.Put && result.Changed() && !result.Repeated: // that a repeat has the same data is only its client's word
+		v.Values = []StoredValue{{result.Revision, q.Value, p.Salt}}
 	}
-	return &Verdict{Kind: KindReceipt, Server: a.Stream.Server, Alone: p.Ack == nil, Text: text + wholeDigests(reply)}, nil
-}
-
-// wholeDigests gives what a description abbreviates. Whoever chooses a value can find a second whose digest starts the same.
-func wholeDigests(reply *replica.Reply) (text string) {
-	if reply.Request.Op == replica.Put {
-		text += fmt.Sprintf("\nThe value in the request has the SHA-256 %x.", reply.Request.Value[:])
+	for _, value := range v.Values {
+		v.Text += fmt.Sprintf("\nThe value at revision %d has the salted SHA-256 %s.", value.Revision, value.Digest)
 	}
-	if reply.Record.Exists() {
-		text += fmt.Sprintf("\nThe value at revision %d has the SHA-256 %x.", reply.Record.Revision, reply.Record.Value[:])
-	}
-	return text
+	return v, nil
 }
 
 func (j judge) loss(l *Loss) (*Verdict, error) {
 	if err := l.Check(j.Checker); err != nil {
 		return nil, err
 	}
-	return &Verdict{Kind: KindLoss, Server: l.Stream.Server, Text: fmt.Sprintf(
-		"A genuine admission of loss, which is a fault but proves no guilt.\nServer %s has nothing beyond position %d of %s.",
-		j.name(l.Stream.Server), l.Kept, l.Stream.Describe(j.Charter()))}, nil
+	weight := "is a fault but proves no guilt"
+	if !l.IsFault() {
+		weight = "is no fault, as the server had not said that it had synced the entry"
+	}
+	text := fmt.Sprintf("A genuine admission of loss, which %s.\nServer %s has lost %s.", weight, j.name(l.Server()), describeEntry(&l.Vouch.Vouch))
+	return &Verdict{Kind: KindLoss, Server: l.Server(), Text: text}, nil
 }
 
-func (j judge) challenge(ch *Challenge, answerFile []byte) (*Verdict, error) {
+func (j judge) challenge(ch Demand, answers [][]byte) (*Verdict, error) {
 	if err := ch.Check(j.Checker); err != nil {
 		return nil, err
 	}
-	v := &Verdict{Kind: KindChallenge, Server: ch.Accused, Open: true}
-	if answerFile == nil {
-		v.Text = "OPEN: a valid challenge with no answer. Silence proves no guilt.\n" + j.demand(ch)
+	v := &Verdict{Kind: KindChallenge, Server: ch.Accused()}
+	if len(answers) == 0 {
+		v.Open, v.Text = true, "OPEN: a valid challenge with no answer. Silence proves no guilt.\n"+j.demand(ch)
 		return v, nil
 	}
-	item, c, err := Open(j.Charter(), answerFile)
+	settlement, err := j.answer(ch, answers)
 	if err != nil {
 		return nil, fmt.Errorf("the answer: %w", err)
 	}
-	j.Learn(c)
-	answer, ok := item.(*Answer)
-	if !ok {
-		return nil, fmt.Errorf("the second file is of kind %s, not an answer", item.Kind())
-	}
-	outcome, err := answer.Settle(j.Checker, ch)
-	if err != nil {
-		return nil, fmt.Errorf("the answer: %w", err)
-	}
-	if outcome.Proof != nil {
-		return j.proof(outcome.Proof)
-	}
-	v.Open, v.Text = false, fmt.Sprintf("CLEARED: server %s answered the challenge, with %s.\n%s", j.name(ch.Accused), j.means(answer), j.demand(ch))
+	v.Text = fmt.Sprintf("CLEARED: server %s answered the challenge, with %s.\n%s", j.name(v.Server), settlement.Means, j.demand(ch))
 	return v, nil
 }
 
-func (j judge) demand(ch *Challenge) string {
-	text := fmt.Sprintf("%s challenged server %s, on shard %d,\n", j.name(ch.Origin), j.name(ch.Accused), ch.Shard)
-	if a := ch.Audit; a != nil {
-		text += fmt.Sprintf("  to show its log after position %d, on the way to its own seal on position %d", a.From, a.Target.Position)
-	} else {
-		text += "  to log " + replica.Describe(j.Charter(), ch.Shard, ch.Send.Entry)
+func (j judge) answer(ch Demand, files [][]byte) (Settlement, error) {
+	item, err := Decode(j.Charter().Union(), files[0])
+	if err != nil {
+		return Settlement{}, err
 	}
+	if item.Kind() != KindAnswer || len(files) > 1 {
+		return Settlement{}, errors.New("a challenge must be followed by one answer, and nothing else")
+	}
+	return ch.SettledBy(j.Checker, item)
+}
+
+func (j judge) demand(ch Demand) string {
+	text := fmt.Sprintf("%s challenged server %s to %s", j.name(ch.Signers().Origin.Member), j.name(ch.Accused()), ch.asksFor())
 	var tried []string
-	for _, w := range ch.Tried {
+	for _, w := range ch.Signers().Tried {
 		tried = append(tried, j.name(w.Member))
 	}
 	if len(tried) > 0 {
-		text += "\nThese members signed that they delivered it and waited: " + strings.Join(tried, ", ")
+		text += ".\nThese members signed that they delivered it and waited: " + strings.Join(tried, ", ")
 	}
 	return text + "."
-}
-
-func (j judge) means(a *Answer) string {
-	switch {
-	case a.Logged != nil:
-		return fmt.Sprintf("the entry that logs it, at position %d", a.Logged.Position)
-	case a.Segment != nil && a.Loss != nil:
-		return fmt.Sprintf("positions %d to %d of its log, which replay cleanly, and an admission that it lost the rest",
-			a.Segment.First(), a.Segment.End.Position)
-	case a.Segment != nil:
-		return fmt.Sprintf("positions %d to %d of its log, which replay cleanly", a.Segment.First(), a.Segment.End.Position)
-	case a.Loss != nil:
-		return "an admission of loss"
-	}
-	return fmt.Sprintf("the releases of %s and %s", j.name(a.Releases[0].Member), j.name(a.Releases[1].Member))
 }

@@ -45,11 +45,11 @@ The trial found the first six, and reading the source the others.
 | A restart just after the write-ahead log has rotated hides a chain's first height; a torn record makes the library rewrite the file in place | A filler record, and truncation |
 | Each stop leaks two goroutines and a ticker; gossip outlives the database | They are reached by reflection and ended; a closed database reads as empty |
 
-Several of these rest on how this version is written. Read `next/internal/council/comet` against the source before any upgrade.
+Several of these rest on how this version is written. Read `internal/council/comet` against the source before any upgrade.
 
 ## Figures
 
-`LEDGERWATCH_MEASURE=1 go test -v -run Measure ./next/internal/council`. Eight councillors as processes, and the eight servers that the test plays, all share four cores and one disk of a busy machine, on loopback.
+`LEDGERWATCH_MEASURE=1 go test -v -run Measure ./internal/council`. Eight councillors as processes, and the eight servers that the test plays, all share four cores and one disk of a busy machine, on loopback.
 Both closers send each proposal to every councillor, with 64 statements to a seal. The time runs until every certified epoch has come back and been checked. Each cell is the median and the worst of 12, in ms.
 
 | Proposals | All alive | One killed | Two killed | Two paused |

@@ -2,7 +2,7 @@
 
 > **Current.**
 
-The third design's client is `next/internal/session`. A receipt is final, so all that is left to decide is when to send a call, and where.
+The third design's client is `internal/session`. A receipt is final, so all that is left to decide is when to send a call, and where.
 
 ## The problem
 

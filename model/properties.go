@@ -1,212 +1,187 @@
 package model
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
-// acceptResults gives clients the receipts that an acknowledgement completes.
-//
-// A read returns every record. So the history is linearizable exactly if all results are prefixes of one
-// list, and each read includes what had been accepted when it was sent. Clients accept each receipt at the
-// first moment that it exists, which is the hardest case.
-func (r *run) acceptResults(m *message) {
-	if !m.hasResults {
+// A property is one that README.md states, or a set of them.
+type property uint8
+
+const (
+	final property = 1 << iota
+	linearizable
+	blameless
+	durable
+	live
+	distinctEras
+
+	safe       = final | linearizable | blameless | durable | distinctEras
+	everything = safe | live
+)
+
+// A violation is a way to break a property.
+type violation uint8
+
+const (
+	none violation = iota
+	lost
+	split
+	stale
+	lie
+	fork
+	deviation
+	retraction
+	gone
+	deadEnd
+	repeatedRevision
+	appliedTwice
+)
+
+var violations = [...]struct {
+	breaks property
+	text   string
+}{
+	lost:             {final, "an accepted value is missing from a later base or ledger"},
+	split:            {linearizable, "accepted values lie on two branches"},
+	stale:            {linearizable, "a read is stale"},
+	lie:              {linearizable, "a false result is accepted"},
+	fork:             {blameless, "an honest process is proved to have forked"},
+	deviation:        {blameless, "an honest process is proved to have given a false result"},
+	retraction:       {blameless, "an honest process is proved to have gone back on its word"},
+	gone:             {durable, "an accepted write cannot be rebuilt"},
+	deadEnd:          {live, "the shard can never serve again"},
+	repeatedRevision: {distinctEras, "one revision names two accepted writes"},
+	appliedTwice:     {distinctEras, "one request is applied in two eras"},
+}
+
+func (p property) String() string {
+	var names []string
+	for i, name := range [...]string{"final", "linearizable", "blameless", "durable", "live", "distinct eras"} {
+		if p>>i&1 != 0 {
+			names = append(names, name)
+		}
+	}
+	return strings.Join(names, ", ")
+}
+
+func (w *world) failIf(bad bool, v violation) {
+	if bad && w.violation == none && w.check&violations[v].breaks != 0 {
+		w.violation = v
+	}
+}
+
+// verdict adds the one check that is too slow to make at every step.
+func (w *world) verdict() violation {
+	if w.violation == none && w.check&live != 0 && !w.hasWayOut() {
+		return deadEnd
+	}
+	return w.violation
+}
+
+// judgeStatement takes a vouch or an answer about a ledger as evidence against the process that signs it.
+func (w *world) judgeStatement(p *process, l ledger) {
+	w.failIf(p.said&w.forks[l] != 0, fork)
+	w.failIf(p.signedSuccessor, retraction)
+	w.failIf(w.without(ownRoot) && w.isFull(p) && p.disk.corrupt, deviation)
+}
+
+// settle follows each step. It does all that is most dangerous when done at once: nonces, claims to be full,
+// receipts and acceptance. It reports whether the state is within the scenario's assumptions.
+func (w *world) settle() bool {
+	var accepted versions // in the epochs so far
+	for number := range w.last + 1 {
+		e := &w.epochs[number]
+		before := accepted[w.history(e)]
+		w.settleMembers(number, before)
+		w.collect(e)
+		w.failIf(!w.extends(e.base, before), lost)
+		accepted[w.history(e)] = max(before, e.accepted)
+		if w.isOver(number) && !w.without(keepNumber) {
+			e.forget()
+		}
+	}
+	w.checkDurable()
+	w.compareEras()
+	w.countHurt()
+	return w.hurt.size() <= w.maxHurt && (!w.roguesApart || w.roguesIn(&w.epochs[w.last]) < 2)
+}
+
+func (w *world) settleMembers(number uint8, acceptedBefore ledger) {
+	e := &w.epochs[number]
+	for seat, m := range e.seats {
+		claimsFull := w.isRogue(m) && number == w.last
+		if p := w.processOf(m); p != nil && p.disk.epoch == number {
+			w.failIf(!w.extends(p.head, acceptedBefore), lost)
+			w.release(p, e, seat)
+			claimsFull = w.isFull(p)
+		}
+		if claimsFull && w.deletes && number > 0 {
+			e.full = e.full.with(uint8(seat))
+		}
+	}
+}
+
+// isOver reports whether no honest member can speak in an epoch again.
+func (w *world) isOver(number uint8) bool {
+	for _, m := range w.epochs[number].seats {
+		if p := w.processOf(m); p != nil && p.disk.epoch <= number {
+			return false
+		}
+	}
+	return number < w.last
+}
+
+// forget drops the detail of an epoch that is over, so that more states are alike.
+func (e *epoch) forget() {
+	if e.seats[leader].incarnation == forgotten {
 		return
 	}
-	written, read := m.log.records(), m.log.upTo(m.read).records()
-	if r.telling {
-		r.story += "  a client accepts writes " + written.String() + " and a read of " + read.String() + "\n"
+	kept := epoch{seats: e.seats, base: e.base, accepted: e.accepted, era: e.era}
+	if e.full == allSeats {
+		kept.full = allSeats
 	}
-	ordered := written.extends(r.accepted) || r.accepted.extends(written)
-	switch {
-	case written.has(madeUp):
-		r.broken = NothingMadeUp
-	case r.forkIsProvable(), r.onlyConfirmedCounts():
-	case !ordered || !read.extends(m.accepted):
-		r.broken = Linearizable
-	case written.extends(r.accepted):
-		r.accepted = written
+	for seat := range kept.seats {
+		kept.seats[seat].incarnation = forgotten
+	}
+	slices.SortFunc(kept.seats[:], byServer)
+	*e = kept
+}
+
+func (w *world) checkDurable() {
+	var synced, frozen set
+	for p := range w.eachProcess {
+		synced |= p.disk.entries
+		frozen |= p.disk.frozen
+	}
+	current := w.history(&w.epochs[w.last])
+	for history, newest := range w.newest {
+		kept := synced
+		if history < int(current) {
+			kept |= frozen
+		}
+		w.failIf(newest != empty && !kept.covers(w.prefixes[newest]), gone)
 	}
 }
 
-// finishStep certifies what may be, and confirms what every honest holder has committed. A rogue confirms anything.
-func (r *run) finishStep() {
-	r.useOutsider = false
-	r.certify()
-	r.noteRefills()
-	r.confirm(r.honestHolders())
-	r.confirmSingly()
-	if r.moved && r.Rivals { // for a client that has not heard of the move
-		r.confirm([]process{first, second})
-	}
-	r.tidy()
-}
-
-func (r *run) confirm(holders []process) {
-	log := r.replicas[holders[0]].log
-	everywhere := log.length()
-	for _, p := range holders {
-		everywhere = min(everywhere, r.replicas[p].commit, log.shared(r.replicas[p].log))
-	}
-	r.passConfirm(log.upTo(everywhere).records())
-}
-
-func (r *run) passConfirm(records raftLog) {
-	if records == r.confirmed || r.confirmed.extends(records) || !r.mayConfirm() {
+// countHurt keeps track of the faulty servers, if the scenario bounds them.
+func (w *world) countHurt() {
+	if w.maxHurt == 0 {
+		w.hurt = 0
 		return
 	}
-	if r.telling {
-		r.story += "  Confirm passes for " + records.String() + "\n"
-	}
-	if records.extends(r.confirmed) {
-		r.confirmed = records
-	} else {
-		r.confirmedRival = r.Snapshots
-	}
-}
-
-// judge checks the properties that are about a state, and not about a step.
-func (r *run) judge() {
-	if r.certifiedTwice {
-		r.broken = OneMove
-		return
-	}
-	kept := false
-	for _, p := range r.honestHolders() {
-		kept = kept || r.replicas[p].log.records().extends(r.confirmed) || r.asideOf(p).log.records().extends(r.confirmed)
-		if r.has(NoRuleE) && r.hasUnanswerableChallenge(p) {
-			r.tell(p, "is challenged for an entry that it no longer has")
-			r.broken = AlwaysClearing
-			return
+	whole := true
+	for _, m := range w.epochs[w.last].seats {
+		if w.isRogue(m) {
+			w.hurt = w.hurt.with(m.server)
 		}
+		p := w.processOf(m)
+		whole = whole && p != nil && p.disk.epoch == w.last && w.isFull(p)
 	}
-	if r.confirmedRival || !kept && !r.lossesClashed {
-		r.broken = ConfirmedKept
-		return
+	if whole {
+		w.hurt = 0
 	}
-	r.heal()
-}
-
-// hasUnanswerableChallenge reports whether a peer has verified an entry that is not in a server's history.
-// Only an admission of loss can answer a challenge for it.
-func (r *run) hasUnanswerableChallenge(p process) bool {
-	for _, witness := range r.honestHolders() {
-		known := &r.replicas[witness].peers[r.replicas[p].seat]
-		if known.hears.incarnation != 0 && !known.verified.has(p) {
-			return true
-		}
+	if p := &w.processes[twin]; p.running {
+		w.hurt = w.hurt.with(p.server)
 	}
-	return false
-}
-
-// heal checks that the shard serves again if the faults stop here and the rogue falls silent.
-// Whichever honest replica can then be elected must serve every confirmed write.
-func (r *run) heal() {
-	calm := *r
-	calm.delayed = message{}
-	if r.telling {
-		calm.story += "From here on the network is perfect, and any rogue is silent.\n"
-	}
-	if !calm.convicted && calm.forkIsProvable() {
-		calm.convict()
-	}
-	holders := r.honestHolders()
-	for _, p := range holders {
-		if me := &calm.replicas[p]; me.status == retired {
-			calm.openIntact(p, me.stream.number+1)
-		}
-		if calm.moved && calm.replicas[p].roster == 0 {
-			calm.adoptMove(p)
-		}
-	}
-	plannedStop := calm.needNoRogue()
-	joined := calm.joinAll()
-	twoFaults := r.lossesClashed || r.Rogue && r.losses+r.reminders > 0
-	grantWithheld := r.Rogue && !calm.convicted && !joined && !plannedStop
-	moveUncertified := r.Rogue && slices.ContainsFunc(holders, calm.awaitsRogue)
-	mayWait := twoFaults || grantWithheld || moveUncertified // for an amendment
-
-	served := false
-	for _, nominee := range holders {
-		for _, voter := range holders {
-			if nominee == voter || !calm.mayAddress(nominee, voter) {
-				continue
-			}
-			n := calm
-			served = n.serves(nominee, voter) || served
-			if n.broken != "" {
-				r.broken, r.story = n.broken, n.story
-				return
-			}
-		}
-	}
-	switch {
-	case calm.broken != "":
-		r.broken, r.story = calm.broken, calm.story
-	case !mayWait && (!served || !joined):
-		for _, p := range holders {
-			if me := &calm.replicas[p]; r.telling {
-				calm.tell(p, "ends with log %v and floor %v (holds its grants: %t)", me.log, me.floor, me.serving())
-			}
-		}
-		r.broken, r.story = ServesAgain, calm.story
-	}
-}
-
-// awaitsRogue reports whether a replica is bound to a move of the other honest seat, which only the rogue can complete.
-func (r *run) awaitsRogue(p process) bool {
-	me := &r.replicas[p]
-	return (me.parted() != noSeat || me.marked()) && me.committed().vacates() != thirdSeat
-}
-
-// needNoRogue reports whether one of two honest holders serves, and the other has restarted after a farewell to it.
-func (r *run) needNoRogue() bool {
-	holders := r.honestHolders()
-	a, b := &r.replicas[holders[0]], &r.replicas[holders[1]]
-	return a.serving() && b.peers[a.seat].farewell || b.serving() && a.peers[b.seat].farewell
-}
-
-// joinAll has the honest holders ask one another for grants, and reports whether all end up with theirs.
-func (r *run) joinAll() bool {
-	const rounds = 6 // more than any state needs in which they do
-	for round := range rounds {
-		done := true
-		for _, p := range r.honestHolders() {
-			for _, to := range r.honestHolders() {
-				if p != to && r.needsToAsk(p, to) {
-					done = false
-					r.exchange(r.requestJoin(p, to))
-				}
-			}
-			done = done && r.replicas[p].serving()
-		}
-		if done {
-			return true
-		}
-		if r.Rogue && !r.convicted && (round > 0 || !r.Farewells) { // they wait for the rogue's grant
-			break
-		}
-	}
-	return false
-}
-
-// serves holds an election in a new term, and reports whether the two then commit one and the same log.
-func (r *run) serves(nominee, voter process) bool {
-	me, other := &r.replicas[nominee], &r.replicas[voter]
-	if !r.mayElect(nominee, me.log.last()) {
-		return false
-	}
-	r.exchange(r.campaign(nominee, voter, max(me.term, other.term)+1))
-	if me.status != leader {
-		return false
-	}
-	r.exchange(r.replicate(appendEntries, nominee, voter, me.log.length()))
-	if other.status == joining && r.joinAll() { // it gave up its log
-		r.exchange(r.replicate(appendEntries, nominee, voter, me.log.length()))
-	}
-	if me.committed() != me.log || other.log != me.log {
-		return false
-	}
-	if r.broken == "" && !me.log.records().extends(r.confirmed) {
-		r.broken = ConfirmedKept
-	}
-	return true
 }

@@ -1,240 +1,159 @@
 package model
 
-import "fmt"
-
-// A process is one running copy of the replica program, or a backup of one's disk.
-type process uint8
-
-const (
-	first     process = iota // A, always honest
-	second                   // B, always honest, and the leaver if there is only one move
-	third                    // C, or the rogue's first process
-	successor                // S, which takes the seat that a move vacates
-	spare                    // this slot and the next hold the rogue's copies, or an honest backup
-	processes = spare + 2
+import (
+	"cmp"
+	"fmt"
+	"math/bits"
 )
 
-// A processSet has a bit for each process.
-type processSet uint8
-
-const everyProcess processSet = 1<<processes - 1
-
-func only(p process) processSet         { return 1 << p }
-func (s processSet) has(p process) bool { return s&only(p) != 0 }
-
-type seat uint8
-
 const (
-	firstSeat seat = iota
-	secondSeat
-	thirdSeat
-	noSeat
+	maxServers, maxEpochs, maxSignatures = 5, 7, 4
+	// twin is the place among the processes for a second one of some server.
+	twin = maxServers
+
+	leader, noSeat = 0, -1
+
+	// No process draws these incarnations.
+	invented, forgotten = 7, 99
 )
 
-func remaining(a, b seat) seat { return 3 - a - b }
+// A group holds small numbers: servers, seats or incarnations.
+type group uint8
 
-// A stream is known by its number and its incarnation. Incarnations are random in the real
-// system. Here they are counted for each seat, and are only ever compared for equality.
-type stream struct{ number, incarnation uint8 }
+const allSeats group = 0b111
 
-func (s stream) String() string { return fmt.Sprintf("#%d%c", s.number, 'a'+s.incarnation-1) }
+func (g group) has(n uint8) bool { return g>>n&1 != 0 }
 
-type status uint8
+func (g group) with(n uint8) group { return g | 1<<n }
 
-const (
-	absent   status = iota
-	backedUp        // a copy of a disk, which does not run
-	joining         // waits for its two join grants
-	follower
-	candidate
-	leader
-	retired // has said farewell, and is yet to open its next stream
-	stopped
-)
+func (g group) size() int { return bits.OnesCount8(uint8(g)) }
 
-// A replica is the state of one process.
-type replica struct {
-	status status
-	seat   seat
-	roster uint8 // 1 once it has heard of the move
+// A member is one process of a server.
+type member struct{ server, incarnation uint8 }
 
-	stream     stream
-	line       stream // the blank opening that its line began with
-	lineJoined bool   // some stream of this line has held both grants
-	lostData   bool
+func (m member) String() string { return fmt.Sprintf("%c%d", 'A'+m.server, m.incarnation) }
 
-	term   uint8
-	vote   seat
-	log    raftLog
-	commit uint8
-	floor  point
+func byServer(a, b member) int { return cmp.Compare(a.server, b.server) }
 
-	peers [3]peer
+// A disk is what a process has synced. Here and below, a ghost is known to the checker only.
+type disk struct {
+	entries      set    // there may be gaps among them
+	head         ledger // the base, or the last entry vouched for since
+	epoch        uint8  // the newest that it knows
+	incarnations group
+	heirOf       group // ghost: ended incarnations whose every synced write is here
+	corrupt      bool  // ghost: its records are false
+	knownOld     bool  // for this epoch
+	frozen       set   // kept for an operator, and never used
 }
 
-func (r *replica) running() bool      { return r.status == joining || r.serving() }
-func (r *replica) serving() bool      { return r.status >= follower && r.status <= leader }
-func (r *replica) committed() raftLog { return r.log.upTo(r.commit) }
+// A process is an honest one. A rogue has no state: it is taken to have signed
+// and to hold everything, and no step depends on its keeping quiet.
+type process struct {
+	member
+	disk             disk
+	head             ledger // ahead of the disk's by the entries that are not synced
+	running, stopped bool
 
-// A peer is what a replica knows of another seat.
-type peer struct {
-	hears   stream // the highest-numbered stream that it knows
-	line    stream // where that stream's line began
-	granted stream // the last stream that it gave a grant; only two drafts use it
-	acked   point  // the most that it has acknowledged to that seat
-	grant   grant  // from that seat, while it is joining
-	// farewell is set from a farewell that names this peer until the next stream has joined.
-	farewell bool
-
-	// verified stands for the last entry that it has replayed of that seat. The model keeps no positions
-	// or hashes. It keeps instead the processes whose history passes through that entry.
-	verified processSet
-	// forked is the branch.forked of that entry: the forks that it lies beyond.
-	forked processSet
-	// skipped is the forks that the replay began beyond, at a checkpoint that an outside witness had signed.
-	skipped processSet
+	// Ghosts: what a proof could quote.
+	signedSuccessor   bool
+	said, owes, bases set
 }
 
-// A grant is the content of a join grant.
-type grant struct {
-	issuer   stream
-	third    stream     // the stream that the issuer hears in the remaining seat
-	through  processSet // the last entry that it has verified there, as in peer.verified
-	forked   processSet // and as in peer.forked
-	term     uint8
-	floor    point
-	lostData bool
-	joined   bool // the issuer holds its own grants. It is noted only where a farewell needs it.
+// An epoch is a certified one, with all that its honest members have signed in it, by seat.
+type epoch struct {
+	seats        [3]member
+	vouched      [3]set
+	right, wrong [3]set // those vouches that have a true result, and a false one
+	released     [3]set // those whose nonce is revealed, or that need none
+	base         ledger
+	accepted     ledger // the longest that a client relies on
+	full         group  // the seats that have signed that they are full
+	era          uint8
 }
 
-// A world is one state of the search. It holds only bytes, so that it can be copied and hashed cheaply.
+func (e *epoch) seatOf(server uint8) int {
+	for seat := range e.seats {
+		if e.seats[seat].server == server {
+			return seat
+		}
+	}
+	return noSeat
+}
+
+func (e *epoch) has(server uint8) bool { return e.seatOf(server) != noSeat }
+
+// A signature is a closer's. It names only the base, and so stands for every choice of seats.
+type signature struct {
+	member
+	base  ledger
+	sound bool // ghost
+}
+
+// A state is all that changes. It has no pointers and no padding, so it is quick to copy and to hash.
+type state struct {
+	processes  [maxServers + 1]process
+	epochs     [maxEpochs]epoch
+	signatures [maxSignatures]signature // on successors of the last epoch, in order
+	signed     uint8                    // how many of those there are
+	last       uint8                    // the newest certified epoch
+	clients
+	faults
+	violation violation // the first
+	// silent is set while the search looks for a way out. Rogues then do nothing, and old messages are gone.
+	silent bool
+}
+
+// A world is a state with the search that it belongs to.
 type world struct {
-	replicas [processes]replica
-	branches [processes]branch
-	delayed  message
-
-	descents [2]descent // of the two honest replicas beside a rogue
-
-	incarnations [3]uint8 // how many each seat has used
-	convicted    bool     // the honest replicas hold a proof against the rogue
-
-	// certified holds, for each seat whose stayers have certified its move, the log up to the mark.
-	certified       [3]raftLog
-	certifiedTwice  bool // a stayer has certified two moves. The leaver of one could approve that, and the arbiter the other.
-	arbiterApproved bool
-	moved           bool // a move has its third signature, and so has taken effect
-	vacated         seat // by that move
-
-	waivedIn uint8 // the last term before the waiver, or 0 if there has been none
-
-	// What clients know.
-	accepted       raftLog // the most records that a receipt has shown
-	confirmed      raftLog // the most records that have passed Confirm
-	confirmedRival bool    // so have records that part from those
-
-	// What has been used of the bounds.
-	writes, restarts, losses, copies, openings uint8
-	reminders                                  uint8
-	repairing                                  processSet // lost a disk, and has not caught up with a leader
-	lossesClashed                              bool
+	*search
+	state
 }
 
-// A run is a world in the middle of a step. Steps branch by copying it.
-type run struct {
-	world
-	*Scenario
-	faults Faults
-	broken Property
+func (w *world) without(r *rule) bool { return w.off == r }
 
-	useOutsider bool // in this step the rogue offers a checkpoint that an outside witness has signed
-
-	telling bool // set only when a trace is written
-	story   string
+// quorum is n, or one less without the rule.
+func (w *world) quorum(n int, r *rule) int {
+	if w.without(r) {
+		return n - 1
+	}
+	return n
 }
 
-func (r *run) has(f Faults) bool { return r.faults&f != 0 }
+func (w *world) isRogue(m member) bool { return w.rogues.has(m.server) }
 
-func (r *run) isRogue(p process) bool { return r.Rogue && r.replicas[p].seat == thirdSeat }
-
-// holder returns the honest process that has a seat in a roster.
-func (r *run) holder(s seat, roster uint8) process {
-	if s == r.vacated && roster == 1 {
-		return successor
-	}
-	return process(s)
-}
-
-// honestHolders lists the honest processes that hold the shard now.
-func (r *run) honestHolders() []process {
-	holders := &[3]process{first, second, third}
-	if r.moved {
-		holders[r.vacated] = successor
-	}
-	if r.Rogue {
-		return holders[:2]
-	}
-	return holders[:]
-}
-
-// tell adds a line about a process to the trace. Callers with costly arguments check r.telling first.
-func (r *run) tell(p process, format string, args ...any) {
-	if r.telling {
-		r.story += fmt.Sprintf("%s%v %s\n", r.name(p), r.replicas[p].stream, fmt.Sprintf(format, args...))
-	}
-}
-
-func (r *run) name(p process) string {
-	if r.OldDisks && p == r.backup() {
-		return "backup"
-	}
-	if r.Rogue {
-		return [processes]string{"A", "B", "R", "S", "R'", "R''"}[p]
-	}
-	return [processes]string{"A", "B", "C", "S"}[p]
-}
-
-// backup returns the slot of an honest server's backup, which is after that of a rogue's one copy.
-func (r *run) backup() process { return spare + process(r.Copies) }
-
-// tidy erases what can no longer matter, so that states which differ only there count as one.
-func (r *run) tidy() {
-	for p := range processes {
-		me := &r.replicas[p]
-		if me.status == absent {
-			continue
-		}
-		if r.isRogue(p) && r.isSpent(p) {
-			*me = replica{status: stopped, seat: thirdSeat}
-			continue
-		}
-		if me.status == candidate && r.delayed.kind != voteRequest && r.delayed.kind != voteGranted {
-			me.status = follower // its request or the answer was lost
-		}
-		committed := me.log.pointAt(me.commit)
-		if me.floor <= committed {
-			me.floor = 0
-		}
-		for s := range me.peers {
-			other := &me.peers[s]
-			if other.acked <= committed {
-				other.acked = 0
-			}
-			if r.isRogue(p) {
-				other.verified = 0 // a rogue need not check anything
-			}
-			if !r.has(GrantNamesGranted | BlankKnowsNoNumbers) {
-				other.granted = stream{}
-			}
+// processOf returns nil if the member is a rogue, or has ended.
+func (w *world) processOf(m member) *process {
+	for _, i := range [...]uint8{m.server, twin} {
+		if p := &w.processes[i]; p.running && p.member == m {
+			return p
 		}
 	}
-	if r.forkIsProvable() {
-		r.accepted = raftLog{}
-		r.delayed.accepted = raftLog{}
+	return nil
+}
+
+func (w *world) eachProcess(yield func(*process) bool) {
+	for i := range w.processes {
+		if p := &w.processes[i]; p.running && !yield(p) {
+			return
+		}
 	}
-	if r.losses == r.Losses {
-		r.repairing = 0
+}
+
+func (w *world) epochOf(p *process) *epoch { return &w.epochs[p.disk.epoch] }
+
+func (w *world) holds(p *process) set { return p.disk.entries | w.beyond(p.head, p.disk.head) }
+
+func (w *world) isFull(p *process) bool { return w.holds(p).covers(w.prefixes[p.head]) }
+
+func (w *world) heldByHonest() (all set) {
+	for p := range w.eachProcess {
+		all |= w.holds(p)
 	}
-	if r.convicted {
-		r.forgetRogue()
-	}
+	return all
+}
+
+// isSound reports whether p is that member, or began after its end with all that it had synced.
+func (p *process) isSound(seated member) bool {
+	return p.running && p.server == seated.server && p.disk.heirOf.with(p.incarnation).has(seated.incarnation)
 }

@@ -15,14 +15,14 @@ type Editor interface {
 	Add(hash wire.Hash, n *Node) uint64
 	// Retire names a node that the new root lacks. The same Apply may have added it.
 	Retire(ref Ref)
-	// Displace names a record that was overwritten or deleted.
-	Displace(old *Record)
+	// Displace names an item that was overwritten or deleted.
+	Displace(old *Item)
 }
 
 // Apply returns the root that results from changes, which are sorted by key and
 // distinct. It loads the nodes on their paths and, where a branch shrinks to a
 // leaf, that branch's children.
-func Apply(e Editor, root Ref, changes []Record) (Ref, error) {
+func Apply(e Editor, root Ref, changes []Item) (Ref, error) {
 	if !ascending(changes) {
 		return Ref{}, errors.New("changes to a trie must be sorted by key and distinct")
 	}
@@ -30,25 +30,25 @@ func Apply(e Editor, root Ref, changes []Record) (Ref, error) {
 }
 
 // apply is Apply for the subtree at a path. It copies only the nodes that change.
-func apply(e Editor, ref Ref, at Path, changes []Record) (Ref, error) {
+func apply(e Editor, ref Ref, at Path, changes []Item) (Ref, error) {
 	if len(changes) == 0 {
 		return ref, nil
 	}
 	if ref.IsEmpty() {
-		records, _ := merge(e, nil, changes)
-		return build(e, at, records), nil
+		items, _ := merge(e, nil, changes)
+		return build(e, at, items), nil
 	}
 	n, err := load(e, ref, at)
 	if err != nil {
 		return Ref{}, err
 	}
 	if n.Children == nil {
-		records, changed := merge(e, n.Records, changes)
+		items, changed := merge(e, n.Items, changes)
 		if !changed {
 			return ref, nil
 		}
 		e.Retire(ref)
-		return build(e, at, records), nil
+		return build(e, at, items), nil
 	}
 
 	children, count := *n.Children, uint64(0)
@@ -71,47 +71,47 @@ func apply(e Editor, ref Ref, at Path, changes []Record) (Ref, error) {
 }
 
 // merge returns old with changes made, and whether that differs from old.
-func merge(e Editor, old, changes []Record) (records []Record, changed bool) {
-	records = make([]Record, 0, len(old)+len(changes))
+func merge(e Editor, old, changes []Item) (items []Item, changed bool) {
+	items = make([]Item, 0, len(old)+len(changes))
 	for _, c := range changes {
 		for len(old) > 0 && bytes.Compare(old[0].Key[:], c.Key[:]) < 0 {
-			records, old = append(records, old[0]), old[1:]
+			items, old = append(items, old[0]), old[1:]
 		}
 		if len(old) > 0 && old[0].Key == c.Key {
-			if old[0] == c {
+			if bytes.Equal(old[0].Value, c.Value) {
 				continue
 			}
 			e.Displace(&old[0])
 			old, changed = old[1:], true
 		}
-		if c.Revision != 0 {
-			records, changed = append(records, c), true
+		if len(c.Value) != 0 {
+			items, changed = append(items, c), true
 		}
 	}
-	return append(records, old...), changed
+	return append(items, old...), changed
 }
 
-// build makes the subtree of sorted records. They are distinct, so at most 16
+// build makes the subtree of sorted items. They are distinct, so at most 16
 // are left by MaxDepth.
-func build(e Editor, at Path, records []Record) Ref {
-	if len(records) == 0 {
+func build(e Editor, at Path, items []Item) Ref {
+	if len(items) == 0 {
 		return Ref{}
 	}
-	if len(records) <= LeafSize {
-		return add(e, &Node{Records: records, Count: uint64(len(records))})
+	if len(items) <= LeafSize {
+		return add(e, &Node{Items: items, Count: uint64(len(items))})
 	}
 	children := new([Fanout]Ref)
-	for i, part := range at.Split(records) {
-		// A copy, or one small leaf would keep all of records in memory.
-		children[i] = build(e, at.Child(i), append([]Record(nil), part...))
+	for i, part := range at.Split(items) {
+		// A copy, or one small leaf would keep all of items in memory.
+		children[i] = build(e, at.Child(i), append([]Item(nil), part...))
 	}
-	return add(e, &Node{Children: children, Count: uint64(len(records))})
+	return add(e, &Node{Children: children, Count: uint64(len(items))})
 }
 
-// collapse joins children that hold at most 16 records in all. Each is a leaf,
+// collapse joins children that hold at most 16 items in all. Each is a leaf,
 // since load compares counts and a branch has more.
 func collapse(e Editor, at Path, children *[Fanout]Ref) (Ref, error) {
-	var records []Record
+	var items []Item
 	for i, child := range children {
 		if child.IsEmpty() {
 			continue
@@ -120,10 +120,10 @@ func collapse(e Editor, at Path, children *[Fanout]Ref) (Ref, error) {
 		if err != nil {
 			return Ref{}, err
 		}
-		records = append(records, leaf.Records...)
+		items = append(items, leaf.Items...)
 		e.Retire(child)
 	}
-	return build(e, at, records), nil
+	return build(e, at, items), nil
 }
 
 func add(e Editor, n *Node) Ref {

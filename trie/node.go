@@ -1,10 +1,11 @@
-// Package trie commits to a shard's records with one hash, the root, and opens
-// parts of that commitment to a verifier. It does no I/O.
+// Package trie commits to a shard's state with one hash, the root, and opens
+// parts of that commitment to a verifier. It does no I/O. The state is a set of
+// items, each a hashed key and a small value whose meaning is package reference's.
 //
 // # Shape
 //
-// Records are placed by the nibbles of their hashed keys, high nibble first.
-// The records that share a path form a subtree. A subtree of 1 to 16 records is
+// Items are placed by the nibbles of their hashed keys, high nibble first.
+// The items that share a path form a subtree. A subtree of 1 to 16 items is
 // a leaf; a larger one is a branch with a child for each next nibble in use. So
 // the shape, and with it the root, depends on the contents alone.
 //
@@ -15,12 +16,12 @@
 //
 // In the shapes of package wire:
 //
-//	record = key[32] value[32] revision created version writer history[32]
-//	leaf   = 'L' list of 1 to 16 records, by ascending key, none at revision 0
+//	item   = key[32] value (a string of 1 to 256 bytes)
+//	leaf   = 'L' list of 1 to 16 items, by ascending key
 //	branch = 'B' present[2] then, for each child present: hash[32] count
 //
 // Bit i of present, read big-endian, says that child i exists. A count is the
-// number of records under that child; it lets a deletion see whether a branch
+// number of items under that child; it lets a deletion see whether a branch
 // has shrunk to a leaf without opening its other children. A node's hash is the
 // SHA-256 of its encoding. The root is the top node's hash, or [Empty].
 package trie
@@ -37,20 +38,26 @@ import (
 const (
 	// Fanout is the number of children that a branch can have.
 	Fanout = 16
-	// LeafSize is the most records that a leaf holds.
+	// LeafSize is the most items that a leaf holds.
 	LeafSize = 16
 	// MaxDepth is the most nibbles in a node's path. Only 16 keys share 63
 	// nibbles, so a node at that depth is a leaf.
 	MaxDepth = 63
+	// MaxValue is the most bytes in an item's value.
+	MaxValue = 256
 	// MaxNodeSize bounds a node's encoding. A full leaf is the largest.
-	MaxNodeSize = 2 + LeafSize*(3*len(wire.Hash{})+3*binary.MaxVarintLen64+binary.MaxVarintLen32)
+	MaxNodeSize = leafHead + LeafSize*(itemHead+MaxValue)
+
+	leafHead      = 2                    // the tag and the count
+	itemHead      = len(wire.Hash{}) + 2 // the key and the value's length, at most
+	maxBranchSize = 3 + Fanout*(len(wire.Hash{})+8)
 
 	maxCount  = 1 << 56 // keeps sums of counts far from overflow
 	leafTag   = 'L'
 	branchTag = 'B'
 )
 
-// Empty is the root of the trie without records: all zeros.
+// Empty is the root of the trie without items: all zeros.
 var Empty wire.Hash
 
 var (
@@ -61,42 +68,22 @@ var (
 	ErrShape = errors.New("not the shape of a trie")
 )
 
-// A Record is what the state holds for one key. A key that has been deleted keeps a
-// tombstone, which has only Key, Revision, History and, under later rules, Writer.
-type Record struct {
-	Key      wire.Hash // the digest of the key
-	Value    wire.Hash // the digest of the value
-	Revision uint64    // the index of the last write; 0 means no record or, in a list of changes, remove it
-	Created  uint64    // the index of the write that created the key
-	Version  uint64    // the number of writes since then, that one included
-	Writer   uint32    // the client that wrote last
-	History  wire.Hash // the hash of the version that the last write left
+// An Item is what the state holds under one key. Nobody changes its value's bytes.
+type Item struct {
+	Key   wire.Hash
+	Value []byte // empty only in a list of changes, where it removes the item
 }
 
-// Exists reports whether the key has a value: the record is neither zero nor a tombstone.
-func (c *Record) Exists() bool { return c.Version != 0 }
+// Append appends the item's encoding.
+func (c *Item) Append(b []byte) []byte { return wire.AppendBytes(append(b, c.Key[:]...), c.Value) }
 
-// Deleted reports whether the record is a tombstone.
-func (c *Record) Deleted() bool { return c.Revision != 0 && c.Version == 0 }
+// Read decodes an item, whose value shares the reader's memory.
+func (c *Item) Read(r *wire.Reader) { *c = Item{Key: r.Hash(), Value: r.Bytes(MaxValue)} }
 
-// Append appends the record's encoding.
-func (c *Record) Append(b []byte) []byte {
-	b = append(append(b, c.Key[:]...), c.Value[:]...)
-	b = wire.AppendUint(b, c.Revision)
-	b = wire.AppendUint(b, c.Created)
-	b = wire.AppendUint(b, c.Version)
-	return append(wire.AppendUint(b, c.Writer), c.History[:]...)
-}
+// Compare orders items by key.
+func Compare(a, b Item) int { return bytes.Compare(a.Key[:], b.Key[:]) }
 
-// Read decodes a record.
-func (c *Record) Read(r *wire.Reader) {
-	*c = Record{Key: r.Hash(), Value: r.Hash(), Revision: r.Uint(), Created: r.Uint(), Version: r.Uint(), Writer: r.Uint32(), History: r.Hash()}
-}
-
-// Compare orders records by key.
-func Compare(a, b Record) int { return bytes.Compare(a.Key[:], b.Key[:]) }
-
-func ascending(list []Record) bool {
+func ascending(list []Item) bool {
 	for i := 1; i < len(list); i++ {
 		if bytes.Compare(list[i-1].Key[:], list[i].Key[:]) >= 0 {
 			return false
@@ -108,26 +95,26 @@ func ascending(list []Record) bool {
 // A Ref names a subtree. The zero Ref is the empty one.
 type Ref struct {
 	Hash  wire.Hash
-	Count uint64 // records in the subtree; not needed in the Ref of a root
+	Count uint64 // items in the subtree; not needed in the Ref of a root
 	Place uint64 // where a store keeps the node; never hashed
 }
 
-// IsEmpty reports whether the subtree has no records.
+// IsEmpty reports whether the subtree has no items.
 func (r Ref) IsEmpty() bool { return r.Hash == Empty }
 
 // A Node is a leaf or a branch. It never changes once it has been hashed.
 type Node struct {
-	Records  []Record     // of a leaf
+	Items    []Item       // of a leaf
 	Children *[Fanout]Ref // of a branch; nil in a leaf
-	Count    uint64       // records at or under this node
+	Count    uint64       // items at or under this node
 }
 
 // Append appends the node's encoding.
 func (n *Node) Append(b []byte) []byte {
 	if n.Children == nil {
-		b = wire.AppendCount(append(b, leafTag), len(n.Records))
-		for i := range n.Records {
-			b = n.Records[i].Append(b)
+		b = wire.AppendCount(append(b, leafTag), len(n.Items))
+		for i := range n.Items {
+			b = n.Items[i].Append(b)
 		}
 		return b
 	}
@@ -143,6 +130,18 @@ func (n *Node) Append(b []byte) []byte {
 	return b
 }
 
+// sizeBound is at least the length of the node's encoding.
+func (n *Node) sizeBound() int {
+	if n.Children != nil {
+		return maxBranchSize
+	}
+	size := leafHead
+	for i := range n.Items {
+		size += itemHead + len(n.Items[i].Value)
+	}
+	return size
+}
+
 // Hash returns the digest of the node's encoding.
 func (n *Node) Hash() wire.Hash {
 	var buf [MaxNodeSize]byte
@@ -154,12 +153,12 @@ func (n *Node) Read(r *wire.Reader) {
 	*n = Node{}
 	switch r.Byte() {
 	case leafTag:
-		n.Records = wire.ReadList(r, LeafSize, func(c *Record, r *wire.Reader) {
-			if c.Read(r); c.Revision == 0 {
-				r.Fail("an absent record in a leaf")
+		n.Items = wire.ReadList(r, LeafSize, func(c *Item, r *wire.Reader) {
+			if c.Read(r); len(c.Value) == 0 {
+				r.Fail("an absent item in a leaf")
 			}
 		})
-		if n.Count = uint64(len(n.Records)); n.Count == 0 || !ascending(n.Records) {
+		if n.Count = uint64(len(n.Items)); n.Count == 0 || !ascending(n.Items) {
 			r.Fail("a leaf that is empty or out of order")
 		}
 	case branchTag:
@@ -184,7 +183,7 @@ func (n *Node) Read(r *wire.Reader) {
 	}
 }
 
-// Decode returns the node that b encodes.
+// Decode returns the node that b encodes, which keeps b.
 func Decode(b []byte) (*Node, error) {
 	n, r := new(Node), wire.NewReader(b)
 	n.Read(r)
@@ -198,11 +197,11 @@ func Decode(b []byte) (*Node, error) {
 func (n *Node) Check(ref Ref, at Path) error {
 	switch {
 	case at.Depth > 0 && n.Count != ref.Count:
-		return fmt.Errorf("%w: node %s has %d records where its parent counts %d", ErrShape, ref.Hash.Short(), n.Count, ref.Count)
+		return fmt.Errorf("%w: node %s has %d items where its parent counts %d", ErrShape, ref.Hash.Short(), n.Count, ref.Count)
 	case n.Children != nil && at.Depth >= MaxDepth:
 		return fmt.Errorf("%w: branch %s is too deep", ErrShape, ref.Hash.Short())
-	// A leaf is sorted, so its ends speak for the records between them.
-	case n.Children == nil && !(at.Holds(&n.Records[0].Key) && at.Holds(&n.Records[len(n.Records)-1].Key)):
+	// A leaf is sorted, so its ends speak for the items between them.
+	case n.Children == nil && !(at.Holds(&n.Items[0].Key) && at.Holds(&n.Items[len(n.Items)-1].Key)):
 		return fmt.Errorf("%w: leaf %s holds a key of another path", ErrShape, ref.Hash.Short())
 	}
 	return nil

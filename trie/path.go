@@ -38,8 +38,8 @@ func (p Path) Holds(key *wire.Hash) bool {
 	return bytes.Equal(p.Prefix[:whole], key[:whole]) && (p.Depth%2 == 0 || p.Prefix[whole]>>4 == key[whole]>>4)
 }
 
-// Split divides sorted records that all belong at p among its children.
-func (p Path) Split(list []Record) (parts [Fanout][]Record) {
+// Split divides sorted items that all belong at p among its children.
+func (p Path) Split(list []Item) (parts [Fanout][]Item) {
 	for len(list) > 0 {
 		i, n := Nibble(&list[0].Key, p.Depth), 1
 		for n < len(list) && Nibble(&list[n].Key, p.Depth) == i {

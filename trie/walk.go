@@ -39,27 +39,35 @@ func Descend(src Source, ref Ref, to Path) (*Node, Ref, int, error) {
 	return nil, Ref{}, at.Depth, nil
 }
 
-// Lookup returns the record of a key, or the zero Record if it is absent.
-func Lookup(src Source, root Ref, key wire.Hash) (Record, error) {
-	leaf, _, _, err := Descend(src, root, Path{Prefix: key, Depth: MaxDepth})
-	if leaf == nil {
-		return Record{}, err
-	}
-	for i := range leaf.Records {
-		if leaf.Records[i].Key == key {
-			return leaf.Records[i], nil
-		}
-	}
-	return Record{}, nil
+// Found is what a lookup finds. It depends only on the root and the key.
+type Found struct {
+	Value []byte // nil if the key is absent
+	Cost  int    // at least the bytes of the nodes that prove it
 }
 
-// Walk visits the records at or after a key, in order, until each returns false. It loads only the
+// Lookup finds a key's value.
+func Lookup(src Source, root Ref, key wire.Hash) (Found, error) {
+	leaf, _, depth, err := Descend(src, root, Path{Prefix: key, Depth: MaxDepth})
+	found := Found{Cost: depth * maxBranchSize}
+	if leaf == nil {
+		return found, err
+	}
+	found.Cost += leaf.sizeBound()
+	for i := range leaf.Items {
+		if leaf.Items[i].Key == key {
+			found.Value = leaf.Items[i].Value
+		}
+	}
+	return found, nil
+}
+
+// Walk visits the items at or after a key, in order, until each returns false. It loads only the
 // nodes on the way to those, parents first, and reports whether it came to the end.
-func Walk(src Source, root Ref, from wire.Hash, each func(*Record) bool) (ended bool, err error) {
+func Walk(src Source, root Ref, from wire.Hash, each func(*Item) bool) (ended bool, err error) {
 	return walk(src, root, Path{}, &from, each)
 }
 
-func walk(src Source, ref Ref, at Path, from *wire.Hash, each func(*Record) bool) (ended bool, err error) {
+func walk(src Source, ref Ref, at Path, from *wire.Hash, each func(*Item) bool) (ended bool, err error) {
 	if ref.IsEmpty() {
 		return true, nil
 	}
@@ -67,8 +75,8 @@ func walk(src Source, ref Ref, at Path, from *wire.Hash, each func(*Record) bool
 	if err != nil {
 		return false, err
 	}
-	for i := range n.Records {
-		if c := &n.Records[i]; bytes.Compare(c.Key[:], from[:]) >= 0 && !each(c) {
+	for i := range n.Items {
+		if c := &n.Items[i]; bytes.Compare(c.Key[:], from[:]) >= 0 && !each(c) {
 			return false, nil
 		}
 	}

@@ -2,9 +2,12 @@ package chartertest
 
 import (
 	"strings"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/merkle"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // KeyOf returns the key of a member that this package enrolled.
@@ -25,6 +28,13 @@ func keyAmong(name string, public *keys.Public) *keys.Private {
 // AddFirm returns the change that adds a firm with the key of its name.
 func AddFirm(name string) charter.Change {
 	return charter.Change{Kind: charter.AddFirm, Name: name, Key: Key(name).Public().String()}
+}
+
+// AddCouncillor returns the change that gives a new firm its councillor. It must follow [AddFirm] in the same amendment.
+func AddCouncillor(firm string) charter.Change {
+	ch := AddServer("council-"+firm, firm)
+	ch.Kind = charter.AddCouncillor
+	return ch
 }
 
 // RotateFirmKey returns the change that gives a firm the key which it has after so many rotations.
@@ -51,9 +61,28 @@ func RotateKey(c *charter.Charter, name string) charter.Change {
 	return charter.Change{Kind: charter.RotateKey, Name: name, Key: Key(next).Public().String()}
 }
 
-// Amend returns c's next amendment, valid or not, signed by every firm.
+// Amend returns c's next amendment, valid or not, signed by every firm and certified.
 func Amend(c *charter.Charter, changes ...charter.Change) []byte {
-	a := &charter.Amendment{Number: c.Version() + 1, Changes: changes}
+	a := signed(c, changes, nil)
+	return charter.Certify(a.Encode(), Decide(c, uint64(a.Number), c.Leaf(a))[0])
+}
+
+// Propose returns c's next amendment, valid or not, signed by every firm but not certified.
+func Propose(c *charter.Charter, changes ...charter.Change) []byte {
+	return signed(c, changes, nil).Encode()
+}
+
+// Succession returns what [charter.Charter.Succeed] takes: an amendment, signed by every firm, that replaces every councillor.
+func Succession(c *charter.Charter, at time.Time, bases []string) *charter.Amendment {
+	var changes []charter.Change
+	for _, id := range c.Councillors() {
+		changes = append(changes, RotateKey(c, c.Member(id).Name))
+	}
+	return signed(c, changes, &charter.Succession{Predecessor: c.Union().String(), Time: at.Format(time.RFC3339), Bases: bases})
+}
+
+func signed(c *charter.Charter, changes []charter.Change, s *charter.Succession) *charter.Amendment {
+	a := &charter.Amendment{Number: c.Version() + 1, Changes: changes, Succession: s}
 	for f := range charter.Firm(c.Firms()) {
 		if c.FirmKey(f) == nil {
 			continue
@@ -62,7 +91,7 @@ func Amend(c *charter.Charter, changes ...charter.Change) []byte {
 			panic(err)
 		}
 	}
-	return a.Encode()
+	return a
 }
 
 // Amended returns c with the amendment of [Amend]. It panics if that is invalid.
@@ -74,27 +103,16 @@ func Amended(c *charter.Charter, changes ...charter.Change) *charter.Charter {
 	return next
 }
 
-// Move returns the approved move of a seat from a shard's newest roster.
-func Move(c *charter.Charter, s charter.Shard, seat int, to charter.ID) charter.Move {
-	m := charter.Move{Shard: s, From: c.Roster(s), Seat: seat, To: to}
-	return Approved(c, m)
-}
-
-// Approved returns a move as signed by both stayers and by its leaver.
-func Approved(c *charter.Charter, m charter.Move) charter.Move {
-	sign := func(id charter.ID) keys.Signature { return KeyOf(c, id).Sign(keys.ForMoved, c.Union(), m.Signed()) }
-	for i, id := range m.Stayers() {
-		m.Signatures[i] = sign(id)
+// Decide returns a decision for each of one or more leaves, in a block that a bare quorum of c's councillors has certified.
+func Decide(c *charter.Charter, height uint64, leaves ...wire.Hash) []charter.Decision {
+	tree := merkle.NewTree(leaves)
+	cert := &charter.Certificate{Version: c.Version(), Height: height, Root: tree.Root()}
+	for _, id := range c.Councillors()[:c.Quorum()] {
+		cert.Signatures = append(cert.Signatures, charter.Endorsement{Councillor: id, Signature: KeyOf(c, id).Sign(keys.ForDecisions, c.Union(), cert.Digest())})
 	}
-	m.Approver, m.Approval = m.Leaver(), sign(m.Leaver())
-	return m
-}
-
-// Moved returns c with the move of [Move]. It panics if that is invalid.
-func Moved(c *charter.Charter, s charter.Shard, seat int, to charter.ID) *charter.Charter {
-	next, err := c.Moved(Move(c, s, seat, to))
-	if err != nil {
-		panic(err)
+	decisions := make([]charter.Decision, len(leaves))
+	for i := range decisions {
+		decisions[i] = charter.Decision{Certificate: cert, Path: tree.Path(i)}
 	}
-	return next
+	return decisions
 }

@@ -23,12 +23,14 @@ func Key(name string) *keys.Private {
 }
 
 // Draft returns an unsigned charter in which servers s1, s2, … and clients c1,
-// c2, … are dealt in turn to firms f1, f2, ….
+// c2, … are dealt in turn to firms f1, f2, …, whose councillors are council-f1, council-f2, ….
 func Draft(firms, servers, clients, shards int) *charter.Draft {
 	d := &charter.Draft{Name: "test", Shards: shards}
 	for i := range firms {
 		name := fmt.Sprint("f", i+1)
 		d.Firms = append(d.Firms, charter.DraftFirm{Name: name, Key: Key(name).Public().String()})
+		councillor := "council-" + name
+		d.Councillors = append(d.Councillors, charter.DraftMember{Name: councillor, Firm: name, Key: Key(councillor).Public().String(), Address: fmt.Sprint("127.0.0.1:", 30001+i)})
 	}
 	member := func(prefix string, i int) charter.DraftMember {
 		name := fmt.Sprint(prefix, i+1)
@@ -68,7 +70,7 @@ func New(firms, servers, clients, shards int, edit ...func(*charter.Draft)) (*ch
 	if err != nil {
 		panic(err)
 	}
-	private := make([]*keys.Private, 1+len(d.Servers)+len(d.Clients))
+	private := make([]*keys.Private, 1+len(d.Servers)+len(d.Clients)+len(d.Councillors))
 	for id := 1; id < len(private); id++ {
 		private[id] = Key(c.Member(charter.ID(id)).Name)
 	}

@@ -7,18 +7,15 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"runtime"
 	"runtime/pprof"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/lab/bench"
 )
@@ -29,7 +26,7 @@ func comebackCommand() *cobra.Command {
 	cmd.Long = `Take a firm away from a loaded union, bring it back, and judge the recovery.
 
 This is "bench" with other defaults and a verdict. The exit status is 1 unless:
-  - all servers are trusted, and the victims lead again, within 30 s of the return;
+  - all servers answer and are full, and the victims lead again, within 30 s of the return;
   - no operation fails later than 2 s after the fault, and no answer is wrong;
   - the p99 from the return on is within twice that before the fault;
   - no victim holds over 1 GiB, or over 1.5 times as much as any other server;
@@ -56,7 +53,7 @@ func benchCommand() *cobra.Command { return loadCommand(false) }
 func loadCommand(judged bool) *cobra.Command {
 	union, load := lab.Config{Logger: logger()}, bench.Config{Logger: logger()}
 	ownUnion := unionFlags(&union)
-	var mix, share, accountability string
+	var mix, share string
 	var startAt int64
 	var out benchOutput
 	var sweep bool
@@ -73,10 +70,7 @@ The last line printed is JSON. The exit status is 1 if any answer was wrong.
 
 With --sweep it runs again and again on the same union, starting at --rate, to find
 the highest rate at which 99% of reads and of writes take under 50 ms and the audit
-lags under 10 s. It prints each run, and then the best one again.
-
-With --accountability=off it builds itself and the servers from source without
-signatures, hash chains, feeds, replay and receipts, to show what those cost.`,
+lags under 10 s. It prints each run, and then the best one again.`,
 		Example: `  ledgerwatch-lab bench --servers 24 --shards 2000 --rate 50000 --duration 30s
   ledgerwatch-lab bench --rate 20000 --duration 15s --sweep --json
   ledgerwatch-lab bench --rate 10000 --hot-rate 30000
@@ -108,12 +102,6 @@ signatures, hash chains, feeds, replay and receipts, to show what those cost.`,
 				return errors.New("a sweep runs many times on one union: name a victim in a single run")
 			case len(then) > 0 && (sweep || load.Victim != "" || slices.Min(then) <= 0):
 				return errors.New("--then takes rates above zero, and goes with neither --sweep nor --victim")
-			case accountability != "on" && accountability != "off":
-				return errors.New("write --accountability=on or --accountability=off")
-			case accountability == "off" && union.Dir != "":
-				return errors.New("a running union cannot have its accountability turned off: leave out --dir")
-			case accountability == "off" && chain.Accountable:
-				return rerunUnaccountable(cmd.Context())
 			}
 			out.cmd, out.judged = cmd, judged
 			return inUnion(cmd.Context(), union, func(dir *lab.Directory) error {
@@ -140,7 +128,7 @@ signatures, hash chains, feeds, replay and receipts, to show what those cost.`,
 	f.BoolVar(&load.Shifting, "shifting", false, bench.ShiftingUsage)
 	f.DurationVar(&load.Timeout, "timeout", bench.DefaultTimeout, "when an operation has failed")
 	f.IntVar(&load.HotRate, "hot-rate", 0, "further operations a second, all on one key; its shard and the others are reported apart")
-	f.StringVar(&load.Victim, "victim", "", "a server or firm that fails during the run")
+	f.StringVar(&load.Victim, "victim", "", "a server or councillor, or a firm with both, that fails during the run")
 	f.StringVar(&load.Fault, "fault", "kill", "how the victim fails: kill, stop, pause, cut, or outside if you see to that yourself")
 	f.DurationVar(&load.FaultAt, "fault-at", 0, "when it fails (default a third of the way)")
 	f.DurationVar(&load.RestartAfter, "restart-after", 0, "how long after that to start or resume it (default never)")
@@ -152,7 +140,6 @@ signatures, hash chains, feeds, replay and receipts, to show what those cost.`,
 	// A sweep finds the peak. Off by default, as it takes many runs. Turn it on for a new machine. It gains no speed, and has no journal
 	// entry.
 	f.BoolVar(&sweep, "sweep", false, "find the highest rate that is carried")
-	f.StringVar(&accountability, "accountability", "on", "on, or off for comparison")
 	f.StringVar(&out.timeline, "timeline", "", "write a line of JSON for each second to this file")
 	f.StringVar(&out.profile, "cpuprofile", "", "write a profile of the clients and the generator to this file")
 	// JSON alone can be parsed. Off by default, as people read the summary. Give it in scripts. Nothing was measured, and it has no
@@ -160,28 +147,6 @@ signatures, hash chains, feeds, replay and receipts, to show what those cost.`,
 	f.BoolVar(&out.onlyJSON, "json", false, "print only the JSON")
 	f.AddFlagSet(ownUnion)
 	return cmd
-}
-
-// rerunUnaccountable gives this command line to the lab's other build, since the
-// clients in this process are part of what is measured.
-func rerunUnaccountable(ctx context.Context) error {
-	dir, err := os.MkdirTemp("", "ledgerwatch-unaccountable-")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(dir)
-	program, err := (&lab.Directory{Path: dir}).Unaccountable(ctx, "ledgerwatch-lab")
-	if err != nil {
-		return err
-	}
-	other := exec.CommandContext(ctx, program, os.Args[1:]...)
-	// An interrupt from the terminal must reach it once: a second would leave its files behind.
-	other.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	other.Stdout, other.Stderr, other.Cancel = os.Stdout, os.Stderr, func() error { return other.Process.Signal(os.Interrupt) }
-	if err = other.Run(); errors.As(err, new(*exec.ExitError)) {
-		return errReported
-	}
-	return err
 }
 
 // inUnion calls use with the running union in the configured directory, or else

@@ -15,8 +15,8 @@ import (
 	"quayside.example/ledgerwatch/internal/lab/chaos"
 )
 
-// The union of a run whose flags do not say. Shards are few so that a replica which
-// was away needs a snapshot, retention is short so that logs are truncated meanwhile,
+// The union of a run whose flags do not say. Shards are few so that a server which
+// was away has much to fetch, retention is short so that ledgers are truncated meanwhile,
 // and each server gets few threads so that several runs fit on a machine.
 const (
 	chaosServers   = 24
@@ -37,14 +37,13 @@ func chaosCommand() *cobra.Command {
 		Short: "Put a union through random faults under load, and check every promise",
 		Long: `Put a union through random faults under load, and check every promise.
 
-Each seed gets a fresh union. Servers and gateways are killed, stopped, paused and
+Each seed gets a fresh union. Servers, councillors and gateways are killed, stopped, paused and
 cut off, firms go down, and disks are wiped and rolled back, all overlapping. At the
-end every acknowledged write must be there, the history must be linearizable, every
-receipt confirmed, unless its server lost that log with a disk and admits it, and
+end every acknowledged write must be there, the history must be linearizable, and
 every server trusted. A seed that fails leaves its directory, with the history, the
 schedule, the logs and the disks. The exit status is then 1.
 
-With a short --absence, such as 5s, seats move to other servers during the faults.
+With a short --absence, such as 5s, stand-ins fill during the faults.
 
 With --no-faults it only loads, records and checks the union that is running in
 --dir, on this host or on others, while you make the faults. Every server must be

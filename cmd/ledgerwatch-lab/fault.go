@@ -17,7 +17,8 @@ func faultCommand() *cobra.Command {
 		Short: "Make a fault in a running union, and return once it is in force",
 		Long: `Make a fault in a running union, and return once it is in force.
 
-A gateway, named like gateway-f1, can be given in place of a server.
+A councillor or a gateway, named like council-f1 or gateway-f1, can be given in place of
+a server. Cutting off a firm cuts off both.
 To wipe or restore a disk: kill the server, change the "data" directory that
 lab.json names, and start it. With several hosts, partition and heal on each.`,
 		Args: cobra.NoArgs,
@@ -58,9 +59,9 @@ lab.json names, and start it. With several hosts, partition and heal on each.`,
 	add("start SERVER", "Start a server that is down", cobra.ExactArgs(1))
 	add("pause SERVER", "Freeze a server with SIGSTOP", cobra.ExactArgs(1))
 	add("resume SERVER", "Wake a paused server", cobra.ExactArgs(1))
-	add("partition NAME,…", "Cut servers, clients or whole firms off from the rest, in place of any earlier partition", cobra.MinimumNArgs(1)).
+	add("partition NAME,…", "Cut servers, councillors, clients or whole firms off from the rest, in place of any earlier partition", cobra.MinimumNArgs(1)).
 		// A one-way cut shows what a server does that hears and is not heard. Off by default, as most cuts are of both ways. Turn it on to
-		// test elections and suspicion. There is no gain to measure (journal/lab.md).
+		// test complaints and suspicion. There is no gain to measure (journal/lab.md).
 		Flags().BoolVar(&oneWay, "one-way", false, "lose only what the named send: they still hear the other servers")
 	add("heal", "End the partition", cobra.NoArgs)
 	add("rogue SERVER BEHAVIOUR", `Tell a server in --rogues to misbehave, or to be "honest" again`, cobra.ExactArgs(2))

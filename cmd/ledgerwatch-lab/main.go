@@ -34,7 +34,8 @@ func main() {
 	}
 	root.SetOut(os.Stdout)
 	root.CompletionOptions.DisableDefaultCmd = true
-	root.AddCommand(demoCommand(), upCommand(), prepareCommand(), faultCommand(), benchCommand(), comebackCommand(), chaosCommand(), rehearseCommand(), outageCommand(), roguesCommand(), serveRogueCommand(), simCommand())
+	root.AddCommand(upCommand(), prepareCommand(), faultCommand(), benchCommand(), simCommand(), comebackCommand(), chaosCommand(), rehearseCommand(), outageCommand())
+	root.AddCommand(demoCommand(), roguesCommand(), serveRogueCommand())
 	if _, err := cli.Execute(ctx, root, os.Args[1:]); err != nil {
 		if !errors.Is(err, errReported) {
 			fmt.Fprintln(os.Stderr, "ledgerwatch-lab:", err)

@@ -8,12 +8,12 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 )
@@ -74,7 +74,7 @@ func TestCommands(t *testing.T) {
 	// An orphan that nobody reaps keeps its number, but not its ports.
 	gone := func(m lab.Manifest) error {
 		var addresses []string
-		for _, s := range m.Servers {
+		for _, s := range slices.Concat(m.Servers, m.Councillors) {
 			addresses = append(addresses, s.Address)
 		}
 		for _, g := range m.Gateways {
@@ -92,14 +92,12 @@ func TestCommands(t *testing.T) {
 	refused("up --firms 3", "at least 4 firms")
 	refused("fault heal", "no union")
 	first, m := up("--firms 4 --servers 5 --shards 8 --rtt 2ms")
-	if len(m.Servers) != 5 || len(m.Gateways) != 4 || m.Servers[4].Name != "s5" || m.Servers[4].Firm != "f1" {
+	if len(m.Servers) != 5 || len(m.Councillors) != 4 || len(m.Gateways) != 4 || m.Servers[4].Name != "s5" || m.Servers[4].Firm != "f1" {
 		t.Fatalf("lab.json holds %+v", m)
 	}
 	refused("up", "another lab")
 	refused("fault kill s9", "s1 to s5")
 	refused("fault partition f1,nobody", `"nobody"`)
-	refused("fault rogue s1 wrong-value", "--rogues s1")
-	refused("fault rogue s1 tap-dance", "ledgerwatch-lab rogues")
 	refused("bench --shards 9", "leave out --dir")
 
 	lines := strings.Split(run("bench --rate 300 --duration 1s"), "\n")
@@ -107,7 +105,7 @@ func TestCommands(t *testing.T) {
 	if err := json.Unmarshal([]byte(lines[len(lines)-1]), &report); err != nil {
 		t.Fatal(err)
 	}
-	for _, name := range []string{"ops_s", "read_p99_ms", "write_p99_ms", "server_cpu_us_per_op", "audit_ratio", "commitment_ratio"} {
+	for _, name := range []string{"ops_s", "read_p99_ms", "write_p99_ms", "server_cpu_us_per_op", "commitment_ratio"} {
 		if report[name] <= 0 {
 			t.Errorf("%s was not measured: %v", name, report)
 		}
@@ -127,15 +125,17 @@ func TestCommands(t *testing.T) {
 	if s := manifest().Servers[1]; s.State != "running" || s.PID == m.Servers[1].PID {
 		t.Errorf("after a start: %+v", s)
 	}
+	run("fault kill council-f3")
+	if c := manifest().Councillors[2]; c.Name != "council-f3" || c.Firm != "f3" || c.State != "down" || syscall.Kill(c.PID, 0) == nil {
+		t.Errorf("after a kill: %+v", c)
+	}
+	run("fault start council-f3")
 	for _, name := range []string{"s4", "gateway-f1"} {
 		run("fault stop " + name)
 		if now := manifest(); (now.Servers[3].State == "down") == (now.Gateways[0].State == "down") {
 			t.Errorf("after stopping %s: %+v", name, now)
 		}
 		run("fault start " + name)
-	}
-	if report := run("chaos --no-faults --duration 1s --rate 200"); !strings.Contains(report, "passed") {
-		t.Errorf("the recorder alone said: %s", report)
 	}
 	run("fault partition --one-way f1,s2")
 	run("fault pause s3")
@@ -164,11 +164,6 @@ func TestCommands(t *testing.T) {
 	})
 }
 
-func long(t *testing.T) {
-	labtest.Long(t)
-	t.Parallel()
-}
-
 // lastLine runs the program, and returns the figures that it prints last.
 func lastLine(t *testing.T, line string) (figures map[string]float64) {
 	t.Helper()
@@ -186,30 +181,10 @@ func lastLine(t *testing.T, line string) (figures map[string]float64) {
 	return figures
 }
 
-// TestLongWithoutAccountability keeps the build for comparison working, and free
-// of audit work. It kills a leader, as elections and restarts ask the witness too.
-func TestLongWithoutAccountability(t *testing.T) {
-	long(t)
-	r := lastLine(t, "bench --accountability=off --servers 4 --shards 8 --rate 500 --duration 5s --victim s1 --fault-at 1s --restart-after 2s")
-	// An empty list of feeds takes a byte.
-	if r["failed"] != 0 || r["failover_s"] == 0 || r["restart_s"] == 0 || r["audit_lag_s"] != 0 || r["audit_ratio"] > 0.01 {
+func TestLongBenchTimesAFirmsDeathAndReturn(t *testing.T) {
+	labtest.Long(t)
+	r := lastLine(t, "bench --servers 4 --shards 8 --rate 500 --duration 8s --victim f1 --fault-at 1s --restart-after 3s")
+	if r["failed"] != 0 || r["wrong"] != 0 || r["failover_s"] == 0 || r["restart_s"] == 0 || runtime.GOOS == "linux" && r["council_cpu_us_per_op"] == 0 {
 		t.Errorf("got %v", r)
-	}
-}
-
-// TestLongOutage relies on the command's own verdict, which is its exit status.
-func TestLongOutage(t *testing.T) {
-	long(t)
-	if r := lastLine(t, "outage --servers 16 --shards 32 --down 5 --patience 2s --duration 1s --for 8s"); r["suspicions"] == 0 || r["proof_s"] == 0 {
-		t.Errorf("got %v", r)
-	}
-}
-
-// A server with processors to spare sends small batches, and each has its share of the audit's frames.
-func TestLongAuditTrafficIsUnderATenthAtALightLoad(t *testing.T) {
-	knownbug.Open(t, "P10", "auditing adds")
-	long(t)
-	if ratio := lastLine(t, "bench --json --shards 32 --rate 100 --keys 1000 --duration 5s")["audit_ratio"]; ratio > 0.1 {
-		t.Fatalf("auditing adds %.0f%% to the traffic", 100*ratio)
 	}
 }

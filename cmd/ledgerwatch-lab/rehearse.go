@@ -14,6 +14,8 @@ import (
 var procedures = map[string]func(context.Context, rehearse.Options) error{
 	"upgrade": rehearse.Upgrade,
 	"restore": rehearse.Restore,
+	"recover": rehearse.Recover,
+	"migrate": rehearse.Migrate,
 	"firms":   rehearse.Firms,
 }
 

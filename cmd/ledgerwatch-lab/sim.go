@@ -11,7 +11,7 @@ import (
 )
 
 func simCommand() *cobra.Command {
-	var first uint64
+	var first, step uint64
 	var seeds, atOnce int
 	var opts sim.Options
 	cmd := &cobra.Command{
@@ -21,15 +21,10 @@ func simCommand() *cobra.Command {
 
 A seed fixes the union and all that befalls it, so a run repeats exactly. One
 seed tells its story; several give a summary, and name those that failed.
-A seed's last digit says who fails: 0 and 5 have lost disks and no rogue, 8 has
-lost disks and a rogue firm, 9 has two rogue firms, and the rest have one.
-In 6 the rogue first forks across a partition that is long enough to move seats.
-Seeds from 1000000 on have larger unions, longer storms and more load.
-Seeds from 2000000 on have storms of over a minute, and other last digits: 0 and 1
-have neither a rogue nor a lost disk; in 2, 3 and 9 a shard's holders leave and
-come home in turn; in 4 and 5 both stayers lose their disks as a seat moves;
-6 and 8 have lost disks, also of servers with no seat; and 7 to 9 have a rogue firm.
-Seeds from 3000000 on each play one of four attacks, which only one rule stops.`,
+Any seed may have crashes, pauses, cuts, wrong clocks and amendments. Its last
+digit says what else: 2 and 3 have empty disks, old disks and twins; 5 to 7 a
+rogue; 8 a rogue and empty disks; 9 disasters that take a recover; and 4 both
+bad disks and disasters.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if seeds < 1 || opts.Frames && seeds > 1 {
@@ -39,7 +34,7 @@ Seeds from 3000000 on each play one of four attacks, which only one rule stops.`
 				opts.Log = cmd.OutOrStdout()
 			}
 			debug.SetGCPercent(400) // a run holds little, and drops a great deal
-			survey := sim.RunMany(cmd.Context(), first, seeds, atOnce, opts, func(r sim.Result) {
+			survey := sim.RunMany(cmd.Context(), first, step, seeds, atOnce, opts, func(r sim.Result) {
 				if r.Broken != nil {
 					cmd.Printf("seed %d BROKE %v\n", r.Seed, r.Broken)
 				}
@@ -52,6 +47,7 @@ Seeds from 3000000 on each play one of four attacks, which only one rule stops.`
 	}
 	cmd.Flags().Uint64Var(&first, "seed", 1, "the seed, or the first of them")
 	cmd.Flags().IntVar(&seeds, "seeds", 1, "how many seeds to run")
+	cmd.Flags().Uint64Var(&step, "step", 1, "from one seed to the next; 10 keeps the last digit")
 	cmd.Flags().IntVar(&atOnce, "parallel", runtime.GOMAXPROCS(0), "how many to run at once")
 	// Frames show why a seed fails. Off by default, as they bury the trace. Turn them on for one seed. Their cost was not measured
 	// (journal/simulator.md).

@@ -20,17 +20,16 @@ func termsFlags(f *pflag.FlagSet, t *lab.Terms) {
 	f.IntVar(&t.Shards, "shards", 0, usage("shards", lab.DefaultShards))
 	f.IntVar(&t.Scatter, "scatter", 0, usage("about how many peers a server shares its shards with", charter.DefaultScatter))
 	f.IntVar(&t.Clients, "clients", 0, usage("client identities for load, named c1, c2, …", lab.DefaultClients))
-	f.DurationVar(&t.Retention, "retention", 0, usage("how long audited logs are kept", charter.DefaultRetention))
-	f.DurationVar(&t.Grace, "grace", 0, usage("how long before an outside witness may release history", charter.DefaultGrace))
+	f.DurationVar(&t.Retention, "retention", 0, usage("how long ledgers are kept", charter.DefaultRetention))
 	f.DurationVar(&t.Patience, "patience", 0, usage("how long a challenger waits before it suspects", charter.DefaultPatience))
-	f.DurationVar(&t.Absence, "absence", 0, usage("how long a server may be unheard before its seats move", charter.DefaultAbsence))
+	f.DurationVar(&t.Absence, "absence", 0, usage("how long a stand-in waits before it fetches the records", charter.DefaultAbsence))
 	f.Var((*charter.Duration)(&t.History), "history", usage("how long a record's replaced versions are kept", charter.Duration(charter.DefaultHistory)))
 	f.Lookup("history").DefValue = "" // or the help would name two
 }
 
 func hostsFlag(f *pflag.FlagSet, t *lab.Terms) {
 	f.StringSliceVar(&t.Hosts, "hosts", nil, "machines to deal the servers to (default this one, on loopback)")
-	f.IntVar(&t.Port, "port", 0, "the port of each host's first server; the others follow it (default any that are free here)")
+	f.IntVar(&t.Port, "port", 0, "the port of each host's first server; its other servers and its councillors follow it (default any that are free here)")
 }
 
 // unionFlags are those that up and bench share.
@@ -47,6 +46,7 @@ func unionFlags(cfg *lab.Config) *pflag.FlagSet {
 	f.IntVar(&cfg.Procs, "procs", 0, "each server's GOMAXPROCS (default twice its share of this machine)")
 	// Profiles show where time and memory go. Off by default, as they take a port for each server. Turn them on to trace a cost, as in
 	// journal/comparisons.md. Their own cost was not measured.
+	f.StringVar(&cfg.LogLevel, "log-level", "", "the servers' level of logging; debug shows each complaint and epoch (default info)")
 	f.BoolVar(&cfg.Pprof, "pprof", false, "serve Go's profiles from each server, at the addresses in lab.json")
 	return f
 }
@@ -60,8 +60,8 @@ func upCommand() *cobra.Command {
 	cfg := lab.Config{Logger: logger()}
 	cmd := &cobra.Command{
 		Use:   "up --dir DIR",
-		Short: "Run a union, with a gateway for each firm, until interrupted",
-		Long: `Run a union, with a gateway for each firm, until interrupted.
+		Short: "Run a union, with a councillor and a gateway for each firm, until interrupted",
+		Long: `Run a union, with a councillor and a gateway for each firm, until interrupted.
 
 DIR/lab.json appears once every shard serves, and lists the processes and their
 addresses. A directory that already holds a union is started again with its data.

@@ -8,118 +8,123 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"runtime"
 	"slices"
 	"strings"
-	"sync"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/export"
-	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/reference"
 )
 
-// begins reports whether a file begins so. It leaves a pipe unread.
-func begins(path, magic string) bool {
+// isExport leaves a pipe unread.
+func isExport(path string) bool {
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
 		return false
 	}
-	head, _ := read(path, int64(len(magic)))
-	return bytes.HasPrefix(head, []byte(magic))
+	head, _ := read(path, int64(len(export.Magic))) // whoever reads it next reports a failure
+	return bytes.HasPrefix(head, []byte(export.Title)) && !evidence.IsSecondDesign(head)
+}
+
+// A keySearch gathers one key's versions from exports.
+type keySearch struct {
+	evidence.Timeline
+	values  []evidence.StoredValue
+	missing map[uint64]bool // the revisions that a version names, and whether they are in no export
+	outside string          // the scope of an export that is not of the key
+}
+
+func (s *keySearch) add(c *charter.Charter, v *reference.Version, salt evidence.Salt) {
+	s.Writes, s.missing[v.Revision] = append(s.Writes, evidence.Show(c, v)), false
+	if _, isKnown := s.missing[v.OfKey.Revision]; !isKnown {
+		s.missing[v.OfKey.Revision] = true
+	}
+	if v.Write.Op == reference.Put {
+		s.values = append(s.values, evidence.StoredValue{Revision: v.Revision, Digest: v.Write.Value, Salt: salt})
+	}
 }
 
 // verifyExports checks exports that each continue the one before. If a key is given, it lists that key's versions in them.
-func verifyExports(c *charter.Charter, paths []string, key []byte) report {
+func verifyExports(charterPath string, paths []string, key, valuePath string) report {
+	c, err := readCharter(charterPath)
+	if err != nil {
+		return noVerdict(err)
+	}
 	r := report{Verdict: "genuine", Exit: exitGenuine, Kind: "export"}
-	var texts []string
-	var versions []*replica.Version
-	var reader *export.Reader
+	search := &keySearch{Timeline: evidence.Timeline{Key: []byte(key), Shard: c.ShardOf([]byte(key))}, missing: map[uint64]bool{}}
 	for i, path := range paths {
-		var found *export.Report
-		var err error
-		if reader, found, err = verifyExport(c, path, key, &versions); err == nil && i > 0 && found.Since != r.Exports[i-1].ID {
+		found, err := search.read(c, path)
+		if err == nil && i > 0 && found.Since != r.Exports[i-1].ID {
 			err = fmt.Errorf("it does not continue %s: give exports in the order in which they were taken, with none left out", paths[i-1])
 		}
-		if _, unreadable := errors.AsType[*fs.PathError](err); unreadable {
-			return noVerdict(err)
-		} else if errors.Is(err, export.ErrOtherFormat) {
+		if _, isUnreadable := errors.AsType[*fs.PathError](err); isUnreadable || errors.Is(err, export.ErrOtherFormat) || evidence.IsUndecided(err) {
 			return noVerdict(fmt.Errorf("%s: %w", path, err))
 		} else if err != nil {
 			return notValid(fmt.Errorf("%s: %w", path, err))
 		}
-		r.Exports, texts = append(r.Exports, found), append(texts, path+" is a genuine export, which proves no server guilty.\n"+found.String())
+		r.Exports = append(r.Exports, found)
+		r.Text = strings.TrimSpace(fmt.Sprintf("%s\n\n%s is a genuine export, which proves no server guilty.\n%s", r.Text, path, found))
 	}
-	if key != nil {
-		slices.SortFunc(versions, func(a, b *replica.Version) int { return cmp.Compare(b.Revision, a.Revision) })
-		past := export.PastOf(reader.Charter(), versions...)
-		switch r.History = (&evidence.Timeline{Key: key, Writes: past.Writes()}); {
-		case !reader.Header.Scope.Has(key):
-			return noVerdict(fmt.Errorf("the export is of %s, and so not of key %q", reader.Header.Scope, key))
-		case len(versions) > 0:
-			r.History.Earlier = versions[len(versions)-1].OfKey.Revision
-			texts = append(texts, fmt.Sprintf("The versions of key %q:\n%s", key, strings.TrimSuffix(past.String(), "\n")))
-		case r.Exports[0].Since != "":
-			texts = append(texts, fmt.Sprintf("Key %q had not changed since the earlier export.", key))
-		default:
-			texts = append(texts, fmt.Sprintf("Key %q had never been written.", key))
-		}
+	switch {
+	case key == "" && valuePath != "":
+		return noVerdict(errors.New("with exports, --value needs --key"))
+	case key == "":
+		return r
+	case search.outside != "":
+		return noVerdict(fmt.Errorf("the export is of %s, and so not of key %q", search.outside, key))
 	}
-	r.Text = strings.Join(texts, "\n\n")
-	return r
+	search.describe(&r)
+	return r.withValue(search.values, valuePath)
 }
 
-func verifyExport(c *charter.Charter, path string, key []byte, versions *[]*replica.Version) (*export.Reader, *export.Report, error) {
+func (s *keySearch) read(c *charter.Charter, path string) (*export.Report, error) {
 	f, err := os.Open(path)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	defer f.Close()
 	r, err := export.Open(bufio.NewReader(f), c)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	r.Visitor.Version = func(_ charter.Shard, e *export.Entry, _ bool) error {
-		if !bytes.Equal(e.Write.Key, key) {
+	if !r.Has(r.Union(), s.Key) {
+		s.outside = r.Describe(r.Union())
+	}
+	return r.ReadAll(func(key []byte, row *export.Row, earlier *evidence.History) error {
+		if !bytes.Equal(key, s.Key) {
 			return nil
 		}
-		v, err := replica.ParseVersion(bytes.Clone(e.Encoded))
-		*versions = append(*versions, v)
-		return err
-	}
-	var checkers sync.WaitGroup
-	checks, failures := make(chan func() error), make([]error, runtime.GOMAXPROCS(0))
-	for i := range failures {
-		checkers.Go(func() {
-			for check := range checks {
-				failures[i] = cmp.Or(failures[i], check())
-			}
-		})
-	}
-	r.Defer = func(check func() error) { checks <- check }
-	found, err := r.ReadAll()
-	close(checks)
-	checkers.Wait()
-	return r, found, cmp.Or(append(failures, err)...)
+		if row != nil {
+			s.add(r.Union(), row.Version, row.Value.Salt())
+		}
+		for _, v := range earlier.Versions {
+			s.add(r.Union(), v, earlier.Salts[v.Revision])
+		}
+		return nil
+	})
 }
 
-// verifyImported checks the value in which an import has kept a key's versions, by the charter of the union that they are from.
-func verifyImported(c *charter.Charter, file []byte) report {
-	history, err := export.ParseImported(file)
-	if errors.Is(err, export.ErrOtherFormat) {
-		return noVerdict(err)
-	} else if err != nil {
-		return notValid(err)
+func (s *keySearch) describe(r *report) {
+	r.History = &s.Timeline
+	switch {
+	case len(s.Writes) > 0:
+		r.Text += fmt.Sprintf("\n\nThe versions of key %q:", s.Key)
+	case r.Exports[0].Since != "":
+		r.Text += fmt.Sprintf("\n\nKey %q had not changed since the earlier export.", s.Key)
+	default:
+		r.Text += fmt.Sprintf("\n\nKey %q had never been written.", s.Key)
 	}
-	past, err := history.Check(c)
-	if err != nil {
-		return notValid(err)
+	slices.SortFunc(s.Writes, func(a, b evidence.SignedWrite) int { return cmp.Compare(a.Revision, b.Revision) })
+	var list strings.Builder
+	for _, w := range s.Writes {
+		fmt.Fprintf(&list, "\n  revision %d: %s", w.Revision, w)
 	}
-	key := past.Versions[0].Write.Key
-	return report{
-		Verdict: "genuine", Exit: exitGenuine, Kind: "imported history",
-		History: &evidence.Timeline{Key: key, Writes: past.Writes(), Earlier: past.Versions[len(past.Versions)-1].OfKey.Revision},
-		Text: fmt.Sprintf("Genuine versions of key %q in union %q, each signed by its writer.\n%s"+
-			"Two firms have signed that they took effect, at these revisions. The file does not show that there were no later ones. "+
-			"The export that it came from does.", key, c.Name(), past),
+	for revision, isMissing := range s.missing {
+		if isMissing {
+			s.Earlier = max(s.Earlier, revision)
+		}
+	}
+	if r.Text += list.String(); s.Earlier != 0 {
+		r.Text += fmt.Sprintf("\nINCOMPLETE: it had other versions, the last at revision %d.", s.Earlier)
 	}
 }

@@ -4,74 +4,69 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
-	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
-	"quayside.example/ledgerwatch/replica"
-	"quayside.example/ledgerwatch/wire"
+	"quayside.example/ledgerwatch/evidence/evidencetest"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/reference/referencetest"
 )
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
 
 // files writes a file of every sort into a new working directory, and returns
 // the name of the server that they are about.
 func files(t *testing.T) string {
 	t.Chdir(t.TempDir())
-	write := func(name string, content []byte) {
-		if err := os.WriteFile(name, content, 0o600); err != nil {
-			t.Fatal(err)
-		}
+	write := func(name string, content []byte) { must(0, os.WriteFile(name, content, 0o600)) }
+	founded, _ := chartertest.New(4, 4, 1, 1)
+	other, _ := chartertest.New(4, 4, 1, 2)
+	c := chartertest.Amended(founded, chartertest.AddClient("c2", "f2"))
+	future := chartertest.Amended(c, charter.Change{Kind: charter.SetTerm, Name: "rules", Term: "99"})
+	for name, c := range map[string]*charter.Charter{"charter": future, "founded": founded, "other": other} {
+		write(name+".json", c.File())
 	}
-	var draft *charter.Draft
-	keep := func(d *charter.Draft) { draft = d }
-	chartertest.New(4, 4, 1, 2, keep)
-	write("other.json", draft.Encode())
-	c, private := chartertest.New(4, 4, 1, 1, keep)
-	write("charter.json", draft.Encode())
-	draft.Signatures = nil
-	write("unsigned.json", draft.Encode())
+	write("unsigned.json", chartertest.Draft(4, 4, 1, 1).Encode())
 
-	signer := func(id charter.ID) chain.Signer { return chain.Signer{Member: id, Union: c.Union(), Key: private[id]} }
-	server, client := signer(c.Seats(0)[0]), signer(c.Clients()[0])
-	stream := chain.Stream{Server: server.Member, Incarnation: chain.Incarnation{1}, Number: 1}
-	first := func(entry []byte) chain.Authenticator {
-		return server.Authenticate(stream, 1, wire.Hash{}, wire.Sum(entry))
+	s, client := evidencetest.NewShard(c, 0), referencetest.NewClient(c, "c2", 0)
+	o, server := s.Run(reference.Point{}, 1, client.Put("trade/17", "100"), client.Heads("trade/17")), s.Members[0]
+	honest, lie := server.Sign(s.Vouch(o)), s.Vouch(o)
+	lie.Results[0]++
+	deviation := must(evidence.NewWrongResult(s.Checker, server.Sign(lie), nil, s, s.Nodes))
+	later := (&referencetest.Ledger{Charter: future}).Append(1)
+	for name, item := range map[string]evidence.Item{
+		"receipt":   s.Receipt(o, 0),
+		"history":   &evidence.History{Receipt: s.Receipt(o, 1), Versions: []*reference.Version{must(reference.ParseVersion(o.Changes[0].Version))}},
+		"fork":      must(evidence.NewLedgerFork(honest, server.Sign(s.Vouch(s.Run(reference.Point{}, 2))), s)),
+		"deviation": deviation,
+		"honest":    must(evidence.NewWrongResult(s.Checker, honest, nil, s, s.Nodes)),
+		"future":    &evidence.WrongResult{Vouch: *server.Sign(epoch.Vouch{Point: later.Point(), Results: o.Root}), Segment: evidence.Segment{Last: later}},
+		"challenge": evidence.NewChallenge(client.Signer, honest),
+		"answer":    &evidence.Answer{Segment: &deviation.Segment},
+		"loss":      evidence.NewLoss(server.Signer, server.Incarnation, honest),
+	} {
+		write(name, evidence.File(c, item))
 	}
-	file := func(item evidence.Item) []byte { return evidence.Encode(c.Union(), item) }
-	segment := func(entry []byte) []byte { return file(&evidence.Segment{Entries: [][]byte{entry}, End: first(entry)}) }
-
-	get := replica.Request{Op: replica.Get, Client: client.Member, Key: []byte("trade/17")}
-	reply := (&replica.Reply{Request: get, Status: replica.OK}).Append(nil)
-	receipt := file(&evidence.Receipt{Authenticator: first(reply), Entry: reply})
-	write("receipt", receipt)
-	write("receipt.txt", []byte(base64.StdEncoding.EncodeToString(receipt)+"\r\n"))
-	write("receipt.edited", append(receipt, '\n'))
-	write("receipt.headers", []byte("\ufeffLedgerwatch-Receipt: "+base64.StdEncoding.EncodeToString(receipt)+"\r\nDate: today\r\n"))
-	write("receipt.json", []byte(`{"outcome":"ok","receipt":"`+base64.StdEncoding.EncodeToString(receipt)+`"}`))
-	write("receipt.dos", []byte(strings.ReplaceAll(string(receipt), "\n", "\r\n")))
-	write("deviation", segment(reply))
-	write("honest", segment((&replica.Input{Kind: replica.KindOpen, Stream: stream.ID(), Edition: new(replica.EditionOf(c, 0))}).Append(nil)))
-	write("future", segment([]byte{byte(replica.KindOpen), replica.EntryRules + 1}))
-	write("loss", file(evidence.NewLoss(server, stream, 0)))
-
-	fork := file(&evidence.Fork{A: evidence.TrailOf(first([]byte("a"))), B: evidence.TrailOf(first([]byte("b")))})
-	write("fork", fork)
+	fork, old := must(os.ReadFile("fork")), append([]byte("ledgerwatch evidence 2\n"), make([]byte, 99)...)
+	write("receipt.txt", []byte("Ledgerwatch-Receipt: "+base64.StdEncoding.EncodeToString(must(os.ReadFile("receipt")))+"\r\nDate: today\r\n"))
 	write("cut", fork[:len(fork)-1])
-	write("huge", append(fork, make([]byte, evidence.MaxFile)...))
-	fork[len(fork)-10] ^= 1
-	write("forged", fork)
+	write("huge", slices.Concat(fork, make([]byte, evidence.MaxFile)))
 	write("empty", nil)
-
-	input := (&replica.Input{Kind: replica.KindRequests, Requests: []replica.Request{get}}).Append(nil)
-	challenge := &evidence.Challenge{Accused: server.Member, Send: &evidence.SendDemand{Entry: input, Values: [][]byte{nil}}}
-	challenge.Sign(client)
-	write("challenge", file(challenge))
-	answer := file(&evidence.Answer{Challenge: challenge.ID(), Logged: new(first(input))})
-	write("answer", answer)
-	write("answer.txt", base64.StdEncoding.AppendEncode(nil, answer))
-	return c.Member(server.Member).Name
+	write("value", []byte("100"))
+	write("old", old)
+	write("old.txt", base64.StdEncoding.AppendEncode(nil, old))
+	write("old-export", []byte("ledgerwatch export 2\n"))
+	return c.Member(server.Server).Name
 }
 
 func TestVerdicts(t *testing.T) {
@@ -82,10 +77,9 @@ func TestVerdicts(t *testing.T) {
 		verdict, says string
 	}{
 		{"--charter charter.json fork", 0, "guilty", "GUILTY: server " + server},
-		{"fork --charter=charter.json", 0, "guilty", "two histories"},
+		{"fork --charter=founded.json", 0, "guilty", "two histories"},
 		{"--charter charter.json deviation", 0, "guilty", "trade/17"},
 		{"--charter charter.json honest", 1, "invalid", "just what the rules require"},
-		{"--charter charter.json forged", 1, "invalid", "signature is wrong"},
 		{"--charter charter.json cut", 1, "invalid", "damaged"},
 		{"--charter charter.json huge", 1, "invalid", "larger than any evidence"},
 		{"--charter charter.json empty", 1, "invalid", "not a Ledgerwatch evidence file"},
@@ -96,15 +90,20 @@ func TestVerdicts(t *testing.T) {
 		{"--charter charter.json future", 2, "none", "unknown rules version"},
 		{"--charter charter.json missing", 2, "none", "check the path"},
 		{"--charter charter.json .", 2, "none", "NO VERDICT"},
+		{"--charter charter.json fork fork fork", 2, "none", "only a history"},
+		{"--charter charter.json fork --value value", 2, "none", "this is neither"},
 		{"--charter missing fork", 2, "none", "check the path"},
 		{"--charter unsigned.json fork", 2, "none", "signatures"},
+		{"--charter founded.json receipt", 2, "none", "charter fetch"},
+		{"--charter founded.json deviation", 2, "none", "charter fetch"},
+		{"--charter charter.json old", 2, "none", "700a3bcd"},
+		{"--charter unsigned.json old.txt", 2, "none", "700a3bcd"},
+		{"--charter charter.json old-export", 2, "none", "700a3bcd"},
 		{"--charter charter.json receipt", 3, "genuine", "trade/17"},
-		{"--charter charter.json receipt.txt", 3, "genuine", "trade/17"},
-		{"--charter charter.json receipt.edited", 3, "genuine", "trade/17"},
-		{"--charter charter.json receipt.headers", 3, "genuine", "trade/17"},
-		{"--charter charter.json receipt.json", 3, "genuine", "trade/17"},
-		{"--charter charter.json receipt.dos", 2, "none", "sent as text"},
-		{"--charter charter.json challenge answer.txt", 3, "cleared", "CLEARED"},
+		{"--charter charter.json receipt.txt --value value", 3, "genuine", "is the one that was put at revision 2."},
+		{"--charter charter.json receipt --value empty", 3, "genuine", "matches NONE"},
+		{"--charter charter.json history", 3, "genuine", "c2 of firm f2 put 3 bytes"},
+		{"--charter charter.json history --value value", 3, "genuine", "NOT BE COMPARED"},
 		{"--charter charter.json loss", 3, "genuine", "admission of loss"},
 		{"--charter charter.json challenge", 3, "open", "OPEN"},
 		{"challenge --charter charter.json answer", 3, "cleared", "CLEARED: server " + server},
@@ -123,7 +122,7 @@ func TestVerdicts(t *testing.T) {
 }
 
 func TestUsageIsNoConviction(t *testing.T) {
-	for _, args := range []string{"", "--help", "-h", "--nonsense", "fork", "--charter", "--charter c", "--charter c a b c", "--charter c a --value=", "--charter c a --key="} {
+	for _, args := range []string{"", "--help", "-h", "--nonsense", "fork", "--charter", "--charter c", "--charter c --value= a"} {
 		var out strings.Builder
 		if exit := run(strings.Fields(args), &out, &out); exit != exitNoVerdict || !strings.Contains(out.String(), "Usage:") {
 			t.Errorf("%q: exit %d:\n%s", args, exit, &out)

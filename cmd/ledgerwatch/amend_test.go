@@ -3,44 +3,64 @@ package main
 import (
 	"fmt"
 	"os"
-	"strings"
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/keyfile"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 )
 
-// agree has three firms sign the pending amendment in turn, and returns the charter.
-func (sh shell) agree() *charter.Charter {
+// agree has three firms sign the pending amendment in turn.
+func (sh shell) agree() {
 	sh.Helper()
 	for i := 1; i <= 3; i++ {
 		sh.ok("charter sign union.json --key f%d.key", i)
 	}
-	sh.ok("charter check union.json")
-	c, err := readCharter("union.json")
+	sh.want(exitError, "charter check union.json", "ledgerwatch charter publish")
+}
+
+// foundOffline writes union.json and its firms' keys. Its councillors have keys with which a test can certify.
+func (sh shell) foundOffline() *charter.Charter {
+	c, _ := chartertest.New(4, 4, 4, 1)
+	sh.write("union.json", c.File())
+	for _, name := range []string{"f1", "f2", "f3", "f4", "s1"} {
+		if err := keyfile.Write(name+".key", chartertest.Key(name)); err != nil {
+			sh.Fatal(err)
+		}
+	}
+	return c
+}
+
+// certify does to a file of such a union what publishing would.
+func (sh shell) certify(path string) *charter.Charter {
+	sh.Helper()
+	d, c, err := readInForce(path)
+	if err == nil {
+		c, err = c.Amend(charter.Certify(d.Pending.Encode(), chartertest.Decide(c, uint64(d.Pending.Number), c.Leaf(d.Pending))[0]))
+	}
 	if err != nil {
 		sh.Fatal(err)
 	}
+	sh.write(path, c.File())
 	return c
 }
 
 func TestEveryChange(t *testing.T) {
 	sh := newShell(t)
-	founded, file := sh.found(), string(sh.read("union.json"))
+	founded, file := sh.foundOffline(), string(sh.read("union.json"))
 	sh.write("rules.json", []byte(`[{"prefix": "f1/", "read": ["*"], "write": ["f1"]}]`))
+	sh.write("starred.json", []byte(`[{"prefix": "f1/*"}]`))
 	sh.write("misspelt.json", []byte(`[{"prefx": "f1/"}]`))
 	for line, says := range map[string]string{
-		"drain-server s1":                                       "leaves 3 firms",
-		"revoke-client s1":                                      "not such a member",
-		"set-access misspelt.json":                              "not a list of rules",
-		"waive-grant 1 s1 --accept-possible-loss":               "choose from 0 to 0",
-		"waive-grant 0 s4 --accept-possible-loss":               "is held by",
-		"waive-grant 0 s1 --accept-possible-loss --seats s2,s3": "three servers",
+		"drain-server s1":          "leaves 3 firms",
+		"revoke-client s1":         "not a client",
+		"set-access misspelt.json": "not a list of rules",
+		"set-access starred.json":  "f1/*",
 	} {
 		sh.want(exitError, "charter amend union.json "+line, says)
 	}
-	for _, line := range []string{"add-firm f5", "drain-server", "drain-server s1 --firm f1", "waive-grant 0 s1", "waive-grant 0", "waive-grant --accept-possible-loss"} {
+	for _, line := range []string{"add-firm f5", "drain-server", "drain-server s1 --firm f1", "nonsense"} {
 		sh.want(exitUsage, "charter amend union.json "+line, "--help")
 	}
 	if string(sh.read("union.json")) != file {
@@ -54,26 +74,25 @@ func TestEveryChange(t *testing.T) {
 	sh.ok("charter amend union.json rotate-key s2 %s", sh.ok("keygen s2-next.key"))
 	sh.ok("charter amend union.json set-access rules.json")
 	sh.want(exitError, "charter check union.json", "0 of the 3 signatures")
-	c := sh.agree()
-	if c.Home(0) != [3]charter.ID{c.Named("s5").ID, c.Named("s2").ID, 3} || c.May(c.Named("c5").ID, true, []byte("f1/a")) || c.Named("c4").Standing != charter.Revoked {
+	sh.agree()
+	c := sh.certify("union.json")
+	if c.Home(0) != [3]charter.ID{c.Named("s5").ID, c.Named("s2").ID, 3} || c.May(c.Named("c5").ID, charter.Write, []byte("f1/a")) || c.Named("c4").Standing != charter.Revoked {
 		t.Errorf("the amendment gave %s", c.File())
 	}
 	sh.want(exitError, "charter sign union.json --key f4.key", "nothing to sign")
 
-	sh.want(0, "charter amend union.json waive-grant 0 s1 --accept-possible-loss", "MAY BE LOST.\nShard 0 would go on without the copy at s1.\n1 of")
-	if c = sh.agree(); c.Seats(0) != [3]charter.ID{c.Named("s5").ID, 2, 3} {
-		t.Errorf("the waiver seats %v", c.Seats(0))
-	}
+	sh.want(0, fmt.Sprintf("charter amend union.json add-firm f5 %s council-f5 %s --address k5.example:7400", sh.ok("keygen f5.key"), chartertest.Key("council-f5").Public()), "Add councillor council-f5")
 	sh.ok("charter amend union.json evict-server s2 --old-key %s", founded.Named("s2").Key)
-	if c = sh.agree(); c.Member(2).Standing != charter.Evicted || c.Named("s2").Standing != charter.Active {
-		t.Error("the wrong s2 is evicted")
+	sh.agree()
+	if c = sh.certify("union.json"); len(c.Councillors()) != 5 || c.Member(2).Standing != charter.Evicted || c.Named("s2").Standing != charter.Active {
+		t.Error("the new firm has no councillor, or the wrong s2 is evicted")
 	}
-	sh.want(0, "charter show union.json", "Amendment 3:\n  Evict server s2 of firm f2 with the key")
+	sh.want(0, "charter show union.json", "Evict server s2 of firm f2 with the key")
 }
 
 func TestFirmsSignAnAmendmentApart(t *testing.T) {
 	sh := newShell(t)
-	union, founded := sh.found().Union(), sh.read("union.json")
+	union, founded := sh.foundOffline().Union(), sh.read("union.json")
 	hash := decode[readiness](sh, sh.ok("charter amend union.json add-client c5 %s --firm f4 --json", sh.ok("keygen c5.key"))).Pending.Hash
 	sh.want(0, "charter show union.json --pending", hash)
 	sh.want(exitError, "charter sign union.json --key f1.key --amendment 00", "read it again")
@@ -85,7 +104,9 @@ func TestFirmsSignAnAmendmentApart(t *testing.T) {
 	}
 	sh.ok("charter sign f1.json --key f1.key")
 	sh.want(exitError, "charter amend f1.json revoke-client c1", "--drop-signatures")
-	sh.write("forged.json", []byte(strings.Replace(string(sh.read("f4.json")), `"f4": "`, `"f1": "`, 1)))
+	forged := decode[charter.Draft](sh, string(sh.read("f4.json")))
+	forged.Pending.Signatures["f1"] = forged.Pending.Signatures["f4"]
+	sh.write("forged.json", forged.Encode())
 	sh.want(exitError, "charter merge union.json forged.json", "signature of firm f1")
 
 	// A firm is shown another amendment under the same number.
@@ -101,7 +122,8 @@ func TestFirmsSignAnAmendmentApart(t *testing.T) {
 	sh.want(exitError, "charter merge union.json rival.json", "agree on one")
 
 	sh.want(0, "charter merge union.json f1.json f2.json f3.json", "firm f4 must sign it too")
-	sh.want(0, "charter merge union.json f4.json f1.json", "up to amendment 1")
+	sh.want(0, "charter merge union.json f4.json f1.json", "ledgerwatch charter publish")
+	sh.certify("union.json")
 	sh.want(exitError, "charter merge union.json rival.json", "another amendment 1")
 	sh.ok("charter merge f2.json union.json")
 	sh.want(0, "charter check f2.json", "up to amendment 1")
@@ -110,32 +132,40 @@ func TestFirmsSignAnAmendmentApart(t *testing.T) {
 	sh.want(0, "charter check rival.json", "up to amendment 1")
 }
 
-func TestAmendingARunningUnion(t *testing.T) {
-	sh := newShell(t)
-	sh.found()
+// The new server is started by the shell of the whole test, so that it outlives this part.
+func amendWhileServing(sh, whole shell, stop map[string]func()) {
 	sh.write("old.json", sh.read("union.json"))
 	sh.write("rival.json", sh.read("union.json"))
-	sh.want(exitError, "charter fetch old.json --key c2.key --timeout 1ms", "no server answered")
-	sh.serve()
+	sh.write("rules.json", []byte(`[{"prefix": "settled/", "read": ["*"], "create": ["f1"]}]`))
 	sh.ok("put k v")
 
-	sh.ok("charter amend union.json add-server s5 %s --firm f1 --address %s", sh.ok("keygen s5.key"), labtest.Address(sh))
+	sh.ok("charter amend union.json add-server s5 %s --firm f1 --address %s", sh.ok("keygen s5.key"), labtest.Address(whole))
 	sh.ok("charter amend union.json drain-server s1")
-	sh.want(exitError, "charter publish union.json --key c2.key", "not in force")
-	c := sh.agree()
-	sh.background("serve --charter union.json --key s5.key --data s5")
-	sh.want(0, "charter publish union.json --key c2.key --timeout 1m", "servers have amendment 1")
-	sh.until("charter fetch old.json --key c2.key", func(out string) bool { return strings.Contains(out, "Every seat is at home") })
-	if got, err := readCharter("old.json"); err != nil || got.Hash() != c.Hash() || got.Seats(0)[0] != c.Named("s5").ID {
-		t.Errorf("fetched another charter, or %v", err)
+	sh.want(0, "charter amend union.json set-access rules.json", "ONLY CREATE")
+	sh.want(exitError, "charter publish union.json --key c2.key", "0 of the 3 signatures")
+	sh.agree()
+	sh.want(0, "charter fetch union.json --key c2.key", "amendment 1 is not in force")
+	sh.write("signed.json", sh.read("union.json"))
+	for _, path := range []string{"union.json", "union.json", "signed.json"} { // anyone may publish it again
+		sh.want(0, "charter publish "+path+" --key c2.key --timeout 1m", "servers have amendment 1")
+		sh.want(0, "charter check "+path, "up to amendment 1")
 	}
+	sh.want(0, "charter fetch old.json --key c2.key", "1 of the 3 seats are not at home")
+	stop["s5"] = whole.background("serve --charter old.json --key s5.key --data s5")
+	sh.until("charter fetch old.json --key c2.key", says("Every seat is at home"))
+	stop["s1"]()
 	sh.want(0, "get k", "v")
+	sh.ok("put settled/1 paid --if-absent")
+	sh.want(exitError, "put settled/1 unpaid --json", `"outcome":"denied"`)
+	sh.want(exitError, "delete settled/1 --json", `"outcome":"denied"`)
 
+	hash := decode[readiness](sh, sh.ok("charter check old.json --json")).Hash
 	sh.ok("charter amend rival.json revoke-client c4")
+	sh.want(exitError, "charter sign rival.json --key f4.key --client-key c4.key", "already has an amendment with this number")
 	for i := 1; i <= 3; i++ {
-		sh.ok("charter sign rival.json --key f%d.key --instead-of %s", i, c.Hash())
+		sh.ok("charter sign rival.json --key f%d.key --instead-of %s", i, hash)
 	}
-	sh.want(exitError, "charter publish rival.json --key c2.key --timeout 1s", "")
+	sh.want(exitError, "charter publish rival.json --key c2.key", "already has an amendment with this number")
 }
 
 func TestConfiguration(t *testing.T) {
@@ -158,17 +188,6 @@ func TestConfiguration(t *testing.T) {
 	sh.want(0, "__complete charter amend union.json r", "rotate-key")
 }
 
-// A shard that has used up its moves has no successors, and only a waiver can help it.
-func TestAShardThatHasUsedUpItsMovesCanBeReseated(t *testing.T) {
-	sh := newShell(t)
-	c, _ := chartertest.New(4, 4, 1, 1)
-	for range charter.MaxMoves {
-		c = chartertest.Moved(c, 0, 2, c.Successors(0, 2)[0])
-	}
-	sh.write("union.json", c.File())
-	sh.want(0, "charter amend union.json waive-voucher 0 s3 --accept-possible-loss", "Seat s1, s2, s4 in shard 0") // its name in the file
-}
-
 // Each old self must stop before its new one starts.
 func TestTwoFirmsDoNotChangeServersKeysInPlaceAtOnce(t *testing.T) {
 	sh := newShell(t)
@@ -176,8 +195,5 @@ func TestTwoFirmsDoNotChangeServersKeysInPlaceAtOnce(t *testing.T) {
 	sh.ok("charter amend union.json rotate-key s1 %s", sh.ok("keygen s1-next.key"))
 	second := "charter amend union.json rotate-key s2 " + sh.ok("keygen s2-next.key")
 	sh.want(exitError, second, "another --address")
-	address := sh.agree().Named("s2").Address
-	sh.want(exitError, second, "another --address")
-	sh.want(exitError, second+" --address "+address, "another --address")
 	sh.ok("%s --address s2-next.example:7400", second)
 }

@@ -18,15 +18,17 @@ import (
 func charterCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "charter", Short: "Draft, sign, amend and check a union's charter", Args: cobra.NoArgs,
-		Long: `A charter lists a union's firms, servers and clients, and is in force once more
-than two thirds of the firms have signed it. It holds public keys only.
+		Long: `A charter lists a union's firms, servers, councillors and clients, and is in force
+once more than two thirds of the firms have signed it. It holds public keys only.
 
-Anyone drafts it, from the public keys that "ledgerwatch keygen" printed at each
-firm. Each firm then reads it and signs it on its own machine: either in turn, or
-each on a copy, and the copies are merged. Amendments are signed in the same way.`,
+Anyone drafts it, from the public keys that "ledgerwatch keygen" and "ledgerwatch
+council init" printed at each firm. Each firm then reads it and signs it on its own
+machine: either in turn, or each on a copy, and the copies are merged. An amendment goes
+through the running union: one firm runs "charter propose", and the others "charter approve".`,
 		Example: `  ledgerwatch charter draft union.json --name "Quayside Clearing Union" --shards 2000
   ledgerwatch charter add-firm union.json acme PUBLIC_KEY
   ledgerwatch charter add-server union.json acme-1 PUBLIC_KEY --firm acme --address 10.0.0.1:7400
+  ledgerwatch charter add-councillor union.json acme-council PUBLIC_KEY --firm acme --address 10.0.0.2:7400
   ledgerwatch charter add-client union.json acme-gateway PUBLIC_KEY --firm acme
   ledgerwatch charter show union.json
   ledgerwatch charter sign union.json --key acme.key
@@ -35,14 +37,15 @@ each on a copy, and the copies are merged. Amendments are signed in the same way
   ledgerwatch charter amend union.json drain-server acme-1`,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(draftCommand(), addCommand("firm"), addCommand("server"), addCommand("client"), setAccessCommand(),
-		amendCommand(), signCommand(), mergeCommand(), showCharterCommand(), checkCommand(), publishCommand(), fetchCharterCommand())
+	cmd.AddCommand(draftCommand(), addCommand("firm"), addCommand("server"), addCommand("councillor"), addCommand("client"), setAccessCommand(),
+		amendCommand(), signCommand(), mergeCommand(), showCharterCommand(), checkCommand(), publishCommand(), fetchCharterCommand(),
+		proposeCommand(), proposalsCommand(), approveCommand(), disksCommand(), succeedCommand(), foundCommand())
 	return cmd
 }
 
 func draftCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "draft FILE --name NAME", Short: "Begin a charter in a new file", Args: cobra.ExactArgs(1)}
-	d, flags := &charter.Draft{Firms: []charter.DraftFirm{}, Servers: []charter.DraftMember{}}, cmd.Flags()
+	d, flags := &charter.Draft{Firms: []charter.DraftFirm{}, Servers: []charter.DraftMember{}, Councillors: []charter.DraftMember{}}, cmd.Flags()
 	cli.Required(cmd, &d.Name, "name", "the union's `NAME`")
 	flags.IntVar(&d.Shards, "shards", 64, "the number of shards")
 	flags.IntVar(&d.Scatter, "scatter", charter.DefaultScatter, "about how many peers a server shares its shards with")
@@ -50,10 +53,9 @@ func draftCommand() *cobra.Command {
 		*value = charter.Duration(usual)
 		flags.Var(value, name, usage)
 	}
-	limit(&d.Limits.Retention, "retention", charter.DefaultRetention, "how long audited logs are kept")
-	limit(&d.Limits.Grace, "grace", charter.DefaultGrace, "how long before an outside witness may release logs")
+	limit(&d.Limits.Retention, "retention", charter.DefaultRetention, "how long ledgers are kept")
 	limit(&d.Limits.Patience, "patience", charter.DefaultPatience, "how long a challenger waits before it suspects")
-	limit(&d.Limits.Absence, "absence", charter.DefaultAbsence, "how long a server may be unheard before its seats move")
+	limit(&d.Limits.Absence, "absence", charter.DefaultAbsence, "how long a stand-in waits for an absent server before it fetches the records")
 	limit(&d.Limits.History, "history", charter.DefaultHistory, "how long a record's version is kept after it has been replaced")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		if _, err := os.Lstat(args[0]); err == nil {
@@ -70,7 +72,7 @@ func addCommand(role string) *cobra.Command {
 	if role != "firm" {
 		cli.Required(cmd, &m.Firm, "firm", "the `NAME` of its firm")
 	}
-	if role == "server" {
+	if role == "server" || role == "councillor" {
 		cli.Required(cmd, &m.Address, "address", "the `HOST:PORT` at which the other firms reach it")
 	}
 	return editing(cmd, func(d *charter.Draft, args []string) error {
@@ -80,6 +82,8 @@ func addCommand(role string) *cobra.Command {
 			d.Firms = append(d.Firms, charter.DraftFirm{Name: m.Name, Key: m.Key})
 		case "server":
 			d.Servers = append(d.Servers, m)
+		case "councillor":
+			d.Councillors = append(d.Councillors, m)
 		default:
 			d.Clients = append(d.Clients, m)
 		}
@@ -90,10 +94,14 @@ func addCommand(role string) *cobra.Command {
 const aboutRules = `RULES is a JSON file that names clients, firms, or * for everyone:
 
   [{"prefix": "acme/", "read": ["*"], "write": ["acme"]},
+   {"prefix": "settled/", "read": ["*"], "create": ["acme", "brill"]},
    {"prefix": "", "read": ["*"]}]
 
+"create" is the right to write a key that has never been written, and not to change
+or delete it. "write" includes it. Neither includes "read".
+
 The longest prefix that a key starts with decides. A key that matches no rule is
-open to every client. A prefix is taken literally, and has no wildcards.`
+open to every client.`
 
 func setAccessCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "set-access FILE RULES", Short: "Say in a draft who may read and write which keys", Long: aboutRules, Args: cobra.ExactArgs(2)}
@@ -113,7 +121,7 @@ func readRules(path string) ([]charter.Rule, error) {
 	}
 	rules, err := charter.ParseRules(file)
 	if err != nil {
-		return nil, fmt.Errorf("%s is %w", path, err)
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return rules, nil
 }
@@ -131,7 +139,7 @@ func editing(cmd *cobra.Command, edit func(d *charter.Draft, args []string) erro
 		if len(d.Signatures) > 0 && !*unsign {
 			return errors.New("firms have signed this charter: change a running union with `ledgerwatch charter amend`; or, to found another that cannot use this one's data, give --drop-signatures and have them sign again")
 		}
-		d.Signatures, d.Amendments, d.Pending, d.Moves = nil, nil, nil, nil
+		d.Signatures, d.Amendments, d.Pending = nil, nil, nil
 		if err := edit(d, args[1:]); err != nil {
 			return err
 		}
@@ -141,23 +149,25 @@ func editing(cmd *cobra.Command, edit func(d *charter.Draft, args []string) erro
 }
 
 // saveUnfinished saves a draft if nothing is wrong with it that more firms and
-// servers would not mend. It has stand-ins fill those places for the check, so
+// members would not mend. It makes up those that are missing for the check, so
 // that a mistake is refused when it is made, and by the charter's own rules.
 func saveUnfinished(path string, d *charter.Draft) error {
 	trial := *d
-	trial.Firms, trial.Servers = slices.Clone(d.Firms), slices.Clone(d.Servers)
-	standIn := func() (name, key string) {
+	trial.Firms, trial.Servers, trial.Councillors = slices.Clone(d.Firms), slices.Clone(d.Servers), slices.Clone(d.Councillors)
+	madeUp := func() (name, key string) {
 		key = keyfile.Generate().Public().String()
 		return key[:32], key
 	}
 	for len(trial.Firms) < charter.MinFirms {
-		name, key := standIn()
+		name, key := madeUp()
 		trial.Firms = append(trial.Firms, charter.DraftFirm{Name: name, Key: key})
 	}
 	for _, f := range trial.Firms {
-		if !slices.ContainsFunc(d.Servers, func(s charter.DraftMember) bool { return s.Firm == f.Name }) {
-			name, key := standIn()
-			trial.Servers = append(trial.Servers, charter.DraftMember{Name: name, Firm: f.Name, Key: key, Address: name + ":1"})
+		for _, members := range []*[]charter.DraftMember{&trial.Servers, &trial.Councillors} {
+			if !slices.ContainsFunc(*members, func(m charter.DraftMember) bool { return m.Firm == f.Name }) {
+				name, key := madeUp()
+				*members = append(*members, charter.DraftMember{Name: name, Firm: f.Name, Key: key, Address: name + ":1"})
+			}
 		}
 	}
 	if err := cmp.Or(trial.Validate(), d.CheckSlips()); err != nil {

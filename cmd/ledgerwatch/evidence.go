@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"net/url"
@@ -10,14 +9,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/gateway"
 )
 
 func evidenceCommand() *cobra.Command {
 	cmd := listCommand("evidence")
-	cmd.Short = "List, explain, fetch and answer proofs and challenges"
+	cmd.Short = "List, explain and fetch proofs and challenges"
 	cmd.AddCommand(listCommand("list"), showEvidenceCommand(), saveCommand(), answerCommand(), retryCommand())
 	return cmd
 }
@@ -29,10 +27,10 @@ func listCommand(name string) *cobra.Command {
 	// an outage. Nothing was measured, and it has no journal entry.
 	cleared := cmd.Flags().Bool("cleared", false, "list instead the last challenges that were overdue and are now answered")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		path, none, next := "/v1/evidence", "There is no evidence against any server. --cleared lists challenges that were answered late.\n",
+		path, none, next := "/v1/evidence", "This gateway holds no evidence against any server. --cleared lists challenges that were answered late.\n",
 			"`ledgerwatch evidence show --charter FILE ID` explains one, and `ledgerwatch evidence get ID` saves it.\n"
 		if *cleared {
-			path, none, next = "/v1/cleared", "This gateway has seen no overdue challenge answered. Given its file, `ledgerwatch evidence retry` fetches the answer to any.\n",
+			path, none, next = "/v1/cleared", "This gateway has seen no overdue challenge answered.\n",
 				"`ledgerwatch evidence answer ID` saves one with its answer.\n"
 		}
 		var list []gateway.Evidence
@@ -79,8 +77,7 @@ func answerCommand() *cobra.Command {
 	cmd := cli.Reporting(&cobra.Command{
 		Use: "answer ID", Short: "Save a challenge that was cleared, with its answer", Args: cobra.ExactArgs(1),
 		Long: `Save the two files that clear a server offline: the challenge and its answer.
-"ledgerwatch evidence --cleared" lists those that the gateway holds, until it stops.
-For any other challenge, give its file to "ledgerwatch evidence retry".`,
+"ledgerwatch evidence --cleared" lists those that the gateway holds.`,
 	})
 	r := remoteFlags(cmd)
 	out := cmd.Flags().StringP("out", "o", "", "write `NAME`.evidence and NAME.answer (default the ID)")
@@ -100,65 +97,6 @@ For any other challenge, give its file to "ledgerwatch evidence retry".`,
 		}
 		return cli.Report(cmd, map[string]any{"challenge": challengePath, "file": answerPath, "bytes": len(answer)},
 			fmt.Sprintf("Saved %s and %s.\nAnyone can check them with: ledgerwatch-verify --charter FILE %[1]s %[2]s\n", challengePath, answerPath))
-	}
-	return cmd
-}
-
-func retryCommand() *cobra.Command {
-	cmd := cli.Reporting(&cobra.Command{
-		Use: "retry --charter FILE --key FILE CHALLENGE", Short: "Deliver anyone's challenge again, and save the answer", Args: cobra.ExactArgs(1),
-		Long: `Deliver a challenge to its server yourself, so that you need not take anyone's
-word that the server is silent. This is also how an accused firm answers a challenge
-that it was handed as a file: the saved answer clears its server offline. It needs
-any client key, but no gateway.
-
-Exit status: 0 if the answer clears the server, 7 if it convicts the server, and
-8 if the challenge stays open. An admission of loss that no witness bears out leaves
-it open, and is saved when the time is up.`,
-	})
-	m := memberFlags(cmd, "client")
-	out := cmd.Flags().StringP("out", "o", "", "the `FILE` for the answer (default CHALLENGE.answer)")
-	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "how long to wait for an answer")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		c, cl, err := m.openAuditor(cmd)
-		if err != nil {
-			return err
-		}
-		defer cl.Close()
-		challenge, err := readEvidence(c, "the challenge", args[0])
-		if err != nil {
-			return err
-		}
-		v, err := judge(c, args[0], challenge, evidence.KindChallenge)
-		if err != nil {
-			return err
-		}
-
-		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
-		defer cancel()
-		r := struct {
-			Verdict string `json:"verdict"` // cleared, proof or open
-			Server  string `json:"server"`
-			File    string `json:"file,omitempty"`
-			Text    string `json:"text"`
-		}{Server: c.Member(v.Server).Name}
-		answer, err := cl.Retry(ctx, challenge)
-		if cmd.Context().Err() != nil {
-			return context.Cause(cmd.Context())
-		} else if answer == nil {
-			r.Text = fmt.Sprintf("%s\nNo answer came this time either: %v.\n", v.Text, err)
-		} else {
-			if v, err = evidence.Judge(cl.Charter(), challenge, answer); err != nil {
-				return err
-			}
-			r.File = cmp.Or(*out, args[0]+".answer")
-			if err := cli.WriteFile(r.File, answer); err != nil {
-				return err
-			}
-			r.Text = fmt.Sprintf("%s\nAnyone can check this with: ledgerwatch-verify --charter %s %s %s\n", v.Text, m.charter, args[0], r.File)
-		}
-		r.Verdict = verdictOf(v)
-		return cmp.Or(cli.Report(cmd, r, r.Text), findings[r.Verdict])
 	}
 	return cmd
 }

@@ -12,14 +12,14 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
-	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/transfer"
 )
 
 func historyCommand() *cobra.Command {
 	cmd := cli.Reporting(&cobra.Command{
-		Use: "history KEY", Short: "Save who wrote a key, and when, in a file that two firms have signed for", Args: cobra.ExactArgs(1),
+		Use: "history KEY", Short: "Save who wrote a key, and when, in a file that three firms have signed for", Args: cobra.ExactArgs(1),
 		Long: `Fetch a key's versions, deletes included, and save them in a file that
 ledgerwatch-verify checks offline, now or at any later time.
 
@@ -44,7 +44,7 @@ FILE.2, FILE.3 and so on. Give them all to the verifier, in that order.`,
 		if err != nil {
 			return err
 		}
-		v, c, err := r.judgeHistory(cmd.Context(), files)
+		v, err := r.judgeHistory(cmd.Context(), files)
 		if err != nil {
 			return err
 		}
@@ -54,11 +54,14 @@ FILE.2, FILE.3 and so on. Give them all to the verifier, in that order.`,
 		}
 		shown := struct {
 			*evidence.Timeline
-			Files    []string       `json:"files,omitempty"`
-			Imported []importedPast `json:"imported,omitempty"`
+			Files         []string                `json:"files,omitempty"`
+			Imported      []transfer.ImportedPast `json:"imported,omitempty"`
+			ImportedError string                  `json:"imported_error,omitempty"`
 		}{Timeline: v.Timeline}
 		var before string
-		shown.Imported, before = r.importedHistory(cmd.Context(), c, args[0])
+		if shown.Imported, before, err = r.importedHistory(cmd, args[0]); err != nil {
+			shown.ImportedError = err.Error()
+		}
 		for i := 0; i < len(files) && *out != ""; i++ {
 			path := *out
 			if i > 0 {
@@ -71,7 +74,7 @@ FILE.2, FILE.3 and so on. Give them all to the verifier, in that order.`,
 		}
 		text := v.Text + "\n"
 		if v.Timeline.Earlier != 0 && ended {
-			text += "No replica that answers keeps them.\n"
+			text += "No server that answers keeps them.\n"
 		} else if v.Timeline.Earlier != 0 {
 			text += "--pages asks for them.\n"
 		}
@@ -116,51 +119,15 @@ func (r *remote) fetchCharter(ctx context.Context) (*charter.Charter, error) {
 	return c, nil
 }
 
-// judgeHistory checks pages as the verifier will, but by the gateway's copy of the charter, which it returns too.
-func (r *remote) judgeHistory(ctx context.Context, files [][]byte) (*evidence.Verdict, *charter.Charter, error) {
+// judgeHistory checks pages as the verifier will, but by the gateway's copy of the charter.
+func (r *remote) judgeHistory(ctx context.Context, files [][]byte) (*evidence.Verdict, error) {
 	c, err := r.fetchCharter(ctx)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	var second []byte
-	if len(files) > 1 {
-		second = files[1]
-	}
-	v, err := evidence.Judge(c, files[0], second, files[min(2, len(files)):]...)
+	v, err := evidence.Judge(c, files[0], files[1:]...)
 	if err != nil || v.Timeline == nil {
-		return nil, nil, fmt.Errorf("the gateway's answer is no valid history (%w): nothing was saved; report this", err)
+		return nil, fmt.Errorf("the gateway's answer is no valid history (%w): nothing was saved; report this", err)
 	}
-	return v, c, nil
-}
-
-// An importedPast is a key's versions in a union that it was imported from.
-type importedPast struct {
-	Name     string                 `json:"name"`
-	Union    string                 `json:"union"`
-	Versions []evidence.SignedWrite `json:"versions"`
-}
-
-// importedHistory returns what imports have kept of a key's versions in other unions, and a text that lists them.
-func (r *remote) importedHistory(ctx context.Context, c *charter.Charter, key string) (pasts []importedPast, text string) {
-	name := string(export.HistoryKey([]byte(key)))
-	a, err := r.call(ctx, http.MethodGet, gateway.KeyPath+name, nil, nil)
-	if err != nil || a.problem != nil && (a.problem.Outcome == gateway.Absent || a.problem.Outcome == gateway.Denied) {
-		return nil, ""
-	} else if a.problem != nil {
-		return nil, fmt.Sprintf("\nWhether it has versions from another union could not be read: %v\n", a.problem)
-	}
-	history, err := export.ParseImported(a.body)
-	if err != nil {
-		return nil, fmt.Sprintf("\nThe key %s should hold its versions from other unions, but %v.\n", name, err)
-	}
-	writer := a.header.Get(gateway.WriterHeader)
-	if !history.WrittenByRight(c, writer, []byte(name)) {
-		return nil, fmt.Sprintf("\n%s has written %s, but not versions of this key that it had a right to write. They are not shown.\n", writer, name)
-	}
-	for _, p := range history {
-		pasts = append(pasts, importedPast{p.Name, p.Union.String(), p.Writes()})
-		text += fmt.Sprintf("\nBefore it was imported, it had these versions in union %q (%s):\n%s", p.Name, p.Union.Short(), &p)
-	}
-	return pasts, text + fmt.Sprintf("That is the word of %s, and not in this history's file. To check it, save\n"+
-		"`ledgerwatch get %s` and give it to ledgerwatch-verify, with that union's charter.\n", writer, name)
+	return v, nil
 }

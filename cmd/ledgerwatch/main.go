@@ -1,5 +1,5 @@
-// Ledgerwatch is what a firm runs: its servers, its gateways, and the commands
-// that found a union, use it and audit it.
+// Ledgerwatch is what a firm runs: its servers, its councillor, its gateways, and the
+// commands that found a union, use it and audit it.
 package main
 
 import (
@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/program"
@@ -25,7 +26,7 @@ A server that lies to anyone leaves a proof that ledgerwatch-verify accepts.
 Exit status:
   0  success                 4  the condition did not hold        7  guilt is proven
   1  an error                5  refused, with no effect           8  a challenge stays open
-  2  wrong usage             6  the write's outcome is unknown    9  no verdict: the history is gone
+  2  wrong usage             6  the write's outcome is unknown
   3  the key or file is absent`
 
 const (
@@ -37,7 +38,6 @@ const (
 	exitUnknown
 	exitProof
 	exitOpen
-	exitNoVerdict
 )
 
 var exitOf = map[gateway.Outcome]int{
@@ -52,11 +52,12 @@ func main() {
 
 func run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	root := &cobra.Command{Use: "ledgerwatch", Long: about, Version: program.This().String()}
-	cli.AddGroup(root, "Found a union:", keygenCommand(), charterCommand(), initCommand())
-	cli.AddGroup(root, "Run a firm's part:", serveCommand(), gatewayCommand(), backupCommand(), missingCommand())
+	cli.AddGroup(root, "Found a union:", keygenCommand(), charterCommand())
+	cli.AddGroup(root, "Run a firm's part:", serveCommand(), councilCommand(), gatewayCommand())
 	cli.AddGroup(root, "Use records:", getCommand(), putCommand(), deleteCommand(), historyCommand(), receiptsCommand())
 	cli.AddGroup(root, "Move records in bulk:", listKeysCommand(), exportCommand(), importCommand())
-	cli.AddGroup(root, "Hold servers to account:", statusCommand(), evidenceCommand(), auditCommand(), traceCommand())
+	cli.AddGroup(root, "Hold servers to account:", statusCommand(), evidenceCommand())
+	cli.AddGroup(root, "Survive a disaster:", backupCommand(), discardCommand(), adoptCommand(), missingCommand())
 	root.AddCommand(versionCommand())
 	root.SetIn(stdin)
 	root.SetOut(stdout)
@@ -75,6 +76,9 @@ func run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	}
 	if p, ok := errors.AsType[*gateway.Problem](err); ok && exitOf[p.Outcome] != 0 {
 		return exitOf[p.Outcome]
+	}
+	if errors.Is(err, client.ErrUnknown) { // an amendment that the council may yet certify
+		return exitUnknown
 	}
 	return exitError
 }

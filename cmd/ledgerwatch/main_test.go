@@ -15,10 +15,11 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
-	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // A shell runs command lines, whose words are split at spaces, in a new directory.
@@ -29,7 +30,6 @@ type shell struct {
 
 func newShell(t *testing.T) shell {
 	t.Chdir(t.TempDir())
-	t.Setenv("RUNTIME_DIRECTORY", "run")
 	return shell{T: t}
 }
 
@@ -109,6 +109,7 @@ func (sh shell) draft() {
 	for i := 1; i <= 4; i++ {
 		sh.ok("charter add-firm union.json f%d %s", i, sh.ok("keygen f%d.key", i))
 		sh.ok("charter add-server union.json s%d %s --firm f%d --address %s", i, sh.ok("keygen s%d.key", i), i, labtest.Address(sh))
+		sh.ok("charter add-councillor union.json k%d %s --firm f%d --address %s", i, sh.ok("council init --data k%d", i), i, labtest.Address(sh))
 		sh.ok("charter add-client union.json c%d %s --firm f%d", i, sh.ok("keygen c%d.key", i), i)
 	}
 }
@@ -131,22 +132,28 @@ func TestFoundingAUnion(t *testing.T) {
 	sh.draft()
 	unsigned, spare := sh.read("union.json"), sh.ok("keygen spare.key")
 	sh.want(0, "keygen --show spare.key", spare)
+	sh.write("starred.json", []byte(`[{"prefix": "f1/*", "write": ["f1"]}]`))
+	sh.write("k1.conf", []byte("charter = union.json\ndata = k1\n"))
+	sh.want(0, "charter show union.json", strings.TrimSpace(sh.ok("council init --config k1.conf")))
 	for line, says := range map[string]string{
-		"keygen spare.key":                                                 "never overwritten",
-		"charter draft union.json --name again":                            "never overwritten",
-		"charter draft new.json --name x --shards 0":                       "choose from 1",
-		"charter add-firm union.json f5 abc":                               "64 lower-case",
-		"charter add-firm union.json f5 " + strings.Repeat("0", 64):        "weak public key",
-		"charter add-firm union.json F5 " + spare:                          "choose a name",
-		"charter add-client union.json c1 --firm f1 " + spare:              "give each its own",
-		"charter add-client union.json c5 --firm f5 " + spare:              "there is no firm",
-		"charter add-server union.json s5 --firm f1 --address no " + spare: "write host:port",
-		"charter sign union.json --key s1.key":                             "your firm's key",
-		"charter sign union.json --key f1.key --union 00":                  "read them again",
-		"charter check union.json":                                         "0 of the 3 signatures",
-		"charter show spare.key":                                           "not a charter",
-		"serve --charter union.json --key s1.key --data s1":                "signatures that it needs",
-		"serve --charter missing.json --key s1.key --data s1":              "check the path",
+		"keygen spare.key":                                                               "never overwritten",
+		"charter draft union.json --name again":                                          "never overwritten",
+		"charter draft new.json --name x --shards 0":                                     "choose from 1",
+		"charter add-firm union.json f5 abc":                                             "64 lower-case",
+		"charter add-firm union.json f5 " + strings.Repeat("0", 64):                      "weak public key",
+		"charter add-firm union.json F5 " + spare:                                        "choose a name",
+		"charter add-client union.json c1 --firm f1 " + spare:                            "give each its own",
+		"charter add-client union.json c5 --firm f5 " + spare:                            "there is no firm",
+		"charter add-server union.json s5 --firm f1 --address no " + spare:               "write host:port",
+		"charter add-councillor union.json k5 --firm f1 --address k5.example:1 " + spare: "councillor",
+		"charter add-server union.json s5 --firm f1 --address 0.0.0.0:7400 " + spare:     "0.0.0.0",
+		"charter set-access union.json starred.json":                                     "f1/*",
+		"charter sign union.json --key s1.key":                                           "your firm's key",
+		"charter sign union.json --key f1.key --union 00":                                "read them again",
+		"charter check union.json":                                                       "0 of the 3 signatures",
+		"charter show spare.key":                                                         "not a charter",
+		"serve --charter union.json --key s1.key --data s1":                              "signatures that it needs",
+		"serve --charter missing.json --key s1.key --data s1":                            "check the path",
 	} {
 		sh.want(exitError, line, says)
 	}
@@ -157,7 +164,7 @@ func TestFoundingAUnion(t *testing.T) {
 	union := decode[readiness](sh, sh.want(0, "charter show union.json --json", "s4")).Union
 	for i := 1; i <= 3; i++ {
 		sh.write(fmt.Sprintf("f%d.json", i), unsigned)
-		sh.ok("charter sign f%d.json --key f%d.key --union %s", i, i, union)
+		sh.want(0, fmt.Sprintf("charter sign f%d.json --key f%d.key --union %s", i, i, union), charter.OpenKeys(nil)[0])
 	}
 	sh.write("forged.json", []byte(strings.Replace(string(sh.read("f3.json")), `"f3": "`, `"f4": "`, 1)))
 	sh.want(exitError, "charter merge union.json forged.json", "signature of firm f4")
@@ -175,7 +182,7 @@ func TestMistakesSayWhatToDo(t *testing.T) {
 	c := sh.found()
 	for _, line := range []string{
 		"nonsense", "charter nonsense", "evidence nonsense", "get", "get a b", "get a --nonsense", "serve", "put k v --if-absent --if-revision 1",
-		"status --gateway https://127.0.0.1:1", "audit --charter union.json --key c1.key", "audit --charter union.json --key c1.key --server s1",
+		"status --gateway https://127.0.0.1:1", "council", "council init", "council nonsense", "get k --idempotency-key a",
 		"gateway --charter union.json --key c1.key --data g --tls-cert only",
 	} {
 		sh.want(exitUsage, line, "--help")
@@ -186,21 +193,19 @@ func TestMistakesSayWhatToDo(t *testing.T) {
 	}
 	defer taken.Close()
 	for line, says := range map[string]string{
+		"council --data nowhere":                     "council init",
+		"evidence show union.json":                   "shows nothing",
 		"serve --key c1.key --data s1":               "not that of a server",
 		"serve --key none.key --data s1":             "ledgerwatch keygen",
 		"serve --key s1.key --data s1":               "address already in use",
 		"serve --key s2.key --data s2 --pprof :6060": "loopback",
 		"gateway --key s1.key --data g":              "not that of a client",
 		"gateway --key c1.key --data g --etcd :0":    "loopback",
-		"audit --key c1.key --server s1 --shard 1":   "choose from 0 to 0",
-		"audit --key c1.key --server s9 --shard 0":   "choose from [s",
-		"audit --key c1.key union.json":              "not a genuine receipt",
-		"evidence retry --key c1.key union.json":     "not a genuine challenge",
 	} {
 		sh.want(exitError, line+" --charter union.json", says)
 	}
 	sh.want(exitRefused, "put k v --gateway "+labtest.Address(sh), "start one with `ledgerwatch gateway`")
-	sh.want(0, "version --json", fmt.Sprint(`"rules":`, replica.NewestRules))
+	sh.want(0, "version --json", fmt.Sprint(`"rules":`, reference.NewestRules))
 }
 
 func TestAWriteWithNoAnswerIsInDoubt(t *testing.T) {
@@ -216,24 +221,96 @@ func TestAWriteWithNoAnswerIsInDoubt(t *testing.T) {
 	}
 }
 
-// serve runs the servers of union.json and a gateway, until the shard serves.
+// serve runs the councillors and servers of union.json and a gateway, until the shard serves at home.
 func (sh shell) serve() (stop map[string]func()) {
 	stop = map[string]func(){}
+	for _, name := range []string{"k1", "k2", "k3", "k4"} {
+		stop[name] = sh.background("council --charter union.json --data %s", name)
+	}
 	for _, name := range []string{"s1", "s2", "s3", "s4"} {
-		sh.ok("init --charter union.json --key %s.key --data %[1]s", name)
 		stop[name] = sh.background("serve --charter union.json --key %s.key --data %[1]s", name)
 	}
 	address := labtest.Address(sh)
 	sh.Setenv("LEDGERWATCH_GATEWAY", address)
 	sh.background("gateway --charter union.json --key c1.key --data g1 --etcd 127.0.0.1:0 --http %s --timeout 50s --keep-receipts 1h", address)
-	sh.until("status --json", func(out string) bool { return decode[gateway.Status](sh, out).Serving == 1 })
+	sh.until("status --json", func(out string) bool {
+		status := decode[gateway.Status](sh, out)
+		return status.Serving == 1 && status.AtHome == 1 && status.Council.Voting == 4
+	})
+	// One by one, each of the last servers would wait in vain to hand over.
+	sh.Cleanup(func() {
+		var stopping sync.WaitGroup
+		for _, stop := range stop {
+			stopping.Go(stop)
+		}
+		stopping.Wait()
+	})
 	return stop
 }
 
-func TestRecords(t *testing.T) {
+// The parts share one union, which takes some seconds to start and to stop.
+func TestARunningUnion(t *testing.T) {
 	sh := newShell(t)
 	sh.found()
-	sh.serve()
+	sh.want(exitError, "charter fetch union.json --key c2.key --timeout 1ms", "no server answered")
+	stop := sh.serve()
+	t.Run("records", func(t *testing.T) { useRecords(shell{T: t}) })
+	t.Run("repeats", func(t *testing.T) { repeatWrites(shell{T: t}) })
+	t.Run("amendments", func(t *testing.T) { amendWhileServing(shell{T: t}, sh, stop) })
+	t.Run("outages", func(t *testing.T) { loseTheCouncil(shell{T: t}, stop) })
+}
+
+func repeatWrites(sh shell) {
+	first := decode[record](sh, sh.ok("put trade one --if-absent --idempotency-key a --json"))
+	sh.ok("put trade two")
+	again := decode[record](sh, sh.ok("put trade one --if-absent --idempotency-key a --json"))
+	if first.Repeated || !again.Repeated || again.Revision != first.Revision {
+		sh.Errorf("first %+v, and then %+v", first, again)
+	}
+	if exit, _, stderr := sh.try("put trade three --idempotency-key a"); exit == 0 || !strings.Contains(stderr, "idempotency key") {
+		sh.Errorf("another write with that key exits with %d: %s", exit, stderr)
+	}
+	sh.want(0, "get trade", "two")
+	deleted := sh.ok("delete trade --idempotency-key b")
+	sh.ok("put trade --allow-empty")
+	sh.want(0, "delete trade --idempotency-key b", deleted)
+	sh.write("saved", []byte(sh.want(0, "get trade --json", `"value":""`)))
+	sh.want(0, "evidence show --charter union.json saved --json", `"verdict":"genuine"`)
+}
+
+func loseTheCouncil(sh shell, stop map[string]func()) {
+	stop["k4"]()
+	sh.until("status", says("one failure from losing its quorum"))
+	stop["k3"]()
+	sh.until("status", says("lost its quorum"))
+
+	sh.ok("charter amend union.json revoke-client c3")
+	sh.agree()
+	sh.want(exitUnknown, "charter publish union.json --key c2.key --timeout 1s", "publish it again")
+	sh.want(exitError, "charter check union.json", "Pending")
+	sh.background("council --charter union.json --data k3")
+	sh.want(0, "charter publish union.json --key c2.key --timeout 1m", "have amendment 2")
+}
+
+func says(text string) func(string) bool {
+	return func(stdout string) bool { return strings.Contains(stdout, text) }
+}
+
+func TestStatusNamesWhatIsStoppedAndWhatToDo(t *testing.T) {
+	status := gateway.Status{
+		Stopped:  []gateway.Stoppage{{Cause: client.MembersAway, Reason: "Start s1 or s2.", Shards: []charter.Shard{3, 7}}},
+		StandIns: []gateway.Duty{{Server: "s4", Shards: []charter.Shard{5}}},
+		Servers:  []gateway.ServerStatus{{Name: "s1", State: "trusted", Standing: "draining"}},
+	}
+	stand := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(status) }))
+	defer stand.Close()
+	for _, text := range []string{"STOPPED: shards 3,7", "Start s1 or s2.", "s4 stands in", "trusted, draining", "unreachable"} {
+		shell{T: t}.want(0, "status --gateway "+stand.URL, text)
+	}
+}
+
+func useRecords(sh shell) {
+	t := sh.T
 	sh.want(0, "status", "trusted")
 	sh.want(0, "evidence", "no evidence")
 	sh.want(0, "evidence list --json", "[]")
@@ -247,8 +324,8 @@ func TestRecords(t *testing.T) {
 		t.Errorf("written as %+v, read as %+v", made, got)
 	}
 	shell{t, "\x00\xff\n"}.ok("put %s --if-revision %d", key, made.Revision)
-	shell{t, strings.Repeat("v", replica.MaxValue+1)}.want(exitError, "put "+key, "the limit is 1048576 bytes (1 MiB), so split it")
-	sh.want(exitError, "get "+strings.Repeat("k", replica.MaxKey+1), "the limit is 1024 bytes")
+	shell{t, strings.Repeat("v", reference.MaxValue+1)}.want(exitError, "put "+key, "the limit is 1048576 bytes (1 MiB), so split it")
+	sh.want(exitError, "get "+strings.Repeat("k", reference.MaxKey+1), "the limit is 1024 bytes")
 	if got := sh.ok("get %s", key); got != "\x00\xff\n" {
 		t.Errorf("the value became %q", got)
 	}

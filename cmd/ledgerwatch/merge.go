@@ -24,13 +24,11 @@ func mergeCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				published := max(d.Published(), other.Published())
 				if d, err = merged(d, other); err != nil {
 					return fmt.Errorf("cannot merge %s into %s: %w", path, args[0], err)
 				}
-				d = publishedUpTo(d, published)
 			}
-			return save(cmd, args[0], d)
+			return save(cmd, args[0], d, "")
 		},
 	})
 }
@@ -61,7 +59,7 @@ func merged(d, other *charter.Draft) (*charter.Draft, error) {
 	}
 
 	if other.Pending == nil {
-		return settled(c, d.Pending), nil
+		return withPending(c, d.Pending), nil
 	}
 	if theirs.proposed == nil {
 		return nil, errors.New(theirs.Pending.Problem)
@@ -70,18 +68,15 @@ func merged(d, other *charter.Draft) (*charter.Draft, error) {
 		if held.Hash() != theirs.proposed.Hash() {
 			return nil, fmt.Errorf("another amendment %d than its pending one is in force: propose that again on a fresh copy", other.Pending.Number)
 		}
-		return settled(c, d.Pending), nil
+		return withPending(c, d.Pending), nil
 	}
-	if d = settled(c, d.Pending); d.Pending != nil {
+	if d = withPending(c, d.Pending); d.Pending != nil {
 		if mine, err := c.Preview(d.Pending); err != nil || mine.Hash() != theirs.proposed.Hash() {
 			return nil, errors.New("each has another amendment pending: agree on one, and withdraw the other with `ledgerwatch charter amend FILE withdraw`")
 		}
 		other.Pending.Signatures = together(d.Pending.Signatures, other.Pending.Signatures)
 	}
-	if c, err = d.Charter(); err != nil {
-		return nil, err
-	}
-	return settled(c, other.Pending), nil
+	return withPending(c, other.Pending), nil
 }
 
 func together(a, b map[string]string) map[string]string {
@@ -91,12 +86,24 @@ func together(a, b map[string]string) map[string]string {
 	return both
 }
 
-// learn returns c with the amendments and moves of another copy.
+// learn returns c with the amendments of another copy.
 func learn(c, other *charter.Charter) (_ *charter.Charter, err error) {
 	for _, signed := range other.Amendments(0) {
 		if c, err = c.Amend(signed); err != nil {
 			return nil, err
 		}
 	}
-	return c.Moved(other.AllMoves()...)
+	return c, nil
+}
+
+// withPending returns the file of c with a pending amendment, unless that is nil or is in force by now.
+func withPending(c *charter.Charter, a *charter.Amendment) *charter.Draft {
+	d := c.Draft()
+	if a == nil {
+		return d
+	}
+	if same, _ := c.Adopt(a); same != c {
+		d.Pending = a
+	}
+	return d
 }

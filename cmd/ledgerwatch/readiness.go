@@ -33,31 +33,39 @@ type readiness struct {
 
 // pending is the readiness of an amendment that is not yet in force.
 type pending struct {
-	Number  int      `json:"number"`
-	Hash    string   `json:"hash,omitempty"` // if it is valid
-	Signed  []string `json:"signed,omitempty"`
-	Problem string   `json:"problem"`
+	Number int      `json:"number"`
+	Hash   string   `json:"hash,omitempty"` // if it is valid
+	Signed []string `json:"signed,omitempty"`
+	// Approved says that the firms have agreed to it, and only the council's certificate is missing.
+	Approved bool   `json:"approved"`
+	Problem  string `json:"problem"`
 }
 
 func (s *readiness) consider(a *charter.Amendment) {
 	var err error
-	s.Pending = &pending{Number: a.Number, Problem: "it has all the signatures that it needs: put it in force with `ledgerwatch charter merge FILE FILE`"}
+	s.Pending = &pending{Number: a.Number, Problem: "it has all the signatures that it needs: put it in force with `ledgerwatch charter publish`"}
 	if s.proposed, err = s.now.Preview(a); err == nil {
 		s.Pending.Hash, s.Pending.Signed = s.proposed.Hash().String(), slices.Sorted(maps.Keys(a.Signatures))
-		_, err = s.now.Adopt(a)
+		if a.Succession == nil {
+			_, err = s.now.Approved(a.Encode())
+		} else {
+			s.Pending.Problem = "it has all the signatures that it needs: found the successor with `ledgerwatch charter found`"
+			_, err = s.now.Succeed(a)
+		}
 	}
+	s.Pending.Approved = err == nil
 	if err != nil {
 		s.Pending.Problem = strings.TrimPrefix(err.Error(), fmt.Sprintf("amendment %d: ", a.Number))
 	}
 }
 
-// save writes a charter's file and reports its readiness.
-func save(cmd *cobra.Command, path string, d *charter.Draft) error {
+// save writes a charter's file and reports its readiness, after a preface for people.
+func save(cmd *cobra.Command, path string, d *charter.Draft, preface string) error {
 	if err := cli.WriteFile(path, d.Encode()); err != nil {
 		return err
 	}
 	s := readinessOf(d)
-	return cli.Report(cmd, s, s.String())
+	return cli.Report(cmd, s, preface+s.String())
 }
 
 func readinessOf(d *charter.Draft) readiness {

@@ -1,20 +1,16 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"net/url"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/gateway"
-	"quayside.example/ledgerwatch/wire"
 )
 
 func receiptsCommand() *cobra.Command {
@@ -40,10 +36,6 @@ It keeps them only if it runs with --keep-receipts. ledgerwatch-verify checks on
 			}
 			more = len(page) == gateway.ReceiptsPage && *revision == 0
 			for _, k := range page {
-				// The next page may have another receipt of this one's last revision, so that is left for it.
-				if leftForNext := more && k.Revision == page[len(page)-1].Revision && k.Revision != page[0].Revision; leftForNext {
-					break
-				}
 				if before = k.Revision; *revision == 0 || k.Revision == *revision {
 					all = append(all, k)
 				}
@@ -52,11 +44,7 @@ It keeps them only if it runs with --keep-receipts. ledgerwatch-verify checks on
 		if len(all) == 0 {
 			return &gateway.Problem{Outcome: gateway.Absent, Reason: "the gateway has no such receipt: it keeps those of its own writes only, for as long as --keep-receipts says"}
 		}
-		c, err := r.fetchCharter(cmd.Context())
-		if err != nil {
-			return err
-		}
-		if sortReceipts(c.Union(), all); *out != "" {
+		if *out != "" {
 			if err := cli.WriteFile(*out, all[0].Receipt); err != nil {
 				return err
 			}
@@ -68,18 +56,4 @@ It keeps them only if it runs with --keep-receipts. ledgerwatch-verify checks on
 		return cli.Report(cmd, all, cli.Table(rows))
 	}
 	return cmd
-}
-
-// sortReceipts puts the newest first. Revisions repeat after a waiver or a restore, and the high half of a stream's number says which came last.
-func sortReceipts(union wire.Hash, receipts []gateway.KeptReceipt) {
-	waiver := func(k gateway.KeptReceipt) uint64 {
-		item, _ := evidence.Decode(union, k.Receipt)
-		if receipt, ok := item.(*evidence.Receipt); ok {
-			return receipt.Authenticator.Stream.Number >> 32
-		}
-		return 0
-	}
-	slices.SortStableFunc(receipts, func(a, b gateway.KeptReceipt) int {
-		return cmp.Or(cmp.Compare(waiver(b), waiver(a)), cmp.Compare(b.Revision, a.Revision), b.Time.Compare(a.Time))
-	})
 }

@@ -12,7 +12,7 @@ import (
 
 	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/gateway"
-	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/reference"
 )
 
 func getCommand() *cobra.Command {
@@ -29,7 +29,7 @@ func putCommand() *cobra.Command {
 	// measured, and it has no journal entry.
 	cmd.Flags().BoolVar(&op.ifAbsent, "if-absent", false, "only if the key is absent")
 	cmd.MarkFlagsMutuallyExclusive("if-absent", "if-revision")
-	value := cli.ValueFlags(cmd, 1, replica.MaxValue)
+	value := cli.ValueFlags(cmd, 1, reference.MaxValue)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		content, err := value.Read(args)
 		if err != nil {
@@ -52,17 +52,16 @@ type operation struct {
 	*remote
 	method, receiptFile string
 	ifRevision          uint64
-	ifAbsent, confirm   bool
+	ifAbsent            bool
+	idempotencyKey      string
 }
 
 func operationFlags(cmd *cobra.Command, method string) *operation {
 	op := &operation{remote: remoteFlags(cli.Reporting(cmd)), method: method}
-	cmd.Flags().StringVar(&op.receiptFile, "receipt", "", "save the reply, which two firms have signed, in this `FILE`, for an audit later")
-	// No fork can undo a confirmed reply. Off by default, as it takes about two seconds and all three replicas. Give it before acting on a
-	// reply in a way that cannot be taken back (journal/keeping-receipts.md).
-	cmd.Flags().BoolVar(&op.confirm, "confirm", false, "wait, for about two seconds, until both other replicas have confirmed the reply")
+	cmd.Flags().StringVar(&op.receiptFile, "receipt", "", "save the reply, which three firms have signed, in this `FILE`")
 	if method != http.MethodGet {
 		cmd.Flags().Uint64Var(&op.ifRevision, "if-revision", 0, "only if the key is at revision `N`")
+		cmd.Flags().StringVar(&op.idempotencyKey, "idempotency-key", "", "a `NAME` for this one write: a repeat within an hour, through any gateway of your firm, gets the first outcome and changes nothing")
 	}
 	return op
 }
@@ -71,11 +70,12 @@ func operationFlags(cmd *cobra.Command, method string) *operation {
 type record struct {
 	Outcome  gateway.Outcome `json:"outcome"`
 	Error    string          `json:"error,omitempty"`
-	Revision uint64          `json:"revision,omitempty"`
+	Revision uint64          `json:"revision,omitempty,string"`
 	Value    *string         `json:"value,omitempty"` // only if it is UTF-8
 	Bytes    []byte          `json:"value_base64,omitzero"`
 	Writer   string          `json:"writer,omitempty"`
 	Receipt  []byte          `json:"receipt,omitempty"`
+	Repeated bool            `json:"repeated,omitempty"` // the outcome is that of an earlier write with this idempotency key
 }
 
 func (op *operation) run(cmd *cobra.Command, key string, value []byte) error {
@@ -85,8 +85,8 @@ func (op *operation) run(cmd *cobra.Command, key string, value []byte) error {
 	} else if cmd.Flags().Changed("if-revision") {
 		header.Set("If-Match", gateway.ETag(op.ifRevision))
 	}
-	if op.confirm {
-		header.Set(gateway.ConfirmHeader, "true")
+	if op.idempotencyKey != "" {
+		header.Set(gateway.IdempotencyHeader, op.idempotencyKey)
 	}
 	a, err := op.call(cmd.Context(), op.method, gateway.KeyPath+url.PathEscape(key), header, value)
 	if err != nil {
@@ -94,6 +94,7 @@ func (op *operation) run(cmd *cobra.Command, key string, value []byte) error {
 	}
 
 	r, text := record{Outcome: gateway.OK, Writer: a.header.Get(gateway.WriterHeader)}, ""
+	r.Repeated = a.header.Get(gateway.RepeatedHeader) == "true"
 	r.Revision, _ = gateway.ParseETag(a.header.Get("ETag"))
 	r.Receipt, _ = base64.StdEncoding.DecodeString(a.header.Get(gateway.ReceiptHeader))
 	switch {
@@ -110,6 +111,9 @@ func (op *operation) run(cmd *cobra.Command, key string, value []byte) error {
 		if cli.ToTerminal(cmd) && !strings.HasSuffix(text, "\n") { // a file or pipe gets the value exactly
 			text += "\n"
 		}
+	}
+	if r.Repeated && !cli.WantsJSON(cmd) {
+		fmt.Fprintln(cmd.ErrOrStderr(), "This idempotency key was used before, so this is that write's outcome.")
 	}
 	if err := cli.Report(cmd, r, text); err != nil {
 		return err

@@ -10,7 +10,6 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/cli"
-	"quayside.example/ledgerwatch/internal/gateway"
 )
 
 func showCharterCommand() *cobra.Command {
@@ -29,11 +28,11 @@ func showCharterCommand() *cobra.Command {
 		if !*onlyPending || !s.InForce {
 			parts = append(parts, describeTerms(d))
 		}
-		if !*onlyPending && s.InForce && len(d.Amendments)+len(d.Moves) > 0 {
+		if !*onlyPending && s.InForce && len(d.Amendments) > 0 {
 			for i, a := range d.Amendments {
-				parts = append(parts, fmt.Sprintf("Amendment %d:\n%s", a.Number, describeChanges(s.now.At(i), a.Changes)))
+				parts = append(parts, fmt.Sprintf("Amendment %d:\n%s", a.Number, describeChanges(s.now.At(i), &a)))
 			}
-			parts = append(parts, describePresent(s.now), describeServers(s.now))
+			parts = append(parts, describePresent(s.now), describeServers(s.now), describeCouncil(s.now), "The access rules now:\n"+describeRules("", s.now.Access()))
 		}
 		if s.proposed != nil {
 			parts = append(parts, describePending(s, d.Pending))
@@ -48,36 +47,49 @@ func describeTerms(d *charter.Draft) string {
 	for _, f := range d.Firms {
 		rows = append(rows, cli.PlainRow("firm", f.Name, "", "", f.Key))
 	}
-	for i, m := range slices.Concat(d.Servers, d.Clients) {
-		role := "client"
-		if i < len(d.Servers) {
-			role = "server"
+	list := func(role charter.Role, members []charter.DraftMember) {
+		for _, m := range members {
+			rows = append(rows, cli.PlainRow(role.String(), m.Name, m.Firm, m.Address, m.Key))
 		}
-		rows = append(rows, cli.PlainRow(role, m.Name, m.Firm, m.Address, m.Key))
 	}
+	list(charter.Server, d.Servers)
+	list(charter.Councillor, d.Councillors)
+	list(charter.Client, d.Clients)
 	limits := d.Limits.WithDefaults()
-	return fmt.Sprintf("%s\n%d shards, scatter %d, retention %v, grace %v, patience %v, absence %v, history %v\n\n%s\n%s", cli.PlainRow(d.Name), d.Shards,
-		cmp.Or(d.Scatter, charter.DefaultScatter), limits.Retention, limits.Grace,
+	return fmt.Sprintf("%s\n%d shards, scatter %d, retention %v, patience %v, absence %v, history %v\n\n%s\n%s", cli.PlainRow(d.Name), d.Shards,
+		cmp.Or(d.Scatter, charter.DefaultScatter), limits.Retention,
 		limits.Patience, limits.Absence, charter.Duration(limits.History), cli.Table(rows), describeRules("", d.Access))
 }
 
 func describeRules(indent string, rules []charter.Rule) string {
-	open := indent + strings.Join(charter.OpenKeys(rules), "\n"+indent) + "\n"
 	if len(rules) == 0 {
-		return open
+		return describeOpenKeys(indent, rules)
 	}
 	names := func(list []string) string { return cmp.Or(strings.Join(list, " "), "(nobody)") }
-	rows := []string{indent + "PREFIX\tREAD\tWRITE"}
+	rows := []string{indent + "PREFIX\tREAD\tWRITE\tONLY CREATE\tONLY CREDIT"}
 	for _, r := range rules {
-		rows = append(rows, indent+cli.PlainRow(fmt.Sprintf("%+q", r.Prefix), names(r.Read), names(r.Write)))
+		rows = append(rows, indent+cli.PlainRow(fmt.Sprintf("%+q", r.Prefix), names(r.Read), names(r.Write), names(r.Create), names(r.Credit)))
 	}
-	return cli.Table(rows) + open
+	return cli.Table(rows) + describeOpenKeys(indent, rules)
 }
 
-// describeChanges says in words what valid changes do to c.
-func describeChanges(c *charter.Charter, changes []charter.Change) string {
+func describeOpenKeys(indent string, rules []charter.Rule) (text string) {
+	for _, sentence := range charter.OpenKeys(rules) {
+		text += indent + sentence + "\n"
+	}
+	return text
+}
+
+// describeChanges says in words what a valid amendment does to c.
+func describeChanges(c *charter.Charter, a *charter.Amendment) string {
 	var b strings.Builder
-	for _, ch := range changes {
+	if s := a.Succession; s != nil {
+		fmt.Fprintf(&b, "  END THIS UNION, and found a successor as of %s. ALL WRITES AFTER THESE BASES ARE LOST:\n", s.Time)
+		for shard, base := range s.Bases {
+			fmt.Fprintf(&b, "    shard %d: %s\n", shard, base)
+		}
+	}
+	for _, ch := range a.Changes {
 		who := ch.Name
 		if m := c.Named(ch.Name); m != nil {
 			who += " of firm " + c.FirmName(m.Firm)
@@ -89,6 +101,8 @@ func describeChanges(c *charter.Charter, changes []charter.Change) string {
 		switch ch.Kind {
 		case charter.AddServer:
 			fmt.Fprintf(&b, "  Add server %s of firm %s at %s, with the key %s.\n", ch.Name, ch.Firm, ch.Address, ch.Key)
+		case charter.AddCouncillor:
+			fmt.Fprintf(&b, "  Add councillor %s of firm %s at %s, with the key %s.\n", ch.Name, ch.Firm, ch.Address, ch.Key)
 		case charter.AddClient:
 			fmt.Fprintf(&b, "  Add client %s of firm %s, with the key %s.\n", ch.Name, ch.Firm, ch.Key)
 		case charter.DrainServer:
@@ -105,7 +119,7 @@ func describeChanges(c *charter.Charter, changes []charter.Change) string {
 		case charter.AddFirm:
 			fmt.Fprintf(&b, "  Add firm %s, with the key %s. It signs amendments from the next one on.\n", ch.Name, ch.Key)
 		case charter.RemoveFirm:
-			fmt.Fprintf(&b, "  Remove firm %s: its servers are drained, its clients revoked, and it signs no later amendment.\n", ch.Name)
+			fmt.Fprintf(&b, "  Remove firm %s: its servers are drained, its clients and councillor revoked, and it signs no later amendment.\n", ch.Name)
 		case charter.RotateFirmKey:
 			fmt.Fprintf(&b, "  Give firm %s the new key %s.\n", ch.Name, ch.Key)
 		case charter.SetTerm:
@@ -115,39 +129,27 @@ func describeChanges(c *charter.Charter, changes []charter.Change) string {
 			}
 		case charter.SetAccess:
 			fmt.Fprintf(&b, "  Replace all access rules:\n%s", describeRules("    ", ch.Rules))
-		case charter.Restore:
-			fmt.Fprintf(&b, "  Restart every shard from whatever disks its servers have. WRITES ACKNOWLEDGED AFTER %s MAY BE LOST.\n", ch.Term)
-		case charter.WaiveGrant:
-			b.WriteString(describeWaiver(c, ch))
+		case charter.Recover:
+			b.WriteString(describeRecovery(ch))
 		}
 	}
 	return b.String()
 }
 
-func describeWaiver(c *charter.Charter, ch charter.Change) string {
-	text := fmt.Sprintf("  Seat %s in shard %d without waiting for a missing replica or for lost data. ACKNOWLEDGED WRITES MAY BE LOST.\n", serversCalled(c, ch.Seats), ch.Shard)
+func describeRecovery(ch charter.Change) string {
+	text := fmt.Sprintf("  End epoch %d of shard %d without two of its members, as proposed at %s.\n", ch.Epoch, ch.Shard, ch.Term)
 	if ch.Name != "" {
-		text += fmt.Sprintf("    It counts on copies from before its seats moved, which these must start from: %s.\n", serversCalled(c, strings.Split(ch.Name, ",")))
+		return text + fmt.Sprintf("    It goes on from the copy at %s. If that was evicted, it is draining again. WRITES THAT THIS COPY LACKS ARE LOST.\n", ch.Name)
 	}
-	return text
+	return text + fmt.Sprintf("    It goes on at %s, from the base %s. ALL LATER WRITES ARE LOST.\n", strings.Join(ch.Seats, ", "), ch.Base)
 }
 
-// serversCalled lists by name the servers that a waiver names in any way.
-func serversCalled(c *charter.Charter, texts []string) string {
-	names := slices.Clone(texts)
-	for i, text := range texts {
-		if id := c.ServerCalled(text); id != 0 {
-			names[i] = gateway.Label(c, id)
-		}
-	}
-	return strings.Join(names, ", ")
-}
-
-// seatsApart counts the seats on which two placements of c's shards differ.
+// seatsApart counts the servers that a seats in one of c's shards, and b does not.
 func seatsApart(c *charter.Charter, a, b func(charter.Shard) [charter.Seats]charter.ID) (n int) {
 	for shard := range charter.Shard(c.Shards()) {
-		for seat, id := range a(shard) {
-			if id != b(shard)[seat] {
+		others := b(shard)
+		for _, id := range a(shard) {
+			if !slices.Contains(others[:], id) {
 				n++
 			}
 		}
@@ -156,28 +158,8 @@ func seatsApart(c *charter.Charter, a, b func(charter.Shard) [charter.Seats]char
 }
 
 func describePending(s readiness, a *charter.Amendment) string {
-	// A waiver changes a roster, and may leave the home as it was.
-	goingBy := func(c *charter.Charter) func(charter.Shard) [charter.Seats]charter.ID {
-		return func(shard charter.Shard) [charter.Seats]charter.ID {
-			if s.now.Roster(shard) != s.proposed.Roster(shard) {
-				return c.Seats(shard)
-			}
-			return c.Home(shard)
-		}
-	}
-	moving := seatsApart(s.now, goingBy(s.now), goingBy(s.proposed))
-	text := fmt.Sprintf("Proposed, as amendment %d:\n%s", a.Number, describeChanges(s.now, a.Changes))
-	for _, ch := range a.Changes {
-		if ch.Kind != charter.WaiveGrant {
-			continue
-		}
-		for _, id := range s.now.Seats(ch.Shard) {
-			if _, stays := s.proposed.SeatOf(ch.Shard, id); !stays {
-				text += fmt.Sprintf("Shard %d would go on without the copy at %s.\n", ch.Shard, s.now.Member(id).Name)
-			}
-		}
-	}
-	return fmt.Sprintf("%s%d of the %d seats would move.\n", text, moving, charter.Seats*s.now.Shards())
+	return fmt.Sprintf("Proposed, as amendment %d:\n%s%d of the %d seats would move.\n",
+		a.Number, describeChanges(s.now, a), seatsApart(s.now, s.now.Home, s.proposed.Home), charter.Seats*s.now.Shards())
 }
 
 func describePresent(c *charter.Charter) string {
@@ -188,8 +170,8 @@ func describePresent(c *charter.Charter) string {
 		}
 	}
 	l := c.Limits()
-	return fmt.Sprintf("The firms now: %s, of which %d must sign an amendment.\nThe terms now: rules %d, retention %v, grace %v, patience %v, absence %v, history %v.\n",
-		strings.Join(firms, ", "), c.Quorum(), c.Rules(), l.Retention, l.Grace, l.Patience, l.Absence, charter.Duration(l.History))
+	return fmt.Sprintf("The firms now: %s, of which %d must sign an amendment.\nThe terms now: rules %d, retention %v, patience %v, absence %v, history %v.\n",
+		strings.Join(firms, ", "), c.Quorum(), c.Rules(), l.Retention, l.Patience, l.Absence, charter.Duration(l.History))
 }
 
 func describeServers(c *charter.Charter) string {
@@ -199,10 +181,19 @@ func describeServers(c *charter.Charter) string {
 			due[id]++
 		}
 	}
-	rows := []string{"SERVER\tFIRM\tSTANDING\tSEATS\tDUE\tADDRESS\tPUBLIC KEY"}
+	rows := []string{"SERVER\tFIRM\tSTANDING\tHOME SEATS\tADDRESS\tPUBLIC KEY"}
 	for _, id := range c.Servers() {
 		m := c.Member(id)
-		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d\t%d\t%s\t%s", m.Name, c.FirmName(m.Firm), m.Standing, len(c.ShardsOf(id)), due[id], m.Address, m.Key))
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d\t%s\t%s", m.Name, c.FirmName(m.Firm), m.Standing, due[id], m.Address, m.Key))
 	}
-	return "The servers now, by the moves in this file:\n" + cli.Table(rows)
+	return "The servers now:\n" + cli.Table(rows)
+}
+
+func describeCouncil(c *charter.Charter) string {
+	rows := []string{"COUNCILLOR\tFIRM\tADDRESS\tPUBLIC KEY"}
+	for _, id := range c.Councillors() {
+		m := c.Member(id)
+		rows = append(rows, cli.PlainRow(m.Name, c.FirmName(m.Firm), m.Address, m.Key.String()))
+	}
+	return "The council now:\n" + cli.Table(rows)
 }

@@ -21,26 +21,25 @@ func signCommand() *cobra.Command {
 		Use: "sign FILE --key FILE", Short: "Sign a charter, or its pending amendment, as one firm", Args: cobra.ExactArgs(1),
 		Long: `Sign the pending amendment if the charter has one, and otherwise its founding terms.
 
-Two different amendments in force under one number would split the union, and that
-takes firms that sign both. So each amendment that you sign is recorded beside your
-key, in a file whose name ends in .signed. Keep the two together.
+A signature cannot be taken back. If the firms sign two amendments under one number,
+anyone who holds them can choose which comes into force. So each amendment that you sign
+is recorded beside your key, in a file whose name ends in .signed. Keep the two together.
 
-A waiver is refused if FILE shows that its shard has moved since it was proposed. With
---client-key the servers are asked too, as "charter publish" will ask them.`,
+With --client-key the union is first asked whether it is ready, as "charter publish" will ask it.`,
 	})
 	var keyPath string
 	cli.Required(cmd, &keyPath, "key", "the `FILE` with the firm's private key")
 	union := cmd.Flags().String("union", "", "sign only if the founding terms have this `HASH`, as show printed it when you read them")
 	amendment := cmd.Flags().String("amendment", "", "sign only the amendment that has this `HASH`")
-	// This frees a number whose proposal was abandoned. Off by default, as two amendments with one number split the union. Give it only if
+	// This frees a number whose proposal was abandoned. Off by default, as either amendment may then come into force. Give it only if
 	// the first can never be published. There is no gain to measure (journal/amendments.md).
 	insteadOf := cmd.Flags().String("instead-of", "", "sign although you have signed the amendment with this `HASH` under the same number")
-	asker := &member{role: "client"}
-	// Asking the servers catches a late waiver, or the eviction of a needed copy, before it is signed. Off by default, so that a firm's
+	asker := &member{role: charter.Client}
+	// Asking the servers catches a number that is taken, or rules that a server lacks, before it is signed. Off by default, so that a firm's
 	// key can sign offline. Give it whenever the servers can be reached. There is no gain to measure
 	// (journal/checks-before-publishing.md).
 	cmd.Flags().StringVar(&asker.key, "client-key", "", "sign only if the servers are ready for the amendment, and ask them with the client's key in this `FILE`")
-	asker.routesFlag(cmd)
+	routesFlag(cmd, &asker.routesFile)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		d, err := readDraft(args[0])
 		if err != nil {
@@ -60,7 +59,7 @@ A waiver is refused if FILE shows that its shard has moved since it was proposed
 			if err := d.Sign(key); err != nil {
 				return err
 			}
-			return save(cmd, args[0], d)
+			return save(cmd, args[0], d, describeOpenKeys("", d.Access)+"\n")
 		case !s.InForce:
 			return errors.New(s.Problem)
 		case s.proposed == nil:
@@ -69,21 +68,20 @@ A waiver is refused if FILE shows that its shard has moved since it was proposed
 		case (expects("amendment") || expects("union")) && s.Pending.Hash != *amendment:
 			return fmt.Errorf("the pending amendment has the hash %s, which you did not give with --amendment: read it again before you sign", s.Pending.Hash)
 		}
-		if err := s.now.CheckTimely(d.Pending); err != nil {
-			return fmt.Errorf("%w. Withdraw it, and propose it anew if the shard still needs it", err)
-		}
 		if asker.key != "" {
-			if err := awaitReady(cmd, asker, d, s.proposed, stragglers, false); err != nil {
+			cl, err := asker.openClient(cmd, s.now)
+			if err != nil {
+				return err
+			}
+			defer cl.Close()
+			if err := checkReady(cmd.Context(), cl, s.proposed); err != nil {
 				return err
 			}
 		}
-		if err := s.now.Sign(d.Pending, key); err != nil {
+		if err := signPending(s, d.Pending, keyPath, *insteadOf); err != nil {
 			return err
 		}
-		if err := recordSigning(keyPath, s.proposed, *insteadOf); err != nil {
-			return err
-		}
-		return save(cmd, args[0], publishedUpTo(settled(s.now, d.Pending), d.Published()))
+		return save(cmd, args[0], d, describeOpenKeys("", s.proposed.Access())+"\n")
 	}
 	return cmd
 }
@@ -118,17 +116,4 @@ func recordSigning(keyPath string, next *charter.Charter, insteadOf string) erro
 			next.Version(), path, earlier)
 	}
 	return cli.WriteFile(path, fmt.Appendf(kept, "%s%s\n", slot, hash))
-}
-
-// settled returns the file of c with a pending amendment, which may be nil, in
-// force if it can be.
-func settled(c *charter.Charter, pending *charter.Amendment) *charter.Draft {
-	if pending != nil {
-		if next, err := c.Adopt(pending); err == nil {
-			return next.Draft()
-		}
-	}
-	d := c.Draft()
-	d.Pending = pending
-	return d
 }

@@ -54,28 +54,3 @@ func TestTheRecordOfSigningsSurvivesAnEditor(t *testing.T) {
 	sh.write("f1.key.signed", []byte("\ufeff"+strings.TrimSpace(string(sh.read("f1.key.signed")))))
 	sh.want(exitError, "charter sign rival.json --key f1.key", "you have signed another")
 }
-
-func TestARuleThatProtectsNothingIsRefused(t *testing.T) {
-	sh := newShell(t)
-	sh.found()
-	file := string(sh.read("union.json"))
-	sh.write("star.json", []byte(`[{"prefix": "f1/*", "read": ["f1"], "write": ["f1"]}]`))
-	sh.write("twice.json", []byte("[{\"prefix\": \"f1/\", \"write\": [\"f1\"],\r\n \"write\": [\"*\"]}]"))
-	sh.write("rules.json", []byte("\ufeff"+`[{"prefix": "f1/", "read": ["f1"], "write": ["f1"]}]`))
-	server := " s5 " + sh.ok("keygen s5.key") + " --firm f1 --address 0.0.0.0:7400"
-	sh.want(exitError, "charter add-server --drop-signatures union.json"+server, "to listen on")
-	sh.want(exitError, "charter amend union.json add-server"+server, "to listen on")
-	setAccess := []string{"charter amend union.json set-access ", "charter set-access --drop-signatures union.json "}
-	for _, command := range setAccess {
-		sh.want(exitError, command+"star.json", "no wildcards")
-		sh.want(exitError, command+"twice.json", `line 2, column 2: field "write" is repeated`)
-	}
-	if string(sh.read("union.json")) != file {
-		t.Fatal("a refused command changed the charter")
-	}
-	for _, command := range setAccess {
-		const open = `may read and write every key, unless the rule for "f1/" applies`
-		sh.want(0, command+"rules.json", open)
-		sh.want(0, "charter show union.json", open)
-	}
-}

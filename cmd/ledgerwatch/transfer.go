@@ -3,8 +3,8 @@ package main
 import (
 	"bufio"
 	"encoding/json"
-	"errors"
 	"fmt"
+	"io"
 	"os"
 	"strconv"
 	"strings"
@@ -14,6 +14,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/transfer"
@@ -40,7 +42,7 @@ func bulkFlags(cmd *cobra.Command, parallel int, of string) *bulk {
 }
 
 // run calls work, and shows its progress meanwhile.
-func (b *bulk) run(cmd *cobra.Command, work func(*transfer.Gateway, *transfer.Meter) error) error {
+func (b *bulk) run(cmd *cobra.Command, work func(*transfer.Gateway) error) error {
 	if b.parallel < 1 || b.parallel > 4096 {
 		return cli.UsageError("--parallel takes a number from 1 to 4096")
 	}
@@ -48,98 +50,95 @@ func (b *bulk) run(cmd *cobra.Command, work func(*transfer.Gateway, *transfer.Me
 	if err != nil {
 		return err
 	}
-	transport.DisableKeepAlives, transport.MaxIdleConnsPerHost = false, max(b.parallel, 64)
+	transport.DisableKeepAlives, transport.MaxIdleConnsPerHost, transport.MaxConnsPerHost = false, 256, 256
 	defer transport.CloseIdleConnections()
-	meter, done := new(transfer.Meter), make(chan struct{})
+	g := &transfer.Gateway{URL: base, Transport: transport, Patience: b.timeout, Parallel: b.parallel}
+	if err := g.Connect(cmd.Context()); err != nil {
+		return err
+	}
 	var shower sync.WaitGroup
+	done := make(chan struct{})
 	defer shower.Wait()
 	defer close(done)
 	shower.Go(func() {
-		var last transfer.Progress
-		for ticks := time.Tick(progressEvery); !b.quiet; {
+		for ticks, began := time.Tick(progressEvery), time.Now(); !b.quiet; {
 			select {
 			case <-done:
 				return
 			case <-ticks:
+				fmt.Fprintf(cmd.ErrOrStderr(), "%d keys after %.0f s\n", g.Keys.Load(), time.Since(began).Seconds())
 			}
-			p := meter.Read()
-			if p.Stage != last.Stage {
-				last = transfer.Progress{}
-			}
-			if p.Stage != "" {
-				fmt.Fprintf(cmd.ErrOrStderr(), "%d of %d %s, %d records, %.0f a second\n", p.Done, p.Total, p.Stage, p.Records, float64(p.Records-last.Records)/progressEvery.Seconds())
-			}
-			last = p
 		}
 	})
-	return work(&transfer.Gateway{URL: base, Transport: transport, Patience: b.timeout}, meter)
+	return work(g)
 }
 
 func listKeysCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "list [--prefix P]", Short: "Print the keys that begin with a prefix", Args: cobra.NoArgs,
-		Long: `Print one key a line, in no useful order. A key that is not printable text, or
+		Long: `Print one key a line, in the order of their bytes. A key that is not printable text, or
 begins with a double quote, is quoted as in Go.
 
-Each shard is checked against a state that two firms have signed for, so no server can
-leave a key out. The listing is consistent for each shard, and not across shards.
-It reads every key of the union, however few have the prefix.`,
+Two firms sign for each page of keys, so no server can leave one out.
+The listing is consistent for each shard, and not across shards.`,
 	}
-	b, l := bulkFlags(cmd, 8, "shards are read"), new(transfer.Listing)
+	b := bulkFlags(cmd, 8, "shards are read")
 	prefix := cmd.Flags().String("prefix", "", "only keys that begin with `P`")
-	cmd.Flags().TextVar(&l.Place, "resume", transfer.Place{}, "go on from the `PLACE` that an interrupted listing printed")
+	from := cmd.Flags().BytesHex("resume", nil, "go on from the `PLACE` that an interrupted listing printed")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		l.Prefix, l.Parallel = []byte(*prefix), b.parallel
+		var limits string
 		out := bufio.NewWriter(cmd.OutOrStdout())
-		err := b.run(cmd, func(g *transfer.Gateway, meter *transfer.Meter) error {
-			return g.List(cmd.Context(), l, meter, func(keys [][]byte) error {
+		err := b.run(cmd, func(g *transfer.Gateway) (err error) {
+			limits, err = g.List(cmd.Context(), []byte(*prefix), *from, func(keys []string) error {
 				for _, key := range keys {
 					fmt.Fprintln(out, showKey(key, cli.WantsJSON(cmd)))
 				}
-				return out.Flush()
+				err := out.Flush()
+				if err == nil && len(keys) > 0 {
+					*from = []byte(keys[len(keys)-1] + "\x00")
+				}
+				return err
 			})
+			return err
 		})
-		if len(l.Scope.Rules) > 0 {
-			fmt.Fprintf(cmd.ErrOrStderr(), "By the access rules, this lists %s.\n", l.Scope)
+		if limits != "" {
+			fmt.Fprintf(cmd.ErrOrStderr(), "By the access rules, this lists %s.\n", limits)
 		}
-		if place, _ := l.Place.MarshalText(); err != nil && l.Place.Begun() && !errors.Is(err, transfer.ErrMomentGone) {
-			return fmt.Errorf("%w\nThe listing is incomplete: go on with --resume %s", err, place)
+		if err != nil && len(*from) > 0 {
+			return fmt.Errorf("%w\nThe listing is incomplete: go on with --resume %x", err, *from)
 		}
 		return err
 	}
 	return cmd
 }
 
-func showKey(key []byte, asJSON bool) string {
-	text := string(key)
+func showKey(key string, asJSON bool) string {
 	if asJSON {
 		shown := struct {
 			Key   string `json:"key,omitempty"` // only if it is UTF-8
 			Bytes []byte `json:"key_base64"`
-		}{Bytes: key}
-		if utf8.Valid(key) {
-			shown.Key = text
+		}{Bytes: []byte(key)}
+		if utf8.ValidString(key) {
+			shown.Key = key
 		}
 		line, _ := json.Marshal(shown) // it has only strings
 		return string(line)
 	}
-	if !utf8.Valid(key) || key[0] == '"' || strings.ContainsFunc(text, func(r rune) bool { return !strconv.IsPrint(r) }) {
-		return strconv.Quote(text)
+	if !utf8.ValidString(key) || key[0] == '"' || strings.ContainsFunc(key, func(r rune) bool { return !strconv.IsPrint(r) }) {
+		return strconv.Quote(key)
 	}
-	return text
+	return key
 }
 
 func exportCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "export --out FILE", Short: "Save records and their history in a file that two firms have signed for", Args: cobra.NoArgs,
+		Use: "export --out FILE", Short: "Save records and their history in a file that anyone can check", Args: cobra.NoArgs,
 		Long: `Save the records that the gateway may read, with their history, while the union goes
 on serving. ledgerwatch-verify checks the file offline, and import loads it into another union.
+It names no key outside --prefix, and none that the gateway may not read.
 
 An export is consistent for each shard, and NOT across shards: each is read at a moment
-of its own. For one moment across them, stop the writers and take one more with --since.
-
-To show that nothing is missing, the file names every key of the union, with its writer
-and the digest of its value. It has values only where --prefix and the access rules allow.`,
+of its own. For one moment across them, stop the writers and take one more with --since.`,
 		Example: `  ledgerwatch export --out monday.export
   ledgerwatch export --out tuesday.export --since monday.export
   ledgerwatch-verify --charter union.json monday.export tuesday.export`,
@@ -149,17 +148,20 @@ and the digest of its value. It has values only where --prefix and the access ru
 	flags.StringVarP(&o.Path, "out", "o", "", "the `FILE` to write (required)")
 	_ = cmd.MarkFlagRequired("out") // fails only if there is no such flag
 	prefix := flags.String("prefix", "", "only keys that begin with `P`")
-	flags.StringVar(&o.Since, "since", "", "only what has changed since the export in this `FILE`, of the same keys")
+	format := flags.String("format", "signed", "signed, or jsonl for JSON lines, which have no signatures")
+	flags.StringVar(&o.Since, "since", "", "only what has changed since the signed export in this `FILE`, of the same keys")
 	// This saves reading again what an interrupted export has. Off by default, as those shards are then as of the earlier run. Give it
-	// after a long export was cut short. The time saved was not measured (journal/export.md).
-	flags.BoolVar(&o.Resume, "resume", false, "go on with an export to the same file that was interrupted")
+	// after a long export was cut short. The time saved was not measured (journal/range-claims.md).
+	flags.BoolVar(&o.Resume, "resume", false, "keep the shards that an interrupted export to the same file has finished")
 	cmd.MarkFlagsMutuallyExclusive("prefix", "since")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		o.Prefix, o.Parallel = []byte(*prefix), b.parallel
+		if o.Prefix, o.Lines = []byte(*prefix), *format == "jsonl"; !o.Lines && *format != "signed" {
+			return cli.UsageError("--format takes signed or jsonl")
+		}
 		var saved *export.Report
 		began := time.Now()
-		if err := b.run(cmd, func(g *transfer.Gateway, meter *transfer.Meter) (err error) {
-			saved, err = g.Export(cmd.Context(), o, meter)
+		if err := b.run(cmd, func(g *transfer.Gateway) (err error) {
+			saved, err = g.Export(cmd.Context(), o)
 			return err
 		}); err != nil {
 			return err
@@ -168,51 +170,59 @@ and the digest of its value. It has values only where --prefix and the access ru
 		if err != nil {
 			return err
 		}
-		took := time.Since(began).Seconds()
+		took, check := time.Since(began).Seconds(), "Anyone can check it with: ledgerwatch-verify --charter FILE "+o.Path
+		if o.Lines {
+			check = "The signatures were checked, and are not in the file."
+		}
 		return cli.Report(cmd, struct {
 			*export.Report
 			Bytes   int64   `json:"bytes"`
 			Seconds float64 `json:"seconds"`
-		}{saved, info.Size(), took}, fmt.Sprintf("%s\n\nSaved %.1f MB in %.1f s. Anyone can check it with: ledgerwatch-verify --charter FILE %s\n", saved, float64(info.Size())/1e6, took, o.Path))
+		}{saved, info.Size(), took}, fmt.Sprintf("%s\n\nSaved %.1f MB in %.1f s. %s\n", saved, float64(info.Size())/1e6, took, check))
 	}
 	return cmd
 }
 
 func importCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "import FILE", Short: "Load an export into the gateway's union", Args: cobra.ExactArgs(1),
-		Long: `Check an export, and then write its records through the gateway, whose union may have
-another number of shards. If the check fails, nothing is written. If the command is
-interrupted, run it again. Import an export taken with --since after the one that it continues.
+		Use: "import FILE", Short: "Load an export, or JSON lines, into the gateway's union", Args: cobra.ExactArgs(1),
+		Long: `Check a file, or standard input if it is -, and then write its records through the gateway.
+If the check fails, nothing is written. If the command is interrupted, run it again.
+The file is an export, or has lines like {"key": "acme/trade-17", "value": "EUR 250"}.
 
-The records get new revisions, and the gateway's client as their writer. Their old versions
-are kept under ` + export.HistoryPrefix + `, and ledgerwatch history shows them.
+Only keys that have never been written are created. Any other that differs is left
+alone and reported, and the exit status is then 4.
 
-A full export leaves alone a key that holds another value, and the exit status is then 4.
-One taken with --since replaces and deletes what earlier imports have written, and leaves
-alone any other key likewise.`,
+An export taken with --since also replaces and deletes. It is taken only after the one that
+it continues, and only while the access rules let no other client write under its prefix.
+
+The records get new revisions, and the gateway's client as their writer.
+ledgerwatch history shows their old versions too.`,
 	}
-	var o transfer.ImportOptions
-	b := bulkFlags(cmd, 256, "writes are under way")
+	b := bulkFlags(cmd, 4, "batches of up to 512 writes are under way")
 	source := cmd.Flags().String("charter", "", "the `FILE` with the charter of the union that the export must be from")
-	// This makes the union's keys match a full export. Off by default, as it replaces and deletes live records. Give it when the export is
-	// the authority, as after a restore. There is no gain to measure (journal/export.md,
-	// journal/bug-h106-lost-write-of-a-recurring-value.md).
-	cmd.Flags().BoolVar(&o.Overwrite, "overwrite", false, "replace and delete keys whoever has written them")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		if o.Path, o.Parallel = args[0], b.parallel; *source != "" {
-			if o.Charter, err = readCharter(*source); err != nil {
+		var trusted *charter.Charter
+		if *source != "" {
+			if trusted, err = readCharter(*source); err != nil {
 				return err
 			}
 		}
+		file := io.NopCloser(cmd.InOrStdin())
+		if args[0] != "-" {
+			if file, err = os.Open(args[0]); err != nil {
+				return err
+			}
+		}
+		defer file.Close()
 		var done *transfer.Imported
-		if err := b.run(cmd, func(g *transfer.Gateway, meter *transfer.Meter) (err error) {
-			done, err = g.Import(cmd.Context(), o, meter)
+		if err := b.run(cmd, func(g *transfer.Gateway) (err error) {
+			done, err = g.Import(cmd.Context(), file, trusted)
 			return err
 		}); err != nil {
-			return err
+			return fmt.Errorf("%s: %w", args[0], err)
 		}
-		if err := cli.Report(cmd, done, describeImport(done, o.Charter != nil)); err != nil || done.Kept == 0 {
+		if err := cli.Report(cmd, done, describeImport(done, trusted != nil)); err != nil || done.Kept == 0 {
 			return err
 		}
 		return cli.Finding(exitConflict)
@@ -220,26 +230,35 @@ alone any other key likewise.`,
 	return cmd
 }
 
-func describeImport(done *transfer.Imported, trusted bool) string {
-	text := done.Export.String() + "\n"
-	if !trusted {
-		text += "It was checked by the charter that it brings. Give --charter to be sure whose that is.\n"
+func describeImport(done *transfer.Imported, trusted bool) (text string) {
+	if done.Export != nil {
+		text = done.Export.String() + "\n"
+		if !trusted {
+			text += "It was checked by the charter that it brings. Give --charter to be sure whose that is.\n"
+		}
+		text += "\n"
 	}
-	if text += "\n"; done.Already {
-		text += "It had been imported already, so nothing was written now. That time:\n"
-	}
-	text += fmt.Sprintf("Wrote %d records and deleted %d; %d keys were as in the export already.\n", done.Written, done.Deleted, done.Same)
-	if done.Shortened > 0 {
-		text += "Some keys' histories do not fit in 1 MiB, so their oldest versions are only in the export. Keep it.\n"
-	}
-	if done.Unproven > 0 {
-		text += fmt.Sprintf("The export has no separate proof for %d keys, so ledgerwatch-verify will accept their histories only from the export. Keep it.\n", done.Unproven)
-	}
-	if done.Ignored > 0 {
-		text += fmt.Sprintf("IGNORED: %d records under %s, in the export or in this union, that were no history left by a client with a right to its key.\n", done.Ignored, export.HistoryPrefix)
-	}
+	text += fmt.Sprintf("Wrote %d records and deleted %d; %d keys were as in the file already.\n", done.Written, done.Deleted, done.Same)
 	if done.Kept > 0 {
-		text += fmt.Sprintf("LEFT ALONE: %d keys that hold something else, among them %q. A key that somebody has deleted here counts as one. --overwrite makes them as in the export.\n", done.Kept, done.Examples)
+		text += fmt.Sprintf("LEFT ALONE: %d keys that hold something else or were deleted here, among them %q.\n", done.Kept, done.Examples)
 	}
 	return text
+}
+
+// importedHistory returns what imports have kept of a key's versions in other unions, and a text that lists them. They lie
+// in another shard, whose outage must not withhold the key's own history. So the text also tells of an error.
+func (r *remote) importedHistory(cmd *cobra.Command, key string) (pasts []transfer.ImportedPast, text string, err error) {
+	brief := *r
+	brief.timeout = min(r.timeout, client.DefaultTimeout)
+	err = (&bulk{remote: &brief, parallel: 1, quiet: true}).run(cmd, func(g *transfer.Gateway) (err error) {
+		pasts, err = g.Pasts(cmd.Context(), []byte(key))
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Sprintf("\nWhether it has versions from another union could NOT BE READ: %v\n", err), err
+	}
+	for i := range pasts {
+		text += "\n" + pasts[i].String() + "They are not in this history's file. The export that they came from proves them.\n"
+	}
+	return pasts, text, err
 }

@@ -11,7 +11,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "There is a proof against {{ $labels.server }} of {{ $labels.firm }}."
-          action: Save the proof from the console, see whom it touched, and have the firms evict the server.
+          action: Save the proof from the console, and have the firms evict the server.
 
       - alert: LedgerwatchServerSuspected
         expr: max by (server, firm) (ledgerwatch_server_state{state="suspected"}) == 1
@@ -38,15 +38,8 @@ groups:
           > max by (server, firm) (min_over_time(ledgerwatch_server_admitted_losses[1h]))
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.server }} of {{ $labels.firm }} admits that it has lost part of its log."
+          summary: "{{ $labels.server }} of {{ $labels.firm }} admits that it has lost a ledger."
           action: This proves no guilt. Ask its firm whether it lost or restored a disk, and if not, consider evicting the server.
-
-      - alert: LedgerwatchReceiptsGivenUp
-        expr: increase(ledgerwatch_receipts_given_up_total[1h]) > 0
-        labels: {severity: warning}
-        annotations:
-          summary: "The gateway at {{ $labels.instance }} has given up receipts that were never confirmed."
-          action: Its log names their shards and the cause. Read again what was last written there.
 
       - alert: LedgerwatchAuditBehind
         expr: max(ledgerwatch_audit_lag_seconds) > 60
@@ -54,47 +47,31 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The audit is {{ $value | humanizeDuration }} behind, so a lie would be caught late."
-          action: Find the witness in ledgerwatch_server_audit_lag_seconds, and look at its processor and disk.
+          action: Find the server in ledgerwatch_server_audit_lag_seconds, and look at its processor and disk.
 
-      - alert: LedgerwatchShardsEmpty
-        expr: max(ledgerwatch_shards_ailing{condition="empty"}) > 0
+      - alert: LedgerwatchCouncilHasNoQuorum
+        expr: max(ledgerwatch_council_voting - ledgerwatch_council_quorum) < 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} shards have no log on any of their three servers."
-          action: Check that those servers' volumes are mounted. `ledgerwatch status` names them, and says what to do next.
+          summary: The council has lost its quorum, so a shard stops if any of its members fails or restarts.
+          action: Restart no server. Run `ledgerwatch status`, which names the councillors to start.
 
-      - alert: LedgerwatchShardsNeedAmendment
-        expr: max(ledgerwatch_shards_ailing{condition=~"lost|missed"}) > 0
-        for: 1m
-        labels: {severity: critical}
+      - alert: LedgerwatchCouncilHasNoneToSpare
+        expr: max(ledgerwatch_council_voting - ledgerwatch_council_quorum) == 0
+        for: 5m
+        labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} shards have lost so much data that they wait for an amendment."
-          action: Run `ledgerwatch status`, which prints the command that proposes it. Keep every disk of those shards as it is.
-
-      - alert: LedgerwatchShardsWaiting
-        expr: max by (server) (ledgerwatch_server_ailing_shards{condition="waiting"}) > 0
-        for: 1m
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $value }} shards wait for a join grant from {{ $labels.server }}."
-          action: Have that server started. If it is gone for good, the firms must go on without it, by a waive-grant amendment.
-
-      - alert: LedgerwatchShardsLeaderless
-        expr: max by (reason) (ledgerwatch_shards_leaderless) > 0
-        for: 30s # a shard is counted once it has had none for as long
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $value }} shards have had no leader for a minute. The reason is: {{ $labels.reason }}."
-          action: Run `ledgerwatch status`, which names them, and says what to do for that reason.
+          summary: The council is one failure from losing its quorum.
+          action: Stop no other councillor. Run `ledgerwatch status`, which names those to start.
 
       - alert: LedgerwatchShardsNotServing
         expr: min(ledgerwatch_shards - ledgerwatch_shards_serving) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} shards have no leader that this firm can reach."
-          action: Run `ledgerwatch status`, which says which servers they lack.
+          summary: "{{ $value }} shards do not serve this firm."
+          action: Run `ledgerwatch status`, which names them, with the reason and the remedy.
 
       - alert: LedgerwatchDiskLow
         expr: min by (server, firm) (ledgerwatch_server_disk_free_bytes / ledgerwatch_server_disk_size_bytes) < 0.15
@@ -102,7 +79,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.server }} of {{ $labels.firm }} has {{ $value | humanizePercentage }} left."
-          action: Add space. If ledgerwatch_server_log_bytes keeps growing, a witness is not releasing its log.
+          action: Add space. If ledgerwatch_server_log_bytes keeps growing, see whether it stands in for a server that is away.
 
       - alert: LedgerwatchDiskFilling
         expr: >-

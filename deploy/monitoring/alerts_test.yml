@@ -18,7 +18,7 @@ tests:
           - exp_labels: {server: s1, firm: f1, severity: critical}
             exp_annotations:
               summary: There is a proof against s1 of f1.
-              action: Save the proof from the console, see whom it touched, and have the firms evict the server.
+              action: Save the proof from the console, and have the firms evict the server.
     promql_expr_test:
       - {expr: &firing 'count by (alertname, server) (ALERTS{alertstate="firing"})', eval_time: 1m}
       - {expr: *firing, eval_time: 10m, exp_samples: [{labels: '{alertname="LedgerwatchServerExposed", server="s1"}', value: 1}]}
@@ -50,66 +50,41 @@ tests:
       - {expr: *firing, eval_time: 4m}
       - {expr: *firing, eval_time: 6m, exp_samples: [{labels: '{alertname="LedgerwatchAuditBehind"}', value: 1}]}
 
-  - name: waiting shards name whom they wait for
+  - name: stopped shards alert if that lasts
     interval: 1m
     input_series:
       - {series: 'up{job="ledgerwatch"}', values: 1x10}
-      - {series: 'ledgerwatch_server_ailing_shards{server="s3", condition="waiting"}', values: 4 4 4 stale}
-      - {series: 'ledgerwatch_server_ailing_shards{server="s4", condition="moving"}', values: 9x5}
       - {series: ledgerwatch_shards, values: 64x5}
       - {series: ledgerwatch_shards_serving, values: 60 60 60 64x2}
     promql_expr_test:
       - {expr: *firing, eval_time: 0m}
-      - expr: *firing
-        eval_time: 2m
-        exp_samples:
-          - {labels: '{alertname="LedgerwatchShardsWaiting", server="s3"}', value: 1}
-          - {labels: '{alertname="LedgerwatchShardsNotServing"}', value: 1}
+      - {expr: *firing, eval_time: 2m, exp_samples: [{labels: '{alertname="LedgerwatchShardsNotServing"}', value: 1}]}
       - {expr: *firing, eval_time: 4m}
 
-  - name: lost data alerts if it lasts, until the amendment
+  - name: the council warns before it loses its quorum
     interval: 1m
     input_series:
-      - {series: 'up{job="ledgerwatch"}', values: 1x10}
-      - {series: 'ledgerwatch_shards_ailing{condition="lost"}', values: 1 0 2 2 2 0x5}
-      - {series: 'ledgerwatch_shards_ailing{condition="short"}', values: 9x10}
+      - {series: 'up{job="ledgerwatch"}', values: 1x40}
+      - {series: ledgerwatch_council_quorum, values: 6x40}
+      - {series: ledgerwatch_council_voting, values: 7x9 6x9 0x9 8x9}
     promql_expr_test:
-      - {expr: *firing, eval_time: 0m}
-      - {expr: *firing, eval_time: 4m, exp_samples: [{labels: '{alertname="LedgerwatchShardsNeedAmendment"}', value: 1}]}
-      - {expr: *firing, eval_time: 5m}
+      - {expr: *firing, eval_time: 12m}
+      - {expr: *firing, eval_time: 16m, exp_samples: [{labels: '{alertname="LedgerwatchCouncilHasNoneToSpare"}', value: 1}]}
+      - {expr: *firing, eval_time: 22m, exp_samples: [{labels: '{alertname="LedgerwatchCouncilHasNoQuorum"}', value: 1}]}
+      - {expr: *firing, eval_time: 31m}
 
-  - name: shards that have no leader alert with the reason
-    interval: 1m
-    input_series:
-      - {series: 'up{job="ledgerwatch"}', values: 1x10}
-      - {series: 'ledgerwatch_shards_leaderless{reason="election"}', values: 2x4 0x5}
-    alert_rule_test:
-      - eval_time: 1m
-        alertname: LedgerwatchShardsLeaderless
-        exp_alerts:
-          - exp_labels: {reason: election, severity: critical}
-            exp_annotations:
-              summary: "2 shards have had no leader for a minute. The reason is: election."
-              action: Run `ledgerwatch status`, which names them, and says what to do for that reason.
-    promql_expr_test:
-      - {expr: *firing, eval_time: 0m}
-      - {expr: *firing, eval_time: 1m, exp_samples: [{labels: '{alertname="LedgerwatchShardsLeaderless"}', value: 1}]}
-      - {expr: *firing, eval_time: 6m}
-
-  - name: a new admission of loss alerts for an hour, and so do receipts that were given up
+  - name: a new admission of loss alerts for an hour
     interval: 1m
     input_series:
       - {series: 'up{job="ledgerwatch"}', values: 1x80}
       - {series: 'ledgerwatch_server_admitted_losses{server="s1"}', values: 0x4 2x75}
       - {series: 'ledgerwatch_server_admitted_losses{server="s2"}', values: 3x80}
-      - {series: ledgerwatch_receipts_given_up_total, values: 0x4 7x75}
     promql_expr_test:
       - {expr: *firing, eval_time: 4m}
       - expr: *firing
         eval_time: 5m
         exp_samples:
           - {labels: '{alertname="LedgerwatchServerAdmitsLoss", server="s1"}', value: 1}
-          - {labels: '{alertname="LedgerwatchReceiptsGivenUp"}', value: 1}
       - {expr: *firing, eval_time: 70m}
 
   - name: a disk that is low, one that is filling, and one that has room to fill

@@ -7,6 +7,7 @@ package backup
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/gob"
@@ -22,10 +23,10 @@ import (
 	"slices"
 	"time"
 
-	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/durable"
-	"quayside.example/ledgerwatch/internal/storage"
-	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/internal/server"
+	"quayside.example/ledgerwatch/internal/store"
 )
 
 // The files that a copy has beside those of a data directory.
@@ -36,8 +37,6 @@ const (
 
 const (
 	requestFile = "backup-request"
-	// describedFile is in a data directory from when it is described until its server next starts.
-	describedFile = "described-for-restore"
 
 	lookEvery = time.Second
 	// patience is how long either side waits for the other.
@@ -49,61 +48,35 @@ const (
 	chunkBytes = 4 << 20
 )
 
-// A Manifest says what a copy holds. It is the server's own word, and nothing secret.
-// It is signed, so that one firm cannot pass for two.
-type Manifest struct {
-	Union  string    `json:"union"`
-	Server string    `json:"server"`
-	Time   time.Time `json:"time"` // by the server's clock; the copy has all that it had by then
-	Rules  int       `json:"rules"`
-	Shards []Shard   `json:"shards"` // in which its replica was taking part, or which it has left and still has
-	// Kept says that there is no copy: the server's operator has said that its disk is sound, and that it will keep that.
-	Kept      bool   `json:"kept,omitempty"`
-	Signature []byte `json:"signature"`
-	// Files show whether the copy has been damaged. They are written after the server has signed, and so are not its word.
-	Files []File `json:"files,omitempty"`
-}
-
-// A Shard is one replica in a copy.
-type Shard struct {
-	Shard  charter.Shard             `json:"shard"`
-	Roster uint64                    `json:"roster"`
-	Seats  [charter.Seats]charter.ID `json:"seats"`
-	// Leaderless says that the replica had no leader, so its seat may have moved without its knowing.
-	// One that knows it has, and keeps its records, is listed so too, under the last roster in which its log took part.
-	Leaderless bool `json:"leaderless,omitempty"`
-	// Behind says that the replica was still catching up. It is listed under the last roster in which its log took part.
-	Behind bool `json:"behind,omitempty"`
-}
-
-// A Snapshot is a server's disk as of one commit. Whoever receives it closes the view.
-type Snapshot struct {
-	View    storage.View
-	Charter *charter.Charter
-	Shards  []Shard
-	// Unjoined are replicas that wait for join grants, or have yet to catch up. Only the server's operator can know that their logs are not old.
-	Unjoined []Shard
-	Key      *keys.Private // signs the manifest, if set
-}
-
 type request struct {
 	Address netip.AddrPort
 	Secret  string
-	Kept    bool // so only the header is wanted
 }
 
 // A header comes first, and then chunks, of which only the last has no rows.
 type header struct {
-	Secret   string
-	Manifest Manifest
-	Charter  []byte
+	Secret  string
+	Server  string
+	Time    time.Time
+	Charter []byte
 }
 
 type chunk struct{ Keys, Values [][]byte }
 
-// Serve answers the requests that appear in a server's data directory, until ctx ends. take returns a
+// Run is [server.Run] for a server that can be backed up, and that refuses to start from a damaged copy.
+func Run(ctx context.Context, cfg server.Config) error {
+	if err := BeginUse(cfg.Dir); err != nil {
+		return err
+	}
+	cfg.Beside = func(ctx context.Context, take func() (server.Snapshot, bool)) {
+		serve(ctx, cfg.Dir, cfg.Charter.Owner(cfg.Key).Name, take, cmp.Or(cfg.Logger, slog.Default()))
+	}
+	return server.Run(ctx, cfg)
+}
+
+// serve answers the requests that appear in a server's data directory, until ctx ends. take returns a
 // snapshot, or false if the server is stopping.
-func Serve(ctx context.Context, dir, server string, take func() (Snapshot, bool), logger *slog.Logger) {
+func serve(ctx context.Context, dir, name string, take func() (server.Snapshot, bool), logger *slog.Logger) {
 	ticker := time.NewTicker(lookEvery)
 	defer ticker.Stop()
 	for path := filepath.Join(dir, requestFile); ; {
@@ -116,13 +89,13 @@ func Serve(ctx context.Context, dir, server string, take func() (Snapshot, bool)
 		if file, err := os.ReadFile(path); err != nil || json.Unmarshal(file, &r) != nil || os.Remove(path) != nil {
 			continue
 		}
-		if err := send(ctx, r, server, take); err != nil {
+		if err := send(ctx, r, name, take); err != nil {
 			logger.Warn("a backup has failed", "why", err)
 		}
 	}
 }
 
-func send(ctx context.Context, r request, server string, take func() (Snapshot, bool)) error {
+func send(ctx context.Context, r request, name string, take func() (server.Snapshot, bool)) error {
 	if !r.Address.Addr().IsLoopback() {
 		return fmt.Errorf("%s is not on this machine", r.Address)
 	}
@@ -132,30 +105,23 @@ func send(ctx context.Context, r request, server string, take func() (Snapshot, 
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	manifest := Manifest{Server: server, Time: time.Now().UTC(), Kept: r.Kept}
+	asked := time.Now().UTC()
 	snapshot, ok := take()
 	if !ok {
 		return errors.New("the server is stopping")
 	}
 	defer snapshot.View.Close()
-	manifest.Union, manifest.Rules, manifest.Shards = snapshot.Charter.Union().String(), snapshot.Charter.Rules(), snapshot.Shards
-	if manifest.Kept {
-		manifest.Shards = slices.Concat(snapshot.Shards, snapshot.Unjoined)
-	}
-	if snapshot.Key != nil {
-		manifest.Sign(snapshot.Charter, snapshot.Key)
-	}
 	encoder := gob.NewEncoder(conn)
 	write := func(v any) error {
 		return errors.Join(conn.SetWriteDeadline(time.Now().Add(patience)), encoder.Encode(v))
 	}
-	if err := write(header{r.Secret, manifest, snapshot.Charter.File()}); err != nil || r.Kept {
+	if err := write(header{r.Secret, name, asked, snapshot.Charter.File()}); err != nil {
 		return err
 	}
 	return sendRows(snapshot.View, write)
 }
 
-func sendRows(view storage.View, write func(any) error) error {
+func sendRows(view disk.View, write func(any) error) error {
 	var next chunk
 	var size int
 	var failed error
@@ -176,100 +142,84 @@ func sendRows(view storage.View, write func(any) error) error {
 }
 
 // Take copies the disk of the server that runs in a data directory to a new directory, at up to so many bytes a second.
-// That directory appears only when the copy is whole and synced. It is a data directory for the same server.
+// That directory appears only when the copy is whole and synced. It is a data directory for the same server, and is marked as old.
 func Take(ctx context.Context, dataDir, to string, bytesPerSecond int) (*Manifest, error) {
-	return receive(ctx, dataDir, to, func(dir string, h *header, read func(any) error) error {
-		if err := receiveRows(dir, read, bytesPerSecond); err != nil {
+	return create(to, func(dir string, m *Manifest) error {
+		conn, secret, err := ask(ctx, dataDir)
+		if err != nil {
 			return err
 		}
-		return storage.WriteRulesLabel(dir, h.Manifest.Rules)
+		defer conn.Close()
+		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+		decoder := gob.NewDecoder(bufio.NewReader(conn))
+		read := func(v any) error {
+			if err := errors.Join(conn.SetReadDeadline(time.Now().Add(patience)), decoder.Decode(v)); err != nil {
+				return fmt.Errorf("the server stopped sending (%w): see its log, and try again", err)
+			}
+			return nil
+		}
+		var h header
+		if err := read(&h); err != nil {
+			return err
+		} else if h.Secret != secret {
+			return errors.New("something other than the server has connected: try again")
+		}
+		m.Server, m.Time = h.Server, h.Time
+		if err := receiveRows(dir, m, read, bytesPerSecond); err != nil {
+			return err
+		}
+		// The charter is not listed: it has signatures of its own, and an operator may amend it.
+		if m.Files, err = listFiles(dir); err != nil {
+			return err
+		}
+		return durable.WriteFile(filepath.Join(dir, CharterFile), h.Charter, 0o600)
 	})
 }
 
-// Describe is like [Take], but copies no rows. It is for a restore in which the server keeps its disk.
-func Describe(ctx context.Context, dataDir, to string) (*Manifest, error) {
-	m, err := receive(ctx, dataDir, to, nil)
-	if err != nil {
+// Describe is like [Take] for a server that is stopped, but writes only the manifest.
+func Describe(dataDir, to string) (*Manifest, error) {
+	if err := BeginUse(dataDir); err != nil {
 		return nil, err
 	}
-	return m, MarkDescribed(dataDir)
+	return create(to, func(_ string, m *Manifest) error {
+		return server.WithOffline(dataDir, func(o *server.Offline) error {
+			m.Server, m.Time, m.Kept = fmt.Sprint("member ", o.Server), time.Now().UTC(), true
+			return m.describe(o)
+		})
+	})
 }
 
-// MarkDescribed lets the next start in a data directory take an unpublished restore.
-func MarkDescribed(dataDir string) error {
-	return durable.WriteFile(filepath.Join(dataDir, describedFile), nil, 0o600)
-}
-
-// IsDescribed reports whether a data directory has been described since [ForgetDescription].
-func IsDescribed(dataDir string) bool { return exists(dataDir, describedFile) }
-
-// ForgetDescription is called when a server has started, with the restore or without.
-func ForgetDescription(dataDir string) error {
-	if !IsDescribed(dataDir) {
-		return nil
-	}
-	return durable.Remove(filepath.Join(dataDir, describedFile))
-}
-
-// receive makes a directory with a server's manifest and charter, and has fill add the rows unless that is nil.
-func receive(ctx context.Context, dataDir, to string, fill func(dir string, h *header, read func(any) error) error) (*Manifest, error) {
+// create makes a directory with a manifest, both of which fill completes.
+func create(to string, fill func(dir string, m *Manifest) error) (*Manifest, error) {
 	to = filepath.Clean(to)
 	if _, err := os.Lstat(to); !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s is there already: name a new directory for the copy", to)
-	}
-	conn, secret, err := ask(ctx, dataDir, fill == nil)
-	if err != nil {
-		return nil, err
-	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	decoder := gob.NewDecoder(bufio.NewReader(conn))
-	read := func(v any) error {
-		if err := errors.Join(conn.SetReadDeadline(time.Now().Add(patience)), decoder.Decode(v)); err != nil {
-			return fmt.Errorf("the server stopped sending (%w): see its log, and try again", err)
-		}
-		return nil
-	}
-	var h header
-	if err := read(&h); err != nil {
-		return nil, err
-	} else if h.Secret != secret {
-		return nil, errors.New("something other than the server has connected: try again")
 	}
 	partial, err := os.MkdirTemp(filepath.Dir(to), filepath.Base(to)+".partial-")
 	if err != nil {
 		return nil, fmt.Errorf("cannot make the copy's directory: %w", err)
 	}
 	defer os.RemoveAll(partial)
-	if fill != nil {
-		if err := fill(partial, &h, read); err != nil {
-			return nil, err
-		}
-	}
-	// The charter is not listed: it has signatures of its own, and a restore replaces it.
-	if h.Manifest.Files, err = listFiles(partial); err != nil {
+	m := new(Manifest)
+	if err := fill(partial, m); err != nil {
 		return nil, err
 	}
-	manifest, _ := json.Marshal(h.Manifest)
-	err = errors.Join(
-		durable.WriteFile(filepath.Join(partial, ManifestFile), manifest, 0o600),
-		durable.WriteFile(filepath.Join(partial, CharterFile), h.Charter, 0o600),
-	)
-	if err == nil {
-		err = durable.Rename(partial, to)
+	manifest, _ := json.Marshal(m) // it holds nothing that JSON cannot
+	if err := durable.WriteFile(filepath.Join(partial, ManifestFile), manifest, 0o600); err != nil {
+		return nil, err
 	}
-	return &h.Manifest, err
+	return m, durable.Rename(partial, to)
 }
 
 // ask leaves a request in a data directory, and returns the connection that the server then makes.
-func ask(ctx context.Context, dataDir string, kept bool) (conn net.Conn, secret string, err error) {
+func ask(ctx context.Context, dataDir string) (conn net.Conn, secret string, err error) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		return nil, "", err
 	}
 	defer listener.Close()
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
-	r, path := request{listener.Addr().(*net.TCPAddr).AddrPort(), rand.Text(), kept}, filepath.Join(dataDir, requestFile)
+	r, path := request{listener.Addr().(*net.TCPAddr).AddrPort(), rand.Text()}, filepath.Join(dataDir, requestFile)
 	file, _ := json.Marshal(r)
 	if err := os.WriteFile(path, file, 0o600); err != nil {
 		return nil, "", fmt.Errorf("cannot ask the server for a copy (%w): check --data, and run this as the server's user", err)
@@ -284,23 +234,33 @@ func ask(ctx context.Context, dataDir string, kept bool) (conn net.Conn, secret 
 	return conn, r.Secret, nil
 }
 
-func receiveRows(dir string, read func(any) error, bytesPerSecond int) (err error) {
-	disk, err := storage.OpenDisk(dir, storage.Options{Logger: slog.New(slog.DiscardHandler)})
+func receiveRows(dir string, m *Manifest, read func(any) error, bytesPerSecond int) (err error) {
+	if err := store.ClaimFolder(dir); err != nil {
+		return err
+	}
+	d, err := disk.Open(dir, disk.Options{Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, disk.Close()) }()
+	defer func() { err = errors.Join(err, d.Close()) }()
 	for due := time.Now(); ; time.Sleep(time.Until(due)) {
 		var next chunk
 		if err := read(&next); err != nil {
 			return err
 		} else if len(next.Keys) == 0 {
-			return storage.MarkBackup(disk)
+			return server.WithOfflineDisk(d, func(o *server.Offline) error {
+				o.MarkOld()
+				return m.describe(o)
+			})
 		}
 		for i, key := range next.Keys {
-			disk.Set(key, next.Values[i])
+			d.Set(key, next.Values[i])
 		}
-		if err := storage.CommitAndSync(disk); err != nil {
+		synced, err := d.Commit()
+		if err == nil {
+			err = synced()
+		}
+		if err != nil {
 			return err
 		}
 		due = due.Add(chunkBytes * time.Second / time.Duration(bytesPerSecond))

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"quayside.example/ledgerwatch/internal/durable"
+	"quayside.example/ledgerwatch/internal/store"
 )
 
 // usedFile is in a copy from when a server first opens it, and so begins to change its files.
@@ -98,6 +99,9 @@ func BeginUse(dir string) error {
 		return fmt.Errorf("%s only describes the disk of %s, and has no records: start from that disk", dir, m.Server)
 	}
 	if err := m.checkFiles(dir); err != nil {
+		return err
+	}
+	if err := store.ClaimFolder(dir); err != nil { // a copy of another format must stay as it is
 		return err
 	}
 	return durable.WriteFile(filepath.Join(dir, usedFile), nil, 0o600)

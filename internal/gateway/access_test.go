@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"encoding/pem"
 	"net"
 	"net/http"
@@ -27,7 +28,10 @@ import (
 // certificate writes a certificate that is its own authority, and its key, to one file.
 func certificate(t *testing.T) string {
 	public, private, _ := ed25519.GenerateKey(nil)
-	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{{127, 0, 0, 1}}}
+	template := &x509.Certificate{
+		Subject: pkix.Name{CommonName: rand.Text()}, DNSNames: []string{"gateway.example"},
+		NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{{127, 0, 0, 1}},
+	}
 	text := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: must(x509.CreateCertificate(rand.Reader, template, template, public, private))})
 	text = append(text, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(private))})...)
 	path := filepath.Join(t.TempDir(), "certificate.pem")
@@ -40,8 +44,7 @@ func certificate(t *testing.T) string {
 func TestTLSAdmitsOnlyCertifiedCallers(t *testing.T) {
 	t.Parallel()
 	own, caller, stranger := certificate(t), certificate(t), certificate(t)
-	u := newUnion(t, 1)
-	u.start(t, u.Servers()...)
+	u, _ := serving(t, 1)
 	cfg := u.config(t, "c1")
 	cfg.TLS = must(front.ServerTLS(own, own, caller, cfg.Logger))
 	g := open(t, cfg)
@@ -70,7 +73,7 @@ func TestTLSAdmitsOnlyCertifiedCallers(t *testing.T) {
 
 func TestOpenSaysWhatToChange(t *testing.T) {
 	t.Parallel()
-	u := newUnion(t, 1)
+	u := silentUnion(t)
 	taken := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer taken.Close()
 	good := u.config(t, "c1")

@@ -10,49 +10,64 @@ import (
 	"quayside.example/ledgerwatch/internal/gateway/front"
 )
 
-var errBigCharter = Invalid.Because("the body is too large for a charter: send its file, of at most %d bytes", charter.MaxFile)
+var (
+	errBigCharter = Invalid.Because("the body is too large for a charter: send its file, of at most %d bytes", charter.MaxFile)
+	errCrossSite  = Invalid.Because("another site's page may not do that: use curl, or `ledgerwatch charter publish`").WithCode(http.StatusForbidden)
+)
 
-// amend adopts and spreads the amendments in a charter's file. It needs no right of
-// the caller's, as the firms' signatures are the authority.
-func (g *Gateway) amend(w http.ResponseWriter, r *http.Request) {
+// amend takes the certified amendments in a charter's file, and gives the pending one to the council.
+// It needs no right of the caller's, as the firms' signatures are the authority.
+func (g *Gateway) amend(w http.ResponseWriter, r *http.Request) *Problem {
 	// Unlike a PUT, a POST can be sent by any web page.
 	if new(http.CrossOriginProtection).Check(r) != nil {
-		fail(w, http.StatusForbidden, Invalid, "another site's page may not do that: use curl, or `ledgerwatch charter publish`")
-		return
+		return errCrossSite
 	}
 	file, problem := front.ReadBody(w, r, charter.MaxFile, errBigCharter)
 	if problem != nil {
-		sendProblem(w, problem)
-		return
+		return problem
 	}
-	switch err := g.adopt(r.Context(), file); {
-	case errors.Is(err, charter.ErrConflict), errors.Is(err, client.ErrRefused):
-		fail(w, http.StatusConflict, Conflict, err.Error())
+	ctx, cancel := context.WithTimeout(r.Context(), g.cfg.Timeout)
+	defer cancel()
+	switch err := g.publish(ctx, file); {
+	case errors.Is(err, charter.ErrConflict), errors.Is(err, charter.ErrLate), errors.Is(err, client.ErrRefused):
+		return Conflict.Because("%v", err).WithCode(http.StatusConflict)
+	case errors.Is(err, client.ErrUnknown):
+		return Unknown.Because("%v", err)
 	case err != nil:
-		fail(w, http.StatusBadRequest, Invalid, err.Error())
-	default:
-		front.SendJSON(w, http.StatusOK, map[string]int{"charter_version": g.charter().Version()})
+		return Invalid.Because("%v", err)
 	}
+	return sendJSON(w, map[string]int{"charter_version": g.charter().Version()})
 }
 
-func (g *Gateway) adopt(ctx context.Context, file []byte) error {
+func (g *Gateway) publish(ctx context.Context, file []byte) error {
+	pending, preview, err := g.learn(file)
+	if err != nil || pending == nil {
+		return err
+	}
+	if err := g.client.CheckReady(ctx, preview); err != nil {
+		return err
+	}
+	return g.client.Publish(ctx, pending.Encode())
+}
+
+// learn takes a file's certified amendments. It returns the pending one, if there is one, and the charter that it would make.
+func (g *Gateway) learn(file []byte) (pending *charter.Amendment, preview *charter.Charter, err error) {
 	g.judging.Lock()
 	defer g.judging.Unlock()
 	draft, err := charter.ParseDraft(file)
 	if err != nil {
-		return err
-	}
-	if draft.Pending != nil {
-		return errors.New("an amendment in it is still pending: `ledgerwatch charter check` says which signatures it lacks")
+		return nil, nil, err
 	}
 	c, err := draft.Charter()
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, g.charter().Limits().Patience)
-	defer cancel()
-	if err := g.client.CheckReady(ctx, c); err != nil {
-		return err
+	if err := g.client.Learn(c); err != nil || draft.Pending == nil {
+		return nil, nil, err
 	}
-	return g.client.Learn(c)
+	if _, err := c.Approved(draft.Pending.Encode()); err != nil {
+		return nil, nil, err
+	}
+	preview, err = c.Preview(draft.Pending)
+	return draft.Pending, preview, err
 }

@@ -1,7 +1,6 @@
 package gateway_test
 
 import (
-	"encoding/base64"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -9,7 +8,6 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	etcd "go.etcd.io/etcd/client/v3"
@@ -30,14 +28,8 @@ func needLibrary(t *testing.T, tool string, args ...string) {
 func TestToolsNodesEtcdClient(t *testing.T) {
 	t.Parallel()
 	needLibrary(t, "node", "-e", "require('etcd3')")
-	u, g := serving(t, 1)
-	cfg := u.config(t, "c2")
-	cfg.Timeout = 3 * time.Second
-	hasty := open(t, cfg)
+	_, g := serving(t, 1)
 	runTool(t, "", "node", "testdata/client.js", g.EtcdAddress())
-	eventually(t, "the first seat leads", func() bool { return door{t, hasty}.status().Servers[u.Seats(0)[0]-1].Leads == 1 })
-	u.stop[u.Seats(0)[2]]()
-	runTool(t, "", "node", "testdata/client.js", hasty.EtcdAddress(), "unconfirmed")
 }
 
 func TestToolsPythonsEtcdClient(t *testing.T) {
@@ -47,7 +39,7 @@ func TestToolsPythonsEtcdClient(t *testing.T) {
 	u, g := serving(t, 1)
 	host, port, _ := net.SplitHostPort(g.EtcdAddress())
 	if out := runTool(t, "", python, "testdata/client.py", host, port); !t.Failed() {
-		u.signedReply(t, must(base64.StdEncoding.DecodeString(out)))
+		u.signed(t, out)
 	}
 }
 

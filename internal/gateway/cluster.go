@@ -32,7 +32,7 @@ func (r *rpc) memberList(*pb.MemberListRequest) error {
 	return nil
 }
 
-// endpointStatus gives no revision or term, since each shard has its own.
+// endpointStatus gives no revision, since each shard has its own clock.
 func (r *rpc) endpointStatus(*pb.StatusRequest) error {
 	go func() {
 		polled, shards := r.client.Status(), r.charter().Shards()
@@ -42,8 +42,8 @@ func (r *rpc) endpointStatus(*pb.StatusRequest) error {
 		}
 		response.DbSize = max(response.DbSize, 1) // etcdctl divides by it
 		response.DbSizeInUse = response.DbSize
-		if n := serving(r.charter(), polled); n < shards {
-			response.Errors = []string{fmt.Sprintf("%d of %d shards have no leader that answers: see `ledgerwatch status`", shards-n, shards)}
+		if n := serving(polled); n < shards {
+			response.Errors = []string{fmt.Sprintf("%d of %d shards do not serve: see `ledgerwatch status`", shards-n, shards)}
 		}
 		r.End(response, nil)
 	}()
@@ -70,7 +70,7 @@ func (r *rpc) health(q *health.HealthCheckRequest) error {
 
 // ailment is why etcd's /health fails: only that no shard serves, which is how a gateway that is cut off sees the union.
 func (g *Gateway) ailment() string {
-	if serving(g.charter(), g.client.Status()) > 0 || serving(g.charter(), g.client.Refresh(context.Background())) > 0 {
+	if serving(g.client.Status()) > 0 || serving(g.client.Refresh(context.Background())) > 0 {
 		return ""
 	}
 	return "no shard serves this gateway: see `ledgerwatch status`"

@@ -14,13 +14,13 @@ import (
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway/front"
 	"quayside.example/ledgerwatch/internal/gateway/unary"
-	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/reference"
 )
 
 const (
 	// maxMessage is well above the largest valid request, so that a value that is
 	// somewhat too large is refused in our words and not in gRPC's.
-	maxMessage = 8 * replica.MaxValue
+	maxMessage = 8 * reference.MaxValue
 	// maxStreams bounds the calls under way on one connection. Any more wait in the caller's
 	// gRPC library, which then tells the gateway the time that they had before they waited.
 	// So it is high enough for a flood to wait here, where it can be refused in time.
@@ -31,19 +31,21 @@ const (
 type rpc struct {
 	call
 	*unary.Call
-	wantsReceipt bool
-	reserved     int // bytes, for a value that it has read
+	wantsReceipt   bool
+	idempotencyKey string
+	reserved       int // bytes, for a value that it has read
 }
 
-// Metadata of a call. Each is asked for with the value "true".
+// Metadata of a call.
 const (
-	// ReceiptMetadata asks for a trailer of the same name, with the receipt in base64.
+	// ReceiptMetadata, as "true", asks for a trailer of the same name, with the receipt in base64.
 	// That proves the answer offline. It is off by default, as etcd's clients ignore trailers. Ask for it if the caller keeps its own
 	// receipts. Its cost was not measured (journal/keeping-receipts.md).
 	ReceiptMetadata = "ledgerwatch-receipt"
-	// ConfirmMetadata holds the answer back until it is confirmed.
-	// [ConfirmHeader] says what that gains, why it is off by default and when to ask for it (journal/keeping-receipts.md).
-	ConfirmMetadata = "ledgerwatch-confirm"
+	// IdempotencyMetadata is as [IdempotencyHeader].
+	IdempotencyMetadata = "idempotency-key"
+	// RepeatedMetadata is a trailer, and as [RepeatedHeader].
+	RepeatedMetadata = "ledgerwatch-repeated"
 )
 
 func (g *Gateway) etcdServer() *unary.Server {
@@ -60,7 +62,7 @@ func (g *Gateway) etcdServer() *unary.Server {
 			pb.Maintenance_Alarm_FullMethodName:  method(g, (*rpc).alarms),
 			health.Health_Check_FullMethodName:   method(g, (*rpc).health),
 		},
-		Streams: map[string]bool{pb.Watch_Watch_FullMethodName: true}, Metadata: []string{ReceiptMetadata, ConfirmMetadata}, Page: front.EtcdPages(g.ailment),
+		Streams: map[string]bool{pb.Watch_Watch_FullMethodName: true}, Metadata: []string{ReceiptMetadata, IdempotencyMetadata}, Page: front.EtcdPages(g.ailment),
 		Unknown: unknownMethod, InDoubt: inDoubt, Handshake: front.GreetTimeout, MaxRequest: maxMessage, MaxCalls: maxStreams,
 	}
 }
@@ -72,17 +74,23 @@ func method[T any, Request interface {
 }](g *Gateway, serve func(*rpc, Request) error) func(*unary.Call) {
 	return func(c *unary.Call) {
 		q, r := Request(new(T)), &rpc{call: call{Gateway: g, door: etcdDoor, caller: c, deadline: g.deadlineFor(c.Deadline)}, Call: c}
-		var receiptOK, confirmOK bool
-		r.wantsReceipt, receiptOK = front.Wish(c.Metadata(ReceiptMetadata))
-		r.confirms, confirmOK = front.Wish(c.Metadata(ConfirmMetadata))
 		if err := proto.Unmarshal(c.Request, q); err != nil {
 			c.End(nil, status.Errorf(codes.Internal, "the request cannot be decoded (%v): use version 3 of etcd's API", err))
-		} else if !receiptOK || !confirmOK {
-			c.End(nil, errMetadata)
+		} else if problem := r.readMetadata(); problem != nil {
+			r.fail(problem)
 		} else if err := serve(r, q); err != nil {
 			c.End(nil, err)
 		}
 	}
+}
+
+func (r *rpc) readMetadata() (problem *Problem) {
+	var understood bool
+	if r.wantsReceipt, understood = front.Wish(r.Metadata(ReceiptMetadata)); !understood {
+		return Invalid.Because("give %s as true or false", ReceiptMetadata)
+	}
+	r.idempotencyKey, problem = parseIdempotencyKey(r.Metadata(IdempotencyMetadata))
+	return problem
 }
 
 func unknownMethod(path string) error {
@@ -99,10 +107,7 @@ func unsupported(what, instead string) error {
 	return status.Errorf(codes.Unimplemented, "Ledgerwatch does not support %s: %s", what, instead)
 }
 
-var (
-	errRange    = unsupported("ranges or prefixes of keys", "keys are spread over shards by their hash, so name one key")
-	errMetadata = status.Errorf(codes.InvalidArgument, "give %s and %s as true or false", ReceiptMetadata, ConfirmMetadata)
-)
+var errRange = unsupported("ranges or prefixes of keys", "keys are spread over shards by their hash, so name one key")
 
 // A write in doubt must not be sent again unasked, as it could then apply twice.
 // Proxies repeat a call on Unavailable, and etcd's client repeats even a write on
@@ -132,20 +137,26 @@ func (r *rpc) fail(problem *Problem) {
 }
 
 // perform starts an operation. A problem ends the call, and a result is left to then.
-func (r *rpc) perform(op client.Op, then func(*client.Result)) {
-	r.start(op, func(result *client.Result, problem *Problem) {
+func (r *rpc) perform(op client.Op, then func(*client.Result)) { r.start(op, either(then, r.fail)) }
+
+func either(succeed func(*client.Result), fail func(*Problem)) ending {
+	return func(result *client.Result, problem *Problem) {
 		if problem != nil {
-			r.fail(problem)
+			fail(problem)
 		} else {
-			then(result)
+			succeed(result)
 		}
-	})
+	}
 }
 
-var errCrowded = Refused.Because("refused, with no effect (the connection's calls that wait hold too many values); make fewer calls at once")
+// named gives a call's only write its idempotency key, if it has one.
+func (r *rpc) named(write client.Op) client.Op {
+	write.IdempotencyKey = r.idempotencyKey
+	return write
+}
 
-// mayKeep reports whether the connection has room for the call to wait with the result of a read, in place of any before.
-func (r *rpc) mayKeep(got *client.Result) bool {
+// keep claims room for the call to wait with the result of a read, in place of any before, and reports whether there is any.
+func (r *rpc) keep(got *client.Result) bool {
 	more := max(0, len(got.Value)-r.reserved)
 	if !r.Reserve(more) {
 		return false
@@ -154,29 +165,23 @@ func (r *rpc) mayKeep(got *client.Result) bool {
 	return true
 }
 
-// answer ends the call with a reply that rests on a basis.
-func (r *rpc) answer(reply proto.Message, on basis) {
-	if r.wantsReceipt {
-		r.SetTrailer(ReceiptMetadata, r.receiptText(on.decisive()))
-	}
-	if !r.confirms {
-		r.show(reply, on)
-		return
-	}
-	go func() {
-		if problem := r.confirm(on); problem != nil {
-			r.fail(problem)
-		} else {
-			r.show(reply, on)
-		}
-	}()
+// answer ends the call with a reply that a result has decided.
+func (r *rpc) answer(reply proto.Message, decisive *client.Result) {
+	r.describe(decisive)
+	r.End(reply, nil)
 }
 
-func (r *rpc) show(reply proto.Message, on basis) {
-	if on.showsValue && !r.caller.Gone() {
-		r.client.Shown(on.read)
+func (r *rpc) describe(decisive *client.Result) {
+	if r.wantsReceipt {
+		r.SetTrailer(ReceiptMetadata, receiptText(decisive))
 	}
-	r.End(reply, nil)
+	r.noteRepeat(decisive)
+}
+
+func (r *rpc) noteRepeat(result *client.Result) {
+	if result.Repeated {
+		r.SetTrailer(RepeatedMetadata, "true")
+	}
 }
 
 func (g *Gateway) header(revision uint64) *pb.ResponseHeader {
@@ -190,11 +195,7 @@ func (r *rpc) get(q *pb.RangeRequest) error {
 	op, err := getOp(q)
 	if err == nil {
 		r.perform(op, func(result *client.Result) {
-			if r.confirms && !r.mayKeep(result) {
-				r.fail(errCrowded)
-			} else {
-				r.answer(r.got(q, recordOf(q.Key, result), result.Index), basis{read: result, showsValue: showsValue(q)})
-			}
+			r.answer(r.got(q, recordOf(q.Key, result), result.Index), result)
 		})
 	}
 	return err
@@ -209,10 +210,8 @@ func getOp(q *pb.RangeRequest) (op client.Op, err error) {
 	case q.MinModRevision != 0 || q.MaxModRevision != 0 || q.MinCreateRevision != 0 || q.MaxCreateRevision != 0:
 		err = unsupported("filters on revisions", "get the key and look at its revisions")
 	}
-	return client.Op{Kind: client.Get, Key: q.Key, Unseen: true}, err
+	return client.Op{Kind: client.Get, Key: q.Key}, err
 }
-
-func showsValue(q *pb.RangeRequest) bool { return q != nil && !q.KeysOnly && !q.CountOnly }
 
 // recordOf returns what a get found, or nil if the key is absent.
 func recordOf(key []byte, got *client.Result) *mvccpb.KeyValue {
@@ -242,8 +241,8 @@ func (r *rpc) put(q *pb.PutRequest) error {
 	}
 	op, err := putOp(q)
 	if err == nil {
-		r.perform(op, func(result *client.Result) {
-			r.answer(&pb.PutResponse{Header: r.header(result.Index)}, basis{write: result})
+		r.perform(r.named(op), func(result *client.Result) {
+			r.answer(&pb.PutResponse{Header: r.header(result.Index)}, result)
 		})
 	}
 	return err
@@ -265,7 +264,7 @@ func (r *rpc) delete(q *pb.DeleteRangeRequest) error {
 	}
 	op, err := deleteOp(q)
 	if err == nil {
-		r.perform(op, func(result *client.Result) { r.answer(r.deleted(result), basis{write: result}) })
+		r.perform(r.named(op), func(result *client.Result) { r.answer(r.deleted(result), result) })
 	}
 	return err
 }
@@ -279,7 +278,7 @@ func deleteOp(q *pb.DeleteRangeRequest) (op client.Op, err error) {
 
 func (g *Gateway) deleted(result *client.Result) *pb.DeleteRangeResponse {
 	response := &pb.DeleteRangeResponse{Header: g.header(result.Index)}
-	if result.Found {
+	if result.Changed {
 		response.Deleted = 1
 	}
 	return response

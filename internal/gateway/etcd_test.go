@@ -14,7 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quayside.example/ledgerwatch/internal/gateway"
-	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // dial returns etcd's own client, as an application would make it.
@@ -70,7 +70,7 @@ func readsAndWrites(t *testing.T, c, rival *etcd.Client) {
 	if kv := must(c.Get(ctx, "k")).Kvs[0]; len(kv.Value) != 0 || kv.Version != 1 || kv.CreateRevision <= deleted.Header.Revision {
 		t.Errorf("made again, with no value: %v", kv)
 	}
-	key, value := strings.Repeat("\xff", replica.MaxKey), strings.Repeat("v", replica.MaxValue)
+	key, value := strings.Repeat("\xff", reference.MaxKey), strings.Repeat("v", reference.MaxValue)
 	if must(c.Put(ctx, key, value)); string(must(rival.Get(ctx, key)).Kvs[0].Value) != value {
 		t.Error("the largest record changed")
 	}
@@ -107,7 +107,7 @@ func noConditionOnADelete(t *testing.T, c *etcd.Client) {
 	must(c.Put(ctx, "deleted", "v"))
 	for key, since := range map[string]int64{"never written": 0, "deleted": must(c.Delete(ctx, "deleted")).Header.Revision} {
 		for _, write := range []etcd.Op{etcd.OpPut(key, "wrong"), etcd.OpDelete(key)} {
-			got := must(c.Txn(ctx).If(atRevision(key, replica.StillAbsent+since)).Then(write).Else(etcd.OpGet(key)).Commit())
+			got := must(c.Txn(ctx).If(atRevision(key, reference.StillAbsent+since)).Then(write).Else(etcd.OpGet(key)).Commit())
 			if got.Succeeded || must(c.Get(ctx, key)).Count != 0 {
 				t.Errorf("a write to %q under a false comparison: %v", key, got)
 			}
@@ -193,8 +193,8 @@ func refusesTheRest(t *testing.T, c *etcd.Client) {
 	}
 	for says, err := range map[string]error{
 		"the key is empty":           errorOf(c.Put(ctx, "", "v")),
-		"the limit is 1024 bytes":    errorOf(c.Get(ctx, strings.Repeat("k", replica.MaxKey+1))),
-		"the limit is 1048576 bytes": errorOf(c.Put(ctx, "r", strings.Repeat("v", replica.MaxValue+1))),
+		"the limit is 1024 bytes":    errorOf(c.Get(ctx, strings.Repeat("k", reference.MaxKey+1))),
+		"the limit is 1048576 bytes": errorOf(c.Put(ctx, "r", strings.Repeat("v", reference.MaxValue+1))),
 	} {
 		if status.Code(err) != codes.InvalidArgument || !strings.Contains(err.Error(), says) {
 			t.Errorf("want %q, got %v", says, err)

@@ -10,7 +10,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -54,14 +53,12 @@ type Config struct {
 type Gateway struct {
 	cfg        Config
 	self       *charter.Member
-	run        string // random
 	client     *client.Client
 	metrics    *metrics
 	doors      *front.Doors
-	seen       atomic.Pointer[map[charter.ID]sight] // at the last look
+	seen       atomic.Pointer[glance] // at the last look
 	history    *history
 	contention contention
-	paging     chan struct{} // a token for each page that is being fetched
 	turns      turns
 	receipts   *receipts  // nil unless they are kept
 	judging    sync.Mutex // checking evidence or a charter can take a core and megabytes
@@ -74,9 +71,9 @@ func (g *Gateway) charter() *charter.Charter { return g.client.Charter() }
 func Open(cfg Config) (*Gateway, error) {
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	g := &Gateway{cfg: cfg, self: cfg.Charter.Owner(cfg.Key), run: rand.Text(), paging: make(chan struct{}, maxPages)}
+	g := &Gateway{cfg: cfg, self: cfg.Charter.Owner(cfg.Key)}
 	switch {
-	case g.self == nil || g.self.Server:
+	case g.self == nil || g.self.Role != charter.Client:
 		return nil, fmt.Errorf("the charter has no client with the key %s: give the gateway a client key of its firm", cfg.Key.Public())
 	case cfg.Timeout < 0:
 		return nil, errors.New("the timeout is negative: give one like 10s")
@@ -96,7 +93,7 @@ func Open(cfg Config) (*Gateway, error) {
 		g.receipts = newReceipts(cfg.Archive)
 	}
 	g.metrics, g.history, g.contention.seed = newMetrics(g), newHistory(), maphash.MakeSeed()
-	g.seen.Store(new(map[charter.ID]sight))
+	g.seen.Store(new(glance))
 	return g, nil
 }
 

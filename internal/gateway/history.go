@@ -104,20 +104,18 @@ func (h *history) before(unixMilli int64) int {
 	return n
 }
 
-func (h *history) serve(w http.ResponseWriter, r *http.Request) {
+func (h *history) serve(w http.ResponseWriter, r *http.Request) *Problem {
 	query, problem := front.Query(r, "from")
 	if problem != nil {
-		sendProblem(w, problem)
-		return
+		return problem
 	}
 	from, err := strconv.ParseInt(cmp.Or(query.Get("from"), "0"), 10, 64)
 	if err != nil {
-		fail(w, http.StatusBadRequest, Invalid, "from is not a time: give milliseconds since 1970, as in a sample's unix_ms")
-		return
+		return Invalid.Because("from is not a time: give milliseconds since 1970, as in a sample's unix_ms")
 	}
 	h.mu.Lock()
 	// The newest is always sent, so that a caller learns the gateway's time.
 	samples := h.samples[min(h.before(from), len(h.samples)-1):]
 	h.mu.Unlock()
-	front.SendJSON(w, http.StatusOK, samples)
+	return sendJSON(w, samples)
 }

@@ -11,7 +11,7 @@ import (
 
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/gateway"
-	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/reference"
 )
 
 type response struct {
@@ -64,7 +64,7 @@ func (d door) status() (s gateway.Status) {
 }
 
 func TestHTTP(t *testing.T) {
-	// It is not parallel. It demands that nobody is suspected, with a patience of one second, which a process that runs thirty other unions cannot promise.
+	t.Parallel()
 	u, g := serving(t, 4)
 
 	t.Run("history", func(t *testing.T) {
@@ -81,7 +81,7 @@ func TestHTTP(t *testing.T) {
 		}
 		d.want(200, "GET", path+"?format=json&limit=1", "")
 		d.want(200, "GET", gateway.HistoryPath+"never?format=json", "")
-		d.want(404, "GET", path+"?from=1-"+strings.Repeat("0", 64), "")
+		d.want(404, "GET", gateway.HistoryPath+"never?from="+next, "")
 		d.want(400, "GET", path+"?from=1", "")
 		d.want(400, "GET", path+"?limit=4097", "")
 		d.want(400, "GET", path+"?other", "")
@@ -93,16 +93,14 @@ func TestHTTP(t *testing.T) {
 		if got := d.want(200, "GET", gateway.HistoryPath+"long?format=json", "").body; strings.Count(got, `"revision"`) != 20 {
 			t.Errorf("after 20 writes: %s", got)
 		}
-		d.want(200, "GET", "/v1/discarded/s1", "")
-		d.want(404, "GET", "/v1/discarded/nobody", "")
 	})
 
 	t.Run("records", func(t *testing.T) {
 		d := door{t, g}
 		const k = "/v1/kv/trade/17"
 		absent := d.want(404, "GET", k, "")
-		d.want(404, "GET", k, "", "If-None-Match", "*")
-		d.want(400, "GET", k, "", "If-Match", gateway.ETag(replica.StillAbsent))
+		d.want(404, "GET", k, "", "If-None-Match", "*", "Ledgerwatch-Confirm", "like any unknown header")
+		d.want(400, "GET", k, "", "If-Match", gateway.ETag(reference.StillAbsent))
 		d.want(412, "PUT", k, "zero", "If-Match", `"1"`)
 		made := d.want(200, "PUT", k, "one", "If-None-Match", "*")
 		first := made.header.Get("ETag")
@@ -123,7 +121,7 @@ func TestHTTP(t *testing.T) {
 		deleted := d.want(200, "DELETE", k, "", "If-Match", second)
 		d.want(404, "DELETE", k, "")
 		for _, r := range []response{absent, made, conflict, got, deleted} {
-			v, err := evidence.Judge(u.Charter, must(base64.StdEncoding.DecodeString(r.header.Get(gateway.ReceiptHeader))), nil)
+			v, err := evidence.Judge(u.Charter, must(base64.StdEncoding.DecodeString(r.header.Get(gateway.ReceiptHeader))))
 			if err != nil || v.Kind != evidence.KindReceipt || !strings.Contains(v.Text, "trade/17") {
 				t.Errorf("the receipt of a %d: %v, %v", r.code, v, err)
 			}
@@ -135,7 +133,7 @@ func TestHTTP(t *testing.T) {
 		keys := map[string]string{
 			"a/b": "a/b", "a//b": "a//b", "a/b/": "a/b/", "/a/b": "/a/b", "a/./b": "a/./b", "../../healthz": "../../healthz", ".": ".",
 			"c%2Fd": "c/d", "c%252Fd": "c%2Fd", "e+f%20g": "e+f g", "%3F%23": "?#", "%00%FF": "\x00\xff", "ключ": "ключ",
-			strings.Repeat("%FE", replica.MaxKey): strings.Repeat("\xfe", replica.MaxKey),
+			strings.Repeat("%FE", reference.MaxKey): strings.Repeat("\xfe", reference.MaxKey),
 		}
 		for path := range keys {
 			d.want(200, "PUT", gateway.KeyPath+path, path)
@@ -150,15 +148,23 @@ func TestHTTP(t *testing.T) {
 	t.Run("bad input loses nothing", func(t *testing.T) {
 		d := door{t, g}
 		const k = "/v1/kv/kept"
-		largest := strings.Repeat("v", replica.MaxValue)
+		largest := strings.Repeat("v", reference.MaxValue)
 		tag := d.want(200, "PUT", k, largest).header.Get("ETag")
 		d.want(413, "PUT", k, largest+"v", "Expect", "100-continue")
 		if got := d.send("PUT", k, io.MultiReader(strings.NewReader(largest+"v"))); got.code != 413 || !strings.Contains(got.body, "1048576") {
 			t.Errorf("too large, with no length given: %v", got)
 		}
-		d.want(414, "PUT", gateway.KeyPath+strings.Repeat("k", replica.MaxKey+1), "")
+		d.want(414, "PUT", gateway.KeyPath+strings.Repeat("k", reference.MaxKey+1), "")
 		d.want(400, "PUT", gateway.KeyPath, "")
 		d.want(400, "PUT", k+"?x", "")
+		d.want(400, "PUT", k, "2", "Content-Range", "bytes 4-4/7")
+		d.want(415, "PUT", k, "\x1f\x8b", "Content-Encoding", "gzip")
+		d.want(415, "POST", "/v1/charter", "\x1f\x8b", "Content-Encoding", "gzip")
+		d.want(400, "DELETE", k, "if=17")
+		// A redirect from an untidy path would escape the key again.
+		for _, path := range []string{"/v1/history?from=", "/v1/history/k?from=", "/v1/history/k?", "//v1/kv/a%2Fb", "/./v1/history/a%2Fb", "//"} {
+			d.want(400, "GET", path, "")
+		}
 		d.want(405, "POST", k, "")
 		d.want(405, "PUT", "/v1/status", "")
 		d.want(404, "GET", "/v2/keys", "")
@@ -182,7 +188,7 @@ func TestHTTP(t *testing.T) {
 
 	t.Run("status", func(t *testing.T) {
 		d := door{t, g}
-		eventually(t, "every shard serves", func() bool { return d.status().Serving == u.Shards() })
+		eventually(t, "every shard serves", func() bool { return d.status().Serving == u.Charter.Shards() })
 		var raw struct {
 			Servers []map[string]any
 			Lag     *float64 `json:"audit_lag_s"`
@@ -218,15 +224,4 @@ func TestHTTP(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestAPartOfAValueIsNotStoredAsTheWhole(t *testing.T) {
-	t.Parallel()
-	_, g := serving(t, 1)
-	d := door{t, g}
-	d.want(200, "PUT", "/v1/kv/k", "EUR 100")
-	d.want(400, "PUT", "/v1/kv/k", "2", "Content-Range", "bytes 4-4/7")
-	if got := d.want(200, "GET", "/v1/kv/k", ""); got.body != "EUR 100" {
-		t.Errorf("the value is now %q", got.body)
-	}
 }

@@ -9,8 +9,19 @@ import (
 
 const lookEvery = time.Second // as often as the client polls
 
-// A sight is what the gateway has noted of one server, so that operations need
-// not ask the client.
+// A glance is what the gateway noted at its last look, so that operations need not ask the client.
+type glance struct {
+	servers map[charter.ID]sight
+	shards  []client.ShardStatus
+}
+
+// seemsToServe reports whether a key's shard served at the last look.
+func (g *Gateway) seemsToServe(key []byte) bool {
+	shards, shard := g.seen.Load().shards, g.charter().ShardOf(key)
+	return int(shard) < len(shards) && shards[shard].Serving
+}
+
+// A sight is what the gateway has noted of one server.
 type sight struct {
 	reachable bool
 	rates     rates
@@ -27,14 +38,17 @@ type rates struct{ served, data, audit float64 }
 // asks no server anything.
 func (g *Gateway) look() {
 	status, now := g.client.Status(), time.Now()
-	before, seen := *g.seen.Load(), make(map[charter.ID]sight, len(status.Servers))
+	before, seen := g.seen.Load().servers, make(map[charter.ID]sight, len(status.Servers))
 	var union rates
 	for i := range status.Servers {
 		s := before[status.Servers[i].ID].update(&status.Servers[i], now)
+		if status.Servers[i].State == client.Exposed {
+			s.rates = rates{} // its word is worthless
+		}
 		seen[status.Servers[i].ID] = s
 		union = rates{union.served + s.rates.served, union.data + s.rates.data, union.audit + s.rates.audit}
 	}
-	g.seen.Store(&seen)
+	g.seen.Store(&glance{seen, status.Shards})
 	if failed, last := g.history.sample(now, union, status.AuditLag); failed > 0 {
 		g.cfg.Logger.Warn("operations failed", "count", failed, "last_outcome", last.Outcome, "last_error", last.Reason)
 	}
@@ -46,7 +60,7 @@ func (s sight) update(server *client.ServerStatus, now time.Time) sight {
 	next := sight{reachable: server.Reachable, served: server.Served, sent: server.Sent, at: now.Add(-server.Age)}
 	elapsed := next.at.Sub(s.at).Seconds()
 	switch restarted := next.served < s.served || next.sent.Data < s.sent.Data || next.sent.Audit < s.sent.Audit; {
-	case !server.Reachable || !s.reachable || restarted || server.State == "exposed":
+	case !server.Reachable || !s.reachable || restarted:
 	case elapsed < 0.5: // the same report, or too short a time to go by
 		return s
 	default:

@@ -11,6 +11,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/gateway/share"
 )
 
 type metrics struct {
@@ -53,7 +54,7 @@ func (m *metrics) observe(door door, kind client.Kind, outcome Outcome, took tim
 	m.seconds[kind].Observe(took.Seconds())
 }
 
-// view gives the status and the list of evidence as metrics.
+// view gives the status as metrics.
 type view struct{ *Gateway }
 
 // Describe describes nothing, which tells Prometheus's client not to check.
@@ -61,87 +62,120 @@ func (view) Describe(chan<- *prometheus.Desc) {}
 
 // Collect reads the status once, so that one scrape is of one moment.
 func (v view) Collect(out chan<- prometheus.Metric) {
-	emitter := func(kind prometheus.ValueType) func(name, help string, value float64, labels ...string) {
-		return func(name, help string, value float64, labels ...string) {
-			pairs := prometheus.Labels{}
-			for i := 0; i < len(labels); i += 2 {
-				pairs[labels[i]] = labels[i+1]
-			}
-			out <- prometheus.MustNewConstMetric(prometheus.NewDesc("ledgerwatch_"+name, help, nil, pairs), kind, value)
-		}
-	}
-	gauge, counter := emitter(prometheus.GaugeValue), emitter(prometheus.CounterValue)
-	flag := map[bool]float64{true: 1}
-
-	usage := v.doors.Usage()
-	gauge("caller_connections", "Connections that callers have open.", float64(usage.Connections))
-	gauge("caller_free_bytes", "What is left of the memory for callers' requests and replies.", float64(usage.FreeBytes))
-	counter("caller_evictions_total", "Callers' connections that were closed to make room for others.", float64(usage.Evicted))
-	counter("caller_refusals_total", "Calls that failed because their callers had used up their shares.", float64(usage.Refused))
-
-	status := v.status(context.Background())
-	gauge("charter_version", "Amendments to the charter that this gateway knows.", float64(status.Version))
-	gauge("shards", "Shards in the charter.", float64(status.Shards))
-	gauge("shards_serving", "Shards that a reachable server leads.", float64(status.Serving))
-	for condition, n := range status.Ailing {
-		gauge("shards_ailing", "Shards that have missed a move, are empty or have lost data, or are down, leaderless, waiting for a join grant or an arbiter, short of a replica, or moving.", float64(n), "condition", string(condition))
-	}
-	for _, t := range status.Troubles {
-		gauge("server_ailing_shards", "Shards that are in that condition because of the server.", float64(len(t.Shards)), "server", t.Server, "condition", string(t.Condition))
-	}
-	leaderless := map[string]int{}
-	for _, s := range status.Leaderless {
-		leaderless[s.Reason] = len(s.Shards)
-	}
-	for _, s := range stallsByCause {
-		gauge("shards_leaderless", "Shards that have no leader, by the reason.", float64(leaderless[s.Reason]), "reason", s.Reason)
-	}
-	gauge("audit_lag_seconds", "The worst audit lag of any server, or of this gateway's receipts.", status.AuditLag)
-	gauge("unconfirmed_receipts", "This gateway's receipts that still await a witness.", float64(status.Receipts))
-	counter("receipts_given_up_total", "Receipts of this run that were given up unconfirmed.", float64(status.GivenUp))
-	counter("earlier_receipts_given_up_total", "Receipts of earlier runs that this one gave up. They may have been confirmed then.", float64(status.GivenUpEarlier))
+	s, status := scrape(out), v.status(context.Background())
+	s.callers(v.doors.Usage())
+	s.shards(&status)
+	s.council(status.Council)
+	s.evidence(v.listed(false), status.Servers)
+	s.gauge("charter_version", "Amendments to the charter that this gateway knows.", float64(status.Version))
+	s.gauge("audit_lag_seconds", "The worst audit lag of any server.", status.AuditLag)
 	for class, n := range status.Sent.byClass() {
-		counter("sent_bytes_total", "Bytes that this gateway sent to servers.", float64(n), "class", class)
+		s.counter("sent_bytes_total", "Bytes that this gateway sent to servers and councillors.", float64(n), "class", class)
 	}
-	held := map[string]float64{"fork": 0, "deviation": 0, "challenge": 0, "loss": 0}
-	losses := map[string]float64{}
-	for _, e := range v.client.Evidence() {
+	for i := range status.Servers {
+		s.server(&status.Servers[i])
+	}
+}
+
+// A scrape takes metrics, whose labels are given as names and values in turn.
+type scrape chan<- prometheus.Metric
+
+func (s scrape) emit(kind prometheus.ValueType, name, help string, value float64, labels []string) {
+	pairs := prometheus.Labels{}
+	for i := 0; i < len(labels); i += 2 {
+		pairs[labels[i]] = labels[i+1]
+	}
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("ledgerwatch_"+name, help, nil, pairs), kind, value)
+}
+
+func (s scrape) gauge(name, help string, value float64, labels ...string) {
+	s.emit(prometheus.GaugeValue, name, help, value, labels)
+}
+
+func (s scrape) counter(name, help string, value float64, labels ...string) {
+	s.emit(prometheus.CounterValue, name, help, value, labels)
+}
+
+func (s scrape) flag(name, help string, holds bool, labels ...string) {
+	s.gauge(name, help, map[bool]float64{true: 1}[holds], labels...)
+}
+
+func (s scrape) callers(usage share.Usage) {
+	s.gauge("caller_connections", "Connections that callers have open.", float64(usage.Connections))
+	s.gauge("caller_free_bytes", "What is left of the memory for callers' requests and replies.", float64(usage.FreeBytes))
+	s.counter("caller_evictions_total", "Callers' connections that were closed to make room for others.", float64(usage.Evicted))
+	s.counter("caller_refusals_total", "Calls that failed because their callers had used up their shares.", float64(usage.Refused))
+}
+
+func (s scrape) shards(status *Status) {
+	s.gauge("shards", "Shards in the charter.", float64(status.Shards))
+	s.gauge("shards_serving", "Shards that serve.", float64(status.Serving))
+	s.gauge("shards_at_home", "Shards that have the servers and the leader which the charter gives them.", float64(status.AtHome))
+	stopped := map[client.Cause]int{}
+	for _, group := range status.Stopped {
+		stopped[group.Cause] += len(group.Shards)
+	}
+	for _, cause := range causes {
+		s.gauge("shards_stopped", "Shards that do not serve, by the cause.", float64(stopped[cause]), "cause", string(cause))
+	}
+	standIns := 0
+	for _, duty := range status.StandIns {
+		standIns += len(duty.Shards)
+	}
+	s.gauge("stand_ins", "Seats that are held by servers which lack the shard's records.", float64(standIns))
+}
+
+func (s scrape) council(c Council) {
+	s.gauge("council_voting", "Councillors that can decide.", float64(c.Voting))
+	s.gauge("council_quorum", "Councillors that a decision needs.", float64(c.Quorum))
+	for _, m := range c.Councillors {
+		s.flag("councillor_reachable", "1 if the councillor answers this gateway.", m.Reachable, "councillor", m.Name, "firm", m.Firm)
+		s.flag("councillor_voting", "1 if the councillor can decide.", m.Voting, "councillor", m.Name, "firm", m.Firm)
+	}
+}
+
+func (s scrape) evidence(list []Evidence, servers []ServerStatus) {
+	held, losses := map[string]float64{"fork": 0, "deviation": 0, "challenge": 0, "loss": 0}, map[string]float64{}
+	for _, e := range list {
 		held[e.Kind]++
 		if e.Kind == "loss" {
 			losses[e.Server]++
 		}
 	}
-	for _, s := range status.Servers {
-		of := func(more ...string) []string { return append(more, "server", s.Name, "firm", s.Firm) }
-		for _, state := range []string{"trusted", "suspected", "exposed"} {
-			gauge("server_state", "1 for the state that a server is in.", flag[s.State == state], of("state", state)...)
-		}
-		gauge("server_reachable", "1 if the server answers this gateway.", flag[s.Reachable], of()...)
-		gauge("server_evicted", "1 if the firms have evicted the server.", flag[s.Standing == charter.Evicted.String()], of()...)
-		gauge("server_seats", "Shards in which the server has a seat.", float64(s.Seats), of()...)
-		gauge("server_admitted_losses", "Admissions of loss by the server that this gateway holds.", losses[s.Name], of()...)
-		if !s.Reachable || s.State == "exposed" {
-			continue // the rest is its word, which would be old or worthless
-		}
-		gauge("server_leads", "Shards that the server leads.", float64(s.Leads), of()...)
-		gauge("server_waiting", "Shards in which the server lacks a join grant.", float64(s.Waiting), of()...)
-		gauge("server_audit_lag_seconds", "The audit lag of the streams that the server witnesses.", s.AuditLag, of()...)
-		gauge("server_log_bytes", "The size of the server's log.", float64(s.LogBytes), of()...)
-		if s.DiskSize > 0 {
-			gauge("server_disk_free_bytes", "Free space on the server's disk.", float64(s.DiskFree), of()...)
-			gauge("server_disk_size_bytes", "The size of the server's disk.", float64(s.DiskSize), of()...)
-		}
-		counter("server_operations_total", "Operations that the server has answered.", float64(s.Served), of()...)
-		counter("server_cpu_seconds_total", "Processor time that the server has used.", s.CPU, of()...)
-		for class, n := range s.Sent.byClass() {
-			counter("server_sent_bytes_total", "Bytes that the server sent.", float64(n), of("class", class)...)
-		}
-	}
 	for kind, n := range held {
-		gauge("evidence", "Proofs, open challenges and admissions of loss.", n, "kind", kind)
+		s.gauge("evidence", "Proofs, open challenges and admissions of loss.", n, "kind", kind)
+	}
+	for _, v := range servers {
+		s.gauge("server_admitted_losses", "Admissions of loss by the server that this gateway holds.", losses[v.Name], "server", v.Name, "firm", v.Firm)
+	}
+}
+
+func (s scrape) server(v *ServerStatus) {
+	of := func(more ...string) []string { return append(more, "server", v.Name, "firm", v.Firm) }
+	for _, state := range []string{Trusted, Suspected, Exposed} {
+		s.flag("server_state", "1 for the state that a server is in.", v.State == state, of("state", state)...)
+	}
+	s.flag("server_reachable", "1 if the server answers this gateway.", v.Reachable, of()...)
+	s.flag("server_evicted", "1 if the firms have evicted the server.", v.Standing == charter.Evicted.String(), of()...)
+	s.gauge("server_seats", "Shards in which the server has a seat.", float64(v.Seats), of()...)
+	if !v.Reachable || v.State == Exposed {
+		return // the rest is its word, which would be old or worthless
+	}
+	s.gauge("server_leads", "Shards that the server leads.", float64(v.Leads), of()...)
+	s.gauge("server_filling", "Shards for which the server is fetching what it lacks.", float64(v.Filling), of()...)
+	s.gauge("server_audit_lag_seconds", "The age of the oldest entry that the server has yet to replay.", v.AuditLag, of()...)
+	s.gauge("server_log_bytes", "The size of the server's ledgers.", float64(v.LogBytes), of()...)
+	if v.DiskSize > 0 {
+		s.gauge("server_disk_free_bytes", "Free space on the server's disk.", float64(v.DiskFree), of()...)
+		s.gauge("server_disk_size_bytes", "The size of the server's disk.", float64(v.DiskSize), of()...)
+	}
+	s.counter("server_operations_total", "Operations that the server has answered.", float64(v.Served), of()...)
+	s.counter("server_cpu_seconds_total", "Processor time that the server has used.", v.CPU, of()...)
+	for class, n := range v.Sent.byClass() {
+		s.counter("server_sent_bytes_total", "Bytes that the server sent.", float64(n), of("class", class)...)
 	}
 }
 
 func (t Traffic) byClass() map[string]uint64 {
-	return map[string]uint64{"data": t.Data, "commitment": t.Commitment, "audit": t.Audit, "ping": t.Ping}
+	return map[string]uint64{"data": t.Data, "commitment": t.Commitment, "audit": t.Audit, "council": t.Council, "ping": t.Ping}
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/hex"
@@ -12,12 +11,12 @@ import (
 	"sync"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/gateway/archive"
 	"quayside.example/ledgerwatch/internal/gateway/front"
-	"quayside.example/ledgerwatch/replica"
-	"quayside.example/ledgerwatch/wire"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // MissingPath is where a gateway says which of its acknowledged writes are not in their keys' histories.
@@ -39,37 +38,28 @@ type Missing struct {
 // A MissingWrite was acknowledged, and is not in its key's history.
 type MissingWrite struct {
 	Key      []byte    `json:"key"`
-	Revision uint64    `json:"revision"`
+	Revision uint64    `json:"revision,string"`
 	Op       string    `json:"op"`
 	Time     time.Time `json:"time"`
 	Unsure   bool      `json:"unsure"` // the gateway may not read the key, or its history is not to be had that far back, or not in time
 }
 
-// A keptWrite is a kept receipt with the reply in it.
-type keptWrite struct {
-	archive.Receipt
-	reply *replica.Reply
-}
-
-func (g *Gateway) serveMissing(w http.ResponseWriter, r *http.Request) {
+func (g *Gateway) serveMissing(w http.ResponseWriter, r *http.Request) *Problem {
 	query, problem := front.Query(r, "since", "after")
 	if problem != nil {
-		sendProblem(w, problem)
-		return
+		return problem
 	}
 	page, problem := g.findMissing(r.Context(), query.Get("since"), query.Get("after"))
 	if problem != nil {
-		sendProblem(w, problem)
-		return
+		return problem
 	}
-	front.SendJSON(w, http.StatusOK, page)
+	return sendJSON(w, page)
 }
 
 func (g *Gateway) findMissing(ctx context.Context, since, after string) (*Missing, *Problem) {
 	if g.receipts == nil {
 		return nil, errNotKept
 	}
-	// The time that a restore names is by servers' clocks, and says nothing of the times in the archive.
 	page := &Missing{Since: time.Unix(0, 0).UTC(), Writes: []MissingWrite{}}
 	cursor, err := hex.DecodeString(after)
 	if since != "" && err == nil {
@@ -91,20 +81,14 @@ func (g *Gateway) findMissing(ctx context.Context, since, after string) (*Missin
 
 // lookUp adds to a page the writes that are missing.
 func (g *Gateway) lookUp(ctx context.Context, kept []archive.Receipt, page *Missing) (failed error) {
-	byKey := map[string][]keptWrite{}
+	byKey := map[string][]archive.Receipt{}
 	for _, k := range kept {
-		item, err := evidence.Decode(g.charter().Union(), k.Receipt)
-		receipt, ok := item.(*evidence.Receipt)
-		if !ok {
-			return errors.Join(errors.New("a kept receipt is damaged"), err)
-		}
-		reply, err := replica.ParseReply(receipt.Entry)
+		receipt, err := decodeKept(g.charter(), k.Receipt)
 		if err != nil {
 			return err
 		}
-		if changedNothing := reply.Request.Op == replica.Delete && reply.Record.Revision == 0; !changedNothing {
-			byKey[string(reply.Request.Key)] = append(byKey[string(reply.Request.Key)], keptWrite{k, reply})
-		}
+		key := string(receipt.Request.Key)
+		byKey[key] = append(byKey[key], k)
 	}
 	var mu sync.Mutex
 	var looking sync.WaitGroup
@@ -123,48 +107,47 @@ func (g *Gateway) lookUp(ctx context.Context, kept []archive.Receipt, page *Miss
 	return failed
 }
 
-// missingOf follows a key's history back past some writes, and returns those that it does not meet.
-func (g *Gateway) missingOf(ctx context.Context, key []byte, writes []keptWrite) ([]MissingWrite, error) {
-	ctx, cancel := context.WithTimeout(ctx, g.cfg.Timeout)
-	defer cancel()
-	result, err := g.client.Do(ctx, client.Op{Kind: client.Get, Key: key, Heads: true})
-	if errors.Is(err, client.ErrDenied) { // it may write the key but not read it, and so cannot tell
-		return listMissing(key, writes, math.MaxUint64), nil
-	} else if err != nil {
-		return nil, err
+// decodeKept decodes a receipt of a union, or of one that it succeeds.
+func decodeKept(c *charter.Charter, file []byte) (*evidence.Receipt, error) {
+	for ; c != nil; c = c.Predecessor() {
+		item, _ := evidence.Decode(c.Union(), file)
+		if receipt, ok := item.(*evidence.Receipt); ok {
+			return receipt, nil
+		}
 	}
-	return searchHistory(key, writes, result.Heads.OfKey, func(from replica.Link, above uint64) ([]*replica.Version, error) {
-		return g.client.Versions(ctx, g.charter().ShardOf(wire.Sum(key)), from, replica.AlongKey, above, evidence.MaxPage)
-	})
+	return nil, errors.New("a kept receipt is damaged, or is of another union")
 }
 
-// searchHistory does that from the history's head. If there are more versions than
-// can be read in time, it stops as where they have expired: one busy key must not fail the search for all.
-func searchHistory(key []byte, writes []keptWrite, link replica.Link, page func(from replica.Link, above uint64) ([]*replica.Version, error)) ([]MissingWrite, error) {
-	oldest := slices.MinFunc(writes, func(a, b keptWrite) int { return cmp.Compare(a.Revision, b.Revision) }).Revision
-	for link.Revision >= oldest {
-		versions, err := page(link, oldest-1)
-		if err != nil && !errors.Is(err, context.DeadlineExceeded) {
-			return nil, err
-		} else if len(versions) == 0 {
+// missingOf follows a key's history back past some writes, and returns those that it does not meet. If there are more
+// versions than can be read in time, it stops as where they have expired: one busy key must not fail the search for all.
+func (g *Gateway) missingOf(ctx context.Context, key []byte, writes []archive.Receipt) ([]MissingWrite, error) {
+	ctx, cancel := context.WithTimeout(ctx, g.cfg.Timeout)
+	defer cancel()
+	oldest := slices.MinFunc(writes, func(a, b archive.Receipt) int { return cmp.Compare(a.Revision, b.Revision) }).Revision
+	var next reference.Link
+	unread := uint64(math.MaxUint64)
+	for unread >= max(oldest, 1) {
+		page, err := g.client.History(ctx, key, client.HistoryOptions{From: next})
+		isOutOfTime := err != nil && ctx.Err() != nil && next.Revision != 0
+		if isOutOfTime || errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrNotKept) {
 			break
+		} else if err != nil {
+			return nil, err
 		}
-		writes = slices.DeleteFunc(writes, func(w keptWrite) bool { return w.isAmong(versions) })
-		link = versions[len(versions)-1].OfKey
+		next = reference.Link{}
+		for _, v := range page.Versions {
+			writes = slices.DeleteFunc(writes, func(w archive.Receipt) bool { return w.Revision == v.Revision }) // no era gives out a revision again
+			next = v.OfKey
+		}
+		unread = next.Revision
 	}
-	return listMissing(key, writes, link.Revision), nil
+	return listMissing(key, writes, unread), nil
 }
 
 // listMissing describes writes that were not met in a history, of which the revisions up to unread could not be read.
-func listMissing(key []byte, writes []keptWrite, unread uint64) (missing []MissingWrite) {
+func listMissing(key []byte, writes []archive.Receipt, unread uint64) (missing []MissingWrite) {
 	for _, w := range writes {
 		missing = append(missing, MissingWrite{Key: key, Revision: w.Revision, Op: w.Op, Time: w.Time, Unsure: w.Revision <= unread})
 	}
 	return missing
-}
-
-// isAmong reports whether the write left one of some versions, which are newest first. After a restore another may have its revision.
-func (w keptWrite) isAmong(versions []*replica.Version) bool {
-	i, found := slices.BinarySearchFunc(versions, w.Revision, func(v *replica.Version, revision uint64) int { return cmp.Compare(revision, v.Revision) })
-	return found && bytes.Equal(versions[i].Write.AppendBody(nil), w.reply.Request.AppendBody(nil))
 }

@@ -36,13 +36,12 @@ paths:
         in: header
         description: Only if the key is absent. Give one condition at most.
         schema: {type: string, enum: ["*"]}
-      - name: Ledgerwatch-Confirm
+      - name: Idempotency-Key
         in: header
         description: |
-          Answer only when both other replicas have confirmed the reply, which takes about two seconds. If they
-          do not, a write gets 504 and a read 503, each with its receipt. A write with If-Match first waits until the answers that
-          showed that revision are confirmed, and gets 503 if they are not.
-        schema: {type: boolean}
+          Names a write, for an hour. A repeat through any gateway of the firm gets the first outcome. Another write to this key
+          under the same name gets 422. Draw it at random, as a UUID. It means nothing on a read.
+        schema: {type: string, minLength: 1, maxLength: 255}
     get:
       operationId: get
       tags: [records]
@@ -60,7 +59,7 @@ paths:
         "404": {$ref: "#/components/responses/Absent"}
         "412": {$ref: "#/components/responses/Conflict"}
         "414": {$ref: "#/components/responses/Invalid"}
-        "503": {$ref: "#/components/responses/RefusedOrReadAgain"}
+        "503": {$ref: "#/components/responses/Refused"}
     put:
       operationId: put
       tags: [records]
@@ -79,7 +78,8 @@ paths:
         "413": {$ref: "#/components/responses/Invalid"}
         "414": {$ref: "#/components/responses/Invalid"}
         "415": {$ref: "#/components/responses/Invalid"}
-        "503": {$ref: "#/components/responses/RefusedOrReadAgain"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Refused"}
         "504": {$ref: "#/components/responses/Unknown"}
     delete:
       operationId: delete
@@ -92,20 +92,20 @@ paths:
         "404": {$ref: "#/components/responses/Absent"}
         "412": {$ref: "#/components/responses/Conflict"}
         "414": {$ref: "#/components/responses/Invalid"}
-        "503": {$ref: "#/components/responses/RefusedOrReadAgain"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Refused"}
         "504": {$ref: "#/components/responses/Unknown"}
   /v1/history/{key}:
     get:
       operationId: keyHistory
       tags: [records]
-      summary: A key's versions, deletes included, in a file that two firms have signed for.
+      summary: A key's versions, deletes included, in a file that three firms have signed for.
       description: "`ledgerwatch-verify` checks it offline, and a later page together with those before it. A key that was never written has a history too, with no versions."
       parameters:
         - {name: key, in: path, required: true, description: As for a record., schema: {type: string, minLength: 1}}
         - {name: limit, in: query, description: The most versions on this page., schema: {type: integer, minimum: 1, maximum: 4096, default: 4096}}
         - {name: from, in: query, description: "For a later page: the `Ledgerwatch-Next` of the page before.", schema: {type: string}}
         - {name: format, in: query, description: "In JSON, with no signatures.", schema: {type: string, enum: [json]}}
-        - {name: Ledgerwatch-Confirm, in: header, description: As for a read of a record., schema: {type: boolean}}
       responses:
         "200":
           description: The newest versions, or those from `from` back.
@@ -127,49 +127,21 @@ paths:
       tags: [records]
       summary: The receipts of this gateway's writes to a key, the highest revision first, if it runs with `--keep-receipts`.
       parameters:
-        - {name: key, in: path, required: true, description: Percent-encoded., schema: {type: string, minLength: 1}}
-        - {name: before, in: query, description: Only those of a lower revision. Give the last of one page to get the next., schema: {type: integer, format: int64}}
+        - {name: key, in: path, required: true, description: As for a record., schema: {type: string, minLength: 1}}
+        - {name: before, in: query, description: Only those of a lower revision. Give the last of one page to get the next., schema: {$ref: "#/components/schemas/Revision"}}
       responses:
         "200":
           description: Up to 100 receipts.
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/KeptReceipt"}}}}
+        "414": {$ref: "#/components/responses/Invalid"}
         "400": {$ref: "#/components/responses/Invalid"}
-        "503": {$ref: "#/components/responses/Refused"}
-  /v1/shards/{shard}/heads:
-    get:
-      operationId: heads
-      tags: [records]
-      summary: Two firms' receipt for a shard's state root and newest version. `ledgerwatch list` and `export` begin with it.
-      parameters:
-        - {name: shard, in: path, required: true, schema: {type: integer}}
-        - {name: prefix, in: query, description: The gateway's client must be allowed to read it., schema: {type: string}}
-      responses:
-        "200": {$ref: "#/components/responses/File"}
-        "400": {$ref: "#/components/responses/Invalid"}
-        "403": {$ref: "#/components/responses/Denied"}
-        "503": {$ref: "#/components/responses/Refused"}
-  /v1/shards/{shard}/page:
-    post:
-      operationId: page
-      tags: [records]
-      summary: A page of a shard's records or versions, checked against the hashes in the request. It changes nothing.
-      parameters: [{name: shard, in: path, required: true, schema: {type: integer}}]
-      requestBody:
-        required: true
-        description: An Ask, as Go's package `export` encodes it.
-        content: {application/octet-stream: {schema: {type: string, format: binary}}}
-      responses:
-        "200": {description: The page., content: {application/octet-stream: {schema: {type: string, format: binary}}}}
-        "400": {$ref: "#/components/responses/Invalid"}
-        "403": {$ref: "#/components/responses/Denied"}
-        "404": {$ref: "#/components/responses/Absent"}
         "503": {$ref: "#/components/responses/Refused"}
 
   /v1/missing:
     get:
       operationId: missing
       tags: [records]
-      summary: Which of the writes whose receipts this gateway has kept are not in their keys' histories, as after a restore.
+      summary: Which of the writes whose receipts this gateway has kept are not in their keys' histories, as after a disaster.
       parameters:
         - {name: since, in: query, description: "From when to look, by the gateway's clock. The default is to look at every receipt that is kept.", schema: {type: string}}
         - {name: after, in: query, description: The `next` of the page before., schema: {type: string}}
@@ -178,25 +150,6 @@ paths:
           description: What was found among up to 2,048 receipts.
           content: {application/json: {schema: {$ref: "#/components/schemas/Missing"}}}
         "400": {$ref: "#/components/responses/Invalid"}
-        "503": {$ref: "#/components/responses/Refused"}
-
-  /v1/settled:
-    get:
-      operationId: settled
-      tags: [records]
-      summary: Waits until every result that this gateway has given is confirmed, or given up.
-      description: If two answers are equal, all the results that it gave between them are confirmed. An import relies on that.
-      responses:
-        "200":
-          description: They are.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [run, receipts_given_up]
-                properties:
-                  run: {type: string, description: Differs with every start of every gateway.}
-                  receipts_given_up: {type: integer}
         "503": {$ref: "#/components/responses/Refused"}
 
   /v1/status:
@@ -209,6 +162,63 @@ paths:
         "200":
           description: The status.
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+  /v1/shards:
+    get:
+      operationId: shards
+      tags: [union]
+      summary: Every shard's epoch and members, as fresh as the status.
+      responses:
+        "200":
+          description: The shards, by number.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Shard"}}}}
+  /v1/shards/{shard}/heads:
+    get:
+      operationId: heads
+      tags: [records]
+      summary: A fresh receipt of a shard, at which its pages are read.
+      parameters:
+        - {name: shard, in: path, required: true, schema: {type: integer, minimum: 0}}
+        - {name: prefix, in: query, description: One that the gateway may read., schema: {type: string}}
+      responses:
+        "200":
+          description: The receipt's file.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Denied"}
+        "503": {$ref: "#/components/responses/Refused"}
+  /v1/shards/{shard}/page:
+    post:
+      operationId: page
+      tags: [records]
+      summary: A range of a shard's keys at a receipt, signed by two members. `ledgerwatch list` and `export` call this.
+      parameters:
+        - {name: shard, in: path, required: true, schema: {type: integer, minimum: 0}}
+      requestBody:
+        description: A query, as package export defines it.
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "200":
+          description: A claim, as package export defines it.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Denied"}
+        "503": {$ref: "#/components/responses/Refused"}
+  /v1/load:
+    post:
+      operationId: load
+      tags: [records]
+      summary: Writes up to 512 keys, each by itself. `ledgerwatch import` calls this.
+      description: After any error, some of the keys may have been written. The request is safe to repeat.
+      requestBody:
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "200":
+          description: A letter for each key. W is written, S was the same already, and D differs and was left alone.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Denied"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "504": {$ref: "#/components/responses/Unknown"}
   /v1/history:
     get:
       operationId: history
@@ -228,7 +238,7 @@ paths:
     get:
       operationId: charter
       tags: [union]
-      summary: The charter, with every amendment and move that the gateway knows.
+      summary: The charter, with every amendment that the gateway knows.
       responses:
         "200":
           description: The file that `--charter` takes.
@@ -236,23 +246,24 @@ paths:
     post:
       operationId: amend
       tags: [union]
-      summary: Adopt the signed amendments of a charter file, and spread them to the union.
+      summary: Take a charter file's certified amendments, and have the council certify its pending one.
       description: Only the firms' signatures count, not who sends them. Sending them again does no harm.
       requestBody:
         required: true
-        description: A file of this union's charter, with no amendment still pending.
+        description: A file of this union's charter. A pending amendment must have all the signatures that it needs.
         content: {application/json: {schema: {type: object}}}
       responses:
         "200":
-          description: The gateway has them. Servers follow within seconds; `ledgerwatch charter publish` waits for that.
+          description: They are all in force.
           content: {application/json: {schema: {$ref: "#/components/schemas/Adopted"}}}
         "400": {$ref: "#/components/responses/Invalid"}
         "403": {$ref: "#/components/responses/Invalid"}
         "409":
-          description: The firms have signed another amendment with the same number.
+          description: The firms have signed another amendment with the same number, or a server is not ready for the rules that this one sets.
           content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "411": {$ref: "#/components/responses/Invalid"}
         "415": {$ref: "#/components/responses/Invalid"}
+        "504": {$ref: "#/components/responses/Unknown"}
 
   /v1/evidence:
     get:
@@ -298,18 +309,6 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Verdict"}}}
         "404": {$ref: "#/components/responses/Absent"}
         "500": {$ref: "#/components/responses/Invalid"}
-  /v1/discarded/{server}:
-    get:
-      operationId: discarded
-      tags: [evidence]
-      summary: The signed writes that replicas have given up, as after a fork, in any shard that a server has held.
-      parameters: [{name: server, in: path, required: true, schema: {type: string}}]
-      responses:
-        "200":
-          description: The list.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Discards"}}}
-        "404": {$ref: "#/components/responses/Absent"}
-        "503": {$ref: "#/components/responses/Refused"}
 
   /healthz:
     get:
@@ -355,27 +354,33 @@ components:
 
   headers:
     ETag:
-      description: The key's revision. Revisions are per shard, and a key's only ever rise.
+      description: The key's revision. A key's only ever rise, and no two writes have the same.
       required: true
       schema: {type: string, pattern: '^"[0-9]+"$'}
+    Repeated:
+      description: The outcome is that of an earlier request with this idempotency key.
+      schema: {type: string, enum: ["true"]}
     Receipt:
-      description: The leader's signed reply, with the signed acknowledgement of a follower of another firm, as an evidence file in base64. If its shard's seats have moved many times, it verifies only with a charter that was fetched after it.
+      description: The result with the signatures of three firms, as an evidence file in base64. It can take the headers over 4 KiB.
       required: true
       schema: {type: string, format: byte}
 
   responses:
     Written:
-      description: The write is on a majority of its shard's replicas. The ETag is the revision that it wrote.
+      description: The write is final, and on three firms' disks. The ETag is the revision that it wrote.
       headers:
         ETag: {$ref: "#/components/headers/ETag"}
         Ledgerwatch-Receipt: {$ref: "#/components/headers/Receipt"}
+        Ledgerwatch-Repeated: {$ref: "#/components/headers/Repeated"}
     Absent:
       description: There is no such key or file. An absent key has a receipt too.
       content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Conflict:
-      description: The condition did not hold, and nothing was changed. If the key exists, the ETag is its revision.
+      description: The condition did not hold, and this copy of the request changed nothing. Without an idempotency key, an earlier copy may be why.
+        If the key existed and the gateway may read it, the ETag is its revision.
       headers:
         Ledgerwatch-Receipt: {$ref: "#/components/headers/Receipt"}
+        Ledgerwatch-Repeated: {$ref: "#/components/headers/Repeated"}
       content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Invalid:
       description: Sending it again will not help. The error says what will.
@@ -388,14 +393,8 @@ components:
       headers:
         Retry-After: {required: true, schema: {type: integer}}
       content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
-    RefusedOrReadAgain:
-      description: It had no effect. With Retry-After it may be sent again. A write is refused only if it never left the gateway.
-        Retry-After is left out only if the condition names a revision that may have been given to another value. Then read the key through this gateway, and decide anew.
-      headers:
-        Retry-After: {schema: {type: integer}}
-      content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Unknown:
-      description: The write may have taken effect, or may yet. Repeat it only with a condition.
+      description: The write may have taken effect, or may yet. Repeat it only with the same idempotency key, or with a condition.
       content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
     File:
       description: An evidence file.
@@ -405,6 +404,7 @@ components:
       content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Evidence"}}}}
 
   schemas:
+    Revision: {type: string, pattern: "^[0-9]+$", description: "In decimal. It is a string because it passes 2^53."}
     Problem:
       type: object
       required: [outcome, error]
@@ -412,11 +412,30 @@ components:
         outcome: {type: string, enum: [absent, conflict, invalid, denied, refused, unknown]}
         error: {type: string, description: "What happened, and what to do."}
 
+    Missing:
+      type: object
+      required: [since, checked, missing]
+      properties:
+        since: {type: string, format: date-time}
+        checked: {type: integer}
+        next: {type: string, description: Absent on the last page.}
+        missing:
+          type: array
+          items:
+            type: object
+            required: [key, revision, op, time, unsure]
+            properties:
+              key: {type: string, format: byte}
+              revision: {type: string}
+              op: {type: string, enum: [put, delete]}
+              time: {type: string, format: date-time, description: By the gateway's clock.}
+              unsure: {type: boolean, description: "The gateway may not read the key, or its history is not to be had that far back, or not in time, so it may be there."}
+
     KeptReceipt:
       type: object
       required: [revision, op, time, receipt]
       properties:
-        revision: {type: integer, format: int64, description: That the write wrote.}
+        revision: {$ref: "#/components/schemas/Revision"}
         op: {type: string, enum: [put, delete]}
         time: {type: string, format: date-time, description: "When the receipt came, by the gateway's clock."}
         receipt: {type: string, format: byte, description: An evidence file.}
@@ -430,34 +449,14 @@ components:
       type: object
       required: [revision, op, writer, firm, time, value_bytes]
       properties:
-        revision: {type: integer}
+        revision: {$ref: "#/components/schemas/Revision"}
         op: {type: string, enum: [put, delete]}
         writer: {type: string}
         firm: {type: string}
         time: {type: string, format: date-time, description: By the writer's own clock.}
-        value_sha256: {type: string}
+        value_sha256: {type: string, description: "Of 16 random bytes and then the value, so that it gives no value away."}
         value_bytes: {type: integer}
-        if_revision: {type: integer, description: "Its condition, if it had one. 0 is absent."}
-    Discards:
-      type: object
-      required: [shards, writes, asked, silent, cut]
-      properties:
-        shards: {type: integer, description: How many were looked at.}
-        writes: {type: array, description: "Those that their keys' histories lack, by shard and then oldest first.", items: {$ref: "#/components/schemas/DiscardedWrite"}}
-        asked: {type: array, description: The replicas that answered., items: {type: string}}
-        silent: {type: array, description: Those that did not., items: {type: string}}
-        cut: {type: boolean, description: "A branch was so long that its oldest writes may be missing."}
-    DiscardedWrite:
-      type: object
-      required: [key_base64, shard, write, given_up_by, checked, revision, since]
-      properties:
-        key_base64: {type: string, format: byte}
-        shard: {type: integer}
-        write: {$ref: "#/components/schemas/SignedWrite"}
-        given_up_by: {type: string, description: The replica that says it had the write in its log.}
-        checked: {type: boolean, description: "The key's history was searched, and lacks it."}
-        revision: {type: integer, description: "The key's now, or 0 if it is absent."}
-        since: {type: array, description: "The key's last versions on the surviving branch, which may be wrong.", items: {$ref: "#/components/schemas/SignedWrite"}}
+        if_revision: {type: string, description: "Its condition, if it had one. 0 is absent."}
 
     Adopted:
       type: object
@@ -466,7 +465,7 @@ components:
         charter_version: {type: integer, description: The number of amendments that the gateway now knows.}
     Status:
       type: object
-      required: [name, union, charter_version, rules, build, firm, client, shards, serving, ailing, troubles, leaderless, needed_amendment, servers, audit_lag_s, unconfirmed_receipts, receipts_given_up, earlier_receipts_given_up, sent_bytes]
+      required: [name, union, charter_version, rules, build, firm, client, shards, serving, at_home, stopped, needed_amendment, stand_ins, filling, council, warnings, servers, audit_lag_s, sent_bytes]
       properties:
         name: {type: string, description: The union's.}
         union: {type: string, description: The hash of the founding charter.}
@@ -476,60 +475,68 @@ components:
         firm: {type: string, description: The gateway's.}
         client: {type: string, description: The client as which the gateway speaks.}
         shards: {type: integer}
-        serving: {type: integer, description: Shards that reachable servers say they lead.}
-        ailing:
-          type: object
-          description: How many shards are in each condition. A seat is missing if its server is exposed, evicted or unreachable.
-          required: [missed, empty, lost, down, leaderless, waiting, arbiter, short, moving]
-          properties:
-            empty: {type: integer, description: "None of its three replicas has a log, unless one that is exposed or evicted, and it is not being founded."}
-            lost: {type: integer, description: "So many replicas have lost data that the shard waits for an amendment, or it has gone back behind what this gateway was told."}
-            down: {type: integer, description: Two or three seats are missing.}
-            leaderless: {type: integer, description: "It has had no leader for half a minute, whatever the cause."}
-            waiting: {type: integer, description: "A replica has restarted, and lacks a join grant."}
-            missed: {type: integer, description: "A waiver has missed a move or a copy. It answers no call, as another server may have its confirmed writes."}
-            arbiter: {type: integer, description: "It confirms nothing until its arbiter, or an arbiter or holder that was lately replaced, has answered."}
-            short: {type: integer, description: One seat is missing.}
-            moving: {type: integer, description: A server has been invited to take a seat.}
-        troubles: {type: array, items: {$ref: "#/components/schemas/Trouble"}}
-        undecided: {type: array, items: {type: integer}, description: "Shards whose calls wait at this gateway, as no two holders can say whether they have kept what it was told. Left out if there are none."}
-        leaderless: {type: array, items: {$ref: "#/components/schemas/Stall"}}
-        needed_amendment:
-          type: string
-          description: >-
-            Empty, unless shards are in the condition `lost`, or are `empty` while a former holder has a copy, or are `stranded`.
-            Then it is what to give `ledgerwatch charter amend FILE` so that they go on from the data that is left.
-          example: waive-grant 1,4,6 --accept-possible-loss
+        serving: {type: integer}
+        at_home: {type: integer, description: Shards that have the servers and the leader which the charter gives them.}
+        stopped: {type: array, description: "Every shard that does not serve, the worst causes first.", items: {$ref: "#/components/schemas/Stoppage"}}
+        stand_ins: {type: array, description: "The members that keep a shard's new entries, and lack its records.", items: {$ref: "#/components/schemas/Duty"}}
+        filling: {type: array, description: The servers that are fetching what they lack., items: {$ref: "#/components/schemas/Duty"}}
+        council: {$ref: "#/components/schemas/Council"}
+        needed_amendment: {type: string, description: "The arguments of `ledgerwatch charter amend FILE` that recover the shards which have lost two disks, or empty."}
+        warnings: {type: array, description: "What would make the next failure costly, and what to do.", items: {type: string}}
         servers:
           type: array
           description: Those that have retired and hold no seat are left out, unless they are exposed.
           items: {$ref: "#/components/schemas/Server"}
-        audit_lag_s: {type: number, description: "The worst of any server, or of this gateway's receipts."}
-        unconfirmed_receipts: {type: integer, description: This gateway's receipts that still await a witness.}
-        receipts_given_up: {type: integer, description: Receipts of this run that were given up unconfirmed.}
-        earlier_receipts_given_up: {type: integer, description: Receipts of earlier runs that this one gave up. They may have been confirmed then.}
+        audit_lag_s: {type: number, description: The worst of any server.}
         sent_bytes: {$ref: "#/components/schemas/Traffic"}
-    Stall:
+    Stoppage:
       type: object
-      description: The shards that are leaderless or down for one reason.
-      required: [reason, shards, explanation, remedy]
+      description: The shards that do not serve for one reason.
+      required: [cause, reason, shards]
       properties:
-        reason: {type: string, enum: [unreachable, lost, comparing, differ, stranded, joining, refilling, election]}
+        cause: {type: string, enum: [gone back, disks lost, members away, no council, no third firm, cut off, filling, changing, slow]}
+        reason: {type: string, description: "In words, with the remedy. Commands are in backquotes."}
         shards: {type: array, items: {type: integer}}
-        explanation: {type: string}
-        remedy: {type: string}
-    Trouble:
+    Duty:
       type: object
-      description: The shards that are in one condition because of one server.
-      required: [condition, server, shards]
+      required: [server, shards]
       properties:
-        condition: {type: string, enum: [missed, empty, lost, down, leaderless, waiting, arbiter, short, moving]}
-        server: {type: string, description: "The one that says it has lost data, has none or has no leader, that had signed for what is gone, that is missing, whose join grant or word as arbiter is awaited, or that is to take a seat."}
+        server: {type: string}
         shards: {type: array, items: {type: integer}}
+    Shard:
+      type: object
+      required: [shard, epoch, era, members, stand_ins, at_home, serving]
+      properties:
+        shard: {type: integer}
+        epoch: {type: integer, description: 0 if it has never served.}
+        era: {type: integer, description: "The number of its newest `recover` amendment, or 0."}
+        members: {type: array, description: The leader first., items: {type: string}}
+        stand_ins: {type: array, items: {type: string}}
+        at_home: {type: boolean}
+        serving: {type: boolean}
+    Council:
+      type: object
+      description: With fewer than the quorum voting, no member of a shard can be replaced, and no amendment can pass.
+      required: [voting, quorum, councillors]
+      properties:
+        voting: {type: integer}
+        quorum: {type: integer}
+        councillors: {type: array, items: {$ref: "#/components/schemas/Councillor"}}
+    Councillor:
+      type: object
+      required: [name, firm, reachable, voting, height]
+      properties:
+        name: {type: string}
+        firm: {type: string}
+        reachable: {type: boolean, description: It answers this gateway.}
+        voting: {type: boolean, description: "It has caught up, and is in touch with enough others to decide."}
+        height: {type: integer, description: Of its log.}
+        build: {$ref: "#/components/schemas/Build"}
+        refused: {type: string, description: As for a server.}
     Server:
       type: object
       description: The state is this gateway's own finding. From `leads` on, the figures are the server's word.
-      required: [name, firm, state, standing, reachable, seats, leads, waiting, recovering, audit_lag_s, served, ops_s, cpu_s, log_bytes, disk_free_bytes, disk_size_bytes, sent_bytes]
+      required: [name, firm, state, standing, reachable, seats, leads, filling, starting, audit_lag_s, served, ops_s, cpu_s, log_bytes, disk_free_bytes, disk_size_bytes, sent_bytes]
       properties:
         name: {type: string, description: "Once its key is rotated, the old server is NAME#ID."}
         firm: {type: string}
@@ -540,9 +547,9 @@ components:
         refused: {type: string, description: "Why this gateway cannot work with that build, if it cannot."}
         seats: {type: integer}
         leads: {type: integer}
-        waiting: {type: integer, description: Shards in which it lacks a join grant.}
-        recovering: {type: integer, description: "Shards in which it has not caught up since it started, or is still fetching history. If it lost its disk, no other disk of those may go yet."}
-        audit_lag_s: {type: number, description: Of the streams that it witnesses.}
+        filling: {type: integer, description: "Shards for which it is fetching records, ledger or old versions."}
+        starting: {type: boolean, description: It waits for the councillors to say whether its disk is old.}
+        audit_lag_s: {type: number, description: The age of the oldest entry that it has yet to replay.}
         served: {type: integer, description: Operations since it started.}
         ops_s: {type: number}
         cpu_s: {type: number}
@@ -560,32 +567,15 @@ components:
         rules: {type: integer, description: The newest that it knows.}
         version: {type: string}
         commit: {type: string}
-    Missing:
-      type: object
-      required: [since, checked, missing]
-      properties:
-        since: {type: string, format: date-time}
-        checked: {type: integer}
-        next: {type: string, description: Absent on the last page.}
-        missing:
-          type: array
-          items:
-            type: object
-            required: [key, revision, op, time, unsure]
-            properties:
-              key: {type: string, format: byte}
-              revision: {type: integer}
-              op: {type: string, enum: [put, delete]}
-              time: {type: string, format: date-time, description: By the gateway's clock.}
-              unsure: {type: boolean, description: "The gateway may not read the key, or its history is not to be had that far back, or not in time, so it may be there."}
     Traffic:
       type: object
-      required: [data, commitment, audit, ping]
+      required: [data, commitment, audit, ping, council]
       properties:
         data: {type: integer, description: "Requests, replies and replication."}
         commitment: {type: integer, description: The authenticators and clients' signatures on those.}
-        audit: {type: integer, description: "Feeds, reports, challenges, answers, releases and evidence."}
+        audit: {type: integer, description: "Spot checks, challenges, their answers, and evidence."}
         ping: {type: integer}
+        council: {type: integer, description: Proposals and decisions.}
     Sample:
       type: object
       description: |
@@ -626,37 +616,12 @@ components:
         guilt: {$ref: "#/components/schemas/Guilt"}
     Guilt:
       type: object
-      required: [shard, incarnation, position, signed, required, steps]
+      required: [shard, incarnation, position, where, signed, required]
       properties:
-        shard: {type: integer}
+        shard: {type: integer, description: "0 for a fork of seals, which concerns no shard."}
         incarnation: {type: string}
-        position: {type: integer}
-        before: {type: array, description: The entries just before a deviation., items: {$ref: "#/components/schemas/Entry"}}
+        position: {type: integer, description: "The index of the entry, or the number of the seal."}
+        where: {type: string, description: The same in words.}
+        after: {type: string, description: "The input that it answered, if the proof has one."}
         signed: {type: string, description: What the server signed.}
         required: {type: string, description: What the rules required.}
-        touched: {$ref: "#/components/schemas/Damage"}
-        steps: {type: array, description: What to do about it. Commands are in backquotes., items: {type: string}}
-    Entry:
-      type: object
-      required: [position, input, text]
-      properties:
-        position: {type: integer}
-        input: {type: boolean}
-        text: {type: string}
-    Damage:
-      type: object
-      description: The least that was touched, as a proof holds only one deviation.
-      required: [touches, clients, whole_shard]
-      properties:
-        touches: {type: array, nullable: true, items: {$ref: "#/components/schemas/Touch"}}
-        clients: {type: array, nullable: true, items: {type: string}}
-        whole_shard: {type: boolean, description: Any key of the shard may be affected.}
-    Touch:
-      type: object
-      required: [key_base64, client, firm, op, place]
-      properties:
-        key_base64: {type: string, format: byte}
-        client: {type: string}
-        firm: {type: string}
-        op: {type: string, enum: [get, put, delete]}
-        place: {type: string, enum: [signed, required, cause, later]}

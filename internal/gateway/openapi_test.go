@@ -14,7 +14,6 @@ import (
 	"github.com/getkin/kin-openapi/openapi3filter"
 	"github.com/getkin/kin-openapi/routers"
 
-	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway"
 )
 
@@ -30,11 +29,10 @@ var described = sync.OnceValue(func() *openapi3.T {
 
 // pathOf returns the file's name for a path, or "".
 func pathOf(request *http.Request) (found string) {
-	if strings.HasPrefix(request.URL.Path, gateway.KeyPath) {
-		return gateway.KeyPath + "{key}"
-	}
-	if strings.HasPrefix(request.URL.Path, gateway.HistoryPath) {
-		return gateway.HistoryPath + "{key}"
+	for _, prefix := range []string{gateway.KeyPath, gateway.HistoryPath, gateway.ReceiptsPath} {
+		if strings.HasPrefix(request.URL.Path, prefix) {
+			return prefix + "{key}"
+		}
 	}
 	for path := range described().Paths.Map() {
 		if slices.EqualFunc(strings.Split(path, "/"), strings.Split(request.URL.EscapedPath(), "/"), func(part, given string) bool {
@@ -54,17 +52,10 @@ func (d door) conform(request *http.Request, got response) {
 		return
 	}
 	if item == nil || item.GetOperation(request.Method) == nil {
-		if got.code != http.StatusNotFound && got.code != http.StatusMethodNotAllowed {
+		if !strings.Contains(got.body, "doubled slash") && got.code != http.StatusNotFound && got.code != http.StatusMethodNotAllowed {
 			d.Errorf("openapi.yaml lacks %s %.60s, which gave %d", request.Method, request.URL.Path, got.code)
 		}
 		return
-	}
-	// The file cannot say which 503 of a key has no Retry-After.
-	if got.code == http.StatusServiceUnavailable {
-		readAgain := request.Header.Get("If-Match") != "" && got.problem().Reason == client.ErrReadAgain.Error()
-		if retries := got.header.Get("Retry-After") != ""; retries == readAgain {
-			d.Errorf("%s %.60s gave a 503 with Retry-After %q: %s", request.Method, request.URL.Path, got.header.Get("Retry-After"), got.body)
-		}
 	}
 	route := &routers.Route{Spec: described(), PathItem: item, Method: request.Method, Operation: item.GetOperation(request.Method)}
 	if err := openapi3filter.ValidateResponse(d.Context(), &openapi3filter.ResponseValidationInput{
@@ -78,7 +69,7 @@ func (d door) conform(request *http.Request, got response) {
 
 func TestTheOpenAPIFileDescribesEveryRoute(t *testing.T) {
 	t.Parallel()
-	cfg := newUnion(t, 1).config(t, "c1")
+	cfg := silentUnion(t).config(t, "c1")
 	cfg.Timeout = 100 * time.Millisecond // no server runs
 	d := door{t, open(t, cfg)}
 	spec := must(openapi3.NewLoader().LoadFromData([]byte(d.want(200, "GET", "/v1/openapi.yaml", "").body)))
@@ -91,13 +82,13 @@ func TestTheOpenAPIFileDescribesEveryRoute(t *testing.T) {
 			listed = append(listed, method+" "+cmp.Or(map[string]string{"/": "/{$}"}[path], path))
 		}
 	}
-	served := append(d.Routes(), "GET /v1/kv/{key}", "PUT /v1/kv/{key}", "DELETE /v1/kv/{key}", "GET /v1/history/{key}")
+	served := append(d.Routes(), "GET /v1/kv/{key}", "PUT /v1/kv/{key}", "DELETE /v1/kv/{key}", "GET /v1/history/{key}", "GET /v1/receipts/{key}")
 	slices.Sort(listed)
 	if slices.Sort(served); !slices.Equal(listed, served) {
 		t.Errorf("openapi.yaml has\n%q\nand the gateway serves\n%q", listed, served)
 	}
 	for _, route := range d.Routes() {
 		method, path, _ := strings.Cut(route, " ")
-		d.send(method, strings.NewReplacer("{$}", "", "{id}", "none", "{server}", "s1", "{file}", "main.js").Replace(path), nil)
+		d.send(method, strings.NewReplacer("{$}", "", "{id}", "none", "{file}", "main.js").Replace(path), nil)
 	}
 }

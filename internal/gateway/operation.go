@@ -2,14 +2,13 @@ package gateway
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
 	"time"
 
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway/front"
 	"quayside.example/ledgerwatch/internal/session"
-	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/reference"
 )
 
 type (
@@ -33,10 +32,13 @@ const (
 var outcomes = []Outcome{OK, Absent, Conflict, Invalid, Denied, Refused, Unknown}
 
 var (
-	errNoKey     = Invalid.Because("the key is empty: give one of 1 to %d bytes", replica.MaxKey)
-	errLongKey   = Invalid.Because("the key is too long: the limit is %d bytes (1 KiB), so shorten it or use its hash", replica.MaxKey).WithCode(http.StatusRequestURITooLong)
-	errReadAgain = Refused.Because("%v", client.ErrReadAgain)
-	errBigValue  = Invalid.Because("the value is too large: the limit is %d bytes (1 MiB), so split it over several keys", replica.MaxValue).WithCode(http.StatusRequestEntityTooLarge)
+	errNoKey   = Invalid.Because("the key is empty: give one of 1 to %d bytes", reference.MaxKey)
+	errLongKey = Invalid.Because("the key is too long: the limit is %d bytes (1 KiB), so shorten it or use its hash", reference.MaxKey).
+			WithCode(http.StatusRequestURITooLong)
+	errBigValue = Invalid.Because("the value is too large: the limit is %d bytes (1 MiB), so split it over several keys", reference.MaxValue).
+			WithCode(http.StatusRequestEntityTooLarge)
+	errReused = Invalid.Because("%v", client.ErrReused).WithCode(http.StatusUnprocessableEntity)
+	errLate   = Refused.Because("%v (its time ran out before it was sent); it is safe to send again", client.ErrRefused)
 )
 
 // A door is a way in to the gateway.
@@ -53,7 +55,6 @@ type call struct {
 	door     door
 	caller   interface{ Gone() bool }
 	deadline time.Time
-	confirms bool // the caller wants no answer until it is confirmed
 }
 
 // An ending is told how an operation ended. A conflict or an absent key is a result,
@@ -74,35 +75,50 @@ func (g *Gateway) deadlineFor(givesUp time.Time) time.Time {
 
 // start begins one operation, whose bytes must not change afterwards.
 func (c *call) start(op client.Op, then ending) {
-	began := time.Now()
+	kind, began := op.Kind, time.Now()
 	end := func(result *client.Result, problem *Problem) {
 		took := time.Since(began)
-		c.metrics.observe(c.door, op.Kind, outcomeOf(op.Kind, result, problem), took)
-		c.history.observe(op.Kind, problem, took)
+		c.metrics.observe(c.door, kind, outcomeOf(kind, result, problem), took)
+		c.history.observe(kind, problem, took)
 		then(result, problem)
 	}
 	switch problem := check(op); {
 	case problem != nil:
 		end(nil, problem)
-	case op.Kind != client.Get && !c.seemsQuorate(op.Key):
+	case kind != client.Get && !c.seemsToServe(op.Key):
 		c.probe(op, end)
 	default:
 		c.send(op, end)
 	}
 }
 
+// probe holds a write back until its key can be read. A write that is sent into an
+// outage stays in doubt, but one that was never sent can be refused. Suspecting an
+// outage wrongly costs one read.
+func (c *call) probe(write client.Op, then ending) {
+	c.send(client.Op{Kind: client.Get, Key: write.Key, Heads: true}, func(_ *client.Result, problem *Problem) {
+		// A shard that denies the read has answered too.
+		if problem != nil && problem.Outcome != Denied {
+			then(nil, problem)
+		} else {
+			c.send(write, then)
+		}
+	})
+}
+
 func (c *call) send(op client.Op, then ending) {
-	kind, timeout := op.Kind, time.Until(c.deadline)
+	timeout := time.Until(c.deadline)
 	if timeout <= 0 || c.caller.Gone() {
-		then(nil, explain(kind, fmt.Errorf("%w (its time ran out before it was sent)", client.ErrRefused)))
+		then(nil, errLate)
 		return
 	}
-	if c.receipts != nil && kind != client.Get {
+	if c.receipts != nil && op.Kind != client.Get {
 		then = c.receipts.keeping(op, then)
 	}
+	kind, isIdempotent := op.Kind, op.IdempotencyKey != ""
 	c.client.Start(op, timeout, func(result *client.Result, err error) {
 		if err != nil {
-			then(nil, explain(kind, err))
+			then(nil, explain(kind, isIdempotent, err))
 		} else {
 			then(result, nil)
 		}
@@ -113,27 +129,29 @@ func check(op client.Op) *Problem {
 	switch {
 	case len(op.Key) == 0:
 		return errNoKey
-	case len(op.Key) > replica.MaxKey:
+	case len(op.Key) > reference.MaxKey:
 		return errLongKey
-	case len(op.Value) > replica.MaxValue:
+	case len(op.Value) > reference.MaxValue:
 		return errBigValue
 	}
 	return nil
 }
 
 // explain calls a write refused only when the client is certain of it.
-func explain(kind client.Kind, err error) *Problem {
+func explain(kind client.Kind, isIdempotent bool, err error) *Problem {
 	switch {
 	case errors.Is(err, client.ErrInvalid):
 		return Invalid.Because("%v", err)
 	case errors.Is(err, client.ErrDenied):
 		return Denied.Because("%v", err)
-	case errors.Is(err, client.ErrReadAgain):
-		return errReadAgain
+	case errors.Is(err, client.ErrReused):
+		return errReused
 	case errors.Is(err, client.ErrRefused) || kind == client.Get:
 		return Refused.Because("%v; it is safe to send again", err)
+	case isIdempotent:
+		return Unknown.Because("%v; send it again with the same idempotency key, within an hour", err)
 	}
-	return Unknown.Because("%v; repeat it only with a condition on the key's revision", err)
+	return Unknown.Because("%v; with no idempotency key, repeat it only with a condition on the key's revision", err)
 }
 
 func outcomeOf(kind client.Kind, result *client.Result, problem *Problem) Outcome {
@@ -142,7 +160,7 @@ func outcomeOf(kind client.Kind, result *client.Result, problem *Problem) Outcom
 		return problem.Outcome
 	case result.Conflict:
 		return Conflict
-	case !result.Found && kind != client.Put:
+	case kind == client.Get && !result.Found, kind == client.Delete && !result.Changed:
 		return Absent
 	}
 	return OK

@@ -1,23 +1,33 @@
 package gateway_test
 
 import (
-	"context"
-	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway"
 )
 
+func (d door) isHealthyToEtcd() bool {
+	got, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(must(http.NewRequest("GET", "http://"+d.EtcdAddress()+"/health", nil)))
+	must(0, err)
+	defer got.Body.Close()
+	return strings.Contains(string(must(io.ReadAll(got.Body))), `"health":"true"`)
+}
+
 func TestAWriteThatReachedNobodyIsRefused(t *testing.T) {
 	t.Parallel()
-	cfg := newUnion(t, 1).config(t, "c1")
+	cfg := silentUnion(t).config(t, "c1")
 	cfg.Timeout = 300 * time.Millisecond
 	d := door{t, open(t, cfg)}
 	for _, method := range []string{"GET", "PUT", "DELETE"} {
@@ -28,81 +38,71 @@ func TestAWriteThatReachedNobodyIsRefused(t *testing.T) {
 	if _, err := dial(t, d.Gateway, nil).Put(t.Context(), "k", "v"); status.Code(err) != codes.Unavailable || !strings.Contains(err.Error(), "no effect") {
 		t.Errorf("etcd: %v", err)
 	}
-	if s := d.status(); s.Serving != 0 || len(s.Servers) != 4 || s.Servers[0].Reachable {
+	if s := d.status(); s.Serving != 0 || len(s.Servers) != 4 || s.Servers[0].Reachable || d.isHealthyToEtcd() {
 		t.Errorf("status: %+v", s)
 	}
 }
 
-// A leader that has lost its followers logs writes that it cannot commit. They
-// may take effect later, unless the gateway said that they were refused.
+// Whether a write leaves the gateway depends on when that sees the outage. Either way its answer must be true.
 func TestAWriteInDoubtIsNeverCalledRefused(t *testing.T) {
 	t.Parallel()
 	u, patient := serving(t, 1)
-	cfg := u.config(t, "c2")
-	cfg.Timeout = 2 * time.Second
+	cfg := u.config(t, "c5")
+	cfg.Timeout = time.Second
 	d := door{t, open(t, cfg)}
-	c := dial(t, d.Gateway, nil)
-	seats := u.Seats(0)
-	eventually(t, "the first seat leads and serves", func() bool {
-		return d.status().Servers[seats[0]-1].Leads == 1 && d.send("PUT", "/v1/kv/warm", nil).code == 200
-	})
-	u.stop[seats[1]]()
-	u.stop[seats[2]]()
-
-	viaEtcd := make(chan error)
-	go func() {
-		_, err := c.Put(context.Background(), "etcd", "v")
-		viaEtcd <- err
-	}()
-	got := d.send("PUT", "/v1/kv/http", strings.NewReader("v"))
-	err := <-viaEtcd
-	t.Logf("HTTP: %d %setcd: %v", got.code, got.body, err)
+	u.Stop("council-f1", "council-f2") // so that nobody can stand in
+	var stopping sync.WaitGroup
+	stopping.Go(func() { u.Stop(u.member(1)) })
+	var key string
+	got := response{code: 200}
+	for i := 0; got.code == 200; i++ {
+		key = fmt.Sprint("/v1/kv/", i)
+		got = d.send("PUT", key, strings.NewReader("v"), gateway.IdempotencyHeader, "once")
+	}
+	stopping.Wait()
+	t.Log(got.body)
 	if want := map[int]gateway.Outcome{503: gateway.Refused, 504: gateway.Unknown}[got.code]; want == "" || got.problem().Outcome != want {
-		t.Errorf("HTTP: %v", got)
+		t.Errorf("got %v", got)
 	}
-	if want := map[codes.Code]string{codes.Unavailable: "no effect", codes.Unknown: "outcome unknown"}[status.Code(err)]; want == "" || !strings.Contains(err.Error(), want) {
-		t.Errorf("etcd: %v", err)
-	}
+	eventually(t, "the status gives the reason", func() bool {
+		s := d.status()
+		return len(s.Stopped) == 1 && s.Stopped[0].Cause == client.NoCouncil && strings.Contains(s.Stopped[0].Reason, "council-f1, council-f2") &&
+			slices.Equal(s.Stopped[0].Shards, []charter.Shard{0}) && strings.Contains(s.Warnings[0], "has lost its quorum")
+	})
+	eventually(t, "writes are held back", func() bool { return d.send("PUT", "/v1/kv/later", nil).code == 503 })
 
-	u.start(t, seats[1], seats[2])
-	reader := dial(t, patient, nil)
-	must(reader.Put(t.Context(), "later", "v"))
-	for key, refused := range map[string]bool{"http": got.code == 503, "etcd": status.Code(err) == codes.Unavailable} {
-		if kvs := must(reader.Get(t.Context(), key)).Kvs; len(kvs) > 0 && (refused || kvs[0].Version > 1) {
-			t.Errorf("refused is %v, and yet: %v", refused, kvs)
-		}
+	u.Start("council-f1", "council-f2") // as the status says
+	again := door{t, patient}.want(200, "PUT", key, "v", gateway.IdempotencyHeader, "once")
+	kv := must(dial(t, patient, nil).Get(t.Context(), strings.TrimPrefix(key, gateway.KeyPath))).Kvs[0]
+	if hadApplied := again.header.Get(gateway.RepeatedHeader) != ""; hadApplied && got.code == 503 || kv.Version != 1 {
+		t.Errorf("after a %d, the write had applied: %v, and the key is %v", got.code, hadApplied, kv)
 	}
 }
 
-func TestASilentServerIsSuspectedAndThenCleared(t *testing.T) {
+func TestStatusFollowsAFirmThatLeavesAndReturns(t *testing.T) {
 	t.Parallel()
-	u, g := serving(t, 1)
-	d, silent := door{t, g}, u.Member(u.Seats(0)[2])
-	d.want(200, "PUT", "/v1/kv/k", "")
-	u.stop[silent.ID]()
-
-	var list []gateway.Evidence
-	eventually(t, "a challenge is listed", func() bool {
-		d.want(200, "PUT", "/v1/kv/k", "") // an idle shard asks nothing of anyone
-		if err := json.Unmarshal([]byte(d.want(200, "GET", "/v1/evidence", "").body), &list); err != nil {
-			t.Fatal(err)
-		}
-		list = slices.DeleteFunc(list, func(e gateway.Evidence) bool { return e.Kind != "challenge" || e.Server != silent.Name })
-		return len(list) > 0
+	u, g := serving(t, 4)
+	d := door{t, g}
+	isWell := func() bool {
+		s := d.status()
+		return s.Serving == 4 && s.AtHome == 4 && s.Council.Voting == 4 && len(s.Stopped)+len(s.StandIns)+len(s.Warnings) == 0
+	}
+	eventually(t, "all is well", isWell)
+	for i := range 32 {
+		d.want(200, "PUT", fmt.Sprint("/v1/kv/", i), "v")
+	}
+	u.Stop("s1", "council-f1")
+	eventually(t, "others stand in, and the status warns", func() bool {
+		s := d.status()
+		return s.Serving == 4 && s.Servers[0].Seats == 0 && !s.Servers[0].Reachable && len(s.StandIns) > 0 &&
+			len(s.Warnings) == 1 && strings.Contains(s.Warnings[0], "one failure from") && strings.Contains(s.Warnings[0], "reconnect council-f1.")
 	})
-	path := "/v1/evidence/" + list[0].ID
-	challenge := []byte(d.want(200, "GET", path, "").body)
-	if v, err := evidence.Judge(u.Charter, challenge, nil); err != nil || !v.Open || d.status().Servers[silent.ID-1].State != "suspected" {
-		t.Fatalf("%v, %v, with %+v", v, err, d.status())
+	if shards := d.want(200, "GET", "/v1/shards", "").body; strings.Contains(shards, `"s1"`) || !d.isHealthyToEtcd() {
+		t.Errorf("without s1 the shards are %s", shards)
 	}
-	d.want(404, "GET", path+"/answer", "")
-	if verdict := d.want(200, "GET", path+"/verdict", "").body; !strings.Contains(verdict, `"finding":"open"`) {
-		t.Error(verdict)
+	if metrics := d.want(200, "GET", "/metrics", "").body; !strings.Contains(metrics, `ledgerwatch_councillor_voting{councillor="council-f1",firm="f1"} 0`) {
+		t.Error(metrics)
 	}
-
-	u.start(t, silent.ID)
-	eventually(t, "the server is trusted", func() bool { return d.status().Servers[silent.ID-1].State == "trusted" })
-	if v, err := evidence.Judge(u.Charter, challenge, []byte(d.want(200, "GET", path+"/answer", "").body)); err != nil || v.Open || v.Guilt != nil {
-		t.Errorf("with its answer: %v, %v", v, err)
-	}
+	u.Start("s1", "council-f1")
+	eventually(t, "all is well again", isWell)
 }

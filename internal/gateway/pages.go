@@ -3,7 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"errors"
+	"fmt"
 	"net/http"
 	"strconv"
 
@@ -14,73 +14,49 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// Listings and exports are made of these two requests, by package transfer. The gateway keeps
-// nothing between them, so a walk survives its restart, and can go on through another.
+// Listings and exports are made of these two requests, by package transfer. The gateway keeps nothing between them.
 
-// maxPages bounds the pages that are being fetched, and so their memory. Other asks wait.
-const maxPages = 32
+// pageBytes is about the most that an honest member's page holds.
+const pageBytes = 2 << 20
 
 var (
-	errShard     = Invalid.Because("give the shard as a number")
-	errAsk       = Invalid.Because("the body does not ask for a page: use `ledgerwatch list` or `ledgerwatch export`")
-	errNoConfirm = Invalid.Because("only a key or its history can be confirmed: leave " + ConfirmHeader + " out")
-	errGone      = Absent.Because("no replica that answers keeps those records or changes")
+	errShard = Invalid.Because("give the shard as a number")
+	errQuery = Invalid.Because("the body does not ask for a page of that shard: use `ledgerwatch list` or `ledgerwatch export`")
 )
 
-func shardOf(r *http.Request) (charter.Shard, bool) {
-	n, err := strconv.ParseUint(r.PathValue("shard"), 10, 32)
-	return charter.Shard(n), err == nil
-}
-
-func (g *Gateway) serveHeads(w http.ResponseWriter, r *http.Request) {
-	shard, ok := shardOf(r)
+func (g *Gateway) serveHeads(w http.ResponseWriter, r *http.Request) *Problem {
+	shard, err := strconv.ParseUint(r.PathValue("shard"), 10, 31)
+	if r.URL.RawQuery == "prefix=" { // the empty prefix has a meaning
+		r.URL.RawQuery = ""
+	}
 	query, problem := front.Query(r, "prefix")
-	if !ok || problem != nil {
-		sendProblem(w, cmp.Or(problem, errShard))
-		return
-	} else if wanted, understood := front.Wish(r.Header.Values(ConfirmHeader)); wanted || !understood {
-		sendProblem(w, errNoConfirm)
-		return
+	if err != nil || problem != nil {
+		return cmp.Or(problem, errShard)
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), g.cfg.Timeout)
 	defer cancel()
-	if result, err := g.client.Heads(ctx, shard, []byte(query.Get("prefix"))); err != nil {
-		sendProblem(w, explain(client.Get, err))
-	} else {
-		front.Send(w, "application/octet-stream", result.Receipt())
+	result, err := g.client.Heads(ctx, charter.Shard(shard), []byte(query.Get("prefix")))
+	if err != nil {
+		return explain(client.Get, false, err)
 	}
+	return send(w, "application/octet-stream", result.Receipt())
 }
 
-func (g *Gateway) servePage(w http.ResponseWriter, r *http.Request) {
-	shard, ok := shardOf(r)
-	body, problem := front.ReadBody(w, r, export.MaxAsk, errAsk)
-	ask, fields := new(export.Ask), wire.NewReader(body)
-	switch ask.Read(fields); {
-	case !ok:
-		sendProblem(w, errShard)
-		return
-	case problem != nil || fields.Done() != nil:
-		sendProblem(w, cmp.Or(problem, errAsk))
-		return
-	case !g.charter().May(g.self.ID, false, ask.Prefix):
-		sendProblem(w, explain(client.Get, client.ErrDenied))
-		return
+func (g *Gateway) servePage(w http.ResponseWriter, r *http.Request) *Problem {
+	body, problem := front.ReadBody(w, r, export.MaxQuery, errQuery)
+	var q export.Query
+	fields := wire.NewReader(body)
+	if q.Read(fields); problem != nil || fields.Done() != nil || fmt.Sprint(q.At.Epoch.Shard) != r.PathValue("shard") {
+		return cmp.Or(problem, errQuery)
 	}
-	select {
-	case g.paging <- struct{}{}:
-	case <-r.Context().Done():
-		return
+	if !front.Hold(w, pageBytes) {
+		return front.ErrCrowded
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), g.cfg.Timeout)
 	defer cancel()
-	page, err := g.client.Page(ctx, shard, ask)
-	<-g.paging // before the page is sent, or callers that never read would hold every token
-	switch {
-	case errors.Is(err, client.ErrNotKept):
-		front.SendJSON(w, http.StatusNotFound, errGone)
-	case err != nil:
-		sendProblem(w, explain(client.Get, err))
-	default:
-		front.Send(w, "application/octet-stream", page)
+	claim, err := g.client.Page(ctx, q)
+	if err != nil {
+		return explain(client.Get, false, err)
 	}
+	return send(w, "application/octet-stream", claim.Append(nil))
 }

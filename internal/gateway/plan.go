@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 	"cmp"
-	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -25,16 +24,16 @@ type plan struct {
 
 // A branch is gets, and at most one write among them.
 type branch struct {
-	requests    []*pb.RequestOp
-	write       client.Op
-	needsRecord bool // to answer one of the requests
-	showsValue  bool // one of its gets asks for the value
+	requests []*pb.RequestOp
+	write    client.Op
+	// These say that its answer shows the record as it was before any write, and as a put left it.
+	showsBefore, showsAfter bool
 }
 
 func (b *branch) writes() bool { return b.write.Kind != 0 }
 
 // blind reports whether the branch is a write that can be answered without reading the key.
-func (b *branch) blind() bool { return b.writes() && !b.needsRecord }
+func (b *branch) blind() bool { return b.writes() && !b.showsBefore && !b.showsAfter }
 
 func (p *plan) branch(succeeded bool) *branch {
 	if succeeded {
@@ -91,13 +90,13 @@ func (p *plan) parseBranch(b *branch, requests []*pb.RequestOp) error {
 		switch q := q.Request.(type) {
 		case *pb.RequestOp_RequestRange:
 			op, err = getOp(q.RequestRange)
-			b.needsRecord, b.showsValue = true, b.showsValue || showsValue(q.RequestRange)
+			b.showsBefore, b.showsAfter = b.showsBefore || !b.writes(), b.write.Kind == client.Put
 		case *pb.RequestOp_RequestPut:
 			op, err = putOp(q.RequestPut)
-			b.needsRecord = b.needsRecord || q.RequestPut.PrevKv
+			b.showsBefore = b.showsBefore || q.RequestPut.PrevKv
 		case *pb.RequestOp_RequestDeleteRange:
 			op, err = deleteOp(q.RequestDeleteRange)
-			b.needsRecord = b.needsRecord || q.RequestDeleteRange.PrevKv
+			b.showsBefore = b.showsBefore || q.RequestDeleteRange.PrevKv
 		default:
 			err = errNested
 		}
@@ -113,28 +112,6 @@ func (p *plan) parseBranch(b *branch, requests []*pb.RequestOp) error {
 		b.write = op
 	}
 	return nil
-}
-
-// recalled returns those of a key's revisions that the comparisons judge by a number which the caller may have from an
-// earlier read. A comparison with 0 asks only whether the key exists, and one with the value needs no revision.
-func (p *plan) recalled(got *client.Result) (revisions []uint64) {
-	for _, c := range p.compares {
-		isOtherMod := c.Target == pb.Compare_MOD && uint64(c.GetModRevision()) != got.Revision
-		switch {
-		case isOtherMod && c.Result == pb.Compare_EQUAL:
-			return nil // the Txn fails, whatever the caller has seen
-		case isOtherMod && c.Result == pb.Compare_NOT_EQUAL:
-		case c.GetModRevision() != 0, c.GetVersion() != 0:
-			revisions = append(revisions, got.Revision)
-		case c.GetCreateRevision() != 0:
-			revisions = append(revisions, got.Created)
-		}
-	}
-	return revisions
-}
-
-func (p *plan) comparesValue() bool {
-	return slices.ContainsFunc(p.compares, func(c *pb.Compare) bool { return c.Target == pb.Compare_VALUE })
 }
 
 // holds judges the comparisons as etcd does. An absent key, a nil record, has 0 for every

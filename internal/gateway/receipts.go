@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"math"
 	"net/http"
 	"strconv"
@@ -12,7 +13,7 @@ import (
 	"quayside.example/ledgerwatch/internal/gateway/front"
 )
 
-// ReceiptsPath comes before a key, percent-encoded, in the URL of its kept receipts.
+// ReceiptsPath comes before a key in the URL of its kept receipts, as [KeyPath] does.
 const ReceiptsPath = "/v1/receipts/"
 
 // ReceiptsPage is the most receipts in one response.
@@ -20,8 +21,7 @@ const ReceiptsPage = 100
 
 // A KeptReceipt is the receipt of one of the gateway's writes.
 type KeptReceipt struct {
-	Key      []byte    `json:"-"` // not set by Find and Since
-	Revision uint64    `json:"revision"`
+	Revision uint64    `json:"revision,string"`
 	Op       string    `json:"op"`
 	Time     time.Time `json:"time"` // by the gateway's clock
 	Receipt  []byte    `json:"receipt"`
@@ -33,9 +33,8 @@ type Archive interface {
 	Add([]archive.Receipt) error
 	// Find returns up to limit of a key's receipts below a revision, the highest first.
 	Find(key []byte, before uint64, limit int) ([]archive.Receipt, error)
-	// Since returns up to limit of the receipts from a time on, in no order, and where to go on from, or nil at the end.
-	// It starts from such a place, or from the beginning if that is empty.
-	Since(t time.Time, from []byte, limit int) (found []archive.Receipt, next []byte, err error)
+	// Since returns up to limit receipts from a time on, or after a cursor, and the cursor for the rest.
+	Since(from time.Time, after []byte, limit int) ([]archive.Receipt, []byte, error)
 }
 
 // receipts keeps the receipt of every write that takes effect. A caller hears of its write only
@@ -70,7 +69,7 @@ func newReceipts(a Archive) *receipts {
 // keeping returns an ending for a write, which keeps its receipt and then calls then.
 func (k *receipts) keeping(op client.Op, then ending) ending {
 	return func(result *client.Result, problem *Problem) {
-		if problem != nil || result.Conflict || op.Kind == client.Delete && !result.Found {
+		if problem != nil || !result.Changed {
 			then(result, problem)
 			return
 		}
@@ -115,32 +114,27 @@ var (
 	errBefore  = Invalid.Because("give before as a revision, like before=17")
 )
 
-func (g *Gateway) serveReceipts(w http.ResponseWriter, r *http.Request) {
-	if g.receipts == nil {
-		sendProblem(w, errNotKept)
-		return
-	}
+func (g *Gateway) serveReceipts(w http.ResponseWriter, r *http.Request, key []byte) *Problem {
 	query, problem := front.Query(r, "before")
-	if problem != nil {
-		sendProblem(w, problem)
-		return
+	if problem = cmp.Or(problem, check(client.Op{Key: key})); problem != nil {
+		return problem
 	}
-	before := uint64(math.MaxUint64)
-	if query.Has("before") {
-		var err error
-		if before, err = strconv.ParseUint(query.Get("before"), 10, 64); err != nil {
-			sendProblem(w, errBefore)
-			return
-		}
+	if g.receipts == nil {
+		return errNotKept
 	}
-	list, err := g.cfg.Archive.Find([]byte(r.PathValue("key")), before, ReceiptsPage)
+	before, err := strconv.ParseUint(query.Get("before"), 10, 64)
+	if !query.Has("before") {
+		before = math.MaxUint64
+	} else if err != nil {
+		return errBefore
+	}
+	list, err := g.cfg.Archive.Find(key, before, ReceiptsPage)
 	if err != nil {
-		sendProblem(w, Refused.Because("cannot read the receipts: %v", err))
-		return
+		return Refused.Because("cannot read the receipts: %v", err)
 	}
 	page := make([]KeptReceipt, len(list))
 	for i, kept := range list {
-		page[i] = KeptReceipt(kept)
+		page[i] = KeptReceipt{kept.Revision, kept.Op, kept.Time, kept.Receipt}
 	}
-	front.SendJSON(w, http.StatusOK, page)
+	return sendJSON(w, page)
 }

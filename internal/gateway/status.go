@@ -1,9 +1,9 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"fmt"
+	"strings"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
@@ -20,49 +20,67 @@ type Status struct {
 	Build   client.Build `json:"build"`           // the gateway's
 	Firm    string       `json:"firm"`            // the gateway's
 	Client  string       `json:"client"`
-	Shards  int          `json:"shards"`
-	// Serving is how many shards the reachable servers say that they lead, less any that have gone back or are undecided.
+
+	Shards  int `json:"shards"`
 	Serving int `json:"serving"`
-	// Ailing counts shards by condition, and Troubles says which, and whose doing it is.
-	Ailing   map[Condition]int `json:"ailing"`
-	Troubles []Trouble         `json:"troubles"`
-	// Leaderless says why shards have no leader, and what to do.
-	Leaderless []Stall `json:"leaderless"`
-	// Undecided is as in [client.Status].
-	Undecided []charter.Shard `json:"undecided,omitempty"`
-	// Amendment is what to give `ledgerwatch charter amend FILE` if any shard is [Lost], or is [Missed] or [Empty] while a former holder has a copy, or waits for a choice between two logs, and otherwise empty.
-	Amendment string         `json:"needed_amendment"`
-	Servers   []ServerStatus `json:"servers"`
-	AuditLag  float64        `json:"audit_lag_s"` // the worst
-	// Receipts is how many of the gateway's receipts still await a witness.
-	Receipts int `json:"unconfirmed_receipts"`
-	// These are as in [client.Status].
-	GivenUp        int     `json:"receipts_given_up"`
-	GivenUpEarlier int     `json:"earlier_receipts_given_up"`
-	Sent           Traffic `json:"sent_bytes"` // by the gateway
+	// AtHome counts the shards that have the servers and the leader which the charter gives them.
+	AtHome int `json:"at_home"`
+	// Stopped has each shard that does not serve, the worst causes first.
+	Stopped []Stoppage `json:"stopped"`
+	// Amendment has the arguments of `ledgerwatch charter amend FILE` that recover the shards which have lost two disks, if any have.
+	Amendment string `json:"needed_amendment"`
+	// StandIns are the members that lack a shard's records. Filling are the servers that are fetching what they lack.
+	StandIns []Duty `json:"stand_ins"`
+	Filling  []Duty `json:"filling"`
+
+	Council Council `json:"council"`
+	// Warnings say what would make the next failure costly, and what to do.
+	Warnings []string `json:"warnings"`
+
+	Servers  []ServerStatus `json:"servers"`
+	AuditLag float64        `json:"audit_lag_s"` // the worst
+	Sent     Traffic        `json:"sent_bytes"`  // by the gateway
 }
 
 // ServerStatus is one server in a [Status].
 type ServerStatus struct {
-	Name       string       `json:"name"`
-	Firm       string       `json:"firm"`
-	State      string       `json:"state"`    // trusted, suspected or exposed
-	Standing   string       `json:"standing"` // active, draining or evicted
-	Reachable  bool         `json:"reachable"`
-	Build      client.Build `json:"build,omitzero"`
-	Refused    string       `json:"refused,omitempty"` // why the gateway cannot work with that build
-	Seats      int          `json:"seats"`
-	Leads      int          `json:"leads"`
-	Waiting    int          `json:"waiting"`    // shards that lack a join grant
-	Recovering int          `json:"recovering"` // shards on which it has not caught up since it started
-	AuditLag   float64      `json:"audit_lag_s"`
-	Served     uint64       `json:"served"` // operations, since it started
-	Rate       float64      `json:"ops_s"`
-	CPU        float64      `json:"cpu_s"`
-	LogBytes   uint64       `json:"log_bytes"`
-	DiskFree   uint64       `json:"disk_free_bytes"`
-	DiskSize   uint64       `json:"disk_size_bytes"`
-	Sent       Traffic      `json:"sent_bytes"`
+	Name      string       `json:"name"`
+	Firm      string       `json:"firm"`
+	State     string       `json:"state"`    // trusted, suspected or exposed
+	Standing  string       `json:"standing"` // active, draining or evicted
+	Reachable bool         `json:"reachable"`
+	Build     client.Build `json:"build,omitzero"`
+	Refused   string       `json:"refused,omitempty"` // why the gateway cannot work with that build
+	Seats     int          `json:"seats"`
+	Leads     int          `json:"leads"`
+	Filling   int          `json:"filling"`  // shards for which it is fetching records, ledger or old versions
+	Starting  bool         `json:"starting"` // it waits for the councillors to say whether its disk is old
+	AuditLag  float64      `json:"audit_lag_s"`
+	Served    uint64       `json:"served"` // operations, since it started
+	Rate      float64      `json:"ops_s"`
+	CPU       float64      `json:"cpu_s"`
+	LogBytes  uint64       `json:"log_bytes"`
+	DiskFree  uint64       `json:"disk_free_bytes"`
+	DiskSize  uint64       `json:"disk_size_bytes"`
+	Sent      Traffic      `json:"sent_bytes"`
+}
+
+// Council is the council in a [Status]. With fewer than Quorum voting, no member of a shard can be replaced.
+type Council struct {
+	Voting      int                `json:"voting"`
+	Quorum      int                `json:"quorum"`
+	Councillors []CouncillorStatus `json:"councillors"`
+}
+
+// CouncillorStatus is one councillor in a [Council].
+type CouncillorStatus struct {
+	Name      string       `json:"name"`
+	Firm      string       `json:"firm"`
+	Reachable bool         `json:"reachable"`
+	Voting    bool         `json:"voting"`
+	Height    uint64       `json:"height"`
+	Build     client.Build `json:"build,omitzero"`
+	Refused   string       `json:"refused,omitempty"`
 }
 
 // Traffic is bytes by class.
@@ -71,58 +89,86 @@ type Traffic struct {
 	Commitment uint64 `json:"commitment"`
 	Audit      uint64 `json:"audit"`
 	Ping       uint64 `json:"ping"`
+	Council    uint64 `json:"council"`
 }
 
 func (g *Gateway) status(ctx context.Context) Status {
 	polled := g.client.Refresh(ctx)
-	c, seen := g.charter(), *g.seen.Load()
+	c, seen := g.charter(), g.seen.Load()
 	status := Status{
 		Name: c.Name(), Union: c.Union().String(), Version: c.Version(), Rules: c.Rules(), Build: program.This(),
-		Firm: c.FirmName(g.self.Firm), Client: g.self.Name, Shards: c.Shards(),
-		Servers: []ServerStatus{}, AuditLag: polled.AuditLag.Seconds(), Receipts: polled.Receipts, Sent: Traffic(g.client.Sent()),
-		GivenUp: polled.GivenUp, GivenUpEarlier: polled.GivenUpEarlier, Undecided: polled.Undecided,
+		Firm: c.FirmName(g.self.Firm), Client: g.self.Name,
+		Shards: c.Shards(), Serving: serving(polled), AtHome: countShards(polled, func(h *client.ShardStatus) bool { return h.AtHome }),
+		Stopped: stoppages(polled), Amendment: polled.NeededAmendment(c),
+		StandIns: duties(c, polled, func(h *client.ShardStatus) []charter.ID { return h.StandIns }),
+		Filling:  duties(c, polled, func(h *client.ShardStatus) []charter.ID { return h.Filling }),
+		Council:  describeCouncil(polled),
+		Servers:  []ServerStatus{}, AuditLag: polled.AuditLag.Seconds(), Sent: Traffic(g.client.Sent()),
+	}
+	status.Warnings = status.Council.warnings()
+	for _, d := range duties(c, polled, func(h *client.ShardStatus) []charter.ID { return h.Frozen }) {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("%s takes no part in some shards, since its copies may have final writes that they lack. "+
+			"Back it up, stop it, run `ledgerwatch discard --data DIR %s`, and start it.", d.Server, ListShards(d.Shards)))
 	}
 	for _, s := range polled.Servers {
-		if c.Retired(s.ID) && s.State != "exposed" {
+		standing, state := c.Member(s.ID).Standing, string(s.State)
+		if hasRetired := standing != charter.Active && s.Seats == 0; hasRetired && state != Exposed {
 			continue
 		}
-		var refused string
-		if s.Refused != nil {
-			refused = s.Refused.Error()
-		}
 		status.Servers = append(status.Servers, ServerStatus{
-			Build: s.Build, Refused: refused,
-			Name: Label(c, s.ID), Firm: s.Firm, State: s.State, Standing: c.Member(s.ID).Standing.String(), Reachable: s.Reachable,
-			Seats: len(c.ShardsOf(s.ID)), Leads: s.Leads, Waiting: s.Waiting, Recovering: s.Recovering, AuditLag: s.AuditLag.Seconds(),
-			Served: s.Served, Rate: seen[s.ID].rates.served, CPU: s.CPU.Seconds(),
+			Name: c.Called(s.ID), Firm: s.Firm, State: state, Standing: standing.String(), Reachable: s.Reachable,
+			Build: s.Build, Refused: textOf(s.Refused),
+			Seats: s.Seats, Leads: s.Leads, Filling: s.Filling, Starting: s.Starting, AuditLag: s.AuditLag.Seconds(),
+			Served: s.Served, Rate: seen.servers[s.ID].rates.served, CPU: s.CPU.Seconds(),
 			LogBytes: s.LogBytes, DiskFree: s.DiskFree, DiskSize: s.DiskSize, Sent: Traffic(s.Sent),
 		})
 	}
-	status.Serving = serving(c, polled)
-	status.Ailing, status.Troubles = diagnose(c, polled.Servers, polled.Rollbacks...)
-	status.Leaderless = explainStalls(stalledShards(c, polled.Servers), ShardsIn(status.Troubles, Down))
-	status.Amendment = cmp.Or(waiverForMissedMove(c, polled.Servers), waiverForOldBranch(c, polled.Servers), waiverForKeptCopies(c, polled.Servers, ShardsIn(status.Troubles, Lost)), neededAmendment(status.Troubles), waiverForStranded(status.Leaderless))
 	return status
 }
 
-// Label tells a server whose key was rotated from the successor that has its name.
-func Label(c *charter.Charter, id charter.ID) string {
-	name := c.Member(id).Name
-	if c.Named(name).ID != id {
-		return fmt.Sprint(name, "#", id)
+func textOf(err error) string {
+	if err == nil {
+		return ""
 	}
-	return name
+	return err.Error()
 }
 
-// serving is capped because two servers may each claim a shard, when one was
-// polled before a handover and the other after it. No server counts for more than its seats,
-// one that is exposed or evicted for none, and a shard that this gateway refuses does not serve it.
-func serving(c *charter.Charter, status client.Status) int {
-	n := 0
-	for _, s := range status.Servers {
-		if !isMissing(c, &s) {
-			n += min(max(s.Leads, 0), len(c.ShardsOf(s.ID)))
+func describeCouncil(polled client.Status) Council {
+	council := Council{Voting: polled.Voting, Quorum: polled.Quorum, Councillors: []CouncillorStatus{}}
+	for _, m := range polled.Councillors {
+		council.Councillors = append(council.Councillors, CouncillorStatus{
+			Name: m.Name, Firm: m.Firm, Reachable: m.Reachable, Voting: m.Voting, Height: m.Height, Build: m.Build, Refused: textOf(m.Refused),
+		})
+	}
+	return council
+}
+
+func (c Council) warnings() []string {
+	const stake = "no shard can replace a member that fails or restarts, and no amendment can pass"
+	switch {
+	case c.Voting < c.Quorum:
+		return []string{fmt.Sprintf("The council has lost its quorum of %d, so %s. %s", c.Quorum, stake, c.remedy())}
+	case c.Voting == c.Quorum:
+		return []string{fmt.Sprintf("The council is one failure from losing its quorum of %d. Without it %s. %s", c.Quorum, stake, c.remedy())}
+	}
+	return []string{}
+}
+
+// remedy names the councillors that do not answer first, since without them the others cannot vote either.
+func (c Council) remedy() string {
+	var silent, idle []string
+	for _, m := range c.Councillors {
+		if !m.Voting && !m.Reachable {
+			silent = append(silent, m.Name)
+		} else if !m.Voting {
+			idle = append(idle, m.Name)
 		}
 	}
-	return max(0, min(n, c.Shards())-len(status.Rollbacks)-len(status.Undecided))
+	switch {
+	case silent != nil:
+		return "Start or reconnect " + strings.Join(silent, ", ") + "."
+	case idle != nil:
+		return "See that " + strings.Join(idle, ", ") + " can reach the other councillors."
+	}
+	return "It takes four firms to have a councillor to spare."
 }

@@ -16,6 +16,7 @@ import (
 	"testing"
 
 	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/gateway/gatewaytest"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 )
 
@@ -38,7 +39,8 @@ func TestToolsWorkAsTheREADMEShows(t *testing.T) {
 	labtest.Tool(t, "etcdctl")
 	_, g := serving(t, 4)
 	door{t, g}.want(200, "PUT", "/v1/kv/warm", "")
-	lines := regexp.MustCompile(`(?m)^    (curl|etcdctl) .*\n`).FindAllString(string(must(os.ReadFile("../../README.md"))), -1)
+	readme := filepath.Join(filepath.Dir(runTool(t, "", "go", "env", "GOMOD")), "README.md")
+	lines := regexp.MustCompile(`(?m)^    (curl|etcdctl) .*\n`).FindAllString(string(must(os.ReadFile(readme))), -1)
 	out := runTool(t, "G="+g.HTTPAddress()+" E="+g.EtcdAddress()+"\nexport no_proxy=127.0.0.1\n"+strings.Join(lines, ""), "sh", "-e")
 	for _, want := range []string{"200 OK", "Etag: ", "Ledgerwatch-Receipt: ", `"outcome":"conflict"`, "OK\ntrade-1\nf2 pays f3 EUR 100\n1\n"} {
 		if !strings.Contains(out, want) {
@@ -55,11 +57,9 @@ func TestToolsWorkAsTheREADMEShows(t *testing.T) {
 
 func TestToolsAcceptTheMonitoring(t *testing.T) {
 	t.Parallel()
-	// With a server missing, every metric has something to say.
-	u := newUnion(t, 4)
-	u.start(t, u.Servers()[1:]...)
-	d := door{t, open(t, u.config(t, "c1"))}
-	eventually(t, "a shard waits", func() bool { return d.status().Ailing["waiting"] > 0 })
+	_, g := serving(t, 1)
+	d := door{t, g}
+	eventually(t, "the shard serves", func() bool { return d.status().Serving == 1 })
 	metrics := d.want(200, "GET", "/metrics", "").body
 	for _, file := range []string{"alerts.yml", "dashboard.json"} {
 		for _, name := range regexp.MustCompile(`ledgerwatch_\w+`).FindAllString(string(must(os.ReadFile(filepath.Join(monitoring, file)))), -1) {
@@ -91,7 +91,7 @@ func prometheus(t *testing.T, g *gateway.Gateway) (query func(string) []float64)
 	}
 	t.Cleanup(func() { cmd.Wait() })
 	return func(expr string) (values []float64) {
-		response, err := new(http.Transport).RoundTrip(must(http.NewRequest("GET", "http://"+address+"/api/v1/query?query="+url.QueryEscape(expr), nil)))
+		response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(must(http.NewRequest("GET", "http://"+address+"/api/v1/query?query="+url.QueryEscape(expr), nil)))
 		if err != nil {
 			return nil // it is starting
 		}
@@ -122,15 +122,18 @@ func TestToolsFindFiguresForEveryPanel(t *testing.T) {
 	if err := json.Unmarshal(must(os.ReadFile(filepath.Join(monitoring, "dashboard.json"))), &dashboard); err != nil {
 		t.Fatal(err)
 	}
-	u, g := serving(t, 4)
+	u, _ := serving(t, 1)
+	cfg, held := u.config(t, "c2"), []gatewaytest.Exhibit{gatewaytest.Fork(u.Charter, u.Charter.Home(0)[0])}
+	cfg.Dir = gatewaytest.Dir(t, held)
+	g := open(t, cfg)
 	query, writes := prometheus(t, g), 0
 	write := func() {
 		writes++
 		door{t, g}.send("PUT", fmt.Sprint("/v1/kv/", writes), strings.NewReader("x"))
 	}
-	// With a server gone from a union at work, every panel has something to show.
-	eventually(t, "every shard serves", func() bool { return door{t, g}.status().Serving == u.Shards() })
-	u.stop[u.Servers()[0]]()
+	// With evidence, and a server gone from a union at work, every panel has something to show.
+	eventually(t, "every shard serves", func() bool { return door{t, g}.status().Serving == u.Charter.Shards() })
+	u.Stop(u.member(0))
 	variables := strings.NewReplacer("$gateway", g.HTTPAddress(), "$firm", ".*", "$__rate_interval", "1m")
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {

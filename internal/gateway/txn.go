@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"errors"
-	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -10,11 +8,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quayside.example/ledgerwatch/client"
-	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/internal/gateway/front"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // A shard knows one condition: that a key is at a given revision. That is enough for any Txn on one
-// key, because a key's revisions do not repeat within one log. The gateway reads the key and judges the comparisons
+// key, because revisions do not repeat. The gateway reads the key and judges the comparisons
 // itself. If the branch that they choose has no write, the Txn happened at that read. Otherwise the write
 // goes out on the condition that the revision is still the one read, and the Txn happens with it.
 //
@@ -28,69 +27,61 @@ type txn struct {
 	// unwrap, if set, takes the reply out of the response to a Txn that was made of one request.
 	unwrap  func(*pb.ResponseOp) proto.Message
 	hasTurn bool
-	lost    []*client.Result // its writes that conflicted
 }
 
-func (r *rpc) txn(q *pb.TxnRequest) error {
-	p, err := parseTxn(q)
-	if err == nil {
-		(&txn{rpc: r, plan: p}).begin()
-	}
-	return err
-}
+func (r *rpc) txn(q *pb.TxnRequest) error { return r.transact(q, nil) }
 
 // alone serves a write that asks for the record which it replaces.
 func (r *rpc) alone(q *pb.RequestOp, unwrap func(*pb.ResponseOp) proto.Message) error {
-	p, err := parseTxn(&pb.TxnRequest{Success: []*pb.RequestOp{q}})
-	if err == nil {
-		(&txn{rpc: r, plan: p, unwrap: unwrap}).begin()
-	}
-	return err
+	return r.transact(&pb.TxnRequest{Success: []*pb.RequestOp{q}}, unwrap)
 }
 
-// begin leaves out the read where it can.
-func (t *txn) begin() {
+// transact begins a Txn, and leaves out the read where it can.
+func (r *rpc) transact(q *pb.TxnRequest, unwrap func(*pb.ResponseOp) proto.Message) error {
+	p, err := parseTxn(q)
+	if err != nil {
+		return err
+	}
+	t := &txn{rpc: r, plan: p, unwrap: unwrap}
 	revision, pinned := t.pinned()
+	isSwap := pinned && t.success.blind() && revision < reference.EndOfTime // to a shard, higher numbers are other conditions
 	switch {
 	case t.key == nil:
 		t.End(&pb.TxnResponse{Header: t.header(0), Succeeded: true}, nil)
 	case len(t.compares) == 0 && t.success.blind():
-		t.perform(t.success.write, func(wrote *client.Result) { t.respond(true, basis{write: wrote}) })
-	case pinned && t.success.blind() && !replica.IsStillAbsent(revision): // to etcd that is a revision like any other
-		t.swap(revision)
-	case t.success.writes() || t.failure.writes():
-		t.hasTurn = true
-		t.turns.take(t.key, t.read)
-	default:
+		t.writeOnly(t.success.write)
+	case isSwap && len(t.failure.requests) == 0:
+		t.writeOnly(conditional(t.success.write, revision))
+	case !t.success.writes() && !t.failure.writes():
 		t.read()
+	case t.idempotencyKey != "":
+		t.takeTurn(newNamedTxn(t, q).read)
+	case isSwap:
+		t.swap(revision)
+	default:
+		t.takeTurn(t.read)
 	}
+	return nil
 }
 
-// swap tries the write of a Txn that can succeed at one revision only.
+// writeOnly serves a Txn that is no more than one write.
+func (t *txn) writeOnly(write client.Op) {
+	t.perform(t.named(write), func(wrote *client.Result) { t.respond(!wrote.Conflict, nil, wrote) })
+}
+
+// swap tries the write of a Txn that can succeed at one revision only, and reads if that fails.
 func (t *txn) swap(revision uint64) {
 	var early *earlyGet
-	if len(t.failure.requests) > 0 && t.contention.likely(t.key) {
+	if t.contention.likely(t.key) {
 		early = t.getEarly(t.get())
 	}
-	write := conditional(t.success.write, revision)
-	write.AwaitsPremises = t.confirms
-	t.start(write, func(wrote *client.Result, problem *Problem) {
-		switch {
-		case errors.Is(problem, errReadAgain): // if the key is at another revision, the Txn can still be answered
-			early.cancel()
-			t.read()
-			return
-		case problem != nil:
-			t.fail(problem)
-			return
-		}
+	t.perform(conditional(t.success.write, revision), func(wrote *client.Result) {
 		t.contention.note(t.key, wrote.Conflict)
-		if !wrote.Conflict || len(t.failure.requests) == 0 {
+		if !wrote.Conflict {
 			early.cancel()
-			t.respond(!wrote.Conflict, basis{write: wrote})
+			t.respond(true, nil, wrote)
 			return
 		}
-		t.lost = append(t.lost, wrote)
 		early.await(func(got *client.Result) {
 			if got == nil || got.Revision == revision { // it came too early
 				t.read()
@@ -101,101 +92,73 @@ func (t *txn) swap(revision uint64) {
 	})
 }
 
-var errContended = Unknown.Because("outcome unknown: other writers kept changing the key between reading and writing it, until the time was up; read the key before you send it again")
-
 func conditional(write client.Op, revision uint64) client.Op {
 	write.If, write.Expect = true, revision
 	return write
 }
 
-func (t *txn) get() client.Op { return client.Op{Kind: client.Get, Key: t.key, Unseen: true} }
+func (t *txn) get() client.Op { return client.Op{Kind: client.Get, Key: t.key} }
 
 func (t *txn) read() { t.perform(t.get(), t.decide) }
 
 // decide carries out the branch that a read calls for.
 func (t *txn) decide(got *client.Result) {
-	succeeded := t.holds(recordOf(t.key, got))
-	b, recalled := t.branch(succeeded), t.recalled(got)
-	if slices.ContainsFunc(recalled, got.MustReadAgain) {
-		t.leave()
-		t.fail(errReadAgain)
-		return
+	record := recordOf(t.key, got)
+	succeeded := t.holds(record)
+	switch b := t.branch(succeeded); {
+	case !b.writes():
+		t.respond(succeeded, record, got)
+	case !t.keep(got):
+		t.fail(front.ErrCrowded)
+	default:
+		began := time.Now()
+		t.perform(conditional(b.write, got.Revision), func(wrote *client.Result) {
+			if wrote.Conflict {
+				t.retry(began, t.read)
+			} else {
+				t.respond(succeeded, record, wrote)
+			}
+		})
 	}
-	if waits := b.writes() || t.confirms; waits && !t.mayKeep(got) {
-		t.leave()
-		t.fail(errCrowded)
-		return
-	}
-	if !b.writes() {
-		t.respond(succeeded, basis{read: got, showsValue: b.showsValue})
-		return
-	}
-	began, write := time.Now(), conditional(b.write, got.Revision)
-	if !slices.Contains(recalled, got.Revision) {
-		write.Basis = got
-	}
-	write.AwaitsPremises = t.confirms && (write.Basis == nil || t.comparesValue())
-	if write.AwaitsPremises { // that takes seconds, and all three replicas, which the Txns behind it need not have
-		t.leave()
-	}
-	t.perform(write, func(wrote *client.Result) {
-		if !wrote.Conflict {
-			t.respond(succeeded, basis{read: got, write: wrote})
-			return
-		}
-		t.lost = append(t.lost, wrote)
-		// A write that was still on its way at the deadline would be in doubt.
-		if time.Until(t.deadline) > 4*time.Since(began) {
-			t.read()
-			return
-		}
-		t.leave()
+}
+
+var errContended = Refused.Because("%v (other writers kept changing the key between reading and writing it, until the time was up); it is safe to send again", client.ErrRefused)
+
+// retry goes on after a write that has conflicted, if there is time. A write that was still on its way at the deadline would be in doubt.
+func (t *txn) retry(began time.Time, again func()) {
+	if time.Until(t.deadline) > 4*time.Since(began) {
+		again()
+	} else {
 		t.fail(errContended)
-	})
+	}
 }
 
 // perform is the call's, but for passing on the turn if the operation fails.
-func (t *txn) perform(op client.Op, then func(*client.Result)) {
-	t.start(op, func(result *client.Result, problem *Problem) {
-		if problem != nil {
-			t.leave()
-			t.fail(problem)
-		} else {
-			then(result)
-		}
-	})
-}
+func (t *txn) perform(op client.Op, then func(*client.Result)) { t.start(op, either(then, t.fail)) }
 
-// fail is the call's, but for a Txn whose writes have conflicted. Those have left the gateway, and a leader that
-// forks can apply them all the same. So whatever stops the Txn after that, it is not said to have had no effect.
 func (t *txn) fail(problem *Problem) {
-	if len(t.lost) > 0 && problem.Outcome != Unknown {
-		why := "the gateway lacked the time or the room to finish it"
-		if problem.Outcome == Denied {
-			why = "the access rules do not let this gateway finish it"
-		}
-		problem = Unknown.Because("outcome unknown: the Txn's write met a conflict (%d in all), and then %s; read the key before you send it again", len(t.lost), why)
-	}
+	t.passTurn()
 	t.rpc.fail(problem)
 }
 
-func (t *txn) leave() {
+func (t *txn) takeTurn(begin func()) {
+	t.hasTurn = true
+	t.turns.take(t.key, begin)
+}
+
+func (t *txn) passTurn() {
 	if t.hasTurn {
 		t.hasTurn = false
 		t.turns.pass(t.key)
 	}
 }
 
-// respond answers each request of a branch.
-func (t *txn) respond(succeeded bool, on basis) {
-	t.leave()
-	on.lost = t.lost
-	revision := on.decisive().Index
+// respond answers each request of a branch, from the key's record before it and the result that decided it.
+// The record is nil if the key was absent, or if no request needs it.
+func (t *txn) respond(succeeded bool, record *mvccpb.KeyValue, decisive *client.Result) {
+	t.passTurn()
+	revision := decisive.Index
 	response := &pb.TxnResponse{Header: t.header(revision), Succeeded: succeeded}
-	var record *mvccpb.KeyValue // unknown without a read, and then no request needs it
-	if on.read != nil {
-		record = recordOf(t.key, on.read)
-	}
 	for _, q := range t.branch(succeeded).requests {
 		a := new(pb.ResponseOp)
 		switch q := q.Request.(type) {
@@ -208,7 +171,7 @@ func (t *txn) respond(succeeded bool, on basis) {
 			}
 			a.Response, record = &pb.ResponseOp_ResponsePut{ResponsePut: put}, afterPut(record, q.RequestPut, int64(revision))
 		case *pb.RequestOp_RequestDeleteRange:
-			deleted := t.deleted(on.write)
+			deleted := t.deleted(decisive)
 			if q.RequestDeleteRange.PrevKv && record != nil {
 				deleted.PrevKvs = []*mvccpb.KeyValue{record}
 			}
@@ -217,9 +180,9 @@ func (t *txn) respond(succeeded bool, on basis) {
 		response.Responses = append(response.Responses, a)
 	}
 	if t.unwrap != nil {
-		t.answer(t.unwrap(response.Responses[0]), on)
+		t.answer(t.unwrap(response.Responses[0]), decisive)
 	} else {
-		t.answer(response, on)
+		t.answer(response, decisive)
 	}
 }
 

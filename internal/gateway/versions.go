@@ -3,20 +3,16 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
+	"encoding/base64"
 	"errors"
-	"fmt"
 	"net/http"
-	"net/url"
-	"slices"
 	"strconv"
-	"strings"
 
-	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/gateway/front"
-	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // HistoryPath comes before a key in a URL, as [KeyPath] does.
@@ -31,36 +27,38 @@ type Page struct {
 	Next   string                 `json:"next,omitempty"` // as in NextHeader
 }
 
-var errHistoryQuery = Invalid.Because("a history takes only limit (1 to %d), from (the %s header of the page before) and format=json: write a question mark in a key as %%3F",
-	evidence.MaxPage, NextHeader)
+var (
+	errHistoryQuery = Invalid.Because("give limit as 1 to %d, from as the %s header of the page before, and format as json", evidence.MaxPage, NextHeader)
+	errExpired      = Absent.Because("no server that answers keeps the versions from there back: they have expired, unless `ledgerwatch status` shows servers that are unreachable or filling")
+)
 
-func formatLink(l replica.Link) string { return fmt.Sprint(l.Revision, "-", l.Hash) }
+func formatLink(l reference.Link) string { return base64.RawURLEncoding.EncodeToString(l.Append(nil)) }
 
-func parseLink(text string) (l replica.Link, ok bool) {
-	revision, digits, _ := strings.Cut(text, "-")
-	hash, err := hex.DecodeString(digits)
-	l.Revision, _ = strconv.ParseUint(revision, 10, 62)
-	copy(l.Hash[:], hash)
-	return l, err == nil && l.Revision != 0 && formatLink(l) == text
+func parseLink(text string) (l reference.Link, ok bool) {
+	encoded, err := base64.RawURLEncoding.DecodeString(text)
+	r := wire.NewReader(encoded)
+	l.Read(r)
+	return l, err == nil && r.Done() == nil && l.Revision != 0
 }
 
-func parseHistoryQuery(raw string) (options client.HistoryOptions, asJSON, ok bool) {
-	query, err := url.ParseQuery(raw)
+func parseHistoryQuery(r *http.Request) (options client.HistoryOptions, asJSON bool, problem *Problem) {
+	query, problem := front.Query(r, "limit", "from", "format")
 	for name, values := range query {
-		switch ok = false; name {
+		var ok bool
+		switch name {
 		case "limit":
 			options.Limit, _ = strconv.Atoi(values[0])
 			ok = options.Limit >= 1 && options.Limit <= evidence.MaxPage
 		case "from":
 			options.From, ok = parseLink(values[0])
 		case "format":
-			asJSON, ok = true, values[0] == "json"
+			ok = values[0] == "json"
 		}
-		if !ok || len(values) > 1 {
-			return options, false, false
+		if !ok {
+			problem = errHistoryQuery
 		}
 	}
-	return options, asJSON, err == nil
+	return options, query.Has("format"), problem
 }
 
 // fetchHistory counts a long page towards its caller's share before fetching it. Most are short, and need no more than any call.
@@ -79,33 +77,18 @@ func (g *Gateway) fetchHistory(ctx context.Context, w http.ResponseWriter, key [
 	return g.client.History(ctx, key, options)
 }
 
-func (g *Gateway) serveHistory(w http.ResponseWriter, r *http.Request, key string) {
-	if r.Method != http.MethodGet && r.Method != http.MethodHead {
-		w.Header().Set("Allow", "GET, HEAD")
-		fail(w, http.StatusMethodNotAllowed, Invalid, "a history can only be read: PUT or DELETE "+KeyPath+"{key} adds to it")
-		return
-	}
-	options, asJSON, ok := parseHistoryQuery(r.URL.RawQuery)
-	problem := check(client.Op{Key: []byte(key)})
-	if problem == nil && (!ok || r.URL.ForceQuery) {
-		problem = errHistoryQuery
-	}
-	if options.Confirm, ok = front.Wish(r.Header.Values(ConfirmHeader)); !ok {
-		problem = errConfirm
-	}
-	if problem != nil {
-		sendProblem(w, problem)
-		return
+func (g *Gateway) serveHistory(w http.ResponseWriter, r *http.Request, key []byte) *Problem {
+	options, asJSON, problem := parseHistoryQuery(r)
+	if problem = cmp.Or(check(client.Op{Key: key}), problem); problem != nil {
+		return problem
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), g.cfg.Timeout)
 	defer cancel()
-	history, err := g.fetchHistory(ctx, w, []byte(key), options)
+	history, err := g.fetchHistory(ctx, w, key, options)
 	if errors.Is(err, client.ErrNotKept) {
-		fail(w, http.StatusNotFound, Absent, "no replica that answers keeps the versions from there back: they have expired, unless `ledgerwatch status` shows servers that are unreachable or recovering")
-		return
+		return errExpired
 	} else if err != nil {
-		sendProblem(w, explain(client.Get, err))
-		return
+		return explain(client.Get, false, err)
 	}
 	page := Page{Writes: []evidence.SignedWrite{}}
 	if next := history.Next(); next.Revision != 0 {
@@ -113,27 +96,10 @@ func (g *Gateway) serveHistory(w http.ResponseWriter, r *http.Request, key strin
 		w.Header().Set(NextHeader, page.Next)
 	}
 	if !asJSON {
-		front.Send(w, "application/octet-stream", evidence.File(g.charter(), history))
-		return
+		return send(w, "application/octet-stream", evidence.File(g.charter(), history))
 	}
 	for _, v := range history.Versions {
 		page.Writes = append(page.Writes, evidence.Show(g.charter(), v))
 	}
-	front.SendJSON(w, http.StatusOK, page)
-}
-
-func (g *Gateway) serveDiscarded(w http.ResponseWriter, r *http.Request) {
-	c := g.charter()
-	i := slices.IndexFunc(c.Servers(), func(id charter.ID) bool { return Label(c, id) == r.PathValue("server") })
-	if i < 0 {
-		fail(w, http.StatusNotFound, Absent, "there is no such server: GET /v1/status names them")
-		return
-	}
-	ctx, cancel := context.WithTimeout(r.Context(), g.cfg.Timeout)
-	defer cancel()
-	if discards, err := g.client.Discarded(ctx, c.Servers()[i]); err != nil {
-		sendProblem(w, explain(client.Get, err))
-	} else {
-		front.SendJSON(w, http.StatusOK, discards)
-	}
+	return sendJSON(w, page)
 }

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -8,15 +9,15 @@ import (
 	"quayside.example/ledgerwatch/internal/keyfile"
 )
 
-// Current returns the charter with every amendment and move that a reachable server
+// Current returns the charter with every amendment that a reachable councillor
 // knows. Directory.Charter stays as it was when the lab started.
 func (u *Union) Current(ctx context.Context) *charter.Charter {
 	u.observer.CatchUp(ctx)
 	return u.observer.Charter()
 }
 
-// Amend has every firm sign an amendment, rewrites the charter's file, and returns once
-// every reachable server has adopted it.
+// Amend has every firm sign an amendment and the council certify it, and rewrites the charter's file.
+// It returns once every reachable server has adopted it.
 // Partitions and delays know nothing of the members that it adds.
 func (u *Union) Amend(ctx context.Context, changes ...charter.Change) error {
 	c := u.Current(ctx)
@@ -33,19 +34,16 @@ func (u *Union) Amend(ctx context.Context, changes ...charter.Change) error {
 			return err
 		}
 	}
-	c, err := c.Adopt(a)
-	if err != nil {
+	if err := u.observer.Publish(ctx, a.Encode()); err != nil {
 		return err
 	}
+	c = u.observer.Charter()
 	if err := replaceFile(u.CharterFile(), c.File(), 0o644); err != nil {
-		return err
-	}
-	if err := u.observer.Learn(c); err != nil {
 		return err
 	}
 	return u.Await(ctx, func() error {
 		for _, s := range u.Status(ctx).Servers {
-			if s.Reachable && s.Charter != c.Hash() && c.Member(s.ID).Standing != charter.Evicted {
+			if s.Reachable && s.Charter < a.Number && c.Member(s.ID).Standing != charter.Evicted {
 				return fmt.Errorf("%s has not adopted amendment %d", s.Name, a.Number)
 			}
 		}
@@ -53,27 +51,30 @@ func (u *Union) Amend(ctx context.Context, changes ...charter.Change) error {
 	})
 }
 
-// Enrol completes a change that adds a member or rotates a key, with a new key and
-// for a server a new address on loopback, makes it, and starts the server. It returns
-// the name by which the lab knows the new member.
+// Enrol completes a change that adds a server or client or rotates any member's key, with a new key and, but for a client, a new
+// address on loopback. It makes the change, and starts the server or councillor. It returns the name by which the lab knows the new member.
 func (u *Union) Enrol(ctx context.Context, change charter.Change) (name string, err error) {
-	key := keyfile.Generate()
-	change.Key = key.Public().String()
-	if old := u.Current(ctx).Named(change.Name); change.Kind == charter.AddServer || old != nil && old.Server {
-		if change.Address, err = u.NewAddress(); err != nil {
-			return "", err
-		}
+	c, role := u.Current(ctx), charter.Client
+	if old := c.Named(change.Name); old != nil {
+		role = old.Role
+	} else if change.Kind == charter.AddServer {
+		role = charter.Server
+	}
+	name = NextName(c, change.Name)
+	if change.Key, err = u.newKey(name, role); err != nil {
+		return "", err
+	}
+	if role == charter.Client {
+		return name, u.Amend(ctx, change)
+	}
+	if change.Address, err = u.NewAddress(); err != nil {
+		return "", err
 	}
 	if err := u.Amend(ctx, change); err != nil {
 		return "", err
 	}
-	c := u.Current(ctx)
-	m := c.Named(change.Name)
-	name = labName(c, m)
-	if err := keyfile.Write(u.KeyFile(name), key); err != nil || !m.Server {
-		return name, err
-	}
-	return name, u.StartEnrolled(ctx, c, m)
+	c = u.Current(ctx)
+	return name, u.StartEnrolled(ctx, c, c.Named(change.Name))
 }
 
 // NewAddress returns an address on loopback for a server that is to be enrolled.
@@ -82,7 +83,7 @@ func (u *Union) NewAddress() (string, error) {
 	return onLoopback(port), err
 }
 
-// StartEnrolled starts a server that an amendment has added. The charter's file must name it, and its key file exist.
+// StartEnrolled starts a server or councillor that an amendment has added. The charter's file must name it, and its key exist.
 func (u *Union) StartEnrolled(ctx context.Context, c *charter.Charter, m *charter.Member) error {
 	program, err := u.Program(ctx, "ledgerwatch")
 	if err != nil {
@@ -93,15 +94,24 @@ func (u *Union) StartEnrolled(ctx context.Context, c *charter.Charter, m *charte
 	if u.ctx.Err() != nil {
 		return errClosed
 	}
-	n := u.newNode(c, m, program, "serve")
-	n.procs = u.servers[0].procs
+	peers, command := &u.servers, "serve"
+	if m.Role == charter.Councillor {
+		peers, command = &u.councillors, "council"
+	}
+	n := u.newNode(c, m, program, command)
+	n.procs = cmp.Or(n.procs, u.servers[0].procs)
 	if err := u.launch(n); err != nil {
 		return err
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.servers = append(u.servers, n)
+	*peers = append(*peers, n)
 	return u.publish()
+}
+
+// NextName returns the name by which the lab will know the next member to be enrolled.
+func NextName(c *charter.Charter, name string) string {
+	return labName(c, &charter.Member{ID: charter.ID(len(membersOf(c)) + 1), Name: name})
 }
 
 // labName names a member's process and files. After a rotation two members have one

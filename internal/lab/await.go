@@ -15,7 +15,7 @@ const (
 	remindEvery  = 10 * time.Second // of what a long wait is for
 )
 
-// Status asks every server for its status now, whatever partition is in force.
+// Status asks every server and councillor for its status now, whatever partition is in force.
 func (u *Union) Status(ctx context.Context) client.Status {
 	ctx, cancel := context.WithTimeout(ctx, pollPatience)
 	defer cancel()
@@ -47,32 +47,44 @@ func (u *Union) Await(ctx context.Context, check func() error) error {
 	}
 }
 
-// AwaitServing returns once the union is [Directory.Serving].
+// AwaitServing returns once the union is [Serving].
 func (u *Union) AwaitServing(ctx context.Context) error {
-	return u.Await(ctx, func() error { return u.Serving(u.Status(ctx)) })
+	return u.Await(ctx, func() error { return Serving(u.observer.Charter(), u.Status(ctx)) })
 }
 
-// Serving returns nil if every shard has a leader that serves, and every server
-// that is not exposed answers and has all its join grants.
-func (d *Directory) Serving(status client.Status) error {
-	leads := 0
-	for _, s := range status.Servers {
-		switch {
-		case s.State == "exposed":
-		case !s.Reachable:
-			return fmt.Errorf("%s does not answer", s.Name)
-		case s.Waiting > 0:
-			return fmt.Errorf("%s lacks join grants for %d shards", s.Name, s.Waiting)
-		default:
-			leads += s.Leads
+// Serving returns nil if every shard serves, every server that is not evicted answers and has started, and every councillor votes.
+func Serving(c *charter.Charter, status client.Status) error {
+	for _, s := range status.Councillors {
+		if !s.Voting {
+			return fmt.Errorf("%s does not vote", s.Name)
 		}
 	}
-	return d.allLed(leads)
+	for _, s := range status.Servers {
+		switch m := c.Member(s.ID); {
+		case m != nil && m.Standing == charter.Evicted:
+		case !s.Reachable:
+			return fmt.Errorf("%s does not answer", s.Name)
+		case s.Starting:
+			return fmt.Errorf("%s is still starting", s.Name)
+		}
+	}
+	if stopped := status.Stopped(); len(stopped) > 0 {
+		return fmt.Errorf("%d shards do not serve, such as shard %d: %s", len(stopped), stopped[0].Shard, stopped[0].Reason)
+	}
+	return nil
 }
 
-func (d *Directory) allLed(leads int) error {
-	if leads != d.Charter.Shards() {
-		return fmt.Errorf("there are %d leaders for %d shards", leads, d.Charter.Shards())
+// AtHome returns nil if every shard serves, with the servers and the leader that the charter gives it, all of them full.
+func AtHome(status client.Status) error {
+	for _, s := range status.Shards {
+		switch {
+		case !s.Serving:
+			return fmt.Errorf("shard %d does not serve: %s", s.Shard, s.Reason)
+		case !s.AtHome:
+			return fmt.Errorf("shard %d is held by %v, which is not its home", s.Shard, s.Members)
+		case len(s.StandIns)+len(s.Filling) > 0:
+			return fmt.Errorf("in shard %d, %v lack the records and %v are filling", s.Shard, s.StandIns, s.Filling)
+		}
 	}
 	return nil
 }
@@ -86,7 +98,10 @@ func (u *Union) awaitGateways(ctx context.Context) error {
 				leads += s.Leads
 			}
 		}
-		return u.allLed(leads)
+		if leads != u.Charter.Shards() {
+			return fmt.Errorf("%d of %d shards serve", leads, u.Charter.Shards())
+		}
+		return nil
 	})
 }
 
@@ -103,25 +118,18 @@ func (u *Union) AwaitViews(ctx context.Context, check func(View) error) error {
 // AwaitVacated returns once a server has no seat left.
 func (u *Union) AwaitVacated(ctx context.Context, server charter.ID) error {
 	return u.Await(ctx, func() error {
-		c := u.Current(ctx)
-		if shards := c.ShardsOf(server); len(shards) > 0 {
-			return fmt.Errorf("%s still holds shards %v", c.Member(server).Name, shards)
+		for _, s := range u.Status(ctx).Servers {
+			if s.ID == server && s.Seats > 0 {
+				return fmt.Errorf("%s still has a seat in %d shards", s.Name, s.Seats)
+			}
 		}
 		return nil
 	})
 }
 
-// AwaitHome returns once every seat is where the charter wants it.
+// AwaitHome returns once the union is [AtHome].
 func (u *Union) AwaitHome(ctx context.Context) error {
-	return u.Await(ctx, func() error {
-		c := u.Current(ctx)
-		for shard := range charter.Shard(c.Shards()) {
-			if c.Seats(shard) != c.Home(shard) {
-				return fmt.Errorf("shard %d is held by %v, and belongs with %v", shard, c.Seats(shard), c.Home(shard))
-			}
-		}
-		return nil
-	})
+	return u.Await(ctx, func() error { return AtHome(u.Status(ctx)) })
 }
 
 // Sleep waits for so long, or returns the error of a context that ends first.

@@ -17,7 +17,7 @@ import (
 // A Fault is an order from another process to a running lab.
 type Fault struct {
 	Action    string   // kill, stop, start, pause, resume, partition, heal or rogue
-	Server    string   // or a gateway; for all but partition and heal
+	Server    string   // or a councillor or gateway; for all but partition and heal
 	Names     []string // for partition
 	OneWay    bool     // for partition
 	Behaviour string   // for rogue

@@ -7,17 +7,20 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/council"
 	"quayside.example/ledgerwatch/internal/keyfile"
 )
 
 // Members that are neither servers (s1, s2, …) nor load clients (c1, c2, …).
 const (
-	gatewayPrefix = "gateway-" // and then its firm's name
+	councillorPrefix = "council-" // and then its firm's name
+	gatewayPrefix    = "gateway-" // and then its firm's name
 	// Observer is the client with which the lab looks at its union. No partition
 	// or delay applies to it.
 	Observer = "observer"
@@ -25,6 +28,9 @@ const (
 
 // GatewayOf returns the name of a firm's gateway.
 func GatewayOf(firm string) string { return gatewayPrefix + firm }
+
+// CouncillorOf returns the name of a firm's councillor.
+func CouncillorOf(firm string) string { return councillorPrefix + firm }
 
 // A Directory holds everything about one union. Until the union first runs it
 // holds only the charter and the keys, and may be copied to other hosts.
@@ -55,16 +61,26 @@ func OpenDirectory(path string) (*Directory, error) {
 // CharterFile returns the path of the signed charter.
 func (d *Directory) CharterFile() string { return filepath.Join(d.Path, "charter.json") }
 
-// KeyFile returns the path of a firm's or member's private key.
+// KeyFile returns the path of a firm's, server's or client's private key. A councillor's is in its [Directory.DataDir].
 func (d *Directory) KeyFile(name string) string { return filepath.Join(d.Path, "keys", name+".key") }
 
-// DataDir returns the path of a server's or gateway's disk.
+// DataDir returns the path of a server's, councillor's or gateway's disk.
 func (d *Directory) DataDir(name string) string { return filepath.Join(d.Path, "data", name) }
 
-// runDir stands for the machines' /run, where servers keep what must not be copied with their disks.
-func (d *Directory) runDir() string { return filepath.Join(d.Path, "run") }
+// newKey makes a key where a member of that role keeps it, and returns its public half.
+func (d *Directory) newKey(name string, role charter.Role) (string, error) {
+	if role == charter.Councillor {
+		public, err := council.Init(d.DataDir(name))
+		if err != nil {
+			return "", err
+		}
+		return public.String(), nil
+	}
+	key := keyfile.Generate()
+	return key.Public().String(), keyfile.Write(d.KeyFile(name), key)
+}
 
-// LogFile returns the path of what a server or gateway printed, in all its runs.
+// LogFile returns the path of what a server, councillor or gateway printed, in all its runs.
 func (d *Directory) LogFile(name string) string { return filepath.Join(d.Path, "logs", name+".log") }
 
 // RoutesFile returns the path of the file that says where a member dials.
@@ -90,7 +106,17 @@ func (d *Directory) LoadClients() []string {
 // partitions and delays. It has no Dir, and logs nothing.
 func (d *Directory) ClientConfig(name string) (client.Config, error) {
 	key, err := keyfile.Read(d.KeyFile(name))
-	return client.Config{Charter: d.Charter, Key: key, Routes: d.RoutesFile(name), Logger: slog.New(slog.DiscardHandler)}, err
+	cfg := client.Config{Charter: d.Charter, Key: key, Logger: slog.New(slog.DiscardHandler)}
+	if d.hasRoutes(name) {
+		cfg.Routes = d.RoutesFile(name)
+	}
+	return cfg, err
+}
+
+// hasRoutes is false for the observer, for a member that was enrolled since the lab started, and where no lab runs.
+func (d *Directory) hasRoutes(name string) bool {
+	_, err := os.Stat(d.RoutesFile(name))
+	return err == nil
 }
 
 // OpenClient opens a client with [Directory.ClientConfig]. The caller closes it.
@@ -102,13 +128,18 @@ func (d *Directory) OpenClient(name string) (*client.Client, error) {
 	return client.Open(cfg)
 }
 
-// members returns the servers, and then the clients.
-func (d *Directory) members() []*charter.Member {
+// membersOf returns every member that a charter has ever had.
+func membersOf(c *charter.Charter) []*charter.Member {
 	var all []*charter.Member
-	for id := charter.ID(1); d.Charter.Member(id) != nil; id++ {
-		all = append(all, d.Charter.Member(id))
+	for id := charter.ID(1); c.Member(id) != nil; id++ {
+		all = append(all, c.Member(id))
 	}
 	return all
+}
+
+// listeners returns the servers, and then the councillors.
+func (d *Directory) listeners() []charter.ID {
+	return slices.Concat(d.Charter.Servers(), d.Charter.Councillors())
 }
 
 // replaceFile writes a file so that no reader sees half of it.

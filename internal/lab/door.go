@@ -15,7 +15,7 @@ import (
 
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/evidence"
-	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -82,17 +82,20 @@ func (d Door) result(op client.Op, response *http.Response, body []byte) (*clien
 	if !ok {
 		return nil, errors.Join(errors.New("the response has no receipt"), err)
 	}
-	reply, err := replica.ParseReply(receipt.Entry)
+	reply, err := reference.ParseResult(receipt.Result)
 	if err != nil {
 		return nil, err
 	}
 	tag, _ := strconv.ParseUint(strings.Trim(response.Header.Get("ETag"), `"`), 10, 64) // 0 if absent
-	r := &client.Result{Conflict: response.StatusCode == http.StatusPreconditionFailed, Revision: tag, Index: reply.Index}
+	r := &client.Result{Conflict: response.StatusCode == http.StatusPreconditionFailed, Revision: tag, Index: uint64(reply.Clock)}
 	switch done := response.StatusCode == http.StatusOK; {
 	case done && op.Kind == client.Get:
 		r.Value = body
 	case done:
-		r.Revision, r.Index = reply.Record.Revision, tag
+		r.Revision, r.Changed = reply.Before, reply.Changed()
+		if r.Changed {
+			r.Index = tag
+		}
 	}
 	r.Found = r.Revision != 0
 	return r, nil

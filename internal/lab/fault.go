@@ -7,10 +7,11 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
+
+	"quayside.example/ledgerwatch/charter"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 
 var errClosed = errors.New("the union has stopped: start it again with `ledgerwatch-lab up`")
 
-// Kill crashes a server or gateway with SIGKILL, and returns once it is gone. Its disk may
+// Kill crashes a server, councillor or gateway with SIGKILL, and returns once it is gone. Its disk may
 // then be wiped or restored with ordinary file commands.
 func (u *Union) Kill(server string) error {
 	return u.faultOn(server, func(n *node) error {
@@ -29,7 +30,7 @@ func (u *Union) Kill(server string) error {
 	})
 }
 
-// Wipe kills a server or gateway, and removes its disk.
+// Wipe kills a server, councillor or gateway, and removes its disk.
 func (u *Union) Wipe(server string) error {
 	if err := u.Kill(server); err != nil {
 		return err
@@ -37,7 +38,7 @@ func (u *Union) Wipe(server string) error {
 	return os.RemoveAll(u.DataDir(server))
 }
 
-// Stop stops a server or gateway as an operator would, and returns once it is gone.
+// Stop stops a server, councillor or gateway as an operator would, and returns once it is gone.
 func (u *Union) Stop(server string) error {
 	return u.faultOn(server, func(n *node) error {
 		n.run.stop()
@@ -45,7 +46,7 @@ func (u *Union) Stop(server string) error {
 	})
 }
 
-// Start starts a server or gateway unless it is running, and returns once it listens.
+// Start starts a server, councillor or gateway unless it is running, and returns once it listens.
 func (u *Union) Start(server string) error {
 	return u.faultOn(server, func(n *node) error {
 		switch n.state() {
@@ -60,7 +61,7 @@ func (u *Union) Start(server string) error {
 	})
 }
 
-// Replace stops a server or gateway as an operator would, and starts another program in its place.
+// Replace stops a server, councillor or gateway as an operator would, and starts another program in its place.
 func (u *Union) Replace(server, program string) error {
 	err := u.faultOn(server, func(n *node) error {
 		n.run.stop()
@@ -98,7 +99,7 @@ func each(servers []string, do func(server string) error) error {
 	return nil
 }
 
-// Pause freezes a server or gateway with SIGSTOP. Its connections stay open.
+// Pause freezes a server, councillor or gateway with SIGSTOP. Its connections stay open.
 func (u *Union) Pause(server string) error { return u.freeze(server, true) }
 
 // Resume undoes Pause.
@@ -126,8 +127,8 @@ func (u *Union) setPaused(n *node, paused bool) error {
 	return u.publish()
 }
 
-// A Cut cuts the named servers, clients and firms off from the rest. A firm takes
-// its gateway and its load clients with it.
+// A Cut cuts the named servers, councillors, clients and firms off from the rest. A firm takes
+// its councillor, its gateway and its load clients with it.
 type Cut struct {
 	Names  []string
 	OneWay bool // the named servers still hear the other servers: only what they send is lost
@@ -199,7 +200,7 @@ func (u *Union) fault(do func() error) error {
 
 func (u *Union) faultOn(server string, do func(*node) error) error {
 	u.mu.Lock()
-	nodes := slices.Concat(u.servers, u.gateways)
+	nodes := u.nodes()
 	u.mu.Unlock()
 	for _, n := range nodes {
 		if n.name == server {
@@ -208,10 +209,10 @@ func (u *Union) faultOn(server string, do func(*node) error) error {
 			return u.fault(func() error { return do(n) })
 		}
 	}
-	if m := u.Charter.Named(server); m != nil && m.Server {
+	if m := u.Charter.Named(server); m != nil && m.Role != charter.Client {
 		return fmt.Errorf("%s runs on %s: give the command there", server, hostOf(m.Address))
 	}
-	return fmt.Errorf("nothing named %q runs here: choose from s1 to s%d, or a gateway such as gateway-f1", server, len(u.Charter.Servers()))
+	return fmt.Errorf("nothing named %q runs here: choose from s1 to s%d, a councillor such as council-f1, or a gateway such as gateway-f1", server, len(u.Charter.Servers()))
 }
 
 // awaitListening returns once a node accepts connections.

@@ -10,17 +10,14 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"quayside.example/ledgerwatch/client"
 )
 
 var web = &http.Client{Timeout: 30 * time.Second}
 
 // A View is the union as one gateway sees it.
 type View struct {
-	Servers  []ServerView
-	Rules    int
-	Receipts int `json:"unconfirmed_receipts"`
+	Servers []ServerView
+	Rules   int
 }
 
 // A ServerView is one server in a View.
@@ -47,14 +44,6 @@ func (v View) Trusts(excused ...string) error {
 		}
 	}
 	return nil
-}
-
-// ViewOf returns the servers as a client sees them.
-func ViewOf(status client.Status) (v View) {
-	for _, s := range status.Servers {
-		v.Servers = append(v.Servers, ServerView{s.Name, s.State, s.Leads})
-	}
-	return v
 }
 
 // Call makes an HTTP request of the gateway, and returns the body of a success.
@@ -91,9 +80,12 @@ func CheckViews(ctx context.Context, gateways []Gateway, check func(View) error)
 	return nil
 }
 
+// Evidence is a line in a gateway's list of evidence.
+type Evidence struct{ ID, Kind, Server string }
+
 // Evidence returns the gateway's list of evidence.
-func (g Gateway) Evidence(ctx context.Context) ([]client.Evidence, error) {
-	return fetch[[]client.Evidence](ctx, g, "/v1/evidence")
+func (g Gateway) Evidence(ctx context.Context) ([]Evidence, error) {
+	return fetch[[]Evidence](ctx, g, "/v1/evidence")
 }
 
 // EvidenceFile returns the file with an ID from that list.

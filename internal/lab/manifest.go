@@ -12,12 +12,13 @@ import (
 // appears once every shard serves, and goes when the lab ends, even by SIGKILL.
 // After a power cut it stays until the next lab starts.
 type Manifest struct {
-	Charter  string    `json:"charter"`
-	Servers  []Server  `json:"servers"`
-	Gateways []Gateway `json:"gateways"`
+	Charter     string    `json:"charter"`
+	Servers     []Server  `json:"servers"`
+	Councillors []Server  `json:"councillors"`
+	Gateways    []Gateway `json:"gateways"`
 }
 
-// A Server is a server's line in the manifest.
+// A Server is a server's or councillor's line in the manifest.
 type Server struct {
 	Name string `json:"name"`
 	Firm string `json:"firm"`
@@ -77,16 +78,21 @@ func (u *Union) Manifest() Manifest {
 }
 
 func (u *Union) manifest() Manifest {
-	m := Manifest{Charter: u.CharterFile(), Gateways: []Gateway{}}
-	for _, n := range u.servers {
-		m.Servers = append(m.Servers, Server{Name: n.name, Firm: n.firm, PID: n.run.cmd.Process.Pid, State: n.state(),
-			Data: u.DataDir(n.name), Log: u.LogFile(n.name), Address: n.address, Pprof: n.pprof, Rogue: n.rogue})
-	}
+	m := Manifest{Charter: u.CharterFile(), Servers: u.linesOf(u.servers), Councillors: u.linesOf(u.councillors), Gateways: []Gateway{}}
 	for _, n := range u.gateways {
 		m.Gateways = append(m.Gateways, Gateway{Firm: n.firm, PID: n.run.cmd.Process.Pid, State: n.state(),
 			Etcd: n.etcd, HTTP: n.address, Log: u.LogFile(n.name)})
 	}
 	return m
+}
+
+func (u *Union) linesOf(nodes []*node) []Server {
+	lines := make([]Server, len(nodes))
+	for i, n := range nodes {
+		lines[i] = Server{Name: n.name, Firm: n.firm, PID: n.run.cmd.Process.Pid, State: n.state(),
+			Data: u.DataDir(n.name), Log: u.LogFile(n.name), Address: n.address, Pprof: n.pprof, Rogue: n.rogue}
+	}
+	return lines
 }
 
 // publish rewrites lab.json, if it is due to exist. The caller holds u.mu.

@@ -19,7 +19,7 @@ const routesSettle = 350 * time.Millisecond
 // serversPerHole keeps the dials to one address fewer than a kernel has ports for.
 const serversPerHole = 8
 
-// A network decides where each member dials each server: the server itself, a
+// A network decides where each member dials each server and councillor: that one itself, a
 // relay that delays, or a black hole.
 type network struct {
 	dir     *Directory
@@ -36,7 +36,7 @@ type cut struct {
 
 func newNetwork(ctx context.Context, dir *Directory, rtt time.Duration) (n *network, err error) {
 	n = &network{dir: dir, relays: map[charter.ID]string{}}
-	for range len(dir.Charter.Servers())/serversPerHole + 1 {
+	for range len(dir.listeners())/serversPerHole + 1 {
 		hole, err := blackHole(ctx)
 		if err != nil {
 			return nil, err
@@ -44,7 +44,7 @@ func newNetwork(ctx context.Context, dir *Directory, rtt time.Duration) (n *netw
 		n.holes = append(n.holes, hole)
 	}
 	if rtt > 0 {
-		for _, id := range dir.Charter.Servers() {
+		for _, id := range dir.listeners() {
 			server := dir.Charter.Member(id).Address
 			if n.relays[id], err = listen(ctx, func(c net.Conn) { relay(c, server, rtt) }); err != nil {
 				return nil, err
@@ -61,38 +61,38 @@ func newCut(dir *Directory, names []string, oneWay bool) (cut, error) {
 	c := cut{inside: map[charter.ID]bool{}, oneWay: oneWay}
 	for _, name := range names {
 		known := false
-		for _, m := range dir.members() {
+		for _, m := range membersOf(dir.Charter) {
 			if m.Name == name || dir.Charter.FirmName(m.Firm) == name {
 				c.inside[m.ID], known = true, true
 			}
 		}
 		if !known {
-			return cut{}, fmt.Errorf("the union has nobody named %q: name servers (s1), firms (f1) or clients (c1)", name)
+			return cut{}, fmt.Errorf("the union has nobody named %q: name servers (s1), councillors (council-f1), firms (f1) or clients (c1)", name)
 		}
 	}
 	return c, nil
 }
 
-// severs reports whether from cannot dial the server to. Servers send only on
+// severs reports whether from cannot dial to. Servers and councillors send only on
 // connections that they dialled, so each direction can be cut alone. A client
 // has one connection for both, which is useless if either is cut.
 func (c cut) severs(from, to *charter.Member) bool {
 	if c.inside[from.ID] == c.inside[to.ID] {
 		return false
 	}
-	return !c.oneWay || c.inside[from.ID] || !from.Server
+	return !c.oneWay || c.inside[from.ID] || from.Role == charter.Client
 }
 
 // apply rewrites every member's routes.
 func (n *network) apply(cuts ...cut) error {
 	n.writing.Lock()
 	defer n.writing.Unlock()
-	for _, from := range n.dir.members() {
+	for _, from := range membersOf(n.dir.Charter) {
 		if from.Name == Observer {
 			continue
 		}
 		routes := map[string]string{}
-		for _, id := range n.dir.Charter.Servers() {
+		for _, id := range n.dir.listeners() {
 			to := n.dir.Charter.Member(id)
 			if slices.ContainsFunc(cuts, func(c cut) bool { return c.severs(from, to) }) {
 				routes[to.Name] = n.hole(id)

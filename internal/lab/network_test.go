@@ -24,9 +24,11 @@ func TestRoutes(t *testing.T) {
 	}{
 		{want: map[[2]string]string{{"s1", "s2"}: "direct", {"c1", "s2"}: "direct"}},
 		{rtt: time.Millisecond, names: []string{"s3"}, want: map[[2]string]string{
-			{"s1", "s2"}: "relay", {"s1", "s5"}: "direct", {"c1", "s1"}: "direct", {"c2", "s1"}: "relay", {"s7", "s3"}: "hole", {"gateway-f3", "s3"}: "hole"}},
+			{"s1", "s2"}: "relay", {"s1", "s5"}: "direct", {"c1", "s1"}: "direct", {"c2", "s1"}: "relay", {"s7", "s3"}: "hole", {"gateway-f3", "s3"}: "hole",
+			{"s1", "council-f1"}: "direct", {"council-f2", "council-f1"}: "relay", {"council-f3", "s3"}: "hole"}},
 		{names: []string{"f1", "s2"}, want: map[[2]string]string{
 			{"s1", "s2"}: "direct", {"s5", "s3"}: "hole", {"s3", "s5"}: "hole", {"s3", "s4"}: "direct",
+			{"council-f1", "council-f2"}: "hole", {"s3", "council-f1"}: "hole", {"s5", "council-f1"}: "direct",
 			{"gateway-f1", "s5"}: "direct", {"gateway-f1", "s3"}: "hole", {"c5", "s3"}: "hole", {"c2", "s2"}: "hole", {Observer, "s3"}: "direct"}},
 		{names: []string{"s1"}, oneWay: true, want: map[[2]string]string{{"s1", "s2"}: "hole", {"s2", "s1"}: "direct", {"c2", "s1"}: "hole"}},
 	} {

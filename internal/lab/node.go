@@ -12,7 +12,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 )
 
-// A node is a server or gateway on this host, through all its runs.
+// A node is a server, councillor or gateway on this host, through all its runs.
 type node struct {
 	name, firm string
 	address    string // a server's, or a gateway's for HTTP
@@ -30,12 +30,21 @@ type node struct {
 
 func (u *Union) newNode(c *charter.Charter, m *charter.Member, command ...string) *node {
 	name := labName(c, m)
-	return &node{name: name, firm: c.FirmName(m.Firm), address: m.Address, command: append(command,
-		"--charter", u.CharterFile(), "--key", u.KeyFile(name), "--data", u.DataDir(name), "--routes", u.RoutesFile(m.Name))}
+	n := &node{name: name, firm: c.FirmName(m.Firm), address: m.Address}
+	n.command = append(command, "--charter", u.CharterFile(), "--data", u.DataDir(name))
+	if u.hasRoutes(m.Name) {
+		n.command = append(n.command, "--routes", u.RoutesFile(m.Name))
+	}
+	if m.Role == charter.Councillor {
+		n.procs = councillorProcs
+	} else {
+		n.command = append(n.command, "--key", u.KeyFile(name))
+	}
+	return n
 }
 
 // stagger waits for the turn of one of many launches. Hundreds of servers that start
-// and hold their elections at once would swamp the machine.
+// and open their epochs at once would swamp the machine.
 func stagger(ctx context.Context, turn int) error {
 	const atOnce = 64
 	if turn < atOnce {
@@ -47,7 +56,7 @@ func stagger(ctx context.Context, turn int) error {
 // launch starts a new run of a node.
 func (u *Union) launch(n *node) error {
 	cmd := exec.Command(n.command[0], n.command[1:]...)
-	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", n.procs), "RUNTIME_DIRECTORY="+u.runDir())
+	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", n.procs))
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	run, err := spawn(cmd, u.LogFile(n.name), func(p *process) { u.ended(n, p) })

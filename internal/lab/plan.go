@@ -19,10 +19,10 @@ import (
 // takes the flags of `ledgerwatch serve`, and --orders.
 const RogueCommand = "serve-rogue"
 
-// gatewayProcs is about as many processors as a gateway can use.
-const gatewayProcs = 8
+// These are about as many processors as a gateway and a councillor can use.
+const gatewayProcs, councillorProcs = 8, 2
 
-// plan works out this host's nodes and their command lines, and prepares a new union's disks.
+// plan works out this host's nodes and their command lines.
 func (u *Union) plan(ctx context.Context, cfg Config) error {
 	hosts := u.Hosts()
 	host := cfg.Host
@@ -35,7 +35,7 @@ func (u *Union) plan(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("%q is not among the union's hosts (%s): say which of them this is with --host", host, strings.Join(hosts, ", "))
 	}
 	for _, name := range cfg.Rogues {
-		if m := u.Charter.Named(name); m == nil || !m.Server {
+		if m := u.Charter.Named(name); m == nil || m.Role != charter.Server {
 			return fmt.Errorf("the union has no server %q to be a rogue: choose from s1 to s%d", name, len(u.Charter.Servers()))
 		}
 	}
@@ -60,19 +60,35 @@ func (u *Union) plan(ctx context.Context, cfg Config) error {
 		if slices.Contains(cfg.Rogues, m.Name) {
 			command = []string{rogueProgram, RogueCommand, "--orders", u.OrdersFile(m.Name)}
 		}
-		if err := u.planServer(m, command, cfg.Pprof); err != nil {
+		n, err := u.planListener(m, command...)
+		if err != nil {
 			return err
 		}
+		u.servers = append(u.servers, n)
 		if i < u.Charter.Firms() { // a gateway lives beside its firm's first server
 			firms = append(firms, u.Charter.FirmName(m.Firm))
 		}
 	}
-	// Only now, or a gateway could pick a port that the charter gives to a server.
+	for _, id := range u.Charter.Councillors() {
+		if m := u.Charter.Member(id); hostOf(m.Address) == host {
+			n, err := u.planListener(m, program, "council")
+			if err != nil {
+				return err
+			}
+			u.councillors = append(u.councillors, n)
+		}
+	}
+	// Ports are picked only now that those in the charter are reserved.
 	for _, firm := range firms {
 		if err := u.planGateway(u.Charter.Named(GatewayOf(firm)), program); err != nil {
 			return err
 		}
 	}
+	return u.planSettings(cfg)
+}
+
+// planSettings gives the servers and gateways their shares of the machine, and the flags that cfg asks for.
+func (u *Union) planSettings(cfg Config) (err error) {
 	// Go's scheduler spins on idle processors, so many processes that each think
 	// they own the machine waste much of it. Twice a fair share allows for bursts.
 	cores := runtime.GOMAXPROCS(0)
@@ -91,32 +107,33 @@ func (u *Union) plan(ctx context.Context, cfg Config) error {
 		if cfg.MemoryMiB > 0 && !n.rogue {
 			n.command = append(n.command, "--memory-mib", fmt.Sprint(cfg.MemoryMiB))
 		}
+		if cfg.LogLevel != "" && !n.rogue {
+			n.command = append(n.command, "--log-level", cfg.LogLevel)
+		}
+		if cfg.Pprof && !n.rogue {
+			if n.pprof, err = u.NewAddress(); err != nil {
+				return err
+			}
+			n.command = append(n.command, "--pprof", n.pprof)
+		}
 	}
-	return u.initialise(ctx, program)
+	return nil
 }
 
-func (u *Union) planServer(m *charter.Member, command []string, pprof bool) error {
+// planListener plans a server or a councillor, and reserves its port.
+func (u *Union) planListener(m *charter.Member, command ...string) (*node, error) {
 	n := u.newNode(u.Charter, m, command...)
 	n.rogue = command[1] == RogueCommand
 	host, port, _ := net.SplitHostPort(m.Address) // the charter has checked it
 	number, _ := strconv.Atoi(port)
 	if err := u.ports.reserve(number); err != nil {
-		return fmt.Errorf("the charter gives %s port %s, which is taken (%w): stop whatever uses it, or choose another directory", m.Name, port, err)
+		return nil, fmt.Errorf("the charter gives %s port %s, which is taken (%w): stop whatever uses it, or choose another directory", m.Name, port, err)
 	}
 	if _, err := netip.ParseAddr(host); err != nil && host != "localhost" {
 		// A machine often resolves its own name to an address that no other can reach.
 		n.command = append(n.command, "--listen", ":"+port)
 	}
-	if pprof && !n.rogue {
-		number, err := u.ports.pick()
-		if err != nil {
-			return err
-		}
-		n.pprof = onLoopback(number)
-		n.command = append(n.command, "--pprof", n.pprof)
-	}
-	u.servers = append(u.servers, n)
-	return nil
+	return n, nil
 }
 
 func (u *Union) planGateway(m *charter.Member, program string) error {

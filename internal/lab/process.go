@@ -16,7 +16,7 @@ import (
 // stopPatience is how long a process gets to stop cleanly.
 const stopPatience = 10 * time.Second
 
-// A process is one run of a server or gateway.
+// A process is one run of a node.
 type process struct {
 	cmd    *exec.Cmd
 	doomed atomic.Bool // the lab has told it to end

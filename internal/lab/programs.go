@@ -12,8 +12,6 @@ import (
 	"strings"
 	"sync"
 	"syscall"
-
-	"quayside.example/ledgerwatch/chain"
 )
 
 const commands = "quayside.example/ledgerwatch/cmd/"
@@ -25,9 +23,6 @@ var built sync.Map
 // ledgerwatch-lab: the one beside the running program, or else one that it
 // builds from source and puts in the directory.
 func (d *Directory) Program(ctx context.Context, name string) (string, error) {
-	if !chain.Accountable {
-		return d.Unaccountable(ctx, name)
-	}
 	if self, err := os.Executable(); err == nil {
 		if path, err := exec.LookPath(filepath.Join(filepath.Dir(self), name)); err == nil {
 			return path, nil
@@ -68,17 +63,6 @@ func (d *Directory) Expect(ctx context.Context, want int, program string, args .
 	return said, err
 }
 
-// Unaccountable builds a program with accountability off (see [chain.Accountable]),
-// puts it in the directory and returns its path. A lab that is itself built so
-// runs no other kind.
-func (d *Directory) Unaccountable(ctx context.Context, name string) (string, error) {
-	path := filepath.Join(d.Path, "bin", name+"-unaccountable")
-	if err := build(ctx, name, "unaccountable", path); err != nil {
-		return "", fmt.Errorf("cannot build %s without accountability: run from the source tree, with Go installed\n%w", name, err)
-	}
-	return path, nil
-}
-
 // Previous returns the path of a program in the directory from. If that is empty, it builds the program
 // as it was before the newest rules, and puts it in the union's directory.
 func Previous(ctx context.Context, from, unionDir, name string) (string, error) {
@@ -107,7 +91,7 @@ func build(ctx context.Context, name, tags, path string) error {
 	if err != nil {
 		cache = filepath.Dir(path)
 	}
-	tree := sha256.Sum256([]byte(source + tags + os.Getenv("GOFLAGS")))
+	tree := sha256.Sum256([]byte(source + commands + tags + os.Getenv("GOFLAGS")))
 	cache = filepath.Join(cache, "ledgerwatch-lab", fmt.Sprintf("%x", tree[:8]))
 	held, err := lock(cache, true)
 	if err != nil {

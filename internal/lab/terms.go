@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/durable"
 	"quayside.example/ledgerwatch/internal/keyfile"
 	"quayside.example/ledgerwatch/keys"
 )
@@ -27,14 +28,14 @@ const (
 // Terms are what goes into a union's charter. A zero field means the default
 // in a new directory, and whatever the charter says in an old one.
 type Terms struct {
-	Firms, Servers, Shards, Scatter              int
-	Clients                                      int // identities for load, beside the gateways'
-	Retention, Grace, Patience, Absence, History time.Duration
-	// Hosts are the machines to which servers are dealt in turn. The default is
-	// this one, on loopback.
+	Firms, Servers, Shards, Scatter       int
+	Clients                               int // identities for load, beside the gateways'
+	Retention, Patience, Absence, History time.Duration
+	// Hosts are the machines to which servers are dealt in turn. A councillor is beside its firm's first server.
+	// The default is this one, on loopback.
 	Hosts []string
-	// Port is that of each host's first server, and the others follow it. The default
-	// is to pick ports that are free on this machine.
+	// Port is that of each host's first server, and its other servers and then its councillors follow it.
+	// The default is to pick ports that are free on this machine.
 	Port int
 }
 
@@ -70,15 +71,13 @@ func (t Terms) withDefaults() Terms {
 	t.Firms = cmp.Or(t.Firms, min(t.Servers, DefaultFirms))
 	t.Shards = cmp.Or(t.Shards, DefaultShards)
 	t.Clients = cmp.Or(t.Clients, DefaultClients)
-	t.Grace = cmp.Or(t.Grace, max(t.Retention, charter.DefaultGrace))
 	if len(t.Hosts) == 0 {
 		t.Hosts = []string{loopback}
 	}
 	return t
 }
 
-// found founds the union. The charter is written last, so a directory that has
-// one is complete.
+// found founds the union.
 func (t Terms) found(d *Directory, reserved *ports) error {
 	tooFew, tooMany := t.Firms < charter.MinFirms || t.Servers < t.Firms || t.Clients < 1, t.Servers > charter.MaxServers || t.Clients > charter.MaxClients
 	if tooFew || tooMany {
@@ -91,7 +90,7 @@ func (t Terms) found(d *Directory, reserved *ports) error {
 		return private[name].Public().String()
 	}
 	draft := &charter.Draft{Name: "Ledgerwatch lab", Shards: t.Shards, Scatter: t.Scatter, Limits: charter.DraftLimits{
-		Retention: charter.Duration(t.Retention), Grace: charter.Duration(t.Grace), Patience: charter.Duration(t.Patience),
+		Retention: charter.Duration(t.Retention), Patience: charter.Duration(t.Patience),
 		Absence: charter.Duration(t.Absence), History: charter.Duration(t.History),
 	}}
 	member := func(name string, turn int) charter.DraftMember {
@@ -104,16 +103,34 @@ func (t Terms) found(d *Directory, reserved *ports) error {
 		draft.Clients = append(draft.Clients, member(gatewayPrefix+name, i))
 		signers = append(signers, private[name])
 	}
-	for i := range t.Servers {
-		port, err := t.Port+i/len(t.Hosts), error(nil)
+	taken := map[string]int{} // ports, by host
+	listening := func(m charter.DraftMember, turn int) (_ charter.DraftMember, err error) {
+		host := t.Hosts[turn%len(t.Hosts)]
+		port := t.Port + taken[host]
+		taken[host]++
 		if t.Port == 0 {
-			if port, err = reserved.pick(); err != nil {
-				return err
-			}
+			port, err = reserved.pick()
 		}
-		server := member(fmt.Sprint("s", i+1), i)
-		server.Address = net.JoinHostPort(t.Hosts[i%len(t.Hosts)], strconv.Itoa(port))
+		m.Address = net.JoinHostPort(host, strconv.Itoa(port))
+		return m, err
+	}
+	for i := range t.Servers {
+		server, err := listening(member(fmt.Sprint("s", i+1), i), i)
+		if err != nil {
+			return err
+		}
 		draft.Servers = append(draft.Servers, server)
+	}
+	for i, firm := range draft.Firms {
+		key, err := d.newKey(CouncillorOf(firm.Name), charter.Councillor)
+		if err != nil {
+			return err
+		}
+		councillor, err := listening(charter.DraftMember{Name: CouncillorOf(firm.Name), Firm: firm.Name, Key: key}, i)
+		if err != nil {
+			return err
+		}
+		draft.Councillors = append(draft.Councillors, councillor)
 	}
 	for i := range t.Clients {
 		draft.Clients = append(draft.Clients, member(fmt.Sprint("c", i+1), i))
@@ -122,7 +139,12 @@ func (t Terms) found(d *Directory, reserved *ports) error {
 	if err := draft.Sign(signers...); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(d.KeyFile(Observer)), 0o700); err != nil {
+	return d.save(draft, private)
+}
+
+// save writes the keys and then the charter, so a directory that has a charter is complete.
+func (d *Directory) save(draft *charter.Draft, private map[string]*keys.Private) error {
+	if err := durable.MkdirAll(filepath.Dir(d.KeyFile(Observer)), 0o700); err != nil {
 		return err
 	}
 	for name, key := range private {
@@ -132,20 +154,8 @@ func (t Terms) found(d *Directory, reserved *ports) error {
 			return err
 		}
 	}
-	if err := replaceFile(d.CharterFile(), draft.Encode(), 0o644); err != nil {
-		return err
-	}
 	// Disks that survive a power cut are no use without the charter.
-	for _, path := range []string{d.CharterFile(), filepath.Dir(d.KeyFile(Observer)), d.Path} {
-		f, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(f.Sync(), f.Close()); err != nil {
-			return err
-		}
-	}
-	return nil
+	return durable.WriteFile(d.CharterFile(), draft.Encode(), 0o644)
 }
 
 // agreeWith refuses terms that an existing charter contradicts: ignoring them
@@ -163,7 +173,6 @@ func (t Terms) agreeWith(charterFile []byte, path string) error {
 		agree("scatter", t.Scatter, cmp.Or(d.Scatter, charter.DefaultScatter)),
 		agree("clients", t.Clients, len(d.Clients)-len(d.Firms)-1),
 		agree("retention", t.Retention, limits.Retention),
-		agree("grace", t.Grace, limits.Grace),
 		agree("patience", t.Patience, limits.Patience),
 		agree("absence", t.Absence, limits.Absence),
 		agree("history", t.History, limits.History),

@@ -28,7 +28,7 @@ type Config struct {
 	// Rogues are servers that run the lab's own program. They behave until told
 	// otherwise.
 	Rogues []string
-	// Program, if set, is the ledgerwatch that honest servers and gateways run.
+	// Program, if set, is the ledgerwatch that councillors, gateways and honest servers run.
 	Program string
 	// GatewayFlags are added to each gateway's command.
 	GatewayFlags []string
@@ -38,6 +38,8 @@ type Config struct {
 	CacheMiB, MemoryMiB uint32
 	// Pprof has each honest server serve Go's profiles on loopback.
 	Pprof bool
+	// LogLevel, if set, is that of each honest server.
+	LogLevel string
 	// Logger is optional.
 	Logger *slog.Logger
 }
@@ -50,8 +52,8 @@ type Union struct {
 	ports    ports
 	network  *network
 	observer *client.Client
-	servers  []*node // this host's
-	gateways []*node
+
+	servers, councillors, gateways []*node // this host's
 
 	ctx            context.Context // ends when Close begins
 	cancel         context.CancelFunc
@@ -88,13 +90,13 @@ func (u *Union) up(ctx context.Context, cfg Config) (err error) {
 	}
 	// A lab that was killed leaves its files, and old orders would start a rogue lying.
 	u.removeRunningFiles()
-	if err := u.plan(ctx, cfg); err != nil {
-		return err
-	}
 	if u.network, err = newNetwork(u.ctx, u.Directory, cfg.RTT); err != nil {
 		return err
 	}
-	for i, n := range slices.Concat(u.servers, u.gateways) {
+	if err := u.plan(ctx, cfg); err != nil {
+		return err
+	}
+	for i, n := range u.nodes() {
 		if err := cmp.Or(stagger(ctx, i), u.launch(n)); err != nil {
 			return err
 		}
@@ -122,6 +124,8 @@ func (u *Union) up(ctx context.Context, cfg Config) (err error) {
 	return u.publish()
 }
 
+func (u *Union) nodes() []*node { return slices.Concat(u.councillors, u.servers, u.gateways) }
+
 // Close stops every process and waits for it. It returns what Crashes does.
 func (u *Union) Close() error { return u.closed() }
 
@@ -135,8 +139,8 @@ func (u *Union) close() error {
 	if u.observer != nil {
 		_ = u.observer.Close() // it keeps nothing
 	}
-	// Gateways go first, while there are still servers to take their last reports.
-	for _, nodes := range [][]*node{u.gateways, u.servers} {
+	// Gateways go first, while there are still servers to answer their last calls.
+	for _, nodes := range [][]*node{u.gateways, u.councillors, u.servers} {
 		var stopping sync.WaitGroup
 		for _, n := range nodes {
 			if n.run != nil {

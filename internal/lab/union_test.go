@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 )
@@ -42,7 +43,7 @@ func TestEachHostStartsItsShare(t *testing.T) {
 	for range hosts {
 		if u := <-unions; u != nil {
 			defer u.Close()
-			if m := u.Manifest(); len(m.Servers) != 2 || len(m.Gateways) != 2 {
+			if m := u.Manifest(); len(m.Servers) != 2 || len(m.Councillors) != 2 || len(m.Gateways) != 2 {
 				t.Errorf("one of two hosts runs %+v", m)
 			}
 		}
@@ -65,5 +66,30 @@ func TestACrashIsReported(t *testing.T) {
 	}
 	if _, err := os.Stat(u.ManifestFile()); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("lab.json outlived the lab: %v", err)
+	}
+}
+
+func TestLongEnrolledMembersTakeOver(t *testing.T) {
+	labtest.Long(t)
+	u, ctx := labtest.Stage(t, lab.Config{Terms: lab.Terms{Servers: 4, Shards: 4}}), labtest.Context(t)
+	_, err := u.Client("c1").Put(ctx, []byte("k"), []byte("v"))
+	u.Must(err)
+	for _, change := range []charter.Change{
+		{Kind: charter.RotateKey, Name: "council-f2"}, {Kind: charter.RotateKey, Name: "s1"}, {Kind: charter.AddServer, Name: "s5", Firm: "f3"},
+	} {
+		_, err := u.Enrol(ctx, change)
+		u.Must(err, u.AwaitServing(ctx), u.AwaitHome(ctx))
+	}
+	// The next amendment needs the new councillor's vote, and the read cannot rest on the old s1.
+	u.Must(u.AwaitVacated(ctx, 1), u.KillAll([]string{"s1", "council-f2", "council-f3"}))
+	reader, err := u.Enrol(ctx, charter.Change{Kind: charter.AddClient, Name: "reader", Firm: "f4"})
+	u.Must(err)
+	amended, err := lab.OpenDirectory(u.Path)
+	u.Must(err)
+	c, err := amended.OpenClient(reader)
+	u.Must(err)
+	defer c.Close()
+	if r, err := c.Get(ctx, []byte("k")); err != nil || string(r.Value) != "v" {
+		t.Errorf("got %+v, %v", r, err)
 	}
 }

@@ -20,7 +20,7 @@ func fill(l *Loop, firm charter.Firm, calls int) (joined int) {
 			return joined
 		}
 		from := transport.Peer{Member: charter.ID(firm)}
-		l.admission.join(queue, waiter{Event: Event{From: from, Frame: &frame.Requests{Batch: uint64(calls)}}, weight: calls})
+		l.admission.join(queue, waiter{Event: Event{From: from, Frame: new(frame.Requests)}, weight: calls})
 	}
 }
 
@@ -31,7 +31,7 @@ func TestFirmsGetEqualSharesWhateverTheSizeOfTheirBatches(t *testing.T) {
 		for firm, calls := range sizes {
 			fill(l, charter.Firm(firm), calls)
 		}
-		l.Admit(100, func(from transport.Peer, f frame.Frame) { served[from.Member] += int(f.(*frame.Requests).Batch) })
+		l.Admit(100, func(from transport.Peer, _ frame.Frame) { served[from.Member] += sizes[from.Member] })
 	}
 	for _, n := range served {
 		if n == 0 || max(n-served[0], served[0]-n) > frame.MaxCalls+quantum {
@@ -53,8 +53,8 @@ func TestALongLineTurnsAwayItsOwnFirmOnly(t *testing.T) {
 	if l.admission.reserve(1, 1, 2*maxQueueWait) != nil {
 		t.Error("a batch joined a queue that is not moving")
 	}
-	l.Admit(2*maxQueueWeight, func(transport.Peer, frame.Frame) {})
-	if l.Waiting() || l.admission.reserve(0, 1, 2*maxQueueWait) == nil || l.admission.reserve(1, 1, 2*maxQueueWait) == nil {
+	filled := l.Admit(2*maxQueueWeight, func(transport.Peer, frame.Frame) {})
+	if filled || l.admission.reserve(0, 1, 2*maxQueueWait) == nil || l.admission.reserve(1, 1, 2*maxQueueWait) == nil {
 		t.Error("the queues did not empty")
 	}
 }

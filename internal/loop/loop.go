@@ -5,27 +5,38 @@
 // (receive.go) or, while the owner is busy, with all others in a sweep (sweep.go), as often as
 // the machine can afford (pace.go). At a server,
 // requests then wait in the admission queue (admission.go), and other frames take one of their sender's
-// places among the events (source.go), and its turn (turns.go). At a client only those take a place that are
-// not routine. Firms have shares of the workers too (workers.go).
+// places among the events (source.go), and its turn (turns.go). Pings and councillors' frames have places
+// of their own, and pass all the others. At a client only those frames take a place that are not routine.
+// Firms have shares of the workers too (workers.go).
 package loop
 
 import (
 	"cmp"
-	crand "crypto/rand"
+	"crypto/rand"
 	"log/slog"
-	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/program"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/keys"
 )
+
+// A Host is the world as a deterministic core sees it. A [Loop] is the real one.
+type Host interface {
+	Now() time.Duration
+	Wall() time.Time
+	Random(b []byte)
+	Send(to transport.Peer, f frame.Frame)
+	SendAll([]frame.Outgoing)
+	Congested(client transport.Peer) bool
+	Sent() transport.Tally
+	Go(payer Payer, job func() func())
+}
 
 // An Event is a frame that arrived, a sweep with its frames, or else a function to call.
 type Event struct {
@@ -72,10 +83,12 @@ func (e Event) handFrameTo(handle Handler) {
 // queued bounds the events that wait. When it is reached, connections stop being read.
 const queued = 256
 
-// A Loop feeds one owning goroutine, which reads Events. It is a dispute.Host.
+// A Loop feeds one owning goroutine, which reads Events.
 type Loop struct {
-	Events  chan Event
-	Checker *chain.Checker
+	Events chan Event
+	// Urgent has a server's pings and its frames from councillors. Its owner reads those first, however busy it is.
+	Urgent  chan Event
+	Checker *charter.Checker
 
 	net       *transport.Transport
 	opened    chan struct{} // closed once net is set
@@ -89,7 +102,6 @@ type Loop struct {
 	behind    []*source      // those with events that are put off; the owner's
 	bad       rateLimit
 	start     time.Time
-	random    *rand.ChaCha8
 	workers   *workers
 	worked    atomic.Int64 // a time.Duration
 	jobs      sync.WaitGroup
@@ -103,34 +115,30 @@ type Config struct {
 	Listen, Routes string
 	Logger         *slog.Logger
 	// Beside, if set, shares its memory of good signatures. It must be of the same union.
-	Beside *chain.Checker
+	Beside *charter.Checker
 	// MemoryBytes is the process's limit, or 0 for none.
 	MemoryBytes int
-	// Closed, if set, is called by way of Events when a connection ends.
+	// Closed, if set, is called by way of Events when a connection ends, or one to a server cannot be made.
 	Closed func(transport.Peer)
 }
 
 // Open connects a member to its union.
 func Open(cfg Config) (*Loop, error) {
-	var seed [32]byte
-	_, _ = crand.Read(seed[:]) // it never fails
 	l := &Loop{
-		Events: make(chan Event, queued), Checker: cmp.Or(cfg.Beside, chain.NewChecker(cfg.Charter)).Beside(cfg.Charter),
-		start: time.Now().Add(-time.Second), random: rand.NewChaCha8(seed),
+		Events: make(chan Event, queued), Urgent: make(chan Event, queued),
+		Checker: cmp.Or(cfg.Beside, charter.NewChecker(cfg.Charter)).Beside(cfg.Charter),
+		start:   time.Now().Add(-time.Second),
 		workers: newWorkers(max(2, runtime.GOMAXPROCS(0)/2)), stop: make(chan struct{}),
-		opened: make(chan struct{}), self: cfg.Charter.Owner(cfg.Key), logger: cfg.Logger,
+		opened: make(chan struct{}), self: cfg.Charter.Owner(cfg.Key), logger: cmp.Or(cfg.Logger, slog.Default()),
 		admission: admissionQueue{knock: make(chan struct{}, 1), queues: map[charter.Firm]*firmQueue{}},
 	}
 	net := transport.Config{
 		Charter: cfg.Charter, Amended: l.Checker.Charter, Key: cfg.Key, Listen: cfg.Listen, Routes: cfg.Routes, Logger: cfg.Logger,
 		Receive: l.receive, Sweepers: sweepersFor(l.self, cfg.Charter), MemoryBytes: cfg.MemoryBytes,
-		PutOut: func(id charter.ID) bool { return frame.PutOut(l.Checker.Charter(), id) },
+		PutOut: func(id charter.ID) bool { return isPutOut(l.Checker.Charter().Member(id)) },
 	}
 	if cfg.Closed != nil {
 		net.Closed = func(peer transport.Peer) { l.Post(Event{Call: func() { cfg.Closed(peer) }}) }
-	}
-	if l.self != nil && l.self.Server {
-		net.Refused = func(id charter.ID) { l.Post(Event{From: transport.Peer{Member: id}, Frame: new(frame.Ping)}) }
 	}
 	var err error
 	l.net, err = transport.Open(net)
@@ -145,9 +153,11 @@ func Open(cfg Config) (*Loop, error) {
 
 // Post hands the owner an event, from any other goroutine. It reports whether the
 // loop was still open.
-func (l *Loop) Post(e Event) bool {
+func (l *Loop) Post(e Event) bool { return l.postTo(l.Events, e) }
+
+func (l *Loop) postTo(events chan<- Event, e Event) bool {
 	select {
-	case l.Events <- e:
+	case events <- e:
 		return true
 	case <-l.stop:
 		return false
@@ -160,8 +170,15 @@ func (l *Loop) BuildOf(member charter.ID) (program.Build, bool) { return l.net.B
 // Now returns the monotonic time.
 func (l *Loop) Now() time.Duration { return time.Since(l.start) }
 
-// Random returns unpredictable bits, to the owner only.
-func (l *Loop) Random() uint64 { return l.random.Uint64() }
+// Wall returns the time of day.
+func (*Loop) Wall() time.Time { return time.Now() }
+
+// Random fills b with unpredictable bytes. It keeps no state that a snapshot of the process's memory could repeat.
+func (*Loop) Random(b []byte) {
+	_, _ = rand.Read(b) // it never fails
+}
+
+func (l *Loop) isServer() bool { return l.self.Role == charter.Server }
 
 // Close disconnects and waits for the jobs. The owner must have stopped.
 func (l *Loop) Close() error {

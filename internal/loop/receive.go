@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"errors"
 	"sync"
 	"time"
 
@@ -15,14 +16,12 @@ const turnAwayPause = time.Millisecond
 // receive runs on a connection's goroutine, and holds the sender back while it waits.
 func (l *Loop) receive(from transport.Peer, _ transport.Lane, b []byte) {
 	e, sender := Event{From: from}, l.Checker.Charter().Member(from.Member)
-	if l.self.Server && !l.putOut(sender) {
-		if batch, calls, ok := frame.PeekRequests(b); ok {
-			l.request(sender, waiter{Event: e, weight: weight(calls, len(b)), since: l.Now()}, batch, b)
-			return
-		}
+	if weight, ok := l.weighRequests(sender, b); ok {
+		l.request(sender, waiter{Event: e, weight: weight, since: l.Now()}, b)
+		return
 	}
-	source, large := l.sourceOf(sender), len(b) > largeFrame
-	if l.self.Server || !frame.Routine(b) || l.putOut(sender) { // a client's routine frames take longer to decode than to handle
+	source, large := l.sourceOf(sender, b), len(b) > largeFrame
+	if l.isServer() || !frame.Routine(b) || isPutOut(sender) { // a client's routine frames take longer to decode than to handle
 		if e.source, e.large = source, large; !source.enter(large) {
 			return
 		}
@@ -30,49 +29,67 @@ func (l *Loop) receive(from transport.Peer, _ transport.Lane, b []byte) {
 	source.inTurn(large, func() { e.Frame = l.decode(sender, b) })
 	switch {
 	case e.Frame != nil && len(b) > hugeFrame:
-		l.postAndWait(e)
+		l.postAndWait(source.events, e)
 	case e.Frame != nil:
-		l.Post(e)
+		l.postTo(source.events, e)
 	case e.source != nil:
 		e.source.giveUp(e.large)
 	}
 }
 
 // postAndWait returns once a frame has been handled. Until then the transport counts it against its firm.
-func (l *Loop) postAndWait(e Event) {
+func (l *Loop) postAndWait(events chan<- Event, e Event) {
 	e.handled = make(chan struct{})
-	l.Post(e)
+	l.postTo(events, e)
 	select {
 	case <-e.handled:
 	case <-l.stop:
 	}
 }
 
-// putOut reports whether a member takes nothing from its firm's shares. Its key may be in a thief's hands.
-func (l *Loop) putOut(m *charter.Member) bool {
-	return m.Standing != charter.Active && frame.PutOut(l.Checker.Charter(), m.ID)
+// isPutOut reports whether a member takes nothing from its firm's shares. Its key may be in a thief's hands.
+func isPutOut(m *charter.Member) bool {
+	return m.Standing == charter.Evicted || m.Standing == charter.Revoked
 }
 
-// request puts a batch of requests in its firm's queue, or turns it away before any of its signatures
-// or digests is checked. That is if the queue is long, if there might be no room for the replies, or if
-// it is several times as large as any that a correct client makes.
-func (l *Loop) request(sender *charter.Member, w waiter, batch uint64, b []byte) {
+// weighRequests reports whether a frame is for the admission queue. Requests that a server passes on have been through its own.
+func (l *Loop) weighRequests(sender *charter.Member, b []byte) (int, bool) {
+	if !l.isServer() || sender.Role != charter.Client || isPutOut(sender) {
+		return 0, false
+	}
+	calls, ok := frame.PeekRequests(b)
+	return weight(calls, len(b)), ok
+}
+
+// reserveFor returns nil if the firm's queue is long, or if there might be no room for the replies.
+func (l *Loop) reserveFor(sender *charter.Member, w *waiter) *firmQueue {
+	if l.net.Congested(w.From) {
+		return nil
+	}
+	return l.admission.reserve(sender.Firm, w.weight, w.since)
+}
+
+// request puts a batch of requests in its firm's queue, or turns it away before any of its
+// signatures or values is checked. No correct client makes a huge one.
+func (l *Loop) request(sender *charter.Member, w waiter, b []byte) {
 	<-l.opened
-	if len(b) <= hugeFrame && !l.net.Congested(w.From) {
-		if queue := l.admission.reserve(sender.Firm, w.weight, w.since); queue != nil {
+	if len(b) <= hugeFrame {
+		if queue := l.reserveFor(sender, &w); queue != nil {
 			w.Frame = l.decode(sender, b)
 			l.admission.join(queue, w)
 			return
 		}
 	}
-	l.Send(w.From, &frame.Busy{Batch: batch})
+	if busy := frame.Shed(b); busy != nil {
+		l.Send(w.From, busy)
+	}
 	time.Sleep(turnAwayPause)
 }
 
-// decode returns nil for a bad frame.
+// decode returns nil for a bad frame, and for one that needs a newer charter. That is no fault of its sender's.
 func (l *Loop) decode(sender *charter.Member, b []byte) frame.Frame {
-	f, err := frame.Decode(l.Checker, sender.ID, l.self.ID, b)
-	if err != nil && l.bad.allow() {
+	f, err := frame.Decode(l.Checker, sender.ID, b)
+	if err != nil && !errors.Is(err, charter.ErrEarly) && l.bad.allow() {
 		l.logger.Warn("dropping a bad frame", "from", sender.Name, "error", err)
 	}
 	return f

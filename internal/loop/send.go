@@ -10,7 +10,7 @@ import (
 
 // Send encodes and sends a frame, from any goroutine.
 func (l *Loop) Send(to transport.Peer, f frame.Frame) {
-	b, tally := frame.Encode(l.Checker, f)
+	b, tally := frame.Encode(f)
 	l.net.Send(to, frame.Lane(f), b, tally)
 }
 
@@ -40,7 +40,7 @@ func (l *Loop) encode(frames []frame.Outgoing) *burst {
 	buf := b.buf[:]
 	for _, out := range frames {
 		size := frame.Size(out.Frame)
-		bytes, tally := frame.Append(slices.Grow(buf[:0], size), l.Checker, out.Frame)
+		bytes, tally := frame.Append(slices.Grow(buf[:0], size), out.Frame)
 		if max(size, len(bytes)) <= len(buf) {
 			l.net.Add(&b.Burst, out.To, frame.Lane(out.Frame), bytes, tally)
 			buf = buf[len(bytes):]
@@ -66,6 +66,9 @@ type burst struct {
 }
 
 var bursts = sync.Pool{New: func() any { return new(burst) }}
+
+// Congested reports whether a client has left so many replies unread that more might soon be dropped.
+func (l *Loop) Congested(client transport.Peer) bool { return l.net.Congested(client) }
 
 // Sent returns the bytes written so far, by class.
 func (l *Loop) Sent() transport.Tally { return l.net.Sent() }

@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
-// Frames other than requests cannot be turned away: a challenge must be answered
-// however busy a server is (R11). They are held back instead, by source.
+// Frames other than requests cannot be turned away: a shard waits for each of its
+// members, however busy that is. They are held back instead, by source.
 const (
 	// placesEach is how many of the queued events may be one source's.
 	placesEach = 16
@@ -30,9 +31,10 @@ const (
 	maxCharged = time.Second
 )
 
-// A source is a firm's servers, or its clients, or all the members that are revoked or evicted.
+// A source is a firm's servers, or its clients, or its pings and its councillor, or all the members that are revoked or evicted.
 type source struct {
 	loop          *Loop
+	events        chan<- Event
 	metered       bool
 	places, large chan struct{}
 	// A frame may hold a signature in every hundred bytes, so decoding one can take a second or more. A source
@@ -42,25 +44,47 @@ type source struct {
 	turn
 }
 
+type sourceKind uint8
+
+const (
+	fromServers sourceKind = iota
+	fromClients
+	urgent
+	fromPutOut
+)
+
 type sourceName struct {
-	firm    charter.Firm
-	servers bool
-	putOut  bool
+	firm charter.Firm
+	kind sourceKind
 }
 
-func (l *Loop) sourceOf(m *charter.Member) *source {
-	name := sourceName{firm: m.Firm, servers: m.Server}
-	if l.putOut(m) {
-		name = sourceName{putOut: true}
+func (l *Loop) sourceOf(sender *charter.Member, b []byte) *source {
+	name := sourceName{firm: sender.Firm}
+	switch {
+	case isPutOut(sender):
+		name = sourceName{kind: fromPutOut}
+	case sender.Role == charter.Client:
+		name.kind = fromClients
+	case l.isServer() && (sender.Role == charter.Councillor || frame.IsPing(b)):
+		name.kind = urgent
 	}
 	s, ok := l.sources.Load(name)
 	if !ok {
-		s, _ = l.sources.LoadOrStore(name, &source{
-			loop: l, metered: !name.servers || !l.self.Server, places: make(chan struct{}, placesEach), large: make(chan struct{}, largeEach),
-			decoding: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/processorShare)), decodingLarge: make(chan struct{}, 1),
-		})
+		s, _ = l.sources.LoadOrStore(name, l.newSource(name.kind))
 	}
 	return s.(*source)
+}
+
+func (l *Loop) newSource(kind sourceKind) *source {
+	s := &source{
+		loop: l, events: l.Events, metered: !l.isServer() || kind != fromServers && kind != urgent,
+		places: make(chan struct{}, placesEach), large: make(chan struct{}, largeEach),
+		decoding: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/processorShare)), decodingLarge: make(chan struct{}, 1),
+	}
+	if kind == urgent {
+		s.events = l.Urgent
+	}
+	return s
 }
 
 // inTurn runs the decoding of a frame once the source has a processor for it.

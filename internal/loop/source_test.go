@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/frame"
@@ -27,10 +26,10 @@ func TestAPauseIsNotChargedToTheFirmWhoseFrameWasBeingHandled(t *testing.T) {
 // A firm has a connection for each of its servers and lanes, and hundreds for each client.
 func TestOneFirmDecodesOnFewProcessorsAndHoldsUpNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, release := &Loop{self: &charter.Member{Server: true}}, make(chan struct{})
+		l, release := &Loop{self: &charter.Member{Role: charter.Server}}, make(chan struct{})
 		var decoding [2]atomic.Int32
 		receive := func(firm charter.Firm, large bool) {
-			go l.sourceOf(&charter.Member{Firm: firm, Server: true}).inTurn(large, func() { decoding[firm].Add(1); <-release })
+			go l.sourceOf(&charter.Member{Firm: firm, Role: charter.Server}, nil).inTurn(large, func() { decoding[firm].Add(1); <-release })
 		}
 		for i := range 1000 {
 			receive(0, i%2 == 0)
@@ -46,14 +45,14 @@ func TestOneFirmDecodesOnFewProcessorsAndHoldsUpNoOther(t *testing.T) {
 	})
 }
 
-// News takes microseconds to decode, and may take a hundredth of a second to handle.
+// Decisions take microseconds to decode, and may take a hundredth of a second to handle.
 func TestOneFirmCannotFillAClientsEvents(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const toHandle = 10 * time.Millisecond
 		c, _ := chartertest.New(4, 120, 1, 1)
-		l := &Loop{Events: make(chan Event, queued), Checker: chain.NewChecker(c), self: c.Member(c.Clients()[0]), start: time.Now(), stop: make(chan struct{})}
+		l := &Loop{Events: make(chan Event, queued), Checker: charter.NewChecker(c), self: c.Member(c.Clients()[0]), start: time.Now(), stop: make(chan struct{})}
 		defer close(l.stop)
-		news, _ := frame.Encode(l.Checker, new(frame.News))
+		news, _ := frame.Encode(new(frame.Decisions))
 		honest, rogue := c.Servers()[0], c.Member(c.Servers()[1]).Firm
 		for _, id := range c.Servers() {
 			go func() {
@@ -90,8 +89,8 @@ func TestHugeFrameIsCountedUntilItHasBeenHandled(t *testing.T) {
 	c, _ := chartertest.New(4, 4, 1, 1)
 	for _, self := range []charter.ID{c.Servers()[0], c.Clients()[0]} {
 		synctest.Test(t, func(t *testing.T) {
-			l := &Loop{Events: make(chan Event, queued), Checker: chain.NewChecker(c), self: c.Member(self), start: time.Now(), stop: make(chan struct{})}
-			huge, _ := frame.Encode(l.Checker, &frame.SnapshotPart{Part: make([]byte, hugeFrame)})
+			l := &Loop{Events: make(chan Event, queued), Checker: charter.NewChecker(c), self: c.Member(self), start: time.Now(), stop: make(chan struct{})}
+			huge, _ := frame.Encode(&frame.Supply{Bytes: make([]byte, hugeFrame)})
 			var received atomic.Int32
 			go func() {
 				for range 2 {

@@ -3,7 +3,6 @@ package loop
 import (
 	"time"
 
-	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -20,12 +19,12 @@ const (
 	keptOutFor = 10 * time.Second
 )
 
-// A client of a large union finds one or two signatures with each reply, as few replies quantum a
+// A client of a large union finds one or two signatures with each reply, as few replies share a
 // seal. That is more than one processor can check, so the firms are dealt to several sweepers.
 const serversEach, maxSweepers = 48, 4
 
 func sweepersFor(self *charter.Member, c *charter.Charter) int {
-	if self == nil || self.Server {
+	if self == nil || self.Role != charter.Client {
 		return 1
 	}
 	n := 1
@@ -44,7 +43,7 @@ type sweeper struct {
 	unrun chan struct{}
 
 	// These belong to the goroutine that sweeps.
-	batch   *chain.Batch
+	batch   *charter.Batch
 	heard   []heard
 	spent   charter.PerFirm[spent]
 	keptOut map[charter.ID]time.Duration
@@ -60,7 +59,7 @@ type spent struct{ bytes, signatures int }
 
 func (l *Loop) startSweeper(conns *transport.Sweeper) {
 	ahead := 2
-	if l.self.Server {
+	if l.isServer() {
 		ahead = 1
 	}
 	b := &sweeper{
@@ -112,34 +111,54 @@ func (b *sweeper) run() {
 	}
 }
 
-// take decodes a frame on the assumption that its signatures are good.
+// take reports whether a frame could be given a place and be decoded, with no waiting and within its firm's part of the sweep.
 func (b *sweeper) take(from transport.Peer, bytes []byte) bool {
-	sender, now := b.Checker.Charter().Member(from.Member), b.Now()
-	if b.putOut(sender) {
+	sender := b.Checker.Charter().Member(from.Member)
+	h := heard{waiter: waiter{Event: Event{From: from}, since: b.Now()}, bytes: bytes}
+	spent := b.spent.Of(sender.Firm)
+	if isPutOut(sender) || !frame.Routine(bytes) || h.since < b.keptOut[sender.ID] {
 		return false
 	}
-	spent, before := b.spent.Of(sender.Firm), b.batch.Len()
-	if spent.bytes += len(bytes); spent.bytes > bytesEach || !frame.Routine(bytes) || now < b.keptOut[sender.ID] {
+	if spent.bytes += len(bytes); spent.bytes > bytesEach || !b.place(sender, &h) {
 		return false
 	}
-	f, err := frame.Decode(b.batch.Checker(), sender.ID, b.self.ID, bytes)
-	h := heard{waiter: waiter{Event: Event{From: from, Frame: f}, since: now}, bytes: bytes}
-	spent.signatures += b.batch.Len() - before
-	ok := err == nil && spent.signatures <= signaturesEach
-	if requests, is := f.(*frame.Requests); ok && b.self.Server && is {
-		h.weight = weight(len(requests.Calls), len(bytes))
-		h.queue = b.admission.reserve(sender.Firm, h.weight, now)
-		ok = h.queue != nil
-	} else if ok && b.self.Server {
-		h.source = b.sourceOf(sender)
-		ok = h.source.enterNow()
-	}
-	if !ok {
+	before := b.batch.Len()
+	h.Frame = b.decodeOnTrust(&h)
+	if spent.signatures += b.batch.Len() - before; h.Frame == nil || spent.signatures > signaturesEach {
 		b.batch.Truncate(before)
+		b.displace(&h)
 		return false
 	}
 	b.heard = append(b.heard, h)
 	return true
+}
+
+func (b *sweeper) place(sender *charter.Member, h *heard) bool {
+	if !b.isServer() {
+		return true
+	}
+	if weight, ok := b.weighRequests(sender, h.bytes); ok {
+		h.weight = weight
+		h.queue = b.reserveFor(sender, &h.waiter)
+		return h.queue != nil
+	}
+	h.source = b.sourceOf(sender, h.bytes)
+	return h.source.enterNow()
+}
+
+func (b *sweeper) displace(h *heard) {
+	switch {
+	case h.queue != nil:
+		b.admission.cancel(h.queue, h.weight)
+	case h.source != nil:
+		h.source.giveUp(false)
+	}
+}
+
+// decodeOnTrust leaves a frame's signatures to the batch. It returns nil for a bad frame.
+func (b *sweeper) decodeOnTrust(h *heard) frame.Frame {
+	f, _ := frame.Decode(b.batch.Checker(), h.From.Member, h.bytes) // it is decoded again, and the error logged then
+	return f
 }
 
 // deliver checks the signatures that take assumed, before anything is acted on.
@@ -164,10 +183,10 @@ func (b *sweeper) deliver() {
 	b.Post(Event{Sweep: true, events: events, unrun: b.unrun})
 }
 
+// decodeAgain looks for the frames that spoiled a batch. Such a frame may be valid, as an entry can hold a badly signed request.
 func (b *sweeper) decodeAgain(h *heard) {
-	sender := b.Checker.Charter().Member(h.From.Member)
-	h.Frame = b.decode(sender, h.bytes)
-	if !frame.Sound(h.Frame) {
-		b.keptOut[sender.ID] = b.Now() + keptOutFor
+	if h.Frame = b.decodeOnTrust(h); !b.batch.Verify() {
+		h.Frame = b.decode(b.Checker.Charter().Member(h.From.Member), h.bytes)
+		b.keptOut[h.From.Member] = b.Now() + keptOutFor
 	}
 }

@@ -1,47 +1,30 @@
 package loop
 
 import (
-	"encoding/json"
-	"log/slog"
-	"net"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
-	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
-	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // A server that logged a forged write could be convicted of it.
 func TestAForgeryInASweepIsDroppedAndSpoilsNothingElse(t *testing.T) {
 	c, keys := chartertest.New(4, 4, 2, 1)
-	server, honest, forger := c.Seats(0)[0], c.Clients()[0], c.Clients()[1]
-	routes := filepath.Join(t.TempDir(), "routes")
-	open := func(id charter.ID) *Loop {
-		l, err := Open(Config{Charter: c, Key: keys[id], Listen: "127.0.0.1:0", Routes: routes, Logger: slog.New(slog.DiscardHandler)})
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { _ = l.Close() })
-		return l
-	}
+	server, honest, forger := c.Servers()[0], c.Clients()[0], c.Clients()[1]
+	open := opener(t, c, keys)
 	l := open(server)
-	route := `{"` + c.Member(server).Name + `": "` + l.net.Addr().(*net.TCPAddr).String() + `"}`
-	if err := os.WriteFile(routes, []byte(route), 0o600); err != nil {
-		t.Fatal(err)
-	}
 	clients := map[charter.ID]*Loop{honest: open(honest), forger: open(forger)}
 	var seq uint64
 	write := func(id charter.ID, forged bool) {
 		seq++
-		f := &frame.Requests{Calls: []frame.Call{{Request: replica.Request{Op: replica.Delete, Client: id, Key: []byte("k"), Seq: seq, Done: seq, If: forged}}}}
+		f := &frame.Requests{Calls: []frame.Call{{Request: reference.Request{Op: reference.Delete, Client: id, Key: []byte("k"), Seq: seq, Done: seq, If: forged}}}}
 		q := &f.Calls[0].Request
-		if replica.SignWrites(chain.Signer{Member: id, Union: c.Union(), Key: keys[id]}, []*replica.Request{q}); forged {
+		if reference.SignWrites(charter.Signer{Member: id, Union: c.Union(), Key: keys[id]}, []*reference.Request{q}); forged {
 			q.Expect++
 		}
 		clients[id].Send(transport.Peer{Member: server}, f)
@@ -73,20 +56,13 @@ func TestAForgeryInASweepIsDroppedAndSpoilsNothingElse(t *testing.T) {
 func TestSeveralSweepersKeepEachServersFramesInOrder(t *testing.T) {
 	const each, rounds = 5, 40
 	c, keys := chartertest.New(4, 2*serversEach, 2, 1)
-	routes, addresses := filepath.Join(t.TempDir(), "routes"), map[string]string{}
-	open := func(id charter.ID) *Loop {
-		l, err := Open(Config{Charter: c, Key: keys[id], Listen: "127.0.0.1:0", Routes: routes, Logger: slog.New(slog.DiscardHandler)})
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { _ = l.Close() })
-		return l
-	}
+	open := opener(t, c, keys)
 	servers := c.Servers()[:4]
 	for _, id := range servers {
 		l := open(id)
-		addresses[c.Member(id).Name] = l.net.Addr().String()
-		echo := func(from transport.Peer, f frame.Frame) { l.Send(from, &frame.Busy{Batch: f.(*frame.StatusAsk).Round}) }
+		echo := func(from transport.Peer, f frame.Frame) {
+			l.Send(from, &frame.Busy{Requests: make([]wire.Hash, f.(*frame.Poll).Since)})
+		}
 		go func() {
 			for {
 				select {
@@ -98,10 +74,6 @@ func TestSeveralSweepersKeepEachServersFramesInOrder(t *testing.T) {
 			}
 		}()
 	}
-	file, _ := json.Marshal(addresses)
-	if err := os.WriteFile(routes, file, 0o600); err != nil {
-		t.Fatal(err)
-	}
 	client := open(c.Clients()[0])
 	if len(client.sweepers) != maxSweepers {
 		t.Fatalf("the client has %d sweepers", len(client.sweepers))
@@ -112,7 +84,7 @@ func TestSeveralSweepersKeepEachServersFramesInOrder(t *testing.T) {
 		var frames []frame.Outgoing
 		for i := range each {
 			for _, id := range servers {
-				frames = append(frames, frame.Outgoing{To: transport.Peer{Member: id}, Frame: &frame.StatusAsk{Round: uint64(round*each + i)}})
+				frames = append(frames, frame.Outgoing{To: transport.Peer{Member: id}, Frame: &frame.Poll{Since: uint64(round*each + i)}})
 			}
 		}
 		client.SendSoon(frames)
@@ -120,7 +92,7 @@ func TestSeveralSweepersKeepEachServersFramesInOrder(t *testing.T) {
 			select {
 			case e := <-client.Events:
 				e.Run(func(from transport.Peer, f frame.Frame) {
-					if got := f.(*frame.Busy).Batch; got != next[from.Member] {
+					if got := uint64(len(f.(*frame.Busy).Requests)); got != next[from.Member] {
 						t.Fatalf("frame %d came in place of %d", got, next[from.Member])
 					}
 					next[from.Member]++

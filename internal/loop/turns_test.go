@@ -5,12 +5,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
-	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // The rogue's servers keep all their places filled with frames that take 25 ms each. The owner takes turns as a server does.
@@ -20,17 +19,17 @@ func TestOneFirmsServersDelayNoBatchAndTakeOnlyTimeThatIsSpareOrTheirs(t *testin
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c, _ := chartertest.New(4, 4, 1, 1)
-				l := &Loop{Events: make(chan Event, queued), Checker: chain.NewChecker(c), self: c.Member(c.Servers()[0]), start: time.Now(), stop: make(chan struct{})}
+				l := &Loop{Events: make(chan Event, queued), Checker: charter.NewChecker(c), self: c.Member(c.Servers()[0]), start: time.Now(), stop: make(chan struct{})}
 				defer close(l.stop)
 				go func() {
 					for round := range uint64(2 * lasts / toHandle) {
-						ask, _ := frame.Encode(l.Checker, &frame.StatusAsk{Round: round})
+						ask, _ := frame.Encode(&frame.Want{ID: round})
 						l.receive(transport.Peer{Member: c.Servers()[1]}, transport.Fast, ask)
 					}
 				}()
 				var handled uint64
 				handle := func(_ transport.Peer, f frame.Frame) {
-					if f.(*frame.StatusAsk).Round != handled {
+					if f.(*frame.Want).ID != handled {
 						t.Fatal("the frames are out of order")
 					}
 					handled++
@@ -60,11 +59,11 @@ func TestOneFirmsServersDelayNoBatchAndTakeOnlyTimeThatIsSpareOrTheirs(t *testin
 func TestRevokedClientTakesNothingOfItsFirmsShares(t *testing.T) {
 	c, _ := chartertest.New(4, 4, 8, 1)
 	c = chartertest.Amended(c, charter.Change{Kind: charter.RevokeClient, Name: "c1"})
-	l := &Loop{Events: make(chan Event, queued), Checker: chain.NewChecker(c), self: c.Member(c.Servers()[0]), start: time.Now()}
+	l := &Loop{Events: make(chan Event, queued), Checker: charter.NewChecker(c), self: c.Member(c.Servers()[0]), start: time.Now()}
 	revoked, other := c.Named("c1"), c.Named("c5")
-	read, _ := frame.Encode(l.Checker, &frame.Requests{Calls: []frame.Call{{Request: replica.Request{Op: replica.Get, Client: revoked.ID, Key: []byte("k")}}}})
+	read, _ := frame.Encode(&frame.Requests{Calls: []frame.Call{{Request: reference.Request{Op: reference.Get, Client: revoked.ID, Key: []byte("k")}}}})
 	l.receive(transport.Peer{Member: revoked.ID}, transport.Fast, read)
-	if e := <-l.Events; l.Waiting() || other.Firm != revoked.Firm || e.source == l.sourceOf(other) || !e.source.metered {
+	if e := <-l.Events; len(l.Knock()) > 0 || other.Firm != revoked.Firm || e.source == l.sourceOf(other, read) || !e.source.metered {
 		t.Error("its request is in the admission queue, or has a place of its firm's, or is not metered")
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // A job cannot be stopped once it has begun, and one that another member has caused may take seconds. So a
-// firm's jobs take at most half of the workers, and one more worker does nothing but answer challenges (R11).
+// firm's jobs take at most half of the workers, and one more worker does nothing but answer challenges.
 
 // A Payer says whose share of the workers a job takes up.
 type Payer int

@@ -10,14 +10,14 @@ import (
 	"runtime/debug"
 	"strings"
 
-	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // The versions of the protocol that this program speaks. A release that changes a frame raises Protocol,
 // and goes on speaking the one before until its union has switched rules, so that firms can upgrade in turn.
 const (
-	OldestProtocol = 4
-	Protocol       = 4
+	OldestProtocol = 5
+	Protocol       = 5
 )
 
 // A release sets these when it is linked.
@@ -34,7 +34,7 @@ type Build struct {
 
 // This returns the running program's build.
 func This() Build {
-	b := Build{OldestProtocol: OldestProtocol, Protocol: Protocol, Rules: replica.NewestRules, Version: cmp.Or(version, "unreleased"), Commit: commit}
+	b := Build{OldestProtocol: OldestProtocol, Protocol: Protocol, Rules: reference.NewestRules, Version: cmp.Or(version, "unreleased"), Commit: commit}
 	if info, ok := debug.ReadBuildInfo(); ok && b.Commit == "" {
 		for _, setting := range info.Settings {
 			if setting.Key == "vcs.revision" {

@@ -2,12 +2,10 @@ package server
 
 import "quayside.example/ledgerwatch/charter"
 
-// workMiB is what a server with up to fewSeats needs beside its caches, while one firm sends all that it can:
-// TestLongOneFirmSendsTheLargestFramesToServersWithTheLeastMemory.
+// workMiB is what a server with up to fewSeats needs beside its caches, while one firm sends all that it can.
 const workMiB, fewSeats = 360, 64
 
-// seatsInMiB is how many further seats fit in a MiB. Each holds about 100 KiB when idle, and the collector needs room above that
-// (journal/bug-c42-limit-on-memory-ignores-seats.md).
+// seatsInMiB is how many further seats fit in a MiB. Each is allowed 100 KiB, and the collector needs room above that.
 const seatsInMiB = 6
 
 // minCacheMiB is the least that the caches are given by default.
@@ -37,17 +35,4 @@ func SeatsDealt(c *charter.Charter, server charter.ID) (seats int) {
 		}
 	}
 	return seats
-}
-
-// checkMemory warns if the server has come to have more seats than its limit allows for, and again at each tenth more.
-func (n *Node) checkMemory() {
-	seats := len(n.charter().ShardsOf(n.signer.Member))
-	least := LeastMemoryMiB(n.CacheBytes>>20, seats)
-	if limit := n.MemoryBytes >> 20; limit == 0 || limit >= least || seats <= fewSeats {
-		n.warnedOfSeats = 0
-	} else if seats > n.warnedOfSeats+n.warnedOfSeats/10 {
-		n.warnedOfSeats = seats
-		n.Logger.Warn("this server has more seats than --memory-mib allows for, and may pass that limit: raise it, or lower --cache-mib",
-			"seats", seats, "memory-mib", limit, "needed", least)
-	}
 }

@@ -1,96 +1,73 @@
 package server
 
 import (
-	"math"
-	"time"
-
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/loop"
-	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/reference"
 )
 
-// Listings and exports read whole shards, and must hold up nobody. So a server reads one page at a time, off
-// its own goroutine, and then rests: for as long as that took, and far longer if its processors are filling up.
-// Firms take turns. The server keeps nothing for a walk between two pages.
-type pages struct {
-	waiting charter.PerFirm[[]pageAsk]
-	turn    int
-	reading bool
-	readAt  time.Duration
-}
+// pageBudget bounds the work for one page, and so how long all else waits: 512 keys, or a MiB of values. A member that
+// seconds a page allows three times as much, since it may hold more old versions or new keys than the one that chose its end.
+const pageBudget = 512 * store.KeyCost
 
-type pageAsk struct {
-	*frame.PageAsk
-	from transport.Peer
-	at   time.Duration
-}
-
-// maxPageAsks bounds a firm's asks that wait. More are dropped, and their askers try elsewhere.
-const maxPageAsks = 64
-
-func (n *Node) askedForPage(from transport.Peer, ask *frame.PageAsk) {
-	asker := n.charter().Member(from.Member)
-	if asker == nil || asker.Server || asker.Standing != charter.Active {
-		return
+// claim signs a page, for a client that may read exactly the keys of the query's scope.
+func (n *Node) claim(client transport.Peer, f *frame.PageAsk) *frame.Page {
+	answer, q := &frame.Page{ID: f.ID}, &f.Query
+	if n.setup.Congested(client) || !q.At.Epoch.Seats.Has(n.shared.Self.Server) || !q.IsThatOf(n.charter(), client.Member) {
+		return answer
 	}
-	if queue := n.pages.waiting.Of(asker.Firm); len(*queue) < maxPageAsks {
-		*queue = append(*queue, pageAsk{ask, from, n.Host.Now()})
-	}
-	n.readPage(n.Host.Now())
-}
-
-// next takes the next firm's oldest ask whose sender may still be waiting.
-func (p *pages) next(now time.Duration) (pageAsk, bool) {
-	for range p.waiting {
-		p.turn = (p.turn + 1) % len(p.waiting)
-		for queue := p.waiting[p.turn]; len(*queue) > 0; {
-			ask := (*queue)[0]
-			if (*queue)[0], *queue = (pageAsk{}), (*queue)[1:]; now-ask.at < pageAskLasts {
-				return ask, true
-			}
-		}
-	}
-	return pageAsk{}, false
-}
-
-// readPage answers the next ask, if there is one and it is time to.
-func (n *Node) readPage(now time.Duration) {
-	p := &n.pages
-	if p.reading || now < p.readAt {
-		return
-	}
-	ask, ok := p.next(now)
+	page, ok := n.readPage(f)
 	if !ok {
-		return
+		return answer
 	}
-	p.reading = true
-	terms := n.charter()
-	n.inBackground(loop.Own, func(view storage.Reader) func() {
-		page := storage.ExportPage(view, ask.Shard, &ask.Ask, func(key []byte) bool { return terms.May(ask.from.Member, false, key) })
-		answer := &frame.Page{ID: ask.ID, Page: page.Append(nil)}
-		return func() {
-			n.send(ask.from, answer)
-			// Only a tick ends a rest, so what it comes late is made up for.
-			ended := n.Host.Now()
-			p.reading, p.readAt = false, max(p.readAt, now-TickEvery)+ended-now+n.restAfter(ended-now)
-			n.readPage(ended)
-		}
-	})
+	answer.Signature = charter.NewSigner(n.charter(), n.setup.Key).Sign(keys.ForClaim, q.Digest(f.At, &page))
+	if !f.Seconds {
+		answer.Page = page
+	}
+	return answer
 }
 
-// The rest grows by the same factor for each step of load between these.
-const (
-	roomyLoad, fullLoad = 0.5, 0.75
-	fullRest            = 64 // times the reading
-)
-
-// restAfter returns how long to rest after reading for a time.
-func (n *Node) restAfter(took time.Duration) time.Duration {
-	if n.Load == nil {
-		return took
+// readPage reads only within the scope's spans, so not even a page's end or length depends on any other key.
+func (n *Node) readPage(f *frame.PageAsk) (page export.Page, ok bool) {
+	q, at := &f.Query, f.Query.At.Vouches.Agreed()
+	records := n.store.Copy(at.Shard).Snapshot(at.Point, f.At.Era, f.At.Revision)
+	if records == nil {
+		return page, false
 	}
-	fullness := min(max(n.Load()-roomyLoad, 0)/(fullLoad-roomyLoad), 1)
-	return max(took, min(time.Duration(float64(took)*math.Pow(fullRest, fullness)), longPageRest))
+	walk := &store.Walk{Since: q.Since, Values: q.Values, Budget: pageBudget, Each: func(v *reference.Version, value reference.Value) {
+		page.Rows = append(page.Rows, export.Row{Version: v, Value: value})
+	}}
+	if f.Seconds {
+		page.To, walk.Budget = f.To, 2*pageBudget+reference.MaxValue
+	}
+	for _, span := range q.Spans(n.charter()) {
+		if !page.IsLast() {
+			span.To = min(span.To, string(page.To))
+		}
+		if stop, ok := records.Range(max(span.From, string(q.From)), span.To, walk); !ok || stop < span.To {
+			page.To = []byte(stop)
+			return page, ok
+		}
+	}
+	return page, true
+}
+
+// history gives a key's versions, with their salts, to a client that may read it.
+func (n *Node) history(client charter.ID, f *frame.HistoryAsk) *frame.History {
+	answer := &frame.History{ID: f.ID}
+	if !n.charter().May(client, charter.Read, f.Key) {
+		return answer
+	}
+	records := n.store.Copy(n.charter().ShardOf(f.Key))
+	answer.Versions = records.History(f.Key, f.From, f.Limit)
+	for i, encoded := range answer.Versions {
+		v, _ := reference.ParseVersion(encoded) // the store has just parsed it
+		salt, _ := records.Salt(v.Link())
+		answer.Versions[i] = append(salt[:], encoded...)
+	}
+	return answer
 }

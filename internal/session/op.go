@@ -1,32 +1,35 @@
 package session
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
-	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
-	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/reference"
 )
+
+// MaxIdempotencyKey bounds the bytes of an idempotency key.
+const MaxIdempotencyKey = 255
 
 // An Op is one operation on one key. Its slices must not change until it is done.
 type Op struct {
-	Kind       replica.Op
+	Kind       reference.Op // Get, Put or Delete
 	Key, Value []byte
-	// If makes a write depend on the key's revision being Expect; 0 means absent. See also [replica.StillAbsent].
+	// If makes a write depend on the key's revision being Expect; 0 means absent. See also [reference.StillAbsent].
 	If     bool
 	Expect uint64
 	// Heads makes a get ask for the heads of the key's history, in place of its value.
 	Heads bool
-	// Unseen is for a get whose value may reach no caller. It does not count as the new read for
-	// which [ErrReadAgain] asks, unless its result is then passed to the client's Shown.
-	Unseen bool
-	// Basis is for a write whose Expect is not from a caller, but from this result of an Unseen get.
-	Basis *Result
-	// AwaitsPremises holds a conditional write back until every result by which this client has shown the revision Expect is confirmed.
-	// No fork can then make it replace another value. That may take two seconds, and all three replicas.
-	AwaitsPremises bool
+	// IdempotencyKey, if not empty, makes a write safe to repeat through any client of the firm, for
+	// [reference.HistoryWindow]. A repeat gets the first outcome. Draw it at random: see [reference.Idempotency].
+	IdempotencyKey string
+	// IdempotencyBody, if not empty, is what a repeat must have too, in place of the same kind, condition and value.
+	// It is for a caller that derives its write from a request of its own, and may derive another from a repeat.
+	IdempotencyBody []byte
 }
 
 // Every failure wraps one of these.
@@ -36,63 +39,86 @@ var (
 	ErrUnknown = errors.New("outcome unknown: the write may yet take effect")
 )
 
-// ErrDenied is an ErrRefused that trying again will not mend.
-var ErrDenied = fmt.Errorf("%w: the charter's access rules forbid it to this client; changing them takes an amendment", ErrRefused)
+// Some kinds of ErrRefused.
+var (
+	ErrDenied     = fmt.Errorf("%w: the charter's access rules forbid it to this client; changing them takes an amendment", ErrRefused)
+	ErrReused     = fmt.Errorf("%w: this firm has used the idempotency key for a different write to this key; draw a new one for each write", ErrRefused)
+	ErrOverloaded = fmt.Errorf("%w: overloaded; send fewer operations", ErrRefused)
+	ErrGoneBack   = fmt.Errorf("%w: the shard has lost writes that were final; see `ledgerwatch status`", ErrRefused)
+	ErrClosed     = fmt.Errorf("%w: the client is closed", ErrRefused)
+)
 
 // Check returns why no server would take the operation, or nil.
 func (op *Op) Check() error {
 	switch {
-	case op.Kind < replica.Get || op.Kind > replica.Delete:
+	case op.Kind < reference.Get || op.Kind > reference.Delete:
 		return fmt.Errorf("%w: it is not a get, a put or a delete", ErrInvalid)
 	case len(op.Key) == 0:
 		return fmt.Errorf("%w: the key is empty", ErrInvalid)
-	case len(op.Key) > replica.MaxKey:
-		return fmt.Errorf("%w: the key has %d bytes and the limit is %d; use a shorter one, such as its hash", ErrInvalid, len(op.Key), replica.MaxKey)
-	case len(op.Value) > replica.MaxValue:
-		return fmt.Errorf("%w: the value has %d bytes and the limit is %d; split it over several keys", ErrInvalid, len(op.Value), replica.MaxValue)
-	case op.Kind != replica.Put && len(op.Value) > 0:
+	case len(op.Key) > reference.MaxKey:
+		return fmt.Errorf("%w: the key has %d bytes and the limit is %d; use a shorter one, such as its hash", ErrInvalid, len(op.Key), reference.MaxKey)
+	case len(op.Value) > reference.MaxValue:
+		return fmt.Errorf("%w: the value has %d bytes and the limit is %d; split it over several keys", ErrInvalid, len(op.Value), reference.MaxValue)
+	case op.Kind != reference.Put && len(op.Value) > 0:
 		return fmt.Errorf("%w: only a put has a value", ErrInvalid)
-	case op.Kind != replica.Get && op.Heads:
+	case op.Kind != reference.Get && op.Heads:
 		return fmt.Errorf("%w: only a get asks for the heads of a history", ErrInvalid)
-	case op.Kind == replica.Get && op.If:
+	case op.Kind == reference.Get && op.If:
 		return fmt.Errorf("%w: only a write has a condition", ErrInvalid)
+	case op.Kind == reference.Get && op.IdempotencyKey != "":
+		return fmt.Errorf("%w: only a write has an idempotency key", ErrInvalid)
+	case len(op.IdempotencyKey) > MaxIdempotencyKey:
+		return fmt.Errorf("%w: the idempotency key has %d bytes and the limit is %d; use a UUID", ErrInvalid, len(op.IdempotencyKey), MaxIdempotencyKey)
 	}
 	return nil
 }
 
-// A Result is a reply whose two signatures and value have been checked.
+// A Result is final: all three members of a certified epoch have vouched for it.
 type Result struct {
 	// Conflict says that a write's condition did not hold, so it did nothing.
 	Conflict bool
-	// Found and Revision describe the key: for a write, as it was just before.
+	// Changed says that a write left a new version. A conflict leaves none, and nor does the delete of an absent key.
+	Changed bool
+	// Repeated says that the write did nothing itself, and that this is the outcome of an earlier one with its idempotency key.
+	Repeated bool
+	// Found and Revision describe the key: for a write, as it was just before. A client that may not read the key learns neither.
 	Found    bool
 	Revision uint64
-	// Index is the shard's revision as of which a get was answered, or the revision
-	// that a write wrote.
+	// Index is the revision that a write gave its key. For any other result it is the shard's clock, which no revision so far is above.
 	Index uint64
 
-	// For a get that found its key: the value, the revision that created the key,
-	// the number of puts since, and the client that signed the last.
+	// For a get that found its key: the value, the salt under its digest, the revision that created
+	// the key, the number of puts since, and the client that signed the last. A put has its Salt too.
 	Value            []byte
+	Salt             [reference.SaltSize]byte
 	Created, Version uint64
 	Writer           charter.ID
 	// Heads is set for a get that asked for it, and then nothing else is but Index.
-	Heads *replica.Heads
+	Heads *reference.Heads
 
 	charter *charter.Charter
-	parcel  *chain.Parcel
-	point   int
-	entry   []byte
-	ack     *evidence.Ack
-	path    chain.Path
-	held    *heldReceipt // belongs to the Session
-	doubt   *doubt       // nil unless it is of a get that found a reusable revision
+	receipt evidence.Receipt
 }
 
-// Receipt returns the reply with both of its signatures, as an evidence file.
+// describe sets the exported fields, from the answer to a call that has succeeded.
+func (r *Result) describe(c *call, a *frame.Answer) {
+	p := &a.Result
+	r.Index = cmp.Or(p.Revision, uint64(p.Clock))
+	switch {
+	case !c.request.IsRead():
+		r.Conflict, r.Changed, r.Repeated = p.Status == reference.Conflict, p.Changed(), p.Repeated
+		r.Found, r.Revision, r.Salt = p.Before != 0, p.Before, c.value.Salt()
+	case c.request.Op == reference.GetHeads:
+		r.Heads = new(p.Heads)
+	case p.Record.Exists():
+		r.Found, r.Revision = true, p.Record.Revision
+		r.Value, r.Salt = slices.Clip(a.Value.Data()), a.Value.Salt()
+		r.Created, r.Version, r.Writer = p.Record.Created, p.Record.Version, p.Record.Writer
+	}
+}
+
+// Receipt returns the result's receipt as an evidence file.
 func (r *Result) Receipt() []byte { return evidence.File(r.charter, r.Signed()) }
 
-// Signed returns the reply with both of its signatures.
-func (r *Result) Signed() *evidence.Receipt {
-	return &evidence.Receipt{Authenticator: r.parcel.Authenticator(r.point), Entry: r.entry, Ack: r.ack, Path: r.path}
-}
+// Signed returns the result's receipt. The caller must not change it, as other results share its parts.
+func (r *Result) Signed() *evidence.Receipt { return &r.receipt }

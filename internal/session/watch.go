@@ -8,123 +8,136 @@ import (
 	"quayside.example/ledgerwatch/internal/frame"
 )
 
-// A watching client asks only some servers at a time, and the rest when somebody
-// wants to know. Any server knows of a proof, but only those near a suspect know of
-// that, so in a large union the client asks more: each server once in maxTurns.
+// A watching client asks about watchAtOnce members at a time, and more if that would take over maxTurns to get round.
+const watchAtOnce, maxTurns = 16, 7
+
+// watching is a session's place in asking the members how they are.
+type watching struct {
+	on    bool
+	dueAt time.Duration
+	turn  int
+}
+
+// An inquiry is what a client has asked of one member, and heard.
+type inquiry struct {
+	phase       phase
+	hasAnswered bool // since its connection last failed
+
+	askedAt, answeredAt, failedAt time.Duration
+	awaitedSince                  time.Duration // the first ask since the last answer
+}
+
+type phase uint8
+
 const (
-	pollEvery  = time.Second
-	pollAtOnce = 16
-	maxTurns   = 7
-	answerIn   = time.Second     // is expected of a server that was asked
-	statusFor  = 3 * time.Second // a status counts as fresh
+	unasked phase = iota
+	awaited       // an ask has had no answer
+	settled
 )
 
-// watching is a session's place in its polling.
-type watching struct {
-	pollAt time.Duration
-	round  uint64
-	turn   int
-}
-
-// polled is what a client has asked one server about itself, and been told.
-type polled struct {
-	status            *frame.Status
-	statusAt, askedAt time.Duration
-	dueAt             time.Duration // when the first unanswered ask is late; 0 if there is none
-	awaitedUntil      time.Duration // by Refreshed
-}
-
-func (p *polled) answered(f *frame.Status, now time.Duration) {
-	if p.status == nil || f.Round >= p.status.Round {
-		p.status, p.statusAt, p.dueAt, p.awaitedUntil = f, now, 0, 0
+func (q *inquiry) asked(now time.Duration) {
+	if q.phase != awaited {
+		q.phase, q.awaitedSince = awaited, now
 	}
+	q.askedAt = now
 }
 
-func (p *polled) disconnected(now time.Duration) { p.dueAt, p.awaitedUntil = now, 0 }
-
-// reachable is true of a server that answered when last asked, however long ago.
-func (p *polled) reachable(now time.Duration) bool {
-	return p.status != nil && (p.dueAt == 0 || now < p.dueAt || now-p.statusAt < statusFor)
+func (q *inquiry) answered(now time.Duration) {
+	q.phase, q.hasAnswered, q.answeredAt = settled, true, now
 }
 
-func (s *Session) ask(v *server, now time.Duration) {
-	if v.dueAt == 0 {
-		v.dueAt = now + answerIn
-	}
-	if v.askedAt == 0 || now-v.askedAt >= statusFor { // what is known of it is not fresh
-		v.awaitedUntil = now + answerIn
-	}
-	v.askedAt = now
-	s.send(v.id, &frame.StatusAsk{Round: s.round})
+func (q *inquiry) failed(now time.Duration) { q.hasAnswered, q.failedAt = false, now }
+
+func (q *inquiry) isLate(now, after time.Duration) bool {
+	return q.phase == awaited && now-q.awaitedSince >= after
 }
 
-// serving returns the servers that have not retired.
-func (s *Session) serving() []charter.ID {
+// isAwaited reports whether the member has been asked since that time, and has neither answered nor been found out of reach.
+func (q *inquiry) isAwaited(since time.Duration) bool {
+	return q.askedAt >= since && max(q.answeredAt, q.failedAt) < since
+}
+
+// isReachable is true of a member that answered when it was last asked, however long ago, or that has answered lately.
+func (q *inquiry) isReachable(now time.Duration) bool {
+	return q.hasAnswered && (!q.isLate(now, AnswerIn) || now-q.answeredAt < statusFor)
+}
+
+// watched returns the councillors, and the servers that have not been evicted.
+func (s *Session) watched() []charter.ID {
 	c := s.charter()
-	return slices.DeleteFunc(slices.Clone(c.Servers()), c.Retired)
+	return slices.DeleteFunc(slices.Concat(c.Councillors(), c.Servers()), func(id charter.ID) bool { return c.Member(id).Standing == charter.Evicted })
 }
 
-// watched adds the retired servers that may keep versions for an export. Each is asked once, and then for as long as it says so.
-func (s *Session) watched(now time.Duration) []charter.ID {
-	return slices.DeleteFunc(slices.Clone(s.charter().Servers()), func(id charter.ID) bool {
-		v := s.server(id)
-		mayKeep := v.askedAt == 0 || v.reachable(now) && len(v.status.Spares)+len(v.status.Kept) > 0
-		return s.charter().Retired(id) && (!mayKeep || s.shunned(id))
-	})
-}
-
-// watch asks the servers whose turn it is, and those whose traffic belies their
-// status. A turn takes servers from all over the list, and so from many firms.
-func (s *Session) watch(now time.Duration) {
-	if !s.Watch || now < s.pollAt {
+func (s *Session) inquire(id charter.ID, now time.Duration) {
+	p := s.peer(id)
+	if s.charter().Is(id, charter.Councillor) {
+		s.pollCouncillor(p, now)
 		return
 	}
-	s.pollAt, s.round, s.turn = now+pollEvery, s.round+1, s.turn+1
-	servers := s.watched(now)
-	turns := min(maxTurns, (len(servers)+pollAtOnce-1)/pollAtOnce)
-	for i, id := range servers {
-		v := s.server(id)
-		up := v.reachable(now)
-		if belied := up && v.silent || !up && v.heardAt > v.askedAt; belied || i%turns == s.turn%turns {
-			s.ask(v, now)
+	if !s.council.isReachable(now) { // a status means little without the epochs that it is about
+		s.askForEpochs(id, s.heldBy(id))
+	}
+	p.asked(now)
+	s.send(id, new(frame.StatusAsk))
+}
+
+// heldBy returns the shards in which a server is at home, or is known to be seated.
+func (s *Session) heldBy(server charter.ID) (list []charter.Shard) {
+	for i := range s.shards {
+		h := &s.shards[i]
+		if members, home := s.membersOf(h), s.charter().Home(h.id); slices.Contains(members[:], server) || slices.Contains(home[:], server) {
+			list = append(list, h.id)
+		}
+	}
+	return list
+}
+
+// watch asks the members whose turn it is. A turn takes them from all over the list, and so from many firms.
+func (s *Session) watch(now time.Duration) {
+	w := &s.watching
+	if !w.on || now < w.dueAt {
+		return
+	}
+	w.dueAt, w.turn = now+watchEvery, w.turn+1
+	members := s.watched()
+	turns := min(maxTurns, (len(members)+watchAtOnce-1)/watchAtOnce)
+	for i, id := range members {
+		if i%turns == w.turn%turns {
+			s.inquire(id, now)
 		}
 	}
 }
 
-// Poll asks every server for its status, and returns the round's number.
-func (s *Session) Poll() uint64 {
-	s.round++
-	now := s.Host.Now()
-	for _, id := range s.charter().Servers() {
-		s.ask(s.server(id), now)
+// Poll asks every member how it is, and returns the time at which it did.
+func (s *Session) Poll() (at time.Duration) {
+	now := s.host.Now()
+	for _, id := range s.watched() {
+		s.inquire(id, now)
 	}
-	return s.round
+	return now
 }
 
-// Refresh asks every server that was not asked lately.
+// Polled reports whether every member has answered since that time, or has been found out of reach.
+func (s *Session) Polled(since time.Duration) bool {
+	return !slices.ContainsFunc(s.watched(), func(id charter.ID) bool { return s.peer(id).isAwaited(since) })
+}
+
+// Refresh asks every member that was not asked lately.
 func (s *Session) Refresh() {
-	now := s.Host.Now()
-	for _, id := range s.serving() {
-		if v := s.server(id); v.askedAt == 0 || now-v.askedAt > pollEvery+2*TickEvery {
-			s.ask(v, now)
+	now := s.host.Now()
+	for _, id := range s.watched() {
+		if p := s.peer(id); p.phase == unasked || now-p.askedAt > watchEvery+2*TickEvery {
+			s.inquire(id, now)
 		}
 	}
 }
 
-// Refreshed reports whether, after a Refresh, all that is known of the servers is fresh.
+// Refreshed reports whether, after a Refresh, no answer is worth waiting for.
 func (s *Session) Refreshed() bool {
-	now := s.Host.Now()
-	for _, id := range s.charter().Servers() {
-		if now < s.server(id).awaitedUntil {
-			return false
-		}
-	}
-	return true
-}
-
-// StatusOf returns a server's last status or nil, its age, and whether the server
-// answered when it was last asked.
-func (s *Session) StatusOf(id charter.ID) (status *frame.Status, age time.Duration, reachable bool) {
-	v, now := s.server(id), s.Host.Now()
-	return v.status, now - v.statusAt, v.reachable(now)
+	now := s.host.Now()
+	return !slices.ContainsFunc(s.watched(), func(id charter.ID) bool {
+		p := s.peer(id)
+		isFresh := p.hasAnswered && now-p.answeredAt < statusFor
+		return p.phase == awaited && !isFresh && p.failedAt < p.askedAt && now-p.askedAt < AnswerIn
+	})
 }

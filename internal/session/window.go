@@ -1,93 +1,98 @@
 package session
 
-import (
-	"slices"
-	"time"
+import "time"
 
-	"quayside.example/ledgerwatch/internal/frame"
-)
-
-// A client has only so many calls in flight to one server, retries included, and
-// fewer once that server turns some away or lets them time out. The others wait
-// (backlog.go), so the load on a server does not grow with the excess.
+// A client has only so much in flight to one shard, resends included, and less once the leader turns calls away or they grow
+// slow. The others wait here, and are refused if that takes long. So the load on a server does not grow with the excess.
 const (
-	minWindow, maxWindow = 8, 4096
-	// The window grows by one for each success, but for a while after it has shrunk
-	// only for every so many. A mere hiccup must not slow a client for long.
-	growEvery, waryFor = 16, 400 * time.Millisecond
-
-	// After a Busy, a server is sent nothing for busyPause, and counts as overloaded for busyFor.
-	busyPause, busyFor = 20 * time.Millisecond, 10 * time.Second
-	// A server could say Busy to censor. So a call that it turns away this often tries
-	// another seat, and becomes a challenge if none has in busyChallengeGap.
-	turnedAwayLimit  = 3
-	busyChallengeGap = time.Second
+	minWindow, maxWindow = 4, 1024
+	weightBytes          = 8 << 10 // of a value count as one more call
+	// The window grows by one for each answer, but for a while after it has shrunk only for every so many.
+	growEvery = 16
 )
 
-const overloaded = " is overloaded; send fewer operations"
+func weight(c *call) int { return 1 + len(c.value)/weightBytes }
 
-// window is a client's flow of calls to one server.
+// A window bounds the weight of a shard's flying calls.
 type window struct {
-	flying, shrunkBy int // the window is maxWindow less shrunkBy
-	successes        int
-	shrunkAt         time.Duration
-	busyAt           time.Duration // when it last said so
-	busy             []uint64      // the batches that it turned away since the last Tick, ascending
-	challengeAt      time.Duration
-
-	batch      *frame.Requests // that is being filled
-	batchBytes int
-	picked     int // calls for it that are in no batch yet
+	size, used  int
+	answers     int
+	quickest    time.Duration // about what an answer takes with no queue; 0 before the first
+	shrunkAt    time.Duration
+	pausedUntil time.Duration
 }
 
-func (w *window) open(now time.Duration) bool {
-	return w.flying < maxWindow-w.shrunkBy && (w.busyAt == 0 || now-w.busyAt >= busyPause)
-}
+func fullWindow() window { return window{size: maxWindow} }
 
-// shrink answers a sign of overload, once for all that were in flight together.
+func (w *window) isOpen(now time.Duration) bool { return w.used < w.size && now >= w.pausedUntil }
+
+// shrink answers a sign of overload, once for all the calls that were in flight together.
 func (w *window) shrink(sentAt, now time.Duration) {
-	if sentAt > w.shrunkAt {
-		w.shrunkAt, w.shrunkBy = now, maxWindow-max(minWindow, min(w.flying, maxWindow-w.shrunkBy)*2/3)
+	if w.shrunkAt == 0 || sentAt > w.shrunkAt {
+		w.size, w.shrunkAt = max(minWindow, min(w.used, w.size)*2/3), now
+	}
+}
+
+// adapt takes the time of a call that was sent once. A queue can build up where nobody says Busy, as in a connection
+// or before a starved process. So an answer that took far longer than the quickest is a sign of overload too.
+func (w *window) adapt(sentAt, now time.Duration) {
+	took := now - sentAt
+	if w.quickest == 0 || took < w.quickest {
+		w.quickest = max(took, 1)
+	}
+	switch {
+	case took < 2*w.quickest+queueFor:
+		w.grow(now)
+	case w.used <= minWindow: // This client has not made the queue, and the shard may just have become slower.
+		w.quickest += (took - w.quickest) / 8
+	default:
+		w.shrink(sentAt, now)
 	}
 }
 
 func (w *window) grow(now time.Duration) {
-	if w.successes++; w.shrunkBy > 0 && (w.successes%growEvery == 0 || now-w.shrunkAt > waryFor) {
-		w.shrunkBy--
+	w.answers++
+	if w.answers%growEvery == 0 || now-w.shrunkAt > waryFor {
+		w.size = min(w.size+1, maxWindow)
 	}
 }
 
-// land ends a call's attempt, if one is in flight.
-func (s *Session) land(c *call) {
-	if c.at != nil {
-		c.at.flying--
-		c.at, s.sendable = nil, s.sendable || len(s.backlogged) > 0
-	}
+// A flow is a shard's latest run of being at work: of answering calls, or of turning them away. A call that waits
+// through one does so for the load alone. The time of an outage does not count, so what that has piled up can drain.
+type flow struct {
+	since, last   time.Duration
+	sheddingUntil time.Duration // a call has lately been shed
 }
 
-// endIfTurnedAway ends a call's attempt if its server has said Busy of it.
-func (s *Session) endIfTurnedAway(c *call, now time.Duration) bool {
-	v := c.at
-	if v == nil || len(v.busy) == 0 {
-		return false
+func (f *flow) goesOn(now time.Duration) {
+	if f.last == 0 || now-f.last > flowGap {
+		f.since = now
 	}
-	if _, found := slices.BinarySearch(v.busy, c.batch); !found {
-		return false
-	}
-	v.shrink(c.sentAt, now)
-	s.land(c)
-	c.why = s.name(v) + overloaded
-	c.turnedAway++
-	if c.detour = c.turnedAway%turnedAwayLimit == 0; c.detour && now >= v.challengeAt {
-		v.challengeAt = now + busyChallengeGap
-		s.challenge(v, c, false)
-	}
-	return true
+	f.last = now
 }
 
-// heardBusy notes a batch that a server turned away.
-func (v *server) heardBusy(batch uint64, now time.Duration) {
-	if i, found := slices.BinarySearch(v.busy, batch); !found && len(v.busy) < v.flying {
-		v.busy, v.busyAt = slices.Insert(v.busy, i, batch), now
+// hasOutlasted reports whether a call has waited through enough of the flow to be refused. In an overload
+// that has proved to last, that is soon: a long queue would only delay the answers and the refusals alike.
+func (f *flow) hasOutlasted(c *call, now time.Duration) bool {
+	timeout := c.deadline - c.startedAt
+	allowed := min(max(shedAfter, timeout/10), timeout/2)
+	if now < f.sheddingUntil {
+		allowed /= 10
+	}
+	return f.last-max(c.startedAt, f.since) >= allowed
+}
+
+// shed refuses the calls that an overload has kept waiting, if they have surely had no effect.
+func (s *Session) shed(h *shard, now time.Duration) {
+	if now-h.flow.last > flowGap {
+		return
+	}
+	for _, waiting := range [...]state{newRead, newWrite, resending} {
+		for c := range h.calls[waiting].all {
+			if !c.inDoubt() && h.flow.hasOutlasted(c, now) {
+				h.flow.sheddingUntil = now + flowGap
+				s.giveUp(c, ErrOverloaded, "it is sent more than it can answer")
+			}
+		}
 	}
 }

@@ -5,9 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -21,15 +20,12 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/export"
-	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
-	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/transfer"
-	"quayside.example/ledgerwatch/internal/transport"
-	"quayside.example/ledgerwatch/replica"
-	"quayside.example/ledgerwatch/wire"
+	"quayside.example/ledgerwatch/reference"
 )
 
 func must[T any](v T, err error) T {
@@ -39,297 +35,297 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// A union is real servers on loopback, one of them a liar. Only firm f1 may touch the keys that begin with "f1/".
+// A union has two clients, and the gateway of c1. It takes a checkpoint each second, so some versions are on disk and some in memory.
 type union struct {
 	*testing.T
-	*charter.Charter
-	client *client.Client // of f1
-	stop   map[charter.ID]func()
-	logger *slog.Logger
+	*labtest.Local
+	url    string
+	c1     *client.Client
+	before func(*http.Request) // is called before each request to the gateway
 }
 
-// A liar never gives the page that was asked for: it skips records or versions, leaves out values, or has nothing.
-type liar struct {
-	*server.Node
-	lies int
-}
-
-func (l *liar) Handle(from transport.Peer, f frame.Frame) {
-	if f, ok := f.(*frame.PageAsk); ok {
-		switch l.lies++; l.lies % 3 {
-		case 0:
-			f.Ask.From[0], f.Ask.Links = f.Ask.From[0]|0xf0, append(f.Ask.Links[len(f.Ask.Links)/2:], replica.Link{})
-		case 1:
-			f.Ask.Values = false
-		case 2:
-			f.Shard++
-		}
-	}
-	l.Node.Handle(from, f)
-}
-
-func start(t *testing.T, shards int) *union { return startEmpty(t, newCharter(t, shards)) }
-
-func newCharter(t *testing.T, shards int) *charter.Charter {
-	c, _ := chartertest.New(4, 4, 2, shards, func(d *charter.Draft) {
-		d.Access = []charter.Rule{{Prefix: "f1/", Read: []string{"f1"}, Write: []string{"f1"}}}
-		for i := range d.Servers {
-			d.Servers[i].Address = labtest.Address(t)
-		}
-	})
-	return c
-}
-
-// startEmpty starts a charter's servers, with no records.
-func startEmpty(t *testing.T, c *charter.Charter) *union {
-	u := &union{T: t, Charter: c, stop: map[charter.ID]func(){}, logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelError}))}
-	for _, id := range c.Servers() {
-		cfg := server.Config{Charter: c, Key: chartertest.KeyOf(c, id), Dir: labtest.FounderDir(t, c, id), Logger: u.logger}
-		if id == c.Seats(0)[2] {
-			cfg.NewCore = func(c server.NodeConfig) (server.Core, error) {
-				node, err := server.NewNode(c)
-				return &liar{Node: node}, err
-			}
-		}
-		u.stop[id] = labtest.Background(t, func(ctx context.Context) error { return server.Run(ctx, cfg) })
-	}
-	u.client = must(client.Open(client.Config{Charter: c, Key: chartertest.Key("c1"), Logger: u.logger}))
-	t.Cleanup(func() { u.client.Close() })
+func start(t *testing.T, shards int, rules ...charter.Rule) *union {
+	u := &union{T: t, before: func(*http.Request) {}, Local: labtest.InProcess(t, 4, 4, 2, shards, func(d *charter.Draft) {
+		d.Access, d.Limits.Retention = rules, charter.Duration(4*time.Second)
+	})}
+	g := must(gateway.Open(gateway.Config{Charter: u.Charter, Key: chartertest.Key("c1"), Etcd: "127.0.0.1:0", HTTP: "127.0.0.1:0"}))
+	labtest.Background(t, g.Run)
+	u.url, u.c1 = "http://"+g.HTTPAddress(), u.Client("c1")
 	return u
 }
 
-func (u *union) gateway(name string) *transfer.Gateway {
-	g := must(gateway.Open(gateway.Config{Charter: u.Charter, Key: chartertest.Key(name), Etcd: "127.0.0.1:0", HTTP: "127.0.0.1:0", Logger: u.logger}))
-	labtest.Background(u.T, g.Run)
-	web := &http.Transport{MaxIdleConnsPerHost: 64}
-	u.Cleanup(web.CloseIdleConnections)
-	return &transfer.Gateway{URL: "http://" + g.HTTPAddress(), Transport: web, Patience: time.Minute}
+func only(name, prefix string) charter.Rule {
+	return charter.Rule{Prefix: prefix, Read: []string{name}, Write: []string{name}}
 }
 
-// each calls do with every key at once.
-func (u *union) each(values map[string]string, do func(ctx context.Context, key []byte, value string)) {
-	ctx, cancel := context.WithTimeout(u.Context(), time.Minute)
-	defer cancel()
-	var wg sync.WaitGroup
-	for key, value := range values {
-		wg.Go(func() { do(ctx, []byte(key), value) })
+func (u *union) RoundTrip(r *http.Request) (*http.Response, error) {
+	u.before(r)
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+func (u *union) gateway() *transfer.Gateway {
+	g := &transfer.Gateway{URL: u.url, Transport: u, Patience: labtest.Patience, Parallel: 1}
+	return must(g, g.Connect(u.Context()))
+}
+
+// records maps keys to their values, or to gone.
+type records = map[string]string
+
+const gone = "(deleted)"
+
+func (u *union) write(by *client.Client, changes records) {
+	var writes sync.WaitGroup
+	for key, value := range changes {
+		op := client.Op{Kind: client.Put, Key: []byte(key), Value: []byte(value)}
+		if value == gone {
+			op.Kind, op.Value = client.Delete, nil
+		}
+		writes.Go(func() { must(by.Do(labtest.Context(u), op)) })
 	}
-	wg.Wait()
+	writes.Wait()
 }
 
-func (u *union) put(values map[string]string) {
-	u.each(values, func(ctx context.Context, key []byte, value string) { must(u.client.Put(ctx, key, []byte(value))) })
+func (u *union) export(o transfer.ExportOptions) string {
+	o.Path = filepath.Join(u.TempDir(), "export")
+	must(u.gateway().Export(u.Context(), o))
+	return o.Path
 }
 
-func (u *union) list(g *transfer.Gateway, l *transfer.Listing) (keys []string, err error) {
-	err = g.List(u.Context(), l, new(transfer.Meter), func(found [][]byte) error {
-		for _, key := range found {
-			keys = append(keys, string(key))
+// holds checks that an export is genuine, and has just those records.
+func (u *union) holds(path string, want records) *export.Report {
+	u.Helper()
+	got := records{}
+	report := must(must(export.Open(bytes.NewReader(must(os.ReadFile(path))), u.Charter)).ReadAll(func(key []byte, row *export.Row, _ *evidence.History) error {
+		if row != nil && !export.IsReserved(key) {
+			got[string(key)] = map[reference.Op]string{reference.Put: string(row.Value.Data()), reference.Delete: gone}[row.Write.Op]
 		}
 		return nil
-	})
-	return keys, err
+	}))
+	if !maps.Equal(got, want) {
+		u.Fatalf("the export has %d keys, and should have %d:\n%.500q\n%.500q", len(got), len(want), fmt.Sprint(got), fmt.Sprint(want))
+	}
+	return report
 }
 
-// holds checks that the union has those records, and no others.
-func (u *union) holds(g *transfer.Gateway, values map[string]string) {
+func (u *union) list(prefix, from string) (keys []string) {
+	must(u.gateway().List(u.Context(), []byte(prefix), []byte(from), func(some []string) error {
+		keys = append(keys, some...)
+		return nil
+	}))
+	return keys
+}
+
+func (u *union) load(path string) (*transfer.Imported, error) {
+	return u.gateway().Import(u.Context(), bytes.NewReader(must(os.ReadFile(path))), nil)
+}
+
+func (u *union) refuses(file, why string) {
 	u.Helper()
-	if keys := must(u.list(g, &transfer.Listing{Parallel: 2})); !slices.Equal(slices.Sorted(slices.Values(keys)), slices.Sorted(maps.Keys(values))) {
-		u.Fatalf("it lists %d keys, and not %d", len(keys), len(values))
-	}
-	u.each(values, func(ctx context.Context, key []byte, value string) {
-		if got := must(u.client.Get(ctx, key)); string(got.Value) != value {
-			u.Errorf("%q holds %.20q, and not %.20q", key, got.Value, value)
-		}
-	})
-}
-
-type roundTripper func(*http.Request) (*http.Response, error)
-
-func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
-
-// meddling returns a gateway whose answers of one method pass through a function, which is told how many came before.
-func meddling(g *transfer.Gateway, method string, meddle func(n int64, answer *http.Response)) *transfer.Gateway {
-	var count atomic.Int64
-	return &transfer.Gateway{URL: g.URL, Patience: g.Patience, Transport: roundTripper(func(r *http.Request) (*http.Response, error) {
-		answer, err := g.Transport.RoundTrip(r)
-		if err == nil && r.Method == method {
-			meddle(count.Add(1)-1, answer)
-		}
-		return answer, err
-	})}
-}
-
-// failing returns a gateway one of whose answers is an error that is not tried again.
-func failing(g *transfer.Gateway, method string, at int64) *transfer.Gateway {
-	return meddling(g, method, func(n int64, answer *http.Response) {
-		if n == at {
-			replace(answer, 400, []byte(`{"outcome": "invalid", "error": "interrupted"}`))
-		}
-	})
-}
-
-func replace(answer *http.Response, code int, body []byte) {
-	answer.Body.Close()
-	answer.StatusCode, answer.Body = code, io.NopCloser(bytes.NewReader(body))
-}
-
-func wantError(t *testing.T, says string) func(any, error) {
-	return func(_ any, err error) {
-		t.Helper()
-		if err == nil || !strings.Contains(err.Error(), says) {
-			t.Fatalf("want %q, got %v", says, err)
-		}
+	if _, err := u.gateway().Import(u.Context(), strings.NewReader(file), nil); err == nil || !strings.Contains(err.Error(), why) {
+		u.Errorf("importing %.80q gave %v, and should say %q", file, err, why)
 	}
 }
 
-func records(n int) map[string]string {
-	values := map[string]string{"f1/own": "a private value", "../a b?\n\xff": "", "large": strings.Repeat("x", 1<<20)}
-	for i := range n {
-		values[fmt.Sprint("trade/", i)] = strings.Repeat(fmt.Sprint(i), 3000)
-	}
-	return values
-}
+func isPage(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "/page") }
 
-func TestRecordsMoveToAUnionWithOtherShards(t *testing.T) {
+func TestAnExportIsAsOfItsReceiptWhileTheShardChangesAndLosesAServer(t *testing.T) {
 	t.Parallel()
-	from, to, ctx, meter := start(t, 2), start(t, 3), t.Context(), new(transfer.Meter)
-	source, target, values := from.gateway("c1"), to.gateway("c1"), records(600)
-	from.put(map[string]string{"trade/1": "first", "gone": "x"})
-	must(from.client.Delete(ctx, []byte("gone")))
-	from.put(values)
-	from.holds(source, values)
+	u, random := start(t, 1), rand.New(rand.NewPCG(labtest.Seed(t), 0))
+	now, since := records{}, records{}
+	change := func(n int) {
+		changes := records{}
+		for range n {
+			key := make([]byte, 1+random.IntN(8))
+			for i := range key {
+				key[i] = "\x00\x01a\xff"[random.IntN(4)]
+			}
+			if changes[string(key)] = fmt.Sprint(random.Uint64()); now[string(key)] != "" && now[string(key)] != gone && random.IntN(3) == 0 {
+				changes[string(key)] = gone
+			}
+		}
+		u.write(u.c1, changes)
+		maps.Copy(now, changes)
+		maps.Copy(since, changes)
+	}
+	change(2000)
+	change(500)
+	then, stop := maps.Clone(now), sync.OnceFunc(func() { u.Stop(u.Charter.Called(u.Charter.Home(0)[0])) })
+	clear(since)
+	u.before = func(r *http.Request) {
+		if isPage(r) {
+			stop()
+			change(200)
+		}
+	}
+	full := u.export(transfer.ExportOptions{})
+	u.before = func(*http.Request) {}
+	if report := u.holds(full, then); report.Cut != 0 || report.Versions <= len(then) {
+		t.Errorf("histories are missing: %+v", *report)
+	}
+	u.holds(u.export(transfer.ExportOptions{Since: full}), since)
+}
 
-	// An export is interrupted, and its file torn. Then a replica leaves out values, and a root is gone.
-	full := transfer.ExportOptions{Path: filepath.Join(t.TempDir(), "full"), Parallel: 2}
-	wantError(t, "--resume")(failing(source, "POST", 5).Export(ctx, full, meter))
-	wantError(t, "--resume")(source.Export(ctx, full, meter))
-	partial := full.Path + transfer.PartialSuffix
-	must(0, os.Truncate(partial, must(os.Stat(partial)).Size()-10))
-	wantError(t, "cut short")(target.Import(ctx, transfer.ImportOptions{Path: partial}, meter))
-	full.Resume = true
-	var pages atomic.Int64
-	report := must(meddling(source, "POST", func(_ int64, answer *http.Response) {
-		if answer.StatusCode != http.StatusOK { // there is no page to take values from
+func TestAListingIsInOrderAcrossShards(t *testing.T) {
+	t.Parallel()
+	u, all := start(t, 3), records{"{t}1": "", "{t}2": "", "l": strings.Repeat("x", reference.MaxValue), "\xff\xff": ""}
+	for i := range 1800 {
+		all[fmt.Sprint("k", i)] = "v"
+	}
+	u.write(u.c1, all)
+	u.write(u.c1, records{"k10": gone})
+	delete(all, "k10")
+	for _, ask := range [][2]string{{"", ""}, {"k1", ""}, {"k", "k500"}, {"{t}", ""}, {"{t", ""}, {"\xff", ""}, {"none", ""}} {
+		want := slices.DeleteFunc(slices.Sorted(maps.Keys(all)), func(key string) bool { return !strings.HasPrefix(key, ask[0]) || key < ask[1] })
+		if got := u.list(ask[0], ask[1]); !slices.Equal(got, want) {
+			t.Errorf("%q lists %d keys, and should list %d", ask, len(got), len(want))
+		}
+	}
+}
+
+func TestAnExportNamesNoKeyThatItsReaderMayNotRead(t *testing.T) {
+	t.Parallel()
+	u := start(t, 1, only("c2", "b/"), charter.Rule{Prefix: "b/open/", Read: []string{charter.Everyone}, Write: []string{"c2"}})
+	visible := records{"a": "1", "b/open/x": "2", "b0": "3"}
+	c2 := u.Client("c2")
+	u.write(c2, visible)
+	u.write(c2, records{"b/hidden-key": "hidden-value", "b/p-hidden": "hidden-value"})
+	path := u.export(transfer.ExportOptions{})
+	if u.holds(path, visible); bytes.Contains(must(os.ReadFile(path)), []byte("hidden")) {
+		t.Error("the export shows what its reader may not read")
+	}
+	u.holds(u.export(transfer.ExportOptions{Prefix: []byte("b")}), records{"b/open/x": "2", "b0": "3"})
+
+	q := export.Query{At: must(u.c1.Heads(labtest.Context(t), 0, nil)).Signed(), Scope: export.Scope{Reader: u.Charter.Named("c2").ID}}
+	if claim := must(c2.Page(labtest.Context(t), q)); len(claim.Rows) != 5 {
+		t.Errorf("c2 sees %d keys of 5", len(claim.Rows))
+	}
+	if _, err := u.c1.Page(labtest.Context(t), q); !errors.Is(err, client.ErrRefused) {
+		t.Errorf("asking for another client's scope gave %v", err)
+	}
+}
+
+func TestAnInterruptedExportKeepsItsFinishedShards(t *testing.T) {
+	t.Parallel()
+	u, want := start(t, 3), records{"a": "1", "b": "2", "c": "3", "d": "4", "e": "5"}
+	u.write(u.c1, want)
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	var pages atomic.Int32
+	u.before = func(r *http.Request) {
+		if r.URL.Path == "/v1/shards/2/page" {
+			interrupt()
+		} else if isPage(r) {
+			pages.Add(1)
+		}
+	}
+	o := transfer.ExportOptions{Path: filepath.Join(t.TempDir(), "export"), Resume: true}
+	_, err := u.gateway().Export(ctx, o)
+	if _, absent := os.Stat(o.Path); err == nil || absent == nil {
+		t.Fatal("an interrupted export passes for a whole one")
+	}
+	pages.Store(0)
+	must(u.gateway().Export(t.Context(), o))
+	if u.holds(o.Path, want); pages.Load() != 0 {
+		t.Error("finished shards were read again")
+	}
+}
+
+func TestAFullImportOnlyCreates(t *testing.T) {
+	t.Parallel()
+	from, to := start(t, 2), start(t, 3)
+	from.write(from.c1, records{"new": "0", "same": "2", "other": "3", "deleted here": "4", "deleted there": "5", "kept": "6", "\xff": "\xfe", "empty": ""})
+	from.write(from.c1, records{"new": "1", "deleted there": gone, "kept": gone})
+	to.write(to.c1, records{"same": "2", "other": "ours", "deleted here": "4", "kept": "ours"})
+	to.write(to.c1, records{"deleted here": gone})
+	first := must(to.load(from.export(transfer.ExportOptions{Lines: true})))
+	again := must(to.load(from.export(transfer.ExportOptions{})))
+	if got := fmt.Sprint(first.Written, first.Deleted, first.Same, first.Kept, again.Written, again.Deleted, again.Same, again.Kept); got != "3 1 1 3 0 0 5 3" {
+		t.Errorf("the imports wrote, deleted, found and kept %s", got)
+	}
+	want := records{"new": "1", "same": "2", "other": "ours", "deleted here": gone, "deleted there": gone, "kept": "ours", "\xff": "\xfe", "empty": ""}
+	onward := to.export(transfer.ExportOptions{})
+	to.holds(onward, want)
+	if pasts := must(to.gateway().Pasts(t.Context(), []byte("new"))); len(pasts) != 1 || len(pasts[0].Versions) != 2 || len(to.list("", "")) != 6 {
+		t.Errorf("the key's past is %+v, and the keys are %q", pasts, to.list("", ""))
+	}
+	must(from.load(onward))
+	if pasts := must(from.gateway().Pasts(t.Context(), []byte("new"))); len(pasts) != 2 {
+		t.Errorf("after a second move the key's past is %+v", pasts)
+	}
+}
+
+func TestChangesAreTakenInOrderAndOnlyUnderAClosedPrefix(t *testing.T) {
+	t.Parallel()
+	from, to := start(t, 2), start(t, 1, only("c1", "a/"), only("c1", "b/"), only("c2", "b/theirs/"))
+	from.write(from.c1, records{"a/1": "1", "a/2": "2", "b/1": "1"})
+	series, open := []string{from.export(transfer.ExportOptions{Prefix: []byte("a/")})}, from.export(transfer.ExportOptions{Prefix: []byte("b/")})
+	for _, changes := range []records{{"a/1": gone, "a/2": "20", "b/1": "10"}, {"a/1": "back", "a/2": gone, "a/3": "3"}} {
+		from.write(from.c1, changes)
+		series = append(series, from.export(transfer.ExportOptions{Since: series[len(series)-1]}))
+	}
+	text := func(path string) string { return string(must(os.ReadFile(path))) }
+	to.refuses(text(series[1]), "import the full export first")
+	must(to.load(series[0]))
+	to.refuses(text(series[2]), "in order")
+	must(to.load(series[1]))
+	must(to.load(series[2]))
+	must(to.load(series[2]))
+	to.refuses(text(series[1]), "in order")
+	must(to.load(open))
+	to.refuses(text(from.export(transfer.ExportOptions{Since: open, Lines: true})), "c2 may write")
+	to.holds(to.export(transfer.ExportOptions{}), records{"a/1": "back", "a/2": gone, "a/3": "3", "b/1": "1"})
+}
+
+func TestABadFileWritesNothing(t *testing.T) {
+	t.Parallel()
+	u := start(t, 1, only("c2", "theirs/"))
+	var good strings.Builder
+	for i := range 2 * gateway.MaxItems {
+		fmt.Fprintf(&good, `{"key": "k%d", "value": "v"}`+"\n", i)
+	}
+	for last, why := range map[string]string{
+		`{"key": "k7", "value": "v"}`:              "twice",
+		`{"key": "x"}`:                             "line 1025",
+		`{"key": "x", "value": null}`:              "either",
+		`{"key": "x", "value": 7}`:                 "must be",
+		`{"key": "x", "vaule": "v"}`:               "unknown field",
+		`{"key": "x", "value": "a", "value": "b"}`: "repeated",
+		`{"key": "x", "value": "\ud800"}`:          "no character",
+		"{\"key\": \"x\", \"value\": \"\xe9\"}":    "UTF-8",
+		`{"key": "", "value": "v"}`:                "0 bytes",
+		`{"key": "x", "val`:                        "line 1025",
+		`{"key": "theirs/x", "value": "v"}`:        "access rules",
+	} {
+		u.refuses(good.String()+last, why)
+	}
+	u.refuses("", "empty")
+	u.refuses("ledgerwatch export 2\n", "ledgerwatch-convert")
+	u.refuses(strings.Repeat("x", 9<<20), "line 1 ")
+	header, _, _ := strings.Cut(string(must(os.ReadFile(u.export(transfer.ExportOptions{Lines: true})))), "\n")
+	u.refuses(header+"\n"+good.String(), "cut short")
+	if report := u.holds(u.export(transfer.ExportOptions{}), records{}); report.Reserved != 0 {
+		t.Error("a refused import has left records of its own")
+	}
+	must(u.gateway().Import(t.Context(), strings.NewReader("\ufeff"+`{"key": "\ud83d\ude00", "value": "\\ud800"}`+"\r\n\r\n"), nil))
+	u.holds(u.export(transfer.ExportOptions{}), records{"\U0001F600": `\ud800`})
+}
+
+func TestAPageWhoseValuesHaveExpiredIsRefusedAndNeverShort(t *testing.T) {
+	t.Parallel()
+	u := labtest.InProcess(t, 4, 4, 1, 1, func(d *charter.Draft) {
+		d.Limits.Retention, d.Limits.History = charter.Duration(time.Second), charter.Duration(2*time.Second)
+	})
+	c, ctx := u.Client("c1"), labtest.Context(t)
+	must(c.Put(ctx, []byte("a"), []byte("then")))
+	q := export.Query{At: must(c.Heads(ctx, 0, nil)).Signed(), Scope: export.Scope{Reader: u.Charter.Named("c1").ID}, Values: true}
+	for range time.Tick(50 * time.Millisecond) {
+		must(c.Put(ctx, []byte("a"), []byte("later")))
+		claim, err := c.Page(ctx, q)
+		if errors.Is(err, client.ErrRefused) && ctx.Err() == nil {
 			return
 		}
-		if n := pages.Add(1) - 1; n < 2 {
-			page := new(export.Page)
-			page.Read(wire.NewReader(must(io.ReadAll(answer.Body))))
-			for i := range page.Entries {
-				page.Entries[i].HasValue = false
-			}
-			replace(answer, 200, page.Append(nil))
-		} else if n < 4 {
-			replace(answer, 404, []byte(`{"outcome": "absent"}`))
+		if err != nil || len(claim.Rows) != 1 || string(claim.Rows[0].Value.Data()) != "then" {
+			t.Fatalf("the page is %v, with the error %v", claim, err)
 		}
-	}).Export(ctx, full, meter))
-	if want := (export.Counts{Records: int64(len(values)), Deleted: 1, Versions: int64(len(values)) + 3}); report.Counts != want {
-		t.Fatal(report)
-	}
-
-	// The liar is down for the changes since.
-	from.stop[from.Seats(0)[2]]()
-	later := map[string]string{"trade/1": "third", "new": "y"}
-	from.put(later)
-	must(from.client.Delete(ctx, []byte("trade/2")))
-	since := transfer.ExportOptions{Path: full.Path + ".2", Since: full.Path}
-	if report := must(source.Export(ctx, since, meter)); report.Counts != (export.Counts{Records: 2, Deleted: 1, Versions: 3}) {
-		t.Fatal(report)
-	}
-	wantError(t, "is of union")(target.Export(ctx, transfer.ExportOptions{Path: full.Path + ".3", Since: full.Path}, meter))
-
-	first, second := transfer.ImportOptions{Path: full.Path, Parallel: 64}, transfer.ImportOptions{Path: since.Path, Charter: from.Charter}
-	damaged := must(os.ReadFile(full.Path))
-	damaged[len(damaged)-200]++
-	must(0, os.WriteFile(partial, damaged, 0o600))
-	wantError(t, "damaged")(target.Import(ctx, transfer.ImportOptions{Path: partial}, meter))
-	wantError(t, "import that first")(target.Import(ctx, second, meter))
-	wantError(t, "is from union")(target.Import(ctx, transfer.ImportOptions{Path: full.Path, Charter: to.Charter}, meter))
-	wantError(t, `"f1/own"`)(to.gateway("c2").Import(ctx, first, meter))
-	if own := must(to.list(target, &transfer.Listing{Prefix: []byte(export.ReservedPrefix)})); len(own) > 0 {
-		t.Fatalf("bad input wrote %q", own)
-	}
-	to.holds(target, nil)
-
-	to.put(map[string]string{"trade/3": "the target's own"})
-	wantError(t, "again")(failing(target, "PUT", 300).Import(ctx, first, meter))
-	wantError(t, "finish that first")(target.Import(ctx, second, meter))
-	inDoubt := meddling(target, "PUT", func(n int64, answer *http.Response) {
-		if n%100 == 0 {
-			replace(answer, 504, []byte(`{"outcome": "unknown"}`))
-		}
-	})
-	if done := must(inDoubt.Import(ctx, first, meter)); done.Kept != 1 || done.Examples[0] != "trade/3" || done.Written+done.Same != int64(len(values)) {
-		t.Fatalf("%+v", done)
-	}
-	if done := must(target.Import(ctx, first, meter)); !done.Already {
-		t.Fatalf("%+v", done)
-	}
-	must(target.Import(ctx, second, meter))
-	wantError(t, "may be an older one")(target.Import(ctx, first, meter))
-	maps.Copy(values, later)
-	delete(values, "trade/2")
-	values["trade/3"] = "the target's own"
-	to.holds(target, values)
-	to.each(values, func(ctx context.Context, key []byte, _ string) {
-		if got := must(to.client.Get(ctx, key)); got.Version != 1 && string(key) != "trade/1" {
-			t.Errorf("%q was written %d times", key, got.Version)
-		}
-	})
-	for key, versions := range map[string]int{"trade/1": 3, "gone": 2, "trade/2": 2, "large": 1} {
-		history := must(export.ParseImported(must(to.client.Get(ctx, export.HistoryKey([]byte(key)))).Value))
-		if past := must(history.Check(from.Charter)); len(past.Versions) != versions {
-			t.Errorf("the history of %q is\n%v", key, past)
-		}
-	}
-}
-
-func TestListingsAndExportsObeyTheAccessRules(t *testing.T) {
-	t.Parallel()
-	u, ctx, meter := start(t, 2), t.Context(), new(transfer.Meter)
-	outsider, values, path := u.gateway("c2"), records(2500), filepath.Join(t.TempDir(), "export")
-	for key := range values {
-		values[key] = values[key][:min(len(values[key]), 20)]
-	}
-	u.put(values)
-	for _, prefix := range []string{"f1/", "f1/o"} {
-		wantError(t, "access rules")(u.list(outsider, &transfer.Listing{Prefix: []byte(prefix)}))
-		wantError(t, "access rules")(outsider.Export(ctx, transfer.ExportOptions{Path: path, Prefix: []byte(prefix)}, meter))
-	}
-	if _, err := os.Stat(path + transfer.PartialSuffix); !errors.Is(err, os.ErrNotExist) {
-		t.Error("a refused export left a file")
-	}
-	// It asks the servers for all values, so it is they that keep this one back.
-	report := must(outsider.Export(ctx, transfer.ExportOptions{Path: path}, meter))
-	if report.Records != int64(len(values)-1) || !strings.Contains(report.Scope, `without those that begin with "f1/"`) || bytes.Contains(must(os.ReadFile(path)), []byte(values["f1/own"])) {
-		t.Error(report)
-	}
-	if keys := must(u.list(outsider, &transfer.Listing{Prefix: []byte("trade/249")})); len(keys) != 11 {
-		t.Errorf("with a prefix: %q", keys)
-	}
-
-	// A listing that is interrupted again and again gives each key once.
-	listing := new(transfer.Listing)
-	var keys []string
-	for err, runs := errors.New("not begun"), 0; err != nil; runs++ {
-		pages := 0
-		err = outsider.List(ctx, listing, meter, func(found [][]byte) error {
-			if pages++; pages > 1 {
-				return errors.New("interrupted")
-			}
-			for _, key := range found {
-				keys = append(keys, string(key))
-			}
-			return nil
-		})
-		place := must(listing.Place.MarshalText())
-		if listing = (&transfer.Listing{Parallel: 2}); listing.Place.UnmarshalText(place) != nil || runs > 10 || err == nil && runs < 3 {
-			t.Fatalf("at %s, after %d runs: %v", place, runs, err)
-		}
-	}
-	delete(values, "f1/own")
-	if slices.Sort(keys); !slices.Equal(keys, slices.Sorted(maps.Keys(values))) {
-		t.Errorf("it lists %d keys, and not %d", len(keys), len(values))
 	}
 }

@@ -38,11 +38,11 @@ type account struct {
 // This is the dynamic threshold of a switch's shared buffer (Choudhury and Hahne, 1998).
 type pool struct{ held atomic.Int64 }
 
-// accounts are those of a firm's servers, or of its clients, or of all the members that are put out.
+// accounts are those of a firm's servers and councillor, or of its clients, or of all the members that are put out.
 type accounts struct {
 	sending   account // frames that wait for them
 	receiving account // their large frames, from the first byte until Receive returns
-	// connections has connBytes for each that a client has made. A server has one for each lane, so the charter bounds those.
+	// connections has connBytes for each that a client has made. A server has few, so the charter bounds those.
 	connections account
 }
 
@@ -52,7 +52,7 @@ func (t *Transport) accountsOf(m *charter.Member) *accounts {
 		servers bool
 		putOut  bool
 	}
-	owner, share := name{firm: m.Firm, servers: m.Server}, int64(math.MaxInt64)
+	owner, share := name{firm: m.Firm, servers: listens(m)}, int64(math.MaxInt64)
 	if t.putOut(m.ID) {
 		owner = name{putOut: true}
 	}

@@ -16,9 +16,9 @@ import (
 	"quayside.example/ledgerwatch/keys"
 )
 
-// certificate wraps a key for TLS. Peers look at nothing in it but the key and the name, which
-// is that of the program's build. So it needs no authority or dates. What a key signs for TLS never starts
-// like what it signs for the union.
+// certificate wraps a key for TLS. Peers look only at the key, at the name, which is that of the program's
+// build, and at the random serial number, which tells processes apart. So it needs no authority or dates.
+// What a key signs for TLS never starts like what it signs for the union.
 func certificate(key *keys.Private, build program.Build) (tls.Certificate, error) {
 	private := key.Standard()
 	template := &x509.Certificate{Subject: pkix.Name{CommonName: build.Encode()}}
@@ -33,7 +33,7 @@ func certificate(key *keys.Private, build program.Build) (tls.Certificate, error
 // key that two unions share cannot connect one to the other.
 func (t *Transport) protocols() []string {
 	prefix := "ledgerwatch/1 " + t.cfg.Charter.Union().String()
-	return []string{Fast: prefix + " fast", Bulk: prefix + " bulk"}
+	return []string{Fast: prefix + " fast", Bulk: prefix + " bulk", Urgent: prefix + " urgent"}
 }
 
 // tlsConfig admits only want, or any member if want is nil.

@@ -15,9 +15,11 @@ const (
 	// maxHandshakes bounds unauthenticated connections. The oldest gives way,
 	// so that strangers cannot lock members out by holding sockets open.
 	maxHandshakes = 1024
-	// maxClientConns bounds the connections made with one client's key. A server
-	// has one for each lane.
+	// maxClientConns bounds the connections made with one client's key.
 	maxClientConns = 256
+	// maxProcesses with one server's key have a connection each on a lane. If a server is started twice and each process
+	// displaced the other, both would see their connections break, and complain of this one.
+	maxProcesses = 2
 )
 
 var (
@@ -43,12 +45,29 @@ type caller struct {
 	standing    context.Context
 	endStanding context.CancelFunc
 
-	// A server's, by lane.
-	latest [lanes]struct {
-		number uint64
-		end    context.CancelCauseFunc
+	slots [lanes][maxProcesses]slot // a server's, guarded by inbound.mu
+}
+
+// A slot holds the newest connection on a lane from one process of a server.
+type slot struct {
+	process string // the serial number of its certificate
+	number  uint64
+	end     context.CancelCauseFunc // nil once the connection has ended
+	reading chan struct{}           // full while a connection delivers
+}
+
+// slotFor returns the process's own slot, or else a vacant one, or else that of the oldest connection.
+func (c *caller) slotFor(lane Lane, process string) *slot {
+	chosen := &c.slots[lane][0]
+	for i := range c.slots[lane] {
+		switch s := &c.slots[lane][i]; {
+		case s.process == process:
+			return s
+		case chosen.end != nil && (s.end == nil || s.number < chosen.number):
+			chosen = s
+		}
 	}
-	reading [lanes]chan struct{} // full while a connection delivers
+	return chosen
 }
 
 func (in *inbound) caller(id charter.ID) *caller {
@@ -58,7 +77,7 @@ func (in *inbound) caller(id charter.ID) *caller {
 		in.callers = map[charter.ID]*caller{}
 	}
 	if in.callers[id] == nil {
-		c := &caller{reading: [lanes]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}}
+		c := new(caller)
 		c.standing, c.endStanding = context.WithCancel(context.Background())
 		in.callers[id] = c
 	}
@@ -116,40 +135,59 @@ func (t *Transport) serve(s *socket, config *tls.Config, number uint64) error {
 		defer context.AfterFunc(from.standing, func() { c.end(errPutOut) })()
 	}
 	c.peer, c.lane, c.account = Peer{Member: member.ID}, lane, &t.accountsOf(member).receiving
-	if member.Server {
+	if listens(member) {
 		return t.serveServer(c, from, number)
 	}
 	c.peer.Conn = number
 	return t.serveClient(c, from, member)
 }
 
-// serveServer replaces the server's last connection on the lane, and waits for
+// serveServer replaces the last connection in the process's slot, and waits for
 // it to finish delivering: frames may be lost in the change, but not reordered.
 func (t *Transport) serveServer(c *conn, from *caller, number uint64) error {
-	t.inbound.mu.Lock()
-	latest := &from.latest[c.lane]
-	if latest.number > number {
-		t.inbound.mu.Unlock()
+	s := t.inbound.occupy(c, from, number)
+	if s == nil {
 		return errReplaced
 	}
-	if latest.end != nil {
-		latest.end(errReplaced)
-	}
-	latest.number, latest.end = number, c.end
-	t.inbound.mu.Unlock()
-
+	defer t.inbound.vacate(s, number)
 	for lane := range lanes {
-		if l := t.links[c.peer.Member][lane].Load(); l != nil {
+		if l := t.link(c.peer.Member, lane); l != nil {
 			l.hurry()
 		}
 	}
 	select {
-	case from.reading[c.lane] <- struct{}{}:
+	case s.reading <- struct{}{}:
 		c.end(c.read())
-		<-from.reading[c.lane]
+		<-s.reading
 	case <-c.ctx.Done():
 	}
 	return context.Cause(c.ctx)
+}
+
+// occupy gives a connection a slot and ends the one that had it. It returns nil if its process has made a newer one.
+func (in *inbound) occupy(c *conn, from *caller, number uint64) *slot {
+	process := string(c.tls.ConnectionState().PeerCertificates[0].SerialNumber.Bytes())
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	s := from.slotFor(c.lane, process)
+	switch {
+	case s.process == process && s.number > number:
+		return nil
+	case s.end != nil:
+		s.end(errReplaced)
+	case s.reading == nil:
+		s.reading = make(chan struct{}, 1)
+	}
+	s.process, s.number, s.end = process, number, c.end
+	return s
+}
+
+func (in *inbound) vacate(s *slot, number uint64) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if s.number == number {
+		s.end = nil
+	}
 }
 
 func (t *Transport) serveClient(c *conn, from *caller, client *charter.Member) error {

@@ -6,15 +6,17 @@ import (
 	"errors"
 	"net"
 	"sync"
-	"syscall"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
 )
 
+// The wait between failed attempts doubles. While nothing listens it stays short, because such an attempt
+// costs little and the server may return at any moment. One that reaches TLS costs both sides a handshake.
 const (
-	minBackoff = 20 * time.Millisecond
-	maxBackoff = 500 * time.Millisecond
+	minBackoff     = 20 * time.Millisecond
+	maxDialBackoff = 80 * time.Millisecond
+	maxBackoff     = 500 * time.Millisecond
 )
 
 var (
@@ -36,15 +38,30 @@ type link struct {
 	calling time.Time               // since when that has had no answer from the server's machine, or zero
 }
 
-// startLink returns nil if the transport is closed.
+type linkName struct {
+	to   charter.ID
+	lane Lane
+}
+
+// link returns nil if nothing has been sent to that server on that lane.
+func (t *Transport) link(to charter.ID, lane Lane) *link {
+	found, _ := t.links.Load(linkName{to, lane})
+	l, _ := found.(*link)
+	return l
+}
+
+// startLink returns nil if the member cannot be dialled, or the transport is closed.
 func (t *Transport) startLink(to charter.ID, lane Lane) *link {
+	member := t.charter().Member(to)
+	if member == nil || !listens(member) {
+		return nil
+	}
 	t.starting.Lock()
 	defer t.starting.Unlock()
-	l := t.links[to][lane].Load()
+	l := t.link(to, lane)
 	if l == nil && t.ctx.Err() == nil {
-		l = &link{t: t, to: t.charter().Member(to), lane: lane, retry: make(chan struct{}, 1)}
-		l.queue = newQueue(&t.accountsOf(l.to).sending)
-		t.links[to][lane].Store(l)
+		l = &link{t: t, to: member, lane: lane, queue: newQueue(&t.accountsOf(member).sending), retry: make(chan struct{}, 1)}
+		t.links.Store(linkName{to, lane}, l)
 		t.running.Go(l.run)
 	}
 	return l
@@ -62,11 +79,8 @@ func (l *link) run() {
 		if lasted == 0 && !rerouted {
 			l.queue.drop()
 		}
-		if !l.t.self.Server && (lasted > 0 || !rerouted) {
+		if lostNothing := errors.Is(err, errIdle) || rerouted && lasted == 0; !lostNothing {
 			l.t.reportClosed(Peer{Member: l.to.ID}, l.lane)
-		}
-		if l.lane == Fast && l.t.cfg.Refused != nil && errors.Is(err, syscall.ECONNREFUSED) {
-			l.t.cfg.Refused(l.to.ID)
 		}
 		// A server refuses a key only after the dialler's side of the handshake
 		// has succeeded, so a short-lived connection counts as a failure.
@@ -78,7 +92,7 @@ func (l *link) run() {
 		if backoff == 0 { // once for each outage
 			l.t.log.Info("cannot reach a server; will keep trying", "to", l.to.Name, "lane", l.lane, "why", err)
 		}
-		backoff = min(max(2*backoff, minBackoff), maxBackoff)
+		backoff = min(max(2*backoff, minBackoff), longestBackoff(err))
 		select {
 		case <-time.After(backoff):
 		case <-l.retry:
@@ -86,6 +100,13 @@ func (l *link) run() {
 		case <-l.t.ctx.Done():
 		}
 	}
+}
+
+func longestBackoff(after error) time.Duration {
+	if failure, ok := errors.AsType[*net.OpError](after); ok && failure.Op == "dial" {
+		return maxDialBackoff
+	}
+	return maxBackoff
 }
 
 // awaitFrames returns when there is something to send, or false on Close.
@@ -132,7 +153,7 @@ func (l *link) attempt() (lasted time.Duration, why error) {
 	c := &conn{t: t, peer: Peer{Member: l.to.ID}, lane: l.lane, account: &t.accountsOf(l.to).receiving, ctx: ctx, end: end}
 	c.socket = newSocket(raw, t.timing.stall)
 	c.tls = tls.Client(c.socket, t.tlsConfig([]string{t.protocols()[l.lane]}, l.to))
-	c.sendOnly = t.self.Server
+	c.sendOnly = listens(t.self)
 	if err := c.tls.HandshakeContext(dialling); err != nil {
 		return failed(err)
 	}
@@ -144,7 +165,7 @@ func (l *link) attempt() (lasted time.Duration, why error) {
 	var idle time.Duration // a client keeps its Fast connection, whose end means trouble
 	if l.lane == Bulk {
 		idle = t.timing.bulkIdle
-	} else if t.self.Server {
+	} else if listens(t.self) {
 		idle = t.timing.fastIdle
 	}
 	began := time.Now()

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"sync"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/textfile"
 )
 
 // No frame is sent by routes older than routesFresh. The file is looked at when
@@ -20,6 +22,21 @@ const routesFresh, routesPoll = 100 * time.Millisecond, 2 * time.Second
 // whoever answers must still hold the server's key.
 func (t *Transport) route(to *charter.Member) string {
 	return cmp.Or((*t.routes.Load())[to.Name], to.Address)
+}
+
+// readRoutes returns none if no file is named.
+func readRoutes(file string) (routes map[string]string, err error) {
+	if file == "" {
+		return routes, nil
+	}
+	text, err := os.ReadFile(file)
+	if err == nil {
+		err = json.Unmarshal(textfile.Decode(text), &routes)
+	}
+	if err != nil {
+		return nil, fmt.Errorf(`cannot read the routes in %s (%w): write that file like {"s3": "host:port"}`, file, err)
+	}
+	return routes, nil
 }
 
 // A routesFile keeps a transport's routes equal to those in its file.
@@ -70,23 +87,15 @@ func (f *routesFile) poll() {
 	}
 	f.seen, f.settled = info, same
 
-	var routes map[string]string
-	text, err := os.ReadFile(t.cfg.Routes)
-	if err == nil {
-		err = json.Unmarshal(text, &routes)
-	}
+	routes, err := readRoutes(t.cfg.Routes)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		if f.settled { // and so not merely half written
-			t.log.Warn(`keeping the old routes; write the file like {"s3": "host:port"}`, "file", t.cfg.Routes, "why", err)
+			t.log.Warn("keeping the old routes", "why", err)
 		}
 		return
 	}
 	t.routes.Store(&routes)
-	for i := range t.links {
-		for lane := range lanes {
-			if l := t.links[i][lane].Load(); l != nil {
-				l.reroute()
-			}
-		}
+	for _, l := range t.links.Range {
+		l.(*link).reroute()
 	}
 }

@@ -28,14 +28,14 @@ func (t *Transport) watchStandings() {
 		case <-ticker.C:
 			if c := t.charter(); c != seen {
 				seen = c
-				t.reclaimFromPutOut(c)
+				t.reclaimFromPutOut()
 			}
 		}
 	}
 }
 
 // reclaimFromPutOut ends the connections that such members made while they were in, and charges what waits for them elsewhere.
-func (t *Transport) reclaimFromPutOut(c *charter.Charter) {
+func (t *Transport) reclaimFromPutOut() {
 	t.inbound.mu.Lock()
 	for id, from := range t.inbound.callers {
 		if t.putOut(id) {
@@ -43,11 +43,9 @@ func (t *Transport) reclaimFromPutOut(c *charter.Charter) {
 		}
 	}
 	t.inbound.mu.Unlock()
-	for _, id := range c.Servers() {
-		for lane := range lanes {
-			if l := t.links[id][lane].Load(); l != nil && t.putOut(id) {
-				l.queue.chargeTo(&t.accountsOf(l.to).sending)
-			}
+	for _, found := range t.links.Range {
+		if l := found.(*link); t.putOut(l.to.ID) {
+			l.queue.chargeTo(&t.accountsOf(l.to).sending)
 		}
 	}
 }

@@ -59,9 +59,11 @@ func (t *Transport) Sweepers() []*Sweeper { return t.sweepers }
 // lend waits while sweeps read the connection, if any are wanted. It returns what
 // the last one left.
 func (c *conn) lend() (frame []byte, err error) {
-	firm := c.t.charter().Member(c.peer.Member).Firm
-	s := c.t.sweepers[int(firm)%len(c.t.sweepers)]
-	if fit := c.lane == Fast && !c.socket.behind && c.in.Buffered() == 0; !s.open.Load() || !fit || !s.admit(c, firm) {
+	from := c.t.charter().Member(c.peer.Member)
+	s := c.t.sweepers[int(from.Firm)%len(c.t.sweepers)]
+	mayWait := c.lane == Fast && from.Role != charter.Councillor
+	caughtUp := !c.socket.behind && c.in.Buffered() == 0
+	if !s.open.Load() || !mayWait || !caughtUp || !s.admit(c, from.Firm) {
 		return nil, nil
 	}
 	<-c.loan.back

@@ -6,43 +6,56 @@ import "sync/atomic"
 type Tally struct {
 	Data       uint64 // requests, replies and replication
 	Commitment uint64 // the authenticators and client signatures on those
-	Audit      uint64 // feeds, reports, challenges, answers, releases and evidence
+	Audit      uint64 // spot checks, challenges, their answers, and evidence
 	Ping       uint64
+	Council    uint64 // the council's consensus, and the proposals and decisions that pass to it and from it
+}
+
+const classes = 5
+
+func (t *Tally) byClass() [classes]*uint64 {
+	return [...]*uint64{&t.Data, &t.Commitment, &t.Audit, &t.Ping, &t.Council}
 }
 
 // Add adds other to t.
 func (t *Tally) Add(other Tally) {
-	t.Data += other.Data
-	t.Commitment += other.Commitment
-	t.Audit += other.Audit
-	t.Ping += other.Ping
-}
-
-// Total returns the bytes of all classes.
-func (t Tally) Total() uint64 { return t.Data + t.Commitment + t.Audit + t.Ping }
-
-func (t *Tally) addToLargest(n uint64) {
-	switch max(t.Data, t.Commitment, t.Audit, t.Ping) {
-	case t.Data:
-		t.Data += n
-	case t.Commitment:
-		t.Commitment += n
-	case t.Audit:
-		t.Audit += n
-	default:
-		t.Ping += n
+	more := other.byClass()
+	for i, n := range t.byClass() {
+		*n += *more[i]
 	}
 }
 
-type counters struct{ data, commitment, audit, ping atomic.Uint64 }
-
-func (c *counters) add(t Tally) {
-	c.data.Add(t.Data)
-	c.commitment.Add(t.Commitment)
-	c.audit.Add(t.Audit)
-	c.ping.Add(t.Ping)
+// Total returns the bytes of all classes.
+func (t Tally) Total() (sum uint64) {
+	for _, n := range t.byClass() {
+		sum += *n
+	}
+	return sum
 }
 
-func (c *counters) load() Tally {
-	return Tally{c.data.Load(), c.commitment.Load(), c.audit.Load(), c.ping.Load()}
+func (t *Tally) addToLargest(more uint64) {
+	largest := &t.Data
+	for _, n := range t.byClass() {
+		if *n > *largest {
+			largest = n
+		}
+	}
+	*largest += more
+}
+
+type counters [classes]atomic.Uint64
+
+func (c *counters) add(t Tally) {
+	for i, n := range t.byClass() {
+		if *n != 0 {
+			c[i].Add(*n)
+		}
+	}
+}
+
+func (c *counters) load() (t Tally) {
+	for i, n := range t.byClass() {
+		*n = c[i].Load()
+	}
+	return t
 }

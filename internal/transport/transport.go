@@ -4,9 +4,9 @@
 // A frame is its length as a varint, then its bytes. Frames arrive in the order
 // sent on their connection, at most once, and are lost when it breaks.
 //
-// A server sends to another only on connections that it dialled, so there is no
-// race to settle when both dial. A client dials, and is answered on the same
-// connection.
+// Servers and councillors listen, and this package calls both servers. A server
+// sends to another only on connections that it dialled, so there is no race to
+// settle when both dial. A client dials, and is answered on the same connection.
 //
 // A frame leaves through a queue and its connection's writer (queue.go, conn.go), or in a
 // [Burst] that its sender writes. It arrives on the connection's goroutine, or in a
@@ -39,18 +39,19 @@ const HugeFrame = 8 << 20
 // A Peer is the other end of a connection.
 type Peer struct {
 	Member charter.ID
-	// Conn is 0 for a server. For a client it names the connection, since
-	// several processes may share one key.
+	// Conn is 0 for a server or a councillor. For a client it names the connection,
+	// since several processes may share one key.
 	Conn uint64
 }
 
-// A Lane has its own connection, so that bulk transfers never delay requests.
+// A Lane has its own connection, so that bulk transfers never delay requests, and neither delays pings.
 type Lane uint8
 
 // The lanes.
 const (
 	Fast Lane = iota
 	Bulk
+	Urgent
 	lanes
 )
 
@@ -70,18 +71,15 @@ type Config struct {
 	// Listen defaults to the server's address in the charter.
 	Listen string
 	// Routes optionally names a JSON file, like {"s3": "host:port"}, that
-	// overrides where servers are dialled. It may be missing, and may change.
+	// overrides where servers are dialled. It may change, or be removed, while the transport runs.
 	Routes string
 	// Receive is called on the connection's goroutine, and owns frame. Blocking
-	// holds the sender back. Calls for one peer and lane never overlap.
+	// holds the sender back. Calls for one process and lane never overlap.
 	Receive func(from Peer, lane Lane, frame []byte)
-	// Closed is optional. It is called after the last frame of a Fast connection
-	// between a client and a server, and when a client fails to make one. It is
-	// not called for the connections that Close ends.
+	// Closed is optional. It is called after the last frame of a client's connection,
+	// and whenever a connection to a server breaks or cannot be made. It is not
+	// called for the Bulk lane, or for a connection that is closed as idle or by Close.
 	Closed func(Peer)
-	// Refused is optional. It is called when a server's machine says that nothing
-	// listens for a Fast connection.
-	Refused func(charter.ID)
 	// Sweepers is how many goroutines will sweep, if more than one.
 	Sweepers int
 	// Logger is optional.
@@ -93,7 +91,7 @@ type timing struct {
 	handshake time.Duration // to connect and authenticate
 	stall     time.Duration // for a peer to take any of the bytes that wait for it
 	bulkIdle  time.Duration // before an unused Bulk connection is closed
-	fastIdle  time.Duration // and an unused Fast one between servers
+	fastIdle  time.Duration // and any other unused one between servers
 }
 
 var defaultTiming = timing{handshake: 4 * time.Second, stall: 5 * time.Second, bulkIdle: time.Minute, fastIdle: 30 * time.Second}
@@ -107,11 +105,11 @@ type Transport struct {
 	cert       tls.Certificate
 	listener   net.Listener
 	routes     atomic.Pointer[map[string]string]
-	routesFile *routesFile                   // or nil
-	links      [][lanes]atomic.Pointer[link] // by server's ID, made on first use
-	builds     sync.Map                      // a charter.ID to its program.Build
-	refusedIn  sync.Map                      // a charter.ID to the hour in which its refusal was last logged
-	accounts   sync.Map                      // see accountsOf
+	routesFile *routesFile // or nil
+	links      sync.Map    // a linkName to its *link, made on first use
+	builds     sync.Map    // a charter.ID to its program.Build
+	refusedIn  sync.Map    // a charter.ID to the hour in which its refusal was last logged
+	accounts   sync.Map    // see accountsOf
 	pools      struct{ sending, receiving, connections pool }
 	inbound    inbound
 	sweepers   []*Sweeper
@@ -132,35 +130,38 @@ func open(cfg Config, timing timing) (*Transport, error) {
 	}
 	self := cfg.Charter.Owner(cfg.Key)
 	if self == nil {
-		return nil, fmt.Errorf("no server or client of union %q has the key %s: check that the key file and the charter belong together", cfg.Charter.Name(), cfg.Key.Public())
+		return nil, fmt.Errorf("no member of union %q has the key %s: check that the key file and the charter belong together", cfg.Charter.Name(), cfg.Key.Public())
 	}
 	cfg.Build = cmp.Or(cfg.Build, program.This())
 	cert, err := certificate(cfg.Key, cfg.Build)
 	if err != nil {
 		return nil, err
 	}
+	routes, err := readRoutes(cfg.Routes)
+	if err != nil {
+		return nil, err
+	}
 	t := &Transport{
 		cfg: cfg, timing: timing, self: self, cert: cert,
-		log:   cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
-		links: make([][lanes]atomic.Pointer[link], 1+charter.MaxServers+charter.MaxClients),
+		log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
 	}
 	for range max(1, cfg.Sweepers) {
 		t.sweepers = append(t.sweepers, new(Sweeper))
 	}
-	if self.Server {
+	if listens(self) {
 		address := cmp.Or(cfg.Listen, self.Address)
 		if t.listener, err = net.Listen("tcp", address); err != nil {
-			return nil, fmt.Errorf("server %s cannot listen on %s (%w): stop whatever uses that port, or listen on another address of this machine", self.Name, address, err)
+			return nil, fmt.Errorf("%s cannot listen on %s (%w): stop whatever uses that port, or listen on another address of this machine", self.Name, address, err)
 		}
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
-	t.routes.Store(new(map[string]string))
+	t.routes.Store(&routes)
 	if cfg.Routes != "" {
 		t.routesFile = &routesFile{t: t}
 		t.routesFile.refresh()
 		t.running.Go(t.routesFile.run)
 	}
-	if self.Server {
+	if listens(self) {
 		t.running.Go(t.accept)
 	}
 	if cfg.PutOut != nil {
@@ -168,6 +169,8 @@ func open(cfg Config, timing timing) (*Transport, error) {
 	}
 	return t, nil
 }
+
+func listens(m *charter.Member) bool { return m.Role != charter.Client }
 
 func (t *Transport) charter() *charter.Charter {
 	if t.cfg.Amended != nil {
@@ -209,11 +212,8 @@ func (t *Transport) queueFor(to Peer, lane Lane, frame []byte) *queue {
 		q, _ := found.(*queue)
 		return q
 	}
-	if m := t.charter().Member(to.Member); m == nil || !m.Server {
-		return nil
-	}
 	t.routesFile.refresh()
-	l := t.links[to.Member][lane].Load()
+	l := t.link(to.Member, lane)
 	if l == nil {
 		if l = t.startLink(to.Member, lane); l == nil {
 			return nil
@@ -242,7 +242,7 @@ func (t *Transport) Close() error {
 }
 
 func (t *Transport) reportClosed(peer Peer, lane Lane) {
-	if lane == Fast && t.cfg.Closed != nil && t.ctx.Err() == nil {
+	if lane != Bulk && t.cfg.Closed != nil && t.ctx.Err() == nil {
 		t.cfg.Closed(peer)
 	}
 }

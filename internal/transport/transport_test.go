@@ -78,6 +78,7 @@ func newUnion(t testing.TB) *union {
 			d.Servers[i].Address = fmt.Sprint("127.0.0.1:", 1+i) // where nothing listens
 		}
 	})
+	must(0, os.WriteFile(u.routes, []byte("\ufeff{}"), 0o600))
 	return u
 }
 
@@ -308,7 +309,7 @@ func TestRestartOfThePeer(t *testing.T) {
 	}
 	before := client.Sent()
 	client.say(s2, Fast, "lost with the dial")
-	eventually(t, "the frame to be dropped", func() bool { return client.links[s2][Fast].Load().queue.account.held.Load() == 0 })
+	eventually(t, "the frame to be dropped", func() bool { return client.link(s2, Fast).queue.account.held.Load() == 0 })
 	if next(t, client.closed); client.Sent() != before {
 		t.Error("counted a frame that was never written")
 	}
@@ -324,8 +325,14 @@ func TestOpenRefuses(t *testing.T) {
 	if _, err := Open(cfg); err == nil || !strings.Contains(err.Error(), "stop whatever uses that port") {
 		t.Errorf("a port in use: %v", err)
 	}
+	must(0, os.WriteFile(u.routes+".bad", []byte("s1: here"), 0o600))
+	for _, cfg.Routes = range []string{u.routes + ".bad", u.routes + ".missing"} {
+		if _, err := Open(cfg); err == nil || !strings.Contains(err.Error(), "cannot read the routes") {
+			t.Errorf("%s: %v", cfg.Routes, err)
+		}
+	}
 	cfg.Key = chartertest.Key("f1")
-	if _, err := Open(cfg); err == nil || !strings.Contains(err.Error(), "no server or client") {
+	if _, err := Open(cfg); err == nil || !strings.Contains(err.Error(), "no member") {
 		t.Errorf("a firm's key: %v", err)
 	}
 }
@@ -506,7 +513,15 @@ func TestIdleLinkBetweenServersIsClosedAndRedialled(t *testing.T) {
 	to, from := u.start(s2), u.start(s1)
 	for range 2 {
 		u.reaches(from, to, "hello")
-		eventually(t, "the connection to close", func() bool { return len(to.inbound.caller(s1).reading[Fast]) == 0 })
+		eventually(t, "the connection to close", func() bool {
+			caller := to.inbound.caller(s1)
+			to.inbound.mu.Lock()
+			defer to.inbound.mu.Unlock()
+			return caller.slots[Fast][0].end == nil
+		})
+	}
+	if len(from.closed)+len(to.closed) != 0 {
+		t.Error("reported the end of an idle connection")
 	}
 }
 
@@ -561,7 +576,7 @@ func TestBrokenConnectionsNeverReorder(t *testing.T) {
 	for range 30 {
 		goal := received.Load() + 2000
 		eventually(t, "frames", func() bool { return received.Load() > goal })
-		l := a.links[s2][Fast].Load()
+		l := a.link(s2, Fast)
 		l.mu.Lock()
 		l.abort(errRerouted)
 		l.mu.Unlock()

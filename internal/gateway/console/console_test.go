@@ -1,28 +1,20 @@
 package console_test
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"net/url"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
-	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/gateway/gatewaytest"
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
-	"quayside.example/ledgerwatch/internal/lab/rogue"
-	"quayside.example/ledgerwatch/internal/storage"
-	"quayside.example/ledgerwatch/wire"
 )
 
 // hostile tries to break out of text, attributes, quotes and the direction of writing.
@@ -95,128 +87,99 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
+// serve runs a gateway, and returns the console's address.
+func serve(t *testing.T, c *charter.Charter, held ...gatewaytest.Exhibit) (origin string, stop func()) {
+	g := must(gateway.Open(gateway.Config{
+		Charter: c, Key: chartertest.Key("c1"), Etcd: "127.0.0.1:0", HTTP: "127.0.0.1:0", Dir: gatewaytest.Dir(t, held),
+	}))
+	return "http://" + g.HTTPAddress(), labtest.Background(t, g.Run)
+}
+
+// silent gives every member an address on loopback where nobody listens.
+func silent(d *charter.Draft) {
+	for i := range d.Servers {
+		d.Servers[i].Address = fmt.Sprintf("127.1.%d.%d:1", i/250, 1+i%250)
+	}
+	for i := range d.Councillors {
+		d.Councillors[i].Address = fmt.Sprintf("127.2.0.%d:1", 1+i)
 	}
 }
 
-// verify downloads what the page offers, runs the command that it shows, and
-// returns what that prints.
-func (b *browser) verify(u *lab.Union, g lab.Gateway) string {
-	b.Helper()
-	ctx, dir := labtest.Context(b), b.TempDir()
-	for _, link := range eval[[][2]string](b, `$$("#story a[download]").map(a => [a.pathname, a.download])`) {
-		check(b.T, os.WriteFile(filepath.Join(dir, link[1]), must(g.Call(ctx, http.MethodGet, link[0], nil)), 0o644))
-	}
-	words := strings.Fields(eval[string](b, `$("#story pre").innerText`))
-	cmd := exec.CommandContext(ctx, must(u.Program(ctx, words[0])), words[1:]...)
-	cmd.Dir = dir
-	out, _ := cmd.CombinedOutput()
-	if promised := fmt.Sprintf("exits with status %d.", cmd.ProcessState.ExitCode()); !strings.Contains(b.text("#story"), promised) {
-		b.Errorf("the page does not say that %q %s\n%s", words, promised, out)
-	}
-	return string(out)
+func request(t *testing.T, method, origin, path string, body []byte) []byte {
+	return must(lab.Gateway{HTTP: strings.TrimPrefix(origin, "http://")}.Call(labtest.Context(t), method, path, body))
 }
 
 func TestTheConsoleFollowsAUnion(t *testing.T) {
 	t.Parallel()
 	b := newBrowser(t)
-	u := labtest.Up(t, lab.Config{Terms: lab.Terms{Firms: 4, Servers: 4, Shards: 8, Patience: time.Second}, Rogues: []string{"s1"}})
-	ctx, g := labtest.Context(t), u.Manifest().Gateways[1]
-	origin := "http://" + g.HTTP
-	key := hostile
-	for u.Charter.Seats(u.Charter.ShardOf(wire.Sum([]byte(key))))[0] != u.Charter.Named("s1").ID {
-		key += "!"
+	u := labtest.InProcess(t, 4, 4, 1, 8)
+	origin, _ := serve(t, u.Charter)
+	path := gateway.KeyPath + url.PathEscape(hostile)
+	for i := range 32 {
+		request(t, http.MethodPut, origin, path+strings.Repeat("!", i), []byte("globalThis.ran = true"))
 	}
-	path := gateway.KeyPath + url.PathEscape(key)
-	must(g.Call(ctx, http.MethodPut, path, []byte("globalThis.ran = true")))
-	// use keeps reading until a part of the page shows a text.
-	use := func(selector, text string) {
-		t.Helper()
-		check(t, u.Await(ctx, func() error {
-			g.Call(ctx, http.MethodGet, path, nil)
-			if shown := b.text(selector); !strings.Contains(shown, text) {
-				return fmt.Errorf("%s does not show %q, but %q; faults: %q", selector, text, shown, b.faults)
-			}
-			return nil
-		}))
-	}
-
 	b.do("Page.addScriptToEvaluateOnNewDocument", object{"source": roomy})
 	b.do("Page.navigate", object{"url": origin})
 	b.await("h1", "Every server is trusted")
 	b.await("#firms", "f1", "s1", "f4", "s4")
-	use("#charts figure:nth-child(2) .series0 dd", ".") // a latency
+	b.await("#voting", "4 of 4 vote")
 	b.inspect(origin, "healthy")
 
 	t.Log("the disks fill up, and are cleared")
-	_, size := storage.Space(u.Path)
-	if told := string(must(g.Call(ctx, http.MethodGet, "/v1/status", nil))); !regexp.MustCompile(fmt.Sprintf(`"disk_size_bytes": ?%d\b`, size)).MatchString(told) {
-		t.Errorf("the disk holds %d bytes, but the gateway says %s", size, told)
-	}
 	eval[any](b, `freeShare = 0.14`)
 	b.await("h1", "4 servers are short of disk space")
 	eval[any](b, `freeShare = 0.16`)
+
+	t.Log("a firm leaves, then another, and both return")
+	u.Stop("s4", "council-f4")
+	b.await("h1", "one failure from losing its quorum", "s4 is unreachable")
+	b.await("#council", "f4 is unreachable", "Start or reconnect council-f4")
+	b.await("#shards", "stands in")
+	b.inspect(origin, "stand-ins")
+	u.Stop("council-f3")
+	u.Stop("s3")
+	b.await("h1", "8 shards do not serve", "has lost its quorum")
+	b.await("#shards", "No council", "council-f3, council-f4")
+	b.inspect(origin, "stopped")
+	u.Start("council-f3", "council-f4", "s3", "s4")
 	b.await("h1", "Every server is trusted")
+	b.await("#shards", "None has stopped")
 
-	t.Log("a server restarts while its peer is silent, and then that one returns")
-	check(t, u.Pause("s3"))
-	check(t, u.Kill("s4"))
-	b.await("#shards", "No quorum without s3", "Of the replica on s4")
-	check(t, u.Start("s4"))
-	b.await("#shards", "For a join grant from s3")
-	b.await("#evidence", "s3 of f3 · Unanswered challenge")
-	b.inspect(origin, "waiting")
-	eval[any](b, `$$("#evidence li").find(row => row.innerText.includes("s3 of f3 · Unanswered")).querySelector("a").click()`)
-	b.await("#story", "s3 of firm f3 has not settled", "OPEN")
-	b.verify(u, g)
-	b.inspect(origin, "open")
-	check(t, u.Resume("s3"))
-	b.await("#story", "s3 of firm f3 answered", "CLEARED")
-	if out := b.verify(u, g); !strings.Contains(out, "CLEARED") {
-		t.Errorf("the command says: %s", out)
-	}
-	b.click(".back a")
-	b.await("h1", "Every server is trusted")
-
-	t.Log("a server lies about a hostile key")
-	check(t, u.Rogue("s1", "wrong-value"))
-	use("h1", "s1 is exposed")
-	b.await("#shards", "None is short")
-	check(t, u.Await(ctx, func() error {
-		if held := u.Current(ctx).ShardsOf(u.Charter.Named("s1").ID); len(held) > 0 {
-			return fmt.Errorf("none is shown as short, but s1 still holds %v", held)
-		}
-		return nil
-	}))
-	b.await("tbody", "exposed")
-	b.inspect(origin, "exposed")
-	b.click("#evidence a")
-	b.await("h1", "Server s1 of firm f1 broke the rules")
-	b.await(".side.exposed", strconv.Quote(key))
-	b.await(".side.exposed mark", wire.Sum([]byte(rogue.WrongValue)).Short())
-	b.await(".side.trusted mark", wire.Sum([]byte("globalThis.ran = true")).Short())
-	b.await(".entries", "the arrival of gateway-f2's get")
-	if out := b.verify(u, g); !strings.Contains(out, "GUILTY: server s1") {
-		t.Errorf("the command says: %s", out)
-	}
-	b.await("#story", "This gateway has held it since 20", "None so far", "evict-server s1")
-	b.inspect(origin, "proof")
-
-	t.Log("the key's history is a click away, and another's can be typed")
-	must(g.Call(ctx, http.MethodDelete, path, nil))
-	b.click(`#story a[href^="#history/"]`)
-	b.await("#record", "Deleted by gateway-f2 of firm f2", wire.Sum([]byte("globalThis.ran = true")).Short(), "the first version")
+	t.Log("a hostile key has a history, and another's can be typed")
+	request(t, http.MethodDelete, origin, path, nil)
+	eval[any](b, fmt.Sprintf(`location.hash = "#history/%%%s"`, strings.ReplaceAll(fmt.Sprintf("% x", hostile), " ", "%")))
+	b.await("#record", "Deleted by c1 of firm f1", "the first version")
 	b.inspect(origin, "history")
 	eval[any](b, `$("#key").value = "naïve/.."; $("#key").dispatchEvent(new KeyboardEvent("keydown", {key: "Enter"}))`)
 	b.await("#record", `"na\xc3\xafve/.."`, "never been written")
 
 	t.Log("even a script that went wrong could run no value and parse no markup")
-	if eval[bool](b, fmt.Sprintf(`import(%q).then(() => true, () => !!globalThis.ran)`, path)) ||
+	if eval[bool](b, fmt.Sprintf(`import(%q).then(() => true, () => !!globalThis.ran)`, path+"!")) ||
 		eval[bool](b, `try { $("h1").innerHTML = "<b>"; true } catch { false }`) {
 		t.Error("the page's policy let it")
+	}
+}
+
+func TestTheConsoleTellsTheStoryOfEachKindOfEvidence(t *testing.T) {
+	t.Parallel()
+	b := newBrowser(t)
+	c, _ := chartertest.New(4, 4, 1, 1, silent)
+	origin, _ := serve(t, c, gatewaytest.Exhibits(c, hostile)...)
+	b.do("Page.navigate", object{"url": origin})
+	for id, title := range map[string]string{"guilty": "broke the rules", "open": "has not settled", "cleared": "answered the challenge", "loss": "lost a ledger"} {
+		b.await("#union:not([hidden]) tbody", "exposed", "suspected")
+		b.click(fmt.Sprintf(`#evidence a[href$=%q]`, id))
+		b.await("#story h1", title)
+		b.inspect(origin, id)
+		var files [][]byte // the evidence, any answer, and the charter
+		for _, path := range eval[[]string](b, `$$("#story a[download]").map(a => a.pathname)`) {
+			files = append(files, request(t, http.MethodGet, origin, path, nil))
+		}
+		last := len(files) - 1
+		if v := must(evidence.Judge(must(charter.Parse(files[last])), files[0], files[1:last]...)); (v.Guilt != nil) != (id == "guilty") || v.Open != (id == "open") {
+			t.Errorf("of the downloads for %s the verifier says: %s", id, v.Text)
+		}
+		b.click("#story .back a")
 	}
 }
 
@@ -225,24 +188,15 @@ func TestTheConsoleStaysShortAtAThousandServers(t *testing.T) {
 	t.Parallel()
 	b := newBrowser(t)
 	name := strings.Split(hostile, "\u202e")[0]
-	c, _ := chartertest.New(8, 1000, 1, 2000, func(d *charter.Draft) {
-		d.Name = name
-		for i := range d.Servers {
-			d.Servers[i].Address = fmt.Sprintf("127.1.%d.%d:1", i/250, 1+i%250) // where nobody listens
-		}
-	})
-	g := must(gateway.Open(gateway.Config{Charter: c, Key: chartertest.Key("c1"), Etcd: "127.0.0.1:0", HTTP: "127.0.0.1:0"}))
-	ctx, stop := context.WithCancel(t.Context())
-	stopped := make(chan error, 1)
-	go func() { stopped <- g.Run(ctx) }()
-	origin := "http://" + g.HTTPAddress()
+	c, _ := chartertest.New(8, 1000, 1, 2000, silent, func(d *charter.Draft) { d.Name = name })
+	origin, stop := serve(t, c)
 
 	b.do("Page.navigate", object{"url": origin})
-	b.await("h1", "2,000 shards are down", "1,000 servers are unreachable")
+	b.await("#headline", "2,000 shards do not serve", "1,000 servers are unreachable")
 	b.await("#viewer", name)
 	b.inspect(origin, "thousand")
 	size := eval[struct{ Tiles, Height, Stops int }](b, `({
-		tiles: $$(".tile").length, height: document.documentElement.scrollHeight, stops: $$("a, button, input, [tabindex='0']").length})`)
+		tiles: $$("#firms .tile").length, height: document.documentElement.scrollHeight, stops: $$("a, button, input, [tabindex='0']").length})`)
 	if size.Tiles != 1000 || size.Height > 1800 || size.Stops > 40 {
 		t.Errorf("the page has %+v", size)
 	}
@@ -257,6 +211,5 @@ func TestTheConsoleStaysShortAtAThousandServers(t *testing.T) {
 	b.await("tbody th", "s995")
 
 	stop()
-	check(t, <-stopped)
 	b.await("#stale", "does not answer")
 }

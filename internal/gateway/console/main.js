@@ -33,8 +33,7 @@ async function unionPage() {
 async function storyPage(id) {
   const verdict = await read(`v1/evidence/${id}/verdict`);
   viewer ??= await read("v1/status");
-  const discards = verdict?.guilt && await ask(`v1/discarded/${encodeURIComponent(verdict.server)}`);
-  return {id: "story", live: verdict?.finding === "open", draw() { showStory(verdict, discards); }};
+  return {id: "story", live: verdict?.finding === "open", draw() { showStory(verdict); }};
 }
 
 async function recordPage(key, from) {

@@ -3,7 +3,7 @@ import {byId, h, show} from "./dom.js";
 import {back, banner, command, quoted, section} from "./story.js";
 import {bytes, count, date, pathOf} from "./words.js";
 
-const condition = w => w.if_revision === undefined ? "" : w.if_revision ? ` if at ${w.if_revision}` : " if absent";
+const condition = w => w.if_revision === undefined ? "" : w.if_revision !== "0" ? ` if at ${w.if_revision}` : " if absent";
 
 const row = w => h("tr", {},
   h("td", {}, h("code", {}, w.revision)), h("td", {}, date(w.time)),
@@ -28,7 +28,7 @@ export function showRecord(key, from, page) {
   const {versions, next} = page, [mood, text] = summary(versions, from);
   show(byId("record"), back(), banner(mood, title, text),
     versions.length > 0 && section(count(versions.length, "version"), h("div", {class: "card versions"},
-      h("table", {}, h("thead", {}, h("tr", {}, ["Revision", "Writer’s clock", "Writer", "Write", "SHA-256 of the value"].map(name => h("th", {}, name)))),
+      h("table", {}, h("thead", {}, h("tr", {}, ["Revision", "Writer’s clock", "Writer", "Write", "Salted digest of the value"].map(name => h("th", {}, name)))),
         h("tbody", {}, versions.map(row))),
       h("p", {class: "empty"}, next ? h("a", {href: `#history/${path}/${next}`}, "Earlier versions") : "The last row is the first version that the key had."))),
     section("Check it yourself", h("div", {class: "card prose"},
@@ -36,5 +36,5 @@ export function showRecord(key, from, page) {
         h("a", {class: "button primary", href: `v1/history/${path}`, download: "record.history"}, "Download the signed history"),
         h("a", {class: "button", href: "v1/charter", download: "charter.json"}, "Download the charter")),
       command("ledgerwatch-verify --charter charter.json record.history"),
-      h("p", {class: "dim"}, "Two firms sign for the file, and it can be checked for ever. Add --value FILE to learn which version a value was."))));
+      h("p", {class: "dim"}, "Three firms sign for the file, and it can be checked for ever."))));
 }

@@ -1,12 +1,12 @@
 // The page for one piece of evidence.
 import {byId, h, show} from "./dom.js";
-import {bytes, count, date, number, pathOf, sign} from "./words.js";
+import {bytes, date, sign} from "./words.js";
 
 const findings = {
   guilty: {
     mood: "exposed", status: 0, title: v => v.kind === "fork" ? "signed two histories" : "broke the rules",
     meaning: "This is a proof. It rests on the server’s own signature and on nobody’s word, and no honest server can have one against it.",
-    next: "Every member that holds the proof shuns the server. Doubt what it answered until then.",
+    next: "Every member that holds the proof shuns the server. A result needs three firms, so its lie alone has reached no caller.",
   },
   open: {
     mood: "suspected", status: 3, title: () => "has not settled a challenge",
@@ -19,7 +19,7 @@ const findings = {
     next: "Nothing. The gateway keeps an answered challenge only for a while, so save both files if they may be wanted.",
   },
   loss: {
-    mood: "unreachable", status: 3, title: () => "lost part of its log",
+    mood: "unreachable", status: 3, title: () => "lost a ledger",
     meaning: "This is its own signed admission. It is a fault, and proves no guilt.",
     next: "It stays on the server’s record. An old or empty disk explains it: ask its firm what happened.",
   },
@@ -43,19 +43,11 @@ function prose(text, other = text) {
 
 export const section = (title, ...content) => h("section", {}, h("div", {class: "bar"}, h("h2", {}, title)), content);
 
-function guilt({shard, incarnation, position, before = [], signed, required, touched}) {
+function guilt({where, after, signed, required}) {
   const side = (mood, title, text, other) => h("div", {class: `card side ${mood}`}, h("h3", {}, sign(mood), title), h("p", {}, prose(text, other)));
   return [
-    section(`At position ${position} of its stream for shard ${shard}, incarnation ${incarnation}`,
-      h("div", {class: "pair"}, side("exposed", "It signed", signed, required), side("trusted", "The rules required", required, signed))),
-    before.length > 0 && section("What led up to it, in the server’s own log",
-      h("ol", {class: "card entries"},
-        before.map(entry => h("li", {},
-          h("code", {class: "dim"}, entry.position),
-          h("span", {class: entry.input ? "badge moving" : "badge"}, entry.input ? "input" : "output"),
-          h("span", {}, prose(entry.text)))),
-        h("li", {}, h("code", {class: "dim"}, position), h("span", {class: "badge exposed"}, "deviation"), h("span", {}, prose(signed, required))))),
-    touched && damage(shard, touched),
+    section("Where it happened", h("div", {class: "card prose"}, h("p", {}, "At ", prose(where)), after && h("p", {}, "In answer to ", prose(after)))),
+    section("What it did", h("div", {class: "pair"}, side("exposed", "It signed", signed, required), side("trusted", "The rules required", required, signed))),
   ];
 }
 
@@ -65,40 +57,9 @@ export function quoted(base64) {
   return `"${atob(base64).replace(/[^ -~]|["\\]/g, escape)}"`;
 }
 
-const keyLink = base64 => h("a", {href: `#history/${pathOf(atob(base64))}`}, h("code", {class: "key", dir: "ltr"}, quoted(base64)));
-
-const places = {signed: "in what it signed", required: "in what was required", cause: "in the input before", later: "later in the proof"};
-const maxTouches = 12;
-
-function damage(shard, {touches, whole_shard}) {
-  const rows = touches ?? [], more = rows.length - maxTouches;
-  return section("What it touched", h("ul", {class: "card rows"},
-    whole_shard && h("li", {}, `Any key of shard ${shard} may be affected.`),
-    rows.slice(0, maxTouches).map(t => h("li", {}, h("span", {},
-      `${t.client}’s ${t.op} of `, keyLink(t.key_base64), h("span", {class: "dim"}, ` · firm ${t.firm} · ${places[t.place]}`)))),
-    more > 0 && h("li", {}, h("span", {}, `And ${number(more)} more, which `, h("code", {}, "ledgerwatch evidence show"), " lists.")),
-    h("li", {class: "dim"}, "A proof holds one deviation, and not all that the server ever did.")));
-}
-
-const deed = w => `${w.writer}’s ${w.op} at ${date(w.time)}`;
-
-function discarded(d) {
-  if (d.error) return section("Discarded writes", h("p", {class: "card prose"}, `They cannot be listed now: ${d.error}`));
-  const again = w => !w.checked ? "Its history could not be searched from here, so it may have survived."
-    : ["To write it again: ", h("code", {}, w.revision ? `--if-revision ${w.revision}` : "--if-absent")];
-  const more = d.writes.length - maxTouches;
-  return section("Discarded writes", h("ul", {class: "card rows"},
-    d.writes.length === 0 && h("li", {}, `None so far, in the ${count(d.shards, "shard")} that it has held.`),
-    d.writes.slice(0, maxTouches).map(w => [
-      h("li", {}, h("span", {class: "badge exposed"}, "discarded"), h("span", {}, keyLink(w.key_base64), ` · ${deed(w.write)} · `, h("span", {class: "dim"}, again(w)))),
-      w.since.map(s => h("li", {}, h("span", {class: "badge suspected"}, "may be wrong"), h("span", {}, `Revision ${s.revision} of that key, ${deed(s)}, was decided without it.`))),
-    ]),
-    (more > 0 || d.cut) && h("li", {}, h("span", {}, "There are more, which ", h("code", {}, "ledgerwatch evidence show"), " lists.")),
-    h("li", {class: "dim"}, `This is the word of ${d.asked.join(", ") || "nobody"}.`, d.silent.length > 0 && ` There was no answer from ${d.silent.join(", ")}.`)));
-}
-
-const repair = steps => section("To put it right", h("ol", {class: "card prose steps"},
-  steps.map(step => h("li", {}, step.split("`").map((part, i) => i % 2 ? h("code", {}, part) : part)))));
+const repair = server => section("To put it right", h("ol", {class: "card prose steps"},
+  h("li", {}, "Save the proof, and hand it to every firm."),
+  h("li", {}, "To remove the server for good: ", h("code", {}, `ledgerwatch charter amend FILE evict-server ${server}`))));
 
 export const command = text => h("div", {class: "command"}, h("pre", {}, text),
   navigator.clipboard && h("button", {type: "button", "data-copy": text}, "Copy"));
@@ -112,18 +73,14 @@ function checking(v) {
       h("a", {class: "button", href: "v1/charter", download: "charter.json"}, "Download the charter")),
     command(`ledgerwatch-verify --charter charter.json ${file}${answer}`),
     h("p", {class: "dim"}, `It needs no network, and exits with status ${findings[v.finding].status}. ` +
-      "To take nothing on this gateway’s word, use your firm’s own copy of the charter."),
-    v.finding === "open" && [
-      h("p", {}, "Anyone with a client key can deliver the challenge again:"),
-      command(`ledgerwatch evidence retry --charter charter.json --key client.key ${file}`),
-    ]));
+      "To take nothing on this gateway’s word, use your firm’s own copy of the charter.")));
 }
 
 export const back = () => h("p", {class: "back"}, h("a", {href: "#"}, "← The union"));
 export const banner = (mood, title, text) => h("div", {class: `banner ${mood}`}, sign(mood), h("div", {}, h("h1", {tabindex: -1}, title), h("p", {}, text)));
 
 // showStory shows a verdict, or that there is none.
-export function showStory(v, discards) {
+export function showStory(v) {
   if (!v) {
     show(byId("story"), back(), banner("unreachable", "This gateway holds no such evidence", "If it was a challenge, it has been settled since."));
     return;
@@ -133,7 +90,7 @@ export function showStory(v, discards) {
     banner(finding.mood, `Server ${v.server} of firm ${v.firm} ${finding.title(v)}`, `${finding.meaning} This gateway has held it since ${date(v.since)}.`),
     v.guilt ? guilt(v.guilt) : section("What the verifier says", h("p", {class: "card prose lines"}, prose(v.text))),
     section("What follows", h("p", {class: "card prose"}, finding.next)),
-    v.guilt && [discarded(discards), repair(v.guilt.steps)],
+    v.guilt && repair(v.server),
     checking(v));
 }
 

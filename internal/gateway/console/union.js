@@ -1,4 +1,4 @@
-// The union: its firms, evidence, shards and servers. Every list puts the worst
+// The union: its firms, council, evidence, shards and servers. Every list puts the worst
 // first and stops after a few rows, so that 1,000 servers take no more reading than 8.
 import {byId, h, show} from "./dom.js";
 import {bytes, count, date, moodOf, number, sign, signs, storyLink, tenths} from "./words.js";
@@ -11,20 +11,14 @@ const kinds = {
   deviation: ["exposed", "Proof that it broke the rules"],
   fork: ["exposed", "Proof that it signed two histories"],
   challenge: ["suspected", "Unanswered challenge"],
-  loss: ["unreachable", "Admission that it lost part of its log"],
+  loss: ["unreachable", "Admission that it lost a ledger"],
   cleared: ["trusted", "Challenge, since answered"],
 };
-const conditions = {
-  missed: ["exposed", "Missed a copy", "Confirmed writes may be only on"],
-  empty: ["exposed", "Empty", "By its own word, no log on"],
-  lost: ["exposed", "Data lost", "By its own word, on"],
-  down: ["exposed", "Down", "No quorum without"],
-  leaderless: ["exposed", "No leader", "By the word of"],
-  waiting: ["suspected", "Waiting", "For a join grant from"],
-  arbiter: ["suspected", "Confirms nothing", "Waits for an arbiter or a former holder"],
-  short: ["suspected", "Short", "Of the replica on"],
-  moving: ["moving", "Moving", "To"],
+const causes = {
+  "gone back": "Gone back", "disks lost": "Disks lost", "members away": "Members away", "no council": "No council", "no third firm": "No third firm",
+  "cut off": "Cut off", filling: "Waiting for records", changing: "Between epochs", slow: "Slow",
 };
+const passing = ["filling", "changing", "slow"]; // causes that end by themselves
 
 let status, evidence;
 const expanded = new Set();
@@ -35,6 +29,8 @@ export function showUnion(newStatus = status, newEvidence = evidence) {
   show(byId("headline"), headline(by));
   show(byId("legend"), ranks.toReversed().map(name => h("li", {}, sign(name), h("b", {}, number(by[name]?.length ?? 0)), ` ${name}`)));
   show(byId("firms"), [...Map.groupBy(status.servers, s => s.firm)].map(firm));
+  show(byId("voting"), `${status.council.voting} of ${status.council.councillors.length} vote, and a decision takes ${status.council.quorum}`);
+  show(byId("council"), councilCard());
   show(byId("serving"), `${number(status.serving)} of ${number(status.shards)} serving`);
   show(byId("evidence"), evidenceList());
   show(byId("shards"), shardList());
@@ -45,14 +41,15 @@ const fullDisk = s => s.reachable && s.disk_free_bytes < diskLimit * s.disk_size
 
 function headline(by) {
   const servers = (list, what) => list?.length && (list.length === 1 ? `${list[0].name} is ${what}` : `${number(list.length)} servers are ${what}`);
-  const shards = (n, what) => n && `${count(n, "shard is", "shards are")} ${what}`;
-  const grave = [shards(status.ailing.missed, "stopped for a copy that a waiver has missed"), shards(status.ailing.empty, "empty on all three servers"), shards(status.ailing.lost, "waiting for an amendment after losing data"), servers(by.exposed, "exposed"), shards(status.ailing.down, "down")].filter(Boolean);
+  const stopped = status.shards - status.serving, {voting, quorum} = status.council;
+  const stoppage = stopped && `${count(stopped, "shard does", "shards do")} not serve`, lasting = status.stopped.some(s => !passing.includes(s.cause));
+  const grave = [lasting && stoppage, servers(by.exposed, "exposed"), voting < quorum && "the council has lost its quorum"].filter(Boolean);
   const news = [
     ...grave,
+    !lasting && stoppage,
+    voting === quorum && "the council is one failure from losing its quorum",
     servers(by.suspected, "suspected"),
     servers(by.unreachable, "unreachable"),
-    shards(status.ailing.waiting, "waiting for a join grant"),
-    !status.ailing.missed && !status.ailing.empty && !status.ailing.lost && !status.ailing.down && !status.ailing.waiting && shards(status.shards - status.serving, "without a leader"),
     status.audit_lag_s >= lagLimit && "the audit is over a minute behind",
     servers(status.servers.filter(fullDisk), "short of disk space"),
   ].filter(Boolean);
@@ -96,27 +93,38 @@ function evidenceList() {
     h("span", {class: "aside", title: e.id}, date(e.since))))), more];
 }
 
+function councilCard() {
+  const state = m => m.voting ? ["trusted", "votes"] : m.reachable ? ["suspected", "does not vote"] : ["unreachable", "is unreachable"];
+  const tile = (m, [mood, text]) => h("span", {class: `tile ${mood}`, title: `${m.name}, at height ${m.height}`}, h("i", {}, signs[mood]), `${m.firm} ${text}`);
+  return [h("div", {class: "tiles named"}, status.council.councillors.map(m => tile(m, state(m)))), status.warnings.map(text => h("p", {}, text))];
+}
+
+// commands sets apart what a text has in backquotes.
+const commands = text => text.split("`").map((part, i) => i % 2 ? h("code", {}, part) : part);
+
 function shardList() {
-  if (!status.troubles.length) return h("p", {class: "empty"}, "None is short of a replica, waiting or moving.");
-  // A long list of one condition must not hide that there are others.
-  const groups = Map.groupBy(status.troubles, t => t.condition);
-  const limit = Math.floor(6 / groups.size);
-  return [...groups].map(([condition, troubles]) => {
-    const [mood, title, because] = conditions[condition], [rows, more] = few(condition, troubles, limit);
-    const numbers = shards => `${shards.length > 1 ? "shards" : "shard"} ${shards.slice(0, 3).join(", ")}` +
-      (shards.length > 3 ? ` and ${number(shards.length - 3)} more` : "");
+  const groups = [
+    ...[...Map.groupBy(status.stopped, s => s.cause)].map(([cause, list]) =>
+      ({mood: passing.includes(cause) ? "suspected" : "exposed", title: causes[cause] ?? cause, list, say: s => commands(s.reason)})),
+    {mood: "suspected", title: "Stand-ins", list: status.stand_ins, say: d => [serverButton(d.server), " stands in, without the records"]},
+    {mood: "filling", title: "Filling", list: status.filling, say: d => [serverButton(d.server), " fetches what it lacks"]},
+  ].filter(group => group.list.length);
+  if (!groups.length) return h("p", {class: "empty"}, "None has stopped, and none has a stand-in.");
+  // A long list of one kind must not hide that there are others.
+  const limit = Math.ceil(4 / groups.length);
+  const numbers = shards => `${shards.length > 1 ? "shards" : "shard"} ${shards.slice(0, 3).join(", ")}` +
+    (shards.length > 3 ? ` and ${number(shards.length - 3)} more` : "");
+  const needed = status.needed_amendment
+    ? [h("p", {}, commands(`If no newer disk can be started, sign \`ledgerwatch charter amend union.json ${status.needed_amendment}\``))] : [];
+  return groups.map(({mood, title, list, say}) => {
+    const [rows, more] = few(title, list, list[0].reason ? 1 : limit);
     return h("div", {class: "group"},
-      h("h3", {}, h("span", {class: `badge ${mood}`}, title), " ", count(status.ailing[condition], "shard")),
-      h("ul", {class: "rows"}, rows.map(t => h("li", {},
-        h("span", {}, `${because} `, serverButton(t.server)),
-        h("span", {class: "aside", title: `Shards ${t.shards.join(", ")}`}, numbers(t.shards))))),
-      more,
-      condition === "leaderless" && h("p", {}, status.leaderless.map(s => `${s.explanation} ${s.remedy}`).join(" ")),
-      condition === "missed" && h("p", {}, "Keep every disk, and start that server. ", h("code", {}, "ledgerwatch status"), " says what to do next."),
-      condition === "empty" && h("p", {}, "Check that those servers' volumes are mounted. ", h("code", {}, "ledgerwatch status"), " says what to do next."),
-      condition === "lost" && h("p", {}, "If this lasts, the firms must accept that writes may be lost: ",
-        h("code", {}, `ledgerwatch charter amend union.json ${status.needed_amendment}`)));
-  });
+      h("h3", {}, h("span", {class: `badge ${mood}`}, title), " ", count(new Set(list.flatMap(row => row.shards)).size, "shard")),
+      h("ul", {class: "rows"}, rows.map(row => h("li", {},
+        h("span", {}, say(row)),
+        h("span", {class: "aside", title: `Shards ${row.shards.join(", ")}`}, numbers(row.shards))))),
+      more);
+  }).concat(needed);
 }
 
 function matching(servers) {
@@ -126,8 +134,8 @@ function matching(servers) {
 }
 
 function serverTable() {
-  const rank = s => 2 * ranks.indexOf(moodOf(s)) + (s.waiting || s.standing !== "active" || fullDisk(s) || s.audit_lag_s >= lagLimit ? 0 : 1);
-  const [rows, more] = few("servers", matching(status.servers).sort((a, b) => rank(a) - rank(b)), 12);
+  const rank = s => 2 * ranks.indexOf(moodOf(s)) + (s.starting || s.filling || s.standing !== "active" || fullDisk(s) || s.audit_lag_s >= lagLimit ? 0 : 1);
+  const [rows, more] = few("servers", matching(status.servers).sort((a, b) => rank(a) - rank(b)), 10);
   if (!rows.length) return h("p", {class: "empty"}, "No server, firm or state has that name.");
   const against = Map.groupBy(evidence.filter(e => e.kind !== "cleared"), e => e.server);
   const figure = (text, alarming) => h("td", {class: alarming ? "figure alarming" : "figure"}, text);
@@ -136,7 +144,7 @@ function serverTable() {
     const notes = [
       item && storyLink(item, kinds[item.kind][1]), s.state !== "trusted" && !s.reachable && "Unreachable",
       {draining: "Draining", evicted: "Evicted"}[s.standing],
-      s.waiting > 0 && `${count(s.waiting, "replica lacks", "replicas lack")} a join grant`, fullDisk(s) && "Disk nearly full",
+      believed && s.starting && "Waits for the council", s.filling > 0 && `Fills ${count(s.filling, "shard")}`, fullDisk(s) && "Disk nearly full",
     ].filter(Boolean);
     return h("tr", {}, h("th", {scope: "row"}, s.name), h("td", {}, s.firm), h("td", {}, sign(moodOf(s)), moodOf(s)),
       figure(number(s.seats)),
@@ -148,7 +156,7 @@ function serverTable() {
   };
   const heads = (names, kind = "") => names.map(name => h("th", {scope: "col", class: kind}, name));
   return [h("div", {class: "scroll", tabindex: 0, role: "group", "aria-label": "Table of servers"}, h("table", {},
-    h("thead", {}, h("tr", {}, heads(["Server", "Firm", "State"]), heads(["Seats", "Leads", "Operations/s", "Audit lag", "Log", "Disk free"], "figure"), heads(["Notes"]))),
+    h("thead", {}, h("tr", {}, heads(["Server", "Firm", "State"]), heads(["Seats", "Leads", "Operations/s", "Audit lag", "Ledgers", "Disk free"], "figure"), heads(["Notes"]))),
     h("tbody", {}, rows.map(row)))), more];
 }
 

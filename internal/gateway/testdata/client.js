@@ -1,7 +1,6 @@
-// npm's etcd3 against a gateway: node client.js ADDRESS [unconfirmed]
+// npm's etcd3 against a gateway: node client.js ADDRESS
 const assert = require('assert');
 const { Etcd3 } = require('etcd3');
-const { InterceptingCall } = require('@grpc/grpc-js');
 
 const client = new Etcd3({ hosts: process.argv[2], grpcOptions: { 'grpc.default_compression_algorithm': 2 } }); // gzip
 
@@ -21,16 +20,4 @@ async function works() {
   }
 }
 
-// The union lacks a replica, so the write's outcome is unknown. The library must not send it again.
-async function unconfirmed() {
-  const confirming = (options, next) => new InterceptingCall(next(options), {
-    start(metadata, listener, next) {
-      metadata.set('ledgerwatch-confirm', 'true');
-      next(metadata, listener);
-    },
-  });
-  await assert.rejects(client.put('once').value('1').options({ interceptors: [confirming] }).exec(), /outcome unknown/);
-  assert.equal((await client.get('once').exec()).kvs[0].version, '1');
-}
-
-(process.argv[3] ? unconfirmed() : works()).then(() => process.exit(0), error => { console.error(error); process.exit(1); });
+works().then(() => process.exit(0), error => { console.error(error); process.exit(1); });

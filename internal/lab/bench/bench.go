@@ -9,17 +9,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/lab"
-	"quayside.example/ledgerwatch/wire"
 )
-
-// confirmPatience is how long witnesses get to confirm the receipts.
-const confirmPatience = 15 * time.Second
 
 // A Bench is a load on a running union, through all its load clients.
 type Bench struct {
@@ -45,7 +40,7 @@ func (b *Bench) open(ctx context.Context, cfg Config) (err error) {
 		return err
 	}
 	if cfg.Victim != "" && len(victims(b.dir.Charter, cfg.Victim)) == 0 {
-		return fmt.Errorf("the union has no server or firm %q: name one like s1 or f1", cfg.Victim)
+		return fmt.Errorf("the union has no server, councillor or firm %q: name one like s1, council-f1 or f1", cfg.Victim)
 	}
 	names := b.dir.LoadClients()
 	if len(names) < cfg.Shares {
@@ -70,14 +65,7 @@ func (b *Bench) open(ctx context.Context, cfg Config) (err error) {
 		}
 		b.clients, doors = append(b.clients, c), append(doors, c)
 	}
-	observer, err := b.dir.ClientConfig(lab.Observer)
-	if err != nil {
-		return err
-	}
-	if cfg.Fault == "cut" { // or else it would carry challenges and their answers across
-		observer.Routes = b.dir.RoutesFile(names[0])
-	}
-	if b.observer, err = client.Open(observer); err != nil {
+	if b.observer, err = b.dir.OpenClient(lab.Observer); err != nil {
 		return err
 	}
 	if b.Load, err = NewLoad(cfg, doors, false); err != nil {
@@ -86,10 +74,6 @@ func (b *Bench) open(ctx context.Context, cfg Config) (err error) {
 	b.place = func(key uint64) string { return fmt.Sprint("shard ", b.shardOf(key)) }
 	if err := b.Preload(ctx); err != nil {
 		return fmt.Errorf("%w; check that `ledgerwatch-lab up --dir %s` is running", err, b.dir.Path)
-	}
-	// Or else the run would be charged for auditing these.
-	if !b.confirm(ctx) && ctx.Err() == nil {
-		b.Logger.Warn("witnesses have not confirmed all of the keys; starting anyway")
 	}
 	if !cfg.StartAt.IsZero() && time.Until(cfg.StartAt) < 0 {
 		b.Logger.Warn("storing the keys took until after the time to start", "late", time.Since(cfg.StartAt))
@@ -109,19 +93,7 @@ func (b *Bench) Close() {
 }
 
 func (b *Bench) shardOf(key uint64) charter.Shard {
-	return b.dir.Charter.ShardOf(wire.Sum(b.checker.key(key)))
-}
-
-func (b *Bench) confirm(ctx context.Context) (all bool) {
-	ctx, cancel := context.WithTimeout(ctx, confirmPatience)
-	defer cancel()
-	var missed atomic.Bool
-	b.each(func(turn int, _ *driver) {
-		if b.clients[turn].Confirm(ctx) != nil {
-			missed.Store(true)
-		}
-	})
-	return !missed.Load()
+	return b.dir.Charter.ShardOf(b.checker.key(key))
 }
 
 func (b *Bench) clientsSent() (sent client.Traffic) {
@@ -149,7 +121,7 @@ func (b *Bench) Measure(ctx context.Context) (*Report, error) {
 	} else if b.HotRate > 0 {
 		b.groupByHeat()
 	}
-	m := &meter{observer: b.observer, clients: b.clients, dir: b.dir, victims: victims(b.dir.Charter, b.Victim), latest: map[string]client.ServerStatus{}}
+	m := &meter{observer: b.observer, dir: b.dir, victims: victims(b.dir.Charter, b.Victim), latest: map[string]client.ServerStatus{}}
 	m.sample(ctx)
 	m.worstLag = 0
 	sentBefore, stop, start := b.clientsSent(), m.watch(ctx), time.Now()
@@ -160,19 +132,11 @@ func (b *Bench) Measure(ctx context.Context) (*Report, error) {
 	if err = errors.Join(err, <-struck); err != nil {
 		return nil, err
 	}
-	finalLag := m.sample(ctx).AuditLag
-	// A witness that stays dead confirms nothing, and the wait would be charged to the run.
-	confirmed := false
-	if f == nil || b.RestartAfter > 0 {
-		stop = m.watch(ctx)
-		confirmed = b.confirm(ctx)
-		stop()
-	}
 	status := m.sample(ctx)
 	m.divide(b.Shares)
 	m.sent.Add(since(sentBefore, b.clientsSent()))
 
-	r.Servers, r.Shards, r.FinalAuditLag = len(status.Servers), b.dir.Charter.Shards(), seconds(finalLag)
+	r.Servers, r.Shards, r.FinalAuditLag = len(status.Servers), b.dir.Charter.Shards(), seconds(status.AuditLag)
 	m.report(r, start, b.Shares)
 	if f != nil {
 		r.Failover, r.Restart, r.Notes = seconds(f.failover), seconds(f.restart), append(r.Notes, f.notes...)
@@ -180,14 +144,9 @@ func (b *Bench) Measure(ctx context.Context) (*Report, error) {
 	if f != nil && b.RestartAfter > 0 {
 		r.Comeback = f.comeback(r, m.samples, start)
 	}
-	if !confirmed {
-		r.Notes = append(r.Notes, "some receipts were unconfirmed at the end, so the costs leave out part of their audit")
-	}
 	for _, s := range status.Servers {
 		if !s.Reachable {
 			r.Notes = append(r.Notes, s.Name+" did not answer at the end, so its costs count only as far as it last did")
-		} else if s.State != "trusted" {
-			r.Notes = append(r.Notes, s.Name+" is "+s.State)
 		}
 	}
 	b.Verify(r)

@@ -27,7 +27,7 @@ const (
 type Comeback struct {
 	Away    float64 `json:"away_s"`
 	Watched float64 `json:"watched_s"`
-	// Well is when every server answered, had its join grants and was suspected by none, for good.
+	// Well is when every server answered and had nothing left to fetch, for good.
 	// Leading is when the victims led as many shards as before, and Audited when the audit lag
 	// had fallen under 10 s for good.
 	Well    float64 `json:"well_s"`
@@ -78,18 +78,14 @@ func lastBefore(samples []sample, at time.Time) sample {
 	return samples[max(after-1, 0)]
 }
 
-// unwell counts the servers that do not answer, lack a join grant, or are suspected by anyone.
-func unwell(status client.Status) int {
-	names := map[string]bool{}
+// unwell counts the servers that do not answer, or are starting or filling.
+func unwell(status client.Status) (n int) {
 	for _, s := range status.Servers {
-		if !s.Reachable || s.Waiting > 0 || s.State != "trusted" {
-			names[s.Name] = true
-		}
-		for _, suspect := range s.Suspects {
-			names[suspect] = true
+		if !s.Reachable || s.Starting || s.Filling > 0 {
+			n++
 		}
 	}
-	return len(names)
+	return n
 }
 
 // Missed returns the limits that the comeback did not meet.

@@ -7,7 +7,7 @@ import (
 	"log/slog"
 	"time"
 
-	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // What a run does when its Config does not say.
@@ -43,7 +43,7 @@ type Config struct {
 	// HotRate is how many further operations a second go to one key. They follow
 	// the mix, with puts in place of inserts.
 	HotRate int
-	// Victim, if set, is a server or a firm on this host. At FaultAt it suffers the
+	// Victim, if set, is a server, a councillor, or a firm with both, on this host. At FaultAt it suffers the
 	// Fault, which is kill unless it is stop, pause or cut. That is undone after
 	// RestartAfter, unless that is zero. The Fault "outside" is one that somebody else makes
 	// at those times, and then the victim may be on any host.
@@ -75,9 +75,9 @@ func (c *Config) Check() error {
 	c.FaultAt = cmp.Or(c.FaultAt, c.Duration/3)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.Fault, c.Share, c.Shares = cmp.Or(c.Fault, "kill"), cmp.Or(c.Share, 1), cmp.Or(c.Shares, 1)
-	minMean, maxMean := MinValue, replica.MaxValue*2/3
+	minMean, maxMean := MinValue, reference.MaxValue*2/3
 	if c.Shifting {
-		minMean, maxMean = 5*MinValue, replica.MaxValue/4
+		minMean, maxMean = 5*MinValue, reference.MaxValue/4
 	}
 	switch {
 	case c.Rate < 1 || c.HotRate < 0 || c.operations() < 1 || c.operations() > maxOperations/2:

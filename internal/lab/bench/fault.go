@@ -31,15 +31,15 @@ const outside = "outside"
 type fault struct {
 	*Bench
 	victims []string
-	probes  []uint64 // a stored key of each shard that the victims lead
+	probes  []uint64 // a stored key of each shard in which the victims have a seat
 
 	failover, restart time.Duration
 	notes             []string
 }
 
-// victims returns the server of that name, or all those of the firm.
+// victims returns the server or councillor of that name, or all those of the firm.
 func victims(c *charter.Charter, name string) (names []string) {
-	for _, id := range c.Servers() {
+	for _, id := range slices.Concat(c.Servers(), c.Councillors()) {
 		if m := c.Member(id); m.Name == name || c.FirmName(m.Firm) == name {
 			names = append(names, m.Name)
 		}
@@ -47,15 +47,16 @@ func victims(c *charter.Charter, name string) (names []string) {
 	return names
 }
 
-// planFault takes it that seat 0 leads, as it does in a union that has been calm
+// planFault takes it that every shard is at home, as it is in a union that has been calm
 // for a few seconds.
 func (b *Bench) planFault() *fault {
 	c := b.dir.Charter
 	f := &fault{Bench: b, victims: victims(c, b.Victim)}
-	led, unprobed := make([]bool, c.Shards()), map[charter.Shard]bool{}
+	isVictim := func(id charter.ID) bool { return slices.Contains(f.victims, c.Member(id).Name) }
+	struck, unprobed := make([]bool, c.Shards()), map[charter.Shard]bool{}
 	for shard := range charter.Shard(c.Shards()) {
-		if led[shard] = slices.Contains(f.victims, c.Member(c.Seats(shard)[0]).Name); led[shard] {
-			unprobed[shard] = true
+		if home := c.Home(shard); slices.ContainsFunc(home[:], isVictim) {
+			struck[shard], unprobed[shard] = true, true
 		}
 	}
 	for key := uint64(0); key < b.hotKey() && len(unprobed) > 0; key++ {
@@ -73,7 +74,7 @@ func (b *Bench) planFault() *fault {
 			return calm
 		case b.RestartAfter > 0 && q.due >= b.FaultAt+max(b.RestartAfter, aftermath):
 			return returned
-		case q.due >= b.FaultAt+aftermath || led[b.shardOf(q.key)]:
+		case q.due >= b.FaultAt+aftermath || struck[b.shardOf(q.key)]:
 			return noGroup
 		}
 		return otherShards
@@ -102,14 +103,14 @@ func (f *fault) run(ctx context.Context, start time.Time) error {
 			err = f.inflict(ctx, undo[f.Fault])
 		}
 		if err == nil {
-			unready, f.restart = !f.awaitJoinGrants(ctx), time.Since(started)
+			unready, f.restart = !f.awaitHome(ctx), time.Since(started)
 		}
 	}
 	if probing.Wait(); unanswered {
 		f.notes = append(f.notes, "some shard of "+f.Victim+" did not answer within the time-out, so failover_s is only a lower bound")
 	}
 	if unready {
-		f.notes = append(f.notes, f.Victim+" never had all its join grants, so restart_s is only a lower bound")
+		f.notes = append(f.notes, f.Victim+" never had all its seats back, so restart_s is only a lower bound")
 	}
 	return err
 }
@@ -134,7 +135,7 @@ func (f *fault) inflict(ctx context.Context, action string) (err error) {
 	switch action {
 	case outside:
 		return nil
-	case "cut": // by the servers' names, so that their firm's load goes on
+	case "cut": // by the victims' own names, so that their firm's load goes on
 		return f.dir.Inflict(ctx, lab.Fault{Action: "partition", Names: f.victims})
 	case "heal":
 		return f.dir.Inflict(ctx, lab.Fault{Action: action})
@@ -149,8 +150,8 @@ func (f *fault) inflict(ctx context.Context, action string) (err error) {
 	return err
 }
 
-// probe reads from every shard that lost its leader, as every client, since each
-// must find the new leader for itself.
+// probe reads from every shard that lost a member, as every client, since each
+// must learn the new epoch for itself.
 func (f *fault) probe() (answered bool) {
 	var waiting sync.WaitGroup
 	var failed atomic.Bool
@@ -169,14 +170,12 @@ func (f *fault) probe() (answered bool) {
 	return !failed.Load()
 }
 
-func (f *fault) awaitJoinGrants(ctx context.Context) bool {
+func (f *fault) awaitHome(ctx context.Context) bool {
 	for deadline := time.Now().Add(restartPatience); time.Now().Before(deadline) && sleepUntil(ctx, time.Now().Add(restartPoll)); {
 		poll, cancel := context.WithTimeout(ctx, 5*restartPoll)
-		servers := f.observer.Poll(poll).Servers
+		status := f.observer.Poll(poll)
 		cancel()
-		if !slices.ContainsFunc(servers, func(s client.ServerStatus) bool {
-			return slices.Contains(f.victims, s.Name) && (!s.Reachable || s.Waiting > 0)
-		}) {
+		if cmp.Or(lab.Serving(f.dir.Charter, status), lab.AtHome(status)) == nil {
 			return true
 		}
 	}

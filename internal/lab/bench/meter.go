@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -14,11 +15,10 @@ const (
 	pollPatience = 2 * time.Second
 )
 
-// A meter adds up what the servers use. It samples all through the run, because
+// A meter adds up what the servers and councillors use. It samples all through the run, because
 // a server that restarts counts from zero again.
 type meter struct {
 	observer *client.Client
-	clients  []*client.Client
 	dir      *lab.Directory
 	victims  []string
 	latest   map[string]client.ServerStatus
@@ -26,8 +26,10 @@ type meter struct {
 	sent     client.Traffic
 	worstLag time.Duration
 
-	processes Processes // this host's servers
-	samples   []sample
+	processes       Processes // this host's servers
+	council         Processes // this host's councillors
+	councillorsHere int
+	samples         []sample
 }
 
 // A sample is the union at one moment.
@@ -46,12 +48,8 @@ func (m *meter) sample(ctx context.Context) client.Status {
 	ctx, cancel := context.WithTimeout(ctx, pollPatience)
 	defer cancel()
 	status := m.observer.Poll(ctx)
-	for _, c := range m.clients {
-		// Only a client knows of receipts that it has not had compared yet.
-		status.AuditLag = max(status.AuditLag, c.Status().AuditLag)
-	}
 	m.add(status)
-	m.processes.Sample(m.serverPIDs())
+	m.sampleProcesses()
 	s := sample{at: time.Now(), lag: status.AuditLag, memory: m.processes.Memory, unwell: unwell(status), audit: m.sent.Audit, cpu: m.cpu}
 	for _, server := range status.Servers {
 		if slices.Contains(m.victims, server.Name) {
@@ -67,19 +65,35 @@ func (m *meter) sample(ctx context.Context) client.Status {
 	return status
 }
 
-// serverPIDs returns nothing unless every server is on this host, since the
-// figures of some would pass for those of all.
-func (m *meter) serverPIDs() (pids []int) {
-	manifest, err := m.dir.ReadManifest()
-	if err != nil || len(m.dir.Hosts()) > 1 {
-		return nil
+// sampleProcesses leaves out the servers unless all are on this host, since the figures of some would pass for those of all.
+func (m *meter) sampleProcesses() {
+	manifest, _ := m.dir.ReadManifest() // without one, no lab runs on this host
+	m.councillorsHere = len(manifest.Councillors)
+	m.council.Sample(livePIDs(manifest.Councillors))
+	if len(m.dir.Hosts()) == 1 {
+		m.processes.Sample(livePIDs(manifest.Servers))
 	}
-	for _, s := range manifest.Servers {
-		if s.State != "down" {
-			pids = append(pids, s.PID)
+}
+
+func livePIDs(processes []lab.Server) (pids []int) {
+	for _, p := range processes {
+		if p.State != "down" {
+			pids = append(pids, p.PID)
 		}
 	}
 	return pids
+}
+
+// councilCPU returns one share of the councillors' processor time. They do not report it, so only the kernel of this host can tell.
+func (m *meter) councilCPU(shares int) (cpu time.Duration, note string) {
+	all, cpu := len(m.dir.Charter.Councillors()), m.council.CPU/time.Duration(shares)
+	switch {
+	case m.council.PeakMemory == 0 || m.councillorsHere == 0:
+		return 0, "no councillor's processor time can be read on this host, so the costs leave out the council"
+	case m.councillorsHere < all:
+		return cpu * time.Duration(all) / time.Duration(m.councillorsHere), fmt.Sprintf("the council's processor time is estimated from the %d councillors on this host", m.councillorsHere)
+	}
+	return cpu, ""
 }
 
 func (m *meter) add(status client.Status) {
@@ -93,12 +107,17 @@ func (m *meter) add(status client.Status) {
 		if !seen {
 			continue
 		}
-		if now.CPU < before.CPU || now.Sent.Data < before.Sent.Data || now.Sent.Commitment < before.Sent.Commitment || now.Sent.Audit < before.Sent.Audit {
+		if hasRestarted(before, now) {
 			before = client.ServerStatus{}
 		}
 		m.cpu += now.CPU - before.CPU
 		m.sent.Add(since(before.Sent, now.Sent))
 	}
+}
+
+func hasRestarted(before, now client.ServerStatus) bool {
+	was, is := before.Sent, now.Sent
+	return now.CPU < before.CPU || is.Data < was.Data || is.Commitment < was.Commitment || is.Audit < was.Audit || is.Council < was.Council
 }
 
 // watch samples until stop is called.
@@ -120,19 +139,24 @@ func (m *meter) watch(ctx context.Context) (stop func()) {
 
 // since leaves out pings, which belong to no ratio.
 func since(before, now client.Traffic) client.Traffic {
-	return client.Traffic{Data: now.Data - before.Data, Commitment: now.Commitment - before.Commitment, Audit: now.Audit - before.Audit}
+	return client.Traffic{Data: now.Data - before.Data, Commitment: now.Commitment - before.Commitment, Audit: now.Audit - before.Audit, Council: now.Council - before.Council}
 }
 
 // divide leaves one share of what the servers have used.
 func (m *meter) divide(shares int) {
 	n := uint64(shares)
-	m.cpu, m.sent = m.cpu/time.Duration(n), client.Traffic{Data: m.sent.Data / n, Commitment: m.sent.Commitment / n, Audit: m.sent.Audit / n}
+	m.cpu, m.sent = m.cpu/time.Duration(n), client.Traffic{Data: m.sent.Data / n, Commitment: m.sent.Commitment / n, Audit: m.sent.Audit / n, Council: m.sent.Council / n}
 	m.processes.Written, m.processes.Read = m.processes.Written/n, m.processes.Read/n
 }
 
 // report adds the meter's figures to those of a run that began at start.
 func (m *meter) report(r *Report, start time.Time, shares int) {
-	r.Charge(m.cpu, &m.processes)
+	council, note := m.councilCPU(shares)
+	if note != "" {
+		r.Notes = append(r.Notes, note)
+	}
+	r.Charge(m.cpu+council, &m.processes)
+	r.CouncilCPU, r.ToCouncilRatio = r.MicrosEach(council), ratio(m.sent.Council, m.sent.Data)
 	r.AuditRatio, r.CommitmentRatio = ratio(m.sent.Audit, m.sent.Data), ratio(m.sent.Commitment, m.sent.Data)
 	r.DataBytes, r.AuditBytes = ratio(m.sent.Data, r.answered), ratio(m.sent.Audit, r.Seconds*float64(r.Servers)/float64(shares))
 	r.AuditLag = seconds(m.worstLag)

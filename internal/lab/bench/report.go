@@ -20,7 +20,7 @@ type Report struct {
 	Wrong        int     `json:"wrong"`
 	ReadP99      float64 `json:"read_p99_ms"`
 	WriteP99     float64 `json:"write_p99_ms"`
-	// ServerCPU and the bytes run on until witnesses have confirmed every receipt.
+	// ServerCPU includes the council's.
 	ServerCPU       float64 `json:"server_cpu_us_per_op"`
 	AuditRatio      float64 `json:"audit_ratio"`
 	CommitmentRatio float64 `json:"commitment_ratio"`
@@ -34,6 +34,11 @@ type Report struct {
 	DataBytes     float64 `json:"data_bytes_per_op"`
 	Conflicts     int     `json:"conflicts"`
 	Keys          int     `json:"keys"`
+
+	// CouncilCPU is the councillors' part of ServerCPU. ToCouncilRatio is what servers and clients send
+	// on the council's business, over the data. It lacks what councillors send, which they do not report.
+	CouncilCPU     float64 `json:"council_cpu_us_per_op"`
+	ToCouncilRatio float64 `json:"to_council_ratio"`
 
 	// GatewayCPU is the gateways' part of ServerCPU, if the load went through any.
 	GatewayCPU float64 `json:"gateway_cpu_us_per_op,omitempty"`
@@ -62,11 +67,11 @@ type Report struct {
 	HotReadP99      float64 `json:"hot_read_p99_ms,omitempty"`
 	HotWriteP99     float64 `json:"hot_write_p99_ms,omitempty"`
 	// OthersP99 is that of reads or of writes, whichever is worse: with a hot key, on
-	// every other shard; with a fault, on those that its victims did not lead, during
+	// every other shard; with a fault, on those in which its victims had no seat, during
 	// the next three seconds.
 	OthersP99 float64 `json:"other_shards_p99_ms,omitempty"`
-	// Failover is from a fault until every client has read from every shard that its
-	// victims led. Restart is from their start until they have all their join grants.
+	// Failover is from a fault until every client has read from every shard in which its
+	// victims had a seat. Restart is from their start until every shard is at home again.
 	Failover float64 `json:"failover_s,omitempty"`
 	Restart  float64 `json:"restart_s,omitempty"`
 
@@ -111,7 +116,7 @@ type Second struct {
 	AuditLag     float64 `json:"audit_lag_s"`
 	ServerMemory float64 `json:"server_rss_mib"`
 	// These are of the whole union, by the servers' own word. The two totals are since the start.
-	Unwell      int     `json:"unwell"` // servers that do not answer, lack a join grant, or are suspected
+	Unwell      int     `json:"unwell"` // servers that do not answer, or are starting or filling
 	VictimsLead int     `json:"victims_lead"`
 	AuditTotal  float64 `json:"audit_mb"`
 	CPUTotal    float64 `json:"server_cpu_s"`
@@ -133,7 +138,7 @@ func (r *Report) String() string {
 	fmt.Fprintf(&b, "answered     %.0f operations/s; %d failed, %d wrong, %d swaps lost\n", r.OpsPerSecond, r.Failed, r.Wrong, r.Conflicts)
 	fmt.Fprintf(&b, "reads        median %.1f ms, 99%% within %.1f ms\n", r.ReadP50, r.ReadP99)
 	fmt.Fprintf(&b, "writes       median %.1f ms, 99%% within %.1f ms\n", r.WriteP50, r.WriteP99)
-	fmt.Fprintf(&b, "processors   servers %.1f µs an operation (%.0f operations/s a core), clients %.1f µs\n", r.ServerCPU, r.OpsPerCore, r.ClientCPU)
+	fmt.Fprintf(&b, "processors   servers %.1f µs an operation (%.0f operations/s a core), with %.1f µs for the council; clients %.1f µs\n", r.ServerCPU, r.OpsPerCore, r.CouncilCPU, r.ClientCPU)
 	fmt.Fprintf(&b, "traffic      data %.0f bytes an operation; audit adds %.1f%%, commitment %.1f%%\n", r.DataBytes, 100*r.AuditRatio, 100*r.CommitmentRatio)
 	if r.ServerMemory > 0 {
 		fmt.Fprintf(&b, "disk         %.0f bytes written and %.0f read an operation\n", r.DiskWritten, r.DiskRead)
@@ -146,7 +151,7 @@ func (r *Report) String() string {
 		fmt.Fprintf(&b, "the fault    its shards answered again after %.2f s\n", r.Failover)
 	}
 	if r.Restart > 0 {
-		fmt.Fprintf(&b, "restart      served after %.2f s\n", r.Restart)
+		fmt.Fprintf(&b, "restart      every shard was at home after %.2f s\n", r.Restart)
 	}
 	if r.Comeback != nil {
 		r.Comeback.describe(&b)

@@ -2,129 +2,123 @@ package main
 
 import (
 	"bytes"
+	"encoding/base64"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"os"
+	"regexp"
 	"slices"
 	"strings"
 )
 
-// The verifier's exit statuses.
-const guilty, invalid, undecided, genuine = 0, 1, 2, 3
-
-func (u *union) verify(files ...string) (string, int) {
-	return run("ledgerwatch-verify", append([]string{"--charter", u.charter}, files...)...)
+// A finding is what ledgerwatch-verify says of a file.
+type finding struct {
+	Kind, Server, Text string
+	Exit               int
+	Exports            []struct{ Records int }
 }
 
-// A file is a piece of evidence, with the verifier's word on it.
-type file struct {
+// verify gives the verifier a file, and the newest charter.
+func (t *trial) verify(file []byte) (f finding) {
+	must(os.WriteFile(t.path("file.evidence"), file, 0o644))
+	return t.verifyFile("file.evidence")
+}
+
+func (t *trial) verifyFile(name string) (f finding) {
+	charter, err := t.gateways[len(t.gateways)-1].fetch(t.ctx, "/v1/charter")
+	must(err)
+	must(os.WriteFile(t.path("newest.json"), charter, 0o644))
+	out, exit, _ := t.run("ledgerwatch-verify", "--json", "--charter", "newest.json", name)
+	_ = json.Unmarshal(out, &f) // the status alone will do
+	f.Exit = exit
+	return f
+}
+
+type evidence struct {
 	ID, Kind, Server string
-	content          []byte
-	path, said       string
-	exit             int
+	file             []byte
 }
 
-func (f file) proof() bool { return f.Kind == "fork" || f.Kind == "deviation" }
+func (t *trial) evidence(g *gateway) (list []evidence) {
+	_ = g.fetchJSON(t.ctx, "/v1/evidence", &list) // a gateway that does not answer shows none
+	for i := range list {
+		list[i].file, _ = g.fetch(t.ctx, "/v1/evidence/"+list[i].ID) // a challenge may be answered meanwhile
+	}
+	return list
+}
 
-// evidence downloads and verifies all that any gateway lists.
-func (u *union) evidence() (all []file) {
-	u.fetchCharter()
-	seen := map[string]bool{}
-	for _, d := range u.doors {
-		var listed []file
-		if err := json.Unmarshal(d.get("/v1/evidence"), &listed); err != nil {
-			u.verdict(false, "a gateway lists its evidence", "%s: %v", d.client, err)
-		}
-		for _, f := range listed {
-			if seen[f.ID] {
+func (e evidence) isProof() bool { return e.Kind == "fork" || e.Kind == "deviation" }
+
+// checkEvidence gives the verifier every file that any gateway holds.
+func (t *trial) checkEvidence() {
+	done := map[string]bool{}
+	for _, g := range t.gateways {
+		for _, e := range t.evidence(g) {
+			if done[e.ID] || e.file == nil {
 				continue
 			}
-			if f.content = d.get("/v1/evidence/" + f.ID); f.content == nil && f.Kind == "challenge" {
-				continue // answered meanwhile
+			done[e.ID] = true
+			f := t.verify(e.file)
+			frames := e.isProof() && t.honest(e.Server) || f.Exit == guilty && t.honest(f.Server)
+			t.rule(neverFramed, !frames, "%s %s against %s: %.300s", e.Kind, e.ID, e.Server, f.Text)
+			if !e.isProof() {
+				if f.Exit != genuine {
+					t.rule(silenceShown, false, "the verifier's status for %s %s is %d", e.Kind, e.ID, f.Exit)
+				}
+				continue
 			}
-			seen[f.ID], f.path = true, u.write(f.ID, f.content)
-			f.said, f.exit = u.verify(f.path)
-			all = append(all, f)
+			t.rule(noValuesLogged, !bytes.Contains(e.file, []byte(marker)), "proof %s holds a value", e.ID)
+			for range 6 {
+				damaged := slices.Clone(e.file)
+				damaged[t.rng.IntN(len(damaged))] ^= 1 << t.rng.IntN(8)
+				flipped, cut := t.verify(damaged), t.verify(e.file[:t.rng.IntN(len(e.file))])
+				t.rule(damageInvalid, cut.Exit != 0 && (flipped.Exit != 0 || flipped.Server == f.Server), "statuses %d and %d", flipped.Exit, cut.Exit)
+			}
 		}
 	}
-	return all
+	t.rule(neverFramed, true, "%d files", len(done))
 }
 
-// admitsLoss reports whether every gateway holds an admission of loss by a server.
-func (u *union) admitsLoss(server string) bool {
-	return !slices.ContainsFunc(u.doors, func(d *door) bool {
-		var listed []file
-		_ = json.Unmarshal(d.get("/v1/evidence"), &listed) // empty if it does not answer
-		return !slices.ContainsFunc(listed, func(f file) bool { return f.Server == server && f.Kind == "loss" })
-	})
+// The verifier's exit statuses.
+const guilty, genuine = 0, 3
+
+var signer = regexp.MustCompile(`(\S+) of firm ([^\s,]+)`)
+
+// signersOf gives the verifier a call's receipt, and returns the servers that signed it, by firm.
+func (t *trial) signersOf(c *Call) (servers map[string]string, f finding) {
+	f, servers = t.verify([]byte(c.Receipt)), map[string]string{}
+	who, _, _ := strings.Cut(f.Text, " signed ")
+	for _, m := range signer.FindAllStringSubmatch(who, -1) {
+		servers[m[2]] = m[1]
+	}
+	return servers, f
 }
 
-// judgeEvidence demands that proofs are against liars alone and are sound, and that
-// every other file is genuine. It returns the files.
-func (u *union) judgeEvidence(liars ...string) []file {
-	all, kinds, largest := u.evidence(), map[string]int{}, 0
-	var bad []string
-	for _, f := range all {
-		switch kinds[f.Kind]++; {
-		case !f.proof() && f.exit == genuine:
-		case f.proof() && f.exit == guilty && slices.Contains(liars, f.Server) && strings.Contains(f.said, "GUILTY: server "+f.Server+" "):
-			largest = max(largest, len(f.content))
-			bad = append(bad, u.flaws(f)...)
-		default:
-			bad = append(bad, fmt.Sprint(f.Kind, " against ", f.Server, " in ", f.path, ": exit ", f.exit))
+// checkReceipts wants a receipt with every answer, and verifies a sample.
+func (t *trial) checkReceipts() {
+	salted := map[string]map[int64]string{}
+	for _, c := range t.record() {
+		if c.Salted != nil && c.answered() {
+			salted[c.Key] = c.Salted
 		}
 	}
-	bad = append(bad, u.mistrusted()...)
-	u.verdict(len(bad) == 0, "P4, R10 no proof against an honest server, and every file is sound", "%v, the largest proof of %d B %v", kinds, largest, few(bad))
-	return all
-}
-
-// flaws checks that a proof is bounded, holds no value, and is invalid if it is damaged.
-func (u *union) flaws(f file) (flaws []string) {
-	if len(f.content) > 8<<20 || bytes.Contains(f.content, []byte(secret)) {
-		flaws = append(flaws, f.path+" is too large, or discloses a value")
-	}
-	for i := range 12 {
-		damaged := slices.Clone(f.content)
-		at := len(damaged) * (i + 1) / 13
-		if damaged[at] ^= 1; i%4 == 0 {
-			damaged = damaged[:at]
-		}
-		if _, exit := u.verify(u.write("damaged", damaged)); exit != invalid {
-			flaws = append(flaws, fmt.Sprintf("%s, damaged at byte %d: exit %d", f.path, at, exit))
-		}
-	}
-	return flaws
-}
-
-// auditReceipts replays the logs behind the last two receipts, as any member may.
-func (u *union) auditReceipts(mayBeReleased bool) {
-	kept := receipted(u.load.calls())
-	u.audit("R1 an audit on demand finds no deviation", kept[max(0, len(kept)-2):], mayBeReleased, false)
-}
-
-// auditEarlierReceipts does so for three from the time of the faults, whose servers may
-// have crashed or lost their disks since.
-func (u *union) auditEarlierReceipts(mayBeReleased bool) {
-	var chosen []*call
-	for _, percent := range []int{30, 60, 90} {
-		later := receipted(u.load.calls()[u.loaded*percent/100 : u.loaded])
-		if i := slices.IndexFunc(later, func(c *call) bool { return !u.gone[c.signer()] }); i >= 0 {
-			chosen = append(chosen, later[i])
-		}
-	}
-	u.audit("R11 the logs from the time of the faults are shown, or accounted for", chosen, mayBeReleased, true)
-}
-
-func (u *union) audit(promise string, calls []*call, mayBeReleased, mayBeLost bool) {
-	const noVerdict = 9
-	var bad []string
+	calls := slices.DeleteFunc(t.record(), func(c *Call) bool { return !c.answered() || c.Op != "get" && !c.writes() })
 	for _, c := range calls {
-		said, exit := run("ledgerwatch", "audit", "--charter", u.charter, "--key", u.key("c1"), "--timeout", "15s", "-o", u.dir+"/audit.evidence", u.write("receipt", []byte(c.Receipt)))
-		u.note("audit of %v: exit %d: %s", c, exit, said)
-		accounted := mayBeReleased && strings.Contains(said, "have released it") || mayBeLost && strings.Contains(said, "admits that it lost it")
-		if exit != 0 && (exit != noVerdict || !accounted) {
-			bad = append(bad, fmt.Sprint(exit, said))
+		receipt, err := base64.StdEncoding.DecodeString(c.Receipt)
+		if err != nil || len(receipt) == 0 {
+			t.rule(receipts, false, "%v has none", c)
+		}
+		if want, _ := hex.DecodeString(salted[c.Key][c.Rev]); !c.Conflict && !bytes.Contains(receipt, want) {
+			t.rule(historyTrue, false, "%v: its receipt lacks the digest that the key's history gives", c)
 		}
 	}
-	u.verdict(len(bad) == 0 && len(calls) > 0, promise, "%d receipts %v", len(calls), bad)
+	for range min(len(calls), 12) {
+		c := calls[t.rng.IntN(len(calls))]
+		firms, f := t.signersOf(c)
+		if f.Exit != genuine || len(firms) != 3 || c.Rev != 0 && !strings.Contains(f.Text, fmt.Sprint(c.Rev)) {
+			t.rule(receipts, false, "%v: status %d, %.400s", c, f.Exit, f.Text)
+		}
+	}
+	t.rule(receipts, true, "%d answers", len(calls))
 }

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
@@ -11,217 +13,206 @@ import (
 	"time"
 )
 
-// secret begins every value, so that it can be looked for where no value may be.
-const secret = "zq7SECRET"
-
 const (
-	burst        = 20 * time.Millisecond // calls leave together this often, so that they race
-	callsPerDoor = 512                   // in flight; a door that has as many skips its turns
-	// These keep a key's history small enough to decide. They count each door apart, so
-	// that one which is cut off leaves the others free to change the key behind its back.
-	doubtsPerDoor, doubtsPerKey, callsPerKey = 2, 6, 1500
+	callTimeout = 13 * time.Second // a gateway gives up after 10
+	maxValue    = 1 << 20
+	prefix      = "k/"
+	unrecorded  = "unrecorded-"    // begins the keys whose writes are not in the record
+	marker      = "PROMISED-VALUE" // begins every value that is not empty
 )
 
-// A hot key is one that all doors fight over, until its next generation takes its place.
-type hot struct {
-	name                      string
-	generation, calls, doubts int
-	revision                  int64       // the last that was seen
-	unsettled                 map[int]int // by door: writes in flight or in doubt
+var oddKeys = []string{prefix + strings.Repeat("x", 1024-len(prefix)), prefix + "\x00\xff\n", prefix + "../%2F?#é ", prefix + "/"}
+
+// A recorder makes calls, and keeps each with its answer.
+type recorder struct {
+	began   time.Time
+	shardOf func(key string) int
+
+	mu    sync.Mutex
+	calls []*Call
+	ids   int
+	known map[string]seen     // the newest that any caller has seen of a key
+	sent  map[sizedKey]string // the digest of each value that was put
+	fresh []string            // keys that are written once
 }
 
-// A load calls every door of a union on a fixed schedule, and keeps the record.
-type load struct {
-	u       *union
-	stopped atomic.Bool
-	running sync.WaitGroup
-
-	mu     sync.Mutex
-	record []*call
-	hot    []*hot
+type seen struct {
+	rev   int64
+	value []byte // if it is small
 }
 
-func (u *union) startLoad(perSecond int) {
-	l := &load{u: u, hot: make([]*hot, max(12, perSecond/25))}
-	for slot := range l.hot {
-		l.hot[slot] = newHot(slot, 0)
-	}
-	u.load = l
-	for door := range u.doors {
-		l.running.Go(func() { l.drive(door, time.Second*time.Duration(len(u.doors))/time.Duration(perSecond)) })
-	}
+func (r *recorder) now() time.Duration { return time.Since(r.began) }
+
+// record returns the calls that have ended.
+func (r *recorder) record() []*Call {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.calls)
 }
 
-func hotName(slot, generation int) string { return fmt.Sprintf("hot/%d/%d", slot, generation) }
-
-func newHot(slot, generation int) *hot {
-	return &hot{name: hotName(slot, generation), generation: generation, unsettled: map[int]int{}}
-}
-
-func (l *load) drive(door int, gap time.Duration) {
-	name := strings.Replace(l.u.name, "false-grant", "false-voucher", 1) // its former name, so that a seed gives the load that it always gave
-	source := rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, *seed, name, door)))
-	r, began, room := rand.New(source), time.Now(), make(chan struct{}, callsPerDoor)
-	for n := 0; !l.stopped.Load(); n++ {
-		time.Sleep(time.Until(began.Add(time.Duration(n) * gap).Truncate(burst)))
-		if len(room) == cap(room) {
-			continue
+func (r *recorder) keep(c *Call, value []byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.ids++
+	c.Shard = r.shardOf(c.Key)
+	c.ID, r.calls = r.ids, append(r.calls, c)
+	if c.answered() && c.Op != "history" && c.Rev > r.known[c.Key].rev {
+		if c.Outcome != wrote || len(value) > 4096 {
+			value = nil
 		}
-		room <- struct{}{}
-		c, settle := l.choose(r, door, n)
-		var value []byte
-		if c.Kind == "put" {
-			size := 32 + r.IntN(1000)
-			if r.IntN(400) == 0 {
-				size = []int{1 << 20, 300_000, 70_000}[r.IntN(3)]
-			}
-			value = make([]byte, size)
-			must(source.Read(value))
-			copy(value, secret)
-		}
-		patience := l.u.patiences[r.IntN(len(l.u.patiences))]
-		l.running.Go(func() {
-			l.do(c, value, patience)
-			settle()
-			<-room
-		})
+		r.known[c.Key] = seen{c.Rev, value}
 	}
 }
 
-// choose returns a door's next call, and what to do once that has ended.
-func (l *load) choose(r *rand.Rand, door, n int) (*call, func()) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	slot := r.IntN(r.IntN(len(l.hot)) + 1) // the first are the hottest
-	h := l.hot[slot]
-	c := &call{Door: door, Etcd: r.IntN(2) == 0, Kind: "put", Key: h.name}
-	switch p := r.IntN(100); {
-	case p < 25: // a record that is written once
-		c.Key, c.If = fmt.Sprintf("once/%d/%d", door, n), p < 8
-		return c, func() {}
-	case p < 33 && len(l.record) > 0: // a key that some door has just used, so that every shard has readers
-		c.Kind, c.Key = "get", l.record[len(l.record)-1-r.IntN(min(len(l.record), 1000))].Key
-		return c, func() {}
-	case p < 36:
-		c.Kind, c.Key = "get", hotName(slot, r.IntN(h.generation+1))
-		return c, func() {}
-	case p < 57 || h.unsettled[door] >= doubtsPerDoor:
-		c.Kind = "get"
-	case p < 72:
-	case p < 87:
-		c.If, c.Expect = true, h.revision
-	case p < 92:
-		c.If = true
-	case p < 97 || h.revision == 0:
-		c.Kind = "delete"
+// A sizedKey names a value: no two puts on a key have the same size, unless they are empty.
+type sizedKey struct {
+	key  string
+	size int
+}
+
+func (k sizedKey) value() []byte {
+	value := make([]byte, k.size)
+	_, _ = rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, k))).Read(value) // it cannot fail
+	copy(value, marker)
+	return value
+}
+
+// newValue gives a put the size nearest to its own that its key has not had, and returns the value of that size.
+func (r *recorder) newValue(c *Call) []byte {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	step := 1
+	if c.Size > maxValue/2 {
+		step = -1
+	}
+	for c.Size > 0 && r.sent[sizedKey{c.Key, c.Size}] != "" {
+		c.Size += step
+	}
+	name := sizedKey{c.Key, c.Size}
+	value := name.value()
+	c.Value = digest(value)
+	r.sent[name] = c.Value
+	return value
+}
+
+// valueOf returns the digest of the value of a size that was put on a key.
+func (r *recorder) valueOf(key string, size int) string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return cmp.Or(r.sent[sizedKey{key, size}], fmt.Sprint(size, " bytes that nobody sent"))
+}
+
+// do makes a call, and keeps it.
+func (r *recorder) do(ctx context.Context, g *gateway, c *Call, ifValue []byte) *Call {
+	var value []byte
+	if c.Op == "put" {
+		value = r.newValue(c)
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	c.Firm, c.Start = g.Firm, r.now()
+	switch {
+	case c.Op == "history":
+		g.history(ctx, c, r.valueOf)
+	case c.Door == "etcd":
+		g.byEtcd(ctx, c, value, ifValue)
 	default:
-		c.Kind, c.If, c.Expect = "delete", true, h.revision
+		g.byHTTP(ctx, c, value)
 	}
-	if c.Kind != "get" {
-		h.unsettled[door]++
-	}
-	return c, func() {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		if c.doubtful() {
-			h.doubts++
-		} else if c.Kind != "get" {
-			h.unsettled[door]--
-		}
-		if c.Revision > 0 && c.Kind != "delete" {
-			h.revision = c.Revision
-		}
-		if h.calls++; l.hot[slot] == h && (h.doubts >= doubtsPerKey || h.calls > callsPerKey) {
-			l.hot[slot] = newHot(slot, h.generation+1)
-		}
-	}
+	c.End = r.now()
+	r.keep(c, value)
+	return c
 }
 
-// do makes a call and records it. By HTTP it waits for the gateway's own time-out.
-func (l *load) do(c *call, value []byte, patience time.Duration) {
-	if c.Kind == "put" {
-		c.Value = digest(value)
+// A mix says what a load is made of.
+type mix struct {
+	rate int  // calls a second
+	lean bool // mostly reads, and no large values: for high rates
+}
+
+// next draws a call.
+func (r *recorder) next(rng *rand.Rand, m mix) (c *Call, ifValue []byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	c = &Call{Door: []string{"http", "etcd"}[rng.IntN(2)], Op: "get", IfRev: always}
+	size := 32 + rng.IntN(2000)
+	if n := rng.IntN(1000); n < 3 && !m.lean {
+		size = 1 << 20
+	} else if n < 20 && !m.lean {
+		size = 32 + rng.IntN(200<<10)
 	}
-	c.Shard, c.Began = shardOf(c.Key, l.u.shards), l.u.now()
-	if c.Etcd {
-		l.u.doors[c.Door].viaEtcd(c, value, patience)
-	} else {
-		l.u.doors[c.Door].viaHTTP(c, value)
+	readOnly := m.lean && rng.IntN(100) < 55
+	switch n := rng.IntN(100); {
+	case n < 15 && !readOnly:
+		c.Op, c.Size, c.IfRev, c.Key = "put", size, 0, fmt.Sprint(prefix, "once-", len(r.fresh))
+		r.fresh = append(r.fresh, c.Key)
+		return c, nil
+	case n < 22 && len(r.fresh) > 0:
+		c.Key = r.fresh[rng.IntN(len(r.fresh))]
+		return c, nil
+	case n < 30 && len(r.fresh) > 0:
+		c.Key = r.fresh[len(r.fresh)-1-rng.IntN(min(len(r.fresh), 50))]
+		return c, nil
+	case n < 33:
+		c.Key = oddKeys[rng.IntN(len(oddKeys))]
+	case n < 65:
+		c.Key = fmt.Sprint(prefix, "warm-", rng.IntN(m.rate))
+	default:
+		c.Key = fmt.Sprint(prefix, "hot-", rng.IntN(max(6, m.rate/50)))
 	}
-	c.Ended = l.u.now()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.record) > 1000 && rand.IntN(len(l.record)/500) != 0 { // a sample of a few thousand
-		c.Receipt = ""
+	last := r.known[c.Key]
+	switch n := rng.IntN(100); {
+	case n < 42 || readOnly:
+	case n < 45 && !m.lean:
+		c.Op, c.Door = "history", "http"
+	case n < 48:
+		c.Op = "put" // an empty value
+	case n < 70:
+		c.Op, c.Size, c.WantPrev = "put", size, c.Door == "etcd" && n < 54
+	case n < 74 && c.Door == "etcd" && len(last.value) > 0:
+		c.Op, c.Size, c.IfValue, ifValue = "put", size, digest(last.value), last.value
+	case n < 86:
+		c.Op, c.Size, c.IfRev = "put", size, last.rev
+	case n < 92:
+		c.Op, c.Size, c.IfRev = "put", size, 0
+	case n < 95 && last.rev > 0:
+		c.Op, c.IfRev = "delete", last.rev
+	default:
+		c.Op = "delete"
 	}
-	l.record = append(l.record, c)
+	return c, ifValue
 }
 
-func (l *load) halt() {
-	l.stopped.Store(true)
-	l.running.Wait()
-}
-
-// calls returns the record so far.
-func (l *load) calls() []*call {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return slices.Clip(l.record)
-}
-
-// A tally sums up the calls that ended in some span of time.
-type tally struct {
-	answered, unanswered int
-	longest              time.Duration
-}
-
-func (l *load) tally(from, to time.Duration) (t tally) {
-	for _, c := range l.calls() {
-		if c.Ended < from || c.Ended >= to {
-			continue
-		}
-		if t.longest = max(t.longest, (c.Ended - c.Began).Round(time.Millisecond)); c.answered() {
-			t.answered++
-		} else {
-			t.unanswered++
-		}
-	}
-	return t
-}
-
-// readBack reads every key that was ever named, and returns how many it could not.
-func (l *load) readBack() int64 {
-	var unread atomic.Int64
-	var readers sync.WaitGroup
-	keys := byKey(l.calls())
-	work, end := make(chan string), time.Now().Add(40*time.Second+time.Duration(len(keys))*time.Second/5000)
-	for reader := range 32 * len(l.u.doors) {
-		readers.Go(func() {
-			for key := range work {
-				c := &call{}
-				for try := 0; !c.answered() && time.Now().Before(end); try++ {
-					sleep(0.05 * float64(min(try, 1)))
-					c = &call{Door: (reader + try) % len(l.u.doors), Kind: "get", Key: key}
-					l.do(c, nil, 0)
-				}
-				if !c.answered() {
-					unread.Add(1)
-				}
+// load sends calls on a fixed schedule until stop is called. Each gateway has a bounded number under way
+// for each shard, so that a shard that is down holds up no other.
+func (r *recorder) load(ctx context.Context, gateways []*gateway, shards int, m mix, rng *rand.Rand) (stop func()) {
+	running, cancel := context.WithCancel(ctx)
+	underWay := make([]atomic.Int32, len(gateways)*shards)
+	limit := int32(max(25, 4*m.rate/len(underWay)))
+	var wg sync.WaitGroup
+	wg.Go(func() {
+		for due := time.Now(); sleep(running, time.Until(due)); due = due.Add(time.Second / time.Duration(m.rate)) {
+			c, ifValue := r.next(rng, m)
+			g := rng.IntN(len(gateways))
+			if n := &underWay[g*shards+shardOf(c.Key, shards)]; n.Load() < limit {
+				n.Add(1)
+				wg.Go(func() {
+					r.do(ctx, gateways[g], c, ifValue)
+					n.Add(-1)
+				})
 			}
-		})
-	}
-	for key := range keys {
-		work <- key
-	}
-	close(work)
-	readers.Wait()
-	return unread.Load()
+		}
+	})
+	return func() { cancel(); wg.Wait() }
 }
 
-func byKey(record []*call) map[string][]*call {
-	histories := map[string][]*call{}
-	for _, c := range record {
-		histories[c.Key] = append(histories[c.Key], c)
+// sleep reports whether the time passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	if d > 0 {
+		select {
+		case <-ctx.Done():
+		case <-time.After(d):
+		}
 	}
-	return histories
+	return ctx.Err() == nil
 }

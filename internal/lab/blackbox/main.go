@@ -1,103 +1,184 @@
-// Command blackbox checks Ledgerwatch's promises from outside. It records what
-// callers send to gateways and get back while servers fail or lie, and judges that
-// record. It shares no code with the store: it knows only the documented commands,
-// which it finds beside itself, and the gateways' APIs.
+// Command blackbox holds Ledgerwatch to docs/promises.md, from outside. It starts unions of real processes, records
+// every call to their gateways while nodes fail or lie, and judges that record. It shares no code with the store:
+// it knows only the gateways' APIs and the three programs, which it finds beside itself.
 //
-//	blackbox local   -out DIR [-only REGEXP]   every scenario, each on a union of its own
-//	blackbox prepare -dir DIR -hosts A,B,…     a union and a timetable of faults, for several machines
-//	blackbox host    -dir DIR -out DIR -host A one machine's share of both
-//	blackbox watch   -dir DIR -out DIR         the load, the record and the verdicts
+//	go build -o bin/ ./cmd/... ./internal/lab/blackbox
+//	bin/blackbox [-ci | -only REGEXP] [-seed N] [-out DIR]
 //
-// It prints a line for each verdict, and exits with 0 only if all are "ok".
-// docs/promises.md says how to run it, and what it saw.
+// It exits with 1 if a promise is broken, and otherwise with 2 if a scenario could not be played,
+// or did not reach the state that it is meant to test.
 package main
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"flag"
 	"fmt"
+	"hash/fnv"
+	"maps"
+	"math/rand/v2"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"regexp"
-	"strings"
-	"sync/atomic"
+	"runtime"
+	"slices"
+	"sync"
+	"syscall"
 	"time"
 )
 
-var (
-	out   = flag.String("out", "", "the directory for records and copies of disks; a power cut must not touch it")
-	seed  = flag.Uint64("seed", 1, "local, prepare: for the workload and the victims")
-	only  = flag.String("only", "", "local, prepare: only the scenarios or acts that match")
-	dir   = flag.String("dir", "", "prepare, host, watch: the union's directory, of which each machine has a copy")
-	hosts = flag.String("hosts", "", "prepare: eight machines, one for each firm")
-	port  = flag.Int("port", 0, "prepare: the first of five ports on each machine; with 0, the hosts are loopback addresses of this one")
-	// This leaves cuts of the network and the power to real ones. Off by default, as one machine has only the lab's. Turn it on for
-	// separate machines. There is no gain to measure (journal/blackbox.md).
-	outside = flag.Bool("outside", false, "prepare: someone else cuts the network and the power as the timetable says, and the lab does not pretend to")
-	host    = flag.String("host", "", "host: which of the hosts this is")
-	rate    = flag.Int("rate", 4000, "watch: calls a second")
+const trialTimeout = 10 * time.Minute
 
-	verdicts, failures atomic.Int64
+var (
+	ci       = flag.Bool("ci", false, "play only the few scenarios that CI has time for")
+	only     = flag.String("only", "", "play only the scenarios whose whole names match this regular expression")
+	seed     = flag.Uint64("seed", 1, "decides the calls and the faults, though not their timing")
+	parallel = flag.Int("parallel", max(1, runtime.NumCPU()*5/8), "how many scenarios are played at once")
+	out      = flag.String("out", "", "where records and logs of failed scenarios stay (default a new temporary directory)")
+	verbose  = flag.Bool("v", false, "print each scenario's verdicts on the promises that held, too")
+	keep     = flag.Bool("keep", false, "keep the records and logs of scenarios that pass, too")
+	planted  = flag.Bool("plant", false, "add a stale read and a lost write to each record, which must then fail")
+	list     = flag.Bool("list", false, "print the scenarios' names")
 )
 
 func main() {
-	if len(os.Args) < 2 || flag.CommandLine.Parse(os.Args[2:]) != nil {
-		usage()
-	}
-	began, wanted := time.Now(), regexp.MustCompile(*only).MatchString
-	if *out != "" {
-		*out = must(filepath.Abs(*out))
-		check(os.MkdirAll(*out, 0o755))
-	}
-	switch command := os.Args[1]; {
-	case command == "local" && *out != "":
-		local(wanted)
-	case command == "prepare" && *dir != "" && strings.Count(*hosts, ",") == firms-1:
-		prepare(strings.Split(*hosts, ","), wanted)
-		return
-	case command == "host" && *dir != "" && *out != "" && *host != "":
-		playHost(readTimetable(), *host)
-	case command == "watch" && *dir != "" && *out != "":
-		watch(readTimetable())
-	default:
-		usage()
-	}
-	fmt.Printf("%d verdicts, %d failed, in %v\n", verdicts.Load(), failures.Load(), time.Since(began).Round(time.Second))
-	if failures.Load() > 0 || verdicts.Load() == 0 {
-		os.Exit(1)
-	}
-}
-
-func usage() {
-	fmt.Fprintln(os.Stderr, "usage: blackbox local|prepare|host|watch [flags]")
-	flag.PrintDefaults()
-	os.Exit(2)
-}
-
-// check ends the run if the checker itself cannot go on, which is no verdict on the store.
-func check(err error) {
+	flag.Parse()
+	status, err := check()
 	if err != nil {
-		panic(err)
+		fmt.Fprintln(os.Stderr, "blackbox:", err)
 	}
+	os.Exit(status)
 }
 
-func must[T any](v T, err error) T {
-	check(err)
-	return v
-}
-
-func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
-func sleep(s float64)                 { time.Sleep(seconds(s)) }
-
-// await reports whether a condition came to hold within a limit, and how long that took.
-func await(limit time.Duration, holds func() bool) (time.Duration, bool) {
-	began := time.Now()
-	for !holds() {
-		if time.Since(began) > limit {
-			return limit, false
+func check() (status int, err error) {
+	wanted, err := regexp.Compile("^(" + cmp.Or(*only, ".*") + ")$")
+	if err != nil {
+		return 2, err
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return 2, err
+	}
+	bin := filepath.Dir(self)
+	lies, err := listBehaviours(bin)
+	if err != nil {
+		return 2, fmt.Errorf("build ./cmd/... into %s: %w", bin, err)
+	}
+	chosen := slices.DeleteFunc(scenarios(lies), func(s scenario) bool { return !wanted.MatchString(s.name) || *ci && !slices.Contains(forCI, s.name) })
+	if *list {
+		for _, s := range chosen {
+			fmt.Println(s.name)
 		}
-		sleep(0.25)
+		return 0, nil
 	}
-	return time.Since(began).Round(100 * time.Millisecond), true
+	if len(chosen) == 0 {
+		return 2, errors.New("give an -only that matches something in -list")
+	}
+	if *out != "" {
+		if err := os.MkdirAll(*out, 0o755); err != nil {
+			return 2, err
+		}
+	}
+	dir, err := os.MkdirTemp(*out, fmt.Sprint("blackbox-seed", *seed, "-"))
+	if err == nil {
+		dir, err = filepath.Abs(dir)
+	}
+	if err != nil {
+		return 2, err
+	}
+	defer os.Remove(dir) // if nothing was kept
+	ctx, cancel := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer cancel()
+
+	r := report{held: map[promise]int{}, broken: map[promise][]string{}}
+	began := time.Now()
+	slots := make(chan struct{}, max(1, *parallel))
+	var wg sync.WaitGroup
+	for _, s := range chosen {
+		if s.alone {
+			wg.Wait()
+		}
+		if slots <- struct{}{}; ctx.Err() != nil {
+			r.unplayed = append(r.unplayed, s.name)
+			<-slots
+			continue
+		}
+		wg.Go(func() {
+			defer func() { <-slots }()
+			ctx, cancel := context.WithTimeout(ctx, trialTimeout)
+			defer cancel()
+			t := newTrial(ctx, s, bin, filepath.Join(dir, s.name))
+			if err := t.play(); r.add(t, err) && !*keep {
+				os.RemoveAll(t.dir)
+			} else if err := t.save(); err != nil {
+				fmt.Fprintln(os.Stderr, "blackbox:", err)
+			}
+		})
+	}
+	wg.Wait()
+	fmt.Printf("\nSeed %d: %d scenarios, %d calls, in %v.\n", *seed, len(chosen), r.calls, time.Since(began).Round(time.Second))
+	for _, p := range slices.Sorted(maps.Keys(titles)) {
+		switch {
+		case r.broken[p] != nil:
+			fmt.Printf("BROKEN %2d %s: %v, and held in %d\n", p, titles[p], r.broken[p], r.held[p])
+			status = 1
+		case r.held[p] > 0:
+			fmt.Printf("held   %2d %s: in %d\n", p, titles[p], r.held[p])
+		default:
+			fmt.Printf("unseen %2d %s\n", p, titles[p])
+		}
+	}
+	if len(r.unplayed) > 0 {
+		fmt.Printf("NOT PLAYED to the end: %v\n", r.unplayed)
+		status = cmp.Or(status, 2)
+	}
+	if status != 0 || *keep {
+		fmt.Println("Records, events and logs are in", dir)
+	}
+	return status, nil
 }
 
-func few[T any](list []T) []T { return list[:min(len(list), 4)] }
+func newTrial(ctx context.Context, s scenario, bin, dir string) *trial {
+	s.firms, s.shards = cmp.Or(s.firms, 5), cmp.Or(s.shards, 5)
+	s.servers, s.mix.rate = cmp.Or(s.servers, s.firms), cmp.Or(s.mix.rate, 150)
+	name := fnv.New64()
+	name.Write([]byte(s.name))
+	return &trial{
+		scenario: s, recorder: recorder{began: time.Now(), known: map[string]seen{}, sent: map[sizedKey]string{},
+			shardOf: func(key string) int { return shardOf(key, s.shards) }},
+		ctx: ctx, bin: bin, dir: dir, rng: rand.New(rand.NewPCG(*seed, name.Sum64())), planted: *planted,
+		ailing: map[string]string{}, lostDisk: map[string]bool{}, mayStop: map[string]bool{}, evicted: map[string]bool{},
+		verdicts: map[promise]verdict{}, setbacks: map[int]setback{},
+	}
+}
+
+type report struct {
+	mu       sync.Mutex
+	calls    int
+	held     map[promise]int
+	broken   map[promise][]string
+	unplayed []string
+}
+
+// add prints a trial's verdicts, and reports whether all is well.
+func (r *report) add(t *trial, err error) (well bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.calls += len(t.calls)
+	fmt.Printf("== %s, seed %d: %d calls in %.0f s\n", t.name, *seed, len(t.calls), t.now().Seconds())
+	if well = err == nil; !well {
+		fmt.Printf("ABORTED   %s: %v\n", t.name, err)
+		r.unplayed = append(r.unplayed, t.name)
+	}
+	for _, p := range slices.Sorted(maps.Keys(t.verdicts)) {
+		if v := t.verdicts[p]; v.broken {
+			fmt.Printf("BROKEN %2d %s: %s: %s\n", p, t.name, titles[p], v.text)
+			r.broken[p], well = append(r.broken[p], t.name), false
+		} else if r.held[p]++; *verbose {
+			fmt.Printf("held   %2d %s: %s  %s\n", p, t.name, titles[p], v.text)
+		}
+	}
+	return well
+}

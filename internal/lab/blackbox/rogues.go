@@ -1,175 +1,259 @@
 package main
 
 import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 )
 
-// A rogueRun turns s1 of a fresh union. With a twist, something else happens as it lies.
-type rogueRun struct {
-	behaviour, twist string
-	end              string // proven, suspected, admitted or harmless
-	accomplice       string // what s2 does meanwhile, in a union whose one shard they share
+// A behaviour is a line of `ledgerwatch-lab rogues`.
+type behaviour struct{ Name, Ends string }
+
+func listBehaviours(bin string) (all []behaviour, err error) {
+	listed, err := exec.Command(filepath.Join(bin, "ledgerwatch-lab"), "rogues", "--json").Output()
+	if err == nil {
+		err = json.Unmarshal(listed, &all)
+	}
+	return all, err
 }
 
-func (r rogueRun) name() string { return strings.TrimSuffix(r.behaviour+r.twist+"&"+r.accomplice, "&") }
-
-// rogueRuns covers every behaviour that the lab lists, so a new one cannot be missed.
-func rogueRuns() []rogueRun {
-	listed, _ := run("ledgerwatch-lab", "rogues")
-	var runs []rogueRun
-	for line := range strings.Lines(listed) {
-		fields := strings.Fields(line)
-		runs = append(runs, rogueRun{behaviour: fields[0], end: fields[1]})
+// rogueScenarios has one for each behaviour that the lab lists, so that a new one cannot be missed, and some with other faults besides.
+func rogueScenarios(lies []behaviour) (all []scenario) {
+	for _, b := range lies {
+		all = append(all, scenario{name: b.Name, rogue: b.Name, script: scriptFor(b)})
 	}
-	slices.Reverse(runs) // the slowest first
-	for _, run := range [][2]string{{"wrong-value", "+cut"}, {"wrong-value", "+moved"}, {"fork", "+moved"}, {"wrong-value", "+leaves"}, {"wrong-value", "+crash"}} {
-		runs = append(runs, rogueRun{behaviour: run[0], twist: run[1], end: "proven"})
+	for _, b := range strings.Fields("fork-offset mutate invented-snapshot zombie lazy-witness") {
+		all = append(all, scenario{name: "storm-" + b, rogue: b, script: stormWithRogue})
 	}
-	return append(runs, rogueRun{behaviour: "zombie", twist: "+evicted", end: "harmless"}, rogueRun{behaviour: "end-terms", twist: "+evicted", end: "harmless"})
+	for _, pair := range strings.Fields(`lie-then-wipe+lazy-witness fork-client+lazy-witness twin+lazy-witness unreplicated-ack+lazy-witness
+		wrong-value+challenge-flood lie-then-silent+frame`) {
+		lie, help, _ := strings.Cut(pair, "+")
+		all = append(all, scenario{name: lie + "-with-" + help, shards: 1, rogue: lie, accomplice: help, script: plot})
+	}
+	return append(all,
+		scenario{name: "fork-partition", rogue: "fork", script: forkInPartition},
+		scenario{name: "fork-offset-partition", rogue: "fork-offset", script: forkInPartition},
+		scenario{name: "fork-evict", rogue: "fork", firms: 6, shards: 6, script: forkAndEvict},
+		scenario{name: "fork-proof-kept", rogue: "fork", script: proofKept},
+		scenario{name: "accusation", firms: 4, shards: 8, script: accusation})
 }
 
-// play calls leave once its load has ended, and another run has room.
-func (r rogueRun) play(leave func()) {
-	defer leave()
-	flags := "--shards 8 --rogues s1 --servers 4"
-	if r.twist != "" { // or no server could be drained or evicted
-		flags = "--shards 8 --rogues s1 --servers 6"
+// scriptFor goes by the promises where they name a behaviour, and otherwise by how the lab says that it ends.
+func scriptFor(b behaviour) func(*trial) {
+	switch {
+	case slices.Contains([]string{"lie-then-wipe", "invented-snapshot", "invented-line"}, b.Name):
+		return func(t *trial) { t.awaitProof(provenIfHidden) }
+	case b.Name == "censor" || b.Name == "zombie":
+		return nuisance(80 * time.Second)
+	case b.Name == "lying-supplier" || b.Name == "false-full":
+		return badSupplier
+	case b.Ends == "harmless":
+		return nuisance(25 * time.Second)
+	case b.Ends == "suspected":
+		return withholder
 	}
-	if r.accomplice != "" {
-		flags = "--shards 1 --rogues s1,s2 --servers 4"
-	}
-	if r.hasty() {
-		flags += " --retention 3s --grace 6s"
-	}
-	u := up(r.name(), flags)
-	if u == nil {
-		return
-	}
-	defer u.stopLab()
-	u.rogues, u.outlasted = []string{"s1"}, r.hasty()
-	if r.twist == "+confirming" {
-		u.confirmAll()
-	}
-	u.startLoad(150)
-	await(20*time.Second, func() bool { return u.view(1).server("s1").Leads > 0 })
-	if r.accomplice != "" {
-		u.rogues = append(u.rogues, "s2")
-		u.fault("rogue", "s2", r.accomplice)
-		u.expect("an accomplice is at work", func() bool { return u.struck("s2", r.accomplice) })
-	}
-	sleep(2)
-	r.turn(u)
+	return liar
+}
 
-	var took time.Duration
-	var ok bool
-	switch r.end {
-	case "proven":
-		took, ok = await(time.Minute, func() bool { return u.exposed("s1") })
-		u.gone["s1"] = true
-		u.expect("an exposed server's seats are refilled", func() bool { return u.unseated("s1") })
-	case "suspected":
-		doubted := func() bool { return u.holdThat("s1", "suspected", "exposed") > 0 }
-		took, ok = await(time.Minute, doubted)
-		sleep(12)
-		ok = ok && doubted()
-	case "admitted":
-		took, ok = await(time.Minute, func() bool { return u.admitsLoss("s1") })
-		u.loseReplies("s1")
-	default: // give it an honest suspect to harm
-		sleep(8)
-		u.hold("partition", "heal", "f3", 7)
-		took, ok = await(30*time.Second, u.allTrusted)
-	}
-	u.load.stopped.Store(true)
-	await(30*time.Second, u.allTrusted)
-	files := slices.DeleteFunc(u.judgeEvidence("s1"), func(f file) bool {
-		shows := f.proof() || r.end == "suspected" && f.Kind == "challenge" || r.end == "admitted" && f.Kind == "loss"
-		return f.Server != "s1" || !shows
+// order sets a rogue to work, and returns when the lab says that it has struck.
+func (t *trial) order(server, behaviour string) {
+	t.fault("rogue", server, behaviour)
+	t.awaitStrike(server)
+}
+
+func (t *trial) awaitStrike(server string) {
+	t.reach(server+" has struck", func() bool {
+		struck, _ := os.ReadFile(t.path("orders", server+".struck")) // missing until then
+		return len(struck) > 0
 	})
-	u.verdict(ok && u.struck("s1", r.behaviour) && (len(files) > 0 || r.end == "harmless"), "P3 it ends "+r.end, "in %v, with %d files", took, len(files))
-	if r.twist != "" && len(files) > 0 {
-		u.amend("evict-server s1")
-		_, exit := u.verify(files[0].path)
-		u.verdict(exit == guilty, "R6 a proof outlives an amendment", "exit %d", exit)
-	}
-
-	u.load.halt()
-	leave()
-	r.judge(u)
 }
 
-// judge holds a rogue's union to all that an honest one is held to. A lie needs a second
-// firm's signature before any caller gets it, so no answer is excused.
-func (r rogueRun) judge(u *union) {
-	u.completeRecord()
-	u.plantStaleRead(u.judgeRecord(0))
-	u.judgeReceipts(u.load.calls())
-	if r.confirmsNothing() || r.twist == "+evicted" {
-		u.judgeHistories()
-		u.judgeExport()
-		r.stop(u)
+// isProven reports whether every gateway holds a proof against the rogue that the verifier accepts.
+func (t *trial) isProven() bool {
+	for _, g := range t.gateways {
+		list := t.evidence(g)
+		i := slices.IndexFunc(list, func(e evidence) bool { return e.Server == theRogue && e.isProof() })
+		if i < 0 {
+			return false
+		}
+		if f := t.verify(list[i].file); f.Exit != guilty || f.Server != theRogue {
+			return false
+		}
 	}
-	u.judgeConfirmations()
-	u.judgeExpiries()
-	if r.twist == "+evicted" {
-		u.expect("an evicted server's seats are refilled", func() bool { return u.unseated("s1") })
-	}
-	u.judgeSeats()
-	u.judgeHistories()
-	u.judgeExport()
+	return true
 }
 
-// confirmsNothing reports whether the rogue keeps its seats, and yet does not do a witness's part for some member.
-// A receipt waits for every holder that is not proven guilty, which is the known issue P29.
-func (r rogueRun) confirmsNothing() bool { return r.end == "suspected" || r.behaviour == "zombie" }
-
-// stop ends that wait. The rogue gives up, unless the run is of the remedy that docs/threat-model.md gives.
-func (r rogueRun) stop(u *union) {
-	if r.twist != "+evicted" {
-		u.fault("rogue", "s1", "honest")
-		return
+func (t *trial) awaitProof(p promise) {
+	t.order(theRogue, t.rogue)
+	since := t.now()
+	ok := t.within(minute, t.isProven)
+	var held []string
+	for _, e := range t.evidence(t.lastGateway()) {
+		held = append(held, e.Kind+" of "+e.Server)
 	}
-	u.amend("evict-server s1")
-	if u.gone["s1"] = true; r.behaviour == "end-terms" { // which hides nothing, so its own receipts must be confirmed too
-		u.unexcused = "s1"
+	t.rule(p, ok, "after %.1f s the rogue is %s; evidence: %v", (t.now() - since).Seconds(), t.view().server(theRogue).State, held)
+}
+
+func liar(t *trial) {
+	t.awaitProof(proven)
+	t.pass(3)
+}
+
+func withholder(t *trial) {
+	t.fault("rogue", theRogue, t.rogue)
+	since := t.now()
+	shown := t.within(minute, func() bool {
+		return slices.ContainsFunc(t.gateways, func(g *gateway) bool {
+			return slices.ContainsFunc(t.evidence(g), func(e evidence) bool {
+				exit := t.verify(e.file).Exit
+				return e.Server == theRogue && e.Kind != "loss" && (exit == genuine || exit == guilty)
+			})
+		})
+	})
+	t.rule(silenceShown, shown, "after %.0f s", (t.now() - since).Seconds())
+	t.watch(15*time.Second, false)
+	t.fault("rogue", theRogue, "honest") // or its stand-ins would wait for `absence` before they filled
+}
+
+// nuisance watches a rogue that leaves no proof. Its seats may have stand-ins for as long as it goes on.
+func nuisance(length time.Duration) func(*trial) {
+	return func(t *trial) {
+		t.order(theRogue, t.rogue)
+		t.watch(length, true)
+		t.fault("rogue", theRogue, "honest")
 	}
 }
 
-// hasty reports whether the run needs checkpoints and releases to fall due. Its cut then outlasts grace.
-func (r rogueRun) hasty() bool {
-	return strings.HasPrefix(r.behaviour, "withhold-") || r.behaviour == "lazy-witness"
+// badSupplier has a peer of the rogue lose its disk, and fetch all again.
+func badSupplier(t *trial) {
+	t.fault("rogue", theRogue, t.rogue)
+	t.loseDisks(false, "s2")
+	t.do("start", "s2")
+	t.awaitStrike(theRogue)
+	t.watch(25*time.Second, true)
+	t.fault("rogue", theRogue, "honest")
 }
 
-// turn gives the order, amid whatever else the run needs.
-func (r rogueRun) turn(u *union) {
-	switch r.twist {
-	case "+cut":
-		u.fault("partition", "s2")
-		sleep(3)
-	case "+upgraded":
-		u.switchRules()
-		sleep(3)
-	case "+moved": // it lies about shards whose other seats have changed hands
-		u.amend("drain-server s2")
-		u.expectUnseated("s2", "drained")
+// plot has two of the one shard's three members cheat, which leaves one honest witness.
+func plot(t *trial) {
+	t.fault("rogue", theAccomplice, t.accomplice)
+	t.pass(2)
+	t.reach("both rogues sit", func() bool { return t.sharedBy(2, t.rogues()...) != nil })
+	t.awaitProof(audited)
+	t.awaitStrike(theAccomplice)
+}
+
+// accusation cuts off an honest firm until a challenge to its server stands. It must be trusted again afterwards.
+func accusation(t *trial) {
+	t.fault("partition", "f1")
+	shown := t.within(minute, func() bool {
+		return slices.ContainsFunc(t.evidence(t.lastGateway()), func(e evidence) bool {
+			return e.Server == "s1" && e.Kind == "challenge" && t.verify(e.file).Exit == genuine
+		})
+	})
+	t.rule(silenceShown, shown, "s1 is %s", t.view().server("s1").State)
+}
+
+// watch rules on a time in which the rogue is the only fault.
+func (t *trial) watch(length time.Duration, lagToo bool) {
+	since, trustedAt, worstLag := t.now(), t.now(), 0.0
+	var longest time.Duration
+	t.within(length, func() bool {
+		views := t.views()
+		why := t.distrust(views)
+		if why == "" {
+			trustedAt = t.now()
+		}
+		longest = max(longest, t.now()-trustedAt)
+		t.rule(notSmeared, longest < 10*time.Second, "the longest suspicion lasted %.0f s. %s", longest.Seconds(), why)
+		for _, v := range views {
+			worstLag = max(worstLag, v.Lag)
+		}
+		return false
+	})
+	if lagToo {
+		t.rule(notHeldUp, worstLag < 60, "with every server connected, the audit lag reached %.0f s", worstLag)
 	}
-	u.fault("rogue", "s1", r.behaviour)
-	if r.behaviour == "false-grant" {
-		u.hold("kill", "start", "s2", 0)
+	end := t.now()
+	var way string
+	var gap time.Duration
+	t.within(minute, func() (over bool) {
+		way, gap, over = t.longestGap(since, end)
+		return over || gap > minute
+	})
+	t.rule(rogueNoStall, gap <= minute, "%s gave no answer for %.1f s", way, gap.Seconds())
+}
+
+// longestGap returns the longest time for which some gateway has had no answer on some shard,
+// and whether every gap that began before end is over.
+func (t *trial) longestGap(since, end time.Duration) (way string, longest time.Duration, over bool) {
+	calls, now := t.during(since, t.now()), t.now()
+	over = true
+	for _, g := range t.gateways {
+		for shard := range t.shards {
+			last, gap := since, time.Duration(0)
+			for _, c := range calls {
+				if c.Firm == g.Firm && c.Shard == shard && c.answered() {
+					last, gap = c.End, max(gap, c.End-last)
+				}
+			}
+			if last < end {
+				over, gap = false, max(gap, now-last)
+			}
+			if gap > longest {
+				way, longest = fmt.Sprintf("shard %d by the gateway of %s", shard, g.Firm), gap
+			}
+		}
 	}
-	if r.twist != "" {
-		await(10*time.Second, func() bool { return u.struck("s1", r.behaviour) })
+	return way, longest, over
+}
+
+// forkInPartition has the rogue fork while some of its witnesses cannot meet. The 60 s begin when they can.
+func forkInPartition(t *trial) {
+	cut := t.shuffled()
+	t.fault("partition", slices.DeleteFunc(cut, func(s string) bool { return s == theRogue })[0])
+	t.fault("rogue", theRogue, t.rogue)
+	t.pass(8)
+	t.fault("heal")
+	t.awaitProof(proven)
+}
+
+// stormWithRogue has the rogue begin amid faults that lose no disk, and end with them.
+func stormWithRogue(t *trial) {
+	for i, at := 0, t.rng.IntN(10); i < 24; i++ {
+		if t.blow(); i == at {
+			t.fault("rogue", theRogue, t.rogue)
+		}
 	}
-	switch r.twist {
-	case "+cut":
-		u.fault("heal")
-	case "+crash":
-		u.crashAll()
-		u.fault("rogue", "s1", "honest")
-		u.faultAll("start")
-	case "+leaves":
-		u.amend("drain-server s1")
-	}
+	t.mend()
+	t.pass(10)
+	t.fault("rogue", theRogue, "honest")
+}
+
+// forkAndEvict has the firms evict an honest server soon after a fork is proven, and then the rogue. The proof must outlive that.
+func forkAndEvict(t *trial) {
+	t.awaitProof(proven)
+	t.replaced(theRogue)
+	victim := []string{"s2", "s3", "s5", "s6"}[t.rng.IntN(4)]
+	t.evicted[victim] = true
+	t.amend("evict-server " + victim)
+	t.settle()
+	t.amend("evict-server " + theRogue)
+	t.rule(proofsKept, t.within(minute, t.isProven), "at every gateway, after the rogue's eviction")
+}
+
+// proofKept crashes every node after a proof, and empties the disks of all gateways and of one server.
+func proofKept(t *trial) {
+	t.awaitProof(proven)
+	t.settle()
+	gateways := t.gatewayNames()
+	t.do("kill", t.names()...)
+	t.loseDisks(false, append(gateways, "s2")...)
+	t.do("start", append(gateways, t.names()...)...)
+	t.rule(proofsKept, t.within(minute, t.isProven), "at every gateway, after a crash of all")
 }

@@ -53,8 +53,9 @@ func TestLongChaos(t *testing.T) {
 	}
 }
 
-// A trial must be able to fail. Wiping every disk and founding the union again is outside P1, and loses writes.
-func TestSeenToFailWhenWritesAreLost(t *testing.T) {
+// A trial must be able to fail. Wiping every disk and beginning each shard empty is outside P1, and loses writes.
+func TestLongSeenToFailWhenWritesAreLost(t *testing.T) {
+	labtest.Long(t)
 	u := labtest.Up(t, lab.Config{Terms: lab.Terms{Servers: 4, Shards: 4, Clients: 2}})
 	trial, err := chaos.Begin(u.Directory, chaos.Load{Seed: 1, Rate: 300, Recovery: 5 * time.Second})
 	if err != nil {
@@ -67,19 +68,20 @@ func TestSeenToFailWhenWritesAreLost(t *testing.T) {
 		}
 	}
 	serve()
-	for _, s := range u.Manifest().Servers {
-		err = errors.Join(err, u.Wipe(s.Name), u.FoundAgain(t.Context(), s.Name))
+	for _, fault := range []func(string) error{u.Pause, u.Wipe, u.Start} {
+		for _, s := range u.Manifest().Servers {
+			err = errors.Join(err, fault(s.Name))
+		}
 	}
-	for _, s := range u.Manifest().Servers {
-		err = errors.Join(err, u.Start(s.Name))
+	var changes []charter.Change
+	for _, h := range u.Status(t.Context()).Shards {
+		ch := charter.Change{Kind: charter.Recover, Shard: h.Shard, Epoch: h.Epoch, Term: time.Now().Add(time.Second).Format(time.RFC3339), Base: "empty"}
+		for _, id := range h.Members {
+			ch.Seats = append(ch.Seats, u.Charter.Called(id))
+		}
+		changes = append(changes, ch)
 	}
-	var waivers []charter.Change // or else the clients refuse shards that have gone back
-	for shard := range charter.Shard(u.Charter.Shards()) {
-		waivers = append(waivers, u.Charter.Waiver(shard, u.Charter.Seats(shard)))
-	}
-	if err == nil {
-		err = u.Amend(labtest.Context(t), waivers...)
-	}
+	err = errors.Join(err, u.Amend(labtest.Context(t), changes...))
 	if serve(); err != nil {
 		t.Fatal(err)
 	}

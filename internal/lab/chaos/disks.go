@@ -9,46 +9,34 @@ import (
 	"slices"
 	"sync"
 
-	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/lab"
 )
 
-// disks keeps to the one limit that P1 puts on faults: a shard's disk may be lost
-// only when the last that it lost has recovered.
+// disks keeps to the one limit that P1 puts on faults: a shard may lose a disk only when the last that
+// it lost has recovered. Any server may stand in anywhere, so that is asked of the whole union.
 type disks struct {
 	union *lab.Union
 	mu    sync.Mutex
-	lost  []string // and not yet seen to have recovered
-	ever  []string // lost at any time
+	ever  []string // lost, in order
 }
 
 // claim records that a server, which is down, loses its disk, or says why it may not.
 func (d *disks) claim(ctx context.Context, server string) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	c := d.union.Charter
-	if c.Limits().Absence < charter.DefaultAbsence { // seats may have moved
-		c = d.union.Current(ctx)
+	if n := len(d.ever); n > 0 && d.ever[n-1] != server && !d.hasRecovered(ctx, d.ever[n-1]) {
+		return fmt.Errorf("%s is not seen to have recovered", d.ever[n-1])
 	}
-	shares := func(other string) bool {
-		return other != server && slices.ContainsFunc(c.EverHeld(c.Named(server).ID), func(shard charter.Shard) bool {
-			_, held := c.Held(shard, c.Named(other).ID)
-			return held
-		})
-	}
-	if slices.ContainsFunc(d.lost, shares) {
-		for _, s := range d.union.Status(ctx).Servers {
-			// One whose old disk knows of no seat that has moved to it has nothing to recover, yet.
-			if s.Reachable && s.Recovering == 0 && s.Digest == c.Digest() {
-				d.lost = slices.DeleteFunc(d.lost, func(name string) bool { return name == s.Name })
-			}
-		}
-	}
-	if i := slices.IndexFunc(d.lost, shares); i >= 0 {
-		return fmt.Errorf("%s is not seen to have recovered", d.lost[i])
-	}
-	d.lost, d.ever = append(d.lost, server), append(d.ever, server)
+	d.ever = append(d.ever, server)
 	return nil
+}
+
+// hasRecovered reports whether a server runs, has fetched its shards, and has no seat in an epoch that has stopped.
+func (d *disks) hasRecovered(ctx context.Context, server string) bool {
+	id, status := d.union.Charter.Named(server).ID, d.union.Status(ctx)
+	return slices.ContainsFunc(status.Servers, func(s client.ServerStatus) bool { return s.ID == id && s.Reachable && !s.Starting && s.Filling == 0 }) &&
+		!slices.ContainsFunc(status.Stopped(), func(h client.ShardStatus) bool { return slices.Contains(h.Members[:], id) })
 }
 
 func (s *storm) backup(v *victim) string { return filepath.Join(s.union.Path, "backups", v.name) }

@@ -39,11 +39,12 @@ func (t *Trial) Judge(ctx context.Context) *Report {
 	last, cancel := context.WithTimeout(ctx, t.cfg.Recovery)
 	defer cancel()
 	r.fail("P1", t.ReadBack(last))
-	r.fail("P3", t.confirmed(last, r))
-	if len(r.Failures) == 0 { // reading and confirming may have brought more to light
+	if len(r.Failures) == 0 { // reading may have brought more to light
 		r.fail("P4", t.await(last, func() error { return t.trusting(ctx) }))
 	}
-	r.Moves = len(t.observer.Charter().AllMoves())
+	for _, h := range t.observer.Status().Shards {
+		r.Epochs += h.Epoch
+	}
 	h := t.History()
 	var err error
 	r.Acknowledged, err = h.Kept()
@@ -76,29 +77,24 @@ func (t *Trial) poll(ctx context.Context, c *client.Client) client.Status {
 
 func (t *Trial) excused(server string) bool { return slices.Contains(t.Excused, server) }
 
-// Whole returns nil if every shard has a leader, and every replica has caught up.
+// Whole returns nil if every shard serves, every councillor votes, and no server is still fetching.
 func (t *Trial) Whole(ctx context.Context) error {
 	status := t.poll(ctx, t.observer)
 	for _, s := range status.Servers {
-		if s.Recovering > 0 {
-			return fmt.Errorf("%s has not caught up on %d shards", s.Name, s.Recovering)
+		if s.Filling > 0 {
+			return fmt.Errorf("%s has not caught up on %d shards", s.Name, s.Filling)
 		}
 	}
-	return t.dir.Serving(status)
+	return lab.Serving(t.observer.Charter(), status)
 }
 
-// trusting returns nil if every server, client and gateway trusts every server.
+// trusting returns nil if every client and gateway trusts every server.
 func (t *Trial) trusting(ctx context.Context) error {
-	for _, s := range t.poll(ctx, t.observer).Servers {
-		if suspects := slices.DeleteFunc(s.Suspects, t.excused); len(suspects) > 0 {
-			return fmt.Errorf("%s suspects %v", s.Name, suspects)
-		} else if s.State != "trusted" || !s.Reachable {
-			return fmt.Errorf("%s is %s, or does not answer", s.Name, s.State)
-		}
-	}
-	for name, c := range t.clients {
-		if err := lab.ViewOf(c.Status()).Trusts(t.Excused...); err != nil {
-			return fmt.Errorf("at %s: %w", name, err)
+	for _, c := range append(slices.Collect(maps.Values(t.clients)), t.observer) {
+		for _, s := range t.poll(ctx, c).Servers {
+			if s.State != client.Trusted || !s.Reachable {
+				return fmt.Errorf("to a client, %s is %v, or does not answer", s.Name, s.State)
+			}
 		}
 	}
 	return lab.CheckViews(ctx, t.gateways, func(v lab.View) error { return v.Trusts(t.Excused...) })
@@ -108,7 +104,7 @@ func (t *Trial) trusting(ctx context.Context) error {
 // kept its disk. It saves proofs and open challenges.
 func (t *Trial) innocent(ctx context.Context, r *Report) (verdict error) {
 	seen := map[string]bool{}
-	weigh := func(e client.Evidence, file func() []byte) {
+	weigh := func(e lab.Evidence, file func() []byte) {
 		if seen[e.ID] || t.excused(e.Server) {
 			return
 		}
@@ -125,7 +121,7 @@ func (t *Trial) innocent(ctx context.Context, r *Report) (verdict error) {
 	}
 	for _, c := range append(slices.Collect(maps.Values(t.clients)), t.observer) {
 		for _, e := range c.Evidence() {
-			weigh(e, func() []byte { return c.EvidenceFile(e.ID) })
+			weigh(lab.Evidence{ID: e.ID, Kind: e.Kind, Server: e.Server}, func() []byte { return c.EvidenceFile(e.ID) })
 		}
 	}
 	for _, g := range t.gateways {

@@ -22,10 +22,9 @@ type Report struct {
 	// Waits are those of the answered operations.
 	Median, P99  time.Duration
 	Slowest      []history.Operation
-	Acknowledged int // writes, each of which was looked for at the end
-	Moves        int // of seats
-	Losses       int // admissions of loss
-	GivenUp      int // receipts that can never be confirmed
+	Acknowledged int    // writes, each of which was looked for at the end
+	Epochs       uint64 // of all shards together
+	Losses       int    // admissions of loss
 	// From the end of the faults.
 	ServingAfter, TrustedAfter time.Duration
 	Failures                   []error
@@ -59,7 +58,7 @@ func (r *Report) String() string {
 	}
 	ms := func(d time.Duration) time.Duration { return d.Round(time.Millisecond) }
 	if fmt.Fprintf(&b, "seed %d ", r.Seed); len(r.Failures) == 0 {
-		b.WriteString("passed: nothing lost, nothing stale, no proof, every receipt accounted for, everyone trusted")
+		b.WriteString("passed: nothing lost, nothing stale, no proof, everyone trusted")
 	} else {
 		b.WriteString("FAILED")
 	}
@@ -67,10 +66,9 @@ func (r *Report) String() string {
 	for _, kind := range slices.Sorted(maps.Keys(r.Faults)) {
 		faults = append(faults, fmt.Sprint(r.Faults[kind], " ", kind))
 	}
-	line("faults", "%s; %d admissions of loss, %d seats moved", cmp.Or(strings.Join(faults, ", "), "none by the lab"), r.Losses, r.Moves)
+	line("faults", "%s; %d admissions of loss, %d epochs", cmp.Or(strings.Join(faults, ", "), "none by the lab"), r.Losses, r.Epochs)
 	line("operations", "%d answered, %d refused, %d unknown; %d writes acknowledged",
 		r.Outcomes[history.Answered], r.Outcomes[history.Refused], r.Outcomes[history.Unknown], r.Acknowledged)
-	line("receipts", "%d given up unconfirmed", r.GivenUp)
 	line("waits", "median %v, 99%% within %v", ms(r.Median), ms(r.P99))
 	for _, o := range r.Slowest {
 		line("slowest", "%v, from %v, on key %s", ms(wait(o)), ms(o.Call), o.Key)

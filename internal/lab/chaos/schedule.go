@@ -25,7 +25,7 @@ const (
 	Cut      Kind = "cut"
 	Mute     Kind = "mute"     // a one-way cut: they hear, and are not heard
 	Deafen   Kind = "deafen"   // the other way
-	Outage   Kind = "outage"   // a firm's servers and its gateway are killed
+	Outage   Kind = "outage"   // a firm's servers, councillor and gateway are killed
 	Blackout Kind = "blackout" // everyone's are
 	Wipe     Kind = "wipe"
 	Backup   Kind = "backup"   // the disk is copied, as a snapshot of its volume would be
@@ -48,7 +48,7 @@ const (
 type Fault struct {
 	At, For time.Duration
 	Kind    Kind
-	Names   []string // of servers and gateways; for cuts, also of clients and firms
+	Names   []string // of servers, councillors and gateways; for cuts, also of clients and firms
 }
 
 func (f Fault) String() string {
@@ -86,8 +86,14 @@ func pick[T any](d *drawer, list []T) T { return list[d.IntN(len(list))] }
 // server often returns one that shares a shard with the last, or that very one:
 // faults on unrelated servers of a large union would test little.
 func (d *drawer) server() *charter.Member {
-	if shards := d.ShardsOf(d.last); len(shards) > 0 && d.IntN(2) == 0 {
-		d.last = d.Seats(pick(d, shards))[d.IntN(charter.Seats)]
+	var peers []charter.ID
+	for s := range charter.Shard(d.Shards()) {
+		if home := d.Home(s); slices.Contains(home[:], d.last) {
+			peers = append(peers, home[:]...)
+		}
+	}
+	if len(peers) > 0 && d.IntN(2) == 0 {
+		d.last = pick(d, peers)
 	} else {
 		d.last = pick(d, d.Servers())
 	}
@@ -100,7 +106,7 @@ func (d *drawer) victims(kind Kind) (names []string) {
 	case Outage, Blackout:
 		for _, id := range d.Servers() {
 			if m := d.Member(id); kind == Blackout || m.Firm == first.Firm {
-				names = append(names, m.Name, lab.GatewayOf(d.FirmName(m.Firm)))
+				names = append(names, m.Name, lab.GatewayOf(d.FirmName(m.Firm)), lab.CouncillorOf(d.FirmName(m.Firm)))
 			}
 		}
 	case Cut, Mute, Deafen:
@@ -113,8 +119,11 @@ func (d *drawer) victims(kind Kind) (names []string) {
 			names = append(names, "c1", lab.GatewayOf(d.FirmName(first.Firm)))
 		}
 	case Kill, Stop, Pause:
-		if d.IntN(6) == 0 {
+		switch d.IntN(6) {
+		case 0:
 			return []string{lab.GatewayOf(d.FirmName(first.Firm))}
+		case 1:
+			return []string{lab.CouncillorOf(d.FirmName(first.Firm))}
 		}
 		fallthrough
 	default:

@@ -139,7 +139,7 @@ func (s *storm) cut(f *Fault, inForce bool) error {
 	cut := lab.Cut{Names: f.Names, OneWay: f.Kind != Cut}
 	if c := s.union.Charter; f.Kind == Deafen { // that is, everyone else is muted
 		cut.Names = nil
-		for _, id := range slices.Concat(c.Servers(), c.Clients()) {
+		for _, id := range slices.Concat(c.Servers(), c.Clients(), c.Councillors()) {
 			if m := c.Member(id); !slices.Contains(f.Names, m.Name) && !slices.Contains(f.Names, c.FirmName(m.Firm)) {
 				cut.Names = append(cut.Names, m.Name)
 			}

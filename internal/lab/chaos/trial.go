@@ -3,7 +3,6 @@ package chaos
 import (
 	"cmp"
 	"fmt"
-	"io"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -49,7 +48,6 @@ type Trial struct {
 	gateways []lab.Gateway
 	disks    string
 	log      *os.File
-	logStart int64 // what comes before is from earlier trials
 	// Excused are servers that need not answer or be trusted at the end, and against
 	// which there may be a proof.
 	Excused []string
@@ -70,9 +68,6 @@ func Begin(dir *lab.Directory, cfg Load) (_ *Trial, err error) {
 		return nil, err
 	}
 	if t.log, err = os.OpenFile(filepath.Join(dir.Path, "clients.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644); err != nil {
-		return nil, err
-	}
-	if t.logStart, err = t.log.Seek(0, io.SeekEnd); err != nil {
 		return nil, err
 	}
 	if t.observer, err = dir.OpenClient(lab.Observer); err != nil {

@@ -18,7 +18,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/lab/rogue"
-	"quayside.example/ledgerwatch/wire"
 )
 
 const (
@@ -44,7 +43,7 @@ type demo struct {
 // Run tells the story in a new directory, and returns nil only if all of it happened.
 func Run(ctx context.Context, dir string, out io.Writer) (err error) {
 	d := &demo{out: out, values: map[string][]byte{}}
-	d.say("1. Starting a union of %d firms, each with a server and a gateway, and %d shards. The first run also compiles them.", terms.Firms, terms.Shards)
+	d.say("1. Starting a union of %d firms, each with a server, a councillor and a gateway, and %d shards. The first run also compiles them.", terms.Firms, terms.Shards)
 	if d.Union, err = lab.Up(ctx, lab.Config{Dir: dir, Terms: terms, Rogues: []string{liar}}); err != nil {
 		return err
 	}
@@ -75,7 +74,7 @@ func (d *demo) store(ctx context.Context) error {
 	other := d.Manifest().Gateways[2]
 	for n := 1000; len(d.keys) < terms.Shards; n++ {
 		key := fmt.Sprint("trade-", n)
-		if d.Charter.ShardOf(wire.Sum([]byte(key))) != charter.Shard(len(d.keys)) {
+		if d.Charter.ShardOf([]byte(key)) != charter.Shard(len(d.keys)) {
 			continue
 		}
 		d.keys = append(d.keys, key)
@@ -128,7 +127,7 @@ func (d *demo) convict(ctx context.Context) error {
 		return err
 	}
 	d.say("   It signs that %s = %q.", key, rogue.WrongValue)
-	d.say("   No second firm has signed that, so the gateway of %s refuses it and asks again.", d.gateway.Firm)
+	d.say("   The shard's two other members have not signed that, so the gateway of %s refuses it and asks again.", d.gateway.Firm)
 	d.say("   The caller gets the true record after %d ms: %s = %q", took.Milliseconds(), key, d.values[key])
 	id, err := d.awaitEvidence(ctx, liar, "exposed", "deviation", "fork")
 	if err != nil {

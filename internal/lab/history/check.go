@@ -69,3 +69,18 @@ func (h History) Save(dir string) error {
 	file, _ := json.MarshalIndent(h, "", " ") // strings and numbers always encode
 	return os.WriteFile(filepath.Join(dir, "history.json"), file, 0o644)
 }
+
+// CheckInOrder is Check for a caller that knows the order in which the operations took effect, and so needs no search.
+// They must be listed in that order, and all have answers.
+func (h History) CheckInOrder() error {
+	records, lastCall := map[string]record{}, map[string]time.Duration{}
+	for i := range h.Operations {
+		o := &h.Operations[i]
+		ok, after := records[o.Key].step(o, false)
+		if !ok || o.Return < lastCall[o.Key] {
+			return fmt.Errorf("%w at key %q, in the call from %v to %v: %.100s", ErrNotLinearizable, o.Key, o.Call, o.Return, o)
+		}
+		records[o.Key], lastCall[o.Key] = after, max(lastCall[o.Key], o.Call)
+	}
+	return nil
+}

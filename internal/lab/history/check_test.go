@@ -59,6 +59,11 @@ func TestCheck(t *testing.T) {
 		{"keys that are still absent", true, []Operation{expecting(stillAbsent, a), del(3, 5), del(0, 6), conflict(expecting(stillAbsent, put("b", 0, 7))), expecting(stillAbsent+5, put("c", 0, 8))}},
 		{"a late create that undoes a delete", false, []Operation{a, del(3, 5), expecting(stillAbsent, put("b", 0, 6))}},
 		{"a conflict for a key that is still absent", false, []Operation{a, del(3, 5), conflict(expecting(stillAbsent+5, put("b", 0, 6)))}},
+		{"a delete that finds nothing and moves no clock", true, []Operation{a, del(3, 5), del(0, 5)}},
+		{"a delete that finds nothing, answered again after a put", true, []Operation{a, overlapping(del(0, 3)), get("a", 3)}},
+		{"a delete that finds nothing, called after a put", false, []Operation{a, del(0, 3)}},
+		{"a delete that finds nothing, by a clock that has gone back", false, []Operation{a, del(3, 5), del(0, 4)}},
+		{"a delete that repeats a revision", false, []Operation{a, del(3, 3)}},
 		{"a lost delete", true, []Operation{a, lostDelete, get("", 0)}},
 	} {
 		t.Run(c.name, func(t *testing.T) {

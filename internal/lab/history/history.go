@@ -41,6 +41,12 @@ type Operation struct {
 	Revision, Index uint64 `json:",omitzero"`
 }
 
+// changed reports whether the operation was answered that it had made a revision, which is then its Index. Any other
+// write's Index is the shard's clock when it was answered. If it was sent twice, that is later than when it was decided.
+func (o *Operation) changed() bool {
+	return o.Outcome == Answered && !o.Conflict && (o.Kind == client.Put || o.Kind == client.Delete && o.Found)
+}
+
 // A Note marks an event, such as a fault, for whoever reads a failed history.
 type Note struct {
 	At   time.Duration

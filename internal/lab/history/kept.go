@@ -83,7 +83,7 @@ func (h History) Kept() (acknowledged int, err error) {
 	var lost int
 	for i := range h.Operations {
 		w := &h.Operations[i]
-		if w.Kind == client.Get || w.Outcome != Answered || w.Conflict {
+		if !w.changed() {
 			continue
 		}
 		acknowledged++

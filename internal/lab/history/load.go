@@ -9,7 +9,6 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
-	"quayside.example/ledgerwatch/wire"
 )
 
 // A Door is a way into the union: a [client.Client], or a gateway.
@@ -66,7 +65,7 @@ func (w Workload) Start() *Load {
 	l := &Load{Recorder: NewRecorder(), workload: w, stopping: make(chan struct{}), keys: make([]string, w.Charter.Shards()*w.KeysPerShard)}
 	for i, n := 0, 0; i < len(l.keys); n++ {
 		key := fmt.Sprintf("%s%x/%d", w.Prefix, w.Seed, n)
-		if int(w.Charter.ShardOf(wire.Sum([]byte(key)))) == i/w.KeysPerShard {
+		if int(w.Charter.ShardOf([]byte(key))) == i/w.KeysPerShard {
 			l.keys[i] = key
 			i++
 		}

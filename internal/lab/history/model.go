@@ -55,7 +55,7 @@ func (r record) revision() uint64 {
 var theEnd = new(Operation)
 
 // modelOf returns the model of the key with these operations, as the API
-// promises it. It shares no code with the replica.
+// promises it. It shares no code with the reference.
 func modelOf(operations []*Operation) porcupine.Model {
 	shown, turns := revisionsIn(operations), turnsOf(operations)
 	// A delete of unknown outcome may have come and gone with a put, and left no trace but that a key is not still absent.
@@ -95,15 +95,15 @@ func (r record) step(o *Operation, mayHideWrites bool) (bool, record) {
 		return o.Value == r.value && o.Index >= r.latest, r
 	case !r.meets(o), ofADelete && mayHideWrites && o.Conflict:
 		return o.Conflict, r
+	case !o.changed():
+		return !o.Conflict && o.Index >= r.latest, r
 	}
 	after := record{exists: o.Kind == client.Put, value: o.Value, latest: o.Index}
 	if !after.exists {
-		if after.deleted = r.deleted; r.exists {
-			after.deleted = o.Index
-		}
+		after.deleted = o.Index
 	}
 	// Revisions only ever rise, across deletes too.
-	return !o.Conflict && o.Index > r.latest, after
+	return o.Index > r.latest, after
 }
 
 // stepUnknown lets a write of unknown outcome happen only where an answer could
@@ -185,7 +185,7 @@ func revisionsIn(operations []*Operation) []revision {
 			found.read, found.value = true, o.Value
 		}
 		shown[o.Revision] = found
-		if o.Outcome == Answered && o.Kind != client.Get && !o.Conflict {
+		if o.changed() {
 			made := shown[o.Index]
 			made.number, made.answered = o.Index, true
 			shown[o.Index] = made

@@ -1,53 +1,43 @@
 package hostiletest
 
 import (
+	"context"
 	"errors"
-	"fmt"
-	"io"
 	"math/rand/v2"
-	"net/http"
 	"os"
-	"regexp"
 	"slices"
-	"strconv"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/keyfile"
+	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
-	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/wire"
 )
 
-// An attack must leave its victim with no more than maxLive bytes in use, and never
-// make its heap larger than maxPeak. Each is sized to go well beyond these if what
-// it sends, or asks for, were kept. Nor may it fill the operator's log.
-const maxLive, maxPeak, maxLog = 256 << 20, 1 << 30, 32 << 10
+// Each server is given memoryMiB, and no attack may make it use more. Each is sized to go well beyond
+// that if what it sends, or asks for, were kept. Nor may it fill the operator's log.
+const memoryMiB, maxLog = 512, 32 << 10
 
-// A siege is a union of four in which s2 is attacked. s1 is down, so that an
-// attacker can take its place.
+// villain is the server whose key an attacker has.
+const villain = "s1"
+
+// A siege is a union of four firms, of which the first is hostile.
 type siege struct {
 	*labtest.Scene
 	*rand.Rand
-	checker *chain.Checker
-	victim  *charter.Member
-	bytes   *rand.ChaCha8
-	number  uint64 // counts the numbers of invented streams
+	bytes  *rand.ChaCha8
+	victim *charter.Member
+	honest *client.Client
 }
 
 func newSiege(t *testing.T) *siege {
-	t.Parallel()
-	seed := labtest.Seed(t)
-	u := labtest.Stage(t, lab.Config{Terms: lab.Terms{Servers: 4, Shards: 16, Clients: 2}, Pprof: true, Procs: 2})
-	s := &siege{Scene: u, checker: chain.NewChecker(u.Charter), victim: u.Charter.Named("s2")}
-	s.bytes = rand.NewChaCha8(wire.Sum(wire.AppendUint(nil, seed)))
-	s.Rand = rand.New(s.bytes)
-	s.Must(u.Kill("s1"))
+	s := &siege{bytes: rand.NewChaCha8(wire.Sum(wire.AppendUint(nil, labtest.Seed(t))))}
+	terms := lab.Terms{Firms: 4, Servers: 4, Shards: 48, Clients: 2}
+	s.Scene = labtest.Stage(t, lab.Config{Terms: terms, Rogues: []string{villain}, Procs: 2, MemoryMiB: memoryMiB})
+	s.Rand, s.victim, s.honest = rand.New(s.bytes), s.Charter.Named("s2"), s.Client("c2")
 	return s
 }
 
@@ -57,141 +47,74 @@ func (s *siege) noise(n int) []byte {
 	return b
 }
 
-// shards returns the victim's shards that s1 also holds, or else the others.
-func (s *siege) shards(withS1 bool) []charter.Shard {
-	c := s.Charter
-	return slices.DeleteFunc(slices.Clone(c.ShardsOf(s.victim.ID)), func(shard charter.Shard) bool {
-		_, holds := c.SeatOf(shard, c.Named("s1").ID)
-		return holds != withS1
-	})
-}
-
 func (s *siege) key(shard charter.Shard) []byte {
 	for {
-		if key := s.noise(8); s.Charter.ShardOf(wire.Sum(key)) == shard {
+		if key := s.noise(8); s.Charter.ShardOf(key) == shard {
 			return key
 		}
 	}
 }
 
-// withstood checks the victim's memory, and that it answers and all its shards serve,
-// even those in which the attacker has a seat.
+// write puts a value in each shard, and returns the keys by shard.
+func (s *siege) write(value []byte) (written [][]byte) {
+	s.Helper()
+	for shard := range charter.Shard(s.Charter.Shards()) {
+		written = append(written, s.key(shard))
+		_, err := s.honest.Put(labtest.Context(s), written[shard], value)
+		s.Must(err)
+	}
+	return written
+}
+
+// poll does not wait long for a villain that is down.
+func (s *siege) poll() client.Status {
+	ctx, cancel := context.WithTimeout(s.Context(), time.Second)
+	defer cancel()
+	return s.honest.Poll(ctx)
+}
+
+// withstood checks that every shard serves, and each honest server's memory and log.
 func (s *siege) withstood(attack string) {
 	s.Helper()
-	response, err := http.Get("http://" + s.Manifest().Servers[1].Pprof + "/debug/pprof/heap?gc=1&debug=1")
-	s.Must(err)
-	defer response.Body.Close()
-	profile, err := io.ReadAll(response.Body)
-	s.Must(err)
-	figure := func(name string) int {
-		n, err := strconv.Atoi(string(regexp.MustCompile("# " + name + ` = (\d+)`).FindSubmatch(profile)[1]))
-		s.Must(err)
-		return n
-	}
-	live, peak := figure("HeapAlloc"), figure("HeapSys")
-	if s.Logf("after %s: %d MiB in use, %d MiB at most so far", attack, live>>20, peak>>20); live > maxLive || peak > maxPeak {
-		s.Must(os.WriteFile(s.Path+"/heap.txt", profile, 0o644))
-		s.Fatalf("that is more than %d and %d MiB: see heap.txt", maxLive>>20, maxPeak>>20)
-	}
-	if log, err := os.Stat(s.LogFile(s.victim.Name)); err != nil || log.Size() > maxLog {
-		s.Fatalf("the victim's log has more than %d bytes (%v)", maxLog, err)
-	}
-	c, err := s.OpenClient("c2")
-	s.Must(err)
-	defer c.Close()
-	for _, shard := range s.Charter.ShardsOf(s.victim.ID) {
-		_, err := c.Put(labtest.Context(s), s.key(shard), []byte(attack))
-		s.Must(err)
-	}
-	s.as("c2", nil) // which waits for an answer
-	s.Must(s.Crashes())
-}
-
-// An attacker has a member's key.
-type attacker struct {
-	*siege
-	chain.Signer
-	net      *transport.Transport
-	asked    uint64
-	answered atomic.Uint64
-}
-
-// as connects with a member's key. hear, if not nil, is given the victim's frames.
-func (s *siege) as(name string, hear func(*attacker, frame.Frame)) *attacker {
-	a, opened := &attacker{siege: s, Signer: s.signer(name)}, make(chan struct{})
-	var err error
-	a.net, err = transport.Open(transport.Config{Charter: s.Charter, Key: a.Key, Receive: func(from transport.Peer, _ transport.Lane, b []byte) {
-		if <-opened; from.Member != s.victim.ID {
-			return
-		}
-		f, _ := frame.Decode(s.checker, from.Member, a.Member, b)
-		if status, ok := f.(*frame.Status); ok && status.Round > a.answered.Load() {
-			a.answered.Store(status.Round)
-		} else if f != nil && hear != nil {
-			hear(a, f)
-		}
-	}})
-	close(opened)
-	s.Must(err)
-	s.Cleanup(func() { _ = a.net.Close() })
-	a.barrier()
-	return a
-}
-
-func (a *attacker) encode(f frame.Frame) []byte {
-	b, _ := frame.Encode(a.checker, f)
-	return b
-}
-
-// offer sends a frame unless the queue is full. All take one lane, so they stay in order.
-func (a *attacker) offer(b []byte) bool {
-	return a.net.Send(transport.Peer{Member: a.victim.ID}, transport.Fast, b, transport.Tally{})
-}
-
-func (a *attacker) sendBytes(b []byte) {
-	if !a.offer(b) {
-		a.Eventually("room in the queue", func() error {
-			if !a.offer(b) {
-				return errors.New("the victim does not read")
-			}
-			return nil
-		})
-	}
-}
-
-func (a *attacker) send(f frame.Frame) { a.sendBytes(a.encode(f)) }
-
-// barrier returns once the victim has handled all that was sent.
-func (a *attacker) barrier() {
-	a.asked += 1 << 32 // above any that a damaged frame is likely to ask for
-	var askedAt time.Time
-	a.Eventually("the victim's status", func() error {
-		if time.Since(askedAt) > time.Second { // the answer may find its queue full
-			askedAt = time.Now()
-			a.offer(a.encode(&frame.StatusAsk{Round: a.asked}))
-		}
-		if a.answered.Load() < a.asked {
-			return fmt.Errorf("the victim has not answered %s", a.Charter.Member(a.Member).Name)
+	s.write([]byte(attack))
+	var servers []client.ServerStatus
+	s.Eventually("the honest servers' figures", func() error {
+		servers = slices.DeleteFunc(s.poll().Servers, func(m client.ServerStatus) bool { return m.Name == villain })
+		if slices.ContainsFunc(servers, func(m client.ServerStatus) bool { return !m.Reachable }) {
+			return errors.New("one does not answer")
 		}
 		return nil
 	})
+	for _, m := range servers {
+		if s.Logf("after %s, %s has used %d MiB at most", attack, m.Name, m.PeakMemory>>20); m.PeakMemory > memoryMiB<<20 {
+			s.Errorf("that is more than the %d MiB that it was given", memoryMiB)
+		}
+		if log, err := os.Stat(s.LogFile(m.Name)); err != nil || log.Size() > maxLog {
+			s.Errorf("the log of %s has more than %d bytes (%v)", m.Name, maxLog, err)
+		}
+	}
+	s.Must(s.Crashes())
 }
 
-// newSiegeOf is newSiege with a limit on each server's memory.
-func newSiegeOf(t *testing.T, servers int, memoryMiB uint32) *siege {
-	return newSiegeWith(t, lab.Terms{Firms: 4, Servers: servers, Shards: 16, Clients: 2}, memoryMiB)
+// flood connects with a member's key, and calls send again and again for a while. It reads nothing. The union must serve meanwhile.
+func (s *siege) flood(name string, send func(*loop.Loop)) {
+	s.Helper()
+	attacker := s.Bare(name)
+	stop := labtest.Background(s, func(ctx context.Context) error {
+		for lab.Sleep(ctx, 20*time.Millisecond) == nil {
+			send(attacker)
+		}
+		return nil
+	})
+	defer stop()
+	s.serveFor(5 * time.Second)
 }
 
-func newSiegeWith(t *testing.T, terms lab.Terms, memoryMiB uint32) *siege {
-	u := labtest.Stage(t, lab.Config{Terms: terms, Procs: 4, MemoryMiB: memoryMiB})
-	s := &siege{Scene: u, checker: chain.NewChecker(u.Charter), victim: u.Charter.Named("s2"), bytes: rand.NewChaCha8(wire.Hash{1})}
-	s.Rand = rand.New(s.bytes)
-	s.Must(u.Kill("s1"))
-	return s
-}
-
-func (s *siege) signer(name string) chain.Signer {
-	key, err := keyfile.Read(s.KeyFile(name))
-	s.Must(err)
-	return chain.Signer{Member: s.Charter.Named(name).ID, Union: s.Charter.Union(), Key: key}
+func (s *siege) serveFor(d time.Duration) {
+	s.Helper()
+	began, rounds := time.Now(), 0
+	for ; time.Since(began) < d; rounds++ {
+		s.write([]byte("meanwhile"))
+	}
+	s.Logf("a write took %v meanwhile, on average", time.Since(began)/time.Duration(rounds*s.Charter.Shards()))
 }

@@ -55,7 +55,8 @@ func (s *siege) hangsUp(c net.Conn, on string) {
 	_ = c.Close()
 }
 
-func TestConnections(t *testing.T) {
+func TestLongConnections(t *testing.T) {
+	labtest.Long(t)
 	s := newSiege(t)
 	var silent []net.Conn
 	for i := range 200 {

@@ -122,7 +122,14 @@ func Tool(t testing.TB, name string) string {
 // the lab builds are part of the test.
 var dependOnSources = sync.OnceFunc(func() {
 	_, file, _, _ := runtime.Caller(0)
-	_ = filepath.WalkDir(filepath.Join(file, "../../../.."), func(path string, entry fs.DirEntry, err error) error {
+	module := filepath.Dir(file)
+	for !exists(filepath.Join(module, "go.mod")) {
+		if module == filepath.Dir(module) {
+			return // the test has been moved from its sources
+		}
+		module = filepath.Dir(module)
+	}
+	_ = filepath.WalkDir(module, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.IsDir() && entry.Name() == ".git" {
 			return fs.SkipDir
 		}
@@ -132,3 +139,8 @@ var dependOnSources = sync.OnceFunc(func() {
 		return err
 	})
 })
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}

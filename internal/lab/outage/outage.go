@@ -42,16 +42,14 @@ type Report struct {
 	Seed    uint64 `json:"seed"`
 
 	// When the outage ended: the most servers that a gateway suspected, and how many
-	// pairs of servers there were of which one suspected the other.
-	Suspected  int `json:"suspected"`
-	Suspicions int `json:"suspicions"`
-	// Clear is from the return until every honest server had all its join grants, and
-	// no server or gateway suspected any.
+	// shards did not serve.
+	Suspected int `json:"suspected"`
+	Stopped   int `json:"stopped"`
+	// Clear is from the return until every shard served, and no gateway suspected any server.
 	Clear   float64 `json:"all_clear_s"`
 	ClearAt int64   `json:"all_clear_unix"`
 	Framed  int     `json:"framed"` // honest servers that were exposed
-	// Proof is from the fork until a gateway held its proof, and Spread until every
-	// gateway and every server that was never away did.
+	// Proof is from the fork until a gateway held its proof, and Spread until every gateway did.
 	Proof  float64 `json:"proof_s"`
 	Spread float64 `json:"proof_everywhere_s"`
 	Wrong  int     `json:"wrong"`
@@ -75,12 +73,12 @@ type Report struct {
 
 // String returns the report for people.
 func (r *Report) String() string {
-	return fmt.Sprintf(`outage       %d of %d servers; a gateway suspected %d, and servers held %d suspicions
+	return fmt.Sprintf(`outage       %d of %d servers; a gateway suspected %d, and %d shards stopped
 return       all clear after %.1f s; %d honest servers exposed, %d wrong answers
 fork         proven after %.1f s, and known everywhere after %.1f s
 calm         %.0f µs an operation; audit %.0f bytes/s a server, adding %.1f%%
 meanwhile    %.0f µs an operation; audit %.0f bytes/s a server, adding %.1f%%; %d operations failed`,
-		r.Down, r.Servers, r.Suspected, r.Suspicions, r.Clear, r.Framed, r.Wrong, r.Proof, r.Spread,
+		r.Down, r.Servers, r.Suspected, r.Stopped, r.Clear, r.Framed, r.Wrong, r.Proof, r.Spread,
 		r.ServerCPU, r.AuditBytes, 100*r.AuditRatio, r.OutageCPU, r.OutageAuditBytes, 100*r.OutageAuditRatio, r.OutageFailed)
 }
 

@@ -81,12 +81,12 @@ func silent(status client.Status) (names []string) {
 	return names
 }
 
-// spared returns the rogue and its peer replicas, as a fork that is shown to
+// spared returns the rogue and its peers, as a fork that is shown to
 // nobody is no deviation that anybody can observe.
 func spared(c *charter.Charter) (names []string) {
-	for _, shard := range c.ShardsOf(c.Named(Rogue).ID) {
-		for _, id := range c.Seats(shard) {
-			names = append(names, c.Member(id).Name)
+	for shard := range charter.Shard(c.Shards()) {
+		if home := c.Home(shard); slices.Contains(home[:], c.Named(Rogue).ID) {
+			names = append(names, c.Called(home[0]), c.Called(home[1]), c.Called(home[2]))
 		}
 	}
 	slices.Sort(names)

@@ -65,7 +65,8 @@ func (w *watch) run(ctx context.Context) (err error) {
 		return errors.New("the servers returned before the fork: keep them away longer, or lower --for")
 	}
 	for asked := missed; !w.stage.over(time.Since(began), status); status = w.poll(ctx) {
-		_, r.Suspicions = w.lookAtServers(ctx, status)
+		w.lookAtServers(ctx, status)
+		r.Stopped = len(status.Stopped())
 		if r.Suspected == 0 || time.Since(began) > w.For-3*lookEvery {
 			suspected, _ := w.lookAtGateways(ctx)
 			r.Suspected = max(r.Suspected, suspected)
@@ -76,7 +77,7 @@ func (w *watch) run(ctx context.Context) (err error) {
 		missed, asked = asked, time.Now()
 	}
 
-	w.log.Info("the servers return", "suspected", r.Suspected, "suspicions", r.Suspicions)
+	w.log.Info("the servers return", "suspected", r.Suspected, "stopped", r.Stopped)
 	returned, err := w.stage.end(missed)
 	if err != nil {
 		return err
@@ -102,7 +103,7 @@ func (w *watch) poll(ctx context.Context) client.Status {
 func (w *watch) awaitClear(ctx context.Context, returned time.Time) error {
 	var clearSince time.Time
 	for told := returned; ; {
-		unclear, _ := w.lookAtServers(ctx, w.poll(ctx))
+		unclear := w.lookAtServers(ctx, w.poll(ctx))
 		if unclear == "" { // until then, spare the servers the gateways' questions
 			_, unclear = w.lookAtGateways(ctx)
 		}
@@ -131,33 +132,19 @@ func (w *watch) awaitClear(ctx context.Context, returned time.Time) error {
 
 // lookAtServers follows the proof, and returns a reason why the union is not
 // clear, if there is one.
-func (w *watch) lookAtServers(ctx context.Context, status client.Status) (unclear string, suspicions int) {
-	spread := w.lookForProof(ctx)
-	for _, s := range status.Servers {
-		if s.Name == Rogue {
-			continue
-		}
-		if s.State == "exposed" {
-			w.framed[s.Name] = true
-		}
-		suspects := slices.DeleteFunc(s.Suspects, func(name string) bool { return name == Rogue })
-		suspicions += len(suspects)
-		spread = spread && (s.Proofs > 0 || slices.Contains(w.down, s.Name))
-		switch {
-		case !s.Reachable:
-			unclear = s.Name + " does not answer"
-		case s.Waiting > 0:
-			unclear = fmt.Sprintf("%s lacks join grants for %d shards", s.Name, s.Waiting)
-		case len(suspects) > 0:
-			unclear = fmt.Sprintf("%s suspects %d servers", s.Name, len(suspects))
-		case s.Proofs != 1:
-			unclear = fmt.Sprintf("%s holds proofs against %d servers, and should against one", s.Name, s.Proofs)
-		}
-	}
-	if spread && w.spreadAt.IsZero() {
+func (w *watch) lookAtServers(ctx context.Context, status client.Status) (unclear string) {
+	if w.lookForProof(ctx) && w.spreadAt.IsZero() {
 		w.spreadAt = time.Now()
 	}
-	return unclear, suspicions
+	for _, s := range status.Servers {
+		if s.State == client.Exposed && s.Name != Rogue {
+			w.framed[s.Name] = true
+		}
+	}
+	if err := lab.Serving(w.Charter, status); err != nil {
+		return err.Error()
+	}
+	return ""
 }
 
 func (w *watch) lookAtGateways(ctx context.Context) (mostSuspected int, unclear string) {
@@ -190,7 +177,7 @@ func (w *watch) lookForProof(ctx context.Context) (everywhere bool) {
 	everywhere = true
 	for _, g := range w.gateways {
 		list, _ := g.Evidence(ctx) // no answer is no proof
-		i := slices.IndexFunc(list, func(e client.Evidence) bool { return e.Server == Rogue && (e.Kind == "fork" || e.Kind == "deviation") })
+		i := slices.IndexFunc(list, func(e lab.Evidence) bool { return e.Server == Rogue && (e.Kind == "fork" || e.Kind == "deviation") })
 		if everywhere = everywhere && i >= 0; i >= 0 && w.proof == nil {
 			w.proof, _ = g.Call(ctx, http.MethodGet, "/v1/evidence/"+list[i].ID, nil) // or else the next time
 			w.proofAt = time.Now()

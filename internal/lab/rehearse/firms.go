@@ -14,7 +14,7 @@ const joiner, leaver = "f6", "f5"
 
 type firms struct{ rehearsal }
 
-// Firms has one firm join, one change its key and one leave, and amends the terms.
+// Firms has one firm join, one change its key and one leave, replaces a councillor and a server's key, and amends the terms.
 func Firms(ctx context.Context, o Options) error {
 	f := &firms{rehearsal{Options: o}}
 	return f.play(ctx, lab.Config{}, []step{
@@ -22,6 +22,8 @@ func Firms(ctx context.Context, o Options) error {
 		{"It brings a server, and seats move there. It now takes five of the six.", f.addServer},
 		{"Firm f1 changes its key.", f.rotate},
 		{"The firms amend their terms. The old key signs nothing.", f.amendTerms},
+		{"The councillor of f2 loses its disk, and returns with a new key.", f.replaceCouncillor},
+		{"Server s3 changes its key, and its seats move to its new self.", f.rotateServer},
 		{"Firm f5 leaves, and its seats move away.", f.leave},
 		{"Four of the five that are left are a quorum again.", f.goOn},
 	})
@@ -39,7 +41,57 @@ func (f *firms) join(ctx context.Context) error {
 		return err
 	}
 	f.keys[joiner] = f.KeyFile(joiner)
-	return f.amend(ctx, "f1 f2 f3 f4", "add-firm "+joiner+" "+public)
+	councillor := lab.CouncillorOf(joiner)
+	councillorKey, err := f.initCouncillor(ctx, councillor)
+	if err != nil {
+		return err
+	}
+	address, err := f.NewAddress()
+	if err != nil {
+		return err
+	}
+	if err := f.amend(ctx, "f1 f2 f3 f4", fmt.Sprintf("add-firm %s %s %s %s --address %s", joiner, public, councillor, councillorKey, address)); err != nil {
+		return err
+	}
+	return f.startNew(ctx, councillor)
+}
+
+// startNew starts a server or councillor that an amendment has named, with a charter that has it.
+func (f *firms) startNew(ctx context.Context, name string) error {
+	c := f.Current(ctx)
+	return errors.Join(os.WriteFile(f.CharterFile(), c.File(), 0o644), f.StartEnrolled(ctx, c, c.Named(name)))
+}
+
+func (f *firms) replaceCouncillor(ctx context.Context) error {
+	councillor := lab.CouncillorOf("f2")
+	if err := f.Wipe(councillor); err != nil {
+		return err
+	}
+	public, err := f.initCouncillor(ctx, councillor)
+	if err != nil {
+		return err
+	}
+	if err := f.amend(ctx, "f2 f1 f3 f4 f6", "rotate-key "+councillor+" "+public); err != nil {
+		return err
+	}
+	return errors.Join(os.WriteFile(f.CharterFile(), f.Current(ctx).File(), 0o644), f.Start(councillor))
+}
+
+func (f *firms) rotateServer(ctx context.Context) error {
+	const server = "s3"
+	c := f.Current(ctx)
+	public, err := f.keygen(lab.NextName(c, server))
+	if err != nil {
+		return err
+	}
+	address, err := f.NewAddress()
+	if err != nil {
+		return err
+	}
+	if err := f.amend(ctx, "f3 f1 f2 f4 f6", fmt.Sprintf("rotate-key %s %s --address %s", server, public, address)); err != nil {
+		return err
+	}
+	return errors.Join(f.startNew(ctx, server), f.awaitHome(ctx))
 }
 
 func (f *firms) addServer(ctx context.Context) error {
@@ -52,7 +104,12 @@ func (f *firms) addServer(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := f.propose(ctx, fmt.Sprintf("add-server %s %s --firm %s --address %s", server, public, joiner, address)); err != nil {
+	clientKey, err := f.keygen(lab.GatewayOf(joiner))
+	if err != nil {
+		return err
+	}
+	addClient := fmt.Sprintf("add-client %s %s --firm %s", lab.GatewayOf(joiner), clientKey, joiner)
+	if err := f.propose(ctx, fmt.Sprintf("add-server %s %s --firm %s --address %s", server, public, joiner, address), addClient); err != nil {
 		return err
 	}
 	if err := errors.Join(f.sign(ctx, joiner, "f1", "f2", "f3"), f.refused(ctx, "4 of the 5", f.program, f.asObserver("publish")...)); err != nil {
@@ -61,11 +118,7 @@ func (f *firms) addServer(ctx context.Context) error {
 	if err := errors.Join(f.sign(ctx, "f4"), f.publish(ctx)); err != nil {
 		return err
 	}
-	c := f.Current(ctx)
-	if err := errors.Join(os.WriteFile(f.CharterFile(), c.File(), 0o644), f.StartEnrolled(ctx, c, c.Named(server))); err != nil {
-		return err
-	}
-	return f.awaitHome(ctx)
+	return errors.Join(f.startNew(ctx, server), f.awaitHome(ctx))
 }
 
 func (f *firms) rotate(ctx context.Context) error {
@@ -119,7 +172,7 @@ func (f *firms) goOn(ctx context.Context) error {
 func (r *rehearsal) awaitHome(ctx context.Context) error {
 	err := r.AwaitHome(ctx)
 	if err == nil {
-		r.say("   Every seat is at home, after %d moves in all.", len(r.Current(ctx).AllMoves()))
+		r.say("   Every seat is at home.")
 	}
 	return err
 }

@@ -18,4 +18,6 @@ func play(t *testing.T, procedure func(context.Context, rehearse.Options) error)
 
 func TestLongUpgrade(t *testing.T) { play(t, rehearse.Upgrade) }
 func TestLongRestore(t *testing.T) { play(t, rehearse.Restore) }
+func TestLongRecover(t *testing.T) { play(t, rehearse.Recover) }
+func TestLongMigrate(t *testing.T) { play(t, rehearse.Migrate) }
 func TestLongFirms(t *testing.T)   { play(t, rehearse.Firms) }

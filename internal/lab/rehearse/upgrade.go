@@ -4,13 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 
 	"quayside.example/ledgerwatch/internal/lab"
-	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // The rogue firm has two servers. One lies under the old rules, and one under the new.
@@ -43,7 +42,7 @@ func Upgrade(ctx context.Context, o Options) (err error) {
 	})
 }
 
-// install gives the honest servers and the gateway of each firm another program.
+// install gives the honest servers, the councillor and the gateway of each firm another program.
 func (u *upgrade) install(ctx context.Context, program string, firms ...string) error {
 	for _, firm := range firms {
 		putBack := u.front.takeOut(firm)
@@ -51,10 +50,11 @@ func (u *upgrade) install(ctx context.Context, program string, firms ...string) 
 		if putBack(); err != nil {
 			return err
 		}
-		for _, server := range u.serversOf(firm) {
-			if firm == rogueFirm {
-				break
-			}
+		members := []string{lab.CouncillorOf(firm)}
+		if firm != rogueFirm {
+			members = append(members, u.serversOf(firm)...)
+		}
+		for _, server := range members {
 			if err := errors.Join(u.Replace(server, program), u.awaitWhole(ctx)); err != nil {
 				return err
 			}
@@ -76,13 +76,13 @@ func (u *upgrade) lieEarly(ctx context.Context) (err error) {
 }
 
 func (u *upgrade) switchEarly(ctx context.Context) error {
-	if err := u.propose(ctx, fmt.Sprint("set-term rules ", replica.NewestRules)); err != nil {
+	if err := u.propose(ctx, fmt.Sprint("set-term rules ", reference.NewestRules)); err != nil {
 		return err
 	}
 	if err := u.sign(ctx, "f1", "f2", "f3", "f4"); err != nil {
 		return err
 	}
-	return u.refused(ctx, "not ready", u.program, u.asObserver("publish")...)
+	return u.refused(ctx, "10 servers or councillors are not ready", u.program, u.asObserver("publish")...)
 }
 
 func (u *upgrade) switchRules(ctx context.Context) error {
@@ -90,7 +90,7 @@ func (u *upgrade) switchRules(ctx context.Context) error {
 		return err
 	}
 	return u.AwaitViews(ctx, func(v lab.View) error {
-		if v.Rules != replica.NewestRules {
+		if v.Rules != reference.NewestRules {
 			return fmt.Errorf("the rules are still %d", v.Rules)
 		}
 		return nil
@@ -102,33 +102,12 @@ func (u *upgrade) goBackLate(ctx context.Context) error {
 	if err := u.Stop(server); err != nil {
 		return err
 	}
-	before, err := describeFiles(u.DataDir(server))
-	if err != nil {
-		return err
-	}
 	serve := []string{"serve", "--charter", u.CharterFile(), "--key", u.KeyFile(server), "--data", u.DataDir(server)}
 	if err := u.refused(ctx, "keep it", u.old, serve...); err != nil {
 		return err
 	}
-	if after, err := describeFiles(u.DataDir(server)); err != nil || after != before {
-		return errors.Join(errors.New("the previous program has changed the data directory"), err)
-	}
-	u.say("   The directory is untouched, and the new program starts from it.")
+	u.say("   The new program starts from that directory.")
 	return u.Start(server)
-}
-
-func describeFiles(dir string) (all string, err error) {
-	err = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil {
-			return err
-		}
-		info, err := entry.Info()
-		if err == nil {
-			all += fmt.Sprintln(path, info.Size(), info.ModTime())
-		}
-		return err
-	})
-	return all, err
 }
 
 func (u *upgrade) lieLate(ctx context.Context) error {

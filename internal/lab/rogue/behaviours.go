@@ -1,7 +1,5 @@
 package rogue
 
-import "slices"
-
 // Honest is the order that ends any behaviour.
 const Honest = "honest"
 
@@ -10,7 +8,7 @@ const (
 	Proven    = "proven"    // honest members hold a proof against the rogue
 	Suspected = "suspected" // a challenge to it stands, unless it is proven
 	Admitted  = "admitted"  // nobody acts on its lie, and its record shows an admission of loss
-	Harmless  = "harmless"  // its shards go on serving, and nobody else is exposed, kept suspected or kept from truncating
+	Harmless  = "harmless"  // its shards go on serving, and nobody else is exposed or kept suspected
 )
 
 // A Behaviour is one way to cheat.
@@ -27,45 +25,60 @@ type script struct {
 var scripts = []script{
 	{Behaviour{"wrong-value", "answers one read with a value that nobody wrote, and signs its digest", Proven}, wrongValue},
 	{Behaviour{"false-absent", "tells one reader that a key which exists does not", Proven}, falseAbsent},
-	{Behaviour{"stale-read", "gives up leadership, and then answers one read with an overwritten record; needs a key that is written and then read", Proven}, staleRead},
-	{Behaviour{"unreplicated-ack", "acknowledges one write that it sends to no replica", Proven}, unreplicatedAck},
-	{Behaviour{"forged-write", "replicates one write whose value its client never signed", Proven}, forgedWrite},
-	{Behaviour{"replayed-write", "lets one signed write take effect a second time", Proven}, replayedWrite},
-	{Behaviour{"double-vote", "has both of its followers campaign in one term, and votes for each", Proven}, doubleVote},
-	{Behaviour{"fork", "shows a shard's two other replicas a history each, and signs one position in both", Proven}, fork},
-	{Behaviour{"fork-offset", "like fork, but never signs one position in both, and shows neither in full", Proven}, forkOffset},
-	{Behaviour{"fork-client", "answers one read, of a quiet client if there is one, from a history that replays cleanly and that nobody else sees", Proven}, forkClient},
-	{Behaviour{"twin", "runs a second incarnation on a copy of its disk, which answers one read without having joined", Proven}, twin},
-	{Behaviour{"bad-checkpoint", "logs one checkpoint with a false state root", Proven}, badCheckpoint},
-	{Behaviour{"bad-snapshot", "offers one follower an old state as a newer one, whether it lags or not", Proven}, badSnapshot},
-	{Behaviour{"false-grant", "gives one join grant that hides its term and its log; needs a peer replica to restart", Proven}, falseGrant},
-	{Behaviour{"lie-then-silent", "answers one read with a wrong value, and sends nothing after that batch", Proven}, lieThenSilent},
-	{Behaviour{"no-quorum-round", "answers every read at once where it led last, even when it is cut off", Proven}, noQuorumRound},
-	{Behaviour{"huge-term", "tells both peers on every shard of the highest term there is, after which no election could be held", Proven}, hugeTerm},
-	{Behaviour{"erase-shard", "as a follower, sets two honest replicas at odds, and sends both an empty log and an empty state as newer than theirs", Proven}, eraseShard},
-	{Behaviour{"false-expired", "applies one write, tells its client that its session had closed, and later logs the write again", Proven}, falseExpired},
-	{Behaviour{"mutate", "alters, drops, inserts or reorders one output of the reference, at random", Proven}, mutate},
+	{Behaviour{"stale-read", "answers one read with an overwritten record; needs a key that is written twice and then read", Proven}, staleRead},
+	{Behaviour{"false-expired", "applies one write, and tells its client that its session had closed", Proven}, falseExpired},
+	{Behaviour{"lie-then-silent", "answers one read with a wrong value, and sends nothing after that", Proven}, lieThenSilent},
+	{Behaviour{"lie-then-wipe", "answers one read with a wrong value, and starts again on an empty disk", Proven}, lieThenWipe},
+	{Behaviour{"unreplicated-ack", "acknowledges one write that it sends to no follower", Proven}, unreplicatedAck},
+	{Behaviour{"forged-write", "vouches that one write took effect whose value its client never signed", Proven}, forgedWrite},
+	{Behaviour{"replayed-write", "vouches that one signed write took effect a second time", Proven}, replayedWrite},
+	{Behaviour{"bad-checkpoint", "vouches for one checkpoint with a false state root", Proven}, badCheckpoint},
+	{Behaviour{"mutate", "as a follower, vouches for random results of one entry", Proven}, mutate},
+	{Behaviour{"fork", "shows its two followers a ledger each, and signs one index in both", Proven}, fork},
+	{Behaviour{"fork-offset", "like fork, but never signs one index in both, and hides the entry at which they part", Proven}, forkOffset},
+	{Behaviour{"fork-client", "gives one read its true result, from a ledger that nobody else sees", Proven}, forkClient},
+	{Behaviour{"twin", "makes one seal twice, as a copy of its running process would", Proven}, twin},
+	{Behaviour{"babble", "signs vouches and successors with random changes, for a few seconds", Proven}, babble},
+	{Behaviour{"short-base", "has an epoch closed, and signs a base that lacks what it has vouched for", Proven}, shortBase},
+	{Behaviour{"erase-shard", "signs successors that begin with an empty ledger, and gives them to its peers and the council", Proven}, eraseShard},
+	{Behaviour{"late-vouch", "has an epoch closed, and vouches in it after signing its successor", Proven}, lateVouch},
+	{Behaviour{"no-quorum-round", "has an epoch closed, and answers a read in it after it has ended", Proven}, noQuorumRound},
+	{Behaviour{"closing-fork", "has an epoch closed, and gives each follower a last entry of its own just before", Proven}, closingFork},
 
 	{Behaviour{"silent", "hears and sends nothing", Suspected}, silent},
 	{Behaviour{"ignore-firm", "ignores the firm after its own in the charter, by whatever route it speaks", Suspected}, ignoreFirm},
-	{Behaviour{"slow-feed", "sends messages promptly, but holds back feeds, segments and answers for many times the patience", Suspected}, slowFeed},
 
-	{Behaviour{"lie-then-wipe", "answers one read with a wrong value, withholds that feed, and starts again on an empty disk", Admitted}, lieThenWipe},
-	{Behaviour{"invented-snapshot", "follows a certified checkpoint with an invented one, and from there offers records that nobody wrote", Admitted}, inventedSnapshot},
-	{Behaviour{"invented-line", "does the same, from a checkpoint that claims to continue some other history of its own", Admitted}, inventedLine},
+	{Behaviour{"invented-snapshot", "answers one read from a ledger and a state root that never were", Admitted}, inventedSnapshot},
 
-	{Behaviour{"frame", "spreads doctored proofs and impossible challenges, and swallows the answers that it should relay", Harmless}, frameOthers},
+	{Behaviour{"renege", "has epochs closed, lets a peer stop, and signs no successor", Harmless}, renege},
+	{Behaviour{"longer-ledger", "has epochs closed, and offers a longer ledger whose last entry has a false time, charter or era", Harmless}, longerLedger},
+	{Behaviour{"endless-ledger", "says that it has stopped at the end of a ledger of hundreds of MiB, in every shard at once, and supplies that", Harmless}, endlessLedger},
+	{Behaviour{"heavy-offers", "sends its followers the largest entries, with a time for which they must wait an hour", Harmless}, heavyOffers},
+	{Behaviour{"slander", "complains of every other server, all the time", Harmless}, slander},
+	{Behaviour{"stop-alone", "stops in every epoch, with no peer's wish", Harmless}, stopAlone},
+	{Behaviour{"feign-stop", "says in every epoch that it has stopped at a peer's wish", Harmless}, feignStop},
+	{Behaviour{"whisper-stop", "as a follower, stops in every epoch, and hides that from the leader", Harmless}, whisperStop},
+	{Behaviour{"feign-leaving", "announces a planned stop in every other second, and stays", Harmless}, feignLeaving},
+	{Behaviour{"withhold-consent", "has epochs closed, and consents to no seat", Harmless}, withholdConsent},
+	{Behaviour{"drag", "holds back each statement and receipt for just under a time-out", Harmless}, drag},
+	{Behaviour{"freeze-clock", "leaves the clock of each shard that it leads where it is", Harmless}, freezeClock},
+	{Behaviour{"wrong-clock", "tells half of its peers the earliest time there is, and the others the latest", Harmless}, wrongClock},
+	{Behaviour{"zombie", "restarts again and again towards one peer in each shard, and goes on as before towards the other", Harmless}, zombie},
+	{Behaviour{"censor", "orders every request where it leads, but gives no caller a receipt", Harmless}, censor},
+	{Behaviour{"spoil-writes", "orders each write without its signature, so that its caller gets a true receipt for nothing", Harmless}, spoilWrites},
+	{Behaviour{"garble", "sends frames and reports with random changes", Harmless}, garble},
+	{Behaviour{"false-full", "says that it is full, but vouches for no results and supplies nothing", Harmless}, falseFull},
+	{Behaviour{"false-stand-in", "says that it is a stand-in, and never fills", Harmless}, falseStandIn},
+	{Behaviour{"lying-supplier", "alters all the receipts, entries and records that it supplies; needs a peer that lacks some", Harmless}, lyingSupplier},
+	{Behaviour{"false-proposals", "floods the council with epochs that only it has signed", Harmless}, falseProposals},
+	{Behaviour{"false-decisions", "tells servers, clients and councillors of epochs that the council has not certified", Harmless}, falseDecisions},
+	{Behaviour{"frame", "spreads doctored proofs, admissions and challenges against honest servers", Harmless}, frameOthers},
 	{Behaviour{"challenge-flood", "sends hundreds of valid challenges a second, directly and through relays", Harmless}, challengeFlood},
-	{Behaviour{"lazy-witness", "confirms every receipt, certifies and releases every checkpoint unverified, and passes nothing on", Harmless}, lazyWitness},
-	{Behaviour{"withhold-release", "releases nothing", Harmless}, withholdRelease},
-	{Behaviour{"withhold-certificates", "certifies no checkpoint until it releases it", Harmless}, withholdCertificates},
-	{Behaviour{"zombie", "restarts again and again towards one follower, and then shows it and half of the clients a displaced process", Harmless}, zombie},
-	{Behaviour{"end-terms", "keeps ending its shards' terms, by a correct run", Harmless}, endTerms},
-	{Behaviour{"censor", "leads where it can and logs every request, but gives nobody a receipt", Harmless}, censor},
+	{Behaviour{"lazy-witness", "passes on no statement, report, challenge or proof", Harmless}, lazyWitness},
 }
 
-// Behaviours lists every behaviour. Those that end in a proof or an admission strike once,
-// except no-quorum-round; the others go on until the next order.
+// Behaviours lists every behaviour. Those that end in a proof or an admission strike once.
+// The others go on until the next order.
 func Behaviours() []Behaviour {
 	list := make([]Behaviour, len(scripts))
 	for i, s := range scripts {
@@ -75,7 +88,7 @@ func Behaviours() []Behaviour {
 }
 
 func find(name string) *script {
-	for _, s := range slices.Concat(scripts, stages, aimed) {
+	for _, s := range scripts {
 		if s.Name == name {
 			return &s
 		}

@@ -1,146 +1,147 @@
 package rogue
 
 import (
-	"bytes"
-	"time"
-
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/transport"
-	"quayside.example/ledgerwatch/replica"
-	"quayside.example/ledgerwatch/trie"
-	"quayside.example/ledgerwatch/wire"
+	"quayside.example/ledgerwatch/merkle"
+	"quayside.example/ledgerwatch/reference"
 )
 
-// Lies to clients.
+// WrongValue is what a rogue says that a key holds.
+const WrongValue = "f2 owes f3 nothing"
 
-// WrongValue is what wrong-value, lie-then-silent, lie-then-wipe and invented-snapshot say that a key holds.
-const WrongValue = "nothing is owed"
+func wrongData() reference.Value { return reference.NewValue(evidence.Salt{}, []byte(WrongValue)) }
 
-func wrongValue(*Rogue) conduct {
-	wrong := wire.Sum([]byte(WrongValue))
-	var lie *replica.Reply
-	return conduct{
-		leads: true,
-		step: once(func(_ *seat, _ *replica.Input, out *replica.Output) bool {
-			if out.Reply == nil || !out.Reply.Found() || out.Reply.Record.Value == wrong {
-				return false
-			}
-			p := *out.Reply
-			p.Record.Value = wrong
-			rewrite(out, p)
-			lie = out.Reply
-			return true
-		}),
-		// The Node put the true value beside the reply, and the client would drop that.
-		say: func(frames []frame.Outgoing) []frame.Outgoing {
-			for _, out := range frames {
-				if p, ok := out.Frame.(*frame.Parcel); ok && lie != nil {
-					for i := range p.Items {
-						if p.Items[i].Reply == lie {
-							p.Items[i].Values = [][]byte{[]byte(WrongValue)}
-						}
-					}
-				}
-			}
-			lie = nil
-			return frames
-		},
-	}
+// reply sends a caller a result of the rogue's choice, for the entry of a vouch. Its own signature on that is genuine.
+// It cannot make those of the other two members, and so takes them from a true receipt.
+func (r *Rogue) reply(a answer, v epoch.Vouch, sent func()) {
+	a.Encoded = a.Result.Append(nil)
+	v.Results = a.Path.Root(merkle.Leaf(a.Encoded))
+	vouches := *a.vouches
+	r.struck = true
+	r.sign(&v, func(by chain.Authenticator) {
+		vouches[0] = epoch.SignedVouch{Vouch: v, By: by}
+		r.setup.Send(a.to, &frame.Replies{Replies: []frame.Reply{{Vouches: &vouches, Answers: []frame.Answer{a.Answer}}}})
+		if sent != nil {
+			sent()
+		}
+	})
 }
 
-func falseAbsent(*Rogue) conduct {
-	return conduct{leads: true, step: once(func(_ *seat, _ *replica.Input, out *replica.Output) bool {
-		if out.Reply == nil || !out.Reply.Found() {
+// lieOnce gives a client the first answer that alter changes, in place of the true one. The followers are told the truth.
+func (r *Rogue) lieOnce(alter func(*answer) bool, sent func()) conduct {
+	return conduct{answer: func(a answer) bool {
+		if r.struck || a.call == nil || !alter(&a) {
 			return false
 		}
-		p := *out.Reply
-		p.Record = trie.Record{}
-		rewrite(out, p)
+		r.reply(a, a.vouches[0].Vouch, sent)
 		return true
-	})}
-}
-
-const (
-	maxRemembered = 1 << 16
-	handOverFor   = 2 * time.Second
-)
-
-// staleRead remembers what keys held before they were written. It holds back a
-// read that comes after such a write, until it has been deposed.
-func staleRead(r *Rogue) conduct {
-	before := map[string]replica.Reply{}
-	var held struct {
-		from  transport.Peer
-		call  *frame.Call
-		until time.Duration
-	}
-	var stale *replica.Reply
-	sendHeld := func() {
-		if held.call != nil && (!r.byShard[held.call.Shard].led || r.now() > held.until) {
-			r.node.Handle(held.from, &frame.Requests{Calls: []frame.Call{*held.call}})
-			held.call = nil
-		}
-	}
-	return conduct{
-		leads: true,
-		tick:  sendHeld,
-		hear: func(from transport.Peer, f frame.Frame) frame.Frame {
-			sendHeld()
-			all := calls(f)
-			for i, call := range all {
-				s, q := r.byShard[call.Shard], call.Request
-				if r.struck || !s.leads() {
-					continue
-				}
-				old, known := before[string(q.Key)]
-				if q.Op != replica.Get && len(before) < maxRemembered {
-					before[string(q.Key)] = s.read(q)
-				} else if q.Op == replica.Get && known && r.now() > held.until && old.Record != s.record(q.Key) {
-					old.Request, stale = q, &old
-					held.from, held.call, held.until = from, &call, r.now()+handOverFor
-					s.logEvent(replica.Transfer, s.number.Others()[r.below(2)])
-					return without(all, i)
-				}
-			}
-			return f
-		},
-		step: once(func(_ *seat, _ *replica.Input, out *replica.Output) bool {
-			p := out.Reply
-			if p == nil || stale == nil || p.Status != replica.NotLeader || !sameRequest(&p.Request, &stale.Request) {
-				return false
-			}
-			*out = replyOutput(*stale)
-			return true
-		}),
-	}
-}
-
-func sameRequest(a, b *replica.Request) bool {
-	return bytes.Equal(a.AppendBody(nil), b.AppendBody(nil))
-}
-
-func unreplicatedAck(r *Rogue) conduct {
-	return conduct{leads: true, step: func(s *seat, in *replica.Input) []replica.Output {
-		return s.preempt(in, func(q replica.Request) *replica.Reply {
-			if r.struck || q.Op == replica.Get || !s.leads() {
-				return nil
-			}
-			s.deviate()
-			return &replica.Reply{Request: q, Status: replica.OK, Index: s.replica.View().Last + 1, Record: trie.Record{Revision: s.record(q.Key).Revision}}
-		})
 	}}
 }
 
-// noQuorumRound is the mistake of a leader that trusts its lease for ever. Raft
-// steps down when it is cut off, but only news of another leader ends s.led.
-func noQuorumRound(*Rogue) conduct {
-	return conduct{step: func(s *seat, in *replica.Input) []replica.Output {
-		return s.preempt(in, func(q replica.Request) *replica.Reply {
-			if q.Op != replica.Get || !s.led {
-				return nil
+func changeValue(a *answer) bool {
+	if !a.Result.ShowsValue() {
+		return false
+	}
+	a.Value = wrongData()
+	a.Result.Record.Value, a.Result.Record.Size = a.Value.Digest(), uint32(len(WrongValue))
+	return true
+}
+
+func wrongValue(r *Rogue) conduct { return r.lieOnce(changeValue, nil) }
+
+func falseAbsent(r *Rogue) conduct {
+	return r.lieOnce(func(a *answer) bool {
+		exists := a.Result.ShowsValue()
+		a.Result.Record = reference.Record{}
+		return exists
+	}, nil)
+}
+
+func staleRead(r *Rogue) conduct {
+	old := map[string]answer{} // the first put of each key
+	return r.lieOnce(func(a *answer) bool {
+		q := &a.call.Request
+		put, isKnown := old[string(q.Key)]
+		if !isKnown && q.Op == reference.Put && a.Result.Changed() && len(old) < keptRequests {
+			old[string(q.Key)] = *a
+		}
+		if !isKnown || a.Result.Record.Revision <= put.Result.Revision {
+			return false
+		}
+		revision := put.Result.Revision
+		version := reference.Version{Revision: revision, Index: put.vouches[0].Point.Index, Created: revision, Count: 1, Write: put.call.Request}
+		a.Result.Record, a.Value = version.Record(), put.call.Value
+		return true
+	}, nil)
+}
+
+func falseExpired(r *Rogue) conduct {
+	return r.lieOnce(func(a *answer) bool {
+		applied := a.Result.Changed()
+		a.Result.Status, a.Result.Revision, a.Result.Before = reference.Expired, 0, 0
+		return applied
+	}, nil)
+}
+
+func lieThenSilent(r *Rogue) conduct {
+	return r.lieOnce(changeValue, func() { r.conduct = silent(r) })
+}
+
+func lieThenWipe(r *Rogue) conduct {
+	return r.lieOnce(changeValue, func() {
+		r.conduct = silent(r)
+		r.conduct.tick = func() {
+			if !r.isSyncing {
+				r.conduct, r.err = conduct{}, r.wipe()
 			}
-			s.deviate()
-			return new(s.read(q))
-		})
+		}
+	})
+}
+
+// wipe starts again on an empty disk.
+func (r *Rogue) wipe() error {
+	r.setup.Disk.DeleteRange([]byte{0}, []byte{0xff})
+	if err := disk.CommitAndSync(r.setup.Disk); err != nil {
+		return err
+	}
+	return r.start()
+}
+
+// noQuorumRound keeps a read of each shard that it leads, and answers it from a new entry of that epoch once it has ended.
+func noQuorumRound(r *Rogue) conduct {
+	reads, closed := make([]answer, len(r.seats)), make([]uint64, len(r.seats))
+	led := make([]offer, len(r.seats)) // last in the epoch that was closed
+	c := r.quarrel()
+	c.answer = func(a answer) bool {
+		if a.call != nil && a.call.Request.IsRead() {
+			reads[a.call.Shard] = a
+		}
+		return false
+	}
+	c.say = func(_ charter.ID, s epoch.Statement) epoch.Statement {
+		if shard, number := s.Within(); is[*epoch.Successor](s) {
+			closed[shard], led[shard] = number, r.seats[shard].led
+		}
+		return s
+	}
+	c.tick = func() {
+		for shard, a := range reads {
+			if !r.struck && a.call != nil && a.vouches[0].Epoch == closed[shard] && r.seats[shard].epoch.Number > closed[shard] {
+				r.reply(a, r.invent(led[shard], led[shard].entry.Point(), a.call).vouch, nil)
+			}
+		}
+	}
+	return r.untilStruck(c)
+}
+
+func censor(r *Rogue) conduct {
+	return conduct{answer: func(answer) bool {
+		r.struck = true
+		return true
 	}}
 }

@@ -1,11 +1,8 @@
-// Package rogue makes servers that cheat, for the lab and the simulator. The
-// unmodified program does not link it.
+// Package rogue makes servers that cheat, for the lab and the simulator. The unmodified program does not link it.
 //
-// A [Rogue] is a real server.Node with a dishonest owner, who stands between it
-// and the network, between it and the reference, and holds its key. It does to
-// others exactly what an attacker would, and never says so: whatever exposes it
-// is the work of honest members. Like a Node it has no goroutine, clock or chance
-// of its own, so a simulation repeats.
+// A [Rogue] is a real server.Node with a dishonest owner, who stands between it and the network, between its shards and
+// its seals, and holds its key. It does to others exactly what an attacker would, and never says so: whatever exposes it
+// is the work of honest members. Like a Node it has no goroutine, clock or chance of its own, so a simulation repeats.
 package rogue
 
 import (
@@ -15,96 +12,77 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
-	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/loop"
+	"quayside.example/ledgerwatch/internal/member"
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/transport"
-	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // A conduct is a behaviour under way. A hook that is nil leaves things honest.
 type conduct struct {
 	// hear returns the frame that the Node gets in place of one that came, or nil.
 	hear func(from transport.Peer, f frame.Frame) frame.Frame
-	// step returns the outputs to log after an input.
-	step func(s *seat, in *replica.Input) []replica.Output
-	// say returns the frames that leave in place of those that the Node sealed.
-	say  func(frames []frame.Outgoing) []frame.Outgoing
-	tick func()
-	// busy reports whether say has frames of its own to add.
-	busy func() bool
-	// leads says that the strike needs leadership, which the rogue takes and keeps.
-	leads bool
+	// send returns the frame that leaves in place of one of the Node's, or nil.
+	send func(to transport.Peer, f frame.Frame) frame.Frame
+	// lead reports whether it has dealt with an entry that the Node would send to its followers.
+	lead func(o offer) bool
+	// say returns the statement that is sealed in place of one of the Node's, or nil.
+	say func(to charter.ID, s epoch.Statement) epoch.Statement
+	// answer reports whether it has dealt with a result that the Node would send.
+	answer func(a answer) bool
+	tick   func()
 }
 
 // A Rogue is a server.Core that is honest until it is given an order. Its frames
 // need not be valid, so they must reach others through frame.Decode.
 type Rogue struct {
-	cfg     server.NodeConfig
-	signer  chain.Signer
-	node    *server.Node
-	seats   []*seat
-	byShard map[charter.Shard]*seat
+	setup  server.Setup
+	signer charter.Signer
+	*tenure
 
-	conduct conduct
-	doubles doubles
-	struck  bool
-	seizeAt time.Duration
-	askedAt map[charter.ID]time.Duration // each client's last request
-	dictums charter.ID                   // see dictate
-	out     []frame.Outgoing
-	err     error
+	conduct    conduct
+	struck     bool
+	isSyncing  bool
+	inventions int
+	later      []errand
+	err        error
 }
 
-// New starts a server on cfg.Disk, and takes cfg.Step for itself. Like any server
-// it refuses a disk whose last segment does not replay, which a rogue's does not
-// between a deviation and its next Tick.
-func New(cfg server.NodeConfig) (*Rogue, error) {
-	r := &Rogue{cfg: cfg, askedAt: map[charter.ID]time.Duration{}}
-	if self := r.charter().Owner(cfg.Key); self != nil {
-		r.signer = chain.Signer{Member: self.ID, Union: r.charter().Union(), Key: cfg.Key}
-	}
+// An errand is something that a rogue has put off.
+type errand struct {
+	at time.Duration
+	do func()
+}
+
+// New starts a server, and takes setup.Interpose for itself.
+func New(setup server.Setup) (*Rogue, error) {
+	r := &Rogue{setup: setup}
 	if err := r.start(); err != nil {
 		return nil, err
 	}
+	r.signer = charter.NewSigner(r.charter(), setup.Key)
 	return r, nil
 }
 
 // start opens an incarnation, in place of any earlier one.
-func (r *Rogue) start() error {
-	r.seats, r.byShard = nil, map[charter.Shard]*seat{}
-	host := &tenure{Host: r.cfg.Host, r: r}
-	cfg := r.cfg
-	cfg.Step, cfg.Host = r.step, host
-	node, err := server.NewNode(cfg)
-	if err == nil {
-		r.node, host.node = node, node
+func (r *Rogue) start() (err error) {
+	t := &tenure{seats: make([]seat, r.charter().Shards()), requests: map[wire.Hash]*frame.Call{}, signing: map[string][]func(chain.Authenticator){}}
+	setup := r.setup
+	setup.Host = host{r.setup.Host, r, t}
+	setup.Interpose = func(s *member.Server) { t.self, t.out, s.Out = s.Self, s.Out, outbox{s.Out, r} }
+	setup.Sync = func(wait func() error) {
+		r.isSyncing = true
+		r.setup.Sync(wait)
 	}
+	r.tenure, r.later = t, nil
+	t.node, err = server.NewNode(setup)
 	return err
 }
 
-// A tenure is one Node's Host. Jobs that outlive their Node come to nothing.
-type tenure struct {
-	dispute.Host
-	r    *Rogue
-	node *server.Node
-}
-
-func (t *tenure) Go(payer loop.Payer, job func() func()) {
-	t.Host.Go(payer, func() func() {
-		then := job()
-		return func() {
-			if then != nil && t.node == t.r.node {
-				then()
-			}
-		}
-	})
-}
-
-// Order gives up the present behaviour for the named one, or for none if the name
-// is [Honest].
+// Order gives up the present behaviour for the named one, or for none if the name is [Honest]. A Flush must follow.
 func (r *Rogue) Order(name string) error {
 	var next conduct
 	if name != Honest {
@@ -114,98 +92,109 @@ func (r *Rogue) Order(name string) error {
 		}
 		next = b.begin(r)
 	}
-	r.conduct, r.struck, r.seizeAt = next, false, r.now()+seizeEvery
+	r.conduct, r.struck = next, false
+	r.reportAgain()
 	return nil
 }
 
 // Struck reports whether the rogue has acted on its last order.
 func (r *Rogue) Struck() bool { return r.struck }
 
-func (r *Rogue) charter() *charter.Charter      { return r.cfg.Checker.Charter() }
-func (r *Rogue) now() time.Duration             { return r.cfg.Host.Now() }
-func (r *Rogue) below(n int) int                { return int(r.cfg.Host.Random() % uint64(n)) }
-func (r *Rogue) self() transport.Peer           { return transport.Peer{Member: r.signer.Member} }
-func (r *Rogue) isServer(p transport.Peer) bool { return r.charter().Member(p.Member).Server }
+// Node returns the server inside, which changes if the rogue wipes its disk.
+func (r *Rogue) Node() *server.Node { return r.node }
 
-// send queues a frame of the rogue's own making.
-func (r *Rogue) send(to transport.Peer, f frame.Frame) {
-	r.out = append(r.out, frame.Outgoing{To: to, Frame: f})
+func (r *Rogue) charter() *charter.Charter { return r.setup.Checker.Charter() }
+func (r *Rogue) now() time.Duration        { return r.setup.Now() }
+
+func (r *Rogue) randomHash() (h wire.Hash) {
+	r.setup.Random(h[:])
+	return h
+}
+
+// tell sends a frame of the rogue's own making to a server or a councillor.
+func (r *Rogue) tell(to charter.ID, f frame.Frame) { r.setup.Send(transport.Peer{Member: to}, f) }
+
+// after does something at the first tick after a delay, whatever the order is by then.
+func (r *Rogue) after(delay time.Duration, do func()) {
+	r.later = append(r.later, errand{r.now() + delay, do})
+}
+
+// every returns a tick that acts once in each period.
+func (r *Rogue) every(period time.Duration, do func()) func() {
+	var next time.Duration
+	return func() {
+		if r.now() >= next {
+			next = r.now() + period
+			do()
+		}
+	}
+}
+
+// others returns every other server.
+func (r *Rogue) others() []charter.ID {
+	return slices.DeleteFunc(slices.Clone(r.charter().Servers()), func(id charter.ID) bool { return id == r.self.Server })
 }
 
 // Handle implements server.Core.
 func (r *Rogue) Handle(from transport.Peer, f frame.Frame) {
-	_, request := f.(*frame.Requests)
+	r.observe(from, f)
 	if f = r.hush(f); f != nil && r.conduct.hear != nil {
 		f = r.conduct.hear(from, f)
-	}
-	if request {
-		r.askedAt[from.Member] = r.now()
 	}
 	if f != nil {
 		r.node.Handle(from, f)
 	}
 }
 
-// hush keeps proofs against the rogue out of its dispute tracker, which would spread them.
+// hush keeps proofs against the rogue from its Node, which would spread them.
 func (r *Rogue) hush(f frame.Frame) frame.Frame {
-	switch f := f.(type) {
-	case *frame.Evidence:
-		if proof, ok := f.Item.(evidence.Proof); ok && proof.Accused() == r.signer.Member {
+	if e, ok := f.(*frame.Evidence); ok {
+		item, _ := evidence.Decode(r.charter().Union(), e.File) // the Node refuses a bad file
+		if proof, ok := item.(evidence.Proof); ok && proof.Accused() == r.self.Server {
 			return nil
 		}
-	case *frame.Summary:
-		return &frame.Summary{Charter: f.Charter, Servers: slices.DeleteFunc(slices.Clone(f.Servers), func(line frame.Standing) bool { return line.Server == r.signer.Member })}
 	}
 	return f
 }
 
 // Tick implements server.Core.
 func (r *Rogue) Tick() {
-	for _, s := range r.seats {
-		if s.unclosed {
-			s.unclosed = false
-			s.logEvent(replica.Checkpoint, 0) // so that the server can start again
+	errands := r.later
+	r.later = nil
+	for _, e := range errands {
+		if e.at <= r.now() {
+			e.do()
+		} else {
+			r.later = append(r.later, e)
 		}
 	}
-	if r.conduct.leads && !r.struck {
-		r.seize()
-	}
-	if r.conduct.tick != nil {
+	if r.node.Tick(); r.conduct.tick != nil {
 		r.conduct.tick()
 	}
-	r.node.Tick()
 }
 
-// Seal implements server.Core.
-func (r *Rogue) Seal() (server.Batch, error) {
+// Flush implements server.Core.
+func (r *Rogue) Flush() error {
 	if r.err != nil {
-		return server.Batch{}, r.err
+		return r.err
 	}
-	batch, err := r.node.Seal()
-	if err != nil {
-		return batch, err
-	}
-	if r.conduct.say != nil {
-		batch.Frames = r.conduct.say(batch.Frames)
-	}
-	batch.Frames = slices.DeleteFunc(append(batch.Frames, r.out...), func(out frame.Outgoing) bool { return out.To == r.self() })
-	r.out = nil
-	return batch, nil
+	return r.node.Flush()
 }
 
-// ServeFull implements server.Core. A rogue leaves everything to its Seal.
-func (*Rogue) ServeFull() {}
-
-// Audit implements server.Core.
-func (r *Rogue) Audit() (more bool) { return r.node.Audit() }
-
-// Idle implements server.Core.
-func (r *Rogue) Idle() bool {
-	if r.conduct.busy != nil && r.conduct.busy() {
-		return false
-	}
-	return r.node.Idle() && len(r.out) == 0 && r.err == nil
+// Synced implements server.Core.
+func (r *Rogue) Synced(err error) {
+	r.isSyncing = false
+	r.node.Synced(err)
 }
 
-// Leave implements server.Core. A rogue just stops.
-func (r *Rogue) Leave() bool { return true }
+// Closed implements server.Core.
+func (r *Rogue) Closed(peer transport.Peer) { r.node.Closed(peer) }
+
+// Room implements server.Core.
+func (r *Rogue) Room() int { return r.node.Room() }
+
+// Leave implements server.Core. A rogue hands nothing over.
+func (*Rogue) Leave() {}
+
+// HasLeft implements server.Core.
+func (*Rogue) HasLeft() bool { return true }

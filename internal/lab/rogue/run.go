@@ -15,8 +15,8 @@ import (
 // that strikes, Run appends the time (RFC 3339), a space and the name as a line to
 // orders+".struck", which is for the lab alone: no member reads it.
 func Run(ctx context.Context, cfg server.Config, orders string) error {
-	cfg.NewCore = func(node server.NodeConfig) (server.Core, error) {
-		r, err := New(node)
+	cfg.NewCore = func(setup server.Setup) (server.Core, error) {
+		r, err := New(setup)
 		if err != nil {
 			return nil, err
 		}
@@ -48,7 +48,7 @@ func (o *ordered) read() string {
 func (o *ordered) Tick() {
 	if order := o.read(); order != "" && order != o.order {
 		if err := o.Order(order); err != nil {
-			o.cfg.Logger.Error("ignoring an order", "error", err)
+			o.setup.Logger.Error("ignoring an order", "error", err)
 		} else {
 			o.noted = false
 		}
@@ -57,12 +57,12 @@ func (o *ordered) Tick() {
 	o.Rogue.Tick()
 }
 
-func (o *ordered) Seal() (server.Batch, error) {
-	batch, err := o.Rogue.Seal()
+func (o *ordered) Flush() error {
+	err := o.Rogue.Flush()
 	if err == nil && o.Struck() && !o.noted {
 		o.noted, err = true, o.note()
 	}
-	return batch, err
+	return err
 }
 
 func (o *ordered) note() error {

@@ -1,6 +1,3 @@
-// Package roguetest holds the tests that set rogues loose in unions of real
-// processes, under load, and demand P3 and P4: no lie is accepted, each ends in
-// a proof or in an admission of loss, and nobody honest is framed.
-//
-// The tests named TestLong... run only with LEDGERWATCH_LONG=1.
+// Package roguetest turns one server of a real union under load into each of the lab's rogues, and judges only by outcomes:
+// what callers were told, what the verifier says of the evidence, whom the members trust, and whether every shard serves.
 package roguetest

@@ -1,129 +1,112 @@
 package roguetest
 
 import (
-	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/lab/history"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
-	"quayside.example/ledgerwatch/wire"
 )
 
 // The promises' own limits. They are not measures of speed.
 const (
-	provenWithin  = 60 * time.Second
-	servesWithin  = 60 * time.Second
+	provenWithin  = 5 * time.Second
+	servesWithin  = 30 * time.Second
 	trustedWithin = 30 * time.Second
-	maxProof      = 8 << 20
 )
 
 const (
 	// villain is not of the first firm, whose observer the lab relies on.
 	villain = "s2"
-	// bystander is a client that takes no part in the load.
-	bystander   = "c7"
-	loadClients = 6 // one in each firm
-	// loadGateways carry as much of the load as a client each.
-	loadGateways = 2
-	// Each shard has about so many records that the load never touches, and they all hold filling.
-	fillers, filling = 400, "100"
+	firms   = 5
+	// The shards have so many records that the load never touches, and they all hold filling.
+	fillers, filling = 500, "100"
 )
 
-// unions bounds how many run at once: each is a dozen processes.
-var unions = make(chan struct{}, max(1, runtime.NumCPU()/5))
+// unions bounds how many run at once: each is 15 processes.
+var unions = make(chan struct{}, max(2, runtime.NumCPU()))
 
-func long(t *testing.T) {
-	labtest.Long(t)
-	t.Parallel()
-}
-
-// A trial is a union of six firms under load, in which the villain can be turned.
+// A trial is a union under load, in which the villain can be turned.
 type trial struct {
 	*labtest.Scene
-	clients []*client.Client
-	load    *history.Load
-	probe   *probe
-	away    []string // servers and firms that are not asked for their view
+	verifier string
+	clients  []*client.Client // one of each firm
+	load     *history.Load
 }
 
 // begin starts a trial, and returns once every shard has served some load.
-func begin(t *testing.T, terms lab.Terms) *trial {
+func begin(t *testing.T) *trial {
+	t.Parallel()
 	unions <- struct{}{}
 	t.Cleanup(func() { <-unions })
-	terms.Firms, terms.Servers, terms.Shards, terms.Clients = loadClients, loadClients, 12, cmp.Or(terms.Clients, loadClients+1)
-	tr := &trial{Scene: labtest.Stage(t, lab.Config{Terms: terms, Rogues: []string{villain}, Procs: min(2, runtime.NumCPU())})}
-	tr.probe = &probe{Loop: tr.Bare(lab.Observer), charter: tr.Charter}
-	tr.program("ledgerwatch-verify") // now, so that building it is not counted against a proof
-	for _, name := range tr.LoadClients()[:loadClients] {
+	terms := lab.Terms{Firms: firms, Servers: firms, Shards: firms, Clients: firms, Patience: 2 * time.Second}
+	tr := &trial{Scene: labtest.Stage(t, lab.Config{Terms: terms, Rogues: []string{villain}, Procs: 2, LogLevel: "debug"})}
+	var err error
+	tr.verifier, err = tr.Program(t.Context(), "ledgerwatch-verify")
+	tr.Must(err)
+	for _, name := range tr.LoadClients() {
 		tr.clients = append(tr.clients, tr.Client(name))
 	}
-	// With a few state roots behind it, a shard's proofs need proof nodes.
-	tr.apply(client.Put, fillers*terms.Shards, filler)
-	var doors []history.Door
-	for _, g := range tr.gateways()[:loadGateways] {
-		doors = append(doors, tr.Door(g))
-	}
-	seed := labtest.Seed(t)
-	tr.load = history.Workload{Charter: tr.Charter, Clients: tr.clients, Doors: doors, KeysPerShard: 8, Every: 6 * time.Millisecond, Timeout: 3 * time.Second, Seed: seed}.Start()
+	tr.visitFillers(client.Put)
+	tr.load = history.Workload{
+		Charter: tr.Charter, Clients: tr.clients, Doors: []history.Door{tr.Door(tr.gateways()[0])},
+		KeysPerShard: 3, Inserts: 10, Every: 50 * time.Millisecond, Timeout: 10 * time.Second, Seed: labtest.Seed(t),
+	}.Start()
 	t.Cleanup(func() { tr.load.Stop() })
 	tr.awaitService()
 	return tr
 }
 
-func filler(n int) []byte { return fmt.Append(nil, "filler/", n) }
-
-// apply puts filling in each of n keys, or demands to get it from each, many at a time.
-func (tr *trial) apply(kind client.Kind, n int, key func(int) []byte) {
+// visitFillers puts filling in each, or demands to get it from each.
+func (tr *trial) visitFillers(kind client.Kind) {
 	tr.Helper()
-	atOnce := min(n, 240)
-	results := make(chan error, atOnce)
-	for i := range n + atOnce {
-		if i >= atOnce {
-			tr.Must(<-results)
-		}
-		if i >= n {
-			continue
-		}
-		op := client.Op{Kind: kind, Key: key(i)}
+	results := make(chan error, fillers)
+	for i := range fillers {
+		op := client.Op{Kind: kind, Key: fmt.Append(nil, "filler/", i)}
 		if kind == client.Put {
 			op.Value = []byte(filling)
 		}
-		tr.clients[i%len(tr.clients)].Start(op, labtest.Patience, func(r *client.Result, err error) {
+		tr.clients[i%len(tr.clients)].Start(op, servesWithin, func(r *client.Result, err error) {
 			if err == nil && kind == client.Get && string(r.Value) != filling {
 				err = fmt.Errorf("%s was written as %q, and reads as %q", op.Key, filling, r.Value)
 			}
 			results <- err
 		})
 	}
+	for range fillers {
+		tr.Must(<-results)
+	}
+}
+
+func (tr *trial) within(d time.Duration, what string, check func() error) {
+	tr.Helper()
+	tr.By(time.Now().Add(d), what, check)
 }
 
 func (tr *trial) awaitService() {
 	tr.Helper()
 	tr.load.Mark()
-	tr.Eventually("every shard to serve", func() error { return tr.load.Served(20) })
-}
-
-func (tr *trial) struck(behaviour string) (time.Time, error) {
-	at, struck := tr.Struck(villain, behaviour)
-	if !struck {
-		return at, errors.New("the rogue has had no opportunity")
-	}
-	return at, nil
+	tr.within(servesWithin, "every shard to serve", func() error { return tr.load.Served(3) })
 }
 
 func (tr *trial) awaitStrike(behaviour string) (at time.Time) {
 	tr.Helper()
-	tr.Eventually("the strike", func() (err error) {
-		at, err = tr.struck(behaviour)
-		return err
+	tr.within(servesWithin, "the strike", func() error {
+		var struck bool
+		if at, struck = tr.Struck(villain, behaviour); !struck {
+			return errors.New("the rogue has had no opportunity")
+		}
+		return nil
 	})
 	return at
 }
@@ -134,117 +117,88 @@ func (tr *trial) strike(behaviour string) time.Time {
 	return tr.awaitStrike(behaviour)
 }
 
-// gateways returns those that are not away, of firms other than the villain's.
+// gateways returns those of firms other than the villain's.
 func (tr *trial) gateways() []lab.Gateway {
 	own := tr.Charter.FirmName(tr.Charter.Named(villain).Firm)
-	return slices.DeleteFunc(tr.Manifest().Gateways, func(g lab.Gateway) bool { return g.Firm == own || slices.Contains(tr.away, g.Firm) })
+	return slices.DeleteFunc(tr.Manifest().Gateways, func(g lab.Gateway) bool { return g.Firm == own })
 }
 
-// honest returns the other servers, unless they are away.
-func (tr *trial) honest() (servers []*charter.Member) {
-	for _, id := range tr.Charter.Servers() {
-		if m := tr.Charter.Member(id); m.Name != villain && !slices.Contains(tr.away, m.Name) && !slices.Contains(tr.away, tr.Charter.FirmName(m.Firm)) {
-			servers = append(servers, m)
-		}
-	}
-	return servers
-}
-
-// An opinion is what one member makes of one server.
-type opinion struct{ of, about, state string }
-
-// opinions asks every honest server and gateway. That any of them, or any client,
-// holds an honest server to be exposed fails the test at once.
-func (tr *trial) opinions() (all []opinion, err error) {
-	tr.Helper()
-	for _, g := range tr.gateways() {
-		view, err := g.View(tr.Context())
-		if err != nil {
-			return nil, err
-		}
-		for _, s := range view.Servers {
-			all = append(all, opinion{"the gateway of " + g.Firm, s.Name, s.State})
-		}
-	}
-	theirs, err := tr.probe.opinions(tr.honest())
-	all = append(all, theirs...)
-	for _, o := range append(tr.clientOpinions(), all...) {
-		if o.state == "exposed" && o.about != villain {
-			tr.Fatalf("%s holds the honest server %s to be exposed", o.of, o.about)
-		}
-	}
-	return all, err
-}
-
-func (tr *trial) clientOpinions() (all []opinion) {
-	for i, c := range tr.clients {
-		for _, s := range c.Status().Servers {
-			all = append(all, opinion{tr.LoadClients()[i], s.Name, s.State})
-		}
-	}
-	return all
-}
-
-// villainIs returns a check that every honest server and gateway has the villain
-// in one of some states.
-func (tr *trial) villainIs(states ...string) func() error {
+// villainIs returns a check that each of some gateways has the villain in a state.
+func (tr *trial) villainIs(state string, gateways ...lab.Gateway) func() error {
 	return func() error {
-		all, err := tr.opinions()
-		for _, o := range all {
-			if o.about == villain && !slices.Contains(states, o.state) {
-				return fmt.Errorf("to %s, the rogue is %s", o.of, o.state)
+		return lab.CheckViews(tr.Context(), gateways, func(v lab.View) error {
+			if v.State(villain) != state {
+				return fmt.Errorf("the rogue is %s", v.State(villain))
+			}
+			return nil
+		})
+	}
+}
+
+// honestTrusted checks that every gateway and client trusts every honest server. Evidence that stays on one's record fails the test at once.
+func (tr *trial) honestTrusted() error {
+	tr.Helper()
+	for _, c := range tr.clients {
+		for _, e := range c.Evidence() {
+			if e.Server != villain && e.Kind != "challenge" {
+				tr.Fatalf("a client holds a %s against the honest server %s: %s", e.Kind, e.Server, tr.verify(c.EvidenceFile(e.ID)).Text)
 			}
 		}
-		return err
-	}
-}
-
-// honestTrusted checks that every honest member trusts every honest server.
-func (tr *trial) honestTrusted() error {
-	all, err := tr.opinions()
-	for _, o := range append(all, tr.clientOpinions()...) {
-		if o.about != villain && o.state != "trusted" {
-			return fmt.Errorf("to %s, the honest server %s is %s", o.of, o.about, o.state)
+		for _, s := range c.Status().Servers {
+			if s.Name != villain && fmt.Sprint(s.State) != "trusted" {
+				return fmt.Errorf("to a client, the honest server %s is %s", s.Name, s.State)
+			}
 		}
 	}
-	return err
+	return lab.CheckViews(tr.Context(), tr.gateways(), func(v lab.View) error { return v.Trusts(villain) })
 }
 
-// deposed checks that honest servers lead every shard.
-func (tr *trial) deposed() error {
-	leads, err := tr.probe.leads(tr.honest())
-	if err == nil && leads != tr.Charter.Shards() {
-		return fmt.Errorf("honest servers lead %d of %d shards", leads, tr.Charter.Shards())
-	}
-	return err
-}
-
-// carryOn demands that the union does without the villain. Any challenge that was
-// under way has time to become overdue.
-func (tr *trial) carryOn() {
-	tr.Helper()
-	tr.Eventually("the rogue to lose leadership", tr.deposed)
-	tr.awaitService()
-	tr.Throughout(tr.Charter.Limits().Patience+time.Second, func() error { _, err := tr.opinions(); return err })
-	tr.Eventually("honest servers to be trusted", tr.honestTrusted)
-}
-
-// unharmed ends the load, and demands that no client or gateway accepted anything false. The history
-// must be linearizable, which no invented answer is. That goes for the forks too, whose branches give
-// the same results. The records that the load did not touch must all be as they were written.
+// unharmed demands that the union carries on. It then ends the load, and demands that no caller was told anything false.
 func (tr *trial) unharmed() {
 	tr.Helper()
-	tr.Must(tr.load.Stop().Check(tr.Path, labtest.Patience))
-	tr.apply(client.Get, fillers*tr.Charter.Shards(), filler)
-}
-
-// villainsKey returns a key outside the load, on a shard that the villain leads
-// while all is well.
-func (tr *trial) villainsKey() ([]byte, charter.Shard) {
-	for n := 0; ; n++ {
-		key := fmt.Appendf(nil, "account/%d", n)
-		if shard := tr.Charter.ShardOf(wire.Sum(key)); tr.Charter.Seats(shard)[0] == tr.Charter.Named(villain).ID {
-			return key, shard
+	tr.awaitService()
+	tr.within(trustedWithin, "honest servers to be trusted", tr.honestTrusted)
+	calls := tr.load.Stop()
+	var longest time.Duration
+	slow := 0
+	for _, o := range calls.Operations {
+		if longest = max(longest, o.Return-o.Call); o.Return-o.Call > time.Second/4 {
+			slow++
 		}
 	}
+	tr.Logf("figures: %d of %d calls took over 250 ms, and the longest %d ms", slow, len(calls.Operations), longest.Milliseconds())
+	tr.Must(tr.load.ReadBack(labtest.Context(tr)))
+	_, err := tr.load.History().Kept()
+	tr.Must(err, tr.load.History().Check(tr.Path, labtest.Patience), calls.NoneFailed())
+	tr.visitFillers(client.Get)
+}
+
+// A verdict is what ledgerwatch-verify prints with --json.
+type verdict struct {
+	Verdict, Kind, Server, Text string
+	exit                        int
+}
+
+func (tr *trial) verify(file []byte) (v verdict) {
+	tr.Helper()
+	path := filepath.Join(tr.Path, "judged.evidence")
+	tr.Must(os.WriteFile(path, file, 0o644))
+	said, exit, err := tr.Exec(tr.Context(), tr.verifier, "--charter", tr.CharterFile(), "--json", path)
+	tr.Must(err, json.Unmarshal([]byte(said), &v))
+	v.exit = exit
+	return v
+}
+
+// awaitEvidence returns the verdict on a file against the villain, which a gateway must have by a deadline.
+func (tr *trial) awaitEvidence(deadline time.Time, g lab.Gateway, kinds ...string) verdict {
+	tr.Helper()
+	var file []byte
+	tr.By(deadline, "a "+strings.Join(kinds, " or "), func() error {
+		id, err := g.FindEvidence(tr.Context(), villain, kinds...)
+		if err == nil {
+			file, err = g.EvidenceFile(tr.Context(), id)
+		}
+		return err
+	})
+	return tr.verify(file)
 }

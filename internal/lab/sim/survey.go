@@ -11,26 +11,24 @@ import (
 	"time"
 )
 
-// A Survey is the sum of many runs.
+// A Survey sums up many runs.
 type Survey struct {
-	Runs   int
-	Broken []Result // by ascending seed
-	// Counts adds up the runs' counts.
-	Counts   map[string]int
-	Recovery time.Duration // the worst
+	Seeds        int
+	Broken       []uint64
+	Counts       map[string]int
+	served, home []time.Duration // of the runs that broke nothing
 }
 
-// RunMany runs count seeds from first, so many at once, until ctx ends. It calls
-// each, one call at a time, as they finish.
-func RunMany(ctx context.Context, first uint64, count, atOnce int, opts Options, each func(Result)) *Survey {
+// RunMany plays seeds from first on, a step apart and so many at once, until ctx ends. It gives each result to each, one at a time.
+func RunMany(ctx context.Context, first, step uint64, seeds, atOnce int, opts Options, each func(Result)) *Survey {
 	s := &Survey{Counts: map[string]int{}}
 	var taken atomic.Int64
 	var mu sync.Mutex
-	var running sync.WaitGroup
-	for range max(1, atOnce) {
-		running.Go(func() {
-			for i := taken.Add(1); i <= int64(count) && ctx.Err() == nil; i = taken.Add(1) {
-				r := runWatched(first+uint64(i-1), opts)
+	var workers sync.WaitGroup
+	for range max(1, min(atOnce, seeds)) {
+		workers.Go(func() {
+			for n := taken.Add(1); n <= int64(seeds) && ctx.Err() == nil; n = taken.Add(1) {
+				r := Run(first+step*uint64(n-1), opts)
 				mu.Lock()
 				s.add(r)
 				each(r)
@@ -38,45 +36,36 @@ func RunMany(ctx context.Context, first uint64, count, atOnce int, opts Options,
 			}
 		})
 	}
-	running.Wait()
-	slices.SortFunc(s.Broken, func(a, b Result) int { return int(a.Seed - b.Seed) })
+	workers.Wait()
+	slices.Sort(s.Broken)
+	slices.Sort(s.served)
+	slices.Sort(s.home)
 	return s
 }
 
-// maxRunTime is hundreds of times what a run takes.
-const maxRunTime = 3 * time.Minute
-
-// runWatched is Run, but gives up on a member that never returns from a call. Its
-// goroutine cannot be stopped, and keeps a processor busy until the program ends.
-func runWatched(seed uint64, opts Options) Result {
-	done := make(chan Result, 1)
-	go func() { done <- Run(seed, opts) }()
-	select {
-	case r := <-done:
-		return r
-	case <-time.After(maxRunTime):
-		return Result{Seed: seed, Broken: &Breach{Promise: noSpinning, Detail: fmt.Sprint("the run has not ended after ", maxRunTime, " of real time")}}
-	}
-}
-
 func (s *Survey) add(r Result) {
-	if s.Runs++; r.Broken != nil {
-		s.Broken = append(s.Broken, r)
-		s.Counts["broken: "+r.Broken.Promise]++
-	}
-	s.Recovery = max(s.Recovery, r.Recovery)
+	s.Seeds++
 	for what, n := range r.Counts {
 		s.Counts[what] += n
 	}
+	if r.Broken != nil {
+		s.Broken = append(s.Broken, r.Seed)
+	} else {
+		s.served, s.home = append(s.served, r.Served), append(s.home, r.Home)
+	}
 }
 
-// Print writes the survey for people.
+// Print writes the survey for a person to read.
 func (s *Survey) Print(out io.Writer) error {
-	text := []byte("What happened:\n")
+	var text []byte
 	for _, what := range slices.Sorted(maps.Keys(s.Counts)) {
-		text = fmt.Appendf(text, "%10d  %s\n", s.Counts[what], what)
+		text = fmt.Appendf(text, "%10d %s\n", s.Counts[what], what)
 	}
-	text = fmt.Appendf(text, "The slowest recovery took %.0f s from the healing.\n", s.Recovery.Seconds())
-	_, err := out.Write(fmt.Appendf(text, "%d runs, of which %d broke a promise.\n", s.Runs, len(s.Broken)))
+	if n := len(s.served); n > 0 {
+		const line = "after the storm every shard %s in %.1f s at the median, %.1f s in 99 runs of 100, and %.1f s at worst\n"
+		text = fmt.Appendf(text, line, "served", s.served[n/2].Seconds(), s.served[n*99/100].Seconds(), s.served[n-1].Seconds())
+		text = fmt.Appendf(text, line, "was at home", s.home[n/2].Seconds(), s.home[n*99/100].Seconds(), s.home[n-1].Seconds())
+	}
+	_, err := out.Write(fmt.Appendf(text, "%d seeds, of which %d broke a promise %v\n", s.Seeds, len(s.Broken), s.Broken))
 	return err
 }

@@ -1,0 +1,151 @@
+package charter_test
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/wire"
+)
+
+const noon = "2027-01-31T12:00:00Z"
+
+var atNoon = time.Date(2027, 1, 31, 12, 0, 0, 0, time.UTC)
+
+func survive(s charter.Shard, epoch uint64, survivor string) change {
+	return change{Kind: charter.Recover, Shard: s, Epoch: epoch, Term: noon, Name: survivor}
+}
+
+func reseat(s charter.Shard, seats, base string) change {
+	return change{Kind: charter.Recover, Shard: s, Epoch: 1, Term: noon, Seats: strings.Fields(seats), Base: base}
+}
+
+func TestEachRecoveryIsFoundByItsEra(t *testing.T) {
+	c, _ := chartertest.New(5, 5, 0, 4)
+	c = chartertest.Amended(c, chartertest.RotateKey(c, "s1"))
+	c = chartertest.Amended(c, survive(1, 7, c.Called(1)), survive(2, 3, "s2"))
+	c = chartertest.Amended(c, setTerm("patience", "1s"))
+	c = chartertest.Amended(c, reseat(1, "s4 s2 s3", charter.FormatBase(90, wire.Hash{9})))
+	c, err := charter.Parse(c.File())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []charter.Recovery{
+		{Era: 2, Shard: 1, Epoch: 7, Time: atNoon, Survivor: 1},
+		{Era: 2, Shard: 2, Epoch: 3, Time: atNoon, Survivor: 2},
+		{Era: 4, Shard: 1, Epoch: 1, Time: atNoon, Seats: [3]charter.ID{4, 2, 3}, BaseIndex: 90, BaseHash: wire.Hash{9}},
+	} {
+		if got := c.Recovery(want.Shard, want.Era); got == nil || *got != want {
+			t.Errorf("got %+v, want %+v", got, want)
+		}
+	}
+	if c.NewestRecovery(1).Era != 4 || c.NewestRecovery(2).Era != 2 || c.At(3).NewestRecovery(1).Era != 2 {
+		t.Error("the newest recovery is another")
+	}
+	if c.NewestRecovery(0) != nil || c.Recovery(1, 3) != nil || c.Recovery(2, 4) != nil || c.Recovery(1, 5) != nil || c.Recovery(1, 0) != nil {
+		t.Error("found a recovery that nobody signed")
+	}
+}
+
+// succession returns an amendment that founds a successor of a union of four firms, signed by all of them.
+func succession(t *testing.T, c *charter.Charter, edit ...func(*charter.Amendment)) *charter.Amendment {
+	t.Helper()
+	a := chartertest.Succession(c, atNoon, slices.Repeat([]string{charter.FormatBase(90, wire.Hash{9})}, c.Shards()))
+	for _, e := range edit {
+		e(a)
+	}
+	if err := c.Sign(a, chartertest.Key("f1"), chartertest.Key("f2"), chartertest.Key("f3"), chartertest.Key("f4")); err != nil {
+		t.Fatal(err)
+	}
+	return a
+}
+
+func succeeded(t *testing.T, c *charter.Charter) *charter.Charter {
+	t.Helper()
+	next, err := c.Succeed(succession(t, c))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return next
+}
+
+func TestASuccessorKeepsItsMembersAndHasANewIdentity(t *testing.T) {
+	old, private := chartertest.New(4, 4, 1, 3)
+	old = chartertest.Amended(old, survive(0, 4, "s1"))
+	written := chartertest.Amended(succeeded(t, old), setTerm("patience", "1s"))
+	c, err := charter.Parse(written.File())
+	if err != nil || c.Hash() != written.Hash() || !bytes.Equal(c.File(), written.File()) {
+		t.Fatalf("the file does not give the charter back: %v", err)
+	}
+	if c.Union() == old.Union() || c.Founding().Version() != 2 || c.Predecessor().Hash() != old.Hash() || c.Named("c1").ID != 5 || old.Predecessor() != nil {
+		t.Errorf("union %s was founded at version %d", c.Union(), c.Founding().Version())
+	}
+	if third := succeeded(t, c); third.Of(old.Union()).Hash() != old.Hash() || third.Of(c.Union()) != c || c.Of(third.Union()) != nil {
+		t.Error("a union is not found among its successors' versions, or is among its predecessors'")
+	}
+	for s := range charter.Shard(c.Shards()) {
+		want := charter.Recovery{Era: 2, Shard: s, Time: atNoon, Seats: c.Home(s), BaseIndex: 90, BaseHash: wire.Hash{9}, Founding: true}
+		if got := c.NewestRecovery(s); *got != want {
+			t.Errorf("got %+v, want %+v", got, want)
+		}
+	}
+	if caughtUp, err := c.Founding().Amend(c.Amendments(0)[0]); err != nil || caughtUp.Hash() != c.Hash() {
+		t.Errorf("a member cannot learn the successor's amendment: %v", err)
+	}
+
+	checker := charter.NewChecker(c)
+	before, after := charter.NewSigner(old, private[5]).Sign(keys.ForRequests, wire.Hash{1}), charter.NewSigner(c, private[5]).Sign(keys.ForRequests, wire.Hash{1})
+	for version := range c.Version() + 1 {
+		then, isOld := checker.At(version), version <= old.Version()
+		if then.Signed(5, keys.ForRequests, wire.Hash{1}, before) != isOld || then.Signed(5, keys.ForRequests, wire.Hash{1}, after) == isOld {
+			t.Errorf("under version %d, a signature counts in the wrong union", version)
+		}
+	}
+	for _, union := range []*charter.Charter{old, c} {
+		if err := endorsed(union, 1, old.Councillors()...).Check(checker); !errors.Is(err, charter.ErrUncertified) {
+			t.Errorf("the predecessor's council certifies in the successor: %v", err)
+		}
+	}
+}
+
+func TestASuccessionAndItsPredecessorCannotTouchEachOther(t *testing.T) {
+	old, _ := chartertest.New(4, 4, 1, 3)
+	a := succession(t, old)
+	_, adopted := old.Adopt(a)
+	_, approved := old.Approved(a.Encode())
+	_, amended := old.Amend(certified(old, a))
+	if adopted == nil || approved == nil || amended == nil {
+		t.Errorf("a running union takes a succession: %v, %v, %v", adopted, approved, amended)
+	}
+	goesOn := chartertest.Amended(chartertest.Amended(old, setTerm("patience", "1s")), setTerm("patience", "2s"))
+	for _, amendment := range goesOn.Amendments(0) {
+		if _, err := succeeded(t, old).Amend(amendment); err == nil || errors.Is(err, charter.ErrConflict) {
+			t.Errorf("the successor, given a later amendment of its predecessor: %v", err)
+		}
+	}
+}
+
+func TestInvalidSuccessions(t *testing.T) {
+	c, _ := chartertest.New(4, 4, 1, 3)
+	for want, edit := range map[string]func(*charter.Amendment){
+		"but this is union":    func(a *charter.Amendment) { a.Succession.Predecessor = wire.Hash{1}.String() },
+		"not a time":           func(a *charter.Amendment) { a.Succession.Time = "" },
+		"each of the 3 shards": func(a *charter.Amendment) { a.Succession.Bases = a.Succession.Bases[1:] },
+		"shard 2":              func(a *charter.Amendment) { a.Succession.Bases[2] = "" },
+		"2 new councillors":    func(a *charter.Amendment) { a.Changes = a.Changes[:2] },
+		"leave out":            func(a *charter.Amendment) { a.Changes = append(a.Changes, survive(0, 1, "s1")) },
+	} {
+		_, err := c.Succeed(succession(t, c, edit))
+		refused(t, err, want)
+		altered := succession(t, c)
+		edit(altered)
+		_, err = c.Succeed(altered)
+		refused(t, err, "not on these terms")
+	}
+}

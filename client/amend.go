@@ -1,0 +1,123 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/session"
+)
+
+const (
+	catchUpFor   = 3 * time.Second        // after which CatchUp does without those that have not answered
+	publishEvery = 250 * time.Millisecond // an amendment is sent to the councillors again
+)
+
+// Charter returns the charter with every amendment that the client has heard of.
+func (c *Client) Charter() *charter.Charter { return c.loop.Checker.Charter() }
+
+// Learn takes over the certified amendments of another copy of the union's charter.
+func (c *Client) Learn(other *charter.Charter) (err error) {
+	if other.Union() != c.Charter().Union() {
+		return fmt.Errorf("%w: that is the charter of another union", ErrInvalid)
+	}
+	if !c.call(func() { err = c.session.Learn(other) }) {
+		return session.ErrClosed
+	}
+	return err
+}
+
+// CatchUp learns from the councillors whatever amendments and epochs the client lacks. It gives up on any after a few seconds.
+func (c *Client) CatchUp(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, catchUpFor)
+	defer cancel()
+	var since time.Duration
+	_ = c.await(ctx, func() { since = c.session.PollCouncil() }, func() bool { return c.session.CaughtUp(since) })
+}
+
+// Publish gives the council an amendment that the firms have signed, as [charter.Amendment.Encode] returns it. It returns nil once
+// that is certified, or if it was before, and [Client.Charter] then has it. If another has taken its number, the error wraps [charter.ErrLate].
+func (c *Client) Publish(ctx context.Context, signed []byte) error {
+	ctx, cancel := bounded(ctx)
+	defer cancel()
+	a, err := charter.ParseAmendment(signed)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	c.CatchUp(ctx)
+	if live := c.Charter(); !holds(live, a) {
+		if _, err := live.Approved(signed); err != nil {
+			return fmt.Errorf("%w: %w", ErrInvalid, err)
+		}
+	}
+	var dueAt time.Duration
+	var refusals []string
+	send := func() {
+		dueAt = c.loop.Now() + publishEvery
+		c.session.Publish(signed)
+	}
+	err = c.await(ctx, send, func() bool {
+		if refusals = c.session.Refusals(signed); refusals != nil || c.Charter().Version() >= a.Number {
+			return true
+		}
+		if c.loop.Now() >= dueAt {
+			send()
+		}
+		return false
+	})
+	switch live := c.Charter(); {
+	case holds(live, a):
+		return nil
+	case live.Version() >= a.Number:
+		return fmt.Errorf("%w: amendment %d: %w", ErrInvalid, a.Number, charter.ErrLate)
+	case refusals != nil:
+		return fmt.Errorf("%w: the council will not order the amendment: %s", ErrRefused, strings.Join(refusals, "; "))
+	}
+	return fmt.Errorf("%w: the council has not certified the amendment (%w): see `ledgerwatch status`, and publish it again", ErrUnknown, err)
+}
+
+// holds reports whether a charter has that very amendment.
+func holds(c *charter.Charter, a *charter.Amendment) bool {
+	if a.Number < 1 || a.Number > c.Version() {
+		return false
+	}
+	before := c.At(a.Number - 1)
+	return before.Leaf(a) == before.Leaf(&c.Draft().Amendments[a.Number-1])
+}
+
+// CheckReady asks the servers whether it is safe to publish the amendment that leads to next, which may be a [charter.Charter.Preview].
+// It refuses a switch to rules that some server or councillor is not known to have, as the others would then refuse it.
+// The council itself refuses an eviction that a shard cannot bear.
+func (c *Client) CheckReady(ctx context.Context, next *charter.Charter) error {
+	if next.Rules() <= c.Charter().Rules() {
+		return nil
+	}
+	var unready []string
+	check := func(name string, reachable bool, build Build) {
+		if !reachable {
+			unready = append(unready, name+" does not answer")
+		} else if build.Rules < next.Rules() {
+			unready = append(unready, fmt.Sprintf("%s knows them only up to %d", name, build.Rules))
+		}
+	}
+	status := c.Poll(ctx)
+	for _, s := range status.Servers {
+		if m := next.Member(s.ID); m != nil && (m.Standing == charter.Active || m.Standing == charter.Draining && s.Seats > 0) {
+			check(s.Name, s.Reachable, s.Build)
+		}
+	}
+	for _, m := range status.Councillors {
+		if slices.Contains(next.Councillors(), m.ID) {
+			check(m.Name, m.Reachable, m.Build)
+		}
+	}
+	if len(unready) == 0 {
+		return nil
+	}
+	const most = 8
+	return fmt.Errorf("%w: %d servers or councillors are not ready for version %d of the rules (%s): have their firms upgrade and start them, or evict or replace them in the same amendment",
+		ErrRefused, len(unready), next.Rules(), strings.Join(unready[:min(len(unready), most)], ", "))
+}

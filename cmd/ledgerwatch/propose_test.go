@@ -1,0 +1,95 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/lab"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
+)
+
+func TestFirmsAmendThroughTheUnion(t *testing.T) {
+	sh := newShell(t)
+	sh.found()
+	stop := sh.serve()
+	as := func(firm int, verb string) string {
+		return fmt.Sprintf("charter %s f%d.json --key c%[2]d.key", verb, firm)
+	}
+	for firm := 1; firm <= 4; firm++ {
+		sh.write(fmt.Sprintf("f%d.json", firm), sh.read("union.json"))
+	}
+	sh.want(0, as(2, "proposals"), "Nothing is proposed")
+	hash := decode[readiness](sh, sh.ok("charter amend f1.json set-term absence 20m --json")).Pending.Hash
+	sh.want(exitError, as(1, "propose"), "has not signed")
+	sh.want(0, as(1, "propose")+" --firm-key f1.key", "1 of the 3 signatures")
+	sh.ok("charter amend f4.json revoke-client c1")
+	sh.want(0, as(4, "propose")+" --firm-key f4.key", "1 of the 3 signatures")
+	if list := decode[[]struct{ Hash string }](sh, sh.want(0, as(2, "proposals")+" --json", hash)); len(list) != 2 {
+		t.Fatalf("a rival has displaced the proposal: %v", list)
+	}
+	sh.want(exitError, as(2, "approve")+" --amendment 00 --firm-key f2.key", "no proposal has that hash")
+	sh.want(exitError, as(4, "approve")+" --firm-key f4.key --amendment "+hash, "another amendment is pending")
+
+	stop["k1"]()
+	sh.want(0, as(2, "approve")+" --amendment "+hash, "1 of the 3 signatures") // its key is offline
+	sh.ok("charter sign f2.json --key f2.key")
+	sh.want(0, as(2, "propose"), "2 of the 3 signatures")
+	sh.want(0, as(3, "approve")+" --firm-key f3.key --amendment "+hash, "have amendment 1")
+	sh.want(0, as(1, "propose"), "have amendment 1")
+	sh.want(0, "charter check f1.json", hash[:16])
+}
+
+func TestDisasterCommandsRefuseMistakes(t *testing.T) {
+	sh := newShell(t)
+	sh.foundOffline()
+	for _, args := range []string{"", "0/1", "x/1/s1", "0/-1/s1", "0/1/s1/a/b"} {
+		sh.want(exitUsage, "charter amend union.json recover "+args, "SHARD/EPOCH/SURVIVOR")
+	}
+	for line, says := range map[string]string{
+		"charter amend union.json recover 0/1/nobody":            "not a server",
+		"charter amend union.json recover 0/1/s1 --evict nobody": "not a server",
+		"charter amend union.json recover 0/1/s1,s2,s3/":         "not a base",
+		"charter succeed union.json copy":                        "rotate-key",
+		"charter found union.json":                               "no succession",
+		"discard --data nowhere 0":                               "not a data directory",
+		"adopt --charter union.json --data nowhere":              "not a data directory",
+		"backup --keep-disk --data nowhere copy":                 "not a data directory",
+	} {
+		sh.want(exitError, line, says)
+	}
+	sh.want(0, "charter amend union.json recover 0/1/s1,s2,s3/empty", "ALL LATER WRITES ARE LOST")
+}
+
+func TestLongTheFoundingGuidesScript(t *testing.T) {
+	labtest.Long(t)
+	page, err := os.ReadFile("../../docs/operate/founding.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	dir := &lab.Directory{Path: labtest.Dir(t)}
+	program, err := dir.Program(t.Context(), "ledgerwatch")
+	if err != nil {
+		t.Fatal(err)
+	}
+	// Only the addresses differ from the page's, which may be in use here.
+	script := string(regexp.MustCompile("(?s)```sh\n(.*?)```").FindSubmatch(page)[1])
+	script = regexp.MustCompile(`(?m)--address .*$`).ReplaceAllLiteralString(script, "--address $1; shift")
+	script = strings.Replace(script, "--data gateway", "--data gateway --etcd 127.0.0.1:0 --http $LEDGERWATCH_GATEWAY", 1)
+	args := []string{"-ec", "trap 'kill $(jobs -p) 2>/dev/null || true; wait' EXIT\n" + script, "guide"}
+	for range 9 {
+		args = append(args, labtest.Address(t))
+	}
+	cmd := exec.CommandContext(labtest.Context(t), "bash", args...)
+	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(os.Interrupt) }, 10*time.Second
+	cmd.Dir = dir.Path
+	cmd.Env = append(os.Environ(), "PATH="+filepath.Dir(program)+":"+os.Getenv("PATH"), "LEDGERWATCH_GATEWAY="+labtest.Address(t))
+	if out, err := cmd.CombinedOutput(); err != nil || !strings.Contains(string(out), "acme pays brill EUR 100") {
+		t.Fatalf("%v:\n%s", err, out)
+	}
+}

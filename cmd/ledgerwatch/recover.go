@@ -1,0 +1,155 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/cli"
+	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/server"
+)
+
+// recovering returns a change for each argument of `recover`, and then for each server that it evicts.
+func recovering(c *charter.Charter, args, evicted []string) (changes []charter.Change, err error) {
+	for _, arg := range args {
+		parts := strings.Split(arg, "/")
+		malformed := cli.UsageError(fmt.Sprintf("%q is neither SHARD/EPOCH/SURVIVOR nor SHARD/EPOCH/SERVER,SERVER,SERVER/BASE: `ledgerwatch charter disks` prints these", arg))
+		if len(parts) != 3 && len(parts) != 4 {
+			return nil, malformed
+		}
+		shard, badShard := parseShard(parts[0])
+		number, badEpoch := strconv.ParseUint(parts[1], 10, 64)
+		if errors.Join(badShard, badEpoch) != nil {
+			return nil, malformed
+		}
+		ch := charter.Change{Kind: charter.Recover, Shard: shard, Epoch: number, Term: eraTime(), Name: parts[2]}
+		if len(parts) == 4 {
+			ch.Name, ch.Seats, ch.Base = "", strings.Split(parts[2], ","), parts[3]
+		}
+		changes = append(changes, ch)
+	}
+	ids, err := serversCalled(c, evicted)
+	for _, id := range ids {
+		changes = append(changes, charter.Change{Kind: charter.EvictServer, Name: c.Member(id).Name, Key: c.Member(id).Key.String()})
+	}
+	return changes, err
+}
+
+// eraTime returns the time at which a new era's clock starts. It is rounded up, so that it is after every write that the era gives up.
+func eraTime() string { return time.Now().UTC().Add(time.Second).Format(time.RFC3339) }
+
+func parseShard(text string) (charter.Shard, error) {
+	n, err := strconv.ParseUint(text, 10, 32)
+	if err != nil || n >= charter.MaxShards {
+		return 0, cli.UsageError(fmt.Sprintf("%q is not the number of a shard", text))
+	}
+	return charter.Shard(n), nil
+}
+
+func serversCalled(c *charter.Charter, names []string) (ids []charter.ID, err error) {
+	for _, name := range names {
+		m := c.ServerCalled(name)
+		if m == nil {
+			return nil, fmt.Errorf("%q is not a server of the union: see `ledgerwatch charter show`", name)
+		}
+		ids = append(ids, m.ID)
+	}
+	return ids, nil
+}
+
+func disksCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "disks FILE --key FILE", Short: "Rank what is left of each stopped shard, and say how to recover it",
+		Long: `Ask every server what it has of each shard that does not serve, check the receipts that they
+show, and list the disks, the newest receipt first. Then print the amendment, if any is needed.
+
+First start each server that you can, on its newest disk or backup, or else on an empty one.`,
+	}
+	gone := cmd.Flags().StringSlice("gone", nil, "the `SERVERS` that will never return with their disks, with commas between them")
+	return visiting(cmd, func(v *visit, ctx context.Context) error { return v.rankDisks(ctx, *gone) })
+}
+
+type rankedDisk struct {
+	Shard   charter.Shard `json:"shard"`
+	Epoch   uint64        `json:"epoch"`
+	Server  string        `json:"server"`
+	State   string        `json:"state"`
+	Era     int           `json:"era"`
+	Receipt string        `json:"receipt"` // as a base
+}
+
+func (v *visit) rankDisks(ctx context.Context, goneNames []string) error {
+	v.client.CatchUp(ctx)
+	c, status := v.client.Charter(), poll(ctx, v.client)
+	gone, err := serversCalled(c, goneNames)
+	if err = errors.Join(err, v.save()); err != nil {
+		return err
+	}
+	r := struct {
+		Disks     []rankedDisk `json:"disks"`
+		Amendment string       `json:"needed_amendment"`
+	}{[]rankedDisk{}, status.NeededAmendment(c, gone...)}
+	rows := []string{"SHARD\tEPOCH\tSERVER\tSTATE\tERA\tRECORDS AS OF THE RECEIPT"}
+	for _, h := range status.Stopped() {
+		for _, d := range h.Disks {
+			one := rankedDisk{h.Shard, h.Epoch, c.Called(d.Server), d.State, d.Receipt.Era, d.Receipt.Base()}
+			if d.Unshown {
+				one.Receipt = "not shown"
+			}
+			r.Disks = append(r.Disks, one)
+			rows = append(rows, fmt.Sprintf("%d\t%d\t%s\t%+.16q\t%d\t%s", one.Shard, one.Epoch, one.Server, one.State, one.Era, one.Receipt))
+		}
+	}
+	switch {
+	case len(status.Stopped()) == 0:
+		return cli.Report(v.cmd, r, "Every shard serves.\n")
+	case r.Amendment == "":
+		return cli.Report(v.cmd, r, cli.Table(rows)+"\nNo amendment is called for. Do as `ledgerwatch status` says, or name with --gone the servers that will never return.\n")
+	}
+	return cli.Report(v.cmd, r, cli.Table(rows)+"\n"+describeNeeded(v.path, r.Amendment))
+}
+
+func describeNeeded(path, amendment string) string {
+	return fmt.Sprintf("If no newer disk or backup can be started, the firms must sign this:\n  ledgerwatch charter amend %s %s\n", path, amendment)
+}
+
+func discardCommand() *cobra.Command {
+	cmd := cli.Reporting(&cobra.Command{
+		Use: "discard --data DIR SHARD,...", Short: "Delete a stopped server's frozen or diverged copies", Args: cobra.ExactArgs(1),
+		Long: `A frozen copy may be the last trace of writes that its shard has given up, so take a backup first.
+Then stop the server, run this, and start it. It fetches those shards afresh.
+If any of the copies is sound, nothing is deleted.`,
+	})
+	var dir string
+	cli.Required(cmd, &dir, "data", "the stopped server's data `DIR`")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		var r struct {
+			Shards []charter.Shard `json:"discarded"`
+		}
+		for text := range strings.SplitSeq(args[0], ",") {
+			s, err := parseShard(text)
+			if err != nil {
+				return err
+			}
+			r.Shards = append(r.Shards, s)
+		}
+		err := server.WithOffline(dir, func(o *server.Offline) (err error) {
+			for _, s := range r.Shards {
+				err = errors.Join(err, o.Discard(s))
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		return cli.Report(cmd, r, fmt.Sprintf("The copies of shards %s are deleted. Start the server.\n", gateway.ListShards(r.Shards)))
+	}
+	return cmd
+}

@@ -1,0 +1,138 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/backup"
+	"quayside.example/ledgerwatch/internal/cli"
+	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/server"
+)
+
+func succeedCommand() *cobra.Command {
+	cmd := cli.Reporting(&cobra.Command{
+		Use: "succeed FILE COPY...", Short: "Propose a successor union, when the council is lost", Args: cobra.MinimumNArgs(2),
+		Long: `Make the pending amendment the founding of a successor union. That amendment must already give the
+councillors new keys, with "charter amend FILE rotate-key". Each COPY is what "ledgerwatch backup" made,
+or only its backup.json. Each shard begins at the newest receipt among them.
+
+The firms then sign, and anyone runs "charter found". See docs/operate/recovering.md.`,
+	})
+	// This lets the union go on without the shards that no copy has. Off by default, as it gives up all their records. Give it once no
+	// more copies can be found. There is no gain to measure (journal/disasters-in-the-third-design.md).
+	acceptEmpty := cmd.Flags().Bool("accept-empty", false, "begin the shards that no copy has with no records")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		d, c, err := readInForce(args[0])
+		if err != nil {
+			return err
+		}
+		if d.Pending == nil || len(d.Pending.Signatures) > 0 {
+			return errors.New("a successor needs a pending amendment that nobody has signed: give each councillor a new key with `ledgerwatch charter amend FILE rotate-key`")
+		}
+		manifests, err := readManifests(args[1:])
+		if err != nil {
+			return err
+		}
+		c, bases, err := backup.Bases(c, manifests)
+		if err != nil {
+			return err
+		}
+		succession := &charter.Succession{Predecessor: c.Union().String(), Time: eraTime()}
+		from := map[*backup.Manifest][]charter.Shard{}
+		for s, base := range bases {
+			succession.Bases, from[base.From] = append(succession.Bases, base.Base()), append(from[base.From], charter.Shard(s))
+		}
+		if from[nil] != nil && !*acceptEmpty {
+			return fmt.Errorf("no copy has the records of shards %s: find more copies, or give --accept-empty to begin those with none", gateway.ListShards(from[nil]))
+		}
+		a := &charter.Amendment{Number: c.Version() + 1, Changes: d.Pending.Changes, Succession: succession}
+		if _, err := c.Preview(a); err != nil {
+			return err
+		}
+		text := "The successor cannot serve these shards without these disks:\n"
+		for _, m := range manifests {
+			if from[m] != nil {
+				text += fmt.Sprintf("  %+.64q as of %s: %s\n", m.Server, m.Time.Format(time.RFC3339), gateway.ListShards(from[m]))
+			}
+		}
+		return save(cmd, args[0], withPending(c, a), text+"\n")
+	}
+	return cmd
+}
+
+func readManifests(paths []string) (manifests []*backup.Manifest, err error) {
+	for _, path := range paths {
+		m, err := backup.ReadManifest(path)
+		if err == nil {
+			err = m.CheckCopy(path)
+		}
+		if err != nil {
+			return nil, err
+		}
+		manifests = append(manifests, m)
+	}
+	return manifests, nil
+}
+
+func foundCommand() *cobra.Command {
+	return cli.Reporting(&cobra.Command{
+		Use: "found FILE", Short: "Turn a charter with a signed succession into that of the successor union", Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			d, c, err := readInForce(args[0])
+			if err != nil {
+				return err
+			}
+			if d.Pending == nil || d.Pending.Succession == nil {
+				return errors.New("no succession is pending: propose one with `ledgerwatch charter succeed`")
+			}
+			successor, err := c.Succeed(d.Pending)
+			if err != nil {
+				return err
+			}
+			return save(cmd, args[0], successor.Draft(), fmt.Sprintf("The successor's identity is %s. Stop every process of the old union, and then adopt the disks.\n\n", successor.Union()))
+		},
+	})
+}
+
+func adoptCommand() *cobra.Command {
+	cmd := cli.Reporting(&cobra.Command{
+		Use: "adopt --charter FILE --data DIR", Short: "Move a server's disk or backup into a successor union, for good", Args: cobra.NoArgs,
+		Long: "The disk can never again serve the old union, so keep another copy of a backup. It is safe to run this again.",
+	})
+	var charterPath, dir string
+	charterFlag(cmd, &charterPath)
+	cli.Required(cmd, &dir, "data", "the stopped server's data `DIR`")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		c, err := readCharter(charterPath)
+		if err != nil {
+			return err
+		}
+		if err := backup.BeginUse(dir); err != nil {
+			return err
+		}
+		var r struct {
+			Server string          `json:"server"`
+			Frozen []charter.Shard `json:"frozen,omitempty"`
+		}
+		err = server.WithOffline(dir, func(o *server.Offline) (err error) {
+			if r.Frozen, err = o.Adopt(c); err == nil {
+				r.Server = c.Called(o.Server)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		text := fmt.Sprintf("%s is now the disk of %s in union %.16s.\n", dir, r.Server, c.Union())
+		if r.Frozen != nil {
+			text += fmt.Sprintf("Its copies of shards %s have receipts that the successor lacks, and are FROZEN.\n", gateway.ListShards(r.Frozen))
+		}
+		return cli.Report(cmd, r, text)
+	}
+	return cmd
+}

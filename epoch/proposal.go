@@ -1,0 +1,160 @@
+package epoch
+
+import (
+	"errors"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// RecoveryLapse is how far from its time a `recover` can be acted on. One from the future would take the shard's clock there.
+const RecoveryLapse = time.Hour
+
+// ErrNotNext reports a proposal that is for another epoch than the one after the present.
+var ErrNotNext = errors.New("it does not succeed the shard's present epoch")
+
+// A Proposal asks the council to certify an epoch. Each of its members has signed either the epoch itself or its consent.
+//
+//	proposal = epoch, then for each seat: (0 | 1 (0 | 1 excuse)) authenticator
+type Proposal struct {
+	Next    Epoch
+	Backers [charter.Seats]Backer // by seat of Next
+}
+
+// A Backer is one member's signature in a proposal.
+type Backer struct {
+	Closes bool // it has signed a [Successor], with this Excuse, and not a [Consent]
+	Excuse *Excuse
+	By     chain.Authenticator
+}
+
+// Statement returns what the member in a seat has signed.
+func (p *Proposal) Statement(seat int) Statement {
+	if b := &p.Backers[seat]; b.Closes {
+		return &Successor{Next: p.Next, Excuse: b.Excuse}
+	}
+	return &Consent{Shard: p.Next.Shard, Number: p.Next.Number}
+}
+
+// CheckSigned returns an error unless each process that the epoch names has signed its part, and each closer has synced.
+func (p *Proposal) CheckSigned(c *charter.Checker) error {
+	for seat := range p.Backers {
+		b := &p.Backers[seat]
+		if b.By.Seal.Process != p.Next.Seats[seat] || b.Closes && !b.By.Seal.Synced() {
+			return errors.New("a signature is by another process than that in its seat, or lacks its nonce")
+		}
+		if err := b.By.Check(c, p.Statement(seat).Append(nil)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Check returns an error unless the council may replace the present epoch by the proposed one, under the checker's charter and at the council's time.
+func (p *Proposal) Check(c *charter.Checker, present *Epoch, now time.Time) error {
+	next := &p.Next
+	if next.Shard != present.Shard || next.Number != present.Number+1 {
+		return ErrNotNext
+	}
+	err := checkSeats(c.Charter(), &next.Seats)
+	if err != nil {
+		return err
+	}
+	if next.Era == present.Era {
+		err = p.checkClosing(present)
+	} else {
+		err = p.checkRecovery(Recovery(c.Charter(), present, now), present)
+	}
+	if err != nil {
+		return err
+	}
+	return p.CheckSigned(c)
+}
+
+func checkSeats(c *charter.Charter, seats *Seats) error {
+	for i, p := range seats {
+		if !c.Is(p.Server, charter.Server) || c.Member(p.Server).Standing == charter.Evicted {
+			return errors.New("it seats someone who is no server, or is evicted")
+		}
+		for _, earlier := range seats[:i] {
+			if c.Member(earlier.Server).Firm == c.Member(p.Server).Firm {
+				return errors.New("it gives one firm two seats")
+			}
+		}
+	}
+	return nil
+}
+
+func (p *Proposal) checkClosing(present *Epoch) error {
+	closers := 0
+	for seat, b := range p.Backers {
+		if b.Closes && present.Seats.Has(p.Next.Seats[seat].Server) {
+			closers++
+		}
+	}
+	switch {
+	case closers < 2:
+		return errors.New("fewer than two members of the present epoch have signed it")
+	case !mayExtend(present.Base, p.Next.Base) || present.Number == 0 && p.Next.Base != present.Base:
+		return errors.New("its base cannot follow that of the present epoch")
+	}
+	return nil
+}
+
+func mayExtend(earlier, later reference.Point) bool {
+	return later == earlier || later.Index > earlier.Index
+}
+
+func (p *Proposal) checkRecovery(r *charter.Recovery, present *Epoch) error {
+	next := &p.Next
+	if r == nil || r.Era != next.Era {
+		return errors.New("no `recover` in force begins its era")
+	}
+	if r.Survivor != 0 {
+		if next.Leader() != r.Survivor || !p.Backers[0].Closes || !present.Seats.Has(r.Survivor) || !mayExtend(present.Base, next.Base) {
+			return errors.New("it is not led and signed by the survivor, with a base that can follow the present one")
+		}
+		return nil
+	}
+	if next.Seats.Servers() != r.Seats || next.Base != (reference.Point{Index: r.BaseIndex, Hash: r.BaseHash}) || !p.Backers[0].Closes {
+		return errors.New("it does not have the seats and the base that the `recover` names, signed by the first")
+	}
+	return nil
+}
+
+// Recovery returns the `recover` under which an epoch may be ended now, or nil. Only a shard's newest counts.
+func Recovery(c *charter.Charter, e *Epoch, now time.Time) *charter.Recovery {
+	r := c.NewestRecovery(e.Shard)
+	if r == nil || r.Epoch != e.Number || r.Era <= e.Era || now.Sub(r.Time).Abs() > RecoveryLapse {
+		return nil
+	}
+	return r
+}
+
+// Append appends the proposal's encoding.
+func (p *Proposal) Append(b []byte, t *chain.Table) []byte {
+	b = p.Next.Append(b)
+	for i := range p.Backers {
+		backer := &p.Backers[i]
+		if b = wire.AppendBool(b, backer.Closes); backer.Closes {
+			b = AppendExcuse(b, backer.Excuse)
+		}
+		b = backer.By.Append(b, t)
+	}
+	return b
+}
+
+// Read decodes the proposal.
+func (p *Proposal) Read(r *wire.Reader, t *chain.Table) {
+	p.Next.Read(r)
+	for i := range p.Backers {
+		backer := &p.Backers[i]
+		if backer.Closes = r.Bool(); backer.Closes {
+			backer.Excuse = ReadExcuse(r)
+		}
+		backer.By.Read(r, t)
+	}
+}

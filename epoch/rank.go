@@ -1,0 +1,53 @@
+package epoch
+
+import (
+	"cmp"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// OpenFinal decodes and checks a receipt, which may be one of a union that the checker's succeeds.
+// The epoch of such a receipt has no place among the successor's: see [Final.IsInherited].
+func OpenFinal(c *charter.Checker, b []byte) (*Final, error) {
+	f, r := new(Final), wire.NewReader(b)
+	if f.Read(r); r.Done() != nil {
+		return nil, r.Done()
+	}
+	for f.IsInherited(c.Charter()) {
+		c = charter.NewChecker(c.Charter().Predecessor())
+	}
+	return f, f.Check(c)
+}
+
+// IsInherited reports whether the receipt is from before a union was founded.
+func (f *Final) IsInherited(c *charter.Charter) bool { return f.Epoch.Era < c.Founding().Version() }
+
+// OpenRank checks the proof that a point is final, which is either a [Final] or a [Certified] epoch with that base.
+func OpenRank(c *charter.Checker, proof []byte) (charter.Shard, Rank, error) {
+	e, r := new(Certified), wire.NewReader(proof)
+	if e.Read(r); r.Done() == nil {
+		return e.Shard, Rank{e.Era, e.Base}, e.Check(c)
+	}
+	f, err := OpenFinal(c, proof)
+	if err != nil {
+		return 0, Rank{}, err
+	}
+	return f.Epoch.Shard, Rank{f.Epoch.Era, f.Vouches[0].Point}, nil
+}
+
+// A Rank orders the disks that survive a disaster by their receipts. The length of a ledger would
+// not do: anyone can append to one, and an honest server's may end on a branch that was abandoned.
+type Rank struct {
+	Era int
+	reference.Point
+}
+
+// Compare is positive if r is the newer. Within one era all receipts are of one ledger.
+func (r Rank) Compare(other Rank) int {
+	return cmp.Or(cmp.Compare(r.Era, other.Era), cmp.Compare(r.Index, other.Index))
+}
+
+// Base returns the point as a charter names it.
+func (r Rank) Base() string { return charter.FormatBase(r.Index, r.Hash) }

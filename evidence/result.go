@@ -1,0 +1,106 @@
+package evidence
+
+import (
+	"errors"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/trie"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A WrongResult proves that a process has vouched for results, or for a state root, that the reference does not give.
+// Any full member can build it without the accused.
+//
+// Attack: the members of some epoch collude on a false state root, and an honest server later fills from it. Replayed from a
+// true root, even one that it had signed itself before, its results are wrong. Defence: a replay starts only from a root that
+// this very process has signed in this epoch. Once it has vouched for results in an epoch, it takes no other records there.
+//
+//	wrong result = (vouch authenticator) (0 | 1 vouch authenticator) segment
+type WrongResult struct {
+	Vouch epoch.SignedVouch
+	// Start is the vouch that names the segment's checkpoint, if Vouch itself does not.
+	Start   *epoch.SignedVouch
+	Segment Segment
+}
+
+// NewWrongResult builds the proof against a vouch. nodes returns those under a checkpoint's root, or nil if it lacks them.
+//
+// If the vouch is for a checkpoint, or names a false one, the replay needs another start. That is the checkpoint of
+// earlier: a vouch with results by the same process in that epoch, the later the better. It may be nil.
+func NewWrongResult(c *charter.Checker, v, earlier *epoch.SignedVouch, l Entries, nodes func(reference.Checkpoint) trie.Source) (*WrongResult, error) {
+	p := &WrongResult{Vouch: *v}
+	s, err := NewSegment(c, p.from(), &v.Vouch, l, nodes(p.from()))
+	if err != nil && earlier != nil {
+		p.Start = earlier
+		s, err = NewSegment(c, p.from(), &v.Vouch, l, nodes(p.from()))
+	}
+	if err != nil {
+		return nil, err
+	}
+	p.Segment = *s
+	return p, nil
+}
+
+// from returns the checkpoint from which the accused has run the entry, by its own word.
+func (p *WrongResult) from() reference.Checkpoint {
+	switch {
+	case p.Start != nil:
+		return p.Start.Checkpoint
+	case p.Vouch.Point.Index == 1: // only the empty state comes before it
+		return reference.Checkpoint{}
+	}
+	return p.Vouch.Checkpoint
+}
+
+// Kind returns KindDeviation.
+func (*WrongResult) Kind() Kind { return KindDeviation }
+
+// Accused implements [Proof].
+func (p *WrongResult) Accused() charter.ID { return p.Vouch.By.Seal.Server }
+
+func (p *WrongResult) checkSigned(c *charter.Checker) error {
+	switch {
+	case !p.Vouch.HasResults() || p.Start != nil && !p.Start.HasResults():
+		return errors.New("a stand-in's vouch says nothing of results")
+	case p.Segment.From != p.from():
+		return errors.New("the replay does not start from a state root that the accused has signed")
+	case p.Start != nil:
+		return checkBeside(c, &p.Vouch, &p.Start.Vouch, &p.Start.By)
+	}
+	return p.Vouch.Check(c)
+}
+
+// Convict implements [Proof].
+func (p *WrongResult) Convict(c *charter.Checker) (*Guilt, error) {
+	if err := p.checkSigned(c); err != nil {
+		return nil, err
+	}
+	v := &p.Vouch
+	o, err := p.Segment.replay(c, &v.Vouch)
+	if err != nil {
+		return nil, err
+	}
+	if agrees(&v.Vouch, o) {
+		return nil, errors.New("the server signed just what the rules require")
+	}
+	g := guiltAt(v, describeRoots(v.Results, v.Checkpoint), describeRoots(o.Root, o.Checkpoint))
+	if requests := p.Segment.Last.Requests; len(requests) > 0 {
+		g.After = describeFew(len(requests), func(i int) string { return DescribeRequest(c.Charter(), &requests[i]) })
+		g.Required += ". The results are: " + describeFew(len(requests), func(i int) string { return describeResult(&requests[i], &o.Results[i]) })
+	}
+	return g, nil
+}
+
+// Append appends the proof's encoding.
+func (p *WrongResult) Append(b []byte) []byte {
+	return p.Segment.append(appendOptional(p.Vouch.Append(b), p.Start, (*epoch.SignedVouch).Append))
+}
+
+// Read decodes the proof.
+func (p *WrongResult) Read(r *wire.Reader) {
+	p.Vouch.Read(r)
+	p.Start = readOptional(r, (*epoch.SignedVouch).Read)
+	p.Segment.read(r)
+}

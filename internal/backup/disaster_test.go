@@ -1,0 +1,362 @@
+package backup_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/backup"
+	"quayside.example/ledgerwatch/internal/council"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/internal/member"
+	"quayside.example/ledgerwatch/internal/server"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// A scene is a union with one shard. Its home is a, b and c.
+type scene struct {
+	*labtest.Local
+	t       *testing.T
+	caller  *client.Client
+	a, b, c string
+}
+
+func newScene(t *testing.T, servers int) *scene {
+	t.Parallel()
+	u := labtest.InProcess(t, 4, servers, 2, 1)
+	name := func(seat int) string { return u.Charter.Member(u.Charter.Home(0)[seat]).Name }
+	return &scene{u, t, u.Client("c2"), name(0), name(1), name(2)}
+}
+
+func (s *scene) must(err error) {
+	s.t.Helper()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func (s *scene) do(op client.Op) (result *client.Result) {
+	s.t.Helper()
+	s.Await(func(client.Status) (err error) {
+		result, err = s.caller.Do(labtest.Context(s.t), op)
+		return err
+	})
+	return result
+}
+
+// put writes a key just after a new checkpoint, so that only a fill and a replay together bring it to an empty disk.
+func (s *scene) put(key string) (revision uint64) {
+	s.t.Helper()
+	for bulk := make([]byte, reference.MaxValue); ; {
+		if v := s.do(client.Op{Kind: client.Put, Key: []byte("bulk"), Value: bulk}).Signed().Vouches.Agreed(); v.Point.Index-v.Checkpoint.Index < 2 && v.Checkpoint.Index > 0 {
+			break
+		}
+	}
+	return s.do(client.Op{Kind: client.Put, Key: []byte(key), Value: []byte(key)}).Index
+}
+
+func (s *scene) expect(key string, isThere bool) {
+	s.t.Helper()
+	if r := s.do(client.Op{Kind: client.Get, Key: []byte(key)}); r.Found != isThere || isThere && string(r.Value) != key {
+		s.t.Fatalf("%s: found is %t, with the value %q", key, r.Found, r.Value)
+	}
+}
+
+// backUp returns a copy that has a receipt for all that is written. A member learns of that some time after the caller.
+func (s *scene) backUp(name string) (dir string) {
+	s.t.Helper()
+	written := s.do(client.Op{Kind: client.Put, Key: []byte("last")}).Signed().Vouches[0].Point.Index
+	s.Await(func(client.Status) error {
+		dir = filepath.Join(s.t.TempDir(), name)
+		m, err := backup.Take(s.t.Context(), s.DataDir(name), dir, 1<<30)
+		s.must(err)
+		_, bases, err := backup.Bases(s.Charter, []*backup.Manifest{m})
+		s.must(err)
+		if bases[0].Index < written {
+			return errors.New("no newer receipt comes")
+		}
+		return nil
+	})
+	return dir
+}
+
+func (s *scene) wipe(names ...string) {
+	s.Stop(names...)
+	for _, name := range names {
+		s.must(os.RemoveAll(s.DataDir(name)))
+	}
+}
+
+func (s *scene) councillors() (names []string) {
+	for _, id := range s.Charter.Councillors() {
+		names = append(names, s.Charter.Member(id).Name)
+	}
+	return names
+}
+
+// lose wipes servers while the council is stopped, so that they cannot hand over their seats.
+func (s *scene) lose(names ...string) {
+	s.Stop(s.councillors()...)
+	s.wipe(names...)
+	s.Start(s.councillors()...)
+}
+
+// advice returns the needed amendment, once it has some text.
+func (s *scene) advice(with string, gone ...string) (advice string) {
+	s.t.Helper()
+	var ids []charter.ID
+	for _, name := range gone {
+		ids = append(ids, s.Charter.Named(name).ID)
+	}
+	s.Await(func(status client.Status) error {
+		if advice = status.NeededAmendment(s.Charter, ids...); !strings.Contains(advice, with) {
+			return fmt.Errorf("the advice is %q, for %+v", advice, status.Shards[0])
+		}
+		return nil
+	})
+	return advice
+}
+
+func (s *scene) follow(advice string) {
+	s.t.Helper()
+	words := strings.Fields(advice)
+	parts := strings.Split(words[1], "/")
+	number, err := strconv.ParseUint(parts[1], 10, 64)
+	s.must(err)
+	changes := []charter.Change{{Kind: charter.Recover, Epoch: number, Term: time.Now().Format(time.RFC3339), Name: parts[2]}}
+	if len(parts) == 4 {
+		changes[0].Name, changes[0].Seats, changes[0].Base = "", strings.Split(parts[2], ","), parts[3]
+	}
+	if len(words) == 4 {
+		for name := range strings.SplitSeq(words[3], ",") {
+			changes = append(changes, charter.Change{Kind: charter.EvictServer, Name: name})
+		}
+	}
+	s.Amend(changes...)
+}
+
+func (s *scene) discard(name string) error {
+	s.Stop(name)
+	defer s.Start(name)
+	return server.WithOffline(s.DataDir(name), func(o *server.Offline) error { return o.Discard(0) })
+}
+
+func TestASurvivorKeepsEveryWrite(t *testing.T) {
+	s := newScene(t, 4)
+	s.put("early")
+	old := s.backUp(s.a)
+	s.put("late")
+	s.lose(s.a, s.b)
+	s.must(os.Rename(old, s.DataDir(s.a)))
+	s.Start(s.a, s.b)
+	s.follow(s.advice("/" + s.c))
+	s.AwaitHome()
+	s.expect("early", true)
+	s.expect("late", true)
+}
+
+func TestMembersThatAreAwayCallForNoAmendmentUntilTheyAreGone(t *testing.T) {
+	s := newScene(t, 8)
+	s.put("kept")
+	s.lose(s.a, s.b)
+	s.Await(func(status client.Status) error {
+		if advice := status.NeededAmendment(s.Charter); advice != "" {
+			t.Fatalf("the advice is %q", advice)
+		}
+		if h := status.Shards[0]; h.Cause != client.MembersAway {
+			return fmt.Errorf("the cause is %q", h.Cause)
+		}
+		return nil
+	})
+	s.follow(s.advice("/"+s.c, s.a, s.b))
+	s.expect("kept", true)
+}
+
+func TestWithNoSurvivorTheNewestBackupIsTheBase(t *testing.T) {
+	s := newScene(t, 4)
+	older := s.backUp(s.a)
+	s.put("kept")
+	newer := s.backUp(s.b)
+	lost := s.put("lost")
+	s.lose(s.a, s.b, s.c)
+	s.must(errors.Join(os.Rename(older, s.DataDir(s.a)), os.Rename(newer, s.DataDir(s.b))))
+	s.Start(s.a, s.b, s.c)
+	s.follow(s.advice(":"))
+	s.AwaitHome()
+	s.expect("kept", true)
+	s.expect("lost", false)
+	if next := s.put("next"); next <= lost {
+		t.Fatalf("revision %d follows %d", next, lost)
+	}
+}
+
+func TestAShardWhoseServersAreAllGoneBeginsEmptyOnOthers(t *testing.T) {
+	s := newScene(t, 8)
+	s.put("lost")
+	s.lose(s.a, s.b, s.c)
+	s.follow(s.advice("/empty --evict ", s.a, s.b, s.c))
+	s.expect("lost", false)
+}
+
+func (s *scene) seatStandIn() (standIn charter.ID) {
+	s.wipe(s.c)
+	s.Await(func(status client.Status) error {
+		if h := status.Shards[0]; h.Serving && len(h.StandIns) == 1 {
+			standIn = h.StandIns[0]
+			return nil
+		}
+		return errors.New("nobody stands in")
+	})
+	return standIn
+}
+
+func TestAStandInAndABackupTogetherKeepEveryWrite(t *testing.T) {
+	s := newScene(t, 4)
+	s.put("early")
+	standIn := s.seatStandIn()
+	old := s.backUp(s.a)
+	s.put("late")
+	s.lose(s.a, s.b)
+	s.must(os.Rename(old, s.DataDir(s.a)))
+	s.Start(s.a, s.b, s.c)
+	advice := s.advice("recover")
+	if !strings.HasSuffix(advice, "/"+s.Charter.Member(standIn).Name) {
+		t.Fatalf("the first advice is %q", advice)
+	}
+	s.follow(advice)
+	s.expect("early", true)
+	s.expect("late", true)
+}
+
+// The stand-in has writes that nobody has the records for. So it cannot close, and its copy must outlast the new era.
+func TestAStandInThatCannotFillIsFrozenUntilItIsDiscarded(t *testing.T) {
+	s := newScene(t, 4)
+	s.put("kept")
+	old := s.backUp(s.a)
+	s.put("lost")
+	s.backUp(s.a)
+	standIn := s.seatStandIn()
+	s.put("frozen")
+	s.lose(s.a, s.b)
+	s.must(os.Rename(old, s.DataDir(s.a)))
+	s.Start(s.a, s.b, s.c)
+	s.follow(s.advice("/" + s.a + ","))
+	s.AwaitHome()
+	s.expect("kept", true)
+	s.expect("lost", false)
+	isFrozen := func(want bool) func(client.Status) error {
+		return func(status client.Status) error {
+			silent := slices.ContainsFunc(status.Servers, func(s client.ServerStatus) bool { return !s.Reachable || s.Starting })
+			if frozen := status.Shards[0].Frozen; silent || slices.Contains(frozen, standIn) != want {
+				return fmt.Errorf("the frozen copies are %v", frozen)
+			}
+			return nil
+		}
+	}
+	s.Await(isFrozen(true))
+	name := s.Charter.Member(standIn).Name
+	s.Await(func(client.Status) error { // a backup comes first, and shows when the freezing has reached the disk
+		dir := filepath.Join(t.TempDir(), name)
+		_, err := backup.Take(t.Context(), s.DataDir(name), dir, 1<<30)
+		return errors.Join(err, server.WithOffline(dir, func(o *server.Offline) error { return o.Discard(0) }))
+	})
+	s.must(s.discard(name))
+	s.Await(isFrozen(false))
+	if err := s.discard(s.b); !errors.Is(err, member.ErrSound) {
+		t.Fatalf("discarding a sound copy gives %v", err)
+	}
+}
+
+func TestASuccessorServesFromOneBackup(t *testing.T) {
+	s := newScene(t, 8)
+	s.Amend(charter.Change{Kind: charter.SetTerm, Name: "absence", Term: "20m"})
+	older := s.backUp(s.a)
+	s.put("kept")
+	newer := s.backUp(s.c)
+	lost := s.put("lost")
+	s.wipe(s.councillors()...)
+	s.wipe("s1", "s2", "s3", "s4", "s5", "s6", "s7", "s8")
+
+	var manifests []*backup.Manifest
+	for _, dir := range []string{older, newer} {
+		m, err := backup.ReadManifest(dir)
+		s.must(err)
+		manifests = append(manifests, m)
+	}
+	c, bases, err := backup.Bases(s.Charter.At(0), manifests)
+	s.must(err)
+	a := &charter.Amendment{Number: c.Version() + 1, Succession: &charter.Succession{
+		Predecessor: c.Union().String(), Time: time.Now().Format(time.RFC3339), Bases: []string{bases[0].Base()},
+	}}
+	for _, name := range s.councillors() {
+		key, err := council.Init(s.DataDir(name))
+		s.must(err)
+		a.Changes = append(a.Changes, charter.Change{Kind: charter.RotateKey, Name: name, Key: key.String()})
+	}
+	a.Changes = append(a.Changes, charter.Change{Kind: charter.DrainServer, Name: s.c}) // so the base is on no member's disk
+	for _, firm := range []string{"f1", "f2", "f3", "f4"} {
+		s.must(c.Sign(a, chartertest.Key(firm)))
+	}
+	successor, err := c.Succeed(a)
+	s.must(err)
+	for name, dir := range map[string]string{s.a: older, s.c: newer} {
+		s.must(errors.Join(backup.BeginUse(dir), os.Rename(dir, s.DataDir(name))))
+		s.must(server.WithOffline(s.DataDir(name), func(o *server.Offline) error {
+			frozen, err := o.Adopt(successor)
+			if frozen != nil {
+				t.Errorf("the copy of %s is frozen", name)
+			}
+			return err
+		}))
+	}
+	s.Found(successor)
+	s.caller = s.Client("c2")
+	s.expect("kept", true)
+	s.expect("lost", false)
+	if next := s.put("kept"); next <= lost {
+		t.Fatalf("revision %d follows %d", next, lost)
+	}
+	history, err := s.caller.History(labtest.Context(t), []byte("kept"), client.HistoryOptions{})
+	if s.must(err); len(history.Versions) != 2 {
+		t.Fatalf("the key has %d versions", len(history.Versions))
+	}
+	s.Amend(charter.Change{Kind: charter.SetTerm, Name: "absence", Term: "30m"})
+	s.Stop(s.a)
+	s.Start(s.a)
+	s.AwaitHome()
+}
+
+func TestADamagedCopyIsRefused(t *testing.T) {
+	s := newScene(t, 4)
+	s.put("kept")
+	sound := filepath.Join(t.TempDir(), "copy")
+	m, err := backup.Take(t.Context(), s.DataDir(s.a), sound, 1<<30)
+	s.must(err)
+	largest := slices.MaxFunc(m.Files, func(a, b backup.File) int { return int(a.Size - b.Size) })
+	for name, damage := range map[string]func(path string) error{
+		"missing":   os.Remove,
+		"truncated": func(path string) error { return os.Truncate(path, largest.Size-1) },
+		"changed":   func(path string) error { return os.WriteFile(path, make([]byte, largest.Size), 0o600) },
+	} {
+		dir := t.TempDir()
+		s.must(errors.Join(os.CopyFS(dir, os.DirFS(sound)), m.CheckCopy(dir), damage(filepath.Join(dir, largest.Name))))
+		if m.CheckCopy(dir) == nil || backup.BeginUse(dir) == nil {
+			t.Errorf("a copy with a %s file is taken", name)
+		}
+	}
+	s.Stop(s.a)
+	described := filepath.Join(t.TempDir(), "described")
+	_, err = backup.Describe(s.DataDir(s.a), described)
+	if s.must(err); backup.BeginUse(described) == nil {
+		t.Error("a description is taken for a disk")
+	}
+}

@@ -1,0 +1,50 @@
+package councillor
+
+import (
+	"slices"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A deposit is the newest seal that one incarnation of a server has left here, so that a later one
+// can tell whether its disk is old. Deposits are no part of the log, and councillors need not agree on them.
+type deposit struct {
+	order uint64 // among the server's, by when each was last renewed
+	head  chain.Head
+}
+
+func depositKey(head chain.Head) []byte { return head.Seal.Process.Append([]byte{depositRow}) }
+
+// deposit keeps a genuine seal. The next tick syncs it.
+func (n *Node) deposit(head chain.Head) {
+	held, next := n.deposits[head.Seal.Server], deposit{head: head}
+	if len(held) > 0 {
+		next.order = held[len(held)-1].order + 1
+	}
+	switch i := slices.IndexFunc(held, func(d deposit) bool { return d.head.Seal.Process == head.Seal.Process }); {
+	case i >= 0 && held[i].head.Seal.Number >= head.Seal.Number:
+		return
+	case i >= 0:
+		held = slices.Delete(held, i, i+1)
+	case len(held) == frame.MaxSeals:
+		n.disk.Delete(depositKey(held[0].head))
+		held = slices.Delete(held, 0, 1)
+	}
+	n.deposits[head.Seal.Server] = append(held, next)
+	n.disk.Set(depositKey(head), head.Append(wire.AppendUint(nil, next.order)))
+}
+
+func (n *Node) onSealsAsk(from transport.Peer, f *frame.SealsAsk) {
+	if !n.canAfford(from) {
+		return
+	}
+	reply := &frame.Seals{Incarnation: f.Incarnation}
+	for _, d := range n.deposits[from.Member] {
+		reply.Heads = append(reply.Heads, d.head)
+	}
+	n.charge(from, 256*len(reply.Heads))
+	n.answer(from, reply)
+}

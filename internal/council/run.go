@@ -1,0 +1,154 @@
+// Package council runs one firm's councillor. The council orders two things: the charter's amendments,
+// and each shard's next epoch. It is not on the path of any call.
+//
+// Package councillor has the rules, and package comet the agreement on their input. This one gives
+// them a data folder, a clock and the network.
+package council
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/council/comet"
+	"quayside.example/ledgerwatch/internal/council/councillor"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+)
+
+// Config says how to run a councillor.
+type Config struct {
+	// Charter must name the councillor's key. It need not have the newest amendments.
+	Charter *charter.Charter
+	// Dir is the data folder that [Init] made.
+	Dir string
+	// Listen and Routes are optional, and as in package transport.
+	Listen, Routes string
+	// Logger is optional.
+	Logger *slog.Logger
+}
+
+// A process is a running councillor, and its node's host.
+type process struct {
+	began   time.Time
+	logger  *slog.Logger
+	checker *charter.Checker
+	net     *transport.Transport
+	log     *comet.Log
+
+	mu   sync.Mutex // held in each call of the node
+	node *councillor.Node
+}
+
+// Run serves until ctx ends, and then returns nil, or until the councillor must stop.
+func Run(ctx context.Context, cfg Config) (err error) {
+	if cfg.Charter == nil {
+		return errors.New("a councillor needs a charter")
+	}
+	p := &process{began: time.Now(), logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), checker: charter.NewChecker(cfg.Charter)}
+	key, table, err := openFolder(cfg.Dir, p.logger)
+	if err != nil {
+		return err
+	}
+	defer func() { err = cmp.Or(err, table.Close()) }()
+	p.log = comet.New(comet.Config{
+		Dir: filepath.Join(cfg.Dir, logFolder), Key: key, Union: cfg.Charter.Union(), Logger: p.logger,
+		Send: p.sendMessage, Propose: p.propose, Decide: p.decide,
+	})
+	p.node, err = councillor.NewNode(councillor.Setup{Host: p, Checker: p.checker, Key: key, Disk: table, Log: p.log, Logger: p.logger})
+	if err != nil {
+		return err
+	}
+	p.locked(func() {
+		p.net, err = transport.Open(transport.Config{
+			Charter: p.checker.Charter(), Amended: p.checker.Charter, Key: key, Listen: cfg.Listen, Routes: cfg.Routes,
+			PutOut: p.isPutOut, Receive: p.receive, Closed: p.closed, Logger: p.logger,
+		})
+	})
+	if err != nil {
+		return err
+	}
+	defer p.net.Close()
+	p.logger.Info("the councillor is listening", "name", p.checker.Charter().Owner(key).Name, "address", p.net.Addr())
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ended := make(chan error, 1)
+	go func() {
+		ended <- p.log.Run(ctx)
+		cancel()
+	}()
+	err = p.tick(ctx)
+	cancel()
+	return errors.Join(err, <-ended)
+}
+
+// tick returns a node's failure one tick late, so that its last words can leave.
+func (p *process) tick(ctx context.Context) (err error) {
+	ticks := time.NewTicker(councillor.TickEvery)
+	defer ticks.Stop()
+	for err == nil && ctx.Err() == nil {
+		p.locked(func() {
+			p.node.Tick()
+			err = p.node.Err()
+		})
+		select {
+		case <-ticks.C:
+		case <-ctx.Done():
+		}
+	}
+	return err
+}
+
+func (p *process) locked(f func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	f()
+}
+
+func (p *process) receive(from transport.Peer, _ transport.Lane, b []byte) {
+	f, err := frame.Decode(p.checker, from.Member, b)
+	if err != nil {
+		p.logger.Debug("a frame is dropped", "from", from.Member, "error", err)
+	} else if c, ok := f.(*frame.Consensus); ok {
+		p.log.Receive(from.Member, c.Message)
+	} else {
+		p.locked(func() { p.node.Handle(from, f) })
+	}
+}
+
+func (p *process) closed(peer transport.Peer) {
+	if p.checker.Charter().Is(peer.Member, charter.Councillor) {
+		p.log.Lost(peer.Member)
+		p.locked(func() { p.node.Closed(peer) })
+	}
+}
+
+func (p *process) isPutOut(id charter.ID) bool {
+	m := p.checker.Charter().Member(id)
+	return m != nil && councillor.IsOut(m)
+}
+
+func (p *process) propose(term uint64) (value []byte) {
+	p.locked(func() { value = p.node.Propose(term) })
+	return value
+}
+
+func (p *process) decide(v councillor.Value) { p.locked(func() { p.node.Decide(v) }) }
+
+func (p *process) sendMessage(to charter.ID, message []byte) {
+	p.Send(transport.Peer{Member: to}, &frame.Consensus{Message: message})
+}
+
+func (p *process) Send(to transport.Peer, f frame.Frame) {
+	b, tally := frame.Encode(f)
+	p.net.Send(to, frame.Lane(f), b, tally)
+}
+
+func (p *process) Now() time.Duration { return time.Since(p.began) }
+func (p *process) Wall() time.Time    { return time.Now() }

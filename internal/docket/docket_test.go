@@ -1,0 +1,191 @@
+package docket_test
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/evidence/evidencetest"
+	"quayside.example/ledgerwatch/internal/docket"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/loop"
+	"quayside.example/ledgerwatch/internal/transport"
+)
+
+const (
+	tick                        = 50 * time.Millisecond
+	accused, accuser charter.ID = 1, 2
+)
+
+// A world has a docket for each server. A frame takes a tick, and each server answers with an acknowledgement and, to a challenge, a loss.
+type world struct {
+	checker *charter.Checker
+	random  *rand.ChaCha8
+	now     time.Duration
+	dockets map[charter.ID]*docket.Docket
+	pending []func()
+	isCut   func(a, b charter.ID) bool
+	demands int // that were sent
+}
+
+type host struct {
+	*world
+	self charter.ID
+}
+
+func (w *world) Now() time.Duration { return w.now }
+func (w *world) Wall() time.Time    { return time.Unix(1_800_000_000, 0).Add(w.now) }
+func (w *world) Random(b []byte)    { _, _ = w.random.Read(b) }
+
+func (w *world) Go(_ loop.Payer, job func() func()) { w.pending = append(w.pending, job()) }
+
+func (w *world) signer(id charter.ID) charter.Signer {
+	return charter.NewSigner(w.checker.Charter(), chartertest.KeyOf(w.checker.Charter(), id))
+}
+
+func (h host) Send(to transport.Peer, f frame.Frame) {
+	b, _ := frame.Encode(f)
+	f, err := frame.Decode(h.checker, h.self, b)
+	if err != nil || h.isCut(h.self, to.Member) || h.isCut(to.Member, h.self) {
+		return
+	}
+	h.pending = append(h.pending, func() {
+		from := transport.Peer{Member: h.self}
+		d, isDemand := f.(*frame.Demand)
+		if !isDemand || d.Demand.Accused() != to.Member {
+			h.dockets[to.Member].Handle(from, f)
+			return
+		}
+		h.demands++
+		answer := func(item evidence.Item) {
+			host{h.world, to.Member}.Send(from, &frame.Defence{ID: d.Demand.ID(), File: evidence.File(h.checker.Charter(), item)})
+		}
+		answer(evidence.NewAcknowledgement(h.signer(to.Member), d.Demand, nil))
+		if ch, ok := d.Demand.(*evidence.Challenge); ok {
+			answer(&evidence.Answer{Loss: evidence.NewLoss(h.signer(to.Member), [16]byte{9}, &ch.Vouch)})
+		}
+	})
+}
+
+func newWorld(t *testing.T) *world {
+	t.Parallel()
+	c, _ := chartertest.New(4, 8, 1, 1)
+	w := &world{checker: charter.NewChecker(c), random: rand.NewChaCha8([32]byte{}), dockets: map[charter.ID]*docket.Docket{}}
+	w.isCut = func(_, _ charter.ID) bool { return false }
+	for _, id := range c.Servers() {
+		w.start(id)
+	}
+	return w
+}
+
+func (w *world) start(id charter.ID) {
+	w.dockets[id], _ = docket.Open(docket.Config{Host: host{w, id}, Checker: w.checker, Signer: w.signer(id), Shelf: docket.Memory{}, Logger: slog.New(slog.DiscardHandler)})
+}
+
+func (w *world) run(d time.Duration) {
+	for end := w.now + d; w.now < end; w.now += tick {
+		due := w.pending
+		w.pending = nil
+		for _, f := range due {
+			f()
+		}
+		for _, id := range w.checker.Charter().Servers() {
+			w.dockets[id].Tick()
+		}
+	}
+}
+
+func (w *world) want(t *testing.T, state docket.State) {
+	t.Helper()
+	for id, d := range w.dockets {
+		if got := d.State(accused); id != accused && got != state {
+			t.Fatalf("at %v, server %d holds the accused %s, not %s", w.now, id, got, state)
+		}
+	}
+}
+
+func vouch(incarnation byte, number uint64) *epoch.SignedVouch {
+	c, _ := chartertest.New(4, 8, 1, 1)
+	return evidencetest.NewProcess(c, accused, incarnation).Sign(epoch.Vouch{Epoch: number, NeedsNonce: true})
+}
+
+func TestASilentServerIsSuspectedByAllAndClearsItself(t *testing.T) {
+	w := newWorld(t)
+	w.isCut = func(a, _ charter.ID) bool { return a == accused && w.now < 20*time.Second }
+	w.dockets[accuser].Summon(accused, 0)
+	w.run(4 * time.Second)
+	w.want(t, docket.Trusted)
+	w.run(16 * time.Second)
+	w.want(t, docket.Suspected)
+	w.run(3 * time.Second)
+	w.want(t, docket.Trusted)
+	file, answer := w.dockets[accuser].Files(w.dockets[accuser].Exhibits()[0].ID)
+	if v, err := evidence.Judge(w.checker.Charter(), file); err != nil || !v.Open {
+		t.Errorf("the challenge: %v, %v", v, err)
+	}
+	if v, err := evidence.Judge(w.checker.Charter(), file, answer); err != nil || v.Open {
+		t.Errorf("with its answer: %v, %v", v, err)
+	}
+}
+
+func TestNobodyElseCanAnswerForASilentServer(t *testing.T) {
+	w := newWorld(t)
+	w.isCut = func(a, _ charter.ID) bool { return a == accused }
+	summons := evidence.NewSummons(w.signer(accuser), accused, 0, [16]byte{1})
+	earlier := evidence.NewSummons(w.signer(accuser), accused, 0, [16]byte{2})
+	w.dockets[accuser].Deliver(summons, func([]byte) { t.Error("it is settled") })
+	for _, a := range []evidence.Item{evidence.NewAcknowledgement(w.signer(3), summons, nil), evidence.NewAcknowledgement(w.signer(accused), earlier, nil)} {
+		host{w, 3}.Send(transport.Peer{Member: accuser}, &frame.Defence{ID: summons.ID(), File: evidence.File(w.checker.Charter(), a)})
+	}
+	w.run(20 * time.Second)
+	w.want(t, docket.Suspected)
+}
+
+func TestNoFloodCutLinkOrPauseFramesAServer(t *testing.T) {
+	w := newWorld(t)
+	w.isCut = func(a, b charter.ID) bool { return a == accused && b == accuser }
+	for i := range 200 {
+		summons := evidence.NewSummons(w.signer(3), accused, 0, [16]byte{byte(i)})
+		summons.AddTried(w.signer(3), summons.ID())
+		for _, id := range []charter.ID{accuser, 4} {
+			host{w, 3}.Send(transport.Peer{Member: id}, &frame.Demand{File: evidence.File(w.checker.Charter(), summons)})
+		}
+		if w.run(2 * tick); i == 100 {
+			w.now += time.Minute
+		}
+		w.want(t, docket.Trusted)
+	}
+}
+
+func TestAnsweredChallengesDieDownAndLossesAreBounded(t *testing.T) {
+	w := newWorld(t)
+	for incarnation := range byte(6) {
+		w.dockets[accuser].Challenge(vouch(incarnation, 1))
+		w.run(3 * time.Second)
+	}
+	w.demands = 0
+	w.run(10 * time.Second)
+	for id, d := range w.dockets {
+		if held := d.Exhibits(); len(held) != 4 || held[0].Kind != evidence.KindLoss || w.demands > 0 {
+			t.Errorf("server %d holds %v, and %d more demands were made", id, held, w.demands)
+		}
+	}
+}
+
+func TestAProofReachesAllAndComesBackFromOneHolder(t *testing.T) {
+	w := newWorld(t)
+	a, b := vouch(1, 1), vouch(1, 2)
+	w.dockets[accuser].Submit(evidence.NewSealFork(a.By.Head(a.Vouch.Append(nil)), b.By.Head(b.Vouch.Append(nil))), nil)
+	w.run(time.Second / 2)
+	w.want(t, docket.Exposed)
+	for _, id := range w.checker.Charter().Servers()[:7] {
+		w.start(id)
+	}
+	w.run(10 * time.Second)
+	w.want(t, docket.Exposed)
+}

@@ -1,0 +1,189 @@
+// Package fetch is the one way in which a server gets a part of another's copy of a shard: receipts, entries, records and old versions.
+//
+// No supplier is trusted. Entries come newest first, from a point that the asker already knows, so each is checked by the hash
+// that the one before has named. Records and versions are checked likewise by the store.
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// MaxBytes bounds the entries that all unfinished fetches have had from one server, since those are held in memory.
+const MaxBytes = 128 << 20
+
+// A Host is a [Fetcher]'s surroundings.
+type Host interface {
+	Now() time.Duration
+	Send(to transport.Peer, f frame.Frame)
+}
+
+// A Source is the server to ask, and how.
+type Source struct {
+	Server charter.ID
+	Urgent bool
+	Wait   time.Duration // for each answer
+}
+
+// A Fetcher makes one fetch at a time for one shard. Each ends with one call of its function, unless it is cancelled.
+type Fetcher struct {
+	host  Host
+	pool  *Pool
+	shard charter.Shard
+
+	source   Source
+	id       uint64
+	deadline time.Duration
+	then     func(*frame.Supply) // nil while idle
+	held     int                 // the bytes that the fetch has had so far
+}
+
+// New returns an idle Fetcher.
+func New(host Host, pool *Pool, shard charter.Shard) *Fetcher {
+	return &Fetcher{host: host, pool: pool, shard: shard}
+}
+
+// IsBusy reports whether a fetch is under way.
+func (f *Fetcher) IsBusy() bool { return f.then != nil }
+
+// Cancel forgets the fetch that is under way, if there is one.
+func (f *Fetcher) Cancel() {
+	if f.IsBusy() && !f.source.Urgent {
+		f.pool.open--
+	}
+	f.pool.held[f.source.Server] -= f.held
+	f.then, f.held = nil, 0
+}
+
+// Tick gives up on an answer that is overdue.
+func (f *Fetcher) Tick() {
+	if f.IsBusy() && f.host.Now() > f.deadline {
+		f.finish(new(frame.Supply))
+	}
+}
+
+// Take handles an answer, if it is the one that is awaited.
+func (f *Fetcher) Take(from charter.ID, s *frame.Supply) {
+	if f.IsBusy() && from == f.source.Server && s.ID == f.id {
+		f.finish(s)
+	}
+}
+
+func (f *Fetcher) finish(s *frame.Supply) {
+	then := f.then
+	if !f.source.Urgent {
+		f.pool.charge(f.host.Now(), frame.Size(s))
+	}
+	f.Cancel()
+	then(s)
+}
+
+func (f *Fetcher) ask(from Source, want frame.Want, then func(*frame.Supply)) {
+	f.Cancel()
+	f.pool.lastID++
+	f.source, f.id, f.deadline, f.then = from, f.pool.lastID, f.host.Now()+from.Wait, then
+	if !from.Urgent {
+		f.pool.open++
+	}
+	want.Shard, want.ID, want.Urgent = f.shard, f.id, from.Urgent
+	f.host.Send(transport.Peer{Member: from.Server}, &want)
+}
+
+// Newest fetches the source's newest receipt. done gets one that is checked, or nil.
+func (f *Fetcher) Newest(from Source, c *charter.Checker, done func(*epoch.Final)) {
+	f.ask(from, frame.Want{Need: frame.NeedNewest}, func(s *frame.Supply) { done(f.openFinal(c, s, 0)) })
+}
+
+// Next is like Newest, for the first receipt that the source keeps above an index. The entries up to there fit in one fetch.
+func (f *Fetcher) Next(from Source, c *charter.Checker, after uint64, done func(*epoch.Final)) {
+	f.ask(from, frame.Want{Need: frame.NeedNext, After: after}, func(s *frame.Supply) { done(f.openFinal(c, s, after)) })
+}
+
+func (f *Fetcher) openFinal(c *charter.Checker, s *frame.Supply, after uint64) *epoch.Final {
+	final, err := epoch.OpenFinal(c, s.Bytes)
+	if err != nil || final.Epoch.Shard != f.shard || final.Vouches[0].Point.Index <= after {
+		return nil
+	}
+	if final.IsInherited(c.Charter()) && final.Vouches[0].Point.Index > epoch.First(c.Charter(), f.shard).Base.Index {
+		return nil // the successor has given that entry up
+	}
+	return final
+}
+
+// A Stretch names the entries that lead to a point, back to where they meet the asker's own ledger or else to just above Floor.
+type Stretch struct {
+	To     reference.Point
+	Floor  uint64
+	Likely uint64       // where they probably meet it
+	Own    epoch.Ledger // optional
+}
+
+// Entries fetches a stretch. done gets all of it, oldest first, or false. If the stretch is empty, done is called at once.
+func (f *Fetcher) Entries(from Source, s Stretch, done func(entries []*reference.Entry, ok bool)) {
+	w := &walk{Stretch: s, fetcher: f, from: from, done: done}
+	w.proceed()
+}
+
+// A walk goes back along a stretch, of which To is the newest entry that is still missing.
+type walk struct {
+	Stretch
+	fetcher *Fetcher
+	from    Source
+	done    func([]*reference.Entry, bool)
+	entries []*reference.Entry
+	bytes   int
+}
+
+func (w *walk) hasArrived() bool { return w.To.Index <= w.Floor || w.Own != nil && w.Own.Has(w.To) }
+
+func (w *walk) proceed() {
+	if w.hasArrived() {
+		slices.Reverse(w.entries)
+		w.done(w.entries, true)
+		return
+	}
+	after := w.Floor
+	if w.Likely < w.To.Index {
+		after = max(after, w.Likely)
+	}
+	w.fetcher.ask(w.from, frame.Want{Need: frame.NeedEntries, After: after, To: w.To}, w.take)
+	w.fetcher.held = w.bytes
+	w.fetcher.pool.held[w.from.Server] += w.bytes
+}
+
+func (w *walk) take(s *frame.Supply) {
+	had := len(w.entries)
+	for _, e := range s.Entries {
+		if w.hasArrived() || e.Point() != w.To || e.Shard != w.fetcher.shard {
+			break
+		}
+		w.entries, w.To, w.bytes = append(w.entries, e), e.Before(), w.bytes+e.Size()
+	}
+	if len(w.entries) == had || !w.hasArrived() && w.bytes+w.fetcher.pool.held[w.from.Server] > MaxBytes {
+		w.done(nil, false)
+		return
+	}
+	w.proceed()
+}
+
+// Records passes on a want of the store. done gets the reply, which is empty if there is none.
+func (f *Fetcher) Records(from Source, want []byte, done func(reply []byte)) {
+	f.ask(from, frame.Want{Need: frame.NeedRecords, Bytes: want}, func(s *frame.Supply) { done(s.Bytes) })
+}
+
+// Excuse fetches a follower's vouch for an entry, and its leader's. done gets two genuine vouches, or nil.
+func (f *Fetcher) Excuse(from Source, c *charter.Checker, entry reference.Point, done func(*epoch.Excuse)) {
+	f.ask(from, frame.Want{Need: frame.NeedExcuse, To: entry}, func(s *frame.Supply) {
+		if s.Excuse != nil && s.Excuse.Check(c) != nil {
+			done(nil)
+			return
+		}
+		done(s.Excuse)
+	})
+}

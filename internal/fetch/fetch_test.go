@@ -1,0 +1,126 @@
+package fetch_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/epoch/epochtest"
+	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/internal/fetch"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/reference/referencetest"
+	"quayside.example/ledgerwatch/wire"
+)
+
+var (
+	union, _ = chartertest.New(4, 4, 1, 2)
+	source   = fetch.Source{Server: 2, Wait: time.Second}
+)
+
+// A line is a fetcher's host. It holds the want that was sent last.
+type line struct {
+	now  time.Duration
+	want *frame.Want
+}
+
+func (l *line) Now() time.Duration                   { return l.now }
+func (l *line) Send(_ transport.Peer, f frame.Frame) { l.want = f.(*frame.Want) }
+
+// ledger returns a copy with so many entries that they need several answers, and those entries.
+func ledger(t *testing.T, data string) (*store.Copy, []*reference.Entry) {
+	s, err := store.Open(disk.NewMemory(), charter.NewChecker(union), 1<<20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	l, client := referencetest.Ledger{Charter: union}, referencetest.NewClient(union, "c1", 1)
+	var entries []*reference.Entry
+	for range 10 {
+		e := l.Append(1, client.Put(referencetest.Key(union, 0, "k"), strings.Repeat(data, reference.MaxValue)))
+		s.Copy(0).Append(e, store.Note{})
+		entries = append(entries, e)
+	}
+	return s.Copy(0), entries
+}
+
+func TestEntriesComeWholeOrNotAtAll(t *testing.T) {
+	supplier, entries := ledger(t, "a")
+	_, rivals := ledger(t, "b")
+	for name, lie := range map[string]func(*frame.Supply){
+		"honest":  nil,
+		"nothing": func(s *frame.Supply) { s.Entries = nil },
+		"one is left out": func(s *frame.Supply) {
+			s.Entries = slices.DeleteFunc(s.Entries, func(e *reference.Entry) bool { return e.Index == 5 })
+		},
+		"one is of a rival": func(s *frame.Supply) { s.Entries[0] = rivals[s.Entries[0].Index-1] },
+	} {
+		host := new(line)
+		f := fetch.New(host, fetch.NewPool(1<<20, 0), 0)
+		var got []*reference.Entry
+		f.Entries(source, fetch.Stretch{To: entries[9].Point(), Floor: 1}, func(entries []*reference.Entry, _ bool) { got = entries })
+		for f.IsBusy() {
+			s := fetch.Supply(supplier, host.want)
+			if lie != nil {
+				lie(s)
+			}
+			f.Take(source.Server, s)
+		}
+		isWhole := slices.EqualFunc(got, entries[1:], func(a, b *reference.Entry) bool { return a.Point() == b.Point() })
+		if lie == nil && !isWhole || lie != nil && got != nil {
+			t.Errorf("%s: %d entries came", name, len(got))
+		}
+	}
+}
+
+func TestOnlyTheAwaitedAnswerEndsAFetch(t *testing.T) {
+	host, ended := new(line), 0
+	f := fetch.New(host, fetch.NewPool(1<<20, 0), 0)
+	f.Records(source, nil, func([]byte) { ended++ })
+	f.Take(source.Server+1, fetch.Refuse(host.want))
+	f.Take(source.Server, &frame.Supply{ID: host.want.ID + 1})
+	if f.Tick(); ended != 0 {
+		t.Fatal("another server's answer, or that to another want, has ended the fetch")
+	}
+	host.now += 2 * source.Wait
+	f.Tick()
+	if f.Take(source.Server, fetch.Refuse(host.want)); ended != 1 {
+		t.Errorf("after its time-out and a late answer, the fetch has ended %d times", ended)
+	}
+}
+
+func TestOnlyASyncedReceiptOfThisShardIsBelieved(t *testing.T) {
+	for _, tc := range []struct {
+		shard            charter.Shard
+		synced, believed bool
+	}{{0, true, true}, {1, true, false}, {0, false, false}} {
+		e, host := epochtest.AtHome(union, tc.shard, 1), new(line)
+		vouch := epoch.Vouch{Point: reference.Point{Index: 1}, Results: wire.Hash{1}, NeedsNonce: tc.synced}
+		final := epoch.Final{Epoch: epochtest.Certify(union, e), Vouches: *epochtest.Vouches(union, &e, vouch)}
+		f, believed := fetch.New(host, fetch.NewPool(1<<20, 0), 0), false
+		f.Newest(source, charter.NewChecker(union), func(f *epoch.Final) { believed = f != nil })
+		if f.Take(source.Server, &frame.Supply{ID: host.want.ID, Bytes: final.Append(nil)}); believed != tc.believed {
+			t.Errorf("%+v: believed is %v", tc, believed)
+		}
+	}
+}
+
+func TestAPoolKeepsToItsRate(t *testing.T) {
+	const rate, part = 1 << 20, 64 << 10
+	host, pool, fetched := new(line), fetch.NewPool(rate, 0), 0
+	for f := fetch.New(host, pool, 0); host.now < 10*time.Second; host.now += 10 * time.Millisecond {
+		for pool.HasRoom(host.now) {
+			f.Records(source, nil, func(reply []byte) { fetched += len(reply) })
+			f.Take(source.Server, &frame.Supply{ID: host.want.ID, Bytes: make([]byte, part)})
+		}
+	}
+	if fetched < 9*rate || fetched > 10*rate+part {
+		t.Errorf("%d bytes were fetched in 10 s, at a rate of %d", fetched, rate)
+	}
+}

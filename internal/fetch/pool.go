@@ -1,0 +1,34 @@
+package fetch
+
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+)
+
+// mostOpen bounds the wants that are not urgent and wait for an answer, and so the memory that answers take.
+const mostOpen = 16
+
+// burst is how long an idle pool saves up its rate.
+const burst = 100 * time.Millisecond
+
+// A Pool paces all the fetches of one server that are not urgent, so that filling does not slow the shards that serve.
+type Pool struct {
+	bytesPerSecond int
+	lastID         uint64
+	open           int
+	held           map[charter.ID]int // by source: see [MaxBytes]
+	paidAt         time.Duration      // when the rate will have covered all that has come
+}
+
+// NewPool returns a pool with the given rate. Its wants are numbered from above firstID, which should differ from one start to the next.
+func NewPool(bytesPerSecond int, firstID uint64) *Pool {
+	return &Pool{bytesPerSecond: bytesPerSecond, lastID: firstID, held: map[charter.ID]int{}}
+}
+
+// HasRoom reports whether another such fetch may begin.
+func (p *Pool) HasRoom(now time.Duration) bool { return p.open < mostOpen && p.paidAt <= now }
+
+func (p *Pool) charge(now time.Duration, bytes int) {
+	p.paidAt = max(p.paidAt, now-burst) + time.Duration(bytes)*time.Second/time.Duration(p.bytesPerSecond)
+}

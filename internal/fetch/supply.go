@@ -1,0 +1,40 @@
+package fetch
+
+import (
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// Refuse returns the answer that gives nothing.
+func Refuse(w *frame.Want) *frame.Supply {
+	return &frame.Supply{Shard: w.Shard, ID: w.ID, Urgent: w.Urgent}
+}
+
+// Supply answers a want with what a copy has. An excuse is not in the copy, and is left for the caller to add.
+func Supply(c *store.Copy, w *frame.Want) *frame.Supply {
+	s := Refuse(w)
+	switch w.Need {
+	case frame.NeedNewest:
+		s.Bytes = c.Final().Proof
+	case frame.NeedNext:
+		next, _ := c.FinalAfter(w.After)
+		s.Bytes = next.Proof
+	case frame.NeedRecords:
+		s.Bytes = c.Supply(w.Bytes)
+	case frame.NeedEntries:
+		s.Entries = entriesTo(c, w.To, w.After)
+	}
+	return s
+}
+
+func entriesTo(c *store.Copy, to reference.Point, after uint64) (entries []*reference.Entry) {
+	for bytes := 0; to.Index > after && bytes < reference.MaxValues && len(entries) < frame.MaxEntries; {
+		e := c.Find(to)
+		if e == nil {
+			break
+		}
+		entries, to, bytes = append(entries, e), e.Before(), bytes+e.Size()
+	}
+	return entries
+}

@@ -1,0 +1,201 @@
+package frame
+
+import (
+	"errors"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/merkle"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// MaxCalls bounds the calls of one frame. A sender also starts a new frame after about [reference.MaxValues] bytes.
+const MaxCalls = 1 << 12
+
+// Requests go from a client to a shard's leader. A client that is not served sends them to both followers too,
+// which pass them on to the leader in the same frame, and pass back its replies.
+//
+// A server that knows a newer epoch than a call names sends that in [Decisions]. It does the same when an epoch ends under
+// calls that it has taken, and forgets those. The client then sends its open calls again.
+//
+// Decoding checks that a client sends only its own requests, that each write is signed, and that each value matches.
+type Requests struct{ Calls []Call }
+
+// A Call is one request.
+type Call struct {
+	Epoch   uint64 // the newest that the client knows for the shard
+	Request reference.Request
+	Value   reference.Value
+
+	Shard charter.Shard // set by decoding
+}
+
+// Size is about the bytes of the call.
+func (q *Call) Size() int { return 256 + len(q.Request.Key) + len(q.Value) }
+
+func (q *Call) read(r *wire.Reader) {
+	q.Epoch = r.Uint()
+	q.Request.Read(r)
+	q.Value = r.Bytes(maxValue)
+}
+
+func (*Requests) kind() kind { return kindRequests }
+
+func (f *Requests) size() (n int) {
+	for i := range f.Calls {
+		n += f.Calls[i].Size()
+	}
+	return n
+}
+
+func (f *Requests) append(b []byte, c *coder) []byte {
+	return wire.AppendList(b, f.Calls, func(q *Call, b []byte) []byte {
+		c.tally.Commitment += uint64(len(q.Request.Signature))
+		return wire.AppendBytes(q.Request.Append(wire.AppendUint(b, q.Epoch)), q.Value)
+	})
+}
+
+func (f *Requests) read(r *wire.Reader, c *coder) {
+	union := c.checker.Charter()
+	direct := union.Is(c.from, charter.Client)
+	f.Calls = wire.ReadList(r, MaxCalls, func(q *Call, r *wire.Reader) {
+		q.read(r)
+		c.must(r, func() error {
+			q.Shard = union.ShardOf(q.Request.Key)
+			switch {
+			case direct && q.Request.Client != c.from:
+				return errors.New("a request in another client's name")
+			case union.Member(q.Request.Client) == nil:
+				return charter.ErrEarly
+			case !q.Request.Carries(q.Value):
+				return errors.New("a value that does not match its request")
+			case !q.Request.IsRead() && !q.Request.Signed(c.checker):
+				return errors.New("a write that its client has not signed")
+			}
+			return nil
+		})
+	})
+}
+
+// maxValue bounds a value with its salt.
+const maxValue = reference.MaxValue + 16
+
+// Replies answer [Requests]. Decoding checks that the vouches agree and are genuine, that each result is among those vouched for,
+// and that each value matches. The receiver must still see that the vouches are those of a certified epoch's members.
+type Replies struct {
+	Replies []Reply
+
+	// Strays are set by decoding: the genuine vouches of the first reply that is no receipt. That reply and all after it are left out.
+	Strays []epoch.SignedVouch
+}
+
+// A Reply is the results of one entry that go to one receiver.
+type Reply struct {
+	Vouches *epoch.Vouches
+	Answers []Answer
+}
+
+// An Answer is the result of one request, which it names by its digest.
+type Answer struct {
+	Encoded []byte
+	Path    merkle.Path
+	Value   reference.Value // if the result shows one
+
+	Result reference.Result // set by decoding
+}
+
+// Size is about the bytes of the answer.
+func (a *Answer) Size() int { return 16 + len(a.Encoded) + 32*len(a.Path.Siblings) + len(a.Value) }
+
+// VouchesSize is about the bytes of three vouches.
+const VouchesSize = 1280
+
+func (*Replies) kind() kind { return kindReplies }
+
+func (f *Replies) size() (n int) {
+	for i := range f.Replies {
+		n += VouchesSize
+		for j := range f.Replies[i].Answers {
+			n += f.Replies[i].Answers[j].Size()
+		}
+	}
+	return n
+}
+
+func (f *Replies) append(b []byte, c *coder) []byte {
+	return wire.AppendList(b, f.Replies, func(p *Reply, b []byte) []byte {
+		start := len(b)
+		b = p.Vouches.Append(b, &c.seals)
+		c.tally.Commitment += uint64(len(b) - start)
+		return wire.AppendList(b, p.Answers, func(a *Answer, b []byte) []byte {
+			c.tally.Commitment += uint64(32 * len(a.Path.Siblings))
+			return wire.AppendBytes(a.Path.Append(wire.AppendBytes(b, a.Encoded)), a.Value)
+		})
+	})
+}
+
+func (f *Replies) read(r *wire.Reader, c *coder) {
+	sound := 0
+	f.Replies = wire.ReadList(r, MaxCalls, func(p *Reply, r *wire.Reader) {
+		p.Vouches = new(epoch.Vouches)
+		p.Vouches.Read(r, &c.seals)
+		if c.checkShard(r, p.Vouches[0].Shard); f.Strays == nil {
+			c.must(r, func() error { return f.check(c.checker, p.Vouches) })
+		}
+		p.Answers = wire.ReadList(r, reference.MaxRequests, func(a *Answer, r *wire.Reader) {
+			a.Encoded = r.Bytes(maxValue)
+			a.Path.Read(r)
+			if a.Value = r.Bytes(maxValue); f.Strays == nil {
+				c.must(r, func() error { return a.open(p.Vouches.Agreed().Results) })
+			}
+		})
+		if f.Strays == nil {
+			sound++
+		}
+	})
+	f.Replies = f.Replies[:min(sound, len(f.Replies))]
+}
+
+// check returns an error unless the vouches are a receipt, or some of them are genuine, and so may prove a lie.
+func (f *Replies) check(c *charter.Checker, v *epoch.Vouches) error {
+	err := v.Check(c)
+	if err == nil || errors.Is(err, charter.ErrEarly) {
+		return err
+	}
+	for i := range v {
+		if v[i].Check(c) == nil {
+			f.Strays, err = append(f.Strays, v[i]), nil
+		}
+	}
+	return err
+}
+
+func (c *coder) readVouches(r *wire.Reader) *epoch.Vouches {
+	v := new(epoch.Vouches)
+	v.Read(r, &c.seals)
+	c.checkShard(r, v[0].Shard)
+	c.must(r, func() error { return v.Check(c.checker) })
+	return v
+}
+
+func (a *Answer) open(root wire.Hash) error {
+	if a.Path.Root(merkle.Leaf(a.Encoded)) != root {
+		return errors.New("a result that is not vouched for")
+	}
+	r := wire.NewReader(a.Encoded)
+	if a.Result.Read(r); r.Done() != nil {
+		return r.Err()
+	}
+	if shown := a.Result.ShowsValue(); shown && a.Value.Digest() != a.Result.Record.Value || !shown && len(a.Value) > 0 {
+		return errors.New("a value that does not match its result")
+	}
+	return nil
+}
+
+// Busy says that a server has shed some requests, which it names by their digests. Nobody vouches for that, so a write may take effect all the same.
+type Busy struct{ Requests []wire.Hash }
+
+func (*Busy) kind() kind                         { return kindBusy }
+func (f *Busy) append(b []byte, _ *coder) []byte { return wire.AppendHashes(b, f.Requests) }
+func (f *Busy) read(r *wire.Reader, _ *coder)    { f.Requests = r.Hashes(MaxCalls) }

@@ -1,0 +1,118 @@
+package gateway_test
+
+import (
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/gateway/front"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// The fates of a request at a gateway.
+const (
+	answers = iota
+	dies    // after the request has had its effect
+	refuses
+)
+
+// mortal returns an address at which a gateway meets the fate that is set.
+func mortal(t *testing.T, g *gateway.Gateway, server, caller *tls.Config, fate *atomic.Int32) string {
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: g.HTTPAddress()})
+	proxy.Transport = &http.Transport{TLSClientConfig: caller, DisableKeepAlives: true}
+	s := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch fate.Load() {
+		case answers:
+			proxy.ServeHTTP(w, r)
+		case dies:
+			proxy.ServeHTTP(httptest.NewRecorder(), r)
+			panic(http.ErrAbortHandler)
+		case refuses:
+			front.SendProblem(w, front.ErrCrowded)
+		}
+	}))
+	s.TLS = server
+	s.StartTLS()
+	t.Cleanup(s.Close)
+	return s.Listener.Addr().String()
+}
+
+// nginx runs the guide's set-up, with some of its texts replaced, and returns its address.
+func nginx(t *testing.T, replacements ...string) string {
+	dir, address := t.TempDir(), labtest.Address(t)
+	guide := strings.NewReplacer(append(replacements, "127.0.0.1:8080", address)...).Replace(string(must(os.ReadFile("../../deploy/nginx.conf"))))
+	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
+		guide += fmt.Sprintf("%s_temp_path %s;\n", kind, dir)
+	}
+	whole := "daemon off; master_process off; pid nginx.pid; error_log stderr crit; events {} http { access_log off;\n" + guide + "}"
+	must(0, os.WriteFile(filepath.Join(dir, "nginx.conf"), []byte(whole), 0o600))
+	cmd := exec.CommandContext(t.Context(), labtest.Tool(t, "nginx"), "-e", "stderr", "-p", dir, "-c", "nginx.conf")
+	cmd.Stderr = t.Output()
+	must(0, cmd.Start())
+	t.Cleanup(func() { cmd.Wait() })
+	return address
+}
+
+func TestToolsNginxRepeatsNoWrite(t *testing.T) {
+	t.Parallel()
+	labtest.Tool(t, "nginx")
+	u, plain := serving(t, 1)
+	own, caller := certificate(t), certificate(t)
+	var fates [2]atomic.Int32
+	var upstreams []string
+	for i, name := range []string{"c1", "c5"} {
+		cfg := u.config(t, name)
+		cfg.TLS = must(front.ServerTLS(own, own, caller, cfg.Logger))
+		upstreams = append(upstreams, mortal(t, open(t, cfg), cfg.TLS, must(front.CallerTLS(caller, caller, own)), &fates[i]))
+	}
+	address := nginx(t, "192.0.2.11:8080", upstreams[0]+" max_fails=0", "192.0.2.12:8080", upstreams[1]+" max_fails=0 backup", // so the order is fixed
+		"/etc/ledgerwatch/caller.crt", caller, "/etc/ledgerwatch/caller.key", caller, "/etc/ledgerwatch/ca.crt", own)
+	put := func(key, value string, header http.Header) int {
+		request := must(http.NewRequest("PUT", "http://"+address+gateway.KeyPath+key, strings.NewReader(value)))
+		request.Header = header
+		got, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+		if err != nil {
+			return 0
+		}
+		defer got.Body.Close()
+		io.Copy(io.Discard, got.Body)
+		return got.StatusCode
+	}
+	eventually(t, "nginx listens", func() bool { return put("warm", "", http.Header{}) != 0 })
+
+	reader, largest := dial(t, plain, nil), strings.Repeat("v", reference.MaxValue)
+	for i, c := range []struct {
+		first, second int32
+		header        http.Header
+		value         string
+		code          int
+	}{
+		{answers, answers, http.Header{}, largest, 200},
+		{dies, answers, http.Header{}, largest, 200},
+		{dies, answers, http.Header{"If-None-Match": {"*"}}, "v", 200},
+		{dies, answers, http.Header{gateway.IdempotencyHeader: {"own"}}, "v", 200},
+		{dies, dies, http.Header{}, "v", 504},
+		{dies, refuses, http.Header{}, "v", 504},
+		{refuses, answers, http.Header{}, "v", 503},
+	} {
+		fates[0].Store(c.first)
+		fates[1].Store(c.second)
+		key := fmt.Sprint(i, "//./", strings.Repeat("k", 1000))
+		code, kvs := put(key, c.value, c.header), must(reader.Get(t.Context(), key)).Kvs
+		if applied := len(kvs) == 1; code != c.code || applied == (code == 503) || applied && kvs[0].Version != 1 {
+			t.Errorf("case %d got %d, not %d, and left %.100v", i, code, c.code, kvs)
+		}
+	}
+}

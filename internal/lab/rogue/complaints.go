@@ -1,0 +1,138 @@
+package rogue
+
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// dragFor is just short of the time after which a leader complains of one vouch.
+const dragFor = 300 * time.Millisecond
+
+func slander(r *Rogue) conduct {
+	return conduct{say: rewrite(func(report *epoch.Report) {
+		report.Complains, report.Marks, r.struck = r.charter().Candidates(report.Shard), nil, true
+		for _, id := range report.Complains {
+			report.Marks = append(report.Marks, epoch.Mark{Server: id, Epoch: 1 << 60})
+		}
+	})}
+}
+
+func stopAlone(r *Rogue) conduct {
+	stopped := rewrite(func(report *epoch.Report) { report.Flags, r.struck = report.Flags|epoch.Stopped|epoch.Alone, true })
+	return conduct{say: stopped}
+}
+
+// feignStop is stopAlone, but for the flag that would give its peers a ground.
+func feignStop(r *Rogue) conduct {
+	return conduct{say: rewrite(func(report *epoch.Report) { report.Flags, r.struck = report.Flags&^epoch.Alone|epoch.Stopped, true })}
+}
+
+func withholdConsent(r *Rogue) conduct {
+	c := r.quarrel()
+	c.say = withhold[*epoch.Consent](r)
+	return c
+}
+
+func drag(r *Rogue) conduct {
+	return conduct{send: func(to transport.Peer, f frame.Frame) frame.Frame {
+		if !is[*frame.Statements](f) && !is[*frame.Finals](f) {
+			return f
+		}
+		r.struck = true
+		r.after(dragFor, func() { r.setup.Send(to, f) })
+		return nil
+	}}
+}
+
+// rewritePings returns a hook that changes a copy of each ping.
+func (r *Rogue) rewritePings(change func(peer charter.ID, p *frame.Ping)) func(transport.Peer, frame.Frame) frame.Frame {
+	return func(peer transport.Peer, f frame.Frame) frame.Frame {
+		ping, ok := f.(*frame.Ping)
+		if !ok {
+			return f
+		}
+		changed := *ping
+		change(peer.Member, &changed)
+		r.struck = true
+		return &changed
+	}
+}
+
+// freezeClock has its Node believe that the others' clocks stand still, and hides the complaints that follow. Its own pings tell the true time.
+func freezeClock(r *Rogue) conduct {
+	frozen := reference.TimeOf(r.setup.Wall())
+	return conduct{
+		hear: r.rewritePings(func(_ charter.ID, p *frame.Ping) { p.Clock = frozen }),
+		say:  rewrite(func(report *epoch.Report) { report.Complains, report.Marks = nil, nil }),
+	}
+}
+
+func wrongClock(r *Rogue) conduct {
+	return conduct{send: r.rewritePings(func(peer charter.ID, p *frame.Ping) {
+		p.Clock = [...]reference.Time{1, reference.EndOfTime - 1}[peer%2]
+	})}
+}
+
+// feignLeaving announces a planned stop in every other second, since those leave no mark.
+func feignLeaving(r *Rogue) conduct {
+	return conduct{send: r.rewritePings(func(_ charter.ID, p *frame.Ping) { p.Leaving = r.now()/time.Second%2 == 0 })}
+}
+
+// zombie shows one peer in each shard a new incarnation each second, which consents to a seat and never takes it.
+func zombie(r *Rogue) conduct {
+	return conduct{tick: r.every(time.Second, func() {
+		for _, s := range r.held() {
+			e, victim := s.epoch, r.peers(s.epoch)[0]
+			restarted := &epoch.Report{Shard: e.Shard, Epoch: e.Number, Flags: epoch.Full | epoch.Stopped | epoch.Alone | epoch.HasEnd, End: e.Base}
+			p := r.sealAs(r.randomIncarnation(), 1, restarted, &epoch.Consent{Shard: e.Shard, Number: e.Number + 1})
+			r.tell(victim, &frame.Ping{Clock: reference.TimeOf(r.setup.Wall()), Charter: r.charter().Version(), Newest: p.Head()})
+			r.tell(victim, &frame.Statements{Parcel: p})
+			r.struck = true
+		}
+	})}
+}
+
+// shun returns a conduct under which nothing passes to or from some members.
+func (r *Rogue) shun(isShunned func(charter.ID) bool) conduct {
+	drop := func(peer transport.Peer, f frame.Frame) frame.Frame {
+		d, isDemand := f.(*frame.Demand)
+		isRelayed := isDemand && d.Demand != nil && isShunned(d.Demand.Signers().Origin.Member)
+		if !isShunned(peer.Member) && !isRelayed {
+			return f
+		}
+		r.struck = true
+		return nil
+	}
+	return conduct{hear: drop, send: drop}
+}
+
+func silent(r *Rogue) conduct { return r.shun(func(charter.ID) bool { return true }) }
+
+func ignoreFirm(r *Rogue) conduct {
+	union := r.charter()
+	ignored := (union.Member(r.self.Server).Firm + 1) % charter.Firm(union.Firms())
+	return r.shun(func(id charter.ID) bool {
+		return r.charter().Member(id) != nil && r.charter().Member(id).Firm == ignored
+	})
+}
+
+// whisperStop tells only the other follower that it has stopped alone. No line-up needs that pair, so a mark on it changes nothing.
+func whisperStop(r *Rogue) conduct {
+	stopped := stopAlone(r).say
+	open := rewrite(func(report *epoch.Report) { report.Flags &^= epoch.Stopped })
+	return conduct{say: func(to charter.ID, s epoch.Statement) epoch.Statement {
+		shard, _ := s.Within()
+		switch e := r.seats[shard].epoch; {
+		case e == nil || e.Leader() == r.self.Server:
+			return s
+		case to == e.Leader():
+			return open(to, s)
+		}
+		return stopped(to, s)
+	}}
+}

@@ -1,0 +1,173 @@
+package scenariotest
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// drop loses the frames of one type that a member sends to some others.
+func drop[F frame.Frame](sender charter.ID, receivers ...charter.ID) sim.Tamper {
+	return func(from, to charter.ID, f frame.Frame) frame.Frame {
+		if _, ok := f.(F); ok && from == sender && slices.Contains(receivers, to) {
+			return nil
+		}
+		return f
+	}
+}
+
+// keep collects the frames of one type that anyone sends from now on.
+func keep[F frame.Frame](s *scene) *[]frame.Frame {
+	kept := new([]frame.Frame)
+	s.Tamper(func(_, _ charter.ID, f frame.Frame) frame.Frame {
+		if _, ok := f.(F); ok {
+			*kept = append(*kept, f)
+		}
+		return f
+	})
+	return kept
+}
+
+func (s *scene) replay(kept *[]frame.Frame, rogue charter.ID, receivers ...charter.ID) {
+	s.Tamper(nil)
+	for _, f := range *kept {
+		for _, to := range receivers {
+			s.Send(rogue, to, f)
+		}
+	}
+	s.Wait(second)
+}
+
+func TestKeptWritesApplyOnceThroughLostDisksAndNewEpochs(t *testing.T) {
+	play(t, sim.Setting{Rogue: c, Retention: second}, func(s *scene) {
+		kept := keep[*frame.Requests](s)
+		s.put(bob, "k", "first")
+		s.must(bob, session.Op{Kind: reference.Delete, Key: []byte("absent")})
+		s.must(bob, swap("k", 0, "refused"))
+		s.Tamper(nil)
+		s.forget(bob)
+		for _, id := range (ids{a, b}) {
+			s.wipe(id)
+			s.Wait(3 * second)
+			s.awaitHome()
+		}
+		s.must(alice, session.Op{Kind: reference.Delete, Key: []byte("k")})
+		s.put(alice, "absent", "no more")
+		s.replay(kept, c, a)
+		s.expect(bob, "k", "")
+		s.expect(bob, "absent", "no more")
+	})
+}
+
+func TestAFollowerThatAnswersAllButVouchesForNothingIsReplaced(t *testing.T) {
+	play(t, sim.Setting{Rogue: c}, func(s *scene) {
+		s.Tamper(func(from, _ charter.ID, f frame.Frame) frame.Frame {
+			if said, ok := f.(*frame.Statements); ok && from == c && slices.ContainsFunc(said.Parcel.Statements, isVouch) {
+				return nil
+			}
+			return f
+		})
+		for i := range 20 {
+			if _, err := s.try(alice, put("k", fmt.Sprint(i)), 3*second); err != nil {
+				s.Fatal(err)
+			}
+			s.Wait(second)
+		}
+		s.expectTrusted(a, b, x, y)
+	})
+}
+
+func isVouch(statement []byte) bool {
+	said, _ := epoch.ParseStatement(statement)
+	_, ok := said.(*epoch.Vouch)
+	return ok
+}
+
+// forkAndLose has the leader fork over two rival swaps. One follower goes down with its side before the two can compare, and returns much later.
+func (s *scene) forkAndLose(away charter.ID) {
+	read, won := s.expect(alice, "k", "old"), []string(nil)
+	s.Cut(ids{b}, ids{c})
+	s.Order("fork")
+	for _, client := range (ids{alice, bob}) {
+		s.Call(client, swap("k", read, fmt.Sprint(client)), 30*second, func(r *session.Result, err error) {
+			if err == nil && !r.Conflict {
+				won = append(won, fmt.Sprint(client))
+			}
+		})
+	}
+	s.Wait(2 * moment)
+	s.Kill(away, a)
+	s.Start(a) // as a new incarnation it can close the epoch, and not be held to what it has vouched for
+	s.Wait(15 * second)
+	s.Heal()
+	s.Start(away)
+	s.Wait(10 * second)
+	if len(won) != 1 {
+		s.Fatalf("of two swaps on one revision, those of %v have won", won)
+	}
+	s.expect(bob, "k", won[0])
+	s.expectTrusted(b, c, x, y)
+}
+
+func TestAForkIsProvenWhenAWitnessReturns(t *testing.T) {
+	play(t, sim.Setting{Rogue: a}, func(s *scene) {
+		s.forkAndLose(c)
+		s.await("an outsider holds the proof", 10*second, func() bool {
+			return s.Node(x).Docket().IsExposed(a)
+		})
+	})
+}
+
+func TestAForkUndoesNoAnswerThoughAWitnessIsAwayBeyondTheRetention(t *testing.T) {
+	play(t, sim.Setting{Rogue: a, Retention: second}, func(s *scene) { s.forkAndLose(c) })
+}
+
+// Neither the leader nor the thief who has Bob's key takes any notice of the amendment.
+func TestALeaderCannotKeepARevokedClientWriting(t *testing.T) {
+	play(t, sim.Setting{Rogue: a}, func(s *scene) {
+		s.revokeUnheardBy(a, bob)
+		s.Wait(8 * second)
+		if _, err := s.try(bob, put("k", "stolen"), 5*second); err == nil {
+			s.Fatal("a revoked client has written")
+		}
+		s.expect(alice, "k", "old")
+	})
+}
+
+func (s *scene) revokeUnheardBy(deaf ...charter.ID) {
+	s.Tamper(func(_, to charter.ID, f frame.Frame) frame.Frame {
+		if d, ok := f.(*frame.Decisions); ok && slices.Contains(deaf, to) {
+			without := *d
+			without.Amendments = nil
+			return &without
+		}
+		return f
+	})
+	s.amend(charter.Change{Kind: charter.RevokeClient, Name: union.Member(bob).Name})
+}
+
+func TestARevokedClientLearnsNothing(t *testing.T) {
+	play(t, sim.Setting{Rogue: a}, func(s *scene) {
+		s.revokeUnheardBy(bob)
+		s.Wait(2 * second)
+		if _, err := s.try(bob, get("k"), 5*second); !errors.Is(err, session.ErrDenied) {
+			s.Fatalf("its read ends with %v", err)
+		}
+		s.Order("wrong-value")
+		s.expect(alice, "k", "old")
+		s.await("the lie is proven", 10*second, func() bool { return s.Node(b).Docket().IsExposed(a) })
+		s.Session(bob).Poll()
+		s.Wait(5 * second)
+		if held := s.Session(bob).Docket().Exhibits(); len(held) > 0 {
+			s.Fatalf("it was given evidence, which names keys: %+v", held)
+		}
+	})
+}

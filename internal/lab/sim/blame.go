@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/docket"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// A tenure is one process in one epoch. Only what it says within one can be held against it.
+type tenure struct {
+	chain.Process
+	shard charter.Shard
+	epoch uint64
+}
+
+// words are what an honest process has said in a tenure. The oracle tries to convict it with them, as an enemy who read every frame would.
+type words struct {
+	longest    *epoch.SignedVouch
+	successors []evidence.Closing // each without a vouch
+}
+
+func (w *world) wordsOf(said epoch.Statement, by chain.Authenticator) *words {
+	t := tenure{Process: by.Seal.Process}
+	if t.shard, t.epoch = said.Within(); w.words[t] == nil {
+		w.words[t] = new(words)
+	}
+	return w.words[t]
+}
+
+func (w *world) accuseVouch(v *epoch.SignedVouch) {
+	said := w.wordsOf(&v.Vouch, v.By)
+	if said.longest != nil {
+		w.try(evidence.NewLedgerFork(said.longest, v, w.ledgers[v.Shard]))
+		w.try(evidence.NewSealFork(headOf(said.longest), headOf(v)), nil)
+	} else if earlier := w.words[tenure{v.By.Seal.Process, v.Shard, v.Epoch - 1}]; earlier != nil && len(earlier.successors) > 0 {
+		w.accuseClosing(earlier.successors[0], v)
+	}
+	if said.longest == nil || v.Point.Index > said.longest.Point.Index {
+		said.longest = v
+	}
+	for _, c := range said.successors {
+		w.accuseClosing(c, v)
+	}
+	w.compareResults(v)
+}
+
+func headOf(v *epoch.SignedVouch) chain.Head { return v.By.Head(v.Vouch.Append(nil)) }
+
+// compareResults demands that all honest servers give one entry the same results. Otherwise a replay would convict one.
+func (w *world) compareResults(v *epoch.SignedVouch) {
+	if !v.HasResults() {
+		return
+	}
+	if first := w.results[v.Point]; first == nil {
+		w.results[v.Point] = v
+	} else if first.Results != v.Results || first.Checkpoint != v.Checkpoint {
+		w.breach(blameless, "shard %d: servers %d and %d differ on the results of entry %d", v.Shard, first.By.Seal.Server, v.By.Seal.Server, v.Point.Index)
+	}
+}
+
+type results map[reference.Point]*epoch.SignedVouch
+
+// accuseSuccessor holds a successor against the server's vouches in that epoch, even those of an earlier process.
+func (w *world) accuseSuccessor(s *epoch.Successor, by chain.Authenticator) {
+	said, c := w.wordsOf(s, by), evidence.Closing{Successor: *s, By: by}
+	said.successors = append(said.successors, c)
+	if e := w.ledgers[s.Next.Shard].epochs[s.Next.Number-1]; e != nil && e.Seats.Has(by.Seal.Server) {
+		if seated := w.words[tenure{e.Seats[e.Seats.Of(by.Seal.Server)], e.Shard, e.Number}]; seated != nil && seated.longest != nil {
+			w.accuseClosing(c, seated.longest)
+		}
+	}
+}
+
+func (w *world) accuseClosing(c evidence.Closing, v *epoch.SignedVouch) {
+	c.Vouch = *v
+	w.try(&evidence.LateVouch{Closing: c}, nil)
+	w.try(evidence.NewShortBase(c, w.ledgers[v.Shard]))
+}
+
+// try brings a proof against an honest process, if it could be built.
+func (w *world) try(p evidence.Proof, notBuilt error) {
+	if notBuilt != nil {
+		return
+	}
+	if guilt, err := p.Convict(w.checker); err == nil {
+		w.breach(blameless, "%v can be convicted at %s, having signed %s", w.machines[p.Accused()], guilt.Where, guilt.Signed)
+	}
+}
+
+// checkDocket demands that a process holds no proof against an honest server.
+func (w *world) checkDocket(p *process) {
+	var d *docket.Docket
+	switch {
+	case p.session != nil:
+		d = p.session.Docket()
+	case p.server != nil:
+		d = p.node().Docket()
+	default:
+		return
+	}
+	for _, m := range w.servers {
+		if d.IsExposed(m.ID) && m.ID != w.storm.rogue {
+			w.breach(blameless, "%v holds a proof against %v", p, m)
+		} else if d.IsExposed(m.ID) {
+			w.result.Counts["rogues exposed"], w.storm.rogueIsLost = 1, true
+		}
+	}
+}

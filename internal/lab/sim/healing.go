@@ -1,0 +1,154 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/lab/rogue"
+	"quayside.example/ledgerwatch/internal/member"
+	"quayside.example/ledgerwatch/internal/server"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/reference/referencetest"
+)
+
+// After the storm, every shard must take a write and give all its keys within serveWithin. It must be at home within homeWithin,
+// which allows for the marks that a storm can leave.
+const serveWithin, homeWithin = 20 * time.Second, 150 * time.Second
+
+// heal ends the storm. A rogue mends its ways, or else is switched off, and is evicted only once the shards serve without it.
+func (w *world) heal() {
+	w.logf("== the storm is over")
+	for _, m := range w.everyone() {
+		for _, p := range m.running {
+			w.checkDocket(p)
+		}
+	}
+	if m := w.machines[w.storm.rogue]; w.storm.rogueIsLost {
+		m.kill()
+		m.isGone = true
+	} else if m != nil {
+		w.order(rogue.Honest)
+	}
+	absent, open := w.keepAway(), make([]int, w.shards)
+	for _, key := range w.load.keys {
+		w.insist(session.Op{Kind: reference.Get, Key: []byte(key)}, open)
+	}
+	for _, l := range w.ledgers {
+		w.insist(session.Op{Kind: reference.Put, Key: []byte(referencetest.Key(w.charter, l.shard, "last"))}, open)
+	}
+	w.until(100*time.Millisecond, func() bool {
+		w.result.Served = w.now - w.stormFor
+		w.discardFrozen()
+		stalled := slices.IndexFunc(open, func(calls int) bool { return calls > 0 })
+		if stalled < 0 {
+			for _, m := range absent {
+				m.isAbsent = false
+				w.start(m)
+			}
+			w.until(500*time.Millisecond, w.awaitHome)
+		} else if w.now-max(w.stormFor, w.storm.discardedAt) > serveWithin {
+			w.breach(serves, "%v", w.ledgers[stalled])
+		}
+		return stalled < 0
+	})
+}
+
+// keepAway switches off, in half of the runs, as many as the shards must serve without: under a third of the councillors,
+// and one server if none is lost already.
+func (w *world) keepAway() (absent []*machine) {
+	if w.oneIn(2) {
+		return nil
+	}
+	for range w.firms - w.charter.Quorum() {
+		absent = append(absent, pick(w, w.councillors...))
+	}
+	if len(w.storm.hurt) == 0 && !w.storm.rogueIsLost {
+		absent = append(absent, w.victim(0))
+	}
+	w.note("healings with some away", absent)
+	for _, m := range absent {
+		m.isAbsent = true
+		w.crash(m, 0)
+	}
+	return absent
+}
+
+// insist makes a call until it is answered, and counts it as open in its shard meanwhile.
+func (w *world) insist(op session.Op, open []int) {
+	s := w.charter.ShardOf(op.Key)
+	if open[s]++; op.Kind == reference.Put {
+		op.Value = fmt.Append(nil, len(w.load.calls))
+	}
+	w.call(op, 3*time.Second, func(isAnswered bool) {
+		w.after(50*time.Millisecond, func() {
+			if open[s]--; !isAnswered {
+				w.insist(op, open)
+			}
+		})
+	})
+}
+
+func (w *world) awaitHome() (isDone bool) {
+	w.replaceGone()
+	w.discardFrozen()
+	w.result.Home = w.now - w.stormFor
+	if away := slices.IndexFunc(w.ledgers, (*ledger).isAway); away >= 0 {
+		if w.result.Home > homeWithin {
+			w.breach(comesHome, "%v", w.ledgers[away])
+		}
+		return false
+	}
+	for _, m := range w.everyone() {
+		m.kill()
+	}
+	w.storm.hurt, w.hasEnded = nil, true
+	w.auditCopies()
+	return true
+}
+
+// isAway reports whether anything is amiss: that the shard does not serve, or not with its three home servers, all full, under their leader.
+func (l *ledger) isAway() bool {
+	home, e := l.w.charter.Home(l.shard), l.present
+	isServing := l.end() != e.Base && l.w.now-l.movedAt < 2*time.Second
+	return !isServing || e.Leader() != home[0] || !e.Seats.Has(home[1]) || !e.Seats.Has(home[2]) || l.isShort()
+}
+
+// String says where the shard is, and what each server says and holds of it.
+func (l *ledger) String() string {
+	e := l.present
+	text := fmt.Appendf(nil, "shard %d, whose home is %v, is in epoch %d of era %d with %v, from entry %d to %d",
+		l.shard, l.w.charter.Home(l.shard), e.Number, e.Era, e.Seats.Servers(), e.Base.Index, l.end().Index)
+	for _, m := range l.w.servers {
+		for _, p := range m.running {
+			for _, seat := range p.node().Status().Seats {
+				if c := l.synced(m.disk); seat.Shard == l.shard {
+					text = fmt.Appendf(text, "; server %d is %s in %d (full %t, ran %d, floor %d, final %d, head %d, complains of %v)",
+						m.ID, seat.State, seat.Epoch, seat.Full, c.Ran().Index, c.Floor().Index, c.Final().Index, c.Head().Index, seat.Complains)
+				}
+			}
+		}
+	}
+	return string(text)
+}
+
+// discardFrozen does as an operator would with a copy that a `recover` has left frozen. Nothing else may freeze one.
+func (w *world) discardFrozen() {
+	for _, m := range w.servers {
+		for _, p := range m.running {
+			for _, seat := range p.node().Status().Seats {
+				if seat.State == member.Frozen.String() && w.ledgers[seat.Shard].present.Era > 0 {
+					w.note("frozen copies", m, seat.Shard)
+					w.crash(m, 100*time.Millisecond)
+					w.logf("discarding gives: %v", server.WithOfflineDisk(m.disk, func(o *server.Offline) error { return o.Discard(seat.Shard) }))
+					w.storm.hurt, w.storm.discardedAt = append(w.storm.hurt, m), w.now
+					if l := w.ledgers[seat.Shard]; l.present.Seats.Has(m.ID) {
+						l.discarded = append(l.discarded, l.present.Seats[l.present.Seats.Of(m.ID)])
+					}
+					return
+				}
+			}
+		}
+	}
+}

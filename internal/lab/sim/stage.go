@@ -1,0 +1,187 @@
+package sim
+
+import (
+	"cmp"
+	"container/heap"
+	"math"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/server"
+	"quayside.example/ledgerwatch/internal/session"
+)
+
+// A Stage is a simulated union with no load and no storm, in which a script says what happens. Time passes only while the script waits.
+// The oracle watches as in any run, but a breach does not end the play, since a script may go beyond what the design bears.
+type Stage struct{ w *world }
+
+// A Setting is the union of a [Stage]. It has one shard, two clients, and one server for each of seven firms.
+type Setting struct {
+	Retention time.Duration // an hour, if zero
+	Absence   time.Duration // ten minutes, if zero
+	Rogue     charter.ID    // the server that can be given orders, if any. The oracle never counts on it
+}
+
+// A Tamper sees each frame as it leaves, and returns the one that travels in its place, or nil. It must not change the one that it is given.
+type Tamper func(from, to charter.ID, f frame.Frame) frame.Frame
+
+// NewStage starts a union. The seed decides its delays.
+func NewStage(seed uint64, setting Setting, opts Options) *Stage {
+	const ms = time.Millisecond
+	w := newWorld(seed, opts)
+	w.plan = plan{
+		firms: 7, size: 7, shards: 1, latency: 2 * ms, syncIn: 4 * ms, roundEvery: 50 * ms,
+		retention: cmp.Or(setting.Retention, time.Hour), absence: cmp.Or(setting.Absence, 10*time.Minute), cacheBytes: 1 << 20,
+	}
+	w.storm.rogue = setting.Rogue
+	w.found()
+	return &Stage{w}
+}
+
+// Await lets time pass until something holds, and reports whether it did within the limit.
+func (s *Stage) Await(limit time.Duration, holds func() bool) bool {
+	w := s.w
+	for end := w.now + limit; !holds(); {
+		if w.queue[0].at > end {
+			w.now = end
+			return false
+		}
+		e := heap.Pop(&w.queue).(*event)
+		w.now = e.at
+		e.do()
+	}
+	return true
+}
+
+// Wait lets time pass.
+func (s *Stage) Wait(d time.Duration) { s.Await(d, func() bool { return false }) }
+
+// Wall returns the true time.
+func (s *Stage) Wall() time.Time { return dawn.Add(s.w.now) }
+
+// Charter returns the newest that is certified.
+func (s *Stage) Charter() *charter.Charter { return s.w.charter }
+
+// Epoch returns the shard's newest.
+func (s *Stage) Epoch() epoch.Epoch {
+	newest := *s.w.ledgers[0].present // the oracle does not follow an epoch that breaks a promise
+	for _, m := range s.w.councillors {
+		for _, p := range m.running {
+			if e := p.councillor.Epoch(0); e != nil && e.Number > newest.Number {
+				newest = e.Epoch
+			}
+		}
+	}
+	return newest
+}
+
+func (s *Stage) process(id charter.ID) *process { return s.w.machines[id].running[0] }
+
+// Node returns that of a server which runs.
+func (s *Stage) Node(id charter.ID) *server.Node { return s.process(id).node() }
+
+// Session returns that of a client which runs.
+func (s *Stage) Session(id charter.ID) *session.Session { return s.process(id).session }
+
+// Call has a client begin a call, which the oracle records.
+func (s *Stage) Call(client charter.ID, op session.Op, timeout time.Duration, done func(*session.Result, error)) {
+	s.process(client).call(op, timeout, done)
+}
+
+// Order gives the rogue a behaviour.
+func (s *Stage) Order(behaviour string) { s.w.order(behaviour) }
+
+// Send sends any frame in the name of a member that runs.
+func (s *Stage) Send(from, to charter.ID, f frame.Frame) { s.process(from).Send(s.process(to).peer, f) }
+
+// Tamper puts all frames through t from now on, unless that is nil.
+func (s *Stage) Tamper(t Tamper) { s.w.tamper = t }
+
+// Cut loses all that passes between some members and others, until [Stage.Heal].
+func (s *Stage) Cut(some, others []charter.ID) {
+	for _, a := range some {
+		for _, b := range others {
+			s.w.link(a, b).cutUntil, s.w.link(b, a).cutUntil = math.MaxInt64, math.MaxInt64
+		}
+	}
+}
+
+// Isolate cuts some members off from all the rest.
+func (s *Stage) Isolate(some ...charter.ID) {
+	for _, m := range s.w.everyone() {
+		if !slices.Contains(some, m.ID) {
+			s.Cut(some, []charter.ID{m.ID})
+		}
+	}
+}
+
+// Heal ends every cut.
+func (s *Stage) Heal() {
+	for _, l := range s.w.links {
+		l.cutUntil = 0
+	}
+}
+
+// Kill ends the processes of some members.
+func (s *Stage) Kill(ids ...charter.ID) {
+	for _, id := range ids {
+		s.w.machines[id].kill()
+	}
+}
+
+// Start starts those of some members that do not run.
+func (s *Stage) Start(ids ...charter.ID) {
+	for _, id := range ids {
+		s.w.start(s.w.machines[id])
+	}
+}
+
+// Image returns a copy of all that a server has synced, which nothing marks as a copy.
+func (s *Stage) Image(id charter.ID) *disk.Memory { return s.w.machines[id].disk.Crash() }
+
+// StartOn kills a server, and starts it on a copy of another disk.
+func (s *Stage) StartOn(id charter.ID, d *disk.Memory) {
+	s.Kill(id)
+	s.swapDisk(s.w.machines[id], d.Crash())
+	s.Start(id)
+}
+
+func (s *Stage) swapDisk(m *machine, d *disk.Memory) {
+	s.w.hurt(m)
+	m.disk = d
+}
+
+// Resume takes a server back to a snapshot of its memory and its disk. The snapshot is the same server on another stage, which
+// has had the same seed and the same script up to that moment, and is of no use afterwards. The server is not told that its
+// connections are gone. If hidesPause is set, its own clock does not show that any time has passed.
+func (s *Stage) Resume(id charter.ID, snapshot *Stage, hidesPause bool) {
+	m, p := s.w.machines[id], snapshot.process(id)
+	age := p.Now()
+	snapshot.Isolate(id)
+	p.pausedUntil = math.MaxInt64
+	snapshot.Wait(time.Second) // so that it holds the syncs and jobs that were under way
+
+	m.kill()
+	s.swapDisk(m, p.ownDisk)
+	p.w, p.machine, p.pausedUntil, p.isResumed, m.running = s.w, m, 0, true, []*process{p}
+	if hidesPause {
+		p.began = s.w.now - age
+	}
+	p.pause(0)
+	p.tickEvery(server.TickEvery)
+}
+
+// End stops every member, and returns the first promise that was broken, or nil.
+func (s *Stage) End() *Breach {
+	for _, m := range s.w.everyone() {
+		m.kill()
+	}
+	if s.w.result.Broken == nil {
+		s.w.ledgers[0].checkHistory()
+	}
+	return s.w.result.Broken
+}

@@ -1,0 +1,92 @@
+package member
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+)
+
+// A call is a request with whoever is to get its result: a client, or a follower that has forwarded it.
+type call struct {
+	*frame.Call
+	from transport.Peer
+	at   time.Duration
+}
+
+// Call takes a request from a client, or from a follower.
+func (m *Member) Call(from transport.Peer, q *frame.Call) {
+	c, isForwarded := call{q, from, m.srv.Now()}, from.Member != q.Request.Client
+	if q.Epoch < m.epoch.Number {
+		m.srv.Out.Tell(from, m.epoch)
+	}
+	switch {
+	case m.state == Joining || q.Epoch > m.epoch.Number:
+		m.notify(from)
+		m.early.add(m.srv, c)
+	case m.state != Open:
+		m.notify(from)
+	case m.leader != nil && isForwarded:
+		m.leader.takeForwarded(c)
+	case m.leader != nil:
+		m.leader.queue.add(m.srv, c)
+	case !isForwarded:
+		m.notify(from)
+		m.follower.forward(c)
+	}
+}
+
+// HearReply takes the leader's answers to calls that this server has forwarded.
+func (m *Member) HearReply(r *frame.Reply) {
+	if m.follower != nil && r.Vouches.Of(&m.epoch.Epoch) {
+		m.follower.passBack(r)
+	}
+}
+
+// notify has a caller told of the next epoch, upon which it sends its open requests again.
+func (m *Member) notify(caller transport.Peer) {
+	if !slices.Contains(m.callers, caller) {
+		m.callers = append(m.callers[max(0, len(m.callers)+1-mostCallers):], caller)
+	}
+}
+
+// A queue holds calls that wait, and counts them in their server's backlog.
+type queue struct {
+	calls []call
+	bytes int
+}
+
+// add queues a call, or sheds it if too much waits already.
+func (q *queue) add(srv *Server, c call) {
+	if q.bytes >= queueBytes || q.bytes >= shortQueueBytes && srv.backlog >= serverBacklog {
+		srv.Out.Shed(c.from, c.Request.Digest())
+		return
+	}
+	q.push(srv, c)
+}
+
+func (q *queue) push(srv *Server, c call) {
+	q.calls, q.bytes, srv.backlog = append(q.calls, c), q.bytes+c.Size(), srv.backlog+c.Size()
+}
+
+func (q *queue) pop(srv *Server) call {
+	c := q.calls[0]
+	q.calls[0] = call{}
+	q.calls, q.bytes, srv.backlog = q.calls[1:], q.bytes-c.Size(), srv.backlog-c.Size()
+	return c
+}
+
+func (q *queue) takeAll(srv *Server) []call {
+	calls := q.calls
+	srv.backlog -= q.bytes
+	*q = queue{}
+	return calls
+}
+
+// expire drops the calls that have waited so long that their clients will have sent them again.
+func (q *queue) expire(srv *Server) {
+	for len(q.calls) > 0 && srv.Now()-q.calls[0].at > 4*srv.Peers.Timeout() {
+		q.pop(srv)
+	}
+}

@@ -1,0 +1,282 @@
+package member
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/fetch"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// A closer ends an epoch. Once it and a peer have stopped, each gives the end of its ledger. The longer is the base.
+// The one that lacks it fetches it, both sign the next epoch, and each gives the council the two signatures and the third member's consent.
+//
+// It goes on signing successors, with either peer, until the council has certified one.
+type closer struct {
+	m     *Member
+	fetch *fetch.Fetcher
+	began time.Duration
+
+	// vouched is the last entry that it owes every base, and end the last that it offers. They differ if it has restarted,
+	// and has taken a longer ledger from a peer. Both are fixed when it has stopped and has the epoch's base.
+	isFixed      bool
+	vouched, end reference.Point
+	excuse       *epoch.Excuse
+	compared     [charter.Seats]bool // a member that has restarted has seen this peer's ledger
+	notBefore    [charter.Seats]time.Duration
+
+	signed    []*epoch.Successor // by this server, newest first
+	heard     []signature        // its own that are synced, and its peers'
+	proposal  *epoch.Proposal
+	proposing repeater
+}
+
+type signature struct {
+	*epoch.Successor
+	by chain.Authenticator
+}
+
+func newCloser(m *Member) *closer {
+	return &closer{m: m, fetch: fetch.New(m.srv, m.srv.Fetches, m.shard), began: m.srv.Now()}
+}
+
+// ledgerEnd returns the end that this member gives its peers, if it has the epoch's base.
+func (c *closer) ledgerEnd() (end reference.Point, ok bool) {
+	if c.isFixed {
+		return c.end, true
+	}
+	return c.m.copy.Head(), c.m.state != Stopped && c.m.hasBase()
+}
+
+// fix finds the last entry that it has vouched for, by the notes on its disk, so that a restart changes nothing.
+// Entries beyond the base are all of this epoch, since the others were set aside when that began.
+func (c *closer) fix() {
+	m := c.m
+	if c.isFixed || m.state != Stopped || !m.hasBase() {
+		return
+	}
+	last, floor := m.copy.Head(), c.floor()
+	for last.Index > floor && m.copy.Note(last.Index).Said == 0 {
+		e := m.copy.Entry(last.Index)
+		if e == nil { // the disk has failed
+			return
+		}
+		last = e.Before()
+	}
+	c.isFixed, c.vouched, c.end = true, last, last
+}
+
+// floor returns the index through which the ledger can no longer change.
+func (c *closer) floor() uint64 { return max(c.m.epoch.Base.Index, c.m.copy.Final().Index) }
+
+// compare has a member that has restarted take the ledger of a peer, and reports whether it has done so, or has waited long enough.
+//
+// Attack: its disk has gone back a moment, without its knowing, and the peer that it closes with is a rogue. Defence: the third member has what it lost.
+func (c *closer) compare(seat int, report *epoch.Report) bool {
+	m := c.m
+	switch {
+	case !m.hasRestarted() || c.compared[seat]:
+		return true
+	case !c.isFixed:
+		return false
+	case report == nil || !report.Is(epoch.HasEnd):
+	case report.End.Index <= c.end.Index:
+		c.compared[seat] = true
+	case m.Has(report.End):
+		c.compared[seat], c.end = true, report.End
+	default:
+		c.obtain(seat, report.End)
+	}
+	return c.compared[seat] || m.srv.Peers.Waited(c.began, m.srv.Now()) > 4*m.srv.Peers.Timeout()
+}
+
+// closeWith signs a successor together with a peer that has stopped, or takes the next step towards that.
+func (c *closer) closeWith(seat int, theirs reference.Point, seats epoch.Seats) {
+	m := c.m
+	if !c.isFixed || theirs.Index < m.epoch.Base.Index {
+		return
+	}
+	if isRival := theirs.Index > c.floor() && theirs.Index <= c.end.Index && !m.Has(theirs); isRival && c.areFollowers(seat) {
+		c.end = c.vouched // the leader has forked, and only for its own vouches can this server give the other an excuse
+	}
+	// Two ends at one index are rivals, and both members must pick the same.
+	base := c.end
+	if cmp.Or(cmp.Compare(theirs.Index, base.Index), bytes.Compare(theirs.Hash[:], base.Hash[:])) > 0 {
+		base = theirs
+	}
+	if epoch.MaySign(&m.epoch.Epoch, m, c.end, base) {
+		c.sign(m.epoch.Era, base, seats)
+	} else {
+		c.obtain(seat, base)
+	}
+}
+
+func (c *closer) areFollowers(seat int) bool { return seat > 0 && c.m.seat() > 0 }
+
+func (c *closer) source(seat int) fetch.Source {
+	return fetch.Source{Server: c.m.epoch.Seats[seat].Server, Urgent: true, Wait: c.m.srv.Peers.Timeout()}
+}
+
+// obtain fetches a peer's ledger. A peer that has just failed to supply it waits, so that it cannot keep the fetcher from the other.
+func (c *closer) obtain(seat int, to reference.Point) {
+	m := c.m
+	if c.fetch.IsBusy() || m.srv.Now() < c.notBefore[seat] {
+		return
+	}
+	stretch := fetch.Stretch{To: to, Floor: c.floor(), Likely: c.end.Index, Own: m}
+	c.fetch.Entries(c.source(seat), stretch, func(entries []*reference.Entry, _ bool) {
+		if !c.mayTake(entries) {
+			c.notBefore[seat] = m.srv.Now() + repeatFirst
+			return
+		}
+		switch first := entries[0]; {
+		case first.Index > c.end.Index:
+			m.splice(entries)
+		case !c.areFollowers(seat):
+			c.compared[seat], c.notBefore[seat] = true, m.srv.Now()+repeatFirst
+		case first.Index > c.vouched.Index:
+			c.end = c.vouched
+			m.splice(entries)
+		default:
+			c.fetch.Excuse(c.source(seat), m.srv.Checker, first.Point(), func(x *epoch.Excuse) { c.giveWay(seat, entries, x) })
+		}
+	})
+}
+
+// mayTake reports whether some entries lead on from this ledger, and a follower could have taken them.
+func (c *closer) mayTake(entries []*reference.Entry) bool {
+	m := c.m
+	if len(entries) == 0 || entries[0].Index <= c.floor() || !m.copy.Has(entries[0].Before()) {
+		return false
+	}
+	size := 0
+	for _, e := range entries {
+		if size += e.Size(); !m.mayTake(e) {
+			return false
+		}
+	}
+	for index := m.copy.Final().Index + 1; index < entries[0].Index; index++ {
+		if e := m.copy.Entry(index); e != nil {
+			size += e.Size()
+		}
+	}
+	opensEpoch := len(entries) == 1 && entries[0].Before() == m.epoch.Base && len(entries[0].Requests) == 0
+	return size <= tailBytes || opensEpoch
+}
+
+// giveWay takes the other follower's side of the leader's fork, if the excuse allows it.
+func (c *closer) giveWay(seat int, entries []*reference.Entry, x *epoch.Excuse) {
+	m, first := c.m, entries[0]
+	own := m.copy.Entry(first.Index)
+	if own == nil || !c.mayTake(entries) || !epoch.MayLeaveOut(&m.epoch.Epoch, m.srv.Self.Server, own.Point(), x) {
+		c.notBefore[seat] = m.srv.Now() + repeatFirst
+		return
+	}
+	c.vouched, c.end, c.excuse = first.Before(), first.Before(), x
+	m.splice(entries)
+}
+
+// closeAlone signs the first epoch of a new era, as the survivor that the firms have named.
+func (c *closer) closeAlone(r *charter.Recovery, seats epoch.Seats) {
+	if m := c.m; c.isFixed && epoch.MaySign(&m.epoch.Epoch, m, c.end, c.end) {
+		c.sign(r.Era, c.end, seats)
+	}
+}
+
+// sign says a successor. That leaves the server only once the batch is synced, and with it the ledger.
+func (c *closer) sign(era int, base reference.Point, seats epoch.Seats) {
+	m := c.m
+	m.must(m.state != Open && m.state != Joining, "a member stops before it signs a successor")
+	next := epoch.Epoch{Shard: m.shard, Number: m.epoch.Number + 1, Era: era, Base: base, Seats: seats}
+	if !slices.ContainsFunc(c.signed, func(s *epoch.Successor) bool { return s.Next == next }) {
+		s := &epoch.Successor{Next: next, Excuse: c.excuse}
+		c.signed = slices.Insert(c.signed[:min(len(c.signed), epoch.MaxWishes)], 0, s)
+		m.srv.Out.Keep(s)
+		c.say(s)
+	}
+}
+
+func (c *closer) say(s *epoch.Successor) {
+	for _, p := range s.Next.Seats {
+		if c.m.epoch.Seats.Has(p.Server) && p != c.m.srv.Self {
+			c.m.srv.Out.Say(p.Server, s)
+		}
+	}
+}
+
+// repeat says again what it has signed.
+func (c *closer) repeat() {
+	for _, s := range c.signed {
+		c.say(s)
+	}
+}
+
+// hear takes a signature on a successor: a member's, or this server's own.
+func (c *closer) hear(s *epoch.Successor, by chain.Authenticator) {
+	signer := by.Seal.Process
+	if !by.Seal.Synced() || signer != c.m.srv.Self && !c.m.epoch.Seats.Has(signer.Server) || c.signatureOf(signer, &s.Next) != nil {
+		return
+	}
+	kept := 0
+	c.heard = slices.DeleteFunc(slices.Insert(c.heard, 0, signature{s, by}), func(h signature) bool {
+		if h.by.Seal.Server != signer.Server {
+			return false
+		}
+		kept++
+		return kept > 2*epoch.MaxWishes
+	})
+}
+
+func (c *closer) signatureOf(signer chain.Process, next *epoch.Epoch) *signature {
+	for i := range c.heard {
+		if h := &c.heard[i]; h.by.Seal.Process == signer && h.Next == *next {
+			return h
+		}
+	}
+	return nil
+}
+
+// propose gives the council the newest successor that has all its signatures, and again until the epoch ends.
+func (c *closer) propose(consentOf func(charter.ID) chain.Authenticator) {
+	for _, s := range c.signed {
+		if c.proposal != nil && c.proposal.Next == s.Next {
+			break
+		}
+		if p := c.assemble(&s.Next, consentOf); p != nil {
+			c.proposal, c.proposing = p, repeater{}
+			break
+		}
+	}
+	if c.proposal == nil {
+		return
+	}
+	if now := c.m.srv.Now(); !c.m.srv.CouncilIsAlive() {
+		c.proposing = repeater{}
+	} else if c.proposing.isDue(now) {
+		c.proposing.sent(now)
+		c.m.srv.Out.Propose(c.proposal)
+	}
+}
+
+func (c *closer) assemble(next *epoch.Epoch, consentOf func(charter.ID) chain.Authenticator) *epoch.Proposal {
+	p, closers := &epoch.Proposal{Next: *next}, 0
+	for seat, process := range next.Seats {
+		if s := c.signatureOf(process, next); s != nil {
+			p.Backers[seat] = epoch.Backer{Closes: true, Excuse: s.Excuse, By: s.by}
+			closers++
+		} else if consent := consentOf(process.Server); consent.Seal != nil && consent.Seal.Process == process {
+			p.Backers[seat].By = consent
+		} else {
+			return nil
+		}
+	}
+	if closers < 2 && next.Era == c.m.epoch.Era {
+		return nil
+	}
+	return p
+}

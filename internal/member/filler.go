@@ -1,0 +1,332 @@
+package member
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/fetch"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// A filler brings a copy up to date, one fetch at a time, and drops what it needs no longer. In order of need:
+//
+//   - A member fetches the ledger from a peer's newest receipt to the epoch's base. That is all that a stand-in needs.
+//   - A server that wants the records bridges the gaps in its ledger, and so replays what it has missed.
+//   - If it has no records, or nobody has that ledger any more, it fetches the records under a root that has a receipt.
+//   - A home server with no seat keeps asking for the newest receipt, which opens a small gap each time.
+//   - Old versions come last.
+type filler struct {
+	m     *Member
+	fetch *fetch.Fetcher
+
+	turn, misses int
+	notBefore    time.Duration
+	isWanted     bool // a stand-in has been found to need the records
+	seatedAt     timer
+	hasVersions  bool
+
+	followAt      time.Duration   // when it next asks for the newest receipt
+	newest        reference.Point // the last answer
+	newestAt      time.Duration
+	caughtUpUntil time.Duration
+	tidyAt        time.Duration
+}
+
+func newFiller(m *Member) *filler {
+	return &filler{m: m, fetch: fetch.New(m.srv, m.srv.Fetches, m.shard)}
+}
+
+func (f *filler) begin() {
+	f.fetch.Cancel()
+	f.turn, f.misses, f.notBefore, f.followAt = 0, 0, 0, 0
+	f.isWanted = f.isWanted && f.m.seat() >= 0
+	f.seatedAt.runWhile(f.m.seat() >= 0, f.m.srv.Now())
+}
+
+// hasCaughtUp reports whether it has the records as of a receipt that was the newest a moment ago.
+func (f *filler) hasCaughtUp() bool { return f.m.srv.Now() < f.caughtUpUntil }
+
+// wantsRecords reports whether it is to have more than a stand-in does.
+func (f *filler) wantsRecords() bool {
+	return f.isWanted || f.m.isHome() || f.m.copy.Ran().Index > 0 && (f.m.seat() >= 0 || f.m.standing.lacksRecords())
+}
+
+// isUnproven reports whether its records are of an earlier era, and may have writes that a `recover` has lost.
+// Only the ledger can show that they were kept. Until it does they are neither replaced nor deleted.
+func (f *filler) isUnproven() bool { return f.m.provenEra < f.m.epoch.Era }
+
+func (f *filler) prove() {
+	if f.isUnproven() {
+		f.m.provenEra = f.m.epoch.Era
+		f.m.save()
+	}
+}
+
+func (f *filler) tick() {
+	m, now := f.m, f.m.srv.Now()
+	f.fetch.Tick()
+	limits, timeout := m.srv.Checker.Charter().Limits(), m.srv.Peers.Timeout()
+	if need := m.standing.needsFill; m.isSeated() && !f.isWanted {
+		isStalled := m.srv.Peers.Waited(m.servedAt, now) > receiptEvery+8*timeout && m.srv.CouncilIsAlive()
+		isForGood := slices.ContainsFunc(m.standing.places[:charter.Seats], func(p *place) bool { return p.peer != nil && p.peer.Exposed })
+		f.isWanted = isStalled || isForGood || need.isRunning && m.srv.Peers.Waited(need.since, now) > timeout || now-f.seatedAt.since > limits.Absence
+	}
+	if now < f.tidyAt {
+		return
+	}
+	f.tidyAt = now + tickEvery
+	switch {
+	case m.isFull():
+		m.copy.Truncate(reference.TimeOf(m.srv.Wall().Add(-limits.Retention)))
+	case m.state == Outside && !m.isHome() && !m.copy.IsEmpty() && !m.standing.consents && !f.isUnproven() && m.standing.areAllWhole():
+		m.copy.Delete()
+	}
+}
+
+func (f *filler) step() {
+	m := f.m
+	if m.state == Open && f.hasVersions && !f.isUnproven() && m.copy.Ran() == m.copy.Head() {
+		return
+	}
+	m.catchUp()
+	now, ran := m.srv.Now(), m.copy.Ran().Index
+	if f.newest.Index > 0 && ran >= f.newest.Index && !m.copy.Diverged() {
+		f.caughtUpUntil = f.newestAt + caughtUpFor
+	}
+	if f.isUnproven() && (ran == 0 || m.hasBase() && ran >= m.epoch.Base.Index) {
+		f.prove()
+	}
+	if !f.fetch.IsBusy() && now >= f.notBefore && (m.epoch.Number > 0 || m.epoch.Base.Index > 0) {
+		f.fetchNext(now)
+	}
+}
+
+func (f *filler) fetchNext(now time.Duration) {
+	m := f.m
+	if m.isSeated() && !m.hasBase() {
+		f.reachBase()
+		return
+	}
+	if !f.wantsRecords() {
+		return
+	}
+	after, to, hasGap := m.copy.Gap()
+	mayFill := hasGap && m.copy.Final().Checkpoint.Index > after.Index && !f.isUnproven()
+	switch {
+	case hasGap && f.hasCaughtUp() && f.misses == 0:
+		f.bridge(f.source(true), after, to)
+	case !m.isSeated() && now >= f.followAt && (!hasGap || f.misses > 0):
+		f.follow()
+	case !m.srv.Fetches.HasRoom(now):
+	case m.copy.FillWant() != nil:
+		f.fill()
+	case mayFill && m.copy.FillWant() == nil && (after.Index == 0 || f.misses >= missesBeforeFill):
+		f.misses, f.turn, f.hasVersions = 0, 0, false
+		m.copy.FillTo(m.copy.Final())
+		f.fill()
+	case hasGap:
+		f.bridge(f.source(false), after, to)
+	case !f.hasVersions:
+		f.fetchVersions()
+	}
+}
+
+// source returns the server whose turn it is: first the members that are full, then the others, and then any that may once have been one.
+func (f *filler) source(urgent bool) fetch.Source {
+	m, now := f.m, f.m.srv.Now()
+	var full, members, others []charter.ID
+	for _, p := range m.standing.places {
+		switch isMember := m.epoch.Seats.Has(p.id); {
+		case p.peer == nil || p.peer.IsSilent(now):
+		case isMember && p.is(epoch.Full) && !p.peer.Exposed:
+			full = append(full, p.id)
+		case isMember:
+			members = append(members, p.id)
+		default:
+			others = append(others, p.id)
+		}
+	}
+	if m.epoch.Number == 0 { // a successor's base may be on the adopted disk of any server
+		others = append(others, slices.DeleteFunc(slices.Clone(m.srv.Checker.Charter().Servers()), func(id charter.ID) bool { return m.standing.placeOf(id) >= 0 })...)
+	}
+	order := append(append(full, members...), others...)
+	if len(order) == 0 {
+		order = append(order, m.epoch.Seats[(m.seat()+1)%charter.Seats].Server)
+	}
+	s := fetch.Source{Server: order[f.turn/turnLength%len(order)], Urgent: urgent, Wait: m.srv.Peers.Timeout()}
+	if !urgent {
+		s.Wait += bulkWait
+	}
+	if f.misses == 0 && f.turn+1 == len(full)*turnLength {
+		f.turn = -1 // while the full members supply, the turns stay among them
+	}
+	return s
+}
+
+func (f *filler) ended(succeeded bool) {
+	if succeeded {
+		f.turn, f.misses = f.turn+1, 0
+		return
+	}
+	f.turn, f.misses = (max(f.turn, 0)/turnLength+1)*turnLength, f.misses+1
+	if f.misses > 1 {
+		f.notBefore = f.m.srv.Now() + min(retryFirst<<min(f.misses, 10), retryLast)
+	}
+}
+
+// fits reports whether a receipt is of the ledger that the present epoch has, or will have.
+// Within one era all receipts are of one ledger. One from an earlier era must be shown to lead to the base.
+func (f *filler) fits(final *epoch.Final) bool {
+	m := f.m
+	if final == nil {
+		return false
+	}
+	isOwn := !final.IsInherited(m.srv.Checker.Charter())
+	if isOwn && final.Epoch.Number > m.epoch.Number {
+		return false
+	}
+	point := final.Vouches[0].Point
+	return isOwn && final.Epoch.Number == m.epoch.Number || point.Index < m.epoch.Base.Index || point == m.epoch.Base
+}
+
+// jump makes the ledger final through a receipt. If it does not pass through there, that leaves a gap.
+func (f *filler) jump(final *epoch.Final) {
+	m, point := f.m, final.Vouches[0].Point
+	own := max(m.copy.Final().Index, m.copy.Floor().Index)
+	if point.Index <= own {
+		return
+	}
+	if !m.copy.Has(point) {
+		if m.copy.Head().Index > own {
+			m.copy.SetAside(own)
+		}
+		m.copy.Skip(point)
+	}
+	m.settle(final)
+}
+
+func (f *filler) reachBase() {
+	m, from := f.m, f.source(true)
+	f.fetch.Newest(from, m.srv.Checker, func(final *epoch.Final) {
+		start := m.copy.Final().Point
+		if f.fits(final) && final.Vouches[0].Point.Index > start.Index {
+			start = final.Vouches[0].Point
+		} else {
+			final = nil
+		}
+		if start.Index > m.epoch.Base.Index { // this server has vouched for that entry, and its disk has gone back since
+			m.srv.Disinherit(m.epoch.Seats[m.seat()].Incarnation)
+			f.ended(false)
+			return
+		}
+		stretch := fetch.Stretch{To: m.epoch.Base, Floor: start.Index, Likely: m.copy.Head().Index, Own: m.copy}
+		f.fetch.Entries(from, stretch, func(entries []*reference.Entry, ok bool) {
+			before := m.epoch.Base
+			if len(entries) > 0 {
+				before = entries[0].Before()
+			}
+			if ok && final != nil && before == start {
+				f.jump(final)
+				if final.Epoch.Era == m.provenEra { // a later receipt of the records' own era leads to the base
+					f.prove()
+				}
+			}
+			if ok = ok && m.copy.Has(before); ok {
+				m.splice(entries)
+			}
+			f.ended(ok)
+		})
+	})
+}
+
+func (f *filler) follow() {
+	m, askedAt := f.m, f.m.srv.Now()
+	f.followAt = askedAt + followEvery
+	f.fetch.Newest(f.source(true), m.srv.Checker, func(final *epoch.Final) {
+		if !f.fits(final) || final.Epoch.Era != m.epoch.Era || final.Vouches[0].Point.Index < m.copy.Final().Index {
+			f.ended(false)
+			return
+		}
+		f.jump(final)
+		f.newest, f.newestAt = final.Vouches[0].Point, askedAt
+		if m.copy.Ran().Index >= f.newest.Index {
+			f.ended(true)
+		}
+	})
+}
+
+// bridge fetches the entries at the start of a gap: all of them if they are few, and otherwise those up to the source's next receipt.
+func (f *filler) bridge(from fetch.Source, after, to reference.Point) {
+	if to.Index-after.Index <= nearGap && f.misses == 0 {
+		f.insert(from, after, to, nil)
+		return
+	}
+	f.fetch.Next(from, f.m.srv.Checker, after.Index, func(final *epoch.Final) {
+		if final == nil || final.Vouches[0].Point.Index >= to.Index {
+			f.insert(from, after, to, nil)
+		} else {
+			f.insert(from, after, final.Vouches[0].Point, final)
+		}
+	})
+}
+
+func (f *filler) insert(from fetch.Source, after, to reference.Point, final *epoch.Final) {
+	m := f.m
+	take := func(entries []*reference.Entry, ok bool) {
+		gap, _, hasGap := m.copy.Gap()
+		if ok = ok && hasGap && gap == after && entries[0].Before() == after; ok {
+			for _, e := range entries {
+				m.copy.Insert(e)
+			}
+		}
+		if ok && final != nil {
+			m.settle(final)
+		}
+		f.ended(ok)
+	}
+	if own := f.setAside(after, to); own != nil {
+		take(own, true)
+	} else {
+		f.fetch.Entries(from, fetch.Stretch{To: to, Floor: after.Index}, take)
+	}
+}
+
+// setAside returns the entries between two points, if this server has set them all aside. It may be the last that has them.
+func (f *filler) setAside(after, to reference.Point) (entries []*reference.Entry) {
+	for to.Index > after.Index {
+		e := f.m.copy.Find(to)
+		if e == nil {
+			return nil
+		}
+		entries, to = append(entries, e), e.Before()
+	}
+	slices.Reverse(entries)
+	return entries
+}
+
+func (f *filler) fill() {
+	m := f.m
+	if f.misses > 0 {
+		m.copy.FillTo(m.copy.Final()) // the root may have been truncated, and a newer one shares most of it
+	}
+	if want := m.copy.FillWant(); want != nil {
+		from := f.source(false)
+		f.fetch.Records(from, want, func(reply []byte) {
+			err := m.copy.FillTake(reply)
+			if after, to, hasGap := m.copy.Gap(); err != nil && hasGap { // one that lacks the records may have the ledger
+				f.bridge(from, after, to)
+				return
+			}
+			f.ended(err == nil)
+		})
+	}
+}
+
+func (f *filler) fetchVersions() {
+	want := f.m.copy.VersionsWant()
+	if f.hasVersions = want == nil; want != nil {
+		f.fetch.Records(f.source(false), want, func(reply []byte) { f.ended(f.m.copy.VersionsTake(reply) == nil) })
+	}
+}

@@ -1,0 +1,217 @@
+package member
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/policy"
+	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A follower stores the leader's entries, runs them if it has the records, and vouches for them. That one run is also its
+// replay of the leader, as a witness. Its step, tick and ran may be called on nil.
+type follower struct {
+	m      *Member
+	leader *policy.Peer
+
+	offers    []offer   // the entries after the ledger's head that cannot be taken yet, in order
+	vouched   []vouched // the entries before that with no receipt yet, in order
+	bytes     int       // of both
+	hasServed bool      // the entry that opens the epoch has its receipt
+	storedIn  uint64    // the batch of the last entry that needs a sync
+
+	time      reference.Time // the latest of any entry in this epoch
+	currentAt time.Duration  // when an entry last went by the newest charter
+	forwarded []forwarded    // oldest first
+}
+
+// An offer is an entry as the leader has sent it.
+type offer struct {
+	entry   *reference.Entry
+	vouch   epoch.SignedVouch
+	heardIn uint64 // the batch
+}
+
+type vouched struct {
+	own     epoch.Vouch
+	leaders epoch.SignedVouch
+	bytes   int
+	at      time.Duration
+}
+
+type forwarded struct {
+	call
+	request    wire.Hash
+	isRepeated bool
+}
+
+func newFollower(m *Member) *follower {
+	now := m.srv.Now()
+	return &follower{m: m, leader: m.srv.Peers.Watch(m.epoch.Leader(), now), currentAt: now}
+}
+
+func (f *follower) at(index uint64) *vouched {
+	if len(f.vouched) == 0 || index-f.vouched[0].own.Point.Index >= uint64(len(f.vouched)) {
+		return nil
+	}
+	return &f.vouched[index-f.vouched[0].own.Point.Index]
+}
+
+// hear takes an entry with the leader's vouch.
+func (f *follower) hear(o offer) (keeps bool) {
+	m, e, head := f.m, o.entry, f.m.copy.Head()
+	last := head
+	if len(f.offers) > 0 {
+		last = f.offers[len(f.offers)-1].entry.Point()
+	}
+	switch again := f.at(e.Index); {
+	case again != nil && again.own.Point != e.Point(), e.Index == head.Index+1 && e.Before() != head:
+		m.srv.Contradicted(m.epoch, &o.vouch)
+	case m.state != Open:
+	case again != nil:
+		f.say(again)
+	case e.Before() == last && len(f.offers)+len(f.vouched) < unsettledEntries && f.bytes < unsettledBytes:
+		f.offers, f.bytes = append(f.offers, o), f.bytes+e.Size()
+		return true
+	}
+	return false
+}
+
+func (f *follower) step() {
+	if f == nil {
+		return
+	}
+	taken := 0
+	for ; taken < len(f.offers); taken++ {
+		e := f.offers[taken].entry
+		opensEpoch := e.Before() == f.m.epoch.Base && len(e.Requests) == 0
+		if !f.hasServed && !opensEpoch || !f.m.mayTake(e) {
+			break
+		}
+		f.take(&f.offers[taken])
+	}
+	f.offers = slices.Delete(f.offers, 0, taken)
+
+	// An honest leader's entries seldom wait, and it sends them again. A rogue's could wait for ever, in every shard that it leads.
+	waiting := 0
+	f.offers = slices.DeleteFunc(f.offers, func(o offer) bool {
+		if waiting += o.entry.Size(); waiting <= waitingBytes {
+			return false
+		}
+		f.bytes -= o.entry.Size()
+		return true
+	})
+}
+
+func (f *follower) take(o *offer) {
+	m, e, now := f.m, o.entry, f.m.srv.Now()
+	isFull := m.copy.Ran() == m.copy.Head()
+	m.copy.Append(e, store.Note{Heard: o.heardIn, Said: m.srv.Batch()})
+	if e.NeedsSync() {
+		f.storedIn = m.srv.Batch()
+	}
+	if f.time = max(f.time, e.Time); e.Time != 0 && e.Charter == m.srv.Checker.Charter().Version() {
+		f.currentAt = now
+	}
+	own := epoch.Vouch{Shard: m.shard, Epoch: m.epoch.Number, Point: e.Point(), NeedsNonce: f.storedIn > m.srv.Synced()}
+	f.vouched = append(f.vouched, vouched{own: own, leaders: o.vouch, bytes: e.Size(), at: now})
+	if !isFull || m.runNext() == nil {
+		f.say(f.at(e.Index))
+	}
+}
+
+// ran vouches for an entry's results. A stand-in that has filled does so for the entries that it had vouched for without them.
+func (f *follower) ran(o *reference.Outcome) {
+	if f == nil {
+		return
+	}
+	v := f.at(o.Point.Index)
+	if v == nil || v.own.HasResults() {
+		return
+	}
+	v.own.Results, v.own.Checkpoint = o.Root, o.Checkpoint
+	if f.say(v); v.leaders.Contradicts(&v.own) {
+		leaders := v.leaders
+		f.m.srv.Contradicted(f.m.epoch, &leaders)
+	}
+}
+
+func (f *follower) say(v *vouched) {
+	f.m.must(f.m.state == Open, "only an open member vouches")
+	own := v.own
+	f.m.srv.Out.Say(f.leader.ID, &own)
+}
+
+// settle takes a receipt that the leader has passed on.
+func (f *follower) settle(vouches *epoch.Vouches) {
+	m, point, now := f.m, vouches[0].Point, f.m.srv.Now()
+	v := f.at(point.Index)
+	if v == nil || !m.copy.Has(point) {
+		return
+	}
+	if f.hasServed {
+		f.leader.Settled(now, m.srv.Peers.Waited(v.at, now))
+	}
+	m.settle(&epoch.Final{Epoch: m.epoch, Vouches: *vouches})
+	n := int(point.Index-f.vouched[0].own.Point.Index) + 1
+	for i := range n {
+		f.bytes -= f.vouched[i].bytes
+	}
+	f.vouched, f.hasServed, m.servedAt = slices.Delete(f.vouched, 0, n), true, now
+}
+
+// forward passes on the call of a client that the leader has not served. If the leader does not serve this server either, that is a ground.
+func (f *follower) forward(c call) {
+	request, bytes := c.Request.Digest(), 0
+	for _, earlier := range f.forwarded {
+		if bytes += earlier.Size(); earlier.request == request && earlier.from == c.from {
+			return
+		}
+	}
+	if len(f.forwarded) >= forwardedCalls || bytes >= forwardedBytes || f.m.srv.Congested(c.from) {
+		f.m.srv.Out.Shed(c.from, request)
+		return
+	}
+	c.Call = &frame.Call{Epoch: f.m.epoch.Number, Request: c.Request, Value: c.Value}
+	f.forwarded = append(f.forwarded, forwarded{call: c, request: request})
+	f.m.srv.Out.Forward(f.leader.ID, c.Call)
+}
+
+// passBack gives clients the answers to the calls that were forwarded for them.
+func (f *follower) passBack(r *frame.Reply) {
+	for _, a := range r.Answers {
+		f.forwarded = slices.DeleteFunc(f.forwarded, func(w forwarded) bool {
+			if w.request != a.Result.Request {
+				return false
+			}
+			f.m.srv.Out.Answer(w.from, r.Vouches, a, nil)
+			return f.isServed(&w.Request, a.Result.Status)
+		})
+	}
+}
+
+// isServed reports whether a result is all that the leader could do for a request that this server has checked.
+//
+// Attack: it orders each write without its signature, or last in an entry that is full, and all three vouch that this copy did nothing.
+// Defence: such a call still waits, and so becomes a ground.
+func (f *follower) isServed(q *reference.Request, s reference.Status) bool {
+	return s != reference.Unsigned && (s != reference.Busy || q.Era > f.m.epoch.Era)
+}
+
+func (f *follower) tick() {
+	if f == nil || len(f.forwarded) == 0 {
+		return
+	}
+	now, timeout := f.m.srv.Now(), f.m.srv.Peers.Timeout()
+	f.forwarded = slices.DeleteFunc(f.forwarded, func(w forwarded) bool { return now-w.at > 3*timeout })
+	for i := range f.forwarded {
+		if w := &f.forwarded[i]; now-w.at > timeout && !w.isRepeated { // so that one lost frame is no ground
+			w.isRepeated = true
+			f.m.srv.Out.Forward(f.leader.ID, w.Call)
+		}
+	}
+}

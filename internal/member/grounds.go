@@ -1,0 +1,135 @@
+package member
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/policy"
+)
+
+// complain finds the servers of which this member has cause to complain, at first hand. While the shard works,
+// it looks only at its members, its home and those that it has asked, so that the loss of a spare server costs nothing.
+func (s *standing) complain(now policy.Lineup, at time.Duration) {
+	s.complainOf(now.Seats, now, at)
+	others := policy.Home
+	for i, p := range s.places {
+		if now.Seats.Has(i) && s.isFailing(now.Leader, i, at) || s.sawStop {
+			others = policy.Only(len(s.places)) - 1
+		} else if p.asked.isRunning {
+			others |= policy.Only(i)
+		}
+	}
+	s.complainOf(others&^now.Seats, now, at)
+}
+
+func (s *standing) complainOf(places policy.Set, lineup policy.Lineup, now time.Duration) {
+	for i := range (places &^ policy.Only(s.self)).All() {
+		p := s.places[i]
+		// A restart is a ground once, unless this member has restarted too.
+		isAlone := lineup.Seats.Has(i) && (p.is(epoch.Alone) || p.isSudden) && !p.seenAlone && !s.isAlone
+		p.seenAlone = p.seenAlone || isAlone
+		ground := s.ground(i, lineup, now)
+		if ground != "" && lineup.Seats.Has(i) && s.m.epoch.Number > 0 && !p.peer.IsLeaving() {
+			s.m.srv.Unanswered(p.id, s.m.shard)
+		}
+		if isAlone {
+			ground = "it has restarted, or stopped by itself"
+		}
+		if ground != "" {
+			s.complaints = append(s.complaints, p.id)
+		}
+		if ground != "" && ground != p.ground {
+			s.m.srv.Logger.Debug("complaint", "shard", s.m.shard, "epoch", s.m.epoch.Number, "server", p.id, "ground", ground)
+		}
+		p.ground = ground
+	}
+	s.note(s.self, s.complaints, now)
+}
+
+// judgeFirstStop decides whether the members that have just stopped count as alone, whatever they say.
+//
+// Attack: a member stops in every epoch, and claims a peer's wish. With no complaint, the same three are seated each time, and never serve.
+// Defence: an honest pair stops only for a cause, which the third member sees too.
+func (s *standing) judgeFirstStop(lineup policy.Lineup, now time.Duration) {
+	v := s.view(lineup, now)
+	v.Stopped = false
+	_, choice := policy.Decide(v)
+	hasCause := choice != policy.Stay || slices.ContainsFunc(s.places, func(p *place) bool { return p.asked.isRunning })
+	for i := range lineup.Seats.All() {
+		hasCause = hasCause || s.places[i].is(epoch.Alone)
+	}
+	for _, p := range s.places {
+		p.isSudden = !hasCause && p.is(epoch.Stopped)
+	}
+}
+
+// isLate reports whether this server has been waiting for over so many time-outs, and an allowance besides.
+func (s *standing) isLate(since, now time.Duration, timeouts int, allowance time.Duration) bool {
+	peers := s.m.srv.Peers
+	return peers.Waited(max(since, s.began), now) > time.Duration(timeouts)*peers.Timeout()+allowance
+}
+
+// ground returns the cause for complaining of the server in a place, or "".
+func (s *standing) ground(i int, lineup policy.Lineup, now time.Duration) string {
+	m, p := s.m, s.places[i]
+	// Lag and clocks count only while the shard serves. Otherwise a poor line-up would be given up for none.
+	serves := m.state == Open && now-m.servedAt < receiptEvery && m.servedAt > s.began
+	switch {
+	case p.peer.IsSilent(now):
+		return "it is silent"
+	case p.peer.IsLeaving():
+		return "it is stopping, as planned"
+	case p.peer.Exposed || m.srv.Checker.Charter().Member(p.id).Standing == charter.Evicted:
+		return "it is exposed or evicted"
+	case p.asked.isRunning && p.consent.Seal == nil && s.isLate(p.asked.since, now, 1, 0):
+		return "it gives no consent"
+	case p.owed.isRunning && s.isLate(p.owed.since, now, 2, 0):
+		return "it does not sign the successor"
+	case serves && p.peer.ClockIsApart(now, m.clock()):
+		return "its clock is apart"
+	case s.sawStop || !lineup.Seats.Has(i):
+	case m.leader != nil:
+		return s.groundAgainstFollower(p, serves, now)
+	case i == lineup.Leader:
+		return s.groundAgainstLeader(lineup, serves, now)
+	}
+	return ""
+}
+
+func (s *standing) groundAgainstFollower(p *place, serves bool, now time.Duration) string {
+	since, waits := s.m.leader.waitsFor(s.m.epoch.Seats.Of(p.id), p.is(epoch.Full) && s.isLate(p.heardAt, now, 1, 0))
+	switch {
+	case waits && s.isLate(since, now, 1, 0):
+		return "it does not vouch"
+	case serves && p.peer.LagsAsFollower():
+		return "its vouches lag"
+	}
+	return ""
+}
+
+// groundAgainstLeader allows the leader twice as long as that allows a follower, so that it can blame the third member first.
+func (s *standing) groundAgainstLeader(lineup policy.Lineup, serves bool, now time.Duration) string {
+	m, f, leader := s.m, s.m.follower, s.places[lineup.Leader].peer
+	third := s.placeOf(m.epoch.Seats[3-m.seat()].Server)
+	if waitsForFill := !m.isFull() && !s.places[third].is(epoch.Full); waitsForFill || s.isFailing(lineup.Leader, third, now) {
+		s.excusedAt = now
+		leader.Excuse()
+	}
+	switch {
+	case s.isLate(max(m.servedAt, s.excusedAt), now, 2, receiptEvery), (f == nil || !f.hasServed) && s.isLate(s.excusedAt, now, 2, 0):
+		return "it passes on no receipts"
+	case f == nil:
+	case len(f.forwarded) > 0 && s.isLate(max(f.forwarded[0].at, s.excusedAt), now, 2, 0):
+		return "it does not answer a call"
+	case !serves || s.excusedAt == now:
+	case leader.LagsAsLeader():
+		return "its receipts lag"
+	case m.clock().Sub(f.time) > clockLag+2*m.srv.Peers.Timeout():
+		return "it leaves the shard's clock behind"
+	case s.isLate(f.currentAt, now, 2, 2*clockLag):
+		return "it keeps to an old charter"
+	}
+	return ""
+}

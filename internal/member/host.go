@@ -1,0 +1,77 @@
+package member
+
+import (
+	"log/slog"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/fetch"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/policy"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A Server is what all the Members of one process share.
+type Server struct {
+	Host
+	Out     Outbox
+	Self    chain.Process
+	Checker *charter.Checker
+	Peers   *policy.Peers
+	Fetches *fetch.Pool
+	Logger  *slog.Logger
+	// Leaving says that the process is about to stop, as planned.
+	Leaving bool
+
+	backlog  int           // the bytes of the calls that its leaders and followers hold
+	replayed time.Duration // when the pace of catching up will have covered all that has been run
+	view     policy.View   // room for one Member at a time
+}
+
+// A Host is the rest of the server, as a Member sees it.
+type Host interface {
+	fetch.Host
+	Wall() time.Time
+	// Batch returns the number of the seal that will cover what is said or stored now, and Synced that of the newest which is synced.
+	Batch() uint64
+	Synced() uint64
+	// Save stores what [Restore] takes. It is synced no later than the present batch.
+	Save(s charter.Shard, row []byte)
+	// IsHeirOf reports whether the disk has all that an incarnation of this server has synced, as far as is known.
+	IsHeirOf(chain.Incarnation) bool
+	// Disinherit records for good that it has not, and calls [Member.Doubt] on every Member.
+	Disinherit(chain.Incarnation)
+	// Logged returns a process's vouch for an entry, if the server has heard or said it in that batch, or nil.
+	Logged(batch uint64, by chain.Process, s charter.Shard, entry reference.Point) *epoch.SignedVouch
+	CouncilIsAlive() bool
+	HasRoom() bool
+	// Congested reports whether a client has left many replies unread.
+	Congested(client transport.Peer) bool
+	// Contradicted is given a peer's vouch that cannot be right if this server's own ledger and results are.
+	Contradicted(e *epoch.Certified, v *epoch.SignedVouch)
+	// Unanswered is told, again and again, of a member of which this server complains.
+	Unanswered(peer charter.ID, s charter.Shard)
+}
+
+// An Outbox collects what the Members say in one batch.
+type Outbox interface {
+	// Lead sends an entry to the followers with the leader's vouch, without waiting for the sync.
+	// Once that vouch counts, it comes back to [Member.Hear].
+	Lead(followers [2]charter.ID, e *reference.Entry, v epoch.Vouch)
+	// Say sends a statement once the batch is synced, or at once if it is a vouch that needs no nonce.
+	Say(to charter.ID, s epoch.Statement)
+	// Keep has a statement sealed. Once that is synced, it comes back to [Member.Hear].
+	Keep(s epoch.Statement)
+	// Answer sends a result, and the value that load gives if that is not nil.
+	Answer(to transport.Peer, v *epoch.Vouches, a frame.Answer, load func() reference.Value)
+	Shed(to transport.Peer, request wire.Hash)
+	Forward(leader charter.ID, call *frame.Call)
+	Pass(follower charter.ID, v *epoch.Vouches)
+	Relay(to charter.ID, r frame.SignedReport)
+	Tell(to transport.Peer, e *epoch.Certified)
+	Propose(p *epoch.Proposal)
+}

@@ -1,0 +1,246 @@
+package member
+
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/policy"
+	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// A leader puts calls into entries, and turns three vouches for each into receipts. Its step, tick and end may be called on nil.
+type leader struct {
+	m         *Member
+	followers [2]*policy.Peer
+	queue     queue
+	forwarded [2]queue   // by follower. These go first, since a follower complains if they are not answered
+	pending   []*pending // the entries with no receipt yet, in order
+	bytes     int        // of those
+	hasServed bool       // the entry that opens the epoch has its receipt
+
+	version     int            // of the charter, in the last entry with a time
+	timedAt     reference.Time // when that was made, by this server's own clock
+	storedIn    uint64         // the batch of the last entry that needs a sync
+	passed      *epoch.Vouches // the last receipt that the followers were given
+	passedAt    time.Duration
+	passedBytes int // since then
+	sentAt      time.Duration
+}
+
+type pending struct {
+	entry   *reference.Entry
+	outcome *reference.Outcome
+	own     epoch.Vouch
+	callers []transport.Peer // by request
+	vouches epoch.Vouches    // those that have come
+	at      time.Duration
+}
+
+func (p *pending) has(seat int) bool { return p.vouches[seat].By.Seal != nil }
+
+func newLeader(m *Member) *leader {
+	l := &leader{m: m}
+	for i := range l.followers {
+		l.followers[i] = m.srv.Peers.Watch(m.epoch.Seats[1+i].Server, m.srv.Now())
+	}
+	return l
+}
+
+// step appends entries while there are calls and the window has room. The epoch opens with an empty entry, and nothing
+// follows until that has its receipt. So epochs that never serve leave next to nothing for a stand-in to fetch.
+func (l *leader) step() {
+	if l == nil {
+		return
+	}
+	for l.m.copy.Ran() == l.m.copy.Head() && !l.m.standing.sawStop && reference.Knows(l.m.srv.Checker.Charter().Rules()) == nil {
+		hasRoom := l.hasServed && len(l.pending) < windowEntries && l.bytes < windowBytes
+		switch {
+		case l.m.copy.Head() == l.m.epoch.Base:
+			l.append(&reference.Entry{}, nil)
+		case hasRoom && len(l.queue.calls)+len(l.forwarded[0].calls)+len(l.forwarded[1].calls) > 0:
+			l.append(l.gather())
+		case hasRoom && len(l.pending) == 0 && l.isTickDue():
+			l.append(&reference.Entry{}, nil)
+		default:
+			return
+		}
+	}
+}
+
+func (l *leader) isTickDue() bool {
+	const every = reference.Time(tickEvery)
+	return l.timedAt == 0 || l.m.clock()/every != l.timedAt/every || l.m.srv.Checker.Charter().Version() != l.version
+}
+
+func (l *leader) takeForwarded(c call) {
+	if seat := l.m.epoch.Seats.Of(c.from.Member); seat > 0 && l.forwarded[seat-1].bytes < 2*forwardedBytes {
+		l.forwarded[seat-1].push(l.m.srv, c)
+	}
+}
+
+// gather takes as many calls as fit in an entry. Each follower's may take a quarter of it, so that they cannot shut the clients' own out.
+func (l *leader) gather() (*reference.Entry, []transport.Peer) {
+	n := min(len(l.queue.calls)+len(l.forwarded[0].calls)+len(l.forwarded[1].calls), reference.MaxRequests)
+	e := &reference.Entry{Requests: make([]reference.Request, 0, n), Values: make([]reference.Value, 0, n)}
+	callers, bytes := make([]transport.Peer, 0, n), 0
+	take := func(q *queue, quarters int) {
+		for len(q.calls) > 0 && len(callers) < quarters*reference.MaxRequests/4 && bytes < quarters*reference.MaxValues/4 {
+			if bytes+len(q.calls[0].Value) > reference.MaxValues {
+				return
+			}
+			c := q.pop(l.m.srv)
+			e.Requests, e.Values = append(e.Requests, c.Request), append(e.Values, c.Value)
+			callers, bytes = append(callers, c.from), bytes+len(c.Value)
+		}
+	}
+	take(&l.forwarded[0], 1)
+	take(&l.forwarded[1], 2)
+	take(&l.queue, 4)
+	return e, callers
+}
+
+// append completes an entry's head, stores and runs it, and sends it with this server's vouch.
+func (l *leader) append(e *reference.Entry, callers []transport.Peer) {
+	m, head := l.m, l.m.copy.Head()
+	e.Shard, e.Index, e.Prev = m.shard, head.Index+1, head.Hash
+	if e.NeedsSync() || l.isTickDue() {
+		union := m.srv.Checker.Charter()
+		e.Time, e.Charter, e.CharterHash, e.Era = l.earliestClock(), union.Version(), union.Hash(), m.epoch.Era
+		l.version, l.timedAt, l.storedIn = e.Charter, m.clock(), m.srv.Batch()
+	}
+	m.copy.Append(e, store.Note{Said: m.srv.Batch()})
+	o := m.runNext()
+	if o == nil { // the disk has failed, and the server is about to stop
+		return
+	}
+	p := &pending{entry: e, outcome: o, callers: callers, at: m.srv.Now(), own: epoch.Vouch{
+		Shard: m.shard, Epoch: m.epoch.Number, Point: e.Point(), Results: o.Root, Checkpoint: o.Checkpoint, NeedsNonce: l.storedIn > m.srv.Synced(),
+	}}
+	l.pending, l.bytes, m.srv.backlog = append(l.pending, p), l.bytes+e.Size(), m.srv.backlog+e.Size()
+	l.send(p)
+}
+
+func (l *leader) send(p *pending) {
+	l.m.must(l.m.state == Open, "only an open member vouches")
+	l.m.srv.Out.Lead([2]charter.ID{l.followers[0].ID, l.followers[1].ID}, p.entry, p.own)
+}
+
+// earliestClock returns the earliest of the three members' clocks. If one is unknown it returns 1, which leaves the shard's clock where it is.
+func (l *leader) earliestClock() reference.Time {
+	now := l.m.srv.Now()
+	return max(1, min(l.m.clock(), l.followers[0].Clock(now), l.followers[1].Clock(now)))
+}
+
+// hear takes a member's vouch, this server's own included. A leader that has stopped still completes the receipts of what it had vouched for.
+func (l *leader) hear(seat int, v *epoch.SignedVouch) {
+	if len(l.pending) == 0 || v.Point.Index-l.pending[0].entry.Index >= uint64(len(l.pending)) {
+		return
+	}
+	p, now := l.pending[v.Point.Index-l.pending[0].entry.Index], l.m.srv.Now()
+	if seat > 0 && v.Contradicts(&p.own) {
+		l.m.srv.Contradicted(l.m.epoch, v)
+		return
+	}
+	if !v.Counts() || !v.NeedsNonce && p.entry.NeedsSync() || p.vouches[seat].HasResults() {
+		return
+	}
+	if seat > 0 && !p.has(seat) && l.hasServed {
+		l.followers[seat-1].Vouched(now, l.m.srv.Peers.Waited(p.at, now))
+	}
+	p.vouches[seat] = *v
+	for len(l.pending) > 0 {
+		first := l.pending[0]
+		if !first.has(0) || !first.has(1) || !first.has(2) || first.vouches.Agree() != nil {
+			return
+		}
+		l.pending[0] = nil
+		l.pending, l.bytes, l.m.srv.backlog = l.pending[1:], l.bytes-first.entry.Size(), l.m.srv.backlog-first.entry.Size()
+		l.answer(first)
+		l.pass(first)
+		l.hasServed, l.m.servedAt = true, now
+	}
+}
+
+func (l *leader) answer(p *pending) {
+	for i, caller := range p.callers {
+		result := &p.outcome.Results[i]
+		var load func() reference.Value
+		if result.ShowsValue() {
+			load = func() reference.Value { return l.m.copy.Value(&result.Record) }
+		}
+		l.m.srv.Out.Answer(caller, &p.vouches, frame.Answer{Encoded: p.outcome.Encoded(i), Path: p.outcome.Path(i), Result: *result}, load)
+	}
+}
+
+// pass gives the followers a receipt now and then, by which they know how much of the ledger is final.
+func (l *leader) pass(p *pending) {
+	now := l.m.srv.Now()
+	l.passedBytes += p.entry.Size()
+	isDue := l.passed == nil || now-l.passedAt >= passEvery || l.passedBytes >= passBytes || p.entry.Index-l.passed[0].Point.Index >= passEntries
+	if !isDue || !p.vouches.Synced() {
+		return
+	}
+	vouches := p.vouches // a copy, which does not keep the entry in memory
+	l.passed, l.passedAt, l.passedBytes = &vouches, now, 0
+	l.m.settle(&epoch.Final{Epoch: l.m.epoch, Vouches: vouches})
+	l.sendPassed()
+}
+
+func (l *leader) sendPassed() {
+	for _, f := range l.followers {
+		if l.passed != nil {
+			l.m.srv.Out.Pass(f.ID, l.passed)
+		}
+	}
+}
+
+// tick sends again what a broken connection may have lost.
+func (l *leader) tick() {
+	if l == nil {
+		return
+	}
+	l.queue.expire(l.m.srv)
+	now := l.m.srv.Now()
+	if len(l.pending) == 0 || l.followers[0].IsSilent(now) && l.followers[1].IsSilent(now) {
+		return
+	}
+	stuckSince := max(l.pending[0].at, l.m.servedAt)
+	if now-max(stuckSince, l.sentAt) > max(l.m.srv.Peers.Timeout()/2, min(l.sentAt-stuckSince, repeatLast)) {
+		l.sentAt = now
+		l.sendPassed()
+		for _, p := range l.pending {
+			l.send(p)
+		}
+	}
+}
+
+// waitsFor returns since when the leader has been held up by the member in a seat, if it is. One that says that it is full owes results too.
+func (l *leader) waitsFor(seat int, owesResults bool) (since time.Duration, waits bool) {
+	if len(l.pending) == 0 {
+		return 0, false
+	}
+	p := l.pending[0]
+	return max(p.at, l.m.servedAt), !p.has(seat) || owesResults && !p.vouches[seat].HasResults() && p.has(3-seat)
+}
+
+// end has every caller that still waits told of the next epoch.
+func (l *leader) end() {
+	if l == nil {
+		return
+	}
+	l.forwarded[0].takeAll(l.m.srv)
+	l.forwarded[1].takeAll(l.m.srv)
+	for _, c := range l.queue.takeAll(l.m.srv) {
+		l.m.notify(c.from)
+	}
+	for _, p := range l.pending {
+		for _, caller := range p.callers {
+			l.m.notify(caller)
+		}
+	}
+	l.m.srv.backlog -= l.bytes
+}

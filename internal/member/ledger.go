@@ -1,0 +1,120 @@
+package member
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/fetch"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// hasBase reports whether the ledger passes through the epoch's base, or did before it was truncated.
+// A receipt beyond the base is of this epoch, or [Member.Enter] would have frozen the copy.
+func (m *Member) hasBase() bool {
+	return m.copy.Final().Index >= m.epoch.Base.Index || m.copy.Has(m.epoch.Base)
+}
+
+// hasReceiptBeyond reports whether a base cannot hold all that is final in a copy.
+func hasReceiptBeyond(c *store.Copy, base reference.Point) bool {
+	return c.Final().Index >= base.Index && c.Final().Point != base
+}
+
+// Has implements [epoch.Ledger].
+func (m *Member) Has(p reference.Point) bool {
+	if p == m.epoch.Base {
+		return m.hasBase()
+	}
+	return m.copy.Has(p)
+}
+
+// isFull reports whether it is a member that has the records, and has run the ledger through the base.
+func (m *Member) isFull() bool {
+	return m.isSeated() && m.copy.Ran().Index >= m.epoch.Base.Index && m.hasBase() && !m.copy.Diverged()
+}
+
+func (m *Member) clock() reference.Time { return reference.TimeOf(m.srv.Wall()) }
+
+// mayTake reports whether an entry that has no receipt may join the ledger now. One with an invented charter could never be run,
+// and one with a time far ahead would take the shard's clock there for good. The entry that opens an epoch names its era.
+func (m *Member) mayTake(e *reference.Entry) bool {
+	if e.Time == 0 {
+		return e.Before() != m.epoch.Base
+	}
+	return e.Era == m.epoch.Era && e.Time.Sub(m.clock()) <= clockLead && e.KnownTo(m.srv.Checker.Charter())
+}
+
+// runNext runs the next entry, if the records have reached it.
+func (m *Member) runNext() *reference.Outcome {
+	o := m.copy.Run()
+	if o != nil && m.state == Open {
+		m.follower.ran(o)
+	}
+	return o
+}
+
+// catchUp runs entries that the ledger already has. A server that is far behind does so at a pace which leaves it time to serve.
+func (m *Member) catchUp() {
+	now := m.srv.Now()
+	for m.copy.Ran().Index < m.copy.Head().Index {
+		isNear := m.isSeated() && m.copy.Head().Index-m.copy.Ran().Index <= reference.MaxSegment+unsettledEntries
+		if !isNear && m.srv.replayed > now {
+			return
+		}
+		o := m.runNext()
+		if o == nil {
+			return
+		}
+		m.srv.replayed = max(m.srv.replayed, now-replayBurst) + time.Duration(1+len(o.Results))*replayCost
+	}
+}
+
+// settle notes that the ledger is final through an entry of its own.
+func (m *Member) settle(f *epoch.Final) {
+	agreed := f.Vouches.Agreed()
+	m.copy.Settle(store.Final{Point: agreed.Point, Checkpoint: agreed.Checkpoint, Proof: f.Append(nil)})
+}
+
+// splice makes the ledger go on with some entries, in place of whatever followed the point before them. It vouches for none.
+func (m *Member) splice(entries []*reference.Entry) {
+	for _, e := range entries {
+		if m.copy.Has(e.Point()) {
+			continue
+		}
+		m.must(m.copy.Has(e.Before()) && e.Index > m.copy.Final().Index, "no entry takes the place of a final one")
+		if m.copy.Head().Index >= e.Index {
+			m.copy.SetAside(e.Index - 1)
+		}
+		m.copy.Append(e, store.Note{})
+	}
+}
+
+// Supply answers a want. The records are secret from all but the shard's members and its home.
+// While two members lack them, any candidate may have the ledger, to bring an old copy up to date.
+// A frozen copy may be of a ledger that was given up, and would lead the asker astray.
+func (m *Member) Supply(asker charter.ID, w *frame.Want) *frame.Supply {
+	isNeeded := w.Need != frame.NeedRecords && m.standing.placeOf(asker) >= 0 && m.standing.lacksRecords()
+	if home := m.srv.Checker.Charter().Home(m.shard); m.state == Frozen || !m.epoch.Seats.Has(asker) && !slices.Contains(home[:], asker) && !isNeeded {
+		return fetch.Refuse(w)
+	}
+	s := fetch.Supply(m.copy, w)
+	if w.Need == frame.NeedExcuse && m.seat() > 0 && m.copy.Has(w.To) {
+		note := m.copy.Note(w.To.Index)
+		leaders := m.srv.Logged(note.Heard, m.epoch.Seats[0], m.shard, w.To)
+		own := m.srv.Logged(note.Said, m.epoch.Seats[m.seat()], m.shard, w.To)
+		if leaders != nil && own != nil {
+			s.Excuse = &epoch.Excuse{*leaders, *own}
+		}
+	}
+	return s
+}
+
+// Supplied takes the answer to a want.
+func (m *Member) Supplied(from charter.ID, s *frame.Supply) {
+	m.filler.fetch.Take(from, s)
+	m.closer.fetch.Take(from, s)
+	m.standing.hasNews = true
+}

@@ -1,0 +1,299 @@
+// Package member is one shard on one server.
+//
+// A [Member] has a [State] in the newest epoch that it knows, and a few parts, most of which last for one epoch:
+//
+//   - a leader (leader.go) or a follower (follower.go) vouches for entries while the epoch is open;
+//   - the closer (closer.go) stops, agrees on a base, and signs the next epoch;
+//   - the standing (standing.go, grounds.go) exchanges reports, and tells the closer which successor to wish for;
+//   - the filler (filler.go) fetches whatever ledger and records the server lacks.
+//
+// Safety rests on the first three and on this file. The others only decide when.
+//
+// All of it runs on the server's one goroutine, and sees the world through a [Host] and an [Outbox].
+package member
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// A State is a server's part in one epoch. Within an epoch it only moves down this list.
+type State uint8
+
+// The states.
+const (
+	Outside State = iota // it has no seat
+	Joining              // this process has a seat, and is fetching the ledger up to the base
+	Open                 // it vouches
+	Stopped              // it never vouches again, and may sign successors. A member that has restarted begins here
+	Lost                 // it has a seat, but its disk is empty or old, so it signs no successor
+	Frozen               // its copy has a receipt that a later base lacks. It does nothing, in any epoch, until an operator deletes that
+)
+
+func (s State) String() string {
+	return [...]string{"outside", "joining", "open", "stopped", "lost", "frozen"}[s]
+}
+
+// A Member is a server's part in one shard: as a member of its epoch, or as one that was or may become one.
+type Member struct {
+	srv   *Server
+	shard charter.Shard
+	copy  *store.Copy
+
+	epoch *epoch.Certified // epoch 0 has no decision
+	state State
+	// provenEra is the newest era whose ledger is known to pass through the copy's records.
+	provenEra int
+	servedAt  time.Duration // when it last saw a receipt, or was given a seat
+
+	leader   *leader
+	follower *follower
+	closer   *closer
+	standing *standing
+	filler   *filler
+
+	callers []transport.Peer // who are to be told of the next epoch
+	early   queue            // calls that have come before the epoch that they name has opened here
+	opening *offer           // the epoch's first entry, if that has too
+}
+
+// New returns the Member of a server that knows of no epoch but the first.
+func New(srv *Server, s charter.Shard, c *store.Copy) *Member {
+	m := newMember(srv, s, c)
+	m.begin(&epoch.Certified{Epoch: epoch.First(srv.Checker.Charter(), s)})
+	return m
+}
+
+// Restore returns the Member that has saved a row.
+func Restore(srv *Server, s charter.Shard, c *store.Copy, saved []byte) (*Member, error) {
+	w, err := decodeRow(s, saved)
+	if err != nil {
+		return nil, err
+	}
+	m := newMember(srv, s, c)
+	if m.provenEra = w.provenEra; w.isFrozen {
+		m.state = Frozen
+	}
+	if m.begin(w.epoch); w.isLost && m.state == Stopped {
+		m.state = Lost
+	}
+	for m.state != Frozen && m.runNext() != nil { // the records were stored only up to a checkpoint
+	}
+	return m, nil
+}
+
+func newMember(srv *Server, s charter.Shard, c *store.Copy) *Member {
+	m := &Member{srv: srv, shard: s, copy: c}
+	m.standing, m.filler = &standing{m: m}, newFiller(m)
+	return m
+}
+
+func (m *Member) save() {
+	m.srv.Save(m.shard, row{m.epoch, m.state == Frozen, m.state == Lost, m.provenEra}.encode())
+}
+
+// Epoch returns the newest that it knows.
+func (m *Member) Epoch() *epoch.Certified { return m.epoch }
+
+// State returns its part in that epoch.
+func (m *Member) State() State { return m.state }
+
+// Enter moves on to a certified epoch, if that is newer. Whatever is beyond its base is set aside.
+func (m *Member) Enter(e *epoch.Certified) {
+	if e.Number <= m.epoch.Number {
+		return
+	}
+	m.leader.end()
+	m.closer.fetch.Cancel()
+	for _, caller := range m.callers {
+		m.srv.Out.Tell(caller, e)
+	}
+	m.callers = nil
+
+	if e.Era > m.epoch.Era {
+		m.copy.ForgetGap()
+		m.filler.newest, m.filler.caughtUpUntil = reference.Point{}, 0
+	}
+	if hasReceiptBeyond(m.copy, e.Base) && m.state != Frozen {
+		m.state = Frozen
+		m.srv.Logger.Error("a shard's new epoch lacks writes that have a receipt; this server's copy of it is frozen, and is kept until you discard it",
+			"shard", m.shard, "epoch", e.Number, "base", e.Base.Index, "receipt", m.copy.Final().Index)
+	}
+	if m.state != Frozen && m.copy.Head().Index > e.Base.Index {
+		m.copy.SetAside(e.Base.Index)
+	}
+	m.begin(e)
+	m.save()
+	m.srv.Logger.Debug("new epoch", "shard", m.shard, "epoch", e.Number, "seats", e.Seats.Servers(), "base", e.Base.Index, "state", m.state)
+}
+
+// Renew takes the new councillors' decision for the present epoch, so that others will still believe it.
+func (m *Member) Renew(e *epoch.Certified) {
+	if e.Epoch == m.epoch.Epoch && m.epoch.IsRetired(m.srv.Checker.Charter()) && e.CheckNew(m.srv.Checker) == nil {
+		m.epoch = e
+		m.save()
+	}
+}
+
+// begin works out the state in an epoch. Only the process that the epoch names ever vouches in it.
+func (m *Member) begin(e *epoch.Certified) {
+	if !m.isSeated() {
+		m.servedAt = m.srv.Now()
+	}
+	switch seat := e.Seats.Of(m.srv.Self.Server); {
+	case m.state == Frozen:
+	case seat < 0:
+		m.state = Outside
+	case e.Number == 0:
+		m.state = Stopped
+	case e.Seats[seat] == m.srv.Self:
+		m.state = Joining
+	case m.srv.IsHeirOf(e.Seats[seat].Incarnation):
+		m.state = Stopped
+	default:
+		m.state = Lost
+	}
+	m.epoch, m.leader, m.follower, m.opening = e, nil, nil, nil
+	m.closer = newCloser(m)
+	m.standing.begin()
+	m.filler.begin()
+}
+
+// Doubt is called when the server has been shown that its disk is old for some incarnation.
+func (m *Member) Doubt() {
+	if m.state == Stopped && m.hasRestarted() && !m.srv.IsHeirOf(m.epoch.Seats[m.seat()].Incarnation) {
+		m.state = Lost
+	}
+}
+
+// Amended is called when the server has learnt a new version of the charter.
+func (m *Member) Amended() { m.standing.layOut() }
+
+func (m *Member) open() {
+	m.must(m.state == Joining && m.copy.Head() == m.epoch.Base, "an epoch opens once, at its base")
+	if m.state = Open; m.seat() == 0 {
+		m.leader = newLeader(m)
+	} else {
+		m.follower = newFollower(m)
+	}
+	if m.opening != nil {
+		m.hearEntry(*m.opening)
+	}
+	for _, c := range m.early.takeAll(m.srv) {
+		m.Call(c.from, c.Call)
+	}
+}
+
+func (m *Member) stop() {
+	if m.state == Joining || m.state == Open {
+		m.state = Stopped
+	}
+}
+
+// must ends the process if an invariant fails. To the union that is a crash, which costs less than a wrong signature.
+func (m *Member) must(holds bool, invariant string) {
+	if !holds {
+		panic(fmt.Sprintf("shard %d, epoch %d, %s: broken invariant: %s", m.shard, m.epoch.Number, m.state, invariant))
+	}
+}
+
+func (m *Member) seat() int { return m.epoch.Seats.Of(m.srv.Self.Server) }
+
+// isSeated reports whether it has a seat, and the disk that belongs to that.
+func (m *Member) isSeated() bool { return m.state == Joining || m.state == Open || m.state == Stopped }
+
+func (m *Member) hasRestarted() bool {
+	return m.epoch.Number != 0 && m.seat() >= 0 && m.epoch.Seats[m.seat()] != m.srv.Self
+}
+
+func (m *Member) isHome() bool {
+	home := m.srv.Checker.Charter().Home(m.shard)
+	return slices.Contains(home[:], m.srv.Self.Server)
+}
+
+// Step acts on all that has come since the last one. The server calls it before it seals a batch.
+func (m *Member) Step() {
+	if m.state == Frozen {
+		return
+	}
+	m.filler.step()
+	if m.state == Joining && m.hasBase() {
+		m.open()
+	}
+	if m.standing.hasNews {
+		m.standing.step()
+	}
+	if m.state == Open {
+		m.leader.step()
+		m.follower.step()
+	}
+}
+
+// Tick lets time pass. A Step must follow.
+func (m *Member) Tick() {
+	m.standing.hasNews = true
+	m.closer.fetch.Tick()
+	m.filler.tick()
+	m.early.expire(m.srv)
+	if m.state == Open {
+		m.leader.tick()
+		m.follower.tick()
+	}
+}
+
+// Hear takes a genuine statement about the present epoch, and the entry that came with it, if any.
+// It reports whether it keeps that entry, in which case the server must log the statement in this batch.
+func (m *Member) Hear(said epoch.Statement, by chain.Authenticator, e *reference.Entry) (keeps bool) {
+	if _, number := said.Within(); number != m.epoch.Number {
+		return false
+	}
+	switch s := said.(type) {
+	case *epoch.Vouch:
+		seat := slices.Index(m.epoch.Seats[:], by.Seal.Process)
+		if m.leader != nil && seat >= 0 {
+			m.leader.hear(seat, &epoch.SignedVouch{Vouch: *s, By: by})
+		} else if seat == 0 && e != nil {
+			return m.hearEntry(offer{entry: e, vouch: epoch.SignedVouch{Vouch: *s, By: by}, heardIn: m.srv.Batch()})
+		}
+	case *epoch.Report:
+		m.standing.hear(frame.SignedReport{Report: s, By: by}, true)
+	case *epoch.Consent:
+		m.standing.hearConsent(by)
+	case *epoch.Successor:
+		m.closer.hear(s, by)
+		m.standing.hasNews = true
+	}
+	return false
+}
+
+func (m *Member) hearEntry(o offer) (keeps bool) {
+	if m.state == Joining && m.opening == nil && len(o.entry.Requests) == 0 {
+		opening := o
+		m.opening = &opening
+		return true
+	}
+	return m.follower != nil && m.follower.hear(o)
+}
+
+// HearRelayed takes a genuine report that a third server has passed on.
+func (m *Member) HearRelayed(r frame.SignedReport) {
+	if r.Epoch == m.epoch.Number {
+		m.standing.hear(r, false)
+	}
+}
+
+// HearReceipt takes genuine vouches that agree.
+func (m *Member) HearReceipt(v *epoch.Vouches) {
+	if m.follower != nil && v.Of(&m.epoch.Epoch) && v.Synced() {
+		m.follower.settle(v)
+	}
+}

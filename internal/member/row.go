@@ -1,0 +1,96 @@
+package member
+
+import (
+	"errors"
+	"fmt"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A row is what a Member keeps on the disk beside its copy. An operator's commands change it while the server is stopped.
+//
+//	row = epoch, its decision unless it is epoch 0, isFrozen, isLost, provenEra
+type row struct {
+	epoch            *epoch.Certified
+	isFrozen, isLost bool
+	provenEra        int
+}
+
+func (w row) encode() []byte {
+	b := w.epoch.Epoch.Append(nil)
+	if w.epoch.Number > 0 {
+		b = w.epoch.Decision.Append(b)
+	}
+	return wire.AppendCount(wire.AppendBool(wire.AppendBool(b, w.isFrozen), w.isLost), w.provenEra)
+}
+
+func decodeRow(s charter.Shard, saved []byte) (row, error) {
+	w, r := row{epoch: new(epoch.Certified)}, wire.NewReader(saved)
+	if w.epoch.Epoch.Read(r); w.epoch.Number > 0 {
+		w.epoch.Decision.Read(r)
+	}
+	if w.isFrozen, w.isLost, w.provenEra = r.Bool(), r.Bool(), int(r.Uint32()); r.Done() != nil {
+		return w, fmt.Errorf("the epoch of shard %d: %w", s, r.Done())
+	}
+	return w, nil
+}
+
+// Held returns the proof, for [epoch.OpenRank], of the newest final point at which a copy can work out the records, or nil.
+func Held(s charter.Shard, c *store.Copy, saved []byte) ([]byte, error) {
+	w, err := decodeRow(s, saved)
+	if err != nil {
+		return nil, err
+	}
+	return held(c, w.epoch), nil
+}
+
+func held(c *store.Copy, e *epoch.Certified) []byte {
+	receipt := c.Held()
+	if e.Number > 0 && e.Base.Index > receipt.Index && c.MayBeginAt(e.Base) {
+		return e.Append(nil)
+	}
+	return receipt.Proof
+}
+
+// ErrSound reports that a copy is not one that an operator may discard.
+var ErrSound = errors.New("this server has no frozen or diverged copy of it: see `ledgerwatch status`")
+
+// Discard deletes a copy that is frozen, has diverged, or is of an earlier era, and returns the row to save in place of the given one.
+// That keeps the epoch, and bars the server from closing it, since the entries that it has vouched for are gone.
+func Discard(s charter.Shard, c *store.Copy, saved []byte) ([]byte, error) {
+	if saved == nil {
+		return nil, ErrSound
+	}
+	w, err := decodeRow(s, saved)
+	if err != nil {
+		return nil, err
+	}
+	if !w.isFrozen && !c.Diverged() && w.provenEra >= w.epoch.Era {
+		return nil, ErrSound
+	}
+	c.Delete()
+	return row{epoch: w.epoch, isLost: w.epoch.Number > 0, provenEra: w.epoch.Era}.encode(), nil
+}
+
+// Adopt moves a copy from a union into epoch 0 of its successor, and returns the row to save in place of the given one.
+// A copy with a receipt beyond the successor's base is frozen, as it would be by any other epoch.
+func Adopt(successor *charter.Charter, s charter.Shard, c *store.Copy, saved []byte) (adopted []byte, isFrozen bool, err error) {
+	was, err := decodeRow(s, saved)
+	if err != nil {
+		return nil, false, err
+	}
+	w := row{epoch: &epoch.Certified{Epoch: epoch.First(successor, s)}, provenEra: was.provenEra}
+	c.ForgetGap()
+	w.isFrozen = !c.MayBeginAt(w.epoch.Base) && (was.isFrozen || hasReceiptBeyond(c, w.epoch.Base))
+	if !w.isFrozen && c.Head().Index > w.epoch.Base.Index {
+		c.SetAside(w.epoch.Base.Index)
+	}
+	// Within the predecessor's last era all receipts are of one ledger, so the base has all that such a copy has.
+	if r := successor.Predecessor().NewestRecovery(s); r == nil || was.provenEra >= r.Era {
+		w.provenEra = w.epoch.Era
+	}
+	return w.encode(), w.isFrozen, nil
+}

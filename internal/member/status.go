@@ -1,0 +1,60 @@
+package member
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/frame"
+)
+
+// Describe adds this shard to a server's status.
+func (m *Member) Describe(status *frame.Status) {
+	now := m.srv.Now()
+	if m.seat() < 0 && !m.isHome() && m.state != Frozen && m.copy.IsEmpty() {
+		return
+	}
+	seat := frame.SeatStatus{Shard: m.shard, Epoch: m.epoch.Number, State: m.state.String(), Complains: slices.Clone(m.standing.complaints)}
+	seat.Full = m.isFull() || m.filler.hasCaughtUp()
+	seat.Filling = m.filler.wantsRecords() && (!seat.Full || !m.filler.hasVersions)
+	if m.filler.isUnproven() && (m.filler.misses > 4*missesBeforeFill || !m.filler.wantsRecords() && m.copy.Ran().Index > 0) || m.copy.Diverged() {
+		seat.State = Frozen.String()
+	}
+	serves := m.servedAt > m.standing.began && now-m.servedAt < receiptEvery+m.srv.Peers.Timeout() && m.state == Open
+	if m.isSeated() && !serves {
+		seat.Stalled = max(now-m.servedAt, 1)
+	}
+	if seat.End = m.copy.Head().Index; !serves {
+		// One that is still catching up shows none, so that nobody is advised to give up what it is about to have.
+		proof, isAdvancing := held(m.copy, m.epoch), m.state != Frozen && seat.Filling && !seat.Full && m.filler.misses < 2
+		if seat.HasReceipt = len(proof) > 0; len(status.Seats) < mostReceipts && !isAdvancing {
+			seat.Receipt = proof
+		}
+	}
+	if serves && m.leader != nil {
+		status.Serving = append(status.Serving, m.shard)
+	}
+	if !serves || !seat.Full || seat.Filling {
+		status.Seats = append(status.Seats, seat)
+	}
+	status.AuditLag = max(status.AuditLag, m.auditLag(now))
+}
+
+// auditLag returns the age of the oldest entry that a full follower has taken and not yet replayed.
+func (m *Member) auditLag(now time.Duration) time.Duration {
+	if m.follower != nil && m.isFull() {
+		if v := m.follower.at(m.copy.Ran().Index + 1); v != nil {
+			return now - v.at
+		}
+	}
+	return 0
+}
+
+// HoldsUpLeaving reports whether this server has a seat that its peers could still take over from it.
+func (m *Member) HoldsUpLeaving() bool {
+	if !m.isSeated() || m.epoch.Number == 0 {
+		return false
+	}
+	return !slices.ContainsFunc(m.standing.places, func(p *place) bool {
+		return p.peer != nil && m.epoch.Seats.Has(p.id) && (p.peer.IsLeaving() || p.peer.IsSilent(m.srv.Now()))
+	})
+}

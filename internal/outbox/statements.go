@@ -1,0 +1,148 @@
+package outbox
+
+import (
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// statements are those that wait for the next seal.
+type statements struct {
+	lists    []*list
+	open     map[address]*list
+	own      []own
+	hasEarly bool
+}
+
+// A timing says when a statement leaves.
+type timing uint8
+
+const (
+	withEntry timing = iota // at once, with the entry that it vouches for
+	atOnce
+	afterSync
+)
+
+type address struct {
+	to   charter.ID
+	when timing
+}
+
+// A list becomes one parcel.
+type list struct {
+	address
+	number     int
+	statements [][]byte
+	entries    []*reference.Entry
+	bytes      int
+}
+
+// An own statement is one that the server itself wants back, with its authenticator.
+type own struct {
+	said        epoch.Statement
+	list, index int
+	needsSync   bool
+}
+
+func (s *statements) add(a address, statement []byte, bytes int) *list {
+	l := s.open[a]
+	if l == nil || l.bytes >= frameBytes || len(l.statements) == chain.MaxStatements {
+		if s.open == nil {
+			s.open = map[address]*list{}
+		}
+		l = &list{address: a, number: len(s.lists)}
+		s.lists, s.open[a] = append(s.lists, l), l
+	}
+	l.statements, l.bytes = append(l.statements, statement), l.bytes+len(statement)+bytes
+	s.hasEarly = s.hasEarly || a.when != afterSync
+	return l
+}
+
+// Lead sends an entry to both followers, with the leader's vouch, before the sync. The leader gets that vouch back once it counts.
+func (s *statements) Lead(followers [2]charter.ID, e *reference.Entry, v epoch.Vouch) {
+	encoded := v.Append(make([]byte, 0, 128))
+	var l *list
+	for _, to := range followers {
+		l = s.add(address{to, withEntry}, encoded, e.Size())
+		l.entries = append(l.entries, e)
+	}
+	s.own = append(s.own, own{&v, l.number, len(l.statements) - 1, v.NeedsNonce})
+}
+
+// Say sends a statement once the batch is synced, or at once if it is a vouch that needs no nonce.
+func (s *statements) Say(to charter.ID, said epoch.Statement) {
+	when := afterSync
+	if v, ok := said.(*epoch.Vouch); ok && !v.NeedsNonce {
+		when = atOnce
+	}
+	s.add(address{to, when}, said.Append(make([]byte, 0, 128)), 0)
+}
+
+// Keep has a statement sealed for the server itself, which gets it back once the batch is synced.
+func (s *statements) Keep(said epoch.Statement) {
+	l := s.add(address{when: afterSync}, said.Append(nil), 0)
+	s.own = append(s.own, own{said, l.number, len(l.statements) - 1, true})
+}
+
+// HasStatements reports whether any wait for a seal.
+func (s *statements) HasStatements() bool { return len(s.lists) > 0 }
+
+// HasEarly reports whether any of those would leave before the sync.
+func (s *statements) HasEarly() bool { return s.hasEarly }
+
+// Seal signs the statements that wait, of which there must be some.
+func (s *statements) Seal(sealer *chain.Sealer, nonce chain.Nonce) *Batch {
+	all := make([][][]byte, len(s.lists))
+	for i, l := range s.lists {
+		all[i] = l.statements
+	}
+	b := &Batch{Batch: sealer.Seal(nonce, all...), lists: s.lists, own: s.own}
+	clear(s.open)
+	*s = statements{open: s.open}
+	return b
+}
+
+// A Batch is the statements under one seal.
+type Batch struct {
+	*chain.Batch
+	lists []*list
+	own   []own
+}
+
+// NeedsSync reports whether anything waits for the batch to be synced.
+func (b *Batch) NeedsSync() bool {
+	for _, l := range b.lists {
+		if l.when == afterSync {
+			return true
+		}
+	}
+	for _, o := range b.own {
+		if o.needsSync {
+			return true
+		}
+	}
+	return false
+}
+
+// Release appends the frames that leave before the sync, or else those that leave after it, and gives back the server's own statements of that time.
+func (b *Batch) Release(out []frame.Outgoing, isSynced bool, giveBack func(epoch.Statement, chain.Authenticator)) []frame.Outgoing {
+	parcels := b.Parcels
+	if isSynced {
+		parcels = b.Revealed()
+	}
+	for i, l := range b.lists {
+		if isSynced == (l.when == afterSync) && l.to != 0 {
+			out = append(out, frame.Outgoing{To: transport.Peer{Member: l.to}, Frame: &frame.Statements{Parcel: &parcels[i], Entries: l.entries}})
+			l.entries = nil
+		}
+	}
+	for _, o := range b.own {
+		if isSynced == o.needsSync {
+			giveBack(o.said, parcels[o.list].Authenticator(o.index))
+		}
+	}
+	return out
+}

@@ -1,0 +1,193 @@
+package policy
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// Peers is what one server knows of others at first hand, for all its shards together. The zero value is ready to use.
+type Peers struct {
+	all          []*Peer
+	byID         map[charter.ID]*Peer
+	exposed      []charter.ID
+	ticked, woke time.Duration
+	usual        time.Duration // the median delay from an entry to a vouch
+	stall        time.Duration // the median of the longest recent waits
+}
+
+// Watch returns what is known of a server, which is pinged from then on.
+func (ps *Peers) Watch(id charter.ID, now time.Duration) *Peer {
+	p := ps.byID[id]
+	if p == nil {
+		if ps.byID == nil {
+			ps.byID = map[charter.ID]*Peer{}
+		}
+		p = &Peer{ID: id, peers: ps, heard: now, Exposed: slices.Contains(ps.exposed, id)}
+		ps.all, ps.byID[id] = append(ps.all, p), p
+	}
+	return p
+}
+
+// Expose notes a proof against a server, whether or not that is watched yet.
+func (ps *Peers) Expose(id charter.ID) {
+	if ps.exposed = append(ps.exposed, id); ps.byID[id] != nil {
+		ps.byID[id].Exposed = true
+	}
+}
+
+// All returns the servers that are watched.
+func (ps *Peers) All() []*Peer { return ps.all }
+
+// Timeout returns how long another server may take over anything. It grows when all are slow, so that overload does not feed on itself.
+func (ps *Peers) Timeout() time.Duration {
+	return min(max(leastTimeout, timesUsual*ps.usual, timesStall*ps.stall), mostTimeout)
+}
+
+// Waited returns how long this server has been waiting since some time, counting only from its own last pause.
+func (ps *Peers) Waited(since, now time.Duration) time.Duration {
+	if now-ps.ticked > pause {
+		return 0
+	}
+	return now - max(since, ps.woke)
+}
+
+// Wake restarts all waits, after a time in which this server has said nothing.
+func (ps *Peers) Wake(now time.Duration) { ps.woke = now }
+
+// Tick adds up lag, and notices a pause. Call it several times within [PingEvery].
+func (ps *Peers) Tick(now time.Duration) {
+	passed := now - ps.ticked
+	if ps.ticked = now; passed > pause {
+		ps.woke, passed = now, 0
+	}
+	var buf [2][32]time.Duration
+	delays, stalls := buf[0][:0], buf[1][:0]
+	for _, p := range ps.all {
+		if p.stall -= time.Duration(float64(p.stall) * float64(passed) / float64(stallLasts)); p.clock != 0 && !p.closed {
+			stalls = append(stalls, p.stall)
+		}
+		if p.following.isRecent(now) {
+			delays = append(delays, p.following.delay)
+		} else if p.leading.isRecent(now) {
+			delays = append(delays, p.leading.delay)
+		}
+	}
+	ps.usual, ps.stall = median(delays, ps.usual), median(stalls, 0)
+	from := max(leastLag, timesUsual*ps.usual)
+	for _, p := range ps.all {
+		p.following.addUp(now, passed, from, lagLimit)
+		p.leading.addUp(now, passed, from, 2*lagLimit)
+	}
+}
+
+func median(list []time.Duration, otherwise time.Duration) time.Duration {
+	if slices.Sort(list); len(list) > 0 {
+		return list[(len(list)-1)/2]
+	}
+	return otherwise
+}
+
+// A Peer is what a server knows of one other.
+type Peer struct {
+	ID charter.ID
+	// Exposed says that this server holds a proof against it, or has seen it contradict the rules.
+	Exposed bool
+
+	peers              *Peers
+	incarnation        chain.Incarnation
+	meetings           int
+	heard              time.Duration
+	clock              reference.Time // at that time
+	closed, leaving    bool
+	following, leading lag           // of it as a follower, and as a leader
+	stall              time.Duration // the longest recent wait for its ping or its vouch
+}
+
+// Pinged notes a ping.
+func (p *Peer) Pinged(now time.Duration, incarnation chain.Incarnation, clock reference.Time, leaving bool) {
+	if p.IsSilent(now) || incarnation != p.incarnation {
+		p.meetings++
+	}
+	if incarnation == p.incarnation && !p.closed {
+		p.waited(now - p.heard)
+	}
+	p.heard, p.incarnation, p.clock, p.leaving, p.closed = now, incarnation, clock, leaving, false
+}
+
+// Closed notes that a connection to it has broken, or was refused.
+func (p *Peer) Closed() { p.closed = true }
+
+// Meetings counts how often it has been heard anew. What was sent to it before the last of those may be lost.
+func (p *Peer) Meetings() int { return p.meetings }
+
+// Incarnation returns that of its last ping.
+func (p *Peer) Incarnation() chain.Incarnation { return p.incarnation }
+
+// IsSilent reports whether its connection has closed, or no ping has come for a time-out.
+func (p *Peer) IsSilent(now time.Duration) bool {
+	return p.closed || p.peers.Waited(p.heard, now) > p.peers.Timeout()
+}
+
+// IsLeaving reports whether its last ping announced a planned stop.
+func (p *Peer) IsLeaving() bool { return p.leaving }
+
+// Clock estimates what its clock shows now, erring early. It is 0 if no ping has come.
+func (p *Peer) Clock(now time.Duration) reference.Time {
+	if p.clock == 0 {
+		return 0
+	}
+	return p.clock + reference.Time(now-p.heard)
+}
+
+// Vouched notes how long it took, as a follower, to vouch for an entry.
+func (p *Peer) Vouched(now, delay time.Duration) {
+	p.following.measure(now, delay)
+	p.waited(delay)
+}
+
+// waited notes a wait that has ended. One counts for at most a time-out, so that a single outage does not slow the next failover much.
+func (p *Peer) waited(d time.Duration) { p.stall = max(p.stall, min(d, p.peers.Timeout())) }
+
+// Settled notes how long it took, as a leader, to turn this server's vouch into a receipt.
+func (p *Peer) Settled(now, delay time.Duration) { p.leading.measure(now, delay) }
+
+// Excuse forgets its lag as a leader, of which it has named the cause.
+func (p *Peer) Excuse() { p.leading = lag{} }
+
+// LagsAsFollower reports whether its vouches have been slow for too long.
+func (p *Peer) LagsAsFollower() bool { return p.following.sum > lagLimit }
+
+// LagsAsLeader reports whether its receipts have been slow for twice that, so that it has had time to blame the third member first.
+func (p *Peer) LagsAsLeader() bool { return p.leading.sum > 2*lagLimit }
+
+// ClockIsApart reports whether its clock is over two time-outs from the given one.
+func (p *Peer) ClockIsApart(now time.Duration, own reference.Time) bool {
+	theirs := p.Clock(now)
+	return theirs != 0 && time.Duration(max(theirs, own)-min(theirs, own)) > 2*p.peers.Timeout()
+}
+
+// A lag is a running mean of some delay, and the sum of the time for which that has been too long.
+type lag struct {
+	delay, sum time.Duration
+	until      time.Duration // for which the delay stands
+}
+
+func (l *lag) isRecent(now time.Duration) bool { return now < l.until }
+
+func (l *lag) measure(now, delay time.Duration) {
+	if !l.isRecent(now) {
+		l.delay = delay
+	}
+	l.delay, l.until = l.delay+(delay-l.delay)/4, now+delayLasts
+}
+
+func (l *lag) addUp(now, passed, from, limit time.Duration) {
+	l.sum = max(0, l.sum-passed/(lagWindow/lagLimit))
+	if l.isRecent(now) && l.delay > from {
+		l.sum = min(l.sum, limit) + passed
+	}
+}

@@ -1,0 +1,82 @@
+package server
+
+import (
+	"iter"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A log is the server's record of what it has heard and said. It has a row for each seal, which is a run of parcels:
+// those in which leaders have sent it entries since the seal before, and then its own.
+type log struct {
+	store *store.Store
+	row   []byte
+	ages  []age // one for each second or so, oldest first
+}
+
+// An age says that the seals below a number were made before some time.
+type age struct {
+	number uint64
+	at     time.Duration
+}
+
+func (l *log) hear(p *chain.Parcel) { l.row = p.Append(l.row) }
+
+func (l *log) append(b *chain.Batch, now time.Duration) {
+	for i := range b.Parcels {
+		l.row = b.Parcels[i].Append(l.row)
+	}
+	number := b.Parcels[0].Seal.Number
+	l.store.AppendLog(number, l.row)
+	if l.row = l.row[:0]; len(l.ages) == 0 || now-l.ages[len(l.ages)-1].at >= time.Second {
+		l.ages = append(l.ages, age{number, now})
+	}
+}
+
+func (l *log) truncate(now, retention time.Duration) {
+	for len(l.ages) > 0 && now-l.ages[0].at > max(retention, leastLog) {
+		l.store.TruncateLog(l.ages[0].number)
+		l.ages = l.ages[1:]
+	}
+}
+
+// find returns a process's vouch for an entry from one seal's row, or nil.
+func (l *log) find(number uint64, by chain.Process, s charter.Shard, entry reference.Point) *epoch.SignedVouch {
+	for _, v := range l.vouches(number, s, entry) {
+		if v.By.Seal.Process == by {
+			return v
+		}
+	}
+	return nil
+}
+
+// parcels visits one seal's row.
+func (l *log) parcels(number uint64) iter.Seq[*chain.Parcel] {
+	return func(yield func(*chain.Parcel) bool) {
+		for r := wire.NewReader(l.store.ReadLog(number)); len(r.Rest()) > 0; {
+			p := new(chain.Parcel)
+			if p.Read(r); r.Err() != nil || !yield(p) {
+				return
+			}
+		}
+	}
+}
+
+// vouches returns all those for an entry in one seal's row.
+func (l *log) vouches(number uint64, s charter.Shard, entry reference.Point) (found []*epoch.SignedVouch) {
+	for p := range l.parcels(number) {
+		for i, b := range p.Statements {
+			said, _ := epoch.ParseStatement(b) // the first seal's is none
+			if v, ok := said.(*epoch.Vouch); ok && v.Shard == s && v.Point == entry {
+				found = append(found, &epoch.SignedVouch{Vouch: *v, By: p.Authenticator(i)})
+			}
+		}
+	}
+	return found
+}

@@ -1,0 +1,94 @@
+package server
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/policy"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// keptIncarnations is for how many of a peer's incarnations the newest seal is remembered.
+const keptIncarnations = 4
+
+// A pinger pings the servers that this one may have to rely on, and remembers the newest seal of each, to show it if its disk goes back.
+type pinger struct {
+	n      *Node
+	pingAt time.Duration
+	seals  map[charter.ID][]chain.Head
+	askAt  map[charter.ID]time.Duration // when a peer may next be asked for amendments
+}
+
+func newPinger(n *Node) *pinger {
+	p := &pinger{n: n, seals: map[charter.ID][]chain.Head{}, askAt: map[charter.ID]time.Duration{}}
+	p.watchNeighbours()
+	return p
+}
+
+// watchNeighbours watches the candidates of the server's home shards, so that it knows which of them run before it needs one.
+func (p *pinger) watchNeighbours() {
+	union, self := p.n.charter(), p.n.shared.Self.Server
+	for s := range charter.Shard(union.Shards()) {
+		if home := union.Home(s); slices.Contains(home[:], self) {
+			for _, id := range union.Candidates(s) {
+				if id != self {
+					p.n.shared.Peers.Watch(id, p.n.setup.Now())
+				}
+			}
+		}
+	}
+}
+
+func (p *pinger) tick(now time.Duration) {
+	if now+TickEvery/2 >= p.pingAt {
+		p.pingNow()
+	}
+}
+
+// pingNow pings every peer. A server that has not started stays silent, so that nobody counts on it.
+func (p *pinger) pingNow() {
+	n := p.n
+	if p.pingAt = n.setup.Now() + policy.PingEvery; !n.shards.haveStarted() || n.vigil.state == asking {
+		return
+	}
+	ping := &frame.Ping{Clock: reference.TimeOf(n.setup.Wall()), Charter: n.charter().Version(), Leaving: n.shared.Leaving, Newest: n.batcher.newest}
+	var out []frame.Outgoing
+	for _, peer := range n.shared.Peers.All() {
+		if n.charter().Member(peer.ID).Standing != charter.Evicted {
+			out = append(out, frame.Outgoing{To: transport.Peer{Member: peer.ID}, Frame: ping})
+		}
+	}
+	n.setup.SendAll(out)
+}
+
+func (p *pinger) hear(from charter.ID, f *frame.Ping) {
+	n, now, incarnation := p.n, p.n.setup.Now(), f.Newest.Seal.Incarnation
+	n.shared.Peers.Watch(from, now).Pinged(now, incarnation, f.Clock, f.Leaving)
+
+	p.keepSeal(f.Newest)
+
+	if f.Charter > n.charter().Version() && now >= p.askAt[from] {
+		p.askAt[from] = now + pollEvery
+		n.setup.Send(transport.Peer{Member: from}, &frame.Poll{Charter: n.charter().Version()})
+	}
+}
+
+// keepSeal never goes back within an incarnation, or a process whose memory has would wipe out the sign of that.
+func (p *pinger) keepSeal(newest chain.Head) {
+	seals := p.seals[newest.Seal.Server]
+	if i := slices.IndexFunc(seals, func(h chain.Head) bool { return h.Seal.Process == newest.Seal.Process }); i >= 0 {
+		if seals[i].Seal.Number > newest.Seal.Number {
+			return
+		}
+		seals = slices.Delete(seals, i, i+1)
+	}
+	p.seals[newest.Seal.Server] = slices.Insert(seals[:min(len(seals), keptIncarnations-1)], 0, newest)
+}
+
+func (p *pinger) showSeals(to transport.Peer, f *frame.SealsAsk) {
+	p.n.setup.Send(to, &frame.Seals{Incarnation: f.Incarnation, Heads: slices.Clone(p.seals[to.Member])})
+}

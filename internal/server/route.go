@@ -1,0 +1,166 @@
+package server
+
+import (
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/fetch"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// Handle acts on a frame that has been decoded and checked.
+func (n *Node) Handle(from transport.Peer, f frame.Frame) {
+	if m := n.charter().Member(from.Member); m.Standing == charter.Evicted || m.ID == n.shared.Self.Server {
+		return
+	}
+	switch f := f.(type) {
+	case *frame.Ping:
+		n.pinger.hear(from.Member, f)
+	case *frame.Decisions:
+		n.council.hear(from.Member, f)
+	case *frame.Poll:
+		n.answerPoll(from, f)
+	case *frame.SealsAsk:
+		n.pinger.showSeals(from, f)
+	case *frame.Seals:
+		n.council.hearSeals(from.Member, f)
+		n.vigil.hear(from.Member, f)
+	case *frame.StatusAsk:
+		n.docket.Show(from)
+		n.setup.Send(from, n.Status())
+	case *frame.Docket, *frame.Evidence, *frame.Defence:
+		n.docket.Handle(from, f)
+	case *frame.Demand:
+		n.hearDemand(from, f)
+	case *frame.Sightings:
+		n.witness.Sighted(from.Member, f)
+	default:
+		if n.shards.haveStarted() && !n.vigil.isDeaf() {
+			n.route(from, f)
+		}
+	}
+}
+
+// route hands a frame's parts to their shards.
+func (n *Node) route(from transport.Peer, f frame.Frame) {
+	switch f := f.(type) {
+	case *frame.Requests:
+		n.admitted, n.served = n.admitted+len(f.Calls), n.served+uint64(len(f.Calls))
+		for i := range f.Calls {
+			n.shards.touch(f.Calls[i].Shard).Call(from, &f.Calls[i])
+		}
+	case *frame.Statements:
+		n.hearStatements(from, f)
+	case *frame.Finals:
+		for _, v := range f.Vouches {
+			n.shards.touch(v[0].Shard).HearReceipt(v)
+			n.witness.Settled(v)
+		}
+	case *frame.Replies:
+		for i := range f.Replies {
+			n.shards.touch(f.Replies[i].Vouches[0].Shard).HearReply(&f.Replies[i])
+		}
+		for i := range f.Strays {
+			n.witness.Stray(from.Member, &f.Strays[i])
+		}
+	case *frame.Relay:
+		for _, r := range f.Reports {
+			n.shards.touch(r.Shard).HearRelayed(r)
+		}
+	case *frame.Want:
+		if m := n.shards.find(f.Shard); m != nil {
+			n.setup.Send(from, m.Supply(from.Member, f))
+		} else {
+			n.setup.Send(from, fetch.Refuse(f))
+		}
+	case *frame.Supply:
+		n.shards.touch(f.Shard).Supplied(from.Member, f)
+	case *frame.HistoryAsk:
+		n.setup.Send(from, n.history(from.Member, f))
+	case *frame.PageAsk:
+		n.setup.Send(from, n.claim(from, f))
+	}
+}
+
+func (n *Node) hearStatements(from transport.Peer, f *frame.Statements) {
+	var behind []charter.Shard
+	isLogged := false
+	n.witness.Sealed(f.Parcel.Head())
+	for i, said := range f.Said {
+		var e *reference.Entry
+		if len(f.Entries) > 0 {
+			e = f.Entries[i]
+		}
+		by, isKept := f.Parcel.Authenticator(i), false
+		shard, number := said.Within()
+		switch m := n.shards.touch(shard); {
+		case number < m.Epoch().Number:
+			n.batcher.out.Tell(from, m.Epoch())
+		case number > m.Epoch().Number:
+			behind = append(behind[:min(len(behind), n.charter().Shards()-1)], shard)
+		default:
+			isKept = m.Hear(said, by, e)
+		}
+		if isKept && !isLogged {
+			n.batcher.log.hear(f.Parcel)
+			isLogged = true
+		}
+		n.witness.Heard(said, by, e, isKept)
+	}
+	if len(behind) > 0 {
+		n.setup.Send(from, &frame.Poll{Charter: n.charter().Version(), Shards: behind})
+	}
+}
+
+func (n *Node) answerPoll(from transport.Peer, f *frame.Poll) {
+	answer := new(frame.Decisions)
+	if f.Charter < n.charter().Version() {
+		answer.Amendments = n.charter().Amendments(f.Charter)
+		answer.Amendments = answer.Amendments[:min(len(answer.Amendments), mostAmendments)]
+	}
+	for _, shard := range f.Shards {
+		if n.shards.haveStarted() && n.shards.find(shard) != nil && n.shards.find(shard).Epoch().Number > 0 {
+			answer.Epochs = append(answer.Epochs, n.shards.find(shard).Epoch())
+		}
+	}
+	if len(answer.Amendments)+len(answer.Epochs) > 0 {
+		n.setup.Send(from, answer)
+	}
+}
+
+// mostAmendments bounds those in one answer.
+const mostAmendments = 16
+
+// Closed says that a client's connection has ended, or that one to a server or a councillor has broken or was refused.
+func (n *Node) Closed(peer transport.Peer) {
+	switch n.charter().Member(peer.Member).Role {
+	case charter.Server:
+		n.shared.Peers.Watch(peer.Member, n.setup.Now()).Closed()
+		n.vigil.closed(peer.Member)
+	case charter.Councillor:
+		n.council.closed(peer.Member)
+	default:
+		n.batcher.out.Drop(peer)
+	}
+}
+
+// Status returns the server's word about itself.
+func (n *Node) Status() *frame.Status {
+	now := n.setup.Now()
+	s := &frame.Status{
+		Starting: !n.shards.haveStarted(), Charter: n.charter().Version(), Councillors: n.council.voting(),
+		Sent: n.setup.Sent(), LogBytes: n.store.LedgerBytes(), Served: n.served,
+	}
+	for _, sh := range n.shards.all {
+		sh.Describe(s)
+	}
+	for _, p := range n.shared.Peers.All() {
+		if p.IsSilent(now) && n.charter().Member(p.ID).Standing == charter.Active {
+			s.Silent = append(s.Silent, p.ID)
+		}
+	}
+	if n.setup.Measure != nil {
+		n.setup.Measure(s)
+	}
+	return s
+}

@@ -1,0 +1,135 @@
+package server
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// The server's own rows, beside those of package store. Numbers in keys are big-endian.
+const (
+	rowOwner       = 'O' // union[32] server
+	rowAmendment   = 'A' // version → a certified amendment
+	rowIncarnation = 'I' // incarnation[16] → the number of its newest seal. A disk that is known to lack some of what it synced has no such row
+	rowNextSeal    = 'N' // a number above those of all the seals of incarnations that have no row
+	rowShard       = 'E' // shard → its newest epoch, as package member saves it. It is never deleted
+	rowEvidence    = 'X' // name → an evidence file
+	rowHeldSince   = 'W' // name → when that was first held, in seconds since 1970
+)
+
+// rows are what the server as a whole keeps on its disk.
+type rows struct {
+	disk     disk.Disk
+	version  int // of the last amendment that is kept
+	newest   map[chain.Incarnation]uint64
+	nextSeal uint64
+}
+
+// openRows checks that a disk is this server's, and has the checker learn the amendments that are kept there.
+func openRows(d disk.Disk, checker *charter.Checker, self charter.ID) (*rows, error) {
+	r, union := newRows(d), checker.Charter()
+	r.version = union.Founding().Version()
+	owner := ownerRow(union.Union(), self)
+	err := r.each(rowOwner, func(_, kept []byte) error {
+		if of := union.Of(wire.NewReader(kept).Hash()); of != nil && of != union {
+			return errors.New("this data directory belongs to a union that this one succeeds: run `ledgerwatch adopt` on it")
+		}
+		if !bytes.Equal(kept, owner) {
+			return errors.New("this data directory belongs to another server, or to another union: check --data, --key and --charter")
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	err = errors.Join(
+		r.each(rowAmendment, func(_, amendment []byte) error {
+			next, err := union.Amend(bytes.Clone(amendment))
+			if err != nil {
+				return fmt.Errorf("an amendment in the data directory does not fit the charter: %w", err)
+			}
+			union, r.version = next, r.version+1
+			return nil
+		}),
+		r.loadSeals())
+	if err != nil {
+		return nil, err
+	}
+	if err := reference.Knows(union.Rules()); err != nil {
+		return nil, fmt.Errorf("the data directory is sound, so keep it, but the union has switched its rules: %w", err)
+	}
+	d.Set([]byte{rowOwner}, owner)
+	checker.Learn(union)
+	r.keepAmendments(union)
+	return r, nil
+}
+
+func newRows(d disk.Disk) *rows {
+	return &rows{disk: d, newest: map[chain.Incarnation]uint64{}, nextSeal: 1}
+}
+
+func ownerRow(union wire.Hash, server charter.ID) []byte { return wire.AppendUint(union[:], server) }
+
+func (r *rows) loadSeals() error {
+	return errors.Join(
+		r.each(rowIncarnation, func(key, number []byte) error {
+			n := wire.NewReader(number).Uint()
+			r.newest[chain.Incarnation(key)], r.nextSeal = n, max(r.nextSeal, n+1)
+			return nil
+		}),
+		r.each(rowNextSeal, func(_, number []byte) error {
+			r.nextSeal = max(r.nextSeal, wire.NewReader(number).Uint())
+			return nil
+		}))
+}
+
+// each visits the rows of one kind, whose keys it gives without their first byte.
+func (r *rows) each(kind byte, visit func(key, value []byte) error) (failed error) {
+	err := r.disk.Scan([]byte{kind}, []byte{kind + 1}, func(key, value []byte) bool {
+		failed = visit(key[1:], value)
+		return failed == nil
+	})
+	return errors.Join(err, failed)
+}
+
+func numbered(kind byte, n uint32) []byte { return binary.BigEndian.AppendUint32([]byte{kind}, n) }
+
+func (r *rows) keepAmendments(c *charter.Charter) {
+	for _, a := range c.Amendments(r.version) {
+		r.version++
+		r.disk.Set(numbered(rowAmendment, uint32(r.version)), a)
+	}
+}
+
+func (r *rows) keepShard(s charter.Shard, row []byte) { r.disk.Set(numbered(rowShard, uint32(s)), row) }
+
+func (r *rows) eachShard(visit func(charter.Shard, []byte) error) error {
+	return r.each(rowShard, func(key, row []byte) error {
+		return visit(charter.Shard(binary.BigEndian.Uint32(key)), bytes.Clone(row))
+	})
+}
+
+func (r *rows) keepSeal(s *chain.Seal) {
+	r.newest[s.Incarnation] = s.Number
+	r.disk.Set(append([]byte{rowIncarnation}, s.Incarnation[:]...), wire.AppendUint(nil, s.Number))
+}
+
+func (r *rows) isHeirOf(i chain.Incarnation) bool { return r.newest[i] != 0 }
+
+// isBehind reports whether a seal, if it is genuine and this server's, shows that the disk is old.
+func (r *rows) isBehind(s *chain.Seal) bool {
+	return s.Synced() && r.isHeirOf(s.Incarnation) && s.Number > r.newest[s.Incarnation]
+}
+
+func (r *rows) disinherit(i chain.Incarnation) {
+	delete(r.newest, i)
+	r.disk.Delete(append([]byte{rowIncarnation}, i[:]...))
+	r.disk.Set([]byte{rowNextSeal}, wire.AppendUint(nil, r.nextSeal))
+}

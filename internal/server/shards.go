@@ -1,0 +1,130 @@
+package server
+
+import (
+	"slices"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/member"
+)
+
+// shards are the server's Members. There are none until it has started.
+type shards struct {
+	n       *Node
+	byShard []*shard // nil until the start
+	all     []*shard
+	touched []*shard // since their last step
+}
+
+type shard struct {
+	*member.Member
+	isTouched bool
+}
+
+func (s *shards) haveStarted() bool { return s.byShard != nil }
+
+func (s *shards) start() error {
+	n := s.n
+	s.byShard = make([]*shard, n.charter().Shards())
+	err := n.rows.eachShard(func(number charter.Shard, row []byte) error {
+		m, err := member.Restore(n.shared, number, n.store.Copy(number), row)
+		if err == nil {
+			s.add(number, m)
+			n.witness.Enter(m.Epoch())
+		}
+		return err
+	})
+	s.amended()
+	return err
+}
+
+func (s *shards) add(number charter.Shard, m *member.Member) {
+	s.byShard[number] = &shard{Member: m}
+	s.all = append(s.all, s.byShard[number])
+}
+
+// find returns a shard's Member, or nil if the server has had nothing to do with it.
+func (s *shards) find(number charter.Shard) *member.Member {
+	if s.byShard[number] == nil {
+		return nil
+	}
+	return s.byShard[number].Member
+}
+
+// touch returns a shard's Member, which it makes if need be, and has that stepped before the batch ends.
+func (s *shards) touch(number charter.Shard) *member.Member {
+	if s.byShard[number] == nil {
+		s.add(number, member.New(s.n.shared, number, s.n.store.Copy(number)))
+	}
+	s.mark(s.byShard[number])
+	return s.byShard[number].Member
+}
+
+func (s *shards) mark(sh *shard) {
+	if !sh.isTouched {
+		sh.isTouched, s.touched = true, append(s.touched, sh)
+	}
+}
+
+// learn enters an epoch, if it is news and is certified. It reports false if it is news that cannot be believed.
+func (s *shards) learn(e *epoch.Certified) bool {
+	if m := s.find(e.Shard); m != nil && m.Epoch().Number >= e.Number {
+		m.Renew(e)
+		return true
+	}
+	if e.CheckNew(s.n.setup.Checker) != nil {
+		return false
+	}
+	s.touch(e.Shard).Enter(e)
+	s.n.witness.Enter(e)
+	return true
+}
+
+func (s *shards) hasWork() bool { return len(s.touched) > 0 }
+
+func (s *shards) step() {
+	for _, sh := range s.touched {
+		sh.isTouched = false
+		sh.Step()
+	}
+	s.touched = s.touched[:0]
+}
+
+func (s *shards) tick() {
+	for _, sh := range s.all {
+		sh.Tick()
+		s.mark(sh)
+	}
+}
+
+func (s *shards) amended() {
+	for _, sh := range s.all {
+		sh.Amended()
+	}
+	for number := range charter.Shard(len(s.byShard)) {
+		if home := s.n.charter().Home(number); slices.Contains(home[:], s.n.shared.Self.Server) {
+			s.touch(number)
+		}
+	}
+}
+
+// awaited returns the shards that a `recover` has this server begin again, and whose last epoch it has yet to learn.
+func (s *shards) awaited() (list []charter.Shard) {
+	for number := range charter.Shard(len(s.byShard)) {
+		r := s.n.charter().NewestRecovery(number)
+		if r != nil && r.Seats[0] == s.n.shared.Self.Server && (s.find(number) == nil || s.find(number).Epoch().Number < r.Epoch) {
+			list = append(list, number)
+		}
+	}
+	return list
+}
+
+func (s *shards) doubt() {
+	for _, sh := range s.all {
+		sh.Doubt()
+	}
+}
+
+func (s *shards) holdUpLeaving() bool {
+	return slices.ContainsFunc(s.all, func(sh *shard) bool { return sh.HoldsUpLeaving() })
+}

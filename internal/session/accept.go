@@ -1,0 +1,88 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// takeReplies ends the calls that receipts decide. Decoding has checked the signatures, the paths and the values.
+// What is left is that the signers are the members of a certified epoch, and that a result names an open call's request.
+// It does not matter who brings it.
+func (s *Session) takeReplies(from *peer, f *frame.Replies, now time.Duration) {
+	var ahead []charter.Shard
+	for i := range f.Replies {
+		reply := &f.Replies[i]
+		agreed := reply.Vouches.Agreed()
+		h := &s.shards[agreed.Shard]
+		switch e := h.epochNumbered(agreed.Epoch); {
+		case agreed.Epoch > h.newest() && h.count > 0:
+			ahead = append(ahead, h.id)
+			s.handIn(from, reply.Vouches[:], now)
+		case e != nil && reply.Vouches.Of(&e.Epoch) && e.Era == h.epoch().Era: // a `recover` may have undone an older era's
+			s.takeReceipts(from, e, reply, now)
+			s.sampleSeal(reply.Vouches, now)
+		default:
+			s.handIn(from, reply.Vouches[:], now)
+		}
+	}
+	s.handIn(from, f.Strays, now)
+	if len(ahead) > 0 { // The calls go again once that epoch is known, and get the same outcomes.
+		slices.Sort(ahead)
+		s.askForEpochs(from.id, slices.Compact(ahead))
+	}
+}
+
+// takeReceipts takes the answers of one entry, for which the members of e have vouched.
+func (s *Session) takeReceipts(from *peer, e *epoch.Certified, reply *frame.Reply, now time.Duration) {
+	h := &s.shards[e.Shard]
+	if h.isLedBy(from.id) {
+		h.route = direct
+	}
+	for i := range reply.Answers {
+		a := &reply.Answers[i]
+		c := s.sent[a.Result.Request]
+		if c == nil || c.shard != h {
+			continue
+		}
+		if s.markReceipt(c, e, reply.Vouches, &a.Result); c.state == ended { // by an alarm
+			return
+		}
+		switch a.Result.Status {
+		case reference.Busy, reference.Unsigned, reference.WrongShard:
+			s.turnAway(c, from, now)
+		default:
+			s.noteAnswer(c, from, now)
+			s.decide(c, e, reply.Vouches, a)
+		}
+	}
+}
+
+// decide ends a call with an answer that sending it again would not change.
+func (s *Session) decide(c *call, e *epoch.Certified, v *epoch.Vouches, a *frame.Answer) {
+	switch a.Result.Status {
+	case reference.OK, reference.Conflict:
+		r := &Result{charter: s.charter()}
+		r.describe(c, a)
+		r.receipt = evidence.Receipt{Epoch: e, Vouches: v, Result: a.Encoded, Path: a.Path, Request: c.request, Salt: r.Salt}
+		s.end(c, r, nil)
+	case reference.Denied:
+		s.end(c, nil, ErrDenied)
+	case reference.Reused:
+		s.end(c, nil, ErrReused)
+	case reference.OldEra:
+		s.giveUp(c, ErrRefused, "it was recovered from a disaster while this was under way")
+	default:
+		// An open write expires only if another process has its session, as when a machine is resumed from a copy of its memory.
+		// That one draws the same random numbers too, but not at the same time.
+		if n := &c.shard.numbers; n.session == c.request.Session {
+			*n = numbers{session: s.random() ^ uint64(reference.TimeOf(s.host.Wall()))}
+		}
+		s.giveUp(c, ErrRefused, "a copy of this process has used the write's number")
+	}
+}

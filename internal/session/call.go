@@ -1,0 +1,177 @@
+package session
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// More calls than these, in all or on one shard, are refused.
+const maxCalls, maxCallsOfShard = 1 << 17, 1 << 14
+
+// A state is where a call is in its life.
+//
+//	newRead, newWrite → flying ⇄ resending
+//
+// A call can end in any of them.
+type state uint8
+
+const (
+	newRead   state = iota // it waits for an epoch, or for room in the window
+	newWrite               // likewise, or for a number
+	flying                 // it waits for its answer
+	resending              // it has been sent, and waits for room to go again
+	ended
+)
+
+// A call is an operation under way.
+type call struct {
+	state      state
+	prev, next *call // among its shard's calls in that state
+	shard      *shard
+	done       func(*Result, error)
+
+	request reference.Request // fixed once it has been sent
+	digest  wire.Hash
+	value   reference.Value
+	after   uint64 // the index of its shard's mark when it first left
+
+	startedAt, deadline time.Duration
+	tries               int // how often it has been sent
+	turnedAway          int // by the leader, in this epoch
+	last                attempt
+}
+
+// An attempt is one sending of a call.
+type attempt struct {
+	at      time.Duration
+	order   uint64 // among its shard's attempts
+	route   route
+	overdue int // how many of the call's attempts have been, in this epoch
+}
+
+// inDoubt reports whether the call may have had an effect. Only a receipt can say that a write which has left had none.
+func (c *call) inDoubt() bool { return c.tries > 0 && !c.request.IsRead() }
+
+// Start begins an operation that has passed its Check, and calls done exactly once. That may call Start, and nothing else of the session's.
+func (s *Session) Start(op Op, timeout time.Duration, done func(*Result, error)) {
+	h := &s.shards[s.charter().ShardOf(op.Key)]
+	if err := s.refusal(h); err != nil {
+		done(nil, err)
+		return
+	}
+	now := s.host.Now()
+	c := &call{shard: h, done: done, startedAt: now, deadline: now + min(timeout, MaxTimeout)}
+	s.draft(c, &op)
+	s.underWay++
+	if !h.isActive {
+		h.isActive, s.active = true, append(s.active, h)
+	}
+	h.add(c, now)
+	s.wake(h)
+}
+
+// draft makes all of a call's request that does not depend on when it is sent.
+func (s *Session) draft(c *call, op *Op) {
+	q := &c.request
+	q.Op, q.Client, q.Key = op.Kind, s.signer.Member, slices.Clone(op.Key)
+	s.host.Random(q.Nonce[:])
+	if op.Heads {
+		q.Op = reference.GetHeads
+	}
+	if op.If {
+		q.If, q.Expect = true, op.Expect
+	}
+	if op.Kind == reference.Put {
+		c.value = reference.NewValue([reference.SaltSize]byte{}, op.Value)
+		s.host.Random(c.value[:reference.SaltSize])
+		q.SetValue(c.value)
+	}
+	switch {
+	case op.IdempotencyKey == "":
+	case len(op.IdempotencyBody) > 0:
+		q.Idempotency = reference.NewIdempotency(op.IdempotencyKey, op.IdempotencyBody)
+	default:
+		q.SetIdempotency(op.IdempotencyKey, op.Value)
+	}
+}
+
+// refusal returns why a shard can take no further call, or nil.
+func (s *Session) refusal(h *shard) error {
+	switch {
+	case s.closed:
+		return ErrClosed
+	case h.mark.Alarm != "":
+		return failure(ErrGoneBack, h, h.mark.Alarm)
+	case s.underWay >= maxCalls || h.count >= maxCallsOfShard:
+		return failure(ErrOverloaded, h, "too many operations are under way")
+	}
+	return s.exclusion()
+}
+
+// A revocation is the ErrDenied of a client whose key no longer counts.
+type revocation string
+
+func (r revocation) Error() string { return ErrRefused.Error() + ": " + string(r) }
+func (revocation) Unwrap() error   { return ErrDenied }
+
+// exclusion returns why the charter leaves this client no part in the union, or nil.
+func (s *Session) exclusion() error {
+	c := s.charter()
+	if err := reference.Knows(c.Rules()); err != nil {
+		return fmt.Errorf("%w: the union has switched to an %w", ErrRefused, err)
+	}
+	switch self := c.Member(s.signer.Member); {
+	case self.Standing == charter.Active:
+		return nil
+	case c.FirmKey(self.Firm) == nil:
+		return revocation("firm " + c.FirmName(self.Firm) + " has left the union, and its clients with it")
+	case c.Named(self.Name).ID != self.ID:
+		return revocation("an amendment has given client " + self.Name + " a new key: use that one")
+	default:
+		return revocation("an amendment has revoked client " + self.Name + ": have the firms add another")
+	}
+}
+
+func failure(kind error, h *shard, why string) error {
+	return fmt.Errorf("%w (shard %d: %s)", kind, h.id, why)
+}
+
+// end gives a call's outcome to its caller.
+func (s *Session) end(c *call, result *Result, err error) {
+	h, done := c.shard, c.done
+	h.move(c, ended)
+	if c.tries > 0 {
+		delete(s.sent, c.digest)
+	}
+	c.done, c.value = nil, nil
+	s.underWay--
+	s.wake(h)
+	done(result, err)
+}
+
+// giveUp ends a call that no receipt has decided. It is the one place that does, and never calls a write refused that is in doubt.
+func (s *Session) giveUp(c *call, refusal error, why string) {
+	if c.inDoubt() {
+		refusal = ErrUnknown
+	}
+	s.end(c, nil, failure(refusal, c.shard, why))
+}
+
+func (s *Session) giveUpShard(h *shard, refusal error, why string) {
+	for c := range h.all {
+		s.giveUp(c, refusal, why)
+	}
+}
+
+// Abandon fails every call that is under way, and every later one.
+func (s *Session) Abandon() {
+	s.closed = true
+	for _, h := range s.active {
+		s.giveUpShard(h, ErrRefused, "the client was closed")
+	}
+}

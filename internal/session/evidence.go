@@ -1,0 +1,60 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/docket"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+)
+
+// Docket returns the session's evidence.
+func (s *Session) Docket() *docket.Docket { return s.docket }
+
+func (s *Session) openDocket(shelf docket.Shelf) (err error) {
+	if shelf == nil {
+		shelf = docket.Memory{}
+	}
+	s.docket, err = docket.Open(docket.Config{Host: docketHost{s.host, s}, Checker: s.checker, Signer: s.signer, Shelf: shelf, Logger: s.logger})
+	return err
+}
+
+// A docketHost has the docket's frames leave with the session's own.
+type docketHost struct {
+	docket.Host
+	s *Session
+}
+
+func (h docketHost) Send(to transport.Peer, f frame.Frame) { h.s.send(to.Member, f) }
+
+// handIn gives genuine vouches that ended in no result to their shard's members and home, who compare them with their own.
+// It paces each bringer apart, so a rogue cannot use a client to flood the servers, or crowd out what another brings.
+func (s *Session) handIn(bringer *peer, vouches []epoch.SignedVouch, now time.Duration) {
+	for i := range vouches {
+		if bringer.handedIn > now+handInBurst {
+			return
+		}
+		bringer.handedIn = max(bringer.handedIn, now) + handInEvery
+		v := &vouches[i]
+		members, home := s.membersOf(&s.shards[v.Shard]), s.charter().Home(v.Shard)
+		to := slices.Concat(members[:], home[:])
+		slices.Sort(to)
+		for _, id := range slices.Compact(to) {
+			if id != v.By.Seal.Server {
+				s.send(id, &frame.Sightings{Statements: []frame.Sighting{{Said: &v.Vouch, By: v.By}}})
+			}
+		}
+	}
+}
+
+// sampleSeal now and then shows a follower the seal under which its leader has answered this client.
+func (s *Session) sampleSeal(v *epoch.Vouches, now time.Duration) {
+	if s.watching.on && now >= s.sampleAt {
+		s.sampleAt = now + sampleEvery
+		head := v[0].By.Head(v[0].Vouch.Append(nil))
+		s.send(v[1+head.Seal.Number%2].By.Seal.Server, &frame.Sightings{Heads: []chain.Head{head}})
+	}
+}

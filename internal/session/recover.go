@@ -1,0 +1,152 @@
+package session
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+)
+
+// A Disk is what one server that answers has of a shard that does not serve.
+type Disk struct {
+	Server charter.ID
+	State  string // its part in the shard's epoch
+	Full   bool
+	// Receipt is the newest for which it says that it has the records. It is checked. Unshown says that it claims one and does not show it.
+	Receipt epoch.Rank
+	Unshown bool
+	end     uint64 // of its ledger, by its own word, which can count against it and never for it
+}
+
+// rankDisks returns the disks of a shard's members and of all who have a copy, the best receipt first.
+func (v *survey) rankDisks(c *charter.Checker, h *ShardStatus) (disks []Disk) {
+	for _, id := range slices.Sorted(maps.Keys(v.reports)) {
+		r := v.reports[id]
+		seat, isListed := r.seats[h.Shard]
+		isMember := slices.Contains(h.Members[:], id)
+		switch {
+		case r.Starting || isListed && isMember && seat.Epoch != h.Epoch:
+		case isListed:
+			d := Disk{Server: id, State: seat.State, Full: seat.Full, Unshown: seat.HasReceipt, end: seat.End}
+			if shard, rank, err := epoch.OpenRank(c, seat.Receipt); err == nil && shard == h.Shard {
+				d.Receipt, d.Unshown = rank, false
+			}
+			disks = append(disks, d)
+		case isMember:
+			disks = append(disks, Disk{Server: id, State: seatOpen, Full: true, end: ^uint64(0)})
+		}
+	}
+	slices.SortStableFunc(disks, func(a, b Disk) int { return b.Receipt.Compare(a.Receipt) })
+	return disks
+}
+
+// NeededAmendment returns the arguments of `ledgerwatch charter amend FILE` that recover each shard which nothing else can help, or "".
+// A member that does not answer may yet return with its disk, so its shards are left out unless it is among those gone for good.
+// So is a shard with no survivor, while any server at all does not answer.
+func (s *Status) NeededAmendment(c *charter.Charter, gone ...charter.ID) string {
+	var args, evicted []string
+	for _, h := range s.Stopped() {
+		p := rescue{ShardStatus: h, charter: c, status: s, gone: gone}
+		p.Disks = slices.DeleteFunc(slices.Clone(h.Disks), func(d Disk) bool { return p.isGone(d.Server) })
+		if !p.isNeeded() {
+			continue
+		}
+		if survivor := p.survivor(); survivor != 0 {
+			args = append(args, fmt.Sprintf("%d/%d/%s", h.Shard, h.Epoch, c.Called(survivor)))
+		} else if p.mayMissACopy() {
+			continue
+		} else if seats, base := p.reseat(); len(seats) == charter.Seats {
+			args = append(args, fmt.Sprintf("%d/%d/%s/%s", h.Shard, h.Epoch, strings.Join(seats, ","), base.Base()))
+		}
+		evicted = append(evicted, p.toEvict()...)
+	}
+	if len(args) == 0 {
+		return ""
+	}
+	if slices.Sort(evicted); len(evicted) > 0 {
+		args = append(args, "--evict", strings.Join(slices.Compact(evicted), ","))
+	}
+	return "recover " + strings.Join(args, " ")
+}
+
+// A rescue works out one shard's `recover`.
+type rescue struct {
+	ShardStatus
+	charter *charter.Charter
+	status  *Status
+	gone    []charter.ID
+}
+
+func (p *rescue) isGone(id charter.ID) bool {
+	return slices.Contains(p.gone, id) || p.charter.Member(id).Standing == charter.Evicted
+}
+
+// closers returns the disks of the members that could close the epoch.
+func (p *rescue) closers() []Disk {
+	return slices.DeleteFunc(slices.Clone(p.Disks), func(d Disk) bool { return !slices.Contains(p.Members[:], d.Server) || d.State == seatLost })
+}
+
+// isNeeded reports whether the epoch cannot end otherwise, and all that is left of the shard is known.
+func (p *rescue) isNeeded() bool {
+	for _, id := range p.Members {
+		if !p.isGone(id) && !slices.ContainsFunc(p.Disks, func(d Disk) bool { return d.Server == id }) {
+			return false
+		}
+	}
+	isKnown := !slices.ContainsFunc(p.Disks, func(d Disk) bool { return d.Unshown })
+	return isKnown && p.Cause != Frozen && (len(p.closers()) < 2 || p.Cause == GoneBack)
+}
+
+// best returns the disk with the newest receipt, of those that are not frozen.
+func (p *rescue) best() (d Disk) {
+	if i := slices.IndexFunc(p.Disks, func(d Disk) bool { return d.State != seatFrozen }); i >= 0 {
+		d = p.Disks[i]
+	}
+	return d
+}
+
+// survivor returns a member that can close the epoch alone, or 0. One cannot if nobody has the records for
+// its ledger, and should not if another disk has a receipt beyond that ledger's end.
+func (p *rescue) survivor() charter.ID {
+	best, canFill := p.best().Receipt, slices.ContainsFunc(p.Disks, func(d Disk) bool { return d.Full })
+	for _, d := range p.closers() {
+		if canFill && (d.end >= best.Index || best.Era < p.Era) {
+			return d.Server
+		}
+	}
+	return 0
+}
+
+// mayMissACopy reports whether some server has not said what it has, and is not gone. Any that was once a member may have the last copy.
+func (p *rescue) mayMissACopy() bool {
+	return slices.ContainsFunc(p.status.Servers, func(s ServerStatus) bool { return (!s.Reachable || s.Starting) && !p.isGone(s.ID) })
+}
+
+// reseat returns servers of three firms that answer, of which the first has the best disk, and that disk's receipt.
+func (p *rescue) reseat() (seats []string, base epoch.Rank) {
+	best, firms := p.best(), map[charter.Firm]bool{}
+	for _, id := range slices.Concat([]charter.ID{best.Server}, p.charter.Candidates(p.Shard), p.charter.Active()) {
+		answers := slices.ContainsFunc(p.status.Servers, func(s ServerStatus) bool { return s.ID == id && s.Reachable })
+		if !answers || p.isGone(id) || slices.Contains(p.Frozen, id) || len(seats) == charter.Seats {
+			continue
+		}
+		if firm := p.charter.Member(id).Firm; !firms[firm] {
+			firms[firm], seats = true, append(seats, p.charter.Called(id))
+		}
+	}
+	return seats, best.Receipt
+}
+
+// toEvict returns the members that are gone. For all that is known they still vouch in the epoch,
+// and while they are its candidates no other server of their firms can be.
+func (p *rescue) toEvict() (names []string) {
+	for _, id := range p.Members {
+		if p.isGone(id) && p.charter.Member(id).Standing != charter.Evicted {
+			names = append(names, p.charter.Called(id))
+		}
+	}
+	return names
+}

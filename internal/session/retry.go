@@ -1,0 +1,177 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/frame"
+)
+
+// Connections are reliable, so a call that is merely late is most likely in a queue, and a copy would only lengthen that.
+// A call is therefore sent again only on a sign that it is lost: its epoch or its connection has ended, the leader has turned
+// it away, or it is overdue and a later one has been answered. A shard that answers nothing gets one probe at a time.
+
+// A route is the way that a call takes to the leader.
+type route uint8
+
+const (
+	direct route = iota
+	// A detour goes through both followers too, so that a leader can neither be cut off from this client
+	// nor ignore it unseen. The copy to the leader finds out when the direct way works again.
+	detour
+)
+
+// detourEvery is how often a call may be turned away before it takes a detour, since a leader could say Busy to censor.
+const detourEvery = 4
+
+// progress is how a shard's calls have fared in its newest epoch.
+type progress struct {
+	attempts, answered uint64        // the orders of the last attempt, and of the highest that has had an answer
+	quietSince         time.Duration // it has had calls, and answered none
+	probes             int           // since then
+	probedAt           time.Duration
+	route              route // a detour, while it is followers that bring the answers
+
+	candidateAt   time.Duration // when one may next be asked for a newer epoch
+	candidateTurn int
+}
+
+func routeFor(c *call, leader *peer) route {
+	if leader.down || c.last.overdue > 0 || c.turnedAway > 0 && c.turnedAway%detourEvery == 0 {
+		return detour
+	}
+	return c.shard.route
+}
+
+// noteAnswer learns from a call that a receipt has decided.
+func (s *Session) noteAnswer(c *call, bringer *peer, now time.Duration) {
+	h := c.shard
+	h.answered, h.quietSince, h.probes = max(h.answered, c.last.order), now, 0
+	if c.last.route == detour && !h.isLedBy(bringer.id) {
+		h.route = detour
+	}
+	if c.tries == 1 {
+		s.latency += (now - c.last.at - s.latency) / 64
+		h.window.adapt(c.last.at, now)
+	}
+	h.flow.goesOn(now)
+}
+
+func (s *Session) resend(c *call) {
+	c.shard.move(c, resending)
+	s.wake(c.shard)
+}
+
+// restart has all of a shard's calls go at once in a new epoch, which owes nothing to the troubles of the last.
+func (s *Session) restart(h *shard, now time.Duration) {
+	for c := range h.calls[flying].all {
+		h.move(c, resending)
+	}
+	for c := range h.calls[resending].all {
+		c.last, c.turnedAway = attempt{}, 0
+	}
+	h.window, h.flow, h.progress = fullWindow(), flow{}, progress{quietSince: now}
+	s.wake(h)
+}
+
+// resendDirectCalls is for when the connection to a shard's leader has ended.
+func (s *Session) resendDirectCalls(h *shard) {
+	for c := range h.calls[flying].all {
+		if c.last.route == direct {
+			s.resend(c)
+		}
+	}
+}
+
+func (s *Session) takeBusy(from *peer, f *frame.Busy, now time.Duration) {
+	for _, digest := range f.Requests {
+		if c := s.sent[digest]; c != nil {
+			s.turnAway(c, from, now)
+		}
+	}
+}
+
+// turnAway acts on a server's word that one copy of a call has done nothing. A call on a detour has other copies.
+func (s *Session) turnAway(c *call, by *peer, now time.Duration) {
+	h := c.shard
+	if c.state != flying || c.last.route == detour || !h.isLedBy(by.id) {
+		return
+	}
+	h.window.shrink(c.last.at, now)
+	h.window.pausedUntil = max(h.window.pausedUntil, now+busyPause<<min(c.turnedAway, 3))
+	h.flow.goesOn(now)
+	c.turnedAway++
+	s.resend(c)
+}
+
+func (s *Session) tickCalls(now time.Duration) {
+	s.active = slices.DeleteFunc(s.active, func(h *shard) bool {
+		h.isActive = h.count > 0
+		return !h.isActive
+	})
+	for _, h := range s.active {
+		s.expire(h, now)
+		s.shed(h, now)
+		s.resendOvertaken(h, now)
+		s.probe(h, now)
+		s.wake(h) // a pause may be over
+	}
+}
+
+// expire gives up the calls whose time is over.
+func (s *Session) expire(h *shard, now time.Duration) {
+	if now < h.dueAt {
+		return
+	}
+	h.dueAt = now + MaxTimeout
+	for c := range h.all {
+		if now >= c.deadline {
+			s.giveUp(c, ErrRefused, s.whyUnanswered(c))
+		} else {
+			h.dueAt = min(h.dueAt, c.deadline)
+		}
+	}
+}
+
+func (s *Session) whyUnanswered(c *call) string {
+	const advice = "; see `ledgerwatch status`"
+	e := c.shard.epoch()
+	if e == nil {
+		return "no councillor or server has shown an epoch of it" + advice
+	}
+	leader := "its leader " + s.charter().Called(e.Leader())
+	switch {
+	case c.turnedAway > 0:
+		return leader + " is overloaded; send fewer operations"
+	case s.peer(e.Leader()).down:
+		return leader + " cannot be reached, and has not been replaced" + advice
+	}
+	return leader + " gave no answer in time" + advice
+}
+
+// resendOvertaken sends again the overdue calls that went before one which has been answered.
+func (s *Session) resendOvertaken(h *shard, now time.Duration) {
+	for c := range h.calls[flying].all {
+		if c.last.order > h.answered {
+			return
+		}
+		if now-c.last.at >= s.patience(c.last.overdue) {
+			h.window.shrink(c.last.at, now)
+			c.last.overdue++
+			s.resend(c)
+		}
+	}
+}
+
+// probe sends one call of a quiet shard on a detour. It takes the newest, since an answer to any copy of that overtakes all the others.
+func (s *Session) probe(h *shard, now time.Duration) {
+	oldest, newest := h.calls[flying].first, h.calls[flying].last
+	if oldest == nil || now-max(oldest.last.at, h.quietSince, h.probedAt) < s.patience(h.probes) {
+		return
+	}
+	h.window.shrink(oldest.last.at, now)
+	h.probes, h.probedAt = h.probes+1, now
+	newest.last.route = detour
+	s.post(newest)
+	s.docket.Summon(h.epoch().Leader(), h.id)
+}

@@ -1,0 +1,124 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// An outbox is what the next Flush sends.
+type outbox struct {
+	frames    []frame.Outgoing
+	receivers []*peer              // of calls, in the order of their first
+	unsigned  []*reference.Request // the writes that go for the first time
+	time      reference.Time       // which those bear
+}
+
+// A batch is the calls that one server is about to be sent.
+type batch []*call
+
+// Idle reports whether Flush has nothing to do.
+func (s *Session) Idle() bool {
+	return len(s.ready) == 0 && len(s.outbox.frames) == 0 && s.council.hasBegun()
+}
+
+// Flush sends all that can go now: a frame for each server, and a signature for every few hundred writes.
+func (s *Session) Flush() {
+	now, o := s.host.Now(), &s.outbox
+	if !s.council.hasBegun() {
+		s.pollCouncil(now)
+	}
+	for _, h := range s.ready {
+		h.isReady = false
+		s.launch(h, now)
+	}
+	reference.SignWrites(s.signer, o.unsigned)
+	for _, p := range o.receivers {
+		s.frameBatch(p)
+	}
+	if len(o.frames) > 0 {
+		s.host.SendAll(slices.Clone(o.frames))
+	}
+	s.ready, o.receivers, o.unsigned, o.frames = s.ready[:0], o.receivers[:0], emptied(o.unsigned), emptied(o.frames)
+}
+
+func emptied[S ~[]E, E any](list S) S {
+	clear(list)
+	return list[:0]
+}
+
+func (s *Session) send(to charter.ID, f frame.Frame) {
+	s.outbox.frames = append(s.outbox.frames, frame.Outgoing{To: transport.Peer{Member: to}, Frame: f})
+}
+
+// wake has the next Flush look at a shard, if a call waits there.
+func (s *Session) wake(h *shard) {
+	if !h.isReady && h.epoch() != nil && h.nextToSend() != nil {
+		h.isReady, s.ready = true, append(s.ready, h)
+	}
+}
+
+// launch sends as many of a shard's calls as its window allows.
+func (s *Session) launch(h *shard, now time.Duration) {
+	leader := s.peer(h.epoch().Leader())
+	for c := h.nextToSend(); c != nil && h.window.isOpen(now); c = h.nextToSend() {
+		if c.tries == 0 {
+			s.fix(c)
+		}
+		h.attempts++
+		c.last.at, c.last.order, c.last.route = now, h.attempts, routeFor(c, leader)
+		h.move(c, flying)
+		s.post(c)
+	}
+}
+
+// fix completes a request that is about to leave for the first time. The era is among what can never change:
+// a write that was signed again for a later one could apply twice.
+func (s *Session) fix(c *call) {
+	q, o := &c.request, &s.outbox
+	q.Era = c.shard.epoch().Era
+	if !q.IsRead() {
+		if len(o.unsigned) == 0 {
+			o.time = reference.TimeOf(s.host.Wall())
+		}
+		q.Time, o.unsigned = o.time, append(o.unsigned, q)
+		c.shard.numbers.assign(c)
+	}
+	c.digest, c.after = q.Digest(), c.shard.mark.Point.Index
+	s.sent[c.digest] = c
+}
+
+// post puts a call in the batches of the servers on its route.
+func (s *Session) post(c *call) {
+	c.tries++
+	seats := c.shard.epoch().Seats[:]
+	if c.last.route == direct {
+		seats = seats[:1]
+	}
+	for _, seat := range seats {
+		p := s.peer(seat.Server)
+		if len(p.batch) == 0 {
+			s.outbox.receivers = append(s.outbox.receivers, p)
+		}
+		p.batch = append(p.batch, c)
+	}
+}
+
+// frameBatch turns a server's batch into frames, once its writes are signed.
+func (s *Session) frameBatch(p *peer) {
+	rest := slices.DeleteFunc(p.batch, func(c *call) bool { return c.state == ended }) // a probe is posted before the Flush
+	for len(rest) > 0 {
+		f := &frame.Requests{Calls: make([]frame.Call, 0, min(len(rest), frame.MaxCalls))}
+		for size := 0; len(rest) > 0 && len(f.Calls) < frame.MaxCalls && size < reference.MaxValues; rest = rest[1:] {
+			c := rest[0]
+			f.Calls = append(f.Calls, frame.Call{Epoch: c.shard.newest(), Request: c.request, Value: c.value, Shard: c.shard.id})
+			size += f.Calls[len(f.Calls)-1].Size()
+		}
+		s.send(p.id, f)
+	}
+	p.batch = emptied(p.batch)
+}

@@ -1,0 +1,164 @@
+package session
+
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// keptEpochs is under how many of a shard's epochs a receipt can be checked. A call whose receipt is older still is answered again in the newest.
+const keptEpochs = 4
+
+// A shard is a client's knowledge of one shard, and its calls there.
+type shard struct {
+	id     charter.Shard
+	epochs [keptEpochs]*epoch.Certified // the newest first; nil where fewer are known
+	mark   Mark
+
+	calls   [ended]list // by state, each in the order of entering it
+	count   int
+	dueAt   time.Duration // no call's deadline is earlier
+	numbers numbers
+	window  window
+	flow    flow
+	progress
+
+	isActive, isReady bool // listed as such in the Session
+}
+
+// epoch returns the newest that is known, or nil.
+func (h *shard) epoch() *epoch.Certified { return h.epochs[0] }
+
+// newest returns the number of the newest epoch that is known, or 0.
+func (h *shard) newest() uint64 {
+	if h.epoch() == nil {
+		return 0
+	}
+	return h.epoch().Number
+}
+
+// epochNumbered returns that epoch, or nil if it is not at hand.
+func (h *shard) epochNumbered(number uint64) *epoch.Certified {
+	for _, e := range h.epochs {
+		if e != nil && e.Number == number {
+			return e
+		}
+	}
+	return nil
+}
+
+func (h *shard) isLedBy(server charter.ID) bool {
+	return h.epoch() != nil && h.epoch().Leader() == server
+}
+
+// add takes a new call.
+func (h *shard) add(c *call, now time.Duration) {
+	if h.count == 0 {
+		h.quietSince = now
+	}
+	h.count++
+	h.dueAt = min(h.dueAt, c.deadline)
+	if !c.request.IsRead() {
+		c.state = newWrite
+	}
+	h.calls[c.state].push(c)
+}
+
+// move is the only way in which a call changes its state.
+func (h *shard) move(c *call, to state) {
+	h.calls[c.state].remove(c)
+	if c.state == flying {
+		h.window.used -= weight(c)
+	}
+	c.state = to
+	if to == ended {
+		h.count--
+		return
+	}
+	if to == flying {
+		h.window.used += weight(c)
+	}
+	h.calls[to].push(c)
+}
+
+// all yields each call, which may be ended.
+func (h *shard) all(yield func(*call) bool) {
+	for i := range h.calls {
+		for c := range h.calls[i].all {
+			if !yield(c) {
+				return
+			}
+		}
+	}
+}
+
+// nextToSend returns the call whose turn it is, or nil. Writes that wait for a number hold up no reads.
+func (h *shard) nextToSend() *call {
+	read, write := h.calls[newRead].first, h.calls[newWrite].first
+	switch {
+	case h.calls[resending].first != nil:
+		return h.calls[resending].first
+	case write == nil || !h.numbers.hasRoom():
+		return read
+	case read == nil || write.startedAt <= read.startedAt:
+		return write
+	}
+	return read
+}
+
+// numbers names a shard's writes, so that each applies at most once. See [reference.Request].
+type numbers struct {
+	session, next uint64
+	writes        []*call // those just below next, from one that was open when the last was numbered
+}
+
+func (n *numbers) hasRoom() bool {
+	return len(n.writes) < reference.Window || n.writes[0].state == ended
+}
+
+func (n *numbers) assign(c *call) {
+	for len(n.writes) > 0 && n.writes[0].state == ended {
+		n.writes[0], n.writes = nil, n.writes[1:]
+	}
+	c.request.Session, c.request.Seq, c.request.Done = n.session, n.next, n.next-uint64(len(n.writes))
+	n.next, n.writes = n.next+1, append(n.writes, c)
+}
+
+// A list links calls through their own fields, as container/list would allocate at each change of state.
+type list struct{ first, last *call }
+
+func (l *list) push(c *call) {
+	if l.last == nil {
+		l.first = c
+	} else {
+		l.last.next = c
+	}
+	c.prev, l.last = l.last, c
+}
+
+func (l *list) remove(c *call) {
+	if c.prev == nil {
+		l.first = c.next
+	} else {
+		c.prev.next = c.next
+	}
+	if c.next == nil {
+		l.last = c.prev
+	} else {
+		c.next.prev = c.prev
+	}
+	c.prev, c.next = nil, nil
+}
+
+// all yields the calls that the list has at the start. The one that is yielded may be removed, and others may be pushed.
+func (l *list) all(yield func(*call) bool) {
+	for c, last := l.first, l.last; c != nil; {
+		next := c.next
+		if !yield(c) || c == last {
+			return
+		}
+		c = next
+	}
+}

@@ -1,0 +1,162 @@
+package store
+
+import (
+	"iter"
+	"unsafe"
+
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A Note is two numbers that the server keeps with an entry.
+type Note struct{ Heard, Said uint64 }
+
+// An entryRow is an entry as the copy keeps it. One that was read from the disk lacks its values at first.
+type entryRow struct {
+	*reference.Entry
+	note      Note
+	firstSlot uint64
+	salts     []byte // one for each slot, so that to run the entry needs no values
+}
+
+func (row *entryRow) append(b []byte) []byte {
+	hash := row.Point().Hash
+	b = appendNumbers(append(b, hash[:]...), row.note.Heard, row.note.Said, row.firstSlot)
+	return row.Append(wire.AppendBytes(b, row.salts))
+}
+
+func (row *entryRow) read(r *wire.Reader) {
+	hash := r.Hash()
+	readNumbers(r, &row.note.Heard, &row.note.Said, &row.firstSlot)
+	row.salts, row.Entry = r.Bytes(reference.MaxRequests*reference.SaltSize), new(reference.Entry)
+	row.Read(r)
+	if r.Err() == nil && row.Point().Hash != hash {
+		r.Fail("an entry with the wrong hash")
+	}
+}
+
+// slots yields the position and the slot of each write.
+func (row *entryRow) slots() iter.Seq2[int, uint64] {
+	return func(yield func(int, uint64) bool) {
+		slot := row.firstSlot
+		for i := range row.Requests {
+			if row.Requests[i].IsRead() {
+				continue
+			}
+			if !yield(i, slot) {
+				return
+			}
+			slot++
+		}
+	}
+}
+
+func (row *entryRow) salt(slot uint64) []byte {
+	return row.salts[(slot-row.firstSlot)*reference.SaltSize:][:reference.SaltSize]
+}
+
+func (c *Copy) writeEntry(e *reference.Entry, note Note) bool {
+	s, row := c.store, &entryRow{Entry: e, note: note, firstSlot: c.lastSlot + 1}
+	for i, slot := range row.slots() {
+		c.lastSlot, c.lastWrite = slot, max(c.lastWrite, e.Index)
+		var salt [reference.SaltSize]byte
+		if size := e.Requests[i].ValueSize(); size > 0 {
+			if !c.require(i < len(e.Values) && len(e.Values[i]) == size, "an entry comes with its values") {
+				return false
+			}
+			c.set(rowValue, slot, e.Values[i])
+			salt = e.Values[i].Salt()
+		}
+		row.salts = append(row.salts, salt[:]...)
+	}
+	s.row = row.append(s.row[:0])
+	c.set(rowEntry, e.Index, s.row)
+	c.bytes += uint64(e.Size())
+	c.touch()
+
+	const perEntry, perRequest = unsafe.Sizeof(*e) + unsafe.Sizeof(*row), unsafe.Sizeof(reference.Request{}) + unsafe.Sizeof(wire.Hash{})
+	s.entries.Put(c.cacheKey(e.Index), row, e.Size()+int(perEntry)+len(e.Requests)*int(perRequest), 2)
+	return true
+}
+
+// entryRow returns the line's entry at an index, or nil.
+func (c *Copy) entryRow(index uint64) *entryRow {
+	if i, found := c.locate(index); !found || index == c.line[i].after.Index {
+		return nil
+	}
+	if row := c.store.entries.Get(c.cacheKey(index)); row != nil {
+		return *row
+	}
+	return c.decodeEntry(c.get(rowEntry, index))
+}
+
+func (c *Copy) decodeEntry(b []byte) *entryRow {
+	if row := new(entryRow); c.decode("an entry", b, row.read) {
+		return row
+	}
+	return nil
+}
+
+// whole returns a row's entry with its values, or nil if there is no row.
+func (c *Copy) whole(row *entryRow) *reference.Entry {
+	if row == nil {
+		return nil
+	}
+	if len(row.Values) == len(row.Requests) {
+		return row.Entry
+	}
+	e := *row.Entry
+	e.Values = make([]reference.Value, len(e.Requests))
+	for i, slot := range row.slots() {
+		if e.Requests[i].ValueSize() > 0 {
+			e.Values[i] = c.get(rowValue, slot)
+		}
+		if !e.Requests[i].Carries(e.Values[i]) {
+			c.damaged("a value")
+			return nil
+		}
+	}
+	return &e
+}
+
+// Entry returns the line's entry at an index, with its values, or nil. The caller must not change it.
+func (c *Copy) Entry(index uint64) *reference.Entry { return c.whole(c.entryRow(index)) }
+
+// Note returns the note of the line's entry at an index. It is zero for one that is absent or was inserted.
+func (c *Copy) Note(index uint64) Note {
+	if row := c.entryRow(index); row != nil {
+		return row.note
+	}
+	return Note{}
+}
+
+// Find returns the entry that ends at a point, whether it is on the line or set aside, or nil.
+func (c *Copy) Find(p reference.Point) *reference.Entry {
+	if row := c.entryRow(p.Index); row != nil && row.Point() == p {
+		return c.whole(row)
+	}
+	if b := c.store.get(c.asideKey(p)); b != nil {
+		return c.whole(c.decodeEntry(b))
+	}
+	return nil
+}
+
+func (c *Copy) asideKey(p reference.Point) []byte {
+	return append(numbered(c.prefix(rowAside), p.Index), p.Hash[:]...)
+}
+
+// moveAside files an entry under its hash. Its values stay in their slots.
+func (c *Copy) moveAside(index uint64) {
+	row := c.entryRow(index)
+	if row == nil {
+		return
+	}
+	key := c.asideKey(row.Point())
+	c.store.disk.Set(key, row.append(nil))
+	c.remove(rowEntry, index)
+	c.store.entries.Remove(c.cacheKey(index))
+
+	g := garbage{index: index, keys: [][]byte{key}}
+	g.addContents(row)
+	c.discard(ofLedger, &g)
+}

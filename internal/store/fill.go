@@ -1,0 +1,210 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/trie"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A fill fetches the records under a checkpoint. It edits a draft, which begins as the stored trie and is a sound
+// trie at all times, until that has the checkpoint's root. It fetches only the subtrees in which the two differ.
+// So an old copy, a restart and a turn to a newer checkpoint are all one case: compare again from the top.
+type fill struct {
+	target     Final
+	draft      trie.Ref
+	firstPlace uint64 // the nodes from here on belong to the draft alone
+
+	comparison // only in memory
+}
+
+func (f *fill) append(b []byte) []byte {
+	return wire.AppendUint(appendRef(f.target.append(b), f.draft), f.firstPlace)
+}
+
+func (f *fill) read(r *wire.Reader) {
+	f.target.read(r)
+	f.draft, f.firstPlace = readRef(r), r.Uint()
+	f.comparison = compareWith(f.target.Checkpoint.Root)
+}
+
+func (c *Copy) loadFill() {
+	if row := c.store.get(c.prefix(rowFill)); row != nil {
+		c.fill = new(fill)
+		c.decode("the fill", row, c.fill.read)
+	}
+}
+
+func (c *Copy) saveFill() {
+	c.store.disk.Set(c.prefix(rowFill), c.fill.append(nil))
+	c.touch()
+}
+
+// FillTo begins to fetch the records under f's checkpoint, or turns to it from an older one and keeps what has
+// come. It does nothing unless the checkpoint is above [Copy.Ran], nor while [Copy.Run] is on its way to that of
+// a fill which it gave up. The old records stay whole until the fill ends, and the fill goes on after a restart.
+func (c *Copy) FillTo(f Final) {
+	index := f.Checkpoint.Index
+	// The versions of a fill that was given up belong to no record until running has reached them.
+	replacesFill := c.fill == nil && c.stored.Index < c.fetchedTo
+	if c.diverged || index <= c.ran.Index || replacesFill {
+		return
+	}
+	if c.fill == nil {
+		c.fill = &fill{draft: c.stored.ref, firstPlace: c.lastPlace + 1}
+	}
+	if index > c.fill.target.Checkpoint.Index {
+		f.Proof = bytes.Clone(f.Proof)
+		c.fill.target, c.fill.comparison = f, compareWith(f.Checkpoint.Root)
+		c.fetchedTo = max(c.fetchedTo, index)
+		c.saveFill()
+	}
+}
+
+// FillWant returns what to ask another server's [Copy.Supply] for, or nil if no fill is under way.
+func (c *Copy) FillWant() []byte {
+	if c.fill == nil {
+		return nil
+	}
+	w := recordsWant{at: c.fill.target.Checkpoint}
+	for _, s := range c.fill.nextSubtrees() {
+		if s.node == nil {
+			w.paths = append(w.paths, s.path)
+		}
+	}
+	for _, d := range c.fill.nextRecords() {
+		w.links = append(w.links, d.link)
+	}
+	return w.append(nil)
+}
+
+// FillTake takes a reply to [Copy.FillWant]. It keeps whatever is of use, even if it returns an error, which
+// says only that the next want should go to another server. When the fill ends, [Copy.Ran] is its checkpoint,
+// which is then on the line. Entries that are not final are set aside, unless the line led there already.
+func (c *Copy) FillTake(reply []byte) error {
+	f := c.fill
+	if f == nil {
+		return nil
+	}
+	p, err := readReply(reply)
+	if err != nil {
+		return err
+	}
+	hasNodes := f.takeNodes(p)
+	changes, hasRecords := c.takeRecords(p)
+	more, err := f.advance(source{c}, f.draft)
+	c.store.fail(err)
+	c.editDraft(append(changes, more...))
+	if f.isOver() && c.require(f.draft.Hash == f.target.Checkpoint.Root, "a fill ends at its root") {
+		c.endFill()
+	}
+	return cmp.Or(c.store.err, p.verdict(hasNodes && hasRecords))
+}
+
+// takeRecords stores the versions and values that have come, and returns their records, for the draft.
+func (c *Copy) takeRecords(p *pieces) (changes []trie.Item, complete bool) {
+	f := c.fill
+	wanted := f.nextRecords()
+	replaced := replacements{copy: c, index: f.target.Checkpoint.Index}
+	for _, d := range wanted {
+		v, ok := p.fetch(d.link, true)
+		if !ok {
+			break
+		}
+		c.writeFetched(v)
+		changes = append(changes, d.item)
+		replaced.add(d.old, v.key, d.link.Revision)
+	}
+	replaced.flush()
+	f.records = slices.Delete(f.records, 0, len(changes))
+	return changes, len(changes) == len(wanted)
+}
+
+func (c *Copy) editDraft(changes []trie.Item) {
+	if len(changes) == 0 {
+		return
+	}
+	slices.SortFunc(changes, trie.Compare)
+	e := &draftEditor{source{c}, garbage{index: c.fill.target.Checkpoint.Index}}
+	draft, err := trie.Apply(e, c.fill.draft, changes)
+	c.store.fail(err)
+	if len(e.retired.places) > 0 {
+		c.discard(ofFill, &e.retired)
+	}
+	c.fill.draft = draft
+	c.saveFill()
+}
+
+// A draftEditor writes a draft's nodes at once, since they may be far more than memory holds.
+type draftEditor struct {
+	source
+	retired garbage
+}
+
+func (e *draftEditor) Add(_ wire.Hash, n *trie.Node) uint64 {
+	e.lastPlace++
+	e.writeNode(e.lastPlace, n)
+	return e.lastPlace
+}
+
+func (e *draftEditor) Retire(ref trie.Ref) {
+	e.store.nodes.Remove(e.cacheKey(ref.Place))
+	if ref.Place >= e.fill.firstPlace {
+		e.remove(rowNode, ref.Place)
+	} else {
+		e.retired.places = append(e.retired.places, ref.Place)
+	}
+}
+
+func (*draftEditor) Displace(*trie.Item) {}
+
+// endFill makes the draft the stored checkpoint.
+func (c *Copy) endFill() {
+	f, old := c.fill, c.stored.Index
+	h, err := reference.Summarize(source{c}, f.draft)
+	if !c.succeeded(err) {
+		return
+	}
+	if h.Point.Index != f.target.Checkpoint.Index || !c.join(h.Point) {
+		c.diverge()
+		return
+	}
+	for _, s := range c.line {
+		if unrun := (span{max(s.after.Index, old), min(s.last.Index, h.Point.Index)}); unrun.after < unrun.last {
+			c.discard(ofLedger, &garbage{index: h.Point.Index, unrun: unrun})
+		}
+	}
+	c.missVersions(h.Newest, old)
+	c.storeRoot(root{h.Point, f.draft, h.Clock})
+	c.running = running{ran: h.Point}
+	c.forgetFill()
+	if c.Has(f.target.Point) {
+		c.Settle(f.target)
+	}
+}
+
+// needsFill reports whether a fill is under way whose checkpoint cannot be reached by running final entries.
+func (c *Copy) needsFill() bool {
+	if c.fill == nil {
+		return false
+	}
+	i, _ := c.locate(c.ran.Index)
+	return min(c.line[i].last.Index, c.finalIndex()) < c.fill.target.Checkpoint.Index
+}
+
+// abandonFill drops the draft, if there is one. The versions that came with it are final, so they stay.
+func (c *Copy) abandonFill() {
+	if c.fill != nil {
+		c.store.disk.DeleteRange(c.key(rowNode, c.fill.firstPlace), c.end(rowNode))
+		c.store.disk.DeleteRange(c.queueKey(ofFill, c.stored.Index+1), c.queueKey(ofFill+1, 0))
+		c.forgetFill()
+	}
+}
+
+func (c *Copy) forgetFill() {
+	c.store.disk.Delete(c.prefix(rowFill))
+	c.fill = nil
+}

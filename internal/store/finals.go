@@ -1,0 +1,169 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A Final says that the ledger through a point has a receipt.
+type Final struct {
+	reference.Point
+	Checkpoint reference.Checkpoint // the newest at or before the point
+	Proof      []byte               // the receipt, which this package does not look into
+}
+
+func (f *Final) append(b []byte) []byte {
+	return wire.AppendBytes(f.Checkpoint.Append(f.Append(b)), f.Proof)
+}
+
+func (f *Final) read(r *wire.Reader) {
+	f.Read(r)
+	f.Checkpoint.Read(r)
+	f.Proof = bytes.Clone(r.Bytes(maxList))
+}
+
+// A mark names the highest Final of a stretch. The zero mark says that there is none.
+type mark struct {
+	index, checkpoint uint64
+	isFirst           bool // for its checkpoint, so it stays when a higher one comes
+}
+
+func (m *mark) append(b []byte) []byte {
+	return wire.AppendBool(appendNumbers(b, m.index, m.checkpoint), m.isFirst)
+}
+
+func (m *mark) read(r *wire.Reader) { *m = mark{r.Uint(), r.Uint(), r.Bool()} }
+
+// Settle says that the line is final through a point on it. That may be ahead of [Copy.Ran], or below
+// [Copy.Final]. The copy keeps the first Final for each checkpoint, and the last of each stretch.
+//
+// A Final that covers no new write and no new checkpoint is only kept in memory, so that an idle shard does not
+// write a receipt with each tick. After a restart, [Copy.Final] may thus be back before some reads and ticks.
+func (c *Copy) Settle(f Final) {
+	isKnown := f.Point == c.final.Point && f.Checkpoint == c.final.Checkpoint && bytes.Equal(f.Proof, c.final.Proof)
+	if f.Index == 0 || isKnown || !c.require(c.Has(f.Point), "a settled point is on the line") {
+		return
+	}
+	if !c.addsNothing(&f) {
+		c.keepFinal(&f)
+	}
+	if f.Index >= c.final.Index {
+		f.Proof = bytes.Clone(f.Proof)
+		c.final = f
+	}
+	c.expected = Final{}
+	if index := f.Checkpoint.Index; index <= c.ran.Index {
+		own, kept := c.rootAt(index)
+		// A checkpoint below the stored one may have been truncated, or passed over by a fill.
+		if kept && own.checkpoint() != f.Checkpoint || !kept && index > c.stored.Index {
+			c.diverge()
+		}
+	}
+	c.storeFinalSegments()
+}
+
+func (c *Copy) addsNothing(f *Final) bool {
+	m := c.top().settled
+	return m.index != 0 && m.index <= f.Index && m.checkpoint == f.Checkpoint.Index && c.lastWrite <= m.index
+}
+
+// keepNewestFinal writes the newest Final, if it is only in memory.
+func (c *Copy) keepNewestFinal() {
+	if c.final.Index > newestMark(c.line).index {
+		c.keepFinal(&c.final)
+	}
+}
+
+func newestMark(line []stretch) mark {
+	for _, s := range slices.Backward(line) {
+		if s.settled.index != 0 {
+			return s.settled
+		}
+	}
+	return mark{}
+}
+
+func (c *Copy) keepFinal(f *Final) {
+	i, _ := c.locate(f.Index)
+	s, before := &c.line[i], newestMark(c.line[:i+1])
+	isFirst := before.index == 0 || before.checkpoint != f.Checkpoint.Index
+	if f.Index < s.settled.index {
+		if c.finalFrom(f.Checkpoint.Index).Index <= f.Index {
+			return
+		}
+		isFirst = true
+	}
+	c.raiseMark(s, mark{f.Index, f.Checkpoint.Index, isFirst})
+	c.store.row = f.append(c.store.row[:0])
+	c.set(rowFinal, f.Index, c.store.row)
+	if isFirst {
+		c.discard(ofLedger, &garbage{index: f.Index + 1, keys: [][]byte{numbered(c.prefix(rowFinal), f.Index)}})
+	}
+}
+
+// raiseMark gives a stretch a mark, if that is higher than its own.
+func (c *Copy) raiseMark(s *stretch, m mark) {
+	if m.index <= s.settled.index {
+		return
+	}
+	if s.settled.index != 0 && !s.settled.isFirst {
+		c.remove(rowFinal, s.settled.index)
+	}
+	s.settled = m
+	c.touch()
+}
+
+func (c *Copy) loadFinal() {
+	if m := newestMark(c.line); m.index != 0 {
+		c.decode("a receipt", c.get(rowFinal, m.index), c.final.read)
+	}
+}
+
+// Final returns the newest that was settled, or the zero Final.
+func (c *Copy) Final() Final { return c.final }
+
+// FinalAfter returns the lowest Final that is kept above an index.
+func (c *Copy) FinalAfter(index uint64) (Final, bool) {
+	if index >= c.final.Index {
+		return Final{}, false
+	}
+	return c.finalFrom(index + 1), c.store.err == nil
+}
+
+// finalFrom returns the lowest Final at or above an index, which must not be above the newest.
+func (c *Copy) finalFrom(index uint64) Final {
+	f := c.final
+	if index == f.Index {
+		return f
+	}
+	c.scanFrom(rowFinal, max(index, c.oldest), func(row []byte) bool {
+		c.decode("a receipt", row, f.read)
+		return false
+	})
+	return f
+}
+
+// contradicts reports whether an entry's outcome differs from what was settled before it ran.
+func (c *Copy) contradicts(o *reference.Outcome) bool {
+	index := o.Point.Index
+	if index > c.final.Index {
+		return false
+	}
+	if c.expected.Index < index {
+		c.expected = c.finalFrom(index)
+	}
+	return c.expected.Checkpoint.Index <= index && c.expected.Checkpoint != o.Checkpoint
+}
+
+// Diverged reports whether the copy contradicts a receipt: a settled checkpoint is not the one that running
+// gave, or two final stretches do not meet. It then runs and fills no more, until it is deleted.
+func (c *Copy) Diverged() bool { return c.diverged }
+
+func (c *Copy) diverge() {
+	c.abandonFill()
+	c.diverged = true
+	c.touch()
+}

@@ -1,0 +1,53 @@
+package store
+
+import "quayside.example/ledgerwatch/reference"
+
+// Held returns the newest receipt whose records this copy can work out with no help, or the zero Final.
+// After a disaster a shard can begin again from there.
+func (c *Copy) Held() (f Final) {
+	i, _ := c.locate(c.ran.Index)
+	switch {
+	case c.diverged || c.hasEntriesAbove(i):
+	case i+1 == len(c.line):
+		f = c.final
+	case c.line[i].settled.index != 0:
+		c.decode("a receipt", c.get(rowFinal, c.line[i].settled.index), f.read)
+	}
+	return f
+}
+
+// MayBeginAt reports whether the copy can work out the records at a point with no help, and has no entry with a receipt beyond it.
+func (c *Copy) MayBeginAt(p reference.Point) bool {
+	i, _ := c.locate(c.ran.Index)
+	return !c.diverged && !c.hasEntriesAbove(i) && c.Has(p) && c.Held().Index <= p.Index && p.Index <= c.line[i].last.Index
+}
+
+func (c *Copy) hasEntriesAbove(stretch int) bool {
+	for _, s := range c.line[stretch+1:] {
+		if s.after != s.last {
+			return true
+		}
+	}
+	return false
+}
+
+// ForgetGap forgets the receipts beyond [Copy.Gap], and any fill towards them, unless it has entries there too.
+// A copy that was catching up has only heard of that ledger, which a new era may give up.
+func (c *Copy) ForgetGap() {
+	i, _ := c.locate(c.ran.Index)
+	if i+1 == len(c.line) || c.hasEntriesAbove(i) {
+		return
+	}
+	if c.line[i].last.Index == 0 {
+		c.Delete()
+		return
+	}
+	// Running may never reach the versions that the fill has brought, and they must not bar the next fill.
+	c.abandonFill()
+	c.fetchedTo = min(c.fetchedTo, c.stored.Index)
+	c.line = c.line[:i+1]
+	c.store.disk.DeleteRange(numbered(c.prefix(rowFinal), c.Head().Index+1), c.end(rowFinal))
+	c.skippedTo, c.final, c.expected = c.Head().Index, Final{}, Final{}
+	c.loadFinal()
+	c.touch()
+}

@@ -1,0 +1,123 @@
+package store
+
+import (
+	"cmp"
+
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A fill brings only each record's newest version. Every other version was replaced by one on the shard's
+// chain. So the copy follows that chain back through the entries that it did not run, and takes what each
+// version replaced, with its value if that has not expired.
+
+// A versionGap is the part of the chain that is still to be followed: from a link back to the entry after above.
+type versionGap struct {
+	from  reference.Link
+	above uint64
+}
+
+func (g *versionGap) append(b []byte) []byte { return wire.AppendUint(g.from.Append(b), g.above) }
+
+func (g *versionGap) read(r *wire.Reader) {
+	g.from.Read(r)
+	g.above = r.Uint()
+}
+
+// A versionsWant asks for the part of a gap that has not expired.
+type versionsWant struct {
+	versionGap
+	horizon
+}
+
+func (w *versionsWant) append(b []byte) []byte {
+	return appendNumbers(w.versionGap.append(append(b, wantVersions)), w.values, w.versions)
+}
+
+func (w *versionsWant) read(r *wire.Reader) {
+	w.versionGap.read(r)
+	readNumbers(r, &w.values, &w.versions)
+}
+
+func (w *versionsWant) isOpen() bool { return w.from.Index > w.above && w.from.Revision >= w.versions }
+
+func (c *Copy) versionsWant() versionsWant {
+	return versionsWant{c.missing, c.horizonAt(c.stored.clock)}
+}
+
+// missVersions notes a new gap. If an older one is still open, the new one reaches down to its end.
+func (c *Copy) missVersions(from reference.Link, above uint64) {
+	if w := c.versionsWant(); w.isOpen() {
+		above = w.above
+	}
+	c.missing = versionGap{from, above}
+}
+
+// VersionsWant returns what to ask another server's [Copy.Supply] for, to get the old versions and values that
+// a fill left out. It is nil if none is missing.
+func (c *Copy) VersionsWant() []byte {
+	if w := c.versionsWant(); w.isOpen() {
+		return w.append(nil)
+	}
+	return nil
+}
+
+func (c *Copy) supplyVersions(out *reply, w versionsWant) {
+	for steps := 0; steps < maxWanted && w.isOpen() && !out.isFull(); steps++ {
+		v, row, _ := c.version(w.from)
+		if v == nil {
+			return
+		}
+		out.add(true, row)
+		if v.OfKey.Revision != 0 {
+			_, replaced, slot := c.version(v.OfKey)
+			out.add(true, replaced)
+			if v.Revision >= w.values {
+				out.add(false, c.get(rowValue, slot))
+			}
+		}
+		w.from = v.OfShard
+	}
+}
+
+// VersionsTake takes a reply to [Copy.VersionsWant], as [Copy.FillTake] does. The copy itself judges what has
+// expired, so no supplier can make it pass over a version by withholding it.
+func (c *Copy) VersionsTake(reply []byte) error {
+	w := c.versionsWant()
+	if !w.isOpen() {
+		return nil
+	}
+	p, err := readReply(reply)
+	if err != nil {
+		return err
+	}
+	replaced := replacements{copy: c, index: c.stored.Index}
+	steps := 0
+	for ; steps < maxWanted && w.isOpen(); steps++ {
+		v, _ := p.version(w.from)
+		if v == nil || !c.takeReplaced(p, v.OfKey, v.Revision >= w.values) {
+			break
+		}
+		replaced.add(v.OfKey, v.Write.Key, v.Revision)
+		w.from = v.OfShard
+	}
+	replaced.flush()
+	c.missing = w.versionGap
+	if !w.isOpen() {
+		c.missing = versionGap{} // or a longer history would open it again
+	}
+	c.touch()
+	return cmp.Or(c.store.err, p.verdict(steps == maxWanted || !w.isOpen()))
+}
+
+// takeReplaced stores a version that was replaced, if there was one, and reports whether the reply has it.
+func (c *Copy) takeReplaced(p *pieces, l reference.Link, withValue bool) bool {
+	if l.Revision == 0 {
+		return true
+	}
+	f, ok := p.fetch(l, withValue)
+	if ok && c.storedSlot(l) == 0 {
+		c.writeFetched(f)
+	}
+	return ok
+}

@@ -1,0 +1,217 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/trie"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// running is all that the entries after the stored checkpoint have changed. It is only in memory.
+type running struct {
+	ran     reference.Point
+	machine *reference.Machine // nil until it is needed, and then opened at the newest checkpoint
+	closed  []*segment         // those that end in a checkpoint, oldest first
+	open    segment
+
+	newNodes    map[uint64]*trie.Node  // of those segments, by place
+	newVersions map[wire.Hash]*version // of those segments
+}
+
+// A segment is what the entries from one checkpoint to the next have changed.
+type segment struct {
+	root     root     // at its end
+	places   []uint64 // of the nodes that it made
+	versions []*version
+	garbage  garbage // what can go when truncation reaches its end
+}
+
+// Ran returns the last entry that the records reflect. After a restart it is back at a checkpoint.
+func (c *Copy) Ran() reference.Point { return c.ran }
+
+// Run runs the entry after [Copy.Ran]. It returns nil if that is not on the line, if its charter or rules are
+// unknown, or if the copy has diverged. While a fill is under way it runs nothing, unless the line has become
+// whole and final up to the fill's checkpoint. Then it gives up the fill, which is no longer needed.
+func (c *Copy) Run() *reference.Outcome {
+	if c.diverged || c.needsFill() {
+		return nil
+	}
+	row := c.entryRow(c.ran.Index + 1)
+	if row == nil || !c.openMachine() {
+		return nil
+	}
+	c.abandonFill()
+	o, err := c.machine.Run(row.Entry)
+	if !c.succeeded(err) {
+		return nil
+	}
+	if c.contradicts(o) {
+		c.undoAfter(c.stored.Index)
+		c.diverge()
+		return nil
+	}
+	c.ran = o.Point
+	c.noteChanges(row, o.Changes)
+	if o.IsCheckpoint() {
+		closed := c.open
+		closed.root.Point, closed.root.clock = o.Point, o.Clock
+		c.closed, c.open = append(c.closed, &closed), segment{}
+	}
+	c.storeFinalSegments()
+	return o
+}
+
+// Records are a shard's state after some entry.
+type Records interface {
+	Clock() reference.Time
+	Charter() int
+	Era() int
+	Checkpoint() reference.Checkpoint
+	Lookup(key []byte) (reference.Record, error)
+}
+
+// Records returns the state after [Copy.Ran], which is valid until the copy next changes. It is nil if the
+// charter or the rules of that state are unknown.
+func (c *Copy) Records() Records {
+	if !c.openMachine() {
+		return nil
+	}
+	return c.machine
+}
+
+func (c *Copy) openMachine() bool {
+	var err error
+	if c.machine == nil {
+		c.machine, err = reference.Open(c.store.checker, c.shard, runningTrie{source{c}}, c.newestRoot().checkpoint())
+	}
+	return c.succeeded(err)
+}
+
+// succeeded takes an error of the reference. To lack a charter or rules is no failure of the Store.
+func (c *Copy) succeeded(err error) bool {
+	if !errors.Is(err, reference.ErrUnknownCharter) && !errors.Is(err, reference.ErrUnknownRules) {
+		c.store.fail(err)
+	}
+	return err == nil && c.store.err == nil
+}
+
+// noteChanges gives each version the slot of its write. The value of any other write goes with its entry.
+func (c *Copy) noteChanges(row *entryRow, changes []reference.Change) {
+	c.open.garbage.bytes += uint64(row.Size())
+	for i, slot := range row.slots() {
+		if len(changes) == 0 || int(changes[0].Record.Position) != i {
+			c.open.garbage.slots = append(c.open.garbage.slots, slot)
+			continue
+		}
+		change := &changes[0]
+		changes = changes[1:]
+		// The key is copied, or it would keep the entry's values in memory.
+		v := &version{name{change.Record.Link(), bytes.Clone(change.Key), slot}, slices.Concat(row.salt(slot), change.Version), change.Old.Link()}
+		if c.newVersions == nil {
+			c.newVersions = map[wire.Hash]*version{}
+		}
+		c.newVersions[v.Hash], c.open.versions = v, append(c.open.versions, v)
+	}
+	c.require(len(changes) == 0, "each version comes from a write of its entry")
+}
+
+// undoAfter goes back to the newest checkpoint at or before an index.
+func (c *Copy) undoAfter(index uint64) {
+	c.forget(&c.open)
+	for c.newestRoot().Index > index {
+		last := len(c.closed) - 1
+		c.forget(c.closed[last])
+		c.closed = slices.Delete(c.closed, last, last+1)
+	}
+	c.ran, c.machine, c.open = c.newestRoot().Point, nil, segment{}
+}
+
+func (c *Copy) forget(s *segment) {
+	for _, place := range s.places {
+		delete(c.newNodes, place)
+	}
+	for _, v := range s.versions {
+		delete(c.newVersions, v.Hash)
+	}
+	// A map never shrinks, and a server has hundreds of shards that were once busy.
+	if len(c.newNodes) == 0 {
+		c.newNodes = nil
+	}
+	if len(c.newVersions) == 0 {
+		c.newVersions = nil
+	}
+}
+
+// storeFinalSegments stores the checkpoints that are final, as far as one step allows, and returns the cost.
+// A fill shares nodes with the stored checkpoint, which must therefore stay as it is meanwhile.
+func (c *Copy) storeFinalSegments() (cost int) {
+	if c.diverged || c.fill != nil {
+		return 0
+	}
+	for cost < stepCost && len(c.closed) > 0 && c.closed[0].root.Index <= c.finalIndex() {
+		s := c.closed[0]
+		c.storeSegment(s)
+		c.forget(s)
+		c.closed = slices.Delete(c.closed, 0, 1)
+		cost += writeCost * (len(s.places) + len(s.versions))
+	}
+	return cost
+}
+
+func (c *Copy) storeSegment(s *segment) {
+	for _, place := range s.places {
+		c.writeNode(place, c.newNodes[place])
+	}
+	replaced := replacements{copy: c, index: s.root.Index}
+	for _, v := range s.versions {
+		if v.Index <= c.fetchedTo && c.storedSlot(v.Link) != 0 {
+			s.garbage.slots = append(s.garbage.slots, v.slot)
+		} else {
+			c.writeVersion(v.name, v.row)
+		}
+		replaced.add(v.replaces, v.key, v.Revision)
+	}
+	replaced.flush()
+
+	s.garbage.index, s.garbage.entries = s.root.Index, span{c.stored.Index, s.root.Index}
+	c.discard(ofLedger, &s.garbage)
+	// Only those who catch up or build proofs will still ask for these.
+	for _, place := range s.garbage.places {
+		c.store.nodes.Remove(c.cacheKey(place))
+	}
+	for index := c.stored.Index; index < s.root.Index; index++ {
+		c.store.entries.Remove(c.cacheKey(index))
+	}
+	c.storeRoot(s.root)
+}
+
+// runningTrie is the trie as the machine sees it, which is only under its newest checkpoint.
+type runningTrie struct{ source }
+
+func (t runningTrie) Get(_, key wire.Hash) (trie.Found, error) {
+	return trie.Lookup(t.source, t.newestRoot().ref, key)
+}
+
+func (t runningTrie) Advance(_ wire.Hash, changes []trie.Item) (wire.Hash, error) {
+	ref, err := trie.Apply(t, t.newestRoot().ref, changes)
+	t.open.root.ref = ref
+	return ref.Hash, err
+}
+
+func (t runningTrie) Add(_ wire.Hash, n *trie.Node) uint64 {
+	if t.newNodes == nil {
+		t.newNodes = map[uint64]*trie.Node{}
+	}
+	t.lastPlace++
+	t.newNodes[t.lastPlace], t.open.places = n, append(t.open.places, t.lastPlace)
+	return t.lastPlace
+}
+
+func (t runningTrie) Retire(ref trie.Ref) {
+	t.open.garbage.places = append(t.open.garbage.places, ref.Place)
+}
+
+func (runningTrie) Displace(*trie.Item) {}

@@ -1,0 +1,125 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/cache"
+	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/trie"
+)
+
+// A Store is all of a server's copies, and its own log.
+//
+// A failure is sticky, whether it is the disk's or a call that breaks its method's rules. The method returns
+// its zero value, and the owner asks [Store.Err] before it commits, signs or sends anything.
+type Store struct {
+	disk    disk.Disk
+	checker *charter.Checker
+	err     error
+
+	byShard map[charter.Shard]*Copy
+	copies  []*Copy // in a fixed order, so that a simulation repeats
+	turn    int     // of the copy that Maintain visited last
+	changed []*Copy // since the last EndBatch
+	lives   uint64  // the last that was given to a copy
+
+	nodes   *cache.Cache[*trie.Node]
+	entries *cache.Cache[*entryRow]
+	values  *cache.Cache[cachedValue]
+
+	logStart uint64 // the log has no row below this
+	key, row []byte // scratch
+}
+
+// Open returns the Store on a disk. Its caches take about cacheBytes.
+func Open(d disk.Disk, c *charter.Checker, cacheBytes int) (*Store, error) {
+	s := &Store{
+		disk: d, checker: c, byShard: map[charter.Shard]*Copy{},
+		nodes:   cache.New[*trie.Node](cacheBytes / 8 * 5),
+		entries: cache.New[*entryRow](cacheBytes / 8),
+		values:  cache.New[cachedValue](cacheBytes / 4),
+	}
+	s.claimDisk()
+	s.scan([]byte{rowState}, []byte{rowState + 1}, func(key, row []byte) bool {
+		s.Copy(charter.Shard(binary.BigEndian.Uint32(key[1:]))).load(row)
+		return true
+	})
+	if s.err != nil {
+		return nil, fmt.Errorf("cannot use the server's data: %w", s.err)
+	}
+	return s, nil
+}
+
+// Err returns the first failure. After one, the server must stop.
+func (s *Store) Err() error { return s.err }
+
+func (s *Store) fail(err error) {
+	if s.err == nil {
+		s.err = err
+	}
+}
+
+// Copy returns a shard's copy, and the same one each time. It is empty if the disk has none.
+func (s *Store) Copy(shard charter.Shard) *Copy {
+	c := s.byShard[shard]
+	if c == nil {
+		c = &Copy{store: s, shard: shard}
+		c.reset()
+		s.byShard[shard], s.copies = c, append(s.copies, c)
+	}
+	return c
+}
+
+// EndBatch writes the state of each copy that has changed. Call it before each commit.
+func (s *Store) EndBatch() {
+	for _, c := range s.changed {
+		if c.isChanged {
+			s.row = c.state.append(s.row[:0])
+			s.disk.Set(c.prefix(rowState), s.row)
+			c.isChanged = false
+		}
+	}
+	s.changed = s.changed[:0]
+}
+
+// Maintain takes a bounded step of freeing garbage. Call it each 50 ms.
+func (s *Store) Maintain(now reference.Time) {
+	budget := stepCost
+	for range s.copies {
+		if budget <= 0 || s.err != nil {
+			return
+		}
+		s.turn = (s.turn + 1) % len(s.copies)
+		c := s.copies[s.turn]
+		budget -= c.storeFinalSegments()
+		budget -= c.sweep(now, budget)
+	}
+}
+
+// LedgerBytes returns about the size of all the entries that have not been freed, with their values.
+func (s *Store) LedgerBytes() (sum uint64) {
+	for _, c := range s.copies {
+		sum += c.bytes
+	}
+	return sum
+}
+
+// AppendLog adds a row to the server's own log. The numbers rise by one.
+func (s *Store) AppendLog(number uint64, row []byte) {
+	s.logStart = min(s.logStart, number)
+	s.disk.Set(logKey(number), row)
+}
+
+// ReadLog returns a row of the server's own log, or nil.
+func (s *Store) ReadLog(number uint64) []byte { return s.get(logKey(number)) }
+
+// TruncateLog drops the rows below a number.
+func (s *Store) TruncateLog(before uint64) {
+	if before > s.logStart {
+		s.disk.DeleteRange([]byte{rowLog}, logKey(before))
+		s.logStart = before
+	}
+}

@@ -1,0 +1,201 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/trie"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// One server asks another for pieces of a shard:
+//
+//	want  = 'F' checkpoint (list of paths) (list of links)    nodes, and versions with their values
+//	      | 'V' link above values versions                    a versionGap and a horizon
+//	path  = depth, and the bytes that hold so many nibbles
+//	reply = 0                                                 the supplier lacks the checkpoint
+//	      | 1, and then any number of: isVersion string     a versionRow, or a node or value
+//
+// A reply does not say what it answers. Its taker files each piece under its hash, and looks up what it needs.
+// So a reply that is late, repeated or false can do no harm.
+const (
+	wantRecords  = 'F'
+	wantVersions = 'V'
+
+	// maxWanted bounds the nodes, and the versions, of one want. So it bounds the time that either side spends.
+	maxWanted = 256
+	maxPieces = 3 * maxWanted
+	// A reply is full at fullReply bytes, and its last pieces take it no further than maxReply.
+	fullReply = 3 << 20
+	maxReply  = fullReply + reference.MaxValue + 4*reference.MaxVersion
+)
+
+// Why a reply was not all that was wanted. In either case, ask another server.
+var (
+	ErrGone  = errors.New("the server does not have that checkpoint")
+	ErrShort = errors.New("the reply lacks some of what was asked for")
+)
+
+// A recordsWant asks for some nodes under a checkpoint, and for the versions and values of some of its records.
+type recordsWant struct {
+	at    reference.Checkpoint
+	paths []trie.Path
+	links []reference.Link
+}
+
+func (w *recordsWant) append(b []byte) []byte {
+	b = wire.AppendList(w.at.Append(append(b, wantRecords)), w.paths, func(p *trie.Path, b []byte) []byte {
+		return append(wire.AppendCount(b, p.Depth), p.Prefix[:(p.Depth+1)/2]...)
+	})
+	return wire.AppendList(b, w.links, (*reference.Link).Append)
+}
+
+func (w *recordsWant) read(r *wire.Reader) {
+	w.at.Read(r)
+	w.paths = wire.ReadList(r, maxWanted, func(p *trie.Path, r *wire.Reader) {
+		p.Depth = int(r.UintBelow(trie.MaxDepth + 1))
+		r.Fill(p.Prefix[:(p.Depth+1)/2])
+	})
+	w.links = wire.ReadList(r, maxWanted, (*reference.Link).Read)
+}
+
+// Supply answers another server's [Copy.FillWant] or [Copy.VersionsWant]. It applies no access rules.
+func (c *Copy) Supply(want []byte) []byte {
+	out := reply{1}
+	switch r := wire.NewReader(want); r.Byte() {
+	case wantRecords:
+		var w recordsWant
+		w.read(r)
+		if t, ok := c.rootAt(w.at.Index); r.Done() == nil && ok && t.checkpoint() == w.at {
+			c.supplyNodes(&out, t.ref, w.paths)
+			c.supplyRecords(&out, w.links)
+			return out
+		}
+	case wantVersions:
+		var w versionsWant
+		w.read(r)
+		if r.Done() == nil {
+			c.supplyVersions(&out, w)
+			return out
+		}
+	}
+	return reply{0}
+}
+
+func (c *Copy) supplyNodes(out *reply, root trie.Ref, paths []trie.Path) {
+	for _, path := range paths {
+		if n, _, _, _ := trie.Descend(source{c}, root, path); n != nil { // the source keeps its own failure
+			c.store.row = n.Append(c.store.row[:0])
+			out.add(false, c.store.row)
+		}
+	}
+}
+
+// supplyRecords asks the disk for all the rows together, since they lie all over it.
+func (c *Copy) supplyRecords(out *reply, links []reference.Link) {
+	keys := make([]disk.BulkKey, 0, 2*len(links))
+	unstored := map[uint64][]byte{}
+	for _, l := range links {
+		slot := c.slotOf(l)
+		if v := c.newVersions[l.Hash]; v != nil {
+			unstored[slot] = v.row
+		}
+		keys = append(keys, disk.BulkOf(rowVersion, uint32(c.shard), slot), disk.BulkOf(rowValue, uint32(c.shard), slot))
+	}
+	c.store.fail(disk.GetAll(c.store.disk, keys, func(k disk.BulkKey, row []byte) bool {
+		isVersion := k.Kind() == rowVersion
+		if isVersion && row == nil {
+			row = unstored[k.Number]
+		}
+		out.add(isVersion, row)
+		return isVersion || !out.isFull()
+	}))
+}
+
+type reply []byte
+
+func (r *reply) isFull() bool { return len(*r) >= fullReply }
+
+func (r *reply) add(isVersion bool, piece []byte) {
+	if len(piece) > 0 {
+		*r = wire.AppendBytes(wire.AppendBool(*r, isVersion), piece)
+	}
+}
+
+// pieces are the contents of a reply by their hashes. They share its memory.
+type pieces struct {
+	versions, others map[wire.Hash][]byte
+	used             int // the bytes that have been looked up
+}
+
+func readReply(b []byte) (*pieces, error) {
+	p := &pieces{map[wire.Hash][]byte{}, map[wire.Hash][]byte{}, 0}
+	r := wire.NewReader(b)
+	if has := r.Bool(); !has && r.Done() == nil {
+		return nil, ErrGone
+	}
+	for count := 0; r.Err() == nil && len(r.Rest()) > 0; count++ {
+		switch isVersion, piece := r.Bool(), r.Bytes(reference.SaltSize+reference.MaxValue); {
+		case count == maxPieces || len(b) > maxReply:
+			r.Fail("more than was asked for")
+		case isVersion:
+			p.versions[reference.VersionHash(versionRow(piece).encoded())] = piece
+		default:
+			p.others[wire.Sum(piece)] = piece
+		}
+	}
+	if r.Err() != nil {
+		return nil, fmt.Errorf("a reply with pieces of a shard: %w", r.Err())
+	}
+	return p, nil
+}
+
+// version returns the version that a link names, or nil.
+func (p *pieces) version(l reference.Link) (*reference.Version, versionRow) {
+	row := versionRow(p.versions[l.Hash])
+	v, _ := l.Open(row.encoded())
+	p.used += len(row)
+	return v, row
+}
+
+// other returns the node or value that has a hash, or nil.
+func (p *pieces) other(hash wire.Hash) []byte {
+	p.used += len(p.others[hash])
+	return p.others[hash]
+}
+
+// verdict judges a reply once it has been used. One that left something out must have been about full of
+// what was wanted. Otherwise a rogue could hold up a fill for ever, with one piece in each reply.
+func (p *pieces) verdict(complete bool) error {
+	if complete || p.used >= fullReply/2 {
+		return nil
+	}
+	return ErrShort
+}
+
+// A fetched is a version from another server, with its value if it has one and that was wanted.
+type fetched struct {
+	link  reference.Link
+	key   []byte
+	row   versionRow
+	value reference.Value
+}
+
+// fetch returns the version that a link names, and reports whether the reply has all of it.
+func (p *pieces) fetch(l reference.Link, withValue bool) (f fetched, ok bool) {
+	v, row := p.version(l)
+	if v == nil {
+		return f, false
+	}
+	f = fetched{link: l, key: v.Write.Key, row: row}
+	if !withValue || v.Write.ValueSize() == 0 {
+		return f, true
+	}
+	f.value = p.other(v.Write.Value)
+	salt := f.value.Salt() // which, unlike that in the row, has been checked
+	f.row = slices.Concat(salt[:], row.encoded())
+	return f, f.value != nil
+}

@@ -1,0 +1,156 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A name is all that is needed to find a version's rows.
+type name struct {
+	reference.Link
+	key  []byte
+	slot uint64
+}
+
+// A versionRow is the salt of a version's value, and then the version. With the salt, whoever has kept
+// an old value's data can show that it is the version's.
+type versionRow []byte
+
+func (row versionRow) encoded() []byte { return row[min(len(row), reference.SaltSize):] }
+
+// A version is one that has not been stored yet.
+type version struct {
+	name
+	row      versionRow
+	replaces reference.Link
+}
+
+func (c *Copy) byRevision(l reference.Link) []byte {
+	c.store.key = appendNumbers(c.key(rowByRevision, l.Revision), l.Index, uint64(l.Position))
+	return c.store.key
+}
+
+// byKey ends the key in a way that keeps the order of keys, even if one is a prefix of another.
+func (c *Copy) byKey(key []byte, revision uint64) []byte {
+	b := c.appendPrefix(c.store.key[:0], rowByKey)
+	for _, x := range key {
+		b = append(b, x)
+		if x == 0 {
+			b = append(b, 0xff)
+		}
+	}
+	c.store.key = numbered(append(b, 0, 0), revision)
+	return c.store.key
+}
+
+func (c *Copy) writeVersion(n name, row versionRow) {
+	s := c.store
+	c.set(rowVersion, n.slot, row)
+	s.row = wire.AppendUint(s.row[:0], n.slot)
+	s.disk.Set(c.byRevision(n.Link), s.row)
+	s.disk.Set(c.byKey(n.key, n.Revision), s.row)
+}
+
+func (c *Copy) removeVersion(n name) {
+	c.remove(rowVersion, n.slot)
+	c.store.disk.Delete(c.byRevision(n.Link))
+	c.store.disk.Delete(c.byKey(n.key, n.Revision))
+}
+
+// writeFetched stores a version that the copy lacks.
+func (c *Copy) writeFetched(f fetched) {
+	c.lastSlot++
+	c.touch()
+	c.writeVersion(name{f.link, f.key, c.lastSlot}, f.row)
+	if f.value != nil {
+		c.set(rowValue, c.lastSlot, f.value)
+	}
+}
+
+// storedSlot returns the slot of a version that is on the disk, or 0.
+func (c *Copy) storedSlot(l reference.Link) uint64 {
+	slot, _ := binary.Uvarint(c.store.get(c.byRevision(l)))
+	return slot
+}
+
+// slotOf is storedSlot, but also knows the versions that have not been stored yet.
+func (c *Copy) slotOf(l reference.Link) uint64 {
+	if v := c.newVersions[l.Hash]; v != nil {
+		return v.slot
+	}
+	return c.storedSlot(l)
+}
+
+// version returns the version that a link names, or nil. The link may be anybody's word.
+func (c *Copy) version(l reference.Link) (v *reference.Version, row versionRow, slot uint64) {
+	if unstored := c.newVersions[l.Hash]; unstored != nil {
+		row, slot = unstored.row, unstored.slot
+	} else if slot = c.storedSlot(l); slot != 0 {
+		row = c.get(rowVersion, slot)
+	}
+	v, err := l.Open(row.encoded())
+	if err != nil {
+		return nil, nil, 0
+	}
+	return v, row, slot
+}
+
+// Salt returns the salt of a version's value, for as long as the version is kept. If the value had expired when
+// the version was fetched, the salt is only the supplier's word. A wrong one makes no false value pass.
+func (c *Copy) Salt(l reference.Link) (salt [reference.SaltSize]byte, ok bool) {
+	v, row, _ := c.version(l)
+	copy(salt[:], row)
+	return salt, v != nil
+}
+
+// History returns at most limit encoded versions of a key, from a link back, as far as they are kept.
+func (c *Copy) History(key []byte, from reference.Link, limit int) (list [][]byte) {
+	for len(list) < limit && from.Revision != 0 {
+		v, row, _ := c.version(from)
+		if v == nil || !bytes.Equal(v.Write.Key, key) {
+			break
+		}
+		list, from = append(list, row.encoded()), v.OfKey
+	}
+	return list
+}
+
+type cachedValue struct {
+	digest wire.Hash
+	value  reference.Value
+}
+
+// Value returns the value of a record, which the caller must not change. It is nil if the record has none. It
+// may also be nil if the record has since been replaced or undone, or the copy deleted.
+func (c *Copy) Value(r *reference.Record) reference.Value {
+	if !r.Exists() {
+		return nil
+	}
+	key := c.cacheKey(binary.LittleEndian.Uint64(r.Value[:]))
+	if cached := c.store.values.Get(key); cached != nil && cached.digest == r.Value {
+		return cached.value
+	}
+	value := c.get(rowValue, c.slotOf(r.Link()))
+	if !r.Holds(value) {
+		if c.isCurrent(r) {
+			c.damaged("a value")
+		}
+		return nil
+	}
+	c.store.values.Put(key, cachedValue{r.Value, value}, cap(value), 1)
+	return value
+}
+
+// isCurrent reports whether a record is the one that its key has now.
+func (c *Copy) isCurrent(r *reference.Record) bool {
+	v, _, _ := c.version(r.Link())
+	records := c.Records()
+	if v == nil || records == nil {
+		return false
+	}
+	now, err := records.Lookup(v.Write.Key)
+	return err == nil && now == *r
+}

@@ -1,0 +1,93 @@
+package transfer_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/internal/transfer"
+	"quayside.example/ledgerwatch/keys"
+)
+
+// blocksOf returns all of an export's blocks but the end.
+func blocksOf(file []byte) (blocks [][]byte) {
+	for rest := file[len(export.Magic):]; rest[0] != export.KindEnd; {
+		size := 5 + binary.BigEndian.Uint32(rest[1:])
+		blocks, rest = append(blocks, rest[:size]), rest[size:]
+	}
+	return blocks
+}
+
+// forge makes a file of blocks, with the right final hash.
+func forge(blocks ...[]byte) []byte {
+	file := append([]byte(export.Magic), slices.Concat(blocks...)...)
+	hash := sha256.Sum256(file)
+	return export.AppendBlock(file, export.KindEnd, hash[:])
+}
+
+func TestAChangedExportIsNotGenuine(t *testing.T) {
+	t.Parallel()
+	u, all := start(t, 2), records{}
+	for i := range 1100 {
+		all[fmt.Sprint("k", i)] = "EUR 100"
+	}
+	u.write(u.c1, all)
+	u.write(u.c1, records{"k1": "EUR 200"})
+	file := must(os.ReadFile(u.export(transfer.ExportOptions{})))
+	passes := func(file []byte, c *charter.Charter) bool {
+		r, err := export.Open(bytes.NewReader(file), c)
+		if err != nil {
+			return false
+		}
+		report, err := r.ReadAll(nil)
+		return err == nil && report.Cut == 0
+	}
+	blocks := blocksOf(file)
+	if stranger, _ := chartertest.New(4, 4, 2, 2); !passes(forge(blocks...), u.Charter) || passes(file, stranger) {
+		t.Fatal("the export should pass by its own charter only")
+	}
+	forgeries := map[string][]byte{
+		"cut": file[:len(file)-1], "extended": append(slices.Clone(file), 0),
+		"with another value": forge(bytes.Replace(slices.Concat(blocks...), []byte("EUR 200"), []byte("EUR 900"), 1)),
+	}
+	for i, block := range blocks {
+		forgeries[fmt.Sprint("without block ", i)] = forge(slices.Delete(slices.Clone(blocks), i, i+1)...)
+		forgeries[fmt.Sprint("with block ", i, " twice")] = forge(slices.Insert(slices.Clone(blocks), i, block)...)
+	}
+	for name, forged := range forgeries {
+		if passes(forged, u.Charter) {
+			t.Errorf("the export passes %s", name)
+		}
+	}
+}
+
+func TestOneMemberCannotLeaveOutAKey(t *testing.T) {
+	t.Parallel()
+	u := start(t, 1)
+	u.write(u.c1, records{"a": "1", "b": "2"})
+	q := export.Query{At: must(u.c1.Heads(labtest.Context(t), 0, nil)).Signed(), Scope: export.Scope{Reader: u.Charter.Named("c1").ID}}
+	checker := charter.NewChecker(u.Charter)
+	claim, at := must(u.c1.Page(labtest.Context(t), q)), must(q.Open(checker))
+	claim.Rows = claim.Rows[1:]
+	sign := func(id charter.ID) keys.Signature {
+		return charter.NewSigner(u.Charter, chartertest.KeyOf(u.Charter, id)).Sign(keys.ForClaim, q.Digest(at, &claim.Page))
+	}
+	liar := claim.Servers[0]
+	if claim.Signatures[0] = sign(liar); claim.Check(checker, &q, at) == nil {
+		t.Error("the honest member's signature covers the short page")
+	}
+	for _, second := range u.Charter.Servers() {
+		claim.Servers[1], claim.Signatures[1] = second, sign(second)
+		if counts, isAccomplice := claim.Check(checker, &q, at) == nil, second != liar && q.At.Epoch.Seats.Has(second); counts != isAccomplice {
+			t.Errorf("with servers %d and %d, counting is %v", liar, second, counts)
+		}
+	}
+}

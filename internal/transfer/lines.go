@@ -1,0 +1,173 @@
+package transfer
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/strictjson"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// A line is one line of a file of JSON lines. It gives a key its value, or says that it is deleted, or has only more of its
+// history. A file that was exported begins with its origin, and then must have an end too, so that it cannot be cut unnoticed.
+type line struct {
+	Origin *export.Origin `json:"export,omitempty"`
+	End    bool           `json:"end,omitempty"`
+
+	KeyText    *string `json:"key,omitempty"`
+	KeyBytes   []byte  `json:"key_base64,omitempty"`
+	ValueText  *string `json:"value,omitempty"`
+	ValueBytes []byte  `json:"value_base64,omitempty"`
+	Deleted    bool    `json:"deleted,omitempty"`
+	Past       *Past   `json:"history,omitempty"`
+}
+
+// maxLine has room for a value whose every byte is escaped, and for its history.
+const maxLine = 8 * reference.MaxValue
+
+func spell(b []byte) (text *string, other []byte) {
+	if utf8.Valid(b) {
+		return new(string(b)), nil
+	}
+	return nil, b
+}
+
+func unspell(text *string, other []byte) []byte {
+	if text != nil {
+		return []byte(*text)
+	}
+	return other
+}
+
+func (l *line) key() []byte    { return unspell(l.KeyText, l.KeyBytes) }
+func (l *line) value() []byte  { return unspell(l.ValueText, l.ValueBytes) }
+func (l *line) hasValue() bool { return l.ValueText != nil || l.ValueBytes != nil }
+
+// check returns an error unless the line says one thing, and says it of one key that a union can hold.
+func (l *line) check() error {
+	isOfKey := l.KeyText != nil || l.KeyBytes != nil || l.hasValue() || l.Deleted || l.Past != nil
+	switch {
+	case l.Origin != nil && l.End, isOfKey && (l.Origin != nil || l.End):
+		return errors.New(`"export" and "end" each need a line of their own`)
+	case l.Origin != nil || l.End:
+	case l.KeyText != nil && l.KeyBytes != nil, l.ValueText != nil && l.ValueBytes != nil:
+		return errors.New("give the key and the value each as text or in base64, but not as both")
+	case len(l.key()) == 0 || len(l.key()) > reference.MaxKey:
+		return fmt.Errorf("the key has %d bytes, and must have 1 to %d", len(l.key()), reference.MaxKey)
+	case len(l.value()) > reference.MaxValue:
+		return fmt.Errorf("the value has %d bytes, and the limit is %d", len(l.value()), reference.MaxValue)
+	case l.hasValue() && l.Deleted, !l.hasValue() && !l.Deleted && l.Past == nil:
+		return errors.New(`give either "value" or "deleted": true`)
+	}
+	return nil
+}
+
+// linesOf reads an export as lines, but for its first and last.
+func linesOf(r *export.Reader, take func(*line) error) (*export.Report, error) {
+	c := r.Union()
+	union := c.Union().String()
+	return r.ReadAll(func(key []byte, row *export.Row, earlier *evidence.History) error {
+		l, versions := new(line), earlier.Versions
+		l.KeyText, l.KeyBytes = spell(key)
+		if row != nil {
+			versions, l.Deleted = slices.Concat([]*reference.Version{row.Version}, versions), row.Write.Op == reference.Delete
+		}
+		if row != nil && !l.Deleted {
+			l.ValueText, l.ValueBytes = spell(row.Value.Data())
+		}
+		if !export.IsReserved(key) {
+			l.Past = &Past{Name: c.Name(), Union: union}
+			for _, v := range versions {
+				l.Past.Versions = append(l.Past.Versions, evidence.Show(c, v))
+			}
+		} else if row == nil || isBookmark(key) { // a bookmark speaks only of the union that it is in
+			return nil
+		}
+		return take(l)
+	})
+}
+
+func writeLines(w io.Writer, r *export.Reader, origin *export.Origin) error {
+	out := json.NewEncoder(w)
+	out.SetEscapeHTML(false)
+	if err := out.Encode(line{Origin: origin}); err != nil {
+		return err
+	}
+	if _, err := linesOf(r, func(l *line) error { return out.Encode(l) }); err != nil {
+		return err
+	}
+	return out.Encode(line{End: true})
+}
+
+// escapes matches each escape in JSON. Its group is half of a surrogate pair, which the decoder would silently replace.
+var escapes = regexp.MustCompile(`\\(?i:ud[89ab]..\\ud[c-f]..|(ud[89a-f]..)|.)`)
+
+func parseLine(text []byte) (*line, error) {
+	l := new(line)
+	if err := strictjson.Decode(text, l, strictjson.Bounds{Others: evidence.MaxPage}); err != nil {
+		return nil, errors.New(strings.TrimPrefix(err.Error(), "line 1, "))
+	}
+	for _, match := range escapes.FindAllSubmatch(text, -1) {
+		if match[1] != nil {
+			return nil, fmt.Errorf("%s is no character: give bytes that are not text in base64", match[0])
+		}
+	}
+	return l, l.check()
+}
+
+// readLines gives the lines that are of keys, and returns the file's origin, which is zero if it has none.
+func readLines(from io.Reader, take func(*line) error) (origin export.Origin, err error) {
+	in := bufio.NewScanner(transform.NewReader(from, unicode.BOMOverride(transform.Nop)))
+	in.Buffer(nil, maxLine)
+	var last *line
+	number := 1
+	for ; in.Scan(); number++ {
+		if len(bytes.TrimSpace(in.Bytes())) == 0 {
+			continue
+		}
+		l, err := parseLine(in.Bytes())
+		switch {
+		case err != nil:
+		case last != nil && (last.End || l.Origin != nil):
+			err = errors.New(`"export" must be the first line, and "end" the last`)
+		case l.Origin != nil:
+			origin, err = *l.Origin, checkOrigin(l.Origin)
+		case !l.End:
+			err = take(l)
+		}
+		if last = l; err != nil {
+			return origin, fmt.Errorf("line %d: %w", number, err)
+		}
+	}
+	switch {
+	case in.Err() != nil:
+		err = fmt.Errorf("line %d cannot be read, or has over %d bytes: %w", number, maxLine, in.Err())
+	case last == nil:
+		err = errors.New("it is empty")
+	case origin.ID != "" && !last.End:
+		err = errors.New(`it is cut short: its last line is not {"end":true}`)
+	}
+	return origin, err
+}
+
+var isHash = regexp.MustCompile(`^[0-9a-f]{64}$`).MatchString
+
+func checkOrigin(o *export.Origin) error {
+	if !isHash(o.ID) || !isHash(o.Union) || o.Since != "" && !isHash(o.Since) || len(o.Prefix) > export.MaxPrefix {
+		return errors.New(`"export" is not as it was exported: restore that line, or remove it`)
+	}
+	return nil
+}

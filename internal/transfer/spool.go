@@ -1,0 +1,139 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A spool is a temporary file with the batches of an import. So nothing is sent until all has been
+// checked, what is sent is what was checked, and the input may be a pipe.
+type spool struct {
+	*Gateway
+	file *os.File
+	ends []int64 // of the batches in the file, after a first 0
+
+	open  []byte // the items of the next batch
+	items int
+
+	seen            map[[16]byte]struct{} // the beginnings of the keys' hashes
+	lowest, highest string                // of the keys
+}
+
+func (g *Gateway) newSpool() (*spool, error) {
+	file, err := os.CreateTemp("", "ledgerwatch-import-")
+	if err != nil {
+		return nil, fmt.Errorf("%w; set TMPDIR to a folder with room for the records", err)
+	}
+	_ = os.Remove(file.Name()) // so that a kill leaves no records behind; Windows allows it only after Close
+	return &spool{Gateway: g, file: file, ends: []int64{0}, seen: map[[16]byte]struct{}{}}, nil
+}
+
+func (s *spool) close() {
+	_ = s.file.Close() // nothing in it is needed any more
+	_ = os.Remove(s.file.Name())
+}
+
+// take adds what a line asks for, unless the gateway may not do that.
+func (s *spool) take(l *line) error {
+	key, c, right := l.key(), s.charter(), charter.Create
+	if l.Deleted {
+		right = charter.Write
+	}
+	if !c.May(s.client, charter.Read, key) || !c.May(s.client, right, key) {
+		return gateway.Denied.Because("the access rules do not let this gateway both read and %s the key %q", right, key)
+	}
+	if !export.IsReserved(key) {
+		s.lowest, s.highest = min(cmp.Or(s.lowest, string(key)), string(key)), max(s.highest, string(key))
+	}
+	if l.Past != nil {
+		if err := s.takePast(key, l.Past); err != nil {
+			return err
+		}
+	}
+	if !l.hasValue() && !l.Deleted {
+		return nil
+	}
+	hash := wire.Sum(key)
+	if _, isRepeated := s.seen[[16]byte(hash[:])]; isRepeated {
+		return fmt.Errorf("the key %q comes twice", key)
+	}
+	s.seen[[16]byte(hash[:])] = struct{}{}
+	return s.add(gateway.Item{Key: key, Value: l.value(), Deleted: l.Deleted})
+}
+
+func (s *spool) takePast(key []byte, p *Past) error {
+	value, err := json.Marshal(p)
+	if err != nil || len(value) > reference.MaxValue {
+		return errors.Join(err, errors.New("the history does not fit a record: split it over several lines"))
+	}
+	isLongRule := func(r charter.Rule) bool {
+		return len(r.Prefix) > keptOfKey && strings.HasPrefix(string(key), r.Prefix)
+	}
+	if len(key) > keptOfKey && slices.ContainsFunc(s.charter().Access(), isLongRule) {
+		return fmt.Errorf("the access rule of the key %q would not guard its history: give it a prefix of at most %d bytes", key, keptOfKey)
+	}
+	return s.add(gateway.Item{Key: pastKey(key, value), Value: value})
+}
+
+func (s *spool) add(t gateway.Item) error {
+	s.open, s.items = t.Append(s.open), s.items+1
+	if s.items < gateway.MaxItems && len(s.open) < gateway.MaxBatch/4 {
+		return nil
+	}
+	return s.endBatch()
+}
+
+func (s *spool) endBatch() error {
+	n, err := s.file.Write(append(wire.AppendCount(nil, s.items), s.open...))
+	s.ends, s.open, s.items = append(s.ends, s.ends[len(s.ends)-1]+int64(n)), s.open[:0], 0
+	return err
+}
+
+// send sends every batch, and counts what became of the keys.
+func (s *spool) send(ctx context.Context, replace bool, done *Imported) error {
+	var counting sync.Mutex
+	return each(ctx, len(s.ends)-1, s.Parallel, func(ctx context.Context, i int) error {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		batch := make([]byte, s.ends[i+1]-s.ends[i])
+		if _, err := s.file.ReadAt(batch, s.ends[i]); err != nil {
+			return err
+		}
+		items, fates, err := s.load(ctx, batch, replace)
+		counting.Lock()
+		defer counting.Unlock()
+		for i, fate := range fates {
+			if !export.IsReserved(items[i].Key) || fate == gateway.Differs {
+				done.count(&items[i], fate)
+				s.Keys.Add(1)
+			}
+		}
+		return err
+	})
+}
+
+func (g *Gateway) load(ctx context.Context, batch []byte, replace bool) ([]gateway.Item, []gateway.Fate, error) {
+	items, err := gateway.ParseItems(batch)
+	if err != nil {
+		return nil, nil, err
+	}
+	fates, err := g.call(ctx, g.Patience, fmt.Sprint(gateway.LoadPath, "?replace=", replace), batch)
+	if err == nil && len(fates) != len(items) {
+		return nil, nil, errors.New("something other than a gateway has answered")
+	}
+	return items, fates, err
+}

@@ -1,0 +1,94 @@
+package witness
+
+import (
+	"slices"
+
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/docket"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/loop"
+	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// Defend answers a valid demand on this server. Everyone gets an acknowledgement at once. Those who may see a shard's keys then get the ledger.
+func (w *Witness) Defend(from transport.Peer, d evidence.Demand) {
+	union, id := w.cfg.Checker.Charter(), d.ID()
+	reply := func(answer evidence.Item) {
+		w.cfg.Send(from, &frame.Defence{ID: id, File: evidence.File(union, answer)})
+	}
+	reply(evidence.NewAcknowledgement(w.cfg.Signer, d, nil))
+	ch, ok := d.(*evidence.Challenge)
+	if !ok || !docket.MaySee(union, from.Member, ch.Vouch.Shard) {
+		return
+	}
+	w.work.add(lane{from.Member, challenge}, task{id: wire.Sum(wire.AppendUint(id[:], from.Conn)), do: func() {
+		c := w.cfg.Store.Copy(ch.Vouch.Shard)
+		starts := startsBefore(c, &ch.Vouch.Vouch)
+		after := ch.Vouch.Point.Index
+		if len(starts) > 0 {
+			after = starts[0].Checkpoint.Index
+		}
+		w.prepare(loop.Defence, c, after, ch.Vouch.Point, func() {
+			if answer := w.answer(c, ch, starts); w.cfg.Store.Err() == nil {
+				reply(answer)
+			}
+		})
+	}})
+}
+
+// startsBefore returns the last few receipts from whose checkpoints a vouch's entry may be replayed, newest first. The zero one is the empty state.
+func startsBefore(c *store.Copy, v *epoch.Vouch) (starts []store.Final) {
+	const few = 3
+	f, ok := store.Final{}, v.HasResults()
+	if ok && v.Point.Index > evidence.MaxEntries {
+		f, ok = c.FinalAfter(v.Point.Index - evidence.MaxEntries - 1)
+	}
+	for ; ok && f.Checkpoint.Index < v.Point.Index && f.Checkpoint.Index <= v.Checkpoint.Index; f, ok = c.FinalAfter(f.Index) {
+		starts = append(starts[max(0, len(starts)+1-few):], f)
+	}
+	slices.Reverse(starts)
+	return starts
+}
+
+// answer returns the ledger behind a vouch, or the reason why the server need not have it, or else admits that it is lost.
+func (w *Witness) answer(c *store.Copy, ch *evidence.Challenge, starts []store.Final) evidence.Item {
+	v := &ch.Vouch
+	if e := c.Find(v.Point); e != nil && !v.HasResults() {
+		return &evidence.Answer{Entry: e}
+	}
+	for _, f := range starts {
+		if s, err := evidence.NewSegment(w.cfg.Checker, f.Checkpoint, &v.Vouch, c, c.Nodes(f.Checkpoint)); err == nil {
+			return &evidence.Answer{Segment: s, Final: receiptOf(f)}
+		}
+	}
+	if a := w.truncation(c, ch); a != nil {
+		return a
+	}
+	if e := w.epochs[v.Shard]; e != nil && e.Number > v.Epoch && !e.Seats.Has(w.cfg.Self.Server) && w.cfg.IsHeirOf(v.By.Seal.Incarnation) {
+		return evidence.NewAcknowledgement(w.cfg.Signer, ch, e)
+	}
+	return &evidence.Answer{Loss: evidence.NewLoss(w.cfg.Signer, w.cfg.Self.Incarnation, v)}
+}
+
+// truncation returns the answer that the ledger was old enough to be dropped, or nil if it was not.
+func (w *Witness) truncation(c *store.Copy, ch *evidence.Challenge) *evidence.Answer {
+	index, limits := ch.Vouch.Point.Index, w.cfg.Checker.Charter().Limits()
+	for f, ok := c.FinalAfter(index - 1); ok; f, ok = c.FinalAfter(f.Index) {
+		receipt, nodes := receiptOf(f), c.Nodes(f.Checkpoint)
+		if f.Checkpoint.Index < index || receipt == nil || nodes == nil {
+			continue
+		}
+		a, err := evidence.NewTruncatedAnswer(w.cfg.Checker, receipt, nodes)
+		if err != nil {
+			return nil
+		}
+		if s, err := a.Settle(w.cfg.Checker, ch); err != nil || w.cfg.Wall().Sub(s.TruncatedAt.Wall()) < limits.Retention-limits.Patience/2 {
+			return nil
+		}
+		return a
+	}
+	return nil
+}

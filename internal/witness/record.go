@@ -1,0 +1,209 @@
+package witness
+
+import (
+	"maps"
+	"slices"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A sitting is what the members of one epoch have said in it.
+type sitting struct {
+	epoch   *epoch.Certified
+	records [charter.Seats]record
+}
+
+// A record is what one process has said in one epoch, as far as a proof may need it. A vouch with no seal stands for none.
+type record struct {
+	sitting *sitting
+	process chain.Process
+
+	highest, latest epoch.SignedVouch    // by index, and by seal
+	starts          [2]epoch.SignedVouch // for its last two checkpoints, from which a replay may start
+	strays          []*epoch.SignedVouch // for ledgers that are not here
+	successors      []successor
+	shared          *chain.Seal // that of the last vouch that was passed on
+}
+
+type successor struct {
+	*epoch.Successor
+	by chain.Authenticator
+}
+
+func (r *record) note(v *epoch.SignedVouch) {
+	if r.highest.By.Seal == nil || v.Point.Index > r.highest.Point.Index {
+		r.highest = *v
+	}
+	if r.latest.By.Seal == nil || v.By.Seal.Number >= r.latest.By.Seal.Number {
+		r.latest = *v
+	}
+	if v.HasResults() && (r.starts[0].By.Seal == nil || v.Checkpoint.Index > r.starts[0].Checkpoint.Index) {
+		r.starts = [2]epoch.SignedVouch{*v, r.starts[0]}
+	}
+}
+
+// noteSuccessor reports whether a successor is news. Of too many, it keeps those with the shortest bases.
+func (r *record) noteSuccessor(s *epoch.Successor, by chain.Authenticator) bool {
+	isSame := func(o successor) bool { return o.Next.Base == s.Next.Base && (o.Excuse == nil) == (s.Excuse == nil) }
+	if slices.ContainsFunc(r.successors, isSame) {
+		return false
+	}
+	if len(r.successors) < keptSuccessors {
+		r.successors = append(r.successors, successor{s, by})
+		return true
+	}
+	i := slices.IndexFunc(r.successors, func(o successor) bool { return o.Next.Base.Index > s.Next.Base.Index })
+	if i >= 0 {
+		r.successors[i] = successor{s, by}
+	}
+	return i >= 0
+}
+
+// vouches returns copies of all that it holds. It may be called on nil.
+func (r *record) vouches() (all []*epoch.SignedVouch) {
+	if r == nil {
+		return nil
+	}
+	for _, v := range []epoch.SignedVouch{r.highest, r.latest, r.starts[0], r.starts[1]} {
+		if v.By.Seal != nil {
+			all = append(all, &v)
+		}
+	}
+	return append(all, r.strays...)
+}
+
+// recordOf returns that of a statement's maker, or nil if that has no seat in an epoch that is remembered.
+func (w *Witness) recordOf(said epoch.Statement, by chain.Authenticator) *record {
+	shard, number := said.Within()
+	for _, s := range slices.Backward(w.shards[shard]) {
+		if seat := slices.Index(s.epoch.Seats[:], by.Seal.Process); s.epoch.Number == number && seat >= 0 {
+			return &s.records[seat]
+		}
+	}
+	return nil
+}
+
+// Enter takes a shard's newest certified epoch. The members of the one that has ended show each other what the third has said last.
+func (w *Witness) Enter(e *epoch.Certified) {
+	sittings := w.shards[e.Shard]
+	if n := len(sittings); n > 0 && sittings[n-1].epoch == w.epochs[e.Shard] {
+		for seat := range sittings[n-1].records {
+			r := &sittings[n-1].records[seat]
+			w.shareVouches(r)
+			w.checkClosings(r)
+		}
+	}
+	if w.epochs[e.Shard] = e; !e.Seats.Has(w.cfg.Self.Server) {
+		return
+	}
+	s := &sitting{epoch: e}
+	for seat, process := range e.Seats {
+		s.records[seat] = record{sitting: s, process: process}
+	}
+	w.recall(&s.records[0])
+	w.shards[e.Shard] = append(sittings[max(0, len(sittings)+1-keptEpochs):], s)
+}
+
+// recall finds the leader's last vouch in the log. A follower that has restarted may hold one side of a fork, and have shown it to nobody.
+func (w *Witness) recall(leader *record) {
+	e := leader.sitting.epoch
+	c := w.cfg.Store.Copy(e.Shard)
+	if head := c.Head(); head.Index > e.Base.Index {
+		for _, v := range w.cfg.Logged(c.Note(head.Index).Heard, e.Shard, head) {
+			if v.By.Seal.Process == leader.process && v.Epoch == e.Number {
+				leader.note(v)
+			}
+		}
+	}
+}
+
+// Settled takes a genuine receipt, which is all that a follower sees of the other's vouches.
+func (w *Witness) Settled(vouches *epoch.Vouches) {
+	for i := range vouches {
+		if r := w.recordOf(&vouches[i].Vouch, vouches[i].By); r != nil {
+			r.note(&vouches[i])
+			w.checkClosings(r)
+		}
+	}
+}
+
+// checkClosings holds a process's successors against its vouches, now and once more when their bases may have come.
+func (w *Witness) checkClosings(r *record) {
+	if len(r.successors) == 0 || w.ignores(r.process.Server) {
+		return
+	}
+	check := func() {
+		if r.highest.By.Seal == nil || w.ignores(r.process.Server) {
+			return
+		}
+		for _, s := range r.successors {
+			if p := w.faultIn(r, s); p != nil {
+				w.submit(p, nil)
+			}
+		}
+	}
+	l, id := lane{r.process.Server, closing}, r.sitting.epoch.Leaf()
+	w.work.add(l, task{id: id, do: check})
+	w.work.add(l, task{id: wire.Sum(id[:]), due: w.cfg.Now() + lookAgain, do: check})
+}
+
+// faultIn returns what looks like a proof against a successor, or nil. An excuse may yet clear it.
+func (w *Witness) faultIn(r *record, s successor) evidence.Proof {
+	if r.latest.By.Seal.Number > s.by.Seal.Number {
+		return &evidence.LateVouch{Closing: evidence.Closing{Vouch: r.latest, Successor: *s.Successor, By: s.by}}
+	}
+	if s.Next.Base.Index > r.highest.Point.Index+longestTrail {
+		return nil
+	}
+	p, err := evidence.NewShortBase(evidence.Closing{Vouch: r.highest, Successor: *s.Successor, By: s.by}, w.cfg.Store.Copy(s.Next.Shard))
+	if err != nil || p.Trail.From == r.highest.Point {
+		return nil
+	}
+	return p
+}
+
+// shareLeaders shows the other follower of each shard what their leader has said last.
+func (w *Witness) shareLeaders() {
+	for _, sittings := range w.shards {
+		if len(sittings) > 0 {
+			w.shareVouches(&sittings[len(sittings)-1].records[0])
+		}
+	}
+}
+
+func (w *Witness) shareVouches(r *record) {
+	if r.latest.By.Seal == r.shared {
+		return
+	}
+	latest, highest := r.latest, r.highest
+	r.shared = latest.By.Seal
+	if w.share(r, frame.Sighting{Said: &latest.Vouch, By: latest.By}); highest.Point != latest.Point {
+		w.share(r, frame.Sighting{Said: &highest.Vouch, By: highest.By})
+	}
+}
+
+// share passes one member's statement on to the third.
+func (w *Witness) share(r *record, s frame.Sighting) {
+	for _, id := range r.sitting.epoch.Seats.Servers() {
+		if id != r.process.Server && !w.ignores(id) && !w.ignores(r.process.Server) {
+			w.swap[id] = append(w.swap[id], s)
+		}
+	}
+}
+
+// A swap is what waits to be passed on at the next tick, by receiver.
+type swap map[charter.ID][]frame.Sighting
+
+func (s swap) flush(send func(charter.ID, frame.Frame)) {
+	for _, to := range slices.Sorted(maps.Keys(s)) {
+		for some := range slices.Chunk(s[to], frame.MaxSightings) {
+			send(to, &frame.Sightings{Statements: some})
+		}
+	}
+	clear(s)
+}

@@ -1,0 +1,136 @@
+package reference
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"time"
+
+	"quayside.example/ledgerwatch/trie"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// Idempotency is what a write shows of its caller's idempotency key. The shard keeps a memo of the first
+// outcome under each name, for each firm and key. A later write with the same body gets that outcome, whatever
+// its client, session and salt. One with another body is [Reused].
+//
+// Body must be the same in a repeat, so it cannot be salted. It is keyed by the idempotency key instead, which never
+// leaves the client. To test a guess at the data, one must see the request and guess the idempotency key too.
+// No result holds a Body. A version does, for those who may read the key, and so may a proof of a deviation.
+type Idempotency struct{ Name, Body [16]byte }
+
+// NewIdempotency derives a write's Idempotency from the caller's key, and from the parts that a repeat must have too.
+func NewIdempotency(key string, body ...[]byte) Idempotency {
+	sum := func(tag byte, parts [][]byte) [16]byte {
+		mac := hmac.New(sha256.New, wire.AppendBytes(nil, []byte(key)))
+		mac.Write([]byte{tag})
+		for _, part := range parts {
+			mac.Write(wire.AppendCount(nil, len(part)))
+			mac.Write(part)
+		}
+		return [16]byte(mac.Sum(nil))
+	}
+	return Idempotency{Name: sum('N', nil), Body: sum('B', body)}
+}
+
+// SetIdempotency gives a write an idempotency key. A repeat must have the same operation, key and
+// condition, which must be set already, and the same data.
+func (q *Request) SetIdempotency(key string, data []byte) {
+	terms := wire.AppendUint(wire.AppendBool([]byte{byte(q.Op)}, q.If), q.Expected())
+	q.Idempotency = NewIdempotency(key, terms, q.Key, data)
+}
+
+// IsSet reports whether the write has an idempotency key.
+func (i *Idempotency) IsSet() bool { return *i != Idempotency{} }
+
+func (i *Idempotency) append(b []byte) []byte {
+	if b = wire.AppendBool(b, i.IsSet()); !i.IsSet() {
+		return b
+	}
+	return append(append(b, i.Name[:]...), i.Body[:]...)
+}
+
+func (i *Idempotency) read(r *wire.Reader) {
+	if !r.Bool() {
+		return
+	}
+	r.Fill(i.Name[:])
+	r.Fill(i.Body[:])
+	if !i.IsSet() {
+		r.Fail("an idempotency key of zeros")
+	}
+}
+
+// A queue lists the memos by age, so that they can be forgotten without a search. Its items are numbered.
+type queue struct {
+	first, next uint64
+	oldest      Time // no memo is older
+}
+
+// queueKey returns the key of an item of the queue. Neighbours share a leaf.
+func queueKey(n uint64) wire.Hash {
+	const neighbours = 8
+	var buf [10]byte
+	key := kindQueue.mark(wire.Sum(wire.AppendUint(buf[:0], n/neighbours)))
+	key[len(key)-1] = byte(n % neighbours)
+	return key
+}
+
+func (m *Machine) applyIdempotently(w write) decision {
+	var buf [trie.MaxValue]byte
+	name := wire.AppendCount(buf[:0], int(m.terms.Member(w.Client).Firm))
+	key := kindMemo.mark(wire.Sum(append(append(name, w.Idempotency.Name[:]...), w.Key...)))
+	if memo := m.state.get(key); len(memo) > 0 {
+		return m.repeat(w, memo)
+	}
+	d := m.apply(w)
+	if d.status.Succeeded() { // a denial is about one client, and not the firm
+		m.state.set(key, d.append(append(buf[:0], w.Idempotency.Body[:]...)))
+		m.state.set(queueKey(m.header.memos.next), append(wire.AppendUint(buf[:0], m.header.clock), key[:]...))
+		m.header.memos.next++
+	}
+	return d
+}
+
+func (m *Machine) repeat(w write, memo []byte) decision {
+	var body [16]byte
+	r := wire.NewReader(memo)
+	r.Fill(body[:])
+	d := readDecision(r)
+	m.state.fail(r.Done())
+	if body != w.Idempotency.Body {
+		return decision{status: Reused}
+	}
+	d.repeated = true
+	return d
+}
+
+// idleExpiry is how many memos an entry with no requests may forget.
+const idleExpiry = 64
+
+// expireMemos forgets some of the memos whose time is up: more than an entry of so many requests can add.
+func (m *Machine) expireMemos(requests int) {
+	q := &m.header.memos
+	for range idleExpiry + requests {
+		if q.first == q.next || !m.hasLapsed(q.oldest) || m.state.cost >= segmentCost {
+			return
+		}
+		key := queueKey(q.first)
+		r := wire.NewReader(m.state.get(key))
+		q.oldest = Time(r.UintBelow(EndOfTime))
+		memo := r.Hash()
+		m.state.fail(r.Done())
+		if m.hasLapsed(q.oldest) {
+			m.state.remove(memo)
+			m.state.remove(key)
+			q.first++
+		}
+	}
+}
+
+func (m *Machine) hasLapsed(made Time) bool {
+	life := HistoryWindow
+	if m.terms.Rules() >= rulesLongMemos {
+		life = 24 * time.Hour
+	}
+	return m.header.clock.Sub(made) > life
+}

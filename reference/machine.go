@@ -1,0 +1,174 @@
+package reference
+
+import (
+	"errors"
+	"fmt"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/trie"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// ErrOutOfOrder reports an entry that does not extend the ledger that a machine has run.
+var ErrOutOfOrder = errors.New("the entry does not follow the last one that was run")
+
+// A Machine runs one shard's ledger, on one goroutine. It reads the trie only under its newest checkpoint, and
+// advances it once for each checkpoint. It cannot go back: to undo entries, open another and run those that stay.
+type Machine struct {
+	checker *charter.Checker
+	shard   charter.Shard
+	terms   *charter.Charter // the version that the header names
+	header  header
+	state   state
+
+	checkpoint Checkpoint
+	began      Time // the clock at the checkpoint
+	values     int  // bytes beside the segment's entries
+}
+
+// Open returns a machine at a checkpoint, whose root the trie must have. The checker may learn later charters.
+func Open(c *charter.Checker, shard charter.Shard, t trie.State, at Checkpoint) (*Machine, error) {
+	h := header{charterHash: c.Charter().At(0).Hash()}
+	if at != (Checkpoint{}) {
+		found, err := t.Get(at.Root, headerKey)
+		if err != nil {
+			return nil, err
+		}
+		r := wire.NewReader(found.Value)
+		if h.read(r); r.Done() != nil || h.point.Index != at.Index {
+			return nil, fmt.Errorf("%w: root %s has no header for entry %d", trie.ErrShape, at.Root.Short(), at.Index)
+		}
+	}
+	m := &Machine{checker: c, shard: shard, header: h, checkpoint: at, began: h.clock}
+	m.state = state{trie: t, root: at.Root, touched: map[wire.Hash]cell{}}
+	if err := m.adopt(h.charter, h.charterHash); err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+// Point returns the end of the ledger that has been run.
+func (m *Machine) Point() Point { return m.header.point }
+
+// Checkpoint returns the newest checkpoint.
+func (m *Machine) Checkpoint() Checkpoint { return m.checkpoint }
+
+// Clock returns the shard's clock.
+func (m *Machine) Clock() Time { return m.header.clock }
+
+// Charter returns the version of the charter that the ledger goes by.
+func (m *Machine) Charter() int { return m.header.charter }
+
+// Era returns the ledger's era.
+func (m *Machine) Era() int { return m.header.era }
+
+// Newest returns the link to the shard's newest version.
+func (m *Machine) Newest() Link { return m.header.newest }
+
+// Run runs the next entry, whose values it does not need. After [ErrOutOfOrder], [ErrUnknownCharter] or
+// [ErrUnknownRules] nothing has changed. Any other error is the trie's, and ends the machine.
+func (m *Machine) Run(e *Entry) (*Outcome, error) {
+	o, err := m.step(e, true)
+	if err != nil {
+		return nil, err
+	}
+	o.commit()
+	return o, nil
+}
+
+// Pass changes the state as Run does, but answers no reads. So the entry may be abridged, and the trie
+// may lack what only reads would need.
+func (m *Machine) Pass(e *Entry) error {
+	_, err := m.step(e, false)
+	return err
+}
+
+func (m *Machine) step(e *Entry, withReads bool) (*Outcome, error) {
+	if err := m.begin(e); err != nil {
+		return nil, err
+	}
+	synced := e.NeedsSync()
+	if synced {
+		m.expireMemos(len(e.Requests))
+	}
+	o := &Outcome{Results: make([]Result, len(e.Requests)), Point: e.Point()}
+	for i := range e.Requests {
+		q, p := &e.Requests[i], &o.Results[i]
+		p.Request = e.RequestDigest(i)
+		if !q.IsRead() {
+			m.write(write{q, p.Request, uint32(i), o}, p)
+		} else if withReads {
+			m.read(q, p)
+		}
+		p.Clock, p.Era = m.header.clock, m.header.era
+	}
+	if synced && m.segmentIsFull() {
+		m.takeCheckpoint()
+	}
+	o.Clock, o.Checkpoint = m.header.clock, m.checkpoint
+	return o, m.state.err
+}
+
+// begin takes all of an entry but its requests.
+func (m *Machine) begin(e *Entry) error {
+	h := &m.header
+	switch {
+	case m.state.err != nil:
+		return m.state.err
+	case e.Before() != h.point:
+		return ErrOutOfOrder
+	}
+	if e.Time != 0 {
+		if e.Charter > h.charter {
+			if err := m.adopt(e.Charter, e.CharterHash); err != nil {
+				return err
+			}
+		}
+		h.clock = max(h.clock, e.Time)
+		m.beginEra(e.Era)
+	}
+	h.point = e.Point()
+	m.values += e.valueBytes()
+	m.state.cost += e.abridgedSize()
+	return nil
+}
+
+// adopt goes by a version of the charter from now on. It compares the hash, so that even a council that has
+// certified two amendments of one number cannot have a server judged by the one that it never saw.
+func (m *Machine) adopt(version int, hash wire.Hash) error {
+	c := m.checker.Charter()
+	if !hasVersion(c, version, hash) {
+		return fmt.Errorf("version %d: %w", version, ErrUnknownCharter)
+	}
+	terms := c.At(version)
+	if err := Knows(terms.Rules()); err != nil {
+		return err
+	}
+	m.terms, m.header.charter, m.header.charterHash = terms, version, hash
+	return nil
+}
+
+// beginEra begins an era, if it is a later one that the ledger's charter gives this shard. The clock
+// rises to the recovery's time, so that no revision of a write that was lost comes again.
+func (m *Machine) beginEra(era int) {
+	h := &m.header
+	if era <= h.era || era > h.charter {
+		return
+	}
+	if recovery := m.terms.Recovery(m.shard, era); recovery != nil {
+		h.era, h.clock = era, max(h.clock, TimeOf(recovery.Time))
+	}
+}
+
+func (m *Machine) segmentIsFull() bool {
+	span := min(max(m.terms.Limits().Retention/4, minSegmentTime), maxSegmentTime)
+	return m.header.point.Index-m.checkpoint.Index >= segmentEntries || m.values >= segmentValues ||
+		m.state.cost >= segmentCost || m.header.clock.Sub(m.began) >= span
+}
+
+func (m *Machine) takeCheckpoint() {
+	var buf [trie.MaxValue]byte
+	m.state.set(headerKey, m.header.append(buf[:0]))
+	m.state.advance()
+	m.checkpoint, m.began, m.values = Checkpoint{m.header.point.Index, m.state.root}, m.header.clock, 0
+}

@@ -1,0 +1,62 @@
+package reference
+
+import (
+	"slices"
+
+	"quayside.example/ledgerwatch/merkle"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// An Outcome is all that an entry gives. It stays valid when later entries run.
+type Outcome struct {
+	Results []Result // one for each request
+	Changes []Change // one for each version that the entry left, in order
+	// Root commits to the results, the versions and the next three fields. It is never zero.
+	Root       wire.Hash
+	Point      Point
+	Clock      Time       // the shard's, after the entry
+	Checkpoint Checkpoint // the newest at or before the entry
+
+	encoded [][]byte // of the results
+	tree    merkle.Tree
+}
+
+// A Change tells a store what to keep of a write, and which value it has displaced.
+type Change struct {
+	Key         []byte
+	Old, Record Record // the key's, before and after
+	Version     []byte // the encoding of the version that Record names
+}
+
+// Encoded returns the encoding of Results[i].
+func (o *Outcome) Encoded(i int) []byte { return o.encoded[i] }
+
+// Path leads from merkle.Leaf(o.Encoded(i)) to Root.
+func (o *Outcome) Path(i int) merkle.Path { return o.tree.Path(i) }
+
+// VersionPath leads from the hash of the version of Changes[i] to Root.
+func (o *Outcome) VersionPath(i int) merkle.Path { return o.tree.Path(len(o.Results) + i) }
+
+// IsCheckpoint reports whether the entry is itself a checkpoint.
+func (o *Outcome) IsCheckpoint() bool { return o.Checkpoint.Index == o.Point.Index }
+
+// commit works out Root from the other fields.
+func (o *Outcome) commit() {
+	const usualResult = 144
+	var few [16]wire.Hash
+	leaves, b := few[:0], make([]byte, 0, usualResult*len(o.Results))
+	o.encoded = make([][]byte, len(o.Results))
+	for i := range o.Results {
+		start := len(b)
+		b = o.Results[i].Append(b)
+		o.encoded[i] = slices.Clip(b[start:])
+		leaves = append(leaves, merkle.Leaf(o.encoded[i]))
+	}
+	for i := range o.Changes {
+		leaves = append(leaves, o.Changes[i].Record.History)
+	}
+	var buf [96]byte
+	summary := o.Checkpoint.Append(wire.AppendUint(o.Point.Append(append(buf[:0], 'S')), o.Clock))
+	o.tree = merkle.NewTree(append(leaves, merkle.Leaf(summary)))
+	o.Root = o.tree.Root()
+}

@@ -1,0 +1,112 @@
+package reference
+
+import (
+	"cmp"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/trie"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A write is one copy of a request, at its place in the entry that is being run.
+type write struct {
+	*Request
+	digest   wire.Hash
+	position uint32
+	outcome  *Outcome
+}
+
+// A decision is what became of a write. Sessions and memos remember it.
+type decision struct {
+	status           Status
+	revision, before uint64
+	repeated         bool
+}
+
+func (d decision) append(b []byte) []byte {
+	b = wire.AppendUint(append(b, byte(d.status)), d.revision)
+	return wire.AppendBool(wire.AppendUint(b, d.before), d.repeated)
+}
+
+func readDecision(r *wire.Reader) decision {
+	return decision{Status(r.Byte()), r.UintBelow(EndOfTime), r.UintBelow(EndOfTime), r.Bool()}
+}
+
+// write answers one copy of a write. It passes through once (sessions.go), decide, and apply.
+func (m *Machine) write(w write, p *Result) {
+	switch {
+	case m.terms.ShardOf(w.Key) != m.shard:
+		p.Status = WrongShard
+	case m.state.cost >= maxCost || m.proposal() >= EndOfTime:
+		p.Status = Busy
+	case !m.terms.Is(w.Client, charter.Client) || !w.signs(m.checker.At(m.terms.Version()), w.digest):
+		p.Status = Unsigned
+	default:
+		d := m.once(w)
+		p.Status, p.Revision, p.Repeated = d.status, d.revision, d.repeated
+		if d.before != 0 && m.terms.May(w.Client, charter.Read, w.Key) {
+			p.Before = d.before
+		}
+	}
+}
+
+// decide judges a write that its session has not seen.
+func (m *Machine) decide(w write) decision {
+	least := charter.Write
+	if w.Op == Put {
+		least = charter.Create
+	}
+	switch {
+	case !m.terms.May(w.Client, least, w.Key):
+		return decision{status: Denied}
+	case w.Idempotency.IsSet():
+		return m.applyIdempotently(w)
+	}
+	return m.apply(w)
+}
+
+// apply is the whole of the rules for keys. To a caller a deleted key is absent, and at revision 0.
+// Its tombstone carries its history on, and shows that it has been written. The delete of an absent key leaves none,
+// unless its condition is that the key has never been written: that is how an import carries a deleted key over.
+func (m *Machine) apply(w write) decision {
+	key := RecordKey(w.Key)
+	old, err := ParseRecord(m.state.get(key))
+	m.state.fail(err)
+	d := decision{status: OK}
+	if old.Exists() {
+		d.before = old.Revision
+	}
+	switch {
+	case !w.MayFollow(old.Revision, old.Exists()):
+		d.status = Conflict
+	case old.Revision != 0 && !m.terms.May(w.Client, charter.Write, w.Key):
+		d = decision{status: Denied}
+	case w.Op == Put || old.Exists() || w.If && w.Expect == StillAbsent:
+		d.revision = m.proposal()
+		m.header.clock = Time(d.revision)
+		m.leaveVersion(w, key, &old, d.revision)
+	}
+	return d
+}
+
+// proposal returns the next number above the clock that equals the shard's own modulo the number of
+// shards. So no two writes of a union have one revision.
+func (m *Machine) proposal() uint64 {
+	shards, next := uint64(m.terms.Shards()), uint64(m.header.clock)+1
+	return next + (uint64(m.shard)+shards-next%shards)%shards
+}
+
+func (m *Machine) leaveVersion(w write, key wire.Hash, old *Record, revision uint64) {
+	h := &m.header
+	v := Version{Revision: revision, Index: h.point.Index, Position: w.position, OfKey: old.Link(), OfShard: h.newest, Write: *w.Request}
+	if w.Op == Put {
+		v.Created, v.Count = cmp.Or(old.Created, revision), old.Version+1
+	}
+	const usualRest = 256
+	encoded := v.Append(make([]byte, 0, len(w.Key)+len(w.Signature)+usualRest))
+	record := v.record(VersionHash(encoded))
+	var buf [trie.MaxValue]byte
+	m.state.set(key, record.Append(buf[:0]))
+	h.newest = record.Link()
+	w.outcome.Changes = append(w.outcome.Changes, Change{Key: w.Key, Old: *old, Record: record, Version: encoded})
+}
