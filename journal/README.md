@@ -1,37 +1,27 @@
 # Journal
 
-One file for each design decision: the problem, the options with their numbers and commits, and what we got wrong.
-A figure is measured unless it is marked as arithmetic.
+One file for each design decision and each bug: the problem, the options with their numbers, and what we got wrong.
+A figure is measured unless it is marked as arithmetic. Nobody needs the journal to use, run or audit the store.
 
-Each entry is marked at its top as *current*, *partly superseded* or *superseded*, and by what. Apart from that mark, an entry says what we believed when we wrote it.
+Ledgerwatch is on its third design, and most entries are about the first two. Each is marked at its top as *current*, *partly superseded* or *superseded*,
+and the index lists [those that still hold](#current-entries) apart from [the rest](#superseded-entries). Apart from that mark, an entry says what we believed when we wrote it, in the words of its day.
 
-Entries keep the words of their day, too:
+**The second design is at commit 700a3bcd.** A file that an entry names without a link is there, as are that design's glossary and its numbered rules R1 to R22:
+try `git show 700a3bcd:docs/glossary.md`, or `docs/architecture.md`. That commit's `journal/README.md` explains still older words. A link in a superseded entry leads to today's file, which may have been rewritten.
 
-| Then | Now |
-|---|---|
-| hail; voucher, and its issuer | join request; join grant, and the replica that gives it |
-| fellow, resident | one of a replica's two peers, which are its witnesses |
-| full form; exhibit | self-contained segment; a node of the state trie in a proof |
-| prompt | an input that logs one of a server's own decisions, such as a time-out |
-| beat; lobby; crowd | the interval between batches; the queue of requests for a server; that for a shard |
-| package `thrift` | `tuning` |
+The *intended load*, or *peak*, is 190,000 operations a second on 240 servers and 2,000 shards.
 
-R1 to R22 are [the numbered rules](../docs/architecture.md#the-rules). The *intended load*, or *peak*, is 190,000 operations a second on 240 servers and 2,000 shards.
-
-## Ten to read first
+## Read these first
 
 Read [the concepts](../docs/concepts.md), and then these in order.
 
-1. [who-audits.md](who-audits.md): why the witnesses are the shard's own replicas, and are sent only inputs.
-2. [replayable-raft.md](replayable-raft.md): how etcd's Raft became a pure function that anyone can replay.
-3. [vouchers.md](vouchers.md): why a server that restarts must ask to join, and what it may then vote for.
-4. [verify-then-act.md](verify-then-act.md): the present design, what it replaced, and what it costs.
-5. [oracle.md](oracle.md): why tens of thousands of passing runs had shown so little, and how runs are judged now.
-6. [third-signature.md](third-signature.md): three rounds of patches to moving a seat, and the one rule that replaced them.
-7. [two-hops.md](two-hops.md): a faster design, built and measured, and dropped because it broke two promises.
-8. [coming-back.md](coming-back.md): how being slow made more work, when a firm returned at peak load.
-9. [history.md](history.md): how a record's history outlives the logs, on no single firm's word.
-10. [own-log.md](own-log.md): why we wrote a log of our own, after trying not to.
+1. [third-design.md](third-design.md): why all three members sign every result, and what that costs.
+2. [closing.md](closing.md): the one way in which a shard's members change.
+3. [who-is-replaced.md](who-is-replaced.md): why plainer policies hang.
+4. [council.md](council.md): a consensus library, kept off the data path.
+5. [proofs-from-signed-roots.md](proofs-from-signed-roots.md): proofs that need nothing from the accused.
+6. [model-of-epochs.md](model-of-epochs.md): what an exhaustive search found.
+7. [old-attacks.md](old-attacks.md): what became of each attack on the second design.
 
 ## How the first design failed
 
@@ -47,28 +37,15 @@ when some seed failed. Its rogues did only what we had thought of.
 **A review from outside found the failure, with tests.** One firm could erase a shard, plant records under an honest client's name, stop a shard for good, serve stale reads, or have a write applied twice. It stayed trusted, and left no proof.
 We then rewrote the simulator to [judge by outcomes, with a rogue that has no script](oracle.md). In 1,200 runs of the unchanged protocol it found split brains and erased writes by itself.
 
-The [second design](verify-then-act.md) removes the cause. Nothing is acted on until it has been replayed, and two firms sign every result. A lie that nobody has acted on does no harm, so the plea of loss needs no conditions, and all those mechanisms went.
-[traps.md](../docs/audit/traps.md) lists each attack with the test that now holds it off.
+The [second design](verify-then-act.md) removed that cause: nothing was acted on until it had been replayed, and two firms signed every result.
+But two signatures of three are not final, and the patches for that never converged. [The third design](third-design.md) takes all three.
 
-## All entries
+## Current entries
 
 **Accountability**
 
 - [proofs-from-signed-roots.md](proofs-from-signed-roots.md): the third design's proofs, three ways in which they could have framed a server, and what they leave to challenges.
-- [verify-then-act.md](verify-then-act.md): how the first design failed, the second, and what that costs.
-- [descent.md](descent.md): checking a snapshot by the log's hash, anchors, and confirming after a restart.
-- [snapshots-after-forks.md](snapshots-after-forks.md): how a snapshot could undo a confirmed write, and the arguments that failed.
-- [receipts-after-moves.md](receipts-after-moves.md): confirming a receipt that no stream leads to any more.
-- [upgrades.md](upgrades.md): switching the rules of a running union, and changing its firms.
-- [third-signature.md](third-signature.md): why a move needs a third server's signature.
-- [doubts.md](doubts.md): who must be heard when a move may have been forgotten, and why that is enough.
-- [coming-back.md](coming-back.md): a firm returns at peak load: skip first, backfill later, and the numbers.
-- [catching-up-again.md](catching-up-again.md): a witness that is behind, now that its replica waits for it.
-- [who-audits.md](who-audits.md): replicas as witnesses, and a feed of inputs.
-- [replayable-raft.md](replayable-raft.md): etcd's Raft as a pure function with checkpoints.
-- [catching-up.md](catching-up.md): what catching up cost the first design on a busy machine, and the remedies that we tried.
-- [abusing-moves.md](abusing-moves.md): what rogues could do with amendments and moves.
-- [gossip.md](gossip.md): who hears of suspicions and proofs in a large union.
+- [upgrades.md](upgrades.md): switching the rules of a running union, and changing its firms. *Partly superseded.*
 
 **The store**
 
@@ -82,74 +59,157 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 - [reference-checkpoints.md](reference-checkpoints.md): the rule for checkpoints that keeps a proof small.
 - [model-of-epochs.md](model-of-epochs.md): the model of the third design, and three faults that it found in recovery.
 - [driving-the-third-design.md](driving-the-third-design.md): pings that pass every queue, a server started twice, and what batching gains and costs.
-- [vouchers.md](vouchers.md): restarts, old disks and floors.
-- [keeping-the-last-copy.md](keeping-the-last-copy.md): why a server gives up a copy only on the present word of the holders.
-- [two-hops.md](two-hops.md): receipts straight from the follower, which were faster and broke two promises.
-- [farewell.md](farewell.md): a planned stop needs one grant.
-- [at-most-once.md](at-most-once.md): sessions for signed writes.
-- [state-trie.md](state-trie.md): state roots, their storage, and snapshots.
-- [history.md](history.md): versions that outlive the logs, and the writes that a fork discards.
-- [trie-shape.md](trie-shape.md): fanout, leaf size and the distance between roots.
-- [one-log.md](one-log.md): Pebble's log as the only one, since replaced.
+- [at-most-once.md](at-most-once.md): sessions for signed writes. *Partly superseded.*
+- [history.md](history.md): versions that outlive the logs, and the writes that a fork discards. *Partly superseded.*
+- [trie-shape.md](trie-shape.md): fanout, leaf size and the distance between roots. *Partly superseded.*
 - [store-of-copies.md](store-of-copies.md): a ledger with gaps, records that are stored only when final, and a fill that edits a draft.
-- [own-log.md](own-log.md): a log of our own, so that bytes reach the disk once.
-- [digests-once.md](digests-once.md): where the log's bytes went, and a witness's record that is written once.
+- [own-log.md](own-log.md): a log of our own, so that bytes reach the disk once. *Partly superseded.*
 - [overwriting-the-log.md](overwriting-the-log.md): zeros and recycled files halve a sync, and how recovery still finds the end.
-- [eighty-minutes.md](eighty-minutes.md): running for longer than the retention, and which files to collect.
-- [refilling.md](refilling.md): a server of 10 GB gets its records back, under load and within its memory.
-- [beyond-memory.md](beyond-memory.md): reading ahead, caches, and the space and time that storage takes.
-- [placement.md](placement.md): which servers hold a shard.
-- [scatter.md](scatter.md): few peers against many.
+- [eighty-minutes.md](eighty-minutes.md): running for longer than the retention, and which files to collect. *Partly superseded.*
+- [beyond-memory.md](beyond-memory.md): reading ahead, caches, and the space and time that storage takes. *Partly superseded.*
+- [placement.md](placement.md): which servers hold a shard. *Partly superseded.*
+- [scatter.md](scatter.md): few peers against many. *Partly superseded.*
 - [successor-charter.md](successor-charter.md): the third design's charter, and why a successor union's file continues its predecessor's.
-- [amendments.md](amendments.md): changing members, keys and homes without a master.
-- [moving-seats.md](moving-seats.md): refilling a seat, and how a replay knows the charter.
-- [one-follower.md](one-follower.md): a read's quorum round, and replaying less.
-- [connections.md](connections.md): the transport.
-- [gateway.md](gateway.md): etcd's API and HTTP.
+- [amendments.md](amendments.md): changing members, keys and homes without a master. *Partly superseded.*
+- [connections.md](connections.md): the transport. *Partly superseded.*
+- [gateway.md](gateway.md): etcd's API and HTTP. *Partly superseded.*
 - [any-txn.md](any-txn.md): every Txn on one key from one condition, and what other people's clients do.
 - [idempotent-txns.md](idempotent-txns.md): how the repeat of a Txn that reads first gets the first outcome.
-- [keeping-receipts.md](keeping-receipts.md): receipts and confirmation for every caller.
-- [export.md](export.md): reading a whole shard while it changes, and importing with history.
+- [keeping-receipts.md](keeping-receipts.md): receipts and confirmation for every caller. *Partly superseded.*
 - [range-claims.md](range-claims.md): exports from ranges that two members sign, and an import that only creates.
-- [waiting-receipts.md](waiting-receipts.md): receipts that wait for a witness which is away go to the disk.
-- [gateway-pipeline.md](gateway-pipeline.md): a gateway that overlaps its work; each tuning trick on and off; grpc-go again.
-- [gateway-cost.md](gateway-cost.md): where a gateway's processor time goes.
-- [client-cost.md](client-cost.md): the Go client under load, and what it adds to the slowest percentile.
+- [gateway-pipeline.md](gateway-pipeline.md): a gateway that overlaps its work; each tuning trick on and off; grpc-go again. *Partly superseded.*
+- [gateway-cost.md](gateway-cost.md): where a gateway's processor time goes. *Partly superseded.*
 - [sending-again.md](sending-again.md): when the third design's client sends a call again, what it does under overload, and what a call costs.
-- [console.md](console.md): the console, polling, metrics and the OpenAPI file.
+- [console.md](console.md): the console, polling, metrics and the OpenAPI file. *Partly superseded.*
 - [disasters-in-the-third-design.md](disasters-in-the-third-design.md): ranking disks by their receipts, successors, and approving an amendment with no file passed round.
 - [amending-through-the-council.md](amending-through-the-council.md): a signed amendment stays pending until `charter publish` has it certified.
 
 **Checking and measuring**
 
-- [lab.md](lab.md): faults, load and histories on real processes.
+- [lab.md](lab.md): faults, load and histories on real processes. *Partly superseded.*
 - [lab-third-design.md](lab-third-design.md): councillors in the lab, what the council costs, and a wrong guess in the model of a delete.
 - [rogues-third-design.md](rogues-third-design.md): how a rogue wraps the real server, and what playing them found.
-- [chaos.md](chaos.md): random faults and hostile input on real processes, and what they found.
-- [blackbox.md](blackbox.md): checking the promises from outside, on one machine and on eight.
-- [deploying.md](deploying.md): trying the systemd units and the dashboard, and what is still untried.
+- [chaos.md](chaos.md): random faults and hostile input on real processes, and what they found. *Partly superseded.*
+- [blackbox.md](blackbox.md): checking the promises from outside, on one machine and on eight. *Partly superseded.*
+- [deploying.md](deploying.md): trying the systemd units and the dashboard, and what is still untried. *Partly superseded.*
+- [comparisons.md](comparisons.md): measuring against etcd, and against no accountability. *Partly superseded.*
+- [batch-interval.md](batch-interval.md): idle processors buy latency, and a crowded machine batches. *Partly superseded.*
+- [one-thread.md](one-thread.md): a whole batch on one thread, following a surge, and the evidence for each tuning trick. *Partly superseded.*
+- [beats.md](beats.md): reading all connections at once, and not as frames come. *Partly superseded.*
+- [overload.md](overload.md): refusing early, fair shares, and keeping the audit level. *Partly superseded.*
+- [small-asks.md](small-asks.md): the work that no firm's share covered, and how it is bounded now. *Partly superseded.*
+
+## Bugs
+
+The README lists [those that are open](../README.md#known-issues).
+
+**Lost data (L)**
+
+- [bug-l10-receipts-and-the-clock.md](bug-l10-receipts-and-the-clock.md): kept receipts expire by the time for which their archive has been open, and never by the wall clock.
+- [bug-l220-archive-after-a-power-cut.md](bug-l220-archive-after-a-power-cut.md): its folder and its manifest were not synced in order.
+- [bug-l221-requests-that-were-misread.md](bug-l221-requests-that-were-misread.md): compressed, multipart and missing bodies, ignored conditions, and empty parameters.
+- [bug-l210-empty-by-accident.md](bug-l210-empty-by-accident.md): no command takes an empty value, flag, setting or variable for a wish.
+- [bug-l211-damaged-backup.md](bug-l211-damaged-backup.md): a copy lists its files, and is checked when it is first shown.
+- [bug-l212-unsynced-folders.md](bug-l212-unsynced-folders.md): commands sync the folder of each file that they save.
+- [bug-l560-evicted-survivor.md](bug-l560-evicted-survivor.md): an evicted server could not be the survivor of a `recover`, so its last copy was of no use.
+- [bug-l561-own-entries-set-aside.md](bug-l561-own-entries-set-aside.md): a server asked others for entries that only it had, set aside.
+- [bug-l562-advice-without-the-last-copy.md](bug-l562-advice-without-the-last-copy.md): `status` advised an empty base while the last copy was merely down.
+- [bug-l563-last-records-outside-the-home.md](bug-l563-last-records-outside-the-home.md): the last records were at a former stand-in, and the newest writes at the next.
+
+**Wrong answers (W)**
+
+- [bug-w11-node-repeats-a-write.md](bug-w11-node-repeats-a-write.md): one function picks the gRPC code for every call that may have had its effect.
+- [bug-w163-piped-files-called-invalid.md](bug-w163-piped-files-called-invalid.md): the verifier read a pipe twice.
+- [bug-w165-guide-lets-node-deposit-twice.md](bug-w165-guide-lets-node-deposit-twice.md): a condition does not make a library's retries safe.
+- [bug-w167-redirect-to-another-key.md](bug-w167-redirect-to-another-key.md): a path with a doubled slash was redirected to another key.
+- [bug-w230-rule-that-protects-nothing.md](bug-w230-rule-that-protects-nothing.md): the prefix `f1/*` left `f1/trade` open, and a rules file of `null` opened everything.
+- [bug-w200-settings-misread.md](bug-w200-settings-misread.md): quotes and comments became part of a path, and 0512 was octal.
+- [bug-w201-genuine-receipt-called-invalid.md](bug-w201-genuine-receipt-called-invalid.md): a receipt is found in whatever text holds it, or gets no verdict.
+
+**Accountability and security (A)**
+
+- [bug-a560-fork-forgotten-at-a-restart.md](bug-a560-fork-forgotten-at-a-restart.md): a follower that restarted showed nobody its side of a fork.
+- [bug-a442-stray-hides-the-other-side.md](bug-a442-stray-hides-the-other-side.md): a swapped vouch displaced the one that would have proven a fork.
+
+**Crashes (C)**
+
+- [bug-c7-one-connection-fills-memory.md](bug-c7-one-connection-fills-memory.md): a gRPC call counts towards its connection's bound for as long as it keeps a request or a value.
+- [bug-c8-no-restart-after-a-panic.md](bug-c8-no-restart-after-a-panic.md): a panic exits with the status of wrong usage.
+- [bug-c12-lists-in-a-charter.md](bug-c12-lists-in-a-charter.md): whatever stands in a list is counted, and not only objects.
+- [bug-c13-no-restart-after-a-signal.md](bug-c13-no-restart-after-a-signal.md): systemd takes SIGPIPE and SIGHUP for a clean end.
+- [bug-c33-one-firms-largest-frames.md](bug-c33-one-firms-largest-frames.md): a frame left its account while it was still in memory, and the lowest limit could not be kept. *Partly superseded.*
+
+**Hangs and other broken promises (H)**
+
+- [bug-h501-rules-without-the-councillors.md](bug-h501-rules-without-the-councillors.md): a switch of rules shut out councillors that were not upgraded.
+- [bug-h500-new-era-below-known-receipts.md](bug-h500-new-era-below-known-receipts.md): a shard did not serve after a `recover` that named a base.
+- [bug-status-without-the-council.md](bug-status-without-the-council.md): a client that reached no councillor called serving shards stopped.
+- [bug-h206-longest-timeout.md](bug-h206-longest-timeout.md): a call with the longest timeout failed at once.
+- [bug-h440-leader-spoils-writes.md](bug-h440-leader-spoils-writes.md): a leader that stripped signatures gave no ground for a complaint.
+- [bug-h441-feigned-stop.md](bug-h441-feigned-stop.md): a member could end every epoch by claiming a peer's wish.
+- [bug-h443-large-reads-through-a-follower.md](bug-h443-large-reads-through-a-follower.md): a follower held every value that a client did not read.
+- [bug-h300-one-program-takes-a-gateway.md](bug-h300-one-program-takes-a-gateway.md): connections and memory are now shared out among callers.
+- [bug-h301-certificate-read-once.md](bug-h301-certificate-read-once.md): the TLS files are read again, and the etcd port answers `/version` and `/health`.
+
+**Shared rules, and smaller mends**
+
+- [old-attacks.md](old-attacks.md): what became of each earlier attack, and of each L, W and A bug, in the third design.
+- [ignored-headers.md](ignored-headers.md): a wish for confirmation is met or refused, and so is a part of a value. *Partly superseded.*
+
+## Superseded entries
+
+These describe code that has gone. A bug that one calls open was open at 700a3bcd.
+
+**Accountability**
+
+- [verify-then-act.md](verify-then-act.md): how the first design failed, the second, and what that costs.
+- [descent.md](descent.md): checking a snapshot by the log's hash, anchors, and confirming after a restart.
+- [snapshots-after-forks.md](snapshots-after-forks.md): how a snapshot could undo a confirmed write, and the arguments that failed.
+- [receipts-after-moves.md](receipts-after-moves.md): confirming a receipt that no stream leads to any more.
+- [third-signature.md](third-signature.md): why a move needs a third server's signature.
+- [doubts.md](doubts.md): who must be heard when a move may have been forgotten, and why that is enough.
+- [coming-back.md](coming-back.md): a firm returns at peak load: skip first, backfill later, and the numbers.
+- [catching-up-again.md](catching-up-again.md): a witness that is behind, now that its replica waits for it.
+- [who-audits.md](who-audits.md): replicas as witnesses, and a feed of inputs.
+- [replayable-raft.md](replayable-raft.md): etcd's Raft as a pure function with checkpoints.
+- [catching-up.md](catching-up.md): what catching up cost the first design on a busy machine, and the remedies that we tried.
+- [abusing-moves.md](abusing-moves.md): what rogues could do with amendments and moves.
+- [gossip.md](gossip.md): who hears of suspicions and proofs in a large union.
+
+**The store**
+
+- [vouchers.md](vouchers.md): restarts, old disks and floors.
+- [keeping-the-last-copy.md](keeping-the-last-copy.md): why a server gives up a copy only on the present word of the holders.
+- [two-hops.md](two-hops.md): receipts straight from the follower, which were faster and broke two promises.
+- [farewell.md](farewell.md): a planned stop needs one grant.
+- [state-trie.md](state-trie.md): state roots, their storage, and snapshots.
+- [one-log.md](one-log.md): Pebble's log as the only one, since replaced.
+- [digests-once.md](digests-once.md): where the log's bytes went, and a witness's record that is written once.
+- [refilling.md](refilling.md): a server of 10 GB gets its records back, under load and within its memory.
+- [moving-seats.md](moving-seats.md): refilling a seat, and how a replay knows the charter.
+- [one-follower.md](one-follower.md): a read's quorum round, and replaying less.
+- [export.md](export.md): reading a whole shard while it changes, and importing with history.
+- [waiting-receipts.md](waiting-receipts.md): receipts that wait for a witness which is away go to the disk.
+- [client-cost.md](client-cost.md): the Go client under load, and what it adds to the slowest percentile.
+
+**Checking and measuring**
+
 - [rogues.md](rogues.md): how rogues cheat, and how fast they are caught.
 - [simulator.md](simulator.md): the deterministic simulator, and what it found.
 - [oracle.md](oracle.md): judging runs by their outcome, and a rogue that follows no script.
 - [aimed-runs.md](aimed-runs.md): runs that play one attack each, for rules that random faults no longer reach.
 - [replaced-tests.md](replaced-tests.md): which tests the second design replaced, and what holds their promises now.
-- [comparisons.md](comparisons.md): measuring against etcd, and against no accountability.
 - [first-figures.md](first-figures.md): the first design on one machine.
 - [baseline.md](baseline.md): the first figures, of the first design.
 - [when-to-seal.md](when-to-seal.md): spacing seals, the cost of a frame, and idle servers.
-- [batch-interval.md](batch-interval.md): idle processors buy latency, and a crowded machine batches.
-- [one-thread.md](one-thread.md): a whole batch on one thread, following a surge, and the evidence for each tuning trick.
-- [beats.md](beats.md): reading all connections at once, and not as frames come.
 - [cheaper-replay.md](cheaper-replay.md): the witness's bookkeeping, and where a server's time goes now.
 - [shared-results.md](shared-results.md): a witness that reuses its own replica's results, against full shadow replicas.
 - [smaller-receipts.md](smaller-receipts.md): the bytes of signatures and feeds.
 - [busy-shard.md](busy-shard.md): 30,000 a second on one shard, and a follower that must rejoin it.
 - [cheaper-steps.md](cheaper-steps.md): memory, prefetching and other attempts on the cost of a step.
-- [overload.md](overload.md): refusing early, fair shares, and keeping the audit level.
-- [small-asks.md](small-asks.md): the work that no firm's share covered, and how it is bounded now.
 - [ten-minutes.md](ten-minutes.md): long runs, and shards that all did their chores at once.
 
-**Mechanisms of the first design, all superseded**
+**Mechanisms of the first design**
 
 - [one-remedy.md](one-remedy.md): the full form, whatever has stopped an audit.
 - [stamps.md](stamps.md): a wiped or new witness does not replay what others have.
@@ -160,9 +220,7 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 - [agreement.md](agreement.md): attacks on founding a stream by agreement, and on skipping released history.
 - [second-opinion.md](second-opinion.md): how a witness with no records keeps from being given invented ones.
 
-## Bugs
-
-A review of fc58454 found the first of these, and tests and attacks on the fixes found the rest. Where an entry names no finder, none was recorded. The README lists [those that are open](../README.md#known-issues).
+**The repairs of the second design**
 
 - [what-the-repairs-cost.md](what-the-repairs-cost.md): the fixes' cost in speed, disk and availability, and the formats that changed.
 - [suspicions-decided.md](suspicions-decided.md): verdicts on what was only suspected, and attacks on fixes.
@@ -181,7 +239,6 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-l8-one-firms-manifest.md](bug-l8-one-firms-manifest.md): manifests are signed, checked against the charter, and count only in pairs.
 - [bug-l61-manifest-by-a-replaced-key.md](bug-l61-manifest-by-a-replaced-key.md): a manifest counts only under the key that held its seats.
 - [bug-l9-giving-way.md](bug-l9-giving-way.md): it now keeps its log as a fallback until it is refilled.
-- [bug-l10-receipts-and-the-clock.md](bug-l10-receipts-and-the-clock.md): kept receipts expire by the time for which their archive has been open, and never by the wall clock.
 - [bug-l11-late-append.md](bug-l11-late-append.md): two commits that never existed at one time were added up.
 - [bug-l12-waiver-excuses-for-ever.md](bug-l12-waiver-excuses-for-ever.md): the excuse was kept in memory, and came back at every start.
 - [bug-l13-snapshot-loses-values.md](bug-l13-snapshot-loses-values.md): staging deleted the value of another key with the same revision.
@@ -264,19 +321,10 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-l201-leader-in-doubt-is-kept-once.md](bug-l201-leader-in-doubt-is-kept-once.md): a leader in doubt did not answer for its writes if one waiver had kept it.
 - [bug-l202-grace-ends-before-a-claim.md](bug-l202-grace-ends-before-a-claim.md): the wait for a left-out holder lapsed while the shard was still down.
 - [bug-l203-forged-manifest-takes-the-third-seat.md](bug-l203-forged-manifest-takes-the-third-seat.md): open; a forged manifest can take a restore's third seat from a sound disk.
-- [bug-l220-archive-after-a-power-cut.md](bug-l220-archive-after-a-power-cut.md): its folder and its manifest were not synced in order.
-- [bug-l221-requests-that-were-misread.md](bug-l221-requests-that-were-misread.md): compressed, multipart and missing bodies, ignored conditions, and empty parameters.
 - [bug-l190-restore-across-a-waiver.md](bug-l190-restore-across-a-waiver.md): a disk from after a waiver undid the newer copies of a later restore.
 - [bug-l191-description-overtaken-by-a-move.md](bug-l191-description-overtaken-by-a-move.md): a restore counted on a sound disk that had given the shard up since it was described.
 - [bug-h235-former-holder-on-a-backup.md](bug-h235-former-holder-on-a-backup.md): a backup's mark on a log without records made a successor wait for the dead leaver.
 - [bug-l115-leaver-of-a-second-missed-move.md](bug-l115-leaver-of-a-second-missed-move.md): after a waiver that missed two moves, nobody waited for the server that had left in between.
-- [bug-l210-empty-by-accident.md](bug-l210-empty-by-accident.md): no command takes an empty value, flag, setting or variable for a wish.
-- [bug-l211-damaged-backup.md](bug-l211-damaged-backup.md): a copy lists its files, and is checked when it is first shown.
-- [bug-l212-unsynced-folders.md](bug-l212-unsynced-folders.md): commands sync the folder of each file that they save.
-- [bug-l560-evicted-survivor.md](bug-l560-evicted-survivor.md): an evicted server could not be the survivor of a `recover`, so its last copy was of no use.
-- [bug-l561-own-entries-set-aside.md](bug-l561-own-entries-set-aside.md): a server asked others for entries that only it had, set aside.
-- [bug-l562-advice-without-the-last-copy.md](bug-l562-advice-without-the-last-copy.md): `status` advised an empty base while the last copy was merely down.
-- [bug-l563-last-records-outside-the-home.md](bug-l563-last-records-outside-the-home.md): the last records were at a former stand-in, and the newest writes at the next.
 
 **Wrong answers (W)**
 
@@ -290,7 +338,6 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-w8-none-missing.md](bug-w8-none-missing.md): the verifier says of an imported history only that each write is signed by its writer.
 - [bug-w9-gap-in-imported-history.md](bug-w9-gap-in-imported-history.md): where a full history is cut no longer depends on the size of the version that stands there.
 - [bug-w10-resumed-listing.md](bug-w10-resumed-listing.md): a listing finishes each shard as of the heads at which it began it, or fails.
-- [bug-w11-node-repeats-a-write.md](bug-w11-node-repeats-a-write.md): one function picks the gRPC code for every call that may have had its effect.
 - [bug-w17-bookmark-skips-an-export.md](bug-w17-bookmark-skips-an-export.md): a bookmark's writer is judged by the whole prefix.
 - [bug-w18-bookmark-outlives-a-fork.md](bug-w18-bookmark-outlives-a-fork.md): a fork could undo an import and leave its bookmark.
 - [bug-w19-planted-history.md](bug-w19-planted-history.md): `history` believed whoever had written an imported history.
@@ -342,9 +389,7 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-w181-older-import-between-two-reads.md](bug-w181-older-import-between-two-reads.md): an older record that was imported between another import's two reads stayed, and neither said so.
 - [bug-w182-overwrite-begins-anew-after-a-restore.md](bug-w182-overwrite-begins-anew-after-a-restore.md): open; an import with `--overwrite` that a restore has stopped replaces a user's later write when it is run again.
 - [bug-w162-wish-for-confirmation-dropped.md](bug-w162-wish-for-confirmation-dropped.md): a repeated or contrary header hid a wish for confirmation.
-- [bug-w163-piped-files-called-invalid.md](bug-w163-piped-files-called-invalid.md): the verifier read a pipe twice.
 - [bug-w164-half-done-import-called-refused.md](bug-w164-half-done-import-called-refused.md): an import that gave up said that it had had no effect.
-- [bug-w165-guide-lets-node-deposit-twice.md](bug-w165-guide-lets-node-deposit-twice.md): a condition does not make a library's retries safe.
 - [bug-w166-receipt-shows-a-short-digest.md](bug-w166-receipt-shows-a-short-digest.md): the verifier showed only 64 bits of a value's digest.
 - [bug-w160-revision-from-before-a-waiver.md](bug-w160-revision-from-before-a-waiver.md): after a waiver, a conditional write replaced a value that its caller had never read.
 - [bug-w161-revision-from-another-branch.md](bug-w161-revision-from-another-branch.md): so it did after a fork.
@@ -352,12 +397,8 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-w173-reads-that-show-no-value.md](bug-w173-reads-that-show-no-value.md): reads with no value, and other forms of condition, got round that guard (W173 to W177).
 - [bug-w185-version-that-repeats.md](bug-w185-version-that-repeats.md): open; a Txn on a version or a range of revisions gets round it still.
 - [bug-w190-create-revision-after-a-lie.md](bug-w190-create-revision-after-a-lie.md): a lie that hid a fork let an old comparison of the create revision pass.
-- [bug-w167-redirect-to-another-key.md](bug-w167-redirect-to-another-key.md): a path with a doubled slash was redirected to another key.
 - [bug-w168-undone-receipt-listed-first.md](bug-w168-undone-receipt-listed-first.md): after a waiver or a restore, the newest receipt was not listed first.
 - [bug-w93-recovered-receipt-forgot-its-roster.md](bug-w93-recovered-receipt-forgot-its-roster.md): after a restart, an old move let two firms have a stale read confirmed.
-- [bug-w230-rule-that-protects-nothing.md](bug-w230-rule-that-protects-nothing.md): the prefix `f1/*` left `f1/trade` open, and a rules file of `null` opened everything.
-- [bug-w200-settings-misread.md](bug-w200-settings-misread.md): quotes and comments became part of a path, and 0512 was octal.
-- [bug-w201-genuine-receipt-called-invalid.md](bug-w201-genuine-receipt-called-invalid.md): a receipt is found in whatever text holds it, or gets no verdict.
 
 **Accountability and security (A)**
 
@@ -401,8 +442,6 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-a54-false-refusal-in-a-gone-span.md](bug-a54-false-refusal-in-a-gone-span.md): what a client did not accept is given up one by one.
 - [bug-a58-result-held-until-its-release.md](bug-a58-result-held-until-its-release.md): a true result that is late still has another firm's signature.
 - [bug-a59-lie-behind-thousands-of-refusals.md](bug-a59-lie-behind-thousands-of-refusals.md): open; a witness takes 64 signatures from a firm at a time.
-- [bug-a560-fork-forgotten-at-a-restart.md](bug-a560-fork-forgotten-at-a-restart.md): a follower that restarted showed nobody its side of a fork.
-- [bug-a442-stray-hides-the-other-side.md](bug-a442-stray-hides-the-other-side.md): a swapped vouch displaced the one that would have proven a fork.
 
 **Crashes (C)**
 
@@ -412,17 +451,12 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-c4-one-receipt-keeps-its-parcel.md](bug-c4-one-receipt-keeps-its-parcel.md): such a parcel counts in full, until the last of it is settled.
 - [bug-c5-marks-keep-the-spool.md](bug-c5-marks-keep-the-spool.md): a record that lingers is written again, and lets go of its file.
 - [bug-c6-export-with-a-heavy-charter.md](bug-c6-export-with-a-heavy-charter.md): an export's charter is looked at before it is built.
-- [bug-c7-one-connection-fills-memory.md](bug-c7-one-connection-fills-memory.md): a gRPC call counts towards its connection's bound for as long as it keeps a request or a value.
-- [bug-c8-no-restart-after-a-panic.md](bug-c8-no-restart-after-a-panic.md): a panic exits with the status of wrong usage.
-- [bug-c12-lists-in-a-charter.md](bug-c12-lists-in-a-charter.md): whatever stands in a list is counted, and not only objects.
-- [bug-c13-no-restart-after-a-signal.md](bug-c13-no-restart-after-a-signal.md): systemd takes SIGPIPE and SIGHUP for a clean end.
 - [bug-c16-overlapping-trails.md](bug-c16-overlapping-trails.md): inherited trails may overlap only so much.
 - [bug-c28-answer-written-while-encoded.md](bug-c28-answer-written-while-encoded.md): a data race, on an answer that was asked for again.
 - [bug-c25-room-between-trails.md](bug-c25-room-between-trails.md): the gap between two trails counted as room.
 - [bug-c26-result-without-its-value.md](bug-c26-result-without-its-value.md): a leader could fill a client's memory with copies of one true result.
 - [bug-c31-values-beyond-the-limit-on-memory.md](bug-c31-values-beyond-the-limit-on-memory.md): the values of a batch, and the sum of all firms' frames, follow `--memory-mib`.
 - [bug-c32-values-read-ahead.md](bug-c32-values-read-ahead.md): values that were read ahead were bounded only by their number.
-- [bug-c33-one-firms-largest-frames.md](bug-c33-one-firms-largest-frames.md): a frame left its account while it was still in memory, and the lowest limit could not be kept.
 - [bug-c41-appends-kept-for-an-absent-server.md](bug-c41-appends-kept-for-an-absent-server.md): appends to a paused server took its peers beyond their limit on memory.
 - [bug-c42-limit-on-memory-ignores-seats.md](bug-c42-limit-on-memory-ignores-seats.md): a server with many seats accepted a limit on memory that it could not keep.
 - [bug-c43-small-value-keeps-its-frame.md](bug-c43-small-value-keeps-its-frame.md): an unanswered append of one byte kept the whole frame that it came in.
@@ -438,9 +472,6 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-h4b-leader-without-followers.md](bug-h4b-leader-without-followers.md): an idle leader dropped the log that its absent followers needed.
 - [bug-h5-waiver-after-a-crash-loop.md](bug-h5-waiver-after-a-crash-loop.md): a full verified log no longer waits for the server that a waiver replaced.
 - [bug-h6-status-of-a-leaderless-shard.md](bug-h6-status-of-a-leaderless-shard.md): the status names every shard that has no leader, whatever the cause.
-- [bug-h501-rules-without-the-councillors.md](bug-h501-rules-without-the-councillors.md): a switch of rules shut out councillors that were not upgraded.
-- [bug-h500-new-era-below-known-receipts.md](bug-h500-new-era-below-known-receipts.md): a shard did not serve after a `recover` that named a base.
-- [bug-status-without-the-council.md](bug-status-without-the-council.md): a client that reached no councillor called serving shards stopped.
 - [bug-h6b-backup-during-a-refill.md](bug-h6b-backup-during-a-refill.md): a backup stopped a shard during another replica's refill.
 - [bug-h7-restore-after-an-eviction.md](bug-h7-restore-after-an-eviction.md): an evicted server's seat goes to another, in a restore and in a waiver.
 - [bug-h8-closed-sessions.md](bug-h8-closed-sessions.md): a shard that refuses a write's session names the client's highest, and tells two writes of one number apart.
@@ -539,7 +570,6 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-h205-former-after-the-fact.md](bug-h205-former-after-the-fact.md): a move made a server that was long switched off a former arbiter.
 - [bug-h210-named-waiver-is-refused.md](bug-h210-named-waiver-is-refused.md): `publish` refused the waiver that `status` named for two evicted holders.
 - [bug-h211-advance-handover-is-not-passed-on.md](bug-h211-advance-handover-is-not-passed-on.md): a handover in advance was lost with a holder's disk.
-- [bug-h206-longest-timeout.md](bug-h206-longest-timeout.md): a call with the longest timeout failed at once.
 - [bug-h226-end-of-a-leavers-stream.md](bug-h226-end-of-a-leavers-stream.md): true histories were given up, though their leader came back soon after its seat had moved.
 - [bug-h240-leaver-that-shows-no-stream.md](bug-h240-leaver-that-shows-no-stream.md): a leaver could renew a new witness's wait for it for ever, and stay trusted.
 - [bug-h90-passed-over-copy-keeps-a-seat-away.md](bug-h90-passed-over-copy-keeps-a-seat-away.md): open; a server that keeps a copy for the firms takes no seat of that shard.
@@ -573,11 +603,6 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 - [bug-h290-held-txn-keeps-its-turn.md](bug-h290-held-txn-keeps-its-turn.md): a Txn that waited for confirmation held up plain ones on its key.
 - [bug-h291-confirmed-txn-starves.md](bug-h291-confirmed-txn-starves.md): open; a confirmed Txn that compares the value does not apply on a busy key.
 - [bug-h292-a-lie-fails-conditional-writes.md](bug-h292-a-lie-fails-conditional-writes.md): after any proof, conditional writes were refused.
-- [bug-h440-leader-spoils-writes.md](bug-h440-leader-spoils-writes.md): a leader that stripped signatures gave no ground for a complaint.
-- [bug-h441-feigned-stop.md](bug-h441-feigned-stop.md): a member could end every epoch by claiming a peer's wish.
-- [bug-h443-large-reads-through-a-follower.md](bug-h443-large-reads-through-a-follower.md): a follower held every value that a client did not read.
-- [bug-h300-one-program-takes-a-gateway.md](bug-h300-one-program-takes-a-gateway.md): connections and memory are now shared out among callers.
-- [bug-h301-certificate-read-once.md](bug-h301-certificate-read-once.md): the TLS files are read again, and the etcd port answers `/version` and `/health`.
 - [bug-h256-reads-of-a-waived-signer.md](bug-h256-reads-of-a-waived-signer.md): true reads that a waived server had signed were given up.
 - [bug-h270-third-replica-with-no-note.md](bug-h270-third-replica-with-no-note.md): open; they still are if the third replica was behind, or restarts.
 - [bug-h241-suspected-leaver-that-keeps-talking.md](bug-h241-suspected-leaver-that-keeps-talking.md): a suspected leaver that kept talking held up its last receipts until it was evicted.
@@ -608,10 +633,8 @@ A review of fc58454 found the first of these, and tests and attacks on the fixes
 
 **Shared rules, and smaller mends**
 
-- [old-attacks.md](old-attacks.md): what became of each earlier attack, and of each L, W and A bug, in the third design.
 - [limits-reviewed.md](limits-reviewed.md): which limits of the threat model were bugs, why the others stay, and where each figure was measured.
 - [checks-before-publishing.md](checks-before-publishing.md): late waivers, and evictions of a needed copy, are refused before they spread.
 - [crawling-witness.md](crawling-witness.md): it asks for the feed from before a checkpoint whose signature it lacks.
-- [ignored-headers.md](ignored-headers.md): a wish for confirmation is met or refused, and so is a part of a value.
 - [strays.md](strays.md): the rule behind A3, A4, A6 and A10: what a witness cannot check at once goes on its disk.
 - [writes-across-a-waiver.md](writes-across-a-waiver.md): a client's write from before a waiver ended as unknown if a later one overtook it.

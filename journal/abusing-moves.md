@@ -1,10 +1,10 @@
 # Abusing amendments and moves
 
-> **Partly superseded** by [third-signature.md](third-signature.md) and [verify-then-act.md](verify-then-act.md): one firm can no longer make rival moves, and a stream's age and backing a snapshot are gone. The other mends stand, and what members do about two firms' rivals is now in `internal/dispute/conflicts.go`.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [third-signature.md](third-signature.md) and [verify-then-act.md](verify-then-act.md): one firm can no longer make rival moves, and a stream's age and backing a snapshot are gone. The other mends stand, and what members do about two firms' rivals is now in `internal/dispute/conflicts.go`.
 
 Amendments and moves were attacked by someone who had not written them, first as one firm and then as two. No attack gave
 a proof against an honest server. Each row has a test that failed before its fix, in
-[usurping_test.go](../internal/server/usurping_test.go) unless it says otherwise.
+`internal/server/usurping_test.go` unless it says otherwise.
 
 | One firm could | Now | Commit |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Aimed runs
 
-> **Current.**
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
 
 ## The problem
 
@@ -9,7 +9,7 @@ It was the second. Each rule is still the only thing between one attack and its 
 
 ## The runs
 
-Seeds from 3,000,000 on each play one attack, on one shard, with no other fault ([aimed.go](../internal/lab/sim/aimed.go), and [the rogue's part](../internal/lab/rogue/aimed.go)).
+Seeds from 3,000,000 on each play one attack, on one shard, with no other fault (`internal/lab/sim/aimed.go`, and the rogue's part (`internal/lab/rogue/aimed.go`)).
 The oracle is the same, and no earlier seed has changed. The seed's remainder by four chooses the attack.
 
 | Plant | Why it was missed | The attack | What breaks without the rule |

@@ -1,6 +1,6 @@
 # Hearing in beats
 
-> **Partly superseded** by [batch-interval.md](batch-interval.md): the fixed 7 ms has become an interval that follows the load. Reading all connections at once stands.
+> **Partly superseded** by [third-design.md](third-design.md): the approach was carried over, but the figures and the details of the protocol are of an earlier design. Its mark then: Partly superseded by [batch-interval.md](batch-interval.md): the fixed 7 ms has become an interval that follows the load. Reading all connections at once stands.
 
 Figures are from 32-core AMD EPYC virtual machines. *Small* is `ledgerwatch-lab bench --servers 12 --shards 1000` on 16 of the cores
 of one that was busy with other work. *Quiet* is `--servers 24 --shards 2000 --duration 10s` on one that did nothing else.

@@ -1,6 +1,6 @@
 # Data beyond memory, and what storage costs
 
-> **Partly superseded** by [overwriting-the-log.md](overwriting-the-log.md): recycled files, which this turns down, are now built. Reading ahead and the caches stand.
+> **Partly superseded** by [third-design.md](third-design.md): the approach was carried over, but the figures and the details of the protocol are of an earlier design. Its mark then: Partly superseded by [overwriting-the-log.md](overwriting-the-log.md): recycled files, which this turns down, are now built. Reading ahead and the caches stand.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Checking from outside
 
-> **Partly superseded** by [verify-then-act.md](verify-then-act.md): no lie is excused any more, [most allowances are gone](bug-t5-the-black-box-checks-allowances.md), and the findings before "the second design" are of mechanisms that have gone. The checker's other choices stand.
+> **Partly superseded** by [third-design.md](third-design.md): the approach was carried over, but the figures and the details of the protocol are of an earlier design. Its mark then: Partly superseded by [verify-then-act.md](verify-then-act.md): no lie is excused any more, [most allowances are gone](bug-t5-the-black-box-checks-allowances.md), and the findings before "the second design" are of mechanisms that have gone. The checker's other choices stand.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A14: a fork went unproven if the only witness of one branch was evicted
 
-> **Current.** A successor inherits what the leaver has yet to compare, and an evicted witness is still compared with.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A successor inherits what the leaver has yet to compare, and an evicted witness is still compared with.
 
 **How it showed.** In seed 18536 of the simulator a rogue forked across a partition, and had one honest replica's seat moved. The firms evicted the other before the partition healed. Unconfirmed writes of the leaver's branch were undone, and there was no proof.
 
@@ -9,10 +9,10 @@ had verified, so those two had no position in common. Only the evicted server ha
 
 **The fix** has two parts.
 
-- A witness [inherits](../internal/witness/inherit.go) from the other whatever that one has yet to compare with a former witness. It asks after each move, each start and each break in its own verified log, in a shard whose seats have ever moved.
+- A witness inherits (`internal/witness/inherit.go`) from the other whatever that one has yet to compare with a former witness. It asks after each move, each start and each break in its own verified log, in a shard whose seats have ever moved.
   It is sent trails, which the audited server has signed, and the names of those who are waited for. It stores the trails, reports their ends to those servers, compares their reports with them, and hands them on in its turn.
   Until it has them all it tells no former witness that a position is gone. It has not replayed them, so they confirm and certify nothing.
-- Only an exposed witness is no longer [compared with](../internal/witness/swap.go). An evicted one is treated like any that has left, but cannot keep a verified log full, nor have it kept beyond `grace` by staying in touch.
+- Only an exposed witness is no longer compared with (`internal/witness/swap.go`). An evicted one is treated like any that has left, but cannot keep a verified log full, nor have it kept beyond `grace` by staying in touch.
 
 **Tests.** `TestForkIsProvenAlthoughItsOnlyWitnessIsEvicted`, `TestSuccessorProvesAForkFromBeforeItCame`, `TestEvictedWitnessThatStillRunsIsComparedWith` and, for the seed, `TestForkIsProvenInARunThatEvictsItsWitness`.
 For the bounds, `TestInheritanceIsDroppedOnceItIsComparedOrAfterGrace` and `TestTrailsThatLeadNowhereEndTheAsking`.

@@ -1,12 +1,12 @@
 # A15: a signature that came in another server's log was not compared
 
-> **Current.** It is compared at once, or kept as a stray.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: It is compared at once, or kept as a stray.
 
 **How it showed.** A rogue forked, and one witness then caught up with the other's log, which held the rogue's signed messages of the other branch. That other server was then lost. The first had read both signatures, and had no proof.
 
 **Cause.** The senders' signatures in a segment were checked, and never compared. Those that a feed inlines were compared only if the verified log already had their position.
 
-**Fix** ([strays.go](../internal/witness/strays.go)). Each is compared with the verified log, the inherited one and the strays. One that must wait becomes a [stray](strays.md).
+**Fix** (`internal/witness/strays.go`). Each is compared with the verified log, the inherited one and the strays. One that must wait becomes a [stray](strays.md).
 
 **Test.** `TestSignatureThatCameInAnotherServersLogIsCompared`. Three of its four cases fail without the fix.
 

@@ -1,13 +1,13 @@
 # A2: a proof that the verifier refuses
 
-> **Current.** One set of bounds says what convicts, in memory and in a file alike, and proofs are kept on disk. It is open that a proof can pass 8 MiB.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: One set of bounds says what convicts, in memory and in a file alike, and proofs are kept on disk. It is open that a proof can pass 8 MiB.
 
 **How it showed.** Found by the review of fc58454. A member keeps the first proof against a server, and looks for no other. So a rogue got in first, with a proof against itself that no file could hold. It sent 25 MiB of signed junk as a segment; or a proof just
 under the limit of a file, which its own seat's move then pushed over; or 134,000 entries as one backfill, from which its witness built a trail that could not be read. Such a proof also stayed in every member's memory.
 
 **Cause.** The bounds were the decoder's. What was built in memory, or came in another frame, met none, and nothing kept a segment clear of the limit of a file.
 
-**Fix.** [evidence/bounds.go](../evidence/bounds.go) has the bounds, and both decoding and replaying apply them first. A segment has at most 16 MiB, which leaves room for the longest list of moves. A trail is checked too.
+**Fix.** `evidence/bounds.go` has the bounds, and both decoding and replaying apply them first. A segment has at most 16 MiB, which leaves room for the longest list of moves. A trail is checked too.
 A member judges a proof of its own making only after it has encoded and decoded it. A backfill is of one segment, so a witness never holds a longer trail than it can show.
 A proof goes to the store, and is read again when somebody asks for it. A client that has no directory, or cannot write to it, keeps the file in memory.
 

@@ -1,13 +1,13 @@
 # A26: a rogue called off the survey that would have dated its lie
 
-> **Current.** A client asks the witnesses however silent a holder has been.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A client asks the witnesses however silent a holder has been.
 
 **How it showed.** A leader let a call time out, and said nothing more to that client, which then stayed idle for longer than `retention`. The leader answered the next call with a false result
 [in released history](bug-a5-backdated-lie.md). Both witnesses were well, and it left no trace.
 
 **Cause.** The client asked nobody how far the logs had come if any holder was silent or shunned. The liar could arrange the first by itself.
 
-**Fix** ([survey.go](../internal/session/survey.go)). It asks about every holder neither of whose witnesses is shunned.
+**Fix** (`internal/session/survey.go`). It asks about every holder neither of whose witnesses is shunned.
 
 **Test.** `TestBackdatedResultLeavesATraceThoughItsSignerWasSilent`.
 

@@ -1,6 +1,6 @@
 # A5: a lie in released history left nothing on the record
 
-> **Current.** A client suspects the server for any such result: see [the rule as it is now](#a-result-with-one-signature). It is open that a false message or refusal leaves no trace.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A client suspects the server for any such result: see [the rule as it is now](#a-result-with-one-signature). It is open that a false message or refusal leaves no trace.
 
 **How it showed.** A rogue signed a false value for a fresh read at a released position, or in a made-up stream with a lower number. Nobody acted on it, and the rogue stayed trusted.
 
@@ -15,7 +15,7 @@
 | The client goes by the age of its call | That was built. A client whose machine was suspended, or that had not heard of a shorter `retention`, then suspected an honest server for good |
 | Witnesses keep every digest | 32 bytes an entry, for ever |
 
-**Fix** ([backdated.go](../internal/session/backdated.go)). The client alone knows what it had seen before it made its request. Each call notes how far each holder's log was known to reach, by accepted results and by two firms' releases.
+**Fix** (`internal/session/backdated.go`). The client alone knows what it had seen before it made its request. Each call notes how far each holder's log was known to reach, by accepted results and by two firms' releases.
 A witness that is handed a receipt from released history answers with its release. If a result that lacks its second signature lies before that landmark, and two firms' releases cover it,
 the client makes a challenge marked `backdated`. It takes no answer to that but a proof or an admission of loss, also after a restart. Nobody else takes its word.
 
@@ -32,7 +32,7 @@ Two more faults were found in that, and mended:
 ## A run from an invented checkpoint
 
 A rogue signed in a stream that nobody follows, and met the challenge with a correct run from a checkpoint that it had invented. That counted as an answer.
-Now the witness [traces it back](../internal/witness/trace.go), a segment at a time, to its verified log or to a blank opening. Two segments that do not join are a fork. Otherwise the rogue must admit a loss, or stay suspected.
+Now the witness traces it back (`internal/witness/trace.go`), a segment at a time, to its verified log or to a blank opening. Two segments that do not join are a fork. Otherwise the rogue must admit a loss, or stay suspected.
 An honest server that once started on an old disk shows the segments, or their releases. It admits only what it has really lost.
 
 The tests are `TestLieInARunFromAnInventedCheckpointGoesOnTheRecord` and `TestTrueRunThatNobodyFollowedIsTracedBackAndLeavesNoTrace`. It costs such a server the segments of that one stream, at most four a second.
@@ -51,7 +51,7 @@ The order on a connection would help only within one process. The rogue would si
 ## A new client's first result
 
 A client that had seen nothing of a shard could not tell a backdated result: its request may have been answered truly an hour ago, while its machine was suspended. Only what it has heard before the request left can show otherwise.
-So it now [asks each holder first](../internal/session/survey.go) how far it has verified the other two, and the earlier of two witnesses' answers is a landmark. It asks again after half of `retention`, without waiting.
+So it now asks each holder first (`internal/session/survey.go`) how far it has verified the other two, and the earlier of two witnesses' answers is a landmark. It asks again after half of `retention`, without waiting.
 The test is `TestBugNewClientsFirstBackdatedResultLeavesNoTrace`.
 
 **Cost.** One more round trip before a client's first call to a shard, and before its first after `retention`, with six small frames each way. If a holder does not answer, the call waits 100 ms.
@@ -76,7 +76,7 @@ Nor did any such lie leave a trace while one witness was out of reach, since the
 **Cause.** The client asked only whether the result could be an old one. But an honest server sends no result without its follower's acknowledgement, and nobody can take that off on the way:
 a result comes on its signer's own connection, or else as a relayed receipt, which is refused unless both signatures are good.
 
-**Fix** ([backdated.go](../internal/session/backdated.go)). It replaces the wait for releases above. A result counts against its server unless a member of another firm has signed an acknowledgement of it, under whatever roster.
+**Fix** (`internal/session/backdated.go`). It replaces the wait for releases above. A result counts against its server unless a member of another firm has signed an acknowledgement of it, under whatever roster.
 After `patience` the client challenges the server for it. A proof or an admission of loss ends the matter. After any other answer the server is suspected, in one of two ways:
 
 - If a landmark or any one witness's head dates the result, by a `backdated` challenge. If that lies in a higher stream, the challenge is for the higher signature. An honest server that has gone on below it has lost it, and says so.

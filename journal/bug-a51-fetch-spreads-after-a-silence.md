@@ -1,6 +1,6 @@
 # A51: `charter fetch` spread an unpublished amendment after a silence
 
-> **Current.** No command asks with a later version than a member would start from.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: No command asks with a later version than a member would start from.
 
 **How it showed.** In an attack on [A23](bug-a23-a-restore-took-the-mark-off.md). A file had two unpublished amendments that need a check. The servers were down for the first three seconds of a `fetch`, and then had the first of those.
 

@@ -1,12 +1,12 @@
 # A54: a false refusal hid among true ones
 
-> **Current.** A client gives up nothing that it did not accept until the witness has that very signature, or needs none.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A client gives up nothing that it did not accept until the witness has that very signature, or needs none.
 
 **How it showed.** As [A39](bug-a39-lie-before-a-true-reply.md), but the lie was a refusal. The rogue showed a correct run for the last reply of the span, and stayed trusted.
 
 **Cause.** One signature stood for a whole span. The first fix picked out lies that a client can recognise, and it cannot recognise a false refusal.
 
-**Fix** ([reports.go](../internal/session/reports.go)). When a span is gone, the client reports each reply or mark that it did not accept again, *alone*. For such a sighting a witness says `Gone` only if it holds the signature at that position,
+**Fix** (`internal/session/reports.go`). When a span is gone, the client reports each reply or mark that it did not accept again, *alone*. For such a sighting a witness says `Gone` only if it holds the signature at that position,
 or the history is released, or its server has admitted the loss. Otherwise it says `Ahead`, and the client hands the receipt over.
 
 **Test.** `TestLieAmidTrueRefusalsOfAGoneSpanIsProven`.

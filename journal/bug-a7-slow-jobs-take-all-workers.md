@@ -1,6 +1,6 @@
 # A7: one firm's slow segments took all of a server's workers
 
-> **Current.**
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. A rogue sent two answers, or three segments, that took many seconds to replay. The honest server could then not build its own answer to a challenge in time, and was suspected.
 

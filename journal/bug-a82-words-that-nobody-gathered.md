@@ -1,6 +1,6 @@
 # A82: an unanswered audit challenge could fail to reach any gateway
 
-> **Current.** Fixed.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** A developer saw `TestAudits` fail once, on a crowded machine. `ledgerwatch audit` had left a challenge open, and three servers suspected its server. A minute later the gateway still had no evidence.
 The next 36 runs passed, so the cause was found by reading, and then shown by a test.
@@ -8,7 +8,7 @@ The next 36 runs passed, so the cause was found by reading, and then shown by a 
 **Cause.** A client takes up an audit challenge only if servers of several firms have signed that they tried it. Each server signs its own copy, and sends that to the challenge's origin, which gathers the words and hands them round.
 If the origin ends first, as a command does, each copy has one word for ever. The gateway refused them one by one.
 
-**Fix** ([relay.go](../internal/dispute/relay.go)). A client keeps the words on the last such copy from each firm, and counts them together. One firm can replace only its own copy.
+**Fix** (`internal/dispute/relay.go`). A client keeps the words on the last such copy from each firm, and counts them together. One firm can replace only its own copy.
 
 **Test.** `TestClientTakesUpAnAuditThatServersHaveTriedApart`. **Cost.** At most 16 words for each firm and server, in a client's memory.
 

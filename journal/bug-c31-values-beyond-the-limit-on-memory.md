@@ -1,13 +1,13 @@
 # C31: reads of large values took a server beyond `--memory-mib`
 
-> **Current.** Fixed. The values of a batch, those for relayed calls, and the sum of the transport's accounts all follow the limit.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. The values of a batch, those for relayed calls, and the sum of the transport's accounts all follow the limit.
 
 **How it showed.** In the black-box check's scenario `memory`, where 500 callers read values of a MiB. In three runs of seven a server had 385 to 459 MiB, with `--memory-mib 384`.
 The leader's heap had 179 MB of values that it had read for replies, 96 MB of their encoded copies, and 30 MB that it had fetched ahead.
 
 **Cause.** A batch had 64 MiB of values for each firm's replies, and as much for the values that they asked for afterwards. That followed neither the limit nor the number of firms.
 
-**Fix** ([clients.go](../internal/server/clients.go)). Those accounts now have a quarter of the limit between them, in equal parts. An empty account takes a value of any size, however small its part. A server with no limit is as before.
+**Fix** (`internal/server/clients.go`). Those accounts now have a quarter of the limit between them, in equal parts. An empty account takes a value of any size, however small its part. A server with no limit is as before.
 
 **Tests.** `TestValuesOfABatchFitAShareOfMemory` counted 160 MiB without the fix, where it allows 96. `TestLargestValuesAreReadWithTheLeastShare` shows that the fix shuts no read out.
 
@@ -42,7 +42,7 @@ Three rogue firms together can keep frames of over 2.5 MiB from a server that ha
 
 **Cause.** A batch had 20 MiB for each follower in each shard. A follower took a receipt without its value for no answer, so with less a client could have had an honest leader replaced.
 
-**Fix** ([relays.go](../internal/server/relays.go)). A leader has a sixteenth of the limit for relayed values, in equal parts for each firm's servers. A follower is a replica, so it fills in a value that the leader has left out, once it has committed that write.
+**Fix** (`internal/server/relays.go`). A leader has a sixteenth of the limit for relayed values, in equal parts for each firm's servers. A follower is a replica, so it fills in a value that the leader has left out, once it has committed that write.
 The value counts against the firm of the client that asked. If that firm's account is full, the receipt goes alone, and the client asks for the value. A value that the follower lacks still counts against the leader.
 
 **Tests.** `TestRelayedValuesFitAShareOfMemory` counted 40 MiB without the fix, where it allows 32. `TestClientCannotDeposeALeaderThatHasNoRoomForRelayedValues` fails if the follower fills in nothing. `TestFollowerFillsInAValueThatItsLeaderLeavesOut`.

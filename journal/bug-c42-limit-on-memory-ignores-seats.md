@@ -1,6 +1,6 @@
 # C42: the lowest `--memory-mib` took no account of a server's seats
 
-> **Current.** Fixed at a start. [C44](bug-c44-more-seats-than-fit.md) is what is left.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed at a start. [C44](bug-c44-more-seats-than-fit.md) is what is left.
 
 **How it showed.** Found by a tester of [C33](bug-c33-one-firms-largest-frames.md), on real processes, beside [C41](bug-c41-appends-kept-for-an-absent-server.md).
 Servers with 1,500 seats each started with a limit of 384 MiB. They had 318 when idle, and went far beyond the limit under load.

@@ -1,6 +1,6 @@
 # C6: a small export took gigabytes to refuse
 
-> **Current.** An export's charter is looked at before it is built.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: An export's charter is looked at before it is built.
 
 **How it showed.** Found by the review of fc58454. An export of 13 KiB took the verifier 2.8 GiB. Its charter was made up, with 131,072 shards and a few restores.
 

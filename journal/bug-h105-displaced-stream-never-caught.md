@@ -1,6 +1,6 @@
 # H105: a witness fell far behind a displaced process
 
-> **Current.** It follows as far as the third replica's verified log bears out, and fills a gap in that log at once.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: It follows as far as the third replica's verified log bears out, and fills a gap in that log at once.
 
 **How it showed.** The black-box check's `zombie` gave up 288 true reads: all that a displaced process had answered on one shard in twenty seconds. The rogue ended that process, and its log, before one witness had followed it.
 
@@ -9,7 +9,7 @@
 1. A busy process's segment always ends with messages that are too new for that. So none of it counted, and after 30 s the reads would have been given up.
 2. The witness had been cut off, and had skipped a part of the third's log. It put off filling that gap for 10 s, to wait for the rogue's log as well.
 
-**The fix.** The witness takes the segment up to the last signature, brought by a client, before the first such message ([displaced.go](../internal/witness/displaced.go)). A gap that a displaced stream waits for is filled first.
+**The fix.** The witness takes the segment up to the last signature, brought by a client, before the first such message (`internal/witness/displaced.go`). A gap that a displaced stream waits for is filled first.
 
 **Tests.** `TestDisplacedProcessIsFollowedThoughItIsNeverIdle`, `TestDisplacedProcessIsFollowedSoonAfterItsWitnessHasSkipped`.
 

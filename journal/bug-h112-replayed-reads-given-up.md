@@ -1,13 +1,13 @@
 # H112: an admission of loss cost reads that a witness had replayed
 
-> **Current.** What a witness has replayed can be verified by a client's signature, whatever the server admits.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: What a witness has replayed can be verified by a client's signature, whatever the server admits.
 
 **How it showed.** A leader lost its disk. A witness had replayed its last reads from the feed, and lacked only a signature on them, which the client held. They were given up.
 One test of a crash loop lost six reads so, before it began to count.
 
 **The cause.** The witness keeps such an unsigned end, but looked for an admission of loss first. It asks for that as soon as it sees the new stream, and so had it before the client's report.
 
-**The fix.** A lost position that was replayed waits for its signature ([report.go](../internal/witness/report.go)). If one comes that disagrees, the feed was false, and the wait ends.
+**The fix.** A lost position that was replayed waits for its signature (`internal/witness/report.go`). If one comes that disagrees, the feed was false, and the wait ends.
 
 **Tests.** `TestReplayedReadIsConfirmedThoughItsLossIsAdmitted`, `TestReadIsGivenUpIfItsLostLogWasFedFalsely`.
 

@@ -1,6 +1,6 @@
 # H118: on full machines a server that returns can take over a minute to catch up and to lead
 
-> **Current.** Open, but for the lead that was lost after a hand-over. In the runs that were judged no answer was wrong, and no write was lost. It is older than the latest repairs, and is what [H24](bug-h24-recovery-on-full-machines.md) has left.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open, but for the lead that was lost after a hand-over. In the runs that were judged no answer was wrong, and no write was lost. It is older than the latest repairs, and is what [H24](bug-h24-recovery-on-full-machines.md) has left.
 
 **How it showed.** In `firm-returns` of [the outside check](../docs/promises.md#the-check), 16 servers and 8 gateways share two cores under 4,000 calls a second, and a firm is killed for 45 s.
 At eb12d152, 60 s after its return, its two servers led nothing and one was still catching up. Beside a second such run a9f5741 took 19 s, so we suspected the repairs in between.
@@ -25,9 +25,9 @@ No run had a quiet machine, and these few cannot rule out that the repairs have 
 
 **Cause.** When processors are short, every frame waits. Two rules then take too long. The first run with logging showed the first, and the second was found in virtual time.
 
-1. *Shards catch up in turns* ([turns.go](../internal/witness/turns.go)), one at a time beside full peers, and a server is handed no lead until all are done. A witness that lacks the records needs a new segment
+1. *Shards catch up in turns* (`internal/witness/turns.go`), one at a time beside full peers, and a server is handed no lead until all are done. A witness that lacks the records needs a new segment
    for each step, and those took 1 to 4 s each. Nine or more of twelve turns used up their 10 s, and the last shard had caught up after 44 s.
-2. *A slow server loses the lead that it is handed* ([steer.go](../internal/server/steer.go)). Both peers vote for it, and wait for as long as an election takes with the quicker peer, which is each other.
+2. *A slow server loses the lead that it is handed* (`internal/server/steer.go`). Both peers vote for it, and wait for as long as an election takes with the quicker peer, which is each other.
    After 450 ms one of them stands, and wins before the slow one's first message has come. The offer is repeated, and the shard has no leader for a moment each time.
 
 We have not shown that the second rule had a part in the runs above. In the one with logging, four of a returned server's shards had further elections after it had caught up, and it lost a lead that it had been handed. That is not traced.

@@ -1,6 +1,6 @@
 # H125: a move that waits leaves the shard on two copies
 
-> **Current.** Fixed. It was the second half of [H66](bug-h66-silent-arbiter-after-a-lost-disk.md).
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was the second half of [H66](bug-h66-silent-arbiter-after-a-lost-disk.md).
 
 **How it showed.** Seed 1000077 of the simulator, at c119155. The move of a crashed holder's seat was committed, and a stayer then lost power. That one certifies nothing until it has heard the arbiter, a rogue that had fallen silent.
 The leaver came back, and was sent nothing. For up to `grace` every new write was on two disks.
@@ -8,7 +8,7 @@ Who found it is not recorded.
 
 **The cause.** The stayers must commit the mark without the leaver, and never count on it again. The rule for that was wider than it had to be: no message at all passed between them.
 
-**The fix.** Two seconds after the mark, the leader starts to send the leaver entries, or a snapshot ([leaver.go](../replica/leaver.go)). A stayer's signature [means what it did](bug-h57-stranded-move.md), by four rules:
+**The fix.** Two seconds after the mark, the leader starts to send the leaver entries, or a snapshot (`replica/leaver.go`). A stayer's signature [means what it did](bug-h57-stranded-move.md), by four rules:
 
 | Rule | Why |
 |---|---|
@@ -26,7 +26,7 @@ An answer with a later term ends the leader's term, as any follower's does. A le
 
 **What we got wrong.** At first the last rule also held once a waiver had seated the leaver again. At a second waiver its log, the newest, then gave way to an old backup (`TestLeaverThatAWaiverHasSeatedAgainGivesWayToNoOlderLog`).
 
-**Tests.** `TestMoveOutlastsAPowerCutBesideASilentArbiter`, and the others in [leaver_test.go](../internal/server/leaver_test.go), one for each rule.
+**Tests.** `TestMoveOutlastsAPowerCutBesideASilentArbiter`, and the others in `internal/server/leaver_test.go`, one for each rule.
 
 **Cost.** Replay changes, so the rules are 10 and 11. The leaver is sent at most one append a tick, and writes are never rationed for it, so on a busy shard it follows by snapshots.
 Once it has the mark, older receipts that it has yet to confirm wait for the move. A rogue leaver that is being kept up can end a term as often as any follower.

@@ -1,6 +1,6 @@
 # H131: a shard that had stopped for the last copy named no waiver that works
 
-> **Current.** Fixed.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** Found by a developer, in a sweep of the simulator. At a658171a, seeds 7368, 8870 and 13785 never ended: [L96's stop](bug-l96-waiver-leaves-out-the-last-honest-copy.md) repeated for ever.
 
@@ -12,7 +12,7 @@ It gave the union another minute each time, whatever had happened. That would ha
 1. If a holder is of the same firm as the server with the copy, as in 7368, only that holder's seat will do. It was replaced only if it was missing, since nobody is believed about a server of its own firm. So `status` named no waiver.
 2. It replaced an evicted holder only to make room for a copy. With two evicted, the charter refused the waiver that it named.
 
-**The fix** is in [missed.go](../internal/gateway/missed.go). A holder of that firm gives up its seat if it says that it has stopped, or if both others do: the same proof as for any holder that it has confirmed nothing since.
+**The fix** is in `internal/gateway/missed.go`. A holder of that firm gives up its seat if it says that it has stopped, or if both others do: the same proof as for any holder that it has confirmed nothing since.
 The claim itself still needs a holder of another firm. Every evicted holder is replaced.
 The simulator now signs the seats that `status` names, and [its patience is bounded](replaced-tests.md#stops-without-end).
 

@@ -1,13 +1,13 @@
 # H145: a rogue witness kept an idle client from asking for news
 
-> **Current.** Fixed. A client asks every server for news, in turn, while a receipt has waited for longer than `patience`.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. A client asks every server for news, in turn, while a receipt has waited for longer than `patience`.
 
 **How it showed.** In an attack on [H104](bug-h104-idle-client-hears-no-news.md). The only witness that a receipt still waited for answered every report, and confirmed nothing.
 The client made no more calls, and never learnt the amendment that the one other server in its reach had.
 
 **Cause.** Only a witness's silence made the client ask others.
 
-**Fix** ([reports.go](../internal/session/reports.go)). A receipt's age does too.
+**Fix** (`internal/session/reports.go`). A receipt's age does too.
 
 **Test.** `TestClientThatIsPutOffByAWitnessAsksEveryServerForNews`.
 

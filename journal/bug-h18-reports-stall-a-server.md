@@ -1,6 +1,6 @@
 # H18: one server's reports stalled shards in which it had no seat
 
-> **Current.**
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. A rogue showed 256 streams, and then sent reports that took 80 ms each. Sixteen at a time made every ping 1.3 s late, and a shard of three honest servers did no write for 50 s.
 

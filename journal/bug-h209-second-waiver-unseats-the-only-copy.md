@@ -1,6 +1,6 @@
 # H209: a rogue's false claim brought a second waiver, which lost a confirmed write
 
-> **Current.** Fixed. It lost data.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It lost data.
 
 **How it showed.** A tester asked whether a rogue gains by saying that it has kept a copy. A developer's test showed that it did.
 
@@ -12,7 +12,7 @@
 **Cause.** C had handed over for the first roster, since it had the writes and kept its seat. For the second, B and D answered without C's word. They had come with that roster, and lost nothing since.
 After a move that is enough only with the move's mark. A waiver has none, so nothing was asked of them.
 
-**Fix** (`hasWritesOf` in [lastcopy.go](../internal/server/lastcopy.go)). A holder answers alone for a waiver's roster only if it has caught up under it. Otherwise it waits for the word of each holder that is left out.
+**Fix** (`hasWritesOf` in `internal/server/lastcopy.go`). A holder answers alone for a waiver's roster only if it has caught up under it. Otherwise it waits for the word of each holder that is left out.
 
 **Test.** `TestWaiverThatSeatsAFalseClaimantLosesNoConfirmedWrite` replaces each of the three in turn. Without the fix it fails for C.
 `TestFormerHolderThatClaimsAnEmptySeatUndoesNoConfirmedWrite` covers a claim to an empty seat.

@@ -1,11 +1,11 @@
 # H220: true conflicts on a much-written key waited for minutes, or were given up
 
-> **Current.** Fixed, but for [H223](bug-h223-conflict-with-no-recent-point.md).
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed, but for [H223](bug-h223-conflict-with-no-recent-point.md).
 
 **How it showed.** A tester of crashes and restarts found it on real processes. A key had 5,100 versions, callers tried to create it, and each holder in turn was paused for 2 s.
 A minute later 298 conflicts had been given up, and 1,333 still waited. A swap on an old revision, and a key whose old versions have expired, fared the same in tests.
 
-**Cause.** A deposed leader's replies are [looked up](../internal/witness/recheck.go). To confirm a conflict the witness must know that the same signed write was not applied earlier, so it read every
+**Cause.** A deposed leader's replies are looked up (`internal/witness/recheck.go`). To confirm a conflict the witness must know that the same signed write was not applied earlier, so it read every
 version since the condition first held. For a create that is the key's whole history. That part of the walk took no shortcuts, and ended at 4,096 versions, or at one that had expired.
 
 **Fix.** The witness must still know that. It has three ways now, and none takes a server's word.

@@ -1,11 +1,11 @@
 # H222: each restart begins the wait for a silent arbiter again
 
-> **Current.** Open. It was suspected from the code, and a developer has shown it by a test. No fix has been built.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. It was suspected from the code, and a developer has shown it by a test. No fix has been built.
 
 **How it shows.** A replica loses its disk or reboots while the arbiter is silent, so the shard confirms nothing for `grace` ([H66](bug-h66-silent-arbiter-after-a-lost-disk.md)).
 If that replica's process then restarts at least once in every `grace`, the wait never ends. Nothing is lost or wrong. Starting the arbiter ends it, and so does one whole `grace` without a restart.
 
-**Cause.** The disk says that the server may have forgotten a move, but not for how long it has asked ([forgetting.go](../internal/server/forgetting.go)).
+**Cause.** The disk says that the server may have forgotten a move, but not for how long it has asked (`internal/server/forgetting.go`).
 The waits for a peer in doubt, for an amendment to settle, for a leaver's copy and for an absent witness are counted in memory too. Those were only read.
 
 **What is left to try.** Store the time that has been waited, and go on from it if the stamp shows that the disk is current. After a reboot the wait must still begin again, as the disk may have gone back once more.

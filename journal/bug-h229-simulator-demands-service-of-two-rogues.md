@@ -1,11 +1,11 @@
 # H229: the simulator demands service of a shard that two rogues hold
 
-> **Current.** Fixed. It was a false alarm of the simulator, and no bug of the store.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was a false alarm of the simulator, and no bug of the store.
 
 **How it showed.** Found by a developer, in seed 3549 at b545917b: "two honest replicas serve again within 60 s", of a shard that has only one.
 One rogue keeps ending terms, and the other waits for a join grant. The shard answers a few calls now and then, and still owes 23 reads when the minute ends.
 
-**Cause.** The simulator knows that such a shard may wait, and has the firms rescue it. But [they stepped in](../internal/lab/sim/recovery.go) only after 10 s without an answer, and the longest gap that it saw was 9.98 s.
+**Cause.** The simulator knows that such a shard may wait, and has the firms rescue it. But they stepped in (`internal/lab/sim/recovery.go`) only after 10 s without an answer, and the longest gap that it saw was 9.98 s.
 So there was no rescue, and the minute was held against the store.
 
 **Fix** (`checkOutnumbered`). The firms also step in when the minute ends, if the shard has fewer than two honest holders and nothing else is lacking anywhere. They still do so only once, and the shard must then serve.

@@ -1,6 +1,6 @@
 # H23: after refills, receipts waited for over a minute
 
-> **Current.** A report pays for reading each version only once, and has the receipts of a key together.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A report pays for reading each version only once, and has the receipts of a key together.
 
 **How it showed.** Found by the review of fc58454. After a storm of lost disks on a full machine, 23,000 receipts waited for 20 s, and the last thousand left at some 30 a second.
 
@@ -13,7 +13,7 @@ And a receipt whose log is lost is looked up by walking back through its key's v
 so each report spent its budget on one receipt of each of a few keys. A client now reports them key by key. In the test they leave at some 120 a second, where it was 6.
 
 **Nor was that, with thousands.** 12,000 receipts of 16 keys took 65 s, and three minutes if the keys were written on. Each report still read every version down to its receipts, and each receipt passed them all.
-A walk now leaves *shortcuts* of 32 versions for the next ([shortcuts.go](../internal/witness/shortcuts.go)). They go from hash to hash, so none can become false. None is taken past a version of the write that is being looked up.
+A walk now leaves *shortcuts* of 32 versions for the next (`internal/witness/shortcuts.go`). They go from hash to hash, so none can become false. None is taken past a version of the write that is being looked up.
 
 **What was left.** Tens of thousands of one firm's receipts still took minutes: [H96](bug-h96-lookups-take-minutes.md).
 

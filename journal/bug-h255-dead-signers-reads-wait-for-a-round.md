@@ -1,6 +1,6 @@
 # H255: the reads that a dead server had signed waited too long for the third replica's word
 
-> **Current.** Fixed. [H256](bug-h256-reads-of-a-waived-signer.md) was what remained.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. [H256](bug-h256-reads-of-a-waived-signer.md) was what remained.
 
 **How it showed.** A developer saw `TestLongAWaiverEndsTheWait` fail on real processes, and then in 4 runs of 20 side by side. At c1191550 three of 16 such runs did not pass either.
 A follower is killed, the other follower about a second later, and a waiver replaces the first. One or two true reads were given up.
@@ -8,7 +8,7 @@ A follower is killed, the other follower about a second later, and a waiver repl
 **Cause.** After a waiver, a read that the replaced server has signed counts only if the third replica confirmed it before that, or if its key is unchanged ([W29](bug-w29-stale-read-is-confirmed.md)).
 A client reports a receipt after 0.9 to 2.4 s, and by then the third replica had crashed too.
 
-**Fix** ([reports.go](../internal/session/reports.go)). When a connection closes, the client reports to the witnesses of that server's shards at once, and every 100 ms for a second. What counts as confirmed is unchanged.
+**Fix** (`internal/session/reports.go`). When a connection closes, the client reports to the witnesses of that server's shards at once, and every 100 ms for a second. What counts as confirmed is unchanged.
 
 **Tests.** `TestReadThatADeadServerSignedIsConfirmedAtOnce`. The test on real processes is unchanged, and then passed 16 runs of 16 side by side.
 

@@ -1,6 +1,6 @@
 # H256: true reads that a waived server had signed were given up
 
-> **Current.** Fixed if the third replica could have confirmed them before the waiver. [H270](bug-h270-third-replica-with-no-note.md) is what is left.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed if the third replica could have confirmed them before the waiver. [H270](bug-h270-third-replica-with-no-note.md) is what is left.
 
 **How it showed.** Set apart by the developer of [H255](bug-h255-dead-signers-reads-wait-for-a-round.md), as a price of [W29](bug-w29-stale-read-is-confirmed.md).
 A server signs a read, and a waiver replaces it before the third replica has confirmed that read to its client. If another client had changed the key since, the read was given up.
@@ -9,9 +9,9 @@ A server signs a read, and a waiver replaces it before the third replica has con
 
 **Fix.** No frame or rule has changed.
 
-- When a holder learns of a waiver that leaves it its seat, it notes how far it could then confirm each run of its peers' logs ([beforewaiver.go](../internal/witness/beforewaiver.go)).
+- When a holder learns of a waiver that leaves it its seat, it notes how far it could then confirm each run of its peers' logs (`internal/witness/beforewaiver.go`).
   A sighting that it confirms, and that lies wholly within the note, is confirmed under the old roster.
-- The client reports such reads to the third replica apart from all others, and gives none up as stale before that one has answered ([recent.go](../internal/session/recent.go)). Any verdict ends that wait.
+- The client reports such reads to the third replica apart from all others, and gives none up as stale before that one has answered (`internal/session/recent.go`). Any verdict ends that wait.
 
 **Why no stale read passes.** The witness would have given that very verdict a moment before it learnt of the waiver, and a client could always be handed it late. The note never grows.
 None is made at a start, or by a holder whose log has the waiver already. It is void once a move is known that the waiver has missed.

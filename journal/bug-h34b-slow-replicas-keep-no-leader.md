@@ -1,6 +1,6 @@
 # H34b: slow replicas kept no leader
 
-> **Current.** The waits of an election follow the measured round trip. [H85](bug-h85-late-answer-lengthens-waits.md) and [H86](bug-h86-quick-rogue-beside-slow-replicas.md) have since changed which peer's counts.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The waits of an election follow the measured round trip. [H85](bug-h85-late-answer-lengthens-waits.md) and [H86](bug-h86-quick-rogue-beside-slow-replicas.md) have since changed which peer's counts.
 
 **How it showed.** With no rogue, in an attack on [H34](bug-h34-elections-spoilt-in-turn.md) under overload. Every message between replicas took 0.7 s. A leader that was in office went on serving.
 But once it had stepped down, term followed term for minutes, and calls were not answered.
@@ -8,7 +8,7 @@ But once it had stepped down, term followed term for minutes, and calls were not
 **Cause.** Three waits were fixed, and shorter than a round trip. A candidate asked for pre-votes again before its votes had come, and so threw them away. The seats took turns 0.2 s apart, so votes split.
 And a new leader stepped down after ten heartbeats, a second, with no answer. The replicas then blamed each other for those terms.
 
-**Fix.** A replica [times the answers](../internal/server/roundtrips.go) to its heartbeats and its requests for votes. After a new term begins it waits one and a half round trips, and as long again for each seat that comes before it.
+**Fix.** A replica times the answers (`internal/server/roundtrips.go`) to its heartbeats and its requests for votes. After a new term begins it waits one and a half round trips, and as long again for each seat that comes before it.
 A leader's heartbeats are at least a quarter of a round trip apart. The quicker peer counts, so a rogue that answers late lengthens nothing. The first attempt after a leader is lost comes as soon as it did.
 
 Waits that double with each failure were not chosen, since a rogue can cause failures.

@@ -1,12 +1,12 @@
 # H38: a client reported an audit lag that had ended
 
-> **Current.**
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** `TestLongComebackShortOfProcessors` failed on a busy machine. In one such run the returning server had replayed everything after 10 s, and the lag still read 21 s seven seconds later.
 
 **The cause.** A client that does not watch the union asks a witness for its status only when that one is behind, and believes the figure for 10 s. So it heard the worst figure, and never the next.
 
-**The fix.** While a witness's last figure is high, each of its verdicts has the client ask again ([reports.go](../internal/session/reports.go)).
+**The fix.** While a witness's last figure is high, each of its verdicts has the client ask again (`internal/session/reports.go`).
 
 **Test.** `TestClientLearnsThatAWitnessLagsNoMore`.
 

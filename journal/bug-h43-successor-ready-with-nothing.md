@@ -1,13 +1,13 @@
 # H43: a successor said that it was ready, with no records
 
-> **Current.**
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** A rogue that stays in a move said in its invitation that it led, and that the shard had no root yet. The successor fetched nothing, and told both holders that it had the records.
 The seat would then move to an empty replica, and leave the shard with one honest copy in service until that was refilled.
 
 **Cause.** That there was nothing to fetch was taken on one holder's word.
 
-**Fix.** Both inviters must say so ([learning.go](../internal/server/learning.go)).
+**Fix.** Both inviters must say so (`internal/server/learning.go`).
 
 **Test.** `TestSuccessorIsNotReadyOnOneHoldersWordThatThereAreNoRecords`.
 

@@ -1,13 +1,13 @@
 # H60: a rogue could keep `status` from naming a true loss
 
-> **Current.** The sound replica is the second witness of the loss.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The sound replica is the second witness of the loss.
 
 **How it showed.** In an attack on [A18](bug-a18-waiver-on-one-holders-word.md). An honest replica and a rogue both open with empty disks, so the shard needs a waiver. If the rogue's status leaves that out, or the gateway cannot reach it, only one holder says that it has lost data.
 No waiver was then named.
 
 **Cause.** Each holder spoke only of itself, although the third had replayed both losses.
 
-**Fix.** A replica with no leader also reports damage if its replays show that both its peers lack data ([stalls.go](../internal/server/stalls.go)). One of those is honest, so a rogue gains nothing that it could not have by saying so itself.
+**Fix.** A replica with no leader also reports damage if its replays show that both its peers lack data (`internal/server/stalls.go`). One of those is honest, so a rogue gains nothing that it could not have by saying so itself.
 
 **Test.** `TestSoundReplicaSaysThatBothItsPeersHaveLostData`, with `TestNoWaiverIsNamedOnOneHoldersWord` for the gateway's part.
 

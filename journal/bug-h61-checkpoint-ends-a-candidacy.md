@@ -1,13 +1,13 @@
 # H61: a checkpoint ended a candidacy
 
-> **Current.** A checkpoint holds a candidacy, and a transfer of the lead.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A checkpoint holds a candidacy, and a transfer of the lead.
 
 **How it showed.** In an attack on [H16b](bug-h16b-checkpoints-before-the-first-commit.md). A rogue voted for nobody. Whenever an honest replica asked for pre-votes, the rogue's client sent it enough reads to fill its segment, before the other honest replica had answered.
 No leader was elected for as long as that went on, and nobody was blamed.
 
 **Cause.** A checkpoint rebuilds Raft from what it holds. That said whether the replica leads, but not that it stands. So the answer found a follower, which ignored it.
 
-**Fix.** Anyone can bring on a checkpoint in every round trip, so whatever takes a round trip must outlast one. We went through all that Raft keeps in memory ([rebuild.go](../replica/rebuild.go)):
+**Fix.** Anyone can bring on a checkpoint in every round trip, so whatever takes a round trip must outlast one. We went through all that Raft keeps in memory (`replica/rebuild.go`):
 
 | State | At a checkpoint |
 |---|---|

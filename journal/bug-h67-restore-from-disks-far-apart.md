@@ -1,6 +1,6 @@
 # H67: a restore from disks that are far apart stops the shard
 
-> **Current.** Fixed. The fix of [L34](bug-l34-restore-elects-a-fork.md) caused it. That bug lost confirmed writes without a sign, so it was worse.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. The fix of [L34](bug-l34-restore-elects-a-fork.md) caused it. That bug lost confirmed writes without a sign, so it was worse.
 
 **How it showed.** With no rogue, by the documented steps. One disk was newer than the others by more than `history`, and a key had been written twice in between. The shard never served, and its status said `differ`.
 Another waiver did not help. Six mixes of new, old and empty disks were tried. All stopped, and all had served before L34's fix.
@@ -8,7 +8,7 @@ The case of [H17b](bug-h17b-waits-for-what-nobody-has.md) was back too, where th
 
 **The cause.** An old copy gave way only once it had followed the leader's strides or versions back to its own. Strides are dropped as soon as the peers have passed them, and a replaced version expires. One gap ends the walk.
 
-**The fix.** The newest disk now has other firms' word for its log ([attesting.go](../internal/server/attesting.go)). A replica signs an *attestation* of a root once it has seen all three commit the log up to there,
+**The fix.** The newest disk now has other firms' word for its log (`internal/server/attesting.go`). A replica signs an *attestation* of a root once it has seen all three commit the log up to there,
 which is what a witness waits for before it confirms a result. Each replica keeps its peers' newest attestations, and the strides since.
 An old copy gives way if the leader's offer leads back to roots that **both** of the leader's peers have attested, under the copy's own roster, and no lower than the copy's commit.
 

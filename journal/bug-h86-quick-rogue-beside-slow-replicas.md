@@ -1,16 +1,16 @@
 # H86: a quick rogue kept two slow replicas from electing a leader
 
-> **Current.** Fixed. A rogue that also ends terms of its own accord is [H135](bug-h135-spoilt-elections-among-slow-replicas.md), which is open.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. A rogue that also ends terms of its own accord is [H135](bug-h135-spoilt-elections-among-slow-replicas.md), which is open.
 
 **How it showed.** In an attack on [H34b](bug-h34b-slow-replicas-keep-no-leader.md). Messages between two honest replicas took 0.7 or 1 s. A rogue answered requests for pre-votes at once, or had done so before, and did nothing else.
 In 17 of 32 scripted unions no read was answered for a minute.
 
 **Cause.** The waits went by the quicker peer, which was the rogue. With its pre-vote each honest replica began a new term before the other's answer had come.
 
-**A first fix** went by the quicker peer for 15 s, and then by the slower. By then the two had often spoilt so many terms that they [paired off](../internal/server/pairing.go), in turns that were too short for them.
+**A first fix** went by the quicker peer for 15 s, and then by the slower. By then the two had often spoilt so many terms that they paired off (`internal/server/pairing.go`), in turns that were too short for them.
 With 0.4 or 0.55 s each way, 21 of 48 unions answered nothing for two minutes.
 
-**Fix.** A replica [does not give up an election](../internal/server/roundtrips.go) while a peer's answer could still decide it. Each peer counts with its own round trip, so a quick rogue shortens nothing.
+**Fix.** A replica does not give up an election (`internal/server/roundtrips.go`) while a peer's answer could still decide it. Each peer counts with its own round trip, so a quick rogue shortens nothing.
 
 - A candidate waits one and a half round trips for each peer's vote, and as long again for each seat that comes before it.
 - A voter waits as long for its candidate, once the shard has had no leader for 2 s. After a hand-over it waits at once, for at most 1.5 s.

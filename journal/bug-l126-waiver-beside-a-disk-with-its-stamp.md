@@ -1,6 +1,6 @@
 # L126: a waiver leaves out the last honest copy, beside a disk that has gone back with its stamp
 
-> **Current.** Fixed. It was what remained of [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md), and was found by the developer of that fix.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was what remained of [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md), and was found by the developer of that fix.
 
 **How it showed.** As L96, but B goes back to an image of its disk while its machine stays up. Nothing has changed its [stamp](doubts.md) since the image was made. The shard confirmed reads that missed a confirmed write, without waiting for C.
 
@@ -9,7 +9,7 @@
 **What does not work.** B could wait for C after any restart. But a crash beside a dead holder is the commonest reason for a waiver, and each would then hold up confirmations for `grace`.
 Nor can the shard go back to C's copy later, since it may by then have confirmed writes of its own.
 
-**The fix** is `commitNumbered` in [forgetting.go](../internal/server/forgetting.go). Each batch that writes anything has a number on the disk. After the sync, and before its frames leave, the server notes that number in `--run-dir`.
+**The fix** is `commitNumbered` in `internal/server/forgetting.go`. Each batch that writes anything has a number on the disk. After the sync, and before its frames leave, the server notes that number in `--run-dir`.
 A disk that ends before the noted number, or has no note, counts as one without a stamp. A crash leaves the disk level with the note or ahead of it, and so begins no doubt. A server that cannot write the note deletes it, and stops if it cannot do that either.
 
 **Limit.** A note that goes back with the disk still counts. That is [L48](bug-l48-machine-goes-back-with-its-memory.md).

@@ -1,12 +1,12 @@
 # L127: an early eviction gives up the last honest copy
 
-> **Current.** Open, but the tools now refuse such an eviction unless the loss is accepted. It is what remains of [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md), and was found by the developer of that fix.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open, but the tools now refuse such an eviction unless the loss is accepted. It is what remains of [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md), and was found by the developer of that fix.
 
 **How it shows.** As L96, but the firms also evict C, which they take for dead. When it returns the shard does not stop for its writes, and confirms reads that miss them.
 
 **Cause.** An eviction is how the firms give up a copy for which a shard has stopped, since [a rogue can claim one](bug-h184-left-out-rogue-stops-a-shard.md). It counts even if they could not yet know of the copy. No waiver can seat an evicted server.
 
-**The fix in the tools** ([`unsureWithout`](../client/ready.go)). A server's status lists the shards of which it is sure to have every confirmed write: it has caught up since it last lost its stamp, and awaits nobody whom a waiver left out.
+**The fix in the tools** (`unsureWithout` (`client/ready.go`)). A server's status lists the shards of which it is sure to have every confirmed write: it has caught up since it last lost its stamp, and awaits nobody whom a waiver left out.
 `charter publish` and `charter sign --client-key` refuse to evict a present or former holder until two other holders say so. One of those is honest. Beside a proven liar one will do.
 That covers an eviction before the waiver, with it and after it. `--accept-possible-loss` overrides it.
 

@@ -1,13 +1,13 @@
 # L128: a displaced process spoke for a move from a later roster
 
-> **Current.** Fixed, with [L139](bug-l139-successor-misses-a-leaders-doubt.md). It was what remained of [L94](bug-l94-displaced-process-speaks-for-a-move.md). The developer of that fix found it by reading, and another ran the attack.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed, with [L139](bug-l139-successor-misses-a-leaders-doubt.md). It was what remained of [L94](bug-l94-displaced-process-speaks-for-a-move.md). The developer of that fix found it by reading, and another ran the attack.
 
 **How it showed.** B runs twice. The second process helps to move a seat, while the rogue A keeps the first level with that log, out of the other holders' reach. A then has the first certify another move.
 The arbiter of the new roster approved it. A confirmed read then missed a write that the second process had helped to confirm.
 
 **Cause.** A holder that has heard the arbiter and both its peers has [no doubt of later rosters](doubts.md), and so asked no later arbiter. That one had no note of it.
 
-**The fix** is in [announcing.go](../internal/server/announcing.go). For `grace` after a doubt of its disk begins, a holder that has joined tells its stream to its peers, the outside witnesses and the arbiter. It does so again under a waiver.
+**The fix** is in `internal/server/announcing.go`. For `grace` after a doubt of its disk begins, a holder that has joined tells its stream to its peers, the outside witnesses and the arbiter. It does so again under a waiver.
 Each stores the highest, and names it when it asks that holder about a move from any roster. The first process has not lived through that stream, and does not answer.
 A note lapses after `grace`.
 Under a roster whose arbiter it has not told, the holder is in doubt. So it is while a former arbiter has neither been told nor handed over.

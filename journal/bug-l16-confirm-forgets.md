@@ -1,6 +1,6 @@
 # L16: `Confirm` succeeded for a write that was undone
 
-> **Current.** Once any result is given up, `Confirm` fails for every caller, and after a restart or a crash too.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Once any result is given up, `Confirm` fails for every caller, and after a restart or a crash too.
 
 **How it showed.** Found by the review of fc58454. Two parts of a program shared a client, and a fork undid a write of each. The first part's `Confirm` failed, and the second's succeeded. It also succeeded after a restart, having waited for the receipt and seen it given up.
 
@@ -17,7 +17,7 @@ The file is removed when a client is closed whose `Confirm` has reported everyth
 
 **How it showed.** A client crashed just after a write, and a fork undid the write. The next run's `Confirm` succeeded. Receipts were written within 20 ms and synced once a second, but the result had been handed out at once.
 
-**Fix** ([durable.go](../client/durable.go)). A client with a directory hands out a result, a read's too, only once its receipt is synced. All results that come during one sync share the next.
+**Fix** (`client/durable.go`). A client with a directory hands out a result, a read's too, only once its receipt is synced. All results that come during one sync share the next.
 If the disk fails, the client writes the same bytes again until it works. Meanwhile it refuses new calls, and a write that runs out of time has an unknown outcome.
 No receipt that was given up leaves the disk before the file that stands for it is synced, with its name.
 

@@ -1,6 +1,6 @@
 # L171: a leader that was in doubt did not answer for the writes that its followers confirmed
 
-> **Current.** Fixed. It was a way round the fix of [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md).
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was a way round the fix of [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md).
 
 **How it showed.** A tester of that fix named the case as untried. A developer showed the loss in a test, as follows. Another tester showed it on real processes with no rogue: the leader died in doubt, and both followers then lost their disks.
 
@@ -10,10 +10,10 @@
 
 **Cause.** A holder that has been in doubt since a waiver has confirmed nothing, so it answered only for the writes from before that. But a leader's results are confirmed by the other two.
 
-**Fix** (`mayBeHeldBack` in [doubting.go](../internal/server/doubting.go)). For `grace` after a waiver, a holder confirms no result of a peer until that peer's ping, under the same charter, denies any doubt. The arbiter's word does not stand in for that.
+**Fix** (`mayBeHeldBack` in `internal/server/doubting.go`). For `grace` after a waiver, a holder confirms no result of a peer until that peer's ping, under the same charter, denies any doubt. The arbiter's word does not stand in for that.
 The batch that sends such a ping has noted that its server answers for all its writes again.
 
-Its developer then found a way round: once a move has taken that leader's seat, the stayers confirm its results. So a server that a move takes from a waiver's roster answers for its whole log (`noteLeftAfterWaiver` in [lastcopy.go](../internal/server/lastcopy.go)).
+Its developer then found a way round: once a move has taken that leader's seat, the stayers confirm its results. So a server that a move takes from a waiver's roster answers for its whole log (`noteLeftAfterWaiver` in `internal/server/lastcopy.go`).
 
 **Tried first.** A leader in doubt answered for all that it had committed. That closed the loss too. But the waiver that `status` names after a missed move then stopped the shard again, with no rogue, for writes that were never confirmed. Two older tests failed, so it was dropped.
 

@@ -1,13 +1,13 @@
 # L173: a server obeyed a restore that the firms had abandoned
 
-> **Current.** Fixed, except on a disk that is prepared for a restore. That is open, as [L197](bug-l197-prepared-disk-obeys-an-abandoned-restore.md).
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed, except on a disk that is prepared for a restore. That is open, as [L197](bug-l197-prepared-disk-obeys-an-abandoned-restore.md).
 
 **How it showed.** As [L172](bug-l172-client-spreads-an-abandoned-restore.md), and found with it by a developer, on real processes, but a server was started on the file. It spread the restore, which names the seats of its day and awaits no later holder.
 With all three seats moved since, a confirmed write was lost. With two moved, the one holder that had stayed brought it along.
 
 **Cause.** To start a server on that file is how a restore is carried out, so every server obeyed it, on any disk. The signatures never lapse.
 
-**Fix** ([`chooseCharter`](../internal/server/prepared.go)). A server takes an unpublished restore from its file only if its disk is
+**Fix** (`chooseCharter` (`internal/server/prepared.go`)). A server takes an unpublished restore from its file only if its disk is
 
 - a backup whose logs have been neither accepted nor given up,
 - described by `backup --keep-disk` since the server last started, or

@@ -1,6 +1,6 @@
 # L18: under a waiver a rogue's fork undid confirmed writes
 
-> **Current.**
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** A rogue kept a side branch of its stream, with a longer log, that only an outside witness had signed. A write was confirmed on the other. One honest replica lost its disk, and the firms signed a waiver
 that kept every seat. The rogue started from the side branch, and won the election. The other honest replica gave way, and no server had the write any more. There was no proof.
@@ -8,7 +8,7 @@ A former holder could do the same with a branch from before its move, by saying 
 
 **The cause.** A waiver excused every difference between logs, and grants under it named no [anchor](descent.md).
 
-**The fix.** A waiver is no reason, alone, to give up what is committed ([yielding.go](../internal/server/yielding.go)).
+**The fix.** A waiver is no reason, alone, to give up what is committed (`internal/server/yielding.go`).
 
 - Grants under a waiver name their anchors. So an uncommitted fork is cut off as its holder joins, and an empty replica takes no log that misses an honest holder's commit. Such an anchor ends when its issuer
   asks to join as one that has lost data, which a join request now says.

@@ -1,6 +1,6 @@
 # L190: a disk from after a waiver undid the newer copies of a later restore
 
-> **Current.** Fixed.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** A tester of the operator's tools found it, on real processes and with no rogue. A shard went back to Monday, by a restore or a waiver. Tuesday's copies then arrived, and the firms signed a restore that
 promised every write up to Tuesday. The third holder kept its disk. Both copies gave way to it, and confirmed reads gave Monday's values.
@@ -9,8 +9,8 @@ promised every write up to Tuesday. The third holder kept its disk. Both copies 
 
 **Fix.**
 
-- [`Restoring`](../internal/backup/restore.go) takes its two copies from after the last waiver that any manifest comes of. If there are no two, and there is a copy from before, it refuses. The firms then [choose](../docs/operate/changing.md#disks-from-both-sides-of-a-waiver) for each shard.
-- A manifest can be missing or false, so the servers hold to the promise too. A copy that a restore [has counted on](../internal/server/yielding.go), from before an earlier waiver, gives way to a log from after it
+- `Restoring` (`internal/backup/restore.go`) takes its two copies from after the last waiver that any manifest comes of. If there are no two, and there is a copy from before, it refuses. The firms then choose (`docs/operate/changing.md`) for each shard.
+- A manifest can be missing or false, so the servers hold to the promise too. A copy that a restore has counted on (`internal/server/yielding.go`), from before an earlier waiver, gives way to a log from after it
   only if versions or prints show that it has the copy's writes. Otherwise the shard shows `differ`, until the disks of one side are moved aside.
 
 **Tests.** `TestRestorePromisesNothingAcrossAWaiver`, `TestRestoreCountsOnNoSoundDiskAndSeatsNoneThatWouldUndoItsCopies` and `TestCopiesThatARestoreCountsOnGiveNoWayToALogThatLacksTheirWrites`.

@@ -1,13 +1,13 @@
 # L191: a restore counted on a sound disk that had given the shard up since it was described
 
-> **Current.** Fixed.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** A tester of the operator's tools found it, on real processes and with no rogue. A stand-in described its disk with `backup --keep-disk`. Its seats then went home, and it freed those records.
 The restore counted on it for them, so it refused to start, and advised moving its disk aside. That disk had the only later writes of other shards, and they were lost.
 
 **Cause.** The description of a disk was treated like a copy, although its server runs on after it.
 
-**Fix.** [`Restoring`](../internal/backup/restore.go) refuses a description that lists a shard under a roster which has ended, and says how to describe the disk again while no seat can move.
+**Fix.** `Restoring` (`internal/backup/restore.go`) refuses a description that lists a shard under a roster which has ended, and says how to describe the disk again while no seat can move.
 It still takes that of a leaderless server with no seat, which counts for nothing but the third seat ([L181](bug-l181-restore-ignores-a-leavers-disk.md)). So a restore never counts on a sound disk for a shard that it may have left.
 A server that refuses to start now says to keep its disk, and what to sign if other shards need it.
 

@@ -1,13 +1,13 @@
 # L196: a restore ignored the sound disk of a holder that was catching up
 
-> **Current.** Fixed.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** A tester of the operator's tools found it, on real processes and with no rogue. A seat moved after the backups. One holder then missed some writes, and was catching up when the other two lost their disks.
 The restore gave its seat to an empty disk, and confirmed reads gave the backups' values for all 24 keys that its disk had newer ones of.
 
 **Cause.** A manifest left out a replica that was below its floor, as if it had lost data. But that has all that it had before it fell behind.
 
-**Fix.** `backup --keep-disk` [lists it](../internal/server/backup.go) as `behind`, under the last roster in which its log took part. As with [L181](bug-l181-restore-ignores-a-leavers-disk.md), it counts neither as one of the two nor for the time, and comes before newcomers for the third seat.
+**Fix.** `backup --keep-disk` lists it (`internal/server/backup.go`) as `behind`, under the last roster in which its log took part. As with [L181](bug-l181-restore-ignores-a-leavers-disk.md), it counts neither as one of the two nor for the time, and comes before newcomers for the third seat.
 
 **Cost.** `backup.json` has a new field, which is signed, so an earlier build refuses a file that has it.
 

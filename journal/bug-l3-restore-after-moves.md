@@ -1,13 +1,13 @@
 # L3: a restore erased shards whose seats had moved since the copies
 
-> **Current.** A restore goes by the disks that servers will start from.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A restore goes by the disks that servers will start from.
 
 **How it showed.** Found by the review of fc58454. A restore reseated each shard on the servers that held it when the copies were taken, while the guide told servers with sound disks to keep them.
 So present holders that had every write were unseated, and former holders started on disks that had long given the shard up. It came back old, or empty.
 
 **Cause.** The amendment was worked out from one set of disks, and the union was started from another.
 
-**Fix** ([`Restoring`](../internal/backup/restore.go)).
+**Fix** (`Restoring` (`internal/backup/restore.go`)).
 
 - A server that keeps a sound disk sends a manifest of that disk, which `backup --keep-disk` writes. It also lists replicas that wait for a join grant, on their operator's word.
   Two such holders are the newest pair, so their shard keeps its seats.

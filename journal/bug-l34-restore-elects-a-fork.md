@@ -1,12 +1,12 @@
 # L34: at a restore a rogue's fork undid writes that the copies had
 
-> **Current.** A way round the fix of [L18](bug-l18-waiver-elects-a-fork.md).
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A way round the fix of [L18](bug-l18-waiver-elects-a-fork.md).
 
 **How it showed.** A write was confirmed, and both honest servers were then copied. At the restore the rogue started from a side branch with a longer log, and was elected. Both honest replicas gave way, and the write was gone, with no proof.
 
 **The cause.** A restore excused giving way to any log. That was for an old copy whose leader cannot show that it continues it. But a restore is to keep all that was confirmed before its time, [even if one firm lies](bug-l8-one-firms-manifest.md).
 
-**The fix.** A restore excuses no more than any other waiver ([yielding.go](../internal/server/yielding.go)). An old copy still gives way once it has followed the leader's versions back to its own newest.
+**The fix.** A restore excuses no more than any other waiver (`internal/server/yielding.go`). An old copy still gives way once it has followed the leader's versions back to its own newest.
 
 **Test.** `TestRestoreLetsNoForkUndoAWriteThatACopyHas`, also with strides that are withheld or forged.
 

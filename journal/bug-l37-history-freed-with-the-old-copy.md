@@ -1,6 +1,6 @@
 # L37: a refill erased the last honest copy of a history
 
-> **Current.** Fixed. It is what [L7b](bug-l7b-kept-signatures-again.md) had left.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It is what [L7b](bug-l7b-kept-signatures-again.md) had left.
 
 **How it showed.** A seat had moved, and the honest stayer went back to an old disk. The rogue refilled it and the successor with the records, and sent no older versions. The stayer freed its old copy, and no honest server had the history any more.
 
@@ -9,7 +9,7 @@
 **The first fix** kept the old copy's versions for as long as the new one was missing any. There was room for one old copy, so they still went when that replica gave up its log once more.
 They also went when it left: after `grace`, or at once if they were kept from an earlier copy.
 
-**The fix.** Giving up records deletes no version. Each time, the replica turns to a new *volume* of rows, and the versions in the old one stay as a *spare* ([volumes.go](../internal/storage/volumes.go)).
+**The fix.** Giving up records deletes no version. Each time, the replica turns to a new *volume* of rows, and the versions in the old one stay as a *spare* (`internal/storage/volumes.go`).
 Whoever asks for a version by its hash is served from any volume. A spare goes in three ways only:
 
 - Its replica has caught up, and is missing nothing that the spare may have. The replica fetches from its own spares before it asks its peers.
@@ -20,7 +20,7 @@ Holders take versions from the newest back, so they cannot take those behind a s
 To keep the whole old log for that long would have let the rogue hold up `Confirm`.
 
 **Tests.** `TestRefillWithoutHistoryCostsNoVersions`, `TestSecondRefillWithoutHistoryCostsNoVersions`, `TestLeaverKeepsTheVersionsThatNoHolderCanTake`, `TestLeaverHandsOverItsVersionsEvenAfterGrace`,
-`TestRefilledReplicaTakesVersionsFromItsOwnSpare`, `TestHistoryHasAVersionThatOnlyAFormerHolderKeeps`, `TestOldVersionsAreFreedOnceTheHistoryIsFetched`, and those in [volumes_test.go](../internal/storage/volumes_test.go).
+`TestRefilledReplicaTakesVersionsFromItsOwnSpare`, `TestHistoryHasAVersionThatOnlyAFormerHolderKeeps`, `TestOldVersionsAreFreedOnceTheHistoryIsFetched`, and those in `internal/storage/volumes_test.go`.
 
 **The cost.** The format of two rows has changed. The disk has a shard's versions once more for each refill, until they are fetched again, or for `history` at most. A version that is missing takes one more read for each spare.
 A server that has left goes on asking the holders, every two seconds or so, while it has a spare. A history that is incomplete can take up to 3 s longer, if a server that has left is gone.

@@ -1,13 +1,13 @@
 # L54: attestations of an earlier log undid a confirmed write
 
-> **Current.** Fixed. The fix of [H67](bug-h67-restore-from-disks-far-apart.md) caused it.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. The fix of [H67](bug-h67-restore-from-disks-far-apart.md) caused it.
 
 **How it showed.** Both honest disks went back unseen, as in [P16](bug-p16-two-old-disks.md), and the shard went on. A write was confirmed. The rogue had kept the longer log from before, with its peers' attestations.
 At a restore it led with that log. The honest copy gave way, and a read missed the write, with no proof.
 
 **The cause.** The rule took all that is confirmed under one roster to be on one log. After disks have gone back there are two, and nothing said which is the later.
 
-**The fix.** A disk goes back only across a restart. So each disk lists the last 32 incarnations in which it has committed anything, and its attestations name them ([attesting.go](../internal/server/attesting.go)).
+**The fix.** A disk goes back only across a restart. So each disk lists the last 32 incarnations in which it has committed anything, and its attestations name them (`internal/server/attesting.go`).
 A copy gives way only if its own server's attestation names the copy's last. That one was signed on a disk which had lived through it.
 
 **Test.** `TestAttestationsFromBeforeDisksWentBackUndoNoLaterWrite`.

@@ -1,13 +1,13 @@
 # L61: a replaced key signed a manifest for its heir
 
-> **Current.** Only the key that held a seat signs for it.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Only the key that held a seat signs for it.
 
 **How it showed.** In an attack on [L8](bug-l8-one-firms-manifest.md). A server's key was stolen, and replaced. The thief signed a manifest that listed the seats of the new key, and it was taken.
 With its own manifest, one firm could so be both of a shard's two copies. The test stops at the signature, and runs no such restore.
 
 **Cause.** Any key that had ever had the server's name would do, even one that was evicted.
 
-**Fix** ([restore.go](../internal/backup/restore.go)). The signer must be in the seats of every shard that the manifest lists.
+**Fix** (`internal/backup/restore.go`). The signer must be in the seats of every shard that the manifest lists.
 
 **Test.** `TestReplacedKeySignsForNoSeatOfItsHeir`.
 

@@ -1,6 +1,6 @@
 # L65: a fork went unproven if a witness was away for over twice `grace`
 
-> **Current.** Fixed for a witness that is down. Open for one that the rogue goes on feeding while the two witnesses are apart.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed for a witness that is down. Open for one that the rogue goes on feeding while the two witnesses are apart.
 
 **How it showed.** A rogue leader had a write acknowledged by one follower, which then went down before it learnt that the write was committed. The rogue went on with the other follower, on a branch without the write.
 Some days later the first returned, skipped to that branch, and dropped the write. No disk was lost, and nobody held a proof. The write was never confirmed.
@@ -10,7 +10,7 @@ It takes a client that has lost its receipt, or never reaches the follower that 
 **Cause.** The witness that stays kept its verified log for the absent one for only `grace` beyond the release. A proof needs both branches at one position.
 
 **Fix.** The branches part within what the absent witness has verified, and differ everywhere after that. So the one that stays needs only the first part that the other has yet to match.
-It now [shelves](../internal/witness/shelving.go) that part where it would have dropped it, or let restarts crowd it out. The shelf is compared like an inheritance, and is kept until it is matched, or that witness is evicted or exposed.
+It now shelves (`internal/witness/shelving.go`) that part where it would have dropped it, or let restarts crowd it out. The shelf is compared like an inheritance, and is kept until it is matched, or that witness is evicted or exposed.
 The write is still lost, but the fork is proven.
 
 **Tests.** `TestForkIsProvenHoweverLongAWitnessIsAway`, `TestShelvedLogOutlastsARestart`, `TestLongForkIsNotCrowdedOutWhileAWitnessIsAway` and `TestShelvedLogIsFreedOnceItsWitnessIsBack`.
@@ -40,6 +40,6 @@ But the third replica can have an honest leader's entry dropped too. It wins the
 it sees what it would see had its leader forked, and suspects that for good. `TestLeaderWhoseAcknowledgedWriteIsDroppedMayBeHonest` failed so, and the attempt was undone. It would also have done nothing for a follower whose seat has moved meanwhile.
 
 **What is left to try.** A leader could refuse to drop its own entries until it holds the vote that deposed it, and keep that as its answer to such a challenge. That puts a new wait into every election, for a suspicion at one server. The write would still be lost.
-The replica that drops it does [list it](../docs/use/history.md#after-a-fork).
+The replica that drops it does list it (`docs/use/history.md`).
 
 **Attacked since** with moves, drains, reboots, refills and waivers while the witness is away. Only a waiver that replaces it did harm: [L97](bug-l97-waiver-forgets-a-witness.md).

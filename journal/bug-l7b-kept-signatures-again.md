@@ -1,6 +1,6 @@
 # L7b: a kept signature could still erase the last honest copy
 
-> **Current.** A blank opening keeps the old log until the refill is done.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A blank opening keeps the old log until the refill is done.
 
 **How it showed.** [Ask before erasing](keeping-the-last-copy.md) excuses two kinds of peer from saying that they have the records. A rogue with a signature from before a lost disk could use either.
 
@@ -13,7 +13,7 @@ And a blank opening after a loss skips 1,024 stream numbers, so that it supersed
 **What was left.** A lost disk that was started over 1,024 times out of every honest peer's reach leaves such a signature, and the second attack worked. So did the first, if the replica also restarted and could not reach its peer.
 Seed 2000888 of the simulator then did the second with a disk that was really old. The stayer sees just what it would if the other stayer were honest, and to refuse there would stop a shard for one old disk ([H2](bug-h2-old-disk-after-a-move.md)).
 
-**The fix.** No erasure comes before the refill. A holder that opens blank keeps its chain and its records, in the half of the disk that [giving way](bug-l9-giving-way.md) uses ([oldlog.go](../internal/server/oldlog.go)).
+**The fix.** No erasure comes before the refill. A holder that opens blank keeps its chain and its records, in the half of the disk that [giving way](bug-l9-giving-way.md) uses (`internal/server/oldlog.go`).
 
 - It frees them once its new log is as long as the old, or it has caught up with a leader and committed as much as the old had. To have reached its floor is not enough, as a rogue can have that waived by a proof against itself.
 - Until then it neither stands nor votes with a log that ends before the old commit. `status` asks for a waiver if no other log is left.
@@ -25,6 +25,6 @@ The cut has its own danger, as positions are used again. The one job that signs 
 **Tests.** `TestLeadersLogDoesNotVouchForAPeerThatHasGivenUpItsCopy` and `TestKeptSignatureErasesNoCopyBesideAnEmptySuccessor` for the first fix. For the second, `TestKeptSignatureFromALongCrashLoopErasesNoCopy`,
 `TestTwoThatOpenBlankInTurnGoBackToTheirLogsAfterAWaiver`, `TestOldDiskBesideARogueAndAnEmptySuccessorIsNotErased`, `TestRefillWithLessCostsNoOldLog`, `TestOldDiskThatIsBeingRefilledIsThereForAWaiver` and `TestSegmentThatIsCutOffIsNotSigned`.
 
-**The cost.** While an old disk is refilled it holds the shard twice, and the segments that its old log still had ([logaside.go](../internal/storage/logaside.go)). A rogue that says it is in doubt keeps an old disk from being refilled until a waiver. It could already do so by withholding its join grant.
+**The cost.** While an old disk is refilled it holds the shard twice, and the segments that its old log still had (`internal/storage/logaside.go`). A rogue that says it is in doubt keeps an old disk from being refilled until a waiver. It could already do so by withholding its join grant.
 
 **What was not kept** at first: [older versions](bug-l37-history-freed-with-the-old-copy.md), and [the fallback](bug-l36-fallback-lost-at-a-blank-opening.md) of a disk that had given way.

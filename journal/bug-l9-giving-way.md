@@ -1,12 +1,12 @@
 # L9: the replica that gave way after a fork erased first
 
-> **Current.**
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. After a fork one honest replica opened blank, to be refilled by the other. If that other then lost its disk, the shard started again empty and confirmed "not found". If it was evicted, a waiver lost every record.
 
 **The cause.** For the whole refill there was one honest copy, and the replica that had given way did not count as having lost data.
 
-**The fix.** It counts as lost until it reaches its floor, so the shard waits. And it keeps its old log and records as a *fallback* until then ([fallback.go](../replica/fallback.go)). Every confirmed write is in that log, as both replicas had committed it, and it [confirms no more](bug-l22-confirmed-beside-a-fallback.md) meanwhile.
+**The fix.** It counts as lost until it reaches its floor, so the shard waits. And it keeps its old log and records as a *fallback* until then (`replica/fallback.go`). Every confirmed write is in that log, as both replicas had committed it, and it [confirms no more](bug-l22-confirmed-beside-a-fallback.md) meanwhile.
 If a waiver comes first, the replica goes back to its fallback, which is then elected like any log. A checkpoint holds only the fallback's digest, and the opening that goes back brings the rest, so a rogue cannot go back to an invented one.
 On the disk a shard has two halves of its values and versions, as both histories use the same revisions.
 

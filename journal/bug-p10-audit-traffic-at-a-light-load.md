@@ -1,11 +1,11 @@
 # P10: auditing adds over a tenth to the traffic of a lightly loaded union
 
-> **Current.** Open at a few calls a second for each shard, where the only remedy that we see would slow confirmation. Narrowed at 3,000 calls a second.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open at a few calls a second for each shard, where the only remedy that we see would slow confirmation. Narrowed at 3,000 calls a second.
 
 **How it showed.** At 3,000 calls a second, the outside check measured 11.8% on 16 idle cores, and 8.0% on six. At fc58454 it measured 11.8% and 8.6%, so no repair caused it. At 300 calls a second it is 15%.
 
 **With processors to spare** nothing is batched, and each call causes about three feeds that travel alone. Each had some 14 bytes of feed, and 16 of its sender's incarnation.
-It now has two of those ([parcel.go](../internal/frame/parcel.go)). A feed is unsigned and need not be true, so nothing is proven or found any later for that. The cost is a change of the protocol.
+It now has two of those (`internal/frame/parcel.go`). A feed is unsigned and need not be true, so nothing is proven or found any later for that. The cost is a change of the protocol.
 We played the outside check's scenario on one shard, at that shard's share of the load, 187 calls a second, on three cores. Its figure fell from 12.3% to 10.0%. By our own count of the frames:
 
 | Frames | Before | After |

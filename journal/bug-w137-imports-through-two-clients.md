@@ -1,6 +1,6 @@
 # W137: an import through another client can undo a user's write
 
-> **Current.** An import replaces only a version that a logged intent shows to be an import's write of an older record.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: An import replaces only a version that a logged intent shows to be an import's write of an older record.
 
 **How it shows.** It is what remains of [W135](bug-w135-older-record-after-an-unfinished-import.md) and [W136](bug-w136-record-that-was-left-alone.md), whose developer named it. A tester of their fix showed both cases, on real processes.
 
@@ -12,7 +12,7 @@ With one gateway neither undid any.
 **Cause.** The importer guessed whose a version was, by its value, its condition and its client. Another importer's write looked like a user's, which a newer export was meant to replace.
 Five fixes had each refined that guess, and each had left or caused another bug.
 
-**Fix** ([intent.go](../internal/transfer/intent.go), [once.go](../internal/transfer/once.go)). The guess is gone, with the history's place and the bookmark's unbroken series. Before each write an import logs an *intent*, in a record of its own for each key.
+**Fix** (`internal/transfer/intent.go`, `internal/transfer/once.go`). The guess is gone, with the history's place and the bookmark's unbroken series. Before each write an import logs an *intent*, in a record of its own for each key.
 That names the write by the hash of the version that it follows, its client, its condition and its value, and says which record it stands for.
 
 | A key's newest version is | An export that continues another |
@@ -24,7 +24,7 @@ That names the write by the hash of the version that it follows, its client, its
 So the loss of any record under `.imported/` can only leave a key alone. A version that needs no write comes to stand for the newer record, if it is an import's or `--overwrite` is given.
 
 **Tests.** `TestOlderRecordDoesNotFollowAnotherClientsUnfinishedImport` and `TestRecordThatWasLeftAloneIsNotWrittenThroughAnotherClient` fail without the fix.
-So do 9 of the 16 runs of `TestImportsReplaceOnlyTheirOwnOlderWrites`, a [model test](../internal/transfer/model_test.go) with three clients, three series that overlap, interruptions, late writes, users' writes, deleted notes and uneven restores.
+So do 9 of the 16 runs of `TestImportsReplaceOnlyTheirOwnOlderWrites`, a model test (`internal/transfer/model_test.go`) with three clients, three series that overlap, interruptions, late writes, users' writes, deleted notes and uneven restores.
 With the fix one of 1,900 more runs (`-model-source`, `-model-seeds`) failed, and showed the second limit below. On real processes both cases now undo no write, where the build before undid 1 of 1 and 29 of 64.
 
 **Cost.**

@@ -1,6 +1,6 @@
 # W146: after a restore, a user's write that repeats an import's lost write is replaced
 
-> **Current.** Fixed. After a waiver or a restore, only an intent that names the very version counts.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. After a waiver or a restore, only an intent that names the very version counts.
 
 **How it shows.** Found by a tester of that fix, on real processes. An import changes some keys from "open" to "settled", and ends well. The new union is restored from copies of two ages, which loses some of those writes but not their intents.
 A program makes the same change through the importer's gateway, on the condition of the key's revision, and has it confirmed. The series is imported again, and its next export replaces that write, without `--overwrite` and without reporting the key.
@@ -8,7 +8,7 @@ That was 4 of 12 such writes, in both of two runs, and none if they had no condi
 
 **Cause.** An intent names a write by its request and by the version that it follows. A restore brings that version back, so the intent of a write that was made long ago can be met again.
 
-**Fix** ([intent.go](../internal/transfer/intent.go)). An intent is *pending* until its write is made. The import then *seals* it: it names the version by its hash, which no repeated request has.
+**Fix** (`internal/transfer/intent.go`). An intent is *pending* until its write is made. The import then *seals* it: it names the version by its hash, which no repeated request has.
 The name of a pending intent includes the importing union's last waiver or restore, so the next one voids it. A resumed import seals a pending intent that it finds met, once it has seen that no waiver has come.
 
 **Tests.** `TestUsersWriteStaysAlthoughAFinishedImportHadMadeItBeforeARestore` and, in `TestRulesOfIntents`, "a restore brings back a pending intent" fail without the fix. The model test no longer excuses such a write.

@@ -1,6 +1,6 @@
 # W180: a resumed import with `--overwrite` replaces a user's write that its first run left alone
 
-> **Current.** Fixed. It takes an export of more than one batch, which is 32 MiB or about 8,000 records.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It takes an export of more than one batch, which is 32 MiB or about 8,000 records.
 
 **How it shows.** Found by a tester of the import, on real processes. An import with `--overwrite` begins. A user writes one of its keys and has that confirmed, so the first batch leaves it alone.
 The import is killed in its second batch, and the same command is run again. It replaces the user's write, reports nothing, and has exit status 0. That was so in three of three runs, and not if the import was not killed.

@@ -1,6 +1,6 @@
 # W182: an import with `--overwrite` that a restore has stopped replaces a user's later write when it is run again
 
-> **Current.** Open. It is what remains of [W153](bug-w153-restore-during-an-overwrite.md). A fix was tried, and failed.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. It is what remains of [W153](bug-w153-restore-during-an-overwrite.md). A fix was tried, and failed.
 
 **How it shows.** Found by a tester of that fix, on real processes. The new union is restored during an import with `--overwrite`, and a user then has a write confirmed. The import stopped, and said "run the same command again, and it goes on from there".
 That run replaces the user's write, reports nothing, and has exit status 0. That was so in three of three runs, and not if a failing gateway had stopped the import.

@@ -1,6 +1,6 @@
 # W2: a client accepted a shard that had gone back
 
-> **Current.** A client accepts a result only once its log is known to pass through what the client was shown before, or a waiver or a proof says why not.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A client accepts a result only once its log is known to pass through what the client was shown before, or a waiver or a proof says why not.
 
 **How it showed.** Found by the review of fc58454. One replica was cut off. The other two went back to old disks, or one did and the other was wiped. The shard served again within seconds, and a gateway read "absent" for a key that it had just written.
 
@@ -8,15 +8,15 @@
 
 ## The fix
 
-1. **Every result names its log**, by an index and a *print*: 16 bytes of the running hash there ([prints.go](../replica/prints.go)). That covers every write before it, and names no key. Both signatures cover it.
-2. **A client keeps two such points for each shard** ([highwater.go](../internal/session/highwater.go)): the highest, and the highest that is confirmed. A later waiver excuses both. A proof against a signer excuses only the first.
+1. **Every result names its log**, by an index and a *print*: 16 bytes of the running hash there (`replica/prints.go`). That covers every write before it, and names no key. Both signatures cover it.
+2. **A client keeps two such points for each shard** (`internal/session/highwater.go`): the highest, and the highest that is confirmed. A later waiver excuses both. A proof against a signer excuses only the first.
    They are saved in its directory, and the first is [synced with the receipt](bug-l16-confirm-forgets.md#after-a-crash).
 3. A result with a lower index than the client knew when the call began shows that the shard has gone back.
 4. Others' writes can lift the index again. But a disk goes back only across a restart, which opens a new stream. So if a signer's stream is not known to have the confirmed point, or the highest ([unless that one's leader has gone on](bug-w40-one-stream-vouched-for-a-shard.md)),
-   **the result waits, and the holders are asked** ([lookback.go](../internal/session/lookback.go)). Two firms' word decides, either way. Silence decides nothing, and neither does "I do not know".
+   **the result waits, and the holders are asked** (`internal/session/lookback.go`). Two firms' word decides, either way. Silence decides nothing, and neither does "I do not know".
 5. **Honest holders always come to know.** Prints are kept for good. Each row of 128 names the row before by its hash, and the replicated state names the last. So a refilled or new replica
-   [fetches them](../internal/server/prints.go) from either peer, and a rogue can alter none. No healthy seat moves until it has them.
-6. A client that hears too few holders has each ask the other two, which sign their answers ([points.go](../internal/server/points.go)). So whoever can bring it results can bring it those.
+   fetches them (`internal/server/prints.go`) from either peer, and a rogue can alter none. No healthy seat moves until it has them.
+6. A client that hears too few holders has each ask the other two, which sign their answers (`internal/server/points.go`). So whoever can bring it results can bring it those.
 
 A client sends a shard that has gone back nothing more. A write that had left has an unknown outcome, and one that had not is refused. `status` counts the shard as `lost`, and prints the waiver.
 

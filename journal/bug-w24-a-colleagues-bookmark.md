@@ -1,6 +1,6 @@
 # W24: a client with no right to the keys forged its own firm's bookmark
 
-> **Partly superseded** by [W32](bug-w32-a-bookmark-for-a-narrower-importer.md): a colleague with the same rights is no longer believed either.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [W32](bug-w32-a-bookmark-for-a-narrower-importer.md): a colleague with the same rights is no longer believed either.
 
 **How it showed.** A rule let one client alone write some keys, and its import of them was interrupted. Another client of that firm said in the bookmark that it was complete. The import then succeeded, and wrote nothing.
 

@@ -1,6 +1,6 @@
 # W29: a stale read could be confirmed
 
-> **Current.** Fixed. A move names how far its leaver had come, and clients hold results against that.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. A move names how far its leaver had come, and clients hold results against that.
 
 **How it showed.** Seed 6386 of the simulator, at f9012a0. An honest leader was cut off with a client and one process of a rogue. On the other side its seat moved, and writes were confirmed.
 It went on answering reads, which the rogue acknowledged. When the partition healed the fork was proven, and those reads were confirmed, though they missed the confirmed writes.
@@ -13,10 +13,10 @@ and one of them signs every read. A leaver that has not heard of its move lacks 
 
 It is for every result that changed nothing: a read, a failed swap, a delete of nothing, and the heads on which a history, a listing or an export rests. A write that changed its key has its own place in the log.
 
-1. A certified move has a *cut*: a stream's number and a position. Each stayer demands one at or beyond the leaver's last signature that it had verified when it committed the mark, unless the other has [only reached an earlier stream](bug-w36-a-cut-from-a-lost-stream.md). It signs none for which it has not seen the leaver's signature ([moving.go](../internal/server/moving.go)).
+1. A certified move has a *cut*: a stream's number and a position. Each stayer demands one at or beyond the leaver's last signature that it had verified when it committed the mark, unless the other has [only reached an earlier stream](bug-w36-a-cut-from-a-lost-stream.md). It signs none for which it has not seen the leaver's signature (`internal/server/moving.go`).
 2. A witness says under which roster it confirms. A client takes that only once it knows the roster.
-3. The client keeps, for both signers of a result, a place in its log that comes after the request. If either has lost its seat since it opened that stream, and the place is beyond that move's cut, no confirmation counts ([recent.go](../internal/session/recent.go)). A waiver has no cut, so every place is beyond it.
-4. Such a result is still confirmed if a later call of the client's finds its key unchanged, and is itself confirmed. The client makes that call if its callers do not ([sequels.go](../internal/session/sequels.go)). Otherwise it is given up.
+3. The client keeps, for both signers of a result, a place in its log that comes after the request. If either has lost its seat since it opened that stream, and the place is beyond that move's cut, no confirmation counts (`internal/session/recent.go`). A waiver has no cut, so every place is beyond it.
+4. Such a result is still confirmed if a later call of the client's finds its key unchanged, and is itself confirmed. The client makes that call if its callers do not (`internal/session/sequels.go`). Otherwise it is given up.
 5. None of that is needed once the third replica has confirmed the result under a roster that has both signers.
 
 **Why no stale result passes.** One signer is honest. While it has its seat, nothing is confirmed that it lacks. The first write that it can lack is confirmed after its successor has joined, by the grant of an honest stayer that knows of the move.

@@ -1,6 +1,6 @@
 # W32: a colleague's forged bookmark could still let an export be skipped
 
-> **Current.** It is what was left of [W17](bug-w17-bookmark-skips-an-export.md) and [W24](bug-w24-a-colleagues-bookmark.md).
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: It is what was left of [W17](bug-w17-bookmark-skips-an-export.md) and [W24](bug-w24-a-colleagues-bookmark.md).
 
 **How it shows.** A rule lets one client alone write some keys, and its import of a full export is interrupted. A second client of that firm says in the bookmark that it is complete.
 A third, which may not write those keys either, imports the export that continues the first. That succeeds, and the first one's records are missing.

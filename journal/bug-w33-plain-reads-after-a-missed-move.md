@@ -1,6 +1,6 @@
 # W33: after a waiver that has missed a move, plain reads lack confirmed writes
 
-> **Current.** Fixed from the moment that a holder knows of the move, and the writes are no longer lost. Open for reads before that, for which no fix is possible.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed from the moment that a holder knows of the move, and the writes are no longer lost. Open for reads before that, for which no fix is possible.
 
 **How it showed.** Found by the outside check of the promises. With real processes, and no rogue. A seat moved while its holder was cut off, and writes were confirmed. The successor went down, both stayers went back to disks from before the move, and the firms signed a waiver.
 When the successor was back the shard confirmed nothing, as [it should](doubts.md). But it went on answering plain reads and histories that lacked those writes, and after `grace` they were lost. A rogue's fork can stand in for one of the two disks.
@@ -8,7 +8,7 @@ A second waiver that seated the successor beside two holders brought nothing bac
 
 **The cause.** A doubt held up confirmations only, and lapsed. And a log that had gone on under the waiver won every election against the successor's.
 
-**The fix** is in [missed.go](../internal/server/missed.go). The evidence is the move itself, which three firms have signed, and the waiver, which names the roster that it replaces.
+**The fix** is in `internal/server/missed.go`. The evidence is the move itself, which three firms have signed, and the waiver, which names the roster that it replaces.
 
 1. A holder that knows of both *stops*. It signs no result and completes no receipt, and after `patience` it leads no longer, so calls are refused at once.
 2. That lasts until each successor has handed over, has a seat, or is exposed or evicted. `grace` does not end it, and nor does a restart. After `grace` a stopped holder lets nobody join unless a successor is seated, since a new holder would not stop.

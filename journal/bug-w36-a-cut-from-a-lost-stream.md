@@ -1,13 +1,13 @@
 # W36: a cut from a lost stream covers stale reads
 
-> **Current.** Fixed. A stayer signs no cut beyond the stream that it has verified itself.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. A stayer signs no cut beyond the stream that it has verified itself.
 
 **How it showed.** In a test of what [W29](bug-w29-stale-read-is-confirmed.md) had left. The leader opened streams 2 to 4, which only the rogue saw. Its disk went back, and it joined and served in another stream 2.
 It was then cut off, and its seat moved. The rogue offered its signature from stream 4 as the cut, and the honest stayer signed that. So all of stream 2 was within the cut, and a read that missed a confirmed write was confirmed.
 
 **Cause.** A stayer takes any genuine signature with a higher number for a later one. That holds only along one line of streams.
 
-**Fix.** Stayers that have verified different streams agree on the earlier, and within that on the later position ([moving.go](../internal/server/moving.go)). One that has verified nothing signs an empty cut.
+**Fix.** Stayers that have verified different streams agree on the earlier, and within that on the later position (`internal/server/moving.go`). One that has verified nothing signs an empty cut.
 A leaver serves in no stream below the honest stayer's, as that one would not let it join. After a crash the later stream has no results, since it lacks that stayer's grant.
 
 **Tests.** `TestSignatureFromALostStreamIsNoCut`, and for true results `TestLastReadsOfALeaverAreConfirmedThoughOnlyOneStayerSawItRestart`.

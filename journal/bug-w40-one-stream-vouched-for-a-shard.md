@@ -1,6 +1,6 @@
 # W40: a rogue's stream alone vouched for a shard that had gone back
 
-> **Current.** Fixed. Only two streams vouch, or the same leader's at a later position.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. Only two streams vouch, or the same leader's at a later position.
 
 **How it showed.** A write was acknowledged by a rogue and an honest replica, while the third was cut off. The honest one's disk went back. The client that had made the write then read the old value, and no proof existed. There were two ways:
 
@@ -10,7 +10,7 @@
 **Cause.** A client [asked the holders nothing](bug-w2-a-shard-that-went-back.md) about its highest point if a result shared either stream with it, since a stream that goes back shows a fork.
 But nobody compares an acknowledgement, and a stream shows no fork until it reaches the same position again.
 
-**Fix** ([lookback.go](../internal/session/lookback.go)). The holders are asked unless both signers' streams are known to have the point, or the point's leader has signed later in the same stream than what the call began after.
+**Fix** (`internal/session/lookback.go`). The holders are asked unless both signers' streams are known to have the point, or the point's leader has signed later in the same stream than what the call began after.
 A client that has restarted knows no position, so it goes by the first rule alone.
 
 **Tests.** `TestAFollowersOldStreamHidesNoLoss` and `TestALeadersEarlierPositionHidesNoLoss`.

@@ -1,6 +1,6 @@
 # W49: an import that was repeated through another gateway wrote keys twice
 
-> **Current.** A full export's bookmark counts if its writer may write every key of that export.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A full export's bookmark counts if its writer may write every key of that export.
 
 **How it showed.** In an attack on [W32](bug-w32-a-bookmark-for-a-narrower-importer.md). A full export was imported, and one of its keys then deleted. The same command through the firm's other gateway brought that key back, and reported success.
 

@@ -1,6 +1,6 @@
 # W54: an import that was run again undid what others had written
 
-> **Current.** An import looks at a key's own history before each write, and writes a record once. The intents of [W137](bug-w137-imports-through-two-clients.md) have replaced the last row of the table, and `--overwrite` counts for one export.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: An import looks at a key's own history before each write, and writes a record once. The intents of [W137](bug-w137-imports-through-two-clients.md) have replaced the last row of the table, and `--overwrite` counts for one export.
 
 **How it showed.** In a random test of imports. A user deleted or changed a key that an import had just written. The key came back, or was overwritten, if that import was interrupted and resumed,
 if it sent a write again whose answer was lost, or if its series was repeated after a waiver or without its bookmark. Each run reported success.
@@ -8,7 +8,7 @@ if it sent a write again whose answer was lost, or if its series was repeated af
 **Cause.** [W18](bug-w18-bookmark-outlives-a-fork.md), [W32](bug-w32-a-bookmark-for-a-narrower-importer.md), [W48](bug-w48-first-bookmark-undone.md) and [W49](bug-w49-import-repeated-by-a-colleague.md) each mended the bookmark.
 But that moves only after a batch, and can be void. And a write's condition cannot tell a deleted key from one that was never written.
 
-**Fix** ([once.go](../internal/transfer/once.go)). The key's own history decides, at every try. A key that the import may not change is left alone, and reported.
+**Fix** (`internal/transfer/once.go`). The key's own history decides, at every try. A key that the import may not change is left alone, and reported.
 
 | The import | Changes a key that has been written before |
 |---|---|

@@ -1,13 +1,13 @@
 # W56: whoever may write a key's imported history could list false revisions there
 
-> **Current.** Two firms of the old union sign for each version in an imported history. This is what [A50](bug-a50-invented-versions-merged.md) had left.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Two firms of the old union sign for each version in an imported history. This is what [A50](bug-a50-invented-versions-merged.md) had left.
 
 **How it showed.** After an import, a firm that may write a key replaces its imported history. It lists writes that were truly signed, under revisions that it has made up, and among them one that never applied.
 The verifier accepts that record, and `ledgerwatch history` lists it, under that firm's name as its writer.
 
 **Cause.** A writer signs no revision, and no server signed that record.
 
-**Fix** ([proof.go](../export/proof.go)). The receipt for a shard's heads proves one key only with the whole export beside it. So an export now also reads the heads of each key, and keeps that receipt, with any versions
+**Fix** (`export/proof.go`). The receipt for a shard's heads proves one key only with the whole export beside it. So an export now also reads the heads of each key, and keeps that receipt, with any versions
 that had come since its page, as the *proof* of the key's newest version. An import stores it with that version. The verifier accepts a version only if it has a proof, or one that it has accepted names it by hash.
 An import does not keep what another firm has added without one.
 

@@ -1,12 +1,12 @@
 # W57: an import's late put brought back a deleted key
 
-> **Current.** An import creates a key on a condition that cannot come true twice.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: An import creates a key on a condition that cannot come true twice.
 
 **How it showed.** In an attack on [W54](bug-w54-import-writes-a-record-twice.md). An import's put was held up, and that import ended. Another gateway's import wrote the key, and a user deleted it. The first put then arrived, and the key was back.
 
 **Cause.** The import looked at the key's history, but its put asked only that the key be absent. That was true again.
 
-**Fix** ([request.go](../replica/request.go)). No importer can call back a write, so the rules have a new condition, `StillAbsent`: the key's last write is the delete at a given revision, or there is none. Replicas, and witnesses that
+**Fix** (`replica/request.go`). No importer can call back a write, so the rules have a new condition, `StillAbsent`: the key's last write is the delete at a given revision, or there is none. Replicas, and witnesses that
 look up a receipt, judge it by one function. The etcd API never sends it.
 
 **Tests.** `TestImportsOfKeysThatComeAndGo`, for a new key and a deleted one, and `TestLookupJudgesAConditionOnADelete`.

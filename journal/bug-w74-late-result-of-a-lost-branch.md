@@ -1,13 +1,13 @@
 # W74: a client accepted a late result that the shard had lost
 
-> **Current.** Fixed. A result that a newer one has overtaken counts only from that one's streams.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. A result that a newer one has overtaken counts only from that one's streams.
 
 **How it showed.** In an attack on [W40](bug-w40-one-stream-vouched-for-a-shard.md), with no rogue and with one. The reply to a write was held up, and the disks that had the write went back.
 The client saw the shard get further, and then got the reply. It told its caller that the write had taken effect, read "absent" for the key, and never refused the shard.
 
 **Cause.** A client asked only whether the shard had its highest point. A result below that is not remembered, so nobody ever asked whether the shard had that one.
 
-**Fix** ([highwater.go](../internal/session/highwater.go), `mayLack`). Such a result must have the same two streams as the highest, or be earlier in the same leader's stream, where a fork would be proven.
+**Fix** (`internal/session/highwater.go`, `mayLack`). Such a result must have the same two streams as the highest, or be earlier in the same leader's stream, where a fork would be proven.
 Otherwise the call is tried again. A write then gets the result that it had, or is applied if it was lost.
 
 **Test.** `TestALateResultOfALostBranchIsNotAccepted`.

@@ -1,6 +1,6 @@
 # Catching up on a busy machine
 
-> **Partly superseded** by [catching-up-again.md](catching-up-again.md) and [coming-back.md](coming-back.md): stamps, slow beats and challenges as the way to catch up have gone. Asking for the feed again stands.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [catching-up-again.md](catching-up-again.md) and [coming-back.md](coming-back.md): stamps, slow beats and challenges as the way to catch up have gone. Asking for the feed again stands.
 
 ## The problem
 

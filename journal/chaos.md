@@ -1,6 +1,6 @@
 # Chaos, and hostile input
 
-> **Partly superseded** by [verify-then-act.md](verify-then-act.md) and [coming-back.md](coming-back.md): the findings before "On the second design" are of the first, and failover is now quicker. What a run is stands.
+> **Partly superseded** by [third-design.md](third-design.md): the approach was carried over, but the figures and the details of the protocol are of an earlier design. Its mark then: Partly superseded by [verify-then-act.md](verify-then-act.md) and [coming-back.md](coming-back.md): the findings before "On the second design" are of the first, and failover is now quicker. What a run is stands.
 
 Figures are from a 32-core AMD EPYC virtual machine (128 GiB, one virtual disk) that was always busy with other work.
 

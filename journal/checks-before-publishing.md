@@ -1,10 +1,10 @@
 # Checks before an amendment is published
 
-> **Current.** Late waivers, and evictions of a needed copy, are refused by whoever signs or publishes.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Late waivers, and evictions of a needed copy, are refused by whoever signs or publishes.
 
 Three kinds of amendment can do harm that only the running servers can tell of: a switch of rules, a waiver or restore, and an eviction.
 Whether an amendment is *valid* cannot depend on any of that, since members learn of moves at different times and must all agree. So the checks are made by
-`charter publish`, `charter sign --client-key` and a gateway's `POST /v1/charter`, in [`CheckReady`](../client/ready.go).
+`charter publish`, `charter sign --client-key` and a gateway's `POST /v1/charter`, in `CheckReady` (`client/ready.go`).
 
 - **A late waiver.** One that was signed while the seats moved took the shard back to its former holders. A waiver now records the number of the roster that it replaces, and is refused
   if a later one is known. Moves are signed, so nobody can make a waiver seem late. One firm could keep a move to itself, so servers of two must have answered.

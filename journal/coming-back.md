@@ -1,6 +1,6 @@
 # A firm comes back at peak load
 
-> **Current.**
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
 
 ## The problem
 
@@ -30,18 +30,18 @@ These runs are `comeback --rate 6400` with 8 servers and 67 shards on six cores 
 | Always skip after 5 s away; old receipts are reported a slice at a time (a2e1fef) | 42 MB | 47 and 12 ms | 363 and 262 MiB |
 
 We keep the second. The first row's p99 had a cause that we had not thought of. Clients held 45 s of receipts that the returning witness had not reached, it answered *ahead*, and so they
-handed it all of them, each to be checked and challenged for. It now answers *later* ([postponed.go](../internal/session/postponed.go)).
+handed it all of them, each to be checked and challenged for. It now answers *later* (`internal/session/postponed.go`).
 
 ## That was not enough
 
 We expected the same at the intended shape, where each server has the same load. It collapsed again. One machine there has ten returning servers, so 250 replicas catch up at once on five cores.
 Catching up takes a segment, an offer, a snapshot and the feed since, while the shard moves on. When every step is late, each spoils the one before.
 
-- **Shards take turns**, two to four at a time ([turns.go](../internal/witness/turns.go)). One that waits asks for nothing and times nobody. One that its shard cannot do without does not wait.
+- **Shards take turns**, two to four at a time (`internal/witness/turns.go`). One that waits asks for nothing and times nobody. One that its shard cannot do without does not wait.
 - **A server that is there, and slow, is given time.** Requests for the feed back off, a late segment is still used, and a challenge comes four times later than for a server that is gone.
 - **The two healthy replicas do not wait for the third.** Their feeds point to its messages, so they stalled on its feed. They now inline its messages for as long as it is catching up.
 - **It is handed no leadership** until all its shards have caught up.
-- **Backfilling has one budget** for the whole server: one job at a time, a rest after each, and 48 MiB ([backfill.go](../internal/witness/backfill.go)).
+- **Backfilling has one budget** for the whole server: one job at a time, a rest after each, and 48 MiB (`internal/witness/backfill.go`).
 
 These runs have 240 servers and 2,000 shards at 190,000 operations a second, on [the machines of the final figures](../docs/performance.md#when-a-firm-comes-back), once each. Most
 were built with counters added, and a commit marked ~ is the nearest that was kept. The machines' hosts were shared, and the calm p99 varied with them, so compare each run with itself.
@@ -102,7 +102,7 @@ the intended shape, the first because its machines are 85% busy when calm, and t
   shows the end of its stream at once, the witness waits for that, and only a signature near the newest ends an absence.
 - **Backfilling had 2% of a processor, and not the tenth that we thought.** Its rest was in proportion to the time from starting a job to hearing of its end, most of which is waiting. A gap of 45 s
   costs about 2 s. Measuring inside the job was not enough either: on a full machine 10 ms of work take 35. The time between jobs is now bounded.
-- **Clients' reports cost as much as the backfill**, on the serving goroutine, in pieces of up to 250 ms. Each client had the gap hashed twice. The hashes are now kept for a minute ([oldhashes.go](../internal/witness/oldhashes.go)).
+- **Clients' reports cost as much as the backfill**, on the serving goroutine, in pieces of up to 250 ms. Each client had the gap hashed twice. The hashes are now kept for a minute (`internal/witness/oldhashes.go`).
 - **A client gave each shard an equal slice of a round**, so a hot shard's receipts took 15 s longer than its backfill. Slices now go by backlog.
 - **Sharing effects would save about 4%**: executing writes is 0.13 s of a backfill's 1.73. Signatures are 0.36 s, hashing 0.34 s, and no part is larger.
 

@@ -1,6 +1,6 @@
 # Trying the units and the dashboard
 
-> **Current.** The trial was of the first design.
+> **Partly superseded** by [third-design.md](third-design.md): the approach was carried over, but the figures and the details of the protocol are of an earlier design. Its mark then: The trial was of the first design.
 
 **Problem.** The files in `deploy/` had been written and never run. A unit that takes away nearly every privilege can fail in ways that
 no test of the program shows: ours makes raw system calls, sets timers in the kernel, and locks and preallocates files.

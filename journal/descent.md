@@ -1,6 +1,6 @@
 # What is committed only grows
 
-> **Current.**
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
 
 ## The problem
 
@@ -9,11 +9,11 @@ So a replica now checks the thing itself.
 
 ## The rules
 
-1. **A replica installs a snapshot only once it has followed the log's running hash back from the offer to its own commit** ([descent.go](../internal/server/descent.go)). It gives up a committed entry only in a new stream, for a leader that it
+1. **A replica installs a snapshot only once it has followed the log's running hash back from the offer to its own commit** (`internal/server/descent.go`). It gives up a committed entry only in a new stream, for a leader that it
    has voted for or while it is below its floor. And that needs an excuse: both hold a proof against the third seat, or the replica has yet to commit the enactment of a waiver, and [something more explains the difference](bug-l18-waiver-elects-a-fork.md).
 2. Once there is an excuse, a leader that cannot supply the hashes counts as differing. So a waiver is always a way out, though it may have to replace one of the two.
 3. **A join grant names an *anchor*: its issuer's commit, by hash.** Until the newcomer has committed that, it takes no append or snapshot that misses it, and signs no move. It cuts off an uncommitted tail that has gone past it another way. A proof voids that seat's anchor. A waiver voids all, and those that are granted under it bind until their issuer gives its log up.
-4. **A reply that may be older than a peer's present stream is confirmed only once that stream is seen to have committed it** ([agreement.go](../internal/witness/agreement.go)).
+4. **A reply that may be older than a peer's present stream is confirmed only once that stream is seen to have committed it** (`internal/witness/agreement.go`).
 5. A grant also names its issuer's root. An empty replica fetches the hashes back to the lower of the two, since it may come to lead. For an issuer that is empty itself, it goes only as far as the leader has them.
 
 The hashes come in *strides*: the running hash at one root, and the digests of the 128 entries up to the next. Each is checked as it comes, so either peer may supply it. They are stored as they come, so a walk takes no memory and outlasts

@@ -1,6 +1,6 @@
 # Where the log's bytes went, and writing each digest once
 
-> **Current.**
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
 
 ## The problem
 

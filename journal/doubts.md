@@ -1,6 +1,6 @@
 # Who would know of a move
 
-> **Current.** One rule in place of the first fix of [L27](bug-l27-a-forgotten-move.md), which left [L41](bug-l41-new-arbiter-ends-a-doubt.md), [L42](bug-l42-waiver-ends-a-doubt.md), [L46](bug-l46-waiver-leaves-out-the-signer.md) and [L47](bug-l47-former-arbiter-forgets.md).
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: One rule in place of the first fix of [L27](bug-l27-a-forgotten-move.md), which left [L41](bug-l41-new-arbiter-ends-a-doubt.md), [L42](bug-l42-waiver-ends-a-doubt.md), [L46](bug-l46-waiver-leaves-out-the-signer.md) and [L47](bug-l47-former-arbiter-forgets.md).
 
 A is a rogue, and forks across a partition. On the near side A and B replace C by D, the arbiter X approves, and writes are confirmed. On the far side C knows nothing of that.
 The far side must confirm nothing, and make no rival move. B prevents both, since it is needed for a confirmation, and B and X each sign only one move. That fails if B or X forgets, or if a waiver does without B.
@@ -21,7 +21,7 @@ The far side must confirm nothing, and make no rival move. B prevents both, sinc
 | An arbiter, to approve or pass on | The leaver's, or [that of all three holders of an earlier roster](bug-h93-arbiter-waits-for-a-later-holder.md) since the last waiver |
 | A former arbiter, to hand over | That of each holder of its roster, unless that one is exposed |
 
-A [former](../charter/formers.go) is an arbiter that an amendment or a waiver has put out of office within `grace`, or a holder from before a waiver. If that waiver has missed any moves, each holder [of any of their rosters](bug-l115-leaver-of-a-second-missed-move.md) that it leaves out counts as a *successor*. So does [an earlier leaver](bug-l180-leaver-of-an-unfilled-move.md) count as a former, for a holder whose log ends before its move.
+A former (`charter/formers.go`) is an arbiter that an amendment or a waiver has put out of office within `grace`, or a holder from before a waiver. If that waiver has missed any moves, each holder [of any of their rosters](bug-l115-leaver-of-a-second-missed-move.md) that it leaves out counts as a *successor*. So does [an earlier leaver](bug-l180-leaver-of-an-unfilled-move.md) count as a former, for a holder whose log ends before its move.
 It *hands over* by answering once it knows that amendment. A successor first waits until two holders have all that its copy has, and [gives way to none](bug-l49-missed-successor-gives-way.md) meanwhile. Holders ask for that at once, and keep it on disk, so the former can then be switched off.
 A holder with an empty disk takes it from both its peers together. It takes [the word of two firms](bug-h72-empty-disk-waits-for-the-long-gone.md) that an amendment is `grace` old. A restore leaves no formers, since it may lose any write.
 

@@ -1,6 +1,6 @@
 # Running for longer than the retention
 
-> **Current.**
+> **Partly superseded** by [third-design.md](third-design.md): the approach was carried over, but the figures and the details of the protocol are of an earlier design.
 
 Nothing had run for an hour, so with the default terms no history had ever been released or collected. We ran eight servers at 800 operations a second each, twice: at 03a5866, and at 3ec0c4d, which has
 versions, the adaptive pace and the changes to the log. Each server had an AMD EPYC virtual machine of two cores, with hosts and network shared with other work.

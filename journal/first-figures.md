@@ -30,8 +30,8 @@ halved at 40,000 a second and a third less at 80,000. Beyond its capacity the un
 **77 ms**, the cost 200 µs and the audit lag at most 2.5 s, and nothing failed. Before shards took turns at their checkpoints it was 260 ms.
 With an hour's retention, 100 s gave 47 ms and 165 µs ([ten-minutes.md](ten-minutes.md)).
 
-![Latency against load](../docs/figures/latency.svg)
-![Cost against load](../docs/figures/cost.svg)
+!Latency against load (`docs/figures/latency.svg`)
+!Cost against load (`docs/figures/cost.svg`)
 
 **The bottleneck** is waiting, and then processors. A request passes three [beats](beats.md) of 7 ms, so the median is 24 ms even at 40,000 a second.
 In each it waits for a sync, and for a processor among 25 busy processes: servers and load use about 16 cores at 80,000 a second and 26 at the peak.

@@ -1,6 +1,6 @@
 # A gateway that overlaps its work, and the tricks that did not pay
 
-> **Current.**
+> **Partly superseded** by [third-design.md](third-design.md): the approach was carried over, but the figures and the details of the protocol are of an earlier design.
 
 Every variant here is in f73b962, behind the `TRIAL_` variables of `internal/trial`. Latencies are a read's median / p99 in ms.
 

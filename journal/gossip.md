@@ -1,6 +1,6 @@
 # Gossip and suspicion in a large union
 
-> **Current.** The figures are of the first design.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The figures are of the first design.
 
 ## The problem
 
@@ -35,7 +35,7 @@ Built (84a9b6f):
   suspicion. Seven, so that a turn does not fall on one of eight firms.
 - A connection between servers closes after 30 s unused.
 
-[gossip_test.go](../internal/dispute/gossip_test.go) holds this with 1,000 dockets: a proof gets past two silent firms, and
+`internal/dispute/gossip_test.go` holds this with 1,000 dockets: a proof gets past two silent firms, and
 with 300 away no server sends to more than 40 others.
 
 ## Results

@@ -1,6 +1,6 @@
 # History that outlives the logs
 
-> **Current.**
+> **Partly superseded** by [third-design.md](third-design.md): versions stand, and no fork discards a write any more.
 
 ## The problem
 
@@ -90,7 +90,7 @@ Its record is 32 bytes larger in the caches. One pair of 10 s runs of reads alon
 None of these runs is long enough for a version to expire, or for the collector to copy many out of old files.
 
 30,000 versions of one key came as eight files of 11.5 MB in all. Fetching and checking them took 0.7 s, and the verifier alone 0.25 s.
-[docs/operate/storage.md](../docs/operate/storage.md#history) has the disk, which is the real cost: at a constant peak, five times that of the values.
+`docs/operate/storage.md` has the disk, which is the real cost: at a constant peak, five times that of the values.
 
 ## What we would try next
 

@@ -1,6 +1,6 @@
 # Receipts and confirmation for every caller
 
-> **Current.**
+> **Partly superseded** by [third-design.md](third-design.md): the archive of receipts stands, and confirmation has gone.
 
 **The problem.** Only HTTP and the Go client gave receipts, and only the Go client could wait for confirmation. Most programs use etcd's API, and keep nothing that it returns. All of this is c320621.
 

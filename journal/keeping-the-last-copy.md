@@ -1,6 +1,6 @@
 # Ask before erasing
 
-> **Current.**
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
 
 ## The problem
 
@@ -11,7 +11,7 @@ out of date, and two servers could each rely on the other. L1, L2, L5, L6, L7, L
 
 > A server gives up a copy only on the present word of the shard's holders. One that is asking, or is lost, old or outside, never says that it has the records.
 
-The question and the answer are two unsigned frames with a nonce ([keeping.go](../internal/server/keeping.go)). An answer counts for five seconds, and only within one unbroken spell of asking.
+The question and the answer are two unsigned frames with a nonce (`internal/server/keeping.go`). An answer counts for five seconds, and only within one unbroken spell of asking.
 A server that has been answered was asking before the answer was given, so it says no to any later question. Of two honest servers, at most one can rely on the other.
 
 | Who asks | It gives up its copy when |

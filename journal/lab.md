@@ -1,6 +1,6 @@
 # The lab: faults, load and checking
 
-> **Current.**
+> **Partly superseded** by [third-design.md](third-design.md): the approach was carried over, but the figures and the details of the protocol are of an earlier design.
 
 Measurements are from a 32-core AMD EPYC virtual machine (128 GiB, one virtual disk) that was also doing other work.
 

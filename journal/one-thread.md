@@ -1,6 +1,6 @@
 # A whole batch on one thread, and what else we tried on its cost
 
-> **Current.**
+> **Partly superseded** by [third-design.md](third-design.md): the approach was carried over, but the figures and the details of the protocol are of an earlier design.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Overload
 
-> **Current.** The figures before the last section are of the first design.
+> **Partly superseded** by [third-design.md](third-design.md): the approach was carried over, but the figures and the details of the protocol are of an earlier design. Its mark then: The figures before the last section are of the first design.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Placing shards
 
-> **Current.**
+> **Partly superseded** by [third-design.md](third-design.md): the approach was carried over, but the figures and the details of the protocol are of an earlier design.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Refilling a server of 10 GB
 
-> **Current.**
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
 
 ## The problem
 
@@ -34,7 +34,7 @@ meanwhile, against 39 in the two minutes between. `Confirm` waits for as long as
 
 **For 50 GB**, which is 6.7 times the keys, that is about 40 minutes (arithmetic), and never under 18 at the default `--refill-mib`. Nothing that a refill holds in memory grows with the data, so
 the limit should hold. Expect it to be slower than that: an index of 1 GB no longer fits its cache, and these disks read faster than most. Each shard has two
-replicas until its turn has come, and gateways keep its receipts for that long. Older versions [follow afterwards](../docs/operate/storage.md#history).
+replicas until its turn has come, and gateways keep its receipts for that long. Older versions follow afterwards (`docs/operate/storage.md`).
 
 ## What is left
 

@@ -1,6 +1,6 @@
 # Tests that the second design replaced
 
-> **Current.**
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
 
 A fault test may be replaced only by one as strict. The replacements were checked by someone who did not write them,
 against the first design at f721e62:
@@ -432,7 +432,7 @@ Somebody who wrote none of these has checked them, with the tests that the fixes
 ## The check of truncation counted an old log
 
 The simulator demands that an honest server drops the segments that it has closed. In seed 1478 at 3418b362 a holder came back on an old disk, opened blank, and was kept from joining by a rogue.
-It dropped its new segments as they were released. But it [must keep its old log](../internal/server/oldlog.go) until it is refilled, and the check took the start of that for the start of what it retains.
+It dropped its new segments as they were released. But it must keep its old log (`internal/server/oldlog.go`) until it is refilled, and the check took the start of that for the start of what it retains.
 The check now passes over the segments before a blank opening, if the server has lost a disk, holds the seat, has not caught up, and has dropped the segment of that opening. Of all later segments it demands the same as before.
 A second reader finds it as strict. Only a pinned old log can leave the hole that it looks for, and a replica that has caught up is given no such excuse.
 
@@ -448,7 +448,7 @@ These demanded a confirmation or a move in a history that [cannot be told](bug-h
 | `TestLeaverApprovesAMoveWhileTheArbiterIsAway` | A leaver that was switched off approves on a copy of its disk | The same, if its machine has kept the stamp. `TestLeaverThatHasLostItsStampApprovesNothingUntilTheArbiterIsBack` demands the wait, its status and its end |
 | `TestBugRestartLongAfterAWaiverLetsAForkUndoAConfirmedWrite` | A confirmation after a power cut, with the arbiter off | The same after a crash of the process, on the same disk. `TestOnlyAPowerCutMakesAReplicaWaitForItsArbiter` has the power cut |
 | `TestSuccessorApprovesOnlyInPlaceOfAnExposedArbiter` | Its setup has a waiver leave out a holder, while that roster's arbiter has never run | That server runs during the setup. Every demand is the same |
-| The simulator's recovery | Confirmations and moves within a minute, whoever is silent | If those alone are lacking then, a replica's status must name an arbiter, the shard must have had a power cut, a lost disk or a waiver, and that arbiter or a holder that it waits for must be a rogue or evicted and off. That server is then [made to answer](../internal/lab/sim/summons.go), and all is demanded within another minute |
+| The simulator's recovery | Confirmations and moves within a minute, whoever is silent | If those alone are lacking then, a replica's status must name an arbiter, the shard must have had a power cut, a lost disk or a waiver, and that arbiter or a holder that it waits for must be a rogue or evicted and off. That server is then made to answer (`internal/lab/sim/summons.go`), and all is demanded within another minute |
 
 The scripted unions and the simulator keep a stamp for each machine. No copy of a disk has it, and a power cut loses it. `restartAsPlanned` keeps it. `TestCopyIsWholeOrAbsent` no longer expects a row that copies no longer get.
 
@@ -480,7 +480,7 @@ The simulator's oracle went by two things that a server had only in memory when 
 | 14084 at 8f940eb | A rogue as proven guilty, so that the shard had to serve without its join grant | The only proof went with the crash |
 
 A commit now counts while its process runs, and for good once it is synced. A server's proof counts once it is synced, which is stricter where a proof excuses an anomaly
-([lasting.go](../internal/lab/sim/lasting.go), `TestCommitCountsWhileItsProcessRunsOrOnceItIsOnDisk`).
+(`internal/lab/sim/lasting.go`, `TestCommitCountsWhileItsProcessRunsOrOnceItIsOnDisk`).
 A second reader finds it as strict for all that anyone was told. A commit that outlives a kill unsynced does not count while its server is down, but counts again before that server's first step.
 
 ## When approvers began to ask the stayers
@@ -664,7 +664,7 @@ All are for [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md). Each deman
 | `TestWaiverSeatsAServerThatKeepsAPassedOverCopyAndUndoesNothing`, `TestSeatGoesHomeToAServerThatKeepsAPassedOverCopy` | The server now returns after `grace`, which is shorter, and the demands are the same. The old timing is `TestShardGoesBackToAPassedOverCopyThatItStillAwaits`, which demands the stop, and the older write back |
 | `TestTwoThatOpenBlankInTurnGoBackToTheirLogsAfterAWaiver` | It demanded a confirmation while the holder that was left out was silent. It now demands that the status names that one, and the confirmation once it has answered |
 | `TestWaiverIsNamedForASuccessorThatTheCharterShowsToBeMissed` | A server that a timely waiver has left out is now named. A new case holds that one which never had a seat is not |
-| The simulator | [A new step](../internal/lab/sim/lastcopy.go): the firms seat the server for which a shard has stopped, or evict it if it is a rogue. That takes a second failed holder in that roster, and an honest server must have a write that a holder lacks. Any other stop still fails the run |
+| The simulator | A new step (`internal/lab/sim/lastcopy.go`): the firms seat the server for which a shard has stopped, or evict it if it is a rogue. That takes a second failed holder in that roster, and an honest server must have a write that a holder lacks. Any other stop still fails the run |
 
 A tester who did not write them has checked them, by reading.
 

@@ -1,6 +1,6 @@
 # Narrow against wide scatter
 
-> **Current.** The figures are of the first design.
+> **Partly superseded** by [third-design.md](third-design.md): the approach was carried over, but the figures and the details of the protocol are of an earlier design. Its mark then: The figures are of the first design.
 
 ## The problem
 

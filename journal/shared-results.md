@@ -1,6 +1,6 @@
 # A witness that reuses its own replica's results
 
-> **Current.** The last section takes back the sharing with the server's own replica.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The last section takes back the sharing with the server's own replica.
 
 **Problem.** A server runs three replicas of each shard: its own, and its witness's copies of the other two. Each executed every write, and a leader's
 did so twice, for the result and again at the commit. That is twelve executions across a shard's three servers. Each walks the table of sessions, reads a
@@ -10,7 +10,7 @@ record and hashes a version. The Raft log has a running hash, so a witness can t
 
 **Full shadow replicas** (5e65bda). Each copy has its own table and its own list of the writes since the root. They have nothing in common but the store.
 
-**Shared effects** (e8b310c, [execution.go](../replica/execution.go)). What an entry does is worked out once and kept. Whichever of the three replicas comes to
+**Shared effects** (e8b310c, `replica/execution.go`). What an entry does is worked out once and kept. Whichever of the three replicas comes to
 it first executes it, and the others take the effect. We first meant the witness to take only its own replica's results. But a follower replays its leader *before* it acts,
 so most of the saving is the other way round. The leader's two executions become one as well, so three are left of the twelve.
 

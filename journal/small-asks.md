@@ -1,11 +1,11 @@
 # Small asks with large answers
 
-> **Current.**
+> **Partly superseded** by [third-design.md](third-design.md): the approach was carried over, but the figures and the details of the protocol are of an earlier design.
 
 ## The problem
 
 Each firm had its share of a server's requests, replay and disk reads. A fresh check, by tests, found work that no share covered. None of it left a proof, as all that the rogue sent was valid.
-[traps.md](../docs/audit/traps.md) names the tests. Three mistakes recurred.
+`docs/audit/traps.md` names the tests. Three mistakes recurred.
 
 | The mistake | What one firm could do |
 |---|---|

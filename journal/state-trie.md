@@ -1,6 +1,6 @@
 # The state trie, its storage, and snapshots
 
-> **Partly superseded** by [verify-then-act.md](verify-then-act.md): an offer is now replayed before any record is fetched, so a rogue has no way to offer the snapshot under "Limits". The trie, its storage and the fetch stand.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [verify-then-act.md](verify-then-act.md): an offer is now replayed before any record is fetched, so a rogue has no way to offer the snapshot under "Limits". The trie, its storage and the fetch stand.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Suspicions, decided
 
-> **Current.** What a reading of fc58454 suspected but did not show, and attacks on fixes that had only been read.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: What a reading of fc58454 suspected but did not show, and attacks on fixes that had only been read.
 
 ## The suspicions
 

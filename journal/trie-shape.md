@@ -1,6 +1,6 @@
 # The trie's shape, and how often to take roots
 
-> **Current.**
+> **Partly superseded** by [third-design.md](third-design.md): the shape stands, and [checkpoints](reference-checkpoints.md) come by another rule.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Receipts in two hops or three
 
-> **Current.**
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Upgrading a union that cannot stop
 
-> **Current.**
+> **Partly superseded** by [third-design.md](third-design.md): versions of the rules stand, and are now switched at an entry of the ledger.
 
 ## The problem
 

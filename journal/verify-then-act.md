@@ -1,6 +1,6 @@
 # The second design: nothing on one firm's word
 
-> **Partly superseded** by [third-signature.md](third-signature.md) and [digests-once.md](digests-once.md): only in how a move is approved, and in how a witness stores its digests. This is the present design.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [third-signature.md](third-signature.md) and [digests-once.md](digests-once.md): only in how a move is approved, and in how a witness stores its digests. This is the present design.
 
 ## The problem
 
@@ -14,7 +14,7 @@ At f721e62 one rogue firm could do each of these, stay trusted, and leave no pro
 
 A review from outside found them, with tests. Our own simulator had not, because it skipped the history of any shard that was lied on, and
 ended half of its runs in an excuse. Once it judged by outcomes it found a split brain and an erased write by itself ([oracle.md](oracle.md)).
-[docs/audit/traps.md](../docs/audit/traps.md) has every attack, with the test that now holds it off.
+`docs/audit/traps.md` has every attack, with the test that now holds it off.
 
 They have one cause. The first design acted on a message at once and audited it afterwards, and it let a server say that it had lost its disk.
 So a rogue could act, and then plead loss. We had closed one case of that after another: pledges, testimonies, founding, agreement, opinions, stamps, age checks,
@@ -82,7 +82,7 @@ honest seat and vote for a log that lacked what the two had committed. The model
 ## What the attacks on the code found
 
 People who had written none of the code attacked it with tests that had to do harm, and the simulator and the lab's rogues did the same. No attack framed an honest server or had
-an invented value accepted. Many did other harm. [docs/audit/traps.md](../docs/audit/traps.md) has the tests. Grouped by the rule that failed:
+an invented value accepted. Many did other harm. `docs/audit/traps.md` has the tests. Grouped by the rule that failed:
 
 | Rule | How it was broken | What it now says |
 |---|---|---|

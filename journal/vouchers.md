@@ -1,6 +1,6 @@
 # Restarts, vouchers and floors
 
-> **Partly superseded** by [verify-then-act.md](verify-then-act.md), [moving-seats.md](moving-seats.md) and [farewell.md](farewell.md): streams are now numbered in place of displacing each other, a proof does waive a grant, and a planned stop needs only one. The floor stands.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [verify-then-act.md](verify-then-act.md), [moving-seats.md](moving-seats.md) and [farewell.md](farewell.md): streams are now numbered in place of displacing each other, a proof does waive a grant, and a planned stop needs only one. The floor stands.
 
 ## The problem
 

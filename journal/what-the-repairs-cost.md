@@ -1,6 +1,6 @@
 # What the repairs cost
 
-> **Current.** Each bug's own file has the details. This sums them up against fc58454.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Each bug's own file has the details. This sums them up against fc58454.
 
 ## Speed
 

@@ -1,6 +1,6 @@
 # When to close a seal
 
-> **Partly superseded** by [beats.md](beats.md) and [batch-interval.md](batch-interval.md): the gap between seals has become the batch interval, and signatures are verified in batches. "An idle server" stands.
+> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [beats.md](beats.md) and [batch-interval.md](batch-interval.md): the gap between seals has become the batch interval, and signatures are verified in batches. "An idle server" stands.
 
 The gap that was chosen here has since become a beat, in which frames are also read ([beats.md](beats.md)).
 
