@@ -26,7 +26,7 @@ func TestEveryFrameIsInTheTableOfMessages(t *testing.T) {
 			}
 		}
 	})
-	tables, _, _ := strings.Cut(read(t, "docs/develop/messages.md"), "\n## Inside a parcel")
+	tables := read(t, "docs/develop/messages.md")
 	for _, row := range regexp.MustCompile("(?m)^\\| `(\\w+)` \\|").FindAllStringSubmatch(tables, -1) {
 		if !frames[row[1]] {
 			t.Errorf("messages.md has a row for %s, which is no frame, or has a row already", row[1])
@@ -59,7 +59,7 @@ func TestLinksLeadToTheDeclarationThatTheyName(t *testing.T) {
 }
 
 func TestTheGlossaryStaysShort(t *testing.T) {
-	const most = 35
+	const most = 27
 	if terms := strings.Count(read(t, "docs/glossary.md"), "\n| ") - 1; terms > most {
 		t.Errorf("the glossary has %d terms, and may have %d: use a plain word, or explain a term where it is used", terms, most)
 	}

@@ -29,20 +29,20 @@ func TestPromisesNameTestsThatExist(t *testing.T) {
 
 // A condition does not make that library's retries safe.
 func TestGuideDemandsThatNodesRetriesBeOff(t *testing.T) {
-	if guide := read(t, "docs/use/calling.md"); !strings.Contains(guide, "**So turn that off,**") || strings.Contains(guide, "Give each write a condition") {
+	if guide := read(t, "docs/use/calling.md"); !strings.Contains(guide, "In Node, turn the repeats off") || strings.Contains(guide, "Give each write a condition") {
 		t.Error("the guide to calling must tell users of Node's etcd3 to turn its retries off")
 	}
 }
 
-// A key may have a newer, confirmed value than the write that its history lacks.
+// A key may have a newer value than the write that its history lacks.
 func TestGuideForbidsReplayingWhatIsMissing(t *testing.T) {
-	guide := read(t, "docs/operate/changing.md")
-	for _, words := range []string{"**Do not replay the list.**", "Read the key with confirmation.", "write with confirmation and [on the condition]"} {
+	guide := read(t, "docs/operate/recovering.md")
+	for _, words := range []string{"**Do not replay the list.**", "Read the key", "write on the condition"} {
 		if !strings.Contains(guide, words) {
-			t.Errorf("the last step of restoring must say %q", words)
+			t.Errorf("the last step of recovering must say %q", words)
 		}
 	}
 	if strings.Contains(guide, "and writes that again") {
-		t.Error("the guide to restoring must not have firms write again all that is missing")
+		t.Error("the guide to recovering must not have firms write again all that is missing")
 	}
 }

@@ -1,4 +1,4 @@
-// Package keys is the one signature rule of a union (R6).
+// Package keys is the one signature rule of a union.
 //
 // A signature is Ed25519 over the bytes
 //

@@ -76,7 +76,7 @@ func (s *spool) fill(in *bufio.Reader, trusted *charter.Charter, done *Imported)
 	}
 	r, err := export.Open(in, trusted)
 	if errors.Is(err, evidence.ErrSecondDesign) {
-		return origin, errors.New("this export is of the second design: turn it into JSON lines with ledgerwatch-convert, as UPGRADING.md says")
+		return origin, errors.New("this export is of the second design: turn it into JSON lines with ledgerwatch-convert, as CHANGELOG.md says")
 	}
 	if err == nil {
 		done.Export, err = linesOf(r, s.take)

@@ -33,7 +33,7 @@ type migration struct {
 	want    map[string][]byte // nil for a deleted key
 }
 
-// Migrate plays "Carrying the records over" in UPGRADING.md. It builds the old programs from the repository's history.
+// Migrate plays "Carrying the records over" in CHANGELOG.md. It builds the old programs from the repository's history.
 func Migrate(ctx context.Context, o Options) (err error) {
 	m := &migration{rehearsal: rehearsal{Options: o}, want: map[string][]byte{}}
 	if m.Union, err = lab.Up(ctx, lab.Config{Dir: o.Dir, Terms: lab.Terms{Firms: 4, Servers: 4, Shards: 5}, Procs: 2}); err != nil {
