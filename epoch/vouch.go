@@ -21,6 +21,9 @@ type Vouch struct {
 	NeedsNonce bool
 }
 
+// Window bounds the entries for which a member has vouched and knows of no receipt. It may vouch again for those, and for none before them.
+const Window = 1024
+
 const hasResults, needsNonce = 1, 2
 
 // HasResults reports whether the member has run the entry.

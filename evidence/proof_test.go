@@ -160,6 +160,7 @@ func (c *career) serve(t *rapid.T) {
 func (c *career) attempts(v *epoch.SignedVouch) (proofs []evidence.Proof) {
 	for _, w := range c.vouches {
 		proofs = append(proofs, must(evidence.NewLedgerFork(v, w, c)), evidence.NewSealFork(v.By.Head(v.Vouch.Append(nil)), w.By.Head(w.Vouch.Append(nil))),
+			&evidence.Retreat{Earlier: *v, Later: *w},
 			&evidence.LedgerFork{Shorter: *v, Longer: *w, Trail: evidence.Trail{From: w.Point}},
 			&evidence.SealFork{First: v.By.Head(v.Vouch.Append(nil)), Second: w.By.Head(w.Vouch.Append(nil))})
 	}

@@ -148,7 +148,7 @@ func (f *filler) source(urgent bool) fetch.Source {
 			others = append(others, p.id)
 		}
 	}
-	if m.epoch.Number == 0 { // a successor's base may be on the adopted disk of any server
+	if m.epoch.Number == 0 || f.misses > 2*missesBeforeFill { // the last copy may be on an adopted disk, or on a server that has been drained
 		others = append(others, slices.DeleteFunc(slices.Clone(m.srv.Checker.Charter().Servers()), func(id charter.ID) bool { return m.standing.placeOf(id) >= 0 })...)
 	}
 	order := append(append(full, members...), others...)

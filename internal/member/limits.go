@@ -1,6 +1,10 @@
 package member
 
-import "time"
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/epoch"
+)
 
 // The package's timers. None bears on safety. Those that judge a peer are counted in the time-outs of package policy.
 const (
@@ -42,7 +46,7 @@ const (
 	// It passes a receipt on early after this much.
 	passEntries, passBytes = 256, 4 << 20
 	// A follower takes at most this much beyond the newest receipt that it knows of, which is more than an honest leader sends.
-	unsettledEntries, unsettledBytes = 1024, 32 << 20
+	unsettledEntries, unsettledBytes = epoch.Window, 32 << 20
 	// It keeps this much that it cannot take yet.
 	waitingBytes = 128 << 10
 	// A closer takes at most this much beyond that receipt, so that a stand-in can always fetch it all.

@@ -51,7 +51,7 @@ func (w *Witness) examine(l lane, q *inquiry) {
 	}
 	c, r := w.cfg.Store.Copy(v.Shard), w.recordOf(&v.Vouch, v.By)
 	if r != nil {
-		defer w.checkClosings(r)
+		defer w.checkRecord(r)
 		defer r.note(v)
 	}
 	isHere := c.Has(v.Point) || c.Find(v.Point) != nil

@@ -95,7 +95,7 @@ func (w *Witness) Enter(e *epoch.Certified) {
 		for seat := range sittings[n-1].records {
 			r := &sittings[n-1].records[seat]
 			w.shareVouches(r)
-			w.checkClosings(r)
+			w.checkRecord(r)
 		}
 	}
 	if w.epochs[e.Shard] = e; !e.Seats.Has(w.cfg.Self.Server) {
@@ -127,13 +127,17 @@ func (w *Witness) Settled(vouches *epoch.Vouches) {
 	for i := range vouches {
 		if r := w.recordOf(&vouches[i].Vouch, vouches[i].By); r != nil {
 			r.note(&vouches[i])
-			w.checkClosings(r)
+			w.checkRecord(r)
 		}
 	}
 }
 
-// checkClosings holds a process's successors against its vouches, now and once more when their bases may have come.
-func (w *Witness) checkClosings(r *record) {
+// checkRecord holds a process's latest vouch against its highest. It holds its successors against both, now and once more when their bases may have come.
+func (w *Witness) checkRecord(r *record) {
+	if r.highest.By.Seal != nil && evidence.IsRetreat(&r.highest, &r.latest) && !w.ignores(r.process.Server) {
+		p := &evidence.Retreat{Earlier: r.highest, Later: r.latest}
+		w.work.add(lane{r.process.Server, closing}, task{id: r.highest.Point.Hash, do: func() { w.submit(p, nil) }})
+	}
 	if len(r.successors) == 0 || w.ignores(r.process.Server) {
 		return
 	}

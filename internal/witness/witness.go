@@ -70,7 +70,7 @@ func (w *Witness) Heard(said epoch.Statement, by chain.Authenticator, e *referen
 	if v, ok := said.(*epoch.Vouch); ok {
 		if r := w.recordOf(said, by); r != nil && (isKept || w.leaderCompares(r, v)) {
 			r.note(&epoch.SignedVouch{Vouch: *v, By: by})
-			w.checkClosings(r)
+			w.checkRecord(r)
 			return
 		}
 	}
@@ -115,7 +115,7 @@ func (w *Witness) sight(from charter.ID, said epoch.Statement, by chain.Authenti
 		w.queue(lane{from, sighting}, q)
 	case *epoch.Successor:
 		if r := w.recordOf(said, by); r != nil && r.noteSuccessor(said, by) {
-			w.checkClosings(r)
+			w.checkRecord(r)
 			w.share(r, frame.Sighting{Said: said, By: by})
 		}
 	}

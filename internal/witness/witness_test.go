@@ -59,6 +59,11 @@ func TestEachLieThatIsHandedInIsProven(t *testing.T) {
 			short.Next.Base.Index--
 			return []frame.Sighting{s.forge(v, laterSeal, short)}
 		}},
+		"a retreat": {0, 1, new(evidence.Retreat), func(s *scene, v *epoch.SignedVouch) []frame.Sighting {
+			far := v.Vouch
+			far.Point.Index += epoch.Window
+			return []frame.Sighting{s.forge(v, laterSeal, &far), s.forge(v, laterSeal+2, &v.Vouch)}
+		}},
 		"a late vouch": {0, 1, new(evidence.LateVouch), func(s *scene, v *epoch.SignedVouch) []frame.Sighting {
 			far := successorOf(v)
 			far.Next.Base.Index += 1000

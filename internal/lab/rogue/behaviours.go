@@ -7,14 +7,13 @@ const Honest = "honest"
 const (
 	Proven    = "proven"    // honest members hold a proof against the rogue
 	Suspected = "suspected" // a challenge to it stands, unless it is proven
-	Admitted  = "admitted"  // nobody acts on its lie, and its record shows an admission of loss
 	Harmless  = "harmless"  // its shards go on serving, and nobody else is exposed or kept suspected
 )
 
 // A Behaviour is one way to cheat.
 type Behaviour struct {
 	Name, Summary string
-	Ends          string // Proven, Suspected, Admitted or Harmless
+	Ends          string // Proven, Suspected or Harmless
 }
 
 type script struct {
@@ -48,7 +47,7 @@ var scripts = []script{
 	{Behaviour{"silent", "hears and sends nothing", Suspected}, silent},
 	{Behaviour{"ignore-firm", "ignores the firm after its own in the charter, by whatever route it speaks", Suspected}, ignoreFirm},
 
-	{Behaviour{"invented-snapshot", "answers one read from a ledger and a state root that never were", Admitted}, inventedSnapshot},
+	{Behaviour{"invented-snapshot", "answers one read from a ledger and a state root that never were", Proven}, inventedSnapshot},
 
 	{Behaviour{"renege", "has epochs closed, lets a peer stop, and signs no successor", Harmless}, renege},
 	{Behaviour{"longer-ledger", "has epochs closed, and offers a longer ledger whose last entry has a false time, charter or era", Harmless}, longerLedger},

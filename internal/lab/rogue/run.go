@@ -23,7 +23,7 @@ func Run(ctx context.Context, cfg server.Config, orders string) error {
 		o := &ordered{Rogue: r, orders: orders}
 		// A lie that an earlier run told is not told again.
 		past, _ := os.ReadFile(o.strikes()) // missing until the first strike
-		if b := find(o.read()); b != nil && (b.Ends == Proven || b.Ends == Admitted) && strings.Contains(string(past), " "+b.Name+"\n") {
+		if b := find(o.read()); b != nil && b.Ends == Proven && strings.Contains(string(past), " "+b.Name+"\n") {
 			o.order = b.Name
 		}
 		return o, nil

@@ -25,7 +25,7 @@ func TestLongRogues(t *testing.T) {
 }
 
 func play(t *testing.T, isQuick bool) {
-	judges := map[string]func(*trial, string){rogue.Proven: proven, rogue.Suspected: suspected, rogue.Admitted: admitted, rogue.Harmless: harmless}
+	judges := map[string]func(*trial, string){rogue.Proven: proven, rogue.Suspected: suspected, rogue.Harmless: harmless}
 	for _, b := range rogue.Behaviours() {
 		if slices.Contains(quick, b.Name) == isQuick {
 			t.Run(b.Name, func(t *testing.T) {
@@ -72,12 +72,6 @@ func suspected(tr *trial, behaviour string) {
 	tr.awaitService()
 	tr.Must(tr.Rogue(villain, rogue.Honest))
 	tr.within(trustedWithin, "suspicion to clear", tr.villainIs("trusted", tr.gateways()...))
-}
-
-func admitted(tr *trial, behaviour string) {
-	if v := tr.awaitEvidence(tr.strike(behaviour).Add(trustedWithin), tr.gateways()[0], "loss"); v.exit != lab.NoGuilt || v.Server != villain {
-		tr.Fatalf("the verifier exits with %d for an admission: %s", v.exit, v.Text)
-	}
 }
 
 // harmless lets the rogue go on for longer than marks and challenges take to ripen.

@@ -34,6 +34,7 @@ func (w *world) accuseVouch(v *epoch.SignedVouch) {
 	said := w.wordsOf(&v.Vouch, v.By)
 	if said.longest != nil {
 		w.try(evidence.NewLedgerFork(said.longest, v, w.ledgers[v.Shard]))
+		w.try(&evidence.Retreat{Earlier: *said.longest, Later: *v}, nil)
 		w.try(evidence.NewSealFork(headOf(said.longest), headOf(v)), nil)
 	} else if earlier := w.words[tenure{v.By.Seal.Process, v.Shard, v.Epoch - 1}]; earlier != nil && len(earlier.successors) > 0 {
 		w.accuseClosing(earlier.successors[0], v)

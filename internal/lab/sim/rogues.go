@@ -15,7 +15,7 @@ func (w *world) orderRogue(*machine, time.Duration) {
 	} else if !w.oneIn(3) {
 		b = pick(w, w.storm.habits...)
 	}
-	w.storm.rogueIsLost = w.storm.rogueIsLost || b.Ends == rogue.Proven || b.Ends == rogue.Admitted
+	w.storm.rogueIsLost = w.storm.rogueIsLost || b.Ends == rogue.Proven
 	w.order(b.Name)
 }
 
