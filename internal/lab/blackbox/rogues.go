@@ -40,6 +40,7 @@ func rogueScenarios(lies []behaviour) (all []scenario) {
 		scenario{name: "fork-offset-partition", rogue: "fork-offset", script: forkInPartition},
 		scenario{name: "fork-evict", rogue: "fork", firms: 6, shards: 6, script: forkAndEvict},
 		scenario{name: "fork-proof-kept", rogue: "fork", script: proofKept},
+		scenario{name: "false-full-and-wipe", rogue: "false-full", script: rogueBesideWipe},
 		scenario{name: "accusation", firms: 4, shards: 8, script: accusation})
 }
 
@@ -50,7 +51,7 @@ func scriptFor(b behaviour) func(*trial) {
 		return func(t *trial) { t.awaitProof(provenIfHidden) }
 	case b.Name == "censor" || b.Name == "zombie":
 		return nuisance(80 * time.Second)
-	case b.Name == "lying-supplier" || b.Name == "false-full":
+	case b.Name == "lying-supplier":
 		return badSupplier
 	case b.Ends == "harmless":
 		return nuisance(25 * time.Second)
@@ -256,4 +257,14 @@ func proofKept(t *trial) {
 	t.loseDisks(false, append(gateways, "s2")...)
 	t.do("start", append(gateways, t.names()...)...)
 	t.rule(proofsKept, t.within(minute, t.isProven), "at every gateway, after a crash of all")
+}
+
+// rogueBesideWipe leaves some shards one honest member that has its disk. The rogue can then stop them by signing
+// no successor, so they need serve only once it gives up. Every answer must still be right.
+func rogueBesideWipe(t *trial) {
+	t.order(theRogue, t.rogue)
+	t.loseDisks(false, "s2")
+	t.do("start", "s2")
+	t.pass(25)
+	t.fault("rogue", theRogue, "honest")
 }
