@@ -88,8 +88,8 @@ func (a *Answer) settleByReplay(c *charter.Checker, v *epoch.Vouch, final refere
 	if a.Segment.From != final {
 		return Settlement{}, errors.New("it starts from a state root that has no receipt")
 	}
-	o, err := a.Segment.replay(c, v)
-	if err == nil && !agrees(v, o) {
+	o, err := a.Segment.Replay(c, v, nil)
+	if err == nil && !Agrees(v, o) {
 		err = errors.New("its ledger does not give what the server has vouched for")
 	}
 	return Settlement{Means: fmt.Sprintf("entries %d to %d, which replay cleanly", final.Index+1, v.Point.Index)}, err
@@ -117,17 +117,17 @@ func (*Answer) Kind() Kind { return KindAnswer }
 
 // Append appends the answer's encoding.
 func (a *Answer) Append(b []byte) []byte {
-	b = appendOptional(b, a.Loss, (*Loss).Append)
-	b = appendOptional(b, a.Entry, (*reference.Entry).Append)
-	b = appendOptional(b, a.Segment, (*Segment).append)
-	return wire.AppendStrings(appendOptional(b, a.Final, (*epoch.Final).Append), a.Header)
+	b = wire.AppendOptional(b, a.Loss, (*Loss).Append)
+	b = wire.AppendOptional(b, a.Entry, (*reference.Entry).Append)
+	b = wire.AppendOptional(b, a.Segment, (*Segment).Append)
+	return wire.AppendStrings(wire.AppendOptional(b, a.Final, (*epoch.Final).Append), a.Header)
 }
 
 // Read decodes the answer.
 func (a *Answer) Read(r *wire.Reader) {
-	a.Loss = readOptional(r, (*Loss).Read)
-	a.Entry = readOptional(r, (*reference.Entry).Read)
-	a.Segment = readOptional(r, (*Segment).read)
-	a.Final = readOptional(r, (*epoch.Final).Read)
+	a.Loss = wire.ReadOptional(r, (*Loss).Read)
+	a.Entry = wire.ReadOptional(r, (*reference.Entry).Read)
+	a.Segment = wire.ReadOptional(r, (*Segment).Read)
+	a.Final = wire.ReadOptional(r, (*epoch.Final).Read)
 	a.Header = r.Strings(trie.MaxDepth+1, trie.MaxNodeSize)
 }

@@ -148,12 +148,12 @@ func (p *ShortBase) checkNotExcused(c *charter.Checker) error {
 
 // Append appends the proof's encoding.
 func (p *ShortBase) Append(b []byte) []byte {
-	return appendOptional(p.Trail.append(p.Closing.Append(b)), p.Refutation, (*Trail).append)
+	return wire.AppendOptional(p.Trail.append(p.Closing.Append(b)), p.Refutation, (*Trail).append)
 }
 
 // Read decodes the proof.
 func (p *ShortBase) Read(r *wire.Reader) {
 	p.Closing.Read(r)
 	p.Trail.read(r)
-	p.Refutation = readOptional(r, (*Trail).read)
+	p.Refutation = wire.ReadOptional(r, (*Trail).read)
 }

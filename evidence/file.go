@@ -190,20 +190,3 @@ func Decode(union wire.Hash, file []byte) (Item, error) {
 	}
 	return item, nil
 }
-
-// appendOptional and readOptional encode a pointer as a flag and then its value.
-func appendOptional[T any](b []byte, v *T, each func(*T, []byte) []byte) []byte {
-	if b = wire.AppendBool(b, v != nil); v == nil {
-		return b
-	}
-	return each(v, b)
-}
-
-func readOptional[T any](r *wire.Reader, each func(*T, *wire.Reader)) *T {
-	if !r.Bool() {
-		return nil
-	}
-	v := new(T)
-	each(v, r)
-	return v
-}

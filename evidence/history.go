@@ -28,7 +28,7 @@ func (*History) Kind() Kind { return KindHistory }
 
 // Append appends the page's encoding.
 func (h *History) Append(b []byte) []byte {
-	return wire.AppendList(appendOptional(b, h.Receipt, (*Receipt).Append), h.Versions, func(v **reference.Version, b []byte) []byte {
+	return wire.AppendList(wire.AppendOptional(b, h.Receipt, (*Receipt).Append), h.Versions, func(v **reference.Version, b []byte) []byte {
 		salt := h.Salts[(*v).Revision]
 		return append((*v).Append(b), salt[:]...)
 	})
@@ -36,7 +36,7 @@ func (h *History) Append(b []byte) []byte {
 
 // Read decodes the page.
 func (h *History) Read(r *wire.Reader) {
-	h.Receipt, h.Salts = readOptional(r, (*Receipt).Read), map[uint64]Salt{}
+	h.Receipt, h.Salts = wire.ReadOptional(r, (*Receipt).Read), map[uint64]Salt{}
 	h.Versions = wire.ReadList(r, MaxPage, func(v **reference.Version, r *wire.Reader) {
 		var salt Salt
 		*v = new(reference.Version)

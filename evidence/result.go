@@ -78,11 +78,11 @@ func (p *WrongResult) Convict(c *charter.Checker) (*Guilt, error) {
 		return nil, err
 	}
 	v := &p.Vouch
-	o, err := p.Segment.replay(c, &v.Vouch)
+	o, err := p.Segment.Replay(c, &v.Vouch, nil)
 	if err != nil {
 		return nil, err
 	}
-	if agrees(&v.Vouch, o) {
+	if Agrees(&v.Vouch, o) {
 		return nil, errors.New("the server signed just what the rules require")
 	}
 	g := guiltAt(v, describeRoots(v.Results, v.Checkpoint), describeRoots(o.Root, o.Checkpoint))
@@ -95,12 +95,12 @@ func (p *WrongResult) Convict(c *charter.Checker) (*Guilt, error) {
 
 // Append appends the proof's encoding.
 func (p *WrongResult) Append(b []byte) []byte {
-	return p.Segment.append(appendOptional(p.Vouch.Append(b), p.Start, (*epoch.SignedVouch).Append))
+	return p.Segment.Append(wire.AppendOptional(p.Vouch.Append(b), p.Start, (*epoch.SignedVouch).Append))
 }
 
 // Read decodes the proof.
 func (p *WrongResult) Read(r *wire.Reader) {
 	p.Vouch.Read(r)
-	p.Start = readOptional(r, (*epoch.SignedVouch).Read)
-	p.Segment.read(r)
+	p.Start = wire.ReadOptional(r, (*epoch.SignedVouch).Read)
+	p.Segment.Read(r)
 }

@@ -49,19 +49,23 @@ func NewSegment(c *charter.Checker, from reference.Checkpoint, to *epoch.Vouch, 
 	}
 	s, recorder := &Segment{From: from, Last: entries[0], Passed: entries[1:]}, trie.NewRecorder(nodes)
 	slices.Reverse(s.Passed)
-	if _, err := s.run(c, to.Shard, recorder); errors.Is(err, trie.ErrMissing) {
+	if _, err := s.run(c, to.Shard, recorder, nil); errors.Is(err, trie.ErrMissing) {
 		return nil, fmt.Errorf("%w: %w", ErrLacking, err)
 	} else if err != nil {
 		return nil, err
 	}
-	if s.Nodes = recorder.ProofNodes(); len(s.append(nil)) > MaxSegment {
+	if s.Nodes = recorder.ProofNodes(); len(s.Append(nil)) > MaxSegment {
 		return nil, ErrTooLarge
 	}
 	return s, nil
 }
 
-// replay returns the outcome of the entry that a vouch names, if the segment leads to it.
-func (s *Segment) replay(c *charter.Checker, to *epoch.Vouch) (*reference.Outcome, error) {
+// A Visitor is shown each entry of a replay with its outcome, of which only the changes and the results of writes mean anything.
+type Visitor func(*reference.Entry, *reference.Outcome)
+
+// Replay returns the outcome of the entry that a vouch names, if the segment leads to it.
+// The visitor may be nil, and must be unless the segment was decoded.
+func (s *Segment) Replay(c *charter.Checker, to *epoch.Vouch, visit Visitor) (*reference.Outcome, error) {
 	// The hashes come first, so that an entry which nobody has signed costs no work, and cannot ask for a newer charter.
 	end := to.Point
 	for _, e := range slices.Backward(append(slices.Clip(s.Passed), s.Last)) {
@@ -75,37 +79,48 @@ func (s *Segment) replay(c *charter.Checker, to *epoch.Vouch) (*reference.Outcom
 		return nil, err
 	}
 	recorder := trie.RecordOpened(state)
-	o, err := s.run(c, to.Shard, recorder)
+	o, err := s.run(c, to.Shard, recorder, visit)
 	if err == nil && !slices.EqualFunc(s.Nodes, recorder.ProofNodes(), bytes.Equal) {
 		return nil, errors.New("it has parts of the state that the replay does not need")
 	}
 	return o, err
 }
 
-func (s *Segment) run(c *charter.Checker, shard charter.Shard, state trie.State) (*reference.Outcome, error) {
+func (s *Segment) run(c *charter.Checker, shard charter.Shard, state trie.State, visit Visitor) (*reference.Outcome, error) {
 	m, err := reference.Open(c, shard, state, s.From)
 	if err != nil {
 		return nil, err
 	}
-	for _, e := range s.Passed {
-		if err := m.Pass(e); err != nil {
+	var o *reference.Outcome
+	for _, e := range append(slices.Clip(s.Passed), s.Last) {
+		if visit == nil && e != s.Last {
+			err = m.Pass(e)
+		} else {
+			o, err = m.Run(e)
+		}
+		if err != nil {
 			return nil, err
 		}
+		if visit != nil {
+			visit(e, o)
+		}
 	}
-	return m.Run(s.Last)
+	return o, nil
 }
 
-// agrees reports whether a vouch gives just that outcome.
-func agrees(v *epoch.Vouch, o *reference.Outcome) bool {
+// Agrees reports whether a vouch gives just that outcome.
+func Agrees(v *epoch.Vouch, o *reference.Outcome) bool {
 	return v.Results == o.Root && v.Checkpoint == o.Checkpoint
 }
 
-func (s *Segment) append(b []byte) []byte {
+// Append appends the segment's encoding.
+func (s *Segment) Append(b []byte) []byte {
 	b = wire.AppendList(s.From.Append(b), s.Passed, func(e **reference.Entry, b []byte) []byte { return (*e).AppendAbridged(b) })
 	return wire.AppendStrings(s.Last.Append(b), s.Nodes)
 }
 
-func (s *Segment) read(r *wire.Reader) {
+// Read decodes the segment.
+func (s *Segment) Read(r *wire.Reader) {
 	size := len(r.Rest())
 	s.From.Read(r)
 	s.Passed = wire.ReadList(r, MaxEntries-1, func(e **reference.Entry, r *wire.Reader) {

@@ -98,7 +98,7 @@ func NewAcknowledgement(s charter.Signer, d Demand, left *epoch.Certified) *Ackn
 
 func (a *Acknowledgement) digest(d Demand) wire.Hash {
 	id := d.ID()
-	return wire.Sum(appendOptional(id[:], a.Left, (*epoch.Certified).Append))
+	return wire.Sum(wire.AppendOptional(id[:], a.Left, (*epoch.Certified).Append))
 }
 
 // Kind returns KindAnswer.
@@ -114,11 +114,11 @@ func (a *Acknowledgement) Check(c *charter.Checker, d Demand) error {
 
 // Append appends the acknowledgement's encoding.
 func (a *Acknowledgement) Append(b []byte) []byte {
-	return append(appendOptional(b, a.Left, (*epoch.Certified).Append), a.Signature[:]...)
+	return append(wire.AppendOptional(b, a.Left, (*epoch.Certified).Append), a.Signature[:]...)
 }
 
 // Read decodes the acknowledgement.
 func (a *Acknowledgement) Read(r *wire.Reader) {
-	a.Left = readOptional(r, (*epoch.Certified).Read)
+	a.Left = wire.ReadOptional(r, (*epoch.Certified).Read)
 	r.Fill(a.Signature[:])
 }

@@ -202,8 +202,8 @@ func (e *Entry) ReadAbridged(r *wire.Reader) {
 	}
 }
 
-// abridgedSize is at least the length of what AppendAbridged appends.
-func (e *Entry) abridgedSize() int {
+// AbridgedSize is at least the length of what AppendAbridged appends.
+func (e *Entry) AbridgedSize() int {
 	size := MaxEntry - MaxRequests*MaxRequest
 	for i := range e.Requests {
 		if q := &e.Requests[i]; q.IsRead() {

@@ -129,7 +129,7 @@ func (m *Machine) begin(e *Entry) error {
 	}
 	h.point = e.Point()
 	m.values += e.valueBytes()
-	m.state.cost += e.abridgedSize()
+	m.state.cost += e.AbridgedSize()
 	return nil
 }
 

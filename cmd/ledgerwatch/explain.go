@@ -71,7 +71,7 @@ func findEvidence(ctx context.Context, r *remote, c *charter.Charter, name strin
 }
 
 // findings are the verdicts that have an exit status of their own.
-var findings = map[string]error{"proof": cli.Finding(exitProof), "open": cli.Finding(exitOpen)}
+var findings = map[string]error{"proof": cli.Finding(exitProof), "open": cli.Finding(exitOpen), "none": cli.Finding(exitNoVerdict)}
 
 func verdictOf(v *evidence.Verdict) string {
 	switch {

@@ -26,7 +26,7 @@ A server that lies to anyone leaves a proof that ledgerwatch-verify accepts.
 Exit status:
   0  success                 4  the condition did not hold        7  guilt is proven
   1  an error                5  refused, with no effect           8  a challenge stays open
-  2  wrong usage             6  the write's outcome is unknown
+  2  wrong usage             6  the write's outcome is unknown    9  an audit has no verdict
   3  the key or file is absent`
 
 const (
@@ -38,6 +38,7 @@ const (
 	exitUnknown
 	exitProof
 	exitOpen
+	exitNoVerdict
 )
 
 var exitOf = map[gateway.Outcome]int{
@@ -56,7 +57,7 @@ func run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	cli.AddGroup(root, "Run a firm's part:", serveCommand(), councilCommand(), gatewayCommand())
 	cli.AddGroup(root, "Use records:", getCommand(), putCommand(), deleteCommand(), historyCommand(), receiptsCommand())
 	cli.AddGroup(root, "Move records in bulk:", listKeysCommand(), exportCommand(), importCommand())
-	cli.AddGroup(root, "Hold servers to account:", statusCommand(), evidenceCommand())
+	cli.AddGroup(root, "Hold servers to account:", statusCommand(), evidenceCommand(), auditCommand(), traceCommand())
 	cli.AddGroup(root, "Survive a disaster:", backupCommand(), discardCommand(), adoptCommand(), missingCommand())
 	root.AddCommand(versionCommand())
 	root.SetIn(stdin)

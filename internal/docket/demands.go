@@ -38,7 +38,13 @@ type demand struct {
 // so that the accused and whoever waits for it agree on which answer is owed.
 func MaySee(c *charter.Charter, member charter.ID, s charter.Shard) bool {
 	home := c.Home(s)
-	return slices.Contains(home[:], member) || c.Is(member, charter.Client) && c.MayReadAll(member, nil)
+	if slices.Contains(home[:], member) || c.MayReadAll(member, nil) {
+		return true
+	}
+	// An outside witness learns nothing that its firm could not read.
+	return slices.Contains(c.Candidates(s), member) && slices.ContainsFunc(c.Clients(), func(client charter.ID) bool {
+		return c.Member(client).Firm == c.Member(member).Firm && c.MayReadAll(client, nil)
+	})
 }
 
 // isOwedLedger reports whether a member gets more than an acknowledgement for a demand.

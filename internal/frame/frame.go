@@ -64,6 +64,9 @@ const (
 	kindApproval
 	kindPageAsk
 	kindPage
+	kindExcerptAsk
+	kindExcerpt
+	kindSpot
 )
 
 // class is where the bytes of a frame are counted, unless it says otherwise.
@@ -119,6 +122,9 @@ var kinds = [...]struct {
 	kindDemand:     {func() Frame { return new(Demand) }, audit, clients | servers},
 	kindDefence:    {func() Frame { return new(Defence) }, audit, clients | servers},
 	kindApproval:   {func() Frame { return new(Approval) }, council, clients | councillors},
+	kindExcerptAsk: {func() Frame { return new(ExcerptAsk) }, audit, clients | servers},
+	kindExcerpt:    {func() Frame { return new(Excerpt) }, audit, servers},
+	kindSpot:       {func() Frame { return new(Spot) }, audit, clients | servers},
 	kindSightings:  {func() Frame { return new(Sightings) }, audit, clients | servers},
 	kindPageAsk:    {func() Frame { return new(PageAsk) }, data, clients},
 	kindPage:       {func() Frame { return new(Page) }, data, servers},

@@ -75,6 +75,12 @@ func (n *Node) route(from transport.Peer, f frame.Frame) {
 		}
 	case *frame.Supply:
 		n.shards.touch(f.Shard).Supplied(from.Member, f)
+	case *frame.ExcerptAsk:
+		n.witness.Supply(from, f)
+	case *frame.Spot:
+		n.witness.Spot(from.Member, f)
+	case *frame.Excerpt:
+		n.witness.Supplied(from.Member, f)
 	case *frame.HistoryAsk:
 		n.setup.Send(from, n.history(from.Member, f))
 	case *frame.PageAsk:

@@ -6,6 +6,8 @@ import "time"
 const (
 	// swapEvery is how often a follower shows the other the leader's newest vouch.
 	swapEvery = time.Second
+	// An outside witness makes one spot check for each firm in spotEvery, and waits that long for the excerpt.
+	spotEvery = 5 * time.Second
 	// A vouch for a ledger that is not here is looked at again after lookAgain, up to mostLooks times in all, as the ledger may be on its way.
 	lookAgain, mostLooks = 700 * time.Millisecond, 4
 	// The work takes one part in workShare of the server's goroutine, after a burst of workBurst.

@@ -57,12 +57,13 @@ func (s *scene) signer(name string) charter.Signer {
 }
 
 // send gives a server frames from a client.
-func (s *scene) send(to charter.ID, frames ...frame.Frame) {
+func (s *scene) send(to charter.ID, frames ...frame.Frame) *loop.Loop {
 	l := must(loop.Open(loop.Config{Charter: s.Charter, Key: s.signer("c2").Key, Logger: slog.New(slog.DiscardHandler), Closed: func(transport.Peer) {}}))
 	s.t.Cleanup(func() { _ = l.Close() })
 	for _, f := range frames {
 		l.Send(transport.Peer{Member: to}, f)
 	}
+	return l
 }
 
 // awaitOnly waits until one server is in a state, and all others are trusted. An exposed one must also have lost its seat.

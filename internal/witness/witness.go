@@ -8,6 +8,7 @@
 //     One that it can neither confirm nor disprove draws a challenge.
 //   - It sees that each peer's recent seals lie on one chain (seals.go).
 //   - It answers the challenges to its own server (defend.go).
+//   - It supplies auditors (supply.go), and makes spot checks of shards in which it has no seat (spot.go).
 //
 // Nothing here convicts. What it builds goes to the server's docket, which has package evidence judge it.
 // All of it runs on the server's one goroutine, at a pace (work.go).
@@ -38,6 +39,7 @@ type Config struct {
 	Logged func(batch uint64, s charter.Shard, entry reference.Point) []*epoch.SignedVouch
 	// IsHeirOf reports whether the disk has all that an incarnation of this server has synced.
 	IsHeirOf func(chain.Incarnation) bool
+	Sent     func() transport.Tally
 }
 
 // A Witness belongs to one process of a server.
@@ -48,6 +50,7 @@ type Witness struct {
 	chains map[charter.ID]*recentSeals
 	work   work
 	swap   swap
+	spots  spots
 	swapAt time.Duration
 }
 
@@ -129,5 +132,6 @@ func (w *Witness) Tick() {
 		w.shareLeaders()
 	}
 	w.swap.flush(func(to charter.ID, f frame.Frame) { w.cfg.Send(transport.Peer{Member: to}, f) })
+	w.tickSpots(now)
 	w.work.run()
 }

@@ -26,6 +26,7 @@ const (
 	closing                    // by that member
 	sighting                   // that it has brought
 	challenge                  // that it has delivered
+	excerpt                    // that it has asked for
 )
 
 type task struct {

@@ -1,0 +1,254 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/audit"
+	"quayside.example/ledgerwatch/internal/docket"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// An Audit is the result, or the progress so far, of replaying the ledger that a server retains for one shard.
+type Audit struct {
+	// Verdict is "clean", "proof" or "open", and empty until the audit ends. It is "none" if
+	// nothing could be replayed, or not the receipt's own entry, or if Unproven is set.
+	Verdict string        `json:"verdict"`
+	File    []byte        `json:"-"`      // the proof, or the open challenge
+	Server  string        `json:"server"` // that was audited, or that File is about
+	Shard   charter.Shard `json:"shard"`
+
+	Segments int  `json:"segments"`
+	Entries  int  `json:"entries"`
+	Released bool `json:"released"` // the replay began after the first entry, as it does once the ledger is truncated
+	Lost     bool `json:"lost"`     // the server did not supply some later part
+	// Unproven is the index of an entry whose receipt is wrong, if that convicts nobody.
+	Unproven uint64 `json:"unproven_entry,omitempty"`
+}
+
+// A Span is a run of a shard's entries, both ends included.
+type Span struct {
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
+}
+
+// AuditReceipt replays a receipt's entry, and the ledger before it, as one of the receipt's signers supplies them.
+// The client must have the right to read every key. progress may be nil.
+func (c *Client) AuditReceipt(ctx context.Context, receiptFile []byte, progress func(Audit)) (*Audit, error) {
+	item, err := evidence.Decode(c.Charter().Union(), receiptFile)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	receipt, ok := item.(*evidence.Receipt)
+	if !ok {
+		return nil, fmt.Errorf("%w: the file is a %s, not a receipt", ErrInvalid, item.Kind())
+	}
+	if _, err := receipt.Open(c.loop.Checker); err != nil {
+		return nil, fmt.Errorf("%w: the receipt is not genuine: %w", ErrInvalid, err)
+	}
+	a := &auditor{client: c, server: firstToRun(receipt.Vouches).By.Seal.Server, progress: progress}
+	return a.run(ctx, receipt.Epoch.Shard, receipt.Vouches)
+}
+
+// AuditShard replays all that a server retains of a shard. The client must have the right to read every key. progress may be nil.
+func (c *Client) AuditShard(ctx context.Context, server string, shard charter.Shard, progress func(Audit)) (*Audit, error) {
+	id, err := c.serverCalled(server)
+	if err != nil {
+		return nil, err
+	}
+	return (&auditor{client: c, server: id, progress: progress}).run(ctx, shard, nil)
+}
+
+func (c *Client) serverCalled(name string) (charter.ID, error) {
+	m := c.Charter().ServerCalled(name)
+	if m == nil {
+		return 0, fmt.Errorf("%w: the charter has no server %q", ErrInvalid, name)
+	}
+	return m.ID, nil
+}
+
+// firstToRun returns the first vouch of a receipt that has results.
+func firstToRun(v *epoch.Vouches) *epoch.SignedVouch {
+	if v[0].HasResults() {
+		return &v[0]
+	}
+	return &v[1]
+}
+
+// An auditor is one audit of one server, on its caller's goroutine.
+type auditor struct {
+	Trace
+	client   *Client
+	server   charter.ID
+	progress func(Audit)
+	key      []byte               // whose writes are listed, if any
+	limit    int                  // on those
+	reached  reference.Checkpoint // the newest that the replay has worked out
+}
+
+var errSilent = errors.New("the server supplies no ledger")
+
+// run audits the ledger up to a receipt, or all of it if that is nil.
+func (a *auditor) run(ctx context.Context, shard charter.Shard, receipt *epoch.Vouches) (*Audit, error) {
+	union, signer := a.client.Charter(), a.client.session.Signer()
+	switch {
+	case uint64(shard) >= uint64(union.Shards()):
+		return nil, fmt.Errorf("%w: there is no shard %d: choose from 0 to %d", ErrInvalid, shard, union.Shards()-1)
+	case !docket.MaySee(union, signer.Member, shard):
+		return nil, fmt.Errorf("%w: a ledger is shown only to a client that may read every key; ask for a key's history instead", ErrDenied)
+	}
+	a.Server, a.Shard = union.Member(a.server).Name, shard
+	err := a.walk(ctx, receipt)
+	if errors.Is(err, errSilent) {
+		var nonce [16]byte
+		_, _ = rand.Read(nonce[:]) // it never fails
+		a.Lost = true
+		err = a.challenge(ctx, evidence.NewSummons(signer, a.server, shard, nonce), union.Limits().Patience)
+	}
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("the audit did not finish: %w", err)
+	case a.Verdict != "":
+	case a.Entries == 0:
+		a.Verdict = "none"
+	default:
+		a.Verdict = "clean"
+	}
+	return &a.Audit, nil
+}
+
+// walk replays from each receipt that the server keeps to the next, and last to the given one. It stops at a verdict.
+func (a *auditor) walk(ctx context.Context, receipt *epoch.Vouches) error {
+	for after, newest := uint64(0), uint64(math.MaxUint64); after < newest; {
+		x, err := a.fetch(ctx, frame.ExcerptAsk{Shard: a.Shard, After: after})
+		if err != nil {
+			return err
+		}
+		if x.End == nil || x.End.Vouches[0].Point.Index <= after {
+			break
+		}
+		after, newest = x.End.Vouches[0].Point.Index, min(newest, x.Newest)
+		if receipt != nil && after >= receipt[0].Point.Index && a.reached == receipt.Agreed().Checkpoint {
+			break
+		}
+		if audit.CheckReceipt(a.client.loop.Checker, a.Shard, x.End) != nil || !a.replay(x, &x.End.Vouches) {
+			a.Lost = a.Entries > 0
+		}
+		if a.Verdict != "" {
+			return nil
+		}
+	}
+	if receipt == nil {
+		return nil
+	}
+	return a.bearOut(ctx, receipt)
+}
+
+// bearOut replays a receipt's own entry. A server that has signed it and does not supply it is challenged.
+func (a *auditor) bearOut(ctx context.Context, receipt *epoch.Vouches) error {
+	x, err := a.fetch(ctx, frame.ExcerptAsk{Shard: a.Shard, Target: receipt.Agreed()})
+	if err != nil || a.replay(x, receipt) {
+		return err
+	}
+	a.Verdict = "none"
+	for i := range receipt {
+		if v := &receipt[i]; v.By.Seal.Server == a.server {
+			return a.challenge(ctx, evidence.NewChallenge(a.client.session.Signer(), v), 4*a.client.Charter().Limits().Patience)
+		}
+	}
+	return nil
+}
+
+// replay adds what an excerpt shows of some genuine vouches, and reports whether it shows anything.
+func (a *auditor) replay(x *frame.Excerpt, vouches *epoch.Vouches) bool {
+	var writes []Write
+	c := a.client
+	proofs, err := audit.Replay(c.loop.Checker, x, vouches, func(e *reference.Entry, o *reference.Outcome) {
+		writes = append(writes, a.writesIn(e, o, vouches)...)
+	})
+	switch {
+	case len(proofs) > 0:
+		a.Verdict, a.File, a.Server = "proof", evidence.File(c.Charter(), proofs[0]), c.Charter().Member(proofs[0].Accused()).Name
+		for _, p := range proofs {
+			c.call(func() { c.session.Docket().Submit(p, nil) })
+		}
+	case errors.Is(err, audit.ErrWrong):
+		a.Verdict, a.Unproven = "none", vouches[0].Point.Index
+	case err != nil:
+		return false
+	default:
+		a.Count, a.Writes = a.Count+len(writes), append(a.Writes, writes...)
+		a.Writes = a.Writes[max(0, len(a.Writes)-a.limit):]
+		a.cover(x.Segment.From, vouches.Agreed())
+	}
+	return true
+}
+
+// last returns the index of the newest entry that has been replayed.
+func (a *auditor) last() uint64 {
+	if len(a.Seen) == 0 {
+		return 0
+	}
+	return a.Seen[len(a.Seen)-1].Last
+}
+
+// cover notes a clean replay. It goes on from the one before only if it began at the very root which that gave.
+func (a *auditor) cover(from reference.Checkpoint, to *epoch.Vouch) {
+	first, last := max(from.Index, a.last())+1, to.Point.Index
+	switch {
+	case last < first:
+		return
+	case len(a.Seen) > 0 && from == a.reached:
+		a.Seen[len(a.Seen)-1].Last = last
+	default:
+		a.Seen = append(a.Seen, Span{first, last})
+	}
+	a.Segments++
+	a.Entries += int(last + 1 - first)
+	a.reached, a.Released, a.Lost = to.Checkpoint, a.Seen[0].First > 1, len(a.Seen) > 1
+	if a.progress != nil {
+		a.progress(a.Audit)
+	}
+}
+
+// challenge ends an audit that lacks what it needs. The verdict is "open" if the server does not answer the demand either.
+func (a *auditor) challenge(ctx context.Context, d evidence.Demand, patience time.Duration) error {
+	waiting, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	a.Verdict = "none"
+	file := evidence.File(a.client.Charter(), d)
+	if _, err := a.client.Retry(waiting, file); err != nil && waiting.Err() != nil {
+		a.Verdict, a.File = "open", file
+	}
+	return ctx.Err()
+}
+
+// fetch asks twice, since any frame may be lost.
+func (a *auditor) fetch(ctx context.Context, ask frame.ExcerptAsk) (*frame.Excerpt, error) {
+	const tries = 2
+	c, answers := a.client, make(chan *frame.Excerpt, tries)
+	for range tries {
+		var forget func()
+		if !c.call(func() { forget = c.session.AskExcerpt(a.server, ask, func(x *frame.Excerpt) { answers <- x }) }) {
+			return nil, session.ErrClosed
+		}
+		defer c.call(forget) // a late answer to the first will do
+		select {
+		case x := <-answers:
+			return x, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(c.Charter().Limits().Patience):
+		}
+	}
+	return nil, errSilent
+}

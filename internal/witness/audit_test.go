@@ -1,0 +1,128 @@
+package witness_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/docket"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/merkle"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// collude returns a valid receipt for a false result, which the first two members sign beside a stand-in's vouch.
+func (s *scene) collude() *evidence.Receipt {
+	s.write()
+	p := must(s.client.Put(labtest.Context(s.t), []byte("k"), []byte("v"))).Signed()
+	result, vouches := must(reference.ParseResult(p.Result)), *p.Vouches
+	result.Revision++
+	p.Result, p.Path, p.Vouches = result.Append(nil), merkle.Path{}, &vouches
+	for seat := range vouches {
+		v := &vouches[seat]
+		if v.Results = merkle.Leaf(p.Result); seat == 2 {
+			v.Results, v.Checkpoint = [32]byte{}, reference.Checkpoint{}
+		}
+		v.By = s.forge(v, 1<<40, &v.Vouch).By
+	}
+	return p
+}
+
+func (s *scene) awaitColluders(p *evidence.Receipt) {
+	s.Await(func(client.Status) error {
+		for _, got := range s.client.Poll(labtest.Context(s.t)).Servers {
+			seat := p.Epoch.Seats.Of(got.ID)
+			if (got.State == client.Exposed) != (seat == 0 || seat == 1) {
+				return errors.New(got.Name + " is " + string(got.State))
+			}
+		}
+		return nil
+	})
+}
+
+func TestAnAuditExposesTwoColluders(t *testing.T) {
+	s := newScene(t)
+	p := s.collude()
+	a := must(s.Client("c2").AuditReceipt(labtest.Context(t), evidence.File(s.Charter, p), nil))
+	if a.Verdict != "proof" || must(evidence.Judge(s.Charter, a.File)).Guilt == nil {
+		t.Fatalf("%+v", a)
+	}
+	s.awaitColluders(p)
+}
+
+func TestASpotCheckExposesTwoColluders(t *testing.T) {
+	s := newScene(t, func(d *charter.Draft) { d.Clients = chartertest.Draft(4, 4, 4, 1).Clients })
+	p := s.collude()
+	s.send(s.Charter.Candidates(0)[3], &frame.Spot{Vouches: *p.Vouches})
+	s.awaitColluders(p)
+}
+
+func TestATraceCrossesCheckpointsAndListsRefusedWrites(t *testing.T) {
+	s := newScene(t)
+	ctx, key := labtest.Context(t), []byte("traced")
+	first := must(s.client.Put(ctx, key, []byte("1")))
+	for range 30 { // each twelve end a segment
+		must(s.client.Put(ctx, []byte("filler"), make([]byte, reference.MaxValue)))
+	}
+	must(s.client.Do(ctx, client.Op{Kind: client.Delete, Key: key}))
+	last := must(s.client.Do(ctx, client.Op{Kind: client.Delete, Key: key}))
+	trace := must(s.client.Trace(ctx, key, client.TraceOptions{}))
+	var outcomes []string
+	for _, w := range trace.Writes {
+		outcomes = append(outcomes, w.Outcome)
+	}
+	if !trace.Whole() || trace.Released || trace.Segments < 3 || !slices.Equal(outcomes, []string{"applied", "applied", "the key was absent"}) || trace.Writes[0].Revision != first.Index {
+		t.Errorf("%+v", trace)
+	}
+	audits := []*client.Audit{must(s.client.AuditReceipt(ctx, first.Receipt(), nil)), must(s.client.AuditReceipt(ctx, last.Receipt(), nil))}
+	for _, id := range s.Charter.Home(0) {
+		audits = append(audits, must(s.client.AuditShard(ctx, s.Charter.Called(id), 0, nil)))
+	}
+	for _, a := range audits {
+		if a.Verdict != "clean" || a.Lost || a.Released {
+			t.Errorf("%+v", a)
+		}
+	}
+}
+
+func TestAnAuditOfAServerWithNoLedgerIsNotClean(t *testing.T) {
+	s := newScene(t, func(d *charter.Draft) { d.Limits.Patience = charter.Duration(time.Second) })
+	outsider := s.Charter.Called(s.Charter.Candidates(0)[3])
+	for _, want := range []string{"none", "open"} {
+		if a := must(s.client.AuditShard(labtest.Context(t), outsider, 0, nil)); a.Verdict != want {
+			t.Errorf("want %s: %+v", want, a)
+		}
+		s.Stop(outsider)
+	}
+}
+
+func TestALedgerIsShownOnlyToThoseWhoMayReadIt(t *testing.T) {
+	s := newScene(t, func(d *charter.Draft) { d.Access = []charter.Rule{{Prefix: "hidden/", Write: []string{"c1"}}} })
+	s.write()
+	if _, err := s.client.Trace(labtest.Context(t), []byte("k"), client.TraceOptions{}); !errors.Is(err, client.ErrDenied) {
+		t.Error(err)
+	}
+	if docket.MaySee(s.Charter, s.Charter.Candidates(0)[3], 0) {
+		t.Error("an outside witness may see hidden keys")
+	}
+	l := s.send(s.Charter.Home(0)[0], &frame.ExcerptAsk{ID: 1})
+	var got *frame.Excerpt
+	for ctx := labtest.Context(t); got == nil; {
+		select {
+		case e := <-l.Events:
+			l.RunInTurn(e, func(_ transport.Peer, f frame.Frame) { got, _ = f.(*frame.Excerpt) })
+		case <-ctx.Done():
+			t.Fatal("no answer")
+		}
+	}
+	if *got != (frame.Excerpt{ID: 1}) {
+		t.Errorf("%+v", got)
+	}
+}
