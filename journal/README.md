@@ -130,6 +130,7 @@ The README lists [those that are open](../README.md#known-issues).
 
 - [bug-a560-fork-forgotten-at-a-restart.md](bug-a560-fork-forgotten-at-a-restart.md): a follower that restarted showed nobody its side of a fork.
 - [bug-a442-stray-hides-the-other-side.md](bug-a442-stray-hides-the-other-side.md): a swapped vouch displaced the one that would have proven a fork.
+- [bug-a400-invented-long-ledger.md](bug-a400-invented-long-ledger.md): a vouch far behind a server's highest is now a proof.
 
 **Crashes (C)**
 
@@ -442,9 +443,6 @@ These describe code that has gone. A bug that one calls open was open at 700a3bc
 - [bug-a54-false-refusal-in-a-gone-span.md](bug-a54-false-refusal-in-a-gone-span.md): what a client did not accept is given up one by one.
 - [bug-a58-result-held-until-its-release.md](bug-a58-result-held-until-its-release.md): a true result that is late still has another firm's signature.
 - [bug-a59-lie-behind-thousands-of-refusals.md](bug-a59-lie-behind-thousands-of-refusals.md): open; a witness takes 64 signatures from a firm at a time.
-- [bug-a560-fork-forgotten-at-a-restart.md](bug-a560-fork-forgotten-at-a-restart.md): a follower that restarted showed nobody its side of a fork.
-- [bug-a442-stray-hides-the-other-side.md](bug-a442-stray-hides-the-other-side.md): a swapped vouch displaced the one that would have proven a fork.
-- [bug-a400-invented-long-ledger.md](bug-a400-invented-long-ledger.md): a vouch far behind a server's highest is now a proof.
 
 **Crashes (C)**
 

@@ -36,7 +36,7 @@ const (
 	ForAmendment   Purpose = "amendment"   // a firm agrees to an amendment
 	ForConsent     Purpose = "consent"     // a replica agrees that another seat of its shard may move
 	ForMoved       Purpose = "moved"       // a replica certifies that it has committed such a move, or a third server approves it
-	ForSeal        Purpose = "seal"        // a server commits to stream positions
+	ForSeal        Purpose = "seal"        // a server commits to the statements of a batch
 	ForRequests    Purpose = "requests"    // a client asks for a batch of operations
 	ForSegment     Purpose = "segment"     // a server commits to a whole segment
 	ForChallenge   Purpose = "challenge"   // a member originates a challenge

@@ -117,7 +117,7 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "403": {$ref: "#/components/responses/Denied"}
         "404":
-          description: No replica that answers keeps the versions of this later page.
+          description: No member that answers keeps the versions of this later page.
           content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "414": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Refused"}
