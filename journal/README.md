@@ -125,6 +125,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-w230-rule-that-protects-nothing.md](bug-w230-rule-that-protects-nothing.md): the prefix `f1/*` left `f1/trade` open, and a rules file of `null` opened everything.
 - [bug-w200-settings-misread.md](bug-w200-settings-misread.md): quotes and comments became part of a path, and 0512 was octal.
 - [bug-w201-genuine-receipt-called-invalid.md](bug-w201-genuine-receipt-called-invalid.md): a receipt is found in whatever text holds it, or gets no verdict.
+- [bug-w620-old-outcome-at-a-new-revision.md](bug-w620-old-outcome-at-a-new-revision.md): a resent write that changed nothing was answered, and signed for, as of the wrong moment.
 
 **Accountability and security (A)**
 

@@ -1,6 +1,7 @@
 package reference
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -100,7 +101,7 @@ func (m *Machine) step(e *Entry, withReads bool) (*Outcome, error) {
 		} else if withReads {
 			m.read(q, p)
 		}
-		p.Clock, p.Era = m.header.clock, m.header.era
+		p.Clock, p.Era = cmp.Or(p.Clock, m.header.clock), m.header.era
 	}
 	if synced && m.segmentIsFull() {
 		m.takeCheckpoint()

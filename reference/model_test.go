@@ -1,6 +1,7 @@
 package reference_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -30,7 +31,7 @@ type model struct {
 type seen struct {
 	status                    reference.Status
 	revision, before, created uint64
-	version                   uint64
+	version, clock            uint64
 	value                     wire.Hash
 	repeated                  bool
 }
@@ -100,6 +101,9 @@ func (m *model) decide(c *modelCall) seen {
 		return memo.seen
 	}
 	s := m.apply(c)
+	if s.status != reference.Denied {
+		s.clock = m.clock
+	}
 	if c.idempotencyKey != "" && s.status != reference.Denied {
 		m.memos[name] = first{body, s}
 	}
@@ -138,7 +142,7 @@ func (m *model) apply(c *modelCall) seen {
 
 func see(p *reference.Result) seen {
 	c := &p.Record
-	return seen{p.Status, p.Revision + c.Revision, p.Before, c.Created, c.Version, c.Value, p.Repeated}
+	return seen{p.Status, p.Revision + c.Revision, p.Before, c.Created, c.Version, uint64(p.Clock), c.Value, p.Repeated}
 }
 
 const recoveredAt = 100 * second
@@ -230,7 +234,8 @@ func TestTheMachineAgreesWithAPlainModel(t *testing.T) {
 			m.begin(e)
 			for i := range drawn {
 				p := &o.Results[i]
-				if want := m.answer(&drawn[i]); see(p) != want || uint64(p.Clock) != m.clock || p.Era != m.era || p.Request != calls[i].Digest() {
+				want := m.answer(&drawn[i])
+				if want.clock = cmp.Or(want.clock, m.clock); see(p) != want || p.Era != m.era || p.Request != calls[i].Digest() {
 					t.Fatalf("entry %d, request %d: got %+v, want %+v at %d in era %d", e.Index, i, p, want, m.clock, m.era)
 				}
 			}

@@ -45,8 +45,10 @@ func (s Status) String() string {
 type Result struct {
 	Request wire.Hash // its digest
 	Status  Status
-	Clock   Time // the shard's, after the request; no revision so far is above it
-	Era     int  // the shard's
+	// Clock is the moment of which the result speaks: the shard's clock after the request, which no revision so far is above.
+	// For a write that was decided before, it is the clock of that time, since the key may have changed since.
+	Clock Time
+	Era   int // the shard's
 
 	// Record answers a Get. It may be a tombstone, so ask Exists.
 	Record Record

@@ -21,15 +21,24 @@ type decision struct {
 	status           Status
 	revision, before uint64
 	repeated         bool
+	clock            Time // the shard's just after the decision, if that says something about the key. A revision is that clock
 }
 
 func (d decision) append(b []byte) []byte {
 	b = wire.AppendUint(append(b, byte(d.status)), d.revision)
+	if d.revision == 0 {
+		b = wire.AppendUint(b, d.clock)
+	}
 	return wire.AppendBool(wire.AppendUint(b, d.before), d.repeated)
 }
 
 func readDecision(r *wire.Reader) decision {
-	return decision{Status(r.Byte()), r.UintBelow(EndOfTime), r.UintBelow(EndOfTime), r.Bool()}
+	d := decision{status: Status(r.Byte()), revision: r.UintBelow(EndOfTime)}
+	if d.clock = Time(d.revision); d.revision == 0 {
+		d.clock = Time(r.UintBelow(EndOfTime))
+	}
+	d.before, d.repeated = r.UintBelow(EndOfTime), r.Bool()
+	return d
 }
 
 // write answers one copy of a write. It passes through once (sessions.go), decide, and apply.
@@ -43,7 +52,7 @@ func (m *Machine) write(w write, p *Result) {
 		p.Status = Unsigned
 	default:
 		d := m.once(w)
-		p.Status, p.Revision, p.Repeated = d.status, d.revision, d.repeated
+		p.Status, p.Revision, p.Repeated, p.Clock = d.status, d.revision, d.repeated, d.clock
 		if d.before != 0 && m.terms.May(w.Client, charter.Read, w.Key) {
 			p.Before = d.before
 		}
@@ -85,6 +94,9 @@ func (m *Machine) apply(w write) decision {
 		d.revision = m.proposal()
 		m.header.clock = Time(d.revision)
 		m.leaveVersion(w, key, &old, d.revision)
+	}
+	if d.status.Succeeded() {
+		d.clock = m.header.clock
 	}
 	return d
 }

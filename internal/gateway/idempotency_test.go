@@ -65,7 +65,8 @@ func repeatsOfOneWrite(t *testing.T, a, b *etcd.Client) {
 	calls := func(c *etcd.Client) string {
 		made := must(c.Txn(named(t, "create")).If(atRevision("w", 0)).Then(etcd.OpPut("w", "1")).Commit())
 		put, deleted := must(c.Put(named(t, "put"), "w", "2")), must(c.Delete(named(t, "delete"), "w"))
-		return fmt.Sprint(made.Succeeded, made.Header.Revision, put.Header.Revision, deleted.Deleted, deleted.Header.Revision)
+		idle := must(c.Delete(named(t, "idle"), "w"))
+		return fmt.Sprint(made.Succeeded, made.Header.Revision, put.Header.Revision, deleted.Deleted, deleted.Header.Revision, idle.Deleted, idle.Header.Revision)
 	}
 	first := calls(a)
 	last := must(a.Put(t.Context(), "w", "3")).Header.Revision
