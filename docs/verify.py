@@ -1,18 +1,16 @@
 #!/usr/bin/env python3
 """Usage: verify.py CHARTER EVIDENCE...
 
-Verifies Ledgerwatch receipts, histories and fork proofs by evidence-format.md, and shares no
-code with ledgerwatch-verify. It does not work out who holds a shard; the document
-says why guilt does not depend on that, and what it leaves unchecked in a receipt.
+Verifies Ledgerwatch evidence by evidence-format.md, and shares no code with
+ledgerwatch-verify. It gives no verdict on what takes a replay, or on an export.
 It needs Python 3.8 and nothing else.
 
-It prints a line for each file. A later page of a history goes on from the file
-before it. The exit status is for the last: 0 if guilt is
-proven, 1 if it is invalid, 2 if there is no verdict, 3 for a genuine receipt or history.
+It prints a line for each file. A later page of a history, or an acknowledgement, goes
+with the file before it. The exit status is for the last: 0 if guilt is proven,
+1 if it is invalid, 2 if there is no verdict, and 3 if it is genuine but proves no guilt.
 """
-import base64
 import collections
-import datetime
+import copy
 import fractions
 import hashlib
 import json
@@ -21,6 +19,10 @@ import sys
 
 
 class Invalid(Exception):
+    pass
+
+
+class Undecided(Exception):
     pass
 
 
@@ -75,6 +77,15 @@ class Reader:
 
     def hashes(self, most):
         return [self.fixed(32) for _ in range(self.num(most + 1))]
+
+    def flag(self):
+        return self.num(2) == 1
+
+    def tag(self, expected):
+        need(self.fixed(1) == expected, "a part has the wrong tag")
+
+    def since(self, start):
+        return self.data[start:self.at]
 
     def ended(self):
         return self.at == len(self.data)
@@ -132,9 +143,9 @@ def check_signature(key, purpose, union, digest, signature):
 
 # The charter
 
-Member = collections.namedtuple("Member", "name firm key server")
+Member = collections.namedtuple("Member", "name firm key role")
 UNITS = {"d": 86400 * 10**9, "h": 3600 * 10**9, "m": 60 * 10**9, "s": 10**9, "ms": 10**6, "us": 1000, "µs": 1000, "ns": 1}
-CHANGES = "add-server add-client rotate-key drain-server evict-server revoke-client set-access add-firm remove-firm rotate-firm-key set-term waive-voucher restore"
+CHANGES = "add-server add-client rotate-key drain-server evict-server revoke-client set-access add-firm remove-firm rotate-firm-key set-term add-councillor recover"
 
 
 def unique(pairs):
@@ -160,58 +171,78 @@ def nanoseconds(limit):
 
 
 def rule(thing):
-    prefix, read, write = fields(thing, prefix="", read=[], write=[])
-    return text(prefix) + listed(read, text) + listed(write, text)
+    prefix, *rights = fields(thing, prefix="", read=[], write=[], create=[], credit=[])
+    return text(prefix) + b"".join(listed(names, text) for names in rights)
 
 
 def change(thing):
-    *texts, rules, shard, seats = fields(thing, change="", name="", firm="", key="", address="", term="", rules=[], shard=0, seats=[])
+    *texts, rules, shard, epoch, seats = fields(thing, change="", name="", firm="", key="", address="", term="", base="", rules=[], shard=0, epoch=0, seats=[])
     need(texts[0] in CHANGES.split(), "a change is of no known kind")
-    return b"".join(map(text, texts)) + listed(rules, rule) + num(shard) + listed(seats, text)
+    return b"".join(map(text, texts)) + listed(rules, rule) + num(shard) + num(epoch) + listed(seats, text)
 
 
 class Charter:
     def __init__(self, file):
-        name, firms, servers, clients, shards, scatter, limits, access, signatures, amendments, _, _, _ = fields(
-            json.loads(file.decode(), object_pairs_hook=unique), name="", firms=[], servers=[], clients=[], shards=0, scatter=4,
-            limits={}, access=[], signatures={}, amendments=[], moves=[], pending=None, unpublished=0)
-        self.taken, self.firms, self.members, self.shards = set(), {}, [], shards
-        need(len(firms) >= 4, "there are fewer than four firms")
-        terms = b"ledgerwatch charter 1" + text(name) + listed(firms, self.firm)
-        terms += listed(servers, lambda m: self.founder(m, True)) + listed(clients, lambda m: self.founder(m, False))
-        usual = dict(retention="1h", grace="24h", patience="5s", absence="10m", history="30d")
-        *others, absence, history = [nanoseconds(given) or nanoseconds(default) for given, default in zip(fields(limits, **usual), usual.values())]
-        terms += b"".join(map(num, [shards, scatter, *others]))
-        kept_as_usual = history == nanoseconds("30d")
-        if absence != nanoseconds("10m") or access or not kept_as_usual:
-            terms += num(absence) + listed(access, rule)
-        if not kept_as_usual:
-            terms += num(history)
-        self.union = previous = H(terms)
+        name, firms, servers, clients, councillors, self.shards, scatter, limits, access, signatures, amendments, _ = fields(
+            json.loads(file, object_pairs_hook=unique), name="", firms=[], servers=[], clients=[], councillors=[], shards=0, scatter=4,
+            limits={}, access=[], signatures={}, amendments=[], pending=None)
+        self.taken, self.firms, self.members, self.predecessor = set(), {}, [], None
+        self.councils, self.ordered = {}, set()  # the councillors of each version of this union, and the bases that firms have named
+        need(len(firms) >= 4 and 1 <= self.shards <= 2**17, "there are too few firms, or too few or many shards")
+        terms = b"ledgerwatch charter 2" + text(name) + listed(firms, self.firm)
+        for role, members in ("server", servers), ("client", clients), ("councillor", councillors):
+            terms += listed(members, lambda m: self.founder(m, role))
+        usual = dict(retention="1h", patience="5s", absence="10m", history="30d")
+        limits = [nanoseconds(given) or nanoseconds(default) for given, default in zip(fields(limits, **usual), usual.values())]
+        self.union = self.hash = H(terms, *map(num, [self.shards, scatter, *limits]), listed(access, rule))
         self.agreed(signatures, b"charter", bytes(32), self.union)
+        self.begin(0)
+        for amendment in amendments:
+            self.amend(*fields(amendment, number=0, changes=[], signatures={}, decision="", succession=None))
 
-        for n, amendment in enumerate(amendments, 1):
-            number, changes, signatures = fields(amendment, number=0, changes=[], signatures={})
-            need(number == n, "the amendments are out of order")
-            previous = H(b"ledgerwatch amendment 1", previous, num(n), listed(changes, change))
-            self.agreed(signatures, b"amendment", self.union, previous)
-            before = len(self.members)
-            for c in changes:
-                if c["change"] == "rotate-key":
-                    old = {m.name: m for m in self.members}[c["name"]]
-                    self.taken.remove(old.name)
-                    self.enrol(old.name, old.firm, c["key"], old.server)
-                elif c["change"] in ("add-server", "add-client"):
-                    self.enrol(c["name"], c["firm"], c["key"], c["change"] == "add-server")
-                elif c["change"] == "add-firm":
-                    self.firms[c["name"]] = self.claim(c["name"], c["key"])
-                elif c["change"] == "remove-firm":
-                    need(self.firms.pop(c["name"], None), "a firm that is not in the union leaves it")
-                elif c["change"] == "rotate-firm-key":
-                    need(c["name"] in self.firms and c["name"] in signatures, "a firm has not signed for its own key")
-                    self.taken.remove(c["name"])
-                    self.firms[c["name"]] = self.claim(c["name"], c["key"])
-            need(all(m.firm in signatures for m in self.members[before:]), "a firm has not signed for its own member's key")
+    def begin(self, version):
+        newest = {m.firm: number for number, m in enumerate(self.members, 1) if m.role == "councillor"}
+        self.version, self.councils[version] = version, {newest[firm] for firm in self.firms}
+
+    def amend(self, number, changes, signatures, decided, succession):
+        need(number == self.version + 1, "the amendments are out of order")
+        terms = self.hash + num(number) + listed(changes, change)
+        if succession:
+            predecessor, time, bases = fields(succession, predecessor="", time="", bases=[])
+            need(predecessor == self.union.hex() and not decided, "a succession is of another union, or has a decision")
+            self.hash = H(b"ledgerwatch succession 2", terms, text(predecessor), text(time), listed(bases, text))
+        else:
+            self.hash, r = H(b"ledgerwatch amendment 2", terms), Reader(unhex(decided, len(decided) // 2))
+            need(decision(self, r, b"M" + self.hash) == self.version and r.ended(), "a decision is not of the version before")
+        self.agreed(signatures, b"amendment", self.union, self.hash)
+        if succession:
+            self.predecessor = copy.deepcopy(self)
+            self.union, self.councils = self.hash, {}
+        before, firms = len(self.members), set(self.firms)
+        for c in changes:
+            self.make(c, number, signatures)
+        for m in self.members[before:]:
+            need(m.firm in signatures or m.firm not in firms and m.role == "councillor", "a firm has not signed for its own member's key")
+        self.begin(number)
+
+    def make(self, c, number, signatures):
+        kind = c["change"]
+        if kind == "rotate-key":
+            old = {m.name: m for m in self.members}[c["name"]]
+            self.taken.remove(old.name)
+            self.enrol(old.name, old.firm, c["key"], old.role)
+        elif kind == "add-firm":
+            self.firms[c["name"]] = self.claim(c["name"], c["key"])
+        elif kind.startswith("add-"):
+            self.enrol(c["name"], c["firm"], c["key"], kind[len("add-"):])
+        elif kind == "remove-firm":
+            need(self.firms.pop(c["name"], None), "a firm that is not in the union leaves it")
+        elif kind == "rotate-firm-key":
+            need(c["name"] in self.firms and c["name"] in signatures, "a firm has not signed for its own key")
+            self.taken.remove(c["name"])
+            self.firms[c["name"]] = self.claim(c["name"], c["key"])
+        elif kind == "recover":
+            self.ordered.add((number, c.get("shard", 0), c.get("epoch", 0), c.get("base")))
 
     def claim(self, name, digits):
         key = unhex(digits, 32)
@@ -220,307 +251,373 @@ class Charter:
         self.taken |= {name, key}
         return key
 
-    def enrol(self, name, firm, digits, server):
+    def enrol(self, name, firm, digits, role):
         need(firm in self.firms, "a member is of no firm")
-        self.members.append(Member(name, firm, self.claim(name, digits), server))
+        self.members.append(Member(name, firm, self.claim(name, digits), role))
 
     def firm(self, thing):
         name, digits = fields(thing, name="", key="")
         self.firms[name] = self.claim(name, digits)
         return text(name) + self.firms[name]
 
-    def founder(self, thing, server):
+    def founder(self, thing, role):
         name, firm, digits, address = fields(thing, name="", firm="", key="", address="")
-        self.enrol(name, firm, digits, server)
-        return text(name) + num(list(self.firms).index(firm)) + self.members[-1].key + (text(address) if server else b"")
+        self.enrol(name, firm, digits, role)
+        return text(name) + num(list(self.firms).index(firm)) + self.members[-1].key + (text(address) if role != "client" else b"")
 
     def agreed(self, signatures, purpose, union, digest):
         need(signatures.keys() <= self.firms.keys() and 3 * len(signatures) > 2 * len(self.firms), "no quorum of firms has signed")
         for firm, digits in signatures.items():
             check_signature(self.firms[firm], purpose, union, digest, unhex(digits, 64))
 
-    def member(self, number):
-        need(1 <= number <= len(self.members), "an ID names no member in the charter")
+    def member(self, number, role=None):
+        if not 1 <= number <= len(self.members):
+            raise Undecided("an ID names no member in this charter")
+        need(role in (None, self.members[number - 1].role), f"a member is no {role}")
         return self.members[number - 1]
 
-    def server(self, number):
-        need(1 <= number <= len(self.members) and self.members[number - 1].server, "an ID names no server in the charter")
-        return self.members[number - 1]
+    def signed(self, number, role, purpose, digest, signature):
+        check_signature(self.member(number, role).key, purpose, self.union, digest, signature)
 
 
-# Chains and seals
+# Certificates and seals
 
-Stream = collections.namedtuple("Stream", "server incarnation shard number")
+Seal = collections.namedtuple("Seal", "process number previous synced signature prefix root")
+Vouch = collections.namedtuple("Vouch", "shard epoch point flags seal")
+Epoch = collections.namedtuple("Epoch", "shard number era base seats")
+Process = collections.namedtuple("Process", "server incarnation")
+Point = collections.namedtuple("Point", "index hash")
 
 
-def link(prev, position, digest):
-    return H(b"\2", prev, position.to_bytes(8, "big"), digest)
-
-
-def climb(r, reached):
-    """Reads a path, and returns the root that it leads to from a leaf."""
-    siblings = r.hashes(32)
+def climb(r, body):
+    """Reads a path, and returns the root that it leads to from some bytes."""
+    siblings, reached = r.hashes(32), H(b"\0", body)
     lefts = r.num(2 ** len(siblings))
     for i, sibling in enumerate(siblings):
         reached = H(b"\1", sibling, reached) if lefts >> i & 1 else H(b"\1", reached, sibling)
     return reached
 
 
-def authenticator(charter, r):
-    """Reads a genuine authenticator, and returns its stream, position, digest and hash."""
-    stream = Stream(r.id(), r.fixed(16), r.id(), r.num(2**62))
-    position, prev, digest = r.num(2**62), r.fixed(32), r.fixed(32)
-    need(position > 0, "an authenticator is for position 0")
-    signed = link(prev, position, digest)
-    root = climb(r, H(b"\0", num(stream.shard), num(stream.number), num(position), signed))
-    check_signature(charter.server(stream.server).key, b"seal", charter.union, H(num(stream.server), stream.incarnation, root), r.fixed(64))
-    return stream, position, digest, signed
+def known_version(charter, version):
+    if version > charter.version:
+        raise Undecided("it goes by an amendment that this charter lacks")
+
+
+def decision(charter, r, body):
+    start, version, _, root = r.at, r.num(2**31), r.num(), r.fixed(32)
+    digest, words = H(r.since(start)), [(r.id(), r.fixed(64)) for _ in range(r.num(1025))]
+    need(climb(r, body) == root, "a decision is for something else")
+    known_version(charter, version)
+    council, signers = charter.councils.get(version, set()), [who for who, _ in words]
+    need(signers == sorted(council & set(signers)) and 3 * len(signers) > 2 * len(council), "no quorum of councillors has signed, in order")
+    for who, signature in words:
+        charter.signed(who, "councillor", b"decisions", digest, signature)
+    return version
+
+
+def read_point(r):
+    return Point(r.num(2**62), r.fixed(32))
+
+
+def read_seal(r):
+    start, process, number, previous = r.at, Process(r.id(), r.fixed(16)), r.num(), r.fixed(32)
+    prefix, synced = b"Z" + r.since(start), r.flag()
+    prefix += H(r.fixed(16)) if synced else r.fixed(32)
+    return Seal(process, number, previous, synced, r.fixed(64), prefix, None)
+
+
+def authenticator(r, statement):
+    return read_seal(r)._replace(root=climb(r, statement))
+
+
+def check_seals(charter, *seals):
+    for s in seals:
+        charter.signed(s.process.server, "server", b"seal", H(s.prefix, s.root), s.signature)
+
+
+def read_vouch(r):
+    """Returns a vouch with no seal, and its bytes before and after the flags."""
+    start, _, shard, epoch, end = r.at, r.tag(b"V"), r.num(2**17), r.num(), read_point(r)
+    before, flags, start = r.since(start), r.num(4), r.at
+    if flags & 1:
+        need(any(r.fixed(32)), "results have no root")
+        read_point(r)
+    return Vouch(shard, epoch, end, flags, None), before, r.since(start)
+
+
+def signed_vouch(r):
+    v, before, after = read_vouch(r)
+    return v._replace(seal=authenticator(r, before + num(v.flags) + after))
+
+
+def read_epoch(r):
+    e = Epoch(r.num(2**17), r.num(), r.num(2**31), read_point(r), [Process(r.id(), r.fixed(16)) for _ in range(3)])
+    need(e.number > 0, "nobody signs for epoch 0")
+    return e
+
+
+def certified(charter, r):
+    start, e = r.at, read_epoch(r)
+    need(e.shard < charter.shards, "there is no such shard")
+    decision(charter, r, b"E" + r.since(start))
+    return e
+
+
+# Receipts and histories. Each judge returns a verdict, a server, some words, and what the next file may go on from.
+
+Request = collections.namedtuple("Request", "op client key value body")
+Page = collections.namedtuple("Page", "leader key link")
+PUT, DELETE, HEADS = 2, 3, 4
+OPS = [None, "get", "put", "delete", "read of heads"]
+STATUSES = [None, "ok", "conflict", "denied", "idempotency key reused"] + 5 * ["undecided"]
+
+
+def read_request(r):
+    start, op, client, _, _, key, value = r.at, r.num(5), r.id(), r.num(2**31), r.fixed(16), r.str(1024), None
+    need(op and key, "a request has no operation or no key")
+    if op in (PUT, DELETE):
+        _, _, seq = r.num(2**61), r.num(), r.num(2**62)
+        r.num(min(256, seq + 1))
+        if r.flag():
+            r.num()
+        if op == PUT:
+            value, _ = r.fixed(32), r.num(2**20 + 1)
+        need(not r.flag() or any(r.fixed(32)), "an idempotency key is zero")
+    return Request(op, client, key, value, r.since(start))
+
+
+def describe(q):
+    return f"{OPS[q.op]} of {q.key!r}" + (f" with value {q.value.hex()}" if q.value else "")
+
+
+def read_link(r):
+    revision = r.num(2**61)
+    return (revision, r.num(2**62), r.id(), r.fixed(32)) if revision else (0, 0)
+
+
+def read_result(r):
+    """Returns the request's leaf, the status, the link of the key, and some words."""
+    _, request, status, _, _, form = r.tag(b"R"), r.fixed(32), r.num(10), r.num(2**61), r.num(2**31), r.num(4)
+    start, link, words = r.at, (0, 0), ""
+    if form == 1:
+        revision = read_link(r)[0]
+        need(revision, "a record has no revision")
+        _, count, words = r.id(), r.num(), f", deleted at revision {revision}"
+        if count:
+            _, value, _ = r.num(2**61), r.fixed(32), r.num(2**20 + 1)
+            words = f", value {value.hex()} at revision {revision}"
+    elif form == 2:
+        link, _ = read_link(r), read_link(r)
+    elif form == 3:
+        words = f", revision {r.num(2**61)} after {r.num(2**61)}" + (", as a repeat of an earlier write" if r.flag() else "")
+    need(status and r.ended() and (form == 0 or any(r.since(start))), "a result is malformed")
+    return request, status, link, STATUSES[status] + words
+
+
+def open_receipt(charter, r):
+    e, (v, before, after), ran = certified(charter, r), read_vouch(r), 0
+    need((v.shard, v.epoch, v.flags) == (e.shard, e.number, 1), "the vouch is not of the epoch")
+    for process in e.seats:
+        flags = r.num(4)
+        seal = authenticator(r, before + num(flags) + (after if flags & 1 else b""))
+        need(seal.process == process and (seal.synced or not flags & 2), "a vouch is not that of its seat, or lacks its nonce")
+        check_seals(charter, seal)
+        ran += flags & 1
+    result = r.str(2**20)
+    need(ran >= 2 and climb(r, result) == after[:32], "two members have not vouched for the result")
+    (request, status, link, words), q, _ = read_result(Reader(result)), read_request(r), r.fixed(16)
+    need(request == H(b"\0", q.body), "the result answers another request")
+    tag = next(filter(None, re.findall(rb"\{([^}]*)\}", q.key)), q.key)
+    need(int.from_bytes(H(b"place ", tag)[:8], "big") * charter.shards >> 64 == e.shard, "the key is of another shard")
+    return Page(e.seats[0].server, q.key, link), q, status, words
+
+
+def receipt(charter, r, _):
+    page, q, _, words = open_receipt(charter, r)
+    return "genuine", page.leader, f"led the three that answered a {describe(q)}: {words}", None
+
+
+def check_writer(charter, q, r):
+    root, signature = climb(r, q.body), r.fixed(64)
+    key = charter.member(q.client, "client").key
+    while charter and r.ended():
+        try:
+            return check_signature(key, b"requests", charter.union, root, signature)
+        except Invalid:
+            charter = charter.predecessor
+    raise Invalid("a version is not signed by its writer")
+
+
+def history(charter, r, page):
+    if r.flag():
+        page, q, status, _ = open_receipt(charter, r)
+        need((q.op, status) == (HEADS, 1), "the receipt is not for a read of heads")
+    else:
+        need(isinstance(page, Page) and page.link[0], "a later page follows no page that it could go on from")
+    link, count, words = page.link, r.num(4097), []
+    need(count or not link[0], "the versions have been removed")
+    for _ in range(count):
+        start, _, revision, index, position = r.at, r.tag(b"V"), r.num(2**61), r.num(2**62), r.id()
+        _, _, of_key, of_shard, q, signature = r.num(2**61), r.num(), read_link(r), read_link(r), read_request(r), r.str(323)
+        need(link == (revision, index, position, H(b"\0", r.since(start))), "a version is not the one that its link names")
+        need(q.op in (PUT, DELETE) and q.key == page.key and of_key[0] < revision and of_shard[1] <= index, "a version is malformed")
+        check_writer(charter, q, Reader(signature))
+        link, _ = of_key, r.fixed(16)
+        words.append(f"revision {revision}: {describe(q)} by {charter.member(q.client).name}")
+    return "genuine", page.leader, "; ".join(["led the three that signed a history", *words, "INCOMPLETE" if link[0] else "COMPLETE"]), page._replace(link=link)
+
+
+# Forks and deviations
+
+def read_trail(r):
+    start = end = read_point(r)
+    for digest in r.hashes(65536):
+        end = Point(end.index + 1, H(b"H", end.hash, digest))
+    return start, end
+
+
+def check_avoids(r, a, b):
+    start, end = read_trail(r)
+    need(end == b and start.index == min(a.index, b.index) and start != a, "the ledgers are not shown to differ")
+
+
+def convict(charter, v, shard, epoch, seal, deed):
+    need((v.seal.process, v.shard, v.epoch) == (seal.process, shard, epoch), "the statements are not of one process, shard and epoch")
+    check_seals(charter, v.seal, seal)
+    return "guilty", seal.process.server, f"{deed}, in epoch {epoch} of shard {shard}", None
+
+
+def ledger_fork(charter, r, _):
+    a, b = signed_vouch(r), signed_vouch(r)
+    need(a.point.index <= b.point.index, "the vouches are out of order")
+    check_avoids(r, a.point, b.point)
+    return convict(charter, a, b.shard, b.epoch, b.seal, "vouched for two ledgers")
+
+
+def retreat(charter, r, _):
+    a, b = signed_vouch(r), signed_vouch(r)
+    need(b.seal.number > a.seal.number and b.point.index + 1024 <= a.point.index, "the second vouch is not later, and far below the first")
+    return convict(charter, a, b.shard, b.epoch, b.seal, "went back on its ledger")
+
+
+def seal_fork(charter, r, _):
+    a, b = (read_seal(r)._replace(root=r.fixed(32)) for _ in range(2))
+    need(a.process == b.process and a.number <= b.number, "the seals are not of one process, in order")
+    first = H(a.prefix, a.root)
+    forked = {0: first != H(b.prefix, b.root), 1: b.previous != first}.get(b.number - a.number, b.previous in (first, a.previous))
+    need(forked, "the seals can be on one chain")
+    check_seals(charter, a, b)
+    return "guilty", a.process.server, f"forked its chain of seals at number {a.number}", None
+
+
+def read_closing(r):
+    v, start, _, e = signed_vouch(r), r.at, r.tag(b"S"), read_epoch(r)
+    excuse = [signed_vouch(r), signed_vouch(r)] if r.flag() else []
+    return v, e, excuse, authenticator(r, r.since(start))
+
+
+def late_vouch(charter, r, _):
+    v, e, _, seal = read_closing(r)
+    need(v.seal.number > seal.number, "the vouch is not after the successor")
+    return convict(charter, v, e.shard, e.number - 1, seal, "vouched after it had signed a successor")
+
+
+def is_excused(charter, v, excuse):
+    if not excuse or excuse[0].point.index > v.point.index:
+        return False
+    try:
+        check_seals(charter, *(w.seal for w in excuse))
+    except Invalid:
+        return False
+    firms = {charter.member(w.seal.process.server).firm for w in (v, *excuse)}
+    return len(firms) == 3 and all((w.shard, w.epoch, w.point) == (v.shard, v.epoch, excuse[0].point) for w in excuse)
+
+
+def short_base(charter, r, _):
+    v, e, excuse, seal = read_closing(r)
+    check_avoids(r, v.point, e.base)
+    verdict = convict(charter, v, e.shard, e.number - 1, seal, "signed a base that lacks what it had vouched for")
+    known_version(charter, e.era)
+    base = f"{e.base.index}:{e.base.hash.hex()}" if e.base.index else "empty"
+    need((e.era, e.shard, v.epoch, base) not in charter.ordered, "the firms have ordered that base")
+    if r.flag():
+        need(excuse and read_trail(r) == (excuse[0].point, v.point), "the trail does not refute the excuse")
+    else:
+        need(not is_excused(charter, v, excuse), "the base is excused")
+    return verdict
+
+
+# Challenges and losses
+
+Demand = collections.namedtuple("Demand", "id server vouch")
+
+
+def demanded(charter, r, demand, shard):
+    charter.signed(r.id(), None, b"challenge", demand.id, r.fixed(64))
+    for who, signature in unique([(r.id(), r.fixed(64)) for _ in range(r.num(17))]).items():
+        charter.signed(who, None, b"tried", demand.id, signature)
+    need(shard < charter.shards, "there is no such shard")
+    return "open", demand.server, "is challenged, which proves no guilt", demand
+
+
+def challenge(charter, r, _):
+    start, v = r.at, signed_vouch(r)
+    check_seals(charter, v.seal)
+    return demanded(charter, r, Demand(H(r.since(start)), v.seal.process.server, v), v.shard)
+
+
+def summons(charter, r, _):
+    start, server, shard, _ = r.at, r.id(), r.num(2**17), r.fixed(16)
+    return demanded(charter, r, Demand(H(b"U", r.since(start)), server, None), shard)
+
+
+def acknowledgement(charter, r, demand):
+    need(isinstance(demand, Demand), "an answer follows no challenge")
+    start, e, v = r.at, r.flag() and certified(charter, r), demand.vouch
+    charter.signed(demand.server, "server", b"acknowledgement", H(demand.id, r.since(start)), r.fixed(64))
+    if v:
+        need(e and e.shard == v.shard and e.number > v.epoch and all(p.server != demand.server for p in e.seats), "it does not answer this challenge")
+    return "cleared", demand.server, "has answered the challenge", None
+
+
+def loss(charter, r, _):
+    start, v, _ = r.at, signed_vouch(r), r.fixed(16)
+    check_seals(charter, v.seal)
+    charter.signed(v.seal.process.server, "server", b"loss", H(r.since(start)), r.fixed(64))
+    return "genuine", v.seal.process.server, f"admits that it has lost entry {v.point.index} of shard {v.shard}", None
 
 
 # Files
 
-STATUSES = ["done", "the condition does not hold", "not the leader", "busy", "waiting for a join grant", "outcome unknown", "session expired", "denied"]
+TITLE, MAX_FILE = b"ledgerwatch evidence 3\n", 17 << 20
+JUDGES = {b"R": receipt, b"H": history, b"F": ledger_fork, b"Z": seal_fork, b"V": late_vouch, b"B": short_base, b"T": retreat,
+          b"C": challenge, b"U": summons, b"K": acknowledgement, b"L": loss}
 
 
-GET, PUT, DELETE, HEADS = 1, 2, 3, 7
-OPERATIONS = {GET: "get", PUT: "put", DELETE: "delete", HEADS: "read of the history"}
-Body = collections.namedtuple("Body", "op client key said")
-Reply = collections.namedtuple("Reply", "request said newest")
-
-
-def body(r):
-    op = r.fixed(1)[0]
-    need(op in OPERATIONS, "the operation is unknown")
-    client, key = r.id(), r.str(1024)
-    need(key, "the key is empty")
-    said = f"client {client}'s {OPERATIONS[op]} of key {key!r}"
-    if op != GET:
-        when = datetime.datetime(1970, 1, 1) + datetime.timedelta(milliseconds=r.num(2**47))
-        said += f" at {when.isoformat(timespec='milliseconds')}Z"
-    if op in (GET, HEADS):
-        r.fixed(8)
-    else:
-        _, seq = r.num(2**62), r.num(2**62)
-        r.num(min(256, seq + 1))
-        if r.num(2):
-            expected = r.num()
-            said += f" if absent since revision {expected - 2**61}" if expected >> 61 == 1 else f" if at revision {expected}"
-    if op == PUT:
-        said += f" with value {r.fixed(32).hex()} of {r.num(2**20 + 1)} bytes"
-    return Body(op, client, key, said)
-
-
-def version_link(r):
-    revision = r.num(2**62)
-    return revision, r.fixed(32) if revision else b""
-
-
-def reply(r):
-    """Returns the request, the reply in words, and the link to the key's newest version if it has heads."""
-    need(r.fixed(1) == b"\x09", "the entry is not a reply")
-    request, status = body(r), r.fixed(1)[0]
-    if status in (0x81, 0x82):
-        need(r.num(2**32) > 0, "the waiver is 0")
-        status -= 0x80
-    index, newest = r.num(), None
-    need(1 <= status <= len(STATUSES), "the status is unknown")
-    if status <= 2:
-        r.num(), r.fixed(16)  # the point of the log
-    said = f"{request.said}: {STATUSES[status - 1]}, index {index}"
-    if request.op == HEADS and status == 1:
-        newest = version_link(r)
-        version_link(r), r.num(2**62), r.fixed(32)
-        said += f", newest version at revision {newest[0]}"
-    else:
-        revision = r.num()
-        said += f", revision {revision}"
-        if request.op == GET and revision:
-            said += f", value {r.fixed(32).hex()}, created at {r.num()}, version {r.num()}, written by client {r.id()}"
-    need(r.ended(), "bytes follow the reply")
-    return Reply(request, said, newest)
-
-
-def acknowledgement(r):
-    """Returns the number and incarnation of the stream that it is addressed to, and its root of results."""
-    kind, message_type = r.fixed(2)
-    need(kind == 8 and message_type in (2, 4), "the second entry is not an acknowledgement")
-    r.num(3)
-    to = r.num(2**62), r.fixed(16)
-    for _ in range(7):
-        r.num(2**62)
-    flags = r.num(128)
-    hashes = [r.fixed(32) for bit in (0x20, 0x40) if flags & bit]
-    need(flags & 0x40 and bytes(32) not in hashes, "the acknowledgement has no root of results, or a hash of zeros")
-    need(r.ended(), "bytes follow the acknowledgement")
-    return to, hashes[-1]
-
-
-def second_signer(charter, r, leader, entry):
-    """Reads the last part of a receipt, and returns the server that has acknowledged the reply."""
-    stream, _, digest, _ = authenticator(charter, r)
-    message = r.str(256)
-    need(H(message) == digest, "the acknowledgement is not the one that was signed")
-    to, results = acknowledgement(Reader(message))
-    need(climb(r, H(b"\0", entry)) == results, "the acknowledgement is not of this reply")
-    need(stream.shard == leader.shard and to == (leader.number, leader.incarnation), "the acknowledgement is for another stream")
-    follower = charter.server(stream.server)
-    need(follower.firm != charter.server(leader.server).firm, "both signatures are one firm's")
-    return follower
-
-
-def signed_reply(charter, r):
-    """Reads a receipt, and returns its stream, its reply, its second signer or None, and all that in words."""
-    stream, position, digest, _ = authenticator(charter, r)
-    entry = r.str(1280)
-    need(H(entry) == digest, "the reply is not the one that was signed")
-    answer = reply(Reader(entry))
-    need(int.from_bytes(H(answer.request.key)[-8:], "big") % charter.shards == stream.shard, "the key belongs to another shard")
-    deed = f"signed at position {position} a reply to {answer.said}"
-    if not r.num(2):
-        return stream, answer, None, f"{deed}; no follower has signed it, so it is no receipt for a result"
-    follower = second_signer(charter, r, stream, entry)
-    return stream, answer, follower, f"{deed}; {follower.name} of firm {follower.firm} has signed that result too"
-
-
-def receipt(charter, r, _):
-    stream, _, _, deed = signed_reply(charter, r)
-    return "genuine", stream, deed, None
-
-
-Page = collections.namedtuple("Page", "stream key next")
-
-
-def version(charter, r, link, key):
-    """Reads the version that a link names. Returns the link to the key's version before, and the write in words."""
-    start = r.at
-    need(r.fixed(1) == b"V", "a version is malformed")
-    revision, of_key, of_shard = r.num(2**62), version_link(r), version_link(r)
-    need(of_key[0] <= of_shard[0] < revision, "a version names a later one")
-    signed_from = r.at
-    write = body(r)
-    leaf, signature = H(b"\0", r.data[signed_from:r.at]), Reader(r.str(323))
-    need((revision, H(r.data[start:r.at])) == link, "a version has been changed, removed, added or moved")
-    need(write.op in (PUT, DELETE) and write.key == key, "a version is no write to the key")
-    writer = charter.member(write.client)
-    need(not writer.server, "a version's writer is no client")
-    check_signature(writer.key, b"requests", charter.union, climb(signature, leaf), signature.fixed(64))
-    need(signature.ended(), "bytes follow a writer's signature")
-    return of_key, f"revision {revision}, signed by {writer.name} of firm {writer.firm}: {write.said}"
-
-
-def history(charter, r, page):
-    """Reads a page of a history. page is what the file before it has left off at, or None."""
-    first = r.num(2)
-    if first:
-        stream, answer, follower, deed = signed_reply(charter, r)
-        key = answer.request.key
-        need(follower and answer.newest, "a history does not begin with two firms' receipt for a read of heads")
-        charter.member(answer.request.client)
-        page = Page(stream, key, answer.newest)
-    else:
-        need(page, "a later page of a history lacks the pages before it")
-        deed = "signed for the history that this page goes on with"
-    count, link = r.num(4096 + 1), page.next
-    need(count > 0 or first and link[0] == 0, "a page has no version")
-    for _ in range(count):
-        link, said = version(charter, r, link, page.key)
-        deed += f"; {said}"
-    deed += f"; INCOMPLETE, as it lacks revision {link[0]} and any before" if link[0] else "; COMPLETE"
-    return "genuine", page.stream, deed, page._replace(next=link)
-
-
-def trail(charter, r):
-    start = position, reached = r.num(2**62), r.fixed(32)
-    for digest in r.hashes(2**17):
-        position += 1
-        reached = link(reached, position, digest)
-    stream, end, _, signed = authenticator(charter, r)
-    need((position, reached) == (end, signed), "a trail does not lead to its authenticator")
-    return (stream, *start)
-
-
-def fork(charter, r, _):
-    (stream, position, one), (stream2, position2, other) = trail(charter, r), trail(charter, r)
-    need((stream, position) == (stream2, position2) and one != other, "the trails are not two hashes at one position of one stream")
-    return "guilty", stream, f"signed both {one.hex()} and {other.hex()} at position {position}", None
-
-
-def check_bounds(charter, r):
-    """Reads a segment. Whether it deviates takes the reference, but one beyond the bounds shows nothing."""
-    start = r.at
-    r.fixed(32)
-    kinds = [r.str(2**22)[:1] for _ in range(r.num(2**16 + 1))][2:]
-    after = kinds[kinds.index(b"\7"):] if b"\7" in kinds else []
-    need(not any(b"\1" <= kind <= b"\6" for kind in after), "an input follows the segment's closing checkpoint")
-    authenticator(charter, r)
-    for _ in range(r.num(2**16 + 1)):
-        r.str(2**13)
-    if r.num(2):
-        for _ in range(r.num(2**16 + 1)):
-            climb(r, b""), r.fixed(64)
-        if r.num(2):  # a handover, whose signature bears only on a clean segment
-            r.id(), r.fixed(16), r.id(), r.num(), r.num(), r.fixed(64), climb(r, b""), r.fixed(64)
-        r.fixed(64)
-    need(r.at - start <= 16 << 20, "the segment is too large")
-
-
-def skip_moves(r):
-    count = r.num(2**12 + 1)
-    need(count > 0, "an empty list of moves is not left out")
-    for _ in range(count):
-        r.num(2**17), r.num(), r.id(), r.id(), r.id(), r.fixed(32), r.num(3), r.id()
-        if any(r.fixed(32)):
-            r.num(), r.num()
-        r.fixed(128)
-        need(r.id() != 0, "a move has no approver")
-        r.fixed(64)
-
-
-def judge(charter, file, page):
-    if re.fullmatch(rb"[A-Za-z0-9+/=\r\n]+", file.strip()):
-        file = base64.b64decode(file + b"==")
-    elif not file.startswith(b"ledgerwatch ") and base64.b64encode(b"ledgerwatch evidence ") in file.replace(b"\0", b""):
-        return "none", "the evidence is within other text: give its base64 alone, or use ledgerwatch-verify", None
-    r = Reader(file)
-    need(len(file) <= 24 << 20 and r.fixed(23) == b"ledgerwatch evidence 2\n", "this is no evidence file")
-    need(r.fixed(32) == charter.union, "the file is from another union")
-    kind = r.fixed(1)[0]
-    need(1 <= kind <= 7, "the file is of no known kind")
-    if kind == 2:
-        check_bounds(charter, r)
-    if kind not in (1, 3, 7):
-        return "none", "this is no fork, receipt or history: use ledgerwatch-verify", None
-    verdict, stream, deed, page = {1: fork, 3: receipt, 7: history}[kind](charter, r, page)
-    if not r.ended():
-        skip_moves(r)
+def judge(charter, file, before):
+    if not file.startswith(TITLE):
+        raise Undecided("this is not a binary evidence file of format 3")
+    r = Reader(file[len(TITLE):-4])
+    need(len(file) <= MAX_FILE and H(r.data)[:4] == file[-4:], "the file is damaged or too large")
+    union, tag = r.fixed(32), r.fixed(1)
+    while charter and charter.union != union:
+        charter = charter.predecessor
+    need(charter, "the file is of another union")
+    if tag not in JUDGES:
+        raise Undecided("this takes a replay, or is of an unknown kind: use ledgerwatch-verify")
+    verdict, server, deed, after = JUDGES[tag](charter, r, before)
     need(r.ended(), "bytes follow the end")
-    server = charter.server(stream.server)
-    return verdict, (f"{server.name} of firm {server.firm}, in stream {stream.number} of incarnation {stream.incarnation.hex()} "
-                     f"on shard {stream.shard} of union {charter.union.hex()}, {deed}"), page
+    server = charter.member(server, "server")
+    return verdict, f"{server.name} of firm {server.firm}, in union {union.hex()}, {deed}", after
 
 
-def judge_as_saved(charter, file, page):
-    if re.match(rb"ledgerwatch evidence 2\r|[\x80-\xff]{2,3}ledgerwatch evidence ", file[:64].replace(b"\0", b"")):
-        return "none", "this binary file was saved as text, which has changed its bytes", None
-    try:
-        return judge(charter, file, page)
-    except Invalid:
-        for ending in b"\n", b"\r\n":  # which an editor may have added
-            try:
-                if file.endswith(ending):
-                    return judge(charter, file.removesuffix(ending), page)
-            except Invalid:
-                pass
-        raise
-
-
-def verdict_on(charter, path, page):
+def verdict_on(charter, path, before):
     try:
         with open(path, "rb") as f:
-            return judge_as_saved(charter, f.read((32 << 20) + 1), page)
-    except (Invalid, ValueError) as why:
+            return judge(charter, f.read(MAX_FILE + 1), before)
+    except Invalid as why:
         return "invalid", why, None
-    except OSError as why:
+    except (Undecided, OSError) as why:
         return "none", why, None
 
 
@@ -531,14 +628,14 @@ def main(arguments):
     try:
         with open(arguments[0], "rb") as f:
             charter = Charter(f.read())
-    except (Invalid, OSError, ValueError, TypeError, KeyError, AttributeError) as why:  # JSON may have any shape
+    except (Invalid, Undecided, OSError, ValueError, TypeError, KeyError, AttributeError) as why:  # JSON may have any shape
         print(f"none: the charter cannot be used: {why}")
         return 2
-    page = None
+    before = None
     for path in arguments[1:]:
-        verdict, why, page = verdict_on(charter, path, page)
+        verdict, why, before = verdict_on(charter, path, before)
         print(f"{verdict}: {why}")
-    return ["guilty", "invalid", "none", "genuine"].index(verdict)
+    return {"guilty": 0, "invalid": 1, "none": 2}.get(verdict, 3)
 
 
 if __name__ == "__main__":

@@ -176,6 +176,7 @@ These describe code that has gone. A bug that one calls open was open at 700a3bc
 - [replayable-raft.md](replayable-raft.md): etcd's Raft as a pure function with checkpoints.
 - [catching-up.md](catching-up.md): what catching up cost the first design on a busy machine, and the remedies that we tried.
 - [abusing-moves.md](abusing-moves.md): what rogues could do with amendments and moves.
+- [audits-from-outside.md](audits-from-outside.md): who may replay a ledger without holding it, and what paces spot checks.
 - [gossip.md](gossip.md): who hears of suspicions and proofs in a large union.
 
 **The store**

@@ -73,3 +73,28 @@ func TestVerdictRestsOnNoIO(t *testing.T) {
 		}
 	}
 }
+
+func TestNeitherTheVerifierNorTheClientLinksTheCouncil(t *testing.T) {
+	const library = "github.com/cometbft"
+	isCouncil := func(path string) bool { return under(path, library, module+"internal/council") }
+	if !slices.ContainsFunc(list(t, "-deps", module+"internal/council"), func(path string) bool { return under(path, library) }) {
+		t.Fatalf("the council no longer uses %s: name its library here", library)
+	}
+	if linked := list(t, "-deps", ".", module+"client"); slices.ContainsFunc(linked, isCouncil) {
+		t.Errorf("the verifier or the client links %s", linked[slices.IndexFunc(linked, isCouncil)])
+	}
+}
+
+func TestAnAuditorTrustsFewLines(t *testing.T) {
+	const most = 8000 // that are neither blank nor comments
+	isCode, code, all := regexp.MustCompile(`(?m)^\t*[^\s/]`), 0, 0
+	for _, name := range pure {
+		for _, file := range list(t, "-f", "{{range .GoFiles}}{{$.Dir}}/{{.}}\n{{end}}", module+name) {
+			text := must(os.ReadFile(file))
+			code, all = code+len(isCode.FindAll(text, -1)), all+strings.Count(string(text), "\n")
+		}
+	}
+	if t.Logf("a verdict rests on %d lines of code, or %d with comments and blanks", code, all); code > most {
+		t.Errorf("that is over %d", most)
+	}
+}

@@ -137,7 +137,10 @@ func amendWhileServing(sh, whole shell, stop map[string]func()) {
 	sh.write("old.json", sh.read("union.json"))
 	sh.write("rival.json", sh.read("union.json"))
 	sh.write("rules.json", []byte(`[{"prefix": "settled/", "read": ["*"], "create": ["f1"]}]`))
-	sh.ok("put k v")
+	sh.ok("put k v --receipt k.receipt")
+	sh.want(0, "audit --charter union.json --key c2.key k.receipt", "CLEAN")
+	sh.want(0, "trace --charter union.json --key c2.key k", "c1 of f1")
+	sh.want(exitError, "audit --charter union.json --key c2.key --server s1 --shard 9999", "no shard 9999")
 
 	sh.ok("charter amend union.json add-server s5 %s --firm f1 --address %s", sh.ok("keygen s5.key"), labtest.Address(whole))
 	sh.ok("charter amend union.json drain-server s1")
