@@ -60,21 +60,20 @@ func (c *Client) History(ctx context.Context, key []byte, options HistoryOptions
 // versions returns up to limit of a key's versions, from a link back. Each has the hash that the link before it names.
 // A server is asked until it gives less than it could. Then the next has its turn, so that none can feed the client slowly.
 func (c *Client) versions(ctx context.Context, key []byte, from reference.Link, limit int, salts map[uint64]evidence.Salt) (list []*reference.Version, err error) {
-	var holders []charter.ID
 	shard := c.Charter().ShardOf(key)
-	c.call(func() { holders = c.session.Holders(shard) })
+	holders := c.holders(shard)
 	for turn, inVain := 0, 0; len(list) < limit && from.Revision != 0 && inVain < len(holders); {
 		turn %= len(holders)
 		ask := frame.HistoryAsk{Key: slices.Clone(key), From: from, Limit: min(limit-len(list), frame.MaxVersions)}
-		encoded, answered, err := c.askHistory(ctx, holders[turn], ask)
+		answer, err := c.askHistory(ctx, holders[turn], ask)
 		if err != nil {
 			return nil, err
 		}
-		if !answered {
+		if answer == nil {
 			holders, inVain = slices.Delete(holders, turn, turn+1), 0
 			continue
 		}
-		found := follow(&ask, encoded, salts)
+		found := follow(&ask, answer.Versions, salts)
 		inVain++
 		if len(found) > 0 {
 			list, from, inVain = append(list, found...), found[len(found)-1].OfKey, 0
@@ -107,19 +106,63 @@ func follow(ask *frame.HistoryAsk, encoded [][]byte, salts map[uint64]evidence.S
 	return list
 }
 
-func (c *Client) askHistory(ctx context.Context, server charter.ID, ask frame.HistoryAsk) (encoded [][]byte, answered bool, err error) {
-	answers := make(chan [][]byte, 1)
+// Recall returns the version that a write left at a revision, and the value that it put. Servers keep a replaced value
+// for [reference.HistoryWindow], and after that the error is [ErrNotKept]. It fetches every later version of the key on the way.
+func (c *Client) Recall(ctx context.Context, key []byte, revision uint64) (*reference.Version, []byte, error) {
+	ctx, cancel := bounded(ctx)
+	defer cancel()
+	for options := (HistoryOptions{Limit: 4}); ; options.Limit = min(4*options.Limit, frame.MaxVersions) {
+		page, err := c.History(ctx, key, options)
+		if err != nil {
+			return nil, nil, err
+		}
+		if i := slices.IndexFunc(page.Versions, func(v *reference.Version) bool { return v.Revision == revision }); i >= 0 {
+			value, err := c.valueOf(ctx, page.Versions[i])
+			return page.Versions[i], value, err
+		}
+		if options.From = page.Next(); options.From.Revision < max(revision, 1) {
+			return nil, nil, ErrNotKept
+		}
+	}
+}
+
+func (c *Client) valueOf(ctx context.Context, v *reference.Version) ([]byte, error) {
+	if v.Write.Op != Put {
+		return nil, nil
+	}
+	failure := ErrNotKept
+	for _, server := range c.holders(c.Charter().ShardOf(v.Write.Key)) {
+		switch answer, err := c.askHistory(ctx, server, frame.HistoryAsk{Key: v.Write.Key, From: v.Link(), Limit: 1, Value: true}); {
+		case err != nil:
+			return nil, err
+		case answer == nil:
+			failure = fmt.Errorf("%w: a server that may have the value does not answer", ErrRefused)
+		case v.Write.Carries(answer.Value):
+			return answer.Value.Data(), nil
+		}
+	}
+	return nil, failure
+}
+
+func (c *Client) holders(shard charter.Shard) (servers []charter.ID) {
+	c.call(func() { servers = c.session.Holders(shard) })
+	return servers
+}
+
+// askHistory returns nil if the server does not answer.
+func (c *Client) askHistory(ctx context.Context, server charter.ID, ask frame.HistoryAsk) (answer *frame.History, err error) {
+	answers := make(chan *frame.History, 1)
 	var forget func()
-	if !c.call(func() { forget = c.session.AskHistory(server, ask, func(versions [][]byte) { answers <- versions }) }) {
-		return nil, false, session.ErrClosed
+	if !c.call(func() { forget = c.session.AskHistory(server, ask, func(f *frame.History) { answers <- f }) }) {
+		return nil, session.ErrClosed
 	}
 	select {
-	case encoded = <-answers:
-		return encoded, true, nil
+	case answer = <-answers:
+		return answer, nil
 	case <-time.After(versionsWait):
 	case <-ctx.Done():
 		err = fmt.Errorf("%w: the versions did not come in time: %w", ErrRefused, ctx.Err())
 	}
 	c.call(forget)
-	return nil, false, err
+	return nil, err
 }

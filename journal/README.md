@@ -152,6 +152,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h443-large-reads-through-a-follower.md](bug-h443-large-reads-through-a-follower.md): a follower held every value that a client did not read.
 - [bug-h300-one-program-takes-a-gateway.md](bug-h300-one-program-takes-a-gateway.md): connections and memory are now shared out among callers.
 - [bug-h301-certificate-read-once.md](bug-h301-certificate-read-once.md): the TLS files are read again, and the etcd port answers `/version` and `/health`.
+- [bug-h621-repeat-without-its-record.md](bug-h621-repeat-without-its-record.md): a repeated `prev_kv` or Txn got an error in place of its first answer.
 
 **Shared rules, and smaller mends**
 

@@ -14,33 +14,39 @@ type HistoryAsk struct {
 	Key   []byte
 	From  reference.Link
 	Limit int
+	Value bool // asks for the value of the first version too
 }
 
 func (*HistoryAsk) kind() kind { return kindHistoryAsk }
 
 func (f *HistoryAsk) append(b []byte, _ *coder) []byte {
-	return wire.AppendCount(f.From.Append(wire.AppendBytes(wire.AppendUint(b, f.ID), f.Key)), f.Limit)
+	b = f.From.Append(wire.AppendBytes(wire.AppendUint(b, f.ID), f.Key))
+	return wire.AppendBool(wire.AppendCount(b, f.Limit), f.Value)
 }
 
 func (f *HistoryAsk) read(r *wire.Reader, _ *coder) {
 	f.ID, f.Key = r.Uint(), r.Bytes(reference.MaxKey)
 	f.From.Read(r)
-	f.Limit = int(r.UintBelow(MaxVersions + 1))
+	f.Limit, f.Value = int(r.UintBelow(MaxVersions+1)), r.Bool()
 }
 
 // A History answers the [HistoryAsk] with its ID. The asker checks each version against the link that leads to it.
 type History struct {
 	ID       uint64
-	Versions [][]byte // newest first, each after its value's salt
+	Versions [][]byte        // newest first, each after its value's salt
+	Value    reference.Value // of the first, if it was asked for and is still kept
 }
 
 func (*History) kind() kind  { return kindHistory }
-func (f *History) size() int { return 512 * len(f.Versions) }
+func (f *History) size() int { return 512*len(f.Versions) + len(f.Value) }
 
 func (f *History) append(b []byte, _ *coder) []byte {
-	return wire.AppendStrings(wire.AppendUint(b, f.ID), f.Versions)
+	return wire.AppendBytes(wire.AppendStrings(wire.AppendUint(b, f.ID), f.Versions), f.Value)
 }
 
 func (f *History) read(r *wire.Reader, _ *coder) {
 	f.ID, f.Versions = r.Uint(), r.Strings(MaxVersions, reference.MaxValue)
+	if value := r.Bytes(reference.SaltSize + reference.MaxValue); len(value) > 0 {
+		f.Value = value
+	}
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -120,28 +121,52 @@ func (t *namedTxn) follow(succeeded bool, got, outcome *client.Result, began tim
 	}
 }
 
-// conclude answers with the last try's outcome. A shard remembers no values, so a repeat that must show
-// a record which has since been replaced gets an error that tells the outcome, and never a wrong record.
+// conclude answers with the last try's outcome, and with the record that the try found. That may since have been replaced.
 func (t *namedTxn) conclude(succeeded bool, got, outcome *client.Result) {
 	b, record := t.branch(succeeded), recordOf(t.key, got)
 	switch {
-	case !b.writes() && t.holds(record) == succeeded:
-		t.noteRepeat(outcome)
+	case !b.writes() && !outcome.Repeated:
 		t.respond(succeeded, record, got)
-	case b.writes() && outcome.Revision == got.Revision:
-		t.respond(succeeded, record, outcome)
-	case !b.showsBefore && !b.showsAfter, !outcome.Found && t.holds(nil) == succeeded:
+	case !b.showsBefore && !b.showsAfter:
 		t.respond(succeeded, nil, outcome)
-	case !b.showsBefore && outcome.Index == got.Revision:
-		t.respond(succeeded, &mvccpb.KeyValue{CreateRevision: record.CreateRevision, Version: record.Version - 1}, outcome)
+	case outcome.Revision == got.Revision:
+		t.show(succeeded, record, outcome)
+	case !outcome.Found:
+		t.show(succeeded, nil, outcome)
 	default:
-		effect := "changed nothing"
-		if outcome.Changed {
-			effect = fmt.Sprint("wrote revision ", outcome.Index)
-		}
 		t.passTurn()
-		t.describe(outcome)
-		t.End(nil, status.Errorf(codes.AlreadyExists, "this is a repeat: the first call with its idempotency key %s (succeeded: %t), "+
-			"and the record that it showed has since been replaced; do not send it again", effect, succeeded))
+		go t.recall(succeeded, outcome)
 	}
+}
+
+func (t *namedTxn) recall(succeeded bool, outcome *client.Result) {
+	ctx, cancel := context.WithDeadline(context.Background(), t.deadline)
+	defer cancel()
+	v, value, err := t.client.Recall(ctx, t.key, outcome.Revision)
+	if err != nil || !t.Reserve(len(value)) {
+		t.tellOutcome(succeeded, outcome)
+		return
+	}
+	t.show(succeeded, &mvccpb.KeyValue{Key: t.key, Value: value, CreateRevision: int64(v.Created), ModRevision: int64(v.Revision), Version: int64(v.Count)}, outcome)
+}
+
+// show never shows a record that contradicts the branch. A mark may have found one, if the key was written just after the first copy's read.
+func (t *namedTxn) show(succeeded bool, record *mvccpb.KeyValue, outcome *client.Result) {
+	if t.holds(record) == succeeded {
+		t.respond(succeeded, record, outcome)
+	} else {
+		t.tellOutcome(succeeded, outcome)
+	}
+}
+
+// tellOutcome ends a repeat whose record cannot be had. That is no refusal, since the first copy may have written.
+func (t *namedTxn) tellOutcome(succeeded bool, outcome *client.Result) {
+	effect := "changed nothing"
+	if outcome.Changed {
+		effect = fmt.Sprint("wrote revision ", outcome.Index)
+	}
+	t.passTurn()
+	t.describe(outcome)
+	t.End(nil, status.Errorf(codes.AlreadyExists, "this is a repeat: the first call with its idempotency key %s (succeeded: %t), "+
+		"but the record that it showed cannot be fetched; do not send it under another idempotency key", effect, succeeded))
 }

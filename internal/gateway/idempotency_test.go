@@ -28,7 +28,7 @@ func TestARepeatThroughAnyGatewayOfTheFirmGetsTheFirstOutcome(t *testing.T) {
 	t.Run("over HTTP", func(t *testing.T) { repeatsOverHTTP(door{t, first}, door{t, second}, door{t, foreign}) })
 	t.Run("one write", func(t *testing.T) { repeatsOfOneWrite(t, a, b) })
 	t.Run("a Txn that reads first", func(t *testing.T) { repeatsOfTxns(t, a, b) })
-	t.Run("a Txn that shows a record", func(t *testing.T) { repeatsShowNoWrongRecord(t, a, b) })
+	t.Run("a Txn that shows a record", func(t *testing.T) { repeatsShowTheFirstRecords(t, a, b) })
 	t.Run("copies that race", func(t *testing.T) { racingCopiesApplyOnce(t, a, b) })
 }
 
@@ -111,23 +111,26 @@ func repeatsOfTxns(t *testing.T, a, b *etcd.Client) {
 	}
 }
 
-func repeatsShowNoWrongRecord(t *testing.T, a, b *etcd.Client) {
+func repeatsShowTheFirstRecords(t *testing.T, a, b *etcd.Client) {
 	calls := func(c *etcd.Client) string {
 		made := must(c.Put(named(t, "make"), "y", "1", etcd.WithPrevKV()))
 		shown := must(c.Txn(named(t, "show")).Then(etcd.OpPut("y", "2"), etcd.OpGet("y")).Commit())
 		failed := must(c.Txn(named(t, "fail")).If(atRevision("y", 0)).Then(etcd.OpPut("y", "3")).Else(etcd.OpGet("y")).Commit())
-		return fmt.Sprint(made.Header.Revision, made.PrevKv, shown.Responses[1].GetResponseRange().Kvs, failed.Succeeded, failed.Responses[0].GetResponseRange().Kvs)
+		replaced, taken := must(c.Put(named(t, "replace"), "y", "4", etcd.WithPrevKV())), must(c.Delete(named(t, "take"), "y", etcd.WithPrevKV()))
+		return fmt.Sprint(made.Header.Revision, made.PrevKv, shown.Responses[1].GetResponseRange().Kvs, failed.Succeeded, failed.Responses[0].GetResponseRange().Kvs,
+			replaced.Header.Revision, replaced.PrevKv, taken.Header.Revision, taken.PrevKvs)
 	}
-	if first, again := calls(a), calls(b); first != again {
-		t.Errorf("first %s, and then %s", first, again)
+	first := calls(a)
+	for _, later := range []int{0, 1, 30} {
+		for range later {
+			must(a.Put(t.Context(), "y", "later"))
+		}
+		if again := calls(b); first != again {
+			t.Errorf("first %s, and after %d more writes %s", first, later, again)
+		}
 	}
-	replaced := must(a.Put(named(t, "replace"), "y", "4", etcd.WithPrevKV()))
-	_, err := b.Put(named(t, "replace"), "y", "4", etcd.WithPrevKV())
-	if string(replaced.PrevKv.Value) != "2" || status.Code(err) != codes.AlreadyExists || !strings.Contains(err.Error(), fmt.Sprint("wrote revision ", replaced.Header.Revision)) {
-		t.Errorf("first %v, and then %v", replaced, err)
-	}
-	if kv := must(a.Get(t.Context(), "y")).Kvs[0]; kv.Version != 3 {
-		t.Errorf("after three writes: %v", kv)
+	if kv := must(a.Get(t.Context(), "y")).Kvs[0]; kv.Version != 31 {
+		t.Errorf("after 31 writes: %v", kv)
 	}
 }
 

@@ -68,6 +68,9 @@ func (n *Node) history(client charter.ID, f *frame.HistoryAsk) *frame.History {
 		v, _ := reference.ParseVersion(encoded) // the store has just parsed it
 		salt, _ := records.Salt(v.Link())
 		answer.Versions[i] = append(salt[:], encoded...)
+		if f.Value && i == 0 {
+			answer.Value = records.Value(new(v.Record()))
+		}
 	}
 	return answer
 }

@@ -28,7 +28,7 @@ func (a asks[T]) answer(server charter.ID, id uint64, answer T) {
 }
 
 // AskHistory asks a server for versions. It calls done with the unchecked answer, unless forget is called first.
-func (s *Session) AskHistory(server charter.ID, ask frame.HistoryAsk, done func(versions [][]byte)) (forget func()) {
+func (s *Session) AskHistory(server charter.ID, ask frame.HistoryAsk, done func(*frame.History)) (forget func()) {
 	ask.ID = s.random()
 	s.send(server, &ask)
 	return s.histories.add(server, ask.ID, done)

@@ -64,7 +64,7 @@ type Session struct {
 	watching  watching
 	docket    *docket.Docket
 	sampleAt  time.Duration // when a seal is next passed on
-	histories asks[[][]byte]
+	histories asks[*frame.History]
 	excerpts  asks[*frame.Excerpt]
 	pages     asks[*frame.Page]
 }
@@ -93,7 +93,7 @@ func New(cfg Config) (*Session, error) {
 		host: cfg.Host, checker: cfg.Checker, signer: charter.NewSigner(c, cfg.Key),
 		logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
 		shards: make([]shard, c.Shards()), sent: map[wire.Hash]*call{}, peers: map[charter.ID]*peer{},
-		watching: watching{on: cfg.Watch}, histories: asks[[][]byte]{}, excerpts: asks[*frame.Excerpt]{}, pages: asks[*frame.Page]{},
+		watching: watching{on: cfg.Watch}, histories: asks[*frame.History]{}, excerpts: asks[*frame.Excerpt]{}, pages: asks[*frame.Page]{},
 	}
 	if !c.Is(s.signer.Member, charter.Client) {
 		return nil, ErrNotClient
@@ -130,7 +130,7 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 	case *frame.Excerpt:
 		s.excerpts.answer(p.id, f.ID, f)
 	case *frame.History:
-		s.histories.answer(p.id, f.ID, f.Versions)
+		s.histories.answer(p.id, f.ID, f)
 	case *frame.Page:
 		s.pages.answer(p.id, f.ID, f)
 	case *frame.Docket, *frame.Evidence, *frame.Demand, *frame.Defence:
