@@ -109,6 +109,6 @@ var titles = map[promise]string{
 	powerCut:       "all serve after a crash of all, less one firm",
 	goneBack:       "a shard that has gone back is refused",
 	statusTrue:     "status gives true reasons and remedies",
-	audited:        "audits work, and catch two rogues",
+	audited:        "a lie is proven beside a second rogue",
 	hidden:         "hidden keys and values stay hidden",
 }
