@@ -17,21 +17,10 @@ import (
 // which allows for the marks that a storm can leave.
 const serveWithin, homeWithin = 20 * time.Second, 150 * time.Second
 
-// heal ends the storm. A rogue mends its ways, or else is switched off, and is evicted only once the shards serve without it.
+// heal ends the storm, but for a last fault that the shards must bear.
 func (w *world) heal() {
 	w.logf("== the storm is over")
-	for _, m := range w.everyone() {
-		for _, p := range m.running {
-			w.checkDocket(p)
-		}
-	}
-	if m := w.machines[w.storm.rogue]; w.storm.rogueIsLost {
-		m.kill()
-		m.isGone = true
-	} else if m != nil {
-		w.order(rogue.Honest)
-	}
-	absent, open := w.keepAway(), make([]int, w.shards)
+	mend, open := w.leaveFault(), make([]int, w.shards)
 	for _, key := range w.load.keys {
 		w.insist(session.Op{Kind: reference.Get, Key: []byte(key)}, open)
 	}
@@ -43,10 +32,7 @@ func (w *world) heal() {
 		w.discardFrozen()
 		stalled := slices.IndexFunc(open, func(calls int) bool { return calls > 0 })
 		if stalled < 0 {
-			for _, m := range absent {
-				m.isAbsent = false
-				w.start(m)
-			}
+			mend()
 			w.until(500*time.Millisecond, w.awaitHome)
 		} else if w.now-max(w.stormFor, w.storm.discardedAt) > serveWithin {
 			w.breach(serves, "%v", w.ledgers[stalled])
@@ -55,24 +41,58 @@ func (w *world) heal() {
 	})
 }
 
-// keepAway switches off, in half of the runs, as many as the shards must serve without: under a third of the councillors,
-// and one server if none is lost already.
-func (w *world) keepAway() (absent []*machine) {
-	if w.oneIn(2) {
-		return nil
-	}
-	for range w.firms - w.charter.Quorum() {
+// leaveFault begins, in most runs, as much as the shards must serve under: under a third of the councillors are away,
+// and one server is away, cut off, wrong about the time or a rogue, if none is lost already.
+func (w *world) leaveFault() (mend func()) {
+	const forGood = time.Hour
+	var absent []*machine
+	for range w.rand.IntN(1 + w.firms - w.charter.Quorum()) {
 		absent = append(absent, pick(w, w.councillors...))
 	}
-	if len(w.storm.hurt) == 0 && !w.storm.rogueIsLost {
-		absent = append(absent, w.victim(0))
+	isBearable := len(w.storm.hurt) == 0 && !w.oneIn(4)
+	if !isBearable {
+		w.retireRogue()
 	}
-	w.note("healings with some away", absent)
+	switch m := w.victim(0); {
+	case !isBearable:
+	case w.theme.rogue:
+		w.note("healings beside a rogue")
+	case w.oneIn(2):
+		w.note("healings without a server", m)
+		absent = append(absent, m)
+	default:
+		w.note("healings with a cut or a wrong clock", m)
+		pick(w, w.cutPair, w.isolate, w.skewClock)(m, forGood)
+	}
 	for _, m := range absent {
 		m.isAbsent = true
 		w.crash(m, 0)
 	}
-	return absent
+	return func() {
+		w.retireRogue()
+		for _, l := range w.links {
+			l.cutUntil, l.arrival = 0, [3]time.Duration{}
+		}
+		for _, m := range w.everyone() {
+			m.isAbsent, m.skew = false, 0
+			w.start(m)
+		}
+	}
+}
+
+// retireRogue has the rogue mend its ways, or else switches it off. It is evicted only once the shards serve without it.
+func (w *world) retireRogue() {
+	for _, m := range w.everyone() {
+		for _, p := range m.running {
+			w.checkDocket(p)
+		}
+	}
+	if m := w.machines[w.storm.rogue]; w.storm.rogueIsLost {
+		m.kill()
+		m.isGone = true
+	} else if m != nil {
+		w.order(rogue.Honest)
+	}
 }
 
 // insist makes a call until it is answered, and counts it as open in its shard meanwhile.
@@ -91,6 +111,7 @@ func (w *world) insist(op session.Op, open []int) {
 }
 
 func (w *world) awaitHome() (isDone bool) {
+	w.retireRogue()
 	w.replaceGone()
 	w.discardFrozen()
 	w.result.Home = w.now - w.stormFor

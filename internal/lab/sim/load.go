@@ -50,7 +50,7 @@ func (w *world) callAtRandom() {
 	}
 	key := referencetest.Key(w.charter, pick(w, w.ledgers...).shard, name)
 	if op.Key = []byte(key); op.Kind == reference.Put {
-		op.Value = fmt.Append(nil, number, strings.Repeat(".", pick(w, 0, 0, 40, 2000)))
+		op.Value = fmt.Append(nil, number, strings.Repeat(".", pick(w, 0, 0, 40, w.largeValue)))
 	}
 	if op.Kind != reference.Get && w.oneIn(3) {
 		op.If, op.Expect = true, w.load.seen[key]

@@ -17,7 +17,7 @@ type plan struct {
 	roundEvery               time.Duration // of the council
 	retention, absence       time.Duration
 	history                  time.Duration // the charter's default, if zero
-	cacheBytes               int
+	cacheBytes, largeValue   int
 }
 
 // A theme says what may happen besides crashes, pauses, cuts and amendments.
@@ -39,6 +39,9 @@ func (w *world) drawPlan() {
 		roundEvery: pick(w, 20*ms, 50*ms, 200*ms),
 		retention:  pick(w, s, 5*s, time.Hour), absence: pick(w, s, 5*s, 10*time.Minute), cacheBytes: pick(w, 16<<10, 1<<20),
 		history: pick(w, 0, 3*s),
+	}
+	if w.largeValue = 2000; w.oneIn(30) {
+		w.largeValue, w.callEvery = 900_000, 100*ms
 	}
 	w.logf("%+v, %d firms, %d servers, %d shards, a storm of %v, latency %v, syncs %v, retention %v, absence %v",
 		w.theme, w.firms, w.size, w.shards, w.stormFor, w.latency, w.syncIn, w.retention, w.absence)
