@@ -57,6 +57,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [reference-sessions.md](reference-sessions.md): sessions that are never forgotten, and who can test a guess through an idempotency key.
 - [bug-era-under-an-old-charter.md](bug-era-under-an-old-charter.md): a leader could keep an era from beginning.
 - [reference-checkpoints.md](reference-checkpoints.md): the rule for checkpoints that keeps a proof small.
+- [third-simulator.md](third-simulator.md): an oracle that reads every frame, what it found, and which planted bugs it misses.
 - [model-of-epochs.md](model-of-epochs.md): the model of the third design, and three faults that it found in recovery.
 - [driving-the-third-design.md](driving-the-third-design.md): pings that pass every queue, a server started twice, and what batching gains and costs.
 - [at-most-once.md](at-most-once.md): sessions for signed writes. *Partly superseded.*
@@ -148,6 +149,10 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h500-new-era-below-known-receipts.md](bug-h500-new-era-below-known-receipts.md): a shard did not serve after a `recover` that named a base.
 - [bug-status-without-the-council.md](bug-status-without-the-council.md): a client that reached no councillor called serving shards stopped.
 - [bug-h206-longest-timeout.md](bug-h206-longest-timeout.md): a call with the longest timeout failed at once.
+- [bug-h460-one-follower-dies-and-one-misses-an-entry.md](bug-h460-one-follower-dies-and-one-misses-an-entry.md): one death and one lost frame stopped a shard.
+- [bug-h461-fill-in-step-with-its-sources.md](bug-h461-fill-in-step-with-its-sources.md): a fill never asked the one server that had the records.
+- [bug-h463-last-copy-on-a-drained-server.md](bug-h463-last-copy-on-a-drained-server.md): a survivor never asked a drained server for the last copy.
+- [bug-h464-silent-supplier-keeps-stand-ins-out.md](bug-h464-silent-supplier-keeps-stand-ins-out.md): a member that supplied nothing kept every stand-in out.
 - [bug-h440-leader-spoils-writes.md](bug-h440-leader-spoils-writes.md): a leader that stripped signatures gave no ground for a complaint.
 - [bug-h441-feigned-stop.md](bug-h441-feigned-stop.md): a member could end every epoch by claiming a peer's wish.
 - [bug-h443-large-reads-through-a-follower.md](bug-h443-large-reads-through-a-follower.md): a follower held every value that a client did not read.

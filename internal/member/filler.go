@@ -209,6 +209,9 @@ func (f *filler) jump(final *epoch.Final) {
 
 func (f *filler) reachBase() {
 	m, from := f.m, f.source(true)
+	if f.misses == 0 {
+		from.Wait /= 3 // the leader allows one time-out in all, and a rogue that is asked first must not use that up
+	}
 	f.fetch.Newest(from, m.srv.Checker, func(final *epoch.Final) {
 		start := m.copy.Final().Point
 		if f.fits(final) && final.Vouches[0].Point.Index > start.Index {

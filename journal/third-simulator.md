@@ -1,0 +1,3 @@
+# The simulator of the third design
+
+> **Current.**
