@@ -6,6 +6,6 @@
 
 **The cause.** A filler asked only the members and the candidates.
 
-**The fix.** When no member is full, and it has asked all of those, it asks every other server too.
+**The fix.** After more than eight misses in a row it asks every other server too.
 
 **Tests.** `TestASurvivorFillsFromAServerThatIsNoCandidate`, which fails without the fix.

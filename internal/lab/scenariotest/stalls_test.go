@@ -68,7 +68,8 @@ func TestAFillAsksEverySourceForTheRecords(t *testing.T) {
 		})
 		s.Start(x)
 		s.amend(s.recovery(union.Called(y)))
-		s.awaitEra()
+		s.await("the survivor has filled, and begun an era", 30*second, func() bool { return s.Epoch().Era > 0 })
+		s.Tamper(nil)
 		s.expect(bob, "later", "kept")
 	})
 }

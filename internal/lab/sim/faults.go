@@ -63,7 +63,7 @@ func (w *world) beginStorm() {
 	often(w.theme.disks, fault{"threats to a disk", (*world).hurtDisk})
 	often(w.theme.disaster, fault{"threats of disaster", (*world).destroy})
 	often(w.theme.rogue, fault{"orders to the rogue", (*world).orderRogue})
-	often(w.theme.rogue && w.oneIn(3), fault{"conspiracies", (*world).conspire})
+	often(w.theme.rogue && (w.theme.disks || w.oneIn(3)), fault{"conspiracies", (*world).conspire})
 	w.until(500*time.Millisecond, w.tendDisks)
 	w.until(time.Second, w.recoverShards)
 	for range w.stormFor / w.faultEvery {

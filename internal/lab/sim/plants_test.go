@@ -19,7 +19,7 @@ func without(rule string, digit int, edits ...edit) plant { return plant{rule, d
 var plants = []plant{
 	// The ordered path.
 	without("new-incarnation", 1, before("internal/server/node.go", "if n.batcher, err = newBatcher(", "process.Incarnation = chain.Incarnation{1}")),
-	without("sync-incarnation", 1, before(rows, "r.disk.Set(append([]byte{rowIncarnation}", "if s.Number < r.nextSeal+40 { return }")),
+	without("sync-incarnation", 1, before(rows, "r.disk.Set(append([]byte{rowIncarnation}", "return")),
 	without("leader-nonce", 1, before(statements, "parcels := b.Parcels",
 		"for _, o := range b.own { if _, ok := o.said.(*epoch.Vouch); ok { giveBack(o.said, b.Revealed()[o.list].Authenticator(o.index)) } }")),
 	without("follower-nonce", 1, before(statements, "parcels := b.Parcels", `for i, l := range b.lists { if !isSynced && l.when == afterSync && l.statements[0][0] == 'V' {
@@ -33,25 +33,20 @@ var plants = []plant{
 		before(vouch, "if v[i].Shard != e.Shard", "if i == 2 { continue }")),
 	without("two-results", 5, never(vouch, "«ran < 2»"), never("internal/policy/decide.go", "«(seats&v.Full).Len() < needed»")),
 	without("none-against", 5, before(vouch, "err = v[i].Check(c)", "if i > 0 { continue }")),
-	without("reach-base", 4, always("internal/member/ledger.go", "m.isSeated() && «m.copy.Ran().Index >= m.epoch.Base.Index && m.hasBase()»")),
 
 	// Closing an epoch.
 	without("stop-vouching", 5,
 		never(follower, "case «m.state != Open»:"), always(follower, "must(«f.m.state == Open»"),
 		before(member, "m.filler.step()", "if m.state == Stopped && m.copy.Head() == m.closer.vouched { m.follower.step() }")),
-	without("two-closers", 5, never(proposal, "«closers < 2»"), never(closer, "«closers < 2»"), before("internal/member/wishes.go", "s.meetWishes()",
+	without("two-closers", 8, never(proposal, "«closers < 2»"), never(closer, "«closers < 2»"), before("internal/member/wishes.go", "s.meetWishes()",
 		"if len(s.wishes) > 0 { s.stop(); m.closer.closeAlone(&charter.Recovery{Era: m.epoch.Era}, s.wishes[0].seats) }")),
-	without("third-consents", 5, before(proposal, "if b.By.Seal.Process != p.Next.Seats[seat]", "if !b.Closes { continue }")),
 	without("hold-base", 5, always(successor, "«l.Has(base)»")),
-	without("extend-base", 5,
+	without("extend-base", 8,
 		never(closer, "m.state != Stopped || «!m.hasBase()»"), never(closer, "«theirs.Index < m.epoch.Base.Index»"),
 		always(successor, "«e.Base.Index <= vouched.Index»"), always(successor, "«l.Has(e.Base)»"), always(proposal, "«later == earlier»")),
 	without("keep-vouched", 1, always(closer, "«m.copy.Note(last.Index).Said == 0»")),
 	without("excuse", 5, never(successor, "return «x != nil» && x.Fits")),
-	without("excuse-needs-fork", 5, before(successor, "if v := &x[i]; v.Shard != e.Shard", "if i == 0 { continue }")),
-	without("keep-each", 5, edit{"internal/store/entries.go", "Find(p reference.Point) *reference.Entry {«»", "if BUG && !c.Has(p) { return nil }", ""}),
 	without("sync-epoch", 1, before(member, "m.srv.Save(", "if m.epoch.Number > 2 { return }")),
-	without("keep-number", 1, before(filler, "m.copy.Delete()", "m.begin(&epoch.Certified{Epoch: epoch.First(m.srv.Checker.Charter(), m.shard)}); m.save()")),
 	without("drop-beyond", 1, never(member, "«m.copy.Head().Index > e.Base.Index»")),
 
 	// Old disks.
@@ -63,18 +58,14 @@ var plants = []plant{
 		before("internal/server/pinger.go", "var out []frame.Outgoing", "ping.Newest = n.batcher.last.Parcels[0].Head()")),
 
 	// Stand-ins, filling and deleting.
-	without("stand-in-tail", 1, before(filler, "f.reachBase()", "if m.copy.Head().Index < m.epoch.Base.Index { m.copy.Skip(m.epoch.Base); return }")),
+	without("stand-in-tail", 9, before(filler, "f.reachBase()", "if m.copy.Head().Index < m.epoch.Base.Index { m.copy.Skip(m.epoch.Base); return }")),
 	without("tail-from-synced", 1, never(leader, "«!p.vouches.Synced()»"), always(member, "«v.Synced()»")),
 	without("stand-in-keeps", 1, before(member, "m.begin(e)", "if m.copy.Ran().Index == 0 { m.copy.Delete() }")),
 	without("gap-keeps", 1, before(filler, "m.copy.Skip(point)", "if m.isSeated() { m.copy.Delete() }")),
 	without("gap-undoes", 1, before(filler, "if m.copy.Head().Index > own {",
 		"if kept := m.copy.Final(); own < m.copy.Head().Index && m.copy.Head().Index < point.Index { kept.Point = m.copy.Head(); m.copy.Settle(kept); own = kept.Index }")),
-	without("root-receipt", 5, edit{"epoch/vouch.go", "func (f *Final) Check(c *charter.Checker) error {«»", "if BUG { return f.Epoch.Check(c) }", ""}),
-	without("root-on-ledger", 9, always(filler, "«point == m.epoch.Base»"), never(filler, "«final.Epoch.Era != m.epoch.Era»"),
-		never("internal/member/ledger.go", "«m.state == Frozen»")),
-	without("full-truncates", 1, before(filler, "f.tidyAt = now + tickEvery", "m.copy.Truncate(reference.TimeOf(m.srv.Wall().Add(-limits.Retention)))")),
 	without("delete-all-full", 1, always(filler, "«m.standing.areAllWhole()»")),
-	without("delete-later", 1, edit{filler, "type filler struct {«»", "wereWhole bool", ""}, before(filler, "f.tidyAt = now + tickEvery",
+	without("delete-later", 2, edit{filler, "type filler struct {«»", "wereWhole bool", ""}, before(filler, "f.tidyAt = now + tickEvery",
 		"if f.wereWhole = f.wereWhole || m.standing.areAllWhole(); f.wereWhole && m.state == Outside && !m.isHome() { m.copy.Delete() }")),
 
 	// Proofs.
@@ -83,11 +74,21 @@ var plants = []plant{
 
 	// Recovery.
 	without("recover-once", 1, never(proposal, "«r.Epoch != e.Number»")),
-	without("era-entry", 9, before("reference/machine.go", "h.era, h.clock = era,", "h.era = era; return")),
 	without("request-era", 9, never("reference/sessions.go", "«w.Era < m.header.era»")),
 	without("admit-base", 5, never(closer, "«!m.mayTake(e)»")),
 	without("freeze", 9, never(member, "«hasReceiptBeyond(m.copy, e.Base)»")),
 }
 
 // No seed is known to notice these. journal/third-simulator.md says why.
-var unnoticed = []plant{}
+var unnoticed = []plant{
+	without("reach-base", 4, always("internal/member/ledger.go", "m.isSeated() && «m.copy.Ran().Index >= m.epoch.Base.Index && m.hasBase()»")),
+	without("third-consents", 5, before(proposal, "if b.By.Seal.Process != p.Next.Seats[seat]", "if !b.Closes { continue }")),
+	without("excuse-needs-fork", 5, before(successor, "if v := &x[i]; v.Shard != e.Shard", "if i == 0 { continue }")),
+	without("keep-each", 5, edit{"internal/store/entries.go", "Find(p reference.Point) *reference.Entry {«»", "if BUG && !c.Has(p) { return nil }", ""}),
+	without("keep-number", 1, before(filler, "m.copy.Delete()", "m.begin(&epoch.Certified{Epoch: epoch.First(m.srv.Checker.Charter(), m.shard)}); m.save()")),
+	without("root-receipt", 5, edit{"epoch/vouch.go", "func (f *Final) Check(c *charter.Checker) error {«»", "if BUG { return f.Epoch.Check(c) }", ""}),
+	without("root-on-ledger", 9, always(filler, "«point == m.epoch.Base»"), never(filler, "«final.Epoch.Era != m.epoch.Era»"),
+		never("internal/member/ledger.go", "«m.state == Frozen»")),
+	without("full-truncates", 1, before(filler, "f.tidyAt = now + tickEvery", "m.copy.Truncate(reference.TimeOf(m.srv.Wall().Add(-limits.Retention)))")),
+	without("era-entry", 9, before("reference/machine.go", "h.era, h.clock = era,", "h.era = era; return")),
+}

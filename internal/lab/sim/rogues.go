@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/internal/lab/rogue"
@@ -38,7 +37,7 @@ func (w *world) conspire(_ *machine, d time.Duration) {
 	victim, third := w.machines[seats[(seat+turn)%3].Server], w.machines[seats[(seat+3-turn)%3].Server]
 	d = min(d+2*time.Second, w.stormFor-w.now)
 	w.storm.rogueIsLost = true
-	w.cut([]*machine{third}, slices.Clone(w.servers), d)
+	w.cut([]*machine{third}, w.servers, d)
 	w.crash(m, w.upTo(d/4))
 	m.disk = w.someBackup(m).disk.Crash()
 	if w.theme.disks {
