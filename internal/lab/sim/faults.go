@@ -192,7 +192,8 @@ func (w *world) delayFrames(m *machine, d time.Duration) {
 }
 
 func (w *world) skewClock(m *machine, d time.Duration) {
-	m.skew = pick[time.Duration](w, -1, 1) * pick(w, w.spread(4*time.Second, 6), w.upTo(3*time.Hour))
+	off := pick(w, w.spread(4*time.Second, 6), w.upTo(3*time.Hour))
+	m.skew = pick(w, off, -off)
 	w.logf("the clock of %v is off by %v", m, m.skew)
 	w.after(d, func() { m.skew = 0 })
 }
