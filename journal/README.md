@@ -45,6 +45,7 @@ But two signatures of three are not final, and the patches for that never conver
 **Accountability**
 
 - [proofs-from-signed-roots.md](proofs-from-signed-roots.md): the third design's proofs, three ways in which they could have framed a server, and what they leave to challenges.
+- [audits-from-outside.md](audits-from-outside.md): who may replay a ledger without holding it, and what paces spot checks.
 - [upgrades.md](upgrades.md): switching the rules of a running union, and changing its firms. *Partly superseded.*
 
 **The store**
@@ -183,7 +184,6 @@ These describe code that has gone. A bug that one calls open was open at 700a3bc
 - [replayable-raft.md](replayable-raft.md): etcd's Raft as a pure function with checkpoints.
 - [catching-up.md](catching-up.md): what catching up cost the first design on a busy machine, and the remedies that we tried.
 - [abusing-moves.md](abusing-moves.md): what rogues could do with amendments and moves.
-- [audits-from-outside.md](audits-from-outside.md): who may replay a ledger without holding it, and what paces spot checks.
 - [gossip.md](gossip.md): who hears of suspicions and proofs in a large union.
 
 **The store**

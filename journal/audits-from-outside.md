@@ -14,6 +14,7 @@ Whoever replays from outside must see keys, which the access rules may hide from
 | The asker is paced by its own data traffic, and a refusal draws a challenge | Chosen, for witnesses whose firm may read every key anyway |
 
 One check for each 128 MiB of data, against a segment that ends at 2.5 MiB, gives 2% by arithmetic. One large entry, or keys that were ground to lie deep, can make a segment larger.
+With 4 servers and 4 shards at 12,000 calls a second for 45 s, all audit traffic was 0.1% of the data, in one run. An audit of one shard then took 17 s for 80 segments, paced by its supplier.
 A faulty firm can cause one check at each witness every 5 s.
 
 **What is left.** Members keep about one receipt for each checkpoint, so an audit checks all state roots but few results. A false result that changes no state is found only from its own receipt.
