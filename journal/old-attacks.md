@@ -11,6 +11,8 @@ So the simulator has a stage on which a script says what happens. A snapshot of 
 **What it found,** none of which 1,800 random seeds had: [L560](bug-l560-evicted-survivor.md), [L561](bug-l561-own-entries-set-aside.md), [L562](bug-l562-advice-without-the-last-copy.md),
 [L563](bug-l563-last-records-outside-the-home.md) and [A560](bug-a560-fork-forgotten-at-a-restart.md). The rule for closing held. Each loss was of writes that were still on some disk, and that nothing put together.
 
+**Do the scripts bite?** Six defences were taken out in turn. Five scripts failed at once. In the sixth the revoked client never asked for the proof, so it was rewritten.
+
 ## The table
 
 *Gone* means that the mechanism is; a test beside it judges the nearest outcome. *Traps* are rows of the second design's list of attacks.
@@ -38,7 +40,7 @@ A name in italics is a rogue's behaviour, which `TestRogues` or `TestLongRogues`
 | The trap on a revoked client; A11, A48, A52, A63 | Hold. A rogue leader can keep it writing for some seconds | `TestALeaderCannotKeepARevokedClientWriting`†, `TestARevokedClientLearnsNothing`† |
 | Traps on feeds, skips, backfills and certified checkpoints; L57, A3, A4, A6, A9, A10, A14 to A17, A21, A26, A27, A43, A49, A53, A64, A90 | Gone: members replay each entry before it counts | *bad-checkpoint*, *invented-snapshot*, *fork-offset*, *lazy-witness* |
 | L65 | No answer is undone. **A560**; beyond `retention` the fork can go unproven | `TestAForkIsProvenWhenAWitnessReturns`†, `TestAForkUndoesNoAnswerThoughAWitnessIsAwayBeyondTheRetention`† |
-| Traps on lies to a far client and shelved receipts; A2, A5, A20, A39, A54, A58, A59 | No lie is accepted. One that is hidden behind a flood was not played | *fork-client*, *lie-then-wipe*, `TestAProofOfAnyEntryStaysSmall` |
+| Traps on lies to a far client and shelved receipts; A2, A5, A20, A39, A54, A58, A59 | No lie is accepted. One behind a flood of the liar's own stray vouches can go unproven, since a client paces those (read in the code, not played) | *fork-client*, *lie-then-wipe*, `TestAProofOfAnyEntryStaysSmall` |
 | Traps on old receipts, false answers and relayed challenges; A8, A82 | Hold | `TestNoFloodCutLinkOrPauseFramesAServer`, `TestSilenceIsSuspectedUntilItIsAnsweredEvenByALoss`, *frame*, *challenge-flood* |
 | Traps on floods, memory and deposing a leader; A7 | Hold, as far as these go | `TestLongAskingForMuchAndReadingNothing`, `TestLongHoardsInEveryShardAtOnce`, `TestFirmsGetEqualSharesWhateverTheSizeOfTheirBatches`, `TestOneFirmCannotFillAClientsEvents`, `TestSlowJobsOfOneFirmHoldUpNoOtherAndThoseOfAllHoldUpNoDefence` |
 | A1 | Holds | `TestADiskServesOnlyTheKeyThatHasWrittenIt`† |

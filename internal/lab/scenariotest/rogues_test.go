@@ -164,10 +164,22 @@ func TestARevokedClientLearnsNothing(t *testing.T) {
 		s.Order("wrong-value")
 		s.expect(alice, "k", "old")
 		s.await("the lie is proven", 10*second, func() bool { return s.Node(b).Docket().IsExposed(a) })
-		s.Session(bob).Poll()
-		s.Wait(5 * second)
-		if held := s.Session(bob).Docket().Exhibits(); len(held) > 0 {
-			s.Fatalf("it was given evidence, which names keys: %+v", held)
+		given := map[charter.ID]bool{}
+		s.Tamper(func(from, to charter.ID, f frame.Frame) frame.Frame {
+			switch f := f.(type) {
+			case *frame.Docket:
+				if !f.Wants && from == b { // both clients ask for whatever it lists to anyone
+					s.Send(alice, b, &frame.Docket{Wants: true, Topics: f.Topics})
+					s.Send(bob, b, &frame.Docket{Wants: true, Topics: f.Topics})
+				}
+			case *frame.Evidence:
+				given[to] = true
+			}
+			return f
+		})
+		s.await("Alice has the proof", 10*second, func() bool { return given[alice] })
+		if s.Wait(second); given[bob] {
+			s.Fatal("it was given the proof, which names keys")
 		}
 	})
 }
