@@ -203,7 +203,7 @@ func TestRecordsAndHistoryOutliveEveryServerThatHadThem(t *testing.T) {
 		s.Wait(2 * second)
 		for _, seat := range s.Epoch().Seats {
 			versions := 0
-			s.Session(bob).AskHistory(seat.Server, ask, func(found [][]byte) { versions = len(found) })
+			s.Session(bob).AskHistory(seat.Server, ask, func(h *frame.History) { versions = len(h.Versions) })
 			s.await("each member has both versions", second, func() bool { return versions == 2 })
 		}
 	})
