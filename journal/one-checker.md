@@ -32,6 +32,7 @@ All with seed 1, on six cores of a busy machine, and in parts, on several builds
 | 12 | Every liar that was tried | An exposed server's stand-ins waited ten minutes before they filled. That is mended. |
 | 5 | `invented-snapshot` | After 60 s the rogue has only admitted a loss, and is trusted. Open. |
 | 56 | `twin-with-lazy-witness` | No proof in 60 s. The second seal went only to the accomplice, so the fault is probably the script's. Left as it is. |
+| 35 | `firm-returns` | On two cores at 4,000 calls a second, six servers of 16 each lacked a leadership after 60 s. Open, and not looked into. |
 | 21 | `false-full` | A shard stopped for 60 s. **My scenario was wrong:** it also wiped a member, so the rogue was one of the only two that could close the epoch. The lone rogue is now held to row 21, and `false-full-and-wipe` to all else. |
 
 Each of 21 lone liars was proven at every gateway within 2.0 s.
