@@ -118,6 +118,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l561-own-entries-set-aside.md](bug-l561-own-entries-set-aside.md): a server asked others for entries that only it had, set aside.
 - [bug-l562-advice-without-the-last-copy.md](bug-l562-advice-without-the-last-copy.md): `status` advised an empty base while the last copy was merely down.
 - [bug-l563-last-records-outside-the-home.md](bug-l563-last-records-outside-the-home.md): the last records were at a former stand-in, and the newest writes at the next.
+- [bug-l622-import-undoes-a-program.md](bug-l622-import-undoes-a-program.md): an import of changes overwrote what programs had written through the same client.
 
 **Wrong answers (W)**
 

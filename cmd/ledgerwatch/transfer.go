@@ -193,8 +193,9 @@ The file is an export, or has lines like {"key": "acme/trade-17", "value": "EUR 
 Only keys that have never been written are created. Any other that differs is left
 alone and reported, and the exit status is then 4.
 
-An export taken with --since also replaces and deletes. It is taken only after the one that
-it continues, and only while the access rules let no other client write under its prefix.
+An export taken with --since also replaces and deletes what imports have written.
+It is taken only after the one that it continues, and only while the access rules
+let no other client write under its prefix.
 
 The records get new revisions, and the gateway's client as their writer.
 ledgerwatch history shows their old versions too.`,

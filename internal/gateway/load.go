@@ -3,18 +3,21 @@ package gateway
 import (
 	"bytes"
 	"cmp"
+	"context"
+	"fmt"
 	"net/http"
 	"sync"
 	"time"
 
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/gateway/front"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
 // LoadPath takes a batch of an import: a list of items, as package wire has it. The answer has a [Fate] for each.
-// A key is written only if it never has been, unless the query has replace=true.
+// A key is written only if it never has been or, with replace=true in the query, if an import wrote it last.
 // Every write has a condition that cannot come true again, so a batch is safe to repeat, and a late copy undoes nothing.
 const LoadPath = "/v1/load"
 
@@ -141,16 +144,42 @@ func (c *call) reconcile(t *Item, replace bool) (Fate, *Problem) {
 	case !replace:
 		return Differs, nil
 	}
-	expect := now.Revision
-	if !now.Found {
-		if now, problem = c.do(client.Op{Kind: client.Get, Key: t.Key, Heads: true}); problem != nil {
-			return 0, problem
-		}
-		expect = reference.StillAbsent + now.Heads.OfKey.Revision
+	return c.replace(t)
+}
+
+// replace writes over a key's newest version, if an import made that. Access rules cannot keep out the programs that share the importer's client.
+func (c *call) replace(t *Item) (Fate, *Problem) {
+	ctx, cancel := context.WithDeadline(context.Background(), c.deadline)
+	defer cancel()
+	page, err := c.client.History(ctx, t.Key, client.HistoryOptions{Limit: 1})
+	switch {
+	case err != nil:
+		return 0, explain(client.Get, false, err)
+	case len(page.Versions) == 0: // a recovery has undone them
+		return 0, errOvertaken
+	case !isImported(&page.Versions[0].Write):
+		return Differs, nil
 	}
-	result, problem := c.do(t.write(expect))
-	if problem == nil && result.Conflict {
+	result, problem := c.do(t.writeOver(page.Versions[0]))
+	if problem == nil && (result.Conflict || result.Repeated) {
 		problem = errOvertaken
 	}
 	return Written, problem
+}
+
+func (t *Item) writeOver(v *reference.Version) client.Op {
+	if v.Write.Op == client.Delete {
+		return t.write(reference.StillAbsent + v.Revision)
+	}
+	op := t.write(v.Revision)
+	op.IdempotencyKey, op.IdempotencyBody = importMark(v.Revision), t.Key // anyone can guess the mark, so it must not cover the value
+	return op
+}
+
+// importMark returns the idempotency key with which an import replaces a revision. No caller of a gateway can give it.
+func importMark(revision uint64) string { return fmt.Sprint("import\n", revision) }
+
+// isImported knows an import's write by its key, its condition or its mark.
+func isImported(q *reference.Request) bool {
+	return export.IsReserved(q.Key) || reference.IsStillAbsent(q.Expect) || q.Idempotency == reference.NewIdempotency(importMark(q.Expect), q.Key)
 }

@@ -23,8 +23,8 @@ type Imported struct {
 	Written  int            `json:"written"`
 	Deleted  int            `json:"deleted"`
 	Same     int            `json:"same"`
-	Kept     int            `json:"kept"` // keys that hold something else, and were left alone
-	Examples []string       `json:"examples,omitempty"`
+	Kept     int            `json:"conflicts"` // keys that hold something else, and were left alone
+	Examples []string       `json:"conflict_examples,omitempty"`
 }
 
 const mostExamples = 100
@@ -45,7 +45,7 @@ func (d *Imported) count(t *gateway.Item, fate gateway.Fate) {
 }
 
 // Import checks a whole export or file of JSON lines, and then writes its keys that have never been written. An export of changes
-// also replaces and deletes. If a charter is given, the file must be a signed export of its union. It is safe to run again.
+// also replaces and deletes what imports wrote. If a charter is given, the file must be a signed export of its union. It is safe to run again.
 func (g *Gateway) Import(ctx context.Context, file io.Reader, trusted *charter.Charter) (*Imported, error) {
 	s, err := g.newSpool()
 	if err != nil {

@@ -329,3 +329,21 @@ func TestAPageWhoseValuesHaveExpiredIsRefusedAndNeverShort(t *testing.T) {
 		}
 	}
 }
+
+// A firm's programs share a client with its imports, so no access rule can keep them out.
+func TestChangesReplaceOnlyWhatAnImportWrote(t *testing.T) {
+	t.Parallel()
+	from, to := start(t, 1), start(t, 1, only("c1", ""))
+	from.write(from.c1, records{"before": "1", "after": "1", "doomed": "1", "removed": "1", "untouched": "1"})
+	full := from.export(transfer.ExportOptions{})
+	from.write(from.c1, records{"before": "2", "after": "2", "doomed": gone, "removed": "2", "untouched": "2", "new": "2"})
+	changes := from.export(transfer.ExportOptions{Since: full})
+	must(to.load(full))
+	to.write(to.c1, records{"before": "ours", "doomed": "ours", "removed": gone, "new": "ours"})
+	first := must(to.load(changes))
+	to.write(to.c1, records{"after": "ours"})
+	if again := must(to.load(changes)); first.Written != 2 || first.Kept != 4 || again.Written != 0 || again.Kept != 5 {
+		t.Errorf("first %+v, and then %+v", first, again)
+	}
+	to.holds(to.export(transfer.ExportOptions{}), records{"before": "ours", "after": "ours", "doomed": "ours", "removed": gone, "untouched": "2", "new": "ours"})
+}

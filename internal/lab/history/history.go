@@ -42,7 +42,7 @@ type Operation struct {
 }
 
 // changed reports whether the operation was answered that it had made a revision, which is then its Index. Any other
-// write's Index is the shard's clock when it was answered. If it was sent twice, that is later than when it was decided.
+// write's Index is the shard's clock when it was decided.
 func (o *Operation) changed() bool {
 	return o.Outcome == Answered && !o.Conflict && (o.Kind == client.Put || o.Kind == client.Delete && o.Found)
 }
