@@ -225,3 +225,23 @@ func TestHTTP(t *testing.T) {
 		}
 	})
 }
+
+func TestAnUnsetVariableEmptiesNoRecord(t *testing.T) {
+	t.Parallel()
+	_, g := serving(t, 1)
+	const k, kind, form = "/v1/kv/balance", "Content-Type", "application/x-www-form-urlencoded"
+	d := door{t, g}
+	d.want(200, "PUT", k, "", kind, form)
+	tag := d.want(200, "PUT", k, "EUR 100", kind, form).header.Get("ETag")
+	for _, blank := range []string{"", "\n"} {
+		d.want(400, "PUT", k, blank, kind, form)
+		d.want(400, "PUT", k, blank, kind, "application/json; charset=utf-8")
+		d.want(400, "PUT", k, blank, kind, form, "If-Match", tag)
+		d.want(412, "PUT", k, blank, kind, form, "If-None-Match", "*")
+		if piped := d.send("PUT", k, io.MultiReader(strings.NewReader(blank))); piped.code != 400 {
+			t.Errorf("a pipe that gave %q got %v", blank, piped)
+		}
+	}
+	d.want(200, "PUT", k, "", kind, "application/octet-stream", "If-Match", tag)
+	d.want(200, "PUT", k, "")
+}

@@ -40,6 +40,7 @@ var (
 	errMethod      = Invalid.Because("a key takes GET, HEAD, PUT or DELETE").WithCode(http.StatusMethodNotAllowed)
 	errStillAbsent = Invalid.Because("only a write can have the condition that its key is still absent: use If-None-Match: * to read")
 	errAbsent      = Absent.Because("the key is absent")
+	errBlank       = Invalid.Because("the key exists and the value is empty, as when a variable is unset: if you mean that, send a Content-Length, and Content-Type: application/octet-stream")
 )
 
 func (g *Gateway) serveKey(w http.ResponseWriter, r *http.Request, key []byte) *Problem {
@@ -50,6 +51,9 @@ func (g *Gateway) serveKey(w http.ResponseWriter, r *http.Request, key []byte) *
 	c := &call{Gateway: g, door: httpDoor, caller: webCaller{r.Context()}, deadline: g.deadlineFor(time.Time{})}
 	if op.Kind == client.Get {
 		return c.serveRead(w, op)
+	}
+	if op.Kind == client.Put && front.SeemsUnset(r, op.Value) {
+		return c.serveBlank(w, op)
 	}
 	return c.serveWrite(w, op)
 }
@@ -116,6 +120,18 @@ func (c *call) serveWrite(w http.ResponseWriter, op client.Op) *Problem {
 		return Conflict.Because("%s; %s", conflictText(result), effect)
 	}
 	return Absent.Because("the key was absent; %s", effect)
+}
+
+// serveBlank lets a value that may be an accident create a key, but never replace a record.
+func (c *call) serveBlank(w http.ResponseWriter, op client.Op) *Problem {
+	if op.Expect != 0 && !reference.IsStillAbsent(op.Expect) {
+		return errBlank
+	}
+	problem := c.serveWrite(w, conditional(op, op.Expect))
+	if problem != nil && problem.Outcome == Conflict && !op.If {
+		return errBlank
+	}
+	return problem
 }
 
 // conflictText never calls the key absent, since to a client that may not read it every key seems so.

@@ -68,6 +68,7 @@ paths:
         description: |
           The value, of up to 1 MiB, byte for byte. A body with a `Content-Encoding`, or a multipart one, gets 415.
           An empty value needs `Content-Length: 0`, and a request with no body at all gets 411.
+          An empty value or a lone newline that is streamed, or is called a form or JSON, replaces no record, and gets 400.
         content: {"*/*": {schema: {type: string, format: binary, maxLength: 1048576}}}
       responses:
         "200": {$ref: "#/components/responses/Written"}

@@ -3,6 +3,7 @@ package front
 import (
 	"errors"
 	"io"
+	"mime"
 	"net/http"
 	"net/url"
 	"slices"
@@ -62,6 +63,16 @@ func ReadBody(w http.ResponseWriter, r *http.Request, limit int, tooLarge *Probl
 		return nil, tooLarge
 	}
 	return body, nil
+}
+
+// SeemsUnset reports whether a body is what curl sends for an unset variable or a pipe that has failed: nothing, or only the
+// end of a line, that is streamed, or is called a form or JSON.
+func SeemsUnset(r *http.Request, body []byte) bool {
+	if len(body) > 0 && string(body) != "\n" && string(body) != "\r\n" {
+		return false
+	}
+	kind, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")) // one that cannot be read is neither
+	return r.ContentLength < 0 || kind == "application/x-www-form-urlencoded" || kind == "application/json"
 }
 
 // Query returns a request's parameters. Each must be one of those named, given once, and not empty.
