@@ -108,6 +108,7 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Lost data (L)**
 
+- [bug-l600-rogue-outbids-the-third-member.md](bug-l600-rogue-outbids-the-third-member.md): a rogue's longer ledger shut out the third member's, after a restart.
 - [bug-l10-receipts-and-the-clock.md](bug-l10-receipts-and-the-clock.md): kept receipts expire by the time for which their archive has been open, and never by the wall clock.
 - [bug-l220-archive-after-a-power-cut.md](bug-l220-archive-after-a-power-cut.md): its folder and its manifest were not synced in order.
 - [bug-l221-requests-that-were-misread.md](bug-l221-requests-that-were-misread.md): compressed, multipart and missing bodies, ignored conditions, and empty parameters.
@@ -134,6 +135,7 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Accountability and security (A)**
 
+- [bug-a601-honest-leader-shunned.md](bug-a601-honest-leader-shunned.md): a rogue could make a follower shun its honest leader.
 - [bug-a560-fork-forgotten-at-a-restart.md](bug-a560-fork-forgotten-at-a-restart.md): a follower that restarted showed nobody its side of a fork.
 - [bug-a442-stray-hides-the-other-side.md](bug-a442-stray-hides-the-other-side.md): a swapped vouch displaced the one that would have proven a fork.
 - [bug-a400-invented-long-ledger.md](bug-a400-invented-long-ledger.md): a vouch far behind a server's highest is now a proof.
@@ -148,6 +150,9 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Hangs and other broken promises (H)**
 
+- [bug-h604-excuse-truncated.md](bug-h604-excuse-truncated.md): the vouches that excuse a follower were dropped from the log.
+- [bug-h603-receipt-that-only-a-peer-has.md](bug-h603-receipt-that-only-a-peer-has.md): a stand-in could not fill, nor a follower close, for lack of a peer's receipt.
+- [bug-h602-one-entry-at-a-time.md](bug-h602-one-entry-at-a-time.md): a slow supplier held up closers and stand-ins for days.
 - [bug-h501-rules-without-the-councillors.md](bug-h501-rules-without-the-councillors.md): a switch of rules shut out councillors that were not upgraded.
 - [bug-h500-new-era-below-known-receipts.md](bug-h500-new-era-below-known-receipts.md): a shard did not serve after a `recover` that named a base.
 - [bug-status-without-the-council.md](bug-status-without-the-council.md): a client that reached no councillor called serving shards stopped.

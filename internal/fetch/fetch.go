@@ -13,10 +13,17 @@ import (
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
 )
 
-// MaxBytes bounds the entries that all unfinished fetches have had from one server, since those are held in memory.
+// MaxBytes bounds the [Weight] of the entries that all unfinished fetches have had from one server, since those are held in memory.
 const MaxBytes = 128 << 20
+
+// Weight is about the bytes that an entry takes in memory. For an empty one, or one of reads, that is ten times its size.
+func Weight(e *reference.Entry) int { return e.Size() + portion/frame.MaxEntries + 256*len(e.Requests) }
+
+// portion is the [Weight] at which an answer ends, if more entries are wanted.
+const portion = reference.MaxValues
 
 // A Host is a [Fetcher]'s surroundings.
 type Host interface {
@@ -148,24 +155,30 @@ func (w *walk) proceed() {
 		w.done(w.entries, true)
 		return
 	}
-	after := w.Floor
-	if w.Likely < w.To.Index {
-		after = max(after, w.Likely)
-	}
-	w.fetcher.ask(w.from, frame.Want{Need: frame.NeedEntries, After: after, To: w.To}, w.take)
+	w.fetcher.ask(w.from, frame.Want{Need: frame.NeedEntries, After: w.after(), To: w.To}, w.take)
 	w.fetcher.held = w.bytes
 	w.fetcher.pool.held[w.from.Server] += w.bytes
 }
 
+// after returns the index down to which the next want goes.
+func (w *walk) after() uint64 {
+	if w.Likely < w.To.Index {
+		return max(w.Floor, w.Likely)
+	}
+	return w.Floor
+}
+
+// take demands all that was wanted, or a whole portion. Otherwise a rogue could draw a fetch out for days, with one entry in each answer.
 func (w *walk) take(s *frame.Supply) {
-	had := len(w.entries)
+	had, after := w.bytes, w.after()
 	for _, e := range s.Entries {
 		if w.hasArrived() || e.Point() != w.To || e.Shard != w.fetcher.shard {
 			break
 		}
-		w.entries, w.To, w.bytes = append(w.entries, e), e.Before(), w.bytes+e.Size()
+		w.entries, w.To, w.bytes = append(w.entries, e), e.Before(), w.bytes+Weight(e)
 	}
-	if len(w.entries) == had || !w.hasArrived() && w.bytes+w.fetcher.pool.held[w.from.Server] > MaxBytes {
+	isShort := w.To.Index > after && w.bytes-had < portion
+	if !w.hasArrived() && (isShort || w.bytes+w.fetcher.pool.held[w.from.Server] > MaxBytes) {
 		w.done(nil, false)
 		return
 	}
@@ -185,5 +198,16 @@ func (f *Fetcher) Excuse(from Source, c *charter.Checker, entry reference.Point,
 			return
 		}
 		done(s.Excuse)
+	})
+}
+
+// Vouch fetches the leader's vouch for an entry of an epoch. done gets one that is checked, or nil.
+func (f *Fetcher) Vouch(from Source, c *charter.Checker, e *epoch.Epoch, entry reference.Point, done func(*epoch.SignedVouch)) {
+	f.ask(from, frame.Want{Need: frame.NeedVouch, To: entry}, func(s *frame.Supply) {
+		v, r := new(epoch.SignedVouch), wire.NewReader(s.Bytes)
+		if v.Read(r); r.Done() != nil || v.Shard != e.Shard || v.Epoch != e.Number || v.Point != entry || v.By.Seal.Process != e.Seats[0] || v.Check(c) != nil {
+			v = nil
+		}
+		done(v)
 	})
 }

@@ -11,7 +11,7 @@ func Refuse(w *frame.Want) *frame.Supply {
 	return &frame.Supply{Shard: w.Shard, ID: w.ID, Urgent: w.Urgent}
 }
 
-// Supply answers a want with what a copy has. An excuse is not in the copy, and is left for the caller to add.
+// Supply answers a want with what a copy has. Vouches and excuses are not in the copy, and are left for the caller to add.
 func Supply(c *store.Copy, w *frame.Want) *frame.Supply {
 	s := Refuse(w)
 	switch w.Need {
@@ -29,12 +29,12 @@ func Supply(c *store.Copy, w *frame.Want) *frame.Supply {
 }
 
 func entriesTo(c *store.Copy, to reference.Point, after uint64) (entries []*reference.Entry) {
-	for bytes := 0; to.Index > after && bytes < reference.MaxValues && len(entries) < frame.MaxEntries; {
+	for bytes := 0; to.Index > after && bytes < portion; {
 		e := c.Find(to)
 		if e == nil {
 			break
 		}
-		entries, to, bytes = append(entries, e), e.Before(), bytes+e.Size()
+		entries, to, bytes = append(entries, e), e.Before(), bytes+Weight(e)
 	}
 	return entries
 }

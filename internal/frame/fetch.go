@@ -21,6 +21,7 @@ const (
 	NeedEntries             // the entries that lead to To, back to just above After
 	NeedRecords             // what the store's want in Bytes asks for
 	NeedExcuse              // its own vouch and its leader's for To
+	NeedVouch               // the leader's vouch for To
 	needsEnd
 )
 
@@ -58,7 +59,7 @@ type Supply struct {
 	ID      uint64
 	Urgent  bool
 	Entries []*reference.Entry // newest first
-	Bytes   []byte             // an encoded [epoch.Final], or the store's reply
+	Bytes   []byte             // an encoded [epoch.Final] or [epoch.SignedVouch], or the store's reply
 	Excuse  *epoch.Excuse
 }
 

@@ -19,16 +19,16 @@ import (
 // It goes on signing successors, with either peer, until the council has certified one.
 type closer struct {
 	m     *Member
-	fetch *fetch.Fetcher
 	began time.Duration
+	peers [charter.Seats]partner // by seat
 
 	// vouched is the last entry that it owes every base, and end the last that it offers. They differ if it has restarted,
 	// and has taken a longer ledger from a peer. Both are fixed when it has stopped and has the epoch's base.
 	isFixed      bool
 	vouched, end reference.Point
+	led          *epoch.SignedVouch // the leader's vouch for the last end that it has taken
 	excuse       *epoch.Excuse
-	compared     [charter.Seats]bool // a member that has restarted has seen this peer's ledger
-	notBefore    [charter.Seats]time.Duration
+	sawFork      bool // the leader has vouched both for that end and for a rival, so the other follower is the one to close with
 
 	signed    []*epoch.Successor // by this server, newest first
 	heard     []signature        // its own that are synced, and its peers'
@@ -36,13 +36,28 @@ type closer struct {
 	proposing repeater
 }
 
+// A partner is what a closer keeps for one peer. Each has its own fetcher, so that a rogue cannot keep it from the other.
+type partner struct {
+	fetch     *fetch.Fetcher
+	notBefore time.Duration      // it has just failed to supply its ledger
+	led       *epoch.SignedVouch // the leader's vouch for an end that it has given
+	asking    repeater           // for that
+	compared  bool               // a member that has restarted has seen its ledger
+}
+
+func (p *partner) hasShown(end reference.Point) bool { return p.led != nil && p.led.Point == end }
+
 type signature struct {
 	*epoch.Successor
 	by chain.Authenticator
 }
 
 func newCloser(m *Member) *closer {
-	return &closer{m: m, fetch: fetch.New(m.srv, m.srv.Fetches, m.shard), began: m.srv.Now()}
+	c := &closer{m: m, began: m.srv.Now()}
+	for seat := range c.peers {
+		c.peers[seat].fetch = fetch.New(m.srv, m.srv.Fetches, m.shard)
+	}
+	return c
 }
 
 // ledgerEnd returns the end that this member gives its peers, if it has the epoch's base.
@@ -77,32 +92,42 @@ func (c *closer) floor() uint64 { return max(c.m.epoch.Base.Index, c.m.copy.Fina
 // compare has a member that has restarted take the ledger of a peer, and reports whether it has done so, or has waited long enough.
 //
 // Attack: its disk has gone back a moment, without its knowing, and the peer that it closes with is a rogue. Defence: the third member has what it lost.
+//
+// Attack: the rogue offers a longer ledger of its own making, which shuts out the third member's. Defence: only an end with the leader's vouch is taken.
+// If two such are rivals, the leader is the rogue.
 func (c *closer) compare(seat int, report *epoch.Report) bool {
-	m := c.m
+	m, p := c.m, &c.peers[seat]
+	mayShowFork := c.areFollowers(seat) && c.end != c.vouched
 	switch {
-	case !m.hasRestarted() || c.compared[seat]:
+	case !m.hasRestarted() || c.sawFork || p.compared && !mayShowFork:
 		return true
 	case !c.isFixed:
 		return false
 	case report == nil || !report.Is(epoch.HasEnd):
-	case report.End.Index <= c.end.Index:
-		c.compared[seat] = true
-	case m.Has(report.End):
-		c.compared[seat], c.end = true, report.End
-	default:
+	case report.End.Index <= c.end.Index && (report.End.Index <= c.floor() || m.Has(report.End)):
+		p.compared = true
+	case !p.hasShown(report.End):
+		c.askForVouch(seat, report.End)
+	case !m.Has(report.End):
 		c.obtain(seat, report.End)
+	case !p.compared:
+		p.compared, c.end, c.led = true, report.End, p.led
 	}
-	return c.compared[seat] || m.srv.Peers.Waited(c.began, m.srv.Now()) > 4*m.srv.Peers.Timeout()
+	return p.compared || m.srv.Peers.Waited(c.began, m.srv.Now()) > 4*m.srv.Peers.Timeout()
+}
+
+func (c *closer) askForVouch(seat int, end reference.Point) {
+	if m, p := c.m, &c.peers[seat]; !p.fetch.IsBusy() && p.asking.isDue(m.srv.Now()) {
+		p.asking.sent(m.srv.Now())
+		p.fetch.Vouch(c.source(seat), m.srv.Checker, &m.epoch.Epoch, end, func(v *epoch.SignedVouch) { p.led = v })
+	}
 }
 
 // closeWith signs a successor together with a peer that has stopped, or takes the next step towards that.
 func (c *closer) closeWith(seat int, theirs reference.Point, seats epoch.Seats) {
 	m := c.m
-	if !c.isFixed || theirs.Index < m.epoch.Base.Index {
+	if !c.isFixed || theirs.Index < m.epoch.Base.Index || c.sawFork && seat == 0 {
 		return
-	}
-	if isRival := theirs.Index > c.floor() && theirs.Index <= c.end.Index && !m.Has(theirs); isRival && c.areFollowers(seat) {
-		c.end = c.vouched // the leader has forked, and only for its own vouches can this server give the other an excuse
 	}
 	// Two ends at one index are rivals, and both members must pick the same.
 	base := c.end
@@ -122,28 +147,28 @@ func (c *closer) source(seat int) fetch.Source {
 	return fetch.Source{Server: c.m.epoch.Seats[seat].Server, Urgent: true, Wait: c.m.srv.Peers.Timeout()}
 }
 
-// obtain fetches a peer's ledger. A peer that has just failed to supply it waits, so that it cannot keep the fetcher from the other.
+// obtain fetches a peer's ledger.
 func (c *closer) obtain(seat int, to reference.Point) {
-	m := c.m
-	if c.fetch.IsBusy() || m.srv.Now() < c.notBefore[seat] {
+	m, p := c.m, &c.peers[seat]
+	if p.fetch.IsBusy() || m.srv.Now() < p.notBefore {
 		return
 	}
 	stretch := fetch.Stretch{To: to, Floor: c.floor(), Likely: c.end.Index, Own: m}
-	c.fetch.Entries(c.source(seat), stretch, func(entries []*reference.Entry, _ bool) {
+	p.fetch.Entries(c.source(seat), stretch, func(entries []*reference.Entry, _ bool) {
 		if !c.mayTake(entries) {
-			c.notBefore[seat] = m.srv.Now() + repeatFirst
+			p.notBefore = m.srv.Now() + repeatFirst
 			return
 		}
 		switch first := entries[0]; {
 		case first.Index > c.end.Index:
 			m.splice(entries)
-		case !c.areFollowers(seat):
-			c.compared[seat], c.notBefore[seat] = true, m.srv.Now()+repeatFirst
-		case first.Index > c.vouched.Index:
-			c.end = c.vouched
+		case c.areFollowers(seat) && first.Index <= c.vouched.Index:
+			p.fetch.Excuse(c.source(seat), m.srv.Checker, first.Point(), func(x *epoch.Excuse) { c.giveWay(seat, entries, x) })
+		case c.areFollowers(seat) && p.hasShown(to):
+			c.end, c.sawFork = c.vouched, true
 			m.splice(entries)
 		default:
-			c.fetch.Excuse(c.source(seat), m.srv.Checker, first.Point(), func(x *epoch.Excuse) { c.giveWay(seat, entries, x) })
+			p.compared, p.notBefore = true, m.srv.Now()+repeatFirst
 		}
 	})
 }
@@ -156,13 +181,13 @@ func (c *closer) mayTake(entries []*reference.Entry) bool {
 	}
 	size := 0
 	for _, e := range entries {
-		if size += e.Size(); !m.mayTake(e) {
+		if size += fetch.Weight(e); !m.mayTake(e) {
 			return false
 		}
 	}
 	for index := m.copy.Final().Index + 1; index < entries[0].Index; index++ {
 		if e := m.copy.Entry(index); e != nil {
-			size += e.Size()
+			size += fetch.Weight(e)
 		}
 	}
 	opensEpoch := len(entries) == 1 && entries[0].Before() == m.epoch.Base && len(entries[0].Requests) == 0
@@ -174,7 +199,7 @@ func (c *closer) giveWay(seat int, entries []*reference.Entry, x *epoch.Excuse) 
 	m, first := c.m, entries[0]
 	own := m.copy.Entry(first.Index)
 	if own == nil || !c.mayTake(entries) || !epoch.MayLeaveOut(&m.epoch.Epoch, m.srv.Self.Server, own.Point(), x) {
-		c.notBefore[seat] = m.srv.Now() + repeatFirst
+		c.peers[seat].notBefore = m.srv.Now() + repeatFirst
 		return
 	}
 	c.vouched, c.end, c.excuse = first.Before(), first.Before(), x

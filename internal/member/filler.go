@@ -21,6 +21,9 @@ type filler struct {
 	m     *Member
 	fetch *fetch.Fetcher
 
+	receipts   *fetch.Fetcher // for those that the leader has not passed on
+	askedFirst bool           // of its two peers
+
 	turn, misses int
 	notBefore    time.Duration
 	isWanted     bool // a stand-in has been found to need the records
@@ -35,11 +38,10 @@ type filler struct {
 }
 
 func newFiller(m *Member) *filler {
-	return &filler{m: m, fetch: fetch.New(m.srv, m.srv.Fetches, m.shard)}
+	return &filler{m: m, fetch: fetch.New(m.srv, m.srv.Fetches, m.shard), receipts: fetch.New(m.srv, m.srv.Fetches, m.shard)}
 }
 
 func (f *filler) begin() {
-	f.fetch.Cancel()
 	f.turn, f.misses, f.notBefore, f.followAt = 0, 0, 0, 0
 	f.isWanted = f.isWanted && f.m.seat() >= 0
 	f.seatedAt.runWhile(f.m.seat() >= 0, f.m.srv.Now())
@@ -66,7 +68,6 @@ func (f *filler) prove() {
 
 func (f *filler) tick() {
 	m, now := f.m, f.m.srv.Now()
-	f.fetch.Tick()
 	limits, timeout := m.srv.Checker.Charter().Limits(), m.srv.Peers.Timeout()
 	if need := m.standing.needsFill; m.isSeated() && !f.isWanted {
 		isStalled := m.srv.Peers.Waited(m.servedAt, now) > receiptEvery+8*timeout && m.srv.CouncilIsAlive()
@@ -77,12 +78,29 @@ func (f *filler) tick() {
 		return
 	}
 	f.tidyAt = now + tickEvery
+	if m.isSeated() && m.epoch.Number > 0 && now-m.servedAt > receiptEvery && !f.receipts.IsBusy() {
+		f.askForReceipt()
+	}
 	switch {
 	case m.isFull():
 		m.copy.Truncate(reference.TimeOf(m.srv.Wall().Add(-limits.Retention)))
 	case m.state == Outside && !m.isHome() && !m.copy.IsEmpty() && !m.standing.consents && !f.isUnproven() && m.standing.areAllWhole():
 		m.copy.Delete()
 	}
+}
+
+// askForReceipt has a member of a stalled shard take the newest receipt of each peer in turn. A peer that has a newer one
+// drops the state root that this member would fill from, and may have vouched for more than this one's closer would take.
+func (f *filler) askForReceipt() {
+	m, seat := f.m, f.m.seat()+1
+	if f.askedFirst = !f.askedFirst; !f.askedFirst {
+		seat++
+	}
+	f.receipts.Newest(m.closer.source(seat%charter.Seats), m.srv.Checker, func(final *epoch.Final) {
+		if f.fits(final) && m.hasBase() && m.copy.Has(final.Vouches[0].Point) {
+			f.jump(final)
+		}
+	})
 }
 
 func (f *filler) step() {

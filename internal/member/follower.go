@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/fetch"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/policy"
 	"quayside.example/ledgerwatch/internal/store"
@@ -69,13 +70,13 @@ func (f *follower) hear(o offer) (keeps bool) {
 		last = f.offers[len(f.offers)-1].entry.Point()
 	}
 	switch again := f.at(e.Index); {
+	case m.state != Open: // the closer may have taken entries that are not the leader's
 	case again != nil && again.own.Point != e.Point(), e.Index == head.Index+1 && e.Before() != head:
 		m.srv.Contradicted(m.epoch, &o.vouch)
-	case m.state != Open:
 	case again != nil:
 		f.say(again)
 	case e.Before() == last && len(f.offers)+len(f.vouched) < unsettledEntries && f.bytes < unsettledBytes:
-		f.offers, f.bytes = append(f.offers, o), f.bytes+e.Size()
+		f.offers, f.bytes = append(f.offers, o), f.bytes+fetch.Weight(e)
 		return true
 	}
 	return false
@@ -102,7 +103,7 @@ func (f *follower) step() {
 		if waiting += o.entry.Size(); waiting <= waitingBytes {
 			return false
 		}
-		f.bytes -= o.entry.Size()
+		f.bytes -= fetch.Weight(o.entry)
 		return true
 	})
 }
@@ -118,7 +119,7 @@ func (f *follower) take(o *offer) {
 		f.currentAt = now
 	}
 	own := epoch.Vouch{Shard: m.shard, Epoch: m.epoch.Number, Point: e.Point(), NeedsNonce: f.storedIn > m.srv.Synced()}
-	f.vouched = append(f.vouched, vouched{own: own, leaders: o.vouch, bytes: e.Size(), at: now})
+	f.vouched = append(f.vouched, vouched{own: own, leaders: o.vouch, bytes: fetch.Weight(e), at: now})
 	if !isFull || m.runNext() == nil {
 		f.say(f.at(e.Index))
 	}

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -101,20 +102,58 @@ func (m *Member) Supply(asker charter.ID, w *frame.Want) *frame.Supply {
 		return fetch.Refuse(w)
 	}
 	s := fetch.Supply(m.copy, w)
-	if w.Need == frame.NeedExcuse && m.seat() > 0 && m.copy.Has(w.To) {
-		note := m.copy.Note(w.To.Index)
-		leaders := m.srv.Logged(note.Heard, m.epoch.Seats[0], m.shard, w.To)
-		own := m.srv.Logged(note.Said, m.epoch.Seats[m.seat()], m.shard, w.To)
-		if leaders != nil && own != nil {
+	switch w.Need {
+	case frame.NeedVouch:
+		if v := m.vouchOf(0, w.To); v != nil {
+			s.Bytes = v.Append(nil)
+		}
+	case frame.NeedExcuse:
+		if leaders, own := m.vouchOf(0, w.To), m.vouchOf(max(m.seat(), 0), w.To); leaders != nil && own != nil {
 			s.Excuse = &epoch.Excuse{*leaders, *own}
 		}
 	}
 	return s
 }
 
+// vouchOf returns the vouch for an entry of this epoch by the member in a seat, if this server has it.
+func (m *Member) vouchOf(seat int, entry reference.Point) *epoch.SignedVouch {
+	if led := m.closer.led; seat == 0 && led != nil && led.Point == entry {
+		return led
+	}
+	if newest := m.copy.Final(); newest.Point == entry {
+		if f, err := epoch.OpenFinal(m.srv.Checker, newest.Proof); err == nil {
+			return &f.Vouches[seat]
+		}
+	}
+	batch := m.copy.Note(entry.Index).Heard
+	if seat == m.seat() {
+		batch = m.copy.Note(entry.Index).Said
+	}
+	return m.srv.Logged(batch, m.epoch.Seats[seat], m.shard, entry)
+}
+
+// NeededBatches appends those below a number that the server's log must keep. They have the vouches for entries with no receipt,
+// without which two followers could never leave a fork behind.
+func (m *Member) NeededBatches(list []uint64, before uint64) []uint64 {
+	for index := m.closer.floor() + 1; m.isSeated(); index++ {
+		note := m.copy.Note(index)
+		if note.Said == 0 || cmp.Or(note.Heard, note.Said) >= before {
+			break
+		}
+		list = append(list, note.Heard, note.Said)
+	}
+	return list
+}
+
+func (m *Member) fetchers() [2 + charter.Seats]*fetch.Fetcher {
+	peers := &m.closer.peers
+	return [...]*fetch.Fetcher{m.filler.fetch, m.filler.receipts, peers[0].fetch, peers[1].fetch, peers[2].fetch}
+}
+
 // Supplied takes the answer to a want.
 func (m *Member) Supplied(from charter.ID, s *frame.Supply) {
-	m.filler.fetch.Take(from, s)
-	m.closer.fetch.Take(from, s)
+	for _, f := range m.fetchers() {
+		f.Take(from, s)
+	}
 	m.standing.hasNews = true
 }

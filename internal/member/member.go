@@ -113,7 +113,9 @@ func (m *Member) Enter(e *epoch.Certified) {
 		return
 	}
 	m.leader.end()
-	m.closer.fetch.Cancel()
+	for _, f := range m.fetchers() {
+		f.Cancel()
+	}
 	for _, caller := range m.callers {
 		m.srv.Out.Tell(caller, e)
 	}
@@ -241,7 +243,9 @@ func (m *Member) Step() {
 // Tick lets time pass. A Step must follow.
 func (m *Member) Tick() {
 	m.standing.hasNews = true
-	m.closer.fetch.Tick()
+	for _, f := range m.fetchers() {
+		f.Tick()
+	}
 	m.filler.tick()
 	m.early.expire(m.srv)
 	if m.state == Open {

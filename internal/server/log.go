@@ -39,9 +39,9 @@ func (l *log) append(b *chain.Batch, now time.Duration) {
 	}
 }
 
-func (l *log) truncate(now, retention time.Duration) {
+func (l *log) truncate(now, retention time.Duration, needed func(before uint64) []uint64) {
 	for len(l.ages) > 0 && now-l.ages[0].at > max(retention, leastLog) {
-		l.store.TruncateLog(l.ages[0].number)
+		l.store.TruncateLog(l.ages[0].number, needed(l.ages[0].number)...)
 		l.ages = l.ages[1:]
 	}
 }

@@ -119,6 +119,15 @@ func (s *shards) awaited() (list []charter.Shard) {
 	return list
 }
 
+// neededBatches returns, in order, those below a number that the log must keep.
+func (s *shards) neededBatches(before uint64) (list []uint64) {
+	for _, sh := range s.all {
+		list = sh.NeededBatches(list, before)
+	}
+	slices.Sort(list)
+	return list
+}
+
 func (s *shards) doubt() {
 	for _, sh := range s.all {
 		sh.Doubt()

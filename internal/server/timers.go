@@ -18,7 +18,7 @@ const (
 	clockJump = time.Second
 	// syncEvery is the longest that anything stays unsynced, even if nothing waits for it.
 	syncEvery = time.Second
-	// leastLog is the least time for which the server's own log is kept. A follower needs it for the excuse after a leader's fork.
+	// leastLog is the least time for which the server's own log is kept. A witness finds there the vouches that prove a fork.
 	leastLog = 10 * time.Minute
 )
 

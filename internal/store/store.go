@@ -116,10 +116,16 @@ func (s *Store) AppendLog(number uint64, row []byte) {
 // ReadLog returns a row of the server's own log, or nil.
 func (s *Store) ReadLog(number uint64) []byte { return s.get(logKey(number)) }
 
-// TruncateLog drops the rows below a number.
-func (s *Store) TruncateLog(before uint64) {
+// TruncateLog drops the rows below a number, except some, which are given in order. Those go with a later call that leaves them out.
+func (s *Store) TruncateLog(before uint64, except ...uint64) {
 	if before > s.logStart {
-		s.disk.DeleteRange([]byte{rowLog}, logKey(before))
+		from := uint64(0)
+		for _, kept := range append(except, before) {
+			if to := min(kept, before); from < to && to > s.logStart {
+				s.disk.DeleteRange(logKey(from), logKey(to))
+			}
+			from = kept + 1
+		}
 		s.logStart = before
 	}
 }

@@ -264,9 +264,10 @@ func TestLog(t *testing.T) {
 	for number := range uint64(600) {
 		s.store.AppendLog(number, fmt.Append(nil, number))
 	}
-	s.store.TruncateLog(300)
+	s.store.TruncateLog(100, 7, 50)
+	s.store.TruncateLog(300, 7, 200, 200, 201, 400)
 	s.commit()
-	for number, want := range map[uint64]string{0: "", 299: "", 300: "300", 599: "599", 600: ""} {
+	for number, want := range map[uint64]string{0: "", 7: "7", 8: "", 50: "", 199: "", 200: "200", 201: "201", 202: "", 299: "", 300: "300", 399: "399", 599: "599", 600: ""} {
 		if row := s.store.ReadLog(number); string(row) != want {
 			t.Errorf("row %d is %q", number, row)
 		}

@@ -97,6 +97,12 @@ func (r *Rogue) Order(name string) error {
 	return nil
 }
 
+// Dictate gives up the present behaviour for a script's own. The rogue seals what say returns in place of each statement, unless that is nil.
+func (r *Rogue) Dictate(say func(to charter.ID, s epoch.Statement) epoch.Statement) {
+	r.conduct = conduct{say: say}
+	r.reportAgain()
+}
+
 // Struck reports whether the rogue has acted on its last order.
 func (r *Rogue) Struck() bool { return r.struck }
 

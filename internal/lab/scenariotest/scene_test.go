@@ -162,13 +162,15 @@ func (s *scene) backUp(id charter.ID) *disk.Memory {
 }
 
 // feignIgnorance makes rogues of some servers: they take no notice of the seals which show that their disks are old.
-func (s *scene) feignIgnorance(rogues ...charter.ID) {
-	s.Tamper(func(_, to charter.ID, f frame.Frame) frame.Frame {
-		if seals, ok := f.(*frame.Seals); ok && slices.Contains(rogues, to) {
+func (s *scene) feignIgnorance(rogues ...charter.ID) { s.Tamper(hideSeals(rogues...)) }
+
+func hideSeals(from ...charter.ID) sim.Tamper {
+	return func(_, to charter.ID, f frame.Frame) frame.Frame {
+		if seals, ok := f.(*frame.Seals); ok && slices.Contains(from, to) {
 			return &frame.Seals{Incarnation: seals.Incarnation}
 		}
 		return f
-	})
+	}
 }
 
 // publish reports whether the council has certified an amendment that the firms have signed.

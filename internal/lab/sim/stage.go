@@ -11,6 +11,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/rogue"
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/session"
 )
@@ -94,6 +95,12 @@ func (s *Stage) Call(client charter.ID, op session.Op, timeout time.Duration, do
 
 // Order gives the rogue a behaviour.
 func (s *Stage) Order(behaviour string) { s.w.order(behaviour) }
+
+// Dictate has the rogue sign what say returns in place of each of its statements, or nothing for nil.
+func (s *Stage) Dictate(say func(to charter.ID, said epoch.Statement) epoch.Statement) {
+	p := s.process(s.w.storm.rogue)
+	p.do(func() { p.server.(*rogue.Rogue).Dictate(say) })
+}
 
 // Send sends any frame in the name of a member that runs.
 func (s *Stage) Send(from, to charter.ID, f frame.Frame) { s.process(from).Send(s.process(to).peer, f) }
