@@ -3,7 +3,7 @@
 > **Current.**
 
 **The problem.** [The model](model-of-epochs.md) checks the rules, and not the code. The old simulator had 6,000 lines, many of which said when a lost or forked write was to be excused.
-The third design needs no excuse, so [the new one](../internal/lab/sim/sim.go) has a third of that.
+The third design needs no excuse, so [the new one](../internal/lab/sim/sim.go) has under half of that.
 
 ## Decisions
 
@@ -18,7 +18,7 @@ The third design needs no excuse, so [the new one](../internal/lab/sim/sim.go) h
 
 ## What it found
 
-No fork, lost write, wrong answer or framed server, in some 7,000 runs while the code and the simulator both changed. It found four stalls without end:
+No fork, lost write, wrong answer or framed server, in some 9,000 runs while the code and the simulator both changed. It found four stalls without end:
 [H460](bug-h460-one-follower-dies-and-one-misses-an-entry.md), [H461](bug-h461-fill-in-step-with-its-sources.md), [H463](bug-h463-last-copy-on-a-drained-server.md) and [H464](bug-h464-silent-supplier-keeps-stand-ins-out.md).
 
 A fifth, H462, follows from the rule that freezes copies. After a `recover` that lost nothing, a copy that was merely stale can never be shown to lead to the new base, if the ledger between is truncated.
@@ -30,7 +30,7 @@ Its server still takes a seat and never fills, so the next failure stops the sha
 Three of those show only as a stop at one of the server's own invariants. `sync-incarnation` never stores the incarnation: to store it late changes nothing that a seed noticed.
 `none-against` leaves the followers' signatures unchecked, since a receipt cannot encode two results.
 
-It misses nine. The reasons are our reading, and were not tested.
+It misses nine, in 100 to 150 seeds each. The reasons are our reading, and were not tested.
 
 | Plant | Why |
 |---|---|
