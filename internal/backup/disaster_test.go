@@ -19,7 +19,6 @@ import (
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/member"
 	"quayside.example/ledgerwatch/internal/server"
-	"quayside.example/ledgerwatch/reference"
 )
 
 // A scene is a union with one shard. Its home is a, b and c.
@@ -30,11 +29,22 @@ type scene struct {
 	a, b, c string
 }
 
+// newScene leaves the key "first" under a checkpoint, so that only a fill and a replay together bring it and later keys to an empty disk.
+// A short retention brings that checkpoint within a second or two, and a long one then puts off the next.
 func newScene(t *testing.T, servers int) *scene {
 	t.Parallel()
-	u := labtest.InProcess(t, 4, servers, 2, 1)
+	u := labtest.InProcess(t, 4, servers, 2, 1, func(d *charter.Draft) { d.Limits.Retention = charter.Duration(4 * time.Second) })
 	name := func(seat int) string { return u.Charter.Member(u.Charter.Home(0)[seat]).Name }
-	return &scene{u, t, u.Client("c2"), name(0), name(1), name(2)}
+	s := &scene{u, t, u.Client("c2"), name(0), name(1), name(2)}
+	first := s.write("first").Signed().Vouches.Agreed().Point.Index
+	s.Await(func(client.Status) error {
+		if s.write("last").Signed().Vouches.Agreed().Checkpoint.Index < first {
+			return errors.New("no checkpoint comes")
+		}
+		return nil
+	})
+	s.Amend(charter.Change{Kind: charter.SetTerm, Name: "retention", Term: "1h"})
+	return s
 }
 
 func (s *scene) must(err error) {
@@ -53,28 +63,28 @@ func (s *scene) do(op client.Op) (result *client.Result) {
 	return result
 }
 
-// put writes a key just after a new checkpoint, so that only a fill and a replay together bring it to an empty disk.
-func (s *scene) put(key string) (revision uint64) {
+func (s *scene) write(key string) *client.Result {
 	s.t.Helper()
-	for bulk := make([]byte, reference.MaxValue); ; {
-		if v := s.do(client.Op{Kind: client.Put, Key: []byte("bulk"), Value: bulk}).Signed().Vouches.Agreed(); v.Point.Index-v.Checkpoint.Index < 2 && v.Checkpoint.Index > 0 {
-			break
-		}
-	}
-	return s.do(client.Op{Kind: client.Put, Key: []byte(key), Value: []byte(key)}).Index
+	return s.do(client.Op{Kind: client.Put, Key: []byte(key), Value: []byte(key)})
 }
 
+func (s *scene) put(key string) (revision uint64) { return s.write(key).Index }
+
+// expect demands that a key is missing, or else that it is there together with the first.
 func (s *scene) expect(key string, isThere bool) {
 	s.t.Helper()
 	if r := s.do(client.Op{Kind: client.Get, Key: []byte(key)}); r.Found != isThere || isThere && string(r.Value) != key {
 		s.t.Fatalf("%s: found is %t, with the value %q", key, r.Found, r.Value)
+	}
+	if isThere && key != "first" {
+		s.expect("first", true)
 	}
 }
 
 // backUp returns a copy that has a receipt for all that is written. A member learns of that some time after the caller.
 func (s *scene) backUp(name string) (dir string) {
 	s.t.Helper()
-	written := s.do(client.Op{Kind: client.Put, Key: []byte("last")}).Signed().Vouches[0].Point.Index
+	written := s.write("last").Signed().Vouches[0].Point.Index
 	s.Await(func(client.Status) error {
 		dir = filepath.Join(s.t.TempDir(), name)
 		m, err := backup.Take(s.t.Context(), s.DataDir(name), dir, 1<<30)
