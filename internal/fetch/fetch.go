@@ -129,6 +129,8 @@ type Stretch struct {
 	Floor  uint64
 	Likely uint64       // where they probably meet it
 	Own    epoch.Ledger // optional
+	// OneAnswer ends the stretch wherever the first answer does.
+	OneAnswer bool
 }
 
 // Entries fetches a stretch. done gets all of it, oldest first, or false. If the stretch is empty, done is called at once.
@@ -150,7 +152,7 @@ type walk struct {
 func (w *walk) hasArrived() bool { return w.To.Index <= w.Floor || w.Own != nil && w.Own.Has(w.To) }
 
 func (w *walk) proceed() {
-	if w.hasArrived() {
+	if w.hasArrived() || w.OneAnswer && len(w.entries) > 0 {
 		slices.Reverse(w.entries)
 		w.done(w.entries, true)
 		return

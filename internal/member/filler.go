@@ -29,6 +29,7 @@ type filler struct {
 	isWanted     bool // a stand-in has been found to need the records
 	seatedAt     timer
 	hasVersions  bool
+	waypoints    []reference.Point // within the gap, and known by their hashes to lead to its end; the lowest last
 
 	followAt      time.Duration   // when it next asks for the newest receipt
 	newest        reference.Point // the last answer
@@ -45,6 +46,12 @@ func (f *filler) begin() {
 	f.turn, f.misses, f.notBefore, f.followAt = 0, 0, 0, 0
 	f.isWanted = f.isWanted && f.m.seat() >= 0
 	f.seatedAt.runWhile(f.m.seat() >= 0, f.m.srv.Now())
+}
+
+// forgetEra drops what it has learnt of a ledger that a new era may have given up.
+func (f *filler) forgetEra() {
+	f.m.copy.ForgetGap()
+	f.newest, f.caughtUpUntil, f.waypoints = reference.Point{}, 0, nil
 }
 
 // hasCaughtUp reports whether it has the records as of a receipt that was the newest a moment ago.
@@ -279,31 +286,52 @@ func (f *filler) follow() {
 }
 
 // bridge fetches the entries at the start of a gap: all of them if they are few, and otherwise those up to the source's next receipt.
+//
+// Attack: that receipt is of an earlier era, and of a branch that a `recover` has given up.
+// Defence: only a receipt of the present era shows that a point is on this ledger. Below those, only hashes do.
 func (f *filler) bridge(from fetch.Source, after, to reference.Point) {
-	if to.Index-after.Index <= nearGap && f.misses == 0 {
-		f.insert(from, after, to, nil)
-		return
+	f.waypoints = slices.DeleteFunc(f.waypoints, func(p reference.Point) bool { return p.Index <= after.Index || p.Index >= to.Index })
+	switch {
+	case len(f.waypoints) > 0:
+		f.descend(from, after, f.waypoints[len(f.waypoints)-1])
+	case to.Index-after.Index <= nearGap && f.misses == 0:
+		f.fetchStretch(from, after, to, nil)
+	default:
+		f.fetch.Next(from, f.m.srv.Checker, after.Index, func(final *epoch.Final) {
+			switch {
+			case final == nil || final.Vouches[0].Point.Index >= to.Index:
+				f.fetchStretch(from, after, to, nil)
+			case final.Epoch.Era != f.m.epoch.Era:
+				f.descend(from, after, to)
+			default:
+				f.fetchStretch(from, after, final.Vouches[0].Point, final)
+			}
+		})
 	}
-	f.fetch.Next(from, f.m.srv.Checker, after.Index, func(final *epoch.Final) {
-		if final == nil || final.Vouches[0].Point.Index >= to.Index {
-			f.insert(from, after, to, nil)
-		} else {
-			f.insert(from, after, final.Vouches[0].Point, final)
-		}
-	})
 }
 
-func (f *filler) insert(from fetch.Source, after, to reference.Point, final *epoch.Final) {
-	m := f.m
+// descend goes one step back from a point of the ledger. It keeps the entries only if they reach the start of the gap,
+// and otherwise the point before them, since a gap may be far more than memory holds.
+func (f *filler) descend(from fetch.Source, after, to reference.Point) {
 	take := func(entries []*reference.Entry, ok bool) {
-		gap, _, hasGap := m.copy.Gap()
-		if ok = ok && hasGap && gap == after && entries[0].Before() == after; ok {
-			for _, e := range entries {
-				m.copy.Insert(e)
-			}
+		if ok && entries[0].Index > after.Index+1 {
+			f.waypoints = append(f.waypoints, entries[0].Before())
+			f.ended(true)
+		} else {
+			f.ended(ok && f.insert(entries))
 		}
-		if ok && final != nil {
-			m.settle(final)
+	}
+	if own := f.setAside(after, to); own != nil {
+		take(own, true)
+	} else {
+		f.fetch.Entries(from, fetch.Stretch{To: to, Floor: after.Index, OneAnswer: true}, take)
+	}
+}
+
+func (f *filler) fetchStretch(from fetch.Source, after, to reference.Point, final *epoch.Final) {
+	take := func(entries []*reference.Entry, ok bool) {
+		if ok = ok && f.insert(entries); ok && final != nil {
+			f.m.settle(final)
 		}
 		f.ended(ok)
 	}
@@ -312,6 +340,17 @@ func (f *filler) insert(from fetch.Source, after, to reference.Point, final *epo
 	} else {
 		f.fetch.Entries(from, fetch.Stretch{To: to, Floor: after.Index}, take)
 	}
+}
+
+// insert adds some entries of the ledger, if they begin the gap.
+func (f *filler) insert(entries []*reference.Entry) (ok bool) {
+	if after, _, hasGap := f.m.copy.Gap(); !hasGap || entries[0].Before() != after {
+		return false
+	}
+	for _, e := range entries {
+		f.m.copy.Insert(e)
+	}
+	return true
 }
 
 // setAside returns the entries between two points, if this server has set them all aside. It may be the last that has them.

@@ -122,8 +122,7 @@ func (m *Member) Enter(e *epoch.Certified) {
 	m.callers = nil
 
 	if e.Era > m.epoch.Era {
-		m.copy.ForgetGap()
-		m.filler.newest, m.filler.caughtUpUntil = reference.Point{}, 0
+		m.filler.forgetEra()
 	}
 	if hasReceiptBeyond(m.copy, e.Base) && m.state != Frozen {
 		m.state = Frozen
