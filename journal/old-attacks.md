@@ -9,7 +9,7 @@ Someone who wrote none of the third design went through them, mostly by the jour
 So the simulator has a stage on which a script says what happens. A snapshot of memory is the same server from a second run of the same seed. All the scripts take about 6 s on four cores.
 
 **What it found,** none of which 1,800 random seeds had: [L560](bug-l560-evicted-survivor.md), [L561](bug-l561-own-entries-set-aside.md), [L562](bug-l562-advice-without-the-last-copy.md),
-[L563](bug-l563-last-records-outside-the-home.md) and [A560](bug-a560-fork-forgotten-at-a-restart.md). The rule for closing held. Each loss was of writes that were still on some disk, and that nothing put together.
+[L563](bug-l563-last-records-outside-the-home.md), [L564](bug-l564-scattered-ledger.md) and [A560](bug-a560-fork-forgotten-at-a-restart.md). The rule for closing held. Each loss was of writes that were still on some disk, and that nothing put together.
 
 **Do the scripts bite?** Six defences were taken out in turn. Five scripts failed at once. In the sixth the revoked client never asked for the proof, so it was rewritten.
 
@@ -30,7 +30,7 @@ A name in italics is a rogue's behaviour, which `TestRogues` or `TestLongRogues`
 | L2, L6, L13, L37, L52, L55, L182, L183 | Hold | `TestRecordsAndHistoryOutliveEveryServerThatHadThem`†, `TestVersionsThatTwoFillsLeftOutAreFetched`, *false-full*, *lying-supplier* |
 | L132, L140 | Hold | `TestAnEvictionMustLeaveTwoClosersOrASurvivor` |
 | L53, L76, L98, L127, L150 | **L560.** An eviction that takes the last old versions was not played | `TestAnEvictedServerWithTheLastCopyCanBeTheSurvivor`† |
-| L3, L43, L131, L133, L181, L191, L196, L198 | **L561, L562, L563** | `TestAnAbsentMemberAndItsStandInHaveEveryWriteBetweenThem`†, `TestTwoStandInsHaveEveryWriteBetweenThem`†, `TestNoWriteIsGivenUpWhileAServerThatMayHaveItIsAway`† |
+| L3, L43, L131, L133, L181, L191, L196, L198 | **L561 to L564** | `TestScatteredCopiesSurviveTwoLostDisks`†, `TestAnAbsentMemberAndItsStandInHaveEveryWriteBetweenThem`†, `TestTwoStandInsHaveEveryWriteBetweenThem`†, `TestNoWriteIsGivenUpWhileAServerThatMayHaveItIsAway`† |
 | L8, L61, L203, W47 | No loss. With no survivor, a rogue costs a second amendment | `TestAFalseAccountOfADiskTakesNoSeatFromASurvivor`†, `TestAFalseAccountOfADiskCostsARestoreOnlyASecondAmendment`† |
 | L34, L35, L190 | Hold | `TestACopyOfALostBranchNeverServes`† |
 | Traps on false expiry, kept writes, deletes of nothing and colliding nonces | Hold | *false-expired*, `TestKeptWritesApplyOnceThroughLostDisksAndNewEpochs`†, `TestAWriteFromBeforeARestoreCannotApplyAgain`†, `TestAnOldReceiptAnswersNoNewRead`, `TestACopyOfTheProcessMovesToANewSession` |

@@ -30,6 +30,7 @@ type filler struct {
 	seatedAt     timer
 	hasVersions  bool
 	waypoints    []reference.Point // within the gap, and known by their hashes to lead to its end; the lowest last
+	nearest      *epoch.Final      // see orNearest
 
 	followAt      time.Duration   // when it next asks for the newest receipt
 	newest        reference.Point // the last answer
@@ -43,6 +44,7 @@ func newFiller(m *Member) *filler {
 }
 
 func (f *filler) begin() {
+	f.nearest = nil
 	f.turn, f.misses, f.notBefore, f.followAt = 0, 0, 0, 0
 	f.isWanted = f.isWanted && f.m.seat() >= 0
 	f.seatedAt.runWhile(f.m.seat() >= 0, f.m.srv.Now())
@@ -176,6 +178,9 @@ func (f *filler) source(urgent bool) fetch.Source {
 	if m.epoch.Number == 0 || f.misses > 2*missesBeforeFill { // the last copy may be on an adopted disk, or on a server that has been drained
 		others = append(others, slices.DeleteFunc(slices.Clone(m.srv.Checker.Charter().Servers()), func(id charter.ID) bool { return m.standing.placeOf(id) >= 0 })...)
 	}
+	if m.standing.lacksRecords() {
+		others = append(others, slices.DeleteFunc(slices.Clone(m.srv.Checker.Charter().Servers()), func(id charter.ID) bool { return id == m.srv.Self.Server || !m.isDraining(id) })...)
+	}
 	order := append(append(full, members...), others...)
 	if len(order) == 0 {
 		order = append(order, m.epoch.Seats[(m.seat()+1)%charter.Seats].Server)
@@ -270,11 +275,11 @@ func (f *filler) reachBase() {
 }
 
 func (f *filler) follow() {
-	m, askedAt := f.m, f.m.srv.Now()
+	m, askedAt, from := f.m, f.m.srv.Now(), f.source(true)
 	f.followAt = askedAt + followEvery
-	f.fetch.Newest(f.source(true), m.srv.Checker, func(final *epoch.Final) {
+	f.fetch.Newest(from, m.srv.Checker, func(final *epoch.Final) {
 		if !f.fits(final) || final.Epoch.Era != m.epoch.Era || final.Vouches[0].Point.Index < m.copy.Final().Index {
-			f.ended(false)
+			f.bridgeInstead(from)
 			return
 		}
 		f.jump(final)
@@ -298,7 +303,7 @@ func (f *filler) bridge(from fetch.Source, after, to reference.Point) {
 		f.fetchStretch(from, after, to, nil)
 	default:
 		f.fetch.Next(from, f.m.srv.Checker, after.Index, func(final *epoch.Final) {
-			switch {
+			switch final = f.orNearest(final, after); {
 			case final == nil || final.Vouches[0].Point.Index >= to.Index:
 				f.fetchStretch(from, after, to, nil)
 			case final.Epoch.Era != f.m.epoch.Era:
@@ -307,6 +312,30 @@ func (f *filler) bridge(from fetch.Source, after, to reference.Point) {
 				f.fetchStretch(from, after, final.Vouches[0].Point, final)
 			}
 		})
+	}
+}
+
+// orNearest notes a source's next receipt after a point, and returns it. If there is none, it returns the nearest that any source has shown.
+// A former stand-in's ledger ends beyond its own last receipt, at the one from which the next stand-in began.
+func (f *filler) orNearest(shown *epoch.Final, after reference.Point) *epoch.Final {
+	if f.nearest != nil && f.nearest.Vouches[0].Point.Index <= after.Index {
+		f.nearest = nil
+	}
+	if shown == nil {
+		return f.nearest
+	}
+	if shown.Epoch.Era == f.m.epoch.Era && (f.nearest == nil || shown.Vouches[0].Point.Index < f.nearest.Vouches[0].Point.Index) {
+		f.nearest = shown
+	}
+	return shown
+}
+
+// bridgeInstead turns to the ledger of a source that lacks what it was asked for. It may have a part that no other has.
+func (f *filler) bridgeInstead(from fetch.Source) {
+	if after, to, hasGap := f.m.copy.Gap(); hasGap {
+		f.bridge(from, after, to)
+	} else {
+		f.ended(false)
 	}
 }
 
@@ -374,12 +403,11 @@ func (f *filler) fill() {
 	if want := m.copy.FillWant(); want != nil {
 		from := f.source(false)
 		f.fetch.Records(from, want, func(reply []byte) {
-			err := m.copy.FillTake(reply)
-			if after, to, hasGap := m.copy.Gap(); err != nil && hasGap { // one that lacks the records may have the ledger
-				f.bridge(from, after, to)
-				return
+			if m.copy.FillTake(reply) == nil {
+				f.ended(true)
+			} else {
+				f.bridgeInstead(from)
 			}
-			f.ended(err == nil)
 		})
 	}
 }

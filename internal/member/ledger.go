@@ -94,10 +94,10 @@ func (m *Member) splice(entries []*reference.Entry) {
 }
 
 // Supply answers a want. The records are secret from all but the shard's members and its home.
-// While two members lack them, any candidate may have the ledger, to bring an old copy up to date.
+// While two members lack them, any candidate or draining server may have the ledger, to bring an old copy up to date.
 // A frozen copy may be of a ledger that was given up, and would lead the asker astray.
 func (m *Member) Supply(asker charter.ID, w *frame.Want) *frame.Supply {
-	isNeeded := w.Need != frame.NeedRecords && m.standing.placeOf(asker) >= 0 && m.standing.lacksRecords()
+	isNeeded := w.Need != frame.NeedRecords && (m.standing.placeOf(asker) >= 0 || m.isDraining(asker)) && m.standing.lacksRecords()
 	if home := m.srv.Checker.Charter().Home(m.shard); m.state == Frozen || !m.epoch.Seats.Has(asker) && !slices.Contains(home[:], asker) && !isNeeded {
 		return fetch.Refuse(w)
 	}

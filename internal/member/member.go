@@ -221,6 +221,10 @@ func (m *Member) isHome() bool {
 	return slices.Contains(home[:], m.srv.Self.Server)
 }
 
+func (m *Member) isDraining(id charter.ID) bool {
+	return m.srv.Checker.Charter().Member(id).Standing == charter.Draining
+}
+
 // Step acts on all that has come since the last one. The server calls it before it seals a batch.
 func (m *Member) Step() {
 	if m.state == Frozen {

@@ -174,7 +174,7 @@ func (s *standing) hear(r frame.SignedReport, isDirect bool) {
 
 // answerStranger reports to a server that holds a copy but is a candidate no longer, so that it learns when it may delete that.
 func (s *standing) answerStranger(id charter.ID) {
-	if now := s.m.srv.Now(); s.m.isSeated() && now >= s.strangerAt {
+	if now := s.m.srv.Now(); s.m.seat() >= 0 && now >= s.strangerAt {
 		s.strangerAt = now + repeatFirst
 		s.m.srv.Out.Say(id, &epoch.Report{Shard: s.m.shard, Epoch: s.m.epoch.Number, Flags: s.flags() &^ epoch.HasEnd})
 	}

@@ -41,13 +41,13 @@ type scene struct {
 }
 
 // play runs a script with several seeds, each on a union that serves at home and has the key "k" with the value "old".
-func play(t *testing.T, setting sim.Setting, script func(*scene)) {
+func play(t *testing.T, setting sim.Setting, script func(*scene), moreSeeds ...uint64) {
 	t.Parallel()
-	seeds := uint64(2)
-	if os.Getenv("LEDGERWATCH_LONG") != "" {
-		seeds = 20
+	seeds := []uint64{0, 1}
+	for os.Getenv("LEDGERWATCH_LONG") != "" && len(seeds) < 20 {
+		seeds = append(seeds, uint64(len(seeds)))
 	}
-	for seed := range seeds {
+	for _, seed := range append(seeds, moreSeeds...) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			s := newScene(t, seed, setting)
 			script(s)

@@ -1,0 +1,44 @@
+package scenariotest
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/lab/sim"
+)
+
+// The shard wanders over servers that go down and return, until its records and its ledger lie scattered. Then two members lose their disks.
+func TestScatteredCopiesSurviveTwoLostDisks(t *testing.T) {
+	play(t, sim.Setting{Retention: second, Absence: 6 * second}, func(s *scene) {
+		chance, down, steps := rand.New(rand.NewPCG(s.seed, 0)), ids{}, 2+int(s.seed%5)
+		for step := range steps {
+			member := s.Epoch().Seats[chance.IntN(charter.Seats)].Server
+			switch {
+			case len(down) == 3 || len(down) > 0 && chance.IntN(4) == 0:
+				s.Start(down[0])
+				down = down[1:]
+			case s.Charter().Version() == 0 && chance.IntN(4) == 0:
+				s.amend(charter.Change{Kind: charter.DrainServer, Name: union.Called(member)})
+			default:
+				s.Kill(member)
+				down = append(down, member)
+			}
+			s.put(alice, fmt.Sprint(step), "kept")
+			s.Wait(moment << chance.IntN(10))
+		}
+		members, spared := new(s.Epoch().Seats).Servers(), chance.IntN(charter.Seats)
+		s.wipe(slices.Delete(members[:], spared, spared+1)...)
+		s.Start(down...)
+		s.Wait(20 * second)
+		if changes := s.advice(); changes != nil {
+			s.amend(changes...)
+		}
+		s.expect(bob, "k", "old")
+		for step := range steps {
+			s.expect(bob, fmt.Sprint(step), "kept")
+		}
+	}, 4, 36, 147, 162, 209)
+}
