@@ -386,11 +386,13 @@ func (s *standing) relay(now time.Duration) {
 	}
 }
 
-// lacksRecords reports whether two members say that they are not full. A former member may then have the last records, and only they the ledger since.
+// lacksRecords reports whether two members are silent, or say that they are not full.
+// A former member may then have the last records, and only they the ledger since.
 func (s *standing) lacksRecords() bool {
 	lacking := 0
 	for i, p := range s.places {
-		if s.m.epoch.Seats.Has(p.id) && (i == s.self && !s.m.isFull() || p.report.Report != nil && !p.is(epoch.Full)) {
+		isNotFull := i == s.self && !s.m.isFull() || p.report.Report != nil && !p.is(epoch.Full)
+		if s.m.epoch.Seats.Has(p.id) && (isNotFull || i != s.self && p.peer.IsSilent(s.m.srv.Now())) {
 			lacking++
 		}
 	}

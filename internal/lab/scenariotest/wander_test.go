@@ -10,8 +10,15 @@ import (
 	"quayside.example/ledgerwatch/internal/lab/sim"
 )
 
-// The shard wanders over servers that go down and return, until its records and its ledger lie scattered. Then two members lose their disks.
+// The shard wanders over servers that go down and return, until its records and its ledger lie scattered. Then two members
+// return with empty disks, or are gone for good. The added seeds have each lost writes.
 func TestScatteredCopiesSurviveTwoLostDisks(t *testing.T) {
+	t.Parallel()
+	t.Run("wiped", func(t *testing.T) { scatter(t, false) })
+	t.Run("gone", func(t *testing.T) { scatter(t, true) })
+}
+
+func scatter(t *testing.T, areGone bool) {
 	play(t, sim.Setting{Retention: second, Absence: 6 * second}, func(s *scene) {
 		chance, down, steps := rand.New(rand.NewPCG(s.seed, 0)), ids{}, 2+int(s.seed%5)
 		for step := range steps {
@@ -30,10 +37,14 @@ func TestScatteredCopiesSurviveTwoLostDisks(t *testing.T) {
 			s.Wait(moment << chance.IntN(10))
 		}
 		members, spared := new(s.Epoch().Seats).Servers(), chance.IntN(charter.Seats)
-		s.wipe(slices.Delete(members[:], spared, spared+1)...)
+		gone := slices.Delete(members[:], spared, spared+1)
+		if s.Kill(gone...); !areGone {
+			s.wipe(gone...)
+			gone = nil
+		}
 		s.Start(down...)
 		s.Wait(20 * second)
-		if changes := s.advice(); changes != nil {
+		if changes := s.advice(gone...); changes != nil {
 			s.amend(changes...)
 		}
 		s.expect(bob, "k", "old")
