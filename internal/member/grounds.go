@@ -9,6 +9,17 @@ import (
 	"quayside.example/ledgerwatch/internal/policy"
 )
 
+// The grounds that a busy server gives as well as a faulty one.
+const (
+	noConsent   = "it gives no consent"
+	noSignature = "it does not sign the successor"
+	noVouch     = "it does not vouch"
+	noReceipts  = "it passes on no receipts"
+	noAnswer    = "it does not answer a call"
+)
+
+var overdue = []string{noConsent, noSignature, noVouch, noReceipts, noAnswer}
+
 // complain finds the servers of which this member has cause to complain, at first hand. While the shard works,
 // it looks only at its members, its home and those that it has asked, so that the loss of a spare server costs nothing.
 func (s *standing) complain(now policy.Lineup, at time.Duration) {
@@ -33,6 +44,9 @@ func (s *standing) complainOf(places policy.Set, lineup policy.Lineup, now time.
 		ground := s.ground(i, lineup, now)
 		if ground != "" && lineup.Seats.Has(i) && s.m.epoch.Number > 0 && !p.peer.IsLeaving() {
 			s.m.srv.Unanswered(p.id, s.m.shard)
+		}
+		if ground != p.ground && slices.Contains(overdue, ground) {
+			p.peer.Overdue()
 		}
 		if isAlone {
 			ground = "it has restarted, or stopped by itself"
@@ -84,9 +98,9 @@ func (s *standing) ground(i int, lineup policy.Lineup, now time.Duration) string
 	case p.peer.Exposed || m.srv.Checker.Charter().Member(p.id).Standing == charter.Evicted:
 		return "it is exposed or evicted"
 	case p.asked.isRunning && p.consent.Seal == nil && s.isLate(p.asked.since, now, 1, 0):
-		return "it gives no consent"
+		return noConsent
 	case p.owed.isRunning && s.isLate(p.owed.since, now, 2, 0):
-		return "it does not sign the successor"
+		return noSignature
 	case serves && p.peer.ClockIsApart(now, m.clock()):
 		return "its clock is apart"
 	case s.sawStop || !lineup.Seats.Has(i):
@@ -102,7 +116,7 @@ func (s *standing) groundAgainstFollower(p *place, serves bool, now time.Duratio
 	since, waits := s.m.leader.waitsFor(s.m.epoch.Seats.Of(p.id), p.is(epoch.Full) && s.isLate(p.heardAt, now, 1, 0))
 	switch {
 	case waits && s.isLate(since, now, 1, 0):
-		return "it does not vouch"
+		return noVouch
 	case serves && p.peer.LagsAsFollower():
 		return "its vouches lag"
 	}
@@ -119,10 +133,10 @@ func (s *standing) groundAgainstLeader(lineup policy.Lineup, serves bool, now ti
 	}
 	switch {
 	case s.isLate(max(m.servedAt, s.excusedAt), now, 2, receiptEvery), (f == nil || !f.hasServed) && s.isLate(s.excusedAt, now, 2, 0):
-		return "it passes on no receipts"
+		return noReceipts
 	case f == nil:
 	case len(f.forwarded) > 0 && s.isLate(max(f.forwarded[0].at, s.excusedAt), now, 2, 0):
-		return "it does not answer a call"
+		return noAnswer
 	case !serves || s.excusedAt == now:
 	case leader.LagsAsLeader():
 		return "its receipts lag"

@@ -251,7 +251,7 @@ func (s *standing) note(by int, complaints []charter.ID, now time.Duration) {
 		s.places[by].complained[of] = now + policy.FailingFor
 		if by == s.self || of == s.self {
 			if other := s.places[by+of-s.self]; !other.peer.IsLeaving() && !s.m.srv.Leaving && s.m.epoch.Number > 0 {
-				other.mark.Strike(now, s.m.epoch.Number)
+				other.mark.Strike(now, s.m.shard, s.m.epoch.Number)
 			}
 		}
 	}

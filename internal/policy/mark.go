@@ -1,6 +1,10 @@
 package policy
 
-import "time"
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+)
 
 // A Mark is one server's memory that its pair with another has failed. Both ends keep one, or a rogue could forget its own slander.
 // The zero Mark has never been struck.
@@ -11,11 +15,11 @@ type Mark struct {
 }
 
 // Strike notes a complaint in an epoch. While the mark stands that only renews it. After it has lapsed, that doubles its life.
-func (m *Mark) Strike(now time.Duration, epoch uint64) {
+func (m *Mark) Strike(now time.Duration, shard charter.Shard, epoch uint64) {
 	if quiet := now - m.until; quiet >= 0 {
 		m.strikes = min(max(m.strikes-int(quiet/strikeLasts), 0)+1, mostStrikes)
 	}
-	m.epoch, m.until = epoch, now+firstMark<<(m.strikes-1)
+	m.epoch, m.until = epoch, now+firstMark<<(m.strikes-1)+time.Duration(shard)*spreadBy%spreadOver
 }
 
 // Epoch returns that of the last complaint while the mark stands, and otherwise 0.

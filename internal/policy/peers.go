@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,14 +10,16 @@ import (
 	"quayside.example/ledgerwatch/reference"
 )
 
-// Peers is what one server knows of others at first hand, for all its shards together. The zero value is ready to use.
+// Peers is what one server knows of others at first hand, for all its shards together.
 type Peers struct {
+	FirmOf func(charter.ID) charter.Firm
+
 	all          []*Peer
 	byID         map[charter.ID]*Peer
 	exposed      []charter.ID
 	ticked, woke time.Duration
 	usual        time.Duration // the median delay from an entry to a vouch
-	stall        time.Duration // the median of the longest recent waits
+	stall        time.Duration // see stallOfTwoFirms
 }
 
 // Watch returns what is known of a server, which is pinged from then on.
@@ -64,31 +67,39 @@ func (ps *Peers) Tick(now time.Duration) {
 	if ps.ticked = now; passed > pause {
 		ps.woke, passed = now, 0
 	}
-	var buf [2][32]time.Duration
-	delays, stalls := buf[0][:0], buf[1][:0]
+	var buf [32]time.Duration
+	delays := buf[:0]
 	for _, p := range ps.all {
-		if p.stall -= time.Duration(float64(p.stall) * float64(passed) / float64(stallLasts)); p.clock != 0 && !p.closed {
-			stalls = append(stalls, p.stall)
-		}
+		p.stall -= time.Duration(float64(p.stall) * float64(passed) / float64(stallLasts))
 		if p.following.isRecent(now) {
 			delays = append(delays, p.following.delay)
 		} else if p.leading.isRecent(now) {
 			delays = append(delays, p.leading.delay)
 		}
 	}
-	ps.usual, ps.stall = median(delays, ps.usual), median(stalls, 0)
-	from := max(leastLag, timesUsual*ps.usual)
+	if slices.Sort(delays); len(delays) > 0 {
+		ps.usual = delays[(len(delays)-1)/2]
+	}
+	ps.stall = ps.stallOfTwoFirms()
+	from := max(leastLag, timesUsual*ps.usual, ps.Timeout()-leastTimeout)
 	for _, p := range ps.all {
 		p.following.addUp(now, passed, from, lagLimit)
 		p.leading.addUp(now, passed, from, 2*lagLimit)
 	}
 }
 
-func median(list []time.Duration, otherwise time.Duration) time.Duration {
-	if slices.Sort(list); len(list) > 0 {
-		return list[(len(list)-1)/2]
+// stallOfTwoFirms returns the longest recent wait that servers of two firms have each caused, so that one rogue firm cannot raise it.
+func (ps *Peers) stallOfTwoFirms() (second time.Duration) {
+	if len(ps.all) == 0 {
+		return 0
 	}
-	return otherwise
+	worst := ps.FirmOf(slices.MaxFunc(ps.all, func(a, b *Peer) int { return cmp.Compare(a.stall, b.stall) }).ID)
+	for _, p := range ps.all {
+		if ps.FirmOf(p.ID) != worst {
+			second = max(second, p.stall)
+		}
+	}
+	return second
 }
 
 // A Peer is what a server knows of one other.
@@ -149,7 +160,10 @@ func (p *Peer) Vouched(now, delay time.Duration) {
 	p.waited(delay)
 }
 
-// waited notes a wait that has ended. One counts for at most a time-out, so that a single outage does not slow the next failover much.
+// Overdue notes that this server has given up waiting for it, though its pings come.
+func (p *Peer) Overdue() { p.waited(p.peers.Timeout()) }
+
+// waited notes a wait. One counts for at most a time-out, so that a single outage does not slow the next failover much.
 func (p *Peer) waited(d time.Duration) { p.stall = max(p.stall, min(d, p.peers.Timeout())) }
 
 // Settled notes how long it took, as a leader, to turn this server's vouch into a receipt.

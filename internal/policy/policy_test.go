@@ -71,7 +71,7 @@ func TestAMarkDoublesOnlyAfterItHasLapsed(t *testing.T) {
 		{0, 4 * time.Second}, {time.Second, 4 * time.Second}, {5 * time.Second, 8 * time.Second}, {time.Minute, 16 * time.Second}, {time.Hour, 4 * time.Second},
 	} {
 		now += step.after
-		if m.Strike(now, 7); m.Epoch(now+step.life-1) != 7 || m.Epoch(now+step.life) != 0 {
+		if m.Strike(now, 0, 7); m.Epoch(now+step.life-1) != 7 || m.Epoch(now+step.life) != 0 {
 			t.Errorf("the mark of %v does not last %v", now, step.life)
 		}
 	}
@@ -88,7 +88,7 @@ func run(ps *policy.Peers, now, length time.Duration, each func(now time.Duratio
 }
 
 func TestOwnPauseIsNoEvidence(t *testing.T) {
-	var ps policy.Peers
+	ps := policy.Peers{FirmOf: firmOf}
 	p := ps.Watch(1, 0)
 	now := run(&ps, 0, time.Second, func(now time.Duration) { p.Pinged(now, chain.Incarnation{}, 1, false) }) + time.Minute
 	if p.IsSilent(now) || p.IsSilent(run(&ps, now, 400*time.Millisecond, func(time.Duration) {})) {
@@ -101,7 +101,7 @@ func TestOwnPauseIsNoEvidence(t *testing.T) {
 
 func TestOnlyAPeerThatIsSlowerThanTheRestLags(t *testing.T) {
 	for others, lags := range map[time.Duration]bool{5 * time.Millisecond: true, 300 * time.Millisecond: false} {
-		var ps policy.Peers
+		ps := policy.Peers{FirmOf: firmOf}
 		run(&ps, 0, 11*time.Second, func(now time.Duration) {
 			ps.Watch(1, now).Vouched(now, 300*time.Millisecond)
 			ps.Watch(2, now).Vouched(now, others)
@@ -115,7 +115,7 @@ func TestOnlyAPeerThatIsSlowerThanTheRestLags(t *testing.T) {
 
 // Starved peers are mostly prompt, and now and then stall for longer than the least time-out.
 func TestStallsOfAllPeersSoonStopBeingGrounds(t *testing.T) {
-	var ps policy.Peers
+	ps := policy.Peers{FirmOf: firmOf}
 	lastGround := time.Duration(0)
 	now := run(&ps, 0, time.Minute, func(now time.Duration) {
 		for id := range charter.ID(5) {
@@ -133,5 +133,23 @@ func TestStallsOfAllPeersSoonStopBeingGrounds(t *testing.T) {
 	})
 	if lastGround > 5*time.Second || ps.Timeout() != 500*time.Millisecond {
 		t.Errorf("a stall was a ground after %v, and 30 s after the last the time-out is %v", lastGround, ps.Timeout())
+	}
+}
+
+func firmOf(id charter.ID) charter.Firm { return charter.Firm(id % 8) }
+
+func TestOnlyTwoFirmsCanLengthenTheTimeout(t *testing.T) {
+	for other, want := range map[charter.ID]bool{9: false, 2: true} {
+		ps := policy.Peers{FirmOf: firmOf}
+		run(&ps, 0, time.Second, func(now time.Duration) {
+			for id := range charter.ID(16) {
+				if p := ps.Watch(id, now); id == 1 || id == other {
+					p.Overdue()
+				}
+			}
+		})
+		if got := ps.Timeout() > 500*time.Millisecond; got != want {
+			t.Errorf("with servers 1 and %d overdue, the time-out is %v", other, ps.Timeout())
+		}
 	}
 }

@@ -16,7 +16,7 @@ const (
 	timesUsual   = 4
 
 	// On starved machines most delays are short and some are very long. So a time-out is also at least so many times
-	// the longest recent wait for the median peer. Such a wait fades over about stallLasts.
+	// the longest recent wait that two firms have each caused. Such a wait fades over about stallLasts.
 	timesStall = 3
 	stallLasts = 15 * time.Second
 
@@ -33,4 +33,7 @@ const (
 	firstMark   = 4 * time.Second
 	mostStrikes = 8
 	strikeLasts = 10 * time.Minute
+	// It lasts this much longer for each shard before its own, up to spreadOver, so that a returning server's shards do not all go home at once.
+	spreadBy   = 2 * time.Millisecond
+	spreadOver = 8 * time.Second
 )
