@@ -36,7 +36,11 @@ In that simulator every ping carried every server's report. With one server down
 ## What real processes added
 
 - **The median delay did not notice starvation.** With eight unions on six cores, epochs changed about once a second for minutes, with no fault in force: most delays stayed short, and a few were very long.
-  A time-out is now also three times the longest recent wait for the median peer.
+  Our first mend made a time-out three times the longest recent wait for the median peer. It was not enough: after a firm's death, 16 servers with 400 shards on three busy cores
+  still made 20 to 50 epochs a second, half a minute after the load had ended. Idle peers kept the median short, and a wait that was given up was never counted.
+  Now such a wait counts, and the time-out follows the longest that two firms have each caused. The same trial then made 95 complaints of running servers in place of 4,799,
+  and every shard was home 21 s after the restart (one run each).
+- **Going home is a burst too.** With 2,000 shards at 40,000 calls a second, 750 went home at once, and the slowest call took 1.0 to 1.8 s. A mark now lasts 2 ms longer for each shard before its own.
 - **A leader that had just come home was replaced within a second,** in half of its shards. It had dropped a forwarded call that came before its epoch opened, and the follower took that for censorship.
   Such calls now wait, and a follower forwards each a second time.
 - A server that was late to the founding got a mark, which doubled its next absence. Epoch 0 now leaves none.
