@@ -970,3 +970,26 @@ It now has a write confirmed first. Its limits and its demand are unchanged.
 **Verdict**, by somebody who did not write it: the test was wrong, and the new one is as strict.
 `docs/operate/founding.md` says that a shard begins to serve once all three of its servers have started, and the old set-up stopped one without waiting for that; this is the likely cause, but the failure was not reproduced, and its log shows only that one server was suspected and no write succeeded.
 The changed test passes 3 of 3 runs, and with H290's `t.leave()` taken out of `decide` it fails 3 of 3, at its own demand (both without the race detector).
+
+## The delete of an absent key, in the lab's model
+
+After a failure, the model stopped taking such a delete's `Index` for the key's newest revision, and `Kept` stopped counting it as a write.
+
+**Verdict**, by somebody who did not write it: the old model was wrong, and the new one was weaker than it need be.
+A session remembers a write's decision, but not the clock. So a copy that is sent again gives a later time than that at which it took effect, and a put in between rightly has a lower revision. Nothing is stored, so `Kept` has nothing to seek.
+But the change also let pass a put that was *called after* the delete's answer and got a lower revision, and two such deletes by a clock that went back. The old model refused both.
+
+`Check` now demands that no answer gives an earlier time than one that had returned before its call, and that a new revision is above it. That covers gets and conflicts too, which the old model did not.
+The model had also missed that one such delete does make a revision: that with the condition that the key has never been written. `TestCheck` has seven more cases for all this.
+
+## The lying supplier beside a lost disk
+
+`TestLongRogues/lying-supplier` wiped a follower while its leader supplied nothing true, and once the shard stayed down. The rogue is now honest until the shard serves again.
+
+**Verdict**, by somebody who did not write it: the old test demanded more than is promised, and the new one gave up more than it had to.
+Beside a lost disk the rogue is one of only two closers. If its ledger is the longer, the other cannot sign that base, and a rogue could as well refuse its signature. To let one member close alone would let a rogue do so. The promise names two *honest* members.
+But the rogue is now honest towards the stand-in too, which the old test did not allow. With real processes an order cannot be given at the moment when the epoch is certified.
+
+So two scenarios on the simulator's stage have what was given up. In `TestALyingSupplierHoldsUpNoStandInAndNoFill` the rogue lies from that moment on, and the shard must serve, come home, and then serve without the rogue.
+`TestALyingSupplierBesideALostDiskCostsARecoverAndNoWrite` plays the old test's faults at their worst. It demands no answer while the rogue holds the shard, and every write after a `recover`.
+The original failure was not repeated with real processes. The second scenario repeats the stall that its author described.

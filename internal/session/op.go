@@ -84,7 +84,7 @@ type Result struct {
 	// Found and Revision describe the key: for a write, as it was just before. A client that may not read the key learns neither.
 	Found    bool
 	Revision uint64
-	// Index is the revision that a write gave its key. For any other result it is the shard's clock when that was decided.
+	// Index is the revision that a write gave its key. For any other result it is the shard's clock when that was answered.
 	Index uint64
 
 	// For a get that found its key: the value, the salt under its digest, the revision that created

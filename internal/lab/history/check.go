@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -45,13 +46,29 @@ func (h History) Check(dir string, patience time.Duration) error {
 		}
 		search = append(search, porcupine.Operation{Input: theEnd, Call: last + 1, Return: last + 2})
 		model := modelOf(byKey[key])
-		if result := porcupine.CheckOperationsTimeout(model, search, patience); result != porcupine.Ok {
-			verdict := ErrNotLinearizable
-			if result == porcupine.Unknown {
-				verdict = ErrUndecided
-			}
+		verdicts := map[porcupine.CheckResult]error{porcupine.Illegal: ErrNotLinearizable, porcupine.Unknown: ErrUndecided}
+		if verdict := cmp.Or(checkClock(byKey[key]), verdicts[porcupine.CheckOperationsTimeout(model, search, patience)]); verdict != nil {
 			_, info := porcupine.CheckOperationsVerbose(model, search, patience)
 			return errors.Join(fmt.Errorf("%w at key %q: see history.html and history.json in %s", verdict, key, dir), h.save(dir, model, info))
+		}
+	}
+	return nil
+}
+
+// checkClock demands that the clock of one key's shard never goes back from an answer to a later call, and that a new revision is above it.
+// The model cannot: a write that changes nothing, and is sent twice, gives a later time than that at which it took effect.
+func checkClock(operations []*Operation) error {
+	calls := slices.DeleteFunc(slices.Clone(operations), func(o *Operation) bool { return o.Outcome != Answered })
+	answers := slices.Clone(calls)
+	slices.SortFunc(calls, func(a, b *Operation) int { return cmp.Compare(a.Call, b.Call) })
+	slices.SortFunc(answers, func(a, b *Operation) int { return cmp.Compare(a.Return, b.Return) })
+	var clock uint64
+	for _, o := range calls {
+		for ; len(answers) > 0 && answers[0].Return < o.Call; answers = answers[1:] {
+			clock = max(clock, answers[0].Index)
+		}
+		if o.Index < clock || o.Index == clock && o.changed() {
+			return fmt.Errorf("%w (the call at %v gives the time %d, after an answer with %d)", ErrNotLinearizable, o.Call, o.Index, clock)
 		}
 	}
 	return nil

@@ -14,7 +14,7 @@ import (
 
 func TestCheck(t *testing.T) {
 	get := func(value string, revision uint64) Operation {
-		return Operation{Kind: client.Get, Value: value, Outcome: Answered, Found: revision != 0, Revision: revision, Index: 99}
+		return Operation{Kind: client.Get, Value: value, Outcome: Answered, Found: revision != 0, Revision: revision}
 	}
 	put := func(value string, from, to uint64) Operation {
 		return Operation{Kind: client.Put, Value: value, Outcome: Answered, Found: from != 0, Revision: from, Index: to}
@@ -63,12 +63,25 @@ func TestCheck(t *testing.T) {
 		{"a delete that finds nothing, answered again after a put", true, []Operation{a, overlapping(del(0, 3)), get("a", 3)}},
 		{"a delete that finds nothing, called after a put", false, []Operation{a, del(0, 3)}},
 		{"a delete that finds nothing, by a clock that has gone back", false, []Operation{a, del(3, 5), del(0, 4)}},
+		{"a put below the clock of a delete that found nothing", false, []Operation{del(0, 5), a}},
+		{"a put at the clock of a delete that found nothing", false, []Operation{del(0, 3), a}},
+		{"two deletes that find nothing, by a clock that has gone back", false, []Operation{del(0, 5), del(0, 4)}},
+		{"a conflict by a clock that has gone back", false, []Operation{a, conflict(expecting(0, put("b", 3, 2)))}},
+		{"the tombstone of a key that was never written", true, []Operation{expecting(stillAbsent, del(0, 2)), expecting(stillAbsent+2, a)}},
+		{"such a tombstone of unknown outcome", true, []Operation{expecting(stillAbsent, lostDelete), expecting(stillAbsent+2, a)}},
+		{"such a tombstone that is lost", false, []Operation{expecting(stillAbsent, del(0, 2)), expecting(stillAbsent, a)}},
 		{"a delete that repeats a revision", false, []Operation{a, del(3, 3)}},
 		{"a lost delete", true, []Operation{a, lostDelete, get("", 0)}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
+			var clock uint64
 			for i := range c.operations {
 				o := &c.operations[i]
+				if clock = max(clock, o.Index, o.Revision); o.Kind == client.Get {
+					o.Index = clock
+				} else if o.Outcome == Unknown {
+					clock++
+				}
 				o.Return = time.Duration(20*i + 10)
 				o.Call += o.Return - 10
 			}

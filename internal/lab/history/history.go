@@ -44,8 +44,11 @@ type Operation struct {
 // changed reports whether the operation was answered that it had made a revision, which is then its Index. Any other
 // write's Index is the shard's clock when it was decided.
 func (o *Operation) changed() bool {
-	return o.Outcome == Answered && !o.Conflict && (o.Kind == client.Put || o.Kind == client.Delete && o.Found)
+	return o.Outcome == Answered && !o.Conflict && (o.Kind == client.Put || o.Kind == client.Delete && (o.Found || o.expectsUnwritten()))
 }
+
+// expectsUnwritten reports whether the condition is that the key has never been written. Such a delete leaves a tombstone.
+func (o *Operation) expectsUnwritten() bool { return o.If && o.Expect == stillAbsent }
 
 // A Note marks an event, such as a fault, for whoever reads a failed history.
 type Note struct {

@@ -114,7 +114,7 @@ func (r record) stepUnknown(o *Operation, shown []revision) (bool, record) {
 		return false, r
 	}
 	if o.Kind == client.Delete {
-		return r.exists, record{latest: r.latest + 1, deleted: someDelete}
+		return r.exists || o.expectsUnwritten(), record{latest: r.latest + 1, deleted: someDelete}
 	}
 	// Every answer gives the key's revision, so a put that left a trace wrote the
 	// next revision that was shown.
