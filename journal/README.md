@@ -136,6 +136,7 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Accountability and security (A)**
 
+- [bug-a605-admission-of-a-rightful-deletion.md](bug-a605-admission-of-a-rightful-deletion.md): a server that sat again admitted the loss of what it had rightly deleted.
 - [bug-a601-honest-leader-shunned.md](bug-a601-honest-leader-shunned.md): a rogue could make a follower shun its honest leader.
 - [bug-a560-fork-forgotten-at-a-restart.md](bug-a560-fork-forgotten-at-a-restart.md): a follower that restarted showed nobody its side of a fork.
 - [bug-a442-stray-hides-the-other-side.md](bug-a442-stray-hides-the-other-side.md): a swapped vouch displaced the one that would have proven a fork.
@@ -143,6 +144,7 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Crashes (C)**
 
+- [bug-c607-recover-in-force-later.md](bug-c607-recover-in-force-later.md): a server panicked when a `recover` came into force by the clock.
 - [bug-c7-one-connection-fills-memory.md](bug-c7-one-connection-fills-memory.md): a gRPC call counts towards its connection's bound for as long as it keeps a request or a value.
 - [bug-c8-no-restart-after-a-panic.md](bug-c8-no-restart-after-a-panic.md): a panic exits with the status of wrong usage.
 - [bug-c12-lists-in-a-charter.md](bug-c12-lists-in-a-charter.md): whatever stands in a list is counted, and not only objects.
@@ -151,6 +153,7 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Hangs and other broken promises (H)**
 
+- [bug-h606-clock-gone-back-at-a-restart.md](bug-h606-clock-gone-back-at-a-restart.md): a slow clock and one absent member stopped a shard.
 - [bug-h604-excuse-truncated.md](bug-h604-excuse-truncated.md): the vouches that excuse a follower were dropped from the log.
 - [bug-h603-receipt-that-only-a-peer-has.md](bug-h603-receipt-that-only-a-peer-has.md): a stand-in could not fill, nor a follower close, for lack of a peer's receipt.
 - [bug-h602-one-entry-at-a-time.md](bug-h602-one-entry-at-a-time.md): a slow supplier held up closers and stand-ins for days.

@@ -95,6 +95,8 @@ func (f *filler) tick() {
 		m.copy.Truncate(reference.TimeOf(m.srv.Wall().Add(-limits.Retention)))
 	case m.state == Outside && !m.isHome() && !m.copy.IsEmpty() && !m.standing.consents && !f.isUnproven() && m.standing.areAllWhole():
 		m.copy.Delete()
+		m.deletedIn = m.epoch
+		m.save()
 	}
 }
 

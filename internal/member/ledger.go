@@ -45,7 +45,19 @@ func (m *Member) mayTake(e *reference.Entry) bool {
 	if e.Time == 0 {
 		return e.Before() != m.epoch.Base
 	}
-	return e.Era == m.epoch.Era && e.Time.Sub(m.clock()) <= clockLead && e.KnownTo(m.srv.Checker.Charter())
+	return e.Era == m.epoch.Era && e.Time <= m.latestTime() && e.KnownTo(m.srv.Checker.Charter())
+}
+
+// latestTime returns the latest that an entry may have. A leader goes by the clocks of the epoch's own processes.
+// So if this machine's has gone back at a restart, the one that it had before counts.
+func (m *Member) latestTime() reference.Time {
+	now := m.clock()
+	if m.hasRestarted() {
+		if before := m.srv.LastClock(m.epoch.Seats[m.seat()].Incarnation); before > now {
+			return before + reference.Time(closesWithin)
+		}
+	}
+	return now + reference.Time(clockLead)
 }
 
 // runNext runs the next entry, if the records have reached it.

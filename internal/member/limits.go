@@ -12,6 +12,8 @@ const (
 	tickEvery = time.Second
 	// clockLead is how far an entry's time may be ahead of a member's own clock.
 	clockLead = 100 * time.Millisecond
+	// closesWithin is for how long a leader may go on making entries after a member has died.
+	closesWithin = 10 * time.Second
 	// clockLag is how far a leader may leave the shard's clock behind, besides two time-outs.
 	clockLag = 2 * time.Second
 	// passEvery is how often a leader passes a receipt on to its followers.

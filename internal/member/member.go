@@ -53,6 +53,7 @@ type Member struct {
 	state State
 	// provenEra is the newest era whose ledger is known to pass through the copy's records.
 	provenEra int
+	deletedIn *epoch.Certified
 	servedAt  time.Duration // when it last saw a receipt, or was given a seat
 
 	leader   *leader
@@ -80,7 +81,7 @@ func Restore(srv *Server, s charter.Shard, c *store.Copy, saved []byte) (*Member
 		return nil, err
 	}
 	m := newMember(srv, s, c)
-	if m.provenEra = w.provenEra; w.isFrozen {
+	if m.provenEra, m.deletedIn = w.provenEra, w.deletedIn; w.isFrozen {
 		m.state = Frozen
 	}
 	if m.begin(w.epoch); w.isLost && m.state == Stopped {
@@ -98,11 +99,14 @@ func newMember(srv *Server, s charter.Shard, c *store.Copy) *Member {
 }
 
 func (m *Member) save() {
-	m.srv.Save(m.shard, row{m.epoch, m.state == Frozen, m.state == Lost, m.provenEra}.encode())
+	m.srv.Save(m.shard, row{m.epoch, m.state == Frozen, m.state == Lost, m.provenEra, m.deletedIn}.encode())
 }
 
 // Epoch returns the newest that it knows.
 func (m *Member) Epoch() *epoch.Certified { return m.epoch }
+
+// DeletedIn returns the epoch in which it has last deleted its copy, since it had no seat there, or nil.
+func (m *Member) DeletedIn() *epoch.Certified { return m.deletedIn }
 
 // State returns its part in that epoch.
 func (m *Member) State() State { return m.state }

@@ -12,11 +12,12 @@ import (
 
 // A row is what a Member keeps on the disk beside its copy. An operator's commands change it while the server is stopped.
 //
-//	row = epoch, its decision unless it is epoch 0, isFrozen, isLost, provenEra
+//	row = epoch, its decision unless it is epoch 0, isFrozen, isLost, provenEra, (0 | 1 deletedIn)
 type row struct {
 	epoch            *epoch.Certified
 	isFrozen, isLost bool
 	provenEra        int
+	deletedIn        *epoch.Certified
 }
 
 func (w row) encode() []byte {
@@ -24,7 +25,8 @@ func (w row) encode() []byte {
 	if w.epoch.Number > 0 {
 		b = w.epoch.Decision.Append(b)
 	}
-	return wire.AppendCount(wire.AppendBool(wire.AppendBool(b, w.isFrozen), w.isLost), w.provenEra)
+	b = wire.AppendCount(wire.AppendBool(wire.AppendBool(b, w.isFrozen), w.isLost), w.provenEra)
+	return wire.AppendOptional(b, w.deletedIn, (*epoch.Certified).Append)
 }
 
 func decodeRow(s charter.Shard, saved []byte) (row, error) {
@@ -32,7 +34,8 @@ func decodeRow(s charter.Shard, saved []byte) (row, error) {
 	if w.epoch.Epoch.Read(r); w.epoch.Number > 0 {
 		w.epoch.Decision.Read(r)
 	}
-	if w.isFrozen, w.isLost, w.provenEra = r.Bool(), r.Bool(), int(r.Uint32()); r.Done() != nil {
+	w.isFrozen, w.isLost, w.provenEra = r.Bool(), r.Bool(), int(r.Uint32())
+	if w.deletedIn = wire.ReadOptional(r, (*epoch.Certified).Read); r.Done() != nil {
 		return w, fmt.Errorf("the epoch of shard %d: %w", s, r.Done())
 	}
 	return w, nil

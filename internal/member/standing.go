@@ -22,6 +22,8 @@ type standing struct {
 	firms   []charter.Firm // by place
 	self    int            // this server's place, or -1
 	hasNews bool
+	// restores is the `recover` in force that names this server and no survivor, as of when the places were laid out.
+	restores *charter.Recovery
 
 	// These last for one epoch.
 	began      time.Duration
@@ -92,8 +94,8 @@ func (s *standing) begin() {
 func (s *standing) layOut() {
 	m, union := s.m, s.m.srv.Checker.Charter()
 	others := m.epoch.Seats.Servers()
-	if r := s.recovery(); r != nil && r.Survivor == 0 && slices.Contains(r.Seats[:], m.srv.Self.Server) {
-		others = r.Seats
+	if s.restores = s.restoration(); s.restores != nil {
+		others = s.restores.Seats
 	}
 	ids := slices.Clone(union.Candidates(m.shard))
 	for _, id := range others {
@@ -132,6 +134,13 @@ func (s *standing) recovery() *charter.Recovery {
 		return nil
 	}
 	return epoch.Recovery(union, &s.m.epoch.Epoch, s.m.srv.Wall())
+}
+
+func (s *standing) restoration() *charter.Recovery {
+	if r := s.recovery(); r != nil && r.Survivor == 0 && slices.Contains(r.Seats[:], s.m.srv.Self.Server) {
+		return r
+	}
+	return nil
 }
 
 // lineup returns the places of some seats, or false if one has none.
@@ -204,13 +213,16 @@ func (p *place) isFresh(now time.Duration) bool {
 // step works out this server's report afresh, and sends it to those who lack it.
 func (s *standing) step() {
 	m, now := s.m, s.m.srv.Now()
+	if s.restores != s.restoration() { // it has come into force, or lapsed
+		s.layOut()
+	}
 	s.hasNews = false
 	hadSeenStop := s.sawStop
 	s.readReports(now)
 	m.closer.fix()
 	s.complaints = s.complaints[:0]
-	if r := s.recovery(); r != nil && r.Survivor == 0 && slices.Contains(r.Seats[:], m.srv.Self.Server) {
-		s.restore(r, now)
+	if s.restores != nil {
+		s.restore(s.restores, now)
 	} else if lineup, ok := s.lineup(&m.epoch.Seats); ok && m.isSeated() {
 		if s.sawStop && !hadSeenStop {
 			s.judgeFirstStop(lineup, now)

@@ -8,6 +8,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/outbox"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // A batcher seals what the shards have said, and syncs what they have stored.
@@ -97,7 +98,7 @@ func (b *batcher) flush() error {
 }
 
 func (b *batcher) commit() (wait func() error, err error) {
-	b.n.rows.keepSeal(b.last.Parcels[0].Seal)
+	b.n.rows.keepSeal(b.last.Parcels[0].Seal, reference.TimeOf(b.n.setup.Wall()))
 	if b.n.store.EndBatch(); b.n.store.Err() != nil {
 		return nil, b.n.store.Err()
 	}

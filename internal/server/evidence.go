@@ -19,7 +19,7 @@ func (n *Node) openEvidence() (err error) {
 	})
 	n.witness = witness.New(witness.Config{
 		Host: setup.Host, Checker: setup.Checker, Signer: signer, Self: n.shared.Self, Store: n.store, Docket: n.docket,
-		Logged: n.batcher.log.vouches, IsHeirOf: n.rows.isHeirOf, Sent: setup.Sent,
+		Logged: n.batcher.log.vouches, DeletedIn: n.shards.deletedIn, IsHeirOf: n.rows.isHeirOf, Sent: setup.Sent,
 	})
 	return err
 }

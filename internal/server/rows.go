@@ -17,7 +17,7 @@ import (
 const (
 	rowOwner       = 'O' // union[32] server
 	rowAmendment   = 'A' // version → a certified amendment
-	rowIncarnation = 'I' // incarnation[16] → the number of its newest seal. A disk that is known to lack some of what it synced has no such row
+	rowIncarnation = 'I' // incarnation[16] → the number of its newest seal, and its clock then. A disk that is known to lack some of what it synced has no such row
 	rowNextSeal    = 'N' // a number above those of all the seals of incarnations that have no row
 	rowShard       = 'E' // shard → its newest epoch, as package member saves it. It is never deleted
 	rowEvidence    = 'X' // name → an evidence file
@@ -29,6 +29,7 @@ type rows struct {
 	disk     disk.Disk
 	version  int // of the last amendment that is kept
 	newest   map[chain.Incarnation]uint64
+	clocks   map[chain.Incarnation]reference.Time // of those that have ended
 	nextSeal uint64
 }
 
@@ -72,16 +73,17 @@ func openRows(d disk.Disk, checker *charter.Checker, self charter.ID) (*rows, er
 }
 
 func newRows(d disk.Disk) *rows {
-	return &rows{disk: d, newest: map[chain.Incarnation]uint64{}, nextSeal: 1}
+	return &rows{disk: d, newest: map[chain.Incarnation]uint64{}, clocks: map[chain.Incarnation]reference.Time{}, nextSeal: 1}
 }
 
 func ownerRow(union wire.Hash, server charter.ID) []byte { return wire.AppendUint(union[:], server) }
 
 func (r *rows) loadSeals() error {
 	return errors.Join(
-		r.each(rowIncarnation, func(key, number []byte) error {
-			n := wire.NewReader(number).Uint()
-			r.newest[chain.Incarnation(key)], r.nextSeal = n, max(r.nextSeal, n+1)
+		r.each(rowIncarnation, func(key, row []byte) error {
+			i, in := chain.Incarnation(key), wire.NewReader(row)
+			r.newest[i], r.clocks[i] = in.Uint(), reference.Time(in.Uint())
+			r.nextSeal = max(r.nextSeal, r.newest[i]+1)
 			return nil
 		}),
 		r.each(rowNextSeal, func(_, number []byte) error {
@@ -116,9 +118,9 @@ func (r *rows) eachShard(visit func(charter.Shard, []byte) error) error {
 	})
 }
 
-func (r *rows) keepSeal(s *chain.Seal) {
+func (r *rows) keepSeal(s *chain.Seal, clock reference.Time) {
 	r.newest[s.Incarnation] = s.Number
-	r.disk.Set(append([]byte{rowIncarnation}, s.Incarnation[:]...), wire.AppendUint(nil, s.Number))
+	r.disk.Set(append([]byte{rowIncarnation}, s.Incarnation[:]...), wire.AppendUint(wire.AppendUint(nil, s.Number), clock))
 }
 
 func (r *rows) isHeirOf(i chain.Incarnation) bool { return r.newest[i] != 0 }

@@ -51,6 +51,13 @@ func (s *shards) find(number charter.Shard) *member.Member {
 	return s.byShard[number].Member
 }
 
+func (s *shards) deletedIn(number charter.Shard) *epoch.Certified {
+	if m := s.find(number); m != nil {
+		return m.DeletedIn()
+	}
+	return nil
+}
+
 // touch returns a shard's Member, which it makes if need be, and has that stepped before the batch ends.
 func (s *shards) touch(number charter.Shard) *member.Member {
 	if s.byShard[number] == nil {

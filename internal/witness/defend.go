@@ -67,7 +67,7 @@ func (w *Witness) answer(c *store.Copy, ch *evidence.Challenge, starts []store.F
 	if a := w.truncation(c, ch); a != nil {
 		return a
 	}
-	if e := w.epochs[v.Shard]; e != nil && e.Number > v.Epoch && !e.Seats.Has(w.cfg.Self.Server) && w.cfg.IsHeirOf(v.By.Seal.Incarnation) {
+	if e := w.cfg.DeletedIn(v.Shard); e != nil && e.Number > v.Epoch && w.cfg.IsHeirOf(v.By.Seal.Incarnation) {
 		return evidence.NewAcknowledgement(w.cfg.Signer, ch, e)
 	}
 	return &evidence.Answer{Loss: evidence.NewLoss(w.cfg.Signer, w.cfg.Self.Incarnation, v)}

@@ -37,6 +37,8 @@ type Config struct {
 	Docket  *docket.Docket
 	// Logged returns the vouches for an entry that the server has heard or said in a batch.
 	Logged func(batch uint64, s charter.Shard, entry reference.Point) []*epoch.SignedVouch
+	// DeletedIn returns the epoch, with no seat for the server, in which it has last deleted its copy of a shard, or nil.
+	DeletedIn func(charter.Shard) *epoch.Certified
 	// IsHeirOf reports whether the disk has all that an incarnation of this server has synced.
 	IsHeirOf func(chain.Incarnation) bool
 	Sent     func() transport.Tally

@@ -205,7 +205,7 @@ func TestASlowRogueKeepsNoCloserFromTheThirdMembersLedger(t *testing.T) {
 func TestASlowRogueKeepsNoStandInFromTheBase(t *testing.T) {
 	play(t, sim.Setting{Rogue: a}, func(s *scene) {
 		f := s.forger()
-		f.slow, f.portion, f.tamper = x, 1, drop[*frame.Supply](b, x)
+		f.slow, f.portion, f.tamper = x, 1, both(drop[*frame.Supply](b, x), holdEntries(b, new([]frame.Frame)))
 		s.Kill(c)
 		f.claim(f.extend(f.vouched[a], 1000), true)
 		s.await("the stand-in asks the rogue for the base", 5*second, func() bool { return f.wanted != nil })
@@ -278,13 +278,26 @@ func TestLongARogueCannotLeaveAFollowerTooLongATail(t *testing.T) {
 		s.Kill(c)
 		padded := f.extend(f.vouched[a], 95, reference.NewValue([reference.SaltSize]byte{}, make([]byte, reference.MaxValue)))
 		f.claim(padded, true)
-		f.tamper = drop[*frame.Finals](a, b)
+		f.tamper = holdEntries(b, new([]frame.Frame))
 		s.await("the padded base is certified", 5*second, func() bool { return s.Epoch().Number > number })
+		f.tamper = drop[*frame.Finals](a, b)
 		s.Order(rogue.Honest)
 		s.Wait(5 * moment)
 		f.tamper = both(f.tamper, holdEntries(b, new([]frame.Frame)))
 		s.begin(alice, put("under way", string(make([]byte, reference.MaxValue))))
 		s.Isolate(a)
 		s.expect(bob, "k", "new")
+	})
+}
+
+func TestAMemberWhoseClockHasGoneBackStillCloses(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.Isolate(b)
+		s.begin(alice, put("under way", "1"))
+		s.Kill(a, b, c)
+		s.Heal()
+		s.SetClock(b, -24*time.Hour)
+		s.Start(b, c)
+		s.put(bob, "k", "new")
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/disk"
@@ -176,5 +177,19 @@ func TestNoWriteIsGivenUpWhileAServerThatMayHaveItIsAway(t *testing.T) {
 		s.Wait(5 * second)
 		s.recoverAsAdvised()
 		s.expect(bob, "k", "new")
+	})
+}
+
+func TestARecoverFromAWrongTimeZoneComesIntoForceLater(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.isBeyondPromise = true
+		s.wipe(a, b, c)
+		change := s.recovery("")
+		change.Term, change.Base = s.Wall().Add(time.Hour+10*second).Format(time.RFC3339), "empty"
+		change.Seats = []string{union.Called(a), union.Called(b), union.Called(x)}
+		s.amend(change)
+		s.amend(charter.Change{Kind: charter.DrainServer, Name: union.Called(x)}) // so it is no candidate, like most servers of a large union
+		s.await("a new era has begun", 30*second, func() bool { return s.Epoch().Era > 0 })
+		s.expect(bob, "k", "")
 	})
 }

@@ -7,7 +7,9 @@ import (
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
@@ -181,5 +183,69 @@ func TestARevokedClientLearnsNothing(t *testing.T) {
 		if s.Wait(second); given[bob] {
 			s.Fatal("it was given the proof, which names keys")
 		}
+	})
+}
+
+func TestAStandInThatSitsAgainAdmitsNoLossOfWhatItRightlyDeleted(t *testing.T) {
+	play(t, sim.Setting{Rogue: a}, func(s *scene) {
+		s.Kill(c)
+		s.put(alice, "k", "new")
+		receipts := keep[*frame.Replies](s)
+		s.put(alice, "k", "newer")
+		vouch := (*receipts)[0].(*frame.Replies).Replies[0].Vouches[2]
+		s.Start(c)
+		s.awaitHome()
+		s.await("the stand-in has deleted its ledger", 30*second, func() bool { return len(s.Node(x).Status().Seats) == 0 })
+		s.Kill(c)
+		s.put(alice, "k", "newest")
+		s.Kill(x)
+		s.Start(x)
+		s.Kill(servers[4:]...)
+		s.put(alice, "k", "last")
+
+		defences := keep[*frame.Defence](s)
+		challenge := evidence.NewChallenge(charter.NewSigner(s.Charter(), chartertest.KeyOf(s.Charter(), a)), &vouch)
+		s.Send(a, x, &frame.Demand{File: evidence.File(s.Charter(), challenge)})
+		s.await("it has acknowledged the challenge, and then answered", 5*second, func() bool {
+			*defences = slices.DeleteFunc(*defences, func(f frame.Frame) bool { return f.(*frame.Defence).ID != challenge.ID() })
+			return len(*defences) == 2
+		})
+		answer, err := evidence.Decode(s.Charter().Union(), (*defences)[1].(*frame.Defence).File)
+		if err == nil {
+			_, err = challenge.SettledBy(charter.NewChecker(s.Charter()), answer)
+		}
+		if admission, ok := answer.(*evidence.Answer); err != nil || ok && admission.Loss != nil {
+			s.Fatalf("it answers with %+v: %v", answer, err)
+		}
+	})
+}
+
+// The rogue lies to the stand-in from its first want, and then to the server that fills. It is honest only while it is one of two closers.
+func TestALyingSupplierHoldsUpNoStandInAndNoFill(t *testing.T) {
+	play(t, sim.Setting{Rogue: a, Retention: second}, func(s *scene) {
+		s.Kill(b)
+		s.await("a stand-in has the seat", 5*second, func() bool { return s.isSeated(x) })
+		s.Order("lying-supplier")
+		s.put(alice, "k", "new")
+		s.wipe(b)
+		s.awaitHome()
+		s.Kill(a)
+		s.expect(bob, "k", "new")
+	})
+}
+
+// Only the rogue has the last entry, so the one honest closer cannot sign its base.
+func TestALyingSupplierBesideALostDiskCostsARecoverAndNoWrite(t *testing.T) {
+	play(t, sim.Setting{Rogue: a, Retention: second}, func(s *scene) {
+		s.put(alice, "k", "new")
+		s.Order("lying-supplier")
+		s.Tamper(holdEntries(c, new([]frame.Frame)))
+		s.begin(alice, put("under way", "1"))
+		s.wipe(b)
+		s.expectNoAnswer(bob, "k")
+		s.Tamper(nil)
+		s.amend(s.recovery(union.Called(c)))
+		s.awaitEra()
+		s.expect(bob, "k", "new")
 	})
 }

@@ -147,6 +147,9 @@ func (s *Stage) Start(ids ...charter.ID) {
 	}
 }
 
+// SetClock puts a machine's wall clock so far ahead of the true time.
+func (s *Stage) SetClock(id charter.ID, ahead time.Duration) { s.w.machines[id].skew = ahead }
+
 // Image returns a copy of all that a server has synced, which nothing marks as a copy.
 func (s *Stage) Image(id charter.ID) *disk.Memory { return s.w.machines[id].disk.Crash() }
 
