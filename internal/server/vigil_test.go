@@ -40,6 +40,7 @@ func (l *lone) Now() time.Duration            { return l.now }
 func (l *lone) Wall() time.Time               { return time.Unix(1_800_000_000, 0).Add(l.now) }
 func (l *lone) Random(b []byte)               { _, _ = l.random.Read(b) }
 func (l *lone) Congested(transport.Peer) bool { return false }
+func (l *lone) Sent() transport.Tally         { return transport.Tally{} }
 
 func (l *lone) Send(_ transport.Peer, f frame.Frame) {
 	switch f := f.(type) {
