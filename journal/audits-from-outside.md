@@ -17,6 +17,8 @@ One check for each 128 MiB of data, against a segment that ends at 2.5 MiB, give
 With 4 servers and 4 shards at 12,000 calls a second for 45 s, all audit traffic was 0.1% of the data, in one run. An audit of one shard then took 17 s for 80 segments, paced by its supplier.
 A faulty firm can cause one check at each witness every 5 s.
 
+**What failed.** The supplier at first loaded and hashed every value of a segment, twice, though it sends none. With values of 1 MiB under the race detector an audit timed out. It now reads bare entries.
+
 **What is left.** Members keep about one receipt for each checkpoint, so an audit checks all state roots but few results. A false result that changes no state is found only from its own receipt.
 A false root that first appears with a new epoch convicts nobody, since no one process has signed both roots: the audit reports it, with no verdict.
 A server's word that it has truncated older entries is not checked against `retention`, except for the entry of a receipt, which is challenged.

@@ -131,12 +131,25 @@ func (c *Copy) Note(index uint64) Note {
 }
 
 // Find returns the entry that ends at a point, whether it is on the line or set aside, or nil.
-func (c *Copy) Find(p reference.Point) *reference.Entry {
+func (c *Copy) Find(p reference.Point) *reference.Entry { return c.whole(c.findRow(p)) }
+
+// Bare is a copy's entries for one who does not need their values.
+type Bare struct{ Copy *Copy }
+
+// Find is [Copy.Find], but reads no value.
+func (b Bare) Find(p reference.Point) *reference.Entry {
+	if row := b.Copy.findRow(p); row != nil {
+		return row.Entry
+	}
+	return nil
+}
+
+func (c *Copy) findRow(p reference.Point) *entryRow {
 	if row := c.entryRow(p.Index); row != nil && row.Point() == p {
-		return c.whole(row)
+		return row
 	}
 	if b := c.store.get(c.asideKey(p)); b != nil {
-		return c.whole(c.decodeEntry(b))
+		return c.decodeEntry(b)
 	}
 	return nil
 }

@@ -60,7 +60,7 @@ func (w *Witness) answer(c *store.Copy, ch *evidence.Challenge, starts []store.F
 		return &evidence.Answer{Entry: e}
 	}
 	for _, f := range starts {
-		if s, err := evidence.NewSegment(w.cfg.Checker, f.Checkpoint, &v.Vouch, c, c.Nodes(f.Checkpoint)); err == nil {
+		if s, err := evidence.NewSegment(w.cfg.Checker, f.Checkpoint, &v.Vouch, store.Bare{Copy: c}, c.Nodes(f.Checkpoint)); err == nil {
 			return &evidence.Answer{Segment: s, Final: receiptOf(f)}
 		}
 	}

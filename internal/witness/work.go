@@ -98,7 +98,7 @@ func (w *Witness) submit(p evidence.Proof, failed func()) {
 func (w *Witness) prepare(payer loop.Payer, c *store.Copy, after uint64, to reference.Point, replay func()) {
 	var writes []reference.Request
 	for n := 0; to.Index > after && n < evidence.MaxEntries; n++ {
-		e := c.Find(to)
+		e := store.Bare{Copy: c}.Find(to)
 		if e == nil {
 			break
 		}
