@@ -18,6 +18,7 @@ With 4 servers and 4 shards at 12,000 calls a second for 45 s, all audit traffic
 A faulty firm can cause one check at each witness every 5 s.
 
 **What failed.** The supplier at first loaded and hashed every value of a segment, twice, though it sends none. With values of 1 MiB under the race detector an audit timed out. It now reads bare entries.
+It also chose a start among the last three receipts, all of which could be at or after the end. Audits then showed gaps that were not there.
 
 **What is left.** Members keep about one receipt for each checkpoint, so an audit checks all state roots but few results. A false result that changes no state is found only from its own receipt.
 A false root that first appears with a new epoch convicts nobody, since no one process has signed both roots: the audit reports it, with no verdict.

@@ -26,7 +26,7 @@ func (w *Witness) Defend(from transport.Peer, d evidence.Demand) {
 	}
 	w.work.add(lane{from.Member, challenge}, task{id: wire.Sum(wire.AppendUint(id[:], from.Conn)), do: func() {
 		c := w.cfg.Store.Copy(ch.Vouch.Shard)
-		starts := startsBefore(c, &ch.Vouch.Vouch)
+		starts := startsBefore(c, &ch.Vouch.Vouch, c.Final().Index)
 		after := ch.Vouch.Point.Index
 		if len(starts) > 0 {
 			after = starts[0].Checkpoint.Index
@@ -39,14 +39,14 @@ func (w *Witness) Defend(from transport.Peer, d evidence.Demand) {
 	}})
 }
 
-// startsBefore returns the last few receipts from whose checkpoints a vouch's entry may be replayed, newest first. The zero one is the empty state.
-func startsBefore(c *store.Copy, v *epoch.Vouch) (starts []store.Final) {
+// startsBefore returns the last few receipts, up to an index, from whose checkpoints a vouch's entry may be replayed, newest first. The zero one is the empty state.
+func startsBefore(c *store.Copy, v *epoch.Vouch, last uint64) (starts []store.Final) {
 	const few = 3
 	f, ok := store.Final{}, v.HasResults()
 	if ok && v.Point.Index > evidence.MaxEntries {
 		f, ok = c.FinalAfter(v.Point.Index - evidence.MaxEntries - 1)
 	}
-	for ; ok && f.Checkpoint.Index < v.Point.Index && f.Checkpoint.Index <= v.Checkpoint.Index; f, ok = c.FinalAfter(f.Index) {
+	for ; ok && f.Index <= last && f.Checkpoint.Index < v.Point.Index && f.Checkpoint.Index <= v.Checkpoint.Index; f, ok = c.FinalAfter(f.Index) {
 		starts = append(starts[max(0, len(starts)+1-few):], f)
 	}
 	slices.Reverse(starts)

@@ -24,6 +24,7 @@ func (w *Witness) Supply(to transport.Peer, ask *frame.ExcerptAsk) {
 func (w *Witness) supply(to transport.Peer, ask *frame.ExcerptAsk) {
 	c := w.cfg.Store.Copy(ask.Shard)
 	x, target := &frame.Excerpt{ID: ask.ID, Newest: c.Final().Index}, ask.Target
+	lastStart := x.Newest
 	if target == nil {
 		next, _ := c.FinalAfter(ask.After)
 		if x.End = receiptOf(next); x.End == nil {
@@ -31,11 +32,9 @@ func (w *Witness) supply(to transport.Peer, ask *frame.ExcerptAsk) {
 			return
 		}
 		target = x.End.Vouches.Agreed()
+		lastStart = target.Point.Index - 1 // so that a walk along the ledger works out every state root
 	}
-	// A walk along the ledger starts each excerpt from an earlier receipt, so that it works out every state root.
-	starts := slices.DeleteFunc(startsBefore(c, target), func(f store.Final) bool {
-		return !hasState(c, f.Checkpoint) || x.End != nil && f.Index >= target.Point.Index
-	})
+	starts := slices.DeleteFunc(startsBefore(c, target, lastStart), func(f store.Final) bool { return !hasState(c, f.Checkpoint) })
 	if len(starts) == 0 {
 		w.cfg.Send(to, x)
 		return
