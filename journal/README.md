@@ -118,6 +118,8 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l560-evicted-survivor.md](bug-l560-evicted-survivor.md): an evicted server could not be the survivor of a `recover`, so its last copy was of no use.
 - [bug-l561-own-entries-set-aside.md](bug-l561-own-entries-set-aside.md): a server asked others for entries that only it had, set aside.
 - [bug-l562-advice-without-the-last-copy.md](bug-l562-advice-without-the-last-copy.md): `status` advised an empty base while the last copy was merely down.
+- [bug-l641-base-behind-the-disks.md](bug-l641-base-behind-the-disks.md): a named base or a successor dropped the last second of writes, though surviving disks held them.
+- [bug-l642-old-records-below-a-gap.md](bug-l642-old-records-below-a-gap.md): the last records of a shard were not offered as a base if their server had stood in since.
 - [bug-l563-last-records-outside-the-home.md](bug-l563-last-records-outside-the-home.md): the last records were at a former stand-in, and the newest writes at the next.
 - [bug-l622-import-undoes-a-program.md](bug-l622-import-undoes-a-program.md): an import of changes overwrote what programs had written through the same client.
 - [bug-l623-curl-with-an-unset-variable.md](bug-l623-curl-with-an-unset-variable.md): `curl -d "$UNSET"`, or a pipe that had failed, emptied a record.

@@ -36,6 +36,5 @@ Ordering approvals in the log would have added a kind of decision. Letting counc
 
 ## Limits
 
-- A base is a receipt that a member has stored, which may be about a second behind its last acknowledged write.
-- A member with old records, a gap, and then a stand-in's entries is not offered as a base.
+- A backup may give a base that is about a second behind its last acknowledged write: see [L641](bug-l641-base-behind-the-disks.md).
 - Versions that an abandoned fill has brought stay on the disk until the copy is deleted.

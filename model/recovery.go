@@ -24,13 +24,29 @@ func (w *world) recoveries(closers []signature, yield func(epoch)) {
 		}
 	case w.hasStoppedMember(&w.epochs[w.last]) || w.without(recoverStops):
 		held := w.heldByHonest()
+		if w.without(tailSeconded) { // a rogue supplies what it has invented
+			held = w.all
+		}
 		for base := range held.each {
 			isFinal := w.extends(w.newest[0], base) || w.extends(w.epochs[w.last].base, base)
-			if held.covers(w.prefixes[base]) && (isFinal || w.without(recoverFinal)) {
+			if held.covers(w.prefixes[base]) && (isFinal || w.isTail(base) || w.without(recoverFinal)) {
 				w.seat(epoch{base: base, era: 1}, yield)
 			}
 		}
 	}
+}
+
+// isTail reports whether the last epoch's leader and one of its followers have vouched for a ledger.
+// An honest leader's vouch alone is as good, but nobody can tell which leader is honest.
+func (w *world) isTail(l ledger) bool {
+	for number := range w.last + 1 {
+		e := &w.epochs[number]
+		isSeconded := (w.vouchesOf(e, 1) | w.vouchesOf(e, 2)).has(l) || !w.isRogue(e.seats[leader]) || w.without(tailSeconded)
+		if w.vouchesOf(e, leader).has(l) && isSeconded && (number == w.last || w.without(tailOfLast)) {
+			return true
+		}
+	}
+	return false
 }
 
 func (w *world) maySurvive(s signature) bool {

@@ -131,8 +131,11 @@ var (
 	recoverOnce = newRule("recover-once", final, scenario{inputs: "x", lineUps: "ABC CAB", servers: 3, maxDiskFaults: 1, kinds: oldDisk, recovery: soundSurvivor})
 	// The firms name a base only when an honest member has stopped or ended.
 	recoverStops = newRule("recover-stops", linearizable, scenario{inputs: "ez", lineUps: "ADE", servers: 5, maxRogues: 1, direct: true, recovery: namedBase})
-	// That base has a receipt, or leads to the last epoch's. The rest of an old disk's ledger may have been abandoned.
+	// That base has a receipt, leads to the last epoch's, or is a tail. The rest of an old disk's ledger may have been abandoned.
 	recoverFinal = newRule("recover-final", distinctEras, scenario{inputs: "xye", depth: 2, lineUps: "ABC[] ABC", servers: 3, maxSigned: 1, maxRogues: 1, recovery: namedBase})
+	// A tail has the vouches of two members of the last epoch. It holds the writes whose receipts only clients have.
+	tailSeconded = newRule("tail-seconded", distinctEras, scenario{inputs: "xye", depth: 2, lineUps: "ABC", servers: 3, maxSigned: 1, maxRogues: 1, recovery: namedBase})
+	tailOfLast   = newRule("tail-of-last", distinctEras, scenario{inputs: "xye", depth: 2, lineUps: "ABC[] ABC", servers: 3, maxSigned: 1, maxRogues: 1, recovery: namedBase})
 	// They may name one although a member survives, since it may lack its own epoch's base.
 	recoverFallsBack = newRule("recover-falls-back", live, scenario{inputs: "x", maxEpochs: 2, maxDiskFaults: 2, kinds: emptyDisk, recovery: asWayOut})
 	// An era begins with its amendment, which sets the clock, and refuses the requests of the one before.

@@ -32,7 +32,7 @@ from which a successor union is worked out. See docs/operate/recovering.md.`,
 			if err != nil {
 				return err
 			}
-			return cli.Report(cmd, m, fmt.Sprintf("%s describes the disk of %s, with the records of %d shards. It is not a copy: keep that disk.\n", args[0], m.Server, len(m.Receipts)))
+			return cli.Report(cmd, m, fmt.Sprintf("%s describes the disk of %s, with the records of %d shards. It is not a copy: keep that disk.\n", args[0], m.Server, m.Held()))
 		}
 		if *rate == 0 {
 			return cli.UsageError("--mib-per-second is 0: give at least 1")
@@ -41,7 +41,7 @@ from which a successor union is worked out. See docs/operate/recovering.md.`,
 		if err != nil {
 			return err
 		}
-		return cli.Report(cmd, m, fmt.Sprintf("%s holds %s as of %s, with the records of %d shards.\n", args[0], m.Server, m.Time.Format(time.RFC3339), len(m.Receipts)))
+		return cli.Report(cmd, m, fmt.Sprintf("%s holds %s as of %s, with the records of %d shards.\n", args[0], m.Server, m.Time.Format(time.RFC3339), m.Held()))
 	}
 	return cmd
 }

@@ -68,7 +68,7 @@ func disksCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "disks FILE --key FILE", Short: "Rank what is left of each stopped shard, and say how to recover it",
 		Long: `Ask every server what it has of each shard that does not serve, check the receipts that they
-show, and list the disks, the newest receipt first. Then print the amendment, if any is needed.
+show, and list the disks, the newest first. Then print the amendment, if any is needed.
 
 First start each server that you can, on its newest disk or backup, or else on an empty one.`,
 	}
@@ -96,10 +96,10 @@ func (v *visit) rankDisks(ctx context.Context, goneNames []string) error {
 		Disks     []rankedDisk `json:"disks"`
 		Amendment string       `json:"needed_amendment"`
 	}{[]rankedDisk{}, status.NeededAmendment(c, gone...)}
-	rows := []string{"SHARD\tEPOCH\tSERVER\tSTATE\tERA\tRECORDS AS OF THE RECEIPT"}
+	rows := []string{"SHARD\tEPOCH\tSERVER\tSTATE\tERA\tRECORDS AS OF"}
 	for _, h := range status.Stopped() {
 		for _, d := range h.Disks {
-			one := rankedDisk{h.Shard, h.Epoch, c.Called(d.Server), d.State, d.Receipt.Era, d.Receipt.Base()}
+			one := rankedDisk{h.Shard, h.Epoch, c.Called(d.Server), d.State, d.Base.Era, d.Base.Base()}
 			if d.Unshown {
 				one.Receipt = "not shown"
 			}

@@ -19,7 +19,7 @@ func succeedCommand() *cobra.Command {
 		Use: "succeed FILE COPY...", Short: "Propose a successor union, when the council is lost", Args: cobra.MinimumNArgs(2),
 		Long: `Make the pending amendment the founding of a successor union. That amendment must already give the
 councillors new keys, with "charter amend FILE rotate-key". Each COPY is what "ledgerwatch backup" made,
-or only its backup.json. Each shard begins at the newest receipt among them.
+or only its backup.json. Each shard begins at the end of a member's surviving disk, or else at the newest receipt.
 
 The firms then sign, and anyone runs "charter found". See docs/operate/recovering.md.`,
 	})
@@ -44,11 +44,21 @@ The firms then sign, and anyone runs "charter found". See docs/operate/recoverin
 		}
 		succession := &charter.Succession{Predecessor: c.Union().String(), Time: eraTime()}
 		from := map[*backup.Manifest][]charter.Shard{}
-		for s, base := range bases {
-			succession.Bases, from[base.From] = append(succession.Bases, base.Base()), append(from[base.From], charter.Shard(s))
+		var empty, short []charter.Shard
+		for i, base := range bases {
+			s := charter.Shard(i)
+			succession.Bases = append(succession.Bases, base.Base())
+			for _, m := range base.From {
+				from[m] = append(from[m], s)
+			}
+			if len(base.From) == 0 {
+				empty = append(empty, s)
+			} else if !base.IsWhole {
+				short = append(short, s)
+			}
 		}
-		if from[nil] != nil && !*acceptEmpty {
-			return fmt.Errorf("no copy has the records of shards %s: find more copies, or give --accept-empty to begin those with none", gateway.ListShards(from[nil]))
+		if empty != nil && !*acceptEmpty {
+			return fmt.Errorf("no copy has the records of shards %s: find more copies, or give --accept-empty to begin those with none", gateway.ListShards(empty))
 		}
 		a := &charter.Amendment{Number: c.Version() + 1, Changes: d.Pending.Changes, Succession: succession}
 		if _, err := c.Preview(a); err != nil {
@@ -59,6 +69,9 @@ The firms then sign, and anyone runs "charter found". See docs/operate/recoverin
 			if from[m] != nil {
 				text += fmt.Sprintf("  %+.64q as of %s: %s\n", m.Server, m.Time.Format(time.RFC3339), gateway.ListShards(from[m]))
 			}
+		}
+		if short != nil {
+			text += fmt.Sprintf("Shards %s LOSE ANY LATER WRITES, unless the disk of a member of their last epoch is added.\n", gateway.ListShards(short))
 		}
 		return save(cmd, args[0], withPending(c, a), text+"\n")
 	}

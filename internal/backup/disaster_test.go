@@ -217,8 +217,12 @@ func TestAShardWhoseServersAreAllGoneBeginsEmptyOnOthers(t *testing.T) {
 	s.expect("lost", false)
 }
 
-func (s *scene) seatStandIn() (standIn charter.ID) {
+func (s *scene) seatStandIn() charter.ID {
 	s.wipe(s.c)
+	return s.awaitStandIn()
+}
+
+func (s *scene) awaitStandIn() (standIn charter.ID) {
 	s.Await(func(status client.Status) error {
 		if h := status.Shards[0]; h.Serving && len(h.StandIns) == 1 {
 			standIn = h.StandIns[0]
@@ -286,6 +290,78 @@ func TestAStandInThatCannotFillIsFrozenUntilItIsDiscarded(t *testing.T) {
 	}
 }
 
+// succeed founds a successor on some manifests, and on whatever is in the servers' directories.
+func (s *scene) succeed(manifests []*backup.Manifest, changes ...charter.Change) {
+	s.t.Helper()
+	c, bases, err := backup.Bases(s.Charter.At(0), manifests)
+	s.must(err)
+	a := &charter.Amendment{Number: c.Version() + 1, Changes: changes, Succession: &charter.Succession{
+		Predecessor: c.Union().String(), Time: time.Now().Format(time.RFC3339), Bases: []string{bases[0].Base()},
+	}}
+	for _, name := range s.councillors() {
+		key, err := council.Init(s.DataDir(name))
+		s.must(err)
+		a.Changes = append(a.Changes, charter.Change{Kind: charter.RotateKey, Name: name, Key: key.String()})
+	}
+	for _, firm := range []string{"f1", "f2", "f3", "f4"} {
+		s.must(c.Sign(a, chartertest.Key(firm)))
+	}
+	successor, err := c.Succeed(a)
+	s.must(err)
+	for _, id := range c.Servers() {
+		dir := s.DataDir(c.Member(id).Name)
+		if _, err := os.Stat(dir); err != nil {
+			continue
+		}
+		s.must(backup.BeginUse(dir))
+		s.must(server.WithOffline(dir, func(o *server.Offline) error {
+			frozen, err := o.Adopt(successor)
+			if frozen != nil {
+				s.t.Errorf("the copy in %s is frozen", dir)
+			}
+			return err
+		}))
+	}
+	s.Found(successor)
+	s.caller = s.Client("c2")
+}
+
+// The council is lost just after some writes, of which the last has no receipt on any disk.
+func TestASuccessorKeepsEveryWriteOnASurvivingDisk(t *testing.T) {
+	t.Parallel()
+	for name, survivors := range map[string]func(*scene) []string{
+		"leader":   func(s *scene) []string { return []string{s.a} },
+		"follower": func(s *scene) []string { return []string{s.b} },
+		"absent member and stand-in": func(s *scene) []string {
+			s.Stop(s.c)
+			return []string{s.c, s.Charter.Member(s.awaitStandIn()).Name}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t, 4)
+			kept, all := survivors(s), []string{"s1", "s2", "s3", "s4"}
+			s.wipe(s.councillors()...)
+			s.put("early")
+			s.put("late")
+			images := map[string]string{}
+			for _, name := range kept { // a planned stop would take some seconds, in which a receipt is stored
+				images[name] = filepath.Join(t.TempDir(), name)
+				s.must(os.CopyFS(images[name], os.DirFS(s.DataDir(name))))
+			}
+			s.wipe(all...)
+			var manifests []*backup.Manifest
+			for name, image := range images {
+				m, err := backup.Describe(image, image+"-kept")
+				s.must(errors.Join(err, os.Rename(image, s.DataDir(name))))
+				manifests = append(manifests, m)
+			}
+			s.succeed(manifests)
+			s.expect("early", true)
+			s.expect("late", true)
+		})
+	}
+}
+
 func TestASuccessorServesFromOneBackup(t *testing.T) {
 	s := newScene(t, 8)
 	s.Amend(charter.Change{Kind: charter.SetTerm, Name: "absence", Term: "20m"})
@@ -302,34 +378,8 @@ func TestASuccessorServesFromOneBackup(t *testing.T) {
 		s.must(err)
 		manifests = append(manifests, m)
 	}
-	c, bases, err := backup.Bases(s.Charter.At(0), manifests)
-	s.must(err)
-	a := &charter.Amendment{Number: c.Version() + 1, Succession: &charter.Succession{
-		Predecessor: c.Union().String(), Time: time.Now().Format(time.RFC3339), Bases: []string{bases[0].Base()},
-	}}
-	for _, name := range s.councillors() {
-		key, err := council.Init(s.DataDir(name))
-		s.must(err)
-		a.Changes = append(a.Changes, charter.Change{Kind: charter.RotateKey, Name: name, Key: key.String()})
-	}
-	a.Changes = append(a.Changes, charter.Change{Kind: charter.DrainServer, Name: s.c}) // so the base is on no member's disk
-	for _, firm := range []string{"f1", "f2", "f3", "f4"} {
-		s.must(c.Sign(a, chartertest.Key(firm)))
-	}
-	successor, err := c.Succeed(a)
-	s.must(err)
-	for name, dir := range map[string]string{s.a: older, s.c: newer} {
-		s.must(errors.Join(backup.BeginUse(dir), os.Rename(dir, s.DataDir(name))))
-		s.must(server.WithOffline(s.DataDir(name), func(o *server.Offline) error {
-			frozen, err := o.Adopt(successor)
-			if frozen != nil {
-				t.Errorf("the copy of %s is frozen", name)
-			}
-			return err
-		}))
-	}
-	s.Found(successor)
-	s.caller = s.Client("c2")
+	s.must(errors.Join(os.Rename(older, s.DataDir(s.a)), os.Rename(newer, s.DataDir(s.c))))
+	s.succeed(manifests, charter.Change{Kind: charter.DrainServer, Name: s.c}) // so the base is on no member's disk
 	s.expect("kept", true)
 	s.expect("lost", false)
 	if next := s.put("kept"); next <= lost {

@@ -9,12 +9,12 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/cli"
+	"quayside.example/ledgerwatch/internal/member"
 	"quayside.example/ledgerwatch/internal/server"
 )
 
-// maxManifest is room for a charter's amendments, and for a receipt of each shard.
+// maxManifest is room for a charter's amendments, and for the remains of each shard.
 const maxManifest = 512 << 20
 
 // A Manifest says what a copy holds, and has nothing secret. It needs no signature, since the receipts and amendments have their own.
@@ -23,18 +23,18 @@ type Manifest struct {
 	Server string    `json:"server"`
 	Time   time.Time `json:"time"` // by the server's clock; the copy has all that it had by then
 	// Kept says that there is no copy: the manifest describes a disk that has survived.
-	Kept       bool     `json:"kept,omitempty"`
-	Receipts   [][]byte `json:"receipts,omitempty"` // the newest of each shard whose records it has
-	Amendments [][]byte `json:"amendments,omitempty"`
-	Files      []File   `json:"files,omitempty"` // these show whether the copy has been damaged
+	Kept       bool                             `json:"kept,omitempty"`
+	Shards     map[charter.Shard]member.Remains `json:"shards,omitempty"`
+	Amendments [][]byte                         `json:"amendments,omitempty"`
+	Files      []File                           `json:"files,omitempty"` // these show whether the copy has been damaged
 }
 
 func (m *Manifest) describe(o *server.Offline) error {
-	var badReceipts, badAmendments error
+	var badShards, badAmendments error
 	m.Union = o.Union.String()
-	m.Receipts, badReceipts = o.Receipts()
+	m.Shards, badShards = o.Remains()
 	m.Amendments, badAmendments = o.Amendments()
-	return errors.Join(badReceipts, badAmendments)
+	return errors.Join(badShards, badAmendments)
 }
 
 func manifestPath(path string) string {
@@ -61,36 +61,12 @@ func ReadManifest(path string) (*Manifest, error) {
 	return m, nil
 }
 
-// A Base is the newest receipt of a shard among some copies.
-type Base struct {
-	epoch.Rank
-	From *Manifest // the first that has it, or nil if none has the shard
-}
-
-// Bases returns the charter with the amendments in some manifests, and where each of its shards can begin again.
-func Bases(c *charter.Charter, manifests []*Manifest) (_ *charter.Charter, bases []Base, err error) {
-	for _, m := range manifests {
-		if m.Union != c.Union().String() {
-			return nil, nil, fmt.Errorf("the copy of %q is of another union than the charter: leave it out", m.Server)
-		}
-		for _, a := range m.Amendments {
-			if c, err = c.Amend(a); err != nil {
-				return nil, nil, fmt.Errorf("the copy of %q does not fit the charter: %w", m.Server, err)
-			}
+// Held counts the shards whose records the copy has.
+func (m *Manifest) Held() (n int) {
+	for _, remains := range m.Shards {
+		if len(remains.Receipt) > 0 {
+			n++
 		}
 	}
-	checker := charter.NewChecker(c)
-	bases = make([]Base, c.Shards())
-	for _, m := range manifests {
-		for _, receipt := range m.Receipts {
-			shard, rank, err := epoch.OpenRank(checker, receipt)
-			if err != nil {
-				return nil, nil, fmt.Errorf("the manifest of %q has a receipt that is not genuine (%w): leave it out", m.Server, err)
-			}
-			if best := &bases[shard]; rank.Compare(best.Rank) > 0 {
-				*best = Base{rank, m}
-			}
-		}
-	}
-	return c, bases, nil
+	return n
 }

@@ -48,6 +48,7 @@ type SeatStatus struct {
 	// While the shard does not serve, HasReceipt says that it has the records as of some receipt. If there is room, Receipt is the newest such.
 	HasReceipt bool   `json:",omitempty"`
 	Receipt    []byte `json:",omitempty"`
+	Tail       []byte `json:",omitempty"` // an epoch.Tail that comes with it, if it has the records there too
 }
 
 const maxStatus = 4 << 20

@@ -51,8 +51,13 @@ func (f *filler) begin() {
 }
 
 // forgetEra drops what it has learnt of a ledger that a new era may have given up.
-func (f *filler) forgetEra() {
-	f.m.copy.ForgetGap()
+// Entries beyond a gap stay, and freeze the copy, unless the firms have chosen its records to begin with.
+func (f *filler) forgetEra(next *epoch.Epoch) {
+	if m := f.m; next.Leader() == m.srv.Self.Server && m.copy.MayBeginAt(next.Base) {
+		m.copy.GiveUpGap()
+	} else {
+		m.copy.ForgetGap()
+	}
 	f.newest, f.caughtUpUntil, f.waypoints = reference.Point{}, 0, nil
 }
 

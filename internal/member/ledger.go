@@ -147,7 +147,7 @@ func (m *Member) vouchOf(seat int, entry reference.Point) *epoch.SignedVouch {
 // NeededBatches appends those below a number that the server's log must keep. They have the vouches for entries with no receipt,
 // without which two followers could never leave a fork behind.
 func (m *Member) NeededBatches(list []uint64, before uint64) []uint64 {
-	for index := m.closer.floor() + 1; m.isSeated(); index++ {
+	for index := m.closer.floor() + 1; m.seat() >= 0; index++ {
 		note := m.copy.Note(index)
 		if note.Said == 0 || cmp.Or(note.Heard, note.Said) >= before {
 			break

@@ -61,7 +61,7 @@ const (
 	// This many callers are told of a new epoch.
 	mostCallers = 1024
 	// A status shows the receipts of this many shards, so that it fits in a frame.
-	mostReceipts = 768
+	mostReceipts = 640
 
 	// nearGap is the most entries of a gap that are asked for with no receipt in between.
 	nearGap = 64

@@ -126,7 +126,7 @@ func (m *Member) Enter(e *epoch.Certified) {
 	m.callers = nil
 
 	if e.Era > m.epoch.Era {
-		m.filler.forgetEra()
+		m.filler.forgetEra(&e.Epoch)
 	}
 	if hasReceiptBeyond(m.copy, e.Base) && m.state != Frozen {
 		m.state = Frozen

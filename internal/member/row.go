@@ -41,15 +41,7 @@ func decodeRow(s charter.Shard, saved []byte) (row, error) {
 	return w, nil
 }
 
-// Held returns the proof, for [epoch.OpenRank], of the newest final point at which a copy can work out the records, or nil.
-func Held(s charter.Shard, c *store.Copy, saved []byte) ([]byte, error) {
-	w, err := decodeRow(s, saved)
-	if err != nil {
-		return nil, err
-	}
-	return held(c, w.epoch), nil
-}
-
+// held returns the proof, for [epoch.OpenRank], of the newest final point at which a copy can work out the records, or nil.
 func held(c *store.Copy, e *epoch.Certified) []byte {
 	receipt := c.Held()
 	if e.Number > 0 && e.Base.Index > receipt.Index && c.MayBeginAt(e.Base) {
@@ -86,7 +78,9 @@ func Adopt(successor *charter.Charter, s charter.Shard, c *store.Copy, saved []b
 		return nil, false, err
 	}
 	w := row{epoch: &epoch.Certified{Epoch: epoch.First(successor, s)}, provenEra: was.provenEra}
-	c.ForgetGap()
+	if c.ForgetGap(); c.MayBeginAt(w.epoch.Base) {
+		c.GiveUpGap()
+	}
 	w.isFrozen = !c.MayBeginAt(w.epoch.Base) && (was.isFrozen || hasReceiptBeyond(c, w.epoch.Base))
 	if !w.isFrozen && c.Head().Index > w.epoch.Base.Index {
 		c.SetAside(w.epoch.Base.Index)

@@ -27,7 +27,7 @@ func (m *Member) Describe(status *frame.Status) {
 		// One that is still catching up shows none, so that nobody is advised to give up what it is about to have.
 		proof, isAdvancing := held(m.copy, m.epoch), m.state != Frozen && seat.Filling && !seat.Full && m.filler.misses < 2
 		if seat.HasReceipt = len(proof) > 0; len(status.Seats) < mostReceipts && !isAdvancing {
-			seat.Receipt = proof
+			seat.Receipt, seat.Tail = proof, m.shownTail()
 		}
 	}
 	if serves && m.leader != nil {
@@ -37,6 +37,17 @@ func (m *Member) Describe(status *frame.Status) {
 		status.Seats = append(status.Seats, seat)
 	}
 	status.AuditLag = max(status.AuditLag, m.auditLag(now))
+}
+
+// shownTail returns the encoding of its tail, if it has one and could begin an era there.
+func (m *Member) shownTail() []byte {
+	if m.seat() < 0 {
+		return nil
+	}
+	if t := tail(m.srv, m.copy, m.epoch, m.seat()); t.IsSeconded() && m.copy.MayBeginAt(t.Point()) {
+		return t.Append(nil)
+	}
+	return nil
 }
 
 // auditLag returns the age of the oldest entry that a full follower has taken and not yet replayed.

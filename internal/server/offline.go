@@ -8,10 +8,13 @@ import (
 	"os"
 	"path/filepath"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/member"
 	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -85,16 +88,22 @@ func (o *Offline) MarkOld() {
 	}
 }
 
-// Receipts returns, for each shard whose records the disk has, the proof that [member.Held] gives.
-func (o *Offline) Receipts() (receipts [][]byte, err error) {
-	err = o.rows.eachShard(func(s charter.Shard, row []byte) error {
-		proof, err := member.Held(s, o.store.Copy(s), row)
-		if len(proof) > 0 {
-			receipts = append(receipts, proof)
-		}
+// Remains returns what the disk can show of each shard that it knows of.
+func (o *Offline) Remains() (map[charter.Shard]member.Remains, error) {
+	all := map[charter.Shard]member.Remains{}
+	return all, o.rows.eachShard(func(s charter.Shard, row []byte) (err error) {
+		all[s], err = member.Survey(o.Server, past{o}, s, o.store.Copy(s), row)
 		return err
 	})
-	return receipts, err
+}
+
+// past implements [member.Past].
+type past struct{ *Offline }
+
+func (p past) IsHeirOf(i chain.Incarnation) bool { return p.rows.isHeirOf(i) }
+
+func (p past) Logged(batch uint64, by chain.Process, s charter.Shard, entry reference.Point) *epoch.SignedVouch {
+	return (&log{store: p.store}).find(batch, by, s, entry)
 }
 
 // Amendments returns those that the server has learnt, as [charter.Charter.Amend] takes them.

@@ -18,10 +18,12 @@ type Disk struct {
 	// Receipt is the newest for which it says that it has the records. It is checked. Unshown says that it claims one and does not show it.
 	Receipt epoch.Rank
 	Unshown bool
-	end     uint64 // of its ledger, by its own word, which can count against it and never for it
+	// Base is where the shard could begin again from this disk: at the tail of the present epoch, if that is beyond the receipt.
+	Base epoch.Rank
+	end  uint64 // of its ledger, by its own word, which can count against it and never for it
 }
 
-// rankDisks returns the disks of a shard's members and of all who have a copy, the best receipt first.
+// rankDisks returns the disks of a shard's members and of all who have a copy, the best base first.
 func (v *survey) rankDisks(c *charter.Checker, h *ShardStatus) (disks []Disk) {
 	for _, id := range slices.Sorted(maps.Keys(v.reports)) {
 		r := v.reports[id]
@@ -34,12 +36,16 @@ func (v *survey) rankDisks(c *charter.Checker, h *ShardStatus) (disks []Disk) {
 			if shard, rank, err := epoch.OpenRank(c, seat.Receipt); err == nil && shard == h.Shard {
 				d.Receipt, d.Unshown = rank, false
 			}
+			d.Base = d.Receipt
+			if t, err := epoch.OpenTail(c, seat.Tail, h.Shard, h.Epoch, h.Members); err == nil && t.IsSeconded() && t.Point().Index > d.Base.Index {
+				d.Base = epoch.Rank{Era: h.Era, Point: t.Point()}
+			}
 			disks = append(disks, d)
 		case isMember:
 			disks = append(disks, Disk{Server: id, State: seatOpen, Full: true, end: ^uint64(0)})
 		}
 	}
-	slices.SortStableFunc(disks, func(a, b Disk) int { return b.Receipt.Compare(a.Receipt) })
+	slices.SortStableFunc(disks, func(a, b Disk) int { return b.Base.Compare(a.Base) })
 	return disks
 }
 
@@ -100,7 +106,7 @@ func (p *rescue) isNeeded() bool {
 	return isKnown && p.Cause != Frozen && (len(p.closers()) < 2 || p.Cause == GoneBack)
 }
 
-// best returns the disk with the newest receipt, of those that are not frozen.
+// best returns the disk with the newest base, of those that are not frozen.
 func (p *rescue) best() (d Disk) {
 	if i := slices.IndexFunc(p.Disks, func(d Disk) bool { return d.State != seatFrozen }); i >= 0 {
 		d = p.Disks[i]
@@ -111,7 +117,13 @@ func (p *rescue) best() (d Disk) {
 // survivor returns a member that can close the epoch alone, or 0. One cannot if nobody has the records for
 // its ledger, and should not if another disk has a receipt beyond that ledger's end.
 func (p *rescue) survivor() charter.ID {
-	best, canFill := p.best().Receipt, slices.ContainsFunc(p.Disks, func(d Disk) bool { return d.Full })
+	var best epoch.Rank
+	for _, d := range p.Disks {
+		if d.State != seatFrozen && d.Receipt.Compare(best) > 0 {
+			best = d.Receipt
+		}
+	}
+	canFill := slices.ContainsFunc(p.Disks, func(d Disk) bool { return d.Full })
 	for _, d := range p.closers() {
 		if canFill && (d.end >= best.Index || best.Era < p.Era) {
 			return d.Server
@@ -125,7 +137,7 @@ func (p *rescue) mayMissACopy() bool {
 	return slices.ContainsFunc(p.status.Servers, func(s ServerStatus) bool { return (!s.Reachable || s.Starting) && !p.isGone(s.ID) })
 }
 
-// reseat returns servers of three firms that answer, of which the first has the best disk, and that disk's receipt.
+// reseat returns servers of three firms that answer, of which the first has the best disk, and that disk's base.
 func (p *rescue) reseat() (seats []string, base epoch.Rank) {
 	best, firms := p.best(), map[charter.Firm]bool{}
 	for _, id := range slices.Concat([]charter.ID{best.Server}, p.charter.Candidates(p.Shard), p.charter.Active()) {
@@ -137,7 +149,7 @@ func (p *rescue) reseat() (seats []string, base epoch.Rank) {
 			firms[firm], seats = true, append(seats, p.charter.Called(id))
 		}
 	}
-	return seats, best.Receipt
+	return seats, best.Base
 }
 
 // toEvict returns the members that are gone. For all that is known they still vouch in the epoch,

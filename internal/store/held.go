@@ -7,7 +7,7 @@ import "quayside.example/ledgerwatch/reference"
 func (c *Copy) Held() (f Final) {
 	i, _ := c.locate(c.ran.Index)
 	switch {
-	case c.diverged || c.hasEntriesAbove(i):
+	case c.diverged:
 	case i+1 == len(c.line):
 		f = c.final
 	case c.line[i].settled.index != 0:
@@ -16,10 +16,11 @@ func (c *Copy) Held() (f Final) {
 	return f
 }
 
-// MayBeginAt reports whether the copy can work out the records at a point with no help, and has no entry with a receipt beyond it.
+// MayBeginAt reports whether the copy can work out the records at a point with no help, and at no receipt beyond it.
+// One that has only entries beyond a gap would lose all that it has, and gain nothing.
 func (c *Copy) MayBeginAt(p reference.Point) bool {
 	i, _ := c.locate(c.ran.Index)
-	return !c.diverged && !c.hasEntriesAbove(i) && c.Has(p) && c.Held().Index <= p.Index && p.Index <= c.line[i].last.Index
+	return !c.diverged && (p.Index > 0 || !c.hasEntriesAbove(i)) && c.Has(p) && c.Held().Index <= p.Index && p.Index <= c.line[i].last.Index
 }
 
 func (c *Copy) hasEntriesAbove(stretch int) bool {
@@ -34,8 +35,15 @@ func (c *Copy) hasEntriesAbove(stretch int) bool {
 // ForgetGap forgets the receipts beyond [Copy.Gap], and any fill towards them, unless it has entries there too.
 // A copy that was catching up has only heard of that ledger, which a new era may give up.
 func (c *Copy) ForgetGap() {
+	if i, _ := c.locate(c.ran.Index); !c.hasEntriesAbove(i) {
+		c.GiveUpGap()
+	}
+}
+
+// GiveUpGap is like [Copy.ForgetGap], but sets aside any entries beyond the gap. It is for a copy whose old records a new era begins with.
+func (c *Copy) GiveUpGap() {
 	i, _ := c.locate(c.ran.Index)
-	if i+1 == len(c.line) || c.hasEntriesAbove(i) {
+	if i+1 == len(c.line) {
 		return
 	}
 	if c.line[i].last.Index == 0 {
@@ -45,6 +53,11 @@ func (c *Copy) ForgetGap() {
 	// Running may never reach the versions that the fill has brought, and they must not bar the next fill.
 	c.abandonFill()
 	c.fetchedTo = min(c.fetchedTo, c.stored.Index)
+	for _, s := range c.line[i+1:] {
+		for index := s.after.Index + 1; index <= s.last.Index; index++ {
+			c.moveAside(index)
+		}
+	}
 	c.line = c.line[:i+1]
 	c.store.disk.DeleteRange(numbered(c.prefix(rowFinal), c.Head().Index+1), c.end(rowFinal))
 	c.skippedTo, c.final, c.expected = c.Head().Index, Final{}, Final{}

@@ -1,0 +1,150 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/member"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A Base is where a shard begins in a successor union.
+type Base struct {
+	epoch.Rank
+	From []*Manifest // the copies that it takes; none if no copy has the shard
+	// IsWhole says that it ends at the last vouch on the surviving disk of a member, in the newest epoch that any copy knows.
+	IsWhole bool
+}
+
+// Bases returns the charter with the amendments in some manifests, and where each of its shards can begin again.
+func Bases(c *charter.Charter, manifests []*Manifest) (_ *charter.Charter, bases []Base, err error) {
+	for _, m := range manifests {
+		if m.Union != c.Union().String() {
+			return nil, nil, fmt.Errorf("the copy of %q is of another union than the charter: leave it out", m.Server)
+		}
+		for _, a := range m.Amendments {
+			if c, err = c.Amend(a); err != nil {
+				return nil, nil, fmt.Errorf("the copy of %q does not fit the charter: %w", m.Server, err)
+			}
+		}
+	}
+	checker := charter.NewChecker(c)
+	for s := range charter.Shard(c.Shards()) {
+		var copies []*shardCopy
+		for _, m := range manifests {
+			if remains, ok := m.Shards[s]; ok {
+				opened := &shardCopy{in: m}
+				if err := opened.open(checker, s, remains); err != nil {
+					return nil, nil, fmt.Errorf("what the manifest of %q says of shard %d is not genuine (%w): leave it out", m.Server, s, err)
+				}
+				copies = append(copies, opened)
+			}
+		}
+		bases = append(bases, chooseBase(copies))
+	}
+	return c, bases, nil
+}
+
+// A shardCopy is a [member.Remains] whose signatures are checked.
+type shardCopy struct {
+	in      *Manifest
+	receipt epoch.Rank
+	epoch   epoch.Certified
+	tail    epoch.Tail
+	trail   []reference.Point
+	floor   reference.Point
+}
+
+func (c *shardCopy) open(checker *charter.Checker, s charter.Shard, remains member.Remains) (err error) {
+	ofReceipt := s
+	c.epoch.Shard = s
+	if err := errors.Join(decode(remains.Floor, c.floor.Read), decode(remains.Trail, c.readTrail), decode(remains.Epoch, c.epoch.Read)); err != nil {
+		return err
+	}
+	if len(remains.Receipt) > 0 {
+		ofReceipt, c.receipt, err = epoch.OpenRank(checker, remains.Receipt)
+	}
+	if err == nil && len(remains.Epoch) > 0 {
+		err = c.epoch.Check(checker)
+	}
+	if err == nil && len(remains.Tail) > 0 && c.in.Kept {
+		c.tail, err = epoch.OpenTail(checker, remains.Tail, s, c.epoch.Number, c.epoch.Seats.Servers())
+	}
+	if err == nil && (ofReceipt != s || c.epoch.Shard != s) {
+		err = errors.New("it is of another shard")
+	}
+	return err
+}
+
+// decode reads a field, unless it is left out.
+func decode(field []byte, read func(*wire.Reader)) error {
+	if len(field) == 0 {
+		return nil
+	}
+	r := wire.NewReader(field)
+	read(r)
+	return r.Done()
+}
+
+func (c *shardCopy) readTrail(r *wire.Reader) {
+	var p reference.Point
+	p.Read(r)
+	for _, digest := range r.Hashes(member.MaxTrail) {
+		p = p.Next(digest)
+		c.trail = append(c.trail, p)
+	}
+}
+
+// chooseBase begins at the newest receipt. It goes on to the base of the newest epoch, and to the tails of that epoch's members,
+// as far as the copies together have the records and the ledger. The tail of an earlier epoch may have been abandoned.
+func chooseBase(copies []*shardCopy) (base Base) {
+	var newest epoch.Epoch
+	for _, c := range copies {
+		if c.receipt.Compare(base.Rank) > 0 {
+			base = Base{Rank: c.receipt, From: []*Manifest{c.in}}
+		}
+		if c.epoch.Number > newest.Number {
+			newest = c.epoch.Epoch
+		}
+	}
+	receipt := base
+	// recordsAt returns who has the records at a final point of the newest epoch's ledger, or after it.
+	recordsAt := func(p reference.Point) (from []*Manifest, ok bool) {
+		if p.Index == 0 || receipt.Point == p || receipt.Era == newest.Era && receipt.Index >= p.Index {
+			return receipt.From, true
+		}
+		if i := slices.IndexFunc(copies, func(c *shardCopy) bool { return slices.Contains(c.trail, p) }); i >= 0 {
+			return []*Manifest{copies[i].in}, true
+		}
+		return nil, false
+	}
+	extend := func(to reference.Point, from []*Manifest) {
+		if rank := (epoch.Rank{Era: newest.Era, Point: to}); rank.Compare(base.Rank) > 0 && len(from) > 0 {
+			base.Rank, base.From = rank, slices.Compact(from)
+		}
+	}
+	if from, ok := recordsAt(newest.Base); ok {
+		extend(newest.Base, from)
+	}
+	// A leader's word alone is taken only if no follower's disk is left, just as a survivor's would be.
+	for _, seconded := range [...]bool{true, false} {
+		for _, c := range copies {
+			if c.tail == nil || c.epoch.Number != newest.Number || c.tail.IsSeconded() != seconded {
+				continue
+			}
+			isOld := receipt.Era == newest.Era && c.tail.Point().Index < receipt.Index
+			if from, ok := recordsAt(c.floor); ok && !isOld {
+				extend(c.tail.Point(), append(slices.Clone(from), c.in))
+				base.IsWhole = true
+			}
+		}
+		if base.IsWhole {
+			break
+		}
+	}
+	return base
+}

@@ -1,0 +1,85 @@
+package member
+
+import (
+	"slices"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// Remains are what a disk can show of one shard after a disaster. They hold nothing secret.
+type Remains struct {
+	// Receipt is the proof, for [epoch.OpenRank], of the newest final point at which the disk can work out the records.
+	Receipt []byte `json:"receipt,omitempty"`
+	Epoch   []byte `json:"epoch,omitempty"` // the newest [epoch.Certified] that it knows
+	Tail    []byte `json:"tail,omitempty"`  // an [epoch.Tail] of that epoch, unless the disk is known to be old
+	// Trail is a point, and then the digests of the entries from there, as far as the disk can work out the records.
+	Trail []byte `json:"trail,omitempty"`
+	// Floor is the point after which it has every entry.
+	Floor []byte `json:"floor"`
+}
+
+// MaxTrail bounds the digests of [Remains.Trail]. A stored receipt may be a segment of reads behind, and a window follows that.
+const MaxTrail = reference.MaxSegment + epoch.Window
+
+// A Past is what a server's disk knows of its earlier processes. Its methods are those of a [Host].
+type Past interface {
+	IsHeirOf(chain.Incarnation) bool
+	Logged(batch uint64, by chain.Process, s charter.Shard, entry reference.Point) *epoch.SignedVouch
+}
+
+// Survey returns the remains of a stopped server's copy.
+func Survey(self charter.ID, past Past, s charter.Shard, c *store.Copy, saved []byte) (r Remains, err error) {
+	w, err := decodeRow(s, saved)
+	if err != nil {
+		return r, err
+	}
+	r.Receipt, r.Floor = held(c, w.epoch), c.Floor().Append(nil)
+	if w.epoch.Number > 0 {
+		r.Epoch = w.epoch.Append(nil)
+	}
+	if w.isFrozen || c.Diverged() {
+		return r, nil
+	}
+	if seat := w.epoch.Seats.Of(self); seat >= 0 && past.IsHeirOf(w.epoch.Seats[seat].Incarnation) {
+		if t := tail(past, c, w.epoch, seat); t != nil {
+			r.Tail = t.Append(nil)
+		}
+	}
+	from, digests := c.Held().Point, []wire.Hash(nil)
+	for e := c.Entry(from.Index + 1); e != nil && len(digests) < MaxTrail; e = c.Entry(e.Index + 1) {
+		digests = append(digests, e.Digest())
+	}
+	r.Trail = wire.AppendHashes(from.Append(nil), digests)
+	return r, nil
+}
+
+// tail returns the vouches for the last entry that the member in a seat has vouched for in an epoch, or nil.
+func tail(past Past, c *store.Copy, e *epoch.Certified, seat int) epoch.Tail {
+	for index := c.Head().Index; index > max(e.Base.Index, c.Floor().Index) && index >= c.Final().Index; index-- {
+		if p, _ := c.PointAt(index); c.Note(index).Said != 0 {
+			return stored(past, c, e, seat, p)
+		}
+	}
+	return nil
+}
+
+// stored returns the vouches that the member in a seat has stored with an entry, or nil unless they are all there.
+func stored(past Past, c *store.Copy, e *epoch.Certified, seat int, p reference.Point) (t epoch.Tail) {
+	note := c.Note(p.Index)
+	vouches := []*epoch.SignedVouch{past.Logged(note.Said, e.Seats[seat], e.Shard, p)}
+	if seat > 0 {
+		vouches = append(vouches, past.Logged(note.Heard, e.Seats[0], e.Shard, p))
+	}
+	for _, v := range slices.Backward(vouches) {
+		if v == nil {
+			return nil
+		}
+		t = append(t, *v)
+	}
+	return t
+}
