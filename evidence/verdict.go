@@ -19,6 +19,7 @@ type Verdict struct {
 	Open     bool          // it is a challenge that is not settled
 	Timeline *Timeline     // of a history
 	Values   []StoredValue // those that a receipt or a history shows its key to have had, oldest first
+	Repeat   bool          // the receipt is that of a repeated write, and so shows no value
 	Text     string        // the verdict in plain words
 }
 
@@ -91,7 +92,7 @@ func (j judge) receipt(p *Receipt) (*Verdict, error) {
 		return nil, err
 	}
 	q, signers := &p.Request, describeSeats(j.Charter(), &p.Epoch.Seats)
-	v := &Verdict{Kind: KindReceipt, Server: p.Epoch.Leader()}
+	v := &Verdict{Kind: KindReceipt, Server: p.Epoch.Leader(), Repeat: result.Repeated}
 	v.Text = fmt.Sprintf("A genuine receipt, which proves no guilt.\nServers %s, %s and %s signed %s, at %s by the shard's clock.\n  request: %s\n  result:  %s",
 		signers[0], signers[1], signers[2], describeEntry(p.Vouches.Agreed()), result.Clock.Wall().Format(TimeLayout),
 		DescribeRequest(j.Charter(), q), describeResult(q, result))

@@ -135,6 +135,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-w200-settings-misread.md](bug-w200-settings-misread.md): quotes and comments became part of a path, and 0512 was octal.
 - [bug-w201-genuine-receipt-called-invalid.md](bug-w201-genuine-receipt-called-invalid.md): a receipt is found in whatever text holds it, or gets no verdict.
 - [bug-w620-old-outcome-at-a-new-revision.md](bug-w620-old-outcome-at-a-new-revision.md): a resent write that changed nothing was answered, and signed for, as of the wrong moment.
+- [bug-w624-receipt-of-a-repeat.md](bug-w624-receipt-of-a-repeat.md): the verifier said that the true value did not match, and a gateway kept two receipts for one write.
 
 **Accountability and security (A)**
 

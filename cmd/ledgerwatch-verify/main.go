@@ -117,6 +117,8 @@ func verify(charterPath string, paths []string, key, valuePath string) report {
 		return genuine(c, v)
 	case v.Kind != evidence.KindReceipt && v.Kind != evidence.KindHistory:
 		return noVerdict(errors.New("--value goes with a receipt or a history, and this is neither"))
+	case v.Repeat:
+		return noVerdict(errors.New("the receipt is genuine, but is that of a repeat, which proves no value: give --value with the key's history, or with the receipt of a get"))
 	}
 	return genuine(c, v).withValue(v.Values, valuePath)
 }

@@ -43,9 +43,12 @@ func files(t *testing.T) string {
 	honest, lie := server.Sign(s.Vouch(o)), s.Vouch(o)
 	lie.Results[0]++
 	deviation := must(evidence.NewWrongResult(s.Checker, server.Sign(lie), nil, s, s.Nodes))
+	once := referencetest.Idempotent("once")
+	twice := s.Run(reference.Point{}, 3, client.Put("trade/18", "100", once), client.Put("trade/18", "100", once))
 	later := (&referencetest.Ledger{Charter: future}).Append(1)
 	for name, item := range map[string]evidence.Item{
 		"receipt":   s.Receipt(o, 0),
+		"repeat":    s.Receipt(twice, 1),
 		"history":   &evidence.History{Receipt: s.Receipt(o, 1), Versions: []*reference.Version{must(reference.ParseVersion(o.Changes[0].Version))}},
 		"fork":      must(evidence.NewLedgerFork(honest, server.Sign(s.Vouch(s.Run(reference.Point{}, 2))), s)),
 		"deviation": deviation,
@@ -92,6 +95,7 @@ func TestVerdicts(t *testing.T) {
 		{"--charter charter.json .", 2, "none", "NO VERDICT"},
 		{"--charter charter.json fork fork fork", 2, "none", "only a history"},
 		{"--charter charter.json fork --value value", 2, "none", "this is neither"},
+		{"--charter charter.json repeat --value value", 2, "none", "proves no value"},
 		{"--charter missing fork", 2, "none", "check the path"},
 		{"--charter unsigned.json fork", 2, "none", "signatures"},
 		{"--charter founded.json receipt", 2, "none", "charter fetch"},

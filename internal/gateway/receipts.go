@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -88,9 +89,13 @@ func (k *receipts) store() {
 	batch := k.waiting
 	k.waiting = nil
 	k.mu.Unlock()
-	entries, now := make([]archive.Receipt, len(batch)), time.Now()
-	for i, u := range batch {
-		entries[i] = archive.Receipt{Key: u.op.Key, Revision: u.result.Index, Op: u.op.Kind.String(), Time: now, Receipt: u.result.Receipt()}
+	entries, now := make([]archive.Receipt, 0, len(batch)), time.Now()
+	for _, repeats := range []bool{false, true} {
+		for _, u := range batch {
+			if u.result.Repeated == repeats && !k.isRedundant(u, entries) {
+				entries = append(entries, archive.Receipt{Key: u.op.Key, Revision: u.result.Index, Op: u.op.Kind.String(), Time: now, Receipt: u.result.Receipt()})
+			}
+		}
 	}
 	var problem *Problem
 	if err := k.archive.Add(entries); err != nil {
@@ -99,6 +104,16 @@ func (k *receipts) store() {
 	for _, u := range batch {
 		u.then(u.result, problem)
 	}
+}
+
+// isRedundant reports whether a write is a repeat of one that has a receipt here. Its own would hide that, and does not prove the value.
+func (k *receipts) isRedundant(u unkept, beside []archive.Receipt) bool {
+	if !u.result.Repeated {
+		return false
+	}
+	kept, _ := k.archive.Find(u.op.Key, u.result.Index+1, 1) // if that fails, this one is kept too
+	isOfIt := func(r archive.Receipt) bool { return r.Revision == u.result.Index }
+	return slices.ContainsFunc(kept, isOfIt) || slices.ContainsFunc(beside, isOfIt)
 }
 
 // close comes after the client's, so that no more receipts do.

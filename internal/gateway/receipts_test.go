@@ -71,7 +71,8 @@ func TestKeptReceiptsOutliveTheGateway(t *testing.T) {
 	cfg.Archive = kept
 	first := must(gateway.Open(cfg))
 	stop, c := labtest.Background(t, first.Run), dial(t, first, nil)
-	put := must(c.Put(t.Context(), "a/k", "v")).Header.Revision
+	put := must(c.Put(named(t, "once"), "a/k", "v")).Header.Revision
+	must(c.Put(named(t, "once"), "a/k", "v"))
 	must(c.Put(t.Context(), "other", "v"))
 	door{t, first}.want(412, "PUT", "/v1/kv/a/k", "lost", "If-None-Match", "*")
 	door{t, first}.want(200, "GET", "/v1/kv/a/k", "")
@@ -91,7 +92,7 @@ func TestKeptReceiptsOutliveTheGateway(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, k := range list {
-			if request, result := u.signed(t, base64.StdEncoding.EncodeToString(k.Receipt)); result.Revision != k.Revision || string(request.Key) != "a/k" {
+			if request, result := u.signed(t, base64.StdEncoding.EncodeToString(k.Receipt)); result.Revision != k.Revision || result.Repeated || string(request.Key) != "a/k" {
 				t.Errorf("at revision %d: %+v", k.Revision, result)
 			}
 			ops = append(ops, k.Op)
