@@ -29,6 +29,20 @@ func TestSlipsAreNotSigned(t *testing.T) {
 	refused(t, c.Sign(&charter.Amendment{Number: 1, Changes: []change{moved}}, f1), "to listen on")
 }
 
+func TestARightOnlyToCreateThatLimitsNobodyIsNotSigned(t *testing.T) {
+	c, _ := chartertest.New(4, 4, 1, 1)
+	d, f1 := chartertest.Draft(4, 4, 1, 1), chartertest.Key("f1")
+	for _, writer := range []string{"*", "f1", "c1"} {
+		d.Access = []charter.Rule{{Prefix: "settled/", Create: []string{"c1"}, Write: []string{writer}}}
+		refused(t, d.Sign(f1), "can change and delete too")
+		refused(t, c.Sign(&charter.Amendment{Number: 1, Changes: []change{rules(d.Access...)}}, f1), "can change and delete too")
+	}
+	d.Access = []charter.Rule{{Prefix: "settled/", Create: []string{"*", "f1"}, Write: []string{"c1"}}}
+	if err := d.Sign(f1); err != nil {
+		t.Errorf("one client may correct what all create: %v", err)
+	}
+}
+
 func TestASlipThatWasSignedStillOpensAndMayStay(t *testing.T) {
 	d := chartertest.Draft(4, 4, 1, 1)
 	d.Access, d.Servers[0].Address, d.Signatures = []charter.Rule{{Prefix: "f1/*"}}, "0.0.0.0:7000", map[string]string{}

@@ -124,6 +124,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l622-import-undoes-a-program.md](bug-l622-import-undoes-a-program.md): an import of changes overwrote what programs had written through the same client.
 - [bug-l623-curl-with-an-unset-variable.md](bug-l623-curl-with-an-unset-variable.md): `curl -d "$UNSET"`, or a pipe that had failed, emptied a record.
 - [bug-l564-scattered-ledger.md](bug-l564-scattered-ledger.md): parts of the ledger at former stand-ins and drained servers were never asked for.
+- [bug-l625-create-beside-write.md](bug-l625-create-beside-write.md): signers were shown "only create" for a firm that could overwrite.
 
 **Wrong answers (W)**
 

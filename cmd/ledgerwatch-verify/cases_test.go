@@ -41,7 +41,7 @@ type suite struct {
 func makeVectors() *suite {
 	c, _ := chartertest.New(5, 5, 1, 4, func(d *charter.Draft) {
 		d.Name, d.Limits.Patience, d.Limits.History = "Kaj & Søn", charter.Duration(1500*time.Millisecond), charter.Duration(90*24*time.Hour)
-		d.Access = []charter.Rule{{Prefix: "own/", Read: []string{"*"}, Write: []string{"f1"}, Create: []string{"f2", "c1"}}}
+		d.Access = []charter.Rule{{Prefix: "own/", Read: []string{"*"}, Write: []string{"f3"}, Create: []string{"f2", "c1"}}}
 	})
 	c = chartertest.Amended(c, chartertest.AddFirm("f6"), chartertest.AddCouncillor("f6"), chartertest.RotateFirmKey("f2", 1),
 		chartertest.RotateKey(c, "council-f1"), charter.Change{Kind: charter.RemoveFirm, Name: "f5"}, chartertest.AddClient("c2", "f3"))
