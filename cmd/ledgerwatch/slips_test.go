@@ -18,10 +18,8 @@ func TestNoFlagMayBeEmpty(t *testing.T) {
 			commands = append(commands, commands[0]+" "+below[1])
 		}
 		for _, flag := range flagWithValue.FindAllStringSubmatch(help, -1) {
-			if flag[1] != "--run-dir" {
-				sh.want(exitUsage, commands[0]+" "+flag[1]+"=", "it is empty")
-				tried++
-			}
+			sh.want(exitUsage, commands[0]+" "+flag[1]+"=", "it is empty")
+			tried++
 		}
 	}
 	if tried < 80 {
