@@ -10,4 +10,6 @@ and a new client read the old value, though the third member was in reach. If th
 **Fix.** It takes an end only with the leader's vouch for it. An honest leader's vouches lie on one ledger. If two are rivals, the leader is the rogue, and the member closes only with the other follower.
 That costs one more round trip after a restart, if a peer's ledger is longer. To give a taken ledger up for any rival would have deleted code, and ended the stall, but not the loss.
 
-**Test.** `TestARogueCannotOutbidTheThirdMemberAtAnOldDisk` and `TestARogueCannotBindARestartedMemberToARivalLedger`.
+The wait for a peer's ledger also ran from the start, though the member asks for it only once some line-up will do. A rogue that stayed away for two seconds lost the same write. It now runs from the first look at that peer.
+
+**Test.** `TestARogueCannotRunOutTheWaitForTheThirdMembersLedger`, `TestARogueCannotOutbidTheThirdMemberAtAnOldDisk` and `TestARogueCannotBindARestartedMemberToARivalLedger`.

@@ -19,7 +19,6 @@ import (
 // It goes on signing successors, with either peer, until the council has certified one.
 type closer struct {
 	m     *Member
-	began time.Duration
 	peers [charter.Seats]partner // by seat
 
 	// vouched is the last entry that it owes every base, and end the last that it offers. They differ if it has restarted,
@@ -42,7 +41,8 @@ type partner struct {
 	notBefore time.Duration      // it has just failed to supply its ledger
 	led       *epoch.SignedVouch // the leader's vouch for an end that it has given
 	asking    repeater           // for that
-	compared  bool               // a member that has restarted has seen its ledger
+	comparing timer              // runs from when a member that has restarted first looks at its ledger
+	compared  bool               // it has seen all of that
 }
 
 func (p *partner) hasShown(end reference.Point) bool { return p.led != nil && p.led.Point == end }
@@ -53,7 +53,7 @@ type signature struct {
 }
 
 func newCloser(m *Member) *closer {
-	c := &closer{m: m, began: m.srv.Now()}
+	c := &closer{m: m}
 	for seat := range c.peers {
 		c.peers[seat].fetch = fetch.New(m.srv, m.srv.Fetches, m.shard)
 	}
@@ -113,7 +113,8 @@ func (c *closer) compare(seat int, report *epoch.Report) bool {
 	case !p.compared:
 		p.compared, c.end, c.led = true, report.End, p.led
 	}
-	return p.compared || m.srv.Peers.Waited(c.began, m.srv.Now()) > 4*m.srv.Peers.Timeout()
+	p.comparing.runWhile(true, m.srv.Now())
+	return p.compared || m.srv.Peers.Waited(p.comparing.since, m.srv.Now()) > 4*m.srv.Peers.Timeout()
 }
 
 func (c *closer) askForVouch(seat int, end reference.Point) {

@@ -256,6 +256,29 @@ func TestARogueCannotOutbidTheThirdMemberAtAnOldDisk(t *testing.T) {
 	}
 }
 
+// The third member is a stand-in that cannot fill yet. So no line-up will do until the rogue chooses to return.
+func TestARogueCannotRunOutTheWaitForTheThirdMembersLedger(t *testing.T) {
+	play(t, sim.Setting{Rogue: a}, func(s *scene) {
+		s.Kill(c)
+		s.put(alice, "k", "new")
+		s.Wait(second)
+		imageA, imageB := s.Image(a), s.Image(b)
+		s.put(alice, "k", "acknowledged")
+		s.Tamper(both(hideSeals(a, b), drop[*frame.Want](x, b)))
+		s.Cut(ids{a}, ids{x})
+		s.Kill(a)
+		s.StartOn(b, imageB)
+		s.Wait(3 * second)
+		s.Tamper(both(both(hideSeals(a), drop[*frame.Want](x, b)), drop[*frame.Supply](x, b))) // for a moment, as the rogue is nearer
+		s.StartOn(a, imageA)
+		s.Wait(second)
+		s.Tamper(nil)
+		s.Heal()
+		s.forget(bob)
+		s.expect(bob, "k", "acknowledged")
+	})
+}
+
 // The followers meet again only when they would have dropped, from their logs, the vouches that show the fork.
 func TestLongAForkIsLeftBehindAfterALongCut(t *testing.T) {
 	labtest.Long(t)
