@@ -6,7 +6,8 @@
 
 **Cause.** A closer takes no entry from the future, by its own clock.
 
-**Fix.** Each sync records the clock. If that of the epoch's own process was later than the present one, it counts instead, with ten seconds for the entries that were made after that process had died.
+**Fix.** Each sync records the clock. If it has shown a later time in this epoch, a closer goes by that, with ten seconds for the entries that the leader made afterwards.
+The simulator then found the same stall with no restart, after all three clocks had been fast at once, and the rule covers that too.
 To go by the ledger's own time would let a rogue move the shard's clock on with each closing.
 
 **Test.** `TestAMemberWhoseClockHasGoneBackStillCloses`.

@@ -48,16 +48,14 @@ func (m *Member) mayTake(e *reference.Entry) bool {
 	return e.Era == m.epoch.Era && e.Time <= m.latestTime() && e.KnownTo(m.srv.Checker.Charter())
 }
 
-// latestTime returns the latest that an entry may have. A leader goes by the clocks of the epoch's own processes.
-// So if this machine's has gone back at a restart, the one that it had before counts.
+// latestTime returns the latest that an entry may have. The leader has gone by what this server's clock showed in the epoch.
+// So if that has since been set back, a closer goes by what it showed before.
 func (m *Member) latestTime() reference.Time {
-	now := m.clock()
-	if m.hasRestarted() {
-		if before := m.srv.LastClock(m.epoch.Seats[m.seat()].Incarnation); before > now {
-			return before + reference.Time(closesWithin)
-		}
+	latest := m.clock() + reference.Time(clockLead)
+	if m.state == Stopped && m.highestClock > latest {
+		return m.highestClock + reference.Time(closesWithin)
 	}
-	return now + reference.Time(clockLead)
+	return latest
 }
 
 // runNext runs the next entry, if the records have reached it.

@@ -12,7 +12,7 @@ const (
 	tickEvery = time.Second
 	// clockLead is how far an entry's time may be ahead of a member's own clock.
 	clockLead = 100 * time.Millisecond
-	// closesWithin is for how long a leader may go on making entries after a member has died.
+	// closesWithin is for how long a leader may go on making entries by the clock of a member that it no longer hears.
 	closesWithin = 10 * time.Second
 	// clockLag is how far a leader may leave the shard's clock behind, besides two time-outs.
 	clockLag = 2 * time.Second

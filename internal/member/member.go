@@ -55,6 +55,8 @@ type Member struct {
 	provenEra int
 	deletedIn *epoch.Certified
 	servedAt  time.Duration // when it last saw a receipt, or was given a seat
+	// highestClock is the latest time that its clock has shown in this epoch, before a restart too.
+	highestClock reference.Time
 
 	leader   *leader
 	follower *follower
@@ -168,6 +170,9 @@ func (m *Member) begin(e *epoch.Certified) {
 		m.state = Lost
 	}
 	m.epoch, m.leader, m.follower, m.opening = e, nil, nil, nil
+	if m.highestClock = 0; m.hasRestarted() {
+		m.highestClock = m.srv.LastClock(e.Seats[m.seat()].Incarnation)
+	}
 	m.closer = newCloser(m)
 	m.standing.begin()
 	m.filler.begin()
@@ -249,6 +254,7 @@ func (m *Member) Step() {
 
 // Tick lets time pass. A Step must follow.
 func (m *Member) Tick() {
+	m.highestClock = max(m.highestClock, m.clock())
 	m.standing.hasNews = true
 	for _, f := range m.fetchers() {
 		f.Tick()
