@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 	"testing"
-	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
@@ -92,14 +91,17 @@ func TestATraceCrossesCheckpointsAndListsRefusedWrites(t *testing.T) {
 	}
 }
 
+// Any candidate may have stood in while a home server was slow to start, and so have a ledger. Of one firm's two servers, only one is a candidate.
 func TestAnAuditOfAServerWithNoLedgerIsNotClean(t *testing.T) {
-	s := newScene(t, func(d *charter.Draft) { d.Limits.Patience = charter.Duration(time.Second) })
-	outsider := s.Charter.Called(s.Charter.Candidates(0)[3])
+	t.Parallel()
+	u := labtest.InProcess(t, 4, 5, 1, 1, impatient)
+	others := slices.DeleteFunc(slices.Clone(u.Charter.Servers()), func(id charter.ID) bool { return slices.Contains(u.Charter.Candidates(0), id) })
+	auditor, outsider := u.Client("c1"), u.Charter.Called(others[0])
 	for _, want := range []string{"none", "open"} {
-		if a := must(s.client.AuditShard(labtest.Context(t), outsider, 0, nil)); a.Verdict != want {
+		if a := must(auditor.AuditShard(labtest.Context(t), outsider, 0, nil)); a.Verdict != want {
 			t.Errorf("want %s: %+v", want, a)
 		}
-		s.Stop(outsider)
+		u.Stop(outsider)
 	}
 }
 
