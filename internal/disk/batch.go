@@ -116,7 +116,7 @@ func parseBatch(s salt, at address, rest []byte) *batch {
 
 // replay makes the batch's writes in a layer, and reports whether they all parse.
 func (b *batch) replay(l *layer) bool {
-	in := Varints{Rest: b.bytes[headerSize:]}
+	in := varints{Rest: b.bytes[headerSize:]}
 	field := func() []byte { return in.Take(in.Uint()) }
 	here := func() address { return b.end() - address(len(in.Rest)) }
 	for len(in.Rest) > 0 {

@@ -75,11 +75,8 @@ type fileDisk struct {
 	unflushed int64
 	collector collector
 
-	errands errands
-
 	wake                        chan struct{}
 	stopped, maintained, failed chan struct{}
-	chill                       atomic.Int32 // rises with each dear read, and falls each time that it is consulted
 
 	mu       sync.Mutex
 	progress sync.Cond
@@ -286,7 +283,6 @@ func (d *fileDisk) sync(b *batch) error {
 func (d *fileDisk) Close() error {
 	close(d.stopped)
 	<-d.maintained
-	d.errands.runners.Wait()
 	var err error
 	if d.freeze(); d.failure() == nil {
 		if err = d.catchUp(); err == nil {

@@ -16,6 +16,7 @@ import (
 const (
 	testDir   = "/var/data"
 	testShard = 3
+	rowLog    = 'a'
 	rowValue  = 'v'
 )
 
@@ -24,7 +25,7 @@ type failer interface {
 	Fatalf(format string, args ...any)
 }
 
-func nodeKey(place uint64) []byte { return BulkOf(rowNode, 0, place).Append(nil) }
+func logKey(place uint64) []byte { return BulkOf(rowLog, 0, place).Append(nil) }
 
 func slotKey(shard uint32, number uint64) []byte { return BulkOf(rowValue, shard, number).Append(nil) }
 
@@ -43,7 +44,7 @@ func (s scribbler) key() []byte {
 	number := uint64(256*(1+s.IntN(4)) - 6 + s.IntN(12))
 	switch s.IntN(5) {
 	case 0:
-		return nodeKey(number)
+		return logKey(number)
 	case 1:
 		return []byte{"nvx"[s.IntN(3)], 0, 0, 0, testShard, byte(s.IntN(9))}
 	case 2:
@@ -183,7 +184,7 @@ func settle(t *testing.T, d Disk, size int64) {
 		if time.Now().After(deadline) {
 			t.Fatalf("the files still hold %d bytes, want at most %d", fileBytes(d), size)
 		}
-		d.Delete(nodeKey(0))
+		d.Delete(logKey(0))
 		flush(d)
 		d.View().Close()
 	}

@@ -14,13 +14,10 @@ import (
 
 // bulkLength gives the length of a bulk key by its first byte. A shorter key with
 // that byte is an ordinary one, and there is none longer.
-var bulkLength = [256]int{'P': 9, 'h': 13, 'H': 13, 'a': 9, 'b': 13, 'c': 13, 'n': 9, 'v': 13, 'w': 13}
+var bulkLength = [256]int{'a': 9, 'b': 13, 'c': 13, 'h': 13, 'v': 13, 'w': 13}
 
 // bulkKinds lists those first bytes.
-var bulkKinds = [...]byte{'c', 'v', 'w', 'b', 'n', 'a', 'P', 'h', 'H'}
-
-// rowNode is the kind of bulk row that holds a trie's nodes.
-const rowNode = 'n'
+var bulkKinds = [...]byte{'c', 'v', 'w', 'b', 'a', 'h'}
 
 func isBulk(key []byte) bool { return len(key) > 0 && len(key) == bulkLength[key[0]] }
 
@@ -144,7 +141,7 @@ var errPage = errors.New("a page of the index is malformed")
 
 // eachChunk visits the chunks of a stored page, oldest first.
 func eachChunk(stored []byte, visit func(chunk)) error {
-	for in := (Varints{Rest: stored}); len(in.Rest) > 0; {
+	for in := (varints{Rest: stored}); len(in.Rest) > 0; {
 		count, widths := in.Uint(), int(in.Byte())
 		c := chunk{base: address(in.Uint()), lasts: in.Take(count), sizeWidth: widths >> 4, addressWidth: widths & 15}
 		c.fields = in.Take(uint64(len(c.lasts) * (c.sizeWidth + c.addressWidth)))

@@ -38,18 +38,18 @@ func TestRealPowerLoss(t *testing.T) {
 		t.Fatalf("batch %d was synced, but the disk holds %d", *powerSynced, last)
 	}
 	for n := uint64(1); n <= last+young; n++ {
-		value, live := got(d.Get(nodeKey(n))), n <= last && last < diesAt(n)
+		value, live := got(d.Get(logKey(n))), n <= last && last < diesAt(n)
 		if live != (value != nil) || live && !bytes.Equal(value, valueOf(n)) {
 			t.Fatalf("the disk is not as batch %d left it: see the value of batch %d", last, n)
 		}
 	}
 	t.Logf("sound, with %d batches, of which %d were known to be synced", last, *powerSynced)
 	for n := last + 1; ; n++ {
-		d.Set(nodeKey(n), valueOf(n))
+		d.Set(logKey(n), valueOf(n))
 		d.Set([]byte("batch"), numbered(nil, n))
 		for _, age := range [...]uint64{young, old} {
 			if n > age && diesAt(n-age) == n {
-				d.Delete(nodeKey(n - age))
+				d.Delete(logKey(n - age))
 			}
 		}
 		flush(d)

@@ -22,19 +22,6 @@ type reading struct {
 	index   pebble.Reader
 	pending *batch
 	readers *atomic.Int32
-	pages   map[BulkKey][]byte // that the index has given; nil unless it is to remember them
-}
-
-// RememberingPages returns a Reader of a View that looks up each page of the index only once, for one
-// goroutine and a bounded number of rows. Rows that were written lately share a few pages.
-func RememberingPages(v Reader) Reader {
-	r, onFiles := v.(*reading)
-	if !onFiles {
-		return v
-	}
-	own := *r
-	own.pages = map[BulkKey][]byte{}
-	return &own
 }
 
 // begin starts a reading of the frozen layers and the index.
@@ -51,16 +38,6 @@ func (d *fileDisk) beginOwn(buf []*layer) reading {
 	if r.layers, r.pending = append(r.layers, d.top), d.pending; r.pending != nil {
 		r.limit = r.pending.end()
 	}
-	return r
-}
-
-// beginSynced starts a reading that any goroutine may make at any time. The index
-// may move on under it, so it is of no one moment, and it misses the top layer.
-func (d *fileDisk) beginSynced(buf []*layer) reading {
-	r := d.begin(0, buf)
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	r.limit = d.synced
 	return r
 }
 
@@ -156,18 +133,16 @@ func (r *reading) find(k BulkKey) (found extent, err error) {
 			return extent{}, nil
 		}
 	}
-	if stored, known := r.pages[k.with(0)]; known {
-		return findExtent(stored, byte(k.Number))
-	}
 	err = r.fromIndex(owned(name), func(stored []byte) (err error) {
-		if r.pages != nil {
-			r.pages[k.with(0)] = owned(stored)
-		}
 		found, err = findExtent(stored, byte(k.Number))
 		return err
 	})
 	return found, err
 }
+
+// slowRead is longer than a read of the operating system's cache takes, and
+// shorter than a read of a device.
+const slowRead = 30 * time.Microsecond
 
 // load reads and checks a value, in buf if that suffices, and reports whether it was slow.
 func (r *reading) load(k BulkKey, e extent, buf []byte) (value []byte, slow bool, err error) {
@@ -178,11 +153,6 @@ func (r *reading) load(k BulkKey, e extent, buf []byte) (value []byte, slow bool
 			return nil, false, err
 		}
 		slow = time.Since(start) > slowRead
-		// A node takes long to find, check and decode even from memory. The collector, which has no
-		// index here, and a View, which has a snapshot of it, say nothing of what the owner will meet.
-		if r.index == pebble.Reader(r.d.index) && (slow || k.Kind() == rowNode) {
-			r.d.noteDearRead()
-		}
 	}
 	if value = b[:e.size]; binary.LittleEndian.Uint32(b[e.size:]) != k.checksum(value) {
 		return nil, false, Damage("the row at %v fails its checksum", e.at)
@@ -239,6 +209,9 @@ func GetAll(r Reader, keys []BulkKey, each func(k BulkKey, value []byte) bool) e
 
 // readsAtOnce is how many scattered rows the device is asked for together. More would hold up the log's syncs.
 const readsAtOnce = 32
+
+// rowBufferSize is enough for most rows.
+const rowBufferSize = 4 << 10
 
 // getAll asks the device for a group of rows together, once one of them has had to wait.
 func (r *reading) getAll(keys []BulkKey, each func(k BulkKey, value []byte) bool) (err error) {

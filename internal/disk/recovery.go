@@ -66,7 +66,7 @@ func (d *fileDisk) recover(logger *slog.Logger) error {
 		logger.Warn("the log ends in a torn batch, as after a power failure; it is left out", "at", torn.String())
 	}
 	d.next = d.files.unused(true)
-	d.freeze() // so that errands see it
+	d.freeze()
 	return nil
 }
 

@@ -203,7 +203,7 @@ func TestDamageInTheLogIsNotATornTail(t *testing.T) {
 	for range 3 { // each start begins a file
 		d := got(Open(testDir, Options{FS: fs}))
 		for range 3 {
-			d.Set(nodeKey(uint64(len(batches))), bytes.Repeat([]byte{7}, 40))
+			d.Set(logKey(uint64(len(batches))), bytes.Repeat([]byte{7}, 40))
 			b := *d.(*fileDisk).pending
 			batches = append(batches, &b)
 			flush(d)
@@ -327,8 +327,8 @@ func recycling(t *testing.T, fs vfs.FS) (d *fileDisk, write func(), written *uin
 	d, written = got(Open(testDir, tiny(fs))).(*fileDisk), new(uint64)
 	write = func() {
 		*written++
-		d.Set(nodeKey(1), bytes.Repeat(numbered(nil, *written), 100))
-		d.Delete(nodeKey(2))
+		d.Set(logKey(1), bytes.Repeat(numbered(nil, *written), 100))
+		d.Delete(logKey(2))
 		flush(d)
 	}
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); {
@@ -378,7 +378,7 @@ func TestRecycledFileHoldsNoOldBatch(t *testing.T) {
 		} else if err != nil {
 			t.Fatalf("after %s: %v", test.what, err)
 		}
-		if left := int(lastNumber(got(again.Get(nodeKey(1))))-first) + 1; left != test.batches || strings.Contains(said.String(), "torn") != test.torn {
+		if left := int(lastNumber(got(again.Get(logKey(1))))-first) + 1; left != test.batches || strings.Contains(said.String(), "torn") != test.torn {
 			t.Errorf("after %s it has %d batches of %d, and said %q", test.what, left, last, &said)
 		}
 		orPanic(again.Close())
