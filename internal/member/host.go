@@ -43,7 +43,7 @@ type Host interface {
 	Save(s charter.Shard, row []byte)
 	// IsHeirOf reports whether the disk has all that an incarnation of this server has synced, as far as is known.
 	IsHeirOf(chain.Incarnation) bool
-	// Disinherit records for good that it has not, and calls [Member.Doubt] on every Member.
+	// Disinherit records for good that it has not, and calls [Member.Disinherited] on every Member.
 	Disinherit(chain.Incarnation)
 	// LastClock returns the time at which an earlier incarnation has last synced, by its own clock, or 0.
 	LastClock(chain.Incarnation) reference.Time

@@ -178,8 +178,8 @@ func (m *Member) begin(e *epoch.Certified) {
 	m.filler.begin()
 }
 
-// Doubt is called when the server has been shown that its disk is old for some incarnation.
-func (m *Member) Doubt() {
+// Disinherited is called when the server has been shown that its disk is old for some incarnation.
+func (m *Member) Disinherited() {
 	if m.state == Stopped && m.hasRestarted() && !m.srv.IsHeirOf(m.epoch.Seats[m.seat()].Incarnation) {
 		m.state = Lost
 	}

@@ -135,9 +135,9 @@ func (s *shards) neededBatches(before uint64) (list []uint64) {
 	return list
 }
 
-func (s *shards) doubt() {
+func (s *shards) disinherited() {
 	for _, sh := range s.all {
-		sh.Doubt()
+		sh.Disinherited()
 	}
 }
 
