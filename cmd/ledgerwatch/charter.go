@@ -114,18 +114,6 @@ func setAccessCommand() *cobra.Command {
 	})
 }
 
-func readRules(path string) ([]charter.Rule, error) {
-	file, err := cli.ReadFile("the access rules", path, charter.MaxFile)
-	if err != nil {
-		return nil, err
-	}
-	rules, err := charter.ParseRules(file)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return rules, nil
-}
-
 // editing makes a command change the founding terms in the file that it names first.
 func editing(cmd *cobra.Command, edit func(d *charter.Draft, args []string) error) *cobra.Command {
 	// This saves starting a signed charter afresh. Off by default, as every firm must then sign again. Give it once the signers have

@@ -9,16 +9,24 @@ import (
 	"quayside.example/ledgerwatch/internal/pasted"
 )
 
+// parseFile reads a file that is no larger than a charter may be.
+func parseFile[T any](what, path string, parse func([]byte) (T, error)) (parsed T, err error) {
+	file, err := cli.ReadFile(what, path, charter.MaxFile)
+	if err != nil {
+		return parsed, err
+	}
+	if parsed, err = parse(file); err != nil {
+		err = fmt.Errorf("%s: %w", path, err)
+	}
+	return parsed, err
+}
+
 func readDraft(path string) (*charter.Draft, error) {
-	file, err := cli.ReadFile("the charter", path, charter.MaxFile)
-	if err != nil {
-		return nil, err
-	}
-	d, err := charter.ParseDraft(file)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return d, nil
+	return parseFile("the charter", path, charter.ParseDraft)
+}
+
+func readRules(path string) ([]charter.Rule, error) {
+	return parseFile("the access rules", path, charter.ParseRules)
 }
 
 // readInForce reads a charter that must be in force.

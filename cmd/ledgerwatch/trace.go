@@ -52,7 +52,7 @@ the key on another member, with --server.`,
 		c := cl.Charter()
 		r := traceReport{Key: key, Writes: t.Writes, Count: t.Count, Seen: t.Seen, Whole: t.Whole(), Now: currentOf(c, t.Now)}
 		for _, id := range c.Home(t.Shard) {
-			r.Replicas = append(r.Replicas, c.Member(id).Name)
+			r.Home = append(r.Home, c.Member(id).Name)
 		}
 		if r.Audit, err = concludeAudit(c, m.charter, &t.Audit, *out); err != nil {
 			return err
@@ -64,14 +64,14 @@ the key on another member, with --server.`,
 }
 
 type traceReport struct {
-	Key      []byte         `json:"key_base64"`
-	Replicas []string       `json:"replicas"`
-	Now      *current       `json:"now,omitempty"`
-	Writes   []client.Write `json:"writes"`
-	Count    int            `json:"writes_found"`
-	Seen     []client.Span  `json:"entries_searched"`
-	Whole    bool           `json:"whole"` // nothing is missing but what was released
-	Audit    *auditReport   `json:"audit"`
+	Key    []byte         `json:"key_base64"`
+	Home   []string       `json:"replicas"`
+	Now    *current       `json:"now,omitempty"`
+	Writes []client.Write `json:"writes"`
+	Count  int            `json:"writes_found"`
+	Seen   []client.Span  `json:"entries_searched"`
+	Whole  bool           `json:"whole"` // nothing is missing but what was released
+	Audit  *auditReport   `json:"audit"`
 }
 
 // current is what a read says of the key, whose last write may be long dropped.
@@ -96,7 +96,7 @@ func currentOf(c *charter.Charter, read *client.Result) *current {
 }
 
 func (r *traceReport) String() string {
-	text := fmt.Sprintf("Key %q is on shard %d, whose home is %s. This is from the ledger of %s.\n", r.Key, r.Audit.Shard, strings.Join(r.Replicas, ", "), r.Audit.Server)
+	text := fmt.Sprintf("Key %q is on shard %d, whose home is %s. This is from the ledger of %s.\n", r.Key, r.Audit.Shard, strings.Join(r.Home, ", "), r.Audit.Server)
 	if r.Now != nil && r.Now.Revision == 0 {
 		text += "A read finds it absent.\n"
 	} else if r.Now != nil {
