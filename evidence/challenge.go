@@ -83,11 +83,6 @@ func NewChallenge(s charter.Signer, v *epoch.SignedVouch) *Challenge {
 	return ch
 }
 
-// TriedBy returns the signer's word that it has delivered the challenge, and has waited in vain.
-func (ch *Challenge) TriedBy(s charter.Signer) Word {
-	return Word{s.Member, s.Sign(keys.ForTried, ch.ID())}
-}
-
 // Kind returns KindChallenge.
 func (*Challenge) Kind() Kind { return KindChallenge }
 

@@ -65,8 +65,9 @@ func TestAChallengeNeedsEverySignatureThatItShows(t *testing.T) {
 	s := newScene()
 	v := s.vouch(s.line[3])
 	ch := evidence.NewChallenge(s.client.Signer, v)
-	word := ch.TriedBy(s.Members[0].Signer)
-	if ch.Tried = []evidence.Word{word}; !wantText(t, "delivered it and waited", ch).Open {
+	ch.AddTried(s.Members[0].Signer, ch.ID())
+	word := ch.Tried[0]
+	if !wantText(t, "delivered it and waited", ch).Open {
 		t.Error("it is not open")
 	}
 	wantText(t, "is repeated", &evidence.Challenge{Vouch: *v, Words: evidence.Words{Origin: ch.Origin, Tried: []evidence.Word{word, word}}})

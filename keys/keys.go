@@ -32,22 +32,15 @@ type Purpose string
 
 // Every purpose for which a member or a firm signs.
 const (
-	ForCharter     Purpose = "charter"     // a firm agrees to a charter; the union is all zeros
-	ForAmendment   Purpose = "amendment"   // a firm agrees to an amendment
-	ForConsent     Purpose = "consent"     // a replica agrees that another seat of its shard may move
-	ForMoved       Purpose = "moved"       // a replica certifies that it has committed such a move, or a third server approves it
-	ForSeal        Purpose = "seal"        // a server commits to the statements of a batch
-	ForRequests    Purpose = "requests"    // a client asks for a batch of operations
-	ForSegment     Purpose = "segment"     // a server commits to a whole segment
-	ForChallenge   Purpose = "challenge"   // a member originates a challenge
-	ForTried       Purpose = "tried"       // a member delivered a challenge and waited in vain
-	ForLoss        Purpose = "loss"        // a server admits that it lost part of its log
-	ForCertificate Purpose = "certificate" // a witness has verified a checkpoint, and perhaps lets its server drop what precedes it
-	ForPoint       Purpose = "point"       // a replica says whether its log passes through a point
-	ForManifest    Purpose = "manifest"    // a server says what a copy of its disk holds
-	ForAttestation Purpose = "attestation" // a replica has seen all three commit the log up to a point
-	ForDecisions   Purpose = "decisions"   // a councillor has applied a block of the council's log
-	ForClaim       Purpose = "claim"       // a member says which keys a range held at a revision
+	ForCharter   Purpose = "charter"   // a firm agrees to a charter; the union is all zeros
+	ForAmendment Purpose = "amendment" // a firm agrees to an amendment
+	ForSeal      Purpose = "seal"      // a server commits to the statements of a batch
+	ForRequests  Purpose = "requests"  // a client asks for a batch of operations
+	ForChallenge Purpose = "challenge" // a member originates a challenge
+	ForTried     Purpose = "tried"     // a member delivered a challenge and waited in vain
+	ForLoss      Purpose = "loss"      // a server admits that it lost part of its log
+	ForDecisions Purpose = "decisions" // a councillor has applied a block of the council's log
+	ForClaim     Purpose = "claim"     // a member says which keys a range held at a revision
 
 	ForAcknowledgement Purpose = "acknowledgement" // a challenge has reached its server
 )

@@ -27,8 +27,8 @@ var (
 	message = slices.Concat([]byte("ledgerwatch/1 seal\x00"), union[:], digest[:])
 
 	purposes = []keys.Purpose{
-		keys.ForCharter, keys.ForSeal, keys.ForRequests, keys.ForSegment, keys.ForChallenge,
-		keys.ForTried, keys.ForLoss, keys.ForCertificate, keys.ForAmendment, keys.ForConsent, keys.ForMoved, keys.ForManifest, keys.ForAttestation,
+		keys.ForCharter, keys.ForSeal, keys.ForRequests, keys.ForChallenge,
+		keys.ForTried, keys.ForLoss, keys.ForAmendment, keys.ForDecisions, keys.ForClaim, keys.ForAcknowledgement,
 	}
 )
 

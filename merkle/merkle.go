@@ -100,9 +100,6 @@ func growTree(hashes []wire.Hash) Tree {
 // Root returns the tree's root.
 func (t Tree) Root() wire.Hash { return t.hashes[len(t.hashes)-1] }
 
-// Leaves returns the tree's leaves, which the caller must not change.
-func (t Tree) Leaves() []wire.Hash { return t.hashes[:t.leaves] }
-
 // Path returns the path from leaf i to the root.
 func (t Tree) Path(i int) Path { return t.PathBelow(i, Path{}) }
 

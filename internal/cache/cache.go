@@ -3,7 +3,6 @@ package cache
 
 import (
 	"math/bits"
-	"unsafe"
 )
 
 // A Cache holds at most limit bytes, and evicts by the clock algorithm: a hit
@@ -37,9 +36,6 @@ type Key struct{ Series, Number uint64 }
 
 // Overhead is about what an entry costs beside its value.
 const Overhead = 128
-
-// EntryBytes returns the room that an entry takes in a table.
-func EntryBytes[V any]() int { return int(unsafe.Sizeof(entry[V]{})) }
 
 // New returns a Cache of at most limit bytes.
 func New[V any](limit int) *Cache[V] { return &Cache[V]{limit: limit} }

@@ -32,11 +32,6 @@ func WithVariable(cmd *cobra.Command, value *string, name, otherwise, usage stri
 	_ = cmd.Flags().SetAnnotation(name, fromVariable, []string{variable}) // fails only if there is no such flag
 }
 
-// AllowEmptyFlag lets a flag be empty. That must then be harmless if it is an accident.
-func AllowEmptyFlag(cmd *cobra.Command, name string) {
-	_ = cmd.Flags().SetAnnotation(name, mayBeEmpty, nil) // fails only if there is no such flag
-}
-
 // checkArguments refuses an empty argument, unless it is a [Value], which judges itself.
 func checkArguments(cmd *cobra.Command, args []string) error {
 	if cmd.Name() == cobra.ShellCompRequestCmd { // a shell asks how to complete an empty word
@@ -70,8 +65,7 @@ func applyVariables(cmd *cobra.Command) (failed error) {
 func guardFlags(cmd *cobra.Command, args []string) {
 	cmd.LocalFlags().VisitAll(func(f *pflag.Flag) {
 		if f.NoOptDefVal == "" {
-			_, allowed := f.Annotations[mayBeEmpty]
-			f.Value = &guarded{f.Value, args, allowed}
+			f.Value = &guarded{f.Value, args}
 		}
 	})
 	for _, below := range cmd.Commands() {
@@ -82,8 +76,7 @@ func guardFlags(cmd *cobra.Command, args []string) {
 // guarded is a flag's value that refuses slips, wherever its text comes from.
 type guarded struct {
 	pflag.Value
-	args       []string // the whole command line
-	mayBeEmpty bool
+	args []string // the whole command line
 }
 
 var (
@@ -94,7 +87,7 @@ var (
 
 func (g *guarded) Set(text string) error {
 	switch {
-	case text == "" && !g.mayBeEmpty:
+	case text == "":
 		return errors.New("it is empty, as when a variable is unset: give a value, or leave it out altogether")
 	case likeAFlag.MatchString(text) && slices.Contains(g.args, text):
 		return errors.New("that is another flag, so this one's value is missing; if it is the value, join the two with =")

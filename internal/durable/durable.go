@@ -63,14 +63,6 @@ func Rename(from, to string) error {
 	return SyncDir(parent(from))
 }
 
-// Remove removes a file or an empty folder.
-func Remove(path string) error {
-	if err := os.Remove(path); err != nil {
-		return err
-	}
-	return SyncDir(parent(path))
-}
-
 // MkdirAll makes a folder and any that is missing above it.
 func MkdirAll(path string, perm fs.FileMode) error {
 	above := parent(path)

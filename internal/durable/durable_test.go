@@ -55,7 +55,7 @@ func TestAFailedWriteLeavesNothing(t *testing.T) {
 	}
 }
 
-func TestCreateRenameRemove(t *testing.T) {
+func TestCreateAndRename(t *testing.T) {
 	from, to := filepath.Join(t.TempDir(), "from"), filepath.Join(t.TempDir(), "to")
 	check(t, durable.CreateFile(from, []byte("first"), 0o600))
 	if err := durable.CreateFile(from, []byte("second"), 0o600); !errors.Is(err, fs.ErrExist) {
@@ -63,10 +63,6 @@ func TestCreateRenameRemove(t *testing.T) {
 	}
 	check(t, durable.Rename(from, to))
 	wantOnly(t, to, "first")
-	check(t, durable.Remove(to))
-	if _, err := os.Stat(to); !errors.Is(err, fs.ErrNotExist) {
-		t.Errorf("after its removal: %v", err)
-	}
 }
 
 func TestMkdirAllRefusesWhatIsNoFolder(t *testing.T) {

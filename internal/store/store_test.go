@@ -130,7 +130,7 @@ func TestRecordedNodesReplayASegment(t *testing.T) {
 	nodes := s.Nodes(at)
 	recorder := trie.NewRecorder(nodes)
 	replay(recorder)
-	replay(must(trie.OpenProof(recorder.ProofNodes())))
+	replay(must(trie.Open(recorder.ProofNodes())))
 
 	s.tidy()
 	if _, err := nodes.Load(trie.Ref{Hash: at.Root}); !errors.Is(err, trie.ErrMissing) || s.Nodes(at) != nil || s.store.Err() != nil {
