@@ -9,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -63,8 +64,8 @@ func openRows(d disk.Disk, checker *charter.Checker, self charter.ID) (*rows, er
 	if err != nil {
 		return nil, err
 	}
-	if err := reference.Knows(union.Rules()); err != nil {
-		return nil, fmt.Errorf("the data directory is sound, so keep it, but the union has switched its rules: %w", err)
+	if err := store.CheckRules(union.Rules()); err != nil {
+		return nil, err
 	}
 	d.Set([]byte{rowOwner}, owner)
 	checker.Learn(union)

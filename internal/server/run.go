@@ -65,17 +65,25 @@ func (cfg *Config) serve(ctx context.Context, data disk.Disk) (err error) {
 	gauges := &gauges{dir: cfg.Dir, logger: cfg.Logger}
 	d.core, err = cfg.NewCore(Setup{
 		Host: d.loop, Checker: d.loop.Checker, Key: cfg.Key, Disk: data, CacheBytes: cfg.CacheBytes, RefillBytes: cfg.RefillBytes,
-		Logger: cfg.Logger, Sync: d.beginSync, HasRoom: gauges.checkRoom, Measure: gauges.measure, CheckMachine: machine.check,
+		Logger: cfg.Logger, Sync: d.beginSync, HasRoom: gauges.checkRoom, Measure: gauges.measure, CheckMachine: machine.check, Amended: cfg.labelRules,
 	})
 	if err != nil {
 		return err
 	}
+	cfg.labelRules(d.loop.Checker.Charter())
 	cfg.Logger.Info("serving", "union", cfg.Charter.Name(), "server", cfg.Charter.Owner(cfg.Key).Name)
 	defer cfg.runBeside(d, data)()
 	if err := d.drive(ctx); err != nil {
 		return fmt.Errorf("the server has stopped signing: %w", err)
 	}
 	return nil
+}
+
+// labelRules may fail, since an older program still refuses the data once it has opened that.
+func (cfg *Config) labelRules(c *charter.Charter) {
+	if err := store.LabelRules(cfg.Dir, c.Rules()); err != nil {
+		cfg.Logger.Warn("cannot label the data directory with its rules", "why", err)
+	}
 }
 
 // A server takes a seat only while its disk has enoughFree bytes free, or one part in freePart of its size.

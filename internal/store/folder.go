@@ -6,10 +6,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/durable"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // Format names the layout of a server's data: the rows in the package comment, and the server's own. Any change
@@ -21,8 +24,10 @@ const Format = formatPrefix + "3"
 
 const (
 	formatPrefix = "format-"
+	// A folder also has an empty file named for the rules that its union has switched to, for the same reason.
+	rulesPrefix = "rules-"
 	// A server of the second design refuses a folder with this file, since there are no rules of that number.
-	barToSecondDesign = "rules-0"
+	barToSecondDesign = rulesPrefix + "0"
 )
 
 var errSecondDesign = errors.New("it was written by a Ledgerwatch of the second design, which this program cannot read; " +
@@ -53,6 +58,23 @@ func ClaimFolder(dir string) error {
 	return nil
 }
 
+// LabelRules has [ClaimFolder] refuse the folder in any program that lacks some rules.
+func LabelRules(dir string, rules int) error {
+	path := filepath.Join(dir, rulesPrefix+strconv.Itoa(rules))
+	if _, err := os.Stat(path); err == nil || rules == charter.FirstRules {
+		return nil
+	}
+	return durable.WriteFile(path, nil, 0o600)
+}
+
+// CheckRules returns an error, for an operator, unless this program can serve a data folder under those rules.
+func CheckRules(rules int) error {
+	if err := reference.Knows(rules); err != nil {
+		return fmt.Errorf("the data directory is sound, so keep it, but the union has switched its rules: %w", err)
+	}
+	return nil
+}
+
 func inspectFolder(dir string) (labelled bool, err error) {
 	files, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -65,6 +87,10 @@ func inspectFolder(dir string) (labelled bool, err error) {
 			labelled = true
 		case strings.HasPrefix(name, formatPrefix):
 			return false, otherFormat(name)
+		case strings.HasPrefix(name, rulesPrefix):
+			if rules, _ := strconv.Atoi(name[len(rulesPrefix):]); rules > reference.NewestRules {
+				return false, CheckRules(rules)
+			}
 		case disk.IsDataFile(name):
 			used = true
 		}

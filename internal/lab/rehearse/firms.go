@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"strings"
 
 	"quayside.example/ledgerwatch/internal/keyfile"
 	"quayside.example/ledgerwatch/internal/lab"
@@ -21,9 +23,12 @@ func Firms(ctx context.Context, o Options) error {
 		{"A sixth firm joins. Four of the five sign.", f.join},
 		{"It brings a server, and seats move there. It now takes five of the six.", f.addServer},
 		{"Firm f1 changes its key.", f.rotate},
-		{"The firms amend their terms. The old key signs nothing.", f.amendTerms},
+		{"The firms amend their terms, two of them with offline keys. The old key signs nothing.", f.amendTerms},
 		{"The councillor of f2 loses its disk, and returns with a new key.", f.replaceCouncillor},
 		{"Server s3 changes its key, and its seats move to its new self.", f.rotateServer},
+		{"A client is added, changes its key and is revoked, and the firms set access rules.", f.changeClients},
+		{"Server s1 is drained, and then stopped.", f.drain},
+		{"Server s2 is evicted, without its firm's signature.", f.evict},
 		{"Firm f5 leaves, and its seats move away.", f.leave},
 		{"Four of the five that are left are a quorum again.", f.goOn},
 	})
@@ -59,7 +64,13 @@ func (f *firms) join(ctx context.Context) error {
 // startNew starts a server or councillor that an amendment has named, with a charter that has it.
 func (f *firms) startNew(ctx context.Context, name string) error {
 	c := f.Current(ctx)
-	return errors.Join(os.WriteFile(f.CharterFile(), c.File(), 0o644), f.StartEnrolled(ctx, c, c.Named(name)))
+	return errors.Join(f.fetchForMembers(ctx), f.StartEnrolled(ctx, c, c.Named(name)))
+}
+
+// fetchForMembers brings the file up to date that members read when they start.
+func (f *firms) fetchForMembers(ctx context.Context) error {
+	_, err := f.command(ctx, "charter", "fetch", f.CharterFile(), "--key", f.KeyFile(lab.Observer))
+	return err
 }
 
 func (f *firms) replaceCouncillor(ctx context.Context) error {
@@ -74,7 +85,7 @@ func (f *firms) replaceCouncillor(ctx context.Context) error {
 	if err := f.amend(ctx, "f2 f1 f3 f4 f6", "rotate-key "+councillor+" "+public); err != nil {
 		return err
 	}
-	return errors.Join(os.WriteFile(f.CharterFile(), f.Current(ctx).File(), 0o644), f.Start(councillor))
+	return errors.Join(f.fetchForMembers(ctx), f.Start(councillor))
 }
 
 func (f *firms) rotateServer(ctx context.Context) error {
@@ -109,13 +120,21 @@ func (f *firms) addServer(ctx context.Context) error {
 		return err
 	}
 	addClient := fmt.Sprintf("add-client %s %s --firm %s", lab.GatewayOf(joiner), clientKey, joiner)
-	if err := f.propose(ctx, fmt.Sprintf("add-server %s %s --firm %s --address %s", server, public, joiner, address), addClient); err != nil {
+	if err := f.amend(ctx, "f1 f2 f3 f4", fmt.Sprintf("add-server %s %s --firm %s --address %s", server, public, joiner, address), addClient); err != nil {
 		return err
 	}
-	if err := errors.Join(f.sign(ctx, joiner, "f1", "f2", "f3"), f.refused(ctx, "4 of the 5", f.program, f.asObserver("publish")...)); err != nil {
+	if err := f.refused(ctx, "4 of the 5", f.program, f.as("f4", "publish")...); err != nil {
 		return err
 	}
-	if err := errors.Join(f.sign(ctx, "f4"), f.publish(ctx)); err != nil {
+	f.say("   It has no client yet, so it signs a copy of the file, which f4 merges and publishes.")
+	file, err := os.ReadFile(f.fileOf("f1"))
+	if err := errors.Join(err, os.WriteFile(f.fileOf(joiner), file, 0o644), f.sign(ctx, f.fileOf(joiner), joiner)); err != nil {
+		return err
+	}
+	if _, err := f.command(ctx, "charter", "merge", f.fileOf("f4"), f.fileOf(joiner)); err != nil {
+		return err
+	}
+	if err := f.tell(ctx, f.as("f4", "publish")...); err != nil {
 		return err
 	}
 	return errors.Join(f.startNew(ctx, server), f.awaitHome(ctx))
@@ -130,14 +149,64 @@ func (f *firms) rotate(ctx context.Context) error {
 }
 
 func (f *firms) amendTerms(ctx context.Context) error {
-	if err := f.propose(ctx, "set-term retention 2h", "set-term patience 4s", "set-term absence 20m"); err != nil {
+	if err := f.prepare(ctx, "f1", "set-term retention 2h", "set-term patience 4s", "set-term absence 20m", "set-term history 800h"); err != nil {
 		return err
 	}
-	if err := f.refused(ctx, "former key", f.program, "charter", "sign", f.draft(), "--key", f.keys["f1"]); err != nil {
+	if err := f.refused(ctx, "former key", f.program, "charter", "sign", f.fileOf("f1"), "--key", f.keys["f1"]); err != nil {
 		return err
 	}
 	f.keys["f1"] = f.KeyFile("f1-new")
-	return errors.Join(f.sign(ctx, "f1", "f2", "f3", "f4", joiner), f.publish(ctx))
+	if err := f.signOffline(ctx, "f1"); err != nil {
+		return err
+	}
+	approval, err := f.approval(ctx, "f2")
+	if err == nil {
+		_, err = f.command(ctx, approval...)
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.signOffline(ctx, "f2"), f.approve(ctx, "f3", "f4", joiner))
+}
+
+// signOffline is for a firm whose key is kept away from its clients.
+func (f *firms) signOffline(ctx context.Context, firm string) error {
+	if err := f.sign(ctx, f.fileOf(firm), firm); err != nil {
+		return err
+	}
+	return f.tell(ctx, f.as(firm, "propose")...)
+}
+
+func (f *firms) changeClients(ctx context.Context) error {
+	const client, signers = "f1-batch", "f1 f2 f3 f4 f6"
+	first, badFirst := f.keygen(client)
+	second, badSecond := f.keygen(client + "-new")
+	rules := filepath.Join(f.Path, "rules.json")
+	if err := errors.Join(badFirst, badSecond, os.WriteFile(rules, []byte(`[{"prefix": "of-f2/", "read": ["f2"], "write": ["f2"]}]`), 0o644)); err != nil {
+		return err
+	}
+	if err := f.amend(ctx, signers, fmt.Sprintf("add-client %s %s --firm f1", client, first), "set-access "+rules); err != nil {
+		return err
+	}
+	if err := errors.Join(f.amend(ctx, signers, "rotate-key "+client+" "+second), f.amend(ctx, signers, "revoke-client "+client)); err != nil {
+		return err
+	}
+	return f.refused(ctx, "access rules", f.program, "get", "--gateway", f.Manifest().Gateways[0].HTTP, "of-f2/key")
+}
+
+func (f *firms) drain(ctx context.Context) error {
+	const server = "s1"
+	if err := errors.Join(f.amend(ctx, "f1 f2 f3 f4 f6", "drain-server "+server), f.awaitHome(ctx)); err != nil {
+		return err
+	}
+	f.trial.Excused = append(f.trial.Excused, server)
+	return f.Stop(server)
+}
+
+func (f *firms) evict(ctx context.Context) error {
+	const server = "s2"
+	f.trial.Excused = append(f.trial.Excused, server)
+	return errors.Join(f.amend(ctx, "f1 f3 f4 f5 f6", "evict-server "+server), f.awaitHome(ctx), f.Kill(server))
 }
 
 func (f *firms) leave(ctx context.Context) error {
@@ -159,20 +228,24 @@ func (f *firms) leave(ctx context.Context) error {
 }
 
 func (f *firms) goOn(ctx context.Context) error {
-	if err := f.propose(ctx, "set-term patience 5s"); err != nil {
+	if err := f.amend(ctx, "f1 f2 f3", "set-term patience 5s"); err != nil {
 		return err
 	}
-	if err := f.refused(ctx, "has left", f.program, "charter", "sign", f.draft(), "--key", f.keys[leaver]); err != nil {
+	if err := f.refused(ctx, "has left", f.program, "charter", "sign", f.fileOf("f1"), "--key", f.keys[leaver]); err != nil {
 		return err
 	}
-	return errors.Join(f.sign(ctx, "f1", "f2", "f3", joiner), f.publish(ctx))
+	return f.approve(ctx, joiner)
 }
 
-// awaitHome waits until every seat is where the charter wants it.
-func (r *rehearsal) awaitHome(ctx context.Context) error {
-	err := r.AwaitHome(ctx)
-	if err == nil {
-		r.say("   Every seat is at home.")
-	}
-	return err
+// awaitHome runs `charter fetch` until that says that every seat is at home.
+func (f *firms) awaitHome(ctx context.Context) error {
+	const atHome = "Every seat is at home."
+	return f.Await(ctx, func() error {
+		said, err := f.command(ctx, f.as("f1", "fetch")...)
+		if err != nil || !strings.Contains(said, atHome) {
+			return errors.Join(err, errors.New(said))
+		}
+		f.say("   " + atHome)
+		return nil
+	})
 }

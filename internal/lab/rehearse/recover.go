@@ -51,7 +51,7 @@ func (r *recovery) loseServers(ctx context.Context) error {
 	if err := r.destroy(); err != nil {
 		return err
 	}
-	return r.follow(ctx, append(r.asObserver("disks"), "--gone", strings.Join(r.victims(), ","))...)
+	return r.follow(ctx, r.as("f1", "disks", "--gone", strings.Join(r.victims(), ","))...)
 }
 
 // follow has the firms sign the amendment that a command asks for, once that covers every shard of the two victims.

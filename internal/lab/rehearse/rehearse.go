@@ -68,7 +68,11 @@ func (r *rehearsal) play(ctx context.Context, cfg lab.Config, steps []step) (err
 	}
 	r.keys = map[string]string{}
 	for f := range charter.Firm(r.Charter.Firms()) {
-		r.keys[r.Charter.FirmName(f)] = r.KeyFile(r.Charter.FirmName(f))
+		firm := r.Charter.FirmName(f)
+		r.keys[firm] = r.KeyFile(firm)
+		if err := os.WriteFile(r.fileOf(firm), r.Charter.File(), 0o644); err != nil {
+			return err
+		}
 	}
 	if err := r.startLoad(); err != nil {
 		return err
@@ -150,80 +154,87 @@ func (r *rehearsal) refused(ctx context.Context, words, program string, args ...
 	return err
 }
 
-// draft is the operators' copy of the charter. Members read theirs only when they start.
-func (r *rehearsal) draft() string { return filepath.Join(r.Path, "amended.json") }
-
-func (r *rehearsal) asObserver(verb string) []string {
-	return []string{"charter", verb, r.draft(), "--key", r.KeyFile(lab.Observer)}
+// fileOf returns a firm's own copy of the charter, which only its commands change.
+func (r *rehearsal) fileOf(firm string) string {
+	return filepath.Join(r.Path, "charter-of-"+firm+".json")
 }
 
-// propose fetches the newest charter, and adds changes to its pending amendment.
-func (r *rehearsal) propose(ctx context.Context, changes ...string) error {
-	if err := os.WriteFile(r.draft(), r.Charter.File(), 0o644); err != nil {
-		return err
-	}
-	if _, err := r.command(ctx, r.asObserver("fetch")...); err != nil {
-		return err
-	}
-	for _, change := range changes {
-		r.say("   ledgerwatch charter amend union.json %s", change)
-		if _, err := r.command(ctx, append([]string{"charter", "amend", r.draft()}, strings.Fields(change)...)...); err != nil {
-			return err
-		}
-	}
-	return nil
+// as returns a `charter` command on a firm's file, with the key of its gateway.
+func (r *rehearsal) as(firm, verb string, more ...string) []string {
+	return append([]string{"charter", verb, r.fileOf(firm), "--key", r.KeyFile(lab.GatewayOf(firm))}, more...)
 }
 
-func (r *rehearsal) sign(ctx context.Context, firms ...string) error {
-	for _, firm := range firms {
-		if _, err := r.command(ctx, "charter", "sign", r.draft(), "--key", r.keys[firm]); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (r *rehearsal) publish(ctx context.Context) error {
-	said, err := r.command(ctx, r.asObserver("publish")...)
+// tell runs ledgerwatch, which must succeed, and repeats its last line.
+func (r *rehearsal) tell(ctx context.Context, args ...string) error {
+	said, err := r.command(ctx, args...)
 	if err == nil {
 		r.say("   %s", said[strings.LastIndex(said, "\n")+1:])
 	}
 	return err
 }
 
-// amend has the first of some firms propose changes, and the others approve them. Each has only its own file, and the last one publishes.
-func (r *rehearsal) amend(ctx context.Context, signers string, changes ...string) error {
-	if err := r.propose(ctx, changes...); err != nil {
+// prepare has a firm fetch the newest charter, and add changes to its pending amendment.
+func (r *rehearsal) prepare(ctx context.Context, firm string, changes ...string) error {
+	if _, err := r.command(ctx, r.as(firm, "fetch")...); err != nil {
 		return err
 	}
-	firms := strings.Fields(signers)
-	said, err := r.command(ctx, "charter", "propose", r.draft(), "--key", r.clientKey(firms[0]), "--firm-key", r.keys[firms[0]])
-	for _, firm := range firms[1:] {
-		if err == nil {
-			said, err = r.approve(ctx, firm)
+	for _, change := range changes {
+		r.say("   ledgerwatch charter amend union.json %s", change)
+		if _, err := r.command(ctx, append([]string{"charter", "amend", r.fileOf(firm)}, strings.Fields(change)...)...); err != nil {
+			return err
 		}
 	}
-	if err == nil {
-		r.say("   Signed by %s.\n   %s", signers, said[strings.LastIndex(said, "\n")+1:])
-	}
-	return err
+	return nil
 }
 
-func (r *rehearsal) clientKey(firm string) string { return r.KeyFile(lab.GatewayOf(firm)) }
-
-func (r *rehearsal) approve(ctx context.Context, firm string) (said string, err error) {
-	file := filepath.Join(r.Path, "charter-of-"+firm+".json")
-	if err := os.WriteFile(file, r.Current(ctx).File(), 0o644); err != nil {
-		return "", err
+func (r *rehearsal) sign(ctx context.Context, file string, firms ...string) error {
+	for _, firm := range firms {
+		if _, err := r.command(ctx, "charter", "sign", file, "--key", r.keys[firm]); err != nil {
+			return err
+		}
 	}
-	if said, err = r.command(ctx, "charter", "proposals", file, "--key", r.clientKey(firm), "--json"); err != nil {
-		return "", err
+	return nil
+}
+
+// amend has the first of some firms propose changes, and the others approve them.
+func (r *rehearsal) amend(ctx context.Context, signers string, changes ...string) error {
+	firms := strings.Fields(signers)
+	if err := r.prepare(ctx, firms[0], changes...); err != nil {
+		return err
+	}
+	if _, err := r.command(ctx, r.as(firms[0], "propose", "--firm-key", r.keys[firms[0]])...); err != nil {
+		return err
+	}
+	return r.approve(ctx, firms[1:]...)
+}
+
+// approve has each firm read and approve the one proposal. The approval that completes the quorum publishes it.
+func (r *rehearsal) approve(ctx context.Context, firms ...string) error {
+	var said string
+	for _, firm := range firms {
+		approval, err := r.approval(ctx, firm)
+		if err == nil {
+			said, err = r.command(ctx, append(approval, "--firm-key", r.keys[firm])...)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	r.say("   Approved by %s.\n   %s", strings.Join(firms, " "), said[strings.LastIndex(said, "\n")+1:])
+	return nil
+}
+
+// approval has a firm read the one proposal, and returns the command that approves it, less the firm's key.
+func (r *rehearsal) approval(ctx context.Context, firm string) ([]string, error) {
+	said, err := r.command(ctx, r.as(firm, "proposals", "--json")...)
+	if err != nil {
+		return nil, err
 	}
 	var proposals []struct{ Hash string }
 	if json.Unmarshal([]byte(said), &proposals) != nil || len(proposals) != 1 {
-		return "", fmt.Errorf("%s should find one proposal: %s", firm, said)
+		return nil, fmt.Errorf("%s should find one proposal: %s", firm, said)
 	}
-	return r.command(ctx, "charter", "approve", file, "--amendment", proposals[0].Hash, "--key", r.clientKey(firm), "--firm-key", r.keys[firm])
+	return r.as(firm, "approve", "--amendment", proposals[0].Hash), nil
 }
 
 func (r *rehearsal) copyOf(server string) string { return filepath.Join(r.Path, "copies", server) }

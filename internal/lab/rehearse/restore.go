@@ -87,6 +87,9 @@ func (r *restore) destroyAndRestore(ctx context.Context) error {
 	return r.startLoad()
 }
 
+// draft is the file that the firms pass round, since they have no council.
+func (r *restore) draft() string { return filepath.Join(r.Path, "amended.json") }
+
 func (r *restore) signSuccession(ctx context.Context, councillors, copied []string) error {
 	file, err := os.ReadFile(filepath.Join(r.copyOf(copied[0]), backup.CharterFile))
 	if err := errors.Join(err, os.WriteFile(r.draft(), file, 0o644)); err != nil {
@@ -109,7 +112,7 @@ func (r *restore) signSuccession(ctx context.Context, councillors, copied []stri
 	if _, err := r.command(ctx, args...); err != nil {
 		return err
 	}
-	return r.sign(ctx, "f1", "f2", "f3", "f4", "f5")
+	return r.sign(ctx, r.draft(), "f1", "f2", "f3", "f4", "f5")
 }
 
 func (r *restore) adopt(ctx context.Context, copied []string) error {

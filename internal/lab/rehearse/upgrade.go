@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"quayside.example/ledgerwatch/internal/lab"
@@ -14,6 +15,9 @@ import (
 
 // The rogue firm has two servers. One lies under the old rules, and one under the new.
 const rogueFirm, earlyLiar, lateLiar = "f5", "s5", "s10"
+
+// lastSigner completes the quorum for the switch.
+const lastSigner = "f4"
 
 type upgrade struct {
 	rehearsal
@@ -60,12 +64,14 @@ func (u *upgrade) install(ctx context.Context, program string, firms ...string) 
 			}
 		}
 	}
-	var known []string
-	for _, s := range u.Status(ctx).Servers {
-		known = append(known, fmt.Sprintf("%s %d", s.Name, s.Build.Rules))
-	}
-	u.say("   The newest rules that each server knows: %s.", strings.Join(known, ", "))
-	return nil
+	ready, err := u.countReady(ctx)
+	u.say("   The RULES column of `ledgerwatch status` shows that %d of %d servers are ready.", ready, terms.Servers)
+	return err
+}
+
+func (u *upgrade) countReady(ctx context.Context) (int, error) {
+	said, _, err := u.Exec(ctx, u.program, "status", "--gateway", u.Manifest().Gateways[0].HTTP)
+	return len(regexp.MustCompile(fmt.Sprintf(`(?m)^s\d+ .*  to %d  `, reference.NewestRules)).FindAllString(said, -1)), err
 }
 
 func (u *upgrade) lieEarly(ctx context.Context) (err error) {
@@ -76,17 +82,18 @@ func (u *upgrade) lieEarly(ctx context.Context) (err error) {
 }
 
 func (u *upgrade) switchEarly(ctx context.Context) error {
-	if err := u.propose(ctx, fmt.Sprint("set-term rules ", reference.NewestRules)); err != nil {
+	if err := u.amend(ctx, "f1 f2 f3", fmt.Sprint("set-term rules ", reference.NewestRules)); err != nil {
 		return err
 	}
-	if err := u.sign(ctx, "f1", "f2", "f3", "f4"); err != nil {
+	approval, err := u.approval(ctx, lastSigner)
+	if err != nil {
 		return err
 	}
-	return u.refused(ctx, "10 servers or councillors are not ready", u.program, u.asObserver("publish")...)
+	return u.refused(ctx, "10 servers or councillors are not ready", u.program, append(approval, "--firm-key", u.keys[lastSigner])...)
 }
 
 func (u *upgrade) switchRules(ctx context.Context) error {
-	if err := u.publish(ctx); err != nil {
+	if err := u.tell(ctx, u.as(lastSigner, "publish")...); err != nil {
 		return err
 	}
 	return u.AwaitViews(ctx, func(v lab.View) error {
@@ -102,12 +109,29 @@ func (u *upgrade) goBackLate(ctx context.Context) error {
 	if err := u.Stop(server); err != nil {
 		return err
 	}
+	before, err := describeFiles(u.DataDir(server))
+	if err != nil {
+		return err
+	}
 	serve := []string{"serve", "--charter", u.CharterFile(), "--key", u.KeyFile(server), "--data", u.DataDir(server)}
 	if err := u.refused(ctx, "keep it", u.old, serve...); err != nil {
 		return err
 	}
-	u.say("   The new program starts from that directory.")
+	if after, err := describeFiles(u.DataDir(server)); err != nil || after != before {
+		return errors.Join(errors.New("the previous program has changed the data directory"), err)
+	}
+	u.say("   The directory is untouched, and the new program starts from it.")
 	return u.Start(server)
+}
+
+func describeFiles(dir string) (all string, err error) {
+	err = filepath.Walk(dir, func(path string, info os.FileInfo, err error) error {
+		if err == nil {
+			all += fmt.Sprintln(path, info.Size(), info.ModTime())
+		}
+		return err
+	})
+	return all, err
 }
 
 func (u *upgrade) lieLate(ctx context.Context) error {
