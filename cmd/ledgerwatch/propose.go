@@ -27,6 +27,7 @@ The other firms find it with "charter proposals". If it now has all the signatur
 It is safe to run this again.`,
 	}
 	firmKey := firmKeyFlag(cmd)
+	passOverFlag(cmd)
 	return visiting(cmd, func(v *visit, ctx context.Context) error { return v.propose(ctx, *firmKey) })
 }
 
@@ -39,6 +40,7 @@ func approveCommand() *cobra.Command {
 	var hash string
 	cli.Required(cmd, &hash, "amendment", "the `HASH` of the proposal that you have read")
 	firmKey := firmKeyFlag(cmd)
+	passOverFlag(cmd)
 	return visiting(cmd, func(v *visit, ctx context.Context) error {
 		list, err := v.proposals(ctx)
 		if err != nil {
@@ -71,7 +73,7 @@ func (v *visit) propose(ctx context.Context, firmKey string) error {
 		return errors.New(s.Pending.Problem)
 	}
 	if v.client.CatchUp(ctx); v.client.Charter().Version() >= a.Number {
-		if err := errors.Join(checkReady(ctx, v.client, s.proposed), v.save()); err != nil {
+		if err := errors.Join(checkReady(ctx, v.cmd, v.client, s.proposed), v.save()); err != nil {
 			return err
 		}
 		v.draft.Pending = nil

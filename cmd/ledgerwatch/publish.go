@@ -56,15 +56,22 @@ func (v *visit) save() error {
 }
 
 func publishCommand() *cobra.Command {
-	return visiting(&cobra.Command{
+	cmd := &cobra.Command{
 		Use: "publish FILE --key FILE", Short: "Have the council put a signed amendment in force",
 		Long: `Give the council the pending amendment in FILE, once enough firms have signed it. Save the
 council's certificate in FILE, and wait until the servers that answer have the amendment.
 The others, and the gateways, learn it from those. It is safe to run this again.
 
-It refuses a switch to rules that a server lacks. The council refuses an eviction
-that would leave a shard with fewer than two members that can replace the third.`,
-	}, (*visit).publish)
+It refuses a switch to rules that a server lacks, and a recover that loses more than it must.
+The council refuses an eviction that would leave a shard with fewer than two members that can replace the third.`,
+	}
+	passOverFlag(cmd)
+	return visiting(cmd, (*visit).publish)
+}
+
+// passOverFlag is for each command that calls checkReady. Without it a rogue could hold a `recover` back, by a false account of its disk.
+func passOverFlag(cmd *cobra.Command) {
+	cmd.Flags().StringSlice("gone", nil, "the `SERVERS` whose disks a recover is meant to pass over, with commas between them")
 }
 
 func (v *visit) publish(ctx context.Context) error {
@@ -86,14 +93,14 @@ func (v *visit) certify(ctx context.Context) error {
 	if !s.Pending.Approved || v.draft.Pending.Succession != nil {
 		return fmt.Errorf("amendment %d cannot be published: %s", s.Pending.Number, s.Pending.Problem)
 	}
-	if err := checkReady(ctx, v.client, s.proposed); err != nil {
+	if err := checkReady(ctx, v.cmd, v.client, s.proposed); err != nil {
 		return err
 	}
 	return v.client.Publish(ctx, v.draft.Pending.Encode())
 }
 
 // checkReady asks the servers whether they can bear the amendment that leads to next.
-func checkReady(ctx context.Context, cl *client.Client, next *charter.Charter) error {
+func checkReady(ctx context.Context, cmd *cobra.Command, cl *client.Client, next *charter.Charter) error {
 	if cl.CatchUp(ctx); cl.Charter().Version() >= next.Version() {
 		if cl.Charter().At(next.Version()).Hash() != next.Hash() {
 			return charter.ErrLate
@@ -103,9 +110,17 @@ func checkReady(ctx context.Context, cl *client.Client, next *charter.Charter) e
 	if err := cl.CheckReady(ctx, next); err != nil {
 		return err
 	}
-	servers := poll(ctx, cl).Servers
+	names, noFlag := cmd.Flags().GetStringSlice("gone")
+	gone, err := serversCalled(next, names)
+	if err := errors.Join(noFlag, err); err != nil {
+		return err
+	}
+	status := poll(ctx, cl)
+	if err := status.CheckRecoveries(next, gone...); err != nil {
+		return fmt.Errorf("%w: ask `ledgerwatch charter disks` again, or, to pass over a disk, name its server with --gone", err)
+	}
 	return checkKeysChangedInPlace(next, func(id charter.ID) bool {
-		return slices.ContainsFunc(servers, func(s client.ServerStatus) bool { return s.ID == id && s.Seats > 0 })
+		return slices.ContainsFunc(status.Servers, func(s client.ServerStatus) bool { return s.ID == id && s.Seats > 0 })
 	})
 }
 

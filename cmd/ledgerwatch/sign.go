@@ -40,6 +40,7 @@ With --client-key the union is first asked whether it is ready, as "charter publ
 	// (journal/checks-before-publishing.md).
 	cmd.Flags().StringVar(&asker.key, "client-key", "", "sign only if the servers are ready for the amendment, and ask them with the client's key in this `FILE`")
 	routesFlag(cmd, &asker.routesFile)
+	passOverFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		d, err := readDraft(args[0])
 		if err != nil {
@@ -74,7 +75,7 @@ With --client-key the union is first asked whether it is ready, as "charter publ
 				return err
 			}
 			defer cl.Close()
-			if err := checkReady(cmd.Context(), cl, s.proposed); err != nil {
+			if err := checkReady(cmd.Context(), cmd, cl, s.proposed); err != nil {
 				return err
 			}
 		}

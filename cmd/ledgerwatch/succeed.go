@@ -120,10 +120,16 @@ func adoptCommand() *cobra.Command {
 	var charterPath, dir string
 	charterFlag(cmd, &charterPath)
 	cli.Required(cmd, &dir, "data", "the stopped server's data `DIR`")
+	// This lets a disk join although the successor lacks some of its writes. Off by default, as those copies are then frozen. Give it once
+	// the successor serves. There is no gain to measure (journal/bug-l643-slips-in-a-recovery.md).
+	acceptFrozen := cmd.Flags().Bool("accept-frozen", false, "adopt a disk with writes that the successor lacks, and freeze those copies")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		c, err := readCharter(charterPath)
 		if err != nil {
 			return err
+		}
+		if r := c.Founding().NewestRecovery(0); r != nil && time.Until(r.Time) > time.Minute {
+			return fmt.Errorf("the successor's clocks would start at %s, and could never be set back: correct the proposer's clock and propose it again, or correct this one", r.Time.Format(time.RFC3339))
 		}
 		if err := backup.BeginUse(dir); err != nil {
 			return err
@@ -135,6 +141,10 @@ func adoptCommand() *cobra.Command {
 		err = server.WithOffline(dir, func(o *server.Offline) (err error) {
 			if r.Frozen, err = o.Adopt(c); err == nil {
 				r.Server = c.Called(o.Server)
+			}
+			if err == nil && r.Frozen != nil && !*acceptFrozen {
+				return fmt.Errorf("this disk has writes of shards %s that the successor lacks, and is left as it was: describe it with `ledgerwatch backup --keep-disk` "+
+					"and propose the successor again, or give --accept-frozen to go on without those", gateway.ListShards(r.Frozen))
 			}
 			return err
 		})

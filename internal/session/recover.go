@@ -8,6 +8,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // A Disk is what one server that answers has of a shard that does not serve.
@@ -161,4 +162,24 @@ func (p *rescue) toEvict() (names []string) {
 		}
 	}
 	return names
+}
+
+// CheckRecoveries returns an error if the last amendment of next names a base that would lose more than it must, by the word of servers that are not gone.
+// A shard or a base may be mistyped, and a better disk may have come back while the firms were signing.
+func (s *Status) CheckRecoveries(next *charter.Charter, gone ...charter.ID) error {
+	isHere := func(id charter.ID) bool { return !slices.Contains(gone, id) }
+	for _, h := range s.Shards {
+		r := next.Recovery(h.Shard, next.Version())
+		if r == nil || r.Survivor != 0 || r.Epoch < h.Epoch {
+			continue
+		}
+		if h.Serving && slices.ContainsFunc(h.Members[:], isHere) {
+			return fmt.Errorf("shard %d serves, and the `recover` would lose its writes", h.Shard)
+		}
+		best := slices.IndexFunc(h.Disks, func(d Disk) bool { return d.State != seatFrozen && isHere(d.Server) })
+		if best >= 0 && h.Disks[best].Base.Point != (reference.Point{Index: r.BaseIndex, Hash: r.BaseHash}) {
+			return fmt.Errorf("the `recover` does not begin shard %d where its best disk does, which is that of %s", h.Shard, next.Called(h.Disks[best].Server))
+		}
+	}
+	return nil
 }

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/backup"
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/fetch"
@@ -239,5 +241,55 @@ func TestAMemberThatHasDiscardedItsCopyClosesNothing(t *testing.T) {
 		s.expectNoAnswer(bob, "k")
 		s.Start(c)
 		s.expect(bob, "k", "new")
+	})
+}
+
+func (s *scene) checkRecovery(changes []charter.Change, gone ...charter.ID) error {
+	status := s.status()
+	return status.CheckRecoveries(chartertest.Amended(s.Charter(), changes...), gone...)
+}
+
+func TestARecoverThatLosesMoreThanItMustIsHeldBack(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		mistyped := s.recovery("")
+		mistyped.Seats, mistyped.Base = []string{union.Called(x), union.Called(y), union.Called(a)}, "empty"
+		if s.checkRecovery([]charter.Change{mistyped}) == nil {
+			s.Fatal("a shard that serves may be emptied")
+		}
+		old := s.backUp(b)
+		s.put(alice, "k", "new")
+		s.Kill(c)
+		s.wipe(a, b)
+		s.StartOn(b, old)
+		advised := s.advice(c)
+		if err := s.checkRecovery(advised); err != nil {
+			s.Fatal(err)
+		}
+		s.Start(c) // while the firms sign
+		s.Wait(3 * second)
+		if s.checkRecovery(advised) == nil {
+			s.Fatal("the last copy is back, and may be given up")
+		}
+		if err := s.checkRecovery(advised, a, b, c); err != nil {
+			s.Fatal(err)
+		}
+		s.recoverAsAdvised()
+		s.expect(bob, "k", "new")
+	})
+}
+
+func TestAProposersWrongClockRepeatsNoRevision(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		old := s.backUp(b)
+		lost := s.put(bob, "k", "lost")
+		s.wipe(a, b, c)
+		s.StartOn(b, old)
+		changes := s.advice()
+		changes[0].Term = s.Wall().Add([]time.Duration{-50 * time.Minute, 50 * time.Minute}[s.seed%2]).Format(time.RFC3339)
+		s.amend(changes...)
+		s.awaitEra()
+		if again := s.put(alice, "k", "new"); again <= lost {
+			s.Fatalf("the revision %d follows the lost one, %d", again, lost)
+		}
 	})
 }
