@@ -127,17 +127,21 @@ func (f *firms) addServer(ctx context.Context) error {
 		return err
 	}
 	f.say("   It has no client yet, so it signs a copy of the file, which f4 merges and publishes.")
-	file, err := os.ReadFile(f.fileOf("f1"))
-	if err := errors.Join(err, os.WriteFile(f.fileOf(joiner), file, 0o644), f.sign(ctx, f.fileOf(joiner), joiner)); err != nil {
+	if err := errors.Join(f.sendFile("f1", joiner), f.sign(ctx, f.fileOf(joiner), joiner)); err != nil {
 		return err
 	}
 	if _, err := f.command(ctx, "charter", "merge", f.fileOf("f4"), f.fileOf(joiner)); err != nil {
 		return err
 	}
-	if err := f.tell(ctx, f.as("f4", "publish")...); err != nil {
+	if err := errors.Join(f.tell(ctx, f.as("f4", "publish")...), f.sendFile("f4", joiner)); err != nil {
 		return err
 	}
 	return errors.Join(f.startNew(ctx, server), f.awaitHome(ctx))
+}
+
+func (f *firms) sendFile(from, to string) error {
+	file, err := os.ReadFile(f.fileOf(from))
+	return errors.Join(err, os.WriteFile(f.fileOf(to), file, 0o644))
 }
 
 func (f *firms) rotate(ctx context.Context) error {
