@@ -80,7 +80,7 @@ func inspectFolder(dir string) (labelled bool, err error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
-	used := false
+	used, rules := false, charter.FirstRules
 	for _, file := range files {
 		switch name := file.Name(); {
 		case name == Format:
@@ -88,9 +88,8 @@ func inspectFolder(dir string) (labelled bool, err error) {
 		case strings.HasPrefix(name, formatPrefix):
 			return false, otherFormat(name)
 		case strings.HasPrefix(name, rulesPrefix):
-			if rules, _ := strconv.Atoi(name[len(rulesPrefix):]); rules > reference.NewestRules {
-				return false, CheckRules(rules)
-			}
+			named, _ := strconv.Atoi(name[len(rulesPrefix):])
+			rules = max(rules, named)
 		case disk.IsDataFile(name):
 			used = true
 		}
@@ -98,7 +97,7 @@ func inspectFolder(dir string) (labelled bool, err error) {
 	if used && !labelled {
 		return false, errSecondDesign
 	}
-	return labelled, nil
+	return labelled, CheckRules(rules)
 }
 
 // claimDisk is ClaimFolder for rows, which may have come from a backup.
