@@ -126,6 +126,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l623-curl-with-an-unset-variable.md](bug-l623-curl-with-an-unset-variable.md): `curl -d "$UNSET"`, or a pipe that had failed, emptied a record.
 - [bug-l564-scattered-ledger.md](bug-l564-scattered-ledger.md): parts of the ledger at former stand-ins and drained servers were never asked for.
 - [bug-l625-create-beside-write.md](bug-l625-create-beside-write.md): signers were shown "only create" for a firm that could overwrite.
+- [bug-l626-copy-without-its-manifest.md](bug-l626-copy-without-its-manifest.md): a server started on a backup that had lost `backup.json`, whatever else it had lost.
 
 **Wrong answers (W)**
 

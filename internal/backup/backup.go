@@ -168,6 +168,9 @@ func Take(ctx context.Context, dataDir, to string, bytesPerSecond int) (*Manifes
 		if err := receiveRows(dir, m, read, bytesPerSecond); err != nil {
 			return err
 		}
+		if err := durable.WriteFile(filepath.Join(dir, copyFile), nil, 0o600); err != nil {
+			return err
+		}
 		// The charter is not listed: it has signatures of its own, and an operator may amend it.
 		if m.Files, err = listFiles(dir); err != nil {
 			return err

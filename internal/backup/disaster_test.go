@@ -412,6 +412,9 @@ func TestADamagedCopyIsRefused(t *testing.T) {
 		if m.CheckCopy(dir) == nil || backup.BeginUse(dir) == nil {
 			t.Errorf("a copy with a %s file is taken", name)
 		}
+		if s.must(os.Remove(filepath.Join(dir, backup.ManifestFile))); backup.BeginUse(dir) == nil {
+			t.Errorf("a copy with a %s file and no manifest is taken", name)
+		}
 	}
 	s.Stop(s.a)
 	described := filepath.Join(t.TempDir(), "described")

@@ -18,6 +18,9 @@ import (
 // usedFile is in a copy from when a server first opens it, and so begins to change its files.
 const usedFile = "backup-in-use"
 
+// copyFile tells a copy that has lost its manifest from a server's own disk. Its name sorts first, so a transfer that is cut short has it.
+const copyFile = "0-backup"
+
 // A File is one file of a copy, as it was when the copy was made.
 type File struct {
 	Name   string `json:"name"` // within the copy, with slashes
@@ -88,7 +91,7 @@ func (m *Manifest) CheckCopy(path string) error {
 // BeginUse must be called before a server opens a data directory. It refuses a copy that is damaged, which could
 // pass for a sound disk with fewer writes, and a directory that [Describe] has made, which would pass for an empty one.
 func BeginUse(dir string) error {
-	if !exists(dir, ManifestFile) || exists(dir, usedFile) {
+	if isCopy := exists(dir, ManifestFile) || exists(dir, copyFile); !isCopy || exists(dir, usedFile) {
 		return nil
 	}
 	m, err := ReadManifest(dir)

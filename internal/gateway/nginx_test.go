@@ -57,6 +57,9 @@ func nginx(t *testing.T, replacements ...string) string {
 		guide += fmt.Sprintf("%s_temp_path %s;\n", kind, dir)
 	}
 	whole := "daemon off; master_process off; pid nginx.pid; error_log stderr crit; events {} http { access_log off;\n" + guide + "}"
+	if os.Geteuid() == 0 { // nginx then looks up its build's user and group, which this machine may lack
+		whole += "user root;"
+	}
 	must(0, os.WriteFile(filepath.Join(dir, "nginx.conf"), []byte(whole), 0o600))
 	cmd := exec.CommandContext(t.Context(), labtest.Tool(t, "nginx"), "-e", "stderr", "-p", dir, "-c", "nginx.conf")
 	cmd.Stderr = t.Output()

@@ -1,0 +1,13 @@
+# L626: a backup without its manifest was not checked
+
+> **Current.**
+
+**How it showed.** With `backup.json` removed, as by a transfer that was cut short, a server started on the copy and checked none of its files.
+
+**Cause.** Only the manifest told a copy from a server's own disk.
+
+**Fix.** A copy also has the empty file `0-backup`, and either makes it one (`internal/backup/files.go`).
+
+**Test.** `TestADamagedCopyIsRefused`.
+
+**Limit.** A copy that has lost both passes for an old disk.
