@@ -6,6 +6,6 @@
 
 **Mend.** A follower holds 8 MiB of values for a connection, and forwards nothing for one that is congested. The peak fell to 424 MiB.
 
-**Limit.** Other clients' writes still take 146 ms during the attack, and 5 ms if the same reads go to the leaders.
+**Limit.** Other clients' writes still took 146 ms during the attack, until [H700](bug-h700-large-reads-hold-up-entries.md).
 
 `TestLongAskingForMuchAndReadingNothing` repeats it.

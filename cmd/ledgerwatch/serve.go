@@ -39,10 +39,10 @@ func serveCommand() *cobra.Command {
 			return err
 		}
 		self := cfg.Charter.Owner(cfg.Key).ID
-		seats := server.SeatsDealt(cfg.Charter, self)
+		seats := server.SeatsNeeded(cfg.Charter, self)
 		cache := cmp.Or(int(*cacheMiB), server.DefaultCacheMiB(int(*memoryMiB), seats))
 		if least := server.LeastMemoryMiB(cache, seats); *memoryMiB != 0 && int(*memoryMiB) < least {
-			return fmt.Errorf("--memory-mib %d leaves too little beside the caches for this server's %d seats and what other firms may send: give at least %d, or lower --cache-mib",
+			return fmt.Errorf("--memory-mib %d leaves too little beside the caches for the %d seats that this server may need and what other firms may send: give at least %d, or lower --cache-mib",
 				*memoryMiB, seats, least)
 		}
 		cfg.Routes, cfg.CacheBytes, cfg.Logger = m.routesFile, cache<<20, d.Logger()

@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // A call is a request with whoever is to get its result: a client, or a follower that has forwarded it.
@@ -35,6 +37,34 @@ func (m *Member) Call(from transport.Peer, q *frame.Call) {
 		m.notify(from)
 		m.follower.forward(c)
 	}
+}
+
+// chargeRelay counts the value that a forwarded read will bring against the pace of its client's firm, unless that is used up.
+//
+// Attack: a client sends followers small requests for large values, which then hold up the entries between the servers.
+// Defence: a follower knows each value's size from its own records. A stand-in does not, and goes by the largest.
+func (m *Member) chargeRelay(q *reference.Request) (ok bool) {
+	if q.Op != reference.Get {
+		return true
+	}
+	srv, now := m.srv, m.srv.Now()
+	firm := srv.Checker.Charter().Member(q.Client).Firm
+	if srv.relayed[firm] > now+relayBurst {
+		return false
+	}
+	size := uint32(reference.MaxValue)
+	if records := m.copy.Records(); records != nil && m.isFull() {
+		if r, err := records.Lookup(q.Key); err == nil {
+			size = r.Size
+		}
+	} else if srv.relayed[firm] > now+relayBurst/2 { // or guesses would leave nothing for the shards in which it is full
+		return false
+	}
+	if srv.relayed == nil {
+		srv.relayed = map[charter.Firm]time.Duration{}
+	}
+	srv.relayed[firm] = max(srv.relayed[firm], now) + time.Duration(size)*relayCost
+	return true
 }
 
 // HearReply takes the leader's answers to calls that this server has forwarded.

@@ -66,7 +66,7 @@ func (f *filler) hasCaughtUp() bool { return f.m.srv.Now() < f.caughtUpUntil }
 
 // wantsRecords reports whether it is to have more than a stand-in does.
 func (f *filler) wantsRecords() bool {
-	return f.isWanted || f.m.isHome() || f.m.copy.Ran().Index > 0 && (f.m.seat() >= 0 || f.m.standing.lacksRecords())
+	return f.isWanted || f.m.IsHome() || f.m.copy.Ran().Index > 0 && (f.m.seat() >= 0 || f.m.standing.lacksRecords())
 }
 
 // isUnproven reports whether its records are of an earlier era, and may have writes that a `recover` has lost.
@@ -98,7 +98,7 @@ func (f *filler) tick() {
 	switch {
 	case m.isFull():
 		m.copy.Truncate(reference.TimeOf(m.srv.Wall().Add(-limits.Retention)))
-	case m.state == Outside && !m.isHome() && !m.copy.IsEmpty() && !m.standing.consents && !f.isUnproven() && m.standing.areAllWhole():
+	case m.state == Outside && !m.IsHome() && !m.copy.IsEmpty() && !m.standing.consents && !f.isUnproven() && m.standing.areAllWhole():
 		m.copy.Delete()
 		m.deletedIn = m.epoch
 		m.save()

@@ -173,7 +173,7 @@ func (f *follower) forward(c call) {
 			return
 		}
 	}
-	if len(f.forwarded) >= forwardedCalls || bytes >= forwardedBytes || f.m.srv.Congested(c.from) {
+	if len(f.forwarded) >= forwardedCalls || bytes >= forwardedBytes || f.m.srv.Congested(c.from) || !f.m.chargeRelay(&c.Request) {
 		f.m.srv.Out.Shed(c.from, request)
 		return
 	}

@@ -30,6 +30,8 @@ type Server struct {
 	backlog  int           // the bytes of the calls that its leaders and followers hold
 	replayed time.Duration // when the pace of catching up will have covered all that has been run
 	view     policy.View   // room for one Member at a time
+
+	relayed map[charter.Firm]time.Duration // when the pace will have covered the values that its followers have asked for
 }
 
 // A Host is the rest of the server, as a Member sees it.
@@ -50,7 +52,8 @@ type Host interface {
 	// Logged returns a process's vouch for an entry, if the server has heard or said it in that batch, or nil.
 	Logged(batch uint64, by chain.Process, s charter.Shard, entry reference.Point) *epoch.SignedVouch
 	CouncilIsAlive() bool
-	HasRoom() bool
+	// HasRoom reports whether the server's disk and memory allow it a seat in a shard's next epoch.
+	HasRoom(charter.Shard) bool
 	// Congested reports whether a client has left many replies unread.
 	Congested(client transport.Peer) bool
 	// Contradicted is given a peer's vouch that cannot be right if this server's own ledger and results are.

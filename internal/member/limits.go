@@ -39,6 +39,8 @@ const (
 	// replayCost is what each request and each entry counts for, when catching up is paced so that it leaves the server time to serve.
 	replayCost  = 10 * time.Microsecond
 	replayBurst = 50 * time.Millisecond
+	// A server's followers ask their leaders for one byte of values in each relayCost for one firm's clients, after a burst of relayBurst.
+	relayCost, relayBurst = 30 * time.Nanosecond, 250 * time.Millisecond
 )
 
 // Bounds on what a Member holds.

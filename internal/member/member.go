@@ -225,7 +225,8 @@ func (m *Member) hasRestarted() bool {
 	return m.epoch.Number != 0 && m.seat() >= 0 && m.epoch.Seats[m.seat()] != m.srv.Self
 }
 
-func (m *Member) isHome() bool {
+// IsHome reports whether the charter deals the server a seat in this shard.
+func (m *Member) IsHome() bool {
 	home := m.srv.Checker.Charter().Home(m.shard)
 	return slices.Contains(home[:], m.srv.Self.Server)
 }

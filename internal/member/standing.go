@@ -243,7 +243,7 @@ func (s *standing) readReports(now time.Duration) {
 		}
 		isMember := m.epoch.Seats.Has(p.id)
 		s.sawStop = s.sawStop || isMember && p.is(epoch.Stopped)
-		s.consents = s.consents || slices.Contains(p.report.Asks, m.srv.Self.Server) && !m.srv.Leaving && m.srv.HasRoom()
+		s.consents = s.consents || slices.Contains(p.report.Asks, m.srv.Self.Server) && !m.srv.Leaving && m.srv.HasRoom(m.shard)
 		if isMember && len(p.report.Complains) > 0 && p.isFresh(now) {
 			s.note(i, p.report.Complains, now)
 		}
@@ -323,7 +323,7 @@ func (s *standing) flags() (f epoch.Flags) {
 
 func (s *standing) report(now time.Duration) {
 	m := s.m
-	if m.state == Outside && !m.isHome() && !s.consents && m.copy.IsEmpty() && s.recovery() == nil {
+	if m.state == Outside && !m.IsHome() && !s.consents && m.copy.IsEmpty() && s.recovery() == nil {
 		return
 	}
 	r := epoch.Report{Shard: m.shard, Epoch: m.epoch.Number, Flags: s.flags(), Complains: s.complaints}

@@ -10,7 +10,7 @@ import (
 // Describe adds this shard to a server's status.
 func (m *Member) Describe(status *frame.Status) {
 	now := m.srv.Now()
-	if m.seat() < 0 && !m.isHome() && m.state != Frozen && m.copy.IsEmpty() {
+	if m.seat() < 0 && !m.IsHome() && m.state != Frozen && m.copy.IsEmpty() {
 		return
 	}
 	seat := frame.SeatStatus{Shard: m.shard, Epoch: m.epoch.Number, State: m.state.String(), Complains: slices.Clone(m.standing.complaints)}
@@ -69,3 +69,6 @@ func (m *Member) HoldsUpLeaving() bool {
 		return p.peer != nil && m.epoch.Seats.Has(p.id) && (p.peer.IsLeaving() || p.peer.IsSilent(m.srv.Now()))
 	})
 }
+
+// ClaimsSeat reports whether the server has a seat in this epoch, or has consented to one in the next.
+func (m *Member) ClaimsSeat() bool { return m.seat() >= 0 || m.standing.consents }

@@ -24,9 +24,37 @@ func DefaultCacheMiB(memoryMiB, seats int) int {
 	return max(minCacheMiB, min(memoryMiB/4, (memoryMiB-LeastMemoryMiB(0, seats))/3*2))
 }
 
-// SeatsDealt counts the seats that a server has once all are at home. Those that it holds for absent servers
-// are left out, so that they cannot keep it from starting again.
-func SeatsDealt(c *charter.Charter, server charter.ID) (seats int) {
+// mostSeats is the inverse of [LeastMemoryMiB]. It returns 0 if there is no limit.
+func mostSeats(memoryMiB, cacheMiB int) int {
+	if memoryMiB == 0 {
+		return 0
+	}
+	return fewSeats + max(0, memoryMiB-LeastMemoryMiB(cacheMiB, 0))*seatsInMiB + seatsInMiB - 1
+}
+
+// checkSeat reports whether a seat in a shard fits in the server's memory, and warns the first time that one does not.
+// A seat that it has always fits, and one for an absent server must leave room for all of its own.
+func (s *shards) checkSeat(number charter.Shard) bool {
+	most, asked := s.n.setup.MostSeats, s.find(number)
+	if most == 0 || len(s.all) <= most || asked.ClaimsSeat() {
+		return true
+	}
+	seats := 0
+	for _, sh := range s.all {
+		if sh.ClaimsSeat() || sh.IsHome() && !asked.IsHome() {
+			seats++
+		}
+	}
+	if seats >= most && !s.hasRefused {
+		s.hasRefused = true
+		s.n.setup.Logger.Warn("this server refuses seats that do not fit in its memory: raise --memory-mib, or lower --cache-mib", "seats", seats)
+	}
+	return seats < most
+}
+
+// SeatsNeeded counts the seats that a server has once all are at home, and half as many again for absent servers.
+// One of four firms leaves each of the others a third more.
+func SeatsNeeded(c *charter.Charter, server charter.ID) (seats int) {
 	for shard := range charter.Shard(c.Shards()) {
 		for _, id := range c.Home(shard) {
 			if id == server {
@@ -34,5 +62,5 @@ func SeatsDealt(c *charter.Charter, server charter.ID) (seats int) {
 			}
 		}
 	}
-	return seats
+	return seats + seats/2
 }

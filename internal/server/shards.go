@@ -14,6 +14,8 @@ type shards struct {
 	byShard []*shard // nil until the start
 	all     []*shard
 	touched []*shard // since their last step
+
+	hasRefused bool // a seat, for want of memory
 }
 
 type shard struct {

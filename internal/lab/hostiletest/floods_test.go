@@ -23,8 +23,8 @@ func TestLongAskingForMuchAndReadingNothing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newSiege(t)
 			large, asked := s.write(s.noise(reference.MaxValue)), uint64(0)
-			before := s.poll().Shards
-			s.flood("c1", func(attacker *loop.Loop) {
+			before, calm := s.poll().Shards, s.serveFor(time.Second)
+			flooded := s.flood("c1", func(attacker *loop.Loop) {
 				for shard, key := range large {
 					calls := make([]frame.Call, 16)
 					for i := range calls {
@@ -35,7 +35,9 @@ func TestLongAskingForMuchAndReadingNothing(t *testing.T) {
 					attacker.Send(transport.Peer{Member: s.Charter.Home(charter.Shard(shard))[seat]}, &frame.Requests{Calls: calls})
 				}
 			})
-			s.withstood("reads of large values")
+			if s.withstood("reads of large values"); flooded > 10*calm {
+				t.Error("other clients' writes take over ten times as long")
+			}
 			var ended uint64
 			for shard, now := range s.poll().Shards {
 				ended += now.Epoch - before[shard].Epoch

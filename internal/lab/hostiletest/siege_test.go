@@ -97,7 +97,7 @@ func (s *siege) withstood(attack string) {
 }
 
 // flood connects with a member's key, and calls send again and again for a while. It reads nothing. The union must serve meanwhile.
-func (s *siege) flood(name string, send func(*loop.Loop)) {
+func (s *siege) flood(name string, send func(*loop.Loop)) (perWrite time.Duration) {
 	s.Helper()
 	attacker := s.Bare(name)
 	stop := labtest.Background(s, func(ctx context.Context) error {
@@ -107,14 +107,16 @@ func (s *siege) flood(name string, send func(*loop.Loop)) {
 		return nil
 	})
 	defer stop()
-	s.serveFor(5 * time.Second)
+	return s.serveFor(5 * time.Second)
 }
 
-func (s *siege) serveFor(d time.Duration) {
+func (s *siege) serveFor(d time.Duration) (perWrite time.Duration) {
 	s.Helper()
 	began, rounds := time.Now(), 0
 	for ; time.Since(began) < d; rounds++ {
 		s.write([]byte("meanwhile"))
 	}
-	s.Logf("a write took %v meanwhile, on average", time.Since(began)/time.Duration(rounds*s.Charter.Shards()))
+	perWrite = time.Since(began) / time.Duration(rounds*s.Charter.Shards())
+	s.Logf("a write took %v meanwhile, on average", perWrite)
+	return perWrite
 }
