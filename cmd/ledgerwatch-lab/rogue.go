@@ -43,7 +43,7 @@ func roguesCommand() *cobra.Command {
 }
 
 func checkBehaviour(name string) error {
-	if name != rogue.Honest && !slices.ContainsFunc(rogue.Behaviours(), func(b rogue.Behaviour) bool { return b.Name == name }) {
+	if name != rogue.Honest && name != rogue.Collude && !slices.ContainsFunc(rogue.Behaviours(), func(b rogue.Behaviour) bool { return b.Name == name }) {
 		return fmt.Errorf("there is no behaviour %q: see `ledgerwatch-lab rogues`", name)
 	}
 	return nil

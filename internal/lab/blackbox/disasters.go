@@ -30,7 +30,7 @@ func (t *trial) recoverIfAsked() (signed bool) {
 	return signed
 }
 
-// signRecover passes the amendment. It excuses a shard's losses unless it names a survivor whose disk was never touched.
+// signRecover passes the amendment. It excuses only the writes that the scenario has taken from all three disks of a shard.
 func (t *trial) signRecover(change string) {
 	t.draft(change)
 	t.sign(t.firmKeys(t.quorum()))
@@ -39,12 +39,11 @@ func (t *trial) signRecover(change string) {
 		t.evicted[s] = true
 	}
 	for arg := range strings.FieldsSeq(change) {
-		parts := strings.Split(arg, "/")
-		shard, err := strconv.Atoi(parts[0])
-		if hasSoundSurvivor := len(parts) == 3 && !t.lostDisk[parts[2]]; err != nil || hasSoundSurvivor {
-			continue
+		number, _, _ := strings.Cut(arg, "/")
+		shard, err := strconv.Atoi(number)
+		if from, isForfeit := t.forfeit[shard]; err == nil && isForfeit {
+			t.setbacks[shard] = setback{from: from, signed: t.now()}
 		}
-		t.setbacks[shard] = setback{signed: t.now()}
 	}
 	must(t.publish())
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
 )
 
 // How a disk is lost.
@@ -73,9 +74,16 @@ func amnesia(l loss) func(*trial) {
 // loseTogether loses several disks at once, while the other servers are out of reach.
 func loseTogether(l loss, servers ...string) func(*trial) {
 	return func(t *trial) {
+		var savedAt time.Duration
+		if l != empty {
+			savedAt = t.now()
+		}
 		t.prepare(l, servers...)
 		t.pass(8)
 		t.reach("they share a shard", func() bool { return t.sharedBy(len(servers), servers...) != nil })
+		for _, shard := range t.sharedBy(3, servers...) {
+			t.forfeit[shard] = savedAt
+		}
 		t.do("pause", servers...) // or one would be replaced before the next had died
 		t.loseDisks(l != empty, servers...)
 		others := t.others(servers...)

@@ -2,6 +2,8 @@ package main
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
@@ -95,6 +97,14 @@ func (t *trial) signersOf(c *Call) (servers map[string]string, f finding) {
 	return servers, f
 }
 
+// A receipt ends with the salt of the value that was put or got, and a checksum.
+const saltSize, checkSize = 16, 4
+
+func namesValue(receipt, value []byte) bool {
+	sum := sha256.Sum256(slices.Concat(receipt[len(receipt)-saltSize-checkSize:][:saltSize], value))
+	return bytes.Contains(receipt, sum[:])
+}
+
 // checkReceipts wants a receipt with every answer, and verifies a sample.
 func (t *trial) checkReceipts() {
 	salted := map[string]map[int64]string{}
@@ -104,10 +114,18 @@ func (t *trial) checkReceipts() {
 		}
 	}
 	calls := slices.DeleteFunc(t.record(), func(c *Call) bool { return !c.answered() || c.Op != "get" && !c.writes() })
+	values := map[string]sizedKey{}
+	for name, digest := range t.sent {
+		values[digest] = name
+	}
 	for _, c := range calls {
 		receipt, err := base64.StdEncoding.DecodeString(c.Receipt)
-		if err != nil || len(receipt) == 0 {
+		if err != nil || len(receipt) < saltSize+checkSize {
 			t.rule(receipts, false, "%v has none", c)
+			continue
+		}
+		if name, ok := values[cmp.Or(c.Got, c.Value)]; ok && !c.Conflict && !namesValue(receipt, name.value()) {
+			t.rule(receipts, false, "%v: its receipt is not for that value", c)
 		}
 		if want, _ := hex.DecodeString(salted[c.Key][c.Rev]); !c.Conflict && !bytes.Contains(receipt, want) {
 			t.rule(historyTrue, false, "%v: its receipt lacks the digest that the key's history gives", c)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
@@ -88,5 +89,16 @@ func (t *trial) do(action string, nodes ...string) {
 	t.note("%s %v", action, nodes)
 	for _, err := range errs {
 		must(err)
+	}
+}
+
+// confineServers holds the lab's servers to some cores.
+func (t *trial) confineServers(cpus []string) {
+	var lab struct{ Servers []struct{ Pid int } }
+	file, err := os.ReadFile(t.path("lab.json"))
+	must(err)
+	must(json.Unmarshal(file, &lab))
+	for _, s := range lab.Servers {
+		must(exec.Command("taskset", "--all-tasks", "--cpu-list", "--pid", strings.Join(cpus, ","), fmt.Sprint(s.Pid)).Run())
 	}
 }

@@ -14,7 +14,7 @@ import (
 // A breach is one way in which a record breaks a promise.
 type breach struct {
 	promise promise
-	at      time.Duration
+	call    *Call
 	text    string
 }
 
@@ -23,6 +23,7 @@ func judge(calls []*Call) (found []breach) {
 	for _, calls := range byKey(calls) {
 		k := keyRecord{calls: calls}
 		k.gather()
+		k.checkValues()
 		k.attribute()
 		k.checkConditions()
 		k.checkOrder()
@@ -66,7 +67,7 @@ type state struct {
 func (s *state) live() bool { return s.Op == "put" }
 
 func (k *keyRecord) breaks(p promise, c *Call, format string, args ...any) {
-	k.found = append(k.found, breach{p, c.End, fmt.Sprintf("%v; %s", c, fmt.Sprintf(format, args...))})
+	k.found = append(k.found, breach{p, c, fmt.Sprintf("%v; %s", c, fmt.Sprintf(format, args...))})
 }
 
 // claims returns what a call says about the key's revisions.
@@ -135,6 +136,19 @@ func (k *keyRecord) gather() {
 				k.breaks(survives, c, "the key's last history lacks it: %v", last)
 			}
 			k.breaks(final, c, "the key's last history lacks it: %v", last)
+		}
+	}
+}
+
+// checkValues wants a put for each value that was read, at whatever revision.
+func (k *keyRecord) checkValues() {
+	sent := map[string]bool{"": true}
+	for _, c := range k.calls {
+		sent[c.Value] = true
+	}
+	for _, c := range k.calls {
+		if c.answered() && !sent[c.Got] {
+			k.breaks(notInvented, c, "no call sent that value")
 		}
 	}
 }
@@ -342,28 +356,6 @@ func judgeAround(calls []*Call, setbacks map[int]setback) (found []breach) {
 		}
 		found = append(found, judge(calls)...)
 	}
-	slices.SortStableFunc(found, func(a, b breach) int { return cmp.Compare(a.at, b.at) })
+	slices.SortStableFunc(found, func(a, b breach) int { return cmp.Compare(a.call.End, b.call.End) })
 	return found
-}
-
-// plant returns the record with a stale read and a lost write added, or nil if it has no key to do that to.
-func plant(calls []*Call) []*Call {
-	var stale, lost *Call
-	first := map[string]*Call{}
-	for _, c := range calls {
-		if c.Outcome != wrote || c.Op != "put" {
-			continue
-		}
-		if f := first[c.Key]; f == nil {
-			first[c.Key] = c
-		} else if stale == nil && f.End < c.Start {
-			stale = &Call{ID: -1, Op: "get", Key: c.Key, IfRev: always, Start: c.End + 1, End: c.End + 2, Outcome: saw, Rev: f.Rev, Got: f.Value}
-		} else if lost == nil {
-			lost = &Call{ID: -2, Op: "put", Key: "planted", Value: "planted", Size: 1, IfRev: always, Start: 1, End: 2, Outcome: wrote, Rev: 1}
-		}
-	}
-	if lost == nil || stale == nil {
-		return nil
-	}
-	return append(slices.Clone(calls), stale, lost, &Call{ID: -3, Op: "get", Key: lost.Key, IfRev: always, Final: true, Start: 3, End: 4, Outcome: absent})
 }

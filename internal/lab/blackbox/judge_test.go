@@ -38,6 +38,7 @@ func TestJudge(t *testing.T) {
 		{"a lost write", []*Call{putA, putB, history(b)}, survives},
 		{"a value that was read is lost", []*Call{call(1, 2, "put", "a", unknown, 0), call(2, 3, "get", "a", saw, 5), putB, history(b)}, final},
 		{"an invented value", []*Call{putA, call(3, 4, "get", "x", saw, 6)}, notInvented},
+		{"an invented value at a true revision", []*Call{putA, call(3, 4, "get", "x", saw, 5)}, notInvented},
 		{"a refused write applies", []*Call{putA, call(3, 4, "put", "b", refused, 0), history(a, b)}, refusedNoTrace},
 		{"a write applies twice", []*Call{putA, putB, call(11, 12, "get", "a", saw, 9)}, atMostOnce},
 		{"a false condition", []*Call{putA, with(call(3, 4, "put", "b", wrote, 7), func(c *Call) { c.IfRev = 0 }), history(a, b)}, conditions},
@@ -72,6 +73,27 @@ func TestOnlyWhatTheFirmsGaveUpIsExcused(t *testing.T) {
 	} {
 		if found := judgeAround(test.record, map[int]setback{test.shard: {from: 10, signed: 20}}); (found == nil) != test.excused {
 			t.Errorf("%s: want excused to be %v, got %v", test.name, test.excused, found)
+		}
+	}
+}
+
+func TestPlantsAreFoundAlsoAfterASetback(t *testing.T) {
+	versions := []Version{{5, "put", "f1", "a"}, {7, "put", "f1", "b"}, {9, "put", "f1", "c"}}
+	record := []*Call{{Op: "history", Key: "k", Shard: 3, IfRev: always, Final: true, Start: 90, End: 91, Outcome: saw, Rev: 9, Versions: versions}}
+	for i, v := range versions {
+		at := time.Duration(10 + 10*i)
+		record = append(record, &Call{Op: "put", Key: "k", Shard: 3, Firm: v.Firm, Value: v.Value, Size: 1, IfRev: always, Start: at, End: at + 1, Outcome: wrote, Rev: v.Rev})
+	}
+	for _, setbacks := range []map[int]setback{nil, {3: {signed: 15}}} {
+		k, ok := sample(record, setbacks)
+		if found := judgeAround(record, setbacks); !ok || found != nil {
+			t.Fatalf("with %v: found a key: %v; breaches: %v", setbacks, ok, found)
+		}
+		if missed := missedPlants(k, setbacks); missed != nil {
+			t.Errorf("with %v the judge misses %q", setbacks, missed)
+		}
+		if missed := missedPlants(k, map[int]setback{3: {signed: 80}}); !slices.Contains(missed, "lost write") {
+			t.Errorf("a judge that excuses every write misses only %q", missed)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -62,6 +63,20 @@ func (r *recorder) keep(c *Call, value []byte) {
 		}
 		r.known[c.Key] = seen{c.Rev, value}
 	}
+}
+
+// strike takes a call out of the record.
+func (r *recorder) strike(c *Call) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.calls = slices.DeleteFunc(r.calls, func(other *Call) bool { return other == c })
+}
+
+// wasSent reports whether any put had the value with a digest.
+func (r *recorder) wasSent(digest string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Contains(slices.Collect(maps.Values(r.sent)), digest)
 }
 
 // A sizedKey names a value: no two puts on a key have the same size, unless they are empty.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -69,23 +70,73 @@ func overload(t *trial) {
 		})
 	}
 	wg.Wait()
-	calls := slices.DeleteFunc(t.during(since, t.now()), func(c *Call) bool { return c.Firm == "f1" })
+	t.othersAreServed(since, "f1")
+}
+
+// shares has two firms ask for more than the servers can give, one with three times as many callers as the other.
+func shares(t *trial) {
+	t.confineServers(t.cpus[:1]) // so that it is they that run short, and not the gateways
+	defer t.confineServers(t.cpus)
+	var served, shed, doubts [2]atomic.Int64
+	var wg sync.WaitGroup
+	since := t.now()
+	from, until := since+3*time.Second, since+15*time.Second // the flood is at its height between these
+	for firm, callers := range []int{6000, 2000} {
+		for caller := range callers {
+			wg.Go(func() {
+				for t.now() < until && sleep(t.ctx, time.Duration(caller%100)*time.Millisecond) {
+					c := t.putUnrecorded(t.gateways[firm], caller)
+					if count := map[string]*atomic.Int64{wrote: &served[firm], refused: &shed[firm]}[c.Outcome]; t.now() > from && t.now() < until {
+						cmp.Or(count, &doubts[firm]).Add(1)
+					}
+				}
+			})
+		}
+	}
+	t.within(until-since, func() bool {
+		v := t.view()
+		t.rule(overloadFair, v.Lag < 10 && t.distrust([]view{v}) == "", "in a flood the audit lag is %.0f s. %s", v.Lag, t.distrust([]view{v}))
+		return false
+	})
+	wg.Wait()
+	t.othersAreServed(since, "f1", "f2")
+	a, b := served[0].Load(), served[1].Load()
+	isRefusedEarly := doubts[0].Load() < max(1, shed[0].Load()) && doubts[1].Load() < max(1, shed[1].Load())
+	t.rule(overloadFair, a > 0 && 2*max(a, b) <= 3*min(a, b) && isRefusedEarly, "two flooders had %d and %d calls answered, %d and %d refused, and %d and %d left in doubt",
+		a, b, shed[0].Load(), shed[1].Load(), doubts[0].Load(), doubts[1].Load())
+	if shed[0].Load() <= 100 {
+		must(fmt.Errorf("that was no overload: %d calls were refused", shed[0].Load()))
+	}
+}
+
+// othersAreServed rules on the calls since a time of the firms that do not flood.
+func (t *trial) othersAreServed(since time.Duration, flooders ...string) {
+	calls := slices.DeleteFunc(t.during(since, t.now()), func(c *Call) bool { return slices.Contains(flooders, c.Firm) })
 	failed := slices.DeleteFunc(slices.Clone(calls), (*Call).answered)
 	t.rule(overloadFair, len(failed) == 0, "%d of the other firms' %d calls failed %v", len(failed), len(calls), failed[:min(1, len(failed))])
 }
 
+// putUnrecorded leaves a write out of the record, which could not be read back on a few cores.
+func (t *trial) putUnrecorded(g *gateway, n int) *Call {
+	ctx, cancel := context.WithTimeout(t.ctx, callTimeout)
+	defer cancel()
+	c := &Call{Op: "put", Key: fmt.Sprint(unrecorded, n%5000), IfRev: always}
+	g.byEtcd(ctx, c, make([]byte, 256), nil)
+	return c
+}
+
 // surge measures what the union can carry, and has every firm offer three times that for 20 s.
+// Longer queues make larger batches, and so a greater capacity. The offers therefore also keep up with three times the answers.
 func surge(t *trial) {
 	var answered, shed atomic.Int64
 	var wg sync.WaitGroup
-	put := func(n int) { // left out of the record, which could not be read back on two cores
-		ctx, cancel := context.WithTimeout(t.ctx, callTimeout)
-		defer cancel()
-		c := &Call{Op: "put", Key: fmt.Sprint(unrecorded, n%5000), IfRev: always}
-		if t.gateways[n%len(t.gateways)].byEtcd(ctx, c, make([]byte, 256), nil); c.answered() {
+	put := func(n int) {
+		if c := t.putUnrecorded(t.gateways[n%len(t.gateways)], n); c.answered() {
 			answered.Add(1)
 		} else if c.Outcome == refused {
 			shed.Add(1)
+		} else if n%500 == 0 {
+			t.note("in doubt: %s", c.Note)
 		}
 	}
 	began := t.now()
@@ -101,12 +152,15 @@ func surge(t *trial) {
 	t.reach("the union carries a load", func() bool { return capacity > 0 })
 	shed.Store(0)
 
-	offered := 3 * capacity * 20
-	began = t.now()
-	for n := 0; n < offered && sleep(t.ctx, began+20*time.Second*time.Duration(n)/time.Duration(offered)-t.now()); n++ {
-		wg.Go(func() { put(n) })
+	offered := 0
+	for began = t.now(); t.now() < began+20*time.Second; t.pass(0.002) {
+		carried := max(int(float64(capacity)*(t.now()-began).Seconds()), int(answered.Load()))
+		for ; offered < 3*carried; offered++ {
+			n := offered
+			wg.Go(func() { put(n) })
+		}
 	}
-	ended := t.now()
+	ended, inTime := t.now(), answered.Load()
 	t.view() // which must not ask for an amendment
 	wg.Wait()
 	doubts := int64(offered) - answered.Load() - shed.Load()
@@ -120,8 +174,12 @@ func surge(t *trial) {
 		}
 		return t.now() > quiet+5*time.Second && t.unserved(quiet) == nil
 	})
-	t.rule(overloadEnds, normal && doubts <= shed.Load(), "at three times %d writes a second, %d were answered, %d refused and %d left in doubt; the last slow or failed call ended %.0f s after",
-		capacity, answered.Load(), shed.Load(), doubts, (quiet - ended).Seconds())
+	t.rule(overloadEnds, normal && doubts <= shed.Load(),
+		"1,024 callers got %d writes a second; of %d a second, %d were answered in time; in all %d were answered, %d refused and %d left in doubt; the last slow or failed call ended %.0f s after",
+		capacity, offered/20, inTime/20, answered.Load(), shed.Load(), doubts, (quiet - ended).Seconds())
+	if 2*answered.Load() > int64(offered) {
+		must(fmt.Errorf("that was no overload: %d of %d calls were answered", answered.Load(), offered))
+	}
 }
 
 // firmReturns keeps the servers of one firm away for 45 s, on few cores.

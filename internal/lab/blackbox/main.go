@@ -39,7 +39,7 @@ var (
 	out      = flag.String("out", "", "where records and logs of failed scenarios stay (default a new temporary directory)")
 	verbose  = flag.Bool("v", false, "print each scenario's verdicts on the promises that held, too")
 	keep     = flag.Bool("keep", false, "keep the records and logs of scenarios that pass, too")
-	planted  = flag.Bool("plant", false, "add a stale read and a lost write to each record, which must then fail")
+	planted  = flag.Bool("plant", false, "add a stale read, and a lost, a repeated and an invented write, to each record, which must then fail")
 	list     = flag.Bool("list", false, "print the scenarios' names")
 )
 
@@ -94,22 +94,21 @@ func check() (status int, err error) {
 
 	r := report{held: map[promise]int{}, broken: map[promise][]string{}}
 	began := time.Now()
-	slots := make(chan struct{}, max(1, *parallel))
+	room := newMachine(max(1, *parallel))
 	var wg sync.WaitGroup
 	for _, s := range chosen {
-		if s.alone {
-			wg.Wait()
-		}
-		if slots <- struct{}{}; ctx.Err() != nil {
-			r.unplayed = append(r.unplayed, s.name)
-			<-slots
+		cpus, leave := room.admit(s)
+		if ctx.Err() != nil {
+			r.add(&trial{scenario: s, recorder: recorder{began: time.Now()}}, ctx.Err())
+			leave()
 			continue
 		}
 		wg.Go(func() {
-			defer func() { <-slots }()
+			defer leave()
 			ctx, cancel := context.WithTimeout(ctx, trialTimeout)
 			defer cancel()
 			t := newTrial(ctx, s, bin, filepath.Join(dir, s.name))
+			t.cpus = cpus
 			if err := t.play(); r.add(t, err) && !*keep {
 				os.RemoveAll(t.dir)
 			} else if err := t.save(); err != nil {
@@ -150,7 +149,7 @@ func newTrial(ctx context.Context, s scenario, bin, dir string) *trial {
 			shardOf: func(key string) int { return shardOf(key, s.shards) }},
 		ctx: ctx, bin: bin, dir: dir, rng: rand.New(rand.NewPCG(*seed, name.Sum64())), planted: *planted,
 		ailing: map[string]string{}, lostDisk: map[string]bool{}, mayStop: map[string]bool{}, evicted: map[string]bool{},
-		verdicts: map[promise]verdict{}, setbacks: map[int]setback{},
+		verdicts: map[promise]verdict{}, setbacks: map[int]setback{}, forfeit: map[int]time.Duration{},
 	}
 }
 

@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -13,15 +12,14 @@ func tiedToChecker() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
 
-// lastCores lists some of the cores that this process may use, as taskset takes them.
-func lastCores(n int) string {
+// allowedCores lists the cores that this process may use, as taskset names them.
+func allowedCores() (cores []string) {
 	var set unix.CPUSet
 	must(unix.SchedGetaffinity(0, &set))
-	var cores []string
-	for i := 1023; i >= 0 && len(cores) < n; i-- {
+	for i := 0; len(cores) < set.Count(); i++ {
 		if set.IsSet(i) {
 			cores = append(cores, fmt.Sprint(i))
 		}
 	}
-	return strings.Join(cores, ",")
+	return cores
 }

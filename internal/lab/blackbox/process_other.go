@@ -2,13 +2,8 @@
 
 package main
 
-import (
-	"errors"
-	"syscall"
-)
+import "syscall"
 
 func tiedToChecker() *syscall.SysProcAttr { return nil }
 
-func lastCores(int) string {
-	panic(aborted{errors.New("a union can be held to a few cores only on Linux")})
-}
+func allowedCores() []string { return nil }

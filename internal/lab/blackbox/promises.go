@@ -109,6 +109,6 @@ var titles = map[promise]string{
 	powerCut:       "all serve after a crash of all, less one firm",
 	goneBack:       "a shard that has gone back is refused",
 	statusTrue:     "status gives true reasons and remedies",
-	audited:        "a lie is proven beside a second rogue",
+	audited:        "audits and traces work, and two rogues are proven",
 	hidden:         "hidden keys and values stay hidden",
 }

@@ -24,23 +24,24 @@ func listBehaviours(bin string) (all []behaviour, err error) {
 
 // rogueScenarios has one for each behaviour that the lab lists, so that a new one cannot be missed, and some with other faults besides.
 func rogueScenarios(lies []behaviour) (all []scenario) {
-	for _, b := range lies {
-		all = append(all, scenario{name: b.Name, rogue: b.Name, script: scriptFor(b)})
-	}
 	for _, b := range strings.Fields("fork-offset mutate invented-snapshot zombie lazy-witness") {
 		all = append(all, scenario{name: "storm-" + b, rogue: b, script: stormWithRogue})
 	}
-	for _, pair := range strings.Fields(`lie-then-wipe+lazy-witness fork-client+lazy-witness twin+lazy-witness unreplicated-ack+lazy-witness
-		wrong-value+challenge-flood lie-then-silent+frame`) {
-		lie, help, _ := strings.Cut(pair, "+")
-		all = append(all, scenario{name: lie + "-with-" + help, shards: 1, rogue: lie, accomplice: help, script: plot})
+	for _, b := range slices.Backward(lies) { // the slowest first
+		all = append(all, scenario{name: b.Name, rogue: b.Name, script: scriptFor(b)})
 	}
 	return append(all,
+		scenario{name: "false-full-and-wipe", rogue: "false-full", script: rogueBesideWipe},
+		scenario{name: "renege-and-wipe", rogue: "renege", firms: 6, shards: 6, script: rogueOutlastsWipe},
 		scenario{name: "fork-partition", rogue: "fork", script: forkInPartition},
 		scenario{name: "fork-offset-partition", rogue: "fork-offset", script: forkInPartition},
+		scenario{name: "wrong-value-partition", rogue: "wrong-value", script: forkInPartition},
+		scenario{name: "fork-moved", rogue: "fork", firms: 6, shards: 8, script: lieAfterMove},
+		scenario{name: "wrong-value-moved", rogue: "wrong-value", firms: 6, shards: 8, script: lieAfterMove},
+		scenario{name: "wrong-value-leaves", rogue: "wrong-value", firms: 6, shards: 8, script: lieAndLeave},
 		scenario{name: "fork-evict", rogue: "fork", firms: 6, shards: 6, script: forkAndEvict},
 		scenario{name: "fork-proof-kept", rogue: "fork", script: proofKept},
-		scenario{name: "false-full-and-wipe", rogue: "false-full", script: rogueBesideWipe},
+		scenario{name: "wrong-value-crash", rogue: "wrong-value", script: lieAndCrash},
 		scenario{name: "accusation", firms: 4, shards: 8, script: accusation})
 }
 
@@ -74,15 +75,17 @@ func (t *trial) awaitStrike(server string) {
 	})
 }
 
-// isProven reports whether every gateway holds a proof against the rogue that the verifier accepts.
-func (t *trial) isProven() bool {
+func (t *trial) isProven() bool { return t.holdProof(theRogue) }
+
+// holdProof reports whether every gateway holds a proof against a server that the verifier accepts.
+func (t *trial) holdProof(server string) bool {
 	for _, g := range t.gateways {
 		list := t.evidence(g)
-		i := slices.IndexFunc(list, func(e evidence) bool { return e.Server == theRogue && e.isProof() })
+		i := slices.IndexFunc(list, func(e evidence) bool { return e.Server == server && e.isProof() })
 		if i < 0 {
 			return false
 		}
-		if f := t.verify(list[i].file); f.Exit != guilty || f.Server != theRogue {
+		if f := t.verify(list[i].file); f.Exit != guilty || f.Server != server {
 			return false
 		}
 	}
@@ -118,7 +121,7 @@ func withholder(t *trial) {
 	})
 	t.rule(silenceShown, shown, "after %.0f s", (t.now() - since).Seconds())
 	t.watch(15*time.Second, false)
-	t.fault("rogue", theRogue, "honest") // or its stand-ins would wait for `absence` before they filled
+	t.stillAtWork = true
 }
 
 // nuisance watches a rogue that leaves no proof. Its seats may have stand-ins for as long as it goes on.
@@ -126,7 +129,7 @@ func nuisance(length time.Duration) func(*trial) {
 	return func(t *trial) {
 		t.order(theRogue, t.rogue)
 		t.watch(length, true)
-		t.fault("rogue", theRogue, "honest")
+		t.stillAtWork = true
 	}
 }
 
@@ -137,16 +140,7 @@ func badSupplier(t *trial) {
 	t.do("start", "s2")
 	t.awaitStrike(theRogue)
 	t.watch(25*time.Second, true)
-	t.fault("rogue", theRogue, "honest")
-}
-
-// plot has two of the one shard's three members cheat, which leaves one honest witness.
-func plot(t *trial) {
-	t.fault("rogue", theAccomplice, t.accomplice)
-	t.pass(2)
-	t.reach("both rogues sit", func() bool { return t.sharedBy(2, t.rogues()...) != nil })
-	t.awaitProof(audited)
-	t.awaitStrike(theAccomplice)
+	t.stillAtWork = true
 }
 
 // accusation cuts off an honest firm until a challenge to its server stands. It must be trusted again afterwards.
@@ -267,4 +261,50 @@ func rogueBesideWipe(t *trial) {
 	t.do("start", "s2")
 	t.pass(25)
 	t.fault("rogue", theRogue, "honest")
+}
+
+// rogueOutlastsWipe is as rogueBesideWipe, but the rogue never gives up. The status must name the shards that have stopped,
+// and the firms must be able to make them serve without the rogue, and lose nothing.
+func rogueOutlastsWipe(t *trial) {
+	shared := t.sharedBy(2, theRogue, "s2")
+	t.do("pause", theRogue, "s2") // or one would be replaced with the other's help
+	t.fault("rogue", theRogue, t.rogue)
+	t.loseDisks(false, "s2")
+	t.mend()
+	since := t.now()
+	t.pass(20)
+	t.reach("just the shards of both have stopped", func() bool { return shared != nil && slices.Equal(t.unserved(since), shared) })
+	v := t.view()
+	for _, shard := range shared {
+		isNamed := slices.ContainsFunc(v.Stopped, func(s stoppage) bool { return slices.Contains(s.Shards, shard) })
+		t.rule(statusTrue, isNamed, "shard %d has not served for 20 s, and status shows %v", shard, v.Stopped)
+	}
+	var disks view
+	said := t.say("charter", "disks", "charter.json", "--key", "keys/observer.key", "--gone", theRogue, "--json")
+	must(json.Unmarshal([]byte(said), &disks))
+	if t.rule(recoverMends, disks.Needed != "", "`charter disks` gives no amendment: %.600s", said); disks.Needed != "" {
+		t.signRecover(disks.Needed)
+		t.expectService(recoverMends, disks.Needed)
+	}
+}
+
+// lieAfterMove has the rogue lie in shards whose other seats have changed hands.
+func lieAfterMove(t *trial) {
+	t.amend("drain-server s2")
+	t.reach("s2 has no seat", func() bool { return t.sharedBy(1, "s2") == nil })
+	t.awaitProof(proven)
+}
+
+func lieAndLeave(t *trial) {
+	t.order(theRogue, t.rogue)
+	t.amend("drain-server " + theRogue)
+	t.awaitProof(proven)
+}
+
+// lieAndCrash kills every server just after a lie, and starts them again.
+func lieAndCrash(t *trial) {
+	t.order(theRogue, t.rogue)
+	t.do("kill", t.names()...)
+	t.mend()
+	t.awaitProof(proven)
 }

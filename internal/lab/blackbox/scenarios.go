@@ -13,8 +13,7 @@ type scenario struct {
 	disks                  promise // the promise about disks that a wrong answer breaks here
 	manyDisks              bool    // a shard may lose two, so the firms sign the `recover` that the status names
 	seatsChange            bool
-	alone                  bool // nothing is played beside it
-	cores                  int  // if set, the union gets only so many
+	cores                  int  // if set, the union has so many to itself
 	ruinous                bool // it takes more faults than a union need recover from, so nothing is read back
 	script                 func(*trial)
 	sequel                 func(*trial) // played once the load has ended and been read back
@@ -47,7 +46,7 @@ func scenarios(lies []behaviour) []scenario {
 		{name: "started-twice", firms: 4, shards: 4, script: startedTwice},
 		{name: "councillors", script: councillorFaults},
 		{name: "status", firms: 4, shards: 4, script: reasons},
-		{name: "kill", script: kill},
+		{name: "kill", script: kill, sequel: auditHonest},
 		{name: "pause", script: pause},
 		{name: "partition", script: partitions()},
 		{name: "one-way", script: partitions("--one-way")},
@@ -88,12 +87,14 @@ func scenarios(lies []behaviour) []scenario {
 		{name: "minority", firms: 4, shards: 1, script: minority},
 		{name: "calm", script: calm},
 	}
-	return slices.Concat(drawnStorms(), all, rogueScenarios(lies), []scenario{
-		{name: "steady", alone: true, firms: 8, shards: 16, flags: "--retention 5s", mix: mix{3000, true}, script: steady},
-		{name: "overload", alone: true, cores: 2, mix: mix{200, true}, script: overload},
-		{name: "surge", alone: true, cores: 2, firms: 8, servers: 16, shards: 32, mix: mix{200, true}, script: surge},
-		{name: "firm-returns", alone: true, cores: 2, firms: 8, servers: 16, shards: 32, mix: mix{4000, true}, script: firmReturns},
-	})
+	loads := []scenario{
+		{name: "firm-returns", cores: 2, firms: 8, servers: 16, shards: 32, mix: mix{4000, true}, script: firmReturns},
+		{name: "surge", cores: 2, firms: 8, servers: 16, shards: 32, mix: mix{200, true}, script: surge},
+		{name: "overload", cores: 2, mix: mix{200, true}, script: overload},
+		{name: "shares", cores: 3, firms: 4, shards: 8, mix: mix{150, true}, script: shares},
+		{name: "steady", cores: 6, firms: 8, shards: 16, flags: "--retention 5s", mix: mix{3000, true}, script: steady},
+	}
+	return slices.Concat(loads, drawnStorms(), all, rogueScenarios(lies), plots())
 }
 
 // forCI names the scenarios of -ci.

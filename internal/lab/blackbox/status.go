@@ -141,7 +141,7 @@ func (t *trial) unwell(v view) string {
 			return fmt.Sprintf("%s: reachable %v, starting %v, filling %d shards; %v", s.Name, s.Reachable, s.Starting, s.Filling, v.Stopped)
 		}
 	}
-	if seats != 3*t.shards || v.Serving < t.shards || len(v.StandIns) > 0 {
+	if seats != 3*t.shards || v.Serving < t.shards || len(v.StandIns) > 0 && !t.stillAtWork {
 		return fmt.Sprintf("%d seats are held, %d shards serve; stand-ins %v; stopped %v", seats, v.Serving, v.StandIns, v.Stopped)
 	}
 	if v.Council.Voting < len(v.Council.Councillors) {

@@ -30,11 +30,14 @@ type trial struct {
 	bin, dir string
 	rng      *rand.Rand
 	planted  bool
+	cpus     []string // that the union runs on
 	gateways []*gateway
 
 	ailing                     map[string]string // the last fault made on each node
 	lostDisk, mayStop, evicted map[string]bool
-	setbacks                   map[int]setback // by shard
+	setbacks                   map[int]setback       // by shard
+	forfeit                    map[int]time.Duration // by shard: since when no disk has its writes
+	stillAtWork                bool                  // a rogue that cannot be proven goes on until all has been read back
 	cleanUps                   []func()
 	leads                      map[string]int // before any fault
 	events                     []string
@@ -95,6 +98,11 @@ func (t *trial) play() (err error) {
 	t.readBack()
 	t.checkEvidence()
 	t.checkReceipts()
+	if t.stillAtWork {
+		t.stillAtWork = false
+		t.fault("rogue", theRogue, "honest")
+		t.settle()
+	}
 	if t.sequel != nil {
 		t.sequel(t)
 	}
@@ -130,11 +138,14 @@ func (t *trial) readLogs() {
 // judgeRecord gives the verdicts that rest on the calls alone.
 func (t *trial) judgeRecord() {
 	calls := t.record()
-	withPlants := plant(calls)
-	if t.planted && withPlants != nil {
-		calls = withPlants
-	}
 	found := judgeAround(calls, t.setbacks)
+	key, canPlant := sample(calls, t.setbacks)
+	isRight := len(found) == 0
+	if t.planted && canPlant {
+		for _, p := range plants {
+			found = append(found, judgeAround(p.spoil(key), t.setbacks)...)
+		}
+	}
 	counts, first := map[promise]int{}, map[promise]string{}
 	for _, b := range found {
 		t.note("breach of %d: %s", b.promise, b.text)
@@ -163,18 +174,13 @@ func (t *trial) judgeRecord() {
 			t.rule(p, true, "")
 		}
 	}
-	if len(found) == 0 && len(t.setbacks) == 0 && withPlants != nil && !noticesPlants(withPlants) {
-		must(errors.New("the judge misses a planted stale read or lost write"))
+	if isRight && canPlant {
+		if missed := missedPlants(key, t.setbacks); missed != nil {
+			must(fmt.Errorf("the judge misses what was planted: %q", missed))
+		}
+	} else if isRight && readBack {
+		must(errors.New("no key was put twice and read back, so the record shows too little"))
 	}
-}
-
-// noticesPlants reports whether the judge finds both of the faults that plant has added.
-func noticesPlants(calls []*Call) bool {
-	staleKey, caught := calls[len(calls)-3].Key, map[promise]bool{}
-	for _, b := range judge(slices.DeleteFunc(slices.Clone(calls), func(c *Call) bool { return c.Key != "planted" && c.Key != staleKey })) {
-		caught[b.promise] = caught[b.promise] || b.promise != linearizable || strings.HasPrefix(b.text, "call -1 ")
-	}
-	return caught[linearizable] && caught[survives] && caught[final]
 }
 
 // save leaves the record, the events and the logs, and drops the disks.

@@ -51,8 +51,10 @@ func (t *trial) up() (down func()) {
 	if t.rogue != "" {
 		args = append(args, "--rogues", strings.Join(t.rogues(), ","))
 	}
-	if t.cores > 0 {
-		args = append([]string{"taskset", "-c", lastCores(t.cores)}, args...)
+	if t.cpus != nil {
+		args = append([]string{"taskset", "-c", strings.Join(t.cpus, ",")}, args...)
+	} else if t.cores > 0 {
+		must(errors.New("a union can be held to a few cores only on Linux"))
 	}
 	log, err := os.Create(t.path("lab.log"))
 	must(err)

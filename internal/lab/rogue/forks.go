@@ -95,12 +95,17 @@ func unreplicatedAck(r *Rogue) conduct {
 	}}
 }
 
-// twin does what a copy of the process's memory would: it says the same under a seal of its own.
+// twin does what a copy of the process's memory would: it says the same under a seal of its own. It shows that to one peer only:
+// the last in the charter, since the lab's accomplices come first, and what only they see proves nothing.
 func twin(r *Rogue) conduct {
 	return conduct{send: func(to transport.Peer, f frame.Frame) frame.Frame {
-		if s, ok := f.(*frame.Statements); ok && !r.struck && len(r.held()) > 0 {
+		s, ok := f.(*frame.Statements)
+		if !ok || r.struck {
+			return f
+		}
+		if held := r.held(); len(held) > 0 && to.Member == slices.Max(r.peers(held[0].epoch)) {
 			r.struck = true
-			r.setup.Send(to, &frame.Statements{Parcel: r.sealAs(r.self.Incarnation, s.Parcel.Seal.Number, &r.held()[0].vouch)})
+			r.setup.Send(to, &frame.Statements{Parcel: r.sealAs(r.self.Incarnation, s.Parcel.Seal.Number, &held[0].vouch)})
 		}
 		return f
 	}}

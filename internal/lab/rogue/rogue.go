@@ -85,7 +85,9 @@ func (r *Rogue) start() (err error) {
 // Order gives up the present behaviour for the named one, or for none if the name is [Honest]. A Flush must follow.
 func (r *Rogue) Order(name string) error {
 	var next conduct
-	if name != Honest {
+	if name == Collude {
+		next = collude(r)
+	} else if name != Honest {
 		b := find(name)
 		if b == nil {
 			return fmt.Errorf("there is no behaviour %q: choose %q or one of %v", name, Honest, names())
