@@ -84,7 +84,7 @@ var unnoticed = []plant{
 	without("reach-base", 4, always("internal/member/ledger.go", "m.isSeated() && «m.copy.Ran().Index >= m.epoch.Base.Index && m.hasBase()»")),
 	without("third-consents", 5, before(proposal, "if b.By.Seal.Process != p.Next.Seats[seat]", "if !b.Closes { continue }")),
 	without("excuse-needs-fork", 5, before(successor, "if v := &x[i]; v.Shard != e.Shard", "if i == 0 { continue }")),
-	without("keep-each", 5, edit{"internal/store/entries.go", "Find(p reference.Point) *reference.Entry {«»", "if BUG && !c.Has(p) { return nil }", ""}),
+	without("keep-each", 5, edit{"internal/store/entries.go", "(c *Copy) Find(p reference.Point) *reference.Entry {«»", "if BUG && !c.Has(p) { return nil };", ""}),
 	without("keep-number", 1, before(filler, "m.copy.Delete()", "m.begin(&epoch.Certified{Epoch: epoch.First(m.srv.Checker.Charter(), m.shard)}); m.save()")),
 	without("root-receipt", 5, edit{"epoch/vouch.go", "func (f *Final) Check(c *charter.Checker) error {«»", "if BUG { return f.Epoch.Check(c) }", ""}),
 	without("root-on-ledger", 9, always(filler, "«point == m.epoch.Base»"), never(filler, "«final.Epoch.Era != m.epoch.Era»"),
