@@ -15,31 +15,38 @@ const (
 )
 
 // A Parcel is those statements of a batch that go to one receiver. They form a subtree, so they need only one path.
+// One that has been decoded is for one goroutine until it has been checked.
 type Parcel struct {
 	Seal       *Seal
 	Path       merkle.Path
 	Statements [][]byte
 
-	tree merkle.Tree
+	tree *merkle.Tree
 }
 
-func (p *Parcel) build() {
+// build makes the tree when it is first needed, since most parcels that are read from a log are passed over.
+func (p *Parcel) build() *merkle.Tree {
+	if p.tree != nil {
+		return p.tree
+	}
 	leaves := make([]wire.Hash, len(p.Statements))
 	for i, s := range p.Statements {
 		leaves[i] = merkle.Leaf(s)
 	}
-	p.tree = merkle.NewTree(leaves)
+	tree := merkle.NewTree(leaves)
+	p.tree = &tree
+	return p.tree
 }
 
 // Head returns the parcel's seal with its root.
-func (p *Parcel) Head() Head { return Head{Seal: p.Seal, Root: p.Path.Root(p.tree.Root())} }
+func (p *Parcel) Head() Head { return Head{Seal: p.Seal, Root: p.Path.Root(p.build().Root())} }
 
 // Check returns an error unless the seal covers the statements.
 func (p *Parcel) Check(c *charter.Checker) error { return p.Seal.Check(c, p.Head().Root) }
 
 // Authenticator returns that of statement i.
 func (p *Parcel) Authenticator(i int) Authenticator {
-	return Authenticator{Seal: p.Seal, Path: p.tree.PathBelow(i, p.Path)}
+	return Authenticator{Seal: p.Seal, Path: p.build().PathBelow(i, p.Path)}
 }
 
 // Append appends the parcel's encoding.
@@ -55,9 +62,7 @@ func (p *Parcel) Read(r *wire.Reader) {
 	p.Statements = r.Strings(MaxStatements, MaxStatement)
 	if len(p.Statements) == 0 || len(p.Path.Siblings) > maxUpperPath {
 		r.Fail("a parcel that is empty or too deep")
-		return
 	}
-	p.build()
 }
 
 // A Sealer makes the seals of one incarnation.
@@ -84,8 +89,7 @@ func (s *Sealer) Seal(nonce Nonce, lists ...[][]byte) *Batch {
 	for i := range b.Parcels {
 		p := &b.Parcels[i]
 		p.Statements = lists[i]
-		p.build()
-		roots[i] = p.tree.Root()
+		roots[i] = p.build().Root()
 	}
 	top := merkle.NewTree(roots)
 	seal := &Seal{Process: s.process, Number: s.next, Previous: s.previous, nonceHash: wire.Sum(nonce[:])}

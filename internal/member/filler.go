@@ -208,8 +208,12 @@ func (f *filler) ended(succeeded bool) {
 		return
 	}
 	f.turn, f.misses = (max(f.turn, 0)/turnLength+1)*turnLength, f.misses+1
+	longest := retryLast
+	if f.m.standing.lacksRecords() {
+		longest = retryInNeed
+	}
 	if f.misses > 1 {
-		f.notBefore = f.m.srv.Now() + min(retryFirst<<min(f.misses, 10), retryLast)
+		f.notBefore = f.m.srv.Now() + min(retryFirst<<min(f.misses, 10), longest)
 	}
 }
 

@@ -79,10 +79,21 @@ func (s *standing) judgeFirstStop(lineup policy.Lineup, now time.Duration) {
 	}
 }
 
-// isLate reports whether this server has been waiting for over so many time-outs, and an allowance besides.
-func (s *standing) isLate(since, now time.Duration, timeouts int, allowance time.Duration) bool {
-	peers := s.m.srv.Peers
-	return peers.Waited(max(since, s.began), now) > time.Duration(timeouts)*peers.Timeout()+allowance
+// isLate reports whether this server has been waiting for a peer so many times as long as its patience, and an allowance besides.
+func (s *standing) isLate(p *place, since, now time.Duration, times int, allowance time.Duration) bool {
+	each := (s.m.srv.Peers.Waited(max(since, s.began), now) - allowance) / time.Duration(times)
+	return each > s.m.srv.Peers.Timeout() && each > s.patience(p, now)
+}
+
+// patience gives a peer the benefit of being busy only while no member has it marked, so that a rogue gets that once.
+func (s *standing) patience(p *place, now time.Duration) time.Duration {
+	isMarked := p.mark.Epoch(now) != 0 || slices.ContainsFunc(s.places, func(q *place) bool {
+		return q.report.Report != nil && slices.ContainsFunc(q.report.Marks, func(k epoch.Mark) bool { return k.Server == p.id })
+	})
+	if isMarked {
+		return s.m.srv.Peers.Timeout()
+	}
+	return p.peer.Patience(now)
 }
 
 // ground returns the cause for complaining of the server in a place, or "".
@@ -97,9 +108,9 @@ func (s *standing) ground(i int, lineup policy.Lineup, now time.Duration) string
 		return "it is stopping, as planned"
 	case p.peer.Exposed || m.srv.Checker.Charter().Member(p.id).Standing == charter.Evicted:
 		return "it is exposed or evicted"
-	case p.asked.isRunning && p.consent.Seal == nil && s.isLate(p.asked.since, now, 1, 0):
+	case p.asked.isRunning && p.consent.Seal == nil && s.isLate(p, p.asked.since, now, 1, 0):
 		return noConsent
-	case p.owed.isRunning && s.isLate(p.owed.since, now, 2, 0):
+	case p.owed.isRunning && s.isLate(p, p.owed.since, now, 2, 0):
 		return noSignature
 	case serves && p.peer.ClockIsApart(now, m.clock()):
 		return "its clock is apart"
@@ -113,9 +124,9 @@ func (s *standing) ground(i int, lineup policy.Lineup, now time.Duration) string
 }
 
 func (s *standing) groundAgainstFollower(p *place, serves bool, now time.Duration) string {
-	since, waits := s.m.leader.waitsFor(s.m.epoch.Seats.Of(p.id), p.is(epoch.Full) && s.isLate(p.heardAt, now, 1, 0))
+	since, waits := s.m.leader.waitsFor(s.m.epoch.Seats.Of(p.id), p.is(epoch.Full) && s.isLate(p, p.heardAt, now, 1, 0))
 	switch {
-	case waits && s.isLate(since, now, 1, 0):
+	case waits && s.isLate(p, since, now, 1, 0):
 		return noVouch
 	case serves && p.peer.LagsAsFollower():
 		return "its vouches lag"
@@ -125,24 +136,24 @@ func (s *standing) groundAgainstFollower(p *place, serves bool, now time.Duratio
 
 // groundAgainstLeader allows the leader twice as long as that allows a follower, so that it can blame the third member first.
 func (s *standing) groundAgainstLeader(lineup policy.Lineup, serves bool, now time.Duration) string {
-	m, f, leader := s.m, s.m.follower, s.places[lineup.Leader].peer
+	m, f, p := s.m, s.m.follower, s.places[lineup.Leader]
 	third := s.placeOf(m.epoch.Seats[3-m.seat()].Server)
 	if waitsForFill := !m.isFull() && !s.places[third].is(epoch.Full); waitsForFill || s.isFailing(lineup.Leader, third, now) {
 		s.excusedAt = now
-		leader.Excuse()
+		p.peer.Excuse()
 	}
 	switch {
-	case s.isLate(max(m.servedAt, s.excusedAt), now, 2, receiptEvery), (f == nil || !f.hasServed) && s.isLate(s.excusedAt, now, 2, 0):
+	case s.isLate(p, max(m.servedAt, s.excusedAt), now, 2, receiptEvery), (f == nil || !f.hasServed) && s.isLate(p, s.excusedAt, now, 2, 0):
 		return noReceipts
 	case f == nil:
-	case len(f.forwarded) > 0 && s.isLate(max(f.forwarded[0].at, s.excusedAt), now, 2, 0):
+	case len(f.forwarded) > 0 && s.isLate(p, max(f.forwarded[0].at, s.excusedAt), now, 2, 0):
 		return noAnswer
 	case !serves || s.excusedAt == now:
-	case leader.LagsAsLeader():
+	case p.peer.LagsAsLeader():
 		return "its receipts lag"
-	case m.clock().Sub(f.time) > clockLag+2*m.srv.Peers.Timeout():
+	case m.clock().Sub(f.time) > clockLag+2*s.patience(p, now):
 		return "it leaves the shard's clock behind"
-	case s.isLate(f.currentAt, now, 2, 2*clockLag):
+	case s.isLate(p, f.currentAt, now, 2, 2*clockLag):
 		return "it keeps to an old charter"
 	}
 	return ""

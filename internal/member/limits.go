@@ -29,11 +29,13 @@ const (
 
 	// followEvery is how often a home server with no seat asks for the newest receipt. It has caught up if it has run
 	// the ledger to one that was the newest within caughtUpFor.
-	followEvery = 400 * time.Millisecond
-	caughtUpFor = 2 * time.Second
+	followEvery = time.Second
+	caughtUpFor = 3 * time.Second
 	// A fetch that has failed is tried again after retryFirst, and then half as often each time, down to every retryLast.
 	retryFirst = 10 * time.Millisecond
 	retryLast  = time.Second
+	// While a shard lacks its records that stops at retryInNeed, so that they are pieced together before an operator gives them up.
+	retryInNeed = 100 * time.Millisecond
 	// bulkWait is how long an answer that is not urgent may take, besides a time-out.
 	bulkWait = 3 * time.Second
 	// replayCost is what each request and each entry counts for, when catching up is paced so that it leaves the server time to serve.

@@ -110,6 +110,8 @@ type Peer struct {
 
 	peers              *Peers
 	incarnation        chain.Incarnation
+	seal               uint64
+	sealedAt           time.Duration
 	meetings           int
 	heard              time.Duration
 	clock              reference.Time // at that time
@@ -127,6 +129,23 @@ func (p *Peer) Pinged(now time.Duration, incarnation chain.Incarnation, clock re
 		p.waited(now - p.heard)
 	}
 	p.heard, p.incarnation, p.clock, p.leaving, p.closed = now, incarnation, clock, leaving, false
+}
+
+// Synced notes the number of the newest seal that it says it has synced.
+func (p *Peer) Synced(now time.Duration, seal uint64) {
+	if seal != p.seal {
+		p.seal, p.sealedAt = seal, now
+	}
+}
+
+// Patience returns how long it may take over a vouch, a consent or a signature. A server whose seals and syncs go on is more
+// likely busy than broken, and to take all its seats would make its peers busier. If it stays slow, its lag adds up.
+func (p *Peer) Patience(now time.Duration) time.Duration {
+	timeout := p.peers.Timeout()
+	if p.peers.Waited(p.sealedAt, now) <= 2*timeout {
+		return timeout + busyFor
+	}
+	return timeout
 }
 
 // Closed notes that a connection to it has broken, or was refused.

@@ -11,7 +11,7 @@ const (
 
 	// A time-out and the start of lag are these, or so many times the median delay from an entry to a vouch, if that is more.
 	leastTimeout = 500 * time.Millisecond
-	mostTimeout  = 10 * time.Second
+	mostTimeout  = 3 * time.Second
 	leastLag     = 50 * time.Millisecond
 	timesUsual   = 4
 
@@ -19,6 +19,9 @@ const (
 	// the longest recent wait that two firms have each caused. Such a wait fades over about stallLasts.
 	timesStall = 3
 	stallLasts = 15 * time.Second
+
+	// A peer that is seen to be at work is given this much longer.
+	busyFor = 1500 * time.Millisecond
 
 	// Lag is a ground once it adds up to lagLimit in about lagWindow.
 	lagLimit  = 10 * time.Second

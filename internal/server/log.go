@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"iter"
 	"time"
 
@@ -72,6 +73,9 @@ func (l *log) parcels(number uint64) iter.Seq[*chain.Parcel] {
 func (l *log) vouches(number uint64, s charter.Shard, entry reference.Point) (found []*epoch.SignedVouch) {
 	for p := range l.parcels(number) {
 		for i, b := range p.Statements {
+			if !bytes.Contains(b, entry.Hash[:]) {
+				continue
+			}
 			said, _ := epoch.ParseStatement(b) // the first seal's is none
 			if v, ok := said.(*epoch.Vouch); ok && v.Shard == s && v.Point == entry {
 				found = append(found, &epoch.SignedVouch{Vouch: *v, By: p.Authenticator(i)})

@@ -67,7 +67,9 @@ func (p *pinger) pingNow() {
 
 func (p *pinger) hear(from charter.ID, f *frame.Ping) {
 	n, now, incarnation := p.n, p.n.setup.Now(), f.Newest.Seal.Incarnation
-	n.shared.Peers.Watch(from, now).Pinged(now, incarnation, f.Clock, f.Leaving)
+	peer := n.shared.Peers.Watch(from, now)
+	peer.Pinged(now, incarnation, f.Clock, f.Leaving)
+	peer.Synced(now, f.Newest.Seal.Number)
 
 	p.keepSeal(f.Newest)
 
