@@ -121,7 +121,7 @@ func (v *survey) serves(h *ShardStatus) bool {
 func (v *survey) diagnose(h *ShardStatus) (Cause, string) {
 	members := h.Members[:]
 	present := v.answering(members)
-	lost := v.where(members, func(r *report) bool { return r.seat(h.Shard).State == seatLost })
+	lost := v.lost(h)
 	away, closers := without(members, present), without(present, lost)
 	atWork := v.where(members, func(r *report) bool {
 		seat := r.seat(h.Shard)
@@ -149,6 +149,9 @@ func (v *survey) diagnose(h *ShardStatus) (Cause, string) {
 		return CutOff, v.names(closers) + " run, but no two of them hear each other: mend the network between them"
 	case len(without(closers, h.StandIns)) < 2 && len(h.Filling) > 0:
 		return Filling, fmt.Sprintf("it needs two servers that have its records, and waits for %s to fetch them: nothing need be done", v.names(h.Filling))
+	case len(lost) == 1:
+		return Changing, fmt.Sprintf("%s has an empty or old disk, so both of %s must sign its next epoch: if that lasts, see their logs; "+
+			"if one refuses, have the firms sign the `recover` that `ledgerwatch charter disks --gone` prints for that one", v.names(lost), v.names(closers))
 	}
 	return Changing, fmt.Sprintf("it is between epochs: if that lasts, see the logs of %s, and whether its candidates have room", v.names(closers))
 }

@@ -24,6 +24,17 @@ type Disk struct {
 	end  uint64 // of its ledger, by its own word, which can count against it and never for it
 }
 
+// mayNeedRescue reports whether a shard has stopped in a way for which the firms may have to sign a `recover`.
+// Beside a lost disk a rogue can stop it while it answers, and so chooses the cause that is shown.
+func (v *survey) mayNeedRescue(h *ShardStatus) bool {
+	return slices.Contains([]Cause{GoneBack, Frozen, MembersAway}, h.Cause) || !h.Serving && v.lost(h) != nil
+}
+
+// lost returns the members that say that they lack their disks.
+func (v *survey) lost(h *ShardStatus) []charter.ID {
+	return v.where(h.Members[:], func(r *report) bool { return r.seat(h.Shard).State == seatLost })
+}
+
 // rankDisks returns the disks of a shard's members and of all who have a copy, the best base first.
 func (v *survey) rankDisks(c *charter.Checker, h *ShardStatus) (disks []Disk) {
 	for _, id := range slices.Sorted(maps.Keys(v.reports)) {

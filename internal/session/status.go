@@ -110,7 +110,7 @@ func (s *Session) Status(since time.Duration) Status {
 	status.Voting = len(status.Councillors) - len(view.notVoting)
 	for i := range s.shards {
 		status.Shards[i] = view.describe(&s.shards[i], s.membersOf(&s.shards[i]))
-		if h := &status.Shards[i]; slices.Contains([]Cause{GoneBack, Frozen, DisksLost, MembersAway}, h.Cause) {
+		if h := &status.Shards[i]; view.mayNeedRescue(h) {
 			h.Disks = view.rankDisks(s.checker, h)
 		}
 	}

@@ -276,7 +276,7 @@ func rogueOutlastsWipe(t *trial) {
 	t.reach("just the shards of both have stopped", func() bool { return shared != nil && slices.Equal(t.unserved(since), shared) })
 	v := t.view()
 	for _, shard := range shared {
-		isNamed := slices.ContainsFunc(v.Stopped, func(s stoppage) bool { return slices.Contains(s.Shards, shard) })
+		isNamed := slices.ContainsFunc(v.Stopped, func(s stoppage) bool { return slices.Contains(s.Shards, shard) && strings.Contains(s.Reason, "--gone") })
 		t.rule(statusTrue, isNamed, "shard %d has not served for 20 s, and status shows %v", shard, v.Stopped)
 	}
 	var disks view
