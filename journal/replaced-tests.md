@@ -993,3 +993,39 @@ But the rogue is now honest towards the stand-in too, which the old test did not
 So two scenarios on the simulator's stage have what was given up. In `TestALyingSupplierHoldsUpNoStandInAndNoFill` the rogue lies from that moment on, and the shard must serve, come home, and then serve without the rogue.
 `TestALyingSupplierBesideALostDiskCostsARecoverAndNoWrite` plays the old test's faults at their worst. It demands no answer while the rogue holds the shard, and every write after a `recover`.
 The original failure was not repeated with real processes. The second scenario repeats the stall that its author described.
+
+## The third design's checker
+
+This section is current. [The port](one-checker.md) was judged by somebody who wrote neither it nor the store, against both earlier checkers.
+Of the 57 promises, all have a verdict but 18, 50 and 51, and 28 and 49, which have lost their meaning. **It was not as strict,** in these ways, all now mended:
+
+| Check | What was weak | Now |
+|---|---|---|
+| Losses after a `recover` | Any that named a base excused every write of that shard. The old judge excused no confirmed write short of three lost disks | Only a shard that lost all three, and only writes since the copies. `three-old` then lost a write that was on all three copies, until recoveries began at what two members had vouched for |
+| Nuisances and withholders | The rogue was called off before the recovery and the reading back. A nuisance used to go on | It goes on to the end. Only its stand-ins' filling waits until it is called off |
+| Row 26 | No receipt was held against its value any more, but for the size | Every receipt must have the salted digest of the value |
+| Row 19 | An invented value at a true revision broke only row 3, as in the old judge | It breaks row 19 too |
+| Plants | None for a repeat, none after a `recover`, and the lost write was on a key made up for it | Four, in a real key's record, with the setbacks in force |
+| Dropped scenarios | Two liars at once, two flooders, lies beside a move, a drain, a cut or a crash, `audit` and `trace` | Back. The second liar is `mutate`, as `bad-checkpoint` now needs the lead |
+
+**`false-full` beside a wipe.** The split is sound. Row 21 is about one rogue, it takes two members with their disks to close an epoch, and the threat model lists this stall.
+But the new half ended with the rogue giving up, so nothing showed that the firms have a way out. `renege-and-wipe` demands one, with no loss, and found [H660](bug-h660-no-recover-beside-a-rogue.md).
+`false-full-and-wipe` itself reaches the stall only by chance: a trial of the same faults did not.
+
+**`twin-with-lazy-witness`.** The script was wrong: in the failed run only the accomplice's log has the proof, and what no honest node sees cannot be proven. The old `twin` showed its second seal to a client.
+The new one shows it once, to the honest follower, and was proven at every gateway in 0.9 and 2.1 s. A second seal that only a client sees is sampled, and is not tested.
+**One demand is less.** The accomplice never learns of that proof, so the exposed liar kept its seat, which two rogues can always arrange. The firms now evict it, and the seats must then be filled.
+`colluders` is new, and stricter than any old plot: two rogues have a false value accepted beside a stand-in, the judge must find it, and an audit of that receipt must expose both.
+
+**`surge`.** With 91% answered it was no overload: 1,024 callers that wait got a half to a fifth of what the union carries with longer queues. Offers now stay at three times the answers, and a run with over half answered counts as not played.
+**The store then failed it, in both runs,** on a machine with a load of over 100:
+
+| Offered a second | Answered | Refused | In doubt | Normal again after |
+|--:|--:|--:|--:|--:|
+| 4,104 | 34,225 | 15,168 | 32,696 | 13 s |
+| 7,076 | 52,860 | 24,408 | 64,263 | 19 s |
+
+In a sample of the second run's doubts, 127 of 153 were the caller's own time-out of 13 s, and the rest the gateway's of 10 s. So the queue is probably before the gateway's client, where nothing is shed,
+unless the checker itself was starved. That is open.
+
+**Still not checked from outside:** spot checks, real power cuts, full disks, wrong clocks, imports with `--since`, and the values in an export that is taken under load.
