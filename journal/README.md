@@ -176,6 +176,8 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h440-leader-spoils-writes.md](bug-h440-leader-spoils-writes.md): a leader that stripped signatures gave no ground for a complaint.
 - [bug-h700-large-reads-hold-up-entries.md](bug-h700-large-reads-hold-up-entries.md): large reads through followers slowed everyone's writes.
 - [bug-c701-more-seats-than-fit.md](bug-c701-more-seats-than-fit.md): a running server took more seats than fit in its memory.
+- [bug-a702-a-lie-among-strays.md](bug-a702-a-lie-among-strays.md): a flood of stray vouches left a lie unproven.
+- [bug-a703-no-spot-check-of-a-clients-receipt.md](bug-a703-no-spot-check-of-a-clients-receipt.md): no spot check reached what colluders told a client.
 - [bug-h441-feigned-stop.md](bug-h441-feigned-stop.md): a member could end every epoch by claiming a peer's wish.
 - [bug-h443-large-reads-through-a-follower.md](bug-h443-large-reads-through-a-follower.md): a follower held every value that a client did not read.
 - [bug-h300-one-program-takes-a-gateway.md](bug-h300-one-program-takes-a-gateway.md): connections and memory are now shared out among callers.

@@ -27,6 +27,7 @@ func (s *Session) takeReplies(from *peer, f *frame.Replies, now time.Duration) {
 		case e != nil && reply.Vouches.Of(&e.Epoch) && e.Era == h.epoch().Era: // a `recover` may have undone an older era's
 			s.takeReceipts(from, e, reply, now)
 			s.sampleSeal(reply.Vouches, now)
+			s.sampleReceipt(reply)
 		default:
 			s.handIn(from, reply.Vouches[:], now)
 		}

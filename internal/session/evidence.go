@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/docket"
 	"quayside.example/ledgerwatch/internal/frame"
@@ -48,6 +49,32 @@ func (s *Session) handIn(bringer *peer, vouches []epoch.SignedVouch, now time.Du
 			}
 		}
 	}
+}
+
+// spotSample is the receipt that is next to get a spot check, drawn evenly from all since the last.
+type spotSample struct {
+	drawn           *epoch.Vouches
+	receipts, bytes uint64
+}
+
+// sampleReceipt shows an outside witness one receipt for each [docket.SpotBytes] of replies. No honest server may have seen what two members tell a client.
+func (s *Session) sampleReceipt(reply *frame.Reply) {
+	sample := &s.spot
+	if sample.receipts++; s.random()%sample.receipts == 0 {
+		sample.drawn = reply.Vouches
+	}
+	sample.bytes += frame.VouchesSize
+	for i := range reply.Answers {
+		sample.bytes += uint64(reply.Answers[i].Size())
+	}
+	if sample.bytes < docket.SpotBytes {
+		return
+	}
+	outsiders := slices.DeleteFunc(s.docket.OutsideWitnesses(sample.drawn), func(id charter.ID) bool { return s.peer(id).down })
+	if len(outsiders) > 0 {
+		s.send(outsiders[s.random()%uint64(len(outsiders))], &frame.Spot{Vouches: *sample.drawn})
+	}
+	*sample = spotSample{}
 }
 
 // sampleSeal now and then shows a follower the seal under which its leader has answered this client.

@@ -64,6 +64,7 @@ type Session struct {
 	watching  watching
 	docket    *docket.Docket
 	sampleAt  time.Duration // when a seal is next passed on
+	spot      spotSample
 	histories asks[*frame.History]
 	excerpts  asks[*frame.Excerpt]
 	pages     asks[*frame.Page]

@@ -24,7 +24,7 @@ func (w *Witness) Defend(from transport.Peer, d evidence.Demand) {
 	if !ok || !docket.MaySee(union, from.Member, ch.Vouch.Shard) {
 		return
 	}
-	w.work.add(lane{from.Member, challenge}, task{id: wire.Sum(wire.AppendUint(id[:], from.Conn)), do: func() {
+	w.work.add(lane{member: from.Member, cause: challenge}, task{id: wire.Sum(wire.AppendUint(id[:], from.Conn)), do: func() {
 		c := w.cfg.Store.Copy(ch.Vouch.Shard)
 		starts := startsBefore(c, &ch.Vouch.Vouch, c.Final().Index)
 		after := ch.Vouch.Point.Index

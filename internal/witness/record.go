@@ -136,7 +136,7 @@ func (w *Witness) Settled(vouches *epoch.Vouches) {
 func (w *Witness) checkRecord(r *record) {
 	if r.highest.By.Seal != nil && evidence.IsRetreat(&r.highest, &r.latest) && !w.ignores(r.process.Server) {
 		p := &evidence.Retreat{Earlier: r.highest, Later: r.latest}
-		w.work.add(lane{r.process.Server, closing}, task{id: r.highest.Point.Hash, do: func() { w.submit(p, nil) }})
+		w.work.add(lane{member: r.process.Server, cause: closing}, task{id: r.highest.Point.Hash, do: func() { w.submit(p, nil) }})
 	}
 	if len(r.successors) == 0 || w.ignores(r.process.Server) {
 		return
@@ -151,7 +151,7 @@ func (w *Witness) checkRecord(r *record) {
 			}
 		}
 	}
-	l, id := lane{r.process.Server, closing}, r.sitting.epoch.Leaf()
+	l, id := lane{member: r.process.Server, cause: closing}, r.sitting.epoch.Leaf()
 	w.work.add(l, task{id: id, do: check})
 	w.work.add(l, task{id: wire.Sum(id[:]), due: w.cfg.Now() + lookAgain, do: check})
 }

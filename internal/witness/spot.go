@@ -14,14 +14,10 @@ import (
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
-// spotBytes is the data that a server sends for each spot check that it asks for. The reference takes a
-// checkpoint once a replay needs 2.5 MiB, so spot checks add about 2% at most, whatever the load.
-const spotBytes = 128 << 20
-
 // spots is a server's part in spot checks.
 //
-// Attack: two members vouch for false results while the third is a stand-in, which runs nothing. Defence: each member,
-// a stand-in too, now and then shows a receipt to a server outside the epoch, which has one of the signers bear it out.
+// Attack: two members vouch for false results while the third is a stand-in, which runs nothing. Defence: each member
+// and each client now and then shows a receipt to a server outside the epoch, which has one of the signers bear it out.
 type spots struct {
 	paid   uint64       // the data that this server had sent when it last asked for one
 	checks []*spotCheck // that it has begun within spotEvery, oldest first
@@ -58,7 +54,7 @@ func (w *Witness) tickSpots(now time.Duration) {
 			w.cfg.Docket.Challenge(check.asked)
 		}
 	}
-	if sent := w.cfg.Sent().Data; sent >= s.paid+spotBytes {
+	if sent := w.cfg.Sent().Data; sent >= s.paid+docket.SpotBytes {
 		s.paid = sent
 		w.askForSpot()
 	}
@@ -70,12 +66,13 @@ func (w *Witness) askForSpot() {
 	if !ok {
 		return
 	}
-	union, c := w.cfg.Checker.Charter(), w.cfg.Store.Copy(e.Shard)
-	outsider, ok := draw(w, union.Candidates(e.Shard), func(id charter.ID) bool {
-		return !e.Seats.Has(id) && !w.ignores(id) && docket.MaySee(union, id, e.Shard)
-	})
+	c := w.cfg.Store.Copy(e.Shard)
 	kept, _ := c.FinalAfter(max(c.Final().Checkpoint.Index, 1) - 1)
-	if receipt := receiptOf(kept); ok && receipt != nil {
+	receipt := receiptOf(kept)
+	if receipt == nil {
+		return
+	}
+	if outsider, ok := draw(w, w.cfg.Docket.OutsideWitnesses(&receipt.Vouches), func(id charter.ID) bool { return !e.Seats.Has(id) }); ok {
 		w.cfg.Send(transport.Peer{Member: outsider}, &frame.Spot{Vouches: receipt.Vouches})
 	}
 }

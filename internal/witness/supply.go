@@ -18,7 +18,7 @@ func (w *Witness) Supply(to transport.Peer, ask *frame.ExcerptAsk) {
 		w.cfg.Send(to, &frame.Excerpt{ID: ask.ID})
 		return
 	}
-	w.work.add(lane{to.Member, excerpt}, task{id: wire.Sum(wire.AppendUint(nil, ask.ID)), do: func() { w.supply(to, ask) }})
+	w.work.add(lane{member: to.Member, cause: excerpt}, task{id: wire.Sum(wire.AppendUint(nil, ask.ID)), do: func() { w.supply(to, ask) }})
 }
 
 func (w *Witness) supply(to transport.Peer, ask *frame.ExcerptAsk) {

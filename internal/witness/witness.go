@@ -91,7 +91,7 @@ func (w *Witness) leaderCompares(r *record, v *epoch.Vouch) bool {
 
 // Contradicted takes a peer's vouch that cannot be right if this server's own ledger and results are.
 func (w *Witness) Contradicted(v *epoch.SignedVouch) {
-	w.queue(lane{v.By.Seal.Server, contradiction}, &inquiry{vouch: *v, mayChallenge: true})
+	w.queue(lane{member: v.By.Seal.Server, cause: contradiction}, &inquiry{vouch: *v, mayChallenge: true})
 }
 
 // Sighted takes genuine statements and seals of third servers.
@@ -117,7 +117,7 @@ func (w *Witness) sight(from charter.ID, said epoch.Statement, by chain.Authenti
 		if e != nil {
 			q.step = &step{e.Before(), e.Digest()}
 		}
-		w.queue(lane{from, sighting}, q)
+		w.queue(lane{member: from, cause: sighting, signer: by.Seal.Server}, q)
 	case *epoch.Successor:
 		if r := w.recordOf(said, by); r != nil && r.noteSuccessor(said, by) {
 			w.checkRecord(r)

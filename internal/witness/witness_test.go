@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -109,6 +110,28 @@ func TestALieToAClientIsProvenAfterTheLiarHasWipedItsDisk(t *testing.T) {
 		}
 	})
 	s.awaitProof(liar.ID)
+}
+
+// Each of the strays is for a ledger that may be on its way, and so is kept for a while.
+func TestOneServersStraysHideNoOthersLie(t *testing.T) {
+	s := newScene(t)
+	vouches := s.write()
+	var strays []frame.Sighting
+	for i := range uint64(200) {
+		stray := vouches[0].Vouch
+		stray.Epoch, stray.Point.Index = 1000+i, 1000
+		strays = append(strays, s.forge(&vouches[0], laterSeal+2*i, &stray))
+	}
+	s.send(vouches[2].By.Seal.Server, &frame.Sightings{Statements: append(strays, s.wrongResult(&vouches[1])...)})
+	s.Await(func(client.Status) error {
+		isExposed := func(got client.ServerStatus) bool {
+			return got.ID == vouches[1].By.Seal.Server && got.State == client.Exposed
+		}
+		if !slices.ContainsFunc(s.client.Poll(t.Context()).Servers, isExposed) {
+			return errors.New("the liar is not exposed")
+		}
+		return nil
+	})
 }
 
 func TestAProofNeedsNoAccusedAndOutlivesDisks(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 type lane struct {
 	member charter.ID
 	cause  cause
+	signer charter.ID // of a sighting, since an honest client brings what rogues have sent it
 }
 
 type cause uint8

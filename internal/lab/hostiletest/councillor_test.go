@@ -12,13 +12,18 @@ import (
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // A falseCouncillor listens in a true one's place. It votes for nothing, and answers every frame with a lie.
+// It signs a new root for each height whenever it is told of one.
 type falseCouncillor struct {
 	checker *charter.Checker
+	signer  charter.Signer
 	net     atomic.Pointer[transport.Transport]
 	lies    atomic.Int64
+	roots   atomic.Uint64
 }
 
 func (c *falseCouncillor) receive(from transport.Peer, _ transport.Lane, b []byte) {
@@ -51,13 +56,24 @@ func (c *falseCouncillor) answer(f frame.Frame) []frame.Frame {
 		return []frame.Frame{&frame.Consensus{Message: f.Message[:len(f.Message)/2]}}
 	case *frame.Tip:
 		if f.Certificate != nil {
-			rival, ahead := *f.Certificate, *f.Certificate
-			rival.Root[0]++
-			ahead.Height++
-			return []frame.Frame{&frame.Split{*f.Certificate, rival}, &frame.Tip{Term: f.Term, Certificate: &rival}, &frame.Tip{Term: far, Certificate: &ahead}}
+			rival, _ := c.signRival(*f.Certificate, 0)
+			ahead, endorsement := c.signRival(*f.Certificate, 1)
+			return []frame.Frame{
+				&frame.Split{*f.Certificate, rival}, &frame.Tip{Term: f.Term, Certificate: &rival}, &frame.Tip{Term: far, Certificate: &ahead},
+				&frame.Tip{Term: f.Term, Certificate: f.Certificate, Endorsement: &endorsement},
+			}
 		}
 	}
 	return nil
+}
+
+// signRival signs another root, so many blocks above a true certificate, and puts that signature among the others' old ones.
+func (c *falseCouncillor) signRival(rival charter.Certificate, above uint64) (charter.Certificate, keys.Signature) {
+	rival.Height += above
+	rival.Root = wire.Sum(wire.AppendUint(nil, c.roots.Add(1)))
+	own := charter.Endorsement{Councillor: c.signer.Member, Signature: c.signer.Sign(keys.ForDecisions, rival.Digest())}
+	rival.Signatures = append([]charter.Endorsement{own}, rival.Signatures[1:]...) // its ID is the lowest
+	return rival, own.Signature
 }
 
 // The other three councillors must replace a server that crashes, and seat it again when it returns.
@@ -66,7 +82,7 @@ func TestAFalseCouncillor(t *testing.T) {
 	written := s.write([]byte("before"))
 	key, err := keyfile.Read(filepath.Join(s.DataDir(name), "councillor.key"))
 	s.Must(err, s.Kill(name))
-	liar := &falseCouncillor{checker: charter.NewChecker(s.Charter)}
+	liar := &falseCouncillor{checker: charter.NewChecker(s.Charter), signer: charter.NewSigner(s.Charter, key)}
 	link, err := transport.Open(transport.Config{Charter: s.Charter, Key: key, Receive: liar.receive})
 	s.Must(err)
 	defer link.Close()
@@ -82,7 +98,7 @@ func TestAFalseCouncillor(t *testing.T) {
 			t.Fatalf("%x reads as %q", key, got.Value)
 		}
 	}
-	if liar.lies.Load() == 0 {
+	if liar.lies.Load() == 0 || liar.roots.Load() == 0 {
 		t.Fatal("nobody has heard the false councillor")
 	}
 	s.withstood("a false councillor")

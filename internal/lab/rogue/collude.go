@@ -7,51 +7,57 @@ import (
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/merkle"
+	"quayside.example/ledgerwatch/wire"
 )
 
-// Collude is an order for two members of one shard, and so is not among the [Behaviours]. Once the third member is a stand-in,
-// they answer one read with [WrongValue], under a receipt that is valid. No honest server sees it.
-const Collude = "collude"
+// These orders are for a leader and its first full follower together, and so are not among the [Behaviours].
+// The two answer reads with [WrongValue], and tell no honest server. If the third member is a stand-in, the receipt is valid.
+const (
+	Collude      = "collude"       // once
+	ColludeOften = "collude-often" // whenever the true value is small
+)
+
+var plots = map[string]func(*Rogue) conduct{
+	Collude:      func(r *Rogue) conduct { return r.collude(func(answer) bool { return !r.struck }) },
+	ColludeOften: func(r *Rogue) conduct { return r.collude(func(a answer) bool { return a.Result.Record.Size < 1<<10 }) },
+}
 
 // collude has the leader show its false vouch to the other as a sighting, and get that one's back in the same way.
-func collude(r *Rogue) conduct {
-	var lie answer
-	var vouches epoch.Vouches
-	endorse := func(v epoch.Vouch, to charter.ID) {
+func (r *Rogue) collude(suits func(answer) bool) conduct {
+	lies := map[wire.Hash]answer{} // that wait for the other, by the root of their results
+	endorse := func(v *epoch.SignedVouch, to charter.ID) {
 		r.struck = true
-		r.sign(&v, func(by chain.Authenticator) {
-			vouches[0] = epoch.SignedVouch{Vouch: v, By: by}
-			r.tell(to, &frame.Sightings{Statements: []frame.Sighting{{Said: &v, By: by}}})
+		r.sign(&v.Vouch, func(by chain.Authenticator) {
+			v.By = by
+			r.tell(to, &frame.Sightings{Statements: []frame.Sighting{{Said: &v.Vouch, By: by}}})
 		})
 	}
 	return conduct{
 		answer: func(a answer) bool {
-			partner := fullFollower(a.vouches)
-			hasStandIn := !a.vouches[3-partner].HasResults()
-			if r.struck || a.call == nil || !hasStandIn || a.vouches[0].NeedsNonce || !changeValue(&a) {
+			if a.call == nil || a.vouches[0].NeedsNonce || !suits(a) || !changeValue(&a) {
 				return false
 			}
-			a.Encoded = a.Result.Append(nil)
-			lie, vouches = a, *a.vouches
+			vouches := *a.vouches
+			a.Encoded, a.vouches = a.Result.Append(nil), &vouches
 			vouches[0].Results = a.Path.Root(merkle.Leaf(a.Encoded))
-			endorse(vouches[0].Vouch, vouches[partner].By.Seal.Server)
+			lies[vouches[0].Results] = a
+			endorse(&vouches[0], vouches[fullFollower(&vouches)].By.Seal.Server)
 			return true
 		},
 		hear: func(from transport.Peer, f frame.Frame) frame.Frame {
 			s, ok := f.(*frame.Sightings)
-			if !ok || len(s.Statements) != 1 || s.Statements[0].By.Seal.Server != from.Member {
+			if !ok || len(s.Statements) != 1 || s.Statements[0].By.Seal.Server != from.Member || !is[*epoch.Vouch](s.Statements[0].Said) {
 				return f
 			}
-			switch v, ok := s.Statements[0].Said.(*epoch.Vouch); {
-			case !ok:
-				return f
-			case !r.struck:
-				endorse(*v, from.Member)
-			case lie.call != nil:
-				receipt := vouches
-				receipt[fullFollower(&receipt)] = epoch.SignedVouch{Vouch: *v, By: s.Statements[0].By}
-				r.setup.Send(lie.to, &frame.Replies{Replies: []frame.Reply{{Vouches: &receipt, Answers: []frame.Answer{lie.Answer}}}})
+			v := epoch.SignedVouch{Vouch: *s.Statements[0].Said.(*epoch.Vouch), By: s.Statements[0].By}
+			lie, isOwn := lies[v.Results]
+			if !isOwn {
+				endorse(&v, from.Member)
+				return nil
 			}
+			delete(lies, v.Results)
+			lie.vouches[fullFollower(lie.vouches)] = v
+			r.setup.Send(lie.to, &frame.Replies{Replies: []frame.Reply{{Vouches: lie.vouches, Answers: []frame.Answer{lie.Answer}}}})
 			return nil
 		},
 	}

@@ -85,8 +85,8 @@ func (r *Rogue) start() (err error) {
 // Order gives up the present behaviour for the named one, or for none if the name is [Honest]. A Flush must follow.
 func (r *Rogue) Order(name string) error {
 	var next conduct
-	if name == Collude {
-		next = collude(r)
+	if plot := plots[name]; plot != nil {
+		next = plot(r)
 	} else if name != Honest {
 		b := find(name)
 		if b == nil {

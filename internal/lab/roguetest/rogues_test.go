@@ -84,7 +84,7 @@ func harmless(tr *trial, behaviour string) {
 	if behaviour == "lying-supplier" {
 		tr.refillNeighbour(behaviour)
 	}
-	tr.awaitStrike(behaviour)
+	awaitStrike(tr.Scene, villain, behaviour)
 }
 
 // clocksAreRight checks that a write to each shard gets a revision of about the present time.

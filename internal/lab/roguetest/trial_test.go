@@ -36,6 +36,12 @@ const (
 // unions bounds how many run at once: each is 15 processes.
 var unions = make(chan struct{}, max(2, runtime.NumCPU()))
 
+func takeTurn(t *testing.T) {
+	t.Parallel()
+	unions <- struct{}{}
+	t.Cleanup(func() { <-unions })
+}
+
 // A trial is a union under load, in which the villain can be turned.
 type trial struct {
 	*labtest.Scene
@@ -46,9 +52,7 @@ type trial struct {
 
 // begin starts a trial, and returns once every shard has served some load.
 func begin(t *testing.T) *trial {
-	t.Parallel()
-	unions <- struct{}{}
-	t.Cleanup(func() { <-unions })
+	takeTurn(t)
 	terms := lab.Terms{Firms: firms, Servers: firms, Shards: firms, Clients: firms, Patience: 2 * time.Second}
 	tr := &trial{Scene: labtest.Stage(t, lab.Config{Terms: terms, Rogues: []string{villain}, Procs: 2, LogLevel: "debug"})}
 	var err error
@@ -99,11 +103,11 @@ func (tr *trial) awaitService() {
 	tr.within(servesWithin, "every shard to serve", func() error { return tr.load.Served(3) })
 }
 
-func (tr *trial) awaitStrike(behaviour string) (at time.Time) {
-	tr.Helper()
-	tr.within(servesWithin, "the strike", func() error {
+func awaitStrike(s *labtest.Scene, server, behaviour string) (at time.Time) {
+	s.Helper()
+	s.By(time.Now().Add(servesWithin), "the strike", func() error {
 		var struck bool
-		if at, struck = tr.Struck(villain, behaviour); !struck {
+		if at, struck = s.Struck(server, behaviour); !struck {
 			return errors.New("the rogue has had no opportunity")
 		}
 		return nil
@@ -114,7 +118,7 @@ func (tr *trial) awaitStrike(behaviour string) (at time.Time) {
 func (tr *trial) strike(behaviour string) time.Time {
 	tr.Helper()
 	tr.Must(tr.Rogue(villain, behaviour))
-	return tr.awaitStrike(behaviour)
+	return awaitStrike(tr.Scene, villain, behaviour)
 }
 
 // gateways returns those of firms other than the villain's.

@@ -1,0 +1,105 @@
+package roguetest
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/lab"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/internal/lab/rogue"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// The first two members of a union's only shard collude against the third.
+var colluders, third = []string{"s2", "s1"}, "s3"
+
+var debt, truth = []byte("debt"), "f2 owes f3 EUR 100"
+
+type plot struct {
+	*labtest.Scene
+	client *client.Client
+}
+
+func newPlot(t *testing.T, order string, withStandIn bool) *plot {
+	takeTurn(t)
+	p := &plot{Scene: labtest.Stage(t, lab.Config{Terms: lab.Terms{Firms: firms, Servers: firms, Shards: 1, Clients: firms}, Rogues: colluders, Procs: 2})}
+	p.client = p.Client("c4")
+	if withStandIn {
+		p.Must(p.Kill(third))
+	}
+	_, err := p.client.Put(labtest.Context(t), debt, []byte(truth))
+	p.Must(err)
+	for _, name := range colluders {
+		p.Must(p.Rogue(name, order))
+	}
+	return p
+}
+
+func (p *plot) get(key []byte) *client.Result {
+	got, err := p.client.Get(labtest.Context(p), key)
+	p.Must(err)
+	return got
+}
+
+// checkExposed returns an error unless the colluders are exposed, and nobody else.
+func (p *plot) checkExposed() error {
+	ctx, cancel := context.WithTimeout(p.Context(), time.Second/4)
+	defer cancel()
+	for _, s := range p.client.Poll(ctx).Servers {
+		if (s.State == client.Exposed) != slices.Contains(colluders, s.Name) {
+			return fmt.Errorf("%s is %s", s.Name, s.State)
+		}
+	}
+	return nil
+}
+
+func TestTheThirdMemberExposesTwoColluders(t *testing.T) {
+	p := newPlot(t, rogue.ColludeOften, false)
+	labtest.Background(t, func(ctx context.Context) error {
+		for ctx.Err() == nil {
+			if got, err := p.client.Get(ctx, debt); err == nil && string(got.Value) != truth {
+				return fmt.Errorf("a caller was told %q", got.Value)
+			}
+		}
+		return nil
+	})
+	lied := awaitStrike(p.Scene, colluders[0], rogue.ColludeOften)
+	p.By(lied.Add(provenWithin), "both to be exposed", p.checkExposed)
+}
+
+func TestAnAuditExposesTwoColludersBesideAStandIn(t *testing.T) {
+	p := newPlot(t, rogue.ColludeOften, true)
+	var lie *client.Result
+	p.Eventually("a false result with a receipt", func() error {
+		if lie = p.get(debt); string(lie.Value) != rogue.WrongValue {
+			return fmt.Errorf("it reads as %q", lie.Value)
+		}
+		return nil
+	})
+	a, err := p.Client("c5").AuditReceipt(labtest.Context(t), lie.Receipt(), nil)
+	if p.Must(err); a.Verdict != "proof" {
+		t.Fatalf("%+v", a)
+	}
+	p.By(time.Now().Add(provenWithin), "both to be exposed", p.checkExposed)
+}
+
+// The reads of a large value pay for the spot checks.
+func TestLongASpotCheckExposesTwoColludersBesideAStandIn(t *testing.T) {
+	labtest.Long(t)
+	p, large := newPlot(t, rogue.ColludeOften, true), []byte("large")
+	_, err := p.client.Put(labtest.Context(t), large, make([]byte, reference.MaxValue))
+	p.Must(err)
+	labtest.Background(t, func(ctx context.Context) error {
+		for ctx.Err() == nil {
+			for _, key := range [][]byte{large, debt, debt, debt, debt} {
+				_, _ = p.client.Get(ctx, key) // the shard may stop once they are exposed
+			}
+		}
+		return nil
+	})
+	p.Eventually("both to be exposed", p.checkExposed)
+}
