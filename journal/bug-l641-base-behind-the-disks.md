@@ -16,7 +16,8 @@
 **Fix.** A server shows those two vouches, its *tail*, in its status or manifest. In a `recover` the council says which epoch is the last.
 
 For a successor nobody can. It takes the newest that any manifest knows, and tails only from disks that have survived, not from backups. To hide a later epoch, all three of its members must be rogues or lost.
-A leader's word alone counts only if both followers' disks are of no use, which is the trust that a survivor gets. A stand-in's tail counts if another copy has the records where its ledger begins, which a trail of digests shows.
+A leader's word alone counts only if both followers' disks are of no use, which is the trust that a survivor gets. A stand-in's tail counts if other copies have the records and the ledger up to where its own begins. Digests show that for entries with no receipt.
+A first try joined only two copies, and lost writes in 3 of 25 runs of `TestScatteredCopiesSurviveTwoLostDisks`, which now checks a successor's base too.
 The model has no successors, so this paragraph is argued and not searched.
 
 **What remains.** A leader's backup, or any backup in a successor, still gives its newest receipt. A rogue follower can show a short tail, and so cost the last second, if the other follower's disk is lost too.

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -49,7 +50,7 @@ The firms then sign, and anyone runs "charter found". See docs/operate/recoverin
 			s := charter.Shard(i)
 			succession.Bases = append(succession.Bases, base.Base())
 			for _, m := range base.From {
-				from[m] = append(from[m], s)
+				from[m] = slices.Compact(append(from[m], s))
 			}
 			if len(base.From) == 0 {
 				empty = append(empty, s)

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -51,21 +52,27 @@ func Bases(c *charter.Charter, manifests []*Manifest) (_ *charter.Charter, bases
 
 // A shardCopy is a [member.Remains] whose signatures are checked.
 type shardCopy struct {
-	in      *Manifest
-	receipt epoch.Rank
-	epoch   epoch.Certified
-	tail    epoch.Tail
-	trail   []reference.Point
-	floor   reference.Point
+	in        *Manifest
+	receipt   epoch.Rank
+	epoch     epoch.Certified
+	tail      epoch.Tail
+	stretches []stretch
+}
+
+// A stretch is a part of a ledger. It has no gap.
+type stretch struct {
+	after, final reference.Point
+	trail        []reference.Point // those after final
 }
 
 func (c *shardCopy) open(checker *charter.Checker, s charter.Shard, remains member.Remains) (err error) {
 	ofReceipt := s
 	c.epoch.Shard = s
-	if err := errors.Join(decode(remains.Floor, c.floor.Read), decode(remains.Trail, c.readTrail), decode(remains.Epoch, c.epoch.Read)); err != nil {
-		return err
+	err, c.stretches = decode(remains.Epoch, c.epoch.Read), make([]stretch, len(remains.Stretches))
+	for i, encoded := range remains.Stretches {
+		err = cmp.Or(err, decode(encoded, c.stretches[i].read))
 	}
-	if len(remains.Receipt) > 0 {
+	if err == nil && len(remains.Receipt) > 0 {
 		ofReceipt, c.receipt, err = epoch.OpenRank(checker, remains.Receipt)
 	}
 	if err == nil && len(remains.Epoch) > 0 {
@@ -90,13 +97,34 @@ func decode(field []byte, read func(*wire.Reader)) error {
 	return r.Done()
 }
 
-func (c *shardCopy) readTrail(r *wire.Reader) {
-	var p reference.Point
-	p.Read(r)
+func (s *stretch) read(r *wire.Reader) {
+	s.after.Read(r)
+	s.final.Read(r)
+	p := s.final
 	for _, digest := range r.Hashes(member.MaxTrail) {
 		p = p.Next(digest)
-		c.trail = append(c.trail, p)
+		s.trail = append(s.trail, p)
 	}
+}
+
+// recordsAt returns the copies that together can work out the records at a point of an era's ledger, or after it, given the newest receipt.
+func recordsAt(copies []*shardCopy, receipt Base, era int, p reference.Point) (from []*Manifest, ok bool) {
+	for p.Index > 0 && receipt.Point != p && (receipt.Era != era || receipt.Index < p.Index) {
+		lowest, in := p, (*Manifest)(nil)
+		for _, c := range copies {
+			for _, s := range c.stretches {
+				leadsThere := c.epoch.Era == era && s.final.Index >= p.Index || s.final == p || slices.Contains(s.trail, p)
+				if leadsThere && s.after.Index < lowest.Index {
+					lowest, in = s.after, c.in
+				}
+			}
+		}
+		if in == nil {
+			return nil, false
+		}
+		p, from = lowest, append(from, in)
+	}
+	return append(from, receipt.From...), true
 }
 
 // chooseBase begins at the newest receipt. It goes on to the base of the newest epoch, and to the tails of that epoch's members,
@@ -112,22 +140,12 @@ func chooseBase(copies []*shardCopy) (base Base) {
 		}
 	}
 	receipt := base
-	// recordsAt returns who has the records at a final point of the newest epoch's ledger, or after it.
-	recordsAt := func(p reference.Point) (from []*Manifest, ok bool) {
-		if p.Index == 0 || receipt.Point == p || receipt.Era == newest.Era && receipt.Index >= p.Index {
-			return receipt.From, true
-		}
-		if i := slices.IndexFunc(copies, func(c *shardCopy) bool { return slices.Contains(c.trail, p) }); i >= 0 {
-			return []*Manifest{copies[i].in}, true
-		}
-		return nil, false
-	}
 	extend := func(to reference.Point, from []*Manifest) {
 		if rank := (epoch.Rank{Era: newest.Era, Point: to}); rank.Compare(base.Rank) > 0 && len(from) > 0 {
-			base.Rank, base.From = rank, slices.Compact(from)
+			base.Rank, base.From = rank, from
 		}
 	}
-	if from, ok := recordsAt(newest.Base); ok {
+	if from, ok := recordsAt(copies, receipt, newest.Era, newest.Base); ok {
 		extend(newest.Base, from)
 	}
 	// A leader's word alone is taken only if no follower's disk is left, just as a survivor's would be.
@@ -137,8 +155,8 @@ func chooseBase(copies []*shardCopy) (base Base) {
 				continue
 			}
 			isOld := receipt.Era == newest.Era && c.tail.Point().Index < receipt.Index
-			if from, ok := recordsAt(c.floor); ok && !isOld {
-				extend(c.tail.Point(), append(slices.Clone(from), c.in))
+			if from, ok := recordsAt(copies, receipt, newest.Era, c.tail.Point()); ok && !isOld {
+				extend(c.tail.Point(), from)
 				base.IsWhole = true
 			}
 		}

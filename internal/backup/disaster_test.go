@@ -31,9 +31,9 @@ type scene struct {
 
 // newScene leaves the key "first" under a checkpoint, so that only a fill and a replay together bring it and later keys to an empty disk.
 // A short retention brings that checkpoint within a second or two, and a long one then puts off the next.
-func newScene(t *testing.T, servers int) *scene {
+func newScene(t *testing.T, firms, servers int) *scene {
 	t.Parallel()
-	u := labtest.InProcess(t, 4, servers, 2, 1, func(d *charter.Draft) { d.Limits.Retention = charter.Duration(4 * time.Second) })
+	u := labtest.InProcess(t, firms, servers, 2, 1, func(d *charter.Draft) { d.Limits.Retention = charter.Duration(4 * time.Second) })
 	name := func(seat int) string { return u.Charter.Member(u.Charter.Home(0)[seat]).Name }
 	s := &scene{u, t, u.Client("c2"), name(0), name(1), name(2)}
 	first := s.write("first").Signed().Vouches.Agreed().Point.Index
@@ -161,7 +161,7 @@ func (s *scene) discard(name string) error {
 }
 
 func TestASurvivorKeepsEveryWrite(t *testing.T) {
-	s := newScene(t, 4)
+	s := newScene(t, 4, 4)
 	s.put("early")
 	old := s.backUp(s.a)
 	s.put("late")
@@ -175,7 +175,7 @@ func TestASurvivorKeepsEveryWrite(t *testing.T) {
 }
 
 func TestMembersThatAreAwayCallForNoAmendmentUntilTheyAreGone(t *testing.T) {
-	s := newScene(t, 8)
+	s := newScene(t, 4, 8)
 	s.put("kept")
 	s.lose(s.a, s.b)
 	s.Await(func(status client.Status) error {
@@ -192,7 +192,7 @@ func TestMembersThatAreAwayCallForNoAmendmentUntilTheyAreGone(t *testing.T) {
 }
 
 func TestWithNoSurvivorTheNewestBackupIsTheBase(t *testing.T) {
-	s := newScene(t, 4)
+	s := newScene(t, 4, 4)
 	older := s.backUp(s.a)
 	s.put("kept")
 	newer := s.backUp(s.b)
@@ -210,7 +210,7 @@ func TestWithNoSurvivorTheNewestBackupIsTheBase(t *testing.T) {
 }
 
 func TestAShardWhoseServersAreAllGoneBeginsEmptyOnOthers(t *testing.T) {
-	s := newScene(t, 8)
+	s := newScene(t, 4, 8)
 	s.put("lost")
 	s.lose(s.a, s.b, s.c)
 	s.follow(s.advice("/empty --evict ", s.a, s.b, s.c))
@@ -222,9 +222,9 @@ func (s *scene) seatStandIn() charter.ID {
 	return s.awaitStandIn()
 }
 
-func (s *scene) awaitStandIn() (standIn charter.ID) {
+func (s *scene) awaitStandIn(except ...string) (standIn charter.ID) {
 	s.Await(func(status client.Status) error {
-		if h := status.Shards[0]; h.Serving && len(h.StandIns) == 1 {
+		if h := status.Shards[0]; h.Serving && len(h.StandIns) == 1 && !slices.Contains(except, s.Charter.Member(h.StandIns[0]).Name) {
 			standIn = h.StandIns[0]
 			return nil
 		}
@@ -234,7 +234,7 @@ func (s *scene) awaitStandIn() (standIn charter.ID) {
 }
 
 func TestAStandInAndABackupTogetherKeepEveryWrite(t *testing.T) {
-	s := newScene(t, 4)
+	s := newScene(t, 4, 4)
 	s.put("early")
 	standIn := s.seatStandIn()
 	old := s.backUp(s.a)
@@ -253,7 +253,7 @@ func TestAStandInAndABackupTogetherKeepEveryWrite(t *testing.T) {
 
 // The stand-in has writes that nobody has the records for. So it cannot close, and its copy must outlast the new era.
 func TestAStandInThatCannotFillIsFrozenUntilItIsDiscarded(t *testing.T) {
-	s := newScene(t, 4)
+	s := newScene(t, 4, 4)
 	s.put("kept")
 	old := s.backUp(s.a)
 	s.put("lost")
@@ -303,8 +303,8 @@ func (s *scene) succeed(manifests []*backup.Manifest, changes ...charter.Change)
 		s.must(err)
 		a.Changes = append(a.Changes, charter.Change{Kind: charter.RotateKey, Name: name, Key: key.String()})
 	}
-	for _, firm := range []string{"f1", "f2", "f3", "f4"} {
-		s.must(c.Sign(a, chartertest.Key(firm)))
+	for firm := range charter.Firm(c.Firms()) {
+		s.must(c.Sign(a, chartertest.Key(c.FirmName(firm))))
 	}
 	successor, err := c.Succeed(a)
 	s.must(err)
@@ -332,14 +332,20 @@ func TestASuccessorKeepsEveryWriteOnASurvivingDisk(t *testing.T) {
 	for name, survivors := range map[string]func(*scene) []string{
 		"leader":   func(s *scene) []string { return []string{s.a} },
 		"follower": func(s *scene) []string { return []string{s.b} },
-		"absent member and stand-in": func(s *scene) []string {
-			s.Stop(s.c)
-			return []string{s.c, s.Charter.Member(s.awaitStandIn()).Name}
+		"absent member and two stand-ins": func(s *scene) []string {
+			away := []string{s.c}
+			for range 2 {
+				s.Stop(away...)
+				s.put("between")
+				away = append(away, s.Charter.Member(s.awaitStandIn(away...)).Name)
+				s.backUp(s.a) // so the next stand-in begins at a later receipt
+			}
+			return away
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newScene(t, 4)
-			kept, all := survivors(s), []string{"s1", "s2", "s3", "s4"}
+			s := newScene(t, 5, 5)
+			kept, all := survivors(s), []string{"s1", "s2", "s3", "s4", "s5"}
 			s.wipe(s.councillors()...)
 			s.put("early")
 			s.put("late")
@@ -363,7 +369,7 @@ func TestASuccessorKeepsEveryWriteOnASurvivingDisk(t *testing.T) {
 }
 
 func TestASuccessorServesFromOneBackup(t *testing.T) {
-	s := newScene(t, 8)
+	s := newScene(t, 4, 8)
 	s.Amend(charter.Change{Kind: charter.SetTerm, Name: "absence", Term: "20m"})
 	older := s.backUp(s.a)
 	s.put("kept")
@@ -396,7 +402,7 @@ func TestASuccessorServesFromOneBackup(t *testing.T) {
 }
 
 func TestADamagedCopyIsRefused(t *testing.T) {
-	s := newScene(t, 4)
+	s := newScene(t, 4, 4)
 	s.put("kept")
 	sound := filepath.Join(t.TempDir(), "copy")
 	m, err := backup.Take(t.Context(), s.DataDir(s.a), sound, 1<<30)

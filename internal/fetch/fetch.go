@@ -129,7 +129,7 @@ type Stretch struct {
 	Floor  uint64
 	Likely uint64       // where they probably meet it
 	Own    epoch.Ledger // optional
-	// OneAnswer ends the stretch wherever the first answer does.
+	// OneAnswer ends the stretch wherever the first answer does. That may be short, so the caller must take its sources in turn.
 	OneAnswer bool
 }
 
@@ -149,10 +149,14 @@ type walk struct {
 	bytes   int
 }
 
-func (w *walk) hasArrived() bool { return w.To.Index <= w.Floor || w.Own != nil && w.Own.Has(w.To) }
+func (w *walk) hasArrived() bool {
+	return w.To.Index <= w.Floor || w.Own != nil && w.Own.Has(w.To)
+}
+
+func (w *walk) isOver() bool { return w.hasArrived() || w.OneAnswer && len(w.entries) > 0 }
 
 func (w *walk) proceed() {
-	if w.hasArrived() || w.OneAnswer && len(w.entries) > 0 {
+	if w.isOver() {
 		slices.Reverse(w.entries)
 		w.done(w.entries, true)
 		return
@@ -180,7 +184,7 @@ func (w *walk) take(s *frame.Supply) {
 		w.entries, w.To, w.bytes = append(w.entries, e), e.Before(), w.bytes+Weight(e)
 	}
 	isShort := w.To.Index > after && w.bytes-had < portion
-	if !w.hasArrived() && (isShort || w.bytes+w.fetcher.pool.held[w.from.Server] > MaxBytes) {
+	if !w.isOver() && (isShort || w.bytes+w.fetcher.pool.held[w.from.Server] > MaxBytes) {
 		w.done(nil, false)
 		return
 	}

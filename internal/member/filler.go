@@ -310,6 +310,8 @@ func (f *filler) bridge(from fetch.Source, after, to reference.Point) {
 	switch {
 	case len(f.waypoints) > 0:
 		f.descend(from, after, f.waypoints[len(f.waypoints)-1])
+	case f.m.epoch.Number == 0: // a successor has no receipt of its own yet, and each source may have only a part
+		f.descend(from, after, to)
 	case to.Index-after.Index <= nearGap && f.misses == 0:
 		f.fetchStretch(from, after, to, nil)
 	default:

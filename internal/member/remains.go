@@ -17,13 +17,12 @@ type Remains struct {
 	Receipt []byte `json:"receipt,omitempty"`
 	Epoch   []byte `json:"epoch,omitempty"` // the newest [epoch.Certified] that it knows
 	Tail    []byte `json:"tail,omitempty"`  // an [epoch.Tail] of that epoch, unless the disk is known to be old
-	// Trail is a point, and then the digests of the entries from there, as far as the disk can work out the records.
-	Trail []byte `json:"trail,omitempty"`
-	// Floor is the point after which it has every entry.
-	Floor []byte `json:"floor"`
+	// Stretches are the parts of its ledger that have no gap, in order. Each is the point before its first entry, and then a trail:
+	// the last point of it that is known to be final, and the digests of the entries after that.
+	Stretches [][]byte `json:"stretches,omitempty"`
 }
 
-// MaxTrail bounds the digests of [Remains.Trail]. A stored receipt may be a segment of reads behind, and a window follows that.
+// MaxTrail bounds the digests of a trail. A stored receipt may be a segment of reads behind, and a window follows that.
 const MaxTrail = reference.MaxSegment + epoch.Window
 
 // A Past is what a server's disk knows of its earlier processes. Its methods are those of a [Host].
@@ -38,7 +37,7 @@ func Survey(self charter.ID, past Past, s charter.Shard, c *store.Copy, saved []
 	if err != nil {
 		return r, err
 	}
-	r.Receipt, r.Floor = held(c, w.epoch), c.Floor().Append(nil)
+	r.Receipt = held(c, w.epoch)
 	if w.epoch.Number > 0 {
 		r.Epoch = w.epoch.Append(nil)
 	}
@@ -50,11 +49,13 @@ func Survey(self charter.ID, past Past, s charter.Shard, c *store.Copy, saved []
 			r.Tail = t.Append(nil)
 		}
 	}
-	from, digests := c.Held().Point, []wire.Hash(nil)
-	for e := c.Entry(from.Index + 1); e != nil && len(digests) < MaxTrail; e = c.Entry(e.Index + 1) {
-		digests = append(digests, e.Digest())
+	for after, final := range c.Stretches {
+		var digests []wire.Hash
+		for e := c.Entry(final.Index + 1); e != nil && len(digests) < MaxTrail; e = c.Entry(e.Index + 1) {
+			digests = append(digests, e.Digest())
+		}
+		r.Stretches = append(r.Stretches, wire.AppendHashes(final.Append(after.Append(nil)), digests))
 	}
-	r.Trail = wire.AppendHashes(from.Append(nil), digests)
 	return r, nil
 }
 

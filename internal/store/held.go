@@ -23,6 +23,16 @@ func (c *Copy) MayBeginAt(p reference.Point) bool {
 	return !c.diverged && (p.Index > 0 || !c.hasEntriesAbove(i)) && c.Has(p) && c.Held().Index <= p.Index && p.Index <= c.line[i].last.Index
 }
 
+// Stretches visits the parts of the line that have no gap, from that with the records on. It gives the point before each, and its last final point.
+func (c *Copy) Stretches(yield func(after, final reference.Point) bool) {
+	i, _ := c.locate(c.ran.Index)
+	for _, s := range c.line[i:] {
+		if final, _ := c.PointAt(min(s.last.Index, c.finalIndex())); !yield(s.after, final) {
+			return
+		}
+	}
+}
+
 func (c *Copy) hasEntriesAbove(stretch int) bool {
 	for _, s := range c.line[stretch+1:] {
 		if s.after != s.last {

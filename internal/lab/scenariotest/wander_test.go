@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 )
 
@@ -21,6 +22,7 @@ func TestScatteredCopiesSurviveTwoLostDisks(t *testing.T) {
 func scatter(t *testing.T, areGone bool) {
 	play(t, sim.Setting{Retention: second, Absence: 6 * second}, func(s *scene) {
 		chance, down, steps := rand.New(rand.NewPCG(s.seed, 0)), ids{}, 2+int(s.seed%5)
+		var written uint64
 		for step := range steps {
 			member := s.Epoch().Seats[chance.IntN(charter.Seats)].Server
 			switch {
@@ -33,11 +35,20 @@ func scatter(t *testing.T, areGone bool) {
 				s.Kill(member)
 				down = append(down, member)
 			}
-			s.put(alice, fmt.Sprint(step), "kept")
+			written = s.must(alice, put(fmt.Sprint(step), "kept")).Signed().Vouches[0].Point.Index
 			s.Wait(moment << chance.IntN(10))
 		}
 		members, spared := new(s.Epoch().Seats).Servers(), chance.IntN(charter.Seats)
 		gone := slices.Delete(members[:], spared, spared+1)
+		var left []*disk.Memory
+		for _, id := range servers {
+			if !slices.Contains(gone, id) {
+				left = append(left, s.Image(id))
+			}
+		}
+		if base := s.successorsBase(left...); base.Index < written {
+			s.Errorf("if the council were lost too, a successor would begin at entry %d, before the write in %d", base.Index, written)
+		}
 		if s.Kill(gone...); !areGone {
 			s.wipe(gone...)
 			gone = nil
