@@ -9,7 +9,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/keyfile"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -52,8 +51,7 @@ func TestInventedIncarnations(t *testing.T) {
 	s := newSiege(t)
 	s.Must(s.Kill(villain))
 	s.write(nil)
-	key, err := keyfile.Read(s.KeyFile(villain))
-	s.Must(err)
+	signer := s.signer(villain)
 	var said [][]byte
 	for _, shard := range s.poll().Shards {
 		end := reference.Point{Index: 1 << 40}
@@ -72,7 +70,7 @@ func TestInventedIncarnations(t *testing.T) {
 			var incarnation chain.Incarnation
 			invented++
 			binary.BigEndian.PutUint64(incarnation[:], invented)
-			parcel := &chain.NewSealer(charter.NewSigner(s.Charter, key), incarnation, 1).Seal(chain.Nonce{}, said).Revealed()[0]
+			parcel := &chain.NewSealer(signer, incarnation, 1).Seal(chain.Nonce{}, said).Revealed()[0]
 			attacker.Send(transport.Peer{Member: s.victim.ID}, &frame.Ping{Newest: parcel.Head()})
 			attacker.Send(transport.Peer{Member: s.victim.ID}, &frame.Statements{Parcel: parcel})
 		}
