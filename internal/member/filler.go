@@ -7,6 +7,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/fetch"
+	"quayside.example/ledgerwatch/internal/policy"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -25,6 +26,7 @@ type filler struct {
 	askedFirst bool           // of its two peers
 
 	turn, misses int
+	sources      int // how many take turns
 	notBefore    time.Duration
 	isWanted     bool // a stand-in has been found to need the records
 	seatedAt     timer
@@ -192,6 +194,7 @@ func (f *filler) source(urgent bool) fetch.Source {
 	if len(order) == 0 {
 		order = append(order, m.epoch.Seats[(m.seat()+1)%charter.Seats].Server)
 	}
+	f.sources = len(order)
 	s := fetch.Source{Server: order[f.turn/turnLength%len(order)], Urgent: urgent, Wait: m.srv.Peers.Timeout()}
 	if !urgent {
 		s.Wait += bulkWait
@@ -201,6 +204,9 @@ func (f *filler) source(urgent bool) fetch.Source {
 	}
 	return s
 }
+
+// hasAskedAll reports whether each of the likely sources has failed since it last got anything.
+func (f *filler) hasAskedAll() bool { return f.misses >= max(2, min(f.sources, policy.MaxPlaces)) }
 
 func (f *filler) ended(succeeded bool) {
 	if succeeded {

@@ -25,7 +25,7 @@ func (m *Member) Describe(status *frame.Status) {
 	}
 	if seat.End = m.copy.Head().Index; !serves {
 		// One that is still catching up shows none, so that nobody is advised to give up what it is about to have.
-		proof, isAdvancing := held(m.copy, m.epoch), m.state != Frozen && seat.Filling && !seat.Full && m.filler.misses < 2
+		proof, isAdvancing := held(m.copy, m.epoch), m.state != Frozen && seat.Filling && !seat.Full && !m.filler.hasAskedAll()
 		if seat.HasReceipt = len(proof) > 0; len(status.Seats) < mostReceipts && !isAdvancing {
 			seat.Receipt, seat.Tail = proof, m.shownTail()
 		}

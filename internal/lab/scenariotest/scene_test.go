@@ -197,11 +197,14 @@ func (s *scene) status() session.Status {
 	return s.Session(alice).Status(since)
 }
 
-// advice returns the changes that `status` tells the firms to sign, if any.
+// advice returns the first changes that `status` tells the firms to sign within 15 s, if any.
 func (s *scene) advice(gone ...charter.ID) []charter.Change {
 	s.Wait(3 * second)
-	status := s.status()
-	words := strings.Fields(status.NeededAmendment(s.Charter(), gone...))
+	var words []string
+	for polls := 0; len(words) == 0 && polls < 12; polls++ {
+		status := s.status()
+		words = strings.Fields(status.NeededAmendment(s.Charter(), gone...))
+	}
 	if s.Log("status advises:", words); len(words) == 0 {
 		return nil
 	}
