@@ -326,46 +326,51 @@ func (s *scene) succeed(manifests []*backup.Manifest, changes ...charter.Change)
 	s.caller = s.Client("c2")
 }
 
-// The council is lost just after some writes, of which the last has no receipt on any disk.
 func TestASuccessorKeepsEveryWriteOnASurvivingDisk(t *testing.T) {
-	t.Parallel()
-	for name, survivors := range map[string]func(*scene) []string{
-		"leader":   func(s *scene) []string { return []string{s.a} },
-		"follower": func(s *scene) []string { return []string{s.b} },
-		"absent member and two stand-ins": func(s *scene) []string {
-			away := []string{s.c}
-			for range 2 {
-				s.Stop(away...)
-				s.put("between")
-				away = append(away, s.Charter.Member(s.awaitStandIn(away...)).Name)
-				s.backUp(s.a) // so the next stand-in begins at a later receipt
-			}
-			return away
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newScene(t, 5, 5)
-			kept, all := survivors(s), []string{"s1", "s2", "s3", "s4", "s5"}
-			s.wipe(s.councillors()...)
-			s.put("early")
-			s.put("late")
-			images := map[string]string{}
-			for _, name := range kept { // a planned stop would take some seconds, in which a receipt is stored
-				images[name] = filepath.Join(t.TempDir(), name)
-				s.must(os.CopyFS(images[name], os.DirFS(s.DataDir(name))))
-			}
-			s.wipe(all...)
-			var manifests []*backup.Manifest
-			for name, image := range images {
-				m, err := backup.Describe(image, image+"-kept")
-				s.must(errors.Join(err, os.Rename(image, s.DataDir(name))))
-				manifests = append(manifests, m)
-			}
-			s.succeed(manifests)
-			s.expect("early", true)
-			s.expect("late", true)
-		})
+	loseCouncil(t, func(s *scene) []string { // an absent member, and two stand-ins in turn
+		away := []string{s.c}
+		for range 2 {
+			s.Stop(away...)
+			s.put("between")
+			away = append(away, s.Charter.Member(s.awaitStandIn(away...)).Name)
+			s.backUp(s.a) // so the next stand-in begins at a later receipt
+		}
+		return away
+	})
+}
+
+func TestLongASuccessorKeepsAllThatALeaderHas(t *testing.T) {
+	labtest.Long(t)
+	loseCouncil(t, func(s *scene) []string { return []string{s.a} })
+}
+
+func TestLongASuccessorKeepsAllThatAFollowerHas(t *testing.T) {
+	labtest.Long(t)
+	loseCouncil(t, func(s *scene) []string { return []string{s.b} })
+}
+
+// loseCouncil leaves only some servers' disks, just after some writes of which the last has no stored receipt.
+func loseCouncil(t *testing.T, survivors func(*scene) []string) {
+	s := newScene(t, 5, 5)
+	kept, all := survivors(s), []string{"s1", "s2", "s3", "s4", "s5"}
+	s.wipe(s.councillors()...)
+	s.put("early")
+	s.put("late")
+	images := map[string]string{}
+	for _, name := range kept { // a planned stop would take some seconds, in which a receipt is stored
+		images[name] = filepath.Join(t.TempDir(), name)
+		s.must(os.CopyFS(images[name], os.DirFS(s.DataDir(name))))
 	}
+	s.wipe(all...)
+	var manifests []*backup.Manifest
+	for name, image := range images {
+		m, err := backup.Describe(image, image+"-kept")
+		s.must(errors.Join(err, os.Rename(image, s.DataDir(name))))
+		manifests = append(manifests, m)
+	}
+	s.succeed(manifests)
+	s.expect("early", true)
+	s.expect("late", true)
 }
 
 func TestASuccessorServesFromOneBackup(t *testing.T) {
