@@ -3,7 +3,10 @@
 package tuning
 
 import (
+	"fmt"
+	"os"
 	"runtime"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -19,6 +22,13 @@ func ProcessorTime() time.Duration {
 
 // PeakMemory returns the most bytes that this process has had resident, or 0 if that is unknown.
 func PeakMemory() uint64 {
+	// On Linux, getrusage gives the figure of the process that started this one, if that is higher.
+	status, _ := os.ReadFile("/proc/self/status") // missing on other systems
+	_, figure, _ := strings.Cut(string(status), "VmHWM:")
+	var kib uint64
+	if _, err := fmt.Sscan(figure, &kib); err == nil {
+		return kib << 10
+	}
 	var usage syscall.Rusage
 	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) != nil {
 		return 0

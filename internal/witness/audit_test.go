@@ -75,7 +75,9 @@ func TestATraceCrossesCheckpointsAndListsRefusedWrites(t *testing.T) {
 	trace := must(s.client.Trace(ctx, key, client.TraceOptions{}))
 	var outcomes []string
 	for _, w := range trace.Writes {
-		outcomes = append(outcomes, w.Outcome)
+		if w.Outcome != "a repeat" { // a client sends a slow write again
+			outcomes = append(outcomes, w.Outcome)
+		}
 	}
 	if !trace.Whole() || trace.Released || trace.Segments < 3 || !slices.Equal(outcomes, []string{"applied", "applied", "the key was absent"}) || trace.Writes[0].Revision != first.Index {
 		t.Errorf("%+v", trace)

@@ -2,6 +2,7 @@ package hostiletest
 
 import (
 	"encoding/binary"
+	"errors"
 	"testing"
 	"time"
 
@@ -85,10 +86,14 @@ func TestLongHoardsInEveryShardAtOnce(t *testing.T) {
 		t.Run(behaviour, func(t *testing.T) {
 			s := newSiege(t)
 			s.Must(s.Rogue(villain, behaviour))
+			s.Eventually("the strike", func() error {
+				s.write(nil)
+				if _, struck := s.Struck(villain, behaviour); !struck {
+					return errors.New("the rogue has had no opportunity")
+				}
+				return nil
+			})
 			s.serveFor(8 * time.Second)
-			if _, struck := s.Struck(villain, behaviour); !struck {
-				t.Fatal("the rogue has had no opportunity")
-			}
 			s.withstood(behaviour)
 		})
 	}

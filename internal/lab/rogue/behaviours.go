@@ -51,7 +51,7 @@ var scripts = []script{
 
 	{Behaviour{"renege", "has epochs closed, lets a peer stop, and signs no successor", Harmless}, renege},
 	{Behaviour{"longer-ledger", "has epochs closed, and offers a longer ledger whose last entry has a false time, charter or era", Harmless}, longerLedger},
-	{Behaviour{"endless-ledger", "says that it has stopped at the end of a ledger of hundreds of MiB, in every shard at once, and supplies that", Harmless}, endlessLedger},
+	{Behaviour{"endless-ledger", "has many epochs closed at once, offers a ledger of hundreds of MiB in each, and supplies that", Harmless}, endlessLedger},
 	{Behaviour{"heavy-offers", "sends its followers the largest entries, with a time for which they must wait an hour", Harmless}, heavyOffers},
 	{Behaviour{"slander", "complains of every other server, all the time", Harmless}, slander},
 	{Behaviour{"stop-alone", "stops in every epoch, with no peer's wish", Harmless}, stopAlone},

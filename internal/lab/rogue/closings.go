@@ -13,16 +13,32 @@ import (
 )
 
 // A rogue that wants epochs to close is deaf to one server's pings for quarrelFor, and then to the next's.
-const quarrelFor = 2 * time.Second
+// Time-outs grow on a busy machine, so it waits up to longestQuarrel for its Node to complain.
+const quarrelFor, longestQuarrel = 2 * time.Second, 10 * time.Second
 
 // quarrel returns a conduct under which the Node complains of one server after another, and so takes part in closings.
 func (r *Rogue) quarrel() conduct {
-	began := r.now()
+	began, turn := r.now(), 0
 	return conduct{hear: func(from transport.Peer, f frame.Frame) frame.Frame {
 		if !is[*frame.Ping](f) {
 			return f
 		}
-		if neighbours := r.neighbours(); len(neighbours) > 0 && from.Member == neighbours[int((r.now()-began)/quarrelFor)%len(neighbours)] {
+		if neighbours := r.neighbours(); len(neighbours) == 0 || from.Member != neighbours[turn%len(neighbours)] {
+			return f
+		}
+		complains := slices.ContainsFunc(r.seats, func(s seat) bool { return s.report != nil && slices.Contains(s.report.Complains, from.Member) })
+		if lasted := r.now() - began; complains && lasted >= quarrelFor || lasted >= longestQuarrel {
+			began, turn = r.now(), turn+1
+		}
+		return nil
+	}}
+}
+
+// quarrelAsLeader is deaf to one follower of a shard that the Node leads. While it leads none it is honest, so that its marks lapse, and it leads again.
+func (r *Rogue) quarrelAsLeader() conduct {
+	return conduct{hear: func(from transport.Peer, f frame.Frame) frame.Frame {
+		led := slices.IndexFunc(r.seats, func(s seat) bool { return s.leads() })
+		if is[*frame.Ping](f) && led >= 0 && from.Member == r.seats[led].epoch.Seats[2].Server {
 			return nil
 		}
 		return f
@@ -96,7 +112,7 @@ func lateVouch(r *Rogue) conduct {
 }
 
 func closingFork(r *Rogue) conduct {
-	c := r.quarrel()
+	c := r.quarrelAsLeader()
 	c.say = rewrite(func(report *epoch.Report) {
 		if s := &r.seats[report.Shard]; !r.struck && s.leads() && s.led.entry != nil && len(report.Asks) > 0 && !report.Is(epoch.Stopped) {
 			r.struck = true

@@ -1,6 +1,8 @@
 package rogue
 
 import (
+	"time"
+
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
@@ -24,7 +26,8 @@ var plots = map[string]func(*Rogue) conduct{
 
 // collude has the leader show its false vouch to the other as a sighting, and get that one's back in the same way.
 func (r *Rogue) collude(suits func(answer) bool) conduct {
-	lies := map[wire.Hash]answer{} // that wait for the other, by the root of their results
+	lies := map[wire.Hash]answer{}   // that wait for the other, by the root of their results
+	readyAt := r.now() + time.Second // by when the other has its order too
 	endorse := func(v *epoch.SignedVouch, to charter.ID) {
 		r.struck = true
 		r.sign(&v.Vouch, func(by chain.Authenticator) {
@@ -34,7 +37,7 @@ func (r *Rogue) collude(suits func(answer) bool) conduct {
 	}
 	return conduct{
 		answer: func(a answer) bool {
-			if a.call == nil || a.vouches[0].NeedsNonce || !suits(a) || !changeValue(&a) {
+			if r.now() < readyAt || a.call == nil || a.vouches[0].NeedsNonce || !suits(a) || !changeValue(&a) {
 				return false
 			}
 			vouches := *a.vouches

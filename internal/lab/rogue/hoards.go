@@ -47,13 +47,12 @@ func heavyOffers(r *Rogue) conduct {
 	}, say: withhold[*epoch.Successor](r), send: without[*frame.Propose]}
 }
 
-// endlessLedger says in every epoch that it has stopped at the end of a very long ledger, and supplies that to whoever asks.
+// endlessLedger has epochs closed, says in each that it is at the end of a very long ledger, and supplies that to whoever asks.
 func endlessLedger(r *Rogue) conduct {
 	const length = 64
-	ledgers := make([][]*reference.Entry, len(r.seats))
+	ledgers, quarrel := make([][]*reference.Entry, len(r.seats)), r.quarrel().hear
 	return conduct{
 		say: rewrite(func(report *epoch.Report) {
-			report.Flags = report.Flags&^epoch.Alone | epoch.Stopped
 			if s := &r.seats[report.Shard]; report.Is(epoch.HasEnd) && s.epoch != nil {
 				if l := ledgers[report.Shard]; l == nil || l[0].Before() != report.End {
 					ledgers[report.Shard] = r.heavyLedger(s.epoch, report.End, length)
@@ -64,7 +63,7 @@ func endlessLedger(r *Rogue) conduct {
 		hear: func(from transport.Peer, f frame.Frame) frame.Frame {
 			w, ok := f.(*frame.Want)
 			if !ok {
-				return f
+				return quarrel(from, f)
 			}
 			i := slices.IndexFunc(ledgers[w.Shard], func(e *reference.Entry) bool { return e.Point() == w.To })
 			if i < 0 {

@@ -115,8 +115,8 @@ func (r *Rogue) wipe() error {
 // noQuorumRound keeps a read of each shard that it leads, and answers it from a new entry of that epoch once it has ended.
 func noQuorumRound(r *Rogue) conduct {
 	reads, closed := make([]answer, len(r.seats)), make([]uint64, len(r.seats))
-	led := make([]offer, len(r.seats)) // last in the epoch that was closed
-	c := r.quarrel()
+	led, kept := make([]offer, len(r.seats)), make([]answer, len(r.seats)) // last in the epoch that was closed
+	c := r.quarrelAsLeader()
 	c.answer = func(a answer) bool {
 		if a.call != nil && a.call.Request.IsRead() {
 			reads[a.call.Shard] = a
@@ -125,12 +125,12 @@ func noQuorumRound(r *Rogue) conduct {
 	}
 	c.say = func(_ charter.ID, s epoch.Statement) epoch.Statement {
 		if shard, number := s.Within(); is[*epoch.Successor](s) {
-			closed[shard], led[shard] = number, r.seats[shard].led
+			closed[shard], led[shard], kept[shard] = number, r.seats[shard].led, reads[shard]
 		}
 		return s
 	}
 	c.tick = func() {
-		for shard, a := range reads {
+		for shard, a := range kept {
 			if !r.struck && a.call != nil && a.vouches[0].Epoch == closed[shard] && r.seats[shard].epoch.Number > closed[shard] {
 				r.reply(a, r.invent(led[shard], led[shard].entry.Point(), a.call).vouch, nil)
 			}
