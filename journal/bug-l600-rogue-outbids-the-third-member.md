@@ -13,3 +13,4 @@ That costs one more round trip after a restart, if a peer's ledger is longer. To
 The wait for a peer's ledger also ran from the start, though the member asks for it only once some line-up will do. A rogue that stayed away for two seconds lost the same write. It now runs from the first look at that peer.
 
 **Test.** `TestARogueCannotRunOutTheWaitForTheThirdMembersLedger`, `TestARogueCannotOutbidTheThirdMemberAtAnOldDisk` and `TestARogueCannotBindARestartedMemberToARivalLedger`.
+The model has both halves of the rule, as `take-led` and `taken-yields`. It shows the stall but not the loss, since it has no notion of who is in reach.

@@ -34,10 +34,37 @@ func (w *world) isExcused(e *epoch, seat int, entry ledger) bool {
 	return rivals != 0
 }
 
+// take has a member that has restarted adopt a longer ledger, in case its disk has gone back.
+func (w *world) take(p *process, l ledger) bool {
+	e := w.epochOf(p)
+	hasRestarted := w.mayClose(p) && e.seats[e.seatOf(p.server)] != p.member
+	isLed := w.vouchesOf(e, leader).has(l) || w.without(takeLed)
+	if !hasRestarted || !isLed || !w.extends(l, p.head) || !w.prefixes[l].covers(p.taken) {
+		return false
+	}
+	p.taken = w.beyond(l, p.head)
+	for entry := range p.taken.each {
+		if !w.admits(e, entry) {
+			return false
+		}
+	}
+	return w.fetch(p, p.taken)
+}
+
+// keepsTaken reports whether a base has all that p has taken, or else a rival that the leader has vouched for too.
+func (w *world) keepsTaken(p *process, base ledger) bool {
+	e, leftOut := w.epochOf(p), p.taken&^w.prefixes[base]
+	if leftOut == 0 {
+		return true
+	}
+	showsFork := w.forks[leftOut.shortest()].has(base) && w.vouchesOf(e, leader).has(base)
+	return showsFork && w.vouchesOf(e, leader)&leftOut != 0 && e.seatOf(p.server) != leader && !w.without(takenYields)
+}
+
 // sign stops p, and signs the successors that have this base.
 func (w *world) sign(p *process, base ledger) bool {
 	e := w.epochOf(p)
-	if !w.mayClose(p) || !w.extends(base, e.base) && !w.without(extendBase) {
+	if !w.mayClose(p) || !w.keepsTaken(p, base) || !w.extends(base, e.base) && !w.without(extendBase) {
 		return false
 	}
 	for entry := range w.beyond(base, e.base).each {

@@ -23,6 +23,7 @@ var (
 	directReads  = scenario{inputs: "x", maxEpochs: 2, maxRogues: 1, maxCrashes: 1, direct: true}
 	twoStandIns  = scenario{inputs: "x", lineUps: "ABD ADE", servers: 5, maxRogues: 1}
 	directOfFive = scenario{inputs: "x", lineUps: "ABD ADE", servers: 5, maxRogues: 1, direct: true}
+	restarts     = scenario{inputs: "xy", depth: 1, maxEpochs: 1, maxRogues: 1, maxCrashes: 2, takes: true}
 	newEra       = scenario{inputs: "xez", depth: 2, maxEpochs: 2, servers: 3, recovery: namedBase}
 )
 
@@ -91,6 +92,9 @@ var (
 	sealOfSeat     = newRule("seal-of-seat", live, scenario{inputs: "x", maxEpochs: 2, maxDiskFaults: 2, kinds: emptyDisk, maxHurt: 1})
 	sealSaysSynced = newRule("seal-says-synced", live, scenario{inputs: "r", maxEpochs: 1, maxRogues: 1, maxCrashes: 1})
 	sealWithNonce  = newRule("seal-with-nonce", live, oneWrite)
+	// A member that has restarted takes a peer's longer ledger only with the leader's vouch, and gives it up if the leader has forked.
+	takeLed     = newRule("take-led", live, restarts)
+	takenYields = newRule("taken-yields", live, restarts)
 	// A process that starts while the seat's own still runs counts as faulty, however fresh its disk.
 	soundIsAlone = newRule("sound-is-alone", final, scenario{inputs: "x", maxEpochs: 2, maxRogues: 1, maxDiskFaults: 1, kinds: secondProcess, soundCloser: true})
 )

@@ -17,6 +17,7 @@ var within = []struct {
 }{
 	{"write", small, oneWrite},
 	{"two-writes", small, twoWrites},
+	{"restarts", small, restarts},
 	{"direct-reads", small, directReads},
 	{"new-era", small, scenario{inputs: "xez", maxEpochs: 2, servers: 3, maxRogues: 1, recovery: namedBase, check: safe}},
 	{"survivor", small, scenario{inputs: "xe", maxEpochs: 2, servers: 3, maxRogues: 1, recovery: soundSurvivor, check: safe}},
@@ -24,6 +25,8 @@ var within = []struct {
 
 	{"rogue", huge, scenario{inputs: "x", maxEpochs: 3, maxRogues: 1, maxCrashes: 1, deletes: true}},
 	{"fork", long, scenario{inputs: "xy", maxEpochs: 2, maxSigned: 3, maxRogues: 1, maxCrashes: 1}},
+	{"restarts-and-closings", long, scenario{inputs: "xy", depth: 1, maxEpochs: 2, maxRogues: 1, maxCrashes: 2, takes: true}},
+	{"restarts-on-longer-ledgers", long, scenario{inputs: "xy", maxEpochs: 1, maxRogues: 1, maxCrashes: 3, takes: true}},
 	{"fork-two-crashes", huge, scenario{inputs: "xy", maxEpochs: 2, maxSigned: 3, maxRogues: 1, maxCrashes: 2}},
 	{"fork-three-epochs", huge, scenario{inputs: "xy", maxEpochs: 3, maxSigned: 1, maxRogues: 1}},
 	{"ordered", long, scenario{inputs: "xr", maxEpochs: 2, maxRogues: 1, maxCrashes: 1}},
@@ -74,6 +77,6 @@ var walked = map[string]scenario{
 func large(s scenario) scenario {
 	s.depth, s.maxEpochs, s.servers, s.maxSigned = 3, maxEpochs-1, maxServers, maxSignatures
 	s.maxCrashes, s.maxDiskFaults, s.kinds = 3, 3, anyDiskFault
-	s.direct, s.deletes = true, true
+	s.direct, s.deletes, s.takes = true, true, true
 	return s
 }

@@ -21,6 +21,7 @@ type scenario struct {
 	maxSigned uint8 // honest signatures on the successors of one epoch; 2 if zero
 	direct    bool  // clients make direct reads
 	deletes   bool  // servers delete their copies
+	takes     bool  // members that have restarted take their peers' longer ledgers
 	recovery  recovery
 
 	maxRogues                 int

@@ -106,7 +106,7 @@ func (w *world) learn(p *process, number uint8) bool {
 	}
 	p.disk.epoch, p.disk.head, p.disk.knownOld = number, p.head, false
 	p.stopped, p.signedSuccessor = false, false
-	p.said, p.bases = p.bases, 0
+	p.said, p.bases, p.taken = p.bases, 0, 0
 	if !w.without(sameEpoch) {
 		p.owes = 0
 	}

@@ -54,6 +54,7 @@ type process struct {
 	disk             disk
 	head             ledger // ahead of the disk's by the entries that are not synced
 	running, stopped bool
+	taken            set // the entries of peers that it has taken since a restart, and owes to every base
 
 	// Ghosts: what a proof could quote.
 	signedSuccessor   bool

@@ -66,6 +66,9 @@ func (s *stepper) memberSteps(p *process) {
 		if maySign {
 			tryWith(s, "stops and signs base [LEDGER]", (*world).sign, l)
 		}
+		if w.takes && p.disk.epoch == w.last {
+			tryWith(s, "takes the ledger [LEDGER] from a peer", (*world).take, l)
+		}
 	}
 	for number := range p.disk.epoch + 1 {
 		if w.direct && (number == p.disk.epoch || w.without(answerEpoch)) {
