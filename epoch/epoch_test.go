@@ -205,7 +205,7 @@ func FuzzStatementsHaveOneEncoding(f *testing.F) {
 	v := epochtest.Vouches(union, &present, epoch.Vouch{Point: point(11, 'a'), Results: wire.Hash{1}, NeedsNonce: true})
 	for _, s := range []epoch.Statement{
 		&v[0].Vouch, &epoch.Vouch{Epoch: 1}, &epoch.Consent{Number: 1}, &epoch.Successor{Next: present, Excuse: &epoch.Excuse{v[0], v[1]}},
-		&epoch.Report{Flags: epoch.Full | epoch.HasEnd, End: present.Base, Complains: []charter.ID{1}, Asks: []charter.ID{2}, Marks: []epoch.Mark{{Server: 1, Epoch: 2}}, Wishes: []epoch.Seats{present.Seats}},
+		&epoch.Report{Flags: epoch.Full | epoch.HasEnd, End: present.Base, Complains: []charter.ID{1}, Asks: []charter.ID{2}, Marks: []epoch.Mark{{Server: 1, Epoch: 2}}, Wishes: []epoch.Seats{present.Seats}, Kept: epoch.Kept{Era: 1, Index: 2}},
 	} {
 		if parsed, err := epoch.ParseStatement(s.Append(nil)); err != nil || !reflect.DeepEqual(parsed, s) {
 			f.Errorf("%+v is decoded as %+v, %v", s, parsed, err)

@@ -24,6 +24,13 @@ type Report struct {
 	Asks      []charter.ID // for their consent
 	Marks     []Mark
 	Wishes    []Seats // newest first
+	Kept      Kept
+}
+
+// Kept says that the present era's ledger holds that of an earlier era through an index. The zero Kept says nothing.
+type Kept struct {
+	Era   int
+	Index uint64
 }
 
 // Flags are the facts that a [Report] states.
@@ -59,7 +66,8 @@ func (p *Report) Append(b []byte) []byte {
 	b = p.End.Append(wire.AppendUint(b, p.Flags))
 	b = wire.AppendList(wire.AppendList(b, p.Complains, id), p.Asks, id)
 	b = wire.AppendList(b, p.Marks, func(m *Mark, b []byte) []byte { return wire.AppendUint(id(&m.Server, b), m.Epoch) })
-	return wire.AppendList(b, p.Wishes, (*Seats).Append)
+	b = wire.AppendList(b, p.Wishes, (*Seats).Append)
+	return wire.AppendUint(wire.AppendCount(b, p.Kept.Era), p.Kept.Index)
 }
 
 // Read implements [Statement].
@@ -74,4 +82,5 @@ func (p *Report) Read(r *wire.Reader) {
 		m.Epoch = r.Uint()
 	})
 	p.Wishes = wire.ReadList(r, MaxWishes, (*Seats).Read)
+	p.Kept = Kept{Era: int(r.UintBelow(1 << 31)), Index: r.Uint()}
 }

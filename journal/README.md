@@ -58,7 +58,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [reference-sessions.md](reference-sessions.md): sessions that are never forgotten, and who can test a guess through an idempotency key.
 - [bug-era-under-an-old-charter.md](bug-era-under-an-old-charter.md): a leader could keep an era from beginning.
 - [reference-checkpoints.md](reference-checkpoints.md): the rule for checkpoints that keeps a proof small.
-- [third-simulator.md](third-simulator.md): an oracle that reads every frame, what it found, and which planted bugs it misses.
+- [third-simulator.md](third-simulator.md): an oracle that reads every frame, what it found, and how it finds each planted bug.
 - [model-of-epochs.md](model-of-epochs.md): the model of the third design, and three faults that it found in recovery.
 - [driving-the-third-design.md](driving-the-third-design.md): pings that pass every queue, a server started twice, and what batching gains and costs.
 - [at-most-once.md](at-most-once.md): sessions for signed writes. *Partly superseded.*
@@ -172,8 +172,10 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h206-longest-timeout.md](bug-h206-longest-timeout.md): a call with the longest timeout failed at once.
 - [bug-h460-one-follower-dies-and-one-misses-an-entry.md](bug-h460-one-follower-dies-and-one-misses-an-entry.md): one death and one lost frame stopped a shard.
 - [bug-h461-fill-in-step-with-its-sources.md](bug-h461-fill-in-step-with-its-sources.md): a fill never asked the one server that had the records.
+- [bug-h462-stale-copy-after-a-recover.md](bug-h462-stale-copy-after-a-recover.md): a copy that was merely stale took a seat and never filled.
 - [bug-h463-last-copy-on-a-drained-server.md](bug-h463-last-copy-on-a-drained-server.md): a survivor never asked a drained server for the last copy.
 - [bug-h464-silent-supplier-keeps-stand-ins-out.md](bug-h464-silent-supplier-keeps-stand-ins-out.md): a member that supplied nothing kept every stand-in out.
+- [bug-h680-fill-from-one-server-crawls.md](bug-h680-fill-from-one-server-crawls.md): a fill crawled if only one server had the records.
 - [bug-h440-leader-spoils-writes.md](bug-h440-leader-spoils-writes.md): a leader that stripped signatures gave no ground for a complaint.
 - [bug-h700-large-reads-hold-up-entries.md](bug-h700-large-reads-hold-up-entries.md): large reads through followers slowed everyone's writes.
 - [bug-c701-more-seats-than-fit.md](bug-c701-more-seats-than-fit.md): a running server took more seats than fit in its memory.

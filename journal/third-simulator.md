@@ -21,28 +21,32 @@ The third design needs no excuse, so [the new one](../internal/lab/sim/sim.go) h
 No fork, lost write, wrong answer or framed server, in some 9,000 runs while the code and the simulator both changed. It found four stalls without end:
 [H460](bug-h460-one-follower-dies-and-one-misses-an-entry.md), [H461](bug-h461-fill-in-step-with-its-sources.md), [H463](bug-h463-last-copy-on-a-drained-server.md) and [H464](bug-h464-silent-supplier-keeps-stand-ins-out.md).
 
-A fifth, H462, follows from the rule that freezes copies. After a `recover` that lost nothing, a copy that was merely stale can never be shown to lead to the new base, if the ledger between is truncated.
-Its server still takes a seat and never fills, so the next failure stops the shard until an operator discards that copy. The simulated operator does so, and the oracle accepts it.
+A fifth, [H462](bug-h462-stale-copy-after-a-recover.md), followed from the rule that freezes copies.
 
 ## Plants
 
-[43 bugs](../internal/lab/sim/plants_test.go) go into one build, each behind a switch. The simulator finds 34, each within 130 seeds of its theme, in 80 s on 5 cores with the build.
-Three of those show only as a stop at one of the server's own invariants. `sync-incarnation` never stores the incarnation: to store it late changes nothing that a seed noticed.
+[48 bugs](../internal/lab/sim/plants_test.go) go into one build, each behind a switch. Storms find 35, and each may take up to 2,000 seeds of its theme. The other 13 have scripts. One run took 132 s on 5 cores, with the builds. In another, on a crowded machine, `delete-later` was still unfound after 330 s.
+Three of the 35 show only as a stop at one of the server's own invariants. `sync-incarnation` never stores the incarnation: to store it late changes nothing that a seed noticed.
 `none-against` leaves the followers' signatures unchecked, since a receipt cannot encode two results.
 
-It misses nine, in 100 to 150 seeds each. The reasons are our reading, and were not tested.
+Storms missed nine, in 100 to 150 seeds each. More random rogues would still have needed luck, so [each attack is a script](../internal/lab/scenariotest/model_test.go) on the simulator's stage, under the same oracle.
+It must pass without its plant, and fail with it under both of its seeds. A panic does not count: one plant at first seemed found, and had only crashed.
 
-| Plant | Why |
-|---|---|
-| `third-consents`, `excuse-needs-fork` | No rogue names a process that never ran, or forges half an excuse |
-| `root-receipt` | No rogue supplies records that match a false root |
-| `root-on-ledger`, `era-entry` | They need a named base, together with a rogue or with a clock that stays behind |
-| `keep-each` | It needs two signed bases on different branches, and the first to be certified |
-| `keep-number`, `full-truncates` | The council tells of the epoch again, and the store truncates only below its own records |
-| `reach-base` | A false word about being full seldom costs more than time. Two seeds broke under it in earlier versions |
+| Plant | What then goes wrong | A second defence |
+|---|---|---|
+| `third-consents` | A process that never ran is seated, and the shard stops | None: a closer signs whatever process its peer wishes for |
+| `excuse-needs-fork` | A write is lost, and an honest server can be convicted | |
+| `keep-each` | Nobody supplies the certified base | |
+| `keep-number` | An honest server vouches twice, and can be convicted | The council's word, which the script holds back |
+| `root-receipt` | An honest server vouches for false results | The next true receipt marks the copy as diverged, so no client accepts them |
+| `root-on-ledger` | An empty server takes the lost branch, and is frozen | A state names its own entry, so the model's false result does not follow. That is not planted |
+| `full-truncates` | A write is lost | The store truncates only below its own records. Both are planted |
+| `era-entry` | Two writes have one revision | True clocks, so the script puts them back |
+| `reach-base` | After two lost disks and a `recover`, the shard does not serve | The model's own attack needs direct reads |
 
-Of the model's other rules, seven concern direct reads, which these runs did not have. Four bind operators (`sound-is-alone`, `recover-stops`, `recover-final`, `recover-falls-back`).
-`both-stay` and `base-is-no-fork` are fixed by the formats, `seal-says-synced` is one check with `seal-with-nonce`, and `own-root` needs two rogues in one epoch.
+Of the model's other rules, seven concern direct reads. Six bind operators or their advice (`sound-is-alone`, `recover-stops`, `recover-final`, `recover-falls-back`, `tail-seconded`, `tail-of-last`).
+A plant of the last in the check of tails alone went unnoticed by `TestAnAbandonedTailIsNoBase`.
+`both-stay` and `base-is-no-fork` are fixed by the formats, and `own-root` needs two rogues in one epoch.
 
 ## What it leaves out
 

@@ -25,14 +25,17 @@ type filler struct {
 	receipts   *fetch.Fetcher // for those that the leader has not passed on
 	askedFirst bool           // of its two peers
 
-	turn, misses int
-	sources      int // how many take turns
-	notBefore    time.Duration
-	isWanted     bool // a stand-in has been found to need the records
-	seatedAt     timer
-	hasVersions  bool
-	waypoints    []reference.Point // within the gap, and known by their hashes to lead to its end; the lowest last
-	nearest      *epoch.Final      // see orNearest
+	turn, misses    int
+	sources         int        // how many take turns
+	asked, supplier charter.ID // the last source, and the last that had what was wanted
+	encores         int        // how many more fetches go to the supplier, out of turn
+	notBefore       time.Duration
+	isWanted        bool // a stand-in has been found to need the records
+	isStuck         bool // it is unproven, and nobody supplies a ledger that leads on from its records
+	seatedAt        timer
+	hasVersions     bool
+	waypoints       []reference.Point // within the gap, and known by their hashes to lead to its end; the lowest last
+	nearest         *epoch.Final      // see orNearest
 
 	followAt      time.Duration   // when it next asks for the newest receipt
 	newest        reference.Point // the last answer
@@ -46,7 +49,7 @@ func newFiller(m *Member) *filler {
 }
 
 func (f *filler) begin() {
-	f.nearest = nil
+	f.nearest, f.supplier, f.encores = nil, 0, 0
 	f.turn, f.misses, f.notBefore, f.followAt = 0, 0, 0, 0
 	f.isWanted = f.isWanted && f.m.seat() >= 0
 	f.seatedAt.runWhile(f.m.seat() >= 0, f.m.srv.Now())
@@ -60,7 +63,7 @@ func (f *filler) forgetEra(next *epoch.Epoch) {
 	} else {
 		m.copy.ForgetGap()
 	}
-	f.newest, f.caughtUpUntil, f.waypoints = reference.Point{}, 0, nil
+	f.newest, f.caughtUpUntil, f.waypoints, f.m.kept = reference.Point{}, 0, nil, epoch.Kept{}
 }
 
 // hasCaughtUp reports whether it has the records as of a receipt that was the newest a moment ago.
@@ -72,12 +75,12 @@ func (f *filler) wantsRecords() bool {
 }
 
 // isUnproven reports whether its records are of an earlier era, and may have writes that a `recover` has lost.
-// Only the ledger can show that they were kept. Until it does they are neither replaced nor deleted.
+// Until the ledger or two members (eras.go) show that they were kept, they are neither replaced nor deleted.
 func (f *filler) isUnproven() bool { return f.m.provenEra < f.m.epoch.Era }
 
 func (f *filler) prove() {
 	if f.isUnproven() {
-		f.m.provenEra = f.m.epoch.Era
+		f.m.provenEra, f.isStuck = f.m.epoch.Era, false
 		f.m.save()
 	}
 }
@@ -94,6 +97,9 @@ func (f *filler) tick() {
 		return
 	}
 	f.tidyAt = now + tickEvery
+	if f.isUnproven() && m.state != Frozen && m.wasKept() {
+		f.prove()
+	}
 	if m.isSeated() && m.epoch.Number > 0 && now-m.servedAt > receiptEvery && !f.receipts.IsBusy() {
 		f.askForReceipt()
 	}
@@ -127,6 +133,7 @@ func (f *filler) step() {
 		return
 	}
 	m.catchUp()
+	m.noteKept()
 	now, ran := m.srv.Now(), m.copy.Ran().Index
 	if f.newest.Index > 0 && ran >= f.newest.Index && !m.copy.Diverged() {
 		f.caughtUpUntil = f.newestAt + caughtUpFor
@@ -199,25 +206,43 @@ func (f *filler) source(urgent bool) fetch.Source {
 	if !urgent {
 		s.Wait += bulkWait
 	}
-	if f.misses == 0 && f.turn+1 == len(full)*turnLength {
+	if p := m.standing.placeOf(f.supplier); p >= 0 && !slices.Contains(order, f.supplier) { // it has fallen silent
+		f.supplier, f.encores = 0, 0
+	}
+	if f.encores > 0 {
+		s.Server = f.supplier
+	} else if f.misses == 0 && f.turn+1 == len(full)*turnLength {
 		f.turn = -1 // while the full members supply, the turns stay among them
 	}
+	f.asked = s.Server
 	return s
 }
 
 // hasAskedAll reports whether each of the likely sources has failed since it last got anything.
 func (f *filler) hasAskedAll() bool { return f.misses >= max(2, min(f.sources, policy.MaxPlaces)) }
 
+// ended moves on to the next source after a miss. But first the last server that has supplied gets another turn, since it may be the only one that can.
 func (f *filler) ended(succeeded bool) {
-	if succeeded {
-		f.turn, f.misses = f.turn+1, 0
-		return
+	switch {
+	case succeeded && f.encores > 0:
+		f.encores, f.misses = f.encores-1, 0
+	case succeeded:
+		f.turn, f.misses, f.supplier = f.turn+1, 0, f.asked
+	case f.encores > 0:
+		f.supplier, f.encores, f.misses = 0, 0, max(f.misses, 1)
+	default:
+		f.turn, f.misses = (max(f.turn, 0)/turnLength+1)*turnLength, f.misses+1
+		if f.supplier == f.asked {
+			f.supplier = 0
+		} else if f.supplier != 0 {
+			f.encores = turnLength
+		}
 	}
-	f.turn, f.misses = (max(f.turn, 0)/turnLength+1)*turnLength, f.misses+1
 	longest := retryLast
 	if f.m.standing.lacksRecords() {
 		longest = retryInNeed
 	}
+	f.isStuck = f.isStuck || f.isUnproven() && f.misses > 4*missesBeforeFill
 	if f.misses > 1 {
 		f.notBefore = f.m.srv.Now() + min(retryFirst<<min(f.misses, 10), longest)
 	}
@@ -398,6 +423,7 @@ func (f *filler) insert(entries []*reference.Entry) (ok bool) {
 	for _, e := range entries {
 		f.m.copy.Insert(e)
 	}
+	f.isStuck = false
 	return true
 }
 

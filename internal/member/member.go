@@ -53,6 +53,7 @@ type Member struct {
 	state State
 	// provenEra is the newest era whose ledger is known to pass through the copy's records.
 	provenEra int
+	kept      epoch.Kept
 	deletedIn *epoch.Certified
 	servedAt  time.Duration // when it last saw a receipt, or was given a seat
 	// highestClock is the latest time that its clock has shown in this epoch, before a restart too.
@@ -83,7 +84,7 @@ func Restore(srv *Server, s charter.Shard, c *store.Copy, saved []byte) (*Member
 		return nil, err
 	}
 	m := newMember(srv, s, c)
-	if m.provenEra, m.deletedIn = w.provenEra, w.deletedIn; w.isFrozen {
+	if m.provenEra, m.kept, m.deletedIn = w.provenEra, w.kept, w.deletedIn; w.isFrozen {
 		m.state = Frozen
 	}
 	if m.begin(w.epoch); w.isLost && m.state == Stopped {
@@ -101,7 +102,7 @@ func newMember(srv *Server, s charter.Shard, c *store.Copy) *Member {
 }
 
 func (m *Member) save() {
-	m.srv.Save(m.shard, row{m.epoch, m.state == Frozen, m.state == Lost, m.provenEra, m.deletedIn}.encode())
+	m.srv.Save(m.shard, row{m.epoch, m.state == Frozen, m.state == Lost, m.provenEra, m.kept, m.deletedIn}.encode())
 }
 
 // Epoch returns the newest that it knows.
@@ -241,6 +242,9 @@ func (m *Member) Step() {
 		return
 	}
 	m.filler.step()
+	if m.standsAside() {
+		return
+	}
 	if m.state == Joining && m.hasBase() {
 		m.open()
 	}

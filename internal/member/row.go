@@ -12,11 +12,12 @@ import (
 
 // A row is what a Member keeps on the disk beside its copy. An operator's commands change it while the server is stopped.
 //
-//	row = epoch, its decision unless it is epoch 0, isFrozen, isLost, provenEra, (0 | 1 deletedIn)
+//	row = epoch, its decision unless it is epoch 0, isFrozen, isLost, provenEra, kept(era index), (0 | 1 deletedIn)
 type row struct {
 	epoch            *epoch.Certified
 	isFrozen, isLost bool
 	provenEra        int
+	kept             epoch.Kept
 	deletedIn        *epoch.Certified
 }
 
@@ -26,6 +27,7 @@ func (w row) encode() []byte {
 		b = w.epoch.Decision.Append(b)
 	}
 	b = wire.AppendCount(wire.AppendBool(wire.AppendBool(b, w.isFrozen), w.isLost), w.provenEra)
+	b = wire.AppendUint(wire.AppendCount(b, w.kept.Era), w.kept.Index)
 	return wire.AppendOptional(b, w.deletedIn, (*epoch.Certified).Append)
 }
 
@@ -35,6 +37,7 @@ func decodeRow(s charter.Shard, saved []byte) (row, error) {
 		w.epoch.Decision.Read(r)
 	}
 	w.isFrozen, w.isLost, w.provenEra = r.Bool(), r.Bool(), int(r.Uint32())
+	w.kept = epoch.Kept{Era: int(r.Uint32()), Index: r.Uint()}
 	if w.deletedIn = wire.ReadOptional(r, (*epoch.Certified).Read); r.Done() != nil {
 		return w, fmt.Errorf("the epoch of shard %d: %w", s, r.Done())
 	}

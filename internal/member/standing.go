@@ -179,6 +179,7 @@ func (s *standing) hear(r frame.SignedReport, isDirect bool) {
 		p.consent, p.asked.since = chain.Authenticator{}, now
 	}
 	p.report, p.heardAt, p.isTold, s.hasNews = r, now, true, true
+	s.m.learnKept()
 }
 
 // answerStranger reports to a server that holds a copy but is a candidate no longer, so that it learns when it may delete that.
@@ -326,7 +327,7 @@ func (s *standing) report(now time.Duration) {
 	if m.state == Outside && !m.IsHome() && !s.consents && m.copy.IsEmpty() && s.recovery() == nil {
 		return
 	}
-	r := epoch.Report{Shard: m.shard, Epoch: m.epoch.Number, Flags: s.flags(), Complains: s.complaints}
+	r := epoch.Report{Shard: m.shard, Epoch: m.epoch.Number, Flags: s.flags(), Complains: s.complaints, Kept: m.kept}
 	if s.sawStop && m.seat() >= 0 {
 		if end, ok := m.closer.ledgerEnd(); ok {
 			r.End, r.Flags = end, r.Flags|epoch.HasEnd

@@ -16,7 +16,7 @@ func (m *Member) Describe(status *frame.Status) {
 	seat := frame.SeatStatus{Shard: m.shard, Epoch: m.epoch.Number, State: m.state.String(), Complains: slices.Clone(m.standing.complaints)}
 	seat.Full = m.isFull() || m.filler.hasCaughtUp()
 	seat.Filling = m.filler.wantsRecords() && (!seat.Full || !m.filler.hasVersions)
-	if m.filler.isUnproven() && (m.filler.misses > 4*missesBeforeFill || !m.filler.wantsRecords() && m.copy.Ran().Index > 0) || m.copy.Diverged() {
+	if m.cannotProve() || m.filler.isUnproven() && !m.filler.wantsRecords() && m.copy.Ran().Index > 0 || m.copy.Diverged() {
 		seat.State = Frozen.String()
 	}
 	serves := m.servedAt > m.standing.began && now-m.servedAt < receiptEvery+m.srv.Peers.Timeout() && m.state == Open

@@ -20,7 +20,7 @@ import (
 )
 
 func (s *scene) openStore(d *disk.Memory) *store.Store {
-	opened, err := store.Open(d, charter.NewChecker(s.Charter()), 0)
+	opened, err := store.Open(d, charter.NewChecker(s.Charter()), 1<<20)
 	if err != nil {
 		s.Fatal(err)
 	}

@@ -50,10 +50,12 @@ func play(t *testing.T, setting sim.Setting, script func(*scene), moreSeeds ...u
 	for _, seed := range append(seeds, moreSeeds...) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			s := newScene(t, seed, setting)
+			defer func() { // also if the script gives up, since the breach may say why
+				if breach := s.End(); breach != nil && !s.isBeyondPromise {
+					t.Error("the oracle finds a breach of", breach)
+				}
+			}()
 			script(s)
-			if breach := s.End(); breach != nil && !s.isBeyondPromise {
-				t.Fatal(breach)
-			}
 		})
 	}
 }

@@ -63,3 +63,21 @@ func (w *world) auditCopies() (isLast bool) {
 	}
 	return false
 }
+
+// needsOperator reports whether a disk has the receipt of an entry that the ledger no longer has, or one from before the last two recovers.
+// Of those only the second survivor would know that they were kept, and one server's word is not enough.
+func (l *ledger) needsOperator(d *disk.Memory) bool {
+	previous := 0
+	for _, e := range l.epochs {
+		if e.Era < l.present.Era {
+			previous = max(previous, e.Era)
+		}
+	}
+	c := l.synced(d)
+	for f, ok := c.FinalAfter(0); ok; f, ok = c.FinalAfter(f.Index) {
+		if receipt, err := epoch.OpenFinal(l.w.checker, f.Proof); err == nil && (receipt.Epoch.Era < previous || !l.leadsTo(f.Point, l.end())) {
+			return true
+		}
+	}
+	return false
+}

@@ -154,12 +154,12 @@ func (l *ledger) String() string {
 	return string(text)
 }
 
-// discardFrozen does as an operator would with a copy that a `recover` has left frozen. Nothing else may freeze one.
+// discardFrozen does as an operator would with a frozen copy that may have writes which a `recover` has lost. One that is merely stale must heal by itself.
 func (w *world) discardFrozen() {
 	for _, m := range w.servers {
 		for _, p := range m.running {
 			for _, seat := range p.node().Status().Seats {
-				if seat.State == member.Frozen.String() && w.ledgers[seat.Shard].present.Era > 0 {
+				if seat.State == member.Frozen.String() && w.ledgers[seat.Shard].needsOperator(m.disk) {
 					w.note("frozen copies", m, seat.Shard)
 					w.crash(m, 100*time.Millisecond)
 					w.logf("discarding gives: %v", server.WithOfflineDisk(m.disk, func(o *server.Offline) error { return o.Discard(seat.Shard) }))

@@ -21,9 +21,10 @@ const root = "../../.."
 
 // A plant is a bug. All are put into one build, each behind a switch, and the tree is never touched.
 type plant struct {
-	name  string
-	digit int // the last of the seeds that may notice it
-	edits []edit
+	name     string
+	digit    int    // the last of the seeds that may notice it
+	scenario string // or the test of package scenariotest that does
+	edits    []edit
 }
 
 // An edit finds some text in a file, and inserts code where that has the marks « and ». In that code, BUG is the plant's switch.
@@ -44,7 +45,7 @@ func plantedSources(t *testing.T) map[string]string {
 		code string
 	}
 	sources, insertions := map[string]string{}, map[string][]insertion{}
-	for _, p := range slices.Concat(plants, unnoticed) {
+	for _, p := range plants {
 		for _, e := range p.edits {
 			source, err := os.ReadFile(filepath.Join(root, e.file))
 			if err != nil {
@@ -76,20 +77,38 @@ func plantedSources(t *testing.T) map[string]string {
 
 func TestPlantsFitTheSource(t *testing.T) { plantedSources(t) }
 
-// TestPlantedBugsAreNoticed shows that the oracle can still fail. It runs seeds with each plant until one breaks a promise.
+// TestPlantedBugsAreNoticed shows that the oracle can still fail. It runs each plant's scenario, or else seeds until one breaks a promise.
 // It is off by default, as it takes minutes. Turn it on after a change to the simulator (journal/third-simulator.md).
-// With LEDGERWATCH_PLANTS=all it also tries the plants that no seed is known to notice.
 func TestPlantedBugsAreNoticed(t *testing.T) {
-	list := map[string][]plant{"1": plants, "all": slices.Concat(plants, unnoticed)}[os.Getenv("LEDGERWATCH_PLANTS")]
-	if list == nil {
+	if os.Getenv("LEDGERWATCH_PLANTS") != "1" {
 		t.Skip("set LEDGERWATCH_PLANTS=1 to run it")
 	}
-	program := buildPlanted(t)
-	for _, p := range list {
+	lab, scenarios := buildPlanted(t, "./cmd/ledgerwatch-lab", "build"), buildPlanted(t, "./internal/lab/scenariotest", "test", "-c", "-vet=off")
+	for _, p := range plants {
 		t.Run(p.name, func(t *testing.T) {
-			t.Parallel()
-			expectNoticed(t, program, p)
+			if t.Parallel(); p.scenario == "" {
+				expectNoticed(t, lab, p)
+			} else {
+				expectAttack(t, scenarios, p)
+			}
 		})
+	}
+}
+
+// expectAttack demands that a scenario passes without the plant, and fails with it under every seed.
+func expectAttack(t *testing.T, program string, p plant) {
+	run := func(planted string) (string, error) {
+		test := exec.CommandContext(t.Context(), program, "-test.v", "-test.run", "^"+p.scenario+"$")
+		test.Env = append(os.Environ(), "LEDGERWATCH_PLANT="+planted)
+		out, err := test.CombinedOutput()
+		return string(out), err
+	}
+	if out, err := run(""); err != nil {
+		t.Fatalf("it fails without the plant: %v\n%s", err, out)
+	}
+	out, err := run(p.name)
+	if t.Log(out); err == nil || strings.Contains(out, "--- PASS") || strings.Contains(out, "panic:") {
+		t.Error("the attack did not succeed under every seed")
 	}
 }
 
@@ -119,7 +138,7 @@ func expectNoticed(t *testing.T, program string, p plant) {
 	t.Error("no seed noticed")
 }
 
-func buildPlanted(t *testing.T) (program string) {
+func buildPlanted(t *testing.T, pkg string, command ...string) (program string) {
 	dir := t.TempDir()
 	write := func(name, content string) string {
 		if err := os.WriteFile(filepath.Join(dir, name), []byte(content), 0o600); err != nil {
@@ -133,7 +152,7 @@ func buildPlanted(t *testing.T) (program string) {
 	}
 	overlay, _ := json.Marshal(map[string]any{"Replace": replace}) // strings always encode
 	program = filepath.Join(dir, "lab")
-	build := exec.CommandContext(t.Context(), "go", "build", "-ldflags=-w", "-overlay", write("overlay.json", string(overlay)), "-o", program, "./cmd/ledgerwatch-lab")
+	build := exec.CommandContext(t.Context(), "go", append(command, "-ldflags=-w", "-overlay", write("overlay.json", string(overlay)), "-o", program, pkg)...)
 	build.Dir = root
 	if out, err := build.CombinedOutput(); err != nil || t.Failed() {
 		t.Fatalf("the plants do not build: %v\n%s", err, out)

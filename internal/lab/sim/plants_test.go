@@ -13,7 +13,13 @@ const (
 	proposal   = "epoch/proposal.go"
 )
 
-func without(rule string, digit int, edits ...edit) plant { return plant{rule, digit, edits} }
+func without(rule string, digit int, edits ...edit) plant {
+	return plant{name: rule, digit: digit, edits: edits}
+}
+
+func aimed(rule, scenario string, edits ...edit) plant {
+	return plant{name: rule, scenario: scenario, edits: edits}
+}
 
 // Each plant takes out one rule, from every place that enforces it. Most have the names that package model gives them.
 var plants = []plant{
@@ -54,6 +60,8 @@ var plants = []plant{
 	without("knows-old", 8, never(rows, "«s.Number > r.newest[s.Incarnation]»")),
 	without("seal-of-seat", 2, before("internal/server/liaison.go", "if h.Seal.Server == n.shared.Self.Server &&",
 		"for i, newest := range n.rows.newest { if h.Seal.Number > newest && !n.shards.haveStarted() { n.disinherit(i) } }")),
+	without("seal-says-synced", 1,
+		before("internal/server/pinger.go", "var out []frame.Outgoing", "if b := n.batcher; len(b.waiting) == 0 && b.syncing == nil { ping.Newest = b.last.Revealed()[0].Head() }")),
 	without("seal-with-nonce", 1, always(rows, "«s.Synced()»"),
 		before("internal/server/pinger.go", "var out []frame.Outgoing", "ping.Newest = n.batcher.last.Parcels[0].Head()")),
 
@@ -66,7 +74,7 @@ var plants = []plant{
 		"if kept := m.copy.Final(); own < m.copy.Head().Index && m.copy.Head().Index < point.Index { kept.Point = m.copy.Head(); m.copy.Settle(kept); own = kept.Index }")),
 	without("delete-all-full", 1, always(filler, "«m.standing.areAllWhole()»")),
 	without("delete-later", 2, edit{filler, "type filler struct {«»", "wereWhole bool", ""}, before(filler, "f.tidyAt = now + tickEvery",
-		"if f.wereWhole = f.wereWhole || m.standing.areAllWhole(); f.wereWhole && m.state == Outside && !m.isHome() { m.copy.Delete() }")),
+		"if f.wereWhole = f.wereWhole || m.standing.areAllWhole(); f.wereWhole && m.state == Outside && !m.IsHome() { m.copy.Delete() }")),
 
 	// Proofs.
 	without("same-epoch", 1, never("evidence/proof.go", "«number != v.Epoch»")),
@@ -77,18 +85,31 @@ var plants = []plant{
 	without("request-era", 9, never("reference/sessions.go", "«w.Era < m.header.era»")),
 	without("admit-base", 5, never(closer, "«!m.mayTake(e)»")),
 	without("freeze", 9, never(member, "«hasReceiptBeyond(m.copy, e.Base)»")),
-}
 
-// No seed is known to notice these. journal/third-simulator.md says why.
-var unnoticed = []plant{
-	without("reach-base", 4, always("internal/member/ledger.go", "m.isSeated() && «m.copy.Ran().Index >= m.epoch.Base.Index && m.hasBase()»")),
-	without("third-consents", 5, before(proposal, "if b.By.Seal.Process != p.Next.Seats[seat]", "if !b.Closes { continue }")),
-	without("excuse-needs-fork", 5, before(successor, "if v := &x[i]; v.Shard != e.Shard", "if i == 0 { continue }")),
-	without("keep-each", 5, edit{"internal/store/entries.go", "(c *Copy) Find(p reference.Point) *reference.Entry {«»", "if BUG && !c.Has(p) { return nil };", ""}),
-	without("keep-number", 1, before(filler, "m.copy.Delete()", "m.begin(&epoch.Certified{Epoch: epoch.First(m.srv.Checker.Charter(), m.shard)}); m.save()")),
-	without("root-receipt", 5, edit{"epoch/vouch.go", "func (f *Final) Check(c *charter.Checker) error {«»", "if BUG { return f.Epoch.Check(c) }", ""}),
-	without("root-on-ledger", 9, always(filler, "«point == m.epoch.Base»"), never(filler, "«final.Epoch.Era != m.epoch.Era»"),
+	// Storms seldom or never meet these attacks, so each has a script.
+	aimed("reach-base", "TestAStandInKeepsItsLedgerUntilAnOldCopyHasReachedTheBase",
+		always("internal/member/ledger.go", "m.isSeated() && «m.copy.Ran().Index >= m.epoch.Base.Index && m.hasBase()»")),
+	aimed("third-consents", "TestARogueCannotSeatAProcessThatNeverRan",
+		before(proposal, "if b.By.Seal.Process != p.Next.Seats[seat]", "if !b.Closes { continue }")),
+	aimed("excuse-needs-fork", "TestARoguesOwnVouchExcusesNoFollower",
+		before(successor, "if v := &x[i]; v.Shard != e.Shard", "if i == 0 { continue }")),
+	aimed("take-led", "TestARogueCannotBindARestartedMemberToARivalLedger", never(closer, "case «!p.hasShown(report.End)»")),
+	aimed("taken-yields", "TestARogueCannotOutbidTheThirdMemberAtAnOldDisk/it_leads", never(closer, "«c.areFollowers(seat) && p.hasShown(to)»")),
+	aimed("two-words", "TestARoguesWordHasNoCopyOfALostWriteReplaced",
+		before("internal/member/eras.go", "words = append(words, p.report.Kept)", "m.kept = p.report.Kept")),
+	aimed("stands-aside", "TestACopyThatCanNeverFillGivesItsSeatUp", never(member, "«m.standsAside()»")),
+	aimed("keep-each", "TestACloserKeepsTheLedgerOfEachBaseThatItHasSigned",
+		edit{"internal/store/entries.go", "Copy) Find(p reference.Point) *reference.Entry {«»", "if BUG && !c.Has(p) { return nil };", ""}),
+	aimed("keep-number", "TestAServerThatHasDeletedItsCopyOpensNoOldEpochAgain",
+		before(filler, "m.copy.Delete()", "m.copy.Delete(); m.begin(&epoch.Certified{Epoch: epoch.First(m.srv.Checker.Charter(), m.shard)}); m.save(); return")),
+	aimed("root-receipt", "TestARogueCannotFillAServerWithFalseRecords",
+		edit{"epoch/vouch.go", "func (f *Final) Check(c *charter.Checker) error {«»", "if BUG { return f.Epoch.Check(c) }", ""}),
+	aimed("root-on-ledger", "TestARogueCannotFillAServerFromALostBranch",
+		always(filler, "«point == m.epoch.Base»"), never(filler, "«final.Epoch.Era != m.epoch.Era»"),
 		never("internal/member/ledger.go", "«m.state == Frozen»")),
-	without("full-truncates", 1, before(filler, "f.tidyAt = now + tickEvery", "m.copy.Truncate(reference.TimeOf(m.srv.Wall().Add(-limits.Retention)))")),
-	without("era-entry", 9, before("reference/machine.go", "h.era, h.clock = era,", "h.era = era; return")),
+	aimed("full-truncates", "TestAnAbsentMemberAndItsStandInHaveEveryWriteBetweenThem",
+		before(filler, "f.tidyAt = now + tickEvery", "m.copy.Truncate(reference.TimeOf(m.srv.Wall().Add(-limits.Retention)))"),
+		before("internal/store/roots.go", "limit := min(c.stored.Index,", "if c.stored.Index == 0 && c.final.Index > c.top().after.Index { c.top().after = c.final.Point; c.touch() }")),
+	aimed("era-entry", "TestNoRevisionComesAgainThoughEveryClockHasGoneBack",
+		before("reference/machine.go", "h.era, h.clock = era,", "h.era = era; return")),
 }

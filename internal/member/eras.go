@@ -1,0 +1,82 @@
+package member
+
+import (
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// This file finds out whether a `recover` has kept all that is final in a copy, when the ledger that would show it is truncated.
+// Within one era all receipts are of one ledger. So a ledger that passes through one of them holds every earlier one.
+
+// eraOf returns that of a receipt which was checked when it was settled.
+func eraOf(f store.Final) int {
+	var e epoch.Epoch
+	e.Read(wire.NewReader(f.Proof))
+	return e.Era
+}
+
+// noteKept remembers the receipt of an earlier era from which this server's own ledger leads to the base.
+func (m *Member) noteKept() {
+	f := m.copy.Final()
+	if m.epoch.Era == 0 || f.Index <= m.kept.Index || f.Index > m.epoch.Base.Index || f.Index < m.copy.Floor().Index || !m.hasBase() {
+		return
+	}
+	if era := eraOf(f); era < m.epoch.Era {
+		m.kept = epoch.Kept{Era: era, Index: f.Index}
+		m.save()
+	}
+}
+
+// learnKept takes as much as two members say was kept. Two members stay for each next epoch, so the knowledge is handed on.
+//
+// Attack: a rogue says that more was kept, to have the last trace of a lost write replaced. Defence: the lower of two words counts.
+func (m *Member) learnKept() {
+	var words []epoch.Kept
+	for _, p := range m.standing.places {
+		if p.report.Report == nil || p.report.Kept.Index <= m.kept.Index || !m.epoch.Seats.Has(p.id) {
+			continue
+		}
+		for _, other := range words {
+			if other.Era == p.report.Kept.Era {
+				m.kept = epoch.Kept{Era: other.Era, Index: min(other.Index, p.report.Kept.Index)}
+				m.save()
+				return
+			}
+		}
+		words = append(words, p.report.Kept)
+	}
+}
+
+// wasKept reports whether each receipt that the copy has from before this era is known to have been kept.
+func (m *Member) wasKept() bool {
+	if m.kept.Index < m.copy.Ran().Index {
+		return false
+	}
+	for f, ok := m.copy.FinalAfter(max(m.copy.Ran().Index, 1) - 1); ok && eraOf(f) < m.epoch.Era; f, ok = m.copy.FinalAfter(f.Index) {
+		isOfThatLedger := eraOf(f) == m.kept.Era || eraOf(f) < m.kept.Era && m.provenEra == m.kept.Era
+		if !isOfThatLedger || f.Index > m.kept.Index {
+			return false
+		}
+	}
+	return m.provenEra >= m.kept.Era
+}
+
+// cannotProve reports whether it has tried in vain to show that its records were kept.
+func (m *Member) cannotProve() bool {
+	return m.filler.isUnproven() && m.filler.isStuck
+}
+
+// standsAside reports whether it behaves as a frozen copy does, so that two full members give its seat to a server that can fill.
+func (m *Member) standsAside() bool {
+	if !m.cannotProve() {
+		return false
+	}
+	full := 0
+	for _, p := range m.standing.places {
+		if m.epoch.Seats.Has(p.id) && p.is(epoch.Full) && p.isFresh(m.srv.Now()) {
+			full++
+		}
+	}
+	return full >= 2
+}
