@@ -17,7 +17,7 @@ import (
 // The first two members of a union's only shard collude against the third.
 var colluders, third = []string{"s2", "s1"}, "s3"
 
-var debt, truth = []byte("debt"), "f2 owes f3 EUR 100"
+var debt, large, truth = []byte("debt"), []byte("large"), "f2 owes f3 EUR 100"
 
 type plot struct {
 	*labtest.Scene
@@ -29,6 +29,11 @@ func newPlot(t *testing.T, order string, withStandIn bool) *plot {
 	p := &plot{Scene: labtest.Stage(t, lab.Config{Terms: lab.Terms{Firms: firms, Servers: firms, Shards: 1, Clients: firms}, Rogues: colluders, Procs: 2})}
 	p.client = p.Client("c4")
 	if withStandIn {
+		// A server that is given a ledger from its first entry is full at once. These leave a checkpoint with a receipt to begin from.
+		for range 20 {
+			_, err := p.client.Put(labtest.Context(t), large, make([]byte, reference.MaxValue))
+			p.Must(err)
+		}
 		p.Must(p.Kill(third))
 	}
 	_, err := p.client.Put(labtest.Context(t), debt, []byte(truth))
@@ -71,15 +76,20 @@ func TestTheThirdMemberExposesTwoColluders(t *testing.T) {
 	p.By(lied.Add(provenWithin), "both to be exposed", p.checkExposed)
 }
 
-func TestAnAuditExposesTwoColludersBesideAStandIn(t *testing.T) {
-	p := newPlot(t, rogue.ColludeOften, true)
-	var lie *client.Result
-	p.Eventually("a false result with a receipt", func() error {
+func (p *plot) awaitLie() (lie *client.Result) {
+	p.By(time.Now().Add(servesWithin), "a false result with a receipt", func() error {
 		if lie = p.get(debt); string(lie.Value) != rogue.WrongValue {
 			return fmt.Errorf("it reads as %q", lie.Value)
 		}
 		return nil
 	})
+	return lie
+}
+
+func TestLongAnAuditExposesTwoColludersBesideAStandIn(t *testing.T) {
+	labtest.Long(t)
+	p := newPlot(t, rogue.ColludeOften, true)
+	lie := p.awaitLie()
 	a, err := p.Client("c5").AuditReceipt(labtest.Context(t), lie.Receipt(), nil)
 	if p.Must(err); a.Verdict != "proof" {
 		t.Fatalf("%+v", a)
@@ -90,9 +100,8 @@ func TestAnAuditExposesTwoColludersBesideAStandIn(t *testing.T) {
 // The reads of a large value pay for the spot checks.
 func TestLongASpotCheckExposesTwoColludersBesideAStandIn(t *testing.T) {
 	labtest.Long(t)
-	p, large := newPlot(t, rogue.ColludeOften, true), []byte("large")
-	_, err := p.client.Put(labtest.Context(t), large, make([]byte, reference.MaxValue))
-	p.Must(err)
+	p := newPlot(t, rogue.ColludeOften, true)
+	p.awaitLie()
 	labtest.Background(t, func(ctx context.Context) error {
 		for ctx.Err() == nil {
 			for _, key := range [][]byte{large, debt, debt, debt, debt} {
