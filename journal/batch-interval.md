@@ -72,7 +72,7 @@ of their time in each of two spans of 144 s, against 1 to 4 s later.
 | 5.3 / 10.0 | 5.0, 5.1 | 3.6, 2.9 | 10.2 / 18.7 |
 | 4.7 / 8.6 | 4.4, 4.6 | | 9.9 / 19.2 |
 
-On 240 servers the pace could not do enough: see [performance.md](../docs/performance.md#e-the-intended-shape). With 120 cores it sits at its longest interval and the machines are still 75% busy.
+On 240 servers the pace could not do enough: see performance.md. With 120 cores it sits at its longest interval and the machines are still 75% busy.
 
 ## Wrong guesses
 

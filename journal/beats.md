@@ -61,7 +61,7 @@ Two quiet runs of 10 s for each, in turn, at 01e43ce with the beat changed. Each
 The last column is at dee0636 on 24 five-core machines 2 ms apart, and its p99 is the range over eight loading hosts. The host withheld processors during the first runs at 7 ms.
 
 **7 ms was kept** (d8448d7). On one machine only `compare` at 30,000 stayed under 50 ms, and there 7 was the cheapest, while 8 left as little as 1 ms to spare.
-The margins are small for two runs, and on separate machines 8 did better than 7 later did ([performance.md](../docs/performance.md#e-the-intended-shape)).
+The margins are small for two runs, and on separate machines 8 did better than 7 later did (performance.md).
 
 ## What one goroutine must never do
 

@@ -12,7 +12,7 @@ memory. With the data in memory, storage and the trie took a sixth of a server's
 Five AMD EPYC virtual machines: four of 4 cores for a server each, and one of 8 for the load. Each server, with its gateway and the
 files that the kernel caches for them, is in a cgroup of 1 GiB. Their disks answer a read in 40 to 70 µs, **which is faster than most SSDs**.
 The machines differ in speed by up to a half, and the slowest sets the figure, so compare only within a set. The commands are in
-[performance.md](../docs/performance.md#h-data-larger-than-memory). One run each.
+performance.md. One run each.
 
 | Set | Commit | Keys | `--cache-mib` | Most served with 100,000 keys | With all | Resident MiB |
 |---|---|---|---|---|---|---|

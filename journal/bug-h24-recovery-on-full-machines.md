@@ -3,7 +3,7 @@
 > **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Closed by runs on one machine. It has not been run again on separate ones, or with 240 servers. With fewer processors still, the minute is missed: [H118](bug-h118-slow-return-on-full-machines.md).
 
 **How it showed.** Found by the review of fc58454. `blackbox` on eight two-core machines failed four runs of five, on the time to recover alone. After five minutes away at peak load, a firm took 72 s to be trusted and joined.
-[coming-back.md](coming-back.md) and [the figures](../docs/performance.md#when-a-firm-comes-back) have those runs. No answer was wrong, and no write was lost.
+[coming-back.md](coming-back.md) and the figures have those runs. No answer was wrong, and no write was lost.
 
 **The cause.** [A9](bug-a9-strays-starve-the-gap.md), [H9](bug-h9-refill-thrown-away.md), [H13](bug-h13-follower-blames-its-absence.md), [H23](bug-h23-receipts-wait-after-refills.md) and
 [H30](bug-h30-distant-client-after-an-outage.md) each made recovery feed on itself, and are mended. We cannot say which of them those runs met. Nothing more was changed for the runs below.

@@ -43,7 +43,7 @@ Catching up takes a segment, an offer, a snapshot and the feed since, while the 
 - **It is handed no leadership** until all its shards have caught up.
 - **Backfilling has one budget** for the whole server: one job at a time, a rest after each, and 48 MiB (`internal/witness/backfill.go`).
 
-These runs have 240 servers and 2,000 shards at 190,000 operations a second, on [the machines of the final figures](../docs/performance.md#when-a-firm-comes-back), once each. Most
+These runs have 240 servers and 2,000 shards at 190,000 operations a second, on the machines of the final figures, once each. Most
 were built with counters added, and a commit marked ~ is the nearest that was kept. The machines' hosts were shared, and the calm p99 varied with them, so compare each run with itself.
 
 | A cut of 45 s | Failed | All well; leading again | p99 after, and calm | Audit traffic for each victim | Lag under 10 s |
@@ -152,7 +152,7 @@ A full peer also makes turns go one at a time, and here some peers were full eve
 
 ## What is left
 
-[performance.md](../docs/performance.md#when-a-firm-comes-back) has the final figures, and says which targets they miss.
+performance.md has the final figures, and says which targets they miss.
 
 - **The fast pace should be only for a gap that can be filled within the minute**, and only while the machine is under about 90% busy. A server should not take back its leads while its machine is full. Try these first, on the long absence.
 - **Backfilling competes with callers for the processors.** On a thread of low priority it would take only idle time. We did not try that: Go's collector stops every thread, and would wait for that one.

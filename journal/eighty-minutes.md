@@ -4,7 +4,7 @@
 
 Nothing had run for an hour, so with the default terms no history had ever been released or collected. We ran eight servers at 800 operations a second each, twice: at 03a5866, and at 3ec0c4d, which has
 versions, the adaptive pace and the changes to the log. Each server had an AMD EPYC virtual machine of two cores, with hosts and network shared with other work.
-[performance.md](../docs/performance.md#for-longer-than-the-retention) has the commands.
+performance.md has the commands.
 
 | Minute | 03a5866: MiB resident | GiB of log files | p99, ms | 3ec0c4d: MiB resident | GiB of log files | p99, ms |
 |---|---|---|---|---|---|---|

@@ -54,7 +54,7 @@ Costs for each server are no higher at 500 than at 240. Sockets are the whole ma
 the lab's staggered starts. With 30 of 100 cut off, at 4 operations a second each, suspicions fell from 2,371 (at 20) to 222.
 The four rogues that only evade were suspected by everyone in their union of six within 10.7 to 14.3 s.
 
-**1,000 servers were run on one machine only later**, on a quiet one ([performance.md](../docs/performance.md#f-a-thousand-servers)). By arithmetic they need 21 cores calm and about 30 during the outage, and
+**1,000 servers were run on one machine only later**, on a quiet one (performance.md). By arithmetic they need 21 cores calm and about 30 during the outage, and
 the machine was busy with other work. A cut of 150 of 500 was stopped when its load passed 60, just as its proof
 spread; it had reached 499 servers in 4.3 s.
 

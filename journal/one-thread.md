@@ -58,7 +58,7 @@ gateway's, of reads or writes, in the order of the runs. Nothing failed.
 | With | 40, 39, 43 | 75, 72, 83 | 267, 266, 270 |
 
 That is much less than the short runs promised, and in the third pair it is nothing. **At the full shape no gain was seen.** The one run there was worse than the last, with one machine short of 29% of its time
-([performance.md](../docs/performance.md#e-the-intended-shape)).
+(performance.md).
 
 To see whether one thread was to blame, a real-time process took a fifth of each core of one of our three machines, in bursts of 1 to 7 ms. With the Go client at 0a7385a, three runs of 120 s each in turn, it was not. Nothing failed.
 

@@ -6,7 +6,7 @@
 
 No server with more than a few hundred megabytes had been wiped under load. We filled four servers, each on an AMD EPYC virtual machine of four cores, with ten million keys of 1 KiB: 14 GB of
 files each. Then we wiped one at 800 operations a second for each server, while the kernel's cache was dropped every ten seconds on all four.
-[performance.md](../docs/performance.md#when-a-disk-is-lost) has the commands. It went wrong in four ways, one behind the other.
+performance.md has the commands. It went wrong in four ways, one behind the other.
 
 ## What we found
 

@@ -24,7 +24,7 @@ So the two ends of the range have different causes. A busy server's parcels are 
 - **Paths share their upper siblings** with the last acknowledgement under the same seal, and results with the last of their batch.
 - **A feed names its stream's number only if that differs from the last feed's**, and a parcel has a salt only if a feed uses it.
 
-Side by side at 11,000 a second, `commitment_ratio` went from 0.365 to 0.283, and `audit_ratio` from 0.0465 to 0.0447. [performance.md](../docs/performance.md#d-audit-traffic) has the full runs.
+Side by side at 11,000 a second, `commitment_ratio` went from 0.365 to 0.283, and `audit_ratio` from 0.0465 to 0.0447. performance.md has the full runs.
 
 ## A saving that was wrong
 

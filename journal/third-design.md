@@ -48,3 +48,26 @@ A prototype of the data path alone had real signatures, TLS and syncs, and no tr
 | the same, 500,000/s | floor, 4 ms | 23; 25; 25 | 13; 275; 18 | 45; 1,142; 115 |
 
 Its prices, in µs of a processor: signing 16 to 20; verifying 33 to 43, or 21 to 31 in a batch; SHA-256 of 1 KiB 0.9; a small TLS frame 11; waking a thread 56 to 79; a write and its sync 90 to 300.
+
+## As built
+
+It first did the main job on real processes at 700c8bbc, and replaced the second design at 3284e3d1. By then the check from outside had passed its crashes, cuts and lost disks,
+but had not run whole. Its formats changed a few more times, until `internal/formattest` pinned them.
+
+It has no direct reads yet, and no work on its speed. Three runs of 8 to 25 s each, in turns, on one 32-core machine whose host withheld some processors:
+
+| | 700a3bcd | Third design |
+|---|---|---|
+| 8 servers, 6,400/s: median write, ms | 7.8; 6.8; 6.3, and 2,000 until it was final | 3.4; 2.8; 2.8 |
+| 24 servers, 2,000 shards, 40,000/s: worse p99, ms | 177; 77; 71 | 115; 45; 39 |
+| the same: server µs a call | 435; 424; 422 | 388; 397; 403 |
+| 100,000/s: worse p99, ms | 2,009; 565; 290 | 424; 229; 65 |
+| `commitment_ratio` at 40,000/s | 35 to 38% | **96 to 101%** |
+| A firm is killed at 40,000/s: its shards answer after, s | 1.6; 1.5; 1.4 | 1.2; 0.7; 0.7 |
+| the same, with its return: worse p99, ms | 636; 97; 98 | **513; 272; 255** |
+| the same, with a quarter of the processors withheld: calls that failed | 0; 0; 0 | **38,426; no end in 80 s; 3,840** |
+
+The last row is from before the last mend in [who-is-replaced.md](who-is-replaced.md), and the host withheld less from 700a3bcd. Against the first version, 507c4ca, at 40,000/s with fixed popular keys,
+the p99 was 34, 34 and 32 ms in place of 92, 38 and 38, and a call took 400 µs in place of 490.
+
+We guessed that running each step twice and not three times would make a call much cheaper. It did not at these rates, where a call is nearly always an entry of its own, with three vouches.

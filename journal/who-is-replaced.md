@@ -46,4 +46,5 @@ In that simulator every ping carried every server's report. With one server down
 - A server that was late to the founding got a mark, which doubled its next absence. Epoch 0 now leaves none.
 - **One busy server lost all its seats at once.** With a quarter of the processors withheld by the host, a firm's death at 40,000 calls a second on 2,000 shards failed up to 4% of the calls, where the second design failed none.
   A peer whose seals and syncs go on now has 1.5 s more for each time-out. Given always, that let a mute follower stall a shard for over 3 s, so a peer that is marked does not get it.
-  A home server with no seat also follows once a second, not 2.5 times. These were not measured apart.
+  A home server with no seat also follows once a second, not 2.5 times. These were not measured apart. Together, on 20 cores, they cut the failed calls of 600,000 from 19,399, 1,837 and a run that did not end, to 892, 149 and 13.
+  The rest wait for the server that has just come home. We have not found why.
