@@ -25,8 +25,8 @@ A fifth, [H462](bug-h462-stale-copy-after-a-recover.md), followed from the rule 
 
 ## Plants
 
-[48 bugs](../internal/lab/sim/plants_test.go) go into one build, each behind a switch. Storms find 35, and each may take up to 2,000 seeds of its theme. The other 13 have scripts. One run took 132 s on 5 cores, with the builds. In another, on a crowded machine, `delete-later` was still unfound after 330 s.
-Three of the 35 show only as a stop at one of the server's own invariants. `sync-incarnation` never stores the incarnation: to store it late changes nothing that a seed noticed.
+[48 bugs](../internal/lab/sim/plants_test.go) go into one build, each behind a switch. Storms find 34, and each may take up to 2,000 seeds of its theme. The other 14 have scripts. One run took 132 s on 5 cores, with the builds. In another, on a crowded machine, `delete-later` was still unfound after 330 s, so it has a script now. All 48 then took 160 s.
+Three of the 34 show only as a stop at one of the server's own invariants. `sync-incarnation` never stores the incarnation: to store it late changes nothing that a seed noticed.
 `none-against` leaves the followers' signatures unchecked, since a receipt cannot encode two results.
 
 Storms missed nine, in 100 to 150 seeds each. More random rogues would still have needed luck, so [each attack is a script](../internal/lab/scenariotest/model_test.go) on the simulator's stage, under the same oracle.

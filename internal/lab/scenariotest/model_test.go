@@ -269,6 +269,10 @@ func TestNoRevisionComesAgainThoughEveryClockHasGoneBack(t *testing.T) {
 // A member with an old copy gets its seat back, and cannot yet fetch what it has missed. Then the other two lose their disks.
 func TestAStandInKeepsItsLedgerUntilAnOldCopyHasReachedTheBase(t *testing.T) {
 	play(t, sim.Setting{}, func(s *scene) {
+		s.Kill(c) // so that the stand-in has once been relieved by three full members
+		s.put(alice, "earlier", "kept")
+		s.Start(c)
+		s.expectWhole()
 		s.Isolate(c)
 		missed := s.must(alice, put("k", "new")).Signed().Vouches[0].Point.Index
 		s.Wait(3 * second)
@@ -279,14 +283,13 @@ func TestAStandInKeepsItsLedgerUntilAnOldCopyHasReachedTheBase(t *testing.T) {
 			}
 			return f
 		})
-		s.Kill(servers[3:]...)
 		s.Heal()
+		s.Isolate(servers[3:]...)
 		s.awaitHome()
-		s.Start(x)
+		s.Heal()
 		s.Wait(5 * second)
 		s.wipe(a, b)
 		s.Tamper(nil)
-		s.Start(servers...)
 		s.Wait(15 * second)
 		s.recoverAsAdvised()
 		s.expect(bob, "k", "new")

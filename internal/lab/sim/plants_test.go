@@ -73,8 +73,9 @@ var plants = []plant{
 	without("gap-undoes", 1, before(filler, "if m.copy.Head().Index > own {",
 		"if kept := m.copy.Final(); own < m.copy.Head().Index && m.copy.Head().Index < point.Index { kept.Point = m.copy.Head(); m.copy.Settle(kept); own = kept.Index }")),
 	without("delete-all-full", 1, always(filler, "«m.standing.areAllWhole()»")),
-	without("delete-later", 2, edit{filler, "type filler struct {«»", "wereWhole bool", ""}, before(filler, "f.tidyAt = now + tickEvery",
-		"if f.wereWhole = f.wereWhole || m.standing.areAllWhole(); f.wereWhole && m.state == Outside && !m.IsHome() { m.copy.Delete() }")),
+	aimed("delete-later", "TestAStandInKeepsItsLedgerUntilAnOldCopyHasReachedTheBase",
+		edit{filler, "type filler struct {«»", "wereWhole bool", ""}, before(filler, "f.tidyAt = now + tickEvery",
+			"if f.wereWhole = f.wereWhole || m.standing.areAllWhole(); f.wereWhole && m.state == Outside && !m.IsHome() { m.copy.Delete() }")),
 
 	// Proofs.
 	without("same-epoch", 1, never("evidence/proof.go", "«number != v.Epoch»")),
