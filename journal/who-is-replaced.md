@@ -48,3 +48,4 @@ In that simulator every ping carried every server's report. With one server down
   A peer whose seals and syncs go on now has 1.5 s more for each time-out. Given always, that let a mute follower stall a shard for over 3 s, so a peer that is marked does not get it.
   A home server with no seat also follows once a second, not 2.5 times. These were not measured apart. Together, on 20 cores, they cut the failed calls of 600,000 from 19,399, 1,837 and a run that did not end, to 892, 149 and 13.
   The rest wait for the server that has just come home. We have not found why.
+- **A stop that only one member had seen** halted the shard until a time-out, three times in a row against the rogue `zombie`: 9 s on a busy machine. A member that gives the end of its ledger now tells the others that someone has stopped.

@@ -286,6 +286,10 @@ func (f *filler) reachBase() {
 	}
 	f.fetch.Newest(from, m.srv.Checker, func(final *epoch.Final) {
 		start := m.copy.Final().Point
+		if final == nil && f.misses < missesBeforeFill { // the source is more likely slow than without a receipt, and the whole ledger may be long
+			f.ended(false)
+			return
+		}
 		if f.fits(final) && final.Vouches[0].Point.Index > start.Index {
 			start = final.Vouches[0].Point
 		} else {

@@ -75,7 +75,7 @@ func (s *standing) judgeFirstStop(lineup policy.Lineup, now time.Duration) {
 		hasCause = hasCause || s.places[i].is(epoch.Alone)
 	}
 	for _, p := range s.places {
-		p.isSudden = !hasCause && p.is(epoch.Stopped)
+		p.isSudden = !hasCause && p.is(knowsOfStop)
 	}
 }
 

@@ -77,6 +77,9 @@ func (t *timer) runWhile(holds bool, now time.Duration) {
 	t.isRunning = holds
 }
 
+// knowsOfStop is either flag by which a member shows that some member has stopped. A stop that one has seen is thus seen by all.
+const knowsOfStop = epoch.Stopped | epoch.HasEnd
+
 func (p *place) is(f epoch.Flags) bool { return p.report.Report != nil && p.report.Is(f) }
 
 func (s *standing) begin() {
@@ -243,7 +246,7 @@ func (s *standing) readReports(now time.Duration) {
 			continue
 		}
 		isMember := m.epoch.Seats.Has(p.id)
-		s.sawStop = s.sawStop || isMember && p.is(epoch.Stopped)
+		s.sawStop = s.sawStop || isMember && p.is(knowsOfStop)
 		s.consents = s.consents || slices.Contains(p.report.Asks, m.srv.Self.Server) && !m.srv.Leaving && m.srv.HasRoom(m.shard)
 		if isMember && len(p.report.Complains) > 0 && p.isFresh(now) {
 			s.note(i, p.report.Complains, now)

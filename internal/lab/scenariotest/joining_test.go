@@ -1,0 +1,30 @@
+package scenariotest
+
+import (
+	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/sim"
+)
+
+func TestAStandInWhoseFirstAnswerIsLostFetchesOnlyTheEndOfTheLedger(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.Wait(30 * second)
+		isLost, fetched := true, 0
+		s.Tamper(func(_, to charter.ID, f frame.Frame) frame.Frame {
+			if supply, ok := f.(*frame.Supply); ok && to == x {
+				if fetched += len(supply.Entries); isLost {
+					isLost = false
+					return nil
+				}
+			}
+			return f
+		})
+		s.Kill(c)
+		s.put(alice, "k", "new")
+		if isLost || fetched > 10 {
+			s.Fatalf("the stand-in has fetched %d entries", fetched)
+		}
+	})
+}
