@@ -55,6 +55,7 @@ func (s *Session) noteAnswer(c *call, bringer *peer, now time.Duration) {
 		h.window.adapt(c.last.at, now)
 	}
 	h.flow.goesOn(now)
+	h.flow.took, h.flow.lapsed = now-c.last.at, false
 }
 
 func (s *Session) resend(c *call) {
@@ -125,11 +126,12 @@ func (s *Session) expire(h *shard, now time.Duration) {
 	}
 	h.dueAt = now + MaxTimeout
 	for c := range h.all {
-		if now >= c.deadline {
-			s.giveUp(c, ErrRefused, s.whyUnanswered(c))
-		} else {
+		if now < c.deadline {
 			h.dueAt = min(h.dueAt, c.deadline)
+			continue
 		}
+		h.flow.lapsed = h.flow.lapsed || c.tries > 0
+		s.giveUp(c, ErrRefused, s.whyUnanswered(c))
 	}
 }
 

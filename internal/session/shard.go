@@ -95,14 +95,21 @@ func (h *shard) all(yield func(*call) bool) {
 }
 
 // nextToSend returns the call whose turn it is, or nil. Writes that wait for a number hold up no reads.
+//
+// At a slow shard the newest goes first. The oldest would leave only to run out of time, and pass its room to the next oldest.
+// Every call would then be sent, whatever the window, and every write would end in doubt.
 func (h *shard) nextToSend() *call {
 	read, write := h.calls[newRead].first, h.calls[newWrite].first
+	newestFirst := h.flow.isSlow()
+	if newestFirst {
+		read, write = h.calls[newRead].last, h.calls[newWrite].last
+	}
 	switch {
 	case h.calls[resending].first != nil:
 		return h.calls[resending].first
 	case write == nil || !h.numbers.hasRoom():
 		return read
-	case read == nil || write.startedAt <= read.startedAt:
+	case read == nil || (write.startedAt > read.startedAt) == newestFirst:
 		return write
 	}
 	return read

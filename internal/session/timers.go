@@ -25,7 +25,7 @@ const (
 // Shedding.
 const (
 	shedAfter = time.Second // a call may usually wait so long for a shard that is at work
-	flowGap   = time.Second // a shard that has said nothing for so long is not at work
+	flowGap   = time.Second // a shard that has said nothing for so long is not at work, unless its answers are that slow
 )
 
 // Learning epochs.

@@ -62,10 +62,18 @@ func (w *window) grow(now time.Duration) {
 type flow struct {
 	since, last   time.Duration
 	sheddingUntil time.Duration // a call has lately been shed
+	took          time.Duration // by the last answer
+	lapsed        bool          // since then, a call that was sent has run out of time
 }
 
+// gap returns for how long the shard may say nothing and still be at work. One that is slow is not therefore out of service.
+func (f *flow) gap() time.Duration { return max(flowGap, 2*f.took) }
+
+// isSlow reports whether the calls that have waited longest may have too little time left to be answered.
+func (f *flow) isSlow() bool { return f.lapsed || f.took > flowGap }
+
 func (f *flow) goesOn(now time.Duration) {
-	if f.last == 0 || now-f.last > flowGap {
+	if f.last == 0 || now-f.last > f.gap() {
 		f.since = now
 	}
 	f.last = now
@@ -84,13 +92,13 @@ func (f *flow) hasOutlasted(c *call, now time.Duration) bool {
 
 // shed refuses the calls that an overload has kept waiting, if they have surely had no effect.
 func (s *Session) shed(h *shard, now time.Duration) {
-	if now-h.flow.last > flowGap {
+	if now-h.flow.last > h.flow.gap() {
 		return
 	}
 	for _, waiting := range [...]state{newRead, newWrite, resending} {
 		for c := range h.calls[waiting].all {
 			if !c.inDoubt() && h.flow.hasOutlasted(c, now) {
-				h.flow.sheddingUntil = now + flowGap
+				h.flow.sheddingUntil = now + h.flow.gap()
 				s.giveUp(c, ErrOverloaded, "it is sent more than it can answer")
 			}
 		}

@@ -1,0 +1,69 @@
+package session_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/session"
+)
+
+// A tally is how writes ended.
+type tally struct {
+	served, inDoubt int
+	refusedAfter    []time.Duration // ascending
+}
+
+// offerToSlowLeader starts a write at each of 1,000 ticks. The leader answers a call after a delay, and never says Busy.
+func offerToSlowLeader(t *testing.T, delay time.Duration) (got tally) {
+	t.Helper()
+	const writes = 1000
+	w := newWorld(t, 1)
+	w.do(get("k"))
+	due := map[time.Duration][]frame.Call{}
+	w.onCalls(func(_ charter.ID, calls []frame.Call) bool {
+		due[w.now+delay] = append(due[w.now+delay], calls...)
+		return true
+	})
+	var all []*outcome
+	for len(all) < writes || w.s.UnderWay() > 0 {
+		if len(all) < writes {
+			all = append(all, w.start(put("k", "v")))
+		}
+		w.run(session.TickEvery)
+		w.serveCalls(w.members(0)[0], due[w.now])
+	}
+	for _, o := range all {
+		switch {
+		case o.err == nil:
+			got.served++
+		case errors.Is(o.err, session.ErrRefused):
+			got.refusedAfter = append(got.refusedAfter, o.took)
+		default:
+			got.inDoubt++
+		}
+	}
+	slices.Sort(got.refusedAfter)
+	t.Logf("with answers after %v, %d were served, %d refused and %d left in doubt", delay, got.served, len(got.refusedAfter), got.inDoubt)
+	return got
+}
+
+func TestWritesAreNotSentOnlyToRunOutOfTime(t *testing.T) {
+	if got := offerToSlowLeader(t, 2*timeout); got.inDoubt > 50 {
+		t.Error("far more writes are in doubt than the window holds")
+	}
+}
+
+func TestTheExcessOfASlowShardIsRefused(t *testing.T) {
+	for _, delay := range []time.Duration{1500 * time.Millisecond, 3 * time.Second} {
+		got := offerToSlowLeader(t, delay)
+		if got.inDoubt > 0 || got.served < 40 || len(got.refusedAfter) == 0 {
+			t.Error("what is sent should be served, and the rest refused")
+		} else if median := got.refusedAfter[len(got.refusedAfter)/2]; median > delay {
+			t.Errorf("a refusal took %v at the median, which is longer than an answer", median)
+		}
+	}
+}
