@@ -67,3 +67,31 @@ func TestTheExcessOfASlowShardIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// An overload can itself have a member replaced. The leaders answer 10 calls in a tick, and are offered three times as many.
+func TestANewEpochDoesNotLetInTheExcess(t *testing.T) {
+	const capacity = 10
+	w := newWorld(t, 1)
+	var queue []frame.Call
+	w.onCalls(func(_ charter.ID, calls []frame.Call) bool { queue = append(queue, calls...); return true })
+	offer := func(ticks, answers int) (longest int) {
+		for range ticks {
+			for range 3 * capacity {
+				w.start(get("k"))
+			}
+			w.run(session.TickEvery)
+			longest = max(longest, len(queue))
+			n := min(len(queue), answers)
+			w.serveCalls(w.members(0)[0], queue[:n])
+			queue = queue[n:]
+		}
+		return longest
+	}
+	offer(300, capacity)
+	offer(100, 0)
+	w.replaceLeader(0)
+	queue = nil
+	if longest := offer(100, capacity); longest < capacity || longest > 30*capacity {
+		t.Errorf("the new leader had at most %d calls", longest)
+	}
+}

@@ -64,6 +64,7 @@ func (s *Session) resend(c *call) {
 }
 
 // restart has all of a shard's calls go at once in a new epoch, which owes nothing to the troubles of the last.
+// But an overload outlasts an epoch, and may be what ended it, so then the window stays as it is.
 func (s *Session) restart(h *shard, now time.Duration) {
 	for c := range h.calls[flying].all {
 		h.move(c, resending)
@@ -71,7 +72,10 @@ func (s *Session) restart(h *shard, now time.Duration) {
 	for c := range h.calls[resending].all {
 		c.last, c.turnedAway = attempt{}, 0
 	}
-	h.window, h.flow, h.progress = fullWindow(), flow{}, progress{quietSince: now}
+	if !h.flow.hasShedWithin(overloadFor, now) {
+		h.window, h.flow = fullWindow(), flow{}
+	}
+	h.progress = progress{quietSince: now}
 	s.wake(h)
 }
 

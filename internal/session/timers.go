@@ -26,6 +26,8 @@ const (
 const (
 	shedAfter = time.Second // a call may usually wait so long for a shard that is at work
 	flowGap   = time.Second // a shard that has said nothing for so long is not at work, unless its answers are that slow
+	// overloadFor is how long after a call was shed a new epoch is taken to begin in an overload. It covers the stall between the two.
+	overloadFor = 5 * time.Second
 )
 
 // Learning epochs.

@@ -60,10 +60,10 @@ func (w *window) grow(now time.Duration) {
 // A flow is a shard's latest run of being at work: of answering calls, or of turning them away. A call that waits
 // through one does so for the load alone. The time of an outage does not count, so what that has piled up can drain.
 type flow struct {
-	since, last   time.Duration
-	sheddingUntil time.Duration // a call has lately been shed
-	took          time.Duration // by the last answer
-	lapsed        bool          // since then, a call that was sent has run out of time
+	since, last time.Duration
+	shedAt      time.Duration // when a call was last shed, or 0
+	took        time.Duration // by the last answer
+	lapsed      bool          // since then, a call that was sent has run out of time
 }
 
 // gap returns for how long the shard may say nothing and still be at work. One that is slow is not therefore out of service.
@@ -71,6 +71,8 @@ func (f *flow) gap() time.Duration { return max(flowGap, 2*f.took) }
 
 // isSlow reports whether the calls that have waited longest may have too little time left to be answered.
 func (f *flow) isSlow() bool { return f.lapsed || f.took > flowGap }
+
+func (f *flow) hasShedWithin(d, now time.Duration) bool { return f.shedAt != 0 && now-f.shedAt < d }
 
 func (f *flow) goesOn(now time.Duration) {
 	if f.last == 0 || now-f.last > f.gap() {
@@ -84,7 +86,7 @@ func (f *flow) goesOn(now time.Duration) {
 func (f *flow) hasOutlasted(c *call, now time.Duration) bool {
 	timeout := c.deadline - c.startedAt
 	allowed := min(max(shedAfter, timeout/10), timeout/2)
-	if now < f.sheddingUntil {
+	if f.hasShedWithin(f.gap(), now) {
 		allowed /= 10
 	}
 	return f.last-max(c.startedAt, f.since) >= allowed
@@ -98,7 +100,7 @@ func (s *Session) shed(h *shard, now time.Duration) {
 	for _, waiting := range [...]state{newRead, newWrite, resending} {
 		for c := range h.calls[waiting].all {
 			if !c.inDoubt() && h.flow.hasOutlasted(c, now) {
-				h.flow.sheddingUntil = now + h.flow.gap()
+				h.flow.shedAt = now
 				s.giveUp(c, ErrOverloaded, "it is sent more than it can answer")
 			}
 		}
