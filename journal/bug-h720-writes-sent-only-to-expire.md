@@ -33,6 +33,8 @@ And every run of `surge`, on cores that had much other work:
 | 1 and 2 | 77,783† | 53,883 | 328 |
 | All | 67,577† | 62,224 | 0 |
 | All | 41,891 | 65,426 | 20 |
+| All | 92,070 | 153,924 | 0 |
+| All | 70,477 | 111,143 | 0 |
 
 † The promise held, but the scenario then aborted as "no overload", since over half of the calls were answered in the end.
 Some seconds' worth of calls are still under way when the offers stop. We have not found where those wait.
