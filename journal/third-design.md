@@ -52,7 +52,7 @@ Its prices, in µs of a processor: signing 16 to 20; verifying 33 to 43, or 21 t
 ## As built
 
 It first did the main job on real processes at 700c8bbc, and replaced the second design at 3284e3d1. By then the check from outside had passed its crashes, cuts and lost disks,
-but had not run whole. Its formats changed a few more times, until `internal/formattest` pinned them.
+but had not run whole. Its formats changed a few more times, and stand as of c083696b, where `internal/formattest` pins them.
 
 It has no direct reads yet, and no work on its speed. Three runs of 8 to 25 s each, in turns, on one 32-core machine whose host withheld some processors:
 
@@ -67,7 +67,10 @@ It has no direct reads yet, and no work on its speed. Three runs of 8 to 25 s ea
 | the same, with its return: worse p99, ms | 636; 97; 98 | **513; 272; 255** |
 | the same, with a quarter of the processors withheld: calls that failed | 0; 0; 0 | **38,426; no end in 80 s; 3,840** |
 
-The last row is from before the last mend in [who-is-replaced.md](who-is-replaced.md), and the host withheld less from 700a3bcd. Against the first version, 507c4ca, at 40,000/s with fixed popular keys,
+The last row is from before the last mend in [who-is-replaced.md](who-is-replaced.md), and the host withheld less from 700a3bcd. After that mend and H401, the same trial on 20 full cores still went worse than at 700a3bcd:
+the shards answered again after 9.4, 10.1 and 6.6 s, against 1.7, 1.5 and 1.5, and 7,495, 22,616 and 2,943 calls failed, against 18,786, 1,056 and 0. Our guess, untested, is that a dead server's 250 seats fall on one or two successors.
+
+Against the first version, 507c4ca, at 40,000/s with fixed popular keys,
 the p99 was 34, 34 and 32 ms in place of 92, 38 and 38, and a call took 400 µs in place of 490.
 
 We guessed that running each step twice and not three times would make a call much cheaper. It did not at these rates, where a call is nearly always an entry of its own, with three vouches.
