@@ -171,6 +171,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h500-new-era-below-known-receipts.md](bug-h500-new-era-below-known-receipts.md): a shard did not serve after a `recover` that named a base.
 - [bug-status-without-the-council.md](bug-status-without-the-council.md): a client that reached no councillor called serving shards stopped.
 - [bug-h206-longest-timeout.md](bug-h206-longest-timeout.md): a call with the longest timeout failed at once.
+- [bug-h740-copies-of-a-large-write.md](bug-h740-copies-of-a-large-write.md): a slow shard was sent a large write again and again, and stored every copy.
 - [bug-h401-stand-in-fetches-the-whole-ledger.md](bug-h401-stand-in-fetches-the-whole-ledger.md): a late answer was taken for the lack of a receipt.
 - [bug-h460-one-follower-dies-and-one-misses-an-entry.md](bug-h460-one-follower-dies-and-one-misses-an-entry.md): one death and one lost frame stopped a shard.
 - [bug-h461-fill-in-step-with-its-sources.md](bug-h461-fill-in-step-with-its-sources.md): a fill never asked the one server that had the records.

@@ -161,7 +161,7 @@ func (s *Session) resendOvertaken(h *shard, now time.Duration) {
 		if c.last.order > h.answered {
 			return
 		}
-		if now-c.last.at >= s.patience(c.last.overdue) {
+		if now-c.last.at >= s.patience(c, c.last.overdue) {
 			h.window.shrink(c.last.at, now)
 			c.last.overdue++
 			s.resend(c)
@@ -172,7 +172,7 @@ func (s *Session) resendOvertaken(h *shard, now time.Duration) {
 // probe sends one call of a quiet shard on a detour. It takes the newest, since an answer to any copy of that overtakes all the others.
 func (s *Session) probe(h *shard, now time.Duration) {
 	oldest, newest := h.calls[flying].first, h.calls[flying].last
-	if oldest == nil || now-max(oldest.last.at, h.quietSince, h.probedAt) < s.patience(h.probes) {
+	if oldest == nil || now-max(oldest.last.at, h.quietSince, h.probedAt) < s.patience(newest, h.probes) {
 		return
 	}
 	h.window.shrink(oldest.last.at, now)

@@ -131,6 +131,19 @@ func TestAStalledShardIsSentLittle(t *testing.T) {
 	}
 }
 
+func TestASlowShardIsSentFewCopiesOfALargeValue(t *testing.T) {
+	w := newWorld(t, 1)
+	w.onCalls(func(charter.ID, []frame.Call) bool { return true })
+	w.start(put("k", strings.Repeat("v", reference.MaxValue)))
+	m := w.members(0)
+	if w.run(1500 * time.Millisecond); w.calls[m[1]] == 0 || w.calls[m[2]] == 0 {
+		t.Errorf("the followers have not been asked: %v", w.calls)
+	}
+	if w.run(7 * time.Second); w.calls[m[0]]+w.calls[m[1]]+w.calls[m[2]] > 7 {
+		t.Errorf("sent %v for one call", w.calls)
+	}
+}
+
 // The leader answers 40 calls in a tick, queues 200, and says Busy of the rest. It is offered three times as many.
 func TestOverloadIsRefusedQuicklyAndEnds(t *testing.T) {
 	const capacity, room = 40, 200

@@ -14,6 +14,8 @@ const MaxTimeout = 100 * 365 * 24 * time.Hour
 const (
 	// A call is overdue after four times the usual latency, within these bounds. That doubles with each try, twice at most.
 	minPatience, maxPatience = 300 * time.Millisecond, time.Second
+	// It has a second more for each MiB of its value, since three members store every copy, and that makes a slow shard slower.
+	patiencePerWeight = time.Second * weightBytes >> 20
 	// A shard is sent nothing for so long after a Busy. That doubles each time that one call is turned away, three times at most.
 	busyPause = 20 * time.Millisecond
 	// A window shrinks if its calls seem to wait so long in queues.
@@ -51,9 +53,9 @@ const (
 // AnswerIn is how soon a member is expected to say how it is.
 const AnswerIn = time.Second
 
-// patience returns how long to wait for an answer after so many tries in vain.
-func (s *Session) patience(inVain int) time.Duration {
-	return min(max(4*s.latency, minPatience), maxPatience) << min(inVain, 2)
+// patience returns how long to wait for a call's answer after so many tries in vain.
+func (s *Session) patience(c *call, inVain int) time.Duration {
+	return (min(max(4*s.latency, minPatience), maxPatience) + time.Duration(weight(c)-1)*patiencePerWeight) << min(inVain, 2)
 }
 
 // pollInterval returns how often to ask for a new epoch during a stall of that age.

@@ -1,0 +1,15 @@
+# H740: copies of a large write made a slow shard slower
+
+> **Current.** Eased.
+
+**How it showed.** Under the race detector on a busy machine, `TestToolsNginxRepeatsNoWrite` took 78 s, and its first put of 1 MiB got a 504. The test writes two such values, and the leader's file of batches had 38 MiB.
+
+**Cause.** A call was overdue after 300 ms, whatever its size. Each probe then sends the value to all three members, and the leader orders every copy. A silent shard was sent 25 copies in 8.5 s.
+
+**Fix.** A call has a second more for each MiB, which doubles as the rest does. That leaves at most 7 copies. Values under 8 KiB wait as before.
+
+**Cost.** A put of 1 MiB that the leader ignores goes through the followers a second later.
+
+**What is left.** The leader still orders a copy of a write that is in an entry under way. The 504 itself was not repeated, before the fix or after it.
+
+**Test.** `TestASlowShardIsSentFewCopiesOfALargeValue`.
