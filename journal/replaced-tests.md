@@ -1029,3 +1029,23 @@ In a sample of the second run's doubts, 127 of 153 were the caller's own time-ou
 unless the checker itself was starved. That is open.
 
 **Still not checked from outside:** spot checks, real power cuts, full disks, wrong clocks, imports with `--since`, and the values in an export that is taken under load.
+
+## Later changes to the third design's tests
+
+This section is current. The verdicts are by somebody who wrote neither the store nor those changes.
+
+| Change | Verdict | Now |
+|---|---|---|
+| The scenarios' `advice` polls for 15 s, where it asked once after 4 s | The fault was mended in the store (L644), which delays advice on purpose. Taking the first advice still catches a wrong one, and tests that demand none got stricter. But only one seed needed over 7 s | Advice after 7 s fails, but for the scattered copies |
+| The audit of a server with no ledger takes one that is no candidate | The old test was wrong, since a stand-in has a ledger. As strict | Kept |
+| The trace leaves out repeats | The old test was wrong: the failed run lists true copies. But the new one let any row pass as a repeat | A copy must match an earlier write, and have no revision |
+| `closing-fork` and `no-quorum-round` quarrel only while they lead | Both failed because the rogue never struck. The lies, the judge and its limits are unchanged. As strict | Kept |
+| The hoards test waits for the strike | Sound, and all 8 s now follow the strike. But it waited two minutes | 30 s, as for other rogues |
+| `endless-ledger` quarrels, and feigns no stop | The old rogue could miss its chance. **The new attack is narrower:** one neighbour's shards at a time. Servers peaked at 87 of 512 MiB in one run, so it says little of a bound for the whole server | Not restored |
+| The judge `admitted` is gone | Stricter. Its only user, `invented-snapshot`, must now be convicted at every gateway in 5 s, where an admission at one in 30 s would do. A liar that signs nothing more (A400) is not played | Kept |
+| `twin-with-lazy-witness` | The verdict above stands, by a reading of the script. The proof is demanded before the eviction, and no rule unseats a liar without a second member | Kept |
+
+The reviewer also changed the trace test in two ways, **which nobody else has judged.** A copy of the delete of an absent key has the same outcome as its original, and now counts as a copy.
+And the test failed under the race detector because a home server's audit was `Released`, which is true of one that started late and filled from a checkpoint. In both failed runs its disk lacked only entry 1.
+That is now allowed for at most one server, and only if it was so before the traced writes. The trace itself must still begin at the first entry.
+A third failure is **not mended**: with two runs of the package on four cores, a server supplied no excerpt in twice its patience of 5 s, and the audit gave `none`.

@@ -66,6 +66,21 @@ func TestASpotCheckExposesTwoColluders(t *testing.T) {
 func TestATraceCrossesCheckpointsAndListsRefusedWrites(t *testing.T) {
 	s := newScene(t)
 	ctx, key := labtest.Context(t), []byte("traced")
+	// A home server that was slow to start has filled from a checkpoint, and lacks the entries before that.
+	var late []string
+	for _, id := range s.Charter.Home(0) {
+		a := new(client.Audit)
+		for a.Entries == 0 {
+			s.write()
+			a = must(s.client.AuditShard(ctx, s.Charter.Called(id), 0, nil))
+		}
+		if a.Released {
+			late = append(late, a.Server)
+		}
+	}
+	if t.Log("late:", late); len(late) > 1 {
+		t.Fatal("it takes two home servers to begin a shard")
+	}
 	first := must(s.client.Put(ctx, key, []byte("1")))
 	for range 30 { // each twelve end a segment
 		must(s.client.Put(ctx, []byte("filler"), make([]byte, reference.MaxValue)))
@@ -74,8 +89,13 @@ func TestATraceCrossesCheckpointsAndListsRefusedWrites(t *testing.T) {
 	last := must(s.client.Do(ctx, client.Op{Kind: client.Delete, Key: key}))
 	trace := must(s.client.Trace(ctx, key, client.TraceOptions{}))
 	var outcomes []string
-	for _, w := range trace.Writes {
-		if w.Outcome != "a repeat" { // a client sends a slow write again
+	for i, w := range trace.Writes {
+		// A client sends a slow write again. A copy must follow its original, and do nothing.
+		original := map[string]string{"a repeat": "applied", "the key was absent": "the key was absent"}[w.Outcome]
+		isCopy := !w.Applied && w.Revision == 0 && slices.ContainsFunc(trace.Writes[:i], func(o client.Write) bool {
+			return o.Outcome == original && o.Op == w.Op && o.Digest == w.Digest && o.Client == w.Client
+		})
+		if !isCopy {
 			outcomes = append(outcomes, w.Outcome)
 		}
 	}
@@ -87,7 +107,7 @@ func TestATraceCrossesCheckpointsAndListsRefusedWrites(t *testing.T) {
 		audits = append(audits, must(s.client.AuditShard(ctx, s.Charter.Called(id), 0, nil)))
 	}
 	for _, a := range audits {
-		if a.Verdict != "clean" || a.Lost || a.Released {
+		if a.Verdict != "clean" || a.Lost || a.Released && !slices.Contains(late, a.Server) {
 			t.Errorf("%+v", a)
 		}
 	}

@@ -86,7 +86,7 @@ func TestLongHoardsInEveryShardAtOnce(t *testing.T) {
 		t.Run(behaviour, func(t *testing.T) {
 			s := newSiege(t)
 			s.Must(s.Rogue(villain, behaviour))
-			s.Eventually("the strike", func() error {
+			s.By(time.Now().Add(30*time.Second), "the strike", func() error {
 				s.write(nil)
 				if _, struck := s.Struck(villain, behaviour); !struck {
 					return errors.New("the rogue has had no opportunity")

@@ -199,13 +199,21 @@ func (s *scene) status() session.Status {
 	return s.Session(alice).Status(since)
 }
 
-// advice returns the first changes that `status` tells the firms to sign within 15 s, if any.
 func (s *scene) advice(gone ...charter.ID) []charter.Change {
+	s.Helper()
+	return s.adviceWithin(7*second, gone...)
+}
+
+// adviceWithin watches `status` for 15 s, and returns the first changes that it tells the firms to sign, if any. They must come within the limit.
+func (s *scene) adviceWithin(limit time.Duration, gone ...charter.ID) []charter.Change {
+	s.Helper()
 	s.Wait(3 * second)
 	var words []string
-	for polls := 0; len(words) == 0 && polls < 12; polls++ {
+	for at := 4 * second; len(words) == 0 && at <= 15*second; at += second {
 		status := s.status()
-		words = strings.Fields(status.NeededAmendment(s.Charter(), gone...))
+		if words = strings.Fields(status.NeededAmendment(s.Charter(), gone...)); len(words) > 0 && at > limit {
+			s.Errorf("status advises %v only after %v", words, at)
+		}
 	}
 	if s.Log("status advises:", words); len(words) == 0 {
 		return nil

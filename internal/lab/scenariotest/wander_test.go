@@ -55,7 +55,7 @@ func scatter(t *testing.T, areGone bool) {
 		}
 		s.Start(down...)
 		s.Wait(20 * second)
-		if changes := s.advice(gone...); changes != nil {
+		if changes := s.adviceWithin(15*second, gone...); changes != nil {
 			s.amend(changes...)
 		}
 		s.expect(bob, "k", "old")
