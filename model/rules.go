@@ -140,6 +140,8 @@ var (
 	// A tail has the vouches of two members of the last epoch. It holds the writes whose receipts only clients have.
 	tailSeconded = newRule("tail-seconded", distinctEras, scenario{inputs: "xye", depth: 2, lineUps: "ABC", servers: 3, maxSigned: 1, maxRogues: 1, recovery: namedBase})
 	tailOfLast   = newRule("tail-of-last", distinctEras, scenario{inputs: "xye", depth: 2, lineUps: "ABC[] ABC", servers: 3, maxSigned: 1, maxRogues: 1, recovery: namedBase})
+	// It may be of the epoch before, if a sound member of the last lacks the base. That member must have stopped, or it could yet fetch the base and vouch.
+	strandedStops = newRule("stranded-stops", distinctEras, scenario{inputs: "xye", depth: 2, lineUps: "ABC ABC", servers: 3, maxSigned: 1, maxRogues: 1, recovery: namedBase})
 	// They may name one although a member survives, since it may lack its own epoch's base.
 	recoverFallsBack = newRule("recover-falls-back", live, scenario{inputs: "x", maxEpochs: 2, maxDiskFaults: 2, kinds: emptyDisk, recovery: asWayOut})
 	// An era begins with its amendment, which sets the clock, and refuses the requests of the one before.

@@ -20,6 +20,7 @@ var within = []struct {
 	{"restarts", small, restarts},
 	{"direct-reads", small, directReads},
 	{"new-era", small, scenario{inputs: "xez", maxEpochs: 2, servers: 3, maxRogues: 1, recovery: namedBase, check: safe}},
+	{"stranded", small, scenario{inputs: "xye", depth: 2, lineUps: "ABC ABC", servers: 3, maxSigned: 1, maxRogues: 1, recovery: namedBase, check: safe}},
 	{"survivor", small, scenario{inputs: "xe", maxEpochs: 2, servers: 3, maxRogues: 1, recovery: soundSurvivor, check: safe}},
 	{"liars", small, scenario{inputs: "xr", maxEpochs: 1, maxRogues: 2, direct: true, check: final | linearizable | blameless}},
 

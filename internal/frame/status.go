@@ -49,6 +49,8 @@ type SeatStatus struct {
 	HasReceipt bool   `json:",omitempty"`
 	Receipt    []byte `json:",omitempty"`
 	Tail       []byte `json:",omitempty"` // an epoch.Tail that comes with it, if it has the records there too
+	// LacksBase says that this member has stopped, and no source has supplied it with the ledger up to its epoch's base. Tail is then its own last vouch.
+	LacksBase bool `json:",omitempty"`
 }
 
 const maxStatus = 4 << 20

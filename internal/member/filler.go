@@ -88,8 +88,11 @@ func (f *filler) prove() {
 func (f *filler) tick() {
 	m, now := f.m, f.m.srv.Now()
 	limits, timeout := m.srv.Checker.Charter().Limits(), m.srv.Peers.Timeout()
+	isStalled := m.isSeated() && m.srv.Peers.Waited(m.servedAt, now) > receiptEvery+8*timeout && m.srv.CouncilIsAlive()
+	if m.state == Joining && isStalled && f.hasAskedAll() && m.srv.Peers.Waited(m.standing.began, now) > 8*timeout {
+		m.standing.stop() // nobody has the base, and a `recover` can keep this ledger only if the epoch will never serve
+	}
 	if need := m.standing.needsFill; m.isSeated() && !f.isWanted {
-		isStalled := m.srv.Peers.Waited(m.servedAt, now) > receiptEvery+8*timeout && m.srv.CouncilIsAlive()
 		isForGood := slices.ContainsFunc(m.standing.places[:charter.Seats], func(p *place) bool { return p.peer != nil && p.peer.Exposed })
 		f.isWanted = isStalled || isForGood || need.isRunning && m.srv.Peers.Waited(need.since, now) > timeout || now-f.seatedAt.since > limits.Absence
 	}

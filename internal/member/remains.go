@@ -61,12 +61,20 @@ func Survey(self charter.ID, past Past, s charter.Shard, c *store.Copy, saved []
 
 // tail returns the vouches for the last entry that the member in a seat has vouched for in an epoch, or nil.
 func tail(past Past, c *store.Copy, e *epoch.Certified, seat int) epoch.Tail {
-	for index := c.Head().Index; index > max(e.Base.Index, c.Floor().Index) && index >= c.Final().Index; index-- {
-		if p, _ := c.PointAt(index); c.Note(index).Said != 0 {
-			return stored(past, c, e, seat, p)
-		}
+	if p, ok := lastVouched(c, e.Base.Index); ok {
+		return stored(past, c, e, seat, p)
 	}
 	return nil
+}
+
+// lastVouched returns the last entry after an index that the server has vouched for, unless a later one has a receipt.
+func lastVouched(c *store.Copy, after uint64) (p reference.Point, ok bool) {
+	for index := c.Head().Index; index > max(after, c.Floor().Index) && index >= c.Final().Index; index-- {
+		if c.Note(index).Said != 0 {
+			return c.PointAt(index)
+		}
+	}
+	return p, false
 }
 
 // stored returns the vouches that the member in a seat has stored with an entry, or nil unless they are all there.

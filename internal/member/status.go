@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/frame"
 )
 
@@ -25,7 +26,10 @@ func (m *Member) Describe(status *frame.Status) {
 	}
 	if seat.End = m.copy.Head().Index; !serves {
 		// One that is still catching up shows none, so that nobody is advised to give up what it is about to have.
-		proof, isAdvancing := held(m.copy, m.epoch), m.state != Frozen && seat.Filling && !seat.Full && !m.filler.hasAskedAll()
+		// One that is joining will either open or stop.
+		isBehind := m.lacksBase() || m.state != Frozen && seat.Filling && !seat.Full
+		proof, isAdvancing := held(m.copy, m.epoch), isBehind && !m.filler.hasAskedAll() || m.state == Joining
+		seat.LacksBase = m.lacksBase() && !isAdvancing
 		if seat.HasReceipt = len(proof) > 0; len(status.Seats) < mostReceipts && !isAdvancing {
 			seat.Receipt, seat.Tail = proof, m.shownTail()
 		}
@@ -39,13 +43,32 @@ func (m *Member) Describe(status *frame.Status) {
 	status.AuditLag = max(status.AuditLag, m.auditLag(now))
 }
 
+// lacksBase reports whether it has stopped without the base, so that this epoch can never have a receipt.
+func (m *Member) lacksBase() bool { return m.state == Stopped && !m.hasBase() }
+
 // shownTail returns the encoding of its tail, if it has one and could begin an era there.
 func (m *Member) shownTail() []byte {
 	if m.seat() < 0 {
 		return nil
 	}
-	if t := tail(m.srv, m.copy, m.epoch, m.seat()); t.IsSeconded() && m.copy.MayBeginAt(t.Point()) {
-		return t.Append(nil)
+	t := tail(m.srv, m.copy, m.epoch, m.seat())
+	if m.lacksBase() {
+		t = m.lastVouch()
+	} else if !t.IsSeconded() {
+		return nil
+	}
+	if t == nil || !m.copy.MayBeginAt(t.Point()) {
+		return nil
+	}
+	return t.Append(nil)
+}
+
+// lastVouch returns a tail of only this server's vouch, for the last entry that it has vouched for in any epoch, or nil.
+func (m *Member) lastVouch() epoch.Tail {
+	if p, ok := lastVouched(m.copy, 0); ok {
+		if v := m.srv.Said(m.copy.Note(p.Index).Said, m.shard, p); v != nil {
+			return epoch.Tail{*v}
+		}
 	}
 	return nil
 }

@@ -19,9 +19,11 @@ type Disk struct {
 	// Receipt is the newest for which it says that it has the records. It is checked. Unshown says that it claims one and does not show it.
 	Receipt epoch.Rank
 	Unshown bool
-	// Base is where the shard could begin again from this disk: at the tail of the present epoch, if that is beyond the receipt.
+	// Base is where the shard could begin again from this disk: at its tail, if that is beyond the receipt.
 	Base epoch.Rank
 	end  uint64 // of its ledger, by its own word, which can count against it and never for it
+	// isStranded says that it is a member with its own disk, which nobody supplies with the epoch's base. So it cannot close the epoch.
+	isStranded bool
 }
 
 // mayNeedRescue reports whether a shard has stopped in a way for which the firms may have to sign a `recover`.
@@ -49,7 +51,8 @@ func (v *survey) rankDisks(c *charter.Checker, h *ShardStatus) (disks []Disk) {
 				d.Receipt, d.Unshown = rank, false
 			}
 			d.Base = d.Receipt
-			if t, err := epoch.OpenTail(c, seat.Tail, h.Shard, h.Epoch, h.Members); err == nil && t.IsSeconded() && t.Point().Index > d.Base.Index {
+			d.isStranded = isMember && seat.LacksBase && seat.State != seatLost
+			if t := v.tailOf(c, h, d); t != nil && t.Point().Index > d.Base.Index {
 				d.Base = epoch.Rank{Era: h.Era, Point: t.Point()}
 			}
 			disks = append(disks, d)
@@ -59,6 +62,36 @@ func (v *survey) rankDisks(c *charter.Checker, h *ShardStatus) (disks []Disk) {
 	}
 	slices.SortStableFunc(disks, func(a, b Disk) int { return b.Base.Compare(a.Base) })
 	return disks
+}
+
+// tailOf returns the tail that a disk shows, if that may be a base.
+//
+// A stranded member has stopped, and has vouched for nothing in the present epoch, which therefore never has a receipt. So its tail of the epoch before has every acknowledged write.
+//
+// Attack: a rogue only says that it is stranded. Defence: a receipt of the present epoch refutes it. Otherwise its tail
+// is advised only where it would have been named the survivor, which is trusted wholly. For that reason its own vouch is enough.
+func (v *survey) tailOf(c *charter.Checker, h *ShardStatus, d Disk) epoch.Tail {
+	shown := v.reports[d.Server].seats[h.Shard].Tail
+	if t, err := epoch.OpenTail(c, shown, h.Shard, h.Epoch, h.Members); err == nil && t.IsSeconded() {
+		return t
+	}
+	if d.isStranded && d.Receipt.Era == h.Era && !v.showsReceipt(c, h) {
+		if t, err := epoch.OpenTail(c, shown, h.Shard, h.Epoch-1, [charter.Seats]charter.ID{d.Server}); err == nil {
+			return t
+		}
+	}
+	return nil
+}
+
+// showsReceipt reports whether any server shows one of a shard's present epoch, or of a later one.
+func (v *survey) showsReceipt(c *charter.Checker, h *ShardStatus) bool {
+	for _, r := range v.reports {
+		f, err := epoch.OpenFinal(c, r.seats[h.Shard].Receipt)
+		if err == nil && f.Epoch.Shard == h.Shard && f.Epoch.Number >= h.Epoch && !f.IsInherited(c.Charter()) {
+			return true
+		}
+	}
+	return false
 }
 
 // NeededAmendment returns the arguments of `ledgerwatch charter amend FILE` that recover each shard which nothing else can help, or "".
@@ -126,7 +159,7 @@ func (p *rescue) best() (d Disk) {
 	return d
 }
 
-// survivor returns a member that can close the epoch alone, or 0. One cannot if nobody has the records for
+// survivor returns a member that can close the epoch alone, or 0. One cannot if it is stranded or nobody has the records for
 // its ledger, and should not if another disk has a receipt beyond that ledger's end.
 func (p *rescue) survivor() charter.ID {
 	var best epoch.Rank
@@ -137,7 +170,7 @@ func (p *rescue) survivor() charter.ID {
 	}
 	canFill := slices.ContainsFunc(p.Disks, func(d Disk) bool { return d.Full })
 	for _, d := range p.closers() {
-		if canFill && (d.end >= best.Index || best.Era < p.Era) {
+		if canFill && !d.isStranded && (d.end >= best.Index || best.Era < p.Era) {
 			return d.Server
 		}
 	}

@@ -1,0 +1,103 @@
+package scenariotest
+
+import (
+	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/lab/sim"
+)
+
+// strand has a and b seat c in some epochs whose base ends in an entry that only they have. Then they come back on old disks.
+func (s *scene) strand(epochs int) {
+	oldA, oldB := s.backUp(a), s.backUp(b)
+	s.put(alice, "k", "older")
+	revision := s.put(alice, "k", "new")
+	s.Tamper(both(holdEntries(c, new([]frame.Frame)), both(drop[*frame.Supply](a, c), drop[*frame.Supply](b, c))))
+	s.Kill(servers[3:]...)
+	s.begin(bob, put("another", "unanswered"))
+	s.Wait(3 * moment)
+	s.forget(bob)
+	for range epochs {
+		s.closeByRestart()
+	}
+	s.Kill(a, b)
+	s.StartOn(a, oldA)
+	s.StartOn(b, oldB)
+	s.Start(servers[3:]...)
+	if s.Tamper(nil); s.seed%2 == 1 {
+		s.forget(c)
+	}
+	s.recoverAsAdvised()
+	s.expectWhole()
+	if again := s.expect(bob, "k", "new"); again != revision {
+		s.Fatalf("the revision was %d, and is %d", revision, again)
+	}
+}
+
+func (s *scene) closeByRestart() {
+	before := s.Epoch().Number
+	s.forget(b)
+	s.await("c is seated again", 30*second, func() bool { return s.Epoch().Number > before && s.isSeated(c) })
+}
+
+func TestASurvivorThatLacksTheBaseKeepsEveryWrite(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) { s.strand(1) })
+}
+
+func TestASurvivorThatLacksTheBaseKeepsTheWritesOfABriefEpoch(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.Kill(servers[3:]...)
+		s.closeByRestart()
+		s.Start(servers[3:]...)
+		s.strand(1)
+	})
+}
+
+func TestASurvivorThatLacksTheBaseForTwoEpochsKeepsEveryWrite(t *testing.T) {
+	knownbug.Open(t, "L761", `and should be "new"`)
+	play(t, sim.Setting{}, func(s *scene) { s.strand(2) })
+}
+
+// The rogue shows a true tail of the epoch before, and says that it lacks the base. A backup shows that the present epoch has served.
+func TestAnEarlierTailIsNoBaseOnceTheEpochHasAReceipt(t *testing.T) {
+	play(t, sim.Setting{Rogue: c}, func(s *scene) {
+		s.put(alice, "k", "older")
+		s.put(alice, "k", "old")
+		s.Kill(a, b)
+		s.Wait(3 * second)
+		seat := s.Node(c).Status().Seats[0]
+		tail, err := epoch.OpenTail(charter.NewChecker(s.Charter()), seat.Tail, 0, seat.Epoch, union.Home(0))
+		if err != nil {
+			s.Fatal(err)
+		}
+		seat.Epoch, seat.LacksBase, seat.Tail = seat.Epoch+1, true, tail[1:].Append(nil)
+		s.Kill(servers[3:]...)
+		s.Start(a, b)
+		s.put(alice, "k", "new")
+		s.Start(servers[3:]...)
+		s.Wait(2 * second)
+		if seat.Epoch != s.Epoch().Number {
+			s.Fatalf("the rogue has no tail of the epoch before %d", s.Epoch().Number)
+		}
+		backup := s.backUp(b)
+		s.wipe(a, b)
+		s.StartOn(b, backup)
+		s.Tamper(func(from, _ charter.ID, f frame.Frame) frame.Frame {
+			if status, ok := f.(*frame.Status); ok && from == c {
+				return &frame.Status{Charter: status.Charter, Seats: []frame.SeatStatus{seat}}
+			}
+			return f
+		})
+		s.Wait(10 * second)
+		for _, d := range s.status().Shards[0].Disks {
+			if d.Server == c && d.Base != d.Receipt {
+				s.Fatalf("the tail at %d counts as a base", d.Base.Index)
+			}
+		}
+		s.recoverAsAdvised()
+		s.expect(bob, "k", "new")
+	})
+}
