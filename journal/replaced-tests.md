@@ -1049,3 +1049,5 @@ The reviewer also changed the trace test in two ways, **which nobody else has ju
 And the test failed under the race detector because a home server's audit was `Released`, which is true of one that started late and filled from a checkpoint. In both failed runs its disk lacked only entry 1.
 That is now allowed for at most one server, and only if it was so before the traced writes. The trace itself must still begin at the first entry.
 A third failure is **not mended**: with two runs of the package on four cores, a server supplied no excerpt in twice its patience of 5 s, and the audit gave `none`.
+
+The two allowances in the witness's trace test were judged apart from their author, and stand. A home server that began as a stand-in never had entry 1, and a delete that is sent twice is in the ledger twice.

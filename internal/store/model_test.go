@@ -249,12 +249,13 @@ func (r *trial) noteStored() {
 
 func (r *trial) truncate(t *rapid.T) {
 	before, floor := r.truth.outcomes[r.now.final-r.draw(t, 0, r.now.final)].Clock+1, uint64(0)
-	r.Truncate(before)
 	for index := range r.now.checkpoints {
-		if index <= min(r.now.final, r.now.stored) && r.truth.outcomes[index].Clock < before {
+		named, _ := r.FinalAfter(index - 1)
+		if index <= min(r.now.final, r.now.stored) && r.truth.outcomes[index].Clock < before && named.Checkpoint.Index == index {
 			floor = max(floor, index)
 		}
 	}
+	r.Truncate(before)
 	for index := range floor {
 		r.now.drop(index)
 	}

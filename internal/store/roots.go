@@ -93,7 +93,7 @@ func (k *keptTrie) Load(ref trie.Ref) (*trie.Node, error) {
 // rootsAtOnce bounds the checkpoints that one call of Truncate passes.
 const rootsAtOnce = 1024
 
-// Truncate drops the ledger and the checkpoints before the newest checkpoint that is settled and stored, and
+// Truncate drops the ledger and the checkpoints before the newest checkpoint that a kept [Final] names, that is stored, and
 // whose clock is before a time. [Store.Maintain] then frees their rows, and the values that only they needed.
 func (c *Copy) Truncate(before reference.Time) {
 	limit := min(c.stored.Index, c.final.Checkpoint.Index)
@@ -101,7 +101,7 @@ func (c *Copy) Truncate(before reference.Time) {
 		return
 	}
 	var floor root
-	passed := 0
+	var passed []root
 	c.scanFrom(rowRoot, c.oldest+1, func(row []byte) bool {
 		var t root
 		c.decode("a checkpoint", row, t.read)
@@ -109,13 +109,21 @@ func (c *Copy) Truncate(before reference.Time) {
 		if t.Index > limit || t.clock >= before {
 			return false
 		}
-		c.remove(rowRoot, c.oldest)
-		floor, c.oldest = t, t.Index
-		passed++
-		return passed < rootsAtOnce
+		// A challenge is answered from a root that a receipt names. So no other may be the oldest.
+		if f, _ := c.FinalAfter(t.Index - 1); f.Checkpoint.Index == t.Index {
+			floor = t
+		}
+		passed = append(passed, t)
+		return floor.Index == 0 || len(passed) < rootsAtOnce
 	})
-	if passed == 0 {
+	if floor.Index == 0 {
 		return
+	}
+	for _, t := range passed {
+		if t.Index <= floor.Index {
+			c.remove(rowRoot, c.oldest)
+			c.oldest = t.Index
+		}
 	}
 	i, _ := c.locate(floor.Index)
 	for j := range c.line[:i+1] {
