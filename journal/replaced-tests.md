@@ -1051,3 +1051,7 @@ That is now allowed for at most one server, and only if it was so before the tra
 A third failure is **not mended**: with two runs of the package on four cores, a server supplied no excerpt in twice its patience of 5 s, and the audit gave `none`.
 
 The two allowances in the witness's trace test were judged apart from their author, and stand. A home server that began as a stand-in never had entry 1, and a delete that is sent twice is in the ledger twice.
+
+The two tests of colluders beside a stand-in are as strict as before, by a reading with no run: their set-up now waits for the spare servers to have no ledger and fails if they keep one, and no assertion or deadline has changed.
+The inferred cause fits but is not proven: `wantsRecords` makes a seated server fill if its copy has run any entry, and in the failed run s3 was killed only 1.5 s after the start and s4 ended with 22 MB of batches, like the home servers, but the servers' logs do not say who sat in the first epoch.
+A stand-in also fills once `isWanted` is set (by a stall or `needsFill`, for example), which the wait does not prevent, so look there if the failure returns.

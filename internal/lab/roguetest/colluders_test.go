@@ -29,6 +29,7 @@ func newPlot(t *testing.T, order string, withStandIn bool) *plot {
 	p := &plot{Scene: labtest.Stage(t, lab.Config{Terms: lab.Terms{Firms: firms, Servers: firms, Shards: 1, Clients: firms}, Rogues: colluders, Procs: 2})}
 	p.client = p.Client("c4")
 	if withStandIn {
+		p.Eventually("any stand-in of the first epoch to delete its copy", p.checkSparesAreEmpty)
 		// A server that is given a ledger from its first entry is full at once. These leave a checkpoint with a receipt to begin from.
 		for range 20 {
 			_, err := p.client.Put(labtest.Context(t), large, make([]byte, reference.MaxValue))
@@ -42,6 +43,18 @@ func newPlot(t *testing.T, order string, withStandIn bool) *plot {
 		p.Must(p.Rogue(name, order))
 	}
 	return p
+}
+
+// checkSparesAreEmpty returns an error if a server that is not at home has a ledger. It would replay the rest, and be no stand-in.
+func (p *plot) checkSparesAreEmpty() error {
+	ctx, cancel := context.WithTimeout(p.Context(), time.Second)
+	defer cancel()
+	for _, s := range p.client.Poll(ctx).Servers {
+		if s.Name != third && !slices.Contains(colluders, s.Name) && (!s.Reachable || s.Starting || s.LogBytes > 0) {
+			return fmt.Errorf("%s may have a ledger", s.Name)
+		}
+	}
+	return nil
 }
 
 func (p *plot) get(key []byte) *client.Result {
