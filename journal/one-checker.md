@@ -38,3 +38,14 @@ All with seed 1, on six cores of a busy machine, and in parts, on several builds
 Each of 21 lone liars was proven at every gateway within 2.0 s.
 
 **`surge` is weaker than it looks.** It measured 1,071 writes a second with 1,024 callers, and then had 91% of three times that answered. So that measure is probably below the true capacity.
+
+## Whole runs
+
+Each played 140 scenarios on one crowded 32-core machine. Neither lost a write, gave a wrong answer or framed a server.
+
+| Seed | Commit | Calls | Broken |
+|---|---|--:|---|
+| 2 | cea59bc2 | 2,188,080 | Rows 12, 13 and 36 in `two-planned-alone` (H760); 52 in `surge` (H720); 38 in `shares` and `overload`. `endless-ledger` had no chance to strike. |
+| 3 | ae4ebbbb | 2,418,021 | Row 38 in `shares`: two flooders had 34,240 and 21,114 calls answered. Row 32 in `graceful`: one put met the end of its connection to the gateway. |
+
+That put came 10 s after the load began, which is when a gateway closes a connection that has sent nothing. We infer that it was a spare one of the caller's pool, and have not shown it.
