@@ -289,7 +289,8 @@ func (f *filler) reachBase() {
 	}
 	f.fetch.Newest(from, m.srv.Checker, func(final *epoch.Final) {
 		start := m.copy.Final().Point
-		if final == nil && f.misses < missesBeforeFill { // the source is more likely slow than without a receipt, and the whole ledger may be long
+		// An epoch with no receipt adds one entry. So if the ledger is longer, the first source is more likely slow than without one.
+		if final == nil && f.misses == 0 && m.epoch.Base.Index >= m.epoch.Number {
 			f.ended(false)
 			return
 		}

@@ -28,3 +28,11 @@ func TestAStandInWhoseFirstAnswerIsLostFetchesOnlyTheEndOfTheLedger(t *testing.T
 		}
 	})
 }
+
+// In this run the shard's first epochs end before any entry has a receipt.
+func TestAShardThatHasNeverServedSeatsAStandIn(t *testing.T) {
+	t.Parallel()
+	if broken := sim.Run(1004455, sim.Options{}).Broken; broken != nil {
+		t.Fatal(broken)
+	}
+}
