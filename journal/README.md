@@ -175,6 +175,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h206-longest-timeout.md](bug-h206-longest-timeout.md): a call with the longest timeout failed at once.
 - [bug-h740-copies-of-a-large-write.md](bug-h740-copies-of-a-large-write.md): a slow shard was sent a large write again and again, and stored every copy.
 - [bug-h401-stand-in-fetches-the-whole-ledger.md](bug-h401-stand-in-fetches-the-whole-ledger.md): a late answer was taken for the lack of a receipt.
+- [bug-c403-open-beyond-the-base.md](bug-c403-open-beyond-the-base.md): a stop on an invariant, and a stall in the first epoch. Both are open.
 - [bug-h460-one-follower-dies-and-one-misses-an-entry.md](bug-h460-one-follower-dies-and-one-misses-an-entry.md): one death and one lost frame stopped a shard.
 - [bug-h461-fill-in-step-with-its-sources.md](bug-h461-fill-in-step-with-its-sources.md): a fill never asked the one server that had the records.
 - [bug-h462-stale-copy-after-a-recover.md](bug-h462-stale-copy-after-a-recover.md): a copy that was merely stale took a seat and never filled.
