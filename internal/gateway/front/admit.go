@@ -82,10 +82,17 @@ type peeked struct {
 	first []byte
 }
 
-// peek tells HTTP/2 from any other protocol, or none.
+// awaitRequest keeps a connection from the HTTP server until it is used, as the server's time for a request would begin at once.
+// HTTP/2 has no such time, and the server must see its TLS.
+func awaitRequest(ctx context.Context, conn net.Conn) net.Conn {
+	if secure, ok := conn.(*tls.Conn); !ok || secure.ConnectionState().NegotiatedProtocol != http2.NextProtoTLS {
+		conn, _ = peek(ctx, conn)
+	}
+	return conn
+}
+
+// peek waits for a connection's first bytes, and tells HTTP/2 from any other protocol, or none.
 func peek(ctx context.Context, conn net.Conn) (_ net.Conn, isHTTP2 bool) {
-	ctx, cancel := context.WithTimeout(ctx, GreetTimeout)
-	defer cancel()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	first := make([]byte, len("PRI "))
 	n, err := io.ReadFull(conn, first)

@@ -4,6 +4,9 @@
 //
 // Whoever reaches a gateway acts as its client. So it listens on loopback only,
 // unless its callers must show a certificate.
+//
+// No clock closes an idle connection: a call may be on its way, and its caller could not tell
+// whether it had applied. Package share closes one when its place is needed.
 package front
 
 import (
@@ -28,7 +31,7 @@ const (
 	maxHeld        = 1 << 30 // bytes of all callers' requests and replies
 	maxHeader      = 64 << 10
 
-	// GreetTimeout is for a caller's handshake, and again for a request's headers.
+	// GreetTimeout is for a caller's handshake, and again for a request's headers once they have begun.
 	GreetTimeout = 10 * time.Second
 	// TransferTimeout is for a value to come in over HTTP, or a file to go out.
 	TransferTimeout = time.Minute
@@ -97,7 +100,7 @@ func (d *Doors) Serve(ctx context.Context, etcd *unary.Server, web http.Handler)
 	requests, probes := newQueue(d.http.Addr()), newQueue(d.etcd.Addr())
 	running.Go(func() { d.serveHTTP(ctx, requests, web, patience) })
 	running.Go(func() { d.serveHTTP(ctx, probes, pageHandler(etcd.Page), patience) })
-	running.Go(func() { d.admit(ctx, d.http, requests.push) })
+	running.Go(func() { d.admit(ctx, d.http, func(conn net.Conn) { requests.push(awaitRequest(ctx, conn)) }) })
 	running.Go(func() {
 		d.admit(ctx, d.etcd, func(conn net.Conn) {
 			if peeked, isHTTP2 := peek(ctx, conn); isHTTP2 {
@@ -120,6 +123,7 @@ func (d *Doors) serveHTTP(ctx context.Context, l net.Listener, handler http.Hand
 		Handler:           metered(handler),
 		ConnContext:       withAccount,
 		MaxHeaderBytes:    maxHeader,
+		IdleTimeout:       -1,
 		ReadHeaderTimeout: GreetTimeout,
 		ReadTimeout:       TransferTimeout + d.cfg.Timeout,
 		WriteTimeout:      2*TransferTimeout + d.cfg.Timeout,
