@@ -97,13 +97,21 @@ func (d *Doors) Serve(ctx context.Context, etcd *unary.Server, web http.Handler)
 	// A write that was cut off would leave its caller not knowing the outcome, so each gets its full time.
 	patience := d.cfg.Timeout + time.Second
 	var running sync.WaitGroup
+	trial := newQueue(d.etcd.Addr())
+	if unary.Trial {
+		library := etcd.Library()
+		running.Go(func() { _ = library.Serve(trial) })
+		context.AfterFunc(ctx, library.GracefulStop)
+	}
 	requests, probes := newQueue(d.http.Addr()), newQueue(d.etcd.Addr())
 	running.Go(func() { d.serveHTTP(ctx, requests, web, patience) })
 	running.Go(func() { d.serveHTTP(ctx, probes, pageHandler(etcd.Page), patience) })
 	running.Go(func() { d.admit(ctx, d.http, func(conn net.Conn) { requests.push(awaitRequest(ctx, conn)) }) })
 	running.Go(func() {
 		d.admit(ctx, d.etcd, func(conn net.Conn) {
-			if peeked, isHTTP2 := peek(ctx, conn); isHTTP2 {
+			if peeked, isHTTP2 := peek(ctx, conn); isHTTP2 && unary.Trial {
+				trial.push(unary.Accounted{Conn: peeked, Account: accountOf(conn)})
+			} else if isHTTP2 {
 				etcd.Serve(ctx, peeked, accountOf(conn), patience)
 			} else {
 				probes.push(peeked)

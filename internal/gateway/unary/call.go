@@ -19,6 +19,7 @@ type Call struct {
 	// Authority is the address by which the caller knows the server, and Agent its gRPC library.
 	Authority, Agent string
 
+	ended    chan struct{} // in the trial of gRPC's server
 	conn     *conn
 	id       uint32
 	handle   func(*Call)
@@ -93,6 +94,11 @@ func (c *Call) carriedOut(but string) error {
 // End answers with a reply that must not change afterwards, or a status error, or
 // the one and then the other. It never waits for the caller.
 func (c *Call) End(reply proto.Message, err error) {
+	if c.ended != nil {
+		c.reply, c.err = reply, err
+		c.ended <- struct{}{}
+		return
+	}
 	conn, size := c.conn, proto.Size(reply)
 	conn.mu.Lock()
 	if c.Gone() {
