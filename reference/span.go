@@ -1,0 +1,100 @@
+package reference
+
+import (
+	"slices"
+	"strings"
+
+	"quayside.example/ledgerwatch/charter"
+)
+
+// A Span is the keys from From up to, but without, To. Both may hold any bytes.
+type Span struct{ From, To string }
+
+// MaxBound bounds the length of a span's ends.
+const MaxBound = MaxKey + 1
+
+// EndOfKeys is above every key.
+var EndOfKeys = strings.Repeat("\xff", MaxBound)
+
+// Prefix returns the span of the keys that begin with some bytes.
+func Prefix(prefix []byte) Span {
+	for i, b := range slices.Backward(prefix) {
+		if b != 0xff {
+			return Span{string(prefix), string(prefix[:i]) + string([]byte{b + 1})}
+		}
+	}
+	return Span{string(prefix), EndOfKeys}
+}
+
+// Only returns the span of one key.
+func Only(key []byte) Span { return Span{string(key), string(key) + "\x00"} }
+
+// IsOneKey reports whether the span is one that [Only] gives.
+func (s Span) IsOneKey() bool { return s.To == s.From+"\x00" }
+
+// Shards returns, in order, those that may have a key of the span. One key, or keys that all begin with one whole tag, need only one.
+func (s Span) Shards(c *charter.Charter) (list []charter.Shard) {
+	shared := []byte(s.From)
+	for len(shared) > 0 && Prefix(shared).To < s.To {
+		shared = shared[:len(shared)-1]
+	}
+	if s.IsOneKey() || charter.Tag(shared) != nil {
+		return []charter.Shard{c.ShardOf([]byte(s.From))}
+	}
+	for shard := range charter.Shard(c.Shards()) {
+		list = append(list, shard)
+	}
+	return list
+}
+
+// Divide divides the span into parts, in each of which one access rule decides.
+func (s Span) Divide(c *charter.Charter) (parts Spans) {
+	cuts := []string{s.From, s.To}
+	for _, rule := range c.Access() {
+		cuts = append(cuts, rule.Prefix, Prefix([]byte(rule.Prefix)).To)
+	}
+	cuts = slices.DeleteFunc(cuts, func(cut string) bool { return cut < s.From || cut > s.To })
+	slices.Sort(cuts)
+	for cuts = slices.Compact(cuts); len(cuts) > 1; cuts = cuts[1:] {
+		parts = append(parts, Span{cuts[0], cuts[1]})
+	}
+	return parts
+}
+
+// Readable returns what a client may read of the span, in the fewest parts.
+func (s Span) Readable(c *charter.Charter, client charter.ID) (parts Spans) {
+	for _, part := range s.Divide(c) {
+		switch last := len(parts) - 1; {
+		case !c.May(client, charter.Read, []byte(part.From)):
+		case last >= 0 && parts[last].To == part.From:
+			parts[last].To = part.To
+		default:
+			parts = append(parts, part)
+		}
+	}
+	return parts
+}
+
+// Spans are in order, and do not overlap.
+type Spans []Span
+
+// Has reports whether a key is in one of the spans.
+func (l Spans) Has(key []byte) bool {
+	rest := l.From(string(key))
+	return len(rest) > 0 && rest[0].From <= string(key)
+}
+
+// Covers reports whether one of the spans has all of another.
+func (l Spans) Covers(s Span) bool {
+	rest := l.From(s.From)
+	return len(rest) > 0 && rest[0].From <= s.From && s.To <= rest[0].To
+}
+
+// From leaves out the spans that lie wholly below a key.
+func (l Spans) From(key string) Spans {
+	i, endsThere := slices.BinarySearchFunc(l, key, func(s Span, key string) int { return strings.Compare(s.To, key) })
+	if endsThere {
+		i++
+	}
+	return l[i:]
+}
