@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -24,11 +25,12 @@ type HistoryOptions struct {
 	Limit int            // on its versions; at most [evidence.MaxPage]
 }
 
-// ErrNotKept says that no server which answers has a version of the key. It has expired, or is still being fetched.
-var ErrNotKept = errors.New("no server that answers keeps that version of this key")
+// ErrNotKept says that a version of the key has expired, by the word of two members that have all the others, or that none
+// of the three has it. If too few answer to show that, the error is [ErrRefused].
+var ErrNotKept = errors.New("the shard's members do not keep that version of this key")
 
 // History returns a page of a key's versions, newest first, deletes included. [evidence.File] makes
-// it a file that anyone can check. A page ends early only where no server that answers has the next version.
+// it a file that anyone can check. A page ends early only where the next version is not kept.
 func (c *Client) History(ctx context.Context, key []byte, options HistoryOptions) (*evidence.History, error) {
 	ctx, cancel := bounded(ctx)
 	defer cancel()
@@ -52,40 +54,67 @@ func (c *Client) History(ctx context.Context, key []byte, options HistoryOptions
 	case len(page.Versions) == 0 && page.Receipt == nil:
 		return nil, ErrNotKept
 	case len(page.Versions) == 0 && from.Revision != 0: // a newest version never expires
-		return nil, fmt.Errorf("%w: no server that answers has the key's newest version", ErrRefused)
+		return nil, fmt.Errorf("%w: no member has the key's newest version", ErrRefused)
 	}
 	return page, nil
 }
 
 // versions returns up to limit of a key's versions, from a link back. Each has the hash that the link before it names.
 // A server is asked until it gives less than it could. Then the next has its turn, so that none can feed the client slowly.
+// Silence says nothing of what a server keeps, so the turns go round until enough have answered, or ctx ends.
 func (c *Client) versions(ctx context.Context, key []byte, from reference.Link, limit int, salts map[uint64]evidence.Salt) (list []*reference.Version, err error) {
-	shard := c.Charter().ShardOf(key)
-	holders := c.holders(shard)
-	for turn, inVain := 0, 0; len(list) < limit && from.Revision != 0 && inVain < len(holders); {
-		turn %= len(holders)
+	shard, lacking := c.Charter().ShardOf(key), denials{}
+	var round []charter.ID
+	var members [charter.Seats]charter.ID
+	for len(list) < limit && from.Revision != 0 && !lacking.showExpiry(members) {
+		if len(round) == 0 {
+			if !c.call(func() { round, members = c.session.Holders(shard), c.session.Members(shard) }) {
+				return nil, session.ErrClosed
+			}
+			if lacking.includeAll(members) {
+				break
+			}
+			round = slices.DeleteFunc(round, lacking.include)
+		}
 		ask := frame.HistoryAsk{Key: slices.Clone(key), From: from, Limit: min(limit-len(list), frame.MaxVersions)}
-		answer, err := c.askHistory(ctx, holders[turn], ask)
+		answer, err := c.askHistory(ctx, round[0], ask)
 		if err != nil {
 			return nil, err
 		}
 		if answer == nil {
-			holders, inVain = slices.Delete(holders, turn, turn+1), 0
+			round = round[1:]
 			continue
 		}
 		found := follow(&ask, answer.Versions, salts)
-		inVain++
-		if len(found) > 0 {
-			list, from, inVain = append(list, found...), found[len(found)-1].OfKey, 0
+		if len(found) == 0 {
+			lacking[round[0]], round = answer.Whole, round[1:]
+			continue
 		}
+		list, from = append(list, found...), found[len(found)-1].OfKey
+		round = slices.AppendSeq(round, maps.Keys(lacking)) // they may have the next version
+		clear(lacking)
 		if len(found) < ask.Limit {
-			turn++
+			round = append(round[1:], round[0])
 		}
-	}
-	if len(holders) == 0 {
-		return nil, fmt.Errorf("%w: no server of shard %d answers", ErrRefused, shard)
 	}
 	return list, nil
+}
+
+// denials has the servers that lack a version, each with its [frame.History.Whole].
+type denials map[charter.ID]bool
+
+func (d denials) include(server charter.ID) bool {
+	_, ok := d[server]
+	return ok
+}
+
+func (d denials) includeAll(members [charter.Seats]charter.ID) bool {
+	return len(slices.DeleteFunc(members[:], d.include)) == 0
+}
+
+// showExpiry reports whether two members with whole histories lack the version. One of them is honest.
+func (d denials) showExpiry(members [charter.Seats]charter.ID) bool {
+	return len(slices.DeleteFunc(members[:], func(id charter.ID) bool { return !d[id] })) >= 2
 }
 
 // follow returns as many of an answer's versions as are truly those that were asked for, and notes their salts.

@@ -131,6 +131,7 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Wrong answers (W)**
 
+- [bug-w900-silence-ends-a-history.md](bug-w900-silence-ends-a-history.md): two slow members and a stand-in made versions look expired.
 - [bug-w11-node-repeats-a-write.md](bug-w11-node-repeats-a-write.md): one function picks the gRPC code for every call that may have had its effect.
 - [bug-w163-piped-files-called-invalid.md](bug-w163-piped-files-called-invalid.md): the verifier read a pipe twice.
 - [bug-w165-guide-lets-node-deposit-twice.md](bug-w165-guide-lets-node-deposit-twice.md): a condition does not make a library's retries safe.

@@ -1055,3 +1055,11 @@ The two allowances in the witness's trace test were judged apart from their auth
 The two tests of colluders beside a stand-in are as strict as before, by a reading with no run: their set-up now waits for the spare servers to have no ledger and fails if they keep one, and no assertion or deadline has changed.
 The inferred cause fits but is not proven: `wantsRecords` makes a seated server fill if its copy has run any entry, and in the failed run s3 was killed only 1.5 s after the start and s4 ended with 22 MB of batches, like the home servers, but the servers' logs do not say who sat in the first epoch.
 A stand-in also fills once `isWanted` is set (by a stall or `needsFill`, for example), which the wait does not prevent, so look there if the failure returns.
+
+## Tests that a busy machine failed
+
+This section is current. Nobody but their author has judged these changes yet.
+
+| Test | What was wrong with it, and how we know | Now |
+|---|---|---|
+| `TestAnExportIsAsOfItsReceipt…` | It compared with the records at the first receipt, but an export takes a fresh one if a page fails for 5 s. With its process paused again and again, one run had 381 later keys | It compares with the records at the last receipt, and a server is lost after each receipt. The export of the changes must have whole histories too |

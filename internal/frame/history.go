@@ -35,13 +35,14 @@ type History struct {
 	ID       uint64
 	Versions [][]byte        // newest first, each after its value's salt
 	Value    reference.Value // of the first, if it was asked for and is still kept
+	Whole    bool            // the server has nothing left to run or fetch behind the link, so what it lacks has expired
 }
 
 func (*History) kind() kind  { return kindHistory }
 func (f *History) size() int { return 512*len(f.Versions) + len(f.Value) }
 
 func (f *History) append(b []byte, _ *coder) []byte {
-	return wire.AppendBytes(wire.AppendStrings(wire.AppendUint(b, f.ID), f.Versions), f.Value)
+	return wire.AppendBool(wire.AppendBytes(wire.AppendStrings(wire.AppendUint(b, f.ID), f.Versions), f.Value), f.Whole)
 }
 
 func (f *History) read(r *wire.Reader, _ *coder) {
@@ -49,4 +50,5 @@ func (f *History) read(r *wire.Reader, _ *coder) {
 	if value := r.Bytes(reference.SaltSize + reference.MaxValue); len(value) > 0 {
 		f.Value = value
 	}
+	f.Whole = r.Bool()
 }

@@ -118,7 +118,7 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "403": {$ref: "#/components/responses/Denied"}
         "404":
-          description: No member that answers keeps the versions of this later page.
+          description: The members have said that they do not keep the versions of this later page. Their silence is a 503.
           content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "414": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Refused"}

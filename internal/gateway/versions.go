@@ -29,7 +29,7 @@ type Page struct {
 
 var (
 	errHistoryQuery = Invalid.Because("give limit as 1 to %d, from as the %s header of the page before, and format as json", evidence.MaxPage, NextHeader)
-	errExpired      = Absent.Because("no server that answers keeps the versions from there back: they have expired, unless `ledgerwatch status` shows servers that are unreachable or filling")
+	errExpired      = Absent.Because("the shard's members do not keep the versions from there back: they have expired, unless `ledgerwatch status` shows members that are filling")
 )
 
 func formatLink(l reference.Link) string { return base64.RawURLEncoding.EncodeToString(l.Append(nil)) }

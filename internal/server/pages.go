@@ -63,7 +63,7 @@ func (n *Node) history(client charter.ID, f *frame.HistoryAsk) *frame.History {
 		return answer
 	}
 	records := n.store.Copy(n.charter().ShardOf(f.Key))
-	answer.Versions = records.History(f.Key, f.From, f.Limit)
+	answer.Versions, answer.Whole = records.History(f.Key, f.From, f.Limit), records.HasVersionsThrough(f.From.Index)
 	for i, encoded := range answer.Versions {
 		v, _ := reference.ParseVersion(encoded) // the store has just parsed it
 		salt, _ := records.Salt(v.Link())

@@ -50,6 +50,11 @@ func (s *Session) Holders(shard charter.Shard) []charter.ID {
 	return append(up, down...)
 }
 
+// Members returns the servers of the newest epoch of a shard that the session knows.
+func (s *Session) Members(shard charter.Shard) [charter.Seats]charter.ID {
+	return s.membersOf(&s.shards[shard])
+}
+
 // membersOf returns the servers of a shard's newest epoch, which is epoch 0 if no other is known.
 func (s *Session) membersOf(h *shard) [charter.Seats]charter.ID {
 	if h.epoch() == nil {

@@ -62,6 +62,11 @@ func (c *Copy) VersionsWant() []byte {
 	return nil
 }
 
+// HasVersionsThrough reports whether the copy has every version that has not expired, up to an entry.
+func (c *Copy) HasVersionsThrough(index uint64) bool {
+	return c.ran.Index >= max(index, 1) && !c.diverged && c.VersionsWant() == nil
+}
+
 func (c *Copy) supplyVersions(out *reply, w versionsWant) {
 	for steps := 0; steps < maxWanted && w.isOpen() && !out.isFull(); steps++ {
 		v, row, _ := c.version(w.from)

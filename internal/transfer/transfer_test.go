@@ -149,11 +149,17 @@ func TestAnExportIsAsOfItsReceiptWhileTheShardChangesAndLosesAServer(t *testing.
 	}
 	change(2000)
 	change(500)
-	then, stop := maps.Clone(now), sync.OnceFunc(func() { u.Stop(u.Charter.Called(u.Charter.Home(0)[0])) })
-	clear(since)
+	var then records
+	leader := u.Charter.Called(u.Charter.Home(0)[0])
 	u.before = func(r *http.Request) {
-		if isPage(r) {
-			stop()
+		switch {
+		case strings.HasSuffix(r.URL.Path, "/heads"): // an export whose pages are slow takes a fresh receipt, and must then lose the server again
+			u.Start(leader)
+			u.AwaitHome()
+			then = maps.Clone(now)
+			clear(since)
+		case isPage(r):
+			u.Stop(leader)
 			change(200)
 		}
 	}
@@ -162,7 +168,9 @@ func TestAnExportIsAsOfItsReceiptWhileTheShardChangesAndLosesAServer(t *testing.
 	if report := u.holds(full, then); report.Cut != 0 || report.Versions <= len(then) {
 		t.Errorf("histories are missing: %+v", *report)
 	}
-	u.holds(u.export(transfer.ExportOptions{Since: full}), since)
+	if report := u.holds(u.export(transfer.ExportOptions{Since: full}), since); report.Cut != 0 {
+		t.Errorf("histories are missing from the changes: %+v", *report)
+	}
 }
 
 func TestAListingIsInOrderAcrossShards(t *testing.T) {

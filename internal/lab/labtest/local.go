@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/backup"
 	"quayside.example/ledgerwatch/internal/council"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/server"
 )
@@ -32,6 +34,7 @@ type Local struct {
 	log     *slog.Logger
 	running map[string]func() // what stops each member
 	watcher *client.Client
+	isLost  atomic.Pointer[func(string, frame.Frame) bool]
 }
 
 // InProcess starts the union of [chartertest.New], which must have a client, and returns once every shard serves at home.
@@ -97,7 +100,7 @@ func (l *Local) Start(names ...string) {
 			})
 		default:
 			l.running[name] = start(l.t, func(ctx context.Context) error {
-				return backup.Run(ctx, server.Config{Charter: c, Key: chartertest.KeyOf(c, m.ID), Dir: dir, CacheBytes: 16 << 20, Logger: log})
+				return backup.Run(ctx, server.Config{Charter: c, Key: chartertest.KeyOf(c, m.ID), Dir: dir, CacheBytes: 16 << 20, Logger: log, NewCore: l.lossyCore(name)})
 			})
 		}
 	}

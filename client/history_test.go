@@ -1,0 +1,47 @@
+package client_test
+
+import (
+	"slices"
+	"sync"
+	"testing"
+
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
+)
+
+func TestSilenceDoesNotEndAHistory(t *testing.T) {
+	t.Parallel()
+	u, key := labtest.InProcess(t, 4, 4, 1, 1), []byte("k")
+	caller, home := u.Client("c1"), u.Charter.Home(0)
+	for range 3 {
+		_, err := caller.Do(ctx, client.Op{Kind: client.Put, Key: key})
+		expect(t, err, nil)
+	}
+	newest, err := caller.History(ctx, key, client.HistoryOptions{Limit: 1})
+	expect(t, err, nil)
+	earlier := client.HistoryOptions{From: newest.Next()}
+
+	// One member that never answers cannot keep the other two from showing that a version is not kept.
+	u.Lose(func(server string, f frame.Frame) bool {
+		_, isAsk := f.(*frame.HistoryAsk)
+		return isAsk && server == u.Charter.Called(home[0])
+	})
+	_, err = caller.History(labtest.Context(t), []byte("another"), earlier)
+	expect(t, err, client.ErrNotKept)
+
+	// A stand-in says at once that it has nothing, and each full member misses the first ask.
+	u.Stop(u.Charter.Called(home[0]))
+	var asked sync.Map
+	u.Lose(func(server string, f frame.Frame) bool {
+		if _, isAsk := f.(*frame.HistoryAsk); !isAsk || !slices.Contains(home[:], u.Charter.Named(server).ID) {
+			return false
+		}
+		_, isRepeat := asked.LoadOrStore(server, true)
+		return !isRepeat
+	})
+	rest, err := caller.History(labtest.Context(t), key, earlier)
+	if expect(t, err, nil); len(rest.Versions) != 2 {
+		t.Errorf("the key has %d earlier versions, and should have 2", len(rest.Versions))
+	}
+}
