@@ -368,12 +368,12 @@ def certified(charter, r):
 Request = collections.namedtuple("Request", "op client key value body")
 Page = collections.namedtuple("Page", "leader key link")
 PUT, DELETE, HEADS = 2, 3, 4
-OPS = [None, "get", "put", "delete", "read of heads"]
+OPS = [None, "get", "put", "delete", "read of heads", "read of the clock"]
 STATUSES = [None, "ok", "conflict", "denied", "idempotency key reused"] + 5 * ["undecided"]
 
 
 def read_request(r):
-    start, op, client, _, _, key, value = r.at, r.num(5), r.id(), r.num(2**31), r.fixed(16), r.str(1024), None
+    start, op, client, _, _, key, value = r.at, r.num(6), r.id(), r.num(2**31), r.fixed(16), r.str(1024), None
     need(op and key, "a request has no operation or no key")
     if op in (PUT, DELETE):
         _, _, seq = r.num(2**61), r.num(), r.num(2**62)
@@ -397,7 +397,7 @@ def read_link(r):
 
 def read_result(r):
     """Returns the request's leaf, the status, the link of the key, and some words."""
-    _, request, status, _, _, form = r.tag(b"R"), r.fixed(32), r.num(10), r.num(2**61), r.num(2**31), r.num(4)
+    _, request, status, _, _, form = r.tag(b"R"), r.fixed(32), r.num(10), r.num(2**61), r.num(2**31), r.num(5)
     start, link, words = r.at, (0, 0), ""
     if form == 1:
         revision = read_link(r)[0]
@@ -410,6 +410,8 @@ def read_result(r):
         link, _ = read_link(r), read_link(r)
     elif form == 3:
         words = f", revision {r.num(2**61)} after {r.num(2**61)}" + (", as a repeat of an earlier write" if r.flag() else "")
+    elif form == 4:
+        words = f", settled through revision {r.num(2**61)}"
     need(status and r.ended() and (form == 0 or any(r.since(start))), "a result is malformed")
     return request, status, link, STATUSES[status] + words
 

@@ -85,6 +85,8 @@ func describeResult(q *reference.Request, p *reference.Result) (text string) {
 		text = fmt.Sprint("applied at revision ", p.Revision)
 	case p.Heads.OfKey.Revision != 0:
 		text = fmt.Sprint("the newest version is at revision ", p.Heads.OfKey.Revision)
+	case q.Op == reference.GetClock:
+		text = fmt.Sprint("the shard is settled through revision ", uint64(p.Settled))
 	case p.Record.Exists():
 		text = fmt.Sprintf("a value of %d bytes, at revision %d", p.Record.Size, p.Record.Revision)
 	case q.IsRead():

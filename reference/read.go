@@ -19,6 +19,9 @@ func (m *Machine) read(q *Request, p *Result) {
 	case m.terms.ShardOf(q.Key) != m.shard:
 		p.Status = WrongShard
 		return
+	case q.Op == GetClock:
+		p.Status, p.Settled = OK, m.Settled()
+		return
 	case !m.terms.May(q.Client, charter.Read, q.Key):
 		p.Status = Denied
 		return

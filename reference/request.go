@@ -18,14 +18,15 @@ const (
 	Put
 	Delete
 	GetHeads // asks for the [Heads] from which a key's history is followed
+	GetClock // asks how far the key's shard is settled, and needs no right to the key
 )
 
 // String returns the operation's name.
 func (op Op) String() string {
-	if op < Get || op > GetHeads {
+	if op < Get || op > GetClock {
 		return "no operation"
 	}
-	return [...]string{Get: "get", Put: "put", Delete: "delete", GetHeads: "heads"}[op]
+	return [...]string{Get: "get", Put: "put", Delete: "delete", GetHeads: "heads", GetClock: "clock"}[op]
 }
 
 // A Request is one operation on one key. A read has only the first five fields.
@@ -130,7 +131,7 @@ func (q *Request) AppendBody(b []byte) []byte {
 // ReadBody decodes what AppendBody wrote.
 func (q *Request) ReadBody(r *wire.Reader) {
 	*q = Request{Op: Op(r.Byte()), Client: charter.ID(r.Uint32()), Era: int(r.UintBelow(maxCharter))}
-	if q.Op < Get || q.Op > GetHeads {
+	if q.Op < Get || q.Op > GetClock {
 		r.Fail("an unknown operation")
 	}
 	r.Fill(q.Nonce[:])

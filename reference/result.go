@@ -54,6 +54,8 @@ type Result struct {
 	Record Record
 	// Heads answers a GetHeads.
 	Heads Heads
+	// Settled answers a GetClock: see [Machine.Settled].
+	Settled Time
 
 	// Revision is the one that a write gave its key, or 0 if it changed nothing.
 	Revision uint64
@@ -78,6 +80,7 @@ const (
 	formRecord
 	formHeads
 	formWrite
+	formSettled
 )
 
 func (p *Result) form() byte {
@@ -88,6 +91,8 @@ func (p *Result) form() byte {
 		return formHeads
 	case p.Revision != 0 || p.Before != 0 || p.Repeated:
 		return formWrite
+	case p.Settled != 0:
+		return formSettled
 	}
 	return formBare
 }
@@ -104,6 +109,8 @@ func (p *Result) Append(b []byte) []byte {
 		return p.Heads.OfShard.Append(p.Heads.OfKey.Append(b))
 	case formWrite:
 		return wire.AppendBool(wire.AppendUint(wire.AppendUint(b, p.Revision), p.Before), p.Repeated)
+	case formSettled:
+		return wire.AppendUint(b, p.Settled)
 	}
 	return b
 }
@@ -123,6 +130,8 @@ func (p *Result) Read(r *wire.Reader) {
 		p.Heads.OfShard.Read(r)
 	case formWrite:
 		p.Revision, p.Before, p.Repeated = r.UintBelow(EndOfTime), r.UintBelow(EndOfTime), r.Bool()
+	case formSettled:
+		p.Settled = Time(r.UintBelow(EndOfTime))
 	}
 	if p.Status < OK || p.Status > WrongShard || form != p.form() {
 		r.Fail("a result of an unknown status or form")
