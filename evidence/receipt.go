@@ -36,16 +36,7 @@ func (*Receipt) Kind() Kind { return KindReceipt }
 
 // Check returns an error unless the result is final. It does not look at the request.
 func (p *Receipt) Check(c *charter.Checker) error {
-	if !p.Vouches.Of(&p.Epoch.Epoch) {
-		return errors.New("the vouches are not those of the epoch's members")
-	}
-	if p.Path.Root(merkle.Leaf(p.Result)) != p.Vouches.Agreed().Results {
-		return errors.New("the result is not among those that are vouched for")
-	}
-	if err := p.Epoch.Check(c); err != nil {
-		return err
-	}
-	return p.Vouches.Check(c)
+	return p.Vouches.Prove(c, p.Epoch, p.Path.Root(merkle.Leaf(p.Result)))
 }
 
 // Open returns the result, if it is final and answers the request.

@@ -66,7 +66,7 @@ func (e *Entry) hashDigests() {
 		q := &e.Requests[i]
 		b = append(wire.AppendBool(b, !q.IsRead()), e.digests[i][:]...)
 		if !q.IsRead() {
-			b = wire.AppendBytes(b, q.Signature)
+			b = q.appendTail(b)
 		}
 	}
 	e.digest = wire.Sum(b)
@@ -98,7 +98,7 @@ func (e *Entry) Size() int {
 		q := &e.Requests[i]
 		size += 24 + len(q.Key)
 		if !q.IsRead() {
-			size += 80 + len(q.Signature) + q.ValueSize()
+			size += 80 + len(q.Signature) + q.Step.Size() + q.ValueSize()
 		}
 	}
 	return size
@@ -139,8 +139,12 @@ func (e *Entry) Read(r *wire.Reader) {
 	e.readHead(r)
 	e.Prev = r.Hash()
 	e.Requests = wire.ReadList(r, MaxRequests, (*Request).Read)
-	if e.valueBytes() > MaxValues {
-		r.Fail("an entry with too many bytes of values")
+	steps := 0
+	for i := range e.Requests {
+		steps += e.Requests[i].Step.Size()
+	}
+	if e.valueBytes() > MaxValues || steps > MaxSteps {
+		r.Fail("an entry with too many bytes of values or of steps")
 	}
 }
 
@@ -160,7 +164,7 @@ func (e *Entry) ReadWhole(r *wire.Reader) {
 	}
 	e.Values = make([]Value, len(e.Requests))
 	for i := range e.Requests {
-		if q := &e.Requests[i]; q.Op == Put {
+		if q := &e.Requests[i]; q.ValueSize() > 0 {
 			if e.Values[i] = r.Fixed(q.ValueSize()); !q.Carries(e.Values[i]) {
 				r.Fail("a value that does not match its digest")
 			}
@@ -204,12 +208,12 @@ func (e *Entry) ReadAbridged(r *wire.Reader) {
 
 // AbridgedSize is at least the length of what AppendAbridged appends.
 func (e *Entry) AbridgedSize() int {
-	size := MaxEntry - MaxRequests*MaxRequest
+	size := maxHead
 	for i := range e.Requests {
 		if q := &e.Requests[i]; q.IsRead() {
 			size += 1 + len(wire.Hash{})
 		} else {
-			size += 1 + MaxRequest - MaxKey + len(q.Key)
+			size += 1 + MaxRequest - MaxKey + len(q.Key) + q.Step.Size()
 		}
 	}
 	return size

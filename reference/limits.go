@@ -12,15 +12,32 @@ const (
 	HistoryWindow = time.Hour
 )
 
+// Limits on transactions.
+const (
+	MaxTxnKeys = 128      // keys that one names
+	MaxTxnBody = 64 << 10 // bytes in its body, which has only the digests of values
+
+	MaxLife = 2 * time.Second  // how far ahead of a shard's clock the deadline may be when it prepares
+	Memory  = 10 * time.Second // the least time past the deadline for which a shard remembers the outcome
+
+	MaxHolders    = 4096    // transactions that share the lock on one key
+	MaxUnfinished = 1 << 14 // transactions that hold locks on one shard
+
+	maxActions = 4 * MaxTxnKeys // a get and a write of each key in each branch
+	maxAmount  = SaltSize + len("-9223372036854775808")
+)
+
 // Limits on one entry.
 const (
-	MaxRequests = 128     // requests in an entry
-	MaxValues   = 4 << 20 // bytes of values beside an entry, salts included
+	MaxRequests = 128                      // requests in an entry
+	MaxValues   = 4 << 20                  // bytes of values beside an entry, salts included
+	MaxSteps    = 1 << 19                  // the sum of [Step.Size] over an entry
+	MaxBeside   = MaxValues + 2*MaxTxnBody // bytes beside one result
 
-	MaxRequest = MaxKey + maxSignature + 192  // bytes in a request's encoding
-	MaxEntry   = MaxRequests*MaxRequest + 128 // bytes in an entry's encoding, without values
-	MaxVersion = MaxRequest + 192             // bytes in a version's encoding
-	MaxResult  = 256                          // bytes in a result's encoding
+	MaxRequest = MaxKey + maxSignature + 192                 // bytes in a request's encoding
+	MaxEntry   = MaxRequests*MaxRequest + MaxSteps + maxHead // bytes in an entry's encoding, without values
+	MaxVersion = MaxRequest + 192                            // bytes in a version's encoding
+	MaxResult  = 256                                         // bytes in a result's encoding
 )
 
 // An entry that needs a sync is a checkpoint if its segment has reached any of these.
@@ -44,6 +61,7 @@ const syncEvery = 64
 const MaxSegment = segmentEntries + syncEvery
 
 const (
+	maxHead    = 128     // bytes in an entry's encoding before its requests
 	maxNumber  = 1 << 62 // bounds indexes and the numbers of writes, far from overflow
 	maxCharter = 1 << 31 // bounds versions of the charter, and so eras
 )

@@ -96,7 +96,9 @@ func (m *Machine) step(e *Entry, withReads bool) (*Outcome, error) {
 	for i := range e.Requests {
 		q, p := &e.Requests[i], &o.Results[i]
 		p.Request = e.RequestDigest(i)
-		if !q.IsRead() {
+		if q.Op == Transact {
+			p.Status = Busy
+		} else if !q.IsRead() {
 			m.write(write{q, p.Request, uint32(i), o}, p)
 		} else if withReads {
 			m.read(q, p)

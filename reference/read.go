@@ -4,14 +4,20 @@ import "quayside.example/ledgerwatch/charter"
 
 // Lookup returns a key's record after the last entry, whoever may read it. It changes nothing.
 func (m *Machine) Lookup(key []byte) (Record, error) {
+	k, err := m.KeyState(key)
+	return k.Record, err
+}
+
+// KeyState is Lookup with the key's lock, at the same cost.
+func (m *Machine) KeyState(key []byte) (KeyState, error) {
 	if m.state.err != nil {
-		return Record{}, m.state.err
+		return KeyState{}, m.state.err
 	}
 	value, err := m.state.peek(RecordKey(key))
 	if err != nil {
-		return Record{}, err
+		return KeyState{}, err
 	}
-	return ParseRecord(value)
+	return ParseKeyState(value)
 }
 
 func (m *Machine) read(q *Request, p *Result) {

@@ -65,13 +65,43 @@ func RecordKey(key []byte) wire.Hash { return kindRecord.mark(wire.Sum(key)) }
 func IsRecordKey(key wire.Hash) bool { return kind(key[0]>>4) == kindRecord }
 
 // ParseRecord decodes the value in the trie under a [RecordKey]. No value is the zero Record.
-func ParseRecord(value []byte) (c Record, err error) {
+func ParseRecord(value []byte) (Record, error) {
+	k, err := ParseKeyState(value)
+	return k.Record, err
+}
+
+// A KeyState is a key's record and its lock. They share an item of the trie, so a call on one key looks up nothing more for the lock.
+type KeyState struct {
+	Record
+	Mode    Mode
+	holders uint32
+}
+
+// IsPending reports whether a transaction may yet write the key at a revision that has already passed.
+func (k *KeyState) IsPending() bool { return k.Mode >= Adding }
+
+// append appends nothing for a key that has neither a record nor a lock.
+func (k *KeyState) append(b []byte) []byte {
+	if k.Revision != 0 || k.holders > 0 {
+		b = k.Append(b)
+	}
+	if k.holders > 0 {
+		b = wire.AppendUint(append(b, byte(k.Mode)), k.holders)
+	}
+	return b
+}
+
+// ParseKeyState is ParseRecord with the lock.
+func ParseKeyState(value []byte) (k KeyState, err error) {
 	if len(value) == 0 {
-		return Record{}, nil
+		return k, nil
 	}
 	r := wire.NewReader(value)
-	if c.Read(r); r.Done() != nil {
-		return Record{}, fmt.Errorf("record: %w", r.Err())
+	if k.Read(r); len(r.Rest()) > 0 {
+		k.Mode, k.holders = Mode(r.UintBelow(uint64(Exclusive)+1)), r.Uint32()
 	}
-	return c, nil
+	if r.Done() != nil {
+		return KeyState{}, fmt.Errorf("record: %w", r.Err())
+	}
+	return k, nil
 }

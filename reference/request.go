@@ -1,10 +1,7 @@
 package reference
 
 import (
-	"slices"
-
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/merkle"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -19,17 +16,19 @@ const (
 	Delete
 	GetHeads // asks for the [Heads] from which a key's history is followed
 	GetClock // asks how far the key's shard is settled, and needs no right to the key
+	Transact // a [Step] of a transaction
+	Add      // changes an amount; it is only an [Action], and never a request
 )
 
 // String returns the operation's name.
 func (op Op) String() string {
-	if op < Get || op > GetClock {
+	if op < Get || op > Add {
 		return "no operation"
 	}
-	return [...]string{Get: "get", Put: "put", Delete: "delete", GetHeads: "heads", GetClock: "clock"}[op]
+	return [...]string{Get: "get", Put: "put", Delete: "delete", GetHeads: "heads", GetClock: "clock", Transact: "step", Add: "add"}[op]
 }
 
-// A Request is one operation on one key. A read has only the first five fields.
+// A Request is one operation on one key. A read has only the first five fields, and a step only the first four and Step.
 type Request struct {
 	Op     Op
 	Client charter.ID
@@ -56,6 +55,16 @@ type Request struct {
 	Idempotency Idempotency
 	// Signature is a write's Merkle path and its client's signature on the root.
 	Signature []byte
+
+	Step *Step // nil unless Op is Transact
+}
+
+// Shard returns the shard that the request is for.
+func (q *Request) Shard(c *charter.Charter) charter.Shard {
+	if q.Op == Transact {
+		return q.Step.Shard
+	}
+	return c.ShardOf(q.Key)
 }
 
 // StillAbsent plus a revision is a condition too: that a key was deleted at that revision, or was never
@@ -87,13 +96,16 @@ func (q *Request) MayFollow(revision uint64, exists bool) bool {
 }
 
 // IsRead reports whether the request can change nothing. A read is not signed.
-func (q *Request) IsRead() bool { return q.Op != Put && q.Op != Delete }
+func (q *Request) IsRead() bool { return q.Op != Put && q.Op != Delete && q.Op != Transact }
 
 // SetValue makes the request name the value of a Put.
 func (q *Request) SetValue(v Value) { q.Value, q.Size = v.Digest(), uint32(len(v.Data())) }
 
 // ValueSize returns the length of the value that belongs beside the request, salt included.
 func (q *Request) ValueSize() int {
+	if q.Op == Transact {
+		return q.Step.valueSize()
+	}
 	if q.Op != Put {
 		return 0
 	}
@@ -102,6 +114,9 @@ func (q *Request) ValueSize() int {
 
 // Carries reports whether v is the value that belongs beside the request.
 func (q *Request) Carries(v Value) bool {
+	if q.Op == Transact {
+		return q.Step.carries(v)
+	}
 	if q.Op != Put {
 		return len(v) == 0
 	}
@@ -111,8 +126,10 @@ func (q *Request) Carries(v Value) bool {
 // AppendBody appends everything but the signature.
 func (q *Request) AppendBody(b []byte) []byte {
 	b = wire.AppendCount(wire.AppendUint(append(b, byte(q.Op)), q.Client), q.Era)
-	b = wire.AppendBytes(append(b, q.Nonce[:]...), q.Key)
-	if q.IsRead() {
+	if b = append(b, q.Nonce[:]...); q.Op == Transact {
+		return q.Step.appendBody(b)
+	}
+	if b = wire.AppendBytes(b, q.Key); q.IsRead() {
 		return b
 	}
 	b = wire.AppendUint(b, q.Time)
@@ -131,14 +148,15 @@ func (q *Request) AppendBody(b []byte) []byte {
 // ReadBody decodes what AppendBody wrote.
 func (q *Request) ReadBody(r *wire.Reader) {
 	*q = Request{Op: Op(r.Byte()), Client: charter.ID(r.Uint32()), Era: int(r.UintBelow(maxCharter))}
-	if q.Op < Get || q.Op > GetClock {
+	if q.Op < Get || q.Op > Transact {
 		r.Fail("an unknown operation")
 	}
-	r.Fill(q.Nonce[:])
-	if q.Key = r.Bytes(MaxKey); len(q.Key) == 0 {
-		r.Fail("an empty key")
+	if r.Fill(q.Nonce[:]); q.Op == Transact {
+		q.Step = new(Step)
+		q.Step.readBody(r)
+		return
 	}
-	if q.IsRead() {
+	if q.Key = readKey(r); q.IsRead() {
 		return
 	}
 	q.Time = Time(r.UintBelow(EndOfTime))
@@ -155,57 +173,50 @@ func (q *Request) ReadBody(r *wire.Reader) {
 	q.Idempotency.read(r)
 }
 
+func readKey(r *wire.Reader) []byte {
+	key := r.Bytes(MaxKey)
+	if len(key) == 0 {
+		r.Fail("an empty key")
+	}
+	return key
+}
+
 // Append appends the request's encoding.
 func (q *Request) Append(b []byte) []byte {
 	if b = q.AppendBody(b); q.IsRead() {
 		return b
+	}
+	return q.appendTail(b)
+}
+
+// appendTail appends what a write or a step has after its body.
+func (q *Request) appendTail(b []byte) []byte {
+	if q.Op == Transact {
+		return q.Step.appendAdded(b)
 	}
 	return wire.AppendBytes(b, q.Signature)
 }
 
 // Read decodes the request, which shares the reader's memory.
 func (q *Request) Read(r *wire.Reader) {
-	if q.ReadBody(r); !q.IsRead() {
+	if q.ReadBody(r); q.Op == Transact {
+		q.Step.readAdded(r)
+	} else if !q.IsRead() {
 		q.Signature = r.Bytes(maxSignature)
 	}
 }
 
 // Digest returns the hash of the body: what a client signs, and what a result names.
 func (q *Request) Digest() wire.Hash {
+	if q.Op == Transact {
+		return q.stepDigest()
+	}
 	var buf [256]byte
 	return merkle.Leaf(q.AppendBody(buf[:0]))
 }
 
-const (
-	writePath    = 8 // siblings in a write's signature
-	maxSignature = 1 + writePath*len(wire.Hash{}) + 2 + len(keys.Signature{})
-)
-
-// Signed reports whether a write has its client's signature.
-func (q *Request) Signed(c *charter.Checker) bool { return q.signs(c, q.Digest()) }
-
-func (q *Request) signs(c *charter.Checker, digest wire.Hash) bool {
-	var path merkle.Path
-	var signature keys.Signature
-	r := wire.NewReader(q.Signature)
-	path.Read(r)
-	r.Fill(signature[:])
-	return r.Done() == nil && c.Signed(q.Client, keys.ForRequests, path.Root(digest), signature)
-}
-
-// SignWrites gives each write its signature, at one Ed25519 operation for every few hundred.
-func SignWrites(s charter.Signer, writes []*Request) {
-	for batch := range slices.Chunk(writes, 1<<writePath) {
-		leaves := make([]wire.Hash, len(batch))
-		for i, q := range batch {
-			leaves[i] = q.Digest()
-		}
-		tree := merkle.NewTree(leaves)
-		signature := s.Sign(keys.ForRequests, tree.Root())
-		for i, q := range batch {
-			var buf [maxSignature]byte
-			path := tree.Path(i)
-			q.Signature = slices.Concat(path.Append(buf[:0]), signature[:])
-		}
-	}
+// stepDigest has room on its stack for the usual receipts. It begins with the byte 0, as any Merkle leaf does.
+func (q *Request) stepDigest() wire.Hash {
+	var buf [6 << 10]byte
+	return wire.Sum(q.AppendBody(buf[:1]))
 }

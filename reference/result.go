@@ -22,6 +22,7 @@ const (
 	Busy       // the entry had no room for it, or its era has not begun; send it again
 	Unsigned   // no client of the ledger's charter has signed this copy; send it again
 	WrongShard // the key belongs to another shard
+	Locked     // a transaction holds a key that it needs; the leader orders it again when that has ended
 )
 
 // Decided reports whether the status is the request's outcome for ever.
@@ -32,12 +33,12 @@ func (s Status) Succeeded() bool { return s == OK || s == Conflict }
 
 // String returns the status in a word or two.
 func (s Status) String() string {
-	if s < OK || s > WrongShard {
+	if s < OK || s > Locked {
 		return "no status"
 	}
 	return [...]string{
 		OK: "ok", Conflict: "conflict", Denied: "denied", Reused: "idempotency key reused",
-		Expired: "expired", OldEra: "old era", Busy: "busy", Unsigned: "unsigned", WrongShard: "wrong shard",
+		Expired: "expired", OldEra: "old era", Busy: "busy", Unsigned: "unsigned", WrongShard: "wrong shard", Locked: "locked",
 	}[s]
 }
 
@@ -52,6 +53,11 @@ type Result struct {
 
 	// Record answers a Get. It may be a tombstone, so ask Exists.
 	Record Record
+	// Ahead is the shard's clock, if a Get has met a write or add that is pending. Clock is then the revision through which the key is settled.
+	// The record was the key's at that revision, but a caller may have seen later transactions elsewhere: see [Freshness].
+	Ahead Time
+	// Vote answers a step, if the status is OK.
+	Vote *Vote
 	// Heads answers a GetHeads.
 	Heads Heads
 	// Settled answers a GetClock: see [Machine.Settled].
@@ -66,8 +72,10 @@ type Result struct {
 	Repeated bool
 }
 
-// ShowsValue reports whether the record's value goes to the caller beside the result.
-func (p *Result) ShowsValue() bool { return p.Record.Exists() }
+// ShowsValue reports whether something goes to the caller beside the result: the record's value, or a vote's findings.
+func (p *Result) ShowsValue() bool {
+	return p.Record.Exists() || p.Vote != nil && p.Vote.Found != wire.Hash{}
+}
 
 // Changed reports whether a write, or the one that it repeats, left a version.
 func (p *Result) Changed() bool { return p.Revision != 0 }
@@ -81,10 +89,16 @@ const (
 	formHeads
 	formWrite
 	formSettled
+	formVote
+	formPending
 )
 
 func (p *Result) form() byte {
 	switch {
+	case p.Vote != nil:
+		return formVote
+	case p.Ahead != 0:
+		return formPending
 	case p.Record.Revision != 0:
 		return formRecord
 	case p.Heads != Heads{}:
@@ -103,6 +117,10 @@ func (p *Result) Append(b []byte) []byte {
 	form := p.form()
 	b = append(wire.AppendCount(wire.AppendUint(b, p.Clock), p.Era), form)
 	switch form {
+	case formVote:
+		return p.Vote.append(b)
+	case formPending:
+		return wire.AppendUint(p.Record.Append(b), p.Ahead)
 	case formRecord:
 		return p.Record.Append(b)
 	case formHeads:
@@ -123,6 +141,12 @@ func (p *Result) Read(r *wire.Reader) {
 	*p = Result{Request: r.Hash(), Status: Status(r.Byte()), Clock: Time(r.UintBelow(EndOfTime)), Era: int(r.UintBelow(maxCharter))}
 	form := r.Byte()
 	switch form {
+	case formVote:
+		p.Vote = new(Vote)
+		p.Vote.read(r)
+	case formPending:
+		p.Record.Read(r)
+		p.Ahead = Time(r.UintBelow(EndOfTime))
 	case formRecord:
 		p.Record.Read(r)
 	case formHeads:
@@ -133,7 +157,7 @@ func (p *Result) Read(r *wire.Reader) {
 	case formSettled:
 		p.Settled = Time(r.UintBelow(EndOfTime))
 	}
-	if p.Status < OK || p.Status > WrongShard || form != p.form() {
+	if p.Status < OK || p.Status > Locked || form != p.form() {
 		r.Fail("a result of an unknown status or form")
 	}
 }

@@ -48,7 +48,7 @@ func (m *Machine) write(w write, p *Result) {
 		p.Status = WrongShard
 	case m.state.cost >= maxCost || m.proposal() >= EndOfTime:
 		p.Status = Busy
-	case !m.terms.Is(w.Client, charter.Client) || !w.signs(m.checker.At(m.terms.Version()), w.digest):
+	case !m.terms.Is(w.Client, charter.Client) || !hasSigned(m.checker.At(m.terms.Version()), w.Client, w.digest, w.Signature):
 		p.Status = Unsigned
 	default:
 		d := m.once(w)

@@ -23,6 +23,9 @@ func AppendUint[T ~uint32 | ~uint64](b []byte, v T) []byte {
 	return binary.AppendUvarint(b, uint64(v))
 }
 
+// AppendInt appends a signed number, as the number 2v if it is not negative, and otherwise -2v-1.
+func AppendInt(b []byte, v int64) []byte { return binary.AppendVarint(b, v) }
+
 // AppendCount appends the length of a list or string.
 func AppendCount(b []byte, n int) []byte { return binary.AppendUvarint(b, uint64(n)) }
 
@@ -134,6 +137,12 @@ func (r *Reader) Uint() uint64 {
 	}
 	r.rest = r.rest[n:]
 	return v
+}
+
+// Int reads a signed number.
+func (r *Reader) Int() int64 {
+	v := r.Uint()
+	return int64(v>>1) ^ -int64(v&1)
 }
 
 // UintBelow reads a number that must be less than limit.

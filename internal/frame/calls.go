@@ -32,12 +32,12 @@ type Call struct {
 }
 
 // Size is about the bytes of the call.
-func (q *Call) Size() int { return 256 + len(q.Request.Key) + len(q.Value) }
+func (q *Call) Size() int { return 256 + len(q.Request.Key) + q.Request.Step.Size() + len(q.Value) }
 
 func (q *Call) read(r *wire.Reader) {
 	q.Epoch = r.Uint()
 	q.Request.Read(r)
-	q.Value = r.Bytes(maxValue)
+	q.Value = r.Bytes(reference.MaxValues)
 }
 
 func (*Requests) kind() kind { return kindRequests }
@@ -62,7 +62,7 @@ func (f *Requests) read(r *wire.Reader, c *coder) {
 	f.Calls = wire.ReadList(r, MaxCalls, func(q *Call, r *wire.Reader) {
 		q.read(r)
 		c.must(r, func() error {
-			q.Shard = union.ShardOf(q.Request.Key)
+			q.Shard = q.Request.Shard(union)
 			switch {
 			case direct && q.Request.Client != c.from:
 				return errors.New("a request in another client's name")
@@ -70,12 +70,32 @@ func (f *Requests) read(r *wire.Reader, c *coder) {
 				return charter.ErrEarly
 			case !q.Request.Carries(q.Value):
 				return errors.New("a value that does not match its request")
+			case q.Request.Op == reference.Transact:
+				return checkStep(c.checker, q.Request.Step)
 			case !q.Request.IsRead() && !q.Request.Signed(c.checker):
 				return errors.New("a write that its client has not signed")
 			}
 			return nil
 		})
 	})
+}
+
+// checkStep refuses a step that no honest carrier sends. One may bring a receipt whose councillors have just been retired, which the shard passes over.
+func checkStep(c *charter.Checker, s *reference.Step) error {
+	switch {
+	case int(s.Shard) >= c.Charter().Shards():
+		return errors.New("a step for no shard")
+	case s.Txn != nil && c.Charter().Member(s.Txn.Client) == nil:
+		return charter.ErrEarly
+	case s.Txn != nil && (!c.Charter().Is(s.Txn.Client, charter.Client) || !s.Txn.Signed(c)):
+		return errors.New("a transaction that its client has not signed")
+	}
+	for i := range s.Receipts {
+		if err := s.Receipts[i].Check(c, epoch.Notarize); err != nil && !errors.Is(err, epoch.ErrRetired) {
+			return err
+		}
+	}
+	return nil
 }
 
 // maxValue bounds a value with its salt.
@@ -146,7 +166,7 @@ func (f *Replies) read(r *wire.Reader, c *coder) {
 		p.Answers = wire.ReadList(r, reference.MaxRequests, func(a *Answer, r *wire.Reader) {
 			a.Encoded = r.Bytes(maxValue)
 			a.Path.Read(r)
-			if a.Value = r.Bytes(maxValue); f.Strays == nil {
+			if a.Value = r.Bytes(reference.MaxBeside); f.Strays == nil {
 				c.must(r, func() error { return a.open(p.Vouches.Agreed().Results) })
 			}
 		})
@@ -187,10 +207,7 @@ func (a *Answer) open(root wire.Hash) error {
 	if a.Result.Read(r); r.Done() != nil {
 		return r.Err()
 	}
-	if shown := a.Result.ShowsValue(); shown && a.Value.Digest() != a.Result.Record.Value || !shown && len(a.Value) > 0 {
-		return errors.New("a value that does not match its result")
-	}
-	return nil
+	return a.Result.TakeBeside(a.Value)
 }
 
 // Busy says that a server has shed some requests, which it names by their digests. Nobody vouches for that, so a write may take effect all the same.

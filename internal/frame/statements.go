@@ -78,7 +78,9 @@ func (f *Statements) checkEntries(c *coder) error {
 func warm(c *charter.Checker, entries []*reference.Entry) {
 	for _, e := range entries {
 		for i := range e.Requests {
-			if q := &e.Requests[i]; !q.IsRead() {
+			if q := &e.Requests[i]; q.Op == reference.Transact {
+				_ = checkStep(c, q.Step)
+			} else if !q.IsRead() {
 				q.Signed(c)
 			}
 		}

@@ -170,7 +170,7 @@ func (l *leader) answer(p *pending) {
 		result := &p.outcome.Results[i]
 		var load func() reference.Value
 		if result.ShowsValue() {
-			load = func() reference.Value { return l.m.copy.Value(&result.Record) }
+			load = func() reference.Value { return result.Beside(l.m.copy.Value) }
 		}
 		l.m.srv.Out.Answer(caller, &p.vouches, frame.Answer{Encoded: p.outcome.Encoded(i), Path: p.outcome.Path(i), Result: *result}, load)
 	}

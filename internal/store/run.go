@@ -71,6 +71,7 @@ type Records interface {
 	Era() int
 	Checkpoint() reference.Checkpoint
 	Lookup(key []byte) (reference.Record, error)
+	KeyState(key []byte) (reference.KeyState, error)
 }
 
 // Records returns the state after [Copy.Ran], which is valid until the copy next changes. It is nil if the

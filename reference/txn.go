@@ -1,0 +1,302 @@
+package reference
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/merkle"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A Txn is the body of one attempt at a transaction. If all its comparisons hold, the actions of its first branch take
+// effect, and otherwise those marked Else: all at one revision, or none. It must not change after [Txn.Close], but for being signed.
+type Txn struct {
+	Client charter.ID
+	Nonce  [16]byte // fresh and random in every attempt
+	Time   Time     // the client's own clock, which nobody checks
+	// Deadline is the highest revision that it may get. A shard prepares it only within [MaxLife] before that, by the shard's clock.
+	Deadline Time
+	// Patient makes it wait for locks, where another is aborted. It must be prepared on one shard at a time, in ascending order.
+	Patient bool
+	// Idempotency counts for each firm and lowest key.
+	Idempotency Idempotency
+
+	If []Comparison
+	// Actions are those of both branches. A branch writes a key at most once, and its gets see the state before it.
+	Actions []Action
+
+	// Signature is the Merkle path from the id, and the client's signature on the root.
+	Signature []byte
+
+	body  []byte
+	tree  merkle.Tree // over the body and the leaf of each action
+	needs []Need
+}
+
+// A Comparison tests a number in a key's record. All three are 0 for a key that is absent.
+// The reference sees no data: to compare that, read it and compare its revision.
+type Comparison struct {
+	Key      []byte
+	Field    Field
+	Relation Relation
+	Number   uint64
+}
+
+// A Field is a number in a [Record].
+type Field byte
+
+// The fields that can be compared.
+const (
+	FieldRevision Field = iota
+	FieldCreated
+	FieldVersion
+)
+
+// A Relation is how a field must stand to a comparison's number.
+type Relation byte
+
+// The relations.
+const (
+	Equal Relation = iota
+	NotEqual
+	Less
+	Greater
+)
+
+// Holds reports whether the comparison is true of a record.
+func (c *Comparison) Holds(r *Record) bool {
+	var n uint64
+	if r.Exists() {
+		n = [...]uint64{FieldRevision: r.Revision, FieldCreated: r.Created, FieldVersion: r.Version}[c.Field]
+	}
+	return [...]bool{Equal: n == c.Number, NotEqual: n != c.Number, Less: n < c.Number, Greater: n > c.Number}[c.Relation]
+}
+
+// An Action is one operation of a transaction.
+type Action struct {
+	Else bool // it belongs to the second branch
+	Op   Op   // Get, Put, Delete or Add
+	Key  []byte
+	// Value and Size are a Put's, as in a [Request].
+	Value wire.Hash
+	Size  uint32
+	// By is what an Add adds, and Floor the least that it may leave, or [NoFloor].
+	By, Floor int64
+}
+
+// NoFloor is the floor of an add that has none.
+const NoFloor = math.MinInt64
+
+// SetValue makes the action name the value of a Put.
+func (a *Action) SetValue(v Value) { a.Value, a.Size = v.Digest(), uint32(len(v.Data())) }
+
+// ValueSize returns the length of the action's value with its salt, or 0 unless it is a Put.
+func (a *Action) ValueSize() int {
+	if a.Op != Put {
+		return 0
+	}
+	return SaltSize + int(a.Size)
+}
+
+// A Mode is the way in which a transaction locks a key.
+type Mode byte
+
+// The modes. Reads share a key with reads, and adds with adds.
+const (
+	Free Mode = iota
+	Reading
+	Adding
+	Exclusive
+)
+
+// Admits reports whether a key that is locked in this mode can be locked in another too.
+func (m Mode) Admits(other Mode) bool { return m == Free || m|other != Exclusive }
+
+// A Need is a key, and the mode in which a request needs it.
+type Need struct {
+	Key   []byte
+	Mode  Mode
+	place uint64
+}
+
+// Close checks the body against the limits, and works out its id.
+func (t *Txn) Close() error {
+	t.body = t.appendBody(make([]byte, 0, 128+64*len(t.Actions)))
+	if err := t.index(); err != nil {
+		return err
+	}
+	r := wire.NewReader(t.body)
+	new(Txn).readBody(r)
+	return r.Done()
+}
+
+func (t *Txn) index() error {
+	if len(t.If) > MaxTxnKeys || len(t.Actions) > maxActions || len(t.body) > MaxTxnBody {
+		return fmt.Errorf("a transaction has at most %d comparisons, %d operations, and %d bytes besides its values", MaxTxnKeys, maxActions, MaxTxnBody)
+	}
+	t.needs = make([]Need, 0, min(len(t.If)+len(t.Actions), MaxTxnKeys))
+	for i := range t.If {
+		t.need(t.If[i].Key, Reading)
+	}
+	var few [8]wire.Hash
+	leaves, values := append(few[:0], merkle.Leaf(t.body)), 0
+	for i := range t.Actions {
+		a := &t.Actions[i]
+		writesToo := func(b Action) bool { return b.Op != Get && b.Else == a.Else && bytes.Equal(a.Key, b.Key) }
+		if a.Op != Get && slices.ContainsFunc(t.Actions[:i], writesToo) {
+			return fmt.Errorf("a branch of the transaction writes %q twice", a.Key)
+		}
+		t.need(a.Key, a.mode())
+		leaves, values = append(leaves, a.leaf(t.Client, t.Time, t.nonceOf(i))), values+a.ValueSize()
+	}
+	switch {
+	case len(t.needs) == 0:
+		return errors.New("a transaction must name a key")
+	case len(t.needs) > MaxTxnKeys || values > MaxValues:
+		return fmt.Errorf("a transaction has at most %d keys and %d bytes of values", MaxTxnKeys, MaxValues)
+	}
+	t.tree = merkle.NewTree(leaves)
+	return nil
+}
+
+func (a *Action) mode() Mode {
+	switch a.Op {
+	case Get:
+		return Reading
+	case Add:
+		return Adding
+	default:
+		return Exclusive
+	}
+}
+
+func (t *Txn) find(key []byte) (int, bool) {
+	return slices.BinarySearchFunc(t.needs, key, func(n Need, key []byte) int { return bytes.Compare(n.Key, key) })
+}
+
+func (t *Txn) need(key []byte, mode Mode) {
+	i, found := t.find(key)
+	if !found {
+		t.needs = slices.Insert(t.needs, i, Need{Key: key, place: charter.Place(key)})
+	}
+	t.needs[i].Mode |= mode
+}
+
+// shardOf is c.ShardOf for one of the transaction's keys, without the hashing.
+func (t *Txn) shardOf(c *charter.Charter, key []byte) charter.Shard {
+	i, _ := t.find(key)
+	return c.ShardAt(t.needs[i].place)
+}
+
+// ID returns the root of a Merkle tree over the whole body and each action.
+// So a version can show that its client signed its own action, and show none of the others.
+func (t *Txn) ID() wire.Hash { return t.tree.Root() }
+
+// Shards returns the participants, in ascending order.
+func (t *Txn) Shards(c *charter.Charter) []charter.Shard {
+	shards := make([]charter.Shard, len(t.needs))
+	for i := range t.needs {
+		shards[i] = c.ShardAt(t.needs[i].place)
+	}
+	slices.Sort(shards)
+	return slices.Compact(shards)
+}
+
+// Needs returns what the transaction locks on a shard, in order of key.
+func (t *Txn) Needs(c *charter.Charter, s charter.Shard) (needs []Need) {
+	for _, n := range t.needs {
+		if c.ShardAt(n.place) == s {
+			needs = append(needs, n)
+		}
+	}
+	return needs
+}
+
+// Signed reports whether its client has signed it, in this union or in one that this succeeds.
+func (t *Txn) Signed(c *charter.Checker) bool { return hasEverSigned(c, t.Client, t.ID(), t.Signature) }
+
+// SignTxns is [SignWrites] for transactions that have been closed.
+func SignTxns(s charter.Signer, txns []*Txn) {
+	signAll(s, txns, (*Txn).ID, func(t *Txn, signature []byte) { t.Signature = signature })
+}
+
+const txnTag, actionTag = 'T', 'A'
+
+func (t *Txn) nonceOf(action int) [16]byte {
+	var buf [24]byte
+	sum := wire.Sum(wire.AppendCount(append(buf[:0], t.Nonce[:]...), action))
+	return [16]byte(sum[:])
+}
+
+func (a *Action) leaf(client charter.ID, at Time, nonce [16]byte) wire.Hash {
+	var buf [160]byte
+	b := wire.AppendUint(wire.AppendUint(append(buf[:0], actionTag), client), at)
+	return merkle.Leaf(a.append(append(b, nonce[:]...)))
+}
+
+// Append appends the encoding of a transaction that has been closed.
+func (t *Txn) Append(b []byte) []byte { return wire.AppendBytes(append(b, t.body...), t.Signature) }
+
+// Read decodes and closes the transaction, which shares the reader's memory.
+func (t *Txn) Read(r *wire.Reader) {
+	all := r.Rest()
+	if t.readBody(r); r.Err() != nil {
+		return
+	}
+	t.body = slices.Clip(all[:len(all)-len(r.Rest())])
+	if err := t.index(); err != nil {
+		r.Fail(err.Error())
+	}
+	t.Signature = r.Bytes(maxSignature)
+}
+
+func (t *Txn) appendBody(b []byte) []byte {
+	b = append(wire.AppendUint(append(b, txnTag), t.Client), t.Nonce[:]...)
+	b = wire.AppendBool(wire.AppendUint(wire.AppendUint(b, t.Time), t.Deadline), t.Patient)
+	b = wire.AppendList(t.Idempotency.append(b), t.If, func(c *Comparison, b []byte) []byte {
+		return wire.AppendUint(append(wire.AppendBytes(b, c.Key), byte(c.Field), byte(c.Relation)), c.Number)
+	})
+	return wire.AppendList(b, t.Actions, (*Action).append)
+}
+
+func (t *Txn) readBody(r *wire.Reader) {
+	if r.Byte() != txnTag {
+		r.Fail("not a transaction")
+	}
+	*t = Txn{Client: charter.ID(r.Uint32())}
+	r.Fill(t.Nonce[:])
+	t.Time, t.Deadline, t.Patient = Time(r.UintBelow(EndOfTime)), Time(r.UintBelow(EndOfTime)), r.Bool()
+	t.Idempotency.read(r)
+	t.If = wire.ReadList(r, MaxTxnKeys, func(c *Comparison, r *wire.Reader) {
+		*c = Comparison{readKey(r), Field(r.UintBelow(uint64(FieldVersion) + 1)), Relation(r.UintBelow(uint64(Greater) + 1)), r.Uint()}
+	})
+	t.Actions = wire.ReadList(r, maxActions, (*Action).read)
+}
+
+func (a *Action) append(b []byte) []byte {
+	b = wire.AppendBytes(append(wire.AppendBool(b, a.Else), byte(a.Op)), a.Key)
+	switch a.Op {
+	case Put:
+		return wire.AppendUint(append(b, a.Value[:]...), a.Size)
+	case Add:
+		return wire.AppendInt(wire.AppendInt(b, a.By), a.Floor)
+	default:
+		return b
+	}
+}
+
+func (a *Action) read(r *wire.Reader) {
+	switch *a = (Action{Else: r.Bool(), Op: Op(r.Byte()), Key: readKey(r)}); a.Op {
+	case Get, Delete:
+	case Put:
+		a.Value, a.Size = r.Hash(), uint32(r.UintBelow(MaxValue+1))
+	case Add:
+		a.By, a.Floor = r.Int(), r.Int()
+	default:
+		r.Fail("an unknown operation")
+	}
+}

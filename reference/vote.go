@@ -1,0 +1,171 @@
+package reference
+
+import (
+	"slices"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A State is what a shard says of a transaction.
+type State byte
+
+// The states. Committed and Aborted are for ever, and the same on every participant.
+const (
+	Unvoted   State = iota // it was not asked to prepare, or the deadline is still too far ahead
+	Prepared               // it holds the locks until it learns the outcome
+	Committed              // a refusal of the branch is committed too, and has no effect
+	Aborted                // this attempt has no effect, so another may be made
+	Forgotten              // it is too old, and its outcome is unknown
+)
+
+func (s State) String() string {
+	return [...]string{"unvoted", "prepared", "committed", "aborted", "forgotten"}[s]
+}
+
+// A Cause says why a transaction was aborted.
+type Cause byte
+
+// The causes.
+const (
+	CauseNone     Cause = iota
+	CauseConflict       // a lock or an undecided add was in its way
+	CauseLate           // a shard's clock passed the deadline before it had voted
+	CauseDenied         // the charter's access rules forbid something in it, in either branch
+	CauseTooLarge       // its gets on one shard come to more than MaxValues
+	CauseReused         // the firm has used its idempotency key for a different transaction
+	CauseRepeated       // it repeats a transaction with its idempotency key, whose revision, branch and refusal the vote has
+)
+
+func (c Cause) String() string {
+	return [...]string{"none", "conflict", "late", "denied", "too large", "idempotency key reused", "repeated"}[c]
+}
+
+// A Fault is what keeps an add from taking effect.
+type Fault byte
+
+// The faults.
+const (
+	NoFault    Fault = iota
+	Short            // even at best it would leave less than its floor
+	Missing          // the key is absent
+	NotANumber       // the data is not a decimal int64 in its shortest form
+	Overflow         // the sum might not fit an int64
+)
+
+func (f Fault) String() string {
+	return [...]string{"none", "short", "missing", "not a number", "overflow"}[f]
+}
+
+// A Refusal names the first action of a branch that has a fault. The zero Refusal is none.
+type Refusal struct {
+	Fault  Fault
+	Action int
+}
+
+// merge keeps the earlier of two refusals.
+func (f *Refusal) merge(other Refusal) {
+	if f.Fault == NoFault || other.Fault != NoFault && other.Action < f.Action {
+		*f = other
+	}
+}
+
+// A Verdict is a transaction's outcome, or as much of it as some participants' votes say.
+type Verdict struct {
+	State    State
+	Cause    Cause
+	Revision uint64     // the highest proposal
+	Else     bool       // a comparison does not hold
+	Refusals [2]Refusal // of the first branch and the second
+}
+
+func branch(isElse bool) int {
+	if isElse {
+		return 1
+	}
+	return 0
+}
+
+// Refusal returns that of the branch which the comparisons have chosen.
+func (v *Verdict) Refusal() Refusal { return v.Refusals[branch(v.Else)] }
+
+// Takes reports whether an action takes effect.
+func (v *Verdict) Takes(a *Action) bool {
+	return v.State == Committed && a.Else == v.Else && v.Refusal().Fault == NoFault
+}
+
+func (v *Verdict) append(b []byte) []byte {
+	b = wire.AppendBool(wire.AppendUint(append(b, byte(v.State), byte(v.Cause)), v.Revision), v.Else)
+	for _, f := range v.Refusals {
+		b = wire.AppendCount(append(b, byte(f.Fault)), f.Action)
+	}
+	return b
+}
+
+func (v *Verdict) read(r *wire.Reader) {
+	v.State, v.Cause = State(r.UintBelow(uint64(Forgotten)+1)), Cause(r.UintBelow(uint64(CauseRepeated)+1))
+	v.Revision, v.Else = r.UintBelow(EndOfTime), r.Bool()
+	for i := range v.Refusals {
+		v.Refusals[i] = Refusal{Fault(r.UintBelow(uint64(Overflow) + 1)), int(r.UintBelow(maxActions))}
+	}
+}
+
+// A Vote is the result of a [Step].
+type Vote struct {
+	Txn wire.Hash // the id
+	Verdict
+	// Found is the hash of the findings, or zero if there are none.
+	Found wire.Hash
+	// Findings travel beside the result, so that other shards do not see them.
+	Findings Findings
+}
+
+func (v *Vote) append(b []byte) []byte {
+	b = v.Verdict.append(append(b, v.Txn[:]...))
+	if b = wire.AppendBool(b, v.Found != wire.Hash{}); v.Found == (wire.Hash{}) {
+		return b
+	}
+	return append(b, v.Found[:]...)
+}
+
+func (v *Vote) read(r *wire.Reader) {
+	v.Txn = r.Hash()
+	if v.Verdict.read(r); !r.Bool() {
+		return
+	}
+	if v.Found = r.Hash(); v.Found == (wire.Hash{}) {
+		r.Fail("findings with no hash")
+	}
+}
+
+// A Tally works out a transaction's outcome from votes, in any order and however often each comes. Shards, coordinators
+// and the verifier all use it. Its state is Unvoted or Prepared until the votes are enough.
+type Tally struct {
+	Verdict
+	counted [MaxTxnKeys / 8]byte // a bit for each participant that has prepared
+}
+
+// Count takes a shard's vote, given the transaction's [Txn.Shards]. It ignores nil, a vote on another transaction, and one of a shard that takes no part.
+func (y *Tally) Count(t *Txn, shards []charter.Shard, from charter.Shard, v *Vote) {
+	i, takesPart := slices.BinarySearch(shards, from)
+	switch {
+	case v == nil || v.Txn != t.ID() || !takesPart || v.State == Unvoted || y.IsDecided():
+	case v.State != Aborted && v.Revision > uint64(t.Deadline): // or the members of one shard could take the others' clocks anywhere
+		y.Verdict = Verdict{State: Aborted, Cause: CauseLate}
+	case v.State != Prepared:
+		y.Verdict = v.Verdict
+	case y.State != Forgotten:
+		y.State, y.Revision, y.Else = Committed, max(y.Revision, v.Revision), y.Else || v.Else
+		y.Refusals[0].merge(v.Refusals[0])
+		y.Refusals[1].merge(v.Refusals[1])
+		y.counted[i/8] |= 1 << (i % 8)
+		for j := range shards {
+			if y.counted[j/8]>>(j%8)&1 == 0 {
+				y.State = Prepared
+			}
+		}
+	}
+}
+
+// IsDecided reports whether the transaction is committed or aborted.
+func (v *Verdict) IsDecided() bool { return v.State == Committed || v.State == Aborted }
