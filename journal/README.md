@@ -165,7 +165,8 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h606-clock-gone-back-at-a-restart.md](bug-h606-clock-gone-back-at-a-restart.md): a slow clock and one absent member stopped a shard.
 - [bug-h604-excuse-truncated.md](bug-h604-excuse-truncated.md): the vouches that excuse a follower were dropped from the log.
 - [bug-h603-receipt-that-only-a-peer-has.md](bug-h603-receipt-that-only-a-peer-has.md): a stand-in could not fill, nor a follower close, for lack of a peer's receipt.
-- [bug-h760-survivor-without-the-base.md](bug-h760-survivor-without-the-base.md): `status` advised for ever a survivor that could not close; L761 is open.
+- [bug-h760-survivor-without-the-base.md](bug-h760-survivor-without-the-base.md): `status` advised for ever a survivor that could not close.
+- [bug-l761-tail-of-an-earlier-epoch.md](bug-l761-tail-of-an-earlier-epoch.md): a `recover` dropped writes that a sound disk held from an earlier epoch.
 - [bug-h660-no-recover-beside-a-rogue.md](bug-h660-no-recover-beside-a-rogue.md): no tool offered a way out for a shard that a rogue held beside a lost disk.
 - [bug-h720-writes-sent-only-to-expire.md](bug-h720-writes-sent-only-to-expire.md): in a bad overload, writes ended in doubt that should have been refused.
 - [bug-h602-one-entry-at-a-time.md](bug-h602-one-entry-at-a-time.md): a slow supplier held up closers and stand-ins for days.
@@ -177,7 +178,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h740-copies-of-a-large-write.md](bug-h740-copies-of-a-large-write.md): a slow shard was sent a large write again and again, and stored every copy.
 - [bug-h880-idle-connections-closed-by-a-clock.md](bug-h880-idle-connections-closed-by-a-clock.md): a gateway closed idle connections, and a call on its way was left in doubt.
 - [bug-h401-stand-in-fetches-the-whole-ledger.md](bug-h401-stand-in-fetches-the-whole-ledger.md): a late answer was taken for the lack of a receipt.
-- [bug-c403-open-beyond-the-base.md](bug-c403-open-beyond-the-base.md): a stop on an invariant, and a stall in the first epoch. Both are open.
+- [bug-c403-open-beyond-the-base.md](bug-c403-open-beyond-the-base.md): a stop on an invariant, and a stall in the first epoch.
 - [bug-h460-one-follower-dies-and-one-misses-an-entry.md](bug-h460-one-follower-dies-and-one-misses-an-entry.md): one death and one lost frame stopped a shard.
 - [bug-h461-fill-in-step-with-its-sources.md](bug-h461-fill-in-step-with-its-sources.md): a fill never asked the one server that had the records.
 - [bug-h462-stale-copy-after-a-recover.md](bug-h462-stale-copy-after-a-recover.md): a copy that was merely stale took a seat and never filled.

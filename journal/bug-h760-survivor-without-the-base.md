@@ -1,6 +1,6 @@
 # H760: `status` advised a survivor that could not close
 
-> **Current.** Fixed. L761, below, is open.
+> **Current.** Fixed. [L761](bug-l761-tail-of-an-earlier-epoch.md) has widened the rule for the tail.
 
 **How it showed.** In `two-planned-alone`, two members seated the third again just as it was cut off, on a base whose last entries only they had. Then they came back on old disks.
 The third had every acknowledged write, but could never reach the base, so the `recover` that named it did nothing. The advice asked only whether some disk was full, and the other two had caught up with its receipt.
@@ -12,8 +12,4 @@ A rogue can claim the same. So that tail is refused if any server shows a receip
 The model's rule `tail-of-last` has the exception for a sound member, and the scenario `stranded` searches it.
 That refuted a first try, in which the member need not have stopped: it could fetch the base and vouch after the `recover` (`stranded-stops`). The rogue's claim is argued and not searched.
 
-**What remains (L761).** If the member was seated twice without the base, its tail is two epochs old. The advised `recover` works, but begins at a receipt.
-No disk need show who sat in the epoch between, which for all that `status` knows has served on another branch.
-
 **Tests.** `TestASurvivorThatLacksTheBaseKeepsEveryWrite`, `TestASurvivorThatLacksTheBaseKeepsTheWritesOfABriefEpoch` and `TestAnEarlierTailIsNoBaseOnceTheEpochHasAReceipt`.
-`TestASurvivorThatLacksTheBaseForTwoEpochsKeepsEveryWrite` is expected to fail.

@@ -1063,3 +1063,5 @@ This section is current. Nobody but their author has judged these changes yet.
 | Test | What was wrong with it, and how we know | Now |
 |---|---|---|
 | `TestAnExportIsAsOfItsReceipt…` | It compared with the records at the first receipt, but an export takes a fresh one if a page fails for 5 s. With its process paused again and again, one run had 381 later keys | It compares with the records at the last receipt, and a server is lost after each receipt. The export of the changes must have whole histories too |
+
+The simulator's firms no longer seat an absent server in a `recover` (H404), and discard a frozen copy whose records the ledger lacks even if their receipt is forgotten (C403).

@@ -42,7 +42,7 @@ func (w *world) isTail(l ledger) bool {
 	for number := range w.last + 1 {
 		e := &w.epochs[number]
 		isSeconded := (w.vouchesOf(e, 1) | w.vouchesOf(e, 2)).has(l) || !w.isRogue(e.seats[leader]) || w.without(tailSeconded)
-		if w.vouchesOf(e, leader).has(l) && isSeconded && (number == w.last || number+1 == w.last && w.hasStrandedMember() || w.without(tailOfLast)) {
+		if w.vouchesOf(e, leader).has(l) && isSeconded && (number == w.last || w.hasStrandedMember() && !w.hasServedSince(number) || w.without(tailOfLast)) {
 			return true
 		}
 	}
@@ -50,12 +50,23 @@ func (w *world) isTail(l ledger) bool {
 }
 
 // hasStrandedMember reports whether a sound member of the last epoch has stopped without its base.
-// That epoch then never has a receipt, so a tail of the one before still holds every accepted write.
+// That epoch then never has a receipt, so a tail of the last that has served still holds every accepted write.
 func (w *world) hasStrandedMember() bool {
 	e := &w.epochs[w.last]
 	for p := range w.eachProcess {
 		hasStopped := p.stopped && w.epochOf(p) == e || w.without(strandedStops)
 		if seat := e.seatOf(p.server); seat != noSeat && p.isSound(e.seats[seat]) && hasStopped && e.base != empty && !w.holds(p).has(e.base) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasServedSince reports whether an epoch between that one and the last has all three vouches for some entry.
+// The firms know that while one of its members is sound, who shows a receipt.
+func (w *world) hasServedSince(number uint8) bool {
+	for later := number + 1; later < w.last; later++ {
+		if e := &w.epochs[later]; w.vouchesOf(e, 0)&w.vouchesOf(e, 1)&w.vouchesOf(e, 2) != 0 {
 			return true
 		}
 	}

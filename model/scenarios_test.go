@@ -25,6 +25,7 @@ var within = []struct {
 	{"liars", small, scenario{inputs: "xr", maxEpochs: 1, maxRogues: 2, direct: true, check: final | linearizable | blameless}},
 
 	{"rogue", huge, scenario{inputs: "x", maxEpochs: 3, maxRogues: 1, maxCrashes: 1, deletes: true}},
+	{"stranded-twice", long, scenario{inputs: "xye", depth: 2, lineUps: "ABC ABC ABC", servers: 3, maxSigned: 1, maxRogues: 1, recovery: namedBase, check: safe}},
 	{"fork", long, scenario{inputs: "xy", maxEpochs: 2, maxSigned: 3, maxRogues: 1, maxCrashes: 1}},
 	{"restarts-and-closings", long, scenario{inputs: "xy", depth: 1, maxEpochs: 2, maxRogues: 1, maxCrashes: 2, takes: true}},
 	{"restarts-on-longer-ledgers", long, scenario{inputs: "xy", maxEpochs: 1, maxRogues: 1, maxCrashes: 3, takes: true}},

@@ -217,3 +217,11 @@ func (f *Fetcher) Vouch(from Source, c *charter.Checker, e *epoch.Epoch, entry r
 		done(v)
 	})
 }
+
+// Tail fetches the source's tail of an epoch. done gets one that is checked, or nil.
+func (f *Fetcher) Tail(from Source, c *charter.Checker, e *epoch.Epoch, done func(epoch.Tail)) {
+	f.ask(from, frame.Want{Need: frame.NeedTail}, func(s *frame.Supply) {
+		t, _ := epoch.OpenTail(c, s.Bytes, e.Shard, e.Number, e.Seats.Servers())
+		done(t)
+	})
+}

@@ -36,6 +36,7 @@ type filler struct {
 	hasVersions     bool
 	waypoints       []reference.Point // within the gap, and known by their hashes to lead to its end; the lowest last
 	nearest         *epoch.Final      // see orNearest
+	salvaged        epoch.Tail
 
 	followAt      time.Duration   // when it next asks for the newest receipt
 	newest        reference.Point // the last answer
@@ -89,7 +90,8 @@ func (f *filler) tick() {
 	m, now := f.m, f.m.srv.Now()
 	limits, timeout := m.srv.Checker.Charter().Limits(), m.srv.Peers.Timeout()
 	isStalled := m.isSeated() && m.srv.Peers.Waited(m.servedAt, now) > receiptEvery+8*timeout && m.srv.CouncilIsAlive()
-	if m.state == Joining && isStalled && f.hasAskedAll() && m.srv.Peers.Waited(m.standing.began, now) > 8*timeout {
+	isHopeless := m.standing.sawStop || isStalled && m.srv.Peers.Waited(m.standing.began, now) > 8*timeout
+	if m.state == Joining && f.hasAskedAll() && isHopeless {
 		m.standing.stop() // nobody has the base, and a `recover` can keep this ledger only if the epoch will never serve
 	}
 	if need := m.standing.needsFill; m.isSeated() && !f.isWanted {
@@ -288,7 +290,7 @@ func (f *filler) reachBase() {
 		from.Wait /= 3 // the leader allows one time-out in all, and a rogue that is asked first must not use that up
 	}
 	f.fetch.Newest(from, m.srv.Checker, func(final *epoch.Final) {
-		start := m.copy.Final().Point
+		start, shown := m.copy.Final().Point, final
 		// An epoch with no receipt adds one entry. So if the ledger is longer, the first source is more likely slow than without one.
 		if final == nil && f.misses == 0 && m.epoch.Base.Index >= m.epoch.Number {
 			f.ended(false)
@@ -316,10 +318,12 @@ func (f *filler) reachBase() {
 					f.prove()
 				}
 			}
-			if ok = ok && m.copy.Has(before); ok {
+			if ok && m.copy.Has(before) {
 				m.splice(entries)
+				f.ended(true)
+			} else {
+				f.gather(from, shown)
 			}
-			f.ended(ok)
 		})
 	})
 }
@@ -335,7 +339,7 @@ func (f *filler) follow() {
 		f.jump(final)
 		f.newest, f.newestAt = final.Vouches[0].Point, askedAt
 		if m.copy.Ran().Index >= f.newest.Index {
-			f.ended(true)
+			f.salvage(from, func() { f.ended(true) })
 		}
 	})
 }

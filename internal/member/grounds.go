@@ -153,7 +153,7 @@ func (s *standing) groundAgainstLeader(lineup policy.Lineup, serves bool, now ti
 		return "its receipts lag"
 	case m.clock().Sub(f.time) > clockLag+2*s.patience(p, now):
 		return "it leaves the shard's clock behind"
-	case s.isLate(p, f.currentAt, now, 2, 2*clockLag):
+	case m.srv.Peers.Waited(f.currentAt, now) > 2*(clockLag+m.srv.Peers.Timeout()):
 		return "it keeps to an old charter"
 	}
 	return ""

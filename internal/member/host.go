@@ -51,8 +51,6 @@ type Host interface {
 	LastClock(chain.Incarnation) reference.Time
 	// Logged returns a process's vouch for an entry, if the server has heard or said it in that batch, or nil.
 	Logged(batch uint64, by chain.Process, s charter.Shard, entry reference.Point) *epoch.SignedVouch
-	// Said returns the server's own vouch for an entry in that batch, whichever of its processes made it, or nil.
-	Said(batch uint64, s charter.Shard, entry reference.Point) *epoch.SignedVouch
 	CouncilIsAlive() bool
 	// HasRoom reports whether the server's disk and memory allow it a seat in a shard's next epoch.
 	HasRoom(charter.Shard) bool

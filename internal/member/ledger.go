@@ -21,7 +21,8 @@ func (m *Member) hasBase() bool {
 
 // hasReceiptBeyond reports whether a base cannot hold all that is final in a copy.
 func hasReceiptBeyond(c *store.Copy, base reference.Point) bool {
-	return c.Final().Index >= base.Index && c.Final().Point != base
+	fixed := c.Fixed()
+	return fixed.Index >= base.Index && fixed != base
 }
 
 // Has implements [epoch.Ledger].
@@ -87,6 +88,9 @@ func (m *Member) catchUp() {
 func (m *Member) settle(f *epoch.Final) {
 	agreed := f.Vouches.Agreed()
 	m.copy.Settle(store.Final{Point: agreed.Point, Checkpoint: agreed.Checkpoint, Proof: f.Append(nil)})
+	if agreed.Point.Index == f.Epoch.Base.Index+1 { // see lastServed
+		m.copy.KeepNewestFinal()
+	}
 }
 
 // splice makes the ledger go on with some entries, in place of whatever followed the point before them. It vouches for none.
@@ -117,6 +121,8 @@ func (m *Member) Supply(asker charter.ID, w *frame.Want) *frame.Supply {
 		if v := m.vouchOf(0, w.To); v != nil {
 			s.Bytes = v.Append(nil)
 		}
+	case frame.NeedTail:
+		s.Bytes = m.tail().Append(nil)
 	case frame.NeedExcuse:
 		if leaders, own := m.vouchOf(0, w.To), m.vouchOf(max(m.seat(), 0), w.To); leaders != nil && own != nil {
 			s.Excuse = &epoch.Excuse{*leaders, *own}

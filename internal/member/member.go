@@ -134,7 +134,7 @@ func (m *Member) Enter(e *epoch.Certified) {
 	if hasReceiptBeyond(m.copy, e.Base) && m.state != Frozen {
 		m.state = Frozen
 		m.srv.Logger.Error("a shard's new epoch lacks writes that have a receipt; this server's copy of it is frozen, and is kept until you discard it",
-			"shard", m.shard, "epoch", e.Number, "base", e.Base.Index, "receipt", m.copy.Final().Index)
+			"shard", m.shard, "epoch", e.Number, "base", e.Base.Index, "receipt", m.copy.Fixed().Index)
 	}
 	if m.state != Frozen && m.copy.Head().Index > e.Base.Index {
 		m.copy.SetAside(e.Base.Index)

@@ -59,22 +59,17 @@ func Survey(self charter.ID, past Past, s charter.Shard, c *store.Copy, saved []
 	return r, nil
 }
 
-// tail returns the vouches for the last entry that the member in a seat has vouched for in an epoch, or nil.
+// tail returns the vouches for the last entry that the member in a seat has vouched for in an epoch, unless a later one has a receipt.
+// After it may come the empty entries that have opened epochs which never served.
 func tail(past Past, c *store.Copy, e *epoch.Certified, seat int) epoch.Tail {
-	if p, ok := lastVouched(c, e.Base.Index); ok {
-		return stored(past, c, e, seat, p)
-	}
-	return nil
-}
-
-// lastVouched returns the last entry after an index that the server has vouched for, unless a later one has a receipt.
-func lastVouched(c *store.Copy, after uint64) (p reference.Point, ok bool) {
-	for index := c.Head().Index; index > max(after, c.Floor().Index) && index >= c.Final().Index; index-- {
-		if c.Note(index).Said != 0 {
-			return c.PointAt(index)
+	for index := c.Head().Index; index > max(e.Base.Index, c.Floor().Index) && index >= c.Final().Index; index-- {
+		if entry := c.Entry(index); entry != nil && c.Note(index).Said != 0 {
+			if t := stored(past, c, e, seat, entry.Point()); t != nil || len(entry.Requests) > 0 {
+				return t
+			}
 		}
 	}
-	return p, false
+	return nil
 }
 
 // stored returns the vouches that the member in a seat has stored with an entry, or nil unless they are all there.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/frame"
 )
 
@@ -48,27 +47,8 @@ func (m *Member) lacksBase() bool { return m.state == Stopped && !m.hasBase() }
 
 // shownTail returns the encoding of its tail, if it has one and could begin an era there.
 func (m *Member) shownTail() []byte {
-	if m.seat() < 0 {
-		return nil
-	}
-	t := tail(m.srv, m.copy, m.epoch, m.seat())
-	if m.lacksBase() {
-		t = m.lastVouch()
-	} else if !t.IsSeconded() {
-		return nil
-	}
-	if t == nil || !m.copy.MayBeginAt(t.Point()) {
-		return nil
-	}
-	return t.Append(nil)
-}
-
-// lastVouch returns a tail of only this server's vouch, for the last entry that it has vouched for in any epoch, or nil.
-func (m *Member) lastVouch() epoch.Tail {
-	if p, ok := lastVouched(m.copy, 0); ok {
-		if v := m.srv.Said(m.copy.Note(p.Index).Said, m.shard, p); v != nil {
-			return epoch.Tail{*v}
-		}
+	if t := m.tail(); t != nil && m.copy.MayBeginAt(t.Point()) {
+		return t.Append(nil)
 	}
 	return nil
 }

@@ -52,46 +52,52 @@ func (v *survey) rankDisks(c *charter.Checker, h *ShardStatus) (disks []Disk) {
 			}
 			d.Base = d.Receipt
 			d.isStranded = isMember && seat.LacksBase && seat.State != seatLost
-			if t := v.tailOf(c, h, d); t != nil && t.Point().Index > d.Base.Index {
-				d.Base = epoch.Rank{Era: h.Era, Point: t.Point()}
-			}
 			disks = append(disks, d)
 		case isMember:
 			disks = append(disks, Disk{Server: id, State: seatOpen, Full: true, end: ^uint64(0)})
+		}
+	}
+	for i, d := range disks {
+		if t := v.tailOf(c, h, disks, d); t != nil && t.Point().Index > d.Base.Index {
+			disks[i].Base = epoch.Rank{Era: h.Era, Point: t.Point()}
 		}
 	}
 	slices.SortStableFunc(disks, func(a, b Disk) int { return b.Base.Compare(a.Base) })
 	return disks
 }
 
-// tailOf returns the tail that a disk shows, if that may be a base.
+// tailOf returns the tail that a disk shows, if that may be a base. It must be of the last epoch that has served, which is that of the disk's receipt.
 //
-// A stranded member has stopped, and has vouched for nothing in the present epoch, which therefore never has a receipt. So its tail of the epoch before has every acknowledged write.
-//
-// Attack: a rogue only says that it is stranded. Defence: a receipt of the present epoch refutes it. Otherwise its tail
-// is advised only where it would have been named the survivor, which is trusted wholly. For that reason its own vouch is enough.
-func (v *survey) tailOf(c *charter.Checker, h *ShardStatus, d Disk) epoch.Tail {
-	shown := v.reports[d.Server].seats[h.Shard].Tail
-	if t, err := epoch.OpenTail(c, shown, h.Shard, h.Epoch, h.Members); err == nil && t.IsSeconded() {
-		return t
+// A stranded member has stopped, and has vouched for nothing in the present epoch, which therefore never has a receipt.
+// Then an earlier epoch is the last, unless some server shows a receipt of a later one. Of the three that have one, at most two are faulty.
+// Those two are the ones that call for the `recover`, so the word of a leader that is neither is enough, as a survivor's would be.
+func (v *survey) tailOf(c *charter.Checker, h *ShardStatus, disks []Disk, d Disk) epoch.Tail {
+	served := v.lastServed(c, h, d)
+	if served == nil || served.Era != h.Era {
+		return nil
 	}
-	if d.isStranded && d.Receipt.Era == h.Era && !v.showsReceipt(c, h) {
-		if t, err := epoch.OpenTail(c, shown, h.Shard, h.Epoch-1, [charter.Seats]charter.ID{d.Server}); err == nil {
-			return t
-		}
+	t, _ := epoch.OpenTail(c, v.reports[d.Server].seats[h.Shard].Tail, h.Shard, served.Number, served.Seats.Servers())
+	isPresent := served.Number == h.Epoch
+	if !t.IsSeconded() && (isPresent || d.State == seatLost) {
+		return nil
+	}
+	servedLater := func(other Disk) bool {
+		e := v.lastServed(c, h, other)
+		return e != nil && e.Number > served.Number
+	}
+	if isPresent || slices.ContainsFunc(disks, func(d Disk) bool { return d.isStranded }) && !slices.ContainsFunc(disks, servedLater) {
+		return t
 	}
 	return nil
 }
 
-// showsReceipt reports whether any server shows one of a shard's present epoch, or of a later one.
-func (v *survey) showsReceipt(c *charter.Checker, h *ShardStatus) bool {
-	for _, r := range v.reports {
-		f, err := epoch.OpenFinal(c, r.seats[h.Shard].Receipt)
-		if err == nil && f.Epoch.Shard == h.Shard && f.Epoch.Number >= h.Epoch && !f.IsInherited(c.Charter()) {
-			return true
-		}
+// lastServed returns the epoch of the receipt that a disk shows, or nil.
+func (v *survey) lastServed(c *charter.Checker, h *ShardStatus, d Disk) *epoch.Certified {
+	f, err := epoch.OpenFinal(c, v.reports[d.Server].seats[h.Shard].Receipt)
+	if err != nil || f.Epoch.Shard != h.Shard || f.IsInherited(c.Charter()) {
+		return nil
 	}
-	return false
+	return f.Epoch
 }
 
 // NeededAmendment returns the arguments of `ledgerwatch charter amend FILE` that recover each shard which nothing else can help, or "".

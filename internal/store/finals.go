@@ -70,8 +70,8 @@ func (c *Copy) addsNothing(f *Final) bool {
 	return m.index != 0 && m.index <= f.Index && m.checkpoint == f.Checkpoint.Index && c.lastWrite <= m.index
 }
 
-// keepNewestFinal writes the newest Final, if it is only in memory.
-func (c *Copy) keepNewestFinal() {
+// KeepNewestFinal writes the newest Final, if it is only in memory.
+func (c *Copy) KeepNewestFinal() {
 	if c.final.Index > newestMark(c.line).index {
 		c.keepFinal(&c.final)
 	}

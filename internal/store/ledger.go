@@ -40,6 +40,12 @@ func (c *Copy) Floor() reference.Point { return c.top().after }
 // finalIndex returns the index through which the line is known to be final.
 func (c *Copy) finalIndex() uint64 { return max(c.final.Index, c.skippedTo, c.stored.Index) }
 
+// Fixed returns the point through which nothing can be set aside. That is beyond [Copy.Final] if the receipt that showed it is forgotten.
+func (c *Copy) Fixed() reference.Point {
+	p, _ := c.PointAt(c.finalIndex())
+	return p
+}
+
 // Has reports whether a point is on the line, which the point before each stretch is too.
 func (c *Copy) Has(p reference.Point) bool {
 	own, ok := c.PointAt(p.Index)
@@ -74,7 +80,7 @@ func (c *Copy) Append(e *reference.Entry, note Note) {
 func (c *Copy) Skip(p reference.Point) {
 	if c.require(p.Index > c.finalIndex(), "a gap follows all that is final") {
 		c.SetAside(c.finalIndex())
-		c.keepNewestFinal()
+		c.KeepNewestFinal()
 		c.line, c.skippedTo = append(c.line, stretch{after: p, last: p}), p.Index
 		c.touch()
 	}

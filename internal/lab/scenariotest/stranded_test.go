@@ -1,12 +1,12 @@
 package scenariotest
 
 import (
+	"slices"
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 )
 
@@ -57,8 +57,32 @@ func TestASurvivorThatLacksTheBaseKeepsTheWritesOfABriefEpoch(t *testing.T) {
 }
 
 func TestASurvivorThatLacksTheBaseForTwoEpochsKeepsEveryWrite(t *testing.T) {
-	knownbug.Open(t, "L761", `and should be "new"`)
 	play(t, sim.Setting{}, func(s *scene) { s.strand(2) })
+}
+
+// The last writes are only in the ledger of x, which has stood in for c, and the records before them only with c.
+func TestAStrandedMemberGathersTheWritesThatOnlyAStandInHas(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.Kill(c)
+		s.Kill(servers[4:]...)
+		s.put(alice, "k", "older")
+		starve := both(drop[*frame.Supply](x, c), both(drop[*frame.Supply](a, c), drop[*frame.Supply](b, c)))
+		s.Tamper(starve)
+		s.Start(c)
+		s.Wait(3 * second)
+		s.put(alice, "k", "old")
+		s.put(alice, "k", "new")
+		s.Kill(x)
+		s.begin(bob, put("another", "unanswered"))
+		s.await("c is seated again", 30*second, func() bool { return s.isSeated(c) })
+		s.forget(bob)
+		s.wipe(a, b)
+		s.Tamper(nil)
+		s.Start(servers[3:]...)
+		s.recoverAsAdvised()
+		s.expectWhole()
+		s.expect(bob, "k", "new")
+	})
 }
 
 // The rogue shows a true tail of the epoch before, and says that it lacks the base. A backup shows that the present epoch has served.
@@ -99,5 +123,30 @@ func TestAnEarlierTailIsNoBaseOnceTheEpochHasAReceipt(t *testing.T) {
 		}
 		s.recoverAsAdvised()
 		s.expect(bob, "k", "new")
+	})
+}
+
+// c has fetched the records at a checkpoint, and not the entries from there to the receipt that vouched for them.
+func TestRecordsThatABaseLacksAreFrozenThoughTheirReceiptIsNotReached(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.Kill(c)
+		s.put(alice, "k", "lost")
+		s.Tamper(func(_, to charter.ID, f frame.Frame) frame.Frame {
+			if supply, ok := f.(*frame.Supply); ok && to == c && len(supply.Entries) > 0 {
+				return nil
+			}
+			return f
+		})
+		s.wipe(c)
+		s.Wait(5 * second)
+		s.wipe(a, b, x)
+		s.Wait(2 * second)
+		empty := s.recovery("")
+		empty.Seats, empty.Base = []string{union.Called(a), union.Called(b), union.Called(c)}, "empty"
+		s.amend(empty)
+		s.awaitEra()
+		if frozen := s.status().Shards[0].Frozen; !slices.Equal(frozen, ids{c}) {
+			s.Fatalf("the frozen copies are those of %v", frozen)
+		}
 	})
 }

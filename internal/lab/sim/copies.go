@@ -79,5 +79,5 @@ func (l *ledger) needsOperator(d *disk.Memory) bool {
 			return true
 		}
 	}
-	return false
+	return !l.leadsTo(c.Fixed(), l.end())
 }

@@ -111,7 +111,7 @@ func (l *ledger) canCarryOut(r *charter.Recovery, hasSurvivor bool) bool {
 	if r.Survivor != 0 {
 		return hasSurvivor && !l.isLost(l.present.Seats[l.present.Seats.Of(r.Survivor)])
 	}
-	isGone := func(id charter.ID) bool { return l.w.machines[id].isGone }
+	isGone := func(id charter.ID) bool { return l.w.machines[id].isGone || l.w.machines[id].isAbsent }
 	return !slices.ContainsFunc(r.Seats[:], isGone) && l.synced(l.w.machines[r.Seats[0]].disk).Held().Index == r.BaseIndex
 }
 
@@ -129,7 +129,7 @@ func (l *ledger) isAllHeld() bool {
 func (l *ledger) bestBase() (seats []string, base string) {
 	w := l.w
 	held := func(m *machine) reference.Point { return l.synced(m.disk).Held().Point }
-	ranked := slices.DeleteFunc(slices.Clone(w.servers), func(m *machine) bool { return m.ID == w.storm.rogue || !l.leadsTo(held(m), l.end()) })
+	ranked := slices.DeleteFunc(slices.Clone(w.servers), func(m *machine) bool { return m.ID == w.storm.rogue || m.isAbsent || !l.leadsTo(held(m), l.end()) })
 	slices.SortStableFunc(ranked, func(a, b *machine) int { return int(held(b).Index) - int(held(a).Index) })
 	firms := map[charter.Firm]bool{}
 	for _, m := range ranked {

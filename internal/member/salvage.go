@@ -1,0 +1,72 @@
+package member
+
+import (
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/fetch"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// This file is for a shard whose closers have lost their disks before anybody else had the base. Each acknowledged write
+// is still with the third member of the last epoch that served, in its tail. If that was a stand-in, the records are elsewhere.
+
+// lastServed returns the epoch of the copy's newest receipt, or nil. A member stores a receipt of an epoch before it vouches for any write there.
+func (m *Member) lastServed() *epoch.Certified {
+	final, err := epoch.OpenFinal(m.srv.Checker, m.copy.Final().Proof)
+	if err != nil || final.IsInherited(m.srv.Checker.Charter()) {
+		return nil
+	}
+	return final.Epoch
+}
+
+// tail returns the longest that it has of that epoch, its own or another's, or nil.
+func (m *Member) tail() (t epoch.Tail) {
+	served := m.lastServed()
+	if served == nil {
+		return nil
+	}
+	if seat := served.Seats.Of(m.srv.Self.Server); seat >= 0 {
+		t = tail(m.srv, m.copy, served, seat)
+	}
+	if s := m.filler.salvaged; s != nil && s[0].Epoch == served.Number && (t == nil || s.Point().Index > t.Point().Index) {
+		return s
+	}
+	return t
+}
+
+// salvage takes a source's tail, if that is longer than its own, and otherwise calls orElse.
+//
+// Attack: a rogue that has led gives a longer ledger of its own making. Defence: only what a follower has vouched for too is taken.
+func (f *filler) salvage(from fetch.Source, orElse func()) {
+	m := f.m
+	if !m.standing.lacksRecords() || m.hasBase() || m.lastServed() == nil {
+		orElse()
+		return
+	}
+	f.fetch.Tail(from, m.srv.Checker, &m.lastServed().Epoch, func(t epoch.Tail) {
+		floor := m.copy.Fixed().Index
+		isNews := t.IsSeconded() && t.Point().Index > floor && t.Point().Index < m.epoch.Base.Index
+		if own := m.tail(); !isNews || own != nil && own.Point().Index >= t.Point().Index {
+			orElse()
+			return
+		}
+		f.fetch.Entries(from, fetch.Stretch{To: t.Point(), Floor: floor, Own: m.copy}, func(entries []*reference.Entry, ok bool) {
+			if ok = ok && (len(entries) == 0 || m.copy.Has(entries[0].Before())); ok {
+				m.splice(entries)
+				f.salvaged = t
+			}
+			f.ended(ok)
+		})
+	})
+}
+
+// gather has a member take what a source has short of the base: its newest receipt, its tail, or a part of the gap before those.
+func (f *filler) gather(from fetch.Source, final *epoch.Final) {
+	if m := f.m; !f.fits(final) || !m.standing.lacksRecords() || m.copy.Ran().Index == 0 || f.isUnproven() {
+		f.ended(false)
+		return
+	}
+	if final.Epoch.Era == f.m.epoch.Era {
+		f.jump(final)
+	}
+	f.salvage(from, func() { f.bridgeInstead(from) })
+}
