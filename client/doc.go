@@ -12,6 +12,11 @@
 // and [Client.CompareAndSwap]. [Client.Start] does any of them without waiting.
 // A key's revision rises with every write to it, and no two writes have the same.
 //
+// # Transactions
+//
+// [Client.Txn] compares, reads and writes up to 128 keys at one revision, on any shards, and is strictly serializable.
+// Its adds change amounts without reading them, so thousands a second can share one account. See its example for a payment.
+//
 // # Outcomes
 //
 // An absent key and a condition that does not hold are not errors: look at the

@@ -18,6 +18,7 @@ const (
 	Get    = reference.Get
 	Put    = reference.Put
 	Delete = reference.Delete
+	Add    = reference.Add // only in a transaction
 )
 
 type (
@@ -63,6 +64,13 @@ func bounded(ctx context.Context) (context.Context, context.CancelFunc) {
 
 // Do performs an operation, retrying until ctx ends.
 func (c *Client) Do(ctx context.Context, op Op) (*Result, error) {
+	// The operation may outlive this call, and the caller its hold on these bytes.
+	op.Key, op.Value, op.IdempotencyBody = slices.Clone(op.Key), slices.Clone(op.Value), slices.Clone(op.IdempotencyBody)
+	return wait(ctx, c.Start, op, op.Kind != Get)
+}
+
+// wait starts an operation or a transaction, and waits for its outcome until ctx ends.
+func wait[Request, Result any](ctx context.Context, start func(Request, time.Duration, func(*Result, error)), q Request, writes bool) (*Result, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
 	}
@@ -77,14 +85,12 @@ func (c *Client) Do(ctx context.Context, op Op) (*Result, error) {
 		err    error
 	}
 	done := make(chan outcome, 1)
-	// The operation may outlive this call, and the caller its hold on these bytes.
-	op.Key, op.Value, op.IdempotencyBody = slices.Clone(op.Key), slices.Clone(op.Value), slices.Clone(op.IdempotencyBody)
-	c.Start(op, timeout, func(r *Result, err error) { done <- outcome{r, err} })
+	start(q, timeout, func(r *Result, err error) { done <- outcome{r, err} })
 	select {
 	case o := <-done:
 		return o.result, o.err
 	case <-ctx.Done():
-		if op.Kind == Get {
+		if !writes {
 			return nil, fmt.Errorf("%w: %w", ErrRefused, ctx.Err())
 		}
 		return nil, fmt.Errorf("%w: %w", ErrUnknown, ctx.Err())
@@ -120,6 +126,7 @@ type started struct {
 	op      Op
 	timeout time.Duration
 	done    func(*Result, error)
+	txn     func() // if it is set, it starts a transaction in place of all that
 }
 
 // maxStarted bounds the operations that wait for the client's goroutine.
@@ -130,23 +137,30 @@ const maxStarted = 1 << 16
 // quick, and may call nothing of the client's but Start.
 func (c *Client) Start(op Op, timeout time.Duration, done func(*Result, error)) {
 	err := op.Check()
-	first := false
 	if err == nil {
-		c.mu.Lock()
-		switch {
-		case c.closed:
-			err = session.ErrClosed
-		case len(c.started) >= maxStarted:
-			err = ErrOverloaded
-		default:
-			c.started = append(c.started, started{op: op, timeout: timeout, done: done})
-			first = len(c.started) == 1 && !c.batching
-		}
-		c.mu.Unlock()
+		err = c.hand(started{op: op, timeout: timeout, done: done})
 	}
 	if err != nil {
 		done(nil, err)
-	} else if first {
+	}
+}
+
+// hand leaves an operation for the client's goroutine to take.
+func (c *Client) hand(s started) (err error) {
+	first := false
+	c.mu.Lock()
+	switch {
+	case c.closed:
+		err = session.ErrClosed
+	case len(c.started) >= maxStarted:
+		err = ErrOverloaded
+	default:
+		c.started = append(c.started, s)
+		first = len(c.started) == 1 && !c.batching
+	}
+	c.mu.Unlock()
+	if first {
 		signal(c.wake)
 	}
+	return err
 }

@@ -48,7 +48,11 @@ func (c *Client) take() {
 	c.started = c.spare[:0]
 	c.mu.Unlock()
 	for _, s := range batch {
-		c.session.Start(s.op, s.timeout, s.done)
+		if s.txn != nil {
+			s.txn()
+		} else {
+			c.session.Start(s.op, s.timeout, s.done)
+		}
 	}
 	clear(batch)
 	c.spare = batch

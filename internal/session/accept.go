@@ -59,6 +59,7 @@ func (s *Session) takeReceipts(from *peer, e *epoch.Certified, reply *frame.Repl
 			s.turnAway(c, from, now)
 		default:
 			s.noteAnswer(c, from, now)
+			s.txns.clock.note(a.Result.Clock, now)
 			s.decide(c, e, reply.Vouches, a)
 		}
 	}
@@ -66,6 +67,10 @@ func (s *Session) takeReceipts(from *peer, e *epoch.Certified, reply *frame.Repl
 
 // decide ends a call with an answer that sending it again would not change.
 func (s *Session) decide(c *call, e *epoch.Certified, v *epoch.Vouches, a *frame.Answer) {
+	if c.step != nil {
+		c.step.take(vote{e, v, a})
+		return
+	}
 	switch a.Result.Status {
 	case reference.OK, reference.Conflict:
 		r := &Result{charter: s.charter()}

@@ -34,6 +34,7 @@ type call struct {
 	prev, next *call // among its shard's calls in that state
 	shard      *shard
 	done       func(*Result, error)
+	step       *participant // if the call is a step of a transaction
 
 	request reference.Request // fixed once it has been sent
 	digest  wire.Hash
@@ -55,7 +56,9 @@ type attempt struct {
 }
 
 // inDoubt reports whether the call may have had an effect. Only a receipt can say that a write which has left had none.
-func (c *call) inDoubt() bool { return c.tries > 0 && !c.request.IsRead() }
+func (c *call) inDoubt() bool {
+	return c.tries > 0 && !c.request.IsRead() || c.step != nil && c.step.hasLeft
+}
 
 // Start begins an operation that has passed its Check, and calls done exactly once. That may call Start, and nothing else of the session's.
 func (s *Session) Start(op Op, timeout time.Duration, done func(*Result, error)) {
@@ -67,6 +70,12 @@ func (s *Session) Start(op Op, timeout time.Duration, done func(*Result, error))
 	now := s.host.Now()
 	c := &call{shard: h, done: done, startedAt: now, deadline: now + min(timeout, MaxTimeout)}
 	s.draft(c, &op)
+	s.enter(c, now)
+}
+
+// enter has a new call wait in its shard.
+func (s *Session) enter(c *call, now time.Duration) {
+	h := c.shard
 	s.underWay++
 	if !h.isActive {
 		h.isActive, s.active = true, append(s.active, h)
@@ -87,8 +96,7 @@ func (s *Session) draft(c *call, op *Op) {
 		q.If, q.Expect = true, op.Expect
 	}
 	if op.Kind == reference.Put {
-		c.value = reference.NewValue([reference.SaltSize]byte{}, op.Value)
-		s.host.Random(c.value[:reference.SaltSize])
+		c.value = s.salted(op.Value)
 		q.SetValue(c.value)
 	}
 	switch {
@@ -98,6 +106,12 @@ func (s *Session) draft(c *call, op *Op) {
 	default:
 		q.SetIdempotency(op.IdempotencyKey, op.Value)
 	}
+}
+
+func (s *Session) salted(data []byte) reference.Value {
+	value := reference.NewValue([reference.SaltSize]byte{}, data)
+	s.host.Random(value[:reference.SaltSize])
+	return value
 }
 
 // refusal returns why a shard can take no further call, or nil.

@@ -32,6 +32,8 @@ func (s *Session) Flush() {
 	if !s.council.hasBegun() {
 		s.pollCouncil(now)
 	}
+	reference.SignTxns(s.signer, s.txns.unsigned) // first, as a step's digest covers the signature
+	s.txns.unsigned = emptied(s.txns.unsigned)
 	for _, h := range s.ready {
 		h.isReady = false
 		s.launch(h, now)
@@ -81,7 +83,9 @@ func (s *Session) launch(h *shard, now time.Duration) {
 func (s *Session) fix(c *call) {
 	q, o := &c.request, &s.outbox
 	q.Era = c.shard.epoch().Era
-	if !q.IsRead() {
+	if c.step != nil {
+		c.step.hasLeft = true
+	} else if !q.IsRead() {
 		if len(o.unsigned) == 0 {
 			o.time = reference.TimeOf(s.host.Wall())
 		}

@@ -5,6 +5,8 @@
 // changes, so that it is always safe to send it again (send.go, retry.go). It ends when a receipt names that request
 // (accept.go), or when its time is up. Receipts count only under an epoch that the council has certified (decisions.go).
 //
+// A transaction (txn.go) has a coordinator (coordinator.go), whose attempts (txnattempt.go) take each step as such a call.
+//
 // A receipt is final, so there is nothing to store or to confirm. The session only notes how far each ledger has got,
 // and refuses a shard that goes back (marks.go).
 //
@@ -60,6 +62,7 @@ type Session struct {
 
 	peers     map[charter.ID]*peer
 	outbox    outbox
+	txns      coordination
 	council   councilPolls
 	watching  watching
 	docket    *docket.Docket
@@ -154,6 +157,7 @@ func (s *Session) Closed(to transport.Peer) {
 // Tick does whatever is due.
 func (s *Session) Tick() {
 	now := s.host.Now()
+	s.resumeSteps()
 	s.tickCalls(now)
 	s.seekEpochs(now)
 	s.watch(now)

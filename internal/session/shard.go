@@ -60,7 +60,7 @@ func (h *shard) add(c *call, now time.Duration) {
 	}
 	h.count++
 	h.dueAt = min(h.dueAt, c.deadline)
-	if !c.request.IsRead() {
+	if !c.request.IsRead() && c.step == nil { // a step needs no number
 		c.state = newWrite
 	}
 	h.calls[c.state].push(c)

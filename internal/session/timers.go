@@ -1,6 +1,10 @@
 package session
 
-import "time"
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/reference"
+)
 
 // No wait in this package bears on safety.
 
@@ -67,3 +71,27 @@ const (
 	handInEvery, handInBurst = 20 * time.Millisecond, 2 * time.Second
 	sampleEvery              = time.Second // a watching client passes on one seal
 )
+
+// Transactions.
+const (
+	// An attempt's locks outlive a client that dies by its life at most. The longest leaves half a second for a shard's clock to lag.
+	shortestLife, longestLife = 500 * time.Millisecond, reference.MaxLife - 500*time.Millisecond
+
+	quietAfter = 300 * time.Millisecond  // a shard that answers none of its calls for so long must answer a read before a transaction goes there
+	clockFor   = time.Minute             // a reading of the shards' clocks is used
+	idleLag    = 1200 * time.Millisecond // an idle shard's clock is about so far behind at most
+)
+
+// life returns how far ahead an attempt's deadline lies. It falls before the caller's, so that the caller hears of an abort.
+func (s *Session) life(isLong bool, left time.Duration) time.Duration {
+	life := longestLife
+	if !isLong {
+		life = min(max(8*s.latency, shortestLife), longestLife)
+	}
+	return max(min(life, left/4*3), 0)
+}
+
+// patientTime returns how much time must be left for another attempt on so many shards to be worth making.
+func (s *Session) patientTime(shards int) time.Duration {
+	return min(time.Duration(shards+1)*max(4*s.latency, TickEvery), reference.MaxLife)
+}

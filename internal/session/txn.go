@@ -1,0 +1,192 @@
+package session
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A Txn is a transaction. If all its comparisons hold, the actions under Then happen, and otherwise those under Else:
+// in order, and all at one revision or none at all. Its slices must not change until it is done.
+type Txn struct {
+	If         []Compare
+	Then, Else []Action
+	// IdempotencyKey and IdempotencyBody are as an [Op]'s. The shard of the transaction's lowest key remembers them.
+	IdempotencyKey  string
+	IdempotencyBody []byte
+}
+
+// A Compare tests a key. An absent key has 0 for every number, and no comparison of its value holds.
+type Compare struct {
+	Key      []byte
+	Target   reference.Field // or FieldValue
+	Relation reference.Relation
+	Number   int64
+	Value    []byte
+}
+
+// FieldValue is the target of a [Compare] that has a Value. No shard can judge one, so package client turns it into others.
+const FieldValue = reference.FieldVersion + 1
+
+// An Action is one operation of a transaction.
+type Action struct {
+	Kind       reference.Op // Get, Put, Delete or Add
+	Key, Value []byte
+	// By is what an add adds to the key's value, which must be a decimal int64. Floor is the least that it may leave, or [reference.NoFloor].
+	By, Floor int64
+}
+
+// Writes reports whether any of some actions can change a key.
+func Writes(actions []Action) bool {
+	return slices.ContainsFunc(actions, func(a Action) bool { return a.Kind != reference.Get })
+}
+
+// Writes reports whether either branch can change a key.
+func (t *Txn) Writes() bool { return Writes(t.Then) || Writes(t.Else) }
+
+// Actions returns those of a branch. Short has none.
+func (t *Txn) Actions(b Branch) []Action {
+	return [...][]Action{Then: t.Then, Else: t.Else, Short: nil}[b]
+}
+
+// Keys yields each key as often as the transaction names it.
+func (t *Txn) Keys(yield func([]byte) bool) {
+	for i := range t.If {
+		if !yield(t.If[i].Key) {
+			return
+		}
+	}
+	for _, actions := range [...][]Action{t.Then, t.Else} {
+		for i := range actions {
+			if !yield(actions[i].Key) {
+				return
+			}
+		}
+	}
+}
+
+// Some kinds of ErrInvalid.
+var (
+	ErrTooLarge     = fmt.Errorf("%w: the transaction is too large", ErrInvalid)
+	ErrWrittenTwice = fmt.Errorf("%w: a branch writes a key twice", ErrInvalid)
+)
+
+// maxActions has room in a branch for a get and a write of each key.
+const maxActions = 2 * reference.MaxTxnKeys
+
+// Check returns why no server would take the transaction, or nil. The limits on its size are checked again when it is encoded.
+func (t *Txn) Check() error {
+	switch {
+	case len(t.If)+len(t.Then)+len(t.Else) == 0:
+		return fmt.Errorf("%w: the transaction is empty", ErrInvalid)
+	case len(t.If) > reference.MaxTxnKeys || max(len(t.Then), len(t.Else)) > maxActions:
+		return fmt.Errorf("%w: it may have %d comparisons, and %d actions in each branch", ErrTooLarge, reference.MaxTxnKeys, maxActions)
+	}
+	for key := range t.Keys {
+		if err := (&Op{Kind: reference.Delete, Key: key, IdempotencyKey: t.IdempotencyKey}).Check(); err != nil {
+			return err
+		}
+	}
+	for _, c := range t.If {
+		if c.Target > FieldValue || c.Relation > reference.Greater || c.Target != FieldValue && len(c.Value) > 0 {
+			return fmt.Errorf("%w: the comparison of %q has an unknown target or relation, or a value that its target does not take", ErrInvalid, c.Key)
+		}
+	}
+	for _, actions := range [...][]Action{t.Then, t.Else} {
+		for i := range actions {
+			if err := actions[i].check(actions[:i]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (a *Action) check(earlier []Action) error {
+	switch before := writeOf(earlier, a.Key); {
+	case before != nil && a.Kind != reference.Get && (a.Kind != reference.Delete || before.Kind != reference.Delete): // as in etcd
+		return fmt.Errorf("%w: %q; give it one put, or one add of the sum", ErrWrittenTwice, a.Key)
+	case a.Kind == reference.Add:
+		return (&Op{Kind: reference.Delete, Key: a.Key, Value: a.Value}).Check()
+	case a.By != 0 || a.Floor != 0:
+		return fmt.Errorf("%w: only an add has an amount or a floor", ErrInvalid)
+	}
+	return (&Op{Kind: a.Kind, Key: a.Key, Value: a.Value}).Check()
+}
+
+// writeOf returns the first of some actions that writes a key, or nil.
+func writeOf(actions []Action, key []byte) *Action {
+	for i := range actions {
+		if a := &actions[i]; a.Kind != reference.Get && bytes.Equal(a.Key, key) {
+			return a
+		}
+	}
+	return nil
+}
+
+// Terms returns an encoding of all that a repeat of the transaction must have too.
+func (t *Txn) Terms() []byte {
+	if len(t.IdempotencyBody) > 0 {
+		return t.IdempotencyBody
+	}
+	b := wire.AppendList(nil, t.If, func(c *Compare, b []byte) []byte {
+		b = append(wire.AppendBytes(b, c.Key), byte(c.Target), byte(c.Relation))
+		return wire.AppendBytes(wire.AppendInt(b, c.Number), c.Value)
+	})
+	action := func(a *Action, b []byte) []byte {
+		b = wire.AppendBytes(wire.AppendBytes(append(b, byte(a.Kind)), a.Key), a.Value)
+		return wire.AppendInt(wire.AppendInt(b, a.By), a.Floor)
+	}
+	return wire.AppendList(wire.AppendList(b, t.Then, action), t.Else, action)
+}
+
+// draftTxn returns all of a body that every attempt shares, and its values by action.
+func (s *Session) draftTxn(t *Txn) (body reference.Txn, values []reference.Value) {
+	body = reference.Txn{Client: s.signer.Member, If: make([]reference.Comparison, len(t.If)), Actions: make([]reference.Action, 0, len(t.Then)+len(t.Else))}
+	for i := range t.If {
+		body.If[i] = t.If[i].comparison()
+	}
+	values = make([]reference.Value, cap(body.Actions))
+	for _, branch := range [...]Branch{Then, Else} {
+		actions := t.Actions(branch)
+		for i, a := range actions {
+			if slices.ContainsFunc(actions[:i], func(b Action) bool { return b.Kind == a.Kind && bytes.Equal(b.Key, a.Key) }) {
+				continue // one finding answers them all
+			}
+			drafted := reference.Action{Else: branch == Else, Op: a.Kind, Key: a.Key, By: a.By, Floor: a.Floor}
+			if a.Kind == reference.Put {
+				values[len(body.Actions)] = s.salted(a.Value)
+				drafted.SetValue(values[len(body.Actions)])
+			}
+			body.Actions = append(body.Actions, drafted)
+		}
+	}
+	if t.IdempotencyKey != "" {
+		body.Idempotency = reference.NewIdempotency(t.IdempotencyKey, t.Terms())
+	}
+	return body, values
+}
+
+// comparison returns the shard's form. A negative number becomes one that every field is below, so the order is turned round.
+func (c *Compare) comparison() reference.Comparison {
+	relation := c.Relation
+	switch {
+	case c.Number < 0 && relation == reference.Less:
+		relation = reference.Greater
+	case c.Number < 0 && relation == reference.Greater:
+		relation = reference.Less
+	}
+	return reference.Comparison{Key: c.Key, Field: c.Target, Relation: relation, Number: uint64(c.Number)}
+}
+
+// Holds reports whether the comparison is true of a key, as a get has shown it.
+func (c *Compare) Holds(e *Effect) bool {
+	if c.Target != FieldValue {
+		return new(c.comparison()).Holds(&reference.Record{Revision: e.Revision, Created: e.Created, Version: e.Version})
+	}
+	order := bytes.Compare(e.Value, c.Value)
+	return e.Found && [...]bool{reference.Equal: order == 0, reference.NotEqual: order != 0, reference.Less: order < 0, reference.Greater: order > 0}[c.Relation]
+}

@@ -1,0 +1,133 @@
+package session
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+
+	"quayside.example/ledgerwatch/reference"
+)
+
+// A Branch is what a transaction did.
+type Branch uint8
+
+// The branches.
+const (
+	Then  Branch = iota // all comparisons held
+	Else                // one did not
+	Short               // an add of the branch that they chose could not be made, so nothing happened
+)
+
+func (b Branch) String() string { return [...]string{"then", "else", "short"}[b] }
+
+// An Effect is a key as an action found it, after the actions before it in its branch. A get has all the fields, and a delete only Found.
+type Effect struct {
+	Found                      bool
+	Value                      []byte
+	Revision, Created, Version uint64
+}
+
+// A TxnResult is final: every shard that takes part has logged it.
+type TxnResult struct {
+	Branch   Branch
+	Revision uint64   // at which it happened, and which all its writes have
+	Effects  []Effect // one for each action of the branch
+	// Fault says why the branch is Short, and FaultKey at which key.
+	Fault    reference.Fault
+	FaultKey []byte
+	// Repeated says that it did nothing itself, and that this is the outcome of an earlier one with its idempotency key.
+	Repeated bool
+
+	attempt *txnAttempt
+	before  map[string]Effect // the keys that the branch gets or deletes
+	unread  [][]byte
+}
+
+func newTxnResult(a *txnAttempt) *TxnResult {
+	r := &TxnResult{Revision: a.tally.Revision, Repeated: a.tally.Cause == reference.CauseRepeated, attempt: a}
+	switch refusal := a.tally.Refusal(); {
+	case refusal.Fault != reference.NoFault:
+		r.Branch, r.Fault = Short, refusal.Fault
+		if refusal.Action < len(a.body.Actions) {
+			r.FaultKey = a.body.Actions[refusal.Action].Key
+		}
+	case a.tally.Else:
+		r.Branch = Else
+	}
+	for i := range a.parts {
+		for _, f := range a.parts[i].findings {
+			r.learn(f.Key, Effect{f.Exists, slices.Clip(f.Value.Data()), f.Record.Revision, f.Record.Created, f.Record.Version})
+		}
+	}
+	r.deriveEffects()
+	return r
+}
+
+// learn says how a key was just before the transaction.
+func (r *TxnResult) learn(key []byte, e Effect) {
+	if r.before == nil {
+		r.before = map[string]Effect{}
+	}
+	if !e.Found { // a tombstone has a revision
+		e = Effect{}
+	}
+	r.before[string(key)] = e
+}
+
+// Unread returns the keys that Effects still lacks. A shard shows keys only until it has decided, so a repeat lacks them, and so may
+// a transaction that was sent twice. Package client reads those at the revision before, and returns no result that lacks any.
+func (r *TxnResult) Unread() [][]byte { return r.unread }
+
+// Complete takes what the keys that are Unread were just before the transaction.
+func (r *TxnResult) Complete(found []Effect) {
+	for i, key := range r.unread {
+		r.learn(key, found[i])
+	}
+	r.deriveEffects()
+}
+
+func (r *TxnResult) deriveEffects() {
+	actions := r.attempt.txn.Actions(r.Branch)
+	r.Effects, r.unread = make([]Effect, len(actions)), nil
+	for i, a := range actions {
+		switch before, isKnown := r.before[string(a.Key)]; {
+		case a.Kind != reference.Get && a.Kind != reference.Delete:
+		case !isKnown:
+			r.unread = append(r.unread, a.Key)
+		case a.Kind == reference.Get:
+			r.Effects[i] = before.after(writeOf(actions[:i], a.Key), r.Revision)
+		default:
+			r.Effects[i].Found = before.Found && writeOf(actions[:i], a.Key) == nil
+		}
+	}
+}
+
+// after returns the key as a write leaves it, if that is not nil.
+func (e Effect) after(write *Action, revision uint64) Effect {
+	switch {
+	case write == nil:
+		return e
+	case write.Kind == reference.Delete:
+		return Effect{}
+	case write.Kind == reference.Add:
+		amount, _ := strconv.ParseInt(string(e.Value), 10, 64) // or the branch would be Short
+		e.Value = strconv.AppendInt(nil, amount+write.By, 10)
+	default:
+		e.Value = write.Value
+	}
+	if !e.Found {
+		e.Created = revision
+	}
+	e.Found, e.Revision, e.Version = true, revision, e.Version+1
+	return e
+}
+
+// Shortfall says in words why the branch is Short.
+func (r *TxnResult) Shortfall() string {
+	return fmt.Sprintf("the add to %q %s", r.FaultKey, [...]string{
+		reference.Short:      "would have left less than its floor",
+		reference.Missing:    "found no such key: open the account with a put",
+		reference.NotANumber: "found a value that is not a whole number in decimal, with no plus, space or leading zero",
+		reference.Overflow:   "might have made a number too large for 64 bits",
+	}[r.Fault])
+}
