@@ -83,7 +83,7 @@ In the two middle columns every gateway had one processor. The first two count s
 
 - **Raw reads and writes** ([`thrift.Conn`](../internal/tuning/conn_linux.go)). Any ordinary system call wakes the monitor
   thread, which then looks every 20 µs. A socket that never blocks needs no watching.
-- **A server of our own** ([`unary`](../internal/gateway/unary/server.go)). A connection has two goroutines and a call none, and all
+- **A server of our own** ([`unary`](../internal/gateway/grpcserver/server.go)). A connection has two goroutines and a call none, and all
   replies of one beat leave in one write. It had been turned down because it faces every caller's bytes. What changed our mind is
   how little is ours: x/net's `http2` and `hpack` parse every frame and header, as they do for gRPC, and etcd's own types decode
   every message. The 640 lines that remain know one request and one reply, and end the connection on any offence. They are tested

@@ -75,15 +75,3 @@ func (g *Gateway) ailment() string {
 	}
 	return "no shard serves this gateway: see `ledgerwatch status`"
 }
-
-var errWatch = unsupported("watches", "read the key again when you need it")
-
-// watch ends the stream with an error. npm's client takes any such end for a broken connection, and
-// tries again for ever, unless the watch is cancelled first. Go's can deadlock if it gets both.
-func (r *rpc) watch(*pb.WatchRequest) error {
-	if !fromNode(r.Call) {
-		return errWatch
-	}
-	r.End(&pb.WatchResponse{Header: r.header(0), WatchId: -1, Created: true, Canceled: true, CancelReason: status.Convert(errWatch).Message()}, errWatch)
-	return nil
-}

@@ -1,11 +1,14 @@
 package gateway
 
 import (
+	"context"
 	"encoding/binary"
+	"errors"
 	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	health "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
@@ -13,7 +16,7 @@ import (
 
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway/front"
-	"quayside.example/ledgerwatch/internal/gateway/unary"
+	"quayside.example/ledgerwatch/internal/gateway/grpcserver"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -27,10 +30,10 @@ const (
 	maxStreams = 1 << 14
 )
 
-// An rpc is a call of the part of etcd's KV service that concerns one key at a time.
+// An rpc is a call of etcd's API that has one request.
 type rpc struct {
 	call
-	*unary.Call
+	*grpcserver.Call
 	wantsReceipt   bool
 	idempotencyKey string
 	reserved       int // bytes, for a value that it has read
@@ -48,21 +51,21 @@ const (
 	RepeatedMetadata = "ledgerwatch-repeated"
 )
 
-func (g *Gateway) etcdServer() *unary.Server {
-	return &unary.Server{
-		Methods: map[string]func(*unary.Call){
+func (g *Gateway) etcdServer() *grpcserver.Server {
+	return &grpcserver.Server{
+		Methods: map[string]func(*grpcserver.Call){
 			pb.KV_Range_FullMethodName:       method(g, (*rpc).get),
 			pb.KV_Put_FullMethodName:         method(g, (*rpc).put),
 			pb.KV_DeleteRange_FullMethodName: method(g, (*rpc).delete),
 			pb.KV_Txn_FullMethodName:         method(g, (*rpc).txn),
 
-			pb.Watch_Watch_FullMethodName:        method(g, (*rpc).watch),
 			pb.Cluster_MemberList_FullMethodName: method(g, (*rpc).memberList),
 			pb.Maintenance_Status_FullMethodName: method(g, (*rpc).endpointStatus),
 			pb.Maintenance_Alarm_FullMethodName:  method(g, (*rpc).alarms),
 			health.Health_Check_FullMethodName:   method(g, (*rpc).health),
 		},
-		Streams: map[string]bool{pb.Watch_Watch_FullMethodName: true}, Metadata: []string{ReceiptMetadata, IdempotencyMetadata}, Page: front.EtcdPages(g.ailment),
+		Streams:  map[string]func(context.Context, *grpcserver.Stream) error{pb.Watch_Watch_FullMethodName: g.serveWatches},
+		Metadata: []string{ReceiptMetadata, IdempotencyMetadata}, Page: front.EtcdPages(g.ailment),
 		Unknown: unknownMethod, InDoubt: inDoubt, Handshake: front.GreetTimeout, MaxRequest: maxMessage, MaxCalls: maxStreams,
 	}
 }
@@ -71,8 +74,8 @@ func (g *Gateway) etcdServer() *unary.Server {
 func method[T any, Request interface {
 	*T
 	proto.Message
-}](g *Gateway, serve func(*rpc, Request) error) func(*unary.Call) {
-	return func(c *unary.Call) {
+}](g *Gateway, serve func(*rpc, Request) error) func(*grpcserver.Call) {
+	return func(c *grpcserver.Call) {
 		q, r := Request(new(T)), &rpc{call: call{Gateway: g, door: etcdDoor, caller: c, deadline: g.deadlineFor(c.Deadline)}, Call: c}
 		if err := proto.Unmarshal(c.Request, q); err != nil {
 			c.End(nil, status.Errorf(codes.Internal, "the request cannot be decoded (%v): use version 3 of etcd's API", err))
@@ -96,18 +99,18 @@ func (r *rpc) readMetadata() (problem *Problem) {
 func unknownMethod(path string) error {
 	switch path {
 	case pb.KV_RangeStream_FullMethodName:
-		return unsupported("RangeStream", "use Range, on one key")
+		return unsupported("RangeStream", "use Range, with a limit")
 	case pb.KV_Compact_FullMethodName:
-		return unsupported("Compact", "old revisions are not kept, so there is no need for it")
+		return unsupported("Compact", "old revisions expire by themselves")
 	}
-	return unsupported(path, "it offers Range, Put, DeleteRange and Txn, on one key at a time")
+	return unsupported(path, "it offers Range, Put, DeleteRange, Txn and Watch")
 }
 
 func unsupported(what, instead string) error {
 	return status.Errorf(codes.Unimplemented, "Ledgerwatch does not support %s: %s", what, instead)
 }
 
-var errRange = unsupported("ranges or prefixes of keys", "keys are spread over shards by their hash, so name one key")
+var errRange = unsupported("ranges or prefixes of keys in a Txn or a delete", "list the keys, and name each")
 
 // A write in doubt must not be sent again unasked, as it could then apply twice.
 // Proxies repeat a call on Unavailable, and etcd's client repeats even a write on
@@ -117,10 +120,10 @@ var codeOf = map[Outcome]codes.Code{
 }
 
 // fromNode reports whether the caller is npm's etcd3, or another user of Node's gRPC library.
-func fromNode(c *unary.Call) bool { return strings.Contains(c.Agent, "grpc-node") }
+func fromNode(c *grpcserver.Call) bool { return strings.Contains(c.Agent, "grpc-node") }
 
 // inDoubt returns the code for a call that may have had its effect. npm's etcd3 repeats any call on Unknown too, unless it is told not to.
-func inDoubt(c *unary.Call) codes.Code {
+func inDoubt(c *grpcserver.Call) codes.Code {
 	if fromNode(c) {
 		return codes.FailedPrecondition
 	}
@@ -129,11 +132,22 @@ func inDoubt(c *unary.Call) codes.Code {
 
 // fail ends the call with a problem.
 func (r *rpc) fail(problem *Problem) {
-	code := codeOf[problem.Outcome]
 	if problem.Outcome == Unknown {
-		code = inDoubt(r.Call)
+		r.End(nil, status.Error(inDoubt(r.Call), problem.Reason))
+	} else {
+		r.End(nil, statusOf(problem))
 	}
-	r.End(nil, status.Error(code, problem.Reason))
+}
+
+// statusOf returns the error for a call that has had no effect. etcd's clients know two of them by their texts.
+func statusOf(problem *Problem) error {
+	switch {
+	case problem.Outcome == Compacted:
+		return rpctypes.ErrGRPCCompacted
+	case errors.Is(problem, errFuture):
+		return rpctypes.ErrGRPCFutureRev
+	}
+	return status.Error(codeOf[problem.Outcome], problem.Reason)
 }
 
 // perform starts an operation. A problem ends the call, and a result is left to then.
@@ -189,9 +203,12 @@ func (g *Gateway) header(revision uint64) *pb.ResponseHeader {
 	return &pb.ResponseHeader{ClusterId: binary.BigEndian.Uint64(union[:]), MemberId: uint64(g.self.ID), Revision: int64(revision)}
 }
 
-// get reads one key. Limits and orders cannot change the answer, and a
+// get serves a Range. For the newest value of one key, limits and orders cannot change the answer. A
 // serializable read is served as a linearizable one.
 func (r *rpc) get(q *pb.RangeRequest) error {
+	if len(q.RangeEnd) > 0 || q.Revision > 0 || hasFilter(q) {
+		return r.list(q)
+	}
 	op, err := getOp(q)
 	if err == nil {
 		r.perform(op, func(result *client.Result) {
@@ -206,9 +223,9 @@ func getOp(q *pb.RangeRequest) (op client.Op, err error) {
 	case len(q.RangeEnd) > 0:
 		err = errRange
 	case q.Revision > 0:
-		err = unsupported("reading at a revision", "only a key's newest value is kept, so leave the revision out")
-	case q.MinModRevision != 0 || q.MaxModRevision != 0 || q.MinCreateRevision != 0 || q.MaxCreateRevision != 0:
-		err = unsupported("filters on revisions", "get the key and look at its revisions")
+		err = unsupported("reading at a revision in a Txn", "read the key by itself")
+	case hasFilter(q):
+		err = unsupported("filters on revisions in a Txn", "get the key and look at its revisions")
 	}
 	return client.Op{Kind: client.Get, Key: q.Key}, err
 }

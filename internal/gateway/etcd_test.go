@@ -167,13 +167,7 @@ func refusesTheRest(t *testing.T, c *etcd.Client) {
 	txn := func(compare etcd.Cmp, success etcd.Op, failure ...etcd.Op) error {
 		return errorOf(c.Txn(ctx).If(compare).Then(success).Else(failure...).Commit())
 	}
-	if err := new(<-c.Watch(ctx, "r")).Err(); err == nil || !strings.Contains(err.Error(), "Ledgerwatch does not support watches") {
-		t.Errorf("a watch: %v", err)
-	}
 	for name, err := range map[string]error{
-		"a prefix":               errorOf(c.Get(ctx, "r", etcd.WithPrefix())),
-		"an old revision":        errorOf(c.Get(ctx, "r", etcd.WithRev(1))),
-		"a filter":               errorOf(c.Get(ctx, "r", etcd.WithMinModRev(1))),
 		"a put with a lease":     errorOf(c.Put(ctx, "r", "lost", etcd.WithLease(1))),
 		"a put of no value":      errorOf(c.Put(ctx, "r", "", etcd.WithIgnoreValue())),
 		"deleting a prefix":      errorOf(c.Delete(ctx, "r", etcd.WithPrefix())),

@@ -21,6 +21,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/gateway/feed"
 	"quayside.example/ledgerwatch/internal/gateway/front"
 	"quayside.example/ledgerwatch/keys"
 )
@@ -56,6 +57,7 @@ type Gateway struct {
 	client     *client.Client
 	metrics    *metrics
 	doors      *front.Doors
+	feeds      *feed.Hub
 	seen       atomic.Pointer[glance] // at the last look
 	history    *history
 	contention contention
@@ -93,6 +95,7 @@ func Open(cfg Config) (*Gateway, error) {
 		g.receipts = newReceipts(cfg.Archive)
 	}
 	g.metrics, g.history, g.contention.seed = newMetrics(g), newHistory(), maphash.MakeSeed()
+	g.feeds = feed.NewHub(feedSource{g.client}, g.self.ID)
 	g.seen.Store(new(glance))
 	return g, nil
 }
@@ -117,6 +120,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 		case <-ctx.Done():
 		}
 	}
+	g.feeds.Close()
 	serving.Wait()
 	defer g.receipts.close()
 	return g.client.Close()

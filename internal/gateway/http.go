@@ -59,6 +59,10 @@ func (g *Gateway) routes() map[string]route {
 		"POST /v1/charter":   g.amend,
 		"GET /v1/history":    g.history.serve,
 
+		"GET " + RangePath:     g.serveRange,
+		"GET " + WatchPath:     g.serveWatch,
+		"POST " + SnapshotPath: g.serveSnapshot,
+
 		"GET /v1/shards/{shard}/heads": g.serveHeads,
 		"POST /v1/shards/{shard}/page": g.servePage,
 		"POST " + LoadPath:             g.serveLoad,

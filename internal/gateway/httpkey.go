@@ -49,7 +49,9 @@ func (g *Gateway) serveKey(w http.ResponseWriter, r *http.Request, key []byte) *
 		return problem
 	}
 	c := &call{Gateway: g, door: httpDoor, caller: webCaller{r.Context()}, deadline: g.deadlineFor(time.Time{})}
-	if op.Kind == client.Get {
+	if r.URL.RawQuery != "" {
+		return g.serveOld(w, r, op)
+	} else if op.Kind == client.Get {
 		return c.serveRead(w, op)
 	}
 	if op.Kind == client.Put && front.SeemsUnset(r, op.Value) {
@@ -66,7 +68,11 @@ func parseOp(w http.ResponseWriter, r *http.Request, key []byte) (op client.Op, 
 		w.Header().Set("Allow", "GET, HEAD, PUT, DELETE")
 		return op, errMethod
 	}
-	if op.Expect, op.If, problem = front.Condition(r); problem != nil {
+	var parameters []string
+	if op.Kind == client.Get {
+		parameters = []string{"revision"}
+	}
+	if op.Expect, op.If, problem = front.Condition(r, parameters...); problem != nil {
 		return op, problem
 	}
 	if op.IdempotencyKey, problem = parseIdempotencyKey(r.Header[IdempotencyHeader]); problem != nil {

@@ -18,6 +18,7 @@ type metrics struct {
 	// Looking a series up by its labels would hash three strings for each operation.
 	operations [len(doorNames)][len(opNames)]map[Outcome]prometheus.Counter
 	seconds    [len(opNames)]prometheus.Observer
+	ranges     *prometheus.CounterVec
 	handler    http.Handler
 }
 
@@ -37,6 +38,7 @@ func newMetrics(g *Gateway) *metrics {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(operations, seconds, view{g}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	m := &metrics{handler: promhttp.HandlerFor(registry, promhttp.HandlerOpts{})}
+	m.ranges = operations.MustCurryWith(prometheus.Labels{"op": "range"})
 	for kind := client.Get; kind <= client.Delete; kind++ {
 		m.seconds[kind] = seconds.WithLabelValues(opNames[kind])
 		for door, name := range doorNames {
@@ -54,6 +56,11 @@ func (m *metrics) observe(door door, kind client.Kind, outcome Outcome, took tim
 	m.seconds[kind].Observe(took.Seconds())
 }
 
+// observeRange counts a page of a range, or a read at a revision.
+func (m *metrics) observeRange(door door, outcome Outcome) {
+	m.ranges.WithLabelValues(doorNames[door], string(outcome)).Inc()
+}
+
 // view gives the status as metrics.
 type view struct{ *Gateway }
 
@@ -64,6 +71,7 @@ func (view) Describe(chan<- *prometheus.Desc) {}
 func (v view) Collect(out chan<- prometheus.Metric) {
 	s, status := scrape(out), v.status(context.Background())
 	s.callers(v.doors.Usage())
+	s.gauge("watchers", "Watches that callers have open.", float64(v.feeds.Watchers()))
 	s.shards(&status)
 	s.council(status.Council)
 	s.evidence(v.listed(false), status.Servers)

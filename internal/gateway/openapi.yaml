@@ -15,7 +15,7 @@ info:
 servers:
   - url: http://127.0.0.1:8080
 tags:
-  - {name: records, description: "Keys and values, one key at a time."}
+  - {name: records, description: Keys and values.}
   - {name: union, description: The union as this firm sees it.}
   - {name: evidence, description: "Proofs, challenges and admissions of loss."}
   - {name: gateway, description: The gateway itself.}
@@ -26,7 +26,7 @@ paths:
       - name: key
         in: path
         required: true
-        description: 1 to 1,024 bytes of any kind, percent-encoded. Slashes and dots mean nothing. There must be no query.
+        description: 1 to 1,024 bytes of any kind, percent-encoded. Slashes and dots mean nothing.
         schema: {type: string, minLength: 1}
       - name: If-Match
         in: header
@@ -46,17 +46,20 @@ paths:
       operationId: get
       tags: [records]
       summary: Read a key. The answer is never stale.
+      parameters:
+        - {name: revision, in: query, description: "Read it as it was then. That takes no condition, and has no receipt.", schema: {$ref: "#/components/schemas/Revision"}}
       responses:
         "200":
           description: The value.
           headers:
             ETag: {$ref: "#/components/headers/ETag"}
-            Ledgerwatch-Receipt: {$ref: "#/components/headers/Receipt"}
+            Ledgerwatch-Receipt: {description: As for a write. Only a read at a revision lacks it., schema: {type: string, format: byte}}
             Ledgerwatch-Writer: {description: The client that signed the value., schema: {type: string}}
           content: {application/octet-stream: {schema: {type: string, format: binary}}}
         "400": {$ref: "#/components/responses/Invalid"}
         "403": {$ref: "#/components/responses/Denied"}
         "404": {$ref: "#/components/responses/Absent"}
+        "410": {$ref: "#/components/responses/Compacted"}
         "412": {$ref: "#/components/responses/Conflict"}
         "414": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Refused"}
@@ -96,6 +99,58 @@ paths:
         "422": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Refused"}
         "504": {$ref: "#/components/responses/Unknown"}
+  /v1/range:
+    get:
+      operationId: range
+      tags: [records]
+      summary: A page of records in the order of their keys' bytes, as they were at one revision.
+      parameters:
+        - {$ref: "#/components/parameters/Prefix"}
+        - {name: after, in: query, allowEmptyValue: true, description: "Only keys above this one: the last of the page before.", schema: {type: string}}
+        - {name: revision, in: query, description: "That of the page before, or of a snapshot. The default is a fresh one.", schema: {$ref: "#/components/schemas/Revision"}}
+        - {name: limit, in: query, description: A page of large values ends sooner., schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - {name: keys_only, in: query, description: Leave out the values., schema: {type: boolean}}
+        - {name: readable, in: query, description: Leave out the keys that the gateway may not read. Otherwise a range that could hold any gets 403., schema: {type: boolean}}
+      responses:
+        "200":
+          description: The page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Listing"}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Denied"}
+        "410": {$ref: "#/components/responses/Compacted"}
+        "414": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Refused"}
+  /v1/watch:
+    get:
+      operationId: watch
+      tags: [records]
+      summary: Final changes in order of revision, with no gap or repeat, for as long as the connection lasts.
+      parameters:
+        - {$ref: "#/components/parameters/Prefix"}
+        - {name: after, in: query, description: "The revision of a listing, or of the last whole line of an earlier watch through any gateway. The default is now.", schema: {$ref: "#/components/schemas/Revision"}}
+      responses:
+        "200":
+          description: |
+            A line of JSON for each batch. The first has no changes, and says where the watch begins. While nothing changes, such a line comes
+            about each second. If the gateway ends the watch, the last line is a Problem.
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Batch"}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Denied"}
+        "410": {$ref: "#/components/responses/Compacted"}
+        "414": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Refused"}
+  /v1/snapshot:
+    post:
+      operationId: snapshot
+      tags: [records]
+      summary: A cut-off. It has every write that was answered before the call, splits no transaction, and lies below every later write.
+      responses:
+        "200":
+          description: Its revision.
+          content: {application/json: {schema: {type: object, required: [revision], properties: {revision: {$ref: "#/components/schemas/Revision"}}}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Denied"}
+        "503": {$ref: "#/components/responses/Refused"}
   /v1/history/{key}:
     get:
       operationId: keyHistory
@@ -351,6 +406,7 @@ paths:
 
 components:
   parameters:
+    Prefix: {name: prefix, in: query, allowEmptyValue: true, description: "Only keys that begin with these bytes, percent-encoded. A plus sign means a space.", schema: {type: string}}
     EvidenceID: {name: id, in: path, required: true, schema: {type: string}}
 
   headers:
@@ -383,6 +439,9 @@ components:
         Ledgerwatch-Receipt: {$ref: "#/components/headers/Receipt"}
         Ledgerwatch-Repeated: {$ref: "#/components/headers/Repeated"}
       content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Compacted:
+      description: The revision is older than the values that are kept, or than a recovery. List again at a fresh one.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Invalid:
       description: Sending it again will not help. The error says what will.
       content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
@@ -410,8 +469,37 @@ components:
       type: object
       required: [outcome, error]
       properties:
-        outcome: {type: string, enum: [absent, conflict, invalid, denied, refused, unknown]}
+        outcome: {type: string, enum: [absent, conflict, invalid, denied, refused, unknown, compacted]}
         error: {type: string, description: "What happened, and what to do."}
+
+    Record:
+      type: object
+      description: A key or a value is text if it is UTF-8, and otherwise in base64.
+      required: [revision, writer]
+      properties:
+        key: {type: string}
+        key_base64: {type: string, format: byte}
+        value: {type: string}
+        value_base64: {type: string, format: byte}
+        deleted: {type: boolean, description: Only in a watch.}
+        revision: {$ref: "#/components/schemas/Revision"}
+        create_revision: {$ref: "#/components/schemas/Revision"}
+        version: {type: integer, description: The number of writes since the key was created.}
+        writer: {type: string, description: The client that signed this write.}
+    Listing:
+      type: object
+      required: [revision, records, more]
+      properties:
+        revision: {$ref: "#/components/schemas/Revision"}
+        records: {type: array, items: {$ref: "#/components/schemas/Record"}}
+        more: {type: boolean, description: There is a further record.}
+    Batch:
+      type: object
+      description: All the changes after the line before, through its revision. Those of one transaction are in one batch.
+      required: [revision, changes]
+      properties:
+        revision: {$ref: "#/components/schemas/Revision"}
+        changes: {type: array, items: {$ref: "#/components/schemas/Record"}}
 
     Missing:
       type: object

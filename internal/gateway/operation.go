@@ -20,13 +20,14 @@ type (
 
 // The outcomes are those of package front.
 const (
-	OK       = front.OK
-	Absent   = front.Absent
-	Conflict = front.Conflict
-	Invalid  = front.Invalid
-	Denied   = front.Denied
-	Refused  = front.Refused
-	Unknown  = front.Unknown
+	OK        = front.OK
+	Absent    = front.Absent
+	Conflict  = front.Conflict
+	Invalid   = front.Invalid
+	Denied    = front.Denied
+	Refused   = front.Refused
+	Unknown   = front.Unknown
+	Compacted = front.Compacted
 )
 
 var outcomes = []Outcome{OK, Absent, Conflict, Invalid, Denied, Refused, Unknown}
@@ -38,6 +39,7 @@ var (
 	errBigValue = Invalid.Because("the value is too large: the limit is %d bytes (1 MiB), so split it over several keys", reference.MaxValue).
 			WithCode(http.StatusRequestEntityTooLarge)
 	errReused = Invalid.Because("%v", client.ErrReused).WithCode(http.StatusUnprocessableEntity)
+	errFuture = Invalid.Because("that revision is in the future: give one that a write, a listing or a snapshot has returned")
 	errLate   = Refused.Because("%v (its time ran out before it was sent); it is safe to send again", client.ErrRefused)
 )
 
@@ -144,6 +146,10 @@ func explain(kind client.Kind, isIdempotent bool, err error) *Problem {
 		return Invalid.Because("%v", err)
 	case errors.Is(err, client.ErrDenied):
 		return Denied.Because("%v", err)
+	case errors.Is(err, client.ErrCompacted):
+		return Compacted.Because("%v", err)
+	case errors.Is(err, client.ErrFutureRev):
+		return errFuture
 	case errors.Is(err, client.ErrReused):
 		return errReused
 	case errors.Is(err, client.ErrRefused) || kind == client.Get:

@@ -21,8 +21,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quayside.example/ledgerwatch/internal/gateway/grpcserver"
 	"quayside.example/ledgerwatch/internal/gateway/share"
-	"quayside.example/ledgerwatch/internal/gateway/unary"
 	"quayside.example/ledgerwatch/internal/tuning"
 )
 
@@ -93,25 +93,17 @@ func (d *Doors) HTTPAddress() string { return d.http.Addr().String() }
 func (d *Doors) Usage() share.Usage { return d.cfg.Pool.Usage() }
 
 // Serve answers at both doors until ctx ends, and then lets the calls under way finish.
-func (d *Doors) Serve(ctx context.Context, etcd *unary.Server, web http.Handler) {
+func (d *Doors) Serve(ctx context.Context, etcd *grpcserver.Server, web http.Handler) {
 	// A write that was cut off would leave its caller not knowing the outcome, so each gets its full time.
 	patience := d.cfg.Timeout + time.Second
 	var running sync.WaitGroup
-	trial := newQueue(d.etcd.Addr())
-	if unary.Trial {
-		library := etcd.Library()
-		running.Go(func() { _ = library.Serve(trial) })
-		context.AfterFunc(ctx, library.GracefulStop)
-	}
 	requests, probes := newQueue(d.http.Addr()), newQueue(d.etcd.Addr())
 	running.Go(func() { d.serveHTTP(ctx, requests, web, patience) })
 	running.Go(func() { d.serveHTTP(ctx, probes, pageHandler(etcd.Page), patience) })
 	running.Go(func() { d.admit(ctx, d.http, func(conn net.Conn) { requests.push(awaitRequest(ctx, conn)) }) })
 	running.Go(func() {
 		d.admit(ctx, d.etcd, func(conn net.Conn) {
-			if peeked, isHTTP2 := peek(ctx, conn); isHTTP2 && unary.Trial {
-				trial.push(unary.Accounted{Conn: peeked, Account: accountOf(conn)})
-			} else if isHTTP2 {
+			if peeked, isHTTP2 := peek(ctx, conn); isHTTP2 {
 				etcd.Serve(ctx, peeked, accountOf(conn), patience)
 			} else {
 				probes.push(peeked)

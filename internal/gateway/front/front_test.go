@@ -31,8 +31,8 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"quayside.example/ledgerwatch/internal/gateway/front"
+	"quayside.example/ledgerwatch/internal/gateway/grpcserver"
 	"quayside.example/ledgerwatch/internal/gateway/share"
-	"quayside.example/ledgerwatch/internal/gateway/unary"
 )
 
 const (
@@ -62,18 +62,18 @@ func eventually(t *testing.T, what string, holds func() bool) {
 type fixture struct {
 	*front.Doors
 	ailing atomic.Bool
-	held   chan *unary.Call
+	held   chan *grpcserver.Call
 }
 
 func start(t *testing.T, secure *tls.Config) *fixture {
-	f := &fixture{held: make(chan *unary.Call, 1024)}
+	f := &fixture{held: make(chan *grpcserver.Call, 1024)}
 	f.Doors = must(front.Open(front.Config{
 		Etcd: "127.0.0.1:0", HTTP: "127.0.0.1:0", TLS: secure, Pool: share.NewPool(places, room), Logger: slog.New(slog.DiscardHandler),
 	}))
-	etcd := &unary.Server{
-		Methods: map[string]func(*unary.Call){
-			"/t/Answer": func(c *unary.Call) { c.End(new(emptypb.Empty), nil) },
-			"/t/Hold":   func(c *unary.Call) { f.held <- c },
+	etcd := &grpcserver.Server{
+		Methods: map[string]func(*grpcserver.Call){
+			"/t/Answer": func(c *grpcserver.Call) { c.End(new(emptypb.Empty), nil) },
+			"/t/Hold":   func(c *grpcserver.Call) { f.held <- c },
 		},
 		Page:      front.EtcdPages(func() string { return map[bool]string{true: "cut off"}[f.ailing.Load()] }),
 		Handshake: patience, MaxRequest: maxValue, MaxCalls: cap(f.held),

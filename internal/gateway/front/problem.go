@@ -11,18 +11,19 @@ type Outcome string
 
 // The outcomes. A write has taken effect after OK, and may have after Unknown.
 const (
-	OK       Outcome = "ok"
-	Absent   Outcome = "absent"   // there is no such key, or no such file
-	Conflict Outcome = "conflict" // the condition did not hold
-	Invalid  Outcome = "invalid"  // sending it again will not help
-	Denied   Outcome = "denied"   // the charter's access rules forbid it
-	Refused  Outcome = "refused"  // it had no effect, and may be sent again
-	Unknown  Outcome = "unknown"  // the write may have taken effect, or may yet
+	OK        Outcome = "ok"
+	Absent    Outcome = "absent"    // there is no such key, or no such file
+	Conflict  Outcome = "conflict"  // the condition did not hold
+	Invalid   Outcome = "invalid"   // sending it again will not help
+	Denied    Outcome = "denied"    // the charter's access rules forbid it
+	Refused   Outcome = "refused"   // it had no effect, and may be sent again
+	Unknown   Outcome = "unknown"   // the write may have taken effect, or may yet
+	Compacted Outcome = "compacted" // the revision is too old to be read
 )
 
 var usualCodes = map[Outcome]int{
 	Absent: http.StatusNotFound, Conflict: http.StatusPreconditionFailed, Invalid: http.StatusBadRequest,
-	Denied: http.StatusForbidden, Refused: http.StatusServiceUnavailable, Unknown: http.StatusGatewayTimeout,
+	Denied: http.StatusForbidden, Refused: http.StatusServiceUnavailable, Unknown: http.StatusGatewayTimeout, Compacted: http.StatusGone,
 }
 
 // A Problem is an outcome that is not OK, and the body of every HTTP error.

@@ -76,6 +76,7 @@ func SeemsUnset(r *http.Request, body []byte) bool {
 }
 
 // Query returns a request's parameters. Each must be one of those named, given once, and not empty.
+// A name that ends in "=" may be empty.
 func Query(r *http.Request, names ...string) (url.Values, *Problem) {
 	query, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {
@@ -84,12 +85,12 @@ func Query(r *http.Request, names ...string) (url.Values, *Problem) {
 	// What follows a question mark may have been meant as part of a key.
 	stray := len(query) == 0 && (r.URL.ForceQuery || r.URL.RawQuery != "")
 	for name, values := range query {
-		switch {
-		case !slices.Contains(names, name):
+		switch mayBeEmpty := slices.Contains(names, name+"="); {
+		case !slices.Contains(names, name) && !mayBeEmpty || strings.HasSuffix(name, "="):
 			stray = true
 		case len(values) > 1:
 			return nil, Invalid.Because("the query has %s more than once: give one", name)
-		case values[0] == "":
+		case values[0] == "" && !mayBeEmpty:
 			return nil, Invalid.Because("the query's %s is empty: give it a value, or leave it out", name)
 		}
 	}
@@ -99,7 +100,7 @@ func Query(r *http.Request, names ...string) (url.Values, *Problem) {
 	case len(names) == 0:
 		return nil, Invalid.Because("that path takes no query: write a question mark in a key as %%3F")
 	}
-	return nil, Invalid.Because("that path's query takes only %s: write a question mark in a key as %%3F", strings.Join(names, ", "))
+	return nil, Invalid.Because("that path's query takes only %s: write a question mark in a key as %%3F", strings.ReplaceAll(strings.Join(names, ", "), "=", ""))
 }
 
 // ETag returns the entity tag of a revision.
@@ -116,8 +117,9 @@ var unhonoured = []string{"If-Unmodified-Since", "If-Modified-Since", "If-Range"
 
 // Condition returns the revision, 0 for absence, at which a request wants its key to be. It refuses whatever else
 // a caller may have meant as a condition, since one that is ignored overwrites a record.
-func Condition(r *http.Request) (revision uint64, has bool, problem *Problem) {
-	if _, problem := Query(r); problem != nil {
+// The query may have only the parameters that are named.
+func Condition(r *http.Request, parameters ...string) (revision uint64, has bool, problem *Problem) {
+	if _, problem := Query(r, parameters...); problem != nil {
 		return 0, false, problem
 	}
 	if r.Method != http.MethodPut && hasBody(r) {

@@ -15,9 +15,6 @@ async function works() {
   assert.equal((await client.delete().key('js').getPrevious())[0].value, '6');
   assert.equal((await client.cluster.memberList({})).members.length, 1);
   assert((await client.maintenance.status()).version);
-  for (const attempt of [1, 2]) {
-    await assert.rejects(client.watch().key('js').create(), /does not support watches/, `watch ${attempt}`);
-  }
 }
 
 works().then(() => process.exit(0), error => { console.error(error); process.exit(1); });

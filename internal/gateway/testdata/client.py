@@ -14,11 +14,5 @@ assert client.transaction([t.version("py") == 3], [t.put("py", "6"), t.get("py")
 assert client.delete("py", prev_kv=True, return_response=True).prev_kvs[0].value == b"6"
 assert client.status().leader.name == next(client.members).name
 
-try:
-    next(client.watch("py")[0])
-    sys.exit("the watch gave an event")
-except Exception as error:
-    assert "does not support watches" in str(error), error
-
 _, call = client.kvstub.Put.with_call(etcd3.etcdrpc.PutRequest(key=b"py"), metadata=[("ledgerwatch-receipt", "true")])
 print(dict(call.trailing_metadata())["ledgerwatch-receipt"], end="")

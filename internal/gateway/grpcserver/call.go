@@ -1,4 +1,4 @@
-package unary
+package grpcserver
 
 import (
 	"sync/atomic"
@@ -19,12 +19,11 @@ type Call struct {
 	// Authority is the address by which the caller knows the server, and Agent its gRPC library.
 	Authority, Agent string
 
-	ended    chan struct{} // in the trial of gRPC's server
 	conn     *conn
 	id       uint32
 	handle   func(*Call)
-	stream   bool // see Server.Streams
-	gzip     bool // the caller may compress its request
+	stream   *Stream // in place of handle
+	gzip     bool    // the caller may compress its request
 	gone     atomic.Bool
 	metadata []hpack.HeaderField
 	trailer  []hpack.HeaderField
@@ -32,6 +31,7 @@ type Call struct {
 	// The connection's lock guards these.
 	handled  bool  // the handler has the request
 	heardOut bool  // the caller has sent all that it will
+	replied  bool  // the headers before its replies are written
 	window   int64 // bytes of the reply that the caller has room for
 	held     int   // bytes of its unfinished request or unsent reply
 	reserved int   // and those that it counts for until it ends
@@ -91,20 +91,24 @@ func (c *Call) carriedOut(but string) error {
 	return status.Error(code, "the call was carried out, but "+but)
 }
 
+// largeReply is the size above which End encodes a reply itself. The writer would hold the connection's lock for too long.
+const largeReply = 2 << 20
+
 // End answers with a reply that must not change afterwards, or a status error, or
 // the one and then the other. It never waits for the caller.
 func (c *Call) End(reply proto.Message, err error) {
-	if c.ended != nil {
-		c.reply, c.err = reply, err
-		c.ended <- struct{}{}
-		return
-	}
 	conn, size := c.conn, proto.Size(reply)
+	var encoded []byte
+	if size > largeReply {
+		encoded, _ = encode(nil, reply) // if that fails, the writer tries again and says why
+	}
 	conn.mu.Lock()
 	if c.Gone() {
 		reply = nil
 	} else if size > frameSize && !conn.hold(c, size) { // MaxCalls bounds the small ones
 		reply, err = nil, c.carriedOut("too many replies are unread to keep this one: make fewer calls at once")
+	} else {
+		c.unsent = encoded
 	}
 	c.release()
 	conn.account.End()
@@ -113,6 +117,6 @@ func (c *Call) End(reply proto.Message, err error) {
 	first := len(conn.answered) == 1
 	conn.mu.Unlock()
 	if first {
-		conn.signal()
+		signal(conn.wake)
 	}
 }

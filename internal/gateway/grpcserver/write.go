@@ -1,8 +1,7 @@
-package unary
+package grpcserver
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"strconv"
@@ -12,7 +11,6 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 )
 
 const (
@@ -85,15 +83,20 @@ func (c *conn) answer(call *Call) {
 		c.fail(call, call.err)
 		return
 	}
-	b, err := proto.MarshalOptions{}.MarshalAppend(append(c.encoded[:0], make([]byte, prefixSize)...), call.reply)
+	if call.unsent != nil {
+		c.beginReplies(call)
+		if call.reply = nil; !c.send(call) {
+			c.unsent = append(c.unsent, call)
+		}
+		return
+	}
+	b, err := encode(c.encoded, call.reply)
 	if err != nil {
 		c.fail(call, call.carriedOut("its reply cannot be encoded: "+err.Error()))
 		return
 	}
-	binary.BigEndian.PutUint32(b[1:], uint32(len(b)-prefixSize))
 	c.encoded, call.unsent, call.reply = b, b, nil
-	c.beginReply()
-	c.writeBlock(call, false)
+	c.beginReplies(call)
 	if !c.send(call) {
 		call.unsent, c.unsent = slices.Clone(call.unsent), append(c.unsent, call)
 	}
@@ -111,6 +114,10 @@ func (c *conn) send(call *Call) (done bool) {
 	}
 	switch {
 	case call.Gone():
+	case call.stream != nil:
+		c.hold(call, 0)
+		call.unsent = nil
+		signal(call.stream.framed)
 	case call.page != nil:
 		_ = c.to.WriteData(call.id, true, nil)
 		c.finish(call)
@@ -120,9 +127,16 @@ func (c *conn) send(call *Call) (done bool) {
 	return true
 }
 
-// fail ends a call whose reply has not begun.
+// fail ends a call with no further reply.
 func (c *conn) fail(call *Call, err error) {
-	c.beginReply()
+	if len(call.unsent) > 0 { // no status can follow part of a message, and gRPC reads this as Unavailable
+		_ = c.to.WriteRSTStream(call.id, http2.ErrCodeRefusedStream)
+		c.forget(call)
+		return
+	}
+	if !call.replied {
+		c.firstHeaders()
+	}
 	c.conclude(call, err)
 }
 
@@ -142,7 +156,16 @@ func (c *conn) conclude(call *Call, err error) {
 	c.finish(call)
 }
 
-func (c *conn) beginReply() {
+// beginReplies writes the headers that come before a call's first reply, unless that is done.
+func (c *conn) beginReplies(call *Call) {
+	if !call.replied {
+		call.replied = true
+		c.firstHeaders()
+		c.writeBlock(call, false)
+	}
+}
+
+func (c *conn) firstHeaders() {
 	c.header(":status", "200")
 	c.header("content-type", contentType)
 }

@@ -1,11 +1,7 @@
-package unary
+package grpcserver
 
 import (
-	"bytes"
-	"compress/gzip"
-	"encoding/binary"
 	"errors"
-	"io"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,9 +15,6 @@ import (
 	"quayside.example/ledgerwatch/internal/gateway/share"
 )
 
-// prefixSize is of what goes before a message: whether it is compressed, and its length.
-const prefixSize = 5
-
 var (
 	errProtocol = http2.ConnectionError(http2.ErrCodeProtocol)
 	errFlow     = http2.ConnectionError(http2.ErrCodeFlowControl)
@@ -33,8 +26,8 @@ type reader struct {
 	from     *http2.Framer
 	decoder  *hpack.Decoder
 	heading  heading
-	inflater *gzip.Reader // made on first use
-	received int          // bytes of the connection's window that have not been given back
+	inflater inflater
+	received int // bytes of the connection's window that have not been given back
 }
 
 // A heading is what matters of the block of headers that is being read.
@@ -93,7 +86,7 @@ func (c *conn) read() error {
 		if c.out.Len() > maxUnsent {
 			err = errCalm // it asks for answers, and does not read them
 		} else if c.out.Len() > 0 || len(c.unsent) > 0 || c.draining {
-			c.signal()
+			signal(c.wake)
 		}
 		c.mu.Unlock()
 		if err != nil {
@@ -108,36 +101,16 @@ func (c *conn) read() error {
 // dispatch gives a call to its handler. The request still has its prefix.
 func (c *conn) dispatch(call *Call) {
 	defer func() { call.Request = nil }()
-	compressed := call.Request[0] != 0
-	if call.Request = call.Request[prefixSize:]; compressed {
-		var err error
-		if call.Request, err = c.inflate(call.Request); err != nil {
-			call.End(nil, err)
-			return
-		}
+	var err error
+	if call.Request, err = c.inflater.open(call.Request, c.MaxRequest); err != nil {
+		call.End(nil, err)
+		return
 	}
 	if !call.Reserve(len(call.Request)) {
 		call.End(nil, errCrowded)
 		return
 	}
 	call.handle(call)
-}
-
-// inflate undoes gzip, up to the size that a plain request may have.
-func (c *conn) inflate(compressed []byte) (request []byte, err error) {
-	if c.inflater == nil {
-		c.inflater = new(gzip.Reader)
-	}
-	if err = c.inflater.Reset(bytes.NewReader(compressed)); err == nil {
-		request, err = io.ReadAll(io.LimitReader(c.inflater, int64(c.MaxRequest)+1))
-	}
-	switch {
-	case err != nil:
-		return nil, status.Errorf(codes.Internal, "the request is not valid gzip (%v)", err)
-	case len(request) > c.MaxRequest:
-		return nil, status.Errorf(codes.ResourceExhausted, "uncompressed, the request is over the limit of %d bytes: send less", c.MaxRequest)
-	}
-	return request, nil
 }
 
 // act returns the call whose request a frame completes, if any.
@@ -237,7 +210,7 @@ func (c *conn) headers(id uint32, part []byte, last bool) error {
 func (c *conn) begin(id uint32, h *heading) {
 	call := &Call{
 		Authority: h.authority, Agent: h.agent, metadata: h.metadata, gzip: h.encoding == "gzip",
-		conn: c, id: id, handle: c.Methods[h.path], stream: c.Streams[h.path], window: c.firstWindow, heardOut: h.endsStream,
+		conn: c, id: id, handle: c.Methods[h.path], window: c.firstWindow, heardOut: h.endsStream,
 	}
 	c.open[id] = call
 	timeout, ok := parseTimeout(h.timeout)
@@ -247,6 +220,8 @@ func (c *conn) begin(id uint32, h *heading) {
 	case h.method != "POST" || !strings.HasPrefix(h.contentType, contentType):
 		c.takeInHand(call)
 		go c.servePage(call, h.method, h.path)
+	case call.handle == nil && c.Streams[h.path] != nil:
+		c.openStream(call, c.Streams[h.path])
 	case call.handle == nil:
 		c.fail(call, c.Unknown(h.path[:min(len(h.path), maxReason)]))
 	case h.endsStream:
@@ -284,28 +259,24 @@ func (c *conn) data(call *Call, f *http2.DataFrame) (whole *Call, err error) {
 	if call.heardOut {
 		return nil, http2.ConnectionError(http2.ErrCodeStreamClosed)
 	}
-	if call.heardOut = f.StreamEnded(); call.handled {
-		return nil, nil // a stream's later requests
+	if call.heardOut = f.StreamEnded(); call.stream != nil {
+		call.stream.takeIn(f.Data())
+	}
+	if call.handled { // a stream or a page
+		return nil, nil
 	}
 	body := f.Data()
 	if call.Request != nil || !call.heardOut {
 		call.Request = append(call.Request, body...)
 		body = call.Request
 	}
-	var size int64
-	if len(body) >= prefixSize {
-		size = int64(binary.BigEndian.Uint32(body[1:]))
-	}
-	switch missing := prefixSize + size - int64(len(body)); {
-	case len(body) > 0 && body[0] != 0 && !call.gzip:
-		call.SetTrailer("grpc-accept-encoding", "gzip")
-		c.fail(call, status.Error(codes.Unimplemented, "the request's compression is unknown: use gzip, or none"))
-	case size > int64(c.MaxRequest):
-		c.fail(call, status.Errorf(codes.ResourceExhausted, "the request has %d bytes and the limit is %d: send less", size, c.MaxRequest))
-	case missing < 0 && !call.stream || missing > 0 && call.heardOut:
+	switch size, err := call.measure(body); {
+	case err != nil:
+		c.fail(call, err)
+	case size < len(body) || size > len(body) && call.heardOut:
 		c.fail(call, errNotOne)
-	case call.heardOut || missing <= 0 && call.stream:
-		call.Request = body[:prefixSize+size]
+	case call.heardOut:
+		call.Request = body
 		c.hold(call, 0)
 		c.takeInHand(call)
 		return call, nil

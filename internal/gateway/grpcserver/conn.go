@@ -1,4 +1,4 @@
-package unary
+package grpcserver
 
 import (
 	"bufio"
@@ -37,7 +37,8 @@ type conn struct {
 	*Server
 	socket  net.Conn
 	account *share.Conn
-	wake    chan struct{} // for the writer
+	wake    chan struct{}  // for the writer
+	streams sync.WaitGroup // their handlers
 	reader
 
 	mu       sync.Mutex
@@ -80,9 +81,9 @@ func (s *Server) greet(socket net.Conn, account *share.Conn) (c *conn, err error
 	return c, errors.Join(err, socket.SetDeadline(time.Time{}))
 }
 
-func (c *conn) signal() {
+func signal(waiter chan<- struct{}) {
 	select {
-	case c.wake <- struct{}{}:
+	case waiter <- struct{}{}:
 	default:
 	}
 }
@@ -97,13 +98,13 @@ func (c *conn) drain(patience time.Duration) {
 	if !c.ended {
 		c.draining = true
 		for _, call := range c.open {
-			if call.stream && !call.handled { // some clients keep one open, with nothing to say
+			if call.stream != nil {
 				c.fail(call, errStopping)
 			}
 		}
 		_ = c.to.WriteGoAway(c.last, http2.ErrCodeNo, nil)
 		_ = c.socket.SetDeadline(time.Now().Add(patience))
-		c.signal()
+		signal(c.wake)
 	}
 }
 
@@ -119,7 +120,7 @@ func (c *conn) hangUp(why error) {
 	}
 	c.ended = true
 	_ = c.socket.SetDeadline(time.Now().Add(linger))
-	c.signal()
+	signal(c.wake)
 }
 
 // forget closes a call's stream.
@@ -129,6 +130,9 @@ func (c *conn) forget(call *Call) {
 	c.hold(call, 0)
 	if !call.handled {
 		call.release()
+	}
+	if call.stream != nil {
+		call.stream.cancel()
 	}
 	call.reply, call.unsent = nil, nil
 }

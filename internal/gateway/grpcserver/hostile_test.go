@@ -1,4 +1,4 @@
-package unary
+package grpcserver
 
 import (
 	"bytes"
@@ -221,6 +221,7 @@ func FuzzFrames(f *testing.F) {
 		c.call(1, "Echo", []byte("value"))
 		c.open(3, "Watch")
 		c.WriteDataPadded(3, false, []byte{0}, make([]byte, 3))
+		c.call(5, "Echoes", []byte("value"))
 		c.WriteWindowUpdate(1, 5)
 		c.WriteRSTStream(1, http2.ErrCodeCancel)
 		c.WritePing(false, [8]byte{})

@@ -1,10 +1,10 @@
-// Package unary serves gRPC methods that have one request and one reply.
+// Package grpcserver serves gRPC methods.
 //
-// gRPC's own server gives each call a goroutine, a context and several channels,
-// which cost a gateway more than all its own work. Here a connection has two
-// goroutines and a call has none: its handler returns at once, and whoever learns
-// the answer gives it. Frames and their headers are coded by x/net/http2.
-package unary
+// grpc-go's server gives each call a goroutine, a context and several channels, which
+// cost a gateway about as much as all its own work (journal/grpc-server.md). Here a connection has two
+// goroutines, and a call with one request has none: its handler returns at once, and whoever learns
+// the answer gives it. Only a stream has a goroutine. Frames and their headers are coded by x/net/http2.
+package grpcserver
 
 import (
 	"context"
@@ -17,14 +17,14 @@ import (
 	"quayside.example/ledgerwatch/internal/gateway/share"
 )
 
-// A Server answers unary calls. Its fields are set before it serves.
+// A Server answers calls. Its fields are set before it serves.
 type Server struct {
 	// Methods has a handler for each path, like "/package.Service/Method". It runs on
 	// the connection's goroutine, so it must not wait. It sees to it that the call ends.
 	Methods map[string]func(*Call)
-	// Streams has the paths in Methods whose callers may send many requests, and so never say
-	// that the first is their last. The handler gets the first, and its answer ends the stream.
-	Streams map[string]bool
+	// Streams has the handlers of paths whose calls have any number of requests and replies. Each runs on a goroutine
+	// of its own, and its error ends the stream. Its context ends when the caller has gone, or the server stops.
+	Streams map[string]func(context.Context, *Stream) error
 	// Metadata names the headers that [Call.Metadata] gives.
 	Metadata []string
 	// Page answers a request that is not gRPC's, by its path and query. It may wait.
@@ -40,7 +40,7 @@ type Server struct {
 	MaxRequest, MaxCalls int
 }
 
-// Serve answers a connection's calls until it or ctx ends. Then it takes no more, and gives those under way
+// Serve answers a connection's calls until it or ctx ends. Then it takes no more, ends the streams, and gives other calls
 // up to patience to finish. Calls, unfinished requests and large unsent replies are charged to the account,
 // and a call that finds no room there fails.
 func (s *Server) Serve(ctx context.Context, socket net.Conn, account *share.Conn, patience time.Duration) {
@@ -55,4 +55,5 @@ func (s *Server) Serve(ctx context.Context, socket net.Conn, account *share.Conn
 	writer.Go(c.write)
 	c.hangUp(c.read())
 	writer.Wait()
+	c.streams.Wait()
 }

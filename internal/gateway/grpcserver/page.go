@@ -1,4 +1,4 @@
-package unary
+package grpcserver
 
 import (
 	"net/http"

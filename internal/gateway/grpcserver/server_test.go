@@ -1,4 +1,4 @@
-package unary
+package grpcserver
 
 import (
 	"bytes"
@@ -51,6 +51,7 @@ func newFixture() *fixture {
 			"/t/Fail": func(c *Call) { c.End(nil, status.Error(codes.Aborted, string(c.Request[2:]))) },
 			"/t/Hold": func(c *Call) { f.held <- c },
 		},
+		Streams:   map[string]func(context.Context, *Stream) error{"/t/Echoes": echoAll},
 		Unknown:   func(path string) error { return status.Error(codes.Unimplemented, path) },
 		Handshake: patience, MaxRequest: maxRequest, MaxCalls: maxCalls,
 		Page: func(string) Page { return Page{Code: http.StatusNotFound} },

@@ -1,0 +1,186 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/gateway/grpcserver"
+)
+
+const (
+	// notifyEvery is how often a quiet watch that asks for it is told its revision.
+	notifyEvery = 5 * time.Second
+	// noWatch is the ID in the response that refuses a watch.
+	noWatch = -1
+)
+
+// A watchStream is one call of etcd's Watch, which carries any number of watches.
+type watchStream struct {
+	*Gateway
+	*grpcserver.Stream
+	fail    context.CancelCauseFunc // ends them all, and the stream with that status
+	running sync.WaitGroup
+	watches sync.Map // those that run, by their IDs
+	nextID  int64
+}
+
+// An etcdWatch is one of those. Each header has the revision through which it has been given all, since clients resume from that.
+type etcdWatch struct {
+	*watchStream
+	id                          int64
+	notifies, noPuts, noDeletes bool // as its request says
+	cancel                      context.CancelCauseFunc
+	created, ended              chan struct{} // each is closed once the caller has been told so
+	isAsked                     atomic.Bool   // for its progress
+
+	through uint64
+	told    time.Time // when the caller last heard of it; zero before it is created
+}
+
+var errCancelled = errors.New("the caller has cancelled the watch")
+
+func (g *Gateway) serveWatches(ctx context.Context, stream *grpcserver.Stream) error {
+	s := &watchStream{Gateway: g, Stream: stream}
+	ctx, s.fail = context.WithCancelCause(ctx)
+	defer s.fail(nil)
+	for ctx.Err() == nil {
+		q := new(pb.WatchRequest)
+		err := s.Receive(ctx, q)
+		if errors.Is(err, io.EOF) {
+			break // the watches go on
+		} else if err == nil {
+			err = s.act(ctx, q)
+		}
+		if err != nil {
+			s.fail(err)
+		}
+	}
+	s.running.Wait()
+	return context.Cause(ctx)
+}
+
+func (s *watchStream) act(ctx context.Context, q *pb.WatchRequest) error {
+	switch q := q.RequestUnion.(type) {
+	case *pb.WatchRequest_CreateRequest:
+		return s.create(ctx, q.CreateRequest)
+	case *pb.WatchRequest_CancelRequest:
+		if w, ok := s.watches.Load(q.CancelRequest.WatchId); ok {
+			w.(*etcdWatch).cancel(errCancelled)
+			<-w.(*etcdWatch).ended // so that its ID is free again
+		}
+	case *pb.WatchRequest_ProgressRequest: // each watch has a revision of its own, and so answers for itself
+		for _, w := range s.watches.Range {
+			w.(*etcdWatch).isAsked.Store(true)
+		}
+	}
+	return nil
+}
+
+// create returns once the request has its response, as callers pair those by their order.
+func (s *watchStream) create(ctx context.Context, q *pb.WatchCreateRequest) error {
+	w := &etcdWatch{
+		watchStream: s, id: q.WatchId, notifies: q.ProgressNotify, created: make(chan struct{}), ended: make(chan struct{}),
+		noPuts: slices.Contains(q.Filters, pb.WatchCreateRequest_NOPUT), noDeletes: slices.Contains(q.Filters, pb.WatchCreateRequest_NODELETE),
+	}
+	for isFree := q.WatchId != 0; !isFree; s.nextID++ {
+		w.id, isFree = s.nextID, !s.has(s.nextID)
+	}
+	if w.id < 0 || s.has(w.id) || q.StartRevision < 0 {
+		return s.refuse(Invalid.Because("the watch's ID is in use, or that or its revision is negative"))
+	}
+	f := client.Feed{Span: spanOf(q.Key, q.RangeEnd), Previous: q.PrevKv}
+	if q.StartRevision > 0 {
+		f.After = max(uint64(q.StartRevision)-1, beginning)
+	}
+	w.through = f.After
+	ctx, w.cancel = context.WithCancelCause(ctx)
+	s.watches.Store(w.id, w)
+	s.running.Go(func() {
+		defer close(w.ended)
+		defer s.watches.Delete(w.id)
+		defer w.cancel(nil)
+		if err := w.end(s.feeds.Watch(ctx, f, s.Account(), s.cfg.Timeout, w.deliver)); err != nil {
+			s.fail(err)
+		}
+	})
+	select {
+	case <-w.created:
+	case <-w.ended:
+	}
+	return nil
+}
+
+func (s *watchStream) has(id int64) bool {
+	_, ok := s.watches.Load(id)
+	return ok
+}
+
+func (s *watchStream) refuse(problem *Problem) error {
+	return s.Send(&pb.WatchResponse{Header: s.header(0), WatchId: noWatch, Created: true, Canceled: true, CancelReason: problem.Reason})
+}
+
+func (w *etcdWatch) deliver(b client.Batch) error {
+	response := &pb.WatchResponse{Header: w.header(b.Through), WatchId: w.id, Created: w.told.IsZero()}
+	for i := range b.Changes {
+		change := &b.Changes[i]
+		event, isUnwanted := &mvccpb.Event{Kv: keyValue(&change.Record), PrevKv: keyValue(change.Previous)}, w.noPuts
+		if change.Deleted() {
+			event.Type, isUnwanted = mvccpb.Event_DELETE, w.noDeletes
+		}
+		if !isUnwanted {
+			response.Events = append(response.Events, event)
+		}
+	}
+	if response.Created {
+		defer close(w.created)
+	}
+	w.through = b.Through
+	if response.Created || len(response.Events) > 0 {
+		if err := w.tell(response); err != nil {
+			return err
+		}
+	}
+	if w.isAsked.Swap(false) || w.notifies && time.Since(w.told) >= notifyEvery {
+		return w.tell(&pb.WatchResponse{Header: response.Header, WatchId: w.id})
+	}
+	return nil
+}
+
+func (w *etcdWatch) tell(response *pb.WatchResponse) error {
+	w.told = time.Now()
+	return w.Send(response)
+}
+
+// end tells the caller why a watch has ended. Clients resume a watch only when its stream breaks, so that is how it says "try again".
+func (w *etcdWatch) end(why error) error {
+	problem := explain(client.Get, false, why)
+	last := &pb.WatchResponse{Header: w.header(w.through), WatchId: w.id, Canceled: true}
+	switch {
+	case errors.Is(why, errCancelled):
+		return w.Send(last)
+	case problem.Outcome == Compacted:
+		last.CompactRevision, last.CancelReason = int64(w.through)+1, rpctypes.ErrCompacted.Error()
+		if compacted, ok := errors.AsType[*client.CompactedError](why); ok {
+			last.CompactRevision = int64(compacted.Oldest) + 1 // the lowest at which a watch can start
+		}
+		if err := w.deliver(client.Batch{Through: w.through}); err != nil { // as in etcd, it is created first
+			return err
+		}
+		return w.Send(last)
+	case w.told.IsZero() && problem.Outcome != Refused:
+		return w.refuse(problem)
+	}
+	return status.Error(codes.Unavailable, problem.Reason)
+}

@@ -1,0 +1,109 @@
+package feed
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"quayside.example/ledgerwatch/client"
+)
+
+// watcherBytes is what a watcher counts for, beside the batch that it is being given.
+const watcherBytes = 16 << 10
+
+var errEmpty = fmt.Errorf("%w: the range of keys is empty", client.ErrInvalid)
+
+// An Account is a caller's share of the gateway's memory.
+type Account interface {
+	Take(bytes int) bool
+	Give(bytes int)
+}
+
+// A watcher is one caller's place in a feed.
+type watcher struct {
+	*subscription
+	feed    client.Feed // as it was asked for
+	through uint64      // the revision through which it has been given all
+	own     Cursor      // stands there too, or is nil
+}
+
+// Watch gives a feed's batches to deliver, in order, until that fails or ctx ends, and returns why. No batch splits a revision.
+// The first is empty, comes within patience, and says where the watch begins. Later empty ones show progress.
+func (h *Hub) Watch(ctx context.Context, f client.Feed, account Account, patience time.Duration, deliver func(client.Batch) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(h.ctx, func() { cancel(ErrClosed) })()
+	if f.From >= f.To {
+		return errEmpty
+	} else if !account.Take(watcherBytes) {
+		return ErrCrowded
+	}
+	defer account.Give(watcherBytes)
+	w, err := h.begin(ctx, f, patience)
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	defer h.leave(w.subscription, w)
+	for b := (&client.Batch{Through: w.through}); err == nil; {
+		if err = give(b, account, deliver); err == nil {
+			b, err = w.next(ctx)
+		}
+	}
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+// begin asks the source where a feed begins, and whether it may be read. Only that knows a fresh revision.
+func (h *Hub) begin(ctx context.Context, f client.Feed, patience time.Duration) (*watcher, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	own, err := h.source.Watch(ctx, f)
+	if err != nil {
+		return nil, err
+	}
+	w := &watcher{feed: f, through: own.Through(), own: own}
+	w.subscription, err = h.join(w)
+	return w, err
+}
+
+func give(b *client.Batch, account Account, deliver func(client.Batch) error) error {
+	if size := sizeOf(b.Changes); size > 0 {
+		if !account.Take(size) {
+			return ErrCrowded
+		}
+		defer account.Give(size)
+	}
+	for _, piece := range pieces(b) {
+		if err := deliver(piece); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *watcher) next(ctx context.Context) (b *client.Batch, err error) {
+	rest := w.feed
+	rest.After = w.through
+	if kept := w.await(ctx, w.through); ctx.Err() != nil {
+		return nil, ctx.Err()
+	} else if kept != nil && kept.serves(rest) {
+		b, w.own = kept.only(rest), nil
+	} else if b, err = w.catchUp(ctx, rest); err != nil {
+		return nil, err
+	}
+	w.through = b.Through
+	return b, nil
+}
+
+func (w *watcher) catchUp(ctx context.Context, rest client.Feed) (_ *client.Batch, err error) {
+	if err := w.catchingUp.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer w.catchingUp.Release(1)
+	if w.own == nil {
+		if w.own, err = w.hub.source.Watch(ctx, rest); err != nil {
+			return nil, err
+		}
+	}
+	return w.own.Next(ctx)
+}

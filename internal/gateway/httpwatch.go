@@ -1,0 +1,71 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"time"
+
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/gateway/feed"
+	"quayside.example/ledgerwatch/internal/gateway/front"
+	"quayside.example/ledgerwatch/reference"
+)
+
+const (
+	// beginning is a revision below that of any write. To package client, 0 would mean now.
+	beginning = 1
+	// progressEvery spaces out the lines that have no changes.
+	progressEvery = 500 * time.Millisecond
+)
+
+// A Batch is a line of a watch: all the changes after the line before, through a revision. If a watch fails, its last line is a [Problem].
+type Batch struct {
+	Revision uint64   `json:"revision,string"`
+	Changes  []Record `json:"changes"`
+}
+
+// A feedSource is the client, as package feed needs it.
+type feedSource struct{ *client.Client }
+
+func (s feedSource) Watch(ctx context.Context, f client.Feed) (feed.Cursor, error) {
+	return s.Client.Watch(ctx, f)
+}
+
+func parseFeed(r *http.Request) (client.Feed, *Problem) {
+	query, problem := front.Query(r, "prefix=", "after")
+	prefix, badPrefix := keyIn(query, "prefix")
+	after, badAfter := revisionIn(query, "after", 0)
+	if query.Has("after") {
+		after = max(after, beginning)
+	}
+	return client.Feed{Span: reference.Prefix(prefix), After: after}, cmp.Or(problem, badPrefix, badAfter)
+}
+
+func (g *Gateway) serveWatch(w http.ResponseWriter, r *http.Request) *Problem {
+	f, problem := parseFeed(r)
+	if problem != nil {
+		return problem
+	}
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	var told time.Time
+	err := g.feeds.Watch(ctx, f, front.Account(w), g.cfg.Timeout, func(b client.Batch) error {
+		if len(b.Changes) == 0 && time.Since(told) < progressEvery {
+			return nil
+		} else if r.Method == http.MethodHead {
+			cancel()
+		}
+		line := Batch{Revision: b.Through, Changes: make([]Record, len(b.Changes))}
+		for i := range b.Changes {
+			line.Changes[i] = g.spellRecord(&b.Changes[i].Record, false)
+		}
+		told = time.Now()
+		return front.SendLine(w, line)
+	})
+	if problem = explain(client.Get, false, err); told.IsZero() {
+		return problem
+	}
+	_ = front.SendLine(w, problem) // the caller may have gone
+	return nil
+}
