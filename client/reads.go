@@ -2,9 +2,14 @@ package client
 
 import (
 	"context"
-	"errors"
+	"fmt"
+	"time"
 
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
 )
 
 type (
@@ -37,30 +42,95 @@ const MaxLimit = session.MaxLimit
 
 // Snapshot returns a revision that splits no transaction, and has every write that was answered or seen before the call.
 // It is settled in every shard, so no later write has that revision or a lower one.
-func (c *Client) Snapshot(ctx context.Context) (uint64, error) { return 0, errors.ErrUnsupported }
+func (c *Client) Snapshot(ctx context.Context) (uint64, error) {
+	return read(ctx, c, DefaultTimeout, c.session.Snapshot)
+}
 
 // GetAt reads a key as it was at a revision. The record is nil if the key was absent. Two members have signed for it, and it has no receipt.
 func (c *Client) GetAt(ctx context.Context, key []byte, revision uint64) (*Record, error) {
-	return nil, errors.ErrUnsupported
+	if err := (&Op{Kind: Get, Key: key}).Check(); err != nil {
+		return nil, err
+	}
+	page, err := c.Range(ctx, Range{Span: reference.Only(key), Revision: revision})
+	if err != nil || len(page.Records) == 0 {
+		return nil, err
+	}
+	return &page.Records[0], nil
 }
 
 // Range returns the first page of a range, in order of key. Keys that all begin with one whole {tag} need only one shard. Any other span needs all.
 func (c *Client) Range(ctx context.Context, r Range) (*Listing, error) {
-	return nil, errors.ErrUnsupported
+	return read(ctx, c, DefaultTimeout, func(timeout time.Duration, done func(*Listing, error)) func() {
+		return c.session.Range(r, timeout, done)
+	})
+}
+
+// Page returns what a query picks in one shard, from a position on, with the two members' claims. Exports are made of these.
+func (c *Client) Page(ctx context.Context, shard charter.Shard, q reference.Query, start string) (*export.Page, error) {
+	fields := wire.NewReader(q.Append(nil))
+	if q.Read(fields); fields.Done() != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, fields.Err())
+	}
+	return read(ctx, c, DefaultTimeout, func(timeout time.Duration, done func(*export.Page, error)) func() {
+		return c.session.Page(shard, q, start, timeout, done)
+	})
 }
 
 // A Watcher follows a [Feed], for one goroutine. It works only while Next is being called, so it holds nothing and need not be closed.
-type Watcher struct{}
+type Watcher struct {
+	c      *Client
+	cursor session.Cursor
+}
 
 // Watch begins to follow a feed. If that is from a fresh revision, it has every write that begins after Watch has returned.
 func (c *Client) Watch(ctx context.Context, f Feed) (*Watcher, error) {
-	return nil, errors.ErrUnsupported
+	cursor, err := read(ctx, c, DefaultTimeout, func(timeout time.Duration, done func(session.Cursor, error)) func() {
+		return c.session.Follow(f, timeout, done)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &Watcher{c, cursor}, nil
 }
 
 // Through returns the revision through which all changes have been given. A Feed after it resumes there, with any client.
-func (w *Watcher) Through() uint64 { return 0 }
+func (w *Watcher) Through() uint64 { return w.cursor.After }
 
 // Next waits for the next batch. While nothing changes, an empty one comes about each second. It never splits a revision.
 // It outlasts failovers, and waits for a stalled shard until ctx ends, with no [DefaultTimeout].
 // After an error nothing has been skipped, and it may be called again.
-func (w *Watcher) Next(ctx context.Context) (*Batch, error) { return nil, errors.ErrUnsupported }
+func (w *Watcher) Next(ctx context.Context) (*Batch, error) {
+	batch, err := read(ctx, w.c, session.MaxTimeout, func(timeout time.Duration, done func(*Batch, error)) func() {
+		return w.c.session.Changes(w.cursor, timeout, done)
+	})
+	if err == nil {
+		w.cursor.Pass(batch)
+	}
+	return batch, err
+}
+
+// read begins one of the session's readings, and waits until it or ctx ends. The timeout counts only if ctx has no deadline.
+func read[T any](ctx context.Context, c *Client, timeout time.Duration, begin func(time.Duration, func(T, error)) (cancel func())) (result T, err error) {
+	if _, ok := ctx.Deadline(); ok {
+		timeout = session.MaxTimeout
+	}
+	var cancel func()
+	ended := make(chan struct{})
+	end := func(r T, e error) {
+		result, err = r, e
+		close(ended)
+	}
+	if !c.call(func() { cancel = begin(timeout, end) }) {
+		<-c.stopped
+		return result, session.ErrClosed
+	}
+	select {
+	case <-ended:
+	case <-ctx.Done():
+		c.call(cancel) // a client that has closed has ended the reading itself
+		if <-ended; err != nil {
+			err = fmt.Errorf("%w: %w", err, ctx.Err())
+		}
+	}
+	return result, err
+}

@@ -3,7 +3,7 @@
 //
 // There are two kinds of proof. A fork is two things that one process has signed, and that cannot lie on
 // one hash chain: a [LedgerFork] or a [SealFork]. A deviation is something that it has signed against the
-// rules: a [WrongResult], a [ShortBase], a [LateVouch] or a [Retreat]. Every byte that bears on a verdict is bound by the
+// rules: a [WrongResult], a [FalseClaim], a [ShortBase], a [LateVouch] or a [Retreat]. Every byte that bears on a verdict is bound by the
 // accused's own signature or by the charter. No proof rests on another server's word, or on an epoch's
 // certificate. Anything missing makes the proof invalid, and never the server guilty.
 //
@@ -75,6 +75,7 @@ type Item interface {
 func (*LedgerFork) tag() byte      { return 'F' }
 func (*SealFork) tag() byte        { return 'Z' }
 func (*WrongResult) tag() byte     { return 'W' }
+func (*FalseClaim) tag() byte      { return 'Q' }
 func (*ShortBase) tag() byte       { return 'B' }
 func (*LateVouch) tag() byte       { return 'V' }
 func (*Retreat) tag() byte         { return 'T' }
@@ -102,6 +103,7 @@ var itemTypes = []func() Item{
 	func() Item { return new(LedgerFork) },
 	func() Item { return new(SealFork) },
 	func() Item { return new(WrongResult) },
+	func() Item { return new(FalseClaim) },
 	func() Item { return new(ShortBase) },
 	func() Item { return new(LateVouch) },
 	func() Item { return new(Retreat) },

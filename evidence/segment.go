@@ -115,7 +115,7 @@ func Agrees(v *epoch.Vouch, o *reference.Outcome) bool {
 
 // Append appends the segment's encoding.
 func (s *Segment) Append(b []byte) []byte {
-	b = wire.AppendList(s.From.Append(b), s.Passed, func(e **reference.Entry, b []byte) []byte { return (*e).AppendAbridged(b) })
+	b = appendAbridged(s.From.Append(b), s.Passed)
 	return wire.AppendStrings(s.Last.Append(b), s.Nodes)
 }
 
@@ -123,14 +123,22 @@ func (s *Segment) Append(b []byte) []byte {
 func (s *Segment) Read(r *wire.Reader) {
 	size := len(r.Rest())
 	s.From.Read(r)
-	s.Passed = wire.ReadList(r, MaxEntries-1, func(e **reference.Entry, r *wire.Reader) {
-		*e = new(reference.Entry)
-		(*e).ReadAbridged(r)
-	})
+	s.Passed = readAbridged(r)
 	s.Last = new(reference.Entry)
 	s.Last.Read(r)
 	s.Nodes = r.Strings(maxNodes, trie.MaxNodeSize)
 	if size-len(r.Rest()) > MaxSegment {
 		r.Fail("too large a segment")
 	}
+}
+
+func appendAbridged(b []byte, entries []*reference.Entry) []byte {
+	return wire.AppendList(b, entries, func(e **reference.Entry, b []byte) []byte { return (*e).AppendAbridged(b) })
+}
+
+func readAbridged(r *wire.Reader) []*reference.Entry {
+	return wire.ReadList(r, MaxEntries-1, func(e **reference.Entry, r *wire.Reader) {
+		*e = new(reference.Entry)
+		(*e).ReadAbridged(r)
+	})
 }

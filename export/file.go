@@ -1,21 +1,20 @@
-// Package export defines the signed claims of which listings and exports are made (claim.go), and the file in which
-// a union's records leave it. Like package evidence it reads no clock and opens nothing.
+// Package export defines the file in which a union's records leave it, and the signed pages of which that is made (page.go).
+// Like package evidence it reads no clock and opens nothing.
 //
-// Each shard is as of one receipt of its own, so an export is consistent for each shard, and not across them. It names
+// An export has every shard as of one revision, so it splits no transaction. It names
 // no key outside its [Scope]. In the shapes of package wire, with those of package evidence:
 //
 //	file    = "ledgerwatch export 3\n" charter header, a section for each shard of the scope, end
-//	section = moment, and then each claim followed by any number of earlier
+//	section = one or more of: a page, followed by any number of earlier
 //	block   = kind length[4] body
 //	charter = 'C' a charter's file
-//	header  = 'H' scope, list of (era revision)
-//	moment  = 'R' receipt
-//	claim   = 'P' claim
+//	header  = 'H' reader charter prefix revision since
+//	page    = 'P' page
 //	earlier = 'V' the hash of its first version[32], history
 //	end     = 'E' the SHA-256 of all before this block
 //
-// A section's first query is from the empty key, and each later one from the end of the page before. All ask for values.
-// The earlier versions follow the order of the claim's rows, and are checked by hash from there. They may stop short,
+// All pages answer [Header.Query]. A section's first starts at the empty key, and each later one at the end of the one before.
+// The earlier versions follow the order of the page's rows, and are checked by hash from there. They may stop short,
 // as versions expire. The final hash tells damage, and proves nothing.
 package export
 
@@ -25,7 +24,7 @@ import (
 	"io"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -39,8 +38,7 @@ const (
 const (
 	kindCharter = 'C'
 	kindHeader  = 'H'
-	KindMoment  = 'R'
-	KindClaim   = 'P'
+	KindPage    = 'P'
 	KindEarlier = 'V'
 	KindEnd     = 'E'
 )
@@ -48,40 +46,29 @@ const (
 // A Header says what an export is of.
 type Header struct {
 	Scope
-	// Since is empty, or has each shard's moment in an earlier export. This one then has only the changes since.
-	Since []Moment
-}
-
-func appendMoments(b []byte, list []Moment) []byte {
-	return wire.AppendList(b, list, func(m *Moment, b []byte) []byte { return wire.AppendUint(wire.AppendCount(b, m.Era), m.Revision) })
+	Revision uint64
+	// Since is 0, or the revision of an earlier export. This one then has only the keys that have changed since.
+	Since uint64
 }
 
 func (h *Header) read(r *wire.Reader) {
 	h.Scope.read(r)
-	h.Since = wire.ReadList(r, charter.MaxShards, func(m *Moment, r *wire.Reader) { *m = Moment{int(r.UintBelow(1 << 31)), r.Uint()} })
+	h.Revision = r.UintBelow(reference.EndOfTime)
+	h.Since = r.UintBelow(h.Revision + 1)
 }
 
 // Beginning returns all of a file that comes before its sections.
 func (h *Header) Beginning(c *charter.Charter) []byte {
-	return AppendBlock(AppendBlock([]byte(Magic), kindCharter, c.File()), kindHeader, appendMoments(h.append(nil), h.Since))
+	return AppendBlock(AppendBlock([]byte(Magic), kindCharter, c.File()), kindHeader, wire.AppendUint(wire.AppendUint(h.append(nil), h.Revision), h.Since))
+}
+
+// Query returns what each shard is asked.
+func (h *Header) Query(c *charter.Charter) *reference.Query {
+	return &reference.Query{Spans: h.Spans(c), After: h.Since, Through: h.Revision}
 }
 
 // ErrRecovered says that the changes since an export cannot be told, as what it has may have been lost since.
 var ErrRecovered = errors.New("the shard does not continue from the earlier export, as after a recovery: take a full export")
-
-// Begin returns the first query of the section with that number, and its moment.
-func (h *Header) Begin(c *charter.Checker, section int, at *evidence.Receipt) (*Query, Moment, error) {
-	q := &Query{At: at, Scope: h.Scope, Values: true}
-	moment, err := q.Open(c)
-	if err != nil || len(h.Since) == 0 {
-		return q, moment, err
-	}
-	q.Since = h.Since[section].Revision
-	if moment.Era != h.Since[section].Era || moment.Revision < q.Since {
-		err = ErrRecovered
-	}
-	return q, moment, err
-}
 
 // AppendBlock appends a block.
 func AppendBlock(b []byte, kind byte, body []byte) []byte {
@@ -99,7 +86,7 @@ func readBlock(r io.Reader) (kind byte, body []byte, err error) {
 		return 0, nil, err
 	}
 	size := binary.BigEndian.Uint32(head[1:])
-	if size > max(MaxClaim, charter.MaxFile) {
+	if size > max(MaxPage, charter.MaxFile) {
 		return 0, nil, errDamaged
 	}
 	body = make([]byte, size)

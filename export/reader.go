@@ -17,6 +17,12 @@ import (
 // ErrOtherFormat reports a file of another kind, or an export that a later release has written.
 var ErrOtherFormat = errors.New("this is no signed export of format 3: if another release has written it, use that one")
 
+// A Row is a key's newest version, which may be a delete, with its value.
+type Row struct {
+	*reference.Version
+	Value reference.Value
+}
+
 // A Visitor is given each key's row, with the first of its earlier versions, and then the rest of those with a nil row.
 // What it is given is genuine only if [Reader.ReadAll] succeeds.
 type Visitor func(key []byte, row *Row, earlier *evidence.History) error
@@ -26,7 +32,6 @@ type Reader struct {
 	Header
 	checker *charter.Checker
 	report  Report
-	moments []Moment
 
 	from io.Reader
 	hash hash.Hash
@@ -64,7 +69,7 @@ func Open(from io.Reader, trusted *charter.Charter) (*Reader, error) {
 	if err := r.take(kindHeader, r.read); err != nil {
 		return nil, err
 	}
-	if r.Charter > c.Version() || !c.Is(r.Reader, charter.Client) || len(r.Since) != 0 && len(r.Since) != len(r.Shards(c)) {
+	if r.Charter > c.Version() || !c.Is(r.Reader, charter.Client) {
 		return nil, errors.New("the export's header does not fit its charter")
 	}
 	return r, nil
@@ -119,8 +124,9 @@ func (r *Reader) take(kind byte, read func(*wire.Reader)) error {
 
 // ReadAll reads and checks the rest of the export. The visitor may be nil.
 func (r *Reader) ReadAll(visit Visitor) (*Report, error) {
+	q := r.Query(r.Union())
 	for _, shard := range r.Shards(r.Union()) {
-		if err := r.section(shard, visit); err != nil {
+		if err := r.section(shard, q, visit); err != nil {
 			return nil, fmt.Errorf("in shard %d: %w", shard, err)
 		}
 	}
@@ -130,55 +136,24 @@ func (r *Reader) ReadAll(visit Visitor) (*Report, error) {
 	return r.summarize(), nil
 }
 
-// Sequel returns the header of an export that continues this one. It takes the place of ReadAll, and checks only the receipts.
-func (r *Reader) Sequel() (*Header, error) {
-	for _, shard := range r.Shards(r.Union()) {
-		_, _, err := r.begin(shard)
-		for err == nil && (r.kind == KindClaim || r.kind == KindEarlier) {
-			err = r.advance()
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return &Header{r.Scope, r.moments}, nil
-}
-
-func (r *Reader) begin(shard charter.Shard) (*Query, Moment, error) {
-	receipt := new(evidence.Receipt)
-	if err := r.take(KindMoment, receipt.Read); err != nil {
-		return nil, Moment{}, err
-	}
-	if receipt.Epoch.Shard != shard {
-		return nil, Moment{}, errors.New("the shard is missing")
-	}
-	q, at, err := r.Begin(r.checker, len(r.moments), receipt)
-	r.moments = append(r.moments, at)
-	return q, at, err
-}
-
-func (r *Reader) section(shard charter.Shard, visit Visitor) error {
-	q, at, err := r.begin(shard)
-	if err != nil {
-		return err
-	}
-	for {
-		claim := new(Claim)
-		if err := r.take(KindClaim, claim.Read); err != nil {
+func (r *Reader) section(shard charter.Shard, q *reference.Query, visit Visitor) error {
+	for start := ""; start != reference.EndOfKeys; {
+		page := new(Page)
+		if err := r.take(KindPage, func(body *wire.Reader) { page.Read(body, q) }); err != nil {
 			return err
 		}
-		if err := claim.Check(r.checker, q, at); err != nil {
+		if err := page.Check(r.checker, shard, start); err != nil {
 			return err
 		}
-		for i := range claim.Rows {
-			if err := r.versions(&claim.Rows[i], q.Since, visit); err != nil {
+		for i := range page.Rows {
+			v, _ := reference.ParseVersion(page.Rows[i].Version) // the page has just parsed it
+			if err := r.versions(&Row{v, page.Rows[i].Value}, q.After, visit); err != nil {
 				return err
 			}
 		}
-		if q.From = claim.To; claim.IsLast() {
-			return nil
-		}
+		start = page.End()
 	}
+	return nil
 }
 
 // versions follows a key's versions back from its row. Each must be signed by its writer, so not even two firms can make one up.

@@ -11,7 +11,7 @@ import (
 
 // An Origin says what an export is of.
 type Origin struct {
-	ID     string `json:"id"`              // names the state to which it leads: some keys of a union, at each shard's moment
+	ID     string `json:"id"`              // names the state to which it leads: some keys of a union, at one revision
 	Since  string `json:"since,omitempty"` // the ID of the export that it continues
 	Name   string `json:"name"`            // the union's
 	Union  string `json:"union"`
@@ -23,9 +23,9 @@ type Report struct {
 	Origin
 	Scope  string `json:"scope"`
 	Shards int    `json:"shards"`
-	// Each shard's clock stood between these.
-	From time.Time `json:"from"`
-	To   time.Time `json:"to"`
+	// Every shard is as of one revision, which stands for a time.
+	Revision uint64    `json:"revision,string"`
+	Time     time.Time `json:"time"`
 
 	Records  int `json:"records"`
 	Deleted  int `json:"deleted"`
@@ -50,25 +50,18 @@ func (p *Report) count(row *Row, versions int, isCut bool) {
 	}
 }
 
-func (r *Reader) id(moments []Moment) string {
-	union := r.Union().Union()
-	b := wire.AppendList(append([]byte(Magic), union[:]...), r.Spans(r.Union()), func(s *Span, b []byte) []byte {
-		return wire.AppendBytes(wire.AppendBytes(b, []byte(s.From)), []byte(s.To))
-	})
-	return wire.Sum(appendMoments(b, moments)).String()
+func (r *Reader) id(revision uint64) string {
+	union, q := r.Union().Union(), reference.Query{Spans: r.Spans(r.Union()), Through: revision}
+	return wire.Sum(q.Append(append([]byte(Magic), union[:]...))).String()
 }
 
 func (r *Reader) summarize() *Report {
 	p, c := &r.report, r.Union()
-	p.Origin = Origin{ID: r.id(r.moments), Name: c.Name(), Union: c.Union().String(), Prefix: r.Prefix}
-	if len(r.Since) > 0 {
+	p.Origin = Origin{ID: r.id(r.Revision), Name: c.Name(), Union: c.Union().String(), Prefix: r.Prefix}
+	if r.Since != 0 {
 		p.Since = r.id(r.Since)
 	}
-	first, last := r.moments[0].Revision, uint64(0)
-	for _, m := range r.moments {
-		first, last = min(first, m.Revision), max(last, m.Revision)
-	}
-	p.Scope, p.Shards, p.From, p.To = r.Describe(c), len(r.moments), reference.Time(first).Wall(), reference.Time(last).Wall()
+	p.Scope, p.Shards, p.Revision, p.Time = r.Describe(c), len(r.Shards(c)), r.Revision, reference.Time(r.Revision).Wall()
 	return p
 }
 
@@ -86,6 +79,5 @@ func (p *Report) String() string {
 	if p.Reserved > 0 {
 		text += fmt.Sprintf("Besides, it holds %d records that earlier imports wrote for themselves.\n", p.Reserved)
 	}
-	return text + fmt.Sprintf("It is consistent for each shard, and NOT across shards: their clocks stood between %s and %s.",
-		p.From.Format(evidence.TimeLayout), p.To.Format(evidence.TimeLayout))
+	return text + fmt.Sprintf("All shards are as of revision %d, which stands for %s. It splits no transaction.", p.Revision, p.Time.Format(evidence.TimeLayout))
 }

@@ -34,31 +34,13 @@ func (s *Scope) Has(c *charter.Charter, key []byte) bool {
 }
 
 // Shards returns those that may have a key of the scope, in order. A prefix with a whole tag has only one.
-func (s *Scope) Shards(c *charter.Charter) (list []charter.Shard) {
-	if charter.Tag(s.Prefix) != nil {
-		return []charter.Shard{c.ShardOf(s.Prefix)}
-	}
-	for shard := range charter.Shard(c.Shards()) {
-		list = append(list, shard)
-	}
-	return list
+func (s *Scope) Shards(c *charter.Charter) []charter.Shard {
+	return reference.Prefix(s.Prefix).Shards(c)
 }
 
-// A Span is the keys from From up to, but without, To.
-type Span struct{ From, To string }
-
 // Spans returns the keys of the scope as the fewest spans, in order.
-func (s *Scope) Spans(c *charter.Charter) (spans []Span) {
-	for _, span := range Divide(c.At(s.Charter), s.Prefix) {
-		switch last := len(spans) - 1; {
-		case !s.Has(c, []byte(span.From)):
-		case last >= 0 && spans[last].To == span.From:
-			spans[last].To = span.To
-		default:
-			spans = append(spans, span)
-		}
-	}
-	return spans
+func (s *Scope) Spans(c *charter.Charter) reference.Spans {
+	return reference.Prefix(s.Prefix).Readable(c.At(s.Charter), s.Reader)
 }
 
 // IsThatOf reports whether the scope is exactly what a client may read under its prefix, by the newest version of c.
@@ -77,30 +59,4 @@ func (s *Scope) Describe(c *charter.Charter) string {
 		text += fmt.Sprintf(", but only those that %s may read by version %d of the charter", c.Called(s.Reader), s.Charter)
 	}
 	return text
-}
-
-// Divide divides the keys with a prefix into spans, in each of which one access rule decides.
-func Divide(c *charter.Charter, prefix []byte) (spans []Span) {
-	cuts := []string{string(prefix), above(prefix)}
-	for _, rule := range c.Access() {
-		if longer := []byte(rule.Prefix); bytes.HasPrefix(longer, prefix) {
-			cuts = append(cuts, rule.Prefix, above(longer))
-		}
-	}
-	slices.Sort(cuts)
-	cuts = slices.Compact(cuts)
-	for i := range cuts[1:] {
-		spans = append(spans, Span{cuts[i], cuts[i+1]})
-	}
-	return spans
-}
-
-// above returns the lowest string that is above every key with a prefix.
-func above(prefix []byte) string {
-	for i, b := range slices.Backward(prefix) {
-		if b != 0xff {
-			return string(append(bytes.Clone(prefix[:i]), b+1))
-		}
-	}
-	return string(bytes.Repeat([]byte{0xff}, reference.MaxKey+1))
 }

@@ -40,7 +40,6 @@ const (
 	ForTried     Purpose = "tried"     // a member delivered a challenge and waited in vain
 	ForLoss      Purpose = "loss"      // a server admits that it lost part of its log
 	ForDecisions Purpose = "decisions" // a councillor has applied a block of the council's log
-	ForClaim     Purpose = "claim"     // a member says which keys a range held at a revision
 
 	ForAcknowledgement Purpose = "acknowledgement" // a challenge has reached its server
 )

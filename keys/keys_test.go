@@ -28,7 +28,7 @@ var (
 
 	purposes = []keys.Purpose{
 		keys.ForCharter, keys.ForSeal, keys.ForRequests, keys.ForChallenge,
-		keys.ForTried, keys.ForLoss, keys.ForAmendment, keys.ForDecisions, keys.ForClaim, keys.ForAcknowledgement,
+		keys.ForTried, keys.ForLoss, keys.ForAmendment, keys.ForDecisions, keys.ForAcknowledgement,
 	}
 )
 

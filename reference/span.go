@@ -90,6 +90,15 @@ func (l Spans) Covers(s Span) bool {
 	return len(rest) > 0 && rest[0].From <= s.From && s.To <= rest[0].To
 }
 
+// AreReadable reports whether a client may read every key of the spans.
+func (l Spans) AreReadable(c *charter.Charter, client charter.ID) bool {
+	if len(l) == 0 {
+		return c.Is(client, charter.Client) && c.Member(client).Standing == charter.Active
+	}
+	readable := Span{l[0].From, l[len(l)-1].To}.Readable(c, client)
+	return !slices.ContainsFunc(l, func(s Span) bool { return !readable.Covers(s) })
+}
+
 // From leaves out the spans that lie wholly below a key.
 func (l Spans) From(key string) Spans {
 	i, endsThere := slices.BinarySearchFunc(l, key, func(s Span, key string) int { return strings.Compare(s.To, key) })

@@ -62,11 +62,12 @@ const (
 	kindDefence
 	kindSightings
 	kindApproval
-	kindPageAsk
-	kindPage
+	kindClaimsAsk
+	kindClaims
 	kindExcerptAsk
 	kindExcerpt
 	kindSpot
+	kindDispute
 )
 
 // class is where the bytes of a frame are counted, unless it says otherwise.
@@ -126,8 +127,9 @@ var kinds = [...]struct {
 	kindExcerpt:    {func() Frame { return new(Excerpt) }, audit, servers},
 	kindSpot:       {func() Frame { return new(Spot) }, audit, clients | servers},
 	kindSightings:  {func() Frame { return new(Sightings) }, audit, clients | servers},
-	kindPageAsk:    {func() Frame { return new(PageAsk) }, data, clients},
-	kindPage:       {func() Frame { return new(Page) }, data, servers},
+	kindClaimsAsk:  {func() Frame { return new(ClaimsAsk) }, data, clients},
+	kindClaims:     {func() Frame { return new(Claims) }, data, servers},
+	kindDispute:    {func() Frame { return new(Dispute) }, audit, clients},
 }
 
 // Lane returns the connection that a frame travels on.

@@ -63,7 +63,6 @@ func (g *Gateway) routes() map[string]route {
 		"GET " + WatchPath:     g.serveWatch,
 		"POST " + SnapshotPath: g.serveSnapshot,
 
-		"GET /v1/shards/{shard}/heads": g.serveHeads,
 		"POST /v1/shards/{shard}/page": g.servePage,
 		"POST " + LoadPath:             g.serveLoad,
 

@@ -227,34 +227,19 @@ paths:
         "200":
           description: The shards, by number.
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Shard"}}}}
-  /v1/shards/{shard}/heads:
-    get:
-      operationId: heads
-      tags: [records]
-      summary: A fresh receipt of a shard, at which its pages are read.
-      parameters:
-        - {name: shard, in: path, required: true, schema: {type: integer, minimum: 0}}
-        - {name: prefix, in: query, description: One that the gateway may read., schema: {type: string}}
-      responses:
-        "200":
-          description: The receipt's file.
-          content: {application/octet-stream: {schema: {type: string, format: binary}}}
-        "400": {$ref: "#/components/responses/Invalid"}
-        "403": {$ref: "#/components/responses/Denied"}
-        "503": {$ref: "#/components/responses/Refused"}
   /v1/shards/{shard}/page:
     post:
       operationId: page
       tags: [records]
-      summary: A range of a shard's keys at a receipt, signed by two members. `ledgerwatch list` and `export` call this.
+      summary: A range of a shard's keys at a revision, signed by two members. `ledgerwatch export` calls this.
       parameters:
         - {name: shard, in: path, required: true, schema: {type: integer, minimum: 0}}
       requestBody:
-        description: A query, as package export defines it.
+        description: A query, as package reference defines it, and then the page's start.
         content: {application/octet-stream: {schema: {type: string, format: binary}}}
       responses:
         "200":
-          description: A claim, as package export defines it.
+          description: A page, as package export defines it.
           content: {application/octet-stream: {schema: {type: string, format: binary}}}
         "400": {$ref: "#/components/responses/Invalid"}
         "403": {$ref: "#/components/responses/Denied"}

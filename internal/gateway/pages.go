@@ -3,50 +3,30 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"net/http"
 	"strconv"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
-	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/gateway/front"
+	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
-
-// Listings and exports are made of these two requests, by package transfer. The gateway keeps nothing between them.
 
 // pageBytes is about the most that an honest member's page holds.
 const pageBytes = 2 << 20
 
-var (
-	errShard = Invalid.Because("give the shard as a number")
-	errQuery = Invalid.Because("the body does not ask for a page of that shard: use `ledgerwatch list` or `ledgerwatch export`")
-)
+var errQuery = Invalid.Because("that does not ask for a page of a shard: use `ledgerwatch export`")
 
-func (g *Gateway) serveHeads(w http.ResponseWriter, r *http.Request) *Problem {
-	shard, err := strconv.ParseUint(r.PathValue("shard"), 10, 31)
-	if r.URL.RawQuery == "prefix=" { // the empty prefix has a meaning
-		r.URL.RawQuery = ""
-	}
-	query, problem := front.Query(r, "prefix")
-	if err != nil || problem != nil {
-		return cmp.Or(problem, errShard)
-	}
-	ctx, cancel := context.WithTimeout(r.Context(), g.cfg.Timeout)
-	defer cancel()
-	result, err := g.client.Heads(ctx, charter.Shard(shard), []byte(query.Get("prefix")))
-	if err != nil {
-		return explain(client.Get, false, err)
-	}
-	return send(w, "application/octet-stream", result.Receipt())
-}
-
+// servePage gives one of the pages of which package transfer makes an export. The body is a query, and then the page's start as a string.
 func (g *Gateway) servePage(w http.ResponseWriter, r *http.Request) *Problem {
-	body, problem := front.ReadBody(w, r, export.MaxQuery, errQuery)
-	var q export.Query
+	shard, err := strconv.ParseUint(r.PathValue("shard"), 10, 31)
+	body, problem := front.ReadBody(w, r, reference.MaxQuery+2*reference.MaxPosition, errQuery)
+	var q reference.Query
 	fields := wire.NewReader(body)
-	if q.Read(fields); problem != nil || fields.Done() != nil || fmt.Sprint(q.At.Epoch.Shard) != r.PathValue("shard") {
+	q.Read(fields)
+	start := fields.Bytes(reference.MaxPosition)
+	if problem != nil || err != nil || fields.Done() != nil {
 		return cmp.Or(problem, errQuery)
 	}
 	if !front.Hold(w, pageBytes) {
@@ -54,9 +34,9 @@ func (g *Gateway) servePage(w http.ResponseWriter, r *http.Request) *Problem {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), g.cfg.Timeout)
 	defer cancel()
-	claim, err := g.client.Page(ctx, q)
+	page, err := g.client.Page(ctx, charter.Shard(shard), q, string(start))
 	if err != nil {
 		return explain(client.Get, false, err)
 	}
-	return send(w, "application/octet-stream", claim.Append(nil))
+	return send(w, "application/octet-stream", page.Append(nil))
 }

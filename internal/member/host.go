@@ -73,6 +73,7 @@ type Outbox interface {
 	Keep(s epoch.Statement)
 	// Answer sends a result, and the value that load gives if that is not nil.
 	Answer(to transport.Peer, v *epoch.Vouches, a frame.Answer, load func() reference.Value)
+	Claim(to transport.Peer, f *frame.Claims)
 	Shed(to transport.Peer, request wire.Hash)
 	Forward(leader charter.ID, call *frame.Call)
 	Pass(follower charter.ID, v *epoch.Vouches)

@@ -29,6 +29,10 @@ type leader struct {
 	passedAt    time.Duration
 	passedBytes int // since then
 	sentAt      time.Duration
+	newest      epoch.Vouches // the last receipt that is synced
+	newestClock uint64        // the shard's, there
+
+	firstWanted, wanted uint64 // readers wait for revisions between these, or last did
 }
 
 type pending struct {
@@ -73,7 +77,7 @@ func (l *leader) step() {
 
 func (l *leader) isTickDue() bool {
 	const every = reference.Time(tickEvery)
-	return l.timedAt == 0 || l.m.clock()/every != l.timedAt/every || l.m.srv.Checker.Charter().Version() != l.version
+	return l.timedAt == 0 || l.m.clock()/every != l.timedAt/every || l.m.srv.Checker.Charter().Version() != l.version || l.isClockAwaited()
 }
 
 func (l *leader) takeForwarded(c call) {
@@ -181,11 +185,18 @@ func (l *leader) pass(p *pending) {
 	now := l.m.srv.Now()
 	l.passedBytes += p.entry.Size()
 	isDue := l.passed == nil || now-l.passedAt >= passEvery || l.passedBytes >= passBytes || p.entry.Index-l.passed[0].Point.Index >= passEntries
-	if !isDue || !p.vouches.Synced() {
+	if !p.vouches.Synced() {
 		return
 	}
-	vouches := p.vouches // a copy, which does not keep the entry in memory
-	l.passed, l.passedAt, l.passedBytes = &vouches, now, 0
+	l.newest, l.newestClock = p.vouches, uint64(p.outcome.Clock)
+	if isDue || l.isReceiptAwaited() {
+		l.passOn()
+	}
+}
+
+func (l *leader) passOn() {
+	vouches := l.newest
+	l.passed, l.passedAt, l.passedBytes = &vouches, l.m.srv.Now(), 0
 	l.m.settle(&epoch.Final{Epoch: l.m.epoch, Vouches: vouches})
 	l.sendPassed()
 }

@@ -91,6 +91,9 @@ func (m *Member) settle(f *epoch.Final) {
 	if agreed.Point.Index == f.Epoch.Base.Index+1 { // see lastServed
 		m.copy.KeepNewestFinal()
 	}
+	if m.copy.Final().Point == agreed.Point {
+		m.receipt = f
+	}
 }
 
 // splice makes the ledger go on with some entries, in place of whatever followed the point before them. It vouches for none.

@@ -55,6 +55,7 @@ type Member struct {
 	provenEra int
 	kept      epoch.Kept
 	deletedIn *epoch.Certified
+	receipt   *epoch.Final  // the newest that this process has seen, or nil
 	servedAt  time.Duration // when it last saw a receipt, or was given a seat
 	// highestClock is the latest time that its clock has shown in this epoch, before a restart too.
 	highestClock reference.Time

@@ -27,6 +27,7 @@ type Outbox struct {
 	receivers []*receiver
 	byPeer    map[transport.Peer]*receiver
 	proposals []*epoch.Proposal
+	declines  []frame.Outgoing
 }
 
 // A receiver is what waits for one connection, but for statements.
@@ -128,7 +129,8 @@ func (o *Outbox) Frames(out []frame.Outgoing, union *charter.Charter, isCongeste
 			out = append(out, frame.Outgoing{To: transport.Peer{Member: id}, Frame: &frame.Propose{Proposals: some}})
 		}
 	}
-	o.proposals = nil
+	out = append(out, o.declines...)
+	o.proposals, o.declines = nil, nil
 	return out
 }
 

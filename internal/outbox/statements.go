@@ -38,6 +38,9 @@ type list struct {
 	statements [][]byte
 	entries    []*reference.Entry
 	bytes      int
+
+	reader transport.Peer // of the claims, if that is what the statements are
+	claims *frame.Claims
 }
 
 // An own statement is one that the server itself wants back, with its authenticator.
@@ -134,6 +137,10 @@ func (b *Batch) Release(out []frame.Outgoing, isSynced bool, giveBack func(epoch
 		parcels = b.Revealed()
 	}
 	for i, l := range b.lists {
+		if l.claims != nil {
+			l.claims.Parcel = &parcels[i]
+			out, l.claims = append(out, frame.Outgoing{To: l.reader, Frame: l.claims}), nil
+		}
 		if isSynced == (l.when == afterSync) && l.to != 0 {
 			out = append(out, frame.Outgoing{To: transport.Peer{Member: l.to}, Frame: &frame.Statements{Parcel: &parcels[i], Entries: l.entries}})
 			l.entries = nil

@@ -83,8 +83,10 @@ func (n *Node) route(from transport.Peer, f frame.Frame) {
 		n.witness.Supplied(from.Member, f)
 	case *frame.HistoryAsk:
 		n.setup.Send(from, n.history(from.Member, f))
-	case *frame.PageAsk:
-		n.setup.Send(from, n.claim(from, f))
+	case *frame.ClaimsAsk:
+		n.readers.take(from, f)
+	case *frame.Dispute:
+		n.witness.Disputed(from.Member, f)
 	}
 }
 

@@ -39,3 +39,15 @@ const (
 	// mostUnsynced is the bytes that may wait for a sync before the server takes no more calls.
 	mostUnsynced = 32 << 20
 )
+
+// Making claims.
+const (
+	// It takes at most about claimSlice in one batch, and one part in claimShare of the server's goroutine after a burst of claimBurst.
+	claimSlice, claimShare, claimBurst = 8 * time.Millisecond, 3, 50 * time.Millisecond
+	// gatherFor is how long the shards that are settled wait for the others of their ask.
+	gatherFor = 25 * time.Millisecond
+	// A read waits for a revision that is at most farthestAhead of the clock. An ask is forgotten after askFor.
+	farthestAhead, askFor = time.Second, 3 * time.Second
+	// A firm's asks hold at most about mostAskBytes. Each counts for askBytes, and each of its parts for partBytes, besides their keys.
+	mostAskBytes, askBytes, partBytes = 4 << 20, 2 << 10, 256
+)

@@ -185,6 +185,9 @@ func (s *Session) giveUpShard(h *shard, refusal error, why string) {
 // Abandon fails every call that is under way, and every later one.
 func (s *Session) Abandon() {
 	s.closed = true
+	for len(s.readings) > 0 {
+		s.readings[0].fail(ErrClosed)
+	}
 	for _, h := range s.active {
 		s.giveUpShard(h, ErrRefused, "the client was closed")
 	}

@@ -96,6 +96,7 @@ type Result struct {
 	// Heads is set for a get that asked for it, and then nothing else is but Index.
 	Heads *reference.Heads
 
+	settled uint64 // for a read of the clock
 	charter *charter.Charter
 	receipt evidence.Receipt
 }
@@ -108,6 +109,8 @@ func (r *Result) describe(c *call, a *frame.Answer) {
 	case !c.request.IsRead():
 		r.Conflict, r.Changed, r.Repeated = p.Status == reference.Conflict, p.Changed(), p.Repeated
 		r.Found, r.Revision, r.Salt = p.Before != 0, p.Before, c.value.Salt()
+	case c.request.Op == reference.GetClock:
+		r.settled = uint64(p.Settled)
 	case c.request.Op == reference.GetHeads:
 		r.Heads = new(p.Heads)
 	case p.Record.Exists():

@@ -10,6 +10,8 @@
 // A receipt is final, so there is nothing to store or to confirm. The session only notes how far each ledger has got,
 // and refuses a shard that goes back (marks.go).
 //
+// Snapshots, listings and watches (reading.go) merge (merge.go) what two members of each shard claim (claims.go).
+//
 // The rest asks members for things that no call depends on: what they say of themselves (watch.go, status.go,
 // diagnose.go), old versions (history.go), and the ordering of an amendment (publish.go). All waits are in timers.go.
 package session
@@ -70,7 +72,10 @@ type Session struct {
 	spot      spotSample
 	histories asks[*frame.History]
 	excerpts  asks[*frame.Excerpt]
-	pages     asks[*frame.Page]
+
+	readings  []*reading
+	rounds    map[uint64]*round // of those, by ID
+	keysTried int               // in search of one for each shard
 }
 
 // A peer is what a session knows of a server or a councillor.
@@ -80,6 +85,9 @@ type peer struct {
 	charterAskAt time.Duration // when it may next be asked for amendments that its decisions need
 	handedIn     time.Duration // when the pace will have covered the vouches from it that were handed in
 	inquiry
+
+	doubtedUntil time.Duration // it has lately failed to make a true claim
+	disputeAt    time.Duration // when one of its claims may next be disputed
 
 	status *frame.Status // a server's last
 	batch  batch
@@ -97,7 +105,7 @@ func New(cfg Config) (*Session, error) {
 		host: cfg.Host, checker: cfg.Checker, signer: charter.NewSigner(c, cfg.Key),
 		logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
 		shards: make([]shard, c.Shards()), sent: map[wire.Hash]*call{}, peers: map[charter.ID]*peer{},
-		watching: watching{on: cfg.Watch}, histories: asks[*frame.History]{}, excerpts: asks[*frame.Excerpt]{}, pages: asks[*frame.Page]{},
+		watching: watching{on: cfg.Watch}, histories: asks[*frame.History]{}, excerpts: asks[*frame.Excerpt]{}, rounds: map[uint64]*round{},
 	}
 	if !c.Is(s.signer.Member, charter.Client) {
 		return nil, ErrNotClient
@@ -135,8 +143,8 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 		s.excerpts.answer(p.id, f.ID, f)
 	case *frame.History:
 		s.histories.answer(p.id, f.ID, f)
-	case *frame.Page:
-		s.pages.answer(p.id, f.ID, f)
+	case *frame.Claims:
+		s.takeClaims(p, f, now)
 	case *frame.Docket, *frame.Evidence, *frame.Demand, *frame.Defence:
 		s.docket.Handle(from, f)
 	}
@@ -159,6 +167,7 @@ func (s *Session) Tick() {
 	now := s.host.Now()
 	s.resumeSteps()
 	s.tickCalls(now)
+	s.tickReadings(now)
 	s.seekEpochs(now)
 	s.watch(now)
 	s.docket.Tick()

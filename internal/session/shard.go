@@ -17,6 +17,9 @@ type shard struct {
 	epochs [keptEpochs]*epoch.Certified // the newest first; nil where fewer are known
 	mark   Mark
 
+	settled uint64 // as far as two members have said that it is
+	anyKey  []byte // of this shard, once one is needed
+
 	calls   [ended]list // by state, each in the order of entering it
 	count   int
 	dueAt   time.Duration // no call's deadline is earlier

@@ -95,3 +95,12 @@ func (s *Session) life(isLong bool, left time.Duration) time.Duration {
 func (s *Session) patientTime(shards int) time.Duration {
 	return min(time.Duration(shards+1)*max(4*s.latency, TickEvery), reference.MaxLife)
 }
+
+// Claims.
+const (
+	// A watch moves on by watchStep, or by quietStep while nothing changes. One that is behind takes up to longestStep at once.
+	watchStep, quietStep, longestStep = 100 * time.Millisecond, time.Second, 30 * time.Second
+	// For doubtFor after a member has failed to make a true claim, all three of each of its shards are asked.
+	doubtFor     = 5 * time.Second
+	disputeEvery = 500 * time.Millisecond // at most one of a server's claims is handed to the others
+)

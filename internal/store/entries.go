@@ -5,6 +5,7 @@ import (
 	"unsafe"
 
 	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -142,6 +143,15 @@ func (b Bare) Find(p reference.Point) *reference.Entry {
 		return row.Entry
 	}
 	return nil
+}
+
+// Nodes is [Copy.Nodes].
+func (b Bare) Nodes(at reference.Checkpoint) trie.Source { return b.Copy.Nodes(at) }
+
+// Version returns the encoding of the version that a link names, or nil.
+func (b Bare) Version(l reference.Link) []byte {
+	_, row, _ := b.Copy.version(l)
+	return row.encoded()
 }
 
 func (c *Copy) findRow(p reference.Point) *entryRow {

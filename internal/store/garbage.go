@@ -230,6 +230,7 @@ func (c *Copy) expire(q queue, g *garbage) (cost int) {
 		n.slot = c.storedSlot(n.Link)
 		c.remove(rowValue, n.slot)
 	}
+	c.compacted = max(c.compacted, uint64(g.clock))
 	c.discard(ofVersions, g)
 	return readCost * len(g.versions)
 }

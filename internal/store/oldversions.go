@@ -111,7 +111,7 @@ func (c *Copy) VersionsTake(reply []byte) error {
 	if !w.isOpen() {
 		c.missing = versionGap{} // or a longer history would open it again
 	}
-	c.touch()
+	c.compact()
 	return cmp.Or(c.store.err, p.verdict(steps == maxWanted || !w.isOpen()))
 }
 
@@ -122,6 +122,7 @@ func (c *Copy) takeReplaced(p *pieces, l reference.Link, withValue bool) bool {
 	}
 	f, ok := p.fetch(l, withValue)
 	if ok && c.storedSlot(l) == 0 {
+		c.distrust(l.Revision, c.fetchedClock)
 		c.writeFetched(f)
 	}
 	return ok

@@ -4,156 +4,295 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"maps"
 	"math"
 	"slices"
 
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/reference"
 )
 
-// A Snapshot reads a copy's keys in order, as they were at a revision. It is valid until the copy next changes.
-//
-// It never takes the absence of a row for an answer. The trie has each key's newest version, and each version names
-// the one before. So where a version or value has expired, or is still to be fetched, the read fails.
-type Snapshot struct {
-	copy     *Copy
-	records  Records
-	revision uint64
-	unstored []*version // by key, and then by revision
-}
-
-// Snapshot returns the records at a revision, which is the clock at or before a point that has a receipt in that era.
-// It is nil unless the copy has run all the writes of that ledger. The point itself may have been truncated.
-func (c *Copy) Snapshot(p reference.Point, era int, revision uint64) *Snapshot {
-	if c.diverged || c.ran.Index < p.Index || !c.Has(p) && c.finalIndex() < p.Index {
-		return nil
-	}
-	s := &Snapshot{copy: c, records: c.Records(), revision: revision}
-	if s.records == nil || s.records.Era() != era {
-		return nil
-	}
-	s.unstored = slices.SortedFunc(maps.Values(c.newVersions), func(a, b *version) int { return a.compare(b.name) })
-	return s
-}
-
-func (v *version) compare(n name) int {
-	return cmp.Or(bytes.Compare(v.key, n.key), cmp.Compare(v.Revision, n.Revision))
-}
-
-// unstoredFrom returns the versions in memory from a key and revision on.
-func (s *Snapshot) unstoredFrom(key []byte, revision uint64) []*version {
-	i, _ := slices.BinarySearchFunc(s.unstored, name{Link: reference.Link{Revision: revision}, key: key}, (*version).compare)
-	return s.unstored[i:]
-}
-
-// A Walk says what [Snapshot.Range] is to give, and how much more it may do.
+// A Walk reads the versions that a query picks, in order, from a position on. It ends at the first that exceeds a bound.
 type Walk struct {
-	Since  uint64 // leaves out the keys whose version is at or below this revision
-	Values bool
-	// Budget falls by the bytes of each value, by KeyCost for each key, and by a little for each row of the index.
-	Budget int
-	Each   func(*reference.Version, reference.Value)
+	Query  *reference.Query
+	Detail reference.Detail
+	Start  string
+	Stop   string // a position
+	Lines  int
+	Bytes  int // of the rows
+	// Advances has the walk take its first version, whatever that exceeds.
+	Advances bool
+	// IsLate is asked now and then, and ends the walk.
+	IsLate func() bool
 }
 
-// KeyCost is what a [Walk] spends on looking up one key.
-const KeyCost = 2 << 10
+type walker struct {
+	Walk
+	*Copy
+	extract  evidence.Extract
+	rows     []reference.Row
+	steps    int // the rows of an index that it has looked at
+	hasMoved bool
+	lacks    bool
+}
 
 const (
-	rowCost = KeyCost / 32
-	// keysAtOnce are taken from the index before they are looked up.
-	keysAtOnce = 64
+	// mostSteps bounds a walk that finds nothing to take.
+	mostSteps = 16 << 10
+	// After seekAfter versions of one key, a walk seeks past the rest.
+	seekAfter = 64
 )
 
-// Range gives the version, which may be a delete, of each key in [from, to), until the budget is spent. It returns the key at which
-// it has stopped, which is above from if there was any budget, or else to. It fails if the copy lacks anything that it needs.
-func (s *Snapshot) Range(from, to string, w *Walk) (stop string, ok bool) {
-	for from < to && w.Budget > 0 {
-		keys, next, rows := s.candidates(from, to, w.Since)
-		for _, key := range keys {
-			if w.Budget <= 0 {
-				next = key
-				break
-			}
-			if !s.visit([]byte(key), w) {
-				return "", false
-			}
-		}
-		from, w.Budget = next, w.Budget-KeyCost-rows*rowCost
+// Walk returns an extract, and its rows if the walk asks for any. The query's revision must be [Copy.Settled] and not
+// [Copy.Compacted]. It fails if the copy has yet to fetch something that it needs.
+func (c *Copy) Walk(walk Walk) (x evidence.Extract, rows []reference.Row, ok bool) {
+	w := &walker{Walk: walk, Copy: c, extract: evidence.Extract{Start: walk.Start}}
+	if !c.openMachine() {
+		return x, nil, false
 	}
-	return min(from, to), s.copy.store.err == nil
+	if w.Query.Changes {
+		w.walkChanges()
+	} else {
+		w.walkKeys()
+	}
+	w.endAt(reference.EndOfKeys)
+	return w.extract, w.rows, !w.lacks && c.store.err == nil
 }
 
-// candidates returns, in order, at least the keys in [from, next) that have a version above a revision. It reads a bounded number of rows.
-func (s *Snapshot) candidates(from, to string, since uint64) (keys []string, next string, rows int) {
-	c, next := s.copy, to
-	var taken []byte
-	start := len(c.prefix(rowByKey))
-	c.store.scan(bytes.Clone(c.byKey([]byte(from), 0)), bytes.Clone(c.byKey([]byte(to), 0)), func(row, _ []byte) bool {
-		const revisionSize, endSize = 8, 2
-		escaped, revision := row[start:len(row)-revisionSize-endSize], binary.BigEndian.Uint64(row[len(row)-revisionSize:])
-		rows++
-		isLast := len(keys) == keysAtOnce || rows*rowCost >= keysAtOnce*KeyCost
-		if isLast || revision > since && !bytes.Equal(escaped, taken) {
-			taken = append(taken[:0], escaped...)
-			keys = append(keys, string(bytes.ReplaceAll(escaped, []byte{0, 0xff}, []byte{0})))
-		}
-		if isLast { // so the rest of a key's versions are passed over, however many they are
-			next = keys[len(keys)-1] + "\x00"
-		}
-		return !isLast
-	})
-	for _, v := range s.unstoredFrom([]byte(from), 0) {
-		if string(v.key) >= next {
-			break
-		}
-		if v.Revision > since {
-			keys = append(keys, string(v.key))
-		}
+func (w *walker) hasEnded() bool { return w.extract.End != "" || w.lacks || w.store.err != nil }
+
+func (w *walker) endAt(position string) { w.extract.End = cmp.Or(w.extract.End, position) }
+
+// enter reports whether the walk goes on to a position, and otherwise ends it there.
+func (w *walker) enter(position string) bool {
+	isFull := position >= w.Stop || len(w.extract.Lines) >= w.Lines
+	if isFull && (w.hasMoved || !w.Advances) || w.hasMoved && (w.steps >= mostSteps || w.IsLate()) {
+		w.endAt(position)
 	}
-	slices.Sort(keys)
-	return slices.Compact(keys), next, rows
+	return !w.hasEnded()
 }
 
-func (s *Snapshot) visit(key []byte, w *Walk) (ok bool) {
-	w.Budget -= KeyCost
-	link, ok := s.linkOf(key)
-	if !ok || link.Revision <= w.Since {
-		return ok
+// take adds the version at a position that the walk has entered, or ends the walk there if its row is too large.
+func (w *walker) take(position string, row reference.Row, slot uint64) {
+	if w.Detail != reference.NoRows {
+		w.complete(&row, slot, w.Detail)
+		if w.Bytes -= row.Size(); w.Bytes < 0 && (w.hasMoved || !w.Advances) {
+			w.endAt(position)
+			return
+		}
+		w.rows = append(w.rows, row)
 	}
-	v, _, slot := s.copy.version(link)
+	w.extract.Lines = append(w.extract.Lines, evidence.LineOf(&row))
+}
+
+func (w *walker) complete(row *reference.Row, slot uint64, d reference.Detail) {
+	if d >= reference.WithValues && row.Record.Exists() {
+		if w.Query.Changes { // every watcher wants the same few, which so are worth their place in the cache
+			row.Value = w.Value(&row.Record)
+		} else {
+			row.Value = w.get(rowValue, slot)
+		}
+		w.lacks = w.lacks || row.Value == nil
+	}
+	if d == reference.WithPrevious && row.Replaces.Revision != 0 {
+		previous, slot := w.follow(row.Replaces)
+		w.complete(&previous, slot, reference.WithValues)
+		row.Previous = &previous
+	}
+}
+
+// open returns the row of a version that is in memory, or else is in an index.
+func (w *walker) open(v *version) reference.Row {
+	stored := v.row
+	if stored == nil {
+		stored = w.get(rowVersion, v.slot)
+	}
+	row, err := reference.NewRow(stored.encoded())
+	w.lacks = w.lacks || err != nil || row.Record.Revision != v.Revision
+	return row
+}
+
+func (w *walker) follow(l reference.Link) (reference.Row, uint64) {
+	v := w.newVersions[l.Hash]
 	if v == nil {
-		return false
+		v = &version{name: name{Link: l, slot: w.storedSlot(l)}}
 	}
-	var value reference.Value
-	if w.Values && v.Write.Op == reference.Put {
-		if value = s.copy.get(rowValue, slot); !v.Write.Carries(value) {
-			return false
-		}
-	}
-	w.Budget -= len(value)
-	w.Each(v, value)
-	return true
+	row := w.open(v)
+	w.lacks = w.lacks || row.Record.Link() != l
+	return row, v.slot
 }
 
-// linkOf returns the link to a key's version at the snapshot's revision, which is zero if it had none yet.
-func (s *Snapshot) linkOf(key []byte) (link reference.Link, ok bool) {
-	c := s.copy
-	record, err := s.records.Lookup(key)
-	if c.store.fail(err); record.Revision <= s.revision {
-		return record.Link(), err == nil
+// unstored returns the versions in memory that the query could pick.
+func (w *walker) unstored(after uint64) (list []*version) {
+	for _, s := range append(slices.Clip(w.closed), &w.running.open) {
+		for _, v := range s.versions {
+			if after < v.Revision && v.Revision <= w.Query.Through && w.Query.Spans.Has(v.key) {
+				list = append(list, v)
+			}
+		}
 	}
-	var following versionRow
-	if later := s.unstoredFrom(key, s.revision+1); len(later) > 0 && bytes.Equal(later[0].key, key) {
-		following = later[0].row
+	return list
+}
+
+// walkKeys merges the index by key with the versions in memory.
+func (w *walker) walkKeys() {
+	recent := slices.DeleteFunc(w.unstored(0), func(v *version) bool { return string(v.key) < w.Start })
+	slices.SortFunc(recent, func(a, b *version) int {
+		return cmp.Or(bytes.Compare(a.key, b.key), cmp.Compare(b.Revision, a.Revision))
+	})
+	recent = slices.CompactFunc(recent, func(a, b *version) bool { return bytes.Equal(a.key, b.key) })
+	visitRecent := func(through string) (last []byte) {
+		for ; len(recent) > 0 && string(recent[0].key) <= through && !w.hasEnded(); recent = recent[1:] {
+			w.visitKey(recent[0])
+			last = recent[0].key
+		}
+		return last
 	}
-	c.store.scan(bytes.Clone(c.byKey(key, s.revision+1)), bytes.Clone(c.byKey(key, math.MaxUint64)), func(_, row []byte) bool {
-		slot, _ := binary.Uvarint(row)
-		following = c.get(rowVersion, slot)
+	for _, span := range w.Query.Spans.From(w.Start) {
+		for from := max(span.From, w.Start); from < span.To && !w.hasEnded(); {
+			from = w.scanKeys(from, span.To, func(v *version) {
+				if !bytes.Equal(visitRecent(string(v.key)), v.key) {
+					w.visitKey(v)
+				}
+			})
+		}
+	}
+	visitRecent(reference.EndOfKeys)
+}
+
+// scanKeys gives each key in the index its newest version through the query's revision, or none if it sees no such. It returns
+// where to go on, if it has met a key with many versions.
+func (w *walker) scanKeys(from, to string, each func(*version)) (next string) {
+	const revisionSize, endSize = 8, 2
+	var v version
+	var escaped []byte
+	start, count := len(w.prefix(rowByKey)), 0
+	w.store.scan(bytes.Clone(w.byKey([]byte(from), 0)), bytes.Clone(w.byKey([]byte(to), 0)), func(row, slot []byte) bool {
+		if key := row[start : len(row)-revisionSize-endSize]; !bytes.Equal(key, escaped) {
+			if count > 0 {
+				each(&v)
+			}
+			escaped, count = append(escaped[:0], key...), 0
+			v = version{name: name{key: bytes.ReplaceAll(key, []byte{0, 0xff}, []byte{0})}}
+		}
+		w.steps, count = w.steps+1, count+1
+		switch revision := binary.BigEndian.Uint64(row[len(row)-revisionSize:]); {
+		case revision > w.Query.Through:
+		case count == seekAfter:
+			v.Revision = 0
+		default:
+			v.Revision = revision
+			v.slot, _ = binary.Uvarint(slot)
+		}
+		return count < seekAfter && !w.hasEnded()
+	})
+	if count > 0 {
+		each(&v)
+	}
+	if count == seekAfter {
+		return reference.Only(v.key).To
+	}
+	return to
+}
+
+// visitKey takes a key's version, if the query picks one. An index is believed only about what this copy has run itself. For the rest the trie decides.
+func (w *walker) visitKey(v *version) {
+	position := string(v.key)
+	if !w.enter(position) {
+		return
+	}
+	if v.Revision <= w.fetchedClock {
+		if link := w.linkOf(v.key); link.Revision > w.Query.After {
+			row, slot := w.follow(link)
+			w.take(position, row, slot)
+		}
+	} else if v.Revision > w.Query.After {
+		w.take(position, w.open(v), v.slot)
+	}
+	w.hasMoved = true
+}
+
+// linkOf returns the link to a key's version at the query's revision, which is zero if it had none yet. It never takes the absence
+// of a row for an answer: the trie names the newest version, and the first version after that revision names the one before.
+func (w *walker) linkOf(key []byte) reference.Link {
+	record, err := w.machine.Lookup(key)
+	w.store.fail(err)
+	link, through := record.Link(), w.Query.Through
+	for link.Revision > through && link.Index > w.final.Index && !w.lacks { // back to the record that the claim answers for
+		row, _ := w.follow(link)
+		link = row.Replaces
+	}
+	if link.Revision <= through {
+		return link
+	}
+	var following *version
+	w.store.scan(bytes.Clone(w.byKey(key, through+1)), bytes.Clone(w.byKey(key, math.MaxUint64)), func(row, slot []byte) bool {
+		following = &version{name: name{Link: reference.Link{Revision: binary.BigEndian.Uint64(row[len(row)-8:])}}}
+		following.slot, _ = binary.Uvarint(slot)
 		return false
 	})
-	v, err := reference.ParseVersion(following.encoded())
-	if err != nil {
-		return link, false
+	if following != nil {
+		link = w.open(following).Replaces
 	}
-	return v.OfKey, v.OfKey.Revision <= s.revision
+	for link.Revision > through && w.newVersions[link.Hash] != nil {
+		link = w.newVersions[link.Hash].replaces
+	}
+	w.lacks = w.lacks || link.Revision > through
+	return link
+}
+
+// walkChanges merges the index by revision with the versions in memory.
+func (w *walker) walkChanges() {
+	after := w.Query.Completed(w.Start)
+	if gap := w.versionsWant(); gap.isOpen() && after < w.fetchedClock {
+		w.lacks = true
+		return
+	}
+	recent := w.unstored(after)
+	slices.SortFunc(recent, func(a, b *version) int { return cmp.Compare(a.Revision, b.Revision) })
+	var together []*version
+	add := func(v *version) {
+		if len(together) > 0 && together[0].Revision != v.Revision {
+			w.visitRevision(together)
+			together = together[:0]
+		}
+		together = append(together, v)
+	}
+	addRecent := func(through uint64) {
+		for ; len(recent) > 0 && recent[0].Revision <= through && !w.hasEnded(); recent = recent[1:] {
+			add(recent[0])
+		}
+	}
+	if after < uint64(w.stored.clock) {
+		prefix := slices.Clip(w.prefix(rowByRevision))
+		w.store.scan(numbered(prefix, after+1), numbered(prefix, w.Query.Through+1), func(row, slot []byte) bool {
+			v := &version{name: name{Link: reference.Link{Revision: binary.BigEndian.Uint64(row[len(prefix):])}}}
+			v.slot, _ = binary.Uvarint(slot)
+			addRecent(v.Revision)
+			add(v)
+			return !w.hasEnded()
+		})
+	}
+	addRecent(w.Query.Through)
+	w.visitRevision(together)
+}
+
+// visitRevision takes the versions of one transaction, in order of key. A fill that was given up may have stored one that is also in memory.
+func (w *walker) visitRevision(versions []*version) {
+	type opened struct {
+		reference.Row
+		slot uint64
+	}
+	list := make([]opened, 0, 2)
+	for _, v := range versions {
+		list = append(list, opened{w.open(v), v.slot})
+	}
+	slices.SortFunc(list, func(a, b opened) int { return bytes.Compare(a.Key, b.Key) })
+	for _, v := range slices.CompactFunc(list, func(a, b opened) bool { return bytes.Equal(a.Key, b.Key) }) {
+		if position := w.Query.Position(v.Key, v.Record.Revision); position >= w.Start && w.enter(position) {
+			if w.Query.Spans.Has(v.Key) {
+				w.take(position, v.Row, v.slot)
+			}
+			w.steps, w.hasMoved = w.steps+1, true
+		}
+	}
 }

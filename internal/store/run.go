@@ -17,6 +17,8 @@ type running struct {
 	closed  []*segment         // those that end in a checkpoint, oldest first
 	open    segment
 
+	settlings []settling // from that of the newest Final on
+
 	newNodes    map[uint64]*trie.Node  // of those segments, by place
 	newVersions map[wire.Hash]*version // of those segments
 }
@@ -54,6 +56,7 @@ func (c *Copy) Run() *reference.Outcome {
 		return nil
 	}
 	c.ran = o.Point
+	c.noteSettled()
 	c.noteChanges(row, o.Changes)
 	if o.IsCheckpoint() {
 		closed := c.open
@@ -128,6 +131,7 @@ func (c *Copy) undoAfter(index uint64) {
 		c.closed = slices.Delete(c.closed, last, last+1)
 	}
 	c.ran, c.machine, c.open = c.newestRoot().Point, nil, segment{}
+	c.settlings = nil
 }
 
 func (c *Copy) forget(s *segment) {

@@ -43,20 +43,22 @@ type state struct {
 
 	lastSlot, lastPlace, lastSerial uint64 // that were given out
 
-	fetchedTo uint64     // a fill may have brought the versions of entries up to here
-	missing   versionGap // the versions that fills have left out
+	fetchedTo    uint64     // a fill may have brought the versions of entries up to here
+	missing      versionGap // the versions that fills have left out
+	fetchedClock uint64     // the copy has itself run the entry of every version above this revision
+	compacted    uint64     // see [Copy.Compacted]
 }
 
 func (t *state) append(b []byte) []byte {
 	b = t.stored.append(wire.AppendList(b, t.line, (*stretch).append))
-	b = appendNumbers(b, t.skippedTo, t.oldest, t.bytes, t.lastSlot, t.lastPlace, t.lastSerial, t.fetchedTo)
+	b = appendNumbers(b, t.skippedTo, t.oldest, t.bytes, t.lastSlot, t.lastPlace, t.lastSerial, t.fetchedTo, t.fetchedClock, t.compacted)
 	return t.missing.append(wire.AppendBool(b, t.diverged))
 }
 
 func (t *state) read(r *wire.Reader) {
 	t.line = wire.ReadList(r, maxList, (*stretch).read)
 	t.stored.read(r)
-	readNumbers(r, &t.skippedTo, &t.oldest, &t.bytes, &t.lastSlot, &t.lastPlace, &t.lastSerial, &t.fetchedTo)
+	readNumbers(r, &t.skippedTo, &t.oldest, &t.bytes, &t.lastSlot, &t.lastPlace, &t.lastSerial, &t.fetchedTo, &t.fetchedClock, &t.compacted)
 	t.diverged = r.Bool()
 	t.missing.read(r)
 }

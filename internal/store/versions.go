@@ -63,6 +63,7 @@ func (c *Copy) removeVersion(n name) {
 // writeFetched stores a version that the copy lacks.
 func (c *Copy) writeFetched(f fetched) {
 	c.lastSlot++
+	c.fetchedClock = max(c.fetchedClock, f.link.Revision)
 	c.touch()
 	c.writeVersion(name{f.link, f.key, c.lastSlot}, f.row)
 	if f.value != nil {

@@ -15,15 +15,17 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/durable"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // ExportOptions say what to export, and where to.
 type ExportOptions struct {
-	Path   string
-	Prefix []byte
-	Since  string // the file of an earlier export, whose prefix this one takes
-	Resume bool   // keep the shards that an interrupted export to the same path has finished
-	Lines  bool   // write JSON lines, which have no signatures
+	Path     string
+	Prefix   []byte
+	Revision uint64 // 0 for a fresh one
+	Since    string // the file of an earlier export, whose prefix this one takes
+	Resume   bool   // keep the shards that an interrupted export to the same path has finished
+	Lines    bool   // write JSON lines, which have no signatures
 }
 
 // A workshop is the folder in which an export is made. It has the export's beginning, and a file for each shard that is finished.
@@ -36,11 +38,15 @@ func (g *Gateway) Export(ctx context.Context, o ExportOptions) (*export.Report, 
 	if info, err := os.Stat(o.Path); o.Path == "-" || err == nil && !info.Mode().IsRegular() {
 		return nil, fmt.Errorf("an export can go only to a plain file, and %s is none", o.Path)
 	}
+	shop := workshop(o.Path + ".partial")
 	header, err := g.header(o)
+	if err == nil {
+		header.Revision, err = g.revision(ctx, o, header, shop)
+	}
 	if err != nil {
 		return nil, err
 	}
-	shop, shards := workshop(o.Path+".partial"), header.Shards(g.charter())
+	q, shards := header.Query(g.charter()), header.Shards(g.charter())
 	if err := shop.open(header.Beginning(g.charter()), o.Resume); err != nil {
 		return nil, err
 	}
@@ -48,7 +54,7 @@ func (g *Gateway) Export(ctx context.Context, o ExportOptions) (*export.Report, 
 		if _, err := os.Stat(shop.file(shards[i])); err == nil {
 			return nil
 		}
-		return (&section{Gateway: g, header: header, number: i, shard: shards[i]}).save(ctx, shop.file(shards[i]))
+		return writeFile(shop.file(shards[i]), func(w io.Writer) error { return g.writeSection(ctx, w, shards[i], q) })
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%w\nThe export is incomplete; --resume keeps the shards that are finished", err)
@@ -76,17 +82,34 @@ func (g *Gateway) header(o ExportOptions) (header *export.Header, err error) {
 	if isSameFile(o.Since, o.Path) {
 		return nil, errors.New("the changes would replace the export that they continue: give --out another file")
 	}
-	err = readExport(o.Since, g.charter(), func(r *export.Reader) (err error) {
+	err = readExport(o.Since, g.charter(), func(r *export.Reader) error {
 		switch {
 		case r.Union().Union() != g.charter().Union():
 			return export.ErrRecovered
 		case r.Charter > g.charter().Version() || !r.IsThatOf(g.charter(), g.client):
 			return errors.New("it is of other keys than this gateway may now read: take a full export")
 		}
-		header, err = r.Sequel()
-		return err
+		header = &export.Header{Scope: r.Scope, Since: r.Revision}
+		return nil
 	})
 	return header, err
+}
+
+// revision returns the one that was asked for, or that of the export which is resumed, or else a fresh one.
+func (g *Gateway) revision(ctx context.Context, o ExportOptions, h *export.Header, shop workshop) (revision uint64, err error) {
+	if revision = o.Revision; revision == 0 && o.Resume {
+		begun, _ := os.ReadFile(shop.file("beginning")) // the workshop reports a failure when it opens
+		if r, err := export.Open(bytes.NewReader(export.AppendBlock(begun, export.KindEnd, nil)), g.charter()); err == nil {
+			revision = r.Revision
+		}
+	}
+	if revision == 0 {
+		revision, err = g.fresh(ctx, h.Prefix)
+	}
+	if err == nil && (revision < h.Since || revision >= reference.EndOfTime) {
+		err = fmt.Errorf("revision %d is before that of the earlier export, or is no revision at all", revision)
+	}
+	return revision, err
 }
 
 func isSameFile(a, b string) bool {

@@ -21,6 +21,7 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -83,13 +84,14 @@ func (g *Gateway) scope(prefix []byte) (export.Scope, error) {
 	return s, nil
 }
 
-// heads returns a fresh receipt of a shard.
-func (g *Gateway) heads(ctx context.Context, shard charter.Shard, prefix []byte) (*evidence.Receipt, error) {
-	file, err := g.call(ctx, g.Patience, fmt.Sprintf("/v1/shards/%d/heads?prefix=%s", shard, url.QueryEscape(string(prefix))), nil)
-	if err != nil {
-		return nil, err
+// fresh returns a revision that has every write under a prefix which was answered or seen before.
+func (g *Gateway) fresh(ctx context.Context, prefix []byte) (uint64, error) {
+	var first gateway.Listing
+	body, err := g.call(ctx, g.Patience, gateway.RangePath+"?limit=1&keys_only=true&readable=true&prefix="+url.QueryEscape(string(prefix)), nil)
+	if err == nil {
+		err = json.Unmarshal(body, &first)
 	}
-	return decode[*evidence.Receipt](g.charter(), file)
+	return first.Revision, err
 }
 
 func decode[T evidence.Item](c *charter.Charter, file []byte) (T, error) {
@@ -101,16 +103,16 @@ func decode[T evidence.Item](c *charter.Charter, file []byte) (T, error) {
 	return wanted, nil
 }
 
-// page returns the claim that answers a query. The gateway has checked it.
-func (g *Gateway) page(ctx context.Context, patience time.Duration, q *export.Query) (*export.Claim, error) {
-	body, err := g.call(ctx, patience, fmt.Sprintf("/v1/shards/%d/page", q.At.Epoch.Shard), q.Append(nil))
+// page returns a shard's answer to a query, from a position on. The gateway has checked it.
+func (g *Gateway) page(ctx context.Context, shard charter.Shard, q *reference.Query, start string) (*export.Page, error) {
+	body, err := g.call(ctx, g.Patience, fmt.Sprintf("/v1/shards/%d/page", shard), wire.AppendBytes(q.Append(nil), []byte(start)))
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("shard %d: %w", shard, err)
 	}
-	claim, r := new(export.Claim), wire.NewReader(body)
-	claim.Read(r)
-	g.Keys.Add(int64(len(claim.Rows)))
-	return claim, r.Done()
+	page, r := new(export.Page), wire.NewReader(body)
+	page.Read(r, q)
+	g.Keys.Add(int64(len(page.Rows)))
+	return page, r.Done()
 }
 
 // call makes a request that is safe to repeat: a POST if there is a body, and otherwise a GET.
@@ -159,7 +161,7 @@ func (g *Gateway) try(ctx context.Context, path string, body []byte) ([]byte, er
 		return nil, gateway.Refused.Because("the gateway does not answer: %v", err)
 	}
 	defer response.Body.Close()
-	answer, err := io.ReadAll(io.LimitReader(response.Body, max(charter.MaxFile, export.MaxClaim)))
+	answer, err := io.ReadAll(io.LimitReader(response.Body, max(charter.MaxFile, export.MaxPage)))
 	if err == nil && response.StatusCode == http.StatusOK {
 		return answer, nil
 	}

@@ -14,6 +14,7 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -114,7 +115,7 @@ func (s *spool) mayReplace(ctx context.Context, origin *export.Origin) error {
 	if s.lowest != "" && (!strings.HasPrefix(s.lowest, prefix) || !strings.HasPrefix(s.highest, prefix)) {
 		return fmt.Errorf("the file has keys outside its prefix %q", prefix)
 	}
-	for _, span := range export.Divide(c, origin.Prefix) {
+	for _, span := range reference.Prefix(origin.Prefix).Divide(c) {
 		for _, id := range c.Clients() {
 			key := []byte(span.From)
 			if id != s.client && (c.May(id, charter.Create, key) || c.May(id, charter.Credit, key)) {

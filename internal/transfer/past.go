@@ -44,28 +44,27 @@ type ImportedPast struct {
 
 // Pasts returns what imports have kept of a key's versions in other unions.
 func (g *Gateway) Pasts(ctx context.Context, key []byte) (pasts []ImportedPast, err error) {
-	q := &export.Query{Values: true}
-	if q.Scope, err = g.scope(pastPrefix(key)); err != nil {
+	header := new(export.Header)
+	if header.Scope, err = g.scope(pastPrefix(key)); err != nil {
 		return nil, err
 	}
-	if q.At, err = g.heads(ctx, g.charter().ShardOf(q.Prefix), q.Prefix); err != nil {
+	if header.Revision, err = g.fresh(ctx, header.Prefix); err != nil {
 		return nil, err
 	}
-	for {
-		claim, err := g.page(ctx, g.Patience, q)
+	for start := ""; start != reference.EndOfKeys; {
+		page, err := g.page(ctx, g.charter().ShardOf(header.Prefix), header.Query(g.charter()), start)
 		if err != nil {
 			return nil, err
 		}
-		for _, row := range claim.Rows {
-			p := ImportedPast{Importer: g.charter().Called(row.Write.Client)}
-			if row.Write.Op == reference.Put && json.Unmarshal(row.Value.Data(), &p.Past) == nil {
+		for _, row := range page.Rows {
+			p := ImportedPast{Importer: g.charter().Called(row.Record.Writer)}
+			if row.Record.Exists() && json.Unmarshal(row.Value.Data(), &p.Past) == nil {
 				pasts = merge(pasts, p)
 			}
 		}
-		if q.From = claim.To; claim.IsLast() {
-			return pasts, nil
-		}
+		start = page.End()
 	}
+	return pasts, nil
 }
 
 // merge adds a past to that of the same union and importer. Exports that overlap have brought some versions twice.

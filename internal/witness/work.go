@@ -27,6 +27,7 @@ const (
 	closing                    // by that member
 	sighting                   // that it has brought
 	challenge                  // that it has delivered
+	dispute                    // that it has brought
 	excerpt                    // that it has asked for
 )
 

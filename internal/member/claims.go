@@ -1,0 +1,53 @@
+package member
+
+import (
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// MayClaim reports whether it has a seat and the records, so that it can be expected to make claims in this epoch.
+func (m *Member) MayClaim() bool { return m.isFull() }
+
+// Settled returns the newest receipt of this epoch, and a revision through which that ledger is settled. They are nil and 0 if there is none.
+func (m *Member) Settled() (*epoch.Vouches, uint64) {
+	if f := m.receipt; f != nil && f.Epoch.Number == m.epoch.Number && f.Vouches[0].Point == m.copy.Final().Point && m.copy.Settled() != 0 {
+		return &f.Vouches, m.copy.Settled()
+	}
+	return nil, 0
+}
+
+// Recovered returns the revision at which the shard's era began. Writes below it may have been lost.
+func (m *Member) Recovered() uint64 {
+	return reference.Recovered(m.srv.Checker.Charter(), m.shard, m.epoch.Era)
+}
+
+// Hurry says that a reader waits for the shard to be settled through a revision. Once all three members' clocks have reached that,
+// a leader moves the shard's there, and passes receipts on at once. So a shard ticks more than each second only for a reader, and
+// all readers of one revision share the tick. It reports whether a Step must follow.
+func (m *Member) Hurry(revision uint64) bool {
+	l := m.leader
+	if l == nil || m.state != Open || revision <= l.wanted || revision > max(l.newestClock, uint64(l.earliestClock())) {
+		return false
+	}
+	if l.firstWanted <= m.copy.Settled() {
+		l.firstWanted = revision
+	}
+	if l.wanted = revision; l.isReceiptAwaited() {
+		l.passOn()
+	}
+	return true
+}
+
+// isReceiptAwaited reports whether the newest receipt may be what a reader waits for, and the followers lack it.
+func (l *leader) isReceiptAwaited() bool {
+	return l.wanted != 0 && l.passed != nil && l.passed[0].Point != l.newest[0].Point && l.m.copy.Settled() < l.wanted && l.firstWanted <= l.newestClock
+}
+
+// isClockAwaited reports whether a reader waits for the shard's clock to move.
+func (l *leader) isClockAwaited() bool {
+	if l.wanted == 0 {
+		return false
+	}
+	records := l.m.copy.Records()
+	return records != nil && l.wanted > uint64(records.Clock()) && l.wanted <= uint64(l.earliestClock())
+}

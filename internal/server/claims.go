@@ -1,0 +1,204 @@
+package server
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/loop"
+	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// readers are the clients that wait for claims. The store belongs to the server's goroutine, so claims are made
+// there, for a bounded time in each batch and a bounded share of all time. The firms take turns.
+type readers struct {
+	n        *Node
+	firms    []*firmAsks   // that have any, the next first
+	spent    time.Duration // when the pace will have covered all that was done
+	isWaking bool
+}
+
+type firmAsks struct {
+	firm  charter.Firm
+	asks  []*claimsAsk // the next first
+	bytes int
+}
+
+// A claimsAsk is one that has parts left to answer.
+type claimsAsk struct {
+	*frame.ClaimsAsk
+	from         transport.Peer
+	bytes        int
+	at, lookedAt time.Duration
+	allowedBy    *charter.Charter // the last version that was found to let the client read it all
+
+	waiting, ready []frame.Part
+}
+
+func (r *readers) take(from transport.Peer, f *frame.ClaimsAsk) {
+	now, firm := r.n.setup.Now(), r.n.charter().Member(from.Member).Firm
+	a := &claimsAsk{ClaimsAsk: f, from: from, at: now, lookedAt: now, waiting: slices.Clone(f.Parts), bytes: askBytes + len(f.Query.Append(nil))}
+	for i := range f.Parts {
+		a.bytes += partBytes + len(f.Parts[i].Start)
+	}
+	i := slices.IndexFunc(r.firms, func(q *firmAsks) bool { return q.firm == firm })
+	if i < 0 {
+		i, r.firms = len(r.firms), append(r.firms, &firmAsks{firm: firm})
+	}
+	if q := r.firms[i]; q.bytes < mostAskBytes { // or else the client asks again
+		q.asks, q.bytes = append(q.asks, a), q.bytes+a.bytes
+	}
+}
+
+// step makes the claims that can be made, as far as the pace allows.
+func (r *readers) step() {
+	if len(r.firms) == 0 {
+		return
+	}
+	began, clock := r.n.setup.Now(), reference.TimeOf(r.n.setup.Wall())
+	r.firms = slices.DeleteFunc(r.firms, func(q *firmAsks) bool {
+		q.dropEnded(began)
+		for _, a := range q.asks {
+			r.look(a, began, clock)
+		}
+		return len(q.asks) == 0
+	})
+	if r.spent > began+claimShare*claimBurst {
+		return
+	}
+	isLate := func() bool { return r.n.setup.Now()-began >= claimSlice }
+	for a := r.next(); a != nil; a = r.next() {
+		if r.answer(a, clock, isLate); isLate() {
+			r.wake()
+			break
+		}
+	}
+	r.spent = max(r.spent, began) + claimShare*(r.n.setup.Now()-began)
+}
+
+func (q *firmAsks) dropEnded(now time.Duration) {
+	q.asks = slices.DeleteFunc(q.asks, func(a *claimsAsk) bool {
+		hasEnded := len(a.waiting)+len(a.ready) == 0 || now-a.at > askFor
+		if hasEnded {
+			q.bytes -= a.bytes
+		}
+		return hasEnded
+	})
+}
+
+// wake brings about another batch, even if nothing arrives.
+func (r *readers) wake() {
+	if !r.isWaking {
+		r.isWaking = true
+		r.n.setup.Go(loop.Own, func() func() { return func() { r.isWaking = false } })
+	}
+}
+
+// look hurries the shards for which an ask waits. The others' parts become ready only with those, or after a while, so that they share a seal.
+func (r *readers) look(a *claimsAsk, now time.Duration, clock reference.Time) {
+	isDue := now-a.lookedAt >= gatherFor
+	if !isDue && a.Query.Through > uint64(clock) {
+		return
+	}
+	waits := 0
+	for i, p := range a.waiting {
+		if m := r.n.shards.find(p.Shard); m != nil && m.Hurry(a.Query.Through) {
+			r.n.shards.touch(p.Shard)
+		}
+		if r.waits(a, &p, clock) {
+			a.waiting[i], a.waiting[waits] = a.waiting[waits], p
+			waits++
+		}
+	}
+	if isDue || waits == 0 {
+		a.lookedAt, a.ready, a.waiting = now, append(a.ready, a.waiting[waits:]...), a.waiting[:waits]
+	}
+}
+
+func (r *readers) waits(a *claimsAsk, p *frame.Part, clock reference.Time) bool {
+	m := r.n.shards.find(p.Shard)
+	if m == nil {
+		return false
+	}
+	receipt, settled := m.Settled()
+	return m.Epoch().Number < p.Epoch || (receipt == nil || settled < a.Query.Through) && r.decline(a, p, clock).Why == 0
+}
+
+// decline returns why a part is to get no claim, if there is a reason other than that it must wait.
+func (r *readers) decline(a *claimsAsk, p *frame.Part, clock reference.Time) frame.Decline {
+	m, q, d := r.n.shards.find(p.Shard), &a.Query, frame.Decline{Shard: p.Shard}
+	if m == nil || m.Epoch().Number != p.Epoch || !m.MayClaim() {
+		return frame.Decline{Shard: p.Shard, Why: frame.Unable}
+	}
+	c, oldest := r.n.store.Copy(p.Shard), q.Through
+	if q.Changes {
+		oldest = q.After
+	}
+	switch _, settled := m.Settled(); {
+	case oldest < max(c.Compacted(), m.Recovered()) || q.After != 0 && q.After < m.Recovered():
+		d.Why, d.Revision = frame.Compacted, max(c.Compacted(), m.Recovered())
+	case settled >= q.Through:
+	case reference.Time(q.Through).Sub(clock) > farthestAhead:
+		d.Why = frame.Future
+	case a.Quiet && m.Epoch().Leader() == r.n.shared.Self.Server:
+		if d.Revision = c.FirstChange(q); d.Revision != 0 {
+			d.Why = frame.Stirred
+		}
+	}
+	return d
+}
+
+// next returns the ask whose turn it is, or nil if none is ready.
+func (r *readers) next() *claimsAsk {
+	for i, q := range r.firms {
+		if j := slices.IndexFunc(q.asks, func(a *claimsAsk) bool { return len(a.ready) > 0 && !r.n.setup.Congested(a.from) }); j >= 0 {
+			a := q.asks[j]
+			q.asks, r.firms = append(slices.Delete(q.asks, j, j+1), a), append(slices.Delete(r.firms, i, i+1), q)
+			return a
+		}
+	}
+	return nil
+}
+
+// answer makes one frame, of at least one part.
+func (r *readers) answer(a *claimsAsk, clock reference.Time, isLate func() bool) {
+	f := &frame.Claims{ID: a.ID, Query: &a.Query}
+	if terms := r.n.charter(); a.allowedBy != terms && a.Query.Spans.AreReadable(terms, a.from.Member) {
+		a.allowedBy = terms
+	}
+	for size, again := 0, true; again; again = len(a.ready) > 0 && size < frame.MaxPartBytes && !isLate() {
+		p := &a.ready[0]
+		a.ready = a.ready[1:]
+		d := r.decline(a, p, clock)
+		if a.allowedBy != r.n.charter() {
+			d = frame.Decline{Shard: p.Shard, Why: frame.Denied}
+		}
+		if d.Why == 0 {
+			if claim, ok := r.claim(a, p, isLate); ok {
+				f.Claims, size = append(f.Claims, claim), size+claim.Size()
+				continue
+			}
+			d.Why = frame.Unable
+		}
+		if m := r.n.shards.find(p.Shard); m != nil && m.Epoch().Number > p.Epoch {
+			r.n.shared.Out.Tell(a.from, m.Epoch())
+		}
+		f.Declines = append(f.Declines, d)
+	}
+	r.n.shared.Out.Claim(a.from, f)
+}
+
+func (r *readers) claim(a *claimsAsk, p *frame.Part, isLate func() bool) (frame.Claim, bool) {
+	receipt, settled := r.n.shards.find(p.Shard).Settled()
+	if receipt == nil || settled < a.Query.Through {
+		return frame.Claim{}, false
+	}
+	extract, rows, ok := r.n.store.Copy(p.Shard).Walk(store.Walk{
+		Query: &a.Query, Detail: p.Detail, Start: p.Start, Stop: a.Stop, Lines: p.Lines, Bytes: p.Bytes, Advances: p.Advances, IsLate: isLate,
+	})
+	return frame.Claim{Claim: export.NewClaim(receipt, &a.Query, extract), Settled: settled, Detail: p.Detail, Rows: rows}, ok
+}

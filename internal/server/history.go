@@ -1,0 +1,26 @@
+package server
+
+import (
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// history gives a key's versions, with their salts, to a client that may read it.
+func (n *Node) history(client charter.ID, f *frame.HistoryAsk) *frame.History {
+	answer := &frame.History{ID: f.ID}
+	if !n.charter().May(client, charter.Read, f.Key) {
+		return answer
+	}
+	records := n.store.Copy(n.charter().ShardOf(f.Key))
+	answer.Versions, answer.Whole = records.History(f.Key, f.From, f.Limit), records.HasVersionsThrough(f.From.Index)
+	for i, encoded := range answer.Versions {
+		v, _ := reference.ParseVersion(encoded) // the store has just parsed it
+		salt, _ := records.Salt(v.Link())
+		answer.Versions[i] = append(salt[:], encoded...)
+		if f.Value && i == 0 {
+			answer.Value = records.Value(new(v.Record()))
+		}
+	}
+	return answer
+}

@@ -1,0 +1,239 @@
+package session
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// A round gets, in each of some shards, two members' claims that agree. It sends one frame to each server.
+//
+// It asks two members at first, and only one of them for the rows. If that goes wrong in any way, it asks all three for everything.
+type round struct {
+	*reading
+	frame.ClaimsAsk // with no parts
+	parts           []*part
+	byShard         map[charter.Shard]*part // those that have no page yet
+	done            func()
+	stirred         func(revision uint64) // ends a quiet round in place of done
+}
+
+// A part is a round's business with one shard.
+type part struct {
+	frame.Part
+	page *export.Page // once two claims agree
+
+	epoch    *epoch.Certified // in which it has asked
+	askedAt  time.Duration
+	tries    int
+	asked    [charter.Seats]bool
+	claims   [charter.Seats]*frame.Claim
+	declines [charter.Seats]frame.Decline
+}
+
+func (r *round) begin() {
+	s := r.s
+	r.ID, r.byShard = s.random(), make(map[charter.Shard]*part, len(r.parts))
+	for _, p := range r.parts {
+		r.byShard[p.Shard] = p
+	}
+	r.leave()
+	r.round, s.rounds[r.ID] = r, r
+	r.ask(r.parts)
+}
+
+func (r *round) ask(parts []*part) {
+	s, byServer := r.s, map[charter.ID][]frame.Part{}
+	for _, p := range parts {
+		h := &s.shards[p.Shard]
+		if p.epoch != h.epoch() {
+			*p = part{Part: p.Part, epoch: h.epoch()}
+		}
+		if p.askedAt = s.host.Now(); p.epoch == nil {
+			continue
+		}
+		supplier, spared := s.choosePair(h, r.Query.Through)
+		for seat, id := range p.epoch.Seats.Servers() {
+			want := p.Part
+			if want.Epoch = p.epoch.Number; p.tries == 0 && spared >= 0 && seat != supplier {
+				want.Detail = reference.NoRows
+			}
+			if isWanted := p.tries > 0 || seat != spared; isWanted && (p.claims[seat] == nil || p.claims[seat].Detail != p.Detail) {
+				p.asked[seat], byServer[id] = true, append(byServer[id], want)
+			}
+		}
+		p.tries++
+	}
+	for _, id := range slices.Sorted(maps.Keys(byServer)) {
+		for some := range slices.Chunk(byServer[id], frame.MaxParts) {
+			f := r.ClaimsAsk
+			f.Parts = some
+			s.send(id, &f)
+		}
+	}
+}
+
+// choosePair returns the seat that is to give the rows, and the one that is not asked, or -1 if a member is in doubt. The choice is random,
+// which spreads the work, and keeps any one member from making all pages short. But only the leader can hurry a shard that is not settled yet.
+func (s *Session) choosePair(h *shard, through uint64) (supplier, spared int) {
+	for _, seat := range h.epoch().Seats {
+		if p := s.peer(seat.Server); p.down || s.host.Now() < p.doubtedUntil {
+			return 0, -1
+		}
+	}
+	draw := int(s.random() % 12)
+	if spared = draw % 3; h.settled < through {
+		spared = 1 + draw%2
+	}
+	return (spared + 1 + draw/6) % charter.Seats, spared
+}
+
+func (r *round) tick(now time.Duration) {
+	patience := minPatience + watchStep
+	if r.Quiet {
+		patience += quietStep
+	}
+	var again []*part
+	for _, p := range r.parts {
+		switch h := &r.s.shards[p.Shard]; {
+		case p.page != nil:
+		case h.mark.Alarm != "":
+			r.fail(failure(ErrGoneBack, h, h.mark.Alarm))
+			return
+		case p.epoch != h.epoch():
+			again = append(again, p)
+		case now-p.askedAt >= patience<<min(max(p.tries-1, 0), 2):
+			r.s.doubtSilent(p, now)
+			again = append(again, p)
+		}
+	}
+	r.ask(again)
+}
+
+func (s *Session) doubtSilent(p *part, now time.Duration) {
+	for seat, isAsked := range p.asked {
+		if isAsked && p.claims[seat] == nil {
+			s.peer(p.epoch.Seats[seat].Server).doubtedUntil = now + doubtFor
+		}
+	}
+	// A call brings about all that a stalled shard needs: polls for its next epoch, and a leader that has to answer or go.
+	if h := &s.shards[p.Shard]; h.count == 0 {
+		s.readClock(h.id, maxPatience, func(*Result, error) {})
+	}
+}
+
+// takeClaims takes what decoding has checked. What is left is that each claim is what was asked for, by a member of a certified epoch.
+func (s *Session) takeClaims(from *peer, f *frame.Claims, now time.Duration) {
+	r := s.rounds[f.ID]
+	if r == nil || !f.Query.Equal(&r.Query) {
+		return
+	}
+	var again []*part
+	askAll := func(p *part) {
+		if p.tries == 1 && !slices.Contains(again, p) {
+			again = append(again, p)
+		}
+	}
+	for i := range f.Claims {
+		m := &f.Claims[i]
+		if p, seat := r.partOf(m.Shard, from.id); p != nil && p.fits(m, seat) {
+			if p.claims[seat] = m; !r.compare(p, m, now) {
+				askAll(p)
+			}
+		}
+	}
+	for _, d := range f.Declines {
+		p, seat := r.partOf(d.Shard, from.id)
+		if p == nil {
+			continue
+		}
+		if d.Why == frame.Stirred && r.Quiet {
+			r.stirred(d.Revision)
+			return
+		}
+		if err := p.takeDecline(seat, d); err != nil && (d.Why != frame.Future || !r.waits) {
+			r.fail(err)
+			return
+		}
+		askAll(p)
+	}
+	if r.ask(slices.DeleteFunc(again, func(p *part) bool { return p.page != nil })); len(r.byShard) == 0 {
+		r.leave()
+		r.done()
+	}
+}
+
+// partOf returns a part that is still open with a server's seat there, or nil.
+func (r *round) partOf(shard charter.Shard, server charter.ID) (*part, int) {
+	if p := r.byShard[shard]; p != nil && p.epoch != nil && p.epoch.Seats.Has(server) {
+		return p, p.epoch.Seats.Of(server)
+	}
+	return nil, 0
+}
+
+func (p *part) fits(m *frame.Claim, seat int) bool {
+	isBounded := len(m.Lines) <= p.Lines && (m.RowBytes() <= p.Bytes || p.Advances && len(m.Lines) == 1)
+	return m.Receipt.Of(&p.epoch.Epoch) && m.By.Seal.Server == p.epoch.Seats[seat].Server && m.Start == p.Start && isBounded && (m.End > m.Start || !p.Advances)
+}
+
+// takeDecline returns the error on which two members agree, if any. One of them is honest.
+func (p *part) takeDecline(seat int, d frame.Decline) error {
+	p.declines[seat] = frame.Decline{}
+	other := slices.IndexFunc(p.declines[:], func(o frame.Decline) bool { return o.Why == d.Why })
+	switch p.declines[seat] = d; {
+	case other < 0:
+	case d.Why == frame.Denied:
+		return ErrDenied
+	case d.Why == frame.Compacted:
+		return &CompactedError{min(d.Revision, p.declines[other].Revision)}
+	case d.Why == frame.Future:
+		return ErrFutureRev
+	}
+	return nil
+}
+
+// compare holds a new claim against the part's others, and ends the part if two agree. It reports false if any two differ.
+func (r *round) compare(p *part, m *frame.Claim, now time.Duration) (agree bool) {
+	agree = true
+	for _, other := range p.claims {
+		if other == nil || other == m {
+			continue
+		}
+		lines, disputed := m.Compare(&other.Claim.Claim)
+		if disputed != nil {
+			r.s.dispute(p.epoch, &m.Claim.Claim, disputed, now)
+			r.s.dispute(p.epoch, &other.Claim.Claim, disputed, now)
+			agree = false
+			continue
+		}
+		for _, supplier := range []*frame.Claim{m, other} {
+			if h := &r.s.shards[p.Shard]; supplier.Detail == p.Detail {
+				p.page = &export.Page{Epoch: p.epoch, Claims: [2]export.Claim{m.Claim, other.Claim}, Rows: supplier.Rows[:len(lines)]}
+				h.settled = max(h.settled, min(m.Settled, other.Settled))
+				delete(r.byShard, p.Shard)
+			}
+		}
+	}
+	return agree
+}
+
+// dispute hands a claim to the other members, who can prove it false if it is. Only they can tell which of two is.
+func (s *Session) dispute(e *epoch.Certified, m *evidence.Claim, at *evidence.Line, now time.Duration) {
+	accused := s.peer(m.By.Seal.Server)
+	if accused.doubtedUntil = now + doubtFor; now < accused.disputeAt {
+		return
+	}
+	accused.disputeAt = now + disputeEvery
+	for _, id := range e.Seats.Servers() {
+		if id != accused.id {
+			s.send(id, &frame.Dispute{Claim: *m, Line: *at})
+		}
+	}
+}

@@ -1,0 +1,178 @@
+package session
+
+import (
+	"slices"
+	"strings"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// mergeBytes bounds the rows that a merge gives, but for its last key or revision, and those that one of its rounds asks for.
+const mergeBytes = 8 << 20
+
+// A merge finds the first rows that a query picks in several shards, in order. Once it has more than it may give, the first of the
+// others is its stop. It ends when every shard has been read up to there. So its cost follows the result, and not the store.
+type merge struct {
+	*reading
+	shards      []charter.Shard
+	detail      reference.Detail
+	limit       int
+	hasReserved bool                  // it gives even the records that imports write for themselves
+	stirred     func(revision uint64) // if set, its first round is quiet
+
+	query  reference.Query
+	unread []unread
+	rows   []placedRow // in order
+	stop   string
+	width  int // how many shards a round may ask
+	guess  int // see likelyStop
+	done   func()
+}
+
+// An unread is the position from which a shard has not been read. It is that of the shard's next version, if the members have said where that is.
+type unread struct {
+	shard charter.Shard
+	from  string
+}
+
+type placedRow struct {
+	*reference.Row
+	position string
+}
+
+func newMerge(r *reading, span reference.Span, d reference.Detail, limit int) *merge {
+	return &merge{reading: r, shards: span.Shards(r.s.charter()), detail: d, limit: limit, hasReserved: span.IsOneKey()}
+}
+
+// begin asks each shard for its even share. With more shards than rows that is none, and the round only finds each shard's first key.
+func (m *merge) begin(q reference.Query, done func()) {
+	m.query, m.stop, m.width, m.done = q, reference.EndOfKeys, len(m.shards), done
+	lines := (m.limit + 1) / len(m.shards)
+	if q.Changes {
+		lines = max(4*lines, 16)
+	}
+	parts := make([]*part, len(m.shards))
+	for i, shard := range m.shards {
+		parts[i] = &part{Part: frame.Part{Shard: shard, Lines: min(lines, evidence.MaxLines)}}
+	}
+	m.ask(parts, m.stop, m.stirred)
+}
+
+// ask shares a round's bytes out by the lines that its parts want.
+func (m *merge) ask(parts []*part, stop string, stirred func(uint64)) {
+	lines := 1
+	for _, p := range parts {
+		lines += p.Lines
+	}
+	for _, p := range parts {
+		p.Detail, p.Bytes = m.detail, min(mergeBytes/lines*p.Lines, frame.MaxPartBytes)
+	}
+	ask := frame.ClaimsAsk{Query: m.query, Stop: stop, Quiet: stirred != nil}
+	(&round{reading: m.reading, ClaimsAsk: ask, parts: parts, stirred: stirred, done: func() { m.take(parts) }}).begin()
+}
+
+func (m *merge) take(parts []*part) {
+	stuck := 0
+	for _, p := range parts {
+		for i := range p.page.Rows {
+			if row := &p.page.Rows[i]; (m.query.Changes || row.Record.Exists()) && (m.hasReserved || !export.IsReserved(row.Key)) {
+				m.rows = append(m.rows, placedRow{row, m.query.Position(row.Key, row.Record.Revision)})
+			}
+		}
+		if m.unread = append(m.unread, unread{p.Shard, p.page.End()}); p.page.End() == p.Start {
+			stuck++
+		}
+	}
+	if stuck > len(parts)/2 { // the values are too large for so many shares
+		m.width = max(len(parts)/8, mergeBytes/frame.MaxPartBytes)
+	}
+	slices.SortFunc(m.rows, func(a, b placedRow) int { return strings.Compare(a.position, b.position) })
+	m.trim()
+	if m.unread = slices.DeleteFunc(m.unread, func(u unread) bool { return u.from >= m.stop }); len(m.unread) == 0 {
+		m.done()
+		return
+	}
+	m.readOn()
+}
+
+// trim drops the rows that are beyond the limits, and sets the stop at the first. It never splits a revision's changes.
+func (m *merge) trim() {
+	bytes := 0
+	for i, row := range m.rows {
+		isFull := i >= m.limit || bytes >= mergeBytes
+		if row.position >= m.stop || isFull && (!m.query.Changes || row.Record.Revision != m.rows[i-1].Record.Revision) {
+			m.rows, m.stop = slices.Delete(m.rows, i, len(m.rows)), min(m.stop, row.position)
+			return
+		}
+		bytes += row.Size()
+	}
+}
+
+// readOn asks the shards that are furthest behind. Keys with one tag lie together, so the further behind a shard is, the more it may give.
+func (m *merge) readOn() {
+	slices.SortStableFunc(m.unread, func(a, b unread) int { return strings.Compare(a.from, b.from) })
+	stop, asked := m.likelyStop()
+	complete, _ := slices.BinarySearchFunc(m.rows, m.unread[0].from, func(row placedRow, from string) int { return strings.Compare(row.position, from) })
+	parts, missing := make([]*part, min(asked, m.width)), max(m.limit+1-complete, m.limit/4, 16)
+	for i := range parts {
+		lines := min(max(missing/(i+1), 2*missing/len(parts))+3, evidence.MaxLines)
+		parts[i] = &part{Part: frame.Part{Shard: m.unread[i].shard, Start: m.unread[i].from, Lines: lines, Advances: i == 0}}
+	}
+	m.unread = m.unread[len(parts):]
+	m.ask(parts, stop, nil)
+}
+
+// likelyStop returns a position below which there are enough rows if each shard has one where it is unread, and how many shards are unread below that.
+// They may have only deleted keys there, so the guess is twice as generous in each round.
+func (m *merge) likelyStop() (stop string, shards int) {
+	m.guess = min(max(2*m.guess, m.limit+1), charter.MaxShards+MaxLimit)
+	rows := 0
+	for i, u := range m.unread {
+		for rows < len(m.rows) && m.rows[rows].position < u.from {
+			rows++
+		}
+		if i > 0 && rows+i >= m.guess && u.from > m.unread[0].from {
+			return u.from, i
+		}
+	}
+	return m.stop, len(m.unread)
+}
+
+func recordOf(row *reference.Row) Record {
+	c := &row.Record
+	return Record{
+		Key: slices.Clip(row.Key), Value: slices.Clip(row.Value.Data()), Salt: row.Value.Salt(),
+		Revision: c.Revision, Created: c.Created, Version: c.Version, Writer: c.Writer,
+	}
+}
+
+func (m *merge) listing(of Range) *Listing {
+	l := &Listing{Revision: of.Revision, Records: make([]Record, len(m.rows)), More: m.stop != reference.EndOfKeys}
+	for i, row := range m.rows {
+		l.Records[i] = recordOf(row.Row)
+	}
+	if l.More {
+		l.Next = of
+		l.Next.From = m.stop
+	}
+	return l
+}
+
+func (m *merge) batch() *Batch {
+	b := &Batch{Through: m.query.Completed(m.stop), Changes: make([]Change, 0, len(m.rows))}
+	for _, row := range m.rows {
+		if row.Record.Revision > b.Through { // another shard has brought a lower key of the stop's revision
+			break
+		}
+		change := Change{Record: recordOf(row.Row), Replaces: row.Replaces.Revision}
+		if row.Previous != nil && row.Previous.Record.Exists() {
+			change.Previous = new(recordOf(row.Previous))
+		}
+		b.Changes = append(b.Changes, change)
+	}
+	return b
+}

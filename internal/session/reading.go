@@ -1,0 +1,275 @@
+package session
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// Each exported method here calls done exactly once, and returns a function that has that happen at once.
+
+// maxReadings bounds those that are under way.
+const maxReadings = 1024
+
+// A reading is a snapshot, a page or a batch of changes that is under way. It goes through rounds, one at a time.
+type reading struct {
+	s        *Session
+	deadline time.Duration
+	failed   func(error) // nil once it has ended
+	round    *round      // or nil
+	waits    bool        // for its revision, however far ahead of some servers' clocks that is
+}
+
+// read begins a reading. It calls begin, unless the session can take no more. That calls end with the result, unless the reading fails.
+func read[T any](s *Session, timeout time.Duration, done func(T, error), begin func(r *reading, end func(T)) error) (cancel func()) {
+	r := &reading{s: s, deadline: s.host.Now() + min(timeout, MaxTimeout), failed: func(err error) {
+		var none T
+		done(none, err)
+	}}
+	s.readings = append(s.readings, r)
+	err := s.exclusion()
+	switch {
+	case s.closed:
+		err = ErrClosed
+	case len(s.readings) > maxReadings:
+		err = ErrOverloaded
+	case err == nil:
+		err = begin(r, func(result T) {
+			r.end()
+			done(result, nil)
+		})
+	}
+	if err != nil {
+		r.fail(err)
+	}
+	return r.giveUp
+}
+
+func (r *reading) hasEnded() bool { return r.failed == nil }
+
+func (r *reading) end() {
+	r.leave()
+	r.failed, r.s.readings = nil, slices.DeleteFunc(r.s.readings, func(other *reading) bool { return other == r })
+}
+
+// leave ends the present round.
+func (r *reading) leave() {
+	if r.round != nil {
+		delete(r.s.rounds, r.round.ID)
+	}
+	r.round = nil
+}
+
+func (r *reading) fail(err error) {
+	if failed := r.failed; failed != nil {
+		r.end()
+		failed(err)
+	}
+}
+
+func (r *reading) giveUp() {
+	err := fmt.Errorf("%w: not all shards gave their clocks in time; see `ledgerwatch status`", ErrRefused)
+	if r.round != nil {
+		p := r.round.parts[slices.IndexFunc(r.round.parts, func(p *part) bool { return p.page == nil })]
+		err = failure(ErrRefused, &r.s.shards[p.Shard], "two of its members did not sign for that revision in time; see `ledgerwatch status`")
+	}
+	r.fail(err)
+}
+
+func (s *Session) tickReadings(now time.Duration) {
+	for _, r := range slices.Clone(s.readings) {
+		switch err := s.exclusion(); {
+		case err != nil:
+			r.fail(err)
+		case now >= r.deadline:
+			r.giveUp()
+		case r.round != nil:
+			r.round.tick(now)
+		}
+	}
+}
+
+// readClock asks a shard for its clock, by the ordered path. Any key of the shard will do.
+func (s *Session) readClock(shard charter.Shard, timeout time.Duration, done func(*Result, error)) {
+	for ; s.shards[shard].anyKey == nil; s.keysTried++ {
+		key := fmt.Append(nil, s.keysTried)
+		s.shards[s.charter().ShardOf(key)].anyKey = key
+	}
+	s.Start(Op{Kind: reference.GetClock, Key: s.shards[shard].anyKey}, timeout, done)
+}
+
+// fresh gives a revision that is above all that anyone has seen of some shards: the highest of their clocks.
+//
+// A transaction that is still undecided in one shard may have been seen in another, at a higher revision than the first one's
+// clock. So unless all shards are asked, each is asked again until what was pending there at first is decided.
+func (r *reading) fresh(shards []charter.Shard, then func(revision uint64)) {
+	s, highest, left := r.s, uint64(0), len(shards)
+	r.waits = true
+	var ask func(shard charter.Shard, first uint64)
+	ask = func(shard charter.Shard, first uint64) {
+		s.readClock(shard, r.deadline-s.host.Now(), func(result *Result, err error) {
+			switch {
+			case err != nil || r.hasEnded():
+				r.fail(err)
+			case len(shards) < len(s.shards) && first == 0 && result.settled < result.Index:
+				r.settle([]charter.Shard{shard}, result.Index, func(first uint64) { ask(shard, first) })
+			default:
+				if highest, left = max(highest, result.Index), left-1; left == 0 {
+					then(highest)
+				}
+			}
+		})
+	}
+	for _, shard := range shards {
+		ask(shard, 0)
+	}
+}
+
+// settle waits until some shards are settled through a revision.
+func (r *reading) settle(shards []charter.Shard, revision uint64, then func(revision uint64)) {
+	next := &round{reading: r, ClaimsAsk: frame.ClaimsAsk{Query: reference.Query{Through: revision}, Stop: reference.EndOfKeys}, done: func() { then(revision) }}
+	for _, shard := range shards {
+		next.parts = append(next.parts, &part{Part: frame.Part{Shard: shard}})
+	}
+	next.begin()
+}
+
+// Snapshot finds a fresh revision, and waits until every shard is settled through it.
+func (s *Session) Snapshot(timeout time.Duration, done func(uint64, error)) (cancel func()) {
+	return read(s, timeout, done, func(r *reading, end func(uint64)) error {
+		shards := reference.Prefix(nil).Shards(s.charter())
+		r.fresh(shards, func(revision uint64) { r.settle(shards, revision, end) })
+		return nil
+	})
+}
+
+// spansOf returns the parts of a span that a reading is to ask for.
+func (s *Session) spansOf(span reference.Span, revision uint64, onlyReadable bool) (reference.Spans, error) {
+	switch {
+	case len(span.From) > reference.MaxBound || len(span.To) > reference.MaxBound:
+		return nil, fmt.Errorf("%w: an end of the range is longer than any key, which has up to %d bytes", ErrInvalid, reference.MaxKey)
+	case revision >= reference.EndOfTime-uint64(longestStep):
+		return nil, ErrFutureRev
+	}
+	q := reference.Query{Spans: span.Readable(s.charter(), s.signer.Member), After: reference.EndOfTime, Through: reference.EndOfTime}
+	switch {
+	case !onlyReadable && span.From < span.To && !q.Spans.Covers(span):
+		return nil, ErrDenied
+	case len(q.Append(nil)) > reference.MaxQuery:
+		return nil, fmt.Errorf("%w: the access rules cut that range into too many parts; give a narrower one", ErrInvalid)
+	}
+	return q.Spans, nil
+}
+
+// Range reads the first page of a range.
+func (s *Session) Range(want Range, timeout time.Duration, done func(*Listing, error)) (cancel func()) {
+	return read(s, timeout, done, func(r *reading, end func(*Listing)) error {
+		spans, err := s.spansOf(want.Span, want.Revision, want.Readable)
+		if err != nil {
+			return err
+		}
+		m := newMerge(r, want.Span, reference.WithValues, MaxLimit)
+		if want.KeysOnly {
+			m.detail = reference.WithVersions
+		}
+		if want.Limit > 0 {
+			m.limit = min(want.Limit, MaxLimit)
+		}
+		list := func(revision uint64) {
+			want.Revision = revision
+			m.begin(reference.Query{Spans: spans, Through: revision}, func() { end(m.listing(want)) })
+		}
+		if want.Revision == 0 {
+			r.fresh(m.shards, list)
+		} else {
+			list(want.Revision)
+		}
+		return nil
+	})
+}
+
+// A Cursor is a place in a [Feed]. It is all that a watch keeps, so every batch is a resumption.
+type Cursor struct {
+	Feed
+	IsQuiet bool // the last batch had no change
+}
+
+// Follow gives the cursor at the beginning of a feed. It confirms a fresh revision only once all the feed's shards are settled
+// through it, as the next write of a shard with a slow clock would otherwise fall before it.
+func (s *Session) Follow(f Feed, timeout time.Duration, done func(Cursor, error)) (cancel func()) {
+	return read(s, timeout, done, func(r *reading, end func(Cursor)) error {
+		if _, err := s.spansOf(f.Span, f.After, f.Readable); err != nil {
+			return err
+		}
+		confirm := func(revision uint64) {
+			f.After = revision
+			end(Cursor{Feed: f})
+		}
+		if shards := f.Shards(s.charter()); f.After == 0 {
+			r.fresh(shards, func(revision uint64) { r.settle(shards, revision, confirm) })
+		} else {
+			confirm(f.After)
+		}
+		return nil
+	})
+}
+
+// Pass moves the cursor past a batch.
+func (c *Cursor) Pass(b *Batch) { c.After, c.IsQuiet = b.Through, len(b.Changes) == 0 }
+
+// Changes reads the batch after a cursor.
+//
+// It asks through a revision on a grid, so that a shard's one tick serves all watchers. While nothing changes, that is the next whole
+// second, at which shards tick anyway. A leader that sees a change before then says so, and the client asks again through that.
+func (s *Session) Changes(c Cursor, timeout time.Duration, done func(*Batch, error)) (cancel func()) {
+	return read(s, timeout, done, func(r *reading, end func(*Batch)) error {
+		spans, err := s.spansOf(c.Span, c.After, c.Readable)
+		if err != nil {
+			return err
+		}
+		m := newMerge(r, c.Span, reference.WithValues, MaxLimit)
+		if r.waits = true; c.Previous {
+			m.detail = reference.WithPrevious
+		}
+		settled := c.After + uint64(longestStep)
+		for _, shard := range m.shards {
+			settled = min(settled, s.shards[shard].settled)
+		}
+		through := func(revision uint64) {
+			m.begin(reference.Query{Spans: spans, After: c.After, Through: revision, Changes: true}, func() { end(m.batch()) })
+		}
+		if next := nextOnGrid(c.After, watchStep); !c.IsQuiet || settled >= next {
+			through(max(next, settled))
+			return nil
+		}
+		second := nextOnGrid(c.After, quietStep)
+		m.stirred = func(revision uint64) {
+			m.stirred = nil
+			through(min(nextOnGrid(max(revision, c.After), watchStep), second))
+		}
+		through(second)
+		return nil
+	})
+}
+
+func nextOnGrid(revision uint64, step time.Duration) uint64 {
+	return (revision/uint64(step) + 1) * uint64(step)
+}
+
+// Page reads what a query picks in one shard, from a position on, with the values and both claims.
+func (s *Session) Page(shard charter.Shard, q reference.Query, start string, timeout time.Duration, done func(*export.Page, error)) (cancel func()) {
+	return read(s, timeout, done, func(r *reading, end func(*export.Page)) error {
+		if int(shard) >= len(s.shards) || len(start) > reference.MaxPosition || start >= reference.EndOfKeys {
+			return fmt.Errorf("%w: there is no such shard or position", ErrInvalid)
+		}
+		p := &part{Part: frame.Part{Shard: shard, Start: start, Detail: reference.WithValues, Lines: evidence.MaxLines, Bytes: frame.MaxPartBytes / 2, Advances: true}}
+		(&round{reading: r, ClaimsAsk: frame.ClaimsAsk{Query: q, Stop: reference.EndOfKeys}, parts: []*part{p}, done: func() { end(p.page) }}).begin()
+		return nil
+	})
+}

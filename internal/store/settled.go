@@ -1,0 +1,55 @@
+package store
+
+import (
+	"slices"
+
+	"quayside.example/ledgerwatch/reference"
+)
+
+// A settling says how far the shard was settled after an entry.
+type settling struct{ index, revision uint64 }
+
+// noteSettled follows each entry that has been run. It forgets what no longer concerns the newest Final.
+func (c *Copy) noteSettled() {
+	if revision := uint64(c.machine.Settled()); len(c.settlings) == 0 || c.settlings[len(c.settlings)-1].revision != revision {
+		c.settlings = append(c.settlings, settling{c.ran.Index, revision})
+	}
+	for len(c.settlings) > 1 && c.settlings[1].index <= c.final.Index {
+		c.settlings = c.settlings[1:]
+	}
+}
+
+// Settled returns a revision through which the ledger of [Copy.Final] is settled. It is 0 unless the copy has run that ledger.
+func (c *Copy) Settled() uint64 {
+	for _, s := range slices.Backward(c.settlings) {
+		if s.index <= c.final.Index && c.final.Index <= c.ran.Index && !c.diverged {
+			return s.revision
+		}
+	}
+	return 0
+}
+
+// Compacted returns the lowest revision that may be read. What was replaced at or below it may be gone, with its value.
+func (c *Copy) Compacted() uint64 { return max(c.compacted, c.horizonAt(c.stored.clock).values) }
+
+// compact notes that versions and values may be missing by the present horizon, as an amendment could move that back.
+func (c *Copy) compact() {
+	c.compacted = c.Compacted()
+	c.touch()
+}
+
+// distrust has nothing read below the revision of a version that was not run here, if that is above the clock of the records which were
+// fetched. It is of a ledger that was given up, or of a false state root, and a claim that rested on it could convict this server.
+func (c *Copy) distrust(revision, clock uint64) {
+	if revision > clock {
+		c.compacted = max(c.compacted, revision)
+	}
+}
+
+// FirstChange returns the revision of a change in memory that a query would pick, or 0. That need not be final.
+func (c *Copy) FirstChange(q *reference.Query) uint64 {
+	for _, v := range (&walker{Walk: Walk{Query: q}, Copy: c}).unstored(q.After) {
+		return v.Revision
+	}
+	return 0
+}
