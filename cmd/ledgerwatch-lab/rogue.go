@@ -25,13 +25,13 @@ func roguesCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if asJSON {
 				var list []map[string]string
-				for _, b := range rogue.Behaviours() {
+				for _, b := range behaviours {
 					list = append(list, map[string]string{"name": b.Name, "ends": b.Ends, "summary": b.Summary})
 				}
 				return json.NewEncoder(cmd.OutOrStdout()).Encode(list)
 			}
 			table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-			for _, b := range rogue.Behaviours() {
+			for _, b := range behaviours {
 				fmt.Fprintf(table, "%s\t%s\t%s\n", b.Name, b.Ends, b.Summary)
 			}
 			return table.Flush()
@@ -43,7 +43,7 @@ func roguesCommand() *cobra.Command {
 }
 
 func checkBehaviour(name string) error {
-	if name != rogue.Honest && name != rogue.Collude && !slices.ContainsFunc(rogue.Behaviours(), func(b rogue.Behaviour) bool { return b.Name == name }) {
+	if name != rogue.Honest && name != rogue.Collude && !slices.ContainsFunc(behaviours, func(b rogue.Behaviour) bool { return b.Name == name }) {
 		return fmt.Errorf("there is no behaviour %q: see `ledgerwatch-lab rogues`", name)
 	}
 	return nil
@@ -77,3 +77,5 @@ func serveRogueCommand() *cobra.Command {
 	cmd.Flags().StringVar(&orders, "orders", "", "the file that names a behaviour")
 	return cmd
 }
+
+var behaviours = slices.Concat(rogue.Behaviours(), rogue.LiesToReaders())

@@ -1,5 +1,7 @@
 package rogue
 
+import "slices"
+
 // Honest is the order that ends any behaviour.
 const Honest = "honest"
 
@@ -78,7 +80,9 @@ var scripts = []script{
 
 // Behaviours lists every behaviour. Those that end in a proof or an admission strike once.
 // The others go on until the next order.
-func Behaviours() []Behaviour {
+func Behaviours() []Behaviour { return behavioursOf(scripts) }
+
+func behavioursOf(scripts []script) []Behaviour {
 	list := make([]Behaviour, len(scripts))
 	for i, s := range scripts {
 		list[i] = s.Behaviour
@@ -87,7 +91,7 @@ func Behaviours() []Behaviour {
 }
 
 func find(name string) *script {
-	for _, s := range scripts {
+	for _, s := range slices.Concat(scripts, claimScripts) {
 		if s.Name == name {
 			return &s
 		}
@@ -96,7 +100,7 @@ func find(name string) *script {
 }
 
 func names() (list []string) {
-	for _, s := range scripts {
+	for _, s := range slices.Concat(scripts, claimScripts) {
 		list = append(list, s.Name)
 	}
 	return list

@@ -33,7 +33,9 @@ type conduct struct {
 	say func(to charter.ID, s epoch.Statement) epoch.Statement
 	// answer reports whether it has dealt with a result that the Node would send.
 	answer func(a answer) bool
-	tick   func()
+	// claim changes one that has a line, before it is sealed.
+	claim func(m *frame.Claim)
+	tick  func()
 }
 
 // A Rogue is a server.Core that is honest until it is given an order. Its frames

@@ -27,6 +27,9 @@ func (w *world) heal() {
 	for _, l := range w.ledgers {
 		w.insist(session.Op{Kind: reference.Put, Key: []byte(referencetest.Key(w.charter, l.shard, "last"))}, open)
 	}
+	if w.Readers && !slices.ContainsFunc(w.servers, func(m *machine) bool { return m.skew != 0 }) { // a listing waits for the slowest clock
+		w.insistOnListing(open)
+	}
 	w.until(100*time.Millisecond, func() bool {
 		w.result.Served = w.now - w.stormFor
 		w.discardFrozen()

@@ -62,6 +62,8 @@ func (w *world) overhear(p *process, f frame.Frame) {
 		for _, r := range f.Replies {
 			w.overhearReceipt(p, r.Vouches)
 		}
+	case *frame.Claims:
+		w.overhearClaims(p, f)
 	case *frame.Finals:
 		for _, v := range f.Vouches {
 			w.overhearReceipt(p, v)

@@ -21,11 +21,12 @@ import (
 	"quayside.example/ledgerwatch/charter"
 )
 
-// Options say what a run tells. Only StillAbsent changes what happens in it.
+// Options say what a run tells. Log and Frames change nothing that happens in it.
 type Options struct {
 	Log         io.Writer // if set, gets the faults and the members' logs
 	Frames      bool      // adds each frame that is delivered
 	StillAbsent bool      // has clients create keys on that condition too, as imports do
+	Readers     bool      // has clients take snapshots, list and watch too (readers.go)
 }
 
 // A Result is what came of one seed.
@@ -89,6 +90,7 @@ type world struct {
 	council council
 	storm   storm
 	load    load
+	readers readers
 	ledgers []*ledger // by shard
 	words   map[tenure]*words
 	results results
@@ -119,6 +121,9 @@ func (w *world) play() {
 	w.drawPlan()
 	w.found()
 	w.beginLoad()
+	if w.Readers {
+		w.beginReaders()
+	}
 	w.beginStorm()
 	for events := 0; !w.hasEnded; events++ {
 		e := heap.Pop(&w.queue).(*event)
@@ -130,6 +135,7 @@ func (w *world) play() {
 	for _, l := range w.ledgers {
 		l.checkHistory()
 	}
+	w.checkReaders()
 }
 
 // breach ends the run, at the first promise that is broken.

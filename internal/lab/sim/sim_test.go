@@ -21,6 +21,19 @@ func TestSeedsKeepEveryPromise(t *testing.T) {
 	}
 }
 
+func TestReadersSeeJustWhatWasWritten(t *testing.T) {
+	survey := sim.RunMany(t.Context(), 1, 1, 20, runtime.GOMAXPROCS(0), sim.Options{Readers: true}, func(r sim.Result) {
+		if r.Broken != nil {
+			t.Errorf("`ledgerwatch-lab sim --readers --seed %d` breaks %v", r.Seed, r.Broken)
+		}
+	})
+	for _, what := range []string{"snapshots", "listings", "listings compacted", "batches compacted", "changes", "rogues exposed"} {
+		if survey.Counts[what] == 0 {
+			t.Errorf("these seeds have no %s", what)
+		}
+	}
+}
+
 func TestASeedRepeatsWhateverItTells(t *testing.T) {
 	for _, seed := range []uint64{1, 4, 8} {
 		first, second := sim.Run(seed, sim.Options{StillAbsent: true}), sim.Run(seed, sim.Options{StillAbsent: true, Log: io.Discard, Frames: true})

@@ -192,6 +192,7 @@ func (s *Stage) End() *Breach {
 	}
 	if s.w.result.Broken == nil {
 		s.w.ledgers[0].checkHistory()
+		s.w.checkReaders()
 	}
 	return s.w.result.Broken
 }

@@ -1,0 +1,59 @@
+package rogue
+
+import (
+	"slices"
+
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/reference"
+)
+
+var claimScripts = []script{
+	{Behaviour{"omit-key", "leaves a key out of each listing, export and batch of changes; needs a client that reads those", Proven}, lieInClaims(omitKey)},
+	{Behaviour{"add-key", "like omit-key, but adds a key that nobody wrote", Proven}, lieInClaims(addKey)},
+	{Behaviour{"alter-key", "like omit-key, but gives a key another value", Proven}, lieInClaims(alterKey)},
+}
+
+// LiesToReaders lists the behaviours that strike only when a client lists, watches or exports. They go on until the next order.
+func LiesToReaders() []Behaviour { return behavioursOf(claimScripts) }
+
+func (o outbox) Claim(to transport.Peer, f *frame.Claims) {
+	for i := range f.Claims {
+		if m := &f.Claims[i]; o.r.conduct.claim != nil && len(m.Lines) > 0 {
+			o.r.conduct.claim(m)
+			o.r.struck = true
+		}
+	}
+	o.Outbox.Claim(to, f)
+}
+
+func lieInClaims(lie func(*frame.Claim)) func(*Rogue) conduct {
+	return func(*Rogue) conduct { return conduct{claim: lie} }
+}
+
+func omitKey(m *frame.Claim) { m.Lines, m.Rows = m.Lines[1:], m.Rows[min(1, len(m.Rows)):] }
+
+func addKey(m *frame.Claim) {
+	insertForgery(m, 1, append(slices.Clip(m.Lines[0].Key), 0), m.Lines[0].Revision)
+}
+
+func alterKey(m *frame.Claim) {
+	first := m.Lines[0]
+	omitKey(m)
+	insertForgery(m, 0, first.Key, first.Revision)
+}
+
+// insertForgery adds a put of [WrongValue] to a claim, with a row that passes every check of a reader's own.
+func insertForgery(m *frame.Claim, at int, key []byte, revision uint64) {
+	value := reference.NewValue(evidence.Salt{}, []byte(WrongValue))
+	v := reference.Version{Revision: revision, Index: 1, Created: revision, Count: 1, Write: reference.Request{Op: reference.Put, Key: key}}
+	v.Write.SetValue(value)
+	row, _ := reference.NewRow(v.Append(nil)) // it is well formed
+	if m.Detail >= reference.WithValues {
+		row.Value = value
+	}
+	if m.Lines = slices.Insert(m.Lines, at, evidence.LineOf(&row)); m.Detail != reference.NoRows {
+		m.Rows = slices.Insert(m.Rows, at, row)
+	}
+}
