@@ -53,7 +53,7 @@ func makeVectors() *suite {
 	s.line[3] = s.Run(s.line[2].Point, 0, s.client.Delete(s.key))
 	s.line[4] = s.Run(s.line[3].Point, 0, s.client.Heads(s.key), s.client.Get(s.key), s.client.Heads(s.key+"0"))
 	s.rival = s.Run(s.line[1].Point, 0, s.client.Get(s.key))
-	for _, add := range []func(){s.receipts, s.histories, s.forks, s.signatures, s.deviations, s.charters, s.challenges, s.succession} {
+	for _, add := range []func(){s.receipts, s.histories, s.forks, s.signatures, s.deviations, s.charters, s.challenges, s.succession, s.claims} {
 		add()
 	}
 	return s
@@ -309,4 +309,13 @@ func (s *suite) succession() {
 	s.add("successor-old-certificate", "invalid: before this union", s.Receipt(s.line[1], 0))
 	s.NextEpoch(s.line[3].Point)
 	s.add("successor-history", "genuine", &evidence.History{Receipt: s.Receipt(s.line[4], 0), Versions: s.versions()})
+}
+
+func (s *suite) claims() {
+	put := s.line[1].Changes[0]
+	q := reference.Query{Spans: reference.Spans{reference.Prefix(nil)}, Through: put.Record.Revision}
+	p := must(evidence.NewFalseClaim(s.Checker, s.Claim(s.Members[0], s.line[4], q), evidence.Line{Key: put.Key, Revision: q.Through}, nil, s))
+	s.add("false-claim", "guilty: has no version", p).Replay = true
+	p.Claim = *s.Claim(s.Members[0], s.line[4], q, put)
+	s.add("false-claim-true", "invalid: just what the rules require", p).Replay = true
 }

@@ -33,6 +33,11 @@ func (p *Process) Say(s epoch.Statement) chain.Authenticator {
 	return p.Sealer.Seal(chain.Nonce{1}, [][]byte{s.Append(nil), {0}}).Revealed()[0].Authenticator(0)
 }
 
+// SignClaim puts a claim under the process's next seal.
+func (p *Process) SignClaim(m *evidence.Claim) {
+	m.By = p.Sealer.Seal(chain.Nonce{1}, [][]byte{m.Statement(), {0}}).Parcels[0].Authenticator(0)
+}
+
 // Sign says a vouch.
 func (p *Process) Sign(v epoch.Vouch) *epoch.SignedVouch {
 	return &epoch.SignedVouch{Vouch: v, By: p.Say(&v)}
@@ -127,4 +132,27 @@ func must[T any](v T, err error) T {
 		panic(err)
 	}
 	return v
+}
+
+// Version returns the encoding of one that any entry has left, or nil.
+func (s *Shard) Version(l reference.Link) []byte {
+	for _, o := range s.outcomes {
+		for _, change := range o.Changes {
+			if change.Record.Link() == l {
+				return change.Version
+			}
+		}
+	}
+	return nil
+}
+
+// Claim returns a process's claim, on the ledger of an outcome, that a query picks just the versions of some changes.
+func (s *Shard) Claim(by *Process, o *reference.Outcome, q reference.Query, picked ...reference.Change) *evidence.Claim {
+	m := &evidence.Claim{Shard: s.Epoch.Shard, Epoch: s.Epoch.Number, Point: o.Point, Checkpoint: o.Checkpoint, Query: &q}
+	for _, c := range picked {
+		m.Lines = append(m.Lines, evidence.Line{Key: c.Key, Revision: c.Record.Revision, Hash: c.Record.History})
+	}
+	m.End = reference.EndOfKeys
+	by.SignClaim(m)
+	return m
 }

@@ -139,15 +139,13 @@ func signedSamples() map[string][]byte {
 	closing := evidence.Closing{Vouch: *vouch, Successor: successor, By: server.Say(&successor)}
 	summons := evidence.NewSummons(c.Signer, server.Server, 0, [16]byte{3})
 	summons.AddTried(s.Members[0].Signer, summons.ID())
-	query := export.Query{At: receipt, Since: 5, Values: true, From: []byte("a")}
-	claim := query.Digest(export.Moment{Era: 1, Revision: 9}, &export.Page{To: []byte("b"), Rows: []export.Row{{Version: version, Value: s.Find(first.Point).Values[0]}}})
 	said := func(statement epoch.Statement) []byte {
 		by := evidencetest.NewProcess(founded, server.Server, 1).Say(statement)
 		return by.Append(statement.Append(nil), nil)
 	}
 	file := func(item evidence.Item) []byte { return evidence.File(founded, item) }
 	union, hash := founded.Union(), amended.Hash()
-	return map[string][]byte{
+	samples := map[string][]byte{
 		"charter":    union[:],
 		"amendments": slices.Concat(append(amended.Amendments(0), hash[:])...),
 		"epoch":      s.Epoch.Append(nil),
@@ -158,7 +156,6 @@ func signedSamples() map[string][]byte {
 			Shard: 1, Epoch: 2, Flags: 3, End: third.Point, Complains: []charter.ID{4}, Asks: []charter.ID{5},
 			Marks: []epoch.Mark{{Server: 6, Epoch: 7}}, Wishes: []epoch.Seats{s.Epoch.Seats},
 		}),
-		"claim":           claim[:],
 		"receipt":         file(s.Receipt(first, 0)),
 		"history":         file(&evidence.History{Receipt: receipt, Versions: []*reference.Version{version}}),
 		"wrong-result":    file(must(evidence.NewWrongResult(s.Checker, server.Sign(lie), nil, s, s.Nodes))),
@@ -172,4 +169,11 @@ func signedSamples() map[string][]byte {
 		"summons":         file(summons),
 		"acknowledgement": file(evidence.NewAcknowledgement(server.Signer, summons, s.Epoch)),
 	}
+	query := reference.Query{Spans: reference.Spans{reference.Only([]byte("a")), {From: "b", To: reference.EndOfKeys}}, After: 5, Through: uint64(first.Clock)}
+	claim, left := s.Claim(server, third, query, first.Changes[0]), first.Changes[1]
+	backed := export.Claim{Claim: *claim, Receipt: &s.Final(third).Vouches}
+	page := export.Page{Epoch: s.Epoch, Claims: [2]export.Claim{backed, backed}, Rows: []reference.Row{{Version: first.Changes[0].Version, Value: s.Find(first.Point).Values[0]}}}
+	samples["claim"], samples["page"] = claim.Append(nil), page.Append(nil)
+	samples["false-claim"] = file(must(evidence.NewFalseClaim(s.Checker, claim, evidence.Line{Key: left.Key, Revision: left.Record.Revision}, nil, s)))
+	return samples
 }

@@ -11,10 +11,11 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/evidence/evidencetest"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/transfer"
-	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // blocksOf returns all of an export's blocks but the end.
@@ -73,20 +74,20 @@ func TestOneMemberCannotLeaveOutAKey(t *testing.T) {
 	t.Parallel()
 	u := start(t, 1)
 	u.write(u.c1, records{"a": "1", "b": "2"})
-	q := export.Query{At: must(u.c1.Heads(labtest.Context(t), 0, nil)).Signed(), Scope: export.Scope{Reader: u.Charter.Named("c1").ID}}
-	checker := charter.NewChecker(u.Charter)
-	claim, at := must(u.c1.Page(labtest.Context(t), q)), must(q.Open(checker))
-	claim.Rows = claim.Rows[1:]
-	sign := func(id charter.ID) keys.Signature {
-		return charter.NewSigner(u.Charter, chartertest.KeyOf(u.Charter, id)).Sign(keys.ForClaim, q.Digest(at, &claim.Page))
+	q := reference.Query{Spans: reference.Spans{reference.Prefix(nil)}, Through: must(u.c1.Snapshot(labtest.Context(t)))}
+	page, checker := must(u.c1.Page(labtest.Context(t), 0, q, "")), charter.NewChecker(u.Charter)
+	short, liar := page.Claims[0], page.Claims[0].By.Seal.Server
+	page.Rows, short.Lines = page.Rows[1:], short.Lines[1:]
+	signedBy := func(id charter.ID) export.Claim {
+		evidencetest.NewProcess(u.Charter, id, 1).SignClaim(&short.Claim)
+		return short
 	}
-	liar := claim.Servers[0]
-	if claim.Signatures[0] = sign(liar); claim.Check(checker, &q, at) == nil {
-		t.Error("the honest member's signature covers the short page")
+	if page.Claims[0] = signedBy(liar); page.Check(checker, 0, "") == nil {
+		t.Error("the honest member's claim covers the short page")
 	}
 	for _, second := range u.Charter.Servers() {
-		claim.Servers[1], claim.Signatures[1] = second, sign(second)
-		if counts, isAccomplice := claim.Check(checker, &q, at) == nil, second != liar && q.At.Epoch.Seats.Has(second); counts != isAccomplice {
+		page.Claims[1] = signedBy(second)
+		if counts, isAccomplice := page.Check(checker, 0, "") == nil, second != liar && page.Epoch.Seats.Has(second); counts != isAccomplice {
 			t.Errorf("with servers %d and %d, counting is %v", liar, second, counts)
 		}
 	}

@@ -128,7 +128,7 @@ func (u *union) refuses(file, why string) {
 
 func isPage(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "/page") }
 
-func TestAnExportIsAsOfItsReceiptWhileTheShardChangesAndLosesAServer(t *testing.T) {
+func TestAnExportIsAsOfItsRevisionWhileTheShardChangesAndLosesAServer(t *testing.T) {
 	t.Parallel()
 	u, random := start(t, 1), rand.New(rand.NewPCG(labtest.Seed(t), 0))
 	now, since := records{}, records{}
@@ -149,20 +149,15 @@ func TestAnExportIsAsOfItsReceiptWhileTheShardChangesAndLosesAServer(t *testing.
 	}
 	change(2000)
 	change(500)
-	var then records
-	leader := u.Charter.Called(u.Charter.Home(0)[0])
+	then, leader := maps.Clone(now), u.Charter.Called(u.Charter.Home(0)[0])
+	clear(since)
 	u.before = func(r *http.Request) {
-		switch {
-		case strings.HasSuffix(r.URL.Path, "/heads"): // an export whose pages are slow takes a fresh receipt, and must then lose the server again
-			u.Start(leader)
-			u.AwaitHome()
-			then = maps.Clone(now)
-			clear(since)
-		case isPage(r):
+		if isPage(r) {
 			u.Stop(leader)
 			change(200)
 		}
 	}
+	u.AwaitHome()
 	full := u.export(transfer.ExportOptions{})
 	u.before = func(*http.Request) {}
 	if report := u.holds(full, then); report.Cut != 0 || report.Versions <= len(then) {
@@ -203,11 +198,11 @@ func TestAnExportNamesNoKeyThatItsReaderMayNotRead(t *testing.T) {
 	}
 	u.holds(u.export(transfer.ExportOptions{Prefix: []byte("b")}), records{"b/open/x": "2", "b0": "3"})
 
-	q := export.Query{At: must(u.c1.Heads(labtest.Context(t), 0, nil)).Signed(), Scope: export.Scope{Reader: u.Charter.Named("c2").ID}}
-	if claim := must(c2.Page(labtest.Context(t), q)); len(claim.Rows) != 5 {
-		t.Errorf("c2 sees %d keys of 5", len(claim.Rows))
+	q := reference.Query{Spans: reference.Spans{reference.Prefix(nil)}, Through: must(u.c1.Snapshot(labtest.Context(t)))}
+	if all := must(c2.Range(labtest.Context(t), client.Range{Span: q.Spans[0]})); len(all.Records) != 5 {
+		t.Errorf("c2 sees %d keys of 5", len(all.Records))
 	}
-	if _, err := u.c1.Page(labtest.Context(t), q); !errors.Is(err, client.ErrRefused) {
+	if _, err := u.c1.Page(labtest.Context(t), 0, q, ""); !errors.Is(err, client.ErrDenied) {
 		t.Errorf("asking for another client's scope gave %v", err)
 	}
 }
@@ -325,15 +320,15 @@ func TestAPageWhoseValuesHaveExpiredIsRefusedAndNeverShort(t *testing.T) {
 	})
 	c, ctx := u.Client("c1"), labtest.Context(t)
 	must(c.Put(ctx, []byte("a"), []byte("then")))
-	q := export.Query{At: must(c.Heads(ctx, 0, nil)).Signed(), Scope: export.Scope{Reader: u.Charter.Named("c1").ID}, Values: true}
+	then := must(c.Snapshot(ctx))
 	for range time.Tick(50 * time.Millisecond) {
 		must(c.Put(ctx, []byte("a"), []byte("later")))
-		claim, err := c.Page(ctx, q)
-		if errors.Is(err, client.ErrRefused) && ctx.Err() == nil {
+		record, err := c.GetAt(ctx, []byte("a"), then)
+		if errors.Is(err, client.ErrCompacted) {
 			return
 		}
-		if err != nil || len(claim.Rows) != 1 || string(claim.Rows[0].Value.Data()) != "then" {
-			t.Fatalf("the page is %v, with the error %v", claim, err)
+		if err != nil || record == nil || string(record.Value) != "then" {
+			t.Fatalf("the record is %v, with the error %v", record, err)
 		}
 	}
 }

@@ -210,7 +210,7 @@ func (w *world) checkReaders() {
 	for _, m := range w.readers.claims {
 		truth, isKnown := picked(m.Query, m.Start, m.End, shards[m.Shard])
 		if isKnown && !slices.EqualFunc(truth, m.Lines, func(c reference.Change, l evidence.Line) bool { return c.Record.History == l.Hash }) {
-			w.breach(blameless, "shard %d: server %d claims %d versions for %+v, and there are %d", m.Shard, m.By.Seal.Server, len(m.Lines), describe(m.Query), len(truth))
+			w.breach(blameless, "shard %d: server %d claims %d versions for %+v, and there are %d", m.Shard, m.By.Seal.Server, len(m.Lines), describeQuery(m.Query), len(truth))
 		}
 	}
 	for i := range w.readers.views {
@@ -218,7 +218,7 @@ func (w *world) checkReaders() {
 	}
 }
 
-func describe(q *reference.Query) string {
+func describeQuery(q *reference.Query) string {
 	return fmt.Sprintf("%.20q in (%d, %d], changes %v", q.Spans, q.After, q.Through, q.Changes)
 }
 
@@ -252,8 +252,9 @@ func (w *world) checkView(v *view, all []versions) {
 	if !isKnown {
 		return
 	}
+	truth = slices.DeleteFunc(truth, func(c reference.Change) bool { return c.Record.Deleted() && !v.query.Changes })
 	if !slices.EqualFunc(truth, v.changes, v.shows) {
-		w.breach(linearizable, "at %v a reader got %d records for %s, which are not the %d that were written", v.ended, len(v.changes), describe(&v.query), len(truth))
+		w.breach(linearizable, "at %v a reader got %d records for %s, which are not the %d that were written", v.ended, len(v.changes), describeQuery(&v.query), len(truth))
 	}
 	for _, c := range w.load.acknowledged {
 		isMissed, isLate := v.isFresh && c.Return < v.began && c.Index > v.query.Through, c.Call > v.ended && c.Index <= v.query.Through

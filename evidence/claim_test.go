@@ -1,0 +1,107 @@
+package evidence_test
+
+import (
+	"slices"
+	"testing"
+
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/evidence/evidencetest"
+	"quayside.example/ledgerwatch/reference"
+)
+
+type changes = []reference.Change
+
+// versions returns those of one key: a put at the first checkpoint, another put, and a delete at the second checkpoint.
+func (s *scene) versions() (first, second, deleted reference.Change) {
+	return s.line[1].Changes[17], s.line[2].Changes[0], s.line[4].Changes[0]
+}
+
+func asOf(c reference.Change) reference.Query {
+	return reference.Query{Spans: reference.Spans{reference.Only(c.Key)}, Through: c.Record.Revision}
+}
+
+func between(after, through reference.Change) reference.Query {
+	q := asOf(through)
+	q.After, q.Changes = after.Record.Revision, true
+	return q
+}
+
+func (s *scene) dispute(m *evidence.Claim, at reference.Change, since *epoch.SignedVouch) (*evidence.FalseClaim, error) {
+	return evidence.NewFalseClaim(s.Checker, m, evidence.Line{Key: at.Key, Revision: at.Record.Revision}, since, s)
+}
+
+func TestOnlyAFalseClaimConvicts(t *testing.T) {
+	s := newScene()
+	first, second, deleted := s.versions()
+	rival, invented, unchanged := s.rival[2].Changes[0], second, asOf(second)
+	atCheckpoint := reference.Query{Spans: unchanged.Spans, Through: uint64(s.line[1].Clock)}
+	invented.Record.Revision++
+	unchanged.After, unchanged.Through = second.Record.Revision, invented.Record.Revision
+	for name, c := range map[string]struct {
+		query      reference.Query
+		truth, lie changes
+		at         reference.Change
+	}{
+		"a key left out":        {asOf(second), changes{second}, nil, second},
+		"a delete left out":     {asOf(deleted), changes{deleted}, changes{second}, second},
+		"a stale version":       {asOf(second), changes{second}, changes{first}, first},
+		"an old key left out":   {atCheckpoint, changes{first}, nil, first},
+		"an altered version":    {asOf(second), changes{second}, changes{rival}, rival},
+		"an unchanged key":      {unchanged, nil, changes{invented}, invented},
+		"a change left out":     {between(first, deleted), changes{second, deleted}, changes{deleted}, second},
+		"a change added":        {between(first, deleted), changes{second, deleted}, changes{second, invented, deleted}, invented},
+		"a change that differs": {between(first, deleted), changes{second, deleted}, changes{rival, deleted}, rival},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := must(s.dispute(s.Claim(s.accused, s.line[4], c.query, c.lie...), c.at, s.vouch(s.line[1])))
+			if v := wantText(t, "GUILTY", p); v.Server != s.accused.Server {
+				t.Error("it convicts server", v.Server)
+			}
+			p.Claim = *s.Claim(s.accused, s.line[4], c.query, c.truth...)
+			wantText(t, "INVALID: the server signed just what", p)
+		})
+	}
+}
+
+func TestAClaimBeyondWhatIsSettledConvicts(t *testing.T) {
+	s := newScene()
+	_, second, deleted := s.versions()
+	wantText(t, "through which that ledger is settled", must(s.dispute(s.Claim(s.accused, s.line[3], asOf(deleted), second), deleted, nil)))
+}
+
+func TestADoctoredProofOfAFalseClaimIsInvalid(t *testing.T) {
+	s := newScene()
+	first, second, _ := s.versions()
+	type proof = evidence.FalseClaim
+	for want, edits := range map[string][]func(*proof){
+		"signature is wrong": {
+			func(p *proof) { p.Claim.Lines = nil }, func(p *proof) { p.Claim.Query.Through++ },
+			func(p *proof) { p.Claim.Checkpoint = s.invented() }, func(p *proof) { p.Since.Checkpoint = reference.Checkpoint{} },
+		},
+		"says nothing of": {func(p *proof) { p.Disputed.Key = []byte("trade/3") }},
+		"from others":     {func(p *proof) { p.Since = nil }, func(p *proof) { p.Since = s.vouch(s.line[4]) }},
+		"not one that this process": {
+			func(p *proof) { p.Since = s.Members[0].Sign(p.Since.Vouch) }, func(p *proof) { p.Since = s.vouch(s.line[1], asStandIn) },
+			func(p *proof) { p.Since = evidencetest.NewProcess(union, s.accused.Server, 9).Sign(p.Since.Vouch) },
+			func(p *proof) { p.Since = s.vouch(s.line[1], func(v *epoch.Vouch) { v.Epoch++ }) },
+		},
+		"is not here":   {func(p *proof) { p.Versions = p.Versions[:1] }, func(p *proof) { p.Versions[1] = s.rival[2].Changes[0].Version }},
+		"does not need": {func(p *proof) { p.Versions = append(p.Versions, first.Version) }, func(p *proof) { p.Nodes = slices.Repeat(p.Nodes, 2) }},
+		"do not lead":   {func(p *proof) { p.Entries = append(p.Entries, s.Find(s.rival[4].Point)) }},
+	} {
+		for _, edit := range edits {
+			p := must(s.dispute(s.Claim(s.accused, s.line[4], asOf(second), first), first, s.vouch(s.line[1])))
+			edit(p)
+			wantText(t, want, p)
+		}
+	}
+}
+
+func TestAReplayThatStopsShortConvictsNobody(t *testing.T) {
+	s := newScene()
+	_, second, _ := s.versions()
+	p := must(s.dispute(s.Claim(s.accused, s.line[1], asOf(second), second), second, nil))
+	p.Claim = *s.Claim(s.accused, s.line[3], asOf(second), second)
+	wantText(t, "INVALID: the replay does not reach", p)
+}
