@@ -179,7 +179,9 @@ func (r *amending) setTerm(name, value string) error {
 		return nil
 	}
 	l := &r.limits
-	limit := map[string]*time.Duration{"retention": &l.Retention, "patience": &l.Patience, "absence": &l.Absence, "history": &l.History}[name]
+	limit := map[string]*time.Duration{
+		"retention": &l.Retention, "patience": &l.Patience, "absence": &l.Absence, "history": &l.History, "history-window": &l.HistoryWindow,
+	}[name]
 	if limit == nil {
 		return fmt.Errorf("%q is not a term that can be amended: choose from %s; for more shards, export the records and import them into a new union", name, strings.Join(Terms, ", "))
 	}

@@ -85,6 +85,8 @@ type Limits struct {
 	Patience  time.Duration // how long a challenger waits before it suspects
 	Absence   time.Duration // how long a stand-in waits for the absent server before it fetches the records
 	History   time.Duration // how long a record's version is kept after it has been replaced
+	// HistoryWindow is how long its value is kept too, unless History is shorter, and so how old a revision may be read. Only an amendment sets it.
+	HistoryWindow time.Duration
 }
 
 // A Charter is a valid, signed charter. It never changes: learning of an amendment

@@ -74,6 +74,8 @@ func (l DraftLimits) WithDefaults() Limits {
 		Patience:  cmp.Or(time.Duration(l.Patience), DefaultPatience),
 		Absence:   cmp.Or(time.Duration(l.Absence), DefaultAbsence),
 		History:   cmp.Or(time.Duration(l.History), DefaultHistory),
+
+		HistoryWindow: DefaultHistoryWindow,
 	}
 }
 

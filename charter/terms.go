@@ -34,6 +34,8 @@ const (
 	DefaultPatience  = 5 * time.Second
 	DefaultAbsence   = 10 * time.Minute
 	DefaultHistory   = 30 * day
+
+	DefaultHistoryWindow = time.Hour
 )
 
 var (

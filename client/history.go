@@ -136,7 +136,7 @@ func follow(ask *frame.HistoryAsk, encoded [][]byte, salts map[uint64]evidence.S
 }
 
 // Recall returns the version that a write left at a revision, and the value that it put. Servers keep a replaced value
-// for [reference.HistoryWindow], and after that the error is [ErrNotKept]. It fetches every later version of the key on the way.
+// for the charter's history window, and after that the error is [ErrNotKept]. It fetches every later version of the key on the way.
 func (c *Client) Recall(ctx context.Context, key []byte, revision uint64) (*reference.Version, []byte, error) {
 	ctx, cancel := bounded(ctx)
 	defer cancel()
@@ -146,8 +146,11 @@ func (c *Client) Recall(ctx context.Context, key []byte, revision uint64) (*refe
 			return nil, nil, err
 		}
 		if i := slices.IndexFunc(page.Versions, func(v *reference.Version) bool { return v.Revision == revision }); i >= 0 {
-			value, err := c.valueOf(ctx, page.Versions[i])
-			return page.Versions[i], value, err
+			values, err := c.Values(ctx, page.Versions[i:i+1])
+			if err == nil && values[0] == nil && page.Versions[i].Write.Op == Put {
+				err = ErrNotKept
+			}
+			return page.Versions[i], values[0], err
 		}
 		if options.From = page.Next(); options.From.Revision < max(revision, 1) {
 			return nil, nil, ErrNotKept
@@ -155,22 +158,47 @@ func (c *Client) Recall(ctx context.Context, key []byte, revision uint64) (*refe
 	}
 }
 
-func (c *Client) valueOf(ctx context.Context, v *reference.Version) ([]byte, error) {
-	if v.Write.Op != Put {
-		return nil, nil
-	}
-	failure := ErrNotKept
-	for _, server := range c.holders(c.Charter().ShardOf(v.Write.Key)) {
-		switch answer, err := c.askHistory(ctx, server, frame.HistoryAsk{Key: v.Write.Key, From: v.Link(), Limit: 1, Value: true}); {
-		case err != nil:
-			return nil, err
-		case answer == nil:
-			failure = fmt.Errorf("%w: a server that may have the value does not answer", ErrRefused)
-		case v.Write.Carries(answer.Value):
-			return answer.Value.Data(), nil
+// valuesAtOnce bounds the values of one ask, and so how long a server spends on it.
+const valuesAtOnce = 128
+
+// Values returns what some consecutive versions of a [Client.History] have put. A value is nil for a delete, and where it is no longer kept.
+func (c *Client) Values(ctx context.Context, versions []*reference.Version) ([][]byte, error) {
+	ctx, cancel := bounded(ctx)
+	defer cancel()
+	values := make([][]byte, len(versions))
+	for i, v := range versions {
+		if v.Write.Op != Put || values[i] != nil {
+			continue
+		}
+		if err := c.fetchValues(ctx, versions[i:], values[i:]); err != nil || values[i] == nil { // values expire in order
+			return values, err
 		}
 	}
-	return nil, failure
+	return values, nil
+}
+
+// fetchValues sets the value of the first version unless it has expired, and any others that come with it.
+func (c *Client) fetchValues(ctx context.Context, versions []*reference.Version, values [][]byte) error {
+	first, lacking := versions[0], denials{}
+	shard, members := c.Charter().ShardOf(first.Write.Key), [charter.Seats]charter.ID{}
+	c.call(func() { members = c.session.Members(shard) })
+	for _, server := range c.holders(shard) {
+		answer, err := c.askHistory(ctx, server, frame.HistoryAsk{Key: first.Write.Key, From: first.Link(), Limit: min(len(versions), valuesAtOnce), Values: true})
+		if err != nil {
+			return err
+		} else if answer == nil {
+			continue
+		}
+		for i, value := range answer.Values[:min(len(answer.Values), len(versions))] {
+			if len(value) > 0 && versions[i].Write.Carries(value) {
+				values[i] = slices.Clip(reference.Value(value).Data())
+			}
+		}
+		if lacking[server] = answer.Whole; values[0] != nil || lacking.showExpiry(members) || lacking.includeAll(members) {
+			return nil
+		}
+	}
+	return fmt.Errorf("%w: a server that may have the value does not answer", ErrRefused)
 }
 
 func (c *Client) holders(shard charter.Shard) (servers []charter.ID) {

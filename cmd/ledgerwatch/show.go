@@ -170,8 +170,8 @@ func describePresent(c *charter.Charter) string {
 		}
 	}
 	l := c.Limits()
-	return fmt.Sprintf("The firms now: %s, of which %d must sign an amendment.\nThe terms now: rules %d, retention %v, patience %v, absence %v, history %v.\n",
-		strings.Join(firms, ", "), c.Quorum(), c.Rules(), l.Retention, l.Patience, l.Absence, charter.Duration(l.History))
+	return fmt.Sprintf("The firms now: %s, of which %d must sign an amendment.\nThe terms now: rules %d, retention %v, patience %v, absence %v, history %v, history-window %v.\n",
+		strings.Join(firms, ", "), c.Quorum(), c.Rules(), l.Retention, l.Patience, l.Absence, charter.Duration(l.History), charter.Duration(l.HistoryWindow))
 }
 
 func describeServers(c *charter.Charter) string {

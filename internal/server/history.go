@@ -14,12 +14,18 @@ func (n *Node) history(client charter.ID, f *frame.HistoryAsk) *frame.History {
 	}
 	records := n.store.Copy(n.charter().ShardOf(f.Key))
 	answer.Versions, answer.Whole = records.History(f.Key, f.From, f.Limit), records.HasVersionsThrough(f.From.Index)
+	bytes := 0
 	for i, encoded := range answer.Versions {
 		v, _ := reference.ParseVersion(encoded) // the store has just parsed it
 		salt, _ := records.Salt(v.Link())
 		answer.Versions[i] = append(salt[:], encoded...)
-		if f.Value && i == 0 {
-			answer.Value = records.Value(new(v.Record()))
+		if !f.Values {
+			continue
+		}
+		answer.Values = append(answer.Values, records.Value(new(v.Record())))
+		if bytes += len(answer.Values[i]); bytes >= frame.MaxPartBytes {
+			answer.Versions = answer.Versions[:i+1]
+			break
 		}
 	}
 	return answer

@@ -135,8 +135,8 @@ type horizon struct{ values, versions uint64 }
 func (c *Copy) horizonAt(now reference.Time) horizon {
 	now = min(now, c.stored.clock)
 	ago := func(d time.Duration) uint64 { return uint64(now) - min(uint64(now), uint64(d)) }
-	history := c.store.checker.Charter().Limits().History
-	return horizon{ago(min(history, reference.HistoryWindow)), ago(history)}
+	limits := c.store.checker.Charter().Limits()
+	return horizon{ago(min(limits.History, limits.HistoryWindow)), ago(limits.History)}
 }
 
 // sweep frees garbage that is due until it has spent a budget, and returns the cost.
