@@ -86,12 +86,17 @@ func (g *Gateway) scope(prefix []byte) (export.Scope, error) {
 
 // fresh returns a revision that has every write under a prefix which was answered or seen before.
 func (g *Gateway) fresh(ctx context.Context, prefix []byte) (uint64, error) {
-	var first gateway.Listing
-	body, err := g.call(ctx, g.Patience, gateway.RangePath+"?limit=1&keys_only=true&readable=true&prefix="+url.QueryEscape(string(prefix)), nil)
-	if err == nil {
-		err = json.Unmarshal(body, &first)
-	}
+	first, err := g.listKeys(ctx, url.Values{"prefix": {string(prefix)}, "limit": {"1"}})
 	return first.Revision, err
+}
+
+// listKeys returns one page of the keys that the gateway may read.
+func (g *Gateway) listKeys(ctx context.Context, query url.Values) (page gateway.Listing, err error) {
+	body, err := g.call(ctx, g.Patience, gateway.RangePath+"?keys_only=true&readable=true&"+query.Encode(), nil)
+	if err == nil {
+		err = json.Unmarshal(body, &page)
+	}
+	return page, err
 }
 
 func decode[T evidence.Item](c *charter.Charter, file []byte) (T, error) {
