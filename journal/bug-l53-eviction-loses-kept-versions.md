@@ -7,7 +7,7 @@
 **The cause.** A holder says that it is whole once it has given up waiting for versions. No status said who lacks any, or who keeps them. An export asked only the holders.
 
 **The fix.** A status lists both. The check (`client/ready.go`) refuses to evict a server that keeps versions of a shard, until two holders are whole and lack none.
-If the holders have no earlier versions, an export [asks](../client/pages.go) the servers that have left and say that they keep some.
+If the holders have no earlier versions, an export asks the servers that have left and say that they keep some.
 
 **Tests.** `TestNoAmendmentDoesWithoutANeededCopy`, `TestStatusesSayWhoKeepsVersionsAndWhoLacksThem`, `TestHistoryHasAVersionThatOnlyAFormerHolderKeeps`.
 
