@@ -2,6 +2,7 @@ package bench
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -93,15 +94,16 @@ type outcomes struct {
 
 	all        tally
 	groups     [groups]tally
-	seconds    []tally     // by when they were due
-	stragglers []straggler // the slowest first
+	seconds    []tally                 // by when they were due
+	stragglers []straggler             // the slowest first
+	refusals   *hdrhistogram.Histogram // the true waits of those that were refused as overloaded
 	conflicts  int
 	last       time.Duration // when the last answer came
 	failure    error         // the first
 }
 
 func newOutcomes(start time.Time, timeout time.Duration) *outcomes {
-	o := &outcomes{start: start, timeout: timeout, all: newTally(3)}
+	o := &outcomes{start: start, timeout: timeout, all: newTally(3), refusals: newTally(2).reads}
 	for g := noGroup + 1; g < groups; g++ {
 		o.groups[g] = newTally(3)
 	}
@@ -118,6 +120,9 @@ func (o *outcomes) second(n int) *tally {
 func (o *outcomes) count(q request, r *client.Result, err error) {
 	now := time.Since(o.start)
 	wait, failed := now-q.due, err != nil
+	if errors.Is(err, client.ErrOverloaded) {
+		_ = o.refusals.RecordValue(min(wait, longestWait).Microseconds()) // always in range
+	}
 	if failed {
 		// Otherwise a union could shorten its waits by refusing quickly.
 		wait, o.failure = max(wait, o.timeout), cmp.Or(o.failure, err)
@@ -142,6 +147,7 @@ func (o *outcomes) straggle(more ...straggler) {
 
 func (o *outcomes) add(other *outcomes) {
 	o.all.add(&other.all)
+	o.refusals.Merge(other.refusals)
 	for g := noGroup + 1; g < groups; g++ {
 		o.groups[g].add(&other.groups[g])
 	}

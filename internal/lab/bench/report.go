@@ -43,6 +43,10 @@ type Report struct {
 	// GatewayCPU is the gateways' part of ServerCPU, if the load went through any.
 	GatewayCPU float64 `json:"gateway_cpu_us_per_op,omitempty"`
 
+	// Overloaded is the part of Failed that a Go client refused for want of room, and RefusalP99 how long those waited.
+	Overloaded int     `json:"overloaded,omitempty"`
+	RefusalP99 float64 `json:"refusal_p99_ms,omitempty"`
+
 	// Endpoints divides the load by the gateway, or member of etcd, that it went through.
 	Endpoints []Waits `json:"endpoints,omitempty"`
 	// Lone is a caller beside the load, who makes one call after another.
@@ -136,6 +140,9 @@ func (r *Report) WriteTimeline(path string) error {
 func (r *Report) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "answered     %.0f operations/s; %d failed, %d wrong, %d swaps lost\n", r.OpsPerSecond, r.Failed, r.Wrong, r.Conflicts)
+	if r.Overloaded > 0 {
+		fmt.Fprintf(&b, "overload     %d of the failures were refusals, 99%% within %.1f ms\n", r.Overloaded, r.RefusalP99)
+	}
 	fmt.Fprintf(&b, "reads        median %.1f ms, 99%% within %.1f ms\n", r.ReadP50, r.ReadP99)
 	fmt.Fprintf(&b, "writes       median %.1f ms, 99%% within %.1f ms\n", r.WriteP50, r.WriteP99)
 	fmt.Fprintf(&b, "processors   servers %.1f µs an operation (%.0f operations/s a core), with %.1f µs for the council; clients %.1f µs\n", r.ServerCPU, r.OpsPerCore, r.CouncilCPU, r.ClientCPU)
