@@ -1,6 +1,7 @@
 package member
 
 import (
+	"math"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
@@ -9,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/internal/policy"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/internal/window"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -16,7 +18,8 @@ import (
 type leader struct {
 	m         *Member
 	followers [2]*policy.Peer
-	queue     queue
+	queue     fairQueue
+	window    window.Window
 	forwarded [2]queue   // by follower. These go first, since a follower complains if they are not answered
 	pending   []*pending // the entries with no receipt yet, in order
 	bytes     int        // of those
@@ -41,13 +44,14 @@ type pending struct {
 	own     epoch.Vouch
 	callers []transport.Peer // by request
 	vouches epoch.Vouches    // those that have come
-	at      time.Duration
+	weight  int
+	sent    window.Ticket
 }
 
 func (p *pending) has(seat int) bool { return p.vouches[seat].By.Seal != nil }
 
 func newLeader(m *Member) *leader {
-	l := &leader{m: m}
+	l := &leader{m: m, window: window.New(leaderWindow)}
 	for i := range l.followers {
 		l.followers[i] = m.srv.Peers.Watch(m.epoch.Seats[1+i].Server, m.srv.Now())
 	}
@@ -61,11 +65,11 @@ func (l *leader) step() {
 		return
 	}
 	for l.m.copy.Ran() == l.m.copy.Head() && !l.m.standing.sawStop && reference.Knows(l.m.srv.Checker.Charter().Rules()) == nil {
-		hasRoom := l.hasServed && len(l.pending) < windowEntries && l.bytes < windowBytes
+		hasRoom := l.hasServed && len(l.pending) < windowEntries && l.bytes < windowBytes && l.room() > 0
 		switch {
 		case l.m.copy.Head() == l.m.epoch.Base:
 			l.append(&reference.Entry{}, nil)
-		case hasRoom && len(l.queue.calls)+len(l.forwarded[0].calls)+len(l.forwarded[1].calls) > 0:
+		case hasRoom && l.queue.count+len(l.forwarded[0].calls)+len(l.forwarded[1].calls) > 0:
 			l.append(l.gather())
 		case hasRoom && len(l.pending) == 0 && l.isTickDue():
 			l.append(&reference.Entry{}, nil)
@@ -74,6 +78,9 @@ func (l *leader) step() {
 		}
 	}
 }
+
+// room returns the weight of the calls that may still be put in entries.
+func (l *leader) room() int { return l.window.Room() + spareEach*l.queue.firmsWaiting() }
 
 func (l *leader) isTickDue() bool {
 	const every = reference.Time(tickEvery)
@@ -88,22 +95,22 @@ func (l *leader) takeForwarded(c call) {
 
 // gather takes as many calls as fit in an entry. Each follower's may take a quarter of it, so that they cannot shut the clients' own out.
 func (l *leader) gather() (*reference.Entry, []transport.Peer) {
-	n := min(len(l.queue.calls)+len(l.forwarded[0].calls)+len(l.forwarded[1].calls), reference.MaxRequests)
+	n := min(l.queue.count+len(l.forwarded[0].calls)+len(l.forwarded[1].calls), reference.MaxRequests)
 	e := &reference.Entry{Requests: make([]reference.Request, 0, n), Values: make([]reference.Value, 0, n)}
-	callers, bytes := make([]transport.Peer, 0, n), 0
-	take := func(q *queue, quarters int) {
-		for len(q.calls) > 0 && len(callers) < quarters*reference.MaxRequests/4 && bytes < quarters*reference.MaxValues/4 {
-			if bytes+len(q.calls[0].Value) > reference.MaxValues {
+	callers, bytes, weight := make([]transport.Peer, 0, n), 0, 0
+	take := func(pop func(*Server, int) (call, bool), quarters, mostWeight int) {
+		for len(callers) < quarters*reference.MaxRequests/4 && bytes < quarters*reference.MaxValues/4 && weight < mostWeight {
+			c, ok := pop(l.m.srv, reference.MaxValues-bytes)
+			if !ok {
 				return
 			}
-			c := q.pop(l.m.srv)
 			e.Requests, e.Values = append(e.Requests, c.Request), append(e.Values, c.Value)
-			callers, bytes = append(callers, c.from), bytes+len(c.Value)
+			callers, bytes, weight = append(callers, c.from), bytes+len(c.Value), weight+c.weight()
 		}
 	}
-	take(&l.forwarded[0], 1)
-	take(&l.forwarded[1], 2)
-	take(&l.queue, 4)
+	take(l.forwarded[0].pop, 1, math.MaxInt)
+	take(l.forwarded[1].pop, 2, math.MaxInt)
+	take(l.queue.pop, 4, max(l.room(), 2*weight, turnWeight))
 	return e, callers
 }
 
@@ -121,9 +128,13 @@ func (l *leader) append(e *reference.Entry, callers []transport.Peer) {
 	if o == nil { // the disk has failed, and the server is about to stop
 		return
 	}
-	p := &pending{entry: e, outcome: o, callers: callers, at: m.srv.Now(), own: epoch.Vouch{
+	p := &pending{entry: e, outcome: o, callers: callers, own: epoch.Vouch{
 		Shard: m.shard, Epoch: m.epoch.Number, Point: e.Point(), Results: o.Root, Checkpoint: o.Checkpoint, NeedsNonce: l.storedIn > m.srv.Synced(),
 	}}
+	for _, value := range e.Values {
+		p.weight += window.Weight(len(value))
+	}
+	p.sent = l.window.Take(p.weight, m.srv.Now())
 	l.pending, l.bytes, m.srv.backlog = append(l.pending, p), l.bytes+e.Size(), m.srv.backlog+e.Size()
 	l.send(p)
 }
@@ -153,7 +164,7 @@ func (l *leader) hear(seat int, v *epoch.SignedVouch) {
 		return
 	}
 	if seat > 0 && !p.has(seat) && l.hasServed {
-		l.followers[seat-1].Vouched(now, l.m.srv.Peers.Waited(p.at, now))
+		l.followers[seat-1].Vouched(now, l.m.srv.Peers.Waited(p.sent.At, now))
 	}
 	p.vouches[seat] = *v
 	for len(l.pending) > 0 {
@@ -163,6 +174,9 @@ func (l *leader) hear(seat int, v *epoch.SignedVouch) {
 		}
 		l.pending[0] = nil
 		l.pending, l.bytes, l.m.srv.backlog = l.pending[1:], l.bytes-first.entry.Size(), l.m.srv.backlog-first.entry.Size()
+		if l.window.Give(first.weight); first.weight > 0 {
+			l.window.Answered(first.sent, first.weight, now)
+		}
 		l.answer(first)
 		l.pass(first)
 		l.hasServed, l.m.servedAt = true, now
@@ -219,7 +233,7 @@ func (l *leader) tick() {
 	if len(l.pending) == 0 || l.followers[0].IsSilent(now) && l.followers[1].IsSilent(now) {
 		return
 	}
-	stuckSince := max(l.pending[0].at, l.m.servedAt)
+	stuckSince := max(l.pending[0].sent.At, l.m.servedAt)
 	if now-max(stuckSince, l.sentAt) > max(l.m.srv.Peers.Timeout()/2, min(l.sentAt-stuckSince, repeatLast)) {
 		l.sentAt = now
 		l.sendPassed()
@@ -235,7 +249,7 @@ func (l *leader) waitsFor(seat int, owesResults bool) (since time.Duration, wait
 		return 0, false
 	}
 	p := l.pending[0]
-	return max(p.at, l.m.servedAt), !p.has(seat) || owesResults && !p.vouches[seat].HasResults() && p.has(3-seat)
+	return max(p.sent.At, l.m.servedAt), !p.has(seat) || owesResults && !p.vouches[seat].HasResults() && p.has(3-seat)
 }
 
 // end has every caller that still waits told of the next epoch.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/window"
 )
 
 // The package's timers. None bears on safety. Those that judge a peer are counted in the time-outs of package policy.
@@ -58,8 +59,12 @@ const (
 	// A closer takes at most this much beyond that receipt, so that a stand-in can always fetch it all.
 	tailBytes = 96 << 20
 
-	// A leader queues this much for one shard. Once all shards together hold serverBacklog, it queues only shortQueueBytes.
+	// A leader queues this much of one firm's for one shard. Once all shards together hold serverBacklog, it queues only shortQueueBytes.
 	queueBytes, shortQueueBytes, serverBacklog = 8 << 20, 32 << 10, 64 << 20
+	// A firm's turn in that queue is for calls of this weight. An entry has room for one turn, however full the window is.
+	turnWeight = 16
+	// The window has this much more room for each firm that waits, or a shard that all use would get no more than one that few do.
+	spareEach = 32
 	// A follower waits for the answers to this many calls that it has forwarded.
 	forwardedCalls, forwardedBytes = 256, 2 << 20
 	// This many callers are told of a new epoch.
@@ -74,6 +79,10 @@ const (
 	// turnLength is how many fetches in a row go to one source, so that none can hold a fill up by supplying a little at a time.
 	turnLength = 8
 )
+
+// leaderWindow bounds the calls in a leader's entries that have no receipt yet. Its time is well under a client's,
+// so that the excess waits where firms take turns, and not at the followers, whose vouches would be late.
+var leaderWindow = window.Limits{Spare: turnWeight, Burst: 4096, QueueFor: 120 * time.Millisecond}
 
 // A repeater says when to send again what may have been lost. The zero repeater is due.
 type repeater struct{ at, every time.Duration }

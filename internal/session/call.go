@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/window"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -50,6 +51,7 @@ type call struct {
 // An attempt is one sending of a call.
 type attempt struct {
 	at      time.Duration
+	ticket  window.Ticket
 	order   uint64 // among its shard's attempts
 	route   route
 	overdue int // how many of the call's attempts have been, in this epoch
@@ -68,6 +70,10 @@ func (s *Session) Start(op Op, timeout time.Duration, done func(*Result, error))
 		return
 	}
 	now := s.host.Now()
+	if h.isSwamped(now) {
+		done(nil, ErrOverloaded)
+		return
+	}
 	c := &call{shard: h, done: done, startedAt: now, deadline: now + min(timeout, MaxTimeout)}
 	s.draft(c, &op)
 	s.enter(c, now)

@@ -30,7 +30,8 @@ type progress struct {
 	quietSince         time.Duration // it has had calls, and answered none
 	probes             int           // since then
 	probedAt           time.Duration
-	route              route // a detour, while it is followers that bring the answers
+	pausedUntil        time.Duration // after a Busy
+	route              route         // a detour, while it is followers that bring the answers
 
 	candidateAt   time.Duration // when one may next be asked for a newer epoch
 	candidateTurn int
@@ -52,7 +53,7 @@ func (s *Session) noteAnswer(c *call, bringer *peer, now time.Duration) {
 	}
 	if c.tries == 1 {
 		s.latency += (now - c.last.at - s.latency) / 64
-		h.window.adapt(c.last.at, now)
+		h.lineup.window.Answered(c.last.ticket, weight(c), now)
 	}
 	h.flow.goesOn(now)
 	h.flow.took, h.flow.lapsed = now-c.last.at, false
@@ -64,7 +65,6 @@ func (s *Session) resend(c *call) {
 }
 
 // restart has all of a shard's calls go at once in a new epoch, which owes nothing to the troubles of the last.
-// But an overload outlasts an epoch, and may be what ended it, so then the window stays as it is.
 func (s *Session) restart(h *shard, now time.Duration) {
 	for c := range h.calls[flying].all {
 		h.move(c, resending)
@@ -72,8 +72,9 @@ func (s *Session) restart(h *shard, now time.Duration) {
 	for c := range h.calls[resending].all {
 		c.last, c.turnedAway = attempt{}, 0
 	}
-	if !h.flow.hasShedWithin(overloadFor, now) {
-		h.window, h.flow = fullWindow(), flow{}
+	isOverloaded := h.flow.hasShedWithin(overloadFor, now)
+	if s.seat(h, isOverloaded); !isOverloaded {
+		h.flow = flow{}
 	}
 	h.progress = progress{quietSince: now}
 	s.wake(h)
@@ -102,8 +103,8 @@ func (s *Session) turnAway(c *call, by *peer, now time.Duration) {
 	if c.state != flying || c.last.route == detour || !h.isLedBy(by.id) {
 		return
 	}
-	h.window.shrink(c.last.at, now)
-	h.window.pausedUntil = max(h.window.pausedUntil, now+busyPause<<min(c.turnedAway, 3))
+	h.lineup.window.TurnedAway(c.last.ticket, now)
+	h.pausedUntil = max(h.pausedUntil, now+busyPause<<min(c.turnedAway, 3))
 	h.flow.goesOn(now)
 	c.turnedAway++
 	s.resend(c)
@@ -162,7 +163,6 @@ func (s *Session) resendOvertaken(h *shard, now time.Duration) {
 			return
 		}
 		if now-c.last.at >= s.patience(c, c.last.overdue) {
-			h.window.shrink(c.last.at, now)
 			c.last.overdue++
 			s.resend(c)
 		}
@@ -175,7 +175,6 @@ func (s *Session) probe(h *shard, now time.Duration) {
 	if oldest == nil || now-max(oldest.last.at, h.quietSince, h.probedAt) < s.patience(newest, h.probes) {
 		return
 	}
-	h.window.shrink(oldest.last.at, now)
 	h.probes, h.probedAt = h.probes+1, now
 	newest.last.route = detour
 	s.post(newest)

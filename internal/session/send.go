@@ -14,6 +14,7 @@ import (
 type outbox struct {
 	frames    []frame.Outgoing
 	receivers []*peer              // of calls, in the order of their first
+	served    []*shard             // room for one round of a launch
 	unsigned  []*reference.Request // the writes that go for the first time
 	time      reference.Time       // which those bear
 }
@@ -34,9 +35,9 @@ func (s *Session) Flush() {
 	}
 	reference.SignTxns(s.signer, s.txns.unsigned) // first, as a step's digest covers the signature
 	s.txns.unsigned = emptied(s.txns.unsigned)
-	for _, h := range s.ready {
-		h.isReady = false
-		s.launch(h, now)
+	for _, l := range s.ready {
+		l.isReady = false
+		s.launch(l, now)
 	}
 	reference.SignWrites(s.signer, o.unsigned)
 	for _, p := range o.receivers {
@@ -57,25 +58,49 @@ func (s *Session) send(to charter.ID, f frame.Frame) {
 	s.outbox.frames = append(s.outbox.frames, frame.Outgoing{To: transport.Peer{Member: to}, Frame: f})
 }
 
-// wake has the next Flush look at a shard, if a call waits there.
+// wake has the next Flush look at a shard's line-up, if a call waits there.
 func (s *Session) wake(h *shard) {
-	if !h.isReady && h.epoch() != nil && h.nextToSend() != nil {
-		h.isReady, s.ready = true, append(s.ready, h)
+	l := h.lineup
+	if l == nil {
+		return
+	}
+	if !h.isWaiting && h.nextToSend() != nil {
+		h.isWaiting, l.waiting = true, append(l.waiting, h)
+	}
+	if !l.isReady && len(l.waiting) > 0 {
+		l.isReady, s.ready = true, append(s.ready, l)
 	}
 }
 
-// launch sends as many of a shard's calls as its window allows.
-func (s *Session) launch(h *shard, now time.Duration) {
-	leader := s.peer(h.epoch().Leader())
-	for c := h.nextToSend(); c != nil && h.window.isOpen(now); c = h.nextToSend() {
-		if c.tries == 0 {
-			s.fix(c)
+// launch sends as many calls as a line-up's window allows, one of each shard's in turn.
+// A shard may always have one in flight, so that others which have stalled cannot shut it out.
+func (s *Session) launch(l *lineup, now time.Duration) {
+	for again := true; again; again = len(l.waiting) > 0 && l.window.Room() > 0 {
+		passed, served := l.waiting[:0], s.outbox.served[:0]
+		for _, h := range l.waiting {
+			switch c := h.nextToSend(); {
+			case c == nil || h.isHeld(now):
+				h.isWaiting = false
+			case l.window.Room() > 0 || h.inFlight == 0:
+				s.fly(c, now)
+				served = append(served, h)
+			default:
+				passed = append(passed, h)
+			}
 		}
-		h.attempts++
-		c.last.at, c.last.order, c.last.route = now, h.attempts, routeFor(c, leader)
-		h.move(c, flying)
-		s.post(c)
+		l.waiting, s.outbox.served = append(passed, served...), served
 	}
+}
+
+func (s *Session) fly(c *call, now time.Duration) {
+	h := c.shard
+	if c.tries == 0 {
+		s.fix(c)
+	}
+	h.attempts++
+	c.last.at, c.last.order, c.last.route = now, h.attempts, routeFor(c, s.peer(h.epoch().Leader()))
+	h.move(c, flying)
+	s.post(c)
 }
 
 // fix completes a request that is about to leave for the first time. The era is among what can never change:

@@ -55,8 +55,9 @@ type Session struct {
 	logger  *slog.Logger
 
 	shards   []shard
-	active   []*shard            // all that have calls, and some that lately had
-	ready    []*shard            // those that may have a call to send
+	active   []*shard // all that have calls, and some that lately had
+	lineups  map[[charter.Seats]charter.ID]*lineup
+	ready    []*lineup           // those that may have a call to send
 	sent     map[wire.Hash]*call // the open calls that have left, by their request's digest
 	underWay int
 	closed   bool
@@ -104,7 +105,7 @@ func New(cfg Config) (*Session, error) {
 	s := &Session{
 		host: cfg.Host, checker: cfg.Checker, signer: charter.NewSigner(c, cfg.Key),
 		logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
-		shards: make([]shard, c.Shards()), sent: map[wire.Hash]*call{}, peers: map[charter.ID]*peer{},
+		shards: make([]shard, c.Shards()), sent: map[wire.Hash]*call{}, peers: map[charter.ID]*peer{}, lineups: map[[charter.Seats]charter.ID]*lineup{},
 		watching: watching{on: cfg.Watch}, histories: asks[*frame.History]{}, excerpts: asks[*frame.Excerpt]{}, rounds: map[uint64]*round{},
 	}
 	if !c.Is(s.signer.Member, charter.Client) {
@@ -112,7 +113,7 @@ func New(cfg Config) (*Session, error) {
 	}
 	name := s.random()
 	for i := range s.shards {
-		s.shards[i] = shard{id: charter.Shard(i), mark: Mark{Shard: charter.Shard(i)}, numbers: numbers{session: name}, window: fullWindow()}
+		s.shards[i] = shard{id: charter.Shard(i), mark: Mark{Shard: charter.Shard(i)}, numbers: numbers{session: name}}
 	}
 	s.council.turn = int(s.random() % charter.MaxFirms) // so that clients spread over the councillors
 	if err := s.restoreMarks(cfg.Marks); err != nil {

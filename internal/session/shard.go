@@ -20,15 +20,16 @@ type shard struct {
 	settled uint64 // as far as two members have said that it is
 	anyKey  []byte // of this shard, once one is needed
 
-	calls   [ended]list // by state, each in the order of entering it
-	count   int
-	dueAt   time.Duration // no call's deadline is earlier
-	numbers numbers
-	window  window
-	flow    flow
+	calls    [ended]list // by state, each in the order of entering it
+	count    int
+	dueAt    time.Duration // no call's deadline is earlier
+	numbers  numbers
+	lineup   *lineup // nil until an epoch is known
+	inFlight int     // the weight of its flying calls
+	flow     flow
 	progress
 
-	isActive, isReady bool // listed as such in the Session
+	isActive, isWaiting bool // listed as such in the Session, and in its line-up
 }
 
 // epoch returns the newest that is known, or nil.
@@ -73,7 +74,8 @@ func (h *shard) add(c *call, now time.Duration) {
 func (h *shard) move(c *call, to state) {
 	h.calls[c.state].remove(c)
 	if c.state == flying {
-		h.window.used -= weight(c)
+		h.inFlight -= weight(c)
+		h.lineup.window.Give(weight(c))
 	}
 	c.state = to
 	if to == ended {
@@ -81,7 +83,8 @@ func (h *shard) move(c *call, to state) {
 		return
 	}
 	if to == flying {
-		h.window.used += weight(c)
+		h.inFlight += weight(c)
+		c.last.ticket = h.lineup.window.Take(weight(c), c.last.at)
 	}
 	h.calls[to].push(c)
 }

@@ -3,6 +3,7 @@ package session
 import (
 	"time"
 
+	"quayside.example/ledgerwatch/internal/window"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -19,14 +20,13 @@ const (
 	// A call is overdue after four times the usual latency, within these bounds. That doubles with each try, twice at most.
 	minPatience, maxPatience = 300 * time.Millisecond, time.Second
 	// It has a second more for each MiB of its value, since three members store every copy, and that makes a slow shard slower.
-	patiencePerWeight = time.Second * weightBytes >> 20
+	patiencePerWeight = time.Second * window.WeightBytes >> 20
 	// A shard is sent nothing for so long after a Busy. That doubles each time that one call is turned away, three times at most.
 	busyPause = 20 * time.Millisecond
-	// A window shrinks if its calls seem to wait so long in queues.
-	queueFor = 150 * time.Millisecond
-	// A window grows slowly for so long after it has shrunk.
-	waryFor = 400 * time.Millisecond
 )
+
+// clientWindow bounds what is in flight to one line-up.
+var clientWindow = window.Limits{Spare: 4, Burst: 1024, QueueFor: 250 * time.Millisecond}
 
 // Shedding.
 const (

@@ -1,60 +1,58 @@
 package session
 
-import "time"
+import (
+	"slices"
+	"time"
 
-// A client has only so much in flight to one shard, resends included, and less once the leader turns calls away or they grow
-// slow. The others wait here, and are refused if that takes long. So the load on a server does not grow with the excess.
-const (
-	minWindow, maxWindow = 4, 1024
-	weightBytes          = 8 << 10 // of a value count as one more call
-	// The window grows by one for each answer, but for a while after it has shrunk only for every so many.
-	growEvery = 16
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/window"
 )
 
-func weight(c *call) int { return 1 + len(c.value)/weightBytes }
+func weight(c *call) int { return window.Weight(len(c.value)) }
 
-// A window bounds the weight of a shard's flying calls.
-type window struct {
-	size, used  int
-	answers     int
-	quickest    time.Duration // about what an answer takes with no queue; 0 before the first
-	shrunkAt    time.Duration
-	pausedUntil time.Duration
+// A lineup is three servers, of which the first leads. Its shards wait in the same queues and stall for the same faults,
+// so they share one window, for resends too. Other calls wait here, and are refused if that takes long.
+// So the load on a server grows neither with the excess nor with the number of its shards.
+type lineup struct {
+	servers [charter.Seats]charter.ID
+	shards  int
+	window  window.Window
+	waiting []*shard // those that may have a call to send, in turn
+	isReady bool     // listed as such in the Session
 }
 
-func fullWindow() window { return window{size: maxWindow} }
-
-func (w *window) isOpen(now time.Duration) bool { return w.used < w.size && now >= w.pausedUntil }
-
-// shrink answers a sign of overload, once for all the calls that were in flight together.
-func (w *window) shrink(sentAt, now time.Duration) {
-	if w.shrunkAt == 0 || sentAt > w.shrunkAt {
-		w.size, w.shrunkAt = max(minWindow, min(w.used, w.size)*2/3), now
+// seat moves a shard that has no call in flight to the line-up of its newest epoch.
+// An overload outlasts an epoch, and may be what ended it, so then the shard gains no room by that.
+func (s *Session) seat(h *shard, isOverloaded bool) {
+	var servers [charter.Seats]charter.ID
+	for i, seat := range h.epoch().Seats {
+		servers[i] = seat.Server
+	}
+	if s.lineups[servers] == nil {
+		s.lineups[servers] = &lineup{servers: servers, window: window.New(clientWindow)}
+	}
+	old := h.lineup
+	h.lineup, h.isWaiting = s.lineups[servers], false
+	if h.lineup.shards++; old == nil {
+		return
+	}
+	if isOverloaded {
+		h.lineup.window.NarrowTo(&old.window)
+	}
+	old.waiting = slices.DeleteFunc(old.waiting, func(other *shard) bool { return other == h })
+	if old.shards--; old.shards == 0 {
+		delete(s.lineups, old.servers)
 	}
 }
 
-// adapt takes the time of a call that was sent once. A queue can build up where nobody says Busy, as in a connection
-// or before a starved process. So an answer that took far longer than the quickest is a sign of overload too.
-func (w *window) adapt(sentAt, now time.Duration) {
-	took := now - sentAt
-	if w.quickest == 0 || took < w.quickest {
-		w.quickest = max(took, 1)
-	}
-	switch {
-	case took < 2*w.quickest+queueFor:
-		w.grow(now)
-	case w.used <= minWindow: // This client has not made the queue, and the shard may just have become slower.
-		w.quickest += (took - w.quickest) / 8
-	default:
-		w.shrink(sentAt, now)
-	}
+// isHeld reports whether a shard is to be sent nothing, whatever room its line-up has.
+func (h *shard) isHeld(now time.Duration) bool {
+	return now < h.pausedUntil || h.inFlight >= clientWindow.Burst || h.inFlight > 0 && h.probes > 0 && h.calls[resending].first == nil
 }
 
-func (w *window) grow(now time.Duration) {
-	w.answers++
-	if w.answers%growEvery == 0 || now-w.shrunkAt > waryFor {
-		w.size = min(w.size+1, maxWindow)
-	}
+// isSwamped reports whether a new call would only wait to be shed. To refuse it at once costs far less.
+func (h *shard) isSwamped(now time.Duration) bool {
+	return h.flow.hasShedWithin(flowGap, now) && h.lineup.window.Room() <= 0 && h.count >= 2*(h.inFlight+clientWindow.Spare)
 }
 
 // A flow is a shard's latest run of being at work: of answering calls, or of turning them away. A call that waits

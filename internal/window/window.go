@@ -1,0 +1,95 @@
+// Package window has the one rule by which clients and leaders bound their work in progress: have no more under way
+// than is answered in a short time, and a few calls besides.
+//
+// If n calls were under way when one left, and its answer took t, then n·target/t would have been answered in the target time.
+// The window is that and a spare few. So it follows what calls really cost, of whatever kind, and wherever they queue.
+//
+// The spare few make it fair. Senders that share a queue see the same t, and all come to the same window, spare/(1 − target/t).
+// One that needs less than that is never held back. FAST TCP shares a link in the same way.
+package window
+
+import (
+	"cmp"
+	"time"
+)
+
+// WeightBytes of a value count as one more call.
+const WeightBytes = 8 << 10
+
+// Weight returns what a call with so many bytes counts for.
+func Weight(bytes int) int { return 1 + bytes/WeightBytes }
+
+// Limits are a window's constants.
+type Limits struct {
+	Spare    int           // may be under way however slow the answers are
+	Burst    int           // may be added at once while they are quick
+	QueueFor time.Duration // the target is this, and twice what an answer takes with no queue
+}
+
+// A Window bounds the weight of the calls that are under way. It is for one goroutine.
+type Window struct {
+	limits     Limits
+	size, used int
+	took       time.Duration // a moving average
+	quickest   time.Duration // about what an answer takes with no queue; 0 before the first
+	fullAt     time.Duration
+	shrunkAt   time.Duration
+}
+
+// A Ticket is what a window must be told of a call when that is answered.
+type Ticket struct {
+	At    time.Duration // when it left
+	ahead int           // the weight that was then under way, with its own
+}
+
+// New returns a window that is wide open.
+func New(limits Limits) Window { return Window{limits: limits, size: limits.Burst} }
+
+// Room returns the weight that may still leave. While that is positive, a call of any weight may.
+func (w *Window) Room() int { return w.size - w.used }
+
+// Take counts a weight as under way, until Give.
+func (w *Window) Take(weight int, now time.Duration) Ticket {
+	if w.used += weight; w.used >= w.size {
+		w.fullAt = now
+	}
+	return Ticket{now, w.used}
+}
+
+// Give says that a weight is no longer under way, whether or not it was answered.
+func (w *Window) Give(weight int) { w.used -= weight }
+
+// Answered learns from the time that a weight has taken.
+func (w *Window) Answered(t Ticket, weight int, now time.Duration) {
+	took := max(now-t.At, 1)
+	if w.quickest == 0 {
+		w.quickest, w.took = min(took, w.limits.QueueFor), took
+	}
+	w.quickest, w.took = min(w.quickest, took), w.took+(took-w.took)/4
+	if isLight := w.used <= w.limits.Spare && w.fullAt < t.At-took; isLight { // This sender has made no queue, so the way may have become longer.
+		w.quickest += (took - w.quickest) / 16
+	}
+	switch target, slow := 2*w.quickest+w.limits.QueueFor, min(took, w.took); { // one slow answer is no queue
+	case t.At < w.shrunkAt:
+	case slow > target/2:
+		w.size = min(w.size+weight, w.limits.Spare+int(time.Duration(t.ahead)*target/slow))
+	default:
+		w.size = min(max(w.size, t.ahead)+weight, t.ahead+w.limits.Burst)
+	}
+	if w.used >= w.size {
+		w.fullAt = now
+	}
+}
+
+// TurnedAway learns that there was no room for a call. It counts once for all that were under way together.
+func (w *Window) TurnedAway(t Ticket, now time.Duration) {
+	if t.At >= w.shrunkAt {
+		w.size, w.shrunkAt = max(w.limits.Spare, min(w.used, w.size)/2), now+1
+	}
+}
+
+// NarrowTo leaves the window no wider than another, whose calls it is about to take over.
+// They will queue from the start, so a new window cannot measure its quickest answer.
+func (w *Window) NarrowTo(other *Window) {
+	w.size, w.quickest = min(w.size, w.used+other.size), cmp.Or(w.quickest, other.quickest)
+}
