@@ -33,7 +33,7 @@ type Answer struct {
 // NewTruncatedAnswer returns the answer of a server that has dropped the ledger up to a checkpoint, whose nodes the source has.
 func NewTruncatedAnswer(c *charter.Checker, f *epoch.Final, nodes trie.Source) (*Answer, error) {
 	recorder := trie.NewRecorder(nodes)
-	if _, err := reference.Open(c, f.Epoch.Shard, recorder, f.Vouches.Agreed().Checkpoint); err != nil {
+	if _, err := reference.Open(c, f.Epoch.Shard, recorder, f.Vouches.Agreed().Checkpoint, epoch.Notarize); err != nil {
 		return nil, err
 	}
 	return &Answer{Final: f, Header: recorder.ProofNodes()}, nil
@@ -103,7 +103,7 @@ func (a *Answer) settleByTruncation(c *charter.Checker, v *epoch.Vouch, final re
 	if err != nil {
 		return Settlement{}, err
 	}
-	m, err := reference.Open(c, v.Shard, state, final)
+	m, err := reference.Open(c, v.Shard, state, final, epoch.Notarize)
 	if err != nil {
 		return Settlement{}, err
 	}

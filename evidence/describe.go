@@ -52,6 +52,9 @@ func describeFew(n int, each func(int) string) string {
 // DescribeRequest says in one line who asked for what.
 func DescribeRequest(c *charter.Charter, q *reference.Request) string {
 	text := fmt.Sprintf("%s %q", q.Op, q.Key)
+	if q.Step != nil {
+		text = describeStep(q.Step)
+	}
 	if q.Op == reference.Put {
 		text += fmt.Sprintf(" (%d bytes)", q.Size)
 	}
@@ -81,11 +84,13 @@ func describeResult(q *reference.Request, p *reference.Result) (text string) {
 		text = fmt.Sprint("conflict, as the key was at revision ", p.Before)
 	case p.Status != reference.OK:
 		text = p.Status.String()
+	case p.Vote != nil && q.Step != nil && q.Step.Txn != nil:
+		text = describeVerdict(q.Step.Txn, &p.Vote.Verdict)
 	case p.Changed():
 		text = fmt.Sprint("applied at revision ", p.Revision)
 	case p.Heads.OfKey.Revision != 0:
 		text = fmt.Sprint("the newest version is at revision ", p.Heads.OfKey.Revision)
-	case q.Op == reference.GetClock:
+	case q.Op == reference.GetClock || q.Step != nil:
 		text = fmt.Sprint("the shard is settled through revision ", uint64(p.Settled))
 	case p.Record.Exists():
 		text = fmt.Sprintf("a value of %d bytes, at revision %d", p.Record.Size, p.Record.Revision)

@@ -165,7 +165,7 @@ func (t *trial) open(at reference.Checkpoint) (*reference.Machine, error) {
 		return nil, fmt.Errorf("the state root at entry %d: %w", at.Index, ErrLacking)
 	}
 	t.states = append(t.states, state)
-	return reference.Open(t.checker, t.Claim.Shard, state, at)
+	return reference.Open(t.checker, t.Claim.Shard, state, at, epoch.Notarize)
 }
 
 // truth returns the line that belongs at the disputed position, which is zero if none does.

@@ -80,6 +80,7 @@ func (*ShortBase) tag() byte       { return 'B' }
 func (*LateVouch) tag() byte       { return 'V' }
 func (*Retreat) tag() byte         { return 'T' }
 func (*Receipt) tag() byte         { return 'R' }
+func (*TxnReceipt) tag() byte      { return 'X' }
 func (*History) tag() byte         { return 'H' }
 func (*Challenge) tag() byte       { return 'C' }
 func (*Answer) tag() byte          { return 'A' }
@@ -99,6 +100,7 @@ func newItem(tag byte) Item {
 
 var itemTypes = []func() Item{
 	func() Item { return new(Receipt) },
+	func() Item { return new(TxnReceipt) },
 	func() Item { return new(History) },
 	func() Item { return new(LedgerFork) },
 	func() Item { return new(SealFork) },

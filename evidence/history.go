@@ -68,19 +68,10 @@ func CheckVersions(c *charter.Checker, from reference.Link, versions []*referenc
 			return from, fmt.Errorf("the version at revision %d has been changed", v.Revision)
 		case writer == nil:
 			return from, fmt.Errorf("the writer of revision %d is not in this charter: %w", v.Revision, charter.ErrEarly)
-		case writer.Role != charter.Client || !isSignedInAnyUnion(c, &v.Write):
+		case writer.Role != charter.Client || !v.Signed(c):
 			return from, fmt.Errorf("the version at revision %d is not signed by its writer", v.Revision)
 		}
 		from = v.OfKey
 	}
 	return from, nil
-}
-
-// isSignedInAnyUnion allows for the versions that a successor union has taken over.
-func isSignedInAnyUnion(c *charter.Checker, q *reference.Request) bool {
-	if q.Signed(c) {
-		return true
-	}
-	before := c.Charter().Predecessor()
-	return before != nil && isSignedInAnyUnion(c.Beside(before), q)
 }

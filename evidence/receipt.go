@@ -50,7 +50,7 @@ func (p *Receipt) Open(c *charter.Checker) (*reference.Result, error) {
 		return nil, err
 	case result.Request != p.Request.Digest():
 		return nil, errors.New("the result answers another request")
-	case c.Charter().ShardOf(p.Request.Key) != p.Epoch.Shard: // or the members of any one shard could speak for every key
+	case p.Request.Shard(c.Charter()) != p.Epoch.Shard: // or the members of any one shard could speak for every key
 		return nil, errors.New("the key belongs to another shard than the one that has signed")
 	}
 	return result, nil

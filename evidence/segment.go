@@ -87,7 +87,7 @@ func (s *Segment) Replay(c *charter.Checker, to *epoch.Vouch, visit Visitor) (*r
 }
 
 func (s *Segment) run(c *charter.Checker, shard charter.Shard, state trie.State, visit Visitor) (*reference.Outcome, error) {
-	m, err := reference.Open(c, shard, state, s.From)
+	m, err := reference.Open(c, shard, state, s.From, epoch.Notarize)
 	if err != nil {
 		return nil, err
 	}

@@ -35,6 +35,8 @@ type SignedWrite struct {
 	Digest   string    `json:"value_sha256,omitempty"` // of the salt and then the data
 	Size     uint32    `json:"value_bytes"`
 	If       *uint64   `json:"if_revision,omitempty,string"` // its condition; 0 is absent
+	Txn      string    `json:"transaction,omitempty"`        // the id of the one that it is part of
+	Added    *int64    `json:"added,omitempty,string"`       // if the put is the sum of an add
 }
 
 // Show returns a version as people read it. The charter has its writer.
@@ -44,6 +46,11 @@ func Show(c *charter.Charter, v *reference.Version) SignedWrite {
 	if q.Op == reference.Put {
 		w.Digest = q.Value.String()
 	}
+	if v.Part != nil {
+		if w.Txn = v.Transaction().String(); v.Part.Action.Op == reference.Add {
+			w.Added = &v.Part.Action.By
+		}
+	}
 	return w
 }
 
@@ -52,6 +59,12 @@ func (w SignedWrite) String() string {
 	did := "deleted it"
 	if w.Digest != "" {
 		did = fmt.Sprintf("put %d bytes with the salted SHA-256 %s", w.Size, w.Digest)
+	}
+	if w.Added != nil {
+		did = fmt.Sprintf("added %d, and so %s", *w.Added, did)
+	}
+	if w.Txn != "" {
+		did += ", in transaction " + w.Txn
 	}
 	return fmt.Sprintf("%s, %s of firm %s %s%s", w.Time.Format(TimeLayout), w.Writer, w.Firm, did, describeCondition(w.If))
 }

@@ -59,6 +59,8 @@ func Judge(c *charter.Charter, file []byte, more ...[]byte) (*Verdict, error) {
 		return j.proof(item)
 	case *Receipt:
 		return j.receipt(item)
+	case *TxnReceipt:
+		return j.txnReceipt(item)
 	case *History:
 		return j.history(item, more)
 	case Demand:
@@ -97,7 +99,7 @@ func (j judge) receipt(p *Receipt) (*Verdict, error) {
 		signers[0], signers[1], signers[2], describeEntry(p.Vouches.Agreed()), result.Clock.Wall().Format(TimeLayout),
 		DescribeRequest(j.Charter(), q), describeResult(q, result))
 	switch {
-	case result.ShowsValue():
+	case result.Record.Exists():
 		v.Values = []StoredValue{{result.Record.Revision, result.Record.Value, p.Salt}}
 	case q.Op == reference.Put && result.Changed() && !result.Repeated: // that a repeat has the same data is only its client's word
 		v.Values = []StoredValue{{result.Revision, q.Value, p.Salt}}

@@ -1,6 +1,8 @@
 package reference
 
 import (
+	"cmp"
+
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -14,6 +16,10 @@ type header struct {
 	era         int
 	newest      Link // the shard's newest version
 	memos       queue
+
+	// These two are left out until the shard has taken part in a transaction.
+	unsettled uint64 // the proposal of the oldest that is unfinished, or 0
+	kept      queue
 }
 
 var headerKey = kindHeader.mark(wire.Hash{})
@@ -22,7 +28,10 @@ func (h *header) append(b []byte) []byte {
 	b = wire.AppendUint(h.point.Append(b), h.clock)
 	b = append(wire.AppendCount(b, h.charter), h.charterHash[:]...)
 	b = h.newest.Append(wire.AppendCount(b, h.era))
-	return wire.AppendUint(wire.AppendUint(wire.AppendUint(b, h.memos.first), h.memos.next), h.memos.oldest)
+	if b = h.memos.append(b); h.unsettled == 0 && h.kept.next == 0 {
+		return b
+	}
+	return h.kept.append(wire.AppendUint(b, h.unsettled))
 }
 
 func (h *header) read(r *wire.Reader) {
@@ -30,14 +39,17 @@ func (h *header) read(r *wire.Reader) {
 	h.clock = Time(r.UintBelow(EndOfTime))
 	h.charter, h.charterHash, h.era = int(r.UintBelow(maxCharter)), r.Hash(), int(r.UintBelow(maxCharter))
 	h.newest.Read(r)
-	h.memos = queue{first: r.Uint(), next: r.Uint(), oldest: Time(r.UintBelow(EndOfTime))}
+	if h.memos = readQueue(r); len(r.Rest()) > 0 {
+		h.unsettled, h.kept = r.UintBelow(EndOfTime), readQueue(r)
+	}
 }
 
 // A Summary says where in its ledger a state stands.
 type Summary struct {
-	Point  Point
-	Clock  Time
-	Newest Link // the shard's newest version
+	Point      Point
+	Clock      Time
+	Newest     Link // the shard's newest version
+	Unfinished []Unfinished
 }
 
 // Summarize reads the summary of the state under a root. Unlike [Open], it needs neither the charter nor the rules.
@@ -49,5 +61,9 @@ func Summarize(src trie.Source, root trie.Ref) (Summary, error) {
 	var h header
 	r := wire.NewReader(found.Value)
 	h.read(r)
-	return Summary{h.point, h.clock, h.newest}, r.Done()
+	unfinished, malformed := parseUnfinished(joinParts(func(n int) []byte {
+		found, err = trie.Lookup(src, root, partKey(unfinishedKey, n))
+		return found.Value
+	}))
+	return Summary{h.point, h.clock, h.newest, unfinished}, cmp.Or(r.Done(), err, malformed)
 }

@@ -1,10 +1,12 @@
 package reference
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -66,35 +68,55 @@ type queue struct {
 	oldest      Time // no memo is older
 }
 
-// queueKey returns the key of an item of the queue. Neighbours share a leaf.
-func queueKey(n uint64) wire.Hash {
+func (q *queue) append(b []byte) []byte {
+	return wire.AppendUint(wire.AppendUint(wire.AppendUint(b, q.first), q.next), q.oldest)
+}
+
+func readQueue(r *wire.Reader) queue {
+	return queue{first: r.Uint(), next: r.Uint(), oldest: Time(r.UintBelow(EndOfTime))}
+}
+
+// numbered returns the key of an item of a queue. Neighbours share a leaf.
+func (k kind) numbered(n uint64) wire.Hash {
 	const neighbours = 8
 	var buf [10]byte
-	key := kindQueue.mark(wire.Sum(wire.AppendUint(buf[:0], n/neighbours)))
+	key := k.mark(wire.Sum(wire.AppendUint(buf[:0], n/neighbours)))
 	key[len(key)-1] = byte(n % neighbours)
 	return key
 }
 
 func (m *Machine) applyIdempotently(w write) decision {
 	var buf [trie.MaxValue]byte
-	name := wire.AppendCount(buf[:0], int(m.terms.Member(w.Client).Firm))
-	key := kindMemo.mark(wire.Sum(append(append(name, w.Idempotency.Name[:]...), w.Key...)))
+	key := kindMemo.mark(m.memoName(w.Client, &w.Idempotency, w.Key))
 	if memo := m.state.get(key); len(memo) > 0 {
 		return m.repeat(w, memo)
 	}
 	d := m.apply(w)
 	if d.status.Succeeded() { // a denial is about one client, and not the firm
 		m.state.set(key, d.append(append(buf[:0], w.Idempotency.Body[:]...)))
-		m.state.set(queueKey(m.header.memos.next), append(wire.AppendUint(buf[:0], m.header.clock), key[:]...))
-		m.header.memos.next++
+		m.queueMemo(key)
 	}
 	return d
+}
+
+func (m *Machine) memoName(client charter.ID, i *Idempotency, key []byte) wire.Hash {
+	var buf [trie.MaxValue]byte
+	name := wire.AppendCount(buf[:0], int(m.terms.Member(client).Firm))
+	return wire.Sum(append(append(name, i.Name[:]...), key...))
+}
+
+func (m *Machine) queueMemo(key wire.Hash) {
+	var buf [48]byte
+	m.state.set(kindQueue.numbered(m.header.memos.next), append(wire.AppendUint(buf[:0], m.header.clock), key[:]...))
+	m.header.memos.next++
 }
 
 func (m *Machine) repeat(w write, memo []byte) decision {
 	var body [16]byte
 	r := wire.NewReader(memo)
-	r.Fill(body[:])
+	if r.Fill(body[:]); bytes.HasPrefix(r.Rest(), []byte{txnTag}) { // a transaction has made it
+		return decision{status: Reused}
+	}
 	d := readDecision(r)
 	m.state.fail(r.Done())
 	if body != w.Idempotency.Body {
@@ -114,7 +136,7 @@ func (m *Machine) expireMemos(requests int) {
 		if q.first == q.next || !m.hasLapsed(q.oldest) || m.state.cost >= segmentCost {
 			return
 		}
-		key := queueKey(q.first)
+		key := kindQueue.numbered(q.first)
 		r := wire.NewReader(m.state.get(key))
 		q.oldest = Time(r.UintBelow(EndOfTime))
 		memo := r.Hash()

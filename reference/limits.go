@@ -36,7 +36,7 @@ const (
 
 	MaxRequest = MaxKey + maxSignature + 192                 // bytes in a request's encoding
 	MaxEntry   = MaxRequests*MaxRequest + MaxSteps + maxHead // bytes in an entry's encoding, without values
-	MaxVersion = MaxRequest + 192                            // bytes in a version's encoding
+	MaxVersion = MaxRequest + 1024                           // bytes in a version's encoding
 	MaxResult  = 256                                         // bytes in a result's encoding
 )
 

@@ -16,11 +16,14 @@ var ErrOutOfOrder = errors.New("the entry does not follow the last one that was 
 // A Machine runs one shard's ledger, on one goroutine. It reads the trie only under its newest checkpoint, and
 // advances it once for each checkpoint. It cannot go back: to undo entries, open another and run those that stay.
 type Machine struct {
-	checker *charter.Checker
-	shard   charter.Shard
-	terms   *charter.Charter // the version that the header names
-	header  header
-	state   state
+	checker    *charter.Checker
+	shard      charter.Shard
+	terms      *charter.Charter // the version that the header names
+	underTerms *charter.Checker // knows no later version, so that all who run an entry judge its receipts alike
+	notary     Notary
+	header     header
+	state      state
+	books      *books // nil until a step needs them
 
 	checkpoint Checkpoint
 	began      Time // the clock at the checkpoint
@@ -28,7 +31,7 @@ type Machine struct {
 }
 
 // Open returns a machine at a checkpoint, whose root the trie must have. The checker may learn later charters.
-func Open(c *charter.Checker, shard charter.Shard, t trie.State, at Checkpoint) (*Machine, error) {
+func Open(c *charter.Checker, shard charter.Shard, t trie.State, at Checkpoint, notary Notary) (*Machine, error) {
 	h := header{charterHash: c.Charter().At(0).Hash()}
 	if at != (Checkpoint{}) {
 		found, err := t.Get(at.Root, headerKey)
@@ -40,7 +43,7 @@ func Open(c *charter.Checker, shard charter.Shard, t trie.State, at Checkpoint) 
 			return nil, fmt.Errorf("%w: root %s has no header for entry %d", trie.ErrShape, at.Root.Short(), at.Index)
 		}
 	}
-	m := &Machine{checker: c, shard: shard, header: h, checkpoint: at, began: h.clock}
+	m := &Machine{checker: c, shard: shard, notary: notary, header: h, checkpoint: at, began: h.clock}
 	m.state = state{trie: t, root: at.Root, touched: map[wire.Hash]cell{}}
 	if err := m.adopt(h.charter, h.charterHash); err != nil {
 		return nil, err
@@ -91,13 +94,14 @@ func (m *Machine) step(e *Entry, withReads bool) (*Outcome, error) {
 	synced := e.NeedsSync()
 	if synced {
 		m.expireMemos(len(e.Requests))
+		m.forget(len(e.Requests))
 	}
 	o := &Outcome{Results: make([]Result, len(e.Requests)), Point: e.Point()}
 	for i := range e.Requests {
 		q, p := &e.Requests[i], &o.Results[i]
 		p.Request = e.RequestDigest(i)
 		if q.Op == Transact {
-			p.Status = Busy
+			m.transact(write{q, p.Request, uint32(i), o}, p)
 		} else if !q.IsRead() {
 			m.write(write{q, p.Request, uint32(i), o}, p)
 		} else if withReads {
@@ -148,6 +152,7 @@ func (m *Machine) adopt(version int, hash wire.Hash) error {
 		return err
 	}
 	m.terms, m.header.charter, m.header.charterHash = terms, version, hash
+	m.underTerms = m.checker.Beside(terms)
 	return nil
 }
 
@@ -170,6 +175,7 @@ func (m *Machine) segmentIsFull() bool {
 }
 
 func (m *Machine) takeCheckpoint() {
+	m.closeBooks()
 	var buf [trie.MaxValue]byte
 	m.state.set(headerKey, m.header.append(buf[:0]))
 	m.state.advance()

@@ -8,6 +8,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
 	"quayside.example/ledgerwatch/trie"
@@ -174,7 +175,7 @@ func TestAMachineThatLacksStateGivesNoResult(t *testing.T) {
 			}
 		}
 	}
-	if _, err := reference.Open(r.checker, shard, r.state, reference.Checkpoint{Index: 7, Root: r.Checkpoint().Root}); err == nil {
+	if _, err := reference.Open(r.checker, shard, r.state, reference.Checkpoint{Index: 7, Root: r.Checkpoint().Root}, epoch.Notarize); err == nil {
 		t.Error("a root opens at another index")
 	}
 }

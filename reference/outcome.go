@@ -17,6 +17,11 @@ type Outcome struct {
 	Clock      Time       // the shard's, after the entry
 	Checkpoint Checkpoint // the newest at or before the entry
 
+	// Prepared and Finished tell a store which transactions' bodies and values to keep, and by their proposals which it no longer needs.
+	Prepared []Preparation
+	Finished []uint64
+
+	drained int      // the adds that it has applied after they waited
 	encoded [][]byte // of the results
 	tree    merkle.Tree
 }
@@ -26,6 +31,16 @@ type Change struct {
 	Key         []byte
 	Old, Record Record // the key's, before and after
 	Version     []byte // the encoding of the version that Record names
+
+	// A transaction's value is the Sum of an add, or else was beside the step in which the shard made this Proposal.
+	Sum      Value
+	Proposal uint64
+}
+
+// A Preparation says which of an entry's steps has made a proposal.
+type Preparation struct {
+	Proposal uint64
+	Position int
 }
 
 // Encoded returns the encoding of Results[i].

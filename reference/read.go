@@ -32,12 +32,15 @@ func (m *Machine) read(q *Request, p *Result) {
 		p.Status = Denied
 		return
 	}
-	record, err := m.Lookup(q.Key)
+	k, err := m.KeyState(q.Key)
 	m.state.fail(err)
 	p.Status = OK
 	if q.Op == GetHeads {
-		p.Heads = Heads{OfKey: record.Link(), OfShard: m.header.newest}
+		p.Heads = Heads{OfKey: k.Link(), OfShard: m.header.newest}
 	} else {
-		p.Record = record
+		p.Record = k.Record
+	}
+	if k.IsPending() {
+		p.Clock, p.Ahead = k.Settled, m.header.clock
 	}
 }

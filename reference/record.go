@@ -12,7 +12,7 @@ import (
 type Record struct {
 	Revision uint64     // of the last write
 	Index    uint64     // the entry that wrote it
-	Position uint32     // which of that entry's requests
+	Position uint32     // which of that entry's requests, or at least MaxRequests if it was a transaction
 	History  wire.Hash  // the hash of the version that it left
 	Writer   charter.ID // the client that signed it
 
@@ -74,6 +74,7 @@ func ParseRecord(value []byte) (Record, error) {
 type KeyState struct {
 	Record
 	Mode    Mode
+	Settled Time // while it is pending, the revision through which its versions are complete
 	holders uint32
 }
 
@@ -86,7 +87,7 @@ func (k *KeyState) append(b []byte) []byte {
 		b = k.Append(b)
 	}
 	if k.holders > 0 {
-		b = wire.AppendUint(append(b, byte(k.Mode)), k.holders)
+		b = wire.AppendUint(wire.AppendUint(append(b, byte(k.Mode)), k.holders), k.Settled)
 	}
 	return b
 }
@@ -98,7 +99,7 @@ func ParseKeyState(value []byte) (k KeyState, err error) {
 	}
 	r := wire.NewReader(value)
 	if k.Read(r); len(r.Rest()) > 0 {
-		k.Mode, k.holders = Mode(r.UintBelow(uint64(Exclusive)+1)), r.Uint32()
+		k.Mode, k.holders, k.Settled = Mode(r.UintBelow(uint64(Exclusive)+1)), r.Uint32(), Time(r.UintBelow(EndOfTime))
 	}
 	if r.Done() != nil {
 		return KeyState{}, fmt.Errorf("record: %w", r.Err())

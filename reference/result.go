@@ -53,7 +53,7 @@ type Result struct {
 
 	// Record answers a Get. It may be a tombstone, so ask Exists.
 	Record Record
-	// Ahead is the shard's clock, if a Get has met a write or add that is pending. Clock is then the revision through which the key is settled.
+	// Ahead is the shard's clock, if a read has met a write or add that is pending. Clock is then the revision through which the key is settled.
 	// The record was the key's at that revision, but a caller may have seen later transactions elsewhere: see [Freshness].
 	Ahead Time
 	// Vote answers a step, if the status is OK.
@@ -90,15 +90,13 @@ const (
 	formWrite
 	formSettled
 	formVote
-	formPending
+	formPending // Ahead, and then another form
 )
 
 func (p *Result) form() byte {
 	switch {
 	case p.Vote != nil:
 		return formVote
-	case p.Ahead != 0:
-		return formPending
 	case p.Record.Revision != 0:
 		return formRecord
 	case p.Heads != Heads{}:
@@ -115,12 +113,13 @@ func (p *Result) form() byte {
 func (p *Result) Append(b []byte) []byte {
 	b = append(append(append(b, resultTag), p.Request[:]...), byte(p.Status))
 	form := p.form()
-	b = append(wire.AppendCount(wire.AppendUint(b, p.Clock), p.Era), form)
+	if b = wire.AppendCount(wire.AppendUint(b, p.Clock), p.Era); p.Ahead != 0 {
+		b = wire.AppendUint(append(b, formPending), p.Ahead)
+	}
+	b = append(b, form)
 	switch form {
 	case formVote:
 		return p.Vote.append(b)
-	case formPending:
-		return wire.AppendUint(p.Record.Append(b), p.Ahead)
 	case formRecord:
 		return p.Record.Append(b)
 	case formHeads:
@@ -140,13 +139,15 @@ func (p *Result) Read(r *wire.Reader) {
 	}
 	*p = Result{Request: r.Hash(), Status: Status(r.Byte()), Clock: Time(r.UintBelow(EndOfTime)), Era: int(r.UintBelow(maxCharter))}
 	form := r.Byte()
+	if form == formPending {
+		if p.Ahead = Time(r.UintBelow(EndOfTime)); p.Ahead != 0 {
+			form = r.Byte()
+		}
+	}
 	switch form {
 	case formVote:
 		p.Vote = new(Vote)
 		p.Vote.read(r)
-	case formPending:
-		p.Record.Read(r)
-		p.Ahead = Time(r.UintBelow(EndOfTime))
 	case formRecord:
 		p.Record.Read(r)
 	case formHeads:

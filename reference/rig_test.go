@@ -5,6 +5,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
 	"quayside.example/ledgerwatch/trie"
@@ -55,7 +56,7 @@ func newRig(c *charter.Charter) *rig {
 }
 
 func (r *rig) open(state trie.State, at reference.Checkpoint) *reference.Machine {
-	return must(reference.Open(r.checker, shard, state, at))
+	return must(reference.Open(r.checker, shard, state, at, epoch.Notarize))
 }
 
 func (r *rig) run(calls ...referencetest.Call) *reference.Outcome {

@@ -46,6 +46,8 @@ func (m *Machine) once(w write) decision {
 		return decision{status: OldEra}
 	case w.Era > m.header.era:
 		return decision{status: Busy}
+	case m.isLocked(w.Key):
+		return decision{status: Locked}
 	}
 	d := m.decide(w)
 	m.remember(&s, w, d)

@@ -17,6 +17,12 @@ const (
 	kindDecision
 	kindMemo
 	kindQueue
+	kindTxn
+	kindUnfinished
+	kindAccount
+	kindWaiting
+	kindKept
+	kindReport
 )
 
 // mark returns a hash as a key of this kind.

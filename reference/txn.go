@@ -121,6 +121,7 @@ type Need struct {
 	Key   []byte
 	Mode  Mode
 	place uint64
+	adds  bool
 }
 
 // Close checks the body against the limits, and works out its id.
@@ -183,7 +184,8 @@ func (t *Txn) need(key []byte, mode Mode) {
 	if !found {
 		t.needs = slices.Insert(t.needs, i, Need{Key: key, place: charter.Place(key)})
 	}
-	t.needs[i].Mode |= mode
+	n := &t.needs[i]
+	n.Mode, n.adds = n.Mode|mode, n.adds || mode == Adding
 }
 
 // shardOf is c.ShardOf for one of the transaction's keys, without the hashing.
@@ -234,8 +236,12 @@ func (t *Txn) nonceOf(action int) [16]byte {
 
 func (a *Action) leaf(client charter.ID, at Time, nonce [16]byte) wire.Hash {
 	var buf [160]byte
-	b := wire.AppendUint(wire.AppendUint(append(buf[:0], actionTag), client), at)
-	return merkle.Leaf(a.append(append(b, nonce[:]...)))
+	return merkle.Leaf(a.appendSigned(buf[:0], client, at, nonce))
+}
+
+func (a *Action) appendSigned(b []byte, client charter.ID, at Time, nonce [16]byte) []byte {
+	b = wire.AppendUint(wire.AppendUint(append(b, actionTag), client), at)
+	return a.append(append(b, nonce[:]...))
 }
 
 // Append appends the encoding of a transaction that has been closed.

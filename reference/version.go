@@ -1,9 +1,11 @@
 package reference
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/merkle"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -23,11 +25,23 @@ type Version struct {
 	Created, Count uint64
 	// OfKey names the key's version before this one, and OfShard the one before of any key.
 	OfKey, OfShard Link
-	Write          Request
+	// Write is the request that left it. For a transaction it only shows the effect, and an add as a Put of its sum.
+	Write Request
+	Part  *Part // nil unless a transaction left it
 }
 
 // Transaction returns the id of the transaction that left the version. A write by itself is a transaction.
-func (v *Version) Transaction() wire.Hash { return v.Write.Digest() }
+func (v *Version) Transaction() wire.Hash {
+	if v.Part != nil {
+		return v.Part.Path.Root(v.actionLeaf())
+	}
+	return v.Write.Digest()
+}
+
+// Signed reports whether its writer has signed for it, in this union or in one that this succeeds.
+func (v *Version) Signed(c *charter.Checker) bool {
+	return hasEverSigned(c, v.Write.Client, v.Transaction(), v.Write.Signature)
+}
 
 // Link returns the link that names the version.
 func (v *Version) Link() Link {
@@ -53,7 +67,10 @@ func (v *Version) Append(b []byte) []byte {
 	b = wire.AppendUint(append(b, versionTag), v.Revision)
 	b = wire.AppendUint(wire.AppendUint(b, v.Index), v.Position)
 	b = wire.AppendUint(wire.AppendUint(b, v.Created), v.Count)
-	return v.Write.Append(v.OfShard.Append(v.OfKey.Append(b)))
+	if b = v.OfShard.Append(v.OfKey.Append(b)); v.Part != nil {
+		return v.appendPart(b)
+	}
+	return v.Write.Append(b)
 }
 
 // Read decodes the version. Revisions fall along a key's chain. The shard's chain is in the ledger's
@@ -66,13 +83,17 @@ func (v *Version) Read(r *wire.Reader) {
 	v.Created, v.Count = r.UintBelow(EndOfTime), r.Uint()
 	v.OfKey.Read(r)
 	v.OfShard.Read(r)
-	v.Write.Read(r)
-	if v.Write.IsRead() || v.OfKey.Revision >= v.Revision || v.OfShard.Index > v.Index {
+	if v.Part = nil; bytes.HasPrefix(r.Rest(), []byte{actionTag}) {
+		v.readPart(r)
+	} else {
+		v.Write.Read(r)
+	}
+	if v.Write.Op != Put && v.Write.Op != Delete || v.OfKey.Revision >= v.Revision || v.OfShard.Index > v.Index {
 		r.Fail("a version that is no write, or names a later one")
 	}
 }
 
-// ParseVersion decodes a version, which keeps b. It checks no signature: see [Request.Signed].
+// ParseVersion decodes a version, which keeps b. It checks no signature: see [Version.Signed].
 func ParseVersion(b []byte) (*Version, error) {
 	v, r := new(Version), wire.NewReader(b)
 	if v.Read(r); r.Done() != nil {

@@ -46,7 +46,7 @@ func (m *Machine) write(w write, p *Result) {
 	switch {
 	case m.terms.ShardOf(w.Key) != m.shard:
 		p.Status = WrongShard
-	case m.state.cost >= maxCost || m.proposal() >= EndOfTime:
+	case m.isFull():
 		p.Status = Busy
 	case !m.terms.Is(w.Client, charter.Client) || !hasSigned(m.checker.At(m.terms.Version()), w.Client, w.digest, w.Signature):
 		p.Status = Unsigned
@@ -93,7 +93,9 @@ func (m *Machine) apply(w write) decision {
 	case w.Op == Put || old.Exists() || w.If && w.Expect == StillAbsent:
 		d.revision = m.proposal()
 		m.header.clock = Time(d.revision)
-		m.leaveVersion(w, key, &old, d.revision)
+		record := m.leaveVersion(w.outcome, &Version{Revision: d.revision, Position: w.position, Write: *w.Request}, &old)
+		var buf [trie.MaxValue]byte
+		m.state.set(key, record.Append(buf[:0]))
 	}
 	if d.status.Succeeded() {
 		d.clock = m.header.clock
@@ -108,17 +110,19 @@ func (m *Machine) proposal() uint64 {
 	return next + (uint64(m.shard)+shards-next%shards)%shards
 }
 
-func (m *Machine) leaveVersion(w write, key wire.Hash, old *Record, revision uint64) {
-	h := &m.header
-	v := Version{Revision: revision, Index: h.point.Index, Position: w.position, OfKey: old.Link(), OfShard: h.newest, Write: *w.Request}
-	if w.Op == Put {
-		v.Created, v.Count = cmp.Or(old.Created, revision), old.Version+1
+// isFull reports whether the entry, or time itself, has no room for another write.
+func (m *Machine) isFull() bool { return m.state.cost >= maxCost || m.proposal() >= EndOfTime }
+
+// leaveVersion completes a version that has its revision, position and write. It returns the record that is to replace old.
+func (m *Machine) leaveVersion(o *Outcome, v *Version, old *Record) Record {
+	h, w := &m.header, &v.Write
+	if v.Index, v.OfKey, v.OfShard = h.point.Index, old.Link(), h.newest; w.Op == Put {
+		v.Created, v.Count = cmp.Or(old.Created, v.Revision), old.Version+1
 	}
 	const usualRest = 256
 	encoded := v.Append(make([]byte, 0, len(w.Key)+len(w.Signature)+usualRest))
 	record := v.record(VersionHash(encoded))
-	var buf [trie.MaxValue]byte
-	m.state.set(key, record.Append(buf[:0]))
 	h.newest = record.Link()
-	w.outcome.Changes = append(w.outcome.Changes, Change{Key: w.Key, Old: *old, Record: record, Version: encoded})
+	o.Changes = append(o.Changes, Change{Key: w.Key, Old: *old, Record: record, Version: encoded})
+	return record
 }

@@ -94,7 +94,7 @@ func (s *Shard) Replay(from reference.Checkpoint, to reference.Point) (o *refere
 		entries[i] = s.entries[to]
 		to = entries[i].Before()
 	}
-	m := must(reference.Open(s.Checker, s.Epoch.Shard, s.State, from))
+	m := must(reference.Open(s.Checker, s.Epoch.Shard, s.State, from, epoch.Notarize))
 	for _, e := range entries {
 		o = must(m.Run(e))
 	}

@@ -80,7 +80,7 @@ func placement() (places, candidates []byte) {
 // longLedger runs a mix of every request, with repeats and refusals, across amendments, a recovery and the expiry of what shards remember.
 func longLedger() (entries, results, versions, roots []byte) {
 	shard := evidencetest.NewShard(amended, 0)
-	machine := must(reference.Open(shard.Checker, 0, shard.State, reference.Checkpoint{}))
+	machine := must(reference.Open(shard.Checker, 0, shard.State, reference.Checkpoint{}, epoch.Notarize))
 	ledger := referencetest.Ledger{Charter: founded}
 	clients := []*referencetest.Client{referencetest.NewClient(founded, "c1", 1), referencetest.NewClient(founded, "c2", 2)}
 	var now reference.Time

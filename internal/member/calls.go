@@ -20,6 +20,10 @@ type call struct {
 // Call takes a request from a client, or from a follower.
 func (m *Member) Call(from transport.Peer, q *frame.Call) {
 	c, isForwarded := call{q, from, m.srv.Now()}, from.Member != q.Request.Client
+	if !isForwarded && m.srv.isErrand(&q.Request) {
+		m.takeErrand(c)
+		return
+	}
 	if q.Epoch < m.epoch.Number {
 		m.srv.Out.Tell(from, m.epoch)
 	}

@@ -189,7 +189,7 @@ func (f *follower) passBack(r *frame.Reply) {
 			if w.request != a.Result.Request {
 				return false
 			}
-			f.m.srv.Out.Answer(w.from, r.Vouches, a, nil)
+			f.m.answer(w.from, &w.Request, r.Vouches, a, nil)
 			return f.isServed(&w.Request, a.Result.Status)
 		})
 	}
@@ -200,7 +200,7 @@ func (f *follower) passBack(r *frame.Reply) {
 // Attack: it orders each write without its signature, or last in an entry that is full, and all three vouch that this copy did nothing.
 // Defence: such a call still waits, and so becomes a ground.
 func (f *follower) isServed(q *reference.Request, s reference.Status) bool {
-	return s != reference.Unsigned && (s != reference.Busy || q.Era > f.m.epoch.Era)
+	return s != reference.Unsigned && (s != reference.Busy || q.Step == nil && q.Era > f.m.epoch.Era)
 }
 
 func (f *follower) tick() {

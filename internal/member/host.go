@@ -28,6 +28,7 @@ type Server struct {
 	Leaving bool
 
 	backlog  int           // the bytes of the calls that its leaders and followers hold
+	parked   int           // and of those that wait for locks
 	replayed time.Duration // when the pace of catching up will have covered all that has been run
 	view     policy.View   // room for one Member at a time
 
@@ -52,6 +53,8 @@ type Host interface {
 	// Logged returns a process's vouch for an entry, if the server has heard or said it in that batch, or nil.
 	Logged(batch uint64, by chain.Process, s charter.Shard, entry reference.Point) *epoch.SignedVouch
 	CouncilIsAlive() bool
+	// MemberOf returns the server's Member for a shard, which is stepped before the batch ends. It must not be called during a step.
+	MemberOf(charter.Shard) *Member
 	// HasRoom reports whether the server's disk and memory allow it a seat in a shard's next epoch.
 	HasRoom(charter.Shard) bool
 	// Congested reports whether a client has left many replies unread.

@@ -20,6 +20,7 @@ type leader struct {
 	followers [2]*policy.Peer
 	queue     fairQueue
 	window    window.Window
+	lobby     lobby
 	forwarded [2]queue   // by follower. These go first, since a follower complains if they are not answered
 	pending   []*pending // the entries with no receipt yet, in order
 	bytes     int        // of those
@@ -51,7 +52,7 @@ type pending struct {
 func (p *pending) has(seat int) bool { return p.vouches[seat].By.Seal != nil }
 
 func newLeader(m *Member) *leader {
-	l := &leader{m: m, window: window.New(leaderWindow)}
+	l := &leader{m: m, lobby: newLobby(m), window: window.New(leaderWindow)}
 	for i := range l.followers {
 		l.followers[i] = m.srv.Peers.Watch(m.epoch.Seats[1+i].Server, m.srv.Now())
 	}
@@ -69,7 +70,7 @@ func (l *leader) step() {
 		switch {
 		case l.m.copy.Head() == l.m.epoch.Base:
 			l.append(&reference.Entry{}, nil)
-		case hasRoom && l.queue.count+len(l.forwarded[0].calls)+len(l.forwarded[1].calls) > 0:
+		case hasRoom && len(l.lobby.ready)+l.queue.count+len(l.forwarded[0].calls)+len(l.forwarded[1].calls) > 0:
 			l.append(l.gather())
 		case hasRoom && len(l.pending) == 0 && l.isTickDue():
 			l.append(&reference.Entry{}, nil)
@@ -99,15 +100,20 @@ func (l *leader) gather() (*reference.Entry, []transport.Peer) {
 	e := &reference.Entry{Requests: make([]reference.Request, 0, n), Values: make([]reference.Value, 0, n)}
 	callers, bytes, weight := make([]transport.Peer, 0, n), 0, 0
 	take := func(pop func(*Server, int) (call, bool), quarters, mostWeight int) {
-		for len(callers) < quarters*reference.MaxRequests/4 && bytes < quarters*reference.MaxValues/4 && weight < mostWeight {
+		for len(callers) < quarters*reference.MaxRequests/4 && bytes < quarters*reference.MaxValues/4 && weight < mostWeight && !l.lobby.isFull() {
 			c, ok := pop(l.m.srv, reference.MaxValues-bytes)
 			if !ok {
 				return
 			}
-			e.Requests, e.Values = append(e.Requests, c.Request), append(e.Values, c.Value)
+			q, goes := l.lobby.admit(c)
+			if !goes {
+				continue
+			}
+			e.Requests, e.Values = append(e.Requests, q), append(e.Values, c.Value)
 			callers, bytes, weight = append(callers, c.from), bytes+len(c.Value), weight+c.weight()
 		}
 	}
+	take(l.lobby.pop, 4, math.MaxInt)
 	take(l.forwarded[0].pop, 1, math.MaxInt)
 	take(l.forwarded[1].pop, 2, math.MaxInt)
 	take(l.queue.pop, 4, max(l.room(), 2*weight, turnWeight))
@@ -136,6 +142,7 @@ func (l *leader) append(e *reference.Entry, callers []transport.Peer) {
 	}
 	p.sent = l.window.Take(p.weight, m.srv.Now())
 	l.pending, l.bytes, m.srv.backlog = append(l.pending, p), l.bytes+e.Size(), m.srv.backlog+e.Size()
+	l.lobby.ran(p)
 	l.send(p)
 }
 
@@ -190,7 +197,7 @@ func (l *leader) answer(p *pending) {
 		if result.ShowsValue() {
 			load = func() reference.Value { return result.Beside(l.m.copy.Value) }
 		}
-		l.m.srv.Out.Answer(caller, &p.vouches, frame.Answer{Encoded: p.outcome.Encoded(i), Path: p.outcome.Path(i), Result: *result}, load)
+		l.m.answer(caller, &p.entry.Requests[i], &p.vouches, frame.Answer{Encoded: p.outcome.Encoded(i), Path: p.outcome.Path(i), Result: *result}, load)
 	}
 }
 
@@ -229,6 +236,7 @@ func (l *leader) tick() {
 		return
 	}
 	l.queue.expire(l.m.srv)
+	l.lobby.review()
 	now := l.m.srv.Now()
 	if len(l.pending) == 0 || l.followers[0].IsSilent(now) && l.followers[1].IsSilent(now) {
 		return
@@ -257,6 +265,7 @@ func (l *leader) end() {
 	if l == nil {
 		return
 	}
+	l.lobby.end()
 	l.forwarded[0].takeAll(l.m.srv)
 	l.forwarded[1].takeAll(l.m.srv)
 	for _, c := range l.queue.takeAll(l.m.srv) {

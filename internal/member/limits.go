@@ -84,6 +84,20 @@ const (
 // so that the excess waits where firms take turns, and not at the followers, whose vouches would be late.
 var leaderWindow = window.Limits{Spare: turnWeight, Burst: 4096, QueueFor: 120 * time.Millisecond}
 
+// Transactions.
+const (
+	// A leader keeps this much that waits for locks, each call until its client has not sent it for lobbyFor.
+	lobbyCalls, lobbyBytes, serverLobbyBytes, lobbyFor = 4096, 8 << 20, 32 << 20, 3 * time.Second
+	// A member makes about resolvedAtOnce inquiries at a tick, and repeats each at least every inquireLast.
+	resolvedAtOnce, inquireLast = 32, time.Second
+	// followerInquiresAfter is how long a follower leaves that to its leader.
+	followerInquiresAfter = 3 * time.Second
+	// A shard asks for reports after reportWait for each shard of the union, or once it keeps keptForEachShard transactions for each.
+	reportWait, keptForEachShard = 300 * time.Millisecond, 16
+	// It then looks at so many of the oldest, and asks so many shards.
+	keptAtOnce, reportsAtOnce = 1024, 128
+)
+
 // A repeater says when to send again what may have been lost. The zero repeater is due.
 type repeater struct{ at, every time.Duration }
 

@@ -5,7 +5,8 @@
 //   - a leader (leader.go) or a follower (follower.go) vouches for entries while the epoch is open;
 //   - the closer (closer.go) stops, agrees on a base, and signs the next epoch;
 //   - the standing (standing.go, grounds.go) exchanges reports, and tells the closer which successor to wish for;
-//   - the filler (filler.go) fetches whatever ledger and records the server lacks.
+//   - the filler (filler.go) fetches whatever ledger and records the server lacks;
+//   - the resolver (resolver.go) ends transactions that are overdue, and a leader's lobby (lobby.go) holds the calls that wait for them.
 //
 // Safety rests on the first three and on this file. The others only decide when.
 //
@@ -65,6 +66,7 @@ type Member struct {
 	closer   *closer
 	standing *standing
 	filler   *filler
+	resolver resolver
 
 	callers []transport.Peer // who are to be told of the next epoch
 	early   queue            // calls that have come before the epoch that they name has opened here
@@ -98,7 +100,7 @@ func Restore(srv *Server, s charter.Shard, c *store.Copy, saved []byte) (*Member
 
 func newMember(srv *Server, s charter.Shard, c *store.Copy) *Member {
 	m := &Member{srv: srv, shard: s, copy: c}
-	m.standing, m.filler = &standing{m: m}, newFiller(m)
+	m.standing, m.filler, m.resolver = &standing{m: m}, newFiller(m), resolver{m: m}
 	return m
 }
 
@@ -270,6 +272,7 @@ func (m *Member) Tick() {
 	if m.state == Open {
 		m.leader.tick()
 		m.follower.tick()
+		m.resolver.tick()
 	}
 }
 

@@ -69,6 +69,8 @@ func (s *shards) touch(number charter.Shard) *member.Member {
 	return s.byShard[number].Member
 }
 
+func (h host) MemberOf(number charter.Shard) *member.Member { return h.n.shards.touch(number) }
+
 func (s *shards) mark(sh *shard) {
 	if !sh.isTouched {
 		sh.isTouched, s.touched = true, append(s.touched, sh)

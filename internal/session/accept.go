@@ -59,8 +59,12 @@ func (s *Session) takeReceipts(from *peer, e *epoch.Certified, reply *frame.Repl
 			s.turnAway(c, from, now)
 		default:
 			s.noteAnswer(c, from, now)
-			s.txns.clock.note(a.Result.Clock, now)
-			s.decide(c, e, reply.Vouches, a)
+			s.txns.clock.note(max(a.Result.Clock, a.Result.Ahead), now)
+			if c.mustWait(&a.Result) {
+				s.await(c, now)
+			} else {
+				s.decide(c, e, reply.Vouches, a)
+			}
 		}
 	}
 }

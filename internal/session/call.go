@@ -26,6 +26,7 @@ const (
 	newWrite               // likewise, or for a number
 	flying                 // it waits for its answer
 	resending              // it has been sent, and waits for room to go again
+	locked                 // it has been sent, and a transaction is in its way
 	ended
 )
 
@@ -46,6 +47,8 @@ type call struct {
 	tries               int // how often it has been sent
 	turnedAway          int // by the leader, in this epoch
 	last                attempt
+	lockedAt            time.Duration
+	freshness           reference.Freshness
 }
 
 // An attempt is one sending of a call.

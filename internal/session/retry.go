@@ -119,6 +119,7 @@ func (s *Session) tickCalls(now time.Duration) {
 		s.expire(h, now)
 		s.shed(h, now)
 		s.resendOvertaken(h, now)
+		s.resendLocked(h, now)
 		s.probe(h, now)
 		s.wake(h) // a pause may be over
 	}

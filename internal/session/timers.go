@@ -77,6 +77,7 @@ const (
 	// An attempt's locks outlive a client that dies by its life at most. The longest leaves half a second for a shard's clock to lag.
 	shortestLife, longestLife = 500 * time.Millisecond, reference.MaxLife - 500*time.Millisecond
 
+	lockedFor  = 250 * time.Millisecond  // a call that waits for a lock is sent again so often
 	quietAfter = 300 * time.Millisecond  // a shard that answers none of its calls for so long must answer a read before a transaction goes there
 	clockFor   = time.Minute             // a reading of the shards' clocks is used
 	idleLag    = 1200 * time.Millisecond // an idle shard's clock is about so far behind at most

@@ -164,6 +164,9 @@ func (p *participant) take(v vote) {
 		a.outcome = &v
 	}
 	// A shard does not move if its clock lags, if the votes did not fit in one step, or if it has passed over one whose councillors are retired.
+	if p.state == reference.Unvoted { // it keeps no votes either
+		p.told = 0
+	}
 	if p.state == was {
 		p.s.txns.paused = append(p.s.txns.paused, p)
 		return

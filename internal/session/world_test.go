@@ -137,7 +137,7 @@ func (w *world) rollBack(shard charter.Shard, entries int) {
 	l := w.shards[shard]
 	empty, err := trie.Open(nil)
 	w.must(err)
-	l.machine, err = reference.Open(w.union, shard, empty, reference.Checkpoint{})
+	l.machine, err = reference.Open(w.union, shard, empty, reference.Checkpoint{}, epoch.Notarize)
 	w.must(err)
 	l.entries = l.entries[:entries]
 	for _, e := range l.entries {

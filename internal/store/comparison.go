@@ -120,15 +120,19 @@ func (m *comparison) compareLeaf(changes []trie.Item, src trie.Source, draft tri
 		return changes, false, err
 	}
 	for i, item := range s.node.Items {
-		switch {
-		case bytes.Equal(own[i], item.Value):
-		case reference.IsRecordKey(item.Key):
+		if bytes.Equal(own[i], item.Value) {
+			continue
+		}
+		d := difference{item: item}
+		if reference.IsRecordKey(item.Key) {
 			record, errNew := reference.ParseRecord(item.Value)
 			old, errOld := reference.ParseRecord(own[i])
-			err = errors.Join(err, errNew, errOld)
-			m.records = append(m.records, difference{item, record.Link(), old.Link()})
-		default:
+			d.link, d.old, err = record.Link(), old.Link(), errors.Join(err, errNew, errOld)
+		}
+		if d.link == d.old { // it is no record, or only its lock differs
 			changes = append(changes, item)
+		} else {
+			m.records = append(m.records, d)
 		}
 	}
 	return changes, true, err

@@ -30,6 +30,7 @@
 //	'w' slot                      salt[16] version
 //	'r' revision index position   the slot of a version, in order of revision
 //	'k' key 0 0 revision          the same, in order of key; a byte 0 in the key is followed by 255
+//	'p' proposal                  an unfinished transaction, and then its values (prepared.go)
 //	'f'                           the fill that is under way: final ref (first place)
 //	'g' queue at serial           a list of garbage
 //

@@ -18,7 +18,9 @@ type fill struct {
 	draft      trie.Ref
 	firstPlace uint64 // the nodes from here on belong to the draft alone
 
-	comparison // only in memory
+	// These are only in memory. What is lacking is worked out when the comparison is over.
+	comparison
+	lacking []reference.Unfinished
 }
 
 func (f *fill) append(b []byte) []byte {
@@ -58,7 +60,7 @@ func (c *Copy) FillTo(f Final) {
 	}
 	if index > c.fill.target.Checkpoint.Index {
 		f.Proof = bytes.Clone(f.Proof)
-		c.fill.target, c.fill.comparison = f, compareWith(f.Checkpoint.Root)
+		c.fill.target, c.fill.comparison, c.fill.lacking = f, compareWith(f.Checkpoint.Root), nil
 		c.fetchedTo = max(c.fetchedTo, index)
 		c.saveFill()
 	}
@@ -68,6 +70,9 @@ func (c *Copy) FillTo(f Final) {
 func (c *Copy) FillWant() []byte {
 	if c.fill == nil {
 		return nil
+	}
+	if c.fill.isOver() {
+		return preparedWant(c.fill.lacking)
 	}
 	w := recordsWant{at: c.fill.target.Checkpoint}
 	for _, s := range c.fill.nextSubtrees() {
@@ -93,15 +98,15 @@ func (c *Copy) FillTake(reply []byte) error {
 	if err != nil {
 		return err
 	}
-	hasNodes := f.takeNodes(p)
+	hasNodes, hasPrepared := f.takeNodes(p), c.takePrepared(p)
 	changes, hasRecords := c.takeRecords(p)
 	more, err := f.advance(source{c}, f.draft)
 	c.store.fail(err)
 	c.editDraft(append(changes, more...))
-	if f.isOver() && c.require(f.draft.Hash == f.target.Checkpoint.Root, "a fill ends at its root") {
+	if f.isOver() && len(f.lacking) == 0 && c.require(f.draft.Hash == f.target.Checkpoint.Root, "a fill ends at its root") {
 		c.endFill()
 	}
-	return cmp.Or(c.store.err, p.verdict(hasNodes && hasRecords))
+	return cmp.Or(c.store.err, p.verdict(hasNodes && hasRecords && hasPrepared))
 }
 
 // takeRecords stores the versions and values that have come, and returns their records, for the draft.
@@ -161,11 +166,11 @@ func (e *draftEditor) Retire(ref trie.Ref) {
 
 func (*draftEditor) Displace(*trie.Item) {}
 
-// endFill makes the draft the stored checkpoint.
+// endFill makes the draft the stored checkpoint, once the copy has all the transactions that are unfinished there.
 func (c *Copy) endFill() {
 	f, old := c.fill, c.stored.Index
 	h, err := reference.Summarize(source{c}, f.draft)
-	if !c.succeeded(err) {
+	if f.lacking = c.lacking(h.Unfinished); !c.succeeded(err) || len(f.lacking) > 0 {
 		return
 	}
 	if h.Point.Index != f.target.Checkpoint.Index || !c.join(h.Point) {
@@ -177,6 +182,7 @@ func (c *Copy) endFill() {
 			c.discard(ofLedger, &garbage{index: h.Point.Index, unrun: unrun})
 		}
 	}
+	c.discardFinished(&h)
 	c.missVersions(h.Newest, old)
 	c.fetchedClock = max(c.fetchedClock, uint64(c.stored.clock))
 	c.storeRoot(root{h.Point, f.draft, h.Clock})

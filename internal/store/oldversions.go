@@ -78,7 +78,7 @@ func (c *Copy) supplyVersions(out *reply, w versionsWant) {
 			_, replaced, slot := c.version(v.OfKey)
 			out.add(true, replaced)
 			if v.Revision >= w.values {
-				out.add(false, c.get(rowValue, slot))
+				out.add(false, c.valueAt(slot))
 			}
 		}
 		w.from = v.OfShard

@@ -89,7 +89,7 @@ func (w *walker) complete(row *reference.Row, slot uint64, d reference.Detail) {
 		if w.Query.Changes { // every watcher wants the same few, which so are worth their place in the cache
 			row.Value = w.Value(&row.Record)
 		} else {
-			row.Value = w.get(rowValue, slot)
+			row.Value = w.valueAt(slot)
 		}
 		w.lacks = w.lacks || row.Value == nil
 	}

@@ -21,12 +21,13 @@ const (
 	rowVersion    = 'w'
 	rowByRevision = 'r'
 	rowByKey      = 'k'
+	rowHeld       = 'p'
 	rowFill       = 'f'
 	rowGarbage    = 'g'
 )
 
 // rowsOfCopy are the kinds of row that belong to a shard.
-var rowsOfCopy = [...]byte{rowState, rowEntry, rowAside, rowFinal, rowRoot, rowNode, rowValue, rowVersion, rowByRevision, rowByKey, rowFill, rowGarbage}
+var rowsOfCopy = [...]byte{rowState, rowEntry, rowAside, rowFinal, rowRoot, rowNode, rowValue, rowVersion, rowByRevision, rowByKey, rowHeld, rowFill, rowGarbage}
 
 func numbered(key []byte, n uint64) []byte { return binary.BigEndian.AppendUint64(key, n) }
 

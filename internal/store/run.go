@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
@@ -19,8 +21,9 @@ type running struct {
 
 	settlings []settling // from that of the newest Final on
 
-	newNodes    map[uint64]*trie.Node  // of those segments, by place
-	newVersions map[wire.Hash]*version // of those segments
+	newNodes    map[uint64]*trie.Node      // of those segments, by place
+	newVersions map[wire.Hash]*version     // of those segments
+	newValues   map[uint64]reference.Value // of their versions that transactions left, by slot
 }
 
 // A segment is what the entries from one checkpoint to the next have changed.
@@ -28,7 +31,8 @@ type segment struct {
 	root     root     // at its end
 	places   []uint64 // of the nodes that it made
 	versions []*version
-	garbage  garbage // what can go when truncation reaches its end
+	prepared map[uint64]prepared // those of its transactions that are unfinished at its end, by proposal
+	garbage  garbage             // what can go when truncation reaches its end
 }
 
 // Ran returns the last entry that the records reflect. After a restart it is back at a checkpoint.
@@ -57,7 +61,7 @@ func (c *Copy) Run() *reference.Outcome {
 	}
 	c.ran = o.Point
 	c.noteSettled()
-	c.noteChanges(row, o.Changes)
+	c.noteChanges(row, o)
 	if o.IsCheckpoint() {
 		closed := c.open
 		closed.root.Point, closed.root.clock = o.Point, o.Clock
@@ -75,6 +79,12 @@ type Records interface {
 	Checkpoint() reference.Checkpoint
 	Lookup(key []byte) (reference.Record, error)
 	KeyState(key []byte) (reference.KeyState, error)
+
+	HasLocks() bool
+	Unfinished() []reference.Unfinished
+	Unopened(*reference.Txn) []reference.Record
+	Kept() (count int, oldest reference.Time)
+	Unreported(few int) []charter.Shard
 }
 
 // Records returns the state after [Copy.Ran], which is valid until the copy next changes. It is nil if the
@@ -89,7 +99,7 @@ func (c *Copy) Records() Records {
 func (c *Copy) openMachine() bool {
 	var err error
 	if c.machine == nil {
-		c.machine, err = reference.Open(c.store.checker, c.shard, runningTrie{source{c}}, c.newestRoot().checkpoint())
+		c.machine, err = reference.Open(c.store.checker, c.shard, runningTrie{source{c}}, c.newestRoot().checkpoint(), epoch.Notarize)
 	}
 	return c.succeeded(err)
 }
@@ -102,24 +112,38 @@ func (c *Copy) succeeded(err error) bool {
 	return err == nil && c.store.err == nil
 }
 
-// noteChanges gives each version the slot of its write. The value of any other write goes with its entry.
-func (c *Copy) noteChanges(row *entryRow, changes []reference.Change) {
-	c.open.garbage.bytes += uint64(row.Size())
+// noteChanges gives each version the slot of its write, or a new one if a transaction left it. Any other value goes with its entry.
+func (c *Copy) noteChanges(row *entryRow, o *reference.Outcome) {
+	var slots [reference.MaxRequests]uint64
 	for i, slot := range row.slots() {
-		if len(changes) == 0 || int(changes[0].Record.Position) != i {
-			c.open.garbage.slots = append(c.open.garbage.slots, slot)
-			continue
-		}
-		change := &changes[0]
-		changes = changes[1:]
-		// The key is copied, or it would keep the entry's values in memory.
-		v := &version{name{change.Record.Link(), bytes.Clone(change.Key), slot}, slices.Concat(row.salt(slot), change.Version), change.Old.Link()}
-		if c.newVersions == nil {
-			c.newVersions = map[wire.Hash]*version{}
-		}
-		c.newVersions[v.Hash], c.open.versions = v, append(c.open.versions, v)
+		slots[i] = slot
 	}
-	c.require(len(changes) == 0, "each version comes from a write of its entry")
+	c.notePrepared(row, o.Prepared)
+	for i := range o.Changes {
+		change := &o.Changes[i]
+		if at := change.Record.Position; at < reference.MaxRequests {
+			c.noteVersion(change, slots[at], row.salt(slots[at]))
+			slots[at] = 0
+		} else {
+			c.notePart(change)
+		}
+	}
+	c.noteFinished(o.Finished)
+	c.open.garbage.bytes += uint64(row.Size())
+	for _, slot := range slots[:len(row.Requests)] {
+		if slot != 0 {
+			c.open.garbage.slots = append(c.open.garbage.slots, slot)
+		}
+	}
+}
+
+func (c *Copy) noteVersion(change *reference.Change, slot uint64, salt []byte) {
+	// The key is copied, or it would keep the entry's values in memory.
+	v := &version{name{change.Record.Link(), bytes.Clone(change.Key), slot}, slices.Concat(salt, change.Version), change.Old.Link()}
+	if c.newVersions == nil {
+		c.newVersions = map[wire.Hash]*version{}
+	}
+	c.newVersions[v.Hash], c.open.versions = v, append(c.open.versions, v)
 }
 
 // undoAfter goes back to the newest checkpoint at or before an index.
@@ -140,13 +164,14 @@ func (c *Copy) forget(s *segment) {
 	}
 	for _, v := range s.versions {
 		delete(c.newVersions, v.Hash)
+		delete(c.newValues, v.slot)
 	}
 	// A map never shrinks, and a server has hundreds of shards that were once busy.
 	if len(c.newNodes) == 0 {
 		c.newNodes = nil
 	}
 	if len(c.newVersions) == 0 {
-		c.newVersions = nil
+		c.newVersions, c.newValues = nil, nil
 	}
 }
 
@@ -175,11 +200,12 @@ func (c *Copy) storeSegment(s *segment) {
 		if v.Index <= c.fetchedTo && c.storedSlot(v.Link) != 0 {
 			s.garbage.slots = append(s.garbage.slots, v.slot)
 		} else {
-			c.writeVersion(v.name, v.row)
+			c.writeVersion(v.name, v.row, c.newValues[v.slot])
 		}
 		replaced.add(v.replaces, v.key, v.Revision)
 	}
 	replaced.flush()
+	c.storePrepared(s)
 
 	s.garbage.index, s.garbage.entries = s.root.Index, span{c.stored.Index, s.root.Index}
 	c.discard(ofLedger, &s.garbage)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/reference"
@@ -120,7 +121,7 @@ func TestRecordedNodesReplayASegment(t *testing.T) {
 	u := randomTruth(2)
 	s, at := u.newServer().follow(u.last()), u.final(50).Checkpoint
 	replay := func(state trie.State) {
-		m := must(reference.Open(u.checker, 0, state, at))
+		m := must(reference.Open(u.checker, 0, state, at, epoch.Notarize))
 		for _, e := range u.entries[at.Index+1 : 60] {
 			if must(m.Run(e)).Root != u.outcomes[e.Index].Root {
 				t.Fatalf("entry %d gives another outcome", e.Index)

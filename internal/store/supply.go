@@ -15,6 +15,7 @@ import (
 //
 //	want  = 'F' checkpoint (list of paths) (list of links)    nodes, and versions with their values
 //	      | 'V' link above values versions                    a versionGap and a horizon
+//	      | 'P' list of proposals                             unfinished transactions with their values
 //	path  = depth, and the bytes that hold so many nibbles
 //	reply = 0                                                 the supplier lacks the checkpoint
 //	      | 1, and then any number of: isVersion string     a versionRow, or a node or value
@@ -24,13 +25,14 @@ import (
 const (
 	wantRecords  = 'F'
 	wantVersions = 'V'
+	wantPrepared = 'P'
 
 	// maxWanted bounds the nodes, and the versions, of one want. So it bounds the time that either side spends.
 	maxWanted = 256
 	maxPieces = 3 * maxWanted
 	// A reply is full at fullReply bytes, and its last pieces take it no further than maxReply.
 	fullReply = 3 << 20
-	maxReply  = fullReply + reference.MaxValue + 4*reference.MaxVersion
+	maxReply  = fullReply + reference.MaxBeside
 )
 
 // Why a reply was not all that was wanted. In either case, ask another server.
@@ -74,6 +76,9 @@ func (c *Copy) Supply(want []byte) []byte {
 			c.supplyRecords(&out, w.links)
 			return out
 		}
+	case wantPrepared:
+		c.supplyPrepared(&out, r)
+		return out
 	case wantVersions:
 		var w versionsWant
 		w.read(r)
@@ -109,6 +114,8 @@ func (c *Copy) supplyRecords(out *reply, links []reference.Link) {
 		isVersion := k.Kind() == rowVersion
 		if isVersion && row == nil {
 			row = unstored[k.Number]
+		} else if row == nil {
+			row = c.newValues[k.Number]
 		}
 		out.add(isVersion, row)
 		return isVersion || !out.isFull()

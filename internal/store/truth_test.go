@@ -8,6 +8,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/reference"
@@ -54,7 +55,7 @@ func newTruth() *truth {
 		checker: charter.NewChecker(c), client: referencetest.NewClient(c, "c1", 1), ledger: referencetest.Ledger{Charter: c},
 		now: founding, entries: []*reference.Entry{nil}, outcomes: []*reference.Outcome{{}},
 	}
-	u.machine = must(reference.Open(u.checker, 0, must(trie.Open(nil)), reference.Checkpoint{}))
+	u.machine = must(reference.Open(u.checker, 0, must(trie.Open(nil)), reference.Checkpoint{}, epoch.Notarize))
 	return u
 }
 

@@ -46,8 +46,12 @@ func (c *Copy) byKey(key []byte, revision uint64) []byte {
 	return c.store.key
 }
 
-func (c *Copy) writeVersion(n name, row versionRow) {
+// writeVersion also writes the value, unless that is nil.
+func (c *Copy) writeVersion(n name, row versionRow, value reference.Value) {
 	s := c.store
+	if value != nil {
+		c.set(rowValue, n.slot, value)
+	}
 	c.set(rowVersion, n.slot, row)
 	s.row = wire.AppendUint(s.row[:0], n.slot)
 	s.disk.Set(c.byRevision(n.Link), s.row)
@@ -65,10 +69,7 @@ func (c *Copy) writeFetched(f fetched) {
 	c.lastSlot++
 	c.fetchedClock = max(c.fetchedClock, f.link.Revision)
 	c.touch()
-	c.writeVersion(name{f.link, f.key, c.lastSlot}, f.row)
-	if f.value != nil {
-		c.set(rowValue, c.lastSlot, f.value)
-	}
+	c.writeVersion(name{f.link, f.key, c.lastSlot}, f.row, f.value)
 }
 
 // storedSlot returns the slot of a version that is on the disk, or 0.
@@ -134,7 +135,7 @@ func (c *Copy) Value(r *reference.Record) reference.Value {
 	if cached := c.store.values.Get(key); cached != nil && cached.digest == r.Value {
 		return cached.value
 	}
-	value := c.get(rowValue, c.slotOf(r.Link()))
+	value := c.valueAt(c.slotOf(r.Link()))
 	if !r.Holds(value) {
 		if c.isCurrent(r) {
 			c.damaged("a value")

@@ -105,7 +105,7 @@ func (w *Witness) prepare(payer loop.Payer, c *store.Copy, after uint64, to refe
 			break
 		}
 		for i := range e.Requests {
-			if !e.Requests[i].IsRead() {
+			if !e.Requests[i].IsRead() && e.Requests[i].Step == nil {
 				writes = append(writes, e.Requests[i])
 			}
 		}

@@ -78,7 +78,7 @@ func (s *siege) deepProofs() (beyond, within *frame.Evidence) {
 	root, checker, line := nodes.deepen(hashes, 0).Hash, charter.NewChecker(s.Charter), referencetest.Ledger{Charter: s.Charter}
 	state, err := trie.Open(nodes)
 	s.Must(err)
-	machine, err := reference.Open(checker, 0, graft{state, root}, reference.Checkpoint{})
+	machine, err := reference.Open(checker, 0, graft{state, root}, reference.Checkpoint{}, epoch.Notarize)
 	s.Must(err)
 	first, err := machine.Run(line.Append(reference.Time(time.Minute)))
 	s.Must(err)

@@ -1,0 +1,191 @@
+package reference
+
+import (
+	"bytes"
+	"slices"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/trie"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A turn is one step of a transaction, at its place in the entry that is being run.
+type turn struct {
+	*Step
+	position int
+	outcome  *Outcome
+	shards   []charter.Shard
+	stakes   []stake // by key
+
+	// The shard's record of the transaction. It has none while the state is Unvoted.
+	Tally
+	proposal uint64
+}
+
+// stakeOf returns nil for a key of another shard.
+func (t *turn) stakeOf(key []byte) *stake {
+	i, found := slices.BinarySearchFunc(t.stakes, key, func(k stake, key []byte) int { return bytes.Compare(k.Key, key) })
+	if !found {
+		return nil
+	}
+	return &t.stakes[i]
+}
+
+// transact answers a step. It passes through prepare (prepare.go), count and finish.
+func (m *Machine) transact(w write, p *Result) {
+	s := w.Step
+	switch {
+	case s.Shard != m.shard:
+		p.Status = WrongShard
+	case m.isFull():
+		p.Status = Busy
+	case s.Txn == nil:
+		m.takeReports(s.Receipts)
+		p.Status, p.Settled = OK, m.Settled()
+	case !m.terms.Is(s.Txn.Client, charter.Client) || !s.Txn.Signed(m.underTerms):
+		p.Status = Unsigned
+	default:
+		p.Status, p.Vote = m.vote(m.beginTurn(w), w.Client)
+	}
+}
+
+func (m *Machine) beginTurn(w write) *turn {
+	m.openBooks()
+	t := &turn{Step: w.Step, position: int(w.position), outcome: w.outcome, shards: w.Step.Txn.Shards(m.terms)}
+	for _, n := range t.Txn.Needs(m.terms, m.shard) {
+		k := stake{Need: n, item: RecordKey(n.Key)}
+		state, err := ParseKeyState(m.state.get(k.item))
+		m.state.fail(err)
+		if k.state = state; n.adds {
+			k.account = m.account(k.item)
+		}
+		t.stakes = append(t.stakes, k)
+	}
+	if r := wire.NewReader(m.state.get(kindTxn.mark(t.Txn.ID()))); len(r.Rest()) > 0 {
+		t.Verdict.read(r)
+		if t.proposal = r.Uint(); t.State == Prepared {
+			r.Fill(t.counted[:])
+		}
+		m.state.fail(r.Done())
+	}
+	return t
+}
+
+func (m *Machine) vote(t *turn, carrier charter.ID) (Status, *Vote) {
+	if len(t.stakes) == 0 {
+		return WrongShard, nil
+	}
+	v, before := &Vote{Txn: t.Txn.ID()}, t.Tally
+	if t.State == Unvoted {
+		if verdict, mayVote := m.withoutRecord(t); !mayVote {
+			v.Verdict = verdict
+			return OK, v
+		}
+		if status := m.prepare(t); status != OK {
+			return status, nil
+		}
+	}
+	if t.State == Prepared {
+		m.count(t)
+		if t.Prepare && carrier == t.Txn.Client && t.State != Aborted && m.allows(t) {
+			v.Findings = t.findings()
+			v.Found = v.Findings.Hash()
+		}
+		if t.IsDecided() {
+			m.finish(t)
+		}
+	} else if _, waits := m.books.find(t.proposal); waits {
+		m.drainAndSave(t)
+	}
+	if t.Tally != before {
+		m.record(t)
+	}
+	v.Verdict = t.Verdict
+	return OK, v
+}
+
+// withoutRecord returns what the shard says of a transaction of which it has no record, unless it may vote now. The clock never
+// falls, so one that is late is late for ever, and needs no record. Once a record could have been forgotten, none means nothing.
+func (m *Machine) withoutRecord(t *turn) (v Verdict, mayVote bool) {
+	switch left := t.Txn.Deadline.Sub(m.header.clock); {
+	case left < -Memory:
+		return Verdict{State: Forgotten}, false
+	case m.proposal() > uint64(t.Txn.Deadline):
+		return Verdict{State: Aborted, Cause: CauseLate}, false
+	default:
+		return Verdict{}, t.Prepare && left <= MaxLife && slices.Equal(t.Puts, t.Txn.Puts(m.terms, m.shard))
+	}
+}
+
+// count takes the shard's own vote, and those that a step brings. No participant forgets a commit before all the others have reported
+// that they know of it. So if one has forgotten what is still prepared here, it was aborted.
+func (m *Machine) count(t *turn) {
+	t.Count(t.Txn, t.shards, m.shard, &Vote{Txn: t.Txn.ID(), Verdict: t.Verdict})
+	for i := range t.Receipts {
+		if from, result, err := t.Receipts[i].Open(m.underTerms, m.notary); err == nil {
+			t.Count(t.Txn, t.shards, from, result.Vote)
+		}
+	}
+	if t.State == Forgotten {
+		t.Verdict = Verdict{State: Aborted, Cause: CauseLate}
+	}
+}
+
+// finish gives effect to the outcome of a transaction that the shard has prepared. It judges nothing, so nothing can tear it.
+func (m *Machine) finish(t *turn) {
+	if t.State == Committed {
+		m.header.clock = max(m.header.clock, Time(t.Revision))
+	}
+	for i := range t.stakes {
+		k := &t.stakes[i]
+		if k.account != nil {
+			k.account.release(t.proposal)
+		}
+		action := slices.IndexFunc(t.Txn.Actions, func(a Action) bool { return a.Op != Get && t.Takes(&a) && bytes.Equal(a.Key, k.Key) })
+		if action < 0 || m.act(t, k, action) {
+			m.unlock(t.outcome, k, t.proposal)
+		}
+	}
+	if i, waits := m.books.find(t.proposal); waits {
+		m.books.unfinished[i].IsDecided = true
+	}
+	m.drainAndSave(t)
+	m.keepMemo(t)
+}
+
+func (m *Machine) act(t *turn, k *stake, action int) (isDone bool) {
+	v := newPart(t.Txn, action, t.shards, t.ops(m.terms), t.Revision)
+	switch op := v.Part.Action.Op; {
+	case op == Add:
+		return m.add(t.outcome, k, t.proposal, &v)
+	case op == Put || k.state.Exists():
+		m.leavePart(t.outcome, k, &v).Proposal = t.proposal
+		m.values += v.Write.ValueSize()
+	}
+	return true
+}
+
+func (m *Machine) leavePart(o *Outcome, k *stake, v *Version) *Change {
+	v.Position = uint32(MaxRequests + len(o.Changes))
+	k.state.Record = m.leaveVersion(o, v, &k.state.Record)
+	return &o.Changes[len(o.Changes)-1]
+}
+
+func (m *Machine) drainAndSave(t *turn) {
+	for i := range t.stakes {
+		m.drain(t.outcome, &t.stakes[i])
+		m.save(&t.stakes[i])
+	}
+}
+
+// record stores a tally that has changed. Once it is decided it never changes again, and waits to be forgotten.
+func (m *Machine) record(t *turn) {
+	var buf [trie.MaxValue]byte
+	b := wire.AppendUint(t.Verdict.append(buf[:0]), t.proposal)
+	if t.State == Prepared {
+		b = append(b, t.counted[:]...)
+	} else {
+		m.keep(t)
+	}
+	m.state.set(kindTxn.mark(t.Txn.ID()), b)
+}

@@ -1,0 +1,93 @@
+package reference
+
+import (
+	"slices"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A shard forgets a decided transaction once its clock is [Memory] past the deadline. For a committed one, each other participant
+// must also have reported, by a receipt, that it is settled through the revision. Until then it may still ask for the outcome.
+
+// A kept is a decided transaction in the queue of those to be forgotten.
+type kept struct {
+	id       wire.Hash
+	deadline Time
+	revision Time            // 0 unless it was committed
+	shards   []charter.Shard // likewise
+}
+
+func (m *Machine) keep(t *turn) {
+	var buf [128]byte
+	id := t.Txn.ID()
+	b := wire.AppendUint(append(buf[:0], id[:]...), t.Txn.Deadline)
+	if t.State == Committed {
+		b = appendShards(wire.AppendUint(b, t.Revision), t.shards)
+	}
+	m.state.setLong(kindKept.numbered(m.header.kept.next), b)
+	m.header.kept.next++
+}
+
+func (m *Machine) parseKept(value []byte) kept {
+	r := wire.NewReader(value)
+	k := kept{id: r.Hash(), deadline: Time(r.Uint())}
+	if len(r.Rest()) > 0 {
+		k.revision, k.shards = Time(r.Uint()), readShards(r)
+	}
+	m.state.fail(r.Done())
+	return k
+}
+
+// reported returns the revision through which a shard is known to be settled. It reads the state by get.
+func (m *Machine) reported(s charter.Shard, get func(wire.Hash) []byte) Time {
+	if s == m.shard {
+		return m.Settled()
+	}
+	return Time(wire.NewReader(get(kindReport.numbered(uint64(s)))).Uint())
+}
+
+func (m *Machine) takeReports(receipts []Receipt) {
+	for i := range receipts {
+		if from, result, err := receipts[i].Open(m.underTerms, m.notary); err == nil && result.Settled > m.reported(from, m.state.get) {
+			m.state.set(kindReport.numbered(uint64(from)), wire.AppendUint(nil, result.Settled))
+		}
+	}
+}
+
+// forget removes some of the records that nobody needs: more than an entry of so many requests can add.
+func (m *Machine) forget(requests int) {
+	q := &m.header.kept
+	for range idleExpiry + requests {
+		if q.first == q.next || m.header.clock.Sub(q.oldest) <= Memory || m.state.cost >= segmentCost {
+			return
+		}
+		key := kindKept.numbered(q.first)
+		k := m.parseKept(m.state.getLong(key))
+		mayAsk := func(s charter.Shard) bool { return m.reported(s, m.state.get) < k.revision }
+		if q.oldest = k.deadline; m.header.clock.Sub(k.deadline) <= Memory || slices.ContainsFunc(k.shards, mayAsk) {
+			return
+		}
+		m.state.remove(kindTxn.mark(k.id))
+		m.state.setLong(key, nil)
+		q.first++
+	}
+}
+
+// Kept returns how many decided transactions the shard remembers, and about the deadline of the oldest.
+func (m *Machine) Kept() (count int, oldest Time) {
+	return int(m.header.kept.next - m.header.kept.first), m.header.kept.oldest
+}
+
+// Unreported returns the shards whose reports it needs to forget the oldest few. It changes nothing.
+func (m *Machine) Unreported(few int) (shards []charter.Shard) {
+	for n, q := uint64(0), &m.header.kept; n < min(uint64(few), q.next-q.first); n++ {
+		k := m.parseKept(m.state.peekLong(kindKept.numbered(q.first + n)))
+		for _, s := range k.shards {
+			if s != m.shard && !slices.Contains(shards, s) && m.reported(s, m.state.peekLong) < k.revision {
+				shards = append(shards, s)
+			}
+		}
+	}
+	return shards
+}

@@ -1,0 +1,232 @@
+package reference
+
+import (
+	"bytes"
+	"iter"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/trie"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// prepare has the shard vote, and lock if it can. Unless the status is OK, it has done nothing.
+func (m *Machine) prepare(t *turn) Status {
+	for i := range t.stakes {
+		if k := &t.stakes[i]; k.account != nil && k.state.Mode == Free && !k.account.open(&k.state.Record, t.Amounts) {
+			return Busy
+		}
+	}
+	for i := range t.Txn.If {
+		if c := &t.Txn.If[i]; t.stakeOf(c.Key) != nil && !c.Holds(&t.stakeOf(c.Key).state.Record) {
+			t.Else = true
+		}
+	}
+	var buf [1024]byte
+	body := t.Txn.Append(buf[:0])
+	u := Unfinished{m.proposal(), t.Txn.Deadline, wire.Sum(body), false, len(t.stakes), len(body) + t.valueSize()}
+	holds, isSure := t.reserve(u.Proposal)
+	switch against := m.objection(t, isSure && t.mayLock() && m.books.hasRoomFor(u)); {
+	case against.Cause == CauseConflict && t.Txn.Patient:
+		return Locked
+	case against.Cause != CauseNone:
+		t.Verdict, t.State = against, Aborted
+		return OK
+	}
+	for _, h := range holds {
+		h.on.holds = append(h.on.holds, h.hold)
+	}
+	t.proposal, m.header.clock = u.Proposal, Time(u.Proposal)
+	m.lock(t.stakes, u)
+	t.outcome.Prepared = append(t.outcome.Prepared, Preparation{u.Proposal, t.position})
+	t.State, t.Revision = Prepared, u.Proposal
+	m.keepMemo(t)
+	return OK
+}
+
+// objection returns why the shard votes against a transaction, if it does.
+func (m *Machine) objection(t *turn, isFree bool) Verdict {
+	earlier := m.recallMemo(t)
+	switch {
+	case !m.allows(t):
+		return Verdict{Cause: CauseDenied}
+	case earlier.Cause != CauseNone:
+		return earlier
+	case !isFree:
+		return Verdict{Cause: CauseConflict}
+	}
+	size := 0
+	for _, f := range t.findings() {
+		size += int(f.Record.Size)
+	}
+	if size > MaxValues {
+		return Verdict{Cause: CauseTooLarge}
+	}
+	return Verdict{}
+}
+
+func (t *turn) mayLock() bool {
+	for i := range t.stakes {
+		if k := &t.stakes[i]; !k.state.Mode.Admits(k.Mode) || k.state.holders >= MaxHolders {
+			return false
+		}
+	}
+	return t.Txn.Patient || !t.Crowded
+}
+
+// actions yields those on a key, but for those of a branch that the shard knows will not be taken.
+func (t *turn) actions(k *stake) iter.Seq2[int, *Action] {
+	return func(yield func(int, *Action) bool) {
+		for i := range t.Txn.Actions {
+			a := &t.Txn.Actions[i]
+			if bytes.Equal(a.Key, k.Key) && (a.Else == t.Else || a.Else && t.comparesElsewhere()) && !yield(i, a) {
+				return
+			}
+		}
+	}
+}
+
+func (t *turn) comparesElsewhere() bool {
+	for i := range t.Txn.If {
+		if t.stakeOf(t.Txn.If[i].Key) == nil {
+			return true
+		}
+	}
+	return false
+}
+
+type reservation struct {
+	hold
+	on *account
+}
+
+// reserve judges the adds, notes their refusals, and returns a hold on each amount. Even one that adds nothing keeps the account open.
+func (t *turn) reserve(proposal uint64) (holds []reservation, isSure bool) {
+	for i := range t.stakes {
+		k, h := &t.stakes[i], hold{proposal: proposal, at: proposal, floor: NoFloor}
+		for number, a := range t.actions(k) {
+			if a.Op != Add {
+				continue
+			}
+			switch fault, isSure := k.account.judge(&k.state.Record, a); {
+			case !isSure:
+				return nil, false
+			case fault != NoFault:
+				t.Refusals[branch(a.Else)].merge(Refusal{fault, number})
+			default:
+				h.low, h.high, h.floor = min(h.low, a.By), max(h.high, a.By), max(h.floor, a.Floor)
+			}
+		}
+		if k.account != nil && k.state.Exists() && k.account.digest == k.state.Value {
+			holds = append(holds, reservation{h, k.account})
+		}
+	}
+	return holds, true
+}
+
+func (t *turn) findings() (list Findings) {
+	for i := range t.stakes {
+		k, f := &t.stakes[i], Finding{}
+		for _, a := range t.actions(k) {
+			if a.Op == Get {
+				f.Record = k.state.Record
+			}
+			if a.Op == Get || a.Op == Delete {
+				f.Key, f.Exists = k.Key, k.state.Exists()
+			}
+		}
+		if f.Key != nil {
+			list = append(list, f)
+		}
+	}
+	return list
+}
+
+// maxBlindAdd bounds an add by a client that may not read the key. Even [MaxHolders] of them stay far from overflow,
+// whose refusal would otherwise let that client find out the amount.
+const maxBlindAdd = 1 << 50
+
+// allows reports whether the client has the rights for all of a transaction. One that may not read a key learns no more of it than
+// by a conditional write: whether it exists, and whether it is at some revision. A floor would tell it the amount.
+func (m *Machine) allows(t *turn) bool {
+	may := func(right charter.Right, key []byte) bool { return m.terms.May(t.Txn.Client, right, key) }
+	for _, c := range t.Txn.If {
+		isCondition := c.Number == 0 || c.Field == FieldRevision && c.Relation <= NotEqual
+		mayCondition := isCondition && (may(charter.Create, c.Key) || may(charter.Credit, c.Key))
+		if !mayCondition && !may(charter.Read, c.Key) {
+			return false
+		}
+	}
+	for i := range t.Txn.Actions {
+		a := &t.Txn.Actions[i]
+		tellsAmount := a.Op == Add && (a.Floor != NoFloor || a.By > maxBlindAdd || a.By < -maxBlindAdd)
+		if !may(a.right(), a.Key) || tellsAmount && !may(charter.Read, a.Key) {
+			return false
+		}
+	}
+	for i := range t.stakes {
+		for _, a := range t.actions(&t.stakes[i]) {
+			if a.Op == Put && t.stakes[i].state.Revision != 0 && !may(charter.Write, a.Key) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// right returns the least that an action needs.
+func (a *Action) right() charter.Right {
+	switch {
+	case a.Op == Get:
+		return charter.Read
+	case a.Op == Put:
+		return charter.Create
+	case a.Op == Add && a.By >= 0:
+		return charter.Credit
+	}
+	return charter.Write
+}
+
+// memoKey returns the key of a transaction's memo, if this shard keeps it: see [Idempotency].
+func (m *Machine) memoKey(t *turn) (key wire.Hash, keeps bool) {
+	lowest := t.Txn.needs[0].Key
+	if !t.Txn.Idempotency.IsSet() || t.stakeOf(lowest) == nil {
+		return key, false
+	}
+	return kindMemo.mark(m.memoName(t.Txn.Client, &t.Txn.Idempotency, lowest)), true
+}
+
+// recallMemo returns the objection that an earlier use of the idempotency key makes, if any.
+func (m *Machine) recallMemo(t *turn) (earlier Verdict) {
+	key, keeps := m.memoKey(t)
+	if !keeps || len(m.state.get(key)) == 0 {
+		return earlier
+	}
+	r := wire.NewReader(m.state.get(key))
+	isSame := bytes.Equal(r.Fixed(len(Idempotency{}.Body)), t.Txn.Idempotency.Body[:])
+	if r.Byte() != txnTag { // a write by itself has made it
+		return Verdict{Cause: CauseReused}
+	}
+	earlier.read(r)
+	switch m.state.fail(r.Done()); {
+	case earlier.State == Prepared:
+		return Verdict{Cause: CauseConflict}
+	case !isSame:
+		return Verdict{Cause: CauseReused}
+	}
+	earlier.Cause = CauseRepeated
+	return earlier
+}
+
+// keepMemo has the memo follow the transaction's state. While that is Prepared, it is a lock on the idempotency key.
+func (m *Machine) keepMemo(t *turn) {
+	var buf [trie.MaxValue]byte
+	switch key, keeps := m.memoKey(t); {
+	case !keeps:
+	case t.State == Aborted:
+		m.state.remove(key)
+	default:
+		if m.state.set(key, t.Verdict.append(append(append(buf[:0], t.Txn.Idempotency.Body[:]...), txnTag))); t.State == Committed {
+			m.queueMemo(key)
+		}
+	}
+}
