@@ -56,7 +56,7 @@ func run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	cli.AddGroup(root, "Found a union:", keygenCommand(), charterCommand())
 	cli.AddGroup(root, "Run a firm's part:", serveCommand(), councilCommand(), gatewayCommand())
 	cli.AddGroup(root, "Use records:", getCommand(), putCommand(), deleteCommand(), historyCommand(), receiptsCommand())
-	cli.AddGroup(root, "Move records in bulk:", listKeysCommand(), exportCommand(), importCommand())
+	cli.AddGroup(root, "Read and move many records:", snapshotCommand(), listKeysCommand(), watchCommand(), exportCommand(), importCommand())
 	cli.AddGroup(root, "Hold servers to account:", statusCommand(), evidenceCommand(), auditCommand(), traceCommand())
 	cli.AddGroup(root, "Survive a disaster:", backupCommand(), discardCommand(), adoptCommand(), missingCommand())
 	root.AddCommand(versionCommand(), initCommand())

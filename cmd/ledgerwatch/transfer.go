@@ -73,6 +73,11 @@ func (b *bulk) run(cmd *cobra.Command, work func(*transfer.Gateway) error) error
 	return work(g)
 }
 
+// quietly calls work, and shows no progress.
+func (r *remote) quietly(cmd *cobra.Command, work func(*transfer.Gateway) error) error {
+	return (&bulk{remote: r, parallel: 1, quiet: true}).run(cmd, work)
+}
+
 func listKeysCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "list [--prefix P]", Short: "Print the keys that begin with a prefix", Args: cobra.NoArgs,
@@ -251,7 +256,7 @@ func describeImport(done *transfer.Imported, trusted bool) (text string) {
 func (r *remote) importedHistory(cmd *cobra.Command, key string) (pasts []transfer.ImportedPast, text string, err error) {
 	brief := *r
 	brief.timeout = min(r.timeout, client.DefaultTimeout)
-	err = (&bulk{remote: &brief, parallel: 1, quiet: true}).run(cmd, func(g *transfer.Gateway) (err error) {
+	err = brief.quietly(cmd, func(g *transfer.Gateway) (err error) {
 		pasts, err = g.Pasts(cmd.Context(), []byte(key))
 		return err
 	})

@@ -15,6 +15,18 @@ async function works() {
   assert.equal((await client.delete().key('js').getPrevious())[0].value, '6');
   assert.equal((await client.cluster.memberList({})).members.length, 1);
   assert((await client.maintenance.status()).version);
+
+  const watcher = await client.watch().prefix('js/').withPreviousKV().create();
+  const heard = [];
+  watcher.on('put', kv => heard.push(`${kv.key}=${kv.value}`));
+  const deleted = new Promise(resolve => watcher.on('delete', (kv, before) => resolve(`${kv.key} was ${before.value}`)));
+  await client.put('js/b').value('1');
+  await client.put('js/a').value('2');
+  assert.deepEqual(await client.getAll().prefix('js/').keys(), ['js/a', 'js/b']);
+  await client.delete().key('js/b');
+  assert.equal(await deleted, 'js/b was 1');
+  assert.deepEqual(heard, ['js/b=1', 'js/a=2']);
+  await watcher.cancel();
 }
 
 works().then(() => process.exit(0), error => { console.error(error); process.exit(1); });

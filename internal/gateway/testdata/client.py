@@ -14,5 +14,15 @@ assert client.transaction([t.version("py") == 3], [t.put("py", "6"), t.get("py")
 assert client.delete("py", prev_kv=True, return_response=True).prev_kvs[0].value == b"6"
 assert client.status().leader.name == next(client.members).name
 
+events, cancel = client.watch_prefix("py/")
+client.put("py/b", "1")
+client.put("py/a", "2")
+assert [value for value, _ in client.get_prefix("py/")] == [b"2", b"1"]
+client.delete("py/b")
+for want in [("PutEvent", b"py/b", b"1"), ("PutEvent", b"py/a", b"2"), ("DeleteEvent", b"py/b", b"")]:
+    event = next(events)
+    assert (type(event).__name__, event.key, event.value) == want, event
+cancel()
+
 _, call = client.kvstub.Put.with_call(etcd3.etcdrpc.PutRequest(key=b"py"), metadata=[("ledgerwatch-receipt", "true")])
 print(dict(call.trailing_metadata())["ledgerwatch-receipt"], end="")
