@@ -55,8 +55,8 @@ func TestToolsEtcdctlSeesACluster(t *testing.T) {
 	}
 }
 
-func TestToolsEtcdItselfAnswersTxnsAlike(t *testing.T) {
-	t.Parallel()
+// genuineEtcd starts etcd itself, and returns a client of it.
+func genuineEtcd(t *testing.T) *etcd.Client {
 	clients, peers := "http://"+labtest.Address(t), "http://"+labtest.Address(t)
 	cmd := exec.CommandContext(t.Context(), labtest.Tool(t, "etcd"), "--data-dir", t.TempDir(), "--listen-client-urls", clients, "--advertise-client-urls", clients, "--listen-peer-urls", peers)
 	if err := cmd.Start(); err != nil {
@@ -64,7 +64,13 @@ func TestToolsEtcdItselfAnswersTxnsAlike(t *testing.T) {
 	}
 	t.Cleanup(func() { cmd.Wait() })
 	genuine := must(etcd.New(etcd.Config{Endpoints: []string{clients}, DialTimeout: patience, Logger: zap.NewNop()}))
-	defer genuine.Close()
+	t.Cleanup(func() { genuine.Close() })
+	return genuine
+}
+
+func TestToolsEtcdItselfAnswersTxnsAlike(t *testing.T) {
+	t.Parallel()
+	genuine := genuineEtcd(t)
 	_, g := serving(t, 1)
 	seed := rand.Uint64()
 	ours, theirs := randomTxns(t, dial(t, g, nil), seed), randomTxns(t, genuine, seed)
