@@ -121,7 +121,7 @@ func File(c *charter.Charter, item Item) []byte { return Encode(c.Union(), item)
 
 // Encode returns the file that holds an item.
 func Encode(union wire.Hash, item Item) []byte {
-	const usual = 2048
+	const usual = 2688 // has room for the receipt of eight firms
 	b := append(append(make([]byte, 0, usual), title...), union[:]...)
 	b = item.Append(append(b, item.tag()))
 	check := wire.Sum(b[len(title):])

@@ -33,7 +33,8 @@ func ETag(revision uint64) string { return front.ETag(revision) }
 func ParseETag(tag string) (revision uint64, ok bool) { return front.ParseETag(tag) }
 
 func receiptText(result *client.Result) string {
-	return base64.StdEncoding.EncodeToString(result.Receipt())
+	var scratch [4 << 10]byte // EncodeToString would allocate the text twice
+	return string(base64.StdEncoding.AppendEncode(scratch[:0], result.Receipt()))
 }
 
 var (

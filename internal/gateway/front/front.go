@@ -77,7 +77,7 @@ func Open(cfg Config) (*Doors, error) {
 	if err != nil {
 		return nil, errors.Join(err, etcd.Close())
 	}
-	return &Doors{cfg: cfg, etcd: tuning.Listener{Listener: etcd}, http: web}, nil
+	return &Doors{cfg: cfg, etcd: tuning.Listener{Listener: etcd}, http: tuning.Listener{Listener: web}}, nil
 }
 
 // Close gives back the addresses of doors that will not serve.
@@ -121,7 +121,7 @@ func (d *Doors) serveHTTP(ctx context.Context, l net.Listener, handler http.Hand
 	}
 	server := &http.Server{
 		Handler:           metered(handler),
-		ConnContext:       withAccount,
+		ConnContext:       withConn,
 		MaxHeaderBytes:    maxHeader,
 		IdleTimeout:       -1,
 		ReadHeaderTimeout: GreetTimeout,

@@ -53,7 +53,14 @@ func ReadBody(w http.ResponseWriter, r *http.Request, limit int, tooLarge *Probl
 	var body []byte
 	var err error
 	e := w.(*exchange)
-	e.awaitCaller(func() { body, err = io.ReadAll(io.LimitReader(e, int64(limit)+1)) })
+	e.awaitCaller(func() {
+		if isSmall := 0 <= r.ContentLength && r.ContentLength <= smallReply; isSmall {
+			body = make([]byte, r.ContentLength)
+			_, err = io.ReadFull(e, body)
+		} else { // it grows only as its bytes come
+			body, err = io.ReadAll(io.LimitReader(e, int64(limit)+1))
+		}
+	})
 	switch {
 	case errors.Is(err, ErrCrowded):
 		return nil, ErrCrowded
