@@ -79,6 +79,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [idempotent-txns.md](idempotent-txns.md): how the repeat of a Txn that reads first gets the first outcome.
 - [keeping-receipts.md](keeping-receipts.md): receipts and confirmation for every caller. *Partly superseded.*
 - [range-claims.md](range-claims.md): exports from ranges that two members sign, and an import that only creates.
+- [sharing-watches.md](sharing-watches.md): a gateway's watchers share one subscription, and a slow one has no queue.
 - [grpc-server.md](grpc-server.md): grpc-go nearly doubles what a gateway costs, so our own server learnt streams.
 - [gateway-pipeline.md](gateway-pipeline.md): a gateway that overlaps its work; each tuning trick on and off; grpc-go again. *Partly superseded.*
 - [gateway-cost.md](gateway-cost.md): where a gateway's processor time goes. *Partly superseded.*
