@@ -53,7 +53,7 @@ func verifyExports(charterPath string, paths []string, key, valuePath string) re
 	r := report{Verdict: "genuine", Exit: exitGenuine, Kind: "export"}
 	search := &keySearch{Timeline: evidence.Timeline{Key: []byte(key), Shard: c.ShardOf([]byte(key))}, missing: map[uint64]bool{}}
 	for i, path := range paths {
-		found, err := search.read(c, path)
+		found, err := readExport(c, path, search.visitor)
 		if err == nil && i > 0 && found.Since != r.Exports[i-1].ID {
 			err = fmt.Errorf("it does not continue %s: give exports in the order in which they were taken, with none left out", paths[i-1])
 		}
@@ -77,7 +77,7 @@ func verifyExports(charterPath string, paths []string, key, valuePath string) re
 	return r.withValue(search.values, valuePath)
 }
 
-func (s *keySearch) read(c *charter.Charter, path string) (*export.Report, error) {
+func readExport(c *charter.Charter, path string, visitor func(*export.Reader) export.Visitor) (*export.Report, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -87,10 +87,14 @@ func (s *keySearch) read(c *charter.Charter, path string) (*export.Report, error
 	if err != nil {
 		return nil, err
 	}
+	return r.ReadAll(visitor(r))
+}
+
+func (s *keySearch) visitor(r *export.Reader) export.Visitor {
 	if !r.Has(r.Union(), s.Key) {
 		s.outside = r.Describe(r.Union())
 	}
-	return r.ReadAll(func(key []byte, row *export.Row, earlier *evidence.History) error {
+	return func(key []byte, row *export.Row, earlier *evidence.History) error {
 		if !bytes.Equal(key, s.Key) {
 			return nil
 		}
@@ -101,7 +105,7 @@ func (s *keySearch) read(c *charter.Charter, path string) (*export.Report, error
 			s.add(r.Union(), v, earlier.Salts[v.Revision])
 		}
 		return nil
-	})
+	}
 }
 
 func (s *keySearch) describe(r *report) {

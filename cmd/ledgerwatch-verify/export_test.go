@@ -1,8 +1,10 @@
 package main
 
 import (
+	"io"
 	"net/http"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -26,6 +28,10 @@ func TestExports(t *testing.T) {
 		must(g.Export(ctx, transfer.ExportOptions{Path: day, Prefix: []byte("a/"), Since: before}))
 		before = day
 	}
+	must(c.Put(ctx, []byte("a/2"), []byte{0xff}))
+	must(g.Export(ctx, transfer.ExportOptions{Path: "thursday", Since: "wednesday"}))
+	must(c.Delete(ctx, []byte("a/1")))
+	must(g.Export(ctx, transfer.ExportOptions{Path: "friday", Since: "thursday"}))
 	monday := must(os.ReadFile("monday"))
 	for name, content := range map[string][]byte{"charter": u.Charter.File(), "cut": monday[:len(monday)-40], "ours": []byte("monday morning")} {
 		must(name, os.WriteFile(name, content, 0o600))
@@ -45,10 +51,20 @@ func TestExports(t *testing.T) {
 		{"monday absent", exitNoVerdict, "absent"},
 		{"monday wednesday", exitInvalid, "does not continue"},
 		{"cut", exitInvalid, "cut short"},
+		{"tuesday --records", exitNoVerdict, "a full export"},
 	} {
 		var said strings.Builder
 		if exit := run(strings.Fields("--charter charter "+c.line), &said, &said); exit != c.exit || !strings.Contains(said.String(), c.says) {
 			t.Errorf("%s: exit %d, want %d and %q in:\n%s", c.line, exit, c.exit, c.says, &said)
+		}
+	}
+	for files, want := range map[string]string{
+		"monday tuesday": `{"key":"a/1","revision":"\d+","value":"tuesday evening"}\n`, "monday wednesday": "", "cut": "",
+		"monday tuesday wednesday thursday friday": `{"key":"a/2","revision":"\d+","value_base64":"/w=="}\n`,
+	} {
+		var printed strings.Builder
+		if run(strings.Fields("--charter charter --records "+files), &printed, io.Discard); !regexp.MustCompile("^" + want + "$").MatchString(printed.String()) {
+			t.Errorf("the records of %s are %q", files, &printed)
 		}
 	}
 }

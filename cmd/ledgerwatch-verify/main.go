@@ -19,7 +19,7 @@ import (
 const usage = `Usage: ledgerwatch-verify --charter FILE [--json] EVIDENCE [ANSWER]
        ledgerwatch-verify --charter FILE [--json] [--value FILE] RECEIPT
        ledgerwatch-verify --charter FILE [--json] [--value FILE] HISTORY [PAGE...]
-       ledgerwatch-verify --charter FILE [--json] [--key KEY [--value FILE]] EXPORT...
+       ledgerwatch-verify --charter FILE [--json] [--records] [--key KEY [--value FILE]] EXPORT...
        ledgerwatch-verify --version
 
 Says who did what, from the union's charter and the evidence alone. EVIDENCE is
@@ -30,6 +30,8 @@ HISTORY is a record's history, and each PAGE goes further back than the file
 before it. With --value, it also says which versions had that file's bytes.
 
 Each EXPORT continues the one before it. --key lists one key's versions in them.
+--records prints each record that existed at the last one's revision, as a line of
+JSON, if all are genuine. The verdict then goes to standard error.
 
 Exit status:
   0  guilt is proven, and the server is named
@@ -51,6 +53,8 @@ func run(args []string, stdout, stderr io.Writer) int {
 	// JSON can be parsed. Off by default, as people read the verdicts. Give it in scripts. Nothing was measured, and it has no journal
 	// entry.
 	asJSON := flags.Bool("json", false, "")
+	// The records can be added up by jq. Off by default, as it reads each export twice. Nothing was measured, and it has no journal entry.
+	records := flags.Bool("records", false, "")
 	version := flags.Bool("version", false, "")
 	var paths []string
 	for { // package flag stops at the first file, but flags may follow it
@@ -72,6 +76,14 @@ func run(args []string, stdout, stderr io.Writer) int {
 	}
 
 	r := verify(*charterPath, paths, *key, *valuePath)
+	if *records && (r.Exit == exitGenuine || r.Exit == exitGuilty) {
+		if err := printRecords(stdout, *charterPath, paths, r.Exports); err != nil {
+			r = noVerdict(err)
+		}
+	}
+	if *records {
+		stdout = stderr
+	}
 	switch {
 	case *asJSON:
 		line, _ := json.Marshal(r) // a report holds only strings, numbers and times that JSON can spell

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -25,6 +26,7 @@ ledgerwatch-verify checks offline, now or at any later time.
 
 With --out, the file is saved and its versions are listed. Without it, the file goes
 to standard output, unless that is a terminal or --json is given: they are then only listed.
+The list has the values that the union still keeps, up to 64 MiB of them. The file has only digests.
 
 A file holds the newest versions, up to --limit. --pages goes further back, in the files
 FILE.2, FILE.3 and so on. Give them all to the verifier, in that order.`,
@@ -54,11 +56,15 @@ FILE.2, FILE.3 and so on. Give them all to the verifier, in that order.`,
 		}
 		shown := struct {
 			*evidence.Timeline
+			Versions      []gateway.Version       `json:"versions"` // in place of the timeline's
 			Files         []string                `json:"files,omitempty"`
 			Imported      []transfer.ImportedPast `json:"imported,omitempty"`
 			ImportedError string                  `json:"imported_error,omitempty"`
 		}{Timeline: v.Timeline}
-		var before string
+		var before, values string
+		if shown.Versions, values, err = r.addValues(cmd.Context(), args[0], v.Timeline.Writes); err != nil {
+			fmt.Fprintln(cmd.ErrOrStderr(), "Not every value that is kept is shown:", err)
+		}
 		if shown.Imported, before, err = r.importedHistory(cmd, args[0]); err != nil {
 			shown.ImportedError = err.Error()
 		}
@@ -78,7 +84,7 @@ FILE.2, FILE.3 and so on. Give them all to the verifier, in that order.`,
 		} else if v.Timeline.Earlier != 0 {
 			text += "--pages asks for them.\n"
 		}
-		if text += before; *out == "" {
+		if text += values + before; *out == "" {
 			return cli.Report(cmd, shown, text+"\n--out FILE saves this with its signatures.\n")
 		}
 		return cli.Report(cmd, shown, fmt.Sprintf("%s\nSaved. Anyone can check it with: ledgerwatch-verify --charter FILE %s\n", text, strings.Join(shown.Files, " ")))
@@ -105,6 +111,50 @@ func (r *remote) fetchHistory(ctx context.Context, key string, limit, pages int)
 		}
 	}
 	return files, false, nil
+}
+
+// maxValueBytes bounds the values in the list of a history.
+const maxValueBytes = 64 << 20
+
+// addValues gives some of a key's versions, oldest first, the values that are still kept, and lists those in a text.
+// After an error it returns what it has, as the history itself must not be withheld.
+func (r *remote) addValues(ctx context.Context, key string, writes []evidence.SignedWrite) (versions []gateway.Version, text string, err error) {
+	kept := map[uint64]gateway.Value{}
+	if len(writes) > 0 {
+		err = r.fetchValues(ctx, key, writes[0].Revision, kept)
+	}
+	var list strings.Builder
+	versions = make([]gateway.Version, len(writes))
+	for i, w := range writes {
+		if versions[i] = (gateway.Version{SignedWrite: w, Value: kept[w.Revision]}); versions[i].Bytes() != nil {
+			fmt.Fprintf(&list, "  revision %d: %s\n", w.Revision, quoted(versions[i].Bytes()))
+		}
+	}
+	if list.Len() > 0 {
+		text = "\nThe values that are still kept:\n" + list.String()
+	}
+	return versions, text, err
+}
+
+// fetchValues adds a key's values to kept, from the newest back to a revision, or to the first that has expired.
+func (r *remote) fetchValues(ctx context.Context, key string, oldest uint64, kept map[uint64]gateway.Value) error {
+	query := url.Values{"format": {"json"}, "values": {"true"}}
+	for bytes := 0; bytes < maxValueBytes; {
+		var page gateway.Page
+		if err := r.fetchJSON(ctx, gateway.HistoryPath+url.PathEscape(key)+"?"+query.Encode(), &page); err != nil {
+			return err
+		}
+		for _, v := range page.Writes {
+			if hasExpired := v.Op != "delete" && v.Bytes() == nil; hasExpired || v.Revision < oldest {
+				return nil
+			}
+			kept[v.Revision], bytes = v.Value, bytes+int(v.Size)
+		}
+		if query.Set("from", page.Next); page.Next == "" {
+			return nil
+		}
+	}
+	return errors.New("they are too many: read an older one with `ledgerwatch get --revision`")
 }
 
 func (r *remote) fetchCharter(ctx context.Context) (*charter.Charter, error) {

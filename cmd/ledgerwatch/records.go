@@ -51,17 +51,17 @@ func deleteCommand() *cobra.Command {
 type operation struct {
 	*remote
 	method, receiptFile string
-	revision            *uint64 // at which to read, or 0
+	revision            uint64 // at which to read, or 0
 	ifRevision          uint64
 	ifAbsent            bool
 	idempotencyKey      string
 }
 
 func operationFlags(cmd *cobra.Command, method string) *operation {
-	op := &operation{remote: remoteFlags(cli.Reporting(cmd)), method: method, revision: new(uint64)}
+	op := &operation{remote: remoteFlags(cli.Reporting(cmd)), method: method}
 	cmd.Flags().StringVar(&op.receiptFile, "receipt", "", "save the reply, which three firms have signed, in this `FILE`")
 	if method == http.MethodGet {
-		op.revision = revisionFlag(cmd, "revision", "as the key was at revision `N`")
+		revisionFlag(cmd, &op.revision, "revision", "as the key was at revision `N`")
 		cmd.MarkFlagsMutuallyExclusive("revision", "receipt")
 	} else {
 		cmd.Flags().Uint64Var(&op.ifRevision, "if-revision", 0, "only if the key is at revision `N`")
@@ -93,8 +93,8 @@ func (op *operation) run(cmd *cobra.Command, key string, value []byte) error {
 		header.Set(gateway.IdempotencyHeader, op.idempotencyKey)
 	}
 	path := gateway.KeyPath + url.PathEscape(key)
-	if *op.revision != 0 {
-		path += fmt.Sprint("?revision=", *op.revision)
+	if op.revision != 0 {
+		path += fmt.Sprint("?revision=", op.revision)
 	}
 	a, err := op.call(cmd.Context(), op.method, path, header, value)
 	if err != nil {

@@ -1,16 +1,11 @@
 package main
 
 import (
-	"bufio"
-	"encoding/json"
 	"fmt"
 	"io"
 	"os"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
-	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -78,63 +73,6 @@ func (r *remote) quietly(cmd *cobra.Command, work func(*transfer.Gateway) error)
 	return (&bulk{remote: r, parallel: 1, quiet: true}).run(cmd, work)
 }
 
-func listKeysCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use: "list [--prefix P]", Short: "Print the keys that begin with a prefix", Args: cobra.NoArgs,
-		Long: `Print one key a line, in the order of their bytes. A key that is not printable text, or
-begins with a double quote, is quoted as in Go.
-
-Two firms sign for each page of keys, so no server can leave one out.
-The listing is consistent for each shard, and not across shards.`,
-	}
-	b := bulkFlags(cmd, 8, "shards are read")
-	prefix := cmd.Flags().String("prefix", "", "only keys that begin with `P`")
-	from := cmd.Flags().BytesHex("resume", nil, "go on from the `PLACE` that an interrupted listing printed")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		var limits string
-		out := bufio.NewWriter(cmd.OutOrStdout())
-		err := b.run(cmd, func(g *transfer.Gateway) (err error) {
-			limits, err = g.List(cmd.Context(), []byte(*prefix), *from, func(keys []string) error {
-				for _, key := range keys {
-					fmt.Fprintln(out, showKey(key, cli.WantsJSON(cmd)))
-				}
-				err := out.Flush()
-				if err == nil && len(keys) > 0 {
-					*from = []byte(keys[len(keys)-1] + "\x00")
-				}
-				return err
-			})
-			return err
-		})
-		if limits != "" {
-			fmt.Fprintf(cmd.ErrOrStderr(), "By the access rules, this lists %s.\n", limits)
-		}
-		if err != nil && len(*from) > 0 {
-			return fmt.Errorf("%w\nThe listing is incomplete: go on with --resume %x", err, *from)
-		}
-		return err
-	}
-	return cmd
-}
-
-func showKey(key string, asJSON bool) string {
-	if asJSON {
-		shown := struct {
-			Key   string `json:"key,omitempty"` // only if it is UTF-8
-			Bytes []byte `json:"key_base64"`
-		}{Bytes: []byte(key)}
-		if utf8.ValidString(key) {
-			shown.Key = key
-		}
-		line, _ := json.Marshal(shown) // it has only strings
-		return string(line)
-	}
-	if !utf8.ValidString(key) || key[0] == '"' || strings.ContainsFunc(key, func(r rune) bool { return !strconv.IsPrint(r) }) {
-		return strconv.Quote(key)
-	}
-	return key
-}
-
 func exportCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "export --out FILE", Short: "Save records and their history in a file that anyone can check", Args: cobra.NoArgs,
@@ -142,8 +80,7 @@ func exportCommand() *cobra.Command {
 on serving. ledgerwatch-verify checks the file offline, and import loads it into another union.
 It names no key outside --prefix, and none that the gateway may not read.
 
-An export is consistent for each shard, and NOT across shards: each is read at a moment
-of its own. For one moment across them, stop the writers and take one more with --since.`,
+All shards are read at one revision, which splits no transaction.`,
 		Example: `  ledgerwatch export --out monday.export
   ledgerwatch export --out tuesday.export --since monday.export
   ledgerwatch-verify --charter union.json monday.export tuesday.export`,
@@ -153,9 +90,10 @@ of its own. For one moment across them, stop the writers and take one more with 
 	flags.StringVarP(&o.Path, "out", "o", "", "the `FILE` to write (required)")
 	_ = cmd.MarkFlagRequired("out") // fails only if there is no such flag
 	prefix := flags.String("prefix", "", "only keys that begin with `P`")
+	revisionFlag(cmd, &o.Revision, "revision", "as the records were at revision `N`, and not now")
 	format := flags.String("format", "signed", "signed, or jsonl for JSON lines, which have no signatures")
 	flags.StringVar(&o.Since, "since", "", "only what has changed since the signed export in this `FILE`, of the same keys")
-	// This saves reading again what an interrupted export has. Off by default, as those shards are then as of the earlier run. Give it
+	// This saves reading again what an interrupted export has. Off by default, as it is then at the earlier run's revision. Give it
 	// after a long export was cut short. The time saved was not measured (journal/range-claims.md).
 	flags.BoolVar(&o.Resume, "resume", false, "keep the shards that an interrupted export to the same file has finished")
 	cmd.MarkFlagsMutuallyExclusive("prefix", "since")

@@ -8,19 +8,24 @@ import (
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 )
 
-func TestMovingRecordsInBulk(t *testing.T) {
+// gatewayShell returns a shell whose commands call the gateway of a running union, with its charter in union.json.
+func gatewayShell(t *testing.T) shell {
 	sh, u := newShell(t), labtest.InProcess(t, 4, 4, 1, 2)
-	g, err := gateway.Open(gateway.Config{Charter: u.Charter, Key: chartertest.Key("c1"), Etcd: "127.0.0.1:0", HTTP: "127.0.0.1:0"})
+	g, err := gateway.Open(gateway.Config{Charter: u.Charter, Key: chartertest.Key("c1"), Etcd: "127.0.0.1:0", HTTP: "127.0.0.1:0", Timeout: labtest.Patience})
 	if err != nil {
 		t.Fatal(err)
 	}
 	labtest.Background(t, g.Run)
 	t.Setenv("LEDGERWATCH_GATEWAY", g.HTTPAddress())
 	sh.write("union.json", u.Charter.File())
+	return sh
+}
 
+func TestMovingRecordsInBulk(t *testing.T) {
+	sh := gatewayShell(t)
 	sh.stdin = `{"key": "b", "value": "2"}` + "\n" + `{"key": "a\nz", "value": "1"}`
 	sh.want(0, "import -", "Wrote 2 records")
-	if listed, rest := sh.ok("list"), sh.ok("list --resume 62"); listed != `"a\nz"`+"\nb\n" || rest != "b\n" {
+	if listed, rest := sh.ok("list"), sh.ok("list --resume 0:610a7a"); listed != `"a\nz"`+"\nb\n" || rest != "b\n" {
 		t.Errorf("the listings are %q and %q", listed, rest)
 	}
 	sh.want(0, "export --out full", "2 records")

@@ -2,12 +2,9 @@ package main
 
 import (
 	"bufio"
-	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"strconv"
-	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -50,19 +47,20 @@ If the connection breaks, it goes on from where it was. When it ends, it says wi
 	r := remoteFlags(cmd)
 	cmd.Flags().Lookup("timeout").Usage = "how long the watch may make no progress"
 	prefix := cmd.Flags().String("prefix", "", "only keys that begin with `P`")
-	after := revisionFlag(cmd, "after", "begin after revision `N`, and not now")
+	var after uint64
+	revisionFlag(cmd, &after, "after", "begin after revision `N`, and not now")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		out := bufio.NewWriter(cmd.OutOrStdout())
 		err := r.quietly(cmd, func(g *transfer.Gateway) error {
-			return g.Watch(cmd.Context(), []byte(*prefix), after, func(changes []gateway.Record) error {
+			return g.Watch(cmd.Context(), []byte(*prefix), &after, func(changes []gateway.Record) error {
 				for i := range changes {
 					fmt.Fprintln(out, showChange(&changes[i], cli.WantsJSON(cmd)))
 				}
 				return out.Flush()
 			})
 		})
-		if problem, _ := errors.AsType[*gateway.Problem](err); *after != 0 && (problem == nil || problem.Outcome == gateway.Refused) {
-			fmt.Fprintf(cmd.ErrOrStderr(), "Go on with --after %d\n", *after)
+		if after != 0 && mayResume(err) {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Go on with --after %d\n", after)
 		}
 		if cmd.Context().Err() != nil {
 			return nil //nolint:nilerr // an interrupt is how a watch ends
@@ -73,32 +71,22 @@ If the connection breaks, it goes on from where it was. When it ends, it says wi
 }
 
 func showChange(r *gateway.Record, asJSON bool) string {
-	switch {
+	switch shown := showRecord(r, asJSON); {
 	case asJSON:
-		line, _ := json.Marshal(r) // it has only strings and whole numbers
-		return string(line)
+		return shown
 	case r.Deleted:
-		return fmt.Sprintf("%d\tdelete\t%s", r.Revision, quoted(r.Key()))
+		return fmt.Sprint(r.Revision, "\tdelete\t", shown)
+	default:
+		return fmt.Sprint(r.Revision, "\tput\t", shown)
 	}
-	return fmt.Sprintf("%d\tput\t%s\t%s", r.Revision, quoted(r.Key()), quoted(r.Bytes()))
 }
 
-// quoted returns bytes as they are if they are printable text, and otherwise as Go would spell them.
-func quoted(b []byte) string {
-	if len(b) == 0 || b[0] == '"' || !utf8.Valid(b) || bytes.ContainsFunc(b, func(r rune) bool { return !strconv.IsPrint(r) }) {
-		return strconv.Quote(string(b))
-	}
-	return string(b)
-}
-
-// revisionFlag adds a flag whose value is 0 only if it is not given.
-func revisionFlag(cmd *cobra.Command, name, usage string) *uint64 {
-	revision := new(uint64)
+// revisionFlag adds a flag that refuses 0, which would mean now.
+func revisionFlag(cmd *cobra.Command, revision *uint64, name, usage string) {
 	cmd.Flags().Func(name, usage, func(text string) (err error) {
 		if *revision, err = strconv.ParseUint(text, 10, 64); err != nil || *revision == 0 {
 			return errors.New("give a revision from 1 up, as a write or a snapshot has printed it")
 		}
 		return nil
 	})
-	return revision
 }

@@ -47,6 +47,12 @@ func (g *Gateway) serveWatch(w http.ResponseWriter, r *http.Request) *Problem {
 	if problem != nil {
 		return problem
 	}
+	if f.After != 0 { // one shard can tell whether that has expired, before the status is sent
+		first := client.Range{Span: reference.Only([]byte(cmp.Or(f.From, "\x00"))), Revision: f.After, KeysOnly: true}
+		if _, problem := g.readRange(r.Context(), httpDoor, first); problem != nil && problem.Outcome == Compacted {
+			return problem
+		}
+	}
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	var told time.Time

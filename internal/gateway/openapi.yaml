@@ -162,6 +162,7 @@ paths:
         - {name: limit, in: query, description: The most versions on this page., schema: {type: integer, minimum: 1, maximum: 4096, default: 4096}}
         - {name: from, in: query, description: "For a later page: the `Ledgerwatch-Next` of the page before.", schema: {type: string}}
         - {name: format, in: query, description: "In JSON, with no signatures.", schema: {type: string, enum: [json]}}
+        - {name: values, in: query, description: "In JSON, add each value that is still kept. A page then ends after 4 MiB of them.", schema: {type: string, enum: ["true"]}}
       responses:
         "200":
           description: The newest versions, or those from `from` back.
@@ -530,6 +531,8 @@ components:
         time: {type: string, format: date-time, description: By the writer's own clock.}
         value_sha256: {type: string, description: "Of 16 random bytes and then the value, so that it gives no value away."}
         value_bytes: {type: integer}
+        value: {type: string, description: "If it was asked for, is still kept, and is UTF-8."}
+        value_base64: {type: string, format: byte, description: In place of one that is not UTF-8.}
         if_revision: {type: string, description: "Its condition, if it had one. 0 is absent."}
 
     Adopted:

@@ -23,12 +23,21 @@ const NextHeader = "Ledgerwatch-Next"
 
 // A Page is a page of a history in JSON, for a reader who trusts the gateway.
 type Page struct {
-	Writes []evidence.SignedWrite `json:"versions"`       // newest first
-	Next   string                 `json:"next,omitempty"` // as in NextHeader
+	Writes []Version `json:"versions"`       // newest first
+	Next   string    `json:"next,omitempty"` // as in NextHeader
 }
 
+// A Version is a write, with the value that it left if that was asked for and is still kept.
+type Version struct {
+	evidence.SignedWrite
+	Value
+}
+
+// pageValueBytes bounds the values of a [Page].
+const pageValueBytes = 4 << 20
+
 var (
-	errHistoryQuery = Invalid.Because("give limit as 1 to %d, from as the %s header of the page before, and format as json", evidence.MaxPage, NextHeader)
+	errHistoryQuery = Invalid.Because("give limit as 1 to %d, from as the %s header of the page before, format as json, and values as true, with that format", evidence.MaxPage, NextHeader)
 	errExpired      = Absent.Because("the shard's members do not keep the versions from there back: they have expired, unless `ledgerwatch status` shows members that are filling")
 )
 
@@ -42,7 +51,7 @@ func parseLink(text string) (l reference.Link, ok bool) {
 }
 
 func parseHistoryQuery(r *http.Request) (options client.HistoryOptions, asJSON bool, problem *Problem) {
-	query, problem := front.Query(r, "limit", "from", "format")
+	query, problem := front.Query(r, "limit", "from", "format", "values")
 	for name, values := range query {
 		var ok bool
 		switch name {
@@ -51,6 +60,8 @@ func parseHistoryQuery(r *http.Request) (options client.HistoryOptions, asJSON b
 			ok = options.Limit >= 1 && options.Limit <= evidence.MaxPage
 		case "from":
 			options.From, ok = parseLink(values[0])
+		case "values":
+			ok = values[0] == "true" && query.Has("format")
 		case "format":
 			ok = values[0] == "json"
 		}
@@ -77,6 +88,26 @@ func (g *Gateway) fetchHistory(ctx context.Context, w http.ResponseWriter, key [
 	return g.client.History(ctx, key, options)
 }
 
+// fetchValues ends a history before its values are too many, and returns those. One that has expired is nil.
+func (g *Gateway) fetchValues(ctx context.Context, w http.ResponseWriter, history *evidence.History) ([][]byte, *Problem) {
+	bytes := 0
+	for i, v := range history.Versions {
+		if bytes >= pageValueBytes {
+			history.Versions = history.Versions[:i]
+			break
+		}
+		bytes += int(v.Write.Size)
+	}
+	if !front.Hold(w, bytes) {
+		return nil, front.ErrCrowded
+	}
+	values, err := g.client.Values(ctx, history.Versions)
+	if err != nil {
+		return nil, explain(client.Get, false, err)
+	}
+	return values, nil
+}
+
 func (g *Gateway) serveHistory(w http.ResponseWriter, r *http.Request, key []byte) *Problem {
 	options, asJSON, problem := parseHistoryQuery(r)
 	if problem = cmp.Or(check(client.Op{Key: key}), problem); problem != nil {
@@ -90,7 +121,13 @@ func (g *Gateway) serveHistory(w http.ResponseWriter, r *http.Request, key []byt
 	} else if err != nil {
 		return explain(client.Get, false, err)
 	}
-	page := Page{Writes: []evidence.SignedWrite{}}
+	var values [][]byte
+	if r.URL.Query().Has("values") {
+		if values, problem = g.fetchValues(ctx, w, history); problem != nil {
+			return problem
+		}
+	}
+	page := Page{Writes: []Version{}}
 	if next := history.Next(); next.Revision != 0 {
 		page.Next = formatLink(next)
 		w.Header().Set(NextHeader, page.Next)
@@ -99,7 +136,12 @@ func (g *Gateway) serveHistory(w http.ResponseWriter, r *http.Request, key []byt
 		return send(w, "application/octet-stream", evidence.File(g.charter(), history))
 	}
 	for _, v := range history.Versions {
-		page.Writes = append(page.Writes, evidence.Show(g.charter(), v))
+		page.Writes = append(page.Writes, Version{SignedWrite: evidence.Show(g.charter(), v)})
+	}
+	for i, value := range values {
+		if value != nil {
+			page.Writes[i].Value = spellValue(value)
+		}
 	}
 	return sendJSON(w, page)
 }

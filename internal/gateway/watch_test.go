@@ -4,14 +4,17 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 	"sync"
 	"testing"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	etcd "go.etcd.io/etcd/client/v3"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 )
@@ -96,6 +99,7 @@ func TestWatches(t *testing.T) {
 	u, g := serving(t, 4, secrets)
 	t.Run("resume through another gateway", func(t *testing.T) { watchesResume(u, door{t, g}) })
 	t.Run("share a stream", func(t *testing.T) { watchesShareAStream(door{t, open(t, u.config(t, "c2"))}) })
+	t.Run("are told what is too old", func(t *testing.T) { oldRevisionsExpire(u, door{t, g}) })
 }
 
 func watchesResume(u union, d door) {
@@ -128,7 +132,6 @@ func watchesResume(u union, d door) {
 	d.inTurn("w/c=5")
 	web.want("w/b deleted;w/a=4;w/c=5;")
 	wantEvents(d.T, events, "DELETE w/b= was 1;PUT w/a=4 was 3;PUT w/c=5 was ;")
-	d.watch("prefix=w/e&after=0").want("w/early=0;")
 }
 
 func watchesShareAStream(d door) {
@@ -158,4 +161,19 @@ func watchesShareAStream(d door) {
 	}
 	wantEvents(d.T, c.Watch(ctx, "s/a", etcd.WithRev(int64(first))), "PUT s/a=1 was ;DELETE s/a= was ;")
 	wantEvents(d.T, c.Watch(ctx, "s/a", etcd.WithRev(int64(first)+1)), "DELETE s/a= was ;")
+}
+
+func oldRevisionsExpire(u union, d door) {
+	c, ctx, old := dial(d.T, d.Gateway, nil), labtest.Context(d), d.put("o", "1")
+	d.put("o", "2")
+	u.Amend(charter.Change{Kind: charter.SetTerm, Name: "history-window", Term: "1s"})
+	eventually(d.T, "the revision is too old", func() bool { return d.send("GET", fmt.Sprint("/v1/kv/o?revision=", old), nil).code == http.StatusGone })
+	d.want(http.StatusGone, "GET", fmt.Sprint("/v1/range?revision=", old), "")
+	d.want(http.StatusGone, "GET", "/v1/watch?prefix=o&after=0", "")
+	if _, err := c.Get(ctx, "o", etcd.WithRev(int64(old))); !errors.Is(err, rpctypes.ErrCompacted) {
+		d.Errorf("etcd's get: %v", err)
+	}
+	if told := <-c.Watch(ctx, "o", etcd.WithRev(int64(old))); !errors.Is(told.Err(), rpctypes.ErrCompacted) || told.CompactRevision <= int64(old) {
+		d.Errorf("etcd's watch: %+v", told)
+	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/transfer"
@@ -46,7 +47,7 @@ func BenchmarkImport(b *testing.B) {
 			if name == "http" {
 				path := filepath.Join(b.TempDir(), "export")
 				timed(b, "exported/s", func() { must(g.Export(b.Context(), transfer.ExportOptions{Path: path})) })
-				timed(b, "listed/s", func() { must(g.List(b.Context(), nil, nil, func([]string) error { return nil })) })
+				timed(b, "listed/s", func() { must(g.List(b.Context(), new(transfer.Listing), func([]gateway.Record) error { return nil })) })
 				signed = must(os.ReadFile(path))
 			}
 		})

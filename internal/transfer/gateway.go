@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +26,9 @@ import (
 
 // retryPause is the time between two tries of anything.
 const retryPause = 200 * time.Millisecond
+
+// maxListing has room for a page of a range whose every byte is escaped.
+const maxListing = 128 << 20
 
 // A Gateway is where a gateway is, and how to call it.
 type Gateway struct {
@@ -82,21 +84,6 @@ func (g *Gateway) scope(prefix []byte) (export.Scope, error) {
 		return s, gateway.Denied.Because("the access rules do not let this gateway read the prefix %q: give one that it may read", prefix)
 	}
 	return s, nil
-}
-
-// fresh returns a revision that has every write under a prefix which was answered or seen before.
-func (g *Gateway) fresh(ctx context.Context, prefix []byte) (uint64, error) {
-	first, err := g.listKeys(ctx, url.Values{"prefix": {string(prefix)}, "limit": {"1"}})
-	return first.Revision, err
-}
-
-// listKeys returns one page of the keys that the gateway may read.
-func (g *Gateway) listKeys(ctx context.Context, query url.Values) (page gateway.Listing, err error) {
-	body, err := g.call(ctx, g.Patience, gateway.RangePath+"?keys_only=true&readable=true&"+query.Encode(), nil)
-	if err == nil {
-		err = json.Unmarshal(body, &page)
-	}
-	return page, err
 }
 
 func decode[T evidence.Item](c *charter.Charter, file []byte) (T, error) {
@@ -166,7 +153,7 @@ func (g *Gateway) try(ctx context.Context, path string, body []byte) ([]byte, er
 		return nil, gateway.Refused.Because("the gateway does not answer: %v", err)
 	}
 	defer response.Body.Close()
-	answer, err := io.ReadAll(io.LimitReader(response.Body, max(charter.MaxFile, export.MaxPage)))
+	answer, err := io.ReadAll(io.LimitReader(response.Body, max(charter.MaxFile, export.MaxPage, maxListing)))
 	if err == nil && response.StatusCode == http.StatusOK {
 		return answer, nil
 	}

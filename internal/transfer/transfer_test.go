@@ -107,9 +107,11 @@ func (u *union) holds(path string, want records) *export.Report {
 	return report
 }
 
-func (u *union) list(prefix, from string) (keys []string) {
-	must(u.gateway().List(u.Context(), []byte(prefix), []byte(from), func(some []string) error {
-		keys = append(keys, some...)
+func (u *union) list(prefix, after string) (keys []string) {
+	must(u.gateway().List(u.Context(), &transfer.Listing{Prefix: []byte(prefix), After: []byte(after)}, func(some []gateway.Record) error {
+		for _, r := range some {
+			keys = append(keys, string(r.Key()))
+		}
 		return nil
 	}))
 	return keys
@@ -178,7 +180,7 @@ func TestAListingIsInOrderAcrossShards(t *testing.T) {
 	u.write(u.c1, records{"k10": gone})
 	delete(all, "k10")
 	for _, ask := range [][2]string{{"", ""}, {"k1", ""}, {"k", "k500"}, {"{t}", ""}, {"{t", ""}, {"\xff", ""}, {"none", ""}} {
-		want := slices.DeleteFunc(slices.Sorted(maps.Keys(all)), func(key string) bool { return !strings.HasPrefix(key, ask[0]) || key < ask[1] })
+		want := slices.DeleteFunc(slices.Sorted(maps.Keys(all)), func(key string) bool { return !strings.HasPrefix(key, ask[0]) || key <= ask[1] })
 		if got := u.list(ask[0], ask[1]); !slices.Equal(got, want) {
 			t.Errorf("%q lists %d keys, and should list %d", ask, len(got), len(want))
 		}
