@@ -26,15 +26,14 @@ var ErrCrowded = Refused.Because("refused, with no effect (the calls that wait h
 type exchange struct {
 	http.ResponseWriter
 	body    io.Reader
-	conn    net.Conn
 	account *share.Conn
 	held    int
 }
 
-type connKey struct{}
+type accountKey struct{}
 
-func withConn(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, connKey{}, conn)
+func withAccount(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, accountKey{}, accountOf(conn))
 }
 
 // metered holds requests to their callers' shares, and keeps answers from caches and other sites.
@@ -47,8 +46,7 @@ func metered(next http.Handler) http.Handler {
 		h.Set("X-Content-Type-Options", "nosniff")
 		h.Set("Cross-Origin-Resource-Policy", "same-origin")
 
-		conn := r.Context().Value(connKey{}).(net.Conn)
-		e := &exchange{ResponseWriter: w, body: r.Body, conn: conn, account: accountOf(conn)}
+		e := &exchange{ResponseWriter: w, body: r.Body, account: r.Context().Value(accountKey{}).(*share.Conn)}
 		e.account.Begin()
 		defer e.end()
 		if e.hold(share.CallBytes) {
@@ -124,11 +122,7 @@ func send(w http.ResponseWriter, code int, contentType string, body []byte) {
 			if e.body != http.NoBody {
 				_, _ = io.CopyN(io.Discard, e.body, maxUnread)
 			}
-			if conn, isHTTP1 := e.conn.(*gathering); isHTTP1 {
-				conn.gather(e.ResponseWriter, write)
-			} else {
-				write()
-			}
+			write()
 		})
 	}
 }
