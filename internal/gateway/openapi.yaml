@@ -162,7 +162,7 @@ paths:
         - {name: limit, in: query, description: The most versions on this page., schema: {type: integer, minimum: 1, maximum: 4096, default: 4096}}
         - {name: from, in: query, description: "For a later page: the `Ledgerwatch-Next` of the page before.", schema: {type: string}}
         - {name: format, in: query, description: "In JSON, with no signatures.", schema: {type: string, enum: [json]}}
-        - {name: values, in: query, description: "In JSON, add each value that is still kept. A page then ends after 4 MiB of them.", schema: {type: string, enum: ["true"]}}
+        - {name: values, in: query, description: "In JSON, add each value that is still kept. A page then ends after 1 MiB of them.", schema: {type: string, enum: ["true"]}}
       responses:
         "200":
           description: The newest versions, or those from `from` back.

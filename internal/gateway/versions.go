@@ -33,8 +33,8 @@ type Version struct {
 	Value
 }
 
-// pageValueBytes bounds the values of a [Page].
-const pageValueBytes = 4 << 20
+// pageValueBytes is the size of values after which a [Page] ends.
+const pageValueBytes = 1 << 20
 
 var (
 	errHistoryQuery = Invalid.Because("give limit as 1 to %d, from as the %s header of the page before, format as json, and values as true, with that format", evidence.MaxPage, NextHeader)
