@@ -82,7 +82,7 @@ const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src
 var (
 	errUntidy   = Invalid.Because("the path has a doubled slash, or a segment of dots: see that the gateway's address does not end in a slash")
 	errNoPath   = Invalid.Because("there is no such path: /v1/openapi.yaml describes those that there are").WithCode(http.StatusNotFound)
-	errReadOnly = Invalid.Because("that method is not served there: PUT or DELETE /v1/kv/{key}, or POST /v1/charter").WithCode(http.StatusMethodNotAllowed)
+	errReadOnly = Invalid.Because("that method is not served there: /v1/openapi.yaml says which are").WithCode(http.StatusMethodNotAllowed)
 )
 
 func (g *Gateway) httpHandler() http.Handler {
