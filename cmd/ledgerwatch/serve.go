@@ -47,6 +47,7 @@ func serveCommand() *cobra.Command {
 		}
 		cfg.Routes, cfg.CacheBytes, cfg.Logger = m.routesFile, cache<<20, d.Logger()
 		cfg.RefillBytes = int(*refillMiB) << 20
+		tuning.SpareTheCollector(server.GarbageMiB(int(*memoryMiB)) << 20)
 		if cfg.MemoryBytes = int(*memoryMiB) << 20; cfg.MemoryBytes != 0 {
 			tuning.LimitMemory(cfg.MemoryBytes, cfg.IndexBytes())
 		}

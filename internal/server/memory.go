@@ -24,6 +24,15 @@ func DefaultCacheMiB(memoryMiB, seats int) int {
 	return max(minCacheMiB, min(memoryMiB/4, (memoryMiB-LeastMemoryMiB(0, seats))/3*2))
 }
 
+// GarbageMiB is how much garbage may gather between collections. Beyond the most, they cost too little to matter.
+func GarbageMiB(memoryMiB int) int {
+	const most = 384
+	if memoryMiB == 0 {
+		return most
+	}
+	return min(most, memoryMiB/4)
+}
+
 // mostSeats is the inverse of [LeastMemoryMiB]. It returns 0 if there is no limit.
 func mostSeats(memoryMiB, cacheMiB int) int {
 	if memoryMiB == 0 {

@@ -1,7 +1,7 @@
 // Package tuning fits Go's runtime to a process that handles many small events.
 // It changes nothing but speed.
 //
-// [ForGateway] and [ForServer] choose how many processors to run on, and a [LoadMeter] says how much
+// [ForGateway] and [ForServer] choose how many processors to run on, [SpareTheCollector] how often to collect, and a [LoadMeter] says how much
 // batching the machine needs. The rest keeps threads from being woken in vain: sockets that are read
 // and written without the scheduler ([Conn], [ReadNow], [WriteNow]) or only once in a batch interval
 // ([WakeAt]), and a log that is synced without it ([Holding]). Only Linux has those; elsewhere they fall back on Go's ordinary ways.

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"os"
-	"runtime/debug"
-	"runtime/metrics"
 	"strconv"
 	"time"
+
+	"quayside.example/ledgerwatch/internal/tuning"
 )
 
 // Processes adds up what Linux says that some processes use, from the first
@@ -71,23 +71,5 @@ func usageOf(pid int) (u usage, ok bool) {
 	return u, true
 }
 
-// SpareTheCollector has this process collect garbage less often, unless GOGC says
-// how often. The clients' heap is small and all churn, and they share the
-// servers' cores. What a long run remembers is not multiplied as well: the garbage is bounded.
-func SpareTheCollector() {
-	if os.Getenv("GOGC") != "" {
-		return
-	}
-	const leastPercent, mostPercent, garbage = 50, 400, 512 << 20
-	debug.SetGCPercent(mostPercent)
-	go func() {
-		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-		for percent := mostPercent; ; time.Sleep(time.Second) {
-			metrics.Read(live)
-			if next := min(max(int(100*garbage/(1+live[0].Value.Uint64()))/leastPercent*leastPercent, leastPercent), mostPercent); next != percent {
-				percent = next
-				debug.SetGCPercent(percent)
-			}
-		}
-	}()
-}
+// SpareTheCollector is for a process whose clients share the servers' cores.
+func SpareTheCollector() { tuning.SpareTheCollector(512 << 20) }
