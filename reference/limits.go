@@ -46,8 +46,10 @@ const (
 	segmentValues  = 12 << 20 // so that with its last entry a segment has at most 16 MiB
 	segmentCost    = 5 << 19  // bytes that a proof needs to replay the segment
 
-	// A segment also ends after a quarter of the charter's retention, within these bounds.
+	// A segment also ends with each period, which is a quarter of the charter's retention, within these bounds.
 	minSegmentTime, maxSegmentTime = time.Second, 10 * time.Second
+	// Each shard's periods begin phaseStep/phases of a period before those of the shard before it. That is nearly the golden section.
+	phaseStep, phases = 987, 1597
 )
 
 // maxCost is the cost of a segment at which the rest of an entry's writes are [Busy]. Only keys that were

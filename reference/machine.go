@@ -169,9 +169,15 @@ func (m *Machine) beginEra(era int) {
 }
 
 func (m *Machine) segmentIsFull() bool {
-	span := min(max(m.terms.Limits().Retention/4, minSegmentTime), maxSegmentTime)
 	return m.header.point.Index-m.checkpoint.Index >= segmentEntries || m.values >= segmentValues ||
-		m.state.cost >= segmentCost || m.header.clock.Sub(m.began) >= span
+		m.state.cost >= segmentCost || m.periodAt(m.header.clock) != m.periodAt(m.began)
+}
+
+// periodAt numbers the periods in each of which the shard has a checkpoint. Those of different shards begin at different moments.
+// Otherwise a server would store the checkpoints of all its shards at once, and serve nobody meanwhile.
+func (m *Machine) periodAt(t Time) uint64 {
+	period := uint64(min(max(m.terms.Limits().Retention/4, minSegmentTime), maxSegmentTime))
+	return (uint64(t) + uint64(m.shard)*phaseStep%phases*(period/phases)) / period
 }
 
 func (m *Machine) takeCheckpoint() {
