@@ -11,6 +11,9 @@ import (
 const (
 	// tickEvery is how often a leader moves the clock, even with no calls. All shards do so at the same moment, and share the seals and syncs.
 	tickEvery = time.Second
+	// CalmTickEvery is how often a calm Member must be ticked, besides at each [Beat].
+	// A leader is not calm once an entry has waited for calmWait.
+	CalmTickEvery, calmWait = 250 * time.Millisecond, 50 * time.Millisecond
 	// clockLead is how far an entry's time may be ahead of a member's own clock.
 	clockLead = 100 * time.Millisecond
 	// closesWithin is for how long a leader may go on making entries by the clock of a member that it no longer hears.

@@ -22,6 +22,7 @@ type standing struct {
 	firms   []charter.Firm // by place
 	self    int            // this server's place, or -1
 	hasNews bool
+	isCalm  bool // see calm.go
 	// restores is the `recover` in force that names this server and no survivor, as of when the places were laid out.
 	restores *charter.Recovery
 
@@ -237,6 +238,7 @@ func (s *standing) step() {
 	m.closer.propose(s.consentOf)
 	s.report(now)
 	s.relay(now)
+	s.isCalm = s.looksCalm(now)
 }
 
 func (s *standing) readReports(now time.Duration) {

@@ -20,6 +20,7 @@ type Peers struct {
 	ticked, woke time.Duration
 	usual        time.Duration // the median delay from an entry to a vouch
 	stall        time.Duration // see stallOfTwoFirms
+	hasNews      bool
 }
 
 // Watch returns what is known of a server, which is pinged from then on.
@@ -69,7 +70,10 @@ func (ps *Peers) Tick(now time.Duration) {
 	}
 	var buf [32]time.Duration
 	delays := buf[:0]
+	ps.hasNews = false
 	for _, p := range ps.all {
+		seen := appearance{p.IsSilent(now), p.leaving, p.Exposed, p.meetings}
+		ps.hasNews, p.seen = ps.hasNews || seen != p.seen, seen
 		p.stall -= time.Duration(float64(p.stall) * float64(passed) / float64(stallLasts))
 		if p.following.isRecent(now) {
 			delays = append(delays, p.following.delay)
@@ -86,6 +90,15 @@ func (ps *Peers) Tick(now time.Duration) {
 		p.following.addUp(now, passed, from, lagLimit)
 		p.leading.addUp(now, passed, from, 2*lagLimit)
 	}
+}
+
+// HasNews reports whether the last Tick found that some server has come or gone, is leaving or is exposed.
+func (ps *Peers) HasNews() bool { return ps.hasNews }
+
+// An appearance is those facts about a peer on which its shards must act at once.
+type appearance struct {
+	isSilent, isLeaving, isExposed bool
+	meetings                       int
 }
 
 // stallOfTwoFirms returns the longest recent wait that servers of two firms have each caused, so that one rogue firm cannot raise it.
@@ -118,6 +131,7 @@ type Peer struct {
 	closed, leaving    bool
 	following, leading lag           // of it as a follower, and as a leader
 	stall              time.Duration // the longest recent wait for its ping or its vouch
+	seen               appearance    // at the last tick
 }
 
 // Pinged notes a ping.

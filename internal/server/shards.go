@@ -15,12 +15,16 @@ type shards struct {
 	all     []*shard
 	touched []*shard // since their last step
 
+	beat int64 // at the last tick
+	turn int
+
 	hasRefused bool // a seat, for want of memory
 }
 
 type shard struct {
 	*member.Member
 	isTouched bool
+	isCalm    bool // after its last step
 }
 
 func (s *shards) haveStarted() bool { return s.byShard != nil }
@@ -97,20 +101,29 @@ func (s *shards) step() {
 	for _, sh := range s.touched {
 		sh.isTouched = false
 		sh.Step()
+		sh.isCalm = sh.IsCalm()
 	}
 	s.touched = s.touched[:0]
 }
 
+// tick passes over most of the shards that are calm, which take turns.
 func (s *shards) tick() {
-	for _, sh := range s.all {
-		sh.Tick()
-		s.mark(sh)
+	const turns = int(member.CalmTickEvery / TickEvery)
+	beat := member.Beat(s.n.setup.Wall())
+	hasNews := beat != s.beat || s.n.shared.Peers.HasNews()
+	s.beat, s.turn = beat, (s.turn+1)%turns
+	for i, sh := range s.all {
+		if hasNews || !sh.isCalm || i%turns == s.turn {
+			sh.Tick()
+			s.mark(sh)
+		}
 	}
 }
 
 func (s *shards) amended() {
 	for _, sh := range s.all {
 		sh.Amended()
+		s.mark(sh)
 	}
 	for number := range charter.Shard(len(s.byShard)) {
 		if home := s.n.charter().Home(number); slices.Contains(home[:], s.n.shared.Self.Server) {
