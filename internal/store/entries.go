@@ -73,7 +73,6 @@ func (c *Copy) writeEntry(e *reference.Entry, note Note) bool {
 	s.row = row.append(s.row[:0])
 	c.set(rowEntry, e.Index, s.row)
 	c.bytes += uint64(e.Size())
-	c.touch()
 
 	const perEntry, perRequest = unsafe.Sizeof(*e) + unsafe.Sizeof(*row), unsafe.Sizeof(reference.Request{}) + unsafe.Sizeof(wire.Hash{})
 	s.entries.Put(c.cacheKey(e.Index), row, e.Size()+int(perEntry)+len(e.Requests)*int(perRequest), 2)

@@ -73,6 +73,27 @@ func (c *Copy) Append(e *reference.Entry, note Note) {
 	if c.require(e.Before() == c.Head(), "an entry follows the head") && c.writeEntry(e, note) {
 		c.top().last = e.Point()
 	}
+	if e.Index%stateEvery == 1 {
+		c.touch()
+	}
+}
+
+// stateEvery bounds the entries that are appended without the copy's state being written. That row is as dear as an entry.
+const stateEvery = 64
+
+// loadAppended takes in the entries that were appended after the state was last written. No other entry has a row above the head.
+func (c *Copy) loadAppended() {
+	for b := c.get(rowEntry, c.Head().Index+1); b != nil; b = c.get(rowEntry, c.Head().Index+1) {
+		row := c.decodeEntry(b)
+		if row == nil || row.Before() != c.Head() {
+			c.damaged("the end of the ledger")
+			return
+		}
+		c.top().last, c.bytes = row.Point(), c.bytes+uint64(row.Size())
+		for _, slot := range row.slots() {
+			c.lastSlot = max(c.lastSlot, slot)
+		}
+	}
 }
 
 // Skip leaves a gap: the head and the floor become p, which is final and above the head. Entries that
@@ -111,6 +132,7 @@ func (c *Copy) Insert(e *reference.Entry) {
 	i, _ := c.locate(after.Index)
 	lower, upper := &c.line[i], c.line[i+1]
 	lower.last = e.Point()
+	c.touch()
 	if closes {
 		lower.last = upper.last
 		c.raiseMark(lower, upper.settled)

@@ -32,7 +32,7 @@ type Copy struct {
 	queueHeads    [queues]due    // no later than those of the first lists of garbage
 }
 
-// state is what a copy keeps in one row, which it writes once in each batch that changes it.
+// state is what a copy keeps in one row, which it writes once in each batch that changes it, other than by [Copy.Append].
 type state struct {
 	line      []stretch // ascending, with gaps between them; never empty
 	skippedTo uint64    // the index after the newest gap, even if that has been closed
@@ -70,6 +70,7 @@ func (c *Copy) reset() {
 
 func (c *Copy) load(row []byte) {
 	if c.decode("the state", row, c.state.read) {
+		c.loadAppended()
 		c.ran, c.lastWrite = c.stored.Point, c.Head().Index
 		c.loadFinal()
 		c.loadFill()
