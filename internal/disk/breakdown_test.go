@@ -35,7 +35,7 @@ func TestBreakdown(t *testing.T) {
 		b.replay(l)
 		sizes["all"] += len(b.bytes)
 		for key, writes := range l.rows.Ascend(btreemap.Min[string](), btreemap.Max[string]()) {
-			for _, w := range *writes {
+			for w := writes; w != nil; w = w.older {
 				sizes[key[:1]] += len(key) + len(w.value)
 			}
 		}

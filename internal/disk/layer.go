@@ -15,7 +15,7 @@ import (
 // only grows, and every write has its address, which also tells its order. So a
 // reader sees the disk as it was at any address by ignoring what lies beyond.
 type layer struct {
-	rows   *btreemap.BTreeMap[string, *[]rowWrite]
+	rows   *btreemap.BTreeMap[string, *rowWrite]
 	bulk   [len(bulkKinds)]bulkWrites
 	ranges []deletedRange
 
@@ -69,7 +69,8 @@ func (l *layer) ofKind(kind byte) *bulkWrites {
 
 type rowWrite struct {
 	at    address
-	value []byte // nil for a deletion
+	value []byte    // nil for a deletion
+	older *rowWrite // of the same row
 }
 
 // A deletedRange covers a page wholly, if it covers its name, or not at all.
@@ -88,22 +89,13 @@ func headOf(key []byte) uint64 {
 }
 
 func newLayer() *layer {
-	return &layer{rows: btreemap.New[string, *[]rowWrite](16, strings.Compare)}
+	return &layer{rows: btreemap.New[string, *rowWrite](16, strings.Compare)}
 }
 
 func (l *layer) setRow(at address, key, value []byte) {
-	list := l.row(key)
-	if list == nil {
-		list = new([]rowWrite)
-		l.rows.ReplaceOrInsert(string(key), list)
-	}
-	*list = append(*list, rowWrite{at, value})
+	w := &rowWrite{at: at, value: value}
+	_, w.older, _ = l.rows.ReplaceOrInsert(string(key), w)
 	l.writes, l.last = l.writes+1, at
-}
-
-func (l *layer) row(key []byte) *[]rowWrite {
-	_, list, _ := l.rows.Get(string(key))
-	return list
 }
 
 func (l *layer) setBulk(k BulkKey, e extent) {
@@ -153,11 +145,9 @@ func (l *layer) cut(key []byte, limit address) address {
 // findRow returns what the layer made of a row before limit, if it touched it.
 func (l *layer) findRow(key []byte, limit address) (value []byte, touched bool) {
 	cut := l.cut(key, limit)
-	if list := l.row(key); list != nil {
-		for _, w := range slices.Backward(*list) {
-			if cut <= w.at && w.at < limit {
-				return w.value, true
-			}
+	for _, w, _ := l.rows.Get(string(key)); w != nil && cut <= w.at; w = w.older {
+		if w.at < limit {
+			return w.value, true
 		}
 	}
 	return nil, cut > 0
@@ -184,6 +174,10 @@ func (l *layer) appendKeys(keys [][]byte, lo, hi []byte) [][]byte {
 	for key := range l.rows.Ascend(btreemap.GE(string(lo)), btreemap.LT(string(hi))) {
 		keys = append(keys, []byte(key))
 	}
+	return l.appendPages(keys, lo, hi)
+}
+
+func (l *layer) appendPages(keys [][]byte, lo, hi []byte) [][]byte {
 	var name []byte
 	for _, kind := range bulkKinds {
 		if len(lo) > 0 && kind < lo[0] || kind > hi[0] {
@@ -205,19 +199,20 @@ func (l *layer) addTo(b *pebble.Batch) {
 		_ = b.DeleteRange(r.lo, r.hi, nil)
 	}
 	// In order of keys, which spares the index's skip list most of its search.
-	keys := l.appendKeys(nil, nil, []byte{0xff, 0xff})
-	slices.SortFunc(keys, bytes.Compare)
 	var scratch []byte
-	for _, key := range keys {
-		if isBulk(key) {
-			if list, _ := l.changes(parseBulk(key), key, noLimit); len(list) > 0 {
-				scratch = appendExtents(scratch[:0], list)
-				_ = b.Merge(key, scratch, nil)
-			}
-		} else if value, _ := l.findRow(key, noLimit); value != nil {
-			_ = b.Set(key, value, nil)
+	for key, w := range l.rows.Ascend(btreemap.Min[string](), btreemap.Max[string]()) {
+		if scratch = append(scratch[:0], key...); w.value != nil && l.cut(scratch, noLimit) <= w.at {
+			_ = b.Set(scratch, w.value, nil)
 		} else {
-			_ = b.Delete(key, nil)
+			_ = b.Delete(scratch, nil)
+		}
+	}
+	names := l.appendPages(nil, nil, []byte{0xff})
+	slices.SortFunc(names, bytes.Compare)
+	for _, name := range names {
+		if list, _ := l.changes(parseBulk(name), name, noLimit); len(list) > 0 {
+			scratch = appendExtents(scratch[:0], list)
+			_ = b.Merge(name, scratch, nil)
 		}
 	}
 }
