@@ -31,6 +31,7 @@ type Server struct {
 	parked   int           // and of those that wait for locks
 	replayed time.Duration // when the pace of catching up will have covered all that has been run
 	view     policy.View   // room for one Member at a time
+	proof    []byte        // likewise
 
 	relayed map[charter.Firm]time.Duration // when the pace will have covered the values that its followers have asked for
 }

@@ -30,8 +30,8 @@ type leader struct {
 	timedAt     reference.Time // when that was made, by this server's own clock
 	storedIn    uint64         // the batch of the last entry that needs a sync
 	passed      *epoch.Vouches // the last receipt that the followers were given
-	passedAt    time.Duration
-	passedBytes int // since then
+	passedIn    int64          // the beat
+	passedBytes int            // since then
 	sentAt      time.Duration
 	newest      epoch.Vouches // the last receipt that is synced
 	newestClock uint64        // the shard's, there
@@ -85,7 +85,9 @@ func (l *leader) room() int { return l.window.Room() + spareEach*l.queue.firmsWa
 
 func (l *leader) isTickDue() bool {
 	const every = reference.Time(tickEvery)
-	return l.timedAt == 0 || l.m.clock()/every != l.timedAt/every || l.m.srv.Checker.Charter().Version() != l.version || l.isClockAwaited()
+	now := l.m.clock()
+	isNewBeat := now/every != l.timedAt/every && now.Sub(l.timedAt).Abs() >= tickGrace
+	return l.timedAt == 0 || isNewBeat || l.m.srv.Checker.Charter().Version() != l.version || l.isClockAwaited()
 }
 
 func (l *leader) takeForwarded(c call) {
@@ -201,11 +203,10 @@ func (l *leader) answer(p *pending) {
 	}
 }
 
-// pass gives the followers a receipt now and then, by which they know how much of the ledger is final.
+// pass gives the followers the first receipt of each beat, by which they know how much of the ledger is final.
 func (l *leader) pass(p *pending) {
-	now := l.m.srv.Now()
 	l.passedBytes += p.entry.Size()
-	isDue := l.passed == nil || now-l.passedAt >= passEvery || l.passedBytes >= passBytes || p.entry.Index-l.passed[0].Point.Index >= passEntries
+	isDue := l.passed == nil || Beat(l.m.srv.Wall()) != l.passedIn || l.passedBytes >= passBytes || p.entry.Index-l.passed[0].Point.Index >= passEntries
 	if !p.vouches.Synced() {
 		return
 	}
@@ -217,7 +218,7 @@ func (l *leader) pass(p *pending) {
 
 func (l *leader) passOn() {
 	vouches := l.newest
-	l.passed, l.passedAt, l.passedBytes = &vouches, l.m.srv.Now(), 0
+	l.passed, l.passedIn, l.passedBytes = &vouches, Beat(l.m.srv.Wall()), 0
 	l.m.settle(&epoch.Final{Epoch: l.m.epoch, Vouches: vouches})
 	l.sendPassed()
 }

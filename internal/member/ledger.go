@@ -87,7 +87,8 @@ func (m *Member) catchUp() {
 // settle notes that the ledger is final through an entry of its own.
 func (m *Member) settle(f *epoch.Final) {
 	agreed := f.Vouches.Agreed()
-	m.copy.Settle(store.Final{Point: agreed.Point, Checkpoint: agreed.Checkpoint, Proof: f.Append(nil)})
+	m.srv.proof = f.Append(m.srv.proof[:0])
+	m.copy.Settle(store.Final{Point: agreed.Point, Checkpoint: agreed.Checkpoint, Proof: m.srv.proof})
 	if agreed.Point.Index == f.Epoch.Base.Index+1 { // see lastServed
 		m.copy.KeepNewestFinal()
 	}

@@ -20,10 +20,10 @@ const (
 	closesWithin = 10 * time.Second
 	// clockLag is how far a leader may leave the shard's clock behind, besides two time-outs.
 	clockLag = 2 * time.Second
-	// passEvery is how often a leader passes a receipt on to its followers.
-	passEvery = 400 * time.Millisecond
+	// tickGrace spares a busy shard those entries, as its next write will soon move the clock.
+	tickGrace = 150 * time.Millisecond
 	// receiptEvery is the longest that a member of a working shard sees no receipt.
-	receiptEvery = tickEvery + passEvery + 100*time.Millisecond
+	receiptEvery = tickEvery + tickGrace + CalmTickEvery + 100*time.Millisecond
 
 	// What may have been lost is sent again after repeatFirst, and then half as often each time, down to every repeatLast.
 	repeatFirst = 250 * time.Millisecond
