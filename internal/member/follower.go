@@ -216,3 +216,17 @@ func (f *follower) tick() {
 		}
 	}
 }
+
+// HasCompared reports whether this very vouch has come from the leader with its entry, and running that has given the same.
+// It knows only the entries that have no receipt yet.
+func (m *Member) HasCompared(v *epoch.SignedVouch) bool {
+	if m == nil || m.follower == nil {
+		return false
+	}
+	known := m.follower.at(v.Point.Index)
+	if known == nil || known.leaders.Vouch != v.Vouch || !known.own.HasResults() || v.Contradicts(&known.own) {
+		return false
+	}
+	seal := known.leaders.By.Seal
+	return seal.Process == v.By.Seal.Process && seal.Number == v.By.Seal.Number
+}

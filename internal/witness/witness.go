@@ -37,6 +37,8 @@ type Config struct {
 	Docket  *docket.Docket
 	// Logged returns the vouches for an entry that the server has heard or said in a batch.
 	Logged func(batch uint64, s charter.Shard, entry reference.Point) []*epoch.SignedVouch
+	// HasCompared reports whether a vouch is known to have been given to [Witness.Heard] with its entry, and to be right.
+	HasCompared func(*epoch.SignedVouch) bool
 	// DeletedIn returns the epoch, with no seat for the server, in which it has last deleted its copy of a shard, or nil.
 	DeletedIn func(charter.Shard) *epoch.Certified
 	// IsHeirOf reports whether the disk has all that an incarnation of this server has synced.
@@ -114,6 +116,9 @@ func (w *Witness) sight(from charter.ID, said epoch.Statement, by chain.Authenti
 		// A server that passes a vouch on has its ledger, or will challenge it itself.
 		isSwapped := from != by.Seal.Server && w.cfg.Checker.Charter().Is(from, charter.Server)
 		q := &inquiry{vouch: epoch.SignedVouch{Vouch: *said, By: by}, mayChallenge: !isSwapped && e == nil}
+		if isSwapped && w.cfg.HasCompared(&q.vouch) {
+			return
+		}
 		if e != nil {
 			q.step = &step{e.Before(), e.Digest()}
 		}
