@@ -200,7 +200,9 @@ func (f *filler) source(urgent bool) fetch.Source {
 		others = append(others, slices.DeleteFunc(slices.Clone(m.srv.Checker.Charter().Servers()), func(id charter.ID) bool { return m.standing.placeOf(id) >= 0 })...)
 	}
 	if m.standing.lacksRecords() {
-		others = append(others, slices.DeleteFunc(slices.Clone(m.srv.Checker.Charter().Servers()), func(id charter.ID) bool { return id == m.srv.Self.Server || !m.isDraining(id) })...)
+		others = append(others, slices.DeleteFunc(slices.Clone(m.srv.Checker.Charter().Servers()), func(id charter.ID) bool {
+			return id == m.srv.Self.Server || !m.isDraining(id) || m.standing.placeOf(id) >= 0
+		})...)
 	}
 	order := append(append(full, members...), others...)
 	if len(order) == 0 {
