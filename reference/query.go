@@ -40,6 +40,14 @@ func (q *Query) Completed(position string) uint64 {
 	return min(max(binary.BigEndian.Uint64(b[:]), q.After+1)-1, q.Through)
 }
 
+// Oldest returns the lowest revision whose records the query needs.
+func (q *Query) Oldest() uint64 {
+	if q.Changes {
+		return q.After
+	}
+	return q.Through
+}
+
 // Equal reports whether two queries are the same.
 func (q *Query) Equal(other *Query) bool {
 	return q.After == other.After && q.Through == other.Through && q.Changes == other.Changes && slices.Equal(q.Spans, other.Spans)

@@ -134,12 +134,9 @@ func (r *readers) decline(a *claimsAsk, p *frame.Part, clock reference.Time) fra
 	if m == nil || m.Epoch().Number != p.Epoch || !m.MayClaim() {
 		return frame.Decline{Shard: p.Shard, Why: frame.Unable}
 	}
-	c, oldest := r.n.store.Copy(p.Shard), q.Through
-	if q.Changes {
-		oldest = q.After
-	}
+	c := r.n.store.Copy(p.Shard)
 	switch _, settled := m.Settled(); {
-	case oldest < max(c.Compacted(), m.Recovered()) || q.After != 0 && q.After < m.Recovered():
+	case q.Oldest() < max(c.Compacted(), m.Recovered()) || q.After != 0 && q.After < m.Recovered():
 		d.Why, d.Revision = frame.Compacted, max(c.Compacted(), m.Recovered())
 	case settled >= q.Through:
 	case reference.Time(q.Through).Sub(clock) > farthestAhead:

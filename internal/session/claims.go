@@ -158,7 +158,7 @@ func (s *Session) takeClaims(from *peer, f *frame.Claims, now time.Duration) {
 			r.stirred(d.Revision)
 			return
 		}
-		if err := p.takeDecline(seat, d); err != nil && (d.Why != frame.Future || !r.waits) {
+		if err := r.takeDecline(p, seat, d); err != nil && (d.Why != frame.Future || !r.waits) {
 			r.fail(err)
 			return
 		}
@@ -184,10 +184,12 @@ func (p *part) fits(m *frame.Claim, seat int) bool {
 }
 
 // takeDecline returns the error on which two members agree, if any. One of them is honest.
-func (p *part) takeDecline(seat int, d frame.Decline) error {
+func (r *round) takeDecline(p *part, seat int, d frame.Decline) error {
 	p.declines[seat] = frame.Decline{}
 	other := slices.IndexFunc(p.declines[:], func(o frame.Decline) bool { return o.Why == d.Why })
 	switch p.declines[seat] = d; {
+	case d.Why == frame.Compacted && r.Query.Oldest() < r.s.windowBegins(): // which a member need not keep
+		return &CompactedError{r.s.windowBegins()}
 	case other < 0:
 	case d.Why == frame.Denied:
 		return ErrDenied
@@ -197,6 +199,12 @@ func (p *part) takeDecline(seat int, d frame.Decline) error {
 		return ErrFutureRev
 	}
 	return nil
+}
+
+// windowBegins returns the oldest revision of the history window, by this client's clock.
+func (s *Session) windowBegins() uint64 {
+	limits := s.charter().Limits()
+	return uint64(reference.TimeOf(s.host.Wall().Add(-min(limits.History, limits.HistoryWindow))))
 }
 
 // compare holds a new claim against the part's others, and ends the part if two agree. It reports false if any two differ.

@@ -14,6 +14,9 @@ import (
 // mergeBytes bounds the rows that a merge gives, but for its last key or revision, and those that one of its rounds asks for.
 const mergeBytes = 8 << 20
 
+// After watchRounds a batch of changes ends where it has got to, so a watcher that passes over many others' changes keeps its progress.
+const watchRounds = 16
+
 // A merge finds the first rows that a query picks in several shards, in order. Once it has more than it may give, the first of the
 // others is its stop. It ends when every shard has been read up to there. So its cost follows the result, and not the store.
 type merge struct {
@@ -29,6 +32,7 @@ type merge struct {
 	rows   []placedRow // in order
 	stop   string
 	width  int // how many shards a round may ask
+	rounds int
 	guess  int // see likelyStop
 	done   func()
 }
@@ -92,6 +96,10 @@ func (m *merge) take(parts []*part) {
 	}
 	slices.SortFunc(m.rows, func(a, b placedRow) int { return strings.Compare(a.position, b.position) })
 	m.trim()
+	slices.SortStableFunc(m.unread, func(a, b unread) int { return strings.Compare(a.from, b.from) })
+	if m.rounds++; m.rounds >= watchRounds && m.query.Changes && m.query.Completed(m.unread[0].from) > m.query.After {
+		m.stop = min(m.stop, m.unread[0].from)
+	}
 	if m.unread = slices.DeleteFunc(m.unread, func(u unread) bool { return u.from >= m.stop }); len(m.unread) == 0 {
 		m.done()
 		return
@@ -114,7 +122,6 @@ func (m *merge) trim() {
 
 // readOn asks the shards that are furthest behind. Keys with one tag lie together, so the further behind a shard is, the more it may give.
 func (m *merge) readOn() {
-	slices.SortStableFunc(m.unread, func(a, b unread) int { return strings.Compare(a.from, b.from) })
 	stop, asked := m.likelyStop()
 	complete, _ := slices.BinarySearchFunc(m.rows, m.unread[0].from, func(row placedRow, from string) int { return strings.Compare(row.position, from) })
 	parts, missing := make([]*part, min(asked, m.width)), max(m.limit+1-complete, m.limit/4, 16)

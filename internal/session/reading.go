@@ -154,7 +154,7 @@ func (s *Session) spansOf(span reference.Span, revision uint64, onlyReadable boo
 	switch {
 	case len(span.From) > reference.MaxBound || len(span.To) > reference.MaxBound:
 		return nil, fmt.Errorf("%w: an end of the range is longer than any key, which has up to %d bytes", ErrInvalid, reference.MaxKey)
-	case revision >= reference.EndOfTime-uint64(longestStep):
+	case revision >= reference.EndOfTime-uint64(quietStep):
 		return nil, ErrFutureRev
 	}
 	q := reference.Query{Spans: span.Readable(s.charter(), s.signer.Member), After: reference.EndOfTime, Through: reference.EndOfTime}
@@ -237,7 +237,7 @@ func (s *Session) Changes(c Cursor, timeout time.Duration, done func(*Batch, err
 		if r.waits = true; c.Previous {
 			m.detail = reference.WithPrevious
 		}
-		settled := c.After + uint64(longestStep)
+		settled := uint64(reference.EndOfTime)
 		for _, shard := range m.shards {
 			settled = min(settled, s.shards[shard].settled)
 		}

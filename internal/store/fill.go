@@ -188,7 +188,6 @@ func (c *Copy) endFill() {
 	c.storeRoot(root{h.Point, f.draft, h.Clock})
 	c.distrust(c.fetchedClock, uint64(h.Clock))
 	c.fetchedClock = max(c.fetchedClock, uint64(h.Clock))
-	c.compact()
 	c.running = running{ran: h.Point}
 	c.forgetFill()
 	if c.Has(f.target.Point) {

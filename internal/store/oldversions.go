@@ -105,13 +105,14 @@ func (c *Copy) VersionsTake(reply []byte) error {
 		}
 		replaced.add(v.OfKey, v.Write.Key, v.Revision)
 		w.from = v.OfShard
+		c.noteExpiry(w)
 	}
 	replaced.flush()
 	c.missing = w.versionGap
 	if !w.isOpen() {
 		c.missing = versionGap{} // or a longer history would open it again
 	}
-	c.compact()
+	c.touch()
 	return cmp.Or(c.store.err, p.verdict(steps == maxWanted || !w.isOpen()))
 }
 

@@ -30,12 +30,19 @@ func (c *Copy) Settled() uint64 {
 }
 
 // Compacted returns the lowest revision that may be read. What was replaced at or below it may be gone, with its value.
-func (c *Copy) Compacted() uint64 { return max(c.compacted, c.horizonAt(c.stored.clock).values) }
+// That is the beginning of the history window, unless nothing has ever expired, so that a young union can be watched from its start.
+func (c *Copy) Compacted() uint64 {
+	if c.compacted == 0 {
+		return 0
+	}
+	return max(c.compacted, c.horizonAt(c.stored.clock).values)
+}
 
-// compact notes that versions and values may be missing by the present horizon, as an amendment could move that back.
-func (c *Copy) compact() {
-	c.compacted = c.Compacted()
-	c.touch()
+// noteExpiry follows each step along a gap. What has expired is not fetched, and stays missing even if an amendment moves the horizon back.
+func (c *Copy) noteExpiry(w versionsWant) {
+	if w.from.Index > w.above && w.from.Revision < w.values {
+		c.compacted = max(c.compacted, w.values)
+	}
 }
 
 // distrust has nothing read below the revision of a version that was not run here, if that is above the clock of the records which were

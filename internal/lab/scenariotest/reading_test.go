@@ -146,7 +146,7 @@ func TestAWatchAndAnOldRevisionOutliveEveryCopy(t *testing.T) {
 			s.Wait(5 * second)
 		}
 		w.expectWithin(second, "k=0 k=1 k=2")
-		s.watch(then).expectWithin(3*second, "k=0 k=1 k=2")
+		s.watch(1).expectWithin(3*second, "k=old k=0 k=1 k=2")
 		s.expectListing(then, "k=old")
 	})
 }
