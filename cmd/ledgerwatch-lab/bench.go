@@ -128,6 +128,8 @@ lags under 10 s. It prints each run, and then the best one again.`,
 	f.BoolVar(&load.Shifting, "shifting", false, bench.ShiftingUsage)
 	f.DurationVar(&load.Timeout, "timeout", bench.DefaultTimeout, "when an operation has failed")
 	f.IntVar(&load.HotRate, "hot-rate", 0, "further operations a second, all on one key; its shard and the others are reported apart")
+	f.IntVar(&load.Watchers, "watchers", 0, "clients that follow every key meanwhile")
+	f.IntVar(&load.Pages, "pages", 0, "pages of 1,000 keys to list afterwards, across all shards and within a tag")
 	f.StringVar(&load.Victim, "victim", "", "a server or councillor, or a firm with both, that fails during the run")
 	f.StringVar(&load.Fault, "fault", "kill", "how the victim fails: kill, stop, pause, cut, or outside if you see to that yourself")
 	f.DurationVar(&load.FaultAt, "fault-at", 0, "when it fails (default a third of the way)")

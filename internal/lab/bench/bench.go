@@ -4,6 +4,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -127,9 +128,10 @@ func (b *Bench) Measure(ctx context.Context) (*Report, error) {
 	sentBefore, stop, start := b.clientsSent(), m.watch(ctx), time.Now()
 	struck := make(chan error, 1)
 	go func() { struck <- f.run(ctx, start) }()
+	endWatches := b.watch(ctx)
 	r, err := b.Run(ctx, start)
 	stop()
-	if err = errors.Join(err, <-struck); err != nil {
+	if err = errors.Join(err, <-struck, endWatches(cmp.Or(r, new(Report)))); err != nil {
 		return nil, err
 	}
 	status := m.sample(ctx)
@@ -149,6 +151,8 @@ func (b *Bench) Measure(ctx context.Context) (*Report, error) {
 			r.Notes = append(r.Notes, s.Name+" did not answer at the end, so its costs count only as far as it last did")
 		}
 	}
-	b.Verify(r)
+	if b.Verify(r); b.Pages > 0 {
+		return r, b.list(ctx, r)
+	}
 	return r, ctx.Err()
 }

@@ -43,6 +43,8 @@ type Config struct {
 	// HotRate is how many further operations a second go to one key. They follow
 	// the mix, with puts in place of inserts.
 	HotRate int
+	// Watchers is how many clients follow every key meanwhile. Pages is how many are listed afterwards.
+	Watchers, Pages int
 	// Victim, if set, is a server, a councillor, or a firm with both, on this host. At FaultAt it suffers the
 	// Fault, which is kill unless it is stop, pause or cut. That is undone after
 	// RestartAfter, unless that is zero. The Fault "outside" is one that somebody else makes

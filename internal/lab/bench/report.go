@@ -81,6 +81,7 @@ type Report struct {
 
 	// Comeback is set if they returned. It is embedded so that the JSON stays one flat object of numbers.
 	*Comeback
+	Readers
 
 	// Notes says what went wrong, if anything did.
 	Notes    []string `json:"-"`
@@ -163,6 +164,7 @@ func (r *Report) String() string {
 	if r.Comeback != nil {
 		r.Comeback.describe(&b)
 	}
+	b.WriteString(r.Readers.describe())
 	if r.OthersP99 > 0 {
 		fmt.Fprintf(&b, "other shards 99%% of reads and of writes within %.1f ms\n", r.OthersP99)
 	}

@@ -1,0 +1,124 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+	"golang.org/x/sync/errgroup"
+
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// Readers is what watches and listings have taken, if there were any.
+type Readers struct {
+	// A change's delay counts from its revision, which stands for a time before its write was answered.
+	Changes  int64   `json:"changes,omitempty"` // over all watchers
+	WatchP50 float64 `json:"watch_p50_ms,omitempty"`
+	WatchP99 float64 `json:"watch_p99_ms,omitempty"`
+	// Each page has pageKeys keys with their values, at a fresh revision.
+	PageP50      float64 `json:"page_p50_ms,omitempty"`
+	PageWorst    float64 `json:"page_worst_ms,omitempty"`
+	TagPageP50   float64 `json:"tag_page_p50_ms,omitempty"`
+	TagPageWorst float64 `json:"tag_page_worst_ms,omitempty"`
+}
+
+const pageKeys = 1000
+
+func (r *Readers) describe() (text string) {
+	if r.Changes > 0 {
+		text += fmt.Sprintf("watchers     %d changes; median %.1f ms, 99%% within %.1f ms\n", r.Changes, r.WatchP50, r.WatchP99)
+	}
+	if r.PageP50 > 0 {
+		text += fmt.Sprintf("pages        median %.1f ms, worst %.1f ms; within a tag %.1f ms and %.1f ms\n", r.PageP50, r.PageWorst, r.TagPageP50, r.TagPageWorst)
+	}
+	return text
+}
+
+func newDelays() *hdrhistogram.Histogram { return hdrhistogram.New(1, time.Hour.Microseconds(), 3) }
+
+// watch has clients follow every key. The function that it returns waits until they have caught up, and reports on them.
+func (b *Bench) watch(ctx context.Context) (end func(*Report) error) {
+	var group errgroup.Group
+	ending, delays := make(chan struct{}), make([]*hdrhistogram.Histogram, max(b.Watchers, 0))
+	for i := range delays {
+		delays[i] = newDelays()
+		group.Go(func() error { return follow(ctx, b.clients[i%len(b.clients)], ending, delays[i]) })
+	}
+	return func(r *Report) error {
+		close(ending)
+		err, all := group.Wait(), newDelays()
+		for _, some := range delays {
+			all.Merge(some)
+		}
+		r.Changes, r.WatchP50, r.WatchP99 = all.TotalCount(), percentileMillis(all, 50), percentileMillis(all, 99)
+		return err
+	}
+}
+
+func follow(ctx context.Context, c *client.Client, ending <-chan struct{}, delays *hdrhistogram.Histogram) error {
+	w, err := c.Watch(ctx, client.Feed{Span: reference.Prefix(nil)})
+	if err != nil {
+		return err
+	}
+	for last := uint64(reference.EndOfTime); w.Through() < last; {
+		next, cancel := context.WithTimeout(ctx, time.Minute)
+		batch, err := w.Next(next)
+		if cancel(); err != nil {
+			return err
+		}
+		now := reference.TimeOf(time.Now())
+		for i := range batch.Changes {
+			_ = delays.RecordValue(max(now.Sub(reference.Time(batch.Changes[i].Revision)).Microseconds(), 1)) // a watch ends before it is an hour behind
+		}
+		select {
+		case <-ending:
+			last = min(last, uint64(now))
+		default:
+		}
+	}
+	return nil
+}
+
+// list times pages of the load's keys, and then of keys that it stores under one tag.
+func (b *Bench) list(ctx context.Context, r *Report) error {
+	tag := fmt.Sprintf("{%d}", time.Now().UnixNano())
+	all, err := b.timePages(ctx, func(i int) reference.Span {
+		return reference.Span{From: string([]byte{byte(i * 128 / b.Pages)}), To: reference.EndOfKeys}
+	})
+	var puts errgroup.Group
+	puts.SetLimit(64)
+	tagged := func(i int) string { return fmt.Sprintf("%s%010d", tag, i) }
+	for i := range b.Pages * pageKeys {
+		puts.Go(func() error {
+			_, err := b.clients[0].Put(ctx, []byte(tagged(i)), make([]byte, b.ValueSize))
+			return err
+		})
+	}
+	if err := errors.Join(err, puts.Wait()); err != nil {
+		return err
+	}
+	one, err := b.timePages(ctx, func(i int) reference.Span {
+		return reference.Span{From: tagged(i * pageKeys), To: reference.Prefix([]byte(tag)).To}
+	})
+	r.PageP50, r.PageWorst, r.TagPageP50, r.TagPageWorst = percentileMillis(all, 50), percentileMillis(all, 100), percentileMillis(one, 50), percentileMillis(one, 100)
+	return err
+}
+
+func (b *Bench) timePages(ctx context.Context, spanOf func(page int) reference.Span) (*hdrhistogram.Histogram, error) {
+	waits := newDelays()
+	for i := range b.Pages {
+		began := time.Now()
+		page, err := b.clients[0].Range(ctx, client.Range{Span: spanOf(i), Limit: pageKeys})
+		if err != nil {
+			return waits, err
+		} else if len(page.Records) != pageKeys {
+			return waits, fmt.Errorf("a page has only %d keys: store more with --keys", len(page.Records))
+		}
+		_ = waits.RecordValue(time.Since(began).Microseconds()) // a page times out long before an hour
+	}
+	return waits, nil
+}
