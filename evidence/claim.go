@@ -84,15 +84,23 @@ func (x *Extract) Read(r *wire.Reader) {
 	*x = Extract{string(r.Bytes(reference.MaxPosition)), reference.ReadBound(r), wire.ReadList(r, MaxLines, (*Line).Read)}
 }
 
-func (m *Claim) appendLedger(b []byte) []byte {
+// AppendLedger appends the claim's first four fields.
+func (m *Claim) AppendLedger(b []byte) []byte {
 	return m.Checkpoint.Append(m.Point.Append(wire.AppendUint(wire.AppendUint(b, m.Shard), m.Epoch)))
+}
+
+// ReadLedger decodes what AppendLedger wrote.
+func (m *Claim) ReadLedger(r *wire.Reader) {
+	m.Shard, m.Epoch = epoch.ReadShard(r), r.Uint()
+	m.Point.Read(r)
+	m.Checkpoint.Read(r)
 }
 
 // Statement returns what the member's seal covers.
 func (m *Claim) Statement() []byte {
-	const usualLine = 96
-	digest := wire.Sum(m.Extract.Append(m.Query.Append(make([]byte, 0, usualLine*(2+len(m.Lines))))))
-	return append(m.appendLedger(append(make([]byte, 0, 128), 'L')), digest[:]...)
+	var buf [1024]byte
+	digest := wire.Sum(m.Extract.Append(m.Query.Append(buf[:0])))
+	return append(m.AppendLedger(append(make([]byte, 0, 128), 'L')), digest[:]...)
 }
 
 // Check returns an error unless the claim is genuine and [Claim.IsInOrder].
@@ -144,14 +152,13 @@ func (m *Claim) Compare(other *Claim) (agreed []Line, disputed *Line) {
 
 // Append appends the claim's encoding.
 func (m *Claim) Append(b []byte) []byte {
-	return m.By.Append(m.Extract.Append(m.Query.Append(m.appendLedger(b))), nil)
+	return m.By.Append(m.Extract.Append(m.Query.Append(m.AppendLedger(b))), nil)
 }
 
 // Read decodes the claim.
 func (m *Claim) Read(r *wire.Reader) {
-	m.Shard, m.Epoch, m.Query = epoch.ReadShard(r), r.Uint(), new(reference.Query)
-	m.Point.Read(r)
-	m.Checkpoint.Read(r)
+	m.Query = new(reference.Query)
+	m.ReadLedger(r)
 	m.Query.Read(r)
 	m.Extract.Read(r)
 	m.By.Read(r, nil)

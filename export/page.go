@@ -38,6 +38,12 @@ func NewClaim(receipt *epoch.Vouches, q *reference.Query, x evidence.Extract) Cl
 	return Claim{evidence.Claim{Shard: v.Shard, Epoch: v.Epoch, Point: v.Point, Checkpoint: v.Checkpoint, Query: q, Extract: x}, receipt}
 }
 
+// IsBacked reports whether the receipt is a synced one of the claim's ledger.
+func (m *Claim) IsBacked() bool {
+	v := m.Receipt.Agreed()
+	return m.Receipt.Synced() && v.Shard == m.Shard && v.Epoch == m.Epoch && v.Point == m.Point && v.Checkpoint == m.Checkpoint
+}
+
 // End returns the start of the next page, which is [reference.EndOfKeys] if this is the last.
 func (p *Page) End() string { return min(p.Claims[0].End, p.Claims[1].End) }
 

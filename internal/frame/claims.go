@@ -1,13 +1,15 @@
 package frame
 
 import (
-	"bytes"
 	"errors"
+	"math/bits"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/merkle"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -25,7 +27,9 @@ type ClaimsAsk struct {
 	Stop  string // no line is wanted at or beyond this position
 	// Quiet says that the query's revision is some way ahead, as the client expects no change. It wants to hear [Stirred] if there is one.
 	Quiet bool
-	Parts []Part
+	// Receipts asks for that of each claim's ledger. Only a client that keeps the claims needs them, and they would be most of a watcher's work.
+	Receipts bool
+	Parts    []Part
 }
 
 // A Part is what a [ClaimsAsk] wants of one shard.
@@ -42,7 +46,7 @@ func (*ClaimsAsk) kind() kind { return kindClaimsAsk }
 
 func (f *ClaimsAsk) append(b []byte, _ *coder) []byte {
 	b = wire.AppendBool(reference.AppendBound(f.Query.Append(wire.AppendUint(b, f.ID)), f.Stop), f.Quiet)
-	return wire.AppendList(b, f.Parts, func(p *Part, b []byte) []byte {
+	return wire.AppendList(wire.AppendBool(b, f.Receipts), f.Parts, func(p *Part, b []byte) []byte {
 		b = wire.AppendBytes(wire.AppendUint(wire.AppendUint(b, p.Shard), p.Epoch), []byte(p.Start))
 		return wire.AppendBool(wire.AppendCount(wire.AppendCount(append(b, byte(p.Detail)), p.Lines), p.Bytes), p.Advances)
 	})
@@ -51,7 +55,7 @@ func (f *ClaimsAsk) append(b []byte, _ *coder) []byte {
 func (f *ClaimsAsk) read(r *wire.Reader, c *coder) {
 	f.ID = r.Uint()
 	f.Query.Read(r)
-	f.Stop, f.Quiet = reference.ReadBound(r), r.Bool()
+	f.Stop, f.Quiet, f.Receipts = reference.ReadBound(r), r.Bool(), r.Bool()
 	f.Parts = wire.ReadList(r, MaxParts, func(p *Part, r *wire.Reader) {
 		p.Shard, p.Epoch, p.Start, p.Detail = c.readShard(r), r.Uint(), string(r.Bytes(reference.MaxPosition)), readDetail(r)
 		p.Lines, p.Bytes, p.Advances = int(r.UintBelow(evidence.MaxLines+1)), int(r.UintBelow(MaxPartBytes+1)), r.Bool()
@@ -65,8 +69,8 @@ func readDetail(r *wire.Reader) reference.Detail {
 	return reference.Detail(r.UintBelow(uint64(reference.WithPrevious) + 1))
 }
 
-// Claims answer some parts of the [ClaimsAsk] with their ID. Decoding checks the seal, that each claim is in order and names the
-// ledger of its receipt, and that its rows are those of its lines.
+// Claims answer some parts of the [ClaimsAsk] with their ID. Decoding checks the seal, that each claim is in order,
+// and that its rows are those of its lines. The statements are not sent, since the claims give them.
 type Claims struct {
 	ID       uint64
 	Query    *reference.Query
@@ -77,10 +81,13 @@ type Claims struct {
 
 // A Claim is one with what a reader needs beside it.
 type Claim struct {
-	export.Claim
-	Settled uint64 // how far that ledger is, by the member's unsigned word
-	Detail  reference.Detail
-	Rows    []reference.Row
+	export.Claim        // with no authenticator, which [Claim.Signed] adds, and with a receipt only if that was asked for
+	Settled      uint64 // how far that ledger is, by the member's unsigned word
+	Detail       reference.Detail
+	Rows         []reference.Row
+
+	parcel *chain.Parcel
+	place  int
 }
 
 // A Decline says why a member makes no claim. It is unsigned.
@@ -133,15 +140,13 @@ func (f *Claims) append(b []byte, c *coder) []byte {
 		return wire.AppendUint(append(wire.AppendUint(b, d.Shard), byte(d.Why)), d.Revision)
 	})
 	b = wire.AppendList(b, f.Claims, func(m *Claim, b []byte) []byte {
-		start := len(b)
-		b = m.Receipt.Append(b, &c.seals)
-		c.tally.Commitment += uint64(len(b) - start)
+		b = wire.AppendOptional(m.AppendLedger(b), m.Receipt, func(v *epoch.Vouches, b []byte) []byte { return v.Append(b, &c.seals) })
 		b = append(wire.AppendUint(m.Extract.Append(b), m.Settled), byte(m.Detail))
 		return wire.AppendList(b, m.Rows, (*reference.Row).Append)
 	})
 	start := len(b)
 	if len(f.Claims) > 0 {
-		b = f.Parcel.Append(b)
+		b = f.Parcel.Path.Append(f.Parcel.Seal.Append(b))
 	}
 	c.tally.Commitment += uint64(len(b) - start)
 	return b
@@ -156,23 +161,26 @@ func (f *Claims) read(r *wire.Reader, c *coder) {
 		}
 	})
 	f.Claims = wire.ReadList(r, MaxParts, func(m *Claim, r *wire.Reader) {
-		m.Receipt = c.readVouches(r)
+		if m.ReadLedger(r); r.Bool() {
+			m.Receipt = c.readVouches(r)
+		}
 		m.Extract.Read(r)
-		m.Claim, m.Settled, m.Detail = export.NewClaim(m.Receipt, f.Query, m.Extract), r.UintBelow(reference.EndOfTime), readDetail(r)
+		m.Query, m.Settled, m.Detail = f.Query, r.UintBelow(reference.EndOfTime), readDetail(r)
 		m.Rows = wire.ReadList(r, len(m.Lines), (*reference.Row).Read)
 		c.must(r, m.check)
 	})
 	if len(f.Claims) > 0 {
-		f.Parcel = new(chain.Parcel)
-		f.Parcel.Read(r)
+		f.Parcel = &chain.Parcel{Seal: new(chain.Seal)}
+		f.Parcel.Seal.Read(r)
+		f.Parcel.Path.Read(r)
 		c.must(r, func() error { return f.open(c) })
 	}
 }
 
 func (m *Claim) check() error {
 	switch {
-	case !m.IsInOrder() || !m.Receipt.Synced():
-		return errors.New("a claim that is out of order, or whose ledger is not synced")
+	case !m.IsInOrder() || m.Receipt != nil && !m.IsBacked():
+		return errors.New("a claim that is out of order, or whose receipt is not of its ledger")
 	case m.Detail == reference.NoRows:
 		return evidence.CheckRows(nil, m.Rows, m.Detail)
 	}
@@ -180,13 +188,21 @@ func (m *Claim) check() error {
 }
 
 func (f *Claims) open(c *coder) error {
+	if f.Parcel.Seal.Server != c.from || len(f.Parcel.Path.Siblings)+bits.Len(MaxParts) > merkle.MaxPath {
+		return errors.New("claims that their sender has not sealed, or that lie too deep to be shown")
+	}
+	f.Parcel.Statements = make([][]byte, len(f.Claims))
 	for i := range f.Claims {
-		if f.Parcel.Seal.Server != c.from || len(f.Parcel.Statements) != len(f.Claims) || !bytes.Equal(f.Parcel.Statements[i], f.Claims[i].Statement()) {
-			return errors.New("claims that their sender has not sealed")
-		}
-		f.Claims[i].By = f.Parcel.Authenticator(i)
+		f.Parcel.Statements[i], f.Claims[i].parcel, f.Claims[i].place = f.Claims[i].Statement(), f.Parcel, i
 	}
 	return f.Parcel.Check(c.checker)
+}
+
+// Signed returns a decoded claim with its authenticator.
+func (m *Claim) Signed() export.Claim {
+	signed := m.Claim
+	signed.By = m.parcel.Authenticator(m.place)
+	return signed
 }
 
 // A Dispute hands a member a claim that another contradicts at a line. Decoding checks that it is genuine.

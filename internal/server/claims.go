@@ -100,16 +100,17 @@ func (r *readers) wake() {
 
 // look hurries the shards for which an ask waits. The others' parts become ready only with those, or after a while, so that they share a seal.
 func (r *readers) look(a *claimsAsk, now time.Duration, clock reference.Time) {
+	ahead := reference.Time(a.Query.Through).Sub(clock)
+	if !a.Quiet && 0 < ahead && ahead <= farthestAhead {
+		a.lookedAt = now
+	}
 	isDue := now-a.lookedAt >= gatherFor
-	if !isDue && a.Query.Through > uint64(clock) {
+	if !isDue && ahead > 0 {
 		return
 	}
 	waits := 0
 	for i, p := range a.waiting {
-		if m := r.n.shards.find(p.Shard); m != nil && m.Hurry(a.Query.Through) {
-			r.n.shards.touch(p.Shard)
-		}
-		if r.waits(a, &p, clock) {
+		if r.await(a, &p) && (!isDue || r.isWorthWaiting(a, &p, clock)) {
 			a.waiting[i], a.waiting[waits] = a.waiting[waits], p
 			waits++
 		}
@@ -119,13 +120,22 @@ func (r *readers) look(a *claimsAsk, now time.Duration, clock reference.Time) {
 	}
 }
 
-func (r *readers) waits(a *claimsAsk, p *frame.Part, clock reference.Time) bool {
+// await hurries a part's shard, and reports whether that has yet to be settled.
+func (r *readers) await(a *claimsAsk, p *frame.Part) bool {
 	m := r.n.shards.find(p.Shard)
 	if m == nil {
 		return false
 	}
+	if m.Hurry(a.Query.Through) {
+		r.n.shards.touch(p.Shard)
+	}
 	receipt, settled := m.Settled()
-	return m.Epoch().Number < p.Epoch || (receipt == nil || settled < a.Query.Through) && r.decline(a, p, clock).Why == 0
+	return receipt == nil || settled < a.Query.Through || m.Epoch().Number < p.Epoch
+}
+
+// isWorthWaiting reports whether a part may yet get a claim.
+func (r *readers) isWorthWaiting(a *claimsAsk, p *frame.Part, clock reference.Time) bool {
+	return r.n.shards.find(p.Shard).Epoch().Number < p.Epoch || r.decline(a, p, clock).Why == 0
 }
 
 // decline returns why a part is to get no claim, if there is a reason other than that it must wait.
@@ -197,5 +207,9 @@ func (r *readers) claim(a *claimsAsk, p *frame.Part, isLate func() bool) (frame.
 	extract, rows, ok := r.n.store.Copy(p.Shard).Walk(store.Walk{
 		Query: &a.Query, Detail: p.Detail, Start: p.Start, Stop: a.Stop, Lines: p.Lines, Bytes: p.Bytes, Advances: p.Advances, IsLate: isLate,
 	})
-	return frame.Claim{Claim: export.NewClaim(receipt, &a.Query, extract), Settled: settled, Detail: p.Detail, Rows: rows}, ok
+	claim := frame.Claim{Claim: export.NewClaim(receipt, &a.Query, extract), Settled: settled, Detail: p.Detail, Rows: rows}
+	if !a.Receipts {
+		claim.Receipt = nil
+	}
+	return claim, ok
 }

@@ -8,7 +8,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
-	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -20,7 +19,7 @@ type round struct {
 	*reading
 	frame.ClaimsAsk // with no parts
 	parts           []*part
-	byShard         map[charter.Shard]*part // those that have no page yet
+	byShard         map[charter.Shard]*part // those that are open
 	done            func()
 	stirred         func(revision uint64) // ends a quiet round in place of done
 }
@@ -28,7 +27,8 @@ type round struct {
 // A part is a round's business with one shard.
 type part struct {
 	frame.Part
-	page *export.Page // once two claims agree
+	agreed [2]*frame.Claim // once two do
+	rows   []reference.Row
 
 	epoch    *epoch.Certified // in which it has asked
 	askedAt  time.Duration
@@ -37,6 +37,11 @@ type part struct {
 	claims   [charter.Seats]*frame.Claim
 	declines [charter.Seats]frame.Decline
 }
+
+func (p *part) isOpen() bool { return p.agreed[0] == nil }
+
+// end returns the position before which the part has all rows.
+func (p *part) end() string { return min(p.agreed[0].End, p.agreed[1].End) }
 
 func (r *round) begin() {
 	s := r.s
@@ -103,7 +108,7 @@ func (r *round) tick(now time.Duration) {
 	var again []*part
 	for _, p := range r.parts {
 		switch h := &r.s.shards[p.Shard]; {
-		case p.page != nil:
+		case !p.isOpen():
 		case h.mark.Alarm != "":
 			r.fail(failure(ErrGoneBack, h, h.mark.Alarm))
 			return
@@ -143,7 +148,7 @@ func (s *Session) takeClaims(from *peer, f *frame.Claims, now time.Duration) {
 	}
 	for i := range f.Claims {
 		m := &f.Claims[i]
-		if p, seat := r.partOf(m.Shard, from.id); p != nil && p.fits(m, seat) {
+		if p, seat := r.partOf(m.Shard, from.id); p != nil && r.fits(p, m) {
 			if p.claims[seat] = m; !r.compare(p, m, now) {
 				askAll(p)
 			}
@@ -164,7 +169,7 @@ func (s *Session) takeClaims(from *peer, f *frame.Claims, now time.Duration) {
 		}
 		askAll(p)
 	}
-	if r.ask(slices.DeleteFunc(again, func(p *part) bool { return p.page != nil })); len(r.byShard) == 0 {
+	if r.ask(slices.DeleteFunc(again, func(p *part) bool { return !p.isOpen() })); len(r.byShard) == 0 {
 		r.leave()
 		r.done()
 	}
@@ -178,9 +183,10 @@ func (r *round) partOf(shard charter.Shard, server charter.ID) (*part, int) {
 	return nil, 0
 }
 
-func (p *part) fits(m *frame.Claim, seat int) bool {
+func (r *round) fits(p *part, m *frame.Claim) bool {
 	isBounded := len(m.Lines) <= p.Lines && (m.RowBytes() <= p.Bytes || p.Advances && len(m.Lines) == 1)
-	return m.Receipt.Of(&p.epoch.Epoch) && m.By.Seal.Server == p.epoch.Seats[seat].Server && m.Start == p.Start && isBounded && (m.End > m.Start || !p.Advances)
+	isBacked := !r.Receipts || m.Receipt != nil && m.Receipt.Of(&p.epoch.Epoch)
+	return m.Epoch == p.epoch.Number && isBacked && m.Start == p.Start && isBounded && (m.End > m.Start || !p.Advances)
 }
 
 // takeDecline returns the error on which two members agree, if any. One of them is honest.
@@ -216,14 +222,14 @@ func (r *round) compare(p *part, m *frame.Claim, now time.Duration) (agree bool)
 		}
 		lines, disputed := m.Compare(&other.Claim.Claim)
 		if disputed != nil {
-			r.s.dispute(p.epoch, &m.Claim.Claim, disputed, now)
-			r.s.dispute(p.epoch, &other.Claim.Claim, disputed, now)
+			r.s.dispute(p.epoch, m.Signed().Claim, disputed, now)
+			r.s.dispute(p.epoch, other.Signed().Claim, disputed, now)
 			agree = false
 			continue
 		}
 		for _, supplier := range []*frame.Claim{m, other} {
 			if h := &r.s.shards[p.Shard]; supplier.Detail == p.Detail {
-				p.page = &export.Page{Epoch: p.epoch, Claims: [2]export.Claim{m.Claim, other.Claim}, Rows: supplier.Rows[:len(lines)]}
+				p.agreed, p.rows = [2]*frame.Claim{m, other}, supplier.Rows[:len(lines)]
 				h.settled = max(h.settled, min(m.Settled, other.Settled))
 				delete(r.byShard, p.Shard)
 			}
@@ -233,7 +239,7 @@ func (r *round) compare(p *part, m *frame.Claim, now time.Duration) (agree bool)
 }
 
 // dispute hands a claim to the other members, who can prove it false if it is. Only they can tell which of two is.
-func (s *Session) dispute(e *epoch.Certified, m *evidence.Claim, at *evidence.Line, now time.Duration) {
+func (s *Session) dispute(e *epoch.Certified, m evidence.Claim, at *evidence.Line, now time.Duration) {
 	accused := s.peer(m.By.Seal.Server)
 	if accused.doubtedUntil = now + doubtFor; now < accused.disputeAt {
 		return
@@ -241,7 +247,7 @@ func (s *Session) dispute(e *epoch.Certified, m *evidence.Claim, at *evidence.Li
 	accused.disputeAt = now + disputeEvery
 	for _, id := range e.Seats.Servers() {
 		if id != accused.id {
-			s.send(id, &frame.Dispute{Claim: *m, Line: *at})
+			s.send(id, &frame.Dispute{Claim: m, Line: *at})
 		}
 	}
 }

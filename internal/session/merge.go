@@ -82,12 +82,12 @@ func (m *merge) ask(parts []*part, stop string, stirred func(uint64)) {
 func (m *merge) take(parts []*part) {
 	stuck := 0
 	for _, p := range parts {
-		for i := range p.page.Rows {
-			if row := &p.page.Rows[i]; (m.query.Changes || row.Record.Exists()) && (m.hasReserved || !export.IsReserved(row.Key)) {
+		for i := range p.rows {
+			if row := &p.rows[i]; (m.query.Changes || row.Record.Exists()) && (m.hasReserved || !export.IsReserved(row.Key)) {
 				m.rows = append(m.rows, placedRow{row, m.query.Position(row.Key, row.Record.Revision)})
 			}
 		}
-		if m.unread = append(m.unread, unread{p.Shard, p.page.End()}); p.page.End() == p.Start {
+		if m.unread = append(m.unread, unread{p.Shard, p.end()}); p.end() == p.Start {
 			stuck++
 		}
 	}

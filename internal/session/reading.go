@@ -76,7 +76,7 @@ func (r *reading) fail(err error) {
 func (r *reading) giveUp() {
 	err := fmt.Errorf("%w: not all shards gave their clocks in time; see `ledgerwatch status`", ErrRefused)
 	if r.round != nil {
-		p := r.round.parts[slices.IndexFunc(r.round.parts, func(p *part) bool { return p.page == nil })]
+		p := r.round.parts[slices.IndexFunc(r.round.parts, (*part).isOpen)]
 		err = failure(ErrRefused, &r.s.shards[p.Shard], "two of its members did not sign for that revision in time; see `ledgerwatch status`")
 	}
 	r.fail(err)
@@ -269,7 +269,9 @@ func (s *Session) Page(shard charter.Shard, q reference.Query, start string, tim
 			return fmt.Errorf("%w: there is no such shard or position", ErrInvalid)
 		}
 		p := &part{Part: frame.Part{Shard: shard, Start: start, Detail: reference.WithValues, Lines: evidence.MaxLines, Bytes: frame.MaxPartBytes / 2, Advances: true}}
-		(&round{reading: r, ClaimsAsk: frame.ClaimsAsk{Query: q, Stop: reference.EndOfKeys}, parts: []*part{p}, done: func() { end(p.page) }}).begin()
+		(&round{reading: r, ClaimsAsk: frame.ClaimsAsk{Query: q, Stop: reference.EndOfKeys, Receipts: true}, parts: []*part{p}, done: func() {
+			end(&export.Page{Epoch: p.epoch, Claims: [2]export.Claim{p.agreed[0].Signed(), p.agreed[1].Signed()}, Rows: p.rows})
+		}}).begin()
 		return nil
 	})
 }

@@ -58,6 +58,13 @@ func (c *Copy) Walk(walk Walk) (x evidence.Extract, rows []reference.Row, ok boo
 	return w.extract, w.rows, !w.lacks && c.store.err == nil
 }
 
+// expect makes room for some lines.
+func (w *walker) expect(lines int) {
+	if w.extract.Lines = make([]evidence.Line, 0, lines); w.Detail != reference.NoRows {
+		w.rows = make([]reference.Row, 0, lines)
+	}
+}
+
 func (w *walker) hasEnded() bool { return w.extract.End != "" || w.lacks || w.store.err != nil }
 
 func (w *walker) endAt(position string) { w.extract.End = cmp.Or(w.extract.End, position) }
@@ -100,9 +107,13 @@ func (w *walker) complete(row *reference.Row, slot uint64, d reference.Detail) {
 	}
 }
 
-// open returns the row of a version that is in memory, or else is in an index.
+// open returns the row of a version that is in memory, or else is in an index. It has at least what a line needs.
 func (w *walker) open(v *version) reference.Row {
 	stored := v.row
+	if stored != nil && w.Detail == reference.NoRows {
+		record := reference.Record{Revision: v.Revision, Index: v.Index, Position: v.Position, History: v.Hash}
+		return reference.Row{Key: v.key, Record: record, Replaces: v.replaces}
+	}
 	if stored == nil {
 		stored = w.get(rowVersion, v.slot)
 	}
@@ -249,7 +260,8 @@ func (w *walker) walkChanges() {
 	}
 	recent := w.unstored(after)
 	slices.SortFunc(recent, func(a, b *version) int { return cmp.Compare(a.Revision, b.Revision) })
-	var together []*version
+	w.expect(min(len(recent), w.Lines))
+	together := make([]*version, 0, 4)
 	add := func(v *version) {
 		if len(together) > 0 && together[0].Revision != v.Revision {
 			w.visitRevision(together)
