@@ -112,7 +112,7 @@ func (r *round) tick(now time.Duration) {
 		case h.mark.Alarm != "":
 			r.fail(failure(ErrGoneBack, h, h.mark.Alarm))
 			return
-		case p.epoch != h.epoch():
+		case p.epoch != h.epoch(), p.tries == 1 && r.s.hasAskedInVain(p):
 			again = append(again, p)
 		case now-p.askedAt >= patience<<min(max(p.tries-1, 0), 2):
 			r.s.doubtSilent(p, now)
@@ -120,6 +120,15 @@ func (r *round) tick(now time.Duration) {
 		}
 	}
 	r.ask(again)
+}
+
+func (s *Session) hasAskedInVain(p *part) bool {
+	for seat, isAsked := range p.asked {
+		if isAsked && p.claims[seat] == nil && s.peer(p.epoch.Seats[seat].Server).down {
+			return slices.Contains(p.asked[:], false)
+		}
+	}
+	return false
 }
 
 func (s *Session) doubtSilent(p *part, now time.Duration) {
@@ -231,6 +240,7 @@ func (r *round) compare(p *part, m *frame.Claim, now time.Duration) (agree bool)
 			if h := &r.s.shards[p.Shard]; supplier.Detail == p.Detail {
 				p.agreed, p.rows = [2]*frame.Claim{m, other}, supplier.Rows[:len(lines)]
 				h.settled = max(h.settled, min(m.Settled, other.Settled))
+				h.reached = max(h.reached, h.settled, min(max(m.Settled, other.Settled), uint64(reference.TimeOf(r.s.host.Wall()))))
 				delete(r.byShard, p.Shard)
 			}
 		}

@@ -239,7 +239,7 @@ func (s *Session) Changes(c Cursor, timeout time.Duration, done func(*Batch, err
 		}
 		settled := uint64(reference.EndOfTime)
 		for _, shard := range m.shards {
-			settled = min(settled, s.shards[shard].settled)
+			settled = min(settled, s.shards[shard].reached)
 		}
 		through := func(revision uint64) {
 			m.begin(reference.Query{Spans: spans, After: c.After, Through: revision, Changes: true}, func() { end(m.batch()) })

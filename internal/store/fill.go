@@ -185,9 +185,9 @@ func (c *Copy) endFill() {
 	c.discardFinished(&h)
 	c.missVersions(h.Newest, old)
 	c.fetchedClock = max(c.fetchedClock, uint64(c.stored.clock))
-	c.storeRoot(root{h.Point, f.draft, h.Clock})
 	c.distrust(c.fetchedClock, uint64(h.Clock))
 	c.fetchedClock = max(c.fetchedClock, uint64(h.Clock))
+	c.storeRoot(root{h.Point, f.draft, h.Clock})
 	c.running = running{ran: h.Point}
 	c.forgetFill()
 	if c.Has(f.target.Point) {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"time"
 
 	"quayside.example/ledgerwatch/reference"
 )
@@ -39,8 +40,15 @@ func (c *Copy) Compacted() uint64 {
 }
 
 // noteExpiry follows each step along a gap. What has expired is not fetched, and stays missing even if an amendment moves the horizon back.
+//
+// The chain is followed until a version has expired. That may be a transaction's, which was left after some with higher revisions.
+// So unless versions are kept far longer than values, the copy cannot tell that it has all of the window.
 func (c *Copy) noteExpiry(w versionsWant) {
-	if w.from.Index > w.above && w.from.Revision < w.values {
+	switch {
+	case w.from.Index <= w.above:
+	case !w.isOpen() && w.values-w.versions < uint64(time.Hour):
+		c.compacted = max(c.compacted, c.fetchedClock, w.values)
+	case w.from.Revision < w.values:
 		c.compacted = max(c.compacted, w.values)
 	}
 }
