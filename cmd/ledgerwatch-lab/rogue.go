@@ -78,4 +78,4 @@ func serveRogueCommand() *cobra.Command {
 	return cmd
 }
 
-var behaviours = slices.Concat(rogue.Behaviours(), rogue.LiesToReaders())
+var behaviours = slices.Concat(rogue.Behaviours(), rogue.LiesToReaders(), rogue.LiesToPayers())

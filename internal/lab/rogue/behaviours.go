@@ -91,7 +91,7 @@ func behavioursOf(scripts []script) []Behaviour {
 }
 
 func find(name string) *script {
-	for _, s := range slices.Concat(scripts, claimScripts) {
+	for _, s := range slices.Concat(scripts, claimScripts, voteScripts) {
 		if s.Name == name {
 			return &s
 		}
@@ -100,7 +100,7 @@ func find(name string) *script {
 }
 
 func names() (list []string) {
-	for _, s := range slices.Concat(scripts, claimScripts) {
+	for _, s := range slices.Concat(scripts, claimScripts, voteScripts) {
 		list = append(list, s.Name)
 	}
 	return list

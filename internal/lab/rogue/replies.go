@@ -44,7 +44,7 @@ func (r *Rogue) lieOnce(alter func(*answer) bool, sent func()) conduct {
 }
 
 func changeValue(a *answer) bool {
-	if !a.Result.ShowsValue() {
+	if !a.Result.Record.Exists() {
 		return false
 	}
 	a.Value = wrongData()
@@ -56,7 +56,7 @@ func wrongValue(r *Rogue) conduct { return r.lieOnce(changeValue, nil) }
 
 func falseAbsent(r *Rogue) conduct {
 	return r.lieOnce(func(a *answer) bool {
-		exists := a.Result.ShowsValue()
+		exists := a.Result.Record.Exists()
 		a.Result.Record = reference.Record{}
 		return exists
 	}, nil)

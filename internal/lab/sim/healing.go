@@ -124,6 +124,12 @@ func (w *world) awaitHome() (isDone bool) {
 		}
 		return false
 	}
+	if w.Payments && slices.ContainsFunc(w.ledgers, (*ledger).hasLeftovers) {
+		if w.result.Home > homeWithin+reference.Memory {
+			w.breach(locksEnd, "a transaction still holds a lock, or has not been forgotten")
+		}
+		return false
+	}
 	for _, m := range w.everyone() {
 		m.kill()
 	}

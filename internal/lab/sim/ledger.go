@@ -22,6 +22,7 @@ type ledger struct {
 	vouched   map[claim][charter.Seats]bool
 	discarded []chain.Process // members whose copy an operator has deleted
 	movedAt   time.Duration   // when the line last grew, or an epoch began
+	followed  book
 }
 
 // A claim is what the vouches of a receipt have in common.
@@ -55,6 +56,8 @@ func (w *world) overhear(p *process, f frame.Frame) {
 				w.overhearStatement(p, said, f.Parcel.Authenticator(i))
 			}
 		}
+	case *frame.Requests:
+		w.overhearSteps(f)
 	case *frame.Supply:
 		w.overhearEntries(f.Entries)
 		w.reach(supplying, p.machine, f.Shard)
@@ -185,6 +188,7 @@ func (l *ledger) certified(e *epoch.Epoch) {
 		w.note("eras")
 	}
 	if l.isOrdered(e) {
+		w.hasLostEntries = w.hasLostEntries || e.Base.Index < l.end().Index
 		l.line = l.line[:min(e.Base.Index, l.end().Index)+1]
 	}
 	if !l.leadsTo(l.end(), e.Base) {

@@ -94,7 +94,7 @@ func (l *ledger) replay(visit func(at place, o history.Operation, request wire.H
 		outcomes[p] = outcome
 		for i, r := range outcome.Results {
 			q := &e.Requests[i]
-			if q.IsRead() || !r.Status.Succeeded() || decided[r.Request] {
+			if q.IsRead() || q.Step != nil || !r.Status.Succeeded() || decided[r.Request] {
 				continue
 			}
 			if decided[r.Request] = true; q.Era < l.eraAt(p.Index) {

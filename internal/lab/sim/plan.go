@@ -40,6 +40,9 @@ func (w *world) drawPlan() {
 		retention:  pick(w, s, 5*s, time.Hour), absence: pick(w, s, 5*s, 10*time.Minute), cacheBytes: pick(w, 16<<10, 1<<20),
 		history: pick(w, 0, 3*s),
 	}
+	if w.Payments {
+		w.shards++
+	}
 	if w.largeValue = 2000; w.oneIn(30) {
 		w.largeValue, w.callEvery = 900_000, 100*ms
 	}

@@ -9,6 +9,9 @@ import (
 // orderRogue most often gives one of a few orders, so that each meets many states of the union.
 func (w *world) orderRogue(*machine, time.Duration) {
 	b := pick(w, rogue.Behaviours()...)
+	if w.Payments && w.oneIn(4) {
+		b = pick(w, rogue.LiesToPayers()...)
+	}
 	if len(w.storm.habits) < 3 {
 		w.storm.habits = append(w.storm.habits, b)
 	} else if !w.oneIn(3) {

@@ -27,6 +27,7 @@ type Options struct {
 	Frames      bool      // adds each frame that is delivered
 	StillAbsent bool      // has clients create keys on that condition too, as imports do
 	Readers     bool      // has clients take snapshots, list and watch too (readers.go)
+	Payments    bool      // has clients make payments across shards too (payments.go, books.go)
 }
 
 // A Result is what came of one seed.
@@ -78,6 +79,8 @@ type world struct {
 	serial   uint64 // orders simultaneous events, and names connections
 	hasEnded bool
 
+	hasLostEntries bool // final ones, to a `recover`
+
 	charter *charter.Charter // the newest that is certified
 	checker *charter.Checker // lends its memory to every member's, so that each signature is verified once
 
@@ -85,15 +88,16 @@ type world struct {
 	servers, clients, councillors []*machine
 	processes                     map[chain.Process]*process // of servers, ended ones too
 
-	links   map[[2]charter.ID]*link
-	tamper  Tamper // or nil
-	council council
-	storm   storm
-	load    load
-	readers readers
-	ledgers []*ledger // by shard
-	words   map[tenure]*words
-	results results
+	links    map[[2]charter.ID]*link
+	tamper   Tamper // or nil
+	council  council
+	storm    storm
+	load     load
+	readers  readers
+	payments payments
+	ledgers  []*ledger // by shard
+	words    map[tenure]*words
+	results  results
 }
 
 // Run plays one seed.
@@ -124,6 +128,9 @@ func (w *world) play() {
 	if w.Readers {
 		w.beginReaders()
 	}
+	if w.Payments {
+		w.beginPayments()
+	}
 	w.beginStorm()
 	for events := 0; !w.hasEnded; events++ {
 		e := heap.Pop(&w.queue).(*event)
@@ -136,6 +143,7 @@ func (w *world) play() {
 		l.checkHistory()
 	}
 	w.checkReaders()
+	w.checkPayments()
 }
 
 // breach ends the run, at the first promise that is broken.

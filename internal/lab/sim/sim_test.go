@@ -34,6 +34,19 @@ func TestReadersSeeJustWhatWasWritten(t *testing.T) {
 	}
 }
 
+func TestPaymentsKeepTheBooks(t *testing.T) {
+	survey := sim.RunMany(t.Context(), 1, 1, 10, runtime.GOMAXPROCS(0), sim.Options{Payments: true}, func(r sim.Result) {
+		if r.Broken != nil {
+			t.Errorf("`ledgerwatch-lab sim --payments --seed %d` breaks %v", r.Seed, r.Broken)
+		}
+	})
+	for _, what := range []string{"payments then", "payments else", "payments short", "payments unknown", "balances read"} {
+		if survey.Counts[what] == 0 {
+			t.Errorf("these seeds have no %s", what)
+		}
+	}
+}
+
 func TestASeedRepeatsWhateverItTells(t *testing.T) {
 	for _, seed := range []uint64{1, 4, 8} {
 		first, second := sim.Run(seed, sim.Options{StillAbsent: true}), sim.Run(seed, sim.Options{StillAbsent: true, Log: io.Discard, Frames: true})
