@@ -1,0 +1,169 @@
+package evidencetest
+
+import (
+	"encoding/binary"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/reference/referencetest"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A Union is all the shards of a charter, each with one ledger, for tests of transactions.
+type Union struct {
+	Charter *charter.Charter
+	Shards  []*Participant
+	// Now is the time of the next entry.
+	Now reference.Time
+	// Values are all that were put or summed, by digest.
+	Values map[wire.Hash]reference.Value
+
+	drawn uint64
+}
+
+// A Participant is a shard whose ledger does not fork.
+type Participant struct {
+	*Shard
+	Machine  *reference.Machine
+	Outcomes []*reference.Outcome
+}
+
+// NewUnion returns one whose ledgers are empty.
+func NewUnion(c *charter.Charter) *Union {
+	u := &Union{Charter: c, Now: reference.Time(1000 * time.Hour), Values: map[wire.Hash]reference.Value{}}
+	for id := range charter.Shard(c.Shards()) {
+		s := NewShard(c, id)
+		u.Shards = append(u.Shards, &Participant{Shard: s, Machine: must(reference.Open(s.Checker, id, s.State, reference.Checkpoint{}, epoch.Notarize))})
+	}
+	return u
+}
+
+// Amend has every shard go by a later charter.
+func (u *Union) Amend(c *charter.Charter) {
+	u.Charter = c
+	for _, s := range u.Shards {
+		s.Checker.Learn(c)
+	}
+}
+
+// Wait lets time pass, and gives each shard an entry.
+func (u *Union) Wait(d time.Duration) {
+	u.Now += reference.Time(d)
+	for s := range u.Shards {
+		u.Run(charter.Shard(s))
+	}
+}
+
+// Run adds an entry to a shard's ledger. It gives each step its amounts, as a leader does, unless it has some.
+func (u *Union) Run(shard charter.Shard, calls ...referencetest.Call) *reference.Outcome {
+	s := u.Shards[shard]
+	for i := range calls {
+		u.Values[calls[i].Value] = calls[i].Beside
+		if step := calls[i].Step; step != nil && step.Prepare && step.Amounts == nil {
+			for _, record := range s.Machine.Unopened(step.Txn) {
+				step.Amounts = append(step.Amounts, u.Values[record.Value])
+			}
+		}
+	}
+	ledger := referencetest.Ledger{Charter: u.Charter, Shard: shard, Head: s.Machine.Point()}
+	e := ledger.Append(u.Now, calls...)
+	o := must(s.Machine.Run(e))
+	for _, c := range o.Changes {
+		if c.Sum != nil {
+			u.Values[c.Record.Value] = c.Sum
+		}
+	}
+	s.entries[o.Point], s.outcomes[o.Point], s.Outcomes = e, o, append(s.Outcomes, o)
+	return o
+}
+
+// Data returns a key's, or "absent".
+func (u *Union) Data(key string) string {
+	record := must(u.Shards[u.Charter.ShardOf([]byte(key))].Machine.Lookup([]byte(key)))
+	if !record.Exists() {
+		return "absent"
+	}
+	return string(u.Values[record.Value].Data())
+}
+
+func (u *Union) draw() (nonce [16]byte) {
+	u.drawn++
+	binary.BigEndian.PutUint64(nonce[:], u.drawn)
+	return nonce
+}
+
+// Put returns an action that stores data.
+func (u *Union) Put(key, data string) reference.Action {
+	a, value := reference.Action{Op: reference.Put, Key: []byte(key)}, reference.NewValue(u.draw(), []byte(data))
+	a.SetValue(value)
+	u.Values[a.Value] = value
+	return a
+}
+
+// Add returns an action that adds to a key.
+func Add(key string, by, floor int64) reference.Action {
+	return reference.Action{Op: reference.Add, Key: []byte(key), By: by, Floor: floor}
+}
+
+// Sign completes a transaction of the client with that name. Unless it has a deadline, it gets a second.
+func (u *Union) Sign(client string, t reference.Txn) *reference.Txn {
+	signer := referencetest.NewClient(u.Charter, client, 0).Signer
+	if t.Client, t.Nonce, t.Time = signer.Member, u.draw(), u.Now; t.Deadline == 0 {
+		t.Deadline = u.Now + reference.Time(time.Second)
+	}
+	reference.SignTxns(signer, []*reference.Txn{must(&t, t.Close())})
+	return &t
+}
+
+// A Voted is the result of a step.
+type Voted struct {
+	*reference.Result
+	shard   *Participant
+	outcome *reference.Outcome
+}
+
+// Receipt has the shard's members vouch for the result.
+func (v Voted) Receipt() reference.Receipt {
+	return epoch.Carry(v.shard.Epoch, &v.shard.Final(v.outcome).Vouches, v.outcome.Encoded(0), v.outcome.Path(0))
+}
+
+// Step runs a call in an entry of its own.
+func (u *Union) Step(c referencetest.Call) Voted {
+	s := c.Shard(u.Charter)
+	o := u.Run(s, c)
+	return Voted{&o.Results[0], u.Shards[s], o}
+}
+
+// Preparation returns the call that asks a shard to vote.
+func (u *Union) Preparation(t *reference.Txn, s charter.Shard, receipts ...reference.Receipt) (c referencetest.Call) {
+	var values []reference.Value
+	for _, a := range t.Actions {
+		values = append(values, u.Values[a.Value])
+	}
+	c.Request, c.Beside = t.Prepare(u.Charter, s, values, receipts...)
+	return c
+}
+
+// Prepare has a shard vote.
+func (u *Union) Prepare(t *reference.Txn, s charter.Shard, receipts ...reference.Receipt) Voted {
+	return u.Step(u.Preparation(t, s, receipts...))
+}
+
+// Ask brings a shard some receipts, in the name of its leader. The transaction may be nil.
+func (u *Union) Ask(t *reference.Txn, s charter.Shard, receipts ...reference.Receipt) Voted {
+	return u.Step(referencetest.Call{Request: t.Ask(u.Charter.Home(s)[0], s, receipts...)})
+}
+
+// Commit prepares a transaction on all its shards, brings each all the votes, and returns what the last then says.
+func (u *Union) Commit(t *reference.Txn) (last Voted) {
+	var receipts []reference.Receipt
+	for _, s := range t.Shards(u.Charter) {
+		receipts = append(receipts, u.Prepare(t, s).Receipt())
+	}
+	for _, s := range t.Shards(u.Charter) {
+		last = u.Ask(t, s, receipts...)
+	}
+	return last
+}
