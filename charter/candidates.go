@@ -16,19 +16,19 @@ func (c *Charter) Candidates(s Shard) []ID {
 }
 
 // listCandidates takes as successors the servers of other firms that are nearest to the leader, round the ring.
+// The shards of one home begin with each of those in turn, so that the seats of a server that fails are shared among them all.
 func (c *Charter) listCandidates() {
-	l, byHome := c.layout, map[[Seats]ID][]ID{}
+	l, turns := c.layout, map[[Seats]ID]int{}
 	l.candidates = make([][]ID, len(l.home))
 	for s, home := range l.home {
-		if byHome[home] == nil {
-			list := slices.Clone(home[:])
-			for _, id := range l.nearest[home[0]] {
-				if len(list) < MaxCandidates && c.fits(id, others(home, 0)) {
-					list = append(list, id)
-				}
+		var next []ID
+		for _, id := range l.nearest[home[0]] {
+			if Seats+len(next) < MaxCandidates && c.fits(id, others(home, 0)) {
+				next = append(next, id)
 			}
-			byHome[home] = slices.Clip(list)
 		}
-		l.candidates[s] = byHome[home]
+		first := turns[home] % max(len(next), 1)
+		l.candidates[s] = slices.Clip(slices.Concat(home[:], next[first:], next[:first]))
+		turns[home]++
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/fetch"
 	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // This file is for a shard whose closers have lost their disks before anybody else had the base. Each acknowledged write
@@ -11,8 +12,8 @@ import (
 
 // lastServed returns the epoch of the copy's newest receipt, or nil. A member stores a receipt of an epoch before it vouches for any write there.
 func (m *Member) lastServed() *epoch.Certified {
-	final, err := epoch.OpenFinal(m.srv.Checker, m.copy.Final().Proof)
-	if err != nil || final.IsInherited(m.srv.Checker.Charter()) {
+	final, r := new(epoch.Final), wire.NewReader(m.copy.Final().Proof)
+	if final.Read(r); r.Done() != nil || final.IsInherited(m.srv.Checker.Charter()) {
 		return nil
 	}
 	return final.Epoch

@@ -2,7 +2,6 @@ package server
 
 import (
 	"bytes"
-	"iter"
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
@@ -16,9 +15,15 @@ import (
 // A log is the server's record of what it has heard and said. It has a row for each seal, which is a run of parcels:
 // those in which leaders have sent it entries since the seal before, and then its own.
 type log struct {
-	store *store.Store
-	row   []byte
-	ages  []age // one for each second or so, oldest first
+	store   *store.Store
+	row     []byte
+	ages    []age          // one for each second or so, oldest first
+	decoded [16]decodedRow // each in the slot of its number
+}
+
+type decodedRow struct {
+	number  uint64
+	parcels []*chain.Parcel
 }
 
 // An age says that the seals below a number were made before some time.
@@ -57,21 +62,25 @@ func (l *log) find(number uint64, by chain.Process, s charter.Shard, entry refer
 	return nil
 }
 
-// parcels visits one seal's row.
-func (l *log) parcels(number uint64) iter.Seq[*chain.Parcel] {
-	return func(yield func(*chain.Parcel) bool) {
+// parcels returns one seal's row. The last few stay decoded: all shards tick in one batch, so their vouches are sought in the same rows.
+func (l *log) parcels(number uint64) []*chain.Parcel {
+	kept := &l.decoded[number%uint64(len(l.decoded))]
+	if kept.number != number || kept.parcels == nil {
+		*kept = decodedRow{number: number}
 		for r := wire.NewReader(l.store.ReadLog(number)); len(r.Rest()) > 0; {
 			p := new(chain.Parcel)
-			if p.Read(r); r.Err() != nil || !yield(p) {
-				return
+			if p.Read(r); r.Err() != nil {
+				break
 			}
+			kept.parcels = append(kept.parcels, p)
 		}
 	}
+	return kept.parcels
 }
 
 // vouches returns all those for an entry in one seal's row.
 func (l *log) vouches(number uint64, s charter.Shard, entry reference.Point) (found []*epoch.SignedVouch) {
-	for p := range l.parcels(number) {
+	for _, p := range l.parcels(number) {
 		for i, b := range p.Statements {
 			if !bytes.Contains(b, entry.Hash[:]) {
 				continue

@@ -132,7 +132,7 @@ func (v *vigil) isForeign(h chain.Head) bool {
 	if h.Seal.Number >= v.n.batcher.sealer.Next() {
 		return true
 	}
-	for p := range v.n.batcher.log.parcels(h.Seal.Number) {
+	for _, p := range v.n.batcher.log.parcels(h.Seal.Number) {
 		if own := p.Head(); own.Seal.Process == h.Seal.Process {
 			return own.Hash() != h.Hash()
 		}
