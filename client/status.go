@@ -59,7 +59,14 @@ func (c *Client) Poll(ctx context.Context) Status {
 	ctx, cancel := bounded(ctx)
 	defer cancel()
 	var since time.Duration
-	_ = c.await(ctx, func() { since = c.session.Poll() }, func() bool { return c.session.Polled(since) })
+	feared := false
+	poll := func() { feared, since = c.session.FearsDisaster(), c.session.Poll() }
+	_ = c.await(ctx, poll, func() bool {
+		if c.session.Polled(since) && !feared && c.session.FearsDisaster() {
+			poll() // again, for what is left of the shards
+		}
+		return c.session.Polled(since)
+	})
 	return c.statusSince(since)
 }
 

@@ -10,11 +10,14 @@ import (
 )
 
 // A StatusAsk asks a server for its [Status].
-type StatusAsk struct{}
+type StatusAsk struct {
+	// Remains asks for the receipts and tails of the shards that do not serve. They are large, and a union in trouble has many.
+	Remains bool
+}
 
-func (*StatusAsk) kind() kind                       { return kindStatusAsk }
-func (*StatusAsk) append(b []byte, _ *coder) []byte { return b }
-func (*StatusAsk) read(*wire.Reader, *coder)        {}
+func (*StatusAsk) kind() kind                         { return kindStatusAsk }
+func (f *StatusAsk) append(b []byte, _ *coder) []byte { return wire.AppendBool(b, f.Remains) }
+func (f *StatusAsk) read(r *wire.Reader, _ *coder)    { f.Remains = r.Bool() }
 
 // A Status is a server's word about itself. Nothing rests on it, so it travels as JSON, to which a release can add.
 // Decoding checks none of its numbers.
@@ -45,11 +48,11 @@ type SeatStatus struct {
 	Stalled   time.Duration `json:",omitempty"` // how long it has seen no receipt, if that is too long
 	Complains []charter.ID  `json:",omitempty"`
 	End       uint64        `json:",omitempty"` // of its ledger
-	// While the shard does not serve, HasReceipt says that it has the records as of some receipt. If there is room, Receipt is the newest such.
+	// While the shard does not serve, HasReceipt says that it has the records as of some receipt. If that is asked for and there is room, Receipt is the newest such.
 	HasReceipt bool   `json:",omitempty"`
 	Receipt    []byte `json:",omitempty"`
 	Tail       []byte `json:",omitempty"` // an epoch.Tail that comes with it, if it has the records there too
-	// LacksBase says that this member has stopped, and no source has supplied it with the ledger up to its epoch's base. Tail is then its own last vouch.
+	// LacksBase says that this member has stopped, and no source has supplied it with the ledger up to its epoch's base.
 	LacksBase bool `json:",omitempty"`
 }
 

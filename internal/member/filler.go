@@ -36,6 +36,7 @@ type filler struct {
 	hasVersions     bool
 	waypoints       []reference.Point // within the gap, and known by their hashes to lead to its end; the lowest last
 	nearest         *epoch.Final      // see orNearest
+	own             foundTail
 	salvaged        epoch.Tail
 
 	followAt      time.Duration   // when it next asks for the newest receipt

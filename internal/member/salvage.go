@@ -19,6 +19,12 @@ func (m *Member) lastServed() *epoch.Certified {
 	return final.Epoch
 }
 
+// A foundTail saves a second search of the log, while the ledger stays as it is.
+type foundTail struct {
+	head, final reference.Point
+	tail        epoch.Tail
+}
+
 // tail returns the longest that it has of that epoch, its own or another's, or nil.
 func (m *Member) tail() (t epoch.Tail) {
 	served := m.lastServed()
@@ -26,7 +32,13 @@ func (m *Member) tail() (t epoch.Tail) {
 		return nil
 	}
 	if seat := served.Seats.Of(m.srv.Self.Server); seat >= 0 {
-		t = tail(m.srv, m.copy, served, seat)
+		if own := &m.filler.own; own.head != m.copy.Head() || own.final != m.copy.Final().Point {
+			*own = foundTail{m.copy.Head(), m.copy.Final().Point, tail(m.srv, m.copy, served, seat)}
+			if m.copy.Note(own.head.Index).Said == m.srv.Batch() { // that vouch is not in the log yet
+				own.head = reference.Point{}
+			}
+		}
+		t = m.filler.own.tail
 	}
 	if s := m.filler.salvaged; s != nil && s[0].Epoch == served.Number && (t == nil || s.Point().Index > t.Point().Index) {
 		return s

@@ -8,7 +8,7 @@ import (
 )
 
 // Describe adds this shard to a server's status.
-func (m *Member) Describe(status *frame.Status) {
+func (m *Member) Describe(status *frame.Status, withRemains bool) {
 	now := m.srv.Now()
 	if m.seat() < 0 && !m.IsHome() && m.state != Frozen && m.copy.IsEmpty() {
 		return
@@ -29,7 +29,7 @@ func (m *Member) Describe(status *frame.Status) {
 		isBehind := m.lacksBase() || m.state != Frozen && seat.Filling && !seat.Full
 		proof, isAdvancing := held(m.copy, m.epoch), isBehind && !m.filler.hasAskedAll() || m.state == Joining
 		seat.LacksBase = m.lacksBase() && !isAdvancing
-		if seat.HasReceipt = len(proof) > 0; len(status.Seats) < mostReceipts && !isAdvancing {
+		if seat.HasReceipt = len(proof) > 0; withRemains && len(status.Seats) < mostReceipts && !isAdvancing {
 			seat.Receipt, seat.Tail = proof, m.shownTail()
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -24,6 +25,30 @@ type Disk struct {
 	end  uint64 // of its ledger, by its own word, which can count against it and never for it
 	// isStranded says that it is a member with its own disk, which nobody supplies with the epoch's base. So it cannot close the epoch.
 	isStranded bool
+}
+
+// FearsDisaster reports whether, by what was last heard, some shard may need a `recover`. Only then are servers asked for their remains.
+func (s *Session) FearsDisaster() bool {
+	c, away := s.charter(), map[charter.ID]bool{}
+	for _, id := range c.Servers() {
+		if p := s.peer(id); !p.isReachable(s.host.Now()) || c.Member(id).Standing == charter.Evicted {
+			away[id] = true
+		} else if slices.ContainsFunc(p.status.Seats, func(seat frame.SeatStatus) bool { return seat.State == seatLost || seat.State == seatFrozen }) {
+			return true
+		}
+	}
+	for i := range s.shards {
+		h, missing := &s.shards[i], 0
+		for _, id := range s.membersOf(h) {
+			if away[id] {
+				missing++
+			}
+		}
+		if missing >= 2 || h.mark.Alarm != "" {
+			return true
+		}
+	}
+	return false
 }
 
 // mayNeedRescue reports whether a shard has stopped in a way for which the firms may have to sign a `recover`.
@@ -225,6 +250,9 @@ func (s *Status) CheckRecoveries(next *charter.Charter, gone ...charter.ID) erro
 		}
 		if h.Serving && slices.ContainsFunc(h.Members[:], isHere) {
 			return fmt.Errorf("shard %d serves, and the `recover` would lose its writes", h.Shard)
+		}
+		if i := slices.IndexFunc(h.Disks, func(d Disk) bool { return d.Unshown && isHere(d.Server) }); i >= 0 {
+			return fmt.Errorf("%s has yet to show what it has of shard %d: try again", next.Called(h.Disks[i].Server), h.Shard)
 		}
 		best := slices.IndexFunc(h.Disks, func(d Disk) bool { return d.State != seatFrozen && isHere(d.Server) })
 		if best >= 0 && h.Disks[best].Base.Point != (reference.Point{Index: r.BaseIndex, Hash: r.BaseHash}) {

@@ -16,6 +16,7 @@ type watching struct {
 	on    bool
 	dueAt time.Duration
 	turn  int
+	fears bool // [Session.FearsDisaster], as of this round
 }
 
 // An inquiry is what a client has asked of one member, and heard.
@@ -78,7 +79,7 @@ func (s *Session) inquire(id charter.ID, now time.Duration) {
 		s.askForEpochs(id, s.heldBy(id))
 	}
 	p.asked(now)
-	s.send(id, new(frame.StatusAsk))
+	s.send(id, &frame.StatusAsk{Remains: p.status == nil || s.watching.fears})
 }
 
 // heldBy returns the shards in which a server is at home, or is known to be seated.
@@ -98,7 +99,7 @@ func (s *Session) watch(now time.Duration) {
 	if !w.on || now < w.dueAt {
 		return
 	}
-	w.dueAt, w.turn = now+watchEvery, w.turn+1
+	w.dueAt, w.turn, w.fears = now+watchEvery, w.turn+1, s.FearsDisaster()
 	members := s.watched()
 	turns := min(maxTurns, (len(members)+watchAtOnce-1)/watchAtOnce)
 	for i, id := range members {
@@ -111,6 +112,7 @@ func (s *Session) watch(now time.Duration) {
 // Poll asks every member how it is, and returns the time at which it did.
 func (s *Session) Poll() (at time.Duration) {
 	now := s.host.Now()
+	s.watching.fears = s.FearsDisaster()
 	for _, id := range s.watched() {
 		s.inquire(id, now)
 	}
@@ -125,6 +127,7 @@ func (s *Session) Polled(since time.Duration) bool {
 // Refresh asks every member that was not asked lately.
 func (s *Session) Refresh() {
 	now := s.host.Now()
+	s.watching.fears = s.FearsDisaster()
 	for _, id := range s.watched() {
 		if p := s.peer(id); p.phase == unasked || now-p.askedAt > watchEvery+2*TickEvery {
 			s.inquire(id, now)
