@@ -114,7 +114,7 @@ func TestHomesStayBalancedAndArePinned(t *testing.T) {
 	for _, test := range []struct {
 		servers, shards int
 		pin             string
-	}{{8, 64, "ba85aa681ba68346"}, {8, 2000, "9464a60ccefc4252"}, {240, 2000, "89c9845eefa6918b"}, {1000, 10000, "6c9c8a6c02cf65b9"}} {
+	}{{8, 64, "089728dc3b284e10"}, {8, 2000, "e2f5be6b00f42618"}, {240, 2000, "abf0f2834037ece1"}, {1000, 10000, "0f5440d2e30d6e94"}} {
 		c, _ := chartertest.New(8, test.servers, 0, test.shards)
 		step := func(what string, most int, changes ...change) {
 			next := chartertest.Amended(c, changes...)

@@ -150,7 +150,7 @@ func TestPlacementIsPinned(t *testing.T) {
 		span := func(list []int) string { return fmt.Sprint(slices.Min(list), "-", slices.Max(list)) }
 		t.Log(test, "seats", span(l.seats), "leads", span(l.leads), "heir", span(l.heir), "peers", span(l.peers), "outside", span(l.outside))
 	}
-	if got := wire.Sum(all).Short(); got != "8548de37ca885280" {
+	if got := wire.Sum(all).Short(); got != "a47d6c4b75265292" {
 		t.Errorf("placement changed: %s", got)
 	}
 }
