@@ -19,6 +19,7 @@ type Statement interface {
 
 const (
 	vouchTag     = 'V'
+	answerTag    = 'A'
 	successorTag = 'S'
 	consentTag   = 'C'
 	reportTag    = 'R'
@@ -27,7 +28,7 @@ const (
 // ParseStatement decodes a statement of any type.
 func ParseStatement(b []byte) (s Statement, err error) {
 	switch wire.NewReader(b).Byte() {
-	case vouchTag:
+	case vouchTag, answerTag:
 		s = new(Vouch)
 	case successorTag:
 		s = new(Successor)

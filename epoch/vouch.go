@@ -19,6 +19,8 @@ type Vouch struct {
 	Checkpoint reference.Checkpoint
 	// NeedsNonce says that the vouch counts only with its seal's nonce, by which time the member has synced the ledger through this entry.
 	NeedsNonce bool
+	// Answer is set if the vouch answers a direct read. It then has no Results, but a full member's has the Checkpoint.
+	Answer *Answer
 }
 
 // Window bounds the entries for which a member has vouched and knows of no receipt. It may vouch again for those, and for none before them.
@@ -50,6 +52,9 @@ func (v *Vouch) flags() (f byte) {
 
 // Append implements [Statement].
 func (v *Vouch) Append(b []byte) []byte {
+	if v.Answer != nil {
+		return v.appendAnswer(b)
+	}
 	b = wire.AppendUint(wire.AppendUint(append(b, vouchTag), v.Shard), v.Epoch)
 	if b = append(v.Point.Append(b), v.flags()); v.HasResults() {
 		b = v.Checkpoint.Append(append(b, v.Results[:]...))
@@ -59,6 +64,10 @@ func (v *Vouch) Append(b []byte) []byte {
 
 // Read implements [Statement].
 func (v *Vouch) Read(r *wire.Reader) {
+	if rest := r.Rest(); len(rest) > 0 && rest[0] == answerTag {
+		v.ReadAnswer(r, new(Answer))
+		return
+	}
 	readTag(r, vouchTag)
 	*v = Vouch{Shard: ReadShard(r), Epoch: r.Uint()}
 	v.Point.Read(r)
@@ -83,8 +92,8 @@ func (v *SignedVouch) Check(c *charter.Checker) error {
 	return v.By.Check(c, v.Vouch.Append(buf[:0]))
 }
 
-// Counts reports whether the vouch has its nonce, or needs none.
-func (v *SignedVouch) Counts() bool { return !v.NeedsNonce || v.By.Seal.Synced() }
+// Counts reports whether the vouch may be part of an entry's receipt: it is no answer, and has its nonce or needs none.
+func (v *SignedVouch) Counts() bool { return v.Answer == nil && (!v.NeedsNonce || v.By.Seal.Synced()) }
 
 // Append appends the vouch and then its authenticator.
 func (v *SignedVouch) Append(b []byte) []byte { return v.By.Append(v.Vouch.Append(b), nil) }

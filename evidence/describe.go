@@ -29,6 +29,9 @@ func describeSeats(c *charter.Charter, seats *epoch.Seats) (names [charter.Seats
 }
 
 func describeEntry(v *epoch.Vouch) string {
+	if v.Answer != nil {
+		return fmt.Sprintf("a read after entry %d of shard %d, in epoch %d", v.Point.Index, v.Shard, v.Epoch)
+	}
 	return fmt.Sprintf("entry %d of shard %d, in epoch %d", v.Point.Index, v.Shard, v.Epoch)
 }
 

@@ -79,7 +79,6 @@ func (*FalseClaim) tag() byte      { return 'Q' }
 func (*ShortBase) tag() byte       { return 'B' }
 func (*LateVouch) tag() byte       { return 'V' }
 func (*Retreat) tag() byte         { return 'T' }
-func (*Receipt) tag() byte         { return 'R' }
 func (*TxnReceipt) tag() byte      { return 'X' }
 func (*History) tag() byte         { return 'H' }
 func (*Challenge) tag() byte       { return 'C' }
@@ -87,6 +86,13 @@ func (*Answer) tag() byte          { return 'A' }
 func (*Loss) tag() byte            { return 'L' }
 func (*Summons) tag() byte         { return 'U' }
 func (*Acknowledgement) tag() byte { return 'K' }
+
+func (p *Receipt) tag() byte {
+	if p.Direct {
+		return 'D'
+	}
+	return 'R'
+}
 
 // newItem returns an empty item of the type with that tag, or nil.
 func newItem(tag byte) Item {
@@ -101,6 +107,7 @@ func newItem(tag byte) Item {
 var itemTypes = []func() Item{
 	func() Item { return new(Receipt) },
 	func() Item { return new(TxnReceipt) },
+	func() Item { return &Receipt{Direct: true} },
 	func() Item { return new(History) },
 	func() Item { return new(LedgerFork) },
 	func() Item { return new(SealFork) },

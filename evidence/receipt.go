@@ -17,6 +17,9 @@ const maxResult = 1 << 20
 //
 //	receipt = certified epoch, vouches, result as a string, path, the request's body, salt[16]
 type Receipt struct {
+	// Direct says that the vouches are answers to a get, which has no entry and no path: see [NewDirectReceipt].
+	Direct bool
+
 	Epoch   *epoch.Certified
 	Vouches *epoch.Vouches
 	Result  []byte      // the encoding of a reference.Result
@@ -36,6 +39,9 @@ func (*Receipt) Kind() Kind { return KindReceipt }
 
 // Check returns an error unless the result is final. It does not look at the request.
 func (p *Receipt) Check(c *charter.Checker) error {
+	if p.Direct {
+		return p.checkDirect(c)
+	}
 	return p.Vouches.Prove(c, p.Epoch, p.Path.Root(merkle.Leaf(p.Result)))
 }
 
@@ -58,6 +64,9 @@ func (p *Receipt) Open(c *charter.Checker) (*reference.Result, error) {
 
 // Append appends the receipt's encoding.
 func (p *Receipt) Append(b []byte) []byte {
+	if p.Direct {
+		return p.appendDirect(b)
+	}
 	b = p.Path.Append(wire.AppendBytes(p.Vouches.Append(p.Epoch.Append(b), nil), p.Result))
 	return append(p.Request.AppendBody(b), p.Salt[:]...)
 }
@@ -65,7 +74,10 @@ func (p *Receipt) Append(b []byte) []byte {
 // Read decodes the receipt.
 func (p *Receipt) Read(r *wire.Reader) {
 	p.Epoch, p.Vouches = new(epoch.Certified), new(epoch.Vouches)
-	p.Epoch.Read(r)
+	if p.Epoch.Read(r); p.Direct {
+		p.readDirect(r)
+		return
+	}
 	p.Vouches.Read(r, nil)
 	p.Result = r.Bytes(maxResult)
 	p.Path.Read(r)

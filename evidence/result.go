@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"errors"
+	"fmt"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
@@ -10,7 +11,7 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A WrongResult proves that a process has vouched for results, or for a state root, that the reference does not give.
+// A WrongResult proves that a process has vouched for results, a state root or an answer that the reference does not give.
 // Any full member can build it without the accused.
 //
 // Attack: the members of some epoch collude on a false state root, and an honest server later fills from it. Replayed from a
@@ -62,7 +63,7 @@ func (p *WrongResult) Accused() charter.ID { return p.Vouch.By.Seal.Server }
 
 func (p *WrongResult) checkSigned(c *charter.Checker) error {
 	switch {
-	case !p.Vouch.HasResults() || p.Start != nil && !p.Start.HasResults():
+	case !p.Vouch.HasResults() && !p.Vouch.Answer.HasRecord() || p.Start != nil && !p.Start.HasResults():
 		return errors.New("a stand-in's vouch says nothing of results")
 	case p.Segment.From != p.from():
 		return errors.New("the replay does not start from a state root that the accused has signed")
@@ -86,6 +87,10 @@ func (p *WrongResult) Convict(c *charter.Checker) (*Guilt, error) {
 		return nil, errors.New("the server signed just what the rules require")
 	}
 	g := guiltAt(v, describeRoots(v.Results, v.Checkpoint), describeRoots(o.Root, o.Checkpoint))
+	if v.Answer != nil {
+		g.Signed = fmt.Sprintf("that a direct read finds the record with the hash %s, and nothing pending", v.Answer.Record.Short())
+		g.Required = fmt.Sprintf("the record with the hash %s, and no answer if that is denied or pending", epoch.RecordHash(&o.Results[0].Record).Short())
+	}
 	if requests := p.Segment.Last.Requests; len(requests) > 0 {
 		g.After = describeFew(len(requests), func(i int) string { return DescribeRequest(c.Charter(), &requests[i]) })
 		g.Required += ". The results are: " + describeFew(len(requests), func(i int) string { return describeResult(&requests[i], &o.Results[i]) })

@@ -40,11 +40,14 @@ type Segment struct {
 
 // NewSegment builds the segment from a checkpoint to the entry of a vouch. The source has the nodes under that checkpoint's root.
 func NewSegment(c *charter.Checker, from reference.Checkpoint, to *epoch.Vouch, l Entries, nodes trie.Source) (*Segment, error) {
-	if from.Index >= to.Point.Index || nodes == nil && from.Root != trie.Empty {
+	var entries []*reference.Entry
+	if asked, ok := l.(Asked); ok && IsAnswerTo(to, asked.Read) {
+		entries = append(entries, asking(to, asked.Read))
+	}
+	if from.Index >= to.Point.Index+uint64(len(entries)) || nodes == nil && from.Root != trie.Empty {
 		return nil, fmt.Errorf("a state root before entry %d: %w", to.Point.Index, ErrLacking)
 	}
-	var entries []*reference.Entry
-	if _, err := walkBack(l, to.Point, from.Index, MaxEntries, func(e *reference.Entry) { entries = append(entries, e) }); err != nil {
+	if _, err := walkBack(l, to.Point, from.Index, MaxEntries-uint64(len(entries)), func(e *reference.Entry) { entries = append(entries, e) }); err != nil {
 		return nil, err
 	}
 	s, recorder := &Segment{From: from, Last: entries[0], Passed: entries[1:]}, trie.NewRecorder(nodes)
@@ -67,7 +70,10 @@ type Visitor func(*reference.Entry, *reference.Outcome)
 // The visitor may be nil, and must be unless the segment was decoded.
 func (s *Segment) Replay(c *charter.Checker, to *epoch.Vouch, visit Visitor) (*reference.Outcome, error) {
 	// The hashes come first, so that an entry which nobody has signed costs no work, and cannot ask for a newer charter.
-	end := to.Point
+	end, err := s.end(to)
+	if err != nil {
+		return nil, err
+	}
 	for _, e := range slices.Backward(append(slices.Clip(s.Passed), s.Last)) {
 		if e.Point() != end {
 			return nil, errors.New("the entries do not lead to the ledger that the vouch names")
@@ -110,6 +116,9 @@ func (s *Segment) run(c *charter.Checker, shard charter.Shard, state trie.State,
 
 // Agrees reports whether a vouch gives just that outcome.
 func Agrees(v *epoch.Vouch, o *reference.Outcome) bool {
+	if v.Answer != nil {
+		return bearsOut(&o.Results[0], v.Answer)
+	}
 	return v.Results == o.Root && v.Checkpoint == o.Checkpoint
 }
 

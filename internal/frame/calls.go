@@ -25,6 +25,7 @@ type Requests struct{ Calls []Call }
 // A Call is one request.
 type Call struct {
 	Epoch   uint64 // the newest that the client knows for the shard
+	Direct  bool   // a get that each member is to answer by itself, with [Answers]
 	Request reference.Request
 	Value   reference.Value
 
@@ -35,7 +36,7 @@ type Call struct {
 func (q *Call) Size() int { return 256 + len(q.Request.Key) + q.Request.Step.Size() + len(q.Value) }
 
 func (q *Call) read(r *wire.Reader) {
-	q.Epoch = r.Uint()
+	q.Epoch, q.Direct = r.Uint(), r.Bool()
 	q.Request.Read(r)
 	q.Value = r.Bytes(reference.MaxValues)
 }
@@ -52,7 +53,7 @@ func (f *Requests) size() (n int) {
 func (f *Requests) append(b []byte, c *coder) []byte {
 	return wire.AppendList(b, f.Calls, func(q *Call, b []byte) []byte {
 		c.tally.Commitment += uint64(len(q.Request.Signature))
-		return wire.AppendBytes(q.Request.Append(wire.AppendUint(b, q.Epoch)), q.Value)
+		return wire.AppendBytes(q.Request.Append(wire.AppendBool(wire.AppendUint(b, q.Epoch), q.Direct)), q.Value)
 	})
 }
 
@@ -66,6 +67,8 @@ func (f *Requests) read(r *wire.Reader, c *coder) {
 			switch {
 			case direct && q.Request.Client != c.from:
 				return errors.New("a request in another client's name")
+			case q.Direct && (!direct || q.Request.Op != reference.Get):
+				return errors.New("a direct read that is no client's get")
 			case union.Member(q.Request.Client) == nil:
 				return charter.ErrEarly
 			case !q.Request.Carries(q.Value):

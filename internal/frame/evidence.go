@@ -6,6 +6,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -113,6 +114,7 @@ type Sightings struct {
 type Sighting struct {
 	Said epoch.Statement
 	By   chain.Authenticator
+	Read *reference.Request // that it answers, if it is an answer and that is known
 }
 
 func (*Sightings) kind() kind  { return kindSightings }
@@ -120,7 +122,7 @@ func (f *Sightings) size() int { return 512 * (len(f.Statements) + len(f.Heads))
 
 func (f *Sightings) append(b []byte, c *coder) []byte {
 	b = wire.AppendList(b, f.Statements, func(s *Sighting, b []byte) []byte {
-		return s.By.Append(wire.AppendBytes(b, s.Said.Append(nil)), &c.seals)
+		return wire.AppendOptional(s.By.Append(wire.AppendBytes(b, s.Said.Append(nil)), &c.seals), s.Read, (*reference.Request).Append)
 	})
 	return wire.AppendList(b, f.Heads, (*chain.Head).Append)
 }
@@ -129,6 +131,7 @@ func (f *Sightings) read(r *wire.Reader, c *coder) {
 	f.Statements = wire.ReadList(r, MaxSightings, func(s *Sighting, r *wire.Reader) {
 		said := r.Bytes(chain.MaxStatement)
 		s.By.Read(r, &c.seals)
+		s.Read = wire.ReadOptional(r, evidence.ReadGet)
 		c.must(r, func() (err error) {
 			if s.Said, err = epoch.ParseStatement(said); err != nil {
 				return err

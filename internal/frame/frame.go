@@ -68,6 +68,7 @@ const (
 	kindExcerpt
 	kindSpot
 	kindDispute
+	kindAnswers
 )
 
 // class is where the bytes of a frame are counted, unless it says otherwise.
@@ -95,6 +96,7 @@ var kinds = [...]struct {
 }{
 	kindRequests:   {func() Frame { return new(Requests) }, data, clients | servers},
 	kindReplies:    {func() Frame { return new(Replies) }, data, servers},
+	kindAnswers:    {func() Frame { return new(Answers) }, data, servers},
 	kindBusy:       {func() Frame { return new(Busy) }, data, servers},
 	kindStatements: {func() Frame { return new(Statements) }, data, servers},
 	kindFinals:     {func() Frame { return new(Finals) }, commitment, servers},

@@ -11,7 +11,7 @@ func claims(b []byte, k kind) bool { return len(b) > 0 && kind(b[0]) == k }
 // Routine reports whether a frame claims to be of a type that a busy member gets all
 // the time. Decoding those has no signature checked but by the Checker.
 func Routine(b []byte) bool {
-	return claims(b, kindRequests) || claims(b, kindReplies) || claims(b, kindStatements) || claims(b, kindFinals) || claims(b, kindBusy)
+	return claims(b, kindRequests) || claims(b, kindReplies) || claims(b, kindAnswers) || claims(b, kindStatements) || claims(b, kindFinals) || claims(b, kindBusy)
 }
 
 // IsPing reports whether a frame claims to be a [Ping].

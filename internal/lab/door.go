@@ -87,7 +87,7 @@ func (d Door) result(op client.Op, response *http.Response, body []byte) (*clien
 		return nil, err
 	}
 	tag, _ := strconv.ParseUint(strings.Trim(response.Header.Get("ETag"), `"`), 10, 64) // 0 if absent
-	r := &client.Result{Conflict: response.StatusCode == http.StatusPreconditionFailed, Revision: tag, Index: uint64(reply.Clock)}
+	r := &client.Result{Conflict: response.StatusCode == http.StatusPreconditionFailed, Revision: tag, Index: uint64(reply.Clock), Direct: receipt.Direct}
 	switch done := response.StatusCode == http.StatusOK; {
 	case done && op.Kind == client.Get:
 		r.Value = body

@@ -32,6 +32,7 @@ type Server struct {
 	replayed time.Duration // when the pace of catching up will have covered all that has been run
 	view     policy.View   // room for one Member at a time
 	proof    []byte        // likewise
+	answer   epoch.Answer  // likewise
 
 	relayed map[charter.Firm]time.Duration // when the pace will have covered the values that its followers have asked for
 }
@@ -78,6 +79,9 @@ type Outbox interface {
 	// Answer sends a result, and the value that load gives if that is not nil.
 	Answer(to transport.Peer, v *epoch.Vouches, a frame.Answer, load func() reference.Value)
 	Claim(to transport.Peer, f *frame.Claims)
+	// Direct sends the answer to a direct read under the present batch's seal, if MayAnswer has allowed that. It does not keep the answer.
+	MayAnswer(client transport.Peer) bool
+	Direct(client transport.Peer, answer epoch.Vouch, shown *frame.Shown)
 	Shed(to transport.Peer, request wire.Hash)
 	Forward(leader charter.ID, call *frame.Call)
 	Pass(follower charter.ID, v *epoch.Vouches)

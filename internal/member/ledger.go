@@ -63,6 +63,7 @@ func (m *Member) latestTime() reference.Time {
 func (m *Member) runNext() *reference.Outcome {
 	o := m.copy.Run()
 	if o != nil && m.state == Open {
+		m.clocks.ran(o, m.copy.Final().Index)
 		m.follower.ran(o)
 	}
 	return o

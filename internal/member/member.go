@@ -60,6 +60,7 @@ type Member struct {
 	servedAt  time.Duration // when it last saw a receipt, or was given a seat
 	// highestClock is the latest time that its clock has shown in this epoch, before a restart too.
 	highestClock reference.Time
+	clocks       clocks
 
 	leader   *leader
 	follower *follower
@@ -177,7 +178,7 @@ func (m *Member) begin(e *epoch.Certified) {
 	if m.highestClock = 0; m.hasRestarted() {
 		m.highestClock = m.srv.LastClock(e.Seats[m.seat()].Incarnation)
 	}
-	m.closer = newCloser(m)
+	m.closer, m.clocks = newCloser(m), clocks{}
 	m.standing.begin()
 	m.filler.begin()
 }

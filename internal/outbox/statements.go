@@ -15,6 +15,7 @@ type statements struct {
 	open     map[address]*list
 	own      []own
 	hasEarly bool
+	direct   int // the bytes of the answers among them
 }
 
 // A timing says when a statement leaves.
@@ -27,8 +28,9 @@ const (
 )
 
 type address struct {
-	to   charter.ID
-	when timing
+	to     charter.ID
+	client transport.Peer // instead, for answers
+	when   timing
 }
 
 // A list becomes one parcel.
@@ -37,6 +39,7 @@ type list struct {
 	number     int
 	statements [][]byte
 	entries    []*reference.Entry
+	shown      []*frame.Shown // one for each answer
 	bytes      int
 
 	reader transport.Peer // of the claims, if that is what the statements are
@@ -69,7 +72,7 @@ func (s *statements) Lead(followers [2]charter.ID, e *reference.Entry, v epoch.V
 	encoded := v.Append(make([]byte, 0, 128))
 	var l *list
 	for _, to := range followers {
-		l = s.add(address{to, withEntry}, encoded, e.Size())
+		l = s.add(address{to: to, when: withEntry}, encoded, e.Size())
 		l.entries = append(l.entries, e)
 	}
 	s.own = append(s.own, own{&v, l.number, len(l.statements) - 1, v.NeedsNonce})
@@ -81,7 +84,7 @@ func (s *statements) Say(to charter.ID, said epoch.Statement) {
 	if v, ok := said.(*epoch.Vouch); ok && !v.NeedsNonce {
 		when = atOnce
 	}
-	s.add(address{to, when}, said.Append(make([]byte, 0, 128)), 0)
+	s.add(address{to: to, when: when}, said.Append(make([]byte, 0, 128)), 0)
 }
 
 // Keep has a statement sealed for the server itself, which gets it back once the batch is synced.
@@ -144,6 +147,10 @@ func (b *Batch) Release(out []frame.Outgoing, isSynced bool, giveBack func(epoch
 		if isSynced == (l.when == afterSync) && l.to != 0 {
 			out = append(out, frame.Outgoing{To: transport.Peer{Member: l.to}, Frame: &frame.Statements{Parcel: &parcels[i], Entries: l.entries}})
 			l.entries = nil
+		}
+		if l.shown != nil {
+			out = append(out, frame.Outgoing{To: l.client, Frame: &frame.Answers{Parcel: &parcels[i], Shown: l.shown}})
+			l.shown = nil
 		}
 	}
 	for _, o := range b.own {

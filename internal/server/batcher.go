@@ -43,7 +43,7 @@ func newBatcher(n *Node, self chain.Process) (*batcher, error) {
 	b := &batcher{n: n, log: &log{store: n.store}}
 	b.sealer = chain.NewSealer(charter.Signer{Member: self.Server, Key: n.setup.Key, Union: n.charter().Union()}, self.Incarnation, n.rows.nextSeal)
 	b.last = b.sealer.Seal(b.nonce(), [][]byte{[]byte(firstStatement)})
-	b.log.append(b.last, n.setup.Now())
+	b.log.append(&outbox.Batch{Batch: b.last}, n.setup.Now())
 	wait, err := b.commit()
 	if err != nil {
 		return nil, err
@@ -74,7 +74,7 @@ func (b *batcher) flush() error {
 	// What must wait for the next sync may as well wait for its seal too, and share that with more.
 	if b.out.HasEarly() || b.out.HasStatements() && b.syncing == nil {
 		batch := b.out.Seal(b.sealer, b.nonce())
-		b.log.append(batch.Batch, setup.Now())
+		b.log.append(batch, setup.Now())
 		if b.last = batch.Batch; batch.NeedsSync() {
 			b.waiting = append(b.waiting, batch)
 		}

@@ -7,6 +7,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/outbox"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
@@ -34,9 +35,9 @@ type age struct {
 
 func (l *log) hear(p *chain.Parcel) { l.row = p.Append(l.row) }
 
-func (l *log) append(b *chain.Batch, now time.Duration) {
-	for i := range b.Parcels {
-		l.row = b.Parcels[i].Append(l.row)
+func (l *log) append(b *outbox.Batch, now time.Duration) {
+	for p := range b.Logged {
+		l.row = p.Append(l.row)
 	}
 	number := b.Parcels[0].Seal.Number
 	l.store.AppendLog(number, l.row)

@@ -45,10 +45,7 @@ func (n *Node) Handle(from transport.Peer, f frame.Frame) {
 func (n *Node) route(from transport.Peer, f frame.Frame) {
 	switch f := f.(type) {
 	case *frame.Requests:
-		n.admitted, n.served = n.admitted+len(f.Calls), n.served+uint64(len(f.Calls))
-		for i := range f.Calls {
-			n.shards.touch(f.Calls[i].Shard).Call(from, &f.Calls[i])
-		}
+		n.takeCalls(from, f.Calls)
 	case *frame.Statements:
 		n.hearStatements(from, f)
 	case *frame.Finals:
@@ -87,6 +84,26 @@ func (n *Node) route(from transport.Peer, f frame.Frame) {
 		n.readers.take(from, f)
 	case *frame.Dispute:
 		n.witness.Disputed(from.Member, f)
+	}
+}
+
+// takeCalls counts a direct read as served only at its leader, so that the servers' counts add up.
+func (n *Node) takeCalls(from transport.Peer, calls []frame.Call) {
+	n.admitted += len(calls)
+	isCongested := n.setup.Congested(from)
+	for i := range calls {
+		q := &calls[i]
+		switch m := n.shards.find(q.Shard); {
+		case !q.Direct:
+			n.served++
+			n.shards.touch(q.Shard).Call(from, q)
+		case m == nil || isCongested:
+			n.batcher.out.Shed(from, q.Request.Digest())
+		default:
+			if m.Read(from, q); m.Epoch().Leader() == n.shared.Self.Server {
+				n.served++
+			}
+		}
 	}
 }
 

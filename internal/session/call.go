@@ -77,6 +77,10 @@ func (s *Session) Start(op Op, timeout time.Duration, done func(*Result, error))
 		done(nil, ErrOverloaded)
 		return
 	}
+	if op.Kind == reference.Get && !op.Heads && !op.Ordered {
+		s.startRead(h, op.Key, now+min(timeout, MaxTimeout), done)
+		return
+	}
 	c := &call{shard: h, done: done, startedAt: now, deadline: now + min(timeout, MaxTimeout)}
 	s.draft(c, &op)
 	s.enter(c, now)
@@ -197,6 +201,7 @@ func (s *Session) Abandon() {
 	for len(s.readings) > 0 {
 		s.readings[0].fail(ErrClosed)
 	}
+	s.abandonReads()
 	for _, h := range s.active {
 		s.giveUpShard(h, ErrRefused, "the client was closed")
 	}

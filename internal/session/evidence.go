@@ -10,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/internal/docket"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // Docket returns the session's evidence.
@@ -35,18 +36,22 @@ func (h docketHost) Send(to transport.Peer, f frame.Frame) { h.s.send(to.Member,
 // It paces each bringer apart, so a rogue cannot use a client to flood the servers, or crowd out what another brings.
 func (s *Session) handIn(bringer *peer, vouches []epoch.SignedVouch, now time.Duration) {
 	for i := range vouches {
-		if bringer.handedIn > now+handInBurst {
-			return
-		}
-		bringer.handedIn = max(bringer.handedIn, now) + handInEvery
-		v := &vouches[i]
-		members, home := s.membersOf(&s.shards[v.Shard]), s.charter().Home(v.Shard)
-		to := slices.Concat(members[:], home[:])
-		slices.Sort(to)
-		for _, id := range slices.Compact(to) {
-			if id != v.By.Seal.Server {
-				s.send(id, &frame.Sightings{Statements: []frame.Sighting{{Said: &v.Vouch, By: v.By}}})
-			}
+		s.handInOne(bringer, &vouches[i], nil, now)
+	}
+}
+
+// handInOne hands in a vouch, with the read that it answers unless that is nil.
+func (s *Session) handInOne(bringer *peer, v *epoch.SignedVouch, read *reference.Request, now time.Duration) {
+	if bringer.handedIn > now+handInBurst {
+		return
+	}
+	bringer.handedIn = max(bringer.handedIn, now) + handInEvery
+	members, home := s.membersOf(&s.shards[v.Shard]), s.charter().Home(v.Shard)
+	to := slices.Concat(members[:], home[:])
+	slices.Sort(to)
+	for _, id := range slices.Compact(to) {
+		if id != v.By.Seal.Server {
+			s.send(id, &frame.Sightings{Statements: []frame.Sighting{{Said: &v.Vouch, By: v.By, Read: read}}})
 		}
 	}
 }

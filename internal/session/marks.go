@@ -80,6 +80,11 @@ func (s *Session) markReceipt(c *call, e *epoch.Certified, v *epoch.Vouches, res
 	if !v.Synced() { // An entry of reads may be left out of a base, but not those that wrote what it read.
 		point = reference.Point{Index: max(result.Record.Index, result.Heads.OfShard.Index)}
 	}
+	s.raiseMark(h, e, point)
+}
+
+// raiseMark notes that an entry was final in an epoch.
+func (s *Session) raiseMark(h *shard, e *epoch.Certified, point reference.Point) {
 	seen := Mark{Shard: h.id, Era: e.Era, Epoch: e.Number, Point: point}
 	if point.Index > h.mark.Point.Index {
 		h.mark = seen

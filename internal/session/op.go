@@ -24,6 +24,8 @@ type Op struct {
 	Expect uint64
 	// Heads makes a get ask for the heads of the key's history, in place of its value.
 	Heads bool
+	// Ordered makes a get go through the ledger. That is slower, but its result's Index is then the shard's clock.
+	Ordered bool
 	// IdempotencyKey, if not empty, makes a write safe to repeat through any client of the firm, for
 	// [reference.HistoryWindow]. A repeat gets the first outcome. Draw it at random: see [reference.Idempotency].
 	IdempotencyKey string
@@ -86,6 +88,9 @@ type Result struct {
 	Revision uint64
 	// Index is the revision that a write gave its key. For any other result it is the shard's clock when that was answered.
 	Index uint64
+	// Direct says that a get did not go through the ledger. It is as fresh, but its Index is only some revision at which
+	// the key was in that state, and may lag the shard's clock by a second or two.
+	Direct bool
 
 	// For a get that found its key: the value, the salt under its digest, the revision that created
 	// the key, the number of puts since, and the client that signed the last. A put has its Salt too.
@@ -99,6 +104,7 @@ type Result struct {
 	settled uint64 // for a read of the clock
 	charter *charter.Charter
 	receipt evidence.Receipt
+	read    *read // has the receipt instead, if the result is direct
 }
 
 // describe sets the exported fields, from the answer to a call that has succeeded.
@@ -113,10 +119,16 @@ func (r *Result) describe(c *call, a *frame.Answer) {
 		r.settled = uint64(p.Settled)
 	case c.request.Op == reference.GetHeads:
 		r.Heads = new(p.Heads)
-	case p.Record.Exists():
-		r.Found, r.Revision = true, p.Record.Revision
-		r.Value, r.Salt = slices.Clip(a.Value.Data()), a.Value.Salt()
-		r.Created, r.Version, r.Writer = p.Record.Created, p.Record.Version, p.Record.Writer
+	default:
+		r.describeRecord(&p.Record, a.Value)
+	}
+}
+
+func (r *Result) describeRecord(record *reference.Record, value reference.Value) {
+	if record.Exists() {
+		r.Found, r.Revision = true, record.Revision
+		r.Value, r.Salt = slices.Clip(value.Data()), value.Salt()
+		r.Created, r.Version, r.Writer = record.Created, record.Version, record.Writer
 	}
 }
 
@@ -124,4 +136,9 @@ func (r *Result) describe(c *call, a *frame.Answer) {
 func (r *Result) Receipt() []byte { return evidence.File(r.charter, r.Signed()) }
 
 // Signed returns the result's receipt. The caller must not change it, as other results share its parts.
-func (r *Result) Signed() *evidence.Receipt { return &r.receipt }
+func (r *Result) Signed() *evidence.Receipt {
+	if r.read != nil {
+		return r.read.receipt()
+	}
+	return &r.receipt
+}

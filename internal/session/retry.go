@@ -93,6 +93,8 @@ func (s *Session) takeBusy(from *peer, f *frame.Busy, now time.Duration) {
 	for _, digest := range f.Requests {
 		if c := s.sent[digest]; c != nil {
 			s.turnAway(c, from, now)
+		} else if r := s.directs.byDigest[digest]; r != nil {
+			s.takeReply(r, from, reply{}, now)
 		}
 	}
 }

@@ -24,7 +24,7 @@ type batch []*call
 
 // Idle reports whether Flush has nothing to do.
 func (s *Session) Idle() bool {
-	return len(s.ready) == 0 && len(s.outbox.frames) == 0 && s.council.hasBegun()
+	return len(s.ready) == 0 && len(s.directs.unsent) == 0 && len(s.outbox.frames) == 0 && s.council.hasBegun()
 }
 
 // Flush sends all that can go now: a frame for each server, and a signature for every few hundred writes.
@@ -35,6 +35,7 @@ func (s *Session) Flush() {
 	}
 	reference.SignTxns(s.signer, s.txns.unsigned) // first, as a step's digest covers the signature
 	s.txns.unsigned = emptied(s.txns.unsigned)
+	s.flushReads(now)
 	for _, l := range s.ready {
 		l.isReady = false
 		s.launch(l, now)
@@ -129,19 +130,28 @@ func (s *Session) post(c *call) {
 		seats = seats[:1]
 	}
 	for _, seat := range seats {
-		p := s.peer(seat.Server)
-		if len(p.batch) == 0 {
-			s.outbox.receivers = append(s.outbox.receivers, p)
-		}
+		p := s.receiver(seat.Server)
 		p.batch = append(p.batch, c)
 	}
+}
+
+// receiver returns a server that is about to be given a call or a read for the next Flush.
+func (s *Session) receiver(id charter.ID) *peer {
+	p := s.peer(id)
+	if len(p.batch)+len(p.reader.batch) == 0 {
+		s.outbox.receivers = append(s.outbox.receivers, p)
+	}
+	return p
 }
 
 // frameBatch turns a server's batch into frames, once its writes are signed.
 func (s *Session) frameBatch(p *peer) {
 	rest := slices.DeleteFunc(p.batch, func(c *call) bool { return c.state == ended }) // a probe is posted before the Flush
-	for len(rest) > 0 {
-		f := &frame.Requests{Calls: make([]frame.Call, 0, min(len(rest), frame.MaxCalls))}
+	for reads := p.reader.batch; len(rest)+len(reads) > 0; reads = nil {               // those fit in one frame
+		f := &frame.Requests{Calls: make([]frame.Call, 0, min(len(rest)+len(reads), frame.MaxCalls))}
+		for _, r := range reads {
+			f.Calls = append(f.Calls, frame.Call{Epoch: r.epoch.Number, Direct: true, Request: r.request, Shard: r.shard.id})
+		}
 		for size := 0; len(rest) > 0 && len(f.Calls) < frame.MaxCalls && size < reference.MaxValues; rest = rest[1:] {
 			c := rest[0]
 			f.Calls = append(f.Calls, frame.Call{Epoch: c.shard.newest(), Request: c.request, Value: c.value, Shard: c.shard.id})
@@ -149,5 +159,5 @@ func (s *Session) frameBatch(p *peer) {
 		}
 		s.send(p.id, f)
 	}
-	p.batch = emptied(p.batch)
+	p.batch, p.reader.batch = emptied(p.batch), emptied(p.reader.batch)
 }

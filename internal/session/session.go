@@ -7,6 +7,8 @@
 //
 // A transaction (txn.go) has a coordinator (coordinator.go), whose attempts (txnattempt.go) take each step as such a call.
 //
+// A get first tries a shorter way, on which each member answers by itself (direct.go, review.go).
+//
 // A receipt is final, so there is nothing to store or to confirm. The session only notes how far each ledger has got,
 // and refuses a shard that goes back (marks.go).
 //
@@ -64,6 +66,7 @@ type Session struct {
 	latency  time.Duration // a moving average, of calls that were sent once
 
 	peers     map[charter.ID]*peer
+	directs   directs
 	outbox    outbox
 	txns      coordination
 	council   councilPolls
@@ -92,6 +95,7 @@ type peer struct {
 
 	status *frame.Status // a server's last
 	batch  batch
+	reader reader
 
 	height    uint64 // of a councillor's last answer
 	voting    bool
@@ -111,6 +115,7 @@ func New(cfg Config) (*Session, error) {
 	if !c.Is(s.signer.Member, charter.Client) {
 		return nil, ErrNotClient
 	}
+	s.directs.byDigest = map[wire.Hash]*read{}
 	name := s.random()
 	for i := range s.shards {
 		s.shards[i] = shard{id: charter.Shard(i), mark: Mark{Shard: charter.Shard(i)}, numbers: numbers{session: name}}
@@ -129,6 +134,8 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 	switch f := f.(type) {
 	case *frame.Replies:
 		s.takeReplies(p, f, now)
+	case *frame.Answers:
+		s.takeAnswers(p, f, now)
 	case *frame.Busy:
 		s.takeBusy(p, f, now)
 	case *frame.Decisions:
@@ -156,6 +163,7 @@ func (s *Session) Closed(to transport.Peer) {
 	p := s.peer(to.Member)
 	p.down = true
 	p.failed(s.host.Now())
+	s.orderReads(p.id)
 	for _, h := range s.active {
 		if h.isLedBy(p.id) {
 			s.resendDirectCalls(h)
@@ -167,6 +175,7 @@ func (s *Session) Closed(to transport.Peer) {
 func (s *Session) Tick() {
 	now := s.host.Now()
 	s.resumeSteps()
+	s.tickReads(now)
 	s.tickCalls(now)
 	s.tickReadings(now)
 	s.seekEpochs(now)

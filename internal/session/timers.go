@@ -36,6 +36,15 @@ const (
 	overloadFor = 5 * time.Second
 )
 
+// Direct reads.
+const (
+	// A read takes the ordered path after four times the usual latency, but no sooner than this.
+	minReadPatience = 60 * time.Millisecond
+	longestAvoided  = 30 * time.Second       // a member that keeps reads waiting
+	hotFor          = 200 * time.Millisecond // a key that has changed under a read goes by the ordered path
+	clocksApart     = 3 * time.Second        // the receipts that honest members know of are seldom further apart
+)
+
 // Learning epochs.
 const (
 	followEvery  = time.Second            // a councillor is polled so often in any case

@@ -39,6 +39,7 @@ type Operation struct {
 	// As in [client.Result].
 	Conflict, Found bool   `json:",omitzero"`
 	Revision, Index uint64 `json:",omitzero"`
+	Direct          bool   `json:",omitzero"`
 }
 
 // changed reports whether the operation was answered that it had made a revision, which is then its Index. Any other
@@ -112,6 +113,7 @@ func (r *Recorder) Begin(clientNumber int, op client.Op) (end func(*client.Resul
 			return
 		}
 		o.Outcome, o.Conflict, o.Found, o.Revision, o.Index = Answered, result.Conflict, result.Found, result.Revision, result.Index
+		o.Direct = result.Direct
 		if o.Kind == client.Get {
 			o.Value = string(result.Value)
 		}

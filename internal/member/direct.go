@@ -1,0 +1,89 @@
+package member
+
+import (
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// Read answers a direct read at once, or declines it, whereupon the client takes the ordered path. It needs no Step.
+func (m *Member) Read(from transport.Peer, q *frame.Call) {
+	if q.Epoch < m.epoch.Number {
+		m.srv.Out.Tell(from, m.epoch)
+	}
+	a := &m.srv.answer
+	*a = epoch.Answer{Request: q.Request.Digest()}
+	v := epoch.Vouch{Shard: m.shard, Epoch: m.epoch.Number, Point: m.copy.Head(), Answer: a}
+	var shown *frame.Shown
+	ok := m.answersIn(q.Epoch) && m.srv.Checker.Charter().May(q.Request.Client, charter.Read, q.Request.Key) && m.srv.Out.MayAnswer(from)
+	if ok && m.copy.Ran() == v.Point && !m.copy.Diverged() {
+		shown, ok = m.lookUp(&q.Request, &v)
+	}
+	if ok {
+		m.srv.Out.Direct(from, v, shown)
+	} else {
+		m.srv.Out.Shed(from, a.Request)
+	}
+}
+
+// answersIn reports whether an epoch is open here, and has served. The member has then vouched in it for its whole ledger.
+func (m *Member) answersIn(number uint64) bool {
+	return m.state == Open && number == m.epoch.Number && m.copy.Final().Index > m.epoch.Base.Index
+}
+
+// lookUp completes a full member's answer, unless the key cannot be read directly now.
+func (m *Member) lookUp(q *reference.Request, v *epoch.Vouch) (shown *frame.Shown, ok bool) {
+	records := m.copy.Records()
+	if records == nil || !m.srv.Checker.Charter().At(records.Charter()).May(q.Client, charter.Read, q.Key) {
+		return nil, false
+	}
+	key, err := records.KeyState(q.Key)
+	if err != nil || key.IsPending() {
+		return nil, false
+	}
+	final := m.copy.Final().Index
+	if key.Index > final {
+		entry, isHere := m.copy.PointAt(key.Index)
+		if !isHere || m.copy.Note(key.Index).Said > m.srv.Synced() {
+			return nil, false
+		}
+		v.Answer.Entry = entry.Hash
+	}
+	v.Checkpoint, v.Answer.Record, v.Answer.Clock = records.Checkpoint(), epoch.RecordHash(&key.Record), m.clocks.advance(final)
+	if m.leader == nil {
+		return nil, true
+	}
+	shown = &frame.Shown{Record: key.Record}
+	shown.Value = m.copy.Value(&shown.Record)
+	return shown, shown.Value != nil || !key.Exists()
+}
+
+// clocks are the shard's after the entries that a member has run in this epoch.
+type clocks struct {
+	final reference.Time // after the newest that has a receipt
+	later []clockAt
+}
+
+type clockAt struct {
+	index uint64
+	clock reference.Time
+}
+
+func (c *clocks) ran(o *reference.Outcome, final uint64) {
+	c.later = append(c.later, clockAt{o.Point.Index, o.Clock})
+	c.advance(final)
+}
+
+// advance moves on to an entry that has a receipt, and returns the clock there.
+func (c *clocks) advance(final uint64) reference.Time {
+	n := 0
+	for ; n < len(c.later) && c.later[n].index <= final; n++ {
+		c.final = c.later[n].clock
+	}
+	if n > 0 {
+		c.later = c.later[:copy(c.later, c.later[n:])]
+	}
+	return c.final
+}

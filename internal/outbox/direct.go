@@ -1,0 +1,37 @@
+package outbox
+
+import (
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+)
+
+// mostDirect bounds the bytes of one batch's direct answers, values included. One connection gets at most a frame of them.
+const mostDirect = 16 << 20
+
+// MayAnswer reports whether the batch has room for another direct answer to a client.
+func (s *statements) MayAnswer(client transport.Peer) bool {
+	l := s.open[address{client: client, when: atOnce}]
+	return s.direct < mostDirect && (l == nil || l.bytes < frameBytes && len(l.statements) < frame.MaxCalls)
+}
+
+// Direct sends a client an answer under the next seal, without waiting for a sync.
+func (s *statements) Direct(client transport.Peer, answer epoch.Vouch, shown *frame.Shown) {
+	encoded, size := answer.Append(make([]byte, 0, 160)), 0
+	if shown != nil {
+		size = len(shown.Value)
+	}
+	l := s.add(address{client: client, when: atOnce}, encoded, size)
+	l.shown, s.direct = append(l.shown, shown), s.direct+len(encoded)+size
+}
+
+// Logged yields the parcels that the server's log keeps, of which there is at least one, for the seal.
+// It needs no direct answers: their clients hold them, and any full member can check them.
+func (b *Batch) Logged(yield func(*chain.Parcel) bool) {
+	for i := range b.Parcels {
+		if (i == 0 || b.lists[i].shown == nil) && !yield(&b.Parcels[i]) {
+			return
+		}
+	}
+}

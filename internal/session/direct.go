@@ -1,0 +1,313 @@
+package session
+
+import (
+	"bytes"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A get first goes to all three members at once, and ends if their answers make a receipt. It is never sent again that way.
+// If anything is amiss it becomes a call like any other, which waits, is retried and is shed as those are.
+
+// maxReadsOfServer bounds the direct reads that wait for one server.
+const maxReadsOfServer = 2048
+
+// directs are a session's direct reads.
+type directs struct {
+	unsent   []*read
+	sent     []*read // in order, until they are reviewed
+	byDigest map[wire.Hash]*read
+	keys     [1 << 10]recentKey
+	latency  time.Duration // a moving average
+	sampleAt time.Duration // when an answer that was accepted is next handed in
+}
+
+// A recentKey is what is known of the keys that were lately read, and whose checksums choose one slot.
+type recentKey struct {
+	unsent   *read
+	hot      uint32 // the checksum of one that has changed under a read
+	hotUntil time.Duration
+}
+
+// A read is the gets of one key that began between two Flushes. All began before it left, so its result is fresh for each.
+type read struct {
+	stage    stage
+	shard    *shard
+	request  reference.Request
+	checksum uint32 // of the key
+	done     func(*Result, error)
+	joined   []func(*Result, error)
+	deadline time.Duration
+
+	// These are set when it is sent.
+	digest  wire.Hash
+	epoch   *epoch.Certified
+	after   uint64 // the index of its shard's mark
+	sentAt  time.Duration
+	replies [charter.Seats]reply
+}
+
+// A stage is where a read is in its life.
+type stage uint8
+
+const (
+	asking   stage = iota // it waits for the members
+	ordering              // it waits for a call
+	ordered               // its callers have their outcome, and answers may still come
+	reviewed              // nothing is left to do
+)
+
+// A reply is one member's. If it has declined, there is no frame.
+type reply struct {
+	hasCome bool
+	frame   *frame.Answers
+	index   int
+}
+
+// said returns the answer, or nil.
+func (p *reply) said() *epoch.Vouch {
+	if p.frame == nil {
+		return nil
+	}
+	return &p.frame.Said[p.index]
+}
+
+func (r *read) hasAllReplies() bool {
+	return r.replies[0].hasCome && r.replies[1].hasCome && r.replies[2].hasCome
+}
+
+func (d *directs) recent(checksum uint32) *recentKey { return &d.keys[checksum%uint32(len(d.keys))] }
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func (s *Session) startRead(h *shard, key []byte, deadline time.Duration, done func(*Result, error)) {
+	s.underWay++
+	checksum := crc32.Checksum(key, castagnoli)
+	recent := s.directs.recent(checksum)
+	if r := recent.unsent; r != nil && bytes.Equal(r.request.Key, key) && (deadline-r.deadline).Abs() <= TickEvery {
+		r.joined = append(r.joined, done)
+		return
+	}
+	r := &read{shard: h, checksum: checksum, done: done, deadline: deadline}
+	r.request.Op, r.request.Client, r.request.Key = reference.Get, s.signer.Member, slices.Clone(key)
+	recent.unsent, s.directs.unsent = r, append(s.directs.unsent, r)
+}
+
+// flushReads sends each new read, or makes a call of it. A call that is refused at once may lead its caller to add another.
+func (s *Session) flushReads(now time.Duration) {
+	d := &s.directs
+	for i := 0; i < len(d.unsent); i++ {
+		r := d.unsent[i]
+		if d.recent(r.checksum).unsent = nil; s.mayAskMembers(r, now) {
+			s.askMembers(r, now)
+		} else {
+			s.order(r, now)
+		}
+	}
+	d.unsent = emptied(d.unsent)
+}
+
+// mayAskMembers reports whether a direct read is likely to succeed.
+func (s *Session) mayAskMembers(r *read, now time.Duration) bool {
+	e, recent := r.shard.epoch(), s.directs.recent(r.checksum)
+	if e == nil || recent.hot == r.checksum && now < recent.hotUntil {
+		return false
+	}
+	for i := range e.Seats {
+		if p := s.peer(e.Seats[i].Server); p.down || now < p.reader.avoidedUntil || p.reader.awaited >= maxReadsOfServer {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Session) askMembers(r *read, now time.Duration) {
+	h := r.shard
+	s.host.Random(r.request.Nonce[:])
+	r.request.Era = h.epoch().Era
+	r.digest, r.epoch, r.after, r.sentAt = r.request.Digest(), h.epoch(), h.mark.Point.Index, now
+	s.directs.byDigest[r.digest], s.directs.sent = r, append(s.directs.sent, r)
+	for i := range r.epoch.Seats {
+		p := s.receiver(r.epoch.Seats[i].Server)
+		p.reader.batch, p.reader.awaited = append(p.reader.batch, r), p.reader.awaited+1
+	}
+}
+
+// order has a read take the ordered path.
+func (s *Session) order(r *read, now time.Duration) {
+	r.stage = ordering
+	s.underWay--
+	s.Start(Op{Kind: reference.Get, Key: r.request.Key, Ordered: true}, r.deadline-now, func(result *Result, err error) {
+		if r.stage == ordering && r.hasAllReplies() {
+			s.review(r, result, s.host.Now())
+		}
+		r.stage = max(r.stage, ordered)
+		s.endRead(r, result, err)
+	})
+}
+
+// endRead gives each caller the outcome, with a value of its own.
+func (s *Session) endRead(r *read, result *Result, err error) {
+	first, joined := r.done, r.joined
+	r.done, r.joined, s.underWay = nil, nil, s.underWay-len(joined)
+	for _, done := range joined {
+		own := result
+		if result != nil {
+			own = new(*result)
+			own.Value = bytes.Clone(result.Value)
+		}
+		done(own, err)
+	}
+	first(result, err)
+}
+
+func (s *Session) takeAnswers(from *peer, f *frame.Answers, now time.Duration) {
+	for i := range f.Said {
+		v := &f.Said[i]
+		r := s.directs.byDigest[v.Answer.Request]
+		switch {
+		case r != nil && v.Shard == r.shard.id && v.Epoch == r.epoch.Number && slices.Contains(r.epoch.Seats[:], f.Parcel.Seal.Process):
+			s.takeReply(r, from, reply{frame: f, index: i}, now)
+		case r != nil || v.Epoch != s.shards[v.Shard].newest():
+			s.handIn(from, []epoch.SignedVouch{f.Signed(i)}, now)
+		}
+	}
+}
+
+func (s *Session) takeReply(r *read, from *peer, given reply, now time.Duration) {
+	seat := r.epoch.Seats.Of(from.id)
+	if seat < 0 || r.replies[seat].hasCome {
+		return
+	}
+	given.hasCome = true
+	r.replies[seat], from.reader.awaited = given, from.reader.awaited-1
+	if r.hasAllReplies() {
+		s.directs.latency += (now - r.sentAt - s.directs.latency) / 64
+	}
+	if r.stage != asking || given.frame != nil && (!r.hasAllReplies() || s.accept(r, now)) {
+		return
+	}
+	recent := s.directs.recent(r.checksum)
+	recent.hot, recent.hotUntil = r.checksum, now+hotFor
+	s.order(r, now)
+}
+
+// accept ends a read that all three members have answered, if that makes a receipt.
+// It leaves to the ordered path whatever would raise an alarm there, or be refused.
+func (s *Session) accept(r *read, now time.Duration) (ok bool) {
+	h, shown := r.shard, r.shown()
+	var answers epoch.Vouches
+	for seat := range answers {
+		v := r.replies[seat].said()
+		if answers[seat].Answer = v.Answer; v.Point.Index < r.after || h.mark.clashesWith(v.Point) {
+			return false
+		}
+	}
+	if shown == nil || r.epoch.Era != h.epoch().Era || h.mark.Alarm != "" || r.isOdd() {
+		return false
+	}
+	at, err := answers.Answered(r.digest, &shown.Record)
+	if err != nil {
+		return false
+	}
+	if s.raiseMark(h, r.epoch, reference.Point{Index: shown.Record.Index}); h.mark.Alarm != "" {
+		return false
+	}
+	result := &Result{Direct: true, Index: uint64(at), charter: s.charter(), read: r}
+	result.describeRecord(&shown.Record, shown.Value)
+	s.sampleRead(r, now)
+	s.forget(r)
+	s.underWay--
+	s.endRead(r, result, nil)
+	return true
+}
+
+func (r *read) shown() *frame.Shown { return r.replies[0].frame.Shown[r.replies[0].index] }
+
+// receipt returns that of a read which was accepted, and so changes no more. Most callers never ask for it.
+func (r *read) receipt() *evidence.Receipt {
+	answers := new(epoch.Vouches)
+	for seat, p := range r.replies {
+		answers[seat] = p.frame.Signed(p.index)
+	}
+	return evidence.NewDirectReceipt(r.epoch, answers, &r.request, &r.shown().Record, r.shown().Value.Salt())
+}
+
+func (s *Session) forget(r *read) {
+	r.stage = reviewed
+	delete(s.directs.byDigest, r.digest)
+	for seat := range r.replies {
+		if !r.replies[seat].hasCome {
+			s.peer(r.epoch.Seats[seat].Server).reader.awaited--
+		}
+	}
+}
+
+// tickReads makes calls of the reads that have waited too long, and reviews those whose answers have had time to come.
+func (s *Session) tickReads(now time.Duration) {
+	patience := min(max(4*s.directs.latency, minReadPatience), maxPatience)
+	for _, r := range s.directs.sent {
+		if r.stage == asking && now-r.sentAt >= patience {
+			s.avoidSilent(r, now)
+		}
+		if r.stage == asking && (now-r.sentAt >= patience || now >= r.deadline) {
+			s.order(r, now)
+		}
+		if r.stage != reviewed && now-r.sentAt >= maxPatience {
+			s.review(r, nil, now)
+		}
+	}
+	s.directs.sent = slices.DeleteFunc(s.directs.sent, func(r *read) bool { return r.stage == reviewed })
+}
+
+// orderReads makes calls of the reads that wait for a server, or for any if that is 0.
+func (s *Session) orderReads(server charter.ID) {
+	for _, r := range s.directs.sent {
+		if r.stage == asking && (server == 0 || r.epoch.Seats.Has(server)) {
+			s.order(r, s.host.Now())
+		}
+	}
+}
+
+// abandonReads fails the reads of a session that is closed.
+func (s *Session) abandonReads() {
+	for _, r := range s.directs.unsent {
+		s.order(r, s.host.Now())
+	}
+	s.directs.unsent = nil
+	s.orderReads(0)
+}
+
+// A reader is a server's part in direct reads.
+type reader struct {
+	batch   []*read // that it is about to be sent
+	awaited int
+	// After it has kept a read waiting, its shards are read by the ordered path for a while, where its peers see any delay.
+	avoidedUntil, avoidedFor time.Duration
+}
+
+// avoidSilent avoids the members that have not replied to a read, twice as long if they were only just avoided. Then it challenges them too.
+func (s *Session) avoidSilent(r *read, now time.Duration) {
+	for seat := range r.replies {
+		id := r.epoch.Seats[seat].Server
+		p := &s.peer(id).reader
+		switch {
+		case r.replies[seat].hasCome || r.sentAt < p.avoidedUntil:
+			continue
+		case now < p.avoidedUntil+max(2*p.avoidedFor, time.Second) && p.avoidedFor > 0:
+			p.avoidedFor = min(2*p.avoidedFor, longestAvoided)
+			s.docket.Summon(id, r.shard.id)
+		default:
+			p.avoidedFor = minReadPatience
+		}
+		p.avoidedUntil = now + p.avoidedFor
+	}
+}
