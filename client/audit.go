@@ -56,6 +56,9 @@ func (c *Client) AuditReceipt(ctx context.Context, receiptFile []byte, progress 
 		return nil, fmt.Errorf("%w: the receipt is not genuine: %w", ErrInvalid, err)
 	}
 	a := &auditor{client: c, server: firstToRun(receipt.Vouches).By.Seal.Server, progress: progress}
+	if receipt.Direct {
+		a.read = &receipt.Request
+	}
 	return a.run(ctx, receipt.Epoch.Shard, receipt.Vouches)
 }
 
@@ -78,7 +81,7 @@ func (c *Client) serverCalled(name string) (charter.ID, error) {
 
 // firstToRun returns the first vouch of a receipt that has results.
 func firstToRun(v *epoch.Vouches) *epoch.SignedVouch {
-	if v[0].HasResults() {
+	if v[0].HasRun() {
 		return &v[0]
 	}
 	return &v[1]
@@ -91,6 +94,7 @@ type auditor struct {
 	server   charter.ID
 	progress func(Audit)
 	key      []byte               // whose writes are listed, if any
+	read     *reference.Request   // that the receipt answers, if it is a direct one
 	limit    int                  // on those
 	reached  reference.Checkpoint // the newest that the replay has worked out
 }
@@ -140,7 +144,7 @@ func (a *auditor) walk(ctx context.Context, receipt *epoch.Vouches) error {
 		if receipt != nil && after >= receipt[0].Point.Index && a.reached == receipt.Agreed().Checkpoint {
 			break
 		}
-		if audit.CheckReceipt(a.client.loop.Checker, a.Shard, x.End) != nil || !a.replay(x, &x.End.Vouches) {
+		if audit.CheckReceipt(a.client.loop.Checker, a.Shard, x.End) != nil || !a.replay(x, x.End.Vouches.Agreed(), &x.End.Vouches) {
 			a.Lost = a.Entries > 0
 		}
 		if a.Verdict != "" {
@@ -153,26 +157,31 @@ func (a *auditor) walk(ctx context.Context, receipt *epoch.Vouches) error {
 	return a.bearOut(ctx, receipt)
 }
 
-// bearOut replays a receipt's own entry. A server that has signed it and does not supply it is challenged.
+// bearOut replays a receipt's own entry, or each of its answers. A server that has signed one and does not supply it is challenged.
 func (a *auditor) bearOut(ctx context.Context, receipt *epoch.Vouches) error {
-	x, err := a.fetch(ctx, frame.ExcerptAsk{Shard: a.Shard, Target: receipt.Agreed()})
-	if err != nil || a.replay(x, receipt) {
-		return err
-	}
-	a.Verdict = "none"
 	for i := range receipt {
-		if v := &receipt[i]; v.By.Seal.Server == a.server {
-			return a.challenge(ctx, evidence.NewChallenge(a.client.session.Signer(), v), 4*a.client.Charter().Limits().Patience)
+		v := &receipt[i]
+		if a.Verdict != "" || !v.HasRun() || a.read == nil && v != firstToRun(receipt) {
+			continue
 		}
+		a.server = v.By.Seal.Server
+		x, err := a.fetch(ctx, frame.ExcerptAsk{Shard: a.Shard, Target: &v.Vouch, Read: a.read})
+		if err == nil && a.replay(x, &v.Vouch, receipt) {
+			continue
+		}
+		if a.Server = a.client.Charter().Member(a.server).Name; err != nil {
+			return err
+		}
+		return a.challenge(ctx, evidence.NewReadChallenge(a.client.session.Signer(), v, a.read), 4*a.client.Charter().Limits().Patience)
 	}
 	return nil
 }
 
 // replay adds what an excerpt shows of some genuine vouches, and reports whether it shows anything.
-func (a *auditor) replay(x *frame.Excerpt, vouches *epoch.Vouches) bool {
+func (a *auditor) replay(x *frame.Excerpt, target *epoch.Vouch, vouches *epoch.Vouches) bool {
 	var writes []Write
 	c := a.client
-	proofs, err := audit.Replay(c.loop.Checker, x, vouches, func(e *reference.Entry, o *reference.Outcome) {
+	proofs, err := audit.Replay(c.loop.Checker, x, target, vouches, func(e *reference.Entry, o *reference.Outcome) {
 		writes = append(writes, a.writesIn(e, o, vouches)...)
 	})
 	switch {
@@ -188,7 +197,7 @@ func (a *auditor) replay(x *frame.Excerpt, vouches *epoch.Vouches) bool {
 	default:
 		a.Count, a.Writes = a.Count+len(writes), append(a.Writes, writes...)
 		a.Writes = a.Writes[max(0, len(a.Writes)-a.limit):]
-		a.cover(x.Segment.From, vouches.Agreed())
+		a.cover(x.Segment.From, target)
 	}
 	return true
 }

@@ -73,7 +73,7 @@ func (c *Client) Trace(ctx context.Context, key []byte, options TraceOptions) (*
 	}
 	reading, cancel := context.WithTimeout(ctx, traceRead)
 	defer cancel()
-	now, err := c.Do(reading, Op{Kind: Get, Key: key})
+	now, err := c.Do(reading, Op{Kind: Get, Key: key, Ordered: true})
 	if err != nil {
 		now = nil
 	}

@@ -32,6 +32,9 @@ func RecordHash(r *reference.Record) wire.Hash {
 // HasRecord reports whether there is an answer, and it is a full member's.
 func (a *Answer) HasRecord() bool { return a != nil && a.Record != wire.Hash{} }
 
+// HasRun reports whether the member says what the ledger gives, in results or in an answer.
+func (v *Vouch) HasRun() bool { return v.HasResults() || v.Answer.HasRecord() }
+
 func (v *Vouch) appendAnswer(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(append(b, answerTag), v.Shard), v.Epoch)
 	if b = v.AppendView(append(b, v.Answer.Request[:]...)); v.Answer.HasRecord() {

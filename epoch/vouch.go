@@ -111,7 +111,7 @@ type Vouches [charter.Seats]SignedVouch
 
 // Agreed returns what the members that have run the entry say of it.
 func (v *Vouches) Agreed() *Vouch {
-	if v[0].HasResults() {
+	if v[0].HasRun() {
 		return &v[0].Vouch
 	}
 	return &v[1].Vouch

@@ -59,7 +59,7 @@ func (a *Answer) Settle(c *charter.Checker, ch *Challenge) (Settlement, error) {
 			return Settlement{Means: "an admission of loss"}, a.Loss.Check(c)
 		}
 	case a.Entry != nil:
-		if !v.HasResults() && a.Entry.Point() == v.Point {
+		if !v.HasResults() && ch.Get == nil && a.Entry.Point() == v.Point {
 			return Settlement{Means: "the entry"}, nil
 		}
 	case a.Segment != nil:

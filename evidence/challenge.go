@@ -8,6 +8,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -16,10 +17,12 @@ const MaxTried = 16
 
 // A Challenge demands that a server show the ledger and state behind one of its vouches. An honest server can always give an [Answer].
 //
-//	challenge = (vouch authenticator) word, list of words
+//	challenge = (vouch authenticator) [0 | 1 request: if that is an answer] word, list of words
 //	word      = member signature[64]
 type Challenge struct {
 	Vouch epoch.SignedVouch
+	// Get is the read that the vouch answers, if the record is to be borne out too. That shows its key to whoever relays the challenge.
+	Get *reference.Request
 	Words
 }
 
@@ -78,7 +81,12 @@ type Word struct {
 
 // NewChallenge returns the signer's challenge of a vouch.
 func NewChallenge(s charter.Signer, v *epoch.SignedVouch) *Challenge {
-	ch := &Challenge{Vouch: *v}
+	return NewReadChallenge(s, v, nil)
+}
+
+// NewReadChallenge is NewChallenge with the read that the vouch answers, unless that is nil.
+func NewReadChallenge(s charter.Signer, v *epoch.SignedVouch, read *reference.Request) *Challenge {
+	ch := &Challenge{Vouch: *v, Get: read}
 	ch.Origin = Word{s.Member, s.Sign(keys.ForChallenge, ch.ID())}
 	return ch
 }
@@ -87,7 +95,14 @@ func NewChallenge(s charter.Signer, v *epoch.SignedVouch) *Challenge {
 func (*Challenge) Kind() Kind { return KindChallenge }
 
 // ID implements [Demand].
-func (ch *Challenge) ID() wire.Hash { return wire.Sum(ch.Vouch.Append(nil)) }
+func (ch *Challenge) ID() wire.Hash { return wire.Sum(ch.appendBody(nil)) }
+
+func (ch *Challenge) appendBody(b []byte) []byte {
+	if b = ch.Vouch.Append(b); ch.Vouch.Answer == nil {
+		return b
+	}
+	return wire.AppendOptional(b, ch.Get, (*reference.Request).Append)
+}
 
 // Accused implements [Demand].
 func (ch *Challenge) Accused() charter.ID { return ch.Vouch.By.Seal.Server }
@@ -99,6 +114,9 @@ func (ch *Challenge) Check(c *charter.Checker) error {
 	}
 	if int(ch.Vouch.Shard) >= c.Charter().Shards() {
 		return errors.New("the challenge names no shard")
+	}
+	if ch.Get != nil && !IsAnswerTo(&ch.Vouch.Vouch, ch.Get) {
+		return errors.New("the challenge names a read that the server has not answered")
 	}
 	return ch.Vouch.Check(c)
 }
@@ -147,11 +165,13 @@ func (w *Word) check(c *charter.Checker, purpose keys.Purpose, id wire.Hash) err
 }
 
 // Append appends the challenge's encoding.
-func (ch *Challenge) Append(b []byte) []byte { return ch.append(ch.Vouch.Append(b)) }
+func (ch *Challenge) Append(b []byte) []byte { return ch.append(ch.appendBody(b)) }
 
 // Read decodes the challenge.
 func (ch *Challenge) Read(r *wire.Reader) {
-	ch.Vouch.Read(r)
+	if ch.Vouch.Read(r); ch.Vouch.Answer != nil {
+		ch.Get = wire.ReadOptional(r, ReadGet)
+	}
 	ch.read(r)
 }
 

@@ -63,7 +63,7 @@ func (p *WrongResult) Accused() charter.ID { return p.Vouch.By.Seal.Server }
 
 func (p *WrongResult) checkSigned(c *charter.Checker) error {
 	switch {
-	case !p.Vouch.HasResults() && !p.Vouch.Answer.HasRecord() || p.Start != nil && !p.Start.HasResults():
+	case !p.Vouch.HasRun() || p.Start != nil && !p.Start.HasResults():
 		return errors.New("a stand-in's vouch says nothing of results")
 	case p.Segment.From != p.from():
 		return errors.New("the replay does not start from a state root that the accused has signed")

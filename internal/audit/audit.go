@@ -15,10 +15,9 @@ import (
 // ErrWrong says that members have vouched for what the reference does not give from a state root with a receipt.
 var ErrWrong = errors.New("the vouches are not what the rules give")
 
-// Replay returns nil if an excerpt bears out some genuine vouches. With [ErrWrong] it returns a proof against each
+// Replay returns nil if an excerpt bears out the agreed one of some genuine vouches. With [ErrWrong] it returns a proof against each
 // member that has itself signed the root from which the replay began. Any other error says only that the excerpt is of no use.
-func Replay(c *charter.Checker, x *frame.Excerpt, vouches *epoch.Vouches, visit evidence.Visitor) ([]evidence.Proof, error) {
-	agreed := vouches.Agreed()
+func Replay(c *charter.Checker, x *frame.Excerpt, agreed *epoch.Vouch, vouches *epoch.Vouches, visit evidence.Visitor) ([]evidence.Proof, error) {
 	var from reference.Checkpoint
 	if x.Start != nil {
 		if err := CheckReceipt(c, agreed.Shard, x.Start); err != nil {

@@ -10,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -75,8 +76,10 @@ func (d *Docket) Summon(server charter.ID, s charter.Shard) {
 	}
 }
 
-// Challenge demands the ledger behind a genuine vouch.
-func (d *Docket) Challenge(v *epoch.SignedVouch) { d.open(evidence.NewChallenge(d.cfg.Signer, v)) }
+// Challenge demands the ledger behind a genuine vouch, and the record for the read that it answers, unless that is nil.
+func (d *Docket) Challenge(v *epoch.SignedVouch, read *reference.Request) {
+	d.open(evidence.NewReadChallenge(d.cfg.Signer, v, read))
+}
 
 // Deliver delivers anyone's valid demand. It calls done with the file of the answer, or with nil if the server
 // is exposed or evicted, or has too many demands open.

@@ -165,7 +165,7 @@ func TestNoFloodCutLinkOrPauseFramesAServer(t *testing.T) {
 func TestAnsweredChallengesDieDownAndLossesAreBounded(t *testing.T) {
 	w := newWorld(t)
 	for incarnation := range byte(6) {
-		w.dockets[accuser].Challenge(vouch(incarnation, 1))
+		w.dockets[accuser].Challenge(vouch(incarnation, 1), nil)
 		w.run(3 * time.Second)
 	}
 	w.demands = 0

@@ -22,9 +22,9 @@ const maxReadsOfServer = 2048
 
 // directs are a session's direct reads.
 type directs struct {
-	unsent   []*read
-	sent     []*read // in order, until they are reviewed
-	byDigest map[wire.Hash]*read
+	unsent   []*directRead
+	sent     []*directRead // in order, until they are reviewed
+	byDigest map[wire.Hash]*directRead
 	keys     [1 << 10]recentKey
 	latency  time.Duration // a moving average
 	sampleAt time.Duration // when an answer that was accepted is next handed in
@@ -32,13 +32,13 @@ type directs struct {
 
 // A recentKey is what is known of the keys that were lately read, and whose checksums choose one slot.
 type recentKey struct {
-	unsent   *read
+	unsent   *directRead
 	hot      uint32 // the checksum of one that has changed under a read
 	hotUntil time.Duration
 }
 
-// A read is the gets of one key that began between two Flushes. All began before it left, so its result is fresh for each.
-type read struct {
+// A directRead is the gets of one key that began between two Flushes. All began before it left, so its result is fresh for each.
+type directRead struct {
 	stage    stage
 	shard    *shard
 	request  reference.Request
@@ -80,7 +80,7 @@ func (p *reply) said() *epoch.Vouch {
 	return &p.frame.Said[p.index]
 }
 
-func (r *read) hasAllReplies() bool {
+func (r *directRead) hasAllReplies() bool {
 	return r.replies[0].hasCome && r.replies[1].hasCome && r.replies[2].hasCome
 }
 
@@ -96,7 +96,7 @@ func (s *Session) startRead(h *shard, key []byte, deadline time.Duration, done f
 		r.joined = append(r.joined, done)
 		return
 	}
-	r := &read{shard: h, checksum: checksum, done: done, deadline: deadline}
+	r := &directRead{shard: h, checksum: checksum, done: done, deadline: deadline}
 	r.request.Op, r.request.Client, r.request.Key = reference.Get, s.signer.Member, slices.Clone(key)
 	recent.unsent, s.directs.unsent = r, append(s.directs.unsent, r)
 }
@@ -116,7 +116,7 @@ func (s *Session) flushReads(now time.Duration) {
 }
 
 // mayAskMembers reports whether a direct read is likely to succeed.
-func (s *Session) mayAskMembers(r *read, now time.Duration) bool {
+func (s *Session) mayAskMembers(r *directRead, now time.Duration) bool {
 	e, recent := r.shard.epoch(), s.directs.recent(r.checksum)
 	if e == nil || recent.hot == r.checksum && now < recent.hotUntil {
 		return false
@@ -129,7 +129,7 @@ func (s *Session) mayAskMembers(r *read, now time.Duration) bool {
 	return true
 }
 
-func (s *Session) askMembers(r *read, now time.Duration) {
+func (s *Session) askMembers(r *directRead, now time.Duration) {
 	h := r.shard
 	s.host.Random(r.request.Nonce[:])
 	r.request.Era = h.epoch().Era
@@ -142,7 +142,7 @@ func (s *Session) askMembers(r *read, now time.Duration) {
 }
 
 // order has a read take the ordered path.
-func (s *Session) order(r *read, now time.Duration) {
+func (s *Session) order(r *directRead, now time.Duration) {
 	r.stage = ordering
 	s.underWay--
 	s.Start(Op{Kind: reference.Get, Key: r.request.Key, Ordered: true}, r.deadline-now, func(result *Result, err error) {
@@ -155,7 +155,7 @@ func (s *Session) order(r *read, now time.Duration) {
 }
 
 // endRead gives each caller the outcome, with a value of its own.
-func (s *Session) endRead(r *read, result *Result, err error) {
+func (s *Session) endRead(r *directRead, result *Result, err error) {
 	first, joined := r.done, r.joined
 	r.done, r.joined, s.underWay = nil, nil, s.underWay-len(joined)
 	for _, done := range joined {
@@ -182,7 +182,7 @@ func (s *Session) takeAnswers(from *peer, f *frame.Answers, now time.Duration) {
 	}
 }
 
-func (s *Session) takeReply(r *read, from *peer, given reply, now time.Duration) {
+func (s *Session) takeReply(r *directRead, from *peer, given reply, now time.Duration) {
 	seat := r.epoch.Seats.Of(from.id)
 	if seat < 0 || r.replies[seat].hasCome {
 		return
@@ -202,7 +202,7 @@ func (s *Session) takeReply(r *read, from *peer, given reply, now time.Duration)
 
 // accept ends a read that all three members have answered, if that makes a receipt.
 // It leaves to the ordered path whatever would raise an alarm there, or be refused.
-func (s *Session) accept(r *read, now time.Duration) (ok bool) {
+func (s *Session) accept(r *directRead, now time.Duration) (ok bool) {
 	h, shown := r.shard, r.shown()
 	var answers epoch.Vouches
 	for seat := range answers {
@@ -230,10 +230,10 @@ func (s *Session) accept(r *read, now time.Duration) (ok bool) {
 	return true
 }
 
-func (r *read) shown() *frame.Shown { return r.replies[0].frame.Shown[r.replies[0].index] }
+func (r *directRead) shown() *frame.Shown { return r.replies[0].frame.Shown[r.replies[0].index] }
 
 // receipt returns that of a read which was accepted, and so changes no more. Most callers never ask for it.
-func (r *read) receipt() *evidence.Receipt {
+func (r *directRead) receipt() *evidence.Receipt {
 	answers := new(epoch.Vouches)
 	for seat, p := range r.replies {
 		answers[seat] = p.frame.Signed(p.index)
@@ -241,7 +241,7 @@ func (r *read) receipt() *evidence.Receipt {
 	return evidence.NewDirectReceipt(r.epoch, answers, &r.request, &r.shown().Record, r.shown().Value.Salt())
 }
 
-func (s *Session) forget(r *read) {
+func (s *Session) forget(r *directRead) {
 	r.stage = reviewed
 	delete(s.directs.byDigest, r.digest)
 	for seat := range r.replies {
@@ -265,7 +265,7 @@ func (s *Session) tickReads(now time.Duration) {
 			s.review(r, nil, now)
 		}
 	}
-	s.directs.sent = slices.DeleteFunc(s.directs.sent, func(r *read) bool { return r.stage == reviewed })
+	s.directs.sent = slices.DeleteFunc(s.directs.sent, func(r *directRead) bool { return r.stage == reviewed })
 }
 
 // orderReads makes calls of the reads that wait for a server, or for any if that is 0.
@@ -288,14 +288,14 @@ func (s *Session) abandonReads() {
 
 // A reader is a server's part in direct reads.
 type reader struct {
-	batch   []*read // that it is about to be sent
+	batch   []*directRead // that it is about to be sent
 	awaited int
 	// After it has kept a read waiting, its shards are read by the ordered path for a while, where its peers see any delay.
 	avoidedUntil, avoidedFor time.Duration
 }
 
 // avoidSilent avoids the members that have not replied to a read, twice as long if they were only just avoided. Then it challenges them too.
-func (s *Session) avoidSilent(r *read, now time.Duration) {
+func (s *Session) avoidSilent(r *directRead, now time.Duration) {
 	for seat := range r.replies {
 		id := r.epoch.Seats[seat].Server
 		p := &s.peer(id).reader

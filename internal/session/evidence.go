@@ -59,25 +59,34 @@ func (s *Session) handInOne(bringer *peer, v *epoch.SignedVouch, read *reference
 // spotSample is the receipt that is next to get a spot check, drawn evenly from all since the last.
 type spotSample struct {
 	drawn           *epoch.Vouches
+	read            *directRead // instead, if that was direct
 	receipts, bytes uint64
 }
 
 // sampleReceipt shows an outside witness one receipt for each [docket.SpotBytes] of replies. No honest server may have seen what two members tell a client.
 func (s *Session) sampleReceipt(reply *frame.Reply) {
+	size := 0
+	for i := range reply.Answers {
+		size += reply.Answers[i].Size()
+	}
+	s.sample(reply.Vouches, nil, size)
+}
+
+func (s *Session) sample(vouches *epoch.Vouches, r *directRead, size int) {
 	sample := &s.spot
 	if sample.receipts++; s.random()%sample.receipts == 0 {
-		sample.drawn = reply.Vouches
+		sample.drawn, sample.read = vouches, r
 	}
-	sample.bytes += frame.VouchesSize
-	for i := range reply.Answers {
-		sample.bytes += uint64(reply.Answers[i].Size())
-	}
-	if sample.bytes < docket.SpotBytes {
+	if sample.bytes += uint64(frame.VouchesSize + size); sample.bytes < docket.SpotBytes {
 		return
+	}
+	var read *reference.Request
+	if sample.read != nil {
+		sample.drawn, read = sample.read.receipt().Vouches, &sample.read.request
 	}
 	outsiders := slices.DeleteFunc(s.docket.OutsideWitnesses(sample.drawn), func(id charter.ID) bool { return s.peer(id).down })
 	if len(outsiders) > 0 {
-		s.send(outsiders[s.random()%uint64(len(outsiders))], &frame.Spot{Vouches: *sample.drawn})
+		s.send(outsiders[s.random()%uint64(len(outsiders))], &frame.Spot{Vouches: *sample.drawn, Read: read})
 	}
 	*sample = spotSample{}
 }

@@ -104,7 +104,7 @@ type Result struct {
 	settled uint64 // for a read of the clock
 	charter *charter.Charter
 	receipt evidence.Receipt
-	read    *read // has the receipt instead, if the result is direct
+	read    *directRead // has the receipt instead, if the result is direct
 }
 
 // describe sets the exported fields, from the answer to a call that has succeeded.

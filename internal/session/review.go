@@ -11,17 +11,17 @@ import (
 
 // review hands in the answers to a read that was not accepted. Honest ones often differ, as a key may change between them.
 // So it leaves out those whose record another member has given too, or the ordered path, unless their epoch has ended.
-func (s *Session) review(r *read, ordered *Result, now time.Duration) {
+func (s *Session) review(r *directRead, ordered *Result, now time.Duration) {
 	s.forget(r)
 	for seat, p := range r.replies {
-		if v := p.said(); v != nil && (r.epoch != r.shard.epoch() || r.isOdd() || !r.isSeconded(seat) && v.Answer.Record != recordOf(ordered)) {
+		if v := p.said(); v != nil && (r.epoch != r.shard.epoch() || r.isOdd() || !r.isSeconded(seat) && v.Answer.Record != hashFound(ordered)) {
 			s.handInAnswer(r, seat, now)
 		}
 	}
 }
 
-// recordOf returns the hash of the record that a get has found, or zero if it has no result.
-func recordOf(got *Result) wire.Hash {
+// hashFound returns the hash of the record that a get has found, or zero if it has no result.
+func hashFound(got *Result) wire.Hash {
 	if got == nil {
 		return wire.Hash{}
 	}
@@ -31,7 +31,7 @@ func recordOf(got *Result) wire.Hash {
 }
 
 // isSeconded reports whether the answer in a seat has the same record as another, or has none.
-func (r *read) isSeconded(seat int) bool {
+func (r *directRead) isSeconded(seat int) bool {
 	own := r.replies[seat].said().Answer
 	for other := range r.replies {
 		if v := r.replies[other].said(); other != seat && v != nil && v.Answer.Record == own.Record {
@@ -42,7 +42,7 @@ func (r *read) isSeconded(seat int) bool {
 }
 
 // isOdd reports whether two answers name rival entries, or clocks that are far apart. The lowest clock counts, so a rogue could make a result seem old.
-func (r *read) isOdd() bool {
+func (r *directRead) isOdd() bool {
 	for seat := range r.replies {
 		a, b := r.replies[seat].said(), r.replies[(seat+1)%charter.Seats].said()
 		switch {
@@ -56,14 +56,14 @@ func (r *read) isOdd() bool {
 	return false
 }
 
-func (s *Session) handInAnswer(r *read, seat int, now time.Duration) {
+func (s *Session) handInAnswer(r *directRead, seat int, now time.Duration) {
 	p := r.replies[seat]
 	s.handInOne(s.peer(r.epoch.Seats[seat].Server), new(p.frame.Signed(p.index)), &r.request, now)
 }
 
 // sampleRead now and then hands in an answer that was accepted, so that its ledger and its seal are compared too.
-func (s *Session) sampleRead(r *read, now time.Duration) {
-	if now >= s.directs.sampleAt {
+func (s *Session) sampleRead(r *directRead, now time.Duration) {
+	if s.sample(nil, r, len(r.shown().Value)); now >= s.directs.sampleAt {
 		s.directs.sampleAt = now + sampleEvery
 		s.handInAnswer(r, int(s.random()%charter.Seats), now)
 	}

@@ -115,7 +115,7 @@ func New(cfg Config) (*Session, error) {
 	if !c.Is(s.signer.Member, charter.Client) {
 		return nil, ErrNotClient
 	}
-	s.directs.byDigest = map[wire.Hash]*read{}
+	s.directs.byDigest = map[wire.Hash]*directRead{}
 	name := s.random()
 	for i := range s.shards {
 		s.shards[i] = shard{id: charter.Shard(i), mark: Mark{Shard: charter.Shard(i)}, numbers: numbers{session: name}}

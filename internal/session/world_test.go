@@ -329,7 +329,10 @@ func (w *world) do(op session.Op) *outcome {
 	return w.wait(w.start(op), nil)
 }
 
-func get(key string) session.Op { return session.Op{Kind: reference.Get, Key: []byte(key)} }
+// get goes through the ledger. Package scenariotest has the direct reads, with real members.
+func get(key string) session.Op {
+	return session.Op{Kind: reference.Get, Key: []byte(key), Ordered: true}
+}
 
 func put(key, value string) session.Op {
 	return session.Op{Kind: reference.Put, Key: []byte(key), Value: []byte(value)}

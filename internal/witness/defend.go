@@ -42,11 +42,15 @@ func (w *Witness) Defend(from transport.Peer, d evidence.Demand) {
 // startsBefore returns the last few receipts, up to an index, from whose checkpoints a vouch's entry may be replayed, newest first. The zero one is the empty state.
 func startsBefore(c *store.Copy, v *epoch.Vouch, last uint64) (starts []store.Final) {
 	const few = 3
-	f, ok := store.Final{}, v.HasResults()
+	f, ok := store.Final{}, v.HasRun()
+	end := v.Point.Index
+	if v.Answer != nil { // the read comes after the entry
+		end++
+	}
 	if ok && v.Point.Index > evidence.MaxEntries {
 		f, ok = c.FinalAfter(v.Point.Index - evidence.MaxEntries - 1)
 	}
-	for ; ok && f.Index <= last && f.Checkpoint.Index < v.Point.Index && f.Checkpoint.Index <= v.Checkpoint.Index; f, ok = c.FinalAfter(f.Index) {
+	for ; ok && f.Index <= last && f.Checkpoint.Index < end && f.Checkpoint.Index <= v.Checkpoint.Index; f, ok = c.FinalAfter(f.Index) {
 		starts = append(starts[max(0, len(starts)+1-few):], f)
 	}
 	slices.Reverse(starts)
@@ -56,11 +60,11 @@ func startsBefore(c *store.Copy, v *epoch.Vouch, last uint64) (starts []store.Fi
 // answer returns the ledger behind a vouch, or the reason why the server need not have it, or else admits that it is lost.
 func (w *Witness) answer(c *store.Copy, ch *evidence.Challenge, starts []store.Final) evidence.Item {
 	v := &ch.Vouch
-	if e := c.Find(v.Point); e != nil && !v.HasResults() {
+	if e := c.Find(v.Point); e != nil && !v.HasResults() && ch.Get == nil {
 		return &evidence.Answer{Entry: e}
 	}
 	for _, f := range starts {
-		if s, err := evidence.NewSegment(w.cfg.Checker, f.Checkpoint, &v.Vouch, store.Bare{Copy: c}, c.Nodes(f.Checkpoint)); err == nil {
+		if s, err := evidence.NewSegment(w.cfg.Checker, f.Checkpoint, &v.Vouch, evidence.Asked{Entries: store.Bare{Copy: c}, Read: ch.Get}, c.Nodes(f.Checkpoint)); err == nil {
 			return &evidence.Answer{Segment: s, Final: receiptOf(f)}
 		}
 	}

@@ -16,7 +16,8 @@ import (
 // An inquiry is into one genuine vouch.
 type inquiry struct {
 	vouch        epoch.SignedVouch
-	step         *step // of the entry that came with it, if any
+	step         *step              // of the entry that came with it, if any
+	read         *reference.Request // that it is said to answer, if any
 	mayChallenge bool
 	looks        int
 }
@@ -55,6 +56,9 @@ func (w *Witness) examine(l lane, q *inquiry) {
 		defer r.note(v)
 	}
 	isHere := c.Has(v.Point) || c.Find(v.Point) != nil
+	if isHere && evidence.IsAnswerTo(&v.Vouch, q.read) {
+		w.examineAnswer(c, r, v, q.read)
+	}
 	own := w.ownVouch(c, v)
 	if isHere && c.Has(v.Point) && (!v.HasResults() || own != nil && !v.Contradicts(own)) {
 		return
@@ -75,7 +79,7 @@ func (w *Witness) examine(l lane, q *inquiry) {
 	case own == nil && q.looks < mostLooks:
 		w.queue(l, q)
 	case own != nil, q.mayChallenge && !isHere && v.Point.Index > c.Floor().Index && !c.IsEmpty():
-		w.cfg.Docket.Challenge(v)
+		w.cfg.Docket.Challenge(v, nil)
 	}
 }
 
@@ -93,7 +97,7 @@ func (w *Witness) noteStray(c *store.Copy, r *record, v *epoch.SignedVouch, othe
 
 // ownVouch returns what this server has said of the results of a vouch's entry, or nil.
 func (w *Witness) ownVouch(c *store.Copy, v *epoch.SignedVouch) *epoch.Vouch {
-	if !c.Has(v.Point) {
+	if !c.Has(v.Point) || !v.HasResults() {
 		return nil
 	}
 	for _, own := range w.cfg.Logged(c.Note(v.Point.Index).Said, v.Shard, v.Point) {

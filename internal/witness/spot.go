@@ -24,9 +24,9 @@ type spots struct {
 }
 
 type spotCheck struct {
-	id       uint64
-	firm     charter.Firm // that asked for it
-	vouches  *epoch.Vouches
+	id   uint64
+	firm charter.Firm // that asked for it
+	*frame.Spot
 	asked    *epoch.SignedVouch // that of the member which is to supply the excerpt
 	ends     time.Duration
 	answered bool
@@ -51,7 +51,7 @@ func (w *Witness) tickSpots(now time.Duration) {
 	s := &w.spots
 	for ; len(s.checks) > 0 && now >= s.checks[0].ends; s.checks = s.checks[1:] {
 		if check := s.checks[0]; !check.answered {
-			w.cfg.Docket.Challenge(check.asked)
+			w.cfg.Docket.Challenge(check.asked, check.Read)
 		}
 	}
 	if sent := w.cfg.Sent().Data; sent >= s.paid+docket.SpotBytes {
@@ -79,19 +79,21 @@ func (w *Witness) askForSpot() {
 
 // Spot begins a spot check, unless that member's firm has just had one.
 func (w *Witness) Spot(from charter.ID, f *frame.Spot) {
-	union, target := w.cfg.Checker.Charter(), f.Vouches.Agreed()
+	union := w.cfg.Checker.Charter()
 	firm := union.Member(from).Firm
 	isTooSoon := slices.ContainsFunc(w.spots.checks, func(c *spotCheck) bool { return c.firm == firm })
-	if isTooSoon || !docket.MaySee(union, w.cfg.Self.Server, target.Shard) {
+	if isTooSoon || !docket.MaySee(union, w.cfg.Self.Server, f.Vouches[0].Shard) {
 		return
 	}
-	asked, ok := draw(w, f.Vouches[:], func(v epoch.SignedVouch) bool { return v.HasResults() && !w.ignores(v.By.Seal.Server) })
+	asked, ok := draw(w, f.Vouches[:], func(v epoch.SignedVouch) bool {
+		return v.HasRun() && v.Shard == f.Vouches[0].Shard && !w.ignores(v.By.Seal.Server)
+	})
 	if !ok {
 		return
 	}
-	check := &spotCheck{id: w.random(), firm: firm, vouches: &f.Vouches, asked: &asked, ends: w.cfg.Now() + spotEvery}
+	check := &spotCheck{id: w.random(), firm: firm, Spot: f, asked: &asked, ends: w.cfg.Now() + spotEvery}
 	w.spots.checks = append(w.spots.checks, check)
-	w.cfg.Send(transport.Peer{Member: asked.By.Seal.Server}, &frame.ExcerptAsk{ID: check.id, Shard: target.Shard, Target: target})
+	w.cfg.Send(transport.Peer{Member: asked.By.Seal.Server}, &frame.ExcerptAsk{ID: check.id, Shard: asked.Shard, Target: &asked.Vouch, Read: f.Read})
 }
 
 // Supplied replays the excerpt for a spot check. If that neither bears the vouches out nor convicts, the supplier is challenged.
@@ -103,13 +105,13 @@ func (w *Witness) Supplied(from charter.ID, x *frame.Excerpt) {
 	check := w.spots.checks[i]
 	check.answered = true
 	w.cfg.Go(loop.ForFirm(check.firm), func() func() {
-		proofs, err := audit.Replay(w.cfg.Checker, x, check.vouches, nil)
+		proofs, err := audit.Replay(w.cfg.Checker, x, &check.asked.Vouch, &check.Vouches, nil)
 		return func() {
 			for _, p := range proofs {
 				w.submit(p, nil)
 			}
 			if err != nil && len(proofs) == 0 {
-				w.cfg.Docket.Challenge(check.asked)
+				w.cfg.Docket.Challenge(check.asked, check.Read)
 			}
 		}
 	})

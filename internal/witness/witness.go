@@ -6,6 +6,7 @@
 //   - It remembers the newest statements of each member of a shard's last epochs, and swaps them with the others (record.go).
 //   - It holds every other vouch against those, and against the server's own ledger and log (examine.go).
 //     One that it can neither confirm nor disprove draws a challenge.
+//   - It checks the answers to direct reads that clients hand in (answers.go).
 //   - It sees that each peer's recent seals lie on one chain (seals.go).
 //   - It answers the challenges to its own server (defend.go).
 //   - It supplies auditors (supply.go), and makes spot checks of shards in which it has no seat (spot.go).
@@ -81,7 +82,7 @@ func (w *Witness) Heard(said epoch.Statement, by chain.Authenticator, e *referen
 			return
 		}
 	}
-	w.sight(by.Seal.Server, said, by, e)
+	w.sight(by.Seal.Server, frame.Sighting{Said: said, By: by}, e)
 }
 
 // leaderCompares reports whether this server leads the epoch, and still waits for that vouch.
@@ -100,7 +101,7 @@ func (w *Witness) Contradicted(v *epoch.SignedVouch) {
 func (w *Witness) Sighted(from charter.ID, f *frame.Sightings) {
 	for _, s := range f.Statements {
 		w.Sealed(s.By.Head(s.Said.Append(nil)))
-		w.sight(from, s.Said, s.By, nil)
+		w.sight(from, s, nil)
 	}
 	for _, h := range f.Heads {
 		w.Sealed(h)
@@ -108,14 +109,17 @@ func (w *Witness) Sighted(from charter.ID, f *frame.Sightings) {
 }
 
 // Stray takes a genuine vouch from a reply that was no receipt.
-func (w *Witness) Stray(from charter.ID, v *epoch.SignedVouch) { w.sight(from, &v.Vouch, v.By, nil) }
+func (w *Witness) Stray(from charter.ID, v *epoch.SignedVouch) {
+	w.sight(from, frame.Sighting{Said: &v.Vouch, By: v.By}, nil)
+}
 
-func (w *Witness) sight(from charter.ID, said epoch.Statement, by chain.Authenticator, e *reference.Entry) {
-	switch said := said.(type) {
+func (w *Witness) sight(from charter.ID, s frame.Sighting, e *reference.Entry) {
+	by := s.By
+	switch said := s.Said.(type) {
 	case *epoch.Vouch:
 		// A server that passes a vouch on has its ledger, or will challenge it itself.
 		isSwapped := from != by.Seal.Server && w.cfg.Checker.Charter().Is(from, charter.Server)
-		q := &inquiry{vouch: epoch.SignedVouch{Vouch: *said, By: by}, mayChallenge: !isSwapped && e == nil}
+		q := &inquiry{vouch: epoch.SignedVouch{Vouch: *said, By: by}, read: s.Read, mayChallenge: !isSwapped && e == nil}
 		if isSwapped && w.cfg.HasCompared(&q.vouch) {
 			return
 		}

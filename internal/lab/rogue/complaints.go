@@ -84,8 +84,13 @@ func feignLeaving(r *Rogue) conduct {
 }
 
 // zombie shows one peer in each shard a new incarnation each second, which consents to a seat and never takes it.
+// Clients hear from such incarnations too.
 func zombie(r *Rogue) conduct {
-	return conduct{tick: r.every(time.Second, func() {
+	haunt := func(a reading) bool {
+		r.setup.Send(a.to, &frame.Answers{Parcel: r.sealAs(r.randomIncarnation(), 1, &a.Vouch), Shown: []*frame.Shown{a.shown}})
+		return false
+	}
+	return conduct{direct: haunt, tick: r.every(time.Second, func() {
 		for _, s := range r.held() {
 			e, victim := s.epoch, r.peers(s.epoch)[0]
 			restarted := &epoch.Report{Shard: e.Shard, Epoch: e.Number, Flags: epoch.Full | epoch.Stopped | epoch.Alone | epoch.HasEnd, End: e.Base}

@@ -51,6 +51,7 @@ func (r *Rogue) screen(to transport.Peer, f frame.Frame) frame.Frame {
 		r.collect(s.Parcel)
 		return nil
 	}
+	r.isAnswering = r.isAnswering || r.answered != nil && is[*frame.Answers](f)
 	if r.conduct.send != nil {
 		return r.conduct.send(to, f)
 	}

@@ -32,9 +32,9 @@ func (r *Rogue) reply(a answer, v epoch.Vouch, sent func()) {
 	})
 }
 
-// lieOnce gives a client the first answer that alter changes, in place of the true one. The followers are told the truth.
-func (r *Rogue) lieOnce(alter func(*answer) bool, sent func()) conduct {
-	return conduct{answer: func(a answer) bool {
+// lieOnce gives a client the first result that alter changes, or answer that misread does, in place of the true one. The followers are told the truth.
+func (r *Rogue) lieOnce(alter func(*answer) bool, misread func(*reading) bool, sent func()) conduct {
+	return conduct{direct: r.misreadOnce(misread, sent), answer: func(a answer) bool {
 		if r.struck || a.call == nil || !alter(&a) {
 			return false
 		}
@@ -52,14 +52,14 @@ func changeValue(a *answer) bool {
 	return true
 }
 
-func wrongValue(r *Rogue) conduct { return r.lieOnce(changeValue, nil) }
+func wrongValue(r *Rogue) conduct { return r.lieOnce(changeValue, (*reading).invent, nil) }
 
 func falseAbsent(r *Rogue) conduct {
 	return r.lieOnce(func(a *answer) bool {
 		exists := a.Result.Record.Exists()
 		a.Result.Record = reference.Record{}
 		return exists
-	}, nil)
+	}, (*reading).erase, nil)
 }
 
 func staleRead(r *Rogue) conduct {
@@ -77,7 +77,7 @@ func staleRead(r *Rogue) conduct {
 		version := reference.Version{Revision: revision, Index: put.vouches[0].Point.Index, Created: revision, Count: 1, Write: put.call.Request}
 		a.Result.Record, a.Value = version.Record(), put.call.Value
 		return true
-	}, nil)
+	}, r.rewind(), nil)
 }
 
 func falseExpired(r *Rogue) conduct {
@@ -85,15 +85,15 @@ func falseExpired(r *Rogue) conduct {
 		applied := a.Result.Changed()
 		a.Result.Status, a.Result.Revision, a.Result.Before = reference.Expired, 0, 0
 		return applied
-	}, nil)
+	}, func(*reading) bool { return false }, nil)
 }
 
 func lieThenSilent(r *Rogue) conduct {
-	return r.lieOnce(changeValue, func() { r.conduct = silent(r) })
+	return r.lieOnce(changeValue, (*reading).invent, func() { r.conduct = silent(r) })
 }
 
 func lieThenWipe(r *Rogue) conduct {
-	return r.lieOnce(changeValue, func() {
+	return r.lieOnce(changeValue, (*reading).invent, func() {
 		r.conduct = silent(r)
 		r.conduct.tick = func() {
 			if !r.isSyncing {
@@ -116,7 +116,12 @@ func (r *Rogue) wipe() error {
 func noQuorumRound(r *Rogue) conduct {
 	reads, closed := make([]answer, len(r.seats)), make([]uint64, len(r.seats))
 	led, kept := make([]offer, len(r.seats)), make([]answer, len(r.seats)) // last in the epoch that was closed
+	readings, keptReadings := make([]reading, len(r.seats)), make([]reading, len(r.seats))
 	c := r.quarrelAsLeader()
+	c.direct = func(a reading) bool {
+		readings[a.Shard] = a
+		return false
+	}
 	c.answer = func(a answer) bool {
 		if a.call != nil && a.call.Request.IsRead() {
 			reads[a.call.Shard] = a
@@ -126,10 +131,17 @@ func noQuorumRound(r *Rogue) conduct {
 	c.say = func(_ charter.ID, s epoch.Statement) epoch.Statement {
 		if shard, number := s.Within(); is[*epoch.Successor](s) {
 			closed[shard], led[shard], kept[shard] = number, r.seats[shard].led, reads[shard]
+			keptReadings[shard] = readings[shard]
 		}
 		return s
 	}
 	c.tick = func() {
+		for shard, a := range keptReadings {
+			if !r.struck && a.Answer != nil && a.Epoch == closed[shard] && r.seats[shard].epoch.Number > closed[shard] && readings[shard].Epoch > a.Epoch {
+				a.to = readings[shard].to
+				r.give(a)
+			}
+		}
 		for shard, a := range kept {
 			if !r.struck && a.call != nil && a.vouches[0].Epoch == closed[shard] && r.seats[shard].epoch.Number > closed[shard] {
 				r.reply(a, r.invent(led[shard], led[shard].entry.Point(), a.call).vouch, nil)
@@ -141,6 +153,9 @@ func noQuorumRound(r *Rogue) conduct {
 
 func censor(r *Rogue) conduct {
 	return conduct{answer: func(answer) bool {
+		r.struck = true
+		return true
+	}, direct: func(reading) bool {
 		r.struck = true
 		return true
 	}}

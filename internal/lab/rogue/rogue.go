@@ -35,7 +35,9 @@ type conduct struct {
 	answer func(a answer) bool
 	// claim changes one that has a line, before it is sealed.
 	claim func(m *frame.Claim)
-	tick  func()
+	// direct reports whether it has dealt with the Node's answer to a direct read.
+	direct func(a reading) bool
+	tick   func()
 }
 
 // A Rogue is a server.Core that is honest until it is given an order. Its frames
@@ -45,12 +47,14 @@ type Rogue struct {
 	signer charter.Signer
 	*tenure
 
-	conduct    conduct
-	struck     bool
-	isSyncing  bool
-	inventions int
-	later      []errand
-	err        error
+	conduct     conduct
+	struck      bool
+	isSyncing   bool
+	inventions  int
+	later       []errand
+	answered    func() // is called once the answer that it has just given has left
+	isAnswering bool   // that is about to leave
+	err         error
 }
 
 // An errand is something that a rogue has put off.
@@ -188,7 +192,12 @@ func (r *Rogue) Flush() error {
 	if r.err != nil {
 		return r.err
 	}
-	return r.node.Flush()
+	err := r.node.Flush()
+	if then := r.answered; r.isAnswering {
+		r.answered, r.isAnswering = nil, false
+		then()
+	}
+	return err
 }
 
 // Synced implements server.Core.

@@ -55,7 +55,12 @@ func (r *Rogue) spoil(b []byte) []byte {
 
 // inventedSnapshot answers from a state that never was, so far along that no true entry can be its rival for a long time.
 func inventedSnapshot(r *Rogue) conduct {
-	return conduct{answer: func(a answer) bool {
+	misread := func(a *reading) bool {
+		a.Point = reference.Point{Index: a.Point.Index + 1<<30, Hash: r.randomHash()}
+		a.Checkpoint = reference.Checkpoint{Index: a.Point.Index, Root: r.randomHash()}
+		return a.invent()
+	}
+	return conduct{direct: r.misreadOnce(misread, nil), answer: func(a answer) bool {
 		if r.struck || a.call == nil || !changeValue(&a) {
 			return false
 		}

@@ -58,6 +58,9 @@ func (w *world) overhear(p *process, f frame.Frame) {
 		}
 	case *frame.Requests:
 		w.overhearSteps(f)
+		w.overhearReads(f)
+	case *frame.Answers:
+		w.overhearAnswers(p, f)
 	case *frame.Supply:
 		w.overhearEntries(f.Entries)
 		w.reach(supplying, p.machine, f.Shard)
@@ -143,10 +146,15 @@ func (l *ledger) vouch(v *epoch.SignedVouch) {
 	if l.vouched[c] = seats; slices.Contains(seats[:], false) {
 		return
 	}
-	switch p := l.lastSynced(v.Point); {
+	l.settle(e, v.Point)
+}
+
+// settle takes an entry of an epoch for final.
+func (l *ledger) settle(e *epoch.Epoch, entry reference.Point) {
+	switch p := l.lastSynced(entry); {
 	case p.Index <= l.end().Index && l.line[p.Index] == p:
 	case e == l.present && l.leadsTo(l.end(), p):
-		if l.extend(p); p != v.Point { // a read has overtaken the entry before it
+		if l.extend(p); p != entry { // a read has overtaken the entry before it
 			l.checkCopies(p)
 		}
 	default:

@@ -52,6 +52,7 @@ func (w *world) callAtRandom() {
 	if op.Key = []byte(key); op.Kind == reference.Put {
 		op.Value = fmt.Append(nil, number, strings.Repeat(".", pick(w, 0, 0, 40, w.largeValue)))
 	}
+	op.Ordered = number%4 == 0
 	if op.Kind != reference.Get && w.oneIn(3) {
 		op.If, op.Expect = true, w.load.seen[key]
 	}
@@ -109,6 +110,11 @@ func (w *world) accept(c *call, r *session.Result) {
 	}
 	if _, err := receipt.Open(w.checker); err != nil {
 		w.breach(final, "a client has accepted a bad receipt: %v", err)
+	}
+	if r.Direct {
+		c.Direct = true
+		c.ledger.acceptDirect(c, receipt)
+		return
 	}
 	if honest := w.results[c.point]; honest == nil || honest.Results != receipt.Vouches.Agreed().Results {
 		w.breach(linearizable, "shard %d: a client has accepted results of entry %d that no honest server gave", c.ledger.shard, c.point.Index)

@@ -18,6 +18,10 @@ type place struct {
 	position int
 }
 
+func (p place) compare(other place) int {
+	return cmp.Or(cmp.Compare(p.index, other.index), p.position-other.position)
+}
+
 // checkHistory demands that the shard's calls are linearizable.
 //
 // An outage leaves too many calls open at once to search for an order. So the final ledger proposes one, and an outcome for
@@ -52,11 +56,13 @@ func (l *ledger) checkHistory() {
 		}
 	})
 	for _, c := range answered {
-		if c.Kind == reference.Get {
+		if c.Direct {
+			c.place = placeOfDirectRead(c, answered)
+		} else if c.Kind == reference.Get {
 			c.place = l.placeOfRead(c, outcomes[c.point])
 		}
 	}
-	slices.SortStableFunc(answered, func(a, b *call) int { return cmp.Or(cmp.Compare(a.index, b.index), a.position-b.position) })
+	slices.SortStableFunc(answered, func(a, b *call) int { return a.compare(b.place) })
 	var h history.History
 	for _, c := range answered {
 		h.Operations = append(h.Operations, c.Operation)
@@ -92,6 +98,7 @@ func (l *ledger) replay(visit func(at place, o history.Operation, request wire.H
 			break
 		}
 		outcomes[p] = outcome
+		l.accuseAnswers(replay)
 		for i, r := range outcome.Results {
 			q := &e.Requests[i]
 			if q.IsRead() || q.Step != nil || !r.Status.Succeeded() || decided[r.Request] {

@@ -19,6 +19,9 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // Options say what a run tells. Log and Frames change nothing that happens in it.
@@ -98,6 +101,7 @@ type world struct {
 	ledgers  []*ledger // by shard
 	words    map[tenure]*words
 	results  results
+	direct   directReads
 }
 
 // Run plays one seed.
@@ -111,7 +115,8 @@ func newWorld(seed uint64, opts Options) *world {
 	return &world{
 		Options: opts, rand: rand.New(rand.NewPCG(seed, 0x6c6564676572)), result: Result{Seed: seed, Counts: map[string]int{}},
 		machines: map[charter.ID]*machine{}, processes: map[chain.Process]*process{}, links: map[[2]charter.ID]*link{},
-		words: map[tenure]*words{}, results: results{}, load: load{seen: map[string]uint64{}, revisions: map[uint64]bool{}},
+		direct: directReads{map[wire.Hash]*reference.Request{}, map[reference.Point][]*epoch.SignedVouch{}},
+		words:  map[tenure]*words{}, results: results{}, load: load{seen: map[string]uint64{}, revisions: map[uint64]bool{}},
 	}
 }
 
