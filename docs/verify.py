@@ -283,7 +283,7 @@ class Charter:
 # Certificates and seals
 
 Seal = collections.namedtuple("Seal", "process number previous synced signature prefix root")
-Vouch = collections.namedtuple("Vouch", "shard epoch point flags seal")
+Vouch = collections.namedtuple("Vouch", "shard epoch point flags seal answers", defaults=[None])
 Epoch = collections.namedtuple("Epoch", "shard number era base seats")
 Process = collections.namedtuple("Process", "server incarnation")
 Point = collections.namedtuple("Point", "index hash")
@@ -345,7 +345,20 @@ def read_vouch(r):
     return Vouch(shard, epoch, end, flags, None), before, r.since(start)
 
 
+def read_view(r):
+    """Returns a point, the view's bytes, and for a full member the hash of the record's entry, which is empty if that has a receipt."""
+    start, end, entry = r.at, read_point(r), None
+    if r.flag():
+        _, _, entry = read_point(r), r.num(2**61), r.fixed(32 * r.flag())
+        need(not entry or any(entry), "an entry has no hash")
+    return end, r.since(start), entry
+
+
 def signed_vouch(r):
+    if r.data.startswith(b"A", r.at):
+        start, _, shard, epoch, request, (end, _, entry) = r.at, r.tag(b"A"), r.num(2**17), r.num(), r.fixed(32), read_view(r)
+        need(entry is None or any(r.fixed(32)), "a record has no hash")
+        return Vouch(shard, epoch, end, 0, authenticator(r, r.since(start)), b"" if entry is None else request)
     v, before, after = read_vouch(r)
     return v._replace(seal=authenticator(r, before + num(v.flags) + after))
 
@@ -367,7 +380,7 @@ def certified(charter, r):
 
 Request = collections.namedtuple("Request", "op client key value body")
 Page = collections.namedtuple("Page", "leader key link")
-PUT, DELETE, HEADS = 2, 3, 4
+GET, PUT, DELETE, HEADS = 1, 2, 3, 4
 OPS = [None, "get", "put", "delete", "read of heads", "read of the clock"]
 STATUSES = [None, "ok", "conflict", "denied", "idempotency key reused"] + 5 * ["undecided"]
 
@@ -395,17 +408,23 @@ def read_link(r):
     return (revision, r.num(2**62), r.id(), r.fixed(32)) if revision else (0, 0)
 
 
+def read_record(r):
+    revision = read_link(r)[0]
+    if not revision:
+        return ""
+    _, count = r.id(), r.num()
+    if not count:
+        return f", deleted at revision {revision}"
+    _, value, _ = r.num(2**61), r.fixed(32), r.num(2**20 + 1)
+    return f", value {value.hex()} at revision {revision}"
+
+
 def read_result(r):
     """Returns the request's leaf, the status, the link of the key, and some words."""
     _, request, status, _, _, form = r.tag(b"R"), r.fixed(32), r.num(10), r.num(2**61), r.num(2**31), r.num(5)
     start, link, words = r.at, (0, 0), ""
     if form == 1:
-        revision = read_link(r)[0]
-        need(revision, "a record has no revision")
-        _, count, words = r.id(), r.num(), f", deleted at revision {revision}"
-        if count:
-            _, value, _ = r.num(2**61), r.fixed(32), r.num(2**20 + 1)
-            words = f", value {value.hex()} at revision {revision}"
+        words = read_record(r)
     elif form == 2:
         link, _ = read_link(r), read_link(r)
     elif form == 3:
@@ -414,6 +433,11 @@ def read_result(r):
         words = f", settled through revision {r.num(2**61)}"
     need(status and r.ended() and (form == 0 or any(r.since(start))), "a result is malformed")
     return request, status, link, STATUSES[status] + words
+
+
+def check_shard(charter, q, e):
+    tag = next(filter(None, re.findall(rb"\{([^}]*)\}", q.key)), q.key)
+    need(int.from_bytes(H(b"place ", tag)[:8], "big") * charter.shards >> 64 == e.shard, "the key is of another shard")
 
 
 def open_receipt(charter, r):
@@ -429,14 +453,30 @@ def open_receipt(charter, r):
     need(ran >= 2 and climb(r, result) == after[:32], "two members have not vouched for the result")
     (request, status, link, words), q, _ = read_result(Reader(result)), read_request(r), r.fixed(16)
     need(request == H(b"\0", q.body), "the result answers another request")
-    tag = next(filter(None, re.findall(rb"\{([^}]*)\}", q.key)), q.key)
-    need(int.from_bytes(H(b"place ", tag)[:8], "big") * charter.shards >> 64 == e.shard, "the key is of another shard")
+    check_shard(charter, q, e)
     return Page(e.seats[0].server, q.key, link), q, status, words
 
 
 def receipt(charter, r, _):
     page, q, _, words = open_receipt(charter, r)
     return "genuine", page.leader, f"led the three that answered a {describe(q)}: {words}", None
+
+
+def direct_receipt(charter, r, _):
+    e, answers = certified(charter, r), []
+    for _ in e.seats:
+        answers.append((*read_view(r)[1:], copy.copy(r)))  # its statement is not known yet
+        authenticator(r, b"")
+    start, words = r.at, read_record(r)
+    record, q, _ = r.since(start), read_request(r), r.fixed(16)
+    for process, (view, entry, at_seal) in zip(e.seats, answers):
+        seal = authenticator(at_seal, b"A" + num(e.shard) + num(e.number) + H(b"\0", q.body) + view + (b"" if entry is None else H(record)))
+        need(seal.process == process, "an answer is not that of its seat")
+        check_seals(charter, seal)
+    entries = [entry for _, entry, _ in answers]
+    need(q.op == GET and len(set(filter(None, entries))) < 2 and (None not in entries or entries.count(b"") == 2), "the record is not shown to be final")
+    check_shard(charter, q, e)
+    return "genuine", e.seats[0].server, f"led the three that answered a {describe(q)}: ok{words}", None
 
 
 def check_writer(charter, q, r):
@@ -565,6 +605,9 @@ def demanded(charter, r, demand, shard):
 def challenge(charter, r, _):
     start, v = r.at, signed_vouch(r)
     check_seals(charter, v.seal)
+    if v.answers is not None and r.flag():
+        q = read_request(r)
+        need(q.op == GET and H(b"\0", q.body) == v.answers, "the server has not answered that read")
     return demanded(charter, r, Demand(H(r.since(start)), v.seal.process.server, v), v.shard)
 
 
@@ -592,7 +635,7 @@ def loss(charter, r, _):
 # Files
 
 TITLE, MAX_FILE = b"ledgerwatch evidence 3\n", 17 << 20
-JUDGES = {b"R": receipt, b"H": history, b"F": ledger_fork, b"Z": seal_fork, b"V": late_vouch, b"B": short_base, b"T": retreat,
+JUDGES = {b"R": receipt, b"D": direct_receipt, b"H": history, b"F": ledger_fork, b"Z": seal_fork, b"V": late_vouch, b"B": short_base, b"T": retreat,
           b"C": challenge, b"U": summons, b"K": acknowledgement, b"L": loss}
 
 

@@ -127,6 +127,12 @@ func (s *Shard) Receipt(o *reference.Outcome, i int) *evidence.Receipt {
 	return &evidence.Receipt{Epoch: s.Epoch, Vouches: &s.Final(o).Vouches, Result: o.Encoded(i), Path: o.Path(i), Request: e.Requests[i], Salt: e.Values[i].Salt()}
 }
 
+// Answer returns a full member's to a direct read, with a record that has a receipt, after an outcome.
+func (s *Shard) Answer(o *reference.Outcome, read *reference.Request, record *reference.Record) epoch.Vouch {
+	a := &epoch.Answer{Request: read.Digest(), Record: epoch.RecordHash(record), Clock: o.Clock}
+	return epoch.Vouch{Shard: s.Epoch.Shard, Epoch: s.Epoch.Number, Point: o.Point, Checkpoint: o.Checkpoint, Answer: a}
+}
+
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)
