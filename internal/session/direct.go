@@ -10,15 +10,13 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/window"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
 // A get first goes to all three members at once, and ends if their answers make a receipt. It is never sent again that way.
 // If anything is amiss it becomes a call like any other, which waits, is retried and is shed as those are.
-
-// maxReadsOfServer bounds the direct reads that wait for one server.
-const maxReadsOfServer = 2048
 
 // directs are a session's direct reads.
 type directs struct {
@@ -50,8 +48,9 @@ type directRead struct {
 	// These are set when it is sent.
 	digest  wire.Hash
 	epoch   *epoch.Certified
-	after   uint64 // the index of its shard's mark
-	sentAt  time.Duration
+	after   uint64  // the index of its shard's mark
+	lineup  *lineup // in whose window it counts while it is asking
+	ticket  window.Ticket
 	replies [charter.Seats]reply
 }
 
@@ -115,14 +114,14 @@ func (s *Session) flushReads(now time.Duration) {
 	d.unsent = emptied(d.unsent)
 }
 
-// mayAskMembers reports whether a direct read is likely to succeed.
+// mayAskMembers reports whether a direct read has room, and is likely to succeed.
 func (s *Session) mayAskMembers(r *directRead, now time.Duration) bool {
 	e, recent := r.shard.epoch(), s.directs.recent(r.checksum)
-	if e == nil || recent.hot == r.checksum && now < recent.hotUntil {
+	if l := r.shard.lineup; e == nil || l.window.Room() <= len(l.waiting) || recent.hot == r.checksum && now < recent.hotUntil {
 		return false
 	}
 	for i := range e.Seats {
-		if p := s.peer(e.Seats[i].Server); p.down || now < p.reader.avoidedUntil || p.reader.awaited >= maxReadsOfServer {
+		if p := s.peer(e.Seats[i].Server); p.down || now < p.reader.avoidedUntil {
 			return false
 		}
 	}
@@ -133,17 +132,20 @@ func (s *Session) askMembers(r *directRead, now time.Duration) {
 	h := r.shard
 	s.host.Random(r.request.Nonce[:])
 	r.request.Era = h.epoch().Era
-	r.digest, r.epoch, r.after, r.sentAt = r.request.Digest(), h.epoch(), h.mark.Point.Index, now
+	r.digest, r.epoch, r.after = r.request.Digest(), h.epoch(), h.mark.Point.Index
+	r.lineup, r.ticket = h.lineup, h.lineup.window.Take(1, now)
 	s.directs.byDigest[r.digest], s.directs.sent = r, append(s.directs.sent, r)
 	for i := range r.epoch.Seats {
 		p := s.receiver(r.epoch.Seats[i].Server)
-		p.reader.batch, p.reader.awaited = append(p.reader.batch, r), p.reader.awaited+1
+		p.reader.batch = append(p.reader.batch, r)
 	}
 }
 
 // order has a read take the ordered path.
 func (s *Session) order(r *directRead, now time.Duration) {
-	r.stage = ordering
+	if r.stage = ordering; r.lineup != nil {
+		r.lineup.window.Give(1)
+	}
 	s.underWay--
 	s.Start(Op{Kind: reference.Get, Key: r.request.Key, Ordered: true}, r.deadline-now, func(result *Result, err error) {
 		if r.stage == ordering && r.hasAllReplies() {
@@ -188,9 +190,8 @@ func (s *Session) takeReply(r *directRead, from *peer, given reply, now time.Dur
 		return
 	}
 	given.hasCome = true
-	r.replies[seat], from.reader.awaited = given, from.reader.awaited-1
-	if r.hasAllReplies() {
-		s.directs.latency += (now - r.sentAt - s.directs.latency) / 64
+	if r.replies[seat] = given; r.hasAllReplies() {
+		s.directs.latency += (now - r.ticket.At - s.directs.latency) / 64
 	}
 	if r.stage != asking || given.frame != nil && (!r.hasAllReplies() || s.accept(r, now)) {
 		return
@@ -223,6 +224,9 @@ func (s *Session) accept(r *directRead, now time.Duration) (ok bool) {
 	}
 	result := &Result{Direct: true, Index: uint64(at), charter: s.charter(), read: r}
 	result.describeRecord(&shown.Record, shown.Value)
+	r.lineup.window.Answered(r.ticket, 1, now)
+	r.lineup.window.Give(1)
+	s.wake(h)
 	s.sampleRead(r, now)
 	s.forget(r)
 	s.underWay--
@@ -244,24 +248,19 @@ func (r *directRead) receipt() *evidence.Receipt {
 func (s *Session) forget(r *directRead) {
 	r.stage = reviewed
 	delete(s.directs.byDigest, r.digest)
-	for seat := range r.replies {
-		if !r.replies[seat].hasCome {
-			s.peer(r.epoch.Seats[seat].Server).reader.awaited--
-		}
-	}
 }
 
 // tickReads makes calls of the reads that have waited too long, and reviews those whose answers have had time to come.
 func (s *Session) tickReads(now time.Duration) {
 	patience := min(max(4*s.directs.latency, minReadPatience), maxPatience)
 	for _, r := range s.directs.sent {
-		if r.stage == asking && now-r.sentAt >= patience {
+		if r.stage == asking && now-r.ticket.At >= patience {
 			s.avoidSilent(r, now)
 		}
-		if r.stage == asking && (now-r.sentAt >= patience || now >= r.deadline) {
+		if r.stage == asking && (now-r.ticket.At >= patience || now >= r.deadline) {
 			s.order(r, now)
 		}
-		if r.stage != reviewed && now-r.sentAt >= maxPatience {
+		if r.stage != reviewed && now-r.ticket.At >= maxPatience {
 			s.review(r, nil, now)
 		}
 	}
@@ -288,8 +287,7 @@ func (s *Session) abandonReads() {
 
 // A reader is a server's part in direct reads.
 type reader struct {
-	batch   []*directRead // that it is about to be sent
-	awaited int
+	batch []*directRead // that it is about to be sent
 	// After it has kept a read waiting, its shards are read by the ordered path for a while, where its peers see any delay.
 	avoidedUntil, avoidedFor time.Duration
 }
@@ -300,7 +298,7 @@ func (s *Session) avoidSilent(r *directRead, now time.Duration) {
 		id := r.epoch.Seats[seat].Server
 		p := &s.peer(id).reader
 		switch {
-		case r.replies[seat].hasCome || r.sentAt < p.avoidedUntil:
+		case r.replies[seat].hasCome || r.ticket.At < p.avoidedUntil:
 			continue
 		case now < p.avoidedUntil+max(2*p.avoidedFor, time.Second) && p.avoidedFor > 0:
 			p.avoidedFor = min(2*p.avoidedFor, longestAvoided)

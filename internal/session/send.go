@@ -147,9 +147,10 @@ func (s *Session) receiver(id charter.ID) *peer {
 // frameBatch turns a server's batch into frames, once its writes are signed.
 func (s *Session) frameBatch(p *peer) {
 	rest := slices.DeleteFunc(p.batch, func(c *call) bool { return c.state == ended }) // a probe is posted before the Flush
-	for reads := p.reader.batch; len(rest)+len(reads) > 0; reads = nil {               // those fit in one frame
+	for reads := p.reader.batch; len(rest)+len(reads) > 0; {
 		f := &frame.Requests{Calls: make([]frame.Call, 0, min(len(rest)+len(reads), frame.MaxCalls))}
-		for _, r := range reads {
+		for ; len(reads) > 0 && len(f.Calls) < frame.MaxCalls; reads = reads[1:] {
+			r := reads[0]
 			f.Calls = append(f.Calls, frame.Call{Epoch: r.epoch.Number, Direct: true, Request: r.request, Shard: r.shard.id})
 		}
 		for size := 0; len(rest) > 0 && len(f.Calls) < frame.MaxCalls && size < reference.MaxValues; rest = rest[1:] {

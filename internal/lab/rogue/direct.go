@@ -34,7 +34,7 @@ func (r *Rogue) give(a reading) {
 // misreadOnce returns a hook that gives a client the first answer that alter changes, in place of the true one.
 func (r *Rogue) misreadOnce(alter func(*reading) bool, sent func()) func(reading) bool {
 	return func(a reading) bool {
-		if r.struck || !a.Answer.HasRecord() || !alter(&a) {
+		if r.struck || alter == nil || !a.Answer.HasRecord() || !alter(&a) {
 			return false
 		}
 		if r.give(a); sent != nil {

@@ -85,7 +85,7 @@ func falseExpired(r *Rogue) conduct {
 		applied := a.Result.Changed()
 		a.Result.Status, a.Result.Revision, a.Result.Before = reference.Expired, 0, 0
 		return applied
-	}, func(*reading) bool { return false }, nil)
+	}, nil, nil)
 }
 
 func lieThenSilent(r *Rogue) conduct {

@@ -27,7 +27,7 @@ func (r *Rogue) changeVote(state reference.State, change func(*reference.Vote)) 
 		a.Result.Vote = &reference.Vote{Txn: a.Result.Vote.Txn, Verdict: a.Result.Vote.Verdict}
 		change(a.Result.Vote)
 		return true
-	}, nil)
+	}, nil, nil)
 }
 
 func falseVote(r *Rogue) conduct {
