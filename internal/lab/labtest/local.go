@@ -44,7 +44,7 @@ func InProcess(t testing.TB, firms, servers, clients, shards int, edit ...func(*
 	logFile, err := os.Create(filepath.Join(l.dir, "union.log"))
 	l.must(err)
 	t.Cleanup(func() { _ = logFile.Close() })
-	l.log = slog.New(slog.NewTextHandler(logFile, nil))
+	l.log = slog.New(slog.NewTextHandler(logFile, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	l.Charter, _ = chartertest.New(firms, servers, clients, shards, slices.Insert(slices.Clone(edit), 0, l.settle)...)
 	t.Cleanup(l.stopAll)
 	l.Found(l.Charter)
