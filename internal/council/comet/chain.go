@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	dbm "github.com/cometbft/cometbft-db"
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/consensus"
@@ -75,11 +74,10 @@ func (c *chain) start(genesis *types.GenesisDoc, dir string) error {
 	if err := genesis.ValidateAndComplete(); err != nil { // at every start, or replay panics
 		return err
 	}
-	files, err := dbm.NewGoLevelDB("blocks", dir)
+	db, err := openDatabase(dir)
 	if err != nil {
 		return err
 	}
-	db := &database{DB: files}
 	c.started = append(c.started, db.Close)
 	blocks := store.NewBlockStore(db)
 	states := sm.NewStore(db, sm.StoreOptions{DiscardABCIResponses: true})

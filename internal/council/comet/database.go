@@ -1,9 +1,15 @@
 package comet
 
 import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"sync"
 
 	dbm "github.com/cometbft/cometbft-db"
+
+	"quayside.example/ledgerwatch/internal/durable"
 )
 
 // A database reads as empty once it is closed. The library does not wait for its gossip to stop,
@@ -12,6 +18,35 @@ type database struct {
 	dbm.DB
 	mu     sync.RWMutex
 	closed bool
+}
+
+// openDatabase opens the one in a term's folder, and first makes it if there is none.
+func openDatabase(dir string) (*database, error) {
+	path := filepath.Join(dir, "blocks.db")
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		if err := makeDatabase(path); err != nil {
+			return nil, err
+		}
+	}
+	files, err := dbm.NewGoLevelDB("blocks", dir)
+	return &database{DB: files}, err
+}
+
+// makeDatabase gives an empty database its name only once it is whole. LevelDB refuses to open one that it was killed while making.
+func makeDatabase(path string) error {
+	dir := filepath.Dir(path)
+	unfinished := filepath.Join(dir, "unfinished.db")
+	if err := os.RemoveAll(unfinished); err != nil {
+		return err
+	}
+	files, err := dbm.NewGoLevelDB("unfinished", dir)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(files.Close(), durable.SyncDir(unfinished)); err != nil {
+		return err
+	}
+	return durable.Rename(unfinished, path)
 }
 
 func (d *database) Get(key []byte) ([]byte, error) {
