@@ -249,9 +249,9 @@ func (r *trial) noteStored() {
 
 func (r *trial) truncate(t *rapid.T) {
 	before, floor := r.truth.outcomes[r.now.final-r.draw(t, 0, r.now.final)].Clock+1, uint64(0)
-	for index := range r.now.checkpoints {
-		named, _ := r.FinalAfter(index - 1)
-		if index <= min(r.now.final, r.now.stored) && r.truth.outcomes[index].Clock < before && named.Checkpoint.Index == index {
+	for settled := range r.now.settled {
+		index := r.truth.final(settled).Checkpoint.Index
+		if _, isKept := r.now.checkpoints[index]; isKept && index <= r.now.stored && r.truth.outcomes[index].Clock < before {
 			floor = max(floor, index)
 		}
 	}

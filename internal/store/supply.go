@@ -198,11 +198,15 @@ func (p *pieces) fetch(l reference.Link, withValue bool) (f fetched, ok bool) {
 		return f, false
 	}
 	f = fetched{link: l, key: v.Write.Key, row: row}
-	if !withValue || v.Write.ValueSize() == 0 {
-		return f, true
+	if v.Write.ValueSize() > 0 {
+		if !withValue {
+			return f, true
+		}
+		if f.value = p.other(v.Write.Value); f.value == nil {
+			return f, false
+		}
 	}
-	f.value = p.other(v.Write.Value)
-	salt := f.value.Salt() // which, unlike that in the row, has been checked
+	salt := f.value.Salt() // which, unlike that in the row, has been checked, and is zero for a delete
 	f.row = slices.Concat(salt[:], row.encoded())
-	return f, f.value != nil
+	return f, true
 }
