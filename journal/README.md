@@ -133,6 +133,7 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Wrong answers (W)**
 
+- [bug-w903-salt-of-a-delete.md](bug-w903-salt-of-a-delete.md): a fill stored a salt that nothing had checked.
 - [bug-w900-silence-ends-a-history.md](bug-w900-silence-ends-a-history.md): two slow members and a stand-in made versions look expired.
 - [bug-w11-node-repeats-a-write.md](bug-w11-node-repeats-a-write.md): one function picks the gRPC code for every call that may have had its effect.
 - [bug-w163-piped-files-called-invalid.md](bug-w163-piped-files-called-invalid.md): the verifier read a pipe twice.
@@ -155,6 +156,7 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Crashes (C)**
 
+- [bug-c901-kill-while-a-term-begins.md](bug-c901-kill-while-a-term-begins.md): a half-made database kept a councillor from starting.
 - [bug-c607-recover-in-force-later.md](bug-c607-recover-in-force-later.md): a server panicked when a `recover` came into force by the clock.
 - [bug-c7-one-connection-fills-memory.md](bug-c7-one-connection-fills-memory.md): a gRPC call counts towards its connection's bound for as long as it keeps a request or a value.
 - [bug-c8-no-restart-after-a-panic.md](bug-c8-no-restart-after-a-panic.md): a panic exits with the status of wrong usage.
@@ -164,6 +166,7 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Hangs and other broken promises (H)**
 
+- [bug-h902-witness-makes-up-for-a-pause.md](bug-h902-witness-makes-up-for-a-pause.md): a pause during one task left challenges unanswered for four times as long.
 - [bug-h606-clock-gone-back-at-a-restart.md](bug-h606-clock-gone-back-at-a-restart.md): a slow clock and one absent member stopped a shard.
 - [bug-h604-excuse-truncated.md](bug-h604-excuse-truncated.md): the vouches that excuse a follower were dropped from the log.
 - [bug-h603-receipt-that-only-a-peer-has.md](bug-h603-receipt-that-only-a-peer-has.md): a stand-in could not fill, nor a follower close, for lack of a peer's receipt.

@@ -82,7 +82,7 @@ func (k *work) run() {
 func (k *work) timed(do func()) {
 	began := k.host.Now()
 	do()
-	k.spent = max(k.spent, began) + workShare*(k.host.Now()-began)
+	k.spent = max(k.spent, began) + workShare*min(k.host.Now()-began, mostCharged)
 }
 
 // submit has a proof judged, and calls failed, if that is not nil, unless it convicts.
