@@ -1056,6 +1056,10 @@ The two tests of colluders beside a stand-in are as strict as before, by a readi
 The inferred cause fits but is not proven: `wantsRecords` makes a seated server fill if its copy has run any entry, and in the failed run s3 was killed only 1.5 s after the start and s4 ended with 22 MB of batches, like the home servers, but the servers' logs do not say who sat in the first epoch.
 A stand-in also fills once `isWanted` is set (by a stall or `needsFill`, for example), which the wait does not prevent, so look there if the failure returns.
 
+**The store's model after A402,** judged by somebody who wrote neither. The change was due: the old model demanded the very truncation that was the bug, and the new one still demands one exact floor.
+But it asked the copy under test which checkpoints are named, in the product's own words, and so would have shared a fault in that answer. It now works them out from its own list of settled entries.
+With A402's mend taken out, it then failed within eight cases, in three runs of three.
+
 ## Tests that a busy machine failed
 
 This section is current. Nobody but their author has judged these changes yet.
@@ -1063,5 +1067,7 @@ This section is current. Nobody but their author has judged these changes yet.
 | Test | What was wrong with it, and how we know | Now |
 |---|---|---|
 | `TestAnExportIsAsOfItsReceipt…` | It compared with the records at the first receipt, but an export takes a fresh one if a page fails for 5 s. With its process paused again and again, one run had 381 later keys | It compares with the records at the last receipt, and a server is lost after each receipt. The export of the changes must have whole histories too |
+| `TestToolsNginxRepeatsNoWrite` | It broke the guide's rule that nginx waits longer than the gateways: 15 s against their 60 s. On starved processors nginx gave a true 504 where 200 was due | nginx waits 5 s longer than the gateways, as in the guide. The cases and their demands are the same |
+| `TestToolsFindFiguresForEveryPanel` | Scraping every 250 ms also cut the guide's scrape time-out to that, though a gateway may wait a second for a slow server. On starved processors a plain gauge had no figure for a minute | Every 2 s. Every panel must still have a figure within a minute |
 
 The simulator's firms no longer seat an absent server in a `recover` (H404), and discard a frozen copy whose records the ledger lacks even if their receipt is forgotten (C403).

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/gateway/front"
@@ -81,6 +82,7 @@ func TestToolsNginxRepeatsNoWrite(t *testing.T) {
 		upstreams = append(upstreams, mortal(t, open(t, cfg), cfg.TLS, must(front.CallerTLS(caller, caller, own)), &fates[i]))
 	}
 	address := nginx(t, "192.0.2.11:8080", upstreams[0]+" max_fails=0", "192.0.2.12:8080", upstreams[1]+" max_fails=0 backup", // so the order is fixed
+		"proxy_read_timeout 15s", fmt.Sprint("proxy_read_timeout ", patience+5*time.Second), // as far above the gateways' time-out as in the guide
 		"/etc/ledgerwatch/caller.crt", caller, "/etc/ledgerwatch/caller.key", caller, "/etc/ledgerwatch/ca.crt", own)
 	put := func(key, value string, header http.Header) int {
 		request := must(http.NewRequest("PUT", "http://"+address+gateway.KeyPath+key, strings.NewReader(value)))

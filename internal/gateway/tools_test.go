@@ -77,7 +77,8 @@ func TestToolsAcceptTheMonitoring(t *testing.T) {
 // a function that gives a query's values.
 func prometheus(t *testing.T, g *gateway.Gateway) (query func(string) []float64) {
 	dir, address := t.TempDir(), labtest.Address(t)
-	settings := strings.NewReplacer("15s", "250ms", gateway.DefaultHTTP, g.HTTPAddress())
+	// A scrape must end within the interval, and the gateway may wait a second for a slow server.
+	settings := strings.NewReplacer("15s", "2s", gateway.DefaultHTTP, g.HTTPAddress())
 	for _, file := range []string{"prometheus.yml", "alerts.yml"} {
 		if err := os.WriteFile(filepath.Join(dir, file), []byte(settings.Replace(string(must(os.ReadFile(filepath.Join(monitoring, file)))))), 0o600); err != nil {
 			t.Fatal(err)
