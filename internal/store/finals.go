@@ -53,6 +53,8 @@ func (c *Copy) Settle(f Final) {
 	if f.Index >= c.final.Index {
 		f.Proof = bytes.Clone(f.Proof)
 		c.final = f
+	} else {
+		c.nextRootClock = 0 // it may name a checkpoint that Truncate has passed over
 	}
 	c.expected = Final{}
 	if index := f.Checkpoint.Index; index <= c.ran.Index {

@@ -28,7 +28,7 @@ type Copy struct {
 	running
 	fill *fill // nil unless one is under way
 
-	nextRootClock reference.Time // at most that of the stored checkpoint after the oldest
+	nextRootClock reference.Time // at most that of the next stored checkpoint to which Truncate may go
 	queueHeads    [queues]due    // no later than those of the first lists of garbage
 }
 
