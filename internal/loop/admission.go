@@ -15,6 +15,9 @@ const (
 	maxQueueWeight = 4096
 	// quantum is the weight that a queue is served in one turn.
 	quantum = 16
+	// A batch that takes the owner longer than weightTime for each of its weight counts by its time, so no kind of request
+	// is cheaper for its firm than for the server. The process may have been stopped meanwhile, so that has a bound.
+	weightTime, maxOvertime = 10 * time.Microsecond, 1024
 )
 
 // weight is about what a batch of requests costs a server, in reads.
@@ -38,6 +41,7 @@ type waiter struct {
 	Event  // with no Frame if it was bad, which takes its turn all the same
 	weight int
 	since  time.Duration
+	queue  *firmQueue // in which room is reserved, if it is a batch of requests
 }
 
 // reserve returns a firm's queue with room made in it, or nil if it is too long.
@@ -67,6 +71,7 @@ func (y *admissionQueue) cancel(l *firmQueue, weight int) {
 func (y *admissionQueue) join(l *firmQueue, w waiter) {
 	y.mu.Lock()
 	first := len(y.turns) == 0
+	w.queue = l
 	if l.waiting = append(l.waiting, w); len(l.waiting) == 1 {
 		y.turns = append(y.turns, l)
 	}
@@ -100,6 +105,13 @@ func (y *admissionQueue) next() (w waiter, ok bool) {
 	return w, true
 }
 
+// charge takes a further weight from a firm's turns.
+func (y *admissionQueue) charge(l *firmQueue, weight int) {
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	l.credit -= weight
+}
+
 // Knock is signalled when requests begin to wait in a server's admission queue.
 func (l *Loop) Knock() <-chan struct{} { return l.admission.knock }
 
@@ -111,9 +123,13 @@ func (l *Loop) Admit(room int, handle Handler) (filled bool) {
 		if !ok {
 			return false
 		}
-		room -= w.weight
-		if w.Frame != nil {
+		began := l.Now()
+		if room -= w.weight; w.Frame != nil {
 			handle(w.From, w.Frame)
+		}
+		if overtime := min(int((l.Now()-began)/weightTime)-w.weight, maxOvertime); overtime > 0 {
+			room -= overtime
+			l.admission.charge(w.queue, overtime)
 		}
 	}
 	return true

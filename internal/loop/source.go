@@ -27,8 +27,8 @@ const (
 	timeShare = 8
 	timeSaved = 2 * time.Second
 	// No frame takes longer than maxCharged to handle. If one seems to, the whole process was
-	// stopped meanwhile, and to charge for that would shut a firm out for many times the pause.
-	maxCharged = time.Second
+	// stopped meanwhile, and to charge for that would shut a firm out for many times the pause. What it has saved covers one.
+	maxCharged = timeSaved / timeShare
 )
 
 // A source is a firm's servers, or its clients, or its pings and its councillor, or all the members that are revoked or evicted.

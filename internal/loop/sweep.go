@@ -52,7 +52,6 @@ type sweeper struct {
 type heard struct {
 	waiter
 	bytes []byte
-	queue *firmQueue // in which room is reserved, if it is a server's batch of requests
 }
 
 type spent struct{ bytes, signatures int }
