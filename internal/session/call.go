@@ -74,6 +74,7 @@ func (s *Session) Start(op Op, timeout time.Duration, done func(*Result, error))
 	}
 	now := s.host.Now()
 	if h.isSwamped(now) {
+		h.flow.shedAt = now
 		done(nil, ErrOverloaded)
 		return
 	}

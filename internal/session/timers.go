@@ -19,6 +19,8 @@ const MaxTimeout = 100 * 365 * 24 * time.Hour
 const (
 	// A call is overdue after four times the usual latency, within these bounds. That doubles with each try, twice at most.
 	minPatience, maxPatience = 300 * time.Millisecond, time.Second
+	// If all answers are that slow, it has twice the latency up to this, or half of the calls would be overdue.
+	starvedPatience = 3 * time.Second
 	// It has a second more for each MiB of its value, since three members store every copy, and that makes a slow shard slower.
 	patiencePerWeight = time.Second * window.WeightBytes >> 20
 	// A shard is sent nothing for so long after a Busy. That doubles each time that one call is turned away, three times at most.
@@ -68,7 +70,8 @@ const AnswerIn = time.Second
 
 // patience returns how long to wait for a call's answer after so many tries in vain.
 func (s *Session) patience(c *call, inVain int) time.Duration {
-	return (min(max(4*s.latency, minPatience), maxPatience) + time.Duration(weight(c)-1)*patiencePerWeight) << min(inVain, 2)
+	usual := max(minPatience, min(4*s.latency, maxPatience), min(2*s.latency, starvedPatience))
+	return (usual + time.Duration(weight(c)-1)*patiencePerWeight) << min(inVain, 2)
 }
 
 // pollInterval returns how often to ask for a new epoch during a stall of that age.

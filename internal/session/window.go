@@ -52,7 +52,7 @@ func (h *shard) isHeld(now time.Duration) bool {
 
 // isSwamped reports whether a new call would only wait to be shed. To refuse it at once costs far less.
 func (h *shard) isSwamped(now time.Duration) bool {
-	return h.flow.hasShedWithin(flowGap, now) && h.lineup.window.Room() <= 0 && h.count >= 2*(h.inFlight+clientWindow.Spare)
+	return h.flow.isAtWork(now) && h.flow.hasShedWithin(flowGap, now) && h.lineup.window.Room() <= 0 && h.count >= 2*(h.inFlight+clientWindow.Spare)
 }
 
 // A flow is a shard's latest run of being at work: of answering calls, or of turning them away. A call that waits
@@ -67,13 +67,15 @@ type flow struct {
 // gap returns for how long the shard may say nothing and still be at work. One that is slow is not therefore out of service.
 func (f *flow) gap() time.Duration { return max(flowGap, 2*f.took) }
 
+func (f *flow) isAtWork(now time.Duration) bool { return f.last != 0 && now-f.last <= f.gap() }
+
 // isSlow reports whether the calls that have waited longest may have too little time left to be answered.
 func (f *flow) isSlow() bool { return f.lapsed || f.took > flowGap }
 
 func (f *flow) hasShedWithin(d, now time.Duration) bool { return f.shedAt != 0 && now-f.shedAt < d }
 
 func (f *flow) goesOn(now time.Duration) {
-	if f.last == 0 || now-f.last > f.gap() {
+	if !f.isAtWork(now) {
 		f.since = now
 	}
 	f.last = now
@@ -85,14 +87,14 @@ func (f *flow) hasOutlasted(c *call, now time.Duration) bool {
 	timeout := c.deadline - c.startedAt
 	allowed := min(max(shedAfter, timeout/10), timeout/2)
 	if f.hasShedWithin(f.gap(), now) {
-		allowed /= 10
+		return now-c.startedAt >= allowed/10
 	}
 	return f.last-max(c.startedAt, f.since) >= allowed
 }
 
 // shed refuses the calls that an overload has kept waiting, if they have surely had no effect.
 func (s *Session) shed(h *shard, now time.Duration) {
-	if now-h.flow.last > h.flow.gap() {
+	if !h.flow.isAtWork(now) {
 		return
 	}
 	for _, waiting := range [...]state{newRead, newWrite, resending} {
