@@ -169,7 +169,7 @@ func (l *Load) report(o *outcomes, length time.Duration) *Report {
 		answered: all.done, OpsPerSecond: ratio(all.done, took), Failed: all.failed, Conflicts: o.conflicts,
 		ReadP50: percentileMillis(all.reads, 50), ReadP99: percentileMillis(all.reads, 99),
 		WriteP50: percentileMillis(all.writes, 50), WriteP99: percentileMillis(all.writes, 99),
-		Overloaded: int(o.refusals.TotalCount()), RefusalP99: percentileMillis(o.refusals, 99),
+		Overloaded: int(o.refusals.TotalCount()), Unsent: o.unsent, RefusalP99: percentileMillis(o.refusals, 99),
 		Worst: all.slowestMillis(), Timeline: o.timeline(),
 		HotOpsPerSecond: ratio(hot.done, took), HotReadP99: percentileMillis(hot.reads, 99), HotWriteP99: percentileMillis(hot.writes, 99),
 		OthersP99: other.worseP99(), calmP99: o.groups[calm].worseP99(), returnedP99: o.groups[returned].worseP99(),

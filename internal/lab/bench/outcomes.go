@@ -97,6 +97,7 @@ type outcomes struct {
 	seconds    []tally                 // by when they were due
 	stragglers []straggler             // the slowest first
 	refusals   *hdrhistogram.Histogram // the true waits of those that were refused as overloaded
+	unsent     int
 	conflicts  int
 	last       time.Duration // when the last answer came
 	failure    error         // the first
@@ -122,6 +123,8 @@ func (o *outcomes) count(q request, r *client.Result, err error) {
 	wait, failed := now-q.due, err != nil
 	if errors.Is(err, client.ErrOverloaded) {
 		_ = o.refusals.RecordValue(min(wait, longestWait).Microseconds()) // always in range
+	} else if errors.Is(err, errOverrun) {
+		o.unsent++
 	}
 	if failed {
 		// Otherwise a union could shorten its waits by refusing quickly.
@@ -148,6 +151,7 @@ func (o *outcomes) straggle(more ...straggler) {
 func (o *outcomes) add(other *outcomes) {
 	o.all.add(&other.all)
 	o.refusals.Merge(other.refusals)
+	o.unsent += other.unsent
 	for g := noGroup + 1; g < groups; g++ {
 		o.groups[g].add(&other.groups[g])
 	}

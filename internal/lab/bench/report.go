@@ -46,6 +46,8 @@ type Report struct {
 	// Overloaded is the part of Failed that a Go client refused for want of room, and RefusalP99 how long those waited.
 	Overloaded int     `json:"overloaded,omitempty"`
 	RefusalP99 float64 `json:"refusal_p99_ms,omitempty"`
+	// Unsent is the part that the generator itself dropped, as too many were unanswered.
+	Unsent int `json:"unsent,omitempty"`
 
 	// Endpoints divides the load by the gateway, or member of etcd, that it went through.
 	Endpoints []Waits `json:"endpoints,omitempty"`
@@ -142,7 +144,7 @@ func (r *Report) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "answered     %.0f operations/s; %d failed, %d wrong, %d swaps lost\n", r.OpsPerSecond, r.Failed, r.Wrong, r.Conflicts)
 	if r.Overloaded > 0 {
-		fmt.Fprintf(&b, "overload     %d of the failures were refusals, 99%% within %.1f ms\n", r.Overloaded, r.RefusalP99)
+		fmt.Fprintf(&b, "overload     %d of the failures were refusals, 99%% within %.1f ms; the generator dropped %d\n", r.Overloaded, r.RefusalP99, r.Unsent)
 	}
 	fmt.Fprintf(&b, "reads        median %.1f ms, 99%% within %.1f ms\n", r.ReadP50, r.ReadP99)
 	fmt.Fprintf(&b, "writes       median %.1f ms, 99%% within %.1f ms\n", r.WriteP50, r.WriteP99)
