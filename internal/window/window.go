@@ -30,6 +30,7 @@ type Limits struct {
 type Window struct {
 	limits     Limits
 	size, used int
+	answered   int           // in all
 	took       time.Duration // a moving average
 	quickest   time.Duration // about what an answer takes with no queue; 0 before the first
 	fullAt     time.Duration
@@ -38,8 +39,9 @@ type Window struct {
 
 // A Ticket is what a window must be told of a call when that is answered.
 type Ticket struct {
-	At    time.Duration // when it left
-	ahead int           // the weight that was then under way, with its own
+	At       time.Duration // when it left
+	ahead    int           // the weight that was then under way, with its own
+	answered int           // by then
 }
 
 // New returns a window that is wide open.
@@ -53,7 +55,7 @@ func (w *Window) Take(weight int, now time.Duration) Ticket {
 	if w.used += weight; w.used >= w.size {
 		w.fullAt = now
 	}
-	return Ticket{now, w.used}
+	return Ticket{now, w.used, w.answered}
 }
 
 // Give says that a weight is no longer under way, whether or not it was answered.
@@ -62,7 +64,7 @@ func (w *Window) Give(weight int) { w.used -= weight }
 // Answered learns from the time that a weight has taken.
 func (w *Window) Answered(t Ticket, weight int, now time.Duration) {
 	took := max(now-t.At, 1)
-	if w.quickest == 0 {
+	if w.answered += weight; w.quickest == 0 {
 		w.quickest, w.took = min(took, w.limits.QueueFor), took
 	}
 	w.quickest, w.took = min(w.quickest, took), w.took+(took-w.took)/4
@@ -72,7 +74,9 @@ func (w *Window) Answered(t Ticket, weight int, now time.Duration) {
 	switch target, slow := 2*w.quickest+w.limits.QueueFor, min(took, w.took); { // one slow answer is no queue
 	case t.At < w.shrunkAt:
 	case slow > target/2:
-		w.size = min(w.size+weight, w.limits.Spare+int(time.Duration(t.ahead)*target/slow))
+		fits := w.limits.Spare + int(time.Duration(max(t.ahead, w.answered-t.answered))*target/slow)
+		w.size = min(w.size, w.limits.Spare+2*max(w.used, t.ahead)) // room that is not in use has not been tried
+		w.size = min(max(fits, w.size-weight), w.size+weight)
 	default:
 		w.size = min(max(w.size, t.ahead)+weight, t.ahead+w.limits.Burst)
 	}
