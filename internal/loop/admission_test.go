@@ -2,6 +2,8 @@ package loop
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
@@ -57,4 +59,23 @@ func TestALongLineTurnsAwayItsOwnFirmOnly(t *testing.T) {
 	if filled || l.admission.reserve(0, 1, 2*maxQueueWait) == nil || l.admission.reserve(1, 1, 2*maxQueueWait) == nil {
 		t.Error("the queues did not empty")
 	}
+}
+
+func TestFirmsGetEqualTimeWhateverTheirRequestsCost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, costs := newAdmission(), []time.Duration{20 * time.Microsecond, 2 * time.Millisecond}
+		l.start = time.Now()
+		var spent [2]time.Duration
+		for range 500 {
+			fill(l, 0, 1)
+			fill(l, 1, 1)
+			l.Admit(100, func(from transport.Peer, _ frame.Frame) {
+				time.Sleep(costs[from.Member])
+				spent[from.Member] += costs[from.Member]
+			})
+		}
+		if (spent[0] - spent[1]).Abs() > 2*costs[1] {
+			t.Errorf("the firms had %v", spent)
+		}
+	})
 }

@@ -85,7 +85,7 @@ const (
 
 // leaderWindow bounds the calls in a leader's entries that have no receipt yet. Its time is well under a client's,
 // so that the excess waits where firms take turns, and not at the followers, whose vouches would be late.
-var leaderWindow = window.Limits{Spare: turnWeight, Burst: 4096, QueueFor: 120 * time.Millisecond}
+var leaderWindow = window.Limits{Spare: turnWeight, Burst: 4096, Target: 120 * time.Millisecond}
 
 // Transactions.
 const (

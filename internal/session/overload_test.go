@@ -2,7 +2,9 @@ package session_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -93,5 +95,54 @@ func TestANewEpochDoesNotLetInTheExcess(t *testing.T) {
 	queue = nil
 	if longest := offer(100, capacity); longest < capacity || longest > 30*capacity {
 		t.Errorf("the new leader had at most %d calls", longest)
+	}
+}
+
+// keysOnOneLineup returns a key of each shard, having given all of them the same line-up.
+func (w *world) keysOnOneLineup() []string {
+	keys := make([]string, len(w.shards))
+	for i := 0; slices.Contains(keys, ""); i++ {
+		keys[w.union.Charter().ShardOf(fmt.Append(nil, i))] = fmt.Sprint(i)
+	}
+	for shard := range charter.Shard(len(keys)) {
+		w.succeed(shard, w.members(0))
+	}
+	return keys
+}
+
+func TestManyShardsQueueNoMoreAtTheirLeaderThanOne(t *testing.T) {
+	const capacity = 10
+	w := newWorld(t, 100)
+	keys := w.keysOnOneLineup()
+	var queue []frame.Call
+	w.onCalls(func(_ charter.ID, calls []frame.Call) bool { queue = append(queue, calls...); return true })
+	for tick := range 150 {
+		for i := range 3 * capacity {
+			w.start(put(keys[(3*capacity*tick+i)%len(keys)], "v"))
+		}
+		if w.run(session.TickEvery); len(queue) < capacity || tick > 100 && len(queue) > 25*capacity {
+			t.Fatalf("at tick %d the leader has %d calls", tick, len(queue))
+		}
+		for i := range capacity {
+			w.serveCalls(w.members(0)[0], queue[i:i+1])
+		}
+		queue = queue[capacity:]
+	}
+}
+
+func TestAStalledShardHoldsUpNoOtherOfItsLineup(t *testing.T) {
+	w := newWorld(t, 2)
+	keys := w.keysOnOneLineup()
+	w.onCalls(func(_ charter.ID, calls []frame.Call) bool { return calls[0].Shard == 0 })
+	for range 20 {
+		w.start(put(keys[0], strings.Repeat("v", 1<<20)))
+	}
+	w.run(session.TickEvery)
+	var last *outcome
+	for range 100 {
+		last = w.start(put(keys[1], "v"))
+	}
+	if w.wait(last, nil); last.took > session.TickEvery {
+		t.Errorf("a call took %v", last.took)
 	}
 }

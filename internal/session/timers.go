@@ -28,7 +28,7 @@ const (
 )
 
 // clientWindow bounds what is in flight to one line-up.
-var clientWindow = window.Limits{Spare: 4, Burst: 1024, QueueFor: 250 * time.Millisecond}
+var clientWindow = window.Limits{Spare: 4, Burst: 1024, Target: 250 * time.Millisecond}
 
 // Shedding.
 const (

@@ -2,14 +2,15 @@
 // than is answered in a short time, and a few calls besides.
 //
 // If n calls were under way when one left, and its answer took t, then n·target/t would have been answered in the target time.
-// The window is that and a spare few. So it follows what calls really cost, of whatever kind, and wherever they queue.
+// The window is that and a spare few: a constant, and √n. So it follows what calls really cost, of whatever kind, and wherever they queue.
 //
-// The spare few make it fair. Senders that share a queue see the same t, and all come to the same window, spare/(1 − target/t).
+// The spare few make it fair. Senders that share a queue see the same t, and all come to the same window.
 // One that needs less than that is never held back. FAST TCP shares a link in the same way.
 package window
 
 import (
 	"cmp"
+	"math"
 	"time"
 )
 
@@ -19,11 +20,14 @@ const WeightBytes = 8 << 10
 // Weight returns what a call with so many bytes counts for.
 func Weight(bytes int) int { return 1 + bytes/WeightBytes }
 
+// Over a long way, the target is so many times what an answer takes with no queue.
+const timesQuickest = 3
+
 // Limits are a window's constants.
 type Limits struct {
-	Spare    int           // may be under way however slow the answers are
-	Burst    int           // may be added at once while they are quick
-	QueueFor time.Duration // the target is this, and twice what an answer takes with no queue
+	Spare  int           // may be under way however slow the answers are
+	Burst  int           // may be added at once while they are quick
+	Target time.Duration // for an answer, its waits in queues included
 }
 
 // A Window bounds the weight of the calls that are under way. It is for one goroutine.
@@ -61,28 +65,34 @@ func (w *Window) Take(weight int, now time.Duration) Ticket {
 // Give says that a weight is no longer under way, whether or not it was answered.
 func (w *Window) Give(weight int) { w.used -= weight }
 
-// Answered learns from the time that a weight has taken.
+// Answered learns from the time that a weight has taken. It moves the window by at most that weight, or takes away unused room.
 func (w *Window) Answered(t Ticket, weight int, now time.Duration) {
-	took := max(now-t.At, 1)
-	if w.answered += weight; w.quickest == 0 {
-		w.quickest, w.took = min(took, w.limits.QueueFor), took
-	}
-	w.quickest, w.took = min(w.quickest, took), w.took+(took-w.took)/4
-	if isLight := w.used <= w.limits.Spare && w.fullAt < t.At-took; isLight { // This sender has made no queue, so the way may have become longer.
-		w.quickest += (took - w.quickest) / 16
-	}
-	switch target, slow := 2*w.quickest+w.limits.QueueFor, min(took, w.took); { // one slow answer is no queue
+	w.answered += weight
+	took := w.measure(t, now)
+	switch target := max(w.limits.Target, timesQuickest*w.quickest); {
 	case t.At < w.shrunkAt:
-	case slow > target/2:
-		fits := w.limits.Spare + int(time.Duration(max(t.ahead, w.answered-t.answered))*target/slow)
-		w.size = min(w.size, w.limits.Spare+2*max(w.used, t.ahead)) // room that is not in use has not been tried
-		w.size = min(max(fits, w.size-weight), w.size+weight)
-	default:
+	case took <= target/2:
 		w.size = min(max(w.size, t.ahead)+weight, t.ahead+w.limits.Burst)
+	default:
+		n := max(t.ahead, w.answered-t.answered) // answers need not come in order
+		fits := int(time.Duration(n)*target/took) + int(math.Sqrt(float64(n))) + w.limits.Spare
+		w.size = min(w.size, w.limits.Spare+2*max(w.used, t.ahead))
+		w.size = min(max(fits, w.size-weight), w.size+weight)
 	}
 	if w.used >= w.size {
 		w.fullAt = now
 	}
+}
+
+// measure returns how long an answer took, or the recent average if that is less, since one slow answer is no queue.
+func (w *Window) measure(t Ticket, now time.Duration) time.Duration {
+	took := max(now-t.At, 1)
+	w.quickest = min(cmp.Or(w.quickest, 2*w.limits.Target/timesQuickest), took) // the first may have met a queue
+	w.took = (3*cmp.Or(w.took, took) + took) / 4
+	if isLight := w.used <= w.limits.Spare && w.fullAt < t.At-took; isLight { // This sender has made no queue, so the way may have become longer.
+		w.quickest += (took - w.quickest) / 16
+	}
+	return min(took, w.took)
 }
 
 // TurnedAway learns that there was no room for a call. It counts once for all that were under way together.
