@@ -89,10 +89,7 @@ func (w *world) hasReceipt(e *epoch, l ledger, favour, against *[3]set) bool {
 
 // versionAt returns the version in p's answer to a direct read. A stand-in gives none.
 func (w *world) versionAt(p *process) (version ledger, given bool) {
-	l := p.disk.head
-	if w.without(answerSynced) {
-		l = p.head
-	}
+	l := p.head
 	if !w.without(reachBase) || !p.disk.entries.has(empty) {
 		return w.version[l], w.isFull(p)
 	}
@@ -100,6 +97,11 @@ func (w *world) versionAt(p *process) (version ledger, given bool) {
 		l = w.parent[l]
 	}
 	return w.version[l], true
+}
+
+// lookAlike reports whether a client takes two versions for one. A record by itself names only its write, and the index of that.
+func (w *world) lookAlike(a, b ledger) bool {
+	return a == b || w.without(answerEntry) && w.rivals[a].has(b) && w.lastInput(a) == w.lastInput(b)
 }
 
 // answer adds p's answer to the direct read of a client that knows that epoch. Answers that differ are left out, as they end the read.
@@ -113,13 +115,16 @@ func (w *world) answer(p *process, number uint8) bool {
 	}
 	seat := uint8(e.seatOf(p.server))
 	version, given := w.versionAt(p)
-	if r.answered.has(seat) || given && r.fulls > 0 && version != r.version {
+	if r.answered.has(seat) || given && r.fulls > 0 && !w.lookAlike(version, r.version) {
 		return false
 	}
-	w.judgeStatement(p, p.disk.head)
+	if given && !w.extends(p.disk.head, version) && !w.without(answerSynced) {
+		return false
+	}
+	w.judgeStatement(p, p.head)
 	r.answered = r.answered.with(seat)
 	if given {
-		w.failIf(w.without(answerIndex) && version != w.version[p.head], deviation)
+		w.failIf(w.without(answerIndex) && version != w.version[e.base], deviation)
 		r.version, r.fulls = version, r.fulls+1
 		r.noReceipt = r.noReceipt || version != empty && !w.receipts.has(version)
 	}

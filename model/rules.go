@@ -51,9 +51,11 @@ var (
 	threeAnswers = newRule("three-answers", linearizable, directReads)
 	readNonce    = newRule("read-nonce", linearizable, scenario{inputs: "x", lineUps: "ABD", maxRogues: 1, direct: true})
 	answerEpoch  = newRule("answer-epoch", linearizable, directOfFive)
-	// An answer comes from the synced ledger, and names that one.
+	// A member answers only if it has synced the key's newest version, and names the ledger that it answers from.
 	answerSynced = newRule("answer-synced", final, directReads)
 	answerIndex  = newRule("answer-index", blameless, directReads)
+	// The answers agree on the ledger's hash at the version's entry.
+	answerEntry = newRule("answer-entry", final, scenario{inputs: "xyr", depth: 2, maxEpochs: 2, servers: 3, maxSigned: 1, maxRogues: 1, direct: true})
 	// Beside a stand-in, the version needs a receipt.
 	standInReceipt = newRule("stand-in-receipt", final, scenario{inputs: "x", lineUps: "ABD ACD", maxRogues: 1, direct: true})
 	// A member with an old copy is a stand-in until it has run the ledger through the base.

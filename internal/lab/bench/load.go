@@ -167,7 +167,7 @@ func (l *Load) report(o *outcomes, length time.Duration) *Report {
 	r := &Report{
 		Rate: l.Rate, Seconds: seconds(length), Keys: l.Keys,
 		answered: all.done, OpsPerSecond: ratio(all.done, took), Failed: all.failed, Conflicts: o.conflicts,
-		ReadP50: percentileMillis(all.reads, 50), ReadP99: percentileMillis(all.reads, 99),
+		ReadP50: percentileMillis(all.reads, 50), ReadP99: percentileMillis(all.reads, 99), DirectShare: ratio(o.direct, int(all.reads.TotalCount())),
 		WriteP50: percentileMillis(all.writes, 50), WriteP99: percentileMillis(all.writes, 99),
 		Overloaded: int(o.refusals.TotalCount()), Unsent: o.unsent, RefusalP99: percentileMillis(o.refusals, 99),
 		Worst: all.slowestMillis(), Timeline: o.timeline(),

@@ -99,6 +99,7 @@ type outcomes struct {
 	refusals   *hdrhistogram.Histogram // the true waits of those that were refused as overloaded
 	unsent     int
 	conflicts  int
+	direct     int
 	last       time.Duration // when the last answer came
 	failure    error         // the first
 }
@@ -131,6 +132,8 @@ func (o *outcomes) count(q request, r *client.Result, err error) {
 		wait, o.failure = max(wait, o.timeout), cmp.Or(o.failure, err)
 	} else if o.last = now; r.Conflict {
 		o.conflicts++
+	} else if r.Direct {
+		o.direct++
 	}
 	o.all.count(q.kind, wait, failed)
 	o.second(int(q.due/time.Second)).count(q.kind, wait, failed)
@@ -159,6 +162,7 @@ func (o *outcomes) add(other *outcomes) {
 		o.second(n).add(&other.seconds[n])
 	}
 	o.straggle(other.stragglers...)
+	o.direct += other.direct
 	o.conflicts, o.last, o.failure = o.conflicts+other.conflicts, max(o.last, other.last), cmp.Or(o.failure, other.failure)
 }
 

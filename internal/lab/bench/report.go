@@ -32,6 +32,7 @@ type Report struct {
 	OpsPerCore    float64 `json:"ops_s_per_core"`
 	ClientCPU     float64 `json:"client_cpu_us_per_op"` // with the generator and the checks
 	DataBytes     float64 `json:"data_bytes_per_op"`
+	DirectShare   float64 `json:"direct_share"` // of the reads
 	Conflicts     int     `json:"conflicts"`
 	Keys          int     `json:"keys"`
 
@@ -146,7 +147,7 @@ func (r *Report) String() string {
 	if r.Overloaded > 0 {
 		fmt.Fprintf(&b, "overload     %d of the failures were refusals, 99%% within %.1f ms; the generator dropped %d\n", r.Overloaded, r.RefusalP99, r.Unsent)
 	}
-	fmt.Fprintf(&b, "reads        median %.1f ms, 99%% within %.1f ms\n", r.ReadP50, r.ReadP99)
+	fmt.Fprintf(&b, "reads        median %.1f ms, 99%% within %.1f ms; %.0f%% were direct\n", r.ReadP50, r.ReadP99, 100*r.DirectShare)
 	fmt.Fprintf(&b, "writes       median %.1f ms, 99%% within %.1f ms\n", r.WriteP50, r.WriteP99)
 	fmt.Fprintf(&b, "processors   servers %.1f µs an operation (%.0f operations/s a core), with %.1f µs for the council; clients %.1f µs\n", r.ServerCPU, r.OpsPerCore, r.CouncilCPU, r.ClientCPU)
 	fmt.Fprintf(&b, "traffic      data %.0f bytes an operation; audit adds %.1f%%, commitment %.1f%%\n", r.DataBytes, 100*r.AuditRatio, 100*r.CommitmentRatio)

@@ -36,6 +36,7 @@ type scene struct {
 	*sim.Stage
 	seed    uint64
 	setting sim.Setting
+	forged  uint64 // counts the seals that the script has made
 	// isBeyondPromise says that the script does more harm than the design bears, so the oracle's verdict does not count.
 	isBeyondPromise bool
 }

@@ -7,6 +7,9 @@ const (
 	closer     = "internal/member/closer.go"
 	filler     = "internal/member/filler.go"
 	statements = "internal/outbox/statements.go"
+	answering  = "internal/member/direct.go"
+	asking     = "internal/session/direct.go"
+	answer     = "epoch/answer.go"
 	rows       = "internal/server/rows.go"
 	vouch      = "epoch/vouch.go"
 	successor  = "epoch/successor.go"
@@ -39,6 +42,17 @@ var plants = []plant{
 		before(vouch, "if v[i].Shard != e.Shard", "if i == 2 { continue }")),
 	without("two-results", 5, never(vouch, "«ran < 2»"), never("internal/policy/decide.go", "«(seats&v.Full).Len() < needed»")),
 	without("none-against", 5, before(vouch, "err = v[i].Check(c)", "if i > 0 { continue }")),
+
+	// Direct reads.
+	without("three-answers", 1, before(asking, "if r.stage != asking ||", "if r.replies[0].frame != nil && r.replies[1].frame != nil { r.replies[2] = r.replies[1] }")),
+	aimed("read-nonce", "TestOldAnswersFitNoLaterRead", before(asking, "r.request.Era = ", "r.request.Nonce = [16]byte{}")),
+	without("answer-epoch", 1, always(answering, "«number == m.epoch.Number»"), always(asking, "«v.Epoch == r.epoch.Number»")),
+	without("answer-synced", 1, never(answering, "«m.copy.Note(key.Index).Said > m.srv.Synced()»")),
+	without("answer-index", 1, before(answering, "if key.Index > final {", "v.Point = m.copy.Final().Point")),
+	without("answer-full", 1, always(answering, "«m.copy.Ran() == v.Point»")),
+	without("stop-answering", 1, always(answering, "«m.state == Open»")),
+	aimed("answer-entry", "TestAWriteOnBothSidesOfAForkIsNotRead", never(answer, "«entry != a.Entry»")),
+	aimed("stand-in-receipt", "TestBesideAStandInOnlyWhatHasAReceiptIsReadDirectly", never(answer, "«receipts < 2»")),
 
 	// Closing an epoch.
 	without("stop-vouching", 5,

@@ -1,0 +1,224 @@
+package scenariotest
+
+import (
+	"errors"
+	"testing"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/reference/referencetest"
+)
+
+// expectDirect demands a value by a direct read, whose receipt the verifier takes.
+func (s *scene) expectDirect(client charter.ID, key, value string) *session.Result {
+	s.Helper()
+	r := s.must(client, get(key))
+	if !r.Direct || string(r.Value) != value {
+		s.Fatalf("%q is %q (directly: %t), and should be %q", key, r.Value, r.Direct, value)
+	}
+	if v, err := evidence.Judge(s.Charter(), r.Receipt()); err != nil || r.Found && !v.Values[0].Matches(r.Value) {
+		s.Fatalf("the verdict on its receipt is %+v: %v", v, err)
+	}
+	return r
+}
+
+// sealAsRogue seals a statement with the rogue's key, and a number that its Node will not reach.
+func (s *scene) sealAsRogue(said epoch.Statement) *chain.Parcel {
+	e, id := s.Epoch(), s.setting.Rogue
+	signer := charter.NewSigner(s.Charter(), chartertest.KeyOf(s.Charter(), id))
+	s.forged += 2
+	return &chain.NewSealer(signer, e.Seats[e.Seats.Of(id)].Incarnation, 1<<40+s.forged).Seal(chain.Nonce{}, [][]byte{said.Append(nil)}).Parcels[0]
+}
+
+func TestAGetNeedsNothingToPassBetweenTheMembers(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		written := s.put(alice, "k", "new")
+		s.put(alice, "gone", "soon")
+		deleted := s.must(alice, session.Op{Kind: reference.Delete, Key: []byte("gone")}).Index
+		s.Cut(servers, servers)
+		if r := s.expectDirect(bob, "k", "new"); r.Revision != written || r.Index < written {
+			s.Fatalf("the revision %d is read as %d, at %d", written, r.Revision, r.Index)
+		}
+		if r := s.expectDirect(bob, "gone", ""); r.Found || r.Index < deleted {
+			s.Fatalf("after a delete at %d the result is %+v", deleted, r)
+		}
+		s.expectDirect(bob, "never written", "")
+	})
+}
+
+func TestAMemberThatLiesInADirectReadIsProvenWithinFiveSeconds(t *testing.T) {
+	for _, lie := range []string{"wrong-value", "false-absent", "stale-read", "invented-snapshot", "lie-then-silent", "lie-then-wipe"} {
+		for seat, rogue := range map[string]charter.ID{"leader": a, "follower": c} {
+			t.Run(lie+" by a "+seat, func(t *testing.T) {
+				play(t, sim.Setting{Rogue: rogue}, func(s *scene) {
+					s.Order(lie)
+					if lie == "stale-read" {
+						s.expectDirect(bob, "k", "old")
+					}
+					s.put(alice, "k", "new")
+					began := s.Wall()
+					s.expect(bob, "k", "new")
+					s.await("the lie is proven", 5*second-s.Wall().Sub(began), func() bool { return s.Node(b).Docket().IsExposed(rogue) })
+					s.expectTrusted(b, x, y)
+				})
+			})
+		}
+	}
+}
+
+func TestAnAnswerAfterSigningASuccessorIsProven(t *testing.T) {
+	play(t, sim.Setting{Rogue: c}, func(s *scene) {
+		late := s.sealAsRogue(&s.expectDirect(bob, "k", "old").Signed().Vouches[2].Vouch)
+		s.Kill(a)
+		s.put(bob, "k", "new")
+		s.Send(c, bob, &frame.Answers{Parcel: late, Shown: make([]*frame.Shown, 1)})
+		s.await("that is proven", 5*second, func() bool { return s.Node(b).Docket().IsExposed(c) })
+	})
+}
+
+func TestAClientFramesNobodyWithTrueAnswers(t *testing.T) {
+	play(t, sim.Setting{Retention: second}, func(s *scene) {
+		kept, other := s.expectDirect(bob, "k", "old").Signed(), s.expectDirect(bob, "other", "").Signed()
+		signer := charter.NewSigner(s.Charter(), chartertest.KeyOf(s.Charter(), bob))
+		for range 6 { // by the end that ledger is truncated
+			s.put(alice, "k", "new")
+			for seat, v := range kept.Vouches {
+				peer := kept.Epoch.Seats[(seat+1)%charter.Seats].Server
+				for _, read := range []*reference.Request{&other.Request, &kept.Request} {
+					s.Send(bob, peer, &frame.Sightings{Statements: []frame.Sighting{{Said: &v.Vouch, By: v.By, Read: read}}})
+					s.Wait(5 * moment)
+				}
+				s.Session(alice).Docket().Deliver(evidence.NewReadChallenge(signer, &v, &kept.Request), func([]byte) {})
+			}
+		}
+		s.Wait(20 * second)
+		if s.expectTrusted(a, b, c); len(s.Session(alice).Docket().Exhibits()) > 0 {
+			s.Fatalf("Alice holds %+v", s.Session(alice).Docket().Exhibits())
+		}
+	})
+}
+
+func TestAMemberThatIgnoresDirectReadsDelaysFewGets(t *testing.T) {
+	play(t, sim.Setting{Rogue: c}, func(s *scene) {
+		s.Tamper(drop[*frame.Answers](c, bob))
+		const gets = 1000
+		delayed := 0
+		for range gets {
+			began := s.Wall()
+			if s.expect(bob, "k", "old"); s.Wall().Sub(began) > 2*moment {
+				delayed++
+			}
+			s.Wait(moment)
+		}
+		if delayed > gets/100 {
+			s.Fatalf("%d of %d gets were delayed", delayed, gets)
+		}
+		s.Tamper(nil)
+		s.Wait(30 * second)
+		s.expectDirect(bob, "k", "old")
+	})
+}
+
+func TestNoMemberAnswersAClientThatMayNotRead(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.amend(charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: "k", Read: []string{union.Called(alice)}}}})
+		s.Wait(2 * second)
+		answers := keep[*frame.Answers](s)
+		if _, err := s.try(bob, get("k"), 5*second); !errors.Is(err, session.ErrDenied) || len(*answers) > 0 {
+			s.Fatalf("its get has %d answers, and ends with %v", len(*answers), err)
+		}
+		s.expectDirect(alice, "k", "old")
+	})
+}
+
+func TestOldAnswersFitNoLaterRead(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		answers := keep[*frame.Answers](s)
+		s.expectDirect(bob, "k", "old")
+		s.Tamper(drop[*frame.Requests](bob, a, b, c))
+		s.put(alice, "k", "new")
+		s.Call(bob, get("k"), second, func(r *session.Result, err error) {
+			if err == nil {
+				s.Errorf("a read that reached nobody finds %q", r.Value)
+			}
+		})
+		for _, f := range *answers {
+			s.Send(f.(*frame.Answers).Parcel.Seal.Server, bob, f)
+		}
+		s.Wait(2 * second)
+	})
+}
+
+func (s *scene) expectNotRead(key, value string) {
+	s.Helper()
+	if r, err := s.try(bob, get(key), 5*moment); err == nil && string(r.Value) == value {
+		s.Fatalf("%q is read, which is not final", value)
+	}
+}
+
+func TestBesideAStandInOnlyWhatHasAReceiptIsReadDirectly(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.Kill(c)
+		s.put(alice, "k", "new")
+		s.Wait(3 * second)
+		if answers := s.expectDirect(bob, "k", "new").Signed().Vouches; answers[1].HasRun() && answers[2].HasRun() {
+			s.Fatal("no stand-in has answered")
+		}
+		s.Tamper(drop[*frame.Statements](s.Epoch().Seats[0].Server, x))
+		s.begin(alice, put("k", "hidden"))
+		s.Wait(moment)
+		s.expectNotRead("k", "hidden")
+	})
+}
+
+// Either follower may give its side up for the other's first entry alone, and close the epoch there with the rogue.
+func TestAWriteOnBothSidesOfAForkIsNotRead(t *testing.T) {
+	play(t, sim.Setting{Rogue: a}, func(s *scene) {
+		end := s.must(alice, put("k", "new")).Signed().Vouches[0]
+		s.Cut(ids{b}, ids{c})
+		write := referencetest.NewClient(s.Charter(), union.Called(alice), 0).Put("k", "forked")
+		for i, follower := range (ids{b, c}) {
+			side := referencetest.Ledger{Charter: s.Charter(), Head: end.Point}
+			entries := []*reference.Entry{side.Append(reference.Time(2 + i)), side.Append(0, write), side.Append(2)}
+			for _, e := range entries[:2+i] { // so that no two answers name one index
+				s.Send(a, follower, &frame.Statements{Parcel: s.sealAsRogue(&epoch.Vouch{Epoch: end.Epoch, Point: e.Point()}), Entries: []*reference.Entry{e}})
+			}
+		}
+		s.Wait(moment)
+		shown := &frame.Shown{Record: s.recordAt(b, "k"), Value: write.Beside}
+		if shown.Record != s.recordAt(c, "k") || !shown.Record.Holds(shown.Value) {
+			s.Fatal("the followers have not synced one record")
+		}
+		s.Tamper(func(from, _ charter.ID, f frame.Frame) frame.Frame {
+			answers, ok := f.(*frame.Answers)
+			if !ok || from != a {
+				return f
+			}
+			said, _ := epoch.ParseStatement(answers.Parcel.Statements[0])
+			lie := said.(*epoch.Vouch)
+			*lie.Answer = epoch.Answer{Request: lie.Answer.Request, Record: epoch.RecordHash(&shown.Record), Clock: lie.Answer.Clock}
+			return &frame.Answers{Parcel: s.sealAsRogue(lie), Shown: []*frame.Shown{shown}}
+		})
+		s.expectNotRead("k", "forked")
+	})
+}
+
+// recordAt returns a key's record on a server's disk.
+func (s *scene) recordAt(id charter.ID, key string) reference.Record {
+	synced, err := store.Open(s.Image(id), charter.NewChecker(s.Charter()), 0)
+	if err != nil {
+		s.Fatal(err)
+	}
+	for synced.Copy(0).Run() != nil {
+	}
+	record, _ := synced.Copy(0).Records().Lookup([]byte(key))
+	return record
+}
