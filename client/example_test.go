@@ -64,6 +64,35 @@ func ExampleClient_Create() {
 	// already recorded
 }
 
+// A payment is made once, however often it is sent, and never overdraws.
+func ExampleClient_Txn() {
+	from, to := []byte("acct/f2"), []byte("acct/f3")
+	pay := func(id string, amount int64) client.Txn {
+		record := []byte("pay/" + id)
+		return client.Txn{
+			If: []client.Compare{client.Absent(record)},
+			Then: []client.Action{
+				{Kind: client.Add, Key: from, By: -amount, Floor: 0},
+				{Kind: client.Add, Key: to, By: amount, Floor: client.NoFloor},
+				{Kind: client.Put, Key: record, Value: fmt.Append(nil, "f2 pays f3 ", amount)},
+			},
+		}
+	}
+	opening := client.Txn{Then: []client.Action{{Kind: client.Put, Key: from, Value: []byte("150")}, {Kind: client.Put, Key: to, Value: []byte("0")}}}
+	for _, txn := range []client.Txn{opening, pay("17", 100), pay("17", 100), pay("18", 100)} {
+		result, err := c.Txn(ctx, txn)
+		if err != nil { // if it is refused or unknown, the record makes a payment safe to repeat
+			log.Fatal(err)
+		}
+		fmt.Println(result.Branch)
+	}
+	// Output:
+	// then
+	// then
+	// else
+	// short
+}
+
 // Writers that race for one key lose no update.
 func ExampleClient_CompareAndSwap() {
 	key := []byte("balance-f3")

@@ -67,15 +67,9 @@ func (c *call) inDoubt() bool {
 
 // Start begins an operation that has passed its Check, and calls done exactly once. That may call Start, and nothing else of the session's.
 func (s *Session) Start(op Op, timeout time.Duration, done func(*Result, error)) {
-	h := &s.shards[s.charter().ShardOf(op.Key)]
-	if err := s.refusal(h); err != nil {
+	h, now := &s.shards[s.charter().ShardOf(op.Key)], s.host.Now()
+	if err := s.admit(h, now); err != nil {
 		done(nil, err)
-		return
-	}
-	now := s.host.Now()
-	if h.isSwamped(now) {
-		h.flow.shedAt = now
-		done(nil, ErrOverloaded)
 		return
 	}
 	if op.Kind == reference.Get && !op.Heads && !op.Ordered {
@@ -128,8 +122,8 @@ func (s *Session) salted(data []byte) reference.Value {
 	return value
 }
 
-// refusal returns why a shard can take no further call, or nil.
-func (s *Session) refusal(h *shard) error {
+// admit returns why a shard can take no further call, or nil.
+func (s *Session) admit(h *shard, now time.Duration) error {
 	switch {
 	case s.closed:
 		return ErrClosed
@@ -137,6 +131,9 @@ func (s *Session) refusal(h *shard) error {
 		return failure(ErrGoneBack, h, h.mark.Alarm)
 	case s.underWay >= maxCalls || h.count >= maxCallsOfShard:
 		return failure(ErrOverloaded, h, "too many operations are under way")
+	case h.isSwamped(now):
+		h.flow.shedAt = now
+		return ErrOverloaded
 	}
 	return s.exclusion()
 }

@@ -41,7 +41,7 @@ func (s *Session) StartTxn(txn Txn, timeout time.Duration, done func(*TxnResult,
 	var doubtful [][]byte
 	for i := range a.parts {
 		h := a.parts[i].shard
-		if err := s.refusal(h); err != nil {
+		if err := s.admit(h, now); err != nil {
 			done(nil, err)
 			return
 		}
@@ -93,11 +93,12 @@ func (t *coordinator) try(clock reference.Time) {
 // all at once, but for those with adds, which come last: a stalled shard that is to hold a payment's record must not freeze a busy account.
 // Across shards only every second attempt is patient, since one with very many shards may not reach them all in time.
 func (t *coordinator) newAttempt(clock reference.Time) (*txnAttempt, error) {
-	s, c := t.s, t.s.charter()
+	s, c, now := t.s, t.s.charter(), t.s.host.Now()
 	a := &txnAttempt{coordinator: t, body: t.draft}
 	s.host.Random(a.body.Nonce[:])
 	a.body.Time, a.body.Patient = reference.TimeOf(s.host.Wall()), t.aborts%2 == 1 || t.hasOneShard()
-	a.body.Deadline = min(clock+reference.Time(s.life(a.body.Patient || t.aborts > 0, t.deadline-s.host.Now())), reference.EndOfTime-1)
+	life := s.life(a.body.Patient || t.aborts > 0, t.deadline-now)
+	a.body.Deadline, a.lapsesAt = min(clock+reference.Time(life), reference.EndOfTime-1), now+life
 	if err := a.body.Close(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrTooLarge, err)
 	}

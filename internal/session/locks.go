@@ -32,6 +32,8 @@ func (s *Session) resendLocked(h *shard, now time.Duration) {
 		wait := lockedFor + time.Duration(len(c.value))*time.Second>>20
 		if c.request.IsRead() {
 			wait = min(wait, (now-c.startedAt)/4)
+		} else if c.step != nil { // so that it hears of the abort while its caller still waits
+			wait = min(wait, c.step.lapsesAt-c.lockedAt)
 		}
 		if now-c.lockedAt >= wait {
 			s.resend(c)

@@ -106,7 +106,7 @@ func (s *Session) life(isLong bool, left time.Duration) time.Duration {
 
 // patientTime returns how much time must be left for another attempt on so many shards to be worth making.
 func (s *Session) patientTime(shards int) time.Duration {
-	return min(time.Duration(shards+1)*max(4*s.latency, TickEvery), reference.MaxLife)
+	return min(10*TickEvery+time.Duration(shards+1)*4*s.latency, reference.MaxLife)
 }
 
 // Claims.

@@ -3,6 +3,7 @@ package session
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 
 	"quayside.example/ledgerwatch/reference"
@@ -77,7 +78,7 @@ var (
 // maxActions has room in a branch for a get and a write of each key.
 const maxActions = 2 * reference.MaxTxnKeys
 
-// Check returns why no server would take the transaction, or nil. The limits on its size are checked again when it is encoded.
+// Check returns why no server would take the transaction, or nil.
 func (t *Txn) Check() error {
 	switch {
 	case len(t.If)+len(t.Then)+len(t.Else) == 0:
@@ -101,6 +102,19 @@ func (t *Txn) Check() error {
 				return err
 			}
 		}
+	}
+	return t.checkSize()
+}
+
+// checkSize encodes the longest body that an attempt could have.
+func (t *Txn) checkSize() error {
+	longest, _ := t.outline()
+	longest.Client, longest.Time, longest.Deadline, longest.Idempotency.Name[0] = math.MaxInt32, reference.EndOfTime-1, reference.EndOfTime-1, 1
+	for i := range longest.If {
+		longest.If[i].Field, longest.If[i].Number = reference.FieldRevision, math.MaxUint64 // which a comparison of a value becomes
+	}
+	if err := longest.Close(); err != nil {
+		return fmt.Errorf("%w: %w", ErrTooLarge, err)
 	}
 	return nil
 }
@@ -143,25 +157,34 @@ func (t *Txn) Terms() []byte {
 	return wire.AppendList(wire.AppendList(b, t.Then, action), t.Else, action)
 }
 
-// draftTxn returns all of a body that every attempt shares, and its values by action.
-func (s *Session) draftTxn(t *Txn) (body reference.Txn, values []reference.Value) {
-	body = reference.Txn{Client: s.signer.Member, If: make([]reference.Comparison, len(t.If)), Actions: make([]reference.Action, 0, len(t.Then)+len(t.Else))}
+// outline returns a body that has only the comparisons and the actions, with no digests, and the data of each action.
+func (t *Txn) outline() (body reference.Txn, data []reference.Value) {
+	body = reference.Txn{If: make([]reference.Comparison, len(t.If)), Actions: make([]reference.Action, 0, len(t.Then)+len(t.Else))}
 	for i := range t.If {
 		body.If[i] = t.If[i].comparison()
 	}
-	values = make([]reference.Value, cap(body.Actions))
+	data = make([]reference.Value, 0, cap(body.Actions))
 	for _, branch := range [...]Branch{Then, Else} {
 		actions := t.Actions(branch)
 		for i, a := range actions {
 			if slices.ContainsFunc(actions[:i], func(b Action) bool { return b.Kind == a.Kind && bytes.Equal(b.Key, a.Key) }) {
 				continue // one finding answers them all
 			}
-			drafted := reference.Action{Else: branch == Else, Op: a.Kind, Key: a.Key, By: a.By, Floor: a.Floor}
-			if a.Kind == reference.Put {
-				values[len(body.Actions)] = s.salted(a.Value)
-				drafted.SetValue(values[len(body.Actions)])
-			}
-			body.Actions = append(body.Actions, drafted)
+			body.Actions = append(body.Actions, reference.Action{Else: branch == Else, Op: a.Kind, Key: a.Key, Size: uint32(len(a.Value)), By: a.By, Floor: a.Floor})
+			data = append(data, a.Value)
+		}
+	}
+	return body, data
+}
+
+// draftTxn returns all of a body that every attempt shares, and its values by action.
+func (s *Session) draftTxn(t *Txn) (body reference.Txn, values []reference.Value) {
+	body, values = t.outline()
+	body.Client = s.signer.Member
+	for i := range body.Actions {
+		if a := &body.Actions[i]; a.Op == reference.Put {
+			values[i] = s.salted(values[i])
+			a.SetValue(values[i])
 		}
 	}
 	if t.IdempotencyKey != "" {

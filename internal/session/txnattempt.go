@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
@@ -16,9 +17,10 @@ import (
 // and then carries the outcome to those that wait for it. Each step is a call, and is sent again like any other.
 type txnAttempt struct {
 	*coordinator
-	body   reference.Txn
-	shards []charter.Shard
-	parts  []participant // by shard
+	body     reference.Txn
+	lapsesAt time.Duration // about when the shards' clocks pass its deadline
+	shards   []charter.Shard
+	parts    []participant // by shard
 
 	tally   reference.Tally
 	votes   []*participant // in the order in which they first voted

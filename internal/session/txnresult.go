@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -38,13 +40,14 @@ type TxnResult struct {
 	// Repeated says that it did nothing itself, and that this is the outcome of an earlier one with its idempotency key.
 	Repeated bool
 
+	charter *charter.Charter
 	attempt *txnAttempt
 	before  map[string]Effect // the keys that the branch gets or deletes
 	unread  [][]byte
 }
 
 func newTxnResult(a *txnAttempt) *TxnResult {
-	r := &TxnResult{Revision: a.tally.Revision, Repeated: a.tally.Cause == reference.CauseRepeated, attempt: a}
+	r := &TxnResult{Revision: a.tally.Revision, Repeated: a.tally.Cause == reference.CauseRepeated, charter: a.s.charter(), attempt: a}
 	switch refusal := a.tally.Refusal(); {
 	case refusal.Fault != reference.NoFault:
 		r.Branch, r.Fault = Short, refusal.Fault
@@ -55,6 +58,9 @@ func newTxnResult(a *txnAttempt) *TxnResult {
 		r.Branch = Else
 	}
 	for i := range a.parts {
+		if r.Repeated { // the shards that do not keep the memo have shown the keys as they are now
+			a.parts[i].findings = nil
+		}
 		for _, f := range a.parts[i].findings {
 			r.learn(f.Key, Effect{f.Exists, slices.Clip(f.Value.Data()), f.Record.Revision, f.Record.Created, f.Record.Version})
 		}
@@ -130,4 +136,20 @@ func (r *TxnResult) Shortfall() string {
 		reference.NotANumber: "found a value that is not a whole number in decimal, with no plus, space or leading zero",
 		reference.Overflow:   "might have made a number too large for 64 bits",
 	}[r.Fault])
+}
+
+// Receipt returns an evidence file with the whole transaction, and its shards' votes.
+func (r *TxnResult) Receipt() []byte {
+	a := r.attempt
+	receipt := &evidence.TxnReceipt{Txn: &a.body}
+	for _, value := range a.values {
+		receipt.AddSalt(value)
+	}
+	for _, p := range a.votes {
+		receipt.Votes = append(receipt.Votes, evidence.TxnVote{Receipt: p.first.receipt(), Findings: p.findings})
+		for _, f := range p.findings {
+			receipt.AddSalt(f.Value)
+		}
+	}
+	return evidence.File(r.charter, receipt)
 }

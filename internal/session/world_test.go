@@ -19,6 +19,7 @@ import (
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
 	"quayside.example/ledgerwatch/trie"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // A world is a session's host, and scripted servers and councillors. They run the real reference, and really sign.
@@ -28,12 +29,14 @@ type world struct {
 
 	tb      testing.TB
 	now     time.Duration
+	skew    time.Duration // of the session's wall clock
 	random  *rand.ChaCha8
 	union   *charter.Checker // the members'
 	checker *charter.Checker // the session's
 	s       *session.Session
 
 	shards  []*ledger
+	values  map[wire.Hash]reference.Value
 	height  uint64
 	pending []frame.Outgoing
 	// script sees each frame first, and reports whether it has dealt with it.
@@ -56,7 +59,7 @@ const timeout = 10 * time.Second
 func newWorld(tb testing.TB, shards int, edit ...func(*charter.Draft)) *world {
 	c, _ := chartertest.New(4, 4, 4, shards, edit...)
 	w := &world{
-		tb: tb, now: time.Second, random: rand.NewChaCha8([32]byte{}), union: charter.NewChecker(c),
+		tb: tb, now: time.Second, random: rand.NewChaCha8([32]byte{}), union: charter.NewChecker(c), values: map[wire.Hash]reference.Value{},
 		dead: map[charter.ID]bool{}, silent: map[charter.ID]bool{}, statuses: map[charter.ID]*frame.Status{}, calls: map[charter.ID]int{},
 	}
 	for shard := range charter.Shard(shards) {
@@ -69,7 +72,7 @@ func newWorld(tb testing.TB, shards int, edit ...func(*charter.Draft)) *world {
 }
 
 func (w *world) Now() time.Duration              { return w.now }
-func (w *world) Wall() time.Time                 { return reference.Time(w.now).Wall() }
+func (w *world) Wall() time.Time                 { return reference.Time(w.now + w.skew).Wall() }
 func (w *world) Random(b []byte)                 { _, _ = w.random.Read(b) }
 func (w *world) SendAll(frames []frame.Outgoing) { w.pending = append(w.pending, frames...) }
 
@@ -151,7 +154,7 @@ func (w *world) order(calls ...frame.Call) frame.Reply {
 	line := referencetest.Ledger{Charter: w.union.Charter(), Shard: calls[0].Shard, Era: l.epoch.Era, Head: l.machine.Point()}
 	var inputs []referencetest.Call
 	for _, c := range calls {
-		inputs = append(inputs, referencetest.Call{Request: c.Request, Beside: c.Value})
+		inputs = append(inputs, referencetest.Call{Request: w.admit(l, c), Beside: c.Value})
 	}
 	var at reference.Time
 	if l.machine.Charter() < line.Charter.Version() || slices.ContainsFunc(calls, func(c frame.Call) bool { return !c.Request.IsRead() }) {
@@ -161,16 +164,36 @@ func (w *world) order(calls ...frame.Call) frame.Reply {
 	o, err := l.machine.Run(e)
 	w.must(err)
 	l.entries, l.changes = append(l.entries, e), l.changes+len(o.Changes)
+	for _, change := range o.Changes {
+		w.values[change.Sum.Digest()] = change.Sum
+	}
 	v := epoch.Vouch{Shard: e.Shard, Epoch: l.epoch.Number, Point: o.Point, Results: o.Root, Checkpoint: o.Checkpoint, NeedsNonce: e.NeedsSync()}
 	reply := frame.Reply{Vouches: w.vouch(v, l.epoch.Seats)}
 	for i, result := range o.Results {
 		a := frame.Answer{Encoded: o.Encoded(i), Path: o.Path(i)}
 		if result.ShowsValue() {
-			a.Value = l.entries[result.Record.Index-1].Values[result.Record.Position]
+			a.Value = result.Beside(func(r *reference.Record) reference.Value { return w.values[r.Value] })
 		}
 		reply.Answers = append(reply.Answers, a)
 	}
 	return reply
+}
+
+// admit keeps a call's values, and gives a step the amounts that it needs.
+func (w *world) admit(l *ledger, c frame.Call) reference.Request {
+	w.values[c.Value.Digest()] = c.Value
+	if c.Request.Step == nil || !c.Request.Step.Prepare {
+		return c.Request
+	}
+	step := *c.Request.Step
+	for _, value := range step.Values(c.Value) {
+		w.values[value.Digest()] = value
+	}
+	for _, r := range l.machine.Unopened(step.Txn) {
+		step.Amounts = append(step.Amounts, w.values[r.Value])
+	}
+	c.Request.Step = &step
+	return c.Request
 }
 
 func (w *world) vouch(v epoch.Vouch, seats epoch.Seats) *epoch.Vouches {

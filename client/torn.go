@@ -1,0 +1,168 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// A Tear is a transaction of which some writes are there, and others are not. Only a disaster that loses writes leaves one.
+type Tear struct {
+	Revision uint64
+	Kept     []*reference.Version // in order of key
+	// Lost are the shards that should have a write of it, and have none. Unsure are those where it was only to delete, which does nothing to an absent key.
+	Lost, Unsure []charter.Shard
+}
+
+// A TearSearch is what [Client.Torn] has found among the transactions that wrote to several shards After one revision and Through another.
+type TearSearch struct {
+	After, Through uint64
+	Checked        int
+	Tears          []Tear // in order of revision
+}
+
+// shardsAtOnce is how many shards' histories are read at a time.
+const shardsAtOnce = 32
+
+// Torn finds the transactions after a revision that a `recover` or a restore has torn. It goes back no further than histories are kept.
+// The client must have the right to read every key.
+//
+// Each version names the shards on which its transaction wrote, and no two transactions have one revision. So a first pass over all
+// versions need only count the shards of each revision. A second fetches the versions of those that fall short.
+func (c *Client) Torn(ctx context.Context, after uint64) (*TearSearch, error) {
+	through, err := c.Snapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s := &TearSearch{After: min(max(after, through-min(through, uint64(c.Charter().Limits().History))), through), Through: through}
+	unseen := map[uint64]int{} // shards, by revision
+	err = c.eachPart(ctx, s, func(revision uint64, versions []*reference.Version) {
+		if unseen[revision] == 0 {
+			s.Checked, unseen[revision] = s.Checked+1, len(writtenBy(versions[0].Part))
+		}
+		if unseen[revision]--; unseen[revision] == 0 {
+			delete(unseen, revision)
+		}
+	})
+	if err != nil || len(unseen) == 0 {
+		return s, err
+	}
+	kept := map[uint64][]*reference.Version{}
+	err = c.eachPart(ctx, s, func(revision uint64, versions []*reference.Version) {
+		if unseen[revision] > 0 {
+			kept[revision] = append(kept[revision], versions...)
+		}
+	})
+	for _, revision := range slices.Sorted(maps.Keys(kept)) {
+		if t := tearOf(c.Charter(), kept[revision]); len(t.Lost)+len(t.Unsure) > 0 {
+			s.Tears = append(s.Tears, t)
+		}
+	}
+	return s, err
+}
+
+// writtenBy returns the shards on which a transaction has put, added or deleted, each with whether it has only deleted.
+func writtenBy(p *reference.Part) map[charter.Shard]bool {
+	shards := map[charter.Shard]bool{}
+	for i, shard := range p.Shards {
+		if p.Ops[i] != Get {
+			shards[shard] = p.Ops[i] == Delete
+		}
+	}
+	return shards
+}
+
+func tearOf(c *charter.Charter, kept []*reference.Version) Tear {
+	slices.SortFunc(kept, func(a, b *reference.Version) int { return cmp.Compare(string(a.Write.Key), string(b.Write.Key)) })
+	t, part := Tear{Revision: kept[0].Revision, Kept: kept}, kept[0].Part
+	missing := writtenBy(part)
+	for _, v := range kept {
+		delete(missing, c.ShardOf(v.Write.Key))
+	}
+	mayBeTorn := slices.ContainsFunc(part.Shards, func(s charter.Shard) bool {
+		return c.NewestRecovery(s) != nil && t.Revision <= uint64(reference.TimeOf(c.NewestRecovery(s).Time.Add(reference.MaxLife)))
+	})
+	for _, shard := range slices.Sorted(maps.Keys(missing)) {
+		if onlyDeletes := missing[shard]; !onlyDeletes {
+			t.Lost = append(t.Lost, shard)
+		} else if mayBeTorn {
+			t.Unsure = append(t.Unsure, shard)
+		}
+	}
+	return t
+}
+
+// eachPart calls take with each shard's versions of each transaction that a search concerns, one call at a time.
+func (c *Client) eachPart(ctx context.Context, s *TearSearch, take func(revision uint64, versions []*reference.Version)) error {
+	var taking sync.Mutex
+	reading, ctx := errgroup.WithContext(ctx)
+	reading.SetLimit(shardsAtOnce)
+	for shard := range charter.Shard(c.Charter().Shards()) {
+		reading.Go(func() error {
+			parts := map[uint64][]*reference.Version{}
+			err := c.eachVersion(ctx, shard, s, func(v *reference.Version) {
+				if v.Part != nil && len(writtenBy(v.Part)) > 1 {
+					parts[v.Revision] = append(parts[v.Revision], v)
+				}
+			})
+			taking.Lock()
+			defer taking.Unlock()
+			for revision, versions := range parts {
+				take(revision, versions)
+			}
+			return err
+		})
+	}
+	return reading.Wait()
+}
+
+// eachVersion goes through the keys that have changed, and back through the history of each. A recovered shard gives no feed of what came before.
+func (c *Client) eachVersion(ctx context.Context, shard charter.Shard, s *TearSearch, take func(*reference.Version)) error {
+	q := reference.Query{Spans: reference.Spans{reference.Prefix(nil)}, After: s.After, Through: s.Through}
+	for start := ""; start != reference.EndOfKeys; {
+		page, err := c.Page(ctx, shard, q, start)
+		if err != nil {
+			return err
+		}
+		for _, row := range page.Rows {
+			newest, err := reference.ParseVersion(slices.Clone(row.Version)) // so that it does not hold on to the page's values
+			if err != nil {
+				return err
+			}
+			take(newest)
+			if err := c.eachEarlier(ctx, newest, s.After, take); err != nil {
+				return err
+			}
+		}
+		start = page.End()
+	}
+	return nil
+}
+
+func (c *Client) eachEarlier(ctx context.Context, v *reference.Version, after uint64, take func(*reference.Version)) error {
+	for limit := 4; v.OfKey.Revision > after; limit = min(4*limit, frame.MaxVersions) {
+		earlier, err := c.versions(ctx, v.Write.Key, v.OfKey, limit, map[uint64]evidence.Salt{})
+		if err == nil && len(earlier) == 0 {
+			err = ErrNotKept
+		}
+		if err != nil {
+			return fmt.Errorf("the history of %q at revision %d: %w", v.Write.Key, v.OfKey.Revision, err)
+		}
+		for _, v = range earlier {
+			if v.Revision > after {
+				take(v)
+			}
+		}
+	}
+	return nil
+}

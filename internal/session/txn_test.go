@@ -1,0 +1,207 @@
+package session_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A bank is a world that has an account with 100 on each shard. It watches the steps that its session sends.
+type bank struct {
+	*world
+	steps   []*reference.Step
+	stalled map[charter.Shard]bool
+}
+
+func newBank(t *testing.T, shards int) *bank {
+	b := &bank{world: newWorld(t, shards), stalled: map[charter.Shard]bool{}}
+	b.now = 2 * time.Hour
+	for shard := range shards {
+		b.do(put(b.key(shard, "account"), "100"))
+	}
+	b.onCalls(func(to charter.ID, calls []frame.Call) bool {
+		for _, c := range calls {
+			if c.Request.Step != nil {
+				b.steps = append(b.steps, c.Request.Step)
+			}
+		}
+		b.serveCalls(to, slices.DeleteFunc(calls, func(c frame.Call) bool { return b.stalled[c.Shard] }))
+		return true
+	})
+	return b
+}
+
+func (b *bank) key(shard int, name string) (key string) {
+	for n := 0; key == "" || int(b.union.Charter().ShardOf([]byte(key))) != shard; n++ {
+		key = fmt.Sprintf("{%d}%s", n, name)
+	}
+	return key
+}
+
+func (b *bank) add(shard int, by int64) session.Action {
+	return session.Action{Kind: reference.Add, Key: []byte(b.key(shard, "account")), By: by}
+}
+
+// payment moves 1 from the account on shard 0 to that on shard 1.
+func (b *bank) payment(recordShard int, name string) session.Txn {
+	record := []byte(b.key(recordShard, name))
+	return session.Txn{If: []session.Compare{{Key: record}}, Then: []session.Action{b.add(0, -1), b.add(1, 1), {Kind: reference.Put, Key: record}}}
+}
+
+type txnOutcome struct {
+	outcome
+	*session.TxnResult
+}
+
+func (b *bank) begin(txn session.Txn) *txnOutcome {
+	b.must(txn.Check())
+	o, began := new(txnOutcome), b.now
+	b.s.StartTxn(txn, timeout, func(r *session.TxnResult, err error) {
+		if o.ended {
+			b.tb.Error("a transaction ended twice")
+		}
+		*o = txnOutcome{outcome{nil, err, true, b.now - began}, r}
+	})
+	return o
+}
+
+func (b *bank) end(o *txnOutcome, want error) *txnOutcome {
+	b.tb.Helper()
+	if b.wait(&o.outcome, want); want == nil {
+		_, err := evidence.Judge(b.union.Charter(), o.TxnResult.Receipt())
+		b.must(err)
+	}
+	return o
+}
+
+func (b *bank) expectBalances(want ...string) {
+	b.tb.Helper()
+	for shard := range want {
+		if got := b.do(get(b.key(shard, "account"))).Value; string(got) != want[shard] {
+			b.tb.Errorf("account %d has %s, and should have %s", shard, got, want[shard])
+		}
+	}
+	if b.s.UnderWay() != 0 {
+		b.tb.Errorf("%d calls are left under way", b.s.UnderWay())
+	}
+}
+
+func (b *bank) attempts() int {
+	ids := map[wire.Hash]bool{}
+	for _, step := range b.steps {
+		ids[step.Txn.ID()] = true
+	}
+	return len(ids)
+}
+
+func TestPaymentsShareAnAccountWithNoSecondAttempt(t *testing.T) {
+	b := newBank(t, 4)
+	var all []*txnOutcome
+	for n := range 40 {
+		all = append(all, b.begin(b.payment(n%4, fmt.Sprint("pay", n))))
+	}
+	for _, o := range all {
+		b.end(o, nil)
+	}
+	if b.expectBalances("60", "140"); b.attempts() != len(all) {
+		t.Errorf("%d payments took %d attempts", len(all), b.attempts())
+	}
+}
+
+func TestRivalCopiesOfAPaymentApplyOnce(t *testing.T) {
+	b := newBank(t, 3)
+	first, second := b.begin(b.payment(2, "pay")), b.begin(b.payment(2, "pay"))
+	if b.end(first, nil).Branch != session.Then || b.end(second, nil).Branch != session.Else {
+		t.Errorf("the copies took the branches %v and %v", first.Branch, second.Branch)
+	}
+	b.expectBalances("99", "101")
+}
+
+func TestReceiptsGrowOnlyWithTheNumberOfShards(t *testing.T) {
+	const shards = 24
+	b, txn := newBank(t, shards), session.Txn{}
+	for shard := range shards {
+		txn.Then = append(txn.Then, b.add(shard, 1))
+	}
+	b.end(b.begin(txn), nil)
+	receipts := 0
+	for _, step := range b.steps {
+		receipts += len(step.Receipts)
+	}
+	if b.expectBalances(slices.Repeat([]string{"101"}, shards)...); receipts > 2*shards {
+		t.Errorf("%d shards were brought %d receipts", shards, receipts)
+	}
+}
+
+func TestAStalledRecordHoldsNoAccount(t *testing.T) {
+	b := newBank(t, 4)
+	b.stalled[3] = true
+	sent := b.begin(b.payment(3, "sent"))
+	b.run(time.Second)
+	unsent := b.begin(b.payment(3, "unsent"))
+	b.end(b.begin(b.payment(2, "other")), nil)
+	if took := b.do(put(b.key(0, "account"), "7")).took; took > 0 {
+		t.Errorf("a put of the account waited for %v", took)
+	}
+	b.end(sent, session.ErrUnknown)
+	b.end(unsent, session.ErrRefused)
+	b.expectBalances("7", "101")
+}
+
+func TestAPaymentOutlastsAShortStall(t *testing.T) {
+	for shard := range charter.Shard(3) {
+		b := newBank(t, 3)
+		b.stalled[shard] = true
+		o := b.begin(b.payment(2, "pay"))
+		b.run(3 * time.Second)
+		clear(b.stalled)
+		b.end(o, nil)
+		b.expectBalances("99", "101")
+	}
+}
+
+// Were it tried again, the caller could pay twice.
+func TestATransactionThatItsShardHasForgottenIsUnknown(t *testing.T) {
+	b, ended := newBank(t, 1), false
+	watch := b.script
+	b.onCalls(func(_ charter.ID, calls []frame.Call) bool { b.order(calls...); return true }) // every answer is lost
+	b.s.StartTxn(session.Txn{Then: []session.Action{b.add(0, -1)}}, time.Minute, func(_ *session.TxnResult, err error) {
+		if ended = true; !errors.Is(err, session.ErrUnknown) {
+			t.Errorf("it ends with %v", err)
+		}
+	})
+	b.run(20 * time.Second)
+	b.script = watch
+	if b.run(10 * time.Second); !ended {
+		t.Error("it has not ended")
+	}
+	b.expectBalances("99")
+}
+
+func TestAClientWithAWrongClockStillPays(t *testing.T) {
+	for _, skew := range []time.Duration{-time.Hour, -time.Second, time.Second, 5 * time.Second, time.Hour} {
+		b := newBank(t, 3)
+		b.skew = skew
+		b.restart(nil)
+		b.end(b.begin(b.payment(2, "pay")), nil)
+		b.end(b.begin(session.Txn{Then: []session.Action{b.add(0, -9)}}), nil)
+		b.expectBalances("90", "101")
+	}
+}
+
+func TestATransactionThatNeverGetsItsLockIsRefused(t *testing.T) {
+	b := newBank(t, 3)
+	b.stalled[2] = true
+	b.begin(session.Txn{Then: []session.Action{{Kind: reference.Delete, Key: b.add(1, 0).Key}, {Kind: reference.Delete, Key: b.add(2, 0).Key}}})
+	b.settle()
+	b.end(b.begin(session.Txn{Then: []session.Action{b.add(0, -1), b.add(1, 1)}}), session.ErrRefused)
+}
