@@ -95,10 +95,12 @@ const aboutRules = `RULES is a JSON file that names clients, firms, or * for eve
 
   [{"prefix": "acme/", "read": ["*"], "write": ["acme"]},
    {"prefix": "settled/", "read": ["*"], "create": ["acme", "brill"]},
+   {"prefix": "acct/acme/", "read": ["acme"], "write": ["acme"], "credit": ["*"]},
    {"prefix": "", "read": ["*"]}]
 
 "create" is the right to write a key that has never been written, and not to change
-or delete it. "write" includes it. Neither includes "read".
+or delete it. "credit" is the right to add to an amount in a transaction, and not to
+take from it or overwrite it. "write" includes both. None includes "read".
 
 The longest prefix that a key starts with decides. A key that matches no rule is
 open to every client.`

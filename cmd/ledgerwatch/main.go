@@ -27,7 +27,7 @@ Exit status:
   0  success                 4  the condition did not hold        7  guilt is proven
   1  an error                5  refused, with no effect           8  a challenge stays open
   2  wrong usage             6  the write's outcome is unknown    9  an audit has no verdict
-  3  the key or file is absent`
+  3  the key or file is absent                                   10  an add was short`
 
 const (
 	exitError = 1 + iota
@@ -39,10 +39,11 @@ const (
 	exitProof
 	exitOpen
 	exitNoVerdict
+	exitShort
 )
 
 var exitOf = map[gateway.Outcome]int{
-	gateway.Absent: exitAbsent, gateway.Conflict: exitConflict, gateway.Refused: exitRefused, gateway.Unknown: exitUnknown,
+	gateway.Absent: exitAbsent, gateway.Conflict: exitConflict, gateway.Refused: exitRefused, gateway.Unknown: exitUnknown, gateway.Short: exitShort,
 }
 
 func main() {
@@ -55,10 +56,10 @@ func run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	root := &cobra.Command{Use: "ledgerwatch", Long: about, Version: program.This().String()}
 	cli.AddGroup(root, "Found a union:", keygenCommand(), charterCommand())
 	cli.AddGroup(root, "Run a firm's part:", serveCommand(), councilCommand(), gatewayCommand())
-	cli.AddGroup(root, "Use records:", getCommand(), putCommand(), deleteCommand(), historyCommand(), receiptsCommand())
+	cli.AddGroup(root, "Use records:", getCommand(), putCommand(), deleteCommand(), txnCommand(), historyCommand(), receiptsCommand())
 	cli.AddGroup(root, "Read and move many records:", snapshotCommand(), listKeysCommand(), watchCommand(), exportCommand(), importCommand())
 	cli.AddGroup(root, "Hold servers to account:", statusCommand(), evidenceCommand(), auditCommand(), traceCommand())
-	cli.AddGroup(root, "Survive a disaster:", backupCommand(), discardCommand(), adoptCommand(), missingCommand())
+	cli.AddGroup(root, "Survive a disaster:", backupCommand(), discardCommand(), adoptCommand(), missingCommand(), tornCommand())
 	root.AddCommand(versionCommand(), initCommand())
 	root.SetIn(stdin)
 	root.SetOut(stdout)

@@ -256,6 +256,7 @@ func TestARunningUnion(t *testing.T) {
 	stop := sh.serve()
 	t.Run("records", func(t *testing.T) { useRecords(shell{T: t}) })
 	t.Run("repeats", func(t *testing.T) { repeatWrites(shell{T: t}) })
+	t.Run("payments", func(t *testing.T) { makePayments(shell{T: t}) })
 	t.Run("amendments", func(t *testing.T) { amendWhileServing(shell{T: t}, sh, stop) })
 	t.Run("outages", func(t *testing.T) { loseTheCouncil(shell{T: t}, stop) })
 }

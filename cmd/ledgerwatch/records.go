@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/base64"
 	"fmt"
 	"net/http"
@@ -47,7 +48,7 @@ func deleteCommand() *cobra.Command {
 	return cmd
 }
 
-// An operation is the flags of get, put or delete.
+// An operation is the flags of get, put, delete or txn.
 type operation struct {
 	*remote
 	method, receiptFile string
@@ -63,8 +64,10 @@ func operationFlags(cmd *cobra.Command, method string) *operation {
 	if method == http.MethodGet {
 		revisionFlag(cmd, &op.revision, "revision", "as the key was at revision `N`")
 		cmd.MarkFlagsMutuallyExclusive("revision", "receipt")
-	} else {
+	} else if method != http.MethodPost {
 		cmd.Flags().Uint64Var(&op.ifRevision, "if-revision", 0, "only if the key is at revision `N`")
+	}
+	if method != http.MethodGet {
 		cmd.Flags().StringVar(&op.idempotencyKey, "idempotency-key", "", "a `NAME` for this one write: a repeat within an hour, through any gateway of your firm, gets the first outcome and changes nothing")
 	}
 	return op
@@ -82,7 +85,7 @@ type record struct {
 	Repeated bool            `json:"repeated,omitempty"` // the outcome is that of an earlier write with this idempotency key
 }
 
-func (op *operation) run(cmd *cobra.Command, key string, value []byte) error {
+func (op *operation) header(cmd *cobra.Command) http.Header {
 	header := http.Header{}
 	if op.ifAbsent {
 		header.Set("If-None-Match", "*")
@@ -92,11 +95,15 @@ func (op *operation) run(cmd *cobra.Command, key string, value []byte) error {
 	if op.idempotencyKey != "" {
 		header.Set(gateway.IdempotencyHeader, op.idempotencyKey)
 	}
+	return header
+}
+
+func (op *operation) run(cmd *cobra.Command, key string, value []byte) error {
 	path := gateway.KeyPath + url.PathEscape(key)
 	if op.revision != 0 {
 		path += fmt.Sprint("?revision=", op.revision)
 	}
-	a, err := op.call(cmd.Context(), op.method, path, header, value)
+	a, err := op.call(cmd.Context(), op.method, path, op.header(cmd), value)
 	if err != nil {
 		return err
 	}
@@ -120,19 +127,28 @@ func (op *operation) run(cmd *cobra.Command, key string, value []byte) error {
 			text += "\n"
 		}
 	}
-	if r.Repeated && !cli.WantsJSON(cmd) {
-		fmt.Fprintln(cmd.ErrOrStderr(), "This idempotency key was used before, so this is that write's outcome.")
-	}
-	if err := cli.Report(cmd, r, text); err != nil {
+	noteRepeat(cmd, r.Repeated)
+	if err := cmp.Or(cli.Report(cmd, r, text), op.saveReceipt(string(r.Outcome), r.Receipt)); err != nil {
 		return err
-	}
-	if op.receiptFile != "" && len(r.Receipt) > 0 {
-		if err := cli.WriteFile(op.receiptFile, r.Receipt); err != nil {
-			return fmt.Errorf("the outcome was %q, but the receipt is not saved: %w\nIn base64 it is %s", r.Outcome, err, a.header.Get(gateway.ReceiptHeader))
-		}
 	}
 	if a.problem != nil {
 		return a.problem
+	}
+	return nil
+}
+
+func noteRepeat(cmd *cobra.Command, repeated bool) {
+	if repeated && !cli.WantsJSON(cmd) {
+		fmt.Fprintln(cmd.ErrOrStderr(), "This idempotency key was used before, so this is that write's outcome.")
+	}
+}
+
+func (op *operation) saveReceipt(outcome string, receipt []byte) error {
+	if op.receiptFile == "" || len(receipt) == 0 {
+		return nil
+	}
+	if err := cli.WriteFile(op.receiptFile, receipt); err != nil {
+		return fmt.Errorf("the outcome was %q, but the receipt is not saved: %w\nIn base64 it is %s", outcome, err, base64.StdEncoding.EncodeToString(receipt))
 	}
 	return nil
 }

@@ -67,7 +67,7 @@ func (r *remote) call(ctx context.Context, method, path string, header http.Head
 		return a, nil
 	case connected.Load() && method != http.MethodGet:
 		return &answer{problem: &gateway.Problem{Outcome: gateway.Unknown, Reason: fmt.Sprintf(
-			"outcome unknown: no gateway at %s answered (%v); check the address, and repeat the write only if it had --idempotency-key, --if-revision or --if-absent", r.address, err)}}, nil
+			"outcome unknown: no gateway at %s answered (%v); check the address, and repeat the write only if it had --idempotency-key, or a condition that keeps it from applying twice", r.address, err)}}, nil
 	}
 	return &answer{problem: &gateway.Problem{Outcome: gateway.Refused, Reason: fmt.Sprintf(
 		"no gateway at %s answered (%v): start one with `ledgerwatch gateway`, or give its HTTP address with --gateway", r.address, err)}}, nil

@@ -28,7 +28,7 @@ func needLibrary(t *testing.T, tool string, args ...string) {
 func TestToolsNodesEtcdClient(t *testing.T) {
 	t.Parallel()
 	needLibrary(t, "node", "-e", "require('etcd3')")
-	_, g := serving(t, 1)
+	_, g := serving(t, 4)
 	runTool(t, "", "node", "testdata/client.js", g.EtcdAddress())
 }
 
@@ -36,7 +36,7 @@ func TestToolsPythonsEtcdClient(t *testing.T) {
 	t.Parallel()
 	const python = "/usr/bin/python3" // the one that sees Debian's packages
 	needLibrary(t, python, "-c", "import etcd3")
-	u, g := serving(t, 1)
+	u, g := serving(t, 4)
 	host, port, _ := net.SplitHostPort(g.EtcdAddress())
 	if out := runTool(t, "", python, "testdata/client.py", host, port); !t.Failed() {
 		u.signed(t, out)
@@ -71,7 +71,7 @@ func genuineEtcd(t *testing.T) *etcd.Client {
 func TestToolsEtcdItselfAnswersTxnsAlike(t *testing.T) {
 	t.Parallel()
 	genuine := genuineEtcd(t)
-	_, g := serving(t, 1)
+	_, g := serving(t, 4)
 	seed := rand.Uint64()
 	ours, theirs := randomTxns(t, dial(t, g, nil), seed), randomTxns(t, genuine, seed)
 	for i := range ours {
@@ -81,9 +81,10 @@ func TestToolsEtcdItselfAnswersTxnsAlike(t *testing.T) {
 	}
 }
 
-// randomTxns returns the answers to some Txns on one key, with revisions numbered in order of appearance.
+// randomTxns returns the answers to some Txns on a few keys, with revisions numbered in order of appearance.
 func randomTxns(t *testing.T, c *etcd.Client, seed uint64) (answers []string) {
 	r, revisions := rand.New(rand.NewPCG(seed, 0)), map[int64]int{0: 0}
+	past := map[string][]int64{} // by key, as the revisions of unrelated writes need not follow each other
 	describe := func(records ...*mvccpb.KeyValue) (text string) {
 		for _, kv := range records {
 			for _, revision := range []int64{kv.GetCreateRevision(), kv.GetModRevision()} {
@@ -91,40 +92,49 @@ func randomTxns(t *testing.T, c *etcd.Client, seed uint64) (answers []string) {
 					revisions[revision] = len(revisions)
 				}
 			}
-			text += fmt.Sprintf("%q %d %d %d", kv.GetValue(), kv.GetVersion(), revisions[kv.GetCreateRevision()], revisions[kv.GetModRevision()])
+			past[string(kv.GetKey())] = append(past[string(kv.GetKey())], kv.GetModRevision(), kv.GetModRevision()-1)
+			text += fmt.Sprintf("%s %q %d %d %d", kv.GetKey(), kv.GetValue(), kv.GetVersion(), revisions[kv.GetCreateRevision()], revisions[kv.GetModRevision()])
 		}
 		return text
 	}
 	value := func() string { return []string{"", "a", "b"}[r.IntN(3)] }
 	near := func(n int64) int64 { return []int64{n, n, n, n + 1, n - 1, 0}[r.IntN(6)] }
-	branch := func() []etcd.Op {
-		gets := []etcd.Op{etcd.OpGet("k"), etcd.OpGet("k", etcd.WithKeysOnly()), etcd.OpGet("k", etcd.WithCountOnly())}
-		writes := []etcd.Op{etcd.OpPut("k", value()), etcd.OpPut("k", value(), etcd.WithPrevKV()), etcd.OpDelete("k"), etcd.OpDelete("k", etcd.WithPrevKV())}
-		var ops []etcd.Op
-		for _, choices := range [][]etcd.Op{gets, writes, gets} {
-			if i := r.IntN(6); i < len(choices) {
-				ops = append(ops, choices[i])
-			}
+	key := func() string { return fmt.Sprint("k", r.IntN(6)) }
+	branch := func() (ops []etcd.Op) {
+		for range r.IntN(5) {
+			k := key()
+			then := append([]int64{0}, past[k]...)[r.IntN(1+len(past[k]))]
+			ops = append(ops, []etcd.Op{
+				etcd.OpGet(k), etcd.OpGet(k, etcd.WithRev(then)), etcd.OpGet(k, etcd.WithKeysOnly()), etcd.OpGet(k, etcd.WithCountOnly()),
+				etcd.OpPut(k, value()), etcd.OpPut(k, value()), etcd.OpPut(k, value(), etcd.WithPrevKV()), etcd.OpDelete(k), etcd.OpDelete(k, etcd.WithPrevKV()),
+			}[r.IntN(9)])
 		}
 		return ops
 	}
 	for range 400 {
-		var now *mvccpb.KeyValue
-		for _, kv := range must(c.Get(t.Context(), "k")).Kvs {
-			now = kv
-		}
 		var compares []etcd.Cmp
+		var answer string
 		for range r.IntN(3) {
-			operator := []string{"=", "=", "=", "!=", "<", ">"}[r.IntN(6)]
+			var now *mvccpb.KeyValue
+			k, operator := key(), []string{"=", "=", "=", "!=", "<", ">"}[r.IntN(6)]
+			for _, kv := range must(c.Get(t.Context(), k)).Kvs {
+				now = kv
+			}
+			answer += describe(now)
 			compares = append(compares, []etcd.Cmp{
-				etcd.Compare(etcd.Value("k"), operator, value()),
-				etcd.Compare(etcd.Version("k"), operator, near(now.GetVersion())),
-				etcd.Compare(etcd.ModRevision("k"), operator, near(now.GetModRevision())),
-				etcd.Compare(etcd.CreateRevision("k"), operator, near(now.GetCreateRevision())),
-			}[r.IntN(4)])
+				etcd.Compare(etcd.Value(k), operator, value()),
+				etcd.Compare(etcd.Version(k), operator, near(now.GetVersion())),
+				etcd.Compare(etcd.ModRevision(k), operator, near(now.GetModRevision())),
+				etcd.Compare(etcd.CreateRevision(k), operator, near(now.GetCreateRevision())),
+				etcd.Compare(etcd.LeaseValue(k), operator, near(0)),
+			}[r.IntN(5)])
 		}
-		got := must(c.Txn(t.Context()).If(compares...).Then(branch()...).Else(branch()...).Commit())
-		answer := fmt.Sprint(describe(now), " ", got.Succeeded)
+		got, err := c.Txn(t.Context()).If(compares...).Then(branch()...).Else(branch()...).Commit()
+		if err != nil { // a key is written twice
+			answers = append(answers, err.Error())
+			continue
+		}
+		answer += fmt.Sprint(" ", got.Succeeded)
 		for _, a := range got.Responses {
 			get, deleted := a.GetResponseRange(), a.GetResponseDeleteRange()
 			answer += fmt.Sprintln(";", get.GetCount(), describe(get.GetKvs()...), describe(a.GetResponsePut().GetPrevKv()), deleted.GetDeleted(), describe(deleted.GetPrevKvs()...))

@@ -36,7 +36,6 @@ type rpc struct {
 	*grpcserver.Call
 	wantsReceipt   bool
 	idempotencyKey string
-	reserved       int // bytes, for a value that it has read
 }
 
 // Metadata of a call.
@@ -153,8 +152,8 @@ func statusOf(problem *Problem) error {
 // perform starts an operation. A problem ends the call, and a result is left to then.
 func (r *rpc) perform(op client.Op, then func(*client.Result)) { r.start(op, either(then, r.fail)) }
 
-func either(succeed func(*client.Result), fail func(*Problem)) ending {
-	return func(result *client.Result, problem *Problem) {
+func either[Result any](succeed func(*Result), fail func(*Problem)) func(*Result, *Problem) {
+	return func(result *Result, problem *Problem) {
 		if problem != nil {
 			fail(problem)
 		} else {
@@ -169,31 +168,17 @@ func (r *rpc) named(write client.Op) client.Op {
 	return write
 }
 
-// keep claims room for the call to wait with the result of a read, in place of any before, and reports whether there is any.
-func (r *rpc) keep(got *client.Result) bool {
-	more := max(0, len(got.Value)-r.reserved)
-	if !r.Reserve(more) {
-		return false
-	}
-	r.reserved += more
-	return true
-}
-
 // answer ends the call with a reply that a result has decided.
 func (r *rpc) answer(reply proto.Message, decisive *client.Result) {
-	r.describe(decisive)
+	r.describe(decisive, decisive.Repeated)
 	r.End(reply, nil)
 }
 
-func (r *rpc) describe(decisive *client.Result) {
+func (r *rpc) describe(decisive signed, isRepeat bool) {
 	if r.wantsReceipt {
 		r.SetTrailer(ReceiptMetadata, receiptText(decisive))
 	}
-	r.noteRepeat(decisive)
-}
-
-func (r *rpc) noteRepeat(result *client.Result) {
-	if result.Repeated {
+	if isRepeat {
 		r.SetTrailer(RepeatedMetadata, "true")
 	}
 }

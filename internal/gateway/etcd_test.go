@@ -2,12 +2,14 @@ package gateway_test
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
 	"sync"
 	"testing"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	etcd "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc/codes"
@@ -40,6 +42,7 @@ func TestEtcdClient(t *testing.T) {
 	t.Run("compares", func(t *testing.T) { compares(t, c) })
 	t.Run("prev_kv is atomic", func(t *testing.T) { prevKVIsAtomic(t, c, rival) })
 	t.Run("counts", func(t *testing.T) { counts(t, c, rival) })
+	t.Run("transfers", func(t *testing.T) { transfers(t, c, rival) })
 	t.Run("is a cluster of one", func(t *testing.T) { clusterOfOne(t, c, g) })
 	t.Run("takes gzip", func(t *testing.T) { takesGzip(t, c) })
 	t.Run("refuses the rest", func(t *testing.T) { refusesTheRest(t, c) })
@@ -168,22 +171,22 @@ func refusesTheRest(t *testing.T, c *etcd.Client) {
 		return errorOf(c.Txn(ctx).If(compare).Then(success).Else(failure...).Commit())
 	}
 	for name, err := range map[string]error{
-		"a put with a lease":     errorOf(c.Put(ctx, "r", "lost", etcd.WithLease(1))),
-		"a put of no value":      errorOf(c.Put(ctx, "r", "", etcd.WithIgnoreValue())),
-		"deleting a prefix":      errorOf(c.Delete(ctx, "r", etcd.WithPrefix())),
-		"compaction":             errorOf(c.Compact(ctx, 1)),
-		"a lease":                errorOf(c.Grant(ctx, 5)),
-		"two writes":             errorOf(c.Txn(ctx).If(holds).Then(put, put).Commit()),
-		"a Txn in a Txn":         txn(holds, etcd.OpTxn(nil, []etcd.Op{put}, nil)),
-		"comparing a prefix":     txn(holds.WithPrefix(), put),
-		"comparing another key":  txn(atRevision("other", 0), put),
-		"another key on failure": txn(holds, put, etcd.OpGet("other")),
-		"a prefix on failure":    txn(holds, put, etcd.OpGet("r", etcd.WithPrefix())),
-		"a lease on success":     txn(holds, etcd.OpPut("r", "lost", etcd.WithLease(1)), get),
+		"a put with a lease":  errorOf(c.Put(ctx, "r", "lost", etcd.WithLease(1))),
+		"a put of no value":   errorOf(c.Put(ctx, "r", "", etcd.WithIgnoreValue())),
+		"deleting a prefix":   errorOf(c.Delete(ctx, "r", etcd.WithPrefix())),
+		"compaction":          errorOf(c.Compact(ctx, 1)),
+		"a lease":             errorOf(c.Grant(ctx, 5)),
+		"a Txn in a Txn":      txn(holds, etcd.OpTxn(nil, []etcd.Op{put}, nil)),
+		"comparing a prefix":  txn(holds.WithPrefix(), put),
+		"a prefix on failure": txn(holds, put, etcd.OpGet("r", etcd.WithPrefix())),
+		"a lease on success":  txn(holds, etcd.OpPut("r", "lost", etcd.WithLease(1)), get),
 	} {
 		if err == nil || !strings.Contains(err.Error(), "code = Unimplemented desc = Ledgerwatch does not support") {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+	if _, err := c.Txn(ctx).If(holds).Then(put, put).Commit(); !errors.Is(err, rpctypes.ErrDuplicateKey) {
+		t.Errorf("two puts of one key: %v", err)
 	}
 	for says, err := range map[string]error{
 		"the key is empty":           errorOf(c.Put(ctx, "", "v")),

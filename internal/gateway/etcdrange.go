@@ -60,12 +60,19 @@ var orders = map[pb.RangeRequest_SortTarget]func(a, b *mvccpb.KeyValue) int{
 	pb.RangeRequest_VALUE:   func(a, b *mvccpb.KeyValue) int { return bytes.Compare(a.Value, b.Value) },
 }
 
-// list serves a Range of several keys, or at a revision.
-func (r *rpc) list(q *pb.RangeRequest) error {
+func checkRange(q *pb.RangeRequest) error {
 	if problem := check(client.Op{Key: q.Key}); problem != nil && len(q.RangeEnd) == 0 {
 		return statusOf(problem)
 	} else if orders[q.SortTarget] == nil || pb.RangeRequest_SortOrder_name[int32(q.SortOrder)] == "" {
 		return rpctypes.ErrGRPCInvalidSortOption
+	}
+	return nil
+}
+
+// list serves a Range of several keys, or at a revision.
+func (r *rpc) list(q *pb.RangeRequest) error {
+	if err := checkRange(q); err != nil {
+		return err
 	}
 	go func() {
 		if response, problem := r.gather(q); problem != nil {

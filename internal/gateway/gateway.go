@@ -2,8 +2,8 @@
 // HTTP to the firm's applications, and speaks for them with one client key. To
 // the firm's operators it offers the console, metrics, and the evidence it holds.
 //
-// A request at either door (etcd.go and txn.go, or httpkey.go) becomes operations
-// (operation.go), which package client carries out.
+// A request at either door (etcd.go or httpkey.go) becomes an operation (operation.go), which package client
+// carries out. So does a transaction (etcdtxn.go or httptxn.go, and then transaction.go).
 // Package front listens for the requests.
 package gateway
 
@@ -13,7 +13,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -52,18 +51,16 @@ type Config struct {
 
 // A Gateway has its doors open, and answers at them once it runs.
 type Gateway struct {
-	cfg        Config
-	self       *charter.Member
-	client     *client.Client
-	metrics    *metrics
-	doors      *front.Doors
-	feeds      *feed.Hub
-	seen       atomic.Pointer[glance] // at the last look
-	history    *history
-	contention contention
-	turns      turns
-	receipts   *receipts  // nil unless they are kept
-	judging    sync.Mutex // checking evidence or a charter can take a core and megabytes
+	cfg      Config
+	self     *charter.Member
+	client   *client.Client
+	metrics  *metrics
+	doors    *front.Doors
+	feeds    *feed.Hub
+	seen     atomic.Pointer[glance] // at the last look
+	history  *history
+	receipts *receipts  // nil unless they are kept
+	judging  sync.Mutex // checking evidence or a charter can take a core and megabytes
 }
 
 func (g *Gateway) charter() *charter.Charter { return g.client.Charter() }
@@ -94,7 +91,7 @@ func Open(cfg Config) (*Gateway, error) {
 	if cfg.Archive != nil {
 		g.receipts = newReceipts(cfg.Archive)
 	}
-	g.metrics, g.history, g.contention.seed = newMetrics(g), newHistory(), maphash.MakeSeed()
+	g.metrics, g.history = newMetrics(g), newHistory()
 	g.feeds = feed.NewHub(feedSource{g.client}, g.self.ID)
 	g.seen.Store(new(glance))
 	return g, nil

@@ -66,6 +66,8 @@ func (g *Gateway) routes() map[string]route {
 		"POST /v1/shards/{shard}/page": g.servePage,
 		"POST " + LoadPath:             g.serveLoad,
 
+		"POST " + TxnPath: g.serveTxn,
+
 		"GET /v1/evidence":              func(w http.ResponseWriter, _ *http.Request) *Problem { return sendJSON(w, g.listed(false)) },
 		"GET /v1/cleared":               func(w http.ResponseWriter, _ *http.Request) *Problem { return sendJSON(w, g.listed(true)) },
 		"GET /v1/evidence/{id}":         g.serveEvidence,
@@ -115,6 +117,10 @@ func (g *Gateway) httpHandler() http.Handler {
 func isRead(r *http.Request) bool { return r.Method == http.MethodGet || r.Method == http.MethodHead }
 
 func unrouted(w http.ResponseWriter, r *http.Request) *Problem {
+	if r.URL.Path == TxnPath {
+		w.Header().Set("Allow", "POST")
+		return errReadOnly
+	}
 	if isRead(r) {
 		return errNoPath
 	}

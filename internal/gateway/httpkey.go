@@ -32,7 +32,10 @@ func ETag(revision uint64) string { return front.ETag(revision) }
 // ParseETag returns the revision in an entity tag. The quotes are optional.
 func ParseETag(tag string) (revision uint64, ok bool) { return front.ParseETag(tag) }
 
-func receiptText(result *client.Result) string {
+// A signed result is that of an operation or of a transaction.
+type signed interface{ Receipt() []byte }
+
+func receiptText(result signed) string {
 	var scratch [4 << 10]byte // EncodeToString would allocate the text twice
 	return string(base64.StdEncoding.AppendEncode(scratch[:0], result.Receipt()))
 }
@@ -134,7 +137,9 @@ func (c *call) serveBlank(w http.ResponseWriter, op client.Op) *Problem {
 	if op.Expect != 0 && !reference.IsStillAbsent(op.Expect) {
 		return errBlank
 	}
-	problem := c.serveWrite(w, conditional(op, op.Expect))
+	create := op
+	create.If = true
+	problem := c.serveWrite(w, create)
 	if problem != nil && problem.Outcome == Conflict && !op.If {
 		return errBlank
 	}
@@ -166,12 +171,16 @@ type webCaller struct{ context.Context }
 
 func (w webCaller) Gone() bool { return w.Err() != nil }
 
-// do carries out an operation for the HTTP door. It waits even for a caller that has gone, so
-// that the operation counts towards that caller's share until it ends.
 func (c *call) do(op client.Op) (*client.Result, *Problem) {
-	var result *client.Result
+	return await(func(then func(*client.Result, *Problem)) { c.start(op, then) })
+}
+
+// await carries out an operation or a transaction for the HTTP door. It waits even for a caller that has gone, so
+// that the work counts towards that caller's share until it ends.
+func await[Result any](start func(then func(*Result, *Problem))) (*Result, *Problem) {
+	var result *Result
 	ended := make(chan *Problem, 1)
-	c.start(op, func(r *client.Result, problem *Problem) {
+	start(func(r *Result, problem *Problem) {
 		result = r
 		ended <- problem
 	})

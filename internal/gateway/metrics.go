@@ -24,7 +24,7 @@ type metrics struct {
 
 var (
 	doorNames = [...]string{etcdDoor: "etcd", httpDoor: "http"}
-	opNames   = [...]string{client.Get: "get", client.Put: "put", client.Delete: "delete"}
+	opNames   = [...]string{client.Get: "get", client.Put: "put", client.Delete: "delete", txnKind: "txn"}
 )
 
 func newMetrics(g *Gateway) *metrics {
@@ -39,7 +39,7 @@ func newMetrics(g *Gateway) *metrics {
 	registry.MustRegister(operations, seconds, view{g}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	m := &metrics{handler: promhttp.HandlerFor(registry, promhttp.HandlerOpts{})}
 	m.ranges = operations.MustCurryWith(prometheus.Labels{"op": "range"})
-	for kind := client.Get; kind <= client.Delete; kind++ {
+	for _, kind := range []client.Kind{client.Get, client.Put, client.Delete, txnKind} {
 		m.seconds[kind] = seconds.WithLabelValues(opNames[kind])
 		for door, name := range doorNames {
 			m.operations[door][kind] = map[Outcome]prometheus.Counter{}

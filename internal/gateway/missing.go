@@ -83,12 +83,14 @@ func (g *Gateway) findMissing(ctx context.Context, since, after string) (*Missin
 func (g *Gateway) lookUp(ctx context.Context, kept []archive.Receipt, page *Missing) (failed error) {
 	byKey := map[string][]archive.Receipt{}
 	for _, k := range kept {
-		receipt, err := decodeKept(g.charter(), k.Receipt)
-		if err != nil {
-			return err
+		if !k.InTxn {
+			receipt, err := decodeKept(g.charter(), k.Receipt)
+			if err != nil {
+				return err
+			}
+			k.Key = receipt.Request.Key
 		}
-		key := string(receipt.Request.Key)
-		byKey[key] = append(byKey[key], k)
+		byKey[string(k.Key)] = append(byKey[string(k.Key)], k)
 	}
 	var mu sync.Mutex
 	var looking sync.WaitGroup

@@ -151,6 +151,39 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "403": {$ref: "#/components/responses/Denied"}
         "503": {$ref: "#/components/responses/Refused"}
+  /v1/txn:
+    post:
+      operationId: txn
+      tags: [records]
+      summary: Compare, read, write and add to several keys, all at one revision or not at all.
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          description: As for a record. The shard of the transaction's lowest key remembers it.
+          schema: {type: string, minLength: 1, maxLength: 255}
+      requestBody:
+        required: true
+        description: Up to 128 keys, 4 MiB of values and 64 KiB of all else, in up to 8 MiB of JSON. A field that is unknown, repeated or null gets 400.
+        content: {application/json: {schema: {$ref: "#/components/schemas/Txn"}}}
+      responses:
+        "200":
+          description: The branch that is named has happened, and is final.
+          headers:
+            Ledgerwatch-Repeated: {$ref: "#/components/headers/Repeated"}
+          content: {application/json: {schema: {$ref: "#/components/schemas/TxnAnswer"}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Denied"}
+        "409":
+          description: Nothing has happened, as an add would have broken its floor, overflowed, or found no number.
+          headers:
+            Ledgerwatch-Repeated: {$ref: "#/components/headers/Repeated"}
+          content: {application/json: {schema: {$ref: "#/components/schemas/TxnAnswer"}}}
+        "411": {$ref: "#/components/responses/Invalid"}
+        "413": {$ref: "#/components/responses/Invalid"}
+        "415": {$ref: "#/components/responses/Invalid"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "504": {$ref: "#/components/responses/Unknown"}
   /v1/history/{key}:
     get:
       operationId: keyHistory
@@ -455,7 +488,7 @@ components:
       type: object
       required: [outcome, error]
       properties:
-        outcome: {type: string, enum: [absent, conflict, invalid, denied, refused, unknown, compacted]}
+        outcome: {type: string, enum: [absent, conflict, short, invalid, denied, refused, unknown, compacted]}
         error: {type: string, description: "What happened, and what to do."}
 
     Record:
@@ -487,6 +520,72 @@ components:
         revision: {$ref: "#/components/schemas/Revision"}
         changes: {type: array, items: {$ref: "#/components/schemas/Record"}}
 
+    Decimal: {type: string, pattern: "^[-+]?[0-9]+$", description: A whole number of 64 bits.}
+    Txn:
+      type: object
+      properties:
+        if: {type: array, maxItems: 128, items: {$ref: "#/components/schemas/Comparison"}}
+        then: {type: array, description: What happens if all comparisons hold. It writes a key at most once., items: {$ref: "#/components/schemas/Action"}}
+        else: {type: array, description: What happens otherwise., items: {$ref: "#/components/schemas/Action"}}
+      example:
+        if: [{key: pay/17, create_revision: "0"}]
+        then: [{add: acct/f2, by: "-100", floor: "0"}, {add: acct/f3, by: "100"}, {put: pay/17, value: f2 pays f3 100}]
+        else: [{get: pay/17}]
+    Comparison:
+      type: object
+      description: A key, and one thing to compare. An absent key has 0 for every number, and no comparison of its value holds.
+      properties:
+        key: {type: string}
+        key_base64: {type: string, format: byte}
+        is: {type: string, enum: ["=", "!=", "<", ">"], default: "="}
+        create_revision: {$ref: "#/components/schemas/Decimal"}
+        mod_revision: {$ref: "#/components/schemas/Decimal"}
+        version: {$ref: "#/components/schemas/Decimal"}
+        value: {type: string, description: "It is compared byte by byte, and not as a number."}
+        value_base64: {type: string, format: byte}
+    Action:
+      type: object
+      description: One of `get`, `put`, `delete` and `add` names the key. A put has a value. An add has `by`, and perhaps `floor`.
+      properties:
+        get: {type: string}
+        get_base64: {type: string, format: byte}
+        put: {type: string}
+        put_base64: {type: string, format: byte}
+        value: {type: string}
+        value_base64: {type: string, format: byte}
+        delete: {type: string}
+        delete_base64: {type: string, format: byte}
+        add: {type: string}
+        add_base64: {type: string, format: byte}
+        by: {$ref: "#/components/schemas/Decimal"}
+        floor: {$ref: "#/components/schemas/Decimal"}
+    TxnAnswer:
+      type: object
+      required: [outcome, branch, succeeded, revision, results, receipt]
+      properties:
+        outcome: {type: string, enum: [ok, short]}
+        error: {type: string, description: "Which add could not be made, and why."}
+        branch: {type: string, enum: [then, else, short]}
+        succeeded: {type: boolean, description: The branch is `then`.}
+        revision: {$ref: "#/components/schemas/Revision"}
+        repeated: {type: boolean, description: The outcome is that of an earlier request with this idempotency key.}
+        results: {type: array, description: One for each action of the branch., items: {$ref: "#/components/schemas/Effect"}}
+        receipt: {type: string, format: byte, description: One evidence file with the receipts of all its shards.}
+    Effect:
+      type: object
+      required: [op]
+      properties:
+        op: {type: string, enum: [get, put, delete, add]}
+        key: {type: string}
+        key_base64: {type: string, format: byte}
+        deleted: {type: boolean, description: A delete found the key.}
+        found: {type: boolean, description: "A get found the key, which the other fields then describe."}
+        value: {type: string}
+        value_base64: {type: string, format: byte}
+        create_revision: {$ref: "#/components/schemas/Revision"}
+        mod_revision: {$ref: "#/components/schemas/Revision"}
+        version: {$ref: "#/components/schemas/Decimal"}
+
     Missing:
       type: object
       required: [since, checked, missing]
@@ -502,7 +601,7 @@ components:
             properties:
               key: {type: string, format: byte}
               revision: {type: string}
-              op: {type: string, enum: [put, delete]}
+              op: {type: string, enum: [put, delete, add]}
               time: {type: string, format: date-time, description: By the gateway's clock.}
               unsure: {type: boolean, description: "The gateway may not read the key, or its history is not to be had that far back, or not in time, so it may be there."}
 
@@ -511,7 +610,7 @@ components:
       required: [revision, op, time, receipt]
       properties:
         revision: {$ref: "#/components/schemas/Revision"}
-        op: {type: string, enum: [put, delete]}
+        op: {type: string, enum: [put, delete, add]}
         time: {type: string, format: date-time, description: "When the receipt came, by the gateway's clock."}
         receipt: {type: string, format: byte, description: An evidence file.}
     Page:
@@ -525,7 +624,7 @@ components:
       required: [revision, op, writer, firm, time, value_bytes]
       properties:
         revision: {$ref: "#/components/schemas/Revision"}
-        op: {type: string, enum: [put, delete]}
+        op: {type: string, enum: [put, delete, add]}
         writer: {type: string}
         firm: {type: string}
         time: {type: string, format: date-time, description: By the writer's own clock.}

@@ -23,6 +23,7 @@ const (
 	OK        = front.OK
 	Absent    = front.Absent
 	Conflict  = front.Conflict
+	Short     = front.Short
 	Invalid   = front.Invalid
 	Denied    = front.Denied
 	Refused   = front.Refused
@@ -30,7 +31,7 @@ const (
 	Compacted = front.Compacted
 )
 
-var outcomes = []Outcome{OK, Absent, Conflict, Invalid, Denied, Refused, Unknown}
+var outcomes = []Outcome{OK, Absent, Conflict, Short, Invalid, Denied, Refused, Unknown}
 
 var (
 	errNoKey   = Invalid.Because("the key is empty: give one of 1 to %d bytes", reference.MaxKey)
@@ -88,7 +89,7 @@ func (c *call) start(op client.Op, then ending) {
 	case problem != nil:
 		end(nil, problem)
 	case kind != client.Get && !c.seemsToServe(op.Key):
-		c.probe(op, end)
+		c.probe(op.Key, func() { c.send(op, end) }, func(problem *Problem) { end(nil, problem) })
 	default:
 		c.send(op, end)
 	}
@@ -97,13 +98,13 @@ func (c *call) start(op client.Op, then ending) {
 // probe holds a write back until its key can be read. A write that is sent into an
 // outage stays in doubt, but one that was never sent can be refused. Suspecting an
 // outage wrongly costs one read.
-func (c *call) probe(write client.Op, then ending) {
-	c.send(client.Op{Kind: client.Get, Key: write.Key, Heads: true}, func(_ *client.Result, problem *Problem) {
+func (c *call) probe(key []byte, send func(), fail func(*Problem)) {
+	c.send(client.Op{Kind: client.Get, Key: key, Heads: true}, func(_ *client.Result, problem *Problem) {
 		// A shard that denies the read has answered too.
 		if problem != nil && problem.Outcome != Denied {
-			then(nil, problem)
+			fail(problem)
 		} else {
-			c.send(write, then)
+			send()
 		}
 	})
 }

@@ -50,10 +50,12 @@ type receipts struct {
 	stopped chan struct{}
 }
 
+// An unkept is a write, or a transaction with its writes, whose caller waits for the disk.
 type unkept struct {
-	op     client.Op
-	result *client.Result
-	then   ending
+	writes   []archive.Receipt // without their time and receipt
+	result   signed
+	isRepeat bool
+	then     func(*Problem)
 }
 
 func newReceipts(a Archive) *receipts {
@@ -74,13 +76,33 @@ func (k *receipts) keeping(op client.Op, then ending) ending {
 			then(result, problem)
 			return
 		}
-		k.mu.Lock()
-		k.waiting = append(k.waiting, unkept{op, result, then})
-		k.mu.Unlock()
-		select {
-		case k.wake <- struct{}{}:
-		default:
+		write := archive.Receipt{Key: op.Key, Revision: result.Index, Op: op.Kind.String()}
+		k.keep(unkept{[]archive.Receipt{write}, result, result.Repeated, func(problem *Problem) { then(result, problem) }})
+	}
+}
+
+// keepTxn keeps a transaction's receipt under each key that it has changed, and then calls then.
+func (k *receipts) keepTxn(txn *client.Txn, result *client.TxnResult, then func(*client.TxnResult, *Problem)) {
+	var writes []archive.Receipt
+	for i, a := range txn.Actions(result.Branch) {
+		if a.Kind != client.Get && (a.Kind != client.Delete || result.Effects[i].Found) {
+			writes = append(writes, archive.Receipt{Key: a.Key, Revision: result.Revision, Op: a.Kind.String(), InTxn: true})
 		}
+	}
+	if len(writes) == 0 {
+		then(result, nil)
+		return
+	}
+	k.keep(unkept{writes, result, result.Repeated, func(problem *Problem) { then(result, problem) }})
+}
+
+func (k *receipts) keep(u unkept) {
+	k.mu.Lock()
+	k.waiting = append(k.waiting, u)
+	k.mu.Unlock()
+	select {
+	case k.wake <- struct{}{}:
+	default:
 	}
 }
 
@@ -92,8 +114,13 @@ func (k *receipts) store() {
 	entries, now := make([]archive.Receipt, 0, len(batch)), time.Now()
 	for _, repeats := range []bool{false, true} {
 		for _, u := range batch {
-			if u.result.Repeated == repeats && !k.isRedundant(u, entries) {
-				entries = append(entries, archive.Receipt{Key: u.op.Key, Revision: u.result.Index, Op: u.op.Kind.String(), Time: now, Receipt: u.result.Receipt()})
+			if u.isRepeat != repeats || k.isRedundant(u, entries) {
+				continue
+			}
+			receipt := u.result.Receipt()
+			for _, write := range u.writes {
+				write.Time, write.Receipt = now, receipt
+				entries = append(entries, write)
 			}
 		}
 	}
@@ -102,17 +129,18 @@ func (k *receipts) store() {
 		problem = Unknown.Because("outcome unknown: the write was accepted, but its receipt could not be kept (%v); do not send it again, but read the key", err)
 	}
 	for _, u := range batch {
-		u.then(u.result, problem)
+		u.then(problem)
 	}
 }
 
 // isRedundant reports whether a write is a repeat of one that has a receipt here. Its own would hide that, and does not prove the value.
 func (k *receipts) isRedundant(u unkept, beside []archive.Receipt) bool {
-	if !u.result.Repeated {
+	if !u.isRepeat {
 		return false
 	}
-	kept, _ := k.archive.Find(u.op.Key, u.result.Index+1, 1) // if that fails, this one is kept too
-	isOfIt := func(r archive.Receipt) bool { return r.Revision == u.result.Index }
+	write := &u.writes[0]
+	kept, _ := k.archive.Find(write.Key, write.Revision+1, 1) // if that fails, this one is kept too
+	isOfIt := func(r archive.Receipt) bool { return r.Revision == write.Revision }
 	return slices.ContainsFunc(kept, isOfIt) || slices.ContainsFunc(beside, isOfIt)
 }
 

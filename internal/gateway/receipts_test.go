@@ -46,10 +46,17 @@ func TestEtcdsAPIGivesAReceiptWhenAsked(t *testing.T) {
 			t.Errorf("the receipt of a %v at %d is for %+v: %+v", op, header.Revision, request, result)
 		}
 	}
+	signedAsTxn := func(header *pb.ResponseHeader) {
+		t.Helper()
+		receipt := must(evidence.Decode(u.Charter.Union(), must(base64.StdEncoding.DecodeString(trailer.Get(gateway.ReceiptMetadata)[0])))).(*evidence.TxnReceipt)
+		if outcome, _, err := receipt.Open(charter.NewChecker(u.Charter)); err != nil || outcome.Revision != uint64(header.Revision) {
+			t.Errorf("the receipt of a Txn at %d says %+v (%v)", header.Revision, outcome, err)
+		}
+	}
 	signed(reference.Put, must(kv.Put(ctx, &pb.PutRequest{Key: key}, grpc.Trailer(&trailer))).Header)
-	signed(reference.Put, must(kv.Put(ctx, &pb.PutRequest{Key: key, PrevKv: true}, grpc.Trailer(&trailer))).Header)
+	signedAsTxn(must(kv.Put(ctx, &pb.PutRequest{Key: key, PrevKv: true}, grpc.Trailer(&trailer))).Header)
 	signed(reference.Get, must(kv.Range(ctx, &pb.RangeRequest{Key: key}, grpc.Trailer(&trailer))).Header)
-	signed(reference.Get, must(kv.Txn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{{Key: key}}}, grpc.Trailer(&trailer))).Header)
+	signedAsTxn(must(kv.Txn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{{Key: key}}}, grpc.Trailer(&trailer))).Header)
 	signed(reference.Delete, must(kv.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: key}, grpc.Trailer(&trailer))).Header)
 	if must(kv.Put(t.Context(), &pb.PutRequest{Key: key}, grpc.Trailer(&trailer))); len(trailer.Get(gateway.ReceiptMetadata)) > 0 {
 		t.Error("a receipt came unasked")

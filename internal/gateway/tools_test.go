@@ -40,15 +40,16 @@ func TestToolsWorkAsTheREADMEShows(t *testing.T) {
 	_, g := serving(t, 4)
 	door{t, g}.want(200, "PUT", "/v1/kv/warm", "")
 	readme := filepath.Join(filepath.Dir(runTool(t, "", "go", "env", "GOMOD")), "README.md")
-	lines := regexp.MustCompile(`(?m)^    (curl|etcdctl) .*\n`).FindAllString(string(must(os.ReadFile(readme))), -1)
+	lines := regexp.MustCompile(`(?m)^    (curl|etcdctl| {8}) .*\n`).FindAllString(string(must(os.ReadFile(readme))), -1)
 	out := runTool(t, "G="+g.HTTPAddress()+" E="+g.EtcdAddress()+"\nexport no_proxy=127.0.0.1\n"+strings.Join(lines, ""), "sh", "-e")
 	for _, want := range []string{"200 OK", "Etag: ", "Ledgerwatch-Receipt: ", `"outcome":"conflict"`, "OK\ntrade-1\nf2 pays f3 EUR 100\n1\n"} {
 		if !strings.Contains(out, want) {
 			t.Errorf("%q is missing from:\n%s", want, out)
 		}
 	}
-	const swap = "mod(\"lock\") = \"0\"\n\nput lock mine\n\nget lock\n\n"
-	for _, want := range []string{"SUCCESS", "FAILURE\n\nlock\nmine"} {
+	door{t, g}.holds("acct/f2", "400", "acct/f3", "100")
+	const swap = "mod(\"lock\") = \"0\"\n\nput lock mine\nput holder me\n\nget lock\nget holder\n\n"
+	for _, want := range []string{"SUCCESS", "FAILURE\n\nlock\nmine\n\nholder\nme"} {
 		if out := runTool(t, swap, "etcdctl", "--endpoints", g.EtcdAddress(), "txn"); !strings.Contains(out, want) {
 			t.Errorf("etcdctl txn: %s", out)
 		}

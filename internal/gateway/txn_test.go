@@ -115,11 +115,37 @@ func counts(t *testing.T, clients ...*etcd.Client) {
 	if kv := must(clients[0].Get(ctx, "count")).Kvs[0]; string(kv.Value) != fmt.Sprint(want) || kv.Version != int64(want+1) {
 		t.Errorf("after %d increments: %v", want, kv)
 	}
-	if _, err := concurrency.NewSTM(clients[0], func(s concurrency.STM) error {
-		s.Put("other", s.Get("count"))
-		return nil
-	}); status.Code(err) != codes.Unimplemented || must(clients[0].Get(ctx, "other")).Count != 0 {
-		t.Errorf("STM on two keys: %v", err)
+}
+
+// transfers is etcd's own example of STM, with rivals. No transfer sees money that is made or lost.
+func transfers(t *testing.T, clients ...*etcd.Client) {
+	const accounts, each = 3, 3
+	account := func(n int) string { return fmt.Sprint("bank/", n%accounts) }
+	for n := range accounts {
+		must(clients[0].Put(t.Context(), account(n), "100"))
+	}
+	var wg sync.WaitGroup
+	for n := range accounts {
+		wg.Go(func() {
+			for range each {
+				must(concurrency.NewSTM(clients[n%len(clients)], func(s concurrency.STM) error {
+					balance := func(n int) int { return must(strconv.Atoi(s.Get(account(n)))) }
+					from, to, third := balance(n), balance(n+1), balance(n+2)
+					if from+to+third != 100*accounts {
+						t.Errorf("a transfer sees %d, %d and %d", from, to, third)
+					}
+					s.Put(account(n), fmt.Sprint(from-n-1))
+					s.Put(account(n+1), fmt.Sprint(to+n+1))
+					return nil
+				}))
+			}
+		})
+	}
+	wg.Wait()
+	for n, want := range []string{"106", "97", "97"} {
+		if got := must(clients[0].Get(t.Context(), account(n))).Kvs[0].Value; string(got) != want {
+			t.Errorf("%s has %s, and should have %s", account(n), got, want)
+		}
 	}
 }
 

@@ -4,6 +4,8 @@
 //
 //	day[4] key's digest[32] inverted revision[8] time[8]  ->  op time[8] receipt
 //
+// A write of a transaction has 128 added to its op, and its key in place of the receipt. That is kept once, in a row whose digest and op are zero.
+//
 // The day comes first so that a day's rows expire with one deletion, and so that today's are never
 // merged with older ones. A search therefore looks once in each day that is kept. The time is in
 // the key too, since after a restore a revision may be written again. One more row says when each day expires (expiry.go).
@@ -37,17 +39,19 @@ const (
 )
 
 // The bytes that stand for a write's kind.
-const opPut, opDelete = 2, 3
+var opNames = [...]string{2: "put", 3: "delete", 4: "add"}
 
-var opNames = map[byte]string{opPut: "put", opDelete: "delete"}
+const inTxn = 128
 
 // A Receipt is that of one of a gateway's writes.
 type Receipt struct {
-	Key      []byte // not set by Find and Since
+	Key      []byte // Find and Since set it only for a write of a transaction
 	Revision uint64
-	Op       string    // put or delete
+	Op       string    // put, delete or add
 	Time     time.Time // by the gateway's clock
-	Receipt  []byte
+	Receipt  []byte    // Since leaves out that of a transaction
+	// InTxn says that the write is part of a transaction. Those of one must be added one after another, with the same time and receipt.
+	InTxn bool
 }
 
 // An Archive is safe for concurrent use.
@@ -107,6 +111,10 @@ func rowKey(day uint32, key wire.Hash, revision uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(dayKey(day), key[:]...), ^revision)
 }
 
+func (r *Receipt) rowKey(key wire.Hash) []byte {
+	return binary.BigEndian.AppendUint64(rowKey(dayOf(r.Time), key, r.Revision), uint64(r.Time.UnixMilli()))
+}
+
 // Add stores entries, and syncs them.
 func (a *Archive) Add(entries []Receipt) error {
 	a.expiry.mu.Lock()
@@ -114,15 +122,21 @@ func (a *Archive) Add(entries []Receipt) error {
 	batch := a.db.NewBatch()
 	defer batch.Close()
 	var value []byte
-	for _, e := range entries {
+	set := func(e *Receipt, digest wire.Hash, op byte, rest []byte) {
+		value = append(binary.BigEndian.AppendUint64(append(value[:0], op), uint64(e.Time.UnixMilli())), rest...)
+		_ = batch.Set(e.rowKey(digest), value, nil) // a batch in memory does not fail
+	}
+	for i := range entries {
+		e := &entries[i]
 		a.expiry.touch(batch, dayOf(e.Time))
-		op := byte(opPut)
-		if e.Op != opNames[opPut] {
-			op = opDelete
+		op := byte(slices.Index(opNames[:], e.Op))
+		if !e.InTxn {
+			set(e, wire.Sum(e.Key), op, e.Receipt)
+			continue
 		}
-		value = binary.BigEndian.AppendUint64(append(value[:0], op), uint64(e.Time.UnixMilli()))
-		value = append(value, e.Receipt...)
-		_ = batch.Set(append(rowKey(dayOf(e.Time), wire.Sum(e.Key), e.Revision), value[1:headSize]...), value, nil) // a batch in memory does not fail
+		if set(e, wire.Sum(e.Key), op|inTxn, e.Key); i == 0 || entries[i-1].Revision != e.Revision {
+			set(e, wire.Hash{}, 0, e.Receipt)
+		}
 	}
 	return batch.Commit(pebble.Sync)
 }
@@ -162,7 +176,22 @@ func (a *Archive) Find(key []byte, before uint64, limit int) (found []Receipt, e
 		slices.SortFunc(found, func(a, b Receipt) int { return cmp.Compare(b.Revision, a.Revision) })
 		found = found[:min(len(found), limit)]
 	}
+	for i := range found {
+		if found[i].InTxn {
+			if found[i].Receipt, err = txnReceipt(rows, &found[i]); err != nil {
+				return nil, err
+			}
+		}
+	}
 	return found, nil
+}
+
+func txnReceipt(rows *pebble.Iterator, write *Receipt) ([]byte, error) {
+	if key := write.rowKey(wire.Hash{}); !rows.SeekGE(key) || !bytes.Equal(rows.Key(), key) {
+		return nil, cmp.Or(rows.Error(), errors.New("a transaction's receipt is missing"))
+	}
+	kept, err := receiptAt(rows)
+	return kept.Receipt, err
 }
 
 // Since returns up to limit of the receipts from a time on, starting from a row's key, and the key of the row after those.
@@ -181,7 +210,8 @@ func (a *Archive) Since(t time.Time, from []byte, limit int) (found []Receipt, n
 		if len(found) == limit {
 			return found, slices.Clone(rows.Key()), nil
 		}
-		if key := rows.Key(); int64(binary.BigEndian.Uint64(key[len(key)-8:])) < t.UnixMilli() {
+		key := rows.Key()
+		if isWrite := wire.Hash(key[daySize:]) != (wire.Hash{}); !isWrite || int64(binary.BigEndian.Uint64(key[len(key)-8:])) < t.UnixMilli() {
 			continue
 		}
 		kept, err := receiptAt(rows)
@@ -200,10 +230,14 @@ func receiptAt(row *pebble.Iterator) (Receipt, error) {
 	if err != nil {
 		return Receipt{}, err
 	}
-	return Receipt{
-		Revision: ^binary.BigEndian.Uint64(row.Key()[daySize+len(wire.Hash{}):]), Op: opNames[value[0]],
+	kept := Receipt{
+		Revision: ^binary.BigEndian.Uint64(row.Key()[daySize+len(wire.Hash{}):]), Op: opNames[value[0]&^inTxn], InTxn: value[0]&inTxn != 0,
 		Time: time.UnixMilli(int64(binary.BigEndian.Uint64(value[1:]))).UTC(), Receipt: slices.Clone(value[headSize:]),
-	}, nil
+	}
+	if kept.InTxn {
+		kept.Key, kept.Receipt = kept.Receipt, nil
+	}
+	return kept, nil
 }
 
 type pebbleLog struct{ *slog.Logger }

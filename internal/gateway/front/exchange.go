@@ -28,6 +28,7 @@ type exchange struct {
 	body    io.Reader
 	account *share.Conn
 	held    int
+	crowded *Problem // is sent in place of an answer for which there is no room
 }
 
 type accountKey struct{}
@@ -46,7 +47,7 @@ func metered(next http.Handler) http.Handler {
 		h.Set("X-Content-Type-Options", "nosniff")
 		h.Set("Cross-Origin-Resource-Policy", "same-origin")
 
-		e := &exchange{ResponseWriter: w, body: r.Body, account: r.Context().Value(accountKey{}).(*share.Conn)}
+		e := &exchange{ResponseWriter: w, body: r.Body, crowded: ErrCrowded, account: r.Context().Value(accountKey{}).(*share.Conn)}
 		e.account.Begin()
 		defer e.end()
 		if e.hold(share.CallBytes) {
@@ -59,6 +60,9 @@ func metered(next http.Handler) http.Handler {
 
 // Hold claims bytes of the caller's share until a request's handler returns, and reports whether there was room.
 func Hold(w http.ResponseWriter, bytes int) bool { return w.(*exchange).hold(bytes) }
+
+// IfCrowded sets what a caller is told who has no room for the answer. A request that has had its effect must not be called refused.
+func IfCrowded(w http.ResponseWriter, p *Problem) { w.(*exchange).crowded = p }
 
 func (e *exchange) hold(bytes int) bool {
 	if !e.account.Take(bytes) {
@@ -116,7 +120,7 @@ func send(w http.ResponseWriter, code int, contentType string, body []byte) {
 	case !isMetered:
 		write()
 	case len(body) > smallReply && !e.hold(len(body)):
-		SendProblem(e, ErrCrowded)
+		SendProblem(e, e.crowded)
 	default:
 		e.awaitCaller(func() {
 			if e.body != http.NoBody {

@@ -14,6 +14,7 @@ const (
 	OK        Outcome = "ok"
 	Absent    Outcome = "absent"    // there is no such key, or no such file
 	Conflict  Outcome = "conflict"  // the condition did not hold
+	Short     Outcome = "short"     // an add could not be made, so its transaction did nothing
 	Invalid   Outcome = "invalid"   // sending it again will not help
 	Denied    Outcome = "denied"    // the charter's access rules forbid it
 	Refused   Outcome = "refused"   // it had no effect, and may be sent again

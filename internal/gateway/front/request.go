@@ -158,6 +158,20 @@ func Condition(r *http.Request, parameters ...string) (revision uint64, has bool
 	return revision, true, nil
 }
 
+// PlainPost refuses a POST that another site's page has made a browser send, or that has a query or a header which would be ignored.
+func PlainPost(r *http.Request) *Problem {
+	if new(http.CrossOriginProtection).Check(r) != nil {
+		return Denied.Because("a page of another site may not post to this gateway")
+	}
+	for _, name := range append([]string{"If-Match", "If-None-Match"}, unhonoured...) {
+		if r.Header[name] != nil {
+			return Invalid.Because("that path does not take the header %s: all that a request asks is in its body", name)
+		}
+	}
+	_, problem := Query(r)
+	return problem
+}
+
 // hasBody has to read, as a body of unknown length may be empty.
 func hasBody(r *http.Request) bool {
 	if r.ContentLength >= 0 {

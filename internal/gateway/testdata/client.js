@@ -13,6 +13,13 @@ async function works() {
   assert.equal((await swap()).responses[0].response_range.kvs[0].value, '3');
   await Promise.all([1, 2, 3].map(() => client.stm({ retries: 20 }).transact(async tx => tx.put('js').value(await tx.get('js').number() + 1))));
   assert.equal((await client.delete().key('js').getPrevious())[0].value, '6');
+  const serializable = 1, accounts = ['bank/a', 'bank/b', 'bank/c'];
+  await client.if('bank/a', 'Create', '==', 0).then(...accounts.map(key => client.put(key).value(100))).commit();
+  await Promise.all([[0, 1], [1, 2], [0, 2]].map(([from, to]) => client.stm({ retries: 100, isolation: serializable }).transact(async tx => {
+    const left = await tx.get(accounts[from]).number() - 10, raised = await tx.get(accounts[to]).number() + 10;
+    return Promise.all([tx.put(accounts[from]).value(left), tx.put(accounts[to]).value(raised)]);
+  })));
+  assert.deepEqual(await Promise.all(accounts.map(key => client.get(key).number())), [80, 100, 120]);
   assert.equal((await client.cluster.memberList({})).members.length, 1);
   assert((await client.maintenance.status()).version);
 

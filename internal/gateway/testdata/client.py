@@ -12,6 +12,10 @@ assert not client.put_if_not_exists("py", "5")
 t = client.transactions
 assert client.transaction([t.version("py") == 3], [t.put("py", "6"), t.get("py")], [])[1][1][0][0] == b"6"
 assert client.delete("py", prev_kv=True, return_response=True).prev_kvs[0].value == b"6"
+client.transaction([], [t.put("bank/a", "10"), t.put("bank/b", "0")], [])
+move = [t.value("bank/a") == "10", t.create("bank/paid") == 0], [t.put("bank/a", "3"), t.put("bank/b", "7"), t.put("bank/paid", "7")], [t.get("bank/a"), t.get("bank/b")]
+assert client.transaction(*move)[0]
+assert [got[0][0] for got in client.transaction(*move)[1]] == [b"3", b"7"]
 assert client.status().leader.name == next(client.members).name
 
 events, cancel = client.watch_prefix("py/")

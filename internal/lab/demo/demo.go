@@ -1,4 +1,4 @@
-// Package demo shows, on real processes, a lie being refused and its teller convicted, and an
+// Package demo shows, on real processes, a payment, a lie being refused and its teller convicted, and an
 // honest server being suspected and cleared.
 package demo
 
@@ -52,7 +52,7 @@ func Run(ctx context.Context, dir string, out io.Writer) (err error) {
 		return err
 	}
 	d.gateway = d.Manifest().Gateways[1]
-	for _, step := range []func(context.Context) error{d.store, d.convict, d.suspectAndClear} {
+	for _, step := range []func(context.Context) error{d.store, d.pay, d.convict, d.suspectAndClear} {
 		ctx, cancel := context.WithTimeout(ctx, stepPatience)
 		err := step(ctx)
 		cancel()
@@ -118,7 +118,7 @@ func (d *demo) readUntilLiedTo(ctx context.Context) (key string, took time.Durat
 }
 
 func (d *demo) convict(ctx context.Context) error {
-	d.say("\n3. Server %s turns rogue, and answers one read with a wrong value.", liar)
+	d.say("\n4. Server %s turns rogue, and answers one read with a wrong value.", liar)
 	if err := d.Rogue(liar, "wrong-value"); err != nil {
 		return err
 	}
@@ -143,7 +143,7 @@ func (d *demo) convict(ctx context.Context) error {
 }
 
 func (d *demo) suspectAndClear(ctx context.Context) error {
-	d.say("\n4. Server %s is honest, but its network fails while requests keep coming.", honest)
+	d.say("\n5. Server %s is honest, but its network fails while requests keep coming.", honest)
 	defer d.trickle(ctx)()
 	if err := d.Partition(honest); err != nil {
 		return err
@@ -161,7 +161,7 @@ func (d *demo) suspectAndClear(ctx context.Context) error {
 		return err
 	}
 
-	d.say("\n5. The network heals.")
+	d.say("\n6. The network heals.")
 	healed := time.Now()
 	if err := d.Heal(); err != nil {
 		return err
@@ -227,6 +227,10 @@ func (d *demo) download(ctx context.Context, id, name string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	return d.save(name, file)
+}
+
+func (d *demo) save(name string, file []byte) (string, error) {
 	name += ".evidence"
 	path := filepath.Join(d.Path, name)
 	d.files = append(d.files, path)

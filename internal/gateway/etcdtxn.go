@@ -1,0 +1,238 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/reference"
+)
+
+var (
+	errNested     = unsupported("a Txn within a Txn", "send only gets, puts and deletes in each branch")
+	errComparison = status.Error(codes.InvalidArgument, "a comparison has an unknown target or operator: use version 3 of etcd's API")
+)
+
+func (r *rpc) txn(q *pb.TxnRequest) error {
+	switch {
+	case max(len(q.Compare), len(q.Success), len(q.Failure)) > client.MaxTxnKeys: // which is etcd's limit too
+		return rpctypes.ErrGRPCTooManyOps
+	case !slices.ContainsFunc(q.Success, readsThePast) && !slices.ContainsFunc(q.Failure, readsThePast):
+		return r.transact(q, func(a *pb.TxnResponse) proto.Message { return a })
+	}
+	go func() {
+		if err := r.transactWithThePast(q); err != nil {
+			r.End(nil, err)
+		}
+	}()
+	return nil
+}
+
+// readsThePast reports whether a request gets one key at a revision, as all but the first of STM's do.
+func readsThePast(q *pb.RequestOp) bool {
+	return q.GetRequestRange().GetRevision() > 0 && len(q.GetRequestRange().RangeEnd) == 0
+}
+
+// transactWithThePast makes the reads at a revision first, since nothing can change them, and then a transaction of the rest.
+func (r *rpc) transactWithThePast(q *pb.TxnRequest) error {
+	past, newest := map[*pb.RequestOp]*pb.RangeResponse{}, int64(0)
+	for _, request := range slices.Concat(q.Success, q.Failure) {
+		if readsThePast(request) {
+			if err := checkRange(request.GetRequestRange()); err != nil {
+				return err
+			}
+			got, problem := r.gather(request.GetRequestRange())
+			if problem != nil {
+				return statusOf(problem)
+			}
+			past[request], newest = got, max(newest, got.Header.Revision)
+		}
+	}
+	present := func(requests []*pb.RequestOp) []*pb.RequestOp {
+		return slices.DeleteFunc(slices.Clone(requests), readsThePast)
+	}
+	return r.transact(&pb.TxnRequest{Compare: q.Compare, Success: present(q.Success), Failure: present(q.Failure)}, func(a *pb.TxnResponse) proto.Message {
+		for i, request := range branchOf(q, a.Succeeded) {
+			if got := past[request]; got != nil {
+				a.Responses = slices.Insert(a.Responses, i, &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: got}})
+			}
+		}
+		a.Header.Revision = cmp.Or(a.Header.Revision, newest)
+		return a
+	})
+}
+
+func branchOf(q *pb.TxnRequest, succeeded bool) []*pb.RequestOp {
+	if succeeded {
+		return q.Success
+	}
+	return q.Failure
+}
+
+// alone serves a write that asks for the record which it replaces.
+func (r *rpc) alone(q *pb.RequestOp, unwrap func(*pb.ResponseOp) proto.Message) error {
+	return r.transact(&pb.TxnRequest{Success: []*pb.RequestOp{q}}, func(a *pb.TxnResponse) proto.Message { return unwrap(a.Responses[0]) })
+}
+
+func (r *rpc) transact(q *pb.TxnRequest, reply func(*pb.TxnResponse) proto.Message) error {
+	txn, err := parseTxn(q)
+	if err != nil {
+		return err
+	}
+	if len(txn.If)+len(txn.Then)+len(txn.Else) == 0 {
+		r.End(reply(r.response(q, true, 0, nil)), nil)
+		return nil
+	}
+	if write, ok := asOneWrite(&txn); ok {
+		r.perform(r.named(write), func(wrote *client.Result) {
+			r.answer(reply(r.response(q, !wrote.Conflict, wrote.Index, []client.Effect{{Found: wrote.Changed}})), wrote)
+		})
+		return nil
+	}
+	if txn.IdempotencyKey = r.idempotencyKey; errors.Is(txn.Check(), client.ErrWrittenTwice) {
+		return rpctypes.ErrGRPCDuplicateKey
+	}
+	r.startTxn(txn, either(func(result *client.TxnResult) {
+		r.describe(result, result.Repeated)
+		r.End(reply(r.response(q, result.Branch == client.Then, result.Revision, result.Effects)), nil)
+	}, r.fail))
+	return nil
+}
+
+// asOneWrite returns the write, perhaps with a condition, that is all there is to a transaction. That costs a shard less.
+func asOneWrite(txn *client.Txn) (write client.Op, ok bool) {
+	if len(txn.If) > 1 || len(txn.Then) != 1 || len(txn.Else) > 0 || !txn.Writes() {
+		return write, false
+	}
+	write = client.Op{Kind: txn.Then[0].Kind, Key: txn.Then[0].Key, Value: txn.Then[0].Value}
+	if len(txn.If) == 0 {
+		return write, true
+	}
+	c := &txn.If[0]
+	write.If, write.Expect = true, uint64(c.Number)
+	namesRevision := c.Target == client.ModRevision && write.Expect < reference.EndOfTime // to a shard, higher numbers are other conditions
+	namesAbsence := c.Target != client.Value && c.Number == 0
+	return write, c.Relation == client.Equal && bytes.Equal(c.Key, write.Key) && (namesRevision || namesAbsence)
+}
+
+// parseTxn checks both branches, so that whether a Txn is refused does not depend on its keys' state.
+func parseTxn(q *pb.TxnRequest) (txn client.Txn, err error) {
+	txn.If = make([]client.Compare, len(q.Compare))
+	for i, c := range q.Compare {
+		if txn.If[i], err = parseCompare(c); err != nil {
+			return txn, err
+		}
+	}
+	if txn.Then, err = parseBranch(q.Success); err == nil {
+		txn.Else, err = parseBranch(q.Failure)
+	}
+	return txn, err
+}
+
+var relationOf = map[pb.Compare_CompareResult]client.Relation{
+	pb.Compare_EQUAL: client.Equal, pb.Compare_NOT_EQUAL: client.NotEqual, pb.Compare_LESS: client.Less, pb.Compare_GREATER: client.Greater,
+}
+
+func parseCompare(q *pb.Compare) (client.Compare, error) {
+	relation, isKnown := relationOf[q.Result]
+	c := client.Compare{Key: q.Key, Relation: relation}
+	switch {
+	case len(q.RangeEnd) > 0:
+		return c, errRange
+	case !isKnown:
+		return c, errComparison
+	case q.Target == pb.Compare_VALUE:
+		c.Target, c.Value = client.Value, q.GetValue()
+	case q.Target == pb.Compare_MOD:
+		c.Target, c.Number = client.ModRevision, q.GetModRevision()
+	case q.Target == pb.Compare_CREATE:
+		c.Target, c.Number = client.CreateRevision, q.GetCreateRevision()
+	case q.Target == pb.Compare_VERSION:
+		c.Target, c.Number = client.Version, q.GetVersion()
+	case q.Target == pb.Compare_LEASE: // Every key's is 0, like an absent key's revision. No revision is -1.
+		c.Number = q.GetLease()
+		holds := c.Holds(new(client.Effect))
+		if c.Relation, c.Number = client.Equal, -1; holds {
+			c.Relation = client.NotEqual
+		}
+	default:
+		return c, errComparison
+	}
+	return c, nil
+}
+
+// showsPrevious reports whether a write asks for the record that it replaces. It then becomes two actions: a get, and itself.
+func showsPrevious(q *pb.RequestOp) bool {
+	return q.GetRequestPut().GetPrevKv() || q.GetRequestDeleteRange().GetPrevKv()
+}
+
+func parseBranch(requests []*pb.RequestOp) (actions []client.Action, err error) {
+	for _, q := range requests {
+		var op client.Op
+		switch q := q.Request.(type) {
+		case *pb.RequestOp_RequestRange:
+			op, err = getOp(q.RequestRange)
+		case *pb.RequestOp_RequestPut:
+			op, err = putOp(q.RequestPut)
+		case *pb.RequestOp_RequestDeleteRange:
+			op, err = deleteOp(q.RequestDeleteRange)
+		default:
+			err = errNested
+		}
+		if err != nil {
+			return nil, err
+		}
+		if showsPrevious(q) {
+			actions = append(actions, client.Action{Kind: client.Get, Key: op.Key})
+		}
+		actions = append(actions, client.Action{Kind: op.Kind, Key: op.Key, Value: op.Value})
+	}
+	return actions, nil
+}
+
+// response answers each request of the branch that was taken, from the effects of its actions.
+func (g *Gateway) response(q *pb.TxnRequest, succeeded bool, revision uint64, effects []client.Effect) *pb.TxnResponse {
+	response := &pb.TxnResponse{Header: g.header(revision), Succeeded: succeeded}
+	for _, q := range branchOf(q, succeeded) {
+		var previous client.Effect
+		if showsPrevious(q) {
+			previous, effects = effects[0], effects[1:]
+		}
+		response.Responses, effects = append(response.Responses, g.responseOp(q, revision, previous, effects[0])), effects[1:]
+	}
+	return response
+}
+
+func (g *Gateway) responseOp(q *pb.RequestOp, revision uint64, previous, own client.Effect) *pb.ResponseOp {
+	if get := q.GetRequestRange(); get != nil {
+		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: g.got(get, shownBy(get.Key, own), revision)}}
+	}
+	if put := q.GetRequestPut(); put != nil {
+		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponsePut{ResponsePut: &pb.PutResponse{Header: g.header(revision), PrevKv: shownBy(put.Key, previous)}}}
+	}
+	deleted := &pb.DeleteRangeResponse{Header: g.header(revision)}
+	if own.Found {
+		deleted.Deleted = 1
+	}
+	if previous.Found {
+		deleted.PrevKvs = []*mvccpb.KeyValue{shownBy(q.GetRequestDeleteRange().GetKey(), previous)}
+	}
+	return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: deleted}}
+}
+
+// shownBy returns what a transaction's get found, or nil if the key was absent.
+func shownBy(key []byte, e client.Effect) *mvccpb.KeyValue {
+	if !e.Found {
+		return nil
+	}
+	return &mvccpb.KeyValue{Key: key, Value: e.Value, CreateRevision: int64(e.Created), ModRevision: int64(e.Revision), Version: int64(e.Version)}
+}

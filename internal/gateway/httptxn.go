@@ -1,0 +1,108 @@
+package gateway
+
+import (
+	"net/http"
+	"time"
+
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/gateway/front"
+)
+
+// TxnPath is where a transaction is posted.
+const TxnPath = "/v1/txn"
+
+// MaxTxnText bounds a transaction in JSON. It has room for the most values in base64.
+const MaxTxnText = 8 << 20
+
+// A TxnAnswer is what a transaction did. If an add was short it is also a [Problem].
+type TxnAnswer struct {
+	Outcome   Outcome     `json:"outcome"`
+	Reason    string      `json:"error,omitempty"`
+	Branch    string      `json:"branch"`
+	Succeeded bool        `json:"succeeded"` // the branch is "then"
+	Revision  uint64      `json:"revision,string"`
+	Repeated  bool        `json:"repeated,omitempty"`
+	Results   []TxnEffect `json:"results"`
+	Receipt   []byte      `json:"receipt"`
+}
+
+// A TxnEffect answers one action.
+type TxnEffect struct {
+	Op       string  `json:"op"`
+	KeyText  *string `json:"key,omitempty"`
+	KeyOther []byte  `json:"key_base64,omitempty"`
+	Deleted  *bool   `json:"deleted,omitempty"`
+
+	// These answer a get, by the names that a comparison has for them.
+	Found *bool `json:"found,omitempty"`
+	Value
+	Created  uint64 `json:"create_revision,omitempty,string"`
+	Revision uint64 `json:"mod_revision,omitempty,string"`
+	Version  uint64 `json:"version,omitempty,string"`
+}
+
+var errUntold = Unknown.Because("the transaction has ended, but the calls that wait hold too many values for its answer to be sent: read its keys to learn what it did")
+
+var errLongTxnText = Invalid.Because("the transaction is too large: its JSON may have %d bytes (8 MiB), so split it", MaxTxnText).WithCode(http.StatusRequestEntityTooLarge)
+
+func (g *Gateway) serveTxn(w http.ResponseWriter, r *http.Request) *Problem {
+	txn, problem := readTxn(w, r)
+	if problem != nil {
+		return problem
+	}
+	c := &call{Gateway: g, door: httpDoor, caller: webCaller{r.Context()}, deadline: g.deadlineFor(time.Time{})}
+	result, problem := await(func(then func(*client.TxnResult, *Problem)) { c.startTxn(txn, then) })
+	if problem != nil {
+		return problem
+	}
+	a := TxnAnswer{
+		Outcome: OK, Branch: result.Branch.String(), Succeeded: result.Branch == client.Then,
+		Revision: result.Revision, Repeated: result.Repeated, Results: []TxnEffect{}, Receipt: result.Receipt(),
+	}
+	for i, action := range txn.Actions(result.Branch) {
+		if !front.Hold(w, len(result.Effects[i].Value)) { // before it is copied, since one value may be shown many times
+			return errUntold
+		}
+		a.Results = append(a.Results, showEffect(action, result.Effects[i]))
+	}
+	if result.Repeated {
+		w.Header().Set(RepeatedHeader, "true")
+	}
+	code := http.StatusOK
+	if result.Branch == client.Short {
+		code, a.Outcome, a.Reason = http.StatusConflict, Short, "nothing was changed, as "+result.Shortfall()
+	}
+	front.IfCrowded(w, errUntold)
+	front.SendJSON(w, code, a)
+	return nil
+}
+
+func readTxn(w http.ResponseWriter, r *http.Request) (txn client.Txn, problem *Problem) {
+	if problem := front.PlainPost(r); problem != nil {
+		return txn, problem
+	}
+	body, problem := front.ReadBody(w, r, MaxTxnText, errLongTxnText)
+	if problem != nil {
+		return txn, problem
+	}
+	txn, err := parseTxnText(body)
+	if err != nil {
+		return txn, Invalid.Because("the transaction is not understood, and nothing was changed: %v", err)
+	}
+	txn.IdempotencyKey, problem = parseIdempotencyKey(r.Header[IdempotencyHeader])
+	return txn, problem
+}
+
+func showEffect(a client.Action, e client.Effect) TxnEffect {
+	key := spellValue(a.Key)
+	shown := TxnEffect{Op: a.Kind.String(), KeyText: key.Text, KeyOther: key.Other}
+	switch a.Kind {
+	case client.Delete:
+		shown.Deleted = &e.Found
+	case client.Get:
+		if shown.Found = &e.Found; e.Found {
+			shown.Value, shown.Created, shown.Revision, shown.Version = spellValue(e.Value), e.Created, e.Revision, e.Version
+		}
+	}
+	return shown
+}

@@ -1,0 +1,85 @@
+package gateway
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// txnKind stands for a transaction among the kinds of operation that are counted.
+const txnKind = reference.Transact
+
+// startTxn is [call.start] for a transaction.
+func (c *call) startTxn(txn client.Txn, then func(*client.TxnResult, *Problem)) {
+	began, kind := time.Now(), client.Get
+	if txn.Writes() {
+		kind = txnKind
+	}
+	end := func(result *client.TxnResult, problem *Problem) {
+		took := time.Since(began)
+		c.metrics.observe(c.door, txnKind, txnOutcome(result, problem), took)
+		c.history.observe(kind, problem, took)
+		then(result, problem)
+	}
+	if problem := checkTxn(&txn); problem != nil {
+		end(nil, problem)
+	} else {
+		c.sendTxn(txn, slices.Collect(txn.Keys), end)
+	}
+}
+
+func checkTxn(txn *client.Txn) *Problem {
+	isBig := func(a client.Action) bool { return len(a.Value) > reference.MaxValue }
+	if slices.ContainsFunc(txn.Then, isBig) || slices.ContainsFunc(txn.Else, isBig) {
+		return errBigValue
+	}
+	if err := txn.Check(); err != nil {
+		return explainTxn(txn, err)
+	}
+	return nil
+}
+
+// sendTxn first probes those of some keys whose shards did not serve at the last look.
+func (c *call) sendTxn(txn client.Txn, keys [][]byte, then func(*client.TxnResult, *Problem)) {
+	fail := func(problem *Problem) { then(nil, problem) }
+	if keys = slices.DeleteFunc(keys, c.seemsToServe); len(keys) > 0 {
+		c.probe(keys[0], func() { c.sendTxn(txn, keys[1:], then) }, fail)
+		return
+	}
+	timeout := time.Until(c.deadline)
+	if timeout <= 0 || c.caller.Gone() {
+		fail(errLate)
+		return
+	}
+	c.client.StartTxn(txn, timeout, func(result *client.TxnResult, err error) {
+		switch {
+		case err != nil:
+			fail(explainTxn(&txn, err))
+		case c.receipts != nil:
+			c.receipts.keepTxn(&txn, result, then)
+		default:
+			then(result, nil)
+		}
+	})
+}
+
+func explainTxn(txn *client.Txn, err error) *Problem {
+	switch {
+	case errors.Is(err, client.ErrTooLarge):
+		return Invalid.Because("%v", err).WithCode(http.StatusRequestEntityTooLarge)
+	case errors.Is(err, client.ErrUnknown) && txn.IdempotencyKey == "":
+		return Unknown.Because("%v; with no idempotency key, repeat it only if its comparisons keep it from applying twice", err)
+	}
+	return explain(txnKind, true, err)
+}
+
+func txnOutcome(result *client.TxnResult, problem *Problem) Outcome {
+	if problem != nil {
+		return problem.Outcome
+	}
+	return [...]Outcome{client.Then: OK, client.Else: Conflict, client.Short: Short}[result.Branch]
+}
