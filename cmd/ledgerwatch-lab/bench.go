@@ -74,6 +74,7 @@ lags under 10 s. It prints each run, and then the best one again.`,
 		Example: `  ledgerwatch-lab bench --servers 24 --shards 2000 --rate 50000 --duration 30s
   ledgerwatch-lab bench --rate 20000 --duration 15s --sweep --json
   ledgerwatch-lab bench --rate 10000 --hot-rate 30000
+  ledgerwatch-lab bench --rate 5000 --payments 8 --value-size 200
   ledgerwatch-lab bench --rate 10000 --victim f1 --fault-at 10s --timeline seconds.jsonl`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
@@ -130,6 +131,10 @@ lags under 10 s. It prints each run, and then the best one again.`,
 	f.IntVar(&load.HotRate, "hot-rate", 0, "further operations a second, all on one key; its shard and the others are reported apart")
 	f.IntVar(&load.Watchers, "watchers", 0, "clients that follow every key meanwhile")
 	f.IntVar(&load.Pages, "pages", 0, "pages of 1,000 keys to list afterwards, across all shards and within a tag")
+	f.IntVar(&load.Accounts, "payments", 0, "make each operation a payment among so many `ACCOUNTS`, and check every balance afterwards")
+	// A stall shows that a stopped shard freezes no account. Off by default, as it fails the payments that name that shard. It gains
+	// no speed (journal/coordinator.md).
+	f.BoolVar(&load.Stall, "stall", false, "with --payments: at --fault-at, pause two servers of a shard that holds no account")
 	f.StringVar(&load.Victim, "victim", "", "a server or councillor, or a firm with both, that fails during the run")
 	f.StringVar(&load.Fault, "fault", "kill", "how the victim fails: kill, stop, pause, cut, or outside if you see to that yourself")
 	f.DurationVar(&load.FaultAt, "fault-at", 0, "when it fails (default a third of the way)")

@@ -113,6 +113,9 @@ func TestCommands(t *testing.T) {
 	if report["failed"] != 0 || report["wrong"] != 0 {
 		t.Errorf("a healthy union gave %v", lines)
 	}
+	if out := run("bench --rate 100 --duration 1s --payments 4 --timeout 1m"); !strings.Contains(out, `"failed":0,"wrong":0`) {
+		t.Errorf("payments on a healthy union gave %s", out)
+	}
 	if _, err := m.Gateways[0].Call(t.Context(), "PUT", "/v1/kv/kept", []byte("across runs")); err != nil {
 		t.Fatal(err)
 	}

@@ -117,21 +117,27 @@ func (b *Bench) groupByHeat() {
 // Measure follows the schedule once.
 func (b *Bench) Measure(ctx context.Context) (*Report, error) {
 	var f *fault
-	if b.Victim != "" {
+	var s *stall
+	switch {
+	case b.Victim != "":
 		f = b.planFault()
-	} else if b.HotRate > 0 {
+	case b.HotRate > 0:
 		b.groupByHeat()
+	case b.Stall:
+		if s = b.planStall(); s == nil {
+			return nil, errors.New("no shard can be stopped without one that holds an account: use more servers, or fewer accounts")
+		}
 	}
 	m := &meter{observer: b.observer, dir: b.dir, victims: victims(b.dir.Charter, b.Victim), latest: map[string]client.ServerStatus{}}
 	m.sample(ctx)
 	m.worstLag = 0
 	sentBefore, stop, start := b.clientsSent(), m.watch(ctx), time.Now()
 	struck := make(chan error, 1)
-	go func() { struck <- f.run(ctx, start) }()
+	go func() { struck <- errors.Join(f.run(ctx, start), s.begin(ctx, start)) }()
 	endWatches := b.watch(ctx)
 	r, err := b.Run(ctx, start)
 	stop()
-	if err = errors.Join(err, <-struck, endWatches(cmp.Or(r, new(Report)))); err != nil {
+	if err = errors.Join(err, <-struck, s.end(ctx, r), endWatches(cmp.Or(r, new(Report)))); err != nil {
 		return nil, err
 	}
 	status := m.sample(ctx)
@@ -149,6 +155,11 @@ func (b *Bench) Measure(ctx context.Context) (*Report, error) {
 	for _, s := range status.Servers {
 		if !s.Reachable {
 			r.Notes = append(r.Notes, s.Name+" did not answer at the end, so its costs count only as far as it last did")
+		}
+	}
+	if b.books != nil {
+		if err := b.books.close(ctx); err != nil {
+			return nil, err
 		}
 	}
 	if b.Verify(r); b.Pages > 0 {

@@ -45,6 +45,11 @@ type Config struct {
 	HotRate int
 	// Watchers is how many clients follow every key meanwhile. Pages is how many are listed afterwards.
 	Watchers, Pages int
+	// Accounts, if set, makes each operation a payment between two of so many accounts, drawn evenly, in place of
+	// the Mix on Keys. A payment is one transaction: a debit with a floor, a credit, and a record of ValueSize that must be new.
+	Accounts int
+	// Stall has two servers of a shard that holds no account paused from FaultAt to the end, which stops every shard that they share.
+	Stall bool
 	// Victim, if set, is a server, a councillor, or a firm with both, on this host. At FaultAt it suffers the
 	// Fault, which is kill unless it is stop, pause or cut. That is undone after
 	// RestartAfter, unless that is zero. The Fault "outside" is one that somebody else makes
@@ -71,7 +76,7 @@ func (c *Config) operations() int { return int(float64(c.totalRate()) * c.Durati
 // Check fills in the defaults, and refuses a load that cannot be run.
 func (c *Config) Check() error {
 	c.Mix = cmp.Or(c.Mix, PeakMix)
-	c.Keys = cmp.Or(c.Keys, min(DefaultKeys, c.operations()))
+	c.Keys = cmp.Or(c.Accounts, c.Keys, min(DefaultKeys, c.operations()))
 	c.ValueSize = cmp.Or(c.ValueSize, DefaultValueSize)
 	c.Timeout = cmp.Or(c.Timeout, DefaultTimeout)
 	c.FaultAt = cmp.Or(c.FaultAt, c.Duration/3)
@@ -86,6 +91,12 @@ func (c *Config) Check() error {
 		return fmt.Errorf("cannot run %d operations a second for %v: choose a rate and a duration that make from 1 to %d operations", c.totalRate(), c.Duration, maxOperations/2)
 	case c.Keys < 1 || c.Keys >= maxOperations/2 || c.Timeout < 0:
 		return errors.New("the number of keys or the time-out is out of range: make it positive, or leave it out")
+	case c.Accounts == 1:
+		return errors.New("a payment needs two accounts: give more")
+	case c.Accounts > 0 && (c.Mix != PeakMix || c.HotRate+c.Watchers+c.Pages > 0 || c.Victim != ""):
+		return errors.New("payments go with no mix, hot key, watchers, pages or victim: leave those out")
+	case c.Stall && (c.Accounts == 0 || c.FaultAt < 0 || c.FaultAt >= c.Duration):
+		return errors.New("a shard is stalled during a run of payments: give a number of accounts, and a time within the run")
 	case c.ValueSize < minMean || c.ValueSize > maxMean:
 		return fmt.Errorf("values cannot average %d bytes: choose from %d to %d, as they vary either way", c.ValueSize, minMean, maxMean)
 	case c.Share < 1 || c.Share > c.Shares:

@@ -34,15 +34,29 @@ type driver struct {
 // send starts an operation, and calls then, under the driver's lock, once its
 // outcome has been checked.
 func (d *driver) send(k kind, key uint64, then func(*client.Result, error)) {
-	began, op := d.checker.begin(k, key)
+	switch {
+	case k == pay:
+		d.books.pay(d, key, then)
+	case d.books != nil && k == insert:
+		d.books.open(d, key, then)
+	default:
+		began, op := d.checker.begin(k, key)
+		d.door.Start(op, d.Timeout, tracked(d, func(r *client.Result, err error) {
+			d.checker.finish(began, r, err, d.scratch)
+			then(r, err)
+		}))
+	}
+}
+
+// tracked counts a call as in flight until its outcome has been given to then, under the driver's lock.
+func tracked[R any](d *driver, then func(R, error)) func(R, error) {
 	d.inFlight.Add(1)
-	d.door.Start(op, d.Timeout, func(r *client.Result, err error) {
+	return func(r R, err error) {
 		d.mu.Lock()
-		d.checker.finish(began, r, err, d.scratch)
 		then(r, err)
 		d.mu.Unlock()
 		d.inFlight.Add(-1)
-	})
+	}
 }
 
 // drain waits until at most so many operations are in flight. The door ends
@@ -104,6 +118,8 @@ func (d *driver) callAlone(ctx context.Context, o *outcomes) {
 func (d *driver) draw(rng *rand.Rand, due time.Duration) request {
 	q := request{kind: d.Mix.draw(rng), due: due}
 	switch {
+	case d.books != nil:
+		q.kind, q.key = pay, d.keys.Add(1)-1
 	case d.HotRate > 0 && rng.IntN(d.totalRate()) < d.HotRate:
 		if q.key = d.hotKey(); q.kind == insert {
 			q.kind = put

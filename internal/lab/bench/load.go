@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -38,6 +39,7 @@ type Load struct {
 	keys    atomic.Uint64 // in use, inserted ones included
 	drivers []*driver
 	lone    *driver // or nil
+	books   *books  // nil unless the load is of payments
 
 	// These are set by whoever knows the store's shards.
 	groupOf func(request) group
@@ -55,7 +57,13 @@ func NewLoad(cfg Config, doors []Door, blind bool) (*Load, error) {
 	l.checker.blind = blind
 	l.place = func(key uint64) string { return fmt.Sprint("key ", key) }
 	l.keys.Store(l.hotKey() + 1)
+	if cfg.Accounts > 0 {
+		l.books = newBooks(l)
+	}
 	for _, door := range doors {
+		if _, pays := door.(txnDoor); l.books != nil && !pays {
+			return nil, errors.New("payments need adds, which this API lacks: use the Go client")
+		}
 		l.drivers = append(l.drivers, l.newDriver(door))
 	}
 	return l, nil
@@ -106,7 +114,7 @@ func (l *Load) Preload(ctx context.Context) error {
 		}
 		d.drain(0)
 	})
-	if hopeless() {
+	if hopeless() || l.books != nil && failed.Load() > 0 {
 		return fmt.Errorf("cannot store the keys: %w", *failure.Load())
 	} else if failed.Load() > 0 {
 		l.Logger.Warn("some keys may not be stored", "keys", failed.Load(), "why", *failure.Load())
@@ -173,6 +181,7 @@ func (l *Load) report(o *outcomes, length time.Duration) *Report {
 		Worst: all.slowestMillis(), Timeline: o.timeline(),
 		HotOpsPerSecond: ratio(hot.done, took), HotReadP99: percentileMillis(hot.reads, 99), HotWriteP99: percentileMillis(hot.writes, 99),
 		OthersP99: other.worseP99(), calmP99: o.groups[calm].worseP99(), returnedP99: o.groups[returned].worseP99(),
+		othersDone: other.done, othersFailed: other.failed,
 	}
 	for _, second := range r.Timeline {
 		if time.Duration(second.At+1)*time.Second > l.FaultAt+failuresEndAfter {
@@ -194,13 +203,14 @@ func (l *Load) report(o *outcomes, length time.Duration) *Report {
 
 // Verify makes the checks that need all answers, and reports every wrong one so far.
 func (l *Load) Verify(r *Report) {
-	// Nothing else reads inserted keys.
-	l.each(func(_ int, d *driver) {
-		for range min(readBack, l.Keys) / len(l.drivers) {
-			d.send(get, rand.Uint64N(l.keys.Load()), func(*client.Result, error) {})
-		}
-		d.drain(0)
-	})
-	l.checker.checkChains()
+	if l.books == nil {
+		l.each(func(_ int, d *driver) { // nothing else reads inserted keys
+			for range min(readBack, l.Keys) / len(l.drivers) {
+				d.send(get, rand.Uint64N(l.keys.Load()), func(*client.Result, error) {})
+			}
+			d.drain(0)
+		})
+		l.checker.checkChains()
+	}
 	r.Wrong, r.Notes = l.checker.wrong, append(r.Notes, l.checker.examples...)
 }

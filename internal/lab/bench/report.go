@@ -82,6 +82,11 @@ type Report struct {
 	Failover float64 `json:"failover_s,omitempty"`
 	Restart  float64 `json:"restart_s,omitempty"`
 
+	// With a stall: how many shards stopped, and what share of the payments that fell due meanwhile and name none of those were made.
+	// OthersP99 is then that of those payments.
+	StalledShards int      `json:"stalled_shards,omitempty"`
+	OthersMade    *float64 `json:"other_payments_made,omitempty"`
+
 	// Comeback is set if they returned. It is embedded so that the JSON stays one flat object of numbers.
 	*Comeback
 	Readers
@@ -92,8 +97,9 @@ type Report struct {
 	// Stragglers describes the slowest requests, the slowest first.
 	Stragglers []string `json:"-"`
 
-	answered, lateFailures int
-	calmP99, returnedP99   float64
+	answered, lateFailures   int
+	othersDone, othersFailed int
+	calmP99, returnedP99     float64
 }
 
 // Waits describes some of a run's operations. A swap that lost counts as a write.
@@ -168,6 +174,9 @@ func (r *Report) String() string {
 		r.Comeback.describe(&b)
 	}
 	b.WriteString(r.Readers.describe())
+	if r.OthersMade != nil {
+		fmt.Fprintf(&b, "the stall    stopped %d shards; of the payments that name none, %.2f%% were made\n", r.StalledShards, 100**r.OthersMade)
+	}
 	if r.OthersP99 > 0 {
 		fmt.Fprintf(&b, "other shards 99%% of reads and of writes within %.1f ms\n", r.OthersP99)
 	}

@@ -29,9 +29,10 @@ const (
 	insert
 	put
 	swap
+	pay
 )
 
-func (k kind) String() string { return [...]string{"get", "insert", "put", "swap"}[k] }
+func (k kind) String() string { return [...]string{"get", "insert", "put", "swap", "payment"}[k] }
 
 // A Mix is the percentage of gets, inserts, puts and compare-and-swaps.
 type Mix [4]int
