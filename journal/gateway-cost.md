@@ -107,7 +107,7 @@ second, and the machine's noise hid whatever it did for the tail. It was not kep
 
 Short of overload, the writes' p99 was about 10 ms above the reads'. A compare-and-swap that loses is a write and then a get, and under Zipf's
 law more than one write in a hundred loses. So on a key where one has lost lately, the gateway begins the get 8 ms after the write, without
-waiting for it ([`contention.go`](../internal/gateway/contention.go), d8d2544). Any get of the Txn's own at which the comparison is false
+waiting for it (`contention.go`, d8d2544). Any get of the Txn's own at which the comparison is false
 will do, so this can only save time. Three runs side by side, of `compare -servers 4 -connections 1 -rate 7000 -keys 500`:
 
 | p99, ms | Reads | Writes | Server µs an operation |

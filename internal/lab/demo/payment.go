@@ -40,7 +40,7 @@ func (d *demo) pay(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return d.verify(ctx, lab.NoGuilt, "GENUINE:", file)
+	return d.verify(ctx, lab.NoGuilt, "it was committed", file)
 }
 
 // transact returns the receipt of a transaction that must take a branch.
