@@ -18,6 +18,8 @@ import (
 	"strings"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/lab"
 )
@@ -112,10 +114,18 @@ func (m *migration) fillOld(ctx context.Context) error {
 		records[fmt.Sprint("trade/", i)] = fmt.Append(nil, "EUR ", i)
 	}
 	err := errors.Join(m.write(ctx, 0, records), m.write(ctx, 1, map[string][]byte{"trade/1": nil, "trade/2": nil, "trade/3": []byte("EUR 30")}))
-	for i := 0; i < 1100 && err == nil; i++ { // more versions than one line has
-		err = m.write(ctx, i%4, map[string][]byte{"busy": fmt.Append(nil, i)})
+	var busy errgroup.Group
+	busy.SetLimit(16)
+	for i := range 1099 { // more versions than one line has
+		busy.Go(func() error {
+			_, err := m.old.Gateways[i%4].Call(ctx, http.MethodPut, keyPath("busy"), fmt.Append(nil, i))
+			return err
+		})
 	}
-	return err
+	if err := errors.Join(err, busy.Wait()); err != nil {
+		return err
+	}
+	return m.write(ctx, 3, map[string][]byte{"busy": []byte("1099")})
 }
 
 func (m *migration) carryAll(ctx context.Context) error {
