@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
@@ -110,32 +111,50 @@ func (c *Client) trace(ctx context.Context, key []byte, server charter.ID, now *
 
 // writesIn returns an entry's writes to the traced key, unless an earlier excerpt had that entry.
 func (a *auditor) writesIn(e *reference.Entry, o *reference.Outcome, vouches *epoch.Vouches) (writes []Write) {
-	union := a.client.Charter()
+	if e.Index <= a.last() {
+		return nil
+	}
 	for i := range e.Requests {
-		q := &e.Requests[i]
-		if q.IsRead() || !bytes.Equal(q.Key, a.key) || e.Index <= a.last() {
+		if q := &e.Requests[i]; !q.IsRead() && bytes.Equal(q.Key, a.key) {
+			w := a.describe(e, q, vouches)
+			w.Revision, w.Outcome = outcomeOf(o, i)
+			w.Applied, w.Signed = w.Revision != 0, q.Signed(a.client.loop.Checker)
+			writes = append(writes, w)
+		}
+	}
+	for _, change := range o.Changes {
+		if !bytes.Equal(change.Key, a.key) {
 			continue
 		}
-		w := Write{Entry: e.Index, Op: q.Op.String(), Size: q.Size, Client: fmt.Sprint("unknown member ", q.Client), Signed: q.Signed(a.client.loop.Checker)}
-		w.Revision, w.Outcome = outcomeOf(o, i)
-		w.Applied = w.Revision != 0
-		if m := union.Member(q.Client); m != nil {
-			w.Client, w.Firm = m.Name, union.FirmName(m.Firm)
+		if v, err := reference.ParseVersion(change.Version); err == nil && v.Part != nil {
+			w := a.describe(e, &v.Write, vouches)
+			w.Op, w.Revision, w.Outcome = v.Part.Action.Op.String(), v.Revision, "applied by transaction "+v.Transaction().Short()
+			w.Applied, w.Signed = true, v.Signed(a.client.loop.Checker)
+			later := slices.IndexFunc(append(writes, w), func(other Write) bool { return other.Revision >= w.Revision })
+			writes = slices.Insert(writes, later, w)
 		}
-		if q.Op == reference.Put {
-			w.Digest = q.Value.String()
-		}
-		if q.If {
-			w.If = new(q.Expected())
-		}
-		for _, v := range vouches {
-			if v.HasResults() {
-				w.AuditedBy = append(w.AuditedBy, union.Member(v.By.Seal.Server).Name)
-			}
-		}
-		writes = append(writes, w)
 	}
 	return writes
+}
+
+func (a *auditor) describe(e *reference.Entry, q *reference.Request, vouches *epoch.Vouches) Write {
+	union := a.client.Charter()
+	w := Write{Entry: e.Index, Op: q.Op.String(), Size: q.Size, Client: fmt.Sprint("unknown member ", q.Client)}
+	if m := union.Member(q.Client); m != nil {
+		w.Client, w.Firm = m.Name, union.FirmName(m.Firm)
+	}
+	if q.Op == reference.Put {
+		w.Digest = q.Value.String()
+	}
+	if q.If {
+		w.If = new(q.Expected())
+	}
+	for _, v := range vouches {
+		if v.HasResults() {
+			w.AuditedBy = append(w.AuditedBy, union.Member(v.By.Seal.Server).Name)
+		}
+	}
+	return w
 }
 
 // outcomeOf says what one copy of a write did. A second copy has the first one's result, but leaves no version.

@@ -291,7 +291,11 @@ Point = collections.namedtuple("Point", "index hash")
 
 def climb(r, body):
     """Reads a path, and returns the root that it leads to from some bytes."""
-    siblings, reached = r.hashes(32), H(b"\0", body)
+    return climb_from(r, H(b"\0", body))
+
+
+def climb_from(r, reached):
+    siblings = r.hashes(32)
     lefts = r.num(2 ** len(siblings))
     for i, sibling in enumerate(siblings):
         reached = H(b"\1", sibling, reached) if lefts >> i & 1 else H(b"\1", reached, sibling)
@@ -382,7 +386,9 @@ Request = collections.namedtuple("Request", "op client key value body")
 Page = collections.namedtuple("Page", "leader key link")
 GET, PUT, DELETE, HEADS = 1, 2, 3, 4
 OPS = [None, "get", "put", "delete", "read of heads", "read of the clock"]
-STATUSES = [None, "ok", "conflict", "denied", "idempotency key reused"] + 5 * ["undecided"]
+STATUSES = [None, "ok", "conflict", "denied", "idempotency key reused"] + 6 * ["undecided"]
+ADD, PREPARED, COMMITTED, ABORTED, LATE, REPEATED = 7, 1, 2, 3, 2, 6
+Vote = collections.namedtuple("Vote", "txn state cause revision otherwise refusals found")
 
 
 def read_request(r):
@@ -400,6 +406,8 @@ def read_request(r):
 
 
 def describe(q):
+    if q.op == ADD:
+        return f"add of {q.value} to {q.key!r}"
     return f"{OPS[q.op]} of {q.key!r}" + (f" with value {q.value.hex()}" if q.value else "")
 
 
@@ -420,8 +428,11 @@ def read_record(r):
 
 
 def read_result(r):
-    """Returns the request's leaf, the status, the link of the key, and some words."""
-    _, request, status, _, _, form = r.tag(b"R"), r.fixed(32), r.num(10), r.num(2**61), r.num(2**31), r.num(5)
+    """Returns the request's leaf, the status, the link of the key or the vote, and some words."""
+    _, request, status, _, _, form = r.tag(b"R"), r.fixed(32), r.num(11), r.num(2**61), r.num(2**31), r.num(7)
+    if form == 6:
+        need(r.num(2**61), "a pending result has no clock")
+        form = r.num(6)
     start, link, words = r.at, (0, 0), ""
     if form == 1:
         words = read_record(r)
@@ -431,16 +442,23 @@ def read_result(r):
         words = f", revision {r.num(2**61)} after {r.num(2**61)}" + (", as a repeat of an earlier write" if r.flag() else "")
     elif form == 4:
         words = f", settled through revision {r.num(2**61)}"
+    elif form == 5:
+        link = Vote(r.fixed(32), r.num(5), r.num(7), r.num(2**61), r.flag(), [(r.num(5), r.num(512)) for _ in range(2)], r.flag() and r.fixed(32))
     need(status and r.ended() and (form == 0 or any(r.since(start))), "a result is malformed")
     return request, status, link, STATUSES[status] + words
 
 
+def shard_of(charter, key):
+    tag = next(filter(None, re.findall(rb"\{([^}]*)\}", key)), key)
+    return int.from_bytes(H(b"place ", tag)[:8], "big") * charter.shards >> 64
+
+
 def check_shard(charter, q, e):
-    tag = next(filter(None, re.findall(rb"\{([^}]*)\}", q.key)), q.key)
-    need(int.from_bytes(H(b"place ", tag)[:8], "big") * charter.shards >> 64 == e.shard, "the key is of another shard")
+    need(shard_of(charter, q.key) == e.shard, "the key is of another shard")
 
 
-def open_receipt(charter, r):
+def vouched(charter, r):
+    """Returns an epoch, and the root of the results for which its members have vouched."""
     e, (v, before, after), ran = certified(charter, r), read_vouch(r), 0
     need((v.shard, v.epoch, v.flags) == (e.shard, e.number, 1), "the vouch is not of the epoch")
     for process in e.seats:
@@ -449,8 +467,13 @@ def open_receipt(charter, r):
         need(seal.process == process and (seal.synced or not flags & 2), "a vouch is not that of its seat, or lacks its nonce")
         check_seals(charter, seal)
         ran += flags & 1
-    result = r.str(2**20)
-    need(ran >= 2 and climb(r, result) == after[:32], "two members have not vouched for the result")
+    need(ran >= 2, "two members have not vouched for the result")
+    return e, after[:32]
+
+
+def open_receipt(charter, r):
+    (e, root), result = vouched(charter, r), r.str(2**20)
+    need(climb(r, result) == root, "the result is not vouched for")
     (request, status, link, words), q, _ = read_result(Reader(result)), read_request(r), r.fixed(16)
     need(request == H(b"\0", q.body), "the result answers another request")
     check_shard(charter, q, e)
@@ -479,15 +502,82 @@ def direct_receipt(charter, r, _):
     return "genuine", e.seats[0].server, f"led the three that answered a {describe(q)}: ok{words}", None
 
 
-def check_writer(charter, q, r):
-    root, signature = climb(r, q.body), r.fixed(64)
-    key = charter.member(q.client, "client").key
+def check_writer(charter, client, digest, r):
+    root, signature = climb_from(r, digest), r.fixed(64)
+    key = charter.member(client, "client").key
     while charter and r.ended():
         try:
             return check_signature(key, b"requests", charter.union, root, signature)
         except Invalid:
             charter = charter.predecessor
-    raise Invalid("a version is not signed by its writer")
+    raise Invalid("a write is not signed by its client")
+
+
+def read_action(r):
+    """Returns whether it is of the second branch, and the action as a request with no client."""
+    start, otherwise, op, key, value = r.at, r.flag(), r.num(8), r.str(1024), None
+    need(op in (1, PUT, DELETE, ADD) and key, "an action has no operation or no key")
+    if op == PUT:
+        value, _ = r.fixed(32), r.num(2**20 + 1)
+    elif op == ADD:
+        by, _ = r.num(), r.num()
+        value = by >> 1 ^ -(by & 1)
+    return otherwise, Request(op, None, key, value, r.since(start))
+
+
+def read_write(r):
+    """Returns what a version did, and the digest that its client has signed, with the signature."""
+    if r.data[r.at:r.at + 1] != b"A":
+        q = read_request(r)
+        return q, H(b"\0", q.body), r.str(323)
+    start, _, client, _, _, (_, q) = r.at, r.tag(b"A"), r.id(), r.num(2**61), r.fixed(16), read_action(r)
+    txn, signature = climb(r, r.since(start)), r.str(323)
+    r.fixed(len([r.num(2**17) for _ in range(r.num(129))]))
+    if q.op == ADD:
+        _, _ = r.fixed(32), r.num(2**20 + 1)
+    return q._replace(client=client), txn, signature
+
+
+def read_transaction(charter, r):
+    """Returns the id, deadline, participants and actions of one that its client has signed."""
+    start, _, client, nonce, time, deadline, _ = r.at, r.tag(b"T"), r.id(), r.fixed(16), r.num(2**61), r.num(2**61), r.flag()
+    need(not r.flag() or any(r.fixed(32)), "an idempotency key is zero")
+    compared = [(r.str(1024), r.num(3), r.num(4), r.num())[0] for _ in range(r.num(129))]
+    actions = [read_action(r) for _ in range(r.num(513))]
+    level = [H(b"\0", r.since(start))] + [H(b"\0A", num(client), num(time), H(nonce, num(i))[:16], q.body) for i, (_, q) in enumerate(actions)]
+    while len(level) > 1:
+        level = [H(b"\1", *level[i:i + 2]) if i + 1 < len(level) else level[i] for i in range(0, len(level), 2)]
+    check_writer(charter, client, level[0], Reader(r.str(323)))
+    return level[0], deadline, {shard_of(charter, key) for key in compared + [q.key for _, q in actions]}, actions
+
+
+def read_vote(charter, r):
+    result, proof = r.str(256), Reader(r.str(2**19))
+    (e, root), vote, start = vouched(charter, proof), read_result(Reader(result))[2], r.at
+    need(climb(proof, result) == root and proof.ended() and isinstance(vote, Vote), "a vote is not vouched for")
+    findings = [(r.str(1024), r.flag(), read_record(r)) for _ in range(r.num(129))]
+    need(not findings or H(r.since(start)) == vote.found, "a vote has other findings")
+    return e, vote
+
+
+def transaction(charter, r, _):
+    txn, deadline, shards, actions = read_transaction(charter, r)
+    cast = [read_vote(charter, r) for _ in range(r.num(129))]
+    r.fixed(48 * r.num(385))
+    need(all(v.txn == txn and e.shard in shards for e, v in cast), "a vote is on another transaction, or by another shard")
+    votes = [v._replace(state=ABORTED, cause=LATE) if v.state != ABORTED and v.revision > deadline else v for _, v in cast]
+    decided = [v for v in votes if v.state in (COMMITTED, ABORTED)]
+    prepared = {e.shard for e, v in cast if v.state == PREPARED}
+    need(len({v.state for v in decided}) == 1 or not decided and cast and prepared == shards, "the votes do not decide the transaction")
+    votes = decided[:1] or [v for v in votes if v.state == PREPARED]
+    otherwise, revision = any(v.otherwise for v in votes), max(v.revision for v in votes)
+    if votes[0].state == ABORTED:
+        words = "had no effect" + (f", as it repeats that of revision {revision}" if votes[0].cause == REPEATED else "")
+    elif any(v.refusals[otherwise][0] for v in votes):
+        words = f"had no effect, as an add was refused at revision {revision}"
+    else:
+        words = f"did this at revision {revision}: " + "; ".join(describe(q) for branch, q in actions if branch == otherwise)
+    return "genuine", cast[0][0].seats[0].server, f"led three that voted on transaction {txn.hex()}, which {words}", None
 
 
 def history(charter, r, page):
@@ -500,10 +590,10 @@ def history(charter, r, page):
     need(count or not link[0], "the versions have been removed")
     for _ in range(count):
         start, _, revision, index, position = r.at, r.tag(b"V"), r.num(2**61), r.num(2**62), r.id()
-        _, _, of_key, of_shard, q, signature = r.num(2**61), r.num(), read_link(r), read_link(r), read_request(r), r.str(323)
+        _, _, of_key, of_shard, (q, digest, signature) = r.num(2**61), r.num(), read_link(r), read_link(r), read_write(r)
         need(link == (revision, index, position, H(b"\0", r.since(start))), "a version is not the one that its link names")
-        need(q.op in (PUT, DELETE) and q.key == page.key and of_key[0] < revision and of_shard[1] <= index, "a version is malformed")
-        check_writer(charter, q, Reader(signature))
+        need(q.op in (PUT, DELETE, ADD) and q.key == page.key and of_key[0] < revision and of_shard[1] <= index, "a version is malformed")
+        check_writer(charter, q.client, digest, Reader(signature))
         link, _ = of_key, r.fixed(16)
         words.append(f"revision {revision}: {describe(q)} by {charter.member(q.client).name}")
     return "genuine", page.leader, "; ".join(["led the three that signed a history", *words, "INCOMPLETE" if link[0] else "COMPLETE"]), page._replace(link=link)
@@ -635,7 +725,7 @@ def loss(charter, r, _):
 # Files
 
 TITLE, MAX_FILE = b"ledgerwatch evidence 3\n", 17 << 20
-JUDGES = {b"R": receipt, b"D": direct_receipt, b"H": history, b"F": ledger_fork, b"Z": seal_fork, b"V": late_vouch, b"B": short_base, b"T": retreat,
+JUDGES = {b"R": receipt, b"X": transaction, b"D": direct_receipt, b"H": history, b"F": ledger_fork, b"Z": seal_fork, b"V": late_vouch, b"B": short_base, b"T": retreat,
           b"C": challenge, b"U": summons, b"K": acknowledgement, b"L": loss}
 
 

@@ -56,7 +56,9 @@ func (p *Receipt) Open(c *charter.Checker) (*reference.Result, error) {
 		return nil, err
 	case result.Request != p.Request.Digest():
 		return nil, errors.New("the result answers another request")
-	case p.Request.Shard(c.Charter()) != p.Epoch.Shard: // or the members of any one shard could speak for every key
+	case p.Request.Step != nil:
+		return nil, errors.New("one step says nothing final: a transaction has a receipt of its own")
+	case c.Charter().ShardOf(p.Request.Key) != p.Epoch.Shard: // or the members of any one shard could speak for every key
 		return nil, errors.New("the key belongs to another shard than the one that has signed")
 	}
 	return result, nil

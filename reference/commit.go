@@ -105,10 +105,11 @@ func (m *Machine) vote(t *turn, carrier charter.ID) (Status, *Vote) {
 }
 
 // withoutRecord returns what the shard says of a transaction of which it has no record, unless it may vote now. The clock never
-// falls, so one that is late is late for ever, and needs no record. Once a record could have been forgotten, none means nothing.
+// falls, so one that is late is late for ever, and needs no record. Once a record could have been forgotten, or lost to a `recover`, none means nothing.
 func (m *Machine) withoutRecord(t *turn) (v Verdict, mayVote bool) {
+	recovery := m.terms.Recovery(m.shard, m.header.era)
 	switch left := t.Txn.Deadline.Sub(m.header.clock); {
-	case left < -Memory:
+	case left < -Memory, recovery != nil && t.Txn.Deadline <= TimeOf(recovery.Time):
 		return Verdict{State: Forgotten}, false
 	case m.proposal() > uint64(t.Txn.Deadline):
 		return Verdict{State: Aborted, Cause: CauseLate}, false

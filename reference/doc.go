@@ -21,6 +21,18 @@
 //	version    = 'V' revision index position created count (link of the key) (link of the shard) request
 //	summary    = 'S' point clock checkpoint
 //
+// Transactions add these. A request whose op is a step has a step in place of its key and write, and what the leader adds in place of a signature.
+//
+//	action     = else op key [value's digest, size: a put] [by floor: an add]
+//	txn        = 'T' client nonce[16] time deadline patient idempotency, list of (key field relation number), list of actions
+//	own        = 'A' client time nonce[16] action             the id is the Merkle root over txn and each action's own
+//	step       = shard (0 | 1 txn signature) prepare, list of the actions that have values, list of (result proof)
+//	added      = crowded, list of amounts
+//	verdict    = state cause revision else (fault action) (fault action)
+//	part       = own path signature, list of shards, an op for each [sum's digest, size: an add]    in a version, for the request
+//
+// A step's result has the form 5 id[32] verdict (0 | 1 findings' hash[32]). That of a read which meets a pending write has 6 ahead before its form.
+//
 // An entry's digest is the SHA-256 of 'D', its head, and a list that has 0 digest[32] for each read and
 // 1 digest[32] signature for each write. The ledger's hash is the SHA-256 of 'H' prev[32] digest[32].
 // The root of an entry's outcome is that of a Merkle tree over its results, its versions and its summary.
@@ -31,13 +43,24 @@
 //
 // All state is in one trie. The first nibble of an item's key is its kind:
 //
-//	0 the header    point clock charter hash[32] era link (first, next and oldest of the queue)
-//	1 a record      record
+//	0 the header    point clock charter hash[32] era link (first, next and oldest of the queue) [oldest proposal, and the same of kind 10]
+//	1 a record      record [mode holders settled: if it is locked]
 //	2 a session     done next swept
 //	3 a decision    seq fingerprint[8] decision
-//	4 a memo        body[16] decision
+//	4 a memo        body[16] (decision | 'T' verdict)
 //	5 the queue     time, and the key of a memo
+//	6 a transaction verdict proposal [who has voted[16]: if it is prepared]
+//	7 unfinished    for each transaction that holds locks: proposal deadline body[32] decided locks bytes
+//	8 an account    salt[16] amount, and for each add under way: proposal (revision - proposal) low high floor decided
+//	9 a waiting add part
+//	10 kept         id[32] deadline [revision, list of shards: if it is committed]
+//	11 a report     the revision through which another shard is settled
 //
 // where decision = status revision before repeated. The trie advances only at a checkpoint. The entries
-// from one checkpoint to the next are a segment, whose changes a [Machine] keeps in memory.
+// from one checkpoint to the next are a segment, whose changes a [Machine] keeps in memory. Kinds 7 to 10 may take several items (long.go).
+//
+// # Transactions
+//
+// A [Txn] commits in two phases, and nobody need trust its coordinator: each participant votes (prepare.go), and works out the outcome
+// from the others' receipts, whoever brings them (commit.go). Adds share a key, and become versions in order of revision (adds.go).
 package reference

@@ -188,6 +188,15 @@ func TestAShardForgetsACommitOnlyOnceTheOthersKnowOfIt(t *testing.T) {
 	b.expectData(payee, "110")
 }
 
+func TestARecoveredShardDoesNotCallWhatItMayHaveLostAborted(t *testing.T) {
+	b := newBank(t)
+	lost, r := b.Preparation(b.payment(10, 0), shard), newRig(founded)
+	r.amend(recovery(shard, b.Now+3*second))
+	if r.ledger.Era = 1; r.call(lost).Vote.State != reference.Forgotten {
+		t.Fatal("its coordinator would pay again")
+	}
+}
+
 func TestALeaderCannotInventABalance(t *testing.T) {
 	b := newBank(t)
 	c := b.Preparation(b.payment(500, 0), 0)

@@ -53,7 +53,7 @@ func makeVectors() *suite {
 	s.line[3] = s.Run(s.line[2].Point, 0, s.client.Delete(s.key))
 	s.line[4] = s.Run(s.line[3].Point, 0, s.client.Heads(s.key), s.client.Get(s.key), s.client.Heads(s.key+"0"))
 	s.rival = s.Run(s.line[1].Point, 0, s.client.Get(s.key))
-	for _, add := range []func(){s.receipts, s.histories, s.forks, s.signatures, s.deviations, s.charters, s.challenges, s.succession, s.claims, s.directReads} {
+	for _, add := range []func(){s.receipts, s.histories, s.transactions, s.forks, s.signatures, s.deviations, s.charters, s.challenges, s.succession, s.claims, s.directReads} {
 		add()
 	}
 	return s

@@ -45,6 +45,7 @@ func TestFormatsArePinned(t *testing.T) {
 	samples := signedSamples()
 	samples["places"], samples["candidates"] = placement()
 	samples["entries"], samples["results"], samples["versions"], samples["roots"] = longLedger()
+	samples["steps"], samples["votes"] = transactions()
 	pinned := map[string]string{}
 	for line := range strings.Lines(string(must(os.ReadFile("testdata/formats.txt")))) {
 		name, digest, _ := strings.Cut(strings.TrimSpace(line), " ")
@@ -123,6 +124,40 @@ func longLedger() (entries, results, versions, roots []byte) {
 		}
 	}
 	return entries, results, versions, roots
+}
+
+// transactions runs payments whose steps overlap, through checkpoints at which some are unfinished, until the shards have forgotten most.
+func transactions() (entries, roots []byte) {
+	c, _ := chartertest.New(4, 4, 1, 2)
+	u, keys := evidencetest.NewUnion(c), []string{referencetest.Key(c, 0, "a"), referencetest.Key(c, 1, "b")}
+	u.Commit(u.Sign("c1", reference.Txn{Actions: []reference.Action{u.Put(keys[0], "300"), u.Put(keys[1], "300")}}))
+	var open []*reference.Txn
+	for i := range 120 {
+		dice := wire.Sum(fmt.Append(nil, i))
+		record := fmt.Sprint("paid/", dice[0]%64)
+		t := u.Sign("c1", reference.Txn{
+			If: []reference.Comparison{{Key: []byte(record), Field: reference.FieldCreated}}, Idempotency: reference.NewIdempotency(fmt.Sprint(dice[1])),
+			Actions: []reference.Action{
+				evidencetest.Add(keys[dice[2]%2], -int64(dice[3]), 0), evidencetest.Add(keys[1-dice[2]%2], int64(dice[3]), reference.NoFloor),
+				u.Put(record, "paid"), {Else: true, Op: reference.Get, Key: []byte(record)}, {Else: true, Op: reference.Delete, Key: []byte(record)},
+			},
+		})
+		u.Prepare(t, 0)
+		if open = append(open, t); len(open) == 3 {
+			u.Commit(open[dice[4]%3])
+			open = slices.Delete(open, int(dice[4]%3), int(dice[4]%3)+1)
+		}
+		if i%20 == 19 {
+			u.Ask(nil, 0, u.Ask(nil, 1).Receipt())
+			u.Wait(time.Minute)
+		}
+	}
+	for _, s := range u.Shards {
+		for _, o := range s.Outcomes {
+			entries, roots = s.Find(o.Point).AppendWhole(entries), append(roots, o.Root[:]...)
+		}
+	}
+	return entries, roots
 }
 
 // signedSamples have their signatures, which pin what is signed too.

@@ -21,10 +21,11 @@ const root = "../../.."
 
 // A plant is a bug. All are put into one build, each behind a switch, and the tree is never touched.
 type plant struct {
-	name     string
-	digit    int    // the last of the seeds that may notice it
-	scenario string // or the test of package scenariotest that does
-	edits    []edit
+	name       string
+	digit      int    // the last of the seeds that may notice it
+	scenario   string // or the test of package scenariotest that does
+	isPayments bool   // those seeds must make payments
+	edits      []edit
 }
 
 // An edit finds some text in a file, and inserts code where that has the marks « and ». In that code, BUG is the plant's switch.
@@ -114,7 +115,7 @@ func expectAttack(t *testing.T, program string, p plant) {
 
 func expectNoticed(t *testing.T, program string, p plant) {
 	ctx, stop := context.WithCancel(t.Context())
-	lab := exec.CommandContext(ctx, program, "sim", "--seed", fmt.Sprint(p.digit), "--step", "10", "--seeds", "2000", "--parallel", "4")
+	lab := exec.CommandContext(ctx, program, "sim", "--seed", fmt.Sprint(p.digit), "--step", "10", "--seeds", "2000", "--parallel", "4", fmt.Sprint("--payments=", p.isPayments))
 	lab.Env = append(os.Environ(), "LEDGERWATCH_PLANT="+p.name)
 	out, err := lab.StdoutPipe()
 	if err == nil {
@@ -130,7 +131,7 @@ func expectNoticed(t *testing.T, program string, p plant) {
 	for lines := bufio.NewScanner(out); lines.Scan(); {
 		// The seed must keep its promises without the plant, or it shows nothing.
 		var seed uint64
-		if _, err := fmt.Sscanf(lines.Text(), "seed %d BROKE", &seed); err == nil && sim.Run(seed, sim.Options{}).Broken == nil {
+		if _, err := fmt.Sscanf(lines.Text(), "seed %d BROKE", &seed); err == nil && sim.Run(seed, sim.Options{Payments: p.isPayments}).Broken == nil {
 			t.Logf("%.200s", lines.Text())
 			return
 		}

@@ -20,6 +20,10 @@ func without(rule string, digit int, edits ...edit) plant {
 	return plant{name: rule, digit: digit, edits: edits}
 }
 
+func paying(rule string, edits ...edit) plant {
+	return plant{name: rule, digit: 1, isPayments: true, edits: edits}
+}
+
 func aimed(rule, scenario string, edits ...edit) plant {
 	return plant{name: rule, scenario: scenario, edits: edits}
 }
@@ -53,6 +57,17 @@ var plants = []plant{
 	without("stop-answering", 1, always(answering, "«m.state == Open»")),
 	aimed("answer-entry", "TestAWriteOnBothSidesOfAForkIsNotRead", never(answer, "«entry != a.Entry»")),
 	aimed("stand-in-receipt", "TestBesideAStandInOnlyWhatHasAReceiptIsReadDirectly", never(answer, "«receipts < 2»")),
+
+	// Transactions.
+	paying("raise-clock", never("reference/commit.go", "if «t.State == Committed» {")),
+	paying("no-timeout", edit{"reference/commit.go", "if «t.State == Forgotten» {", "(BUG && m.header.clock > t.Txn.Deadline || ", ")"}),
+	paying("locks", never("reference/prepare.go", "«!k.state.Mode.Admits(k.Mode)»")),
+	paying("reserve", always("reference/adds.go", "«worst+add.By >= floor»")),
+	paying("add-order", never("reference/adds.go", "(v.Revision); «i > 0»")),
+	paying("fresh-wait", always("reference/settled.go", "«p.Ahead == 0»")),
+	paying("forget-peers", never("reference/forget.go", "«slices.ContainsFunc(k.shards, mayAsk)»")),
+	paying("resolve", never("internal/member/resolver.go", "«records.HasLocks()»")),
+	aimed("lobby", "TestNothingStarvesOnAnAccountThatIsNeverFree", never("internal/member/lobby.go", "«len(y.wanted) > 0»")),
 
 	// Closing an epoch.
 	without("stop-vouching", 5,

@@ -20,10 +20,11 @@ import (
 // The oracle watches as in any run, but a breach does not end the play, since a script may go beyond what the design bears.
 type Stage struct{ w *world }
 
-// A Setting is the union of a [Stage]. It has one shard, two clients, and one server for each of seven firms.
+// A Setting is the union of a [Stage]. It has two clients, and one server for each of seven firms.
 type Setting struct {
 	Retention time.Duration // an hour, if zero
 	Absence   time.Duration // ten minutes, if zero
+	Shards    int           // one, if zero
 	Rogue     charter.ID    // the server that can be given orders, if any. The oracle never counts on it
 }
 
@@ -35,7 +36,7 @@ func NewStage(seed uint64, setting Setting, opts Options) *Stage {
 	const ms = time.Millisecond
 	w := newWorld(seed, opts)
 	w.plan = plan{
-		firms: 7, size: 7, shards: 1, latency: 2 * ms, syncIn: 4 * ms, roundEvery: 50 * ms,
+		firms: 7, size: 7, shards: cmp.Or(setting.Shards, 1), latency: 2 * ms, syncIn: 4 * ms, roundEvery: 50 * ms,
 		retention: cmp.Or(setting.Retention, time.Hour), absence: cmp.Or(setting.Absence, 10*time.Minute), cacheBytes: 1 << 20,
 	}
 	w.storm.rogue = setting.Rogue
@@ -92,6 +93,15 @@ func (s *Stage) Session(id charter.ID) *session.Session { return s.process(id).s
 func (s *Stage) Call(client charter.ID, op session.Op, timeout time.Duration, done func(*session.Result, error)) {
 	s.process(client).call(op, timeout, done)
 }
+
+// Do has a client begin something that the oracle does not record.
+func (s *Stage) Do(client charter.ID, begin func(*session.Session)) {
+	p := s.process(client)
+	p.do(func() { begin(p.session) })
+}
+
+// HasLocks reports whether a transaction is unfinished at the end of a shard's final ledger.
+func (s *Stage) HasLocks(shard charter.Shard) bool { return s.w.ledgers[shard].book().HasLocks() }
 
 // Order gives the rogue a behaviour.
 func (s *Stage) Order(behaviour string) { s.w.order(behaviour) }

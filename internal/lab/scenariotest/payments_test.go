@@ -1,0 +1,138 @@
+package scenariotest
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/rogue"
+	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/reference/referencetest"
+)
+
+var (
+	twoShards, _     = chartertest.New(7, 7, 2, 2)
+	debtor, creditor = referencetest.Key(twoShards, 0, "debtor"), referencetest.Key(twoShards, 1, "creditor")
+	debtorsLeader    = twoShards.Home(0)[0]
+	paymentOfOne     = session.Txn{Then: []session.Action{
+		{Kind: reference.Add, Key: []byte(debtor), By: -1}, {Kind: reference.Add, Key: []byte(creditor), By: 1},
+	}}
+)
+
+// playPayments runs a script on two shards with an account each. The debtor's leader takes orders.
+func playPayments(t *testing.T, script func(*scene)) {
+	t.Parallel()
+	for seed := range uint64(2) {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			s := &scene{T: t, Stage: sim.NewStage(seed, sim.Setting{Shards: 2, Rogue: debtorsLeader, Retention: second}, sim.Options{})}
+			s.Wait(2 * second)
+			s.mustCommit(session.Txn{Then: []session.Action{
+				{Kind: reference.Put, Key: []byte(debtor), Value: []byte("10000")}, {Kind: reference.Put, Key: []byte(creditor), Value: []byte("0")},
+			}})
+			script(s)
+			if breach := s.End(); breach != nil {
+				t.Error("the oracle finds a breach of", breach)
+			}
+		})
+	}
+}
+
+func (s *scene) mustCommit(t session.Txn) {
+	s.Helper()
+	isDone := false
+	s.Do(alice, func(c *session.Session) {
+		c.StartTxn(t, 20*second, func(r *session.TxnResult, err error) { isDone = err == nil && r.Branch == session.Then })
+	})
+	s.await("the transaction has taken effect", 20*second, func() bool { return isDone })
+}
+
+// onAccount has Bob make a call that the oracle does not record, since its model of a key knows of no adds.
+func (s *scene) onAccount(op session.Op, seconds int) (data string) {
+	s.Helper()
+	var result *session.Result
+	s.Do(bob, func(c *session.Session) { c.Start(op, 60*second, func(r *session.Result, _ error) { result = r }) })
+	s.await("the call on an account is answered", time.Duration(seconds)*second, func() bool { return result != nil })
+	return string(result.Value)
+}
+
+// abandon has Alice prepare a payment on some shards, and die.
+func (s *scene) abandon(reached ...charter.Shard) {
+	s.Tamper(func(from, _ charter.ID, f frame.Frame) frame.Frame {
+		if requests, ok := f.(*frame.Requests); ok && from == alice {
+			return &frame.Requests{Calls: slices.DeleteFunc(slices.Clone(requests.Calls), func(c frame.Call) bool {
+				return c.Request.Step != nil && (!c.Request.Step.Prepare || !slices.Contains(reached, c.Shard))
+			})}
+		}
+		return f
+	})
+	s.Do(alice, func(c *session.Session) { c.StartTxn(paymentOfOne, 5*second, func(*session.TxnResult, error) {}) })
+	s.await("the debtor is locked", second, func() bool { return s.HasLocks(0) })
+	s.Wait(3 * moment)
+	s.forget(alice)
+	s.Tamper(nil)
+}
+
+func TestAPaymentThatItsCoordinatorLeftIsMadeWholeOrNotAtAll(t *testing.T) {
+	playPayments(t, func(s *scene) {
+		for _, reached := range [][]charter.Shard{{0, 1}, {0}} {
+			s.abandon(reached...)
+			if owes, has := s.onAccount(get(debtor), 2), s.onAccount(get(creditor), 1); owes != "9999" || has != "1" {
+				s.Fatalf("after shards %v had prepared, the balances are %s and %s", reached, owes, has)
+			}
+		}
+	})
+}
+
+func TestALeaderThatLetsNoLockEndIsReplaced(t *testing.T) {
+	playPayments(t, func(s *scene) {
+		s.Order("keep-locks")
+		s.abandon(0)
+		if owes := s.onAccount(get(debtor), 10); owes != "10000" || s.Epoch().Seats[0].Server == debtorsLeader {
+			s.Fatalf("the balance is %s, in the epoch %+v", owes, s.Epoch())
+		}
+	})
+}
+
+func TestWhoeverLiesAboutAVoteOrAnOutcomeIsProvenGuilty(t *testing.T) {
+	for _, lie := range slices.DeleteFunc(rogue.LiesToPayers(), func(b rogue.Behaviour) bool { return b.Ends != rogue.Proven }) {
+		t.Run(lie.Name, func(t *testing.T) {
+			playPayments(t, func(s *scene) {
+				s.Order(lie.Name)
+				s.mustCommit(paymentOfOne)
+				s.await("the lie is proven", 10*second, func() bool { return s.Node(twoShards.Home(0)[1]).Docket().IsExposed(debtorsLeader) })
+				if owes := s.onAccount(get(debtor), 5); owes != "9999" {
+					s.Fatalf("one payment has left %s", owes)
+				}
+			})
+		})
+	}
+}
+
+func TestNothingStarvesOnAnAccountThatIsNeverFree(t *testing.T) {
+	playPayments(t, func(s *scene) {
+		var pay func(*session.Session)
+		pay = func(c *session.Session) {
+			c.StartTxn(paymentOfOne, 5*second, func(_ *session.TxnResult, err error) {
+				if pay(c); err != nil {
+					s.Error(err)
+				}
+			})
+		}
+		for range 16 {
+			s.Do(alice, pay)
+			s.Wait(moment / 10)
+		}
+		s.onAccount(get(creditor), 1)
+		s.onAccount(put(creditor, "1000000"), 1)
+		s.Wait(10 * moment)
+		if has := s.onAccount(get(creditor), 1); len(has) != 7 || has == "1000000" {
+			s.Fatalf("the payments should go on from the put, and have left %s", has)
+		}
+	})
+}
