@@ -130,7 +130,7 @@ func (o *outcomes) count(q request, r *client.Result, err error) {
 	if failed {
 		// Otherwise a union could shorten its waits by refusing quickly.
 		wait, o.failure = max(wait, o.timeout), cmp.Or(o.failure, err)
-	} else if o.last = now; q.kind != pay && r.Conflict {
+	} else if o.last = now; r.Conflict {
 		o.conflicts++
 	} else if r.Direct {
 		o.direct++

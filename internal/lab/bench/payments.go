@@ -91,7 +91,7 @@ func (b *books) pay(d *driver, record uint64, then func(*client.Result, error)) 
 		default:
 			b.enter(p, r.Revision)
 		}
-		then(nil, err)
+		then(new(client.Result), err)
 	})
 }
 
