@@ -70,6 +70,8 @@ func accountOf(conn net.Conn) *share.Conn {
 	switch c := conn.(type) {
 	case *tls.Conn:
 		return accountOf(c.NetConn())
+	case *gathering:
+		return accountOf(c.Conn)
 	case *peeked:
 		return accountOf(c.Conn)
 	}
@@ -85,10 +87,11 @@ type peeked struct {
 // awaitRequest keeps a connection from the HTTP server until it is used, as the server's time for a request would begin at once.
 // HTTP/2 has no such time, and the server must see its TLS.
 func awaitRequest(ctx context.Context, conn net.Conn) net.Conn {
-	if secure, ok := conn.(*tls.Conn); !ok || secure.ConnectionState().NegotiatedProtocol != http2.NextProtoTLS {
-		conn, _ = peek(ctx, conn)
+	if secure, ok := conn.(*tls.Conn); ok && secure.ConnectionState().NegotiatedProtocol == http2.NextProtoTLS {
+		return conn
 	}
-	return conn
+	conn, _ = peek(ctx, conn)
+	return &gathering{Conn: conn}
 }
 
 // peek waits for a connection's first bytes, and tells HTTP/2 from any other protocol, or none.

@@ -26,15 +26,16 @@ var ErrCrowded = Refused.Because("refused, with no effect (the calls that wait h
 type exchange struct {
 	http.ResponseWriter
 	body    io.Reader
+	conn    net.Conn
 	account *share.Conn
 	held    int
 	crowded *Problem // is sent in place of an answer for which there is no room
 }
 
-type accountKey struct{}
+type connKey struct{}
 
-func withAccount(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, accountKey{}, accountOf(conn))
+func withConn(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, connKey{}, conn)
 }
 
 // metered holds requests to their callers' shares, and keeps answers from caches and other sites.
@@ -47,7 +48,8 @@ func metered(next http.Handler) http.Handler {
 		h.Set("X-Content-Type-Options", "nosniff")
 		h.Set("Cross-Origin-Resource-Policy", "same-origin")
 
-		e := &exchange{ResponseWriter: w, body: r.Body, crowded: ErrCrowded, account: r.Context().Value(accountKey{}).(*share.Conn)}
+		conn := r.Context().Value(connKey{}).(net.Conn)
+		e := &exchange{ResponseWriter: w, body: r.Body, conn: conn, account: accountOf(conn), crowded: ErrCrowded}
 		e.account.Begin()
 		defer e.end()
 		if e.hold(share.CallBytes) {
@@ -126,7 +128,11 @@ func send(w http.ResponseWriter, code int, contentType string, body []byte) {
 			if e.body != http.NoBody {
 				_, _ = io.CopyN(io.Discard, e.body, maxUnread)
 			}
-			write()
+			if conn, isHTTP1 := e.conn.(*gathering); isHTTP1 {
+				conn.gather(e.ResponseWriter, write)
+			} else {
+				write()
+			}
 		})
 	}
 }

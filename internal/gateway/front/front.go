@@ -121,7 +121,7 @@ func (d *Doors) serveHTTP(ctx context.Context, l net.Listener, handler http.Hand
 	}
 	server := &http.Server{
 		Handler:           metered(handler),
-		ConnContext:       withAccount,
+		ConnContext:       withConn,
 		MaxHeaderBytes:    maxHeader,
 		IdleTimeout:       -1,
 		ReadHeaderTimeout: GreetTimeout,
