@@ -193,6 +193,8 @@ func (g *Gateway) header(revision uint64) *pb.ResponseHeader {
 func (r *rpc) get(q *pb.RangeRequest) error {
 	if len(q.RangeEnd) > 0 || q.Revision > 0 || hasFilter(q) {
 		return r.list(q)
+	} else if fromNode(r.Call) && !r.wantsReceipt {
+		return r.getAtPresent(q)
 	}
 	op, err := getOp(q)
 	if err == nil {
@@ -201,6 +203,13 @@ func (r *rpc) get(q *pb.RangeRequest) error {
 		})
 	}
 	return err
+}
+
+// getAtPresent reads a key by a transaction, which moves its shard's clock. Node's STM begins with a plain get, and reads other keys
+// at the revision of its header. An idle shard's lags by up to a second.
+func (r *rpc) getAtPresent(q *pb.RangeRequest) error {
+	r.idempotencyKey = ""
+	return r.alone(&pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: q}}, func(a *pb.ResponseOp) proto.Message { return a.GetResponseRange() })
 }
 
 func getOp(q *pb.RangeRequest) (op client.Op, err error) {

@@ -117,7 +117,7 @@ func (g *Gateway) httpHandler() http.Handler {
 func isRead(r *http.Request) bool { return r.Method == http.MethodGet || r.Method == http.MethodHead }
 
 func unrouted(w http.ResponseWriter, r *http.Request) *Problem {
-	if r.URL.Path == TxnPath {
+	if r.URL.Path == TxnPath || r.URL.Path == SnapshotPath {
 		w.Header().Set("Allow", "POST")
 		return errReadOnly
 	}

@@ -9,8 +9,11 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	etcd "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/gateway"
@@ -57,6 +60,7 @@ func TestRanges(t *testing.T) {
 	t.Run("over HTTP", func(t *testing.T) { rangesOverHTTP(door{t, g}, door{t, open(t, u.config(t, "c2"))}) })
 	t.Run("bad requests", func(t *testing.T) { badRanges(door{t, g}) })
 	t.Run("over etcd's API", func(t *testing.T) { rangesOverEtcd(door{t, g}, dial(t, g, nil)) })
+	t.Run("at the revision of Node's get", func(t *testing.T) { nodesGetMovesTheClock(t, g) })
 	t.Run("of several pages", func(t *testing.T) { rangesOfSeveralPages(t, dial(t, g, nil)) })
 }
 
@@ -155,5 +159,18 @@ func rangesOfSeveralPages(t *testing.T, c *etcd.Client) {
 		if got := summary(must(c.Get(t.Context(), "p/", etcd.WithPrefix(), etcd.WithLimit(5), option))); got != want {
 			t.Errorf("got %q, want %q", got, want)
 		}
+	}
+}
+
+func nodesGetMovesTheClock(t *testing.T, g *gateway.Gateway) {
+	conn := must(grpc.NewClient(g.EtcdAddress(), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithUserAgent("grpc-node-js/1.12")))
+	defer conn.Close()
+	before := int64(0)
+	for range 5 {
+		now := must(pb.NewKVClient(conn).Range(t.Context(), &pb.RangeRequest{Key: []byte("idle")})).Header.Revision
+		if now <= before {
+			t.Errorf("a get at revision %d was followed by one at %d", before, now)
+		}
+		before = now
 	}
 }

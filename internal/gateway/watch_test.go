@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -99,6 +100,7 @@ func TestWatches(t *testing.T) {
 	u, g := serving(t, 4, secrets)
 	t.Run("resume through another gateway", func(t *testing.T) { watchesResume(u, door{t, g}) })
 	t.Run("share a stream", func(t *testing.T) { watchesShareAStream(door{t, open(t, u.config(t, "c2"))}) })
+	t.Run("split no payment", func(t *testing.T) { booksBalance(door{t, g}) })
 	t.Run("are told what is too old", func(t *testing.T) { oldRevisionsExpire(u, door{t, g}) })
 }
 
@@ -132,6 +134,7 @@ func watchesResume(u union, d door) {
 	d.inTurn("w/c=5")
 	web.want("w/b deleted;w/a=4;w/c=5;")
 	wantEvents(d.T, events, "DELETE w/b= was 1;PUT w/a=4 was 3;PUT w/c=5 was ;")
+	d.watch("prefix=w/e&after=0").want("w/early=0;")
 }
 
 func watchesShareAStream(d door) {
@@ -175,5 +178,47 @@ func oldRevisionsExpire(u union, d door) {
 	}
 	if told := <-c.Watch(ctx, "o", etcd.WithRev(int64(old))); !errors.Is(told.Err(), rpctypes.ErrCompacted) || told.CompactRevision <= int64(old) {
 		d.Errorf("etcd's watch: %+v", told)
+	}
+}
+
+// booksBalance adds up every listing that is taken during payments, and a copy that follows each line of a watch.
+func booksBalance(d door) {
+	const accounts, each = 6, 10
+	account := func(i int) string { return fmt.Sprint("acct/", i%accounts) }
+	for i := range accounts {
+		d.put(account(i), "1000")
+	}
+	apply := func(books map[string]int, records []gateway.Record) {
+		for _, r := range records {
+			books[string(r.Key())] = must(strconv.Atoi(string(r.Bytes())))
+		}
+		sum := 0
+		for _, balance := range books {
+			sum += balance
+		}
+		if sum != accounts*1000 {
+			d.Errorf("the books are %v", books)
+		}
+	}
+	opening, copied := d.listing("prefix=acct/"), map[string]int{}
+	apply(copied, opening.Records)
+	watch := d.watch(fmt.Sprint("prefix=acct/&after=", opening.Revision))
+	var payers sync.WaitGroup
+	defer payers.Wait()
+	for i := range accounts {
+		payers.Go(func() {
+			for j := range each {
+				d.txn("then", payment(fmt.Sprint("pay/", i, j), account(i), account(i+1), 1+i+j))
+				apply(map[string]int{}, d.listing("prefix=acct/").Records)
+			}
+		})
+	}
+	for heard := 0; heard < 2*accounts*each; {
+		changes, problem := watch.next()
+		if problem != nil {
+			d.Fatal(problem)
+		}
+		apply(copied, changes)
+		heard += len(changes)
 	}
 }
