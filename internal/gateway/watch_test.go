@@ -169,7 +169,8 @@ func watchesShareAStream(d door) {
 func oldRevisionsExpire(u union, d door) {
 	c, ctx, old := dial(d.T, d.Gateway, nil), labtest.Context(d), d.put("o", "1")
 	d.put("o", "2")
-	u.Amend(charter.Change{Kind: charter.SetTerm, Name: "history-window", Term: "1s"})
+	// A value outlasts the window while a ledger that is kept needs it.
+	u.Amend(charter.Change{Kind: charter.SetTerm, Name: "history-window", Term: "1s"}, charter.Change{Kind: charter.SetTerm, Name: "retention", Term: "1s"})
 	eventually(d.T, "the revision is too old", func() bool { return d.send("GET", fmt.Sprint("/v1/kv/o?revision=", old), nil).code == http.StatusGone })
 	d.want(http.StatusGone, "GET", fmt.Sprint("/v1/range?revision=", old), "")
 	d.want(http.StatusGone, "GET", "/v1/watch?prefix=o&after=0", "")
