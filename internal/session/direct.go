@@ -224,7 +224,9 @@ func (s *Session) accept(r *directRead, now time.Duration) (ok bool) {
 	}
 	result := &Result{Direct: true, Index: uint64(at), charter: s.charter(), read: r}
 	result.describeRecord(&shown.Record, shown.Value)
-	r.lineup.window.Answered(r.ticket, 1, now)
+	if c := h.calls[flying].first; c == nil || c.last.at >= r.ticket.At { // a read that has passed a queue says nothing of its length
+		r.lineup.window.Answered(r.ticket, 1, now)
+	}
 	r.lineup.window.Give(1)
 	s.wake(h)
 	s.sampleRead(r, now)

@@ -146,3 +146,10 @@ func TestAStalledShardHoldsUpNoOtherOfItsLineup(t *testing.T) {
 		t.Errorf("a call took %v", last.took)
 	}
 }
+
+// Another firm's flood makes every answer take a second.
+func TestALightClientIsRefusedNothingForTheQueueOfOthers(t *testing.T) {
+	if got := offerToSlowLeader(t, time.Second); got.served != 1000 {
+		t.Error("every write should be served")
+	}
+}

@@ -74,15 +74,14 @@ func (s *Session) wake(h *shard) {
 }
 
 // launch sends as many calls as a line-up's window allows, one of each shard's in turn.
-// A shard may always have one in flight, so that others which have stalled cannot shut it out.
 func (s *Session) launch(l *lineup, now time.Duration) {
-	for again := true; again; again = len(l.waiting) > 0 && l.window.Room() > 0 {
+	for again := true; again; again = len(s.outbox.served) > 0 {
 		passed, served := l.waiting[:0], s.outbox.served[:0]
 		for _, h := range l.waiting {
 			switch c := h.nextToSend(); {
 			case c == nil || h.isHeld(now):
 				h.isWaiting = false
-			case l.window.Room() > 0 || h.inFlight == 0:
+			case s.hasRoom(l, c):
 				s.fly(c, now)
 				served = append(served, h)
 			default:

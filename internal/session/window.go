@@ -45,6 +45,14 @@ func (s *Session) seat(h *shard, isOverloaded bool) {
 	}
 }
 
+// A client with no more calls than these has caused no overload, however slow the answers are. No window holds it back.
+const fewCalls = 64
+
+// hasRoom reports whether a call may leave. A shard may always have one in flight, so that others which have stalled cannot shut it out.
+func (s *Session) hasRoom(l *lineup, c *call) bool {
+	return l.window.Room() > 0 || c.shard.inFlight == 0 || s.underWay*weight(c) <= fewCalls
+}
+
 // isHeld reports whether a shard is to be sent nothing, whatever room its line-up has.
 func (h *shard) isHeld(now time.Duration) bool {
 	return now < h.pausedUntil || h.inFlight >= clientWindow.Burst || h.inFlight > 0 && h.probes > 0 && h.calls[resending].first == nil
@@ -52,7 +60,7 @@ func (h *shard) isHeld(now time.Duration) bool {
 
 // isSwamped reports whether a new call would only wait to be shed. To refuse it at once costs far less.
 func (h *shard) isSwamped(now time.Duration) bool {
-	return h.flow.isAtWork(now) && h.flow.hasShedWithin(flowGap, now) && h.lineup.window.Room() <= 0 && h.count >= 2*(h.inFlight+clientWindow.Spare)
+	return h.flow.isAtWork(now) && h.flow.hasShedWithin(overloadFor, now) && h.lineup.window.Room() <= 0 && h.count >= 2*(h.inFlight+clientWindow.Spare)
 }
 
 // A flow is a shard's latest run of being at work: of answering calls, or of turning them away. A call that waits
@@ -86,7 +94,7 @@ func (f *flow) goesOn(now time.Duration) {
 func (f *flow) hasOutlasted(c *call, now time.Duration) bool {
 	timeout := c.deadline - c.startedAt
 	allowed := min(max(shedAfter, timeout/10), timeout/2)
-	if f.hasShedWithin(f.gap(), now) {
+	if f.hasShedWithin(overloadFor, now) {
 		return now-c.startedAt >= allowed/10
 	}
 	return f.last-max(c.startedAt, f.since) >= allowed
