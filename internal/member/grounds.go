@@ -65,12 +65,13 @@ func (s *standing) complainOf(places policy.Set, lineup policy.Lineup, now time.
 // judgeFirstStop decides whether the members that have just stopped count as alone, whatever they say.
 //
 // Attack: a member stops in every epoch, and claims a peer's wish. With no complaint, the same three are seated each time, and never serve.
-// Defence: an honest pair stops only for a cause, which the third member sees too.
+// Defence: an honest pair stops only for a cause, which the third member sees too, or to go home, which a shard does only once.
 func (s *standing) judgeFirstStop(lineup policy.Lineup, now time.Duration) {
 	v := s.view(lineup, now)
+	next, _ := policy.Decide(v)
 	v.Stopped = false
 	_, choice := policy.Decide(v)
-	hasCause := choice != policy.Stay || slices.ContainsFunc(s.places, func(p *place) bool { return p.asked.isRunning })
+	hasCause := choice != policy.Stay || next.IsNearerHome(lineup) || slices.ContainsFunc(s.places, func(p *place) bool { return p.asked.isRunning })
 	for i := range lineup.Seats.All() {
 		hasCause = hasCause || s.places[i].is(epoch.Alone)
 	}

@@ -25,6 +25,9 @@ const (
 	// receiptEvery is the longest that a member of a working shard sees no receipt.
 	receiptEvery = tickEvery + tickGrace + CalmTickEvery + 100*time.Millisecond
 
+	// startsWithin is how long two members that have just started wait for the third.
+	startsWithin = 2 * time.Second
+
 	// What may have been lost is sent again after repeatFirst, and then half as often each time, down to every repeatLast.
 	repeatFirst = 250 * time.Millisecond
 	repeatLast  = 8 * time.Second

@@ -26,7 +26,7 @@ func (s *standing) choose(v *policy.View, now time.Duration) {
 	s.wishes = slices.DeleteFunc(s.wishes, func(w wish) bool { return now-w.at > m.srv.Peers.Timeout() })
 
 	isWished := false
-	if choice == policy.Change && next.Seats.Has(s.self) && !m.srv.Leaving {
+	if choice == policy.Change && next.Seats.Has(s.self) && !m.srv.Leaving && !s.awaitsThird(now) {
 		seats, consented := s.ask(s.serversOf(next), now)
 		mayStop := s.sawStop || m.srv.CouncilIsAlive()
 		if s.compareLedgers(now) && mayStop {
@@ -50,6 +50,23 @@ func (s *standing) choose(v *policy.View, now time.Duration) {
 		return
 	}
 	s.meetWishes()
+}
+
+// awaitsThird reports whether the members are starting together, and one has yet to be heard. To seat a stand-in at once would cost two more epochs.
+func (s *standing) awaitsThird(now time.Duration) (waits bool) {
+	if !s.isAlone || now-s.began > startsWithin {
+		return false
+	}
+	for _, p := range s.places {
+		if p.peer == nil || !s.m.epoch.Seats.Has(p.id) {
+			continue
+		}
+		if p.report.Report != nil && !p.is(epoch.Alone) {
+			return false
+		}
+		waits = waits || p.report.Report == nil && (p.peer.Meetings() == 0 || !p.peer.IsSilent(now))
+	}
+	return waits
 }
 
 // serversOf returns a line-up's servers: the leader, and then the others in the charter's order.

@@ -57,6 +57,9 @@ func (l Lineup) away() int {
 	return 1 + (l.Seats &^ Home).Len()
 }
 
+// IsNearerHome reports whether it is a line-up, and nearer home than another.
+func (l Lineup) IsNearerHome(other Lineup) bool { return l.Seats != 0 && l.away() < other.away() }
+
 // A View is what one member knows of its shard. Both tables are symmetric.
 type View struct {
 	Firms   []charter.Firm // by place
@@ -97,7 +100,7 @@ func Decide(v *View) (next Lineup, choice Choice) {
 	var best rank
 	for l := range v.lineups() {
 		mark, failing := v.judge(l, broken)
-		isWorthIt := broken || mark == 0 && l.away() < v.Now.away() && l.Seats&^v.Now.Seats&^v.Full == 0
+		isWorthIt := broken || mark == 0 && l.IsNearerHome(v.Now) && l.Seats&^v.Now.Seats&^v.Full == 0
 		r := rank{mark, l.away(), (l.Seats &^ v.Now.Seats).Len()}
 		if !failing && isWorthIt && (choice != Change || r.isBefore(best)) {
 			next, choice, best = l, Change, r
