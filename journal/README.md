@@ -172,6 +172,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h604-excuse-truncated.md](bug-h604-excuse-truncated.md): the vouches that excuse a follower were dropped from the log.
 - [bug-h603-receipt-that-only-a-peer-has.md](bug-h603-receipt-that-only-a-peer-has.md): a stand-in could not fill, nor a follower close, for lack of a peer's receipt.
 - [bug-h760-survivor-without-the-base.md](bug-h760-survivor-without-the-base.md): `status` advised for ever a survivor that could not close.
+- [failover-under-load.md](failover-under-load.md): statuses, small fetches and a trickle of epochs made a failover feed on itself.
 - [bug-l761-tail-of-an-earlier-epoch.md](bug-l761-tail-of-an-earlier-epoch.md): a `recover` dropped writes that a sound disk held from an earlier epoch.
 - [bug-h660-no-recover-beside-a-rogue.md](bug-h660-no-recover-beside-a-rogue.md): no tool offered a way out for a shard that a rogue held beside a lost disk.
 - [bug-h720-writes-sent-only-to-expire.md](bug-h720-writes-sent-only-to-expire.md): in a bad overload, writes ended in doubt that should have been refused.

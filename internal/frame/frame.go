@@ -69,6 +69,7 @@ const (
 	kindSpot
 	kindDispute
 	kindAnswers
+	kindBundle
 )
 
 // class is where the bytes of a frame are counted, unless it says otherwise.
@@ -131,6 +132,7 @@ var kinds = [...]struct {
 	kindSightings:  {func() Frame { return new(Sightings) }, audit, clients | servers},
 	kindClaimsAsk:  {func() Frame { return new(ClaimsAsk) }, data, clients},
 	kindClaims:     {func() Frame { return new(Claims) }, data, servers},
+	kindBundle:     {func() Frame { return new(Bundle) }, data, servers},
 	kindDispute:    {func() Frame { return new(Dispute) }, audit, clients},
 }
 

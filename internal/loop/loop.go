@@ -47,6 +47,7 @@ type Event struct {
 
 	source  *source // if it is a frame that has taken a place
 	large   bool
+	hasMore bool          // it is a part of a bundle, and not the last
 	handled chan struct{} // if not nil, it is closed once the frame has been
 	events  []Event       // of a sweep
 	unrun   <-chan struct{}
@@ -59,7 +60,7 @@ type Handler func(from transport.Peer, f frame.Frame)
 // run every event that it takes.
 func (e Event) Run(handle Handler) {
 	if e.source != nil {
-		defer e.source.leave(e.source.loop.Now(), e.large)
+		defer e.source.leave(e.source.loop.Now(), e)
 	}
 	switch {
 	case e.Sweep:
@@ -75,7 +76,7 @@ func (e Event) Run(handle Handler) {
 }
 
 func (e Event) handFrameTo(handle Handler) {
-	if handle(e.From, e.Frame); e.handled != nil {
+	if handle(e.From, e.Frame); e.handled != nil && !e.hasMore {
 		close(e.handled)
 	}
 }

@@ -14,8 +14,8 @@ func (l *Loop) Send(to transport.Peer, f frame.Frame) {
 	l.net.Send(to, frame.Lane(f), b, tally)
 }
 
-// SendAll encodes and sends frames, from any goroutine.
-func (l *Loop) SendAll(frames []frame.Outgoing) { l.encode(frames).send() }
+// SendAll encodes and sends frames, from any goroutine. It may change the slice.
+func (l *Loop) SendAll(frames []frame.Outgoing) { l.encode(frame.Bundled(frames)).send() }
 
 // manyFrames take longer to write than another thread takes to wake.
 const manyFrames = 12

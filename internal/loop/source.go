@@ -136,11 +136,13 @@ func (s *source) enterNow() bool {
 }
 
 // leave gives up a place, and charges for the time since its event began to run.
-func (s *source) leave(began time.Duration, large bool) {
+func (s *source) leave(began time.Duration, e Event) {
 	if s.metered {
 		s.paidAt.Store(max(s.paidAt.Load(), int64(began)) + int64(timeShare*min(s.loop.Now()-began, maxCharged)))
 	}
-	s.giveUp(large)
+	if !e.hasMore {
+		s.giveUp(e.large)
+	}
 }
 
 func (s *source) giveUp(large bool) {

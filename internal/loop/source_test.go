@@ -17,7 +17,7 @@ func TestAPauseIsNotChargedToTheFirmWhoseFrameWasBeingHandled(t *testing.T) {
 	for _, pause := range []time.Duration{300 * time.Millisecond, time.Second, time.Hour} {
 		s := &source{loop: &Loop{start: time.Now().Add(-pause)}, metered: true, places: make(chan struct{}, 1)}
 		s.places <- struct{}{}
-		s.leave(0, false)
+		s.leave(0, Event{})
 		if !s.enterNow() {
 			t.Errorf("after a pause of %v the firm is shut out until %v", pause, time.Duration(s.paidAt.Load()))
 		}

@@ -3,6 +3,8 @@ package loop
 import (
 	"slices"
 	"time"
+
+	"quayside.example/ledgerwatch/internal/frame"
 )
 
 // A server cannot meter other servers as it does clients: in a small union one honest firm may bring most of
@@ -25,7 +27,13 @@ type turn struct {
 
 // RunInTurn is [Event.Run] for a server, which may put frames off. Its owner must also call RunDue and RunEarly.
 func (l *Loop) RunInTurn(e Event, handle Handler) {
+	bundle, _ := e.Frame.(*frame.Bundle)
 	switch s := e.source; {
+	case bundle != nil: // each part takes its own turn
+		for i, part := range bundle.Parts {
+			e.Frame, e.hasMore = part, i+1 < len(bundle.Parts)
+			l.RunInTurn(e, handle)
+		}
 	case e.Sweep:
 		for _, each := range e.events {
 			l.RunInTurn(each, handle)
@@ -76,7 +84,7 @@ func (s *source) runNext(handle Handler, now time.Duration) {
 
 func (s *source) run(e Event, handle Handler, began time.Duration) {
 	e.handFrameTo(handle)
-	s.leave(began, e.large)
+	s.leave(began, e)
 	ended := s.loop.Now()
 	s.dueAt = min(max(s.dueAt, began-turnSaved)+contendedShare*(ended-began), ended+maxPutOff)
 }

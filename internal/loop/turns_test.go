@@ -15,7 +15,8 @@ import (
 // The rogue's servers keep all their places filled with frames that take 25 ms each. The owner takes turns as a server does.
 func TestOneFirmsServersDelayNoBatchAndTakeOnlyTimeThatIsSpareOrTheirs(t *testing.T) {
 	const toHandle, lasts = 25 * time.Millisecond, 20 * time.Second
-	for name, busy := range map[string]bool{"busy": true, "idle": false} {
+	for name, parts := range map[string]uint64{"busy": 1, "idle": 1, "bundles": frame.BundleParts} {
+		busy := name != "idle"
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c, _ := chartertest.New(4, 4, 1, 1)
@@ -23,7 +24,14 @@ func TestOneFirmsServersDelayNoBatchAndTakeOnlyTimeThatIsSpareOrTheirs(t *testin
 				defer close(l.stop)
 				go func() {
 					for round := range uint64(2 * lasts / toHandle) {
-						ask, _ := frame.Encode(&frame.Want{ID: round})
+						var wants []frame.Outgoing
+						for part := range parts {
+							wants = append(wants, frame.Outgoing{Frame: &frame.Want{ID: round*parts + part}})
+						}
+						if parts > 1 {
+							wants = frame.Bundled(wants)
+						}
+						ask, _ := frame.Encode(wants[0].Frame)
 						l.receive(transport.Peer{Member: c.Servers()[1]}, transport.Fast, ask)
 					}
 				}()

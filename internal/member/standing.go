@@ -33,6 +33,7 @@ type standing struct {
 	isAlone    bool          // this one has, with no peer's wish to show
 	consents   bool
 	wishes     []wish // newest first
+	stayedOn   int64  // the last [Beat] in which the policy chose no change
 	needsFill  timer  // runs while no line-up will do
 	said       []byte // the encoding of its last report
 	saying     repeater
@@ -268,7 +269,7 @@ func (s *standing) note(by int, complaints []charter.ID, now time.Duration) {
 		}
 		s.places[by].complained[of] = now + policy.FailingFor
 		if by == s.self || of == s.self {
-			if other := s.places[by+of-s.self]; !other.peer.IsLeaving() && !s.m.srv.Leaving && s.m.epoch.Number > 0 {
+			if other := s.places[by+of-s.self]; !other.peer.IsLeaving() && !s.m.srv.Leaving && s.m.epoch.Number > 0 && !s.startsTogether(now) {
 				other.mark.Strike(now, s.m.shard, s.m.epoch.Number)
 			}
 		}

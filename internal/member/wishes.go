@@ -25,8 +25,15 @@ func (s *standing) choose(v *policy.View, now time.Duration) {
 	s.needsFill.runWhile(choice == policy.Fill || (v.Full&v.Now.Seats).Len() < 2, now)
 	s.wishes = slices.DeleteFunc(s.wishes, func(w wish) bool { return now-w.at > m.srv.Peers.Timeout() })
 
+	// A block costs the council the same for one epoch as for hundreds. So shards that work move only on a beat, together.
+	if beat := Beat(m.srv.Wall()); choice != policy.Change {
+		s.stayedOn = beat
+	} else if !v.Broken() && beat == s.stayedOn && !s.consents {
+		choice = policy.Stay
+	}
+
 	isWished := false
-	if choice == policy.Change && next.Seats.Has(s.self) && !m.srv.Leaving && !s.awaitsThird(now) {
+	if choice == policy.Change && next.Seats.Has(s.self) && !m.srv.Leaving && !s.awaitsThird(v, now) {
 		seats, consented := s.ask(s.serversOf(next), now)
 		mayStop := s.sawStop || m.srv.CouncilIsAlive()
 		if s.compareLedgers(now) && mayStop {
@@ -52,21 +59,19 @@ func (s *standing) choose(v *policy.View, now time.Duration) {
 	s.meetWishes()
 }
 
-// awaitsThird reports whether the members are starting together, and one has yet to be heard. To seat a stand-in at once would cost two more epochs.
-func (s *standing) awaitsThird(now time.Duration) (waits bool) {
-	if !s.isAlone || now-s.began > startsWithin {
-		return false
+// startsTogether reports whether this member has only just started, and so has each other that it has heard.
+func (s *standing) startsTogether(now time.Duration) bool {
+	return s.isAlone && now-s.began <= startsWithin && !slices.ContainsFunc(s.places, func(p *place) bool {
+		return p.report.Report != nil && !p.is(epoch.Alone) && s.m.epoch.Seats.Has(p.id)
+	})
+}
+
+// awaitsThird reports whether the members are starting together, and have not all met. To seat a stand-in at once would cost another epoch.
+func (s *standing) awaitsThird(v *policy.View, now time.Duration) (waits bool) {
+	for i := range v.Now.Seats.All() {
+		waits = waits || v.Failing[i]&v.Now.Seats != 0 || i != s.self && s.places[i].report.Report == nil
 	}
-	for _, p := range s.places {
-		if p.peer == nil || !s.m.epoch.Seats.Has(p.id) {
-			continue
-		}
-		if p.report.Report != nil && !p.is(epoch.Alone) {
-			return false
-		}
-		waits = waits || p.report.Report == nil && (p.peer.Meetings() == 0 || !p.peer.IsSilent(now))
-	}
-	return waits
+	return waits && s.startsTogether(now)
 }
 
 // serversOf returns a line-up's servers: the leader, and then the others in the charter's order.

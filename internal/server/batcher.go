@@ -8,6 +8,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/outbox"
+	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -27,6 +28,7 @@ type batcher struct {
 	newest    chain.Head      // the newest seal that is synced
 	committed time.Duration
 	frames    []frame.Outgoing
+	posted    []frame.Outgoing
 	err       error
 }
 
@@ -65,7 +67,22 @@ func (b *batcher) fail(err error) error {
 	return b.err
 }
 
+// post sends a want or a supply. A small one waits for the end of the batch, to share a [frame.Bundle].
+func (b *batcher) post(to transport.Peer, f frame.Frame) {
+	if b.posted = append(b.posted, frame.Outgoing{To: to, Frame: f}); frame.Size(f) > frame.SmallFrame || len(b.posted) >= 4*frame.BundleParts {
+		b.sendPosted()
+	}
+}
+
+func (b *batcher) sendPosted() {
+	if len(b.posted) > 0 {
+		b.n.setup.SendAll(b.posted)
+		b.posted = nil
+	}
+}
+
 func (b *batcher) flush() error {
+	b.sendPosted()
 	setup := &b.n.setup
 	if b.fail(b.n.store.Err()) != nil {
 		return b.err

@@ -66,9 +66,9 @@ func (n *Node) route(from transport.Peer, f frame.Frame) {
 		}
 	case *frame.Want:
 		if m := n.shards.find(f.Shard); m != nil {
-			n.setup.Send(from, m.Supply(from.Member, f))
+			n.batcher.post(from, m.Supply(from.Member, f))
 		} else {
-			n.setup.Send(from, fetch.Refuse(f))
+			n.batcher.post(from, fetch.Refuse(f))
 		}
 	case *frame.Supply:
 		n.shards.touch(f.Shard).Supplied(from.Member, f)

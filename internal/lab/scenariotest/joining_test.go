@@ -36,3 +36,17 @@ func TestAShardThatHasNeverServedSeatsAStandIn(t *testing.T) {
 		t.Fatal(broken)
 	}
 }
+
+func TestMembersThatStartASecondApartSeatNoStandIn(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		before := s.Epoch().Number
+		s.Kill(a, b, c)
+		s.Start(a, b)
+		s.Wait(second)
+		s.Start(c)
+		s.expect(bob, "k", "old")
+		if e := s.Epoch(); e.Number != before+1 || e.Seats.Servers() != union.Home(0) {
+			s.Fatalf("epoch %d has followed %d, with %v", e.Number, before, e.Seats.Servers())
+		}
+	})
+}
