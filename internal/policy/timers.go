@@ -37,6 +37,6 @@ const (
 	mostStrikes = 8
 	strikeLasts = 10 * time.Minute
 	// It lasts this much longer for each shard before its own, up to spreadOver, so that a returning server's shards do not all go home at once.
-	spreadBy   = 2 * time.Millisecond
+	spreadBy   = 4 * time.Millisecond
 	spreadOver = 8 * time.Second
 )
