@@ -129,6 +129,9 @@ func (c *Client) eachPart(ctx context.Context, s *TearSearch, take func(revision
 // eachVersion goes through the keys that have changed, and back through the history of each. A recovered shard gives no feed of what came before.
 func (c *Client) eachVersion(ctx context.Context, shard charter.Shard, s *TearSearch, take func(*reference.Version)) error {
 	q := reference.Query{Spans: reference.Spans{reference.Prefix(nil)}, After: s.After, Through: s.Through}
+	if c.Charter().NewestRecovery(shard) != nil {
+		q.After = 0 // nor does it say which keys have changed since then
+	}
 	for start := ""; start != reference.EndOfKeys; {
 		page, err := c.Page(ctx, shard, q, start)
 		if err != nil {
@@ -139,7 +142,9 @@ func (c *Client) eachVersion(ctx context.Context, shard charter.Shard, s *TearSe
 			if err != nil {
 				return err
 			}
-			take(newest)
+			if newest.Revision > s.After {
+				take(newest)
+			}
 			if err := c.eachEarlier(ctx, newest, s.After, take); err != nil {
 				return err
 			}
