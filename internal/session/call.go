@@ -36,6 +36,7 @@ type call struct {
 	prev, next *call // among its shard's calls in that state
 	shard      *shard
 	done       func(*Result, error)
+	read       *directRead  // that may go in its place
 	step       *participant // if the call is a step of a transaction
 
 	request reference.Request // fixed once it has been sent

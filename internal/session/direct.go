@@ -16,7 +16,7 @@ import (
 )
 
 // A get first goes to all three members at once, and ends if their answers make a receipt. It is never sent again that way.
-// If anything is amiss it becomes a call like any other, which waits, is retried and is shed as those are.
+// If there is no room or anything is amiss, it becomes a call like any other, which waits, is retried and is shed as those are.
 
 // directs are a session's direct reads.
 type directs struct {
@@ -85,6 +85,16 @@ func (r *directRead) hasAllReplies() bool {
 
 func (d *directs) recent(checksum uint32) *recentKey { return &d.keys[checksum%uint32(len(d.keys))] }
 
+func (d *directs) heat(r *directRead, now time.Duration) {
+	recent := d.recent(r.checksum)
+	recent.hot, recent.hotUntil = r.checksum, now+hotFor
+}
+
+func (d *directs) isHot(r *directRead, now time.Duration) bool {
+	recent := d.recent(r.checksum)
+	return recent.hot == r.checksum && now < recent.hotUntil
+}
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func (s *Session) startRead(h *shard, key []byte, deadline time.Duration, done func(*Result, error)) {
@@ -105,7 +115,8 @@ func (s *Session) flushReads(now time.Duration) {
 	d := &s.directs
 	for i := 0; i < len(d.unsent); i++ {
 		r := d.unsent[i]
-		if d.recent(r.checksum).unsent = nil; s.mayAskMembers(r, now) {
+		d.recent(r.checksum).unsent = nil
+		if l := r.shard.lineup; s.mayAskMembers(r, now) && l.window.Room() > len(l.waiting) {
 			s.askMembers(r, now)
 		} else {
 			s.order(r, now)
@@ -114,10 +125,10 @@ func (s *Session) flushReads(now time.Duration) {
 	d.unsent = emptied(d.unsent)
 }
 
-// mayAskMembers reports whether a direct read has room, and is likely to succeed.
+// mayAskMembers reports whether a direct read is likely to succeed.
 func (s *Session) mayAskMembers(r *directRead, now time.Duration) bool {
-	e, recent := r.shard.epoch(), s.directs.recent(r.checksum)
-	if l := r.shard.lineup; e == nil || l.window.Room() <= len(l.waiting) || recent.hot == r.checksum && now < recent.hotUntil {
+	e := r.shard.epoch()
+	if e == nil || r.shard.probes > 0 || s.directs.isHot(r, now) {
 		return false
 	}
 	for i := range e.Seats {
@@ -133,7 +144,7 @@ func (s *Session) askMembers(r *directRead, now time.Duration) {
 	s.host.Random(r.request.Nonce[:])
 	r.request.Era = h.epoch().Era
 	r.digest, r.epoch, r.after = r.request.Digest(), h.epoch(), h.mark.Point.Index
-	r.lineup, r.ticket = h.lineup, h.lineup.window.Take(1, now)
+	r.stage, r.lineup, r.ticket, h.inFlight = asking, h.lineup, h.lineup.window.Take(1, now), h.inFlight+1
 	s.directs.byDigest[r.digest], s.directs.sent = r, append(s.directs.sent, r)
 	for i := range r.epoch.Seats {
 		p := s.receiver(r.epoch.Seats[i].Server)
@@ -141,19 +152,52 @@ func (s *Session) askMembers(r *directRead, now time.Duration) {
 	}
 }
 
-// order has a read take the ordered path.
+// askInstead sends the direct read for which a call has kept a place in the queue, and reports whether there was one.
+// Otherwise an overload would make every read dearer, and so outlast its cause.
+func (s *Session) askInstead(c *call, now time.Duration) bool {
+	if c.read == nil || c.tries > 0 || !s.mayAskMembers(c.read, now) {
+		return false
+	}
+	c.shard.move(c, ended)
+	s.askMembers(c.read, now)
+	return true
+}
+
+// land frees the room of a read that was asking.
+func (s *Session) land(r *directRead) {
+	r.lineup.window.Give(1)
+	r.shard.inFlight--
+	s.wake(r.shard)
+}
+
+// order makes a call of a read.
 func (s *Session) order(r *directRead, now time.Duration) {
-	if r.stage = ordering; r.lineup != nil {
-		r.lineup.window.Give(1)
+	c := &call{shard: r.shard, request: r.request, startedAt: now, deadline: r.deadline}
+	c.done = func(result *Result, err error) { s.endOrdered(r, result, err) }
+	s.host.Random(c.request.Nonce[:])
+	if r.stage = ordering; r.lineup == nil {
+		c.read = r
+	} else {
+		s.land(r)
 	}
 	s.underWay--
-	s.Start(Op{Kind: reference.Get, Key: r.request.Key, Ordered: true}, r.deadline-now, func(result *Result, err error) {
-		if r.stage == ordering && r.hasAllReplies() {
-			s.review(r, result, s.host.Now())
-		}
-		r.stage = max(r.stage, ordered)
-		s.endRead(r, result, err)
-	})
+	if err := s.admit(r.shard, now); err != nil {
+		c.done(nil, err)
+	} else {
+		s.enter(c, now)
+	}
+}
+
+// endOrdered keeps a key hot while it is found to have just changed, so that no direct read need fail to learn that.
+func (s *Session) endOrdered(r *directRead, result *Result, err error) {
+	if result != nil && reference.TimeOf(s.host.Wall()).Sub(reference.Time(result.Revision)).Abs() < 2*s.latency {
+		s.directs.heat(r, s.host.Now())
+	}
+	if r.stage == ordering && r.hasAllReplies() {
+		s.review(r, result, s.host.Now())
+	}
+	r.stage = max(r.stage, ordered)
+	s.endRead(r, result, err)
 }
 
 // endRead gives each caller the outcome, with a value of its own.
@@ -196,8 +240,7 @@ func (s *Session) takeReply(r *directRead, from *peer, given reply, now time.Dur
 	if r.stage != asking || given.frame != nil && (!r.hasAllReplies() || s.accept(r, now)) {
 		return
 	}
-	recent := s.directs.recent(r.checksum)
-	recent.hot, recent.hotUntil = r.checksum, now+hotFor
+	s.directs.heat(r, now)
 	s.order(r, now)
 }
 
@@ -227,8 +270,10 @@ func (s *Session) accept(r *directRead, now time.Duration) (ok bool) {
 	if c := h.calls[flying].first; c == nil || c.last.at >= r.ticket.At { // a read that has passed a queue says nothing of its length
 		r.lineup.window.Answered(r.ticket, 1, now)
 	}
-	r.lineup.window.Give(1)
-	s.wake(h)
+	s.land(r)
+	if h.flow.goesOn(now); h.calls[flying].first == nil {
+		h.quietSince = now
+	}
 	s.sampleRead(r, now)
 	s.forget(r)
 	s.underWay--

@@ -82,7 +82,9 @@ func (s *Session) launch(l *lineup, now time.Duration) {
 			case c == nil || h.isHeld(now):
 				h.isWaiting = false
 			case s.hasRoom(l, c):
-				s.fly(c, now)
+				if !s.askInstead(c, now) {
+					s.fly(c, now)
+				}
 				served = append(served, h)
 			default:
 				passed = append(passed, h)
