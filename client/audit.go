@@ -161,12 +161,12 @@ func (a *auditor) walk(ctx context.Context, receipt *epoch.Vouches) error {
 func (a *auditor) bearOut(ctx context.Context, receipt *epoch.Vouches) error {
 	for i := range receipt {
 		v := &receipt[i]
-		if a.Verdict != "" || !v.HasRun() || a.read == nil && v != firstToRun(receipt) {
+		if !v.HasRun() || a.read == nil && v != firstToRun(receipt) {
 			continue
 		}
 		a.server = v.By.Seal.Server
 		x, err := a.fetch(ctx, frame.ExcerptAsk{Shard: a.Shard, Target: &v.Vouch, Read: a.read})
-		if err == nil && a.replay(x, &v.Vouch, receipt) {
+		if err == nil && a.replay(x, &v.Vouch, receipt) || a.Verdict != "" {
 			continue
 		}
 		if a.Server = a.client.Charter().Member(a.server).Name; err != nil {
@@ -190,7 +190,7 @@ func (a *auditor) replay(x *frame.Excerpt, target *epoch.Vouch, vouches *epoch.V
 		for _, p := range proofs {
 			c.call(func() { c.session.Docket().Submit(p, nil) })
 		}
-	case errors.Is(err, audit.ErrWrong):
+	case errors.Is(err, audit.ErrWrong) && a.Verdict == "":
 		a.Verdict, a.Unproven = "none", vouches[0].Point.Index
 	case err != nil:
 		return false

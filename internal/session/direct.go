@@ -52,6 +52,7 @@ type directRead struct {
 	lineup  *lineup // in whose window it counts while it is asking
 	ticket  window.Ticket
 	replies [charter.Seats]reply
+	found   []byte // the result of the ordered path, if it has had one
 }
 
 // A stage is where a read is in its life.
@@ -193,8 +194,11 @@ func (s *Session) endOrdered(r *directRead, result *Result, err error) {
 	if result != nil && reference.TimeOf(s.host.Wall()).Sub(reference.Time(result.Revision)).Abs() < 2*s.latency {
 		s.directs.heat(r, s.host.Now())
 	}
+	if result != nil {
+		r.found = result.receipt.Result
+	}
 	if r.stage == ordering && r.hasAllReplies() {
-		s.review(r, result, s.host.Now())
+		s.review(r, s.host.Now())
 	}
 	r.stage = max(r.stage, ordered)
 	s.endRead(r, result, err)
@@ -308,7 +312,7 @@ func (s *Session) tickReads(now time.Duration) {
 			s.order(r, now)
 		}
 		if r.stage != reviewed && now-r.ticket.At >= maxPatience {
-			s.review(r, nil, now)
+			s.review(r, now)
 		}
 	}
 	s.directs.sent = slices.DeleteFunc(s.directs.sent, func(r *directRead) bool { return r.stage == reviewed })

@@ -6,39 +6,34 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/reference"
-	"quayside.example/ledgerwatch/wire"
 )
 
-// review hands in the answers to a read that was not accepted. Honest ones often differ, as a key may change between them.
-// So it leaves out those whose record another member has given too, or the ordered path, unless their epoch has ended.
-func (s *Session) review(r *directRead, ordered *Result, now time.Duration) {
+// review hands in the answers to a read that was not accepted, but for those that the ordered path or another member bears out.
+func (s *Session) review(r *directRead, now time.Duration) {
 	s.forget(r)
-	for seat, p := range r.replies {
-		if v := p.said(); v != nil && (r.epoch != r.shard.epoch() || r.isOdd() || !r.isSeconded(seat) && v.Answer.Record != hashFound(ordered)) {
+	for seat := range r.replies {
+		if r.replies[seat].frame != nil && (r.epoch != r.shard.epoch() || r.isOdd() || !r.isBorneOut(seat)) {
 			s.handInAnswer(r, seat, now)
 		}
 	}
 }
 
-// hashFound returns the hash of the record that a get has found, or zero if it has no result.
-func hashFound(got *Result) wire.Hash {
-	if got == nil {
-		return wire.Hash{}
+// isBorneOut reports whether the answer in a seat needs no check. Honest ones often differ, as a key may change between them.
+// The ordered path has come after all of them, so its record is the true one from that record's entry on.
+func (r *directRead) isBorneOut(seat int) bool {
+	v := r.replies[seat].said()
+	if !v.HasRun() {
+		return true
 	}
-	var result reference.Result
-	result.Read(wire.NewReader(got.receipt.Result))
-	return epoch.RecordHash(&result.Record)
-}
-
-// isSeconded reports whether the answer in a seat has the same record as another, or has none.
-func (r *directRead) isSeconded(seat int) bool {
-	own := r.replies[seat].said().Answer
+	if found, err := reference.ParseResult(r.found); err == nil && found.Record.Index <= v.Point.Index {
+		return epoch.RecordHash(&found.Record) == v.Answer.Record
+	}
 	for other := range r.replies {
-		if v := r.replies[other].said(); other != seat && v != nil && v.Answer.Record == own.Record {
+		if w := r.replies[other].said(); other != seat && w != nil && w.Answer.Record == v.Answer.Record {
 			return true
 		}
 	}
-	return !own.HasRecord()
+	return false
 }
 
 // isOdd reports whether two answers name rival entries, or clocks that are far apart. The lowest clock counts, so a rogue could make a result seem old.

@@ -12,41 +12,53 @@ import (
 
 // examineAnswer checks the record in an answer whose ledger is here. Most that clients hand in are true, and have only
 // met a write. So it first looks among the key's versions, and replays only if those do not bear the answer out.
+// Only a replay shows whether a transaction was pending, so that is checked for a sample.
 func (w *Witness) examineAnswer(c *store.Copy, r *record, v *epoch.SignedVouch, read *reference.Request) {
-	record, isKnown := recordAt(c, read.Key, v.Point)
-	if isKnown && epoch.RecordHash(&record) == v.Answer.Record || c.Ran().Index == 0 {
+	key, isKnown := keyAt(c, read.Key, v.Point)
+	isTrue := isKnown && epoch.RecordHash(&key.Record) == v.Answer.Record
+	switch now := w.cfg.Now(); {
+	case isTrue && key.mayBePending && now >= w.pendingAt:
+		w.pendingAt = now + spotEvery
+	case isTrue || c.Ran().Index == 0:
 		return
 	}
 	start, _ := startFor(c, v, w.othersBy(c, r, v))
 	w.prepare(loop.Own, c, cmp.Or(start, v).Checkpoint.Index, v.Point, func() {
 		if p, err := evidence.NewWrongResult(w.cfg.Checker, v, start, evidence.Asked{Entries: store.Bare{Copy: c}, Read: read}, c.Nodes); err == nil {
 			w.submit(p, nil)
-		} else if isKnown && v.Point.Index > c.Floor().Index {
+		} else if isKnown && !isTrue && v.Point.Index > c.Floor().Index {
 			w.cfg.Docket.Challenge(v, read)
 		}
 	})
 }
 
-// recordAt returns the record that a key had at a point, if few versions have followed.
-func recordAt(c *store.Copy, key []byte, at reference.Point) (record reference.Record, isKnown bool) {
+// A pastKey is what a key's versions show of it at some point.
+type pastKey struct {
+	reference.Record
+	mayBePending bool // a transaction holds it now, or was the next to write it
+}
+
+// keyAt finds that, if few versions have followed.
+func keyAt(c *store.Copy, name []byte, at reference.Point) (key pastKey, isKnown bool) {
 	records := c.Records()
 	if records == nil || !c.Has(at) || c.Ran().Index < at.Index {
-		return record, false
+		return key, false
 	}
-	record, err := records.Lookup(key)
-	if record.Index <= at.Index {
-		return record, err == nil
+	now, err := records.KeyState(name)
+	if now.Index <= at.Index {
+		return pastKey{now.Record, now.IsPending()}, err == nil
 	}
-	link := record.Link()
+	link := now.Link()
 	for range mostVersions {
-		found := c.History(key, link, 1)
+		found := c.History(name, link, 1)
 		if len(found) == 0 {
 			break
 		}
 		v, _ := reference.ParseVersion(found[0]) // the store has just parsed it
-		if link = v.OfKey; v.Index <= at.Index {
-			return v.Record(), true
+		if v.Index <= at.Index {
+			return pastKey{v.Record(), key.mayBePending}, true
 		}
+		link, key.mayBePending = v.OfKey, v.Part != nil
 	}
-	return reference.Record{}, link.Revision == 0
+	return key, link.Revision == 0
 }

@@ -8,6 +8,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/docket"
 	"quayside.example/ledgerwatch/internal/frame"
@@ -32,6 +33,47 @@ func (s *scene) collude() *evidence.Receipt {
 		v.By = s.forge(v, 1<<40, &v.Vouch).By
 	}
 	return p
+}
+
+// readDirectly returns the receipt of a direct read, in which all three members are full.
+func (s *scene) readDirectly() (p *evidence.Receipt) {
+	s.write()
+	must(s.client.Put(labtest.Context(s.t), []byte("k"), []byte("v")))
+	s.Await(func(client.Status) error {
+		p = must(s.client.Get(labtest.Context(s.t), []byte("k"))).Signed()
+		if !p.Direct || slices.ContainsFunc(p.Vouches[:], func(v epoch.SignedVouch) bool { return !v.HasRun() }) {
+			return errors.New("three full members have not answered directly")
+		}
+		return nil
+	})
+	return p
+}
+
+// colludeDirectly is collude for a direct read, which finds that a key was never written.
+func (s *scene) colludeDirectly() *evidence.Receipt {
+	p := s.readDirectly()
+	for seat := range p.Vouches {
+		v := &p.Vouches[seat]
+		if v.Answer = (&epoch.Answer{Request: v.Answer.Request}); seat < 2 {
+			v.Answer.Record = epoch.RecordHash(new(reference.Record))
+		}
+		v.By = s.forge(v, 1<<40, &v.Vouch).By
+	}
+	return evidence.NewDirectReceipt(p.Epoch, p.Vouches, &p.Request, new(reference.Record), evidence.Salt{})
+}
+
+func TestAnAuditOfADirectReadClearsTheHonestAndExposesColluders(t *testing.T) {
+	s := newScene(t)
+	auditor := s.Client("c2")
+	if a := must(auditor.AuditReceipt(labtest.Context(t), evidence.File(s.Charter, s.readDirectly()), nil)); a.Verdict != "clean" {
+		t.Fatalf("%+v", a)
+	}
+	p := s.colludeDirectly()
+	a := must(auditor.AuditReceipt(labtest.Context(t), evidence.File(s.Charter, p), nil))
+	if a.Verdict != "proof" || must(evidence.Judge(s.Charter, a.File)).Guilt == nil {
+		t.Fatalf("%+v", a)
+	}
+	s.awaitColluders(p)
 }
 
 func (s *scene) awaitColluders(p *evidence.Receipt) {

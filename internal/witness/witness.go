@@ -57,6 +57,8 @@ type Witness struct {
 	swap   swap
 	spots  spots
 	swapAt time.Duration
+	// pendingAt is when a true answer may next be replayed, to see whether it hid a transaction.
+	pendingAt time.Duration
 }
 
 // New returns a Witness that has seen nothing.

@@ -15,15 +15,13 @@ import (
 // These orders are for a leader and its first full follower together, and so are not among the [Behaviours].
 // The two answer reads with [WrongValue], and tell no honest server. If the third member is a stand-in, the receipt is valid.
 const (
-	Collude         = "collude"          // once
-	ColludeOften    = "collude-often"    // whenever the true value is small
-	ColludeDirectly = "collude-directly" // in every direct read
+	Collude      = "collude"       // once
+	ColludeOften = "collude-often" // whenever the true value is small
 )
 
 var plots = map[string]func(*Rogue) conduct{
-	ColludeDirectly: colludeDirectly,
-	Collude:         func(r *Rogue) conduct { return r.collude(func(answer) bool { return !r.struck }) },
-	ColludeOften:    func(r *Rogue) conduct { return r.collude(func(a answer) bool { return a.Result.Record.Size < 1<<10 }) },
+	Collude:      func(r *Rogue) conduct { return r.collude(func(answer) bool { return !r.struck }) },
+	ColludeOften: func(r *Rogue) conduct { return r.collude(func(a answer) bool { return a.Result.Record.Size < 1<<10 }) },
 }
 
 // collude has the leader show its false vouch to the other as a sighting, and get that one's back in the same way.

@@ -81,17 +81,3 @@ func (r *Rogue) rewind() func(*reading) bool {
 		return true
 	}
 }
-
-// colludeDirectly needs no word between the two, since each invents the same record.
-func colludeDirectly(r *Rogue) conduct {
-	return conduct{
-		direct: func(a reading) bool {
-			if !a.Answer.HasRecord() || !a.invent() {
-				return false
-			}
-			r.give(a)
-			return true
-		},
-		hear: without[*frame.Sightings],
-	}
-}

@@ -2,6 +2,7 @@ package scenariotest
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"quayside.example/ledgerwatch/chain"
@@ -30,9 +31,9 @@ func (s *scene) expectDirect(client charter.ID, key, value string) *session.Resu
 	return r
 }
 
-// sealAsRogue seals a statement with the rogue's key, and a number that its Node will not reach.
-func (s *scene) sealAsRogue(said epoch.Statement) *chain.Parcel {
-	e, id := s.Epoch(), s.setting.Rogue
+// sealAs seals a statement with a member's key, and a number that its Node will not reach.
+func (s *scene) sealAs(id charter.ID, said epoch.Statement) *chain.Parcel {
+	e := s.Epoch()
 	signer := charter.NewSigner(s.Charter(), chartertest.KeyOf(s.Charter(), id))
 	s.forged += 2
 	return &chain.NewSealer(signer, e.Seats[e.Seats.Of(id)].Incarnation, 1<<40+s.forged).Seal(chain.Nonce{}, [][]byte{said.Append(nil)}).Parcels[0]
@@ -51,6 +52,43 @@ func TestAGetNeedsNothingToPassBetweenTheMembers(t *testing.T) {
 			s.Fatalf("after a delete at %d the result is %+v", deleted, r)
 		}
 		s.expectDirect(bob, "never written", "")
+	})
+}
+
+func TestGetsShareAReadOnlyIfTheyBeganBeforeItLeft(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		var values []string
+		begin := func() {
+			s.Session(bob).Start(get("k"), 5*second, func(r *session.Result, err error) {
+				if err != nil {
+					s.Fatal(err)
+				}
+				values = append(values, string(r.Value))
+				clear(r.Value) // it is the caller's own
+			})
+		}
+		var held []*frame.Answers
+		s.Tamper(func(_, _ charter.ID, f frame.Frame) frame.Frame {
+			answers, ok := f.(*frame.Answers)
+			if !ok {
+				return f
+			}
+			held = append(held, answers)
+			return nil
+		})
+		begin()
+		begin()
+		s.await("the members have answered", second, func() bool { return len(held) == charter.Seats })
+		s.Tamper(nil)
+		s.put(alice, "k", "new")
+		begin()
+		for _, f := range held {
+			s.Send(f.Parcel.Seal.Server, bob, f)
+		}
+		s.await("the gets have ended", second, func() bool { return len(values) == 3 })
+		if len(held[0].Shown) != 1 || !slices.Equal(values, []string{"old", "old", "new"}) || s.Session(bob).UnderWay() != 0 {
+			s.Fatalf("%d reads were sent at first, and the gets find %q", len(held[0].Shown), values)
+		}
 	})
 }
 
@@ -76,11 +114,54 @@ func TestAMemberThatLiesInADirectReadIsProvenWithinFiveSeconds(t *testing.T) {
 
 func TestAnAnswerAfterSigningASuccessorIsProven(t *testing.T) {
 	play(t, sim.Setting{Rogue: c}, func(s *scene) {
-		late := s.sealAsRogue(&s.expectDirect(bob, "k", "old").Signed().Vouches[2].Vouch)
+		late := s.sealAs(c, &s.expectDirect(bob, "k", "old").Signed().Vouches[2].Vouch)
 		s.Kill(a)
 		s.put(bob, "k", "new")
 		s.Send(c, bob, &frame.Answers{Parcel: late, Shown: make([]*frame.Shown, 1)})
 		s.await("that is proven", 5*second, func() bool { return s.Node(b).Docket().IsExposed(c) })
+	})
+}
+
+// erase has some members answer that no key was ever written, under seals of their own making.
+func (s *scene) erase(liars ...charter.ID) {
+	s.isBeyondPromise = true
+	s.Tamper(func(from, to charter.ID, f frame.Frame) frame.Frame {
+		if _, ok := f.(*frame.Sightings); ok && slices.Contains(liars, to) {
+			return nil
+		}
+		answers, ok := f.(*frame.Answers)
+		if !ok || !slices.Contains(liars, from) {
+			return f
+		}
+		return s.misanswer(answers, new(frame.Shown))
+	})
+}
+
+// misanswer returns a frame with the first of some answers, changed to a record that is said to have a receipt.
+func (s *scene) misanswer(f *frame.Answers, shown *frame.Shown) *frame.Answers {
+	said, _ := epoch.ParseStatement(f.Parcel.Statements[0])
+	lie := said.(*epoch.Vouch)
+	*lie.Answer = epoch.Answer{Request: lie.Answer.Request, Record: epoch.RecordHash(&shown.Record), Clock: lie.Answer.Clock}
+	return &frame.Answers{Parcel: s.sealAs(f.Parcel.Seal.Server, lie), Shown: []*frame.Shown{shown}}
+}
+
+func TestTheThirdMemberProvesTwoThatAgreeOnAFalseAnswer(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.erase(a, b)
+		s.expect(bob, "k", "old")
+		s.await("both are proven", 5*second, func() bool { return s.Node(c).Docket().IsExposed(a) && s.Node(c).Docket().IsExposed(b) })
+	})
+}
+
+func TestASpotCheckProvesFalseAnswersBesideAStandIn(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.Kill(c)
+		s.put(bob, "k", "new")
+		s.Wait(3 * second)
+		s.erase(a, b)
+		lie := s.expectDirect(bob, "k", "").Signed()
+		s.Send(bob, y, &frame.Spot{Vouches: *lie.Vouches, Read: &lie.Request})
+		s.await("both are proven", 5*second, func() bool { return s.Node(y).Docket().IsExposed(a) && s.Node(y).Docket().IsExposed(b) })
 	})
 }
 
@@ -189,7 +270,7 @@ func TestAWriteOnBothSidesOfAForkIsNotRead(t *testing.T) {
 			side := referencetest.Ledger{Charter: s.Charter(), Head: end.Point}
 			entries := []*reference.Entry{side.Append(reference.Time(2 + i)), side.Append(0, write), side.Append(2)}
 			for _, e := range entries[:2+i] { // so that no two answers name one index
-				s.Send(a, follower, &frame.Statements{Parcel: s.sealAsRogue(&epoch.Vouch{Epoch: end.Epoch, Point: e.Point()}), Entries: []*reference.Entry{e}})
+				s.Send(a, follower, &frame.Statements{Parcel: s.sealAs(a, &epoch.Vouch{Epoch: end.Epoch, Point: e.Point()}), Entries: []*reference.Entry{e}})
 			}
 		}
 		s.Wait(moment)
@@ -202,10 +283,7 @@ func TestAWriteOnBothSidesOfAForkIsNotRead(t *testing.T) {
 			if !ok || from != a {
 				return f
 			}
-			said, _ := epoch.ParseStatement(answers.Parcel.Statements[0])
-			lie := said.(*epoch.Vouch)
-			*lie.Answer = epoch.Answer{Request: lie.Answer.Request, Record: epoch.RecordHash(&shown.Record), Clock: lie.Answer.Clock}
-			return &frame.Answers{Parcel: s.sealAsRogue(lie), Shown: []*frame.Shown{shown}}
+			return s.misanswer(answers, shown)
 		})
 		s.expectNotRead("k", "forked")
 	})
