@@ -26,7 +26,7 @@ func DefaultCacheMiB(memoryMiB, seats int) int {
 
 // GarbageMiB is how much garbage may gather between collections. Beyond the most, they cost too little to matter.
 func GarbageMiB(memoryMiB int) int {
-	const most = 384
+	const most = 256
 	if memoryMiB == 0 {
 		return most
 	}

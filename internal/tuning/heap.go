@@ -2,10 +2,10 @@ package tuning
 
 import (
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
-	"time"
 )
 
 // The collector lets the heap grow by a percentage between these, in steps.
@@ -19,21 +19,34 @@ var heapOnce sync.Once
 // It also asks for huge pages for twice that much of the heap. Call it before [LimitMemory].
 func SpareTheCollector(garbage int) {
 	heapOnce.Do(func() {
-		useHugePages(2 * garbage)
+		h := &heap{pages: useHugePages(2 * garbage), percent: leastPercent}
 		if os.Getenv("GOGC") == "" {
-			go followHeap(uint64(garbage))
+			h.garbage = uint64(garbage)
 		}
+		go h.follow()
 	})
 }
 
-func followHeap(garbage uint64) {
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for percent := uint64(leastPercent); ; time.Sleep(time.Second) {
-		metrics.Read(live)
-		next := 100 * garbage / (1 + live[0].Value.Uint64()) / percentStep * percentStep
-		if next = min(max(next, leastPercent), mostPercent); next != percent {
-			percent = next
-			debug.SetGCPercent(int(percent))
+type heap struct {
+	pages            hugePages
+	garbage, percent uint64
+}
+
+// follow fits the next collection to what each has found.
+func (h *heap) follow() {
+	for collected := make(chan struct{}, 1); ; <-collected {
+		runtime.AddCleanup(new(heap), func(c chan struct{}) { c <- struct{}{} }, collected)
+		next := 100 * h.garbage / (1 + readBytes("/gc/heap/live:bytes")) / percentStep * percentStep
+		if next = min(max(next, leastPercent), mostPercent); next != h.percent {
+			h.percent = next
+			debug.SetGCPercent(int(next))
 		}
+		h.pages.prepare(readBytes("/gc/heap/goal:bytes"))
 	}
+}
+
+func readBytes(metric string) uint64 {
+	sample := []metrics.Sample{{Name: metric}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
 }

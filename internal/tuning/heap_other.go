@@ -2,4 +2,8 @@
 
 package tuning
 
-func useHugePages(int) {}
+type hugePages struct{}
+
+func useHugePages(int) hugePages { return hugePages{} }
+
+func (hugePages) prepare(uint64) {}
