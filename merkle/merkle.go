@@ -18,7 +18,7 @@ const leafTag, nodeTag = 0, 1
 
 // Leaf returns the Merkle leaf for body.
 func Leaf(body []byte) wire.Hash {
-	var buf [192]byte
+	var buf [640]byte // enough for most versions
 	return wire.Sum(append(append(buf[:0], leafTag), body...))
 }
 

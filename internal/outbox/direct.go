@@ -18,7 +18,7 @@ func (s *statements) MayAnswer(client transport.Peer) bool {
 
 // Direct sends a client an answer under the next seal, without waiting for a sync.
 func (s *statements) Direct(client transport.Peer, answer epoch.Vouch, shown *frame.Shown) {
-	encoded, size := answer.Append(make([]byte, 0, 160)), 0
+	encoded, size := s.keep(answer.Append(s.room())), 0
 	if shown != nil {
 		size = len(shown.Value)
 	}

@@ -19,12 +19,15 @@ const (
 	mostAnswers = 1 << 14
 	// mostHeld bounds their values in the same way. Only a follower holds any: those that it passes back.
 	mostHeld = 8 << 20
+	// So many receivers are kept for later batches, each with room for at most so many answers.
+	mostSpare, spareAnswers = 32, 256
 )
 
 // An Outbox is for one goroutine. The zero value is empty.
 type Outbox struct {
 	statements
 	receivers []*receiver
+	spare     []*receiver // whose room for answers is used again
 	byPeer    map[transport.Peer]*receiver
 	proposals []*epoch.Proposal
 	declines  []frame.Outgoing
@@ -55,7 +58,12 @@ func (o *Outbox) to(peer transport.Peer) *receiver {
 		if o.byPeer == nil {
 			o.byPeer = map[transport.Peer]*receiver{}
 		}
-		r = &receiver{peer: peer}
+		if last := len(o.spare) - 1; last >= 0 {
+			r, o.spare = o.spare[last], o.spare[:last]
+		} else {
+			r = new(receiver)
+		}
+		r.peer = peer
 		o.receivers, o.byPeer[peer] = append(o.receivers, r), r
 	}
 	return r
@@ -120,7 +128,7 @@ func (o *Outbox) Frames(out []frame.Outgoing, union *charter.Charter, isCongeste
 			out = append(out, frame.Outgoing{To: r.peer, Frame: r.replies()})
 		}
 		if len(r.answers) == 0 {
-			delete(o.byPeer, r.peer)
+			o.release(r)
 		}
 		return len(r.answers) == 0
 	})
@@ -132,6 +140,12 @@ func (o *Outbox) Frames(out []frame.Outgoing, union *charter.Charter, isCongeste
 	out = append(out, o.declines...)
 	o.proposals, o.declines = nil, nil
 	return out
+}
+
+func (o *Outbox) release(r *receiver) {
+	if delete(o.byPeer, r.peer); len(o.spare) < mostSpare && cap(r.answers) <= spareAnswers {
+		o.spare = append(o.spare, r)
+	}
 }
 
 // HasAnswers reports whether Frames would give more at once.
@@ -182,7 +196,10 @@ func (r *receiver) replies() *frame.Replies {
 		all, bytes = append(all, a.Answer), bytes+a.Size()
 		f.Replies[len(f.Replies)-1].Answers = all[first:]
 	}
-	clear(r.answers[:n])
-	r.answers = r.answers[n:]
+	if clear(r.answers[:n]); n < len(r.answers) {
+		r.answers = r.answers[n:]
+	} else {
+		r.answers = r.answers[:0]
+	}
 	return f
 }

@@ -1,6 +1,8 @@
 package outbox
 
 import (
+	"slices"
+
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
@@ -15,7 +17,8 @@ type statements struct {
 	open     map[address]*list
 	own      []own
 	hasEarly bool
-	direct   int // the bytes of the answers among them
+	free     []byte // where the next statements are encoded
+	direct   int    // the bytes of the answers among them
 }
 
 // A timing says when a statement leaves.
@@ -53,13 +56,27 @@ type own struct {
 	needsSync   bool
 }
 
+// room returns a buffer for a statement, which must then be given to keep. Neighbours in memory are quicker to hash and to send.
+func (s *statements) room() []byte {
+	if cap(s.free) < 256 {
+		s.free = make([]byte, 0, 8<<10)
+	}
+	return s.free
+}
+
+func (s *statements) keep(encoded []byte) []byte {
+	used := min(len(encoded), cap(s.free))
+	s.free = s.free[used:used]
+	return slices.Clip(encoded)
+}
+
 func (s *statements) add(a address, statement []byte, bytes int) *list {
 	l := s.open[a]
 	if l == nil || l.bytes >= frameBytes || len(l.statements) == chain.MaxStatements {
 		if s.open == nil {
 			s.open = map[address]*list{}
 		}
-		l = &list{address: a, number: len(s.lists)}
+		l = &list{address: a, number: len(s.lists), statements: make([][]byte, 0, 16)}
 		s.lists, s.open[a] = append(s.lists, l), l
 	}
 	l.statements, l.bytes = append(l.statements, statement), l.bytes+len(statement)+bytes
@@ -69,7 +86,7 @@ func (s *statements) add(a address, statement []byte, bytes int) *list {
 
 // Lead sends an entry to both followers, with the leader's vouch, before the sync. The leader gets that vouch back once it counts.
 func (s *statements) Lead(followers [2]charter.ID, e *reference.Entry, v epoch.Vouch) {
-	encoded := v.Append(make([]byte, 0, 128))
+	encoded := s.keep(v.Append(s.room()))
 	var l *list
 	for _, to := range followers {
 		l = s.add(address{to: to, when: withEntry}, encoded, e.Size())
@@ -84,7 +101,7 @@ func (s *statements) Say(to charter.ID, said epoch.Statement) {
 	if v, ok := said.(*epoch.Vouch); ok && !v.NeedsNonce {
 		when = atOnce
 	}
-	s.add(address{to: to, when: when}, said.Append(make([]byte, 0, 128)), 0)
+	s.add(address{to: to, when: when}, s.keep(said.Append(s.room())), 0)
 }
 
 // Keep has a statement sealed for the server itself, which gets it back once the batch is synced.
@@ -107,7 +124,7 @@ func (s *statements) Seal(sealer *chain.Sealer, nonce chain.Nonce) *Batch {
 	}
 	b := &Batch{Batch: sealer.Seal(nonce, all...), lists: s.lists, own: s.own}
 	clear(s.open)
-	*s = statements{open: s.open}
+	*s = statements{open: s.open, free: s.free}
 	return b
 }
 

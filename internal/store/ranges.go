@@ -109,12 +109,12 @@ func (w *walker) complete(row *reference.Row, slot uint64, d reference.Detail) {
 
 // open returns the row of a version that is in memory, or else is in an index. It has at least what a line needs.
 func (w *walker) open(v *version) reference.Row {
-	stored := v.row
-	if stored != nil && w.Detail == reference.NoRows {
+	if v.encoded != nil && w.Detail == reference.NoRows {
 		record := reference.Record{Revision: v.Revision, Index: v.Index, Position: v.Position, History: v.Hash}
 		return reference.Row{Key: v.key, Record: record, Replaces: v.replaces}
 	}
-	if stored == nil {
+	stored := v.appendRow(nil)
+	if v.encoded == nil {
 		stored = w.get(rowVersion, v.slot)
 	}
 	row, err := reference.NewRow(stored.encoded())

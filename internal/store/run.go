@@ -139,7 +139,7 @@ func (c *Copy) noteChanges(row *entryRow, o *reference.Outcome) {
 
 func (c *Copy) noteVersion(change *reference.Change, slot uint64, salt []byte) {
 	// The key is copied, or it would keep the entry's values in memory.
-	v := &version{name{change.Record.Link(), bytes.Clone(change.Key), slot}, slices.Concat(salt, change.Version), change.Old.Link()}
+	v := &version{name{change.Record.Link(), bytes.Clone(change.Key), slot}, [reference.SaltSize]byte(salt), change.Version, change.Old.Link()}
 	if c.newVersions == nil {
 		c.newVersions = map[wire.Hash]*version{}
 	}
@@ -200,7 +200,8 @@ func (c *Copy) storeSegment(s *segment) {
 		if v.Index <= c.fetchedTo && c.storedSlot(v.Link) != 0 {
 			s.garbage.slots = append(s.garbage.slots, v.slot)
 		} else {
-			c.writeVersion(v.name, v.row, c.newValues[v.slot])
+			c.store.row = v.appendRow(c.store.row[:0])
+			c.writeVersion(v.name, c.store.row, c.newValues[v.slot])
 		}
 		replaced.add(v.replaces, v.key, v.Revision)
 	}

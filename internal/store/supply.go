@@ -106,7 +106,7 @@ func (c *Copy) supplyRecords(out *reply, links []reference.Link) {
 	for _, l := range links {
 		slot := c.slotOf(l)
 		if v := c.newVersions[l.Hash]; v != nil {
-			unstored[slot] = v.row
+			unstored[slot] = v.appendRow(nil)
 		}
 		keys = append(keys, disk.BulkOf(rowVersion, uint32(c.shard), slot), disk.BulkOf(rowValue, uint32(c.shard), slot))
 	}

@@ -24,8 +24,13 @@ func (row versionRow) encoded() []byte { return row[min(len(row), reference.Salt
 // A version is one that has not been stored yet.
 type version struct {
 	name
-	row      versionRow
+	salt     [reference.SaltSize]byte
+	encoded  []byte
 	replaces reference.Link
+}
+
+func (v *version) appendRow(b []byte) versionRow {
+	return append(append(b, v.salt[:]...), v.encoded...)
 }
 
 func (c *Copy) byRevision(l reference.Link) []byte {
@@ -89,7 +94,7 @@ func (c *Copy) slotOf(l reference.Link) uint64 {
 // version returns the version that a link names, or nil. The link may be anybody's word.
 func (c *Copy) version(l reference.Link) (v *reference.Version, row versionRow, slot uint64) {
 	if unstored := c.newVersions[l.Hash]; unstored != nil {
-		row, slot = unstored.row, unstored.slot
+		row, slot = unstored.appendRow(nil), unstored.slot
 	} else if slot = c.storedSlot(l); slot != 0 {
 		row = c.get(rowVersion, slot)
 	}
