@@ -123,6 +123,7 @@ func (c *Copy) noteChanges(row *entryRow, o *reference.Outcome) {
 		change := &o.Changes[i]
 		if at := change.Record.Position; at < reference.MaxRequests {
 			c.noteVersion(change, slots[at], row.salt(slots[at]))
+			c.renewCached(change, row.Entry)
 			slots[at] = 0
 		} else {
 			c.notePart(change)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"quayside.example/ledgerwatch/internal/cache"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -130,13 +131,29 @@ type cachedValue struct {
 	value  reference.Value
 }
 
+func (c *Copy) valueKey(r *reference.Record) cache.Key {
+	return c.cacheKey(binary.LittleEndian.Uint64(r.Value[:]))
+}
+
+// renewCached gives a put's value the place in the cache of the one that it replaces. A key that was read will be read again.
+func (c *Copy) renewCached(change *reference.Change, e *reference.Entry) {
+	if !change.Old.Exists() || c.store.values.Get(c.valueKey(&change.Old)) == nil {
+		return
+	}
+	c.store.values.Remove(c.valueKey(&change.Old))
+	if r := &change.Record; r.Exists() && int(r.Position) < len(e.Values) && r.Holds(e.Values[r.Position]) {
+		value := bytes.Clone(e.Values[r.Position]) // or it would keep its frame in memory
+		c.store.values.Put(c.valueKey(r), cachedValue{r.Value, value}, cap(value), 1)
+	}
+}
+
 // Value returns the value of a record, which the caller must not change. It is nil if the record has none. It
 // may also be nil if the record has since been replaced or undone, or the copy deleted.
 func (c *Copy) Value(r *reference.Record) reference.Value {
 	if !r.Exists() {
 		return nil
 	}
-	key := c.cacheKey(binary.LittleEndian.Uint64(r.Value[:]))
+	key := c.valueKey(r)
 	if cached := c.store.values.Get(key); cached != nil && cached.digest == r.Value {
 		return cached.value
 	}
