@@ -40,6 +40,8 @@ func (d *fileDisk) indexOptions(o Options) *pebble.Options {
 		// A stall would stop every shard of the server; slower reads are the lesser evil.
 		MemTableStopWritesThreshold: 64,
 		L0StopWritesThreshold:       1000,
+		// Each flush has rows of every shard, so each compaction rewrites the whole of the next level.
+		L0CompactionThreshold: 12,
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { _ = d.fail(CannotWrite("the index", err)) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = d.fail(Damage("%s: %v", info.Path, info.Details)) },
