@@ -24,7 +24,7 @@ const (
 
 const (
 	// The batch interval lies between these, by the machine's load.
-	shortestInterval, longestInterval = 500 * time.Microsecond, 12 * time.Millisecond
+	shortestInterval, longestInterval = 500 * time.Microsecond, 6 * time.Millisecond
 	// calmFor is how long a server goes on batching after its last busy batch.
 	calmFor = 56 * time.Millisecond
 	// leaveWithin bounds a planned stop.
