@@ -211,7 +211,7 @@ func (l *leader) pass(p *pending) {
 		return
 	}
 	l.newest, l.newestClock = p.vouches, uint64(p.outcome.Clock)
-	if isDue || l.isReceiptAwaited() {
+	if isDue || p.outcome.IsCheckpoint() || l.isReceiptAwaited() { // a checkpoint is stored then, and not with all the others at the next beat
 		l.passOn()
 	}
 }
