@@ -15,6 +15,9 @@ import (
 	"quayside.example/ledgerwatch/internal/tuning"
 )
 
+// gatewayGarbage is how many bytes of it may gather between collections.
+const gatewayGarbage = 128 << 20
+
 func gatewayCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "gateway --charter FILE --key FILE --data DIR", Short: "Run a firm's gateway, with etcd's KV API and HTTP", Args: cobra.NoArgs,
@@ -61,6 +64,7 @@ unless it is given all three --tls flags, and then callers need a certificate.`,
 			defer func() { err = errors.Join(err, kept.Close()) }()
 			cfg.Archive = kept
 		}
+		tuning.SpareTheCollector(gatewayGarbage)
 		return d.Profiled(func() error {
 			g, err := gateway.Open(cfg)
 			if err != nil {
