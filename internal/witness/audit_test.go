@@ -105,6 +105,16 @@ func TestASpotCheckExposesTwoColluders(t *testing.T) {
 	s.awaitColluders(p)
 }
 
+func TestASpotCheckOfADirectReadExposesTwoColluders(t *testing.T) {
+	s := newScene(t, func(d *charter.Draft) { d.Clients = chartertest.Draft(4, 4, 4, 1).Clients })
+	p := s.colludeDirectly()
+	// Each check replays one answer's ledger, so let the two name the same.
+	second := &p.Vouches[1]
+	second.Vouch, second.By = p.Vouches[0].Vouch, s.forge(second, 1<<41, &p.Vouches[0].Vouch).By
+	s.send(s.Charter.Candidates(0)[3], &frame.Spot{Vouches: *p.Vouches, Read: &p.Request})
+	s.awaitColluders(p)
+}
+
 func TestATraceCrossesCheckpointsAndListsRefusedWrites(t *testing.T) {
 	s := newScene(t)
 	ctx, key := labtest.Context(t), []byte("traced")

@@ -153,18 +153,6 @@ func TestTheThirdMemberProvesTwoThatAgreeOnAFalseAnswer(t *testing.T) {
 	})
 }
 
-func TestASpotCheckProvesFalseAnswersBesideAStandIn(t *testing.T) {
-	play(t, sim.Setting{}, func(s *scene) {
-		s.Kill(c)
-		s.put(bob, "k", "new")
-		s.Wait(3 * second)
-		s.erase(a, b)
-		lie := s.expectDirect(bob, "k", "").Signed()
-		s.Send(bob, y, &frame.Spot{Vouches: *lie.Vouches, Read: &lie.Request})
-		s.await("both are proven", 5*second, func() bool { return s.Node(y).Docket().IsExposed(a) && s.Node(y).Docket().IsExposed(b) })
-	})
-}
-
 func TestAClientFramesNobodyWithTrueAnswers(t *testing.T) {
 	play(t, sim.Setting{Retention: second}, func(s *scene) {
 		kept, other := s.expectDirect(bob, "k", "old").Signed(), s.expectDirect(bob, "other", "").Signed()
