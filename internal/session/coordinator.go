@@ -2,6 +2,7 @@ package session
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -20,6 +21,9 @@ type coordinator struct {
 	aborts   int
 	done     func(*TxnResult, error)
 }
+
+// trialChain prepares the last shard with adds in a round of its own, so that it decides at once.
+var trialChain = os.Getenv("TRIAL_CHAIN") != ""
 
 // coordination is what a session's transactions share.
 type coordination struct {
@@ -104,13 +108,17 @@ func (t *coordinator) newAttempt(clock reference.Time) (*txnAttempt, error) {
 	}
 	shards := a.body.Shards(c)
 	a.shards, a.parts = shards, make([]participant, len(shards))
+	lastAdd := -1
 	for i, shard := range shards {
 		a.parts[i] = participant{txnAttempt: a, shard: &s.shards[shard]}
 		if a.body.Patient {
 			a.parts[i].round = i
 		} else if slices.ContainsFunc(a.body.Needs(c, shard), func(n reference.Need) bool { return n.Mode == reference.Adding }) {
-			a.parts[i].round = 1
+			a.parts[i].round, lastAdd = 1, i
 		}
+	}
+	if trialChain && lastAdd >= 0 {
+		a.parts[lastAdd].round = 2
 	}
 	return a, nil
 }

@@ -131,7 +131,7 @@ func (p *participant) news() (receipts []reference.Receipt) {
 	switch {
 	case p.outcome != nil:
 		return []reference.Receipt{p.outcome.receipt()}
-	case p.state == reference.Unvoted && !isLast && len(p.votes) > fewVotes:
+	case p.state == reference.Unvoted && !isLast && (trialChain || len(p.votes) > fewVotes):
 		return nil
 	}
 	for size := 0; p.told < len(p.votes) && size < reference.MaxSteps/2; p.told++ {
