@@ -27,6 +27,7 @@ const (
 	flying                 // it waits for its answer
 	resending              // it has been sent, and waits for room to go again
 	locked                 // it has been sent, and a transaction is in its way
+	queuedTxn              // it is never sent, and keeps the place of a transaction that waits for room
 	ended
 )
 

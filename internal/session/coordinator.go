@@ -2,10 +2,10 @@ package session
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -13,126 +13,120 @@ import (
 //
 // An attempt that has left can be carried on by whoever has seen it. So another begins only once a shard has signed that the last is aborted.
 type coordinator struct {
-	s        *Session
-	txn      Txn
-	draft    reference.Txn     // what all attempts share
-	values   []reference.Value // by action of the draft
-	deadline time.Duration
-	aborts   int
-	done     func(*TxnResult, error)
+	s                   *Session
+	txn                 Txn
+	draft               reference.Txn     // what all attempts share
+	values              []reference.Value // by action of the draft
+	startedAt, deadline time.Duration
+	aborts              int
+	done                func(*TxnResult, error)
 }
-
-// trialChain prepares the last shard with adds in a round of its own, so that it decides at once.
-var trialChain = os.Getenv("TRIAL_CHAIN") != ""
 
 // coordination is what a session's transactions share.
 type coordination struct {
 	clock    unionClock
 	unsigned []*reference.Txn // the next Flush signs them together
+	expected []*participant   // whose first steps are yet to come
 	paused   []*participant   // to be asked again at the next tick
 }
 
 // StartTxn is [Session.Start] for a transaction that has passed its Check, and compares no value. Its done may call StartTxn too.
 func (s *Session) StartTxn(txn Txn, timeout time.Duration, done func(*TxnResult, error)) {
 	now := s.host.Now()
-	t := &coordinator{s: s, txn: txn, deadline: now + min(timeout, MaxTimeout), done: done}
-	t.draft, t.values = s.draftTxn(&txn)
-	a, err := t.newAttempt(s.txns.clock.read(s.host.Wall(), now))
-	if err != nil {
-		done(nil, err)
-		return
-	}
-	var doubtful [][]byte
-	for i := range a.parts {
-		h := a.parts[i].shard
+	t := &coordinator{s: s, txn: txn, startedAt: now, deadline: now + min(timeout, MaxTimeout), done: done}
+	a := t.newAttempt()
+	var doubtful []charter.Shard
+	for _, shard := range a.shards {
+		h := &s.shards[shard]
 		if err := s.admit(h, now); err != nil {
 			done(nil, err)
 			return
 		}
 		if !s.seemsToServe(h, now) || !s.txns.clock.isKnown(now) {
-			doubtful = append(doubtful, a.body.Needs(s.charter(), h.id)[0].Key)
+			doubtful = append(doubtful, shard)
 		}
 	}
-	if len(doubtful) > 0 {
-		t.sound(doubtful)
-	} else {
-		a.advance()
-	}
+	t.draft, t.values = s.draftTxn(&txn)
+	a.sound(doubtful)
 }
 
 func (s *Session) seemsToServe(h *shard, now time.Duration) bool {
 	return h.epoch() != nil && !s.peer(h.epoch().Leader()).down && (h.count == 0 || now-h.quietSince < quietAfter)
 }
 
-// sound begins the first attempt once the shards of some keys have told their clocks. A transaction that is sent into an outage
+// sound goes on with a first attempt once some shards have told their clocks. A transaction that is sent into an outage
 // stays in doubt, and keeps keys locked on its other shards. One that was never sent can be refused.
-func (t *coordinator) sound(keys [][]byte) {
-	awaited, failed := len(keys), false
-	for _, key := range keys {
-		t.s.Start(Op{Kind: reference.GetClock, Key: key}, t.deadline-t.s.host.Now(), func(_ *Result, err error) {
+func (a *txnAttempt) sound(shards []charter.Shard) {
+	awaited := len(shards)
+	if awaited == 0 {
+		a.enqueue(0)
+	}
+	for _, shard := range shards {
+		a.s.readClock(shard, a.deadline-a.startedAt, func(_ *Result, err error) {
 			switch awaited--; {
-			case failed:
+			case a.isOver:
 			case err != nil:
-				failed = true
-				t.done(nil, err)
+				a.fail(err)
 			case awaited == 0:
-				t.try(t.s.txns.clock.read(t.s.host.Wall(), t.s.host.Now()))
+				a.enqueue(0)
 			}
 		})
 	}
 }
 
-// try begins an attempt, given the time by the shards' clocks.
-func (t *coordinator) try(clock reference.Time) {
-	if a, err := t.newAttempt(clock); err != nil {
-		t.done(nil, err)
-	} else {
-		a.advance()
+// newAttempt finds the participants.
+func (t *coordinator) newAttempt() *txnAttempt {
+	a := &txnAttempt{coordinator: t}
+	for key := range t.txn.Keys {
+		a.shards = append(a.shards, t.s.charter().ShardOf(key))
 	}
+	slices.Sort(a.shards)
+	a.shards = slices.Compact(a.shards)
+	a.parts = make([]participant, len(a.shards))
+	for i, shard := range a.shards {
+		a.parts[i] = participant{txnAttempt: a, shard: &t.s.shards[shard]}
+	}
+	return a
 }
 
-// newAttempt fixes a body, and the order in which its shards are prepared.
-//
-// A patient attempt waits for locks, and takes its shards one at a time in ascending order, so that it cannot deadlock. Any other takes
-// all at once, but for those with adds, which come last: a stalled shard that is to hold a payment's record must not freeze a busy account.
-// Across shards only every second attempt is patient, since one with very many shards may not reach them all in time.
-func (t *coordinator) newAttempt(clock reference.Time) (*txnAttempt, error) {
-	s, c, now := t.s, t.s.charter(), t.s.host.Now()
-	a := &txnAttempt{coordinator: t, body: t.draft}
+// begin fixes the attempt's body, and takes its first steps.
+// Across shards only every second attempt is patient, since one with very many may not reach them all in time.
+func (a *txnAttempt) begin() {
+	s, now := a.s, a.s.host.Now()
+	a.body = a.draft
 	s.host.Random(a.body.Nonce[:])
-	a.body.Time, a.body.Patient = reference.TimeOf(s.host.Wall()), t.aborts%2 == 1 || t.hasOneShard()
-	life := s.life(a.body.Patient || t.aborts > 0, t.deadline-now)
+	a.body.Time, a.body.Patient = reference.TimeOf(s.host.Wall()), a.aborts%2 == 1 || len(a.parts) == 1
+	clock, life := max(a.clock, s.txns.clock.read(a.body.Time, now)), s.life(a.body.Patient || a.aborts > 0, a.deadline-now)
 	a.body.Deadline, a.lapsesAt = min(clock+reference.Time(life), reference.EndOfTime-1), now+life
 	if err := a.body.Close(); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrTooLarge, err)
+		a.fail(fmt.Errorf("%w: %w", ErrInvalid, err))
+		return
 	}
-	shards := a.body.Shards(c)
-	a.shards, a.parts = shards, make([]participant, len(shards))
-	lastAdd := -1
-	for i, shard := range shards {
-		a.parts[i] = participant{txnAttempt: a, shard: &s.shards[shard]}
-		if a.body.Patient {
-			a.parts[i].round = i
-		} else if slices.ContainsFunc(a.body.Needs(c, shard), func(n reference.Need) bool { return n.Mode == reference.Adding }) {
-			a.parts[i].round, lastAdd = 1, i
-		}
-	}
-	if trialChain && lastAdd >= 0 {
-		a.parts[lastAdd].round = 2
-	}
-	return a, nil
+	s.txns.unsigned = append(s.txns.unsigned, &a.body)
+	a.planRounds()
+	a.advance()
 }
 
-func (t *coordinator) hasOneShard() bool {
-	var first *shard
-	for key := range t.txn.Keys {
-		h := &t.s.shards[t.s.charter().ShardOf(key)]
-		if first != nil && h != first {
-			return false
+// planRounds fixes the order in which the shards are prepared.
+//
+// A patient attempt waits for locks, and takes its shards one at a time in ascending order, so that it cannot deadlock. Any other takes
+// all at once, but for those with adds, which come later: a stalled shard that is to hold a payment's record must not freeze a busy account.
+// Of three or more, the busiest with an add comes last of all. It then has the other votes, decides in one step, and holds no lock.
+func (a *txnAttempt) planRounds() {
+	var busiest *participant
+	for i := range a.parts {
+		switch p := &a.parts[i]; {
+		case a.body.Patient:
+			p.round = i
+		case slices.ContainsFunc(a.body.Needs(a.s.charter(), p.shard.id), func(n reference.Need) bool { return n.Mode == reference.Adding }):
+			if p.round = 1; busiest == nil || p.shard.count > busiest.shard.count {
+				busiest = p
+			}
 		}
-		first = h
 	}
-	return true
+	if busiest != nil && len(a.parts) > 2 {
+		busiest.round = 2
+	}
 }
 
 var errContended = fmt.Errorf("%w (its time ran out while other transactions held its keys, or while its shards were slow or their clocks apart; see `ledgerwatch status`)", ErrRefused)
@@ -153,7 +147,9 @@ func (t *coordinator) conclude(a *txnAttempt) {
 		t.done(nil, errContended)
 	default:
 		t.aborts++
-		t.try(max(a.clock, s.txns.clock.read(s.host.Wall(), now)))
+		next := t.newAttempt()
+		next.clock = a.clock
+		next.enqueue(0)
 	}
 }
 
@@ -179,8 +175,8 @@ func (u *unionClock) note(clock reference.Time, now time.Duration) {
 }
 
 // read trusts the client's own clock as long as that is no further ahead than an idle shard's lags.
-func (u *unionClock) read(wall time.Time, now time.Duration) reference.Time {
-	own, least := reference.TimeOf(wall), u.least(now)
+func (u *unionClock) read(own reference.Time, now time.Duration) reference.Time {
+	least := u.least(now)
 	if own < least || own.Sub(least) > idleLag {
 		return least
 	}

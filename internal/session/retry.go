@@ -120,6 +120,7 @@ func (s *Session) tickCalls(now time.Duration) {
 	for _, h := range s.active {
 		s.expire(h, now)
 		s.shed(h, now)
+		s.releaseTxns(h)
 		s.resendOvertaken(h, now)
 		s.resendLocked(h, now)
 		s.probe(h, now)

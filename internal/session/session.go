@@ -5,7 +5,7 @@
 // changes, so that it is always safe to send it again (send.go, retry.go). It ends when a receipt names that request
 // (accept.go), or when its time is up. Receipts count only under an epoch that the council has certified (decisions.go).
 //
-// A transaction (txn.go) has a coordinator (coordinator.go), whose attempts (txnattempt.go) take each step as such a call.
+// A transaction (txn.go) has a coordinator (coordinator.go), whose attempts (txnattempt.go) wait for room (txnqueue.go), and take each step as such a call.
 //
 // A get first tries a shorter way, on which each member answers by itself (direct.go, review.go).
 //
@@ -174,7 +174,7 @@ func (s *Session) Closed(to transport.Peer) {
 // Tick does whatever is due.
 func (s *Session) Tick() {
 	now := s.host.Now()
-	s.resumeSteps()
+	s.tickTxns(now)
 	s.tickReads(now)
 	s.tickCalls(now)
 	s.tickReadings(now)

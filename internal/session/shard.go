@@ -27,6 +27,7 @@ type shard struct {
 	numbers  numbers
 	lineup   *lineup // nil until an epoch is known
 	inFlight int     // the weight of its flying calls
+	expected int     // transactions that have begun, and have yet to come here
 	flow     flow
 	progress
 

@@ -34,8 +34,9 @@ type txnAttempt struct {
 // A participant is one shard of an attempt.
 type participant struct {
 	*txnAttempt
-	shard *shard
-	round int // in which it is prepared
+	shard      *shard
+	round      int // in which it is prepared
+	expectedAt time.Duration
 
 	isAsked  bool
 	call     *call // nil while it is paused, or not being asked
@@ -77,9 +78,6 @@ func (a *txnAttempt) advance() {
 }
 
 func (a *txnAttempt) prepareNextRound() {
-	if len(a.votes) == 0 {
-		a.s.txns.unsigned = append(a.s.txns.unsigned, &a.body)
-	}
 	next := math.MaxInt
 	for i := range a.parts {
 		if p := &a.parts[i]; p.state == reference.Unvoted {
@@ -131,7 +129,7 @@ func (p *participant) news() (receipts []reference.Receipt) {
 	switch {
 	case p.outcome != nil:
 		return []reference.Receipt{p.outcome.receipt()}
-	case p.state == reference.Unvoted && !isLast && (trialChain || len(p.votes) > fewVotes):
+	case p.state == reference.Unvoted && !isLast:
 		return nil
 	}
 	for size := 0; p.told < len(p.votes) && size < reference.MaxSteps/2; p.told++ {
@@ -202,14 +200,4 @@ func (a *txnAttempt) fail(err error) {
 		err = fmt.Errorf("%w%s", ErrRefused, why)
 	}
 	a.done(nil, err)
-}
-
-// resumeSteps asks again the participants that were paused.
-func (s *Session) resumeSteps() {
-	for _, p := range s.txns.paused {
-		if !p.isOver {
-			p.step()
-		}
-	}
-	s.txns.paused = emptied(s.txns.paused)
 }

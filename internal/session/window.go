@@ -105,7 +105,7 @@ func (s *Session) shed(h *shard, now time.Duration) {
 	if !h.flow.isAtWork(now) {
 		return
 	}
-	for _, waiting := range [...]state{newRead, newWrite, resending} {
+	for _, waiting := range [...]state{newRead, newWrite, resending, queuedTxn} {
 		for c := range h.calls[waiting].all {
 			if !c.inDoubt() && h.flow.hasOutlasted(c, now) {
 				h.flow.shedAt = now
