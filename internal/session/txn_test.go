@@ -205,3 +205,41 @@ func TestATransactionThatNeverGetsItsLockIsRefused(t *testing.T) {
 	b.settle()
 	b.end(b.begin(session.Txn{Then: []session.Action{b.add(0, -1), b.add(1, 1)}}), session.ErrRefused)
 }
+
+// The record's shard is idle. Those of the accounts answer 6 steps in a tick, which make 2 payments, and are offered 6 payments.
+func TestAnExcessOfPaymentsIsRefusedBeforeItBegins(t *testing.T) {
+	const ticks, offered, capacity = 600, 6, 6
+	b := newBank(t, 3)
+	var queue []frame.Call
+	b.onCalls(func(to charter.ID, calls []frame.Call) bool {
+		for _, c := range calls {
+			if c.Shard == 2 {
+				b.serveCalls(to, []frame.Call{c})
+			} else {
+				queue = append(queue, c)
+			}
+		}
+		return true
+	})
+	var all []*txnOutcome
+	for len(all) < ticks*offered || b.s.UnderWay() > 0 {
+		for range min(offered, ticks*offered-len(all)) {
+			all = append(all, b.begin(b.payment(2, fmt.Sprint(len(all)))))
+		}
+		b.run(session.TickEvery)
+		n := min(len(queue), capacity)
+		b.serveCalls(b.members(2)[0], queue[:n])
+		queue = queue[n:]
+	}
+	made, inDoubt := 0, 0
+	for _, o := range all {
+		if o.err == nil {
+			made++
+		} else if !errors.Is(o.err, session.ErrRefused) {
+			inDoubt++
+		}
+	}
+	if t.Logf("%d were made, and %d left in doubt", made, inDoubt); made < ticks || inDoubt > 0 {
+		t.Error("at least half of the capacity should make payments, and the rest should be refused")
+	}
+}
