@@ -1070,5 +1070,6 @@ This section is current. Nobody but their author has judged these changes yet.
 | `TestToolsNginxRepeatsNoWrite` | It broke the guide's rule that nginx waits longer than the gateways: 15 s against their 60 s. On starved processors nginx gave a true 504 where 200 was due | nginx waits 5 s longer than the gateways, as in the guide. The cases and their demands are the same |
 | `TestToolsFindFiguresForEveryPanel` | Scraping every 250 ms also cut the guide's scrape time-out to that, though a gateway may wait a second for a slow server. On starved processors a plain gauge had no figure for a minute | Every 2 s. Every panel must still have a figure within a minute |
 | `TestLongMigrate` | Its set-up made 1,100 writes in turn, so it demanded 109 ms for each of the old release. On starved processors that step ran out of its two minutes | The same versions, 16 at a time. The limit and the comparison are the same |
+| `TestAnExportIsAsOfItsRevision…` | It wrote 200 keys before every page, and a page now ends after 8 ms. Under the race detector it was still writing and asking for pages after 94 s | It writes before the first eight. Pages of 512 keys gave it about four rounds. Its demands are the same |
 
 The simulator's firms no longer seat an absent server in a `recover` (H404), and discard a frozen copy whose records the ledger lacks even if their receipt is forgotten (C403).

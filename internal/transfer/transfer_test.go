@@ -153,8 +153,11 @@ func TestAnExportIsAsOfItsRevisionWhileTheShardChangesAndLosesAServer(t *testing
 	change(500)
 	then, leader := maps.Clone(now), u.Charter.Called(u.Charter.Home(0)[0])
 	clear(since)
+	// A page ends by the clock. On a slow machine, writes before every one would add keys faster than the export passes them.
+	rounds := 0
 	u.before = func(r *http.Request) {
-		if isPage(r) {
+		if isPage(r) && rounds < 8 {
+			rounds++
 			u.Stop(leader)
 			change(200)
 		}
