@@ -20,7 +20,7 @@ const WeightBytes = 8 << 10
 // Weight returns what a call with so many bytes counts for.
 func Weight(bytes int) int { return 1 + bytes/WeightBytes }
 
-// Over a long way, the target is so many times what an answer takes with no queue.
+// Over a long way, the target is so many times what an answer takes with no queue, but at most twice the usual target.
 const timesQuickest = 3
 
 // Limits are a window's constants.
@@ -37,7 +37,6 @@ type Window struct {
 	answered   int           // in all
 	took       time.Duration // a moving average
 	quickest   time.Duration // about what an answer takes with no queue; 0 before the first
-	fullAt     time.Duration
 	shrunkAt   time.Duration
 }
 
@@ -56,9 +55,7 @@ func (w *Window) Room() int { return w.size - w.used }
 
 // Take counts a weight as under way, until Give.
 func (w *Window) Take(weight int, now time.Duration) Ticket {
-	if w.used += weight; w.used >= w.size {
-		w.fullAt = now
-	}
+	w.used += weight
 	return Ticket{now, w.used, w.answered}
 }
 
@@ -79,9 +76,6 @@ func (w *Window) Answered(t Ticket, weight int, now time.Duration) {
 		w.size = min(w.size, w.limits.Spare+2*max(w.used, t.ahead))
 		w.size = min(max(fits, w.size-weight), w.size+weight)
 	}
-	if w.used >= w.size {
-		w.fullAt = now
-	}
 }
 
 // measure returns how long an answer took, or the recent average if that is less, since one slow answer is no queue.
@@ -89,9 +83,6 @@ func (w *Window) measure(t Ticket, now time.Duration) time.Duration {
 	took := max(now-t.At, 1)
 	w.quickest = min(cmp.Or(w.quickest, 2*w.limits.Target/timesQuickest), took) // the first may have met a queue
 	w.took = (3*cmp.Or(w.took, took) + took) / 4
-	if isLight := w.used <= w.limits.Spare && w.fullAt < t.At-took; isLight { // This sender has made no queue, so the way may have become longer.
-		w.quickest += (took - w.quickest) / 16
-	}
 	return min(took, w.took)
 }
 

@@ -80,3 +80,18 @@ func TestCallsThatAreTurnedAwayTogetherCountOnce(t *testing.T) {
 		t.Errorf("there is room for %d", w.Room())
 	}
 }
+
+func TestSlowAnswersToFewCallsDoNotLengthenTheTarget(t *testing.T) {
+	w, now := window.New(limits), time.Second
+	for range 100 {
+		ticket := w.Take(1, now)
+		now += time.Second
+		w.Give(1)
+		w.Answered(ticket, 1, now)
+	}
+	ticket := w.Take(100, now)
+	w.Give(100)
+	if w.Answered(ticket, 100, now+time.Second); w.Room() >= 100 {
+		t.Errorf("100 calls took a second, and there is room for %d", w.Room())
+	}
+}
