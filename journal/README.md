@@ -84,7 +84,8 @@ But two signatures of three are not final, and the patches for that never conver
 - [coordinator.md](coordinator.md): the order in which a transaction takes its shards, and what a payment costs.
 - [gateway-pipeline.md](gateway-pipeline.md): a gateway that overlaps its work; each tuning trick on and off; grpc-go again. *Partly superseded.*
 - [gateway-cost.md](gateway-cost.md): where a gateway's processor time goes. *Partly superseded.*
-- [sending-again.md](sending-again.md): when the third design's client sends a call again, what it does under overload, and what a call costs.
+- [sending-again.md](sending-again.md): when the third design's client sends a call again, what it does under overload, and what a call costs. *Partly superseded.*
+- [one-window.md](one-window.md): one rule for how much clients and leaders have under way, and for fair shares.
 - [console.md](console.md): the console, polling, metrics and the OpenAPI file. *Partly superseded.*
 - [disasters-in-the-third-design.md](disasters-in-the-third-design.md): ranking disks by their receipts, successors, and approving an amendment with no file passed round.
 - [amending-through-the-council.md](amending-through-the-council.md): a signed amendment stays pending until `charter publish` has it certified.
@@ -176,6 +177,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l761-tail-of-an-earlier-epoch.md](bug-l761-tail-of-an-earlier-epoch.md): a `recover` dropped writes that a sound disk held from an earlier epoch.
 - [bug-h660-no-recover-beside-a-rogue.md](bug-h660-no-recover-beside-a-rogue.md): no tool offered a way out for a shard that a rogue held beside a lost disk.
 - [bug-h720-writes-sent-only-to-expire.md](bug-h720-writes-sent-only-to-expire.md): in a bad overload, writes ended in doubt that should have been refused.
+- [bug-h920-a-flood-costs-other-firms.md](bug-h920-a-flood-costs-other-firms.md): light firms were refused calls, and flooders got unequal shares.
 - [bug-h602-one-entry-at-a-time.md](bug-h602-one-entry-at-a-time.md): a slow supplier held up closers and stand-ins for days.
 - [bug-h501-rules-without-the-councillors.md](bug-h501-rules-without-the-councillors.md): a switch of rules shut out councillors that were not upgraded.
 - [bug-h640-receipt-of-a-lost-branch.md](bug-h640-receipt-of-a-lost-branch.md): after a `recover`, a rogue could lead a copy that was behind onto the abandoned branch.

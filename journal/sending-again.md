@@ -1,6 +1,6 @@
 # When a client sends a call again
 
-> **Current.**
+> **Partly superseded** by [one-window.md](one-window.md): the window is now for a line-up, and follows another rule.
 
 The third design's client is `internal/session`. A receipt is final, so all that is left to decide is when to send a call, and where.
 
