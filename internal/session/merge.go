@@ -11,8 +11,9 @@ import (
 	"quayside.example/ledgerwatch/reference"
 )
 
-// mergeBytes bounds the rows that a merge gives, but for its last key or revision, and those that one of its rounds asks for.
-const mergeBytes = 8 << 20
+// A merge gives rows of at most about mergeBytes, and asks for no more in one round. A watch of many shards may have more, up to
+// watchBytes, since with under shardLines and shardBytes for each it could not keep up with their writes.
+const mergeBytes, watchBytes, shardLines, shardBytes = 8 << 20, 48 << 20, 12, 24 << 10
 
 // After watchRounds a batch of changes ends where it has got to, so a watcher that passes over many others' changes keeps its progress.
 const watchRounds = 16
@@ -21,11 +22,11 @@ const watchRounds = 16
 // others is its stop. It ends when every shard has been read up to there. So its cost follows the result, and not the store.
 type merge struct {
 	*reading
-	shards      []charter.Shard
-	detail      reference.Detail
-	limit       int
-	hasReserved bool                  // it gives even the records that imports write for themselves
-	stirred     func(revision uint64) // if set, its first round is quiet
+	shards       []charter.Shard
+	detail       reference.Detail
+	limit, bytes int
+	hasReserved  bool                  // it gives even the records that imports write for themselves
+	stirred      func(revision uint64) // if set, its first round is quiet
 
 	query  reference.Query
 	unread []unread
@@ -49,7 +50,7 @@ type placedRow struct {
 }
 
 func newMerge(r *reading, span reference.Span, d reference.Detail, limit int) *merge {
-	return &merge{reading: r, shards: span.Shards(r.s.charter()), detail: d, limit: limit, hasReserved: span.IsOneKey()}
+	return &merge{reading: r, shards: span.Shards(r.s.charter()), detail: d, limit: limit, bytes: mergeBytes, hasReserved: span.IsOneKey()}
 }
 
 // begin asks each shard for its even share. With more shards than rows that is none, and the round only finds each shard's first key.
@@ -57,11 +58,15 @@ func (m *merge) begin(q reference.Query, done func()) {
 	m.query, m.stop, m.width, m.done = q, reference.EndOfKeys, len(m.shards), done
 	lines := (m.limit + 1) / len(m.shards)
 	if q.Changes {
-		lines = max(4*lines, 16)
+		m.limit, m.bytes = max(MaxLimit, 2*shardLines*len(m.shards)), min(max(mergeBytes, shardBytes*len(m.shards)), watchBytes)
+		lines = max(MaxLimit/len(m.shards), shardLines)
 	}
 	parts := make([]*part, len(m.shards))
 	for i, shard := range m.shards {
 		parts[i] = &part{Part: frame.Part{Shard: shard, Lines: min(lines, evidence.MaxLines)}}
+		if h := &m.s.shards[shard]; q.Changes { // a hot shard would otherwise cost every batch a second round
+			parts[i].Lines, h.changes = min(max(lines, 2*h.changes), evidence.MaxLines), 0
+		}
 	}
 	m.ask(parts, m.stop, m.stirred)
 }
@@ -73,7 +78,7 @@ func (m *merge) ask(parts []*part, stop string, stirred func(uint64)) {
 		lines += p.Lines
 	}
 	for _, p := range parts {
-		p.Detail, p.Bytes = m.detail, min(mergeBytes/lines*p.Lines, frame.MaxPartBytes)
+		p.Detail, p.Bytes = m.detail, min(m.bytes/lines*p.Lines, frame.MaxPartBytes)
 	}
 	ask := frame.ClaimsAsk{Query: m.query, Stop: stop, Quiet: stirred != nil}
 	(&round{reading: m.reading, ClaimsAsk: ask, parts: parts, stirred: stirred, done: func() { m.take(parts) }}).begin()
@@ -82,6 +87,9 @@ func (m *merge) ask(parts []*part, stop string, stirred func(uint64)) {
 func (m *merge) take(parts []*part) {
 	stuck := 0
 	for _, p := range parts {
+		if m.query.Changes {
+			m.s.shards[p.Shard].changes += len(p.rows)
+		}
 		for i := range p.rows {
 			if row := &p.rows[i]; (m.query.Changes || row.Record.Exists()) && (m.hasReserved || !export.IsReserved(row.Key)) {
 				m.rows = append(m.rows, placedRow{row, m.query.Position(row.Key, row.Record.Revision)})
@@ -111,7 +119,7 @@ func (m *merge) take(parts []*part) {
 func (m *merge) trim() {
 	bytes := 0
 	for i, row := range m.rows {
-		isFull := i >= m.limit || bytes >= mergeBytes
+		isFull := i >= m.limit || bytes >= m.bytes
 		if row.position >= m.stop || isFull && (!m.query.Changes || row.Record.Revision != m.rows[i-1].Record.Revision) {
 			m.rows, m.stop = slices.Delete(m.rows, i, len(m.rows)), min(m.stop, row.position)
 			return
@@ -136,7 +144,7 @@ func (m *merge) readOn() {
 // likelyStop returns a position below which there are enough rows if each shard has one where it is unread, and how many shards are unread below that.
 // They may have only deleted keys there, so the guess is twice as generous in each round.
 func (m *merge) likelyStop() (stop string, shards int) {
-	m.guess = min(max(2*m.guess, m.limit+1), charter.MaxShards+MaxLimit)
+	m.guess = min(max(2*m.guess, m.limit+1), len(m.shards)+2*m.limit)
 	rows := 0
 	for i, u := range m.unread {
 		for rows < len(m.rows) && m.rows[rows].position < u.from {

@@ -19,6 +19,7 @@ type shard struct {
 
 	settled uint64 // as far as two members have said that it is
 	reached uint64 // as far as one has, up to the present, so that no one member can hold a watch back
+	changes int    // that it gave to the last batch of any watch
 	anyKey  []byte // of this shard, once one is needed
 
 	calls    [ended]list // by state, each in the order of entering it

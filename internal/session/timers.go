@@ -111,8 +111,8 @@ func (s *Session) patientTime(shards int) time.Duration {
 
 // Claims.
 const (
-	// A watch moves on by watchStep, or by quietStep while nothing changes.
-	watchStep, quietStep = 200 * time.Millisecond, time.Second
+	// A watch moves on by watchStep, or by quietStep while nothing changes. Each step may cost every shard a tick (journal/watch-ticks.md).
+	watchStep, quietStep = 150 * time.Millisecond, time.Second
 	// For doubtFor after a member has failed to make a true claim, all three of each of its shards are asked.
 	doubtFor     = 5 * time.Second
 	disputeEvery = 500 * time.Millisecond // at most one of a server's claims is handed to the others

@@ -22,9 +22,9 @@ func TestSeedsKeepEveryPromise(t *testing.T) {
 }
 
 func TestReadersSeeJustWhatWasWritten(t *testing.T) {
-	survey := sim.RunMany(t.Context(), 1, 1, 20, runtime.GOMAXPROCS(0), sim.Options{Readers: true}, func(r sim.Result) {
+	survey := sim.RunMany(t.Context(), 1, 1, 20, runtime.GOMAXPROCS(0), sim.Options{Readers: true, Payments: true}, func(r sim.Result) {
 		if r.Broken != nil {
-			t.Errorf("`ledgerwatch-lab sim --readers --seed %d` breaks %v", r.Seed, r.Broken)
+			t.Errorf("`ledgerwatch-lab sim --readers --payments --seed %d` breaks %v", r.Seed, r.Broken)
 		}
 	})
 	for _, what := range []string{"snapshots", "listings", "listings compacted", "batches compacted", "changes", "rogues exposed"} {
