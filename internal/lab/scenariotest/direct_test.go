@@ -226,6 +226,23 @@ func TestOldAnswersFitNoLaterRead(t *testing.T) {
 	})
 }
 
+func TestAnswersCountOnlyInTheClientsEpoch(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.Tamper(func(_, to charter.ID, f frame.Frame) frame.Frame {
+			if _, ok := f.(*frame.Decisions); ok && to == bob {
+				return nil
+			}
+			return f
+		})
+		s.Isolate(c)
+		s.put(alice, "k", "new")
+		s.Heal()
+		s.awaitHome()
+		s.Wait(3 * second)
+		s.expectNoAnswer(bob, "k")
+	})
+}
+
 func (s *scene) expectNotRead(key, value string) {
 	s.Helper()
 	if r, err := s.try(bob, get(key), 5*moment); err == nil && string(r.Value) == value {

@@ -50,7 +50,7 @@ var plants = []plant{
 	// Direct reads.
 	without("three-answers", 1, before(asking, "if r.stage != asking ||", "if r.replies[0].frame != nil && r.replies[1].frame != nil { r.replies[2] = r.replies[1] }")),
 	aimed("read-nonce", "TestOldAnswersFitNoLaterRead", before(asking, "r.request.Era = ", "r.request.Nonce = [16]byte{}")),
-	without("answer-epoch", 1, always(answering, "«number == m.epoch.Number»"), always(asking, "«v.Epoch == r.epoch.Number»")),
+	aimed("answer-epoch", "TestAnswersCountOnlyInTheClientsEpoch", always(answering, "«number == m.epoch.Number»"), always(asking, "«v.Epoch == r.epoch.Number»")),
 	without("answer-synced", 1, never(answering, "«m.copy.Note(key.Index).Said > m.srv.Synced()»")),
 	without("answer-index", 1, before(answering, "if key.Index > final {", "v.Point = m.copy.Final().Point")),
 	without("answer-full", 1, always(answering, "«m.copy.Ran() == v.Point»")),
