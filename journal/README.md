@@ -168,6 +168,7 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Hangs and other broken promises (H)**
 
+- [bug-h860-claims-make-up-for-a-pause.md](bug-h860-claims-make-up-for-a-pause.md): a pause counted as time spent on claims.
 - [bug-h902-witness-makes-up-for-a-pause.md](bug-h902-witness-makes-up-for-a-pause.md): a pause during one task left challenges unanswered for four times as long.
 - [bug-h606-clock-gone-back-at-a-restart.md](bug-h606-clock-gone-back-at-a-restart.md): a slow clock and one absent member stopped a shard.
 - [bug-h604-excuse-truncated.md](bug-h604-excuse-truncated.md): the vouches that excuse a follower were dropped from the log.

@@ -17,8 +17,8 @@ import (
 // there, for a bounded time in each batch and a bounded share of all time. The firms take turns.
 type readers struct {
 	n        *Node
-	firms    []*firmAsks   // that have any, the next first
-	spent    time.Duration // when the pace will have covered all that was done
+	firms    []*firmAsks // that have any, the next first
+	share    loop.TimeShare
 	isWaking bool
 }
 
@@ -67,7 +67,7 @@ func (r *readers) step() {
 		}
 		return len(q.asks) == 0
 	})
-	if r.spent > began+claimShare*claimBurst {
+	if !r.share.Allows(began) {
 		return
 	}
 	isLate := func() bool { return r.n.setup.Now()-began >= claimSlice }
@@ -77,7 +77,7 @@ func (r *readers) step() {
 			break
 		}
 	}
-	r.spent = max(r.spent, began) + claimShare*(r.n.setup.Now()-began)
+	r.share.Charge(began, r.n.setup.Now())
 }
 
 func (q *firmAsks) dropEnded(now time.Duration) {

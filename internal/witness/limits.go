@@ -12,9 +12,6 @@ const (
 	lookAgain, mostLooks = 700 * time.Millisecond, 4
 	// The work takes one part in workShare of the server's goroutine, after a burst of workBurst.
 	workShare, workBurst = 5, 20 * time.Millisecond
-	// A task that seems to take longer than mostCharged was paused or starved. To make up for all that time
-	// would leave challenges unanswered for longer than the default patience.
-	mostCharged = 500 * time.Millisecond
 )
 
 // Bounds on what others can make a witness hold or do.

@@ -23,6 +23,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/docket"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
@@ -66,7 +67,7 @@ func New(cfg Config) *Witness {
 	shards := cfg.Checker.Charter().Shards()
 	return &Witness{
 		cfg: cfg, epochs: make([]*epoch.Certified, shards), shards: make([][]*sitting, shards),
-		chains: map[charter.ID]*recentSeals{}, work: work{host: cfg.Host}, swap: swap{},
+		chains: map[charter.ID]*recentSeals{}, work: work{host: cfg.Host, share: loop.TimeShare{Parts: workShare, Burst: workBurst}}, swap: swap{},
 	}
 }
 

@@ -43,7 +43,7 @@ type work struct {
 	host  docket.Host
 	turns []lane
 	tasks map[lane][]task
-	spent time.Duration // when the pace will have covered all that was done
+	share loop.TimeShare
 	jobs  int
 }
 
@@ -62,7 +62,7 @@ func (k *work) add(l lane, t task) {
 
 func (k *work) run() {
 	now := k.host.Now()
-	for done, idle := 0, 0; done < mostPerTick && idle < len(k.turns) && k.jobs < mostJobs && k.spent <= now+workShare*workBurst; {
+	for done, idle := 0, 0; done < mostPerTick && idle < len(k.turns) && k.jobs < mostJobs && k.share.Allows(now); {
 		l := k.turns[0]
 		k.turns = append(k.turns[1:], l)
 		i := slices.IndexFunc(k.tasks[l], func(t task) bool { return t.due <= now })
@@ -82,7 +82,7 @@ func (k *work) run() {
 func (k *work) timed(do func()) {
 	began := k.host.Now()
 	do()
-	k.spent = max(k.spent, began) + workShare*min(k.host.Now()-began, mostCharged)
+	k.share.Charge(began, k.host.Now())
 }
 
 // submit has a proof judged, and calls failed, if that is not nil, unless it convicts.
