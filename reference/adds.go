@@ -145,7 +145,8 @@ func (m *Machine) add(o *Outcome, k *stake, proposal uint64, v *Version) (isAppl
 	a, by := k.account, v.Part.Action.By
 	if i, _ := a.find(v.Revision); i > 0 {
 		a.holds = slices.Insert(a.holds, i, hold{proposal, v.Revision, by, by, NoFloor, true})
-		m.state.setLong(waitingKey(k.item, proposal), v.appendPart(nil))
+		var buf [512]byte
+		m.state.setLong(waitingKey(k.item, proposal), v.appendPart(buf[:0]))
 		return false
 	}
 	leaf := v.actionLeaf()

@@ -52,7 +52,10 @@ func (m *Machine) transact(w write, p *Result) {
 func (m *Machine) beginTurn(w write) *turn {
 	m.openBooks()
 	t := &turn{Step: w.Step, position: int(w.position), outcome: w.outcome, shards: w.Step.Txn.Shards(m.terms)}
-	for _, n := range t.Txn.Needs(m.terms, m.shard) {
+	for _, n := range t.Txn.needs {
+		if m.terms.ShardAt(n.place) != m.shard {
+			continue
+		}
 		k := stake{Need: n, item: RecordKey(n.Key)}
 		state, err := ParseKeyState(m.state.get(k.item))
 		m.state.fail(err)

@@ -81,7 +81,11 @@ func (v *Version) readPart(r *wire.Reader) {
 }
 
 func appendShards(b []byte, shards []charter.Shard) []byte {
-	return wire.AppendList(b, shards, func(s *charter.Shard, b []byte) []byte { return wire.AppendUint(b, *s) })
+	b = wire.AppendCount(b, len(shards))
+	for _, s := range shards {
+		b = wire.AppendUint(b, s)
+	}
+	return b
 }
 
 func readShards(r *wire.Reader) []charter.Shard {

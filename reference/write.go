@@ -119,9 +119,12 @@ func (m *Machine) leaveVersion(o *Outcome, v *Version, old *Record) Record {
 	if v.Index, v.OfKey, v.OfShard = h.point.Index, old.Link(), h.newest; w.Op == Put {
 		v.Created, v.Count = cmp.Or(old.Created, v.Revision), old.Version+1
 	}
-	const usualRest = 256
-	encoded := v.Append(make([]byte, 0, len(w.Key)+len(w.Signature)+usualRest))
-	record := v.record(VersionHash(encoded))
+	usualRest := 256
+	if v.Part != nil {
+		usualRest += len(v.Part.Path.Siblings) * len(wire.Hash{})
+	}
+	leaf := v.Append(make([]byte, 1, len(w.Key)+len(w.Signature)+usualRest)) // with the first byte of a Merkle leaf, which spares VersionHash's copy
+	encoded, record := leaf[1:], v.record(wire.Sum(leaf))
 	h.newest = record.Link()
 	o.Changes = append(o.Changes, Change{Key: w.Key, Old: *old, Record: record, Version: encoded})
 	return record
