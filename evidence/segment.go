@@ -28,7 +28,8 @@ var ErrTooLarge = errors.New("it is larger than evidence may be")
 // A Segment is all that the reference needs to run an entry, from a checkpoint before it.
 //
 // It discloses the writes since that checkpoint and the reads of the last entry: their keys, clients, times, conditions and
-// sizes. It also discloses the hashed keys and the revisions of some neighbours in the trie. It has no value, and no salt.
+// sizes. It also discloses the hashed keys and the revisions of some neighbours in the trie. It has no value and no salt,
+// but for the amounts of adds and the balances that they met, without which no floor could be judged.
 //
 //	segment = checkpoint, list of abridged entries, entry, list of the trie's nodes as strings
 type Segment struct {
@@ -146,8 +147,12 @@ func appendAbridged(b []byte, entries []*reference.Entry) []byte {
 }
 
 func readAbridged(r *wire.Reader) []*reference.Entry {
+	steps := 0
 	return wire.ReadList(r, MaxEntries-1, func(e **reference.Entry, r *wire.Reader) {
 		*e = new(reference.Entry)
 		(*e).ReadAbridged(r)
+		if steps += (*e).StepBytes(); steps > MaxSegment {
+			r.Fail("too many steps")
+		}
 	})
 }

@@ -124,7 +124,8 @@ func (m *Machine) withoutRecord(t *turn) (v Verdict, mayVote bool) {
 // count takes the shard's own vote, and those that a step brings. No participant forgets a commit before all the others have reported
 // that they know of it. So if one has forgotten what is still prepared here, it was aborted.
 func (m *Machine) count(t *turn) {
-	t.Count(t.Txn, t.shards, m.shard, &Vote{Txn: t.Txn.ID(), Verdict: t.Verdict})
+	own := t.Verdict
+	t.Count(t.Txn, t.shards, m.shard, &Vote{Txn: t.Txn.ID(), Verdict: own})
 	for i := range t.Receipts {
 		if from, result, err := t.Receipts[i].Open(m.underTerms, m.notary); err == nil {
 			t.Count(t.Txn, t.shards, from, result.Vote)
@@ -133,6 +134,26 @@ func (m *Machine) count(t *turn) {
 	if t.State == Forgotten {
 		t.Verdict = Verdict{State: Aborted, Cause: CauseLate}
 	}
+	if t.State == Committed && !t.followsFrom(&own) {
+		t.Verdict = Verdict{State: Aborted, Cause: CauseConflict}
+	}
+}
+
+// followsFrom reports whether a commit could have come from this shard's own vote. It always could, while the promises' conditions hold.
+//
+// Attack: the members of another shard collude on an outcome that breaks a floor here, or puts a key's versions out of order.
+// Defence: this shard aborts. Limit: they can still tear the transactions in which their shard takes part.
+func (t *turn) followsFrom(own *Verdict) bool {
+	for i := range t.stakes {
+		if a := t.stakes[i].account; a != nil && t.Revision != t.proposal {
+			if _, isTaken := a.find(t.Revision); isTaken {
+				return false
+			}
+		}
+	}
+	isOwnBranch := t.Else == own.Else || t.Else && t.comparesElsewhere()
+	keepsRefusal := t.Refusal().Fault != NoFault || own.Refusals[branch(t.Else)].Fault == NoFault
+	return t.Revision >= own.Revision && isOwnBranch && keepsRefusal
 }
 
 // finish gives effect to the outcome of a transaction that the shard has prepared. It judges nothing, so nothing can tear it.

@@ -104,6 +104,14 @@ func (e *Entry) Size() int {
 	return size
 }
 
+// StepBytes returns the sum of [Step.Size]. Whoever decodes many entries must bound it, since it can be forty times their length.
+func (e *Entry) StepBytes() (n int) {
+	for i := range e.Requests {
+		n += e.Requests[i].Step.Size()
+	}
+	return n
+}
+
 func (e *Entry) valueBytes() (n int) {
 	for i := range e.Requests {
 		n += e.Requests[i].ValueSize()
@@ -139,11 +147,7 @@ func (e *Entry) Read(r *wire.Reader) {
 	e.readHead(r)
 	e.Prev = r.Hash()
 	e.Requests = wire.ReadList(r, MaxRequests, (*Request).Read)
-	steps := 0
-	for i := range e.Requests {
-		steps += e.Requests[i].Step.Size()
-	}
-	if e.valueBytes() > MaxValues || steps > MaxSteps {
+	if e.valueBytes() > MaxValues || e.StepBytes() > MaxSteps {
 		r.Fail("an entry with too many bytes of values or of steps")
 	}
 }
@@ -201,6 +205,9 @@ func (e *Entry) ReadAbridged(r *wire.Reader) {
 		}
 		e.digests = append(e.digests, q.Digest())
 	})
+	if e.StepBytes() > MaxSteps {
+		r.Fail("an entry with too many bytes of steps")
+	}
 	if r.Err() == nil {
 		e.hashDigests()
 	}

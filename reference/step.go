@@ -81,17 +81,20 @@ func (s *Step) carries(beside Value) bool {
 	return len(beside) == s.valueSize()
 }
 
-// Size is at least the length of the step's encoding, whatever its leader adds. It is 0 for nil.
+// partMemory is about what a comparison, an action or a receipt takes once it is decoded, however few bytes it came in.
+const partMemory = 160
+
+// Size is at least the length of the step's encoding, whatever its leader adds, and about the memory that it takes. It is 0 for nil.
 func (s *Step) Size() int {
 	if s == nil {
 		return 0
 	}
-	size := 16 + 2*len(s.Puts)
+	size := 16 + 8*len(s.Puts)
 	if t := s.Txn; t != nil {
-		size += len(t.body) + len(t.Signature) + len(t.needs)*(1+maxAmount)
+		size += len(t.body) + len(t.Signature) + (len(t.If)+len(t.Actions))*partMemory
 	}
 	for i := range s.Receipts {
-		size += s.Receipts[i].Size()
+		size += partMemory + s.Receipts[i].Size()
 	}
 	return size
 }

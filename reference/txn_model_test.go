@@ -129,7 +129,10 @@ func replayLast(t interface{ Fatalf(string, ...any) }, s *evidencetest.Participa
 	o := s.Outcomes[len(s.Outcomes)-1]
 	v, decoded := s.Vouch(o), new(evidence.Segment)
 	b := must(evidence.NewSegment(s.Checker, s.Outcomes[len(s.Outcomes)-2].Checkpoint, &v, s, s.Nodes(o.Checkpoint))).Append(nil)
-	decoded.Read(wire.NewReader(b))
+	r := wire.NewReader(b)
+	if decoded.Read(r); r.Done() != nil {
+		t.Fatalf("the segment cannot be decoded: %v", r.Err())
+	}
 	if again, err := decoded.Replay(s.Checker, &v, nil); err != nil || !evidence.Agrees(&v, again) {
 		t.Fatalf("the replay of entry %d differs: %v", o.Point.Index, err)
 	}

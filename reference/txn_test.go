@@ -11,7 +11,9 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence/evidencetest"
+	"quayside.example/ledgerwatch/merkle"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
 )
@@ -197,6 +199,30 @@ func TestARecoveredShardDoesNotCallWhatItMayHaveLostAborted(t *testing.T) {
 	}
 }
 
+func TestAShardOfColludersBreaksNothingOnAnother(t *testing.T) {
+	b := newBank(t)
+	other := b.Prepare(b.payment(1, 0), 0).Vote.Revision
+	for _, c := range []struct {
+		amount int64
+		want   string
+		change func(*reference.Verdict)
+	}{
+		{500, "aborted conflict", func(v *reference.Verdict) { v.Refusals = [2]reference.Refusal{} }},
+		{1, "aborted conflict", func(v *reference.Verdict) { v.Revision = other - 1 }},
+		{1, "aborted conflict", func(v *reference.Verdict) { v.Revision = b.Prepare(b.payment(1, 0), 0).Vote.Revision }},
+		{1, "aborted conflict", func(v *reference.Verdict) { v.Else = true }},
+		{1, "aborted late", func(v *reference.Verdict) { v.Revision += uint64(hour) }},
+		{1, "committed", func(*reference.Verdict) {}},
+	} {
+		pay, colluders := b.payment(c.amount, 0), b.Shards[1]
+		lie := b.Prepare(pay, 0).Result
+		lie.Vote.State = reference.Committed
+		c.change(&lie.Vote.Verdict)
+		vouches := colluders.Final(&reference.Outcome{Root: merkle.Leaf(lie.Append(nil))}).Vouches
+		b.expect(b.Ask(pay, 0, epoch.Carry(colluders.Epoch, &vouches, lie.Append(nil), merkle.Path{})), c.want)
+	}
+}
+
 func TestALeaderCannotInventABalance(t *testing.T) {
 	b := newBank(t)
 	c := b.Preparation(b.payment(500, 0), 0)
@@ -273,11 +299,11 @@ func TestAProofHasRoomForAShardThatIsFullOfTransactions(t *testing.T) {
 		isFull = b.Prepare(txns[len(txns)-1], 0).Vote.State == reference.Aborted
 	}
 	var calls []referencetest.Call
-	for _, txn := range txns[:32] {
+	for _, txn := range txns[:16] {
 		calls = append(calls, b.Preparation(txn, 0, b.Prepare(txn, 2).Receipt()))
 	}
 	b.Wait(time.Minute)
-	if o := b.Union.Run(0, calls...); o.Results[0].Vote.State != reference.Committed || o.Results[31].Status != reference.Busy {
+	if o := b.Union.Run(0, calls...); o.Results[0].Vote.State != reference.Committed || o.Results[15].Status != reference.Busy {
 		t.Fatalf("the entry should commit as many as it has room for, and gives %+v", o.Results)
 	}
 	t.Log(len(txns), "transactions fill the shard, and the proof has", replayLast(t, b.Shards[0]), "bytes")

@@ -62,6 +62,7 @@ func (f *Requests) read(r *wire.Reader, c *coder) {
 	direct := union.Is(c.from, charter.Client)
 	f.Calls = wire.ReadList(r, MaxCalls, func(q *Call, r *wire.Reader) {
 		q.read(r)
+		c.countSteps(r, q.Request.Step.Size())
 		c.must(r, func() error {
 			q.Shard = q.Request.Shard(union)
 			switch {

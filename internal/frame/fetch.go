@@ -82,7 +82,7 @@ func (f *Supply) append(b []byte, c *coder) []byte {
 
 func (f *Supply) read(r *wire.Reader, c *coder) {
 	f.Shard, f.ID, f.Urgent = c.readShard(r), r.Uint(), r.Bool()
-	f.Entries = readEntries(r, MaxEntries)
+	f.Entries = c.readEntries(r, MaxEntries)
 	f.Bytes, f.Excuse = r.Bytes(transport.MaxFrame), epoch.ReadExcuse(r)
 	warm(c.checker, f.Entries)
 }

@@ -161,6 +161,7 @@ type coder struct {
 	checker *charter.Checker // when decoding
 	from    charter.ID
 	failed  error
+	steps   int // the memory of those that have been decoded
 	seals   chain.Table
 	tally   transport.Tally // when encoding: the bytes that are not of the frame's own class
 }
@@ -171,6 +172,13 @@ func (c *coder) must(r *wire.Reader, check func() error) {
 		if c.failed = check(); c.failed != nil {
 			r.Fail("a check failed")
 		}
+	}
+}
+
+// countSteps bounds the memory that a frame's steps take. An honest sender goes by the same measure when it fills a frame.
+func (c *coder) countSteps(r *wire.Reader, bytes int) {
+	if c.steps += bytes; c.steps > transport.MaxFrame {
+		r.Fail("too many steps")
 	}
 }
 

@@ -41,7 +41,7 @@ func (f *Statements) read(r *wire.Reader, c *coder) {
 	f.Parcel = new(chain.Parcel)
 	f.Parcel.Read(r)
 	c.must(r, func() error { return f.open(c) })
-	f.Entries = readEntries(r, len(f.Said))
+	f.Entries = c.readEntries(r, len(f.Said))
 	c.must(r, func() error { return f.checkEntries(c) })
 }
 
@@ -98,10 +98,11 @@ func appendEntries(b []byte, c *coder, entries []*reference.Entry) []byte {
 	return b
 }
 
-func readEntries(r *wire.Reader, limit int) []*reference.Entry {
+func (c *coder) readEntries(r *wire.Reader, limit int) []*reference.Entry {
 	return wire.ReadList(r, limit, func(e **reference.Entry, r *wire.Reader) {
 		*e = new(reference.Entry)
 		(*e).ReadWhole(r)
+		c.countSteps(r, (*e).StepBytes())
 	})
 }
 

@@ -152,6 +152,8 @@ func (s *Session) whyUnanswered(c *call) string {
 	}
 	leader := "its leader " + s.charter().Called(e.Leader())
 	switch {
+	case c.lockedAt != 0:
+		return "a transaction holds its key, and may be waiting for another shard" + advice
 	case c.turnedAway > 0:
 		return leader + " is overloaded; send fewer operations"
 	case s.peer(e.Leader()).down:

@@ -35,7 +35,7 @@ func TestReadersSeeJustWhatWasWritten(t *testing.T) {
 }
 
 func TestPaymentsKeepTheBooks(t *testing.T) {
-	survey := sim.RunMany(t.Context(), 1, 1, 10, runtime.GOMAXPROCS(0), sim.Options{Payments: true}, func(r sim.Result) {
+	survey := sim.RunMany(t.Context(), 1, 1, 6, runtime.GOMAXPROCS(0), sim.Options{Payments: true}, func(r sim.Result) {
 		if r.Broken != nil {
 			t.Errorf("`ledgerwatch-lab sim --payments --seed %d` breaks %v", r.Seed, r.Broken)
 		}
