@@ -9,18 +9,10 @@ import (
 
 var once sync.Once
 
-// ballast is never touched, and so takes no memory. But the collector lets as much garbage gather as it finds live,
-// and a gateway's own few MiB would have it run after every thousand calls.
-var ballast []byte
-
-const ballastBytes = 64 << 20
-
 // ForGateway fits the runtime to the load, for as long as the process lives. GOMAXPROCS
 // as it is now becomes the most processors that are used.
 func ForGateway() {
 	once.Do(func() {
-		ballast = make([]byte, ballastBytes)
-		runtime.KeepAlive(ballast)
 		if ProcessorTime() > 0 {
 			go follow()
 		}
