@@ -81,6 +81,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [range-claims.md](range-claims.md): exports from ranges that two members sign, and an import that only creates.
 - [sharing-watches.md](sharing-watches.md): a gateway's watchers share one subscription, and a slow one has no queue.
 - [grpc-server.md](grpc-server.md): grpc-go nearly doubles what a gateway costs, so our own server learnt streams.
+- [cheaper-calls.md](cheaper-calls.md): what a plain call costs a gateway at each door, and the union beside etcd.
 - [transactions-on-a-shard.md](transactions-on-a-shard.md): where locks and balances lie, how shards end and forget transactions, and four wrong turns.
 - [coordinator.md](coordinator.md): the order in which a transaction takes its shards, and what a payment costs.
 - [gateway-pipeline.md](gateway-pipeline.md): a gateway that overlaps its work; each tuning trick on and off; grpc-go again. *Partly superseded.*

@@ -1,0 +1,49 @@
+# What a plain call costs a gateway, in the third design
+
+> **Current.**
+
+## The problem
+
+Through gateways the union should carry twice etcd's rate on one machine, and the gateways take two fifths of its processor time.
+
+The profile of a call over etcd's API is flat: the session and its sending 34%, reading and checking replies 23%, and HTTP/2 with protobuf 27%. It makes under 0.4 system calls.
+One over HTTP/1 costs two to three times as much. It makes about five system calls, wakes two goroutines of Go's server, and carries a receipt of about 2 KB, which takes 13% to encode and 4% more for Go to search for newlines.
+
+## Each change by itself
+
+One gateway of eight servers and 16 shards, on three cores of a **busy** machine, three runs of 8 s in turn. HTTP had 256 callers that each waited for their answers, with 79% gets and 21% puts of 1 KiB. That driver is not in the repository.
+etcd's API had `compare -endpoints … -connections 1 -rate 8000`. The counts are exact, and the times are not.
+
+| Change | What it counts | µs a call over HTTP | Over etcd's API |
+|---|---|--:|--:|
+| None | A collection for each 550 calls over HTTP | 173 to 190 | 56 to 60 |
+| Let 64 MiB more garbage gather | One for each 3,300 | 154 to 164 | 50 to 56 |
+| And socket calls that bypass the scheduler, for HTTP too | | 148 to 181 | |
+| And one write for an answer | No call fewer | 171 to 181 | |
+| And fewer copies of receipts and bodies | 2.6 KB less allocated, of 16 | 146 to 165 | |
+
+The socket calls show no gain here. They stay because they cost one line, and [gained a fifth](gateway-pipeline.md) at the other door on a quiet machine.
+
+The single write was a wrong guess at first, and was taken out: answers fitted the server's 4 KiB. With direct reads most no longer did, and it came back.
+It then saved 0.7 of 5.1 system calls, and took 103 to 145 µs against 127 to 166.
+
+## Together, beside etcd
+
+    compare -systems ledgerwatch -rate 100000 -keys 20000 -duration 6s -shifting
+
+Eight servers and their gateways, with the load, on one quiet 32-core machine. 651bf96a ran three times in turn with itself less the garbage, the socket calls and the single write. Only the first bears on etcd's API.
+
+| Offered | | Answered a second | Median read, ms | Worse p99, ms | Gateways' µs | With servers |
+|--:|---|--:|--:|--:|--:|--:|
+| 50,000 | etcd, six runs | 49,500 to 49,900 | 11 to 49 | 36 to 497 | | 281 to 289 |
+| 100,000 | Before | 86,200 to 99,300 | 42 to 733 | 237 to 1,531 | 63 | 145 to 171 |
+| 100,000 | After | 96,700 to 98,800 | 35 to 46 | 229 to 249 | 55 to 58 | 140 to 144 |
+| 150,000 | Before | 108,000 to 128,000 | 342 to 902 | 1,318 to 2,585 | 50 to 58 | 123 to 144 |
+| 150,000 | After | 124,000 to 127,000 | 403 to 493 | 1,234 to 1,615 | 45 to 46 | 122 to 123 |
+
+The host was short of processors in the first round, which has etcd's worst figures and those of "before". etcd kept 50 ms in three runs of six.
+So a call costs half what it costs etcd, and the union answers twice etcd's rate, **but not within 50 ms.**
+
+## Not tried
+
+The archive of receipts, which is off by default, was not profiled. An answer over HTTP with no receipt would save about a sixth, but every answer is promised one.
