@@ -89,6 +89,9 @@ func ParseAmendment(signed []byte) (*Amendment, error) {
 // Certify joins a signed amendment and the council's decision on it, for [Charter.Amend].
 func Certify(signed []byte, d Decision) []byte { return d.Append(slices.Clip(signed)) }
 
+// NumberOf returns the number of an amendment that is well formed, whether it is certified or not.
+func NumberOf(amendment []byte) int { return int(wire.NewReader(amendment).UintBelow(1 << 31)) }
+
 // readCertified undoes [Certify]. It leaves the decision to be decoded when it is checked.
 func (a *Amendment) readCertified(certified []byte) error {
 	r := wire.NewReader(certified)

@@ -171,6 +171,9 @@ func (n *Node) takePage(f *frame.TablePage) error {
 	if err := cmp.Or(r.Done(), f.Decision.Check(n.newest, s.leaf())); err != nil {
 		return err
 	}
+	if s.version < n.newest.Charter().Version() { // it may be waiting for the certificate that one of these carries
+		n.send(n.source, n.decisions(s.version, nil))
+	}
 	if s.height <= n.table.height || s.version > n.newest.Charter().Version() || !n.isOfNewestCouncil(f.Decision.Certificate) {
 		return errors.New("it is out of date, or lacks an amendment")
 	}

@@ -25,8 +25,11 @@ func (n *Node) endorse(o *outcome) {
 	n.countEndorsements()
 }
 
-// countEndorsements certifies the pending block if a quorum has endorsed it.
+// countEndorsements certifies the pending block if a quorum has endorsed it. Its amendment may have come ahead, with that certificate.
 func (n *Node) countEndorsements() {
+	if next := n.newest.Charter().At(n.table.version + 1); next != nil && n.pending != nil {
+		n.observe(next.Certificate())
+	}
 	if n.state != running || n.pending == nil {
 		return
 	}
@@ -61,7 +64,7 @@ func (n *Node) observe(c *charter.Certificate) {
 	isSame := c.Digest() == own.Digest()
 	switch {
 	case isSame && !isPending:
-	case !n.sameCouncillors(c.Version, own.Version) || c.Check(n.newest) != nil:
+	case !n.isInForce(c.Version) || c.Check(n.newest) != nil:
 	case isSame:
 		n.settle(c)
 	case isPending:
@@ -76,6 +79,10 @@ func (n *Node) sameCouncillors(a, b int) bool {
 	c := n.newest.Charter()
 	return max(a, b) <= c.Version() && slices.Equal(c.At(a).Councillors(), c.At(b).Councillors())
 }
+
+// isInForce reports whether a version of the charter has the table's councillors. Nothing that others sign halts the council,
+// as the keys of retired councillors need no longer be safe.
+func (n *Node) isInForce(version int) bool { return n.sameCouncillors(version, n.table.version) }
 
 // settle gives force to the pending block.
 func (n *Node) settle(c *charter.Certificate) {
@@ -117,7 +124,7 @@ func (n *Node) advance(to summary, d charter.Decision, rows []*row) {
 func (n *Node) learn(amendments ...[]byte) error {
 	for _, certified := range amendments {
 		c, err := n.newest.Charter().Amend(certified)
-		if errors.Is(err, charter.ErrConflict) {
+		if errors.Is(err, charter.ErrConflict) && n.isInForce(charter.NumberOf(certified)-1) {
 			n.halt(fmt.Sprintf("a rival of one of its amendments is %x", certified))
 		}
 		if err != nil {
@@ -129,10 +136,9 @@ func (n *Node) learn(amendments ...[]byte) error {
 	return nil
 }
 
-// onSplit ignores what retired councillors have signed, as their keys need no longer be safe.
 func (n *Node) onSplit(f *frame.Split) {
 	for i := range f {
-		if !n.sameCouncillors(f[i].Version, n.table.version) || f[i].Check(n.newest) != nil {
+		if !n.isInForce(f[i].Version) || f[i].Check(n.newest) != nil {
 			return
 		}
 	}
