@@ -1071,5 +1071,6 @@ This section is current. Nobody but their author has judged these changes yet.
 | `TestToolsFindFiguresForEveryPanel` | Scraping every 250 ms also cut the guide's scrape time-out to that, though a gateway may wait a second for a slow server. On starved processors a plain gauge had no figure for a minute | Every 2 s. Every panel must still have a figure within a minute |
 | `TestLongMigrate` | Its set-up made 1,100 writes in turn, so it demanded 109 ms for each of the old release. On starved processors that step ran out of its two minutes | The same versions, 16 at a time. The limit and the comparison are the same |
 | `TestAnExportIsAsOfItsRevision…` | It wrote 200 keys before every page, and a page now ends after 8 ms. Under the race detector it was still writing and asking for pages after 94 s | It writes before the first eight. Pages of 512 keys gave it about four rounds. Its demands are the same |
+| `blackbox`, promise 26 | It knew only the receipts of single calls, and a put with `prev_kv` now has a transaction's. There the put's salt comes before the previous value's, and the verifier names the client before the servers | It looks for the salt in both places, and for the signers after the word Servers. The receipt must still name the value, and have three firms' signatures |
 
 The simulator's firms no longer seat an absent server in a `recover` (H404), and discard a frozen copy whose records the ledger lacks even if their receipt is forgotten (C403).

@@ -90,19 +90,23 @@ var signer = regexp.MustCompile(`(\S+) of firm ([^\s,]+)`)
 // signersOf gives the verifier a call's receipt, and returns the servers that signed it, by firm.
 func (t *trial) signersOf(c *Call) (servers map[string]string, f finding) {
 	f, servers = t.verify([]byte(c.Receipt)), map[string]string{}
-	who, _, _ := strings.Cut(f.Text, " signed ")
+	_, who, _ := strings.Cut(f.Text, "Servers ")
+	who, _, _ = strings.Cut(who, " signed ")
 	for _, m := range signer.FindAllStringSubmatch(who, -1) {
 		servers[m[2]] = m[1]
 	}
 	return servers, f
 }
 
-// A receipt ends with the salt of the value that was put or got, and a checksum.
+// A receipt ends with the salt of the value that was put or got, and a checksum. That of a put which asks for the previous value
+// is a transaction's. It ends with the put's digest and salt, then those of the previous value if there was one, and the checksum.
 const saltSize, checkSize = 16, 4
 
 func namesValue(receipt, value []byte) bool {
-	sum := sha256.Sum256(slices.Concat(receipt[len(receipt)-saltSize-checkSize:][:saltSize], value))
-	return bytes.Contains(receipt, sum[:])
+	return slices.ContainsFunc([]int{checkSize, sha256.Size + saltSize + checkSize}, func(after int) bool {
+		sum := sha256.Sum256(slices.Concat(receipt[max(len(receipt)-saltSize-after, 0):][:saltSize], value))
+		return bytes.Contains(receipt, sum[:])
+	})
 }
 
 // checkReceipts wants a receipt with every answer, and verifies a sample.
