@@ -75,8 +75,6 @@ But two signatures of three are not final, and the patches for that never conver
 - [amendments.md](amendments.md): changing members, keys and homes without a master. *Partly superseded.*
 - [connections.md](connections.md): the transport. *Partly superseded.*
 - [gateway.md](gateway.md): etcd's API and HTTP. *Partly superseded.*
-- [any-txn.md](any-txn.md): every Txn on one key from one condition, and what other people's clients do.
-- [idempotent-txns.md](idempotent-txns.md): how the repeat of a Txn that reads first gets the first outcome.
 - [keeping-receipts.md](keeping-receipts.md): receipts and confirmation for every caller. *Partly superseded.*
 - [range-claims.md](range-claims.md): exports from ranges that two members sign, and an import that only creates.
 - [sharing-watches.md](sharing-watches.md): a gateway's watchers share one subscription, and a slow one has no queue.
@@ -220,6 +218,8 @@ These describe code that has gone. A bug that one calls open was open at 700a3bc
 
 **Accountability**
 
+- [idempotent-txns.md](idempotent-txns.md): how the repeat of a Txn that reads first gets the first outcome.
+- [any-txn.md](any-txn.md): every Txn on one key from one condition, and what other people's clients do.
 - [verify-then-act.md](verify-then-act.md): how the first design failed, the second, and what that costs.
 - [descent.md](descent.md): checking a snapshot by the log's hash, anchors, and confirming after a restart.
 - [snapshots-after-forks.md](snapshots-after-forks.md): how a snapshot could undo a confirmed write, and the arguments that failed.
