@@ -1074,3 +1074,11 @@ This section is current. Nobody but their author has judged these changes yet.
 | `blackbox`, promise 26 | It knew only the receipts of single calls, and a put with `prev_kv` now has a transaction's. There the put's salt comes before the previous value's, and the verifier names the client before the servers | It looks for the salt in both places, and for the signers after the word Servers. The receipt must still name the value, and have three firms' signatures |
 
 The simulator's firms no longer seat an absent server in a `recover` (H404), and discard a frozen copy whose records the ledger lacks even if their receipt is forgotten (C403).
+
+## Direct reads
+
+This section is current. Nobody but their author has judged these changes yet. Neither followed a failure.
+
+- `checkClock`, in package history, demanded that no call on a key gives a lower clock than an earlier one. A direct get gives only a revision at which it was true, and is now exempt.
+  It must still be at or above the key's last write, and every later write and ordered get is held to it.
+- The scripted servers of package session's tests know only the ordered path, so those tests' gets are marked `Ordered`. Package scenariotest has the direct ones.
