@@ -171,15 +171,24 @@ func oldRevisionsExpire(u union, d door) {
 	d.put("o", "2")
 	// A value outlasts the window while a ledger that is kept needs it.
 	u.Amend(charter.Change{Kind: charter.SetTerm, Name: "history-window", Term: "1s"}, charter.Change{Kind: charter.SetTerm, Name: "retention", Term: "1s"})
-	eventually(d.T, "the revision is too old", func() bool { return d.send("GET", fmt.Sprint("/v1/kv/o?revision=", old), nil).code == http.StatusGone })
-	d.want(http.StatusGone, "GET", fmt.Sprint("/v1/range?revision=", old), "")
-	d.want(http.StatusGone, "GET", "/v1/watch?prefix=o&after=0", "")
-	if _, err := c.Get(ctx, "o", etcd.WithRev(int64(old))); !errors.Is(err, rpctypes.ErrCompacted) {
-		d.Errorf("etcd's get: %v", err)
+	// Each member lets it go in its own time. Until all have, a read may still get the right answer.
+	for _, path := range []string{"/v1/kv/o?revision=", "/v1/range?revision=", "/v1/watch?prefix=o&after="} {
+		eventually(d.T, path+" is too old", func() bool { return d.send("HEAD", fmt.Sprint(path, old), nil).code == http.StatusGone })
 	}
-	if told := <-c.Watch(ctx, "o", etcd.WithRev(int64(old))); !errors.Is(told.Err(), rpctypes.ErrCompacted) || told.CompactRevision <= int64(old) {
-		d.Errorf("etcd's watch: %+v", told)
-	}
+	eventually(d.T, "etcd's get is too old", func() bool {
+		got, err := c.Get(ctx, "o", etcd.WithRev(int64(old)))
+		if err == nil && (len(got.Kvs) != 1 || string(got.Kvs[0].Value) != "1") {
+			d.Errorf("etcd's get: %v", got)
+		}
+		return errors.Is(err, rpctypes.ErrCompacted)
+	})
+	eventually(d.T, "etcd's watch is too old", func() bool {
+		told := <-c.Watch(ctx, "o", etcd.WithRev(int64(old)))
+		if told.Err() == nil && (len(told.Events) == 0 || string(told.Events[0].Kv.Value) != "1") {
+			d.Errorf("etcd's watch: %+v", told)
+		}
+		return errors.Is(told.Err(), rpctypes.ErrCompacted) && told.CompactRevision > int64(old)
+	})
 }
 
 // booksBalance adds up every listing that is taken during payments, and a copy that follows each line of a watch.
