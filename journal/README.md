@@ -76,7 +76,9 @@ But two signatures of three are not final, and the patches for that never conver
 - [connections.md](connections.md): the transport. *Partly superseded.*
 - [gateway.md](gateway.md): etcd's API and HTTP. *Partly superseded.*
 - [keeping-receipts.md](keeping-receipts.md): receipts and confirmation for every caller. *Partly superseded.*
-- [range-claims.md](range-claims.md): exports from ranges that two members sign, and an import that only creates.
+- [range-claims.md](range-claims.md): exports from ranges that two members sign, and an import that only creates. *Partly superseded.*
+- [claims.md](claims.md): one kind of claim for old reads, listings, watches and exports, and the proof of a false one.
+- [watch-ticks.md](watch-ticks.md): shards tick only for a watcher that has a change to give, and what eight watchers cost.
 - [sharing-watches.md](sharing-watches.md): a gateway's watchers share one subscription, and a slow one has no queue.
 - [grpc-server.md](grpc-server.md): grpc-go nearly doubles what a gateway costs, so our own server learnt streams.
 - [cheaper-calls.md](cheaper-calls.md): what a plain call costs a gateway at each door, and the union beside etcd.

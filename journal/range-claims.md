@@ -1,6 +1,6 @@
 # Exports from signed ranges, and an import that only creates
 
-> **Current.**
+> **Partly superseded** by [claims.md](claims.md): pages are now sealed claims at one revision, and a false one is proven.
 
 ## The problem
 
