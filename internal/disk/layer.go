@@ -169,16 +169,6 @@ func (l *layer) changes(page BulkKey, name []byte, limit address) (list []extent
 	return list, cut > 0
 }
 
-// endAfter returns where a range must end to have at most so many of the layer's rows.
-func (l *layer) endAfter(rows int, lo, hi []byte) []byte {
-	for key := range l.rows.Ascend(btreemap.GE(string(lo)), btreemap.LT(string(hi))) {
-		if rows--; rows < 0 {
-			return []byte(key)
-		}
-	}
-	return hi
-}
-
 // appendKeys appends the layer's rows and pages in [lo, hi).
 func (l *layer) appendKeys(keys [][]byte, lo, hi []byte) [][]byte {
 	for key := range l.rows.Ascend(btreemap.GE(string(lo)), btreemap.LT(string(hi))) {

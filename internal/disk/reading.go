@@ -248,23 +248,7 @@ func (r *reading) prefetch(list []extent) {
 	}
 }
 
-// Scan goes in ever longer stretches, so that one which stops early does not gather all the recent rows of its range.
-func (r *reading) Scan(lo, hi []byte, each func(key, value []byte) bool) (err error) {
-	for rows, more := 16, true; more && err == nil && bytes.Compare(lo, hi) < 0; rows *= 8 {
-		end := hi
-		for _, l := range r.layers {
-			end = l.endAfter(rows, lo, end)
-		}
-		err = r.scanStretch(lo, end, func(key, value []byte) bool {
-			more = each(key, value)
-			return more
-		})
-		lo = end
-	}
-	return err
-}
-
-func (r *reading) scanStretch(lo, hi []byte, each func(key, value []byte) bool) error {
+func (r *reading) Scan(lo, hi []byte, each func(key, value []byte) bool) error {
 	if hi = belowMark(hi); bytes.Compare(lo, hi) >= 0 {
 		return nil
 	}
