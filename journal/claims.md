@@ -37,9 +37,13 @@ first key is. The second asks the thousand lowest for what lies below the next o
 |---|---|--:|--:|
 | All shards | 106, 113, 120 | 183 | 200 |
 | One tag | 36, 42, 52 | 133 | 10 |
+| All shards, with a million keys | 103, 106, 115 | 269 | 200 |
+| One tag, with a million keys | 38, 41, 48 | 168 | 10 |
 
 That is on one 32-core AMD EPYC, at a fresh revision, with values of 1 KiB. Ten million keys were not tried. **The target within a tag is missed.** One server reads each row's version and value apart,
 and nothing overlaps that with sending and checking 1.5 MB. Deleted keys are passed over one by one, so a range with very many is slow.
+
+A quarter of a profile was the disk's gathering all of a shard's recent rows for each scan. Gathering them in stretches gained nothing: 100 to 116 ms, and 42 to 50 ms within a tag. It was taken out again.
 
 ## The history window
 
@@ -48,4 +52,4 @@ etcd's users watch from revision 1, so a shard in which nothing has expired allo
 
 ## What checks it
 
-`ledgerwatch-lab sim --readers --payments` holds every listing, batch and honest claim against the versions of the final ledgers. It found nothing in 300 seeds without payments, and 200 with them.
+`ledgerwatch-lab sim --readers --payments` holds every listing, batch and honest claim against the versions of the final ledgers. It found nothing in 300 seeds without payments, and 350 with them.

@@ -35,3 +35,5 @@ It now has 24 KiB for each, and a shard that was busy in the last batch gets mor
 
 **Missed.** Eight watchers cost the main job 10 to 12% of its calls for each core, against a target of 10%. On this one machine they also raise its writes' p99 from 35–52 ms to 95–137 ms.
 At 40,000 writes a second eight watchers fall behind, with a p99 of 1.5 to 3.6 s and rising: that is 480 MB a second, from 24 servers into one process. Which end limits it was not found.
+
+An idle server with 25 seats took 5.2% of a core, and 5.0% with a quiet watch, in one sample of 10 s each on four crowded cores. So a quiet watch adds nothing that shows, but the target of 2% is missed.
