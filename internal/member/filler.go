@@ -374,16 +374,16 @@ func (f *filler) bridge(from fetch.Source, after, to reference.Point) {
 	}
 }
 
-// orNearest notes a source's next receipt after a point, and returns it. If there is none, it returns the nearest that any source has shown.
-// A former stand-in's ledger ends beyond its own last receipt, at the one from which the next stand-in began.
+// orNearest notes a source's next receipt after a point, and returns the nearest that any source has shown.
+// A former stand-in's ledger ends beyond its last receipt of that turn, at the one from which the next stand-in began.
 func (f *filler) orNearest(shown *epoch.Final, after reference.Point) *epoch.Final {
 	if f.nearest != nil && f.nearest.Vouches[0].Point.Index <= after.Index {
 		f.nearest = nil
 	}
-	if shown == nil {
+	if shown == nil || f.nearest != nil && f.nearest.Vouches[0].Point.Index < shown.Vouches[0].Point.Index {
 		return f.nearest
 	}
-	if shown.Epoch.Era == f.m.epoch.Era && (f.nearest == nil || shown.Vouches[0].Point.Index < f.nearest.Vouches[0].Point.Index) {
+	if shown.Epoch.Era == f.m.epoch.Era {
 		f.nearest = shown
 	}
 	return shown
