@@ -129,6 +129,8 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l642-old-records-below-a-gap.md](bug-l642-old-records-below-a-gap.md): the last records of a shard were not offered as a base if their server had stood in since.
 - [bug-l643-slips-in-a-recovery.md](bug-l643-slips-in-a-recovery.md): a mistyped or overtaken `recover` was published, and a disk that was newer than its manifest was adopted.
 - [bug-l644-advice-before-all-were-asked.md](bug-l644-advice-before-all-were-asked.md): `status` advised a base that lost writes while servers were still gathering the ledger.
+- [bug-l1002-l1004-advice-that-loses-writes.md](bug-l1002-l1004-advice-that-loses-writes.md): advice came before a returning or cut-off server had given what it had, and a stand-in dropped a receipt that joins two ledgers.
+- [bug-l1003-a-stand-in-of-two-turns.md](bug-l1003-a-stand-in-of-two-turns.md): a server that had stood in twice was never asked for the end of its first turn.
 - [bug-l563-last-records-outside-the-home.md](bug-l563-last-records-outside-the-home.md): the last records were at a former stand-in, and the newest writes at the next.
 - [bug-l622-import-undoes-a-program.md](bug-l622-import-undoes-a-program.md): an import of changes overwrote what programs had written through the same client.
 - [bug-l623-curl-with-an-unset-variable.md](bug-l623-curl-with-an-unset-variable.md): `curl -d "$UNSET"`, or a pipe that had failed, emptied a record.

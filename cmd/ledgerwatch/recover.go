@@ -111,7 +111,7 @@ func (v *visit) rankDisks(ctx context.Context, goneNames []string) error {
 	case len(status.Stopped()) == 0:
 		return cli.Report(v.cmd, r, "Every shard serves.\n")
 	case r.Amendment == "":
-		return cli.Report(v.cmd, r, cli.Table(rows)+"\nNo amendment is called for. Do as `ledgerwatch status` says, or name with --gone the servers that will never return.\n")
+		return cli.Report(v.cmd, r, cli.Table(rows)+"\nNo amendment is called for. Do as `ledgerwatch status` says, see that these servers reach each other, or name with --gone the servers that will never return.\n")
 	}
 	return cli.Report(v.cmd, r, cli.Table(rows)+"\n"+describeNeeded(v.path, r.Amendment))
 }

@@ -54,6 +54,8 @@ type SeatStatus struct {
 	Tail       []byte `json:",omitempty"` // an epoch.Tail that comes with it, if it has the records there too
 	// LacksBase says that this member has stopped, and no source has supplied it with the ledger up to its epoch's base.
 	LacksBase bool `json:",omitempty"`
+	// Fresh says that the server has only just started, or its copy has only just changed. So it may have more to take or to give.
+	Fresh bool `json:",omitempty"`
 }
 
 const maxStatus = 4 << 20

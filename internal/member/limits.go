@@ -43,6 +43,8 @@ const (
 	retryLast  = time.Second
 	// While a shard lacks its records that stops at retryInNeed, so that they are pieced together before an operator gives them up.
 	retryInNeed = 100 * time.Millisecond
+	// gathersWithin is how long it takes, at that pace, to ask every source a few times.
+	gathersWithin = 3 * time.Second
 	// bulkWait is how long an answer that is not urgent may take, besides a time-out.
 	bulkWait = 3 * time.Second
 	// replayCost is what each request and each entry counts for, when catching up is paced so that it leaves the server time to serve.

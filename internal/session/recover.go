@@ -25,6 +25,8 @@ type Disk struct {
 	end  uint64 // of its ledger, by its own word, which can count against it and never for it
 	// isStranded says that it is a member with its own disk, which nobody supplies with the epoch's base. So it cannot close the epoch.
 	isStranded bool
+	isFresh    bool         // see [frame.SeatStatus]
+	unheard    []charter.ID // the servers that it does not hear
 }
 
 // FearsDisaster reports whether, by what was last heard, some shard may need a `recover`. Only then are servers asked for their remains.
@@ -71,7 +73,7 @@ func (v *survey) rankDisks(c *charter.Checker, h *ShardStatus) (disks []Disk) {
 		switch {
 		case r.Starting || isListed && isMember && seat.Epoch != h.Epoch:
 		case isListed:
-			d := Disk{Server: id, State: seat.State, Full: seat.Full, Unshown: seat.HasReceipt, end: seat.End}
+			d := Disk{Server: id, State: seat.State, Full: seat.Full, Unshown: seat.HasReceipt, end: seat.End, isFresh: seat.Fresh, unheard: r.Silent}
 			if shard, rank, err := epoch.OpenRank(c, seat.Receipt); err == nil && shard == h.Shard {
 				d.Receipt, d.Unshown = rank, false
 			}
@@ -127,7 +129,7 @@ func (v *survey) lastServed(c *charter.Checker, h *ShardStatus, d Disk) *epoch.C
 
 // NeededAmendment returns the arguments of `ledgerwatch charter amend FILE` that recover each shard which nothing else can help, or "".
 // A member that does not answer may yet return with its disk, so its shards are left out unless it is among those gone for good.
-// So is a shard with no survivor, while any server at all does not answer.
+// So is a shard with no survivor, while any server at all does not answer, or its best disk may yet get more from another.
 func (s *Status) NeededAmendment(c *charter.Charter, gone ...charter.ID) string {
 	var args, evicted []string
 	for _, h := range s.Stopped() {
@@ -210,7 +212,19 @@ func (p *rescue) survivor() charter.ID {
 
 // mayMissACopy reports whether some server has not said what it has, and is not gone. Any that was once a member may have the last copy.
 func (p *rescue) mayMissACopy() bool {
-	return slices.ContainsFunc(p.status.Servers, func(s ServerStatus) bool { return (!s.Reachable || s.Starting) && !p.isGone(s.ID) })
+	isAway := func(s ServerStatus) bool { return (!s.Reachable || s.Starting) && !p.isGone(s.ID) }
+	return slices.ContainsFunc(p.status.Servers, isAway) || p.best().awaited(p.Disks) != 0
+}
+
+// awaited returns a server whose ledger goes on beyond this disk's base, and which it has had no chance to take that from, or 0.
+func (d Disk) awaited(disks []Disk) charter.ID {
+	for _, other := range disks {
+		isAhead := other.end > d.Base.Index && other.State != seatFrozen && other.Server != d.Server
+		if isAhead && (d.isFresh || other.isFresh || slices.Contains(d.unheard, other.Server)) {
+			return other.Server
+		}
+	}
+	return 0
 }
 
 // reseat returns servers of three firms that answer, of which the first has the best disk, and that disk's base.
@@ -254,9 +268,16 @@ func (s *Status) CheckRecoveries(next *charter.Charter, gone ...charter.ID) erro
 		if i := slices.IndexFunc(h.Disks, func(d Disk) bool { return d.Unshown && isHere(d.Server) }); i >= 0 {
 			return fmt.Errorf("%s has yet to show what it has of shard %d: try again", next.Called(h.Disks[i].Server), h.Shard)
 		}
-		best := slices.IndexFunc(h.Disks, func(d Disk) bool { return d.State != seatFrozen && isHere(d.Server) })
-		if best >= 0 && h.Disks[best].Base.Point != (reference.Point{Index: r.BaseIndex, Hash: r.BaseHash}) {
-			return fmt.Errorf("the `recover` does not begin shard %d where its best disk does, which is that of %s", h.Shard, next.Called(h.Disks[best].Server))
+		disks := slices.DeleteFunc(slices.Clone(h.Disks), func(d Disk) bool { return d.State == seatFrozen || !isHere(d.Server) })
+		if len(disks) == 0 {
+			continue
+		}
+		best := disks[0]
+		if best.Base.Point != (reference.Point{Index: r.BaseIndex, Hash: r.BaseHash}) {
+			return fmt.Errorf("the `recover` does not begin shard %d where its best disk does, which is that of %s", h.Shard, next.Called(best.Server))
+		}
+		if other := best.awaited(disks); other != 0 {
+			return fmt.Errorf("%s has yet to take what %s has of shard %d: see that they reach each other, and try again", next.Called(best.Server), next.Called(other), h.Shard)
 		}
 	}
 	return nil

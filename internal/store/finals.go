@@ -38,7 +38,8 @@ func (m *mark) append(b []byte) []byte {
 func (m *mark) read(r *wire.Reader) { *m = mark{r.Uint(), r.Uint(), r.Bool()} }
 
 // Settle says that the line is final through a point on it. That may be ahead of [Copy.Ran], or below
-// [Copy.Final]. The copy keeps the first Final for each checkpoint, and the last of each stretch.
+// [Copy.Final]. The copy keeps the first Final for each checkpoint, the last of each stretch,
+// and the one at which a stretch begins, by which another server joins that to a ledger which ends there.
 //
 // A Final that covers no new write and no new checkpoint is only kept in memory, so that an idle shard does not
 // write a receipt with each tick. After a restart, [Copy.Final] may thus be back before some reads and ticks.
@@ -102,8 +103,12 @@ func (c *Copy) keepFinal(f *Final) {
 	c.store.row = f.append(c.store.row[:0])
 	c.set(rowFinal, f.Index, c.store.row)
 	if isFirst {
-		c.discard(ofLedger, &garbage{index: f.Index + 1, keys: [][]byte{numbered(c.prefix(rowFinal), f.Index)}})
+		c.keepUntilTruncated(f.Index)
 	}
+}
+
+func (c *Copy) keepUntilTruncated(final uint64) {
+	c.discard(ofLedger, &garbage{index: final + 1, keys: [][]byte{numbered(c.prefix(rowFinal), final)}})
 }
 
 // raiseMark gives a stretch a mark, if that is higher than its own.
@@ -111,8 +116,12 @@ func (c *Copy) raiseMark(s *stretch, m mark) {
 	if m.index <= s.settled.index {
 		return
 	}
-	if s.settled.index != 0 && !s.settled.isFirst {
-		c.remove(rowFinal, s.settled.index)
+	switch old := s.settled; {
+	case old.index == 0 || old.isFirst:
+	case old.index == s.after.Index:
+		c.keepUntilTruncated(old.index)
+	default:
+		c.remove(rowFinal, old.index)
 	}
 	s.settled = m
 	c.touch()

@@ -323,3 +323,22 @@ func TestLastFinalOfAStretchOutlivesARestart(t *testing.T) {
 		t.Fatalf("it keeps the Finals %d and %d", f.Index, s.Final().Index)
 	}
 }
+
+func TestAStandInKeepsTheReceiptAtWhichEachTurnBegins(t *testing.T) {
+	u := newTruth()
+	for i := range 9 {
+		u.add(time.Millisecond, u.client.Put(keyOf(i), ""))
+	}
+	s := u.newServer()
+	for _, start := range []uint64{3, 7} {
+		s.Skip(u.point(start))
+		s.Settle(u.final(start))
+		s.Append(u.entries[start+1], store.Note{})
+		s.Settle(u.final(start + 1))
+		s.commit()
+		s.crash()
+		if f, _ := s.FinalAfter(start - 1); f.Index != start {
+			t.Errorf("a turn began at entry %d, and its first receipt is of entry %d", start, f.Index)
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
@@ -304,4 +305,34 @@ func (s *scene) recordAt(id charter.ID, key string) reference.Record {
 	}
 	record, _ := synced.Copy(0).Records().Lookup([]byte(key))
 	return record
+}
+
+func TestDirectReadsThatNobodyAnswersEndOnceAndInTime(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		var failures []error
+		begin := func(timeout time.Duration) {
+			s.Do(bob, func(client *session.Session) {
+				for _, key := range []string{"k", "k", "other"} {
+					client.Start(get(key), timeout, func(_ *session.Result, err error) { failures = append(failures, err) })
+				}
+			})
+		}
+		expectAll := func(kind error) {
+			s.Helper()
+			if len(failures) != 3 || slices.ContainsFunc(failures, func(err error) bool { return !errors.Is(err, kind) }) || s.Session(bob).UnderWay() != 0 {
+				s.Fatalf("the gets have ended with %v, and %d are under way", failures, s.Session(bob).UnderWay())
+			}
+			failures = nil
+		}
+		s.Tamper(drop[*frame.Requests](bob, a, b, c))
+		begin(moment)
+		s.Wait(2*moment + session.TickEvery)
+		expectAll(session.ErrRefused)
+		s.Wait(5 * second)
+		begin(second)
+		s.Wait(moment / 4)
+		s.Do(bob, (*session.Session).Abandon)
+		s.Wait(2 * second)
+		expectAll(session.ErrClosed)
+	})
 }

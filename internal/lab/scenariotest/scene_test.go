@@ -219,6 +219,12 @@ func (s *scene) adviceWithin(limit time.Duration, gone ...charter.ID) []charter.
 	if s.Log("status advises:", words); len(words) == 0 {
 		return nil
 	}
+	return s.changesOf(strings.Join(words, " "))
+}
+
+// changesOf returns those that some arguments of `charter amend` ask for.
+func (s *scene) changesOf(advice string) []charter.Change {
+	words := strings.Fields(advice)
 	parts := strings.Split(words[1], "/")
 	changes := []charter.Change{s.recovery(parts[2])}
 	if len(parts) > 3 {

@@ -1,0 +1,17 @@
+# L1002 and L1004: `status` advised giving up writes that sound disks held
+
+> **Current.** Fixed, within the limit at the end.
+
+The simulator's firms work out a `recover` from the oracle, so only a few scenes had tried the product's own advice. A script made random outages under writes, destroyed two members' disks,
+started everything else, and signed the first thing that `status` said. It lost acknowledged writes in 15 of 800 seeds.
+
+**L1002.** A server showed its base once each source had failed it once, or at once if it had just started and not yet heard of the newest epoch. Ten seconds later the advice lost nothing, in all 15.
+If that server was cut off from the one with the later ledger, the advice stood for as long as the cut, and the commands would publish it.
+Both the advice and its check now wait while another disk's ledger goes further, and either has changed in the last 3 s or the best does not hear the other. `--gone` passes over a disk, as before.
+Tests: `TestNoWriteIsGivenUpJustAfterItsServerHasReturned`, `TestNoWriteIsGivenUpWhileItsServerIsCutOffFromTheRecords`.
+
+**L1004.** A copy kept the first receipt for each checkpoint. A server that stood in twice under one checkpoint dropped the receipt at which its second turn began, and nobody else had stored it.
+The member before it had the entries up to there, set aside, and could never learn that they were final. A copy now keeps the receipt at which a stretch begins.
+Test: `TestAStandInKeepsTheReceiptAtWhichEachTurnBegins`.
+
+**The limit.** A server that has caught up asks for a longer tail only once a second, so advice can still improve for some ten seconds. Approving or publishing the earlier advice is then refused.
