@@ -61,6 +61,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [third-simulator.md](third-simulator.md): an oracle that reads every frame, what it found, and how it finds each planted bug.
 - [model-of-epochs.md](model-of-epochs.md): the model of the third design, and three faults that it found in recovery.
 - [driving-the-third-design.md](driving-the-third-design.md): pings that pass every queue, a server started twice, and what batching gains and costs.
+- [thin-shards.md](thin-shards.md): what a call costs among 2,000 shards, and what each saving gains.
 - [at-most-once.md](at-most-once.md): sessions for signed writes. *Partly superseded.*
 - [history.md](history.md): versions that outlive the logs, and the writes that a fork discards. *Partly superseded.*
 - [trie-shape.md](trie-shape.md): fanout, leaf size and the distance between roots. *Partly superseded.*
