@@ -151,7 +151,10 @@ func (f *files) appendToLog(at address, b []byte) error {
 		}
 	}
 	file, end := f.get(at.file()), at.offset()+int64(len(b))
-	out := f.held(file)
+	var out tuning.File = file
+	if f.holding != nil && f.holding() {
+		out = tuning.Holding(file)
+	}
 	if end <= file.size {
 		return writeAndSync(out, at, b)
 	}
@@ -168,14 +171,6 @@ func (f *files) appendToLog(at address, b []byte) error {
 		}
 	}
 	return writeAndSync(out, at, b)
-}
-
-// held returns a file as a batch is to use it.
-func (f *files) held(file *file) tuning.File {
-	if f.holding != nil && f.holding() {
-		return tuning.Holding(file)
-	}
-	return file
 }
 
 // append writes and syncs bytes at the end of a file of survivors, which at offset 0 is new.
@@ -247,7 +242,7 @@ func (f *files) read(at address, b []byte) error {
 	if file == nil {
 		return Damage("%s is missing", fileName(at.file()))
 	}
-	n, err := f.held(file).ReadAt(b, at.offset())
+	n, err := file.ReadAt(b, at.offset())
 	switch {
 	case n == len(b):
 		return nil

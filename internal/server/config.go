@@ -35,5 +35,5 @@ type Config struct {
 func (cfg *Config) IndexBytes() int { return cfg.diskOptions().MemoryBytes() }
 
 func (cfg *Config) diskOptions() disk.Options {
-	return disk.Options{CacheBytes: int64(cfg.CacheBytes / 4), Logger: cfg.Logger, Holding: cfg.Processors.Holds}
+	return disk.Options{CacheBytes: int64(cfg.CacheBytes / 4), Logger: cfg.Logger, Holding: cfg.Processors.Single}
 }

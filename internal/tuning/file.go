@@ -4,7 +4,6 @@ import "io"
 
 // A File is what a log is written to.
 type File interface {
-	io.ReaderAt
 	io.WriterAt
 	SyncData() error
 	// Fd returns all ones if the file is not the operating system's.

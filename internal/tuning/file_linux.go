@@ -9,7 +9,7 @@ import (
 	"unsafe"
 )
 
-// Holding returns f as a file that is read, written and synced without telling the runtime, for the reason
+// Holding returns f as a file that is written and synced without telling the runtime, for the reason
 // that [Conn] gives. But these calls do block, and their processor with them. On a single one nothing
 // else runs meanwhile, so a disk that stalls is a pause of the whole process. f must stay open.
 func Holding(f File) File {
@@ -25,28 +25,21 @@ type heldFile uintptr
 
 func (f heldFile) Fd() uintptr { return uintptr(f) }
 
-func (f heldFile) ReadAt(b []byte, offset int64) (int, error) {
-	return f.move("pread", syscall.SYS_PREAD64, b, offset, io.EOF)
-}
-
-func (f heldFile) WriteAt(b []byte, offset int64) (int, error) {
-	return f.move("pwrite", syscall.SYS_PWRITE64, b, offset, io.ErrShortWrite)
-}
-
-func (f heldFile) move(name string, trap uintptr, b []byte, offset int64, ifShort error) (moved int, err error) {
-	for moved < len(b) {
-		n, _, errno := syscall.RawSyscall6(trap, f.Fd(), uintptr(unsafe.Pointer(&b[moved])), uintptr(len(b)-moved), uintptr(offset+int64(moved)), 0, 0)
+func (f heldFile) WriteAt(b []byte, offset int64) (written int, err error) {
+	for written < len(b) {
+		n, _, errno := syscall.RawSyscall6(syscall.SYS_PWRITE64, f.Fd(),
+			uintptr(unsafe.Pointer(&b[written])), uintptr(len(b)-written), uintptr(offset+int64(written)), 0, 0)
 		switch {
 		case errno == syscall.EINTR:
 		case errno != 0:
-			return moved, os.NewSyscallError(name, errno)
+			return written, os.NewSyscallError("pwrite", errno)
 		case n == 0:
-			return moved, ifShort
+			return written, io.ErrShortWrite
 		default:
-			moved += int(n)
+			written += int(n)
 		}
 	}
-	return moved, nil
+	return written, nil
 }
 
 // SyncData never tries again. After a failure the kernel may have dropped the bytes, and report success.

@@ -11,10 +11,6 @@ import (
 // connections, the disk and the collector together take about as much again.
 const serverProcs = 4
 
-// With procsToHold, a server on a crowded machine can spare one for its syncs. Otherwise Go takes that processor away
-// in each sync, and its monitor then wakes fifty times in the next millisecond.
-const procsToHold = 3
-
 // A batch passes from the goroutine that reads to the one that decides, and on to the one that syncs.
 // With a processor to spare, Go wakes another thread at each step. On a crowded machine that
 // thread waits its turn, and starts with a cold cache. So a server that needs less than one
@@ -50,8 +46,7 @@ const (
 type Server struct {
 	limit    int
 	setProcs func(int) int
-	holds    atomic.Bool
-	state    serverState
+	state    atomic.Int32 // a serverState
 
 	judged   Activity
 	judgedAt time.Duration
@@ -68,20 +63,15 @@ func ForServer() *Server {
 	return s
 }
 
-// Holds reports whether the server keeps a processor while it waits for its disk. Any goroutine may ask, and s may be nil.
-func (s *Server) Holds() bool { return s != nil && s.holds.Load() }
+// Single reports whether the server does whole batches on one thread. Any goroutine may ask, and s may be nil.
+func (s *Server) Single() bool { return s != nil && serverState(s.state.Load()) == single }
 
 // Follow fits the processors to what the server does. One goroutine calls it, at each of the server's ticks.
 func (s *Server) Follow(now time.Duration, a Activity) {
-	s.choose(now, a)
-	s.holds.Store(s.state == single || a.Batching && s.limit >= procsToHold)
-}
-
-func (s *Server) choose(now time.Duration, a Activity) {
 	switch {
 	case a.Quiet:
 		s.become(quiet)
-	case !a.Batching || s.state == quiet:
+	case !a.Batching || serverState(s.state.Load()) == quiet:
 		s.become(several)
 	case now-s.judgedAt < needEvery:
 		return
@@ -108,8 +98,7 @@ func (s *Server) judge(now time.Duration, a Activity) {
 }
 
 func (s *Server) become(next serverState) {
-	was := s.state
-	switch s.state = next; {
+	switch was := serverState(s.state.Swap(int32(next))); {
 	case was == next:
 	case next == several:
 		s.setProcs(s.limit)

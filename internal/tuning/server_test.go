@@ -48,8 +48,8 @@ func TestAServerRunsOnOneProcessorOnlyWhileThatIsEnough(t *testing.T) {
 			activity.Background += time.Duration(step.doing.background * float64(tick))
 			s.Follow(now, activity)
 		}
-		if procs != step.procs || (s.state == single) != step.single {
-			t.Fatalf("%s: %d processors, in state %v", step.name, procs, s.state)
+		if procs != step.procs || s.Single() != step.single {
+			t.Fatalf("%s: %d processors, and Single is %v", step.name, procs, s.Single())
 		}
 	}
 }
