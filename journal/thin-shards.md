@@ -22,7 +22,6 @@ A *share* is of a server's profile. *Side by side* is two unions at once on thre
 | Huge pages for the heap, fetched ahead on another goroutine | 2, 4 and 7% side by side; in one short run, a loss of 4% |
 | Up to 256 MiB of garbage between collections | The collector's share falls from 10% to 1%. Side by side, with huge pages: 10, 10 and −3%. It doubles a small server's memory |
 | A copy's state row is not written with each entry | 3 to 4% side by side, three times; in one short run, a loss of 6% |
-| A sync keeps its processor, if the server has three | The share of Go's monitor falls from 4.7% to 1.4% |
 | A swapped vouch is compared in memory, not sought in the log | It had a share of 4% |
 | One receipt a second for followers, not 2.5; no empty entry in a busy shard | Storing those receipts had 3.7%. Not measured alone |
 | A new value takes the old one's place in the cache | Reads of the disk fall from about 2.5% to 1% |
@@ -37,6 +36,21 @@ Together with direct reads, on 32 cores, in three runs of 15 s each, in turn:
 | 1671f43b | 32, 27, 25 | 236, 112, 100 | 0 | 94, 95, 94 |
 
 The host withheld processors during the first run of 9a4f7696.
+
+## What was taken back
+
+In e366913c a sync kept its processor whenever the server had three, and so did reads of the log. The share of Go's monitor fell from 4.7% to 1.4%.
+We compared that with a build that never holds one, in runs of 12 s, in turn. Each cell is the worse p99 in ms, and the servers' µs for a call.
+
+| | Holding | Not holding |
+|---|---|---|
+| 190,000 a second, twice | 433, 95; 88, 91 | 63, 93; 62, 93 |
+| With `--client-procs 16` | 65, 90 | 81, 91 |
+| And `--procs 6` | 97, 87 | 95, 91 |
+| 140,000 a second | 52, 118 | 44, 122 |
+
+The host withheld more from the holding runs, so this is not certain. But the slowest waits are what misses the target, and a held processor also holds up the collector.
+Only a server that is on one processor holds it now, as before. More processors for the clients or the servers did not help.
 
 ## What is left
 
