@@ -59,7 +59,7 @@ We also wanted a get's revision never to go back, by taking the lowest *synced* 
 ## What checks it
 
 Three in four of the simulator's gets try the direct path. Its oracle tries to convict honest servers with their answers, and demands that what was read is on three disks.
-2,500 seeds, with 119,000 direct reads, broke no promise. Ten planted bugs were all noticed: the model's rules, and `answer-pending`. `answer-full` stands for its `reach-base`.
+2,500 seeds, with 119,000 direct reads, broke no promise. Nor did 139 with readers and 40 with payments. A run of 600 with both was stopped unfinished after 37 minutes of processor time. Ten planted bugs were all noticed: the model's rules, and `answer-pending`. `answer-full` stands for its `reach-base`.
 Storms took 1,294 seeds to notice `answer-epoch`, so that has a scenario, like three others.
 
 The client at first handed in only answers that no other member seconded. Two colluders beside an honest full member would have gone unproven. It now goes by what the ordered path found.
