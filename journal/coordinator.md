@@ -42,6 +42,20 @@ goes to an idle shard and never waits, and its later steps cannot be shed. They 
 Now a transaction [waits for room at all its shards](../internal/session/txnqueue.go) before it begins, and is shed there. `TestAnExcessOfPaymentsIsRefusedBeforeItBegins`
 offers scripted shards three times what they can take. With the wait 1,255 payments are made, which is about all that fit, and without it 151.
 
+## Both changes together
+
+Later, with 6 ms between batches, we timed both changes against neither, alternately, three times each. [The commands, and the figures with both,](../docs/performance.md#payments) are in the manual. With neither:
+
+| Accounts, offered a second | Made a second | Failed | Median, ms | p99, ms |
+|---|--:|--:|--:|--:|
+| 8, 5,000 | 4,795, 4,935, 4,928 | 684, 0, 0 | 415, 90, 90 | failed, 172, 166 |
+| 1,000,000, 10,000 | 5,854, 6,602, 7,249 | 3,652, 1,384, 3,153 | 1,266, 1,197, 1,041 | failed |
+
+So they add about a quarter to the rate among many accounts, and cost 20 ms at the median among few. **Both targets are missed.** A payment takes 2.4 to 3 ms of the servers' processors, which fills the machine.
+In a profile on three cores no one part stood out: 19% was the reference, 14% system calls, 9% checking receipts and 9% signatures. Not tried: carrying an epoch's certificate once for many receipts.
+
+Each run was to end with `--stall`, but our limit on its time cut all six off, about 15 s into that. On three busy cores, at 200 a second with 8 shards of 64 stopped, 86% of the other payments were made. We did not find out why the rest failed.
+
 ## Smaller choices
 
 - **Deadlines go by the shards' clocks,** as receipts show them. An attempt whose deadline is too far ahead is neither prepared nor aborted, so it cannot be tried again: correcting the clock after a failure would be too late.
