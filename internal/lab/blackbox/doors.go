@@ -26,6 +26,7 @@ type gateway struct {
 	Firm, Etcd, HTTP, Log string
 	web                   *http.Client
 	kv                    pb.KVClient
+	watches               pb.WatchClient
 }
 
 type reply struct {
@@ -139,17 +140,22 @@ func (g *gateway) byEtcd(ctx context.Context, c *Call, value, ifValue []byte) {
 	var trailer metadata.MD
 	err := g.etcdCall(ctx, c, value, ifValue, grpc.Trailer(&trailer), grpc.MaxCallSendMsgSize(2<<20))
 	c.Receipt = strings.Join(trailer.Get("ledgerwatch-receipt"), "")
-	switch code := status.Code(err); {
-	case err == nil && c.Outcome != absent && c.Rev <= 0:
+	if err != nil {
+		c.Outcome, c.Note = etcdFailure(err), err.Error()
+	} else if c.Outcome != absent && c.Rev <= 0 {
 		c.Outcome, c.Note = odd, "no revision"
-	case err == nil:
-	case code == codes.Unavailable && strings.Contains(err.Error(), "no effect"):
-		c.Outcome, c.Note = refused, err.Error()
-	case code == codes.Unavailable, code == codes.Unknown, code == codes.DeadlineExceeded, code == codes.Canceled:
-		c.Outcome, c.Note = unknown, err.Error()
-	default:
-		c.Outcome, c.Note = odd, err.Error()
 	}
+}
+
+// etcdFailure says what an error tells the caller.
+func etcdFailure(err error) string {
+	switch code := status.Code(err); {
+	case code == codes.Unavailable && strings.Contains(err.Error(), "no effect"):
+		return refused
+	case code == codes.Unavailable, code == codes.Unknown, code == codes.DeadlineExceeded, code == codes.Canceled:
+		return unknown
+	}
+	return odd
 }
 
 func (g *gateway) etcdCall(ctx context.Context, c *Call, value, ifValue []byte, options ...grpc.CallOption) error {

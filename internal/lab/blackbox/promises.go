@@ -56,6 +56,16 @@ const (
 	statusTrue     promise = 55
 	audited        promise = 56
 	hidden         promise = 57
+	paidWhole      promise = 58
+	floorsHold     promise = 59
+	paidOnce       promise = 60
+	outcomeTrue    promise = 61
+	serializable   promise = 62
+	locksEnd       promise = 63
+	txnReceipts    promise = 64
+	snapshotTrue   promise = 65
+	watchTrue      promise = 66
+	rightsBind     promise = 67
 )
 
 var titles = map[promise]string{
@@ -111,4 +121,14 @@ var titles = map[promise]string{
 	statusTrue:     "status gives true reasons and remedies",
 	audited:        "audits and traces work, and two rogues are proven",
 	hidden:         "hidden keys and values stay hidden",
+	paidWhole:      "a payment is whole, and money is conserved",
+	floorsHold:     "no floor is broken, and short is true",
+	paidOnce:       "a repeated payment applies once",
+	outcomeTrue:    "a transaction's outcome is true",
+	serializable:   "transactions are strictly serializable",
+	locksEnd:       "every lock ends",
+	txnReceipts:    "a transaction's receipt says what it did",
+	snapshotTrue:   "snapshots, ranges and exports are exact",
+	watchTrue:      "a watch has no gap or repeat",
+	rightsBind:     "access rules bind transactions and readers",
 }

@@ -28,7 +28,11 @@ func rogueScenarios(lies []behaviour) (all []scenario) {
 		all = append(all, scenario{name: "storm-" + b, rogue: b, script: stormWithRogue})
 	}
 	for _, b := range slices.Backward(lies) { // the slowest first
-		all = append(all, scenario{name: b.Name, rogue: b.Name, script: scriptFor(b)})
+		s := scenario{name: b.Name, rogue: b.Name, script: scriptFor(b)}
+		if slices.Contains(needPayments, b.Name) {
+			s.payments = usualPayments
+		}
+		all = append(all, s)
 	}
 	return append(all,
 		scenario{name: "false-full-and-wipe", rogue: "false-full", script: rogueBesideWipe},

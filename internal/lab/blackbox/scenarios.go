@@ -8,6 +8,7 @@ type scenario struct {
 	firms, servers, shards int    // by default 5, one a firm, and 5
 	flags                  string // for ledgerwatch-lab up
 	mix                    mix
+	payments               int     // a second: if set, a bank runs beside the load
 	rogue                  string  // what s1 will be told to do
 	accomplice             string  // and s2
 	disks                  promise // the promise about disks that a wrong answer breaks here
@@ -94,7 +95,7 @@ func scenarios(lies []behaviour) []scenario {
 		{name: "shares", cores: 3, firms: 4, shards: 8, mix: mix{150, true}, script: shares},
 		{name: "steady", cores: 6, firms: 8, shards: 16, flags: "--retention 5s", mix: mix{3000, true}, script: steady},
 	}
-	return slices.Concat(loads, drawnStorms(), all, rogueScenarios(lies), plots())
+	return slices.Concat(loads, drawnStorms(), paymentScenarios(), all, rogueScenarios(lies), plots())
 }
 
 // forCI names the scenarios of -ci.

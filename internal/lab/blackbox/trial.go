@@ -32,6 +32,7 @@ type trial struct {
 	planted  bool
 	cpus     []string // that the union runs on
 	gateways []*gateway
+	bank     *bank // if the scenario has payments
 
 	ailing                     map[string]string // the last fault made on each node
 	lostDisk, mayStop, evicted map[string]bool
@@ -85,6 +86,10 @@ func (t *trial) play() (err error) {
 		t.leads = leads(v)
 		return v.AtHome == t.shards && t.unwell(v) == ""
 	})
+	if t.payments > 0 {
+		t.bank = t.openBank()
+		t.pass(2)
+	}
 	t.script(t)
 	if t.ruinous {
 		stop()
@@ -95,6 +100,9 @@ func (t *trial) play() (err error) {
 	t.recovery()
 	stop()
 	t.note("the load has ended")
+	if t.bank != nil {
+		t.bank.close()
+	}
 	t.readBack()
 	t.checkEvidence()
 	t.checkReceipts()
@@ -188,6 +196,10 @@ func (t *trial) save() (err error) {
 	var record bytes.Buffer
 	for _, c := range t.record() {
 		err = errors.Join(err, json.NewEncoder(&record).Encode(c))
+	}
+	if t.bank != nil {
+		dealings, failure := json.Marshal(&t.bank.Dealings)
+		err = errors.Join(err, failure, os.WriteFile(t.path("dealings.json"), dealings, 0o644))
 	}
 	old, _ := filepath.Glob(t.path("old-*"))
 	exports, _ := filepath.Glob(t.path("*.export"))

@@ -84,6 +84,7 @@ func (t *trial) connect() (hangUp func()) {
 		client, err := etcd.New(etcd.Config{Endpoints: []string{g.Etcd}, Logger: zap.NewNop()})
 		must(err)
 		clients, g.web, g.kv = append(clients, client), web, pb.NewKVClient(client.ActiveConnection())
+		g.watches = pb.NewWatchClient(client.ActiveConnection())
 	}
 	t.gateways = lab.Gateways
 	return func() {
