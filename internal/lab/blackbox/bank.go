@@ -57,7 +57,7 @@ func (t *trial) together(jobs ...func(context.Context, *rand.Rand)) (stop func()
 
 // openBank puts the accounts, and starts the callers.
 func (t *trial) openBank() *bank {
-	b := &bank{t: t, heard: make([]int64, 3)}
+	b := &bank{t: t, Dealings: Dealings{Forgetful: t.forgetful}, heard: make([]int64, 3)}
 	var opening txn
 	for _, key := range accounts {
 		opening.Then = append(opening.Then, part{"put": key, "value": fmt.Sprint(openingBalance)})
@@ -141,9 +141,13 @@ func (b *bank) readBack() {
 	}
 	expect(locksEnd, "end to the payments in doubt", b.cancelDoubts)
 	var cut int64
-	expect(snapshotTrue, "snapshot", func() (err error) { cut, err = b.snapshot(g); return err })
-	expect(snapshotTrue, "listing", func() (err error) { _, b.Records, err = g.rangeByHTTP(t.ctx, recordPrefix, cut, 1000); return err })
-	expect(snapshotTrue, "export", func() error { return b.export(t.ctx, g, bankPrefix, cut) })
+	expect(snapshotTrue, "listing and export at a snapshot", func() (err error) {
+		if cut, err = b.snapshot(g); err != nil {
+			return err
+		}
+		_, b.Records, err = g.rangeByHTTP(t.ctx, recordPrefix, cut, 1000)
+		return errors.Join(err, b.export(t.ctx, g, bankPrefix, cut))
+	})
 	b.Statements = map[string][]Change{}
 	for _, key := range accounts {
 		expect(historyTrue, "history", func() (err error) { b.Statements[key], err = g.statement(t.ctx, key); return err })

@@ -148,7 +148,13 @@ func difference(got, want []Change) string {
 
 func (b *books) checkStatements() {
 	for _, account := range b.Opening {
-		if why := difference(b.Statements[account.Key], b.versions[account.Key]); why != "" {
+		got, want := b.Statements[account.Key], slices.Clone(b.versions[account.Key])
+		for i := range min(len(got), len(want)-1) {
+			if b.Forgetful && got[i].Value == "" {
+				want[i].Value = ""
+			}
+		}
+		if why := difference(got, want); why != "" {
 			b.breach(paidWhole, "in the history of %s, %s", account.Key, why)
 		}
 	}

@@ -13,10 +13,11 @@ const (
 
 // Dealings are all that a bank's callers sent and were told, timed by the recorder's clock.
 type Dealings struct {
-	Opening  []Change // each account's first version
-	Attempts []*Attempt
-	Readings []*Reading
-	Feeds    []*Feed
+	Opening   []Change // each account's first version
+	Attempts  []*Attempt
+	Readings  []*Reading
+	Feeds     []*Feed
+	Forgetful bool // histories may lack the values that were replaced
 
 	// These are read once the load has ended.
 	Records    []Change            // those of the payments that were made or cancelled

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -23,6 +24,7 @@ func paymentScenarios() []scenario {
 		{name: "storm-amendments", firms: 6, shards: 4, seatsChange: true, script: stormOfAmendments},
 		{name: "two-wipes", firms: 4, shards: 8, disks: neverAbsent, manyDisks: true, seatsChange: true, script: loseTogether(empty, "s1", "s2")},
 		{name: "amnesia", firms: 4, shards: 8, disks: catchesUp, script: amnesia(copied)},
+		{name: "compaction", firms: 4, shards: 4, flags: "--retention 2s", forgetful: true, script: compaction},
 		{name: "pause", script: pause},
 		{name: "partition", script: partitions()},
 		{name: "one-way", script: partitions("--one-way")},
@@ -52,6 +54,18 @@ func crashes(t *trial) {
 		t.do("start", victims...)
 		t.settle()
 	}
+}
+
+// compaction keeps values so briefly that readers meet the end of the window, and watchers that rest fall behind it.
+// They may be told so, but must be told nothing false.
+func compaction(t *trial) {
+	t.amend("set-term history-window 8s")
+	t.reach("an old revision is compacted", func() bool {
+		_, _, err := t.lastGateway().rangeByHTTP(t.ctx, accountPrefix, t.bank.Opening[0].Rev, 1000)
+		return errors.Is(err, errCompacted)
+	})
+	crashes(t)
+	crashes(t)
 }
 
 // gatewaysDieHalfWay kills or freezes gateways amid their transactions, whose locks must end while they are away.

@@ -31,23 +31,23 @@ func (b *bank) keepReading(r *Reading) {
 	b.Readings = append(b.Readings, r)
 }
 
-// consider keeps an error that no fault explains. A trial is shorter than the history window, so only a `recover` compacts.
+// consider keeps an error that no fault explains. Most trials are shorter than the history window, so that only a `recover` compacts.
 func (b *bank) consider(call string, err error) {
-	if errors.Is(err, errOdd) || errors.Is(err, errCompacted) && !b.t.manyDisks {
+	if errors.Is(err, errOdd) || errors.Is(err, errCompacted) && !b.t.manyDisks && !b.Forgetful {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		b.surprises = append(b.surprises, fmt.Sprint(call, ": ", err))
 	}
 }
 
-// recent returns one of the last attempts to have ended.
+// recent returns an attempt that has ended, and mostly one of the very last.
 func (b *bank) recent(rng *rand.Rand) *Attempt {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if len(b.Attempts) == 0 {
 		return &Attempt{Record: recordPrefix + "0"}
 	}
-	return pick(rng, b.Attempts[max(0, len(b.Attempts)-5):])
+	return pick(rng, b.Attempts[max(0, len(b.Attempts)-pick(rng, []int{5, 5, 400})):])
 }
 
 // read reads the accounts in one of the ways that there are. Whatever is answered is kept, so errors need no care here.
@@ -183,7 +183,11 @@ func (b *bank) watcher(number int, door, prefix string) func(context.Context, *r
 	return func(running context.Context, rng *rand.Rand) {
 		f := &Feed{Door: door, Prefix: prefix, After: b.Opening[0].Rev - 1}
 		b.keepFeed(f)
-		for sleep(running, time.Duration(pick(rng, []int{20, 20, 20, 2000}))*time.Millisecond) {
+		rests := []int{20, 20, 20, 2000}
+		if b.Forgetful {
+			rests = append(rests, 7500, 11000)
+		}
+		for sleep(running, time.Duration(pick(rng, rests))*time.Millisecond) {
 			g := pick(rng, b.t.gateways)
 			stint, cancel := context.WithTimeout(running, time.Duration(200+rng.IntN(8000))*time.Millisecond)
 			err := g.watch(stint, door, prefix, f.through(), func(batch Batch) {

@@ -14,6 +14,7 @@ type scenario struct {
 	disks                  promise // the promise about disks that a wrong answer breaks here
 	manyDisks              bool    // a shard may lose two, so the firms sign the `recover` that the status names
 	seatsChange            bool
+	forgetful              bool // replaced values expire during the trial
 	cores                  int  // if set, the union has so many to itself
 	ruinous                bool // it takes more faults than a union need recover from, so nothing is read back
 	script                 func(*trial)
@@ -99,4 +100,4 @@ func scenarios(lies []behaviour) []scenario {
 }
 
 // forCI names the scenarios of -ci.
-var forCI = []string{"power-cut-small", "amnesia-old", "two-wipes", "wrong-value", "fork"}
+var forCI = []string{"power-cut-small", "amnesia-old", "two-wipes", "wrong-value", "fork", "pay-crash"}
