@@ -24,7 +24,7 @@ func serveCommand() *cobra.Command {
 	cli.Required(cmd, &cfg.Dir, "data", "the `DIR` for the server's log and records")
 	listenFlag(cmd, &cfg.Listen)
 	cacheMiB := cmd.Flags().Uint32("cache-mib", 0, "memory for cached records, with a quarter more for their index, in `MiB` (default a quarter of --memory-mib, or 128)")
-	refillMiB := cmd.Flags().Uint32("refill-mib", 64, "how much of other servers' records to fetch in a second, in `MiB`")
+	refillMiB := cmd.Flags().Uint32("refill-mib", server.DefaultRefillMiB, "how much of other servers' records to fetch in a second, in `MiB`")
 	// A limit keeps the server within its machine's memory: with 1,024 MiB it never passed 843 (journal/refilling.md). There is none by
 	// default, as the right one depends on the machine, and a low one slows bursts of large reads
 	// (journal/bug-c31-values-beyond-the-limit-on-memory.md). Set one on every server in production.

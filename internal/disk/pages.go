@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"math/bits"
@@ -49,6 +50,10 @@ func (k BulkKey) Append(b []byte) []byte {
 		b = binary.BigEndian.AppendUint32(b, uint32(k.series))
 	}
 	return numbered(b, k.Number)
+}
+
+func (k BulkKey) compare(other BulkKey) int {
+	return cmp.Or(cmp.Compare(k.series, other.series), cmp.Compare(k.Number, other.Number))
 }
 
 // with returns the key on the same page that ends in a byte. A page goes by the

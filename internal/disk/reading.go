@@ -20,6 +20,7 @@ type reading struct {
 	limit   address
 	layers  []*layer // oldest first; the index may have the first few as well
 	index   pebble.Reader
+	seeker  *pebble.Iterator // on the index, while keys are looked up in order
 	pending *batch
 	readers *atomic.Int32
 }
@@ -99,6 +100,17 @@ func (r *reading) Get(key []byte) (value []byte, err error) {
 }
 
 func (r *reading) fromIndex(key []byte, use func(stored []byte) error) error {
+	if it := r.seeker; it != nil {
+		isThere := it.Valid() && bytes.Equal(it.Key(), key)
+		if !isThere && !it.SeekPrefixGE(key) {
+			return it.Error()
+		}
+		stored, err := it.ValueAndErr()
+		if err != nil {
+			return err
+		}
+		return use(stored)
+	}
 	stored, closer, err := r.index.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
@@ -106,6 +118,26 @@ func (r *reading) fromIndex(key []byte, use func(stored []byte) error) error {
 		return err
 	}
 	return cmp.Or(use(stored), closer.Close())
+}
+
+// inOrder calls lookUp with the position of each key, from the lowest key to the highest.
+// All then share one iterator, and neighbours share its blocks and pages.
+func inOrder[K any](r *reading, keys []K, compare func(a, b K) int, lookUp func(r *reading, i int) error) (err error) {
+	order := make([]int, len(keys))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortFunc(order, func(a, b int) int { return compare(keys[a], keys[b]) })
+	seeking := *r
+	if seeking.seeker, err = r.index.NewIter(&pebble.IterOptions{}); err != nil {
+		return err
+	}
+	for _, i := range order {
+		if err = lookUp(&seeking, i); err != nil {
+			break
+		}
+	}
+	return cmp.Or(err, seeking.seeker.Close())
 }
 
 func (r *reading) findRow(key []byte) (value []byte, touched bool) {
@@ -207,6 +239,23 @@ func GetAll(r Reader, keys []BulkKey, each func(k BulkKey, value []byte) bool) e
 	return nil
 }
 
+// GetRows returns what Get would for each of many ordinary rows, and takes less time.
+func GetRows(from Reader, keys [][]byte) (values [][]byte, err error) {
+	values = make([][]byte, len(keys))
+	if d, ok := from.(*fileDisk); ok {
+		own := d.beginOwn(nil)
+		defer own.end()
+		return values, d.cannotRead(inOrder(&own, keys, bytes.Compare, func(r *reading, i int) (err error) {
+			values[i], err = r.Get(keys[i])
+			return err
+		}))
+	}
+	for i := 0; i < len(keys) && err == nil; i++ {
+		values[i], err = from.Get(keys[i])
+	}
+	return values, err
+}
+
 // readsAtOnce is how many scattered rows the device is asked for together. More would hold up the log's syncs.
 const readsAtOnce = 32
 
@@ -216,13 +265,15 @@ const rowBufferSize = 4 << 10
 // getAll asks the device for a group of rows together, once one of them has had to wait.
 func (r *reading) getAll(keys []BulkKey, each func(k BulkKey, value []byte) bool) (err error) {
 	buf := make([]byte, rowBufferSize)
-	var extents [readsAtOnce]extent
+	extents := make([]extent, len(keys))
+	err = inOrder(r, keys, BulkKey.compare, func(r *reading, i int) (err error) {
+		extents[i], err = r.find(keys[i])
+		return err
+	})
+	if err != nil {
+		return err
+	}
 	for group := range slices.Chunk(keys, readsAtOnce) {
-		for i, k := range group {
-			if extents[i], err = r.find(k); err != nil {
-				return err
-			}
-		}
 		asked := false
 		for i, k := range group {
 			var value []byte
@@ -238,6 +289,7 @@ func (r *reading) getAll(keys []BulkKey, each func(k BulkKey, value []byte) bool
 				r.prefetch(extents[i+1 : len(group)])
 			}
 		}
+		extents = extents[len(group):]
 	}
 	return nil
 }

@@ -10,6 +10,9 @@ import (
 	"quayside.example/ledgerwatch/keys"
 )
 
+// DefaultRefillMiB is how much a server fetches in a second. Nodes and versions count as well as values.
+const DefaultRefillMiB = 160
+
 // Config describes a server process.
 type Config struct {
 	Charter *charter.Charter
@@ -18,7 +21,7 @@ type Config struct {
 	// Listen and Routes are as in package transport.
 	Listen, Routes string
 	CacheBytes     int // for records and values, and a quarter more for the index; 128 MiB if zero
-	RefillBytes    int // of records fetched in a second; 64 MiB if zero
+	RefillBytes    int // of records fetched in a second; [DefaultRefillMiB] if zero
 	MemoryBytes    int // that the process may use, from which the bounds on its queues follow; no limit if zero
 	Logger         *slog.Logger
 	// Generation optionally names a file whose contents change when the machine is resumed from a snapshot.

@@ -32,6 +32,7 @@ type Store struct {
 
 	logStart uint64 // the log has no row below this
 	key, row []byte // scratch
+	reply    reply  // likewise
 }
 
 // Open returns the Store on a disk. Its caches take about cacheBytes.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -66,28 +67,35 @@ func (w *recordsWant) read(r *wire.Reader) {
 
 // Supply answers another server's [Copy.FillWant] or [Copy.VersionsWant]. It applies no access rules.
 func (c *Copy) Supply(want []byte) []byte {
-	out := reply{1}
+	out := &c.store.reply
+	if *out = append((*out)[:0], 1); !c.supply(out, want) {
+		return reply{0}
+	}
+	return bytes.Clone(*out)
+}
+
+func (c *Copy) supply(out *reply, want []byte) (has bool) {
 	switch r := wire.NewReader(want); r.Byte() {
 	case wantRecords:
 		var w recordsWant
 		w.read(r)
 		if t, ok := c.rootAt(w.at.Index); r.Done() == nil && ok && t.checkpoint() == w.at {
-			c.supplyNodes(&out, t.ref, w.paths)
-			c.supplyRecords(&out, w.links)
-			return out
+			c.supplyNodes(out, t.ref, w.paths)
+			c.supplyRecords(out, w.links)
+			return true
 		}
 	case wantPrepared:
-		c.supplyPrepared(&out, r)
-		return out
+		c.supplyPrepared(out, r)
+		return true
 	case wantVersions:
 		var w versionsWant
 		w.read(r)
 		if r.Done() == nil {
-			c.supplyVersions(&out, w)
-			return out
+			c.supplyVersions(out, w)
+			return true
 		}
 	}
-	return reply{0}
+	return false
 }
 
 func (c *Copy) supplyNodes(out *reply, root trie.Ref, paths []trie.Path) {
@@ -103,9 +111,9 @@ func (c *Copy) supplyNodes(out *reply, root trie.Ref, paths []trie.Path) {
 func (c *Copy) supplyRecords(out *reply, links []reference.Link) {
 	keys := make([]disk.BulkKey, 0, 2*len(links))
 	unstored := map[uint64][]byte{}
-	for _, l := range links {
-		slot := c.slotOf(l)
-		if v := c.newVersions[l.Hash]; v != nil {
+	for i, slot := range c.storedSlots(links) {
+		if v := c.newVersions[links[i].Hash]; v != nil {
+			slot = v.slot
 			unstored[slot] = v.appendRow(nil)
 		}
 		keys = append(keys, disk.BulkOf(rowVersion, uint32(c.shard), slot), disk.BulkOf(rowValue, uint32(c.shard), slot))

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"quayside.example/ledgerwatch/internal/cache"
+	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -82,6 +83,20 @@ func (c *Copy) writeFetched(f fetched) {
 func (c *Copy) storedSlot(l reference.Link) uint64 {
 	slot, _ := binary.Uvarint(c.store.get(c.byRevision(l)))
 	return slot
+}
+
+// storedSlots is storedSlot for many versions at once.
+func (c *Copy) storedSlots(links []reference.Link) []uint64 {
+	keys, slots := make([][]byte, len(links)), make([]uint64, len(links))
+	for i, l := range links {
+		keys[i] = bytes.Clone(c.byRevision(l))
+	}
+	rows, err := disk.GetRows(c.store.disk, keys)
+	c.store.fail(err)
+	for i, row := range rows {
+		slots[i], _ = binary.Uvarint(row)
+	}
+	return slots
 }
 
 // slotOf is storedSlot, but also knows the versions that have not been stored yet.
