@@ -1,6 +1,8 @@
 package frame
 
 import (
+	"time"
+
 	"errors"
 
 	"quayside.example/ledgerwatch/chain"
@@ -151,6 +153,8 @@ type Ping struct {
 	Clock   reference.Time
 	Charter int  // the newest version that the sender knows
 	Leaving bool // it is about to stop, as planned
+	// SyncTime is how long the sender's last sync took, or the one under way if that is longer.
+	SyncTime time.Duration
 	// Newest is the sender's newest seal that is synced. Decoding sees that it claims to be the sender's, but does not check its signature.
 	Newest chain.Head
 }
@@ -159,11 +163,12 @@ func (*Ping) kind() kind { return kindPing }
 
 func (f *Ping) append(b []byte, _ *coder) []byte {
 	b = wire.AppendCount(wire.AppendUint(b, f.Clock), f.Charter)
-	return f.Newest.Append(wire.AppendBool(b, f.Leaving))
+	return f.Newest.Append(wire.AppendUint(wire.AppendBool(b, f.Leaving), uint64(f.SyncTime.Milliseconds())))
 }
 
 func (f *Ping) read(r *wire.Reader, c *coder) {
 	f.Clock, f.Charter, f.Leaving = reference.Time(r.UintBelow(1<<61)), readVersion(r), r.Bool()
+	f.SyncTime = time.Duration(r.UintBelow(1<<40)) * time.Millisecond
 	if f.Newest.Read(r); f.Newest.Seal.Server != c.from {
 		r.Fail("another server's seal")
 	}

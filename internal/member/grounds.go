@@ -115,6 +115,8 @@ func (s *standing) ground(i int, lineup policy.Lineup, now time.Duration) string
 		return noSignature
 	case serves && p.peer.ClockIsApart(now, m.clock()):
 		return "its clock is apart"
+	case serves && p.peer.Stutters():
+		return "it or its disk keeps stalling"
 	case s.sawStop || !lineup.Seats.Has(i):
 	case m.leader != nil:
 		return s.groundAgainstFollower(p, serves, now)

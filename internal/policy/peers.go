@@ -19,7 +19,7 @@ type Peers struct {
 	exposed      []charter.ID
 	ticked, woke time.Duration
 	usual        time.Duration // the median delay from an entry to a vouch
-	stall        time.Duration // see stallOfTwoFirms
+	stall        time.Duration // the longest recent wait that two firms have each caused
 	hasNews      bool
 }
 
@@ -74,7 +74,7 @@ func (ps *Peers) Tick(now time.Duration) {
 	for _, p := range ps.all {
 		seen := appearance{p.IsSilent(now), p.leaving, p.Exposed, p.meetings}
 		ps.hasNews, p.seen = ps.hasNews || seen != p.seen, seen
-		p.stall -= time.Duration(float64(p.stall) * float64(passed) / float64(stallLasts))
+		p.stall, p.late = faded(p.stall, passed, stallLasts), faded(p.late, passed, lateLasts)
 		if p.following.isRecent(now) {
 			delays = append(delays, p.following.delay)
 		} else if p.leading.isRecent(now) {
@@ -84,12 +84,22 @@ func (ps *Peers) Tick(now time.Duration) {
 	if slices.Sort(delays); len(delays) > 0 {
 		ps.usual = delays[(len(delays)-1)/2]
 	}
-	ps.stall = ps.stallOfTwoFirms()
+	ps.stall = ps.ofTwoFirms(func(p *Peer) time.Duration { return p.stall })
+	tooLate := max(leastLate, timesLate*ps.ofTwoFirms(func(p *Peer) time.Duration { return p.late }))
 	from := max(leastLag, timesUsual*ps.usual, ps.Timeout()-leastTimeout)
 	for _, p := range ps.all {
 		p.following.addUp(now, passed, from, lagLimit)
 		p.leading.addUp(now, passed, from, 2*lagLimit)
+		if p.late > tooLate {
+			p.lateFor = min(p.lateFor+passed, mostLateFor)
+		} else {
+			p.lateFor = max(p.lateFor-passed, 0)
+		}
 	}
+}
+
+func faded(d, passed, lasts time.Duration) time.Duration {
+	return d - time.Duration(float64(d)*float64(passed)/float64(lasts))
 }
 
 // HasNews reports whether the last Tick found that some server has come or gone, is leaving or is exposed.
@@ -101,15 +111,15 @@ type appearance struct {
 	meetings                       int
 }
 
-// stallOfTwoFirms returns the longest recent wait that servers of two firms have each caused, so that one rogue firm cannot raise it.
-func (ps *Peers) stallOfTwoFirms() (second time.Duration) {
+// ofTwoFirms returns the longest wait that servers of two firms have each caused, so that one rogue firm cannot raise it.
+func (ps *Peers) ofTwoFirms(wait func(*Peer) time.Duration) (second time.Duration) {
 	if len(ps.all) == 0 {
 		return 0
 	}
-	worst := ps.FirmOf(slices.MaxFunc(ps.all, func(a, b *Peer) int { return cmp.Compare(a.stall, b.stall) }).ID)
+	worst := ps.FirmOf(slices.MaxFunc(ps.all, func(a, b *Peer) int { return cmp.Compare(wait(a), wait(b)) }).ID)
 	for _, p := range ps.all {
 		if ps.FirmOf(p.ID) != worst {
-			second = max(second, p.stall)
+			second = max(second, wait(p))
 		}
 	}
 	return second
@@ -131,6 +141,8 @@ type Peer struct {
 	closed, leaving    bool
 	following, leading lag           // of it as a follower, and as a leader
 	stall              time.Duration // the longest recent wait for its ping or its vouch
+	late               time.Duration // the most by which a recent ping or sync was late
+	lateFor            time.Duration // rises while that is far more than other firms', and falls otherwise
 	seen               appearance    // at the last tick
 }
 
@@ -141,12 +153,14 @@ func (p *Peer) Pinged(now time.Duration, incarnation chain.Incarnation, clock re
 	}
 	if incarnation == p.incarnation && !p.closed {
 		p.waited(now - p.heard)
+		p.wasLate(now - p.heard - PingEvery)
 	}
 	p.heard, p.incarnation, p.clock, p.leaving, p.closed = now, incarnation, clock, leaving, false
 }
 
-// Synced notes the number of the newest seal that it says it has synced.
-func (p *Peer) Synced(now time.Duration, seal uint64) {
+// Synced notes the number of the newest seal that it says it has synced, and how long it says that a sync takes.
+func (p *Peer) Synced(now time.Duration, seal uint64, takes time.Duration) {
+	p.wasLate(takes)
 	if seal != p.seal {
 		p.seal, p.sealedAt = seal, now
 	}
@@ -210,6 +224,12 @@ func (p *Peer) LagsAsFollower() bool { return p.following.sum > lagLimit }
 
 // LagsAsLeader reports whether its receipts have been slow for twice that, so that it has had time to blame the third member first.
 func (p *Peer) LagsAsLeader() bool { return p.leading.sum > 2*lagLimit }
+
+func (p *Peer) wasLate(by time.Duration) { p.late = max(p.late, min(by, leastTimeout)) }
+
+// Stutters reports whether its pings or its syncs keep coming late, while those of all other firms do not.
+// Unlike lag, this shows what a leader's clients wait for, and is seen while the server has no seat.
+func (p *Peer) Stutters() bool { return p.lateFor > lateLimit }
 
 // ClockIsApart reports whether its clock is over two time-outs from the given one.
 func (p *Peer) ClockIsApart(now time.Duration, own reference.Time) bool {

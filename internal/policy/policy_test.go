@@ -153,3 +153,19 @@ func TestOnlyTwoFirmsCanLengthenTheTimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestAServerStuttersOnlyBesideFirmsThatDoNot(t *testing.T) {
+	for other, want := range map[charter.ID]bool{9: true, 2: false} {
+		ps := policy.Peers{FirmOf: firmOf}
+		run(&ps, 0, 10*time.Second, func(now time.Duration) {
+			for id := range charter.ID(16) {
+				if isSlow := id == 1 || id == other; !isSlow || now%(300*time.Millisecond) == 0 {
+					ps.Watch(id, now).Pinged(now, chain.Incarnation{}, 1, false)
+				}
+			}
+		})
+		if got := ps.Watch(1, 0).Stutters(); got != want || ps.Watch(3, 0).Stutters() {
+			t.Errorf("with servers 1 and %d slow, the first stutters: %v; or a prompt one does", other, got)
+		}
+	}
+}

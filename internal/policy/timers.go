@@ -29,6 +29,11 @@ const (
 	// A delay is forgotten if it is not measured again in this time.
 	delayLasts = 3 * time.Second
 
+	// A ping or a sync is too late after leastLate, or timesLate what two firms have each been late, if that is more. That fades over
+	// about lateLasts, so one outage of any length counts for 3 s. It is a ground after lateLimit (journal/slow-server.md).
+	leastLate, timesLate, lateLasts = 75 * time.Millisecond, 3, 1500 * time.Millisecond
+	lateLimit, mostLateFor          = 7 * time.Second, 12 * time.Second
+
 	// A server whose ticks are further apart than this was paused, and its absence is no evidence against others.
 	pause = 250 * time.Millisecond
 

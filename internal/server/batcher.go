@@ -8,6 +8,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/outbox"
+	"quayside.example/ledgerwatch/internal/policy"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -27,6 +28,7 @@ type batcher struct {
 	syncing   *sync           // nil if none is under way
 	newest    chain.Head      // the newest seal that is synced
 	committed time.Duration
+	lastSync  time.Duration // how long it took
 	frames    []frame.Outgoing
 	posted    []frame.Outgoing
 	err       error
@@ -128,10 +130,22 @@ func (b *batcher) synced(err error) {
 		return
 	}
 	done := b.syncing
+	b.lastSync = b.n.setup.Now() - b.committed
 	b.syncing, b.newest = nil, done.last.Revealed()[0].Head()
 	for _, batch := range done.batches {
 		b.frames = batch.Release(b.frames, true, b.giveBack)
 	}
+}
+
+// syncTime returns [frame.Ping.SyncTime]. A server that has had nothing to sync of late no longer knows it.
+func (b *batcher) syncTime() time.Duration {
+	switch since := b.n.setup.Now() - b.committed; {
+	case b.syncing != nil:
+		return max(b.lastSync, since)
+	case since > b.lastSync+2*policy.PingEvery:
+		return 0
+	}
+	return b.lastSync
 }
 
 func (b *batcher) giveBack(said epoch.Statement, by chain.Authenticator) {

@@ -55,7 +55,10 @@ func (p *pinger) pingNow() {
 	if p.pingAt = n.setup.Now() + policy.PingEvery; !n.shards.haveStarted() || n.vigil.state == asking {
 		return
 	}
-	ping := &frame.Ping{Clock: reference.TimeOf(n.setup.Wall()), Charter: n.charter().Version(), Leaving: n.shared.Leaving, Newest: n.batcher.newest}
+	ping := &frame.Ping{
+		Clock: reference.TimeOf(n.setup.Wall()), Charter: n.charter().Version(), Leaving: n.shared.Leaving,
+		SyncTime: n.batcher.syncTime(), Newest: n.batcher.newest,
+	}
 	var out []frame.Outgoing
 	for _, peer := range n.shared.Peers.All() {
 		if n.charter().Member(peer.ID).Standing != charter.Evicted {
@@ -69,7 +72,7 @@ func (p *pinger) hear(from charter.ID, f *frame.Ping) {
 	n, now, incarnation := p.n, p.n.setup.Now(), f.Newest.Seal.Incarnation
 	peer := n.shared.Peers.Watch(from, now)
 	peer.Pinged(now, incarnation, f.Clock, f.Leaving)
-	peer.Synced(now, f.Newest.Seal.Number)
+	peer.Synced(now, f.Newest.Seal.Number, f.SyncTime)
 
 	p.keepSeal(f.Newest)
 

@@ -157,6 +157,12 @@ func (s *Stage) Start(ids ...charter.ID) {
 	}
 }
 
+// Pause freezes a member's processes for a while.
+func (s *Stage) Pause(id charter.ID, d time.Duration) { s.w.pause(s.w.machines[id], d) }
+
+// SlowDisk makes a server's syncs slow for a while.
+func (s *Stage) SlowDisk(id charter.ID, d time.Duration) { s.w.machines[id].slowUntil = s.w.now + d }
+
 // SetClock puts a machine's wall clock so far ahead of the true time.
 func (s *Stage) SetClock(id charter.ID, ahead time.Duration) { s.w.machines[id].skew = ahead }
 

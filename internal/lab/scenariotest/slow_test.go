@@ -1,0 +1,66 @@
+package scenariotest
+
+import (
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/session"
+)
+
+// stutter stops and continues a server for a while, as Alice writes. It returns the last time at which that had a seat.
+func (s *scene) stutter(id charter.ID, stopped, running, length time.Duration) (seatedAt time.Duration) {
+	for at := stopped + running; at <= length; at += stopped + running {
+		s.Pause(id, stopped)
+		s.Call(alice, put("k", "new"), 10*second, func(*session.Result, error) {})
+		if s.Wait(stopped + running); s.isSeated(id) {
+			seatedAt = at
+		}
+	}
+	return seatedAt
+}
+
+func TestAServerThatStuttersStaysOutUntilItIsWell(t *testing.T) {
+	for name, c := range map[string]struct {
+		id               charter.ID
+		stopped, running time.Duration
+	}{
+		"the leader, quickly": {a, 180 * time.Millisecond, 40 * time.Millisecond},
+		"the leader, slowly":  {a, 350 * time.Millisecond, second},
+		"a follower":          {b, 350 * time.Millisecond, 350 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, sim.Setting{}, func(s *scene) {
+				if at := s.stutter(c.id, c.stopped, c.running, 40*second); at > 15*second {
+					s.Errorf("it has a seat after %v", at)
+				}
+				s.awaitHome()
+				s.expectTrusted(a, b, x)
+			})
+		})
+	}
+}
+
+func TestAStallNowAndThenCostsNoSeat(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		before := s.Epoch().Number
+		if s.stutter(a, 300*time.Millisecond, 6*second, 60*second); s.Epoch().Number != before {
+			s.Errorf("the epoch has gone from %d to %d", before, s.Epoch().Number)
+		}
+	})
+}
+
+func TestAServerWithASlowDiskStaysOutUntilItIsWell(t *testing.T) {
+	for name, id := range map[string]charter.ID{"the leader": a, "a follower": b} {
+		t.Run(name, func(t *testing.T) {
+			play(t, sim.Setting{}, func(s *scene) {
+				s.SlowDisk(id, 40*second)
+				if at := s.stutter(id, 0, second/4, 40*second); at > 15*second {
+					s.Errorf("it has a seat after %v", at)
+				}
+				s.awaitHome()
+			})
+		})
+	}
+}
