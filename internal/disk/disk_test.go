@@ -86,6 +86,12 @@ func TestDiskIsAnOrderedMap(t *testing.T) {
 			if want, ok := model[lo]; ok != (value != nil) || want != string(value) {
 				t.Fatalf("got %q, want %q, %v", value, want, ok)
 			}
+			keys := [][]byte{[]byte(hi), []byte(lo), []byte("b"), []byte(hi)}
+			for i, value := range got(GetRows(r, keys)) {
+				if want, ok := model[string(keys[i])]; ok != (value != nil) || want != string(value) {
+					t.Fatalf("among many, %q has %q, want %q, %v", keys[i], value, want, ok)
+				}
+			}
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"set": func(t *rapid.T) {

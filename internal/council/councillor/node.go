@@ -63,6 +63,7 @@ type Node struct {
 	pool        pool
 	last        Value // that the log has decided in this term, without its bytes
 	lastAt      time.Duration
+	rest        rest
 
 	peers    map[charter.ID]*peer
 	fetch    *fetch     // or nil
@@ -173,6 +174,7 @@ func (n *Node) Decide(v Value) {
 		return
 	}
 	n.last, n.lastAt = Value{Index: v.Index, Time: v.Time}, n.host.Now()
+	n.rest.decided(n.lastAt)
 	if v.Index > n.table.index {
 		n.applyValue(v)
 	}
@@ -206,7 +208,7 @@ func (n *Node) certifiesTable(c *charter.Certificate) bool {
 func (n *Node) tellLog() {
 	hasWork := len(n.pool.proposals) > 0 || n.pool.amendment != nil || n.isStale
 	hasChore := n.last.Index >= TermLength || n.host.Now()-n.lastAt > freshenEvery
-	n.log.Want(n.state == running && n.pending == nil && (hasWork || hasChore))
+	n.log.Want(n.state == running && n.pending == nil && n.rest.begin(hasWork || hasChore, n.host.Now()))
 }
 
 // time returns the time by which to judge what waits: no earlier than the log's, which will judge it.

@@ -9,6 +9,8 @@ const (
 	tipEvery     = time.Second
 	unheardAfter = 5 * tipEvery / 2
 	pageWait     = 2 * time.Second // before another councillor is asked for the table
+	// After a burst, the log decides for one part in decidingShare of the time. No rest is over 300 ms.
+	decidingShare, restSaved, longestCharged = 4, 1500 * time.Millisecond, 100 * time.Millisecond
 	// A log's time is that of its last decision, and a `recover` lapses by it. So an idle log decides an empty block this often.
 	freshenEvery = 5 * time.Minute
 )
