@@ -63,7 +63,18 @@ func (c *conn) lend() (frame []byte, err error) {
 	s := c.t.sweepers[int(from.Firm)%len(c.t.sweepers)]
 	mayWait := c.lane == Fast && from.Role != charter.Councillor
 	caughtUp := !c.socket.behind && c.in.Buffered() == 0
-	if !s.open.Load() || !mayWait || !caughtUp || !s.admit(c, from.Firm) {
+	if !s.open.Load() || !mayWait || !caughtUp {
+		return nil, nil
+	}
+	// First come the frames that it has read already. Otherwise each one that sweeps do not take would hold up the rest for a sweep.
+	c.socket.drained, c.socket.until = true, time.Now().Add(timeEach)
+	switch frame, err := c.frameNow(); {
+	case errors.Is(err, errLarge):
+		return nil, nil
+	case !errors.Is(err, errNothing):
+		return frame, err
+	}
+	if !s.admit(c, from.Firm) {
 		return nil, nil
 	}
 	<-c.loan.back

@@ -91,3 +91,30 @@ func TestASweepNeverWaitsForAPeer(t *testing.T) {
 	since := sweeps.Load()
 	eventually(t, "more sweeps", func() bool { return sweeps.Load() > since+50 })
 }
+
+func TestFramesBehindOneThatIsNotTakenWaitForNoFurtherSweep(t *testing.T) {
+	u := newUnion(t)
+	server := u.start(s1)
+	sweeper := server.sweepers[0]
+	defer sweeper.End()
+	conn := u.start(c1).dial(t, server)
+	offered := 0
+	sweep := func() { sweeper.Sweep(func(Peer, []byte) bool { offered++; return false }, func() {}) }
+	sweep()
+	const frames = 200
+	for i := range frames {
+		must(conn.Write([]byte{1, byte(i)}))
+	}
+	came := 0
+	eventually(t, "all the frames", func() bool {
+		for sweep(); len(server.got) > 0; came++ {
+			if got := (<-server.got).frame[0]; got != byte(came) {
+				t.Fatalf("frame %d came in place of %d", got, came)
+			}
+		}
+		return came == frames
+	})
+	if offered > frames/2 {
+		t.Errorf("%d frames took %d sweeps", frames, offered)
+	}
+}
