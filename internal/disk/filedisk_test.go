@@ -92,6 +92,19 @@ func (s scribbler) compare(t failer, what string, r, model Reader) {
 			t.Fatalf("%s has %.20q at %x, want %.20q", what, value, key, want)
 		}
 	}
+	var keys []BulkKey
+	for len(keys) <= readsAtOnce {
+		if key := s.key(); isBulk(key) {
+			keys = append(keys, parseBulk(key))
+		}
+	}
+	orPanic(GetAll(r, keys, func(k BulkKey, value []byte) bool {
+		if want := got(model.Get(keys[0].Append(nil))); k != keys[0] || !bytes.Equal(value, want) || (value == nil) != (want == nil) {
+			t.Fatalf("among many, %s has %.20q at %v, want %.20q at %v", what, value, k, want, keys[0])
+		}
+		keys = keys[1:]
+		return true
+	}))
 	lo, hi := s.bounds()
 	limit := 1 + s.IntN(100)
 	if list, want := contents(r, string(lo), string(hi), limit), contents(model, string(lo), string(hi), limit); !slices.Equal(list, want) {

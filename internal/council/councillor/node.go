@@ -78,7 +78,7 @@ func NewNode(s Setup) (*Node, error) {
 	n := &Node{
 		host: s.Host, newest: s.Checker, disk: s.Disk, log: s.Log, logger: cmp.Or(s.Logger, slog.New(slog.DiscardHandler)),
 		table: newTable(s.Checker.Charter()), pool: pool{proposals: map[charter.Shard]*epoch.Proposal{}}, lastAt: s.Host.Now(),
-		peers: map[charter.ID]*peer{}, deposits: map[charter.ID][]deposit{}, spent: map[account]int{},
+		peers: map[charter.ID]*peer{}, deposits: map[charter.ID][]deposit{}, spent: map[account]int{}, rest: rest{until: -restSaved},
 	}
 	if err := n.load(s.Key); err != nil {
 		return nil, err
