@@ -44,6 +44,12 @@ Eight servers and their gateways, with the load, on one quiet 32-core machine. 6
 The host was short of processors in the first round, which has etcd's worst figures and those of "before". etcd kept 50 ms in three runs of six.
 So a call costs half what it costs etcd, and the union answers twice etcd's rate, **but not within 50 ms.**
 
+## More processors to spare
+
+We guessed that the tail came from gateways that run on too few processors. So 97049b87 ran three times in turn with a copy whose `full` and `roomy` were 0.5 and 0.3, and not 0.85 and 0.65.
+At 100,000 a second the p99 was 307 to 1,194 ms against 280 to 1,359, and a gateway took 51 to 55 µs against 48 to 49. Neither kept 50 ms at 75,000.
+The host was short of processors throughout, so this settles nothing about the tail. The change was not kept.
+
 ## Not tried
 
 The archive of receipts, which is off by default, was not profiled. An answer over HTTP with no receipt would save about a sixth, but every answer is promised one.
