@@ -8,10 +8,12 @@ started everything else, and signed the first thing that `status` said. It lost 
 **L1002.** A server showed its base once each source had failed it once, or at once if it had just started and not yet heard of the newest epoch. Ten seconds later the advice lost nothing, in all 15.
 If that server was cut off from the one with the later ledger, the advice stood for as long as the cut, and the commands would publish it.
 Both the advice and its check now wait while another disk's ledger goes further, and either has changed in the last 3 s or the best does not hear the other. `--gone` passes over a disk, as before.
-Tests: `TestNoWriteIsGivenUpJustAfterItsServerHasReturned`, `TestNoWriteIsGivenUpWhileItsServerIsCutOffFromTheRecords`.
+A home server that had caught up also stayed with one source for 8 s, so a longer tail could take most of a minute to arrive. While its shard lacks records, it now asks each in turn, four times a second.
+Tests: `TestAHomeServerThatHasCaughtUpAsksEveryFormerStandIn`, `TestNoWriteIsGivenUpJustAfterItsServerHasReturned`, `TestNoWriteIsGivenUpWhileItsServerIsCutOffFromTheRecords`.
 
 **L1004.** A copy kept the first receipt for each checkpoint. A server that stood in twice under one checkpoint dropped the receipt at which its second turn began, and nobody else had stored it.
 The member before it had the entries up to there, set aside, and could never learn that they were final. A copy now keeps the receipt at which a stretch begins.
 Test: `TestAStandInKeepsTheReceiptAtWhichEachTurnBegins`.
 
-**The limit.** A server that has caught up asks for a longer tail only once a second, so advice can still improve for some ten seconds. Approving or publishing the earlier advice is then refused.
+**The limit.** Three seconds are a guess. With longer outages, 1 of 450 further seeds still had advice that improved within ten seconds, and none lost a write after that.
+Approving or publishing advice that has been overtaken is refused.

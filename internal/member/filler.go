@@ -226,6 +226,8 @@ func (f *filler) source(urgent bool) fetch.Source {
 	return s
 }
 
+func (f *filler) nextTurn() int { return (max(f.turn, 0)/turnLength + 1) * turnLength }
+
 // hasAskedAll reports whether each of the likely sources has failed since it last got anything.
 func (f *filler) hasAskedAll() bool { return f.misses >= max(2, min(f.sources, policy.MaxPlaces)) }
 
@@ -239,7 +241,7 @@ func (f *filler) ended(succeeded bool) {
 	case f.encores > 0:
 		f.supplier, f.encores, f.misses = 0, 0, max(f.misses, 1)
 	default:
-		f.turn, f.misses = (max(f.turn, 0)/turnLength+1)*turnLength, f.misses+1
+		f.turn, f.misses = f.nextTurn(), f.misses+1
 		if f.supplier == f.asked {
 			f.supplier = 0
 		} else if f.supplier != 0 {
@@ -331,9 +333,14 @@ func (f *filler) reachBase() {
 	})
 }
 
+// follow asks for the newest receipt. While the shard lacks its records any source may have a newer one, or a longer tail, so all are asked in quick turn.
 func (f *filler) follow() {
 	m, askedAt, from := f.m, f.m.srv.Now(), f.source(true)
-	f.followAt = askedAt + followEvery
+	_, _, hasGap := m.copy.Gap()
+	asksAll := !hasGap && m.standing.lacksRecords()
+	if f.followAt = askedAt + followEvery; asksAll {
+		f.followAt = askedAt + repeatFirst
+	}
 	f.fetch.Newest(from, m.srv.Checker, func(final *epoch.Final) {
 		if !f.fits(final) || final.Epoch.Era != m.epoch.Era || final.Vouches[0].Point.Index < m.copy.Final().Index {
 			f.bridgeInstead(from)
@@ -342,7 +349,11 @@ func (f *filler) follow() {
 		f.jump(final)
 		f.newest, f.newestAt = final.Vouches[0].Point, askedAt
 		if m.copy.Ran().Index >= f.newest.Index {
-			f.salvage(from, func() { f.ended(true) })
+			f.salvage(from, func() {
+				if f.ended(true); asksAll {
+					f.turn, f.supplier, f.encores = f.nextTurn(), 0, 0
+				}
+			})
 		}
 	})
 }

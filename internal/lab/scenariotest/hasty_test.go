@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 )
 
@@ -70,4 +71,24 @@ func TestNoWriteIsGivenUpWhileItsServerIsCutOffFromTheRecords(t *testing.T) {
 		s.Wait(3 * second)
 		s.expectFirstAdviceToLoseNothing()
 	})
+}
+
+// The last member never gets the base, so c must learn from former stand-ins how far the ledger goes. The first that it asks has only a part.
+func TestAHomeServerThatHasCaughtUpAsksEveryFormerStandIn(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		last := servers[len(servers)-1]
+		s.Tamper(both(drop[*frame.Supply](a, last), drop[*frame.Supply](b, last)))
+		s.Kill(c)
+		for _, standIn := range servers[3:6] {
+			s.put(alice, "k", union.Called(standIn))
+			s.Wait(time.Duration(s.seed%2) * 2 * second) // with that the write has a stored receipt, and without it only a tail
+			s.Kill(standIn)
+		}
+		s.await("the last is seated", 10*second, func() bool { return s.isSeated(last) })
+		s.wipe(a, b)
+		s.Wait(10 * second)
+		s.Start(servers[2:]...)
+		s.amend(s.firstAdvice(20 * second)...)
+		s.expect(bob, "k", union.Called(servers[5]))
+	}, 5)
 }
