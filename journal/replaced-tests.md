@@ -1062,7 +1062,7 @@ With A402's mend taken out, it then failed within eight cases, in three runs of 
 
 ## Tests that a busy machine failed
 
-This section is current. Nobody but their author has judged these changes yet.
+This section is current. These changes are judged below.
 
 | Test | What was wrong with it, and how we know | Now |
 |---|---|---|
@@ -1077,8 +1077,25 @@ The simulator's firms no longer seat an absent server in a `recover` (H404), and
 
 ## Direct reads
 
-This section is current. Nobody but their author has judged these changes yet. Neither followed a failure.
+This section is current. These changes are judged below. Neither followed a failure.
 
 - `checkClock`, in package history, demanded that no call on a key gives a lower clock than an earlier one. A direct get gives only a revision at which it was true, and is now exempt.
   It must still be at or above the key's last write, and every later write and ordered get is held to it.
 - The scripted servers of package session's tests know only the ordered path, so those tests' gets are marked `Ordered`. Package scenariotest has the direct ones.
+
+## A verdict on the changes for a busy machine and for direct reads
+
+This section is current. It is by somebody who made none of them.
+
+| Change | Verdict |
+|---|---|
+| The export, first | Due, and since overtaken: an export is now of one revision, and the test again compares with the records from before it began |
+| The export, eight rounds | Due, and as strict. It had two or three rounds in three runs, so the bound seldom counts. A much faster machine could need only one page, and so have no writes between two |
+| nginx | Due, and as strict. No case waits for that time-out: a gateway that dies closes its connection |
+| Prometheus | Due, and as strict. It has fewer scrapes in which to find each figure |
+| `TestLongMigrate` | Due, and as strict. There are still 1,100 versions, and their order is compared with the old release's own |
+| `blackbox`, promise 26 | Due, and as strict but for a put of the value that the key already has |
+| The simulator's firms and an absent server | Due: no product can seat a server that is off. But they now give up that server's disk where `status` would wait for it. They never used the product's advice, and [that hid bugs](bug-l1002-l1004-advice-that-loses-writes.md) |
+| Their discarding | Due. They still discard only a copy that the product calls frozen, and that the oracle finds off the ledger |
+| `checkClock` | Due, but it left nothing to show that a direct get is true at its revision, beside a write that is under way. `checkRevisions` now demands that of every get, in the simulator too. The fixture of `TestCheck` gave such a get the write's own revision, and now gives a true one |
+| Ordered gets in package session | Due, but the usual get lost its tests of time-outs and of closing. `TestDirectReadsThatNobodyAnswersEndOnceAndInTime` has them again |

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -47,7 +48,7 @@ func (h History) Check(dir string, patience time.Duration) error {
 		search = append(search, porcupine.Operation{Input: theEnd, Call: last + 1, Return: last + 2})
 		model := modelOf(byKey[key])
 		verdicts := map[porcupine.CheckResult]error{porcupine.Illegal: ErrNotLinearizable, porcupine.Unknown: ErrUndecided}
-		if verdict := cmp.Or(checkClock(byKey[key]), verdicts[porcupine.CheckOperationsTimeout(model, search, patience)]); verdict != nil {
+		if verdict := cmp.Or(checkClock(byKey[key]), checkRevisions(byKey[key]), verdicts[porcupine.CheckOperationsTimeout(model, search, patience)]); verdict != nil {
 			_, info := porcupine.CheckOperationsVerbose(model, search, patience)
 			return errors.Join(fmt.Errorf("%w at key %q: see history.html and history.json in %s", verdict, key, dir), h.save(dir, model, info))
 		}
@@ -75,6 +76,24 @@ func checkClock(operations []*Operation) error {
 	return nil
 }
 
+// checkRevisions demands that each get of one key is true at the revision that it gives, even beside a write that is under way.
+// A watch from there would otherwise miss that write, and reads of other keys there would make no snapshot.
+func checkRevisions(operations []*Operation) error {
+	writes := slices.DeleteFunc(slices.Clone(operations), func(o *Operation) bool { return o.Outcome != Answered || !o.changed() })
+	slices.SortFunc(writes, func(a, b *Operation) int { return cmp.Compare(a.Index, b.Index) })
+	mayBeDeleted := slices.ContainsFunc(operations, func(o *Operation) bool { return o.Kind == client.Delete && o.Outcome == Unknown })
+	for _, o := range operations {
+		n := sort.Search(len(writes), func(i int) bool { return writes[i].Index > o.Index })
+		if o.Kind != client.Get || n == 0 {
+			continue
+		}
+		if last := writes[n-1]; o.Found && o.Revision < last.Index || !o.Found && last.Kind == client.Put && !mayBeDeleted {
+			return fmt.Errorf("%w (the get at %v gives the revision %d, and lacks the write at %d)", ErrNotLinearizable, o.Call, o.Index, last.Index)
+		}
+	}
+	return nil
+}
+
 func (h History) save(dir string, model porcupine.Model, info porcupine.LinearizationInfo) error {
 	for _, n := range h.Notes {
 		info.AddAnnotations([]porcupine.Annotation{{Tag: "faults", Start: int64(n.At), Description: n.Text}})
@@ -92,6 +111,7 @@ func (h History) Save(dir string) error {
 // They must be listed in that order, and all have answers.
 func (h History) CheckInOrder() error {
 	records, lastCall := map[string]record{}, map[string]time.Duration{}
+	byKey := map[string][]*Operation{}
 	for i := range h.Operations {
 		o := &h.Operations[i]
 		ok, after := records[o.Key].step(o, false)
@@ -99,6 +119,12 @@ func (h History) CheckInOrder() error {
 			return fmt.Errorf("%w at key %q, in the call from %v to %v: %.100s", ErrNotLinearizable, o.Key, o.Call, o.Return, o)
 		}
 		records[o.Key], lastCall[o.Key] = after, max(lastCall[o.Key], o.Call)
+		byKey[o.Key] = append(byKey[o.Key], o)
+	}
+	for _, key := range slices.Sorted(maps.Keys(byKey)) {
+		if err := checkRevisions(byKey[key]); err != nil {
+			return fmt.Errorf("%w at key %q", err, key)
+		}
 	}
 	return nil
 }

@@ -77,7 +77,9 @@ func TestCheck(t *testing.T) {
 			var clock uint64
 			for i := range c.operations {
 				o := &c.operations[i]
-				if clock = max(clock, o.Index, o.Revision); o.Kind == client.Get {
+				if clock = max(clock, o.Index, o.Revision); o.Kind == client.Get && o.Call < 0 { // it may have come before the last write
+					o.Index = o.Revision
+				} else if o.Kind == client.Get {
 					o.Index = clock
 				} else if o.Outcome == Unknown {
 					clock++
@@ -96,6 +98,19 @@ func TestCheck(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAGetIsTrueAtTheRevisionThatItGives(t *testing.T) {
+	for at, isTrue := range map[uint64]bool{2: false, 3: true, 4: true, 5: false, 6: false} {
+		h := History{Operations: []Operation{
+			{Kind: client.Put, Value: "a", Outcome: Answered, Index: 3, Return: 1},
+			{Kind: client.Get, Value: "a", Outcome: Answered, Found: true, Revision: 3, Index: at, Direct: true, Call: 2, Return: 3},
+			{Kind: client.Put, Value: "b", Outcome: Answered, Found: true, Revision: 3, Index: 5, Call: 2, Return: 3},
+		}}
+		if searched, ordered := h.Check(t.TempDir(), time.Minute), h.CheckInOrder(); (searched == nil) != isTrue || (ordered == nil) != isTrue {
+			t.Errorf("at %d the verdicts are %v and %v", at, searched, ordered)
+		}
 	}
 }
 
