@@ -15,5 +15,5 @@ Tests: `TestAHomeServerThatHasCaughtUpAsksEveryFormerStandIn`, `TestNoWriteIsGiv
 The member before it had the entries up to there, set aside, and could never learn that they were final. A copy now keeps the receipt at which a stretch begins.
 Test: `TestAStandInKeepsTheReceiptAtWhichEachTurnBegins`.
 
-**The limit.** Three seconds are a guess. With longer outages, 1 of 450 further seeds still had advice that improved within ten seconds, and none lost a write after that.
+**The limit.** Three seconds are a guess. With longer outages, 1 of 450 further seeds still had lossy advice that improved within ten seconds, and none lost a write after that.
 Approving or publishing advice that has been overtaken is refused.

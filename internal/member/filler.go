@@ -333,11 +333,12 @@ func (f *filler) reachBase() {
 	})
 }
 
-// follow asks for the newest receipt. While the shard lacks its records any source may have a newer one, or a longer tail, so all are asked in quick turn.
+// follow asks for the newest receipt. While the shard lacks its records any source may have a newer one, or a longer tail,
+// so one that has them asks all in quick turn.
 func (f *filler) follow() {
 	m, askedAt, from := f.m, f.m.srv.Now(), f.source(true)
 	_, _, hasGap := m.copy.Gap()
-	asksAll := !hasGap && m.standing.lacksRecords()
+	asksAll := m.copy.Ran().Index > 0 && !hasGap && m.standing.lacksRecords()
 	if f.followAt = askedAt + followEvery; asksAll {
 		f.followAt = askedAt + repeatFirst
 	}
