@@ -181,6 +181,10 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h606-clock-gone-back-at-a-restart.md](bug-h606-clock-gone-back-at-a-restart.md): a slow clock and one absent member stopped a shard.
 - [bug-h604-excuse-truncated.md](bug-h604-excuse-truncated.md): the vouches that excuse a follower were dropped from the log.
 - [bug-h603-receipt-that-only-a-peer-has.md](bug-h603-receipt-that-only-a-peer-has.md): a stand-in could not fill, nor a follower close, for lack of a peer's receipt.
+- [failures-on-four-cores.md](failures-on-four-cores.md): the figures for restarts, a slow server, a lost disk and a long run, and what is still short.
+- [bug-h1040-slow-server-keeps-its-seats.md](bug-h1040-slow-server-keeps-its-seats.md): lag hardly showed a slow leader, and not at all a server with no seat.
+- [bug-h1041-block-after-block.md](bug-h1041-block-after-block.md): a busy council took the servers' processors.
+- [bug-h1042-one-frame-for-each-sweep.md](bug-h1042-one-frame-for-each-sweep.md): vouches queued behind frames that sweeps do not take.
 - [bug-h760-survivor-without-the-base.md](bug-h760-survivor-without-the-base.md): `status` advised for ever a survivor that could not close.
 - [failover-under-load.md](failover-under-load.md): statuses, small fetches and a trickle of epochs made a failover feed on itself.
 - [bug-l761-tail-of-an-earlier-epoch.md](bug-l761-tail-of-an-earlier-epoch.md): a `recover` dropped writes that a sound disk held from an earlier epoch.

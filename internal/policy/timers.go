@@ -30,7 +30,7 @@ const (
 	delayLasts = 3 * time.Second
 
 	// A ping or a sync is too late after leastLate, or timesLate what two firms have each been late, if that is more. That fades over
-	// about lateLasts, so one outage of any length counts for 3 s. It is a ground after lateLimit (journal/slow-server.md).
+	// about lateLasts, so one outage of any length counts for 3 s. It is a ground after lateLimit (journal/bug-h1040-slow-server-keeps-its-seats.md).
 	leastLate, timesLate, lateLasts = 75 * time.Millisecond, 3, 1500 * time.Millisecond
 	lateLimit, mostLateFor          = 7 * time.Second, 12 * time.Second
 
