@@ -22,7 +22,7 @@ func rights(t *trial) {
 		under   = unrecorded + "rights/"
 		own     = under + "f1"
 		payee   = under + "f2/cash"
-		unnamed = under + "f2/THE-HIDDEN-NAME"
+		unnamed = under + "sealed/THE-HIDDEN-NAME"
 		record  = under + "pay/1"
 		balance = 7_364_519_028_000_000
 	)
@@ -44,7 +44,8 @@ func rights(t *trial) {
 			ends <- err
 		}()
 	}
-	t.setAccess(fmt.Sprintf(`[{"prefix": "%[1]sf2/", "read": ["f2"], "write": ["f2"], "credit": ["*"]}, {"prefix": "%[1]spay/", "read": ["*"], "create": ["*"]}]`, under))
+	t.setAccess(fmt.Sprintf(`[{"prefix": "%[1]sf2/", "read": ["f2"], "write": ["f2"], "credit": ["*"]},
+		{"prefix": "%[1]ssealed/", "read": ["f2"], "write": ["f2"]}, {"prefix": "%[1]spay/", "read": ["*"], "create": ["*"]}]`, under))
 
 	var given [][]byte
 	expect := func(want int, body txn) {
@@ -57,12 +58,13 @@ func rights(t *trial) {
 	expect(http.StatusOK, txn{If: []part{{"key": record, "create_revision": "0"}}, Then: []part{debit, credit, {"put": record, "value": "paid"}}})
 	for _, denied := range []part{
 		{"get": payee}, {"put": payee, "value": "0"}, {"delete": payee}, {"add": payee, "by": "-1"}, {"add": payee, "by": "1", "floor": "5"},
-		{"add": payee, "by": fmt.Sprint(int64(1) << 62)}, {"put": record, "value": "void"}, {"delete": record},
+		{"add": payee, "by": fmt.Sprint(int64(1) << 62)}, {"put": record, "value": "void"}, {"delete": record}, {"add": unnamed, "by": "1"},
 	} {
 		expect(http.StatusForbidden, txn{Then: []part{denied}})
 		expect(http.StatusForbidden, txn{Then: []part{debit, denied}})
 	}
 	expect(http.StatusForbidden, txn{Then: []part{debit}, Else: []part{{"get": payee}}})
+	expect(http.StatusForbidden, txn{If: []part{{"key": unnamed, "create_revision": "0"}}, Then: []part{debit}})
 	for _, field := range []string{"value", "version", "mod_revision"} {
 		expect(http.StatusForbidden, txn{If: []part{{"key": payee, "is": ">", field: "1"}}, Then: []part{debit}})
 	}
