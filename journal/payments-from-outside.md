@@ -16,6 +16,7 @@ The store chooses that order, so the judge also holds it against real time, key 
 - **The first load was too heavy.** It made 40 payments a second, a tenth of them by compare-and-swap, on hot accounts too. One union on four cores took 17 to 37 ms at the median.
   With four unions there it took seconds, and over half of the attempts were refused, though no answer was wrong. It now makes 24, and seldom swaps on a hot account.
 - **The lab has no lying gateway.** `pay-bad-gateway` makes the released one hoard locks, stall, and miss servers. Coordinators that equivocate are only in the simulator.
-- **The lab has one clock,** but for the rogues `wrong-clock` and `freeze-clock`. For one trial, `go build -overlay` added an offset to `Loop.Wall`: +250, −250 and +100 ms at three servers,
+- **The lab has one clock,** but for the rogues `wrong-clock` and `freeze-clock`. By hand, `go build -overlay` added an offset to `Loop.Wall`: +250, −250 and +100 ms at three servers,
   and +5 s, −20 s and −400 ms at three gateways. Every promise held in `pay-crash` and `pay-gateways`.
+  In `pay-bad-gateway` with servers at +1 h and −3 s, and a gateway at −1 h, every answer was right too. But stand-ins kept seats, and those two servers led nothing, so rows 12 and 35 need right clocks.
 - **Values outlive the history window while their ledger is kept.** So `pay-compaction` shortens the retention too.
