@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
@@ -33,6 +34,8 @@ type Audit struct {
 	Lost     bool `json:"lost"`     // the server did not supply some later part
 	// Unproven is the index of an entry whose receipt is wrong, if that convicts nobody.
 	Unproven uint64 `json:"unproven_entry,omitempty"`
+	// Others are the audits of a transaction's other shards. None has a graver verdict than this one.
+	Others []Audit `json:"others,omitempty"`
 }
 
 // A Span is a run of a shard's entries, both ends included.
@@ -42,24 +45,49 @@ type Span struct {
 }
 
 // AuditReceipt replays a receipt's entry, and the ledger before it, as one of the receipt's signers supplies them.
+// For a transaction it does so in each shard whose vote the receipt has, until one gives a proof, and returns the gravest verdict.
 // The client must have the right to read every key. progress may be nil.
 func (c *Client) AuditReceipt(ctx context.Context, receiptFile []byte, progress func(Audit)) (*Audit, error) {
 	item, err := evidence.Decode(c.Charter().Union(), receiptFile)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	receipt, ok := item.(*evidence.Receipt)
-	if !ok {
-		return nil, fmt.Errorf("%w: the file is a %s, not a receipt", ErrInvalid, item.Kind())
+	finals, read, err := c.openReceipt(item)
+	if err != nil {
+		return nil, fmt.Errorf("%w: the file is not a genuine receipt: %w", ErrInvalid, err)
 	}
-	if _, err := receipt.Open(c.loop.Checker); err != nil {
-		return nil, fmt.Errorf("%w: the receipt is not genuine: %w", ErrInvalid, err)
+	var audits []Audit
+	for _, f := range finals {
+		a := &auditor{client: c, server: firstToRun(&f.Vouches).By.Seal.Server, progress: progress, read: read}
+		if _, err := a.run(ctx, f.Epoch.Shard, &f.Vouches); err != nil {
+			return nil, err
+		}
+		if audits = append(audits, a.Audit); a.Verdict == "proof" {
+			break
+		}
 	}
-	a := &auditor{client: c, server: firstToRun(receipt.Vouches).By.Seal.Server, progress: progress}
-	if receipt.Direct {
-		a.read = &receipt.Request
+	slices.SortStableFunc(audits, func(a, b Audit) int { return slices.Index(verdicts, a.Verdict) - slices.Index(verdicts, b.Verdict) })
+	audits[0].Others = audits[1:]
+	return &audits[0], nil
+}
+
+// verdicts are those of an audit, the gravest first.
+var verdicts = []string{"proof", "open", "none", "clean"}
+
+// openReceipt checks a receipt of any kind. It returns what each shard has signed, and the get if the receipt is a direct one.
+func (c *Client) openReceipt(item evidence.Item) (finals []*epoch.Final, read *reference.Request, err error) {
+	switch p := item.(type) {
+	case *evidence.TxnReceipt:
+		_, finals, err = p.Open(c.loop.Checker)
+	case *evidence.Receipt:
+		finals = []*epoch.Final{{Epoch: p.Epoch, Vouches: *p.Vouches}}
+		if _, err = p.Open(c.loop.Checker); p.Direct {
+			read = &p.Request
+		}
+	default:
+		err = fmt.Errorf("it is a %s", item.Kind())
 	}
-	return a.run(ctx, receipt.Epoch.Shard, receipt.Vouches)
+	return finals, read, err
 }
 
 // AuditShard replays all that a server retains of a shard. The client must have the right to read every key. progress may be nil.

@@ -200,6 +200,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h740-copies-of-a-large-write.md](bug-h740-copies-of-a-large-write.md): a slow shard was sent a large write again and again, and stored every copy.
 - [bug-h880-idle-connections-closed-by-a-clock.md](bug-h880-idle-connections-closed-by-a-clock.md): a gateway closed idle connections, and a call on its way was left in doubt.
 - [bug-h1000-h1001-a-change-of-councillors.md](bug-h1000-h1001-a-change-of-councillors.md): an amendment that outran its block, or retired keys, could stop the council for good.
+- [bug-h1060-no-audit-of-a-transaction.md](bug-h1060-no-audit-of-a-transaction.md): `audit` refused the receipt of a transaction.
 - [bug-h401-stand-in-fetches-the-whole-ledger.md](bug-h401-stand-in-fetches-the-whole-ledger.md): a late answer was taken for the lack of a receipt.
 - [bug-c403-open-beyond-the-base.md](bug-c403-open-beyond-the-base.md): a stop on an invariant, and a stall in the first epoch.
 - [bug-h460-one-follower-dies-and-one-misses-an-entry.md](bug-h460-one-follower-dies-and-one-misses-an-entry.md): one death and one lost frame stopped a shard.

@@ -22,7 +22,8 @@ func auditCommand() *cobra.Command {
 and compare each state root with the receipt that the shard's members gave for it.
 This trusts no server and no gateway. It needs the key of a client that may read every key.
 RECEIPT is a file from --receipt, or holds a Ledgerwatch-Receipt header's text. Its own
-result is replayed too, and the audit ends there.
+result is replayed too, and the audit ends there. For a transaction, each shard whose vote
+the receipt has is audited, and the gravest verdict counts.
 
 Exit status: 0 for a clean bill, 7 for a proof, and 8 for a challenge that the
 server leaves open. The proof or challenge is saved as a file. It is 9, for no
@@ -112,8 +113,9 @@ func progress(cmd *cobra.Command) func(client.Audit) {
 
 type auditReport struct {
 	*client.Audit
-	File string `json:"file,omitempty"`
-	Text string `json:"text"`
+	File   string         `json:"file,omitempty"`
+	Text   string         `json:"text"`
+	Others []*auditReport `json:"others,omitempty"`
 }
 
 // concludeAudit saves an audit's proof or open challenge, and words its result.
@@ -143,6 +145,13 @@ func concludeAudit(c *charter.Charter, charterPath string, a *client.Audit, out 
 	}
 	if a.Lost {
 		r.Text += "Part of the ledger was not supplied, and so not replayed. Another member may have it.\n"
+	}
+	for i := range a.Others {
+		other, err := concludeAudit(c, charterPath, &a.Others[i], "")
+		if err != nil {
+			return nil, err
+		}
+		r.Others, r.Text = append(r.Others, other), r.Text+other.Text
 	}
 	return r, nil
 }

@@ -22,17 +22,22 @@ import (
 func (s *scene) collude() *evidence.Receipt {
 	s.write()
 	p := must(s.client.Put(labtest.Context(s.t), []byte("k"), []byte("v"))).Signed()
-	result, vouches := must(reference.ParseResult(p.Result)), *p.Vouches
+	result := must(reference.ParseResult(p.Result))
 	result.Revision++
-	p.Result, p.Path, p.Vouches = result.Append(nil), merkle.Path{}, &vouches
+	p.Result, p.Path, p.Vouches = result.Append(nil), merkle.Path{}, s.vouchFor(result.Append(nil), *p.Vouches)
+	return p
+}
+
+// vouchFor signs an entry's vouches again, as if it had only that result and the third member were a stand-in.
+func (s *scene) vouchFor(result []byte, vouches epoch.Vouches) *epoch.Vouches {
 	for seat := range vouches {
 		v := &vouches[seat]
-		if v.Results = merkle.Leaf(p.Result); seat == 2 {
+		if v.Results = merkle.Leaf(result); seat == 2 {
 			v.Results, v.Checkpoint = [32]byte{}, reference.Checkpoint{}
 		}
 		v.By = s.forge(v, 1<<40, &v.Vouch).By
 	}
-	return p
+	return &vouches
 }
 
 // readDirectly returns the receipt of a direct read, in which all three members are full.
