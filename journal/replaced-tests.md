@@ -1099,3 +1099,17 @@ This section is current. It is by somebody who made none of them.
 | Their discarding | Due. They still discard only a copy that the product calls frozen, and that the oracle finds off the ledger |
 | `checkClock` | Due, but it left nothing to show that a direct get is true at its revision, beside a write that is under way. `checkRevisions` now demands that of every get, in the simulator too. The fixture of `TestCheck` gave such a get the write's own revision, and now gives a true one |
 | Ordered gets in package session | Due, but the usual get lost its tests of time-outs and of closing. `TestDirectReadsThatNobodyAnswersEndOnceAndInTime` has them again |
+
+## A verdict on the changes for reading at a revision
+
+This section is current. It is by somebody who made none of them, from a reading of each change.
+
+| Change | Verdict |
+|---|---|
+| The fixture of `TestCheck` | Due, and as strict. It touches one case, which must pass, and whose get claimed the old value at the new write's revision. That claim is now refused in a test of its own |
+| `TestWatches` waits at each door (97049b87) | Due, as members drop a value at different moments. But it was weaker than it need be: with HEAD a short range passed if a 410 followed, and the watch with `after=0` was dropped. The answers before a 410 are now checked, and that watch is back |
+| `TestOneMemberCannotLeaveOutAKey` | As strict: the same short page, and every second signer, in the new format |
+| `TestAnExportIsAsOfItsRevision…` | As strict, and stricter on the changes' histories. Writes and the leader's loss still come after the revision is fixed and before the first page |
+| `TestAListingIsInOrderAcrossShards` | As strict. A listing now begins after a key, and a case still lies on that boundary |
+| `TestAnExportNamesNoKey…` | As strict on exports. A query names no reader now, so there is no other client's scope to ask for. But nothing showed that the page which is denied to one client is given to the other. That is back |
+| `TestAPageWhoseValuesHaveExpired…` | As strict, with a narrower error. It reads by `GetAt`, where a short page is a missing record and fails. It no longer calls `Page` itself |

@@ -172,8 +172,18 @@ func oldRevisionsExpire(u union, d door) {
 	// A value outlasts the window while a ledger that is kept needs it.
 	u.Amend(charter.Change{Kind: charter.SetTerm, Name: "history-window", Term: "1s"}, charter.Change{Kind: charter.SetTerm, Name: "retention", Term: "1s"})
 	// Each member lets it go in its own time. Until all have, a read may still get the right answer.
-	for _, path := range []string{"/v1/kv/o?revision=", "/v1/range?revision=", "/v1/watch?prefix=o&after="} {
-		eventually(d.T, path+" is too old", func() bool { return d.send("HEAD", fmt.Sprint(path, old), nil).code == http.StatusGone })
+	for path, right := range map[string]string{"/v1/kv/o?revision=": "1", "/v1/range?prefix=o&revision=": `"value":"1"`} {
+		eventually(d.T, path+" is too old", func() bool {
+			got := d.send("GET", fmt.Sprint(path, old), nil)
+			if got.code == http.StatusNotFound || got.code == http.StatusOK && !strings.Contains(strings.ReplaceAll(got.body, " ", ""), right) {
+				d.Errorf("%s gives %d: %s", path, got.code, got.body)
+			}
+			return got.code == http.StatusGone
+		})
+	}
+	for _, after := range []uint64{old, 0} {
+		path := fmt.Sprint("/v1/watch?prefix=o&after=", after)
+		eventually(d.T, path+" is too old", func() bool { return d.send("HEAD", path, nil).code == http.StatusGone })
 	}
 	eventually(d.T, "etcd's get is too old", func() bool {
 		got, err := c.Get(ctx, "o", etcd.WithRev(int64(old)))

@@ -207,8 +207,9 @@ func TestAnExportNamesNoKeyThatItsReaderMayNotRead(t *testing.T) {
 	if all := must(c2.Range(labtest.Context(t), client.Range{Span: q.Spans[0]})); len(all.Records) != 5 {
 		t.Errorf("c2 sees %d keys of 5", len(all.Records))
 	}
+	must(c2.Page(labtest.Context(t), 0, q, ""))
 	if _, err := u.c1.Page(labtest.Context(t), 0, q, ""); !errors.Is(err, client.ErrDenied) {
-		t.Errorf("asking for another client's scope gave %v", err)
+		t.Errorf("asking for a page of hidden keys gave %v", err)
 	}
 }
 
