@@ -131,7 +131,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l642-old-records-below-a-gap.md](bug-l642-old-records-below-a-gap.md): the last records of a shard were not offered as a base if their server had stood in since.
 - [bug-l643-slips-in-a-recovery.md](bug-l643-slips-in-a-recovery.md): a mistyped or overtaken `recover` was published, and a disk that was newer than its manifest was adopted.
 - [bug-l644-advice-before-all-were-asked.md](bug-l644-advice-before-all-were-asked.md): `status` advised a base that lost writes while servers were still gathering the ledger.
-- [bug-l1002-l1004-advice-that-loses-writes.md](bug-l1002-l1004-advice-that-loses-writes.md): advice came before a returning or cut-off server had given what it had, and a stand-in dropped a receipt that joins two ledgers.
+- [bug-l1002-l1004-advice-that-loses-writes.md](bug-l1002-l1004-advice-that-loses-writes.md): partly open; advice came before a returning or cut-off server had given what it had, and a stand-in dropped a receipt that joins two ledgers.
 - [bug-l1003-a-stand-in-of-two-turns.md](bug-l1003-a-stand-in-of-two-turns.md): a server that had stood in twice was never asked for the end of its first turn.
 - [bug-l563-last-records-outside-the-home.md](bug-l563-last-records-outside-the-home.md): the last records were at a former stand-in, and the newest writes at the next.
 - [bug-l622-import-undoes-a-program.md](bug-l622-import-undoes-a-program.md): an import of changes overwrote what programs had written through the same client.
@@ -211,6 +211,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h680-fill-from-one-server-crawls.md](bug-h680-fill-from-one-server-crawls.md): a fill crawled if only one server had the records.
 - [bug-h440-leader-spoils-writes.md](bug-h440-leader-spoils-writes.md): a leader that stripped signatures gave no ground for a complaint.
 - [bug-h700-large-reads-hold-up-entries.md](bug-h700-large-reads-hold-up-entries.md): large reads through followers slowed everyone's writes.
+- [bug-c1061-a-consent-outlived-its-process.md](bug-c1061-a-consent-outlived-its-process.md): a restarted server was seated on its last process's consent, though it had no room.
 - [bug-c701-more-seats-than-fit.md](bug-c701-more-seats-than-fit.md): a running server took more seats than fit in its memory.
 - [bug-a702-a-lie-among-strays.md](bug-a702-a-lie-among-strays.md): a flood of stray vouches left a lie unproven.
 - [bug-a703-no-spot-check-of-a-clients-receipt.md](bug-a703-no-spot-check-of-a-clients-receipt.md): no spot check reached what colluders told a client.

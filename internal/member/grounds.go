@@ -109,7 +109,7 @@ func (s *standing) ground(i int, lineup policy.Lineup, now time.Duration) string
 		return "it is stopping, as planned"
 	case p.peer.Exposed || m.srv.Checker.Charter().Member(p.id).Standing == charter.Evicted:
 		return "it is exposed or evicted"
-	case p.asked.isRunning && p.consent.Seal == nil && s.isLate(p, p.asked.since, now, 1, 0):
+	case p.asked.isRunning && !p.hasConsented() && s.isLate(p, p.asked.since, now, 1, 0):
 		return noConsent
 	case p.owed.isRunning && s.isLate(p, p.owed.since, now, 2, 0):
 		return noSignature

@@ -208,6 +208,11 @@ func (s *standing) consentOf(id charter.ID) (by chain.Authenticator) {
 	return by
 }
 
+// hasConsented reports whether another server's present process has. After a restart it may have given that room to other shards.
+func (p *place) hasConsented() bool {
+	return p.consent.Seal != nil && p.consent.Seal.Incarnation == p.peer.Incarnation()
+}
+
 // isFresh reports whether a place's report still stands: its process is heard, at first or at second hand.
 func (p *place) isFresh(now time.Duration) bool {
 	if p.report.Report == nil {

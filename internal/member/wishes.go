@@ -92,7 +92,7 @@ func (s *standing) ask(servers [charter.Seats]charter.ID, now time.Duration) (se
 			continue
 		}
 		p := s.places[s.placeOf(id)]
-		if p.asked.runWhile(true, now); p.consent.Seal == nil {
+		if p.asked.runWhile(true, now); !p.hasConsented() {
 			consented = false
 		} else {
 			seats[seat] = p.consent.Seal.Process

@@ -163,6 +163,9 @@ func (s *Stage) Pause(id charter.ID, d time.Duration) { s.w.pause(s.w.machines[i
 // SlowDisk makes a server's syncs slow for a while.
 func (s *Stage) SlowDisk(id charter.ID, d time.Duration) { s.w.machines[id].slowUntil = s.w.now + d }
 
+// FillDisk leaves a server no room for a new seat for a while.
+func (s *Stage) FillDisk(id charter.ID, d time.Duration) { s.w.machines[id].fullUntil = s.w.now + d }
+
 // SetClock puts a machine's wall clock so far ahead of the true time.
 func (s *Stage) SetClock(id charter.ID, ahead time.Duration) { s.w.machines[id].skew = ahead }
 
