@@ -1,6 +1,6 @@
 # L1002 and L1004: `status` advised giving up writes that sound disks held
 
-> **Current.** Fixed, within the limit at the end.
+> **Current.** L1004 is fixed. L1002 is narrowed, and still open.
 
 The simulator's firms work out a `recover` from the oracle, so only a few scenes had tried the product's own advice. A script made random outages under writes, destroyed two members' disks,
 started everything else, and signed the first thing that `status` said. It lost acknowledged writes in 15 of 800 seeds.
@@ -17,3 +17,14 @@ Test: `TestAStandInKeepsTheReceiptAtWhichEachTurnBegins`.
 
 **The limit.** Three seconds are a guess. With longer outages, 1 of 450 further seeds still had lossy advice that improved within ten seconds, and none lost a write after that.
 Approving or publishing advice that has been overtaken is refused.
+A script shows the limit: a stand-in answers pings, but what it supplies is lost. Lossy advice comes after about 15 s.
+Tests: `TestNoWriteIsGivenUpWhileItsServerIsSlowToSupplyIt`, which is expected to fail, and `TestAdviceThatASlowSupplyHasOvertakenIsRefused`. That one seed was not traced, so its cause may be another.
+`charter disks` now shows whose ledger goes further, so that an operator knows where to look. That may also be only an epoch's empty first entry, or a write that nobody acknowledged.
+
+Three rules with no clock were weighed, and none was built:
+
+| Wait | Why not yet |
+|---|---|
+| While any ledger goes further | One often does for good, for those harmless reasons or beyond a true gap. The operator would then have to guess, with a new flag, since `--gone` evicts a member |
+| While another disk has the next entry as final | It misses tails, which hold the last acknowledged writes |
+| Until each such server has answered that it has no more | This is the right rule. But the filler counts a time-out and an empty answer alike, asks four kinds of question in turn, and can use one source's entries only after another's receipt. A slip would withhold all advice |

@@ -83,6 +83,8 @@ type rankedDisk struct {
 	State   string        `json:"state"`
 	Era     int           `json:"era"`
 	Receipt string        `json:"receipt"` // as a base
+	// Beyond says that by its own word its ledger goes on past the best base.
+	Beyond bool `json:"ledger_goes_further"`
 }
 
 func (v *visit) rankDisks(ctx context.Context, goneNames []string) error {
@@ -96,15 +98,15 @@ func (v *visit) rankDisks(ctx context.Context, goneNames []string) error {
 		Disks     []rankedDisk `json:"disks"`
 		Amendment string       `json:"needed_amendment"`
 	}{[]rankedDisk{}, status.NeededAmendment(c, gone...)}
-	rows := []string{"SHARD\tEPOCH\tSERVER\tSTATE\tERA\tRECORDS AS OF"}
+	rows := []string{"SHARD\tEPOCH\tSERVER\tSTATE\tERA\tRECORDS AS OF\tLEDGER GOES FURTHER"}
 	for _, h := range status.Stopped() {
 		for _, d := range h.Disks {
-			one := rankedDisk{h.Shard, h.Epoch, c.Called(d.Server), d.State, d.Base.Era, d.Base.Base()}
+			one := rankedDisk{h.Shard, h.Epoch, c.Called(d.Server), d.State, d.Base.Era, d.Base.Base(), h.GoesFurther(d)}
 			if d.Unshown {
 				one.Receipt = "not shown"
 			}
 			r.Disks = append(r.Disks, one)
-			rows = append(rows, fmt.Sprintf("%d\t%d\t%s\t%+.16q\t%d\t%s", one.Shard, one.Epoch, one.Server, one.State, one.Era, one.Receipt))
+			rows = append(rows, fmt.Sprintf("%d\t%d\t%s\t%+.16q\t%d\t%s\t%t", one.Shard, one.Epoch, one.Server, one.State, one.Era, one.Receipt, one.Beyond))
 		}
 	}
 	switch {

@@ -185,12 +185,15 @@ func (p *rescue) isNeeded() bool {
 }
 
 // best returns the disk with the newest base, of those that are not frozen.
-func (p *rescue) best() (d Disk) {
-	if i := slices.IndexFunc(p.Disks, func(d Disk) bool { return d.State != seatFrozen }); i >= 0 {
-		d = p.Disks[i]
+func (h *ShardStatus) best() (d Disk) {
+	if i := slices.IndexFunc(h.Disks, func(d Disk) bool { return d.State != seatFrozen }); i >= 0 {
+		d = h.Disks[i]
 	}
 	return d
 }
+
+// GoesFurther reports whether one of the disks says that its ledger goes on beyond the best base.
+func (h *ShardStatus) GoesFurther(d Disk) bool { return d.end > h.best().Base.Index }
 
 // survivor returns a member that can close the epoch alone, or 0. One cannot if it is stranded or nobody has the records for
 // its ledger, and should not if another disk has a receipt beyond that ledger's end.

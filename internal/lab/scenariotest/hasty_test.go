@@ -6,6 +6,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 )
 
@@ -69,6 +70,37 @@ func TestNoWriteIsGivenUpWhileItsServerIsCutOffFromTheRecords(t *testing.T) {
 		}
 		s.Heal()
 		s.Wait(3 * second)
+		s.expectFirstAdviceToLoseNothing()
+	})
+}
+
+// returnBehindALossyLink starts c and x. They hear each other's pings, but what x supplies is lost.
+func (s *scene) returnBehindALossyLink() {
+	s.leaveWithStandIns()
+	s.Tamper(drop[*frame.Supply](x, servers...))
+	s.Start(c, x)
+}
+
+func TestNoWriteIsGivenUpWhileItsServerIsSlowToSupplyIt(t *testing.T) {
+	knownbug.Open(t, "L1002", "status advises giving up what x has")
+	play(t, sim.Setting{}, func(s *scene) {
+		s.returnBehindALossyLink()
+		if changes := s.firstAdvice(30 * second); changes != nil {
+			s.Errorf("status advises giving up what x has: %+v", changes)
+		}
+	})
+}
+
+// This is what the README tells an operator to rely on, while L1002 is open.
+func TestAdviceThatASlowSupplyHasOvertakenIsRefused(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.returnBehindALossyLink()
+		lossy := s.firstAdvice(30 * second)
+		s.Tamper(nil)
+		s.Wait(10 * second)
+		if lossy == nil || s.checkRecovery(lossy) == nil {
+			s.Fatalf("%+v should be refused", lossy)
+		}
 		s.expectFirstAdviceToLoseNothing()
 	})
 }
