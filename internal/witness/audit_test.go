@@ -30,9 +30,10 @@ func (s *scene) collude() *evidence.Receipt {
 
 // vouchFor signs an entry's vouches again, as if it had only that result and the third member were a stand-in.
 func (s *scene) vouchFor(result []byte, vouches epoch.Vouches) *epoch.Vouches {
+	checkpoint := vouches.Agreed().Checkpoint // on a busy machine the second member may be the one without records
 	for seat := range vouches {
 		v := &vouches[seat]
-		if v.Results = merkle.Leaf(result); seat == 2 {
+		if v.Results, v.Checkpoint = merkle.Leaf(result), checkpoint; seat == 2 {
 			v.Results, v.Checkpoint = [32]byte{}, reference.Checkpoint{}
 		}
 		v.By = s.forge(v, 1<<40, &v.Vouch).By
