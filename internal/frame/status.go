@@ -6,6 +6,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -13,11 +14,16 @@ import (
 type StatusAsk struct {
 	// Remains asks for the receipts and tails of the shards that do not serve. They are large, and a union in trouble has many.
 	Remains bool
+	Clock   reference.Time // the asker's
 }
 
-func (*StatusAsk) kind() kind                         { return kindStatusAsk }
-func (f *StatusAsk) append(b []byte, _ *coder) []byte { return wire.AppendBool(b, f.Remains) }
-func (f *StatusAsk) read(r *wire.Reader, _ *coder)    { f.Remains = r.Bool() }
+func (*StatusAsk) kind() kind { return kindStatusAsk }
+func (f *StatusAsk) append(b []byte, _ *coder) []byte {
+	return wire.AppendUint(wire.AppendBool(b, f.Remains), f.Clock)
+}
+func (f *StatusAsk) read(r *wire.Reader, _ *coder) {
+	f.Remains, f.Clock = r.Bool(), reference.Time(r.Uint())
+}
 
 // A Status is a server's word about itself. Nothing rests on it, so it travels as JSON, to which a release can add.
 // Decoding checks none of its numbers.
@@ -30,6 +36,7 @@ type Status struct {
 	// Councillors are those that it hears, and that say that they can decide. Silent are the servers that it pings and does not hear.
 	Councillors, Silent []charter.ID
 
+	Asked, Clock       reference.Time // the clock in the ask, and the server's own as it answers
 	AuditLag, CPU      time.Duration
 	Sent               transport.Tally
 	LogBytes           uint64

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
@@ -105,7 +106,7 @@ func (g *Gateway) status(ctx context.Context) Status {
 		Council:  describeCouncil(polled),
 		Servers:  []ServerStatus{}, AuditLag: polled.AuditLag.Seconds(), Sent: Traffic(g.client.Sent()),
 	}
-	status.Warnings = status.Council.warnings()
+	status.Warnings = append(status.Council.warnings(), clockWarnings(polled.Servers)...)
 	for _, d := range duties(c, polled, func(h *client.ShardStatus) []charter.ID { return h.Frozen }) {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("%s takes no part in some shards, since its copies may have final writes that they lack. "+
 			"Back it up, stop it, run `ledgerwatch discard --data DIR %s`, and start it.", d.Server, ListShards(d.Shards)))
@@ -124,6 +125,22 @@ func (g *Gateway) status(ctx context.Context) Status {
 		})
 	}
 	return status
+}
+
+// mostSkew is how far apart clocks may be before transactions across shards suffer.
+const mostSkew = 200 * time.Millisecond
+
+func clockWarnings(servers []client.ServerStatus) []string {
+	var apart []string
+	for _, s := range servers {
+		if s.Reachable && s.Skew.Abs() > mostSkew {
+			apart = append(apart, fmt.Sprintf("%s by %+.1f s", s.Name, s.Skew.Seconds()))
+		}
+	}
+	if apart == nil {
+		return nil
+	}
+	return []string{"Some clocks differ from this gateway's, so transactions may be refused: " + strings.Join(apart, ", ") + ". Set whichever are wrong."}
 }
 
 func textOf(err error) string {

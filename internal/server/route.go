@@ -27,7 +27,7 @@ func (n *Node) Handle(from transport.Peer, f frame.Frame) {
 		n.vigil.hear(from.Member, f)
 	case *frame.StatusAsk:
 		n.docket.Show(from)
-		n.setup.Send(from, n.status(f.Remains))
+		n.setup.Send(from, n.status(f))
 	case *frame.Docket, *frame.Evidence, *frame.Defence:
 		n.docket.Handle(from, f)
 	case *frame.Demand:
@@ -170,16 +170,16 @@ func (n *Node) Closed(peer transport.Peer) {
 }
 
 // Status returns the server's word about itself.
-func (n *Node) Status() *frame.Status { return n.status(true) }
+func (n *Node) Status() *frame.Status { return n.status(&frame.StatusAsk{Remains: true}) }
 
-func (n *Node) status(withRemains bool) *frame.Status {
+func (n *Node) status(ask *frame.StatusAsk) *frame.Status {
 	now := n.setup.Now()
 	s := &frame.Status{
 		Starting: !n.shards.haveStarted(), Charter: n.charter().Version(), Councillors: n.council.voting(),
-		Sent: n.setup.Sent(), LogBytes: n.store.LedgerBytes(), Served: n.served,
+		Asked: ask.Clock, Clock: reference.TimeOf(n.setup.Wall()), Sent: n.setup.Sent(), LogBytes: n.store.LedgerBytes(), Served: n.served,
 	}
 	for _, sh := range n.shards.all {
-		sh.Describe(s, withRemains)
+		sh.Describe(s, ask.Remains)
 	}
 	for _, p := range n.shared.Peers.All() {
 		if p.IsSilent(now) && n.charter().Member(p.ID).Standing == charter.Active {

@@ -94,6 +94,7 @@ type peer struct {
 	disputeAt    time.Duration // when one of its claims may next be disputed
 
 	status *frame.Status // a server's last
+	skew   time.Duration // see [ServerStatus]
 	batch  batch
 	reader reader
 
@@ -141,7 +142,7 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 	case *frame.Decisions:
 		s.takeDecisions(p, f, now)
 	case *frame.Status:
-		p.status = f
+		p.status, p.skew = f, s.skewOf(f)
 		p.answered(now)
 	case *frame.Approval:
 		s.takeApproval(p, f)

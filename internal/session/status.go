@@ -41,6 +41,8 @@ type ServerStatus struct {
 	// Starting says that it waits for the councillors to say whether its disk is old.
 	Starting bool
 	Charter  int // the newest version that it has
+	// Skew is the least by which its clock is ahead of this client's, or behind if negative. No delay can add to it.
+	Skew time.Duration
 
 	AuditLag, CPU      time.Duration
 	Sent               transport.Tally
@@ -126,9 +128,14 @@ func (s *Session) Status(since time.Duration) Status {
 	return status
 }
 
+func (s *Session) skewOf(f *frame.Status) time.Duration {
+	clock := f.Clock.Wall()
+	return max(0, clock.Sub(s.host.Wall())) + min(0, clock.Sub(f.Asked.Wall()))
+}
+
 func describeServer(c *charter.Charter, p *peer, now time.Duration) ServerStatus {
 	m := c.Member(p.id)
-	v := ServerStatus{ID: p.id, Name: m.Name, Firm: c.FirmName(m.Firm)}
+	v := ServerStatus{ID: p.id, Skew: p.skew, Name: m.Name, Firm: c.FirmName(m.Firm)}
 	if f := p.status; f != nil {
 		v.Starting, v.Charter, v.AuditLag, v.CPU, v.Sent, v.LogBytes = f.Starting, f.Charter, f.AuditLag, f.CPU, f.Sent, f.LogBytes
 		v.Served, v.DiskFree, v.DiskSize, v.PeakMemory, v.Age = f.Served, f.DiskFree, f.DiskSize, f.PeakMemory, now-p.answeredAt

@@ -6,6 +6,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // A watching client asks about watchAtOnce members at a time, and more if that would take over maxTurns to get round.
@@ -79,7 +80,7 @@ func (s *Session) inquire(id charter.ID, now time.Duration) {
 		s.askForEpochs(id, s.heldBy(id))
 	}
 	p.asked(now)
-	s.send(id, &frame.StatusAsk{Remains: p.status == nil || s.watching.fears})
+	s.send(id, &frame.StatusAsk{Remains: p.status == nil || s.watching.fears, Clock: reference.TimeOf(s.host.Wall())})
 }
 
 // heldBy returns the shards in which a server is at home, or is known to be seated.

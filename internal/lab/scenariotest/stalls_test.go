@@ -2,6 +2,7 @@ package scenariotest
 
 import (
 	"testing"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
@@ -71,5 +72,18 @@ func TestAFillAsksEverySourceForTheRecords(t *testing.T) {
 		s.await("the survivor has filled, and begun an era", 30*second, func() bool { return s.Epoch().Era > 0 })
 		s.Tamper(nil)
 		s.expect(bob, "later", "kept")
+	})
+}
+
+func TestStatusShowsWhoseClockIsApart(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.SetClock(b, second/2)
+		s.SetClock(x, -second/2)
+		for _, server := range s.status().Servers {
+			want := map[charter.ID]time.Duration{b: second / 2, x: -second / 2}[server.ID]
+			if server.Skew.Abs() > want.Abs() || (server.Skew-want).Abs() > moment {
+				s.Errorf("the clock of %s is off by %v, and is shown with %v", server.Name, want, server.Skew)
+			}
+		}
 	})
 }
