@@ -1113,3 +1113,11 @@ This section is current. It is by somebody who made none of them, from a reading
 | `TestAListingIsInOrderAcrossShards` | As strict. A listing now begins after a key, and a case still lies on that boundary |
 | `TestAnExportNamesNoKey…` | As strict on exports. A query names no reader now, so there is no other client's scope to ask for. But nothing showed that the page which is denied to one client is given to the other. That is back |
 | `TestAPageWhoseValuesHaveExpired…` | As strict, with a narrower error. It reads by `GetAt`, where a short page is a missing record and fails. It no longer calls `Page` itself |
+
+## A verdict on the colluders' forged vouches
+
+This section is current. It is by somebody who wrote neither the store nor the change (ab1784c5).
+
+**Due, and as strict.** The helper behind `collude` gave the second member results but no checkpoint if that member had not run the entry, so its forged receipt was not genuine and tested nothing.
+With that state forced, the old helper failed at once ("a seal's signature is wrong"), and with the new one both of `collude`'s tests passed three times of three.
+Where the first two members had run the entry, it signs what it did before. The lie, the deadlines and the demand that just those two are exposed are unchanged.
