@@ -19,3 +19,10 @@ At 6,000 calls a second that union collapsed, and was still down 100 s after the
 | The third member took a stop for going home as a rogue's, if the home server's report was late | Complaints of a stop "by itself", with no fault | A stop that leads nearer home needs no other cause | Those complaints ended |
 
 **Wrong guesses.** That the returning server was busy replaying: that was a ninth of its time. That the uneven successors were the cause: with only that mended, and the log's rows kept decoded, the union collapsed as before.
+
+**On 32 cores,** with 24 servers, 2,000 shards and 40,000 calls a second, three runs each in turns, after these mends and those of [four cores](failures-on-four-cores.md):
+
+| | 700a3bcd | 08a2bae0 |
+|---|---|---|
+| The firm's shards answer again after, s | 10.6 (it collapsed on a crowded host); 1.6; 1.5 | 0.41; 0.26; 0.30 |
+| p99 during the return, ms | 11,500; 228; 159 | 41; 37; 33 |

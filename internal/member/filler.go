@@ -154,6 +154,9 @@ func (f *filler) step() {
 
 func (f *filler) fetchNext(now time.Duration) {
 	m := f.m
+	if _, isHeld := m.standing.namedBase(); isHeld {
+		return
+	}
 	if m.isSeated() && !m.hasBase() {
 		f.reachBase()
 		return

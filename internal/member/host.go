@@ -44,8 +44,8 @@ type Host interface {
 	// Batch returns the number of the seal that will cover what is said or stored now, and Synced that of the newest which is synced.
 	Batch() uint64
 	Synced() uint64
-	// Save stores what [Restore] takes. It is synced no later than the present batch.
-	Save(s charter.Shard, row []byte)
+	// Save stores what [Restore] takes. It is synced no later than the present batch, and at once if it is urgent.
+	Save(s charter.Shard, row []byte, isUrgent bool)
 	// IsHeirOf reports whether the disk has all that an incarnation of this server has synced, as far as is known.
 	IsHeirOf(chain.Incarnation) bool
 	// Disinherit records for good that it has not, and calls [Member.Disinherited] on every Member.

@@ -107,7 +107,7 @@ func newMember(srv *Server, s charter.Shard, c *store.Copy) *Member {
 }
 
 func (m *Member) save() {
-	m.srv.Save(m.shard, row{m.epoch, m.state == Frozen, m.state == Lost, m.provenEra, m.kept, m.deletedIn}.encode())
+	m.srv.Save(m.shard, row{m.epoch, m.state == Frozen, m.state == Lost, m.provenEra, m.kept, m.deletedIn}.encode(), m.state == Frozen)
 }
 
 // Epoch returns the newest that it knows.

@@ -5,9 +5,11 @@ import (
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/server"
 )
 
 // strand has a and b seat c in some epochs whose base ends in an entry that only they have. Then they come back on old disks.
@@ -143,9 +145,36 @@ func TestRecordsThatABaseLacksAreFrozenThoughTheirReceiptIsNotReached(t *testing
 		s.Wait(2 * second)
 		empty := s.recovery("")
 		empty.Seats, empty.Base = []string{union.Called(a), union.Called(b), union.Called(c)}, "empty"
-		s.amend(empty)
+		s.Session(alice).Publish(chartertest.Propose(s.Charter(), empty))
+		s.await("c has frozen its copy", 5*second, func() bool { return s.Node(c).Status().Seats[0].State == "frozen" })
+		s.Wait(moment)
+		if err := server.WithOfflineDisk(s.Image(c), func(o *server.Offline) error { return o.Discard(0) }); err != nil {
+			s.Fatal("were it killed now:", err)
+		}
 		s.awaitEra()
 		if frozen := s.status().Shards[0].Frozen; !slices.Equal(frozen, ids{c}) {
+			s.Fatalf("the frozen copies are those of %v", frozen)
+		}
+	})
+}
+
+func TestTheServerThatHoldsANamedBaseDoesNotOutrunIt(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		older := s.backUp(a)
+		s.put(alice, "k", "lost")
+		s.Wait(2 * second)
+		newer := s.backUp(c)
+		s.wipe(a, b, c)
+		s.StartOn(a, older)
+		changes := s.advice()
+		s.Tamper(drop[*frame.Propose](a, union.Councillors()...))
+		s.amend(changes...)
+		s.Wait(second)
+		s.StartOn(c, newer)
+		s.Wait(5 * second)
+		s.Tamper(nil)
+		s.await("a new era has begun", 30*second, func() bool { return s.Epoch().Era > 0 })
+		if frozen := s.status().Shards[0].Frozen; slices.Contains(frozen, a) || !slices.Contains(frozen, c) {
 			s.Fatalf("the frozen copies are those of %v", frozen)
 		}
 	})

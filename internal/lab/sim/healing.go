@@ -171,7 +171,10 @@ func (w *world) discardFrozen() {
 				if seat.State == member.Frozen.String() && w.ledgers[seat.Shard].needsOperator(m.disk) {
 					w.note("frozen copies", m, seat.Shard)
 					w.crash(m, 100*time.Millisecond)
-					w.logf("discarding gives: %v", server.WithOfflineDisk(m.disk, func(o *server.Offline) error { return o.Discard(seat.Shard) }))
+					if err := server.WithOfflineDisk(m.disk, func(o *server.Offline) error { return o.Discard(seat.Shard) }); err != nil {
+						w.logf("discarding gives: %v", err)
+						return // which earns the union no more time
+					}
 					w.storm.hurt, w.storm.discardedAt = append(w.storm.hurt, m), w.now
 					if l := w.ledgers[seat.Shard]; l.present.Seats.Has(m.ID) {
 						l.discarded = append(l.discarded, l.present.Seats[l.present.Seats.Of(m.ID)])
