@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"runtime"
 	"time"
 
 	"quayside.example/ledgerwatch/internal/lab"
@@ -45,6 +46,13 @@ func compare(ctx context.Context, name string, o options) (err error) {
 		return err
 	}
 	defer func() { err = cmp.Or(s.close(), err) }()
+	if len(s.pids) > 0 {
+		// The load shares this machine with the system, and costs more on more processors (journal/cheaper-calls.md).
+		// It is limited only now, as the servers' share is worked out from the whole.
+		cores := runtime.GOMAXPROCS(0)
+		runtime.GOMAXPROCS(min(cores, max(8, cores/3)))
+		defer runtime.GOMAXPROCS(cores)
+	}
 
 	var doors []bench.Door
 	for i := range o.connections {

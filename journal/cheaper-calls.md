@@ -50,6 +50,22 @@ We guessed that the tail came from gateways that run on too few processors. So 9
 At 100,000 a second the p99 was 307 to 1,194 ms against 280 to 1,359, and a gateway took 51 to 55 µs against 48 to 49. Neither kept 50 ms at 75,000.
 The host was short of processors throughout, so this settles nothing about the tail. The change was not kept.
 
+## The load's own cost
+
+The figures above leave out `compare` itself, whose gRPC client costs more for a call than a gateway does. It ran on all 32 processors. It now takes a third of them, for either system.
+08a2bae0 ran three times in turn with that change, at 100,000 a second for 14 s.
+
+| Processors for the load | Its µs a call | Answered a second | Worse p99, ms | Seconds that processors waited for the host |
+|--:|---|---|---|---|
+| 32 | 79, 70, 67 | 69,600, 84,800, 90,400 | 6,472, 3,416, 2,327 | 308, 223, 165 |
+| 10 | 57, 58, 60 | 97,000, 99,500, 93,300 | 1,396, 433, 1,171 | 198, 133, 163 |
+
+A run used about 300 s of processor time, so the host withheld a third or more of what was wanted, and the waits say little. The change is to the measurement, and makes the union no faster.
+Ten processors can offer about 170,000 calls a second. etcd was not measured again.
+
+We also suspected one full goroutine. In a profile at 14,000 a second on a crowded machine, a server's main goroutine and its syncs had 45% of its time, and a gateway's session under a quarter.
+The eight servers were within 14% of each other. If those shares hold at 100,000, the first needs half a core and the second a sixth. So that is unlikely, and **the tail's cause is still unknown.**
+
 ## Not tried
 
-The archive of receipts, which is off by default, was not profiled. An answer over HTTP with no receipt would save about a sixth, but every answer is promised one.
+More than eight servers were not tried. The archive of receipts, which is off by default, was not profiled. An answer over HTTP with no receipt would save about a sixth, but every answer is promised one.
