@@ -52,6 +52,18 @@ We compared that with a build that never holds one, in runs of 12 s, in turn. Ea
 The host withheld more from the holding runs, so this is not certain. But the slowest waits are what misses the target, and a held processor also holds up the collector.
 Only a server that is on one processor holds it now, as before. More processors for the clients or the servers did not help.
 
+## A still shorter interval
+
+72e2a690 ran three times in turn with a copy whose longest batch interval was 4 ms, and not 6 for servers and 5 for clients. Each run was 10 s at 190,000 a second.
+
+| Longest interval | Median write, ms | Worse p99, ms | Failed | Servers' µs a call | Seconds that processors waited for the host |
+|---|---|---|---|---|---|
+| As it is | 65, 35, 30 | 770, 76, 66 | 4,143, 0, 0 | 100, 93, 93 | 24, 18, 13 |
+| 4 ms | 31, 33, 35 | 88, 77, 89 | 0 | 96, 96, 96 | 12, 13, 19 |
+
+Apart from the first run on a fresh machine, it costs 3% and gains nothing, so it was not kept.
+The writes' p99 was at least 55 ms in every second of every run. So the miss is steady, and comes from no rare stall. Only 58% of the reads were direct, which we have not looked into.
+
 ## What is left
 
 Of a server's time, at 3,000 calls a second for each: system calls and switches of thread 28%, running entries 11%, allocation 9%, direct reads 9%, checking signatures 6%, SHA-256 5%. These overlap.
