@@ -60,12 +60,22 @@ The figures above leave out `compare` itself, whose gRPC client costs more for a
 | 32 | 79, 70, 67 | 69,600, 84,800, 90,400 | 6,472, 3,416, 2,327 | 308, 223, 165 |
 | 10 | 57, 58, 60 | 97,000, 99,500, 93,300 | 1,396, 433, 1,171 | 198, 133, 163 |
 
-A run used about 300 s of processor time, so the host withheld a third or more of what was wanted, and the waits say little. The change is to the measurement, and makes the union no faster.
+A run used about 300 s of processor time, so the host withheld a third or more of what was wanted, and the waits say little. These runs of 5 s had a calmer host:
+
+| Servers | Processors for the load | Its µs a call | Median read, ms | Worse p99, ms | Gateways' and servers' µs |
+|--:|--:|---|---|---|---|
+| 8 | 32 | 83, 75, 74 | 111, 52, 49 | 582, 210, 216 | 133, 130, 132 |
+| 8 | 10 | 67, 64, 65 | 21, 38, 24 | 85, 143, 104 | 149, 142, 149 |
+| 16 | 32 | 67, 67, 66 | 145, 146, 170 | 514, 398, 429 | 162, 158, 161 |
+| 16 | 10 | 59, 58, 59 | 57, 120, 77 | 237, 462, 307 | 166, 163, 164 |
+
+So about 21 cores are busy, not 14. Half of the tail came from the load's own process, and more servers make it worse.
+The change is to the measurement, and makes the union no faster.
 Ten processors can offer about 170,000 calls a second. etcd was not measured again.
 
 We also suspected one full goroutine. In a profile at 14,000 a second on a crowded machine, a server's main goroutine and its syncs had 45% of its time, and a gateway's session under a quarter.
-The eight servers were within 14% of each other. If those shares hold at 100,000, the first needs half a core and the second a sixth. So that is unlikely, and **the tail's cause is still unknown.**
+The eight servers were within 14% of each other. If those shares hold at 100,000, the first needs half a core and the second a sixth. So that is unlikely, and **the rest of the tail is unexplained.**
 
 ## Not tried
 
-More than eight servers were not tried. The archive of receipts, which is off by default, was not profiled. An answer over HTTP with no receipt would save about a sixth, but every answer is promised one.
+The archive of receipts, which is off by default, was not profiled. An answer over HTTP with no receipt would save about a sixth, but every answer is promised one.
