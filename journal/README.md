@@ -102,7 +102,8 @@ But two signatures of three are not final, and the patches for that never conver
 - [chaos.md](chaos.md): random faults and hostile input on real processes, and what they found. *Partly superseded.*
 - [blackbox.md](blackbox.md): checking the promises from outside, on one machine and on eight. *Partly superseded.*
 - [one-checker.md](one-checker.md): the third design's check from outside, what stand-ins did to its scenarios, and what it found.
-- [payments-from-outside.md](payments-from-outside.md): how that check judges payments, snapshots and watches, and what the lab cannot play.
+- [two-whole-checks.md](two-whole-checks.md): two runs of every scenario, what broke, and where the judge is lenient.
+- [payments-from-outside.md](payments-from-outside.md): how the check judges payments, snapshots and watches, and what the lab cannot play.
 - [deploying.md](deploying.md): trying the systemd units and the dashboard, and what is still untried. *Partly superseded.*
 - [comparisons.md](comparisons.md): measuring against etcd, and against no accountability. *Partly superseded.*
 - [batch-interval.md](batch-interval.md): idle processors buy latency, and a crowded machine batches. *Partly superseded.*
