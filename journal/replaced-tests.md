@@ -1121,3 +1121,6 @@ This section is current. It is by somebody who wrote neither the store nor the c
 **Due, and as strict.** The helper behind `collude` gave the second member results but no checkpoint if that member had not run the entry, so its forged receipt was not genuine and tested nothing.
 With that state forced, the old helper failed at once ("a seal's signature is wrong"), and with the new one both of `collude`'s tests passed three times of three.
 Where the first two members had run the entry, it signs what it did before. The lie, the deadlines and the demand that just those two are exposed are unchanged.
+
+The simulator took a shard in epoch 0 for one with three full members, and so forgot a lost disk while a proposal that seated it was waiting for the council.
+It then kept a second member away, and demanded service, which is not promised (seeds 3983 and 5082). Such a shard now counts as short.

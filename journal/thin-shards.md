@@ -78,3 +78,16 @@ The whole of an answer is counted as commitment, even the hashes of the request 
 - *Direct reads would take most of the load off the servers.* Three members still look up and sign for each, and the writes were most of the cost already.
 - *A larger heap is free.* In a virtual machine the first touch of 1 GiB of huge pages took 4 s. While the heap grew that ate the whole gain, and each page stopped a batch for 9 ms.
 - *The trie and the signatures would be the bottleneck.* Neither has a tenth.
+
+## A whole minute
+
+At 190,000 calls a second for 60 s, with 24 servers and 2,000 shards, three runs each in turns:
+
+| | 700a3bcd | cfcec224 |
+|---|---|---|
+| Answered a second | 91,700; 121,900; 145,400 | 189,900; 183,500; 189,900 |
+| Failed | 50%; 34%; 22% | 0; 3.0%, all refusals; 0 |
+| Writes' p99, ms | over 3,000 | 315; refused; 89 |
+| For each server core | 4,900; 6,500; 7,700 | 10,400; 10,200; 10,400 |
+
+So the short runs above flatter it. What caused the refusals in the second run is not known; its host was the calmest of the three.

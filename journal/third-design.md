@@ -52,7 +52,7 @@ Its prices, in µs of a processor: signing 16 to 20; verifying 33 to 43, or 21 t
 ## As built
 
 It first did the main job on real processes at 700c8bbc, and replaced the second design at 3284e3d1. By then the check from outside had passed its crashes, cuts and lost disks,
-but had not run whole. Its formats changed a few more times, and stand as of c083696b, where `internal/formattest` pins them.
+but had not run whole. Its formats changed a few more times, and stand as of cfcec224, where `internal/formattest` pins them.
 
 It has no direct reads yet, and no work on its speed. Three runs of 8 to 25 s each, in turns, on one 32-core machine whose host withheld some processors:
 

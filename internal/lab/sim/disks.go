@@ -99,9 +99,9 @@ func (w *world) tendDisks() (isLast bool) {
 	return false
 }
 
-// isShort reports whether the shard has fewer than three full members.
+// isShort reports whether the shard has fewer than three full members. In epoch 0 it has none.
 func (l *ledger) isShort() bool {
-	return slices.ContainsFunc(l.present.Seats[:], func(seat chain.Process) bool {
+	return l.present.Number == 0 || slices.ContainsFunc(l.present.Seats[:], func(seat chain.Process) bool {
 		return l.isLost(seat) || !l.isFull(l.w.machines[seat.Server].disk)
 	})
 }
