@@ -1122,5 +1122,14 @@ This section is current. It is by somebody who wrote neither the store nor the c
 With that state forced, the old helper failed at once ("a seal's signature is wrong"), and with the new one both of `collude`'s tests passed three times of three.
 Where the first two members had run the entry, it signs what it did before. The lie, the deadlines and the demand that just those two are exposed are unchanged.
 
+## Two changes to the simulator
+
+This section is current. The verdicts are by somebody who made neither change.
+
 The simulator took a shard in epoch 0 for one with three full members, and so forgot a lost disk while a proposal that seated it was waiting for the council.
 It then kept a second member away, and demanded service, which is not promised (seeds 3983 and 5082). Such a shard now counts as short.
+
+| Change | Verdict |
+|---|---|
+| `isShort` in epoch 0 (36446c0c) | Due. Replayed without it, both seeds end with one member lost and a second kept away. No demand is less, **but the storms are narrower:** while a shard is in epoch 0, a hurt disk is no longer followed by another server's, or by a last fault. The two seeds now pass because their faults differ, and not because the store does |
+| A failed discard extends no deadline (cfcec224) | Due, and stricter. Each failure used to renew the time to serve, so seed 489 did not end. It also excused the copy as discarded, which it was not. That seed now passes |

@@ -8,6 +8,9 @@ The machine had 32 cores, and a sweep of the simulator ran beside both runs at i
 | Commit | Seed | Scenarios | Calls, without the banks' | Broken |
 |---|--:|--:|--:|---|
 | ab1784c5 | 11 | 162 | 2,700,441 | Rows 12, 13 and 21, in `lying-supplier` |
+| 194c596e | 12 | 162 | 2,527,584 | None |
+
+Every scenario was played to its end. No change between the two commits was aimed at the first failure, so the second run does not show it mended.
 
 ## `lying-supplier`
 
