@@ -1133,3 +1133,5 @@ It then kept a second member away, and demanded service, which is not promised (
 |---|---|
 | `isShort` in epoch 0 (36446c0c) | Due. Replayed without it, both seeds end with one member lost and a second kept away. No demand is less, **but the storms are narrower:** while a shard is in epoch 0, a hurt disk is no longer followed by another server's, or by a last fault. The two seeds now pass because their faults differ, and not because the store does |
 | A failed discard extends no deadline (cfcec224) | Due, and stricter. Each failure used to renew the time to serve, so seed 489 did not end. It also excused the copy as discarded, which it was not. That seed now passes |
+
+`rehearse migrate` failed once because it imported before its gateway had learnt of the amendment, and the gateway rightly refused. It now waits for that. Nobody else has judged this change.

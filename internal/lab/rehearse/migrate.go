@@ -133,7 +133,22 @@ func (m *migration) carryAll(ctx context.Context) error {
 	if err := m.Amend(ctx, charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Read: importer, Write: importer}}}); err != nil {
 		return err
 	}
+	if err := m.Await(ctx, func() error { return m.checkAmended(ctx) }); err != nil {
+		return err
+	}
 	return m.carry(ctx, "full")
+}
+
+// checkAmended returns an error until the importer's gateway has learnt of the amendment.
+func (m *migration) checkAmended(ctx context.Context) error {
+	var status struct {
+		Version int `json:"charter_version"`
+	}
+	said, err := m.inNew(ctx, 0, "status", "--json")
+	if err = errors.Join(err, json.Unmarshal([]byte(said), &status)); err == nil && status.Version == 0 {
+		return errors.New("the gateway has not adopted the amendment")
+	}
+	return err
 }
 
 func (m *migration) carryChanges(ctx context.Context) error {
