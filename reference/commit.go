@@ -90,7 +90,7 @@ func (m *Machine) vote(t *turn, carrier charter.ID) (Status, *Vote) {
 	}
 	if t.State == Prepared {
 		m.count(t)
-		if t.Prepare && carrier == t.Txn.Client && t.State != Aborted && m.allows(t) {
+		if t.Prepare && carrier == t.Txn.Client && t.State != Aborted && m.allows(t) && !m.overwrites(t) {
 			v.Findings = t.findings()
 			v.Found = v.Findings.Hash()
 		}

@@ -98,11 +98,13 @@ type stake struct {
 	account *account // nil unless the transaction adds to it
 }
 
-// save puts a stake's state back.
+// save puts a stake's state back. Only one with the key's account can say how far adds are settled. Any other has given up its lock,
+// and is here because another of its transaction's keys still waits.
 func (m *Machine) save(k *stake) {
+	knowsAdds := k.account != nil || m.terms.Rules() < rulesTrueSteps
 	if k.account != nil && len(k.account.holds) > 0 {
 		k.state.Settled = Time(k.account.holds[0].at - 1)
-	} else if k.state.Mode == Adding { // all that hold it have been refused
+	} else if knowsAdds && k.state.Mode == Adding { // all that hold it have been refused
 		k.state.Settled = m.header.clock
 	}
 	var buf [trie.MaxValue]byte

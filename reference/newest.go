@@ -3,4 +3,4 @@
 package reference
 
 // NewestRules is the last version of the rules that this program knows.
-const NewestRules = rulesLongMemos
+const NewestRules = rulesTrueSteps

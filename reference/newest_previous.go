@@ -6,4 +6,4 @@ package reference
 // program as it was before its last rules were written, from which the lab rehearses an upgrade.
 // The tag is off by default, as that program cannot follow the last switch of rules. Set it only for the rehearsal. There is no gain
 // to measure (journal/upgrades.md).
-const NewestRules = rulesLongMemos - 1
+const NewestRules = rulesTrueSteps - 1

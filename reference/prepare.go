@@ -43,11 +43,12 @@ func (m *Machine) prepare(t *turn) Status {
 	return OK
 }
 
-// objection returns why the shard votes against a transaction, if it does.
+// objection returns why the shard votes against a transaction, if it does. A repeat must hear that it is one, and not that
+// it may not replace what it has itself created.
 func (m *Machine) objection(t *turn, isFree bool) Verdict {
 	earlier := m.recallMemo(t)
 	switch {
-	case !m.allows(t):
+	case !m.allows(t), m.overwrites(t) && (earlier.Cause == CauseNone || m.terms.Rules() < rulesTrueSteps):
 		return Verdict{Cause: CauseDenied}
 	case earlier.Cause != CauseNone:
 		return earlier
@@ -163,14 +164,19 @@ func (m *Machine) allows(t *turn) bool {
 			return false
 		}
 	}
+	return true
+}
+
+// overwrites reports whether a transaction may put a key that has been written, and that its client may only create.
+func (m *Machine) overwrites(t *turn) bool {
 	for i := range t.stakes {
 		for _, a := range t.actions(&t.stakes[i]) {
-			if a.Op == Put && t.stakes[i].state.Revision != 0 && !may(charter.Write, a.Key) {
-				return false
+			if a.Op == Put && t.stakes[i].state.Revision != 0 && !m.terms.May(t.Txn.Client, charter.Write, a.Key) {
+				return true
 			}
 		}
 	}
-	return true
+	return false
 }
 
 // right returns the least that an action needs.
@@ -188,7 +194,7 @@ func (a *Action) right() charter.Right {
 
 // memoKey returns the key of a transaction's memo, if this shard keeps it: see [Idempotency].
 func (m *Machine) memoKey(t *turn) (key wire.Hash, keeps bool) {
-	lowest := t.Txn.needs[0].Key
+	lowest := t.Txn.LowestKey()
 	if !t.Txn.Idempotency.IsSet() || t.stakeOf(lowest) == nil {
 		return key, false
 	}

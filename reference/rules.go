@@ -16,6 +16,8 @@ import (
 const (
 	// rulesLongMemos has a shard remember an idempotency key for a day.
 	rulesLongMemos = charter.FirstRules + 1
+	// rulesTrueSteps mends two results of steps: see [Machine.save] and [Machine.objection].
+	rulesTrueSteps = rulesLongMemos + 1
 )
 
 // Why a machine cannot go on for now. Neither says anything against the ledger.

@@ -208,6 +208,9 @@ func (t *Txn) Shards(c *charter.Charter) []charter.Shard {
 	return slices.Compact(shards)
 }
 
+// LowestKey returns the key whose shard remembers the idempotency key.
+func (t *Txn) LowestKey() []byte { return t.needs[0].Key }
+
 // Needs returns what the transaction locks on a shard, in order of key.
 func (t *Txn) Needs(c *charter.Charter, s charter.Shard) (needs []Need) {
 	for _, n := range t.needs {

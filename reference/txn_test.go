@@ -334,3 +334,48 @@ func TestBodiesBeyondTheLimitsAreRefused(t *testing.T) {
 	b.expect(b.Commit(b.txn(gets[:4]...)), "committed")
 	b.expect(b.Commit(b.txn(gets...)), "aborted too large")
 }
+
+// underRules runs a test on a bank that goes by each version of the rules. The earlier ones must keep their results for ever.
+func underRules(t *testing.T, test func(b bank, isMended bool)) {
+	for rules := charter.FirstRules; rules <= reference.NewestRules; rules++ {
+		b := newBank(t)
+		if rules > charter.FirstRules {
+			b.Amend(chartertest.Amended(founded, setRules(rules)))
+		}
+		test(b, rules >= 3)
+	}
+}
+
+func TestAStepThatIsSentAgainSettlesNoKeyThatOthersHold(t *testing.T) {
+	underRules(t, func(b bank, isMended bool) {
+		// The rogue's second add waits behind its first, and has compared the payer's account.
+		own := on(0, "own")
+		b.Commit(b.txn(b.Put(own, "0")))
+		b.Prepare(b.txn(credit(own, 1), get(elsewhere)), 0)
+		waiting := b.Sign("c1", reference.Txn{If: []reference.Comparison{{Key: []byte(payer), Relation: reference.Greater}}, Actions: []reference.Action{credit(own, 1)}})
+		b.expect(b.Prepare(waiting, 0), "committed")
+
+		seen := b.payment(10, 0)
+		b.expect(b.Prepare(seen, 1, b.Prepare(seen, 0).Receipt()), "committed")
+		b.Ask(waiting, 0)
+		read, fresh := referencetest.NewClient(founded, "c2", 1).Get(payer), new(reference.Freshness)
+		fresh.Take(b.Step(read).Result)
+		if isTaken := fresh.Take(b.Step(read).Result); isTaken == isMended {
+			b.Errorf("under rules %d the payee has %s, the payer %s, and whether a get takes that is %t", b.Charter.Rules(), b.Data(payee), b.Data(payer), isTaken)
+		}
+	})
+}
+
+func TestARepeatIsNotDeniedForTheKeyThatItHasCreated(t *testing.T) {
+	underRules(t, func(b bank, isMended bool) {
+		b.Amend(chartertest.Amended(b.Charter, charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: "voucher", Create: []string{"c1"}}}}))
+		keyed := func(client, key string) *reference.Txn {
+			return b.Sign(client, reference.Txn{Actions: []reference.Action{credit(payer, 1), b.Put(on(0, "voucher"), "paid")}, Idempotency: reference.NewIdempotency(key)})
+		}
+		b.expect(b.Commit(keyed("c1", "once")), "committed")
+		b.expect(b.Commit(keyed("c1", "once")), map[bool]string{false: "aborted denied", true: "aborted repeated"}[isMended])
+		b.expect(b.Commit(keyed("c1", "another")), "aborted denied")
+		b.expect(b.Commit(keyed("c5", "once")), "aborted denied") // which is of the same firm, and has no right
+		b.expectData(payer, "101")
+	})
+}

@@ -1,0 +1,13 @@
+# W1220: a step that was sent again made a get stale
+
+> **Current.**
+
+A transaction whose add waits for its turn stays unfinished, and any step of it saves all its keys again. For a key that it had only compared, it has no account. If others were adding to that key by then,
+the reference took the missing account to mean that all their adds had been refused, and marked the key as settled through the clock. A get then gave the payer's old balance while the payee had the money,
+and named a revision at which that was false. Any client that may read or credit an account could bring this about, and so could a leader's own inquiries.
+
+Now only a stake with the account moves that mark. This changes results, so it is in version 3 of the rules, and **a union has the bug until it amends `set-term rules 3`.**
+
+We looked for a mend that needs no amendment. A client cannot tell a false mark from a true one. It could wait until the whole shard is settled, but then one stalled transaction would stop the gets of every busy key there.
+
+It was found by reading. The simulator replays steps, but none of its transactions compares one account and adds to another. `TestAStepThatIsSentAgainSettlesNoKeyThatOthersHold` holds each version of the rules to its own result.
