@@ -41,7 +41,8 @@ type participant struct {
 	isAsked  bool
 	call     *call // nil while it is paused, or not being asked
 	state    reference.State
-	told     int // how many of the attempt's votes it has been brought
+	reached  reference.Time // its clock, in its last answer
+	told     int            // how many of the attempt's votes it has been brought
 	first    vote
 	findings reference.Findings
 }
@@ -92,12 +93,28 @@ func (a *txnAttempt) prepareNextRound() {
 }
 
 func (a *txnAttempt) spread() {
-	for _, p := range a.votes {
-		waits := p.state == reference.Prepared && !p.isAsked
-		if waits && (a.outcome != nil || len(a.votes) <= 1+fewVotes || p == a.votes[0]) {
+	for i := range a.parts {
+		if p := &a.parts[i]; p.isAwaited() && !p.isAsked && (a.outcome != nil || len(a.votes) <= 1+fewVotes || p == a.votes[0]) {
 			p.ask()
 		}
 	}
+}
+
+// isAwaited reports whether a shard has more to say before the caller may hear of a decision. Its clock must have reached the revision,
+// even if this client has never asked it: others may have carried the attempt there, or an earlier one with its idempotency key.
+func (p *participant) isAwaited() bool {
+	return p.state == reference.Prepared || uint64(p.reached) < p.tally.Revision || p.mustVote()
+}
+
+// mustVote reports whether the shard is still to be prepared. A repeat may be turned down for what the first has done, such as creating a key.
+// So no such verdict stands until the shard with the memo has voted.
+func (p *participant) mustVote() bool {
+	isTurnedDown := p.tally.Cause == reference.CauseDenied || p.tally.Cause == reference.CauseTooLarge
+	return p.state == reference.Unvoted && (!p.tally.IsDecided() || isTurnedDown && p.keepsMemo())
+}
+
+func (p *participant) keepsMemo() bool {
+	return p.body.Idempotency.IsSet() && p.s.charter().ShardOf(p.body.LowestKey()) == p.shard.id
 }
 
 func (p *participant) ask() {
@@ -110,7 +127,7 @@ func (p *participant) ask() {
 func (p *participant) step() {
 	s, now := p.s, p.s.host.Now()
 	c := &call{shard: p.shard, startedAt: now, deadline: p.deadline, step: p, done: p.ended}
-	if p.state == reference.Unvoted {
+	if p.mustVote() {
 		c.request, c.value = p.body.Prepare(s.charter(), p.shard.id, p.values, p.news()...)
 	} else {
 		c.request = p.body.Ask(s.signer.Member, p.shard.id, p.news()...)
@@ -149,7 +166,7 @@ func (p *participant) take(v vote) {
 		return
 	}
 	p.s.end(p.call, nil, nil)
-	a.clock = max(a.clock, v.answer.Result.Clock)
+	p.reached, a.clock = v.answer.Result.Clock, max(a.clock, v.answer.Result.Clock)
 	a.tally.Count(&a.body, a.shards, p.shard.id, said)
 	hasLostItsVote := said.IsDecided() && said.State != a.tally.State || said.State < was
 	if hasLostItsVote || a.tally.State == reference.Forgotten {
@@ -159,6 +176,9 @@ func (p *participant) take(v vote) {
 	}
 	if p.state = said.State; was == reference.Unvoted && p.state != was {
 		p.first, p.findings, a.votes = v, said.Findings, append(a.votes, p)
+		if p.state == reference.Aborted && p.keepsMemo() { // its cause is the one that counts, as that of a receipt's first vote is
+			a.tally.Verdict, a.votes[0], a.votes[len(a.votes)-1] = said.Verdict, p, a.votes[0]
+		}
 	}
 	if said.IsDecided() && a.outcome == nil {
 		a.outcome = &v
@@ -167,7 +187,7 @@ func (p *participant) take(v vote) {
 	if p.state == reference.Unvoted { // it keeps no votes either
 		p.told = 0
 	}
-	if p.state == was {
+	if p.state == was && p.isAwaited() {
 		p.s.txns.paused = append(p.s.txns.paused, p)
 		return
 	}

@@ -1,0 +1,134 @@
+package scenariotest
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/reference/referencetest"
+)
+
+// These tests are about transactions that somebody else has finished: a rogue, or an earlier call with the same idempotency key.
+
+var voucher = session.Action{Kind: reference.Put, Key: []byte(referencetest.Key(twoShards, 0, "voucher")), Value: []byte("paid")}
+
+func addOne(key string) session.Action {
+	return session.Action{Kind: reference.Add, Key: []byte(key), By: 1}
+}
+
+// beginTxn has Alice begin a transaction, and returns a function that waits for its end.
+func (s *scene) beginTxn(t session.Txn) func() (*session.TxnResult, error) {
+	var result *session.TxnResult
+	var err error
+	s.Do(alice, func(c *session.Session) {
+		c.StartTxn(t, 20*second, func(r *session.TxnResult, failure error) { result, err = r, failure })
+	})
+	return func() (*session.TxnResult, error) {
+		s.Helper()
+		s.await("the transaction has ended", 21*second, func() bool { return result != nil || err != nil })
+		return result, err
+	}
+}
+
+// slowClock puts one of the two shards' clocks behind the other's, though not so far that anybody complains.
+func (s *scene) slowClock(shard charter.Shard) {
+	for _, id := range twoShards.Home(shard) {
+		if others := twoShards.Home(1 - shard); !slices.Contains(others[:], id) {
+			s.SetClock(id, -15*moment)
+		}
+	}
+	s.Wait(2 * second)
+}
+
+// intercept does something, and then takes away the first frame with a wanted step.
+func (s *scene) intercept(do func(), isWanted func(*reference.Step) bool) (caught frame.Call) {
+	s.Helper()
+	s.Tamper(func(_, _ charter.ID, f frame.Frame) frame.Frame {
+		if requests, ok := f.(*frame.Requests); ok {
+			if i := slices.IndexFunc(requests.Calls, func(c frame.Call) bool { return c.Request.Step != nil && isWanted(c.Request.Step) }); i >= 0 {
+				caught = requests.Calls[i]
+				return nil
+			}
+		}
+		return f
+	})
+	do()
+	s.await("the step is sent", second, func() bool { return caught.Request.Step != nil })
+	s.Tamper(nil)
+	return caught
+}
+
+func (s *scene) carry(from charter.ID, c frame.Call) {
+	c.Request.Client = from
+	s.Send(from, twoShards.Home(c.Request.Step.Shard)[0], &frame.Requests{Calls: []frame.Call{c}})
+}
+
+func (s *scene) expectNextAddToFollow(key string, answer func() (*session.TxnResult, error)) {
+	s.Helper()
+	first, err := answer()
+	next, failure := s.beginTxn(session.Txn{Then: []session.Action{addOne(key)}})()
+	if err := errors.Join(err, failure); err != nil {
+		s.Fatal(err)
+	}
+	if next.Revision <= first.Revision {
+		s.Fatalf("an add has the revision %d, though it began after one at %d had been answered", next.Revision, first.Revision)
+	}
+}
+
+func TestAnAddFollowsATransactionThatARogueHasCommittedOnOneShardOnly(t *testing.T) {
+	playPayments(t, func(s *scene) {
+		s.slowClock(1)
+		var answer func() (*session.TxnResult, error)
+		begin := func() { answer = s.beginTxn(session.Txn{Then: []session.Action{voucher, addOne(creditor)}}) }
+		own := s.intercept(begin, func(*reference.Step) bool { return true })
+
+		// The leader that has that step gets the other shard's vote by an errand, and has its own shard decide before it answers.
+		errand, _ := own.Request.Step.Txn.Prepare(twoShards, 1, nil)
+		vote := s.intercept(func() { s.carry(debtorsLeader, frame.Call{Request: errand}) }, func(step *reference.Step) bool { return len(step.Receipts) > 0 })
+		complete := own
+		complete.Request.Step = new(*own.Request.Step)
+		complete.Request.Step.Receipts = vote.Request.Step.Receipts
+		s.carry(bob, complete)
+		s.Wait(moment)
+		s.carry(alice, own)
+		s.expectNextAddToFollow(creditor, answer)
+	})
+}
+
+func TestAnAddFollowsATransactionWhoseRepeatHasBeenAnswered(t *testing.T) {
+	playPayments(t, func(s *scene) {
+		s.slowClock(0)
+		keyed := paymentOfOne
+		keyed.IdempotencyKey = "once"
+		s.intercept(func() { s.beginTxn(keyed) }, func(step *reference.Step) bool { return !step.Prepare && step.Shard == 0 })
+		s.forget(alice)
+		s.await("the shard that keeps the memo has committed", second, func() bool { return !s.HasLocks(1) })
+		s.expectNextAddToFollow(debtor, s.beginTxn(keyed))
+	})
+}
+
+func TestARepeatIsNotDeniedForTheKeyThatItHasCreated(t *testing.T) {
+	playPayments(t, func(s *scene) {
+		s.amend(charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: "voucher", Create: []string{charter.Everyone}}}})
+		s.Wait(2 * second)
+		keyed := session.Txn{Then: []session.Action{voucher, addOne(creditor)}, IdempotencyKey: "once"}
+		s.mustCommit(keyed)
+		repeat, err := s.beginTxn(keyed)()
+		if err != nil || !repeat.Repeated {
+			s.Fatalf("the payment was made, and its repeat hears %+v, %v", repeat, err)
+		}
+		if v, err := evidence.Judge(s.Charter(), repeat.Receipt()); err != nil || !strings.Contains(v.Text, "repeats a transaction") {
+			s.Fatalf("the verdict on its receipt is %+v, %v", v, err)
+		}
+		keyed.IdempotencyKey = "another"
+		if _, err := s.beginTxn(keyed)(); !errors.Is(err, session.ErrDenied) || s.onAccount(get(creditor), 1) != "1" {
+			s.Fatalf("another payment with that voucher hears %v", err)
+		}
+	})
+}
