@@ -143,6 +143,9 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Wrong answers (W)**
 
+- [bug-w1220-replayed-step-settles-a-key.md](bug-w1220-replayed-step-settles-a-key.md): a step that was sent again made a get stale. It takes rules 3.
+- [bug-w1221-answered-before-every-shard-knew.md](bug-w1221-answered-before-every-shard-knew.md): an add could get a lower revision than one that had been answered.
+- [bug-w1222-repeat-denied-for-its-own-key.md](bug-w1222-repeat-denied-for-its-own-key.md): the repeat of a payment was denied for the record that it had created.
 - [bug-w903-salt-of-a-delete.md](bug-w903-salt-of-a-delete.md): a fill stored a salt that nothing had checked.
 - [bug-w900-silence-ends-a-history.md](bug-w900-silence-ends-a-history.md): two slow members and a stand-in made versions look expired.
 - [bug-w11-node-repeats-a-write.md](bug-w11-node-repeats-a-write.md): one function picks the gRPC code for every call that may have had its effect.
@@ -157,6 +160,7 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Accountability and security (A)**
 
+- [bug-a1223-end-of-a-claim-names-a-hidden-key.md](bug-a1223-end-of-a-claim-names-a-hidden-key.md): any client could read the names of all keys that changed.
 - [bug-a605-admission-of-a-rightful-deletion.md](bug-a605-admission-of-a-rightful-deletion.md): a server that sat again admitted the loss of what it had rightly deleted.
 - [bug-a601-honest-leader-shunned.md](bug-a601-honest-leader-shunned.md): a rogue could make a follower shun its honest leader.
 - [bug-a560-fork-forgotten-at-a-restart.md](bug-a560-fork-forgotten-at-a-restart.md): a follower that restarted showed nobody its side of a fork.
@@ -176,6 +180,7 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Hangs and other broken promises (H)**
 
+- [bug-h1224-true-but-empty-claims.md](bug-h1224-true-but-empty-claims.md): one leader could stop every listing and watch, and sign nothing false.
 - [bug-h860-claims-make-up-for-a-pause.md](bug-h860-claims-make-up-for-a-pause.md): a pause counted as time spent on claims.
 - [bug-h902-witness-makes-up-for-a-pause.md](bug-h902-witness-makes-up-for-a-pause.md): a pause during one task left challenges unanswered for four times as long.
 - [bug-h960-silent-member-asked-for-records.md](bug-h960-silent-member-asked-for-records.md): fetches from a dead, draining member held up the advice to recover.

@@ -27,8 +27,9 @@ type round struct {
 // A part is a round's business with one shard.
 type part struct {
 	frame.Part
-	agreed [2]*frame.Claim // once two do
-	rows   []reference.Row
+	agreed   [2]*frame.Claim // the two that do so furthest
+	rows     []reference.Row
+	isClosed bool
 
 	epoch    *epoch.Certified // in which it has asked
 	askedAt  time.Duration
@@ -38,7 +39,7 @@ type part struct {
 	declines [charter.Seats]frame.Decline
 }
 
-func (p *part) isOpen() bool { return p.agreed[0] == nil }
+func (p *part) isOpen() bool { return !p.isClosed }
 
 // end returns the position before which the part has all rows.
 func (p *part) end() string { return min(p.agreed[0].End, p.agreed[1].End) }
@@ -89,7 +90,7 @@ func (r *round) ask(parts []*part) {
 // which spreads the work, and keeps any one member from making all pages short. But only the leader can hurry a shard that is not settled yet.
 func (s *Session) choosePair(h *shard, through uint64) (supplier, spared int) {
 	for _, seat := range h.epoch().Seats {
-		if p := s.peer(seat.Server); p.down || s.host.Now() < p.doubtedUntil {
+		if s.isDoubted(seat.Server, s.host.Now()) {
 			return 0, -1
 		}
 	}
@@ -118,8 +119,38 @@ func (r *round) tick(now time.Duration) {
 			r.s.doubtSilent(p, now)
 			again = append(again, p)
 		}
+		r.conclude(p, now)
 	}
-	r.ask(again)
+	r.goOn(again)
+}
+
+// conclude closes a part on which two members agree, unless one of them has stopped short and the third may yet go further.
+//
+// Attack: a rogue's claims are true, but cover next to nothing, and so come first. Defence: where three are asked, being quick is not enough.
+func (r *round) conclude(p *part, now time.Duration) {
+	if p.isClosed || p.agreed[0] == nil {
+		return
+	}
+	for seat, id := range p.epoch.Seats.Servers() {
+		isAwaited := p.asked[seat] && p.claims[seat] == nil && p.declines[seat].Why == 0 && !r.s.isDoubted(id, now)
+		if isAwaited && p.agreed[0].End != p.agreed[1].End {
+			return
+		}
+	}
+	p.isClosed = true
+	delete(r.byShard, p.Shard)
+}
+
+func (s *Session) isDoubted(id charter.ID, now time.Duration) bool {
+	return s.peer(id).down || now < s.peer(id).doubtedUntil
+}
+
+// goOn asks again for those of some parts that are still open, and ends the round if none at all is.
+func (r *round) goOn(again []*part) {
+	if r.ask(slices.DeleteFunc(again, func(p *part) bool { return p.isClosed })); len(r.byShard) == 0 {
+		r.leave()
+		r.done()
+	}
 }
 
 func (s *Session) hasAskedInVain(p *part) bool {
@@ -161,6 +192,7 @@ func (s *Session) takeClaims(from *peer, f *frame.Claims, now time.Duration) {
 			if p.claims[seat] = m; !r.compare(p, m, now) {
 				askAll(p)
 			}
+			r.conclude(p, now)
 		}
 	}
 	for _, d := range f.Declines {
@@ -177,11 +209,9 @@ func (s *Session) takeClaims(from *peer, f *frame.Claims, now time.Duration) {
 			return
 		}
 		askAll(p)
+		r.conclude(p, now)
 	}
-	if r.ask(slices.DeleteFunc(again, func(p *part) bool { return !p.isOpen() })); len(r.byShard) == 0 {
-		r.leave()
-		r.done()
-	}
+	r.goOn(again)
 }
 
 // partOf returns a part that is still open with a server's seat there, or nil.
@@ -222,7 +252,7 @@ func (s *Session) windowBegins() uint64 {
 	return uint64(reference.TimeOf(s.host.Wall().Add(-min(limits.History, limits.HistoryWindow))))
 }
 
-// compare holds a new claim against the part's others, and ends the part if two agree. It reports false if any two differ.
+// compare holds a new claim against the part's others, and notes which two agree. It reports false if any two differ.
 func (r *round) compare(p *part, m *frame.Claim, now time.Duration) (agree bool) {
 	agree = true
 	for _, other := range p.claims {
@@ -237,11 +267,10 @@ func (r *round) compare(p *part, m *frame.Claim, now time.Duration) (agree bool)
 			continue
 		}
 		for _, supplier := range []*frame.Claim{m, other} {
-			if h := &r.s.shards[p.Shard]; supplier.Detail == p.Detail {
+			if h := &r.s.shards[p.Shard]; supplier.Detail == p.Detail && (p.agreed[0] == nil || min(m.End, other.End) > p.end()) {
 				p.agreed, p.rows = [2]*frame.Claim{m, other}, supplier.Rows[:len(lines)]
-				h.settled = max(h.settled, min(m.Settled, other.Settled))
+				h.settled = max(h.settled, r.Query.Through, min(m.Settled, other.Settled))
 				h.reached = max(h.reached, h.settled, min(max(m.Settled, other.Settled), uint64(reference.TimeOf(r.s.host.Wall()))))
-				delete(r.byShard, p.Shard)
 			}
 		}
 	}

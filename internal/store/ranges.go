@@ -289,6 +289,9 @@ func (w *walker) walkChanges() {
 }
 
 // visitRevision takes the versions of one transaction, in order of key. A fill that was given up may have stored one that is also in memory.
+//
+// Attack: a reader has each claim end at once, and so learns from the ends which keys have changed. Defence: a key outside the query's spans
+// stands at the very beginning of its revision, with no name.
 func (w *walker) visitRevision(versions []*version) {
 	type opened struct {
 		reference.Row
@@ -296,12 +299,16 @@ func (w *walker) visitRevision(versions []*version) {
 	}
 	list := make([]opened, 0, 2)
 	for _, v := range versions {
-		list = append(list, opened{w.open(v), v.slot})
+		row := w.open(v)
+		if !w.Query.Spans.Has(row.Key) {
+			row.Key = nil
+		}
+		list = append(list, opened{row, v.slot})
 	}
 	slices.SortFunc(list, func(a, b opened) int { return bytes.Compare(a.Key, b.Key) })
 	for _, v := range slices.CompactFunc(list, func(a, b opened) bool { return bytes.Equal(a.Key, b.Key) }) {
 		if position := w.Query.Position(v.Key, v.Record.Revision); position >= w.Start && w.enter(position) {
-			if w.Query.Spans.Has(v.Key) {
+			if v.Key != nil {
 				w.take(position, v.Row, v.slot)
 			}
 			w.steps, w.hasMoved = w.steps+1, true

@@ -14,7 +14,7 @@ const (
 )
 
 // needPayments names the behaviours whose scenarios have a bank: those that strike at transactions, readers or time, and a few others.
-var needPayments = []string{"omit-key", "add-key", "alter-key", "false-vote", "false-outcome", "keep-locks", "wrong-clock", "freeze-clock", "drag", "garble", "fork-offset"}
+var needPayments = []string{"omit-key", "add-key", "alter-key", "short-claims", "false-vote", "false-outcome", "keep-locks", "wrong-clock", "freeze-clock", "drag", "garble", "fork-offset"}
 
 // paymentScenarios run a bank beside the usual load, under each kind of fault.
 func paymentScenarios() []scenario {

@@ -13,6 +13,7 @@ var claimScripts = []script{
 	{Behaviour{"omit-key", "leaves a key out of each listing, export and batch of changes; needs a client that reads those", Proven}, lieInClaims(omitKey)},
 	{Behaviour{"add-key", "like omit-key, but adds a key that nobody wrote", Proven}, lieInClaims(addKey)},
 	{Behaviour{"alter-key", "like omit-key, but gives a key another value", Proven}, lieInClaims(alterKey)},
+	{Behaviour{"short-claims", "makes true claims that cover next to nothing, and says that its shards are never settled", Harmless}, lieInClaims(cutShort)},
 }
 
 // LiesToReaders lists the behaviours that strike only when a client lists, watches or exports. They go on until the next order.
@@ -33,6 +34,23 @@ func lieInClaims(lie func(*frame.Claim)) func(*Rogue) conduct {
 }
 
 func omitKey(m *frame.Claim) { m.Lines, m.Rows = m.Lines[1:], m.Rows[min(1, len(m.Rows)):] }
+
+func cutShort(m *frame.Claim) {
+	m.Settled, m.End = 0, justAfter(m.Start)
+	kept := 0
+	if m.Query.Position(m.Lines[0].Key, m.Lines[0].Revision) == m.Start {
+		kept = 1
+	}
+	m.Lines, m.Rows = m.Lines[:kept], m.Rows[:min(kept, len(m.Rows))]
+}
+
+// justAfter returns the next position that a claim can name.
+func justAfter(position string) string {
+	if len(position) < reference.MaxPosition {
+		return position + "\x00"
+	}
+	return reference.Prefix([]byte(position)).To
+}
 
 func addKey(m *frame.Claim) {
 	insertForgery(m, 1, append(slices.Clip(m.Lines[0].Key), 0), m.Lines[0].Revision)

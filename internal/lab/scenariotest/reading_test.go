@@ -3,6 +3,7 @@ package scenariotest
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -81,7 +82,7 @@ func (w *watcher) expectWithin(limit time.Duration, want string) {
 }
 
 func TestWhoeverLiesToAReaderIsNotBelievedAndIsProvenGuilty(t *testing.T) {
-	for _, lie := range rogue.LiesToReaders() {
+	for _, lie := range slices.DeleteFunc(rogue.LiesToReaders(), func(b rogue.Behaviour) bool { return b.Ends != rogue.Proven }) {
 		for _, liar := range (ids{a, c}) {
 			for _, how := range []string{"fresh", "old", "changes"} {
 				t.Run(fmt.Sprint(lie.Name, "/", liar, "/", how), func(t *testing.T) {
