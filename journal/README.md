@@ -98,6 +98,7 @@ But two signatures of three are not final, and the patches for that never conver
 
 - [lab.md](lab.md): faults, load and histories on real processes. *Partly superseded.*
 - [lab-third-design.md](lab-third-design.md): councillors in the lab, what the council costs, and a wrong guess in the model of a delete.
+- [full-shape.md](full-shape.md): 240 and 1,000 servers on separate machines, with real power cuts and wrong clocks.
 - [rogues-third-design.md](rogues-third-design.md): how a rogue wraps the real server, and what playing them found.
 - [chaos.md](chaos.md): random faults and hostile input on real processes, and what they found. *Partly superseded.*
 - [blackbox.md](blackbox.md): checking the promises from outside, on one machine and on eight. *Partly superseded.*

@@ -127,6 +127,9 @@ lags under 10 s. It prints each run, and then the best one again.`,
 	// A shifting load keeps a figure from resting on warm caches and one size of value. Off by default, so that runs compare with earlier
 	// ones. Turn it on to check a tuning, as in journal/shared-results.md. It gains no speed.
 	f.BoolVar(&load.Shifting, "shifting", false, bench.ShiftingUsage)
+	// Reading every key again shows any write that was lost. Off by default, as it takes about a tenth as long as the run. Turn it on
+	// when the power is cut meanwhile, as in journal/full-shape.md. It gains no speed.
+	f.BoolVar(&load.ReadAll, "read-all", false, "afterwards read and check every key, and not only a thousand")
 	f.DurationVar(&load.Timeout, "timeout", bench.DefaultTimeout, "when an operation has failed")
 	f.IntVar(&load.HotRate, "hot-rate", 0, "further operations a second, all on one key; its shard and the others are reported apart")
 	f.IntVar(&load.Watchers, "watchers", 0, "clients that follow every key meanwhile")

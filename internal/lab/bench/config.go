@@ -40,6 +40,8 @@ type Config struct {
 	// Shifting moves the popular keys every few seconds, and spreads the sizes of values
 	// from a ninth of the mean to over three times it.
 	Shifting bool
+	// ReadAll has every key read again after a run, and not only a sample, so that no lost write goes unseen.
+	ReadAll bool
 	// HotRate is how many further operations a second go to one key. They follow
 	// the mix, with puts in place of inserts.
 	HotRate int

@@ -18,7 +18,7 @@ import (
 
 const (
 	preloadWindow = 256  // unanswered inserts for each door
-	readBack      = 1000 // keys read again after a run
+	sampledKeys   = 1000 // read again after a run, unless all are
 	progressEvery = 10 * time.Second
 )
 
@@ -204,13 +204,35 @@ func (l *Load) report(o *outcomes, length time.Duration) *Report {
 // Verify makes the checks that need all answers, and reports every wrong one so far.
 func (l *Load) Verify(r *Report) {
 	if l.books == nil {
-		l.each(func(_ int, d *driver) { // nothing else reads inserted keys
-			for range min(readBack, l.Keys) / len(l.drivers) {
-				d.send(get, rand.Uint64N(l.keys.Load()), func(*client.Result, error) {})
-			}
-			d.drain(0)
-		})
+		l.readBack(r)
 		l.checker.checkChains()
 	}
 	r.Wrong, r.Notes = l.checker.wrong, append(r.Notes, l.checker.examples...)
+}
+
+// readBack reads every key again, or an even sample of them. Nothing else reads the keys that were inserted.
+func (l *Load) readBack(r *Report) {
+	keys, step := l.keys.Load(), uint64(1)
+	if !l.ReadAll {
+		step = max(1, keys/uint64(min(sampledKeys, l.Keys)))
+	}
+	var read, unread atomic.Int64
+	l.each(func(turn int, d *driver) {
+		for key := uint64(turn) * step; key < keys; key += uint64(len(l.drivers)) * step {
+			d.send(get, key, func(_ *client.Result, err error) {
+				if err == nil {
+					read.Add(1)
+				} else {
+					unread.Add(1)
+				}
+			})
+			if l.ReadAll {
+				d.drain(preloadWindow - 1)
+			}
+		}
+		d.drain(0)
+	})
+	if r.ReadBack, r.Unread = int(read.Load()), int(unread.Load()); l.ReadAll && r.Unread > 0 {
+		r.Notes = append(r.Notes, fmt.Sprintf("%d keys could not be read again, so their last writes are unchecked", r.Unread))
+	}
 }

@@ -35,6 +35,9 @@ type Report struct {
 	DirectShare   float64 `json:"direct_share"` // of the reads
 	Conflicts     int     `json:"conflicts"`
 	Keys          int     `json:"keys"`
+	// ReadBack counts the keys that were read and checked after the run, and Unread those that could not be.
+	ReadBack int `json:"read_back"`
+	Unread   int `json:"unread,omitempty"`
 
 	// CouncilCPU is the councillors' part of ServerCPU. ToCouncilRatio is what servers and clients send
 	// on the council's business, over the data. It lacks what councillors send, which they do not report.
