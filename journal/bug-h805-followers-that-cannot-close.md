@@ -1,9 +1,11 @@
 # H805: two followers did not close their rogue leader's epoch
 
-> **Current.** Open, and not diagnosed.
+> **Current.** Fixed.
 
-Of the simulator's seeds 1 to 20,000 at 470b0e01, only 18417 broke a promise. No write was lost, and no answer was wrong.
+Of the simulator's seeds 1 to 20,000 at 470b0e01, only 18417 broke a promise. A rogue leader offered entries whose time was an hour ahead, just while one follower's clock was two hours ahead.
+That follower vouched, and so owed them to every base. The other would not take them for an hour, and the shard stood still. No write was lost, and no answer was wrong.
 
-After a rogue leader, a change of key, a wrong clock and a power cut, both followers had stopped, with ledgers that end at 36 and 39. Each complained that the other did not sign the successor, until the run ended.
+Taking them would have put the shard's clock an hour ahead for good, and transactions would have spread that. Holding a time against the other follower's clock alone would let a rogue follower
+stop an honest one from vouching. So a follower now leaves an entry that is over 2 s ahead of some other server's clock, unless two others bear it out.
 
-**Test.** `TestTwoFollowersCloseAfterARogueLeader` is expected to fail.
+**Test.** `TestAFollowerWhoseClockIsAheadTakesNoSuchTimeFromARogue`. It replaces a test of that seed, whose story any change shifted.
