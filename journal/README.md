@@ -133,7 +133,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l642-old-records-below-a-gap.md](bug-l642-old-records-below-a-gap.md): the last records of a shard were not offered as a base if their server had stood in since.
 - [bug-l643-slips-in-a-recovery.md](bug-l643-slips-in-a-recovery.md): a mistyped or overtaken `recover` was published, and a disk that was newer than its manifest was adopted.
 - [bug-l644-advice-before-all-were-asked.md](bug-l644-advice-before-all-were-asked.md): `status` advised a base that lost writes while servers were still gathering the ledger.
-- [bug-l1002-l1004-advice-that-loses-writes.md](bug-l1002-l1004-advice-that-loses-writes.md): partly open; advice came before a returning or cut-off server had given what it had, and a stand-in dropped a receipt that joins two ledgers.
+- [bug-l1002-l1004-advice-that-loses-writes.md](bug-l1002-l1004-advice-that-loses-writes.md): advice came before a returning or cut-off server had given what it had, and a stand-in dropped a receipt that joins two ledgers.
 - [bug-l1003-a-stand-in-of-two-turns.md](bug-l1003-a-stand-in-of-two-turns.md): a server that had stood in twice was never asked for the end of its first turn.
 - [bug-l563-last-records-outside-the-home.md](bug-l563-last-records-outside-the-home.md): the last records were at a former stand-in, and the newest writes at the next.
 - [bug-l622-import-undoes-a-program.md](bug-l622-import-undoes-a-program.md): an import of changes overwrote what programs had written through the same client.
@@ -194,7 +194,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h1042-one-frame-for-each-sweep.md](bug-h1042-one-frame-for-each-sweep.md): vouches queued behind frames that sweeps do not take.
 - [bug-h760-survivor-without-the-base.md](bug-h760-survivor-without-the-base.md): `status` advised for ever a survivor that could not close.
 - [failover-under-load.md](failover-under-load.md): statuses, small fetches and a trickle of epochs made a failover feed on itself.
-- [bug-h805-followers-that-cannot-close.md](bug-h805-followers-that-cannot-close.md): the one stall in 20,000 seeds. It is open.
+- [bug-h805-followers-that-cannot-close.md](bug-h805-followers-that-cannot-close.md): a rogue leader gave a follower with a wrong clock a time that the other would not take.
 - [bug-l761-tail-of-an-earlier-epoch.md](bug-l761-tail-of-an-earlier-epoch.md): a `recover` dropped writes that a sound disk held from an earlier epoch.
 - [bug-h660-no-recover-beside-a-rogue.md](bug-h660-no-recover-beside-a-rogue.md): no tool offered a way out for a shard that a rogue held beside a lost disk.
 - [bug-h720-writes-sent-only-to-expire.md](bug-h720-writes-sent-only-to-expire.md): in a bad overload, writes ended in doubt that should have been refused.

@@ -99,7 +99,11 @@ func (v *visit) rankDisks(ctx context.Context, goneNames []string) error {
 		Amendment string       `json:"needed_amendment"`
 	}{[]rankedDisk{}, status.NeededAmendment(c, gone...)}
 	rows := []string{"SHARD\tEPOCH\tSERVER\tSTATE\tERA\tRECORDS AS OF\tLEDGER GOES FURTHER"}
+	waits := ""
 	for _, h := range status.Stopped() {
+		if err := h.CheckGathered(c, gone...); err != nil {
+			waits += err.Error() + ".\n"
+		}
 		for _, d := range h.Disks {
 			one := rankedDisk{h.Shard, h.Epoch, c.Called(d.Server), d.State, d.Base.Era, d.Base.Base(), h.GoesFurther(d)}
 			if d.Unshown {
@@ -113,7 +117,7 @@ func (v *visit) rankDisks(ctx context.Context, goneNames []string) error {
 	case len(status.Stopped()) == 0:
 		return cli.Report(v.cmd, r, "Every shard serves.\n")
 	case r.Amendment == "":
-		return cli.Report(v.cmd, r, cli.Table(rows)+"\nNo amendment is called for. Do as `ledgerwatch status` says, see that these servers reach each other, or name with --gone the servers that will never return.\n")
+		return cli.Report(v.cmd, r, cli.Table(rows)+"\n"+waits+"No amendment is called for. Do as `ledgerwatch status` says, see that these servers reach each other, or name with --gone the servers that will never return.\n")
 	}
 	return cli.Report(v.cmd, r, cli.Table(rows)+"\n"+describeNeeded(v.path, r.Amendment))
 }

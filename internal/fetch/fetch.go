@@ -36,6 +36,8 @@ type Source struct {
 	Server charter.ID
 	Urgent bool
 	Wait   time.Duration // for each answer
+	// Stamped, if it is set, gets the [frame.Supply.Stamp] of each answer, and 0 for one that is overdue or finds no room.
+	Stamped func(uint64)
 }
 
 // A Fetcher makes one fetch at a time for one shard. Each ends with one call of its function, unless it is cancelled.
@@ -87,7 +89,9 @@ func (f *Fetcher) finish(s *frame.Supply) {
 	if !f.source.Urgent {
 		f.pool.charge(f.host.Now(), frame.Size(s))
 	}
-	f.Cancel()
+	if f.Cancel(); f.source.Stamped != nil {
+		f.source.Stamped(s.Stamp)
+	}
 	then(s)
 }
 
@@ -99,6 +103,9 @@ func (f *Fetcher) ask(from Source, want frame.Want, then func(*frame.Supply)) {
 		f.pool.open++
 	}
 	want.Shard, want.ID, want.Urgent = f.shard, f.id, from.Urgent
+	if from.Stamped != nil {
+		want.Bytes = []byte{1}
+	}
 	f.host.Send(transport.Peer{Member: from.Server}, &want)
 }
 
@@ -185,6 +192,9 @@ func (w *walk) take(s *frame.Supply) {
 	}
 	isShort := w.To.Index > after && w.bytes-had < portion
 	if !w.isOver() && (isShort || w.bytes+w.fetcher.pool.held[w.from.Server] > MaxBytes) {
+		if !isShort && w.from.Stamped != nil {
+			w.from.Stamped(0)
+		}
 		w.done(nil, false)
 		return
 	}

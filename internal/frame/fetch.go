@@ -37,6 +37,9 @@ type Want struct {
 	Bytes  []byte
 }
 
+// AsksForStamp reports whether the answer is to have a [Supply.Stamp]. Bytes that the need has no use for say so.
+func (f *Want) AsksForStamp() bool { return f.Need != NeedRecords && len(f.Bytes) > 0 }
+
 func (*Want) kind() kind     { return kindWant }
 func (f *Want) size() int    { return len(f.Bytes) }
 func (f *Want) isBulk() bool { return !f.Urgent }
@@ -62,6 +65,7 @@ type Supply struct {
 	Entries []*reference.Entry // newest first
 	Bytes   []byte             // an encoded [epoch.Final] or [epoch.SignedVouch], or the store's reply
 	Excuse  *epoch.Excuse
+	Stamp   uint64 // see [SeatStatus]. A refusal has none, and 0 is not sent
 }
 
 func (*Supply) kind() kind     { return kindSupply }
@@ -77,12 +81,19 @@ func (f *Supply) size() int {
 
 func (f *Supply) append(b []byte, c *coder) []byte {
 	b = wire.AppendBool(wire.AppendUint(wire.AppendUint(b, f.Shard), f.ID), f.Urgent)
-	return epoch.AppendExcuse(wire.AppendBytes(appendEntries(b, c, f.Entries), f.Bytes), f.Excuse)
+	b = epoch.AppendExcuse(wire.AppendBytes(appendEntries(b, c, f.Entries), f.Bytes), f.Excuse)
+	if f.Stamp != 0 {
+		b = wire.AppendUint(b, f.Stamp)
+	}
+	return b
 }
 
 func (f *Supply) read(r *wire.Reader, c *coder) {
 	f.Shard, f.ID, f.Urgent = c.readShard(r), r.Uint(), r.Bool()
 	f.Entries = c.readEntries(r, MaxEntries)
 	f.Bytes, f.Excuse = r.Bytes(transport.MaxFrame), epoch.ReadExcuse(r)
+	if rest := r.Rest(); len(rest) > 0 && rest[0] != 0 {
+		f.Stamp = r.Uint()
+	}
 	warm(c.checker, f.Entries)
 }

@@ -55,14 +55,18 @@ type SeatStatus struct {
 	Stalled   time.Duration `json:",omitempty"` // how long it has seen no receipt, if that is too long
 	Complains []charter.ID  `json:",omitempty"`
 	End       uint64        `json:",omitempty"` // of its ledger
+	Final     uint64        `json:",omitempty"` // the index of its newest receipt
 	// While the shard does not serve, HasReceipt says that it has the records as of some receipt. If that is asked for and there is room, Receipt is the newest such.
 	HasReceipt bool   `json:",omitempty"`
 	Receipt    []byte `json:",omitempty"`
 	Tail       []byte `json:",omitempty"` // an epoch.Tail that comes with it, if it has the records there too
 	// LacksBase says that this member has stopped, and no source has supplied it with the ledger up to its epoch's base.
 	LacksBase bool `json:",omitempty"`
-	// Fresh says that the server has only just started, or its copy has only just changed. So it may have more to take or to give.
-	Fresh bool `json:",omitempty"`
+	// SeeksBase says that it lacks that ledger, and has yet to get it or to give up.
+	SeeksBase bool `json:",omitempty"`
+	// Stamp changes with the copy. Exhausted has the Stamp of each server that has answered this one in full, and has had nothing more for it.
+	Stamp     uint64                `json:",omitempty"`
+	Exhausted map[charter.ID]uint64 `json:",omitempty"`
 }
 
 const maxStatus = 4 << 20

@@ -18,6 +18,8 @@ import (
 //   - If it has no records, or nobody has that ledger any more, it fetches the records under a root that has a receipt.
 //   - A home server with no seat keeps asking for the newest receipt, which opens a small gap each time.
 //   - Old versions come last.
+//
+// While the shard lacks its records, a filler that gets no further also gleans (glean.go).
 type filler struct {
 	m     *Member
 	fetch *fetch.Fetcher
@@ -38,6 +40,7 @@ type filler struct {
 	nearest         *epoch.Final      // see orNearest
 	own             foundTail
 	salvaged        epoch.Tail
+	gleaning        gleaning
 
 	followAt      time.Duration   // when it next asks for the newest receipt
 	newest        reference.Point // the last answer
@@ -51,7 +54,7 @@ func newFiller(m *Member) *filler {
 }
 
 func (f *filler) begin() {
-	f.nearest, f.supplier, f.encores = nil, 0, 0
+	f.nearest, f.supplier, f.encores, f.gleaning = nil, 0, 0, gleaning{}
 	f.turn, f.misses, f.notBefore, f.followAt = 0, 0, 0, 0
 	f.isWanted = f.isWanted && f.m.seat() >= 0
 	f.seatedAt.runWhile(f.m.seat() >= 0, f.m.srv.Now())
@@ -147,18 +150,22 @@ func (f *filler) step() {
 	if f.isUnproven() && (ran == 0 || m.hasBase() && ran >= m.epoch.Base.Index) {
 		f.prove()
 	}
-	if !f.fetch.IsBusy() && now >= f.notBefore && (m.epoch.Number > 0 || m.epoch.Base.Index > 0) {
+	if !f.fetch.IsBusy() && (m.epoch.Number > 0 || m.epoch.Base.Index > 0) {
 		f.fetchNext(now)
 	}
 }
 
 func (f *filler) fetchNext(now time.Duration) {
 	m := f.m
-	if _, isHeld := m.standing.namedBase(); isHeld {
+	if _, isHeld := m.standing.namedBase(); isHeld || f.glean(now) || now < f.notBefore {
 		return
 	}
 	if m.isSeated() && !m.hasBase() {
-		f.reachBase()
+		from := f.source(true)
+		if f.misses == 0 {
+			from.Wait /= 3 // the leader allows one time-out in all, and a rogue that is asked first must not use that up
+		}
+		f.reachBase(from)
 		return
 	}
 	if !f.wantsRecords() {
@@ -203,11 +210,6 @@ func (f *filler) source(urgent bool) fetch.Source {
 	if m.epoch.Number == 0 || f.misses > 2*missesBeforeFill { // the last copy may be on an adopted disk, or on a server that has been drained
 		others = append(others, slices.DeleteFunc(slices.Clone(m.srv.Checker.Charter().Servers()), func(id charter.ID) bool { return m.standing.placeOf(id) >= 0 })...)
 	}
-	if m.standing.lacksRecords() {
-		others = append(others, slices.DeleteFunc(slices.Clone(m.srv.Checker.Charter().Servers()), func(id charter.ID) bool {
-			return id == m.srv.Self.Server || !m.isDraining(id) || m.standing.placeOf(id) >= 0
-		})...)
-	}
 	order := append(append(full, members...), others...)
 	if len(order) == 0 {
 		order = append(order, m.epoch.Seats[(m.seat()+1)%charter.Seats].Server)
@@ -231,12 +233,18 @@ func (f *filler) source(urgent bool) fetch.Source {
 
 func (f *filler) nextTurn() int { return (max(f.turn, 0)/turnLength + 1) * turnLength }
 
+// isFirstTry reports whether it may take a short cut, which would not get all that a source has.
+func (f *filler) isFirstTry() bool { return f.misses == 0 && f.gleaning.from == 0 }
+
 // hasAskedAll reports whether each of the likely sources has failed since it last got anything.
 func (f *filler) hasAskedAll() bool { return f.misses >= max(2, min(f.sources, policy.MaxPlaces)) }
 
 // ended moves on to the next source after a miss. But first the last server that has supplied gets another turn, since it may be the only one that can.
 func (f *filler) ended(succeeded bool) {
 	switch {
+	case f.gleaning.from != 0:
+		f.gleaned(succeeded)
+		return
 	case succeeded && f.encores > 0:
 		f.encores, f.misses = f.encores-1, 0
 	case succeeded:
@@ -251,13 +259,9 @@ func (f *filler) ended(succeeded bool) {
 			f.encores = turnLength
 		}
 	}
-	longest := retryLast
-	if f.m.standing.lacksRecords() {
-		longest = retryInNeed
-	}
 	f.isStuck = f.isStuck || f.isUnproven() && f.misses > 4*missesBeforeFill
 	if f.misses > 1 {
-		f.notBefore = f.m.srv.Now() + min(retryFirst<<min(f.misses, 10), longest)
+		f.notBefore = f.m.srv.Now() + min(retryFirst<<min(f.misses, 10), retryLast)
 	}
 }
 
@@ -292,15 +296,12 @@ func (f *filler) jump(final *epoch.Final) {
 	m.settle(final)
 }
 
-func (f *filler) reachBase() {
-	m, from := f.m, f.source(true)
-	if f.misses == 0 {
-		from.Wait /= 3 // the leader allows one time-out in all, and a rogue that is asked first must not use that up
-	}
+func (f *filler) reachBase(from fetch.Source) {
+	m := f.m
 	f.fetch.Newest(from, m.srv.Checker, func(final *epoch.Final) {
 		start, shown := m.copy.Final().Point, final
 		// An epoch with no receipt adds one entry. So if the ledger is longer, the first source is more likely slow than without one.
-		if final == nil && f.misses == 0 && m.epoch.Base.Index >= m.epoch.Number {
+		if final == nil && f.isFirstTry() && m.epoch.Base.Index >= m.epoch.Number {
 			f.ended(false)
 			return
 		}
@@ -336,15 +337,10 @@ func (f *filler) reachBase() {
 	})
 }
 
-// follow asks for the newest receipt. While the shard lacks its records any source may have a newer one, or a longer tail,
-// so one that has them asks all in quick turn.
+// follow asks for the newest receipt.
 func (f *filler) follow() {
 	m, askedAt, from := f.m, f.m.srv.Now(), f.source(true)
-	_, _, hasGap := m.copy.Gap()
-	asksAll := m.copy.Ran().Index > 0 && !hasGap && m.standing.lacksRecords()
-	if f.followAt = askedAt + followEvery; asksAll {
-		f.followAt = askedAt + repeatFirst
-	}
+	f.followAt = askedAt + followEvery
 	f.fetch.Newest(from, m.srv.Checker, func(final *epoch.Final) {
 		if !f.fits(final) || final.Epoch.Era != m.epoch.Era || final.Vouches[0].Point.Index < m.copy.Final().Index {
 			f.bridgeInstead(from)
@@ -353,11 +349,7 @@ func (f *filler) follow() {
 		f.jump(final)
 		f.newest, f.newestAt = final.Vouches[0].Point, askedAt
 		if m.copy.Ran().Index >= f.newest.Index {
-			f.salvage(from, func() {
-				if f.ended(true); asksAll {
-					f.turn, f.supplier, f.encores = f.nextTurn(), 0, 0
-				}
-			})
+			f.ended(true)
 		}
 	})
 }
@@ -373,7 +365,7 @@ func (f *filler) bridge(from fetch.Source, after, to reference.Point) {
 		f.descend(from, after, f.waypoints[len(f.waypoints)-1])
 	case f.m.epoch.Number == 0: // a successor has no receipt of its own yet, and each source may have only a part
 		f.descend(from, after, to)
-	case to.Index-after.Index <= nearGap && f.misses == 0:
+	case to.Index-after.Index <= nearGap && f.isFirstTry():
 		f.fetchStretch(from, after, to, nil)
 	default:
 		f.fetch.Next(from, f.m.srv.Checker, after.Index, func(final *epoch.Final) {
@@ -479,6 +471,7 @@ func (f *filler) fill() {
 		from := f.source(false)
 		f.fetch.Records(from, want, func(reply []byte) {
 			if m.copy.FillTake(reply) == nil {
+				f.gleaning.dueAt = m.srv.Now() + gleanEvery
 				f.ended(true)
 			} else {
 				f.bridgeInstead(from)

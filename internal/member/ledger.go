@@ -121,6 +121,9 @@ func (m *Member) Supply(asker charter.ID, w *frame.Want) *frame.Supply {
 		return fetch.Refuse(w)
 	}
 	s := fetch.Supply(m.copy, w)
+	if w.AsksForStamp() {
+		s.Stamp = m.stamp()
+	}
 	switch w.Need {
 	case frame.NeedVouch:
 		if v := m.vouchOf(0, w.To); v != nil {

@@ -41,10 +41,8 @@ const (
 	// A fetch that has failed is tried again after retryFirst, and then half as often each time, down to every retryLast.
 	retryFirst = 10 * time.Millisecond
 	retryLast  = time.Second
-	// While a shard lacks its records that stops at retryInNeed, so that they are pieced together before an operator gives them up.
-	retryInNeed = 100 * time.Millisecond
-	// gathersWithin is how long it takes, at that pace, to ask every source a few times.
-	gathersWithin = 3 * time.Second
+	// gleanEvery is the pause between the rounds of a gleaning.
+	gleanEvery = 250 * time.Millisecond
 	// bulkWait is how long an answer that is not urgent may take, besides a time-out.
 	bulkWait = 3 * time.Second
 	// replayCost is what each request and each entry counts for, when catching up is paced so that it leaves the server time to serve.
@@ -86,6 +84,8 @@ const (
 	missesBeforeFill = 4
 	// turnLength is how many fetches in a row go to one source, so that none can hold a fill up by supplying a little at a time.
 	turnLength = 8
+	// strangersInRound is how many of all the union's servers a round of gleaning looks at.
+	strangersInRound = 4
 )
 
 // leaderWindow bounds the calls in a leader's entries that have no receipt yet. Its time is well under a client's,

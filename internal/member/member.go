@@ -61,7 +61,6 @@ type Member struct {
 	// highestClock is the latest time that its clock has shown in this epoch, before a restart too.
 	highestClock reference.Time
 	clocks       clocks
-	growth       growth
 
 	leader   *leader
 	follower *follower
@@ -270,7 +269,6 @@ func (m *Member) Tick() {
 		f.Tick()
 	}
 	m.filler.tick()
-	m.noteGrowth()
 	m.early.expire(m.srv)
 	if m.state == Open {
 		m.leader.tick()

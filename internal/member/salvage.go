@@ -72,14 +72,19 @@ func (f *filler) salvage(from fetch.Source, orElse func()) {
 	})
 }
 
-// gather has a member take what a source has short of the base: its newest receipt, its tail, or a part of the gap before those.
+// gather takes what a source has short of the base: its newest receipt, its tail, or a part of the gap before those.
+// A member that has the base keeps to its own ledger.
 func (f *filler) gather(from fetch.Source, final *epoch.Final) {
-	if m := f.m; !f.fits(final) || !m.standing.lacksRecords() || m.copy.Ran().Index == 0 || f.isUnproven() {
+	m := f.m
+	switch {
+	case m.isSeated() && m.hasBase():
+		f.bridgeInstead(from)
+	case !m.standing.lacksRecords() || m.isSeated() && (m.copy.Ran().Index == 0 || f.isUnproven()):
 		f.ended(false)
-		return
+	default:
+		if f.fits(final) && final.Epoch.Era == m.epoch.Era {
+			f.jump(final)
+		}
+		f.salvage(from, func() { f.bridgeInstead(from) })
 	}
-	if final.Epoch.Era == f.m.epoch.Era {
-		f.jump(final)
-	}
-	f.salvage(from, func() { f.bridgeInstead(from) })
 }

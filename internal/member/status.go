@@ -1,6 +1,7 @@
 package member
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -29,7 +30,9 @@ func (m *Member) Describe(status *frame.Status, withRemains bool) {
 		isBehind := m.lacksBase() || m.state != Frozen && seat.Filling && !seat.Full
 		proof, isAdvancing := held(m.copy, m.epoch), isBehind && !m.filler.hasAskedAll() || m.state == Joining
 		seat.LacksBase = m.lacksBase() && !isAdvancing
-		seat.Fresh = m.growth.extent != m.extent() || now < m.growth.freshUntil
+		seat.SeeksBase = m.isSeated() && !m.hasBase() && !seat.LacksBase
+		seat.Final = m.copy.Final().Index
+		seat.Stamp, seat.Exhausted = m.stamp(), maps.Clone(m.filler.exhausted())
 		if seat.HasReceipt = len(proof) > 0; withRemains && len(status.Seats) < mostReceipts && !isAdvancing {
 			seat.Receipt, seat.Tail = proof, m.shownTail()
 		}
@@ -41,26 +44,6 @@ func (m *Member) Describe(status *frame.Status, withRemains bool) {
 		status.Seats = append(status.Seats, seat)
 	}
 	status.AuditLag = max(status.AuditLag, m.auditLag(now))
-}
-
-// An extent is how far a copy has got.
-type extent struct{ epoch, ran, gap, head uint64 }
-
-// growth is the extent at the last tick, and until when that is news.
-type growth struct {
-	extent
-	freshUntil time.Duration
-}
-
-func (m *Member) extent() extent {
-	gap, _, _ := m.copy.Gap()
-	return extent{m.epoch.Number, m.copy.Ran().Index, gap.Index, m.copy.Head().Index}
-}
-
-func (m *Member) noteGrowth() {
-	if now := m.extent(); now != m.growth.extent {
-		m.growth = growth{now, m.srv.Now() + gathersWithin}
-	}
 }
 
 // lacksBase reports whether it has stopped without the base, so that this epoch can never have a receipt.

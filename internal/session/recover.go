@@ -17,16 +17,19 @@ type Disk struct {
 	Server charter.ID
 	State  string // its part in the shard's epoch
 	Full   bool
-	// Receipt is the newest for which it says that it has the records. It is checked. Unshown says that it claims one and does not show it.
+	// Receipt is the newest for which it says that it has the records. It is checked. Unshown says that it has yet to show all that it has.
 	Receipt epoch.Rank
 	Unshown bool
 	// Base is where the shard could begin again from this disk: at its tail, if that is beyond the receipt.
-	Base epoch.Rank
-	end  uint64 // of its ledger, by its own word, which can count against it and never for it
+	Base  epoch.Rank
+	end   uint64 // of its ledger, by its own word, which can count against it and never for it
+	final uint64 // the index of its newest receipt, with or without the records
 	// isStranded says that it is a member with its own disk, which nobody supplies with the epoch's base. So it cannot close the epoch.
 	isStranded bool
-	isFresh    bool         // see [frame.SeatStatus]
-	unheard    []charter.ID // the servers that it does not hear
+	// hasAll says that it is a full member with its own disk, which needs nothing from others.
+	hasAll    bool
+	stamp     uint64 // see [frame.SeatStatus]
+	exhausted map[charter.ID]uint64
 }
 
 // FearsDisaster reports whether, by what was last heard, some shard may need a `recover`. Only then are servers asked for their remains.
@@ -73,15 +76,16 @@ func (v *survey) rankDisks(c *charter.Checker, h *ShardStatus) (disks []Disk) {
 		switch {
 		case r.Starting || isListed && isMember && seat.Epoch != h.Epoch:
 		case isListed:
-			d := Disk{Server: id, State: seat.State, Full: seat.Full, Unshown: seat.HasReceipt, end: seat.End, isFresh: seat.Fresh, unheard: r.Silent}
+			d := Disk{Server: id, State: seat.State, Full: seat.Full, Unshown: seat.HasReceipt, end: seat.End, stamp: seat.Stamp, exhausted: seat.Exhausted}
 			if shard, rank, err := epoch.OpenRank(c, seat.Receipt); err == nil && shard == h.Shard {
 				d.Receipt, d.Unshown = rank, false
 			}
-			d.Base = d.Receipt
+			d.Base, d.final, d.Unshown = d.Receipt, seat.Final, d.Unshown || seat.SeeksBase
 			d.isStranded = isMember && seat.LacksBase && seat.State != seatLost
+			d.hasAll = isMember && seat.Full && seat.State != seatLost && !d.isStranded
 			disks = append(disks, d)
 		case isMember:
-			disks = append(disks, Disk{Server: id, State: seatOpen, Full: true, end: ^uint64(0)})
+			disks = append(disks, Disk{Server: id, State: seatOpen, Full: true, hasAll: true, end: ^uint64(0)})
 		}
 	}
 	for i, d := range disks {
@@ -204,8 +208,8 @@ func (p *rescue) survivor() charter.ID {
 			best = d.Receipt
 		}
 	}
-	canFill := slices.ContainsFunc(p.Disks, func(d Disk) bool { return d.Full })
 	for _, d := range p.closers() {
+		canFill := d.final > 0 && best.Era == p.Era && best.Index >= d.final || slices.ContainsFunc(p.Disks, func(d Disk) bool { return d.Full })
 		if canFill && !d.isStranded && (d.end >= best.Index || best.Era < p.Era) {
 			return d.Server
 		}
@@ -216,18 +220,26 @@ func (p *rescue) survivor() charter.ID {
 // mayMissACopy reports whether some server has not said what it has, and is not gone. Any that was once a member may have the last copy.
 func (p *rescue) mayMissACopy() bool {
 	isAway := func(s ServerStatus) bool { return (!s.Reachable || s.Starting) && !p.isGone(s.ID) }
-	return slices.ContainsFunc(p.status.Servers, isAway) || p.best().awaited(p.Disks) != 0
+	return slices.ContainsFunc(p.status.Servers, isAway) || p.CheckGathered(p.charter) != nil
 }
 
-// awaited returns a server whose ledger goes on beyond this disk's base, and which it has had no chance to take that from, or 0.
-func (d Disk) awaited(disks []Disk) charter.ID {
-	for _, other := range disks {
-		isAhead := other.end > d.Base.Index && other.State != seatFrozen && other.Server != d.Server
-		if isAhead && (d.isFresh || other.isFresh || slices.Contains(d.unheard, other.Server)) {
-			return other.Server
+// CheckGathered returns an error if some ledger goes on beyond the best base, and a server that could use more has yet to learn that there is no more to be had of it.
+// No time that passes ends the wait, since a slow server and an empty one are alike until it answers.
+func (h ShardStatus) CheckGathered(c *charter.Charter, gone ...charter.ID) error {
+	h.Disks = slices.DeleteFunc(slices.Clone(h.Disks), func(d Disk) bool { return d.State == seatFrozen || slices.Contains(gone, d.Server) })
+	best := h.best()
+	for _, d := range h.Disks {
+		if canUseMore := d.isStranded || d.Server == best.Server && d.Base.Index > 0 && !d.hasAll; !canUseMore {
+			continue
+		}
+		for _, other := range h.Disks {
+			stamp, isAnswered := d.exhausted[other.Server]
+			if h.GoesFurther(other) && other.Server != d.Server && (!isAnswered || stamp != other.stamp) {
+				return fmt.Errorf("%s has yet to take what %s has of shard %d: see that they reach each other, and try again", c.Called(d.Server), c.Called(other.Server), h.Shard)
+			}
 		}
 	}
-	return 0
+	return nil
 }
 
 // reseat returns servers of three firms that answer, of which the first has the best disk, and that disk's base.
@@ -279,8 +291,8 @@ func (s *Status) CheckRecoveries(next *charter.Charter, gone ...charter.ID) erro
 		if best.Base.Point != (reference.Point{Index: r.BaseIndex, Hash: r.BaseHash}) {
 			return fmt.Errorf("the `recover` does not begin shard %d where its best disk does, which is that of %s", h.Shard, next.Called(best.Server))
 		}
-		if other := best.awaited(disks); other != 0 {
-			return fmt.Errorf("%s has yet to take what %s has of shard %d: see that they reach each other, and try again", next.Called(best.Server), next.Called(other), h.Shard)
+		if err := h.CheckGathered(next, gone...); err != nil {
+			return err
 		}
 	}
 	return nil

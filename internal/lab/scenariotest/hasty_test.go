@@ -6,7 +6,6 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 )
 
@@ -82,20 +81,21 @@ func (s *scene) returnBehindALossyLink() {
 }
 
 func TestNoWriteIsGivenUpWhileItsServerIsSlowToSupplyIt(t *testing.T) {
-	knownbug.Open(t, "L1002", "status advises giving up what x has")
 	play(t, sim.Setting{}, func(s *scene) {
 		s.returnBehindALossyLink()
 		if changes := s.firstAdvice(30 * second); changes != nil {
 			s.Errorf("status advises giving up what x has: %+v", changes)
 		}
+		s.Tamper(nil)
+		s.expectFirstAdviceToLoseNothing()
 	})
 }
 
-// This is what the README tells an operator to rely on, while L1002 is open.
 func TestAdviceThatASlowSupplyHasOvertakenIsRefused(t *testing.T) {
 	play(t, sim.Setting{}, func(s *scene) {
 		s.returnBehindALossyLink()
-		lossy := s.firstAdvice(30 * second)
+		s.Wait(30 * second)
+		lossy := s.advice(x)
 		s.Tamper(nil)
 		s.Wait(10 * second)
 		if lossy == nil || s.checkRecovery(lossy) == nil {

@@ -96,7 +96,7 @@ var plants = []plant{
 		before("internal/server/pinger.go", "var out []frame.Outgoing", "ping.Newest = n.batcher.last.Parcels[0].Head()")),
 
 	// Stand-ins, filling and deleting.
-	without("stand-in-tail", 9, before(filler, "f.reachBase()", "if m.copy.Head().Index < m.epoch.Base.Index { m.copy.Skip(m.epoch.Base); return }")),
+	without("stand-in-tail", 9, before(filler, "f.reachBase(from)", "if m.copy.Head().Index < m.epoch.Base.Index { m.copy.Skip(m.epoch.Base); return }")),
 	without("tail-from-synced", 1, never(leader, "«!p.vouches.Synced()»"), always(member, "«v.Synced()»")),
 	without("stand-in-keeps", 1, before(member, "m.begin(e)", "if m.copy.Ran().Index == 0 { m.copy.Delete() }")),
 	without("gap-keeps", 1, before(filler, "m.copy.Skip(point)", "if m.isSeated() { m.copy.Delete() }")),
