@@ -22,6 +22,7 @@ type account struct {
 // Work is priced in the bytes that could be sent in the same time.
 const (
 	allowance      = 64 << 20 // for an account in each second; a councillor has four times that, to fetch the largest table
+	rowPrice       = 16       // to look at one
 	signaturePrice = 8 << 10
 	amendmentPrice = 4 << 20
 	maxAmendments  = 4 << 20 // about the most bytes of them in one frame
@@ -101,11 +102,9 @@ func (n *Node) onPoll(from transport.Peer, f *frame.Poll) {
 
 func (n *Node) news(from transport.Peer, f *frame.Poll) *frame.Decisions {
 	c := n.newest.Charter()
-	if f.Since < n.table.height {
-		n.charge(from, 16*len(n.table.rows))
-	}
+	n.charge(from, rowPrice*len(n.table.after(f.Since)))
 	isServer := c.Is(from.Member, charter.Server)
-	rows, through := n.table.since(f.Since, func(w *row) bool { return !isServer || slices.Contains(w.concerned(c), from.Member) })
+	rows, through := n.table.since(f.Since, func(w *row) bool { return !isServer || w.concerns(c, from.Member) })
 	for _, s := range f.Shards[:min(len(f.Shards), BlockRows)] {
 		if w := n.table.rows[s]; w != nil {
 			rows = append(rows, w)

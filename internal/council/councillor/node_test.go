@@ -120,6 +120,21 @@ func TestAFloodSpendsOnlyItsOwnAllowance(t *testing.T) {
 	}
 }
 
+func TestThePollsOfAThousandServersLeaveRoomForTheirProposals(t *testing.T) {
+	k := newCouncilOf(t, 4, 1000, 10_000)
+	k.decide(k.atHome(0, 1, 1)...)
+	for range 2 { // as each does in a second
+		for _, id := range k.charter().Servers() {
+			k.tell(id, &frame.Poll{})
+		}
+	}
+	next := k.atHome(1, 2, 1)[0]
+	k.tell(next.Leader(), k.proposal(next))
+	if k.run(3); !k.isDecided(next) {
+		t.Error("the proposal was dropped")
+	}
+}
+
 func TestRivalAmendmentsHaveOneWinner(t *testing.T) {
 	k := newCouncil(t, 4, 1)
 	one := &frame.Amend{Signed: chartertest.Propose(k.charter(), chartertest.AddClient("one", "f1"))}

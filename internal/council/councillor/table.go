@@ -3,6 +3,7 @@ package councillor
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
@@ -67,11 +68,18 @@ func (w *row) concerned(c *charter.Charter) []charter.ID {
 	return slices.Compact(all)
 }
 
+// concerns reports whether a server is among those. It allocates nothing, as a server that starts has every row looked at.
+func (w *row) concerns(c *charter.Charter, server charter.ID) bool {
+	home := c.Home(w.Shard)
+	return w.Seats.Has(server) || slices.Contains(w.former[:], server) || slices.Contains(home[:], server)
+}
+
 // A table is all that the council has certified, but for the amendments.
 type table struct {
 	summary
 	decision charter.Decision // on the summary; it has no certificate at height 0
 	rows     []*row           // by shard; nil in epoch 0
+	sorted   []*row           // the same by height, or nil if some have changed since
 	digests  []byte           // of the rows
 	blocks   map[uint64]*use  // by height, those that have rows in the table
 }
@@ -122,7 +130,7 @@ func (t *table) put(w *row) (old *row) {
 			delete(t.blocks, old.height)
 		}
 	}
-	t.rows[w.Shard] = w
+	t.rows[w.Shard], t.sorted = w, nil
 	writeDigest(t.digests, w)
 	return old
 }
@@ -147,18 +155,26 @@ func (t *table) hasStale() bool {
 	return false
 }
 
+// after returns the rows that were decided after a height, in order of height. The caller must not change the list.
+func (t *table) after(height uint64) []*row {
+	if t.sorted == nil {
+		t.sorted = slices.DeleteFunc(slices.Clone(t.rows), func(w *row) bool { return w == nil })
+		slices.SortFunc(t.sorted, byHeight)
+	}
+	return t.sorted[sort.Search(len(t.sorted), func(i int) bool { return t.sorted[i].height > height }):]
+}
+
 // since returns the wanted rows that were decided after one height and through another, in order of height.
 // It stops short of the newest once it has as many as a block can hold.
 func (t *table) since(height uint64, isWanted func(*row) bool) (rows []*row, through uint64) {
 	if height >= t.height {
 		return nil, t.height
 	}
-	for _, w := range t.rows {
-		if w != nil && w.height > height && isWanted(w) {
+	for _, w := range t.after(height) {
+		if isWanted(w) {
 			rows = append(rows, w)
 		}
 	}
-	slices.SortFunc(rows, byHeight)
 	for i := BlockRows; i < len(rows); i++ {
 		if rows[i].height != rows[i-1].height {
 			return rows[:i], rows[i-1].height
