@@ -93,6 +93,9 @@ func (d *Docket) Deliver(valid evidence.Demand, done func(answer []byte)) {
 
 // relay delivers a demand for another member, which gets the answer.
 func (d *Docket) relay(from transport.Peer, valid evidence.Demand) {
+	if !d.isConcerned(valid) {
+		return
+	}
 	if m := d.open(valid); m != nil && !slices.Contains(m.askers, from) {
 		m.askers = append(m.askers[max(0, len(m.askers)+1-mostAskers):], from)
 	}
@@ -205,7 +208,7 @@ func (d *Docket) send(m *demand, isLate bool) {
 		to = append(to, home[:]...)
 	}
 	if isLate {
-		to = append(to, d.nextServers(relays, m.topic.Server)...)
+		to = append(to, d.nextServers(d.witnessesOf(m.topic.Server), relays, m.topic.Server)...)
 	}
 	slices.Sort(to)
 	f := &frame.Demand{File: evidence.File(d.charter(), m.Demand)}

@@ -4,6 +4,7 @@
 // Evidence spreads by pulling (gossip.go): a member lists what it holds, and the hearer asks for what it lacks.
 // Nothing is believed until package evidence has judged it here. Suspicion is first-hand (demands.go): a member
 // suspects a server only once it has itself delivered a valid challenge, and has waited in vain.
+// Proofs reach everyone. A challenge reaches the clients, and a few servers of each firm (witnesses.go).
 //
 //	Frame     Says                               Is answered by
 //	Docket    what I hold, or what I want        Docket; Evidence or Demand
@@ -82,6 +83,7 @@ type Docket struct {
 	settled  map[frame.Topic]time.Duration
 	summoned map[charter.ID]time.Duration // when a server may next be
 
+	roll             roll
 	turn             int
 	ticked, gossipAt time.Duration
 }
@@ -198,7 +200,7 @@ func (d *Docket) lacks(t frame.Topic) bool {
 	case t.Charge == frame.Guilty:
 		return !d.exposed[t.Server]
 	case t.Charge != frame.Lost:
-		return d.mayAccuse(t.Server) && d.settled[t] == 0 && !d.isOpen(t.Server, t.Charge)
+		return d.mayAccuse(t.Server) && d.settled[t] == 0 && !d.isOpen(t.Server, t.Charge) && d.watches(t.Server)
 	}
 	losses := 0
 	for _, e := range d.exhibits {

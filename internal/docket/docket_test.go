@@ -30,7 +30,8 @@ type world struct {
 	dockets map[charter.ID]*docket.Docket
 	pending []func()
 	isCut   func(a, b charter.ID) bool
-	demands int // that were sent
+	sent    func(from, to charter.ID) // or nil
+	demands int                       // that were sent
 }
 
 type host struct {
@@ -49,6 +50,9 @@ func (w *world) signer(id charter.ID) charter.Signer {
 }
 
 func (h host) Send(to transport.Peer, f frame.Frame) {
+	if h.sent != nil {
+		h.sent(h.self, to.Member)
+	}
 	b, _ := frame.Encode(f)
 	f, err := frame.Decode(h.checker, h.self, b)
 	if err != nil || h.isCut(h.self, to.Member) || h.isCut(to.Member, h.self) {
@@ -72,9 +76,11 @@ func (h host) Send(to transport.Peer, f frame.Frame) {
 	})
 }
 
-func newWorld(t *testing.T) *world {
+func newWorld(t *testing.T) *world { return newWorldOf(t, 8) }
+
+func newWorldOf(t *testing.T, servers int) *world {
 	t.Parallel()
-	c, _ := chartertest.New(4, 8, 1, 1)
+	c, _ := chartertest.New(4, servers, 1, 1)
 	w := &world{checker: charter.NewChecker(c), random: rand.NewChaCha8([32]byte{}), dockets: map[charter.ID]*docket.Docket{}}
 	w.isCut = func(_, _ charter.ID) bool { return false }
 	for _, id := range c.Servers() {
@@ -188,4 +194,40 @@ func TestAProofReachesAllAndComesBackFromOneHolder(t *testing.T) {
 	}
 	w.run(10 * time.Second)
 	w.want(t, docket.Exposed)
+}
+
+func TestAnOutageInALargeUnionConcernsOnlyAFewServers(t *testing.T) {
+	const servers, mostPeers = 120, 50
+	w := newWorldOf(t, servers)
+	isAway := func(id charter.ID) bool { return id%7 == 0 && w.now < 20*time.Second }
+	links, peers := map[[2]charter.ID]bool{}, map[charter.ID]int{}
+	w.sent = func(from, to charter.ID) {
+		if !links[[2]charter.ID{from, to}] {
+			links[[2]charter.ID{from, to}] = true
+			peers[from]++
+		}
+	}
+	w.isCut = func(a, _ charter.ID) bool { return isAway(a) }
+	for id := charter.ID(7); id < servers; id += 7 {
+		w.dockets[id+1].Summon(id, 0)
+	}
+	w.run(20 * time.Second)
+	firms := map[charter.Firm]bool{}
+	for id, d := range w.dockets {
+		if peers[id] > mostPeers {
+			t.Fatalf("server %d has sent to %d others", id, peers[id])
+		}
+		if d.State(7) == docket.Suspected {
+			firms[w.checker.Charter().Member(id).Firm] = true
+		}
+	}
+	if len(firms) < 3 {
+		t.Errorf("servers of only %d firms suspect one that is away", len(firms))
+	}
+	w.run(3 * time.Second)
+	for id, d := range w.dockets {
+		if d.State(7) != docket.Trusted {
+			t.Errorf("server %d still suspects one that is back", id)
+		}
+	}
 }

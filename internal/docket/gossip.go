@@ -92,15 +92,14 @@ func (d *Docket) announce(t frame.Topic) {
 }
 
 func (d *Docket) gossip() {
-	for _, id := range d.nextServers(1, d.cfg.Signer.Member) {
+	for _, id := range d.nextServers(d.charter().Servers(), 1, d.cfg.Signer.Member) {
 		d.Show(transport.Peer{Member: id})
 	}
 }
 
 // nextServers returns up to n servers in turn, of other firms than a member's, that are neither exposed nor evicted.
-func (d *Docket) nextServers(n int, apartFrom charter.ID) (ids []charter.ID) {
+func (d *Docket) nextServers(servers []charter.ID, n int, apartFrom charter.ID) (ids []charter.ID) {
 	c := d.charter()
-	servers := c.Servers()
 	for tries := 0; tries < len(servers) && len(ids) < n; tries++ {
 		d.turn++
 		if id := servers[d.turn%len(servers)]; d.mayAccuse(id) && c.Member(id).Firm != c.Member(apartFrom).Firm {
