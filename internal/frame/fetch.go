@@ -68,6 +68,9 @@ type Supply struct {
 	Stamp   uint64 // see [SeatStatus]. A refusal has none, and 0 is not sent
 }
 
+// stampFollows is no kind of frame, since in a [Bundle] the next part begins where a stamp would.
+const stampFollows = 0xff
+
 func (*Supply) kind() kind     { return kindSupply }
 func (f *Supply) isBulk() bool { return !f.Urgent }
 
@@ -83,7 +86,7 @@ func (f *Supply) append(b []byte, c *coder) []byte {
 	b = wire.AppendBool(wire.AppendUint(wire.AppendUint(b, f.Shard), f.ID), f.Urgent)
 	b = epoch.AppendExcuse(wire.AppendBytes(appendEntries(b, c, f.Entries), f.Bytes), f.Excuse)
 	if f.Stamp != 0 {
-		b = wire.AppendUint(b, f.Stamp)
+		b = wire.AppendUint(append(b, stampFollows), f.Stamp)
 	}
 	return b
 }
@@ -92,7 +95,8 @@ func (f *Supply) read(r *wire.Reader, c *coder) {
 	f.Shard, f.ID, f.Urgent = c.readShard(r), r.Uint(), r.Bool()
 	f.Entries = c.readEntries(r, MaxEntries)
 	f.Bytes, f.Excuse = r.Bytes(transport.MaxFrame), epoch.ReadExcuse(r)
-	if rest := r.Rest(); len(rest) > 0 && rest[0] != 0 {
+	if rest := r.Rest(); len(rest) > 0 && rest[0] == stampFollows {
+		r.Byte()
 		f.Stamp = r.Uint()
 	}
 	warm(c.checker, f.Entries)
