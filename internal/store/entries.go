@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"iter"
 	"unsafe"
 
@@ -165,6 +166,21 @@ func (c *Copy) findRow(p reference.Point) *entryRow {
 
 func (c *Copy) asideKey(p reference.Point) []byte {
 	return append(numbered(c.prefix(rowAside), p.Index), p.Hash[:]...)
+}
+
+// LastAside yields the few highest entries that are set aside, with their notes.
+func (c *Copy) LastAside(yield func(reference.Point, Note) bool) {
+	const few = 8
+	var keys [][]byte
+	c.store.scan(c.prefix(rowAside), c.end(rowAside), func(key, _ []byte) bool {
+		keys = append(keys[max(0, len(keys)+1-few):], bytes.Clone(key))
+		return true
+	})
+	for _, key := range keys {
+		if row := c.decodeEntry(c.store.get(key)); row != nil && !yield(row.Point(), row.note) {
+			return
+		}
+	}
 }
 
 // moveAside files an entry under its hash. Its values stay in their slots.

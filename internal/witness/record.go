@@ -106,6 +106,9 @@ func (w *Witness) Enter(e *epoch.Certified) {
 		s.records[seat] = record{sitting: s, process: process}
 	}
 	w.recall(&s.records[0])
+	if n := len(sittings); n == 0 || sittings[n-1].epoch.Number+1 < e.Number || !slices.Contains(sittings[n-1].epoch.Seats[:], w.cfg.Self) {
+		w.showSetAside(e)
+	}
 	w.shards[e.Shard] = append(sittings[max(0, len(sittings)+1-keptEpochs):], s)
 }
 
@@ -118,6 +121,16 @@ func (w *Witness) recall(leader *record) {
 			if v.By.Seal.Process == leader.process && v.Epoch == e.Number {
 				leader.note(v)
 			}
+		}
+	}
+}
+
+// showSetAside has a process that takes a seat afresh show its peers what leaders have signed for entries that it has had to set aside.
+// Those may be one side of a fork, which it could not show at the time.
+func (w *Witness) showSetAside(e *epoch.Certified) {
+	for entry, note := range w.cfg.Store.Copy(e.Shard).LastAside {
+		for _, v := range w.cfg.Logged(note.Heard, e.Shard, entry) {
+			w.show(e, frame.Sighting{Said: &v.Vouch, By: v.By})
 		}
 	}
 }
@@ -192,9 +205,12 @@ func (w *Witness) shareVouches(r *record) {
 }
 
 // share passes one member's statement on to the third.
-func (w *Witness) share(r *record, s frame.Sighting) {
-	for _, id := range r.sitting.epoch.Seats.Servers() {
-		if id != r.process.Server && !w.ignores(id) && !w.ignores(r.process.Server) {
+func (w *Witness) share(r *record, s frame.Sighting) { w.show(r.sitting.epoch, s) }
+
+// show passes another server's statement on to the other members of an epoch.
+func (w *Witness) show(e *epoch.Certified, s frame.Sighting) {
+	for _, id := range e.Seats.Servers() {
+		if signer := s.By.Seal.Server; id != signer && !w.ignores(id) && !w.ignores(signer) {
 			w.swap[id] = append(w.swap[id], s)
 		}
 	}

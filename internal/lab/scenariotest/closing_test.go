@@ -328,9 +328,11 @@ func TestAMemberWhoseClockHasGoneBackStillCloses(t *testing.T) {
 // H805. Had b vouched for the rogue's time, c could sign no base with it until that time had come.
 func TestAFollowerWhoseClockIsAheadTakesNoSuchTimeFromARogue(t *testing.T) {
 	play(t, sim.Setting{Rogue: a}, func(s *scene) {
+		s.Tamper(drop[*frame.Statements](a, x, y)) // so that b is not replaced first
 		s.Order("heavy-offers")
-		s.SetClock(b, 2*time.Hour)
 		s.begin(alice, put("under way", "1"))
+		s.SetClock(b, 2*time.Hour)
+		s.Wait(10 * moment)
 		s.Kill(a)
 		s.SetClock(b, 0)
 		s.put(bob, "k", "new")

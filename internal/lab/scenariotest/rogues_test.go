@@ -11,6 +11,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/rogue"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -125,6 +126,34 @@ func TestAForkIsProvenWhenAWitnessReturns(t *testing.T) {
 		s.await("an outsider holds the proof", 10*second, func() bool {
 			return s.Node(x).Docket().IsExposed(a)
 		})
+	})
+}
+
+// A1200. The follower has entered a later epoch, and set its side of the fork aside, before it crashes.
+func TestAForkIsProvenFromEntriesThatWereSetAside(t *testing.T) {
+	play(t, sim.Setting{Rogue: a}, func(s *scene) {
+		s.Tamper(func(_, _ charter.ID, f frame.Frame) frame.Frame {
+			switch f.(type) {
+			case *frame.Sightings, *frame.Demand:
+				return nil
+			}
+			return f
+		})
+		s.Cut(ids{b}, ids{c})
+		s.Order("fork")
+		s.begin(alice, put("under way", "1"))
+		s.Order(rogue.Honest)
+		s.Kill(a)
+		s.Start(a)
+		s.Wait(10 * second)
+		if s.Node(x).Docket().IsExposed(a) {
+			s.Fatal("the fork is proven too soon to test anything")
+		}
+		s.Kill(b, c)
+		s.Heal()
+		s.Tamper(nil)
+		s.Start(b, c)
+		s.await("an outsider holds the proof", 60*second, func() bool { return s.Node(x).Docket().IsExposed(a) })
 	})
 }
 
