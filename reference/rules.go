@@ -18,6 +18,9 @@ const (
 	rulesLongMemos = charter.FirstRules + 1
 	// rulesTrueSteps mends two results of steps: see [Machine.save] and [Machine.objection].
 	rulesTrueSteps = rulesLongMemos + 1
+
+	// NewestRules is the last version that this program knows.
+	NewestRules = rulesTrueSteps
 )
 
 // Why a machine cannot go on for now. Neither says anything against the ledger.

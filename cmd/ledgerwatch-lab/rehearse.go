@@ -36,6 +36,6 @@ func rehearseCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&o.Dir, "dir", "", "where to leave the files (default a new temporary directory)")
-	cmd.Flags().StringVar(&o.Previous, "previous", "", "a directory with the programs to upgrade from (default: build them from the source, without the newest rules)")
+	cmd.Flags().StringVar(&o.Previous, "previous", "", "a directory with the programs to upgrade from (default: build them from the source's history)")
 	return cmd
 }

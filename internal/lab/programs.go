@@ -29,7 +29,7 @@ func (d *Directory) Program(ctx context.Context, name string) (string, error) {
 		}
 	}
 	path := filepath.Join(d.Path, "bin", name)
-	if err := build(ctx, name, "", path); err != nil {
+	if err := build(ctx, name, path); err != nil {
 		return "", fmt.Errorf("%s is not beside this program and cannot be built: put it there with `go build -o DIR ./cmd/...`, or run from the source tree\n%w", name, err)
 	}
 	return path, nil
@@ -63,35 +63,15 @@ func (d *Directory) Expect(ctx context.Context, want int, program string, args .
 	return said, err
 }
 
-// Previous returns the path of a program in the directory from. If that is empty, it builds the program
-// as it was before the newest rules, and puts it in the union's directory.
-func Previous(ctx context.Context, from, unionDir, name string) (string, error) {
-	if from != "" {
-		path, err := filepath.Abs(filepath.Join(from, name))
-		if err != nil {
-			return "", err
-		}
-		return exec.LookPath(path)
-	}
-	path, err := filepath.Abs(filepath.Join(unionDir, "bin", name+"-previous"))
-	if err == nil {
-		err = build(ctx, name, "previous", path)
-	}
-	if err != nil {
-		return "", fmt.Errorf("cannot build the previous %s: run from the source tree with Go installed, or give --previous\n%w", name, err)
-	}
-	return path, nil
-}
-
 // build links a program once for all unions, in the user's cache, and gives
 // each its own copy, so that a later build cannot change a server that restarts.
-func build(ctx context.Context, name, tags, path string) error {
+func build(ctx context.Context, name, path string) error {
 	source := sourceDir()
 	cache, err := os.UserCacheDir()
 	if err != nil {
 		cache = filepath.Dir(path)
 	}
-	tree := sha256.Sum256([]byte(source + commands + tags + os.Getenv("GOFLAGS")))
+	tree := sha256.Sum256([]byte(source + commands + os.Getenv("GOFLAGS")))
 	cache = filepath.Join(cache, "ledgerwatch-lab", fmt.Sprintf("%x", tree[:8]))
 	held, err := lock(cache, true)
 	if err != nil {
@@ -100,11 +80,7 @@ func build(ctx context.Context, name, tags, path string) error {
 	defer held.Close()
 	cached := filepath.Join(cache, name)
 	if _, done := built.Load(cached); !done {
-		args := []string{"build", "-buildvcs=false", "-o", cached}
-		if tags != "" {
-			args = append(args, "-tags", tags)
-		}
-		cmd := exec.CommandContext(ctx, "go", append(args, commands+name)...)
+		cmd := exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-o", cached, commands+name)
 		cmd.Dir = source
 		if out, err := cmd.CombinedOutput(); err != nil {
 			return fmt.Errorf("go build: %w\n%s", err, out)

@@ -1,6 +1,7 @@
 package rehearse
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,9 @@ import (
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/reference"
 )
+
+// previousCommit has the last programs that lack the newest rules.
+const previousCommit = "cc6e866f"
 
 // The rogue firm has two servers. One lies under the old rules, and one under the new.
 const rogueFirm, earlyLiar, lateLiar = "f5", "s5", "s10"
@@ -26,14 +30,15 @@ type upgrade struct {
 }
 
 // Upgrade takes a union from the previous program to this one, a firm at a time, and then switches its rules.
-func Upgrade(ctx context.Context, o Options) (err error) {
-	u := &upgrade{rehearsal: rehearsal{Options: o}}
-	if u.old, err = lab.Previous(ctx, o.Previous, o.Dir, "ledgerwatch"); err != nil {
+func Upgrade(ctx context.Context, o Options) error {
+	dir, err := filepath.Abs(cmp.Or(o.Previous, filepath.Join(o.Dir, "bin", "previous")))
+	if err == nil && o.Previous == "" {
+		err = lab.BuildCommit(ctx, previousCommit, "./cmd/...", dir)
+	}
+	if err != nil {
 		return err
 	}
-	if u.oldVerifier, err = lab.Previous(ctx, o.Previous, o.Dir, "ledgerwatch-verify"); err != nil {
-		return err
-	}
+	u := &upgrade{rehearsal: rehearsal{Options: o}, old: filepath.Join(dir, "ledgerwatch"), oldVerifier: filepath.Join(dir, "ledgerwatch-verify")}
 	return u.play(ctx, lab.Config{Program: u.old, Rogues: []string{earlyLiar, lateLiar}}, []step{
 		{"Firms f1 and f2 upgrade, one server at a time.", func(ctx context.Context) error { return u.install(ctx, u.program, "f1", "f2") }},
 		{"Firm f2 thinks again, and goes back to the previous program.", func(ctx context.Context) error { return u.install(ctx, u.old, "f2") }},
