@@ -186,6 +186,16 @@ func (c *Charter) Councillors() []ID { return slices.Clip(c.councillors) }
 // Limits returns the union's time limits.
 func (c *Charter) Limits() Limits { return c.limits }
 
+// LeastLimits returns the shortest times for keeping things that the union has had since a version.
+// What was dropped under those does not come back when an amendment makes them longer.
+func (c *Charter) LeastLimits(since int) Limits {
+	l := c.limits
+	for _, then := range c.past[min(since, len(c.past)):] {
+		l.Retention, l.History, l.HistoryWindow = min(l.Retention, then.limits.Retention), min(l.History, then.limits.History), min(l.HistoryWindow, then.limits.HistoryWindow)
+	}
+	return l
+}
+
 // FirstRules is the version of the rules that a union goes by until an amendment names a later one.
 const FirstRules = 1
 

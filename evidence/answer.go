@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
@@ -42,9 +43,9 @@ func NewTruncatedAnswer(c *charter.Checker, f *epoch.Final, nodes trie.Source) (
 // A Settlement says how a challenge was answered.
 type Settlement struct {
 	Means string // in words
-	// TruncatedAt is the clock of the checkpoint up to which the ledger was dropped, or 0. This package has no clock:
-	// a member that suspects the server takes such an answer only once that is `retention` ago.
-	TruncatedAt reference.Time
+	// NotBefore is when the server was first allowed to drop the ledger, if it says that it has. This package has no clock:
+	// a member that suspects the server takes such an answer only from then on.
+	NotBefore time.Time
 }
 
 // Settle returns an error unless the answer settles a valid challenge.
@@ -107,9 +108,9 @@ func (a *Answer) settleByTruncation(c *charter.Checker, v *epoch.Vouch, final re
 	if err != nil {
 		return Settlement{}, err
 	}
-	means := fmt.Sprintf("the receipt of a checkpoint at entry %d, which lets it drop that ledger from %s on",
-		final.Index, m.Clock().Wall().Add(c.Charter().Limits().Retention).Format(TimeLayout))
-	return Settlement{Means: means, TruncatedAt: m.Clock()}, nil
+	from := m.Clock().Wall().Add(c.Charter().LeastLimits(m.Charter()).Retention)
+	means := fmt.Sprintf("the receipt of a checkpoint at entry %d, which lets it drop that ledger from %s on", final.Index, from.Format(TimeLayout))
+	return Settlement{Means: means, NotBefore: from}, nil
 }
 
 // Kind returns KindAnswer.

@@ -141,6 +141,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l564-scattered-ledger.md](bug-l564-scattered-ledger.md): parts of the ledger at former stand-ins and drained servers were never asked for.
 - [bug-l625-create-beside-write.md](bug-l625-create-beside-write.md): signers were shown "only create" for a firm that could overwrite.
 - [bug-l626-copy-without-its-manifest.md](bug-l626-copy-without-its-manifest.md): a server started on a backup that had lost `backup.json`, whatever else it had lost.
+- [bug-l1240-a-longer-history.md](bug-l1240-a-longer-history.md): after a term was made longer, no fill ended, and old versions went with the servers that had them.
 
 **Wrong answers (W)**
 
@@ -168,6 +169,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-a442-stray-hides-the-other-side.md](bug-a442-stray-hides-the-other-side.md): a swapped vouch displaced the one that would have proven a fork.
 - [bug-a400-invented-long-ledger.md](bug-a400-invented-long-ledger.md): a vouch far behind a server's highest is now a proof.
 - [bug-a402-truncated-to-an-unnamed-root.md](bug-a402-truncated-to-an-unnamed-root.md): the oldest root must be one that a receipt names.
+- [bug-a1241-a1242-false-admissions-of-loss.md](bug-a1241-a1242-false-admissions-of-loss.md): a longer `retention`, a wrong clock, or entries that were set aside made a sound server admit a loss.
 
 **Crashes (C)**
 

@@ -251,8 +251,7 @@ func (d *Docket) hearDefence(from transport.Peer, f *frame.Defence) {
 
 // take acts on an answer that has been weighed, and passes it back to those who have asked and may see it.
 func (d *Docket) take(m *demand, f *frame.Defence, found finding) {
-	limits := d.charter().Limits()
-	isEarly := found.TruncatedAt != 0 && d.cfg.Wall().Sub(found.TruncatedAt.Wall()) < limits.Retention
+	isEarly := d.cfg.Wall().Before(found.NotBefore)
 	if d.find(m.id) != m || isEarly || !found.settles && !found.acknowledges {
 		return
 	}

@@ -36,6 +36,7 @@ type filler struct {
 	isStuck         bool // it is unproven, and nobody supplies a ledger that leads on from its records
 	seatedAt        timer
 	hasVersions     bool
+	denied          denials
 	waypoints       []reference.Point // within the gap, and known by their hashes to lead to its end; the lowest last
 	nearest         *epoch.Final      // see orNearest
 	own             foundTail
@@ -114,7 +115,7 @@ func (f *filler) tick() {
 	}
 	switch {
 	case m.isFull():
-		m.copy.Truncate(reference.TimeOf(m.srv.Wall().Add(-limits.Retention)))
+		m.copy.Truncate(reference.TimeOf(min(m.clock(), m.copy.Clock()).Wall().Add(-limits.Retention)))
 	case m.state == Outside && !m.IsHome() && !m.copy.IsEmpty() && !m.standing.consents && !f.isUnproven() && m.standing.areAllWhole():
 		m.copy.Delete()
 		m.deletedIn = m.epoch
@@ -477,12 +478,5 @@ func (f *filler) fill() {
 				f.bridgeInstead(from)
 			}
 		})
-	}
-}
-
-func (f *filler) fetchVersions() {
-	want := f.m.copy.VersionsWant()
-	if f.hasVersions = want == nil; want != nil {
-		f.fetch.Records(f.source(false), want, func(reply []byte) { f.ended(f.m.copy.VersionsTake(reply) == nil) })
 	}
 }

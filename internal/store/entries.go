@@ -183,6 +183,16 @@ func (c *Copy) LastAside(yield func(reference.Point, Note) bool) {
 	}
 }
 
+// isBypassed reports whether entries that were set aside lead from below a point to above it, and not through it.
+func (c *Copy) isBypassed(p reference.Point) (is bool) {
+	c.store.scan(numbered(c.prefix(rowAside), p.Index+1), numbered(c.prefix(rowAside), p.Index+2), func(_, b []byte) bool {
+		row := c.decodeEntry(b)
+		is = row != nil && row.Before() != p
+		return !is
+	})
+	return is
+}
+
 // moveAside files an entry under its hash. Its values stay in their slots.
 func (c *Copy) moveAside(index uint64) {
 	row := c.entryRow(index)

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -133,9 +134,11 @@ type horizon struct{ values, versions uint64 }
 // horizonAt never goes by a later time than the shard's own, for which three members have vouched. So a
 // jump of this server's clock destroys no history.
 func (c *Copy) horizonAt(now reference.Time) horizon {
-	now = min(now, c.stored.clock)
+	return horizonBy(c.store.checker.Charter().Limits(), min(now, c.stored.clock))
+}
+
+func horizonBy(limits charter.Limits, now reference.Time) horizon {
 	ago := func(d time.Duration) uint64 { return uint64(now) - min(uint64(now), uint64(d)) }
-	limits := c.store.checker.Charter().Limits()
 	return horizon{ago(min(limits.History, limits.HistoryWindow)), ago(limits.History)}
 }
 

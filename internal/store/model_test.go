@@ -251,7 +251,10 @@ func (r *trial) truncate(t *rapid.T) {
 	before, floor := r.truth.outcomes[r.now.final-r.draw(t, 0, r.now.final)].Clock+1, uint64(0)
 	for settled := range r.now.settled {
 		index := r.truth.final(settled).Checkpoint.Index
-		if _, isKept := r.now.checkpoints[index]; isKept && index <= r.now.stored && r.truth.outcomes[index].Clock < before {
+		isBypassed := slices.ContainsFunc(slices.Collect(maps.Values(r.now.aside)), func(e *reference.Entry) bool {
+			return e.Index == index+1 && e.Before() != r.now.points[index]
+		})
+		if _, isKept := r.now.checkpoints[index]; isKept && !isBypassed && index <= r.now.stored && r.truth.outcomes[index].Clock < before {
 			floor = max(floor, index)
 		}
 	}

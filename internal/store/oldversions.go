@@ -42,7 +42,8 @@ func (w *versionsWant) read(r *wire.Reader) {
 func (w *versionsWant) isOpen() bool { return w.from.Index > w.above && w.from.Revision >= w.versions }
 
 func (c *Copy) versionsWant() versionsWant {
-	return versionsWant{c.missing, c.horizonAt(c.stored.clock)}
+	h := c.horizonAt(c.stored.clock)
+	return versionsWant{c.missing, horizon{max(h.values, c.passedOver.values), max(h.versions, c.passedOver.versions)}}
 }
 
 // missVersions notes a new gap. If an older one is still open, the new one reaches down to its end.
@@ -60,6 +61,32 @@ func (c *Copy) VersionsWant() []byte {
 		return w.append(nil)
 	}
 	return nil
+}
+
+// NextMissing returns the version from which [Copy.VersionsWant] asks.
+func (c *Copy) NextMissing() reference.Link { return c.missing.from }
+
+// PassOverExpired says that no server can answer [Copy.VersionsWant]. The copy then goes on without the values,
+// and at the next call without the versions, but only if some version of the charter has let those expire.
+func (c *Copy) PassOverExpired() {
+	w, shortest := c.versionsWant(), horizonBy(c.store.checker.Charter().LeastLimits(0), c.stored.clock)
+	switch next := w.from.Revision; {
+	case w.values <= next && next < shortest.values:
+		c.passedOver.values = next + 1
+	case next < shortest.versions:
+		c.passedOver.versions = next + 1
+	}
+	w = c.versionsWant()
+	c.noteExpiry(w)
+	c.keepGap(w)
+}
+
+// keepGap stores how far the chain has been followed.
+func (c *Copy) keepGap(w versionsWant) {
+	if c.missing = w.versionGap; !w.isOpen() {
+		c.missing = versionGap{} // or a longer history would open it again
+	}
+	c.touch()
 }
 
 // HasVersionsThrough reports whether the copy has every version that has not expired, up to an entry.
@@ -108,11 +135,7 @@ func (c *Copy) VersionsTake(reply []byte) error {
 		c.noteExpiry(w)
 	}
 	replaced.flush()
-	c.missing = w.versionGap
-	if !w.isOpen() {
-		c.missing = versionGap{} // or a longer history would open it again
-	}
-	c.touch()
+	c.keepGap(w)
 	return cmp.Or(c.store.err, p.verdict(steps == maxWanted || !w.isOpen()))
 }
 

@@ -111,7 +111,8 @@ func (c *Copy) Truncate(before reference.Time) {
 			return false
 		}
 		// A challenge is answered from a root that a receipt names. So no other may be the oldest.
-		if f, _ := c.FinalAfter(t.Index - 1); f.Checkpoint.Index == t.Index {
+		// Nor may one that entries which were set aside pass by, as those are replayed from an earlier root.
+		if f, _ := c.FinalAfter(t.Index - 1); f.Checkpoint.Index == t.Index && !c.isBypassed(t.Point) {
 			floor = t
 		}
 		passed = append(passed, t)

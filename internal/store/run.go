@@ -96,6 +96,14 @@ func (c *Copy) Records() Records {
 	return c.machine
 }
 
+// Clock returns the shard's, after [Copy.Ran] or else at the stored checkpoint.
+func (c *Copy) Clock() reference.Time {
+	if records := c.Records(); records != nil {
+		return records.Clock()
+	}
+	return c.stored.clock
+}
+
 func (c *Copy) openMachine() bool {
 	var err error
 	if c.machine == nil {

@@ -26,7 +26,8 @@ type Copy struct {
 	lastWrite uint64 // no later entry has a write
 
 	running
-	fill *fill // nil unless one is under way
+	fill       *fill   // nil unless one is under way
+	passedOver horizon // see [Copy.PassOverExpired]
 
 	nextRootClock reference.Time // at most that of the next stored checkpoint to which Truncate may go
 	queueHeads    [queues]due    // no later than those of the first lists of garbage

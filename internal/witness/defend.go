@@ -10,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -47,14 +48,27 @@ func startsBefore(c *store.Copy, v *epoch.Vouch, last uint64) (starts []store.Fi
 	if v.Answer != nil { // the read comes after the entry
 		end++
 	}
+	shared := min(v.Checkpoint.Index, branchOf(c, v.Point))
 	if ok && v.Point.Index > evidence.MaxEntries {
 		f, ok = c.FinalAfter(v.Point.Index - evidence.MaxEntries - 1)
 	}
-	for ; ok && f.Index <= last && f.Checkpoint.Index < end && f.Checkpoint.Index <= v.Checkpoint.Index; f, ok = c.FinalAfter(f.Index) {
+	for ; ok && f.Index <= last && f.Checkpoint.Index < end && f.Checkpoint.Index <= shared; f, ok = c.FinalAfter(f.Index) {
 		starts = append(starts[max(0, len(starts)+1-few):], f)
 	}
 	slices.Reverse(starts)
 	return starts
+}
+
+// branchOf returns the index after which the entries up to a point were set aside. A later checkpoint does not lead to them.
+func branchOf(c *store.Copy, p reference.Point) uint64 {
+	for !c.Has(p) {
+		e := store.Bare{Copy: c}.Find(p)
+		if e == nil {
+			break
+		}
+		p = e.Before()
+	}
+	return p.Index
 }
 
 // answer returns the ledger behind a vouch, or the reason why the server need not have it, or else admits that it is lost.
@@ -80,6 +94,7 @@ func (w *Witness) answer(c *store.Copy, ch *evidence.Challenge, starts []store.F
 // truncation returns the answer that the ledger was old enough to be dropped, or nil if it was not.
 func (w *Witness) truncation(c *store.Copy, ch *evidence.Challenge) *evidence.Answer {
 	index, limits := ch.Vouch.Point.Index, w.cfg.Checker.Charter().Limits()
+	now := max(reference.TimeOf(w.cfg.Wall()), c.Clock()) // its own clock may have gone back since
 	for f, ok := c.FinalAfter(index - 1); ok; f, ok = c.FinalAfter(f.Index) {
 		receipt, nodes := receiptOf(f), c.Nodes(f.Checkpoint)
 		if f.Checkpoint.Index < index || receipt == nil || nodes == nil {
@@ -89,7 +104,7 @@ func (w *Witness) truncation(c *store.Copy, ch *evidence.Challenge) *evidence.An
 		if err != nil {
 			return nil
 		}
-		if s, err := a.Settle(w.cfg.Checker, ch); err != nil || w.cfg.Wall().Sub(s.TruncatedAt.Wall()) < limits.Retention-limits.Patience/2 {
+		if s, err := a.Settle(w.cfg.Checker, ch); err != nil || s.NotBefore.Sub(now.Wall()) > limits.Patience/2 {
 			return nil
 		}
 		return a

@@ -45,7 +45,9 @@ func (w *world) accuseVouch(v *epoch.SignedVouch) {
 	for _, c := range said.successors {
 		w.accuseClosing(c, v)
 	}
-	w.compareResults(v)
+	if w.compareResults(v); w.Upkeep && v.Answer == nil {
+		w.upkeep.vouches = append(w.upkeep.vouches, v)
+	}
 }
 
 func headOf(v *epoch.SignedVouch) chain.Head { return v.By.Head(v.Vouch.Append(nil)) }

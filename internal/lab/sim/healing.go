@@ -49,7 +49,7 @@ func (w *world) heal() {
 func (w *world) leaveFault() (mend func()) {
 	const forGood = time.Hour
 	var absent []*machine
-	for range w.rand.IntN(1 + w.firms - w.charter.Quorum()) {
+	for range w.rand.IntN(1 + len(w.charter.Councillors()) - w.charter.Quorum()) {
 		absent = append(absent, pick(w, w.councillors...))
 	}
 	isBearable := len(w.storm.hurt) == 0 && !w.oneIn(4)
@@ -142,7 +142,7 @@ func (w *world) awaitHome() (isDone bool) {
 func (l *ledger) isAway() bool {
 	home, e := l.w.charter.Home(l.shard), l.present
 	isServing := l.end() != e.Base && l.w.now-l.movedAt < 2*time.Second
-	return !isServing || e.Leader() != home[0] || !e.Seats.Has(home[1]) || !e.Seats.Has(home[2]) || l.isShort()
+	return !isServing || e.Leader() != home[0] || !e.Seats.Has(home[1]) || !e.Seats.Has(home[2]) || l.isShort() || l.w.Upkeep && l.isFilling()
 }
 
 // String says where the shard is, and what each server says and holds of it.

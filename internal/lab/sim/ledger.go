@@ -48,6 +48,8 @@ func (w *world) overhear(p *process, f frame.Frame) {
 		if f.Newest != nil {
 			p.notePoll(f)
 		}
+	case *frame.Defence:
+		w.overhearDefence(p, f)
 	case *frame.Statements:
 		w.processes[f.Parcel.Seal.Process] = p
 		w.overhearEntries(f.Entries)

@@ -31,6 +31,7 @@ type Options struct {
 	StillAbsent bool      // has clients create keys on that condition too, as imports do
 	Readers     bool      // has clients take snapshots, list and watch too (readers.go)
 	Payments    bool      // has clients make payments across shards too (payments.go, books.go)
+	Upkeep      bool      // has the firms keep amending, and a client challenge old vouches (upkeep.go)
 }
 
 // A Result is what came of one seed.
@@ -98,6 +99,7 @@ type world struct {
 	load     load
 	readers  readers
 	payments payments
+	upkeep   upkeep
 	ledgers  []*ledger // by shard
 	words    map[tenure]*words
 	results  results
@@ -135,6 +137,9 @@ func (w *world) play() {
 	}
 	if w.Payments {
 		w.beginPayments()
+	}
+	if w.Upkeep {
+		w.beginUpkeep()
 	}
 	w.beginStorm()
 	for events := 0; !w.hasEnded; events++ {

@@ -47,6 +47,17 @@ func TestPaymentsKeepTheBooks(t *testing.T) {
 	}
 }
 
+func TestServersAnswerEveryChallengeWhileTheFirmsKeepAmending(t *testing.T) {
+	survey := sim.RunMany(t.Context(), 1, 1, 6, runtime.GOMAXPROCS(0), sim.Options{Upkeep: true}, func(r sim.Result) {
+		if r.Broken != nil {
+			t.Errorf("`ledgerwatch-lab sim --upkeep --seed %d` breaks %v", r.Seed, r.Broken)
+		}
+	})
+	if survey.Counts["challenges answered"] == 0 || survey.Counts["amendments"] < 10 {
+		t.Error("these seeds have too few challenges or amendments")
+	}
+}
+
 func TestASeedRepeatsWhateverItTells(t *testing.T) {
 	for _, seed := range []uint64{1, 4, 8} {
 		first, second := sim.Run(seed, sim.Options{StillAbsent: true}), sim.Run(seed, sim.Options{StillAbsent: true, Log: io.Discard, Frames: true})
