@@ -152,6 +152,7 @@ func TestALeaderAnswersForEntriesThatItHasSetAside(t *testing.T) {
 			}
 			return f
 		})
+		s.Wait(s.Wall().Truncate(second).Add(2*second - 5*moment).Sub(s.Wall())) // so that a checkpoint falls among those entries
 		s.Cut(ids{a}, ids{b, c})
 		for i := range 10 {
 			s.Call(alice, put(fmt.Sprint(i), "v"), 10*second, func(*session.Result, error) {})
@@ -160,7 +161,7 @@ func TestALeaderAnswersForEntriesThatItHasSetAside(t *testing.T) {
 		s.Tamper(nil)
 		s.await("the leader is replaced", 10*second, func() bool { return !s.isSeated(a) })
 		s.Heal()
-		if last.Point.Index < s.Epoch().Base.Index+5 {
+		if last.Checkpoint.Index < s.Epoch().Base.Index+4 {
 			s.Fatal("too few entries are set aside")
 		}
 		for range 25 {
