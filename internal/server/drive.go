@@ -183,7 +183,7 @@ func (d *driver) endBatch() error {
 
 func (d *driver) chooseInterval() {
 	now := d.loop.Now()
-	if d.frames > loneFrames {
+	if d.frames > loneFrames && !d.processors.Quiet() {
 		d.busyUntil = now + calmFor
 	}
 	d.interval = 0

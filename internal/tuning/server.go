@@ -24,11 +24,13 @@ const (
 	// mostBackground is the share of the time that workers may take of one processor. Go lets
 	// each run for 10 ms or more at a stretch, which a batch would have to wait for.
 	mostBackground = 0.05
+	// A server is quiet until it has used quietBurst more than one part in quietShare of a processor. It is so again once it
+	// has made up for that, or for mostExcess.
+	quietShare, quietBurst, mostExcess = 16, 25 * time.Millisecond, 50 * time.Millisecond
 )
 
 // An Activity is what a server is doing, and has done since it started.
 type Activity struct {
-	Quiet    bool // it has had nothing to do for a while
 	Batching bool // it sleeps between batches, as its machine is crowded
 	// The time that it has used processors, waited for syncs, and had workers at work.
 	Processor, Syncing, Background time.Duration
@@ -48,6 +50,8 @@ type Server struct {
 	setProcs func(int) int
 	state    atomic.Int32 // a serverState
 
+	used, usedAt, excess time.Duration // processor time, and how far that is beyond a quiet server's
+
 	judged   Activity
 	judgedAt time.Duration
 	heavyAt  time.Duration // when it last needed more than lightNeed, or was not batching
@@ -66,12 +70,17 @@ func ForServer() *Server {
 // Single reports whether the server does whole batches on one thread. Any goroutine may ask, and s may be nil.
 func (s *Server) Single() bool { return s != nil && serverState(s.state.Load()) == single }
 
+// Quiet reports whether the server has next to nothing to do. s may be nil.
+func (s *Server) Quiet() bool { return s != nil && serverState(s.state.Load()) == quiet }
+
 // Follow fits the processors to what the server does. One goroutine calls it, at each of the server's ticks.
 func (s *Server) Follow(now time.Duration, a Activity) {
-	switch {
-	case a.Quiet:
+	s.excess = min(max(s.excess+a.Processor-s.used-(now-s.usedAt)/quietShare, 0), mostExcess)
+	s.used, s.usedAt = a.Processor, now
+	switch isMeasured := a.Processor > 0; {
+	case isMeasured && (s.excess == 0 || s.Quiet() && s.excess < quietBurst):
 		s.become(quiet)
-	case !a.Batching || serverState(s.state.Load()) == quiet:
+	case !a.Batching || s.Quiet():
 		s.become(several)
 	case now-s.judgedAt < needEvery:
 		return

@@ -8,7 +8,7 @@ import (
 func TestAServerRunsOnOneProcessorOnlyWhileThatIsEnough(t *testing.T) {
 	const tick = 50 * time.Millisecond
 	type doing struct {
-		quiet, batching                bool
+		batching                       bool
 		processor, syncing, background float64 // as shares of the time
 	}
 	light := doing{batching: true, processor: 0.3, syncing: 0.2}
@@ -37,12 +37,13 @@ func TestAServerRunsOnOneProcessorOnlyWhileThatIsEnough(t *testing.T) {
 		{"catching up on workers", doing{batching: true, processor: 0.3, background: 0.1}, 2 * needEvery, 4, false},
 		{"light again", light, lightFor + needEvery, 1, true},
 		{"the machine is roomy", doing{processor: 0.3}, tick, 4, false},
-		{"nothing to do", doing{quiet: true}, tick, 1, false},
-		{"stirred", light, tick, 4, false},
+		{"next to nothing to do", doing{processor: 0.02}, 2 * time.Second, 1, false},
+		{"a beat", light, tick, 1, false},
+		{"stirred", light, 2 * tick, 4, false},
 	} {
 		for end := now + step.lasts; now < end; {
 			now += tick
-			activity.Quiet, activity.Batching = step.doing.quiet, step.doing.batching
+			activity.Batching = step.doing.batching
 			activity.Processor += time.Duration(step.doing.processor * float64(tick))
 			activity.Syncing += time.Duration(step.doing.syncing * float64(tick))
 			activity.Background += time.Duration(step.doing.background * float64(tick))
