@@ -157,13 +157,21 @@ type Ping struct {
 	SyncTime time.Duration
 	// Newest is the sender's newest seal that is synced. Decoding sees that it claims to be the sender's, but does not check its signature.
 	Newest chain.Head
+	// Seldom says that the next may not come for policy.SeldomEvery. It is left out if false.
+	Seldom bool
 }
+
+// SeldomProtocol is the first in which a ping may be [Ping.Seldom].
+const SeldomProtocol = 6
 
 func (*Ping) kind() kind { return kindPing }
 
 func (f *Ping) append(b []byte, _ *coder) []byte {
 	b = wire.AppendCount(wire.AppendUint(b, f.Clock), f.Charter)
-	return f.Newest.Append(wire.AppendUint(wire.AppendBool(b, f.Leaving), uint64(f.SyncTime.Milliseconds())))
+	if b = f.Newest.Append(wire.AppendUint(wire.AppendBool(b, f.Leaving), uint64(f.SyncTime.Milliseconds()))); f.Seldom {
+		b = wire.AppendBool(b, true)
+	}
+	return b
 }
 
 func (f *Ping) read(r *wire.Reader, c *coder) {
@@ -171,6 +179,9 @@ func (f *Ping) read(r *wire.Reader, c *coder) {
 	f.SyncTime = time.Duration(r.UintBelow(1<<40)) * time.Millisecond
 	if f.Newest.Read(r); f.Newest.Seal.Server != c.from {
 		r.Fail("another server's seal")
+	}
+	if f.Seldom = len(r.Rest()) > 0; f.Seldom && !r.Bool() {
+		r.Fail("a flag that should have been left out")
 	}
 }
 

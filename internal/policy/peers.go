@@ -43,6 +43,13 @@ func (ps *Peers) Expose(id charter.ID) {
 	}
 }
 
+// Closed notes that a connection to a server has broken, or was refused. That is no reason to watch one that is not watched yet.
+func (ps *Peers) Closed(id charter.ID) {
+	if p := ps.byID[id]; p != nil {
+		p.closed = true
+	}
+}
+
 // All returns the servers that are watched.
 func (ps *Peers) All() []*Peer { return ps.all }
 
@@ -138,6 +145,7 @@ type Peer struct {
 	meetings           int
 	heard              time.Duration
 	clock              reference.Time // at that time
+	respite            time.Duration  // by which its next ping may be later than usual
 	closed, leaving    bool
 	following, leading lag           // of it as a follower, and as a leader
 	stall              time.Duration // the longest recent wait for its ping or its vouch
@@ -152,11 +160,14 @@ func (p *Peer) Pinged(now time.Duration, incarnation chain.Incarnation, clock re
 		p.meetings++
 	}
 	if incarnation == p.incarnation && !p.closed {
-		p.waited(now - p.heard)
-		p.wasLate(now - p.heard - PingEvery)
+		p.waited(now - p.heard - p.respite)
+		p.wasLate(now - p.heard - p.respite - PingEvery)
 	}
-	p.heard, p.incarnation, p.clock, p.leaving, p.closed = now, incarnation, clock, leaving, false
+	p.heard, p.incarnation, p.clock, p.leaving, p.closed, p.respite = now, incarnation, clock, leaving, false, 0
 }
+
+// PingsSeldom notes that the ping which has just come is the last for [SeldomEvery].
+func (p *Peer) PingsSeldom() { p.respite = SeldomEvery - PingEvery }
 
 // Synced notes the number of the newest seal that it says it has synced, and how long it says that a sync takes.
 func (p *Peer) Synced(now time.Duration, seal uint64, takes time.Duration) {
@@ -176,9 +187,6 @@ func (p *Peer) Patience(now time.Duration) time.Duration {
 	return timeout
 }
 
-// Closed notes that a connection to it has broken, or was refused.
-func (p *Peer) Closed() { p.closed = true }
-
 // Meetings counts how often it has been heard anew. What was sent to it before the last of those may be lost.
 func (p *Peer) Meetings() int { return p.meetings }
 
@@ -187,7 +195,7 @@ func (p *Peer) Incarnation() chain.Incarnation { return p.incarnation }
 
 // IsSilent reports whether its connection has closed, or no ping has come for a time-out.
 func (p *Peer) IsSilent(now time.Duration) bool {
-	return p.closed || p.peers.Waited(p.heard, now) > p.peers.Timeout()
+	return p.closed || p.peers.Waited(p.heard, now) > p.peers.Timeout()+p.respite
 }
 
 // IsLeaving reports whether its last ping announced a planned stop.

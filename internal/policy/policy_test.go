@@ -169,3 +169,12 @@ func TestAServerStuttersOnlyBesideFirmsThatDoNot(t *testing.T) {
 		}
 	}
 }
+
+func TestAFailedDialMakesNoPeer(t *testing.T) {
+	var ps policy.Peers
+	peer := ps.Watch(1, 0)
+	ps.Closed(1)
+	if ps.Closed(2); len(ps.All()) != 1 || !peer.IsSilent(0) {
+		t.Errorf("%d servers are watched, and that the first is silent is %v", len(ps.All()), peer.IsSilent(0))
+	}
+}

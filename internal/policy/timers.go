@@ -4,8 +4,9 @@ import "time"
 
 // The policy's times. journal/who-is-replaced.md says what goes wrong without each.
 const (
-	// PingEvery is how often a server pings those that watch it.
-	PingEvery = 100 * time.Millisecond
+	// PingEvery is how often a server pings those with which it shares a shard. Three times as many might only have to
+	// stand in for it, or it for them. Those it pings each SeldomEvery.
+	PingEvery, SeldomEvery = 100 * time.Millisecond, 500 * time.Millisecond
 	// FailingFor is how long a complaint counts. It is the same everywhere, or members would choose from different facts.
 	FailingFor = 500 * time.Millisecond
 

@@ -19,12 +19,15 @@ const keptIncarnations = 4
 type pinger struct {
 	n      *Node
 	pingAt time.Duration
-	seals  map[charter.ID][]chain.Head
-	askAt  map[charter.ID]time.Duration // when a peer may next be asked for amendments
+	// All are pinged at roundAt. In between only the fellows are, and those who have been met anew.
+	roundAt time.Duration
+	fellows map[charter.ID]bool
+	seals   map[charter.ID][]chain.Head
+	askAt   map[charter.ID]time.Duration // when a peer may next be asked for amendments
 }
 
 func newPinger(n *Node) *pinger {
-	p := &pinger{n: n, seals: map[charter.ID][]chain.Head{}, askAt: map[charter.ID]time.Duration{}}
+	p := &pinger{n: n, fellows: map[charter.ID]bool{}, seals: map[charter.ID][]chain.Head{}, askAt: map[charter.ID]time.Duration{}}
 	p.watchNeighbours()
 	return p
 }
@@ -45,12 +48,28 @@ func (p *pinger) watchNeighbours() {
 
 func (p *pinger) tick(now time.Duration) {
 	if now+TickEvery/2 >= p.pingAt {
-		p.pingNow()
+		p.ping(now+policy.PingEvery/2 >= p.roundAt)
 	}
 }
 
-// pingNow pings every peer. A server that has not started stays silent, so that nobody counts on it.
-func (p *pinger) pingNow() {
+// pingNow pings every peer.
+func (p *pinger) pingNow() { p.ping(true) }
+
+// findFellows lists the members and home servers of the shards in which this server is either.
+func (p *pinger) findFellows() {
+	clear(p.fellows)
+	for _, sh := range p.n.shards.all {
+		seated, home := sh.Epoch().Seats.Servers(), p.n.charter().Home(sh.Epoch().Shard)
+		if self := p.n.shared.Self.Server; slices.Contains(seated[:], self) || slices.Contains(home[:], self) {
+			for i := range seated {
+				p.fellows[seated[i]], p.fellows[home[i]] = true, true
+			}
+		}
+	}
+}
+
+// ping does nothing until the server has started, so that nobody counts on it.
+func (p *pinger) ping(isRound bool) {
 	n := p.n
 	if p.pingAt = n.setup.Now() + policy.PingEvery; !n.shards.haveStarted() || n.vigil.state == asking {
 		return
@@ -59,10 +78,19 @@ func (p *pinger) pingNow() {
 		Clock: reference.TimeOf(n.setup.Wall()), Charter: n.charter().Version(), Leaving: n.shared.Leaving,
 		SyncTime: n.batcher.syncTime(), Newest: n.batcher.newest,
 	}
+	seldom := *ping
+	if seldom.Seldom = true; isRound {
+		p.roundAt = n.setup.Now() + policy.SeldomEvery
+		p.findFellows()
+	}
 	var out []frame.Outgoing
 	for _, peer := range n.shared.Peers.All() {
-		if n.charter().Member(peer.ID).Standing != charter.Evicted {
-			out = append(out, frame.Outgoing{To: transport.Peer{Member: peer.ID}, Frame: ping})
+		switch to := (transport.Peer{Member: peer.ID}); {
+		case n.charter().Member(peer.ID).Standing == charter.Evicted:
+		case p.fellows[peer.ID] || !n.speaks(peer.ID, frame.SeldomProtocol):
+			out = append(out, frame.Outgoing{To: to, Frame: ping})
+		case isRound:
+			out = append(out, frame.Outgoing{To: to, Frame: &seldom})
 		}
 	}
 	n.setup.SendAll(out)
@@ -71,7 +99,13 @@ func (p *pinger) pingNow() {
 func (p *pinger) hear(from charter.ID, f *frame.Ping) {
 	n, now, incarnation := p.n, p.n.setup.Now(), f.Newest.Seal.Incarnation
 	peer := n.shared.Peers.Watch(from, now)
-	peer.Pinged(now, incarnation, f.Clock, f.Leaving)
+	meetings := peer.Meetings()
+	if peer.Pinged(now, incarnation, f.Clock, f.Leaving); f.Seldom {
+		peer.PingsSeldom()
+	}
+	if peer.Meetings() != meetings {
+		p.fellows[from] = true
+	}
 	peer.Synced(now, f.Newest.Seal.Number, f.SyncTime)
 
 	p.keepSeal(f.Newest)

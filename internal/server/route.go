@@ -160,7 +160,7 @@ const mostAmendments = 16
 func (n *Node) Closed(peer transport.Peer) {
 	switch n.charter().Member(peer.Member).Role {
 	case charter.Server:
-		n.shared.Peers.Watch(peer.Member, n.setup.Now()).Closed()
+		n.shared.Peers.Closed(peer.Member)
 		n.vigil.closed(peer.Member)
 	case charter.Councillor:
 		n.council.closed(peer.Member)

@@ -66,7 +66,7 @@ func (cfg *Config) serve(ctx context.Context, data disk.Disk) (err error) {
 	d.core, err = cfg.NewCore(Setup{
 		Host: d.loop, Checker: d.loop.Checker, Key: cfg.Key, Disk: data, CacheBytes: cfg.CacheBytes, RefillBytes: cfg.RefillBytes,
 		Logger: cfg.Logger, Sync: d.beginSync, HasRoom: gauges.checkRoom, Measure: gauges.measure, CheckMachine: machine.check, Amended: cfg.labelRules,
-		MostSeats: mostSeats(cfg.MemoryBytes>>20, cfg.CacheBytes>>20),
+		MostSeats: mostSeats(cfg.MemoryBytes>>20, cfg.CacheBytes>>20), BuildOf: d.loop.BuildOf,
 	})
 	if err != nil {
 		return err
