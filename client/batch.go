@@ -35,6 +35,7 @@ func (c *Client) runSweep(e loop.Event) {
 
 // flush sends what waits, and starts or stops batching.
 func (c *Client) flush() {
+	c.loop.CheckAnswers(c.session.NeedsSeals())
 	c.session.Flush()
 	now, was := c.loop.Now(), c.interval
 	if c.session.UnderWay() >= busyFrom {

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
@@ -11,12 +12,15 @@ import (
 
 // Answers are a server's to one client's direct reads, under one seal. It declines the others with [Busy].
 //
-// Decoding checks that the seal is the sender's, and that each record and value is the one that its answer names.
+// Decoding checks that the seal names the sender, and that each record and value is the one that its answer names. TLS has shown who
+// spoke, so the signature matters only if it is to be shown to another. Call [Answers.Check] before that.
 type Answers struct {
 	Parcel *chain.Parcel
 	Shown  []*Shown // one for each statement, which is nil unless the server leads that shard
 
 	Said []epoch.Vouch // set by decoding
+
+	isChecked bool
 }
 
 // Shown is what the leader adds to its answer.
@@ -25,9 +29,18 @@ type Shown struct {
 	Value  reference.Value
 }
 
-// Signed returns answer i with its authenticator. Any goroutine may call it.
+// Signed returns answer i with its authenticator. Once the frame has been checked, any goroutine may call it.
 func (f *Answers) Signed(i int) epoch.SignedVouch {
 	return epoch.SignedVouch{Vouch: f.Said[i], By: f.Parcel.Authenticator(i)}
+}
+
+// Check returns an error unless the seal is genuine. Once it has returned nil it costs nothing.
+func (f *Answers) Check(c *charter.Checker) (err error) {
+	if !f.isChecked {
+		err = f.Parcel.Check(c)
+		f.isChecked = err == nil
+	}
+	return err
 }
 
 func (*Answers) kind() kind { return kindAnswers }
@@ -70,7 +83,6 @@ func (f *Answers) read(r *wire.Reader, c *coder) {
 		c.checkShard(r, f.Said[i].Shard)
 		c.must(r, func() error { return errors.Join(said.Done(), f.Shown[i].check(&answers[i])) })
 	}
-	c.must(r, func() error { return f.Parcel.Check(c.checker) })
 }
 
 func (s *Shown) append(b []byte) []byte { return wire.AppendBytes(s.Record.Append(b), s.Value) }

@@ -197,7 +197,7 @@ func (r *rpc) get(q *pb.RangeRequest) error {
 		return r.getAtPresent(q)
 	}
 	op, err := getOp(q)
-	if err == nil {
+	if op.NoReceipt = !r.wantsReceipt; err == nil {
 		r.perform(op, func(result *client.Result) {
 			r.answer(r.got(q, recordOf(q.Key, result), result.Index), result)
 		})

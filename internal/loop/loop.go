@@ -91,6 +91,8 @@ type Loop struct {
 	Urgent  chan Event
 	Checker *charter.Checker
 
+	checksAnswers atomic.Bool
+
 	net       *transport.Transport
 	opened    chan struct{} // closed once net is set
 	self      *charter.Member

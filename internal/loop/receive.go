@@ -88,11 +88,24 @@ func (l *Loop) request(sender *charter.Member, w waiter, b []byte) {
 
 // decode returns nil for a bad frame, and for one that needs a newer charter. That is no fault of its sender's.
 func (l *Loop) decode(sender *charter.Member, b []byte) frame.Frame {
-	f, err := frame.Decode(l.Checker, sender.ID, b)
+	f, err := l.decodeWith(l.Checker, sender.ID, b)
 	if err != nil && !errors.Is(err, charter.ErrEarly) && l.bad.allow() {
 		l.logger.Warn("dropping a bad frame", "from", sender.Name, "error", err)
 	}
 	return f
+}
+
+// CheckAnswers says whether the seals of [frame.Answers] are to be checked as they come, in batches. Otherwise the owner checks those that it needs.
+func (l *Loop) CheckAnswers(all bool) { l.checksAnswers.Store(all) }
+
+func (l *Loop) decodeWith(c *charter.Checker, from charter.ID, b []byte) (frame.Frame, error) {
+	f, err := frame.Decode(c, from, b)
+	if answers, ok := f.(*frame.Answers); ok && l.checksAnswers.Load() {
+		if err := answers.Check(c); err != nil {
+			return nil, err
+		}
+	}
+	return f, err
 }
 
 // rateLimit keeps a member that sends garbage from filling the operator's log.

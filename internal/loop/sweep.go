@@ -156,7 +156,7 @@ func (b *sweeper) displace(h *heard) {
 
 // decodeOnTrust leaves a frame's signatures to the batch. It returns nil for a bad frame.
 func (b *sweeper) decodeOnTrust(h *heard) frame.Frame {
-	f, _ := frame.Decode(b.batch.Checker(), h.From.Member, h.bytes) // it is decoded again, and the error logged then
+	f, _ := b.decodeWith(b.batch.Checker(), h.From.Member, h.bytes) // it is decoded again, and the error logged then
 	return f
 }
 

@@ -4,9 +4,10 @@ import "time"
 
 // The policy's times. journal/who-is-replaced.md says what goes wrong without each.
 const (
-	// PingEvery is how often a server pings those with which it shares a shard. Three times as many might only have to
-	// stand in for it, or it for them. Those it pings each SeldomEvery.
-	PingEvery, SeldomEvery = 100 * time.Millisecond, 500 * time.Millisecond
+	// PingEvery is how often a server pings those with which it shares a shard.
+	PingEvery = 100 * time.Millisecond
+	// SeldomEvery is how often it pings the others, which might only have to stand in. They are three times as many.
+	SeldomEvery = 500 * time.Millisecond
 	// FailingFor is how long a complaint counts. It is the same everywhere, or members would choose from different facts.
 	FailingFor = 500 * time.Millisecond
 

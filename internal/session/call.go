@@ -75,7 +75,7 @@ func (s *Session) Start(op Op, timeout time.Duration, done func(*Result, error))
 		return
 	}
 	if op.Kind == reference.Get && !op.Heads && !op.Ordered {
-		s.startRead(h, op.Key, now+min(timeout, MaxTimeout), done)
+		s.startRead(h, op.Key, !op.NoReceipt, now+min(timeout, MaxTimeout), done)
 		return
 	}
 	c := &call{shard: h, done: done, startedAt: now, deadline: now + min(timeout, MaxTimeout)}

@@ -26,6 +26,8 @@ type directs struct {
 	keys     [1 << 10]recentKey
 	latency  time.Duration // a moving average
 	sampleAt time.Duration // when an answer that was accepted is next handed in
+
+	sealsUntil time.Duration // gets have lately needed receipts
 }
 
 // A recentKey is what is known of the keys that were lately read, and whose checksums choose one slot.
@@ -44,6 +46,8 @@ type directRead struct {
 	done     func(*Result, error)
 	joined   []func(*Result, error)
 	deadline time.Duration
+
+	needsReceipt bool // for some caller, so every seal is checked
 
 	// These are set when it is sent.
 	digest  wire.Hash
@@ -98,15 +102,17 @@ func (d *directs) isHot(r *directRead, now time.Duration) bool {
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-func (s *Session) startRead(h *shard, key []byte, deadline time.Duration, done func(*Result, error)) {
-	s.underWay++
+func (s *Session) startRead(h *shard, key []byte, needsReceipt bool, deadline time.Duration, done func(*Result, error)) {
+	if s.underWay++; needsReceipt {
+		s.directs.sealsUntil = s.host.Now() + sealsFor
+	}
 	checksum := crc32.Checksum(key, castagnoli)
 	recent := s.directs.recent(checksum)
 	if r := recent.unsent; r != nil && bytes.Equal(r.request.Key, key) && (deadline-r.deadline).Abs() <= TickEvery {
-		r.joined = append(r.joined, done)
+		r.joined, r.needsReceipt = append(r.joined, done), r.needsReceipt || needsReceipt
 		return
 	}
-	r := &directRead{shard: h, checksum: checksum, done: done, deadline: deadline}
+	r := &directRead{shard: h, checksum: checksum, done: done, deadline: deadline, needsReceipt: needsReceipt}
 	r.request.Op, r.request.Client, r.request.Key = reference.Get, s.signer.Member, slices.Clone(key)
 	recent.unsent, s.directs.unsent = r, append(s.directs.unsent, r)
 }
@@ -237,6 +243,9 @@ func (s *Session) takeReply(r *directRead, from *peer, given reply, now time.Dur
 	if seat < 0 || r.replies[seat].hasCome {
 		return
 	}
+	if given.frame != nil && !s.checkSeal(r, from, given.frame, now) {
+		given.frame = nil
+	}
 	given.hasCome = true
 	if r.replies[seat] = given; r.hasAllReplies() {
 		s.directs.latency += (now - r.ticket.At - s.directs.latency) / 64
@@ -341,6 +350,7 @@ type reader struct {
 	batch []*directRead // that it is about to be sent
 	// After it has kept a read waiting, its shards are read by the ordered path for a while, where its peers see any delay.
 	avoidedUntil, avoidedFor time.Duration
+	checkAt                  time.Duration // when one of its seals is next checked in any case
 }
 
 // avoidSilent avoids the members that have not replied to a read, twice as long if they were only just avoided. Then it challenges them too.

@@ -32,7 +32,7 @@ type docketHost struct {
 
 func (h docketHost) Send(to transport.Peer, f frame.Frame) { h.s.send(to.Member, f) }
 
-// handIn gives genuine vouches that ended in no result to their shard's members and home, who compare them with their own.
+// handIn gives vouches that ended in no result to their shard's members and home, who compare them with their own.
 // It paces each bringer apart, so a rogue cannot use a client to flood the servers, or crowd out what another brings.
 func (s *Session) handIn(bringer *peer, vouches []epoch.SignedVouch, now time.Duration) {
 	for i := range vouches {
@@ -40,12 +40,14 @@ func (s *Session) handIn(bringer *peer, vouches []epoch.SignedVouch, now time.Du
 	}
 }
 
-// handInOne hands in a vouch, with the read that it answers unless that is nil.
+// handInOne hands in a vouch if it is genuine, with the read that it answers unless that is nil.
 func (s *Session) handInOne(bringer *peer, v *epoch.SignedVouch, read *reference.Request, now time.Duration) {
 	if bringer.handedIn > now+handInBurst {
 		return
 	}
-	bringer.handedIn = max(bringer.handedIn, now) + handInEvery
+	if bringer.handedIn = max(bringer.handedIn, now) + handInEvery; v.Check(s.checker) != nil {
+		return
+	}
 	members, home := s.membersOf(&s.shards[v.Shard]), s.charter().Home(v.Shard)
 	to := slices.Concat(members[:], home[:])
 	slices.Sort(to)
@@ -85,7 +87,8 @@ func (s *Session) sample(vouches *epoch.Vouches, r *directRead, size int) {
 		sample.drawn, read = sample.read.receipt().Vouches, &sample.read.request
 	}
 	outsiders := slices.DeleteFunc(s.docket.OutsideWitnesses(sample.drawn), func(id charter.ID) bool { return s.peer(id).down })
-	if len(outsiders) > 0 {
+	isForged := slices.ContainsFunc(sample.drawn[:], func(v epoch.SignedVouch) bool { return v.Check(s.checker) != nil })
+	if len(outsiders) > 0 && !isForged {
 		s.send(outsiders[s.random()%uint64(len(outsiders))], &frame.Spot{Vouches: *sample.drawn, Read: read})
 	}
 	*sample = spotSample{}

@@ -26,6 +26,9 @@ type Op struct {
 	Heads bool
 	// Ordered makes a get go through the ledger. That is slower, but its result's Index is then the shard's clock.
 	Ordered bool
+	// NoReceipt says that a get's caller wants only the answer, for which all three members are heard as usual. Their signatures
+	// are then only sampled, which in a large union spares the client much of its work. The result may have no receipt.
+	NoReceipt bool
 	// IdempotencyKey, if not empty, makes a write safe to repeat through any client of the firm, for
 	// [reference.HistoryWindow]. A repeat gets the first outcome. Draw it at random: see [reference.Idempotency].
 	IdempotencyKey string
@@ -132,13 +135,21 @@ func (r *Result) describeRecord(record *reference.Record, value reference.Value)
 	}
 }
 
-// Receipt returns the result's receipt as an evidence file.
-func (r *Result) Receipt() []byte { return evidence.File(r.charter, r.Signed()) }
+// Receipt returns the result's receipt as an evidence file. It may be nil after [Op.NoReceipt].
+func (r *Result) Receipt() []byte {
+	if signed := r.Signed(); signed != nil {
+		return evidence.File(r.charter, signed)
+	}
+	return nil
+}
 
-// Signed returns the result's receipt. The caller must not change it, as other results share its parts.
+// Signed returns the result's receipt, if it has one. The caller must not change it, as other results share its parts.
 func (r *Result) Signed() *evidence.Receipt {
-	if r.read != nil {
+	switch {
+	case r.read == nil:
+		return &r.receipt
+	case r.read.needsReceipt:
 		return r.read.receipt()
 	}
-	return &r.receipt
+	return nil
 }

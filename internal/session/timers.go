@@ -44,6 +44,8 @@ const (
 	minReadPatience = 60 * time.Millisecond
 	longestAvoided  = 30 * time.Second       // a member that keeps reads waiting
 	hotFor          = 200 * time.Millisecond // a key that has changed under a read goes by the ordered path
+	sealsFor        = time.Second            // all seals are checked as they come, after a get that needs its receipt
+	checkEvery      = time.Second            // one seal of each member is checked in any case, on average
 	clocksApart     = 3 * time.Second        // the receipts that honest members know of are seldom further apart
 )
 

@@ -336,3 +336,65 @@ func TestDirectReadsThatNobodyAnswersEndOnceAndInTime(t *testing.T) {
 		expectAll(session.ErrClosed)
 	})
 }
+
+// getBare reads a key with no receipt, which the oracle would demand.
+func (s *scene) getBare(key string) (got *session.Result) {
+	s.Do(bob, func(session *session.Session) {
+		op := get(key)
+		op.NoReceipt = true
+		session.Start(op, 5*second, s.keepResult(&got))
+	})
+	s.await("the get ends", 6*second, func() bool { return got != nil })
+	return got
+}
+
+func (s *scene) keepResult(in **session.Result) func(*session.Result, error) {
+	return func(r *session.Result, err error) {
+		if *in = r; err != nil {
+			s.Error(err)
+		}
+	}
+}
+
+func TestABadSealIsInNoReceiptAndIsSoonNoticedWithoutOne(t *testing.T) {
+	for name, needsReceipt := range map[string]bool{"with receipts": true, "without": false} {
+		t.Run(name, func(t *testing.T) {
+			play(t, sim.Setting{Rogue: c}, func(s *scene) {
+				s.expectDirect(bob, "k", "old")
+				if r := s.getBare("k"); !r.Direct || r.Receipt() != nil {
+					s.Fatal("a get that wants no receipt is not direct, or gives out seals that nobody has checked")
+				}
+				s.Tamper(func(from, _ charter.ID, f frame.Frame) frame.Frame {
+					answers, ok := f.(*frame.Answers)
+					if !ok || from != c {
+						return f
+					}
+					seal := *answers.Parcel.Seal
+					seal.Signature[0]++
+					return &frame.Answers{Parcel: &chain.Parcel{Seal: &seal, Path: answers.Parcel.Path, Statements: answers.Parcel.Statements}, Shown: answers.Shown}
+				})
+				var r *session.Result
+				if needsReceipt {
+					r, _ = s.try(bob, get("k"), 5*second)
+				} else {
+					s.Wait(2 * second)
+					r = s.getBare("k")
+				}
+				if r == nil || r.Direct || string(r.Value) != "old" {
+					s.Errorf("the get finds %+v", r)
+				}
+			})
+		})
+	}
+}
+
+func TestAFalseAnswerIsProvenThoughNoReceiptIsWanted(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.expectDirect(bob, "k", "old")
+		s.erase(a, b)
+		if r := s.getBare("k"); string(r.Value) != "old" {
+			s.Fatalf("the get finds %q", r.Value)
+		}
+		s.await("both are proven", 5*second, func() bool { return s.Node(c).Docket().IsExposed(a) && s.Node(c).Docket().IsExposed(b) })
+	})
+}
