@@ -128,6 +128,7 @@ func (b *Bench) Measure(ctx context.Context) (*Report, error) {
 			return nil, errors.New("no shard can be stopped without one that holds an account: use more servers, or fewer accounts")
 		}
 	}
+	endLimit := b.limitFileCache(ctx)
 	m := &meter{observer: b.observer, dir: b.dir, victims: victims(b.dir.Charter, b.Victim), latest: map[string]client.ServerStatus{}}
 	m.sample(ctx)
 	m.worstLag = 0
@@ -137,7 +138,7 @@ func (b *Bench) Measure(ctx context.Context) (*Report, error) {
 	endWatches := b.watch(ctx)
 	r, err := b.Run(ctx, start)
 	stop()
-	if err = errors.Join(err, <-struck, s.end(ctx, r), endWatches(cmp.Or(r, new(Report)))); err != nil {
+	if err = errors.Join(err, <-struck, endLimit(), s.end(ctx, r), endWatches(cmp.Or(r, new(Report)))); err != nil {
 		return nil, err
 	}
 	status := m.sample(ctx)

@@ -42,6 +42,8 @@ type Config struct {
 	Shifting bool
 	// ReadAll has every key read again after a run, and not only a sample, so that no lost write goes unseen.
 	ReadAll bool
+	// FileCacheMiB, if set, is how much of each server's files the kernel may cache during a run.
+	FileCacheMiB uint32
 	// HotRate is how many further operations a second go to one key. They follow
 	// the mix, with puts in place of inserts.
 	HotRate int
