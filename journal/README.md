@@ -69,6 +69,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [own-log.md](own-log.md): a log of our own, so that bytes reach the disk once. *Partly superseded.*
 - [overwriting-the-log.md](overwriting-the-log.md): zeros and recycled files halve a sync, and how recovery still finds the end.
 - [eighty-minutes.md](eighty-minutes.md): running for longer than the retention, and which files to collect. *Partly superseded.*
+- [reading-ahead.md](reading-ahead.md): data larger than memory, and how a server goes on while its disk reads.
 - [beyond-memory.md](beyond-memory.md): reading ahead, caches, and the space and time that storage takes. *Partly superseded.*
 - [placement.md](placement.md): which servers hold a shard. *Partly superseded.*
 - [scatter.md](scatter.md): few peers against many. *Partly superseded.*

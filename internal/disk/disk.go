@@ -41,10 +41,25 @@ type Disk interface {
 	Commit() (synced func() error, err error)
 	// View returns all that is committed so far, synced or not.
 	View() View
+	// Older is a View that costs next to nothing, but may lack the writes from any moment after the last call of View.
+	Older() View
+	// ReadsWait reports whether reads have lately had to wait for the device.
+	ReadsWait() bool
 	// Close drops the pending writes. Views must be closed, and every synced
 	// that was called must have returned.
 	Close() error
 }
+
+// ReadOnly returns a Disk of which only Get and Scan may be called.
+func ReadOnly(r Reader) Disk { return readOnly{Reader: r} }
+
+type readOnly struct {
+	Reader
+	noDisk
+}
+
+// noDisk puts the methods of a Disk one level below those of the Reader beside it.
+type noDisk struct{ Disk }
 
 // CommitAndSync commits a batch, and waits until it is durable.
 func CommitAndSync(disk Disk) error {

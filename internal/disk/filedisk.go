@@ -62,6 +62,7 @@ type fileDisk struct {
 	index *pebble.DB
 	lock  *pebble.Lock
 	salt  salt
+	waits waitGauge
 
 	// The owner's.
 	pending   *batch // nil if nothing is written since the last Commit
@@ -206,6 +207,7 @@ func (d *fileDisk) Commit() (func() error, error) {
 		return nil, err
 	}
 	if b != nil {
+		d.waits.note(false) // or it would stay up once the caches hold all that is read
 		b.reserveTrailer()
 		if d.pending, d.committed, d.next = nil, b.end(), b.end(); d.next.offset() >= d.files.full {
 			d.next = startOf(d.next.file() + 2)

@@ -98,7 +98,9 @@ func (s scribbler) compare(t failer, what string, r, model Reader) {
 			keys = append(keys, parseBulk(key))
 		}
 	}
-	orPanic(GetAll(r, keys, func(k BulkKey, value []byte) bool {
+	all := keys
+	orPanic(GetAll(r, all, func(i int, value []byte) bool {
+		k := all[i]
 		if want := got(model.Get(keys[0].Append(nil))); k != keys[0] || !bytes.Equal(value, want) || (value == nil) != (want == nil) {
 			t.Fatalf("among many, %s has %.20q at %v, want %.20q at %v", what, value, k, want, keys[0])
 		}

@@ -15,6 +15,9 @@ type Memory struct {
 	durable   atomic.Pointer[tree]
 	dirty     bool
 	pending   int // bytes
+
+	// Slow is what [Memory.ReadsWait] says.
+	Slow bool
 }
 
 type tree struct {
@@ -80,6 +83,12 @@ func (m *Memory) Commit() (func() error, error) {
 
 // View implements [Disk].
 func (m *Memory) View() View { return memoryView{m.committed} }
+
+// Older implements [Disk].
+func (m *Memory) Older() View { return m.View() }
+
+// ReadsWait implements [Disk].
+func (m *Memory) ReadsWait() bool { return m.Slow }
 
 // Close implements [Disk].
 func (m *Memory) Close() error { return nil }

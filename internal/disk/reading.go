@@ -59,6 +59,10 @@ func (d *fileDisk) Scan(lo, hi []byte, each func(key, value []byte) bool) error 
 // View freezes the top layer, which only the owner may read while it grows.
 func (d *fileDisk) View() View {
 	d.freeze()
+	return d.Older()
+}
+
+func (d *fileDisk) Older() View {
 	r := d.begin(d.committed, nil)
 	r.index = d.index.NewSnapshot() // second, so that no layer is in neither
 	return &r
@@ -123,6 +127,9 @@ func (r *reading) fromIndex(key []byte, use func(stored []byte) error) error {
 // inOrder calls lookUp with the position of each key, from the lowest key to the highest.
 // All then share one iterator, and neighbours share its blocks and pages.
 func inOrder[K any](r *reading, keys []K, compare func(a, b K) int, lookUp func(r *reading, i int) error) (err error) {
+	if len(keys) == 0 {
+		return nil
+	}
 	order := make([]int, len(keys))
 	for i := range order {
 		order[i] = i
@@ -172,10 +179,6 @@ func (r *reading) find(k BulkKey) (found extent, err error) {
 	return found, err
 }
 
-// slowRead is longer than a read of the operating system's cache takes, and
-// shorter than a read of a device.
-const slowRead = 30 * time.Microsecond
-
 // load reads and checks a value, in buf if that suffices, and reports whether it was slow.
 func (r *reading) load(k BulkKey, e extent, buf []byte) (value []byte, slow bool, err error) {
 	b := slices.Grow(buf[:0], int(e.size)+checksumSize)[:e.size+checksumSize]
@@ -185,6 +188,7 @@ func (r *reading) load(k BulkKey, e extent, buf []byte) (value []byte, slow bool
 			return nil, false, err
 		}
 		slow = time.Since(start) > slowRead
+		r.d.waits.note(slow)
 	}
 	if value = b[:e.size]; binary.LittleEndian.Uint32(b[e.size:]) != k.checksum(value) {
 		return nil, false, Damage("the row at %v fails its checksum", e.at)
@@ -220,19 +224,29 @@ func (r *reading) loadAll(page BulkKey, list []extent, each func(k BulkKey, valu
 	return true, nil
 }
 
-// GetAll visits bulk rows in the order given, until each returns false. A value is nil if its
-// key is absent, and is valid only during the call.
-func GetAll(r Reader, keys []BulkKey, each func(k BulkKey, value []byte) bool) error {
-	switch r := r.(type) {
+// withReading calls use with the reading behind a Reader, and reports whether it has one.
+func withReading(from Reader, use func(*reading) error) (ok bool, err error) {
+	switch r := from.(type) {
+	case readOnly:
+		return withReading(r.Reader, use)
 	case *reading:
-		return r.d.cannotRead(r.getAll(keys, each))
+		return true, r.d.cannotRead(use(r))
 	case *fileDisk:
 		own := r.beginOwn(nil)
 		defer own.end()
-		return r.cannotRead(own.getAll(keys, each))
+		return withReading(&own, use)
 	}
-	for _, k := range keys {
-		if value, err := r.Get(k.Append(nil)); err != nil || !each(k, value) {
+	return false, nil
+}
+
+// GetAll visits bulk rows in the order given, with their positions, until each returns false. A value is nil if its
+// key is absent, and is valid only during the call.
+func GetAll(from Reader, keys []BulkKey, each func(i int, value []byte) bool) error {
+	if ok, err := withReading(from, func(r *reading) error { return r.getAll(keys, each) }); ok {
+		return err
+	}
+	for i, k := range keys {
+		if value, err := from.Get(k.Append(nil)); err != nil || !each(i, value) {
 			return err
 		}
 	}
@@ -240,17 +254,15 @@ func GetAll(r Reader, keys []BulkKey, each func(k BulkKey, value []byte) bool) e
 }
 
 // GetRows returns what Get would for each of many ordinary rows, and takes less time.
-func GetRows(from Reader, keys [][]byte) (values [][]byte, err error) {
-	values = make([][]byte, len(keys))
-	if d, ok := from.(*fileDisk); ok {
-		own := d.beginOwn(nil)
-		defer own.end()
-		return values, d.cannotRead(inOrder(&own, keys, bytes.Compare, func(r *reading, i int) (err error) {
+func GetRows(from Reader, keys [][]byte) ([][]byte, error) {
+	values := make([][]byte, len(keys))
+	ok, err := withReading(from, func(r *reading) error {
+		return inOrder(r, keys, bytes.Compare, func(r *reading, i int) (err error) {
 			values[i], err = r.Get(keys[i])
 			return err
-		}))
-	}
-	for i := 0; i < len(keys) && err == nil; i++ {
+		})
+	})
+	for i := 0; !ok && i < len(keys) && err == nil; i++ {
 		values[i], err = from.Get(keys[i])
 	}
 	return values, err
@@ -263,7 +275,7 @@ const readsAtOnce = 32
 const rowBufferSize = 4 << 10
 
 // getAll asks the device for a group of rows together, once one of them has had to wait.
-func (r *reading) getAll(keys []BulkKey, each func(k BulkKey, value []byte) bool) (err error) {
+func (r *reading) getAll(keys []BulkKey, each func(i int, value []byte) bool) (err error) {
 	buf := make([]byte, rowBufferSize)
 	extents := make([]extent, len(keys))
 	err = inOrder(r, keys, BulkKey.compare, func(r *reading, i int) (err error) {
@@ -273,23 +285,20 @@ func (r *reading) getAll(keys []BulkKey, each func(k BulkKey, value []byte) bool
 	if err != nil {
 		return err
 	}
-	for group := range slices.Chunk(keys, readsAtOnce) {
-		asked := false
-		for i, k := range group {
-			var value []byte
-			slow := false
-			if extents[i].at != 0 {
-				value, slow, err = r.load(k, extents[i], buf)
-			}
-			if err != nil || !each(k, value) {
-				return err
-			}
-			if slow && !asked {
-				asked = true
-				r.prefetch(extents[i+1 : len(group)])
-			}
+	asked := 0
+	for i, k := range keys {
+		var value []byte
+		slow := false
+		if extents[i].at != 0 {
+			value, slow, err = r.load(k, extents[i], buf)
 		}
-		extents = extents[len(group):]
+		if slow && i >= asked {
+			asked = min(i+1+readsAtOnce, len(keys))
+			r.prefetch(extents[i+1 : asked])
+		}
+		if err != nil || !each(i, value) {
+			return err
+		}
 	}
 	return nil
 }

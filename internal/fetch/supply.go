@@ -28,6 +28,22 @@ func Supply(c *store.Copy, w *frame.Want) *frame.Supply {
 	return s
 }
 
+// mostWantBytes is more than any want of the store has.
+const mostWantBytes = 32 << 10
+
+// IsBulk reports whether a want takes many reads, may wait its turn, and needs nothing but the copy.
+func IsBulk(w *frame.Want) bool {
+	return (w.Need == frame.NeedRecords || w.Need == frame.NeedEntries) && !w.Urgent && !w.AsksForStamp() && len(w.Bytes) <= mostWantBytes
+}
+
+// SupplyFrom is [Supply] for a bulk want, on any goroutine. It returns nil if the copy itself may have more to give.
+func SupplyFrom(shadow *store.Shadow, w *frame.Want) (s *frame.Supply) {
+	if !shadow.Use(func(c *store.Copy) { s = Supply(c, w) }) {
+		return nil
+	}
+	return s
+}
+
 func entriesTo(c *store.Copy, to reference.Point, after uint64) (entries []*reference.Entry) {
 	for bytes := 0; to.Index > after && bytes < portion; {
 		e := c.Find(to)

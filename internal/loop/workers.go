@@ -18,6 +18,8 @@ const (
 	Own Payer = iota
 	// Defence is for showing this server's own log.
 	Defence
+	// Disk is for reading the disk. Such jobs mostly wait, so they need no worker.
+	Disk
 	firstFirm
 )
 
@@ -38,6 +40,10 @@ func newWorkers(shared int) *workers {
 
 // run does a job once a worker is free for its payer.
 func (w *workers) run(payer Payer, job func()) {
+	if payer == Disk {
+		job()
+		return
+	}
 	if payer >= firstFirm {
 		share := w.shareOf(payer)
 		share <- struct{}{}

@@ -34,7 +34,8 @@ type follower struct {
 type offer struct {
 	entry   *reference.Entry
 	vouch   epoch.SignedVouch
-	heardIn uint64 // the batch
+	heardIn uint64       // the batch
+	ticket  store.Ticket // for the records that it needs
 }
 
 type vouched struct {
@@ -76,6 +77,7 @@ func (f *follower) hear(o offer) (keeps bool) {
 	case again != nil:
 		f.say(again)
 	case e.Before() == last && len(f.offers)+len(f.vouched) < unsettledEntries && f.bytes < unsettledBytes:
+		o.ticket = m.copy.ExpectEntry(e)
 		f.offers, f.bytes = append(f.offers, o), f.bytes+fetch.Weight(e)
 		return true
 	}
@@ -93,6 +95,10 @@ func (f *follower) step() {
 		if !f.hasServed && !opensEpoch || !f.m.mayTake(e) || f.isAheadOfOthers(e.Time) {
 			break
 		}
+		if f.waitsForDisk(f.offers[taken:]) {
+			f.offers = slices.Delete(f.offers, 0, taken)
+			return
+		}
 		f.take(&f.offers[taken])
 	}
 	f.offers = slices.Delete(f.offers, 0, taken)
@@ -106,6 +112,18 @@ func (f *follower) step() {
 		f.bytes -= fetch.Weight(o.entry)
 		return true
 	})
+}
+
+// waitsForDisk reports whether the first of some offers needs records that are being read, and there is room for all to wait.
+func (f *follower) waitsForDisk(offers []offer) bool {
+	if f.m.copy.HasRead(offers[0].ticket) {
+		return false
+	}
+	bytes := 0
+	for i := range offers {
+		bytes += offers[i].entry.Size()
+	}
+	return bytes <= readingBytes
 }
 
 // isAheadOfOthers reports whether a time is too far ahead of some other server's clock, and no two of them bear it out.

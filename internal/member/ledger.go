@@ -74,7 +74,7 @@ func (m *Member) catchUp() {
 	now := m.srv.Now()
 	for m.copy.Ran().Index < m.copy.Head().Index {
 		isNear := m.isSeated() && m.copy.Head().Index-m.copy.Ran().Index <= reference.MaxSegment+unsettledEntries
-		if !isNear && m.srv.replayed > now {
+		if !isNear && (m.srv.replayed > now || !m.copy.HasRead(m.copy.ExpectNext())) {
 			return
 		}
 		o := m.runNext()
@@ -112,12 +112,21 @@ func (m *Member) splice(entries []*reference.Entry) {
 	}
 }
 
-// Supply answers a want. The records are secret from all but the shard's members and its home.
+// MaySupply reports whether a server may have what it wants. The records are secret from all but the shard's members and its home.
 // While two members lack them, any candidate or draining server may have the ledger, to bring an old copy up to date.
 // A frozen copy may be of a ledger that was given up, and would lead the asker astray.
-func (m *Member) Supply(asker charter.ID, w *frame.Want) *frame.Supply {
+func (m *Member) MaySupply(asker charter.ID, w *frame.Want) bool {
+	if m.state == Frozen {
+		return false
+	}
 	isNeeded := w.Need != frame.NeedRecords && (m.standing.placeOf(asker) >= 0 || m.isDraining(asker)) && m.standing.lacksRecords()
-	if home := m.srv.Checker.Charter().Home(m.shard); m.state == Frozen || !m.epoch.Seats.Has(asker) && !slices.Contains(home[:], asker) && !isNeeded {
+	home := m.srv.Checker.Charter().Home(m.shard)
+	return m.epoch.Seats.Has(asker) || slices.Contains(home[:], asker) || isNeeded
+}
+
+// Supply answers a want.
+func (m *Member) Supply(asker charter.ID, w *frame.Want) *frame.Supply {
+	if !m.MaySupply(asker, w) {
 		return fetch.Refuse(w)
 	}
 	s := fetch.Supply(m.copy, w)

@@ -60,8 +60,8 @@ const (
 	passEntries, passBytes = 256, 4 << 20
 	// A follower takes at most this much beyond the newest receipt that it knows of, which is more than an honest leader sends.
 	unsettledEntries, unsettledBytes = epoch.Window, 32 << 20
-	// It keeps this much that it cannot take yet.
-	waitingBytes = 128 << 10
+	// It keeps this much that it cannot take yet, and this much for the moment in which their records are read.
+	waitingBytes, readingBytes = 128 << 10, 512 << 10
 	// A closer takes at most this much beyond that receipt, so that a stand-in can always fetch it all.
 	tailBytes = 96 << 20
 

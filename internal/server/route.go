@@ -2,7 +2,6 @@ package server
 
 import (
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/fetch"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
@@ -65,11 +64,7 @@ func (n *Node) route(from transport.Peer, f frame.Frame) {
 			n.shards.touch(r.Shard).HearRelayed(r)
 		}
 	case *frame.Want:
-		if m := n.shards.find(f.Shard); m != nil {
-			n.batcher.post(from, m.Supply(from.Member, f))
-		} else {
-			n.batcher.post(from, fetch.Refuse(f))
-		}
+		n.supplier.take(from, f)
 	case *frame.Supply:
 		n.shards.touch(f.Shard).Supplied(from.Member, f)
 	case *frame.ExcerptAsk:
@@ -87,22 +82,28 @@ func (n *Node) route(from transport.Peer, f frame.Frame) {
 	}
 }
 
-// takeCalls counts a direct read as served only at its leader, so that the servers' counts add up.
 func (n *Node) takeCalls(from transport.Peer, calls []frame.Call) {
 	n.admitted += len(calls)
-	isCongested := n.setup.Congested(from)
+	isCongested, held := n.setup.Congested(from), heldFrame{from: from}
 	for i := range calls {
-		q := &calls[i]
-		switch m := n.shards.find(q.Shard); {
-		case !q.Direct:
+		if q := &calls[i]; !held.add(q, n.expect(from, q)) {
+			n.takeCall(from, q, isCongested)
+		}
+	}
+	n.held.keep(held, calls)
+}
+
+// takeCall counts a direct read as served only at its leader, so that the servers' counts add up.
+func (n *Node) takeCall(from transport.Peer, q *frame.Call, isCongested bool) {
+	switch m := n.shards.find(q.Shard); {
+	case !q.Direct:
+		n.served++
+		n.shards.touch(q.Shard).Call(from, q)
+	case m == nil || isCongested:
+		n.batcher.out.Shed(from, q.Request.Digest())
+	default:
+		if m.Read(from, q); m.Epoch().Leader() == n.shared.Self.Server {
 			n.served++
-			n.shards.touch(q.Shard).Call(from, q)
-		case m == nil || isCongested:
-			n.batcher.out.Shed(from, q.Request.Digest())
-		default:
-			if m.Read(from, q); m.Epoch().Leader() == n.shared.Self.Server {
-				n.served++
-			}
 		}
 	}
 }

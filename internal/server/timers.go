@@ -18,6 +18,8 @@ const (
 	clockJump = time.Second
 	// syncEvery is the longest that anything stays unsynced, even if nothing waits for it.
 	syncEvery = time.Second
+	// ageEvery is how often the newest writes may be made readable for the goroutines that supply other servers.
+	ageEvery = 250 * time.Millisecond
 	// leastLog is the least time for which the server's own log is kept. A witness finds there the vouches that prove a fork.
 	leastLog = 10 * time.Minute
 )

@@ -161,6 +161,7 @@ func (c *Copy) findRow(p reference.Point) *entryRow {
 	if b := c.store.get(c.asideKey(p)); b != nil {
 		return c.decodeEntry(b)
 	}
+	c.store.hasMissed = true
 	return nil
 }
 

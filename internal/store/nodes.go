@@ -21,29 +21,40 @@ type source struct{ *Copy }
 // Load checks what it reads against its hash. A server that answered from a damaged node would sign
 // what the reference does not give, and be proven guilty.
 func (s source) Load(ref trie.Ref) (*trie.Node, error) {
-	if n := s.store.nodes.Get(s.cacheKey(ref.Place)); n != nil {
-		return *n, nil
-	}
-	if n := s.newNodes[ref.Place]; n != nil {
+	if n := s.nodeInMemory(ref.Place); n != nil {
 		return n, nil
 	}
-	n, row := new(trie.Node), s.get(rowNode, ref.Place)
-	sound := s.decode("a node of the trie", row, func(r *wire.Reader) {
-		n.Read(r)
-		if wire.Sum(row[:len(row)-len(r.Rest())]) != ref.Hash {
-			r.Fail("a node with the wrong hash")
-		}
-		for i := 0; n.Children != nil && i < trie.Fanout; i++ {
-			if !n.Children[i].IsEmpty() {
-				n.Children[i].Place = r.Uint()
-			}
-		}
-	})
-	if !sound {
+	n := decodeNode(s.get(rowNode, ref.Place), ref.Hash)
+	if n == nil {
+		s.damaged("a node of the trie")
 		return nil, s.store.err
 	}
-	s.cacheNode(ref.Place, n)
+	s.cacheNode(ref.Place, n, false)
 	return n, nil
+}
+
+func (c *Copy) nodeInMemory(place uint64) *trie.Node {
+	if n := c.store.nodes.Get(c.cacheKey(place)); n != nil {
+		return *n
+	}
+	return c.newNodes[place]
+}
+
+// decodeNode returns the node in a row, whose memory it shares, or nil unless that is sound and has the hash.
+func decodeNode(row []byte, hash wire.Hash) *trie.Node {
+	n, r := new(trie.Node), wire.NewReader(row)
+	if n.Read(r); wire.Sum(row[:len(row)-len(r.Rest())]) != hash {
+		return nil
+	}
+	for i := 0; n.Children != nil && i < trie.Fanout; i++ {
+		if !n.Children[i].IsEmpty() {
+			n.Children[i].Place = r.Uint()
+		}
+	}
+	if r.Done() != nil {
+		return nil
+	}
+	return n
 }
 
 func (c *Copy) writeNode(place uint64, n *trie.Node) {
@@ -55,17 +66,19 @@ func (c *Copy) writeNode(place uint64, n *trie.Node) {
 	}
 	c.store.row = row
 	c.set(rowNode, place, row)
-	c.cacheNode(place, n)
+	c.cacheNode(place, n, false)
 }
 
-// cacheNode prefers branches, each of which serves many keys.
-func (c *Copy) cacheNode(place uint64, n *trie.Node) {
+// cacheNode prefers branches, each of which serves many keys, and leaves that are dear because the next checkpoint will need them.
+func (c *Copy) cacheNode(place uint64, n *trie.Node, isDear bool) {
 	size, worth := int(unsafe.Sizeof(*n))+cap(n.Items)*int(unsafe.Sizeof(trie.Item{})), uint8(1)
 	for i := range n.Items {
 		size += len(wire.Hash{}) + len(n.Items[i].Value) // the values keep their row in memory
 	}
 	if n.Children != nil {
 		size, worth = size+int(unsafe.Sizeof(*n.Children)), 3
+	} else if isDear {
+		worth = 2
 	}
 	c.store.nodes.Put(c.cacheKey(place), n, size, worth)
 }

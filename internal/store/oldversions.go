@@ -98,6 +98,7 @@ func (c *Copy) supplyVersions(out *reply, w versionsWant) {
 	for steps := 0; steps < maxWanted && w.isOpen() && !out.isFull(); steps++ {
 		v, row, _ := c.version(w.from)
 		if v == nil {
+			c.store.hasMissed = true
 			return
 		}
 		out.add(true, row)

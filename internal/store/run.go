@@ -19,6 +19,9 @@ type running struct {
 	closed  []*segment         // those that end in a checkpoint, oldest first
 	open    segment
 
+	expectedTo uint64 // the last entry that [Copy.ExpectNext] has looked at
+	nextTicket Ticket // for those
+
 	settlings []settling // from that of the newest Final on
 
 	newNodes    map[uint64]*trie.Node      // of those segments, by place
@@ -237,6 +240,7 @@ func (t runningTrie) Get(_, key wire.Hash) (trie.Found, error) {
 }
 
 func (t runningTrie) Advance(_ wire.Hash, changes []trie.Item) (wire.Hash, error) {
+	t.loadChanged(changes)
 	ref, err := trie.Apply(t, t.newestRoot().ref, changes)
 	t.open.root.ref = ref
 	return ref.Hash, err

@@ -29,20 +29,17 @@ type Store struct {
 	nodes   *cache.Cache[*trie.Node]
 	entries *cache.Cache[*entryRow]
 	values  *cache.Cache[cachedValue]
+	ahead   ahead
+
+	hasMissed bool // something that it was to supply
 
 	logStart uint64 // the log has no row below this
 	key, row []byte // scratch
-	reply    reply  // likewise
 }
 
 // Open returns the Store on a disk. Its caches take about cacheBytes.
 func Open(d disk.Disk, c *charter.Checker, cacheBytes int) (*Store, error) {
-	s := &Store{
-		disk: d, checker: c, byShard: map[charter.Shard]*Copy{},
-		nodes:   cache.New[*trie.Node](cacheBytes / 8 * 5),
-		entries: cache.New[*entryRow](cacheBytes / 8),
-		values:  cache.New[cachedValue](cacheBytes / 4),
-	}
+	s := newStore(d, c, cacheBytes)
 	s.claimDisk()
 	s.scan([]byte{rowState}, []byte{rowState + 1}, func(key, row []byte) bool {
 		s.Copy(charter.Shard(binary.BigEndian.Uint32(key[1:]))).load(row)
@@ -52,6 +49,15 @@ func Open(d disk.Disk, c *charter.Checker, cacheBytes int) (*Store, error) {
 		return nil, fmt.Errorf("cannot use the server's data: %w", s.err)
 	}
 	return s, nil
+}
+
+func newStore(d disk.Disk, c *charter.Checker, cacheBytes int) *Store {
+	return &Store{
+		disk: d, checker: c, byShard: map[charter.Shard]*Copy{},
+		nodes:   cache.New[*trie.Node](cacheBytes / 8 * 5),
+		entries: cache.New[*entryRow](cacheBytes / 8),
+		values:  cache.New[cachedValue](cacheBytes / 4),
+	}
 }
 
 // Err returns the first failure. After one, the server must stop.

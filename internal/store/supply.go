@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/reference"
@@ -67,8 +68,10 @@ func (w *recordsWant) read(r *wire.Reader) {
 
 // Supply answers another server's [Copy.FillWant] or [Copy.VersionsWant]. It applies no access rules.
 func (c *Copy) Supply(want []byte) []byte {
-	out := &c.store.reply
+	out := replies.Get().(*reply)
+	defer replies.Put(out)
 	if *out = append((*out)[:0], 1); !c.supply(out, want) {
+		c.store.hasMissed = true
 		return reply{0}
 	}
 	return bytes.Clone(*out)
@@ -99,6 +102,11 @@ func (c *Copy) supply(out *reply, want []byte) (has bool) {
 }
 
 func (c *Copy) supplyNodes(out *reply, root trie.Ref, paths []trie.Path) {
+	searches := make([]*search, len(paths))
+	for i, path := range paths {
+		searches[i] = &search{shard: c.shard, to: path, next: root}
+	}
+	c.loadAll(searches)
 	for _, path := range paths {
 		if n, _, _, _ := trie.Descend(source{c}, root, path); n != nil { // the source keeps its own failure
 			c.store.row = n.Append(c.store.row[:0])
@@ -118,7 +126,8 @@ func (c *Copy) supplyRecords(out *reply, links []reference.Link) {
 		}
 		keys = append(keys, disk.BulkOf(rowVersion, uint32(c.shard), slot), disk.BulkOf(rowValue, uint32(c.shard), slot))
 	}
-	c.store.fail(disk.GetAll(c.store.disk, keys, func(k disk.BulkKey, row []byte) bool {
+	c.store.fail(disk.GetAll(c.store.disk, keys, func(i int, row []byte) bool {
+		k := keys[i]
 		isVersion := k.Kind() == rowVersion
 		if isVersion && row == nil {
 			row = unstored[k.Number]
@@ -131,6 +140,9 @@ func (c *Copy) supplyRecords(out *reply, links []reference.Link) {
 }
 
 type reply []byte
+
+// replies has room in which to build one.
+var replies = sync.Pool{New: func() any { return new(reply) }}
 
 func (r *reply) isFull() bool { return len(*r) >= fullReply }
 

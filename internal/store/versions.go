@@ -3,7 +3,9 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/cache"
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/reference"
@@ -36,8 +38,13 @@ func (v *version) appendRow(b []byte) versionRow {
 }
 
 func (c *Copy) byRevision(l reference.Link) []byte {
-	c.store.key = appendNumbers(c.key(rowByRevision, l.Revision), l.Index, uint64(l.Position))
+	c.store.key = appendByRevision(c.store.key[:0], c.shard, l)
 	return c.store.key
+}
+
+func appendByRevision(b []byte, shard charter.Shard, l reference.Link) []byte {
+	b = binary.BigEndian.AppendUint32(append(slices.Grow(b, 24), rowByRevision), uint32(shard))
+	return appendNumbers(numbered(b, l.Revision), l.Index, uint64(l.Position))
 }
 
 // byKey ends the key in a way that keeps the order of keys, even if one is a prefix of another.
@@ -87,16 +94,22 @@ func (c *Copy) storedSlot(l reference.Link) uint64 {
 
 // storedSlots is storedSlot for many versions at once.
 func (c *Copy) storedSlots(links []reference.Link) []uint64 {
-	keys, slots := make([][]byte, len(links)), make([]uint64, len(links))
+	keys := make([][]byte, len(links))
 	for i, l := range links {
-		keys[i] = bytes.Clone(c.byRevision(l))
+		keys[i] = appendByRevision(nil, c.shard, l)
 	}
-	rows, err := disk.GetRows(c.store.disk, keys)
+	slots, err := readSlots(c.store.disk, keys)
 	c.store.fail(err)
+	return slots
+}
+
+func readSlots(from disk.Reader, keys [][]byte) ([]uint64, error) {
+	slots := make([]uint64, len(keys))
+	rows, err := disk.GetRows(from, keys)
 	for i, row := range rows {
 		slots[i], _ = binary.Uvarint(row)
 	}
-	return slots
+	return slots, err
 }
 
 // slotOf is storedSlot, but also knows the versions that have not been stored yet.
@@ -150,6 +163,10 @@ func (c *Copy) valueKey(r *reference.Record) cache.Key {
 	return c.cacheKey(binary.LittleEndian.Uint64(r.Value[:]))
 }
 
+func (c *Copy) cacheValue(r *reference.Record, value reference.Value) {
+	c.store.values.Put(c.valueKey(r), cachedValue{r.Value, value}, cap(value), 1)
+}
+
 // renewCached gives a put's value the place in the cache of the one that it replaces. A key that was read will be read again.
 func (c *Copy) renewCached(change *reference.Change, e *reference.Entry) {
 	if !change.Old.Exists() || c.store.values.Get(c.valueKey(&change.Old)) == nil {
@@ -158,7 +175,7 @@ func (c *Copy) renewCached(change *reference.Change, e *reference.Entry) {
 	c.store.values.Remove(c.valueKey(&change.Old))
 	if r := &change.Record; r.Exists() && int(r.Position) < len(e.Values) && r.Holds(e.Values[r.Position]) {
 		value := bytes.Clone(e.Values[r.Position]) // or it would keep its frame in memory
-		c.store.values.Put(c.valueKey(r), cachedValue{r.Value, value}, cap(value), 1)
+		c.cacheValue(r, value)
 	}
 }
 
@@ -168,8 +185,7 @@ func (c *Copy) Value(r *reference.Record) reference.Value {
 	if !r.Exists() {
 		return nil
 	}
-	key := c.valueKey(r)
-	if cached := c.store.values.Get(key); cached != nil && cached.digest == r.Value {
+	if cached := c.store.values.Get(c.valueKey(r)); cached != nil && cached.digest == r.Value {
 		return cached.value
 	}
 	value := c.valueAt(c.slotOf(r.Link()))
@@ -179,7 +195,7 @@ func (c *Copy) Value(r *reference.Record) reference.Value {
 		}
 		return nil
 	}
-	c.store.values.Put(key, cachedValue{r.Value, value}, cap(value), 1)
+	c.cacheValue(r, value)
 	return value
 }
 
