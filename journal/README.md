@@ -97,6 +97,7 @@ But two signatures of three are not final, and the patches for that never conver
 
 **Checking and measuring**
 
+- [crooked-gateways-and-wrong-clocks.md](crooked-gateways-and-wrong-clocks.md): payments beside a gateway that cheats and clocks that are wrong, and a judge of strict serializability.
 - [lab.md](lab.md): faults, load and histories on real processes. *Partly superseded.*
 - [lab-third-design.md](lab-third-design.md): councillors in the lab, what the council costs, and a wrong guess in the model of a delete.
 - [full-shape.md](full-shape.md): 240 and 1,000 servers on separate machines, with real power cuts and wrong clocks.

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -12,6 +13,7 @@ import (
 func faultCommand() *cobra.Command {
 	var dir string
 	var oneWay bool
+	var ahead time.Duration
 	cmd := &cobra.Command{
 		Use:   "fault --dir DIR",
 		Short: "Make a fault in a running union, and return once it is in force",
@@ -29,7 +31,7 @@ lab.json names, and start it. With several hosts, partition and heal on each.`,
 	dirFlag(cmd, &dir)
 	add := func(use, short string, args cobra.PositionalArgs) *cobra.Command {
 		sub := &cobra.Command{Use: use, Short: short, Args: args, RunE: func(sub *cobra.Command, args []string) error {
-			f := lab.Fault{Action: sub.Name(), OneWay: oneWay}
+			f := lab.Fault{Action: sub.Name(), OneWay: oneWay, Ahead: ahead}
 			switch f.Action {
 			case "heal":
 			case "partition":
@@ -65,5 +67,7 @@ lab.json names, and start it. With several hosts, partition and heal on each.`,
 		Flags().BoolVar(&oneWay, "one-way", false, "lose only what the named send: they still hear the other servers")
 	add("heal", "End the partition", cobra.NoArgs)
 	add("rogue SERVER BEHAVIOUR", `Tell a server in --rogues to misbehave, or to be "honest" again`, cobra.ExactArgs(2))
+	add("clock SERVER --ahead TIME", "Give a server in --rogues a wrong time of day, which outlasts its restarts", cobra.ExactArgs(1)).
+		Flags().DurationVar(&ahead, "ahead", 0, "how far it is ahead, like 200ms or -1h; 0 puts it right")
 	return cmd
 }

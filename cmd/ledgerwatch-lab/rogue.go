@@ -1,26 +1,28 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
-	"os"
 	"slices"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/keyfile"
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/lab/rogue"
 	"quayside.example/ledgerwatch/internal/server"
+	"quayside.example/ledgerwatch/keys"
 )
 
 func roguesCommand() *cobra.Command {
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "rogues",
-		Short: "List the ways in which a rogue server can misbehave, and how each must end",
+		Short: "List the ways in which a rogue server or gateway can misbehave, and how each must end",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if asJSON {
@@ -52,30 +54,44 @@ func checkBehaviour(name string) error {
 // serveRogueCommand is what the lab runs in place of `ledgerwatch serve`.
 func serveRogueCommand() *cobra.Command {
 	cfg := server.Config{Logger: logger()}
+	flags := map[string]*string{"data": &cfg.Dir, "listen": &cfg.Listen, "routes": &cfg.Routes}
+	return impostor(lab.RogueCommand, flags, func(ctx context.Context, c *charter.Charter, key *keys.Private, orders string) error {
+		cfg.Charter, cfg.Key = c, key
+		return rogue.Run(ctx, cfg, orders)
+	})
+}
+
+// rogueGatewayCommand is what the lab runs in place of `ledgerwatch gateway`.
+func rogueGatewayCommand() *cobra.Command {
+	var cfg gateway.Config
+	flags := map[string]*string{"data": &cfg.Dir, "etcd": &cfg.Etcd, "http": &cfg.HTTP, "routes": &cfg.Routes}
+	return impostor(lab.RogueGatewayCommand, flags, func(ctx context.Context, c *charter.Charter, key *keys.Private, orders string) error {
+		cfg.Charter, cfg.Key, cfg.Logger, cfg.Timeout = c, key, logger(), gateway.DefaultTimeout
+		rogue.Corrupt(ctx, c, key, orders, cfg.Logger)
+		g, err := gateway.Open(cfg)
+		if err != nil {
+			return err
+		}
+		return g.Run(ctx)
+	})
+}
+
+// impostor returns a hidden command that takes a member's flags, some others, and --orders.
+func impostor(use string, flags map[string]*string, run func(ctx context.Context, c *charter.Charter, key *keys.Private, orders string) error) *cobra.Command {
 	var charterFile, keyFile, orders string
-	cmd := &cobra.Command{
-		Use:    lab.RogueCommand,
-		Hidden: true,
-		Args:   cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			file, err := os.ReadFile(charterFile)
-			if err != nil {
-				return err
-			}
-			if cfg.Charter, err = charter.Parse(file); err != nil {
-				return err
-			}
-			if cfg.Key, err = keyfile.Read(keyFile); err != nil {
-				return err
-			}
-			return rogue.Run(cmd.Context(), cfg, orders)
-		},
-	}
-	for name, value := range map[string]*string{"charter": &charterFile, "key": &keyFile, "data": &cfg.Dir, "listen": &cfg.Listen, "routes": &cfg.Routes} {
-		cmd.Flags().StringVar(value, name, "", "as for ledgerwatch serve")
+	cmd := &cobra.Command{Use: use, Hidden: true, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error {
+		cfg, err := client.ReadConfig(charterFile, keyFile)
+		if err != nil {
+			return err
+		}
+		return run(cmd.Context(), cfg.Charter, cfg.Key, orders)
+	}}
+	flags["charter"], flags["key"] = &charterFile, &keyFile
+	for name, value := range flags {
+		cmd.Flags().StringVar(value, name, "", "as for ledgerwatch")
 	}
 	cmd.Flags().StringVar(&orders, "orders", "", "the file that names a behaviour")
 	return cmd
 }
 
-var behaviours = slices.Concat(rogue.Behaviours(), rogue.LiesToReaders(), rogue.LiesToPayers())
+var behaviours = slices.Concat(rogue.Behaviours(), rogue.LiesToReaders(), rogue.LiesToPayers(), rogue.Ruses())

@@ -16,11 +16,12 @@ import (
 
 // A Fault is an order from another process to a running lab.
 type Fault struct {
-	Action    string   // kill, stop, start, pause, resume, partition, heal or rogue
-	Server    string   // or a councillor or gateway; for all but partition and heal
-	Names     []string // for partition
-	OneWay    bool     // for partition
-	Behaviour string   // for rogue
+	Action    string        // kill, stop, start, pause, resume, partition, heal, rogue or clock
+	Server    string        // or a councillor or gateway; for all but partition and heal
+	Names     []string      // for partition
+	OneWay    bool          // for partition
+	Behaviour string        // for rogue
+	Ahead     time.Duration // for clock
 }
 
 // control says how to reach a running lab. It listens on loopback, since a Unix
@@ -107,6 +108,8 @@ func (u *Union) obey(f Fault) error {
 		return u.Heal()
 	case "rogue":
 		return u.Rogue(f.Server, f.Behaviour)
+	case "clock":
+		return u.order(f.Server, ".clock", f.Ahead.String())
 	}
 	return fmt.Errorf("there is no fault %q: see `ledgerwatch-lab fault --help`", f.Action)
 }

@@ -165,11 +165,19 @@ func (u *Union) SetCuts(wanted ...Cut) error {
 // Rogue orders one of the configured rogues to take up a behaviour of package
 // rogue, or to be "honest" again.
 func (u *Union) Rogue(server, behaviour string) error {
+	if behaviour != "honest" && strings.HasPrefix(server, gatewayPrefix) != strings.HasPrefix(behaviour, gatewayPrefix) {
+		return fmt.Errorf("%s cannot take up %s: a gateway's behaviours begin with %q, and a server's do not", server, behaviour, gatewayPrefix)
+	}
+	return u.order(server, "", behaviour)
+}
+
+// order writes one of the files that a rogue obeys.
+func (u *Union) order(server, suffix, line string) error {
 	return u.faultOn(server, func(n *node) error {
 		if !n.rogue {
 			return fmt.Errorf("%s runs the real program, which cannot misbehave: start the union with --rogues %[1]s", server)
 		}
-		if err := replaceFile(u.OrdersFile(server), []byte(behaviour+"\n"), 0o644); err != nil {
+		if err := replaceFile(u.OrdersFile(server)+suffix, []byte(line+"\n"), 0o644); err != nil {
 			return err
 		}
 		return Sleep(u.ctx, ordersSettle)

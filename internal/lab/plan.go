@@ -19,6 +19,9 @@ import (
 // takes the flags of `ledgerwatch serve`, and --orders.
 const RogueCommand = "serve-rogue"
 
+// RogueGatewayCommand is the same for `ledgerwatch gateway`.
+const RogueGatewayCommand = "gateway-rogue"
+
 // These are about as many processors as a gateway and a councillor can use.
 const gatewayProcs, councillorProcs = 8, 2
 
@@ -35,8 +38,8 @@ func (u *Union) plan(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("%q is not among the union's hosts (%s): say which of them this is with --host", host, strings.Join(hosts, ", "))
 	}
 	for _, name := range cfg.Rogues {
-		if m := u.Charter.Named(name); m == nil || m.Role != charter.Server {
-			return fmt.Errorf("the union has no server %q to be a rogue: choose from s1 to s%d", name, len(u.Charter.Servers()))
+		if m := u.Charter.Named(name); m == nil || m.Role != charter.Server && !strings.HasPrefix(name, gatewayPrefix) {
+			return fmt.Errorf("the union has no server %q to be a rogue: choose from s1 to s%d, or a gateway such as gateway-f1", name, len(u.Charter.Servers()))
 		}
 	}
 	program, err := u.Program(ctx, "ledgerwatch")
@@ -80,7 +83,11 @@ func (u *Union) plan(ctx context.Context, cfg Config) error {
 	}
 	// Ports are picked only now that those in the charter are reserved.
 	for _, firm := range firms {
-		if err := u.planGateway(u.Charter.Named(GatewayOf(firm)), program); err != nil {
+		command := []string{program, "gateway"}
+		if slices.Contains(cfg.Rogues, GatewayOf(firm)) {
+			command = []string{rogueProgram, RogueGatewayCommand, "--orders", u.OrdersFile(GatewayOf(firm))}
+		}
+		if err := u.planGateway(u.Charter.Named(GatewayOf(firm)), command...); err != nil {
 			return err
 		}
 	}
@@ -136,8 +143,9 @@ func (u *Union) planListener(m *charter.Member, command ...string) (*node, error
 	return n, nil
 }
 
-func (u *Union) planGateway(m *charter.Member, program string) error {
-	n := u.newNode(u.Charter, m, program, "gateway")
+func (u *Union) planGateway(m *charter.Member, command ...string) error {
+	n := u.newNode(u.Charter, m, command...)
+	n.rogue = command[1] == RogueGatewayCommand
 	for _, address := range []*string{&n.etcd, &n.address} {
 		port, err := u.ports.pick()
 		if err != nil {

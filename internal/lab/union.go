@@ -25,7 +25,7 @@ type Config struct {
 	Host string
 	// RTT is added to round trips between firms.
 	RTT time.Duration
-	// Rogues are servers that run the lab's own program. They behave until told
+	// Rogues are servers and gateways that run the lab's own program. They behave until told
 	// otherwise.
 	Rogues []string
 	// Program, if set, is the ledgerwatch that councillors, gateways and honest servers run.

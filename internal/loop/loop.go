@@ -38,6 +38,9 @@ type Host interface {
 	Go(payer Payer, job func() func())
 }
 
+// ForClient returns the host that a client's core is given. Only the lab's program replaces it, to make a gateway cheat or have a wrong clock.
+var ForClient = func(h Host) Host { return h }
+
 // An Event is a frame that arrived, a sweep with its frames, or else a function to call.
 type Event struct {
 	From  transport.Peer

@@ -55,9 +55,8 @@ func (t *trial) together(jobs ...func(context.Context, *rand.Rand)) (stop func()
 	return stop
 }
 
-// openBank puts the accounts, and starts the callers.
-func (t *trial) openBank() *bank {
-	b := &bank{t: t, Dealings: Dealings{Forgetful: t.forgetful}, heard: make([]int64, 3)}
+// openAccounts puts them all at one revision.
+func (t *trial) openAccounts() (rev int64) {
 	var opening txn
 	for _, key := range accounts {
 		opening.Then = append(opening.Then, part{"put": key, "value": fmt.Sprint(openingBalance)})
@@ -67,8 +66,14 @@ func (t *trial) openBank() *bank {
 		answer = t.lastGateway().txn(t.ctx, opening, "opening")
 		return answer.outcome == wrote
 	})
+	return answer.Rev
+}
+
+// openBank puts the accounts, and starts the callers.
+func (t *trial) openBank() *bank {
+	b, opened := &bank{t: t, Dealings: Dealings{Forgetful: t.forgetful}, heard: make([]int64, 3)}, t.openAccounts()
 	for _, key := range accounts {
-		b.Opening = append(b.Opening, Change{Key: key, Value: fmt.Sprint(openingBalance), Rev: answer.Rev})
+		b.Opening = append(b.Opening, Change{Key: key, Value: fmt.Sprint(openingBalance), Rev: opened})
 	}
 	b.stop = t.together(paced(t.payments, b.pay), paced(t.payments/3, b.read), b.audit)
 	b.stopWatching = t.together(b.watcher(0, "http", bankPrefix), b.watcher(1, "etcd", bankPrefix), b.watcher(2, "http", accountPrefix+tag), b.glance)

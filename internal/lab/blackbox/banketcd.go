@@ -117,6 +117,8 @@ func (g *gateway) watchByEtcd(ctx context.Context, prefix string, after int64, h
 		create.StartRevision = after + 1
 	}
 	_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}) // Recv gives the reason
+	// Without this, a watcher of a quiet bank would get on only in a stint of over five seconds.
+	_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: new(pb.WatchProgressRequest)}})
 	for {
 		resp, err := stream.Recv()
 		switch {

@@ -39,6 +39,7 @@ func judgeBooks(d *Dealings) []breach {
 		b.checkFeed(f)
 	}
 	b.checkRealTime()
+	b.checkSerialOrder()
 	return b.found
 }
 

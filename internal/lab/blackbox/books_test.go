@@ -114,3 +114,50 @@ Servers s3 of firm f3, s4 of firm f4 and s2 of firm f2 signed entry 9 of shard 2
 		}
 	}
 }
+
+// skewedDealings has two payments between different accounts. The second begins after the first is answered, and has the lower revision.
+func skewedDealings() *Dealings {
+	d := &Dealings{Records: []Change{{"pay/1", "1", 90, false}, {"pay/2", "2", 50, false}}, Statements: map[string][]Change{}, Attempts: []*Attempt{
+		{Span: Span{"f1", 2, 3}, Record: "pay/1", Mark: "1", From: "a", To: "b", Amount: 1, Outcome: wrote, Rev: 90},
+		{Span: Span{"f1", 4, 5}, Record: "pay/2", Mark: "2", From: "c", To: "d", Amount: 1, Outcome: wrote, Rev: 50},
+	}}
+	for _, c := range []Change{{"a", "99", 90, false}, {"b", "101", 90, false}, {"c", "99", 50, false}, {"d", "101", 50, false}} {
+		opening := Change{c.Key, "100", 10, false}
+		d.Opening, d.Statements[c.Key] = append(d.Opening, opening), []Change{opening, c}
+	}
+	return d
+}
+
+func TestJudgeOfBooksHoldsRealTimeAcrossKeys(t *testing.T) {
+	// This reader runs beside both payments, and sees only the later. Each key by itself, and the order of revisions, allow that.
+	reader := func(d *Dealings) *Reading {
+		return &Reading{Span: Span{"f2", 1, 6}, What: "txn", Rev: 60, Keys: []string{"a", "c"}, Fresh: true, Records: []Change{d.Opening[0], d.Statements["c"][1]}}
+	}
+	// So does this payment, by the order of the versions that it leaves.
+	payer := func(d *Dealings) *Attempt {
+		a := &Attempt{Span: Span{"f2", 1, 6}, Record: "pay/3", Mark: "3", From: "a", To: "c", Amount: 5, Outcome: wrote, Rev: 60}
+		d.Attempts, d.Records = append(d.Attempts, a), append(d.Records, Change{"pay/3", "3", 60, false})
+		d.Statements["a"] = []Change{d.Opening[0], {"a", "95", 60, false}, {"a", "94", 90, false}}
+		d.Statements["c"] = append(d.Statements["c"], Change{"c", "104", 60, false})
+		return a
+	}
+	for _, test := range []struct {
+		name      string
+		isAllowed bool
+		plant     func(d *Dealings)
+	}{
+		{"revisions against real time", true, func(*Dealings) {}},
+		{"a read at a revision", true, func(d *Dealings) { d.Readings = []*Reading{reader(d)}; d.Readings[0].Fresh = false }},
+		{"adds, which commute", true, func(d *Dealings) { payer(d) }},
+		{"a transaction that reads a snapshot", false, func(d *Dealings) { d.Readings = []*Reading{reader(d)} }},
+		{"a swap that compares one", false, func(d *Dealings) { payer(d).If = []Change{d.Opening[0], {Key: "c", Rev: 50}} }},
+	} {
+		d := skewedDealings()
+		test.plant(d)
+		found := judgeBooks(d)
+		isCircle := len(found) == 1 && found[0].promise == serializable && strings.Contains(found[0].text, "the last before the first")
+		if test.isAllowed && found != nil || !test.isAllowed && !isCircle {
+			t.Errorf("%s: the judge finds %v", test.name, found)
+		}
+	}
+}

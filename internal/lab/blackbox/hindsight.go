@@ -7,7 +7,7 @@ import (
 )
 
 // Hindsight is what the callers have been told by some moment. No call that begins later may go back behind it.
-// Revisions of unrelated writes need not follow real time, so it is kept for each key.
+// Revisions of unrelated writes need not follow real time, so it is kept for each key. Real time across keys is judged in serial.go.
 type hindsight struct {
 	*books
 	told        map[string]int64 // the revision of each key's newest version that an answer has shown

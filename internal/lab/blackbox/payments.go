@@ -31,6 +31,8 @@ func paymentScenarios() []scenario {
 		{name: "power-cut", firms: 4, shards: 8, script: crashOfAll},
 		{name: "gateways", flags: "--rtt 20ms", script: gatewaysDieHalfWay},
 		{name: "bad-gateway", flags: "--rtt 10ms", script: badGateway},
+		{name: "clocks", firms: 4, servers: 8, shards: 8, flags: allTakeOrders, payments: 2 * usualPayments, script: wrongClocks},
+		{name: "crook", firms: 4, shards: 4, flags: "--rogues s1,gateway-f1,gateway-f2", script: crookAmidWrongClocks},
 		{name: "kept-locks", flags: "--rtt 20ms", rogue: "keep-locks", script: locksKept},
 		{name: "busy", firms: 4, shards: 16, payments: 150, mix: mix{100, true}, script: crashes},
 		{name: "crash", firms: 4, shards: 4, script: crashes},

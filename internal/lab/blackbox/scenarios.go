@@ -75,6 +75,7 @@ func scenarios(lies []behaviour) []scenario {
 		{name: "large-values", firms: 4, shards: 1, disks: catchesUp, script: largeValues},
 		{name: "damage", firms: 4, shards: 2, mix: mix{rate: 300}, disks: damageStops, script: damage},
 		{name: "restore", firms: 4, shards: 4, seatsChange: true, script: restore},
+		{name: "restore-torn", firms: 4, servers: 8, shards: 16, seatsChange: true, script: restoreAmidPayments},
 		{name: "kept-receipts", firms: 4, shards: 4, script: keptReceipts},
 		{name: "gone-back", firms: 4, shards: 2, disks: goneBack, ruinous: true, script: allGoBack},
 		{name: "theseus", firms: 4, shards: 6, seatsChange: true, script: theseus},
@@ -100,4 +101,4 @@ func scenarios(lies []behaviour) []scenario {
 }
 
 // forCI names the scenarios of -ci.
-var forCI = []string{"power-cut-small", "amnesia-old", "two-wipes", "wrong-value", "fork", "pay-crash"}
+var forCI = []string{"power-cut-small", "amnesia-old", "two-wipes", "wrong-value", "fork", "pay-crash", "pay-crook"}

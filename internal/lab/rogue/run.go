@@ -4,26 +4,30 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/server"
+	"quayside.example/ledgerwatch/keys"
 )
 
-// Run serves honestly until the file orders holds the name of a behaviour. When
-// that strikes, Run appends the time (RFC 3339), a space and the name as a line to
-// orders+".struck", which is for the lab alone: no member reads it.
-func Run(ctx context.Context, cfg server.Config, orders string) error {
+// Run serves honestly until it is given [orders] in a file.
+func Run(ctx context.Context, cfg server.Config, file string) error {
+	given := follow(ctx, file, cfg.Logger)
 	cfg.NewCore = func(setup server.Setup) (server.Core, error) {
+		setup.Host = skewed{setup.Host, given}
 		r, err := New(setup)
 		if err != nil {
 			return nil, err
 		}
-		o := &ordered{Rogue: r, orders: orders}
+		o := &ordered{Rogue: r, orders: given}
 		// A lie that an earlier run told is not told again.
-		past, _ := os.ReadFile(o.strikes()) // missing until the first strike
-		if b := find(o.read()); b != nil && b.Ends == Proven && strings.Contains(string(past), " "+b.Name+"\n") {
+		if b := find(given.behaviour()); b != nil && b.Ends == Proven && strings.Contains(given.read(".struck")+"\n", " "+b.Name+"\n") {
 			o.order = b.Name
 		}
 		return o, nil
@@ -31,26 +35,85 @@ func Run(ctx context.Context, cfg server.Config, orders string) error {
 	return server.Run(ctx, cfg)
 }
 
-// ordered is a Rogue that takes its orders from a file.
-type ordered struct {
-	*Rogue
-	orders, order string
-	noted         bool
+// Corrupt has the gateway that this process is about to open obey the [orders] in a file.
+func Corrupt(ctx context.Context, c *charter.Charter, key *keys.Private, file string, logger *slog.Logger) {
+	given := follow(ctx, file, logger)
+	loop.ForClient = func(h loop.Host) loop.Host {
+		return &crook{skewed{h, given}, given, c, charter.NewSigner(c, key), map[charter.Shard]*sample{}}
+	}
 }
 
-func (o *ordered) strikes() string { return o.orders + ".struck" }
+// orders are a file with the name of a behaviour, and beside it one that ends in ".clock" and says how far ahead the clock is.
+// When a behaviour strikes, the time (RFC 3339), a space and its name are appended as a line to one that ends in ".struck".
+// That is for the lab alone: no member reads it.
+type orders struct {
+	file   string
+	logger *slog.Logger
+	name   atomic.Pointer[string]
+	ahead  atomic.Int64 // a time.Duration
+	noted  string       // the behaviour that has last struck
+}
 
-func (o *ordered) read() string {
-	file, _ := os.ReadFile(o.orders) // missing until the first order
+func follow(ctx context.Context, file string, logger *slog.Logger) *orders {
+	o := &orders{file: file, logger: logger}
+	o.poll()
+	go func() {
+		for ticks := time.Tick(20 * time.Millisecond); ctx.Err() == nil; <-ticks {
+			o.poll()
+		}
+	}()
+	return o
+}
+
+func (o *orders) poll() {
+	ahead, _ := time.ParseDuration(o.read(".clock")) // 0 until there is an order
+	o.ahead.Store(int64(ahead))
+	o.name.Store(new(o.read("")))
+}
+
+func (o *orders) read(suffix string) string {
+	file, _ := os.ReadFile(o.file + suffix) // missing at first
 	return strings.TrimSpace(string(file))
 }
 
+func (o *orders) behaviour() string { return *o.name.Load() }
+
+func (o *orders) noteStrike(behaviour string) {
+	if o.noted == behaviour {
+		return
+	}
+	o.noted = behaviour
+	file, err := os.OpenFile(o.file+".struck", os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o644)
+	if err == nil {
+		_, err = fmt.Fprintln(file, time.Now().Format(time.RFC3339Nano), behaviour)
+		err = errors.Join(err, file.Close())
+	}
+	if err != nil {
+		o.logger.Error("cannot tell the lab of a strike", "error", err)
+	}
+}
+
+// A skewed host has the time of day that it is ordered to have.
+type skewed struct {
+	loop.Host
+	orders *orders
+}
+
+func (h skewed) Wall() time.Time { return h.Host.Wall().Add(time.Duration(h.orders.ahead.Load())) }
+
+// ordered is a Rogue that obeys orders.
+type ordered struct {
+	*Rogue
+	orders *orders
+	order  string
+}
+
 func (o *ordered) Tick() {
-	if order := o.read(); order != "" && order != o.order {
+	if order := o.orders.read(""); order != "" && order != o.order { // at once, as two rogues that were paused must begin together
 		if err := o.Order(order); err != nil {
 			o.setup.Logger.Error("ignoring an order", "error", err)
 		} else {
-			o.noted = false
+			o.orders.noted = ""
 		}
 		o.order = order
 	}
@@ -59,17 +122,8 @@ func (o *ordered) Tick() {
 
 func (o *ordered) Flush() error {
 	err := o.Rogue.Flush()
-	if err == nil && o.Struck() && !o.noted {
-		o.noted, err = true, o.note()
+	if err == nil && o.Struck() {
+		o.orders.noteStrike(o.order)
 	}
 	return err
-}
-
-func (o *ordered) note() error {
-	file, err := os.OpenFile(o.strikes(), os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o644)
-	if err != nil {
-		return err
-	}
-	_, err = fmt.Fprintln(file, time.Now().Format(time.RFC3339Nano), o.order)
-	return errors.Join(err, file.Close())
 }
