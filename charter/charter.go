@@ -11,6 +11,7 @@
 //	list of councillors  (name, firm's number, key, address)
 //	shards scatter retention patience absence history
 //	list of rules        (prefix, and a list of names for each of read, write, create and credit)
+//	rules                (their version, unless that is the first)
 //
 // Keys are fixed fields, times are in nanoseconds, and defaults are filled in.
 // That hash names the union, however the file is laid out and whichever firms
@@ -196,7 +197,7 @@ func (c *Charter) LeastLimits(since int) Limits {
 	return l
 }
 
-// FirstRules is the version of the rules that a union goes by until an amendment names a later one.
+// FirstRules is the version of the rules that a union goes by unless its charter or an amendment names a later one.
 const FirstRules = 1
 
 // Rules returns the version of the rules that the union goes by.

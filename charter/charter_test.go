@@ -121,6 +121,7 @@ func TestSignaturesBindEveryTerm(t *testing.T) {
 		func(d *draft) { d.Name += "x" },
 		func(d *draft) { d.Shards++ },
 		func(d *draft) { d.Scatter = 5 },
+		func(d *draft) { d.Rules = 2 },
 		func(d *draft) { d.Limits.Retention = 1 },
 		func(d *draft) { d.Limits.Patience = 1 },
 		func(d *draft) { d.Limits.Absence = 1 },
@@ -149,7 +150,7 @@ func TestSignaturesBindEveryTerm(t *testing.T) {
 func TestUnionIgnoresSpelling(t *testing.T) {
 	want, _ := chartertest.New(4, 5, 2, 8)
 	d := signed(t, chartertest.Draft(4, 5, 2, 8))
-	d.Scatter, d.Limits.Retention = charter.DefaultScatter, charter.Duration(charter.DefaultRetention)
+	d.Rules, d.Scatter, d.Limits.Retention = charter.FirstRules, charter.DefaultScatter, charter.Duration(charter.DefaultRetention)
 	delete(d.Signatures, "f2")
 	var file bytes.Buffer
 	if err := json.Compact(&file, d.Encode()); err != nil {

@@ -37,6 +37,7 @@ type Draft struct {
 	// in steps of up to four, and 0 means DefaultScatter.
 	Scatter    int               `json:"scatter,omitzero"`
 	Limits     DraftLimits       `json:"limits,omitzero"`
+	Rules      uint16            `json:"rules,omitzero"` // the version that the union begins with; 0 means FirstRules
 	Access     []Rule            `json:"access,omitempty"`
 	Signatures map[string]string `json:"signatures,omitempty"` // by firm's name
 

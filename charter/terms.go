@@ -66,7 +66,7 @@ func (d *Draft) terms() (*terms, error) {
 		shards:  d.Shards,
 		scatter: cmp.Or(d.Scatter, DefaultScatter),
 		limits:  d.Limits.WithDefaults(),
-		rules:   FirstRules,
+		rules:   max(int(d.Rules), FirstRules),
 	}
 	switch {
 	case d.Name == "" || len(d.Name) > 128 || strings.ContainsFunc(d.Name, unprintable):
@@ -215,5 +215,8 @@ func (t *terms) encode() []byte {
 	for _, limit := range []time.Duration{t.limits.Retention, t.limits.Patience, t.limits.Absence, t.limits.History} {
 		b = wire.AppendUint(b, uint64(limit))
 	}
-	return wire.AppendList(b, t.access.list, (*Rule).append)
+	if b = wire.AppendList(b, t.access.list, (*Rule).append); t.rules == FirstRules {
+		return b
+	}
+	return wire.AppendCount(b, t.rules)
 }

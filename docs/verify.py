@@ -183,9 +183,9 @@ def change(thing):
 
 class Charter:
     def __init__(self, file):
-        name, firms, servers, clients, councillors, self.shards, scatter, limits, access, signatures, amendments, _ = fields(
+        name, firms, servers, clients, councillors, self.shards, scatter, limits, rules, access, signatures, amendments, _ = fields(
             json.loads(file, object_pairs_hook=unique), name="", firms=[], servers=[], clients=[], councillors=[], shards=0, scatter=4,
-            limits={}, access=[], signatures={}, amendments=[], pending=None)
+            limits={}, rules=1, access=[], signatures={}, amendments=[], pending=None)
         self.taken, self.firms, self.members, self.predecessor = set(), {}, [], None
         self.councils, self.ordered = {}, set()  # the councillors of each version of this union, and the bases that firms have named
         need(len(firms) >= 4 and 1 <= self.shards <= 2**17, "there are too few firms, or too few or many shards")
@@ -194,7 +194,7 @@ class Charter:
             terms += listed(members, lambda m: self.founder(m, role))
         usual = dict(retention="1h", patience="5s", absence="10m", history="30d")
         limits = [nanoseconds(given) or nanoseconds(default) for given, default in zip(fields(limits, **usual), usual.values())]
-        self.union = self.hash = H(terms, *map(num, [self.shards, scatter, *limits]), listed(access, rule))
+        self.union = self.hash = H(terms, *map(num, [self.shards, scatter, *limits]), listed(access, rule), num(rules) if rules > 1 else b"")
         self.agreed(signatures, b"charter", bytes(32), self.union)
         self.begin(0)
         for amendment in amendments:

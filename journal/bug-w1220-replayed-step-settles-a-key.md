@@ -6,7 +6,8 @@ A transaction whose add waits for its turn stays unfinished, and any step of it 
 the reference took the missing account to mean that all their adds had been refused, and marked the key as settled through the clock. A get then gave the payer's old balance while the payee had the money,
 and named a revision at which that was false. Any client that may read or credit an account could bring this about, and so could a leader's own inquiries.
 
-Now only a stake with the account moves that mark. This changes results, so it is in version 3 of the rules, and **a union has the bug until it amends `set-term rules 3`.**
+Now only a stake with the account moves that mark. This changes results, so it is in version 3 of the rules, and **an older union has the bug until it amends `set-term rules 3`,** as `status` advises once all its servers are ready.
+So that no new union begins with it, a founding charter can now name its rules, and `charter draft` names the newest. A charter without that field keeps its hash.
 
 We looked for a mend that needs no amendment. A client cannot tell a false mark from a true one. It could wait until the whole shard is settled, but then one stalled transaction would stop the gets of every busy key there.
 

@@ -13,6 +13,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/keyfile"
+	"quayside.example/ledgerwatch/reference"
 )
 
 func charterCommand() *cobra.Command {
@@ -49,6 +50,7 @@ func draftCommand() *cobra.Command {
 	cli.Required(cmd, &d.Name, "name", "the union's `NAME`")
 	flags.IntVar(&d.Shards, "shards", 64, "the number of shards")
 	flags.IntVar(&d.Scatter, "scatter", charter.DefaultScatter, "about how many peers a server shares its shards with")
+	flags.Uint16Var(&d.Rules, "rules", reference.NewestRules, "the version of the rules that the union begins with")
 	limit := func(value *charter.Duration, name string, usual time.Duration, usage string) {
 		*value = charter.Duration(usual)
 		flags.Var(value, name, usage)
@@ -58,6 +60,11 @@ func draftCommand() *cobra.Command {
 	limit(&d.Limits.Absence, "absence", charter.DefaultAbsence, "how long a stand-in waits for an absent server before it fetches the records")
 	limit(&d.Limits.History, "history", charter.DefaultHistory, "how long a record's version is kept after it has been replaced")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		if err := reference.Knows(int(d.Rules)); err != nil {
+			return err
+		} else if d.Rules == charter.FirstRules {
+			d.Rules = 0 // which leaves the field out, so that programs which lack it can read the file
+		}
 		if _, err := os.Lstat(args[0]); err == nil {
 			return fmt.Errorf("%s exists: a charter is never overwritten, so choose another path", args[0])
 		}

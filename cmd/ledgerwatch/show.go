@@ -56,9 +56,9 @@ func describeTerms(d *charter.Draft) string {
 	list(charter.Councillor, d.Councillors)
 	list(charter.Client, d.Clients)
 	limits := d.Limits.WithDefaults()
-	return fmt.Sprintf("%s\n%d shards, scatter %d, retention %v, patience %v, absence %v, history %v\n\n%s\n%s", cli.PlainRow(d.Name), d.Shards,
+	return fmt.Sprintf("%s\n%d shards, scatter %d, retention %v, patience %v, absence %v, history %v, rules %d\n\n%s\n%s", cli.PlainRow(d.Name), d.Shards,
 		cmp.Or(d.Scatter, charter.DefaultScatter), limits.Retention,
-		limits.Patience, limits.Absence, charter.Duration(limits.History), cli.Table(rows), describeRules("", d.Access))
+		limits.Patience, limits.Absence, charter.Duration(limits.History), max(d.Rules, charter.FirstRules), cli.Table(rows), describeRules("", d.Access))
 }
 
 func describeRules(indent string, rules []charter.Rule) string {

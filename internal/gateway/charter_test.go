@@ -44,6 +44,9 @@ func TestAGatewayPublishesAmendmentsAndTheOthersFollow(t *testing.T) {
 	eventually(t, "its gateway has the amendment", func() bool { return other.status().Version == 1 })
 	d.want(200, "PUT", "/v1/kv/f1/a", "kept")
 
+	advice := "set-term rules " + strconv.Itoa(reference.NewestRules)
+	eventually(t, "the status advises the newest rules", func() bool { return strings.Contains(strings.Join(d.status().Warnings, " "), advice) })
+
 	t.Log("the rules are not switched while a server that may lack them is silent")
 	amended := must(charter.Parse([]byte(other.want(200, "GET", "/v1/charter", "").body)))
 	u.Stop("s1")

@@ -16,6 +16,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/reference"
 )
 
 func (d door) isHealthyToEtcd() bool {
@@ -81,7 +82,7 @@ func TestAWriteInDoubtIsNeverCalledRefused(t *testing.T) {
 
 func TestStatusFollowsAFirmThatLeavesAndReturns(t *testing.T) {
 	t.Parallel()
-	u, g := serving(t, 4)
+	u, g := serving(t, 4, func(d *charter.Draft) { d.Rules = reference.NewestRules })
 	d := door{t, g}
 	isWell := func() bool {
 		s := d.status()

@@ -9,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/program"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // Status is the body of /v1/status: the union as one firm sees it. A server's
@@ -107,6 +108,7 @@ func (g *Gateway) status(ctx context.Context) Status {
 		Servers:  []ServerStatus{}, AuditLag: polled.AuditLag.Seconds(), Sent: Traffic(g.client.Sent()),
 	}
 	status.Warnings = append(status.Council.warnings(), clockWarnings(polled.Servers)...)
+	status.Warnings = append(status.Warnings, rulesWarnings(c, polled.Servers)...)
 	for _, d := range duties(c, polled, func(h *client.ShardStatus) []charter.ID { return h.Frozen }) {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("%s takes no part in some shards, since its copies may have final writes that they lack. "+
 			"Back it up, stop it, run `ledgerwatch discard --data DIR %s`, and start it.", d.Server, ListShards(d.Shards)))
@@ -141,6 +143,21 @@ func clockWarnings(servers []client.ServerStatus) []string {
 		return nil
 	}
 	return []string{"Some clocks differ from this gateway's, so transactions may be refused: " + strings.Join(apart, ", ") + ". Set whichever are wrong."}
+}
+
+// rulesWarnings advises a switch once every server is ready for it, since later rules mend wrong answers.
+func rulesWarnings(c *charter.Charter, servers []client.ServerStatus) []string {
+	known := reference.NewestRules
+	for _, s := range servers {
+		if c.Member(s.ID).Standing == charter.Active {
+			known = min(known, s.Build.Rules)
+		}
+	}
+	if known <= c.Rules() {
+		return nil
+	}
+	return []string{fmt.Sprintf("The union goes by rules %d, whose faults the changelog lists. Every server is ready for later ones: "+
+		"once all gateways are too, amend `set-term rules %d`.", c.Rules(), known)}
 }
 
 func textOf(err error) string {

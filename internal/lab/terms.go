@@ -16,6 +16,7 @@ import (
 	"quayside.example/ledgerwatch/internal/durable"
 	"quayside.example/ledgerwatch/internal/keyfile"
 	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // The size of a union whose terms do not say.
@@ -31,6 +32,8 @@ type Terms struct {
 	Firms, Servers, Shards, Scatter       int
 	Clients                               int // identities for load, beside the gateways'
 	Retention, Patience, Absence, History time.Duration
+	// Rules are those that a new union begins with. The default is the newest, but the first if [Config.Program] is set.
+	Rules uint16
 	// Hosts are the machines to which servers are dealt in turn. A councillor is beside its firm's first server.
 	// The default is this one, on loopback.
 	Hosts []string
@@ -77,6 +80,14 @@ func (t Terms) withDefaults() Terms {
 	return t
 }
 
+// foundingRules gives 0 for the first, as older programs refuse a charter that names any.
+func (t Terms) foundingRules() uint16 {
+	if t.Rules == charter.FirstRules {
+		return 0
+	}
+	return cmp.Or(t.Rules, reference.NewestRules)
+}
+
 // found founds the union.
 func (t Terms) found(d *Directory, reserved *ports) error {
 	tooFew, tooMany := t.Firms < charter.MinFirms || t.Servers < t.Firms || t.Clients < 1, t.Servers > charter.MaxServers || t.Clients > charter.MaxClients
@@ -89,7 +100,7 @@ func (t Terms) found(d *Directory, reserved *ports) error {
 		private[name] = keyfile.Generate()
 		return private[name].Public().String()
 	}
-	draft := &charter.Draft{Name: "Ledgerwatch lab", Shards: t.Shards, Scatter: t.Scatter, Limits: charter.DraftLimits{
+	draft := &charter.Draft{Name: "Ledgerwatch lab", Shards: t.Shards, Scatter: t.Scatter, Rules: t.foundingRules(), Limits: charter.DraftLimits{
 		Retention: charter.Duration(t.Retention), Patience: charter.Duration(t.Patience),
 		Absence: charter.Duration(t.Absence), History: charter.Duration(t.History),
 	}}

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 )
 
@@ -85,6 +86,9 @@ func Up(ctx context.Context, cfg Config) (*Union, error) {
 }
 
 func (u *Union) up(ctx context.Context, cfg Config) (err error) {
+	if cfg.Program != "" {
+		cfg.Rules = cmp.Or(cfg.Rules, charter.FirstRules)
+	}
 	if u.Directory, err = prepare(cfg.Dir, cfg.Terms, &u.ports); err != nil {
 		return err
 	}
