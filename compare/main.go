@@ -22,6 +22,7 @@ import (
 
 type options struct {
 	load                    bench.Config
+	then                    []int
 	sweep, leaderOnly, lone bool
 	endpoints, timeline     string
 	rtt                     time.Duration
@@ -37,6 +38,9 @@ func main() {
 	o := options{load: bench.Config{Logger: slog.New(slog.NewTextHandler(os.Stderr, nil))}}
 	names := flag.String("systems", "etcd,ledgerwatch", "what to measure, in this order")
 	flag.IntVar(&o.load.Rate, "rate", 30_000, "operations a second, in the peak mix")
+	flag.Func("then", "further rates, like 50000,100000, each run on the same store", func(list string) error {
+		return json.Unmarshal([]byte("["+list+"]"), &o.then)
+	})
 	flag.DurationVar(&o.load.Duration, "duration", 30*time.Second, "how long to keep that up")
 	flag.IntVar(&o.load.Keys, "keys", bench.DefaultKeys, "fresh keys stored beforehand")
 	// A sweep finds each system's peak. Off by default, as it takes many runs. Turn it on to compare throughput. It gains no speed
@@ -98,6 +102,6 @@ func show(name string, r *bench.Report) error {
 		"system": name, "servers": r.Servers, "rate": r.Rate, "duration_s": r.Seconds, "ops_s": r.OpsPerSecond, "failed": r.Failed, "wrong": r.Wrong,
 		"read_p50_ms": r.ReadP50, "read_p99_ms": r.ReadP99, "write_p50_ms": r.WriteP50, "write_p99_ms": r.WriteP99, "worst_ms": r.Worst,
 		"server_cpu_us_per_op": r.ServerCPU, "gateway_cpu_us_per_op": r.GatewayCPU, "client_cpu_us_per_op": r.ClientCPU,
-		"disk_bytes_per_op": r.DiskWritten, "audit_lag_s": r.AuditLag, "lost_swaps": r.Conflicts, "endpoints": r.Endpoints, "lone": r.Lone,
+		"disk_bytes_per_op": r.DiskWritten, "audit_lag_s": r.AuditLag, "lost_swaps": r.Conflicts, "endpoints": r.Endpoints, "lone": r.Lone, "timeline": r.Timeline,
 	})
 }

@@ -12,9 +12,9 @@ import (
 	"quayside.example/ledgerwatch/internal/lab/bench"
 )
 
-// settle is how long the servers are still charged after the last answer. Audits
-// take two or three seconds, and etcd's writes to its tree less.
-const settle = 3 * time.Second
+// settle is how long the servers are still charged after the last answer. Followers
+// hear of receipts within a second, and etcd's writes to its tree take less.
+const settle = time.Second
 
 // A system is a running store.
 type system struct {
@@ -101,6 +101,9 @@ func compare(ctx context.Context, name string, o options) (err error) {
 		r, err = at(o.load.Rate)
 	} else if r, err = bench.Sweep(o.load.Rate, at); err == nil {
 		err = show(name, r)
+	}
+	for i := 0; i < len(o.then) && err == nil; i++ {
+		r, err = at(o.then[i])
 	}
 	if err == nil && r.Wrong > 0 {
 		return errors.New("some answers were wrong")
