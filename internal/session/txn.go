@@ -106,8 +106,14 @@ func (t *Txn) Check() error {
 	return t.checkSize()
 }
 
+// fewTerms comparisons and actions are within every limit, however long their keys and values.
+const fewTerms = min(reference.MaxValues/(reference.MaxValue+reference.SaltSize), reference.MaxTxnBody/(2*reference.MaxKey))
+
 // checkSize encodes the longest body that an attempt could have.
 func (t *Txn) checkSize() error {
+	if len(t.If)+len(t.Then)+len(t.Else) <= fewTerms {
+		return nil
+	}
 	longest, _ := t.outline()
 	longest.Client, longest.Time, longest.Deadline, longest.Idempotency.Name[0] = math.MaxInt32, reference.EndOfTime-1, reference.EndOfTime-1, 1
 	for i := range longest.If {
