@@ -109,7 +109,7 @@ lags under 10 s. It prints each run, and then the best one again.`,
 				// Only now, as the servers' share is worked out from it. The collector takes
 				// every processor that is idle here, though servers may be using its core.
 				cores := runtime.GOMAXPROCS(0)
-				runtime.GOMAXPROCS(cmp.Or(clientProcs, min(cores, max(8, cores/4))))
+				runtime.GOMAXPROCS(cmp.Or(clientProcs, min(cores, max(8, cores/4)+max(load.Watchers, 0))))
 				return measure(cmd.Context(), dir, load, sweep, then, &out)
 			})
 		},
@@ -148,7 +148,7 @@ lags under 10 s. It prints each run, and then the best one again.`,
 	f.DurationVar(&load.Relapse, "relapse", 0, "how long after its return the victim fails again, and for how long (default never)")
 	f.StringVar(&share, "share", "1/1", "which of several hosts that load the union equally this is")
 	f.Int64Var(&startAt, "start-at", 0, "the Unix time at which to start, after storing the keys, so that shares coincide")
-	f.IntVar(&clientProcs, "client-procs", 0, "the GOMAXPROCS of the clients and the generator (default 8, or a quarter of the cores if more)")
+	f.IntVar(&clientProcs, "client-procs", 0, "the GOMAXPROCS of the clients and the generator (default 8, or a quarter of the cores if more, and one for each watcher)")
 	f.IntSliceVar(&then, "then", nil, "rates for further runs on the same keys")
 	// A sweep finds the peak. Off by default, as it takes many runs. Turn it on for a new machine. It gains no speed, and has no journal
 	// entry.
