@@ -3,6 +3,7 @@ package frame
 import (
 	"errors"
 	"math/bits"
+	"strings"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
@@ -113,7 +114,10 @@ func (*Claims) kind() kind { return kindClaims }
 
 // Size returns about the length of the claim's encoding.
 func (m *Claim) Size() int {
-	size := VouchesSize + len(m.Start) + len(m.End) + m.RowBytes()
+	size := 128 + len(m.Start) + len(strings.TrimPrefix(m.End, reference.EndOfKeys)) + m.RowBytes() + 12*len(m.Rows)
+	if m.Receipt != nil {
+		size += VouchesSize
+	}
 	for i := range m.Lines {
 		size += 48 + len(m.Lines[i].Key)
 	}

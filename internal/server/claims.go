@@ -11,6 +11,7 @@ import (
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // readers are the clients that wait for claims. The store belongs to the server's goroutine, so claims are made
@@ -20,6 +21,7 @@ type readers struct {
 	firms    []*firmAsks // that have any, the next first
 	share    loop.TimeShare
 	isWaking bool
+	walks    sharedWalks
 }
 
 type firmAsks struct {
@@ -32,6 +34,7 @@ type firmAsks struct {
 type claimsAsk struct {
 	*frame.ClaimsAsk
 	from         transport.Peer
+	query        wire.Hash
 	bytes        int
 	at, lookedAt time.Duration
 	allowedBy    *charter.Charter // the last version that was found to let the client read it all
@@ -41,7 +44,8 @@ type claimsAsk struct {
 
 func (r *readers) take(from transport.Peer, f *frame.ClaimsAsk) {
 	now, firm := r.n.setup.Now(), r.n.charter().Member(from.Member).Firm
-	a := &claimsAsk{ClaimsAsk: f, from: from, at: now, lookedAt: now, waiting: slices.Clone(f.Parts), bytes: askBytes + len(f.Query.Append(nil))}
+	query := f.Query.Append(nil)
+	a := &claimsAsk{ClaimsAsk: f, from: from, query: wire.Sum(query), at: now, lookedAt: now, waiting: slices.Clone(f.Parts), bytes: askBytes + len(query)}
 	for i := range f.Parts {
 		a.bytes += partBytes + len(f.Parts[i].Start)
 	}
@@ -56,10 +60,11 @@ func (r *readers) take(from transport.Peer, f *frame.ClaimsAsk) {
 
 // step makes the claims that can be made, as far as the pace allows.
 func (r *readers) step() {
-	if len(r.firms) == 0 {
+	if len(r.firms) == 0 && r.walks.bytes == 0 {
 		return
 	}
 	began, clock := r.n.setup.Now(), reference.TimeOf(r.n.setup.Wall())
+	r.walks.expire(began)
 	r.firms = slices.DeleteFunc(r.firms, func(q *firmAsks) bool {
 		q.dropEnded(began)
 		for _, a := range q.asks {
@@ -204,10 +209,16 @@ func (r *readers) claim(a *claimsAsk, p *frame.Part, isLate func() bool) (frame.
 	if receipt == nil || settled < a.Query.Through {
 		return frame.Claim{}, false
 	}
-	extract, rows, ok := r.n.store.Copy(p.Shard).Walk(store.Walk{
-		Query: &a.Query, Detail: p.Detail, Start: p.Start, Stop: a.Stop, Lines: p.Lines, Bytes: p.Bytes, Advances: p.Advances, IsLate: isLate,
-	})
-	claim := frame.Claim{Claim: export.NewClaim(receipt, &a.Query, extract), Settled: settled, Detail: p.Detail, Rows: rows}
+	claim, ok := r.walks.find(a, p)
+	if claim.Detail = p.Detail; !ok {
+		claim.Extract, claim.Rows, ok = r.n.store.Copy(p.Shard).Walk(store.Walk{
+			Query: &a.Query, Detail: p.Detail, Start: p.Start, Stop: a.Stop, Lines: p.Lines, Bytes: p.Bytes, Advances: p.Advances, IsLate: isLate,
+		})
+		if ok {
+			r.walks.keep(a, p, claim, r.n.setup.Now())
+		}
+	}
+	claim.Claim, claim.Settled = export.NewClaim(receipt, &a.Query, claim.Extract), settled
 	if !a.Receipts {
 		claim.Receipt = nil
 	}

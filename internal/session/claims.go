@@ -57,6 +57,7 @@ func (r *round) begin() {
 
 func (r *round) ask(parts []*part) {
 	s, byServer := r.s, map[charter.ID][]frame.Part{}
+	draw := r.draw()
 	for _, p := range parts {
 		h := &s.shards[p.Shard]
 		if p.epoch != h.epoch() {
@@ -65,7 +66,7 @@ func (r *round) ask(parts []*part) {
 		if p.askedAt = s.host.Now(); p.epoch == nil {
 			continue
 		}
-		supplier, spared := s.choosePair(h, r.Query.Through)
+		supplier, spared := s.choosePair(h, r.Query.Through, draw)
 		for seat, id := range p.epoch.Seats.Servers() {
 			want := p.Part
 			if want.Epoch = p.epoch.Number; p.tries == 0 && spared >= 0 && seat != supplier {
@@ -86,15 +87,25 @@ func (r *round) ask(parts []*part) {
 	}
 }
 
-// choosePair returns the seat that is to give the rows, and the one that is not asked, or -1 if a member is in doubt. The choice is random,
-// which spreads the work, and keeps any one member from making all pages short. But only the leader can hurry a shard that is not settled yet.
-func (s *Session) choosePair(h *shard, through uint64) (supplier, spared int) {
+// draw returns a number that differs from round to round, which spreads the work, and keeps any one member from making all pages short.
+// All watchers draw the same for a batch's first round, so that only one member of each shard need read the rows.
+func (r *round) draw() uint64 {
+	if r.Query.Changes && r.parts[0].Start == "" && !r.parts[0].Advances {
+		return r.Query.Through / uint64(watchStep)
+	}
+	return r.ID
+}
+
+// choosePair returns the seat that is to give the rows, and the one that is not asked, or -1 if a member is in doubt.
+// Only the leader can hurry a shard that is not settled yet.
+func (s *Session) choosePair(h *shard, through, ofRound uint64) (supplier, spared int) {
 	for _, seat := range h.epoch().Seats {
 		if s.isDoubted(seat.Server, s.host.Now()) {
 			return 0, -1
 		}
 	}
-	draw := int(s.random() % 12)
+	const golden = 0x9e3779b97f4a7c15 // scatters neighbouring numbers, whose shards have their seats in a pattern
+	draw := int((ofRound + uint64(h.id)) * golden >> 32 % 12)
 	if spared = draw % 3; h.settled < through {
 		spared = 1 + draw%2
 	}

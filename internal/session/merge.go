@@ -95,7 +95,10 @@ func (m *merge) take(parts []*part) {
 				m.rows = append(m.rows, placedRow{row, m.query.Position(row.Key, row.Record.Revision)})
 			}
 		}
-		if m.unread = append(m.unread, unread{p.Shard, p.end()}); p.end() == p.Start {
+		if p.end() < m.stop {
+			m.unread = append(m.unread, unread{p.Shard, p.end()})
+		}
+		if p.end() == p.Start {
 			stuck++
 		}
 	}
@@ -105,7 +108,7 @@ func (m *merge) take(parts []*part) {
 	slices.SortFunc(m.rows, func(a, b placedRow) int { return strings.Compare(a.position, b.position) })
 	m.trim()
 	slices.SortStableFunc(m.unread, func(a, b unread) int { return strings.Compare(a.from, b.from) })
-	if m.rounds++; m.rounds >= watchRounds && m.query.Changes && m.query.Completed(m.unread[0].from) > m.query.After {
+	if m.rounds++; m.rounds >= watchRounds && m.query.Changes && len(m.unread) > 0 && m.query.Completed(m.unread[0].from) > m.query.After {
 		m.stop = min(m.stop, m.unread[0].from)
 	}
 	if m.unread = slices.DeleteFunc(m.unread, func(u unread) bool { return u.from >= m.stop }); len(m.unread) == 0 {

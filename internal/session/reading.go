@@ -245,7 +245,7 @@ func (s *Session) Changes(c Cursor, timeout time.Duration, done func(*Batch, err
 			m.begin(reference.Query{Spans: spans, After: c.After, Through: revision, Changes: true}, func() { end(m.batch()) })
 		}
 		if next := nextOnGrid(c.After, watchStep); !c.IsQuiet || settled >= next {
-			through(max(next, settled))
+			through(max(next, settled-settled%uint64(watchStep)))
 			return nil
 		}
 		second := nextOnGrid(c.After, quietStep)

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"sort"
 
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/reference"
@@ -93,11 +94,7 @@ func (w *walker) take(position string, row reference.Row, slot uint64) {
 
 func (w *walker) complete(row *reference.Row, slot uint64, d reference.Detail) {
 	if d >= reference.WithValues && row.Record.Exists() {
-		if w.Query.Changes { // every watcher wants the same few, which so are worth their place in the cache
-			row.Value = w.Value(&row.Record)
-		} else {
-			row.Value = w.valueAt(slot)
-		}
+		row.Value = w.valueAt(slot)
 		w.lacks = w.lacks || row.Value == nil
 	}
 	if d == reference.WithPrevious && row.Replaces.Revision != 0 {
@@ -135,7 +132,8 @@ func (w *walker) follow(l reference.Link) (reference.Row, uint64) {
 // unstored returns the versions in memory that the query could pick.
 func (w *walker) unstored(after uint64) (list []*version) {
 	for _, s := range append(slices.Clip(w.closed), &w.running.open) {
-		for _, v := range s.versions {
+		first := sort.Search(len(s.versions), func(i int) bool { return s.versions[i].highest > after })
+		for _, v := range s.versions[first:] {
 			if after < v.Revision && v.Revision <= w.Query.Through && w.Query.Spans.Has(v.key) {
 				list = append(list, v)
 			}

@@ -151,7 +151,10 @@ func (c *Copy) noteChanges(row *entryRow, o *reference.Outcome) {
 
 func (c *Copy) noteVersion(change *reference.Change, slot uint64, salt []byte) {
 	// The key is copied, or it would keep the entry's values in memory.
-	v := &version{name{change.Record.Link(), bytes.Clone(change.Key), slot}, [reference.SaltSize]byte(salt), change.Version, change.Old.Link()}
+	v := &version{name{change.Record.Link(), bytes.Clone(change.Key), slot}, [reference.SaltSize]byte(salt), change.Version, change.Old.Link(), change.Record.Revision}
+	if n := len(c.open.versions); n > 0 {
+		v.highest = max(v.highest, c.open.versions[n-1].highest)
+	}
 	if c.newVersions == nil {
 		c.newVersions = map[wire.Hash]*version{}
 	}

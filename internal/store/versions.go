@@ -31,6 +31,7 @@ type version struct {
 	salt     [reference.SaltSize]byte
 	encoded  []byte
 	replaces reference.Link
+	highest  uint64 // of the revisions in its segment, up to its own. A transaction's may be lower than those before it
 }
 
 func (v *version) appendRow(b []byte) versionRow {
