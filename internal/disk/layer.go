@@ -169,6 +169,41 @@ func (l *layer) changes(page BulkKey, name []byte, limit address) (list []extent
 	return list, cut > 0
 }
 
+// stretches give the rows and pages that some layers have in [lo, hi), ever more at a time. Most scans end after a few.
+type stretches struct {
+	layers []*layer
+	lo, hi []byte
+	rows   int // of each layer, in the last
+}
+
+// next returns the next stretch in order, which is empty only if nothing is left.
+func (s *stretches) next() (keys [][]byte) {
+	if bytes.Equal(s.lo, s.hi) {
+		return nil
+	}
+	end := s.hi
+	s.rows = min(4*s.rows, 256)
+	for _, l := range s.layers {
+		end = l.after(s.rows, s.lo, end)
+	}
+	for _, l := range s.layers {
+		keys = l.appendKeys(keys, s.lo, end)
+	}
+	s.lo = end
+	slices.SortFunc(keys, bytes.Compare)
+	return slices.CompactFunc(keys, bytes.Equal)
+}
+
+// after returns the key of the row that follows so many in [lo, hi), or else hi.
+func (l *layer) after(rows int, lo, hi []byte) []byte {
+	for key := range l.rows.Ascend(btreemap.GE(string(lo)), btreemap.LT(string(hi))) {
+		if rows--; rows < 0 {
+			return []byte(key)
+		}
+	}
+	return hi
+}
+
 // appendKeys appends the layer's rows and pages in [lo, hi).
 func (l *layer) appendKeys(keys [][]byte, lo, hi []byte) [][]byte {
 	for key := range l.rows.Ascend(btreemap.GE(string(lo)), btreemap.LT(string(hi))) {

@@ -320,18 +320,20 @@ func (r *reading) Scan(lo, hi []byte, each func(key, value []byte) bool) error {
 		from = []byte{0} // Pebble wants a key
 	}
 	var recent [][]byte
-	for _, l := range r.layers {
-		recent = l.appendKeys(recent, from, hi)
+	rest := stretches{r.layers, from, owned(hi), 1} // each may reuse the bytes of a bound
+	hasRecent := func() bool {
+		if len(recent) == 0 {
+			recent = rest.next()
+		}
+		return len(recent) > 0
 	}
-	slices.SortFunc(recent, bytes.Compare)
-	recent = slices.CompactFunc(recent, bytes.Equal)
 
 	it, err := r.index.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: hi})
 	if err != nil {
 		return r.d.cannotRead(err)
 	}
 	it.First()
-	for more := true; more && err == nil && it.Error() == nil && (it.Valid() || len(recent) > 0); {
+	for more := true; more && err == nil && it.Error() == nil && (hasRecent() || it.Valid()); {
 		if !it.Valid() || len(recent) > 0 && bytes.Compare(recent[0], it.Key()) < 0 {
 			more, err = r.visit(recent[0], nil, lo, hi, each)
 			recent = recent[1:]

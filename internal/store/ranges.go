@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"math"
 	"slices"
 	"sort"
 
@@ -33,15 +32,14 @@ type walker struct {
 	rows     []reference.Row
 	steps    int // the rows of an index that it has looked at
 	hasMoved bool
+	isSpent  bool // it has used up its steps or its time
 	lacks    bool
+
+	candidates []candidate
 }
 
-const (
-	// mostSteps bounds a walk that finds nothing to take.
-	mostSteps = 16 << 10
-	// After seekAfter versions of one key, a walk seeks past the rest.
-	seekAfter = 64
-)
+// mostSteps bounds a walk that finds nothing to take.
+const mostSteps = 16 << 10
 
 // Walk returns an extract, and its rows if the walk asks for any. The query's revision must be [Copy.Settled] and not
 // [Copy.Compacted]. It fails if the copy has yet to fetch something that it needs.
@@ -70,10 +68,12 @@ func (w *walker) hasEnded() bool { return w.extract.End != "" || w.lacks || w.st
 
 func (w *walker) endAt(position string) { w.extract.End = cmp.Or(w.extract.End, position) }
 
+func (w *walker) checkEffort() { w.isSpent = w.steps >= mostSteps || w.IsLate() }
+
 // enter reports whether the walk goes on to a position, and otherwise ends it there.
 func (w *walker) enter(position string) bool {
 	isFull := position >= w.Stop || len(w.extract.Lines) >= w.Lines
-	if isFull && (w.hasMoved || !w.Advances) || w.hasMoved && (w.steps >= mostSteps || w.IsLate()) {
+	if isFull && (w.hasMoved || !w.Advances) || w.hasMoved && w.isSpent {
 		w.endAt(position)
 	}
 	return !w.hasEnded()
@@ -93,7 +93,7 @@ func (w *walker) take(position string, row reference.Row, slot uint64) {
 }
 
 func (w *walker) complete(row *reference.Row, slot uint64, d reference.Detail) {
-	if d >= reference.WithValues && row.Record.Exists() {
+	if d >= reference.WithValues && row.Record.Exists() && row.Value == nil {
 		row.Value = w.valueAt(slot)
 		w.lacks = w.lacks || row.Value == nil
 	}
@@ -105,16 +105,21 @@ func (w *walker) complete(row *reference.Row, slot uint64, d reference.Detail) {
 }
 
 // open returns the row of a version that is in memory, or else is in an index. It has at least what a line needs.
-func (w *walker) open(v *version) reference.Row {
+func (w *walker) open(v *version) reference.Row { return w.openRead(v, nil) }
+
+// openRead is open for a version whose row may have been read already.
+func (w *walker) openRead(v *version, stored versionRow) reference.Row {
 	if v.encoded != nil && w.Detail == reference.NoRows {
 		record := reference.Record{Revision: v.Revision, Index: v.Index, Position: v.Position, History: v.Hash}
 		return reference.Row{Key: v.key, Record: record, Replaces: v.replaces}
 	}
-	stored := v.appendRow(nil)
-	if v.encoded == nil {
-		stored = w.get(rowVersion, v.slot)
+	encoded := v.encoded
+	if stored != nil {
+		encoded = stored.encoded()
+	} else if encoded == nil {
+		encoded = versionRow(w.get(rowVersion, v.slot)).encoded()
 	}
-	row, err := reference.NewRow(stored.encoded())
+	row, err := reference.NewRow(encoded)
 	w.lacks = w.lacks || err != nil || row.Record.Revision != v.Revision
 	return row
 }
@@ -140,113 +145,6 @@ func (w *walker) unstored(after uint64) (list []*version) {
 		}
 	}
 	return list
-}
-
-// walkKeys merges the index by key with the versions in memory.
-func (w *walker) walkKeys() {
-	recent := slices.DeleteFunc(w.unstored(0), func(v *version) bool { return string(v.key) < w.Start })
-	slices.SortFunc(recent, func(a, b *version) int {
-		return cmp.Or(bytes.Compare(a.key, b.key), cmp.Compare(b.Revision, a.Revision))
-	})
-	recent = slices.CompactFunc(recent, func(a, b *version) bool { return bytes.Equal(a.key, b.key) })
-	visitRecent := func(through string) (last []byte) {
-		for ; len(recent) > 0 && string(recent[0].key) <= through && !w.hasEnded(); recent = recent[1:] {
-			w.visitKey(recent[0])
-			last = recent[0].key
-		}
-		return last
-	}
-	for _, span := range w.Query.Spans.From(w.Start) {
-		for from := max(span.From, w.Start); from < span.To && !w.hasEnded(); {
-			from = w.scanKeys(from, span.To, func(v *version) {
-				if !bytes.Equal(visitRecent(string(v.key)), v.key) {
-					w.visitKey(v)
-				}
-			})
-		}
-	}
-	visitRecent(reference.EndOfKeys)
-}
-
-// scanKeys gives each key in the index its newest version through the query's revision, or none if it sees no such. It returns
-// where to go on, if it has met a key with many versions.
-func (w *walker) scanKeys(from, to string, each func(*version)) (next string) {
-	const revisionSize, endSize = 8, 2
-	var v version
-	var escaped []byte
-	start, count := len(w.prefix(rowByKey)), 0
-	w.store.scan(bytes.Clone(w.byKey([]byte(from), 0)), bytes.Clone(w.byKey([]byte(to), 0)), func(row, slot []byte) bool {
-		if key := row[start : len(row)-revisionSize-endSize]; !bytes.Equal(key, escaped) {
-			if count > 0 {
-				each(&v)
-			}
-			escaped, count = append(escaped[:0], key...), 0
-			v = version{name: name{key: bytes.ReplaceAll(key, []byte{0, 0xff}, []byte{0})}}
-		}
-		w.steps, count = w.steps+1, count+1
-		switch revision := binary.BigEndian.Uint64(row[len(row)-revisionSize:]); {
-		case revision > w.Query.Through:
-		case count == seekAfter:
-			v.Revision = 0
-		default:
-			v.Revision = revision
-			v.slot, _ = binary.Uvarint(slot)
-		}
-		return count < seekAfter && !w.hasEnded()
-	})
-	if count > 0 {
-		each(&v)
-	}
-	if count == seekAfter {
-		return reference.Only(v.key).To
-	}
-	return to
-}
-
-// visitKey takes a key's version, if the query picks one. An index is believed only about what this copy has run itself. For the rest the trie decides.
-func (w *walker) visitKey(v *version) {
-	position := string(v.key)
-	if !w.enter(position) {
-		return
-	}
-	if v.Revision <= w.fetchedClock {
-		if link := w.linkOf(v.key); link.Revision > w.Query.After {
-			row, slot := w.follow(link)
-			w.take(position, row, slot)
-		}
-	} else if v.Revision > w.Query.After {
-		w.take(position, w.open(v), v.slot)
-	}
-	w.hasMoved = true
-}
-
-// linkOf returns the link to a key's version at the query's revision, which is zero if it had none yet. It never takes the absence
-// of a row for an answer: the trie names the newest version, and the first version after that revision names the one before.
-func (w *walker) linkOf(key []byte) reference.Link {
-	record, err := w.machine.Lookup(key)
-	w.store.fail(err)
-	link, through := record.Link(), w.Query.Through
-	for link.Revision > through && link.Index > w.final.Index && !w.lacks { // back to the record that the claim answers for
-		row, _ := w.follow(link)
-		link = row.Replaces
-	}
-	if link.Revision <= through {
-		return link
-	}
-	var following *version
-	w.store.scan(bytes.Clone(w.byKey(key, through+1)), bytes.Clone(w.byKey(key, math.MaxUint64)), func(row, slot []byte) bool {
-		following = &version{name: name{Link: reference.Link{Revision: binary.BigEndian.Uint64(row[len(row)-8:])}}}
-		following.slot, _ = binary.Uvarint(slot)
-		return false
-	})
-	if following != nil {
-		link = w.open(following).Replaces
-	}
-	for link.Revision > through && w.newVersions[link.Hash] != nil {
-		link = w.newVersions[link.Hash].replaces
-	}
-	w.lacks = w.lacks || link.Revision > through
-	return link
 }
 
 // walkChanges merges the index by revision with the versions in memory.
@@ -310,6 +208,7 @@ func (w *walker) visitRevision(versions []*version) {
 				w.take(position, v.Row, v.slot)
 			}
 			w.steps, w.hasMoved = w.steps+1, true
+			w.checkEffort()
 		}
 	}
 }

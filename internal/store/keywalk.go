@@ -1,0 +1,192 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/reference"
+)
+
+const (
+	// After seekAfter versions of one key, a walk seeks past the rest.
+	seekAfter = 64
+	// The rows of between fewestTogether and mostTogether keys are read together, which takes a third of the time.
+	fewestTogether, mostTogether = 4, 256
+)
+
+// A candidate is a key that a walk is about to visit, with what has been read of it.
+type candidate struct {
+	version
+	stored versionRow
+	value  reference.Value
+}
+
+// walkKeys merges the index by key with the versions in memory.
+func (w *walker) walkKeys() {
+	recent := slices.DeleteFunc(w.unstored(0), func(v *version) bool { return string(v.key) < w.Start })
+	slices.SortFunc(recent, func(a, b *version) int {
+		return cmp.Or(bytes.Compare(a.key, b.key), cmp.Compare(b.Revision, a.Revision))
+	})
+	recent = slices.CompactFunc(recent, func(a, b *version) bool { return bytes.Equal(a.key, b.key) })
+	addRecent := func(through []byte) (last []byte) {
+		for ; len(recent) > 0 && (through == nil || bytes.Compare(recent[0].key, through) <= 0) && !w.hasEnded(); recent = recent[1:] {
+			w.addCandidate(recent[0])
+			last = recent[0].key
+		}
+		return last
+	}
+	for _, span := range w.Query.Spans.From(w.Start) {
+		for from := max(span.From, w.Start); from < span.To && !w.hasEnded(); {
+			from = w.scanKeys(from, span.To, func(v *version) {
+				if !bytes.Equal(addRecent(v.key), v.key) {
+					w.addCandidate(v)
+				}
+			})
+		}
+	}
+	addRecent(nil)
+	w.visitCandidates()
+}
+
+// scanKeys gives each key in the index its newest version through the query's revision, or none if it sees no such. It returns
+// where to go on, if it has met a key with many versions.
+func (w *walker) scanKeys(from, to string, each func(*version)) (next string) {
+	const revisionSize, endSize = 8, 2
+	var v version
+	var escaped []byte
+	start, count := len(w.prefix(rowByKey)), 0
+	w.store.scan(bytes.Clone(w.byKey([]byte(from), 0)), bytes.Clone(w.byKey([]byte(to), 0)), func(row, slot []byte) bool {
+		if key := row[start : len(row)-revisionSize-endSize]; !bytes.Equal(key, escaped) {
+			if count > 0 {
+				each(&v)
+			}
+			escaped, count = append(escaped[:0], key...), 0
+			v = version{name: name{key: bytes.ReplaceAll(key, []byte{0, 0xff}, []byte{0})}}
+		}
+		w.steps, count = w.steps+1, count+1
+		switch revision := binary.BigEndian.Uint64(row[len(row)-revisionSize:]); {
+		case revision > w.Query.Through:
+		case count == seekAfter:
+			v.Revision = 0
+		default:
+			v.Revision = revision
+			v.slot, _ = binary.Uvarint(slot)
+		}
+		return count < seekAfter && !w.hasEnded()
+	})
+	if count > 0 {
+		each(&v)
+	}
+	if count == seekAfter {
+		return reference.Only(v.key).To
+	}
+	return to
+}
+
+// addCandidate visits the candidates once they are many, or the walk may end at the last.
+func (w *walker) addCandidate(v *version) {
+	w.candidates = append(w.candidates, candidate{version: *v})
+	if len(w.candidates) > min(w.Lines-len(w.extract.Lines), mostTogether) || string(v.key) >= w.Stop || w.steps >= mostSteps || w.isSpent {
+		w.visitCandidates()
+	}
+}
+
+func (w *walker) visitCandidates() {
+	if len(w.candidates) >= fewestTogether && !w.hasEnded() {
+		if w.extract.Lines == nil && len(w.candidates) > mostTogether {
+			w.expect(w.Lines)
+		}
+		w.readCandidates()
+	}
+	for i := range w.candidates {
+		c := &w.candidates[i]
+		w.isSpent = w.isSpent || c.stored == nil && c.value == nil && w.IsLate() // what has been read is not wasted
+		w.visitKey(c)
+	}
+	w.candidates = w.candidates[:0]
+	w.checkEffort()
+}
+
+// readCandidates reads ahead the rows that their visits would read one by one, as far as the walk's bytes and time go.
+func (w *walker) readCandidates() {
+	var keys []disk.BulkKey
+	var owners []*candidate
+	want := func(kind byte, c *candidate) {
+		keys, owners = append(keys, disk.BulkOf(kind, uint32(w.shard), c.slot)), append(owners, c)
+	}
+	for i := range w.candidates {
+		c := &w.candidates[i]
+		if c.Revision <= max(w.fetchedClock, w.Query.After) {
+			continue
+		}
+		if c.encoded == nil {
+			want(rowVersion, c)
+		}
+		if w.Detail >= reference.WithValues && w.newValues[c.slot] == nil {
+			want(rowValue, c)
+		}
+	}
+	room := w.Bytes
+	w.store.fail(disk.GetAll(w.store.disk, keys, func(i int, row []byte) bool {
+		if row = bytes.Clone(row); keys[i].Kind() == rowVersion {
+			owners[i].stored = row
+		} else {
+			owners[i].value, room = row, room-len(row)
+		}
+		return room >= 0 && (i%16 != 15 || !w.IsLate())
+	}))
+}
+
+// visitKey takes a key's version, if the query picks one. An index is believed only about what this copy has run itself. For the rest the trie decides.
+func (w *walker) visitKey(v *candidate) {
+	position := string(v.key)
+	if !w.enter(position) {
+		return
+	}
+	if v.Revision <= w.fetchedClock {
+		if link := w.linkOf(v.key); link.Revision > w.Query.After {
+			row, slot := w.follow(link)
+			w.take(position, row, slot)
+		}
+	} else if v.Revision > w.Query.After {
+		row := w.openRead(&v.version, v.stored)
+		if row.Record.Exists() {
+			row.Value = v.value
+		}
+		w.take(position, row, v.slot)
+	}
+	w.hasMoved = true
+}
+
+// linkOf returns the link to a key's version at the query's revision, which is zero if it had none yet. It never takes the absence
+// of a row for an answer: the trie names the newest version, and the first version after that revision names the one before.
+func (w *walker) linkOf(key []byte) reference.Link {
+	record, err := w.machine.Lookup(key)
+	w.store.fail(err)
+	link, through := record.Link(), w.Query.Through
+	for link.Revision > through && link.Index > w.final.Index && !w.lacks { // back to the record that the claim answers for
+		row, _ := w.follow(link)
+		link = row.Replaces
+	}
+	if link.Revision <= through {
+		return link
+	}
+	var following *version
+	w.store.scan(bytes.Clone(w.byKey(key, through+1)), bytes.Clone(w.byKey(key, math.MaxUint64)), func(row, slot []byte) bool {
+		following = &version{name: name{Link: reference.Link{Revision: binary.BigEndian.Uint64(row[len(row)-8:])}}}
+		following.slot, _ = binary.Uvarint(slot)
+		return false
+	})
+	if following != nil {
+		link = w.open(following).Replaces
+	}
+	for link.Revision > through && w.newVersions[link.Hash] != nil {
+		link = w.newVersions[link.Hash].replaces
+	}
+	w.lacks = w.lacks || link.Revision > through
+	return link
+}
