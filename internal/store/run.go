@@ -22,7 +22,8 @@ type running struct {
 	expectedTo uint64 // the last entry that [Copy.ExpectNext] has looked at
 	nextTicket Ticket // for those
 
-	settlings []settling // from that of the newest Final on
+	settlings   []settling // from that of the newest Final on
+	mostSettled uint64
 
 	newNodes    map[uint64]*trie.Node      // of those segments, by place
 	newVersions map[wire.Hash]*version     // of those segments
@@ -63,7 +64,7 @@ func (c *Copy) Run() *reference.Outcome {
 		return nil
 	}
 	c.ran = o.Point
-	c.noteSettled()
+	c.noteSettled(o)
 	c.noteChanges(row, o)
 	if o.IsCheckpoint() {
 		closed := c.open
@@ -170,7 +171,7 @@ func (c *Copy) undoAfter(index uint64) {
 		c.closed = slices.Delete(c.closed, last, last+1)
 	}
 	c.ran, c.machine, c.open = c.newestRoot().Point, nil, segment{}
-	c.settlings = nil
+	c.settlings, c.mostSettled = nil, 0
 }
 
 func (c *Copy) forget(s *segment) {

@@ -13,9 +13,9 @@ import (
 type search struct {
 	shard charter.Shard
 	to    trie.Path
-	next  trie.Ref // empty once it is over
-	depth int      // of next
-	last *trie.Node // that it has passed
+	next  trie.Ref   // empty once it is over
+	depth int        // of next
+	last  *trie.Node // that it has passed
 	read  []placedNode
 }
 

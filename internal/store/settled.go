@@ -11,9 +11,20 @@ import (
 type settling struct{ index, revision uint64 }
 
 // noteSettled follows each entry that has been run. It forgets what no longer concerns the newest Final.
-func (c *Copy) noteSettled() {
-	if revision := uint64(c.machine.Settled()); len(c.settlings) == 0 || c.settlings[len(c.settlings)-1].revision != revision {
-		c.settlings = append(c.settlings, settling{c.ran.Index, revision})
+//
+// Attack: the copy has filled from a false state root, from which the reference leaves versions out of order. A claim by the indexes would
+// then convict this server. Defence: it checks that order as it runs. Nothing is read up to a breach, and for what lies below, the trie decides.
+func (c *Copy) noteSettled(o *reference.Outcome) {
+	clock := uint64(o.Clock)
+	for i := range o.Changes {
+		if old, revision := o.Changes[i].Old.Revision, o.Changes[i].Record.Revision; revision <= max(old, c.mostSettled) || revision > clock {
+			c.fetchedClock = max(c.fetchedClock, old, revision, clock)
+			c.compacted = max(c.compacted, c.fetchedClock+1)
+			c.touch()
+		}
+	}
+	if revision := min(uint64(c.machine.Settled()), clock); len(c.settlings) == 0 || c.settlings[len(c.settlings)-1].revision != revision {
+		c.settlings, c.mostSettled = append(c.settlings, settling{c.ran.Index, revision}), max(c.mostSettled, revision)
 	}
 	for len(c.settlings) > 1 && c.settlings[1].index <= c.final.Index {
 		c.settlings = c.settlings[1:]
