@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"time"
 )
@@ -15,7 +16,7 @@ var allTakeOrders = "--rogues " + strings.Join(append(numbered("s", 8), numbered
 // crookScenario has a gateway cheat for longer than shards remember a transaction, and across changes of epoch.
 func crookScenario(behaviour string) scenario {
 	return scenario{name: behaviour, firms: 4, shards: 4, flags: "--rtt 4ms --rogues " + theCrook, payments: 2 * usualPayments, script: func(t *trial) {
-		t.order(theCrook, behaviour)
+		defer t.employCrook(behaviour)()
 		since, server := t.now(), t.shuffled()[0]
 		t.pass(8)
 		t.do("kill", server)
@@ -27,6 +28,16 @@ func crookScenario(behaviour string) scenario {
 		t.do("kill", theCrook)
 		t.bank.expectUnlocked(lockLife)
 	}}
+}
+
+// employCrook also sends it payments with no condition and no idempotency key, which only the shards' memory keeps from applying twice.
+func (t *trial) employCrook(behaviour string) (stop func()) {
+	t.order(theCrook, behaviour)
+	return t.together(paced(t.payments/4, func(n int, rng *rand.Rand) {
+		g, a := t.gateways[0], drawPayment(-1-n, rng)
+		a.Mark, a.Span = t.bank.newMark(g, a.Record), Span{Firm: g.Firm, Start: t.now()}
+		t.bank.keepAttempt(a, g.txn(t.ctx, txn{Then: a.actions()}, ""))
+	}))
 }
 
 // setClocks gives each of some nodes a clock that is wrong by up to so much, either way.
@@ -53,7 +64,7 @@ func wrongClocks(t *trial) {
 func crookAmidWrongClocks(t *trial) {
 	t.fault("clock", "s1", "--ahead=-200ms")
 	t.setClocks(time.Minute, "gateway-f2")
-	t.order(theCrook, "gateway-cheats")
+	defer t.employCrook("gateway-cheats")()
 	t.pass(6)
 	t.fault("rogue", theCrook, "honest")
 	t.setClocks(0, "s1", "gateway-f2")
