@@ -40,6 +40,7 @@ func TestEtcdClient(t *testing.T) {
 	t.Run("loses no update", func(t *testing.T) { losesNoUpdate(t, c, rival) })
 	t.Run("a failed Txn shows why", func(t *testing.T) { failedTxnShowsWhy(t, c, rival) })
 	t.Run("compares", func(t *testing.T) { compares(t, c) })
+	t.Run("swaps answer as transactions", func(t *testing.T) { swapsAnswerAsTransactions(t, c) })
 	t.Run("prev_kv is atomic", func(t *testing.T) { prevKVIsAtomic(t, c, rival) })
 	t.Run("counts", func(t *testing.T) { counts(t, c, rival) })
 	t.Run("transfers", func(t *testing.T) { transfers(t, c, rival) })

@@ -98,13 +98,24 @@ func (r *rpc) transact(q *pb.TxnRequest, reply func(*pb.TxnResponse) proto.Messa
 		})
 		return nil
 	}
-	if txn.IdempotencyKey = r.idempotencyKey; errors.Is(txn.Check(), client.ErrWrittenTwice) {
-		return rpctypes.ErrGRPCDuplicateKey
+	txn.IdempotencyKey = r.idempotencyKey
+	start := func() {
+		r.startTxn(txn, either(func(result *client.TxnResult) {
+			r.describe(result, result.Repeated)
+			r.End(reply(r.response(q, result.Branch == client.Then, result.Revision, result.Effects)), nil)
+		}, r.fail))
 	}
-	r.startTxn(txn, either(func(result *client.TxnResult) {
-		r.describe(result, result.Repeated)
-		r.End(reply(r.response(q, result.Branch == client.Then, result.Revision, result.Effects)), nil)
-	}, r.fail))
+	switch write, isSwap := r.asSwap(&txn); {
+	case isSwap:
+		s := &swap{write: write, afresh: start, decided: func(succeeded bool, revision uint64, effect client.Effect) {
+			r.End(reply(r.response(q, succeeded, revision, []client.Effect{effect})), nil)
+		}}
+		s.start(r)
+	case errors.Is(txn.Check(), client.ErrWrittenTwice):
+		return rpctypes.ErrGRPCDuplicateKey
+	default:
+		start()
+	}
 	return nil
 }
 

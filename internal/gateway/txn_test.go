@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strconv"
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/encoding/gzip"
 	health "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"quayside.example/ledgerwatch/internal/gateway"
@@ -53,6 +55,36 @@ func compares(t *testing.T, c *etcd.Client) {
 	}
 	if first, again := must(c.Delete(ctx, "c", etcd.WithPrevKV())), must(c.Delete(ctx, "c", etcd.WithPrevKV())); first.PrevKvs[0].String() != after.String() || len(again.PrevKvs) > 0 {
 		t.Errorf("deleting twice with prev_kv: %v, then %v", first, again)
+	}
+}
+
+// A plain swap takes a way of its own. It must answer as one does that asks for a receipt, which is a transaction.
+func swapsAnswerAsTransactions(t *testing.T, c *etcd.Client) {
+	const longAgo = 2
+	ways := map[string]context.Context{"plain": t.Context(), "receipted": metadata.AppendToOutgoingContext(t.Context(), gateway.ReceiptMetadata, "true")}
+	for key, ctx := range ways {
+		swap := func(succeeds bool, same etcd.Cmp, write etcd.Op) *etcd.TxnResponse {
+			t.Helper()
+			got := must(c.Txn(ctx).If(same).Then(write).Else(etcd.OpGet(key)).Commit())
+			now := must(c.Get(ctx, key)).Kvs
+			if got.Succeeded != succeeds || !succeeds && fmt.Sprint(got.Responses[0].GetResponseRange().Kvs) != fmt.Sprint(now) {
+				t.Fatalf("the %s swap gave %v, and the key is %v", key, got, now)
+			}
+			return got
+		}
+		absent, never := etcd.Compare(etcd.CreateRevision(key), "=", 0), etcd.OpPut(key, "never")
+		swap(false, atRevision(key, longAgo), never)
+		first := swap(true, absent, etcd.OpPut(key, "a")).Header.Revision
+		second := swap(true, atRevision(key, first), etcd.OpPut(key, "b")).Header.Revision
+		for _, stale := range []etcd.Cmp{absent, atRevision(key, first), atRevision(key, longAgo), atRevision(key, second+1)} {
+			if kv := swap(false, stale, never).Responses[0].GetResponseRange().Kvs[0]; string(kv.Value) != "b" || kv.ModRevision != second {
+				t.Errorf("the %s swap has lost to %v", key, kv)
+			}
+		}
+		if got := swap(true, atRevision(key, second), etcd.OpDelete(key)); got.Responses[0].GetResponseDeleteRange().Deleted != 1 {
+			t.Errorf("the %s delete gave %v", key, got)
+		}
+		swap(false, atRevision(key, second), never)
 	}
 }
 
@@ -97,6 +129,18 @@ func counts(t *testing.T, clients ...*etcd.Client) {
 			return must(c.Txn(ctx).If(same).Then(etcd.OpPut("count", next(string(kv.Value)))).Commit()).Succeeded
 		})
 	}
+	ways = append(ways, func(c *etcd.Client) bool { // as Kubernetes does
+		for kv := must(c.Get(ctx, "count")).Kvs[0]; ; {
+			got := must(c.Txn(ctx).If(atRevision("count", kv.ModRevision)).Then(etcd.OpPut("count", next(string(kv.Value)))).Else(etcd.OpGet("count")).Commit())
+			if got.Succeeded {
+				return true
+			}
+			lost := kv
+			if kv = got.Responses[0].GetResponseRange().Kvs[0]; kv.ModRevision <= lost.ModRevision || got.Header.Revision < kv.ModRevision {
+				t.Errorf("a swap of %v has lost to %v", lost, got)
+			}
+		}
+	})
 	must(clients[0].Put(ctx, "count", "0"))
 	var wg sync.WaitGroup
 	for _, add := range ways {
