@@ -47,7 +47,7 @@ const (
 	layerAge    = 20 * time.Second
 )
 
-// One batch is built while another syncs, so two buffers take turns.
+// One batch is built while another syncs, so two buffers take turns. A large one is kept only while batches fill much of it.
 const (
 	maxSpares     = 2
 	maxSpareBytes = 4 << 20
@@ -271,7 +271,7 @@ func (d *fileDisk) sync(b *batch) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.unsynced, d.synced = slices.Delete(d.unsynced, 0, 1), b.end()
-	if len(d.spare) < maxSpares && cap(b.bytes) <= maxSpareBytes {
+	if len(d.spare) < maxSpares && cap(b.bytes) <= min(max(maxSpareBytes, 4*len(b.bytes)), 4*maxSpareBytes) {
 		d.spare = append(d.spare, b.bytes[:0])
 	}
 	if len(d.layers) > 0 {

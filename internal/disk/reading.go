@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -124,17 +125,35 @@ func (r *reading) fromIndex(key []byte, use func(stored []byte) error) error {
 	return cmp.Or(use(stored), closer.Close())
 }
 
-// inOrder calls lookUp with the position of each key, from the lowest key to the highest.
-// All then share one iterator, and neighbours share its blocks and pages.
-func inOrder[K any](r *reading, keys []K, compare func(a, b K) int, lookUp func(r *reading, i int) error) (err error) {
-	if len(keys) == 0 {
-		return nil
-	}
+// A look-up in the index may wait for the device, and cannot be asked for ahead. So while reads wait, up to
+// mostSeekers goroutines share many look-ups, and each takes at least seeksEach.
+const mostSeekers, seeksEach = 4, 64
+
+// inOrder calls lookUp with the position of each key, perhaps on several goroutines. Each of those goes from
+// lower keys to higher with one iterator, so that neighbours share its blocks and pages.
+func inOrder[K any](r *reading, keys []K, compare func(a, b K) int, lookUp func(r *reading, i int) error) error {
 	order := make([]int, len(keys))
 	for i := range order {
 		order[i] = i
 	}
 	slices.SortFunc(order, func(a, b int) int { return compare(keys[a], keys[b]) })
+	n := min(len(keys)/seeksEach, mostSeekers)
+	if n < 2 || !r.d.ReadsWait() {
+		return r.seekEach(order, lookUp)
+	}
+	var seekers sync.WaitGroup
+	errs := make([]error, n)
+	for i := range n {
+		seekers.Go(func() { errs[i] = r.seekEach(order[i*len(keys)/n:(i+1)*len(keys)/n], lookUp) })
+	}
+	seekers.Wait()
+	return cmp.Or(errs...)
+}
+
+func (r *reading) seekEach(order []int, lookUp func(r *reading, i int) error) (err error) {
+	if len(order) == 0 {
+		return nil
+	}
 	seeking := *r
 	if seeking.seeker, err = r.index.NewIter(&pebble.IterOptions{}); err != nil {
 		return err

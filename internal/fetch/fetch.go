@@ -25,6 +25,9 @@ func Weight(e *reference.Entry) int { return e.Size() + portion/frame.MaxEntries
 // portion is the [Weight] at which an answer ends, if more entries are wanted.
 const portion = reference.MaxValues
 
+// largeAnswer is more than a receipt takes.
+const largeAnswer = 4 << 10
+
 // A Host is a [Fetcher]'s surroundings.
 type Host interface {
 	Now() time.Duration
@@ -50,6 +53,7 @@ type Fetcher struct {
 	id       uint64
 	deadline time.Duration
 	then     func(*frame.Supply) // nil while idle
+	kept     *frame.Supply       // see [Fetcher.Keep]
 	held     int                 // the bytes that the fetch has had so far
 }
 
@@ -67,22 +71,41 @@ func (f *Fetcher) Cancel() {
 		f.pool.open--
 	}
 	f.pool.held[f.source.Server] -= f.held
-	f.then, f.held = nil, 0
+	f.then, f.kept, f.held = nil, nil, 0
 }
 
 // Tick gives up on an answer that is overdue.
 func (f *Fetcher) Tick() {
-	if f.IsBusy() && f.host.Now() > f.deadline {
+	if f.IsBusy() && !f.HasKept() && f.host.Now() > f.deadline {
 		f.finish(new(frame.Supply))
 	}
 }
 
 // Take handles an answer, if it is the one that is awaited.
 func (f *Fetcher) Take(from charter.ID, s *frame.Supply) {
-	if f.IsBusy() && from == f.source.Server && s.ID == f.id {
+	if f.awaits(from, s) {
 		f.finish(s)
 	}
 }
+
+func (f *Fetcher) awaits(from charter.ID, s *frame.Supply) bool {
+	return f.IsBusy() && from == f.source.Server && s.ID == f.id
+}
+
+// Keep holds an answer until the server has time for it, if it is awaited, large and not urgent. It reports whether it does.
+func (f *Fetcher) Keep(from charter.ID, s *frame.Supply) bool {
+	if !f.awaits(from, s) || f.source.Urgent || frame.Size(s) < largeAnswer {
+		return false
+	}
+	f.kept = s
+	return true
+}
+
+// HasKept reports whether an answer waits for [Fetcher.TakeKept].
+func (f *Fetcher) HasKept() bool { return f.kept != nil }
+
+// TakeKept handles that answer.
+func (f *Fetcher) TakeKept() { f.finish(f.kept) }
 
 func (f *Fetcher) finish(s *frame.Supply) {
 	then := f.then

@@ -26,13 +26,14 @@ type Server struct {
 	Logger  *slog.Logger
 	// Leaving says that the process is about to stop, as planned.
 	Leaving bool
+	// Slice is how much more time the present batch may spend on filling and catching up.
+	Slice time.Duration
 
-	backlog  int           // the bytes of the calls that its leaders and followers hold
-	parked   int           // and of those that wait for locks
-	replayed time.Duration // when the pace of catching up will have covered all that has been run
-	view     policy.View   // room for one Member at a time
-	proof    []byte        // likewise
-	answer   epoch.Answer  // likewise
+	backlog int          // the bytes of the calls that its leaders and followers hold
+	parked  int          // and of those that wait for locks
+	view    policy.View  // room for one Member at a time
+	proof   []byte       // likewise
+	answer  epoch.Answer // likewise
 
 	relayed map[charter.Firm]time.Duration // when the pace will have covered the values that its followers have asked for
 }

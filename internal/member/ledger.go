@@ -3,7 +3,6 @@ package member
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
@@ -71,17 +70,13 @@ func (m *Member) runNext() *reference.Outcome {
 
 // catchUp runs entries that the ledger already has. A server that is far behind does so at a pace which leaves it time to serve.
 func (m *Member) catchUp() {
-	now := m.srv.Now()
-	for m.copy.Ran().Index < m.copy.Head().Index {
-		isNear := m.isSeated() && m.copy.Head().Index-m.copy.Ran().Index <= reference.MaxSegment+unsettledEntries
-		if !isNear && (m.srv.replayed > now || !m.copy.HasRead(m.copy.ExpectNext())) {
-			return
+	for hasRun := true; hasRun && m.copy.Ran().Index < m.copy.Head().Index; {
+		hasRun = false
+		if isNear := m.isSeated() && m.copy.Head().Index-m.copy.Ran().Index <= reference.MaxSegment+unsettledEntries; isNear {
+			hasRun = m.runNext() != nil
+		} else {
+			m.workOffArrears(func() { hasRun = m.copy.HasRead(m.copy.ExpectNext()) && m.runNext() != nil })
 		}
-		o := m.runNext()
-		if o == nil {
-			return
-		}
-		m.srv.replayed = max(m.srv.replayed, now-replayBurst) + time.Duration(1+len(o.Results))*replayCost
 	}
 }
 
@@ -185,6 +180,9 @@ func (m *Member) fetchers() [2 + charter.Seats]*fetch.Fetcher {
 
 // Supplied takes the answer to a want.
 func (m *Member) Supplied(from charter.ID, s *frame.Supply) {
+	if m.filler.fetch.Keep(from, s) {
+		return
+	}
 	for _, f := range m.fetchers() {
 		f.Take(from, s)
 	}

@@ -45,9 +45,6 @@ const (
 	gleanEvery = 250 * time.Millisecond
 	// bulkWait is how long an answer that is not urgent may take, besides a time-out.
 	bulkWait = 3 * time.Second
-	// replayCost is what each request and each entry counts for, when catching up is paced so that it leaves the server time to serve.
-	replayCost  = 10 * time.Microsecond
-	replayBurst = 50 * time.Millisecond
 	// A server's followers ask their leaders for one byte of values in each relayCost for one firm's clients, after a burst of relayBurst.
 	relayCost, relayBurst = 30 * time.Nanosecond, 250 * time.Millisecond
 )

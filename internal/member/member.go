@@ -61,6 +61,7 @@ type Member struct {
 	// highestClock is the latest time that its clock has shown in this epoch, before a restart too.
 	highestClock reference.Time
 	clocks       clocks
+	isPutOff     bool
 
 	leader   *leader
 	follower *follower
@@ -242,8 +243,11 @@ func (m *Member) isDraining(id charter.ID) bool {
 
 // Step acts on all that has come since the last one. The server calls it before it seals a batch.
 func (m *Member) Step() {
-	if m.state == Frozen {
+	if m.isPutOff = false; m.state == Frozen {
 		return
+	}
+	if m.filler.fetch.HasKept() {
+		m.workOffArrears(m.takeKept)
 	}
 	m.filler.step()
 	if m.standsAside() {

@@ -24,6 +24,7 @@ type shards struct {
 type shard struct {
 	*member.Member
 	isTouched bool
+	isPutOff  bool // it waits for its turn among the arrears
 	isCalm    bool // after its last step
 }
 
@@ -100,10 +101,15 @@ func (s *shards) hasWork() bool { return len(s.touched) > 0 }
 func (s *shards) step() {
 	for _, sh := range s.touched {
 		sh.isTouched = false
-		sh.Step()
-		sh.isCalm = sh.IsCalm()
+		s.stepOne(sh)
 	}
 	s.touched = s.touched[:0]
+}
+
+func (s *shards) stepOne(sh *shard) {
+	sh.Step()
+	sh.isCalm = sh.IsCalm()
+	s.n.arrears.note(sh)
 }
 
 // tick passes over most of the shards that are calm, which take turns.

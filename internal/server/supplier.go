@@ -12,7 +12,7 @@ import (
 )
 
 // So many wants are answered at once, which bounds their share of the processors and the disk. So many of a firm's may wait.
-const suppliesAtOnce, mostWants = 3, 256
+const suppliesAtOnce, mostWants = 4, 256
 
 // A supplier answers other servers' wants. Those for records and old entries take hundreds of reads each. So other
 // goroutines answer them, for the firms in turn, and a server that is being refilled does not slow those that supply it.

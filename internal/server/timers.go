@@ -27,6 +27,8 @@ const (
 const (
 	// The batch interval lies between these, by the machine's load.
 	shortestInterval, longestInterval = 500 * time.Microsecond, 6 * time.Millisecond
+	// What a batch may spend on filling and catching up lies between these.
+	shortestSlice, longestSlice = 2 * time.Millisecond, 20 * time.Millisecond
 	// calmFor is how long a server goes on batching after its last busy batch.
 	calmFor = 56 * time.Millisecond
 	// leaveWithin bounds a planned stop.

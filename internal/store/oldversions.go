@@ -94,23 +94,26 @@ func (c *Copy) HasVersionsThrough(index uint64) bool {
 	return c.ran.Index >= max(index, 1) && !c.diverged && c.VersionsWant() == nil
 }
 
+// The chain alone must leave half of a reply for the rest, or [pieces.verdict] could find an honest one short.
+const _ = uint(fullReply/2 - maxWanted*(reference.MaxVersion+2*reference.SaltSize))
+
+// supplyVersions first follows the chain, whose rows lie together. What those replaced lies all over the disk.
 func (c *Copy) supplyVersions(out *reply, w versionsWant) {
-	for steps := 0; steps < maxWanted && w.isOpen() && !out.isFull(); steps++ {
+	var replaced []reference.Link
+	var hasExpired []bool
+	for steps := 0; steps < maxWanted && w.isOpen(); steps++ {
 		v, row, _ := c.version(w.from)
 		if v == nil {
 			c.store.hasMissed = true
-			return
+			break
 		}
 		out.add(true, row)
 		if v.OfKey.Revision != 0 {
-			_, replaced, slot := c.version(v.OfKey)
-			out.add(true, replaced)
-			if v.Revision >= w.values {
-				out.add(false, c.valueAt(slot))
-			}
+			replaced, hasExpired = append(replaced, v.OfKey), append(hasExpired, v.Revision < w.values)
 		}
 		w.from = v.OfShard
 	}
+	c.supplyRecords(out, replaced, hasExpired)
 }
 
 // VersionsTake takes a reply to [Copy.VersionsWant], as [Copy.FillTake] does. The copy itself judges what has

@@ -84,7 +84,7 @@ func (c *Copy) supply(out *reply, want []byte) (has bool) {
 		w.read(r)
 		if t, ok := c.rootAt(w.at.Index); r.Done() == nil && ok && t.checkpoint() == w.at {
 			c.supplyNodes(out, t.ref, w.paths)
-			c.supplyRecords(out, w.links)
+			c.supplyRecords(out, w.links, make([]bool, len(w.links)))
 			return true
 		}
 	case wantPrepared:
@@ -116,7 +116,7 @@ func (c *Copy) supplyNodes(out *reply, root trie.Ref, paths []trie.Path) {
 }
 
 // supplyRecords asks the disk for all the rows together, since they lie all over it.
-func (c *Copy) supplyRecords(out *reply, links []reference.Link) {
+func (c *Copy) supplyRecords(out *reply, links []reference.Link, withoutValue []bool) {
 	keys := make([]disk.BulkKey, 0, 2*len(links))
 	unstored := map[uint64][]byte{}
 	for i, slot := range c.storedSlots(links) {
@@ -124,7 +124,11 @@ func (c *Copy) supplyRecords(out *reply, links []reference.Link) {
 			slot = v.slot
 			unstored[slot] = v.appendRow(nil)
 		}
-		keys = append(keys, disk.BulkOf(rowVersion, uint32(c.shard), slot), disk.BulkOf(rowValue, uint32(c.shard), slot))
+		keys = append(keys, disk.BulkOf(rowVersion, uint32(c.shard), slot))
+		if withoutValue[i] {
+			slot = 0 // which is never given out
+		}
+		keys = append(keys, disk.BulkOf(rowValue, uint32(c.shard), slot))
 	}
 	c.store.fail(disk.GetAll(c.store.disk, keys, func(i int, row []byte) bool {
 		k := keys[i]
