@@ -133,6 +133,7 @@ lags under 10 s. It prints each run, and then the best one again.`,
 	// A limit makes servers read their disks, though the machine has memory to spare. There is none by default, as most runs have little
 	// data. Set one to measure data larger than memory, as in journal/reading-ahead.md. It gains no speed.
 	f.Uint32Var(&load.FileCacheMiB, "file-cache-mib", 0, "how much of each server's files the kernel may cache during a run (default no limit)")
+	f.StringVar(&load.KeysFile, "keys-file", "", "with --dir: note the keys and their writes in this `FILE`, and go on with those if it exists")
 	f.DurationVar(&load.Timeout, "timeout", bench.DefaultTimeout, "when an operation has failed")
 	f.IntVar(&load.HotRate, "hot-rate", 0, "further operations a second, all on one key; its shard and the others are reported apart")
 	f.IntVar(&load.Watchers, "watchers", 0, "clients that follow every key meanwhile")

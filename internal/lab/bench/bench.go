@@ -163,7 +163,11 @@ func (b *Bench) Measure(ctx context.Context) (*Report, error) {
 			return nil, err
 		}
 	}
-	if b.Verify(r); b.Pages > 0 {
+	b.Verify(r)
+	if err := b.keepKeys(); err != nil {
+		return nil, err
+	}
+	if b.Pages > 0 {
 		return r, b.list(ctx, r)
 	}
 	return r, ctx.Err()

@@ -44,6 +44,8 @@ type Config struct {
 	ReadAll bool
 	// FileCacheMiB, if set, is how much of each server's files the kernel may cache during a run.
 	FileCacheMiB uint32
+	// KeysFile, if set, is where the keys and all their writes are noted after each run. If it exists, its keys are used in place of fresh ones.
+	KeysFile string
 	// HotRate is how many further operations a second go to one key. They follow
 	// the mix, with puts in place of inserts.
 	HotRate int
@@ -97,8 +99,8 @@ func (c *Config) Check() error {
 		return errors.New("the number of keys or the time-out is out of range: make it positive, or leave it out")
 	case c.Accounts == 1:
 		return errors.New("a payment needs two accounts: give more")
-	case c.Accounts > 0 && (c.Mix != PeakMix || c.HotRate+c.Watchers+c.Pages > 0 || c.Victim != ""):
-		return errors.New("payments go with no mix, hot key, watchers, pages or victim: leave those out")
+	case c.Accounts > 0 && (c.Mix != PeakMix || c.HotRate+c.Watchers+c.Pages > 0 || c.Victim+c.KeysFile != ""):
+		return errors.New("payments go with no mix, hot key, watchers, pages, file of keys or victim: leave those out")
 	case c.Stall && (c.Accounts == 0 || c.FaultAt < 0 || c.FaultAt >= c.Duration):
 		return errors.New("a shard is stalled during a run of payments: give a number of accounts, and a time within the run")
 	case c.ValueSize < minMean || c.ValueSize > maxMean:

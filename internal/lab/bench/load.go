@@ -92,6 +92,9 @@ func (l *Load) each(f func(turn int, d *driver)) {
 // Preload stores the keys. It carries on without those of a shard that is down,
 // since a union with a fault is worth measuring too.
 func (l *Load) Preload(ctx context.Context) error {
+	if found, err := l.restoreKeys(); found || err != nil {
+		return err
+	}
 	l.Logger.Info("storing fresh keys", "keys", l.Keys)
 	var stored, failed atomic.Int64
 	var failure atomic.Pointer[error]
