@@ -144,6 +144,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l625-create-beside-write.md](bug-l625-create-beside-write.md): signers were shown "only create" for a firm that could overwrite.
 - [bug-l626-copy-without-its-manifest.md](bug-l626-copy-without-its-manifest.md): a server started on a backup that had lost `backup.json`, whatever else it had lost.
 - [bug-l1240-a-longer-history.md](bug-l1240-a-longer-history.md): after a term was made longer, no fill ended, and old versions went with the servers that had them.
+- [bug-l1243-a-stand-ins-backup.md](bug-l1243-a-stand-ins-backup.md): a successor dropped the writes in a stand-in's backup, and froze the only copy of its base.
 
 **Wrong answers (W)**
 

@@ -54,6 +54,7 @@ func Bases(c *charter.Charter, manifests []*Manifest) (_ *charter.Charter, bases
 type shardCopy struct {
 	in        *Manifest
 	receipt   epoch.Rank
+	beyond    epoch.Rank
 	epoch     epoch.Certified
 	tail      epoch.Tail
 	stretches []stretch
@@ -66,7 +67,7 @@ type stretch struct {
 }
 
 func (c *shardCopy) open(checker *charter.Checker, s charter.Shard, remains member.Remains) (err error) {
-	ofReceipt := s
+	ofReceipt, ofBeyond := s, s
 	c.epoch.Shard = s
 	err, c.stretches = decode(remains.Epoch, c.epoch.Read), make([]stretch, len(remains.Stretches))
 	for i, encoded := range remains.Stretches {
@@ -75,13 +76,16 @@ func (c *shardCopy) open(checker *charter.Checker, s charter.Shard, remains memb
 	if err == nil && len(remains.Receipt) > 0 {
 		ofReceipt, c.receipt, err = epoch.OpenRank(checker, remains.Receipt)
 	}
+	if err == nil && len(remains.Beyond) > 0 {
+		ofBeyond, c.beyond, err = epoch.OpenRank(checker, remains.Beyond)
+	}
 	if err == nil && len(remains.Epoch) > 0 {
 		err = c.epoch.Check(checker)
 	}
 	if err == nil && len(remains.Tail) > 0 && c.in.Kept {
 		c.tail, err = epoch.OpenTail(checker, remains.Tail, s, c.epoch.Number, c.epoch.Seats.Servers())
 	}
-	if err == nil && (ofReceipt != s || c.epoch.Shard != s) {
+	if err == nil && (ofReceipt != s || ofBeyond != s || c.epoch.Shard != s) {
 		err = errors.New("it is of another shard")
 	}
 	return err
@@ -127,7 +131,7 @@ func recordsAt(copies []*shardCopy, receipt Base, era int, p reference.Point) (f
 	return append(from, receipt.From...), true
 }
 
-// chooseBase begins at the newest receipt. It goes on to the base of the newest epoch, and to the tails of that epoch's members,
+// chooseBase begins at the newest receipt. It goes on to the base of the newest epoch, to stand-ins' receipts, and to the tails of that epoch's members,
 // as far as the copies together have the records and the ledger. The tail of an earlier epoch may have been abandoned.
 func chooseBase(copies []*shardCopy) (base Base) {
 	var newest epoch.Epoch
@@ -147,6 +151,11 @@ func chooseBase(copies []*shardCopy) (base Base) {
 	}
 	if from, ok := recordsAt(copies, receipt, newest.Era, newest.Base); ok {
 		extend(newest.Base, from)
+	}
+	for _, c := range copies {
+		if from, ok := recordsAt(copies, receipt, newest.Era, c.beyond.Point); ok && c.beyond.Era == newest.Era {
+			extend(c.beyond.Point, from)
+		}
 	}
 	// A leader's word alone is taken only if no follower's disk is left, just as a survivor's would be.
 	for _, seconded := range [...]bool{true, false} {

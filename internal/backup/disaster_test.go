@@ -27,6 +27,7 @@ type scene struct {
 	t       *testing.T
 	caller  *client.Client
 	a, b, c string
+	frozen  charter.ID
 }
 
 // newScene leaves the key "first" under a checkpoint, so that only a fill and a replay together bring it and later keys to an empty disk.
@@ -35,7 +36,7 @@ func newScene(t *testing.T, firms, servers int) *scene {
 	t.Parallel()
 	u := labtest.InProcess(t, firms, servers, 2, 1, func(d *charter.Draft) { d.Limits.Retention = charter.Duration(4 * time.Second) })
 	name := func(seat int) string { return u.Charter.Member(u.Charter.Home(0)[seat]).Name }
-	s := &scene{u, t, u.Client("c2"), name(0), name(1), name(2)}
+	s := &scene{u, t, u.Client("c2"), name(0), name(1), name(2), 0}
 	first := s.write("first").Signed().Vouches.Agreed().Point.Index
 	s.Await(func(client.Status) error {
 		if s.write("last").Signed().Vouches.Agreed().Checkpoint.Index < first {
@@ -290,7 +291,7 @@ func TestAStandInThatCannotFillIsFrozenUntilItIsDiscarded(t *testing.T) {
 	}
 }
 
-// succeed founds a successor on some manifests, and on whatever is in the servers' directories.
+// succeed founds a successor on some manifests, and on whatever is in the servers' directories. No copy may be frozen, but for one that the scene expects.
 func (s *scene) succeed(manifests []*backup.Manifest, changes ...charter.Change) {
 	s.t.Helper()
 	c, bases, err := backup.Bases(s.Charter.At(0), manifests)
@@ -316,8 +317,8 @@ func (s *scene) succeed(manifests []*backup.Manifest, changes ...charter.Change)
 		s.must(backup.BeginUse(dir))
 		s.must(server.WithOffline(dir, func(o *server.Offline) error {
 			frozen, err := o.Adopt(successor)
-			if frozen != nil {
-				s.t.Errorf("the copy in %s is frozen", dir)
+			if (frozen != nil) != (id == s.frozen) {
+				s.t.Errorf("the frozen copies in %s are %v", dir, frozen)
 			}
 			return err
 		}))
@@ -404,6 +405,45 @@ func TestASuccessorServesFromOneBackup(t *testing.T) {
 	s.Stop(s.a)
 	s.Start(s.a)
 	s.AwaitHome()
+}
+
+func TestASuccessorJoinsAStandInsBackupToOlderRecords(t *testing.T) {
+	for name, hasLaterDisk := range map[string]bool{"as described": false, "with a later disk, which is frozen": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t, 4, 4)
+			standIn := s.Charter.Member(s.seatStandIn())
+			copies := map[string]string{s.a: s.backUp(s.a)}
+			written := s.write("late").Signed().Vouches[0].Point.Index
+			records, err := backup.ReadManifest(copies[s.a])
+			s.must(err)
+			copyStandIn := func() (manifests []*backup.Manifest) {
+				s.Await(func(client.Status) error {
+					copies[standIn.Name] = filepath.Join(t.TempDir(), standIn.Name)
+					m, err := backup.Take(t.Context(), s.DataDir(standIn.Name), copies[standIn.Name], 1<<30)
+					s.must(err)
+					manifests = []*backup.Manifest{records, m}
+					if _, bases, err := backup.Bases(s.Charter, manifests); err != nil || bases[0].Index < written {
+						return errors.Join(err, errors.New("the base lacks a write that the stand-in's copy has"))
+					}
+					return nil
+				})
+				return manifests
+			}
+			manifests := copyStandIn()
+			if hasLaterDisk {
+				written, s.frozen = s.write("lost").Signed().Vouches[0].Point.Index, standIn.ID
+				copyStandIn()
+			}
+			s.wipe(s.councillors()...)
+			s.wipe("s1", "s2", "s3", "s4")
+			for name, dir := range copies {
+				s.must(os.Rename(dir, s.DataDir(name)))
+			}
+			s.succeed(manifests)
+			s.expect("late", true)
+			s.expect("lost", false)
+		})
+	}
 }
 
 func TestADamagedCopyIsRefused(t *testing.T) {

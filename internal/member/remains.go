@@ -17,6 +17,8 @@ type Remains struct {
 	Receipt []byte `json:"receipt,omitempty"`
 	Epoch   []byte `json:"epoch,omitempty"` // the newest [epoch.Certified] that it knows
 	Tail    []byte `json:"tail,omitempty"`  // an [epoch.Tail] of that epoch, unless the disk is known to be old
+	// Beyond is its newest receipt, if it lacks the records there. Another disk may have those from which its ledger leads on.
+	Beyond []byte `json:"beyond,omitempty"`
 	// Stretches are the parts of its ledger that have no gap, in order. Each is the point before its first entry, and then a trail:
 	// the last point of it that is known to be final, and the digests of the entries after that.
 	Stretches [][]byte `json:"stretches,omitempty"`
@@ -48,6 +50,9 @@ func Survey(self charter.ID, past Past, s charter.Shard, c *store.Copy, saved []
 		if t := tail(past, c, w.epoch, seat); t != nil {
 			r.Tail = t.Append(nil)
 		}
+	}
+	if _, _, hasGap := c.Gap(); hasGap {
+		r.Beyond = c.Final().Proof
 	}
 	for after, final := range c.Stretches {
 		var digests []wire.Hash
