@@ -1135,3 +1135,13 @@ It then kept a second member away, and demanded service, which is not promised (
 | A failed discard extends no deadline (cfcec224) | Due, and stricter. Each failure used to renew the time to serve, so seed 489 did not end. It also excused the copy as discarded, which it was not. That seed now passes |
 
 `rehearse migrate` failed once because it imported before its gateway had learnt of the amendment, and the gateway rightly refused. It now waits for that. Nobody else has judged this change.
+
+## `lying-supplier`, and the model of truncation
+
+Nobody else has judged these two changes yet.
+
+`blackbox -only lying-supplier` wiped a member while the rogue was already lying, and demanded service. If only the rogue had the last entry, it was one of just two closers, and to spoil that entry is to refuse to close.
+That is [a limit of the design](two-whole-checks.md#lying-supplier). The scenario now has the wiped member replaced first, and makes all the same demands while it fills from the liar.
+`lying-supplier-and-wipe` keeps the old order. It demands right answers throughout, and service once the lies end.
+
+`TestCopyAgainstModel` predicts exactly where a copy truncates. It was given [the new rule](bug-a1241-a1242-false-admissions-of-loss.md) that a checkpoint is passed over while entries that were set aside bypass it, and is as exact as before.

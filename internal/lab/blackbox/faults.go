@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
@@ -94,11 +93,7 @@ func (t *trial) do(action string, nodes ...string) {
 
 // confineServers holds the lab's servers to some cores.
 func (t *trial) confineServers(cpus []string) {
-	var lab struct{ Servers []struct{ Pid int } }
-	file, err := os.ReadFile(t.path("lab.json"))
-	must(err)
-	must(json.Unmarshal(file, &lab))
-	for _, s := range lab.Servers {
-		must(exec.Command("taskset", "--all-tasks", "--cpu-list", "--pid", strings.Join(cpus, ","), fmt.Sprint(s.Pid)).Run())
+	for _, pid := range t.serverPids() {
+		must(exec.Command("taskset", "--all-tasks", "--cpu-list", "--pid", strings.Join(cpus, ","), fmt.Sprint(pid)).Run())
 	}
 }

@@ -50,6 +50,7 @@ const (
 	strangers      promise = 46
 	changes        promise = 47
 	restored       promise = 48
+	thrifty        promise = 51
 	overloadEnds   promise = 52
 	powerCut       promise = 53
 	goneBack       promise = 54
@@ -115,6 +116,7 @@ var titles = map[promise]string{
 	accessBinds:    "access rules and revocations bind",
 	strangers:      "strangers are kept out",
 	changes:        "firms join, leave and change keys under load",
+	thrifty:        "memory is bounded, and idle shards only tick",
 	overloadEnds:   "an overload is refused, and ends",
 	powerCut:       "all serve after a crash of all, less one firm",
 	goneBack:       "a shard that has gone back is refused",

@@ -38,6 +38,7 @@ func rogueScenarios(lies []behaviour) (all []scenario) {
 	}
 	return append(all,
 		scenario{name: "false-full-and-wipe", rogue: "false-full", script: rogueBesideWipe},
+		scenario{name: "lying-supplier-and-wipe", rogue: "lying-supplier", script: badSupplierBesideWipe},
 		scenario{name: "renege-and-wipe", rogue: "renege", firms: 6, shards: 6, script: rogueOutlastsWipe},
 		scenario{name: "fork-partition", rogue: "fork", script: forkInPartition},
 		scenario{name: "fork-offset-partition", rogue: "fork-offset", script: forkInPartition},
@@ -139,14 +140,26 @@ func nuisance(length time.Duration) func(*trial) {
 	}
 }
 
-// badSupplier has a peer of the rogue lose its disk, and fetch all again.
+// badSupplier has a peer of the rogue lose its disk, and fetch all again. The lies begin only once that peer
+// is replaced: until then the rogue is one of just two closers, and can stop the shard by withholding the end of its ledger.
 func badSupplier(t *trial) {
-	t.fault("rogue", theRogue, t.rogue)
 	t.loseDisks(false, "s2")
+	t.replaced("s2")
+	t.fault("rogue", theRogue, t.rogue)
 	t.do("start", "s2")
 	t.awaitStrike(theRogue)
 	t.watch(25*time.Second, true)
 	t.stillAtWork = true
+}
+
+// badSupplierBesideWipe has the lies begin first. As in [rogueBesideWipe], the shards need serve only once they end.
+func badSupplierBesideWipe(t *trial) {
+	t.fault("rogue", theRogue, t.rogue)
+	t.loseDisks(false, "s2")
+	t.do("start", "s2")
+	t.awaitStrike(theRogue)
+	t.pass(25)
+	t.fault("rogue", theRogue, "honest")
 }
 
 // accusation cuts off an honest firm until a challenge to its server stands. It must be trusted again afterwards.

@@ -1,6 +1,9 @@
 package main
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 // A scenario is a union, a load, and a script of faults. Whatever the script leaves broken is mended after it.
 type scenario struct {
@@ -88,13 +91,14 @@ func scenarios(lies []behaviour) []scenario {
 		{name: "secrets", firms: 4, shards: 1, script: secrets},
 		{name: "transfer", firms: 4, shards: 4, script: exportAmidCrash, sequel: importElsewhere},
 		{name: "minority", firms: 4, shards: 1, script: minority},
-		{name: "calm", script: calm},
+		{name: "calm", script: calm, sequel: idle},
 	}
 	loads := []scenario{
 		{name: "firm-returns", cores: 2, firms: 8, servers: 16, shards: 32, mix: mix{4000, true}, script: firmReturns},
 		{name: "surge", cores: 2, firms: 8, servers: 16, shards: 32, mix: mix{200, true}, script: surge},
 		{name: "overload", cores: 2, mix: mix{200, true}, script: overload},
 		{name: "shares", cores: 3, firms: 4, shards: 8, mix: mix{150, true}, script: shares},
+		{name: "memory", cores: 3, firms: 4, shards: 8, flags: fmt.Sprint("--memory-mib ", leastMemoryMiB), disks: catchesUp, script: outgrowMemory},
 		{name: "steady", cores: 6, firms: 8, shards: 16, flags: "--retention 5s", mix: mix{3000, true}, script: steady},
 	}
 	return slices.Concat(loads, drawnStorms(), paymentScenarios(), all, rogueScenarios(lies), plots())
