@@ -97,26 +97,43 @@ const largeReply = 2 << 20
 // End answers with a reply that must not change afterwards, or a status error, or
 // the one and then the other. It never waits for the caller.
 func (c *Call) End(reply proto.Message, err error) {
-	conn, size := c.conn, proto.Size(reply)
+	conn, e := c.conn, ending{c, reply, err}
+	if size := proto.Size(reply); size > frameSize { // MaxCalls bounds the small ones
+		if e.small = nil; !c.keepLarge(reply, size) {
+			e.err = c.carriedOut("too many replies are unread to keep this one: make fewer calls at once")
+		}
+	}
+	if c.stream != nil { // whose reader may still be reserving
+		conn.mu.Lock()
+		defer conn.mu.Unlock()
+	}
+	c.release()
+	conn.account.End()
+	conn.endingsMu.Lock()
+	defer conn.endingsMu.Unlock()
+	if conn.endings = append(conn.endings, e); len(conn.endings) == 1 {
+		signal(conn.wake)
+	}
+}
+
+// An ending is what End leaves for the writer.
+type ending struct {
+	call  *Call
+	small proto.Message
+	err   error
+}
+
+// keepLarge gives a reply to the call, which drops it as soon as its caller goes. It reports whether that is there, and has room for it.
+func (c *Call) keepLarge(reply proto.Message, size int) bool {
 	var encoded []byte
 	if size > largeReply {
 		encoded, _ = encode(nil, reply) // if that fails, the writer tries again and says why
 	}
-	conn.mu.Lock()
-	if c.Gone() {
-		reply = nil
-	} else if size > frameSize && !conn.hold(c, size) { // MaxCalls bounds the small ones
-		reply, err = nil, c.carriedOut("too many replies are unread to keep this one: make fewer calls at once")
-	} else {
-		c.unsent = encoded
+	c.conn.mu.Lock()
+	defer c.conn.mu.Unlock()
+	if c.Gone() || !c.conn.hold(c, size) {
+		return false
 	}
-	c.release()
-	conn.account.End()
-	c.reply, c.err = reply, err
-	conn.answered = append(conn.answered, c)
-	first := len(conn.answered) == 1
-	conn.mu.Unlock()
-	if first {
-		signal(conn.wake)
-	}
+	c.reply, c.unsent = reply, encoded
+	return true
 }

@@ -41,6 +41,10 @@ type conn struct {
 	streams sync.WaitGroup // their handlers
 	reader
 
+	// Calls end under a lock of their own, since the reader and the writer hold mu for long, and one goroutine ends all connections' calls.
+	endingsMu sync.Mutex
+	endings   []ending
+
 	mu       sync.Mutex
 	open     map[uint32]*Call // the streams that are still owed a reply
 	last     uint32           // the newest stream that was considered

@@ -146,7 +146,7 @@ func (c *conn) act(f http2.Frame) (whole *Call, err error) {
 		}
 	case *http2.PingFrame:
 		if !f.IsAck() {
-			_ = c.to.WritePing(true, f.Data)
+			c.hearPing(f.Data)
 		}
 	case *http2.PushPromiseFrame:
 		return nil, errProtocol

@@ -20,12 +20,16 @@ const (
 	maxUnsent = 8 * writeSize
 	// maxReason bytes of an error fit one frame, however they are escaped.
 	maxReason = frameSize / 4
+	// gRPC's clients ping whenever a reply comes and their last ping has been answered, to size their windows.
+	// To answer at once would double the system calls at both ends.
+	pingDelay = 10 * time.Millisecond
 )
 
 // writer is what is on its way to the caller. The connection's lock guards it.
 type writer struct {
 	answered []*Call // whose replies are not begun
 	unsent   []*Call // whose replies are begun, and wait for room
+	owesPing bool
 
 	window      int64 // bytes of all replies that the caller has room for
 	firstWindow int64 // and of a new stream's
@@ -60,6 +64,7 @@ func (c *conn) write() {
 // compose turns answers into frames, and reports whether it stopped for want of space.
 func (c *conn) compose() (more bool) {
 	c.unsent = slices.DeleteFunc(c.unsent, c.send)
+	c.takeEndings()
 	begun := 0
 	for ; begun < len(c.answered) && c.out.Len() < writeSize; begun++ {
 		c.answer(c.answered[begun])
@@ -69,6 +74,34 @@ func (c *conn) compose() (more bool) {
 		c.encoded = nil
 	}
 	return c.out.Len() >= writeSize
+}
+
+func (c *conn) takeEndings() {
+	c.endingsMu.Lock()
+	defer c.endingsMu.Unlock()
+	for _, e := range c.endings {
+		if e.small != nil {
+			e.call.reply = e.small
+		}
+		e.call.err, c.answered = e.err, append(c.answered, e.call)
+	}
+	c.endings = slices.Delete(c.endings, 0, len(c.endings))
+}
+
+// hearPing answers a ping after pingDelay, or at once if another is waiting.
+func (c *conn) hearPing(data [8]byte) {
+	if c.owesPing {
+		_ = c.to.WritePing(true, data)
+		return
+	}
+	c.owesPing = true
+	time.AfterFunc(pingDelay, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		_ = c.to.WritePing(true, data)
+		c.owesPing = false
+		signal(c.wake)
+	})
 }
 
 func (c *conn) answer(call *Call) {
