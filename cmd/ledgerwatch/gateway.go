@@ -64,7 +64,7 @@ unless it is given all three --tls flags, and then callers need a certificate.`,
 			defer func() { err = errors.Join(err, kept.Close()) }()
 			cfg.Archive = kept
 		}
-		tuning.SpareTheCollector(gatewayGarbage)
+		tuning.SpareAClientsCollector(gatewayGarbage)
 		return d.Profiled(func() error {
 			g, err := gateway.Open(cfg)
 			if err != nil {
