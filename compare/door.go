@@ -3,7 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -14,20 +14,23 @@ import (
 )
 
 const (
-	// idleFor is how long a worker waits for more. Workers are reused because growing
-	// a new stack for every call would cost a good part of the client's time.
-	idleFor = time.Second
+	// Up to maxIdle workers wait for more, because growing a new stack for every call would cost a good part of
+	// the client's time. The last to have worked goes first, while its stack is still in the cache.
+	maxIdle = 512
 	// Calls beyond maxWorkers wait in line, which counts as waiting like any other. Tens of
 	// thousands of goroutines would slow this client so much that it never caught up.
-	maxWorkers, maxInLine = 2048, 1 << 16
+	maxWorkers = 2048
 )
 
 // A door is one connection to etcd's KV API, whoever serves it. It never retries.
 type door struct {
 	*grpc.ClientConn
-	kv         pb.KVClient
-	work, line chan func()
-	workers    atomic.Int32
+	kv pb.KVClient
+
+	mu      sync.Mutex
+	workers int
+	idle    []chan func()
+	line    []func()
 }
 
 func dial(address string) (*door, error) {
@@ -35,7 +38,7 @@ func dial(address string) (*door, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &door{ClientConn: conn, kv: pb.NewKVClient(conn), work: make(chan func()), line: make(chan func(), maxInLine)}, nil
+	return &door{ClientConn: conn, kv: pb.NewKVClient(conn)}, nil
 }
 
 // Endpoint names the door in reports.
@@ -53,29 +56,34 @@ func (d *door) Start(op client.Op, timeout time.Duration, done func(*client.Resu
 		}
 		done(r, err)
 	}
-	select {
-	case d.work <- call:
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	switch last := len(d.idle) - 1; {
+	case last >= 0:
+		d.idle[last] <- call
+		d.idle = d.idle[:last]
+	case d.workers < maxWorkers:
+		d.workers++
+		go d.worker(call)
 	default:
-		if d.workers.Load() < maxWorkers {
-			d.workers.Add(1)
-			go d.worker(call)
-		} else {
-			d.line <- call
-		}
+		d.line = append(d.line, call)
 	}
 }
 
 func (d *door) worker(call func()) {
-	for idle := time.NewTimer(idleFor); ; {
+	for next := make(chan func(), 1); call != nil; call = <-next {
 		call()
-		idle.Reset(idleFor)
-		select {
-		case call = <-d.work:
-		case call = <-d.line:
-		case <-idle.C:
-			d.workers.Add(-1)
-			return
+		d.mu.Lock()
+		if len(d.line) > 0 {
+			next <- d.line[0]
+			d.line[0], d.line = nil, d.line[1:]
+		} else if len(d.idle) < maxIdle {
+			d.idle = append(d.idle, next)
+		} else {
+			d.workers--
+			close(next)
 		}
+		d.mu.Unlock()
 	}
 }
 

@@ -18,7 +18,11 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdmain"
 
 	"quayside.example/ledgerwatch/internal/lab/bench"
+	"quayside.example/ledgerwatch/internal/tuning"
 )
+
+// gRPC's client leaves 10 KB of garbage for each call. With less room than loadGarbage, the p99 would be that of this program's own collector.
+const loadGarbage = 2 << 30
 
 type options struct {
 	load                    bench.Config
@@ -75,7 +79,7 @@ func main() {
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	bench.SpareTheCollector()
+	tuning.SpareAClientsCollector(loadGarbage)
 	for name := range strings.SplitSeq(*names, ",") {
 		if err := compare(ctx, name, o); err != nil {
 			fmt.Fprintf(os.Stderr, "compare: %s: %v\n", name, err)
