@@ -145,6 +145,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l626-copy-without-its-manifest.md](bug-l626-copy-without-its-manifest.md): a server started on a backup that had lost `backup.json`, whatever else it had lost.
 - [bug-l1240-a-longer-history.md](bug-l1240-a-longer-history.md): after a term was made longer, no fill ended, and old versions went with the servers that had them.
 - [bug-l1243-a-stand-ins-backup.md](bug-l1243-a-stand-ins-backup.md): a successor dropped the writes in a stand-in's backup, and froze the only copy of its base.
+- [bug-l1244-a-backdated-block.md](bug-l1244-a-backdated-block.md): one councillor could choose a block's time, and so use a `recover` that had long lapsed.
 
 **Wrong answers (W)**
 

@@ -12,6 +12,6 @@ An admission of loss is no proof, but it goes on the server's record. Any member
 - A server whose clock was ahead dropped its ledger early, and one whose clock had gone back took its own truncation for a loss.
   It now truncates by the earlier of its own clock and the shard's, and answers by the later. Test: `TestAWrongClockMakesNobodyAdmitALoss`.
 
-**A1242** took no more than a cut, and showed in 4 seeds of 600. A server had vouched for entries that it later set aside. It tried to replay those from its last three checkpoints, which lay beyond the branch.
+**A1242** took no more than a cut, and showed in a few seeds of 600. A server had vouched for entries that it later set aside. It tried to replay those from its last three checkpoints, which lay beyond the branch.
 It could also truncate to such a checkpoint, which neither leads to the entry nor comes after it.
 It now replays from below the branch, and keeps that root until a checkpoint beyond the branch's end is old enough. `TestCopyAgainstModel` has the same rule. Test: `TestALeaderAnswersForEntriesThatItHasSetAside`.

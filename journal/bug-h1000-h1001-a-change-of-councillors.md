@@ -11,4 +11,4 @@ Test: `TestAnAmendmentThatOutrunsItsBlockStopsNobodyFromCatchingUp`.
 With those keys, and any amendment that the firms had signed and abandoned in their time, one client could force the union to found a successor, years later. All three now ask whether the signers are in force.
 Test: `TestTheKeysOfRetiredCouncillorsHaltNobody`.
 
-**A wrong guess.** CometBFT once took the lowest of three votes' times as a block's, with which one councillor of four could make every later block invalid. The release that we use takes the middle one.
+**A wrong guess.** CometBFT once took the lowest of three votes' times as a block's, with which one councillor of four could make every later block invalid. The release that we use takes the middle one, though it [still accepted the lowest](bug-l1244-a-backdated-block.md).

@@ -12,5 +12,5 @@ Worse, `adopt` froze the stand-in's copy, for having a receipt beyond the base. 
 
 Test: `TestASuccessorJoinsAStandInsBackupToOlderRecords`.
 
-It was found by founding a successor in the middle of simulated storms, on surviving disks or on backups, half of them under payments. One run in 600 showed it.
+It was found by founding a successor in the middle of simulated storms, on surviving disks or on backups, half of them under payments. One run in 1,800 showed it. In six more a stale copy stayed frozen, in runs with a disaster besides, as one that has missed two eras does.
 That harness is not kept, as it had to switch off the oracle's check of histories.

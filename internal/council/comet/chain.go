@@ -167,7 +167,7 @@ func catch(f func() error) (err error) {
 	return f()
 }
 
-// An application passes values between the library and the councillor. It accepts every block, and
+// An application passes values between the library and the councillor. It accepts every value, and
 // has no hash of its own, since each change of that would cost an empty block.
 type application struct {
 	abci.BaseApplication
@@ -177,6 +177,17 @@ type application struct {
 func (a application) PrepareProposal(context.Context, *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
 	value := a.chain.log.cfg.Propose(a.chain.term.Number)
 	return &abci.ResponsePrepareProposal{Txs: [][]byte{s2.EncodeBetter(nil, value)}}, nil
+}
+
+// ProcessProposal demands that a block's time is the median of the votes for the one before. It runs on the goroutine that owns the library's state.
+//
+// Attack: the library also takes the time just below the median, which may be the proposer's own. By that a `recover` need never lapse.
+func (a application) ProcessProposal(context.Context, *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+	block, verdict := a.chain.core.ProposalBlock, abci.ResponseProcessProposal_ACCEPT
+	if median, err := sm.MedianTime(block.LastCommit, a.chain.core.Validators); block.Height > 1 && (err != nil || !block.Time.Equal(median)) {
+		verdict = abci.ResponseProcessProposal_REJECT
+	}
+	return &abci.ResponseProcessProposal{Status: verdict}, nil
 }
 
 // FinalizeBlock is called once the library has synced the block. What does not decode is an empty value.

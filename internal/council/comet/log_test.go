@@ -31,7 +31,9 @@ type bench struct {
 	random  *rand.Rand
 	loss    float64
 	running [seats]*process
-	decided map[[2]uint64][]byte // by term and index
+	decided map[[2]uint64][]byte                                // by term and index
+	times   map[uint64]time.Time                                // by index
+	rewrite [seats]func(to charter.ID, message []byte) [][]byte // what a rogue sends in its place
 }
 
 type process struct {
@@ -46,7 +48,7 @@ func key(seat int) *keys.Private { return keys.FromSeed([32]byte{byte(seat)}) }
 func newBench(t *testing.T) *bench {
 	seed := rand.Uint64()
 	t.Log("seed", seed)
-	b := &bench{t: t, dir: t.TempDir(), random: rand.New(rand.NewPCG(seed, 0)), decided: map[[2]uint64][]byte{}}
+	b := &bench{t: t, dir: t.TempDir(), random: rand.New(rand.NewPCG(seed, 0)), decided: map[[2]uint64][]byte{}, times: map[uint64]time.Time{}}
 	for seat := range seats {
 		b.members = append(b.members, &charter.Member{ID: charter.ID(seat), Key: key(seat).Public()})
 	}
@@ -67,10 +69,16 @@ func (b *bench) start(seat int, term councillor.Term) *process {
 		Send: func(to charter.ID, message []byte) {
 			b.mu.Lock()
 			defer b.mu.Unlock()
-			if other := b.running[to]; other != nil && b.random.Float64() >= b.loss {
-				select {
-				case other.inboxes[seat] <- message:
-				default:
+			messages := [][]byte{message}
+			if rewrite := b.rewrite[seat]; rewrite != nil {
+				messages = rewrite(to, message)
+			}
+			for _, message := range messages {
+				if other := b.running[to]; other != nil && b.random.Float64() >= b.loss {
+					select {
+					case other.inboxes[seat] <- message:
+					default:
+					}
 				}
 			}
 		},
@@ -84,7 +92,7 @@ func (b *bench) start(seat int, term councillor.Term) *process {
 			if v.Index != 1 && v.Index != p.last.Index+1 {
 				b.t.Errorf("index %d came after %d", v.Index, p.last.Index)
 			}
-			b.decided[place], p.last = v.Bytes, v
+			b.decided[place], b.times[v.Index], p.last = v.Bytes, v.Time, v
 		},
 	})
 	ctx, cancel := context.WithCancel(context.Background())
