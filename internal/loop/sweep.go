@@ -6,6 +6,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/internal/tuning"
 )
 
 // A crowded owner answers in batches, so it may as well hear in batches. Once in each batch
@@ -85,7 +86,8 @@ func (l *Loop) SetInterval(interval time.Duration) {
 
 func (b *sweeper) run() {
 	defer b.conns.End()
-	take, deliver := b.take, b.deliver
+	take, deliver, alarm := b.take, b.deliver, tuning.NewAlarm()
+	defer alarm.Close()
 	for last := b.Now(); ; {
 		interval := time.Duration(b.interval.Load())
 		if interval == 0 {
@@ -98,7 +100,7 @@ func (b *sweeper) run() {
 				continue
 			}
 		}
-		time.Sleep(last + interval - b.Now())
+		alarm.Sleep(last + interval - b.Now())
 		select {
 		case <-b.stop:
 			return
