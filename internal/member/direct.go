@@ -39,8 +39,8 @@ func (m *Member) lookUp(q *reference.Request, v *epoch.Vouch) (shown *frame.Show
 	if records == nil || !m.srv.Checker.Charter().At(records.Charter()).May(q.Client, charter.Read, q.Key) {
 		return nil, false
 	}
-	key, err := records.KeyState(q.Key)
-	if err != nil || key.IsPending() {
+	key := m.copy.Current(q.Key)
+	if key == nil {
 		return nil, false
 	}
 	final := m.copy.Final().Index
@@ -51,7 +51,7 @@ func (m *Member) lookUp(q *reference.Request, v *epoch.Vouch) (shown *frame.Show
 		}
 		v.Answer.Entry = entry.Hash
 	}
-	v.Checkpoint, v.Answer.Record, v.Answer.Clock = records.Checkpoint(), epoch.RecordHash(&key.Record), m.clocks.advance(final)
+	v.Checkpoint, v.Answer.Record, v.Answer.Clock = records.Checkpoint(), key.Hash, m.clocks.advance(final)
 	if m.leader == nil {
 		return nil, true
 	}

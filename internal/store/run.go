@@ -19,6 +19,8 @@ type running struct {
 	closed  []*segment         // those that end in a checkpoint, oldest first
 	open    segment
 
+	machineLife uint64 // tells its records in the cache from those of any other machine
+
 	expectedTo uint64 // the last entry that [Copy.ExpectNext] has looked at
 	nextTicket Ticket // for those
 
@@ -111,6 +113,8 @@ func (c *Copy) Clock() reference.Time {
 func (c *Copy) openMachine() bool {
 	var err error
 	if c.machine == nil {
+		c.store.lives++
+		c.machineLife = c.store.lives
 		c.machine, err = reference.Open(c.store.checker, c.shard, runningTrie{source{c}}, c.newestRoot().checkpoint(), epoch.Notarize)
 	}
 	return c.succeeded(err)
@@ -133,6 +137,7 @@ func (c *Copy) noteChanges(row *entryRow, o *reference.Outcome) {
 	c.notePrepared(row, o.Prepared)
 	for i := range o.Changes {
 		change := &o.Changes[i]
+		c.store.currents.Remove(c.currentKey(reference.RecordKey(change.Key)))
 		if at := change.Record.Position; at < reference.MaxRequests {
 			c.noteVersion(change, slots[at], row.salt(slots[at]))
 			c.renewCached(change, row.Entry)

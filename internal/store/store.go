@@ -26,15 +26,17 @@ type Store struct {
 	changed []*Copy // since the last EndBatch
 	lives   uint64  // the last that was given to a copy
 
-	nodes   *cache.Cache[*trie.Node]
-	entries *cache.Cache[*entryRow]
-	values  *cache.Cache[cachedValue]
-	ahead   ahead
+	nodes    *cache.Cache[*trie.Node]
+	entries  *cache.Cache[*entryRow]
+	values   *cache.Cache[cachedValue]
+	currents *cache.Cache[Current]
+	ahead    ahead
 
 	hasMissed bool // something that it was to supply
 
-	logStart uint64 // the log has no row below this
-	key, row []byte // scratch
+	logStart uint64  // the log has no row below this
+	key, row []byte  // scratch
+	current  Current // likewise
 }
 
 // Open returns the Store on a disk. Its caches take about cacheBytes.
@@ -54,9 +56,10 @@ func Open(d disk.Disk, c *charter.Checker, cacheBytes int) (*Store, error) {
 func newStore(d disk.Disk, c *charter.Checker, cacheBytes int) *Store {
 	return &Store{
 		disk: d, checker: c, byShard: map[charter.Shard]*Copy{},
-		nodes:   cache.New[*trie.Node](cacheBytes / 8 * 5),
-		entries: cache.New[*entryRow](cacheBytes / 8),
-		values:  cache.New[cachedValue](cacheBytes / 4),
+		nodes:    cache.New[*trie.Node](cacheBytes / 16 * 9),
+		currents: cache.New[Current](cacheBytes / 16),
+		entries:  cache.New[*entryRow](cacheBytes / 8),
+		values:   cache.New[cachedValue](cacheBytes / 4),
 	}
 }
 

@@ -55,7 +55,7 @@ var plants = []plant{
 	without("answer-index", 1, before(answering, "if key.Index > final {", "v.Point = m.copy.Final().Point")),
 	without("answer-full", 1, always(answering, "«m.copy.Ran() == v.Point»")),
 	without("stop-answering", 1, always(answering, "«m.state == Open»")),
-	paying("answer-pending", never(answering, "«key.IsPending()»")),
+	paying("answer-pending", never("internal/store/current.go", "«state.IsPending()»")),
 	aimed("answer-entry", "TestAWriteOnBothSidesOfAForkIsNotRead", never(answer, "«entry != a.Entry»")),
 	aimed("stand-in-receipt", "TestBesideAStandInOnlyWhatHasAReceiptIsReadDirectly", never(answer, "«receipts < 2»")),
 

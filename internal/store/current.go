@@ -1,0 +1,44 @@
+package store
+
+import (
+	"encoding/binary"
+	"unsafe"
+
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/cache"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A Current record is the one that a key has after [Copy.Ran], with no transaction pending on it.
+type Current struct {
+	key  wire.Hash // in the trie
+	Hash wire.Hash // see [epoch.RecordHash]
+	reference.Record
+}
+
+// Current returns a key's record, which is valid until the Store is next used. It is nil if the key has a transaction pending, or [Copy.Records] is nil.
+//
+// A lookup in the machine follows a dozen pointers, each to memory that the processor has forgotten. So what it finds is cached, in one place.
+// That holds for one machine only, which names every record that it changes, and only while the shard has no locks.
+func (c *Copy) Current(key []byte) *Current {
+	if !c.openMachine() {
+		return nil
+	}
+	inTrie := reference.RecordKey(key)
+	if cached := c.store.currents.Get(c.currentKey(inTrie)); cached != nil && cached.key == inTrie && !c.machine.HasLocks() {
+		return cached
+	}
+	state, err := c.machine.KeyState(key)
+	if err != nil || state.IsPending() {
+		return nil
+	}
+	found := &c.store.current
+	*found = Current{inTrie, epoch.RecordHash(&state.Record), state.Record}
+	c.store.currents.Put(c.currentKey(inTrie), *found, int(unsafe.Sizeof(*found))*3/2, 1) // a third of a table is vacant
+	return found
+}
+
+func (c *Copy) currentKey(inTrie wire.Hash) cache.Key {
+	return cache.Key{Series: c.machineLife, Number: binary.LittleEndian.Uint64(inTrie[8:])}
+}
