@@ -1,6 +1,7 @@
 package tuning
 
 import (
+	"errors"
 	"os"
 	"syscall"
 	"time"
@@ -41,8 +42,12 @@ func (a *Alarm) wait(d time.Duration) error {
 	if _, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, a.fd, 0, uintptr(unsafe.Pointer(&after)), 0, 0, 0); errno != 0 {
 		return errno
 	}
-	_, err := a.in.move("read", a.rung[:], a.raw.Read)
-	return err
+	// With no timer of Go's ahead, its monitor thread sleeps until the next sync wakes it, and then looks every 20 µs.
+	_ = a.file.SetReadDeadline(time.Now().Add(d))
+	if _, err := a.in.move("read", a.rung[:], a.raw.Read); !errors.Is(err, os.ErrDeadlineExceeded) {
+		return err
+	}
+	return nil
 }
 
 // Close gives the kernel its timer back.
