@@ -115,10 +115,10 @@ func (w *world) answer(p *process, number uint8) bool {
 	}
 	seat := uint8(e.seatOf(p.server))
 	version, given := w.versionAt(p)
-	if r.answered.has(seat) || given && r.fulls > 0 && !w.lookAlike(version, r.version) {
-		return false
-	}
 	if given && !w.extends(p.disk.head, version) && !w.without(answerSynced) {
+		version = w.version[p.disk.head]
+	}
+	if r.answered.has(seat) || given && r.fulls > 0 && !w.lookAlike(version, r.version) {
 		return false
 	}
 	w.judgeStatement(p, p.head)

@@ -51,7 +51,7 @@ var (
 	threeAnswers = newRule("three-answers", linearizable, directReads)
 	readNonce    = newRule("read-nonce", linearizable, scenario{inputs: "x", lineUps: "ABD", maxRogues: 1, direct: true})
 	answerEpoch  = newRule("answer-epoch", linearizable, directOfFive)
-	// A member answers only if it has synced the key's newest version, and names the ledger that it answers from.
+	// A member answers with the newest version that it has synced, and names the ledger that it answers from.
 	answerSynced = newRule("answer-synced", final, directReads)
 	answerIndex  = newRule("answer-index", blameless, directReads)
 	// The answers agree on the ledger's hash at the version's entry.

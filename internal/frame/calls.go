@@ -28,15 +28,30 @@ type Call struct {
 	Direct  bool   // a get that each member is to answer by itself, with [Answers]
 	Request reference.Request
 	Value   reference.Value
+	// AsOf, unless it is 0, asks again for a direct read, and for no record that was written after this entry. It needs [ProtocolWithAsOf].
+	AsOf uint64
 
 	Shard charter.Shard // set by decoding
 }
 
+// ProtocolWithAsOf is the first that has [Call.AsOf].
+const ProtocolWithAsOf = 6
+
 // Size is about the bytes of the call.
 func (q *Call) Size() int { return 256 + len(q.Request.Key) + q.Request.Step.Size() + len(q.Value) }
 
+// way is 0 for the ordered path, or else one more than AsOf.
+func (q *Call) way() uint64 {
+	if !q.Direct {
+		return 0
+	}
+	return 1 + q.AsOf
+}
+
 func (q *Call) read(r *wire.Reader) {
-	q.Epoch, q.Direct = r.Uint(), r.Bool()
+	q.Epoch = r.Uint()
+	way := r.Uint()
+	q.Direct, q.AsOf = way > 0, max(way, 1)-1
 	q.Request.Read(r)
 	q.Value = r.Bytes(reference.MaxValues)
 }
@@ -53,7 +68,7 @@ func (f *Requests) size() (n int) {
 func (f *Requests) append(b []byte, c *coder) []byte {
 	return wire.AppendList(b, f.Calls, func(q *Call, b []byte) []byte {
 		c.tally.Commitment += uint64(len(q.Request.Signature))
-		return wire.AppendBytes(q.Request.Append(wire.AppendBool(wire.AppendUint(b, q.Epoch), q.Direct)), q.Value)
+		return wire.AppendBytes(q.Request.Append(wire.AppendUint(wire.AppendUint(b, q.Epoch), q.way())), q.Value)
 	})
 }
 

@@ -19,7 +19,7 @@ func (m *Member) Read(from transport.Peer, q *frame.Call) {
 	var shown *frame.Shown
 	ok := m.answersIn(q.Epoch) && m.srv.Checker.Charter().May(q.Request.Client, charter.Read, q.Request.Key) && m.srv.Out.MayAnswer(from)
 	if ok && m.copy.Ran() == v.Point && !m.copy.Diverged() {
-		shown, ok = m.lookUp(&q.Request, &v)
+		shown, ok = m.lookUp(&q.Request, q.AsOf, &v)
 	}
 	if ok {
 		m.srv.Out.Direct(from, v, shown)
@@ -33,20 +33,23 @@ func (m *Member) answersIn(number uint64) bool {
 	return m.state == Open && number == m.epoch.Number && m.copy.Final().Index > m.epoch.Base.Index
 }
 
-// lookUp completes a full member's answer, unless the key cannot be read directly now.
-func (m *Member) lookUp(q *reference.Request, v *epoch.Vouch) (shown *frame.Shown, ok bool) {
+// lookUp completes a full member's answer, unless the key cannot be read directly now. It gives the newest record that is synced,
+// but none after the entry asOf, unless that is 0.
+func (m *Member) lookUp(q *reference.Request, asOf uint64, v *epoch.Vouch) (shown *frame.Shown, ok bool) {
 	records := m.copy.Records()
 	if records == nil || !m.srv.Checker.Charter().At(records.Charter()).May(q.Client, charter.Read, q.Key) {
 		return nil, false
 	}
-	key := m.copy.Current(q.Key)
+	key, final := m.copy.Current(q.Key), m.copy.Final().Index
+	for key != nil && key.Index > final && (asOf != 0 && key.Index > asOf || m.copy.Note(key.Index).Said > m.srv.Synced()) {
+		v.Point, key = m.copy.Before(key)
+	}
 	if key == nil {
 		return nil, false
 	}
-	final := m.copy.Final().Index
 	if key.Index > final {
 		entry, isHere := m.copy.PointAt(key.Index)
-		if !isHere || m.copy.Note(key.Index).Said > m.srv.Synced() {
+		if !isHere {
 			return nil, false
 		}
 		v.Answer.Entry = entry.Hash

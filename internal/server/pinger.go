@@ -87,7 +87,7 @@ func (p *pinger) ping(isRound bool) {
 	for _, peer := range n.shared.Peers.All() {
 		switch to := (transport.Peer{Member: peer.ID}); {
 		case n.charter().Member(peer.ID).Standing == charter.Evicted:
-		case p.fellows[peer.ID] || !n.speaks(peer.ID, frame.SeldomProtocol):
+		case p.fellows[peer.ID] || !n.setup.BuildOf.Speaks(peer.ID, frame.SeldomProtocol):
 			out = append(out, frame.Outgoing{To: to, Frame: ping})
 		case isRound:
 			out = append(out, frame.Outgoing{To: to, Frame: &seldom})

@@ -102,7 +102,7 @@ func (n *Node) takeCall(from transport.Peer, q *frame.Call, isCongested bool) {
 	case m == nil || isCongested:
 		n.batcher.out.Shed(from, q.Request.Digest())
 	default:
-		if m.Read(from, q); m.Epoch().Leader() == n.shared.Self.Server {
+		if m.Read(from, q); q.AsOf == 0 && m.Epoch().Leader() == n.shared.Self.Server {
 			n.served++
 		}
 	}

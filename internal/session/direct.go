@@ -2,6 +2,7 @@ package session
 
 import (
 	"bytes"
+	"cmp"
 	"hash/crc32"
 	"slices"
 	"time"
@@ -15,7 +16,7 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A get first goes to all three members at once, and ends if their answers make a receipt. It is never sent again that way.
+// A get first goes to all three members at once, and ends if their answers make a receipt. A member that was behind is asked again.
 // If there is no room or anything is amiss, it becomes a call like any other, which waits, is retried and is shed as those are.
 
 // directs are a session's direct reads.
@@ -33,7 +34,7 @@ type directs struct {
 // A recentKey is what is known of the keys that were lately read, and whose checksums choose one slot.
 type recentKey struct {
 	unsent   *directRead
-	hot      uint32 // the checksum of one that has changed under a read
+	hot      uint32 // the checksum of one whose direct read has failed
 	hotUntil time.Duration
 }
 
@@ -56,6 +57,9 @@ type directRead struct {
 	lineup  *lineup // in whose window it counts while it is asking
 	ticket  window.Ticket
 	replies [charter.Seats]reply
+	asOf    uint64 // the entry about which members have been asked again, or 0
+	repeats int
+	askedAt time.Duration
 	found   []byte // the result of the ordered path, if it has had one
 }
 
@@ -150,7 +154,7 @@ func (s *Session) askMembers(r *directRead, now time.Duration) {
 	h := r.shard
 	s.host.Random(r.request.Nonce[:])
 	r.request.Era = h.epoch().Era
-	r.digest, r.epoch, r.after = r.request.Digest(), h.epoch(), h.mark.Point.Index
+	r.digest, r.epoch, r.after, r.askedAt = r.request.Digest(), h.epoch(), h.mark.Point.Index, now
 	r.stage, r.lineup, r.ticket, h.inFlight = asking, h.lineup, h.lineup.window.Take(1, now), h.inFlight+1
 	s.directs.byDigest[r.digest], s.directs.sent = r, append(s.directs.sent, r)
 	for i := range r.epoch.Seats {
@@ -195,11 +199,7 @@ func (s *Session) order(r *directRead, now time.Duration) {
 	}
 }
 
-// endOrdered keeps a key hot while it is found to have just changed, so that no direct read need fail to learn that.
 func (s *Session) endOrdered(r *directRead, result *Result, err error) {
-	if result != nil && reference.TimeOf(s.host.Wall()).Sub(reference.Time(result.Revision)).Abs() < 2*s.latency {
-		s.directs.heat(r, s.host.Now())
-	}
 	if result != nil {
 		r.found = result.receipt.Result
 	}
@@ -248,12 +248,14 @@ func (s *Session) takeReply(r *directRead, from *peer, given reply, now time.Dur
 	}
 	given.hasCome = true
 	if r.replies[seat] = given; r.hasAllReplies() {
-		s.directs.latency += (now - r.ticket.At - s.directs.latency) / 64
+		s.directs.latency += (now - r.askedAt - s.directs.latency) / 64
 	}
-	if r.stage != asking || given.frame != nil && (!r.hasAllReplies() || s.accept(r, now)) {
+	if r.stage != asking || given.frame != nil && (!r.hasAllReplies() || s.accept(r, now) || s.askAgain(r, now)) {
 		return
 	}
-	s.directs.heat(r, now)
+	if r.repeats == 0 { // otherwise it is a member that is slow
+		s.directs.heat(r, now)
+	}
 	s.order(r, now)
 }
 
@@ -287,10 +289,45 @@ func (s *Session) accept(r *directRead, now time.Duration) (ok bool) {
 	if h.flow.goesOn(now); h.calls[flying].first == nil {
 		h.quietSince = now
 	}
-	s.sampleRead(r, now)
+	s.sample(nil, r, len(shown.Value))
+	s.sampleAnswer(r, now)
 	s.forget(r)
 	s.underWay--
 	s.endRead(r, result, nil)
+	return true
+}
+
+// askAgain has the members that are behind answer as of the longest ledger that was named, and reports whether there are any.
+// By then they have nearly always synced its record, and give it even if it has been replaced. So a key that keeps changing is read directly too.
+//
+// Attack: a rogue shows a record that was replaced before the read began, and the others repeat it.
+// Defence: a member's first answer is its newest, and it is asked again only about a longer ledger than it has named.
+func (s *Session) askAgain(r *directRead, now time.Duration) (ok bool) {
+	if r.repeats == mostRepeats || r.isOdd() {
+		return false
+	}
+	longest := new(slices.MaxFunc(r.replies[:], func(a, b reply) int { return cmp.Compare(a.said().Point.Index, b.said().Point.Index) })).said()
+	behind := make([]int, 0, charter.Seats)
+	for seat := range r.replies {
+		switch v := r.replies[seat].said(); {
+		case !v.HasRun(): // beside a stand-in, no record that is so new would do
+			return false
+		case v.Answer.Record == longest.Answer.Record:
+		case v.Point.Index < longest.Point.Index && s.builds.Speaks(r.epoch.Seats[seat].Server, frame.ProtocolWithAsOf):
+			behind = append(behind, seat)
+		default:
+			return false
+		}
+	}
+	if len(behind) == 0 {
+		return false
+	}
+	s.sampleAnswer(r, now)
+	r.asOf, r.repeats, r.askedAt = longest.Point.Index, r.repeats+1, now
+	for _, seat := range behind {
+		p := s.receiver(r.epoch.Seats[seat].Server)
+		r.replies[seat], p.reader.batch = reply{}, append(p.reader.batch, r)
+	}
 	return true
 }
 
@@ -314,13 +351,13 @@ func (s *Session) forget(r *directRead) {
 func (s *Session) tickReads(now time.Duration) {
 	patience := min(max(4*s.directs.latency, minReadPatience), maxPatience)
 	for _, r := range s.directs.sent {
-		if r.stage == asking && now-r.ticket.At >= patience {
+		if r.stage == asking && now-r.askedAt >= patience {
 			s.avoidSilent(r, now)
 		}
-		if r.stage == asking && (now-r.ticket.At >= patience || now >= r.deadline) {
+		if r.stage == asking && (now-r.askedAt >= patience || now >= r.deadline) {
 			s.order(r, now)
 		}
-		if r.stage != reviewed && now-r.ticket.At >= maxPatience {
+		if r.stage != reviewed && now-r.askedAt >= maxPatience {
 			s.review(r, now)
 		}
 	}

@@ -57,9 +57,9 @@ func (s *Session) handInAnswer(r *directRead, seat int, now time.Duration) {
 	s.handInOne(s.peer(r.epoch.Seats[seat].Server), new(p.frame.Signed(p.index)), &r.request, now)
 }
 
-// sampleRead now and then hands in an answer that was accepted, so that its ledger and its seal are compared too.
-func (s *Session) sampleRead(r *directRead, now time.Duration) {
-	if s.sample(nil, r, len(r.shown().Value)); now >= s.directs.sampleAt {
+// sampleAnswer now and then hands in one of three answers that may all be true, so that its ledger and its seal are compared too.
+func (s *Session) sampleAnswer(r *directRead, now time.Duration) {
+	if now >= s.directs.sampleAt {
 		s.directs.sampleAt = now + sampleEvery
 		s.handInAnswer(r, int(s.random()%charter.Seats), now)
 	}

@@ -24,7 +24,7 @@ type batch []*call
 
 // Idle reports whether Flush has nothing to do.
 func (s *Session) Idle() bool {
-	return len(s.ready) == 0 && len(s.directs.unsent) == 0 && len(s.outbox.frames) == 0 && s.council.hasBegun()
+	return len(s.ready) == 0 && len(s.directs.unsent) == 0 && len(s.outbox.frames)+len(s.outbox.receivers) == 0 && s.council.hasBegun()
 }
 
 // Flush sends all that can go now: a frame for each server, and a signature for every few hundred writes.
@@ -152,7 +152,7 @@ func (s *Session) frameBatch(p *peer) {
 		f := &frame.Requests{Calls: make([]frame.Call, 0, min(len(rest)+len(reads), frame.MaxCalls))}
 		for ; len(reads) > 0 && len(f.Calls) < frame.MaxCalls; reads = reads[1:] {
 			r := reads[0]
-			f.Calls = append(f.Calls, frame.Call{Epoch: r.epoch.Number, Direct: true, Request: r.request, Shard: r.shard.id})
+			f.Calls = append(f.Calls, frame.Call{Epoch: r.epoch.Number, Direct: true, AsOf: r.asOf, Request: r.request, Shard: r.shard.id})
 		}
 		for size := 0; len(rest) > 0 && len(f.Calls) < frame.MaxCalls && size < reference.MaxValues; rest = rest[1:] {
 			c := rest[0]

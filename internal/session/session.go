@@ -29,6 +29,7 @@ import (
 	"quayside.example/ledgerwatch/internal/docket"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/loop"
+	"quayside.example/ledgerwatch/internal/program"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/wire"
@@ -46,6 +47,7 @@ type Config struct {
 	Watch   bool         // ask the servers for their status in turn
 	Marks   []Mark       // what [Session.Marks] gave in an earlier run
 	Shelf   docket.Shelf // keeps evidence; optional
+	BuildOf program.Builds
 }
 
 // A Session is one process's use of a client's key. Its owner calls [Session.Tick] every [TickEvery], and
@@ -55,6 +57,7 @@ type Session struct {
 	checker *charter.Checker
 	signer  charter.Signer
 	logger  *slog.Logger
+	builds  program.Builds
 
 	shards   []shard
 	active   []*shard // all that have calls, and some that lately had
@@ -109,7 +112,7 @@ func New(cfg Config) (*Session, error) {
 	c := cfg.Checker.Charter()
 	s := &Session{
 		host: cfg.Host, checker: cfg.Checker, signer: charter.NewSigner(c, cfg.Key),
-		logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
+		builds: cfg.BuildOf, logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
 		shards: make([]shard, c.Shards()), sent: map[wire.Hash]*call{}, peers: map[charter.ID]*peer{}, lineups: map[[charter.Seats]charter.ID]*lineup{},
 		watching: watching{on: cfg.Watch}, histories: asks[*frame.History]{}, excerpts: asks[*frame.Excerpt]{}, rounds: map[uint64]*round{},
 	}

@@ -42,8 +42,9 @@ const (
 const (
 	// A read takes the ordered path after four times the usual latency, but no sooner than this.
 	minReadPatience = 60 * time.Millisecond
+	mostRepeats     = 3                      // how often a member that is behind is asked again
 	longestAvoided  = 30 * time.Second       // a member that keeps reads waiting
-	hotFor          = 200 * time.Millisecond // a key that has changed under a read goes by the ordered path
+	hotFor          = 200 * time.Millisecond // a key whose direct read has failed goes by the ordered path
 	sealsFor        = time.Second            // all seals are checked as they come, after a get that needs its receipt
 	checkEvery      = time.Second            // one seal of each member is checked in any case, on average
 	clocksApart     = 3 * time.Second        // the receipts that honest members know of are seldom further apart

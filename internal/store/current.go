@@ -42,3 +42,21 @@ func (c *Copy) Current(key []byte) *Current {
 func (c *Copy) currentKey(inTrie wire.Hash) cache.Key {
 	return cache.Key{Series: c.machineLife, Number: binary.LittleEndian.Uint64(inTrie[8:])}
 }
+
+// Before returns the point before the entry that wrote a record, and the key's record there, like [Copy.Current]. That is nil
+// unless the point has the same checkpoint and charter as [Copy.Records], and no transaction held a lock there.
+func (c *Copy) Before(later *Current) (reference.Point, *Current) {
+	if !c.openMachine() || c.machine.HasLocks() || later.Index <= max(c.plainFrom, c.machine.Checkpoint().Index) {
+		return reference.Point{}, nil
+	}
+	old := &later.Record
+	for old.Index == later.Index {
+		old = &c.newVersions[old.History].replaces
+	}
+	at, isHere := c.PointAt(later.Index - 1)
+	if !isHere {
+		return at, nil
+	}
+	c.store.current = Current{later.key, epoch.RecordHash(old), *old}
+	return at, &c.store.current
+}

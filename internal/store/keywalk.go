@@ -185,7 +185,7 @@ func (w *walker) linkOf(key []byte) reference.Link {
 		link = w.open(following).Replaces
 	}
 	for link.Revision > through && w.newVersions[link.Hash] != nil {
-		link = w.newVersions[link.Hash].replaces
+		link = w.newVersions[link.Hash].replaces.Link()
 	}
 	w.lacks = w.lacks || link.Revision > through
 	return link

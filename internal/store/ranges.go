@@ -111,7 +111,7 @@ func (w *walker) open(v *version) reference.Row { return w.openRead(v, nil) }
 func (w *walker) openRead(v *version, stored versionRow) reference.Row {
 	if v.encoded != nil && w.Detail == reference.NoRows {
 		record := reference.Record{Revision: v.Revision, Index: v.Index, Position: v.Position, History: v.Hash}
-		return reference.Row{Key: v.key, Record: record, Replaces: v.replaces}
+		return reference.Row{Key: v.key, Record: record, Replaces: v.replaces.Link()}
 	}
 	encoded := v.encoded
 	if stored != nil {

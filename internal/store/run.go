@@ -20,6 +20,7 @@ type running struct {
 	open    segment
 
 	machineLife uint64 // tells its records in the cache from those of any other machine
+	plainFrom   uint64 // no later entry has changed the charter, or finished a transaction
 
 	expectedTo uint64 // the last entry that [Copy.ExpectNext] has looked at
 	nextTicket Ticket // for those
@@ -56,6 +57,7 @@ func (c *Copy) Run() *reference.Outcome {
 		return nil
 	}
 	c.abandonFill()
+	terms := c.machine.Charter()
 	o, err := c.machine.Run(row.Entry)
 	if !c.succeeded(err) {
 		return nil
@@ -65,7 +67,9 @@ func (c *Copy) Run() *reference.Outcome {
 		c.diverge()
 		return nil
 	}
-	c.ran = o.Point
+	if c.ran = o.Point; len(o.Finished) > 0 || c.machine.Charter() != terms {
+		c.plainFrom = o.Point.Index
+	}
 	c.noteSettled(o)
 	c.noteChanges(row, o)
 	if o.IsCheckpoint() {
@@ -157,7 +161,7 @@ func (c *Copy) noteChanges(row *entryRow, o *reference.Outcome) {
 
 func (c *Copy) noteVersion(change *reference.Change, slot uint64, salt []byte) {
 	// The key is copied, or it would keep the entry's values in memory.
-	v := &version{name{change.Record.Link(), bytes.Clone(change.Key), slot}, [reference.SaltSize]byte(salt), change.Version, change.Old.Link(), change.Record.Revision}
+	v := &version{name{change.Record.Link(), bytes.Clone(change.Key), slot}, [reference.SaltSize]byte(salt), change.Version, change.Old, change.Record.Revision}
 	if n := len(c.open.versions); n > 0 {
 		v.highest = max(v.highest, c.open.versions[n-1].highest)
 	}
@@ -185,7 +189,9 @@ func (c *Copy) forget(s *segment) {
 	}
 	for _, v := range s.versions {
 		delete(c.newVersions, v.Hash)
-		delete(c.newValues, v.slot)
+		if delete(c.newValues, v.slot); v.replaces.Exists() {
+			c.store.values.Remove(c.valueKey(&v.replaces))
+		}
 	}
 	// A map never shrinks, and a server has hundreds of shards that were once busy.
 	if len(c.newNodes) == 0 {
@@ -224,7 +230,7 @@ func (c *Copy) storeSegment(s *segment) {
 			c.store.row = v.appendRow(c.store.row[:0])
 			c.writeVersion(v.name, c.store.row, c.newValues[v.slot])
 		}
-		replaced.add(v.replaces, v.key, v.Revision)
+		replaced.add(v.replaces.Link(), v.key, v.Revision)
 	}
 	replaced.flush()
 	c.storePrepared(s)

@@ -30,7 +30,7 @@ type version struct {
 	name
 	salt     [reference.SaltSize]byte
 	encoded  []byte
-	replaces reference.Link
+	replaces reference.Record
 	highest  uint64 // of the revisions in its segment, up to its own. A transaction's may be lower than those before it
 }
 
@@ -168,12 +168,12 @@ func (c *Copy) cacheValue(r *reference.Record, value reference.Value) {
 	c.store.values.Put(c.valueKey(r), cachedValue{r.Value, value}, cap(value), 1)
 }
 
-// renewCached gives a put's value the place in the cache of the one that it replaces. A key that was read will be read again.
+// renewCached puts a put's value in the cache if the one that it replaces is there. A key that was read will be read again.
+// The old value stays until the checkpoint, for the reads that are under way.
 func (c *Copy) renewCached(change *reference.Change, e *reference.Entry) {
 	if !change.Old.Exists() || c.store.values.Get(c.valueKey(&change.Old)) == nil {
 		return
 	}
-	c.store.values.Remove(c.valueKey(&change.Old))
 	if r := &change.Record; r.Exists() && int(r.Position) < len(e.Values) && r.Holds(e.Values[r.Position]) {
 		value := bytes.Clone(e.Values[r.Position]) // or it would keep its frame in memory
 		c.cacheValue(r, value)

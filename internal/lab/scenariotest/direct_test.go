@@ -1,6 +1,7 @@
 package scenariotest
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"testing"
@@ -90,6 +91,64 @@ func TestGetsShareAReadOnlyIfTheyBeganBeforeItLeft(t *testing.T) {
 		if len(held[0].Shown) != 1 || !slices.Equal(values, []string{"old", "old", "new"}) || s.Session(bob).UnderWay() != 0 {
 			s.Fatalf("%d reads were sent at first, and the gets find %q", len(held[0].Shown), values)
 		}
+	})
+}
+
+// holdBack loses the frames of one type from a member to some others, and returns a function that sends them after all.
+func holdBack[F frame.Frame](s *scene, from charter.ID, to ...charter.ID) (release func()) {
+	var held []func()
+	s.Tamper(func(sender, receiver charter.ID, f frame.Frame) frame.Frame {
+		if _, ok := f.(F); !ok || sender != from || !slices.Contains(to, receiver) {
+			return f
+		}
+		held = append(held, func() { s.Send(sender, receiver, f) })
+		return nil
+	})
+	return func() {
+		for _, send := range held {
+			send()
+		}
+	}
+}
+
+func TestAKeyThatChangesUnderAGetIsStillReadDirectly(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		sendEntries := holdBack[*frame.Statements](s, a, b, c)
+		s.begin(alice, put("k", "new"))
+		s.Wait(moment)
+		askAgain := holdBack[*frame.Answers](s, a, bob)
+		var read *session.Result
+		s.Call(bob, get("k"), second, func(r *session.Result, _ error) { read = r })
+		s.Wait(moment / 2)
+		s.Tamper(nil)
+		sendEntries()
+		s.put(alice, "k", "newer")
+		askAgain()
+		s.await("the get has a result", second, func() bool { return read != nil })
+		if _, err := evidence.Judge(s.Charter(), read.Receipt()); !read.Direct || string(read.Value) != "new" || err != nil {
+			s.Fatalf("it finds %q (directly: %t): %v", read.Value, read.Direct, err)
+		}
+	})
+}
+
+func TestFollowersAreNotAskedForARecordThatTheyHavePassed(t *testing.T) {
+	play(t, sim.Setting{Rogue: a}, func(s *scene) {
+		answers := keep[*frame.Answers](s)
+		s.expectDirect(bob, "k", "old")
+		var old *frame.Shown
+		for _, f := range *answers {
+			old = cmp.Or(old, f.(*frame.Answers).Shown[0])
+		}
+		s.Tamper(func(from, _ charter.ID, f frame.Frame) frame.Frame {
+			if answers, ok := f.(*frame.Answers); ok && from == a {
+				return s.misanswer(answers, old)
+			} else if _, ok := f.(*frame.Finals); ok {
+				return nil
+			}
+			return f
+		})
+		s.put(alice, "k", "new")
+		s.expect(bob, "k", "new")
 	})
 }
 

@@ -19,6 +19,7 @@ func (w *world) overhearReads(f *frame.Requests) {
 	for i := range f.Calls {
 		if q := &f.Calls[i]; q.Direct {
 			w.direct.byDigest[q.Request.Digest()] = &q.Request
+			w.result.Counts["members asked again"] += int(min(q.AsOf, 1))
 		}
 	}
 }

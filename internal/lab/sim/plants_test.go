@@ -56,6 +56,8 @@ var plants = []plant{
 	without("answer-full", 1, always(answering, "«m.copy.Ran() == v.Point»")),
 	without("stop-answering", 1, always(answering, "«m.state == Open»")),
 	paying("answer-pending", never("internal/store/current.go", "«state.IsPending()»")),
+	aimed("answer-again", "TestFollowersAreNotAskedForARecordThatTheyHavePassed", always(asking, "«v.Point.Index < longest.Point.Index»"),
+		before(asking, "behind := make(", "longest = new(*r.replies[0].said()); longest.Point.Index = r.shown().Record.Index")),
 	aimed("answer-entry", "TestAWriteOnBothSidesOfAForkIsNotRead", never(answer, "«entry != a.Entry»")),
 	aimed("stand-in-receipt", "TestBesideAStandInOnlyWhatHasAReceiptIsReadDirectly", never(answer, "«receipts < 2»")),
 
