@@ -1,6 +1,7 @@
 package session
 
 import (
+	"math"
 	"slices"
 	"strings"
 
@@ -34,6 +35,7 @@ type merge struct {
 	stop   string
 	width  int // how many shards a round may ask
 	rounds int
+	passed int // the rows that it has left out, which are mostly deletes
 	guess  int // see likelyStop
 	done   func()
 }
@@ -53,10 +55,12 @@ func newMerge(r *reading, span reference.Span, d reference.Detail, limit int) *m
 	return &merge{reading: r, shards: span.Shards(r.s.charter()), detail: d, limit: limit, bytes: mergeBytes, hasReserved: span.IsOneKey()}
 }
 
-// begin asks each shard for its even share. With more shards than rows that is none, and the round only finds each shard's first key.
+// begin asks each shard for a little more than its even share, so that there is a stop to bound the next round.
+// With more shards than rows that is none, and the round only finds each shard's first key.
 func (m *merge) begin(q reference.Query, done func()) {
 	m.query, m.stop, m.width, m.done = q, reference.EndOfKeys, len(m.shards), done
 	lines := (m.limit + 1) / len(m.shards)
+	lines = min(lines+int(math.Sqrt(float64(lines))), m.limit+1)
 	if q.Changes {
 		m.limit, m.bytes = max(MaxLimit, 2*shardLines*len(m.shards)), min(max(mergeBytes, shardBytes*len(m.shards)), watchBytes)
 		lines = max(MaxLimit/len(m.shards), shardLines)
@@ -93,6 +97,8 @@ func (m *merge) take(parts []*part) {
 		for i := range p.rows {
 			if row := &p.rows[i]; (m.query.Changes || row.Record.Exists()) && (m.hasReserved || !export.IsReserved(row.Key)) {
 				m.rows = append(m.rows, placedRow{row, m.query.Position(row.Key, row.Record.Revision)})
+			} else {
+				m.passed++
 			}
 		}
 		if p.end() < m.stop {
@@ -132,10 +138,11 @@ func (m *merge) trim() {
 }
 
 // readOn asks the shards that are furthest behind. Keys with one tag lie together, so the further behind a shard is, the more it may give.
+// Where keys have been deleted, more probably have, so rounds then double.
 func (m *merge) readOn() {
 	stop, asked := m.likelyStop()
 	complete, _ := slices.BinarySearchFunc(m.rows, m.unread[0].from, func(row placedRow, from string) int { return strings.Compare(row.position, from) })
-	parts, missing := make([]*part, min(asked, m.width)), max(m.limit+1-complete, m.limit/4, 16)
+	parts, missing := make([]*part, min(asked, m.width)), max(m.limit+1-complete, m.limit/4, 16)+m.passed
 	for i := range parts {
 		lines := min(max(missing/(i+1), 2*missing/len(parts))+3, evidence.MaxLines)
 		parts[i] = &part{Part: frame.Part{Shard: m.unread[i].shard, Start: m.unread[i].from, Lines: lines, Advances: i == 0}}
