@@ -27,8 +27,8 @@ const (
 // which sync every write, but for room to grow and the compaction that any lasting
 // cluster needs. They speak without TLS, which is in etcd's favour.
 func startEtcd(ctx context.Context, dir string, o options) (*system, error) {
-	if o.rtt != 0 {
-		return nil, errors.New("only Ledgerwatch's traffic can be delayed: add -systems ledgerwatch")
+	if o.rtt != 0 || o.load.Watchers > 0 {
+		return nil, errors.New("only Ledgerwatch's traffic can be delayed, and only its revisions tell when a change was made: add -systems ledgerwatch")
 	}
 	self, err := os.Executable()
 	if err != nil {

@@ -46,6 +46,11 @@ func main() {
 		return json.Unmarshal([]byte("["+list+"]"), &o.then)
 	})
 	flag.DurationVar(&o.load.Duration, "duration", 30*time.Second, "how long to keep that up")
+	flag.Func("mix", "the percentages of gets, inserts, puts and swaps (default the peak's)", func(text string) (err error) {
+		o.load.Mix, err = bench.ParseMix(text)
+		return err
+	})
+	flag.IntVar(&o.load.Watchers, "watchers", 0, "watches of every key, dealt to the gateways in turn")
 	flag.IntVar(&o.load.Keys, "keys", bench.DefaultKeys, "fresh keys stored beforehand")
 	// A sweep finds each system's peak. Off by default, as it takes many runs. Turn it on to compare throughput. It gains no speed
 	// (journal/comparisons.md).
@@ -97,6 +102,9 @@ func show(name string, r *bench.Report) error {
 	for _, w := range r.Endpoints {
 		fmt.Fprintf(os.Stderr, "  %-21s %v\n", w.Endpoint, w)
 	}
+	if r.Changes > 0 {
+		fmt.Fprintf(os.Stderr, "  %-21s %d changes, %.0f / %.0f ms\n", "the watchers", r.Changes, r.WatchP50, r.WatchP99)
+	}
 	if r.Lone != nil {
 		fmt.Fprintf(os.Stderr, "  %-21s %v\n", "the lone caller", r.Lone)
 	}
@@ -107,5 +115,6 @@ func show(name string, r *bench.Report) error {
 		"read_p50_ms": r.ReadP50, "read_p99_ms": r.ReadP99, "write_p50_ms": r.WriteP50, "write_p99_ms": r.WriteP99, "worst_ms": r.Worst,
 		"server_cpu_us_per_op": r.ServerCPU, "gateway_cpu_us_per_op": r.GatewayCPU, "client_cpu_us_per_op": r.ClientCPU,
 		"disk_bytes_per_op": r.DiskWritten, "audit_lag_s": r.AuditLag, "lost_swaps": r.Conflicts, "endpoints": r.Endpoints, "lone": r.Lone, "timeline": r.Timeline,
+		"changes": r.Changes, "watch_p50_ms": r.WatchP50, "watch_p99_ms": r.WatchP99,
 	})
 }

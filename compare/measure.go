@@ -118,6 +118,7 @@ func (s *system) measure(ctx context.Context, load *bench.Load) (*bench.Report, 
 	running, stop := context.WithCancel(ctx)
 	lag := make(chan time.Duration)
 	go func() { lag <- s.worstLag(running) }()
+	endWatches := bench.Follow(ctx, load.Watchers, func(i int) bench.Watch { return watchAll(s.endpoints[i%len(s.endpoints)]) })
 	r, err := load.Run(ctx, time.Now())
 	stop()
 	worst := <-lag
@@ -127,6 +128,9 @@ func (s *system) measure(ctx context.Context, load *bench.Load) (*bench.Report, 
 	time.Sleep(settle)
 	used.Sample(s.pids)
 	byGateways.Sample(s.gateways)
+	if err := endWatches(r); err != nil {
+		return nil, err
+	}
 	if used.CPU == 0 && len(s.pids) > 0 {
 		r.Notes = append(r.Notes, "processor time is read from /proc, which only Linux has")
 	}

@@ -40,16 +40,31 @@ func (r *Readers) describe() (text string) {
 
 func newDelays() *hdrhistogram.Histogram { return hdrhistogram.New(1, time.Hour.Microseconds(), 3) }
 
-// watch has clients follow every key. The function that it returns waits until they have caught up, and reports on them.
+// A Watch begins to follow every key until ctx ends, and returns the function that waits for each batch.
+type Watch func(ctx context.Context) (next func() (*client.Batch, error), err error)
+
 func (b *Bench) watch(ctx context.Context) (end func(*Report) error) {
+	return Follow(ctx, b.Watchers, func(i int) Watch {
+		return func(ctx context.Context) (func() (*client.Batch, error), error) {
+			w, err := b.clients[i%len(b.clients)].Watch(ctx, client.Feed{Span: reference.Prefix(nil)})
+			return func() (*client.Batch, error) { return w.Next(ctx) }, err
+		}
+	})
+}
+
+// Follow runs some watches. The function that it returns waits up to a minute until they have caught up, and reports on them.
+func Follow(ctx context.Context, watchers int, watchOf func(i int) Watch) (end func(*Report) error) {
 	var group errgroup.Group
-	ending, delays := make(chan struct{}), make([]*hdrhistogram.Histogram, max(b.Watchers, 0))
+	ctx, cancel := context.WithCancel(ctx)
+	ending, delays := make(chan struct{}), make([]*hdrhistogram.Histogram, max(watchers, 0))
 	for i := range delays {
 		delays[i] = newDelays()
-		group.Go(func() error { return follow(ctx, b.clients[i%len(b.clients)], ending, delays[i]) })
+		group.Go(func() error { return follow(ctx, watchOf(i), ending, delays[i]) })
 	}
 	return func(r *Report) error {
 		close(ending)
+		defer cancel()
+		defer time.AfterFunc(time.Minute, cancel).Stop()
 		err, all := group.Wait(), newDelays()
 		for _, some := range delays {
 			all.Merge(some)
@@ -59,15 +74,13 @@ func (b *Bench) watch(ctx context.Context) (end func(*Report) error) {
 	}
 }
 
-func follow(ctx context.Context, c *client.Client, ending <-chan struct{}, delays *hdrhistogram.Histogram) error {
-	w, err := c.Watch(ctx, client.Feed{Span: reference.Prefix(nil)})
+func follow(ctx context.Context, watch Watch, ending <-chan struct{}, delays *hdrhistogram.Histogram) error {
+	next, err := watch(ctx)
 	if err != nil {
 		return err
 	}
-	for last := uint64(reference.EndOfTime); w.Through() < last; {
-		next, cancel := context.WithTimeout(ctx, time.Minute)
-		batch, err := w.Next(next)
-		if cancel(); err != nil {
+	for batch, last := new(client.Batch), uint64(reference.EndOfTime); batch.Through < last; {
+		if batch, err = next(); err != nil {
 			return err
 		}
 		now := reference.TimeOf(time.Now())
