@@ -40,6 +40,7 @@ type claimsAsk struct {
 	allowedBy    *charter.Charter // the last version that was found to let the client read it all
 
 	waiting, ready []frame.Part
+	gathered       int // the last so many that wait do so only for the others
 }
 
 func (r *readers) take(from transport.Peer, f *frame.ClaimsAsk) {
@@ -114,14 +115,14 @@ func (r *readers) look(a *claimsAsk, now time.Duration, clock reference.Time) {
 		return
 	}
 	waits := 0
-	for i, p := range a.waiting {
-		if r.await(a, &p) && (!isDue || r.isWorthWaiting(a, &p, clock)) {
-			a.waiting[i], a.waiting[waits] = a.waiting[waits], p
+	for i := range len(a.waiting) - a.gathered {
+		if p := &a.waiting[i]; r.await(a, p) && (!isDue || r.isWorthWaiting(a, p, clock)) {
+			a.waiting[i], a.waiting[waits] = a.waiting[waits], *p
 			waits++
 		}
 	}
-	if isDue || waits == 0 {
-		a.lookedAt, a.ready, a.waiting = now, append(a.ready, a.waiting[waits:]...), a.waiting[:waits]
+	if a.gathered = len(a.waiting) - waits; isDue || waits == 0 {
+		a.lookedAt, a.ready, a.waiting, a.gathered = now, append(a.ready, a.waiting[waits:]...), a.waiting[:waits], 0
 	}
 }
 

@@ -113,8 +113,7 @@ func (w *walker) visitCandidates() {
 
 // readCandidates reads ahead the rows that their visits would read one by one, as far as the walk's bytes and time go.
 func (w *walker) readCandidates() {
-	var keys []disk.BulkKey
-	var owners []*candidate
+	keys, owners := make([]disk.BulkKey, 0, 2*len(w.candidates)), make([]*candidate, 0, 2*len(w.candidates))
 	want := func(kind byte, c *candidate) {
 		keys, owners = append(keys, disk.BulkOf(kind, uint32(w.shard), c.slot)), append(owners, c)
 	}
