@@ -178,6 +178,7 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Crashes (C)**
 
+- [bug-c1226-verdict-that-cannot-be.md](bug-c1226-verdict-that-cannot-be.md): "else" for a transaction with no comparison made a gateway panic.
 - [bug-c901-kill-while-a-term-begins.md](bug-c901-kill-while-a-term-begins.md): a half-made database kept a councillor from starting.
 - [bug-c607-recover-in-force-later.md](bug-c607-recover-in-force-later.md): a server panicked when a `recover` came into force by the clock.
 - [bug-c7-one-connection-fills-memory.md](bug-c7-one-connection-fills-memory.md): a gRPC call counts towards its connection's bound for as long as it keeps a request or a value.

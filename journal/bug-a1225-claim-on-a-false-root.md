@@ -10,4 +10,4 @@ Leaving out the versions above the receipt would have mended only that case: a f
 So a copy now checks each version as it runs: above the one that it replaces, above all that was settled, and not above the clock. It makes no claim up to a breach, and lets the trie decide for what lies below.
 It also never counts itself settled beyond its clock.
 
-The test is `TestNoClaimOnAFalseStateRootConvictsTheServerThatFilledFromIt`. No earlier test had filled from a false root.
+The test is `TestNoClaimOnAFalseStateRootConvictsTheServerThatFilledFromIt`.

@@ -25,7 +25,14 @@ Helpers that stand for "all earlier versions" and "all calls that have ended" ke
 
 ## What they found
 
-Nothing in the store. W1220 to H1224 were found by reading, and none of these scenarios was shown to catch them.
+Nothing in the unchanged store, though a plant led to C1226. W1220 to A1225 were found by reading, and none of these scenarios was shown to catch them. Each check does catch a fault that was planted in the programs:
+
+| Planted | Scenario | Promises found broken |
+|---|---|---|
+| A transaction of gets reads a fresh snapshot | `pay-clocks` | 62, and only by the circle: every key by itself was right |
+| A vote on any transaction counts | `gateway-mixes`, `gateway-equivocates` | 58, 59, 60, 62 and others, in each |
+| A prepared shard aborts alone at the deadline | `gateway-abandons` | 58, 59, 61, 62 and others |
+| A shard forgets after 2 s, and then votes again | `gateway-replays` | 63 and 31. The books were not judged, as the locks never ended |
 
 A restore from eight backups, taken two seconds apart at 100 payments a second, tore 868. `torn` named exactly those, and reversing what it listed as kept balanced the books.
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -165,6 +166,10 @@ func (p *participant) take(v vote) {
 		p.s.giveUp(p.call, ErrRefused, "it gave no vote, but said: "+v.answer.Result.Status.String())
 		return
 	}
+	if !a.mayEndIn(&said.Verdict) {
+		p.s.giveUp(p.call, ErrRefused, "its members have signed a verdict that the transaction cannot have")
+		return
+	}
 	p.s.end(p.call, nil, nil)
 	p.reached, a.clock = v.answer.Result.Clock, max(a.clock, v.answer.Result.Clock)
 	a.tally.Count(&a.body, a.shards, p.shard.id, said)
@@ -194,6 +199,12 @@ func (p *participant) take(v vote) {
 	p.isAsked = false
 	a.open--
 	a.advance()
+}
+
+// mayEndIn reports whether the transaction has what a verdict speaks of. Only colluders sign any other, but no caller would be ready for it.
+func (a *txnAttempt) mayEndIn(v *reference.Verdict) bool {
+	isAdd := func(action reference.Action) bool { return action.Op == reference.Add }
+	return (!v.Else || len(a.body.If) > 0) && (v.Refusals == [2]reference.Refusal{} || slices.ContainsFunc(a.body.Actions, isAdd))
 }
 
 func (p *participant) ended(_ *Result, err error) {

@@ -6,10 +6,14 @@ import (
 	"strings"
 	"testing"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/merkle"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
 )
@@ -131,4 +135,43 @@ func TestARepeatIsNotDeniedForTheKeyThatItHasCreated(t *testing.T) {
 			s.Fatalf("another payment with that voucher hears %v", err)
 		}
 	})
+}
+
+// forgeVerdict returns a reply in which all three members have signed another verdict.
+func (s *scene) forgeVerdict(reply frame.Reply, lie func(*reference.Verdict)) frame.Reply {
+	result, _ := reference.ParseResult(reply.Answers[0].Encoded) // an honest leader has made it
+	if result.Vote == nil {
+		return reply
+	}
+	lie(&result.Vote.Verdict)
+	vouches := *reply.Vouches
+	for i := range vouches {
+		v, by := &vouches[i], vouches[i].By.Seal.Process
+		v.Results = merkle.Leaf(result.Append(nil))
+		sealer := chain.NewSealer(charter.NewSigner(s.Charter(), chartertest.KeyOf(s.Charter(), by.Server)), by.Incarnation, 1<<40)
+		v.By = sealer.Seal(chain.Nonce{}, [][]byte{v.Vouch.Append(nil)}).Revealed()[0].Authenticator(0)
+	}
+	return frame.Reply{Vouches: &vouches, Answers: []frame.Answer{{Encoded: result.Append(nil)}}}
+}
+
+func TestAClientTakesNoVerdictThatItsTransactionCannotHave(t *testing.T) {
+	for name, lie := range map[string]func(*reference.Verdict){
+		"else":  func(v *reference.Verdict) { v.Else = true },
+		"short": func(v *reference.Verdict) { v.Refusals[0].Fault = reference.Short },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, sim.Setting{}, func(s *scene) {
+				s.isBeyondPromise = true
+				s.Tamper(func(_, to charter.ID, f frame.Frame) frame.Frame {
+					if replies, ok := f.(*frame.Replies); ok && to == alice {
+						return &frame.Replies{Replies: []frame.Reply{s.forgeVerdict(replies.Replies[0], lie)}}
+					}
+					return f
+				})
+				if r, err := s.beginTxn(session.Txn{Then: []session.Action{voucher}})(); !errors.Is(err, session.ErrUnknown) || !strings.Contains(err.Error(), "cannot have") {
+					s.Fatalf("a lone put ends in %+v, %v", r, err)
+				}
+			})
+		})
+	}
 }
