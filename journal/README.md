@@ -166,6 +166,7 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Accountability and security (A)**
 
+- [bug-a1227-answer-that-is-a-retreat.md](bug-a1227-answer-that-is-a-retreat.md): one firm could make an honest follower answer a whole window behind itself.
 - [bug-a1225-claim-on-a-false-root.md](bug-a1225-claim-on-a-false-root.md): a server that had filled from a false state root could be convicted by its claim.
 - [bug-a1223-end-of-a-claim-names-a-hidden-key.md](bug-a1223-end-of-a-claim-names-a-hidden-key.md): any client could read the names of all keys that changed.
 - [bug-a605-admission-of-a-rightful-deletion.md](bug-a605-admission-of-a-rightful-deletion.md): a server that sat again admitted the loss of what it had rightly deleted.

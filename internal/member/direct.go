@@ -44,7 +44,7 @@ func (m *Member) lookUp(q *reference.Request, asOf uint64, v *epoch.Vouch) (show
 	for key != nil && key.Index > final && (asOf != 0 && key.Index > asOf || m.copy.Note(key.Index).Said > m.srv.Synced()) {
 		v.Point, key = m.copy.Before(key)
 	}
-	if key == nil {
+	if key == nil || m.copy.Head().Index-v.Point.Index >= epoch.Window { // an answer so far back would be a retreat
 		return nil, false
 	}
 	if key.Index > final {

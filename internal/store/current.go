@@ -51,7 +51,11 @@ func (c *Copy) Before(later *Current) (reference.Point, *Current) {
 	}
 	old := &later.Record
 	for old.Index == later.Index {
-		old = &c.newVersions[old.History].replaces
+		v := c.newVersions[old.History]
+		if v == nil { // the record is from a false state root
+			return reference.Point{}, nil
+		}
+		old = &v.replaces
 	}
 	at, isHere := c.PointAt(later.Index - 1)
 	if !isHere {
