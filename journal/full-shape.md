@@ -14,3 +14,8 @@ They can because each batch holds dozens of calls. With 240 servers a batch hold
 5. **Do 1,000 servers and 10,000 shards start, and recover from losing 300?** Idle, they would take 28 of the 32 cores.
 
 The smallest set of machines that answers the first is the one that it names: 24 of five cores for the servers, and eight more, each for a gateway and its load. The others need no more than that.
+
+The first two runs left two more.
+
+6. **Is the miss at that shape ours, or that of these machines' network?** It takes over a core of each machine, and a bare TCP handshake took 11 ms under the load. Twice the machines would tell.
+7. **The fifth is still open,** as 1,000 idle servers filled the 120 cores. It needs those 48 machines too.

@@ -63,9 +63,12 @@ func (l *liaison) askForSeals() {
 
 func (l *liaison) poll() {
 	n, newest, awaited := l.n, l.n.batcher.newest, l.n.shards.awaited()
+	var out []frame.Outgoing
 	for _, id := range n.charter().Councillors() {
-		n.setup.Send(transport.Peer{Member: id}, &frame.Poll{Charter: n.charter().Version(), Since: l.of(id).height, Newest: &newest, Shards: awaited})
+		poll := &frame.Poll{Charter: n.charter().Version(), Since: l.of(id).height, Newest: &newest, Shards: awaited}
+		out = append(out, frame.Outgoing{To: transport.Peer{Member: id}, Frame: poll})
 	}
+	n.setup.SendAll(out)
 }
 
 func (l *liaison) hearSeals(from charter.ID, f *frame.Seals) {
