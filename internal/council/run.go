@@ -134,8 +134,8 @@ func (p *process) isPutOut(id charter.ID) bool {
 	return m != nil && councillor.IsOut(m)
 }
 
-func (p *process) propose(term uint64) (value []byte) {
-	p.locked(func() { value = p.node.Propose(term) })
+func (p *process) propose(term uint64, room int) (value []byte) {
+	p.locked(func() { value = p.node.Propose(term, room) })
 	return value
 }
 

@@ -175,7 +175,7 @@ type application struct {
 }
 
 func (a application) PrepareProposal(context.Context, *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	value := a.chain.log.cfg.Propose(a.chain.term.Number)
+	value := a.chain.log.cfg.Propose(a.chain.term.Number, roomIn(a.chain.core.Round))
 	return &abci.ResponsePrepareProposal{Txs: [][]byte{s2.EncodeBetter(nil, value)}}, nil
 }
 

@@ -41,7 +41,7 @@ type Config struct {
 	Logger *slog.Logger
 	// Send does not wait. Messages arrive in order, but may be lost.
 	Send    func(to charter.ID, message []byte)
-	Propose func(term uint64) []byte
+	Propose func(term uint64, room int) []byte
 	Decide  func(councillor.Value)
 }
 

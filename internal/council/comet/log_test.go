@@ -65,7 +65,7 @@ func (b *bench) start(seat int, term councillor.Term) *process {
 	p := new(process)
 	p.Log = comet.New(comet.Config{
 		Dir: b.folder(seat), Key: key(seat), Logger: slog.New(slog.DiscardHandler),
-		Propose: func(uint64) []byte { return fmt.Append(nil, seat, " at ", time.Now()) },
+		Propose: func(uint64, int) []byte { return fmt.Append(nil, seat, " at ", time.Now()) },
 		Send: func(to charter.ID, message []byte) {
 			b.mu.Lock()
 			defer b.mu.Unlock()

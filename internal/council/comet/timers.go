@@ -19,6 +19,10 @@ const (
 	gossipFor    = 100 * time.Millisecond // and for how long after anything has happened
 )
 
+// roomIn returns the bytes of proposals for a block. The proposer must send it to all others within a round, or it is thrown away.
+// The first round may fail for a dead proposer. If more do, the links may be too slow for that size.
+func roomIn(round int32) int { return 512 << 10 >> min(max(round-1, 0), 3) }
+
 func settings(dir string) *config.ConsensusConfig {
 	const ms = time.Millisecond
 	c := config.DefaultConsensusConfig()

@@ -27,8 +27,8 @@ type block struct {
 	proposals []*epoch.Proposal
 }
 
-// encode leaves out the proposals for which a value has no room.
-func (b *block) encode() []byte {
+// encode leaves out the proposals for which a value has no room, and any after those that fill enough bytes.
+func (b *block) encode(enough int) []byte {
 	head := wire.AppendBool(nil, b.after != nil)
 	if b.after != nil {
 		head = b.after.Append(head)
@@ -40,7 +40,7 @@ func (b *block) encode() []byte {
 	count := 0
 	for _, p := range b.proposals {
 		longer := p.Append(list, &seals)
-		if len(longer) > room {
+		if len(longer) > room || len(list) >= enough {
 			break
 		}
 		list, count = longer, count+1

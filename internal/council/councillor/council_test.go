@@ -240,7 +240,7 @@ type rogue struct {
 	value func(honest []byte) []byte
 }
 
-func (r rogue) Propose(term uint64) []byte { return r.value(r.Node.Propose(term)) }
+func (r rogue) Propose(term uint64, room int) []byte { return r.value(r.Node.Propose(term, room)) }
 
 // force has the log decide one value.
 func (k *council) force(value []byte) {

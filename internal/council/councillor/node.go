@@ -155,8 +155,8 @@ func (n *Node) Tick() {
 	n.tellLog()
 }
 
-// Propose returns a value for the log of a term.
-func (n *Node) Propose(term uint64) []byte {
+// Propose returns a value for the log of a term. It stops adding proposals once they fill that room.
+func (n *Node) Propose(term uint64, room int) []byte {
 	if n.state != running || term != n.table.term || n.pending != nil {
 		return nil
 	}
@@ -165,7 +165,7 @@ func (n *Node) Propose(term uint64) []byte {
 	if n.pool.amendment != nil {
 		b.amendment = n.pool.amendment.signed
 	}
-	return b.encode()
+	return b.encode(room)
 }
 
 // Decide takes the next value of the log. One that is no block, or lacks the certificate of the block before, changes nothing.
@@ -207,6 +207,9 @@ func (n *Node) certifiesTable(c *charter.Certificate) bool {
 
 func (n *Node) tellLog() {
 	hasWork := len(n.pool.proposals) > 0 || n.pool.amendment != nil || n.isStale
+	if len(n.pool.proposals) >= worthABlock {
+		n.rest.end(n.host.Now())
+	}
 	hasChore := n.last.Index >= TermLength || n.host.Now()-n.lastAt > freshenEvery
 	n.log.Want(n.state == running && n.pending == nil && n.rest.begin(hasWork || hasChore, n.host.Now()))
 }

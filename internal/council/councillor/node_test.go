@@ -135,6 +135,19 @@ func TestThePollsOfAThousandServersLeaveRoomForTheirProposals(t *testing.T) {
 	}
 }
 
+func TestABlockKeepsToTheRoomThatItsLogHas(t *testing.T) {
+	const shards, room = 500, 32 << 10
+	k := newCouncil(t, 4, shards)
+	k.tell(1, k.proposal(k.atHome(0, shards, 1)...))
+	value := k.seats[0].Propose(0, room)
+	if k.force(value); len(value) > room+room/8 {
+		t.Errorf("a block has %d bytes", len(value))
+	}
+	if k.run(5); len(k.epochs) != shards || k.seats[0].Height() < 2 {
+		t.Errorf("%d epochs were decided, in %d blocks", len(k.epochs), k.seats[0].Height())
+	}
+}
+
 func TestRivalAmendmentsHaveOneWinner(t *testing.T) {
 	k := newCouncil(t, 4, 1)
 	one := &frame.Amend{Signed: chartertest.Propose(k.charter(), chartertest.AddClient("one", "f1"))}

@@ -23,3 +23,8 @@ func (r *rest) decided(now time.Duration) {
 		r.isDeciding, r.until = false, max(r.until, r.since-restSaved)+decidingShare*min(now-r.since, longestCharged)
 	}
 }
+
+// worthABlock is about as many proposals as one holds. Nothing is gained by waiting for more.
+const worthABlock = 512
+
+func (r *rest) end(now time.Duration) { r.until = min(r.until, now) }

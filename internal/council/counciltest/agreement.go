@@ -12,7 +12,7 @@ import (
 
 // A Node is what a log calls. A [councillor.Node] is one; a rogue may wrap it.
 type Node interface {
-	Propose(term uint64) []byte
+	Propose(term uint64, room int) []byte
 	Decide(councillor.Value)
 }
 
@@ -101,7 +101,7 @@ func (a *Agreement) decide(now time.Time, proposer *Log, voters []*Log) {
 	if a.values == nil {
 		a.values = map[uint64][]councillor.Value{}
 	}
-	next := councillor.Value{Term: term.Number, Index: uint64(len(decided) + 1), Time: now, Bytes: proposer.node.Propose(term.Number)}
+	next := councillor.Value{Term: term.Number, Index: uint64(len(decided) + 1), Time: now, Bytes: proposer.node.Propose(term.Number, councillor.MaxValue)}
 	a.values[term.Number] = append(decided, next)
 	for _, l := range voters {
 		l.stored++
