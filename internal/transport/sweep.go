@@ -19,8 +19,8 @@ import (
 const (
 	maxSwept    = 256 << 10 // bytes from one connection in one sweep
 	maxLentEach = 4         // connections of one member
-	// idleFor is how long sweeps may find nothing on a connection, before it goes back.
-	idleFor = 100 * time.Millisecond
+	// A connection goes back once idleSweeps in a row have found nothing on it. Those cost about what a wake-up would, and a client may have a thousand.
+	idleSweeps = 16
 	// timeEach is one firm's in a sweep. Bytes are no measure of it, as a peer can make
 	// TLS change keys fifteen times for each.
 	timeEach = 4 * time.Millisecond
@@ -46,11 +46,11 @@ type Sweeper struct {
 
 // A loan is a connection's state while it is lent.
 type loan struct {
-	back    chan struct{}
-	firm    charter.Firm
-	heardAt time.Time
-	frame   []byte // for its own goroutine to deliver
-	err     error  // or to end with
+	back  chan struct{}
+	firm  charter.Firm
+	idle  int    // sweeps since its last frame
+	frame []byte // for its own goroutine to deliver
+	err   error  // or to end with
 }
 
 // Sweepers returns as many as Config asked for. Each firm has one of them.
@@ -94,7 +94,7 @@ func (s *Sweeper) admit(c *conn, firm charter.Firm) bool {
 	if !s.open.Load() || same == maxLentEach || !tuning.WakeAt(c.socket.raw, maxSwept/4) {
 		return false
 	}
-	c.loan, s.lent = loan{back: make(chan struct{}), heardAt: time.Now(), firm: firm}, append(s.lent, c)
+	c.loan, s.lent = loan{back: make(chan struct{}), firm: firm}, append(s.lent, c)
 	return true
 }
 
@@ -112,7 +112,7 @@ func (s *Sweeper) Sweep(take func(from Peer, frame []byte) bool, deliver func())
 	done := slices.DeleteFunc(s.round, func(c *conn) bool {
 		began, spent := now, s.spent.Of(c.loan.firm)
 		c.socket.until = began.Add(timeEach - *spent)
-		stays := c.sweep(now, take)
+		stays := c.sweep(take)
 		now = time.Now()
 		*spent += now.Sub(began)
 		return stays && *spent < timeEach
@@ -143,20 +143,21 @@ func giveBack(list []*conn) {
 }
 
 // sweep reports whether the connection stays lent.
-func (c *conn) sweep(now time.Time, take func(Peer, []byte) bool) (stays bool) {
+func (c *conn) sweep(take func(Peer, []byte) bool) (stays bool) {
 	c.socket.drained = false
 	for bytes := 0; bytes < maxSwept && c.ctx.Err() == nil; {
 		frame, err := c.frameNow()
 		switch {
 		case errors.Is(err, errNothing):
-			return now.Sub(c.loan.heardAt) < idleFor
+			c.loan.idle++
+			return c.loan.idle <= idleSweeps
 		case errors.Is(err, errLarge) || err == nil && frame == nil:
 			return false
 		case err != nil || !take(c.peer, frame):
 			c.loan.frame, c.loan.err = frame, err
 			return false
 		}
-		c.loan.heardAt, bytes = now, bytes+frameOverhead+len(frame)
+		c.loan.idle, bytes = 0, bytes+frameOverhead+len(frame)
 	}
 	return false
 }
