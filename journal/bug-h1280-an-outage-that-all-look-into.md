@@ -10,6 +10,8 @@ The first design had the same fault and [mended it](gossip.md). The third lost t
 **The mend.** A server delivers others' challenges only if it is one of the accused's witnesses, who are three servers of each firm, or a candidate of the shard in question. Relays are taken from the witnesses.
 Clients still deliver all, and proofs still reach everyone. With up to three servers in each firm nothing changes.
 
+A server also began to ping any other that it had once failed to reach, and was pinged in return, for ever. Now a failed dial concerns only those that it watches already.
+
 **Rejected.** A cap on the challenges that a server delivers for others: a rogue could fill it, and one cut link would then make a server suspect.
 
-**Test.** `TestAnOutageInALargeUnionConcernsOnlyAFewServers`.
+**Tests.** `TestAnOutageInALargeUnionConcernsOnlyAFewServers` and `TestAFailedDialMakesNoPeer`.

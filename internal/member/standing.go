@@ -39,6 +39,7 @@ type standing struct {
 	saying     repeater
 	strangerAt time.Duration // when a server with no place may next be answered
 	complaints []charter.ID
+	reserve    charter.ID // see reserve.go
 }
 
 // A place is one of the servers that the shard concerns.
@@ -95,7 +96,7 @@ func (s *standing) begin() {
 	s.layOut()
 }
 
-// layOut gives a place to each candidate, to each member, and to each server that a `recover` names.
+// layOut gives a place to each candidate, to each member, to each server that a `recover` names, and to the reserve.
 func (s *standing) layOut() {
 	m, union := s.m, s.m.srv.Checker.Charter()
 	others := m.epoch.Seats.Servers()
@@ -103,7 +104,7 @@ func (s *standing) layOut() {
 		others = s.restores.Seats
 	}
 	ids := slices.Clone(union.Candidates(m.shard))
-	for _, id := range others {
+	for _, id := range append(others[:], s.reserve) {
 		if !slices.Contains(ids, id) && union.Is(id, charter.Server) {
 			ids = append(ids, id)
 		}
@@ -227,6 +228,7 @@ func (s *standing) step() {
 	if s.restores != s.restoration() { // it has come into force, or lapsed
 		s.layOut()
 	}
+	s.callReserve(now)
 	s.hasNews = false
 	hadSeenStop := s.sawStop
 	s.readReports(now)

@@ -20,10 +20,11 @@ import (
 // The oracle watches as in any run, but a breach does not end the play, since a script may go beyond what the design bears.
 type Stage struct{ w *world }
 
-// A Setting is the union of a [Stage]. It has two clients, and one server for each of seven firms.
+// A Setting is the union of a [Stage]. It has two clients and seven firms.
 type Setting struct {
 	Retention time.Duration // an hour, if zero
 	Absence   time.Duration // ten minutes, if zero
+	Servers   int           // one for each firm, if zero
 	Shards    int           // one, if zero
 	Rogue     charter.ID    // the server that can be given orders, if any. The oracle never counts on it
 }
@@ -36,7 +37,7 @@ func NewStage(seed uint64, setting Setting, opts Options) *Stage {
 	const ms = time.Millisecond
 	w := newWorld(seed, opts)
 	w.plan = plan{
-		firms: 7, size: 7, shards: cmp.Or(setting.Shards, 1), latency: 2 * ms, syncIn: 4 * ms, roundEvery: 50 * ms,
+		firms: 7, size: cmp.Or(setting.Servers, 7), shards: cmp.Or(setting.Shards, 1), latency: 2 * ms, syncIn: 4 * ms, roundEvery: 50 * ms,
 		retention: cmp.Or(setting.Retention, time.Hour), absence: cmp.Or(setting.Absence, 10*time.Minute), cacheBytes: 1 << 20,
 	}
 	w.storm.rogue = setting.Rogue

@@ -1,0 +1,45 @@
+package scenariotest
+
+import (
+	"slices"
+	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
+)
+
+func TestTwoMembersFindAThirdWhenAllCandidatesAreDown(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		s := sim.NewStage(seed, sim.Setting{Servers: 14}, sim.Options{})
+		union := s.Charter()
+		put := func(when string) {
+			isDone := false
+			s.Call(union.Clients()[0], session.Op{Kind: reference.Put, Key: []byte("k"), Value: []byte(when)}, 5*second, func(_ *session.Result, err error) {
+				isDone = err == nil
+			})
+			if !s.Await(5*second, func() bool { return isDone }) {
+				t.Fatalf("seed %d: no put succeeds %s", seed, when)
+			}
+		}
+		s.Wait(second)
+		put("at first")
+
+		// Of the others, all but the last two are down as well.
+		home, candidates := union.Home(0), union.Candidates(0)
+		others := slices.DeleteFunc(slices.Clone(union.Servers()), func(id charter.ID) bool { return slices.Contains(candidates, id) })
+		down := slices.Concat(home[seed:seed+1], candidates[charter.Seats:], others[:len(others)-2])
+		s.Kill(down...)
+		put("with every spare candidate down")
+		s.Start(down...)
+		if !s.Await(60*second, func() bool { return new(s.Epoch()).Seats.Servers() == home }) {
+			t.Fatalf("seed %d: the shard does not go home", seed)
+		}
+		put("at home again")
+		if breach := s.End(); breach != nil {
+			t.Fatalf("seed %d: %v", seed, breach)
+		}
+	}
+}
