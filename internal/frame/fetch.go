@@ -99,5 +99,5 @@ func (f *Supply) read(r *wire.Reader, c *coder) {
 		r.Byte()
 		f.Stamp = r.Uint()
 	}
-	warm(c.checker, f.Entries)
+	c.supplied = append(c.supplied, f.Entries...)
 }

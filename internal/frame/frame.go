@@ -12,6 +12,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -158,12 +159,13 @@ func Size(f Frame) int {
 
 // A coder is the context of one frame's encoding or decoding.
 type coder struct {
-	checker *charter.Checker // when decoding
-	from    charter.ID
-	failed  error
-	steps   int // the memory of those that have been decoded
-	seals   chain.Table
-	tally   transport.Tally // when encoding: the bytes that are not of the frame's own class
+	checker  *charter.Checker // when decoding
+	from     charter.ID
+	failed   error
+	steps    int                // the memory of those that have been decoded
+	supplied []*reference.Entry // whose signatures are checked together, at the end
+	seals    chain.Table
+	tally    transport.Tally // when encoding: the bytes that are not of the frame's own class
 }
 
 // must fails the decoding if a check does. The check runs only if all so far was well formed.
@@ -220,5 +222,6 @@ func Decode(checker *charter.Checker, from charter.ID, b []byte) (Frame, error) 
 	if r.Done() != nil {
 		return nil, fmt.Errorf("%T: %w", f, r.Err())
 	}
+	warmTogether(checker, c.supplied)
 	return f, nil
 }

@@ -89,6 +89,27 @@ func warm(c *charter.Checker, entries []*reference.Entry) {
 	}
 }
 
+// warmTogether is warm for many entries, at half the price. Signatures are most of the cost of catching up.
+func warmTogether(c *charter.Checker, entries []*reference.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	batch, hasSteps := c.NewBatch(), false
+	hopeful := batch.Checker()
+	for _, e := range entries {
+		for i := range e.Requests {
+			if q := &e.Requests[i]; q.Op == reference.Transact {
+				hasSteps = true
+			} else if !q.IsRead() {
+				q.Signed(hopeful)
+			}
+		}
+	}
+	if !batch.Verify() || hasSteps {
+		warm(c, entries)
+	}
+}
+
 func appendEntries(b []byte, c *coder, entries []*reference.Entry) []byte {
 	b = wire.AppendCount(b, len(entries))
 	for _, e := range entries {
