@@ -124,8 +124,18 @@ func (s *Session) salted(data []byte) reference.Value {
 	return value
 }
 
-// admit returns why a shard can take no further call, or nil.
+// admit returns why a shard can take no new call, or nil.
 func (s *Session) admit(h *shard, now time.Duration) error {
+	err := s.bars(h)
+	if err == nil && h.isSwamped(now) {
+		h.noteShed(now)
+		return ErrOverloaded
+	}
+	return err
+}
+
+// bars returns why a shard can take no call at all, or nil.
+func (s *Session) bars(h *shard) error {
 	switch {
 	case s.closed:
 		return ErrClosed
@@ -133,9 +143,6 @@ func (s *Session) admit(h *shard, now time.Duration) error {
 		return failure(ErrGoneBack, h, h.mark.Alarm)
 	case s.underWay >= maxCalls || h.count >= maxCallsOfShard:
 		return failure(ErrOverloaded, h, "too many operations are under way")
-	case h.isSwamped(now):
-		h.flow.shedAt = now
-		return ErrOverloaded
 	}
 	return s.exclusion()
 }

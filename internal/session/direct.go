@@ -192,10 +192,14 @@ func (s *Session) order(r *directRead, now time.Duration) {
 		s.land(r)
 	}
 	s.underWay--
-	if err := s.admit(r.shard, now); err != nil {
+	err := s.bars(r.shard)
+	if c.read != nil {
+		err = s.admit(r.shard, now)
+	}
+	if err != nil {
 		c.done(nil, err)
-	} else {
-		s.enter(c, now)
+	} else if s.enter(c, now); c.read == nil { // it has had its turn, and to shed it now would waste three answers
+		r.shard.move(c, resending)
 	}
 }
 

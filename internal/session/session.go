@@ -31,6 +31,7 @@ import (
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/program"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/internal/window"
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -59,14 +60,15 @@ type Session struct {
 	logger  *slog.Logger
 	builds  program.Builds
 
-	shards   []shard
-	active   []*shard // all that have calls, and some that lately had
-	lineups  map[[charter.Seats]charter.ID]*lineup
-	ready    []*lineup           // those that may have a call to send
-	sent     map[wire.Hash]*call // the open calls that have left, by their request's digest
-	underWay int
-	closed   bool
-	latency  time.Duration // a moving average, of calls that were sent once
+	shards    []shard
+	active    []*shard // all that have calls, and some that lately had
+	lineups   map[[charter.Seats]charter.ID]*lineup
+	ready     []*lineup           // those that may have a call to send
+	sent      map[wire.Hash]*call // the open calls that have left, by their request's digest
+	overdraft window.Overdraft
+	underWay  int
+	closed    bool
+	latency   time.Duration // a moving average, of calls that were sent once
 
 	peers     map[charter.ID]*peer
 	directs   directs

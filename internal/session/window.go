@@ -17,8 +17,9 @@ type lineup struct {
 	servers [charter.Seats]charter.ID
 	shards  int
 	window  window.Window
-	waiting []*shard // those that may have a call to send, in turn
-	isReady bool     // listed as such in the Session
+	waiting []*shard      // those that may have a call to send, in turn
+	shedAt  time.Duration // when one of its shards last shed a call
+	isReady bool          // listed as such in the Session
 }
 
 // seat moves a shard that has no call in flight to the line-up of its newest epoch.
@@ -29,7 +30,7 @@ func (s *Session) seat(h *shard, isOverloaded bool) {
 		servers[i] = seat.Server
 	}
 	if s.lineups[servers] == nil {
-		s.lineups[servers] = &lineup{servers: servers, window: window.New(clientWindow)}
+		s.lineups[servers] = &lineup{servers: servers, window: s.overdraft.New(clientWindow)}
 	}
 	old := h.lineup
 	h.lineup, h.isWaiting = s.lineups[servers], false
@@ -49,8 +50,8 @@ func (s *Session) seat(h *shard, isOverloaded bool) {
 const fewCalls = 64
 
 // hasRoom reports whether a call may leave. A shard may always have one in flight, so that others which have stalled cannot shut it out.
-func (s *Session) hasRoom(l *lineup, c *call) bool {
-	return l.window.Room() > 0 || c.shard.inFlight == 0 || s.underWay*weight(c) <= fewCalls
+func (s *Session) hasRoom(l *lineup, c *call, now time.Duration) bool {
+	return l.window.Room() > 0 || c.shard.inFlight == 0 || s.underWay*weight(c) <= fewCalls || !c.shard.flow.isSlow() && c.turnedAway == 0 && s.overdraft.Allows(weight(c), now)
 }
 
 // isHeld reports whether a shard is to be sent nothing, whatever room its line-up has.
@@ -60,8 +61,15 @@ func (h *shard) isHeld(now time.Duration) bool {
 
 // isSwamped reports whether a new call would only wait to be shed. To refuse it at once costs far less.
 func (h *shard) isSwamped(now time.Duration) bool {
-	return h.flow.isAtWork(now) && h.flow.hasShedWithin(overloadFor, now) && h.lineup.window.Room() <= 0 && h.count >= 2*(h.inFlight+clientWindow.Spare)
+	return h.flow.isAtWork(now) && h.isOverloaded(now) && h.lineup.window.Room() <= 0 && h.count >= 2*(h.inFlight+clientWindow.Spare)
 }
+
+// isOverloaded reports whether an overload has proved to last: here, or just now at a shard that shares the window.
+func (h *shard) isOverloaded(now time.Duration) bool {
+	return h.flow.hasShedWithin(overloadFor, now) || h.lineup.shedAt != 0 && now-h.lineup.shedAt < sharedOverloadFor
+}
+
+func (h *shard) noteShed(now time.Duration) { h.flow.shedAt, h.lineup.shedAt = now, now }
 
 // A flow is a shard's latest run of being at work: of answering calls, or of turning them away. A call that waits
 // through one does so for the load alone. The time of an outage does not count, so what that has piled up can drain.
@@ -91,10 +99,10 @@ func (f *flow) goesOn(now time.Duration) {
 
 // hasOutlasted reports whether a call has waited through enough of the flow to be refused. In an overload
 // that has proved to last, that is soon: a long queue would only delay the answers and the refusals alike.
-func (f *flow) hasOutlasted(c *call, now time.Duration) bool {
-	timeout := c.deadline - c.startedAt
+func (h *shard) hasOutlasted(c *call, now time.Duration) bool {
+	f, timeout := &h.flow, c.deadline-c.startedAt
 	allowed := min(max(shedAfter, timeout/10), timeout/2)
-	if f.hasShedWithin(overloadFor, now) {
+	if h.isOverloaded(now) {
 		return now-c.startedAt >= allowed/10
 	}
 	return f.last-max(c.startedAt, f.since) >= allowed
@@ -107,8 +115,8 @@ func (s *Session) shed(h *shard, now time.Duration) {
 	}
 	for _, waiting := range [...]state{newRead, newWrite, resending, queuedTxn} {
 		for c := range h.calls[waiting].all {
-			if !c.inDoubt() && h.flow.hasOutlasted(c, now) {
-				h.flow.shedAt = now
+			if !c.inDoubt() && h.hasOutlasted(c, now) {
+				h.noteShed(now)
 				s.giveUp(c, ErrOverloaded, "it is sent more than it can answer")
 			}
 		}

@@ -38,6 +38,9 @@ type Window struct {
 	took       time.Duration // a moving average
 	quickest   time.Duration // about what an answer takes with no queue; 0 before the first
 	shrunkAt   time.Duration
+	overdraft  *Overdraft    // or nil
+	overdrawn  int           // its part of that
+	fullUntil  time.Duration // a call that has left before this earns none
 }
 
 // A Ticket is what a window must be told of a call when that is answered.
@@ -55,16 +58,25 @@ func (w *Window) Room() int { return w.size - w.used }
 
 // Take counts a weight as under way, until Give.
 func (w *Window) Take(weight int, now time.Duration) Ticket {
-	w.used += weight
+	if w.used += weight; w.Room() <= 0 {
+		w.fullUntil = now + overdraftTime
+	}
+	w.account()
 	return Ticket{now, w.used, w.answered}
 }
 
 // Give says that a weight is no longer under way, whether or not it was answered.
-func (w *Window) Give(weight int) { w.used -= weight }
+func (w *Window) Give(weight int) {
+	w.used -= weight
+	w.account()
+}
 
 // Answered learns from the time that a weight has taken. It moves the window by at most that weight, or takes away unused room.
 func (w *Window) Answered(t Ticket, weight int, now time.Duration) {
 	w.answered += weight
+	if w.overdraft != nil && t.At >= w.fullUntil {
+		w.overdraft.earn(weight, now)
+	}
 	took := w.measure(t, now)
 	switch target := max(w.limits.Target, timesQuickest*w.quickest); {
 	case t.At < w.shrunkAt:

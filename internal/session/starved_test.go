@@ -1,0 +1,84 @@
+package session_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/session"
+)
+
+// Every answer takes 400 ms, however many calls there are. One shard gets a tenth of them.
+func TestABusyShardIsNotRefusedBecauseAllAnswersAreLate(t *testing.T) {
+	const delay = 400 * time.Millisecond
+	w := newWorld(t, 200)
+	keys := w.keysOnOneLineup()
+	var lineups [][3]charter.ID
+	servers := w.union.Charter().Servers()
+	for i := range len(servers) * len(servers) * len(servers) {
+		l := [3]charter.ID{servers[i%len(servers)], servers[i/len(servers)%len(servers)], servers[i/len(servers)/len(servers)]}
+		if l[0] != l[1] && l[0] != l[2] && l[1] != l[2] && len(lineups) < len(keys) {
+			w.succeed(charter.Shard(len(lineups)), l)
+			lineups = append(lineups, l)
+		}
+	}
+	for _, key := range keys { // the machines are not yet full
+		w.do(put(key, "v"))
+	}
+	due := map[time.Duration][]func(){}
+	w.onCalls(func(to charter.ID, calls []frame.Call) bool {
+		due[w.now+delay] = append(due[w.now+delay], func() { w.serveCalls(to, calls) })
+		return true
+	})
+	var started []*outcome
+	for tick := range 250 {
+		started = append(started, w.start(put(keys[0], "v")), w.start(put(keys[0], "v")))
+		for i := range 18 {
+			started = append(started, w.start(put(keys[1+(18*tick+i)%(len(lineups)-1)], "v")))
+		}
+		w.run(session.TickEvery)
+		for _, answer := range due[w.now] {
+			answer()
+		}
+	}
+	for i, o := range started {
+		if o.err != nil || o.took > 2*delay {
+			t.Fatalf("call %d took %v: %v", i, o.took, o.err)
+		}
+	}
+}
+
+// Each of many shards gets a call only now and then, and their leader is offered three times what it can do.
+func TestQuietShardsLearnOfAnOverloadFromEachOther(t *testing.T) {
+	const capacity = 10
+	w := newWorld(t, 40)
+	keys := w.keysOnOneLineup()
+	var queue []frame.Call
+	w.onCalls(func(_ charter.ID, calls []frame.Call) bool { queue = append(queue, calls...); return true })
+	var late []*outcome
+	for tick := range 300 {
+		inUse := keys[:20+tick/150*20] // half of them are first used well into the overload
+		for i := range 3 * capacity {
+			if o := w.start(put(inUse[(3*capacity*tick+i)%len(inUse)], "v")); tick >= 150 {
+				late = append(late, o)
+			}
+		}
+		w.run(session.TickEvery)
+		for i := range capacity {
+			w.serveCalls(w.members(0)[0], queue[i:i+1])
+		}
+		queue = queue[capacity:]
+	}
+	refused := slices.DeleteFunc(late, func(o *outcome) bool { return !errors.Is(o.err, session.ErrOverloaded) })
+	if len(refused) == 0 {
+		t.Fatal("none was refused")
+	}
+	for _, o := range refused {
+		if o.took >= time.Second {
+			t.Fatalf("a refusal took %v", o.took)
+		}
+	}
+}
