@@ -166,7 +166,11 @@ func (f *filler) fetchNext(now time.Duration) {
 		if f.misses == 0 {
 			from.Wait /= 3 // the leader allows one time-out in all, and a rogue that is asked first must not use that up
 		}
-		f.reachBase(from)
+		if f.misses == 0 && m.state == Joining && f.hasCaughtUp() && !f.isUnproven() {
+			f.stepToBase(from)
+		} else {
+			f.reachBase(from)
+		}
 		return
 	}
 	if !f.wantsRecords() {

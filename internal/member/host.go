@@ -29,6 +29,8 @@ type Server struct {
 	// Slice is how much more time the present batch may spend on filling and catching up.
 	Slice time.Duration
 
+	members int // how many there are
+	homing  []homecoming
 	backlog int          // the bytes of the calls that its leaders and followers hold
 	parked  int          // and of those that wait for locks
 	view    policy.View  // room for one Member at a time

@@ -38,6 +38,8 @@ const (
 	// the ledger to one that was the newest within caughtUpFor.
 	followEvery = time.Second
 	caughtUpFor = 3 * time.Second
+	// A server has leastHoming shards on their way home at once, and one in homingPart of all that it has. Each counts for at most homeWithin.
+	leastHoming, homingPart, homeWithin = 8, 20, 4 * time.Second
 	// A fetch that has failed is tried again after retryFirst, and then half as often each time, down to every retryLast.
 	retryFirst = 10 * time.Millisecond
 	retryLast  = time.Second

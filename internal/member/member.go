@@ -102,6 +102,7 @@ func Restore(srv *Server, s charter.Shard, c *store.Copy, saved []byte) (*Member
 
 func newMember(srv *Server, s charter.Shard, c *store.Copy) *Member {
 	m := &Member{srv: srv, shard: s, copy: c}
+	srv.members++
 	m.standing, m.filler, m.resolver = &standing{m: m}, newFiller(m), resolver{m: m}
 	return m
 }

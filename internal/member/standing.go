@@ -32,6 +32,8 @@ type standing struct {
 	sawStop    bool          // some member has stopped
 	isAlone    bool          // this one has, with no peer's wish to show
 	consents   bool
+	hasTurn    bool // to go home: see homing.go
+	awaitsTurn bool
 	wishes     []wish // newest first
 	stayedOn   int64  // the last [Beat] in which the policy chose no change
 	needsFill  timer  // runs while no line-up will do
@@ -244,6 +246,7 @@ func (s *standing) step() {
 		s.choose(s.view(lineup, now), now)
 	}
 	m.closer.propose(s.consentOf)
+	s.awaitTurn(now)
 	s.report(now)
 	s.relay(now)
 	s.isCalm = s.looksCalm(now)
@@ -277,7 +280,8 @@ func (s *standing) note(by int, complaints []charter.ID, now time.Duration) {
 		s.places[by].complained[of] = now + policy.FailingFor
 		if by == s.self || of == s.self {
 			if other := s.places[by+of-s.self]; !other.peer.IsLeaving() && !s.m.srv.Leaving && s.m.epoch.Number > 0 && !s.startsTogether(now) {
-				other.mark.Strike(now, s.m.shard, s.m.epoch.Number)
+				isAsked := other.asked.isRunning || of == s.self && slices.Contains(other.report.Asks, id)
+				other.mark.Strike(now, s.m.epoch.Number, isAsked || s.sawStop || s.m.epoch.Seats.Has(id))
 			}
 		}
 	}
@@ -327,7 +331,7 @@ func (s *standing) flags() (f epoch.Flags) {
 		}
 	}
 	isFull := m.isFull()
-	set(epoch.Full, isFull || m.filler.hasCaughtUp())
+	set(epoch.Full, isFull || m.filler.hasCaughtUp() && !s.awaitsTurn)
 	set(epoch.Whole, isFull && m.filler.hasVersions)
 	set(epoch.Stopped, m.state == Stopped || m.state == Lost)
 	set(epoch.Alone, s.isAlone)

@@ -1,10 +1,6 @@
 package policy
 
-import (
-	"time"
-
-	"quayside.example/ledgerwatch/charter"
-)
+import "time"
 
 // A Mark is one server's memory that its pair with another has failed. Both ends keep one, or a rogue could forget its own slander.
 // The zero Mark has never been struck.
@@ -14,12 +10,16 @@ type Mark struct {
 	strikes int
 }
 
-// Strike notes a complaint in an epoch. While the mark stands that only renews it. After it has lapsed, that doubles its life.
-func (m *Mark) Strike(now time.Duration, shard charter.Shard, epoch uint64) {
+// Strike notes a complaint in an epoch. While the mark stands that only renews it. After it has lapsed, that doubles its life,
+// but only if the pair was tried again. A server that stalls while it catches up, with no seat, has cost the shard nothing.
+func (m *Mark) Strike(now time.Duration, epoch uint64, wasTried bool) {
 	if quiet := now - m.until; quiet >= 0 {
-		m.strikes = min(max(m.strikes-int(quiet/strikeLasts), 0)+1, mostStrikes)
+		m.strikes = max(m.strikes-int(quiet/strikeLasts), 0)
+		if wasTried || m.strikes == 0 {
+			m.strikes = min(m.strikes+1, mostStrikes)
+		}
 	}
-	m.epoch, m.until = epoch, now+firstMark<<(m.strikes-1)+time.Duration(shard)*spreadBy%spreadOver
+	m.epoch, m.until = epoch, now+firstMark<<(m.strikes-1)
 }
 
 // Epoch returns that of the last complaint while the mark stands, and otherwise 0.

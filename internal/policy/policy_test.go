@@ -71,7 +71,7 @@ func TestAMarkDoublesOnlyAfterItHasLapsed(t *testing.T) {
 		{0, 4 * time.Second}, {time.Second, 4 * time.Second}, {5 * time.Second, 8 * time.Second}, {time.Minute, 16 * time.Second}, {time.Hour, 4 * time.Second},
 	} {
 		now += step.after
-		if m.Strike(now, 0, 7); m.Epoch(now+step.life-1) != 7 || m.Epoch(now+step.life) != 0 {
+		if m.Strike(now, 7, true); m.Epoch(now+step.life-1) != 7 || m.Epoch(now+step.life) != 0 {
 			t.Errorf("the mark of %v does not last %v", now, step.life)
 		}
 	}

@@ -43,7 +43,4 @@ const (
 	firstMark   = 4 * time.Second
 	mostStrikes = 8
 	strikeLasts = 10 * time.Minute
-	// It lasts this much longer for each shard before its own, up to spreadOver, so that a returning server's shards do not all go home at once.
-	spreadBy   = 4 * time.Millisecond
-	spreadOver = 8 * time.Second
 )

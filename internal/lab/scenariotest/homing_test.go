@@ -1,0 +1,67 @@
+package scenariotest
+
+import (
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/sim"
+)
+
+// After a planned stop no mark stands, so nothing but the returning server's own pace keeps all its shards from stopping at once.
+func TestShardsGoHomeAFewAtATime(t *testing.T) {
+	const shards = 140
+	play(t, sim.Setting{Shards: shards}, func(s *scene) {
+		away := func() (n int) {
+			for _, seat := range s.Node(a).Status().Seats {
+				if seat.State != "open" {
+					n++
+				}
+			}
+			return n
+		}
+		leads := func() int { return len(s.Node(a).Status().Serving) }
+		s.await("all its shards serve", 30*second, func() bool { return away() == 0 && leads() >= shards/7 })
+		led := leads()
+		s.Node(a).Leave()
+		s.await("it has handed over", 5*second, s.Node(a).HasLeft)
+		s.Kill(a)
+		s.Wait(2 * second)
+		s.Start(a)
+		most := 0
+		for waited := time.Duration(0); leads() < led; waited += second / 2 {
+			if waited > 15*second {
+				s.Fatalf("it leads %d shards, and has led %d", leads(), led)
+			}
+			before := leads()
+			s.Wait(second / 2)
+			most = max(most, leads()-before)
+		}
+		if most > 3*led/4 {
+			s.Errorf("%d of the %d shards that it leads came home at once", most, led)
+		}
+	})
+}
+
+func TestStallsWhileCatchingUpDoNotKeepAServerOut(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.Kill(a)
+		s.await("it is replaced", 5*second, func() bool { return !s.isSeated(a) })
+		isBehind := true
+		s.Tamper(func(_, to charter.ID, f frame.Frame) frame.Frame {
+			if _, isSupply := f.(*frame.Supply); isSupply && to == a && isBehind {
+				return nil
+			}
+			return f
+		})
+		s.Start(a)
+		for calm := 6 * second; calm < 100*second; calm *= 2 {
+			s.Wait(calm)
+			s.Pause(a, 1500*time.Millisecond)
+			s.Wait(2 * second)
+		}
+		isBehind = false
+		s.await("it leads again", 15*second, func() bool { return s.Epoch().Seats[0].Server == a })
+	})
+}
