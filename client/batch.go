@@ -13,6 +13,8 @@ import (
 const (
 	// The batch interval lies between these, by the machine's load.
 	shortestInterval, longestInterval = 400 * time.Microsecond, 5 * time.Millisecond
+	// With thin frames the longest is this, since each frame costs a server as much as it does this client.
+	longestThinInterval = 10 * time.Millisecond
 
 	busyFrom = 12                    // operations under way
 	calmFor  = 24 * time.Millisecond // with fewer, and batching stops
@@ -42,6 +44,9 @@ func (c *Client) flush() {
 		c.busyUntil = now + calmFor
 	}
 	if c.interval = 0; now < c.busyUntil {
+		if loop.HasThinFrames(c.loop.Checker.Charter()) {
+			c.intervals.Longest = longestThinInterval
+		}
 		c.intervals.Measure(now)
 		c.interval = c.intervals.Interval()
 	}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/tuning"
 )
 
@@ -29,6 +30,8 @@ const (
 // A Pace chooses the batch interval, between two bounds. It is for one goroutine.
 type Pace struct {
 	Shortest, Longest time.Duration
+	// Utmost, if it is longer still, is how far the interval goes on growing while Longest leaves the machine too full.
+	Utmost time.Duration
 
 	meter           tuning.LoadMeter
 	readAt          time.Duration
@@ -70,5 +73,10 @@ func (p *Pace) Interval() time.Duration {
 	if p.crowding < leastCrowding {
 		return 0
 	}
-	return time.Duration(float64(p.Shortest) * math.Pow(float64(p.Longest)/float64(p.Shortest), min(p.crowding, 1)))
+	interval := time.Duration(float64(p.Shortest) * math.Pow(float64(p.Longest)/float64(p.Shortest), p.crowding))
+	return min(interval, max(p.Longest, p.Utmost))
 }
+
+// HasThinFrames reports whether a union spreads a client's calls over so many servers that a frame holds only one or two.
+// Most of the cost is then that of frames, so longer intervals still pay. In a small union they do not (journal/full-shape.md).
+func HasThinFrames(c *charter.Charter) bool { return len(c.Active()) >= 2*serversEach }

@@ -48,3 +48,17 @@ func TestThePaceFollowsASurgeAtOnceButNotABurst(t *testing.T) {
 		t.Errorf("100 ms into a surge, the interval is %v", p.Interval())
 	}
 }
+
+func TestThePaceGoesBeyondItsLongestOnlyWhileThatLeavesTheMachineFull(t *testing.T) {
+	p, now := Pace{Shortest: time.Millisecond, Longest: 6 * time.Millisecond, Utmost: 20 * time.Millisecond}, time.Duration(0)
+	settle := func(share float64) time.Duration {
+		for range 50 {
+			now += readLoadEvery
+			p.note(now, tuning.Load{Share: share, Processors: 5})
+		}
+		return p.Interval()
+	}
+	if full, busy := settle(1), settle(0.65); full != p.Utmost || busy > p.Longest {
+		t.Errorf("the interval is %v on a full machine, and %v on a busy one", full, busy)
+	}
+}

@@ -188,6 +188,9 @@ func (d *driver) chooseInterval() {
 	}
 	d.interval = 0
 	if now < d.busyUntil {
+		if loop.HasThinFrames(d.loop.Checker.Charter()) {
+			d.pace.Utmost = utmostInterval
+		}
 		d.pace.Measure(now)
 		d.interval = d.pace.Interval()
 	}

@@ -353,7 +353,7 @@ func (s *Session) forget(r *directRead) {
 
 // tickReads makes calls of the reads that have waited too long, and reviews those whose answers have had time to come.
 func (s *Session) tickReads(now time.Duration) {
-	patience := min(max(4*s.directs.latency, minReadPatience), maxPatience)
+	patience := min(max(8*s.directs.latency, minReadPatience), maxPatience)
 	for _, r := range s.directs.sent {
 		if r.stage == asking && now-r.askedAt >= patience {
 			s.avoidSilent(r, now)

@@ -42,7 +42,7 @@ const (
 
 // Direct reads.
 const (
-	// A read takes the ordered path after four times the usual latency, but no sooner than this.
+	// A read takes the ordered path after eight times the usual latency, but no sooner than this.
 	minReadPatience = 60 * time.Millisecond
 	mostRepeats     = 3                      // how often a member that is behind is asked again
 	longestAvoided  = 30 * time.Second       // a member that keeps reads waiting
