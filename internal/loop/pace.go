@@ -79,4 +79,4 @@ func (p *Pace) Interval() time.Duration {
 
 // HasThinFrames reports whether a union spreads a client's calls over so many servers that a frame holds only one or two.
 // Most of the cost is then that of frames, so longer intervals still pay. In a small union they do not (journal/full-shape.md).
-func HasThinFrames(c *charter.Charter) bool { return len(c.Active()) >= 2*serversEach }
+func HasThinFrames(c *charter.Charter) bool { return len(c.Servers()) >= 2*serversEach }
