@@ -261,6 +261,9 @@ func (s *server) checkHistories(t failer, since reference.Time) {
 		if record := must(s.Records().Lookup([]byte(key))); record != changes[0].Record {
 			t.Fatalf("%s has the record %+v, want %+v", key, record, changes[0].Record)
 		}
+		if current := s.Current([]byte(key)); current != nil && current.Record != changes[0].Record {
+			t.Fatalf("%s has the cached record %+v, want %+v", key, current.Record, changes[0].Record)
+		}
 		s.checkValue(t, changes[0].Record)
 		s.checkSalt(t, changes[0].Record)
 		list := s.History([]byte(key), changes[0].Record.Link(), len(changes)+1)
