@@ -124,3 +124,27 @@ func TestAPoolKeepsToItsRate(t *testing.T) {
 		t.Errorf("%d bytes were fetched in 10 s, at a rate of %d", fetched, rate)
 	}
 }
+
+func TestAKeptAnswerDoesNotTimeOutButCanBeCancelled(t *testing.T) {
+	const size = 64 << 10
+	host, fetched := new(line), 0
+	f := fetch.New(host, fetch.NewPool(1<<20, 0), 0)
+	keep := func(from fetch.Source, by charter.ID) bool {
+		f.Records(from, nil, func(reply []byte) { fetched += len(reply) })
+		return f.Keep(by, &frame.Supply{ID: host.want.ID, Bytes: make([]byte, size)})
+	}
+	if keep(fetch.Source{Server: 2, Urgent: true}, 2) || keep(source, 3) || !keep(source, 2) {
+		t.Fatal("it must keep an answer only if that is awaited, and not urgent")
+	}
+	host.now += 2 * source.Wait
+	if f.Tick(); !f.HasKept() || fetched > 0 {
+		t.Fatal("the answer has not waited")
+	}
+	if f.TakeKept(); fetched != size || f.IsBusy() {
+		t.Fatalf("%d bytes have come", fetched)
+	}
+	keep(source, 2)
+	if f.Cancel(); f.HasKept() {
+		t.Error("the answer to a cancelled fetch is still kept")
+	}
+}
