@@ -126,18 +126,18 @@ func (r *reading) fromIndex(key []byte, use func(stored []byte) error) error {
 }
 
 // A look-up in the index may wait for the device, and cannot be asked for ahead. So while reads wait, up to
-// mostSeekers goroutines share many look-ups, and each takes at least seeksEach.
-const mostSeekers, seeksEach = 4, 64
+// mostSeekers goroutines share many look-ups, and each takes at least so many. Pages are fewer than rows, so more of them are cached.
+const mostSeekers, rowsEach, pagesEach = 8, 16, 128
 
 // inOrder calls lookUp with the position of each key, perhaps on several goroutines. Each of those goes from
 // lower keys to higher with one iterator, so that neighbours share its blocks and pages.
-func inOrder[K any](r *reading, keys []K, compare func(a, b K) int, lookUp func(r *reading, i int) error) error {
+func inOrder[K any](r *reading, keys []K, each int, compare func(a, b K) int, lookUp func(r *reading, i int) error) error {
 	order := make([]int, len(keys))
 	for i := range order {
 		order[i] = i
 	}
 	slices.SortFunc(order, func(a, b int) int { return compare(keys[a], keys[b]) })
-	n := min(len(keys)/seeksEach, mostSeekers)
+	n := min(len(keys)/each, mostSeekers)
 	if n < 2 || !r.d.ReadsWait() {
 		return r.seekEach(order, lookUp)
 	}
@@ -276,7 +276,7 @@ func GetAll(from Reader, keys []BulkKey, each func(i int, value []byte) bool) er
 func GetRows(from Reader, keys [][]byte) ([][]byte, error) {
 	values := make([][]byte, len(keys))
 	ok, err := withReading(from, func(r *reading) error {
-		return inOrder(r, keys, bytes.Compare, func(r *reading, i int) (err error) {
+		return inOrder(r, keys, rowsEach, bytes.Compare, func(r *reading, i int) (err error) {
 			values[i], err = r.Get(keys[i])
 			return err
 		})
@@ -297,7 +297,7 @@ const rowBufferSize = 4 << 10
 func (r *reading) getAll(keys []BulkKey, each func(i int, value []byte) bool) (err error) {
 	buf := make([]byte, rowBufferSize)
 	extents := make([]extent, len(keys))
-	err = inOrder(r, keys, BulkKey.compare, func(r *reading, i int) (err error) {
+	err = inOrder(r, keys, pagesEach, BulkKey.compare, func(r *reading, i int) (err error) {
 		extents[i], err = r.find(keys[i])
 		return err
 	})

@@ -10,7 +10,7 @@ import (
 )
 
 func TestASlowDiskIsNoticedAndReadOnSeveralGoroutines(t *testing.T) {
-	const rows = 2 * seeksEach
+	const rows = 2 * pagesEach
 	slowly := errorfs.InjectorFunc(func(op errorfs.Op) error {
 		for began := time.Now(); op.Kind == errorfs.OpFileReadAt && time.Since(began) <= slowRead; {
 			time.Sleep(slowRead)

@@ -228,10 +228,13 @@ func (c *Copy) expire(q queue, g *garbage) (cost int) {
 		}
 		return writeCost * len(g.versions)
 	}
-	for i := range g.versions {
-		n := &g.versions[i]
-		n.slot = c.storedSlot(n.Link)
-		c.remove(rowValue, n.slot)
+	links := make([]reference.Link, len(g.versions))
+	for i, n := range g.versions {
+		links[i] = n.Link
+	}
+	for i, slot := range c.storedSlots(links) {
+		g.versions[i].slot = slot
+		c.remove(rowValue, slot)
 	}
 	c.compacted = max(c.compacted, uint64(g.clock))
 	c.discard(ofVersions, g)
