@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -44,9 +43,12 @@ func newNetwork(ctx context.Context, dir *Directory, rtt time.Duration) (n *netw
 		n.holes = append(n.holes, hole)
 	}
 	if rtt > 0 {
+		join, err := newDelay(ctx, rtt/2)
+		if err != nil {
+			return nil, err
+		}
 		for _, id := range dir.listeners() {
-			server := dir.Charter.Member(id).Address
-			if n.relays[id], err = listen(ctx, func(c net.Conn) { relay(c, server, rtt) }); err != nil {
+			if n.relays[id], err = relay(ctx, dir.Charter.Member(id).Address, join); err != nil {
 				return nil, err
 			}
 		}

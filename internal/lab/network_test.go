@@ -61,7 +61,11 @@ func TestRelayDelaysAndKeepsOrder(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	address, err := listen(t.Context(), func(c net.Conn) { relay(c, echo, rtt) })
+	join, err := newDelay(t.Context(), rtt/2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	address, err := relay(t.Context(), echo, join)
 	if err != nil {
 		t.Fatal(err)
 	}

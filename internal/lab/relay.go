@@ -1,7 +1,6 @@
 package lab
 
 import (
-	"bytes"
 	"context"
 	"net"
 	"syscall"
@@ -53,40 +52,14 @@ func blackHole(ctx context.Context) (address string, err error) {
 	return l.Addr().String(), err
 }
 
-// relay joins a connection to a server, and adds at least rtt to a round trip.
-func relay(near net.Conn, server string, rtt time.Duration) {
-	far, err := net.DialTimeout("tcp", server, 5*time.Second)
-	if err != nil {
-		return
-	}
-	go delay(near, far, rtt/2)
-	delay(far, near, rtt/2)
-}
+// A joiner passes on what comes on each of two connections to the other, after at least a fixed time. It takes them over.
+type joiner func(near, far net.Conn)
 
-// delay copies src to dst, each byte a fixed time after it was read, and then
-// closes dst, which ends the other direction too.
-func delay(dst, src net.Conn, by time.Duration) {
-	type chunk struct {
-		bytes []byte
-		due   time.Time
-	}
-	line := make(chan chunk, relayDepth)
-	go func() {
-		defer close(line)
-		buffer := make([]byte, relayRead)
-		for {
-			n, err := src.Read(buffer)
-			if err != nil {
-				return
-			}
-			line <- chunk{bytes.Clone(buffer[:n]), time.Now().Add(by)}
+// relay returns a new address whose connections are joined to a server.
+func relay(ctx context.Context, server string, join joiner) (address string, err error) {
+	return listen(ctx, func(near net.Conn) {
+		if far, err := net.DialTimeout("tcp", server, 5*time.Second); err == nil {
+			join(near, far)
 		}
-	}()
-	defer dst.Close()
-	for c := range line {
-		time.Sleep(time.Until(c.due))
-		if _, err := dst.Write(c.bytes); err != nil {
-			_ = src.Close() // the reader then ends the line
-		}
-	}
+	})
 }
