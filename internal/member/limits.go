@@ -99,10 +99,11 @@ const (
 	resolvedAtOnce, inquireLast = 32, time.Second
 	// followerInquiresAfter is how long a follower leaves that to its leader.
 	followerInquiresAfter = 3 * time.Second
-	// A shard asks for reports after reportWait for each shard of the union, or once it keeps keptForEachShard transactions for each.
-	reportWait, keptForEachShard = 300 * time.Millisecond, 16
-	// It then looks at so many of the oldest, and asks so many shards.
-	keptAtOnce, reportsAtOnce = 1024, 128
+	// A shard asks for reports after reportEvery for each shard of the union, or once it keeps keptForEachShard transactions for each.
+	reportEvery, keptForEachShard = time.Second, 16
+	// It then looks at keptAtOnce of the oldest, and asks one shard, each reportEvery. If it keeps n times as many, up to mostHaste,
+	// it asks n² shards n times as often.
+	keptAtOnce, mostHaste = 128, 8
 )
 
 // A repeater says when to send again what may have been lost. The zero repeater is due.

@@ -21,7 +21,13 @@ type resolver struct {
 	m       *Member
 	asked   map[uint64]inquiries // by proposal
 	reports inquiries
-	kept    reference.Time // the oldest that was kept when it last asked for reports
+	awaited awaited // when it last asked for reports
+}
+
+// awaited names the oldest transaction that is kept, and the first shard whose report it lacks.
+type awaited struct {
+	deadline reference.Time
+	shard    charter.Shard
 }
 
 // inquiries are those that have been made about one thing.
@@ -78,24 +84,27 @@ func (r *resolver) resolve(list []reference.Unfinished, clock reference.Time, la
 }
 
 // gatherReports waits so long that one report does for many transactions, since each costs about as much as a transaction does.
+// Even then it asks only a few shards at a time: under a steady load all shards come to need all others' reports at the same moment.
 func (r *resolver) gatherReports(records store.Records, lag time.Duration) {
 	count, oldest := records.Kept()
 	now, shards := r.m.srv.Now(), r.m.srv.Checker.Charter().Shards()
-	wait := time.Duration(shards) * reportWait
-	if count >= keptForEachShard*shards && r.m.leader != nil {
-		wait = 0
-	}
-	if oldest != r.kept {
-		r.kept, r.reports.count = oldest, 0
+	wait, haste := time.Duration(shards)*reportEvery, 1
+	if backlog := count / (keptForEachShard * shards); r.m.leader == nil {
+		wait *= 3 // its leader takes about as long again to ask them all
+	} else if backlog > 0 {
+		wait, haste = 0, min(backlog, mostHaste)
 	}
 	if count == 0 || records.Clock().Sub(oldest) <= reference.Memory+wait+lag || now < r.reports.dueAt {
 		return
 	}
-	unreported := records.Unreported(keptAtOnce)
-	for _, s := range unreported[:min(len(unreported), reportsAtOnce)] {
+	unreported := records.Unreported(haste * keptAtOnce)
+	if len(unreported) > 0 && r.awaited != (awaited{oldest, unreported[0]}) {
+		r.awaited, r.reports.count = awaited{oldest, unreported[0]}, 0
+	}
+	for _, s := range unreported[:min(len(unreported), haste*haste)] {
 		r.inquire(s, nil, r.reports.count)
 	}
-	r.reports = r.reports.next(now)
+	r.reports = inquiries{r.reports.count + 1, now + reportEvery/time.Duration(haste)}
 }
 
 // inquire asks a shard's usual leader first. After that it asks all its home, and one further candidate in turn.

@@ -2,6 +2,7 @@ package scenariotest
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -135,4 +136,32 @@ func TestNothingStarvesOnAnAccountThatIsNeverFree(t *testing.T) {
 			s.Fatalf("the payments should go on from the put, and have left %s", has)
 		}
 	})
+}
+
+// H1340. After one transaction on all shards, each needs a report from every other.
+func TestShardsGatherTheirReportsAFewAtATime(t *testing.T) {
+	t.Parallel()
+	const shards = 12
+	s, everywhere := &scene{T: t, Stage: sim.NewStage(1, sim.Setting{Shards: shards}, sim.Options{})}, session.Txn{}
+	defer s.End()
+	for shard := range charter.Shard(shards) {
+		everywhere.Then = append(everywhere.Then, session.Action{Kind: reference.Put, Key: []byte(referencetest.Key(s.Charter(), shard, "key"))})
+	}
+	inquiries := map[int64]int{} // by second
+	s.Tamper(func(_, _ charter.ID, f frame.Frame) frame.Frame {
+		if requests, ok := f.(*frame.Requests); ok {
+			for _, c := range requests.Calls {
+				if step := c.Request.Step; step != nil && step.Txn == nil && len(step.Receipts) == 0 {
+					inquiries[s.Wall().Unix()]++
+				}
+			}
+		}
+		return f
+	})
+	s.Wait(2 * second)
+	s.mustCommit(everywhere)
+	s.await("every shard has forgotten the transaction", 60*second, s.HasForgottenAll)
+	if most := slices.Max(slices.Collect(maps.Values(inquiries))); most > 2*shards {
+		t.Errorf("%d shards asked for %d reports in one second", shards, most)
+	}
 }

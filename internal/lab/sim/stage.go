@@ -101,6 +101,11 @@ func (s *Stage) Do(client charter.ID, begin func(*session.Session)) {
 	p.do(func() { begin(p.session) })
 }
 
+// HasForgottenAll reports whether no shard's final ledger still knows of a transaction.
+func (s *Stage) HasForgottenAll() bool {
+	return !slices.ContainsFunc(s.w.ledgers, (*ledger).hasLeftovers)
+}
+
 // HasLocks reports whether a transaction is unfinished at the end of a shard's final ledger.
 func (s *Stage) HasLocks(shard charter.Shard) bool { return s.w.ledgers[shard].book().HasLocks() }
 
