@@ -86,8 +86,17 @@ func (l *Loop) request(sender *charter.Member, w waiter, b []byte) {
 	time.Sleep(turnAwayPause)
 }
 
+// A frame of signedManyTimes bytes may carry several receipts. Those come when sweeps are full, and are checked together all the same.
+const signedManyTimes = 8 << 10
+
 // decode returns nil for a bad frame, and for one that needs a newer charter. That is no fault of its sender's.
 func (l *Loop) decode(sender *charter.Member, b []byte) frame.Frame {
+	if len(b) >= signedManyTimes && frame.Routine(b) {
+		batch := l.Checker.NewBatch()
+		if f, err := l.decodeWith(batch.Checker(), sender.ID, b); err == nil && batch.Verify() {
+			return f
+		}
+	}
 	f, err := l.decodeWith(l.Checker, sender.ID, b)
 	if err != nil && !errors.Is(err, charter.ErrEarly) && l.bad.allow() {
 		l.logger.Warn("dropping a bad frame", "from", sender.Name, "error", err)
