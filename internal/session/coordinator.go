@@ -107,11 +107,15 @@ func (a *txnAttempt) begin() {
 	a.advance()
 }
 
+// With more calls under way than these, a session takes the load to be what delays them (journal/faster-payments.md).
+const busyCalls = 2 * fewCalls
+
 // planRounds fixes the order in which the shards are prepared.
 //
 // A patient attempt waits for locks, and takes its shards one at a time in ascending order, so that it cannot deadlock. Any other takes
 // all at once, but for those with adds, which come later: a stalled shard that is to hold a payment's record must not freeze a busy account.
-// Of three or more, the busiest with an add comes last of all. It then has the other votes, decides in one step, and holds no lock.
+// In a busy session, the busiest of three or more with an add comes last of all. It then has the other votes, decides in one step,
+// and holds no lock. Of three, that takes a further round and spares a third of the receipts. Of more it costs nothing, and is always done.
 func (a *txnAttempt) planRounds() {
 	var busiest *participant
 	for i := range a.parts {
@@ -124,7 +128,11 @@ func (a *txnAttempt) planRounds() {
 			}
 		}
 	}
-	if busiest != nil && len(a.parts) > 2 {
+	if busiest == nil || len(a.parts) <= 2 {
+		return
+	}
+	isBusy := a.s.underWay > busyCalls || !a.s.hasRoomForTxn(busiest.shard)
+	if isBusy || len(a.parts) > 1+fewVotes {
 		busiest.round = 2
 	}
 }
