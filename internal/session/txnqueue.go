@@ -22,7 +22,7 @@ func (a *txnAttempt) enqueue(from int) {
 	for i := from; i < len(a.parts); i++ {
 		p := &a.parts[i]
 		if h := p.shard; h.calls[queuedTxn].first != nil || !s.hasRoomForTxn(h) {
-			s.enter(&call{state: queuedTxn, shard: h, startedAt: a.startedAt, deadline: a.deadline, done: func(_ *Result, err error) {
+			s.enter(&call{state: queuedTxn, shard: h, startedAt: now, deadline: a.deadline, done: func(_ *Result, err error) {
 				if err != nil {
 					a.fail(err)
 					return
