@@ -105,39 +105,54 @@ func (b *books) enter(p payment, revision uint64) {
 	}
 }
 
+// A check is a call by which the books are closed. It acts on its outcome if answered says that there is one.
+type check func(d *driver, answered func(error) bool)
+
 // close settles every doubt, repeats some payments, and then compares every balance. It fails if a call of its own does,
 // since books that cannot be checked must not pass for right.
 func (b *books) close(ctx context.Context) error {
-	doubtful, sample := b.doubtful, b.sample
-	b.doubtful, b.sample = nil, map[uint64]uint64{}
-	var failure atomic.Pointer[error]
-	answered := func(err error) bool {
-		if err != nil {
-			failure.CompareAndSwap(nil, &err)
-		}
-		return err == nil
+	var payments, balances []check
+	for _, record := range b.doubtful {
+		payments = append(payments, func(d *driver, answered func(error) bool) { b.void(d, record, answered) })
 	}
-	inTurn := func(start func(*driver)) {
-		if d := b.drivers[rand.IntN(len(b.drivers))]; failure.Load() == nil && answered(ctx.Err()) {
-			start(d)
-			d.drain(preloadWindow - 1)
-		}
+	for record, revision := range b.sample {
+		payments = append(payments, func(d *driver, answered func(error) bool) { b.repeat(d, record, revision, answered) })
 	}
-	for _, record := range doubtful {
-		inTurn(func(d *driver) { b.void(d, record, answered) })
-	}
-	for record, revision := range sample {
-		inTurn(func(d *driver) { b.repeat(d, record, revision, answered) })
-	}
-	b.each(func(_ int, d *driver) { d.drain(0) })
 	for account := range uint64(b.Accounts) {
-		inTurn(func(d *driver) { b.compare(d, account, answered) })
+		balances = append(balances, func(d *driver, answered func(error) bool) { b.compare(d, account, answered) })
 	}
-	b.each(func(_ int, d *driver) { d.drain(0) })
-	if err := failure.Load(); err != nil {
-		return fmt.Errorf("cannot check the books: %w", *err)
+	b.doubtful, b.sample = nil, map[uint64]uint64{}
+	for _, checks := range [][]check{payments, balances} {
+		if err := b.perform(ctx, checks); err != nil {
+			return fmt.Errorf("cannot check the books: %w", err)
+		}
 	}
 	return nil
+}
+
+// perform makes some checks, and again those that are shed, as they may be just after an overload, unless all are.
+func (b *books) perform(ctx context.Context, checks []check) error {
+	var shed []check
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	for i := 0; i < len(checks) && ctx.Err() == nil; i++ {
+		d, c := b.drivers[rand.IntN(len(b.drivers))], checks[i]
+		c(d, func(err error) bool {
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			if errors.Is(err, client.ErrOverloaded) && len(shed) < len(checks)-1 {
+				shed = append(shed, c)
+			} else if err != nil {
+				fail(err)
+			}
+			return err == nil
+		})
+		d.drain(preloadWindow - 1)
+	}
+	if b.each(func(_ int, d *driver) { d.drain(0) }); ctx.Err() != nil || len(shed) == 0 {
+		return context.Cause(ctx)
+	}
+	return b.perform(ctx, shed)
 }
 
 // void cancels a payment in doubt by creating its record empty, or else learns that it was made.
