@@ -209,6 +209,7 @@ func (s *Session) Abandon() {
 		s.readings[0].fail(ErrClosed)
 	}
 	s.abandonReads()
+	s.txns.gate.refuse(ErrClosed, func(gated) bool { return true })
 	for _, h := range s.active {
 		s.giveUpShard(h, ErrRefused, "the client was closed")
 	}

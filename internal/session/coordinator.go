@@ -25,6 +25,7 @@ type coordinator struct {
 // coordination is what a session's transactions share.
 type coordination struct {
 	clock    unionClock
+	gate     txnGate
 	unsigned []*reference.Txn // the next Flush signs them together
 	expected []*participant   // whose first steps are yet to come
 	paused   []*participant   // to be asked again at the next tick

@@ -100,6 +100,12 @@ const (
 	idleLag    = 1200 * time.Millisecond // an idle shard's clock is about so far behind at most
 )
 
+// lately returns how long a [txnGate] lets a transaction take, given the least that one has taken.
+// That is more than three steps take at one overloaded account, whose excess is thus shed there, and at no others' expense.
+func lately(quickest time.Duration) time.Duration {
+	return min(max(3*quickest, clientWindow.Target*7/2), longestLife)
+}
+
 // life returns how far ahead an attempt's deadline lies. It falls before the caller's, so that the caller hears of an abort.
 func (s *Session) life(isLong bool, left time.Duration) time.Duration {
 	life := longestLife

@@ -117,6 +117,20 @@ func TestPaymentsShareAnAccountWithNoSecondAttempt(t *testing.T) {
 	}
 }
 
+func TestALonePaymentTakesThreeRounds(t *testing.T) {
+	b, rounds := newBank(t, 3), 0
+	var waiting []frame.Call
+	b.onCalls(func(_ charter.ID, calls []frame.Call) bool { waiting = append(waiting, calls...); return true })
+	o := b.begin(b.payment(2, "pay"))
+	for b.settle(); len(waiting) > 0; b.settle() {
+		b.serveCalls(b.members(2)[0], waiting)
+		waiting, rounds = nil, rounds+1
+	}
+	if b.end(o, nil); rounds != 3 {
+		t.Errorf("it took %d rounds", rounds)
+	}
+}
+
 func TestRivalCopiesOfAPaymentApplyOnce(t *testing.T) {
 	b := newBank(t, 3)
 	first, second := b.begin(b.payment(2, "pay")), b.begin(b.payment(2, "pay"))
@@ -207,13 +221,22 @@ func TestATransactionThatNeverGetsItsLockIsRefused(t *testing.T) {
 }
 
 // The record's shard is idle. Those of the accounts answer 6 steps in a tick, which make 2 payments, and are offered 6 payments.
-func TestAnExcessOfPaymentsIsRefusedBeforeItBegins(t *testing.T) {
+func TestAnExcessOfPaymentsIsRefusedBeforeItBegins(t *testing.T) { overloadAccounts(t, 2) }
+
+// H1341. No shard has more than a step or two at a time, and yet together they are overloaded.
+func TestAnExcessOfPaymentsAmongManyShardsIsRefusedToo(t *testing.T) { overloadAccounts(t, 600) }
+
+func overloadAccounts(t *testing.T, accounts int) {
 	const ticks, offered, capacity = 600, 6, 6
-	b := newBank(t, 3)
+	b := newBank(t, accounts+1)
+	record, adds := b.key(accounts, ""), make([]session.Action, accounts)
+	for i := range adds {
+		adds[i] = b.add(i, int64(i%2*2-1))
+	}
 	var queue []frame.Call
 	b.onCalls(func(to charter.ID, calls []frame.Call) bool {
 		for _, c := range calls {
-			if c.Shard == 2 {
+			if int(c.Shard) == accounts {
 				b.serveCalls(to, []frame.Call{c})
 			} else {
 				queue = append(queue, c)
@@ -224,7 +247,9 @@ func TestAnExcessOfPaymentsIsRefusedBeforeItBegins(t *testing.T) {
 	var all []*txnOutcome
 	for len(all) < ticks*offered || b.s.UnderWay() > 0 {
 		for range min(offered, ticks*offered-len(all)) {
-			all = append(all, b.begin(b.payment(2, fmt.Sprint(len(all)))))
+			key, from := fmt.Append(nil, record, len(all)), 2*len(all)%accounts
+			payment := session.Txn{If: []session.Compare{{Key: key}}, Then: []session.Action{adds[from], adds[from+1], {Kind: reference.Put, Key: key}}}
+			all = append(all, b.begin(payment))
 		}
 		b.run(session.TickEvery)
 		n := min(len(queue), capacity)

@@ -34,7 +34,7 @@ func (a *txnAttempt) enqueue(from int) {
 		}
 		s.expect(p)
 	}
-	a.begin()
+	s.txns.gate.enter(a)
 }
 
 func (s *Session) expect(p *participant) {
@@ -57,6 +57,7 @@ func (s *Session) tickTxns(now time.Duration) {
 		}
 	}
 	s.txns.paused = emptied(s.txns.paused)
+	s.txns.gate.tick(now)
 }
 
 func (s *Session) releaseTxns(h *shard) {

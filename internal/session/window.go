@@ -99,10 +99,10 @@ func (f *flow) goesOn(now time.Duration) {
 
 // hasOutlasted reports whether a call has waited through enough of the flow to be refused. In an overload
 // that has proved to last, that is soon: a long queue would only delay the answers and the refusals alike.
-func (h *shard) hasOutlasted(c *call, now time.Duration) bool {
-	f, timeout := &h.flow, c.deadline-c.startedAt
+func (f *flow) hasOutlasted(c *call, isOverloaded bool, now time.Duration) bool {
+	timeout := c.deadline - c.startedAt
 	allowed := min(max(shedAfter, timeout/10), timeout/2)
-	if h.isOverloaded(now) {
+	if isOverloaded {
 		return now-c.startedAt >= allowed/10
 	}
 	return f.last-max(c.startedAt, f.since) >= allowed
@@ -115,7 +115,7 @@ func (s *Session) shed(h *shard, now time.Duration) {
 	}
 	for _, waiting := range [...]state{newRead, newWrite, resending, queuedTxn} {
 		for c := range h.calls[waiting].all {
-			if !c.inDoubt() && h.hasOutlasted(c, now) {
+			if !c.inDoubt() && h.flow.hasOutlasted(c, h.isOverloaded(now), now) {
 				h.noteShed(now)
 				s.giveUp(c, ErrOverloaded, "it is sent more than it can answer")
 			}

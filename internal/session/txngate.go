@@ -1,0 +1,81 @@
+package session
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A txnGate lets no more transactions across shards be under way than have ended lately, so that each takes about that long at most.
+//
+// Among many accounts no one shard has much to do, however great the overload, and so the waits of txnqueue.go hold nothing back.
+// Votes would then come after their deadlines, and all work would be in vain. Only first attempts count, which never wait for a lock.
+type txnGate struct {
+	waiting  []gated
+	passed   []gated // until the tick after they end, or seem to have stalled
+	ended    float64 // about so many have, lately
+	quickest time.Duration
+	flow     flow
+}
+
+// A gated attempt has been in its list since some time.
+type gated struct {
+	*txnAttempt
+	since time.Duration
+}
+
+var errGated = fmt.Errorf("%w (the union is sent more transactions than it can make)", ErrOverloaded)
+
+func (g *txnGate) hasRoom() bool { return len(g.passed) < max(int(g.ended), fewCalls) }
+
+func (g *txnGate) enter(a *txnAttempt) {
+	if len(a.parts) == 1 || a.aborts > 0 {
+		a.begin()
+		return
+	}
+	g.waiting = append(g.waiting, gated{a, a.s.host.Now()})
+	g.release(a.s.host.Now())
+}
+
+func (g *txnGate) release(now time.Duration) {
+	for len(g.waiting) > 0 && g.hasRoom() {
+		a := g.waiting[0].txnAttempt
+		g.waiting[0], g.waiting, g.passed = gated{}, g.waiting[1:], append(g.passed, gated{a, now})
+		a.begin()
+	}
+}
+
+func (g *txnGate) tick(now time.Duration) {
+	g.ended *= 1 - float64(TickEvery)/float64(lately(g.quickest))
+	g.passed = slices.DeleteFunc(g.passed, func(a gated) bool {
+		if a.isOver && a.tally.IsDecided() {
+			g.ended, g.quickest = g.ended+1, min(cmp.Or(g.quickest, MaxTimeout), now-a.since)
+			g.flow.goesOn(now)
+		}
+		return a.isOver || now-a.since > longestLife
+	})
+	g.refuse(errGated, func(a gated) bool {
+		isShed := g.flow.isAtWork(now) && g.flow.hasOutlasted(&call{startedAt: a.since, deadline: a.deadline}, g.flow.hasShedWithin(overloadFor, now), now)
+		if isShed {
+			g.flow.shedAt = now
+		}
+		return isShed || now >= a.deadline
+	})
+	g.release(now)
+}
+
+// refuse fails some of those that wait. Their callers may start others meanwhile.
+func (g *txnGate) refuse(err error, isRefused func(gated) bool) {
+	var refused []gated
+	g.waiting = slices.DeleteFunc(g.waiting, func(a gated) bool {
+		if !isRefused(a) {
+			return false
+		}
+		refused = append(refused, a)
+		return true
+	})
+	for _, a := range refused {
+		a.fail(err)
+	}
+}
