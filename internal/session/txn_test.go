@@ -131,6 +131,25 @@ func TestALonePaymentTakesThreeRounds(t *testing.T) {
 	}
 }
 
+// A busy client hears a batch of answers, begins what its callers have started meanwhile, and only then sends.
+func TestAPaymentDoesNotQueueBehindStepsThatAreAboutToLeave(t *testing.T) {
+	b := newBank(t, 3)
+	var waiting []frame.Call
+	b.onCalls(func(_ charter.ID, calls []frame.Call) bool { waiting = append(waiting, calls...); return true })
+	const earlier = 50
+	for n := range earlier {
+		b.begin(b.payment(2, fmt.Sprint(n)))
+	}
+	b.settle()
+	b.s.Start(put(b.key(2, "last"), ""), timeout, func(*session.Result, error) { b.begin(b.payment(2, "next")) })
+	b.settle()
+	b.serveCalls(b.members(2)[0], waiting)
+	waiting = nil
+	if b.settle(); !slices.ContainsFunc(waiting, func(c frame.Call) bool { return c.Shard == 2 }) {
+		t.Error("the next payment has not left")
+	}
+}
+
 func TestRivalCopiesOfAPaymentApplyOnce(t *testing.T) {
 	b := newBank(t, 3)
 	first, second := b.begin(b.payment(2, "pay")), b.begin(b.payment(2, "pay"))

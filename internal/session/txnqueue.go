@@ -13,7 +13,9 @@ import (
 
 // hasRoomForTxn makes the same exceptions as [Session.hasRoom].
 func (s *Session) hasRoomForTxn(h *shard) bool {
-	return h.calls[resending].first == nil && h.expected < h.lineup.window.Room() || h.expected+h.inFlight == 0 || s.underWay <= fewCalls
+	oldest := h.calls[resending].first // a later step waits there for the next Flush even if there is room
+	isBacklogged := oldest != nil && s.host.Now()-oldest.startedAt >= TickEvery
+	return !isBacklogged && h.expected < h.lineup.window.Room() || h.expected+h.inFlight == 0 || s.underWay <= fewCalls
 }
 
 // enqueue has a first attempt wait for room at each of its shards in turn, from one of its parts on.
