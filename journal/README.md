@@ -84,8 +84,9 @@ But two signatures of three are not final, and the patches for that never conver
 - [sharing-watches.md](sharing-watches.md): a gateway's watchers share one subscription, and a slow one has no queue.
 - [grpc-server.md](grpc-server.md): grpc-go nearly doubles what a gateway costs, so our own server learnt streams.
 - [cheaper-calls.md](cheaper-calls.md): what a plain call costs a gateway at each door, and the union beside etcd.
-- [transactions-on-a-shard.md](transactions-on-a-shard.md): where locks and balances lie, how shards end and forget transactions, and four wrong turns.
-- [coordinator.md](coordinator.md): the order in which a transaction takes its shards, and what a payment costs.
+- [transactions-on-a-shard.md](transactions-on-a-shard.md): where locks and balances lie, how shards end and forget transactions, and four wrong turns. *Partly superseded.*.
+- [coordinator.md](coordinator.md): the order in which a transaction takes its shards, and what a payment costs. *Partly superseded.*
+- [faster-payments.md](faster-payments.md): the roofline of a payment, three rounds or four, and why its p99 is still missed.
 - [gateway-pipeline.md](gateway-pipeline.md): a gateway that overlaps its work; each tuning trick on and off; grpc-go again. *Partly superseded.*
 - [gateway-cost.md](gateway-cost.md): where a gateway's processor time goes. *Partly superseded.*
 - [sending-again.md](sending-again.md): when the third design's client sends a call again, what it does under overload, and what a call costs. *Partly superseded.*
@@ -190,6 +191,8 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Hangs and other broken promises (H)**
 
+- [bug-h1340-all-reports-at-once.md](bug-h1340-all-reports-at-once.md): steady payments failed for seconds whenever the shards came to forget them.
+- [bug-h1341-overload-among-many-accounts.md](bug-h1341-overload-among-many-accounts.md): nothing held an excess of payments back, and nearly none were made.
 - [bug-h1224-true-but-empty-claims.md](bug-h1224-true-but-empty-claims.md): one leader could stop every listing and watch, and sign nothing false.
 - [bug-h860-claims-make-up-for-a-pause.md](bug-h860-claims-make-up-for-a-pause.md): a pause counted as time spent on claims.
 - [bug-h902-witness-makes-up-for-a-pause.md](bug-h902-witness-makes-up-for-a-pause.md): a pause during one task left challenges unanswered for four times as long.

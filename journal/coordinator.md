@@ -1,6 +1,6 @@
 # The coordinator of transactions
 
-> **Current.**
+> **Partly superseded** by [faster-payments.md](faster-payments.md): accounts now go in turn only in a busy session.
 
 ## The problem
 
