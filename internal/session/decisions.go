@@ -119,8 +119,10 @@ func (s *Session) seekEpochs(now time.Duration) {
 			continue
 		}
 		interval = min(interval, pollInterval(age))
-		if now >= h.candidateAt && (age >= candidatesAfter || s.council.isLate(now, councilPatience)) {
-			h.candidateAt = now + max(pollInterval(age), stalledAfter)
+		if isLate := s.council.isLate(now, councilPatience); now >= h.candidateAt && (age >= candidatesAfter || isLate) {
+			if h.candidateAt = now + min(age, slowestCandidate); isLate {
+				h.candidateAt = now + max(pollInterval(age), stalledAfter)
+			}
 			for _, id := range s.nextInTurn(s.charter().Candidates(h.id), &h.candidateTurn, now) {
 				wanted[id] = append(wanted[id], h.id)
 			}
@@ -151,17 +153,30 @@ func (s *Session) askForEpochs(server charter.ID, shards []charter.Shard) {
 	s.send(server, &frame.Poll{Charter: s.charter().Version(), Shards: shards})
 }
 
+// pollCouncil passes over a councillor whose answer may be on its way. Each further poll would have it send the same epochs again, and be later still.
 func (s *Session) pollCouncil(now time.Duration) {
 	for _, id := range s.nextInTurn(s.charter().Councillors(), &s.council.turn, now) {
-		s.pollCouncillor(s.peer(id), now)
+		if p := s.peer(id); p.phase != awaited || p.down || now-p.askedAt >= pollAgainAfter {
+			s.pollCouncillor(p, now)
+		}
 	}
+}
+
+// toldThrough returns a height through which an honest councillor has told all, since more have than can be rogues.
+func (s *Session) toldThrough() uint64 {
+	var heights []uint64
+	for _, id := range s.charter().Councillors() {
+		heights = append(heights, s.peer(id).height)
+	}
+	slices.Sort(heights)
+	return heights[s.charter().Quorum()-1]
 }
 
 func (s *Session) pollCouncillor(p *peer, now time.Duration) {
 	s.council.polls, s.council.polledAt = s.council.polls+1, now
 	s.council.asked(now)
 	p.asked(now)
-	s.send(p.id, &frame.Poll{Charter: s.charter().Version(), Since: p.height})
+	s.send(p.id, &frame.Poll{Charter: s.charter().Version(), Since: max(p.height, s.toldThrough())})
 }
 
 // PollCouncil asks every councillor for the decisions that the session lacks, and returns the time at which it did.

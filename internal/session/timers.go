@@ -60,6 +60,9 @@ const (
 	slowestPoll = 500 * time.Millisecond
 	// The shard's candidates are asked too, if no councillor has answered for councilPatience, or the stall has lasted candidatesAfter.
 	councilPatience, candidatesAfter = 200 * time.Millisecond, time.Second
+	// While councillors answer, the wait before the next candidate doubles up to this, as thousands of shards may be stalled.
+	slowestCandidate = 4 * time.Second
+	pollAgainAfter   = time.Second // a councillor that has not answered
 )
 
 // Watching.
