@@ -37,7 +37,7 @@ values of 1 KiB and entries of 16 requests. Time is that of all calls of the sto
 
 The first column had wants of 512 records, and the others of 256. With 512, on two cores, the longest call at two million records took 119 ms. Smaller wants
 would shorten it further, but a fill has one want in flight: by arithmetic, two million records already take eight minutes at a round trip of 60 ms.
-Over half of a large fill's time is look-ups in Pebble, three for each record. Nothing is read ahead yet, and a supplier works on the server's own goroutine.
+Over half of a large fill's time is look-ups in Pebble, three for each record. Reading ahead, and supplying on other goroutines, [came later](reading-ahead.md).
 
 An idle shard's tick takes 8 µs and 605 bytes, checkpoints and truncation included. So 750 idle shards take 0.6% of a core and 450 KB a second.
 A receipt that covers no new write or checkpoint stays in memory, which by arithmetic saves 2,340 bytes a tick. The time was 13 µs while the search for
