@@ -45,6 +45,9 @@ type Source struct {
 
 // A Fetcher makes one fetch at a time for one shard. Each ends with one call of its function, unless it is cancelled.
 type Fetcher struct {
+	// Credential, if it is set, goes with each want but those of the store. It shows why the asker may be supplied.
+	Credential []byte
+
 	host  Host
 	pool  *Pool
 	shard charter.Shard
@@ -126,7 +129,9 @@ func (f *Fetcher) ask(from Source, want frame.Want, then func(*frame.Supply)) {
 		f.pool.open++
 	}
 	want.Shard, want.ID, want.Urgent = f.shard, f.id, from.Urgent
-	if from.Stamped != nil {
+	if f.Credential != nil && want.Need != frame.NeedRecords {
+		want.Bytes = f.Credential
+	} else if from.Stamped != nil {
 		want.Bytes = []byte{1}
 	}
 	f.host.Send(transport.Peer{Member: from.Server}, &want)

@@ -42,6 +42,8 @@ type filler struct {
 	own             foundTail
 	salvaged        epoch.Tail
 	gleaning        gleaning
+	satIn           []byte // see former.go
+	searchedTo      uint64 // for that
 
 	followAt      time.Duration   // when it next asks for the newest receipt
 	newest        reference.Point // the last answer

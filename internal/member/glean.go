@@ -54,9 +54,10 @@ func (f *filler) glean(now time.Duration) bool {
 	m, g := f.m, &f.gleaning
 	g.from, g.stamps = 0, nil
 	if isOfUse := m.isSeated() || m.copy.Held().Index > 0 || m.copy.Ran().Index > 0; !isOfUse || m.isFull() || !m.standing.lacksRecords() {
-		*g = gleaning{dueAt: now + gleanEvery}
+		*g, f.fetch.Credential = gleaning{dueAt: now + gleanEvery}, nil
 		return false
 	}
+	f.fetch.Credential = f.formerSeat()
 	if own := m.stamp(); own != g.own {
 		g.own, g.exhausted, g.dueAt = own, map[charter.ID]uint64{}, now+gleanEvery
 	}

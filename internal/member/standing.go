@@ -416,12 +416,12 @@ func (s *standing) relay(now time.Duration) {
 	}
 }
 
-// lacksRecords reports whether two members are silent, or say that they are not full.
+// lacksRecords reports whether two members are silent, or say that they are not full. One that is lost is not, whatever it has caught up with.
 // A former member may then have the last records, and only they the ledger since.
 func (s *standing) lacksRecords() bool {
 	lacking := 0
 	for i, p := range s.places {
-		isNotFull := i == s.self && !s.m.isFull() || p.report.Report != nil && !p.is(epoch.Full)
+		isNotFull := i == s.self && !s.m.isFull() || p.report.Report != nil && !p.is(epoch.Full) || p.is(epoch.Lost)
 		if s.m.epoch.Seats.Has(p.id) && (isNotFull || i != s.self && p.peer.IsSilent(s.m.srv.Now())) {
 			lacking++
 		}

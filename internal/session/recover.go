@@ -235,7 +235,7 @@ func (h ShardStatus) CheckGathered(c *charter.Charter, gone ...charter.ID) error
 		for _, other := range h.Disks {
 			stamp, isAnswered := d.exhausted[other.Server]
 			if h.GoesFurther(other) && other.Server != d.Server && (!isAnswered || stamp != other.stamp) {
-				return fmt.Errorf("%s has yet to take what %s has of shard %d: see that they reach each other, and try again", c.Called(d.Server), c.Called(other.Server), h.Shard)
+				return fmt.Errorf("%s has yet to take what %s has of shard %d: see that both are upgraded and reach each other, and try again", c.Called(d.Server), c.Called(other.Server), h.Shard)
 			}
 		}
 	}

@@ -138,6 +138,7 @@ func (c *Copy) supplyPrepared(out *reply, want *wire.Reader) {
 	pieces := 0
 	for range want.Count(maxWanted) {
 		p := c.prepared(want.Uint())
+		c.store.hasMissed = c.store.hasMissed || p.Step == nil
 		if p.Step == nil || out.isFull() || pieces >= maxWanted {
 			return
 		}

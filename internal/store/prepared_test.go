@@ -9,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence/evidencetest"
+	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
 )
@@ -16,14 +17,8 @@ import (
 func TestAPreparedTransactionOutlivesItsEntry(t *testing.T) {
 	c, _ := chartertest.New(4, 4, 1, 2, func(d *charter.Draft) { d.Limits.History = charter.Duration(history) })
 	union := evidencetest.NewUnion(c)
-	u := &truth{checker: union.Shards[0].Checker, entries: []*reference.Entry{nil}, outcomes: []*reference.Outcome{{}}}
-	pass := func() {
-		union.Wait(time.Minute)
-		union.Wait(time.Minute)
-		for _, o := range union.Shards[0].Outcomes[u.last():] {
-			u.now, u.entries, u.outcomes = o.Clock, append(u.entries, union.Shards[0].Find(o.Point)), append(u.outcomes, o)
-		}
-	}
+	u := truthOf(union)
+	pass := func() { u.passCheckpoint(union) }
 	key := func(i int) string { return referencetest.Key(c, 0, keyOf(i)) }
 	account, other := key(-1), reference.Action{Op: reference.Get, Key: []byte(referencetest.Key(c, 1, "other"))}
 	union.Commit(union.Sign("c1", reference.Txn{Actions: []reference.Action{union.Put(account, "0")}}))
@@ -62,5 +57,42 @@ func TestAPreparedTransactionOutlivesItsEntry(t *testing.T) {
 			}
 			s.checkNothingLeaks(t)
 		})
+	}
+}
+
+// H1401.
+func TestAShadowThatLacksAPreparedTransactionSaysSo(t *testing.T) {
+	t.Parallel()
+	c, _ := chartertest.New(4, 4, 1, 2)
+	union := evidencetest.NewUnion(c)
+	put, get := union.Put(referencetest.Key(c, 0, "k"), "v"), reference.Action{Op: reference.Get, Key: []byte(referencetest.Key(c, 1, "other"))}
+	union.Prepare(union.Sign("c1", reference.Txn{Actions: []reference.Action{put, get}}), 0)
+	u := truthOf(union)
+	u.passCheckpoint(union)
+
+	supplier, heir := u.serverOn(openFiles(t), 1<<20).follow(u.last()), u.newServer()
+	supplier.commit()
+	heir.FillTo(supplier.Final())
+	for want := heir.FillWant(); want != nil; want = heir.FillWant() {
+		var reply []byte
+		if !supplier.Shadow().Use(func(c *store.Copy) { reply = c.Supply(want) }) {
+			reply = supplier.Supply(want)
+		}
+		if err := heir.FillTake(reply); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func truthOf(union *evidencetest.Union) *truth {
+	return &truth{checker: union.Shards[0].Checker, entries: []*reference.Entry{nil}, outcomes: []*reference.Outcome{{}}}
+}
+
+// passCheckpoint lets time pass in a union, and takes in the ledger of its first shard.
+func (u *truth) passCheckpoint(union *evidencetest.Union) {
+	union.Wait(time.Minute)
+	union.Wait(time.Minute)
+	for _, o := range union.Shards[0].Outcomes[u.last():] {
+		u.now, u.entries, u.outcomes = o.Clock, append(u.entries, union.Shards[0].Find(o.Point)), append(u.outcomes, o)
 	}
 }

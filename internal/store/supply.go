@@ -135,6 +135,7 @@ func (c *Copy) supplyRecords(out *reply, links []reference.Link, withoutValue []
 		isVersion := k.Kind() == rowVersion
 		if isVersion && row == nil {
 			row = unstored[k.Number]
+			c.store.hasMissed = c.store.hasMissed || row == nil
 		} else if row == nil {
 			row = c.newValues[k.Number]
 		}
