@@ -1134,14 +1134,33 @@ It then kept a second member away, and demanded service, which is not promised (
 | `isShort` in epoch 0 (36446c0c) | Due. Replayed without it, both seeds end with one member lost and a second kept away. No demand is less, **but the storms are narrower:** while a shard is in epoch 0, a hurt disk is no longer followed by another server's, or by a last fault. The two seeds now pass because their faults differ, and not because the store does |
 | A failed discard extends no deadline (cfcec224) | Due, and stricter. Each failure used to renew the time to serve, so seed 489 did not end. It also excused the copy as discarded, which it was not. That seed now passes |
 
-`rehearse migrate` failed once because it imported before its gateway had learnt of the amendment, and the gateway rightly refused. It now waits for that. Nobody else has judged this change.
+`rehearse migrate` failed once because it imported before its gateway had learnt of the amendment, and the gateway rightly refused. It now waits for that. It is [judged below](#the-changes-since-cc6e866f).
 
 ## `lying-supplier`, and the model of truncation
 
-Nobody else has judged these two changes yet.
+Both changes are [judged below](#the-changes-since-cc6e866f).
 
 `blackbox -only lying-supplier` wiped a member while the rogue was already lying, and demanded service. If only the rogue had the last entry, it was one of just two closers, and to spoil that entry is to refuse to close.
 That is [a limit of the design](two-whole-checks.md#lying-supplier). The scenario now has the wiped member replaced first, and makes all the same demands while it fills from the liar.
 `lying-supplier-and-wipe` keeps the old order. It demands right answers throughout, and service once the lies end.
 
 `TestCopyAgainstModel` predicts exactly where a copy truncates. It was given [the new rule](bug-a1241-a1242-false-admissions-of-loss.md) that a checkpoint is passed over while entries that were set aside bypass it, and is as exact as before.
+
+## The changes since cc6e866f
+
+These were judged apart from their authors. Where a verdict names a rule that was taken out, the test was run without it.
+
+| Change | Verdict |
+|---|---|
+| `lying-supplier` is split in two | Due: a rogue beside a wiped member is one of two closers, and no service is promised then. Both pass. Each promised demand is kept. The stand-in now fetches the base before the lies begin, so only the returning server's fetch of it is lied to while service is demanded |
+| `TestCopyAgainstModel` passes over a bypassed checkpoint | Due, and as exact. But it seldom draws the case: without the rule it failed in 1 run of 8. `TestALeaderAnswersForEntriesThatItHasSetAside` is what holds the rule, and fails without it |
+| `rehearse migrate` waits for the importer's gateway | Due, and as strict, by a reading. Nothing promises that a gateway knows an amendment at once. The import is still tried only once |
+| H805's seed gives way to `TestAFollowerWhoseClockIsAheadTakesNoSuchTimeFromARogue` | Due, and stricter. The old test demanded that the bug show. Without `isAheadOfOthers` the new one fails on both seeds, as the shard stays stopped |
+| `TestAdviceThatASlowSupplyHasOvertakenIsRefused` gets its lossy advice by naming x as gone | Due, since the mend ends the advice that it used. As strict: it fails on both seeds if `CheckRecoveries` does not compare the base |
+| `TestWhoeverLiesToAReaderIsNotBelievedAndIsProvenGuilty` takes only lies that can be proven | As strict. It plays the same three, and leaves out only the new `short-claims`, whose claims are true |
+| `TestStatusFollowsAFirmThatLeavesAndReturns` founds at the newest rules | As strict. It still allows no warning, and another test demands the new one |
+| `TestAServerRunsOnOneProcessorOnlyWhileThatIsEnough` is stirred after two ticks, not one | Due: that is the new rule, and the first tick is now pinned too |
+| A successor's scene may expect one frozen copy | As strict. The earlier scenes expect none |
+| `TestAnExcessOfPaymentsIsRefusedBeforeItBegins` shares its body with a new test | The same payments, load and limits |
+| `rehearse upgrade` builds an earlier commit | Stricter than a build tag on the present source |
+| The plants `answer-pending` and `stand-in-tail` | The same faults, at the lines to which their code has moved |
