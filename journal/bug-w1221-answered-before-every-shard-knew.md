@@ -10,6 +10,6 @@ A coordinator carried the outcome only to the shards that it had prepared itself
 If such a shard's clock was behind, the caller's next add there got a lower revision than the one that had been answered: by 270 ms, in the tests. The account's history then had the two in the wrong order.
 
 Now the caller hears only once every participant has shown a clock at or above the revision. A shard that logs a commit shows that, so an ordinary transaction takes no further step. A repeat may take one more round.
-If its time runs out first, it is still told the first outcome, which is certain.
+If its time runs out first, its outcome is unknown, as a first attempt's would be (`TestARepeatIsUnknownWhileAShardHasNotReachedItsRevision`).
 
 The tests are `TestAnAddFollowsATransactionThatARogueHasCommittedOnOneShardOnly` and `TestAnAddFollowsATransactionWhoseRepeatHasBeenAnswered`.

@@ -104,8 +104,10 @@ func (a *txnAttempt) spread() {
 // isAwaited reports whether a shard has more to say before the caller may hear of a decision. Its clock must have reached the revision,
 // even if this client has never asked it: others may have carried the attempt there, or an earlier one with its idempotency key.
 func (p *participant) isAwaited() bool {
-	return p.state == reference.Prepared || uint64(p.reached) < p.tally.Revision || p.mustVote()
+	return p.state == reference.Prepared || p.isBehind() || p.mustVote()
 }
+
+func (p *participant) isBehind() bool { return uint64(p.reached) < p.tally.Revision }
 
 // mustVote reports whether the shard is still to be prepared. A repeat may be turned down for what the first has done, such as creating a key.
 // So no such verdict stands until the shard with the memo has voted.
@@ -216,14 +218,16 @@ func (p *participant) ended(_ *Result, err error) {
 // fail ends the transaction for the failure of a step. Its shards end the attempt by themselves.
 func (a *txnAttempt) fail(err error) {
 	a.isOver = true
+	isBehind := false
 	for i := range a.parts {
+		isBehind = isBehind || a.parts[i].isBehind()
 		if c := a.parts[i].call; c != nil {
 			a.s.end(c, nil, nil)
 		}
 	}
 	why := strings.TrimPrefix(err.Error(), ErrUnknown.Error())
 	switch {
-	case !errors.Is(err, ErrUnknown):
+	case !errors.Is(err, ErrUnknown), a.tally.Cause == reference.CauseRepeated && isBehind:
 	case a.tally.Cause == reference.CauseRepeated: // the first is committed, whatever becomes of this one's locks
 		a.done(newTxnResult(a), nil)
 		return

@@ -117,6 +117,28 @@ func TestAnAddFollowsATransactionWhoseRepeatHasBeenAnswered(t *testing.T) {
 	})
 }
 
+func TestARepeatIsUnknownWhileAShardHasNotReachedItsRevision(t *testing.T) {
+	playPayments(t, func(s *scene) {
+		s.slowClock(0)
+		keyed := paymentOfOne
+		keyed.IdempotencyKey = "once"
+		isOutcome := func(step *reference.Step) bool { return step != nil && !step.Prepare && step.Shard == 0 }
+		s.intercept(func() { s.beginTxn(keyed) }, isOutcome)
+		s.forget(alice)
+		s.Tamper(func(_, _ charter.ID, f frame.Frame) frame.Frame {
+			if r, ok := f.(*frame.Requests); ok && slices.ContainsFunc(r.Calls, func(c frame.Call) bool { return isOutcome(c.Request.Step) }) {
+				return nil
+			}
+			return f
+		})
+		if r, err := s.beginTxn(keyed)(); !errors.Is(err, session.ErrUnknown) {
+			s.Fatalf("the repeat ends in %+v, %v", r, err)
+		}
+		s.Tamper(nil)
+		s.expectNextAddToFollow(debtor, s.beginTxn(keyed))
+	})
+}
+
 func TestARepeatIsNotDeniedForTheKeyThatItHasCreated(t *testing.T) {
 	playPayments(t, func(s *scene) {
 		s.amend(charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: "voucher", Create: []string{charter.Everyone}}}})
