@@ -115,7 +115,7 @@ func (s *standing) ground(i int, lineup policy.Lineup, now time.Duration) string
 		return noSignature
 	case serves && p.peer.ClockIsApart(now, m.clock()):
 		return "its clock is apart"
-	case serves && p.peer.Stutters():
+	case serves && (p.peer.Stutters() || p.peer.BeginsToStutter() && s.isAccused(i, now)):
 		return "it or its disk keeps stalling"
 	case s.sawStop || !lineup.Seats.Has(i):
 	case m.leader != nil:
@@ -124,6 +124,12 @@ func (s *standing) ground(i int, lineup policy.Lineup, now time.Duration) string
 		return s.groundAgainstLeader(lineup, serves, now)
 	}
 	return ""
+}
+
+// isAccused reports whether another member complains of a place. Half a ground then does for this one.
+// Otherwise the first complaint would only move the lead, and the slow server would take part in that change too.
+func (s *standing) isAccused(i int, now time.Duration) bool {
+	return slices.ContainsFunc(s.places, func(by *place) bool { return by.peer != nil && now < by.complained[i] })
 }
 
 func (s *standing) groundAgainstFollower(p *place, serves bool, now time.Duration) string {

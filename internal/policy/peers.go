@@ -92,14 +92,14 @@ func (ps *Peers) Tick(now time.Duration) {
 		ps.usual = delays[(len(delays)-1)/2]
 	}
 	ps.stall = ps.ofTwoFirms(func(p *Peer) time.Duration { return p.stall })
-	tooLate := max(leastLate, timesLate*ps.ofTwoFirms(func(p *Peer) time.Duration { return p.late }))
+	othersLate := ps.ofTwoFirms(func(p *Peer) time.Duration { return p.late })
 	from := max(leastLag, timesUsual*ps.usual, ps.Timeout()-leastTimeout)
 	for _, p := range ps.all {
 		p.following.addUp(now, passed, from, lagLimit)
 		p.leading.addUp(now, passed, from, 2*lagLimit)
-		if p.late > tooLate {
+		if p.late > max(leastLate, timesLate*othersLate) {
 			p.lateFor = min(p.lateFor+passed, mostLateFor)
-		} else {
+		} else if p.late <= max(leastLate, othersLate) { // the work of replacing it makes others late too, which must not clear it
 			p.lateFor = max(p.lateFor-passed, 0)
 		}
 	}
@@ -150,7 +150,7 @@ type Peer struct {
 	following, leading lag           // of it as a follower, and as a leader
 	stall              time.Duration // the longest recent wait for its ping or its vouch
 	late               time.Duration // the most by which a recent ping or sync was late
-	lateFor            time.Duration // rises while that is far more than other firms', and falls otherwise
+	lateFor            time.Duration // rises while that is far more than other firms', and falls while it is no more
 	seen               appearance    // at the last tick
 }
 
@@ -238,6 +238,9 @@ func (p *Peer) wasLate(by time.Duration) { p.late = max(p.late, min(by, leastTim
 // Stutters reports whether its pings or its syncs keep coming late, while those of all other firms do not.
 // Unlike lag, this shows what a leader's clients wait for, and is seen while the server has no seat.
 func (p *Peer) Stutters() bool { return p.lateFor > lateLimit }
+
+// BeginsToStutter reports whether it is half way to that.
+func (p *Peer) BeginsToStutter() bool { return p.lateFor > lateLimit/2 }
 
 // ClockIsApart reports whether its clock is over two time-outs from the given one.
 func (p *Peer) ClockIsApart(now time.Duration, own reference.Time) bool {

@@ -178,3 +178,21 @@ func TestAFailedDialMakesNoPeer(t *testing.T) {
 		t.Errorf("%d servers are watched, and that the first is silent is %v", len(ps.All()), peer.IsSilent(0))
 	}
 }
+
+func TestAServerStuttersForAsLongAsItIsTheLatest(t *testing.T) {
+	ps := policy.Peers{FirmOf: func(id charter.ID) charter.Firm { return charter.Firm(id) }}
+	var now time.Duration
+	for _, step := range []struct {
+		own, others time.Duration
+		stutters    bool
+	}{{200, 0, true}, {200, 100, true}, {200, 200, false}} {
+		for end := now + 15*time.Second; now < end; now += policy.PingEvery {
+			ps.Watch(1, now).Synced(now, 1, step.own*time.Millisecond)
+			ps.Watch(2, now).Synced(now, 1, step.others*time.Millisecond)
+			ps.Tick(now)
+		}
+		if ps.Watch(1, now).Stutters() != step.stutters {
+			t.Errorf("with syncs of %d ms beside %d ms, it should be %v that it stutters", step.own, step.others, step.stutters)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 )
@@ -63,4 +64,22 @@ func TestAServerWithASlowDiskStaysOutUntilItIsWell(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestASlowLeaderGoesInOneStepThoughOnePeerNoticesLater(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		before, noticed := s.Epoch().Number, s.Wall().Add(2500*time.Millisecond)
+		s.Tamper(func(from, to charter.ID, f frame.Frame) frame.Frame {
+			if ping, ok := f.(*frame.Ping); ok && from == a && (to == b || s.Wall().After(noticed)) {
+				slow := *ping
+				slow.SyncTime = 300 * time.Millisecond
+				return &slow
+			}
+			return f
+		})
+		s.await("it is replaced", 15*second, func() bool { return !s.isSeated(a) })
+		if s.Epoch().Number != before+1 {
+			s.Errorf("the epoch has gone from %d to %d", before, s.Epoch().Number)
+		}
+	})
 }
