@@ -12,13 +12,17 @@ const mostOpen = 16
 // burst is how long an idle pool saves up its rate.
 const burst = 100 * time.Millisecond
 
+// A pool is busy while over busyBytes come in a second, and for up to busyFor after that.
+const busyBytes, busyFor = 1 << 20, 2 * time.Second
+
 // A Pool paces all the fetches of one server that are not urgent, so that filling does not slow the shards that serve.
 type Pool struct {
 	bytesPerSecond int
 	lastID         uint64
 	open           int
 	held           map[charter.ID]int // by source: see [MaxBytes]
-	paidAt         time.Duration      // when the rate will have covered all that has come
+	busyUntil      time.Duration
+	paidAt         time.Duration // when the rate will have covered all that has come
 }
 
 // NewPool returns a pool with the given rate. Its wants are numbered from above firstID, which should differ from one start to the next.
@@ -29,6 +33,10 @@ func NewPool(bytesPerSecond int, firstID uint64) *Pool {
 // HasRoom reports whether another such fetch may begin.
 func (p *Pool) HasRoom(now time.Duration) bool { return p.open < mostOpen && p.paidAt <= now }
 
+// IsBusy reports whether the server is catching up or filling in earnest.
+func (p *Pool) IsBusy(now time.Duration) bool { return now < p.busyUntil }
+
 func (p *Pool) charge(now time.Duration, bytes int) {
+	p.busyUntil = min(max(p.busyUntil, now-time.Second)+time.Duration(bytes)*time.Second/busyBytes, now+busyFor)
 	p.paidAt = max(p.paidAt, now-burst) + time.Duration(bytes)*time.Second/time.Duration(p.bytesPerSecond)
 }

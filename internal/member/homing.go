@@ -50,7 +50,10 @@ func (s *standing) awaitTurn(now time.Duration) {
 	}
 	v.Full |= policy.Only(s.self)
 	next, _ := policy.Decide(v)
-	s.hasTurn = next.Seats.Has(s.self) && m.srv.takeTurn(m, now)
+	// While it catches up with other shards its vouches would lag, and it would lose the seat again.
+	s.couldGoHome.runWhile(next.Seats.Has(s.self), now)
+	isEarly := m.srv.Fetches.IsBusy(now) && now-s.couldGoHome.since < awaitsOthersFor
+	s.hasTurn = s.couldGoHome.isRunning && !isEarly && m.srv.takeTurn(m, now)
 	s.awaitsTurn = !s.hasTurn
 }
 

@@ -40,6 +40,8 @@ const (
 	caughtUpFor = 3 * time.Second
 	// A server has leastHoming shards on their way home at once, and one in homingPart of all that it has. Each counts for at most homeWithin.
 	leastHoming, homingPart, homeWithin = 8, 20, 4 * time.Second
+	// A shard waits for at most awaitsOthersFor while its server catches up with others.
+	awaitsOthersFor = time.Minute
 	// A fetch that has failed is tried again after retryFirst, and then half as often each time, down to every retryLast.
 	retryFirst = 10 * time.Millisecond
 	retryLast  = time.Second

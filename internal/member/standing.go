@@ -27,21 +27,22 @@ type standing struct {
 	restores *charter.Recovery
 
 	// These last for one epoch.
-	began      time.Duration
-	excusedAt  time.Duration // when the leader was last known to have a cause for giving no receipts
-	sawStop    bool          // some member has stopped
-	isAlone    bool          // this one has, with no peer's wish to show
-	consents   bool
-	hasTurn    bool // to go home: see homing.go
-	awaitsTurn bool
-	wishes     []wish // newest first
-	stayedOn   int64  // the last [Beat] in which the policy chose no change
-	needsFill  timer  // runs while no line-up will do
-	said       []byte // the encoding of its last report
-	saying     repeater
-	strangerAt time.Duration // when a server with no place may next be answered
-	complaints []charter.ID
-	reserve    charter.ID // see reserve.go
+	began       time.Duration
+	excusedAt   time.Duration // when the leader was last known to have a cause for giving no receipts
+	sawStop     bool          // some member has stopped
+	isAlone     bool          // this one has, with no peer's wish to show
+	consents    bool
+	hasTurn     bool // to go home: see homing.go
+	couldGoHome timer
+	awaitsTurn  bool
+	wishes      []wish // newest first
+	stayedOn    int64  // the last [Beat] in which the policy chose no change
+	needsFill   timer  // runs while no line-up will do
+	said        []byte // the encoding of its last report
+	saying      repeater
+	strangerAt  time.Duration // when a server with no place may next be answered
+	complaints  []charter.ID
+	reserve     charter.ID // see reserve.go
 }
 
 // A place is one of the servers that the shard concerns.

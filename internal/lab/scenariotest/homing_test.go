@@ -65,3 +65,28 @@ func TestStallsWhileCatchingUpDoNotKeepAServerOut(t *testing.T) {
 		s.await("it leads again", 15*second, func() bool { return s.Epoch().Seats[0].Server == a })
 	})
 }
+
+// Its vouches would lag, and it would lose those seats again for longer.
+func TestAServerTakesNoSeatWhileItIsBusyCatchingUp(t *testing.T) {
+	play(t, sim.Setting{Shards: 14}, func(s *scene) {
+		s.await("it leads two shards", 10*second, func() bool { return len(s.Node(a).Status().Serving) == 2 })
+		s.Kill(a)
+		s.Wait(5 * second)
+		isBehind := true
+		s.Tamper(func(_, to charter.ID, f frame.Frame) frame.Frame { // shard 0 is sent MiB after MiB, and gets no further
+			supply, ok := f.(*frame.Supply)
+			if !ok || to != a || !isBehind || supply.Shard != 0 || supply.Urgent && len(supply.Entries) == 0 {
+				return f
+			}
+			endless := *supply
+			endless.Entries, endless.Bytes = nil, make([]byte, 4<<20)
+			return &endless
+		})
+		s.Start(a)
+		if s.Await(7*second, func() bool { return len(s.Node(a).Status().Serving) > 0 }) { // its marks lapse after 4 s
+			s.Fatal("it leads already")
+		}
+		isBehind = false
+		s.await("it leads both again", 10*second, func() bool { return len(s.Node(a).Status().Serving) == 2 })
+	})
+}
