@@ -185,14 +185,14 @@ func TestAServerStuttersForAsLongAsItIsTheLatest(t *testing.T) {
 	for _, step := range []struct {
 		own, others time.Duration
 		stutters    bool
-	}{{200, 0, true}, {200, 100, true}, {200, 200, false}} {
+	}{{time.Second / 5, 0, true}, {time.Second / 5, time.Second / 10, true}, {time.Second / 5, time.Second / 5, false}} {
 		for end := now + 15*time.Second; now < end; now += policy.PingEvery {
-			ps.Watch(1, now).Synced(now, 1, step.own*time.Millisecond)
-			ps.Watch(2, now).Synced(now, 1, step.others*time.Millisecond)
+			ps.Watch(1, now).Synced(now, 1, step.own)
+			ps.Watch(2, now).Synced(now, 1, step.others)
 			ps.Tick(now)
 		}
 		if ps.Watch(1, now).Stutters() != step.stutters {
-			t.Errorf("with syncs of %d ms beside %d ms, it should be %v that it stutters", step.own, step.others, step.stutters)
+			t.Errorf("with syncs of %v beside %v, it should be %v that it stutters", step.own, step.others, step.stutters)
 		}
 	}
 }
