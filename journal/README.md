@@ -212,7 +212,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h1041-block-after-block.md](bug-h1041-block-after-block.md): a busy council took the servers' processors.
 - [bug-h1042-one-frame-for-each-sweep.md](bug-h1042-one-frame-for-each-sweep.md): vouches queued behind frames that sweeps do not take.
 - [bug-h760-survivor-without-the-base.md](bug-h760-survivor-without-the-base.md): `status` advised for ever a survivor that could not close.
-- [going-home.md](going-home.md): H1260 to H1263; a returning server sets the pace of its shards, and windows lend each other room.
+- [going-home.md](going-home.md): H1260 to H1265, the last open; a returning server sets the pace of its shards, and windows lend each other room.
 - [failover-under-load.md](failover-under-load.md): statuses, small fetches and a trickle of epochs made a failover feed on itself.
 - [bug-a1200-fork-that-was-set-aside.md](bug-a1200-fork-that-was-set-aside.md): a follower that crashed in the next epoch never showed its side of a fork.
 - [bug-h805-followers-that-cannot-close.md](bug-h805-followers-that-cannot-close.md): a rogue leader gave a follower with a wrong clock a time that the other would not take.

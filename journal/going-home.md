@@ -37,10 +37,25 @@ At first all windows lent, which made a real queue longer than two old tests all
 We found one rule that gives such a wait: each stall of a server that was still catching up doubled its marks, though it had no seat and cost nobody anything. After four, it stayed out for a minute.
 A mark now doubles only for a pair that was in use, or was asked to be. A server that keeps failing in its seats still stays out for up to 512 s, as it should.
 
+A return after five minutes then showed a second cause. The server took seats while it was still replaying other shards. Its vouches lagged, so it lost them again, and 678 calls were refused.
+Now it gives no turn while it is fetching in bulk, for up to a minute. The next run had no complaint or refusal, but its values were half the size, and its load ended as the first shards moved.
+
+**H1264.** To replace a slow server paused shards for up to 3.4 s, and took 128 epochs for 94 shards. Its peers reached their verdicts a second apart. The first complaint only moved the lead, which needs the slow server too.
+That work made everyone late, which cleared it. Now half a ground does once another member has complained, and the latest firm is not cleared. Two runs took 94 epochs each, and paused for 1.3 and 1.8 s.
+With only the first rule, one run of two still left 38 shards with it.
+
+## Still open
+
+**H1265.** If all of a client's windows are full, none can lend. So sixteen servers on two cores still refused 18% of 12,000 calls a second, and served 17,800 of 28,000.
+A client cannot tell late answers from other clients' queues, and [to guess](one-window.md) once nearly made a union collapse.
+
 ## Wrong guesses, and what was left
 
 - That the council was the limit. Eight councillors spend about 200 ms of processor time on a block, which is a sixth of four cores and little of 32. A block took 20 ms when processors were free, and 130 ms otherwise.
 - That closing itself is dear. Reports and wishes were 4% of the processors in the second after a death. The kernel's first touch of a young process's heap was 11%.
+- That a planned stop should hand its seats over in five waves, 600 ms apart. On four cores the longest waits were 1.8 to 3.1 s, against 1.3 and 2.9 s: the waves ran into each other. It was dropped.
+- That charging frames by wall time shuts honest firms out. A trace of those waits showed none, through freezes, cuts, restarts and a slow server.
 - A leader still orders each copy of a request. Copies come through followers, which each need an answer, and were [1 to 3% of the calls](one-window.md) in this load.
 
-**Tests.** `TestShardsGoHomeAFewAtATime`, `TestABusyShardIsNotRefusedBecauseAllAnswersAreLate`, `TestQuietShardsLearnOfAnOverloadFromEachOther` and `TestStallsWhileCatchingUpDoNotKeepAServerOut`.
+**Tests.** `TestShardsGoHomeAFewAtATime`, `TestABusyShardIsNotRefusedBecauseAllAnswersAreLate`, `TestQuietShardsLearnOfAnOverloadFromEachOther`, `TestStallsWhileCatchingUpDoNotKeepAServerOut`,
+`TestAServerTakesNoSeatWhileItIsBusyCatchingUp`, `TestASlowLeaderGoesInOneStepThoughOnePeerNoticesLater` and `TestAServerStuttersForAsLongAsItIsTheLatest`. `TestLateAnswersAloneAreNoOverload` is expected to fail.

@@ -8,11 +8,20 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 )
 
-// Every answer takes 400 ms, however many calls there are. One shard gets a tenth of them.
-func TestABusyShardIsNotRefusedBecauseAllAnswersAreLate(t *testing.T) {
+func TestABusyShardIsNotRefusedBecauseAllAnswersAreLate(t *testing.T) { offerToLateUnion(t, 2, 18) }
+
+func TestLateAnswersAloneAreNoOverload(t *testing.T) {
+	knownbug.Open(t, "H1265", "has waited")
+	offerToLateUnion(t, 20, 0)
+}
+
+// offerToLateUnion starts so many writes at each tick, on one shard and on the others. Every answer takes 400 ms, however many there are.
+func offerToLateUnion(t *testing.T, onOne, onOthers int) {
+	t.Helper()
 	const delay = 400 * time.Millisecond
 	w := newWorld(t, 200)
 	keys := w.keysOnOneLineup()
@@ -35,9 +44,11 @@ func TestABusyShardIsNotRefusedBecauseAllAnswersAreLate(t *testing.T) {
 	})
 	var started []*outcome
 	for tick := range 250 {
-		started = append(started, w.start(put(keys[0], "v")), w.start(put(keys[0], "v")))
-		for i := range 18 {
-			started = append(started, w.start(put(keys[1+(18*tick+i)%(len(lineups)-1)], "v")))
+		for range onOne {
+			started = append(started, w.start(put(keys[0], "v")))
+		}
+		for i := range onOthers {
+			started = append(started, w.start(put(keys[1+(onOthers*tick+i)%(len(lineups)-1)], "v")))
 		}
 		w.run(session.TickEvery)
 		for _, answer := range due[w.now] {
@@ -46,7 +57,7 @@ func TestABusyShardIsNotRefusedBecauseAllAnswersAreLate(t *testing.T) {
 	}
 	for i, o := range started {
 		if o.err != nil || o.took > 2*delay {
-			t.Fatalf("call %d took %v: %v", i, o.took, o.err)
+			t.Fatalf("call %d has waited %v: %v", i, o.took, o.err)
 		}
 	}
 }
