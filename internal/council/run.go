@@ -40,6 +40,7 @@ type process struct {
 	checker *charter.Checker
 	net     *transport.Transport
 	log     *comet.Log
+	gates   gates
 
 	mu   sync.Mutex // held in each call of the node
 	node *councillor.Node
@@ -112,13 +113,31 @@ func (p *process) locked(f func()) {
 }
 
 func (p *process) receive(from transport.Peer, _ transport.Lane, b []byte) {
+	p.gates.pass(p.checker.Charter().Member(from.Member), func() { p.handle(from, b) })
+}
+
+func (p *process) handle(from transport.Peer, b []byte) {
 	f, err := frame.Decode(p.checker, from.Member, b)
 	if err != nil {
 		p.logger.Debug("a frame is dropped", "from", from.Member, "error", err)
 	} else if c, ok := f.(*frame.Consensus); ok {
 		p.log.Receive(from.Member, c.Message)
 	} else {
+		p.checkAhead(f)
 		p.locked(func() { p.node.Handle(from, f) })
+	}
+}
+
+// checkAhead has the checker remember the signatures of a frame's first proposals, so that the node holds its lock for less time.
+// Only the node charges for its work, so this does little for any one frame.
+func (p *process) checkAhead(f frame.Frame) {
+	const most = 32
+	if propose, ok := f.(*frame.Propose); ok {
+		for _, proposal := range propose.Proposals[:min(len(propose.Proposals), most)] {
+			if proposal.CheckSigned(p.checker) != nil {
+				return
+			}
+		}
 	}
 }
 

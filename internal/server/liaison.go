@@ -16,6 +16,7 @@ type liaison struct {
 	n          *Node
 	councillor map[charter.ID]*councillor
 	pollAt     time.Duration
+	askAt      time.Duration // for the seals
 	alive      bool
 }
 
@@ -38,14 +39,14 @@ func (l *liaison) of(id charter.ID) *councillor {
 
 func (l *liaison) tick(now time.Duration) {
 	n := l.n
-	if l.count(); now < l.pollAt {
-		return
-	}
-	if l.pollAt = now + pollEvery; !n.shards.haveStarted() {
-		l.pollAt = now + startEvery
+	if l.count(); !n.shards.haveStarted() && now >= l.askAt {
+		l.askAt = now + startEvery
 		l.askForSeals()
 	}
-	l.poll()
+	if now >= l.pollAt {
+		l.pollAt = now + pollEvery
+		l.poll()
+	}
 }
 
 func (l *liaison) askForSeals() {
