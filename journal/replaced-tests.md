@@ -1164,3 +1164,4 @@ These were judged apart from their authors. Where a verdict names a rule that wa
 | `TestAnExcessOfPaymentsIsRefusedBeforeItBegins` shares its body with a new test | The same payments, load and limits |
 | `rehearse upgrade` builds an earlier commit | Stricter than a build tag on the present source |
 | The plants `answer-pending` and `stand-in-tail` | The same faults, at the lines to which their code has moved |
+| blackbox's watcher by etcd's API asks for progress when it opens | Due: a stint was seldom as long as the five seconds between notices. Its limit of a minute stands, and each reply to the request is judged as a batch, which is stricter. But nothing then tested the notices that come unasked, so the gateway's test of watches now waits for one |

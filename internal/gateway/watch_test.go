@@ -164,6 +164,9 @@ func watchesShareAStream(d door) {
 	}
 	wantEvents(d.T, c.Watch(ctx, "s/a", etcd.WithRev(int64(first))), "PUT s/a=1 was ;DELETE s/a= was ;")
 	wantEvents(d.T, c.Watch(ctx, "s/a", etcd.WithRev(int64(first)+1)), "DELETE s/a= was ;")
+	if notice := <-c.Watch(ctx, "s/quiet", etcd.WithProgressNotify()); !notice.IsProgressNotify() {
+		d.Errorf("a quiet watch that wants notices of its progress gave %+v", notice)
+	}
 }
 
 func oldRevisionsExpire(u union, d door) {

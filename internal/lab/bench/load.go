@@ -128,7 +128,7 @@ func (l *Load) Preload(ctx context.Context) error {
 // Run follows the schedule from start on, and reports what the clients saw. The
 // caller adds what the servers used, and then calls Verify.
 func (l *Load) Run(ctx context.Context, start time.Time) (*Report, error) {
-	if err := l.Check(); err != nil {
+	if err := new(l.Config).Check(); err != nil { // on a copy, which the goroutines beside a run do not read
 		return nil, err
 	}
 	if l.checker.issued.Load() > maxOperations/2 {
