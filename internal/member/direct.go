@@ -55,6 +55,9 @@ func (m *Member) lookUp(q *reference.Request, asOf uint64, v *epoch.Vouch) (show
 		v.Answer.Entry = entry.Hash
 	}
 	v.Checkpoint, v.Answer.Record, v.Answer.Clock = records.Checkpoint(), key.Hash, m.clocks.advance(final)
+	if v.Checkpoint.Index > v.Point.Index {
+		v.Checkpoint = m.copy.CheckpointOf(v.Point)
+	}
 	if m.leader == nil {
 		return nil, true
 	}

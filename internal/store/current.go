@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"slices"
 	"unsafe"
 
 	"quayside.example/ledgerwatch/epoch"
@@ -44,9 +45,9 @@ func (c *Copy) currentKey(inTrie wire.Hash) cache.Key {
 }
 
 // Before returns the point before the entry that wrote a record, and the key's record there, like [Copy.Current]. That is nil
-// unless the point has the same checkpoint and charter as [Copy.Records], and no transaction held a lock there.
+// if the entry has been stored, the charter has changed since that point, or a transaction may have held a lock there.
 func (c *Copy) Before(later *Current) (reference.Point, *Current) {
-	if !c.openMachine() || c.machine.HasLocks() || later.Index <= max(c.plainFrom, c.machine.Checkpoint().Index) {
+	if !c.openMachine() || c.machine.HasLocks() || later.Index <= max(c.plainFrom, c.stored.Index) {
 		return reference.Point{}, nil
 	}
 	old := &later.Record
@@ -63,4 +64,14 @@ func (c *Copy) Before(later *Current) (reference.Point, *Current) {
 	}
 	c.store.current = Current{later.key, epoch.RecordHash(old), *old}
 	return at, &c.store.current
+}
+
+// CheckpointOf returns the newest checkpoint at or before a point that [Copy.Before] has given.
+func (c *Copy) CheckpointOf(p reference.Point) reference.Checkpoint {
+	for _, s := range slices.Backward(c.closed) {
+		if s.root.Index <= p.Index {
+			return s.root.checkpoint()
+		}
+	}
+	return c.stored.checkpoint()
 }

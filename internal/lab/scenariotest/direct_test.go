@@ -131,6 +131,25 @@ func TestAKeyThatChangesUnderAGetIsStillReadDirectly(t *testing.T) {
 	})
 }
 
+// The oracle also tries to convict the follower with its answer.
+func TestAnAnswerFromBeforeACheckpointNamesTheOneBefore(t *testing.T) {
+	play(t, sim.Setting{Retention: second}, func(s *scene) {
+		s.Tamper(drop[*frame.Finals](a, b, c))
+		first := s.must(alice, put("k", "first")).Signed().Vouches[0]
+		for s.must(alice, put("k", "later")).Signed().Vouches[0].Checkpoint == first.Checkpoint {
+			s.Wait(moment)
+		}
+		answers := keep[*frame.Answers](s)
+		read := reference.Request{Op: reference.Get, Client: bob, Key: []byte("k")}
+		s.Send(bob, b, &frame.Requests{Calls: []frame.Call{{Epoch: first.Epoch, Direct: true, AsOf: first.Point.Index, Request: read}}})
+		s.await("the follower has answered", moment, func() bool { return len(*answers) > 0 })
+		said, _ := epoch.ParseStatement((*answers)[0].(*frame.Answers).Parcel.Statements[0])
+		if v := said.(*epoch.Vouch); v.Checkpoint.Index > v.Point.Index || v.Point.Index > first.Point.Index+1 {
+			s.Fatalf("as of entry %d it answers at %d, with the checkpoint %d", first.Point.Index, v.Point.Index, v.Checkpoint.Index)
+		}
+	})
+}
+
 func TestFollowersAreNotAskedForARecordThatTheyHavePassed(t *testing.T) {
 	play(t, sim.Setting{Rogue: a}, func(s *scene) {
 		answers := keep[*frame.Answers](s)

@@ -70,7 +70,7 @@ func (l *ledger) accuseAnswers(replay *store.Copy) {
 	for _, v := range l.w.direct.answers[replay.Ran()] {
 		read := l.w.direct.byDigest[v.Answer.Request]
 		key, _ := replay.Records().KeyState(read.Key) // it is all in memory
-		isFalse := key.IsPending() || epoch.RecordHash(&key.Record) != v.Answer.Record
+		isFalse := key.IsPending() || epoch.RecordHash(&key.Record) != v.Answer.Record || replay.Records().Checkpoint() != v.Checkpoint
 		if v.HasRun() && (isFalse || v.Answer.Request[0] < sampleOf256) {
 			l.w.try(evidence.NewWrongResult(l.w.checker, v, nil, evidence.Asked{Entries: l, Read: read}, replay.Nodes))
 		}
