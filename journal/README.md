@@ -90,7 +90,9 @@ But two signatures of three are not final, and the patches for that never conver
 - [gateway-pipeline.md](gateway-pipeline.md): a gateway that overlaps its work; each tuning trick on and off; grpc-go again. *Partly superseded.*
 - [gateway-cost.md](gateway-cost.md): where a gateway's processor time goes. *Partly superseded.*
 - [sending-again.md](sending-again.md): when the third design's client sends a call again, what it does under overload, and what a call costs. *Partly superseded.*
-- [direct-reads.md](direct-reads.md): gets that each member answers by itself, and a fork that the design had missed.
+- [direct-reads.md](direct-reads.md): gets that each member answers by itself, and a fork that the design had missed. *Partly superseded.*
+- [asking-again.md](asking-again.md): direct reads of keys that keep changing, and a shorter way that the model refused.
+- [where-the-peak-goes.md](where-the-peak-goes.md): the budget of a call, what makes the tail and the refusals, and eleven things that did not pay.
 - [one-window.md](one-window.md): one rule for how much clients and leaders have under way, and for fair shares.
 - [console.md](console.md): the console, polling, metrics and the OpenAPI file. *Partly superseded.*
 - [disasters-in-the-third-design.md](disasters-in-the-third-design.md): ranking disks by their receipts, successors, and approving an amendment with no file passed round.

@@ -1,0 +1,82 @@
+# Where the time goes at the peak
+
+> **Current.**
+
+## The problem
+
+With 24 servers and 2,000 shards on 32 cores, 190,000 calls a second had a p99 of 89 ms at best, and one run of three refused 3%. A write's median was 30 ms, although nine cores were idle.
+
+## The budget
+
+Timers in six servers on eight cores, each with the load that it has at the peak, gave these means for a batch every 5.2 ms:
+
+| Read and verify | Take vouches | Answer reads | Run, seal and send | Sync |
+|--:|--:|--:|--:|--:|
+| 0.8 ms | 0.25 | 0.45 | 1.0 | 1.2 |
+
+So a hop is half an interval of waiting, and as much again for the rest of its batch. A write has three such hops, a sync, and two shorter hops in its client: about four and a half intervals. A direct read has two and a half.
+About 1.4 ms of each batch's processor time is the same however little it holds: system calls, signatures, the sync and wake-ups. By arithmetic, halving the interval would take all the idle cores.
+
+| Share of a server's 96 µs a call, at cc6e866f | % |
+|---|--:|
+| Running and storing entries | 20 |
+| Sockets, TLS and encoding | 15 |
+| Direct reads | 11 |
+| Vouches, receipts and storing checkpoints | 9 |
+| Writing and syncing the log | 6.5 |
+| Decoding and hashing frames | 6.5 |
+| Verifying, at 18 µs a signature | 6 |
+| Go's scheduler and monitor | 6 |
+| The collector, and new pages | 5 |
+| Pebble | 3 |
+
+A prototype with no trie, index or history costs 53 µs. The rest is hundreds of loads from cold memory, and no one place has 3%.
+
+## What makes the tail
+
+**Mostly the host.** These are runs of 17 s, minutes apart on one machine, of one build with the alarm below and without:
+
+| Core-seconds that the host withheld, of about 750 | 0 | 25 | 52 | 80 | 91 |
+|---|--:|--:|--:|--:|--:|
+| Writes' p99 without, ms | 52 | | 317 | 154 | |
+| With | 48.5 | 107 | | | 129 |
+
+The run of 317 ms was the machine's first, whose page cache had never been touched. That nearly doubled the kernel's time.
+
+**Refusals follow any stall of most of a second.** We stopped all of six servers for 0.9 s, at 50,000 calls a second on eight cores. They refused calls for the next three seconds, 2.7% of a run of 16 s.
+The backlog drains slowly, and a client refuses what has waited for a second. A stall of the one disk that all servers share should do the same, and is our best guess for the run that refused 3%. It is only a guess, since that run left no timeline.
+Of our suspects, a checkpoint took under 1 ms as a rule and at most 4, and the tick of all shards 2 ms once a second. Pebble works on other goroutines.
+
+## What was kept
+
+*Side by side* is as in [asking-again.md](asking-again.md), which has the third change.
+
+| Change | What it gains by itself |
+|---|---|
+| The kernel's timer begins each sweep. Go's idle mark workers give way to a readable file, but not to a timer | The worst lateness in a collection falls from 19 ms to 7, in a small test. On the calm host above, 3 ms of the p99, once |
+| A cache of the records that direct reads find | Their share falls from 10% to 5%. Side by side it gained nothing, twice, but that build also had the first alarm, below |
+| A replaced value stays in the cache until its checkpoint | Reading those again had 0.9%. Not measured alone |
+
+The first alarm had no timer of Go's beside it. The runtime's monitor then slept until each sync woke it, and took 4.9% of a server and not 1.3%. With one it took 3.4%, on a busier machine.
+
+## What did not pay
+
+| Attempt | Result |
+|---|---|
+| A longest interval of 4 ms, on the calm host | Median 22.5 ms against 23.3, p99 51 against 48.5, and 4% dearer |
+| A profile-guided build | Side by side, 9 and 6% **slower**, for the third time |
+| Huge pages for the program's text | Nothing. The kernel had already given them |
+| Touching each shard's objects in a tight loop first, so that the loads overlap | 1.1 and 0.2% |
+| Two processors for a server, not three | 1.4%, once |
+| All servers sweep at one moment of the wall clock, and clients just before | 0.5 ms off a write. The p99 was better once and worse once |
+| The sync begins before frames are sent, and clients hear twice in an interval | 1 ms off a write, for 9% more of the client's time |
+| Always keeping the processor during a sync | 2%, and the best tails of nine variants while the host withheld a quarter. But a collection would then stop the whole server for as long as its disk stalls |
+| Zeroed files, or `O_DIRECT`, for the log | In a loop, 135 or 145 µs for a sync of 56 KiB, against 195. That is 1.5%, for twice the writes or no cache |
+| A read waits longer while no member has replied | No fewer refusals after a stall, in two runs each |
+| Four sessions for a busy shard, so 1,024 writes under way and not 256 | One shard answered 60,000 and 64,000 a second, against 74,000 |
+
+## The bytes of commitment
+
+By arithmetic a call now has about 950: direct answers 400, a write's three vouches with their paths 240, vouches between servers 180, and the client's signature 130.
+Longer batches share more seals, but lengthen the paths. An answer could leave out the request's digest, the state root and, from the leader, the record's hash. That would save about 120 bytes.
+It needs a memory that a client's decoders share, and care that no late answer is completed with another read's digest. Not built.
