@@ -209,6 +209,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h1283-every-candidate-down.md](bug-h1283-every-candidate-down.md): a shard with two live members waited, as all its spare candidates were down.
 - [bug-h1400-h1402-advice-that-never-comes.md](bug-h1400-h1402-advice-that-never-comes.md): no `recover` was advised after three restores, or if a former reserve had the last records.
 - [bug-h1401-a-shadow-that-lacks-a-transaction.md](bug-h1401-a-shadow-that-lacks-a-transaction.md): a fill was refused transactions that its supplier had only just stored.
+- [bug-h1403-one-shard-fills-the-gate.md](bug-h1403-one-shard-fills-the-gate.md): transactions that waited for a stalled shard took all of a client's room for others.
 - [bug-h1282-blocks-too-large-for-a-round.md](bug-h1282-blocks-too-large-for-a-round.md): with thousands of proposals waiting, the council took 16 s for a block.
 - [bug-h1281-polls-crowd-out-proposals.md](bug-h1281-polls-crowd-out-proposals.md): the polls of a thousand servers used up what a councillor allows their firms.
 - [bug-h1040-slow-server-keeps-its-seats.md](bug-h1040-slow-server-keeps-its-seats.md): lag hardly showed a slow leader, and not at all a server with no seat.

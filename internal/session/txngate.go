@@ -53,7 +53,7 @@ func (g *txnGate) tick(now time.Duration) {
 			g.ended, g.quickest = g.ended+1, min(cmp.Or(g.quickest, MaxTimeout), now-a.since)
 			g.flow.goesOn(now)
 		}
-		return a.isOver || now-a.since > longestLife
+		return a.isOver || now-a.since > longestLife || a.isInOutage(now)
 	})
 	g.refuse(errGated, func(a gated) bool {
 		isShed := g.flow.isAtWork(now) && g.flow.hasOutlasted(&call{startedAt: a.since, deadline: a.deadline}, g.flow.hasShedWithin(overloadFor, now), now)
@@ -63,6 +63,17 @@ func (g *txnGate) tick(now time.Duration) {
 		return isShed || now >= a.deadline
 	})
 	g.release(now)
+}
+
+// isInOutage reports whether an attempt waits for a shard that has many calls, and answers none. Such attempts would take
+// all the room and cost the union nothing. In an overload a shard with so many calls answers some.
+func (a *txnAttempt) isInOutage(now time.Duration) bool {
+	for i := range a.parts {
+		if p := &a.parts[i]; p.call != nil && p.shard.count > fewCalls/4 && !a.s.seemsToServe(p.shard, now) {
+			return true
+		}
+	}
+	return false
 }
 
 // refuse fails some of those that wait. Their callers may start others meanwhile.
