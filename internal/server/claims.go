@@ -55,7 +55,25 @@ func (r *readers) take(from transport.Peer, f *frame.ClaimsAsk) {
 		i, r.firms = len(r.firms), append(r.firms, &firmAsks{firm: firm})
 	}
 	if q := r.firms[i]; q.bytes < mostAskBytes { // or else the client asks again
+		q.dropRepeated(a)
 		q.asks, q.bytes = append(q.asks, a), q.bytes+a.bytes
+	}
+}
+
+// dropRepeated forgets the parts that an impatient client now asks for again. To answer both would make it wait longer still.
+func (q *firmAsks) dropRepeated(a *claimsAsk) {
+	var shards map[charter.Shard]bool
+	for _, old := range q.asks {
+		if old.from != a.from || old.ID != a.ID {
+			continue
+		}
+		if shards == nil {
+			shards = map[charter.Shard]bool{}
+			for i := range a.Parts {
+				shards[a.Parts[i].Shard] = true
+			}
+		}
+		old.ready = slices.DeleteFunc(old.ready, func(p frame.Part) bool { return shards[p.Shard] })
 	}
 }
 

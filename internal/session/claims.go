@@ -20,6 +20,7 @@ type round struct {
 	frame.ClaimsAsk // with no parts
 	parts           []*part
 	byShard         map[charter.Shard]*part // those that are open
+	closedAt        time.Duration           // when a part last was, or 0
 	done            func()
 	stirred         func(revision uint64) // ends a quiet round in place of done
 }
@@ -117,6 +118,10 @@ func (r *round) tick(now time.Duration) {
 	if r.Quiet {
 		patience += quietStep
 	}
+	// While claims keep coming the servers are only busy, and to ask all three again would make that worse.
+	if r.closedAt != 0 && now-r.closedAt < minPatience {
+		patience = max(patience, busyClaimsPatience)
+	}
 	var again []*part
 	for _, p := range r.parts {
 		switch h := &r.s.shards[p.Shard]; {
@@ -148,7 +153,7 @@ func (r *round) conclude(p *part, now time.Duration) {
 			return
 		}
 	}
-	p.isClosed = true
+	p.isClosed, r.closedAt = true, now
 	delete(r.byShard, p.Shard)
 }
 

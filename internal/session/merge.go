@@ -14,7 +14,7 @@ import (
 
 // A merge gives rows of at most about mergeBytes, and asks for no more in one round. A watch of many shards may have more, up to
 // watchBytes, since with under shardLines and shardBytes for each it could not keep up with their writes.
-const mergeBytes, watchBytes, shardLines, shardBytes = 8 << 20, 48 << 20, 12, 24 << 10
+const mergeBytes, watchBytes, shardLines, shardBytes = 8 << 20, 48 << 20, 12, 256 << 10
 
 // After watchRounds a batch of changes ends where it has got to, so a watcher that passes over many others' changes keeps its progress.
 const watchRounds = 16
@@ -62,7 +62,7 @@ func (m *merge) begin(q reference.Query, done func()) {
 	lines := (m.limit + 1) / len(m.shards)
 	lines = min(lines+int(math.Sqrt(float64(lines))), m.limit+1)
 	if q.Changes {
-		m.limit, m.bytes = max(MaxLimit, 2*shardLines*len(m.shards)), min(max(mergeBytes, shardBytes*len(m.shards)), watchBytes)
+		m.limit, m.bytes = max(2*MaxLimit, 2*shardLines*len(m.shards)), min(max(mergeBytes, shardBytes*len(m.shards)), watchBytes)
 		lines = max(MaxLimit/len(m.shards), shardLines)
 	}
 	parts := make([]*part, len(m.shards))
@@ -114,14 +114,39 @@ func (m *merge) take(parts []*part) {
 	slices.SortFunc(m.rows, func(a, b placedRow) int { return strings.Compare(a.position, b.position) })
 	m.trim()
 	slices.SortStableFunc(m.unread, func(a, b unread) int { return strings.Compare(a.from, b.from) })
-	if m.rounds++; m.rounds >= watchRounds && m.query.Changes && len(m.unread) > 0 && m.query.Completed(m.unread[0].from) > m.query.After {
-		m.stop = min(m.stop, m.unread[0].from)
+	if m.rounds == 0 && m.query.Changes {
+		m.stopIfBehind(parts)
+	}
+	if m.rounds++; m.rounds >= watchRounds && m.query.Changes && len(m.unread) > 0 {
+		m.stopAt(m.unread[0].from)
 	}
 	if m.unread = slices.DeleteFunc(m.unread, func(u unread) bool { return u.from >= m.stop }); len(m.unread) == 0 {
 		m.done()
 		return
 	}
 	m.readOn()
+}
+
+// stopIfBehind ends a batch where a quarter of the shards have filled their shares, so that only the busiest need be asked again.
+// A claim with few changes does not count, or a rogue that is asked in many shards could make every batch short.
+func (m *merge) stopIfBehind(parts []*part) {
+	var ends []string
+	for _, p := range parts {
+		if len(p.rows) >= shardLines && p.end() < m.stop {
+			ends = append(ends, p.end())
+		}
+	}
+	if quarter := len(parts) / 4; quarter > 0 && quarter < len(ends) {
+		slices.Sort(ends)
+		m.stopAt(ends[quarter])
+	}
+}
+
+// stopAt ends a batch of changes early, if it has then made some progress.
+func (m *merge) stopAt(position string) {
+	if m.query.Completed(position) > m.query.After {
+		m.stop = min(m.stop, position)
+	}
 }
 
 // trim drops the rows that are beyond the limits, and sets the stop at the first. It never splits a revision's changes.

@@ -198,7 +198,13 @@ func (s *Session) Range(want Range, timeout time.Duration, done func(*Listing, e
 type Cursor struct {
 	Feed
 	IsQuiet bool // the last batch had no change
+
+	stride uint64 // how far the next batch may go, or 0 if that is not known
 }
+
+// strideChanges is about how many changes a watcher that is behind asks for at once. Asked for all that is settled,
+// the shards would give different stretches of time, and most of what they gave would be dropped.
+const strideChanges = MaxLimit * 3 / 4
 
 // Follow gives the cursor at the beginning of a feed. It confirms a fresh revision only once all the feed's shards are settled
 // through it, as the next write of a shard with a slow clock would otherwise fall before it.
@@ -221,7 +227,12 @@ func (s *Session) Follow(f Feed, timeout time.Duration, done func(Cursor, error)
 }
 
 // Pass moves the cursor past a batch.
-func (c *Cursor) Pass(b *Batch) { c.After, c.IsQuiet = b.Through, len(b.Changes) == 0 }
+func (c *Cursor) Pass(b *Batch) {
+	if c.stride = 0; len(b.Changes) > 0 {
+		c.stride = max(min((b.Through-c.After)/uint64(len(b.Changes)), uint64(time.Hour))*strideChanges, 2*uint64(watchStep))
+	}
+	c.After, c.IsQuiet = b.Through, len(b.Changes) == 0
+}
 
 // Changes reads the batch after a cursor.
 //
@@ -240,6 +251,9 @@ func (s *Session) Changes(c Cursor, timeout time.Duration, done func(*Batch, err
 		settled := uint64(reference.EndOfTime)
 		for _, shard := range m.shards {
 			settled = min(settled, s.shards[shard].reached)
+		}
+		if c.stride != 0 {
+			settled = min(settled, c.After+c.stride)
 		}
 		through := func(revision uint64) {
 			m.begin(reference.Query{Spans: spans, After: c.After, Through: revision, Changes: true}, func() { end(m.batch()) })

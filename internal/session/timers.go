@@ -127,6 +127,8 @@ func (s *Session) patientTime(shards int) time.Duration {
 const (
 	// A watch moves on by watchStep, or by quietStep while nothing changes. Each step may cost every shard a tick (journal/watch-ticks.md).
 	watchStep, quietStep = 150 * time.Millisecond, time.Second
+	// A round whose other parts are being answered waits so long for one. Servers keep an ask for longer.
+	busyClaimsPatience = 2 * time.Second
 	// For doubtFor after a member has failed to make a true claim, all three of each of its shards are asked.
 	doubtFor     = 5 * time.Second
 	disputeEvery = 500 * time.Millisecond // at most one of a server's claims is handed to the others

@@ -7,23 +7,11 @@ import (
 	"math"
 	"slices"
 
-	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/reference"
 )
 
-const (
-	// After seekAfter versions of one key, a walk seeks past the rest.
-	seekAfter = 64
-	// The rows of between fewestTogether and mostTogether keys are read together, which takes a third of the time.
-	fewestTogether, mostTogether = 4, 256
-)
-
-// A candidate is a key that a walk is about to visit, with what has been read of it.
-type candidate struct {
-	version
-	stored versionRow
-	value  reference.Value
-}
+// After seekAfter versions of one key, a walk seeks past the rest.
+const seekAfter = 64
 
 // walkKeys merges the index by key with the versions in memory.
 func (w *walker) walkKeys() {
@@ -89,76 +77,41 @@ func (w *walker) scanKeys(from, to string, each func(*version)) (next string) {
 
 // addCandidate visits the candidates once they are many, or the walk may end at the last.
 func (w *walker) addCandidate(v *version) {
-	w.candidates = append(w.candidates, candidate{version: *v})
-	if len(w.candidates) > min(w.Lines-len(w.extract.Lines), mostTogether) || string(v.key) >= w.Stop || w.steps >= mostSteps || w.isSpent {
+	w.candidates = append(w.candidates, *v)
+	if len(w.candidates) > w.groupSize() || string(v.key) >= w.Stop || w.steps >= mostSteps {
 		w.visitCandidates()
 	}
 }
 
+// visitCandidates takes each key's version, if the query picks one. An index is believed only about what this copy has run itself. For the rest the trie decides.
 func (w *walker) visitCandidates() {
-	if len(w.candidates) >= fewestTogether && !w.hasEnded() {
-		if w.extract.Lines == nil && len(w.candidates) > mostTogether {
-			w.expect(w.Lines)
+	list := w.candidates
+	if w.candidates = list[:0]; w.hasEnded() {
+		return
+	}
+	if w.extract.Lines == nil && len(list) > mostTogether {
+		w.expect(w.Lines)
+	}
+	isPicked := func(i int) bool { return list[i].Revision > max(w.fetchedClock, w.Query.After) }
+	stored := w.readTogether(rowVersion, len(list), func(i int) (uint64, bool) { return list[i].slot, isPicked(i) && list[i].encoded == nil })
+	values := w.readTogether(rowValue, len(list), func(i int) (uint64, bool) { return list[i].slot, isPicked(i) })
+	for i := 0; i < len(list) && w.enter(string(list[i].key)); i++ {
+		if v := &list[i]; isPicked(i) {
+			w.take(string(v.key), w.openRead(v, stored.at(i)), v.slot, values.at(i))
+		} else if v.Revision <= w.fetchedClock {
+			w.visitByTrie(v.key)
 		}
-		w.readCandidates()
+		w.hasMoved = true
 	}
-	for i := range w.candidates {
-		c := &w.candidates[i]
-		w.isSpent = w.isSpent || c.stored == nil && c.value == nil && w.IsLate() // what has been read is not wasted
-		w.visitKey(c)
-	}
-	w.candidates = w.candidates[:0]
 	w.checkEffort()
 }
 
-// readCandidates reads ahead the rows that their visits would read one by one, as far as the walk's bytes and time go.
-func (w *walker) readCandidates() {
-	keys, owners := make([]disk.BulkKey, 0, 2*len(w.candidates)), make([]*candidate, 0, 2*len(w.candidates))
-	want := func(kind byte, c *candidate) {
-		keys, owners = append(keys, disk.BulkOf(kind, uint32(w.shard), c.slot)), append(owners, c)
+func (w *walker) visitByTrie(key []byte) {
+	if link := w.linkOf(key); link.Revision > w.Query.After {
+		row, slot := w.follow(link)
+		w.take(string(key), row, slot, nil)
 	}
-	for i := range w.candidates {
-		c := &w.candidates[i]
-		if c.Revision <= max(w.fetchedClock, w.Query.After) {
-			continue
-		}
-		if c.encoded == nil {
-			want(rowVersion, c)
-		}
-		if w.Detail >= reference.WithValues && w.newValues[c.slot] == nil {
-			want(rowValue, c)
-		}
-	}
-	room := w.Bytes
-	w.store.fail(disk.GetAll(w.store.disk, keys, func(i int, row []byte) bool {
-		if row = bytes.Clone(row); keys[i].Kind() == rowVersion {
-			owners[i].stored = row
-		} else {
-			owners[i].value, room = row, room-len(row)
-		}
-		return room >= 0 && (i%16 != 15 || !w.IsLate())
-	}))
-}
-
-// visitKey takes a key's version, if the query picks one. An index is believed only about what this copy has run itself. For the rest the trie decides.
-func (w *walker) visitKey(v *candidate) {
-	position := string(v.key)
-	if !w.enter(position) {
-		return
-	}
-	if v.Revision <= w.fetchedClock {
-		if link := w.linkOf(v.key); link.Revision > w.Query.After {
-			row, slot := w.follow(link)
-			w.take(position, row, slot)
-		}
-	} else if v.Revision > w.Query.After {
-		row := w.openRead(&v.version, v.stored)
-		if row.Record.Exists() {
-			row.Value = v.value
-		}
-		w.take(position, row, v.slot)
-	}
-	w.hasMoved = true
+	w.checkEffort()
 }
 
 // linkOf returns the link to a key's version at the query's revision, which is zero if it had none yet. It never takes the absence

@@ -8,6 +8,7 @@ import (
 	"sort"
 
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -35,11 +36,15 @@ type walker struct {
 	isSpent  bool // it has used up its steps or its time
 	lacks    bool
 
-	candidates []candidate
+	candidates []version // the keys that it is about to visit
 }
 
-// mostSteps bounds a walk that finds nothing to take.
-const mostSteps = 16 << 10
+const (
+	// mostSteps bounds a walk that finds nothing to take.
+	mostSteps = 16 << 10
+	// The rows of between fewestTogether and about mostTogether versions are read together, which takes a third of the time.
+	fewestTogether, mostTogether = 4, 128
+)
 
 // Walk returns an extract, and its rows if the walk asks for any. The query's revision must be [Copy.Settled] and not
 // [Copy.Compacted]. It fails if the copy has yet to fetch something that it needs.
@@ -68,7 +73,45 @@ func (w *walker) hasEnded() bool { return w.extract.End != "" || w.lacks || w.st
 
 func (w *walker) endAt(position string) { w.extract.End = cmp.Or(w.extract.End, position) }
 
+// checkEffort follows each group, and each row that is read by itself. So what has been read together is not wasted.
 func (w *walker) checkEffort() { w.isSpent = w.steps >= mostSteps || w.IsLate() }
+
+// groupSize returns how many versions may be gathered before the next ends their group.
+func (w *walker) groupSize() int {
+	if w.isSpent {
+		return 0
+	}
+	return min(w.Lines-len(w.extract.Lines), mostTogether)
+}
+
+// readRows are rows by their places in a group. One that is nil or missing has not been read.
+type readRows [][]byte
+
+func (r readRows) at(i int) []byte {
+	if i >= len(r) {
+		return nil
+	}
+	return r[i]
+}
+
+// readTogether reads ahead a kind of row for those of n versions that want it. Values are read only as far as the walk's bytes and time go.
+func (w *walker) readTogether(kind byte, n int, slotOf func(i int) (slot uint64, isWanted bool)) readRows {
+	if n < fewestTogether || kind == rowValue && w.Detail < reference.WithValues {
+		return nil
+	}
+	keys, places := make([]disk.BulkKey, 0, n), make([]int, 0, n)
+	for i := range n {
+		if slot, isWanted := slotOf(i); isWanted && (kind != rowValue || w.newValues[slot] == nil) {
+			keys, places = append(keys, disk.BulkOf(kind, uint32(w.shard), slot)), append(places, i)
+		}
+	}
+	rows, room := make(readRows, n), w.Bytes
+	w.store.fail(disk.GetAll(w.store.disk, keys, func(i int, row []byte) bool {
+		rows[places[i]], room = bytes.Clone(row), room-len(row)
+		return kind != rowValue || room >= 0 && (i%16 != 15 || !w.IsLate())
+	}))
+	return rows
+}
 
 // enter reports whether the walk goes on to a position, and otherwise ends it there.
 func (w *walker) enter(position string) bool {
@@ -80,8 +123,12 @@ func (w *walker) enter(position string) bool {
 }
 
 // take adds the version at a position that the walk has entered, or ends the walk there if its row is too large.
-func (w *walker) take(position string, row reference.Row, slot uint64) {
+// Its value is nil unless that has been read already.
+func (w *walker) take(position string, row reference.Row, slot uint64, value reference.Value) {
 	if w.Detail != reference.NoRows {
+		if row.Record.Exists() {
+			row.Value = value
+		}
 		w.complete(&row, slot, w.Detail)
 		if w.Bytes -= row.Size(); w.Bytes < 0 && (w.hasMoved || !w.Advances) {
 			w.endAt(position)
@@ -95,6 +142,7 @@ func (w *walker) take(position string, row reference.Row, slot uint64) {
 func (w *walker) complete(row *reference.Row, slot uint64, d reference.Detail) {
 	if d >= reference.WithValues && row.Record.Exists() && row.Value == nil {
 		row.Value = w.valueAt(slot)
+		w.checkEffort()
 		w.lacks = w.lacks || row.Value == nil
 	}
 	if d == reference.WithPrevious && row.Replaces.Revision != 0 {
@@ -118,6 +166,7 @@ func (w *walker) openRead(v *version, stored versionRow) reference.Row {
 		encoded = stored.encoded()
 	} else if encoded == nil {
 		encoded = versionRow(w.get(rowVersion, v.slot)).encoded()
+		w.checkEffort()
 	}
 	row, err := reference.NewRow(encoded)
 	w.lacks = w.lacks || err != nil || row.Record.Revision != v.Revision
@@ -157,10 +206,12 @@ func (w *walker) walkChanges() {
 	recent := w.unstored(after)
 	slices.SortFunc(recent, func(a, b *version) int { return cmp.Compare(a.Revision, b.Revision) })
 	w.expect(min(len(recent), w.Lines))
-	together := make([]*version, 0, 4)
+	var together []*version
+	last := w.Query.Completed(w.Stop) + 1
 	add := func(v *version) {
-		if len(together) > 0 && together[0].Revision != v.Revision {
-			w.visitRevision(together)
+		// A group ends between two revisions, once it is large or the walk may end in it.
+		if n := len(together); n > 0 && together[n-1].Revision != v.Revision && (n > w.groupSize() || together[n-1].Revision > last) {
+			w.visitChanges(together)
 			together = together[:0]
 		}
 		together = append(together, v)
@@ -181,34 +232,47 @@ func (w *walker) walkChanges() {
 		})
 	}
 	addRecent(w.Query.Through)
-	w.visitRevision(together)
+	w.visitChanges(together)
 }
 
-// visitRevision takes the versions of one transaction, in order of key. A fill that was given up may have stored one that is also in memory.
+// visitChanges takes the versions of some whole revisions, in order. A fill that was given up may have stored one that is also in memory.
+func (w *walker) visitChanges(versions []*version) {
+	if w.hasEnded() {
+		return
+	}
+	list := w.openAll(versions)
+	slices.SortFunc(list, func(a, b *opened) int {
+		return cmp.Or(cmp.Compare(a.Record.Revision, b.Record.Revision), bytes.Compare(a.Key, b.Key))
+	})
+	list = slices.CompactFunc(list, func(a, b *opened) bool { return a.Record.Revision == b.Record.Revision && bytes.Equal(a.Key, b.Key) })
+	values := w.readTogether(rowValue, len(list), func(i int) (uint64, bool) { return list[i].slot, list[i].Key != nil })
+	for i, v := range list {
+		if position := w.Query.Position(v.Key, v.Record.Revision); position >= w.Start && w.enter(position) {
+			if v.Key != nil {
+				w.take(position, v.Row, v.slot, values.at(i))
+			}
+			w.steps, w.hasMoved = w.steps+1, true
+		}
+	}
+	w.checkEffort()
+}
+
+type opened struct {
+	reference.Row
+	slot uint64
+}
+
+// openAll returns the rows of some changes.
 //
 // Attack: a reader has each claim end at once, and so learns from the ends which keys have changed. Defence: a key outside the query's spans
 // stands at the very beginning of its revision, with no name.
-func (w *walker) visitRevision(versions []*version) {
-	type opened struct {
-		reference.Row
-		slot uint64
-	}
-	list := make([]opened, 0, 2)
-	for _, v := range versions {
-		row := w.open(v)
-		if !w.Query.Spans.Has(row.Key) {
-			row.Key = nil
-		}
-		list = append(list, opened{row, v.slot})
-	}
-	slices.SortFunc(list, func(a, b opened) int { return bytes.Compare(a.Key, b.Key) })
-	for _, v := range slices.CompactFunc(list, func(a, b opened) bool { return bytes.Equal(a.Key, b.Key) }) {
-		if position := w.Query.Position(v.Key, v.Record.Revision); position >= w.Start && w.enter(position) {
-			if v.Key != nil {
-				w.take(position, v.Row, v.slot)
-			}
-			w.steps, w.hasMoved = w.steps+1, true
-			w.checkEffort()
+func (w *walker) openAll(versions []*version) []*opened {
+	stored := w.readTogether(rowVersion, len(versions), func(i int) (uint64, bool) { return versions[i].slot, versions[i].encoded == nil })
+	list := make([]*opened, len(versions))
+	for i, v := range versions {
+		if list[i] = (&opened{w.openRead(v, stored.at(i)), v.slot}); !w.Query.Spans.Has(list[i].Key) {
+			list[i].Key = nil
 		}
 	}
+	return list
 }

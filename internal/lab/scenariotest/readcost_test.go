@@ -2,6 +2,7 @@ package scenariotest
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
@@ -75,6 +76,25 @@ func TestWatchersThatShareAWalkGetWhatEachAskedFor(t *testing.T) {
 			if got := changes[0]; len(changes) != 1 || string(got.Value) != "second" || (got.Previous != nil) != previous {
 				s.Errorf("a watcher with Previous=%v got %+v", previous, changes)
 			}
+		}
+	})
+}
+
+func TestAWatcherThatIsBehindGetsEveryStoredChangeOnce(t *testing.T) {
+	const changes = 300 // more than are read together
+	play(t, sim.Setting{}, func(s *scene) {
+		after := s.put(alice, "k", "before")
+		s.writeMany(reference.Put, changes)
+		s.Wait(12 * second) // for a checkpoint
+		w := s.watch(after)
+		s.put(alice, "z", "last")
+		s.await("the watcher has caught up", 10*second, func() bool { return slices.Contains(w.seen, "z=last") })
+		var want []string
+		for i := range changes {
+			want = append(want, fmt.Sprintf("%s=%[1]s", numberedKey(i)))
+		}
+		if got := slices.Sorted(slices.Values(w.seen)); !slices.Equal(got, append(want, "z=last")) {
+			s.Errorf("the watcher has seen %q", got)
 		}
 	})
 }
