@@ -165,9 +165,12 @@ func counts(t *testing.T, clients ...*etcd.Client) {
 func transfers(t *testing.T, clients ...*etcd.Client) {
 	const accounts, each = 3, 3
 	account := func(n int) string { return fmt.Sprint("bank/", n%accounts) }
+	// One transaction opens them all. Shards' clocks differ, so after three puts an STM could first read at a revision between two.
+	var opening []etcd.Op
 	for n := range accounts {
-		must(clients[0].Put(t.Context(), account(n), "100"))
+		opening = append(opening, etcd.OpPut(account(n), "100"))
 	}
+	must(clients[0].Txn(t.Context()).Then(opening...).Commit())
 	var wg sync.WaitGroup
 	for n := range accounts {
 		wg.Go(func() {
