@@ -216,6 +216,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h1041-block-after-block.md](bug-h1041-block-after-block.md): a busy council took the servers' processors.
 - [bug-h1042-one-frame-for-each-sweep.md](bug-h1042-one-frame-for-each-sweep.md): vouches queued behind frames that sweeps do not take.
 - [bug-h760-survivor-without-the-base.md](bug-h760-survivor-without-the-base.md): `status` advised for ever a survivor that could not close.
+- [failures-at-the-peak.md](failures-at-the-peak.md): a firm's death and an overload on 32 cores, and a rogue for an hour.
 - [going-home.md](going-home.md): H1260 to H1265, the last open; a returning server sets the pace of its shards, and windows lend each other room.
 - [failover-under-load.md](failover-under-load.md): statuses, small fetches and a trickle of epochs made a failover feed on itself.
 - [bug-a1200-fork-that-was-set-aside.md](bug-a1200-fork-that-was-set-aside.md): a follower that crashed in the next epoch never showed its side of a fork.
