@@ -9,3 +9,4 @@ With 100 shards and 400 payments a second, payments failed for six seconds from 
 
 Now a shard waits a second for each shard, and then asks one a second. It asks faster only as it keeps more than 32 transactions for each shard, as a busy account does.
 The price is that it remembers transactions for longer: with 2,000 shards, up to about 70 minutes. The test is `TestShardsGatherTheirReportsAFewAtATime`.
+In the same run afterwards no payment failed once reports began, at second 110. Some did from second 80 to 89, while we were compiling on the same cores, and we have no cleaner run.

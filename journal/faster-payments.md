@@ -38,7 +38,25 @@ All of them against none, alternately, by [the manual's commands](../docs/perfor
 | None | 186, 105, 109 | 1,029, 167, 197 | 54, 18, 60 | 93.1%, 98.0%, 98.6% | failed |
 | All | 119, 116, 90 | 241, 256, 139 | 50, 55, 10 | 99.9%, 99.1%, 99.8% | 748, 1,159, 805 |
 
-**The steady figures show no gain beyond the noise.**
+**The steady figures show no gain beyond the noise.** Nor do they among a million accounts, later and on a quiet host. So it is not these changes that brought those near 10,000 a second:
+the earlier runs were of 5 s, and the common path has changed since. The last column is for single keys, from 3 s of `--shifting --keys 20000 --rate 100000`.
+
+| | Made a second | Refused | Median, ms | Servers' µs for a payment | For a single call |
+|---|--:|--:|--:|--:|--:|
+| None | 9,614, 9,872, 9,899 | 4,302, 0, 48 | 657, 260, 283 | 2,321, 2,155, 2,161 | 157, 156, 159 |
+| All | 9,874, 9,902, 9,547 | 0, 0, 0 | 254, 232, 324 | 2,125, 2,130, 2,163 | 156, 154, 155 |
+
+## Do disks level off?
+
+They could not in 200 s, since a server keeps its own seals for ten minutes at least. This is one run, which we stopped at 990 s for lack of room, so its books were not checked:
+
+    ledgerwatch-lab bench --servers 4 --firms 4 --shards 100 --value-size 200 --timeout 5s --payments 10000 --rate 400 --duration 1020s --retention 10s --history 1m
+
+| Second | 60 | 300 | 600 | 780 | 990 |
+|---|--:|--:|--:|--:|--:|
+| MiB in all | 1,172 | 2,538 | 4,303 | 4,388 | 4,959 |
+
+After ten minutes the growth falls from 15 kB for each payment offered to 4.4 kB. It cannot stop, as each leaves a record for ever on three servers. By arithmetic that is about as much; we did not look at the rows.
 
 ## What failed
 
