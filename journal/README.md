@@ -80,7 +80,9 @@ But two signatures of three are not final, and the patches for that never conver
 - [keeping-receipts.md](keeping-receipts.md): receipts and confirmation for every caller. *Partly superseded.*
 - [range-claims.md](range-claims.md): exports from ranges that two members sign, and an import that only creates. *Partly superseded.*
 - [claims.md](claims.md): one kind of claim for old reads, listings, watches and exports, and the proof of a false one.
-- [watch-ticks.md](watch-ticks.md): shards tick only for a watcher that has a change to give, and what eight watchers cost.
+- [watch-ticks.md](watch-ticks.md): shards tick only for a watcher that has a change to give, and what eight watchers cost. *Partly superseded.*
+- [cheaper-claims.md](cheaper-claims.md): rows read in groups, and one walk for all watchers.
+- [through-gateways.md](through-gateways.md): the main job beside etcd, and why shorter batches do not pay.
 - [sharing-watches.md](sharing-watches.md): a gateway's watchers share one subscription, and a slow one has no queue.
 - [grpc-server.md](grpc-server.md): grpc-go nearly doubles what a gateway costs, so our own server learnt streams.
 - [cheaper-calls.md](cheaper-calls.md): what a plain call costs a gateway at each door, and the union beside etcd.
@@ -193,6 +195,7 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Hangs and other broken promises (H)**
 
+- [bug-h1320-a-watcher-that-never-catches-up.md](bug-h1320-a-watcher-that-never-catches-up.md): watchers that had fallen behind asked again faster than servers could answer.
 - [bug-h1340-all-reports-at-once.md](bug-h1340-all-reports-at-once.md): steady payments failed for seconds whenever the shards came to forget them.
 - [bug-h1341-overload-among-many-accounts.md](bug-h1341-overload-among-many-accounts.md): nothing held an excess of payments back, and nearly none were made.
 - [bug-h1224-true-but-empty-claims.md](bug-h1224-true-but-empty-claims.md): one leader could stop every listing and watch, and sign nothing false.

@@ -1165,3 +1165,6 @@ These were judged apart from their authors. Where a verdict names a rule that wa
 | `rehearse upgrade` builds an earlier commit | Stricter than a build tag on the present source |
 | The plants `answer-pending` and `stand-in-tail` | The same faults, at the lines to which their code has moved |
 | blackbox's watcher by etcd's API asks for progress when it opens | Due: a stint was seldom as long as the five seconds between notices. Its limit of a minute stands, and each reply to the request is judged as a batch, which is stricter. But nothing then tested the notices that come unasked, so the gateway's test of watches now waits for one |
+
+The gateway's test of STM transfers now opens its accounts in one transaction. On a crowded machine a transfer first read at a revision before another shard's put, and the test could not parse the absent balance.
+A read was that early in 6 of 1,811 tries, and each was true at its revision. The transfers and their checks are unchanged. Nobody else has judged this change yet.

@@ -1,6 +1,6 @@
 # What a watch of 2,000 shards costs
 
-> **Current.**
+> **Partly superseded** by [cheaper-claims.md](cheaper-claims.md): eight watchers now keep up, and cost less.
 
 ## The problem
 
