@@ -223,6 +223,9 @@ The README lists [those that are open](../README.md#known-issues).
 - [going-home.md](going-home.md): H1260 to H1265, the last open; a returning server sets the pace of its shards, and windows lend each other room.
 - [failover-under-load.md](failover-under-load.md): statuses, small fetches and a trickle of epochs made a failover feed on itself.
 - [bug-a1200-fork-that-was-set-aside.md](bug-a1200-fork-that-was-set-aside.md): a follower that crashed in the next epoch never showed its side of a fork.
+- [bug-h1201-empty-era-beside-a-ledger.md](bug-h1201-empty-era-beside-a-ledger.md): a stand-in at the head of an empty `recover` never began the era.
+- [bug-w1202-late-pings-set-clocks-back.md](bug-w1202-late-pings-set-clocks-back.md): a late ping acted as a wrong clock.
+- [bug-a1203-answers-that-were-asked-again.md](bug-a1203-answers-that-were-asked-again.md): a member's first answer was dropped unchecked.
 - [bug-h805-followers-that-cannot-close.md](bug-h805-followers-that-cannot-close.md): a rogue leader gave a follower with a wrong clock a time that the other would not take.
 - [bug-l761-tail-of-an-earlier-epoch.md](bug-l761-tail-of-an-earlier-epoch.md): a `recover` dropped writes that a sound disk held from an earlier epoch.
 - [bug-h660-no-recover-beside-a-rogue.md](bug-h660-no-recover-beside-a-rogue.md): no tool offered a way out for a shard that a rogue held beside a lost disk.

@@ -64,6 +64,8 @@ type SeatStatus struct {
 	LacksBase bool `json:",omitempty"`
 	// SeeksBase says that it lacks that ledger, and has yet to get it or to give up.
 	SeeksBase bool `json:",omitempty"`
+	// HasEntries says that it has some ledger, and so would not begin an empty era.
+	HasEntries bool `json:",omitempty"`
 	// Stamp changes with the copy. Exhausted has the Stamp of each server that has answered this one in full, and has had nothing more for it.
 	Stamp     uint64                `json:",omitempty"`
 	Exhausted map[charter.ID]uint64 `json:",omitempty"`

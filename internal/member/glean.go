@@ -9,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/fetch"
+	"quayside.example/ledgerwatch/internal/transport"
 )
 
 // A gleaning is how a server makes sure that no other has more to give it, while a shard lacks its records and nothing else gets it further.
@@ -68,6 +69,9 @@ func (f *filler) glean(now time.Duration) bool {
 		return false
 	}
 	g.from, g.round = g.round[0], g.round[1:]
+	if m.standing.placeOf(g.from) < 0 && m.epoch.Number > 0 { // nobody else tells it
+		m.srv.Out.Tell(transport.Peer{Member: g.from}, m.epoch)
+	}
 	from := fetch.Source{Server: g.from, Urgent: true, Wait: 2 * m.srv.Peers.Timeout(), Stamped: func(s uint64) { g.stamps = append(g.stamps, s) }}
 	if m.isSeated() && !m.hasBase() {
 		f.reachBase(from)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // Describe adds this shard to a server's status.
@@ -31,7 +32,7 @@ func (m *Member) Describe(status *frame.Status, withRemains bool) {
 		proof, isAdvancing := held(m.copy, m.epoch), isBehind && !m.filler.hasAskedAll() || m.state == Joining
 		seat.LacksBase = m.lacksBase() && !isAdvancing
 		seat.SeeksBase = m.isSeated() && !m.hasBase() && !seat.LacksBase
-		seat.Final = m.copy.Final().Index
+		seat.Final, seat.HasEntries = m.copy.Final().Index, !m.copy.MayBeginAt(reference.Point{})
 		seat.Stamp, seat.Exhausted = m.stamp(), maps.Clone(m.filler.exhausted())
 		if seat.HasReceipt = len(proof) > 0; withRemains && len(status.Seats) < mostReceipts && !isAdvancing {
 			seat.Receipt, seat.Tail = proof, m.shownTail()

@@ -162,6 +162,9 @@ func (p *Peer) Pinged(now time.Duration, incarnation chain.Incarnation, clock re
 	if incarnation == p.incarnation && !p.closed {
 		p.waited(now - p.heard - p.respite)
 		p.wasLate(now - p.heard - p.respite - PingEvery)
+		if expected := p.Clock(now - (now-p.heard)/driftOneIn); expected > clock {
+			clock = min(expected, clock+reference.Time(latestPing))
+		}
 	}
 	p.heard, p.incarnation, p.clock, p.leaving, p.closed, p.respite = now, incarnation, clock, leaving, false, 0
 }
@@ -201,7 +204,12 @@ func (p *Peer) IsSilent(now time.Duration) bool {
 // IsLeaving reports whether its last ping announced a planned stop.
 func (p *Peer) IsLeaving() bool { return p.leaving }
 
-// Clock estimates what its clock shows now, erring early. It is 0 if no ping has come.
+// A ping that is behind its predecessors is taken to be late, by up to latestPing. Otherwise a shard's clock would lag by each ping's wait,
+// and a write there could get a lower revision than an earlier one elsewhere. If the clock was set back instead, a follower still takes such a time,
+// and the error wears off at one part in driftOneIn.
+const latestPing, driftOneIn = 80 * time.Millisecond, 1000
+
+// Clock estimates what its clock shows now. It is 0 if no ping has come.
 func (p *Peer) Clock(now time.Duration) reference.Time {
 	if p.clock == 0 {
 		return 0

@@ -7,6 +7,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/policy"
+	"quayside.example/ledgerwatch/reference"
 )
 
 func lineup(leader, a, b int) policy.Lineup {
@@ -193,6 +194,21 @@ func TestAServerStuttersForAsLongAsItIsTheLatest(t *testing.T) {
 		}
 		if ps.Watch(1, now).Stutters() != step.stutters {
 			t.Errorf("with syncs of %v beside %v, it should be %v that it stutters", step.own, step.others, step.stutters)
+		}
+	}
+}
+
+// W1202.
+func TestALatePingDoesNotSetAClockBack(t *testing.T) {
+	ps := policy.Peers{FirmOf: firmOf}
+	p, now := ps.Watch(1, 0), time.Minute
+	for _, c := range []struct{ behind, least, most time.Duration }{
+		{0, 0, 0}, {40 * time.Millisecond, 0, time.Millisecond}, {time.Second, 901 * time.Millisecond, time.Second},
+	} {
+		now += policy.PingEvery
+		p.Pinged(now, chain.Incarnation{}, reference.Time(now-c.behind), false)
+		if got := now - time.Duration(p.Clock(now)); got < c.least || got > c.most {
+			t.Errorf("a ping that is %v behind puts the clock %v behind", c.behind, got)
 		}
 	}
 }

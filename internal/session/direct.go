@@ -59,6 +59,7 @@ type directRead struct {
 	replies [charter.Seats]reply
 	asOf    uint64 // the entry about which members have been asked again, or 0
 	repeats int
+	earlier []reply // of members that were asked again
 	askedAt time.Duration
 	found   []byte // the result of the ordered path, if it has had one
 }
@@ -295,6 +296,7 @@ func (s *Session) accept(r *directRead, now time.Duration) (ok bool) {
 	}
 	s.sample(nil, r, len(shown.Value))
 	s.sampleAnswer(r, now)
+	s.reviewEarlier(r, &shown.Record, now)
 	s.forget(r)
 	s.underWay--
 	s.endRead(r, result, nil)
@@ -326,10 +328,10 @@ func (s *Session) askAgain(r *directRead, now time.Duration) (ok bool) {
 	if len(behind) == 0 {
 		return false
 	}
-	s.sampleAnswer(r, now)
 	r.asOf, r.repeats, r.askedAt = longest.Point.Index, r.repeats+1, now
 	for _, seat := range behind {
 		p := s.receiver(r.epoch.Seats[seat].Server)
+		r.earlier = append(r.earlier, r.replies[seat])
 		r.replies[seat], p.reader.batch = reply{}, append(p.reader.batch, r)
 	}
 	return true
@@ -392,6 +394,7 @@ type reader struct {
 	// After it has kept a read waiting, its shards are read by the ordered path for a while, where its peers see any delay.
 	avoidedUntil, avoidedFor time.Duration
 	checkAt                  time.Duration // when one of its seals is next checked in any case
+	doubtsPaidAt             time.Duration // see [Session.reviewEarlier]
 }
 
 // avoidSilent avoids the members that have not replied to a read, twice as long if they were only just avoided. Then it challenges them too.

@@ -21,9 +21,10 @@ type Disk struct {
 	Receipt epoch.Rank
 	Unshown bool
 	// Base is where the shard could begin again from this disk: at its tail, if that is beyond the receipt.
-	Base  epoch.Rank
-	end   uint64 // of its ledger, by its own word, which can count against it and never for it
-	final uint64 // the index of its newest receipt, with or without the records
+	Base       epoch.Rank
+	end        uint64 // of its ledger, by its own word, which can count against it and never for it
+	final      uint64 // the index of its newest receipt, with or without the records
+	hasEntries bool   // see [frame.SeatStatus]
 	// isStranded says that it is a member with its own disk, which nobody supplies with the epoch's base. So it cannot close the epoch.
 	isStranded bool
 	// hasAll says that it is a full member with its own disk, which needs nothing from others.
@@ -76,7 +77,7 @@ func (v *survey) rankDisks(c *charter.Checker, h *ShardStatus) (disks []Disk) {
 		switch {
 		case r.Starting || isListed && isMember && seat.Epoch != h.Epoch:
 		case isListed:
-			d := Disk{Server: id, State: seat.State, Full: seat.Full, Unshown: seat.HasReceipt, end: seat.End, stamp: seat.Stamp, exhausted: seat.Exhausted}
+			d := Disk{Server: id, State: seat.State, Full: seat.Full, Unshown: seat.HasReceipt, end: seat.End, hasEntries: seat.HasEntries, stamp: seat.Stamp, exhausted: seat.Exhausted}
 			if shard, rank, err := epoch.OpenRank(c, seat.Receipt); err == nil && shard == h.Shard {
 				d.Receipt, d.Unshown = rank, false
 			}
@@ -245,7 +246,14 @@ func (h ShardStatus) CheckGathered(c *charter.Charter, gone ...charter.ID) error
 // reseat returns servers of three firms that answer, of which the first has the best disk, and that disk's base.
 func (p *rescue) reseat() (seats []string, base epoch.Rank) {
 	best, firms := p.best(), map[charter.Firm]bool{}
-	for _, id := range slices.Concat([]charter.ID{best.Server}, p.charter.Candidates(p.Shard), p.charter.Active()) {
+	order := slices.Concat([]charter.ID{best.Server}, p.charter.Candidates(p.Shard), p.charter.Active())
+	if best.Base.Index == 0 { // a copy with a ledger never begins an empty era, so those come last
+		hasEntries := func(id charter.ID) bool {
+			return slices.ContainsFunc(p.Disks, func(d Disk) bool { return d.Server == id && d.hasEntries })
+		}
+		order = append(slices.DeleteFunc(slices.Clone(order), hasEntries), order...)
+	}
+	for _, id := range order {
 		answers := slices.ContainsFunc(p.status.Servers, func(s ServerStatus) bool { return s.ID == id && s.Reachable })
 		if !answers || p.isGone(id) || slices.Contains(p.Frozen, id) || len(seats) == charter.Seats {
 			continue

@@ -12,10 +12,31 @@ import (
 // review hands in the answers to a read that was not accepted, but for those that the ordered path or another member bears out.
 func (s *Session) review(r *directRead, now time.Duration) {
 	s.forget(r)
+	var record *reference.Record
+	if found, err := reference.ParseResult(r.found); err == nil {
+		record = &found.Record
+	}
+	s.reviewEarlier(r, record, now)
 	for seat := range r.replies {
 		if r.replies[seat].frame != nil && (r.epoch != r.shard.epoch() || r.isOdd() || !r.isBorneOut(seat)) {
 			s.handInAnswer(r, seat, now)
 		}
+	}
+}
+
+// reviewEarlier hands in the answers of members that were asked again: each that the read's record contradicts, or all if it found none.
+// The rest are nearly always true and may be very many, so each server's go at a bounded rate.
+func (s *Session) reviewEarlier(r *directRead, found *reference.Record, now time.Duration) {
+	for _, p := range r.earlier {
+		v, by := p.said(), s.peer(p.frame.Parcel.Seal.Server)
+		switch paidAt := max(by.reader.doubtsPaidAt, now); {
+		case found == nil || found.Index <= v.Point.Index && epoch.RecordHash(found) != v.Answer.Record:
+		case paidAt < now+doubtsAtOnce*doubtEvery:
+			by.reader.doubtsPaidAt = paidAt + doubtEvery
+		default:
+			continue
+		}
+		s.handInOne(by, new(p.frame.Signed(p.index)), &r.request, now)
 	}
 }
 

@@ -133,3 +133,6 @@ const (
 	doubtFor     = 5 * time.Second
 	disputeEvery = 500 * time.Millisecond // at most one of a server's claims is handed to the others
 )
+
+// Of one server's answers that were overtaken and may be true, one is handed in each doubtEvery, after a burst of doubtsAtOnce.
+const doubtEvery, doubtsAtOnce = 500 * time.Millisecond, 64

@@ -150,6 +150,28 @@ func TestAnAnswerFromBeforeACheckpointNamesTheOneBefore(t *testing.T) {
 	})
 }
 
+// A1203.
+func TestALieIsProvenThoughItsTellerIsAskedAgain(t *testing.T) {
+	play(t, sim.Setting{Rogue: b}, func(s *scene) {
+		s.expectDirect(bob, "k", "old") // which uses up the sample
+		sendEntries := holdBack[*frame.Statements](s, a, b)
+		s.begin(alice, put("k", "new"))
+		hasLied := false
+		s.Tamper(func(from, _ charter.ID, f frame.Frame) frame.Frame {
+			if answers, ok := f.(*frame.Answers); ok && from == b && !hasLied {
+				hasLied = true
+				sendEntries()
+				lie := s.misanswer(answers, new(frame.Shown))
+				lie.Shown[0] = nil
+				return lie
+			}
+			return f
+		})
+		s.expectDirect(bob, "k", "new")
+		s.await("it is proven", 5*second, func() bool { return s.Node(c).Docket().IsExposed(b) })
+	})
+}
+
 func TestFollowersAreNotAskedForARecordThatTheyHavePassed(t *testing.T) {
 	play(t, sim.Setting{Rogue: a}, func(s *scene) {
 		answers := keep[*frame.Answers](s)

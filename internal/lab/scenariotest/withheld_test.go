@@ -67,3 +67,16 @@ func TestAFormerReserveWithTheLastRecordsIsGivenTheLedger(t *testing.T) {
 		t.Error(breach)
 	}
 }
+
+// H1201. A copy with a ledger never begins an empty era, so the stand-in must not be the first of the three.
+func TestAShardBeginsEmptyBesideAStandInsLedger(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.isBeyondPromise = true
+		s.Kill(c)
+		s.put(alice, "k", "new")
+		s.Kill(a, b)
+		s.Wait(10 * second)
+		s.recoverAsAdvised(a, b, c)
+		s.put(alice, "k", "afresh")
+	})
+}
