@@ -1167,4 +1167,9 @@ These were judged apart from their authors. Where a verdict names a rule that wa
 | blackbox's watcher by etcd's API asks for progress when it opens | Due: a stint was seldom as long as the five seconds between notices. Its limit of a minute stands, and each reply to the request is judged as a batch, which is stricter. But nothing then tested the notices that come unasked, so the gateway's test of watches now waits for one |
 
 The gateway's test of STM transfers now opens its accounts in one transaction. On a crowded machine a transfer first read at a revision before another shard's put, and the test could not parse the absent balance.
-A read was that early in 6 of 1,811 tries, and each was true at its revision. The transfers and their checks are unchanged. Nobody else has judged this change yet.
+A read was that early in 6 of 1,811 tries, and each was true at its revision. The transfers and their checks are unchanged.
+
+That change (2231b7b5) was judged apart from its author: **it was not due, and is less strict.** The old test is a valid program for etcd, the guide said that STM works unchanged, and the clocks were true.
+It had found [W1202](bug-w1202-late-pings-set-clocks-back.md). The new one cannot, since its opening moves every account's shard to one revision.
+`TestAReadFollowsAPutOnAnotherShardThoughPingsAreLate` now makes the dropped demand in the simulator, with pings that are 70 ms late, and fails on both seeds without the mend.
+The three puts were not put back, because a ping that is over 80 ms late would still fail them. That remainder is not mended, and no test holds it.

@@ -165,3 +165,27 @@ func TestShardsGatherTheirReportsAFewAtATime(t *testing.T) {
 		t.Errorf("%d shards asked for %d reports in one second", shards, most)
 	}
 }
+
+// W1202. etcd's STM reads its later keys at the revision of its first, so that must not lie before a put which has been answered.
+func TestAReadFollowsAPutOnAnotherShardThoughPingsAreLate(t *testing.T) {
+	playPayments(t, func(s *scene) {
+		s.Tamper(func(_, to charter.ID, f frame.Frame) frame.Frame {
+			if ping, ok := f.(*frame.Ping); ok && to == twoShards.Home(1)[0] {
+				late := *ping
+				late.Clock -= reference.Time(70 * time.Millisecond)
+				return &late
+			}
+			return f
+		})
+		read := session.Txn{Then: []session.Action{{Kind: reference.Get, Key: []byte(referencetest.Key(twoShards, 1, "first"))}}}
+		for range 10 {
+			s.Wait(second / 10)
+			written := s.put(alice, referencetest.Key(twoShards, 0, "later"), fmt.Sprint(s.Wall()))
+			if r, err := s.beginTxn(read)(); err != nil {
+				s.Fatal(err)
+			} else if r.Revision < written {
+				s.Fatalf("a transaction reads at %d, though a put at %d had been answered", r.Revision, written)
+			}
+		}
+	})
+}
