@@ -45,7 +45,10 @@ The run of 317 ms was the machine's first, whose page cache had never been touch
 
 **Refusals follow any stall of most of a second.** We stopped all of six servers for 0.9 s, at 50,000 calls a second on eight cores. They refused calls for the next three seconds, 2.7% of a run of 16 s.
 The backlog drains slowly, and a client refuses what has waited for a second. A stall of the one disk that all servers share should do the same, and is our best guess for the run that refused 3%. It is only a guess, since that run left no timeline.
-Of our suspects, a checkpoint took under 1 ms as a rule and at most 4, and the tick of all shards 2 ms once a second. Pebble works on other goroutines.
+Of our suspects, a checkpoint took under 1 ms as a rule and at most 4, and the tick of all shards 2 ms once a second.
+
+**Pebble's compactions coincide, and grow.** Equally loaded servers that start together all compact at once, about every 13 s. In one run of four servers, the 3 s round each compaction wrote 2,180, 2,460, 2,830 and then 3,100 bytes a call, against 1,950.
+The last also took a quarter more processor time. On a shared disk that is a likely cause of such a stall, and it fits the runs below, which worsen as they go on. It is not mended.
 
 ## What was kept
 
@@ -80,3 +83,23 @@ The first alarm had no timer of Go's beside it. The runtime's monitor then slept
 By arithmetic a call now has about 950: direct answers 400, a write's three vouches with their paths 240, vouches between servers 180, and the client's signature 130.
 Longer batches share more seals, but lengthen the paths. An answer could leave out the request's digest, the state root and, from the leader, the record's hash. That would save about 120 bytes.
 It needs a memory that a client's decoders share, and care that no late answer is completed with another read's digest. Not built.
+
+## A whole minute
+
+At 190,000 calls a second for 60 s, three runs each in turns. The later commit has other work besides. The host was busy throughout, so **the target was missed, and is untested on a calm host.**
+
+| | cc6e866f | 02c7db55 |
+|---|---|---|
+| Time that the host withheld, % | 24; 15; 12 | 16; 19; 11 |
+| Answered a second | 137,700; 168,900; 175,600 | 178,200; 178,700; 177,600 |
+| Failed, % | 27; 10; 6.9 | 5.7; 5.5; 5.6 |
+| First second in which over 1% of the writes failed | 1; 30; 44 | 37; 17; 21 |
+| Median read, ms | 451; 116; 53 | 54; 118; 50 |
+| Median write, ms | 486; 190; 78 | 90; 224; 108 |
+| Servers' µs a call | 109; 98; 96 | 92; 91; 97 |
+| Direct gets, % | 42; 47; 50 | 92; 92; 90 |
+| `commitment_ratio`, % | 54; 56; 58 | 53; 52; 53 |
+| `audit_ratio`, % | 2.3; 1.5; 1.2 | 1.2; 1.3; 2.1 |
+
+Offered 300,000 a second for 10 s, the later commit answered 263,000, 204,000 and 255,000, at 60 to 69 µs a call.
+One shard, offered 80,000 for 8 s, answered every call, at 79,600, 79,600 and 72,400 a second.
