@@ -19,3 +19,74 @@ The first two runs left two more.
 
 6. **Is the miss at that shape ours, or that of these machines' network?** It takes over a core of each machine, and a bare TCP handshake took 11 ms under the load. Twice the machines would tell.
 7. **The fifth is still open,** as 1,000 idle servers filled the 120 cores. It needs those 48 machines too.
+
+[The manual](../docs/performance.md#on-separate-machines) has the final figures and the method. Every figure here is of one run, on AMD EPYC virtual machines whose speeds differ, and whose hosts withheld up to a fifth of their time.
+
+## What broke
+
+| Bug | Found by |
+|---|---|
+| [An outage had every server call every other](bug-h1280-an-outage-that-all-look-into.md) | Reading |
+| [Polls used up a firm's allowance](bug-h1281-polls-crowd-out-proposals.md) | Arithmetic |
+| [A shard whose candidates were all down waited](bug-h1283-every-candidate-down.md) | 1,000 servers |
+| The council stalled when 300 returned: [large blocks](bug-h1282-blocks-too-large-for-a-round.md), [repeated polls](bug-h1284-polls-that-bury-a-councillor.md), and above all [one lock](bug-h1285-the-log-behind-a-thousand-servers.md) | 1,000 servers |
+
+The same outage was played after each of those last three mends. About 2,000 shards had lost two members, and were stopped in any case.
+
+| | Most shards stopped after the return | Stopped 30 s after it |
+|---|--:|--:|
+| At first | 6,575 | 3,100 |
+| Smaller blocks; shards also went home by a new rule | 6,430 | 6,200 |
+| And fewer polls | 6,340 | 6,000 |
+| And gates before the lock | 2,753 | 240 |
+| The same, with each councillor beside a gateway and one server, not 21 servers | 1,632 | 80 |
+
+## Where the time goes at the intended load
+
+A gateway's 23,750 calls a second make about 250 requests a second for each server. So a frame holds one or two, and costs a seal, two system calls, a packet and often an acknowledgement.
+A server then spends 270 to 290 µs on a call, against 95 with 24 servers. Its profile is flat: system calls 26%, of which the log is half, running entries 16%, signatures 14%, allocation 11%.
+A gateway takes two cores, and so does the gRPC client that loads it.
+
+These machines' network is a tunnel with one thread. It took over a core of each machine's five, and queued. A bare TCP handshake from a gateway's machine took 2 to 3 ms when idle, 3.5 at 40,000 calls a second, 7 at 95,000 and 11 at 190,000. A write takes two such round trips.
+With twice the machines for the servers, that handshake took 18 ms, as idle processors bought shorter batches and so more packets. The best gateway then had medians of 30 and 40 ms and a p99 of 85, and the slowest machine's fell behind.
+So this network cannot show a median of 10 ms. **Nor have we shown that a better one would.**
+
+## What was tried at that load
+
+Each run is 14 s from a fresh start, in this order, and includes the step from no load. Ranges are over the eight gateways.
+
+| Servers' interval | Gateways' | Other | Median read, ms | Writes' p99, ms | Refused, of 2.7 million |
+|---|---|---|---|---|--:|
+| Up to 20 ms | Up to 5 ms | | 28 to 153 | 396 to 601 | 4,944 |
+| Up to 6, as it was | Up to 5, as it was | | 29 to 148 | 525 to 843 | 8,288 |
+| Up to 20 | 10 | | 32 to 89 | 235 to 382 | 0 |
+| Up to 20 | 10 | No direct reads | 58 to 92 | 285 to 446 | 226 |
+| Up to 20 | 10 | A direct read may take 250 ms | 32 to 76 | 171 to 322 | 0 |
+| Up to 20 | 10 | That, and servers on one processor | 34 to 63 | 146 to 205 | 0 |
+| Up to 6 | Up to 5 | | 34 to 113 | 610 to 869 | 8,730 |
+| Up to 20 | Up to 5 | A direct read may take 250 ms | 31 to 162 | 471 to 1,033 | 15,713 |
+| Up to 6 | 10 | The same | 39 to 130 | 608 to refused | 11,088 |
+
+Neither longer interval helps by itself. We kept both, for unions of 96 servers or more, and only while the machine is full. With 24 servers [a longer one only adds waiting](thin-shards.md).
+A direct read may now take eight times the usual, not four. One processor may be better still, but the difference is within the noise, and it would slow a refill. Pure acknowledgements are about 30% of our packets, and were left.
+
+**Seals of direct reads are only sampled** when the caller takes no receipt, as the design had proposed and [we had rejected](direct-reads.md) on four servers. Signatures were 22% of a gateway's profile before, and 13% after, on different machines.
+The rest are those of writes. The price is that a rogue can give an agreeing answer with a bad seal for about a second before that is noticed.
+
+## An idle server
+
+32 servers with 25 seats each, on three cores of a busy machine:
+
+| | Share of a core | Wake-ups a second |
+|---|--:|--:|
+| Before | 3.5% | 780 |
+| On one processor while quiet, with no sweeps | 2.6% | 420 |
+| And two pings a second, not ten, for the 14 of 18 peers that share no shard | 2.2 to 2.4% | 335 |
+
+What is left is 20 ticks, 70 pings, 16 polls and 7 syncs a second, each on cold caches. Go's monitor thread is a seventh.
+
+## Wrong guesses
+
+- *Half of all packets are acknowledgements.* The kernel's count included the tunnel's own.
+- *A gateway of 1,000 servers takes 1.75 cores for 2,500 calls a second because it sweeps idle connections.* Giving those back sooner left 1.5 to 1.7. It has not been profiled.
+- We twice mended what reading the code suggested had stalled the council, and paid for a run each time. One look at its sockets found the cause.
