@@ -207,6 +207,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h603-receipt-that-only-a-peer-has.md](bug-h603-receipt-that-only-a-peer-has.md): a stand-in could not fill, nor a follower close, for lack of a peer's receipt.
 - [failures-on-four-cores.md](failures-on-four-cores.md): the figures for restarts, a slow server, a lost disk and a long run, and what is still short.
 - [bug-h1280-an-outage-that-all-look-into.md](bug-h1280-an-outage-that-all-look-into.md): in a large union, an outage had every server call every other.
+- [bug-h1286-h1287-no-room-at-the-full-shape.md](bug-h1286-h1287-no-room-at-the-full-shape.md): open; a gateway that falls behind, and a firm's slow return, with 240 servers on full machines.
 - [bug-h1285-the-log-behind-a-thousand-servers.md](bug-h1285-the-log-behind-a-thousand-servers.md): each step of the council's log waited for a lock behind every server's frame.
 - [bug-h1284-polls-that-bury-a-councillor.md](bug-h1284-polls-that-bury-a-councillor.md): the later a councillor was, the more often gateways had it send the same epochs.
 - [bug-h1283-every-candidate-down.md](bug-h1283-every-candidate-down.md): a shard with two live members waited, as all its spare candidates were down.

@@ -73,6 +73,19 @@ A direct read may now take eight times the usual, not four. One processor may be
 **Seals of direct reads are only sampled** when the caller takes no receipt, as the design had proposed and [we had rejected](direct-reads.md) on four servers. Signatures were 22% of a gateway's profile before, and 13% after, on different machines.
 The rest are those of writes. The price is that a rogue can give an agreeing answer with a bad seal for about a second before that is noticed.
 
+## Failures, in the runs before the last
+
+The last run was the worst, and [two of its faults are open](bug-h1286-h1287-no-room-at-the-full-shape.md). The earlier ones had only a minute's data, and other machines.
+
+| At 190,000 calls a second | A firm dies | It returns |
+|---|---|---|
+| Away for 15 s, before shards went home in turn | 750 epochs in 0.65 s; p99 850 ms in that second | Home in 17 s. Up to 14% refused in a second, and 0.8% of the whole run |
+| Away for 30 s, at 42828499, after 80 s with none refused at the three gateways that we looked at | p99 1.8 s in that second, and then 250 to 1,200 ms | Home in 25 s. 0.07% of the whole run refused |
+
+An earlier power cut lost nothing either, of 500,419 keys, but 0.4% of the calls were refused as their backlog drained. In both, a file that was written without syncing came back empty.
+An earlier run with wrong clocks had no wrong answer, and failed 117 calls. Calls were single-key only, and the clients kept their power.
+At 4,800 calls a second the medians were 3 to 6 ms for a read and 7 to 11 for a write, with a p99 of 19 to 32. At 40,000 the p99 was 100 to 140 ms in one run with Go clients, and 500 to 600 in one through gateways, just after the long run's data had been deleted.
+
 ## An idle server
 
 32 servers with 25 seats each, on three cores of a busy machine:

@@ -1,0 +1,15 @@
+# H1286 and H1287: two collapses with 240 servers on full machines
+
+> **Current.** Both are open. They showed in the last run of [full-shape.md](full-shape.md), and have no test, as we have not reproduced them on one machine. No answer was wrong.
+
+**H1286: a gateway that falls behind.** Forty-five seconds into the run, one gateway of eight began to refuse calls. Half a minute later it answered about 1%, and its calls ran out of time before they were sent. It recovered by itself after 100 s in all.
+The other seven were well, so the servers were. One gateway did the same in an earlier run.
+
+We have no profile of that moment. In the first run, the one goroutine of an overloaded gateway's client was 85% busy. A tenth of that went on walking the calls that waited, and its connections dropped out of sweeps, so that signatures were checked singly.
+Both grow with the backlog, and are our guess at why it does not just refuse the excess.
+
+**H1287: a firm's return.** After five minutes away, at 127,000 calls a second or more, 30 servers had 750 shards to catch up. After 55 s nearly all were still filling, other shards were changing epoch, and 7% of the calls had failed.
+The union was already short of room without that firm, and refused 0.9%. The refusals that were logged lay in a quarter of the shards, which suggests a few slow machines.
+Catching up is paced by a fixed rate and by the returning server's own time, and not by what its sources have to spare. That is the first thing to try.
+
+The death itself held calls up for 4.5 s or more, against 0.9 and 1.8 s in shorter runs. We do not know why.
