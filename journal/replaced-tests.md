@@ -1173,3 +1173,13 @@ That change (2231b7b5) was judged apart from its author: **it was not due, and i
 It had found [W1202](bug-w1202-late-pings-set-clocks-back.md). The new one cannot, since its opening moves every account's shard to one revision.
 `TestAReadFollowsAPutOnAnotherShardThoughPingsAreLate` now makes the dropped demand in the simulator, with pings that are 70 ms late, and fails on both seeds without the mend.
 The three puts were not put back, because a ping that is over 80 ms late would still fail them. That remainder is not mended, and no test holds it.
+
+## Three faults of the simulator
+
+Nobody else has judged these changes yet. The seeds are those of 58aba20a.
+
+| Seeds | What was wrong | Now |
+|---|---|---|
+| 6105, 16907 | The oracle crashed on an entry whose shard a rogue had garbled | It passes over an entry of no shard |
+| 1143, 14582 | It took a server away for good, and demanded service, just as an epoch with a lost disk was certified. That leaves one closer | In that case alone the server returns after a second |
+| 13034 | Its firms kept to a `recover` that a later receipt had overtaken, which no server carries out | They sign again, as `status` would advise |

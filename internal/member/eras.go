@@ -28,6 +28,18 @@ func (m *Member) noteKept() {
 	}
 }
 
+// noteBaseKept does the same for a base of that era, which holds every earlier receipt too. Only beyond all that is final has a ledger no gap.
+func (m *Member) noteBaseKept() {
+	last := m.beforeEra
+	if last == nil || last.Base.Index <= m.kept.Index || last.Base.Index < m.copy.Fixed().Index {
+		return
+	}
+	if last.Base.Index <= m.epoch.Base.Index && m.copy.Has(last.Base) && m.copy.Has(m.epoch.Base) {
+		m.kept = epoch.Kept{Era: last.Era, Index: last.Base.Index}
+		m.save()
+	}
+}
+
 // learnKept takes as much as two members say was kept. Two members stay for each next epoch, so the knowledge is handed on.
 //
 // Attack: a rogue says that more was kept, to have the last trace of a lost write replaced. Defence: the lower of two words counts.

@@ -146,6 +146,7 @@ func (f *filler) step() {
 	}
 	m.catchUp()
 	m.noteKept()
+	m.noteBaseKept()
 	now, ran := m.srv.Now(), m.copy.Ran().Index
 	if f.newest.Index > 0 && ran >= f.newest.Index && !m.copy.Diverged() {
 		f.caughtUpUntil = f.newestAt + caughtUpFor

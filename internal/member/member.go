@@ -55,6 +55,7 @@ type Member struct {
 	// provenEra is the newest era whose ledger is known to pass through the copy's records.
 	provenEra int
 	kept      epoch.Kept
+	beforeEra *epoch.Certified // the last epoch that this process knew of an earlier era, or nil
 	deletedIn *epoch.Certified
 	receipt   *epoch.Final  // the newest that this process has seen, or nil
 	servedAt  time.Duration // when it last saw a receipt, or was given a seat
@@ -136,6 +137,7 @@ func (m *Member) Enter(e *epoch.Certified) {
 
 	if e.Era > m.epoch.Era {
 		m.filler.forgetEra(&e.Epoch)
+		m.beforeEra = m.epoch
 	}
 	if hasReceiptBeyond(m.copy, e.Base) && m.state != Frozen {
 		m.state = Frozen

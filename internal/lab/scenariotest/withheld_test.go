@@ -1,9 +1,12 @@
 package scenariotest
 
 import (
+	"slices"
 	"testing"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 )
 
@@ -78,5 +81,54 @@ func TestAShardBeginsEmptyBesideAStandInsLedger(t *testing.T) {
 		s.Wait(10 * second)
 		s.recoverAsAdvised(a, b, c)
 		s.put(alice, "k", "afresh")
+	})
+}
+
+// H1204. Each question to a server that answers only pings takes a time-out.
+func TestAStandInFillsWithoutGleaningFirst(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.Kill(c)
+		s.put(alice, "k", "new")
+		gleanings := 0
+		s.Tamper(func(from, to charter.ID, f frame.Frame) frame.Frame {
+			if want, ok := f.(*frame.Want); ok && from == x && want.AsksForStamp() {
+				gleanings++
+			}
+			return drop[*frame.Supply](a, x)(from, to, f)
+		})
+		s.Kill(b)
+		if s.Wait(10 * second); gleanings > 0 {
+			s.Errorf("it has asked %d questions whose answers it could not use", gleanings)
+		}
+		s.Tamper(nil)
+		s.expect(bob, "k", "new")
+	})
+}
+
+// H1205. The survivor has no receipt as new as c's, but its ledger passes through a later base.
+func TestACopyIsKnownToBeKeptByALaterBase(t *testing.T) {
+	play(t, sim.Setting{Retention: second}, func(s *scene) {
+		s.Tamper(func(_, to charter.ID, f frame.Frame) frame.Frame {
+			supply, isSupply := f.(*frame.Supply)
+			if _, isReceipt := f.(*frame.Finals); to == b && (isReceipt || isSupply && len(supply.Entries) == 0) {
+				return nil
+			}
+			return f
+		})
+		s.put(alice, "k", "new")
+		s.Wait(3 * second)
+		s.Kill(c)
+		s.await("c is replaced", 10*second, func() bool { return !s.isSeated(c) })
+		members := new(s.Epoch().Seats).Servers()
+		s.Wait(moment)
+		s.wipe(slices.DeleteFunc(members[:], func(id charter.ID) bool { return id == b })...)
+		s.Tamper(nil)
+		s.recoverAsAdvised()
+		for range 10 {
+			s.put(alice, "k", "newer")
+			s.Wait(second)
+		}
+		s.Start(c)
+		s.awaitHome()
 	})
 }

@@ -112,7 +112,9 @@ func (l *ledger) canCarryOut(r *charter.Recovery, hasSurvivor bool) bool {
 		return hasSurvivor && !l.isLost(l.present.Seats[l.present.Seats.Of(r.Survivor)])
 	}
 	isGone := func(id charter.ID) bool { return l.w.machines[id].isGone || l.w.machines[id].isAbsent }
-	return !slices.ContainsFunc(r.Seats[:], isGone) && l.synced(l.w.machines[r.Seats[0]].disk).Held().Index == r.BaseIndex
+	_, best := l.bestBase()
+	isOvertaken := best != charter.FormatBase(r.BaseIndex, r.BaseHash)
+	return !slices.ContainsFunc(r.Seats[:], isGone) && !isOvertaken && l.synced(l.w.machines[r.Seats[0]].disk).Held().Index == r.BaseIndex
 }
 
 // isAllHeld reports whether each final entry is still on some disk.

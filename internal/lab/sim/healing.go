@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/internal/lab/rogue"
 	"quayside.example/ledgerwatch/internal/member"
 	"quayside.example/ledgerwatch/internal/server"
@@ -63,6 +64,12 @@ func (w *world) leaveFault() (mend func()) {
 	case w.oneIn(2):
 		w.note("healings without a server", m)
 		absent = append(absent, m)
+		w.after(time.Second, func() { // an epoch that was signed before a disk was lost may have been certified since, and needs both other members
+			if slices.ContainsFunc(w.ledgers, func(l *ledger) bool { return l.present.Seats.Has(m.ID) && l.hasLostOtherThan(m) }) {
+				m.isAbsent = false
+				w.start(m)
+			}
+		})
 	default:
 		w.note("healings with a cut or a wrong clock", m)
 		pick(w, w.cutPair, w.isolate, w.skewClock)(m, forGood)
@@ -81,6 +88,10 @@ func (w *world) leaveFault() (mend func()) {
 			w.start(m)
 		}
 	}
+}
+
+func (l *ledger) hasLostOtherThan(m *machine) bool {
+	return slices.ContainsFunc(l.present.Seats[:], func(seat chain.Process) bool { return seat.Server != m.ID && l.isLost(seat) })
 }
 
 // retireRogue has the rogue mend its ways, or else switches it off. It is evicted only once the shards serve without it.

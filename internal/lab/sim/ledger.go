@@ -81,7 +81,9 @@ func (w *world) overhear(p *process, f frame.Frame) {
 
 func (w *world) overhearEntries(entries []*reference.Entry) {
 	for _, e := range entries {
-		w.ledgers[e.Shard].entries[e.Point()] = e
+		if int(e.Shard) < len(w.ledgers) { // a rogue may have garbled it
+			w.ledgers[e.Shard].entries[e.Point()] = e
+		}
 	}
 }
 
