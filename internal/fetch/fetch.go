@@ -52,12 +52,13 @@ type Fetcher struct {
 	pool  *Pool
 	shard charter.Shard
 
-	source   Source
-	id       uint64
-	deadline time.Duration
-	then     func(*frame.Supply) // nil while idle
-	kept     *frame.Supply       // see [Fetcher.Keep]
-	held     int                 // the bytes that the fetch has had so far
+	source    Source
+	id        uint64
+	deadline  time.Duration
+	isOverdue bool
+	then      func(*frame.Supply) // nil while idle
+	kept      *frame.Supply       // see [Fetcher.Keep]
+	held      int                 // the bytes that the fetch has had so far
 }
 
 // New returns an idle Fetcher.
@@ -67,6 +68,9 @@ func New(host Host, pool *Pool, shard charter.Shard) *Fetcher {
 
 // IsBusy reports whether a fetch is under way.
 func (f *Fetcher) IsBusy() bool { return f.then != nil }
+
+// WasOverdue reports whether the last want got no answer. A further one to that source would likely take as long.
+func (f *Fetcher) WasOverdue() bool { return f.isOverdue }
 
 // Cancel forgets the fetch that is under way, if there is one.
 func (f *Fetcher) Cancel() {
@@ -80,6 +84,7 @@ func (f *Fetcher) Cancel() {
 // Tick gives up on an answer that is overdue.
 func (f *Fetcher) Tick() {
 	if f.IsBusy() && !f.HasKept() && f.host.Now() > f.deadline {
+		f.isOverdue = true
 		f.finish(new(frame.Supply))
 	}
 }
@@ -123,6 +128,7 @@ func (f *Fetcher) finish(s *frame.Supply) {
 
 func (f *Fetcher) ask(from Source, want frame.Want, then func(*frame.Supply)) {
 	f.Cancel()
+	f.isOverdue = false
 	f.pool.lastID++
 	f.source, f.id, f.deadline, f.then = from, f.pool.lastID, f.host.Now()+from.Wait, then
 	if !from.Urgent {

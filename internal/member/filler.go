@@ -378,6 +378,8 @@ func (f *filler) bridge(from fetch.Source, after, to reference.Point) {
 	default:
 		f.fetch.Next(from, f.m.srv.Checker, after.Index, func(final *epoch.Final) {
 			switch final = f.orNearest(final, after); {
+			case f.fetch.WasOverdue():
+				f.ended(false)
 			case final == nil || final.Vouches[0].Point.Index >= to.Index:
 				f.fetchStretch(from, after, to, nil)
 			case final.Epoch.Era != f.m.epoch.Era:
@@ -406,7 +408,7 @@ func (f *filler) orNearest(shown *epoch.Final, after reference.Point) *epoch.Fin
 
 // bridgeInstead turns to the ledger of a source that lacks what it was asked for. It may have a part that no other has.
 func (f *filler) bridgeInstead(from fetch.Source) {
-	if after, to, hasGap := f.m.copy.Gap(); hasGap {
+	if after, to, hasGap := f.m.copy.Gap(); hasGap && !f.fetch.WasOverdue() {
 		f.bridge(from, after, to)
 	} else {
 		f.ended(false)

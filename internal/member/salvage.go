@@ -1,8 +1,6 @@
 package member
 
 import (
-	"slices"
-
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/fetch"
 	"quayside.example/ledgerwatch/reference"
@@ -79,7 +77,7 @@ func (f *filler) salvage(from fetch.Source, orElse func()) {
 func (f *filler) gather(from fetch.Source, final *epoch.Final) {
 	m := f.m
 	switch {
-	case final == nil && slices.Contains(f.gleaning.stamps, 0): // it does not answer, and each question would take a time-out
+	case f.fetch.WasOverdue():
 		f.ended(false)
 	case m.isSeated() && m.hasBase():
 		f.bridgeInstead(from)
