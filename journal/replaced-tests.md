@@ -1183,3 +1183,8 @@ Nobody else has judged these changes yet. The seeds are those of 58aba20a.
 | 6105, 16907 | The oracle crashed on an entry whose shard a rogue had garbled | It passes over an entry of no shard |
 | 1143, 14582 | It took a server away for good, and demanded service, just as an epoch with a lost disk was certified. That leaves one closer | In that case alone the server returns after a second |
 | 13034 | Its firms kept to a `recover` that a later receipt had overtaken, which no server carries out | They sign again, as `status` would advise |
+
+## Scenarios that switch the rules
+
+Since 89b43e2f the lab founds a union at the newest rules. So `blackbox`'s `firms`, `relapse`, `storm-amendments` and `pay-storm-amendments` ended at their amendment to those, which was rightly refused.
+They now found their unions at the first rules, as they used to. Their scripts, loads and limits are unchanged. Nobody else has judged this change yet.

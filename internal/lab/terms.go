@@ -90,6 +90,9 @@ func (t Terms) foundingRules() uint16 {
 
 // found founds the union.
 func (t Terms) found(d *Directory, reserved *ports) error {
+	if err := reference.Knows(int(max(t.Rules, charter.FirstRules))); err != nil {
+		return err
+	}
 	tooFew, tooMany := t.Firms < charter.MinFirms || t.Servers < t.Firms || t.Clients < 1, t.Servers > charter.MaxServers || t.Clients > charter.MaxClients
 	if tooFew || tooMany {
 		return fmt.Errorf("cannot make a union of %d firms, %d servers and %d clients: ask for at least %d firms, a server for each (up to %d), and a client",
@@ -182,6 +185,7 @@ func (t Terms) agreeWith(charterFile []byte, path string) error {
 		agree("servers", t.Servers, len(d.Servers)),
 		agree("shards", t.Shards, d.Shards),
 		agree("scatter", t.Scatter, cmp.Or(d.Scatter, charter.DefaultScatter)),
+		agree("rules", t.Rules, max(d.Rules, charter.FirstRules)),
 		agree("clients", t.Clients, len(d.Clients)-len(d.Firms)-1),
 		agree("retention", t.Retention, limits.Retention),
 		agree("patience", t.Patience, limits.Patience),

@@ -21,7 +21,7 @@ func paymentScenarios() []scenario {
 	all := []scenario{
 		{name: "storm", script: storm},
 		{name: "storm-moves", flags: "--absence 4s --rtt 20ms --retention 5s", seatsChange: true, script: storm},
-		{name: "storm-amendments", firms: 6, shards: 4, seatsChange: true, script: stormOfAmendments},
+		{name: "storm-amendments", firms: 6, shards: 4, flags: firstRules, seatsChange: true, script: stormOfAmendments},
 		{name: "two-wipes", firms: 4, shards: 8, disks: neverAbsent, manyDisks: true, seatsChange: true, script: loseTogether(empty, "s1", "s2")},
 		{name: "amnesia", firms: 4, shards: 8, disks: catchesUp, script: amnesia(copied)},
 		{name: "compaction", firms: 4, shards: 4, flags: "--retention 2s", forgetful: true, script: compaction},
