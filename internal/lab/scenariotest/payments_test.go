@@ -10,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/rogue"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
@@ -168,11 +169,20 @@ func TestShardsGatherTheirReportsAFewAtATime(t *testing.T) {
 
 // W1202. etcd's STM reads its later keys at the revision of its first, so that must not lie before a put which has been answered.
 func TestAReadFollowsAPutOnAnotherShardThoughPingsAreLate(t *testing.T) {
+	readAfterPuts(t, 70*time.Millisecond)
+}
+
+func TestAReadFollowsAPutThoughPingsAreVeryLate(t *testing.T) {
+	knownbug.Open(t, "W1420", "a transaction reads at")
+	readAfterPuts(t, 150*time.Millisecond)
+}
+
+func readAfterPuts(t *testing.T, pingsWait time.Duration) {
 	playPayments(t, func(s *scene) {
 		s.Tamper(func(_, to charter.ID, f frame.Frame) frame.Frame {
 			if ping, ok := f.(*frame.Ping); ok && to == twoShards.Home(1)[0] {
 				late := *ping
-				late.Clock -= reference.Time(70 * time.Millisecond)
+				late.Clock -= reference.Time(pingsWait)
 				return &late
 			}
 			return f
