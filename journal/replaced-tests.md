@@ -1176,13 +1176,17 @@ The three puts were not put back, because a ping that is over 80 ms late would s
 
 ## Three faults of the simulator
 
-Nobody else has judged these changes yet. The seeds are those of 58aba20a.
+The seeds are those of 58aba20a.
 
 | Seeds | What was wrong | Now |
 |---|---|---|
 | 6105, 16907 | The oracle crashed on an entry whose shard a rogue had garbled | It passes over an entry of no shard |
 | 1143, 14582 | It took a server away for good, and demanded service, just as an epoch with a lost disk was certified. That leaves one closer | In that case alone the server returns after a second |
 | 13034 | Its firms kept to a `recover` that a later receipt had overtaken, which no server carries out | They sign again, as `status` would advise |
+
+These were judged apart from their author. **All three are due, and drop no promised demand.** Each seed fails at 58aba20a, and passes with only the simulator changed.
+In 1143 and 14582 the stopped shard had one member lost and another away. The server returned early in none of 15 other healings without one. In 13034 the second `recover` keeps one more entry.
+The second mend is narrower than its cause, which is that the storm forgets a hurt disk before an epoch that names it is certified. In 14582 that was 1.5 s before the healing. A lasting cut can therefore still raise the same false alarm.
 
 ## Scenarios that switch the rules
 
