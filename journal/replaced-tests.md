@@ -1172,7 +1172,7 @@ A read was that early in 6 of 1,811 tries, and each was true at its revision. Th
 That change (2231b7b5) was judged apart from its author: **it was not due, and is less strict.** The old test is a valid program for etcd, the guide said that STM works unchanged, and the clocks were true.
 It had found [W1202](bug-w1202-late-pings-set-clocks-back.md). The new one cannot, since its opening moves every account's shard to one revision.
 `TestAReadFollowsAPutOnAnotherShardThoughPingsAreLate` now makes the dropped demand in the simulator, with pings that are 70 ms late, and fails on both seeds without the mend.
-The three puts were not put back, because a ping that is over 80 ms late would still fail them. That remainder is the open bug W1420.
+The three puts were not put back, because a ping that is over 80 ms late would still fail them. That remainder, W1420, has since been mended.
 
 ## Three faults of the simulator
 
@@ -1191,4 +1191,4 @@ The second mend is narrower than its cause, which is that the storm forgets a hu
 ## Scenarios that switch the rules
 
 Since 89b43e2f the lab founds a union at the newest rules. So `blackbox`'s `firms`, `relapse`, `storm-amendments` and `pay-storm-amendments` ended at their amendment to those, which was rightly refused.
-They now found their unions at the first rules, as they used to. Their scripts, loads and limits are unchanged. Nobody else has judged this change yet.
+They now found their unions at the first rules, as they used to. Their scripts, loads and limits are unchanged. A second reader found it due, and as strict.

@@ -178,19 +178,21 @@ type Ping struct {
 	SyncTime time.Duration
 	// Newest is the sender's newest seal that is synced. Decoding sees that it claims to be the sender's, but does not check its signature.
 	Newest chain.Head
-	// Seldom says that the next may not come for policy.SeldomEvery. It is left out if false.
-	Seldom bool
+
+	// Started is when the process began, by the clock as it now stands. So it moves only if that is set. If it is 0, it is left out with what follows.
+	Started reference.Time
+	Seldom  bool // the next may not come for policy.SeldomEvery
 }
 
-// SeldomProtocol is the first in which a ping may be [Ping.Seldom].
-const SeldomProtocol = 6
+// LongPingProtocol is the first in which a ping may have [Ping.Started] and [Ping.Seldom].
+const LongPingProtocol = 6
 
 func (*Ping) kind() kind { return kindPing }
 
 func (f *Ping) append(b []byte, _ *coder) []byte {
 	b = wire.AppendCount(wire.AppendUint(b, f.Clock), f.Charter)
-	if b = f.Newest.Append(wire.AppendUint(wire.AppendBool(b, f.Leaving), uint64(f.SyncTime.Milliseconds()))); f.Seldom {
-		b = wire.AppendBool(b, true)
+	if b = f.Newest.Append(wire.AppendUint(wire.AppendBool(b, f.Leaving), uint64(f.SyncTime.Milliseconds()))); f.Started != 0 {
+		b = wire.AppendBool(wire.AppendUint(b, f.Started), f.Seldom)
 	}
 	return b
 }
@@ -201,8 +203,11 @@ func (f *Ping) read(r *wire.Reader, c *coder) {
 	if f.Newest.Read(r); f.Newest.Seal.Server != c.from {
 		r.Fail("another server's seal")
 	}
-	if f.Seldom = len(r.Rest()) > 0; f.Seldom && !r.Bool() {
-		r.Fail("a flag that should have been left out")
+	if len(r.Rest()) == 0 {
+		return
+	}
+	if f.Started, f.Seldom = reference.Time(r.UintBelow(1<<61)), r.Bool(); f.Started == 0 {
+		r.Fail("a time that should have been left out")
 	}
 }
 

@@ -145,6 +145,7 @@ type Peer struct {
 	meetings           int
 	heard              time.Duration
 	clock              reference.Time // at that time
+	started            reference.Time // see [Peer.StartedAt]
 	respite            time.Duration  // by which its next ping may be later than usual
 	closed, leaving    bool
 	following, leading lag           // of it as a follower, and as a leader
@@ -163,7 +164,7 @@ func (p *Peer) Pinged(now time.Duration, incarnation chain.Incarnation, clock re
 		p.waited(now - p.heard - p.respite)
 		p.wasLate(now - p.heard - p.respite - PingEvery)
 		if expected := p.Clock(now - (now-p.heard)/driftOneIn); expected > clock {
-			clock = min(expected, clock+reference.Time(latestPing))
+			clock = min(expected, clock+reference.Time(p.latestPing()))
 		}
 	}
 	p.heard, p.incarnation, p.clock, p.leaving, p.closed, p.respite = now, incarnation, clock, leaving, false, 0
@@ -204,10 +205,25 @@ func (p *Peer) IsSilent(now time.Duration) bool {
 // IsLeaving reports whether its last ping announced a planned stop.
 func (p *Peer) IsLeaving() bool { return p.leaving }
 
-// A ping that is behind its predecessors is taken to be late, by up to latestPing. Otherwise a shard's clock would lag by each ping's wait,
-// and a write there could get a lower revision than an earlier one elsewhere. If the clock was set back instead, a follower still takes such a time,
-// and the error wears off at one part in driftOneIn.
-const latestPing, driftOneIn = 80 * time.Millisecond, 1000
+// StartedAt takes, before [Peer.Pinged], when a ping says that its process began, or 0. That moves by as much as its clock has been set.
+func (p *Peer) StartedAt(started reference.Time) {
+	if started != 0 && p.started != 0 {
+		p.clock = max(p.clock+started, p.started+1) - p.started
+	}
+	p.started = started
+}
+
+// latestPing returns by how much a ping that is behind its predecessors may be taken to be late. Otherwise a shard's clock would lag by each ping's wait,
+// and a write there could get a lower revision than an earlier one elsewhere. If the clock may have been set back instead, that is only what a follower would bear.
+func (p *Peer) latestPing() time.Duration {
+	if p.started == 0 {
+		return 80 * time.Millisecond
+	}
+	return p.peers.Timeout()
+}
+
+// What is wrongly put down to lateness wears off at one part in driftOneIn.
+const driftOneIn = 1000
 
 // Clock estimates what its clock shows now. It is 0 if no ping has come.
 func (p *Peer) Clock(now time.Duration) reference.Time {

@@ -78,7 +78,9 @@ func (p *pinger) ping(isRound bool) {
 		Clock: reference.TimeOf(n.setup.Wall()), Charter: n.charter().Version(), Leaving: n.shared.Leaving,
 		SyncTime: n.batcher.syncTime(), Newest: n.batcher.newest,
 	}
-	seldom := *ping
+	long := *ping
+	long.Started = reference.Time(max(1, time.Duration(ping.Clock)-n.setup.Now()))
+	seldom := long
 	if seldom.Seldom = true; isRound {
 		p.roundAt = n.setup.Now() + policy.SeldomEvery
 		p.findFellows()
@@ -87,8 +89,10 @@ func (p *pinger) ping(isRound bool) {
 	for _, peer := range n.shared.Peers.All() {
 		switch to := (transport.Peer{Member: peer.ID}); {
 		case n.charter().Member(peer.ID).Standing == charter.Evicted:
-		case p.fellows[peer.ID] || !n.setup.BuildOf.Speaks(peer.ID, frame.SeldomProtocol):
+		case !n.setup.BuildOf.Speaks(peer.ID, frame.LongPingProtocol):
 			out = append(out, frame.Outgoing{To: to, Frame: ping})
+		case p.fellows[peer.ID]:
+			out = append(out, frame.Outgoing{To: to, Frame: &long})
 		case isRound:
 			out = append(out, frame.Outgoing{To: to, Frame: &seldom})
 		}
@@ -100,6 +104,7 @@ func (p *pinger) hear(from charter.ID, f *frame.Ping) {
 	n, now, incarnation := p.n, p.n.setup.Now(), f.Newest.Seal.Incarnation
 	peer := n.shared.Peers.Watch(from, now)
 	meetings := peer.Meetings()
+	peer.StartedAt(f.Started)
 	if peer.Pinged(now, incarnation, f.Clock, f.Leaving); f.Seldom {
 		peer.PingsSeldom()
 	}

@@ -10,7 +10,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/rogue"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
@@ -173,7 +172,6 @@ func TestAReadFollowsAPutOnAnotherShardThoughPingsAreLate(t *testing.T) {
 }
 
 func TestAReadFollowsAPutThoughPingsAreVeryLate(t *testing.T) {
-	knownbug.Open(t, "W1420", "a transaction reads at")
 	readAfterPuts(t, 150*time.Millisecond)
 }
 
