@@ -86,7 +86,7 @@ It needs a memory that a client's decoders share, and care that no late answer i
 
 ## A whole minute
 
-At 190,000 calls a second for 60 s, three runs each in turns. The later commit has other work besides. The host was busy throughout, so **the target was missed, and is untested on a calm host.**
+At 190,000 calls a second for 60 s, three runs each in turns. The later commit has other work besides. The host was busy throughout, and **the target was missed.**
 
 | | cc6e866f | 02c7db55 |
 |---|---|---|
@@ -103,3 +103,16 @@ At 190,000 calls a second for 60 s, three runs each in turns. The later commit h
 
 Offered 300,000 a second for 10 s, the later commit answered 263,000, 204,000 and 255,000, at 60 to 69 µs a call.
 One shard, offered 80,000 for 8 s, answered every call, at 79,600, 79,600 and 72,400 a second.
+
+The same comparison was made once more, of d31d678d. The host was calm but for the first pair, and no call failed. **The target was still missed, in two runs of three.** The medians and the reads' tail gain. The writes' tail does not.
+
+| | cc6e866f | d31d678d |
+|---|---|---|
+| Time that the host withheld, % | 5; 0; 0 | 5; 0; 0 |
+| Median read, ms | 34; 18; 15 | 17; 12; 11 |
+| Median write, ms | 45; 26; 24 | 28; 21; 21 |
+| Reads' p99, ms | 420; 52; 46 | 99; 45; 34 |
+| Writes' p99, ms | 415; 58; 52 | 120; 63; 48 |
+| Servers' µs a call | 99; 95; 95 | 91; 93; 92 |
+| Direct gets, % | 56; 59; 60 | 100; 99.8; 100 |
+| `commitment_ratio`, % | 58; 61; 62 | 55; 56; 56 |
