@@ -1192,3 +1192,7 @@ The second mend is narrower than its cause, which is that the storm forgets a hu
 
 Since 89b43e2f the lab founds a union at the newest rules. So `blackbox`'s `firms`, `relapse`, `storm-amendments` and `pay-storm-amendments` ended at their amendment to those, which was rightly refused.
 They now found their unions at the first rules, as they used to. Their scripts, loads and limits are unchanged. A second reader found it due, and as strict.
+
+## Two plants that had lost their effect
+
+`seal-with-nonce` and `seal-says-synced` alter a ping. Since e322fb67 a copy of it is sent, which was made before their line, so no seed noticed them. They now alter it before it is copied. Their code, seeds and demands are unchanged.

@@ -116,3 +116,14 @@ The same comparison was made once more, of d31d678d. The host was calm but for t
 | Servers' µs a call | 99; 95; 95 | 91; 93; 92 |
 | Direct gets, % | 56; 59; 60 | 100; 99.8; 100 |
 | `commitment_ratio`, % | 58; 61; 62 | 55; 56; 56 |
+
+## Beside the earlier designs
+
+Three runs each in turns, with 24 servers and 2,000 shards. The first version has no `--shifting`. A call is cheaper at a higher rate, so compare only within a pair.
+
+| Offered a second | Commit | Failed | Median read; write, ms | Worse p99, ms | Servers' µs a call | `audit_ratio`; `commitment_ratio`, % |
+|---|---|--:|---|---|---|---|
+| 150,000 for 30 s | 700a3bcd | 789 to 1,154,701 | 176 to 977; 172 to 896 | 699 to 3,220 | 135 to 183 | 3.8 to 6.8; 23 to 26 |
+| | d31d678d | 0 | 10 to 12; 19 to 23 | 47 to 66 | 113 to 115 | 1.1; 57 to 58 |
+| 40,000 for 10 s | 507c4ca | 0 | 18 to 34; 18 to 34 | 43 to 141 | 441 to 472 | 7.1 to 7.2; 21 to 26 |
+| | d31d678d | 0 | 4.7 to 5.9; 8.7 to 13 | 24 to 33 | 359 to 371 | 3.2 to 3.7; 74 to 75 |
