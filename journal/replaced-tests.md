@@ -1195,4 +1195,4 @@ They now found their unions at the first rules, as they used to. Their scripts, 
 
 ## Two plants that had lost their effect
 
-`seal-with-nonce` and `seal-says-synced` alter a ping. Since e322fb67 a copy of it is sent, which was made before their line, so no seed noticed them. They now alter it before it is copied. Their code, seeds and demands are unchanged.
+`seal-with-nonce` and `seal-says-synced` alter a ping. Since e322fb67 a copy of it is sent, which was made before their line, so no seed noticed them. They now alter it before it is copied. Their code, seeds and demands are unchanged. Nobody else has judged this change yet.

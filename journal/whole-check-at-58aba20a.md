@@ -13,6 +13,9 @@ The machine had 32 cores. Long tests ran beside the first two minutes, and the l
 The four amended the rules to a version that the lab had come to begin with, so the run's status was 2. [The test was wrong](replaced-tests.md#scenarios-that-switch-the-rules). None of them is in `-ci`, so nothing had noticed.
 Rows 18 and 50 get no verdict. The mends from d31d678d on came after this run.
 
+Their author repeated it after the last, at 78a9d337 with seed 9203: 173 scenarios and 2,811,072 calls, with no row broken.
+On that code the simulator passed seeds 1 to 20,000, and 500 each with `--payments`, `--readers` and `--upkeep`.
+
 ## What is judged less strictly than it is stated
 
 [The earlier list](two-whole-checks.md#what-is-judged-less-strictly-than-it-is-stated) stands, but that row 62 now has a search for circles, and row 51 a verdict. Besides:
