@@ -43,8 +43,14 @@ func (d *fileDisk) indexOptions(o Options) *pebble.Options {
 		// Each flush has rows of every shard, so each compaction rewrites the whole of the next level.
 		L0CompactionThreshold: 12,
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { _ = d.fail(CannotWrite("the index", err)) },
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = d.fail(Damage("%s: %v", info.Path, info.Details)) },
+			BackgroundError: func(err error) {
+				if pebble.IsCorruptionError(err) { // not every job reports that as such
+					_ = d.fail(Damage("the index: %v", err))
+				} else {
+					_ = d.fail(CannotWrite("the index", err))
+				}
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = d.fail(Damage("%s: %v", info.Path, info.Details)) },
 		},
 	}
 	p.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
