@@ -40,14 +40,14 @@ type Rule struct {
 	Credit []string `json:"credit,omitempty"`
 }
 
-// holders returns the rule's lists of names, by right.
-func (r *Rule) holders() []*[]string {
+// Holders returns the rule's lists of names, by right.
+func (r *Rule) Holders() []*[]string {
 	return []*[]string{Read: &r.Read, Write: &r.Write, Create: &r.Create, Credit: &r.Credit}
 }
 
 func (r *Rule) append(b []byte) []byte {
 	b = appendText(&r.Prefix, b)
-	for _, names := range r.holders() {
+	for _, names := range r.Holders() {
 		b = appendTexts(b, *names)
 	}
 	return b
@@ -55,7 +55,7 @@ func (r *Rule) append(b []byte) []byte {
 
 func (r *Rule) read(from *wire.Reader) {
 	readText(&r.Prefix, from)
-	for _, names := range r.holders() {
+	for _, names := range r.Holders() {
 		*names = readTexts(from)
 	}
 }
@@ -82,7 +82,7 @@ func (t *terms) setAccess(rules []Rule) error {
 			return fmt.Errorf("access rule %q: give each rule a prefix of its own, of up to %d bytes of printable text", r.Prefix, MaxPrefix)
 		}
 		grants := map[grant]bool{}
-		for right, names := range r.holders() {
+		for right, names := range r.Holders() {
 			*names = slices.Clone(*names)
 			for _, name := range *names {
 				client := t.named[name] != 0 && t.members[t.named[name]-1].Role == Client

@@ -24,7 +24,7 @@ type amending struct {
 // apply returns the version that an amendment's changes make. It checks no signature.
 func (c *Charter) apply(a *Amendment) (*Charter, error) {
 	next := *c
-	next.past, next.hash, next.certified = append(slices.Clip(c.past), c), c.hashOf(a), a.Encode()
+	next.past, next.hash, next.certified = append(slices.Clip(c.past), c), c.HashOf(a), a.Encode()
 	if len(a.Changes) == 0 || len(a.Changes) > MaxServers || len(next.certified) > MaxAmendment {
 		return nil, fmt.Errorf("give it from 1 to %d changes, of at most %d bytes in all", MaxServers, MaxAmendment)
 	}

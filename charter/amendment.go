@@ -180,7 +180,7 @@ func (c *Charter) adopt(a *Amendment) (*Charter, error) {
 	case before == nil:
 		return nil, ErrEarly
 	}
-	hash := before.hashOf(a)
+	hash := before.HashOf(a)
 	if held := c.At(a.Number); held != nil && held.hash == hash {
 		return c, nil
 	}
@@ -219,7 +219,7 @@ func (c *Charter) decided(text string, hash wire.Hash) (d Decision, err error) {
 func amendmentLeaf(hash wire.Hash) wire.Hash { return merkle.Leaf(append([]byte{'M'}, hash[:]...)) }
 
 // Leaf returns the leaf by which the council would decide on the next amendment. It judges nothing.
-func (c *Charter) Leaf(next *Amendment) wire.Hash { return amendmentLeaf(c.hashOf(next)) }
+func (c *Charter) Leaf(next *Amendment) wire.Hash { return amendmentLeaf(c.HashOf(next)) }
 
 // Approved checks that an encoded amendment is the next one, is valid, and has the signatures that it
 // needs, so that the council may take it. It returns the leaf for the council's decision.
@@ -244,7 +244,7 @@ func (c *Charter) Approved(signed []byte) (leaf wire.Hash, err error) {
 // approve applies the next amendment, if the firms have agreed to it.
 func (c *Charter) approve(a *Amendment) (*Charter, error) {
 	// Signatures come first, so that only a quorum can make anyone place shards.
-	if err := c.agreed(a.Signatures, keys.ForAmendment, c.union, c.hashOf(a)); err != nil {
+	if err := c.agreed(a.Signatures, keys.ForAmendment, c.union, c.HashOf(a)); err != nil {
 		return nil, err
 	}
 	next, err := c.apply(a)
@@ -257,7 +257,8 @@ func (c *Charter) approve(a *Amendment) (*Charter, error) {
 	return next, nil
 }
 
-func (c *Charter) hashOf(next *Amendment) wire.Hash {
+// HashOf returns what the firms sign of the next amendment. It judges nothing.
+func (c *Charter) HashOf(next *Amendment) wire.Hash {
 	if next.Succession != nil {
 		return wire.Sum(next.Succession.append(next.appendTerms(append([]byte("ledgerwatch succession 2"), c.hash[:]...))))
 	}
@@ -271,7 +272,7 @@ func (c *Charter) Preview(a *Amendment) (*Charter, error) {
 	if a.Number != c.Version()+1 {
 		return nil, fmt.Errorf("the next amendment is number %d, not %d: withdraw this one and propose it again", c.Version()+1, a.Number)
 	}
-	if _, err := c.unsigned(a.Signatures, keys.ForAmendment, c.union, c.hashOf(a)); err != nil {
+	if _, err := c.unsigned(a.Signatures, keys.ForAmendment, c.union, c.HashOf(a)); err != nil {
 		return nil, err
 	}
 	next, err := c.apply(a)
@@ -279,20 +280,4 @@ func (c *Charter) Preview(a *Amendment) (*Charter, error) {
 		return nil, errNewFirm
 	}
 	return next, err
-}
-
-// Sign adds to the next amendment the signatures of the firms that hold the
-// given keys, and judges it only by [Charter.CheckSlips].
-func (c *Charter) Sign(a *Amendment, firmKeys ...*keys.Private) error {
-	if err := c.CheckSlips(a); err != nil {
-		return err
-	}
-	for _, key := range firmKeys {
-		i := slices.IndexFunc(c.firms, func(f firm) bool { return !f.left && f.key.Bytes() == key.Public().Bytes() })
-		if i < 0 {
-			return c.cannotSign(key)
-		}
-		a.Signatures = withSignature(a.Signatures, c.firms[i].name, key.Sign(keys.ForAmendment, c.union, c.hashOf(a)))
-	}
-	return nil
 }

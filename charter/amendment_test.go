@@ -10,6 +10,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/drafting"
 )
 
 type change = charter.Change
@@ -112,13 +113,13 @@ func TestAmendmentNeedsAQuorumWithTheKeysOwnFirm(t *testing.T) {
 		for i, want := range []string{"0 of the 3", "1 of the 3", "2 of the 3", "f4 must sign"} {
 			_, err := c.Approved(a.Encode())
 			refused(t, err, want)
-			c.Sign(a, chartertest.Key(fmt.Sprint("f", i+1)))
+			drafting.SignAmendment(c, a, chartertest.Key(fmt.Sprint("f", i+1)))
 		}
 		delete(a.Signatures, "f1")
 		if _, err := c.Approved(a.Encode()); err != nil {
 			t.Error(err)
 		}
-		refused(t, c.Sign(a, chartertest.Key("s1")), "no firm")
+		refused(t, drafting.SignAmendment(c, a, chartertest.Key("s1")), "no firm")
 		a.Signatures["s1"] = a.Signatures["f2"]
 		_, err := c.Approved(a.Encode())
 		refused(t, err, "not one of its firms")

@@ -16,6 +16,6 @@ func (c *Charter) ApprovalOf(f Firm, signed []byte) (*Amendment, error) {
 	if int(f) >= c.Firms() || a.Signatures[c.FirmName(f)] == "" || a.Number != c.Version()+1 {
 		return nil, errors.New("it is not the next amendment, or the firm has not signed it")
 	}
-	_, err = c.unsigned(a.Signatures, keys.ForAmendment, c.union, c.hashOf(a))
+	_, err = c.unsigned(a.Signatures, keys.ForAmendment, c.union, c.HashOf(a))
 	return a, err
 }

@@ -12,6 +12,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/drafting"
 )
 
 type draft = charter.Draft
@@ -107,11 +108,11 @@ func TestQuorum(t *testing.T) {
 			if _, err := charter.Parse(d.Encode()); (err == nil) != (i >= quorum) {
 				t.Errorf("%d of %d firms: %v", i, firms, err)
 			}
-			if err := d.Sign(chartertest.Key(f.Name), chartertest.Key(f.Name)); err != nil {
+			if err := drafting.Sign(d, chartertest.Key(f.Name), chartertest.Key(f.Name)); err != nil {
 				t.Fatal(err)
 			}
 		}
-		refused(t, d.Sign(chartertest.Key("s1")), "no firm")
+		refused(t, drafting.Sign(d, chartertest.Key("s1")), "no firm")
 	}
 }
 

@@ -42,22 +42,6 @@ func (t *terms) signers() []firm {
 	return slices.DeleteFunc(slices.Clone(t.firms), func(f firm) bool { return f.left })
 }
 
-// cannotSign says why a key signs no amendment.
-func (c *Charter) cannotSign(key *keys.Private) error {
-	for v := range c.Version() + 1 {
-		for i, f := range c.At(v).firms {
-			switch {
-			case f.key.Bytes() != key.Public().Bytes():
-			case c.firms[i].left:
-				return fmt.Errorf("firm %s has left the union, and signs no more amendments", f.name)
-			default:
-				return fmt.Errorf("that is a former key of firm %s: sign with its present one, %s", f.name, c.firms[i].key)
-			}
-		}
-	}
-	return noFirm(key)
-}
-
 // presentFirm returns the firm of that name, if it has not left.
 func (r *amending) presentFirm(name string) (Firm, error) {
 	f, ok := r.firmNamed(name)

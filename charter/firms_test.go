@@ -10,6 +10,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/drafting"
 	"quayside.example/ledgerwatch/keys"
 )
 
@@ -25,7 +26,7 @@ func certified(c *charter.Charter, a *charter.Amendment) []byte {
 func adoptedWith(c *charter.Charter, signers string, changes ...change) error {
 	a := &charter.Amendment{Number: c.Version() + 1, Changes: changes}
 	for name := range strings.FieldsSeq(signers) {
-		if err := c.Sign(a, chartertest.Key(name)); err != nil {
+		if err := drafting.SignAmendment(c, a, chartertest.Key(name)); err != nil {
 			return err
 		}
 	}
@@ -72,7 +73,7 @@ func TestFormerKeysOfFirmsSignNothing(t *testing.T) {
 	for _, end := range []change{removeFirm("f1"), chartertest.RotateFirmKey("f1", 1)} {
 		c := chartertest.Amended(five, end)
 		a := &charter.Amendment{Number: 2, Changes: []change{setTerm("patience", "3s")}}
-		if err := c.Sign(a, chartertest.Key("f2"), chartertest.Key("f3"), chartertest.Key("f4"), chartertest.Key("f5")); err != nil {
+		if err := drafting.SignAmendment(c, a, chartertest.Key("f2"), chartertest.Key("f3"), chartertest.Key("f4"), chartertest.Key("f5")); err != nil {
 			t.Fatal(err)
 		}
 		next, err := c.Amend(certified(c, a))

@@ -10,6 +10,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/drafting"
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -60,7 +61,7 @@ func succession(t *testing.T, c *charter.Charter, edit ...func(*charter.Amendmen
 	for _, e := range edit {
 		e(a)
 	}
-	if err := c.Sign(a, chartertest.Key("f1"), chartertest.Key("f2"), chartertest.Key("f3"), chartertest.Key("f4")); err != nil {
+	if err := drafting.SignAmendment(c, a, chartertest.Key("f1"), chartertest.Key("f2"), chartertest.Key("f3"), chartertest.Key("f4")); err != nil {
 		t.Fatal(err)
 	}
 	return a

@@ -1,10 +1,7 @@
 package charter
 
 import (
-	"encoding/hex"
 	"fmt"
-	"maps"
-	"slices"
 
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/wire"
@@ -14,38 +11,6 @@ import (
 func (d *Draft) Quorum() int { return quorum(len(d.Firms)) }
 
 func quorum(firms int) int { return 2*firms/3 + 1 }
-
-// Sign adds the signatures of the firms that hold the given keys. Changing the
-// terms afterwards voids them. It refuses terms that fail [Draft.CheckSlips].
-func (d *Draft) Sign(firmKeys ...*keys.Private) error {
-	union, err := d.Union()
-	if err == nil {
-		err = d.CheckSlips()
-	}
-	if err != nil {
-		return err
-	}
-	for _, key := range firmKeys {
-		public := key.Public().String()
-		i := slices.IndexFunc(d.Firms, func(f DraftFirm) bool { return f.Key == public })
-		if i < 0 {
-			return noFirm(key)
-		}
-		d.Signatures = withSignature(d.Signatures, d.Firms[i].Name, key.Sign(keys.ForCharter, wire.Hash{}, union))
-	}
-	return nil
-}
-
-func noFirm(key *keys.Private) error {
-	return fmt.Errorf("no firm in the charter has the key %s: sign with your firm's key, not a server's or client's", key.Public())
-}
-
-func withSignature(signatures map[string]string, firm string, sig keys.Signature) map[string]string {
-	with := map[string]string{}
-	maps.Copy(with, signatures)
-	with[firm] = hex.EncodeToString(sig[:])
-	return with
-}
 
 // unsigned returns the firms that have not signed, if every signature is genuine.
 func (t *terms) unsigned(signatures map[string]string, purpose keys.Purpose, union, digest wire.Hash) ([]string, error) {

@@ -6,6 +6,6 @@
 
 **Cause.** Rights add up, and nothing said that the narrow one was void.
 
-**Fix.** A rule is refused as a slip if `write` covers a name in `create` or `credit`, by itself, by its firm or by `*` (`charter/slips.go`).
+**Fix.** A rule is refused as a slip if `write` covers a name in `create` or `credit`, by itself, by its firm or by `*` (`internal/drafting/check.go`).
 
 **Test.** `TestARightOnlyToCreateThatLimitsNobodyIsNotSigned`.

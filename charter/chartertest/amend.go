@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/drafting"
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/merkle"
 	"quayside.example/ledgerwatch/wire"
@@ -87,7 +88,7 @@ func signed(c *charter.Charter, changes []charter.Change, s *charter.Succession)
 		if c.FirmKey(f) == nil {
 			continue
 		}
-		if err := c.Sign(a, keyAmong(c.FirmName(f), c.FirmKey(f))); err != nil {
+		if err := drafting.SignAmendment(c, a, keyAmong(c.FirmName(f), c.FirmKey(f))); err != nil {
 			panic(err)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/drafting"
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -53,7 +54,7 @@ func Sign(d *charter.Draft) error {
 	for _, f := range d.Firms {
 		firmKeys = append(firmKeys, Key(f.Name))
 	}
-	return d.Sign(firmKeys...)
+	return drafting.Sign(d, firmKeys...)
 }
 
 // New returns the charter of [Draft], edited and then signed, and its members'

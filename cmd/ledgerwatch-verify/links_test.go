@@ -13,7 +13,7 @@ const module = "quayside.example/ledgerwatch/"
 
 // pure lists the packages on which a verdict rests.
 var pure = []string{
-	"wire", "keys", "internal/textfile", "internal/slips", "internal/strictjson",
+	"wire", "keys", "internal/textfile", "internal/strictjson",
 	"merkle", "charter", "chain", "trie", "reference", "epoch", "evidence", "export",
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/cli"
+	"quayside.example/ledgerwatch/internal/drafting"
 )
 
 const aboutAmend = `Add a change to the charter's pending amendment. It takes effect once more than two
@@ -151,7 +152,7 @@ func amendCommand() *cobra.Command {
 			return errors.New(s.Pending.Problem)
 		}
 		// The file does not say who still has seats. Publishing asks the servers.
-		if err := cmp.Or(c.CheckSlips(d.Pending), checkKeysChangedInPlace(s.proposed, func(charter.ID) bool { return false })); err != nil {
+		if err := cmp.Or(drafting.CheckAmendment(c, d.Pending), checkKeysChangedInPlace(s.proposed, func(charter.ID) bool { return false })); err != nil {
 			return err
 		}
 		if err := cli.WriteFile(args[0], d.Encode()); err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/cli"
+	"quayside.example/ledgerwatch/internal/drafting"
 	"quayside.example/ledgerwatch/internal/keyfile"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -167,7 +168,7 @@ func saveUnfinished(path string, d *charter.Draft) error {
 			}
 		}
 	}
-	if err := cmp.Or(trial.Validate(), d.CheckSlips()); err != nil {
+	if err := cmp.Or(trial.Validate(), drafting.Check(d)); err != nil {
 		return err
 	}
 	return cli.WriteFile(path, d.Encode())

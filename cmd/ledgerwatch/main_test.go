@@ -17,6 +17,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/drafting"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/reference"
@@ -164,7 +165,7 @@ func TestFoundingAUnion(t *testing.T) {
 	union := decode[readiness](sh, sh.want(0, "charter show union.json --json", "s4")).Union
 	for i := 1; i <= 3; i++ {
 		sh.write(fmt.Sprintf("f%d.json", i), unsigned)
-		sh.want(0, fmt.Sprintf("charter sign f%d.json --key f%d.key --union %s", i, i, union), charter.OpenKeys(nil)[0])
+		sh.want(0, fmt.Sprintf("charter sign f%d.json --key f%d.key --union %s", i, i, union), drafting.OpenKeys(nil)[0])
 	}
 	sh.write("forged.json", []byte(strings.Replace(string(sh.read("f3.json")), `"f3": "`, `"f4": "`, 1)))
 	sh.want(exitError, "charter merge union.json forged.json", "signature of firm f4")

@@ -12,6 +12,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/cli"
+	"quayside.example/ledgerwatch/internal/drafting"
 	"quayside.example/ledgerwatch/internal/keyfile"
 )
 
@@ -108,7 +109,7 @@ func signPending(s readiness, a *charter.Amendment, keyPath, insteadOf string) e
 	if err != nil {
 		return err
 	}
-	if err := s.now.Sign(a, key); err != nil {
+	if err := drafting.SignAmendment(s.now, a, key); err != nil {
 		return err
 	}
 	return recordSigning(keyPath, s.proposed, insteadOf)

@@ -10,6 +10,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/cli"
+	"quayside.example/ledgerwatch/internal/drafting"
 )
 
 func showCharterCommand() *cobra.Command {
@@ -74,7 +75,7 @@ func describeRules(indent string, rules []charter.Rule) string {
 }
 
 func describeOpenKeys(indent string, rules []charter.Rule) (text string) {
-	for _, sentence := range charter.OpenKeys(rules) {
+	for _, sentence := range drafting.OpenKeys(rules) {
 		text += indent + sentence + "\n"
 	}
 	return text

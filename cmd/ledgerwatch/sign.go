@@ -12,6 +12,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/cli"
+	"quayside.example/ledgerwatch/internal/drafting"
 	"quayside.example/ledgerwatch/internal/keyfile"
 	"quayside.example/ledgerwatch/internal/textfile"
 )
@@ -57,7 +58,7 @@ With --client-key the union is first asked whether it is ready, as "charter publ
 		case d.Pending == nil && (s.Version > 0 || expects("amendment")):
 			return fmt.Errorf("no amendment is pending, and %d are in force: there is nothing to sign", s.Version)
 		case d.Pending == nil:
-			if err := d.Sign(key); err != nil {
+			if err := drafting.Sign(d, key); err != nil {
 				return err
 			}
 			return save(cmd, args[0], d, describeOpenKeys("", d.Access)+"\n")

@@ -16,6 +16,7 @@ import (
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/backup"
 	"quayside.example/ledgerwatch/internal/council"
+	"quayside.example/ledgerwatch/internal/drafting"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/member"
 	"quayside.example/ledgerwatch/internal/server"
@@ -305,7 +306,7 @@ func (s *scene) succeed(manifests []*backup.Manifest, changes ...charter.Change)
 		a.Changes = append(a.Changes, charter.Change{Kind: charter.RotateKey, Name: name, Key: key.String()})
 	}
 	for firm := range charter.Firm(c.Firms()) {
-		s.must(c.Sign(a, chartertest.Key(c.FirmName(firm))))
+		s.must(drafting.SignAmendment(c, a, chartertest.Key(c.FirmName(firm))))
 	}
 	successor, err := c.Succeed(a)
 	s.must(err)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/drafting"
 	"quayside.example/ledgerwatch/internal/keyfile"
 )
 
@@ -28,7 +29,7 @@ func (u *Union) Amend(ctx context.Context, changes ...charter.Change) error {
 		}
 		key, err := keyfile.Read(u.KeyFile(c.FirmName(f)))
 		if err == nil {
-			err = c.Sign(a, key)
+			err = drafting.SignAmendment(c, a, key)
 		}
 		if err != nil {
 			return err

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/drafting"
 	"quayside.example/ledgerwatch/internal/durable"
 	"quayside.example/ledgerwatch/internal/keyfile"
 	"quayside.example/ledgerwatch/keys"
@@ -150,7 +151,7 @@ func (t Terms) found(d *Directory, reserved *ports) error {
 		draft.Clients = append(draft.Clients, member(fmt.Sprint("c", i+1), i))
 	}
 	draft.Clients = append(draft.Clients, member(Observer, 0))
-	if err := draft.Sign(signers...); err != nil {
+	if err := drafting.Sign(draft, signers...); err != nil {
 		return err
 	}
 	return d.save(draft, private)

@@ -1,11 +1,27 @@
-package slips
+package drafting
 
 import (
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+
+	"quayside.example/ledgerwatch/charter"
 )
+
+// OpenKeys says in sentences, for those who are to sign some rules, which keys those leave open to every client.
+func OpenKeys(rules []charter.Rule) []string {
+	everyone := map[string][]string{}
+	for _, r := range rules {
+		everyone[r.Prefix] = nil
+		for right, names := range r.Holders() {
+			if slices.Contains(*names, charter.Everyone) {
+				everyone[r.Prefix] = append(everyone[r.Prefix], charter.Right(right).String())
+			}
+		}
+	}
+	return Open(everyone)
+}
 
 // Open says in sentences which keys are open to every client. It is given, for each rule's prefix, the
 // verbs for what that rule lets everyone do. It also names each rule that [Prefix] would have refused.

@@ -1,11 +1,11 @@
-package slips_test
+package drafting_test
 
 import (
 	"slices"
 	"strings"
 	"testing"
 
-	"quayside.example/ledgerwatch/internal/slips"
+	"quayside.example/ledgerwatch/internal/drafting"
 )
 
 func TestPrefixes(t *testing.T) {
@@ -14,23 +14,23 @@ func TestPrefixes(t *testing.T) {
 		"f1/ ", " f1/", " ", `"f1/"`, "'f1/'", "“f1/”", `""`, "$FIRM/", "${firm}/", "%FIRM%/", "{{ firm }}/", "<firm>/",
 		"f1/,f2/", "f1/, f2/", "f1/ f2/", "f1/|f2/", "/v1/kv/f1/", "f1%2F", "cafe\u0301/", `f1\`,
 	} {
-		if slips.Prefix(prefix) == nil {
+		if drafting.Prefix(prefix) == nil {
 			t.Errorf("%q is accepted", prefix)
 		}
 	}
 	for _, prefix := range []string{
 		"", "f1", "f1/", "/registry/pods/", "acct:{f1}:", "{f1}", ".imported/", "Société Générale/", "a.b-c_d@e/", "$sys/", "US$/", "rate/5%/", "Smith, John/", "c++/", "https://a.example/",
 	} {
-		if err := slips.Prefix(prefix); err != nil {
+		if err := drafting.Prefix(prefix); err != nil {
 			t.Error(err)
 		}
 	}
 }
 
 func TestAddresses(t *testing.T) {
-	listeners := func(addresses string) (list []slips.Listener) {
+	listeners := func(addresses string) (list []drafting.Listener) {
 		for address := range strings.FieldsSeq(addresses) {
-			list = append(list, slips.Listener{Name: "s", Address: address})
+			list = append(list, drafting.Listener{Name: "s", Address: address})
 		}
 		return list
 	}
@@ -49,7 +49,7 @@ func TestAddresses(t *testing.T) {
 		{"192.0.2.1:1 [2001:db8::1]:1 1a.test:1", "", ""},
 		{"a.test:1", "0.0.0.0:1 127.0.0.1:1 b.test:1", ""},
 	} {
-		err := slips.Addresses(listeners(test.added), listeners(test.settled))
+		err := drafting.Addresses(listeners(test.added), listeners(test.settled))
 		if (err == nil) != (test.want == "") || err != nil && !strings.Contains(err.Error(), test.want) {
 			t.Errorf("%+v: %v", test, err)
 		}
@@ -62,7 +62,7 @@ func TestOpen(t *testing.T) {
 		"No key is open to every client.":                                                             {"": nil, "a": nil},
 		`Every client of every firm may read every key, unless the rule for "a", "b" or "c" applies.`: {"": {"read"}, "a": nil, "ab": nil, "b": nil, "c": nil},
 	} {
-		if got := slips.Open(everyone); !slices.Equal(got, []string{want}) {
+		if got := drafting.Open(everyone); !slices.Equal(got, []string{want}) {
 			t.Errorf("%v: got %q", everyone, got)
 		}
 	}

@@ -1,8 +1,4 @@
-// Package slips recognises terms of a charter that are valid, but almost surely not what their writer meant.
-//
-// It is asked when terms are drafted, proposed or signed, and never when a signed charter is
-// read. So it may grow stricter without stopping a union or voiding its evidence. It does no I/O.
-package slips
+package drafting
 
 import (
 	"fmt"

@@ -10,6 +10,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/drafting"
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -18,15 +19,15 @@ func TestSlipsAreNotSigned(t *testing.T) {
 	star, f1 := charter.Rule{Prefix: "f1/*", Write: []string{"f1"}}, chartertest.Key("f1")
 	d := chartertest.Draft(4, 4, 1, 1)
 	d.Access = []charter.Rule{star}
-	refused(t, d.Sign(f1), "no wildcards")
+	refused(t, drafting.Sign(d, f1), "no wildcards")
 	d.Access, d.Servers[2].Address = nil, "0.0.0.0:7000"
-	refused(t, d.Sign(f1), "s3, 0.0.0.0:7000")
+	refused(t, drafting.Sign(d, f1), "s3, 0.0.0.0:7000")
 
 	c, _ := chartertest.New(4, 4, 1, 1)
 	moved := chartertest.RotateKey(c, "s1")
 	moved.Address = "[::]:7000"
-	refused(t, c.Sign(&charter.Amendment{Number: 1, Changes: []change{rules(star)}}, f1), "no wildcards")
-	refused(t, c.Sign(&charter.Amendment{Number: 1, Changes: []change{moved}}, f1), "to listen on")
+	refused(t, drafting.SignAmendment(c, &charter.Amendment{Number: 1, Changes: []change{rules(star)}}, f1), "no wildcards")
+	refused(t, drafting.SignAmendment(c, &charter.Amendment{Number: 1, Changes: []change{moved}}, f1), "to listen on")
 }
 
 func TestARightOnlyToCreateThatLimitsNobodyIsNotSigned(t *testing.T) {
@@ -34,11 +35,11 @@ func TestARightOnlyToCreateThatLimitsNobodyIsNotSigned(t *testing.T) {
 	d, f1 := chartertest.Draft(4, 4, 1, 1), chartertest.Key("f1")
 	for _, writer := range []string{"*", "f1", "c1"} {
 		d.Access = []charter.Rule{{Prefix: "settled/", Create: []string{"c1"}, Write: []string{writer}}}
-		refused(t, d.Sign(f1), "can change and delete too")
-		refused(t, c.Sign(&charter.Amendment{Number: 1, Changes: []change{rules(d.Access...)}}, f1), "can change and delete too")
+		refused(t, drafting.Sign(d, f1), "can change and delete too")
+		refused(t, drafting.SignAmendment(c, &charter.Amendment{Number: 1, Changes: []change{rules(d.Access...)}}, f1), "can change and delete too")
 	}
 	d.Access = []charter.Rule{{Prefix: "settled/", Create: []string{"*", "f1"}, Write: []string{"c1"}}}
-	if err := d.Sign(f1); err != nil {
+	if err := drafting.Sign(d, f1); err != nil {
 		t.Errorf("one client may correct what all create: %v", err)
 	}
 }
@@ -56,13 +57,13 @@ func TestASlipThatWasSignedStillOpensAndMayStay(t *testing.T) {
 		t.Fatal(err)
 	}
 	c = chartertest.Amended(c, rules(d.Access[0], charter.Rule{Prefix: "f2/"}), chartertest.AddServer("s5", "f1"))
-	if said := charter.OpenKeys(c.Access()); !strings.HasPrefix(said[len(said)-1], `Warning: access rule "f1/*"`) {
+	if said := drafting.OpenKeys(c.Access()); !strings.HasPrefix(said[len(said)-1], `Warning: access rule "f1/*"`) {
 		t.Errorf("signers are told %q", said)
 	}
 }
 
 func TestSignersAreToldWhichKeysStayOpen(t *testing.T) {
-	got := charter.OpenKeys([]charter.Rule{{Prefix: "f1/", Read: []string{"*"}, Write: []string{"f1"}}, {Prefix: "f1/own/", Read: []string{"f1"}}, {Prefix: "in/", Write: []string{"f1", "*"}}})
+	got := drafting.OpenKeys([]charter.Rule{{Prefix: "f1/", Read: []string{"*"}, Write: []string{"f1"}}, {Prefix: "f1/own/", Read: []string{"f1"}}, {Prefix: "in/", Write: []string{"f1", "*"}}})
 	if want := []string{
 		`Every client of every firm may read and write every key, unless the rule for "f1/" or "in/" applies.`,
 		`Every client of every firm may read every key that starts with "f1/", unless the rule for "f1/own/" applies.`,
