@@ -48,7 +48,7 @@ func TestLookups(t *testing.T) {
 		t.Error("found a member that is none")
 	}
 	for _, s := range []charter.Shard{10, math.MaxUint32} {
-		if first, last := c.Range(s); first <= last || c.Candidates(s) != nil || c.Home(s)[0] != 0 {
+		if c.Candidates(s) != nil || c.Home(s)[0] != 0 {
 			t.Errorf("shard %d has servers", s)
 		}
 	}

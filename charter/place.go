@@ -3,7 +3,6 @@ package charter
 import (
 	"bytes"
 	"encoding/binary"
-	"math"
 	"math/bits"
 
 	"quayside.example/ledgerwatch/wire"
@@ -44,21 +43,4 @@ func (c *Charter) ShardOf(key []byte) Shard { return c.ShardAt(Place(key)) }
 func (c *Charter) ShardAt(place uint64) Shard {
 	s, _ := bits.Mul64(place, uint64(c.shards))
 	return Shard(s)
-}
-
-// Range returns the first and last places that a shard owns. If there is no such shard, first is above last.
-func (c *Charter) Range(s Shard) (first, last uint64) {
-	switch {
-	case !c.has(s):
-		return 1, 0
-	case !c.has(s + 1):
-		return c.firstPlace(s), math.MaxUint64
-	}
-	return c.firstPlace(s), c.firstPlace(s+1) - 1
-}
-
-// firstPlace is s × 2⁶⁴ ÷ shards, rounded up.
-func (c *Charter) firstPlace(s Shard) uint64 {
-	place, _ := bits.Div64(uint64(s), uint64(c.shards-1), uint64(c.shards))
-	return place
 }

@@ -2,7 +2,7 @@ package charter_test
 
 import (
 	"fmt"
-	"math"
+	"math/bits"
 	"slices"
 	"testing"
 
@@ -27,16 +27,13 @@ func TestKeysArePlacedByTheirFirstTag(t *testing.T) {
 func TestRangesCoverEveryPlaceOnce(t *testing.T) {
 	for _, shards := range []int{1, 2, 3, 7, 64, 2000} {
 		c, _ := chartertest.New(4, 4, 0, shards)
-		end := uint64(math.MaxUint64)
+		before := charter.Shard(shards - 1) // the place before 0 is the last
 		for s := range charter.Shard(shards) {
-			first, last := c.Range(s)
-			if first != end+1 || last < first || c.ShardAt(first) != s || c.ShardAt(last) != s {
-				t.Fatalf("shard %d of %d owns %x to %x, after %x", s, shards, first, last, end)
+			first, _ := bits.Div64(uint64(s), uint64(shards-1), uint64(shards)) // s × 2⁶⁴ ÷ shards, rounded up
+			if c.ShardAt(first) != s || c.ShardAt(first-1) != before {
+				t.Fatalf("shard %d of %d does not begin at %x", s, shards, first)
 			}
-			end = last
-		}
-		if end != math.MaxUint64 {
-			t.Errorf("%d shards end at %x", shards, end)
+			before = s
 		}
 	}
 }

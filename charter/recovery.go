@@ -25,9 +25,6 @@ type Recovery struct {
 	Seats     [Seats]ID // the leader first
 	BaseIndex uint64
 	BaseHash  wire.Hash
-
-	// Founding says that it is part of a [Succession]. It then gives the seats and base of the successor's epoch 0, and never lapses.
-	Founding bool
 }
 
 // Recovery returns the recovery of a shard by the amendment of that number, or nil.

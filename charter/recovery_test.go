@@ -91,7 +91,7 @@ func TestASuccessorKeepsItsMembersAndHasANewIdentity(t *testing.T) {
 		t.Error("a union is not found among its successors' versions, or is among its predecessors'")
 	}
 	for s := range charter.Shard(c.Shards()) {
-		want := charter.Recovery{Era: 2, Shard: s, Time: atNoon, Seats: c.Home(s), BaseIndex: 90, BaseHash: wire.Hash{9}, Founding: true}
+		want := charter.Recovery{Era: 2, Shard: s, Time: atNoon, Seats: c.Home(s), BaseIndex: 90, BaseHash: wire.Hash{9}}
 		if got := c.NewestRecovery(s); *got != want {
 			t.Errorf("got %+v, want %+v", got, want)
 		}

@@ -38,7 +38,7 @@ func (s *Succession) clone() *Succession {
 }
 
 // Succeed returns the charter of the successor union that the next amendment founds, if the firms have agreed to it.
-// Each shard there has a [Recovery] that is Founding.
+// Each shard there has a [Recovery] that gives the seats and base of its epoch 0, and never lapses.
 func (c *Charter) Succeed(a *Amendment) (*Charter, error) {
 	if a.Succession == nil || a.Decision != "" || a.Number != c.Version()+1 {
 		return nil, fmt.Errorf("a successor of this charter is founded by an amendment %d that has a succession and no decision", c.Version()+1)
@@ -84,7 +84,7 @@ func (c *Charter) succeed(s *Succession) error {
 	c.union, c.founded, c.succession = c.hash, c.Version(), s.clone()
 	c.recoveries = make(map[Shard]*Recovery, c.shards)
 	for i, base := range s.Bases {
-		r := &Recovery{Era: c.founded, Shard: Shard(i), Time: at, Founding: true, Seats: c.Home(Shard(i))}
+		r := &Recovery{Era: c.founded, Shard: Shard(i), Time: at, Seats: c.Home(Shard(i))}
 		if r.BaseIndex, r.BaseHash, err = ParseBase(base); err != nil {
 			return fmt.Errorf("shard %d: %w", i, err)
 		}

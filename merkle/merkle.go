@@ -48,12 +48,6 @@ func (p *Path) Root(leaf wire.Hash) wire.Hash {
 	return leaf
 }
 
-// Then returns the path that follows p and then upper.
-func (p Path) Then(upper Path) Path {
-	n := len(p.Siblings)
-	return Path{Siblings: append(p.Siblings[:n:n], upper.Siblings...), Lefts: p.Lefts | upper.Lefts<<n}
-}
-
 // Append appends the path's encoding.
 func (p *Path) Append(b []byte) []byte {
 	return wire.AppendUint(wire.AppendHashes(b, p.Siblings), p.Lefts)
@@ -103,7 +97,7 @@ func (t Tree) Root() wire.Hash { return t.hashes[len(t.hashes)-1] }
 // Path returns the path from leaf i to the root.
 func (t Tree) Path(i int) Path { return t.PathBelow(i, Path{}) }
 
-// PathBelow is Path(i).Then(upper), in one allocation.
+// PathBelow returns the path from leaf i to the root, and on along upper.
 func (t Tree) PathBelow(i int, upper Path) Path {
 	var p Path
 	if n := height(t.leaves) + len(upper.Siblings); n > 0 {

@@ -34,10 +34,9 @@ const (
 	MaxSteps    = 1 << 19                  // the sum of [Step.Size] over an entry
 	MaxBeside   = MaxValues + 2*MaxTxnBody // bytes beside one result
 
-	MaxRequest = MaxKey + maxSignature + 192                 // bytes in a request's encoding
-	MaxEntry   = MaxRequests*MaxRequest + MaxSteps + maxHead // bytes in an entry's encoding, without values
-	MaxVersion = MaxRequest + 1024                           // bytes in a version's encoding
-	MaxResult  = 256                                         // bytes in a result's encoding
+	MaxRequest = MaxKey + maxSignature + 192 // bytes in a request's encoding
+	MaxVersion = MaxRequest + 1024           // bytes in a version's encoding
+	MaxResult  = 256                         // bytes in a result's encoding
 )
 
 // An entry that needs a sync is a checkpoint if its segment has reached any of these.

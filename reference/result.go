@@ -25,9 +25,6 @@ const (
 	Locked     // a transaction holds a key that it needs; the leader orders it again when that has ended
 )
 
-// Decided reports whether the status is the request's outcome for ever.
-func (s Status) Decided() bool { return s >= OK && s <= Reused }
-
 // Succeeded reports whether the result says something about the key.
 func (s Status) Succeeded() bool { return s == OK || s == Conflict }
 

@@ -40,9 +40,6 @@ const Overhead = 128
 // New returns a Cache of at most limit bytes.
 func New[V any](limit int) *Cache[V] { return &Cache[V]{limit: limit} }
 
-// Limit returns the most bytes that the cache holds.
-func (c *Cache[V]) Limit() int { return c.limit }
-
 func (k Key) hash() uint64 {
 	high, low := bits.Mul64(k.Number^0xa0761d6478bd642f, k.Series^0xe7037ed1a0b428db)
 	return (high ^ low) * 0x9e3779b97f4a7c15

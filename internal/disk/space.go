@@ -11,13 +11,3 @@ func Space(dir string) (free, size uint64) {
 	}
 	return usage.AvailBytes, usage.TotalBytes
 }
-
-// Usage returns the bytes that the disk's files take, and those that have been written to its index since it was opened.
-func (d *fileDisk) Usage() (size, indexWritten uint64) {
-	for _, n := range d.files.sizes() {
-		size += uint64(n)
-	}
-	m := d.index.Metrics()
-	total := m.Total()
-	return size + m.DiskSpaceUsage(), total.TableBytesFlushed + total.TableBytesCompacted
-}
