@@ -92,7 +92,7 @@ func (n *Node) onPoll(from transport.Peer, f *frame.Poll) {
 	if n.canAfford(from) {
 		if f.Newest != nil {
 			n.charge(from, signaturePrice)
-			n.deposit(*f.Newest)
+			n.deposit(from, *f.Newest)
 		}
 		reply = n.news(from, f)
 	}

@@ -19,7 +19,7 @@ type deposit struct {
 func depositKey(head chain.Head) []byte { return head.Seal.Process.Append([]byte{depositRow}) }
 
 // deposit keeps a genuine seal. The next tick syncs it.
-func (n *Node) deposit(head chain.Head) {
+func (n *Node) deposit(from transport.Peer, head chain.Head) {
 	held, next := n.deposits[head.Seal.Server], deposit{head: head}
 	if len(held) > 0 {
 		next.order = held[len(held)-1].order + 1
@@ -30,11 +30,25 @@ func (n *Node) deposit(head chain.Head) {
 	case i >= 0:
 		held = slices.Delete(held, i, i+1)
 	case len(held) == frame.MaxSeals:
-		n.disk.Delete(depositKey(held[0].head))
-		held = slices.Delete(held, 0, 1)
+		n.charge(from, rowPrice*len(n.table.rows))
+		i = n.leastNeeded(held)
+		n.disk.Delete(depositKey(held[i].head))
+		held = slices.Delete(held, i, i+1)
 	}
 	n.deposits[head.Seal.Server] = append(held, next)
 	n.disk.Set(depositKey(head), head.Append(wire.AppendUint(nil, next.order)))
+}
+
+// leastNeeded returns the oldest of a server's deposits whose incarnation has no seat, or else the oldest of all.
+// A server that crashes again and again would otherwise push out the very seal which keeps an old disk from closing its epoch.
+func (n *Node) leastNeeded(held []deposit) int {
+	server, seated := held[0].head.Seal.Server, map[chain.Process]bool{}
+	for _, w := range n.table.rows {
+		if w != nil && w.Seats.Has(server) {
+			seated[w.Seats[w.Seats.Of(server)]] = true
+		}
+	}
+	return max(0, slices.IndexFunc(held, func(d deposit) bool { return !seated[d.head.Seal.Process] }))
 }
 
 func (n *Node) onSealsAsk(from transport.Peer, f *frame.SealsAsk) {
