@@ -18,7 +18,7 @@ func (m *Member) Describe(status *frame.Status, withRemains bool) {
 	seat := frame.SeatStatus{Shard: m.shard, Epoch: m.epoch.Number, State: m.state.String(), Complains: slices.Clone(m.standing.complaints)}
 	seat.Full = m.isFull() || m.filler.hasCaughtUp()
 	seat.Filling = m.filler.wantsRecords() && (!seat.Full || !m.filler.hasVersions)
-	if m.cannotProve() || m.filler.isUnproven() && !m.filler.wantsRecords() && m.copy.Ran().Index > 0 || m.copy.Diverged() {
+	if m.awaitsDiscarding() {
 		seat.State = Frozen.String()
 	}
 	serves := m.servedAt > m.standing.began && now-m.servedAt < receiptEvery+m.srv.Peers.Timeout() && m.state == Open
@@ -45,6 +45,13 @@ func (m *Member) Describe(status *frame.Status, withRemains bool) {
 		status.Seats = append(status.Seats, seat)
 	}
 	status.AuditLag = max(status.AuditLag, m.auditLag(now))
+}
+
+// awaitsDiscarding reports whether the copy is of no more use than a frozen one.
+// Records of an earlier era are of use while the shard lacks its own, since they may be the last.
+func (m *Member) awaitsDiscarding() bool {
+	isStale := m.cannotProve() || m.filler.isUnproven() && !m.filler.wantsRecords() && m.copy.Ran().Index > 0
+	return m.copy.Diverged() || isStale && (m.isSeated() || !m.standing.lacksRecords())
 }
 
 // lacksBase reports whether it has stopped without the base, so that this epoch can never have a receipt.
