@@ -40,12 +40,15 @@ func TestSlipsInASuccessionLoseNothing(t *testing.T) {
 		insteadOf = "--instead-of " + decode[readiness](sh, sh.ok("charter found %s --json", file)).Hash
 	}
 	found("stale.json", "last-night", "$1")
+	sh.ok("adopt --charter stale.json --data last-night") // one firm is quicker than the one that finds the slip
 	sh.want(exitError, "adopt --charter stale.json --data "+kept, "the successor lacks")
 	sh.ok("backup --keep-disk --data %s described", kept)
 	found("early.json", "last-night described", "2080")
 	sh.want(exitError, "adopt --charter early.json --data "+kept, "never be set back")
 	found("sound.json", "last-night described", "$1")
-	if said := sh.ok("adopt --charter sound.json --json --data %s", kept); decode[struct{ Frozen []int }](sh, said).Frozen != nil {
-		t.Fatal(said)
+	for _, dir := range []string{kept, "last-night"} {
+		if said := sh.ok("adopt --charter sound.json --json --data %s", dir); decode[struct{ Frozen []int }](sh, said).Frozen != nil {
+			t.Fatal(said)
+		}
 	}
 }

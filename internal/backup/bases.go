@@ -25,7 +25,7 @@ type Base struct {
 func Bases(c *charter.Charter, manifests []*Manifest) (_ *charter.Charter, bases []Base, err error) {
 	for _, m := range manifests {
 		if m.Union != c.Union().String() {
-			return nil, nil, fmt.Errorf("the copy of %q is of another union than the charter: leave it out", m.Server)
+			return nil, nil, fmt.Errorf("the copy of %q is of another union than the charter: if that disk has been adopted, give the manifest from before; otherwise leave it out", m.Server)
 		}
 		for _, a := range m.Amendments {
 			if c, err = c.Amend(a); err != nil {

@@ -17,6 +17,7 @@ import (
 // The server's own rows, beside those of package store. Numbers in keys are big-endian.
 const (
 	rowOwner       = 'O' // union[32] server
+	rowOrigin      = 'P' // hash[32] version server: the charter from which the disk was last adopted, and its server there
 	rowAmendment   = 'A' // version → a certified amendment
 	rowIncarnation = 'I' // incarnation[16] → the number of its newest seal, and its clock then. A disk that is known to lack some of what it synced has no such row
 	rowNextSeal    = 'N' // a number above those of all the seals of incarnations that have no row
