@@ -55,3 +55,15 @@ A name in italics is a rogue's behaviour, which `TestRogues` or `TestLongRogues`
 | W33 | **A limit,** with no faulty member: a `recover` without three members that still run, and a client cut off with them | `TestWhatAMistakenRecoverTakesToGiveAStaleRead`† |
 | L197 | **A limit,** with no faulty member: anyone can publish a signed and abandoned `recover`, for an hour, unless the epoch or the charter has moved on | `TestWhatAnAbandonedRecoverTakesToLoseAWrite`† |
 | W185 | **A limit:** a count of puts repeats after three lost disks | `TestWhatAVersionTakesToRepeat`† |
+
+## Whether W33 and L197 have a fix left
+
+Both were judged again, apart from their author, by argument. Nothing here was built, and no simple fix is left.
+
+| Limit | Idea | Why not |
+|---|---|---|
+| W33 | Members or clients stop when they have not heard the council for a while | That is a lease. It puts a timer into the safety argument, and stops every shard whenever the council is down. The four that are cut off see the same in both cases |
+| W33 | A new era waits for an old member to sign that it has stopped | A base is named because all three may be gone |
+| L197 | The council refuses a `recover` of an epoch that serves | Each councillor must reach the same outcome from a block alone, and a rogue proposer leaves the receipt out |
+| L197 | The first server that it names refuses while it hears the old members | The same amendment evicts them, and a rogue among them could hold up a true recovery |
+| L197 | Members end an epoch that has stalled for long, which voids the file | A rogue with the file publishes it before they are back, and an honest operator's `publish` already refuses a shard that serves |

@@ -1195,4 +1195,5 @@ They now found their unions at the first rules, as they used to. Their scripts, 
 
 ## Two plants that had lost their effect
 
-`seal-with-nonce` and `seal-says-synced` alter a ping. Since e322fb67 a copy of it is sent, which was made before their line, so no seed noticed them. They now alter it before it is copied. Their code, seeds and demands are unchanged. Nobody else has judged this change yet.
+`seal-with-nonce` and `seal-says-synced` alter a ping. Since e322fb67 a copy of it is sent, which was made before their line, so no seed noticed them. They now alter it before it is copied. Their code, seeds and demands are unchanged.
+That was judged apart from its author: it was due, and is as strict. All three forms of the ping carry the planted seal, and seed 641 notices each plant and passes without it. Nobody else has judged this change yet.
