@@ -34,7 +34,7 @@ func (t *terms) unsigned(signatures map[string]string, purpose keys.Purpose, uni
 func (t *terms) agreed(signatures map[string]string, purpose keys.Purpose, union, digest wire.Hash) error {
 	missing, err := t.unsigned(signatures, purpose, union, digest)
 	if need := quorum(len(t.signers())); err == nil && len(signatures) < need {
-		return fmt.Errorf("the %s has %d of the %d signatures that it needs: have more of %v sign it with `ledgerwatch charter`", purpose, len(signatures), need, missing)
+		return fmt.Errorf("the %s has %d of the %d signatures that it needs: have more of %v sign it with `ledgerwatch charter sign`", purpose, len(signatures), need, missing)
 	}
 	return err
 }

@@ -52,3 +52,19 @@ func TestTheRecordOfSigningsSurvivesAnEditor(t *testing.T) {
 	sh.write("f1.key.signed", []byte("\ufeff"+strings.TrimSpace(string(sh.read("f1.key.signed")))))
 	sh.want(exitError, "charter sign rival.json --key f1.key", "you have signed another")
 }
+
+func TestHelpShowsNoEmptyDefault(t *testing.T) {
+	sh := newShell(t)
+	for _, command := range []string{"gateway", "charter publish"} {
+		if help := sh.ok("%s --help", command); strings.Contains(help, "(default 0s)") || strings.Contains(help, "(default [])") {
+			t.Errorf("the help of %s shows an empty default:\n%s", command, help)
+		}
+	}
+}
+
+func TestAFirmFoundsNoUnionThatItsProgramCannotRun(t *testing.T) {
+	sh := newShell(t)
+	sh.found()
+	sh.write("union.json", regexp.MustCompile(`"rules": \d+`).ReplaceAll(sh.read("union.json"), []byte(`"rules": 333`)))
+	sh.want(exitError, "charter sign union.json --key f1.key", "unknown rules version 333")
+}

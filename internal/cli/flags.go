@@ -67,6 +67,9 @@ func guardFlags(cmd *cobra.Command, args []string) {
 		if f.NoOptDefVal == "" {
 			f.Value = &guarded{f.Value, args}
 		}
+		if f.DefValue == "0s" || f.DefValue == "[]" { // pflag leaves these out of the help only for its own types
+			f.DefValue = ""
+		}
 	})
 	for _, below := range cmd.Commands() {
 		guardFlags(below, args)
