@@ -4,7 +4,7 @@ One file for each design decision and each bug: the problem, the options with th
 A figure is measured unless it is marked as arithmetic. Nobody needs the journal to use, run or audit the store.
 
 Ledgerwatch is on its third design, and most entries are about the first two. Each is marked at its top as *current*, *partly superseded* or *superseded*,
-and the index lists [those that still hold](#current-entries) apart from [the rest](#superseded-entries). Apart from that mark, an entry says what we believed when we wrote it, in the words of its day.
+and the index lists [current decisions](#current-entries) and [bugs of today's code](#bugs) apart from [what is superseded](#superseded-entries). **Begin with [the twelve that matter most](#read-these-first).** Apart from that mark, an entry says what we believed when we wrote it, in the words of its day.
 
 **The second design is at commit 700a3bcd.** A file that an entry names without a link is there, as are that design's glossary and its numbered rules R1 to R22:
 try `git show 700a3bcd:docs/glossary.md`, or `docs/architecture.md`. That commit's `journal/README.md` explains still older words. A link in a superseded entry leads to today's file, which may have been rewritten.
@@ -13,15 +13,20 @@ The *intended load*, or *peak*, is 190,000 operations a second on 240 servers an
 
 ## Read these first
 
-Read [the concepts](../docs/concepts.md), and then these in order.
+Read [the concepts](../docs/concepts.md), and then these twelve in order. They explain today's design, and the rest is for looking things up.
 
 1. [third-design.md](third-design.md): why all three members sign every result, and what that costs.
 2. [closing.md](closing.md): the one way in which a shard's members change.
 3. [who-is-replaced.md](who-is-replaced.md): why plainer policies hang.
 4. [council.md](council.md): a consensus library, kept off the data path.
 5. [proofs-from-signed-roots.md](proofs-from-signed-roots.md): proofs that need nothing from the accused.
-6. [model-of-epochs.md](model-of-epochs.md): what an exhaustive search found.
-7. [old-attacks.md](old-attacks.md): what became of each attack on the second design.
+6. [direct-reads.md](direct-reads.md): gets with no entry in the ledger, and a fork that the design had missed.
+7. [transactions-on-a-shard.md](transactions-on-a-shard.md): locks and balances under a coordinator that nobody trusts.
+8. [claims.md](claims.md): one signed statement for listings, watches and exports.
+9. [disasters-in-the-third-design.md](disasters-in-the-third-design.md): going on after lost disks or a lost council.
+10. [model-of-epochs.md](model-of-epochs.md): what an exhaustive search found.
+11. [old-attacks.md](old-attacks.md): what became of each attack on the earlier designs.
+12. [where-the-peak-goes.md](where-the-peak-goes.md): what a call costs, and what did not make it cheaper.
 
 ## How the first design failed
 
@@ -48,7 +53,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [audits-from-outside.md](audits-from-outside.md): who may replay a ledger without holding it, and what paces spot checks.
 - [upgrades.md](upgrades.md): switching the rules of a running union, and changing its firms. *Partly superseded.*
 
-**The store**
+**Shards, epochs and servers**
 
 - [third-design.md](third-design.md): why all three members sign every result, and what that costs.
 - [closing.md](closing.md): what the rule for closing an epoch left to decide.
@@ -63,7 +68,11 @@ But two signatures of three are not final, and the patches for that never conver
 - [driving-the-third-design.md](driving-the-third-design.md): pings that pass every queue, a server started twice, and what batching gains and costs.
 - [thin-shards.md](thin-shards.md): what a call costs among 2,000 shards, and what each saving gains.
 - [at-most-once.md](at-most-once.md): sessions for signed writes. *Partly superseded.*
-- [history.md](history.md): versions that outlive the logs, and the writes that a fork discards. *Partly superseded.*
+- [connections.md](connections.md): the transport. *Partly superseded.*
+- [where-the-peak-goes.md](where-the-peak-goes.md): the budget of a call, what makes the tail and the refusals, and eleven things that did not pay.
+
+**Storage**
+
 - [trie-shape.md](trie-shape.md): fanout, leaf size and the distance between roots. *Partly superseded.*
 - [store-of-copies.md](store-of-copies.md): a ledger with gaps, records that are stored only when final, and a fill that edits a draft.
 - [own-log.md](own-log.md): a log of our own, so that bytes reach the disk once. *Partly superseded.*
@@ -71,34 +80,45 @@ But two signatures of three are not final, and the patches for that never conver
 - [eighty-minutes.md](eighty-minutes.md): running for longer than the retention, and which files to collect. *Partly superseded.*
 - [reading-ahead.md](reading-ahead.md): data larger than memory, and how a server goes on while its disk reads.
 - [beyond-memory.md](beyond-memory.md): reading ahead, caches, and the space and time that storage takes. *Partly superseded.*
+
+**The charter and disasters**
+
 - [placement.md](placement.md): which servers hold a shard. *Partly superseded.*
 - [scatter.md](scatter.md): few peers against many. *Partly superseded.*
 - [successor-charter.md](successor-charter.md): the third design's charter, and why a successor union's file continues its predecessor's.
 - [amendments.md](amendments.md): changing members, keys and homes without a master. *Partly superseded.*
-- [connections.md](connections.md): the transport. *Partly superseded.*
-- [gateway.md](gateway.md): etcd's API and HTTP. *Partly superseded.*
-- [keeping-receipts.md](keeping-receipts.md): receipts and confirmation for every caller. *Partly superseded.*
+- [disasters-in-the-third-design.md](disasters-in-the-third-design.md): ranking disks by their receipts, successors, and approving an amendment with no file passed round.
+- [amending-through-the-council.md](amending-through-the-council.md): a signed amendment stays pending until `charter publish` has it certified.
+
+**Reads, listings and watches**
+
+- [history.md](history.md): versions that outlive the logs, and the writes that a fork discards. *Partly superseded.*
 - [range-claims.md](range-claims.md): exports from ranges that two members sign, and an import that only creates. *Partly superseded.*
 - [claims.md](claims.md): one kind of claim for old reads, listings, watches and exports, and the proof of a false one.
 - [watch-ticks.md](watch-ticks.md): shards tick only for a watcher that has a change to give, and what eight watchers cost. *Partly superseded.*
 - [cheaper-claims.md](cheaper-claims.md): rows read in groups, and one walk for all watchers.
-- [through-gateways.md](through-gateways.md): the main job beside etcd, and why shorter batches do not pay.
 - [sharing-watches.md](sharing-watches.md): a gateway's watchers share one subscription, and a slow one has no queue.
-- [grpc-server.md](grpc-server.md): grpc-go nearly doubles what a gateway costs, so our own server learnt streams.
-- [cheaper-calls.md](cheaper-calls.md): what a plain call costs a gateway at each door, and the union beside etcd.
-- [transactions-on-a-shard.md](transactions-on-a-shard.md): where locks and balances lie, how shards end and forget transactions, and four wrong turns. *Partly superseded.*.
+- [direct-reads.md](direct-reads.md): gets that each member answers by itself, and a fork that the design had missed. *Partly superseded.*
+- [asking-again.md](asking-again.md): direct reads of keys that keep changing, and a shorter way that the model refused.
+
+**Transactions**
+
+- [transactions-on-a-shard.md](transactions-on-a-shard.md): where locks and balances lie, how shards end and forget transactions, and four wrong turns. *Partly superseded.*
 - [coordinator.md](coordinator.md): the order in which a transaction takes its shards, and what a payment costs. *Partly superseded.*
 - [faster-payments.md](faster-payments.md): the roofline of a payment, three rounds or four, and why its p99 is still missed.
+
+**Gateways and clients**
+
+- [gateway.md](gateway.md): etcd's API and HTTP. *Partly superseded.*
+- [keeping-receipts.md](keeping-receipts.md): receipts and confirmation for every caller. *Partly superseded.*
+- [through-gateways.md](through-gateways.md): the main job beside etcd, and why shorter batches do not pay.
+- [grpc-server.md](grpc-server.md): grpc-go nearly doubles what a gateway costs, so our own server learnt streams.
+- [cheaper-calls.md](cheaper-calls.md): what a plain call costs a gateway at each door, and the union beside etcd.
 - [gateway-pipeline.md](gateway-pipeline.md): a gateway that overlaps its work; each tuning trick on and off; grpc-go again. *Partly superseded.*
 - [gateway-cost.md](gateway-cost.md): where a gateway's processor time goes. *Partly superseded.*
 - [sending-again.md](sending-again.md): when the third design's client sends a call again, what it does under overload, and what a call costs. *Partly superseded.*
-- [direct-reads.md](direct-reads.md): gets that each member answers by itself, and a fork that the design had missed. *Partly superseded.*
-- [asking-again.md](asking-again.md): direct reads of keys that keep changing, and a shorter way that the model refused.
-- [where-the-peak-goes.md](where-the-peak-goes.md): the budget of a call, what makes the tail and the refusals, and eleven things that did not pay.
 - [one-window.md](one-window.md): one rule for how much clients and leaders have under way, and for fair shares.
 - [console.md](console.md): the console, polling, metrics and the OpenAPI file. *Partly superseded.*
-- [disasters-in-the-third-design.md](disasters-in-the-third-design.md): ranking disks by their receipts, successors, and approving an amendment with no file passed round.
-- [amending-through-the-council.md](amending-through-the-council.md): a signed amendment stays pending until `charter publish` has it certified.
 
 **Checking and measuring**
 
