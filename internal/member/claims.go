@@ -9,11 +9,18 @@ import (
 func (m *Member) MayClaim() bool { return m.isFull() }
 
 // Settled returns the newest receipt of this epoch, and a revision through which that ledger is settled. They are nil and 0 if there is none.
+//
+// Attack: a claim names the receipt's state root, which two colluders have chosen if this member was a stand-in when it vouched.
+// Defence: that must be the root which it has itself.
 func (m *Member) Settled() (*epoch.Vouches, uint64) {
-	if f := m.receipt; f != nil && f.Epoch.Number == m.epoch.Number && f.Vouches[0].Point == m.copy.Final().Point && m.copy.Settled() != 0 {
-		return &f.Vouches, m.copy.Settled()
+	f, settled := m.receipt, m.copy.Settled()
+	if f == nil || f.Epoch.Number != m.epoch.Number || settled == 0 {
+		return nil, 0
 	}
-	return nil, 0
+	if v := f.Vouches.Agreed(); v.Point != m.copy.Final().Point || v.Checkpoint != m.copy.CheckpointOf(v.Point) {
+		return nil, 0
+	}
+	return &f.Vouches, settled
 }
 
 // Recovered returns the revision at which the shard's era began. Writes below it may have been lost.

@@ -66,7 +66,7 @@ func (c *Copy) Before(later *Current) (reference.Point, *Current) {
 	return at, &c.store.current
 }
 
-// CheckpointOf returns the newest checkpoint at or before a point that [Copy.Before] has given.
+// CheckpointOf returns the newest checkpoint at or before a point that has been run, and is not below the stored one.
 func (c *Copy) CheckpointOf(p reference.Point) reference.Checkpoint {
 	for _, s := range slices.Backward(c.closed) {
 		if s.root.Index <= p.Index {

@@ -58,7 +58,9 @@ func (c *Copy) Settle(f Final) {
 		c.nextRootClock = 0 // it may name a checkpoint that Truncate has passed over
 	}
 	c.expected = Final{}
-	if index := f.Checkpoint.Index; index <= c.ran.Index {
+	if index := f.Checkpoint.Index; index > f.Index { // a fill would take the line there, away from what the member has vouched for
+		c.diverge()
+	} else if index <= c.ran.Index {
 		own, kept := c.rootAt(index)
 		// A checkpoint below the stored one may have been truncated, or passed over by a fill.
 		if kept && own.checkpoint() != f.Checkpoint || !kept && index > c.stored.Index {
