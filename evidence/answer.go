@@ -31,15 +31,6 @@ type Answer struct {
 	Header  [][]byte
 }
 
-// NewTruncatedAnswer returns the answer of a server that has dropped the ledger up to a checkpoint, whose nodes the source has.
-func NewTruncatedAnswer(c *charter.Checker, f *epoch.Final, nodes trie.Source) (*Answer, error) {
-	recorder := trie.NewRecorder(nodes)
-	if _, err := reference.Open(c, f.Epoch.Shard, recorder, f.Vouches.Agreed().Checkpoint, epoch.Notarize); err != nil {
-		return nil, err
-	}
-	return &Answer{Final: f, Header: recorder.ProofNodes()}, nil
-}
-
 // A Settlement says how a challenge was answered.
 type Settlement struct {
 	Means string // in words

@@ -10,6 +10,7 @@ import (
 
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
 	"quayside.example/ledgerwatch/trie"
@@ -36,10 +37,10 @@ func TestAProofIsBuiltOnlyIfItsFileConvicts(t *testing.T) {
 	s, entries := newScene(), unrun{}
 	for name, build := range map[string]func(excess int) (evidence.Proof, error){
 		"the digests of a trail": func(excess int) (evidence.Proof, error) {
-			return evidence.NewLedgerFork(s.vouch(s.rival[2]), entries.extend(s, s.line[2].Point, evidence.MaxTrail+excess), entries)
+			return proving.NewLedgerFork(s.vouch(s.rival[2]), entries.extend(s, s.line[2].Point, evidence.MaxTrail+excess), entries)
 		},
 		"the entries of a segment": func(excess int) (evidence.Proof, error) {
-			return evidence.NewWrongResult(s.Checker, entries.extend(s, s.line[1].Point, evidence.MaxEntries+excess), nil, entries, s.Nodes)
+			return proving.NewWrongResult(s.Checker, entries.extend(s, s.line[1].Point, evidence.MaxEntries+excess), nil, entries, s.Nodes)
 		},
 	} {
 		wantText(t, "GUILTY", must(build(0)))

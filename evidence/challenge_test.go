@@ -7,15 +7,16 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/evidence/evidencetest"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/reference"
 )
 
 func (s *scene) replayed(v *epoch.SignedVouch, from reference.Checkpoint) *evidence.Answer {
-	return &evidence.Answer{Final: s.Final(s.line[1]), Segment: must(evidence.NewSegment(s.Checker, from, &v.Vouch, s, s.Nodes(from)))}
+	return &evidence.Answer{Final: s.Final(s.line[1]), Segment: must(proving.NewSegment(s.Checker, from, &v.Vouch, s, s.Nodes(from)))}
 }
 
 func (s *scene) loss(v *epoch.SignedVouch) *evidence.Loss {
-	return evidence.NewLoss(s.accused.Signer, chain.Incarnation{2}, v)
+	return proving.NewLoss(s.accused.Signer, chain.Incarnation{2}, v)
 }
 
 func TestAnswers(t *testing.T) {
@@ -23,7 +24,7 @@ func TestAnswers(t *testing.T) {
 	v, standIns := s.vouch(s.line[3]), s.vouch(s.line[3], asStandIn)
 	false3, invented := s.vouch(s.line[3], falseResults), s.vouch(s.Replay(s.invented(), s.line[3].Point))
 	truncated := func(o *reference.Outcome) *evidence.Answer {
-		return must(evidence.NewTruncatedAnswer(s.Checker, s.Final(o), s.Nodes(o.Checkpoint)))
+		return must(proving.NewTruncatedAnswer(s.Checker, s.Final(o), s.Nodes(o.Checkpoint)))
 	}
 	selfMade := s.replayed(invented, s.invented())
 	for i := range selfMade.Final.Vouches {
@@ -52,7 +53,7 @@ func TestAnswers(t *testing.T) {
 		{v, truncated(s.line[3]), "INVALID"},
 		{v, &evidence.Answer{Final: stays}, "INVALID"},
 		{v, &evidence.Answer{Loss: s.loss(standIns)}, "INVALID"},
-		{v, &evidence.Answer{Loss: evidence.NewLoss(s.Members[0].Signer, chain.Incarnation{}, v)}, "INVALID"},
+		{v, &evidence.Answer{Loss: proving.NewLoss(s.Members[0].Signer, chain.Incarnation{}, v)}, "INVALID"},
 		{v, &evidence.Answer{}, "INVALID"},
 	} {
 		if verdict := wantText(t, c.want, evidence.NewChallenge(s.client.Signer, c.vouch), c.answer); verdict.Open || verdict.Guilt != nil {
@@ -85,5 +86,5 @@ func TestOnlyACrashExcusesALossAndOnlyOfWhatWasNotSynced(t *testing.T) {
 	wantText(t, "is no fault", s.loss(unsynced))
 	wantText(t, "is no fault", s.loss(&early))
 	wantText(t, "is a fault", s.loss(s.vouch(s.line[2])))
-	wantText(t, "is a fault", evidence.NewLoss(s.accused.Signer, s.accused.Incarnation, unsynced))
+	wantText(t, "is a fault", proving.NewLoss(s.accused.Signer, s.accused.Incarnation, unsynced))
 }

@@ -7,6 +7,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/evidence/evidencetest"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -28,7 +29,7 @@ func between(after, through reference.Change) reference.Query {
 }
 
 func (s *scene) dispute(m *evidence.Claim, at reference.Change, since *epoch.SignedVouch) (*evidence.FalseClaim, error) {
-	return evidence.NewFalseClaim(s.Checker, m, evidence.Line{Key: at.Key, Revision: at.Record.Revision}, since, s)
+	return proving.NewFalseClaim(s.Checker, m, evidence.Line{Key: at.Key, Revision: at.Record.Revision}, since, s)
 }
 
 func TestOnlyAFalseClaimConvicts(t *testing.T) {

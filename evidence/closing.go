@@ -65,22 +65,6 @@ type ShortBase struct {
 	Refutation *Trail
 }
 
-// NewShortBase builds the proof. It needs the entries of the base beyond the vouch's index.
-func NewShortBase(closing Closing, l Entries) (*ShortBase, error) {
-	vouched := closing.Vouch.Point
-	trail, err := newTrail(l, vouched.Index, closing.Successor.Next.Base)
-	if err != nil {
-		return nil, err
-	}
-	p := &ShortBase{Closing: closing, Trail: trail}
-	if x := closing.Successor.Excuse; x != nil {
-		if own, err := newTrail(l, x.Point().Index, vouched); err == nil && own.From == x.Point() {
-			p.Refutation = &own
-		}
-	}
-	return p, nil
-}
-
 // Convict implements [Proof].
 func (p *ShortBase) Convict(c *charter.Checker) (*Guilt, error) {
 	base := p.Successor.Next.Base

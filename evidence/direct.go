@@ -76,15 +76,8 @@ func (p *Receipt) readDirect(r *wire.Reader) {
 	p.Result, _ = p.directResult(&record) // Check gives the error
 }
 
-// Asked is a ledger with a direct read, for building evidence about an answer to that. A [Segment] then ends with an entry that
-// is in no ledger: the read alone, just after the point that the answer names. So the reference judges it like any other get.
-type Asked struct {
-	Entries
-	Read *reference.Request // or nil
-}
-
-// asking returns the entry of a read that a vouch answers with a record, or else nil.
-func asking(v *epoch.Vouch, read *reference.Request) *reference.Entry {
+// Asking returns the entry of a read that a vouch answers with a record, or else nil.
+func Asking(v *epoch.Vouch, read *reference.Request) *reference.Entry {
 	if !IsAnswerTo(v, read) {
 		return nil
 	}
@@ -104,7 +97,7 @@ func (s *Segment) end(v *epoch.Vouch) (reference.Point, error) {
 	case len(s.Last.Requests) == 0 || !IsAnswerTo(v, &s.Last.Requests[0]):
 		return v.Point, errors.New("the entries do not end with the read that was answered")
 	}
-	return asking(v, &s.Last.Requests[0]).Point(), nil
+	return Asking(v, &s.Last.Requests[0]).Point(), nil
 }
 
 // bearsOut reports whether the result of a get is one that allows an answer.

@@ -11,6 +11,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/evidence/evidencetest"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
 	"quayside.example/ledgerwatch/wire"
@@ -20,7 +21,7 @@ import (
 func convicts(t *testing.T, s *evidencetest.Shard, o *reference.Outcome, read reference.Request, record *reference.Record) bool {
 	t.Helper()
 	v := s.Members[1].Sign(s.Answer(o, &read, record))
-	proof, err := evidence.NewWrongResult(s.Checker, v, nil, evidence.Asked{Entries: s, Read: &read}, s.Nodes)
+	proof, err := proving.NewWrongResult(s.Checker, v, nil, proving.Asked{Entries: s, Read: &read}, s.Nodes)
 	if err != nil {
 		t.Fatal(err)
 	}

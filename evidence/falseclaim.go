@@ -36,30 +36,6 @@ type FalseClaim struct {
 	Versions [][]byte // of the key, from its newest back
 }
 
-// A Past is what the builder of a [FalseClaim] has of a shard. Each method returns nil for what is not there.
-type Past interface {
-	Entries
-	Nodes(reference.Checkpoint) trie.Source
-	Version(reference.Link) []byte
-}
-
-// NewFalseClaim builds the proof that a claim is wrong about a line. It fails if that does not seem so.
-func NewFalseClaim(c *charter.Checker, claim *Claim, disputed Line, since *epoch.SignedVouch, past Past) (*FalseClaim, error) {
-	p := &FalseClaim{Claim: *claim, Disputed: Line{Key: disputed.Key, Revision: disputed.Revision}, Since: since}
-	if _, err := walkBack(past, claim.Point, claim.Checkpoint.Index, MaxEntries, func(e *reference.Entry) { p.Entries = append(p.Entries, e) }); err != nil {
-		return nil, err
-	}
-	slices.Reverse(p.Entries)
-	var err error
-	_, p.Nodes, p.Versions, err = p.try(c, func(at reference.Checkpoint) *trie.Recorder {
-		if nodes := past.Nodes(at); nodes != nil || at.Root == trie.Empty {
-			return trie.NewRecorder(nodes)
-		}
-		return nil
-	}, past.Version)
-	return p, err
-}
-
 // Kind returns KindDeviation.
 func (*FalseClaim) Kind() Kind { return KindDeviation }
 
@@ -79,7 +55,7 @@ func (p *FalseClaim) Convict(c *charter.Checker) (*Guilt, error) {
 	for _, v := range p.Versions {
 		byHash[reference.VersionHash(v)] = v
 	}
-	g, nodes, versions, err := p.try(c, func(reference.Checkpoint) *trie.Recorder { return trie.RecordOpened(state) }, func(l reference.Link) []byte { return byHash[l.Hash] })
+	g, nodes, versions, err := p.Try(c, func(reference.Checkpoint) *trie.Recorder { return trie.RecordOpened(state) }, func(l reference.Link) []byte { return byHash[l.Hash] })
 	if err == nil && (!slices.EqualFunc(nodes, p.Nodes, bytes.Equal) || !slices.EqualFunc(versions, p.Versions, bytes.Equal)) {
 		return nil, errors.New("it has nodes or versions that it does not need")
 	}
@@ -116,7 +92,8 @@ type trial struct {
 	versions  [][]byte
 }
 
-func (p *FalseClaim) try(
+// Try holds the claim against some states and versions. It returns the guilt, and which nodes and versions that took. It checks no signature.
+func (p *FalseClaim) Try(
 	c *charter.Checker, stateAt func(reference.Checkpoint) *trie.Recorder, versionOf func(reference.Link) []byte,
 ) (g *Guilt, nodes, versions [][]byte, err error) {
 	t, m := &trial{FalseClaim: p, checker: c, stateAt: stateAt, versionOf: versionOf}, &p.Claim

@@ -20,18 +20,6 @@ type LedgerFork struct {
 	Trail           Trail // along the longer ledger, from the index of the shorter
 }
 
-// NewLedgerFork builds the proof from two vouches. It needs the entries of the longer ledger beyond the shorter's index.
-func NewLedgerFork(a, b *epoch.SignedVouch, l Entries) (*LedgerFork, error) {
-	if a.Point.Index > b.Point.Index {
-		a, b = b, a
-	}
-	trail, err := newTrail(l, a.Point.Index, b.Point)
-	if err != nil {
-		return nil, err
-	}
-	return &LedgerFork{Shorter: *a, Longer: *b, Trail: trail}, nil
-}
-
 // Kind returns KindFork.
 func (*LedgerFork) Kind() Kind { return KindFork }
 
@@ -68,14 +56,6 @@ func (f *LedgerFork) Read(r *wire.Reader) {
 //
 //	seal fork = head head
 type SealFork struct{ First, Second chain.Head }
-
-// NewSealFork builds the proof from two seals.
-func NewSealFork(a, b chain.Head) *SealFork {
-	if a.Seal.Number > b.Seal.Number {
-		a, b = b, a
-	}
-	return &SealFork{a, b}
-}
 
 // Kind returns KindFork.
 func (*SealFork) Kind() Kind { return KindFork }

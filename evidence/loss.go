@@ -22,13 +22,6 @@ type Loss struct {
 	Signature keys.Signature
 }
 
-// NewLoss returns the admission of the signer, in its present incarnation.
-func NewLoss(s charter.Signer, present chain.Incarnation, v *epoch.SignedVouch) *Loss {
-	l := &Loss{Vouch: *v, Admitter: present}
-	l.Signature = s.Sign(keys.ForLoss, wire.Sum(l.appendBody(nil)))
-	return l
-}
-
 // Kind returns KindLoss.
 func (*Loss) Kind() Kind { return KindLoss }
 
@@ -46,11 +39,14 @@ func (l *Loss) Check(c *charter.Checker) error {
 	if err := l.Vouch.Check(c); err != nil {
 		return err
 	}
-	if !c.Signed(l.Server(), keys.ForLoss, wire.Sum(l.appendBody(nil)), l.Signature) {
+	if !c.Signed(l.Server(), keys.ForLoss, l.Digest(), l.Signature) {
 		return errors.New("the admission of loss is not signed by the server that has vouched")
 	}
 	return nil
 }
+
+// Digest returns what the server signs.
+func (l *Loss) Digest() wire.Hash { return wire.Sum(l.appendBody(nil)) }
 
 func (l *Loss) appendBody(b []byte) []byte { return append(l.Vouch.Append(b), l.Admitter[:]...) }
 

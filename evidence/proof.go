@@ -8,7 +8,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 )
 
-// A Proof is a fork or a deviation. The functions that build one do not judge it: only Convict does.
+// A Proof is a fork or a deviation. To build one is not to judge it: only Convict does.
 type Proof interface {
 	Item
 	// Accused returns the server that it claims to convict, which may be no member.

@@ -12,6 +12,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/evidence/evidencetest"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/trie"
 )
@@ -43,10 +44,10 @@ func (s *scene) trueNodes(at reference.Checkpoint) trie.Source {
 func (s *scene) lies() map[string]evidence.Proof {
 	line, rival := &s.line, &s.rival
 	wrong := func(v, earlier *epoch.SignedVouch) evidence.Proof {
-		return must(evidence.NewWrongResult(s.Checker, v, earlier, s, s.trueNodes))
+		return must(proving.NewWrongResult(s.Checker, v, earlier, s, s.trueNodes))
 	}
 	short := func(base reference.Point, era int, x *epoch.Excuse) evidence.Proof {
-		return must(evidence.NewShortBase(s.closing(s.vouch(line[3]), base, era, x), s))
+		return must(proving.NewShortBase(s.closing(s.vouch(line[3]), base, era, x), s))
 	}
 	excusedBy := func(second *epoch.SignedVouch) evidence.Proof {
 		return short(rival[4].Point, 0, &epoch.Excuse{s.excuse(rival[2])[0], *second})
@@ -57,11 +58,11 @@ func (s *scene) lies() map[string]evidence.Proof {
 	forged, elsewhere := s.excuse(line[2])[1], s.Vouch(rival[2])
 	forged.Point, elsewhere.Epoch = rival[2].Point, 9
 	return map[string]evidence.Proof{
-		"two entries at one index":          must(evidence.NewLedgerFork(s.vouch(line[2]), s.vouch(rival[2], asStandIn), nil)),
-		"two ledgers of different lengths":  must(evidence.NewLedgerFork(s.vouch(line[4]), s.vouch(rival[2]), s)),
-		"two seals of one number":           evidence.NewSealFork(s.sealOfTwin(1, 1), s.sealOfTwin(2, 1)),
-		"a seal that follows another":       evidence.NewSealFork(s.sealOfTwin(1, 3), s.sealOfTwin(2, 2)),
-		"two first seals":                   evidence.NewSealFork(s.sealOfTwin(1, 1), chain.NewSealer(s.accused.Signer, s.accused.Incarnation, 9).Seal(chain.Nonce{}, [][]byte{{0}}).Parcels[0].Head()),
+		"two entries at one index":          must(proving.NewLedgerFork(s.vouch(line[2]), s.vouch(rival[2], asStandIn), nil)),
+		"two ledgers of different lengths":  must(proving.NewLedgerFork(s.vouch(line[4]), s.vouch(rival[2]), s)),
+		"two seals of one number":           proving.NewSealFork(s.sealOfTwin(1, 1), s.sealOfTwin(2, 1)),
+		"a seal that follows another":       proving.NewSealFork(s.sealOfTwin(1, 3), s.sealOfTwin(2, 2)),
+		"two first seals":                   proving.NewSealFork(s.sealOfTwin(1, 1), chain.NewSealer(s.accused.Signer, s.accused.Incarnation, 9).Seal(chain.Nonce{}, [][]byte{{0}}).Parcels[0].Head()),
 		"false results":                     wrong(s.vouch(line[3], falseResults), nil),
 		"a false first checkpoint":          wrong(s.vouch(line[1], falseRoot), nil),
 		"a false later checkpoint":          wrong(s.vouch(line[4], falseRoot), s.vouch(line[2])),
@@ -106,11 +107,11 @@ func TestWhatTheBuilderLacksCallsForAChallenge(t *testing.T) {
 	s := newScene()
 	unknown := s.vouch(s.line[3], func(v *epoch.Vouch) { v.Point.Hash[0]++ })
 	for _, v := range []*epoch.SignedVouch{unknown, s.vouch(s.line[3], falseRoot), s.vouch(s.line[4], falseResults)} {
-		if _, err := evidence.NewWrongResult(s.Checker, v, nil, s, s.Nodes); !errors.Is(err, evidence.ErrLacking) {
+		if _, err := proving.NewWrongResult(s.Checker, v, nil, s, s.Nodes); !errors.Is(err, evidence.ErrLacking) {
 			t.Errorf("%+v: %v", v.Vouch, err)
 		}
 	}
-	if _, err := evidence.NewLedgerFork(unknown, s.vouch(s.line[2]), s); !errors.Is(err, evidence.ErrLacking) {
+	if _, err := proving.NewLedgerFork(unknown, s.vouch(s.line[2]), s); !errors.Is(err, evidence.ErrLacking) {
 		t.Errorf("a fork: %v", err)
 	}
 }
@@ -159,13 +160,13 @@ func (c *career) serve(t *rapid.T) {
 // attempts returns every proof that can be put together against one vouch.
 func (c *career) attempts(v *epoch.SignedVouch) (proofs []evidence.Proof) {
 	for _, w := range c.vouches {
-		proofs = append(proofs, must(evidence.NewLedgerFork(v, w, c)), evidence.NewSealFork(v.By.Head(v.Vouch.Append(nil)), w.By.Head(w.Vouch.Append(nil))),
+		proofs = append(proofs, must(proving.NewLedgerFork(v, w, c)), proving.NewSealFork(v.By.Head(v.Vouch.Append(nil)), w.By.Head(w.Vouch.Append(nil))),
 			&evidence.Retreat{Earlier: *v, Later: *w},
 			&evidence.LedgerFork{Shorter: *v, Longer: *w, Trail: evidence.Trail{From: w.Point}},
 			&evidence.SealFork{First: v.By.Head(v.Vouch.Append(nil)), Second: w.By.Head(w.Vouch.Append(nil))})
 	}
 	for _, from := range []reference.Checkpoint{{}, c.line[1].Checkpoint, c.invented()} {
-		if segment, err := evidence.NewSegment(c.Checker, from, &v.Vouch, c, c.Nodes(from)); err == nil {
+		if segment, err := proving.NewSegment(c.Checker, from, &v.Vouch, c, c.Nodes(from)); err == nil {
 			proofs = append(proofs, &evidence.WrongResult{Vouch: *v, Segment: *segment})
 			for _, start := range c.vouches {
 				proofs = append(proofs, &evidence.WrongResult{Vouch: *v, Start: start, Segment: *segment})
@@ -174,7 +175,7 @@ func (c *career) attempts(v *epoch.SignedVouch) (proofs []evidence.Proof) {
 	}
 	for _, closing := range c.successors {
 		closing.Vouch = *v
-		p := must(evidence.NewShortBase(closing, c))
+		p := must(proving.NewShortBase(closing, c))
 		proofs = append(proofs, p, &evidence.LateVouch{Closing: closing}, &evidence.ShortBase{Closing: closing, Trail: evidence.Trail{From: closing.Successor.Next.Base}})
 		for _, from := range []reference.Point{v.Point, c.line[2].Point, c.rival[2].Point} {
 			proofs = append(proofs, &evidence.ShortBase{Closing: closing, Trail: p.Trail, Refutation: &evidence.Trail{From: from}})
@@ -206,11 +207,11 @@ func TestWhatIsCloseToALieIsNone(t *testing.T) {
 	wantText(t, "not under a later seal", &evidence.LateVouch{Closing: closing})
 
 	ofAnotherShard := s.vouch(s.rival[2], func(v *epoch.Vouch) { v.Shard++ })
-	wantText(t, "not of one process, shard and epoch", must(evidence.NewLedgerFork(&closing.Vouch, ofAnotherShard, s)))
+	wantText(t, "not of one process, shard and epoch", must(proving.NewLedgerFork(&closing.Vouch, ofAnotherShard, s)))
 
 	grown, x := chartertest.Amended(union, chartertest.AddServer("s9", "f4")), s.excuse(s.rival[2])
 	x[1] = *evidencetest.NewProcess(grown, grown.Named("s9").ID, 1).Sign(x[1].Vouch)
-	if _, err := judge(must(evidence.NewShortBase(s.closing(&closing.Vouch, s.rival[2].Point, 0, x), s))); !evidence.IsUndecided(err) {
+	if _, err := judge(must(proving.NewShortBase(s.closing(&closing.Vouch, s.rival[2].Point, 0, x), s))); !evidence.IsUndecided(err) {
 		t.Errorf("an excuse by a server that this charter lacks: %v", err)
 	}
 }
@@ -218,7 +219,7 @@ func TestWhatIsCloseToALieIsNone(t *testing.T) {
 func TestARecoveryExcusesOnlyTheEpochThatItNames(t *testing.T) {
 	s := newScene()
 	s.NextEpoch(reference.Point{})
-	wantText(t, "GUILTY", must(evidence.NewShortBase(s.closing(s.vouch(s.line[1]), reference.Point{}, 1, nil), s)))
+	wantText(t, "GUILTY", must(proving.NewShortBase(s.closing(s.vouch(s.line[1]), reference.Point{}, 1, nil), s)))
 }
 
 // The file's check is made anew each time, as a forger would.

@@ -7,7 +7,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/reference"
-	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -26,26 +25,8 @@ type WrongResult struct {
 	Segment Segment
 }
 
-// NewWrongResult builds the proof against a vouch. nodes returns those under a checkpoint's root, or nil if it lacks them.
-//
-// If the vouch is for a checkpoint, or names a false one, the replay needs another start. That is the checkpoint of
-// earlier: a vouch with results by the same process in that epoch, the later the better. It may be nil.
-func NewWrongResult(c *charter.Checker, v, earlier *epoch.SignedVouch, l Entries, nodes func(reference.Checkpoint) trie.Source) (*WrongResult, error) {
-	p := &WrongResult{Vouch: *v}
-	s, err := NewSegment(c, p.from(), &v.Vouch, l, nodes(p.from()))
-	if err != nil && earlier != nil {
-		p.Start = earlier
-		s, err = NewSegment(c, p.from(), &v.Vouch, l, nodes(p.from()))
-	}
-	if err != nil {
-		return nil, err
-	}
-	p.Segment = *s
-	return p, nil
-}
-
-// from returns the checkpoint from which the accused has run the entry, by its own word.
-func (p *WrongResult) from() reference.Checkpoint {
+// From returns the checkpoint from which the accused has run the entry, by its own word.
+func (p *WrongResult) From() reference.Checkpoint {
 	switch {
 	case p.Start != nil:
 		return p.Start.Checkpoint
@@ -65,7 +46,7 @@ func (p *WrongResult) checkSigned(c *charter.Checker) error {
 	switch {
 	case !p.Vouch.HasRun() || p.Start != nil && !p.Start.HasResults():
 		return errors.New("a stand-in's vouch says nothing of results")
-	case p.Segment.From != p.from():
+	case p.Segment.From != p.From():
 		return errors.New("the replay does not start from a state root that the accused has signed")
 	case p.Start != nil:
 		return checkBeside(c, &p.Vouch, &p.Start.Vouch, &p.Start.By)

@@ -3,7 +3,6 @@ package evidence
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"slices"
 
 	"quayside.example/ledgerwatch/charter"
@@ -39,31 +38,6 @@ type Segment struct {
 	Nodes  [][]byte // just those that the replay needs, in the order in which it does
 }
 
-// NewSegment builds the segment from a checkpoint to the entry of a vouch. The source has the nodes under that checkpoint's root.
-func NewSegment(c *charter.Checker, from reference.Checkpoint, to *epoch.Vouch, l Entries, nodes trie.Source) (*Segment, error) {
-	var entries []*reference.Entry
-	if asked, ok := l.(Asked); ok && IsAnswerTo(to, asked.Read) {
-		entries = append(entries, asking(to, asked.Read))
-	}
-	if from.Index >= to.Point.Index+uint64(len(entries)) || nodes == nil && from.Root != trie.Empty {
-		return nil, fmt.Errorf("a state root before entry %d: %w", to.Point.Index, ErrLacking)
-	}
-	if _, err := walkBack(l, to.Point, from.Index, MaxEntries-uint64(len(entries)), func(e *reference.Entry) { entries = append(entries, e) }); err != nil {
-		return nil, err
-	}
-	s, recorder := &Segment{From: from, Last: entries[0], Passed: entries[1:]}, trie.NewRecorder(nodes)
-	slices.Reverse(s.Passed)
-	if _, err := s.run(c, to.Shard, recorder, nil); errors.Is(err, trie.ErrMissing) {
-		return nil, fmt.Errorf("%w: %w", ErrLacking, err)
-	} else if err != nil {
-		return nil, err
-	}
-	if s.Nodes = recorder.ProofNodes(); len(s.Append(nil)) > MaxSegment {
-		return nil, ErrTooLarge
-	}
-	return s, nil
-}
-
 // A Visitor is shown each entry of a replay with its outcome, of which only the changes and the results of writes mean anything.
 type Visitor func(*reference.Entry, *reference.Outcome)
 
@@ -86,14 +60,15 @@ func (s *Segment) Replay(c *charter.Checker, to *epoch.Vouch, visit Visitor) (*r
 		return nil, err
 	}
 	recorder := trie.RecordOpened(state)
-	o, err := s.run(c, to.Shard, recorder, visit)
+	o, err := s.Run(c, to.Shard, recorder, visit)
 	if err == nil && !slices.EqualFunc(s.Nodes, recorder.ProofNodes(), bytes.Equal) {
 		return nil, errors.New("it has parts of the state that the replay does not need")
 	}
 	return o, err
 }
 
-func (s *Segment) run(c *charter.Checker, shard charter.Shard, state trie.State, visit Visitor) (*reference.Outcome, error) {
+// Run returns the outcome of the last entry, run on a state that has the checkpoint's root. Unlike [Segment.Replay], it checks nothing else.
+func (s *Segment) Run(c *charter.Checker, shard charter.Shard, state trie.State, visit Visitor) (*reference.Outcome, error) {
 	m, err := reference.Open(c, shard, state, s.From, epoch.Notarize)
 	if err != nil {
 		return nil, err

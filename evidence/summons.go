@@ -89,14 +89,8 @@ type Acknowledgement struct {
 	Signature keys.Signature
 }
 
-// NewAcknowledgement returns the signer's. The epoch may be nil.
-func NewAcknowledgement(s charter.Signer, d Demand, left *epoch.Certified) *Acknowledgement {
-	a := &Acknowledgement{Left: left}
-	a.Signature = s.Sign(keys.ForAcknowledgement, a.digest(d))
-	return a
-}
-
-func (a *Acknowledgement) digest(d Demand) wire.Hash {
+// Digest returns what the accused signs.
+func (a *Acknowledgement) Digest(d Demand) wire.Hash {
 	id := d.ID()
 	return wire.Sum(wire.AppendOptional(id[:], a.Left, (*epoch.Certified).Append))
 }
@@ -106,7 +100,7 @@ func (*Acknowledgement) Kind() Kind { return KindAnswer }
 
 // Check returns an error unless the accused has signed it for that demand.
 func (a *Acknowledgement) Check(c *charter.Checker, d Demand) error {
-	if !c.Signed(d.Accused(), keys.ForAcknowledgement, a.digest(d), a.Signature) {
+	if !c.Signed(d.Accused(), keys.ForAcknowledgement, a.Digest(d), a.Signature) {
 		return errors.New("the accused has not signed it for this challenge")
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/evidence/evidencetest"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/merkle"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
@@ -82,7 +83,7 @@ func TestAFalseVoteOrOutcomeIsProven(t *testing.T) {
 		lie, path, v := o.Results[0], o.Path(0), s.Vouch(o)
 		lie.Vote = &reference.Vote{Txn: p.Txn.ID(), Verdict: reference.Verdict{State: reference.Aborted}}
 		for _, v.Results = range []wire.Hash{o.Root, path.Root(merkle.Leaf(lie.Append(nil)))} {
-			proof, err := evidence.NewWrongResult(s.Checker, s.Members[1].Sign(v), nil, s, s.Nodes)
+			proof, err := proving.NewWrongResult(s.Checker, s.Members[1].Sign(v), nil, s, s.Nodes)
 			if err != nil {
 				t.Fatal(err)
 			}

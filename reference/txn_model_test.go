@@ -14,6 +14,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/evidence/evidencetest"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
 	"quayside.example/ledgerwatch/trie"
@@ -128,7 +129,7 @@ func (g *tangle) replay(*rapid.T) {
 func replayLast(t interface{ Fatalf(string, ...any) }, s *evidencetest.Participant) (size int) {
 	o := s.Outcomes[len(s.Outcomes)-1]
 	v, decoded := s.Vouch(o), new(evidence.Segment)
-	b := must(evidence.NewSegment(s.Checker, s.Outcomes[len(s.Outcomes)-2].Checkpoint, &v, s, s.Nodes(o.Checkpoint))).Append(nil)
+	b := must(proving.NewSegment(s.Checker, s.Outcomes[len(s.Outcomes)-2].Checkpoint, &v, s, s.Nodes(o.Checkpoint))).Append(nil)
 	r := wire.NewReader(b)
 	if decoded.Read(r); r.Done() != nil {
 		t.Fatalf("the segment cannot be decoded: %v", r.Err())

@@ -17,6 +17,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/evidence/evidencetest"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
@@ -141,7 +142,7 @@ func (s *suite) histories() {
 
 func (s *suite) forks() {
 	against := func(v *epoch.SignedVouch) evidence.Item {
-		return must(evidence.NewLedgerFork(v, s.vouch(s.line[4]), s))
+		return must(proving.NewLedgerFork(v, s.vouch(s.line[4]), s))
 	}
 	s.add("fork", "guilty", against(s.vouch(s.rival)))
 	s.add("fork-prefix", "invalid: not shown to differ", against(s.vouch(s.line[2])))
@@ -157,11 +158,11 @@ func (s *suite) forks() {
 		}
 		return h
 	}
-	s.add("seals-one-number", "guilty", evidence.NewSealFork(seal(1, 1), seal(2, 1)))
-	s.add("seals-unlinked", "guilty", evidence.NewSealFork(seal(1, 1), seal(2, 2)))
-	s.add("seals-same", "invalid: one chain", evidence.NewSealFork(seal(1, 1), seal(1, 1)))
-	s.add("seals-linked", "invalid: one chain", evidence.NewSealFork(seal(1, 1), seal(1, 2)))
-	s.add("seals-apart", "invalid: one chain", evidence.NewSealFork(seal(1, 1), seal(2, 3)))
+	s.add("seals-one-number", "guilty", proving.NewSealFork(seal(1, 1), seal(2, 1)))
+	s.add("seals-unlinked", "guilty", proving.NewSealFork(seal(1, 1), seal(2, 2)))
+	s.add("seals-same", "invalid: one chain", proving.NewSealFork(seal(1, 1), seal(1, 1)))
+	s.add("seals-linked", "invalid: one chain", proving.NewSealFork(seal(1, 1), seal(1, 2)))
+	s.add("seals-apart", "invalid: one chain", proving.NewSealFork(seal(1, 1), seal(2, 3)))
 }
 
 // eighth is a point of order 8.
@@ -173,7 +174,7 @@ func (s *suite) signatures() {
 		h := sha512.Sum512(slices.Concat(parts...))
 		return must(new(edwards25519.Scalar).SetUniformBytes(h[:]))
 	}
-	by, fork := s.Members[0].Signer, must(evidence.NewLedgerFork(s.vouch(s.rival), s.vouch(s.line[2]), s))
+	by, fork := s.Members[0].Signer, must(proving.NewLedgerFork(s.vouch(s.rival), s.vouch(s.line[2]), s))
 	head := fork.Longer.By.Head(fork.Longer.Vouch.Append(nil))
 	expanded, public, digest := sha512.Sum512(by.Key.Standard().Seed()), by.Key.Public().Bytes(), head.Hash()
 	secret := must(new(edwards25519.Scalar).SetBytesWithClamping(expanded[:32]))
@@ -213,7 +214,7 @@ func (s *suite) deviations() {
 		return &epoch.Excuse{*s.Members[1].Sign(s.Vouch(o)), *s.Members[second].Sign(s.Vouch(o))}
 	}
 	base := func(name, want string, c evidence.Closing) {
-		s.add("base-"+name, want, must(evidence.NewShortBase(c, s)))
+		s.add("base-"+name, want, must(proving.NewShortBase(c, s)))
 	}
 	forged := excuse(s.rival, 2)
 	forged[1].By.Seal.Signature[40]++
@@ -240,8 +241,8 @@ func (s *suite) deviations() {
 	s.add("retreat-short", "invalid", retreat(1023))
 
 	lie := s.vouch(s.line[3], func(v *epoch.Vouch) { v.Results[0]++ })
-	s.add("deviation", "guilty", must(evidence.NewWrongResult(s.Checker, lie, nil, s, s.Nodes))).Replay = true
-	s.add("deviation-honest", "invalid: just what the rules", must(evidence.NewWrongResult(s.Checker, s.vouch(s.line[3]), nil, s, s.Nodes))).Replay = true
+	s.add("deviation", "guilty", must(proving.NewWrongResult(s.Checker, lie, nil, s, s.Nodes))).Replay = true
+	s.add("deviation-honest", "invalid: just what the rules", must(proving.NewWrongResult(s.Checker, s.vouch(s.line[3]), nil, s, s.Nodes))).Replay = true
 }
 
 func (s *suite) challenges() {
@@ -249,17 +250,17 @@ func (s *suite) challenges() {
 	challenge, summons := evidence.NewChallenge(s.client.Signer, v), evidence.NewSummons(s.client.Signer, accused.Member, 1, [16]byte{1})
 	challenge.AddTried(s.Members[1].Signer, challenge.ID())
 	s.add("challenge", "open", challenge)
-	s.add("challenge-answer", "cleared", &evidence.Answer{Segment: must(evidence.NewSegment(s.Checker, reference.Checkpoint{}, &v.Vouch, s, nil))}, "challenge").Replay = true
-	s.add("challenge-acknowledged", "invalid: does not answer", evidence.NewAcknowledgement(accused, challenge, s.Epoch), "challenge")
+	s.add("challenge-answer", "cleared", &evidence.Answer{Segment: must(proving.NewSegment(s.Checker, reference.Checkpoint{}, &v.Vouch, s, nil))}, "challenge").Replay = true
+	s.add("challenge-acknowledged", "invalid: does not answer", proving.NewAcknowledgement(accused, challenge, s.Epoch), "challenge")
 	challenge.Tried[0] = challenge.Origin
 	s.add("challenge-other-purpose", "invalid: not signed by", challenge)
 	s.add("summons", "open", summons)
-	s.add("summons-acknowledged", "cleared", evidence.NewAcknowledgement(accused, summons, nil), "summons")
-	s.add("summons-acknowledged-by-another", "invalid: has not signed", evidence.NewAcknowledgement(s.Members[1].Signer, summons, nil), "summons")
+	s.add("summons-acknowledged", "cleared", proving.NewAcknowledgement(accused, summons, nil), "summons")
+	s.add("summons-acknowledged-by-another", "invalid: has not signed", proving.NewAcknowledgement(s.Members[1].Signer, summons, nil), "summons")
 	summons.Nonce[0]++
 	s.add("summons-changed", "invalid: not signed by", summons)
-	s.add("loss", "genuine", evidence.NewLoss(accused, chain.Incarnation{2}, v))
-	s.add("loss-by-another", "invalid: not signed by", evidence.NewLoss(s.Members[1].Signer, chain.Incarnation{2}, v))
+	s.add("loss", "genuine", proving.NewLoss(accused, chain.Incarnation{2}, v))
+	s.add("loss-by-another", "invalid: not signed by", proving.NewLoss(s.Members[1].Signer, chain.Incarnation{2}, v))
 }
 
 func (s *suite) charters() {
@@ -314,7 +315,7 @@ func (s *suite) succession() {
 func (s *suite) claims() {
 	put := s.line[1].Changes[0]
 	q := reference.Query{Spans: reference.Spans{reference.Prefix(nil)}, Through: put.Record.Revision}
-	p := must(evidence.NewFalseClaim(s.Checker, s.Claim(s.Members[0], s.line[4], q), evidence.Line{Key: put.Key, Revision: q.Through}, nil, s))
+	p := must(proving.NewFalseClaim(s.Checker, s.Claim(s.Members[0], s.line[4], q), evidence.Line{Key: put.Key, Revision: q.Through}, nil, s))
 	s.add("false-claim", "guilty: has no version", p).Replay = true
 	p.Claim = *s.Claim(s.Members[0], s.line[4], q, put)
 	s.add("false-claim-true", "invalid: just what the rules require", p).Replay = true

@@ -3,6 +3,7 @@ package main
 import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
 	"quayside.example/ledgerwatch/wire"
@@ -42,16 +43,16 @@ func (s *suite) directReads() {
 	twice.Vouches[2] = twice.Vouches[1]
 	s.add("direct-one-signer-twice", "invalid: not those of", twice)
 
-	asked := evidence.Asked{Entries: s, Read: &read}
+	asked := proving.Asked{Entries: s, Read: &read}
 	truth, stale := s.Members[0].Sign(s.Answer(s.line[2], &read, record)), s.Members[0].Sign(s.Answer(s.line[3], &read, record))
-	s.add("answer-stale", "guilty: a direct read", must(evidence.NewWrongResult(s.Checker, stale, nil, asked, s.Nodes))).Replay = true
-	framing := must(evidence.NewWrongResult(s.Checker, truth, nil, asked, s.Nodes))
+	s.add("answer-stale", "guilty: a direct read", must(proving.NewWrongResult(s.Checker, stale, nil, asked, s.Nodes))).Replay = true
+	framing := must(proving.NewWrongResult(s.Checker, truth, nil, asked, s.Nodes))
 	s.add("answer-true", "invalid: just what the rules", framing).Replay = true
 	framing.Segment.Last.Requests[0].Key = []byte(s.key + "0")
 	s.add("answer-other-read", "invalid: the read that was answered", framing).Replay = true
-	s.add("answer-forked", "guilty", must(evidence.NewLedgerFork(s.Members[0].Sign(s.Answer(s.rival, &read, record)), stale, s)))
+	s.add("answer-forked", "guilty", must(proving.NewLedgerFork(s.Members[0].Sign(s.Answer(s.rival, &read, record)), stale, s)))
 	s.add("challenge-read", "open", evidence.NewReadChallenge(s.Members[1].Signer, truth, &read))
-	s.add("challenge-read-answer", "cleared", &evidence.Answer{Segment: must(evidence.NewSegment(s.Checker, reference.Checkpoint{}, &truth.Vouch, asked, nil))}, "challenge-read").Replay = true
+	s.add("challenge-read-answer", "cleared", &evidence.Answer{Segment: must(proving.NewSegment(s.Checker, reference.Checkpoint{}, &truth.Vouch, asked, nil))}, "challenge-read").Replay = true
 	s.add("challenge-read-entry", "invalid: does not answer", &evidence.Answer{Entry: s.Find(truth.Point)}, "challenge-read").Replay = true
 	s.add("challenge-other-read", "invalid: has not answered", evidence.NewReadChallenge(s.Members[1].Signer, truth, &framing.Segment.Last.Requests[0]))
 }

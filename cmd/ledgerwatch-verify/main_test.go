@@ -13,6 +13,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/evidence/evidencetest"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
 )
@@ -42,7 +43,7 @@ func files(t *testing.T) string {
 	o, server := s.Run(reference.Point{}, 1, client.Put("trade/17", "100"), client.Heads("trade/17")), s.Members[0]
 	honest, lie := server.Sign(s.Vouch(o)), s.Vouch(o)
 	lie.Results[0]++
-	deviation := must(evidence.NewWrongResult(s.Checker, server.Sign(lie), nil, s, s.Nodes))
+	deviation := must(proving.NewWrongResult(s.Checker, server.Sign(lie), nil, s, s.Nodes))
 	once := referencetest.Idempotent("once")
 	twice := s.Run(reference.Point{}, 3, client.Put("trade/18", "100", once), client.Put("trade/18", "100", once))
 	later := (&referencetest.Ledger{Charter: future}).Append(1)
@@ -50,13 +51,13 @@ func files(t *testing.T) string {
 		"receipt":   s.Receipt(o, 0),
 		"repeat":    s.Receipt(twice, 1),
 		"history":   &evidence.History{Receipt: s.Receipt(o, 1), Versions: []*reference.Version{must(reference.ParseVersion(o.Changes[0].Version))}},
-		"fork":      must(evidence.NewLedgerFork(honest, server.Sign(s.Vouch(s.Run(reference.Point{}, 2))), s)),
+		"fork":      must(proving.NewLedgerFork(honest, server.Sign(s.Vouch(s.Run(reference.Point{}, 2))), s)),
 		"deviation": deviation,
-		"honest":    must(evidence.NewWrongResult(s.Checker, honest, nil, s, s.Nodes)),
+		"honest":    must(proving.NewWrongResult(s.Checker, honest, nil, s, s.Nodes)),
 		"future":    &evidence.WrongResult{Vouch: *server.Sign(epoch.Vouch{Point: later.Point(), Results: o.Root}), Segment: evidence.Segment{Last: later}},
 		"challenge": evidence.NewChallenge(client.Signer, honest),
 		"answer":    &evidence.Answer{Segment: &deviation.Segment},
-		"loss":      evidence.NewLoss(server.Signer, server.Incarnation, honest),
+		"loss":      proving.NewLoss(server.Signer, server.Incarnation, honest),
 	} {
 		write(name, evidence.File(c, item))
 	}

@@ -101,7 +101,7 @@ func (s *Shard) Replay(from reference.Checkpoint, to reference.Point) (o *refere
 	return o
 }
 
-// Find implements [evidence.Entries].
+// Find implements [proving.Entries].
 func (s *Shard) Find(p reference.Point) *reference.Entry { return s.entries[p] }
 
 // Nodes returns those of every checkpoint.

@@ -14,6 +14,7 @@ import (
 	"quayside.example/ledgerwatch/internal/docket"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/loop"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
@@ -69,9 +70,9 @@ func (h host) Send(to transport.Peer, f frame.Frame) {
 		answer := func(item evidence.Item) {
 			host{h.world, to.Member}.Send(from, &frame.Defence{ID: d.Demand.ID(), File: evidence.File(h.checker.Charter(), item)})
 		}
-		answer(evidence.NewAcknowledgement(h.signer(to.Member), d.Demand, nil))
+		answer(proving.NewAcknowledgement(h.signer(to.Member), d.Demand, nil))
 		if ch, ok := d.Demand.(*evidence.Challenge); ok {
-			answer(&evidence.Answer{Loss: evidence.NewLoss(h.signer(to.Member), [16]byte{9}, &ch.Vouch)})
+			answer(&evidence.Answer{Loss: proving.NewLoss(h.signer(to.Member), [16]byte{9}, &ch.Vouch)})
 		}
 	})
 }
@@ -145,7 +146,7 @@ func TestNobodyElseCanAnswerForASilentServer(t *testing.T) {
 	summons := evidence.NewSummons(w.signer(accuser), accused, 0, [16]byte{1})
 	earlier := evidence.NewSummons(w.signer(accuser), accused, 0, [16]byte{2})
 	w.dockets[accuser].Deliver(summons, func([]byte) { t.Error("it is settled") })
-	for _, a := range []evidence.Item{evidence.NewAcknowledgement(w.signer(3), summons, nil), evidence.NewAcknowledgement(w.signer(accused), earlier, nil)} {
+	for _, a := range []evidence.Item{proving.NewAcknowledgement(w.signer(3), summons, nil), proving.NewAcknowledgement(w.signer(accused), earlier, nil)} {
 		host{w, 3}.Send(transport.Peer{Member: accuser}, &frame.Defence{ID: summons.ID(), File: evidence.File(w.checker.Charter(), a)})
 	}
 	w.run(20 * time.Second)
@@ -186,7 +187,7 @@ func TestAnsweredChallengesDieDownAndLossesAreBounded(t *testing.T) {
 func TestAProofReachesAllAndComesBackFromOneHolder(t *testing.T) {
 	w := newWorld(t)
 	a, b := vouch(1, 1), vouch(1, 2)
-	w.dockets[accuser].Submit(evidence.NewSealFork(a.By.Head(a.Vouch.Append(nil)), b.By.Head(b.Vouch.Append(nil))), nil)
+	w.dockets[accuser].Submit(proving.NewSealFork(a.By.Head(a.Vouch.Append(nil)), b.By.Head(b.Vouch.Append(nil))), nil)
 	w.run(time.Second / 2)
 	w.want(t, docket.Exposed)
 	for _, id := range w.checker.Charter().Servers()[:7] {

@@ -16,6 +16,7 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/evidence/evidencetest"
 	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
 	"quayside.example/ledgerwatch/wire"
@@ -193,22 +194,22 @@ func signedSamples() map[string][]byte {
 		}),
 		"receipt":         file(s.Receipt(first, 0)),
 		"history":         file(&evidence.History{Receipt: receipt, Versions: []*reference.Version{version}}),
-		"wrong-result":    file(must(evidence.NewWrongResult(s.Checker, server.Sign(lie), nil, s, s.Nodes))),
-		"ledger-fork":     file(must(evidence.NewLedgerFork(vouch, server.Sign(s.Vouch(rival)), s))),
-		"seal-fork":       file(evidence.NewSealFork(vouch.By.Head(vouch.Vouch.Append(nil)), closing.By.Head(successor.Append(nil)))),
+		"wrong-result":    file(must(proving.NewWrongResult(s.Checker, server.Sign(lie), nil, s, s.Nodes))),
+		"ledger-fork":     file(must(proving.NewLedgerFork(vouch, server.Sign(s.Vouch(rival)), s))),
+		"seal-fork":       file(proving.NewSealFork(vouch.By.Head(vouch.Vouch.Append(nil)), closing.By.Head(successor.Append(nil)))),
 		"late-vouch":      file(&evidence.LateVouch{Closing: closing}),
-		"short-base":      file(must(evidence.NewShortBase(closing, s))),
+		"short-base":      file(must(proving.NewShortBase(closing, s))),
 		"challenge":       file(evidence.NewChallenge(c.Signer, vouch)),
-		"answer":          file(must(evidence.NewTruncatedAnswer(s.Checker, s.Final(first), s.Nodes(first.Checkpoint)))),
-		"loss":            file(evidence.NewLoss(server.Signer, chain.Incarnation{2}, vouch)),
+		"answer":          file(must(proving.NewTruncatedAnswer(s.Checker, s.Final(first), s.Nodes(first.Checkpoint)))),
+		"loss":            file(proving.NewLoss(server.Signer, chain.Incarnation{2}, vouch)),
 		"summons":         file(summons),
-		"acknowledgement": file(evidence.NewAcknowledgement(server.Signer, summons, s.Epoch)),
+		"acknowledgement": file(proving.NewAcknowledgement(server.Signer, summons, s.Epoch)),
 	}
 	query := reference.Query{Spans: reference.Spans{reference.Only([]byte("a")), {From: "b", To: reference.EndOfKeys}}, After: 5, Through: uint64(first.Clock)}
 	claim, left := s.Claim(server, third, query, first.Changes[0]), first.Changes[1]
 	backed := export.Claim{Claim: *claim, Receipt: &s.Final(third).Vouches}
 	page := export.Page{Epoch: s.Epoch, Claims: [2]export.Claim{backed, backed}, Rows: []reference.Row{{Version: first.Changes[0].Version, Value: s.Find(first.Point).Values[0]}}}
 	samples["claim"], samples["page"] = claim.Append(nil), page.Append(nil)
-	samples["false-claim"] = file(must(evidence.NewFalseClaim(s.Checker, claim, evidence.Line{Key: left.Key, Revision: left.Record.Revision}, nil, s)))
+	samples["false-claim"] = file(must(proving.NewFalseClaim(s.Checker, claim, evidence.Line{Key: left.Key, Revision: left.Record.Revision}, nil, s)))
 	return samples
 }

@@ -4,8 +4,8 @@ import (
 	"cmp"
 
 	"quayside.example/ledgerwatch/epoch"
-	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/loop"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -24,7 +24,7 @@ func (w *Witness) examineAnswer(c *store.Copy, r *record, v *epoch.SignedVouch, 
 	}
 	start, _ := startFor(c, v, w.othersBy(c, r, v))
 	w.prepare(loop.Own, c, cmp.Or(start, v).Checkpoint.Index, v.Point, func() {
-		if p, err := evidence.NewWrongResult(w.cfg.Checker, v, start, evidence.Asked{Entries: store.Bare{Copy: c}, Read: read}, c.Nodes); err == nil {
+		if p, err := proving.NewWrongResult(w.cfg.Checker, v, start, proving.Asked{Entries: store.Bare{Copy: c}, Read: read}, c.Nodes); err == nil {
 			w.submit(p, nil)
 		} else if isKnown && !isTrue && v.Point.Index > c.Floor().Index {
 			w.cfg.Docket.Challenge(v, read)

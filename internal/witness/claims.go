@@ -6,6 +6,7 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/loop"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -20,7 +21,7 @@ func (w *Witness) Disputed(from charter.ID, f *frame.Dispute) {
 			return
 		}
 		w.prepare(loop.ForFirm(w.cfg.Checker.Charter().Member(from).Firm), c, claim.Checkpoint.Index, claim.Point, func() {
-			if p, err := evidence.NewFalseClaim(w.cfg.Checker, claim, f.Line, w.earliestRoot(c, claim), store.Bare{Copy: c}); err == nil {
+			if p, err := proving.NewFalseClaim(w.cfg.Checker, claim, f.Line, w.earliestRoot(c, claim), store.Bare{Copy: c}); err == nil {
 				w.submit(p, nil)
 			}
 		})

@@ -8,6 +8,7 @@ import (
 	"quayside.example/ledgerwatch/internal/docket"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/loop"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
@@ -20,7 +21,7 @@ func (w *Witness) Defend(from transport.Peer, d evidence.Demand) {
 	reply := func(answer evidence.Item) {
 		w.cfg.Send(from, &frame.Defence{ID: id, File: evidence.File(union, answer)})
 	}
-	reply(evidence.NewAcknowledgement(w.cfg.Signer, d, nil))
+	reply(proving.NewAcknowledgement(w.cfg.Signer, d, nil))
 	ch, ok := d.(*evidence.Challenge)
 	if !ok || !docket.MaySee(union, from.Member, ch.Vouch.Shard) {
 		return
@@ -78,7 +79,7 @@ func (w *Witness) answer(c *store.Copy, ch *evidence.Challenge, starts []store.F
 		return &evidence.Answer{Entry: e}
 	}
 	for _, f := range starts {
-		if s, err := evidence.NewSegment(w.cfg.Checker, f.Checkpoint, &v.Vouch, evidence.Asked{Entries: store.Bare{Copy: c}, Read: ch.Get}, c.Nodes(f.Checkpoint)); err == nil {
+		if s, err := proving.NewSegment(w.cfg.Checker, f.Checkpoint, &v.Vouch, proving.Asked{Entries: store.Bare{Copy: c}, Read: ch.Get}, c.Nodes(f.Checkpoint)); err == nil {
 			return &evidence.Answer{Segment: s, Final: receiptOf(f)}
 		}
 	}
@@ -86,9 +87,9 @@ func (w *Witness) answer(c *store.Copy, ch *evidence.Challenge, starts []store.F
 		return a
 	}
 	if e := w.cfg.DeletedIn(v.Shard); e != nil && e.Number > v.Epoch && w.cfg.IsHeirOf(v.By.Seal.Incarnation) {
-		return evidence.NewAcknowledgement(w.cfg.Signer, ch, e)
+		return proving.NewAcknowledgement(w.cfg.Signer, ch, e)
 	}
-	return &evidence.Answer{Loss: evidence.NewLoss(w.cfg.Signer, w.cfg.Self.Incarnation, v)}
+	return &evidence.Answer{Loss: proving.NewLoss(w.cfg.Signer, w.cfg.Self.Incarnation, v)}
 }
 
 // truncation returns the answer that the ledger was old enough to be dropped, or nil if it was not.
@@ -100,7 +101,7 @@ func (w *Witness) truncation(c *store.Copy, ch *evidence.Challenge) *evidence.An
 		if f.Checkpoint.Index < index || receipt == nil || nodes == nil {
 			continue
 		}
-		a, err := evidence.NewTruncatedAnswer(w.cfg.Checker, receipt, nodes)
+		a, err := proving.NewTruncatedAnswer(w.cfg.Checker, receipt, nodes)
 		if err != nil {
 			return nil
 		}

@@ -8,6 +8,7 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/loop"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
@@ -150,7 +151,7 @@ func forkOf(c *store.Copy, q *inquiry, others []*epoch.SignedVouch) *evidence.Le
 		if distance(o, v) > longestTrail || c.Has(v.Point) && c.Has(o.Point) {
 			continue
 		}
-		if p, err := evidence.NewLedgerFork(v, o, c); err == nil && p.Trail.From != p.Shorter.Point {
+		if p, err := proving.NewLedgerFork(v, o, c); err == nil && p.Trail.From != p.Shorter.Point {
 			return p
 		}
 	}
@@ -179,7 +180,7 @@ func hasState(c *store.Copy, at reference.Checkpoint) bool {
 // replay builds the proof that a vouch's results are wrong. If they are right, it does not convict.
 func (w *Witness) replay(c *store.Copy, v, start *epoch.SignedVouch) {
 	w.prepare(loop.Own, c, start.Checkpoint.Index, v.Point, func() {
-		if p, err := evidence.NewWrongResult(w.cfg.Checker, v, start, c, c.Nodes); err == nil {
+		if p, err := proving.NewWrongResult(w.cfg.Checker, v, start, c, c.Nodes); err == nil {
 			w.submit(p, nil)
 		}
 	})

@@ -9,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -177,7 +178,7 @@ func (w *Witness) faultIn(r *record, s successor) evidence.Proof {
 	if s.Next.Base.Index > r.highest.Point.Index+longestTrail {
 		return nil
 	}
-	p, err := evidence.NewShortBase(evidence.Closing{Vouch: r.highest, Successor: *s.Successor, By: s.by}, w.cfg.Store.Copy(s.Next.Shard))
+	p, err := proving.NewShortBase(evidence.Closing{Vouch: r.highest, Successor: *s.Successor, By: s.by}, w.cfg.Store.Copy(s.Next.Shard))
 	if err != nil || p.Trail.From == r.highest.Point {
 		return nil
 	}

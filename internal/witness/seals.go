@@ -2,7 +2,7 @@ package witness
 
 import (
 	"quayside.example/ledgerwatch/chain"
-	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -31,7 +31,7 @@ func (w *Witness) Sealed(h chain.Head) {
 		}
 		if o.hash != s.hash && o.hash != s.Seal.Previous && s.hash != o.Seal.Previous {
 			recent.hasForked = true
-			w.submit(evidence.NewSealFork(o.Head, h), func() { recent.hasForked = false })
+			w.submit(proving.NewSealFork(o.Head, h), func() { recent.hasForked = false })
 		}
 	}
 	recent.slots[number%keptSeals] = s

@@ -3,10 +3,10 @@ package witness
 import (
 	"slices"
 
-	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/docket"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/loop"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/wire"
@@ -41,7 +41,7 @@ func (w *Witness) supply(to transport.Peer, ask *frame.ExcerptAsk) {
 	}
 	from := starts[0].Checkpoint
 	w.prepare(loop.ForFirm(w.cfg.Checker.Charter().Member(to.Member).Firm), c, from.Index, target.Point, func() {
-		if s, err := evidence.NewSegment(w.cfg.Checker, from, target, evidence.Asked{Entries: store.Bare{Copy: c}, Read: ask.Read}, c.Nodes(from)); err == nil {
+		if s, err := proving.NewSegment(w.cfg.Checker, from, target, proving.Asked{Entries: store.Bare{Copy: c}, Read: ask.Read}, c.Nodes(from)); err == nil {
 			x.Start, x.Segment = receiptOf(starts[0]), s
 		}
 		w.cfg.Send(to, x)

@@ -13,6 +13,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/evidence/evidencetest"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
 )
@@ -49,7 +50,7 @@ func Exhibits(c *charter.Charter, key string) []Exhibit {
 	liar, silent, forgetful := shard.Members[0], shard.Members[1], shard.Members[2]
 	truth, lie := shard.Vouch(outcome), shard.Vouch(outcome)
 	lie.Results[0]++
-	proof, err := evidence.NewWrongResult(shard.Checker, liar.Sign(lie), nil, shard, shard.Nodes)
+	proof, err := proving.NewWrongResult(shard.Checker, liar.Sign(lie), nil, shard, shard.Nodes)
 	if err != nil {
 		panic(err)
 	}
@@ -57,7 +58,7 @@ func Exhibits(c *charter.Charter, key string) []Exhibit {
 		return Exhibit{ID: id, Server: against.Server, File: evidence.File(c, item)}
 	}
 	forgotten := forgetful.Sign(truth)
-	loss := evidence.NewLoss(forgetful.Signer, forgetful.Incarnation, forgotten)
+	loss := proving.NewLoss(forgetful.Signer, forgetful.Incarnation, forgotten)
 	cleared := exhibit("cleared", forgetful, evidence.NewChallenge(silent.Signer, forgotten))
 	cleared.Answer = evidence.File(c, &evidence.Answer{Loss: loss})
 	return []Exhibit{
@@ -72,5 +73,5 @@ func Fork(c *charter.Charter, server charter.ID) Exhibit {
 		by := evidencetest.NewProcess(c, server, 1).Say(consent)
 		return by.Head(consent.Append(nil))
 	}
-	return Exhibit{ID: "fork", Server: server, File: evidence.File(c, evidence.NewSealFork(seal(1), seal(2)))}
+	return Exhibit{ID: "fork", Server: server, File: evidence.File(c, proving.NewSealFork(seal(1), seal(2)))}
 }

@@ -15,6 +15,7 @@ import (
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/keyfile"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
@@ -102,7 +103,7 @@ func (s *siege) deepProofs() (beyond, within *frame.Evidence) {
 			continue
 		}
 		var segment *evidence.Segment
-		if segment, err = evidence.NewSegment(checker, first.Checkpoint, &lie, ledger, state.(trie.Source)); err == nil {
+		if segment, err = proving.NewSegment(checker, first.Checkpoint, &lie, ledger, state.(trie.Source)); err == nil {
 			within, needed = proof(*segment), segment.Nodes
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
@@ -52,11 +53,11 @@ func (r *Rogue) accuse(a, b *epoch.SignedVouch) {
 	for _, p := range []evidence.Item{
 		&evidence.LedgerFork{Shorter: *b, Longer: doctored, Trail: evidence.Trail{From: doctored.Point}},
 		&evidence.LedgerFork{Shorter: *a, Longer: *b, Trail: evidence.Trail{From: b.Point}},
-		evidence.NewSealFork(a.By.Head(a.Vouch.Append(nil)), b.By.Head(b.Vouch.Append(nil))),
-		evidence.NewSealFork(b.By.Head(doctored.Vouch.Append(nil)), b.By.Head(b.Vouch.Append(nil))),
+		proving.NewSealFork(a.By.Head(a.Vouch.Append(nil)), b.By.Head(b.Vouch.Append(nil))),
+		proving.NewSealFork(b.By.Head(doctored.Vouch.Append(nil)), b.By.Head(b.Vouch.Append(nil))),
 		&evidence.LateVouch{Closing: closing},
 		&evidence.ShortBase{Closing: closing},
-		evidence.NewLoss(r.signer, b.By.Seal.Incarnation, b),
+		proving.NewLoss(r.signer, b.By.Seal.Incarnation, b),
 	} {
 		frames = append(frames, &frame.Evidence{File: evidence.File(r.charter(), p)})
 	}

@@ -6,6 +6,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/docket"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -33,9 +34,9 @@ func (w *world) wordsOf(said epoch.Statement, by chain.Authenticator) *words {
 func (w *world) accuseVouch(v *epoch.SignedVouch) {
 	said := w.wordsOf(&v.Vouch, v.By)
 	if said.longest != nil {
-		w.try(evidence.NewLedgerFork(said.longest, v, w.ledgers[v.Shard]))
+		w.try(proving.NewLedgerFork(said.longest, v, w.ledgers[v.Shard]))
 		w.try(&evidence.Retreat{Earlier: *said.longest, Later: *v}, nil)
-		w.try(evidence.NewSealFork(headOf(said.longest), headOf(v)), nil)
+		w.try(proving.NewSealFork(headOf(said.longest), headOf(v)), nil)
 	} else if earlier := w.words[tenure{v.By.Seal.Process, v.Shard, v.Epoch - 1}]; earlier != nil && len(earlier.successors) > 0 {
 		w.accuseClosing(earlier.successors[0], v)
 	}
@@ -80,7 +81,7 @@ func (w *world) accuseSuccessor(s *epoch.Successor, by chain.Authenticator) {
 func (w *world) accuseClosing(c evidence.Closing, v *epoch.SignedVouch) {
 	c.Vouch = *v
 	w.try(&evidence.LateVouch{Closing: c}, nil)
-	w.try(evidence.NewShortBase(c, w.ledgers[v.Shard]))
+	w.try(proving.NewShortBase(c, w.ledgers[v.Shard]))
 }
 
 // try brings a proof against an honest process, if it could be built.

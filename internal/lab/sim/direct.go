@@ -4,6 +4,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
@@ -72,7 +73,7 @@ func (l *ledger) accuseAnswers(replay *store.Copy) {
 		key, _ := replay.Records().KeyState(read.Key) // it is all in memory
 		isFalse := key.IsPending() || epoch.RecordHash(&key.Record) != v.Answer.Record || replay.Records().Checkpoint() != v.Checkpoint
 		if v.HasRun() && (isFalse || v.Answer.Request[0] < sampleOf256) {
-			l.w.try(evidence.NewWrongResult(l.w.checker, v, nil, evidence.Asked{Entries: l, Read: read}, replay.Nodes))
+			l.w.try(proving.NewWrongResult(l.w.checker, v, nil, proving.Asked{Entries: l, Read: read}, replay.Nodes))
 		}
 	}
 }

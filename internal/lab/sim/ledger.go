@@ -116,7 +116,7 @@ func (w *world) overhearStatement(p *process, said epoch.Statement, by chain.Aut
 	}
 }
 
-// Find implements evidence.Entries.
+// Find implements proving.Entries.
 func (l *ledger) Find(p reference.Point) *reference.Entry { return l.entries[p] }
 
 func (l *ledger) end() reference.Point { return l.line[len(l.line)-1] }

@@ -1,0 +1,93 @@
+// Package proving builds evidence from what a member has heard and stored. It does no I/O.
+//
+// Nothing here judges, so nothing here need be trusted: package evidence has the formats, and gives the verdict on whatever is built.
+package proving
+
+import (
+	"slices"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/trie"
+)
+
+// NewShortBase builds the proof. It needs the entries of the base beyond the vouch's index.
+func NewShortBase(closing evidence.Closing, l Entries) (*evidence.ShortBase, error) {
+	vouched := closing.Vouch.Point
+	trail, err := newTrail(l, vouched.Index, closing.Successor.Next.Base)
+	if err != nil {
+		return nil, err
+	}
+	p := &evidence.ShortBase{Closing: closing, Trail: trail}
+	if x := closing.Successor.Excuse; x != nil {
+		if own, err := newTrail(l, x.Point().Index, vouched); err == nil && own.From == x.Point() {
+			p.Refutation = &own
+		}
+	}
+	return p, nil
+}
+
+// A Past is what the builder of an [evidence.FalseClaim] has of a shard. Each method returns nil for what is not there.
+type Past interface {
+	Entries
+	Nodes(reference.Checkpoint) trie.Source
+	Version(reference.Link) []byte
+}
+
+// NewFalseClaim builds the proof that a claim is wrong about a line. It fails if that does not seem so.
+func NewFalseClaim(c *charter.Checker, claim *evidence.Claim, disputed evidence.Line, since *epoch.SignedVouch, past Past) (*evidence.FalseClaim, error) {
+	p := &evidence.FalseClaim{Claim: *claim, Disputed: evidence.Line{Key: disputed.Key, Revision: disputed.Revision}, Since: since}
+	if _, err := walkBack(past, claim.Point, claim.Checkpoint.Index, evidence.MaxEntries, func(e *reference.Entry) { p.Entries = append(p.Entries, e) }); err != nil {
+		return nil, err
+	}
+	slices.Reverse(p.Entries)
+	var err error
+	_, p.Nodes, p.Versions, err = p.Try(c, func(at reference.Checkpoint) *trie.Recorder {
+		if nodes := past.Nodes(at); nodes != nil || at.Root == trie.Empty {
+			return trie.NewRecorder(nodes)
+		}
+		return nil
+	}, past.Version)
+	return p, err
+}
+
+// NewLedgerFork builds the proof from two vouches. It needs the entries of the longer ledger beyond the shorter's index.
+func NewLedgerFork(a, b *epoch.SignedVouch, l Entries) (*evidence.LedgerFork, error) {
+	if a.Point.Index > b.Point.Index {
+		a, b = b, a
+	}
+	trail, err := newTrail(l, a.Point.Index, b.Point)
+	if err != nil {
+		return nil, err
+	}
+	return &evidence.LedgerFork{Shorter: *a, Longer: *b, Trail: trail}, nil
+}
+
+// NewSealFork builds the proof from two seals.
+func NewSealFork(a, b chain.Head) *evidence.SealFork {
+	if a.Seal.Number > b.Seal.Number {
+		a, b = b, a
+	}
+	return &evidence.SealFork{First: a, Second: b}
+}
+
+// NewWrongResult builds the proof against a vouch. nodes returns those under a checkpoint's root, or nil if it lacks them.
+//
+// If the vouch is for a checkpoint, or names a false one, the replay needs another start. That is the checkpoint of
+// earlier: a vouch with results by the same process in that epoch, the later the better. It may be nil.
+func NewWrongResult(c *charter.Checker, v, earlier *epoch.SignedVouch, l Entries, nodes func(reference.Checkpoint) trie.Source) (*evidence.WrongResult, error) {
+	p := &evidence.WrongResult{Vouch: *v}
+	s, err := NewSegment(c, p.From(), &v.Vouch, l, nodes(p.From()))
+	if err != nil && earlier != nil {
+		p.Start = earlier
+		s, err = NewSegment(c, p.From(), &v.Vouch, l, nodes(p.From()))
+	}
+	if err != nil {
+		return nil, err
+	}
+	p.Segment = *s
+	return p, nil
+}
