@@ -8,12 +8,13 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/sealing"
 	"quayside.example/ledgerwatch/wire"
 )
 
-func sealerOf(name string) (*chain.Sealer, *charter.Checker) {
+func sealerOf(name string) (*sealing.Sealer, *charter.Checker) {
 	c, _ := chartertest.New(4, 4, 1, 1)
-	return chain.NewSealer(charter.Signer{Member: c.Named(name).ID, Key: chartertest.Key(name), Union: c.Union()}, chain.Incarnation{7}, 5), charter.NewChecker(c)
+	return sealing.NewSealer(charter.Signer{Member: c.Named(name).ID, Key: chartertest.Key(name), Union: c.Union()}, chain.Incarnation{7}, 5), charter.NewChecker(c)
 }
 
 func statements(prefix string, n int) (list [][]byte) {
@@ -26,7 +27,7 @@ func statements(prefix string, n int) (list [][]byte) {
 func TestEachStatementOfABatchCanBeShownAlone(t *testing.T) {
 	sealer, checker := sealerOf("s1")
 	for _, sent := range sealer.Seal(chain.Nonce{1}, statements("a", 1), statements("b", 7), statements("c", 16)).Parcels {
-		var p chain.Parcel
+		var p sealing.Parcel
 		r := wire.NewReader(sent.Append(nil))
 		if p.Read(r); r.Done() != nil || p.Check(checker) != nil {
 			t.Fatalf("a parcel does not survive its encoding: %v, %v", r.Err(), p.Check(checker))

@@ -14,7 +14,6 @@
 //	seal          = process number previous[32] (1 nonce[16] | 0 SHA-256(nonce)[32]) signature[64]
 //	authenticator = seal path
 //	head          = seal root[32]
-//	parcel        = seal path, list of statements
 package chain
 
 import (
@@ -67,6 +66,17 @@ type Seal struct {
 	nonceHash wire.Hash
 	nonce     Nonce
 	synced    bool
+}
+
+// CommitTo gives a seal that is not yet signed the hash of its nonce.
+func (s *Seal) CommitTo(nonce Nonce) { s.nonceHash = wire.Sum(nonce[:]) }
+
+// Revealed returns a copy of the seal that shows its nonce. With any other nonce, its signature is wrong.
+func (s *Seal) Revealed(nonce Nonce) *Seal {
+	shown := *s
+	shown.CommitTo(nonce)
+	shown.nonce, shown.synced = nonce, true
+	return &shown
 }
 
 // Synced reports whether the seal comes with its nonce.

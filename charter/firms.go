@@ -135,21 +135,3 @@ func (t *terms) checkCouncil() error {
 }
 
 var errNewFirm = errors.New("a firm signs for its own members, and can do so only once it has joined: add them by the next amendment")
-
-// A PerFirm holds one value for each firm, and grows as firms join. Its zero value is ready to use.
-type PerFirm[T any] []*T
-
-// Of returns a firm's value, which is zero at first and never moves.
-func (p *PerFirm[T]) Of(f Firm) *T {
-	for len(*p) <= int(f) {
-		*p = append(*p, new(T))
-	}
-	return (*p)[f]
-}
-
-// Clear makes every value zero.
-func (p PerFirm[T]) Clear() {
-	for _, v := range p {
-		*v = *new(T)
-	}
-}

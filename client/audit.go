@@ -15,6 +15,7 @@ import (
 	"quayside.example/ledgerwatch/internal/audit"
 	"quayside.example/ledgerwatch/internal/docket"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -144,7 +145,7 @@ func (a *auditor) run(ctx context.Context, shard charter.Shard, receipt *epoch.V
 		var nonce [16]byte
 		_, _ = rand.Read(nonce[:]) // it never fails
 		a.Lost = true
-		err = a.challenge(ctx, evidence.NewSummons(signer, a.server, shard, nonce), union.Limits().Patience)
+		err = a.challenge(ctx, proving.NewSummons(signer, a.server, shard, nonce), union.Limits().Patience)
 	}
 	switch {
 	case err != nil:
@@ -200,7 +201,7 @@ func (a *auditor) bearOut(ctx context.Context, receipt *epoch.Vouches) error {
 		if a.Server = a.client.Charter().Member(a.server).Name; err != nil {
 			return err
 		}
-		return a.challenge(ctx, evidence.NewReadChallenge(a.client.session.Signer(), v, a.read), 4*a.client.Charter().Limits().Patience)
+		return a.challenge(ctx, proving.NewReadChallenge(a.client.session.Signer(), v, a.read), 4*a.client.Charter().Limits().Patience)
 	}
 	return nil
 }

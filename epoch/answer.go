@@ -36,7 +36,7 @@ func (a *Answer) HasRecord() bool { return a != nil && a.Record != wire.Hash{} }
 func (v *Vouch) HasRun() bool { return v.HasResults() || v.Answer.HasRecord() }
 
 func (v *Vouch) appendAnswer(b []byte) []byte {
-	b = wire.AppendUint(wire.AppendUint(append(b, answerTag), v.Shard), v.Epoch)
+	b = wire.AppendUint(wire.AppendUint(append(b, AnswerTag), v.Shard), v.Epoch)
 	if b = v.AppendView(append(b, v.Answer.Request[:]...)); v.Answer.HasRecord() {
 		b = append(b, v.Answer.Record[:]...)
 	}
@@ -45,7 +45,7 @@ func (v *Vouch) appendAnswer(b []byte) []byte {
 
 // ReadAnswer decodes a vouch that is an answer, and keeps that part in a.
 func (v *Vouch) ReadAnswer(r *wire.Reader, a *Answer) {
-	readTag(r, answerTag)
+	ReadTag(r, AnswerTag)
 	*v = Vouch{Shard: ReadShard(r), Epoch: r.Uint(), Answer: a}
 	if *a = (Answer{Request: r.Hash()}); !v.ReadView(r) {
 		return

@@ -1,11 +1,11 @@
 // Package epoch says who speaks for a shard, what they can say, and how that changes. It does no I/O.
 //
 // An [Epoch] names three processes. A result counts only with a [Vouch] of all three ([Vouches]). Two of them end the epoch
-// by signing its [Successor], a third gives its [Consent] to sit there, and the council certifies the first such [Proposal].
-// That is the only way in which a shard's members change.
+// by signing its [Successor], a third gives its consent to sit there, and the council certifies the first such proposal.
+// That is the only way in which a shard's members change. Package closing has the rules for it, on which no verdict rests.
 //
 // It is safe because a receipt needs all three. One of the two closers is not faulty, has every write with a receipt,
-// signs only a base that holds them ([MaySign]), and vouches for no more.
+// signs only a base that holds them, and vouches for no more.
 //
 // In the shapes of package wire, with those of packages chain and reference:
 //
@@ -13,8 +13,6 @@
 //	vouch     = 'V' shard epoch point flags, and then results[32] checkpoint if flag 1 is set; flag 2 says that it needs its nonce
 //	successor = 'S' epoch (0 | 1 excuse)
 //	excuse    = (vouch authenticator) (vouch authenticator)
-//	consent   = 'C' shard number
-//	report    = 'R' and the fields of a [Report], in order
 //
 // The council's leaf for an epoch is 'E' and the epoch.
 package epoch

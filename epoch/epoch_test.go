@@ -11,6 +11,7 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/epoch/epochtest"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -67,13 +68,13 @@ func TestWhichVouchesMakeAReceipt(t *testing.T) {
 }
 
 // propose has the servers in the given seats sign the next epoch, and the others consent.
-func propose(c *charter.Charter, next epoch.Epoch, closers ...int) *epoch.Proposal {
-	p := &epoch.Proposal{Next: next}
+func propose(c *charter.Charter, next epoch.Epoch, closers ...int) *closing.Proposal {
+	p := &closing.Proposal{Next: next}
 	for seat := range p.Backers {
 		p.Backers[seat].Closes = slices.Contains(closers, seat)
 		p.Backers[seat].By = epochtest.Sign(c, next.Seats[seat], p.Statement(seat), true)
 	}
-	decoded := new(epoch.Proposal)
+	decoded := new(closing.Proposal)
 	decoded.Read(wire.NewReader(p.Append(nil, new(chain.Table))), new(chain.Table))
 	return decoded
 }
@@ -87,13 +88,13 @@ func successor(edit func(*epoch.Epoch)) epoch.Epoch {
 func TestWhichProposalsTheCouncilTakes(t *testing.T) {
 	plain := successor(func(*epoch.Epoch) {})
 	colleague := epochtest.Process((present.Leader()+3)%8+1, 0)
-	edited := func(edit func(*epoch.Proposal)) *epoch.Proposal {
+	edited := func(edit func(*closing.Proposal)) *closing.Proposal {
 		p := propose(union, plain, 0, 1)
 		edit(p)
 		return p
 	}
 	for name, tc := range map[string]struct {
-		p     *epoch.Proposal
+		p     *closing.Proposal
 		taken bool
 	}{
 		"two closers":               {propose(union, plain, 0, 1), true},
@@ -106,15 +107,15 @@ func TestWhichProposalsTheCouncilTakes(t *testing.T) {
 		"a rival of the base":       {propose(union, successor(func(e *epoch.Epoch) { e.Base = point(10, 'b') }), 0, 1), false},
 		"two seats for a firm":      {propose(union, successor(func(e *epoch.Epoch) { e.Seats[2] = colleague }), 0, 1), false},
 		"an era with no amendment":  {propose(union, successor(func(e *epoch.Epoch) { e.Era = 1 }), 0, 1), false},
-		"a base changed afterwards": {edited(func(p *epoch.Proposal) { p.Next.Base = point(11, 'a') }), false},
-		"a closer that is not synced": {edited(func(p *epoch.Proposal) {
+		"a base changed afterwards": {edited(func(p *closing.Proposal) { p.Next.Base = point(11, 'a') }), false},
+		"a closer that is not synced": {edited(func(p *closing.Proposal) {
 			p.Backers[1].By = epochtest.Sign(union, p.Next.Seats[1], p.Statement(1), false)
 		}), false},
-		"another incarnation's consent": {edited(func(p *epoch.Proposal) {
+		"another incarnation's consent": {edited(func(p *closing.Proposal) {
 			p.Backers[2].By = epochtest.Sign(union, epochtest.Process(spare.Server, 1), p.Statement(2), true)
 		}), false},
-		"a consent to an earlier epoch": {edited(func(p *epoch.Proposal) {
-			p.Backers[2].By = epochtest.Sign(union, spare, &epoch.Consent{Number: 3}, true)
+		"a consent to an earlier epoch": {edited(func(p *closing.Proposal) {
+			p.Backers[2].By = epochtest.Sign(union, spare, &closing.Consent{Number: 3}, true)
 		}), false},
 	} {
 		if err := tc.p.Check(charter.NewChecker(union), &present, now); (err == nil) != tc.taken {
@@ -138,7 +139,7 @@ func TestOnlyTheSurvivorClosesAloneAndOnlyInTime(t *testing.T) {
 	}
 	another := successor(func(e *epoch.Epoch) { e.Era, e.Seats[0], e.Seats[1] = 1, e.Seats[1], e.Seats[0] })
 	for name, err := range map[string]error{
-		"after an hour":       propose(union, next, 0).Check(recovering(3), &present, now.Add(epoch.RecoveryLapse+time.Second)),
+		"after an hour":       propose(union, next, 0).Check(recovering(3), &present, now.Add(closing.RecoveryLapse+time.Second)),
 		"in another epoch":    propose(union, next, 0).Check(recovering(2), &present, now),
 		"before its time":     propose(union, next, 0).Check(recovering(3), &present, now.AddDate(-1, 0, 0)),
 		"by another member":   propose(union, another, 0).Check(recovering(3), &present, now),
@@ -170,7 +171,7 @@ func TestTheRuleForSigningABase(t *testing.T) {
 		{own, point(9, 'a'), point(9, 'a'), false},
 		{line{point(10, 'b'), point(11, 'b')}, point(11, 'b'), point(11, 'b'), false},
 	} {
-		if epoch.MaySign(&present, tc.ledger, tc.vouched, tc.base) != tc.may {
+		if closing.MaySign(&present, tc.ledger, tc.vouched, tc.base) != tc.may {
 			t.Errorf("having vouched for %v, signing %v is not %v", tc.vouched, tc.base, tc.may)
 		}
 	}
@@ -195,7 +196,7 @@ func TestOnlyAForkExcusesAFollower(t *testing.T) {
 		"for the leader":       {0, epoch.Excuse{rival[1], rival[2]}, false},
 		"with its own in both": {2, epoch.Excuse{rival[0], rival[2]}, false},
 	} {
-		if epoch.MayLeaveOut(&present, present.Seats[tc.seat].Server, point(11, 'a'), &tc.x) != tc.may {
+		if closing.MayLeaveOut(&present, present.Seats[tc.seat].Server, point(11, 'a'), &tc.x) != tc.may {
 			t.Errorf("%s: the excuse is not %v", name, tc.may)
 		}
 	}
@@ -204,16 +205,16 @@ func TestOnlyAForkExcusesAFollower(t *testing.T) {
 func FuzzStatementsHaveOneEncoding(f *testing.F) {
 	v := epochtest.Vouches(union, &present, epoch.Vouch{Point: point(11, 'a'), Results: wire.Hash{1}, NeedsNonce: true})
 	for _, s := range []epoch.Statement{
-		&v[0].Vouch, &epoch.Vouch{Epoch: 1}, &epoch.Consent{Number: 1}, &epoch.Successor{Next: present, Excuse: &epoch.Excuse{v[0], v[1]}},
-		&epoch.Report{Flags: epoch.Full | epoch.HasEnd, End: present.Base, Complains: []charter.ID{1}, Asks: []charter.ID{2}, Marks: []epoch.Mark{{Server: 1, Epoch: 2}}, Wishes: []epoch.Seats{present.Seats}, Kept: epoch.Kept{Era: 1, Index: 2}},
+		&v[0].Vouch, &epoch.Vouch{Epoch: 1}, &closing.Consent{Number: 1}, &epoch.Successor{Next: present, Excuse: &epoch.Excuse{v[0], v[1]}},
+		&closing.Report{Flags: closing.Full | closing.HasEnd, End: present.Base, Complains: []charter.ID{1}, Asks: []charter.ID{2}, Marks: []closing.Mark{{Server: 1, Epoch: 2}}, Wishes: []epoch.Seats{present.Seats}, Kept: closing.Kept{Era: 1, Index: 2}},
 	} {
-		if parsed, err := epoch.ParseStatement(s.Append(nil)); err != nil || !reflect.DeepEqual(parsed, s) {
+		if parsed, err := closing.ParseStatement(s.Append(nil)); err != nil || !reflect.DeepEqual(parsed, s) {
 			f.Errorf("%+v is decoded as %+v, %v", s, parsed, err)
 		}
 		f.Add(s.Append(nil))
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if s, err := epoch.ParseStatement(b); err == nil && !slices.Equal(s.Append(nil), b) {
+		if s, err := closing.ParseStatement(b); err == nil && !slices.Equal(s.Append(nil), b) {
 			t.Errorf("%x is another spelling of %x", b, s.Append(nil))
 		}
 	})

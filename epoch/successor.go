@@ -20,12 +20,12 @@ func (s *Successor) Within() (charter.Shard, uint64) { return s.Next.Shard, s.Ne
 
 // Append implements [Statement].
 func (s *Successor) Append(b []byte) []byte {
-	return AppendExcuse(s.Next.Append(append(b, successorTag)), s.Excuse)
+	return AppendExcuse(s.Next.Append(append(b, SuccessorTag)), s.Excuse)
 }
 
 // Read implements [Statement].
 func (s *Successor) Read(r *wire.Reader) {
-	readTag(r, successorTag)
+	ReadTag(r, SuccessorTag)
 	if s.Next.Read(r); s.Next.Number == 0 {
 		r.Fail("epoch 0 as a successor")
 	}
@@ -73,44 +73,4 @@ func ReadExcuse(r *wire.Reader) *Excuse {
 	x[0].Read(r)
 	x[1].Read(r)
 	return x
-}
-
-// A Ledger is a member's own line of entries.
-type Ledger interface {
-	// Has reports whether the line passes through a point.
-	Has(reference.Point) bool
-}
-
-// MaySign is the rule for signing a base. The member's ledger must pass through the epoch's base, then through the last entry
-// that it has vouched for, and then through the new base. One that has vouched for nothing gives the epoch's base as that entry.
-func MaySign(e *Epoch, l Ledger, vouched, base reference.Point) bool {
-	inOrder := e.Base.Index <= vouched.Index && vouched.Index <= base.Index
-	return inOrder && l.Has(e.Base) && l.Has(vouched) && l.Has(base)
-}
-
-// MayLeaveOut is the one exception to [MaySign]: whether an excuse lets a member forget that it has vouched for an entry, and for all after it.
-func MayLeaveOut(e *Epoch, member charter.ID, entry reference.Point, x *Excuse) bool {
-	return x != nil && x.Fits(e, member) && entry.Index > e.Base.Index && x.Point().Index == entry.Index && x.Point() != entry
-}
-
-// A Consent says that a process will sit in a shard's epoch of that number. Without it, a rogue closer could name an incarnation that never ran.
-type Consent struct {
-	Shard  charter.Shard
-	Number uint64
-}
-
-// Within implements [Statement].
-func (c *Consent) Within() (charter.Shard, uint64) { return c.Shard, c.Number - 1 }
-
-// Append implements [Statement].
-func (c *Consent) Append(b []byte) []byte {
-	return wire.AppendUint(wire.AppendUint(append(b, consentTag), c.Shard), c.Number)
-}
-
-// Read implements [Statement].
-func (c *Consent) Read(r *wire.Reader) {
-	readTag(r, consentTag)
-	if c.Shard, c.Number = ReadShard(r), r.Uint(); c.Number == 0 {
-		r.Fail("a consent to epoch 0")
-	}
 }

@@ -55,7 +55,7 @@ func (v *Vouch) Append(b []byte) []byte {
 	if v.Answer != nil {
 		return v.appendAnswer(b)
 	}
-	b = wire.AppendUint(wire.AppendUint(append(b, vouchTag), v.Shard), v.Epoch)
+	b = wire.AppendUint(wire.AppendUint(append(b, VouchTag), v.Shard), v.Epoch)
 	if b = append(v.Point.Append(b), v.flags()); v.HasResults() {
 		b = v.Checkpoint.Append(append(b, v.Results[:]...))
 	}
@@ -64,11 +64,11 @@ func (v *Vouch) Append(b []byte) []byte {
 
 // Read implements [Statement].
 func (v *Vouch) Read(r *wire.Reader) {
-	if rest := r.Rest(); len(rest) > 0 && rest[0] == answerTag {
+	if rest := r.Rest(); len(rest) > 0 && rest[0] == AnswerTag {
 		v.ReadAnswer(r, new(Answer))
 		return
 	}
-	readTag(r, vouchTag)
+	ReadTag(r, VouchTag)
 	*v = Vouch{Shard: ReadShard(r), Epoch: r.Uint()}
 	v.Point.Read(r)
 	flags := r.UintBelow(4)
@@ -209,3 +209,6 @@ func (f *Final) Read(r *wire.Reader) {
 	f.Epoch.Read(r)
 	f.Vouches.Read(r, nil)
 }
+
+// IsInherited reports whether the receipt is from before a union was founded.
+func (f *Final) IsInherited(c *charter.Charter) bool { return f.Epoch.Era < c.Founding().Version() }

@@ -79,18 +79,6 @@ type Word struct {
 	Signature keys.Signature
 }
 
-// NewChallenge returns the signer's challenge of a vouch.
-func NewChallenge(s charter.Signer, v *epoch.SignedVouch) *Challenge {
-	return NewReadChallenge(s, v, nil)
-}
-
-// NewReadChallenge is NewChallenge with the read that the vouch answers, unless that is nil.
-func NewReadChallenge(s charter.Signer, v *epoch.SignedVouch, read *reference.Request) *Challenge {
-	ch := &Challenge{Vouch: *v, Get: read}
-	ch.Origin = Word{s.Member, s.Sign(keys.ForChallenge, ch.ID())}
-	return ch
-}
-
 // Kind returns KindChallenge.
 func (*Challenge) Kind() Kind { return KindChallenge }
 

@@ -56,7 +56,7 @@ func TestAnswers(t *testing.T) {
 		{v, &evidence.Answer{Loss: proving.NewLoss(s.Members[0].Signer, chain.Incarnation{}, v)}, "INVALID"},
 		{v, &evidence.Answer{}, "INVALID"},
 	} {
-		if verdict := wantText(t, c.want, evidence.NewChallenge(s.client.Signer, c.vouch), c.answer); verdict.Open || verdict.Guilt != nil {
+		if verdict := wantText(t, c.want, proving.NewChallenge(s.client.Signer, c.vouch), c.answer); verdict.Open || verdict.Guilt != nil {
 			t.Errorf("%+v", verdict)
 		}
 	}
@@ -65,7 +65,7 @@ func TestAnswers(t *testing.T) {
 func TestAChallengeNeedsEverySignatureThatItShows(t *testing.T) {
 	s := newScene()
 	v := s.vouch(s.line[3])
-	ch := evidence.NewChallenge(s.client.Signer, v)
+	ch := proving.NewChallenge(s.client.Signer, v)
 	ch.AddTried(s.Members[0].Signer, ch.ID())
 	word := ch.Tried[0]
 	if !wantText(t, "delivered it and waited", ch).Open {
@@ -75,7 +75,7 @@ func TestAChallengeNeedsEverySignatureThatItShows(t *testing.T) {
 	wantText(t, "not signed by", &evidence.Challenge{Vouch: *v, Words: evidence.Words{Origin: ch.Origin, Tried: []evidence.Word{ch.Origin}}})
 	wantText(t, "not signed by", &evidence.Challenge{Vouch: *v, Words: evidence.Words{Origin: word}})
 	v.Point.Index++
-	wantText(t, "signature is wrong", evidence.NewChallenge(s.client.Signer, v))
+	wantText(t, "signature is wrong", proving.NewChallenge(s.client.Signer, v))
 }
 
 func TestOnlyACrashExcusesALossAndOnlyOfWhatWasNotSynced(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -56,7 +57,7 @@ func FuzzJudge(f *testing.F) {
 		f.Add(evidence.File(union, p))
 	}
 	v := s.vouch(s.line[3])
-	challenge := evidence.NewChallenge(s.client.Signer, v)
+	challenge := proving.NewChallenge(s.client.Signer, v)
 	for _, item := range []evidence.Item{s.history(), s.Receipt(s.line[3], 0), challenge, s.replayed(v, s.line[1].Checkpoint), s.loss(v)} {
 		f.Add(evidence.File(union, item))
 	}

@@ -12,7 +12,9 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/evidence/evidencetest"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/proving"
+	"quayside.example/ledgerwatch/internal/sealing"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/trie"
 )
@@ -24,7 +26,7 @@ func (s *scene) closing(v *epoch.SignedVouch, base reference.Point, era int, x *
 }
 
 func (s *scene) sealOfTwin(said, number uint64) (h chain.Head) {
-	twin, consent := evidencetest.NewProcess(union, s.accused.Server, 1), &epoch.Consent{Number: said}
+	twin, consent := evidencetest.NewProcess(union, s.accused.Server, 1), &closing.Consent{Number: said}
 	for range number {
 		by := twin.Say(consent)
 		h = by.Head(consent.Append(nil))
@@ -62,7 +64,7 @@ func (s *scene) lies() map[string]evidence.Proof {
 		"two ledgers of different lengths":  must(proving.NewLedgerFork(s.vouch(line[4]), s.vouch(rival[2]), s)),
 		"two seals of one number":           proving.NewSealFork(s.sealOfTwin(1, 1), s.sealOfTwin(2, 1)),
 		"a seal that follows another":       proving.NewSealFork(s.sealOfTwin(1, 3), s.sealOfTwin(2, 2)),
-		"two first seals":                   proving.NewSealFork(s.sealOfTwin(1, 1), chain.NewSealer(s.accused.Signer, s.accused.Incarnation, 9).Seal(chain.Nonce{}, [][]byte{{0}}).Parcels[0].Head()),
+		"two first seals":                   proving.NewSealFork(s.sealOfTwin(1, 1), sealing.NewSealer(s.accused.Signer, s.accused.Incarnation, 9).Seal(chain.Nonce{}, [][]byte{{0}}).Parcels[0].Head()),
 		"false results":                     wrong(s.vouch(line[3], falseResults), nil),
 		"a false first checkpoint":          wrong(s.vouch(line[1], falseRoot), nil),
 		"a false later checkpoint":          wrong(s.vouch(line[4], falseRoot), s.vouch(line[2])),

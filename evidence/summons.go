@@ -21,13 +21,6 @@ type Summons struct {
 	Words
 }
 
-// NewSummons returns the signer's summons of a server.
-func NewSummons(s charter.Signer, server charter.ID, shard charter.Shard, nonce [16]byte) *Summons {
-	m := &Summons{Server: server, Shard: shard, Nonce: nonce}
-	m.Origin = Word{s.Member, s.Sign(keys.ForChallenge, m.ID())}
-	return m
-}
-
 // Kind returns KindChallenge.
 func (*Summons) Kind() Kind { return KindChallenge }
 

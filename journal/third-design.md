@@ -14,7 +14,7 @@ so an acknowledged write was not final. Confirmation, join grants, farewells, ar
 ## The choice
 
 All three members of a shard sign every result. When one cannot, the other two replace it through a council of the firms, as in vertical Paxos and PacificA.
-Every answer is then final, and one rule ([`epoch.MaySign`](../epoch/successor.go)) takes the place of all those patches. [closing.md](closing.md) and
+Every answer is then final, and one rule ([`MaySign`](../internal/closing/base.go)) takes the place of all those patches. [closing.md](closing.md) and
 [who-is-replaced.md](who-is-replaced.md) have the details.
 
 ## What it costs

@@ -247,7 +247,7 @@ func (s *suite) deviations() {
 
 func (s *suite) challenges() {
 	accused, v := s.Members[0].Signer, s.vouch(s.line[1])
-	challenge, summons := evidence.NewChallenge(s.client.Signer, v), evidence.NewSummons(s.client.Signer, accused.Member, 1, [16]byte{1})
+	challenge, summons := proving.NewChallenge(s.client.Signer, v), proving.NewSummons(s.client.Signer, accused.Member, 1, [16]byte{1})
 	challenge.AddTried(s.Members[1].Signer, challenge.ID())
 	s.add("challenge", "open", challenge)
 	s.add("challenge-answer", "cleared", &evidence.Answer{Segment: must(proving.NewSegment(s.Checker, reference.Checkpoint{}, &v.Vouch, s, nil))}, "challenge").Replay = true

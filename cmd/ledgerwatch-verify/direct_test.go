@@ -51,8 +51,8 @@ func (s *suite) directReads() {
 	framing.Segment.Last.Requests[0].Key = []byte(s.key + "0")
 	s.add("answer-other-read", "invalid: the read that was answered", framing).Replay = true
 	s.add("answer-forked", "guilty", must(proving.NewLedgerFork(s.Members[0].Sign(s.Answer(s.rival, &read, record)), stale, s)))
-	s.add("challenge-read", "open", evidence.NewReadChallenge(s.Members[1].Signer, truth, &read))
+	s.add("challenge-read", "open", proving.NewReadChallenge(s.Members[1].Signer, truth, &read))
 	s.add("challenge-read-answer", "cleared", &evidence.Answer{Segment: must(proving.NewSegment(s.Checker, reference.Checkpoint{}, &truth.Vouch, asked, nil))}, "challenge-read").Replay = true
 	s.add("challenge-read-entry", "invalid: does not answer", &evidence.Answer{Entry: s.Find(truth.Point)}, "challenge-read").Replay = true
-	s.add("challenge-other-read", "invalid: has not answered", evidence.NewReadChallenge(s.Members[1].Signer, truth, &framing.Segment.Last.Requests[0]))
+	s.add("challenge-other-read", "invalid: has not answered", proving.NewReadChallenge(s.Members[1].Signer, truth, &framing.Segment.Last.Requests[0]))
 }

@@ -55,7 +55,7 @@ func files(t *testing.T) string {
 		"deviation": deviation,
 		"honest":    must(proving.NewWrongResult(s.Checker, honest, nil, s, s.Nodes)),
 		"future":    &evidence.WrongResult{Vouch: *server.Sign(epoch.Vouch{Point: later.Point(), Results: o.Root}), Segment: evidence.Segment{Last: later}},
-		"challenge": evidence.NewChallenge(client.Signer, honest),
+		"challenge": proving.NewChallenge(client.Signer, honest),
 		"answer":    &evidence.Answer{Segment: &deviation.Segment},
 		"loss":      proving.NewLoss(server.Signer, server.Incarnation, honest),
 	} {

@@ -6,6 +6,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/sealing"
 )
 
 // Process returns a server in the incarnation that it has after so many restarts.
@@ -30,7 +31,7 @@ func Certify(c *charter.Charter, e epoch.Epoch) *epoch.Certified {
 // Sign returns a process's authenticator for a statement, with or without its nonce. Each has a seal of its own, and all have the same number.
 func Sign(c *charter.Charter, p chain.Process, s epoch.Statement, synced bool) chain.Authenticator {
 	signer := charter.Signer{Member: p.Server, Key: chartertest.KeyOf(c, p.Server), Union: c.Union()}
-	batch := chain.NewSealer(signer, p.Incarnation, 1).Seal(chain.Nonce{1}, [][]byte{s.Append(nil), []byte("another statement")})
+	batch := sealing.NewSealer(signer, p.Incarnation, 1).Seal(chain.Nonce{1}, [][]byte{s.Append(nil), []byte("another statement")})
 	if synced {
 		return batch.Revealed()[0].Authenticator(0)
 	}

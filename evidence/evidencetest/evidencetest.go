@@ -8,6 +8,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/epoch/epochtest"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/sealing"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
 	"quayside.example/ledgerwatch/trie"
@@ -17,14 +18,14 @@ import (
 type Process struct {
 	chain.Process
 	Signer charter.Signer
-	Sealer *chain.Sealer
+	Sealer *sealing.Sealer
 }
 
 // NewProcess returns a server's process. Two with the same incarnation fork.
 func NewProcess(c *charter.Charter, server charter.ID, incarnation byte) *Process {
 	p := &Process{Process: chain.Process{Server: server, Incarnation: chain.Incarnation{incarnation}}}
 	p.Signer = charter.Signer{Member: server, Key: chartertest.KeyOf(c, server), Union: c.Union()}
-	p.Sealer = chain.NewSealer(p.Signer, p.Incarnation, 1)
+	p.Sealer = sealing.NewSealer(p.Signer, p.Incarnation, 1)
 	return p
 }
 

@@ -9,13 +9,14 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/member"
+	"quayside.example/ledgerwatch/internal/ranking"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
 // A Base is where a shard begins in a successor union.
 type Base struct {
-	epoch.Rank
+	ranking.Rank
 	From []*Manifest // the copies that it takes; none if no copy has the shard
 	// IsWhole says that it ends at the last vouch on the surviving disk of a member, in the newest epoch that any copy knows.
 	IsWhole bool
@@ -53,10 +54,10 @@ func Bases(c *charter.Charter, manifests []*Manifest) (_ *charter.Charter, bases
 // A shardCopy is a [member.Remains] whose signatures are checked.
 type shardCopy struct {
 	in        *Manifest
-	receipt   epoch.Rank
-	beyond    epoch.Rank
+	receipt   ranking.Rank
+	beyond    ranking.Rank
 	epoch     epoch.Certified
-	tail      epoch.Tail
+	tail      ranking.Tail
 	stretches []stretch
 }
 
@@ -74,16 +75,16 @@ func (c *shardCopy) open(checker *charter.Checker, s charter.Shard, remains memb
 		err = cmp.Or(err, decode(encoded, c.stretches[i].read))
 	}
 	if err == nil && len(remains.Receipt) > 0 {
-		ofReceipt, c.receipt, err = epoch.OpenRank(checker, remains.Receipt)
+		ofReceipt, c.receipt, err = ranking.OpenRank(checker, remains.Receipt)
 	}
 	if err == nil && len(remains.Beyond) > 0 {
-		ofBeyond, c.beyond, err = epoch.OpenRank(checker, remains.Beyond)
+		ofBeyond, c.beyond, err = ranking.OpenRank(checker, remains.Beyond)
 	}
 	if err == nil && len(remains.Epoch) > 0 {
 		err = c.epoch.Check(checker)
 	}
 	if err == nil && len(remains.Tail) > 0 && c.in.Kept {
-		c.tail, err = epoch.OpenTail(checker, remains.Tail, s, c.epoch.Number, c.epoch.Seats.Servers())
+		c.tail, err = ranking.OpenTail(checker, remains.Tail, s, c.epoch.Number, c.epoch.Seats.Servers())
 	}
 	if err == nil && (ofReceipt != s || ofBeyond != s || c.epoch.Shard != s) {
 		err = errors.New("it is of another shard")
@@ -145,7 +146,7 @@ func chooseBase(copies []*shardCopy) (base Base) {
 	}
 	receipt := base
 	extend := func(to reference.Point, from []*Manifest) {
-		if rank := (epoch.Rank{Era: newest.Era, Point: to}); rank.Compare(base.Rank) > 0 && len(from) > 0 {
+		if rank := (ranking.Rank{Era: newest.Era, Point: to}); rank.Compare(base.Rank) > 0 && len(from) > 0 {
 			base.Rank, base.From = rank, from
 		}
 	}

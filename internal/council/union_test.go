@@ -19,6 +19,7 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/epoch/epochtest"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/council"
 	"quayside.example/ledgerwatch/internal/council/counciltest"
 	"quayside.example/ledgerwatch/internal/frame"
@@ -244,7 +245,7 @@ func (u *union) propose(shards int, number uint64, incarnation byte) func() {
 		e.Seats[2] = epochtest.Process(e.Seats[2].Server, incarnation)
 		epochs = append(epochs, e)
 	}
-	byCloser := map[charter.ID][]*epoch.Proposal{}
+	byCloser := map[charter.ID][]*closing.Proposal{}
 	for _, p := range counciltest.Proposals(c, epochs...) {
 		for _, closer := range p.Next.Seats[:2] {
 			byCloser[closer.Server] = append(byCloser[closer.Server], p)

@@ -9,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
@@ -72,13 +73,13 @@ func (d *Docket) Summon(server charter.ID, s charter.Shard) {
 	if d.summoned[server] = now + summonEvery; d.mayAccuse(server) && !d.isOpen(server, frame.Silent) {
 		var nonce [16]byte
 		d.cfg.Random(nonce[:])
-		d.open(evidence.NewSummons(d.cfg.Signer, server, s, nonce))
+		d.open(proving.NewSummons(d.cfg.Signer, server, s, nonce))
 	}
 }
 
 // Challenge demands the ledger behind a genuine vouch, and the record for the read that it answers, unless that is nil.
 func (d *Docket) Challenge(v *epoch.SignedVouch, read *reference.Request) {
-	d.open(evidence.NewReadChallenge(d.cfg.Signer, v, read))
+	d.open(proving.NewReadChallenge(d.cfg.Signer, v, read))
 }
 
 // Deliver delivers anyone's valid demand. It calls done with the file of the answer, or with nil if the server

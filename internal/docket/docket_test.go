@@ -143,8 +143,8 @@ func TestASilentServerIsSuspectedByAllAndClearsItself(t *testing.T) {
 func TestNobodyElseCanAnswerForASilentServer(t *testing.T) {
 	w := newWorld(t)
 	w.isCut = func(a, _ charter.ID) bool { return a == accused }
-	summons := evidence.NewSummons(w.signer(accuser), accused, 0, [16]byte{1})
-	earlier := evidence.NewSummons(w.signer(accuser), accused, 0, [16]byte{2})
+	summons := proving.NewSummons(w.signer(accuser), accused, 0, [16]byte{1})
+	earlier := proving.NewSummons(w.signer(accuser), accused, 0, [16]byte{2})
 	w.dockets[accuser].Deliver(summons, func([]byte) { t.Error("it is settled") })
 	for _, a := range []evidence.Item{proving.NewAcknowledgement(w.signer(3), summons, nil), proving.NewAcknowledgement(w.signer(accused), earlier, nil)} {
 		host{w, 3}.Send(transport.Peer{Member: accuser}, &frame.Defence{ID: summons.ID(), File: evidence.File(w.checker.Charter(), a)})
@@ -157,7 +157,7 @@ func TestNoFloodCutLinkOrPauseFramesAServer(t *testing.T) {
 	w := newWorld(t)
 	w.isCut = func(a, b charter.ID) bool { return a == accused && b == accuser }
 	for i := range 200 {
-		summons := evidence.NewSummons(w.signer(3), accused, 0, [16]byte{byte(i)})
+		summons := proving.NewSummons(w.signer(3), accused, 0, [16]byte{byte(i)})
 		summons.AddTried(w.signer(3), summons.ID())
 		for _, id := range []charter.ID{accuser, 4} {
 			host{w, 3}.Send(transport.Peer{Member: id}, &frame.Demand{File: evidence.File(w.checker.Charter(), summons)})

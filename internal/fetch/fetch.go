@@ -10,7 +10,9 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/ranking"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
@@ -154,7 +156,7 @@ func (f *Fetcher) Next(from Source, c *charter.Checker, after uint64, done func(
 }
 
 func (f *Fetcher) openFinal(c *charter.Checker, s *frame.Supply, after uint64) *epoch.Final {
-	final, err := epoch.OpenFinal(c, s.Bytes)
+	final, err := ranking.OpenFinal(c, s.Bytes)
 	if err != nil || final.Epoch.Shard != f.shard || final.Vouches[0].Point.Index <= after {
 		return nil
 	}
@@ -168,8 +170,8 @@ func (f *Fetcher) openFinal(c *charter.Checker, s *frame.Supply, after uint64) *
 type Stretch struct {
 	To     reference.Point
 	Floor  uint64
-	Likely uint64       // where they probably meet it
-	Own    epoch.Ledger // optional
+	Likely uint64         // where they probably meet it
+	Own    closing.Ledger // optional
 	// OneAnswer ends the stretch wherever the first answer does. That may be short, so the caller must take its sources in turn.
 	OneAnswer bool
 }
@@ -263,9 +265,9 @@ func (f *Fetcher) Vouch(from Source, c *charter.Checker, e *epoch.Epoch, entry r
 }
 
 // Tail fetches the source's tail of an epoch. done gets one that is checked, or nil.
-func (f *Fetcher) Tail(from Source, c *charter.Checker, e *epoch.Epoch, done func(epoch.Tail)) {
+func (f *Fetcher) Tail(from Source, c *charter.Checker, e *epoch.Epoch, done func(ranking.Tail)) {
 	f.ask(from, frame.Want{Need: frame.NeedTail}, func(s *frame.Supply) {
-		t, _ := epoch.OpenTail(c, s.Bytes, e.Shard, e.Number, e.Seats.Servers())
+		t, _ := ranking.OpenTail(c, s.Bytes, e.Shard, e.Number, e.Seats.Servers())
 		done(t)
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/evidence/evidencetest"
 	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
@@ -172,8 +173,8 @@ func signedSamples() map[string][]byte {
 	vouch, version, receipt := server.Sign(s.Vouch(third)), must(reference.ParseVersion(first.Changes[0].Version)), s.Receipt(second, 0)
 	successor := s.Successor(first.Point)
 	successor.Excuse = &epoch.Excuse{*s.Members[0].Sign(s.Vouch(rival)), *s.Members[1].Sign(s.Vouch(rival))}
-	closing := evidence.Closing{Vouch: *vouch, Successor: successor, By: server.Say(&successor)}
-	summons := evidence.NewSummons(c.Signer, server.Server, 0, [16]byte{3})
+	closed := evidence.Closing{Vouch: *vouch, Successor: successor, By: server.Say(&successor)}
+	summons := proving.NewSummons(c.Signer, server.Server, 0, [16]byte{3})
 	summons.AddTried(s.Members[0].Signer, summons.ID())
 	said := func(statement epoch.Statement) []byte {
 		by := evidencetest.NewProcess(founded, server.Server, 1).Say(statement)
@@ -187,19 +188,19 @@ func signedSamples() map[string][]byte {
 		"epoch":      s.Epoch.Append(nil),
 		"vouch":      said(&vouch.Vouch),
 		"successor":  said(&successor),
-		"consent":    said(&epoch.Consent{Shard: 1, Number: 2}),
-		"report": said(&epoch.Report{
+		"consent":    said(&closing.Consent{Shard: 1, Number: 2}),
+		"report": said(&closing.Report{
 			Shard: 1, Epoch: 2, Flags: 3, End: third.Point, Complains: []charter.ID{4}, Asks: []charter.ID{5},
-			Marks: []epoch.Mark{{Server: 6, Epoch: 7}}, Wishes: []epoch.Seats{s.Epoch.Seats},
+			Marks: []closing.Mark{{Server: 6, Epoch: 7}}, Wishes: []epoch.Seats{s.Epoch.Seats},
 		}),
 		"receipt":         file(s.Receipt(first, 0)),
 		"history":         file(&evidence.History{Receipt: receipt, Versions: []*reference.Version{version}}),
 		"wrong-result":    file(must(proving.NewWrongResult(s.Checker, server.Sign(lie), nil, s, s.Nodes))),
 		"ledger-fork":     file(must(proving.NewLedgerFork(vouch, server.Sign(s.Vouch(rival)), s))),
-		"seal-fork":       file(proving.NewSealFork(vouch.By.Head(vouch.Vouch.Append(nil)), closing.By.Head(successor.Append(nil)))),
-		"late-vouch":      file(&evidence.LateVouch{Closing: closing}),
-		"short-base":      file(must(proving.NewShortBase(closing, s))),
-		"challenge":       file(evidence.NewChallenge(c.Signer, vouch)),
+		"seal-fork":       file(proving.NewSealFork(vouch.By.Head(vouch.Vouch.Append(nil)), closed.By.Head(successor.Append(nil)))),
+		"late-vouch":      file(&evidence.LateVouch{Closing: closed}),
+		"short-base":      file(must(proving.NewShortBase(closed, s))),
+		"challenge":       file(proving.NewChallenge(c.Signer, vouch)),
 		"answer":          file(must(proving.NewTruncatedAnswer(s.Checker, s.Final(first), s.Nodes(first.Checkpoint)))),
 		"loss":            file(proving.NewLoss(server.Signer, chain.Incarnation{2}, vouch)),
 		"summons":         file(summons),

@@ -3,9 +3,9 @@ package frame
 import (
 	"errors"
 
-	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/sealing"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -15,7 +15,7 @@ import (
 // Decoding checks that the seal names the sender, and that each record and value is the one that its answer names. TLS has shown who
 // spoke, so the signature matters only if it is to be shown to another. Call [Answers.Check] before that.
 type Answers struct {
-	Parcel *chain.Parcel
+	Parcel *sealing.Parcel
 	Shown  []*Shown // one for each statement, which is nil unless the server leads that shard
 
 	Said []epoch.Vouch // set by decoding
@@ -66,7 +66,7 @@ func (f *Answers) append(b []byte, c *coder) []byte {
 }
 
 func (f *Answers) read(r *wire.Reader, c *coder) {
-	f.Parcel = new(chain.Parcel)
+	f.Parcel = new(sealing.Parcel)
 	if f.Parcel.Read(r); len(f.Parcel.Statements) > MaxCalls || f.Parcel.Seal.Server != c.from {
 		r.Fail("too many answers, or another server's seal")
 	}

@@ -10,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/sealing"
 	"quayside.example/ledgerwatch/merkle"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
@@ -76,7 +77,7 @@ type Claims struct {
 	ID       uint64
 	Query    *reference.Query
 	Claims   []Claim
-	Parcel   *chain.Parcel // of the claims' statements, if there are any
+	Parcel   *sealing.Parcel // of the claims' statements, if there are any
 	Declines []Decline
 }
 
@@ -87,7 +88,7 @@ type Claim struct {
 	Detail       reference.Detail
 	Rows         []reference.Row
 
-	parcel *chain.Parcel
+	parcel *sealing.Parcel
 	place  int
 }
 
@@ -174,7 +175,7 @@ func (f *Claims) read(r *wire.Reader, c *coder) {
 		c.must(r, m.check)
 	})
 	if len(f.Claims) > 0 {
-		f.Parcel = &chain.Parcel{Seal: new(chain.Seal)}
+		f.Parcel = &sealing.Parcel{Seal: new(chain.Seal)}
 		f.Parcel.Seal.Read(r)
 		f.Parcel.Path.Read(r)
 		c.must(r, func() error { return f.open(c) })

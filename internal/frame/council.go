@@ -4,6 +4,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -101,18 +102,18 @@ func (f *Decisions) read(r *wire.Reader, c *coder) {
 
 // Propose asks a councillor for some epochs. Closers send it to every councillor, and again until they learn an outcome.
 // A councillor answers a proposal that is out of date with the shard's present epoch. Decoding checks no signature.
-type Propose struct{ Proposals []*epoch.Proposal }
+type Propose struct{ Proposals []*closing.Proposal }
 
 func (*Propose) kind() kind  { return kindPropose }
 func (f *Propose) size() int { return 1024 * len(f.Proposals) }
 
 func (f *Propose) append(b []byte, c *coder) []byte {
-	return wire.AppendList(b, f.Proposals, func(p **epoch.Proposal, b []byte) []byte { return (*p).Append(b, &c.seals) })
+	return wire.AppendList(b, f.Proposals, func(p **closing.Proposal, b []byte) []byte { return (*p).Append(b, &c.seals) })
 }
 
 func (f *Propose) read(r *wire.Reader, c *coder) {
-	f.Proposals = wire.ReadList(r, charter.MaxShards, func(p **epoch.Proposal, r *wire.Reader) {
-		*p = new(epoch.Proposal)
+	f.Proposals = wire.ReadList(r, charter.MaxShards, func(p **closing.Proposal, r *wire.Reader) {
+		*p = new(closing.Proposal)
 		(*p).Read(r, &c.seals)
 		c.checkShard(r, (*p).Next.Shard)
 	})

@@ -5,6 +5,8 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/closing"
+	"quayside.example/ledgerwatch/internal/sealing"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
@@ -129,11 +131,11 @@ func (f *Sightings) append(b []byte, c *coder) []byte {
 
 func (f *Sightings) read(r *wire.Reader, c *coder) {
 	f.Statements = wire.ReadList(r, MaxSightings, func(s *Sighting, r *wire.Reader) {
-		said := r.Bytes(chain.MaxStatement)
+		said := r.Bytes(sealing.MaxStatement)
 		s.By.Read(r, &c.seals)
 		s.Read = wire.ReadOptional(r, evidence.ReadGet)
 		c.must(r, func() (err error) {
-			if s.Said, err = epoch.ParseStatement(said); err != nil {
+			if s.Said, err = closing.ParseStatement(said); err != nil {
 				return err
 			}
 			shard, _ := s.Said.Within()

@@ -22,7 +22,7 @@ const (
 	NeedRecords             // what the store's want in Bytes asks for
 	NeedExcuse              // its own vouch and its leader's for To
 	NeedVouch               // the leader's vouch for To
-	NeedTail                // its [epoch.Tail] of the epoch of its newest receipt
+	NeedTail                // its [ranking.Tail] of the epoch of its newest receipt
 	needsEnd
 )
 

@@ -8,6 +8,8 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/closing"
+	"quayside.example/ledgerwatch/internal/sealing"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -16,7 +18,7 @@ import (
 //
 // Decoding checks that the seal is the sender's, and that each entry is the one that its vouch names.
 type Statements struct {
-	Parcel  *chain.Parcel
+	Parcel  *sealing.Parcel
 	Entries []*reference.Entry // none, or one for each statement
 
 	Said []epoch.Statement // set by decoding
@@ -40,7 +42,7 @@ func (f *Statements) append(b []byte, c *coder) []byte {
 }
 
 func (f *Statements) read(r *wire.Reader, c *coder) {
-	f.Parcel = new(chain.Parcel)
+	f.Parcel = new(sealing.Parcel)
 	f.Parcel.Read(r)
 	c.must(r, func() error { return f.open(c) })
 	f.Entries = c.readEntries(r, len(f.Said))
@@ -53,7 +55,7 @@ func (f *Statements) open(c *coder) (err error) {
 	}
 	f.Said = make([]epoch.Statement, len(f.Parcel.Statements))
 	for i, b := range f.Parcel.Statements {
-		if f.Said[i], err = epoch.ParseStatement(b); err != nil {
+		if f.Said[i], err = closing.ParseStatement(b); err != nil {
 			return err
 		}
 		if shard, _ := f.Said[i].Within(); int(shard) >= c.checker.Charter().Shards() {
@@ -148,7 +150,7 @@ type Relay struct{ Reports []SignedReport }
 
 // A SignedReport can be passed on.
 type SignedReport struct {
-	*epoch.Report
+	*closing.Report
 	By chain.Authenticator
 }
 
@@ -161,7 +163,7 @@ func (f *Relay) append(b []byte, c *coder) []byte {
 
 func (f *Relay) read(r *wire.Reader, c *coder) {
 	f.Reports = wire.ReadList(r, charter.MaxShards, func(p *SignedReport, r *wire.Reader) {
-		p.Report = new(epoch.Report)
+		p.Report = new(closing.Report)
 		p.Read(r)
 		p.By.Read(r, &c.seals)
 		c.checkShard(r, p.Shard)

@@ -59,7 +59,7 @@ type SeatStatus struct {
 	// While the shard does not serve, HasReceipt says that it has the records as of some receipt. If that is asked for and there is room, Receipt is the newest such.
 	HasReceipt bool   `json:",omitempty"`
 	Receipt    []byte `json:",omitempty"`
-	Tail       []byte `json:",omitempty"` // an epoch.Tail that comes with it, if it has the records there too
+	Tail       []byte `json:",omitempty"` // an ranking.Tail that comes with it, if it has the records there too
 	// LacksBase says that this member has stopped, and no source has supplied it with the ledger up to its epoch's base.
 	LacksBase bool `json:",omitempty"`
 	// SeeksBase says that it lacks that ledger, and has yet to get it or to give up.

@@ -46,7 +46,7 @@ type sweeper struct {
 	// These belong to the goroutine that sweeps.
 	batch   *charter.Batch
 	heard   []heard
-	spent   charter.PerFirm[spent]
+	spent   transport.PerFirm[spent]
 	keptOut map[charter.ID]time.Duration
 }
 

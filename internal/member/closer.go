@@ -9,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/fetch"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -31,7 +32,7 @@ type closer struct {
 
 	signed    []*epoch.Successor // by this server, newest first
 	heard     []signature        // its own that are synced, and its peers'
-	proposal  *epoch.Proposal
+	proposal  *closing.Proposal
 	proposing repeater
 }
 
@@ -95,7 +96,7 @@ func (c *closer) floor() uint64 { return max(c.m.epoch.Base.Index, c.m.copy.Fina
 //
 // Attack: the rogue offers a longer ledger of its own making, which shuts out the third member's. Defence: only an end with the leader's vouch is taken.
 // If two such are rivals, the leader is the rogue.
-func (c *closer) compare(seat int, report *epoch.Report) bool {
+func (c *closer) compare(seat int, report *closing.Report) bool {
 	m, p := c.m, &c.peers[seat]
 	mayShowFork := c.areFollowers(seat) && c.end != c.vouched
 	switch {
@@ -103,7 +104,7 @@ func (c *closer) compare(seat int, report *epoch.Report) bool {
 		return true
 	case !c.isFixed:
 		return false
-	case report == nil || !report.Is(epoch.HasEnd):
+	case report == nil || !report.Is(closing.HasEnd):
 	case report.End.Index <= c.end.Index && (report.End.Index <= c.floor() || m.Has(report.End)):
 		p.compared = true
 	case !p.hasShown(report.End):
@@ -135,7 +136,7 @@ func (c *closer) closeWith(seat int, theirs reference.Point, seats epoch.Seats) 
 	if cmp.Or(cmp.Compare(theirs.Index, base.Index), bytes.Compare(theirs.Hash[:], base.Hash[:])) > 0 {
 		base = theirs
 	}
-	if epoch.MaySign(&m.epoch.Epoch, m, c.end, base) {
+	if closing.MaySign(&m.epoch.Epoch, m, c.end, base) {
 		c.sign(m.epoch.Era, base, seats)
 	} else {
 		c.obtain(seat, base)
@@ -199,7 +200,7 @@ func (c *closer) mayTake(entries []*reference.Entry) bool {
 func (c *closer) giveWay(seat int, entries []*reference.Entry, x *epoch.Excuse) {
 	m, first := c.m, entries[0]
 	own := m.copy.Entry(first.Index)
-	if own == nil || !c.mayTake(entries) || !epoch.MayLeaveOut(&m.epoch.Epoch, m.srv.Self.Server, own.Point(), x) {
+	if own == nil || !c.mayTake(entries) || !closing.MayLeaveOut(&m.epoch.Epoch, m.srv.Self.Server, own.Point(), x) {
 		c.peers[seat].notBefore = m.srv.Now() + repeatFirst
 		return
 	}
@@ -209,7 +210,7 @@ func (c *closer) giveWay(seat int, entries []*reference.Entry, x *epoch.Excuse) 
 
 // closeAlone signs the first epoch of a new era, as the survivor that the firms have named.
 func (c *closer) closeAlone(r *charter.Recovery, seats epoch.Seats) {
-	if m := c.m; c.isFixed && epoch.MaySign(&m.epoch.Epoch, m, c.end, c.end) {
+	if m := c.m; c.isFixed && closing.MaySign(&m.epoch.Epoch, m, c.end, c.end) {
 		c.sign(r.Era, c.end, seats)
 	}
 }
@@ -221,7 +222,7 @@ func (c *closer) sign(era int, base reference.Point, seats epoch.Seats) {
 	next := epoch.Epoch{Shard: m.shard, Number: m.epoch.Number + 1, Era: era, Base: base, Seats: seats}
 	if !slices.ContainsFunc(c.signed, func(s *epoch.Successor) bool { return s.Next == next }) {
 		s := &epoch.Successor{Next: next, Excuse: c.excuse}
-		c.signed = slices.Insert(c.signed[:min(len(c.signed), epoch.MaxWishes)], 0, s)
+		c.signed = slices.Insert(c.signed[:min(len(c.signed), closing.MaxWishes)], 0, s)
 		m.srv.Out.Keep(s)
 		c.say(s)
 	}
@@ -254,7 +255,7 @@ func (c *closer) hear(s *epoch.Successor, by chain.Authenticator) {
 			return false
 		}
 		kept++
-		return kept > 2*epoch.MaxWishes
+		return kept > 2*closing.MaxWishes
 	})
 }
 
@@ -289,11 +290,11 @@ func (c *closer) propose(consentOf func(charter.ID) chain.Authenticator) {
 	}
 }
 
-func (c *closer) assemble(next *epoch.Epoch, consentOf func(charter.ID) chain.Authenticator) *epoch.Proposal {
-	p, closers := &epoch.Proposal{Next: *next}, 0
+func (c *closer) assemble(next *epoch.Epoch, consentOf func(charter.ID) chain.Authenticator) *closing.Proposal {
+	p, closers := &closing.Proposal{Next: *next}, 0
 	for seat, process := range next.Seats {
 		if s := c.signatureOf(process, next); s != nil {
-			p.Backers[seat] = epoch.Backer{Closes: true, Excuse: s.Excuse, By: s.by}
+			p.Backers[seat] = closing.Backer{Closes: true, Excuse: s.Excuse, By: s.by}
 			closers++
 		} else if consent := consentOf(process.Server); consent.Seal != nil && consent.Seal.Process == process {
 			p.Backers[seat].By = consent

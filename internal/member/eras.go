@@ -2,6 +2,7 @@ package member
 
 import (
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -23,7 +24,7 @@ func (m *Member) noteKept() {
 		return
 	}
 	if era := eraOf(f); era < m.epoch.Era {
-		m.kept = epoch.Kept{Era: era, Index: f.Index}
+		m.kept = closing.Kept{Era: era, Index: f.Index}
 		m.save()
 	}
 }
@@ -35,7 +36,7 @@ func (m *Member) noteBaseKept() {
 		return
 	}
 	if last.Base.Index <= m.epoch.Base.Index && m.copy.Has(last.Base) && m.copy.Has(m.epoch.Base) {
-		m.kept = epoch.Kept{Era: last.Era, Index: last.Base.Index}
+		m.kept = closing.Kept{Era: last.Era, Index: last.Base.Index}
 		m.save()
 	}
 }
@@ -44,14 +45,14 @@ func (m *Member) noteBaseKept() {
 //
 // Attack: a rogue says that more was kept, to have the last trace of a lost write replaced. Defence: the lower of two words counts.
 func (m *Member) learnKept() {
-	var words []epoch.Kept
+	var words []closing.Kept
 	for _, p := range m.standing.places {
 		if p.report.Report == nil || p.report.Kept.Index <= m.kept.Index || !m.epoch.Seats.Has(p.id) {
 			continue
 		}
 		for _, other := range words {
 			if other.Era == p.report.Kept.Era {
-				m.kept = epoch.Kept{Era: other.Era, Index: min(other.Index, p.report.Kept.Index)}
+				m.kept = closing.Kept{Era: other.Era, Index: min(other.Index, p.report.Kept.Index)}
 				m.save()
 				return
 			}
@@ -86,7 +87,7 @@ func (m *Member) standsAside() bool {
 	}
 	full := 0
 	for _, p := range m.standing.places {
-		if m.epoch.Seats.Has(p.id) && p.is(epoch.Full) && p.isFresh(m.srv.Now()) {
+		if m.epoch.Seats.Has(p.id) && p.is(closing.Full) && p.isFresh(m.srv.Now()) {
 			full++
 		}
 	}

@@ -6,8 +6,10 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/fetch"
 	"quayside.example/ledgerwatch/internal/policy"
+	"quayside.example/ledgerwatch/internal/ranking"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -40,7 +42,7 @@ type filler struct {
 	waypoints       []reference.Point // within the gap, and known by their hashes to lead to its end; the lowest last
 	nearest         *epoch.Final      // see orNearest
 	own             foundTail
-	salvaged        epoch.Tail
+	salvaged        ranking.Tail
 	gleaning        gleaning
 	satIn           []byte // see former.go
 	searchedTo      uint64 // for that
@@ -71,7 +73,7 @@ func (f *filler) forgetEra(next *epoch.Epoch) {
 	} else {
 		m.copy.ForgetGap()
 	}
-	f.newest, f.caughtUpUntil, f.waypoints, f.m.kept = reference.Point{}, 0, nil, epoch.Kept{}
+	f.newest, f.caughtUpUntil, f.waypoints, f.m.kept = reference.Point{}, 0, nil, closing.Kept{}
 }
 
 // hasCaughtUp reports whether it has the records as of a receipt that was the newest a moment ago.
@@ -207,7 +209,7 @@ func (f *filler) source(urgent bool) fetch.Source {
 	for _, p := range m.standing.places {
 		switch isMember := m.epoch.Seats.Has(p.id); {
 		case p.peer == nil || p.peer.IsSilent(now):
-		case isMember && p.is(epoch.Full) && !p.peer.Exposed:
+		case isMember && p.is(closing.Full) && !p.peer.Exposed:
 			full = append(full, p.id)
 		case isMember:
 			members = append(members, p.id)

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/policy"
 )
 
@@ -39,7 +39,7 @@ func (s *standing) complainOf(places policy.Set, lineup policy.Lineup, now time.
 	for i := range (places &^ policy.Only(s.self)).All() {
 		p := s.places[i]
 		// A restart is a ground once, unless this member has restarted too.
-		isAlone := lineup.Seats.Has(i) && (p.is(epoch.Alone) || p.isSudden) && !p.seenAlone && !s.isAlone
+		isAlone := lineup.Seats.Has(i) && (p.is(closing.Alone) || p.isSudden) && !p.seenAlone && !s.isAlone
 		p.seenAlone = p.seenAlone || isAlone
 		ground := s.ground(i, lineup, now)
 		if ground != "" && lineup.Seats.Has(i) && s.m.epoch.Number > 0 && !p.peer.IsLeaving() {
@@ -73,7 +73,7 @@ func (s *standing) judgeFirstStop(lineup policy.Lineup, now time.Duration) {
 	_, choice := policy.Decide(v)
 	hasCause := choice != policy.Stay || next.IsNearerHome(lineup) || slices.ContainsFunc(s.places, func(p *place) bool { return p.asked.isRunning })
 	for i := range lineup.Seats.All() {
-		hasCause = hasCause || s.places[i].is(epoch.Alone)
+		hasCause = hasCause || s.places[i].is(closing.Alone)
 	}
 	for _, p := range s.places {
 		p.isSudden = !hasCause && p.is(knowsOfStop)
@@ -89,7 +89,7 @@ func (s *standing) isLate(p *place, since, now time.Duration, times int, allowan
 // patience gives a peer the benefit of being busy only while no member has it marked, so that a rogue gets that once.
 func (s *standing) patience(p *place, now time.Duration) time.Duration {
 	isMarked := p.mark.Epoch(now) != 0 || slices.ContainsFunc(s.places, func(q *place) bool {
-		return q.report.Report != nil && slices.ContainsFunc(q.report.Marks, func(k epoch.Mark) bool { return k.Server == p.id })
+		return q.report.Report != nil && slices.ContainsFunc(q.report.Marks, func(k closing.Mark) bool { return k.Server == p.id })
 	})
 	if isMarked {
 		return s.m.srv.Peers.Timeout()
@@ -133,7 +133,7 @@ func (s *standing) isAccused(i int, now time.Duration) bool {
 }
 
 func (s *standing) groundAgainstFollower(p *place, serves bool, now time.Duration) string {
-	since, waits := s.m.leader.waitsFor(s.m.epoch.Seats.Of(p.id), p.is(epoch.Full) && s.isLate(p, p.heardAt, now, 1, 0))
+	since, waits := s.m.leader.waitsFor(s.m.epoch.Seats.Of(p.id), p.is(closing.Full) && s.isLate(p, p.heardAt, now, 1, 0))
 	switch {
 	case waits && s.isLate(p, since, now, 1, 0):
 		return noVouch
@@ -147,7 +147,7 @@ func (s *standing) groundAgainstFollower(p *place, serves bool, now time.Duratio
 func (s *standing) groundAgainstLeader(lineup policy.Lineup, serves bool, now time.Duration) string {
 	m, f, p := s.m, s.m.follower, s.places[lineup.Leader]
 	third := s.placeOf(m.epoch.Seats[3-m.seat()].Server)
-	if waitsForFill := !m.isFull() && !s.places[third].is(epoch.Full); waitsForFill || s.isFailing(lineup.Leader, third, now) {
+	if waitsForFill := !m.isFull() && !s.places[third].is(closing.Full); waitsForFill || s.isFailing(lineup.Leader, third, now) {
 		s.excusedAt = now
 		p.peer.Excuse()
 	}

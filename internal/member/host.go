@@ -7,6 +7,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/fetch"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/policy"
@@ -90,5 +91,5 @@ type Outbox interface {
 	Pass(follower charter.ID, v *epoch.Vouches)
 	Relay(to charter.ID, r frame.SignedReport)
 	Tell(to transport.Peer, e *epoch.Certified)
-	Propose(p *epoch.Proposal)
+	Propose(p *closing.Proposal)
 }

@@ -8,6 +8,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/fetch"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/ranking"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -24,7 +25,7 @@ func hasReceiptBeyond(c *store.Copy, base reference.Point) bool {
 	return fixed.Index >= base.Index && fixed != base
 }
 
-// Has implements [epoch.Ledger].
+// Has implements [closing.Ledger].
 func (m *Member) Has(p reference.Point) bool {
 	if p == m.epoch.Base {
 		return m.hasBase()
@@ -149,7 +150,7 @@ func (m *Member) vouchOf(seat int, entry reference.Point) *epoch.SignedVouch {
 		return led
 	}
 	if newest := m.copy.Final(); newest.Point == entry {
-		if f, err := epoch.OpenFinal(m.srv.Checker, newest.Proof); err == nil {
+		if f, err := ranking.OpenFinal(m.srv.Checker, newest.Proof); err == nil {
 			return &f.Vouches[seat]
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -54,7 +55,7 @@ type Member struct {
 	state State
 	// provenEra is the newest era whose ledger is known to pass through the copy's records.
 	provenEra int
-	kept      epoch.Kept
+	kept      closing.Kept
 	beforeEra *epoch.Certified // the last epoch that this process knew of an earlier era, or nil
 	deletedIn *epoch.Certified
 	receipt   *epoch.Final  // the newest that this process has seen, or nil
@@ -298,9 +299,9 @@ func (m *Member) Hear(said epoch.Statement, by chain.Authenticator, e *reference
 		} else if seat == 0 && e != nil {
 			return m.hearEntry(offer{entry: e, vouch: epoch.SignedVouch{Vouch: *s, By: by}, heardIn: m.srv.Batch()})
 		}
-	case *epoch.Report:
+	case *closing.Report:
 		m.standing.hear(frame.SignedReport{Report: s, By: by}, true)
-	case *epoch.Consent:
+	case *closing.Consent:
 		m.standing.hearConsent(by)
 	case *epoch.Successor:
 		m.closer.hear(s, by)

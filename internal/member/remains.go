@@ -6,6 +6,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/ranking"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
@@ -13,10 +14,10 @@ import (
 
 // Remains are what a disk can show of one shard after a disaster. They hold nothing secret.
 type Remains struct {
-	// Receipt is the proof, for [epoch.OpenRank], of the newest final point at which the disk can work out the records.
+	// Receipt is the proof, for [ranking.OpenRank], of the newest final point at which the disk can work out the records.
 	Receipt []byte `json:"receipt,omitempty"`
 	Epoch   []byte `json:"epoch,omitempty"` // the newest [epoch.Certified] that it knows
-	Tail    []byte `json:"tail,omitempty"`  // an [epoch.Tail] of that epoch, unless the disk is known to be old
+	Tail    []byte `json:"tail,omitempty"`  // an [ranking.Tail] of that epoch, unless the disk is known to be old
 	// Beyond is its newest receipt, if it lacks the records there. Another disk may have those from which its ledger leads on.
 	Beyond []byte `json:"beyond,omitempty"`
 	// Stretches are the parts of its ledger that have no gap, in order. Each is the point before its first entry, and then a trail:
@@ -66,7 +67,7 @@ func Survey(self charter.ID, past Past, s charter.Shard, c *store.Copy, saved []
 
 // tail returns the vouches for the last entry that the member in a seat has vouched for in an epoch, unless a later one has a receipt.
 // After it may come the empty entries that have opened epochs which never served.
-func tail(past Past, c *store.Copy, e *epoch.Certified, seat int) epoch.Tail {
+func tail(past Past, c *store.Copy, e *epoch.Certified, seat int) ranking.Tail {
 	for index := c.Head().Index; index > max(e.Base.Index, c.Floor().Index) && index >= c.Final().Index; index-- {
 		if entry := c.Entry(index); entry != nil && c.Note(index).Said != 0 {
 			if t := stored(past, c, e, seat, entry.Point()); t != nil || len(entry.Requests) > 0 {
@@ -78,7 +79,7 @@ func tail(past Past, c *store.Copy, e *epoch.Certified, seat int) epoch.Tail {
 }
 
 // stored returns the vouches that the member in a seat has stored with an entry, or nil unless they are all there.
-func stored(past Past, c *store.Copy, e *epoch.Certified, seat int, p reference.Point) (t epoch.Tail) {
+func stored(past Past, c *store.Copy, e *epoch.Certified, seat int, p reference.Point) (t ranking.Tail) {
 	note := c.Note(p.Index)
 	vouches := []*epoch.SignedVouch{past.Logged(note.Said, e.Seats[seat], e.Shard, p)}
 	if seat > 0 {

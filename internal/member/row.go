@@ -6,6 +6,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -17,7 +18,7 @@ type row struct {
 	epoch            *epoch.Certified
 	isFrozen, isLost bool
 	provenEra        int
-	kept             epoch.Kept
+	kept             closing.Kept
 	deletedIn        *epoch.Certified
 }
 
@@ -37,14 +38,14 @@ func decodeRow(s charter.Shard, saved []byte) (row, error) {
 		w.epoch.Decision.Read(r)
 	}
 	w.isFrozen, w.isLost, w.provenEra = r.Bool(), r.Bool(), int(r.Uint32())
-	w.kept = epoch.Kept{Era: int(r.Uint32()), Index: r.Uint()}
+	w.kept = closing.Kept{Era: int(r.Uint32()), Index: r.Uint()}
 	if w.deletedIn = wire.ReadOptional(r, (*epoch.Certified).Read); r.Done() != nil {
 		return w, fmt.Errorf("the epoch of shard %d: %w", s, r.Done())
 	}
 	return w, nil
 }
 
-// held returns the proof, for [epoch.OpenRank], of the newest final point at which a copy can work out the records, or nil.
+// held returns the proof, for [ranking.OpenRank], of the newest final point at which a copy can work out the records, or nil.
 func held(c *store.Copy, e *epoch.Certified) []byte {
 	receipt := c.Held()
 	if e.Number > 0 && e.Base.Index > receipt.Index && c.MayBeginAt(e.Base) {

@@ -3,6 +3,7 @@ package member
 import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/fetch"
+	"quayside.example/ledgerwatch/internal/ranking"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -22,11 +23,11 @@ func (m *Member) lastServed() *epoch.Certified {
 // A foundTail saves a second search of the log, while the ledger stays as it is.
 type foundTail struct {
 	head, final reference.Point
-	tail        epoch.Tail
+	tail        ranking.Tail
 }
 
 // tail returns the longest that it has of that epoch, its own or another's, or nil.
-func (m *Member) tail() (t epoch.Tail) {
+func (m *Member) tail() (t ranking.Tail) {
 	served := m.lastServed()
 	if served == nil {
 		return nil
@@ -55,7 +56,7 @@ func (f *filler) salvage(from fetch.Source, orElse func()) {
 		orElse()
 		return
 	}
-	f.fetch.Tail(from, m.srv.Checker, &m.lastServed().Epoch, func(t epoch.Tail) {
+	f.fetch.Tail(from, m.srv.Checker, &m.lastServed().Epoch, func(t ranking.Tail) {
 		floor := m.copy.Fixed().Index
 		isNews := t.IsSeconded() && t.Point().Index > floor && t.Point().Index < m.epoch.Base.Index
 		if own := m.tail(); !isNews || own != nil && own.Point().Index >= t.Point().Index {

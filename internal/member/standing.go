@@ -8,6 +8,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/policy"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -84,9 +85,9 @@ func (t *timer) runWhile(holds bool, now time.Duration) {
 }
 
 // knowsOfStop is either flag by which a member shows that some member has stopped. A stop that one has seen is thus seen by all.
-const knowsOfStop = epoch.Stopped | epoch.HasEnd
+const knowsOfStop = closing.Stopped | closing.HasEnd
 
-func (p *place) is(f epoch.Flags) bool { return p.report.Report != nil && p.report.Is(f) }
+func (p *place) is(f closing.Flags) bool { return p.report.Report != nil && p.report.Is(f) }
 
 func (s *standing) begin() {
 	m := s.m
@@ -142,7 +143,7 @@ func (s *standing) recovery() *charter.Recovery {
 	if union.NewestRecovery(s.m.shard) == nil {
 		return nil
 	}
-	return epoch.Recovery(union, &s.m.epoch.Epoch, s.m.srv.Wall())
+	return closing.Recovery(union, &s.m.epoch.Epoch, s.m.srv.Wall())
 }
 
 func (s *standing) restoration() *charter.Recovery {
@@ -195,7 +196,7 @@ func (s *standing) hear(r frame.SignedReport, isDirect bool) {
 func (s *standing) answerStranger(id charter.ID) {
 	if now := s.m.srv.Now(); s.m.seat() >= 0 && now >= s.strangerAt {
 		s.strangerAt = now + repeatFirst
-		s.m.srv.Out.Say(id, &epoch.Report{Shard: s.m.shard, Epoch: s.m.epoch.Number, Flags: s.flags() &^ epoch.HasEnd})
+		s.m.srv.Out.Say(id, &closing.Report{Shard: s.m.shard, Epoch: s.m.epoch.Number, Flags: s.flags() &^ closing.HasEnd})
 	}
 }
 
@@ -301,10 +302,10 @@ func (s *standing) view(lineup policy.Lineup, now time.Duration) *policy.View {
 		}
 	}
 	for a, p := range s.places {
-		if p.is(epoch.Full) || a == s.self && s.m.isFull() {
+		if p.is(closing.Full) || a == s.self && s.m.isFull() {
 			v.Full |= policy.Only(a)
 		}
-		if p.is(epoch.Lost) {
+		if p.is(closing.Lost) {
 			v.Closers &^= policy.Only(a)
 		}
 		for b := range s.places {
@@ -324,19 +325,19 @@ func (s *standing) view(lineup policy.Lineup, now time.Duration) *policy.View {
 	return v
 }
 
-func (s *standing) flags() (f epoch.Flags) {
+func (s *standing) flags() (f closing.Flags) {
 	m := s.m
-	set := func(flag epoch.Flags, holds bool) {
+	set := func(flag closing.Flags, holds bool) {
 		if holds {
 			f |= flag
 		}
 	}
 	isFull := m.isFull()
-	set(epoch.Full, isFull || m.filler.hasCaughtUp() && !s.awaitsTurn)
-	set(epoch.Whole, isFull && m.filler.hasVersions)
-	set(epoch.Stopped, m.state == Stopped || m.state == Lost)
-	set(epoch.Alone, s.isAlone)
-	set(epoch.Lost, m.state == Lost)
+	set(closing.Full, isFull || m.filler.hasCaughtUp() && !s.awaitsTurn)
+	set(closing.Whole, isFull && m.filler.hasVersions)
+	set(closing.Stopped, m.state == Stopped || m.state == Lost)
+	set(closing.Alone, s.isAlone)
+	set(closing.Lost, m.state == Lost)
 	return f
 }
 
@@ -345,10 +346,10 @@ func (s *standing) report(now time.Duration) {
 	if m.state == Outside && !m.IsHome() && !s.consents && m.copy.IsEmpty() && s.recovery() == nil {
 		return
 	}
-	r := epoch.Report{Shard: m.shard, Epoch: m.epoch.Number, Flags: s.flags(), Complains: s.complaints, Kept: m.kept}
+	r := closing.Report{Shard: m.shard, Epoch: m.epoch.Number, Flags: s.flags(), Complains: s.complaints, Kept: m.kept}
 	if s.sawStop && m.seat() >= 0 {
 		if end, ok := m.closer.ledgerEnd(); ok {
-			r.End, r.Flags = end, r.Flags|epoch.HasEnd
+			r.End, r.Flags = end, r.Flags|closing.HasEnd
 		}
 	}
 	for _, p := range s.places {
@@ -356,7 +357,7 @@ func (s *standing) report(now time.Duration) {
 			r.Asks = append(r.Asks, p.id)
 		}
 		if marked := p.mark.Epoch(now); marked != 0 {
-			r.Marks = append(r.Marks, epoch.Mark{Server: p.id, Epoch: marked})
+			r.Marks = append(r.Marks, closing.Mark{Server: p.id, Epoch: marked})
 		}
 	}
 	for _, w := range s.wishes {
@@ -386,7 +387,7 @@ func (s *standing) concerns(i int) bool {
 	return s.m.epoch.Seats.Has(p.id) || p.asked.isRunning || p.report.Report != nil || s.m.isSeated() && policy.Home.Has(i)
 }
 
-func (s *standing) send(p *place, r epoch.Report) {
+func (s *standing) send(p *place, r closing.Report) {
 	m := s.m
 	if (!p.isTold || p.meetings != p.peer.Meetings()) && m.epoch.Number > 0 {
 		m.srv.Out.Tell(transport.Peer{Member: p.id}, m.epoch)
@@ -394,7 +395,7 @@ func (s *standing) send(p *place, r epoch.Report) {
 	p.isTold, p.isCurrent, p.meetings = true, true, p.peer.Meetings()
 	r.Complains = slices.Clone(r.Complains)
 	if m.srv.Out.Say(p.id, &r); s.consents {
-		m.srv.Out.Say(p.id, &epoch.Consent{Shard: m.shard, Number: m.epoch.Number + 1})
+		m.srv.Out.Say(p.id, &closing.Consent{Shard: m.shard, Number: m.epoch.Number + 1})
 	}
 }
 
@@ -422,7 +423,7 @@ func (s *standing) relay(now time.Duration) {
 func (s *standing) lacksRecords() bool {
 	lacking := 0
 	for i, p := range s.places {
-		isNotFull := i == s.self && !s.m.isFull() || p.report.Report != nil && !p.is(epoch.Full) || p.is(epoch.Lost)
+		isNotFull := i == s.self && !s.m.isFull() || p.report.Report != nil && !p.is(closing.Full) || p.is(closing.Lost)
 		if s.m.epoch.Seats.Has(p.id) && (isNotFull || i != s.self && p.peer.IsSilent(s.m.srv.Now())) {
 			lacking++
 		}
@@ -434,7 +435,7 @@ func (s *standing) lacksRecords() bool {
 func (s *standing) areAllWhole() bool {
 	for _, member := range s.m.epoch.Seats {
 		i := s.placeOf(member.Server)
-		if i < 0 || !s.places[i].is(epoch.Whole) || s.places[i].report.By.Seal.Process != member {
+		if i < 0 || !s.places[i].is(closing.Whole) || s.places[i].report.By.Seal.Process != member {
 			return false
 		}
 	}

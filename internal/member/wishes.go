@@ -6,6 +6,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/policy"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -62,7 +63,7 @@ func (s *standing) choose(v *policy.View, now time.Duration) {
 // startsTogether reports whether this member has only just started, and so has each other that it has heard.
 func (s *standing) startsTogether(now time.Duration) bool {
 	return s.isAlone && now-s.began <= startsWithin && !slices.ContainsFunc(s.places, func(p *place) bool {
-		return p.report.Report != nil && !p.is(epoch.Alone) && s.m.epoch.Seats.Has(p.id)
+		return p.report.Report != nil && !p.is(closing.Alone) && s.m.epoch.Seats.Has(p.id)
 	})
 }
 
@@ -106,7 +107,7 @@ func (s *standing) compareLedgers(now time.Duration) bool {
 	done := true
 	for seat, member := range s.m.epoch.Seats {
 		p := s.places[s.placeOf(member.Server)]
-		if hasNothing := p.is(epoch.Lost) && !p.is(epoch.HasEnd); p.peer != nil && !p.peer.IsSilent(now) && !hasNothing {
+		if hasNothing := p.is(closing.Lost) && !p.is(closing.HasEnd); p.peer != nil && !p.peer.IsSilent(now) && !hasNothing {
 			done = s.m.closer.compare(seat, p.report.Report) && done
 		}
 	}
@@ -130,7 +131,7 @@ func (s *standing) wishAsPeers(chosen policy.Lineup, now time.Duration) (wished 
 
 func (s *standing) wish(seats epoch.Seats, now time.Duration) {
 	s.wishes = slices.DeleteFunc(s.wishes, func(w wish) bool { return w.seats == seats })
-	s.wishes = slices.Insert(s.wishes[:min(len(s.wishes), epoch.MaxWishes-1)], 0, wish{seats, now})
+	s.wishes = slices.Insert(s.wishes[:min(len(s.wishes), closing.MaxWishes-1)], 0, wish{seats, now})
 }
 
 // meetWishes stops if a peer shares a wish, and signs that successor once the peer has stopped too.
@@ -138,10 +139,10 @@ func (s *standing) meetWishes() {
 	for _, w := range slices.Backward(s.wishes) {
 		for seat, member := range s.m.epoch.Seats {
 			p := s.places[s.placeOf(member.Server)]
-			if p.report.Report == nil || p.is(epoch.Lost) || !slices.Contains(w.seats[:], p.report.By.Seal.Process) || !slices.Contains(p.report.Wishes, w.seats) {
+			if p.report.Report == nil || p.is(closing.Lost) || !slices.Contains(w.seats[:], p.report.By.Seal.Process) || !slices.Contains(p.report.Wishes, w.seats) {
 				continue
 			}
-			if s.stop(); p.is(epoch.Stopped) && p.is(epoch.HasEnd) {
+			if s.stop(); p.is(closing.Stopped) && p.is(closing.HasEnd) {
 				s.m.closer.closeWith(seat, p.report.End, w.seats)
 			}
 		}

@@ -1,9 +1,9 @@
 package outbox
 
 import (
-	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/sealing"
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
@@ -28,7 +28,7 @@ func (s *statements) Direct(client transport.Peer, answer epoch.Vouch, shown *fr
 
 // Logged yields the parcels that the server's log keeps, of which there is at least one, for the seal.
 // It needs no direct answers: their clients hold them, and any full member can check them.
-func (b *Batch) Logged(yield func(*chain.Parcel) bool) {
+func (b *Batch) Logged(yield func(*sealing.Parcel) bool) {
 	for i := range b.Parcels {
 		if (i == 0 || b.lists[i].shown == nil) && !yield(&b.Parcels[i]) {
 			return

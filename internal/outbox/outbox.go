@@ -6,6 +6,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
@@ -29,7 +30,7 @@ type Outbox struct {
 	receivers []*receiver
 	spare     []*receiver // whose room for answers is used again
 	byPeer    map[transport.Peer]*receiver
-	proposals []*epoch.Proposal
+	proposals []*closing.Proposal
 	declines  []frame.Outgoing
 }
 
@@ -112,7 +113,7 @@ func (o *Outbox) Tell(to transport.Peer, e *epoch.Certified) {
 }
 
 // Propose gives every councillor a proposal.
-func (o *Outbox) Propose(p *epoch.Proposal) { o.proposals = append(o.proposals, p) }
+func (o *Outbox) Propose(p *closing.Proposal) { o.proposals = append(o.proposals, p) }
 
 // Drop forgets what waits for a connection that has closed.
 func (o *Outbox) Drop(peer transport.Peer) {

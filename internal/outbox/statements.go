@@ -7,6 +7,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/sealing"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -72,7 +73,7 @@ func (s *statements) keep(encoded []byte) []byte {
 
 func (s *statements) add(a address, statement []byte, bytes int) *list {
 	l := s.open[a]
-	if l == nil || l.bytes >= frameBytes || len(l.statements) == chain.MaxStatements {
+	if l == nil || l.bytes >= frameBytes || len(l.statements) == sealing.MaxStatements {
 		if s.open == nil {
 			s.open = map[address]*list{}
 		}
@@ -117,7 +118,7 @@ func (s *statements) HasStatements() bool { return len(s.lists) > 0 }
 func (s *statements) HasEarly() bool { return s.hasEarly }
 
 // Seal signs the statements that wait, of which there must be some.
-func (s *statements) Seal(sealer *chain.Sealer, nonce chain.Nonce) *Batch {
+func (s *statements) Seal(sealer *sealing.Sealer, nonce chain.Nonce) *Batch {
 	all := make([][][]byte, len(s.lists))
 	for i, l := range s.lists {
 		all[i] = l.statements
@@ -130,7 +131,7 @@ func (s *statements) Seal(sealer *chain.Sealer, nonce chain.Nonce) *Batch {
 
 // A Batch is the statements under one seal.
 type Batch struct {
-	*chain.Batch
+	*sealing.Batch
 	lists []*list
 	own   []own
 }

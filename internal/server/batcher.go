@@ -9,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/outbox"
 	"quayside.example/ledgerwatch/internal/policy"
+	"quayside.example/ledgerwatch/internal/sealing"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -20,10 +21,10 @@ import (
 type batcher struct {
 	n      *Node
 	out    outbox.Outbox
-	sealer *chain.Sealer
+	sealer *sealing.Sealer
 	log    *log
 
-	last      *chain.Batch    // the newest seal
+	last      *sealing.Batch  // the newest seal
 	waiting   []*outbox.Batch // for the next sync
 	syncing   *sync           // nil if none is under way
 	newest    chain.Head      // the newest seal that is synced
@@ -35,7 +36,7 @@ type batcher struct {
 }
 
 type sync struct {
-	last    *chain.Batch
+	last    *sealing.Batch
 	batches []*outbox.Batch
 }
 
@@ -45,7 +46,7 @@ const firstStatement = "B"
 // newBatcher makes an incarnation's first seal, and syncs it. Only then may the incarnation be named to anyone.
 func newBatcher(n *Node, self chain.Process) (*batcher, error) {
 	b := &batcher{n: n, log: &log{store: n.store}}
-	b.sealer = chain.NewSealer(charter.Signer{Member: self.Server, Key: n.setup.Key, Union: n.charter().Union()}, self.Incarnation, n.rows.nextSeal)
+	b.sealer = sealing.NewSealer(charter.Signer{Member: self.Server, Key: n.setup.Key, Union: n.charter().Union()}, self.Incarnation, n.rows.nextSeal)
 	b.last = b.sealer.Seal(b.nonce(), [][]byte{[]byte(firstStatement)})
 	b.log.append(&outbox.Batch{Batch: b.last}, n.setup.Now())
 	wait, err := b.commit()

@@ -7,7 +7,9 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/outbox"
+	"quayside.example/ledgerwatch/internal/sealing"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
@@ -24,7 +26,7 @@ type log struct {
 
 type decodedRow struct {
 	number  uint64
-	parcels []*chain.Parcel
+	parcels []*sealing.Parcel
 }
 
 // An age says that the seals below a number were made before some time.
@@ -33,7 +35,7 @@ type age struct {
 	at     time.Duration
 }
 
-func (l *log) hear(p *chain.Parcel) { l.row = p.Append(l.row) }
+func (l *log) hear(p *sealing.Parcel) { l.row = p.Append(l.row) }
 
 func (l *log) append(b *outbox.Batch, now time.Duration) {
 	for p := range b.Logged {
@@ -64,12 +66,12 @@ func (l *log) find(number uint64, by chain.Process, s charter.Shard, entry refer
 }
 
 // parcels returns one seal's row. The last few stay decoded: all shards tick in one batch, so their vouches are sought in the same rows.
-func (l *log) parcels(number uint64) []*chain.Parcel {
+func (l *log) parcels(number uint64) []*sealing.Parcel {
 	kept := &l.decoded[number%uint64(len(l.decoded))]
 	if kept.number != number || kept.parcels == nil {
 		*kept = decodedRow{number: number}
 		for r := wire.NewReader(l.store.ReadLog(number)); len(r.Rest()) > 0; {
-			p := new(chain.Parcel)
+			p := new(sealing.Parcel)
 			if p.Read(r); r.Err() != nil {
 				break
 			}
@@ -86,7 +88,7 @@ func (l *log) vouches(number uint64, s charter.Shard, entry reference.Point) (fo
 			if !bytes.Contains(b, entry.Hash[:]) {
 				continue
 			}
-			said, _ := epoch.ParseStatement(b) // the first seal's is none
+			said, _ := closing.ParseStatement(b) // the first seal's is none
 			if v, ok := said.(*epoch.Vouch); ok && v.Shard == s && v.Point == entry {
 				found = append(found, &epoch.SignedVouch{Vouch: *v, By: p.Authenticator(i)})
 			}

@@ -9,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/ranking"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -18,10 +19,10 @@ type Disk struct {
 	State  string // its part in the shard's epoch
 	Full   bool
 	// Receipt is the newest for which it says that it has the records. It is checked. Unshown says that it has yet to show all that it has.
-	Receipt epoch.Rank
+	Receipt ranking.Rank
 	Unshown bool
 	// Base is where the shard could begin again from this disk: at its tail, if that is beyond the receipt.
-	Base       epoch.Rank
+	Base       ranking.Rank
 	end        uint64 // of its ledger, by its own word, which can count against it and never for it
 	final      uint64 // the index of its newest receipt, with or without the records
 	hasEntries bool   // see [frame.SeatStatus]
@@ -78,7 +79,7 @@ func (v *survey) rankDisks(c *charter.Checker, h *ShardStatus) (disks []Disk) {
 		case r.Starting || isListed && isMember && seat.Epoch != h.Epoch:
 		case isListed:
 			d := Disk{Server: id, State: seat.State, Full: seat.Full, Unshown: seat.HasReceipt, end: seat.End, hasEntries: seat.HasEntries, stamp: seat.Stamp, exhausted: seat.Exhausted}
-			if shard, rank, err := epoch.OpenRank(c, seat.Receipt); err == nil && shard == h.Shard {
+			if shard, rank, err := ranking.OpenRank(c, seat.Receipt); err == nil && shard == h.Shard {
 				d.Receipt, d.Unshown = rank, false
 			}
 			d.Base, d.final, d.Unshown = d.Receipt, seat.Final, d.Unshown || seat.SeeksBase
@@ -91,7 +92,7 @@ func (v *survey) rankDisks(c *charter.Checker, h *ShardStatus) (disks []Disk) {
 	}
 	for i, d := range disks {
 		if t := v.tailOf(c, h, disks, d); t != nil && t.Point().Index > d.Base.Index {
-			disks[i].Base = epoch.Rank{Era: h.Era, Point: t.Point()}
+			disks[i].Base = ranking.Rank{Era: h.Era, Point: t.Point()}
 		}
 	}
 	slices.SortStableFunc(disks, func(a, b Disk) int { return b.Base.Compare(a.Base) })
@@ -103,12 +104,12 @@ func (v *survey) rankDisks(c *charter.Checker, h *ShardStatus) (disks []Disk) {
 // A stranded member has stopped, and has vouched for nothing in the present epoch, which therefore never has a receipt.
 // Then an earlier epoch is the last, unless some server shows a receipt of a later one. Of the three that have one, at most two are faulty.
 // Those two are the ones that call for the `recover`, so the word of a leader that is neither is enough, as a survivor's would be.
-func (v *survey) tailOf(c *charter.Checker, h *ShardStatus, disks []Disk, d Disk) epoch.Tail {
+func (v *survey) tailOf(c *charter.Checker, h *ShardStatus, disks []Disk, d Disk) ranking.Tail {
 	served := v.lastServed(c, h, d)
 	if served == nil || served.Era != h.Era {
 		return nil
 	}
-	t, _ := epoch.OpenTail(c, v.reports[d.Server].seats[h.Shard].Tail, h.Shard, served.Number, served.Seats.Servers())
+	t, _ := ranking.OpenTail(c, v.reports[d.Server].seats[h.Shard].Tail, h.Shard, served.Number, served.Seats.Servers())
 	isPresent := served.Number == h.Epoch
 	if !t.IsSeconded() && (isPresent || d.State == seatLost) {
 		return nil
@@ -125,7 +126,7 @@ func (v *survey) tailOf(c *charter.Checker, h *ShardStatus, disks []Disk, d Disk
 
 // lastServed returns the epoch of the receipt that a disk shows, or nil.
 func (v *survey) lastServed(c *charter.Checker, h *ShardStatus, d Disk) *epoch.Certified {
-	f, err := epoch.OpenFinal(c, v.reports[d.Server].seats[h.Shard].Receipt)
+	f, err := ranking.OpenFinal(c, v.reports[d.Server].seats[h.Shard].Receipt)
 	if err != nil || f.Epoch.Shard != h.Shard || f.IsInherited(c.Charter()) {
 		return nil
 	}
@@ -203,7 +204,7 @@ func (h *ShardStatus) GoesFurther(d Disk) bool { return d.end > h.best().Base.In
 // survivor returns a member that can close the epoch alone, or 0. One cannot if it is stranded or nobody has the records for
 // its ledger, and should not if another disk has a receipt beyond that ledger's end.
 func (p *rescue) survivor() charter.ID {
-	var best epoch.Rank
+	var best ranking.Rank
 	for _, d := range p.Disks {
 		if d.State != seatFrozen && d.Receipt.Compare(best) > 0 {
 			best = d.Receipt
@@ -244,7 +245,7 @@ func (h ShardStatus) CheckGathered(c *charter.Charter, gone ...charter.ID) error
 }
 
 // reseat returns servers of three firms that answer, of which the first has the best disk, and that disk's base.
-func (p *rescue) reseat() (seats []string, base epoch.Rank) {
+func (p *rescue) reseat() (seats []string, base ranking.Rank) {
 	best, firms := p.best(), map[charter.Firm]bool{}
 	order := slices.Concat([]charter.ID{best.Server}, p.charter.Candidates(p.Shard), p.charter.Active())
 	if best.Base.Index == 0 { // a copy with a ledger never begins an empty era, so those come last

@@ -14,6 +14,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/loop"
+	"quayside.example/ledgerwatch/internal/sealing"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
@@ -199,7 +200,7 @@ func (w *world) admit(l *ledger, c frame.Call) reference.Request {
 func (w *world) vouch(v epoch.Vouch, seats epoch.Seats) *epoch.Vouches {
 	c, all := w.union.Charter(), new(epoch.Vouches)
 	for i, p := range seats {
-		sealer := chain.NewSealer(charter.NewSigner(c, chartertest.KeyOf(c, p.Server)), p.Incarnation, 1)
+		sealer := sealing.NewSealer(charter.NewSigner(c, chartertest.KeyOf(c, p.Server)), p.Incarnation, 1)
 		parcel := sealer.Seal(chain.Nonce{}, [][]byte{v.Append(nil)}).Revealed()[0]
 		all[i] = epoch.SignedVouch{Vouch: v, By: parcel.Authenticator(0)}
 	}

@@ -10,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/evidence/evidencetest"
 	"quayside.example/ledgerwatch/internal/proving"
+	"quayside.example/ledgerwatch/internal/sealing"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
@@ -63,7 +64,7 @@ func TestNoClaimOnAFalseStateRootConvictsTheServerThatFilledFromIt(t *testing.T)
 			}
 			extract, _, ok := honest.Walk(store.Walk{Query: q, Stop: reference.EndOfKeys, Lines: 10, IsLate: func() bool { return false }})
 			claim := &evidence.Claim{Epoch: 1, Point: u.point(final), Checkpoint: u.final(final).Checkpoint, Query: q, Extract: extract}
-			sealer := chain.NewSealer(charter.NewSigner(c, chartertest.Key("s1")), chain.Incarnation{1}, 1)
+			sealer := sealing.NewSealer(charter.NewSigner(c, chartertest.Key("s1")), chain.Incarnation{1}, 1)
 			claim.By = sealer.Seal(chain.Nonce{}, [][]byte{claim.Statement()}).Revealed()[0].Authenticator(0)
 			proof, err := proving.NewFalseClaim(u.checker, claim, evidence.Line{Key: []byte(key), Revision: 1}, nil, store.Bare{Copy: colluder.Copy})
 			if isMade := ok && q.Through >= honest.Compacted(); isMade && err == nil {

@@ -41,7 +41,7 @@ type Sweeper struct {
 
 	// These are its goroutine's own.
 	round []*conn // a copy of lent
-	spent charter.PerFirm[time.Duration]
+	spent PerFirm[time.Duration]
 }
 
 // A loan is a connection's state while it is lent.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/client"
@@ -16,6 +15,8 @@ import (
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/loop"
+	"quayside.example/ledgerwatch/internal/proving"
+	"quayside.example/ledgerwatch/internal/sealing"
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
@@ -48,7 +49,7 @@ func (s *scene) write() *epoch.Vouches {
 // forge has the process behind a vouch say something under a seal of that number.
 func (s *scene) forge(like *epoch.SignedVouch, seal uint64, said epoch.Statement) frame.Sighting {
 	p := evidencetest.NewProcess(s.Charter, like.By.Seal.Server, 0)
-	p.Sealer = chain.NewSealer(p.Signer, like.By.Seal.Incarnation, seal)
+	p.Sealer = sealing.NewSealer(p.Signer, like.By.Seal.Incarnation, seal)
 	return frame.Sighting{Said: said, By: p.Say(said)}
 }
 
@@ -97,6 +98,6 @@ func (s *scene) awaitProof(server charter.ID) []byte {
 
 // challenge has a client deliver a challenge of a vouch, and returns that with its answer.
 func (s *scene) challenge(c *client.Client, v *epoch.SignedVouch) (file, answer []byte) {
-	file = evidence.File(s.Charter, evidence.NewChallenge(s.signer("c2"), v))
+	file = evidence.File(s.Charter, proving.NewChallenge(s.signer("c2"), v))
 	return file, must(c.Retry(labtest.Context(s.t), file))
 }

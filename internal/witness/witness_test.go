@@ -19,6 +19,7 @@ import (
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/loop"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
@@ -199,7 +200,7 @@ func TestSilenceIsSuspectedUntilItIsAnsweredEvenByALoss(t *testing.T) {
 	s.Stop(server.Name)
 	v.Point.Index += 1000 // an entry that its peers cannot give it back
 	v.By = s.forge(v, laterSeal, &v.Vouch).By
-	file := evidence.File(s.Charter, evidence.NewChallenge(s.signer("c2"), v))
+	file := evidence.File(s.Charter, proving.NewChallenge(s.signer("c2"), v))
 	s.send(s.Charter.Home(0)[0], &frame.Demand{File: file})
 	s.awaitOnly(server.ID, client.Suspected)
 

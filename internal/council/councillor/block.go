@@ -8,6 +8,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/merkle"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -24,7 +25,7 @@ const (
 type block struct {
 	after     *charter.Certificate // of the block before, or nil in the first
 	amendment []byte
-	proposals []*epoch.Proposal
+	proposals []*closing.Proposal
 }
 
 // encode leaves out the proposals for which a value has no room, and any after those that fill enough bytes.
@@ -56,8 +57,8 @@ func decodeBlock(value []byte) (*block, error) {
 	}
 	b.amendment = r.Bytes(charter.MaxAmendment)
 	var seals chain.Table
-	b.proposals = wire.ReadList(r, BlockRows, func(p **epoch.Proposal, r *wire.Reader) {
-		*p = new(epoch.Proposal)
+	b.proposals = wire.ReadList(r, BlockRows, func(p **closing.Proposal, r *wire.Reader) {
+		*p = new(closing.Proposal)
 		(*p).Read(r, &seals)
 	})
 	return b, r.Done()
@@ -161,7 +162,7 @@ func (t *table) checkClosers(before, after *charter.Charter, now time.Time) erro
 		if len(lost) == 0 || len(closers) >= 2 {
 			continue
 		}
-		if r := epoch.Recovery(after, e, now); r == nil || r.Survivor != 0 && !slices.Contains(closers, r.Survivor) {
+		if r := closing.Recovery(after, e, now); r == nil || r.Survivor != 0 && !slices.Contains(closers, r.Survivor) {
 			return fmt.Errorf("to evict %s would leave epoch %d of shard %d with fewer than two members that can close it: "+
 				"evict or drain one server at a time, and wait until it has lost its seats; if two are gone for good, add a `recover` of that epoch",
 				after.Member(lost[0]).Name, e.Number, s)

@@ -9,6 +9,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -77,7 +78,7 @@ type Node struct {
 func NewNode(s Setup) (*Node, error) {
 	n := &Node{
 		host: s.Host, newest: s.Checker, disk: s.Disk, log: s.Log, logger: cmp.Or(s.Logger, slog.New(slog.DiscardHandler)),
-		table: newTable(s.Checker.Charter()), pool: pool{proposals: map[charter.Shard]*epoch.Proposal{}}, lastAt: s.Host.Now(),
+		table: newTable(s.Checker.Charter()), pool: pool{proposals: map[charter.Shard]*closing.Proposal{}}, lastAt: s.Host.Now(),
 		peers: map[charter.ID]*peer{}, deposits: map[charter.ID][]deposit{}, spent: map[account]int{}, rest: rest{until: -restSaved},
 	}
 	if err := n.load(s.Key); err != nil {

@@ -14,9 +14,11 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/epoch/epochtest"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/council/councillor"
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/sealing"
 	"quayside.example/ledgerwatch/merkle"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -26,13 +28,13 @@ func rivalOf(e epoch.Epoch) epoch.Epoch {
 	return e
 }
 
-func encodeBlock(after *charter.Certificate, amendment []byte, proposals ...*epoch.Proposal) []byte {
+func encodeBlock(after *charter.Certificate, amendment []byte, proposals ...*closing.Proposal) []byte {
 	b := wire.AppendBool(nil, after != nil)
 	if after != nil {
 		b = after.Append(b)
 	}
 	var seals chain.Table
-	return wire.AppendList(wire.AppendBytes(b, amendment), proposals, func(p **epoch.Proposal, b []byte) []byte { return (*p).Append(b, &seals) })
+	return wire.AppendList(wire.AppendBytes(b, amendment), proposals, func(p **closing.Proposal, b []byte) []byte { return (*p).Append(b, &seals) })
 }
 
 func TestOnlyTheFirstValidSuccessorIsTaken(t *testing.T) {
@@ -193,7 +195,7 @@ func TestAnEvictionMustLeaveTwoClosersOrASurvivor(t *testing.T) {
 }
 
 func TestASurvivorClosesAloneUntilTheRecoverLapses(t *testing.T) {
-	for _, wait := range []time.Duration{0, epoch.RecoveryLapse} {
+	for _, wait := range []time.Duration{0, closing.RecoveryLapse} {
 		k := newCouncil(t, 5, 1)
 		k.decide(k.atHome(0, 1, 1)...)
 		next := epochtest.AtHome(k.charter(), 0, 2)
@@ -311,7 +313,7 @@ func TestTheNewestSealsOfTheLastIncarnationsSurviveACrash(t *testing.T) {
 	s := k.seats[0]
 	for restarts := range byte(frame.MaxSeals + 3) {
 		for _, number := range []uint64{5, 9, 7} {
-			sealer := chain.NewSealer(charter.NewSigner(k.charter(), chartertest.KeyOf(k.charter(), 1)), chain.Incarnation{200 - restarts}, number)
+			sealer := sealing.NewSealer(charter.NewSigner(k.charter(), chartertest.KeyOf(k.charter(), 1)), chain.Incarnation{200 - restarts}, number)
 			k.poll(1, &frame.Poll{Newest: new(sealer.Seal(chain.Nonce{1}, [][]byte{{1}}).Revealed()[0].Head())}, s)
 		}
 		k.run(1)

@@ -10,9 +10,9 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/evidence/evidencetest"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
@@ -59,17 +59,17 @@ func Exhibits(c *charter.Charter, key string) []Exhibit {
 	}
 	forgotten := forgetful.Sign(truth)
 	loss := proving.NewLoss(forgetful.Signer, forgetful.Incarnation, forgotten)
-	cleared := exhibit("cleared", forgetful, evidence.NewChallenge(silent.Signer, forgotten))
+	cleared := exhibit("cleared", forgetful, proving.NewChallenge(silent.Signer, forgotten))
 	cleared.Answer = evidence.File(c, &evidence.Answer{Loss: loss})
 	return []Exhibit{
-		exhibit("guilty", liar, proof), exhibit("open", silent, evidence.NewChallenge(forgetful.Signer, silent.Sign(truth))), cleared, exhibit("loss", forgetful, loss),
+		exhibit("guilty", liar, proof), exhibit("open", silent, proving.NewChallenge(forgetful.Signer, silent.Sign(truth))), cleared, exhibit("loss", forgetful, loss),
 	}
 }
 
 // Fork returns a genuine proof that a server has made two seals of one number. It needs no epoch, and so no councillor's key.
 func Fork(c *charter.Charter, server charter.ID) Exhibit {
 	seal := func(said uint64) chain.Head {
-		consent := &epoch.Consent{Number: said}
+		consent := &closing.Consent{Number: said}
 		by := evidencetest.NewProcess(c, server, 1).Say(consent)
 		return by.Head(consent.Append(nil))
 	}

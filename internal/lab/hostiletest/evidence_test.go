@@ -16,6 +16,7 @@ import (
 	"quayside.example/ledgerwatch/internal/keyfile"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/proving"
+	"quayside.example/ledgerwatch/internal/sealing"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
@@ -84,7 +85,7 @@ func (s *siege) deepProofs() (beyond, within *frame.Evidence) {
 	first, err := machine.Run(line.Append(reference.Time(time.Minute)))
 	s.Must(err)
 
-	liar := evidencetest.Process{Sealer: chain.NewSealer(s.signer(villain), chain.Incarnation{1}, 1)}
+	liar := evidencetest.Process{Sealer: sealing.NewSealer(s.signer(villain), chain.Incarnation{1}, 1)}
 	lie := epoch.Vouch{Epoch: 1, Results: wire.Hash{1}, Checkpoint: first.Checkpoint}
 	proof := func(segment evidence.Segment) *frame.Evidence {
 		return &frame.Evidence{File: evidence.File(s.Charter, &evidence.WrongResult{Vouch: *liar.Sign(lie), Segment: segment})}

@@ -9,9 +9,11 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/loop"
+	"quayside.example/ledgerwatch/internal/sealing"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -57,8 +59,8 @@ func TestInventedIncarnations(t *testing.T) {
 	for _, shard := range s.poll().Shards {
 		end := reference.Point{Index: 1 << 40}
 		for _, statement := range []epoch.Statement{
-			&epoch.Report{Shard: shard.Shard, Epoch: shard.Epoch, Flags: epoch.Stopped | epoch.HasEnd, End: end, Asks: s.Charter.Servers()},
-			&epoch.Consent{Shard: shard.Shard, Number: shard.Epoch + 1},
+			&closing.Report{Shard: shard.Shard, Epoch: shard.Epoch, Flags: closing.Stopped | closing.HasEnd, End: end, Asks: s.Charter.Servers()},
+			&closing.Consent{Shard: shard.Shard, Number: shard.Epoch + 1},
 			&epoch.Vouch{Shard: shard.Shard, Epoch: shard.Epoch, Point: end},
 			&epoch.Successor{Next: epoch.Epoch{Shard: shard.Shard, Number: shard.Epoch + 1, Base: end}},
 		} {
@@ -71,7 +73,7 @@ func TestInventedIncarnations(t *testing.T) {
 			var incarnation chain.Incarnation
 			invented++
 			binary.BigEndian.PutUint64(incarnation[:], invented)
-			parcel := &chain.NewSealer(signer, incarnation, 1).Seal(chain.Nonce{}, said).Revealed()[0]
+			parcel := &sealing.NewSealer(signer, incarnation, 1).Seal(chain.Nonce{}, said).Revealed()[0]
 			attacker.Send(transport.Peer{Member: s.victim.ID}, &frame.Ping{Newest: parcel.Head()})
 			attacker.Send(transport.Peer{Member: s.victim.ID}, &frame.Statements{Parcel: parcel})
 		}

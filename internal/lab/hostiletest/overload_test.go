@@ -14,6 +14,7 @@ import (
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -57,7 +58,7 @@ func TestLongOneFirmsFloodStarvesNobodyAndChallengesAreAnswered(t *testing.T) {
 			t.Fatalf("%x reads as %x", value, got.Value)
 		}
 		if rounds%8 == 7 {
-			_, err = s.honest.Retry(ctx, evidence.File(s.Charter, evidence.NewSummons(s.signer("c2"), leader, shard, [16]byte(value))))
+			_, err = s.honest.Retry(ctx, evidence.File(s.Charter, proving.NewSummons(s.signer("c2"), leader, shard, [16]byte(value))))
 			s.Must(err)
 		}
 	}

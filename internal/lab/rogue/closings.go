@@ -7,6 +7,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
@@ -113,8 +114,8 @@ func lateVouch(r *Rogue) conduct {
 
 func closingFork(r *Rogue) conduct {
 	c := r.quarrelAsLeader()
-	c.say = rewrite(func(report *epoch.Report) {
-		if s := &r.seats[report.Shard]; !r.struck && s.leads() && s.led.entry != nil && len(report.Asks) > 0 && !report.Is(epoch.Stopped) {
+	c.say = rewrite(func(report *closing.Report) {
+		if s := &r.seats[report.Shard]; !r.struck && s.leads() && s.led.entry != nil && len(report.Asks) > 0 && !report.Is(closing.Stopped) {
 			r.struck = true
 			r.leadOne(0, r.invent(s.led, s.led.entry.Point()).bare())
 			r.leadOne(1, r.invent(s.led, s.led.entry.Point()).bare())
@@ -134,8 +135,8 @@ func renege(r *Rogue) conduct {
 func longerLedger(r *Rogue) conduct {
 	tails := make([]*reference.Entry, len(r.seats))
 	c := r.quarrel()
-	c.say = rewrite(func(report *epoch.Report) {
-		if s := &r.seats[report.Shard]; report.Is(epoch.HasEnd) && s.epoch != nil {
+	c.say = rewrite(func(report *closing.Report) {
+		if s := &r.seats[report.Shard]; report.Is(closing.HasEnd) && s.epoch != nil {
 			if tail := tails[report.Shard]; tail == nil || tail.Before() != report.End {
 				tails[report.Shard] = r.badEntry(s.epoch, report.End)
 			}
@@ -178,7 +179,7 @@ func eraseShard(r *Rogue) conduct {
 			next.Number, next.Base = next.Number+1, reference.Point{}
 			peers := r.peers(s.epoch)
 			for _, id := range peers {
-				r.out.Say(id, &epoch.Report{Shard: next.Shard, Epoch: s.epoch.Number, Flags: epoch.Full | epoch.Stopped | epoch.HasEnd, Asks: peers, Wishes: []epoch.Seats{next.Seats}})
+				r.out.Say(id, &closing.Report{Shard: next.Shard, Epoch: s.epoch.Number, Flags: closing.Full | closing.Stopped | closing.HasEnd, Asks: peers, Wishes: []epoch.Seats{next.Seats}})
 				r.out.Say(id, &epoch.Successor{Next: next})
 			}
 			r.sign(&epoch.Successor{Next: next}, func(by chain.Authenticator) { r.proposeAlone(next, by) })
@@ -188,13 +189,13 @@ func eraseShard(r *Rogue) conduct {
 
 // proposeAlone asks the council for an epoch, with one signature of the rogue's in the place of all three.
 func (r *Rogue) proposeAlone(next epoch.Epoch, by chain.Authenticator) {
-	p := &epoch.Proposal{Next: next}
+	p := &closing.Proposal{Next: next}
 	for i := range p.Backers {
 		seal := *by.Seal
 		seal.Process = next.Seats[i]
-		p.Backers[i] = epoch.Backer{Closes: true, By: chain.Authenticator{Seal: &seal, Path: by.Path}}
+		p.Backers[i] = closing.Backer{Closes: true, By: chain.Authenticator{Seal: &seal, Path: by.Path}}
 	}
 	for _, id := range r.charter().Councillors() {
-		r.tell(id, &frame.Propose{Proposals: []*epoch.Proposal{p}})
+		r.tell(id, &frame.Propose{Proposals: []*closing.Proposal{p}})
 	}
 }

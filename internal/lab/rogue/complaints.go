@@ -5,6 +5,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
@@ -14,27 +15,31 @@ import (
 const dragFor = 300 * time.Millisecond
 
 func slander(r *Rogue) conduct {
-	return conduct{say: rewrite(func(report *epoch.Report) {
+	return conduct{say: rewrite(func(report *closing.Report) {
 		report.Complains, report.Marks, r.struck = r.charter().Candidates(report.Shard), nil, true
 		for _, id := range report.Complains {
-			report.Marks = append(report.Marks, epoch.Mark{Server: id, Epoch: 1 << 60})
+			report.Marks = append(report.Marks, closing.Mark{Server: id, Epoch: 1 << 60})
 		}
 	})}
 }
 
 func stopAlone(r *Rogue) conduct {
-	stopped := rewrite(func(report *epoch.Report) { report.Flags, r.struck = report.Flags|epoch.Stopped|epoch.Alone, true })
+	stopped := rewrite(func(report *closing.Report) {
+		report.Flags, r.struck = report.Flags|closing.Stopped|closing.Alone, true
+	})
 	return conduct{say: stopped}
 }
 
 // feignStop is stopAlone, but for the flag that would give its peers a ground.
 func feignStop(r *Rogue) conduct {
-	return conduct{say: rewrite(func(report *epoch.Report) { report.Flags, r.struck = report.Flags&^epoch.Alone|epoch.Stopped, true })}
+	return conduct{say: rewrite(func(report *closing.Report) {
+		report.Flags, r.struck = report.Flags&^closing.Alone|closing.Stopped, true
+	})}
 }
 
 func withholdConsent(r *Rogue) conduct {
 	c := r.quarrel()
-	c.say = withhold[*epoch.Consent](r)
+	c.say = withhold[*closing.Consent](r)
 	return c
 }
 
@@ -68,7 +73,7 @@ func freezeClock(r *Rogue) conduct {
 	frozen := reference.TimeOf(r.setup.Wall())
 	return conduct{
 		hear: r.rewritePings(func(_ charter.ID, p *frame.Ping) { p.Clock = frozen }),
-		say:  rewrite(func(report *epoch.Report) { report.Complains, report.Marks = nil, nil }),
+		say:  rewrite(func(report *closing.Report) { report.Complains, report.Marks = nil, nil }),
 	}
 }
 
@@ -93,8 +98,8 @@ func zombie(r *Rogue) conduct {
 	return conduct{direct: haunt, tick: r.every(time.Second, func() {
 		for _, s := range r.held() {
 			e, victim := s.epoch, r.peers(s.epoch)[0]
-			restarted := &epoch.Report{Shard: e.Shard, Epoch: e.Number, Flags: epoch.Full | epoch.Stopped | epoch.Alone | epoch.HasEnd, End: e.Base}
-			p := r.sealAs(r.randomIncarnation(), 1, restarted, &epoch.Consent{Shard: e.Shard, Number: e.Number + 1})
+			restarted := &closing.Report{Shard: e.Shard, Epoch: e.Number, Flags: closing.Full | closing.Stopped | closing.Alone | closing.HasEnd, End: e.Base}
+			p := r.sealAs(r.randomIncarnation(), 1, restarted, &closing.Consent{Shard: e.Shard, Number: e.Number + 1})
 			r.tell(victim, &frame.Ping{Clock: reference.TimeOf(r.setup.Wall()), Charter: r.charter().Version(), Newest: p.Head()})
 			r.tell(victim, &frame.Statements{Parcel: p})
 			r.struck = true
@@ -129,7 +134,7 @@ func ignoreFirm(r *Rogue) conduct {
 // whisperStop tells only the other follower that it has stopped alone. No line-up needs that pair, so a mark on it changes nothing.
 func whisperStop(r *Rogue) conduct {
 	stopped := stopAlone(r).say
-	open := rewrite(func(report *epoch.Report) { report.Flags &^= epoch.Stopped })
+	open := rewrite(func(report *closing.Report) { report.Flags &^= closing.Stopped })
 	return conduct{say: func(to charter.ID, s epoch.Statement) epoch.Statement {
 		shard, _ := s.Within()
 		switch e := r.seats[shard].epoch; {

@@ -101,5 +101,5 @@ func lazyWitness(r *Rogue) conduct {
 }
 
 func (r *Rogue) challenge(v *epoch.SignedVouch) *frame.Demand {
-	return &frame.Demand{File: evidence.File(r.charter(), evidence.NewChallenge(r.signer, v))}
+	return &frame.Demand{File: evidence.File(r.charter(), proving.NewChallenge(r.signer, v))}
 }

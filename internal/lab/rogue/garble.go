@@ -5,6 +5,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
 )
@@ -37,19 +38,19 @@ func garble(r *Rogue) conduct {
 }
 
 // busyReport returns one with something in every field.
-func (r *Rogue) busyReport(s *seat) *epoch.Report {
+func (r *Rogue) busyReport(s *seat) *closing.Report {
 	chance, others := r.randomHash(), r.others()
 	pick := func(i int) charter.ID { return others[int(chance[i])%len(others)] }
-	return &epoch.Report{
-		Shard: s.epoch.Shard, Epoch: s.epoch.Number, Flags: epoch.Flags(chance[0]) % (2 * epoch.HasEnd), End: s.vouch.Point,
-		Complains: []charter.ID{pick(1)}, Asks: []charter.ID{pick(2), pick(3)}, Marks: []epoch.Mark{{Server: pick(4), Epoch: s.epoch.Number}},
-		Wishes: append([]epoch.Seats{s.epoch.Seats}, s.report.Wishes[:min(len(s.report.Wishes), epoch.MaxWishes-1)]...),
+	return &closing.Report{
+		Shard: s.epoch.Shard, Epoch: s.epoch.Number, Flags: closing.Flags(chance[0]) % (2 * closing.HasEnd), End: s.vouch.Point,
+		Complains: []charter.ID{pick(1)}, Asks: []charter.ID{pick(2), pick(3)}, Marks: []closing.Mark{{Server: pick(4), Epoch: s.epoch.Number}},
+		Wishes: append([]epoch.Seats{s.epoch.Seats}, s.report.Wishes[:min(len(s.report.Wishes), closing.MaxWishes-1)]...),
 	}
 }
 
 func (r *Rogue) sayGarbled(in *epoch.Certified, s epoch.Statement) {
 	for range garbledCopies {
-		altered, err := epoch.ParseStatement(r.spoil(s.Append(nil)))
+		altered, err := closing.ParseStatement(r.spoil(s.Append(nil)))
 		if err != nil {
 			continue
 		}

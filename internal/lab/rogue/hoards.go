@@ -6,6 +6,7 @@ import (
 
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -52,8 +53,8 @@ func endlessLedger(r *Rogue) conduct {
 	const length = 64
 	ledgers, quarrel := make([][]*reference.Entry, len(r.seats)), r.quarrel().hear
 	return conduct{
-		say: rewrite(func(report *epoch.Report) {
-			if s := &r.seats[report.Shard]; report.Is(epoch.HasEnd) && s.epoch != nil {
+		say: rewrite(func(report *closing.Report) {
+			if s := &r.seats[report.Shard]; report.Is(closing.HasEnd) && s.epoch != nil {
 				if l := ledgers[report.Shard]; l == nil || l[0].Before() != report.End {
 					ledgers[report.Shard] = r.heavyLedger(s.epoch, report.End, length)
 				}

@@ -4,9 +4,11 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/member"
+	"quayside.example/ledgerwatch/internal/sealing"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -65,7 +67,7 @@ func (r *Rogue) sign(s epoch.Statement, then func(chain.Authenticator)) {
 	r.out.Say(r.self.Server, s)
 }
 
-func (r *Rogue) collect(p *chain.Parcel) {
+func (r *Rogue) collect(p *sealing.Parcel) {
 	for i, encoded := range p.Statements {
 		waiting := r.signing[string(encoded)]
 		delete(r.signing, string(encoded))
@@ -76,14 +78,14 @@ func (r *Rogue) collect(p *chain.Parcel) {
 }
 
 // sealAs seals statements apart from the Node's chain, as any incarnation and with any number.
-func (r *Rogue) sealAs(i chain.Incarnation, number uint64, statements ...epoch.Statement) *chain.Parcel {
+func (r *Rogue) sealAs(i chain.Incarnation, number uint64, statements ...epoch.Statement) *sealing.Parcel {
 	var nonce chain.Nonce
 	r.setup.Random(nonce[:])
 	var encoded [][]byte
 	for _, s := range statements {
 		encoded = append(encoded, s.Append(nil))
 	}
-	return &chain.NewSealer(r.signer, i, number).Seal(nonce, encoded).Revealed()[0]
+	return &sealing.NewSealer(r.signer, i, number).Seal(nonce, encoded).Revealed()[0]
 }
 
 // An outbox stands between a Node's shards and its seals.
@@ -128,7 +130,7 @@ func (o outbox) Say(to charter.ID, s epoch.Statement) {
 	switch s := s.(type) {
 	case *epoch.Vouch:
 		o.r.seats[s.Shard].noteVouch(*s)
-	case *epoch.Report:
+	case *closing.Report:
 		o.r.seats[s.Shard].report = s
 	}
 	if o.r.conduct.say != nil {

@@ -6,14 +6,15 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
 )
 
 // shirk vouches for no results and supplies nothing, while its reports have the flags that claim gives.
-func (r *Rogue) shirk(claim func(epoch.Flags) epoch.Flags) conduct {
-	report := rewrite(func(report *epoch.Report) { report.Flags, r.struck = claim(report.Flags), true })
+func (r *Rogue) shirk(claim func(closing.Flags) closing.Flags) conduct {
+	report := rewrite(func(report *closing.Report) { report.Flags, r.struck = claim(report.Flags), true })
 	vouch := rewrite(dropResults)
 	return conduct{
 		say:  func(to charter.ID, s epoch.Statement) epoch.Statement { return vouch(to, report(to, s)) },
@@ -22,11 +23,11 @@ func (r *Rogue) shirk(claim func(epoch.Flags) epoch.Flags) conduct {
 }
 
 func falseFull(r *Rogue) conduct {
-	return r.shirk(func(f epoch.Flags) epoch.Flags { return f | epoch.Full | epoch.Whole })
+	return r.shirk(func(f closing.Flags) closing.Flags { return f | closing.Full | closing.Whole })
 }
 
 func falseStandIn(r *Rogue) conduct {
-	return r.shirk(func(f epoch.Flags) epoch.Flags { return f &^ (epoch.Full | epoch.Whole) })
+	return r.shirk(func(f closing.Flags) closing.Flags { return f &^ (closing.Full | closing.Whole) })
 }
 
 func lyingSupplier(r *Rogue) conduct {

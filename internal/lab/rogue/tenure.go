@@ -6,6 +6,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/member"
 	"quayside.example/ledgerwatch/internal/server"
@@ -30,7 +31,7 @@ type tenure struct {
 // A seat is the newest of what the Node has heard and said of one shard.
 type seat struct {
 	epoch   *epoch.Certified
-	report  *epoch.Report
+	report  *closing.Report
 	vouch   epoch.Vouch
 	led     offer
 	receipt *epoch.Vouches

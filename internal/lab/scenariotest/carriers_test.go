@@ -12,6 +12,7 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/sealing"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/merkle"
 	"quayside.example/ledgerwatch/reference"
@@ -170,7 +171,7 @@ func (s *scene) forgeVerdict(reply frame.Reply, lie func(*reference.Verdict)) fr
 	for i := range vouches {
 		v, by := &vouches[i], vouches[i].By.Seal.Process
 		v.Results = merkle.Leaf(result.Append(nil))
-		sealer := chain.NewSealer(charter.NewSigner(s.Charter(), chartertest.KeyOf(s.Charter(), by.Server)), by.Incarnation, 1<<40)
+		sealer := sealing.NewSealer(charter.NewSigner(s.Charter(), chartertest.KeyOf(s.Charter(), by.Server)), by.Incarnation, 1<<40)
 		v.By = sealer.Seal(chain.Nonce{}, [][]byte{v.Vouch.Append(nil)}).Revealed()[0].Authenticator(0)
 	}
 	return frame.Reply{Vouches: &vouches, Answers: []frame.Answer{{Encoded: result.Append(nil)}}}

@@ -9,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/epoch/epochtest"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/rogue"
@@ -61,7 +62,7 @@ func (f *forger) see(from, to charter.ID, sent frame.Frame) frame.Frame {
 	}
 	if said, ok := sent.(*frame.Statements); ok {
 		for _, encoded := range said.Parcel.Statements {
-			switch statement, _ := epoch.ParseStatement(encoded); statement := statement.(type) {
+			switch statement, _ := closing.ParseStatement(encoded); statement := statement.(type) {
 			case *epoch.Vouch:
 				f.vouched[from] = statement.Point
 			case *epoch.Successor:
@@ -105,9 +106,9 @@ func (f *forger) claim(end reference.Point, signs bool, complaints ...charter.ID
 			return nil
 		}
 		switch said := said.(type) {
-		case *epoch.Report:
+		case *closing.Report:
 			lie := *said
-			if lie.End, lie.Flags = end, lie.Flags|epoch.HasEnd; len(complaints) > 0 {
+			if lie.End, lie.Flags = end, lie.Flags|closing.HasEnd; len(complaints) > 0 {
 				lie.Complains, lie.Wishes = complaints, nil
 			}
 			return &lie

@@ -12,8 +12,11 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/proving"
+	"quayside.example/ledgerwatch/internal/sealing"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/reference"
@@ -34,11 +37,11 @@ func (s *scene) expectDirect(client charter.ID, key, value string) *session.Resu
 }
 
 // sealAs seals a statement with a member's key, and a number that its Node will not reach.
-func (s *scene) sealAs(id charter.ID, said epoch.Statement) *chain.Parcel {
+func (s *scene) sealAs(id charter.ID, said epoch.Statement) *sealing.Parcel {
 	e := s.Epoch()
 	signer := charter.NewSigner(s.Charter(), chartertest.KeyOf(s.Charter(), id))
 	s.forged += 2
-	return &chain.NewSealer(signer, e.Seats[e.Seats.Of(id)].Incarnation, 1<<40+s.forged).Seal(chain.Nonce{}, [][]byte{said.Append(nil)}).Parcels[0]
+	return &sealing.NewSealer(signer, e.Seats[e.Seats.Of(id)].Incarnation, 1<<40+s.forged).Seal(chain.Nonce{}, [][]byte{said.Append(nil)}).Parcels[0]
 }
 
 func TestAGetNeedsNothingToPassBetweenTheMembers(t *testing.T) {
@@ -143,7 +146,7 @@ func TestAnAnswerFromBeforeACheckpointNamesTheOneBefore(t *testing.T) {
 		read := reference.Request{Op: reference.Get, Client: bob, Key: []byte("k")}
 		s.Send(bob, b, &frame.Requests{Calls: []frame.Call{{Epoch: first.Epoch, Direct: true, AsOf: first.Point.Index, Request: read}}})
 		s.await("the follower has answered", moment, func() bool { return len(*answers) > 0 })
-		said, _ := epoch.ParseStatement((*answers)[0].(*frame.Answers).Parcel.Statements[0])
+		said, _ := closing.ParseStatement((*answers)[0].(*frame.Answers).Parcel.Statements[0])
 		if v := said.(*epoch.Vouch); v.Checkpoint.Index > v.Point.Index || v.Point.Index > first.Point.Index+1 {
 			s.Fatalf("as of entry %d it answers at %d, with the checkpoint %d", first.Point.Index, v.Point.Index, v.Checkpoint.Index)
 		}
@@ -240,7 +243,7 @@ func (s *scene) erase(liars ...charter.ID) {
 
 // misanswer returns a frame with the first of some answers, changed to a record that is said to have a receipt.
 func (s *scene) misanswer(f *frame.Answers, shown *frame.Shown) *frame.Answers {
-	said, _ := epoch.ParseStatement(f.Parcel.Statements[0])
+	said, _ := closing.ParseStatement(f.Parcel.Statements[0])
 	lie := said.(*epoch.Vouch)
 	*lie.Answer = epoch.Answer{Request: lie.Answer.Request, Record: epoch.RecordHash(&shown.Record), Clock: lie.Answer.Clock}
 	return &frame.Answers{Parcel: s.sealAs(f.Parcel.Seal.Server, lie), Shown: []*frame.Shown{shown}}
@@ -266,7 +269,7 @@ func TestAClientFramesNobodyWithTrueAnswers(t *testing.T) {
 					s.Send(bob, peer, &frame.Sightings{Statements: []frame.Sighting{{Said: &v.Vouch, By: v.By, Read: read}}})
 					s.Wait(5 * moment)
 				}
-				s.Session(alice).Docket().Deliver(evidence.NewReadChallenge(signer, &v, &kept.Request), func([]byte) {})
+				s.Session(alice).Docket().Deliver(proving.NewReadChallenge(signer, &v, &kept.Request), func([]byte) {})
 			}
 		}
 		s.Wait(20 * second)
@@ -471,7 +474,7 @@ func TestABadSealIsInNoReceiptAndIsSoonNoticedWithoutOne(t *testing.T) {
 					}
 					seal := *answers.Parcel.Seal
 					seal.Signature[0]++
-					return &frame.Answers{Parcel: &chain.Parcel{Seal: &seal, Path: answers.Parcel.Path, Statements: answers.Parcel.Statements}, Shown: answers.Shown}
+					return &frame.Answers{Parcel: &sealing.Parcel{Seal: &seal, Path: answers.Parcel.Path, Statements: answers.Parcel.Statements}, Shown: answers.Shown}
 				})
 				var r *session.Result
 				if needsReceipt {

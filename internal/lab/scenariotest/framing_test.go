@@ -8,9 +8,12 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/fetch"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/proving"
+	"quayside.example/ledgerwatch/internal/sealing"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
@@ -62,7 +65,7 @@ func (p *plot) showReceipt(at reference.Checkpoint) {
 	for i := range forged {
 		if v, process := &forged[i], forged[i].By.Seal.Process; process.Server != p.victim {
 			v.Checkpoint = at
-			sealer := chain.NewSealer(charter.NewSigner(p.Charter(), chartertest.KeyOf(p.Charter(), process.Server)), process.Incarnation, 1<<40)
+			sealer := sealing.NewSealer(charter.NewSigner(p.Charter(), chartertest.KeyOf(p.Charter(), process.Server)), process.Incarnation, 1<<40)
 			v.By = sealer.Seal(chain.Nonce{1}, [][]byte{v.Vouch.Append(nil)}).Revealed()[0].Authenticator(0)
 		}
 	}
@@ -107,7 +110,7 @@ func (p *plot) letFill() *epoch.SignedVouch {
 	for range 50 {
 		p.Wait(moment)
 		if f, ok := p.ask(&frame.Requests{Calls: []frame.Call{read}}).(*frame.Answers); ok {
-			if v := outOf(epoch.ParseStatement(f.Parcel.Statements[0])).(*epoch.Vouch); v.HasRun() {
+			if v := outOf(closing.ParseStatement(f.Parcel.Statements[0])).(*epoch.Vouch); v.HasRun() {
 				return &epoch.SignedVouch{Vouch: *v, By: f.Parcel.Authenticator(0)}
 			}
 		}
@@ -146,7 +149,7 @@ func TestAReceiptWithAFalseOldCheckpointFramesNobodyByAClaim(t *testing.T) {
 		if ok && len(f.Claims) > 0 {
 			claim := f.Claims[0]
 			claim.By = f.Parcel.Authenticator(0)
-			p.expectNoGuilt(evidence.NewFalseClaim(p.checker, &claim.Claim.Claim, evidence.LineOf(&past.row), nil, past))
+			p.expectNoGuilt(proving.NewFalseClaim(p.checker, &claim.Claim.Claim, evidence.LineOf(&past.row), nil, past))
 		}
 	})
 }
@@ -175,7 +178,7 @@ func TestAReceiptWithACheckpointAheadLeadsNobodyOntoAFork(t *testing.T) {
 		}
 		p.showReceipt(p.fork.Records().Checkpoint())
 		if answer := p.letFill(); answer != nil {
-			p.expectNoGuilt(evidence.NewLedgerFork(vouch, answer, p.fork))
+			p.expectNoGuilt(proving.NewLedgerFork(vouch, answer, p.fork))
 		}
 	})
 }

@@ -10,10 +10,13 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/epoch/epochtest"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/fetch"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/ranking"
+	"quayside.example/ledgerwatch/internal/sealing"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -23,7 +26,7 @@ import (
 // A broker is a rogue leader that closes its epoch with b, and seats x. It keeps their signatures, and proposes what and when it likes.
 type broker struct {
 	*forger
-	proposals []*epoch.Proposal // one for each successor that b has signed
+	proposals []*closing.Proposal // one for each successor that b has signed
 	consent   chain.Authenticator
 }
 
@@ -32,7 +35,7 @@ func (s *scene) broker() *broker {
 	r.tamper = func(from, _ charter.ID, f frame.Frame) frame.Frame {
 		if said, ok := f.(*frame.Statements); ok {
 			for i, encoded := range said.Parcel.Statements {
-				statement, _ := epoch.ParseStatement(encoded) // any other kind is of no use
+				statement, _ := closing.ParseStatement(encoded) // any other kind is of no use
 				r.collect(from, statement, said.Parcel.Authenticator(i))
 			}
 		}
@@ -44,34 +47,34 @@ func (s *scene) broker() *broker {
 
 func (r *broker) collect(from charter.ID, said epoch.Statement, by chain.Authenticator) {
 	switch said := said.(type) {
-	case *epoch.Consent:
+	case *closing.Consent:
 		if from == x {
 			r.consent = by
 		}
 	case *epoch.Successor:
 		if from == b && by.Seal.Synced() && said.Next.Seats.Servers() == [...]charter.ID{a, b, x} {
 			own := epochtest.Sign(r.Charter(), r.process, said, true)
-			r.proposals = append(r.proposals, &epoch.Proposal{Next: said.Next, Backers: [...]epoch.Backer{{Closes: true, By: own}, {Closes: true, By: by}, {By: r.consent}}})
+			r.proposals = append(r.proposals, &closing.Proposal{Next: said.Next, Backers: [...]closing.Backer{{Closes: true, By: own}, {Closes: true, By: by}, {By: r.consent}}})
 		}
 	}
 }
 
-func (r *broker) awaitProposal(isWanted func(next *epoch.Epoch) bool) *epoch.Proposal {
+func (r *broker) awaitProposal(isWanted func(next *epoch.Epoch) bool) *closing.Proposal {
 	r.Helper()
 	found := -1
 	r.await("the follower has signed what the rogue wants", 5*second, func() bool {
-		found = slices.IndexFunc(r.proposals, func(p *epoch.Proposal) bool { return isWanted(&p.Next) })
+		found = slices.IndexFunc(r.proposals, func(p *closing.Proposal) bool { return isWanted(&p.Next) })
 		return found >= 0
 	})
 	return r.proposals[found]
 }
 
 // proposeAndVanish demands that the honest servers then serve.
-func (r *broker) proposeAndVanish(p *epoch.Proposal) {
+func (r *broker) proposeAndVanish(p *closing.Proposal) {
 	r.Helper()
 	r.Tamper(nil)
 	for _, id := range union.Councillors() {
-		r.Send(a, id, &frame.Propose{Proposals: []*epoch.Proposal{p}})
+		r.Send(a, id, &frame.Propose{Proposals: []*closing.Proposal{p}})
 	}
 	r.Kill(a)
 	r.Wait(second)
@@ -86,7 +89,7 @@ func TestARogueCannotSeatAProcessThatNeverRan(t *testing.T) {
 			switch said := said.(type) {
 			case *epoch.Successor:
 				return nil
-			case *epoch.Report:
+			case *closing.Report:
 				if lie := *said; len(lie.Wishes) > 0 {
 					lie.Wishes = []epoch.Seats{{lie.Wishes[0][0], lie.Wishes[0][1], invented}}
 					return &lie
@@ -104,7 +107,7 @@ func TestACloserKeepsTheLedgerOfEachBaseThatItHasSigned(t *testing.T) {
 		s.Cut(ids{a}, ids{alice, bob})
 		r.claim(reference.Point{}, false)
 		s.Wait(second)
-		var proposals []*epoch.Proposal
+		var proposals []*closing.Proposal
 		for _, value := range []string{"one branch", "another"} {
 			base := r.extend(r.vouched[b], 1, reference.NewValue([reference.SaltSize]byte{}, []byte(value)))
 			r.claim(base, false)
@@ -153,7 +156,7 @@ func TestAServerThatHasDeletedItsCopyOpensNoOldEpochAgain(t *testing.T) {
 		s.await("the copy is deleted", 30*second, func() bool { return !hasSpareCopy() })
 		entry := &reference.Entry{Index: old.Base.Index + 1, Prev: old.Base.Hash, Time: 2, CharterHash: s.Charter().At(0).Hash()}
 		vouch := epoch.Vouch{Epoch: old.Number, Point: entry.Point(), NeedsNonce: true}
-		sealer := chain.NewSealer(charter.NewSigner(s.Charter(), chartertest.KeyOf(s.Charter(), a)), old.Seats[0].Incarnation, 1<<20)
+		sealer := sealing.NewSealer(charter.NewSigner(s.Charter(), chartertest.KeyOf(s.Charter(), a)), old.Seats[0].Incarnation, 1<<20)
 		lies := []frame.Frame{
 			&frame.Decisions{Epochs: []*epoch.Certified{old}},
 			&frame.Statements{Parcel: &sealer.Seal(chain.Nonce{1}, [][]byte{vouch.Append(nil)}).Revealed()[0], Entries: []*reference.Entry{entry}},
@@ -200,7 +203,7 @@ func (s *scene) falsify() *store.Copy {
 	if genuine.Floor().Index > 0 { // it was late for the first epoch
 		genuine = s.openStore(s.Image(b)).Copy(0)
 	}
-	receipt, err := epoch.OpenFinal(charter.NewChecker(s.Charter()), genuine.Final().Proof)
+	receipt, err := ranking.OpenFinal(charter.NewChecker(s.Charter()), genuine.Final().Proof)
 	if err != nil {
 		s.Fatal(err)
 	}

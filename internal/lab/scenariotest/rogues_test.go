@@ -10,9 +10,11 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/rogue"
 	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -89,7 +91,7 @@ func TestAFollowerThatAnswersAllButVouchesForNothingIsReplaced(t *testing.T) {
 }
 
 func isVouch(statement []byte) bool {
-	said, _ := epoch.ParseStatement(statement)
+	said, _ := closing.ParseStatement(statement)
 	_, ok := said.(*epoch.Vouch)
 	return ok
 }
@@ -233,7 +235,7 @@ func TestAStandInThatSitsAgainAdmitsNoLossOfWhatItRightlyDeleted(t *testing.T) {
 		s.put(alice, "k", "last")
 
 		defences := keep[*frame.Defence](s)
-		challenge := evidence.NewChallenge(charter.NewSigner(s.Charter(), chartertest.KeyOf(s.Charter(), a)), &vouch)
+		challenge := proving.NewChallenge(charter.NewSigner(s.Charter(), chartertest.KeyOf(s.Charter(), a)), &vouch)
 		s.Send(a, x, &frame.Demand{File: evidence.File(s.Charter(), challenge)})
 		s.await("it has acknowledged the challenge, and then answered", 5*second, func() bool {
 			*defences = slices.DeleteFunc(*defences, func(f frame.Frame) bool { return f.(*frame.Defence).ID != challenge.ID() })

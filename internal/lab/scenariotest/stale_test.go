@@ -7,6 +7,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
@@ -54,7 +55,7 @@ func TestARoguesWordHasNoCopyOfALostWriteReplaced(t *testing.T) {
 	play(t, sim.Setting{Retention: second, Rogue: a}, func(s *scene) {
 		image := s.loseAWriteOf(c)
 		s.Dictate(func(_ charter.ID, said epoch.Statement) epoch.Statement {
-			if report, ok := said.(*epoch.Report); ok {
+			if report, ok := said.(*closing.Report); ok {
 				lie := *report
 				lie.Kept.Index = 1 << 40
 				return &lie

@@ -6,9 +6,9 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
-	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/ranking"
 	"quayside.example/ledgerwatch/internal/server"
 )
 
@@ -95,7 +95,7 @@ func TestAnEarlierTailIsNoBaseOnceTheEpochHasAReceipt(t *testing.T) {
 		s.Kill(a, b)
 		s.Wait(3 * second)
 		seat := s.Node(c).Status().Seats[0]
-		tail, err := epoch.OpenTail(charter.NewChecker(s.Charter()), seat.Tail, 0, seat.Epoch, union.Home(0))
+		tail, err := ranking.OpenTail(charter.NewChecker(s.Charter()), seat.Tail, 0, seat.Epoch, union.Home(0))
 		if err != nil {
 			s.Fatal(err)
 		}

@@ -10,8 +10,10 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/store"
 )
@@ -32,7 +34,7 @@ func (s *scene) vouchForAWrite(seat int) *epoch.SignedVouch {
 func (s *scene) expectNoLoss(v *epoch.SignedVouch) {
 	s.Helper()
 	var file []byte
-	challenge := evidence.NewChallenge(charter.NewSigner(s.Charter(), chartertest.KeyOf(s.Charter(), alice)), v)
+	challenge := proving.NewChallenge(charter.NewSigner(s.Charter(), chartertest.KeyOf(s.Charter(), alice)), v)
 	s.Session(alice).Docket().Deliver(challenge, func(answer []byte) { file = answer })
 	s.await("the challenge is settled", 5*second, func() bool { return file != nil })
 	if answer, err := evidence.Decode(s.Charter().Union(), file); err != nil || answer.(*evidence.Answer).Loss != nil {
@@ -147,7 +149,7 @@ func TestALeaderAnswersForEntriesThatItHasSetAside(t *testing.T) {
 		var last *epoch.SignedVouch
 		s.Tamper(func(from, _ charter.ID, f frame.Frame) frame.Frame {
 			if said, ok := f.(*frame.Statements); ok && from == a && len(said.Entries) > 0 {
-				vouch, _ := epoch.ParseStatement(said.Parcel.Statements[0])
+				vouch, _ := closing.ParseStatement(said.Parcel.Statements[0])
 				last = &epoch.SignedVouch{Vouch: *vouch.(*epoch.Vouch), By: said.Parcel.Authenticator(0)}
 			}
 			return f

@@ -4,6 +4,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/internal/ranking"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -75,7 +76,7 @@ func (l *ledger) needsOperator(d *disk.Memory) bool {
 	}
 	c := l.synced(d)
 	for f, ok := c.FinalAfter(0); ok; f, ok = c.FinalAfter(f.Index) {
-		if receipt, err := epoch.OpenFinal(l.w.checker, f.Proof); err == nil && (receipt.Epoch.Era < previous || !l.leadsTo(f.Point, l.end())) {
+		if receipt, err := ranking.OpenFinal(l.w.checker, f.Proof); err == nil && (receipt.Epoch.Era < previous || !l.leadsTo(f.Point, l.end())) {
 			return true
 		}
 	}

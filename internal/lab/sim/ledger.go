@@ -7,6 +7,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -54,7 +55,7 @@ func (w *world) overhear(p *process, f frame.Frame) {
 		w.processes[f.Parcel.Seal.Process] = p
 		w.overhearEntries(f.Entries)
 		for i, b := range f.Parcel.Statements {
-			if said, err := epoch.ParseStatement(b); err == nil && !p.isRogue() {
+			if said, err := closing.ParseStatement(b); err == nil && !p.isRogue() {
 				w.overhearStatement(p, said, f.Parcel.Authenticator(i))
 			}
 		}
@@ -107,10 +108,10 @@ func (w *world) overhearStatement(p *process, said epoch.Statement, by chain.Aut
 		w.accuseSuccessor(s, by)
 		w.ledgers[s.Next.Shard].signed(p, &s.Next)
 		w.reach(signing, p.machine, s.Next.Shard)
-	case *epoch.Consent:
+	case *closing.Consent:
 		w.reach(consenting, p.machine, s.Shard)
-	case *epoch.Report:
-		if s.Is(epoch.Stopped) {
+	case *closing.Report:
+		if s.Is(closing.Stopped) {
 			w.reach(stopping, p.machine, s.Shard)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
 )
@@ -126,7 +127,7 @@ func describe(f frame.Frame) string {
 			switch s := said.(type) {
 			case *epoch.Vouch:
 				add("vouch %d/%d for %d:%s results=%t;", s.Shard, s.Epoch, s.Point.Index, s.Point.Hash.Short(), s.HasResults())
-			case *epoch.Report:
+			case *closing.Report:
 				add("report %d/%d flags=%06b end=%d:%s complains=%v asks=%v marks=%v wishes=%v;",
 					s.Shard, s.Epoch, s.Flags, s.End.Index, s.End.Hash.Short(), s.Complains, s.Asks, s.Marks, s.Wishes)
 			default:

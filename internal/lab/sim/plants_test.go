@@ -13,7 +13,8 @@ const (
 	rows       = "internal/server/rows.go"
 	vouch      = "epoch/vouch.go"
 	successor  = "epoch/successor.go"
-	proposal   = "epoch/proposal.go"
+	proposal   = "internal/closing/proposal.go"
+	baseRule   = "internal/closing/base.go"
 )
 
 func without(rule string, digit int, edits ...edit) plant {
@@ -78,12 +79,12 @@ var plants = []plant{
 		before(member, "m.filler.step()", "if m.state == Stopped && m.copy.Head() == m.closer.vouched { m.follower.step() }")),
 	without("two-closers", 8, never(proposal, "«closers < 2»"), never(closer, "«closers < 2»"), before("internal/member/wishes.go", "s.meetWishes()",
 		"if len(s.wishes) > 0 { s.stop(); m.closer.closeAlone(&charter.Recovery{Era: m.epoch.Era}, s.wishes[0].seats) }")),
-	without("hold-base", 5, always(successor, "«l.Has(base)»")),
+	without("hold-base", 5, always(baseRule, "«l.Has(base)»")),
 	without("extend-base", 8,
 		never(closer, "m.state != Stopped || «!m.hasBase()»"), never(closer, "«theirs.Index < m.epoch.Base.Index»"),
-		always(successor, "«e.Base.Index <= vouched.Index»"), always(successor, "«l.Has(e.Base)»"), always(proposal, "«later == earlier»")),
+		always(baseRule, "«e.Base.Index <= vouched.Index»"), always(baseRule, "«l.Has(e.Base)»"), always(proposal, "«later == earlier»")),
 	without("keep-vouched", 1, always(closer, "«m.copy.Note(last.Index).Said == 0»")),
-	without("excuse", 5, never(successor, "return «x != nil» && x.Fits")),
+	without("excuse", 5, never(baseRule, "return «x != nil» && x.Fits")),
 	without("sync-epoch", 1, before(member, "m.srv.Save(", "if m.epoch.Number > 2 { return }")),
 	without("drop-beyond", 1, never(member, "«m.copy.Head().Index > e.Base.Index»")),
 

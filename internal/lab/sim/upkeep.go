@@ -10,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -54,7 +55,7 @@ func (w *world) challenge() (isLast bool) {
 	for tries := pick(w, 0, 100); tries > 0 && w.ledgers[v.Shard].isFinal(v); tries-- { // few are for entries that were set aside
 		v = pick(w, said...)
 	}
-	ch := evidence.NewChallenge(charter.NewSigner(w.charter, chartertest.KeyOf(w.charter, client.ID)), v)
+	ch := proving.NewChallenge(charter.NewSigner(w.charter, chartertest.KeyOf(w.charter, client.ID)), v)
 	w.upkeep.challenges[ch.ID()] = ch
 	client.running[0].Send(w.processes[v.By.Seal.Process].peer, &frame.Demand{File: evidence.File(w.charter, ch)})
 	return false

@@ -1,17 +1,20 @@
-package epoch
+// Package ranking checks what a disk shows of how far its copy of a shard has come: a receipt, and the vouches beyond that.
+// After a disaster those say from which disk the shard goes on. It does no I/O.
+package ranking
 
 import (
 	"cmp"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
 // OpenFinal decodes and checks a receipt, which may be one of a union that the checker's succeeds.
-// The epoch of such a receipt has no place among the successor's: see [Final.IsInherited].
-func OpenFinal(c *charter.Checker, b []byte) (*Final, error) {
-	f, r := new(Final), wire.NewReader(b)
+// The epoch of such a receipt has no place among the successor's: see [epoch.Final.IsInherited].
+func OpenFinal(c *charter.Checker, b []byte) (*epoch.Final, error) {
+	f, r := new(epoch.Final), wire.NewReader(b)
 	if f.Read(r); r.Done() != nil {
 		return nil, r.Done()
 	}
@@ -21,12 +24,9 @@ func OpenFinal(c *charter.Checker, b []byte) (*Final, error) {
 	return f, f.Check(c)
 }
 
-// IsInherited reports whether the receipt is from before a union was founded.
-func (f *Final) IsInherited(c *charter.Charter) bool { return f.Epoch.Era < c.Founding().Version() }
-
-// OpenRank checks the proof that a point is final, which is either a [Final] or a [Certified] epoch with that base.
+// OpenRank checks the proof that a point is final, which is either a [epoch.Final] or a [epoch.Certified] epoch with that base.
 func OpenRank(c *charter.Checker, proof []byte) (charter.Shard, Rank, error) {
-	e, r := new(Certified), wire.NewReader(proof)
+	e, r := new(epoch.Certified), wire.NewReader(proof)
 	if e.Read(r); r.Done() == nil {
 		return e.Shard, Rank{e.Era, e.Base}, e.Check(c)
 	}

@@ -1,9 +1,10 @@
-package epoch
+package ranking
 
 import (
 	"errors"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -15,7 +16,7 @@ import (
 // Of two members one is honest. Once the epoch has ended that no longer holds, since the next base may have left the entry out.
 //
 //	tail = list of (vouch authenticator)
-type Tail []SignedVouch
+type Tail []epoch.SignedVouch
 
 // Point returns the entry. The tail must not be empty.
 func (t Tail) Point() reference.Point { return t[0].Point }
@@ -24,12 +25,12 @@ func (t Tail) Point() reference.Point { return t[0].Point }
 func (t Tail) IsSeconded() bool { return len(t) == 2 }
 
 // Append appends the tail's encoding.
-func (t Tail) Append(b []byte) []byte { return wire.AppendList(b, t, (*SignedVouch).Append) }
+func (t Tail) Append(b []byte) []byte { return wire.AppendList(b, t, (*epoch.SignedVouch).Append) }
 
 // OpenTail decodes a tail, and checks that it is of the epoch with that number and those members.
 func OpenTail(c *charter.Checker, b []byte, s charter.Shard, number uint64, members [charter.Seats]charter.ID) (Tail, error) {
 	r := wire.NewReader(b)
-	t := Tail(wire.ReadList(r, 2, (*SignedVouch).Read))
+	t := Tail(wire.ReadList(r, 2, (*epoch.SignedVouch).Read))
 	if r.Done() != nil || len(t) == 0 {
 		return nil, errors.New("it is not one or two vouches")
 	}

@@ -1,4 +1,4 @@
-package epoch
+package closing
 
 import (
 	"errors"
@@ -6,6 +6,7 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -20,21 +21,21 @@ var ErrNotNext = errors.New("it does not succeed the shard's present epoch")
 //
 //	proposal = epoch, then for each seat: (0 | 1 (0 | 1 excuse)) authenticator
 type Proposal struct {
-	Next    Epoch
+	Next    epoch.Epoch
 	Backers [charter.Seats]Backer // by seat of Next
 }
 
 // A Backer is one member's signature in a proposal.
 type Backer struct {
-	Closes bool // it has signed a [Successor], with this Excuse, and not a [Consent]
-	Excuse *Excuse
+	Closes bool // it has signed a [epoch.Successor], with this Excuse, and not a [Consent]
+	Excuse *epoch.Excuse
 	By     chain.Authenticator
 }
 
 // Statement returns what the member in a seat has signed.
-func (p *Proposal) Statement(seat int) Statement {
+func (p *Proposal) Statement(seat int) epoch.Statement {
 	if b := &p.Backers[seat]; b.Closes {
-		return &Successor{Next: p.Next, Excuse: b.Excuse}
+		return &epoch.Successor{Next: p.Next, Excuse: b.Excuse}
 	}
 	return &Consent{Shard: p.Next.Shard, Number: p.Next.Number}
 }
@@ -54,7 +55,7 @@ func (p *Proposal) CheckSigned(c *charter.Checker) error {
 }
 
 // Check returns an error unless the council may replace the present epoch by the proposed one, under the checker's charter and at the council's time.
-func (p *Proposal) Check(c *charter.Checker, present *Epoch, now time.Time) error {
+func (p *Proposal) Check(c *charter.Checker, present *epoch.Epoch, now time.Time) error {
 	next := &p.Next
 	if next.Shard != present.Shard || next.Number != present.Number+1 {
 		return ErrNotNext
@@ -74,7 +75,7 @@ func (p *Proposal) Check(c *charter.Checker, present *Epoch, now time.Time) erro
 	return p.CheckSigned(c)
 }
 
-func checkSeats(c *charter.Charter, seats *Seats) error {
+func checkSeats(c *charter.Charter, seats *epoch.Seats) error {
 	for i, p := range seats {
 		if !c.Is(p.Server, charter.Server) || c.Member(p.Server).Standing == charter.Evicted {
 			return errors.New("it seats someone who is no server, or is evicted")
@@ -88,7 +89,7 @@ func checkSeats(c *charter.Charter, seats *Seats) error {
 	return nil
 }
 
-func (p *Proposal) checkClosing(present *Epoch) error {
+func (p *Proposal) checkClosing(present *epoch.Epoch) error {
 	closers := 0
 	for seat, b := range p.Backers {
 		if b.Closes && present.Seats.Has(p.Next.Seats[seat].Server) {
@@ -108,7 +109,7 @@ func mayExtend(earlier, later reference.Point) bool {
 	return later == earlier || later.Index > earlier.Index
 }
 
-func (p *Proposal) checkRecovery(r *charter.Recovery, present *Epoch) error {
+func (p *Proposal) checkRecovery(r *charter.Recovery, present *epoch.Epoch) error {
 	next := &p.Next
 	if r == nil || r.Era != next.Era {
 		return errors.New("no `recover` in force begins its era")
@@ -126,7 +127,7 @@ func (p *Proposal) checkRecovery(r *charter.Recovery, present *Epoch) error {
 }
 
 // Recovery returns the `recover` under which an epoch may be ended now, or nil. Only a shard's newest counts.
-func Recovery(c *charter.Charter, e *Epoch, now time.Time) *charter.Recovery {
+func Recovery(c *charter.Charter, e *epoch.Epoch, now time.Time) *charter.Recovery {
 	r := c.NewestRecovery(e.Shard)
 	if r == nil || r.Epoch != e.Number || r.Era <= e.Era || now.Sub(r.Time).Abs() > RecoveryLapse {
 		return nil
@@ -140,7 +141,7 @@ func (p *Proposal) Append(b []byte, t *chain.Table) []byte {
 	for i := range p.Backers {
 		backer := &p.Backers[i]
 		if b = wire.AppendBool(b, backer.Closes); backer.Closes {
-			b = AppendExcuse(b, backer.Excuse)
+			b = epoch.AppendExcuse(b, backer.Excuse)
 		}
 		b = backer.By.Append(b, t)
 	}
@@ -153,7 +154,7 @@ func (p *Proposal) Read(r *wire.Reader, t *chain.Table) {
 	for i := range p.Backers {
 		backer := &p.Backers[i]
 		if backer.Closes = r.Bool(); backer.Closes {
-			backer.Excuse = ReadExcuse(r)
+			backer.Excuse = epoch.ReadExcuse(r)
 		}
 		backer.By.Read(r, t)
 	}

@@ -1,7 +1,8 @@
-package epoch
+package closing
 
 import (
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -23,7 +24,7 @@ type Report struct {
 	Complains []charter.ID
 	Asks      []charter.ID // for their consent
 	Marks     []Mark
-	Wishes    []Seats // newest first
+	Wishes    []epoch.Seats // newest first
 	Kept      Kept
 }
 
@@ -56,31 +57,31 @@ type Mark struct {
 // Is reports whether a flag is set.
 func (p *Report) Is(f Flags) bool { return p.Flags&f != 0 }
 
-// Within implements [Statement].
+// Within implements [epoch.Statement].
 func (p *Report) Within() (charter.Shard, uint64) { return p.Shard, p.Epoch }
 
-// Append implements [Statement].
+// Append implements [epoch.Statement].
 func (p *Report) Append(b []byte) []byte {
 	id := func(id *charter.ID, b []byte) []byte { return wire.AppendUint(b, *id) }
-	b = wire.AppendUint(wire.AppendUint(append(b, reportTag), p.Shard), p.Epoch)
+	b = wire.AppendUint(wire.AppendUint(append(b, epoch.ReportTag), p.Shard), p.Epoch)
 	b = p.End.Append(wire.AppendUint(b, p.Flags))
 	b = wire.AppendList(wire.AppendList(b, p.Complains, id), p.Asks, id)
 	b = wire.AppendList(b, p.Marks, func(m *Mark, b []byte) []byte { return wire.AppendUint(id(&m.Server, b), m.Epoch) })
-	b = wire.AppendList(b, p.Wishes, (*Seats).Append)
+	b = wire.AppendList(b, p.Wishes, (*epoch.Seats).Append)
 	return wire.AppendUint(wire.AppendCount(b, p.Kept.Era), p.Kept.Index)
 }
 
-// Read implements [Statement].
+// Read implements [epoch.Statement].
 func (p *Report) Read(r *wire.Reader) {
 	id := func(id *charter.ID, r *wire.Reader) { *id = charter.ID(r.Uint32()) }
-	readTag(r, reportTag)
-	p.Shard, p.Epoch, p.Flags = ReadShard(r), r.Uint(), Flags(r.UintBelow(uint64(flagsEnd)))
+	epoch.ReadTag(r, epoch.ReportTag)
+	p.Shard, p.Epoch, p.Flags = epoch.ReadShard(r), r.Uint(), Flags(r.UintBelow(uint64(flagsEnd)))
 	p.End.Read(r)
 	p.Complains, p.Asks = wire.ReadList(r, maxNamed, id), wire.ReadList(r, maxNamed, id)
 	p.Marks = wire.ReadList(r, maxNamed, func(m *Mark, r *wire.Reader) {
 		id(&m.Server, r)
 		m.Epoch = r.Uint()
 	})
-	p.Wishes = wire.ReadList(r, MaxWishes, (*Seats).Read)
+	p.Wishes = wire.ReadList(r, MaxWishes, (*epoch.Seats).Read)
 	p.Kept = Kept{Era: int(r.UintBelow(1 << 31)), Index: r.Uint()}
 }
