@@ -41,3 +41,10 @@ leave the council free.
 
 - We expected a shard to need no second `recover`. But a survivor's base is on one disk until another member has fetched it, and that disk can be lost too.
 - The first switch for `gap-keeps` also made stand-ins with no copy drop their entries, so it "found" an attack that had no gap in it. Read each new trace.
+
+## Later rules
+
+Seven rules that the code gained afterwards now have switches: `again-longer`, `glean-all`, `salvage-seconded`, `salvage-of-last`, `kept-two-words`, `kept-of-era` and `kept-leads`. Reserves need none.
+
+- The scenarios of a stranded member had been all but empty. A member could stop only by signing, which fetched the base first. It now has a step in which it stops without that, and old epochs keep their vouches.
+- The first rule for advice compared ledgers by length alone, and had an attack in 17 steps: a tail that a later epoch had abandoned was as long as the true ledger. The product had the same gap, which is [L1524](bug-l1524-l1525-two-gaps-in-the-checks-of-a-recover.md).

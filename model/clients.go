@@ -22,6 +22,8 @@ type directRead struct {
 	version   ledger
 	floor     versions
 	noReceipt bool
+	behind    group     // the seats that are being asked again
+	named     [3]ledger // by their first answers
 }
 
 func (w *world) history(e *epoch) uint8 {
@@ -106,23 +108,51 @@ func (w *world) lookAlike(a, b ledger) bool {
 
 // answer adds p's answer to the direct read of a client that knows that epoch. Answers that differ are left out, as they end the read.
 func (w *world) answer(p *process, number uint8) bool {
-	r, e := &w.read, &w.epochs[number]
-	if r.answered == 0 {
-		r.epoch, r.floor = number, w.newest
-	}
-	if !w.maySpeak(p, stopAnswering) || !e.has(p.server) || r.epoch != number {
-		return false
-	}
-	seat := uint8(e.seatOf(p.server))
 	version, given := w.versionAt(p)
 	if given && !w.extends(p.disk.head, version) && !w.without(answerSynced) {
 		version = w.version[p.disk.head]
 	}
-	if r.answered.has(seat) || given && r.fulls > 0 && !w.lookAlike(version, r.version) {
+	return w.addAnswer(p, number, version, given)
+}
+
+// ask begins a direct read in that epoch, unless one is in progress. It returns p's seat, and whether p may yet answer.
+func (w *world) ask(p *process, number uint8) (seat uint8, ok bool) {
+	r, e := &w.read, &w.epochs[number]
+	if r.answered|r.behind == 0 {
+		r.epoch, r.floor = number, w.newest
+	}
+	seat = uint8(e.seatOf(p.server))
+	return seat, w.maySpeak(p, stopAnswering) && e.has(p.server) && r.epoch == number && !r.answered.has(seat)
+}
+
+// answerFirst notes an answer that the client will not use. A rogue can always name a longer ledger.
+func (w *world) answerFirst(p *process) bool {
+	seat, ok := w.ask(p, p.disk.epoch)
+	if !ok || w.read.behind.has(seat) {
+		return false
+	}
+	w.read.behind, w.read.named[seat] = w.read.behind.with(seat), p.disk.head
+	return true
+}
+
+// answerAgain adds p's answer as of a part of its synced ledger, though that version may have been replaced.
+func (w *world) answerAgain(p *process, asOf ledger) bool {
+	seat, ok := w.ask(p, p.disk.epoch)
+	if !ok || !w.read.behind.has(seat) || w.index(asOf) <= w.index(w.read.named[seat]) && !w.without(againLonger) {
+		return false
+	}
+	return w.addAnswer(p, p.disk.epoch, w.version[asOf], true)
+}
+
+func (w *world) addAnswer(p *process, number uint8, version ledger, given bool) bool {
+	r, e := &w.read, &w.epochs[number]
+	seat, ok := w.ask(p, number)
+	if !ok || given && r.fulls > 0 && !w.lookAlike(version, r.version) {
 		return false
 	}
 	w.judgeStatement(p, p.head)
-	r.answered = r.answered.with(seat)
+	r.answered, r.named[seat] = r.answered.with(seat), empty
+	r.behind &^= r.answered
 	if given {
 		w.failIf(w.without(answerIndex) && version != w.version[e.base], deviation)
 		r.version, r.fulls = version, r.fulls+1

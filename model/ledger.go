@@ -118,6 +118,8 @@ func (t *tree) extends(l, prefix ledger) bool { return t.prefixes[l].has(prefix)
 // beyond returns the entries of a ledger that another lacks.
 func (t *tree) beyond(l, other ledger) set { return t.prefixes[l] &^ t.prefixes[other] }
 
+func (t *tree) index(l ledger) int { return len(t.text[l]) }
+
 func (t *tree) isRead(l ledger) bool { return t.toSync[l] != l }
 
 func (t *tree) isWrite(l ledger) bool { return l != empty && t.version[l] == l }

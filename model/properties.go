@@ -98,7 +98,7 @@ func (w *world) settle() bool {
 		w.failIf(!w.extends(e.base, before), lost)
 		accepted[w.history(e)] = max(before, e.accepted)
 		if w.isOver(number) && !w.without(keepNumber) {
-			e.forget()
+			w.forget(e)
 		}
 	}
 	w.checkDurable()
@@ -133,7 +133,11 @@ func (w *world) isOver(number uint8) bool {
 }
 
 // forget drops the detail of an epoch that is over, so that more states are alike.
-func (e *epoch) forget() {
+func (w *world) forget(e *epoch) {
+	if mayNeedTails := w.strands && w.epochs[w.last].era == 0; mayNeedTails {
+		e.right, e.wrong, e.released = [3]set{}, [3]set{}, [3]set{}
+		return
+	}
 	if e.seats[leader].incarnation == forgotten {
 		return
 	}

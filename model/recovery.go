@@ -9,13 +9,16 @@ const (
 	soundSurvivor
 	anySurvivor
 	namedBase
-	asWayOut // of either kind, and only where liveness is judged
+	advisedBase // one that the servers have gathered, and that must lose nothing
+	asWayOut    // of either kind, and only where liveness is judged
 )
 
 // recoveries yields each epoch with which the second era could begin.
 func (w *world) recoveries(closers []signature, yield func(epoch)) {
 	switch {
 	case w.recovery == noRecovery, w.recovery == asWayOut, w.epochs[w.last].era > 0:
+	case w.recovery == advisedBase:
+		w.advise(yield)
 	case w.recovery != namedBase:
 		for _, s := range closers {
 			if w.maySurvive(s) {
@@ -54,7 +57,7 @@ func (w *world) isTail(l ledger) bool {
 func (w *world) hasStrandedMember() bool {
 	e := &w.epochs[w.last]
 	for p := range w.eachProcess {
-		hasStopped := p.stopped && w.epochOf(p) == e || w.without(strandedStops)
+		hasStopped := p.stopped && w.epochOf(p) == e && p.head == e.base || w.without(strandedStops)
 		if seat := e.seatOf(p.server); seat != noSeat && p.isSound(e.seats[seat]) && hasStopped && e.base != empty && !w.holds(p).has(e.base) {
 			return true
 		}

@@ -25,7 +25,17 @@ var (
 	directOfFive = scenario{inputs: "x", lineUps: "ABD ADE", servers: 5, maxRogues: 1, direct: true}
 	restarts     = scenario{inputs: "xy", depth: 1, maxEpochs: 1, maxRogues: 1, maxCrashes: 2, takes: true}
 	newEra       = scenario{inputs: "xez", depth: 2, maxEpochs: 2, servers: 3, recovery: namedBase}
+	askedAgain   = scenario{inputs: "xy", maxEpochs: 1, servers: 3, maxRogues: 1, direct: true, asksAgain: true, check: safe}
+	thawed       = scenario{inputs: "xe", depth: 1, lineUps: "ABC ABC", servers: 3, maxSigned: 1, maxRogues: 1, thaws: true, recovery: namedBase, check: safe}
 )
+
+// salvaged has a member stop without the base, beside a rogue. The last line-up is that of the `recover`.
+func salvaged(lineUps string, servers, lostDisks uint8) scenario {
+	return scenario{
+		inputs: "xy", lineUps: lineUps, servers: servers, maxSigned: 1, maxRogues: 1, maxDiskFaults: lostDisks, kinds: emptyDisk,
+		strands: true, recovery: advisedBase, check: safe,
+	}
+}
 
 // The ordered path.
 var (
@@ -60,6 +70,8 @@ var (
 	standInReceipt = newRule("stand-in-receipt", final, scenario{inputs: "x", lineUps: "ABD ACD", maxRogues: 1, direct: true})
 	// A member with an old copy is a stand-in until it has run the ledger through the base.
 	reachBase = newRule("reach-base", linearizable, scenario{inputs: "x", lineUps: "ABD ACD", maxRogues: 1, direct: true})
+	// A member is asked again only as of a longer ledger than it has named.
+	againLonger = newRule("again-longer", linearizable, askedAgain)
 )
 
 // Closing an epoch.
@@ -143,7 +155,7 @@ var (
 	tailSeconded = newRule("tail-seconded", distinctEras, scenario{inputs: "xye", depth: 2, lineUps: "ABC", servers: 3, maxSigned: 1, maxRogues: 1, recovery: namedBase})
 	tailOfLast   = newRule("tail-of-last", distinctEras, scenario{inputs: "xye", depth: 2, lineUps: "ABC[] ABC", servers: 3, maxSigned: 1, maxRogues: 1, recovery: namedBase})
 	// It may be of the epoch before, if a sound member of the last lacks the base. That member must have stopped, or it could yet fetch the base and vouch.
-	strandedStops = newRule("stranded-stops", distinctEras, scenario{inputs: "xye", depth: 2, lineUps: "ABC ABC", servers: 3, maxSigned: 1, maxRogues: 1, recovery: namedBase})
+	strandedStops = newRule("stranded-stops", distinctEras, scenario{inputs: "xye", depth: 2, lineUps: "ABC[y] ABC[x]", servers: 3, maxSigned: 1, maxRogues: 1, strands: true, recovery: namedBase})
 	// They may name one although a member survives, since it may lack its own epoch's base.
 	recoverFallsBack = newRule("recover-falls-back", live, scenario{inputs: "x", maxEpochs: 2, maxDiskFaults: 2, kinds: emptyDisk, recovery: asWayOut})
 	// An era begins with its amendment, which sets the clock, and refuses the requests of the one before.
@@ -153,4 +165,17 @@ var (
 	admitBase = newRule("admit-base", distinctEras, scenario{inputs: "xye", depth: 2, lineUps: "ABC[] ABC", servers: 3, maxSigned: 1, maxRogues: 1, recovery: namedBase})
 	// A copy from an earlier era, with entries that the base lacks, is frozen.
 	freeze = newRule("freeze", durable, newEra)
+	// It is given up only if two members say that its receipts were kept. Each goes by a receipt or a base of that era, which leads to its own base.
+	keptTwoWords = newRule("kept-two-words", durable, thawed)
+	keptOfEra    = newRule("kept-of-era", durable, thawed)
+	keptLeads    = newRule("kept-leads", durable, thawed)
+)
+
+// Gathering a base that loses nothing.
+var (
+	// A base is advised only once every other server has had nothing to add to it.
+	gleanAll = newRule("glean-all", final, salvaged("ABD[] ABC[xy] CBD", 4, 0))
+	// A server takes another's tail only if a follower has vouched for it, in the last epoch that has served.
+	salvageSeconded = newRule("salvage-seconded", final, salvaged("ABC[xy] CAB", 3, 0))
+	salvageOfLast   = newRule("salvage-of-last", final, salvaged("ABC[] ABC[xy] CAB", 3, 0))
 )

@@ -20,12 +20,19 @@ var within = []struct {
 	{"restarts", small, restarts},
 	{"direct-reads", small, directReads},
 	{"new-era", small, scenario{inputs: "xez", maxEpochs: 2, servers: 3, maxRogues: 1, recovery: namedBase, check: safe}},
-	{"stranded", small, scenario{inputs: "xye", depth: 2, lineUps: "ABC ABC", servers: 3, maxSigned: 1, maxRogues: 1, recovery: namedBase, check: safe}},
+	{"stranded", small, scenario{inputs: "xye", depth: 2, lineUps: "ABC ABC", servers: 3, maxSigned: 1, maxRogues: 1, strands: true, recovery: namedBase, check: safe}},
+	{"asked-again", small, askedAgain},
+	{"salvaged", small, salvaged("ABC[xy] CAB", 3, 1)},
+	{"thawed", small, thawed},
 	{"survivor", small, scenario{inputs: "xe", maxEpochs: 2, servers: 3, maxRogues: 1, recovery: soundSurvivor, check: safe}},
 	{"liars", small, scenario{inputs: "xr", maxEpochs: 1, maxRogues: 2, direct: true, check: final | linearizable | blameless}},
 
 	{"rogue", huge, scenario{inputs: "x", maxEpochs: 3, maxRogues: 1, maxCrashes: 1, deletes: true}},
-	{"stranded-twice", long, scenario{inputs: "xye", depth: 2, lineUps: "ABC ABC ABC", servers: 3, maxSigned: 1, maxRogues: 1, recovery: namedBase, check: safe}},
+	{"stranded-twice", long, scenario{inputs: "xye", depth: 2, lineUps: "ABC ABC ABC", servers: 3, maxSigned: 1, maxRogues: 1, strands: true, recovery: namedBase, check: safe}},
+	{"salvaged-from-a-stand-in", long, salvaged("ABD ABC[xy] CBD", 4, 1)},
+	{"salvaged-after-two-epochs", long, salvaged("ABC ABC[xy] CAB", 3, 1)},
+	{"thawed-on-longer-ledgers", long, scenario{inputs: "xye", depth: 2, lineUps: "ABC ABC", servers: 3, maxSigned: 1, maxRogues: 1, thaws: true, recovery: namedBase, check: safe}},
+	{"asked-again-and-closed", long, scenario{inputs: "xy", maxEpochs: 2, maxSigned: 1, maxRogues: 1, direct: true, asksAgain: true}},
 	{"fork", long, scenario{inputs: "xy", maxEpochs: 2, maxSigned: 3, maxRogues: 1, maxCrashes: 1}},
 	{"restarts-and-closings", long, scenario{inputs: "xy", depth: 1, maxEpochs: 2, maxRogues: 1, maxCrashes: 2, takes: true}},
 	{"restarts-on-longer-ledgers", long, scenario{inputs: "xy", maxEpochs: 1, maxRogues: 1, maxCrashes: 3, takes: true}},
@@ -79,6 +86,6 @@ var walked = map[string]scenario{
 func large(s scenario) scenario {
 	s.depth, s.maxEpochs, s.servers, s.maxSigned = 3, maxEpochs-1, maxServers, maxSignatures
 	s.maxCrashes, s.maxDiskFaults, s.kinds = 3, 3, anyDiskFault
-	s.direct, s.deletes, s.takes = true, true, true
+	s.direct, s.asksAgain, s.deletes, s.takes = true, true, true, true
 	return s
 }

@@ -22,6 +22,9 @@ type scenario struct {
 	direct    bool  // clients make direct reads
 	deletes   bool  // servers delete their copies
 	takes     bool  // members that have restarted take their peers' longer ledgers
+	asksAgain bool  // a direct read may ask a member a second time
+	strands   bool  // members that lack the base may stop
+	thaws     bool  // servers give up copies of the first era that are said to have been kept
 	recovery  recovery
 
 	maxRogues                 int

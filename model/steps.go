@@ -75,6 +75,15 @@ func (s *stepper) memberSteps(p *process) {
 			tryWith(s, "answers a direct read sent to epoch NUMBER", (*world).answer, number)
 		}
 	}
+	if w.asksAgain && w.isFull(p) {
+		s.try("gives an answer that is behind another's", (*world).answerFirst)
+		for l := range w.prefixes[p.disk.head].each {
+			tryWith(s, "answers again, as of [LEDGER]", (*world).answerAgain, l)
+		}
+	}
+	if w.strands && p.disk.epoch == w.last {
+		s.try("stops without the base", (*world).strand)
+	}
 	if !w.isFull(p) {
 		s.try("fills", (*world).fill)
 	}
@@ -99,6 +108,14 @@ func (s *stepper) serverSteps(p *process) {
 		if w.deletes && number > 0 && p.disk.entries != 0 {
 			tryWith(s, "deletes its copy, knowing epoch NUMBER", (*world).discard, number)
 		}
+	}
+	if w.recovery == advisedBase && p.disk.epoch == w.last && w.epochOf(p).era == 0 && w.hasStrandedMember() {
+		for l := range w.salvageable().each {
+			tryWith(s, "salvages [LEDGER]", (*world).salvage, l)
+		}
+	}
+	if w.thaws && p.disk.frozen != 0 {
+		s.try("gives up its copy of the first era", (*world).thaw)
 	}
 	if w.without(fullTruncates) && !w.isFull(p) {
 		for l := range (w.receipts & p.disk.entries).each {
