@@ -3,8 +3,10 @@ package scenariotest
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -12,6 +14,15 @@ import (
 
 func TestTwoMembersFindAThirdWhenAllCandidatesAreDown(t *testing.T) {
 	t.Parallel()
+	findAThird(t, false)
+}
+
+func TestTwoMembersPassOverAThirdThatHasNoRoom(t *testing.T) {
+	knownbug.Open(t, "H1523", "no put succeeds with every spare candidate down")
+	findAThird(t, true)
+}
+
+func findAThird(t *testing.T, someHaveNoRoom bool) {
 	for seed := range uint64(3) {
 		s := sim.NewStage(seed, sim.Setting{Servers: 14}, sim.Options{})
 		union := s.Charter()
@@ -31,6 +42,11 @@ func TestTwoMembersFindAThirdWhenAllCandidatesAreDown(t *testing.T) {
 		home, candidates := union.Home(0), union.Candidates(0)
 		others := slices.DeleteFunc(slices.Clone(union.Servers()), func(id charter.ID) bool { return slices.Contains(candidates, id) })
 		down := slices.Concat(home[seed:seed+1], candidates[charter.Seats:], others[:len(others)-2])
+		if someHaveNoRoom { // those run: a candidate, and a server beyond them
+			s.FillDisk(down[1], time.Hour)
+			s.FillDisk(down[len(down)-1], time.Hour)
+			down = slices.Delete(down[:len(down)-1], 1, 2)
+		}
 		s.Kill(down...)
 		put("with every spare candidate down")
 		s.Start(down...)
