@@ -178,6 +178,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l1520-restarts-push-out-a-seal.md](bug-l1520-restarts-push-out-a-seal.md): after 64 restarts, the councillors could not show a disk to be old.
 - [bug-l1521-a-backup-from-before-a-recover.md](bug-l1521-a-backup-from-before-a-recover.md): the last copy of a shard was shown as frozen, and offered as no base.
 - [bug-l1522-disks-of-an-abandoned-successor.md](bug-l1522-disks-of-an-abandoned-successor.md): a successor that was founded again could not take the disks that the first had adopted.
+- [bug-l1524-l1525-two-gaps-in-the-checks-of-a-recover.md](bug-l1524-l1525-two-gaps-in-the-checks-of-a-recover.md): an abandoned tail hid a stand-in's writes, and a shard that only paused could be emptied.
 - [bug-w1220-replayed-step-settles-a-key.md](bug-w1220-replayed-step-settles-a-key.md): a step that was sent again made a get stale. It takes rules 3.
 - [bug-w1221-answered-before-every-shard-knew.md](bug-w1221-answered-before-every-shard-knew.md): an add could get a lower revision than one that had been answered.
 - [bug-w1222-repeat-denied-for-its-own-key.md](bug-w1222-repeat-denied-for-its-own-key.md): the repeat of a payment was denied for the record that it had created.
@@ -254,6 +255,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-w1202-late-pings-set-clocks-back.md](bug-w1202-late-pings-set-clocks-back.md): a late ping acted as a wrong clock.
 - [bug-a1203-answers-that-were-asked-again.md](bug-a1203-answers-that-were-asked-again.md): a member's first answer was dropped unchecked.
 - [bug-h1204-h1205-two-stalls-in-a-sweep.md](bug-h1204-h1205-two-stalls-in-a-sweep.md): gleaning held up a fill, and a sound copy froze after a `recover`.
+- [bug-h1523-a-reserve-that-does-not-consent.md](bug-h1523-a-reserve-that-does-not-consent.md): open; a spare server with a full disk keeps a reserve from being tried.
 - [bug-h1206-damage-called-a-full-disk.md](bug-h1206-damage-called-a-full-disk.md): a background job's bad checksum got the wrong advice.
 - [bug-h805-followers-that-cannot-close.md](bug-h805-followers-that-cannot-close.md): a rogue leader gave a follower with a wrong clock a time that the other would not take.
 - [bug-l761-tail-of-an-earlier-epoch.md](bug-l761-tail-of-an-earlier-epoch.md): a `recover` dropped writes that a sound disk held from an earlier epoch.

@@ -182,12 +182,20 @@ func (p *rescue) closers() []Disk {
 // isNeeded reports whether the epoch cannot end otherwise, and all that is left of the shard is known.
 func (p *rescue) isNeeded() bool {
 	for _, id := range p.Members {
-		if !p.isGone(id) && !slices.ContainsFunc(p.Disks, func(d Disk) bool { return d.Server == id }) {
+		if !p.isGone(id) && !p.hasDiskOf(id) {
 			return false
 		}
 	}
 	isKnown := !slices.ContainsFunc(p.Disks, func(d Disk) bool { return d.Unshown })
 	return isKnown && p.Cause != Frozen && (len(p.closers()) < 2 || p.Cause == GoneBack)
+}
+
+func (h *ShardStatus) hasDiskOf(id charter.ID) bool {
+	return slices.ContainsFunc(h.Disks, func(d Disk) bool { return d.Server == id })
+}
+
+func (s *Status) answers(id charter.ID) bool {
+	return slices.ContainsFunc(s.Servers, func(server ServerStatus) bool { return server.ID == id && server.Reachable })
 }
 
 // best returns the disk with the newest base, of those that are not frozen.
@@ -198,8 +206,12 @@ func (h *ShardStatus) best() (d Disk) {
 	return d
 }
 
-// GoesFurther reports whether one of the disks says that its ledger goes on beyond the best base.
-func (h *ShardStatus) GoesFurther(d Disk) bool { return d.end > h.best().Base.Index }
+// GoesFurther reports whether one of the disks says that its ledger goes on beyond the best base, or is final beyond that one's receipt.
+// The tail after that receipt may be one which a later epoch has abandoned.
+func (h *ShardStatus) GoesFurther(d Disk) bool {
+	best := h.best()
+	return d.end > best.Base.Index || d.final > best.Receipt.Index
+}
 
 // survivor returns a member that can close the epoch alone, or 0. One cannot if it is stranded or nobody has the records for
 // its ledger, and should not if another disk has a receipt beyond that ledger's end.
@@ -255,8 +267,7 @@ func (p *rescue) reseat() (seats []string, base ranking.Rank) {
 		order = append(slices.DeleteFunc(slices.Clone(order), hasEntries), order...)
 	}
 	for _, id := range order {
-		answers := slices.ContainsFunc(p.status.Servers, func(s ServerStatus) bool { return s.ID == id && s.Reachable })
-		if !answers || p.isGone(id) || slices.Contains(p.Frozen, id) || len(seats) == charter.Seats {
+		if !p.status.answers(id) || p.isGone(id) || slices.Contains(p.Frozen, id) || len(seats) == charter.Seats {
 			continue
 		}
 		if firm := p.charter.Member(id).Firm; !firms[firm] {
@@ -288,6 +299,12 @@ func (s *Status) CheckRecoveries(next *charter.Charter, gone ...charter.ID) erro
 		}
 		if h.Serving && slices.ContainsFunc(h.Members[:], isHere) {
 			return fmt.Errorf("shard %d serves, and the `recover` would lose its writes", h.Shard)
+		}
+		for _, id := range h.Members {
+			isGone := !isHere(id) || next.Member(id).Standing == charter.Evicted && !s.answers(id)
+			if !isGone && !h.hasDiskOf(id) {
+				return fmt.Errorf("%s is a member of shard %d, and is not known to have lost its disk", next.Called(id), h.Shard)
+			}
 		}
 		if i := slices.IndexFunc(h.Disks, func(d Disk) bool { return d.Unshown && isHere(d.Server) }); i >= 0 {
 			return fmt.Errorf("%s has yet to show what it has of shard %d: try again", next.Called(h.Disks[i].Server), h.Shard)

@@ -3,8 +3,10 @@ package scenariotest
 import (
 	"testing"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/session"
 )
 
 func TestABackupFromBeforeARecoverIsStillABase(t *testing.T) {
@@ -45,5 +47,63 @@ func TestAnOldDiskIsKnownAfterManyRestarts(t *testing.T) {
 		s.Start(c)
 		s.recoverAsAdvised()
 		s.expect(bob, "k", "new")
+	})
+}
+
+// A leader that is cut off appends entries, which the next epoch leaves out. They reach as far as the writes that only a stand-in has.
+func TestAnAbandonedTailHidesNoStandInsWrites(t *testing.T) {
+	play(t, sim.Setting{Retention: second}, func(s *scene) {
+		s.Wait(5 * second)
+		s.Isolate(a, bob)
+		for range 20 {
+			s.Call(bob, put("another", "abandoned"), second, func(*session.Result, error) {})
+			s.Wait(moment)
+		}
+		s.Kill(a, bob)
+		s.Heal()
+		s.put(alice, "k", "new")
+		s.Tamper(func(_, to charter.ID, f frame.Frame) frame.Frame {
+			if _, isSupply := f.(*frame.Supply); isSupply && to == y {
+				return nil
+			}
+			return f
+		})
+		s.Kill(x)
+		s.Call(alice, put("another", "open"), second, func(*session.Result, error) {})
+		s.await("the next stand-in has a seat", 20*second, func() bool { return s.isSeated(y) })
+		s.wipe(b, c)
+		s.Tamper(nil)
+		s.Cut(ids{a, b, c}, ids{x})
+		s.Start(a, x, bob)
+		if early := s.adviceWithin(15 * second); early != nil {
+			s.amend(early...)
+			s.awaitEra()
+		} else {
+			s.Heal()
+			s.recoverAsAdvised()
+		}
+		s.expect(bob, "k", "new")
+	})
+}
+
+func TestNoShardIsEmptiedWhileItOnlyPauses(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.Kill(a, b, c)
+		advised := s.advice(a, b, c)
+		if err := s.checkRecovery(advised); err != nil {
+			s.Fatal(err)
+		}
+		if s.checkRecovery(advised[:1]) == nil {
+			s.Error("a shard may be emptied whose members nobody has called gone")
+		}
+		s.Cut(ids{a}, ids{b})
+		s.Start(a, b) // while the firms sign
+		s.Wait(3 * second)
+		if s.checkRecovery(advised) == nil {
+			s.Error("two members are back with their disks, and may be given up")
+		}
+		if err := s.checkRecovery(advised, a, b); err != nil {
+			s.Fatal(err)
+		}
 	})
 }
