@@ -17,7 +17,7 @@ var (
 
 // amend takes the certified amendments in a charter's file, and gives the pending one to the council.
 // It needs no right of the caller's, as the firms' signatures are the authority.
-func (g *Gateway) amend(w http.ResponseWriter, r *http.Request) *Problem {
+func (k *clerk) amend(w http.ResponseWriter, r *http.Request) *Problem {
 	// Unlike a PUT, a POST can be sent by any web page.
 	if new(http.CrossOriginProtection).Check(r) != nil {
 		return errCrossSite
@@ -26,9 +26,9 @@ func (g *Gateway) amend(w http.ResponseWriter, r *http.Request) *Problem {
 	if problem != nil {
 		return problem
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), g.cfg.Timeout)
+	ctx, cancel := context.WithTimeout(r.Context(), k.timeout)
 	defer cancel()
-	switch err := g.publish(ctx, file); {
+	switch err := k.publish(ctx, file); {
 	case errors.Is(err, charter.ErrConflict), errors.Is(err, charter.ErrLate), errors.Is(err, client.ErrRefused):
 		return Conflict.Because("%v", err).WithCode(http.StatusConflict)
 	case errors.Is(err, client.ErrUnknown):
@@ -36,24 +36,24 @@ func (g *Gateway) amend(w http.ResponseWriter, r *http.Request) *Problem {
 	case err != nil:
 		return Invalid.Because("%v", err)
 	}
-	return sendJSON(w, map[string]int{"charter_version": g.charter().Version()})
+	return sendJSON(w, map[string]int{"charter_version": k.client.Charter().Version()})
 }
 
-func (g *Gateway) publish(ctx context.Context, file []byte) error {
-	pending, preview, err := g.learn(file)
+func (k *clerk) publish(ctx context.Context, file []byte) error {
+	pending, preview, err := k.learn(file)
 	if err != nil || pending == nil {
 		return err
 	}
-	if err := g.client.CheckReady(ctx, preview); err != nil {
+	if err := k.client.CheckReady(ctx, preview); err != nil {
 		return err
 	}
-	return g.client.Publish(ctx, pending.Encode())
+	return k.client.Publish(ctx, pending.Encode())
 }
 
 // learn takes a file's certified amendments. It returns the pending one, if there is one, and the charter that it would make.
-func (g *Gateway) learn(file []byte) (pending *charter.Amendment, preview *charter.Charter, err error) {
-	g.judging.Lock()
-	defer g.judging.Unlock()
+func (k *clerk) learn(file []byte) (pending *charter.Amendment, preview *charter.Charter, err error) {
+	k.judging.Lock()
+	defer k.judging.Unlock()
 	draft, err := charter.ParseDraft(file)
 	if err != nil {
 		return nil, nil, err
@@ -62,7 +62,7 @@ func (g *Gateway) learn(file []byte) (pending *charter.Amendment, preview *chart
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := g.client.Learn(c); err != nil || draft.Pending == nil {
+	if err := k.client.Learn(c); err != nil || draft.Pending == nil {
 		return nil, nil, err
 	}
 	if _, err := c.Approved(draft.Pending.Encode()); err != nil {

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"fmt"
 	"net"
 	"strconv"
@@ -66,12 +65,4 @@ func (r *rpc) health(q *health.HealthCheckRequest) error {
 	}
 	r.End(&health.HealthCheckResponse{Status: health.HealthCheckResponse_SERVING}, nil)
 	return nil
-}
-
-// ailment is why etcd's /health fails: only that no shard serves, which is how a gateway that is cut off sees the union.
-func (g *Gateway) ailment() string {
-	if serving(g.client.Status()) > 0 || serving(g.client.Refresh(context.Background())) > 0 {
-		return ""
-	}
-	return "no shard serves this gateway: see `ledgerwatch status`"
 }

@@ -2,12 +2,10 @@ package gateway
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	health "google.golang.org/grpc/health/grpc_health_v1"
@@ -64,7 +62,7 @@ func (g *Gateway) etcdServer() *grpcserver.Server {
 			health.Health_Check_FullMethodName:   method(g, (*rpc).health),
 		},
 		Streams:  map[string]func(context.Context, *grpcserver.Stream) error{pb.Watch_Watch_FullMethodName: g.serveWatches},
-		Metadata: []string{ReceiptMetadata, IdempotencyMetadata}, Page: front.EtcdPages(g.ailment),
+		Metadata: []string{ReceiptMetadata, IdempotencyMetadata}, Page: front.EtcdPages(g.lookout.ailment),
 		Unknown: unknownMethod, InDoubt: inDoubt, Handshake: front.GreetTimeout, MaxRequest: maxMessage, MaxCalls: maxStreams,
 	}
 }
@@ -183,11 +181,6 @@ func (r *rpc) describe(decisive signed, isRepeat bool) {
 	}
 }
 
-func (g *Gateway) header(revision uint64) *pb.ResponseHeader {
-	union := g.cfg.Charter.Union()
-	return &pb.ResponseHeader{ClusterId: binary.BigEndian.Uint64(union[:]), MemberId: uint64(g.self.ID), Revision: int64(revision)}
-}
-
 // get serves a Range. For the newest value of one key, limits and orders cannot change the answer. A
 // serializable read is served as a linearizable one.
 func (r *rpc) get(q *pb.RangeRequest) error {
@@ -224,28 +217,6 @@ func getOp(q *pb.RangeRequest) (op client.Op, err error) {
 	return client.Op{Kind: client.Get, Key: q.Key}, err
 }
 
-// recordOf returns what a get found, or nil if the key is absent.
-func recordOf(key []byte, got *client.Result) *mvccpb.KeyValue {
-	if !got.Found {
-		return nil
-	}
-	return &mvccpb.KeyValue{Key: key, Value: got.Value, CreateRevision: int64(got.Created), ModRevision: int64(got.Revision), Version: int64(got.Version)}
-}
-
-func (g *Gateway) got(q *pb.RangeRequest, record *mvccpb.KeyValue, revision uint64) *pb.RangeResponse {
-	response := &pb.RangeResponse{Header: g.header(revision)}
-	if record == nil {
-		return response
-	}
-	if q.KeysOnly {
-		record = &mvccpb.KeyValue{Key: record.Key, CreateRevision: record.CreateRevision, ModRevision: record.ModRevision, Version: record.Version}
-	}
-	if response.Count = 1; !q.CountOnly {
-		response.Kvs = []*mvccpb.KeyValue{record}
-	}
-	return response
-}
-
 func (r *rpc) put(q *pb.PutRequest) error {
 	if q.PrevKv {
 		return r.alone(&pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: q}}, func(a *pb.ResponseOp) proto.Message { return a.GetResponsePut() })
@@ -275,7 +246,7 @@ func (r *rpc) delete(q *pb.DeleteRangeRequest) error {
 	}
 	op, err := deleteOp(q)
 	if err == nil {
-		r.perform(r.named(op), func(result *client.Result) { r.answer(r.deleted(result), result) })
+		r.perform(r.named(op), func(result *client.Result) { r.answer(r.deleted(result.Index, result.Changed), result) })
 	}
 	return err
 }
@@ -285,12 +256,4 @@ func deleteOp(q *pb.DeleteRangeRequest) (op client.Op, err error) {
 		err = errRange
 	}
 	return client.Op{Kind: client.Delete, Key: q.Key}, err
-}
-
-func (g *Gateway) deleted(result *client.Result) *pb.DeleteRangeResponse {
-	response := &pb.DeleteRangeResponse{Header: g.header(result.Index)}
-	if result.Changed {
-		response.Deleted = 1
-	}
-	return response
 }

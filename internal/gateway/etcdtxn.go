@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -208,42 +207,4 @@ func parseBranch(requests []*pb.RequestOp) (actions []client.Action, err error) 
 		actions = append(actions, client.Action{Kind: op.Kind, Key: op.Key, Value: op.Value})
 	}
 	return actions, nil
-}
-
-// response answers each request of the branch that was taken, from the effects of its actions.
-func (g *Gateway) response(q *pb.TxnRequest, succeeded bool, revision uint64, effects []client.Effect) *pb.TxnResponse {
-	response := &pb.TxnResponse{Header: g.header(revision), Succeeded: succeeded}
-	for _, q := range branchOf(q, succeeded) {
-		var previous client.Effect
-		if showsPrevious(q) {
-			previous, effects = effects[0], effects[1:]
-		}
-		response.Responses, effects = append(response.Responses, g.responseOp(q, revision, previous, effects[0])), effects[1:]
-	}
-	return response
-}
-
-func (g *Gateway) responseOp(q *pb.RequestOp, revision uint64, previous, own client.Effect) *pb.ResponseOp {
-	if get := q.GetRequestRange(); get != nil {
-		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: g.got(get, shownBy(get.Key, own), revision)}}
-	}
-	if put := q.GetRequestPut(); put != nil {
-		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponsePut{ResponsePut: &pb.PutResponse{Header: g.header(revision), PrevKv: shownBy(put.Key, previous)}}}
-	}
-	deleted := &pb.DeleteRangeResponse{Header: g.header(revision)}
-	if own.Found {
-		deleted.Deleted = 1
-	}
-	if previous.Found {
-		deleted.PrevKvs = []*mvccpb.KeyValue{shownBy(q.GetRequestDeleteRange().GetKey(), previous)}
-	}
-	return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: deleted}}
-}
-
-// shownBy returns what a transaction's get found, or nil if the key was absent.
-func shownBy(key []byte, e client.Effect) *mvccpb.KeyValue {
-	if !e.Found {
-		return nil
-	}
-	return &mvccpb.KeyValue{Key: key, Value: e.Value, CreateRevision: int64(e.Created), ModRevision: int64(e.Revision), Version: int64(e.Version)}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
@@ -55,31 +56,38 @@ var (
 	errNoAnswer   = Absent.Because("no challenge with that id has been answered: GET /v1/cleared lists those that have")
 )
 
+// A clerk deals with the union's papers: the evidence that the gateway holds, and the amendments that it is given (charter.go).
+type clerk struct {
+	client  *client.Client
+	timeout time.Duration
+	judging sync.Mutex // checking evidence or a charter can take a core and megabytes
+}
+
 func describeEvidence(c *charter.Charter, e client.Evidence) Evidence {
 	return Evidence{ID: e.ID, Kind: e.Kind, Server: c.Called(e.Member), Since: e.Since}
 }
 
 // listed returns either the challenges that have been answered, or all the rest.
-func (g *Gateway) listed(answered bool) []Evidence {
-	held := g.client.Evidence
+func (k *clerk) listed(answered bool) []Evidence {
+	held := k.client.Evidence
 	if answered {
-		held = g.client.Cleared
+		held = k.client.Cleared
 	}
 	list := []Evidence{} // none is [], not null
 	for _, e := range held() {
-		list = append(list, describeEvidence(g.charter(), e))
+		list = append(list, describeEvidence(k.client.Charter(), e))
 	}
 	return list
 }
 
-func (g *Gateway) serveEvidence(w http.ResponseWriter, r *http.Request) *Problem {
+func (k *clerk) serveEvidence(w http.ResponseWriter, r *http.Request) *Problem {
 	id := r.PathValue("id")
-	return sendFile(w, id+".evidence", g.client.EvidenceFile(id), errNoEvidence)
+	return sendFile(w, id+".evidence", k.client.EvidenceFile(id), errNoEvidence)
 }
 
-func (g *Gateway) serveAnswer(w http.ResponseWriter, r *http.Request) *Problem {
+func (k *clerk) serveAnswer(w http.ResponseWriter, r *http.Request) *Problem {
 	id := r.PathValue("id")
-	return sendFile(w, id+".answer", g.client.AnswerFile(id), errNoAnswer)
+	return sendFile(w, id+".answer", k.client.AnswerFile(id), errNoAnswer)
 }
 
 func sendFile(w http.ResponseWriter, name string, file []byte, absent *Problem) *Problem {
@@ -90,13 +98,13 @@ func sendFile(w http.ResponseWriter, name string, file []byte, absent *Problem) 
 	return send(w, "application/octet-stream", file)
 }
 
-func (g *Gateway) serveVerdict(w http.ResponseWriter, r *http.Request) *Problem {
-	held := append(g.client.Evidence(), g.client.Cleared()...)
+func (k *clerk) serveVerdict(w http.ResponseWriter, r *http.Request) *Problem {
+	held := append(k.client.Evidence(), k.client.Cleared()...)
 	i := slices.IndexFunc(held, func(e client.Evidence) bool { return e.ID == r.PathValue("id") })
 	if i < 0 {
 		return errNoEvidence
 	}
-	v, err := g.judge(held[i])
+	v, err := k.judge(held[i])
 	if err != nil {
 		return Invalid.Because("the file cannot be judged (%v): download it, and try ledgerwatch-verify", err).WithCode(http.StatusInternalServerError)
 	}
@@ -104,15 +112,15 @@ func (g *Gateway) serveVerdict(w http.ResponseWriter, r *http.Request) *Problem 
 }
 
 // judge judges the very bytes that a download gives, with the verifier's own code.
-func (g *Gateway) judge(e client.Evidence) (*Verdict, error) {
-	g.judging.Lock()
-	defer g.judging.Unlock()
-	file, answer := g.client.EvidenceFile(e.ID), g.client.AnswerFile(e.ID)
+func (k *clerk) judge(e client.Evidence) (*Verdict, error) {
+	k.judging.Lock()
+	defer k.judging.Unlock()
+	file, answer := k.client.EvidenceFile(e.ID), k.client.AnswerFile(e.ID)
 	var answers [][]byte
 	if answer != nil {
 		answers = append(answers, answer)
 	}
-	c := g.charter()
+	c := k.client.Charter()
 	judged, err := evidence.Judge(c, file, answers...)
 	if err != nil {
 		return nil, err

@@ -15,7 +15,6 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
@@ -57,10 +56,13 @@ type Gateway struct {
 	metrics  *metrics
 	doors    *front.Doors
 	feeds    *feed.Hub
-	seen     atomic.Pointer[glance] // at the last look
 	history  *history
-	receipts *receipts  // nil unless they are kept
-	judging  sync.Mutex // checking evidence or a charter can take a core and megabytes
+	receipts *receipts // nil unless they are kept
+
+	responder
+	lookout   *lookout
+	clerk     *clerk
+	historian *historian
 }
 
 func (g *Gateway) charter() *charter.Charter { return g.client.Charter() }
@@ -92,8 +94,12 @@ func Open(cfg Config) (*Gateway, error) {
 		g.receipts = newReceipts(cfg.Archive)
 	}
 	g.metrics, g.history = newMetrics(g), newHistory()
+	g.responder = newResponder(cfg.Charter.Union(), g.self.ID)
+	g.lookout = &lookout{client: g.client, self: g.self, logger: cfg.Logger, history: g.history}
+	g.clerk = &clerk{client: g.client, timeout: cfg.Timeout}
+	g.historian = &historian{client: g.client, archive: cfg.Archive, timeout: cfg.Timeout}
 	g.feeds = feed.NewHub(feedSource{g.client}, g.self.ID)
-	g.seen.Store(new(glance))
+	g.lookout.seen.Store(new(glance))
 	return g, nil
 }
 
@@ -106,14 +112,14 @@ func (g *Gateway) HTTPAddress() string { return g.doors.HTTPAddress() }
 // Run serves until ctx ends, lets the operations under way finish, and closes
 // the gateway.
 func (g *Gateway) Run(ctx context.Context) error {
-	g.look()
+	g.lookout.look()
 	var serving sync.WaitGroup
 	serving.Go(func() { g.doors.Serve(ctx, g.etcdServer(), g.httpHandler()) })
 	g.cfg.Logger.Info("gateway is serving", "client", g.self.Name, "etcd", g.EtcdAddress(), "http", g.HTTPAddress(), "tls", g.cfg.TLS != nil)
 	for looks := time.Tick(lookEvery); ctx.Err() == nil; {
 		select {
 		case <-looks:
-			g.look()
+			g.lookout.look()
 		case <-ctx.Done():
 		}
 	}

@@ -50,13 +50,17 @@ func (g *Gateway) routes() map[string]route {
 		// Health is the gateway's own. Whether the union serves is in the status.
 		"GET /healthz":         func(w http.ResponseWriter, _ *http.Request) *Problem { return send(w, "text/plain", []byte("ok\n")) },
 		"GET /v1/openapi.yaml": func(w http.ResponseWriter, _ *http.Request) *Problem { return send(w, "application/yaml", openAPI) },
-		"GET /v1/status":       func(w http.ResponseWriter, r *http.Request) *Problem { return sendJSON(w, g.status(r.Context())) },
-		"GET /v1/shards":       func(w http.ResponseWriter, r *http.Request) *Problem { return sendJSON(w, g.shards(r.Context())) },
+		"GET /v1/status": func(w http.ResponseWriter, r *http.Request) *Problem {
+			return sendJSON(w, g.lookout.status(r.Context()))
+		},
+		"GET /v1/shards": func(w http.ResponseWriter, r *http.Request) *Problem {
+			return sendJSON(w, g.lookout.shards(r.Context()))
+		},
 		"GET /v1/charter": func(w http.ResponseWriter, _ *http.Request) *Problem {
 			return send(w, "application/json", g.charter().File())
 		},
-		"GET " + MissingPath: g.serveMissing,
-		"POST /v1/charter":   g.amend,
+		"GET " + MissingPath: g.historian.serveMissing,
+		"POST /v1/charter":   g.clerk.amend,
 		"GET /v1/history":    g.history.serve,
 
 		"GET " + RangePath:     g.serveRange,
@@ -68,11 +72,11 @@ func (g *Gateway) routes() map[string]route {
 
 		"POST " + TxnPath: g.serveTxn,
 
-		"GET /v1/evidence":              func(w http.ResponseWriter, _ *http.Request) *Problem { return sendJSON(w, g.listed(false)) },
-		"GET /v1/cleared":               func(w http.ResponseWriter, _ *http.Request) *Problem { return sendJSON(w, g.listed(true)) },
-		"GET /v1/evidence/{id}":         g.serveEvidence,
-		"GET /v1/evidence/{id}/answer":  g.serveAnswer,
-		"GET /v1/evidence/{id}/verdict": g.serveVerdict,
+		"GET /v1/evidence":              func(w http.ResponseWriter, _ *http.Request) *Problem { return sendJSON(w, g.clerk.listed(false)) },
+		"GET /v1/cleared":               func(w http.ResponseWriter, _ *http.Request) *Problem { return sendJSON(w, g.clerk.listed(true)) },
+		"GET /v1/evidence/{id}":         g.clerk.serveEvidence,
+		"GET /v1/evidence/{id}/answer":  g.clerk.serveAnswer,
+		"GET /v1/evidence/{id}/verdict": g.clerk.serveVerdict,
 	}
 }
 
@@ -95,7 +99,7 @@ func (g *Gateway) httpHandler() http.Handler {
 	router.Handle("/", route(unrouted))
 	// Keys go round the router, which would tidy away their slashes and dots.
 	keyed := map[string]func(http.ResponseWriter, *http.Request, []byte) *Problem{
-		KeyPath: g.serveKey, HistoryPath: g.serveHistory, ReceiptsPath: g.serveReceipts,
+		KeyPath: g.serveKey, HistoryPath: g.historian.serveHistory, ReceiptsPath: g.historian.serveReceipts,
 	}
 	return route(func(w http.ResponseWriter, r *http.Request) *Problem {
 		w.Header().Set("Content-Security-Policy", policy)

@@ -52,7 +52,7 @@ func (g *Gateway) serveKey(w http.ResponseWriter, r *http.Request, key []byte) *
 	if problem != nil {
 		return problem
 	}
-	c := &call{Gateway: g, door: httpDoor, caller: webCaller{r.Context()}, deadline: g.deadlineFor(time.Time{})}
+	c := g.webCall(r)
 	if r.URL.RawQuery != "" {
 		return g.serveOld(w, r, op)
 	} else if op.Kind == client.Get {
@@ -170,6 +170,10 @@ func describe(h http.Header, result *client.Result) {
 type webCaller struct{ context.Context }
 
 func (w webCaller) Gone() bool { return w.Err() != nil }
+
+func (g *Gateway) webCall(r *http.Request) *call {
+	return &call{Gateway: g, door: httpDoor, caller: webCaller{r.Context()}, deadline: g.deadlineFor(time.Time{})}
+}
 
 func (c *call) do(op client.Op) (*client.Result, *Problem) {
 	return await(func(then func(*client.Result, *Problem)) { c.start(op, then) })

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"net/http"
-	"time"
 
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway/front"
@@ -50,7 +49,7 @@ func (g *Gateway) serveTxn(w http.ResponseWriter, r *http.Request) *Problem {
 	if problem != nil {
 		return problem
 	}
-	c := &call{Gateway: g, door: httpDoor, caller: webCaller{r.Context()}, deadline: g.deadlineFor(time.Time{})}
+	c := g.webCall(r)
 	result, problem := await(func(then func(*client.TxnResult, *Problem)) { c.startTxn(txn, then) })
 	if problem != nil {
 		return problem

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
-	"time"
 
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/export"
@@ -79,7 +78,7 @@ func (g *Gateway) serveLoad(w http.ResponseWriter, r *http.Request) *Problem {
 	if !front.Hold(w, len(items)*callBytes) {
 		return front.ErrCrowded
 	}
-	c := &call{Gateway: g, door: httpDoor, caller: webCaller{r.Context()}, deadline: g.deadlineFor(time.Time{})}
+	c := g.webCall(r)
 	fates, problem := c.createAll(items)
 	if problem == nil {
 		problem = c.reconcileAll(items, fates, replace)

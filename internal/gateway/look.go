@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
@@ -9,6 +11,15 @@ import (
 
 const lookEvery = time.Second // as often as the client polls
 
+// A lookout keeps the gateway's view of the union, for its operators and its operations.
+type lookout struct {
+	client  *client.Client
+	self    *charter.Member
+	logger  *slog.Logger
+	history *history
+	seen    atomic.Pointer[glance] // at the last look
+}
+
 // A glance is what the gateway noted at its last look, so that operations need not ask the client.
 type glance struct {
 	servers map[charter.ID]sight
@@ -16,8 +27,8 @@ type glance struct {
 }
 
 // seemsToServe reports whether a key's shard served at the last look.
-func (g *Gateway) seemsToServe(key []byte) bool {
-	shards, shard := g.seen.Load().shards, g.charter().ShardOf(key)
+func (l *lookout) seemsToServe(key []byte) bool {
+	shards, shard := l.seen.Load().shards, l.client.Charter().ShardOf(key)
 	return int(shard) < len(shards) && shards[shard].Serving
 }
 
@@ -36,9 +47,9 @@ type rates struct{ served, data, audit float64 }
 
 // look notes what the client knows by now, and tells the history. It
 // asks no server anything.
-func (g *Gateway) look() {
-	status, now := g.client.Status(), time.Now()
-	before, seen := g.seen.Load().servers, make(map[charter.ID]sight, len(status.Servers))
+func (l *lookout) look() {
+	status, now := l.client.Status(), time.Now()
+	before, seen := l.seen.Load().servers, make(map[charter.ID]sight, len(status.Servers))
 	var union rates
 	for i := range status.Servers {
 		s := before[status.Servers[i].ID].update(&status.Servers[i], now)
@@ -48,9 +59,9 @@ func (g *Gateway) look() {
 		seen[status.Servers[i].ID] = s
 		union = rates{union.served + s.rates.served, union.data + s.rates.data, union.audit + s.rates.audit}
 	}
-	g.seen.Store(&glance{seen, status.Shards})
-	if failed, last := g.history.sample(now, union, status.AuditLag); failed > 0 {
-		g.cfg.Logger.Warn("operations failed", "count", failed, "last_outcome", last.Outcome, "last_error", last.Reason)
+	l.seen.Store(&glance{seen, status.Shards})
+	if failed, last := l.history.sample(now, union, status.AuditLag); failed > 0 {
+		l.logger.Warn("operations failed", "count", failed, "last_outcome", last.Outcome, "last_error", last.Reason)
 	}
 }
 

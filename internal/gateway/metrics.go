@@ -69,12 +69,12 @@ func (view) Describe(chan<- *prometheus.Desc) {}
 
 // Collect reads the status once, so that one scrape is of one moment.
 func (v view) Collect(out chan<- prometheus.Metric) {
-	s, status := scrape(out), v.status(context.Background())
+	s, status := scrape(out), v.lookout.status(context.Background())
 	s.callers(v.doors.Usage())
 	s.gauge("watchers", "Watches that callers have open.", float64(v.feeds.Watchers()))
 	s.shards(&status)
 	s.council(status.Council)
-	s.evidence(v.listed(false), status.Servers)
+	s.evidence(v.clerk.listed(false), status.Servers)
 	s.gauge("charter_version", "Amendments to the charter that this gateway knows.", float64(status.Version))
 	s.gauge("audit_lag_seconds", "The worst audit lag of any server.", status.AuditLag)
 	for class, n := range status.Sent.byClass() {

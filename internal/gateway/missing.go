@@ -44,20 +44,20 @@ type MissingWrite struct {
 	Unsure   bool      `json:"unsure"` // the gateway may not read the key, or its history is not to be had that far back, or not in time
 }
 
-func (g *Gateway) serveMissing(w http.ResponseWriter, r *http.Request) *Problem {
+func (h *historian) serveMissing(w http.ResponseWriter, r *http.Request) *Problem {
 	query, problem := front.Query(r, "since", "after")
 	if problem != nil {
 		return problem
 	}
-	page, problem := g.findMissing(r.Context(), query.Get("since"), query.Get("after"))
+	page, problem := h.findMissing(r.Context(), query.Get("since"), query.Get("after"))
 	if problem != nil {
 		return problem
 	}
 	return sendJSON(w, page)
 }
 
-func (g *Gateway) findMissing(ctx context.Context, since, after string) (*Missing, *Problem) {
-	if g.receipts == nil {
+func (h *historian) findMissing(ctx context.Context, since, after string) (*Missing, *Problem) {
+	if h.archive == nil {
 		return nil, errNotKept
 	}
 	page := &Missing{Since: time.Unix(0, 0).UTC(), Writes: []MissingWrite{}}
@@ -68,10 +68,10 @@ func (g *Gateway) findMissing(ctx context.Context, since, after string) (*Missin
 	if err != nil {
 		return nil, Invalid.Because("give since as a time like 2027-01-31T09:00:00Z, and after as the last page gave it")
 	}
-	kept, next, err := g.cfg.Archive.Since(page.Since, cursor, missingPage)
+	kept, next, err := h.archive.Since(page.Since, cursor, missingPage)
 	if err == nil {
 		page.Checked, page.Next = len(kept), hex.EncodeToString(next)
-		err = g.lookUp(ctx, kept, page)
+		err = h.lookUp(ctx, kept, page)
 	}
 	if err != nil {
 		return nil, Refused.Because("cannot look for the writes: %v", err)
@@ -80,11 +80,11 @@ func (g *Gateway) findMissing(ctx context.Context, since, after string) (*Missin
 }
 
 // lookUp adds to a page the writes that are missing.
-func (g *Gateway) lookUp(ctx context.Context, kept []archive.Receipt, page *Missing) (failed error) {
+func (h *historian) lookUp(ctx context.Context, kept []archive.Receipt, page *Missing) (failed error) {
 	byKey := map[string][]archive.Receipt{}
 	for _, k := range kept {
 		if !k.InTxn {
-			receipt, err := decodeKept(g.charter(), k.Receipt)
+			receipt, err := decodeKept(h.client.Charter(), k.Receipt)
 			if err != nil {
 				return err
 			}
@@ -98,7 +98,7 @@ func (g *Gateway) lookUp(ctx context.Context, kept []archive.Receipt, page *Miss
 	for key, writes := range byKey {
 		turns <- struct{}{}
 		looking.Go(func() {
-			missing, err := g.missingOf(ctx, []byte(key), writes)
+			missing, err := h.missingOf(ctx, []byte(key), writes)
 			<-turns
 			mu.Lock()
 			defer mu.Unlock()
@@ -122,14 +122,14 @@ func decodeKept(c *charter.Charter, file []byte) (*evidence.Receipt, error) {
 
 // missingOf follows a key's history back past some writes, and returns those that it does not meet. If there are more
 // versions than can be read in time, it stops as where they have expired: one busy key must not fail the search for all.
-func (g *Gateway) missingOf(ctx context.Context, key []byte, writes []archive.Receipt) ([]MissingWrite, error) {
-	ctx, cancel := context.WithTimeout(ctx, g.cfg.Timeout)
+func (h *historian) missingOf(ctx context.Context, key []byte, writes []archive.Receipt) ([]MissingWrite, error) {
+	ctx, cancel := context.WithTimeout(ctx, h.timeout)
 	defer cancel()
 	oldest := slices.MinFunc(writes, func(a, b archive.Receipt) int { return cmp.Compare(a.Revision, b.Revision) }).Revision
 	var next reference.Link
 	unread := uint64(math.MaxUint64)
 	for unread >= max(oldest, 1) {
-		page, err := g.client.History(ctx, key, client.HistoryOptions{From: next})
+		page, err := h.client.History(ctx, key, client.HistoryOptions{From: next})
 		isOutOfTime := err != nil && ctx.Err() != nil && next.Revision != 0
 		if isOutOfTime || errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrNotKept) {
 			break

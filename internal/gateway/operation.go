@@ -88,7 +88,7 @@ func (c *call) start(op client.Op, then ending) {
 	switch problem := check(op); {
 	case problem != nil:
 		end(nil, problem)
-	case kind != client.Get && !c.seemsToServe(op.Key):
+	case kind != client.Get && !c.lookout.seemsToServe(op.Key):
 		c.probe(op.Key, func() { c.send(op, end) }, func(problem *Problem) { end(nil, problem) })
 	default:
 		c.send(op, end)

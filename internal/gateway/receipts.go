@@ -157,12 +157,12 @@ var (
 	errBefore  = Invalid.Because("give before as a revision, like before=17")
 )
 
-func (g *Gateway) serveReceipts(w http.ResponseWriter, r *http.Request, key []byte) *Problem {
+func (h *historian) serveReceipts(w http.ResponseWriter, r *http.Request, key []byte) *Problem {
 	query, problem := front.Query(r, "before")
 	if problem = cmp.Or(problem, check(client.Op{Key: key})); problem != nil {
 		return problem
 	}
-	if g.receipts == nil {
+	if h.archive == nil {
 		return errNotKept
 	}
 	before, err := strconv.ParseUint(query.Get("before"), 10, 64)
@@ -171,7 +171,7 @@ func (g *Gateway) serveReceipts(w http.ResponseWriter, r *http.Request, key []by
 	} else if err != nil {
 		return errBefore
 	}
-	list, err := g.cfg.Archive.Find(key, before, ReceiptsPage)
+	list, err := h.archive.Find(key, before, ReceiptsPage)
 	if err != nil {
 		return Refused.Because("cannot read the receipts: %v", err)
 	}

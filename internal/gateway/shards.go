@@ -41,9 +41,9 @@ var causes = []client.Cause{
 	client.GoneBack, client.Frozen, client.DisksLost, client.MembersAway, client.NoCouncil, client.NoThirdFirm, client.CutOff, client.Filling, client.Changing, client.Slow,
 }
 
-func (g *Gateway) shards(ctx context.Context) []ShardStatus {
-	polled, list := g.client.Refresh(ctx), []ShardStatus{}
-	c := g.charter()
+func (l *lookout) shards(ctx context.Context) []ShardStatus {
+	polled, list := l.client.Refresh(ctx), []ShardStatus{}
+	c := l.client.Charter()
 	for _, h := range polled.Shards {
 		list = append(list, ShardStatus{h.Shard, h.Epoch, h.Era, names(c, h.Members[:]), names(c, h.StandIns), h.AtHome, h.Serving})
 	}
@@ -104,4 +104,12 @@ func duties(c *charter.Charter, polled client.Status, serversOf func(*client.Sha
 // ListShards lists shards with commas between them.
 func ListShards(shards []charter.Shard) string {
 	return strings.ReplaceAll(strings.Trim(fmt.Sprint(shards), "[]"), " ", ",")
+}
+
+// ailment is why etcd's /health fails: only that no shard serves, which is how a gateway that is cut off sees the union.
+func (l *lookout) ailment() string {
+	if serving(l.client.Status()) > 0 || serving(l.client.Refresh(context.Background())) > 0 {
+		return ""
+	}
+	return "no shard serves this gateway: see `ledgerwatch status`"
 }

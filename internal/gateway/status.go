@@ -94,18 +94,18 @@ type Traffic struct {
 	Council    uint64 `json:"council"`
 }
 
-func (g *Gateway) status(ctx context.Context) Status {
-	polled := g.client.Refresh(ctx)
-	c, seen := g.charter(), g.seen.Load()
+func (l *lookout) status(ctx context.Context) Status {
+	polled := l.client.Refresh(ctx)
+	c, seen := l.client.Charter(), l.seen.Load()
 	status := Status{
 		Name: c.Name(), Union: c.Union().String(), Version: c.Version(), Rules: c.Rules(), Build: program.This(),
-		Firm: c.FirmName(g.self.Firm), Client: g.self.Name,
+		Firm: c.FirmName(l.self.Firm), Client: l.self.Name,
 		Shards: c.Shards(), Serving: serving(polled), AtHome: countShards(polled, func(h *client.ShardStatus) bool { return h.AtHome }),
 		Stopped: stoppages(polled), Amendment: polled.NeededAmendment(c),
 		StandIns: duties(c, polled, func(h *client.ShardStatus) []charter.ID { return h.StandIns }),
 		Filling:  duties(c, polled, func(h *client.ShardStatus) []charter.ID { return h.Filling }),
 		Council:  describeCouncil(polled),
-		Servers:  []ServerStatus{}, AuditLag: polled.AuditLag.Seconds(), Sent: Traffic(g.client.Sent()),
+		Servers:  []ServerStatus{}, AuditLag: polled.AuditLag.Seconds(), Sent: Traffic(l.client.Sent()),
 	}
 	status.Warnings = append(status.Council.warnings(), clockWarnings(polled.Servers)...)
 	status.Warnings = append(status.Warnings, rulesWarnings(c, polled.Servers)...)

@@ -46,7 +46,7 @@ func checkTxn(txn *client.Txn) *Problem {
 // sendTxn first probes those of some keys whose shards did not serve at the last look.
 func (c *call) sendTxn(txn client.Txn, keys [][]byte, then func(*client.TxnResult, *Problem)) {
 	fail := func(problem *Problem) { then(nil, problem) }
-	if keys = slices.DeleteFunc(keys, c.seemsToServe); len(keys) > 0 {
+	if keys = slices.DeleteFunc(keys, c.lookout.seemsToServe); len(keys) > 0 {
 		c.probe(keys[0], func() { c.sendTxn(txn, keys[1:], then) }, fail)
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
+	"time"
 
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/evidence"
@@ -31,6 +32,13 @@ type Page struct {
 type Version struct {
 	evidence.SignedWrite
 	Value
+}
+
+// A historian answers about past writes: a key's versions, the receipts that were kept (receipts.go), and where those two differ (missing.go).
+type historian struct {
+	client  *client.Client
+	archive Archive // nil unless receipts are kept
+	timeout time.Duration
 }
 
 // pageValueBytes is the size of values after which a [Page] ends.
@@ -73,11 +81,11 @@ func parseHistoryQuery(r *http.Request) (options client.HistoryOptions, asJSON b
 }
 
 // fetchHistory counts a long page towards its caller's share before fetching it. Most are short, and need no more than any call.
-func (g *Gateway) fetchHistory(ctx context.Context, w http.ResponseWriter, key []byte, options client.HistoryOptions) (*evidence.History, error) {
+func (h *historian) fetchHistory(ctx context.Context, w http.ResponseWriter, key []byte, options client.HistoryOptions) (*evidence.History, error) {
 	const short, versionBytes = 16, 1 << 10
 	limit := cmp.Or(options.Limit, evidence.MaxPage)
 	options.Limit = min(limit, short)
-	history, err := g.client.History(ctx, key, options)
+	history, err := h.client.History(ctx, key, options)
 	switch {
 	case err != nil || limit <= short || len(history.Versions) < short:
 		return history, err
@@ -85,11 +93,11 @@ func (g *Gateway) fetchHistory(ctx context.Context, w http.ResponseWriter, key [
 		return nil, front.ErrCrowded
 	}
 	options.Limit = limit
-	return g.client.History(ctx, key, options)
+	return h.client.History(ctx, key, options)
 }
 
 // fetchValues ends a history before its values are too many, and returns those. One that has expired is nil.
-func (g *Gateway) fetchValues(ctx context.Context, w http.ResponseWriter, history *evidence.History) ([][]byte, *Problem) {
+func (h *historian) fetchValues(ctx context.Context, w http.ResponseWriter, history *evidence.History) ([][]byte, *Problem) {
 	bytes := 0
 	for i, v := range history.Versions {
 		if bytes >= pageValueBytes {
@@ -101,21 +109,21 @@ func (g *Gateway) fetchValues(ctx context.Context, w http.ResponseWriter, histor
 	if !front.Hold(w, bytes) {
 		return nil, front.ErrCrowded
 	}
-	values, err := g.client.Values(ctx, history.Versions)
+	values, err := h.client.Values(ctx, history.Versions)
 	if err != nil {
 		return nil, explain(client.Get, false, err)
 	}
 	return values, nil
 }
 
-func (g *Gateway) serveHistory(w http.ResponseWriter, r *http.Request, key []byte) *Problem {
+func (h *historian) serveHistory(w http.ResponseWriter, r *http.Request, key []byte) *Problem {
 	options, asJSON, problem := parseHistoryQuery(r)
 	if problem = cmp.Or(check(client.Op{Key: key}), problem); problem != nil {
 		return problem
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), g.cfg.Timeout)
+	ctx, cancel := context.WithTimeout(r.Context(), h.timeout)
 	defer cancel()
-	history, err := g.fetchHistory(ctx, w, key, options)
+	history, err := h.fetchHistory(ctx, w, key, options)
 	if errors.Is(err, client.ErrNotKept) {
 		return errExpired
 	} else if err != nil {
@@ -123,7 +131,7 @@ func (g *Gateway) serveHistory(w http.ResponseWriter, r *http.Request, key []byt
 	}
 	var values [][]byte
 	if r.URL.Query().Has("values") {
-		if values, problem = g.fetchValues(ctx, w, history); problem != nil {
+		if values, problem = h.fetchValues(ctx, w, history); problem != nil {
 			return problem
 		}
 	}
@@ -133,10 +141,10 @@ func (g *Gateway) serveHistory(w http.ResponseWriter, r *http.Request, key []byt
 		w.Header().Set(NextHeader, page.Next)
 	}
 	if !asJSON {
-		return send(w, "application/octet-stream", evidence.File(g.charter(), history))
+		return send(w, "application/octet-stream", evidence.File(h.client.Charter(), history))
 	}
 	for _, v := range history.Versions {
-		page.Writes = append(page.Writes, Version{SignedWrite: evidence.Show(g.charter(), v)})
+		page.Writes = append(page.Writes, Version{SignedWrite: evidence.Show(h.client.Charter(), v)})
 	}
 	for i, value := range values {
 		if value != nil {
