@@ -3,12 +3,15 @@ package main
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
 
 	"quayside.example/ledgerwatch/client"
 )
@@ -51,7 +54,9 @@ func (d *door) Start(op client.Op, timeout time.Duration, done func(*client.Resu
 		ctx, cancel := context.WithDeadline(context.Background(), deadline)
 		defer cancel()
 		r, err := d.do(ctx, op)
-		if err != nil {
+		if status.Code(err) == codes.Unavailable && strings.Contains(err.Error(), client.ErrOverloaded.Error()) {
+			err = client.ErrOverloaded
+		} else if err != nil {
 			err = fmt.Errorf("%w: %w", client.ErrUnknown, err)
 		}
 		done(r, err)

@@ -46,6 +46,7 @@ func main() {
 		return json.Unmarshal([]byte("["+list+"]"), &o.then)
 	})
 	flag.DurationVar(&o.load.Duration, "duration", 30*time.Second, "how long to keep that up")
+	flag.DurationVar(&o.load.Timeout, "timeout", bench.DefaultTimeout, "when a call is given up")
 	flag.Func("mix", "the percentages of gets, inserts, puts and swaps (default the peak's)", func(text string) (err error) {
 		o.load.Mix, err = bench.ParseMix(text)
 		return err
@@ -104,6 +105,9 @@ func show(name string, r *bench.Report) error {
 	}
 	if r.Changes > 0 {
 		fmt.Fprintf(os.Stderr, "  %-21s %d changes, %.0f / %.0f ms\n", "the watchers", r.Changes, r.WatchP50, r.WatchP99)
+	}
+	if r.Overloaded > 0 {
+		fmt.Fprintf(os.Stderr, "  %-21s %d, 99%% within %.0f ms\n", "refused for overload", r.Overloaded, r.RefusalP99)
 	}
 	if r.Lone != nil {
 		fmt.Fprintf(os.Stderr, "  %-21s %v\n", "the lone caller", r.Lone)
