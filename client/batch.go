@@ -20,14 +20,11 @@ const (
 	calmFor  = 24 * time.Millisecond // with fewer, and batching stops
 )
 
-// runSweep hears a sweep's replies, and sends a batch if one is due. There may be several sweeps in an interval.
+// runSweep hears a sweep's replies, and sends a batch once in each round of the sweepers.
 func (c *Client) runSweep(e loop.Event) {
-	began := c.loop.Now()
-	e.Run(c.session.Handle)
-	if began < c.batchedAt+c.interval*2/3 {
+	if e.Run(c.session.Handle); !e.First {
 		return
 	}
-	c.batchedAt = began
 	c.take()
 	c.flush()
 	if c.loop.Now() >= c.tickedAt+session.TickEvery-c.interval/2 {
@@ -49,6 +46,9 @@ func (c *Client) flush() {
 		}
 		c.intervals.Measure(now)
 		c.interval = c.intervals.Interval()
+	}
+	if c.isBehind { // however idle the rest of the machine is
+		c.interval = c.intervals.Longest
 	}
 	c.loop.SetInterval(c.interval)
 	if batching := c.interval != 0; batching != (was != 0) {

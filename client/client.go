@@ -16,6 +16,7 @@ import (
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/internal/window"
 	"quayside.example/ledgerwatch/keys"
 )
 
@@ -48,7 +49,8 @@ type Client struct {
 	saving sync.WaitGroup
 
 	mu       sync.Mutex
-	started  []started // operations that the client's goroutine has not taken yet
+	entrance window.Entrance[started] // operations that the client's goroutine has not taken yet
+	refused  []func(*Result, error)
 	closed   bool
 	batching bool // so an operation that is started need wake nobody
 
@@ -58,9 +60,9 @@ type Client struct {
 	session   *session.Session
 	intervals loop.Pace
 	interval  time.Duration // 0 while each operation is sent at once
-	batchedAt time.Duration
 	busyUntil time.Duration // when batching stops, unless many operations are under way by then
-	spare     []started
+	round     []window.Entry[started]
+	isBehind  bool         // that has left operations waiting
 	ticker    *time.Ticker // stopped while the client batches
 	tickedAt  time.Duration
 	waiters   []func() (done bool)

@@ -122,45 +122,13 @@ func (c *Client) Create(ctx context.Context, key, value []byte) (*Result, error)
 	return c.CompareAndSwap(ctx, key, 0, value)
 }
 
-type started struct {
-	op      Op
-	timeout time.Duration
-	done    func(*Result, error)
-	txn     func() // if it is set, it starts a transaction in place of all that
-}
-
-// maxStarted bounds the operations that wait for the client's goroutine.
-const maxStarted = 1 << 16
-
 // Start begins an operation and returns at once. It retries for up to timeout,
 // and calls done exactly once, usually on the client's own goroutine: done must be
 // quick, and may call nothing of the client's but Start.
 func (c *Client) Start(op Op, timeout time.Duration, done func(*Result, error)) {
-	err := op.Check()
-	if err == nil {
-		err = c.hand(started{op: op, timeout: timeout, done: done})
-	}
-	if err != nil {
+	if err := op.Check(); err != nil {
 		done(nil, err)
+		return
 	}
-}
-
-// hand leaves an operation for the client's goroutine to take.
-func (c *Client) hand(s started) (err error) {
-	first := false
-	c.mu.Lock()
-	switch {
-	case c.closed:
-		err = session.ErrClosed
-	case len(c.started) >= maxStarted:
-		err = ErrOverloaded
-	default:
-		c.started = append(c.started, s)
-		first = len(c.started) == 1 && !c.batching
-	}
-	c.mu.Unlock()
-	if first {
-		signal(c.wake)
-	}
-	return err
+	c.hand(started{op: op, done: done}, timeout)
 }

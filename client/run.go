@@ -25,11 +25,13 @@ func (c *Client) run() {
 		case <-c.ticker.C:
 			c.tick()
 		case <-c.stop:
-			c.take()
 			c.session.Abandon()
+			for c.take(); c.isBehind; {
+				c.take()
+			}
 			return
 		}
-		if c.interval == 0 && !c.session.Idle() {
+		if c.interval == 0 && (c.isBehind || !c.session.Idle()) {
 			c.flush()
 		}
 	}
@@ -39,23 +41,6 @@ func (c *Client) tick() {
 	c.tickedAt = c.loop.Now()
 	c.session.Tick()
 	c.waiters = slices.DeleteFunc(c.waiters, func(done func() bool) bool { return done() })
-}
-
-// take hands the session the operations that were started.
-func (c *Client) take() {
-	c.mu.Lock()
-	batch := c.started
-	c.started = c.spare[:0]
-	c.mu.Unlock()
-	for _, s := range batch {
-		if s.txn != nil {
-			s.txn()
-		} else {
-			c.session.Start(s.op, s.timeout, s.done)
-		}
-	}
-	clear(batch)
-	c.spare = batch
 }
 
 // signal fills a channel of capacity one, and reports whether it was empty.

@@ -118,9 +118,10 @@ func (c *Client) transact(txn Txn, deadline time.Time, done func(*TxnResult, err
 		}
 		go func() { done(c.readBefore(r, &txn, deadline)) }()
 	}
-	if err := c.hand(started{txn: func() { c.session.StartTxn(txn, time.Until(deadline), ended) }}); err != nil {
-		done(nil, err)
-	}
+	c.hand(started{
+		txn:  func() { c.session.StartTxn(txn, time.Until(deadline), ended) },
+		done: func(_ *Result, err error) { done(nil, err) },
+	}, time.Until(deadline))
 }
 
 func (c *Client) readBefore(r *TxnResult, txn *Txn, deadline time.Time) (*TxnResult, error) {

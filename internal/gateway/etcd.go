@@ -51,10 +51,10 @@ const (
 func (g *Gateway) etcdServer() *grpcserver.Server {
 	return &grpcserver.Server{
 		Methods: map[string]func(*grpcserver.Call){
-			pb.KV_Range_FullMethodName:       method(g, (*rpc).get),
-			pb.KV_Put_FullMethodName:         method(g, (*rpc).put),
-			pb.KV_DeleteRange_FullMethodName: method(g, (*rpc).delete),
-			pb.KV_Txn_FullMethodName:         method(g, (*rpc).txn),
+			pb.KV_Range_FullMethodName:       g.shedding(client.Get, method(g, (*rpc).get)),
+			pb.KV_Put_FullMethodName:         g.shedding(client.Put, method(g, (*rpc).put)),
+			pb.KV_DeleteRange_FullMethodName: g.shedding(client.Delete, method(g, (*rpc).delete)),
+			pb.KV_Txn_FullMethodName:         g.shedding(txnKind, method(g, (*rpc).txn)),
 
 			pb.Cluster_MemberList_FullMethodName: method(g, (*rpc).memberList),
 			pb.Maintenance_Status_FullMethodName: method(g, (*rpc).endpointStatus),
@@ -64,6 +64,20 @@ func (g *Gateway) etcdServer() *grpcserver.Server {
 		Streams:  map[string]func(context.Context, *grpcserver.Stream) error{pb.Watch_Watch_FullMethodName: g.serveWatches},
 		Metadata: []string{ReceiptMetadata, IdempotencyMetadata}, Page: front.EtcdPages(g.lookout.ailment),
 		Unknown: unknownMethod, InDoubt: inDoubt, Handshake: front.GreetTimeout, MaxRequest: maxMessage, MaxCalls: maxStreams,
+	}
+}
+
+// shedding refuses calls undecoded while the gateway is behind. Whatever a refusal costs is taken from the calls that are served.
+func (g *Gateway) shedding(kind client.Kind, serve func(*grpcserver.Call)) func(*grpcserver.Call) {
+	refusal := statusOf(errBehind)
+	return func(c *grpcserver.Call) {
+		if !g.client.Shed(g.timeoutFor(c.Deadline)) {
+			serve(c)
+			return
+		}
+		g.metrics.observe(etcdDoor, kind, Refused, 0)
+		g.history.observe(kind, errBehind, 0)
+		c.End(nil, refusal)
 	}
 }
 

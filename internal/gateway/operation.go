@@ -41,6 +41,7 @@ var (
 			WithCode(http.StatusRequestEntityTooLarge)
 	errReused = Invalid.Because("%v", client.ErrReused).WithCode(http.StatusUnprocessableEntity)
 	errFuture = Invalid.Because("that revision is in the future: give one that a write, a listing or a snapshot has returned")
+	errBehind = Refused.Because("%v; it is safe to send again", session.ErrBehind)
 	errLate   = Refused.Because("%v (its time ran out before it was sent); it is safe to send again", client.ErrRefused)
 )
 
@@ -68,12 +69,16 @@ type ending func(*client.Result, *Problem)
 // ends a little sooner, so that the caller hears whether a write was refused or is in
 // doubt. The client keeps that time with one ticker, so a call needs no timer.
 func (g *Gateway) deadlineFor(givesUp time.Time) time.Time {
-	now, timeout := time.Now(), g.cfg.Timeout
+	return time.Now().Add(g.timeoutFor(givesUp))
+}
+
+func (g *Gateway) timeoutFor(givesUp time.Time) time.Duration {
+	timeout := g.cfg.Timeout
 	if !givesUp.IsZero() {
-		left := givesUp.Sub(now)
+		left := time.Until(givesUp)
 		timeout = min(timeout, left-min(left/10, 250*time.Millisecond))
 	}
-	return now.Add(timeout - min(timeout/4, 2*session.TickEvery))
+	return timeout - min(timeout/4, 2*session.TickEvery)
 }
 
 // start begins one operation, whose bytes must not change afterwards.
@@ -113,6 +118,10 @@ func (c *call) send(op client.Op, then ending) {
 	timeout := time.Until(c.deadline)
 	if timeout <= 0 || c.caller.Gone() {
 		then(nil, errLate)
+		return
+	}
+	if c.door == httpDoor && c.client.Shed(timeout) {
+		then(nil, errBehind)
 		return
 	}
 	if c.receipts != nil && op.Kind != client.Get {

@@ -47,6 +47,7 @@ type Event struct {
 	Frame frame.Frame
 	Call  func()
 	Sweep bool
+	First bool // it is the first sweeper's, of which there is one in each interval
 
 	source  *source // if it is a frame that has taken a place
 	large   bool

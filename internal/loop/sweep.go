@@ -37,8 +37,9 @@ func sweepersFor(self *charter.Member, c *charter.Charter) int {
 
 type sweeper struct {
 	*Loop
-	conns *transport.Sweeper
-	begun chan struct{} // signalled when the interval stops being 0
+	conns   *transport.Sweeper
+	isFirst bool
+	begun   chan struct{} // signalled when the interval stops being 0
 	// unrun has a token for each sweep that the owner has yet to run. A server's sweeps wait for
 	// it, so that its senders are held back. A client's may be one ahead, and overlap with its work.
 	unrun chan struct{}
@@ -63,7 +64,7 @@ func (l *Loop) startSweeper(conns *transport.Sweeper) {
 		ahead = 1
 	}
 	b := &sweeper{
-		Loop: l, conns: conns, begun: make(chan struct{}, 1), unrun: make(chan struct{}, ahead),
+		Loop: l, conns: conns, isFirst: len(l.sweepers) == 0, begun: make(chan struct{}, 1), unrun: make(chan struct{}, ahead),
 		batch: l.Checker.NewBatch(), keptOut: map[charter.ID]time.Duration{},
 	}
 	l.sweepers = append(l.sweepers, b)
@@ -181,7 +182,7 @@ func (b *sweeper) deliver() {
 	}
 	clear(b.heard)
 	b.heard = b.heard[:0]
-	b.Post(Event{Sweep: true, events: events, unrun: b.unrun})
+	b.Post(Event{Sweep: true, First: b.isFirst, events: events, unrun: b.unrun})
 }
 
 // decodeAgain looks for the frames that spoiled a batch. Such a frame may be valid, as an entry can hold a badly signed request.

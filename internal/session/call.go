@@ -70,7 +70,7 @@ func (c *call) inDoubt() bool {
 // Start begins an operation that has passed its Check, and calls done exactly once. That may call Start, and nothing else of the session's.
 func (s *Session) Start(op Op, timeout time.Duration, done func(*Result, error)) {
 	h, now := &s.shards[s.charter().ShardOf(op.Key)], s.host.Now()
-	if err := s.admit(h, now); err != nil {
+	if err := s.admit(h, timeout, now); err != nil {
 		done(nil, err)
 		return
 	}
@@ -125,9 +125,9 @@ func (s *Session) salted(data []byte) reference.Value {
 }
 
 // admit returns why a shard can take no new call, or nil.
-func (s *Session) admit(h *shard, now time.Duration) error {
+func (s *Session) admit(h *shard, timeout, now time.Duration) error {
 	err := s.bars(h)
-	if err == nil && h.isSwamped(now) {
+	if err == nil && !h.admits(timeout, now) {
 		h.noteShed(now)
 		return ErrOverloaded
 	}

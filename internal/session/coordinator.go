@@ -39,7 +39,7 @@ func (s *Session) StartTxn(txn Txn, timeout time.Duration, done func(*TxnResult,
 	var doubtful []charter.Shard
 	for _, shard := range a.shards {
 		h := &s.shards[shard]
-		if err := s.admit(h, now); err != nil {
+		if err := s.admit(h, timeout, now); err != nil {
 			done(nil, err)
 			return
 		}

@@ -195,7 +195,7 @@ func (s *Session) order(r *directRead, now time.Duration) {
 	s.underWay--
 	err := s.bars(r.shard)
 	if c.read != nil {
-		err = s.admit(r.shard, now)
+		err = s.admit(r.shard, r.deadline-now, now)
 	}
 	if err != nil {
 		c.done(nil, err)
@@ -291,7 +291,7 @@ func (s *Session) accept(r *directRead, now time.Duration) (ok bool) {
 		r.lineup.window.Answered(r.ticket, 1, now)
 	}
 	s.land(r)
-	if h.flow.goesOn(now); h.calls[flying].first == nil {
+	if h.noteWork(1, now); h.calls[flying].first == nil {
 		h.quietSince = now
 	}
 	s.sample(nil, r, len(shown.Value))

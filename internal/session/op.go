@@ -49,8 +49,10 @@ var (
 	ErrDenied     = fmt.Errorf("%w: the charter's access rules forbid it to this client; changing them takes an amendment", ErrRefused)
 	ErrReused     = fmt.Errorf("%w: this firm has used the idempotency key for a different write to this key; draw a new one for each write", ErrRefused)
 	ErrOverloaded = fmt.Errorf("%w: overloaded; send fewer operations", ErrRefused)
-	ErrGoneBack   = fmt.Errorf("%w: the shard has lost writes that were final; see `ledgerwatch status`", ErrRefused)
-	ErrClosed     = fmt.Errorf("%w: the client is closed", ErrRefused)
+	// ErrBehind is the ErrOverloaded of a client that cannot keep up with its own callers.
+	ErrBehind   = fmt.Errorf("%w (this client or gateway is short of processor time)", ErrOverloaded)
+	ErrGoneBack = fmt.Errorf("%w: the shard has lost writes that were final; see `ledgerwatch status`", ErrRefused)
+	ErrClosed   = fmt.Errorf("%w: the client is closed", ErrRefused)
 )
 
 // Check returns why no server would take the operation, or nil.

@@ -153,3 +153,73 @@ func TestALightClientIsRefusedNothingForTheQueueOfOthers(t *testing.T) {
 		t.Error("every write should be served")
 	}
 }
+
+// A queuedLeader answers its calls in order, at a fixed rate.
+type queuedLeader struct {
+	*world
+	queue []frame.Call
+}
+
+func newQueuedLeader(t *testing.T) *queuedLeader {
+	t.Helper()
+	l := &queuedLeader{world: newWorld(t, 1)}
+	l.onCalls(func(to charter.ID, calls []frame.Call) bool {
+		if to == l.members(0)[0] {
+			l.queue = append(l.queue, calls...)
+		}
+		return true
+	})
+	return l
+}
+
+// offer starts so many calls at each tick, and answers so many.
+func (l *queuedLeader) offer(d time.Duration, calls, answers int) (started []*outcome) {
+	for range d / session.TickEvery {
+		for range calls {
+			started = append(started, l.start(get("k")))
+		}
+		l.run(session.TickEvery)
+		n := min(len(l.queue), answers)
+		l.serveCalls(l.members(0)[0], l.queue[:n])
+		l.queue = l.queue[n:]
+	}
+	return started
+}
+
+func TestWhatAPauseHasPiledUpIsServed(t *testing.T) {
+	const capacity, load = 15, 10
+	for _, pause := range []time.Duration{400 * time.Millisecond, 900 * time.Millisecond, 3 * time.Second} {
+		for _, failsOver := range []bool{false, true} {
+			l := newQueuedLeader(t)
+			all := slices.Concat(l.offer(time.Second, load, capacity), l.offer(pause, load, 0))
+			if failsOver {
+				l.replaceLeader(0)
+				l.queue = nil
+			}
+			all = append(all, l.offer(2*pause+time.Second, load, capacity)...)
+			l.offer(time.Second, 0, capacity)
+			if failed := slices.DeleteFunc(all, func(o *outcome) bool { return o.ended && o.err == nil }); len(failed) > 0 {
+				t.Errorf("after %v (a failover: %t), %d calls failed, such as with %v", pause, failsOver, len(failed), failed[0].err)
+			}
+		}
+	}
+}
+
+func TestTheExcessIsRefusedAtOnce(t *testing.T) {
+	const capacity = 20
+	l := newQueuedLeader(t)
+	l.offer(time.Second, capacity/2, capacity)
+	during := l.offer(6*time.Second, 3*capacity, capacity)
+	l.offer(time.Second, 0, capacity)
+	refused := 0
+	for _, o := range during {
+		if errors.Is(o.err, session.ErrOverloaded) && o.took <= session.TickEvery {
+			refused++
+		} else if !o.ended || o.err != nil {
+			t.Fatalf("a call ended after %v with %v", o.took, o.err)
+		}
+	}
+	if refused > len(during)*2/3 {
+		t.Errorf("%d of %d calls were refused", refused, len(during))
+	}
+}

@@ -55,7 +55,7 @@ func (s *Session) noteAnswer(c *call, bringer *peer, now time.Duration) {
 		s.latency += (now - c.last.at - s.latency) / 64
 		h.lineup.window.Answered(c.last.ticket, weight(c), now)
 	}
-	h.flow.goesOn(now)
+	h.noteWork(weight(c), now)
 	h.flow.took, h.flow.lapsed = now-c.last.at, false
 }
 
@@ -72,7 +72,7 @@ func (s *Session) restart(h *shard, now time.Duration) {
 	for c := range h.calls[resending].all {
 		c.last, c.turnedAway = attempt{}, 0
 	}
-	isOverloaded := h.flow.hasShedWithin(overloadFor, now)
+	isOverloaded := h.backlog.HasRefusedWithin(overloadFor, now)
 	if s.seat(h, isOverloaded); !isOverloaded {
 		h.flow = flow{}
 	}
@@ -107,7 +107,7 @@ func (s *Session) turnAway(c *call, by *peer, now time.Duration) {
 	}
 	h.lineup.window.TurnedAway(c.last.ticket, now)
 	h.pausedUntil = max(h.pausedUntil, now+busyPause<<min(c.turnedAway, 3))
-	h.flow.goesOn(now)
+	h.noteWork(0, now)
 	c.turnedAway++
 	s.resend(c)
 }

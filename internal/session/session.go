@@ -192,6 +192,9 @@ func (s *Session) Tick() {
 // UnderWay counts the calls that have not ended.
 func (s *Session) UnderWay() int { return s.underWay }
 
+// Latency returns about how long a call takes once it has been sent.
+func (s *Session) Latency() time.Duration { return s.latency }
+
 func (s *Session) charter() *charter.Charter { return s.checker.Charter() }
 
 func (s *Session) peer(id charter.ID) *peer {

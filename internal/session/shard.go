@@ -5,6 +5,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/window"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -22,14 +23,17 @@ type shard struct {
 	changes int    // that it gave to the last batch of any watch
 	anyKey  []byte // of this shard, once one is needed
 
-	calls    [ended]list // by state, each in the order of entering it
-	count    int
-	dueAt    time.Duration // no call's deadline is earlier
-	numbers  numbers
-	lineup   *lineup // nil until an epoch is known
-	inFlight int     // the weight of its flying calls
-	expected int     // transactions that have begun, and have yet to come here
-	flow     flow
+	calls     [ended]list // by state, each in the order of entering it
+	count     int
+	dueAt     time.Duration // no call's deadline is earlier
+	numbers   numbers
+	lineup    *lineup // nil until an epoch is known
+	inFlight  int     // the weight of its flying calls
+	expected  int     // transactions that have begun, and have yet to come here
+	flow      flow
+	queued    int // what its calls that wait for room count for
+	backlog   window.Backlog
+	busySince time.Duration // it has had calls
 	progress
 
 	isActive, isWaiting bool // listed as such in the Session, and in its line-up
@@ -63,7 +67,10 @@ func (h *shard) isLedBy(server charter.ID) bool {
 // add takes a new call.
 func (h *shard) add(c *call, now time.Duration) {
 	if h.count == 0 {
-		h.quietSince = now
+		h.quietSince, h.busySince = now, now
+	}
+	if h.queued == 0 {
+		h.backlog.Emptied(now)
 	}
 	h.count++
 	h.dueAt = min(h.dueAt, c.deadline)
@@ -71,6 +78,20 @@ func (h *shard) add(c *call, now time.Duration) {
 		c.state = newWrite
 	}
 	h.calls[c.state].push(c)
+	h.queued += c.queuedWeight()
+}
+
+// queuedWeight returns what a call counts for while it waits for room, and otherwise 0.
+func (c *call) queuedWeight() int {
+	const stepsOfTxn = 3
+	switch c.state {
+	case newRead, newWrite, resending:
+		return weight(c)
+	case queuedTxn:
+		return stepsOfTxn
+	default:
+		return 0
+	}
 }
 
 // move is the only way in which a call changes its state.
@@ -80,7 +101,9 @@ func (h *shard) move(c *call, to state) {
 		h.inFlight -= weight(c)
 		h.lineup.window.Give(weight(c))
 	}
+	h.queued -= c.queuedWeight()
 	c.state = to
+	h.queued += c.queuedWeight()
 	if to == ended {
 		h.count--
 		return

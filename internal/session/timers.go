@@ -32,8 +32,7 @@ var clientWindow = window.Limits{Spare: 4, Burst: 1024, Target: 250 * time.Milli
 
 // Shedding.
 const (
-	shedAfter = time.Second // a call may usually wait so long for a shard that is at work
-	flowGap   = time.Second // a shard that has said nothing for so long is not at work, unless its answers are that slow
+	flowGap = time.Second // a shard that has said nothing for so long is not at work, unless its answers are that slow
 	// overloadFor is how long an overload is taken to last after a call was shed. It covers the stall before a new epoch.
 	overloadFor = 5 * time.Second
 	// For sharedOverloadFor it counts for the other shards of the line-up too, so that each need not keep calls waiting to find out.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"quayside.example/ledgerwatch/internal/window"
 )
 
 // A txnGate lets no more transactions across shards be under way than have ended lately, so that each takes about that long at most.
@@ -17,6 +19,7 @@ type txnGate struct {
 	ended    float64 // about so many have, lately
 	quickest time.Duration
 	flow     flow
+	backlog  window.Backlog
 }
 
 // A gated attempt has been in its list since some time.
@@ -34,8 +37,17 @@ func (g *txnGate) enter(a *txnAttempt) {
 		a.begin()
 		return
 	}
-	g.waiting = append(g.waiting, gated{a, a.s.host.Now()})
-	g.release(a.s.host.Now())
+	now := a.s.host.Now()
+	if len(g.waiting) == 0 {
+		g.backlog.Emptied(now)
+	}
+	if g.flow.isAtWork(now) && !g.backlog.Admits(len(g.waiting), a.deadline-now, false, now) {
+		g.backlog.Refused(now)
+		a.fail(errGated)
+		return
+	}
+	g.waiting = append(g.waiting, gated{a, now})
+	g.release(now)
 }
 
 func (g *txnGate) release(now time.Duration) {
@@ -51,14 +63,15 @@ func (g *txnGate) tick(now time.Duration) {
 	g.passed = slices.DeleteFunc(g.passed, func(a gated) bool {
 		if a.isOver && a.tally.IsDecided() {
 			g.ended, g.quickest = g.ended+1, min(cmp.Or(g.quickest, MaxTimeout), now-a.since)
+			g.backlog.Served(1, now-max(g.flow.last, a.since), now)
 			g.flow.goesOn(now)
 		}
 		return a.isOver || now-a.since > longestLife || a.isInOutage(now)
 	})
 	g.refuse(errGated, func(a gated) bool {
-		isShed := g.flow.isAtWork(now) && g.flow.hasOutlasted(&call{startedAt: a.since, deadline: a.deadline}, g.flow.hasShedWithin(overloadFor, now), now)
+		isShed := g.flow.hasOutlasted(a.since, a.deadline)
 		if isShed {
-			g.flow.shedAt = now
+			g.backlog.Refused(now)
 		}
 		return isShed || now >= a.deadline
 	})

@@ -11,7 +11,7 @@ import (
 func weight(c *call) int { return window.Weight(len(c.value)) }
 
 // A lineup is three servers, of which the first leads. Its shards wait in the same queues and stall for the same faults,
-// so they share one window, for resends too. Other calls wait here, and are refused if that takes long.
+// so they share one window, for resends too. Other calls wait here, or are refused if that would take long.
 // So the load on a server grows neither with the excess nor with the number of its shards.
 type lineup struct {
 	servers [charter.Seats]charter.ID
@@ -59,23 +59,35 @@ func (h *shard) isHeld(now time.Duration) bool {
 	return now < h.pausedUntil || h.inFlight >= clientWindow.Burst || h.inFlight > 0 && h.probes > 0 && h.calls[resending].first == nil
 }
 
-// isSwamped reports whether a new call would only wait to be shed. To refuse it at once costs far less.
-func (h *shard) isSwamped(now time.Duration) bool {
-	return h.flow.isAtWork(now) && h.isOverloaded(now) && h.lineup.window.Room() <= 0 && h.count >= 2*(h.inFlight+clientWindow.Spare)
+// admits reports whether a new call may wait here. In an outage any may. A refusal at a shard that shares the window counts here too.
+func (h *shard) admits(timeout, now time.Duration) bool {
+	if !h.flow.isAtWork(now) {
+		return true
+	}
+	l := h.lineup
+	isOverloaded := l.shedAt != 0 && now-l.shedAt < sharedOverloadFor
+	return h.backlog.Admits(h.queued-max(l.window.Room(), 0), timeout, isOverloaded, now)
 }
 
-// isOverloaded reports whether an overload has proved to last: here, or just now at a shard that shares the window.
-func (h *shard) isOverloaded(now time.Duration) bool {
-	return h.flow.hasShedWithin(overloadFor, now) || h.lineup.shedAt != 0 && now-h.lineup.shedAt < sharedOverloadFor
+func (h *shard) noteShed(now time.Duration) {
+	h.backlog.Refused(now)
+	h.lineup.shedAt = now
 }
 
-func (h *shard) noteShed(now time.Duration) { h.flow.shedAt, h.lineup.shedAt = now, now }
+// noteWork notes that a shard has answered a weight of calls, or has turned one away.
+func (h *shard) noteWork(weight int, now time.Duration) {
+	var pause time.Duration
+	if silence := now - max(h.flow.last, h.busySince); h.count > 0 && silence > 2*h.flow.took { // or it is merely slow
+		pause = silence
+	}
+	h.backlog.Served(weight, pause, now)
+	h.flow.goesOn(now)
+}
 
 // A flow is a shard's latest run of being at work: of answering calls, or of turning them away. A call that waits
 // through one does so for the load alone. The time of an outage does not count, so what that has piled up can drain.
 type flow struct {
 	since, last time.Duration
-	shedAt      time.Duration // when a call was last shed, or 0
 	took        time.Duration // by the last answer
 	lapsed      bool          // since then, a call that was sent has run out of time
 }
@@ -88,8 +100,6 @@ func (f *flow) isAtWork(now time.Duration) bool { return f.last != 0 && now-f.la
 // isSlow reports whether the calls that have waited longest may have too little time left to be answered.
 func (f *flow) isSlow() bool { return f.lapsed || f.took > flowGap }
 
-func (f *flow) hasShedWithin(d, now time.Duration) bool { return f.shedAt != 0 && now-f.shedAt < d }
-
 func (f *flow) goesOn(now time.Duration) {
 	if !f.isAtWork(now) {
 		f.since = now
@@ -97,28 +107,20 @@ func (f *flow) goesOn(now time.Duration) {
 	f.last = now
 }
 
-// hasOutlasted reports whether a call has waited through enough of the flow to be refused. In an overload
-// that has proved to last, that is soon: a long queue would only delay the answers and the refusals alike.
-func (f *flow) hasOutlasted(c *call, isOverloaded bool, now time.Duration) bool {
-	timeout := c.deadline - c.startedAt
-	allowed := min(max(shedAfter, timeout/10), timeout/2)
-	if isOverloaded {
-		return now-c.startedAt >= allowed/10
-	}
-	return f.last-max(c.startedAt, f.since) >= allowed
+// hasOutlasted reports whether a call has spent half of its time waiting through the flow.
+func (f *flow) hasOutlasted(startedAt, deadline time.Duration) bool {
+	return f.last-max(startedAt, f.since) >= (deadline-startedAt)/2
 }
 
-// shed refuses the calls that an overload has kept waiting, if they have surely had no effect.
+// shed refuses the oldest calls, if they should not have been admitted and have surely had no effect.
 func (s *Session) shed(h *shard, now time.Duration) {
-	if !h.flow.isAtWork(now) {
-		return
-	}
 	for _, waiting := range [...]state{newRead, newWrite, resending, queuedTxn} {
 		for c := range h.calls[waiting].all {
-			if !c.inDoubt() && h.flow.hasOutlasted(c, h.isOverloaded(now), now) {
-				h.noteShed(now)
-				s.giveUp(c, ErrOverloaded, "it is sent more than it can answer")
+			if c.inDoubt() || !h.flow.hasOutlasted(c.startedAt, c.deadline) {
+				break
 			}
+			h.noteShed(now)
+			s.giveUp(c, ErrOverloaded, "it is sent more than it can answer")
 		}
 	}
 }

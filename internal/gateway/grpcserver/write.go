@@ -227,8 +227,10 @@ func (c *conn) finish(call *Call) {
 
 // escape writes a reason as gRPC's header demands.
 func escape(reason string) string {
+	reason = reason[:min(len(reason), maxReason)]
 	var b strings.Builder
-	for _, c := range []byte(reason[:min(len(reason), maxReason)]) {
+	b.Grow(len(reason))
+	for _, c := range []byte(reason) {
 		if c < ' ' || c > '~' || c == '%' {
 			fmt.Fprintf(&b, "%%%02X", c)
 		} else {

@@ -1,0 +1,71 @@
+package window
+
+import "time"
+
+// A Backlog decides which calls may join a queue. One that would wait too long, at the rate at which the queue has lately
+// been served, is refused before any work is spent on it. One that has joined is meant to be served.
+//
+// A long queue alone is no overload, as a burst or a stall leaves one too. So it is first given time to drain.
+// Once a call has been refused, the queue is kept short: a long one would only delay the answers.
+type Backlog struct {
+	rate         float64 // a second
+	served       int     // since that was reckoned
+	reckonedAt   time.Duration
+	patientUntil time.Duration
+	refusedAt    time.Duration // or 0
+}
+
+const (
+	// A call may wait for usualWait, or a tenth of its time if that is more, but never for more than half.
+	// For strictFor after a refusal it may wait a tenth of that.
+	usualWait, strictFor = time.Second, time.Second
+	// Any queue has leastPatience to drain. A stall of that length or more earns it so many times the stall, up to mostPatience.
+	// At two thirds of capacity it needs twice the stall.
+	leastPatience, timesStall, mostPatience = 500 * time.Millisecond, 3, 10 * time.Second
+
+	// The rate rises at once and falls slowly, so that a moment's slowness refuses nothing.
+	reckonEvery, fallWeight = 200 * time.Millisecond, 0.125
+	// spareRate is added to it, since a few calls say little of what could be served.
+	spareRate = 16
+)
+
+// Served notes that some calls have been served, after a pause in which none was though there were some.
+func (b *Backlog) Served(n int, pause, now time.Duration) {
+	if pause >= leastPatience {
+		b.patientUntil = max(b.patientUntil, now+min(timesStall*pause, mostPatience))
+	}
+	b.served += n
+	if elapsed := now - b.reckonedAt; elapsed >= reckonEvery {
+		rate := float64(b.served) / elapsed.Seconds()
+		b.rate, b.served, b.reckonedAt = max(rate, b.rate+fallWeight*(rate-b.rate)), 0, now
+	}
+}
+
+// Emptied notes that no call waits.
+func (b *Backlog) Emptied(now time.Duration) { b.patientUntil = max(b.patientUntil, now+leastPatience) }
+
+// servedIn returns about how many calls are served in a time.
+func (b *Backlog) servedIn(d time.Duration) int { return int((b.rate + spareRate) * d.Seconds()) }
+
+// overdue returns for how long the queue has outlasted its time to drain, which is negative while it has not.
+func (b *Backlog) overdue(now time.Duration) time.Duration { return now - b.patientUntil }
+
+// Admits reports whether a call with a time-out may join so many others. isOverloaded says that an overload is known of in another way.
+func (b *Backlog) Admits(waiting int, timeout time.Duration, isOverloaded bool, now time.Duration) bool {
+	wait := min(max(usualWait, timeout/10), max(timeout/2, 0))
+	if isOverloaded || b.isStrict(now) {
+		return waiting <= b.servedIn(wait/10)
+	}
+	return b.overdue(now) < 0 || waiting <= b.servedIn(wait)
+}
+
+// Refused notes that a call was refused for the load.
+func (b *Backlog) Refused(now time.Duration) { b.refusedAt = now }
+
+// isStrict reports whether the queue is being kept short.
+func (b *Backlog) isStrict(now time.Duration) bool { return b.HasRefusedWithin(strictFor, now) }
+
+// HasRefusedWithin reports whether a call has been refused so lately.
+func (b *Backlog) HasRefusedWithin(d, now time.Duration) bool {
+	return b.refusedAt != 0 && now-b.refusedAt < d
+}

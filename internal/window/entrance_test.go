@@ -1,0 +1,83 @@
+package window_test
+
+import (
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/window"
+)
+
+// A busyClient spends 100 µs on each call that it takes.
+type busyClient struct {
+	entrance    window.Entrance[struct{}]
+	now, freeAt time.Duration
+}
+
+const clientCapacity = 10 // calls in a millisecond
+
+type fates struct {
+	taken, refused, stale int
+	longestWait           time.Duration
+}
+
+// offer has so many calls come in each millisecond, from callers that let no more than a pool of them wait.
+func (c *busyClient) offer(d time.Duration, calls, pool int) (got fates) {
+	const timeout = 10 * time.Second
+	for range d / time.Millisecond {
+		c.now += time.Millisecond
+		for range min(calls, pool-c.entrance.Len()) {
+			if c.entrance.Admit(timeout, c.now) {
+				c.entrance.Add(window.Entry[struct{}]{At: c.now, Timeout: timeout})
+			} else {
+				got.refused++
+			}
+		}
+		if c.now < c.freeAt {
+			continue
+		}
+		round := c.entrance.Take(nil, c.now)
+		c.freeAt = c.now + time.Duration(len(round))*time.Millisecond/clientCapacity
+		for _, e := range round {
+			if got.longestWait = max(got.longestWait, c.now-e.At); e.IsStale(c.now) {
+				got.stale++
+			} else {
+				got.taken++
+			}
+		}
+	}
+	return got
+}
+
+const noPool = 1 << 30
+
+func TestAnEntranceRefusesOnlyTheExcessAndStaysShort(t *testing.T) {
+	for _, pool := range []int{noPool, 8192} {
+		for _, calls := range []int{clientCapacity * 3 / 2, 3 * clientCapacity} {
+			var c busyClient
+			c.offer(time.Second, clientCapacity/2, pool)
+			first, later := c.offer(5*time.Second, calls, pool), c.offer(5*time.Second, calls, pool)
+			if first.stale > 0 || min(first.taken, later.taken) < 4500*clientCapacity || later.longestWait > 250*time.Millisecond {
+				t.Errorf("offered %d from a pool of %d: %+v, and then %+v", calls, pool, first, later)
+			}
+			c.offer(time.Second, clientCapacity*2/3, pool)
+			if after := c.offer(time.Second, clientCapacity*2/3, pool); after.refused > 0 || after.longestWait > time.Millisecond {
+				t.Errorf("a second after that: %+v", after)
+			}
+		}
+	}
+}
+
+func TestAnEntranceTakesABurstAndWhatAStallHasPiledUp(t *testing.T) {
+	const load = clientCapacity * 2 / 3
+	var c busyClient
+	c.offer(time.Minute, 0, noPool)
+	if got := c.offer(100*time.Millisecond, 300, noPool); got.refused > 0 {
+		t.Errorf("of a burst: %+v", got)
+	}
+	c.offer(5*time.Second, 0, noPool)
+	c.offer(time.Second, load, noPool)
+	c.freeAt += 3 * time.Second
+	if got := c.offer(10*time.Second, load, noPool); got.refused+got.stale > 0 {
+		t.Errorf("after a stall: %+v", got)
+	}
+}
