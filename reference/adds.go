@@ -169,6 +169,7 @@ func (m *Machine) drain(o *Outcome, k *stake) {
 		v.readPart(r)
 		m.state.fail(r.Done())
 		m.state.setLong(key, nil)
+		o.IsUnsound = o.IsUnsound || !slices.Equal(v.Write.Key, k.Key)
 		m.add(o, k, h.proposal, &v)
 		m.unlock(o, k, h.proposal)
 	}

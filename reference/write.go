@@ -79,8 +79,9 @@ func (m *Machine) decide(w write) decision {
 // unless its condition is that the key has never been written: that is how an import carries a deleted key over.
 func (m *Machine) apply(w write) decision {
 	key := RecordKey(w.Key)
-	old, err := ParseRecord(m.state.get(key))
+	old, err := ParseKeyState(m.state.get(key))
 	m.state.fail(err)
+	w.outcome.IsUnsound = w.outcome.IsUnsound || old.Mode != Free
 	d := decision{status: OK}
 	if old.Exists() {
 		d.before = old.Revision
@@ -93,7 +94,7 @@ func (m *Machine) apply(w write) decision {
 	case w.Op == Put || old.Exists() || w.If && w.Expect == StillAbsent:
 		d.revision = m.proposal()
 		m.header.clock = Time(d.revision)
-		record := m.leaveVersion(w.outcome, &Version{Revision: d.revision, Position: w.position, Write: *w.Request}, &old)
+		record := m.leaveVersion(w.outcome, &Version{Revision: d.revision, Position: w.position, Write: *w.Request}, &old.Record)
 		var buf [trie.MaxValue]byte
 		m.state.set(key, record.Append(buf[:0]))
 	}

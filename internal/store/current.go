@@ -21,13 +21,13 @@ type Current struct {
 // Current returns a key's record, which is valid until the Store is next used. It is nil if the key has a transaction pending, or [Copy.Records] is nil.
 //
 // A lookup in the machine follows a dozen pointers, each to memory that the processor has forgotten. So what it finds is cached, in one place.
-// That holds for one machine only, which names every record that it changes, and only while the shard has no locks.
+// That holds for one machine only, which names every record that it changes or locks.
 func (c *Copy) Current(key []byte) *Current {
 	if !c.openMachine() {
 		return nil
 	}
 	inTrie := reference.RecordKey(key)
-	if cached := c.store.currents.Get(c.currentKey(inTrie)); cached != nil && cached.key == inTrie && !c.machine.HasLocks() {
+	if cached := c.store.currents.Get(c.currentKey(inTrie)); cached != nil && cached.key == inTrie {
 		return cached
 	}
 	state, err := c.machine.KeyState(key)
@@ -38,6 +38,27 @@ func (c *Copy) Current(key []byte) *Current {
 	*found = Current{inTrie, epoch.RecordHash(&state.Record), state.Record}
 	c.store.currents.Put(c.currentKey(inTrie), *found, int(unsafe.Sizeof(*found))*3/2, 1) // a third of a table is vacant
 	return found
+}
+
+// forgetCurrents takes out of the cache each record that an entry may have changed or locked.
+func (c *Copy) forgetCurrents(e *reference.Entry, o *reference.Outcome) {
+	forget := func(key []byte) { c.store.currents.Remove(c.currentKey(reference.RecordKey(key))) }
+	for i := range o.Changes {
+		forget(o.Changes[i].Key)
+	}
+	for _, p := range o.Prepared {
+		for _, need := range e.Requests[p.Position].Step.Txn.Needs(c.store.checker.Charter(), c.shard) {
+			forget(need.Key)
+		}
+	}
+	if o.IsUnsound {
+		c.forgetAllCurrents()
+	}
+}
+
+func (c *Copy) forgetAllCurrents() {
+	c.store.lives++
+	c.machineLife = c.store.lives
 }
 
 func (c *Copy) currentKey(inTrie wire.Hash) cache.Key {
@@ -53,7 +74,7 @@ func (c *Copy) Before(later *Current) (reference.Point, *Current) {
 	old := &later.Record
 	for old.Index == later.Index {
 		v := c.newVersions[old.History]
-		if v == nil { // the record is from a false state root
+		if v == nil || reference.RecordKey(v.key) != later.key { // the record is from a false state root
 			return reference.Point{}, nil
 		}
 		old = &v.replaces

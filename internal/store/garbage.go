@@ -6,6 +6,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -148,6 +149,9 @@ func (c *Copy) sweep(now reference.Time, budget int) (cost int) {
 		return 0
 	}
 	h := c.horizonAt(now)
+	if c.fill != nil { // its root may name any of them: see isStoredRecord
+		h.versions = 0
+	}
 	before := [queues]uint64{ofLedger: never.at, ofFill: never.at, ofValues: h.values, ofVersions: h.versions}
 	for q := range queues {
 		if cost < budget && c.isDue(q, before[q]) {
@@ -224,9 +228,15 @@ func (c *Copy) free(q queue, key []byte, g *garbage) (cost int) {
 func (c *Copy) expire(q queue, g *garbage) (cost int) {
 	if q != ofValues {
 		for _, n := range g.versions {
-			c.removeVersion(n)
+			wasFetched := n.Revision <= c.fetchedClock
+			if cost += writeCost; wasFetched {
+				cost += readCost
+			}
+			if !wasFetched || !c.isStoredRecord(n) {
+				c.removeVersion(n)
+			}
 		}
-		return writeCost * len(g.versions)
+		return cost
 	}
 	links := make([]reference.Link, len(g.versions))
 	for i, n := range g.versions {
@@ -239,4 +249,14 @@ func (c *Copy) expire(q queue, g *garbage) (cost int) {
 	c.compacted = max(c.compacted, uint64(g.clock))
 	c.discard(ofVersions, g)
 	return readCost * len(g.versions)
+}
+
+// isStoredRecord reports whether a version is its key's newest at the stored checkpoint.
+//
+// Attack: the versions under a false state root say that a record was replaced. Once it has expired, a listing lacks its key, and convicts this server.
+func (c *Copy) isStoredRecord(n name) bool {
+	found, err := trie.Lookup(source{c}, c.stored.ref, reference.RecordKey(n.key))
+	c.store.fail(err)
+	record, _ := reference.ParseRecord(found.Value) // the fill has parsed it
+	return record.Revision == n.Revision
 }

@@ -109,6 +109,7 @@ func (w *walker) visitCandidates() {
 func (w *walker) visitByTrie(key []byte) {
 	if link := w.linkOf(key); link.Revision > w.Query.After {
 		row, slot := w.follow(link)
+		w.lacks = w.lacks || !bytes.Equal(row.Key, key) // as under a false state root
 		w.take(string(key), row, slot, nil)
 	}
 	w.checkEffort()

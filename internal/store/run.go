@@ -20,7 +20,7 @@ type running struct {
 	open    segment
 
 	machineLife uint64 // tells its records in the cache from those of any other machine
-	plainFrom   uint64 // no later entry has changed the charter, or finished a transaction
+	plainFrom   uint64 // no later entry has changed the charter, had a transaction's step, or been unsound
 
 	expectedTo uint64 // the last entry that [Copy.ExpectNext] has looked at
 	nextTicket Ticket // for those
@@ -67,9 +67,10 @@ func (c *Copy) Run() *reference.Outcome {
 		c.diverge()
 		return nil
 	}
-	if c.ran = o.Point; len(o.Finished) > 0 || c.machine.Charter() != terms {
+	if c.ran = o.Point; o.IsUnsound || row.StepBytes() > 0 || c.machine.Charter() != terms {
 		c.plainFrom = o.Point.Index
 	}
+	c.forgetCurrents(row.Entry, o)
 	c.noteSettled(o)
 	c.noteChanges(row, o)
 	if o.IsCheckpoint() {
@@ -117,8 +118,7 @@ func (c *Copy) Clock() reference.Time {
 func (c *Copy) openMachine() bool {
 	var err error
 	if c.machine == nil {
-		c.store.lives++
-		c.machineLife = c.store.lives
+		c.forgetAllCurrents()
 		c.machine, err = reference.Open(c.store.checker, c.shard, runningTrie{source{c}}, c.newestRoot().checkpoint(), epoch.Notarize)
 	}
 	return c.succeeded(err)
@@ -141,7 +141,6 @@ func (c *Copy) noteChanges(row *entryRow, o *reference.Outcome) {
 	c.notePrepared(row, o.Prepared)
 	for i := range o.Changes {
 		change := &o.Changes[i]
-		c.store.currents.Remove(c.currentKey(reference.RecordKey(change.Key)))
 		if at := change.Record.Position; at < reference.MaxRequests {
 			c.noteVersion(change, slots[at], row.salt(slots[at]))
 			c.renewCached(change, row.Entry)

@@ -12,12 +12,12 @@ type settling struct{ index, revision uint64 }
 
 // noteSettled follows each entry that has been run. It forgets what no longer concerns the newest Final.
 //
-// Attack: the copy has filled from a false state root, from which the reference leaves versions out of order. A claim by the indexes would
-// then convict this server. Defence: it checks that order as it runs. Nothing is read up to a breach, and for what lies below, the trie decides.
+// Attack: the copy has filled from a false state root, from which the reference leaves versions out of order or under other keys. A claim by
+// the indexes would then convict this server. Defence: it checks that as it runs. Nothing is read up to a breach, and for what lies below, the trie decides.
 func (c *Copy) noteSettled(o *reference.Outcome) {
 	clock := uint64(o.Clock)
 	for i := range o.Changes {
-		if old, revision := o.Changes[i].Old.Revision, o.Changes[i].Record.Revision; revision <= max(old, c.mostSettled) || revision > clock {
+		if old, revision := o.Changes[i].Old.Revision, o.Changes[i].Record.Revision; revision <= max(old, c.mostSettled) || revision > clock || o.IsUnsound {
 			c.fetchedClock = max(c.fetchedClock, old, revision, clock)
 			c.compacted = max(c.compacted, c.fetchedClock+1)
 			c.touch()

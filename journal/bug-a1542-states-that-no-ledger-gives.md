@@ -1,0 +1,23 @@
+# A1542: six more false states convicted the server that filled from them
+
+> **Current.** Fixed, though the list may not be whole.
+
+Two colluders beside a stand-in can get a receipt for any state root, and an honest server then fills from it. Its vouches are safe, since the reference makes them and judges them.
+Its claims and its answers to direct reads come from indexes and a cache, which agree with the reference only if the state is one that some ledger gives. [A1225](bug-a1225-claim-on-a-false-root.md) mended one such assumption.
+These six were found by asking of each short cut what it assumes. Each gave a proof that convicts.
+
+| The false state has | The honest server said | Now |
+|---|---|---|
+| One key's record under another key | That the first key exists | A walk declines if a version is not of the key that it looked up |
+| A record that a version on the chain replaces | Once that had expired, that the key is absent | A version that was fetched is removed only if the trie does not name it, and none is during a fill |
+| A waiting add whose version names another key | That the other key exists | The reference marks the outcome `IsUnsound`, which is a breach as in A1225 |
+| A lock that the header does not count | As of the entry before a write, that nothing was pending | That write is unsound too. No answer steps back across such an entry, or across any step |
+| A record that names another key's next version | As of the entry before that, the other key's record | An answer steps back only through versions of its own key |
+| One holder too many | From its cache, that nothing is pending | A lock takes its key out of the cache. So the cache need not be passed over while a shard has locks |
+
+No result and no format has changed: `IsUnsound` is not under the root of the results.
+
+**Not built.** A fill could check that the whole state hangs together, and refuse it otherwise. That would be a second statement of every rule in the reference, and a gap in it would frame a server just the same.
+Whoever adds a short cut to a claim or an answer should add a case to `internal/store/framing_test.go`.
+
+**Tests.** `TestARecordUnderAnotherKeyFramesNobody`, `TestARecordThatIsSaidToBeReplacedFramesNobody`, `TestAWaitingAddToAnotherKeyFramesNobody`, `TestALockThatAWriteIgnoresFramesNobody`, `TestALockThatOutlivesItsTransactionFramesNobody` and `TestARecordThatNamesAnotherKeysNextVersionFramesNobody`.
