@@ -195,6 +195,11 @@ func (f *follower) settle(vouches *epoch.Vouches) {
 	if f.hasServed {
 		f.leader.Settled(now, m.srv.Peers.Waited(v.at, now))
 	}
+	for i := range vouches { // two colluders can differ from it, if it first vouched as a stand-in
+		if vouches[i].Contradicts(&v.own) {
+			m.srv.Contradicted(m.epoch, &vouches[i])
+		}
+	}
 	m.settle(&epoch.Final{Epoch: m.epoch, Vouches: *vouches})
 	n := int(point.Index-f.vouched[0].own.Point.Index) + 1
 	for i := range n {

@@ -87,6 +87,8 @@ func (p *plot) surround() {
 			return nil
 		} else if _, ok := f.(*frame.Finals); ok && to == p.victim {
 			return nil
+		} else if _, ok := f.(*frame.Sightings); ok { // or the colluders' own Nodes would expose them
+			return nil
 		} else if from == p.victim && to == bob {
 			p.reply = f
 		}
@@ -98,7 +100,7 @@ func (p *plot) surround() {
 func (p *plot) ask(f frame.Frame) frame.Frame {
 	p.reply = nil
 	p.Send(bob, p.victim, f)
-	p.Await(second, func() bool { return p.reply != nil })
+	p.Await(5*moment, func() bool { return p.reply != nil })
 	return p.reply
 }
 
@@ -151,6 +153,8 @@ func TestAReceiptWithAFalseOldCheckpointFramesNobodyByAClaim(t *testing.T) {
 			claim.By = f.Parcel.Authenticator(0)
 			p.expectNoGuilt(proving.NewFalseClaim(p.checker, &claim.Claim.Claim, evidence.LineOf(&past.row), nil, past))
 		}
+		docket := s.Node(p.victim).Docket() // and not only later, by the numbers of the forged seals
+		s.await("the colluders are proven guilty", 5*moment, func() bool { return docket.IsExposed(a) && docket.IsExposed(b) })
 	})
 }
 
