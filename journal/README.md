@@ -206,6 +206,8 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-a400-invented-long-ledger.md](bug-a400-invented-long-ledger.md): a vouch far behind a server's highest is now a proof.
 - [bug-a402-truncated-to-an-unnamed-root.md](bug-a402-truncated-to-an-unnamed-root.md): the oldest root must be one that a receipt names.
 - [bug-a1540-a1541-checkpoints-that-colluders-choose.md](bug-a1540-a1541-checkpoints-that-colluders-choose.md): by the checkpoint in a receipt, two members could have their honest stand-in convicted.
+- [bug-a1542-states-that-no-ledger-gives.md](bug-a1542-states-that-no-ledger-gives.md): six more false state roots had the honest server that filled from them convicted.
+- [bug-w1543-account-that-no-listing-shows.md](bug-w1543-account-that-no-listing-shows.md): a key with the bytes that imports reserve could be put, and no listing or watch showed it.
 - [bug-a1241-a1242-false-admissions-of-loss.md](bug-a1241-a1242-false-admissions-of-loss.md): a longer `retention`, a wrong clock, or entries that were set aside made a sound server admit a loss.
 
 **Crashes (C)**

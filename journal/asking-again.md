@@ -40,6 +40,16 @@ The model has the synced answer. It has no second question, since it already let
 
 With six servers at 47,500 calls a second, there were 14 repeated questions for 100 gets. Beside a stand-in a changing key still takes the ordered path.
 
+## Can a false first answer always be proven?
+
+If a write overtakes it, the client cannot tell it from a true one, and hands in only a sample ([A1203](bug-a1203-answers-that-were-asked-again.md)). No simple rule was found that does better. None of these was built:
+
+- *Hand in all.* That is 14 for 100 gets, each with a signature that three processes check. And a rogue can make every one of its answers such a one, by lagging, so some bound must remain.
+- *Pass over those on which two members agree.* That spares most honest ones. A rogue still lags alone, and uses up its own sample.
+- *Have the leader show the records that were replaced.* The client could then check the chain of versions itself. It takes a new frame, and as many versions as the rogue chooses to lag.
+
+The lie reaches no caller, and gains its teller only a round trip's delay, which it can also have by declining.
+
 ## Wrong turns
 
 - *Ordered reads are a quarter of the servers' time.* Reads of one hot key share an entry, and often a write's. Most of the gain is in waits and bytes.

@@ -228,3 +228,13 @@ func TestABadTransactionIsRefusedWithItsReason(t *testing.T) {
 	d.want(405, "PUT", gateway.TxnPath, good)
 	d.want(503, "POST", gateway.TxnPath, good) // and not 504, as it was never sent
 }
+
+// W1543: no listing or watch would show such a key.
+func TestAKeyThatIsReservedForImportsCannotBePut(t *testing.T) {
+	t.Parallel()
+	_, g := serving(t, 1)
+	d := door{t, g}
+	d.want(400, "POST", gateway.TxnPath, `{"then": [{"put": "acct/x\u0000imported ", "value": "0"}]}`)
+	d.want(400, "PUT", "/v1/kv/acct/x%00imported%20", "0")
+	d.want(400, "PUT", "/v1/kv/acct/x%00imported%20", "0", "If-None-Match", "*", gateway.IdempotencyHeader, "mine")
+}

@@ -8,6 +8,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -55,6 +56,11 @@ var (
 	ErrClosed   = fmt.Errorf("%w: the client is closed", ErrRefused)
 )
 
+// mayBeAnImport reports whether a write has a condition or a mark that no caller of a gateway can give.
+func (op *Op) mayBeAnImport() bool {
+	return op.If && (reference.IsStillAbsent(op.Expect) || len(op.IdempotencyBody) > 0)
+}
+
 // Check returns why no server would take the operation, or nil.
 func (op *Op) Check() error {
 	switch {
@@ -68,6 +74,8 @@ func (op *Op) Check() error {
 		return fmt.Errorf("%w: the value has %d bytes and the limit is %d; split it over several keys", ErrInvalid, len(op.Value), reference.MaxValue)
 	case op.Kind != reference.Put && len(op.Value) > 0:
 		return fmt.Errorf("%w: only a put has a value", ErrInvalid)
+	case op.Kind == reference.Put && export.IsReserved(op.Key) && !op.mayBeAnImport():
+		return fmt.Errorf("%w: the key contains %q, which is reserved for imports and hidden from listings and watches", ErrInvalid, export.Reserved)
 	case op.Kind != reference.Get && op.Heads:
 		return fmt.Errorf("%w: only a get asks for the heads of a history", ErrInvalid)
 	case op.Kind == reference.Get && op.If:
