@@ -11,6 +11,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/evidence/evidencetest"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
@@ -128,7 +129,7 @@ func (p *plot) tryListing() {
 	claim := &evidence.Claim{Epoch: 1, Point: final.Point, Checkpoint: final.Checkpoint, Query: q, Extract: extract}
 	p.shard.Members[2].SignClaim(claim)
 	for _, key := range []string{p.key, p.ghost} {
-		if proof, err := evidence.NewFalseClaim(p.shard.Checker, claim, evidence.Line{Key: []byte(key), Revision: 1}, nil, p.shard); err == nil {
+		if proof, err := proving.NewFalseClaim(p.shard.Checker, claim, evidence.Line{Key: []byte(key), Revision: 1}, nil, p.shard); err == nil {
 			p.expectNoGuilt(proof)
 		}
 	}
@@ -142,7 +143,7 @@ func (p *plot) tryAnswer(at reference.Point, record *store.Current) {
 	read := p.client.Get(p.key).Request
 	answer := &epoch.Answer{Request: read.Digest(), Record: record.Hash}
 	v := p.shard.Members[2].Sign(epoch.Vouch{Epoch: 1, Point: at, Checkpoint: p.honest.CheckpointOf(at), Answer: answer})
-	p.expectNoGuilt(must(evidence.NewWrongResult(p.shard.Checker, v, nil, evidence.Asked{Entries: p.shard, Read: &read}, p.shard.Nodes)))
+	p.expectNoGuilt(must(proving.NewWrongResult(p.shard.Checker, v, nil, proving.Asked{Entries: p.shard, Read: &read}, p.shard.Nodes)))
 }
 
 func (p *plot) expectNoGuilt(proof evidence.Proof) {
