@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
@@ -41,6 +42,8 @@ type process struct {
 	net     *transport.Transport
 	log     *comet.Log
 	gates   gates
+
+	proposedAt atomic.Int64 // a time.Duration: when a server's proposals last came
 
 	mu   sync.Mutex // held in each call of the node
 	node *councillor.Node
@@ -126,6 +129,9 @@ func (p *process) handle(from transport.Peer, b []byte) {
 		p.checkAhead(f)
 		p.locked(func() { p.node.Handle(from, f) })
 	}
+	if _, ok := f.(*frame.Propose); ok {
+		p.proposedAt.Store(int64(p.Now()))
+	}
 }
 
 // checkAhead has the checker remember the signatures of a frame's first proposals, so that the node holds its lock for less time.
@@ -153,7 +159,14 @@ func (p *process) isPutOut(id charter.ID) bool {
 	return m != nil && councillor.IsOut(m)
 }
 
+// propose first lets a burst of proposals end. Otherwise the block would hold only the first few, and the rest would wait for a second.
 func (p *process) propose(term uint64, room int) (value []byte) {
+	const lull, longest = 15 * time.Millisecond, 60 * time.Millisecond
+	latest := p.Now() + longest
+	left := func() time.Duration { return min(time.Duration(p.proposedAt.Load())+lull, latest) - p.Now() }
+	for left() > 0 {
+		time.Sleep(left())
+	}
 	p.locked(func() { value = p.node.Propose(term, room) })
 	return value
 }
