@@ -70,15 +70,23 @@ func (m *Member) runNext() *reference.Outcome {
 }
 
 // catchUp runs entries that the ledger already has. A server that is far behind does so at a pace which leaves it time to serve.
-func (m *Member) catchUp() {
-	for hasRun := true; hasRun && m.copy.Ran().Index < m.copy.Head().Index; {
-		hasRun = false
-		if isNear := m.isSeated() && m.copy.Head().Index-m.copy.Ran().Index <= reference.MaxSegment+unsettledEntries; isNear {
+// It reports whether it is done, and so waits neither for its turn nor for the disk.
+func (m *Member) catchUp() (isDone bool) {
+	for m.copy.Ran().Index < m.copy.Head().Index {
+		isReady, hasRun := m.isSeated() && m.copy.Head().Index-m.copy.Ran().Index <= reference.MaxSegment+unsettledEntries, false
+		if isReady {
 			hasRun = m.runNext() != nil
 		} else {
-			m.workOffArrears(func() { hasRun = m.copy.HasRead(m.copy.ExpectNext()) && m.runNext() != nil })
+			m.workOffArrears(func() {
+				isReady = m.copy.HasRead(m.copy.ExpectNext())
+				hasRun = isReady && m.runNext() != nil
+			})
+		}
+		if !hasRun {
+			return isReady
 		}
 	}
+	return true
 }
 
 // settle notes that the ledger is final through an entry of its own.

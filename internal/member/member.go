@@ -250,7 +250,8 @@ func (m *Member) Step() {
 	if m.isPutOff = false; m.state == Frozen {
 		return
 	}
-	if m.filler.fetch.HasKept() {
+	// Entries that were fetched faster than they are run would load their sources for nothing, and fall out of the caches.
+	if m.filler.fetch.HasKept() && m.catchUp() {
 		m.workOffArrears(m.takeKept)
 	}
 	m.filler.step()
