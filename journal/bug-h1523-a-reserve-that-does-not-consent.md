@@ -1,8 +1,11 @@
 # H1523: a shard waits for a spare server that runs, but gives no consent
 
-> **Current.** Open.
+> **Current.** Fixed.
 
-Two members turn to a reserve only if no candidate of a third firm is heard, and then keep to the first that is heard. If that one's disk is full, or it is a rogue, the shard stops, though other servers could sit.
-It takes every other spare candidate to be down. To stop that server ends the wait.
+Two members turned to a reserve only if no candidate of a third firm was heard, and then kept to the first that was heard. If that one's disk was full, or it was a rogue, the shard stopped, though other servers could sit.
+It took every other spare candidate to be down.
 
-Test: `TestTwoMembersPassOverAThirdThatHasNoRoom`, which is expected to fail.
+**The mend.** A server with no seat counts only while no member complains of it, and the members go round the reserves. Their complaints need not come together, so the later seat takes the reserve that the earlier one asks.
+To turn by the wall clock would need no memory, but would stop a shard whose clocks differ.
+
+Test: `TestTwoMembersPassOverAThirdThatHasNoRoom`.

@@ -10,7 +10,7 @@ import (
 // mostReserves bounds the servers that are tried beyond a shard's candidates. Each is pinged from then on.
 const mostReserves = 16
 
-// callReserve gives a place to a server that is no candidate, while two members run and no candidate of a third firm does.
+// callReserve gives a place to a server that is no candidate, while two members run and no candidate of a third firm will sit.
 func (s *standing) callReserve(now time.Duration) {
 	if len(s.complaints) == 0 && s.reserve == 0 {
 		return
@@ -21,37 +21,61 @@ func (s *standing) callReserve(now time.Duration) {
 	}
 }
 
-// chooseReserve returns 0 if none is needed. Both members try the same servers in the same order, and so ask the same one.
+// chooseReserve returns 0 if none is needed. Both members go round the same servers, and stay with the first of which neither complains.
+// If they get out of step, the one in the earlier seat decides.
 func (s *standing) chooseReserve(now time.Duration) charter.ID {
 	var firms []charter.Firm
-	members := 0
+	var asked []charter.ID
+	members, isRefused := 0, false
 	for i, p := range s.places {
-		isMember := s.m.epoch.Seats.Has(p.id)
-		if p.id == s.reserve && !isMember || i != s.self && (p.peer.IsSilent(now) || p.peer.Exposed) {
+		seat := s.m.epoch.Seats.Of(p.id)
+		isUnwilling := seat < 0 && (p.ground != "" || s.isAccused(i, now))
+		if p.id == s.reserve && seat < 0 {
+			isRefused = isUnwilling
+			continue
+		}
+		if i != s.self && (isUnwilling || p.peer.IsSilent(now) || p.peer.Exposed) {
 			continue
 		}
 		if !slices.Contains(firms, s.firms[i]) {
 			firms = append(firms, s.firms[i])
 		}
-		if isMember {
+		if seat >= 0 {
 			members++
+		}
+		if seat >= 0 && seat < s.m.seat() && p.report.Report != nil {
+			asked = p.report.Asks
 		}
 	}
 	if len(firms) >= charter.Seats || members < 2 || !s.m.isSeated() {
 		return 0
 	}
-	union := s.m.srv.Checker.Charter()
-	servers := union.Active()
-	first, _ := slices.BinarySearch(servers, union.Home(s.m.shard)[0])
-	for i, tried := 0, 0; i < len(servers) && tried < mostReserves; i++ {
-		id := servers[(first+i)%len(servers)]
-		if id != s.reserve && s.placeOf(id) >= 0 || slices.Contains(firms, union.Member(id).Firm) {
-			continue
-		}
+	reserves := s.reserves(firms)
+	from := max(0, slices.Index(reserves, s.reserve))
+	if theirs := slices.IndexFunc(reserves, func(id charter.ID) bool { return slices.Contains(asked, id) }); theirs >= 0 {
+		return reserves[theirs]
+	} else if isRefused {
+		from++
+	}
+	for i := range reserves {
+		id := reserves[(from+i)%len(reserves)]
 		if peer := s.m.srv.Peers.Watch(id, now); !peer.IsSilent(now) && !peer.Exposed {
 			return id
 		}
-		tried++
 	}
 	return 0
+}
+
+// reserves returns the first servers after the shard's home that have no place of their own, and are of none of some firms.
+func (s *standing) reserves(taken []charter.Firm) (ids []charter.ID) {
+	union := s.m.srv.Checker.Charter()
+	servers := union.Active()
+	first, _ := slices.BinarySearch(servers, union.Home(s.m.shard)[0])
+	for i := 0; i < len(servers) && len(ids) < mostReserves; i++ {
+		id := servers[(first+i)%len(servers)]
+		if (id == s.reserve || s.placeOf(id) < 0) && !slices.Contains(taken, union.Member(id).Firm) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -18,7 +17,7 @@ func TestTwoMembersFindAThirdWhenAllCandidatesAreDown(t *testing.T) {
 }
 
 func TestTwoMembersPassOverAThirdThatHasNoRoom(t *testing.T) {
-	knownbug.Open(t, "H1523", "no put succeeds with every spare candidate down")
+	t.Parallel()
 	findAThird(t, true)
 }
 
