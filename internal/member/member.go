@@ -119,9 +119,6 @@ func (m *Member) Epoch() *epoch.Certified { return m.epoch }
 // DeletedIn returns the epoch in which it has last deleted its copy, since it had no seat there, or nil.
 func (m *Member) DeletedIn() *epoch.Certified { return m.deletedIn }
 
-// State returns its part in that epoch.
-func (m *Member) State() State { return m.state }
-
 // Enter moves on to a certified epoch, if that is newer. Whatever is beyond its base is set aside.
 func (m *Member) Enter(e *epoch.Certified) {
 	if e.Number <= m.epoch.Number {

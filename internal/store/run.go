@@ -86,7 +86,6 @@ func (c *Copy) Run() *reference.Outcome {
 type Records interface {
 	Clock() reference.Time
 	Charter() int
-	Era() int
 	Checkpoint() reference.Checkpoint
 	Lookup(key []byte) (reference.Record, error)
 	KeyState(key []byte) (reference.KeyState, error)
