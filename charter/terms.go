@@ -79,9 +79,8 @@ func (d *Draft) terms() (*terms, error) {
 		return nil, fmt.Errorf("the union has %d shards: choose from 1 to %d", t.shards, MaxShards)
 	case t.scatter < 0 || t.scatter > MaxServers:
 		return nil, fmt.Errorf("scatter is %d: choose from 1 to %d, or leave it out", t.scatter, MaxServers)
-	}
-	if err := t.limits.check(); err != nil {
-		return nil, err
+	case min(t.limits.Retention, t.limits.Patience, t.limits.Absence, t.limits.History) < 0:
+		return nil, errors.New("a time limit is negative: make it positive, or leave it out")
 	}
 	if err := t.enrol(d); err != nil {
 		return nil, err
@@ -91,13 +90,6 @@ func (d *Draft) terms() (*terms, error) {
 	}
 	t.union = wire.Sum(t.encode())
 	return t, nil
-}
-
-func (l *Limits) check() error {
-	if min(l.Retention, l.Patience, l.Absence, l.History) < 0 {
-		return errors.New("a time limit is negative: make it positive, or leave it out")
-	}
-	return nil
 }
 
 func unprintable(r rune) bool { return !unicode.IsPrint(r) || r == utf8.RuneError }

@@ -68,18 +68,7 @@ type Tree struct {
 
 // NewTree returns the tree over one or more leaves.
 func NewTree(leaves []wire.Hash) Tree {
-	return growTree(append(make([]wire.Hash, 0, treeSize(len(leaves))), leaves...))
-}
-
-// treeSize is enough hashes for any tree.
-func treeSize(leaves int) int { return 2*leaves - 1 + height(leaves) }
-
-// height is the length of the longest path in a tree.
-func height(leaves int) int { return bits.Len(uint(leaves - 1)) }
-
-// growTree is NewTree, which appends to the leaves.
-func growTree(hashes []wire.Hash) Tree {
-	leaves := len(hashes)
+	hashes := append(make([]wire.Hash, 0, treeSize(len(leaves))), leaves...)
 	for level := hashes; len(level) > 1; {
 		start := len(hashes)
 		for ; len(level) > 1; level = level[2:] {
@@ -88,8 +77,14 @@ func growTree(hashes []wire.Hash) Tree {
 		hashes = append(hashes, level...)
 		level = hashes[start:]
 	}
-	return Tree{leaves: leaves, hashes: hashes}
+	return Tree{leaves: len(leaves), hashes: hashes}
 }
+
+// treeSize is enough hashes for any tree.
+func treeSize(leaves int) int { return 2*leaves - 1 + height(leaves) }
+
+// height is the length of the longest path in a tree.
+func height(leaves int) int { return bits.Len(uint(leaves - 1)) }
 
 // Root returns the tree's root.
 func (t Tree) Root() wire.Hash { return t.hashes[len(t.hashes)-1] }

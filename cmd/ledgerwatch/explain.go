@@ -25,7 +25,7 @@ Exit status: 7 for a proof, 8 for an open challenge, and 0 for any other genuine
 	})
 	r := remoteFlags(cmd)
 	var charterPath string
-	cli.Required(cmd, &charterPath, "charter", "the union's charter `FILE`")
+	charterFlag(cmd, &charterPath)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		c, err := readCharter(charterPath)
 		if err != nil {

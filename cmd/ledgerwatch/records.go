@@ -13,6 +13,7 @@ import (
 
 	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/gateway/front"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -90,7 +91,7 @@ func (op *operation) header(cmd *cobra.Command) http.Header {
 	if op.ifAbsent {
 		header.Set("If-None-Match", "*")
 	} else if cmd.Flags().Changed("if-revision") {
-		header.Set("If-Match", gateway.ETag(op.ifRevision))
+		header.Set("If-Match", front.ETag(op.ifRevision))
 	}
 	if op.idempotencyKey != "" {
 		header.Set(gateway.IdempotencyHeader, op.idempotencyKey)
@@ -110,7 +111,7 @@ func (op *operation) run(cmd *cobra.Command, key string, value []byte) error {
 
 	r, text := record{Outcome: gateway.OK, Writer: a.header.Get(gateway.WriterHeader)}, ""
 	r.Repeated = a.header.Get(gateway.RepeatedHeader) == "true"
-	r.Revision, _ = gateway.ParseETag(a.header.Get("ETag"))
+	r.Revision, _ = front.ParseETag(a.header.Get("ETag"))
 	r.Receipt, _ = base64.StdEncoding.DecodeString(a.header.Get(gateway.ReceiptHeader))
 	switch {
 	case a.problem != nil:

@@ -103,7 +103,7 @@ func exchange(transport *http.Transport, request *http.Request) (*answer, error)
 		if a.problem = new(gateway.Problem); json.Unmarshal(a.body, a.problem) != nil || a.problem.Outcome == "" {
 			return nil, fmt.Errorf("something else said %s", response.Status)
 		}
-	} else if _, tagged := gateway.ParseETag(a.header.Get("ETag")); !tagged && strings.HasPrefix(request.URL.Path, gateway.KeyPath) {
+	} else if _, tagged := front.ParseETag(a.header.Get("ETag")); !tagged && strings.HasPrefix(request.URL.Path, gateway.KeyPath) {
 		return nil, fmt.Errorf("something else said %s, with no revision", response.Status)
 	}
 	return a, nil

@@ -11,6 +11,7 @@ import (
 
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/gateway/front"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -100,7 +101,7 @@ func TestHTTP(t *testing.T) {
 		const k = "/v1/kv/trade/17"
 		absent := d.want(404, "GET", k, "")
 		d.want(404, "GET", k, "", "If-None-Match", "*", "Ledgerwatch-Confirm", "like any unknown header")
-		d.want(400, "GET", k, "", "If-Match", gateway.ETag(reference.StillAbsent))
+		d.want(400, "GET", k, "", "If-Match", front.ETag(reference.StillAbsent))
 		d.want(412, "PUT", k, "zero", "If-Match", `"1"`)
 		made := d.want(200, "PUT", k, "one", "If-None-Match", "*")
 		first := made.header.Get("ETag")

@@ -26,12 +26,6 @@ const (
 	RepeatedHeader = "Ledgerwatch-Repeated" // "true" if the outcome is that of an earlier request with this idempotency key
 )
 
-// ETag returns the entity tag of a revision.
-func ETag(revision uint64) string { return front.ETag(revision) }
-
-// ParseETag returns the revision in an entity tag. The quotes are optional.
-func ParseETag(tag string) (revision uint64, ok bool) { return front.ParseETag(tag) }
-
 // A signed result is that of an operation or of a transaction.
 type signed interface{ Receipt() []byte }
 
@@ -160,9 +154,9 @@ func describe(h http.Header, result *client.Result) {
 		h.Set(RepeatedHeader, "true")
 	}
 	if result.Changed {
-		h.Set("ETag", ETag(result.Index))
+		h.Set("ETag", front.ETag(result.Index))
 	} else if result.Found {
-		h.Set("ETag", ETag(result.Revision))
+		h.Set("ETag", front.ETag(result.Revision))
 	}
 }
 

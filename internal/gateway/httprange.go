@@ -32,7 +32,8 @@ type Value struct {
 	Other []byte  `json:"value_base64,omitempty"`
 }
 
-func spellValue(b []byte) Value {
+// SpellValue returns some bytes as JSON is to have them.
+func SpellValue(b []byte) Value {
 	if utf8.Valid(b) {
 		return Value{Text: new(string(b))}
 	}
@@ -63,13 +64,13 @@ type Record struct {
 func (r *Record) Key() []byte { return Value{r.KeyText, r.KeyOther}.Bytes() }
 
 func (g *Gateway) spellRecord(r *client.Record, keyOnly bool) Record {
-	key := spellValue(r.Key)
+	key := SpellValue(r.Key)
 	spelt := Record{KeyText: key.Text, KeyOther: key.Other, Deleted: r.Deleted(), Revision: r.Revision, Created: r.Created, Version: r.Version}
 	if writer := g.charter().Member(r.Writer); writer != nil {
 		spelt.Writer = writer.Name
 	}
 	if !keyOnly && !r.Deleted() {
-		spelt.Value = spellValue(r.Value)
+		spelt.Value = SpellValue(r.Value)
 	}
 	return spelt
 }
@@ -189,7 +190,7 @@ func (g *Gateway) serveOld(w http.ResponseWriter, r *http.Request, op client.Op)
 		return Absent.Because("the key was absent at revision %d", revision)
 	}
 	record := &page.Records[0]
-	w.Header().Set("ETag", ETag(record.Revision))
+	w.Header().Set("ETag", front.ETag(record.Revision))
 	w.Header().Set(WriterHeader, g.spellRecord(record, true).Writer)
 	return send(w, "application/octet-stream", record.Value)
 }

@@ -93,14 +93,14 @@ func readTxn(w http.ResponseWriter, r *http.Request) (txn client.Txn, problem *P
 }
 
 func showEffect(a client.Action, e client.Effect) TxnEffect {
-	key := spellValue(a.Key)
+	key := SpellValue(a.Key)
 	shown := TxnEffect{Op: a.Kind.String(), KeyText: key.Text, KeyOther: key.Other}
 	switch a.Kind {
 	case client.Delete:
 		shown.Deleted = &e.Found
 	case client.Get:
 		if shown.Found = &e.Found; e.Found {
-			shown.Value, shown.Created, shown.Revision, shown.Version = spellValue(e.Value), e.Created, e.Revision, e.Version
+			shown.Value, shown.Created, shown.Revision, shown.Version = SpellValue(e.Value), e.Created, e.Revision, e.Version
 		}
 	}
 	return shown

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/evidence"
@@ -80,7 +82,7 @@ func (h *historian) findMissing(ctx context.Context, since, after string) (*Miss
 }
 
 // lookUp adds to a page the writes that are missing.
-func (h *historian) lookUp(ctx context.Context, kept []archive.Receipt, page *Missing) (failed error) {
+func (h *historian) lookUp(ctx context.Context, kept []archive.Receipt, page *Missing) error {
 	byKey := map[string][]archive.Receipt{}
 	for _, k := range kept {
 		if !k.InTxn {
@@ -93,29 +95,25 @@ func (h *historian) lookUp(ctx context.Context, kept []archive.Receipt, page *Mi
 		byKey[string(k.Key)] = append(byKey[string(k.Key)], k)
 	}
 	var mu sync.Mutex
-	var looking sync.WaitGroup
-	turns := make(chan struct{}, keysAtOnce)
+	var looking errgroup.Group
+	looking.SetLimit(keysAtOnce)
 	for key, writes := range byKey {
-		turns <- struct{}{}
-		looking.Go(func() {
+		looking.Go(func() error {
 			missing, err := h.missingOf(ctx, []byte(key), writes)
-			<-turns
 			mu.Lock()
 			defer mu.Unlock()
-			page.Writes, failed = append(page.Writes, missing...), cmp.Or(failed, err)
+			page.Writes = append(page.Writes, missing...)
+			return err
 		})
 	}
-	looking.Wait()
-	return failed
+	return looking.Wait()
 }
 
 // decodeKept decodes a receipt of a union, or of one that it succeeds.
 func decodeKept(c *charter.Charter, file []byte) (*evidence.Receipt, error) {
-	for ; c != nil; c = c.Predecessor() {
-		item, _ := evidence.Decode(c.Union(), file)
-		if receipt, ok := item.(*evidence.Receipt); ok {
-			return receipt, nil
-		}
+	item, _, _ := evidence.Open(c, file)
+	if receipt, ok := item.(*evidence.Receipt); ok {
+		return receipt, nil
 	}
 	return nil, errors.New("a kept receipt is damaged, or is of another union")
 }

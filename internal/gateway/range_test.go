@@ -17,12 +17,13 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/gateway/front"
 	"quayside.example/ledgerwatch/reference"
 )
 
 func (d door) put(key, value string) uint64 {
 	d.Helper()
-	revision, _ := gateway.ParseETag(d.want(200, "PUT", gateway.KeyPath+url.PathEscape(key), value).header.Get("ETag"))
+	revision, _ := front.ParseETag(d.want(200, "PUT", gateway.KeyPath+url.PathEscape(key), value).header.Get("ETag"))
 	return revision
 }
 
@@ -89,7 +90,7 @@ func rangesOverHTTP(d, other door) {
 	other.want(403, "GET", fmt.Sprint("/v1/kv/h/secret/1?revision=", now.Revision), "")
 	other.denied(etcd.OpGet("h/", etcd.WithPrefix()), etcd.OpGet("h/", etcd.WithPrefix(), etcd.WithCountOnly()))
 	old := d.want(200, "GET", fmt.Sprint("/v1/kv/h/b?revision=", cut), "")
-	if old.body != "/b" || old.header.Get("ETag") != gateway.ETag(first.Records[1].Revision) {
+	if old.body != "/b" || old.header.Get("ETag") != front.ETag(first.Records[1].Revision) {
 		d.Errorf("a deleted key, at the snapshot: %+v", old)
 	}
 	d.want(404, "GET", fmt.Sprint("/v1/kv/h/secret/1?revision=", cut), "")

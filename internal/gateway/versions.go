@@ -49,7 +49,8 @@ var (
 	errExpired      = Absent.Because("the shard's members do not keep the versions from there back: they have expired, unless `ledgerwatch status` shows members that are filling")
 )
 
-func formatLink(l reference.Link) string { return base64.RawURLEncoding.EncodeToString(l.Append(nil)) }
+// FormatLink spells a link as the query's from takes it.
+func FormatLink(l reference.Link) string { return base64.RawURLEncoding.EncodeToString(l.Append(nil)) }
 
 func parseLink(text string) (l reference.Link, ok bool) {
 	encoded, err := base64.RawURLEncoding.DecodeString(text)
@@ -137,7 +138,7 @@ func (h *historian) serveHistory(w http.ResponseWriter, r *http.Request, key []b
 	}
 	page := Page{Writes: []Version{}}
 	if next := history.Next(); next.Revision != 0 {
-		page.Next = formatLink(next)
+		page.Next = FormatLink(next)
 		w.Header().Set(NextHeader, page.Next)
 	}
 	if !asJSON {
@@ -148,7 +149,7 @@ func (h *historian) serveHistory(w http.ResponseWriter, r *http.Request, key []b
 	}
 	for i, value := range values {
 		if value != nil {
-			page.Writes[i].Value = spellValue(value)
+			page.Writes[i].Value = SpellValue(value)
 		}
 	}
 	return sendJSON(w, page)

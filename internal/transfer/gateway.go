@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/reference"
@@ -86,15 +85,6 @@ func (g *Gateway) scope(prefix []byte) (export.Scope, error) {
 	return s, nil
 }
 
-func decode[T evidence.Item](c *charter.Charter, file []byte) (T, error) {
-	item, err := evidence.Decode(c.Union(), file)
-	wanted, ok := item.(T)
-	if !ok {
-		return wanted, errors.Join(errors.New("the gateway has answered with another file than was asked for"), err)
-	}
-	return wanted, nil
-}
-
 // page returns a shard's answer to a query, from a position on. The gateway has checked it.
 func (g *Gateway) page(ctx context.Context, shard charter.Shard, q *reference.Query, start string) (*export.Page, error) {
 	body, err := g.call(ctx, g.Patience, fmt.Sprintf("/v1/shards/%d/page", shard), wire.AppendBytes(q.Append(nil), []byte(start)))
@@ -137,9 +127,7 @@ func is(err error, outcome gateway.Outcome) bool {
 	return ok && problem.Outcome == outcome
 }
 
-func (g *Gateway) try(ctx context.Context, path string, body []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, g.Patience)
-	defer cancel()
+func (g *Gateway) request(ctx context.Context, path string, body []byte) (*http.Response, error) {
 	method := http.MethodGet
 	if body != nil {
 		method = http.MethodPost
@@ -151,6 +139,16 @@ func (g *Gateway) try(ctx context.Context, path string, body []byte) ([]byte, er
 	response, err := g.Transport.RoundTrip(request)
 	if err != nil {
 		return nil, gateway.Refused.Because("the gateway does not answer: %v", err)
+	}
+	return response, nil
+}
+
+func (g *Gateway) try(ctx context.Context, path string, body []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, g.Patience)
+	defer cancel()
+	response, err := g.request(ctx, path, body)
+	if err != nil {
+		return nil, err
 	}
 	defer response.Body.Close()
 	answer, err := io.ReadAll(io.LimitReader(response.Body, max(charter.MaxFile, export.MaxPage, maxListing)))

@@ -10,13 +10,13 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/strictjson"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -39,21 +39,12 @@ type line struct {
 const maxLine = 8 * reference.MaxValue
 
 func spell(b []byte) (text *string, other []byte) {
-	if utf8.Valid(b) {
-		return new(string(b)), nil
-	}
-	return nil, b
+	v := gateway.SpellValue(b)
+	return v.Text, v.Other
 }
 
-func unspell(text *string, other []byte) []byte {
-	if text != nil {
-		return []byte(*text)
-	}
-	return other
-}
-
-func (l *line) key() []byte    { return unspell(l.KeyText, l.KeyBytes) }
-func (l *line) value() []byte  { return unspell(l.ValueText, l.ValueBytes) }
+func (l *line) key() []byte    { return gateway.Value{Text: l.KeyText, Other: l.KeyBytes}.Bytes() }
+func (l *line) value() []byte  { return gateway.Value{Text: l.ValueText, Other: l.ValueBytes}.Bytes() }
 func (l *line) hasValue() bool { return l.ValueText != nil || l.ValueBytes != nil }
 
 // check returns an error unless the line says one thing, and says it of one key that a union can hold.

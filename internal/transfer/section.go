@@ -2,7 +2,6 @@ package transfer
 
 import (
 	"context"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -67,15 +66,15 @@ func (g *Gateway) versions(ctx context.Context, key []byte, link reference.Link,
 	if link.Revision <= since {
 		return h, nil
 	}
-	from := base64.RawURLEncoding.EncodeToString(link.Append(nil))
-	file, err := g.call(ctx, g.Patience, fmt.Sprintf("%s%s?from=%s&limit=%d", gateway.HistoryPath, url.PathEscape(string(key)), from, limit), nil)
+	file, err := g.call(ctx, g.Patience, fmt.Sprintf("%s%s?from=%s&limit=%d", gateway.HistoryPath, url.PathEscape(string(key)), gateway.FormatLink(link), limit), nil)
 	if is(err, gateway.Absent) {
 		return h, nil
 	} else if err != nil {
 		return nil, err
 	}
-	if h, err = decode[*evidence.History](g.charter(), file); err != nil {
-		return nil, err
+	item, err := evidence.Decode(g.charter().Union(), file)
+	if h, _ = item.(*evidence.History); h == nil {
+		return nil, errors.Join(errors.New("the gateway has answered with another file than was asked for"), err)
 	}
 	if h.Versions = slices.DeleteFunc(h.Versions, func(v *reference.Version) bool { return v.Revision <= since }); len(h.Versions) == 0 {
 		return nil, errors.New("the gateway has answered with other versions than were asked for")

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"math"
-	"net/http"
 	"net/url"
 	"strconv"
 	"time"
@@ -52,13 +51,9 @@ func (g *Gateway) Watch(ctx context.Context, prefix []byte, after *uint64, show 
 
 // readBatches takes the lines of one request, and returns why they have ended.
 func (g *Gateway) readBatches(ctx context.Context, path string, take func(gateway.Batch) error) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, g.URL+path, nil)
+	response, err := g.request(ctx, path, nil)
 	if err != nil {
 		return err
-	}
-	response, err := g.Transport.RoundTrip(request)
-	if err != nil {
-		return gateway.Refused.Because("the gateway does not answer: %v", err)
 	}
 	defer response.Body.Close()
 	for lines := json.NewDecoder(response.Body); err == nil; {
