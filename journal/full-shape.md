@@ -20,6 +20,10 @@ The first two runs left two more.
 6. **Is the miss at that shape ours, or that of these machines' network?** It takes over a core of each machine, and a bare TCP handshake took 11 ms under the load. Twice the machines would tell.
 7. **The fifth is still open,** as 1,000 idle servers filled the 120 cores. It needs those 48 machines too.
 
+The last run left [H1287](bug-h1286-h1287-no-room-at-the-full-shape.md), which one machine does not show. There a frozen firm holds calls up for 0.8 to 1.4 s, and a server with the intended load is home 8 s after two minutes away.
+
+8. **At that shape, which step of a change of epoch takes the seconds, and what does a returning firm wait for?** A build that logs each step can tell, on the same 24 machines and eight of four cores for Go clients.
+
 [The manual](../docs/performance.md#on-separate-machines) has the final figures and the method. Every figure here is of one run, on AMD EPYC virtual machines whose speeds differ, and whose hosts withheld up to a fifth of their time.
 
 ## What broke
