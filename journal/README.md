@@ -140,6 +140,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [beats.md](beats.md): reading all connections at once, and not as frames come. *Partly superseded.*
 - [overload.md](overload.md): refusing early, fair shares, and keeping the audit level. *Partly superseded.*
 - [small-asks.md](small-asks.md): the work that no firm's share covered, and how it is bounded now. *Partly superseded.*
+- [what-an-auditor-trusts.md](what-an-auditor-trusts.md): what left the auditor's packages, and why the product is no shorter.
 
 ## Bugs
 
