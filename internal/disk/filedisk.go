@@ -63,6 +63,7 @@ type fileDisk struct {
 	lock  *pebble.Lock
 	salt  salt
 	waits waitGauge
+	pace  pace
 
 	// The owner's.
 	pending   *batch // nil if nothing is written since the last Commit
@@ -295,5 +296,6 @@ func (d *fileDisk) Close() error {
 }
 
 func (d *fileDisk) closeFiles() error {
+	d.pace.hurry() // Pebble waits for its compactions
 	return errors.Join(d.index.Close(), d.files.close(), d.lock.Close())
 }

@@ -29,7 +29,7 @@ const (
 
 func (d *fileDisk) indexOptions(o Options) *pebble.Options {
 	p := &pebble.Options{
-		FS:                 Ordered(o.FS),
+		FS:                 pacedFS{Ordered(o.FS), &d.pace},
 		Lock:               d.lock,
 		Logger:             pebbleLog{o.Logger},
 		FormatMajorVersion: pebble.FormatValueSeparation,
@@ -123,6 +123,7 @@ func (d *fileDisk) commitIndex(b *pebble.Batch) error {
 	if err := cmp.Or(b.Commit(pebble.NoSync), b.Close()); err != nil {
 		return CannotWrite("the index", err)
 	}
+	d.pace.follow(d.index.Metrics())
 	return nil
 }
 
