@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"quayside.example/ledgerwatch/reference"
@@ -128,14 +127,8 @@ func (w *walker) linkOf(key []byte) reference.Link {
 	if link.Revision <= through {
 		return link
 	}
-	var following *version
-	w.store.scan(bytes.Clone(w.byKey(key, through+1)), bytes.Clone(w.byKey(key, math.MaxUint64)), func(row, slot []byte) bool {
-		following = &version{name: name{Link: reference.Link{Revision: binary.BigEndian.Uint64(row[len(row)-8:])}}}
-		following.slot, _ = binary.Uvarint(slot)
-		return false
-	})
-	if following != nil {
-		link = w.open(following).Replaces
+	if revision, slot := w.seekByKey(key, through+1, reference.EndOfTime); slot != 0 {
+		link = w.open(&version{name: name{Link: reference.Link{Revision: revision}, slot: slot}}).Replaces
 	}
 	for link.Revision > through && w.newVersions[link.Hash] != nil {
 		link = w.newVersions[link.Hash].replaces.Link()

@@ -275,6 +275,21 @@ func (s *server) checkHistories(t failer, since reference.Time) {
 		if n := len(list); n == 0 || n < len(changes) && changes[n-1].Record.Revision >= uint64(since) {
 			t.Fatalf("%s has only %d versions of %d", key, n, len(changes))
 		}
+		s.checkVersionsAfter(t, key, changes[0].Record.Link(), list)
+	}
+}
+
+// checkVersionsAfter wants each kept version to be found from the entry of the one that it replaced.
+func (s *server) checkVersionsAfter(t failer, key string, newest reference.Link, kept [][]byte) {
+	t.Helper()
+	for _, encoded := range kept {
+		want := must(reference.ParseVersion(encoded))
+		if want.OfKey.Index == want.Index {
+			continue
+		}
+		if got := s.VersionAfter([]byte(key), want.OfKey.Index, newest); got == nil || got.Link() != want.Link() {
+			t.Fatalf("after entry %d, %s has the version %+v, want %+v", want.OfKey.Index, key, got, want)
+		}
 	}
 }
 

@@ -38,7 +38,7 @@ type pastKey struct {
 	mayBePending bool // a transaction holds it now, or was the next to write it
 }
 
-// keyAt finds that, if few versions have followed.
+// keyAt finds that, if the versions are kept.
 func keyAt(c *store.Copy, name []byte, at reference.Point) (key pastKey, isKnown bool) {
 	records := c.Records()
 	if records == nil || !c.Has(at) || c.Ran().Index < at.Index {
@@ -48,17 +48,16 @@ func keyAt(c *store.Copy, name []byte, at reference.Point) (key pastKey, isKnown
 	if now.Index <= at.Index {
 		return pastKey{now.Record, now.IsPending()}, err == nil
 	}
-	link := now.Link()
-	for range mostVersions {
-		found := c.History(name, link, 1)
-		if len(found) == 0 {
-			break
-		}
-		v, _ := reference.ParseVersion(found[0]) // the store has just parsed it
-		if v.Index <= at.Index {
-			return pastKey{v.Record(), key.mayBePending}, true
-		}
-		link, key.mayBePending = v.OfKey, v.Part != nil
+	next := c.VersionAfter(name, at.Index, now.Link())
+	if next == nil {
+		return key, false
 	}
-	return key, link.Revision == 0
+	key.mayBePending = next.Part != nil
+	found := c.History(name, next.OfKey, 1)
+	if len(found) == 0 {
+		return key, next.OfKey.Revision == 0
+	}
+	v, _ := reference.ParseVersion(found[0]) // the store has just parsed it
+	key.Record = v.Record()
+	return key, true
 }

@@ -23,6 +23,5 @@ const (
 	mostQueued     = 128 // tasks in one lane
 	mostPerTick    = 512 // tasks
 	mostJobs       = 2   // that workers have at a time
-	mostVersions   = 256 // of a key, that are searched for an answer's
 	longestTrail   = 4096
 )

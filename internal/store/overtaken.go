@@ -1,0 +1,57 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"time"
+
+	"quayside.example/ledgerwatch/reference"
+)
+
+// firstStride is how far back in time a search among a key's stored versions first looks. Each further stride is twice as long.
+const firstStride = uint64(50 * time.Millisecond)
+
+// VersionAfter returns the first version that a key was given after an entry, or nil if that is not kept. It needs a link to that
+// version or a later one. A busy key gets thousands a second, so it halves the range of their revisions, and does not follow each link.
+func (c *Copy) VersionAfter(key []byte, index uint64, later reference.Link) *reference.Version {
+	for v := c.newVersions[later.Hash]; v != nil && v.replaces.Index > index; v = c.newVersions[later.Hash] {
+		later = v.replaces.Link()
+	}
+	after, _, _ := c.version(later)
+	// The revision that is sought is above low.
+	for low, stride := uint64(0), firstStride; after != nil && after.OfKey.Index > index; {
+		high := after.OfKey.Revision
+		stride = min(stride, (high-low)/2)
+		found := c.firstStored(key, max(low+1, high-stride), high)
+		if stride *= 2; found != nil && found.Index <= index {
+			low = found.Revision
+		} else {
+			after = found
+		}
+	}
+	return after
+}
+
+// firstStored returns a key's oldest version on the disk from one revision through another, or nil.
+func (c *Copy) firstStored(key []byte, from, through uint64) *reference.Version {
+	_, slot := c.seekByKey(key, from, through)
+	if slot == 0 {
+		return nil
+	}
+	v, err := reference.ParseVersion(versionRow(c.get(rowVersion, slot)).encoded())
+	if err != nil {
+		c.damaged("a version")
+		return nil
+	}
+	return v
+}
+
+// seekByKey returns the revision and the slot of that version, or zeros.
+func (c *Copy) seekByKey(key []byte, from, through uint64) (revision, slot uint64) {
+	c.store.scan(bytes.Clone(c.byKey(key, from)), bytes.Clone(c.byKey(key, through+1)), func(name, row []byte) bool {
+		revision = binary.BigEndian.Uint64(name[len(name)-8:])
+		slot, _ = binary.Uvarint(row)
+		return false
+	})
+	return revision, slot
+}
