@@ -95,6 +95,7 @@ func (f *files) openOne(number uint32) error {
 	if err != nil {
 		return errors.Join(err, handle.Close())
 	}
+	unreserve(handle, info.Size())
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.open[number] = &file{File: handle, size: info.Size()}
@@ -194,6 +195,12 @@ func (f *files) beginLog(number uint32) error {
 	}
 	if err := f.create(number); err != nil {
 		return err
+	}
+	// A server that has filled one file gets the space for the next in one piece. An inode of ext4 lists four
+	// pieces, and with more, each sync writes a further block and waits for it.
+	if before, next := f.get(number-2), f.get(number); before != nil && before.recyclable {
+		next.reserved = f.full
+		_ = next.Preallocate(0, f.full) // if space is short, a write will say so
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()

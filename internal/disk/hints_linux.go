@@ -12,3 +12,10 @@ func uncache(f vfs.File) {
 		_ = unix.Fadvise(int(fd), 0, 0, unix.FADV_DONTNEED) // only a hint
 	}
 }
+
+// unreserve gives back the space beyond a file's end, which an earlier process may have reserved.
+func unreserve(f vfs.File, size int64) {
+	if fd := f.Fd(); fd != vfs.InvalidFd && size > 0 {
+		_ = unix.Ftruncate(int(fd), size) // at worst the space stays taken
+	}
+}

@@ -5,3 +5,5 @@ package disk
 import "github.com/cockroachdb/pebble/v2/vfs"
 
 func uncache(vfs.File) {}
+
+func unreserve(vfs.File, int64) {}
