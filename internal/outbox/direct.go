@@ -26,12 +26,19 @@ func (s *statements) Direct(client transport.Peer, answer epoch.Vouch, shown *fr
 	l.shown, s.direct = append(l.shown, shown), s.direct+len(encoded)+size
 }
 
-// Logged yields the parcels that the server's log keeps, of which there is at least one, for the seal.
-// It needs no direct answers: their clients hold them, and any full member can check them.
+// Logged yields the parcels that the server's log keeps, of which there is at least one, for the seal. It needs a leader's vouch
+// only once, and no direct answers: their clients hold them, and any full member can check them.
 func (b *Batch) Logged(yield func(*sealing.Parcel) bool) {
-	for i := range b.Parcels {
-		if (i == 0 || b.lists[i].shown == nil) && !yield(&b.Parcels[i]) {
+	hasSeal := false
+	for i, l := range b.lists {
+		if l.shown != nil || l.when == withEntry && !l.isKept {
+			continue
+		}
+		if hasSeal = true; !yield(&b.Parcels[i]) {
 			return
 		}
+	}
+	if !hasSeal {
+		yield(&b.Parcels[0])
 	}
 }

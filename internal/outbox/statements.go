@@ -45,6 +45,7 @@ type list struct {
 	entries    []*reference.Entry
 	shown      []*frame.Shown // one for each answer
 	bytes      int
+	isKept     bool // in the log, for a leader's vouch that no other such list has
 
 	reader transport.Peer // of the claims, if that is what the statements are
 	claims *frame.Claims
@@ -88,11 +89,13 @@ func (s *statements) add(a address, statement []byte, bytes int) *list {
 // Lead sends an entry to both followers, with the leader's vouch, before the sync. The leader gets that vouch back once it counts.
 func (s *statements) Lead(followers [2]charter.ID, e *reference.Entry, v epoch.Vouch) {
 	encoded := s.keep(v.Append(s.room()))
-	var l *list
-	for _, to := range followers {
-		l = s.add(address{to: to, when: withEntry}, encoded, e.Size())
-		l.entries = append(l.entries, e)
+	var lists [2]*list
+	for i, to := range followers {
+		lists[i] = s.add(address{to: to, when: withEntry}, encoded, e.Size())
+		lists[i].entries = append(lists[i].entries, e)
 	}
+	l := lists[1]
+	l.isKept = l.isKept || !lists[0].isKept
 	s.own = append(s.own, own{&v, l.number, len(l.statements) - 1, v.NeedsNonce})
 }
 
