@@ -40,8 +40,9 @@ func (d *fileDisk) indexOptions(o Options) *pebble.Options {
 		// A stall would stop every shard of the server; slower reads are the lesser evil.
 		MemTableStopWritesThreshold: 64,
 		L0StopWritesThreshold:       1000,
-		// Each flush has rows of every shard, so each compaction rewrites the whole of the next level.
+		// Each flush has rows of every shard, so each compaction rewrites the whole of the next level. That one is therefore kept small.
 		L0CompactionThreshold: 12,
+		LBaseMaxBytes:         16 << 20,
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
 				if pebble.IsCorruptionError(err) { // not every job reports that as such
