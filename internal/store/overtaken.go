@@ -20,7 +20,10 @@ func (c *Copy) VersionAfter(key []byte, index uint64, later reference.Link) *ref
 	after, _, _ := c.version(later)
 	// The revision that is sought is above low.
 	for low, stride := uint64(0), firstStride; after != nil && after.OfKey.Index > index; {
-		high := after.OfKey.Revision
+		high := min(after.OfKey.Revision, after.Revision-1)
+		if high <= low { // under a false state root, links may lead anywhere
+			return nil
+		}
 		stride = min(stride, (high-low)/2)
 		found := c.firstStored(key, max(low+1, high-stride), high)
 		if stride *= 2; found != nil && found.Index <= index {
@@ -28,6 +31,9 @@ func (c *Copy) VersionAfter(key []byte, index uint64, later reference.Link) *ref
 		} else {
 			after = found
 		}
+	}
+	if after == nil || !bytes.Equal(after.Write.Key, key) {
+		return nil
 	}
 	return after
 }
