@@ -18,7 +18,7 @@ import (
 type Base struct {
 	ranking.Rank
 	From []*Manifest // the copies that it takes; none if no copy has the shard
-	// IsWhole says that it ends at the last vouch on the surviving disk of a member, in the newest epoch that any copy knows.
+	// IsWhole says that it ends at the last vouch on the surviving disk of a member, in the last epoch that is known to have served.
 	IsWhole bool
 }
 
@@ -59,6 +59,10 @@ type shardCopy struct {
 	epoch     epoch.Certified
 	tail      ranking.Tail
 	stretches []stretch
+
+	served     epoch.Certified
+	servedTail ranking.Tail
+	isStranded bool
 }
 
 // A stretch is a part of a ledger. It has no gap.
@@ -69,8 +73,7 @@ type stretch struct {
 
 func (c *shardCopy) open(checker *charter.Checker, s charter.Shard, remains member.Remains) (err error) {
 	ofReceipt, ofBeyond := s, s
-	c.epoch.Shard = s
-	err, c.stretches = decode(remains.Epoch, c.epoch.Read), make([]stretch, len(remains.Stretches))
+	c.isStranded, c.stretches = remains.Stranded && c.in.Kept, make([]stretch, len(remains.Stretches))
 	for i, encoded := range remains.Stretches {
 		err = cmp.Or(err, decode(encoded, c.stretches[i].read))
 	}
@@ -80,16 +83,27 @@ func (c *shardCopy) open(checker *charter.Checker, s charter.Shard, remains memb
 	if err == nil && len(remains.Beyond) > 0 {
 		ofBeyond, c.beyond, err = ranking.OpenRank(checker, remains.Beyond)
 	}
-	if err == nil && len(remains.Epoch) > 0 {
-		err = c.epoch.Check(checker)
+	if c.epoch.Shard = s; err == nil {
+		c.tail, err = c.openEpoch(checker, &c.epoch, remains.Epoch, remains.Tail)
 	}
-	if err == nil && len(remains.Tail) > 0 && c.in.Kept {
-		c.tail, err = ranking.OpenTail(checker, remains.Tail, s, c.epoch.Number, c.epoch.Seats.Servers())
+	if c.served.Shard = s; err == nil {
+		c.servedTail, err = c.openEpoch(checker, &c.served, remains.Served, remains.ServedTail)
 	}
-	if err == nil && (ofReceipt != s || ofBeyond != s || c.epoch.Shard != s) {
+	if err == nil && (ofReceipt != s || ofBeyond != s || c.epoch.Shard != s || c.served.Shard != s) {
 		err = errors.New("it is of another shard")
 	}
 	return err
+}
+
+// openEpoch decodes and checks an epoch, and returns a surviving disk's tail there. Either may be left out.
+func (c *shardCopy) openEpoch(checker *charter.Checker, e *epoch.Certified, encoded, tail []byte) (ranking.Tail, error) {
+	if err := decode(encoded, e.Read); err != nil || len(encoded) == 0 {
+		return nil, err
+	}
+	if err := e.Check(checker); err != nil || len(tail) == 0 || !c.in.Kept {
+		return nil, err
+	}
+	return ranking.OpenTail(checker, tail, e.Shard, e.Number, e.Seats.Servers())
 }
 
 // decode reads a field, unless it is left out.
@@ -132,8 +146,8 @@ func recordsAt(copies []*shardCopy, receipt Base, era int, p reference.Point) (f
 	return append(from, receipt.From...), true
 }
 
-// chooseBase begins at the newest receipt. It goes on to the base of the newest epoch, to stand-ins' receipts, and to the tails of that epoch's members,
-// as far as the copies together have the records and the ledger. The tail of an earlier epoch may have been abandoned.
+// chooseBase begins at the newest receipt. It goes on to the base of the newest epoch, to stand-ins' receipts, and to members' tails,
+// as far as the copies together have the records and the ledger.
 func chooseBase(copies []*shardCopy) (base Base) {
 	var newest epoch.Epoch
 	for _, c := range copies {
@@ -160,13 +174,10 @@ func chooseBase(copies []*shardCopy) (base Base) {
 	}
 	// A leader's word alone is taken only if no follower's disk is left, just as a survivor's would be.
 	for _, seconded := range [...]bool{true, false} {
-		for _, c := range copies {
-			if c.tail == nil || c.epoch.Number != newest.Number || c.tail.IsSeconded() != seconded {
-				continue
-			}
-			isOld := receipt.Era == newest.Era && c.tail.Point().Index < receipt.Index
-			if from, ok := recordsAt(copies, receipt, newest.Era, c.tail.Point()); ok && !isOld {
-				extend(c.tail.Point(), from)
+		for _, t := range lastTails(copies, &newest, base.Index) {
+			isOld := receipt.Era == newest.Era && t.Point().Index < receipt.Index
+			if from, ok := recordsAt(copies, receipt, newest.Era, t.Point()); ok && !isOld && t.IsSeconded() == seconded {
+				extend(t.Point(), from)
 				base.IsWhole = true
 			}
 		}
@@ -175,4 +186,24 @@ func chooseBase(copies []*shardCopy) (base Base) {
 		}
 	}
 	return base
+}
+
+// lastTails returns those of the newest epoch. But if nobody has reached its base, and one of its members is stranded, it has never served.
+// They are then those of the last epoch that has. The tail of any earlier one may have been abandoned.
+func lastTails(copies []*shardCopy, newest *epoch.Epoch, reached uint64) (tails []ranking.Tail) {
+	var served uint64
+	neverServed := false
+	for _, c := range copies {
+		served = max(served, c.served.Number)
+		neverServed = neverServed || c.isStranded && c.epoch.Number == newest.Number && reached < newest.Base.Index
+	}
+	for _, c := range copies {
+		if c.tail != nil && c.epoch.Number == newest.Number {
+			tails = append(tails, c.tail)
+		}
+		if c.servedTail != nil && neverServed && c.served.Number == served && c.served.Era == newest.Era {
+			tails = append(tails, c.servedTail)
+		}
+	}
+	return tails
 }

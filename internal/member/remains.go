@@ -18,6 +18,10 @@ type Remains struct {
 	Receipt []byte `json:"receipt,omitempty"`
 	Epoch   []byte `json:"epoch,omitempty"` // the newest [epoch.Certified] that it knows
 	Tail    []byte `json:"tail,omitempty"`  // an [ranking.Tail] of that epoch, unless the disk is known to be old
+	// Served is the epoch of its newest receipt, if that is of the same era, and ServedTail its tail there.
+	Served     []byte `json:"served,omitempty"`
+	ServedTail []byte `json:"served_tail,omitempty"`
+	Stranded   bool   `json:"stranded,omitempty"` // it is a member's own disk, and lacks the base of Epoch
 	// Beyond is its newest receipt, if it lacks the records there. Another disk may have those from which its ledger leads on.
 	Beyond []byte `json:"beyond,omitempty"`
 	// Stretches are the parts of its ledger that have no gap, in order. Each is the point before its first entry, and then a trail:
@@ -47,22 +51,45 @@ func Survey(self charter.ID, past Past, s charter.Shard, c *store.Copy, saved []
 	if w.isFrozen || c.Diverged() {
 		return r, nil
 	}
-	if seat := w.epoch.Seats.Of(self); seat >= 0 && past.IsHeirOf(w.epoch.Seats[seat].Incarnation) {
-		if t := tail(past, c, w.epoch, seat); t != nil {
-			r.Tail = t.Append(nil)
+	tailOf := func(e *epoch.Certified) (encoded []byte, isHeir bool) {
+		seat := e.Seats.Of(self)
+		if seat < 0 || !past.IsHeirOf(e.Seats[seat].Incarnation) {
+			return nil, false
 		}
+		if t := tail(past, c, e, seat); t != nil {
+			encoded = t.Append(nil)
+		}
+		return encoded, true
+	}
+	var isMember bool
+	r.Tail, isMember = tailOf(w.epoch)
+	r.Stranded = isMember && c.Final().Index < w.epoch.Base.Index && !c.Has(w.epoch.Base)
+	served, in := new(epoch.Final), wire.NewReader(c.Final().Proof)
+	if served.Read(in); in.Done() == nil && served.Epoch.Era == w.epoch.Era {
+		r.Served = served.Epoch.Append(nil)
+		r.ServedTail, _ = tailOf(served.Epoch)
 	}
 	if _, _, hasGap := c.Gap(); hasGap {
 		r.Beyond = c.Final().Proof
 	}
 	for after, final := range c.Stretches {
-		var digests []wire.Hash
-		for e := c.Entry(final.Index + 1); e != nil && len(digests) < MaxTrail; e = c.Entry(e.Index + 1) {
-			digests = append(digests, e.Digest())
-		}
-		r.Stretches = append(r.Stretches, wire.AppendHashes(final.Append(after.Append(nil)), digests))
+		eachTrail(c, final, nil, func(digests []wire.Hash) {
+			r.Stretches = append(r.Stretches, wire.AppendHashes(final.Append(after.Append(nil)), digests))
+		})
 	}
 	return r, nil
+}
+
+// eachTrail visits each way in which a trail goes on from a point. What a stand-in has set aside may be all that joins it to the next.
+func eachTrail(c *store.Copy, p reference.Point, digests []wire.Hash, visit func([]wire.Hash)) {
+	next := c.After(p)
+	if len(next) == 0 || len(digests) == MaxTrail {
+		visit(digests)
+		return
+	}
+	for _, e := range next {
+		eachTrail(c, e.Point(), append(digests, e.Digest()), visit)
+	}
 }
 
 // tail returns the vouches for the last entry that the member in a seat has vouched for in an epoch, unless a later one has a receipt.
@@ -86,7 +113,7 @@ func stored(past Past, c *store.Copy, e *epoch.Certified, seat int, p reference.
 		vouches = append(vouches, past.Logged(note.Heard, e.Seats[0], e.Shard, p))
 	}
 	for _, v := range slices.Backward(vouches) {
-		if v == nil {
+		if v == nil || v.Epoch != e.Number { // the same processes may sit in a later epoch
 			return nil
 		}
 		t = append(t, *v)

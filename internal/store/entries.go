@@ -184,6 +184,21 @@ func (c *Copy) LastAside(yield func(reference.Point, Note) bool) {
 	}
 }
 
+// After returns the entries that follow a point, on the line or set aside, without their values.
+func (c *Copy) After(p reference.Point) (next []*reference.Entry) {
+	add := func(row *entryRow) {
+		if row != nil && row.Before() == p && (next == nil || next[0].Point() != row.Point()) {
+			next = append(next, row.Entry)
+		}
+	}
+	add(c.entryRow(p.Index + 1))
+	c.store.scan(numbered(c.prefix(rowAside), p.Index+1), numbered(c.prefix(rowAside), p.Index+2), func(_, b []byte) bool {
+		add(c.decodeEntry(bytes.Clone(b)))
+		return true
+	})
+	return next
+}
+
 // isBypassed reports whether entries that were set aside lead from below a point to above it, and not through it.
 func (c *Copy) isBypassed(p reference.Point) (is bool) {
 	c.store.scan(numbered(c.prefix(rowAside), p.Index+1), numbered(c.prefix(rowAside), p.Index+2), func(_, b []byte) bool {

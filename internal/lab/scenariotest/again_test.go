@@ -62,15 +62,7 @@ func TestAnAbandonedTailHidesNoStandInsWrites(t *testing.T) {
 		s.Kill(a, bob)
 		s.Heal()
 		s.put(alice, "k", "new")
-		s.Tamper(func(_, to charter.ID, f frame.Frame) frame.Frame {
-			if _, isSupply := f.(*frame.Supply); isSupply && to == y {
-				return nil
-			}
-			return f
-		})
-		s.Kill(x)
-		s.Call(alice, put("another", "open"), second, func(*session.Result, error) {})
-		s.await("the next stand-in has a seat", 20*second, func() bool { return s.isSeated(y) })
+		s.strandNextStandIn()
 		s.wipe(b, c)
 		s.Tamper(nil)
 		s.Cut(ids{a, b, c}, ids{x})
@@ -105,5 +97,76 @@ func TestNoShardIsEmptiedWhileItOnlyPauses(t *testing.T) {
 		if err := s.checkRecovery(advised, a, b); err != nil {
 			s.Fatal(err)
 		}
+	})
+}
+
+// expectInSuccessor demands that the disks of all but a and b give a successor a base with some write.
+func (s *scene) expectInSuccessor(written *session.Result) {
+	s.Helper()
+	index := written.Signed().Vouches[0].Point.Index
+	if base := s.successorsBase(s.Image(c), s.Image(x), s.Image(y)); base.Index < index {
+		s.Fatalf("a successor would begin at entry %d, and the write is in entry %d", base.Index, index)
+	}
+}
+
+func TestASuccessorGetsTheEndOfAStandInsFirstTurn(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.Kill(c)
+		s.Kill(servers[5:]...)
+		s.put(alice, "k", "older")
+		s.Wait(2 * second)
+		s.put(alice, "k", "old")
+		s.Kill(x)
+		s.put(alice, "k", "newer")
+		s.Start(x)
+		s.Wait(5 * second)
+		s.Kill(y)
+		s.expectInSuccessor(s.must(alice, put("k", "new")))
+	})
+}
+
+func TestASuccessorGetsTheTailOfTheLastEpochThatServed(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.Kill(c)
+		s.put(alice, "k", "newer")
+		written := s.must(alice, put("k", "new"))
+		s.strandNextStandIn()
+		s.Start(x)
+		s.Wait(10 * moment)
+		s.expectInSuccessor(written)
+	})
+}
+
+// strandNextStandIn has y take the seat of x, with a base that neither of them has.
+func (s *scene) strandNextStandIn() {
+	s.Tamper(func(_, to charter.ID, f frame.Frame) frame.Frame {
+		if _, isSupply := f.(*frame.Supply); isSupply && to == y {
+			return nil
+		}
+		return f
+	})
+	s.Kill(x)
+	s.Call(alice, put("another", "open"), second, func(*session.Result, error) {})
+	s.await("the next stand-in has a seat", 20*second, func() bool { return s.isSeated(y) })
+}
+
+// The survivor's newest vouch is for the entry that opens an epoch of which it never sees a receipt.
+func TestTheEntryThatOpensAnEpochHidesNoEarlierTail(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.Kill(servers[charter.Seats:]...)
+		noReceipts := both(drop[*frame.Finals](a, c), both(drop[*frame.Supply](a, c), drop[*frame.Supply](b, c)))
+		s.Tamper(noReceipts)
+		s.put(alice, "k", "new")
+		s.closeByRestart()
+		s.Wait(5 * moment)
+		s.Tamper(both(noReceipts, holdEntries(c, new([]frame.Frame))))
+		s.begin(alice, put("another", "unanswered"))
+		s.Wait(5 * moment)
+		s.closeByRestart()
+		s.wipe(a, b)
+		s.Tamper(nil)
+		s.Start(servers[charter.Seats:]...)
+		s.recoverAsAdvised()
+		s.expect(bob, "k", "new")
 	})
 }
