@@ -27,9 +27,11 @@ func (row *entryRow) append(b []byte) []byte {
 	return row.Append(wire.AppendBytes(b, row.salts))
 }
 
+func readEntryHead(r *wire.Reader) (wire.Hash, Note) { return r.Hash(), Note{r.Uint(), r.Uint()} }
+
 func (row *entryRow) read(r *wire.Reader) {
-	hash := r.Hash()
-	readNumbers(r, &row.note.Heard, &row.note.Said, &row.firstSlot)
+	hash, note := readEntryHead(r)
+	row.note, row.firstSlot = note, r.Uint()
 	row.salts, row.Entry = r.Bytes(reference.MaxRequests*reference.SaltSize), new(reference.Entry)
 	row.Read(r)
 	if r.Err() == nil && row.Point().Hash != hash {
@@ -80,9 +82,30 @@ func (c *Copy) writeEntry(e *reference.Entry, note Note) bool {
 	return true
 }
 
+func (c *Copy) hasEntry(index uint64) bool {
+	i, found := c.locate(index)
+	return found && index != c.line[i].after.Index
+}
+
+// entryHead returns the hash and the note of the line's entry at an index. It relies on the disk's checksum,
+// since an entry of a busy shard has hundreds of requests to decode and hash.
+func (c *Copy) entryHead(index uint64) (hash wire.Hash, note Note, ok bool) {
+	if !c.hasEntry(index) {
+		return hash, note, false
+	}
+	if row := c.store.entries.Get(c.cacheKey(index)); row != nil {
+		return (*row).Point().Hash, (*row).note, true
+	}
+	r := wire.NewReader(c.get(rowEntry, index))
+	if hash, note = readEntryHead(r); r.Err() != nil {
+		c.damaged("an entry")
+	}
+	return hash, note, r.Err() == nil
+}
+
 // entryRow returns the line's entry at an index, or nil.
 func (c *Copy) entryRow(index uint64) *entryRow {
-	if i, found := c.locate(index); !found || index == c.line[i].after.Index {
+	if !c.hasEntry(index) {
 		return nil
 	}
 	if row := c.store.entries.Get(c.cacheKey(index)); row != nil {
@@ -125,10 +148,8 @@ func (c *Copy) Entry(index uint64) *reference.Entry { return c.whole(c.entryRow(
 
 // Note returns the note of the line's entry at an index. It is zero for one that is absent or was inserted.
 func (c *Copy) Note(index uint64) Note {
-	if row := c.entryRow(index); row != nil {
-		return row.note
-	}
-	return Note{}
+	_, note, _ := c.entryHead(index)
+	return note
 }
 
 // Find returns the entry that ends at a point, whether it is on the line or set aside, or nil.

@@ -62,8 +62,8 @@ func (c *Copy) PointAt(index uint64) (reference.Point, bool) {
 	case index == c.line[i].last.Index:
 		return c.line[i].last, true
 	}
-	if row := c.entryRow(index); row != nil {
-		return row.Point(), true
+	if hash, _, ok := c.entryHead(index); ok {
+		return reference.Point{Index: index, Hash: hash}, true
 	}
 	return reference.Point{}, false
 }
