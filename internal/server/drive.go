@@ -147,13 +147,14 @@ func (d *driver) handleFrame(from transport.Peer, f frame.Frame) {
 }
 
 func (d *driver) tick(now time.Duration) {
+	wall := d.loop.Wall()
 	select {
 	case errand := <-d.errands:
 		errand()
 	default:
 	}
 	d.core.Tick()
-	d.tickAt, d.isDue = now+TickEvery, true
+	d.tickAt, d.isDue = now+untilNext(TickEvery, wall.Add(-tickLag)), true
 	if d.processors != nil {
 		d.processors.Follow(now, tuning.Activity{
 			Batching: d.interval != 0, Processor: tuning.ProcessorTime(), Syncing: time.Duration(d.syncTime.Load()), Background: d.loop.Worked(),

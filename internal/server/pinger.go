@@ -47,7 +47,7 @@ func (p *pinger) watchNeighbours() {
 }
 
 func (p *pinger) tick(now time.Duration) {
-	if now+TickEvery/2 >= p.pingAt {
+	if now >= p.pingAt {
 		p.ping(now+policy.PingEvery/2 >= p.roundAt)
 	}
 }
@@ -71,7 +71,7 @@ func (p *pinger) findFellows() {
 // ping does nothing until the server has started, so that nobody counts on it.
 func (p *pinger) ping(isRound bool) {
 	n := p.n
-	if p.pingAt = n.setup.Now() + policy.PingEvery; !n.shards.haveStarted() || n.vigil.state == asking {
+	if p.pingAt = n.setup.Now() + untilNext(policy.PingEvery, n.setup.Wall()); !n.shards.haveStarted() || n.vigil.state == asking {
 		return
 	}
 	ping := &frame.Ping{

@@ -5,6 +5,15 @@ import "time"
 // TickEvery is how often a [Node] must be ticked.
 const TickEvery = 50 * time.Millisecond
 
+// All servers tick and ping at the same moments of the wall clock. An idle one then hears its peers in one wake-up, and its
+// shards' beats share seals and syncs (journal/idle-servers.md). A tick comes tickLag late, so that its peers' clocks have got there too.
+const tickLag = 3 * time.Millisecond
+
+// untilNext returns the time until the wall clock next shows a multiple of some period.
+func untilNext(period time.Duration, wall time.Time) time.Duration {
+	return wall.Truncate(period).Add(period).Sub(wall)
+}
+
 const (
 	// pollEvery is how often a server asks each councillor for decisions, and leaves its newest seal there.
 	pollEvery = 500 * time.Millisecond
