@@ -69,7 +69,7 @@ func (m *merge) begin(q reference.Query, done func()) {
 	for i, shard := range m.shards {
 		parts[i] = &part{Part: frame.Part{Shard: shard, Lines: min(lines, evidence.MaxLines)}}
 		if h := &m.s.shards[shard]; q.Changes { // a hot shard would otherwise cost every batch a second round
-			parts[i].Lines, h.changes = min(max(lines, 2*h.changes), evidence.MaxLines), 0
+			parts[i].Lines, h.changes = min(max(lines, shardLines+2*h.changes), evidence.MaxLines), 0
 		}
 	}
 	m.ask(parts, m.stop, m.stirred)
@@ -89,7 +89,11 @@ func (m *merge) ask(parts []*part, stop string, stirred func(uint64)) {
 }
 
 func (m *merge) take(parts []*part) {
-	stuck := 0
+	stuck, rows := 0, 0
+	for _, p := range parts {
+		rows += len(p.rows)
+	}
+	m.rows = slices.Grow(m.rows, rows)
 	for _, p := range parts {
 		if m.query.Changes {
 			m.s.shards[p.Shard].changes += len(p.rows)
