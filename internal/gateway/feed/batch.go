@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sort"
+	"sync"
 
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/reference"
@@ -22,17 +23,20 @@ type batch struct {
 	after       uint64
 	spans       reference.Spans // of which it has every change
 	hasPrevious bool
-	byKey       []int // the places of its changes, so that a watcher of few keys need not look at all
+	byKey       func() []int // the places of its changes, so that a watcher of few keys need not look at all
 	bytes       int
 }
 
 func newBatch(after uint64, of *client.Batch, spans reference.Spans, hasPrevious bool) *batch {
-	b := &batch{of, after, spans, hasPrevious, make([]int, len(of.Changes)), batchBytes + sizeOf(of.Changes)}
-	for i := range b.byKey {
-		b.byKey[i] = i
-	}
-	slices.SortFunc(b.byKey, func(i, j int) int { return bytes.Compare(b.Changes[i].Key, b.Changes[j].Key) })
-	return b
+	byKey := sync.OnceValue(func() []int {
+		places := make([]int, len(of.Changes))
+		for i := range places {
+			places[i] = i
+		}
+		slices.SortFunc(places, func(i, j int) int { return bytes.Compare(of.Changes[i].Key, of.Changes[j].Key) })
+		return places
+	})
+	return &batch{of, after, spans, hasPrevious, byKey, batchBytes + sizeOf(of.Changes)}
 }
 
 // serves reports whether the batch has all that a feed asks for.
@@ -42,11 +46,16 @@ func (b *batch) serves(f client.Feed) bool {
 
 // only returns what a feed asks for of the batch.
 func (b *batch) only(f client.Feed) *client.Batch {
+	hasOtherKeys := slices.ContainsFunc(b.spans, func(s reference.Span) bool { return s.From < f.From || s.To > f.To })
+	if !hasOtherKeys && f.After == b.after && f.Previous == b.hasPrevious {
+		return b.Batch
+	}
+	byKey := b.byKey()
 	below := func(key string) int {
-		return sort.Search(len(b.byKey), func(i int) bool { return string(b.Changes[b.byKey[i]].Key) >= key })
+		return sort.Search(len(byKey), func(i int) bool { return string(b.Changes[byKey[i]].Key) >= key })
 	}
 	part := &client.Batch{Through: b.Through}
-	for _, i := range slices.Sorted(slices.Values(b.byKey[below(f.From):below(f.To)])) {
+	for _, i := range slices.Sorted(slices.Values(byKey[below(f.From):below(f.To)])) {
 		change := b.Changes[i]
 		if !f.Previous {
 			change.Previous = nil
