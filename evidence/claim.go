@@ -99,7 +99,7 @@ func (m *Claim) ReadLedger(r *wire.Reader) {
 // Statement returns what the member's seal covers.
 func (m *Claim) Statement() []byte {
 	var buf [1024]byte
-	digest := wire.Sum(m.Extract.Append(m.Query.Append(buf[:0])))
+	digest := wire.Sum(m.Extract.Append(m.Query.Append(slices.Grow(buf[:0], 80*len(m.Lines)))))
 	return append(m.AppendLedger(append(make([]byte, 0, 128), 'L')), digest[:]...)
 }
 

@@ -171,7 +171,12 @@ func (f *Claims) read(r *wire.Reader, c *coder) {
 		}
 		m.Extract.Read(r)
 		m.Query, m.Settled, m.Detail = f.Query, r.UintBelow(reference.EndOfTime), readDetail(r)
-		m.Rows = wire.ReadList(r, len(m.Lines), (*reference.Row).Read)
+		if rows := r.Count(len(m.Lines)); rows > 0 { // so many lines have really come
+			m.Rows = make([]reference.Row, rows)
+		}
+		for i := 0; i < len(m.Rows) && r.Err() == nil; i++ {
+			m.Rows[i].Read(r)
+		}
 		c.must(r, m.check)
 	})
 	if len(f.Claims) > 0 {

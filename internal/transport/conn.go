@@ -211,19 +211,22 @@ func (c *conn) largeFrame(size int) ([]byte, error) {
 		return nil, errors.New("too many large frames are in flight, from the peer's firm or from all")
 	}
 	defer c.account.holders.Delete(c)
-	var frame []byte
-	for step := firstStep; ; step *= 16 {
-		if min(size, step) > HugeFrame {
-			tuning.MakeRoom(2 * size) // and for what is decoded from it
-		}
-		longer := make([]byte, min(size, step))
-		if _, err := io.ReadFull(c.in, longer[copy(longer, frame):]); err != nil {
+	first := buffers.Get().(*[bufferSize]byte)
+	defer buffers.Put(first) // the frame outgrows it
+	for frame, filled := first[:firstStep], 0; ; {
+		if _, err := io.ReadFull(c.in, frame[filled:]); err != nil {
 			c.account.refund(size)
 			return nil, err
 		}
-		if frame = longer; len(frame) == size {
+		if len(frame) == size {
 			return frame, nil
 		}
 		c.used.Store(true)
+		step := min(size, 16*len(frame))
+		if step > HugeFrame {
+			tuning.MakeRoom(2 * size) // and for what is decoded from it
+		}
+		longer := make([]byte, step)
+		frame, filled = longer, copy(longer, frame)
 	}
 }
