@@ -202,17 +202,28 @@ func (r *reading) find(k BulkKey) (found extent, err error) {
 func (r *reading) load(k BulkKey, e extent, buf []byte) (value []byte, slow bool, err error) {
 	b := slices.Grow(buf[:0], int(e.size)+checksumSize)[:e.size+checksumSize]
 	if !r.pending.copyTo(b, e.at) && !r.d.copyUnsynced(b, e.at) {
-		start := time.Now()
-		if err := r.d.files.read(e.at, b); err != nil {
+		if slow, err = r.d.readFile(e.at, b); err != nil {
 			return nil, false, err
 		}
-		slow = time.Since(start) > slowRead
-		r.d.waits.note(slow)
 	}
-	if value = b[:e.size]; binary.LittleEndian.Uint32(b[e.size:]) != k.checksum(value) {
-		return nil, false, Damage("the row at %v fails its checksum", e.at)
+	value, err = k.checked(e, b)
+	return value, slow, err
+}
+
+func (d *fileDisk) readFile(at address, b []byte) (slow bool, err error) {
+	start := time.Now()
+	err = d.files.read(at, b)
+	slow = time.Since(start) > slowRead+time.Duration(min(len(b), mostSpan))*copyTime
+	d.waits.note(slow)
+	return slow, err
+}
+
+// checked returns the value in the bytes of an extent, if the checksum that follows it is right.
+func (k BulkKey) checked(e extent, b []byte) ([]byte, error) {
+	if binary.LittleEndian.Uint32(b[e.size:]) != k.checksum(b[:e.size]) {
+		return nil, Damage("the row at %v fails its checksum", e.at)
 	}
-	return value, slow, nil
+	return b[:e.size], nil
 }
 
 func (b *batch) copyTo(to []byte, at address) bool {
@@ -304,12 +315,15 @@ func (r *reading) getAll(keys []BulkKey, each func(i int, value []byte) bool) (e
 	if err != nil {
 		return err
 	}
-	asked := 0
+	r.d.mu.Lock()
+	synced := r.d.synced
+	r.d.mu.Unlock()
+	asked, near := 0, neighbourhoodsOf(extents, synced)
 	for i, k := range keys {
 		var value []byte
 		slow := false
 		if extents[i].at != 0 {
-			value, slow, err = r.load(k, extents[i], buf)
+			value, slow, err = r.loadFrom(near[i], k, extents[i], buf)
 		}
 		if slow && i >= asked {
 			asked = min(i+1+readsAtOnce, len(keys))

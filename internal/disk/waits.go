@@ -6,8 +6,8 @@ import (
 )
 
 // slowRead is longer than a read of the operating system's cache takes, and
-// shorter than a read of a device.
-const slowRead = 30 * time.Microsecond
+// shorter than a read of a device. Each byte may take copyTime besides.
+const slowRead, copyTime = 30 * time.Microsecond, time.Nanosecond
 
 // A waitGauge tells whether reads go to the device, from how long they take. On a crowded machine a few are slow
 // for other reasons. So it takes a run of them, and more than one in slowWeight. Any goroutine may use it, and a lost update does no harm.
