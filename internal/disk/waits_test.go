@@ -12,7 +12,7 @@ import (
 func TestASlowDiskIsNoticedAndReadOnSeveralGoroutines(t *testing.T) {
 	const rows = 2 * pagesEach
 	slowly := errorfs.InjectorFunc(func(op errorfs.Op) error {
-		for began := time.Now(); op.Kind == errorfs.OpFileReadAt && time.Since(began) <= slowRead; {
+		for began := time.Now(); op.Kind == errorfs.OpFileReadAt && time.Since(began) <= 2*slowRead; {
 			time.Sleep(slowRead)
 		}
 		return nil
@@ -23,6 +23,7 @@ func TestASlowDiskIsNoticedAndReadOnSeveralGoroutines(t *testing.T) {
 	for i := range uint64(rows) {
 		key := slotKey(testShard, (rows-i)*100)
 		d.Set(key, key)
+		d.Set(slotKey(testShard+1, i), make([]byte, mostGap)) // so that each row takes a read of its own
 		if keys = append(keys, parseBulk(key)); i == rows/2 {
 			flush(d)
 		}
