@@ -130,6 +130,7 @@ func (d *fileDisk) commitIndex(b *pebble.Batch) error {
 
 // flushIndex makes the index durable. Pebble would retry a failing flush for ever.
 func (d *fileDisk) flushIndex() error {
+	d.pace.hurry() // layers wait meanwhile
 	done, err := d.index.AsyncFlush()
 	if err != nil {
 		return CannotWrite("the index", err)
@@ -137,6 +138,7 @@ func (d *fileDisk) flushIndex() error {
 	select {
 	case <-done:
 		d.unflushed = 0
+		d.pace.follow(d.index.Metrics())
 		return nil
 	case <-d.failed:
 		return d.failure()
