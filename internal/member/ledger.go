@@ -170,11 +170,11 @@ func (m *Member) vouchOf(seat int, entry reference.Point) *epoch.SignedVouch {
 }
 
 // NeededBatches appends those below a number that the server's log must keep. They have the vouches for entries with no receipt,
-// without which two followers could never leave a fork behind.
+// without which two followers could never leave a fork behind, and a former member could show no tail after a disaster.
 func (m *Member) NeededBatches(list []uint64, before uint64) []uint64 {
-	for index := m.closer.floor() + 1; m.seat() >= 0; index++ {
+	for index := max(m.copy.Final().Index, m.copy.Floor().Index) + 1; index <= m.copy.Head().Index; index++ {
 		note := m.copy.Note(index)
-		if note.Said == 0 || cmp.Or(note.Heard, note.Said) >= before {
+		if cmp.Or(note.Heard, note.Said) >= before {
 			break
 		}
 		list = append(list, note.Heard, note.Said)

@@ -5,6 +5,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 )
@@ -166,6 +167,25 @@ func TestTheEntryThatOpensAnEpochHidesNoEarlierTail(t *testing.T) {
 		s.wipe(a, b)
 		s.Tamper(nil)
 		s.Start(servers[charter.Seats:]...)
+		s.recoverAsAdvised()
+		s.expect(bob, "k", "new")
+	})
+}
+
+func TestLongATailOutlastsTheRetention(t *testing.T) {
+	labtest.Long(t)
+	play(t, sim.Setting{Retention: second}, func(s *scene) {
+		s.Kill(c)
+		s.put(alice, "k", "newer")
+		s.put(alice, "k", "new")
+		s.strandNextStandIn()
+		s.wipe(a, b)
+		s.Tamper(nil)
+		s.Kill(servers...)
+		s.Start(x)
+		s.Wait(610 * second) // so that its log is truncated
+		s.Kill(x)
+		s.Start(servers...)
 		s.recoverAsAdvised()
 		s.expect(bob, "k", "new")
 	})
