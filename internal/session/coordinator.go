@@ -108,7 +108,7 @@ func (a *txnAttempt) begin() {
 	a.advance()
 }
 
-// With more calls under way than these, a session takes the load to be what delays them (journal/faster-payments.md).
+// With more calls under way than these, and answers that take over [busyLatency], a session takes the load to be what delays them.
 const busyCalls = 2 * fewCalls
 
 // planRounds fixes the order in which the shards are prepared.
@@ -132,7 +132,7 @@ func (a *txnAttempt) planRounds() {
 	if busiest == nil || len(a.parts) <= 2 {
 		return
 	}
-	isBusy := a.s.underWay > busyCalls || !a.s.hasRoomForTxn(busiest.shard)
+	isBusy := a.s.underWay > busyCalls && a.s.latency > busyLatency || !a.s.hasRoomForTxn(busiest.shard)
 	if isBusy || len(a.parts) > 1+fewVotes {
 		busiest.round = 2
 	}

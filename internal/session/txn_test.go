@@ -131,6 +131,48 @@ func TestALonePaymentTakesThreeRounds(t *testing.T) {
 	}
 }
 
+// payEachTick offers so many payments at each of some ticks, to shards that take some ticks over every step. It returns how long those took that were made.
+func (b *bank) payEachTick(offered, ticks, stepTicks int) (took []time.Duration) {
+	var all []*txnOutcome
+	due, tick := map[int][]frame.Call{}, 0
+	b.onCalls(func(_ charter.ID, calls []frame.Call) bool {
+		due[tick+stepTicks] = append(due[tick+stepTicks], calls...)
+		return true
+	})
+	for slices.ContainsFunc(all, func(o *txnOutcome) bool { return !o.ended }) || tick < ticks {
+		for len(all) < offered*min(tick+1, ticks) {
+			all = append(all, b.begin(b.payment(2, fmt.Sprint(len(all)))))
+		}
+		b.settle()
+		tick++
+		b.run(session.TickEvery)
+		for calls := range slices.Chunk(due[tick], 32) {
+			b.serveCalls(b.members(2)[0], calls)
+		}
+	}
+	for _, o := range all {
+		if o.err == nil {
+			took = append(took, o.took)
+		}
+	}
+	return took
+}
+
+func TestManyPaymentsTakeAFourthRoundOnlyIfAnswersAreSlow(t *testing.T) {
+	for stepTicks, rounds := range map[int]int{2: 3, 4: 4} {
+		took := newRichBank(t).payEachTick(16, 80, stepTicks)
+		if last, want := took[len(took)-1], time.Duration(rounds*stepTicks)*session.TickEvery; last != want {
+			t.Errorf("with steps of %d ticks a payment took %v, and should take %v", stepTicks, last, want)
+		}
+	}
+}
+
+func newRichBank(t *testing.T) *bank {
+	b := newBank(t, 3)
+	b.do(put(b.key(0, "account"), "1000000"))
+	return b
+}
+
 // A busy client hears a batch of answers, begins what its callers have started meanwhile, and only then sends.
 func TestAPaymentDoesNotQueueBehindStepsThatAreAboutToLeave(t *testing.T) {
 	b := newBank(t, 3)
