@@ -167,6 +167,18 @@ func TestManyPaymentsTakeAFourthRoundOnlyIfAnswersAreSlow(t *testing.T) {
 	}
 }
 
+// H1600. The shards have room for any number, and are offered 2,500 payments a second from one moment to the next.
+func TestASuddenLoadThatTheUnionCanCarryIsNotRefused(t *testing.T) {
+	const offered, ticks, stepTicks = 50, 40, 2
+	took := newRichBank(t).payEachTick(offered, ticks, stepTicks)
+	if len(took) != offered*ticks {
+		t.Errorf("%d of %d payments were made", len(took), offered*ticks)
+	}
+	if last := took[len(took)-1]; last != 3*stepTicks*session.TickEvery {
+		t.Errorf("the last still waited, and took %v", last)
+	}
+}
+
 func newRichBank(t *testing.T) *bank {
 	b := newBank(t, 3)
 	b.do(put(b.key(0, "account"), "1000000"))

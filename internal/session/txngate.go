@@ -58,11 +58,28 @@ func (g *txnGate) release(now time.Duration) {
 	}
 }
 
+// mostWorth bounds how fast a gate opens, since the first of a burst are quick however little room the union has.
+const mostWorth = 4
+
+// worth returns the room that an attempt earns by ending now. That is more than its own place while others wait and even the oldest
+// under way is young: then it is the gate that holds them up, and not the union.
+func (g *txnGate) worth(now time.Duration) float64 {
+	if len(g.waiting) == 0 || len(g.passed) == 0 {
+		return 1
+	}
+	oldest := max(now-g.passed[0].since, TickEvery)
+	return min(max(float64(lately(g.quickest)-oldest)/float64(oldest), 1), mostWorth)
+}
+
 func (g *txnGate) tick(now time.Duration) {
+	worth := g.worth(now)
+	if worth > 1 { // the rate so far is the gate's own, and no ground for a refusal
+		g.backlog.Emptied(now)
+	}
 	g.ended *= 1 - float64(TickEvery)/float64(lately(g.quickest))
 	g.passed = slices.DeleteFunc(g.passed, func(a gated) bool {
 		if a.isOver && a.tally.IsDecided() {
-			g.ended, g.quickest = g.ended+1, min(cmp.Or(g.quickest, MaxTimeout), now-a.since)
+			g.ended, g.quickest = g.ended+worth, min(cmp.Or(g.quickest, MaxTimeout), now-a.since)
 			g.backlog.Served(1, now-max(g.flow.last, a.since), now)
 			g.flow.goesOn(now)
 		}
