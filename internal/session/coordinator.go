@@ -19,6 +19,7 @@ type coordinator struct {
 	values              []reference.Value // by action of the draft
 	startedAt, deadline time.Duration
 	aborts              int
+	wasLate             bool // the last of them was for that
 	done                func(*TxnResult, error)
 }
 
@@ -155,7 +156,7 @@ func (t *coordinator) conclude(a *txnAttempt) {
 	case t.deadline-now < s.patientTime(len(a.parts)): // one that was still under way at the deadline would be in doubt
 		t.done(nil, errContended)
 	default:
-		t.aborts++
+		t.aborts, t.wasLate = t.aborts+1, cause == reference.CauseLate
 		next := t.newAttempt()
 		next.clock = a.clock
 		next.enqueue(0)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/internal/window"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // A txnGate lets no more transactions across shards be under way than have ended lately, so that each takes about that long at most.
@@ -33,7 +34,7 @@ var errGated = fmt.Errorf("%w (the union is sent more transactions than it can m
 func (g *txnGate) hasRoom() bool { return len(g.passed) < max(int(g.ended), fewCalls) }
 
 func (g *txnGate) enter(a *txnAttempt) {
-	if len(a.parts) == 1 || a.aborts > 0 {
+	if len(a.parts) == 1 || a.aborts > 0 && !a.wasLate {
 		a.begin()
 		return
 	}
@@ -78,7 +79,7 @@ func (g *txnGate) tick(now time.Duration) {
 	}
 	g.ended *= 1 - float64(TickEvery)/float64(lately(g.quickest))
 	g.passed = slices.DeleteFunc(g.passed, func(a gated) bool {
-		if a.isOver && a.tally.IsDecided() {
+		if a.isOver && a.tally.IsDecided() && a.tally.Cause != reference.CauseLate {
 			g.ended, g.quickest = g.ended+worth, min(cmp.Or(g.quickest, MaxTimeout), now-a.since)
 			g.backlog.Served(1, now-max(g.flow.last, a.since), now)
 			g.flow.goesOn(now)
