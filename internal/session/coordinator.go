@@ -19,7 +19,6 @@ type coordinator struct {
 	values              []reference.Value // by action of the draft
 	startedAt, deadline time.Duration
 	aborts              int
-	wasLate             bool // the last of them was for that
 	done                func(*TxnResult, error)
 }
 
@@ -37,6 +36,12 @@ func (s *Session) StartTxn(txn Txn, timeout time.Duration, done func(*TxnResult,
 	now := s.host.Now()
 	t := &coordinator{s: s, txn: txn, startedAt: now, deadline: now + min(timeout, MaxTimeout), done: done}
 	a := t.newAttempt()
+	if len(a.shards) > 1 {
+		if err := s.txns.gate.admit(timeout, now); err != nil {
+			done(nil, err)
+			return
+		}
+	}
 	var doubtful []charter.Shard
 	for _, shard := range a.shards {
 		h := &s.shards[shard]
@@ -156,7 +161,7 @@ func (t *coordinator) conclude(a *txnAttempt) {
 	case t.deadline-now < s.patientTime(len(a.parts)): // one that was still under way at the deadline would be in doubt
 		t.done(nil, errContended)
 	default:
-		t.aborts, t.wasLate = t.aborts+1, cause == reference.CauseLate
+		t.aborts++
 		next := t.newAttempt()
 		next.clock = a.clock
 		next.enqueue(0)

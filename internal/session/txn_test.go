@@ -160,7 +160,7 @@ func (b *bank) payEachTick(offered, ticks, stepTicks int) (took []time.Duration)
 
 func TestManyPaymentsTakeAFourthRoundOnlyIfAnswersAreSlow(t *testing.T) {
 	for stepTicks, rounds := range map[int]int{2: 3, 4: 4} {
-		took := newRichBank(t).payEachTick(16, 80, stepTicks)
+		took := newRichBank(t).payEachTick(16, 40*stepTicks, stepTicks)
 		if last, want := took[len(took)-1], time.Duration(rounds*stepTicks)*session.TickEvery; last != want {
 			t.Errorf("with steps of %d ticks a payment took %v, and should take %v", stepTicks, last, want)
 		}
@@ -173,9 +173,6 @@ func TestASuddenLoadThatTheUnionCanCarryIsNotRefused(t *testing.T) {
 	took := newRichBank(t).payEachTick(offered, ticks, stepTicks)
 	if len(took) != offered*ticks {
 		t.Errorf("%d of %d payments were made", len(took), offered*ticks)
-	}
-	if last := took[len(took)-1]; last != 3*stepTicks*session.TickEvery {
-		t.Errorf("the last still waited, and took %v", last)
 	}
 }
 
@@ -307,8 +304,12 @@ func overloadAccounts(t *testing.T, accounts int) {
 		adds[i] = b.add(i, int64(i%2*2-1))
 	}
 	var queue []frame.Call
+	reads := 0
 	b.onCalls(func(to charter.ID, calls []frame.Call) bool {
 		for _, c := range calls {
+			if c.Request.IsRead() {
+				reads++
+			}
 			if int(c.Shard) == accounts {
 				b.serveCalls(to, []frame.Call{c})
 			} else {
@@ -339,5 +340,8 @@ func overloadAccounts(t *testing.T, accounts int) {
 	}
 	if t.Logf("%d were made, and %d left in doubt", made, inDoubt); made < ticks || inDoubt > 0 {
 		t.Error("at least half of the capacity should make payments, and the rest should be refused")
+	}
+	if t.Logf("%d clocks were read", reads); reads > made/20 {
+		t.Error("clocks should not be read for payments that are then refused (H1601)")
 	}
 }

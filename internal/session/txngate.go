@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/internal/window"
-	"quayside.example/ledgerwatch/reference"
 )
 
 // A txnGate lets no more transactions across shards be under way than have ended lately, so that each takes about that long at most.
@@ -33,20 +32,26 @@ var errGated = fmt.Errorf("%w (the union is sent more transactions than it can m
 
 func (g *txnGate) hasRoom() bool { return len(g.passed) < max(int(g.ended), fewCalls) }
 
+// admit decides whether a new transaction across shards may come to the gate. It is asked before any shard is: in an overload
+// many seem quiet, and reading their clocks for transactions that are then refused would crowd out the others.
+func (g *txnGate) admit(timeout, now time.Duration) error {
+	// While all that are under way are young, the gate is still opening, and its rate says nothing of the union's.
+	if len(g.waiting) == 0 || len(g.passed) > 0 && now-g.passed[0].since < lately(g.quickest)/2 {
+		g.backlog.Emptied(now)
+	}
+	if g.flow.isAtWork(now) && !g.backlog.Admits(len(g.waiting), timeout, false, now) {
+		g.backlog.Refused(now)
+		return errGated
+	}
+	return nil
+}
+
 func (g *txnGate) enter(a *txnAttempt) {
-	if len(a.parts) == 1 || a.aborts > 0 && !a.wasLate {
+	if len(a.parts) == 1 || a.aborts > 0 {
 		a.begin()
 		return
 	}
 	now := a.s.host.Now()
-	if len(g.waiting) == 0 {
-		g.backlog.Emptied(now)
-	}
-	if g.flow.isAtWork(now) && !g.backlog.Admits(len(g.waiting), a.deadline-now, false, now) {
-		g.backlog.Refused(now)
-		a.fail(errGated)
-		return
-	}
 	g.waiting = append(g.waiting, gated{a, now})
 	g.release(now)
 }
@@ -59,28 +64,11 @@ func (g *txnGate) release(now time.Duration) {
 	}
 }
 
-// mostWorth bounds how fast a gate opens, since the first of a burst are quick however little room the union has.
-const mostWorth = 4
-
-// worth returns the room that an attempt earns by ending now. That is more than its own place while others wait and even the oldest
-// under way is young: then it is the gate that holds them up, and not the union.
-func (g *txnGate) worth(now time.Duration) float64 {
-	if len(g.waiting) == 0 || len(g.passed) == 0 {
-		return 1
-	}
-	oldest := max(now-g.passed[0].since, TickEvery)
-	return min(max(float64(lately(g.quickest)-oldest)/float64(oldest), 1), mostWorth)
-}
-
 func (g *txnGate) tick(now time.Duration) {
-	worth := g.worth(now)
-	if worth > 1 { // the rate so far is the gate's own, and no ground for a refusal
-		g.backlog.Emptied(now)
-	}
 	g.ended *= 1 - float64(TickEvery)/float64(lately(g.quickest))
 	g.passed = slices.DeleteFunc(g.passed, func(a gated) bool {
-		if a.isOver && a.tally.IsDecided() && a.tally.Cause != reference.CauseLate {
-			g.ended, g.quickest = g.ended+worth, min(cmp.Or(g.quickest, MaxTimeout), now-a.since)
+		if a.isOver && a.tally.IsDecided() {
+			g.ended, g.quickest = g.ended+1, min(cmp.Or(g.quickest, MaxTimeout), now-a.since)
 			g.backlog.Served(1, now-max(g.flow.last, a.since), now)
 			g.flow.goesOn(now)
 		}
