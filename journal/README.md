@@ -106,6 +106,7 @@ But two signatures of three are not final, and the patches for that never conver
 
 - [transactions-on-a-shard.md](transactions-on-a-shard.md): where locks and balances lie, how shards end and forget transactions, and four wrong turns. *Partly superseded.*
 - [coordinator.md](coordinator.md): the order in which a transaction takes its shards, and what a payment costs. *Partly superseded.*
+- [payments-rounds.md](payments-rounds.md): a profile of payments, when they take a fourth round, and why the gate opens no faster.
 - [faster-payments.md](faster-payments.md): the roofline of a payment, three rounds or four, and why its p99 is still missed.
 
 **Gateways and clients**
@@ -246,6 +247,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h1283-every-candidate-down.md](bug-h1283-every-candidate-down.md): a shard with two live members waited, as all its spare candidates were down.
 - [bug-h1400-h1402-advice-that-never-comes.md](bug-h1400-h1402-advice-that-never-comes.md): no `recover` was advised after three restores, or if a former reserve had the last records.
 - [bug-h1401-a-shadow-that-lacks-a-transaction.md](bug-h1401-a-shadow-that-lacks-a-transaction.md): a fill was refused transactions that its supplier had only just stored.
+- [bug-h1600-h1602-the-gate-for-payments.md](bug-h1600-h1602-the-gate-for-payments.md): a sudden load of payments was refused, and an excess on slow shards left few made.
 - [bug-h1403-one-shard-fills-the-gate.md](bug-h1403-one-shard-fills-the-gate.md): transactions that waited for a stalled shard took all of a client's room for others.
 - [bug-h1282-blocks-too-large-for-a-round.md](bug-h1282-blocks-too-large-for-a-round.md): with thousands of proposals waiting, the council took 16 s for a block.
 - [bug-h1281-polls-crowd-out-proposals.md](bug-h1281-polls-crowd-out-proposals.md): the polls of a thousand servers used up what a councillor allows their firms.

@@ -58,7 +58,7 @@ func (s *Session) StartTxn(txn Txn, timeout time.Duration, done func(*TxnResult,
 }
 
 func (s *Session) seemsToServe(h *shard, now time.Duration) bool {
-	return h.epoch() != nil && !s.peer(h.epoch().Leader()).down && (h.count == 0 || now-h.quietSince < quietAfter)
+	return h.epoch() != nil && !s.peer(h.epoch().Leader()).down && (h.count == 0 || now-h.quietSince < max(quietAfter, 2*s.latency))
 }
 
 // sound goes on with a first attempt once some shards have told their clocks. A transaction that is sent into an outage

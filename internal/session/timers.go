@@ -99,7 +99,7 @@ const (
 	busyLatency = 50 * time.Millisecond
 
 	lockedFor  = 250 * time.Millisecond  // a call that waits for a lock is sent again so often
-	quietAfter = 300 * time.Millisecond  // a shard that answers none of its calls for so long must answer a read before a transaction goes there
+	quietAfter = 300 * time.Millisecond  // a shard that answers none of its calls for so long, and for twice the latency, must answer a read before a transaction goes there
 	clockFor   = time.Minute             // a reading of the shards' clocks is used
 	idleLag    = 1200 * time.Millisecond // an idle shard's clock is about so far behind at most
 )

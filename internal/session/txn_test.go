@@ -10,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
@@ -291,13 +292,22 @@ func TestATransactionThatNeverGetsItsLockIsRefused(t *testing.T) {
 }
 
 // The record's shard is idle. Those of the accounts answer 6 steps in a tick, which make 2 payments, and are offered 6 payments.
-func TestAnExcessOfPaymentsIsRefusedBeforeItBegins(t *testing.T) { overloadAccounts(t, 2) }
+func TestAnExcessOfPaymentsIsRefusedBeforeItBegins(t *testing.T) { overloadAccounts(t, 2, 6) }
 
 // H1341. No shard has more than a step or two at a time, and yet together they are overloaded.
-func TestAnExcessOfPaymentsAmongManyShardsIsRefusedToo(t *testing.T) { overloadAccounts(t, 600) }
+func TestAnExcessOfPaymentsAmongManyShardsIsRefusedToo(t *testing.T) { overloadAccounts(t, 600, 6) }
 
-func overloadAccounts(t *testing.T, accounts int) {
-	const ticks, offered, capacity = 600, 6, 6
+// H1601. Even the few payments that a gate lets through at first are more than the shards can end in time.
+func TestPaymentsGoOnAmongSlowShards(t *testing.T) { overloadAccounts(t, 600, 3) }
+
+// Nearly every step is overdue and sent again, so the session never learns how long answers take.
+func TestPaymentsGoOnAmongVerySlowShards(t *testing.T) {
+	knownbug.Open(t, "H1602", "half of the capacity")
+	overloadAccounts(t, 600, 2)
+}
+
+func overloadAccounts(t *testing.T, accounts, capacity int) {
+	const ticks, offered = 600, 6
 	b := newBank(t, accounts+1)
 	record, adds := b.key(accounts, ""), make([]session.Action, accounts)
 	for i := range adds {
@@ -338,7 +348,7 @@ func overloadAccounts(t *testing.T, accounts int) {
 			inDoubt++
 		}
 	}
-	if t.Logf("%d were made, and %d left in doubt", made, inDoubt); made < ticks || inDoubt > 0 {
+	if t.Logf("%d were made, and %d left in doubt", made, inDoubt); made < ticks*capacity/6 || inDoubt > 0 {
 		t.Error("at least half of the capacity should make payments, and the rest should be refused")
 	}
 	if t.Logf("%d clocks were read", reads); reads > made/20 {

@@ -30,7 +30,14 @@ type gated struct {
 
 var errGated = fmt.Errorf("%w (the union is sent more transactions than it can make)", ErrOverloaded)
 
-func (g *txnGate) hasRoom() bool { return len(g.passed) < max(int(g.ended), fewCalls) }
+// hasRoom always has some. It has less while one step takes longer than a whole transaction has: the first few of all clients can then be too many.
+func (g *txnGate) hasRoom(latency time.Duration) bool {
+	least := fewCalls
+	if latency > max(clientWindow.Target, g.quickest) {
+		least /= 4
+	}
+	return len(g.passed) < max(int(g.ended), least)
+}
 
 // admit decides whether a new transaction across shards may come to the gate. It is asked before any shard is: in an overload
 // many seem quiet, and reading their clocks for transactions that are then refused would crowd out the others.
@@ -57,7 +64,7 @@ func (g *txnGate) enter(a *txnAttempt) {
 }
 
 func (g *txnGate) release(now time.Duration) {
-	for len(g.waiting) > 0 && g.hasRoom() {
+	for len(g.waiting) > 0 && g.hasRoom(g.waiting[0].s.latency) {
 		a := g.waiting[0].txnAttempt
 		g.waiting[0], g.waiting, g.passed = gated{}, g.waiting[1:], append(g.passed, gated{a, now})
 		a.begin()
@@ -72,7 +79,7 @@ func (g *txnGate) tick(now time.Duration) {
 			g.backlog.Served(1, now-max(g.flow.last, a.since), now)
 			g.flow.goesOn(now)
 		}
-		return a.isOver || now-a.since > longestLife || a.isInOutage(now)
+		return a.isOver || now-a.since > max(longestLife, 8*a.s.latency) || a.isInOutage(now)
 	})
 	g.refuse(errGated, func(a gated) bool {
 		isShed := g.flow.hasOutlasted(a.since, a.deadline)
