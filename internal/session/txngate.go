@@ -40,8 +40,7 @@ func (g *txnGate) enter(a *txnAttempt) {
 	now := a.s.host.Now()
 	if len(g.waiting) == 0 {
 		g.backlog.Emptied(now)
-	}
-	if g.flow.isAtWork(now) && !g.backlog.Admits(len(g.waiting), a.deadline-now, false, now) {
+	} else if g.flow.isAtWork(now) && !g.backlog.Admits(len(g.waiting), g.flow.last-g.waiting[0].since, a.deadline-now, false, now) {
 		g.backlog.Refused(now)
 		a.fail(errGated)
 		return
@@ -63,7 +62,8 @@ func (g *txnGate) tick(now time.Duration) {
 	g.passed = slices.DeleteFunc(g.passed, func(a gated) bool {
 		if a.isOver && a.tally.IsDecided() {
 			g.ended, g.quickest = g.ended+1, min(cmp.Or(g.quickest, MaxTimeout), now-a.since)
-			g.backlog.Served(1, now-max(g.flow.last, a.since), now)
+			g.backlog.Resumed(now-max(g.flow.last, a.since), len(g.waiting), now)
+			g.backlog.Served(1, now)
 			g.flow.goesOn(now)
 		}
 		return a.isOver || now-a.since > longestLife || a.isInOutage(now)

@@ -61,12 +61,18 @@ func (h *shard) isHeld(now time.Duration) bool {
 
 // admits reports whether a new call may wait here. In an outage any may. A refusal at a shard that shares the window counts here too.
 func (h *shard) admits(timeout, now time.Duration) bool {
-	if !h.flow.isAtWork(now) {
+	if h.queued == 0 || !h.flow.isAtWork(now) {
 		return true
 	}
 	l := h.lineup
 	isOverloaded := l.shedAt != 0 && now-l.shedAt < sharedOverloadFor
-	return h.backlog.Admits(h.queued-max(l.window.Room(), 0), timeout, isOverloaded, now)
+	first := h.flow.last
+	for _, waiting := range [...]state{newRead, newWrite, queuedTxn} {
+		if c := h.calls[waiting].first; c != nil {
+			first = min(first, c.startedAt)
+		}
+	}
+	return h.backlog.Admits(h.queued-max(l.window.Room(), 0), h.flow.last-first, timeout, isOverloaded, now)
 }
 
 func (h *shard) noteShed(now time.Duration) {
@@ -76,11 +82,10 @@ func (h *shard) noteShed(now time.Duration) {
 
 // noteWork notes that a shard has answered a weight of calls, or has turned one away.
 func (h *shard) noteWork(weight int, now time.Duration) {
-	var pause time.Duration
 	if silence := now - max(h.flow.last, h.busySince); h.count > 0 && silence > 2*h.flow.took { // or it is merely slow
-		pause = silence
+		h.backlog.Resumed(silence, h.queued+h.inFlight, now)
 	}
-	h.backlog.Served(weight, pause, now)
+	h.backlog.Served(weight, now)
 	h.flow.goesOn(now)
 }
 

@@ -11,7 +11,9 @@ type Backlog struct {
 	rate         float64 // a second
 	served       int     // since that was reckoned
 	reckonedAt   time.Duration
-	patientUntil time.Duration
+	emptiedAt    time.Duration
+	excused      int // by a stall, which has piled up half as many
+	excusedUntil time.Duration
 	refusedAt    time.Duration // or 0
 }
 
@@ -29,11 +31,19 @@ const (
 	spareRate = 16
 )
 
-// Served notes that some calls have been served, after a pause in which none was though there were some.
-func (b *Backlog) Served(n int, pause, now time.Duration) {
-	if pause >= leastPatience {
-		b.patientUntil = max(b.patientUntil, now+min(timesStall*pause, mostPatience))
+// Resumed notes that service goes on after a pause, in which so many calls have piled up.
+func (b *Backlog) Resumed(pause time.Duration, piled int, now time.Duration) {
+	if pause < leastPatience {
+		return
 	}
+	if now >= b.excusedUntil {
+		b.excused = 0
+	}
+	b.excused, b.excusedUntil = max(b.excused, 2*piled), max(b.excusedUntil, now+min(timesStall*pause, mostPatience))
+}
+
+// Served notes that some calls have been served.
+func (b *Backlog) Served(n int, now time.Duration) {
 	b.served += n
 	if elapsed := now - b.reckonedAt; elapsed >= reckonEvery {
 		rate := float64(b.served) / elapsed.Seconds()
@@ -42,21 +52,29 @@ func (b *Backlog) Served(n int, pause, now time.Duration) {
 }
 
 // Emptied notes that no call waits.
-func (b *Backlog) Emptied(now time.Duration) { b.patientUntil = max(b.patientUntil, now+leastPatience) }
+func (b *Backlog) Emptied(now time.Duration) { b.emptiedAt = now }
 
 // servedIn returns about how many calls are served in a time.
 func (b *Backlog) servedIn(d time.Duration) int { return int((b.rate + spareRate) * d.Seconds()) }
 
 // overdue returns for how long the queue has outlasted its time to drain, which is negative while it has not.
-func (b *Backlog) overdue(now time.Duration) time.Duration { return now - b.patientUntil }
+func (b *Backlog) overdue(now time.Duration) time.Duration {
+	return now - max(b.emptiedAt+leastPatience, b.excusedUntil)
+}
 
-// Admits reports whether a call with a time-out may join so many others. isOverloaded says that an overload is known of in another way.
-func (b *Backlog) Admits(waiting int, timeout time.Duration, isOverloaded bool, now time.Duration) bool {
-	wait := min(max(usualWait, timeout/10), max(timeout/2, 0))
-	if isOverloaded || b.isStrict(now) {
-		return waiting <= b.servedIn(wait/10)
+// Admits reports whether a call with a time-out may join so many others, of which the first has waited for so long.
+// isOverloaded says that an overload is known of in another way.
+func (b *Backlog) Admits(waiting int, waited, timeout time.Duration, isOverloaded bool, now time.Duration) bool {
+	allowed := min(max(usualWait, timeout/10), max(timeout/2, 0))
+	switch isExcused := now < b.excusedUntil; {
+	case b.isStrict(now) || isOverloaded && !isExcused:
+		return waiting <= b.servedIn(allowed/10) && waited <= allowed/10
+	case now < b.emptiedAt+leastPatience || waited < allowed/2:
+		return true
+	case isExcused:
+		waiting -= b.excused
 	}
-	return b.overdue(now) < 0 || waiting <= b.servedIn(wait)
+	return waiting <= b.servedIn(allowed)
 }
 
 // Refused notes that a call was refused for the load.

@@ -50,14 +50,17 @@ func (e *Entrance[Call]) Admit(timeout, now time.Duration) bool {
 		e.backlog.Emptied(now)
 	}
 	// Until the next round nobody knows whether the whole process has stalled, so the queue is judged as of the last.
-	hasRoom := e.Len() < maxEntries && e.backlog.Admits(e.Len(), timeout, false, e.movedAt)
 	isStrict := e.backlog.isStrict(now) || e.backlog.overdue(e.movedAt) >= standsFor
-	if e.Len() >= 2*e.roundSize() && (isStrict || !hasRoom) {
+	if e.Len() >= 2*e.roundSize() && (isStrict || !e.hasRoom(timeout)) {
 		e.backlog.Refused(now)
 		return false
 	}
 	// In an overload, a call that is short of time would only take the place of one that can be answered.
 	return timeout >= 2*e.Latency || !isStrict
+}
+
+func (e *Entrance[Call]) hasRoom(timeout time.Duration) bool {
+	return e.Len() < maxEntries && e.backlog.Admits(e.Len(), e.movedAt-e.queue[e.taken].At, timeout, false, e.movedAt)
 }
 
 func (e *Entrance[Call]) roundSize() int { return max(e.backlog.servedIn(roundTime), leastRound) }
@@ -73,7 +76,8 @@ func (e *Entrance[Call]) Take(last []Entry[Call], now time.Duration) []Entry[Cal
 		return round
 	}
 	clear(next)
-	e.backlog.Served(len(round), now-e.movedAt, now)
+	e.backlog.Resumed(now-e.movedAt, e.Len(), now)
+	e.backlog.Served(len(round), now)
 	if e.movedAt = now; round[0].IsStale(now) {
 		e.backlog.Refused(now)
 	}
