@@ -72,9 +72,9 @@ func (b *Backlog) Admits(waiting int, waited, timeout time.Duration, isOverloade
 	case now < b.emptiedAt+leastPatience || waited < allowed/2:
 		return true
 	case isExcused:
-		waiting -= b.excused
+		return waiting-b.excused <= b.servedIn(allowed)
 	}
-	return waiting <= b.servedIn(allowed)
+	return waiting <= b.servedIn(2*allowed-waited) // the mean of the wait that is seen and the one that is foreseen
 }
 
 // Refused notes that a call was refused for the load.
