@@ -119,6 +119,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [gateway-cost.md](gateway-cost.md): where a gateway's processor time goes. *Partly superseded.*
 - [sending-again.md](sending-again.md): when the third design's client sends a call again, what it does under overload, and what a call costs. *Partly superseded.*
 - [one-window.md](one-window.md): one rule for how much clients and leaders have under way, and for fair shares.
+- [refusing-at-once.md](refusing-at-once.md): H1286, and H1560, which is open; one rule for which calls may wait, at a shard and in a client that is short of processor time.
 - [console.md](console.md): the console, polling, metrics and the OpenAPI file. *Partly superseded.*
 
 **Checking and measuring**
@@ -240,7 +241,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h1660-founding-under-unknown-rules.md](bug-h1660-founding-under-unknown-rules.md): a firm could sign a founding charter whose rules its program lacks.
 - [failures-on-four-cores.md](failures-on-four-cores.md): the figures for restarts, a slow server, a lost disk and a long run, and what is still short.
 - [bug-h1280-an-outage-that-all-look-into.md](bug-h1280-an-outage-that-all-look-into.md): in a large union, an outage had every server call every other.
-- [bug-h1286-h1287-no-room-at-the-full-shape.md](bug-h1286-h1287-no-room-at-the-full-shape.md): open; a gateway that falls behind, and a firm's slow return, with 240 servers on full machines.
+- [bug-h1286-h1287-no-room-at-the-full-shape.md](bug-h1286-h1287-no-room-at-the-full-shape.md): the second is open; a gateway that falls behind, and a firm's slow return, with 240 servers on full machines.
 - [bug-h1285-the-log-behind-a-thousand-servers.md](bug-h1285-the-log-behind-a-thousand-servers.md): each step of the council's log waited for a lock behind every server's frame.
 - [bug-h1284-polls-that-bury-a-councillor.md](bug-h1284-polls-that-bury-a-councillor.md): the later a councillor was, the more often gateways had it send the same epochs.
 - [bug-h1283-every-candidate-down.md](bug-h1283-every-candidate-down.md): a shard with two live members waited, as all its spare candidates were down.

@@ -1,6 +1,6 @@
 # H1286 and H1287: two collapses with 240 servers on full machines
 
-> **Current.** Both are open. They showed in the last run of [full-shape.md](full-shape.md), and have no test, as we have not reproduced them on one machine. No answer was wrong.
+> **Current.** Both showed in the last run of [full-shape.md](full-shape.md). H1286 has since been [reproduced and mended](refusing-at-once.md). H1287 is open, and has no test, as we have not reproduced it on one machine. No answer was wrong.
 
 **H1286: a gateway that falls behind.** Forty-five seconds into the run, one gateway of eight began to refuse calls. Half a minute later it answered about 1%, and its calls ran out of time before they were sent. It recovered by itself after 100 s in all.
 The other seven were well, so the servers were. One gateway did the same in an earlier run.

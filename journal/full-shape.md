@@ -79,7 +79,7 @@ The rest are those of writes. The price is that a rogue can give an agreeing ans
 
 ## Failures, in the runs before the last
 
-The last run was the worst, and [two of its faults are open](bug-h1286-h1287-no-room-at-the-full-shape.md). The earlier ones had only a minute's data, and other machines.
+The last run was the worst, and [had two collapses](bug-h1286-h1287-no-room-at-the-full-shape.md). The earlier ones had only a minute's data, and other machines.
 
 | At 190,000 calls a second | A firm dies | It returns |
 |---|---|---|
