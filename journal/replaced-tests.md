@@ -1197,3 +1197,8 @@ They now found their unions at the first rules, as they used to. Their scripts, 
 
 `seal-with-nonce` and `seal-says-synced` alter a ping. Since e322fb67 a copy of it is sent, which was made before their line, so no seed noticed them. They now alter it before it is copied. Their code, seeds and demands are unchanged.
 That was judged apart from its author: it was due, and is as strict. All three forms of the ping carry the planted seal, and seed 641 notices each plant and passes without it. Nobody else has judged this change yet.
+
+## An empty base that the simulator's firms gave to a stand-in
+
+In seed 70299 a shard lost all its records, and never served again. The simulator's firms had named an empty base, and put first a server that held a stand-in's ledger. The guide forbids that, and `status` avoids it.
+They now put first a server that has no ledger, if there is one. The seed, the storm and the demands are unchanged. Nobody else has judged this change yet.

@@ -133,6 +133,9 @@ func (l *ledger) bestBase() (seats []string, base string) {
 	held := func(m *machine) reference.Point { return l.synced(m.disk).Held().Point }
 	ranked := slices.DeleteFunc(slices.Clone(w.servers), func(m *machine) bool { return m.ID == w.storm.rogue || m.isAbsent || !l.leadsTo(held(m), l.end()) })
 	slices.SortStableFunc(ranked, func(a, b *machine) int { return int(held(b).Index) - int(held(a).Index) })
+	// A stand-in's ledger never begins an empty era.
+	first := max(0, slices.IndexFunc(ranked, func(m *machine) bool { return held(m).Index > 0 || l.synced(m.disk).MayBeginAt(held(m)) }))
+	ranked[0], ranked[first] = ranked[first], ranked[0]
 	firms := map[charter.Firm]bool{}
 	for _, m := range ranked {
 		if !firms[m.Firm] && len(seats) < charter.Seats {
