@@ -46,7 +46,7 @@ func (g *txnGate) admit(timeout, now time.Duration) error {
 	if len(g.waiting) == 0 || len(g.passed) > 0 && now-g.passed[0].since < lately(g.quickest)/2 {
 		g.backlog.Emptied(now)
 	}
-	if g.flow.isAtWork(now) && !g.backlog.Admits(len(g.waiting), timeout, false, now) {
+	if len(g.waiting) > 0 && g.flow.isAtWork(now) && !g.backlog.Admits(len(g.waiting), g.flow.last-g.waiting[0].since, timeout, false, now) {
 		g.backlog.Refused(now)
 		return errGated
 	}
@@ -76,7 +76,8 @@ func (g *txnGate) tick(now time.Duration) {
 	g.passed = slices.DeleteFunc(g.passed, func(a gated) bool {
 		if a.isOver && a.tally.IsDecided() {
 			g.ended, g.quickest = g.ended+1, min(cmp.Or(g.quickest, MaxTimeout), now-a.since)
-			g.backlog.Served(1, now-max(g.flow.last, a.since), now)
+			g.backlog.Resumed(now-max(g.flow.last, a.since), len(g.waiting), now)
+			g.backlog.Served(1, now)
 			g.flow.goesOn(now)
 		}
 		return a.isOver || now-a.since > max(longestLife, 8*a.s.latency) || a.isInOutage(now)
