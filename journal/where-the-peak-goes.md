@@ -48,7 +48,7 @@ The backlog drains slowly, and a client refuses what has waited for a second. A 
 Of our suspects, a checkpoint took under 1 ms as a rule and at most 4, and the tick of all shards 2 ms once a second.
 
 **Pebble's compactions coincide, and grow.** Equally loaded servers that start together all compact at once, about every 13 s. In one run of four servers, the 3 s round each compaction wrote 2,180, 2,460, 2,830 and then 3,100 bytes a call, against 1,950.
-The last also took a quarter more processor time. On a shared disk that is a likely cause of such a stall, and it fits the runs below, which worsen as they go on. It is not mended. To draw each server's `L0CompactionThreshold` from 8 to 16 changed nothing, in one run.
+The last also took a quarter more processor time. On a shared disk that is a likely cause of such a stall, and it fits the runs below, which worsen as they go on. They are now [paced](the-peaks-tail.md). To draw each server's `L0CompactionThreshold` from 8 to 16 changed nothing, in one run.
 
 ## What was kept
 
