@@ -99,6 +99,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [watch-ticks.md](watch-ticks.md): shards tick only for a watcher that has a change to give, and what eight watchers cost. *Partly superseded.*
 - [cheaper-claims.md](cheaper-claims.md): rows read in groups, and one walk for all watchers.
 - [idle-servers.md](idle-servers.md): all servers tick and ping at the same moments, and what an idle one costs.
+- [many-keys.md](many-keys.md): pages among three million keys, old versions and deleted keys, and eight gateways watching.
 - [sharing-watches.md](sharing-watches.md): a gateway's watchers share one subscription, and a slow one has no queue.
 - [direct-reads.md](direct-reads.md): gets that each member answers by itself, and a fork that the design had missed. *Partly superseded.*
 - [asking-again.md](asking-again.md): direct reads of keys that keep changing, and a shorter way that the model refused.
