@@ -25,7 +25,7 @@ With 150 times the keys the best page costs the same, and the median up to 1.6 t
 **Old versions and deleted keys do cost.** With 100 shards, a page within a tag took 13 ms. With 10, 50 and 200 versions of each key it took 23 to 30, 87 to 140 and 160 to 560 ms.
 A walk passes at most 64 versions of a key, and then asks the trie. Behind 20,000 deleted keys a page took 330 ms. That has no bound, since [each must be sent](cheaper-claims.md#what-failed-and-what-is-left).
 
-A first load, with `--retention 30s`, stalled at 1.8 million when tests took its cores. Seats were still changing 100 s after those had ended, and it was given up.
+An earlier load, with `--retention 40s`, stalled at 1.8 million when tests took its cores. Seats were still changing 100 s after those had ended, and it was given up.
 
 ## Four small changes
 
