@@ -20,6 +20,7 @@ type Peers struct {
 	ticked, woke time.Duration
 	usual        time.Duration // the median delay from an entry to a vouch
 	stall        time.Duration // the longest recent wait that two firms have each caused
+	late         time.Duration // the most by which pings or syncs of two firms have each been late
 	hasNews      bool
 }
 
@@ -58,6 +59,9 @@ func (ps *Peers) Timeout() time.Duration {
 	return min(max(leastTimeout, timesUsual*ps.usual, timesStall*ps.stall), mostTimeout)
 }
 
+// Lateness returns how late the pings or syncs of two firms have each been just now. It shows queues in links and machines, and one rogue firm cannot raise it.
+func (ps *Peers) Lateness() time.Duration { return ps.late }
+
 // Waited returns how long this server has been waiting since some time, counting only from its own last pause.
 func (ps *Peers) Waited(since, now time.Duration) time.Duration {
 	if now-ps.ticked > pause {
@@ -92,14 +96,14 @@ func (ps *Peers) Tick(now time.Duration) {
 		ps.usual = delays[(len(delays)-1)/2]
 	}
 	ps.stall = ps.ofTwoFirms(func(p *Peer) time.Duration { return p.stall })
-	othersLate := ps.ofTwoFirms(func(p *Peer) time.Duration { return p.late })
+	ps.late = ps.ofTwoFirms(func(p *Peer) time.Duration { return p.late })
 	from := max(leastLag, timesUsual*ps.usual, ps.Timeout()-leastTimeout)
 	for _, p := range ps.all {
 		p.following.addUp(now, passed, from, lagLimit)
-		p.leading.addUp(now, passed, from, 2*lagLimit)
-		if p.late > max(leastLate, timesLate*othersLate) {
+		p.leading.addUp(now, passed, 2*from, 2*lagLimit)
+		if p.late > max(leastLate, timesLate*ps.late) {
 			p.lateFor = min(p.lateFor+passed, mostLateFor)
-		} else if p.late <= max(leastLate, othersLate) { // the work of replacing it makes others late too, which must not clear it
+		} else if p.late <= max(leastLate, ps.late) { // the work of replacing it makes others late too, which must not clear it
 			p.lateFor = max(p.lateFor-passed, 0)
 		}
 	}
@@ -254,7 +258,11 @@ func (p *Peer) Excuse() { p.leading = lag{} }
 // LagsAsFollower reports whether its vouches have been slow for too long.
 func (p *Peer) LagsAsFollower() bool { return p.following.sum > lagLimit }
 
-// LagsAsLeader reports whether its receipts have been slow for twice that, so that it has had time to blame the third member first.
+// BeginsToLag reports whether they are slow now, and have been for a tenth of that.
+func (p *Peer) BeginsToLag() bool { return p.following.sum > lagLimit/10 && p.following.delay > leastLag/2 }
+
+// LagsAsLeader reports whether its receipts have been twice as slow for twice as long. A leader on a slower machine
+// expects less of the third member than this server does, and must still be the first to blame that one.
 func (p *Peer) LagsAsLeader() bool { return p.leading.sum > 2*lagLimit }
 
 func (p *Peer) wasLate(by time.Duration) { p.late = max(p.late, min(by, leastTimeout)) }

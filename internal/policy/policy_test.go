@@ -114,6 +114,21 @@ func TestOnlyAPeerThatIsSlowerThanTheRestLags(t *testing.T) {
 	}
 }
 
+// A receipt waits for the third member's vouch, which its leader may find bearable.
+func TestALeaderIsAllowedTwiceTheDelayOfAFollower(t *testing.T) {
+	for delay, lags := range map[time.Duration]bool{90 * time.Millisecond: false, 110 * time.Millisecond: true} {
+		ps := policy.Peers{FirmOf: firmOf}
+		run(&ps, 0, time.Minute, func(now time.Duration) {
+			ps.Watch(1, now).Settled(now, delay)
+			ps.Watch(2, now).Vouched(now, 5*time.Millisecond)
+			ps.Watch(3, now).Vouched(now, 5*time.Millisecond)
+		})
+		if ps.Watch(1, 0).LagsAsLeader() != lags {
+			t.Errorf("with receipts after %v, lag is not %v", delay, lags)
+		}
+	}
+}
+
 // Starved peers are mostly prompt, and now and then stall for longer than the least time-out.
 func TestStallsOfAllPeersSoonStopBeingGrounds(t *testing.T) {
 	ps := policy.Peers{FirmOf: firmOf}
