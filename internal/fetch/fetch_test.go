@@ -125,33 +125,6 @@ func TestAPoolKeepsToItsRate(t *testing.T) {
 	}
 }
 
-func TestAPoolGivesWayWhilePeersAreLate(t *testing.T) {
-	const rate, part, shards = 64 << 20, 64 << 10, 25
-	host, pool, answer := new(line), fetch.NewPool(rate, 0), make([]byte, part)
-	f := fetch.New(host, pool, 0)
-	for _, c := range []struct {
-		lateness    time.Duration
-		least, most int
-	}{
-		{40 * time.Millisecond, rate - rate/10, rate + rate/10},
-		{70 * time.Millisecond, rate / 8, rate / 2},
-		{time.Hour, 1 << 20, 2 << 20},
-		{0, rate - rate/10, rate + rate/10},
-	} {
-		pool.GiveWay(c.lateness, shards)
-		fetched := 0
-		for end := host.now + 10*time.Second; host.now < end; host.now += 10 * time.Millisecond {
-			for pool.HasRoom(host.now) {
-				f.Records(source, nil, func(reply []byte) { fetched += len(reply) })
-				f.Take(source.Server, &frame.Supply{ID: host.want.ID, Bytes: answer})
-			}
-		}
-		if fetched/10 < c.least || fetched/10 > c.most {
-			t.Errorf("with peers late by %v, %d bytes were fetched in a second", c.lateness, fetched/10)
-		}
-	}
-}
-
 func TestAKeptAnswerDoesNotTimeOutButCanBeCancelled(t *testing.T) {
 	const size = 64 << 10
 	host, fetched := new(line), 0

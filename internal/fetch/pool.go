@@ -15,13 +15,8 @@ const burst = 100 * time.Millisecond
 // A pool is busy while over busyBytes come in a second, and for up to busyFor after that.
 const busyBytes, busyFor = 1 << 20, 2 * time.Second
 
-// The rate halves with each halvesEvery by which peers are later than bearable. What is left for each shard is
-// about twice what the intended load writes there, so that a server catches up in the end however full the machines are.
-const bearable, halvesEvery, leastForShard = 50 * time.Millisecond, 10 * time.Millisecond, 48 << 10
-
 // A Pool paces all the fetches of one server that are not urgent, so that filling does not slow the shards that serve.
 type Pool struct {
-	most           int // bytes a second
 	bytesPerSecond int
 	lastID         uint64
 	open           int
@@ -32,12 +27,7 @@ type Pool struct {
 
 // NewPool returns a pool with the given rate. Its wants are numbered from above firstID, which should differ from one start to the next.
 func NewPool(bytesPerSecond int, firstID uint64) *Pool {
-	return &Pool{most: bytesPerSecond, bytesPerSecond: bytesPerSecond, lastID: firstID, held: map[charter.ID]int{}}
-}
-
-// GiveWay sets the rate for a server with so many shards, by how late its peers are. Calls thus go before catching up.
-func (p *Pool) GiveWay(lateness time.Duration, shards int) {
-	p.bytesPerSecond = min(p.most, max(p.most>>(max(lateness-bearable, 0)/halvesEvery), max(shards, 1)*leastForShard))
+	return &Pool{bytesPerSecond: bytesPerSecond, lastID: firstID, held: map[charter.ID]int{}}
 }
 
 // HasRoom reports whether another such fetch may begin.

@@ -20,7 +20,6 @@ type Peers struct {
 	ticked, woke time.Duration
 	usual        time.Duration // the median delay from an entry to a vouch
 	stall        time.Duration // the longest recent wait that two firms have each caused
-	late         time.Duration // the most by which pings or syncs of two firms have each been late
 	hasNews      bool
 }
 
@@ -59,9 +58,6 @@ func (ps *Peers) Timeout() time.Duration {
 	return min(max(leastTimeout, timesUsual*ps.usual, timesStall*ps.stall), mostTimeout)
 }
 
-// Lateness returns how late the pings or syncs of two firms have each been just now. It shows queues in links and machines, and one rogue firm cannot raise it.
-func (ps *Peers) Lateness() time.Duration { return ps.late }
-
 // Waited returns how long this server has been waiting since some time, counting only from its own last pause.
 func (ps *Peers) Waited(since, now time.Duration) time.Duration {
 	if now-ps.ticked > pause {
@@ -96,14 +92,14 @@ func (ps *Peers) Tick(now time.Duration) {
 		ps.usual = delays[(len(delays)-1)/2]
 	}
 	ps.stall = ps.ofTwoFirms(func(p *Peer) time.Duration { return p.stall })
-	ps.late = ps.ofTwoFirms(func(p *Peer) time.Duration { return p.late })
+	othersLate := ps.ofTwoFirms(func(p *Peer) time.Duration { return p.late })
 	from := max(leastLag, timesUsual*ps.usual, ps.Timeout()-leastTimeout)
 	for _, p := range ps.all {
 		p.following.addUp(now, passed, from, lagLimit)
 		p.leading.addUp(now, passed, 2*from, 2*lagLimit)
-		if p.late > max(leastLate, timesLate*ps.late) {
+		if p.late > max(leastLate, timesLate*othersLate) {
 			p.lateFor = min(p.lateFor+passed, mostLateFor)
-		} else if p.late <= max(leastLate, ps.late) { // the work of replacing it makes others late too, which must not clear it
+		} else if p.late <= max(leastLate, othersLate) { // the work of replacing it makes others late too, which must not clear it
 			p.lateFor = max(p.lateFor-passed, 0)
 		}
 	}
