@@ -32,7 +32,7 @@ Test: `TestALeaderIsAllowedTwiceTheDelayOfAFollower`.
 | The firm dies | Calls waited up to 10 s, and 369 failed | Calls waited 1.05 s, and none failed |
 | Epochs in its five minutes away, beyond the first 750 | 3,700 | 60 |
 | Calls that failed in those, of 38 million | 9,300 | 2,500 |
-| After its return | Home in 65 s; 87,000 failed | Home in about 90 s; 78,000 failed |
+| After its return | Home in 65 s; 94,000 failed | Home in about 90 s; 78,000 failed |
 
 The slow machine was less slow in the second run, so the first three rows do not measure the mend. They do suggest that the long pause at a death came from that churn.
 
