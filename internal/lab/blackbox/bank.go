@@ -107,6 +107,7 @@ func (b *bank) close() {
 	if !b.expectUnlocked(minute) {
 		return
 	}
+	b.expectSTM()
 	b.readBack()
 	counts, first := map[promise]int{}, map[promise]string{}
 	found := judgeBooks(&b.Dealings)

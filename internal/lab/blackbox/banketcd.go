@@ -56,12 +56,17 @@ func (g *gateway) getAll(ctx context.Context, door string, keys []string) txnAns
 }
 
 func (g *gateway) txnByEtcd(ctx context.Context, q *pb.TxnRequest) txnAnswer {
+	_, answer, _ := g.etcdTxn(ctx, q) // the answer tells of an error
+	return answer
+}
+
+func (g *gateway) etcdTxn(ctx context.Context, q *pb.TxnRequest) (*pb.TxnResponse, txnAnswer, error) {
 	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(ctx, "ledgerwatch-receipt", "true"), callTimeout)
 	defer cancel()
 	var trailer metadata.MD
 	resp, err := g.kv.Txn(ctx, q, grpc.Trailer(&trailer))
 	if err != nil {
-		return txnAnswer{outcome: etcdFailure(err), note: err.Error()}
+		return nil, txnAnswer{outcome: etcdFailure(err), note: err.Error()}, err
 	}
 	answer := txnAnswer{outcome: otherwise, Rev: resp.GetHeader().GetRevision(), Receipt: strings.Join(trailer.Get("ledgerwatch-receipt"), "")}
 	if resp.Succeeded {
@@ -72,7 +77,7 @@ func (g *gateway) txnByEtcd(ctx context.Context, q *pb.TxnRequest) txnAnswer {
 			answer.found = append(answer.found, changeOf(kv))
 		}
 	}
-	return answer
+	return resp, answer, nil
 }
 
 // etcdReadError says what a reader's error means.

@@ -33,13 +33,16 @@ func judgeBooks(d *Dealings) []breach {
 		b.checkAnswer(a)
 	}
 	for _, r := range d.Readings {
-		b.checkReading(r)
+		if b.checkReading(r); r.Since != 0 {
+			b.checkSince(r)
+		}
 	}
 	for _, f := range d.Feeds {
 		b.checkFeed(f)
 	}
 	b.checkRealTime()
 	b.checkSerialOrder()
+	b.blameSTM()
 	return b.found
 }
 

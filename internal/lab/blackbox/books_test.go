@@ -33,6 +33,7 @@ func trueDealings() *Dealings {
 			{Span: during(12), What: "range", Rev: 21, Prefix: "acct/", Records: []Change{a[1], b[1], memo}},
 			{Span: during(14), What: "get", Rev: 30, Keys: []string{"pay/3"}, Fresh: true, Records: []Change{second}},
 			{Span: during(16), What: "txn", Rev: 35, Keys: []string{"acct/b", "acct/a"}, Fresh: true, Records: []Change{a[2], b[2]}},
+			{Span: during(6), What: viaSTM + "read", Rev: 15, Keys: []string{"acct/a"}, Since: 2, Records: a[:1]},
 		},
 		Feeds: []*Feed{{Prefix: "acct/", After: 10, Batches: []Batch{
 			{Rev: 15}, {Rev: 25, Changes: []Change{b[1], a[1], memo}}, {Rev: 40, Changes: []Change{a[2], b[2], noMemo}},
@@ -73,6 +74,14 @@ func TestJudgeOfBooksFindsWhatIsPlanted(t *testing.T) {
 		{"a lost update", serializable, func(d *Dealings) { d.Attempts[4].If = []Change{{Key: "acct/a", Rev: 10}} }},
 		{"a record, and then balances without it", serializable, func(d *Dealings) { d.Readings[3].Rev, d.Readings[3].Records = 25, d.Readings[1].Records[:2] }},
 		{"a payment is seen before it is sent", serializable, func(d *Dealings) { d.Attempts[4].Span = Span{"f1", 30, 31} }},
+		{"a get misses an add that is not in flight", serializable, func(d *Dealings) {
+			d.Readings = append(d.Readings, &Reading{Span: Span{"f1", 4, 5}, What: "http get", Rev: 10, Keys: []string{"acct/a"}, Fresh: true, Records: d.Opening[:1]})
+		}},
+		{"STM misses an acknowledged payment", stmWorks, func(d *Dealings) { d.Readings[4].Since = 4 }},
+		{"STM reads at another revision", stmWorks, func(d *Dealings) { d.Readings[4].Rev = 20 }},
+		{"STM loses an update", stmWorks, func(d *Dealings) {
+			d.Attempts[4].Mark, d.Records[1].Value, d.Attempts[4].If = viaSTM, viaSTM, []Change{{Key: "acct/a", Rev: 10}}
+		}},
 		{"a split range", snapshotTrue, func(d *Dealings) { d.Readings[1].Records[1] = d.Opening[1] }},
 		{"a key is left out", snapshotTrue, func(d *Dealings) { d.Readings[1].Records = d.Readings[1].Records[:2] }},
 		{"keys out of order", snapshotTrue, func(d *Dealings) { slices.Reverse(d.Readings[1].Records) }},

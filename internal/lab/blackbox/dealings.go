@@ -51,6 +51,7 @@ type Attempt struct {
 	Memo          Change   `json:",omitzero"`  // a further put or delete
 	If            []Change `json:",omitempty"` // the versions that it expects, with revision 0 for an absent key
 	ByValue       bool     `json:",omitempty"` // it compares their values, where they exist, and not their revisions
+	IsBlind       bool     `json:",omitempty"` // it reads nothing if a comparison fails
 
 	Outcome string
 	Rev     int64  `json:",omitempty"`
@@ -83,11 +84,12 @@ type Reading struct {
 	Span
 	What    string
 	Rev     int64
-	Prefix  string   `json:",omitempty"` // it covers every key that begins so,
-	Keys    []string `json:",omitempty"` // or else just these
-	Fresh   bool     `json:",omitempty"` // it must have all that any caller had been told before it began
-	Cut     bool     `json:",omitempty"` // every write that begins after it must have a higher revision
-	Records []Change `json:",omitempty"` // in the order of their keys
+	Prefix  string        `json:",omitempty"` // it covers every key that begins so,
+	Keys    []string      `json:",omitempty"` // or else just these
+	Fresh   bool          `json:",omitempty"` // it must have all that any caller had been told before it began
+	Cut     bool          `json:",omitempty"` // every write that begins after it must have a higher revision
+	Since   time.Duration `json:",omitempty"` // it must have every payment that was acknowledged before this
+	Records []Change      `json:",omitempty"` // in the order of their keys
 }
 
 func (r *Reading) String() string { return fmt.Sprintf("%s (%v) at %d", r.What, r.Span, r.Rev) }

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -57,10 +58,11 @@ func (t *trial) checkEvidence() {
 	done := map[string]bool{}
 	for _, g := range t.gateways {
 		for _, e := range t.evidence(g) {
-			if done[e.ID] || e.file == nil {
+			t.rule(neverFramed, !e.isProof() || !t.honest(e.Server), "the gateway of %s lists %s %s against %s", g.Firm, e.Kind, e.ID, e.Server)
+			if done[digest(e.file)] || e.file == nil {
 				continue
 			}
-			done[e.ID] = true
+			done[digest(e.file)] = true
 			f := t.verify(e.file)
 			frames := e.isProof() && t.honest(e.Server) || f.Exit == guilty && t.honest(f.Server)
 			t.rule(neverFramed, !frames, "%s %s against %s: %.300s", e.Kind, e.ID, e.Server, f.Text)
@@ -79,7 +81,27 @@ func (t *trial) checkEvidence() {
 			}
 		}
 	}
+	kept, err := filepath.Glob(t.path("data", "*", "*.evidence")) // a gateway that is down or revoked lists nothing
+	must(err)
+	for _, name := range kept {
+		if file, err := os.ReadFile(name); err == nil && !done[digest(file)] {
+			done[digest(file)] = true
+			f := t.verify(file)
+			t.rule(neverFramed, f.Exit != guilty || !t.honest(f.Server), "%s: %.300s", name, f.Text)
+		}
+	}
 	t.rule(neverFramed, true, "%d files", len(done))
+}
+
+// checkExposed is for every status that is seen, since a gateway's proofs may be wiped before the trial ends.
+func (t *trial) checkExposed(views ...view) {
+	for _, v := range views {
+		for _, s := range v.Servers {
+			if name, _, _ := strings.Cut(s.Name, "#"); s.State == "exposed" && t.honest(name) {
+				t.rule(neverFramed, false, "%s is exposed at the gateway of %s", s.Name, v.Firm)
+			}
+		}
+	}
 }
 
 // The verifier's exit statuses.

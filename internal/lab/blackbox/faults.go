@@ -16,6 +16,9 @@ func (t *trial) fault(args ...string) {
 
 // mend ends every fault.
 func (t *trial) mend() {
+	if t.elsewhere != "" {
+		return
+	}
 	t.fault("heal")
 	cures := map[string][]string{}
 	for node, action := range t.ailing {

@@ -218,7 +218,30 @@ func (r *recorder) load(ctx context.Context, gateways []*gateway, shards int, m 
 			}
 		}
 	})
+	if shards >= manyShards {
+		keys, own := keyOfEachShard(shards), rand.New(rand.NewPCG(*seed, 0))
+		wg.Go(func() {
+			paced(min(shards/2, 200), func(n int, rng *rand.Rand) {
+				wg.Go(func() { // so that shards which are down hold up no other
+					r.do(ctx, pick(rng, gateways), &Call{Door: "http", Op: "put", Key: keys[n%shards], Size: 32, IfRev: always}, nil)
+					r.do(ctx, pick(rng, gateways), &Call{Door: "etcd", Op: "get", Key: keys[n%shards], IfRev: always}, nil)
+				})
+			})(running, own)
+		})
+	}
 	return func() { cancel(); wg.Wait() }
+}
+
+// Among manyShards the draws would leave some without calls, so the load also goes round them all.
+const manyShards = 64
+
+func keyOfEachShard(shards int) []string {
+	keys := make([]string, shards)
+	for n := 0; slices.Contains(keys, ""); n++ {
+		key := fmt.Sprint(prefix, "round-", n)
+		keys[shardOf(key, shards)] = key
+	}
+	return keys
 }
 
 // sleep reports whether the time passed before ctx ended.

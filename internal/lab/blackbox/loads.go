@@ -49,11 +49,24 @@ func steady(t *trial) {
 	}
 	t.pass(26)
 	audit0, data0, logs0 := measure()
-	t.pass(30)
+	var sizes []int64
+	for end := t.now() + 30*time.Second; t.now() < end; t.pass(1) {
+		sizes = append(sizes, t.view().logBytes())
+	}
 	audit, data, logs := measure()
 	ratio := float64(audit-audit0) / float64(data-data0)
 	t.rule(auditCheap, ratio < 0.105, "%.1f%% at %d calls a second", 100*ratio, t.mix.rate)
 	t.rule(truncated, logs < logs0*3/2, "%d MB after 30 s, and %d MB after 60 s", logs0>>20, logs>>20)
+	t.rule(truncated, isFlat(sizes), "each second from 30 s on, the ledgers had %v bytes", sizes)
+}
+
+// isFlat reports whether the second half of some sizes is on average at most a tenth above the first. Truncation comes in steps, so two samples would not do.
+func isFlat(sizes []int64) bool {
+	var first, second int64
+	for i := range len(sizes) / 2 {
+		first, second = first+sizes[i], second+sizes[len(sizes)-1-i]
+	}
+	return first > 0 && second <= first*11/10
 }
 
 // overload has 3,000 callers of one firm write as fast as they can.

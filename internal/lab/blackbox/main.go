@@ -3,7 +3,7 @@
 // it knows only the gateways' APIs and the three programs, which it finds beside itself.
 //
 //	go build -o bin/ ./cmd/... ./internal/lab/blackbox
-//	bin/blackbox [-ci | -only REGEXP] [-seed N] [-out DIR]
+//	bin/blackbox [-ci | -only REGEXP] [-seed N] [-out DIR] [-union DIR]
 //
 // It exits with 1 if a promise is broken, and otherwise with 2 if a scenario could not be played,
 // or did not reach the state that it is meant to test.
@@ -40,6 +40,7 @@ var (
 	verbose  = flag.Bool("v", false, "print each scenario's verdicts on the promises that held, too")
 	keep     = flag.Bool("keep", false, "keep the records and logs of scenarios that pass, too")
 	planted  = flag.Bool("plant", false, "add a stale read, and a lost, a repeated and an invented write, to each record, which must then fail")
+	union    = flag.String("union", "", "judge a new union that runs on other machines, whose charter and keys are in this directory")
 	list     = flag.Bool("list", false, "print the scenarios' names")
 )
 
@@ -66,7 +67,11 @@ func check() (status int, err error) {
 	if err != nil {
 		return 2, fmt.Errorf("build ./cmd/... into %s: %w", bin, err)
 	}
-	chosen := slices.DeleteFunc(scenarios(lies), func(s scenario) bool { return !wanted.MatchString(s.name) || *ci && !slices.Contains(forCI, s.name) })
+	all := scenarios(lies)
+	if *union != "" {
+		all = scenariosElsewhere(*union)
+	}
+	chosen := slices.DeleteFunc(all, func(s scenario) bool { return !wanted.MatchString(s.name) || *ci && !slices.Contains(forCI, s.name) })
 	if *list {
 		for _, s := range chosen {
 			fmt.Println(s.name)
@@ -75,6 +80,9 @@ func check() (status int, err error) {
 	}
 	if len(chosen) == 0 {
 		return 2, errors.New("give an -only that matches something in -list")
+	}
+	if *union != "" && len(chosen) > 1 {
+		return 2, errors.New("with -union, give an -only that matches one scenario")
 	}
 	if *out != "" {
 		if err := os.MkdirAll(*out, 0o755); err != nil {
@@ -144,13 +152,14 @@ func newTrial(ctx context.Context, s scenario, bin, dir string) *trial {
 	s.servers, s.mix.rate = cmp.Or(s.servers, s.firms), cmp.Or(s.mix.rate, 150)
 	name := fnv.New64()
 	name.Write([]byte(s.name))
-	return &trial{
-		scenario: s, recorder: recorder{began: time.Now(), known: map[string]seen{}, sent: map[sizedKey]string{},
-			shardOf: func(key string) int { return shardOf(key, s.shards) }},
+	t := &trial{
+		scenario: s, recorder: recorder{began: time.Now(), known: map[string]seen{}, sent: map[sizedKey]string{}},
 		ctx: ctx, bin: bin, dir: dir, rng: rand.New(rand.NewPCG(*seed, name.Sum64())), planted: *planted,
 		ailing: map[string]string{}, lostDisk: map[string]bool{}, mayStop: map[string]bool{}, evicted: map[string]bool{},
 		verdicts: map[promise]verdict{}, setbacks: map[int]setback{}, forfeit: map[int]time.Duration{},
 	}
+	t.shardOf = func(key string) int { return shardOf(key, t.shards) }
+	return t
 }
 
 type report struct {

@@ -28,8 +28,11 @@ func drawPayment(n int, rng *rand.Rand) Attempt {
 	return p
 }
 
-// pay makes a payment in one of the ways that the documents describe.
+// pay makes a payment in one of the ways that the documents describe. After every eighth, etcd's STM makes another.
 func (b *bank) pay(n int, rng *rand.Rand) {
+	if n%8 == 0 {
+		defer func() { _ = b.payBySTM(fmt.Sprint(n), pick(rng, isolations), rng) }() // its calls are kept
+	}
 	p := drawPayment(n, rng)
 	gateways := slices.Clone(b.t.gateways)
 	rng.Shuffle(len(gateways), func(i, j int) { gateways[i], gateways[j] = gateways[j], gateways[i] })
@@ -118,8 +121,12 @@ func (b *bank) swap(g *gateway, a Attempt, byValue bool) {
 // keepAttempt keeps an attempt with its answer, and what it read if a comparison failed.
 func (b *bank) keepAttempt(a Attempt, answer txnAnswer) *Attempt {
 	a.End, a.Outcome, a.Rev, a.Note, a.Receipt = b.t.now(), answer.outcome, answer.Rev, answer.note, answer.Receipt
-	if a.Outcome == otherwise {
-		b.keepReading(&Reading{Span: a.Span, What: "else", Rev: a.Rev, Keys: a.shown(), Fresh: true, Records: inKeyOrder(answer.found)})
+	if a.Outcome == otherwise && !a.IsBlind {
+		what := "else"
+		if a.isOfSTM() {
+			what = viaSTM + what
+		}
+		b.keepReading(&Reading{Span: a.Span, What: what, Rev: a.Rev, Keys: a.shown(), Fresh: true, Records: inKeyOrder(answer.found)})
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()

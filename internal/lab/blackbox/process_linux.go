@@ -23,3 +23,8 @@ func allowedCores() (cores []string) {
 	}
 	return cores
 }
+
+// limitFileSize makes a process fail to write beyond so many bytes of any file.
+func limitFileSize(pid int, bytes uint64) error {
+	return unix.Prlimit(pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: bytes, Max: bytes}, nil)
+}

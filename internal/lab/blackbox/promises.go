@@ -21,6 +21,7 @@ const (
 	catchesUp      promise = 15
 	neverAbsent    promise = 16
 	proofsKept     promise = 17
+	peakCarried    promise = 18
 	notInvented    promise = 19
 	final          promise = 20
 	rogueNoStall   promise = 21
@@ -50,6 +51,7 @@ const (
 	strangers      promise = 46
 	changes        promise = 47
 	restored       promise = 48
+	synced         promise = 50
 	thrifty        promise = 51
 	overloadEnds   promise = 52
 	powerCut       promise = 53
@@ -67,6 +69,8 @@ const (
 	snapshotTrue   promise = 65
 	watchTrue      promise = 66
 	rightsBind     promise = 67
+	stmWorks       promise = 68
+	priceTrue      promise = 69
 )
 
 var titles = map[promise]string{
@@ -109,7 +113,7 @@ var titles = map[promise]string{
 	damageInvalid:  "a damaged proof convicts nobody",
 	noValuesLogged: "no log or proof holds a value",
 	quorumAmends:   "an amendment needs a quorum",
-	damageStops:    "a damaged disk gives no wrong answer",
+	damageStops:    "a full or damaged disk gives no wrong answer",
 	receiptsKept:   "a gateway keeps every receipt",
 	restored:       "a restore names what it lost",
 	imported:       "an import is whole, and writes no key twice",
@@ -121,7 +125,7 @@ var titles = map[promise]string{
 	powerCut:       "all serve after a crash of all, less one firm",
 	goneBack:       "a shard that has gone back is refused",
 	statusTrue:     "status gives true reasons and remedies",
-	audited:        "audits and traces work, and two rogues are proven",
+	audited:        "audits work, two rogues are proven, rot is found",
 	hidden:         "hidden keys and values stay hidden",
 	paidWhole:      "a payment is whole, and money is conserved",
 	floorsHold:     "no floor is broken, and short is true",
@@ -133,4 +137,8 @@ var titles = map[promise]string{
 	snapshotTrue:   "snapshots, ranges and exports are exact",
 	watchTrue:      "a watch has no gap or repeat",
 	rightsBind:     "access rules bind transactions and readers",
+	stmWorks:       "etcd's STM works unchanged",
+	priceTrue:      "firms that are down cost what the README says",
+	peakCarried:    "240 servers carry the peak (needs -union)",
+	synced:         "power cuts and clocks lose nothing (needs -union)",
 }

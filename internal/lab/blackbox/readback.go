@@ -16,7 +16,7 @@ import (
 func (t *trial) list(final bool) int {
 	g := t.gateways[len(t.gateways)-1]
 	start := t.now()
-	out, _, err := t.run("ledgerwatch", "list", "--json", "--quiet", "--gateway", g.HTTP, "--timeout", map[bool]string{true: "60s", false: "2s"}[final])
+	out, _, err := t.run("ledgerwatch", t.onOwnKeys("list", "--json", "--quiet", "--gateway", g.HTTP, "--timeout", map[bool]string{true: "60s", false: "2s"}[final])...)
 	end := t.now()
 	if err != nil {
 		t.note("no listing: %v", err)
@@ -78,7 +78,7 @@ func (t *trial) readBack() {
 func (t *trial) checkExport() {
 	listed := t.list(true)
 	g := t.gateways[len(t.gateways)-1]
-	_, _, err := t.run("ledgerwatch", "export", "--quiet", "--gateway", g.HTTP, "--out", "all.export")
+	_, _, err := t.run("ledgerwatch", t.onOwnKeys("export", "--quiet", "--gateway", g.HTTP, "--out", "all.export")...)
 	f := t.verifyFile("all.export")
 	t.rule(listingTrue, err == nil && f.Exit == genuine && len(f.Exports) == 1 && f.Exports[0].Records == listed,
 		"%d keys listed; export: %v, verifier's status %d, %+v", listed, err, f.Exit, f.Exports)

@@ -10,6 +10,7 @@ type scenario struct {
 	name                   string
 	firms, servers, shards int    // by default 5, one a firm, and 5
 	flags                  string // for ledgerwatch-lab up
+	elsewhere              string // if set, the directory of a union that runs on other machines
 	mix                    mix
 	payments               int     // a second: if set, a bank runs beside the load
 	rogue                  string  // what s1 will be told to do
@@ -37,6 +38,9 @@ func scenarios(lies []behaviour) []scenario {
 		return s
 	}
 	all := []scenario{
+		{name: "rot-unread", firms: 4, shards: 1, mix: mix{30, true}, disks: damageStops, script: rotUnread}, // first, as it takes six minutes
+		{name: "firms-down", firms: 8, shards: manyShards, script: firmsDown},
+		{name: "failover", script: failover},
 		{name: "storm", script: storm},
 		{name: "storm-wide", firms: 4, servers: 8, shards: 16, flags: "--rtt 2ms", script: storm},
 		{name: "storm-busy", firms: 4, shards: 1, flags: "--cache-mib 1", mix: mix{rate: 600}, script: storm},
@@ -90,6 +94,7 @@ func scenarios(lies []behaviour) []scenario {
 		{name: "absences", shards: 6, flags: "--absence 4s", disks: catchesUp, script: absences},
 		{name: "interlude", firms: 4, shards: 1, flags: "--retention 10s", disks: catchesUp, script: interlude},
 		{name: "rot", firms: 4, shards: 2, disks: damageStops, script: rot},
+		{name: "full", firms: 4, shards: 1, disks: damageStops, script: fullDisks},
 		{name: "access", firms: 4, shards: 4, script: access},
 		{name: "secrets", firms: 4, shards: 1, script: secrets},
 		{name: "transfer", firms: 4, shards: 4, script: exportAmidCrash, sequel: importElsewhere},

@@ -11,6 +11,7 @@ import (
 type view struct {
 	Firm     string
 	Build    struct{ Rules int }
+	Shards   int
 	Serving  int
 	AtHome   int `json:"at_home"`
 	Stopped  []stoppage
@@ -41,6 +42,8 @@ type serverView struct {
 	Name, Firm, State, Standing string
 	Reachable, Starting         bool
 	Seats, Leads, Filling       int
+	Served                      int64
+	Rate                        float64          `json:"ops_s"`
 	LogBytes                    int64            `json:"log_bytes"`
 	Sent                        map[string]int64 `json:"sent_bytes"`
 }
@@ -53,6 +56,13 @@ func (v view) server(name string) serverView {
 		}
 	}
 	return serverView{}
+}
+
+func (v view) logBytes() (bytes int64) {
+	for _, s := range v.Servers {
+		bytes += s.LogBytes
+	}
+	return bytes
 }
 
 // stoppedBy returns the shards that are said to have stopped for a cause.
@@ -72,6 +82,7 @@ type lineUp struct {
 	Members           []string // the leader first
 	StandIns          []string `json:"stand_ins"`
 	Serving           bool
+	AtHome            bool `json:"at_home"`
 }
 
 func (t *trial) lineUps() (all []lineUp) {
@@ -89,6 +100,7 @@ func (t *trial) views() []view {
 	if wg.Wait(); slices.ContainsFunc(errs, func(err error) bool { return err != nil }) {
 		return nil
 	}
+	t.checkExposed(views...)
 	return views
 }
 
@@ -107,6 +119,7 @@ func (t *trial) view() (v view) {
 	if v.Needed != "" && len(t.lostDisk)+len(t.rogues()) < 2 {
 		t.rule(statusTrue, false, "no two disks were lost, and status asks for %q: %v", v.Needed, v.Stopped)
 	}
+	t.checkExposed(v)
 	return v
 }
 

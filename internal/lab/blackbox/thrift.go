@@ -89,15 +89,9 @@ func (t *trial) serverPids() (pids []int) {
 
 // idle measures how fast the ledgers grow with no calls.
 func idle(t *trial) {
-	logged := func() (bytes int64) {
-		for _, s := range t.view().Servers {
-			bytes += s.LogBytes
-		}
-		return bytes
-	}
 	t.pass(5) // so that the status is from after the last call
-	since, before := t.now(), logged()
+	since, before := t.now(), t.view().logBytes()
 	t.pass(30)
-	rate := float64(logged()-before) / (t.now() - since).Seconds() / float64(3*t.shards)
+	rate := float64(t.view().logBytes()-before) / (t.now() - since).Seconds() / float64(3*t.shards)
 	t.rule(thrifty, rate >= 0 && rate <= tickBytes, "an idle ledger grows by %.0f bytes a second", rate)
 }

@@ -76,6 +76,9 @@ func (t *trial) play() (err error) {
 		}
 	}()
 	defer t.connect()()
+	if t.elsewhere != "" {
+		t.survey()
+	}
 	stop := t.load(t.ctx, t.gateways, t.shards, t.mix, rand.New(rand.NewPCG(t.rng.Uint64(), 0)))
 	defer t.judgeRecord()
 	defer stop()

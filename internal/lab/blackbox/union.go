@@ -46,6 +46,10 @@ func (t *trial) run(program string, args ...string) (out []byte, exit int, err e
 
 // up starts the union. The lab's processes die with the lab, and the lab with this program.
 func (t *trial) up() (down func()) {
+	if t.elsewhere != "" {
+		t.visit()
+		return func() {}
+	}
 	args := append([]string{filepath.Join(t.bin, "ledgerwatch-lab"), "up", "--dir", t.dir, "--procs", "2", "--log-level", "debug",
 		"--firms", fmt.Sprint(t.firms), "--servers", fmt.Sprint(t.servers), "--shards", fmt.Sprint(t.shards)}, strings.Fields(t.flags)...)
 	if t.rogue != "" {
