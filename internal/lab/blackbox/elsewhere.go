@@ -19,17 +19,17 @@ const peakServers, peakRate = 240, 190_000
 func scenariosElsewhere(dir string) []scenario {
 	return []scenario{
 		{name: "peak", elsewhere: dir, mix: mix{300, true}, script: watchPeak},
-		{name: "power", elsewhere: dir, mix: mix{rate: 300}, payments: usualPayments, disks: synced, script: watchPowerCut},
+		{name: "power", elsewhere: dir, payments: usualPayments, disks: synced, script: watchPowerCut},
 		{name: "clocks", elsewhere: dir, payments: usualPayments, disks: synced, script: watchClocks},
 	}
 }
 
-// visit starts two gateways to a union that runs elsewhere, and lists them as a lab would.
+// visit starts three gateways to a union that runs elsewhere, and lists them as a lab would.
 func (t *trial) visit() {
 	dir, err := filepath.Abs(t.elsewhere)
-	must(err)
+	must(errors.Join(err, os.Mkdir(t.path("logs"), 0o755), os.Mkdir(t.path("data"), 0o755)))
 	var lab struct{ Gateways []gateway }
-	for _, firm := range numbered("f", 2) {
+	for _, firm := range numbered("f", 3) {
 		g, name := gateway{Firm: firm, Etcd: t.newAddress(), HTTP: t.newAddress()}, "gateway-"+firm
 		t.spawn(name, "gateway", "--charter", filepath.Join(dir, "charter.json"), "--key", filepath.Join(dir, "keys", name+".key"), "--etcd", g.Etcd, "--http", g.HTTP)
 		lab.Gateways = append(lab.Gateways, g)

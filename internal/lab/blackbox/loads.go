@@ -49,15 +49,21 @@ func steady(t *trial) {
 	}
 	t.pass(26)
 	audit0, data0, logs0 := measure()
-	var sizes []int64
-	for end := t.now() + 30*time.Second; t.now() < end; t.pass(1) {
-		sizes = append(sizes, t.view().logBytes())
-	}
+	t.pass(30)
 	audit, data, logs := measure()
 	ratio := float64(audit-audit0) / float64(data-data0)
 	t.rule(auditCheap, ratio < 0.105, "%.1f%% at %d calls a second", 100*ratio, t.mix.rate)
 	t.rule(truncated, logs < logs0*3/2, "%d MB after 30 s, and %d MB after 60 s", logs0>>20, logs>>20)
-	t.rule(truncated, isFlat(sizes), "each second from 30 s on, the ledgers had %v bytes", sizes)
+}
+
+// truncation has a load so light that a crowded machine keeps it even, and so can demand more of the ledgers than steady does.
+func truncation(t *trial) {
+	t.pass(26)
+	var sizes []int64
+	for end := t.now() + minute; t.now() < end; t.pass(1) {
+		sizes = append(sizes, t.view().logBytes()>>10)
+	}
+	t.rule(truncated, isFlat(sizes), "each second from 30 s on, the ledgers had %v KiB", sizes)
 }
 
 // isFlat reports whether the second half of some sizes is on average at most a tenth above the first. Truncation comes in steps, so two samples would not do.

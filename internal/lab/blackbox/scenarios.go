@@ -40,6 +40,7 @@ func scenarios(lies []behaviour) []scenario {
 	all := []scenario{
 		{name: "rot-unread", firms: 4, shards: 1, mix: mix{30, true}, disks: damageStops, script: rotUnread}, // first, as it takes six minutes
 		{name: "firms-down", firms: 8, shards: manyShards, script: firmsDown},
+		{name: "truncation", firms: 4, shards: 8, flags: "--retention 5s", mix: mix{200, true}, script: truncation},
 		{name: "failover", script: failover},
 		{name: "storm", script: storm},
 		{name: "storm-wide", firms: 4, servers: 8, shards: 16, flags: "--rtt 2ms", script: storm},
