@@ -27,13 +27,13 @@ func TestLedgersThatKeepGrowingAreNotFlat(t *testing.T) {
 }
 
 func TestPausesOfThreeSecondsAreNotAboutOne(t *testing.T) {
-	pause := func(seconds ...time.Duration) time.Duration {
+	pause := func(seconds ...int) time.Duration {
 		var calls []*Call
 		var faults []Span
 		for i, s := range seconds {
 			at := time.Duration(i) * minute
 			faults = append(faults, Span{Start: at, End: at + 4*time.Second})
-			calls = append(calls, &Call{Start: at, End: at + s*time.Second}, &Call{Start: at + 1, End: at + 2})
+			calls = append(calls, &Call{Start: at, End: at + time.Duration(s)*time.Second}, &Call{Start: at + 1, End: at + 2})
 		}
 		return usualPause(calls, faults)
 	}

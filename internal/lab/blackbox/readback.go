@@ -31,6 +31,9 @@ func (t *trial) list(final bool) int {
 			Key []byte `json:"key_base64"`
 		}
 		must(json.Unmarshal(line, &item))
+		if t.elsewhere != "" && outcomes[string(item.Key)] == "" {
+			continue // another load's random keys can begin like ours
+		}
 		t.rule(listingTrue, outcomes[string(item.Key)] != saw, "%q is listed twice", item.Key)
 		outcomes[string(item.Key)] = saw
 	}
