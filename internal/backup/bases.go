@@ -18,7 +18,7 @@ import (
 type Base struct {
 	ranking.Rank
 	From []*Manifest // the copies that it takes; none if no copy has the shard
-	// IsWhole says that it ends at the last vouch on the surviving disk of a member, in the last epoch that is known to have served.
+	// IsWhole says that it ends at the last vouch on the surviving disk of a member, in an epoch after which none can have served.
 	IsWhole bool
 }
 
@@ -63,6 +63,8 @@ type shardCopy struct {
 	served     epoch.Certified
 	servedTail ranking.Tail
 	isStranded bool
+	// provenIn are the epochs of the proofs of receipt and beyond. They stand for served, which an older manifest lacks.
+	provenIn []epoch.Epoch
 }
 
 // A stretch is a part of a ledger. It has no gap.
@@ -78,10 +80,10 @@ func (c *shardCopy) open(checker *charter.Checker, s charter.Shard, remains memb
 		err = cmp.Or(err, decode(encoded, c.stretches[i].read))
 	}
 	if err == nil && len(remains.Receipt) > 0 {
-		ofReceipt, c.receipt, err = ranking.OpenRank(checker, remains.Receipt)
+		ofReceipt, c.receipt, err = c.openRank(checker, remains.Receipt)
 	}
 	if err == nil && len(remains.Beyond) > 0 {
-		ofBeyond, c.beyond, err = ranking.OpenRank(checker, remains.Beyond)
+		ofBeyond, c.beyond, err = c.openRank(checker, remains.Beyond)
 	}
 	if c.epoch.Shard = s; err == nil {
 		c.tail, err = c.openEpoch(checker, &c.epoch, remains.Epoch, remains.Tail)
@@ -93,6 +95,13 @@ func (c *shardCopy) open(checker *charter.Checker, s charter.Shard, remains memb
 		err = errors.New("it is of another shard")
 	}
 	return err
+}
+
+func (c *shardCopy) openRank(checker *charter.Checker, proof []byte) (charter.Shard, ranking.Rank, error) {
+	var e epoch.Epoch
+	e.Read(wire.NewReader(proof)) // either kind of proof begins with its epoch
+	c.provenIn = append(c.provenIn, e)
+	return ranking.OpenRank(checker, proof)
 }
 
 // openEpoch decodes and checks an epoch, and returns a surviving disk's tail there. Either may be left out.
@@ -174,14 +183,16 @@ func chooseBase(copies []*shardCopy) (base Base) {
 	}
 	// A leader's word alone is taken only if no follower's disk is left, just as a survivor's would be.
 	for _, seconded := range [...]bool{true, false} {
+		isTaken := false
 		for _, t := range lastTails(copies, &newest, base.Index) {
 			isOld := receipt.Era == newest.Era && t.Point().Index < receipt.Index
 			if from, ok := recordsAt(copies, receipt, newest.Era, t.Point()); ok && !isOld && t.IsSeconded() == seconded {
 				extend(t.Point(), from)
-				base.IsWhole = true
+				isTaken = true
+				base.IsWhole = base.IsWhole || t[0].Epoch+1 >= newest.Number // any epoch between them may have served
 			}
 		}
-		if base.IsWhole {
+		if isTaken {
 			break
 		}
 	}
@@ -195,6 +206,11 @@ func lastTails(copies []*shardCopy, newest *epoch.Epoch, reached uint64) (tails 
 	neverServed := false
 	for _, c := range copies {
 		served = max(served, c.served.Number)
+		for _, e := range c.provenIn {
+			if e.Era == newest.Era {
+				served = max(served, e.Number)
+			}
+		}
 		neverServed = neverServed || c.isStranded && c.epoch.Number == newest.Number && reached < newest.Base.Index
 	}
 	for _, c := range copies {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/backup"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/sim"
@@ -51,17 +52,22 @@ func TestAnOldDiskIsKnownAfterManyRestarts(t *testing.T) {
 	})
 }
 
-// A leader that is cut off appends entries, which the next epoch leaves out. They reach as far as the writes that only a stand-in has.
+// abandonTail has the leader append entries while it is cut off, and crash. The next epoch leaves them out.
+func (s *scene) abandonTail() {
+	s.Isolate(a, bob)
+	for range 20 {
+		s.Call(bob, put("another", "abandoned"), second, func(*session.Result, error) {})
+		s.Wait(moment)
+	}
+	s.Kill(a, bob)
+	s.Heal()
+}
+
+// The abandoned entries reach as far as the writes that only a stand-in has.
 func TestAnAbandonedTailHidesNoStandInsWrites(t *testing.T) {
 	play(t, sim.Setting{Retention: second}, func(s *scene) {
 		s.Wait(5 * second)
-		s.Isolate(a, bob)
-		for range 20 {
-			s.Call(bob, put("another", "abandoned"), second, func(*session.Result, error) {})
-			s.Wait(moment)
-		}
-		s.Kill(a, bob)
-		s.Heal()
+		s.abandonTail()
 		s.put(alice, "k", "new")
 		s.strandNextStandIn()
 		s.wipe(b, c)
@@ -135,6 +141,42 @@ func TestASuccessorGetsTheTailOfTheLastEpochThatServed(t *testing.T) {
 		s.Start(x)
 		s.Wait(10 * moment)
 		s.expectInSuccessor(written)
+	})
+}
+
+func TestAnEarlierBuildsBackupOutranksAnAbandonedTail(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.abandonTail()
+		written := s.must(alice, put("k", "new")).Signed().Vouches[0].Point
+		s.Wait(2 * second)
+		earlier := s.manifest(s.backUp(b))
+		remains := earlier.Shards[0]
+		remains.Served = nil
+		earlier.Shards[0], earlier.Kept = remains, false
+		s.strandNextStandIn()
+		s.Wait(5 * moment)
+		_, bases, err := backup.Bases(s.Charter(), []*backup.Manifest{earlier, s.manifest(s.Image(a)), s.manifest(s.Image(y))})
+		if err != nil {
+			s.Fatal(err)
+		}
+		if base := bases[0]; base.Index < written.Index || !s.openStore(s.Image(c)).Copy(0).Has(base.Point) {
+			s.Fatalf("a successor would begin at entry %d of a ledger that lacks the write in entry %d", base.Index, written.Index)
+		}
+	})
+}
+
+func TestASuccessorThatMayLackAnEpochIsNotCalledWhole(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.abandonTail()
+		s.put(alice, "k", "lost")
+		s.strandNextStandIn()
+		s.Wait(5 * moment)
+		if s.successorsBase(s.Image(a), s.Image(y)).IsWhole {
+			s.Fatal("nobody is warned, though no member of the last epoch that served has shown its disk")
+		}
+		if !s.successorsBase(s.Image(a), s.Image(x), s.Image(y)).IsWhole {
+			s.Fatal("the warning stays, though one has")
+		}
 	})
 }
 
