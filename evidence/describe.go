@@ -39,6 +39,21 @@ func describeRoots(results wire.Hash, at reference.Checkpoint) string {
 	return fmt.Sprintf("results with the root %s, and the state root %s at entry %d", results.Short(), at.Root.Short(), at.Index)
 }
 
+func describeAnswer(record wire.Hash) string {
+	return "that a direct read finds the record with the hash " + record.Short()
+}
+
+// describeTrueAnswer says how a direct read with this result must be answered.
+func describeTrueAnswer(q *reference.Request, p *reference.Result) string {
+	switch {
+	case p.Status != reference.OK:
+		return fmt.Sprintf("no answer, as the read is refused (%s)", p.Status)
+	case p.Ahead != 0:
+		return "no answer, as a transaction was pending on the key"
+	}
+	return fmt.Sprintf("%s (%s)", describeAnswer(epoch.RecordHash(&p.Record)), describeResult(q, p))
+}
+
 // describeFew lists the first few of n things.
 func describeFew(n int, each func(int) string) string {
 	const few = 4

@@ -2,6 +2,7 @@ package evidence_test
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -79,5 +80,27 @@ func TestADirectReceiptIsSmallAndItsAnswersMakeNoOther(t *testing.T) {
 	p := s.Receipt(o, 0)
 	if p.Vouches[2] = answers[2]; p.Check(s.Checker) == nil {
 		t.Error("an answer counts in an entry's receipt")
+	}
+}
+
+func TestTheVerdictOnAFalseAnswerSaysOnlyWhatApplies(t *testing.T) {
+	c, _ := chartertest.New(4, 4, 2, 2, func(d *charter.Draft) {
+		d.Access = []charter.Rule{{Read: []string{"c1"}, Write: []string{"c1"}}}
+	})
+	union, key, locked := evidencetest.NewUnion(c), referencetest.Key(c, 0, "k"), referencetest.Key(c, 0, "locked")
+	union.Run(0, referencetest.NewClient(c, "c1", 1).Put(key, "one"))
+	union.Prepare(union.Sign("c1", reference.Txn{Actions: []reference.Action{union.Put(locked, "1"), union.Put(referencetest.Key(c, 1, "k"), "1")}}), 0)
+	s, o := union.Shards[0], union.Run(0)
+	for _, each := range []struct{ client, key, want string }{
+		{"c1", key, `^that a direct read finds the record with the hash \w+ \(a value of 3 bytes, at revision \d+\)$`},
+		{"c1", locked, `^no answer, as a transaction was pending on the key$`},
+		{"c2", key, `^no answer, as the read is refused \(.*denied.*\)$`},
+	} {
+		read := referencetest.NewClient(c, each.client, 1).Get(each.key).Request
+		v := s.Members[1].Sign(s.Answer(o, &read, new(reference.Record)))
+		proof := must(proving.NewWrongResult(s.Checker, v, nil, proving.Asked{Entries: s, Read: &read}, s.Nodes))
+		if got := must(proof.Convict(s.Checker)).Required; !regexp.MustCompile(each.want).MatchString(got) {
+			t.Errorf("the rules required: %s", got)
+		}
 	}
 }

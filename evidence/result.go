@@ -2,7 +2,6 @@ package evidence
 
 import (
 	"errors"
-	"fmt"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
@@ -68,13 +67,12 @@ func (p *WrongResult) Convict(c *charter.Checker) (*Guilt, error) {
 		return nil, errors.New("the server signed just what the rules require")
 	}
 	g := guiltAt(v, describeRoots(v.Results, v.Checkpoint), describeRoots(o.Root, o.Checkpoint))
-	if v.Answer != nil {
-		g.Signed = fmt.Sprintf("that a direct read finds the record with the hash %s, and nothing pending", v.Answer.Record.Short())
-		g.Required = fmt.Sprintf("the record with the hash %s, and no answer if that is denied or pending", epoch.RecordHash(&o.Results[0].Record).Short())
-	}
 	if requests := p.Segment.Last.Requests; len(requests) > 0 {
 		g.After = describeFew(len(requests), func(i int) string { return DescribeRequest(c.Charter(), &requests[i]) })
 		g.Required += ". The results are: " + describeFew(len(requests), func(i int) string { return describeResult(&requests[i], &o.Results[i]) })
+	}
+	if v.Answer != nil {
+		g.Signed, g.Required = describeAnswer(v.Answer.Record), describeTrueAnswer(&p.Segment.Last.Requests[0], &o.Results[0])
 	}
 	return g, nil
 }
