@@ -15,11 +15,11 @@ import (
 type (
 	// A Record is a key as one write has left it: its Key, Value, Revision, Created, Version and Writer.
 	Record = session.Record
-	// A Range asks for up to Limit keys of a [reference.Span], as they were at a Revision, where 0 means a fresh one.
+	// A Range asks for up to Limit keys of a [reference.Span], as they were at a Revision, where 0 means a fresh one. An empty To means no upper bound.
 	Range = session.Range
 	// A Listing is one page of Records, at one Revision. If it says that there is More, Next is the Range of the following page.
 	Listing = session.Listing
-	// A Feed asks for the changes to a Span After a revision, where 0 means a fresh one.
+	// A Feed asks for the changes to a Span After a revision, where 0 means a fresh one. An empty To means no upper bound.
 	Feed = session.Feed
 	// A Change is the Record that a write has left, and if the Feed asks for it, the Previous one.
 	Change = session.Change

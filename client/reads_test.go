@@ -54,7 +54,7 @@ func listAll(t *testing.T, c *client.Client, r client.Range, records map[string]
 func TestListingsAndWatchesMergeUnevenShards(t *testing.T) {
 	t.Parallel()
 	c := labtest.InProcess(t, 4, 4, 1, 12).Client("c1")
-	watcher, err := c.Watch(labtest.Context(t), client.Feed{Span: reference.Prefix(nil), Previous: true})
+	watcher, err := c.Watch(labtest.Context(t), client.Feed{Previous: true}) // with no bounds
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -73,8 +73,9 @@ func TestListingsAndWatchesMergeUnevenShards(t *testing.T) {
 	for _, r := range []client.Range{
 		{Span: reference.Prefix(nil), Limit: 1000}, {Span: reference.Prefix([]byte("even/1")), Limit: 7}, {Span: reference.Prefix([]byte("tagged/")), Limit: 90},
 		{Span: reference.Prefix([]byte("tagged/{1}")), Limit: 67}, {Span: reference.Span{From: "even/99", To: "large/2"}, Limit: 1}, {Span: reference.Span{From: "z", To: "a"}, Limit: 1},
+		{Span: reference.Span{From: "tagged/{2}"}, Limit: 50}, // W1705
 	} {
-		want := slices.DeleteFunc(slices.Sorted(maps.Keys(records)), func(key string) bool { return key < r.From || key >= r.To })
+		want := slices.DeleteFunc(slices.Sorted(maps.Keys(records)), func(key string) bool { return key < r.From || r.To != "" && key >= r.To })
 		if got := listAll(t, c, r, records); !slices.Equal(got, want) {
 			t.Errorf("from %q it lists %d keys, and should list %d", r.From, len(got), len(want))
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/gateway/front"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -37,6 +38,7 @@ func receiptText(result signed) string {
 var (
 	errMethod      = Invalid.Because("a key takes GET, HEAD, PUT or DELETE").WithCode(http.StatusMethodNotAllowed)
 	errStillAbsent = Invalid.Because("only a write can have the condition that its key is still absent: use If-None-Match: * to read")
+	errReserved    = Invalid.Because("the key contains %q, which is reserved for imports and hidden from listings and watches", export.Reserved)
 	errAbsent      = Absent.Because("the key is absent")
 	errBlank       = Invalid.Because("the key exists and the value is empty, as when a variable is unset: if you mean that, send a Content-Length, and Content-Type: application/octet-stream")
 )
@@ -65,6 +67,9 @@ func parseOp(w http.ResponseWriter, r *http.Request, key []byte) (op client.Op, 
 	if op.Kind == 0 {
 		w.Header().Set("Allow", "GET, HEAD, PUT, DELETE")
 		return op, errMethod
+	}
+	if op.Kind == client.Put && export.IsReserved(key) {
+		return op, errReserved
 	}
 	var parameters []string
 	if op.Kind == client.Get {

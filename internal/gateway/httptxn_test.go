@@ -237,4 +237,5 @@ func TestAKeyThatIsReservedForImportsCannotBePut(t *testing.T) {
 	d.want(400, "POST", gateway.TxnPath, `{"then": [{"put": "acct/x\u0000imported ", "value": "0"}]}`)
 	d.want(400, "PUT", "/v1/kv/acct/x%00imported%20", "0")
 	d.want(400, "PUT", "/v1/kv/acct/x%00imported%20", "0", "If-None-Match", "*", gateway.IdempotencyHeader, "mine")
+	d.want(400, "PUT", "/v1/kv/acct/x%00imported%20", "0", "If-Match", fmt.Sprint(uint64(reference.StillAbsent))) // W1706
 }

@@ -56,7 +56,7 @@ var (
 	ErrClosed   = fmt.Errorf("%w: the client is closed", ErrRefused)
 )
 
-// mayBeAnImport reports whether a write has a condition or a mark that no caller of a gateway can give.
+// mayBeAnImport reports whether a write has the condition or the mark of one. A gateway's callers can give that condition too, so it checks their keys itself.
 func (op *Op) mayBeAnImport() bool {
 	return op.If && (reference.IsStillAbsent(op.Expect) || len(op.IdempotencyBody) > 0)
 }

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -169,6 +170,7 @@ func (s *Session) spansOf(span reference.Span, revision uint64, onlyReadable boo
 
 // Range reads the first page of a range.
 func (s *Session) Range(want Range, timeout time.Duration, done func(*Listing, error)) (cancel func()) {
+	want.To = cmp.Or(want.To, reference.EndOfKeys)
 	return read(s, timeout, done, func(r *reading, end func(*Listing)) error {
 		spans, err := s.spansOf(want.Span, want.Revision, want.Readable)
 		if err != nil {
@@ -209,6 +211,7 @@ const strideChanges = MaxLimit * 3 / 4
 // Follow gives the cursor at the beginning of a feed. It confirms a fresh revision only once all the feed's shards are settled
 // through it, as the next write of a shard with a slow clock would otherwise fall before it.
 func (s *Session) Follow(f Feed, timeout time.Duration, done func(Cursor, error)) (cancel func()) {
+	f.To = cmp.Or(f.To, reference.EndOfKeys)
 	return read(s, timeout, done, func(r *reading, end func(Cursor)) error {
 		if _, err := s.spansOf(f.Span, f.After, f.Readable); err != nil {
 			return err

@@ -41,7 +41,7 @@ func (r *Record) Deleted() bool { return r.Version == 0 }
 // MaxLimit bounds the records of one [Listing].
 const MaxLimit = 10_000
 
-// A Range asks for keys in order, as they were at one revision.
+// A Range asks for keys in order, as they were at one revision. An empty To means no upper bound.
 type Range struct {
 	reference.Span
 	Revision uint64 // 0 for a fresh one
@@ -60,7 +60,7 @@ type Listing struct {
 	Next Range
 }
 
-// A Feed asks for the changes to some keys.
+// A Feed asks for the changes to some keys. An empty To means no upper bound.
 type Feed struct {
 	reference.Span
 	After    uint64 // the revision through which the caller knows them; 0 for a fresh one
