@@ -218,6 +218,9 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-a1540-a1541-checkpoints-that-colluders-choose.md](bug-a1540-a1541-checkpoints-that-colluders-choose.md): by the checkpoint in a receipt, two members could have their honest stand-in convicted.
 - [bug-a1542-states-that-no-ledger-gives.md](bug-a1542-states-that-no-ledger-gives.md): six more false state roots had the honest server that filled from them convicted.
 - [bug-w1543-account-that-no-listing-shows.md](bug-w1543-account-that-no-listing-shows.md): a key with the bytes that imports reserve could be put, and no listing or watch showed it.
+- [bug-a1700-a1702-any-state.md](bug-a1700-a1702-any-state.md): a property test over false states, and three more ways in which one convicted the server that filled from it.
+- [bug-c1703-c1704-false-state-stops-the-server.md](bug-c1703-c1704-false-state-stops-the-server.md): a malformed state root in one shard stopped the whole server that filled from it.
+- [bug-w1705-w1706-open-range-and-reserved-key.md](bug-w1705-w1706-open-range-and-reserved-key.md): a Go range with no end was empty, and a reserved key could still be put over HTTP.
 - [bug-a1241-a1242-false-admissions-of-loss.md](bug-a1241-a1242-false-admissions-of-loss.md): a longer `retention`, a wrong clock, or entries that were set aside made a sound server admit a loss.
 
 **Crashes (C)**

@@ -130,7 +130,7 @@ func (m *Machine) repeat(w write, memo []byte) decision {
 const idleExpiry = 64
 
 // expireMemos forgets some of the memos whose time is up: more than an entry of so many requests can add.
-func (m *Machine) expireMemos(requests int) {
+func (m *Machine) expireMemos(o *Outcome, requests int) {
 	q := &m.header.memos
 	for range idleExpiry + requests {
 		if q.first == q.next || !m.hasLapsed(q.oldest) || m.state.cost >= segmentCost {
@@ -142,6 +142,7 @@ func (m *Machine) expireMemos(requests int) {
 		memo := r.Hash()
 		m.state.fail(r.Done())
 		if m.hasLapsed(q.oldest) {
+			o.IsUnsound = o.IsUnsound || IsRecordKey(memo)
 			m.state.remove(memo)
 			m.state.remove(key)
 			q.first++

@@ -11,6 +11,9 @@ import (
 // partCost is what each item after the first adds to a proof, with its share of the branches above it.
 const partCost = trie.MaxValue + 128
 
+// maxParts is how many keys a long value has. Only an invented state root fills them all.
+const maxParts = 1 << 16
+
 func partKey(key wire.Hash, n int) wire.Hash {
 	key[8] ^= byte(n >> 8)
 	key[9] ^= byte(n)
@@ -18,7 +21,7 @@ func partKey(key wire.Hash, n int) wire.Hash {
 }
 
 func joinParts(part func(n int) []byte) (value []byte) {
-	for n := 0; len(value) == n*trie.MaxValue; n++ {
+	for n := 0; len(value) == n*trie.MaxValue && n < maxParts; n++ {
 		value = append(value, part(n)...)
 	}
 	return value

@@ -91,12 +91,11 @@ func (m *Machine) step(e *Entry, withReads bool) (*Outcome, error) {
 	if err := m.begin(e); err != nil {
 		return nil, err
 	}
-	synced := e.NeedsSync()
+	o, synced := &Outcome{Results: make([]Result, len(e.Requests)), Point: e.Point()}, e.NeedsSync()
 	if synced {
-		m.expireMemos(len(e.Requests))
+		m.expireMemos(o, len(e.Requests))
 		m.forget(len(e.Requests))
 	}
-	o := &Outcome{Results: make([]Result, len(e.Requests)), Point: e.Point()}
 	for i := range e.Requests {
 		q, p := &e.Requests[i], &o.Results[i]
 		p.Request = e.RequestDigest(i)

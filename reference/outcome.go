@@ -20,7 +20,7 @@ type Outcome struct {
 	// Prepared and Finished tell a store which transactions' bodies and values to keep, and by their proposals which it no longer needs.
 	Prepared []Preparation
 	Finished []uint64
-	// IsUnsound says that a write has met what only an invented state root has. So Changes may not be all that became of the records.
+	// IsUnsound says that the entry has met what only an invented state root has. So Changes may not be all that became of the records.
 	IsUnsound bool
 
 	drained int      // the adds that it has applied after they waited

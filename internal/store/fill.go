@@ -101,7 +101,9 @@ func (c *Copy) FillTake(reply []byte) error {
 	hasNodes, hasPrepared := f.takeNodes(p), c.takePrepared(p)
 	changes, hasRecords := c.takeRecords(p)
 	more, err := f.advance(source{c}, f.draft)
-	c.store.fail(err)
+	if c.stopFor(err); err != nil {
+		return err
+	}
 	c.editDraft(append(changes, more...))
 	if f.isOver() && len(f.lacking) == 0 && c.require(f.draft.Hash == f.target.Checkpoint.Root, "a fill ends at its root") {
 		c.endFill()
@@ -121,6 +123,7 @@ func (c *Copy) takeRecords(p *pieces) (changes []trie.Item, complete bool) {
 		}
 		c.writeFetched(v)
 		changes = append(changes, d.item)
+		c.fetchedClock = max(c.fetchedClock, d.old.Revision)
 		replaced.add(d.old, v.key, d.link.Revision)
 	}
 	replaced.flush()
@@ -204,9 +207,11 @@ func (c *Copy) needsFill() bool {
 	return min(c.line[i].last.Index, c.finalIndex()) < c.fill.target.Checkpoint.Index
 }
 
-// abandonFill drops the draft, if there is one. The versions that came with it are final, so they stay.
+// abandonFill drops the draft, if there is one. The versions that came with it stay, but its root may have been false.
 func (c *Copy) abandonFill() {
 	if c.fill != nil {
+		c.distrust(c.fetchedClock, uint64(c.stored.clock))
+		c.touch()
 		c.store.disk.DeleteRange(c.key(rowNode, c.fill.firstPlace), c.end(rowNode))
 		c.store.disk.DeleteRange(c.queueKey(ofFill, c.stored.Index+1), c.queueKey(ofFill+1, 0))
 		c.forgetFill()

@@ -172,8 +172,23 @@ func (c *Copy) contradicts(o *reference.Outcome) bool {
 }
 
 // Diverged reports whether the copy contradicts a receipt: a settled checkpoint is not the one that running
-// gave, or two final stretches do not meet. It then runs and fills no more, until it is deleted.
+// gave or is no state at all, or two final stretches do not meet. It then runs and fills no more, until it is deleted.
 func (c *Copy) Diverged() bool { return c.diverged }
+
+// stopFor takes an error, or nil, about what lies under a state root.
+//
+// Attack: two colluders have this server fill from a malformed root, to stop it in all its shards. Defence: only that copy stops.
+// One that has never filled has worked out its own state, so there the fault is the server's.
+func (c *Copy) stopFor(err error) {
+	if c.fetchedTo == 0 {
+		c.store.fail(err)
+	} else if err != nil && c.store.err == nil && !c.diverged {
+		c.diverge()
+	}
+}
+
+// miss is [Copy.damaged] for a row that the state names, and that a false state root could thus name wrongly.
+func (c *Copy) miss(what string) { c.stopFor(c.damage(what)) }
 
 func (c *Copy) diverge() {
 	c.abandonFill()

@@ -22,20 +22,21 @@ import (
 // In a plot, colluders edit the state of shard 0, have an honest server fill from that, and go on with the ledger from there.
 // They then try to convict it by what it says (A1542).
 type plot struct {
-	*testing.T
+	failer
 	*evidencetest.Union
 	shard      *evidencetest.Participant
 	client     *referencetest.Client
 	honest     *server
 	key, ghost string // of shard 0, and equally long
 	txns       []*reference.Txn
-	foreseen   []*reference.Outcome // of entries that are yet to come
+	since      reference.Checkpoint // the oldest that the honest server may have signed
+	invented   []reference.Change   // by the colluders, or of entries that are yet to come
 }
 
-func newPlot(t *testing.T) *plot {
+func newPlot(t failer) *plot {
 	c, _ := chartertest.New(4, 4, 1, 2, func(d *charter.Draft) { d.Limits.History = charter.Duration(history) })
 	union, tag := evidencetest.NewUnion(c), referencetest.Key(c, 0, "")
-	p := &plot{T: t, Union: union, shard: union.Shards[0], client: referencetest.NewClient(c, "c1", 1), key: tag + "money", ghost: tag + "ghost"}
+	p := &plot{failer: t, Union: union, shard: union.Shards[0], client: referencetest.NewClient(c, "c1", 1), key: tag + "money", ghost: tag + "ghost"}
 	p.honest = (&truth{checker: p.shard.Checker}).newServer()
 	return p
 }
@@ -49,26 +50,79 @@ func recordItem(key string, value []byte) trie.Item {
 	return trie.Item{Key: reference.RecordKey([]byte(key)), Value: value}
 }
 
-// forge takes a checkpoint, changes the items that edit returns, and has the honest server fill from that.
-func (p *plot) forge(edit func(state []trie.Item) []trie.Item) {
+// falsify takes a checkpoint, and returns a receipt for a root in which the items that edit returns are changed.
+func (p *plot) falsify(edit func(state []trie.Item) []trie.Item) store.Final {
 	p.Wait(time.Minute)
-	s, final := p.shard, store.Final{Point: p.shard.Machine.Point(), Checkpoint: p.shard.Machine.Checkpoint()}
+	final := p.final()
 	var state []trie.Item
 	p.visit(trie.Ref{Hash: final.Checkpoint.Root}, func(n *trie.Node) { state = append(state, n.Items...) })
-	final.Checkpoint.Root = must(s.State.Advance(final.Checkpoint.Root, slices.SortedFunc(slices.Values(edit(state)), trie.Compare)))
-	s.Machine = must(reference.Open(s.Checker, 0, s.State, final.Checkpoint, epoch.Notarize))
+	final.Checkpoint.Root = must(p.shard.State.Advance(final.Checkpoint.Root, slices.SortedFunc(slices.Values(edit(state)), trie.Compare)))
+	return final
+}
 
-	p.honest.Skip(final.Point)
-	p.honest.Settle(final)
-	everything := p.supplyAll(final.Checkpoint.Root)
-	for p.honest.FillTo(final); p.honest.FillWant() != nil; {
-		orPanic(p.honest.FillTake(everything))
-	}
-	for p.honest.VersionsWant() != nil {
-		orPanic(p.honest.VersionsTake(everything))
-	}
+func (p *plot) final() store.Final {
+	return store.Final{Point: p.shard.Machine.Point(), Checkpoint: p.shard.Machine.Checkpoint()}
+}
+
+// forge has the honest server fill from a false root, and the colluders go on from there.
+func (p *plot) forge(edit func(state []trie.Item) []trie.Item) {
+	final := p.falsify(edit)
+	p.fill(final)
+	p.giveVersions(final)
+	p.goOn(final)
+}
+
+func (p *plot) goOn(final store.Final) {
+	p.shard.Machine = must(reference.Open(p.shard.Checker, 0, p.shard.State, final.Checkpoint, epoch.Notarize))
 	p.Wait(time.Nanosecond)
 	p.settle()
+}
+
+// fill gives the honest server all that it can use of a root.
+func (p *plot) fill(final store.Final) {
+	p.honest.Skip(final.Point)
+	p.honest.Settle(final)
+	p.giveRecords(final)
+	p.since = final.Checkpoint
+}
+
+// fillInPart has the honest server take the records under a false root, but for one that never comes.
+// It forgets the false receipt, since that lies between two true ones for the same checkpoint.
+func (p *plot) fillInPart(final store.Final) {
+	withheld := trie.Item{Key: reference.RecordKey(nil), Value: (&reference.Record{Revision: 1}).Append(nil)}
+	withheld.Key[0], withheld.Key[1] = withheld.Key[0]|15, 255 // so that it is asked for last
+	final.Checkpoint.Root = must(p.shard.State.Advance(final.Checkpoint.Root, []trie.Item{withheld}))
+	p.honest.Skip(final.Point)
+	p.honest.Settle(p.final())
+	p.honest.Settle(final)
+	p.giveRecords(final)
+	p.honest.Settle(p.final())
+}
+
+// fillAndGiveUp is fillInPart, and then has it run the true ledger after all.
+func (p *plot) fillAndGiveUp(final store.Final) {
+	p.fillInPart(final)
+	for after, _, hasGap := p.honest.Gap(); hasGap; after, _, hasGap = p.honest.Gap() {
+		p.honest.Insert(p.shard.Find(p.shard.Outcomes[after.Index].Point))
+	}
+	p.pass()
+	p.since = p.final().Checkpoint
+}
+
+func (p *plot) giveRecords(final store.Final) {
+	everything := p.supplyAll(final.Checkpoint.Root)
+	p.honest.FillTo(final)
+	for misses := 0; p.honest.FillWant() != nil && misses < 4; {
+		if p.honest.FillTake(everything) != nil {
+			misses++
+		}
+	}
+}
+
+func (p *plot) giveVersions(final store.Final) {
+	for more := true; more; {
+		more = p.honest.VersionsWant() != nil && p.honest.VersionsTake(p.supplyAll(final.Checkpoint.Root)) == nil
+	}
 }
 
 func only(items ...trie.Item) func([]trie.Item) []trie.Item {
@@ -90,16 +144,30 @@ func (p *plot) supplyAll(root wire.Hash) []byte {
 	reply := []byte{1}
 	add := func(isVersion bool, piece []byte) { reply = wire.AppendBytes(wire.AppendBool(reply, isVersion), piece) }
 	p.visit(trie.Ref{Hash: root}, func(n *trie.Node) { add(false, n.Append(nil)) })
-	for _, o := range slices.Concat(p.shard.Outcomes, p.foreseen) {
-		for _, change := range o.Changes {
-			add(true, append(make([]byte, reference.SaltSize), change.Version...))
-			add(false, p.Values[change.Record.Value])
-		}
+	for _, change := range p.changes() {
+		add(true, append(make([]byte, reference.SaltSize), change.Version...))
+	}
+	for _, value := range p.Values {
+		add(false, value)
 	}
 	for _, txn := range p.txns {
 		add(false, txn.Append(nil))
 	}
 	return reply
+}
+
+// changes returns those of the ledger, and then the invented ones.
+func (p *plot) changes() (list []reference.Change) {
+	for _, o := range p.shard.Outcomes {
+		list = append(list, o.Changes...)
+	}
+	return append(list, p.invented...)
+}
+
+// invent adds a version to those that the colluders supply, and returns the record that it would leave.
+func (p *plot) invent(v *reference.Version) *reference.Record {
+	p.invented = append(p.invented, reference.Change{Key: v.Write.Key, Record: v.Record(), Version: v.Append(nil)})
+	return new(v.Record())
 }
 
 // pass has the honest server run the entries that it lacks.
@@ -114,36 +182,79 @@ func (p *plot) pass() {
 // settle is pass, with a receipt.
 func (p *plot) settle() {
 	p.pass()
-	p.honest.Settle(store.Final{Point: p.shard.Machine.Point(), Checkpoint: p.shard.Machine.Checkpoint()})
+	p.honest.Settle(p.final())
 }
 
-// tryListing holds the honest server's listing of all keys against it.
+// expire lets all that has been replaced go.
+func (p *plot) expire() {
+	p.Wait(2 * history)
+	p.settle()
+	p.honest.tidy()
+}
+
+// tryListing holds against the honest server its listing of all keys, and of all the changes that it has.
 func (p *plot) tryListing() {
-	q, final := &reference.Query{Spans: reference.Spans{reference.Prefix(nil)}, Through: p.honest.Settled()}, p.honest.Final()
-	extract, _, ok := p.honest.Walk(store.Walk{Query: q, Stop: reference.EndOfKeys, Lines: 10, IsLate: func() bool { return false }})
-	if q.Through == 0 {
-		p.Fatal("the honest server has not run the ledger")
-	} else if !ok || q.Through < p.honest.Compacted() {
-		return // it declines
+	all, oldest, settled := reference.Spans{reference.Prefix(nil)}, p.honest.Compacted(), p.honest.Settled()
+	if settled == 0 {
+		p.Fatalf("the honest server has not run the ledger")
+	} else if settled >= oldest {
+		p.tryClaim(&reference.Query{Spans: all, Through: settled})
+		p.tryClaim(&reference.Query{Spans: all, After: oldest, Through: settled, Changes: true})
 	}
-	claim := &evidence.Claim{Epoch: 1, Point: final.Point, Checkpoint: final.Checkpoint, Query: q, Extract: extract}
+}
+
+// tryClaim disputes each line that the claim has, and each that it could lack.
+func (p *plot) tryClaim(q *reference.Query) {
+	extract, _, ok := p.honest.Walk(store.Walk{Query: q, Stop: reference.EndOfKeys, Lines: evidence.MaxLines, IsLate: func() bool { return false }})
+	if !ok {
+		return
+	}
+	final, since := p.honest.Final(), &epoch.SignedVouch{Vouch: epoch.Vouch{Checkpoint: p.since}}
+	claim, disputed := &evidence.Claim{Point: final.Point, Checkpoint: final.Checkpoint, Query: q, Extract: extract}, map[string]bool{}
 	p.shard.Members[2].SignClaim(claim)
-	for _, key := range []string{p.key, p.ghost} {
-		if proof, err := proving.NewFalseClaim(p.shard.Checker, claim, evidence.Line{Key: []byte(key), Revision: 1}, nil, p.shard); err == nil {
-			p.expectNoGuilt(proof)
+	for _, change := range p.changes() {
+		line := evidence.Line{Key: change.Key, Revision: change.Record.Revision}
+		position := q.Position(line.Key, line.Revision)
+		if disputed[position] || line.Revision <= q.After || line.Revision > q.Through {
+			continue
+		}
+		disputed[position] = true
+		if _, err := proving.NewFalseClaim(p.shard.Checker, claim, line, since, p); err == nil {
+			p.Fatalf("the honest server is guilty: its claim from %d through %d (changes: %v) is false about %q at %d", q.After, q.Through, q.Changes, line.Key, line.Revision)
 		}
 	}
 }
 
-// tryAnswer holds against it an answer that the key has a record at a point. It declines if that is nil.
-func (p *plot) tryAnswer(at reference.Point, record *store.Current) {
+// Find, Nodes and Version make a plot a [proving.Past].
+func (p *plot) Find(at reference.Point) *reference.Entry { return p.shard.Find(at) }
+
+func (p *plot) Nodes(at reference.Checkpoint) trie.Source { return p.shard.Nodes(at) }
+
+func (p *plot) Version(l reference.Link) []byte {
+	for _, change := range p.changes() {
+		if change.Record.Link() == l {
+			return change.Version
+		}
+	}
+	return nil
+}
+
+// tryAnswer holds against it an answer that a key has a record at a point. It declines if that is nil.
+func (p *plot) tryAnswer(key string, at reference.Point, record *store.Current) {
 	if record == nil {
 		return
 	}
-	read := p.client.Get(p.key).Request
+	read := p.client.Get(key).Request
 	answer := &epoch.Answer{Request: read.Digest(), Record: record.Hash}
 	v := p.shard.Members[2].Sign(epoch.Vouch{Epoch: 1, Point: at, Checkpoint: p.honest.CheckpointOf(at), Answer: answer})
 	p.expectNoGuilt(must(proving.NewWrongResult(p.shard.Checker, v, nil, proving.Asked{Entries: p.shard, Read: &read}, p.shard.Nodes)))
+}
+
+// tryAnswers tries the newest answer, and each to which it could step back.
+func (p *plot) tryAnswers(key string) {
+	for at, record := p.honest.Ran(), p.honest.Current([]byte(key)); record != nil; at, record = p.honest.Before(record) {
+		p.tryAnswer(key, at, record)
+	}
 }
 
 func (p *plot) expectNoGuilt(proof evidence.Proof) {
@@ -163,9 +274,7 @@ func TestARecordThatIsSaidToBeReplacedFramesNobody(t *testing.T) {
 	old := p.put(p.key, "1")
 	p.put(p.key, "2")
 	p.forge(only(recordItem(p.key, old)))
-	p.Wait(2 * history)
-	p.settle()
-	p.honest.tidy()
+	p.expire()
 	p.tryListing()
 }
 
@@ -197,7 +306,7 @@ func TestALockThatAWriteIgnoresFramesNobody(t *testing.T) {
 	p.forge(only(recordItem(p.key, withHolder(p.put(p.key, "1"), reference.Exclusive))))
 	p.put(p.key, "2")
 	p.pass()
-	p.tryAnswer(p.honest.Before(p.honest.Current([]byte(p.key))))
+	p.tryAnswers(p.key)
 }
 
 func TestALockThatOutlivesItsTransactionFramesNobody(t *testing.T) {
@@ -208,7 +317,7 @@ func TestALockThatOutlivesItsTransactionFramesNobody(t *testing.T) {
 	}
 	p.Commit(p.Sign("c1", reference.Txn{Actions: []reference.Action{{Else: true, Op: reference.Delete, Key: []byte(p.key)}}}))
 	p.settle()
-	p.tryAnswer(p.honest.Head(), p.honest.Current([]byte(p.key)))
+	p.tryAnswer(p.key, p.honest.Head(), p.honest.Current([]byte(p.key)))
 }
 
 func TestARecordThatNamesAnotherKeysNextVersionFramesNobody(t *testing.T) {
@@ -216,10 +325,138 @@ func TestARecordThatNamesAnotherKeysNextVersionFramesNobody(t *testing.T) {
 	next := p.client.Put(p.ghost, "1")
 	p.forge(func([]trie.Item) []trie.Item {
 		o := p.shard.Run(p.shard.Run(p.shard.Machine.Point(), p.Now+1).Point, p.Now+1, next)
-		p.foreseen, p.Values[next.Value] = append(p.foreseen, o), next.Beside
+		p.invented, p.Values[next.Value] = o.Changes, next.Beside
 		return []trie.Item{recordItem(p.key, o.Changes[0].Record.Append(nil))}
 	})
 	p.Union.Run(0, next)
 	p.pass()
-	p.tryAnswer(p.honest.Before(p.honest.Current([]byte(p.key))))
+	p.tryAnswers(p.key)
+}
+
+// The false root names a version that the old copy has replaced, and would drop while it fills.
+func TestAVersionThatIsDueToExpireDuringAFillFramesNobody(t *testing.T) {
+	p := newPlot(t)
+	old := p.put(p.key, "1")
+	p.put(p.key, "2")
+	p.Wait(history * 3 / 4)
+	p.settle()
+	p.honest.tidy() // the value goes first
+	p.Wait(history)
+	p.settle()
+	elsewhere := reference.Action{Op: reference.Get, Key: []byte(referencetest.Key(p.Charter, 1, "other"))}
+	txn := p.Sign("c1", reference.Txn{Actions: []reference.Action{p.Put(p.ghost, "1"), elsewhere}})
+	p.Prepare(txn, 0)
+	final := p.falsify(only(recordItem(p.key, old)))
+	p.fill(final) // which waits for the transaction
+	p.honest.tidy()
+	p.txns = append(p.txns, txn)
+	p.giveRecords(final)
+	p.goOn(final)
+	p.Commit(txn)
+	p.expire()
+	p.tryListing()
+}
+
+// A1700
+func TestARecordThatIsQueuedAsAMemoFramesNobody(t *testing.T) {
+	p := newPlot(t)
+	p.Union.Run(0, p.client.Put(p.ghost, "1", referencetest.Idempotent("once")))
+	p.forge(func(state []trie.Item) []trie.Item {
+		queued, record := state[len(state)-1], reference.RecordKey([]byte(p.key))
+		return []trie.Item{{Key: queued.Key, Value: slices.Concat(queued.Value[:len(queued.Value)-len(record)], record[:])}}
+	})
+	p.put(p.key, "1")
+	p.settle()
+	p.tryAnswers(p.key)
+	p.Wait(25 * time.Hour)
+	p.Wait(time.Second)
+	p.settle()
+	p.tryAnswers(p.key)
+	p.tryListing()
+}
+
+// lookalike invents a version of a key, in the place of a record's.
+func (p *plot) lookalike(key string, of reference.Link) *reference.Version {
+	return &reference.Version{Revision: of.Revision, Index: of.Index, Position: of.Position, Write: p.client.Delete(key).Request}
+}
+
+// nextPut returns the link, but for its hash, of a put that follows so many entries, at a time that is so much later.
+func (p *plot) nextPut(entries uint64, later time.Duration) reference.Link {
+	return reference.Link{Revision: uint64(p.Now) + uint64(later) + uint64(p.Charter.Shards()), Index: p.shard.Machine.Point().Index + entries + 1}
+}
+
+func (p *plot) putAsForeseen(key string, want reference.Link) {
+	if got := must(reference.ParseRecord(p.put(key, "1"))); got.Revision != want.Revision || got.Index != want.Index {
+		p.Fatalf("the put has left %+v, and the colluders foresaw %+v", got, want)
+	}
+}
+
+// A1701
+func TestAnOldVersionThatReplacesALaterWriteFramesNobody(t *testing.T) {
+	p := newPlot(t)
+	p.put(p.ghost, "1")
+	next := p.nextPut(2, time.Minute)
+	replacing := p.lookalike(p.key, reference.Link{Revision: next.Revision + 1, Index: 1})
+	replacing.OfKey = p.invent(p.lookalike(p.key, next)).Link()
+	final := p.falsify(func(state []trie.Item) []trie.Item {
+		return []trie.Item{{Key: state[0].Key, Value: bytes.Replace(state[0].Value, p.shard.Machine.Newest().Append(nil), p.invent(replacing).Link().Append(nil), 1)}}
+	})
+	p.fill(final)
+	p.goOn(final)
+	p.putAsForeseen(p.key, next)
+	p.Wait(time.Minute)
+	p.settle()
+	p.giveVersions(final)
+	p.expire()
+	p.tryListing()
+}
+
+// A1702
+func TestAFalseFillThatIsGivenUpFramesNobody(t *testing.T) {
+	t.Run("it has brought a change that is yet to come", func(t *testing.T) {
+		p := newPlot(t)
+		p.fillAndGiveUp(p.falsify(only(recordItem(p.ghost, p.invent(p.lookalike(p.ghost, p.nextPut(0, time.Minute))).Append(nil)))))
+		p.Wait(time.Minute)
+		p.settle()
+		p.tryListing()
+	})
+	t.Run("it has replaced a true record", func(t *testing.T) {
+		p := newPlot(t)
+		p.put(p.key, "1")
+		p.settle()
+		p.fillInPart(p.falsify(only(recordItem(p.key, p.invent(p.lookalike(p.key, reference.Link{Revision: 1})).Append(nil)))))
+		p.fillAndGiveUp(p.falsify(only(recordItem(p.key, p.invent(p.lookalike(p.key, reference.Link{Revision: 1, Index: 1})).Append(nil)))))
+		p.expire()
+		p.tryListing()
+	})
+	t.Run("it has taken the place of a true version", func(t *testing.T) {
+		p := newPlot(t)
+		record := must(reference.ParseRecord(p.put(p.key, "1")))
+		p.fillAndGiveUp(p.falsify(only(recordItem(p.key, nil), recordItem(p.ghost, p.invent(p.lookalike(p.ghost, record.Link())).Append(nil)))))
+		p.Wait(time.Minute)
+		p.settle()
+		p.tryListing()
+	})
+}
+
+// C1703
+func TestAMalformedStateStopsOnlyItsCopy(t *testing.T) {
+	for kind, name := range []string{"header", "record", "session"} {
+		t.Run(name, func(t *testing.T) {
+			p := newPlot(t)
+			p.put(p.key, "1")
+			p.fill(p.falsify(func(state []trie.Item) []trie.Item { return []trie.Item{{Key: state[kind].Key, Value: []byte{0xff}}} }))
+			p.put(p.key, "2")
+			for range 2 {
+				if p.pass(); !p.honest.Diverged() {
+					t.Fatal("the copy goes on")
+				}
+				p.honest.crash()
+			}
+			other := p.honest.store.Copy(1)
+			if other.Append(p.Shards[1].Find(p.Shards[1].Outcomes[0].Point), store.Note{}); other.Run() == nil {
+				t.Fatalf("another shard does not run: %v", p.honest.store.Err())
+			}
+		})
+	}
 }

@@ -118,7 +118,7 @@ func (w *walker) visitByTrie(key []byte) {
 // of a row for an answer: the trie names the newest version, and the first version after that revision names the one before.
 func (w *walker) linkOf(key []byte) reference.Link {
 	record, err := w.machine.Lookup(key)
-	w.store.fail(err)
+	w.lacks = !w.succeeded(err) || w.lacks
 	link, through := record.Link(), w.Query.Through
 	for link.Revision > through && link.Index > w.final.Index && !w.lacks { // back to the record that the claim answers for
 		row, _ := w.follow(link)

@@ -149,9 +149,13 @@ func (c *Copy) takeReplaced(p *pieces, l reference.Link, withValue bool) bool {
 		return true
 	}
 	f, ok := p.fetch(l, withValue)
-	if ok && c.storedSlot(l) == 0 {
-		c.distrust(l.Revision, c.fetchedClock)
+	if !ok {
+		return false
+	}
+	c.distrust(l.Revision, c.fetchedClock)
+	c.fetchedClock = max(c.fetchedClock, l.Revision) // even if this copy has run it: that it was replaced is another's word
+	if c.storedSlot(l) == 0 {
 		c.writeFetched(f)
 	}
-	return ok
+	return true
 }

@@ -46,7 +46,7 @@ func (c *Copy) firstStored(key []byte, from, through uint64) *reference.Version 
 	}
 	v, err := reference.ParseVersion(versionRow(c.get(rowVersion, slot)).encoded())
 	if err != nil {
-		c.damaged("a version")
+		c.miss("a version")
 		return nil
 	}
 	return v

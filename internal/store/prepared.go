@@ -72,12 +72,12 @@ func (c *Copy) parsePrepared(row []byte) prepared {
 	return prepared{&reference.Step{Txn: t, Puts: t.Puts(c.store.checker.Charter(), c.shard)}, r.Rest()}
 }
 
-// Txn returns a transaction that is unfinished after [Copy.Ran]. It is nil only if the Store has failed.
+// Txn returns a transaction that is unfinished after [Copy.Ran]. It is nil only if the Store has failed, or the copy diverged.
 func (c *Copy) Txn(proposal uint64) *reference.Txn {
 	if p := c.prepared(proposal); p.Step != nil {
 		return p.Txn
 	}
-	c.damaged("an unfinished transaction")
+	c.miss("an unfinished transaction")
 	return nil
 }
 
@@ -105,7 +105,7 @@ func (c *Copy) preparedValue(proposal uint64, r *reference.Record) reference.Val
 			}
 		}
 	}
-	c.damaged("a transaction's value")
+	c.miss("a transaction's value")
 	return nil
 }
 

@@ -85,8 +85,10 @@ func (c *Copy) decode(what string, row []byte, read func(*wire.Reader)) bool {
 	return r.Err() == nil
 }
 
-func (c *Copy) damaged(what string) {
-	c.store.fail(disk.Damage("%s of shard %d is missing or wrong", what, c.shard))
+func (c *Copy) damaged(what string) { c.store.fail(c.damage(what)) }
+
+func (c *Copy) damage(what string) error {
+	return disk.Damage("%s of shard %d is missing or wrong", what, c.shard)
 }
 
 // maxList bounds the lists and strings in rows, which the length of the row does already.

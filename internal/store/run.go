@@ -59,12 +59,13 @@ func (c *Copy) Run() *reference.Outcome {
 	c.abandonFill()
 	terms := c.machine.Charter()
 	o, err := c.machine.Run(row.Entry)
-	if !c.succeeded(err) {
-		return nil
-	}
-	if c.contradicts(o) {
-		c.undoAfter(c.stored.Index)
+	if c.succeeded(err) && c.contradicts(o) {
 		c.diverge()
+	}
+	if c.diverged {
+		c.undoAfter(c.stored.Index)
+	}
+	if err != nil || c.store.err != nil || c.diverged {
 		return nil
 	}
 	if c.ran = o.Point; o.IsUnsound || row.StepBytes() > 0 || c.machine.Charter() != terms {
@@ -126,7 +127,7 @@ func (c *Copy) openMachine() bool {
 // succeeded takes an error of the reference. To lack a charter or rules is no failure of the Store.
 func (c *Copy) succeeded(err error) bool {
 	if !errors.Is(err, reference.ErrUnknownCharter) && !errors.Is(err, reference.ErrUnknownRules) {
-		c.store.fail(err)
+		c.stopFor(err)
 	}
 	return err == nil && c.store.err == nil
 }
@@ -222,12 +223,9 @@ func (c *Copy) storeSegment(s *segment) {
 	}
 	replaced := replacements{copy: c, index: s.root.Index}
 	for _, v := range s.versions {
-		if v.Index <= c.fetchedTo && c.storedSlot(v.Link) != 0 {
-			s.garbage.slots = append(s.garbage.slots, v.slot)
-		} else {
-			c.store.row = v.appendRow(c.store.row[:0])
-			c.writeVersion(v.name, c.store.row, c.newValues[v.slot])
-		}
+		c.dropFetched(v.Link)
+		c.store.row = v.appendRow(c.store.row[:0])
+		c.writeVersion(v.name, c.store.row, c.newValues[v.slot])
 		replaced.add(v.replaces.Link(), v.key, v.Revision)
 	}
 	replaced.flush()

@@ -16,11 +16,12 @@ type settling struct{ index, revision uint64 }
 // the indexes would then convict this server. Defence: it checks that as it runs. Nothing is read up to a breach, and for what lies below, the trie decides.
 func (c *Copy) noteSettled(o *reference.Outcome) {
 	clock := uint64(o.Clock)
+	if o.IsUnsound {
+		c.noteBreach(clock)
+	}
 	for i := range o.Changes {
-		if old, revision := o.Changes[i].Old.Revision, o.Changes[i].Record.Revision; revision <= max(old, c.mostSettled) || revision > clock || o.IsUnsound {
-			c.fetchedClock = max(c.fetchedClock, old, revision, clock)
-			c.compacted = max(c.compacted, c.fetchedClock+1)
-			c.touch()
+		if old, revision := o.Changes[i].Old.Revision, o.Changes[i].Record.Revision; revision <= max(old, c.mostSettled) || revision > clock {
+			c.noteBreach(max(old, revision, clock))
 		}
 	}
 	if revision := min(uint64(c.machine.Settled()), clock); len(c.settlings) == 0 || c.settlings[len(c.settlings)-1].revision != revision {
@@ -29,6 +30,12 @@ func (c *Copy) noteSettled(o *reference.Outcome) {
 	for len(c.settlings) > 1 && c.settlings[1].index <= c.final.Index {
 		c.settlings = c.settlings[1:]
 	}
+}
+
+func (c *Copy) noteBreach(revision uint64) {
+	c.fetchedClock = max(c.fetchedClock, revision)
+	c.compacted = max(c.compacted, c.fetchedClock+1)
+	c.touch()
 }
 
 // Settled returns a revision through which the ledger of [Copy.Final] is settled. It is 0 unless the copy has run that ledger.

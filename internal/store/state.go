@@ -46,7 +46,7 @@ type state struct {
 
 	fetchedTo    uint64     // a fill may have brought the versions of entries up to here
 	missing      versionGap // the versions that fills have left out
-	fetchedClock uint64     // the copy has itself run the entry of every version above this revision
+	fetchedClock uint64     // above this revision, the copy knows versions only from entries that it has run
 	compacted    uint64     // see [Copy.Compacted]
 }
 

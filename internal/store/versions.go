@@ -87,6 +87,17 @@ func (c *Copy) writeFetched(f fetched) {
 	c.writeVersion(name{f.link, f.key, c.lastSlot}, f.row, f.value)
 }
 
+// dropFetched makes way for a version that the copy has run. What a fill that was given up has put in its place may be another.
+func (c *Copy) dropFetched(l reference.Link) {
+	if l.Index > c.fetchedTo {
+		return
+	}
+	if slot := c.storedSlot(l); slot != 0 {
+		c.remove(rowVersion, slot)
+		c.remove(rowValue, slot)
+	}
+}
+
 // storedSlot returns the slot of a version that is on the disk, or 0.
 func (c *Copy) storedSlot(l reference.Link) uint64 {
 	slot, _ := binary.Uvarint(c.store.get(c.byRevision(l)))
@@ -192,7 +203,7 @@ func (c *Copy) Value(r *reference.Record) reference.Value {
 	value := c.valueAt(c.slotOf(r.Link()))
 	if !r.Holds(value) {
 		if c.isCurrent(r) {
-			c.damaged("a value")
+			c.miss("a value")
 		}
 		return nil
 	}
