@@ -65,7 +65,7 @@ func (h *shard) admits(timeout, now time.Duration) bool {
 		return true
 	}
 	l := h.lineup
-	isOverloaded := l.shedAt != 0 && now-l.shedAt < sharedOverloadFor
+	isOverloaded := h.backlog.HasRefusedWithin(overloadFor, now) || l.shedAt != 0 && now-l.shedAt < sharedOverloadFor
 	first := h.flow.last
 	for _, waiting := range [...]state{newRead, newWrite, queuedTxn} {
 		if c := h.calls[waiting].first; c != nil {
@@ -117,11 +117,19 @@ func (f *flow) hasOutlasted(startedAt, deadline time.Duration) bool {
 	return f.last-max(startedAt, f.since) >= (deadline-startedAt)/2
 }
 
+// hasKeptTooLong is the quicker to say so in an overload, whose stalls let in calls that there is no room for.
+func (h *shard) hasKeptTooLong(c *call, now time.Duration) bool {
+	if h.backlog.HasRefusedWithin(overloadFor, now) {
+		return h.flow.last-c.startedAt >= (c.deadline-c.startedAt)/5
+	}
+	return h.flow.hasOutlasted(c.startedAt, c.deadline)
+}
+
 // shed refuses the oldest calls, if they should not have been admitted and have surely had no effect.
 func (s *Session) shed(h *shard, now time.Duration) {
 	for _, waiting := range [...]state{newRead, newWrite, resending, queuedTxn} {
 		for c := range h.calls[waiting].all {
-			if c.inDoubt() || !h.flow.hasOutlasted(c.startedAt, c.deadline) {
+			if c.inDoubt() || !h.hasKeptTooLong(c, now) {
 				break
 			}
 			h.noteShed(now)

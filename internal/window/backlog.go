@@ -28,18 +28,15 @@ const (
 	// The rate rises at once and falls slowly, so that a moment's slowness refuses nothing.
 	reckonEvery, fallWeight = 200 * time.Millisecond, 0.125
 	// spareRate is added to it, since a few calls say little of what could be served.
-	spareRate = 16
+	spareRate = 4
 )
 
 // Resumed notes that service goes on after a pause, in which so many calls have piled up.
+// That excuses no queue which stood before the pause, or an overload that stutters would never be found out.
 func (b *Backlog) Resumed(pause time.Duration, piled int, now time.Duration) {
-	if pause < leastPatience {
-		return
+	if pause >= leastPatience && b.emptiedAt >= now-pause-leastPatience {
+		b.excused, b.excusedUntil = 2*piled, now+min(timesStall*pause, mostPatience)
 	}
-	if now >= b.excusedUntil {
-		b.excused = 0
-	}
-	b.excused, b.excusedUntil = max(b.excused, 2*piled), max(b.excusedUntil, now+min(timesStall*pause, mostPatience))
 }
 
 // Served notes that some calls have been served.
