@@ -19,7 +19,7 @@ And it was held against the clock of a state only when a fill ended. Now both ra
 
 **Not built.** To check the whole state when a fill ends would not have helped: A1701's versions come later, and A1702's fill never ends.
 
-**Not tried by the test.** The member's own use of the store, states of over a few dozen items, amendments and eras, and one false fill after another. A1701 and one case of A1702 were found by reading.
+**Not tried by the test.** The member's own use of the store, states of over a few dozen items, the trie's own nodes, amendments and eras, and one false fill after another. A1701 and one case of A1702 were found by reading.
 
 **Tests.** Also `TestARecordThatIsQueuedAsAMemoFramesNobody`, `TestAnOldVersionThatReplacesALaterWriteFramesNobody` and `TestAFalseFillThatIsGivenUpFramesNobody`.
 `TestAVersionThatIsDueToExpireDuringAFillFramesNobody` is for the one guard of A1542 that had none.

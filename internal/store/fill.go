@@ -105,7 +105,7 @@ func (c *Copy) FillTake(reply []byte) error {
 		return err
 	}
 	c.editDraft(append(changes, more...))
-	if f.isOver() && len(f.lacking) == 0 && c.require(f.draft.Hash == f.target.Checkpoint.Root, "a fill ends at its root") {
+	if f.isOver() && len(f.lacking) == 0 && c.store.err == nil {
 		c.endFill()
 	}
 	return cmp.Or(c.store.err, p.verdict(hasNodes && hasRecords && hasPrepared))
@@ -176,7 +176,8 @@ func (c *Copy) endFill() {
 	if f.lacking = c.lacking(h.Unfinished); !c.succeeded(err) || len(f.lacking) > 0 {
 		return
 	}
-	if h.Point.Index != f.target.Checkpoint.Index || !c.join(h.Point) {
+	// A false root may miscount a subtree that the copy had already. The draft then has its items, but not its hash.
+	if f.draft.Hash != f.target.Checkpoint.Root || h.Point.Index != f.target.Checkpoint.Index || !c.join(h.Point) {
 		c.diverge()
 		return
 	}

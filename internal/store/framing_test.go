@@ -460,3 +460,25 @@ func TestAMalformedStateStopsOnlyItsCopy(t *testing.T) {
 		})
 	}
 }
+
+// C1703. The old copy has the child, so it does not ask for that and count its items.
+func TestAFalseCountInTheTrieStopsOnlyItsCopy(t *testing.T) {
+	p := newPlot(t)
+	for i := range trie.LeafSize {
+		p.put(p.key+keyOf(i), "1")
+	}
+	p.Wait(time.Minute)
+	p.settle()
+	final := p.falsify(only())
+	top := must(p.Nodes(final.Checkpoint).Load(trie.Ref{Hash: final.Checkpoint.Root}))
+	miscounted := trie.Node{Children: new(*top.Children)}
+	miscounted.Children[1].Count++
+	reply := wire.AppendBytes(wire.AppendBool(p.supplyAll(final.Checkpoint.Root), false), miscounted.Append(nil))
+	final.Checkpoint.Root = miscounted.Hash()
+	for p.honest.FillTo(final); p.honest.FillWant() != nil; {
+		orPanic(p.honest.FillTake(reply))
+	}
+	if p.honest.commit(); !p.honest.Diverged() {
+		t.Fatal("the copy goes on")
+	}
+}
