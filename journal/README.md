@@ -122,7 +122,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [gateway-cost.md](gateway-cost.md): where a gateway's processor time goes. *Partly superseded.*
 - [sending-again.md](sending-again.md): when the third design's client sends a call again, what it does under overload, and what a call costs. *Partly superseded.*
 - [one-window.md](one-window.md): one rule for how much clients and leaders have under way, and for fair shares.
-- [refusing-at-once.md](refusing-at-once.md): H1286, and H1560, which is open; one rule for which calls may wait, at a shard and in a client that is short of processor time.
+- [refusing-at-once.md](refusing-at-once.md): H1286, and H1560 and H1561, which are open; one rule for which calls may wait, at a shard and in a client that is short of processor time.
 - [console.md](console.md): the console, polling, metrics and the OpenAPI file. *Partly superseded.*
 
 **Checking and measuring**

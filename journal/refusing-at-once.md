@@ -1,6 +1,6 @@
 # Refusing the excess at once
 
-> **Current.** H1286 is mended. H1560 and H1265 are open.
+> **Current.** H1286 is mended. H1265, H1560 and H1561 are open.
 
 ## The problem
 
@@ -16,7 +16,7 @@ less time left than an answer took. From then on all work was in vain. We had bl
 
 A [backlog](../internal/window/backlog.go) refuses a call when it comes, if it would wait for over a second at the rate at which the queue is served. After a refusal that is a tenth of a second.
 What a stall has piled up does not count, for three times the stall. Shards, the gate for transactions and [the client's entrance](../internal/window/entrance.go) all use it.
-Before, a call was refused after it had waited, and a stall of 0.9 s counted as waiting. A call that was let in is now shed only when half of its time is gone.
+Before, a call was refused after it had waited, and a stall of 0.9 s counted as waiting. A call that was let in is now shed only when half of its time is gone, or a fifth in an overload.
 
 The client takes 25 ms of work from its entrance at a time, so that is where its own backlog forms. Over etcd's API a gateway refuses before it decodes the request.
 
@@ -60,7 +60,14 @@ Single runs on a busy machine, where the same build varies by a quarter.
 
 So most refusals now come at once, but those few that were let in by mistake come later than they did: at half of these runs' time-out of 5 s.
 
+`blackbox -only surge` then ended with 41,000 calls still to be answered and 5,838 in doubt, against 13,700 and none before. So a pause now excuses no queue that stood before it,
+and a shard stays strict for 5 s. Two runs then ended with 13,200 and 15,000, and none in doubt. The figures above are from before that change.
+After it, on a slower host, the starved union served 10,553 of 54,000, with a refusals' p99 of 1.5 s. 24 servers and 2,000 shards on five cores served 6,779 of 45,000, against 2,646 before.
+
 ## Still open
+
+**H1561.** With a firm frozen at 16,000 a second, the last version refused 258, 261 and 2,849 calls in three runs of five. The old build refused none in three runs beside those.
+The three had a median write of 300 ms or more, and the others under 140, so the host may have left no room. We do not know that the rule is not the cause.
 
 **H1560.** On one processor the backlog does not stay in the entrance. In the quiet runs refusals began only after three seconds, when the load's own line was nearly as long as its time-out. That line did not drain,
 and two thirds of the earlier rate was served. Our guess is that Go runs the connections' readers only when the client's goroutine rests, so that the entrance keeps emptying.
