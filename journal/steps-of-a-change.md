@@ -12,7 +12,15 @@ A build that logs each step ran on one machine, and then [at the full shape](ful
 | Going home, 20 at a time | 26 | 9 | 173 | 24 | 19 |
 
 Every burst took two blocks of about 90 ms, because the first began with the first proposal. The proposer now waits for a lull of 15 ms, and for at most 60.
-That machine was too noisy to show a gain: its bursts were often spread over more than that.
+That machine was too noisy to show a gain. So `internal/lab/failures.sh calm 3 restart-next 12` ran on 32 cores, four times in turns, with only this change between the two:
+
+| | Without | With |
+|---|---|---|
+| Core-seconds that the host withheld | 137; 53; 24; 1 | 134; 2; 8; 1 |
+| The longest wait as a firm stops, ms | over 5,000; 1,015; 589; 622 | 2,490; 507; 557; 475 |
+| Calls refused | 171,325; 0; 0; 0 | 538; 0; 0; 0 |
+
+Only the last pair is both calm and alike.
 
 ## H1500: a slow machine cost the wrong server its seat
 
