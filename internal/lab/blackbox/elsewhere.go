@@ -24,12 +24,12 @@ func scenariosElsewhere(dir string) []scenario {
 	}
 }
 
-// visit starts three gateways to a union that runs elsewhere, and lists them as a lab would.
+// visit starts four gateways to a union that runs elsewhere, and lists them as a lab would.
 func (t *trial) visit() {
 	dir, err := filepath.Abs(t.elsewhere)
 	must(errors.Join(err, os.Mkdir(t.path("logs"), 0o755), os.Mkdir(t.path("data"), 0o755)))
 	var lab struct{ Gateways []gateway }
-	for _, firm := range numbered("f", 3) {
+	for _, firm := range numbered("f", 4) {
 		g, name := gateway{Firm: firm, Etcd: t.newAddress(), HTTP: t.newAddress()}, "gateway-"+firm
 		t.spawn(name, "gateway", "--charter", filepath.Join(dir, "charter.json"), "--key", filepath.Join(dir, "keys", name+".key"), "--etcd", g.Etcd, "--http", g.HTTP)
 		lab.Gateways = append(lab.Gateways, g)
