@@ -18,6 +18,13 @@ The figures are from two crowded cores. The package's tests plant a bad record f
 
 Row 62's judge excuses a get only for adds that were in flight, which is the design's own exception. The row now says so, and a planted get that misses an acknowledged add is caught.
 
+## What failed on starved cores
+
+With two to four unions on the same two cores, no answer was wrong, but service did not always return. That resembles H1265 and H1287. Nobody has shown that it is those.
+
+- **`firms-down` broke rows 12, 13 and 35 with seed 3.** Two firms returned, and shards were still changing epoch or filling over two minutes later. Seed 1 had passed beside one light union.
+- Under `-union`, the transaction that opens 47 accounts twice got no answer in a minute, and once took 50 s. One `peak` broke row 13 after its overload.
+
 ## Wrong guesses
 
 - **Row 11's tenth was first put in `steady`, and failed there.** That scenario needs six cores. On two it was answered between 940 and 2,260 calls a second of its 3,000, and the ledgers swung between 5 and 12 MB. The demand moved, unchanged, to a load that stays even. `steady` is as it was.
