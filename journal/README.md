@@ -215,6 +215,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-a442-stray-hides-the-other-side.md](bug-a442-stray-hides-the-other-side.md): a swapped vouch displaced the one that would have proven a fork.
 - [bug-a400-invented-long-ledger.md](bug-a400-invented-long-ledger.md): a vouch far behind a server's highest is now a proof.
 - [bug-a402-truncated-to-an-unnamed-root.md](bug-a402-truncated-to-an-unnamed-root.md): the oldest root must be one that a receipt names.
+- [bug-a1740-halving-among-invented-versions.md](bug-a1740-halving-among-invented-versions.md): a version from a false fill could make a witness pass a false answer, or stop its copy.
 - [bug-a1540-a1541-checkpoints-that-colluders-choose.md](bug-a1540-a1541-checkpoints-that-colluders-choose.md): by the checkpoint in a receipt, two members could have their honest stand-in convicted.
 - [bug-a1542-states-that-no-ledger-gives.md](bug-a1542-states-that-no-ledger-gives.md): six more false state roots had the honest server that filled from them convicted.
 - [bug-w1543-account-that-no-listing-shows.md](bug-w1543-account-that-no-listing-shows.md): a key with the bytes that imports reserve could be put, and no listing or watch showed it.

@@ -11,19 +11,21 @@ import (
 // firstStride is how far back in time a search among a key's stored versions first looks. Each further stride is twice as long.
 const firstStride = uint64(50 * time.Millisecond)
 
+// mostLinks bounds a search among versions that a fill may have brought.
+const mostLinks = 256
+
 // VersionAfter returns the first version that a key was given after an entry, or nil if that is not kept. It needs a link to that
 // version or a later one. A busy key gets thousands a second, so it halves the range of their revisions, and does not follow each link.
+//
+// Attack: a fill from a false state root leaves invented versions among a key's own, so that a witness finds a lie borne out.
+// Defence: only revisions above all that were fetched are halved. Below those it follows links, whose hashes are checked.
 func (c *Copy) VersionAfter(key []byte, index uint64, later reference.Link) *reference.Version {
 	for v := c.newVersions[later.Hash]; v != nil && v.replaces.Index > index; v = c.newVersions[later.Hash] {
 		later = v.replaces.Link()
 	}
 	after, _, _ := c.version(later)
-	// The revision that is sought is above low.
-	for low, stride := uint64(0), firstStride; after != nil && after.OfKey.Index > index; {
-		high := min(after.OfKey.Revision, after.Revision-1)
-		if high <= low { // under a false state root, links may lead anywhere
-			return nil
-		}
+	for low, stride := c.fetchedClock, firstStride; after != nil && after.OfKey.Index > index && after.OfKey.Revision > low; {
+		high := after.OfKey.Revision
 		stride = min(stride, (high-low)/2)
 		found := c.firstStored(key, max(low+1, high-stride), high)
 		if stride *= 2; found != nil && found.Index <= index {
@@ -32,7 +34,10 @@ func (c *Copy) VersionAfter(key []byte, index uint64, later reference.Link) *ref
 			after = found
 		}
 	}
-	if after == nil || !bytes.Equal(after.Write.Key, key) {
+	for links := 0; after != nil && after.OfKey.Index > index && links < mostLinks; links++ {
+		after, _, _ = c.version(after.OfKey)
+	}
+	if after == nil || after.OfKey.Index > index || !bytes.Equal(after.Write.Key, key) {
 		return nil
 	}
 	return after
