@@ -85,7 +85,7 @@ func watchClocks(t *trial) {
 	t.request("put the clocks right", func(v view) bool { return !warns(v) })
 }
 
-// watchPeak counts what the servers answer in two minutes of somebody else's load. None of its own calls may fail meanwhile.
+// watchPeak counts what the servers take in two minutes of somebody else's load. None of its own calls may fail meanwhile.
 func watchPeak(t *trial) {
 	t.request("start the load", func(v view) bool {
 		rate := 0.0
@@ -100,10 +100,10 @@ func watchPeak(t *trial) {
 	after := t.view()
 	rate, isCarried := carried(before, after, t.now()-since)
 	t.noneFails(peakCarried, since, callTimeout)
-	t.rule(peakCarried, isCarried, "%d servers answered %.0f calls a second", after.reachable(), rate)
+	t.rule(peakCarried, isCarried, "%d servers took %.0f calls a second", after.reachable(), rate)
 }
 
-// carried returns the calls that were answered each second between two views, and whether that is the intended load at the intended size.
+// carried returns the calls that servers counted each second between two views, and whether that is the intended load at the intended size.
 func carried(before, after view, between time.Duration) (rate float64, isPeak bool) {
 	for _, s := range after.Servers {
 		if earlier := before.server(s.Name); earlier.Reachable {
