@@ -112,7 +112,8 @@ func (p *plot) fillAndGiveUp(final store.Final) {
 func (p *plot) giveRecords(final store.Final) {
 	everything := p.supplyAll(final.Checkpoint.Root)
 	p.honest.FillTo(final)
-	for misses := 0; p.honest.FillWant() != nil && misses < 4; {
+	// A false root can keep a fill going for ever, as colluders can by supplying nothing.
+	for replies, misses := 0, 0; p.honest.FillWant() != nil && replies < 100 && misses < 4; replies++ {
 		if p.honest.FillTake(everything) != nil {
 			misses++
 		}
