@@ -23,6 +23,7 @@ Row 62's judge excuses a get only for adds that were in flight, which is the des
 With two to four unions on the same two cores, no answer was wrong, but service did not always return. That resembles H1265 and H1287. Nobody has shown that it is those.
 
 - **`firms-down` broke rows 12, 13 and 35 with seed 3.** Two firms returned, and shards were still changing epoch or filling over two minutes later. Seed 1 had passed beside one light union.
+- **`failover` broke row 33 with seed 3.** Ten calls failed, and the slowest took 5.7 s. One was refused after 4.5 s because "other writers kept changing" its key, of which the record shows no sign.
 - Under `-union`, the transaction that opens 47 accounts twice got no answer in a minute, and once took 50 s. One `peak` broke row 13 after its overload.
 
 ## Wrong guesses
