@@ -188,7 +188,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l1524-l1525-two-gaps-in-the-checks-of-a-recover.md](bug-l1524-l1525-two-gaps-in-the-checks-of-a-recover.md): an abandoned tail hid a stand-in's writes, and a shard that only paused could be emptied.
 - [bug-l1526-l1528-what-disks-held-and-did-not-show.md](bug-l1526-l1528-what-disks-held-and-did-not-show.md): a successor missed entries that were set aside and earlier tails, and an epoch's first entry hid a tail.
 - [bug-l1529-a-tail-that-expires.md](bug-l1529-a-tail-that-expires.md): after an hour a former member could no longer show its last writes.
-- [bug-l1720-w1721-a-tail-of-the-wrong-epoch.md](bug-l1720-w1721-a-tail-of-the-wrong-epoch.md)
+- [bug-l1720-w1721-a-tail-of-the-wrong-epoch.md](bug-l1720-w1721-a-tail-of-the-wrong-epoch.md): a successor began on an abandoned tail, or called an early one whole.
 - [bug-w1220-replayed-step-settles-a-key.md](bug-w1220-replayed-step-settles-a-key.md): a step that was sent again made a get stale. It takes rules 3.
 - [bug-w1221-answered-before-every-shard-knew.md](bug-w1221-answered-before-every-shard-knew.md): an add could get a lower revision than one that had been answered.
 - [bug-w1222-repeat-denied-for-its-own-key.md](bug-w1222-repeat-denied-for-its-own-key.md): the repeat of a payment was denied for the record that it had created.
@@ -274,6 +274,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-a1203-answers-that-were-asked-again.md](bug-a1203-answers-that-were-asked-again.md): a member's first answer was dropped unchecked.
 - [bug-h1204-h1205-two-stalls-in-a-sweep.md](bug-h1204-h1205-two-stalls-in-a-sweep.md): gleaning held up a fill, and a sound copy froze after a `recover`.
 - [bug-h1523-a-reserve-that-does-not-consent.md](bug-h1523-a-reserve-that-does-not-consent.md): a spare server with a full disk kept a reserve from being tried.
+- [bug-h1722-only-two-stand-ins.md](bug-h1722-only-two-stand-ins.md): no `recover` was advised after a survivor was lost.
 - [bug-h1206-damage-called-a-full-disk.md](bug-h1206-damage-called-a-full-disk.md): a background job's bad checksum got the wrong advice.
 - [bug-h805-followers-that-cannot-close.md](bug-h805-followers-that-cannot-close.md): a rogue leader gave a follower with a wrong clock a time that the other would not take.
 - [bug-l761-tail-of-an-earlier-epoch.md](bug-l761-tail-of-an-earlier-epoch.md): a `recover` dropped writes that a sound disk held from an earlier epoch.

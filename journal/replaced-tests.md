@@ -1201,4 +1201,8 @@ That was judged apart from its author: it was due, and is as strict. All three f
 ## An empty base that the simulator's firms gave to a stand-in
 
 In seed 70299 a shard lost all its records, and never served again. The simulator's firms had named an empty base, and put first a server that held a stand-in's ledger. The guide forbids that, and `status` avoids it.
-They now put first a server that has no ledger, if there is one. The seed, the storm and the demands are unchanged. Nobody else has judged this change yet.
+They now put first a server that has no ledger, if there is one. The seed, the storm and the demands are unchanged.
+
+That was judged apart from its author: the test was wrong, and is as strict. The seed fails without the change, and its first server then holds entry 2 above a gap, and has not diverged.
+With the change the firms sign the same base for the same three servers at the same times, in another order. If every server has a ledger, the run still fails.
+It hides no hang of the product: after the same slip in a script, `status` advised a second `recover`, and the shard served. The commands do not refuse the slip, which costs an amendment and no write.

@@ -147,6 +147,9 @@ func (v *survey) diagnose(h *ShardStatus) (Cause, string) {
 		return NoThirdFirm, "it needs a server of a third firm: start or reconnect one of " + v.names(without(candidates, v.answering(candidates)))
 	case !v.anyPairHears(closers):
 		return CutOff, v.names(closers) + " run, but no two of them hear each other: mend the network between them"
+	case v.hasOnlyStandIns(h):
+		return Filling, fmt.Sprintf("neither of %s has its records: if that lasts, start %s on its newest disk or backup, and see whether `ledgerwatch charter disks` prints a `recover`",
+			v.names(closers), v.names(without(members, closers)))
 	case len(without(closers, h.StandIns)) < 2 && len(h.Filling) > 0:
 		return Filling, fmt.Sprintf("it needs two servers that have its records, and waits for %s to fetch them: nothing need be done", v.names(h.Filling))
 	case len(lost) == 1:

@@ -8,7 +8,6 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
-	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/ranking"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -36,12 +35,19 @@ type Disk struct {
 
 // FearsDisaster reports whether, by what was last heard, some shard may need a `recover`. Only then are servers asked for their remains.
 func (s *Session) FearsDisaster() bool {
-	c, away := s.charter(), map[charter.ID]bool{}
+	c, away, stalledStandIns := s.charter(), map[charter.ID]bool{}, map[charter.Shard]int{}
 	for _, id := range c.Servers() {
-		if p := s.peer(id); !p.isReachable(s.host.Now()) || c.Member(id).Standing == charter.Evicted {
+		p := s.peer(id)
+		if !p.isReachable(s.host.Now()) || c.Member(id).Standing == charter.Evicted {
 			away[id] = true
-		} else if slices.ContainsFunc(p.status.Seats, func(seat frame.SeatStatus) bool { return seat.State == seatLost || seat.State == seatFrozen }) {
-			return true
+			continue
+		}
+		for _, seat := range p.status.Seats {
+			if seat.State == seatLost || seat.State == seatFrozen {
+				return true
+			} else if seat.Stalled > 0 && !seat.Full {
+				stalledStandIns[seat.Shard]++
+			}
 		}
 	}
 	for i := range s.shards {
@@ -51,7 +57,7 @@ func (s *Session) FearsDisaster() bool {
 				missing++
 			}
 		}
-		if missing >= 2 || h.mark.Alarm != "" {
+		if missing >= 2 || missing == 1 && stalledStandIns[h.id] >= 2 || h.mark.Alarm != "" {
 			return true
 		}
 	}
@@ -61,7 +67,13 @@ func (s *Session) FearsDisaster() bool {
 // mayNeedRescue reports whether a shard has stopped in a way for which the firms may have to sign a `recover`.
 // Beside a lost disk a rogue can stop it while it answers, and so chooses the cause that is shown.
 func (v *survey) mayNeedRescue(h *ShardStatus) bool {
-	return slices.Contains([]Cause{GoneBack, Frozen, MembersAway}, h.Cause) || !h.Serving && v.lost(h) != nil
+	return slices.Contains([]Cause{GoneBack, Frozen, MembersAway}, h.Cause) || !h.Serving && (v.lost(h) != nil || v.hasOnlyStandIns(h))
+}
+
+// hasOnlyStandIns reports whether two members answer that have their disks, and neither has the records. The survivor of a `recover` leaves such a pair.
+func (v *survey) hasOnlyStandIns(h *ShardStatus) bool {
+	closers := without(v.answering(h.Members[:]), v.lost(h))
+	return h.Epoch > 0 && len(closers) == 2 && len(without(closers, h.StandIns)) == 0
 }
 
 // lost returns the members that say that they lack their disks.
@@ -187,7 +199,9 @@ func (p *rescue) isNeeded() bool {
 		}
 	}
 	isKnown := !slices.ContainsFunc(p.Disks, func(d Disk) bool { return d.Unshown })
-	return isKnown && p.Cause != Frozen && (len(p.closers()) < 2 || p.Cause == GoneBack)
+	closers := p.closers()
+	neitherCanFill := p.Epoch > 0 && len(closers) == 2 && !closers[0].Full && !closers[1].Full && p.survivor() == 0
+	return isKnown && p.Cause != Frozen && (len(closers) < 2 || neitherCanFill || p.Cause == GoneBack)
 }
 
 func (h *ShardStatus) hasDiskOf(id charter.ID) bool {

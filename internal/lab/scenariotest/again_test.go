@@ -232,3 +232,60 @@ func TestLongATailOutlastsTheRetention(t *testing.T) {
 		s.expect(bob, "k", "new")
 	})
 }
+
+// The survivor of a `recover` seats two stand-ins, and is lost before any server has fetched its records. It returns empty, or never.
+func TestABackupIsAdvisedWhenOnlyTwoStandInsAreLeft(t *testing.T) {
+	play(t, sim.Setting{Retention: second}, func(s *scene) {
+		nightly := s.backUp(b)
+		s.Wait(10 * second)
+		s.loseSurvivor()
+		s.StartOn(b, nightly)
+		if early := s.adviceWithin(15 * second); early != nil {
+			s.Fatalf("status advises %v while the survivor may yet return", early)
+		}
+		if s.seed%2 == 0 {
+			s.wipe(a)
+			s.recoverAsAdvised()
+		} else if err := s.checkRecovery(s.advice(a)); err != nil {
+			s.Fatal(err)
+		} else {
+			s.recoverAsAdvised(a)
+		}
+		s.expect(bob, "k", "old")
+	})
+}
+
+func TestNothingIsAdvisedWhileTwoStandInsCanFill(t *testing.T) {
+	play(t, sim.Setting{Retention: second}, func(s *scene) {
+		s.Wait(10 * second)
+		s.put(alice, "k", "new")
+		s.loseSurvivor()
+		s.Tamper(noBulk)
+		s.Start(b)
+		s.StartOn(a, s.backUp(a))
+		if early := s.adviceWithin(15 * second); early != nil {
+			s.Fatalf("status advises %v, though the records are only slow to come", early)
+		}
+		s.Tamper(nil)
+		s.awaitEra()
+		s.expect(bob, "k", "new")
+	})
+}
+
+func noBulk(_, _ charter.ID, f frame.Frame) frame.Frame {
+	if w, ok := f.(*frame.Want); ok && !w.Urgent {
+		return nil
+	}
+	return f
+}
+
+// loseSurvivor leaves a and b stopped, and only a with the records.
+func (s *scene) loseSurvivor() {
+	s.Tamper(noBulk)
+	s.wipe(b, c)
+	s.amend(s.recovery(union.Called(a)))
+	s.await("a new era has begun", 30*second, func() bool { return s.Epoch().Era > 0 })
+	s.Wait(2 * second)
+	s.Kill(a, b)
+	s.Tamper(nil)
+}
