@@ -24,6 +24,12 @@ The last run left [H1287](bug-h1286-h1287-no-room-at-the-full-shape.md), which o
 
 8. **At that shape, which step of a change of epoch takes the seconds, and what does a returning firm wait for?** A build that logs each step can tell, on the same 24 machines and eight of four cores for Go clients.
 
+Since then H1286 has been [mended on one machine](refusing-at-once.md), and `blackbox -union` has been written but never run on several. Somebody who wrote neither asks:
+
+9. **Does every gateway now keep up with 190,000 calls a second for ten minutes,** and does row 18 hold? That takes the 32 machines of the first question, and one of four cores for the check.
+10. **Does a firm's death, or its return after five minutes, fail calls when the machines have room?** The same machines can tell, at 85,000 calls a second.
+11. **Does row 50 hold on the last build, with payments, through a power cut and wrong clocks?** Eight machines of one core, and one for the check, are enough.
+
 [The manual](../docs/performance.md#on-separate-machines) has the final figures and the method. Every figure here is of one run, on AMD EPYC virtual machines whose speeds differ, and whose hosts withheld up to a fifth of their time.
 
 ## What broke
