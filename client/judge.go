@@ -98,7 +98,7 @@ func (j *judge) choose(r *TxnResult, took time.Duration) {
 			r.Effects[i] = read[j.indexOf(a.Key)]
 		}
 		j.done(r, nil)
-	case time.Until(j.deadline) < 4*took && !r.Repeated: // a try that was still under way at the deadline would be in doubt
+	case j.tries > 1 && time.Until(j.deadline) < 4*took && !r.Repeated: // a try that was still under way at the deadline would be in doubt
 		j.done(nil, errChanging)
 	default:
 		j.try(unchanged, actions, branch)

@@ -248,6 +248,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h604-excuse-truncated.md](bug-h604-excuse-truncated.md): the vouches that excuse a follower were dropped from the log.
 - [bug-h603-receipt-that-only-a-peer-has.md](bug-h603-receipt-that-only-a-peer-has.md): a stand-in could not fill, nor a follower close, for lack of a peer's receipt.
 - [bug-h1660-founding-under-unknown-rules.md](bug-h1660-founding-under-unknown-rules.md): a firm could sign a founding charter whose rules its program lacks.
+- [bug-h1680-a-slow-read-refuses-a-comparison.md](bug-h1680-a-slow-read-refuses-a-comparison.md): a read that met a failover refused a comparison of values.
 - [failures-on-four-cores.md](failures-on-four-cores.md): the figures for restarts, a slow server, a lost disk and a long run, and what is still short.
 - [bug-h1280-an-outage-that-all-look-into.md](bug-h1280-an-outage-that-all-look-into.md): in a large union, an outage had every server call every other.
 - [bug-h1286-h1287-no-room-at-the-full-shape.md](bug-h1286-h1287-no-room-at-the-full-shape.md): the second is open; a gateway that falls behind, and a firm's slow return, with 240 servers on full machines.
