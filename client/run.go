@@ -23,6 +23,7 @@ func (c *Client) run() {
 				e.Run(handle)
 			}
 		case <-c.ticker.C:
+			c.take()
 			c.tick()
 		case <-c.stop:
 			c.session.Abandon()

@@ -75,9 +75,18 @@ func (a *txnAttempt) sound(shards []charter.Shard) {
 			case err != nil:
 				a.fail(err)
 			case awaited == 0:
+				a.noteWait(a.s.host.Now())
 				a.enqueue(0)
 			}
 		})
+	}
+}
+
+// noteWait tells the gate and all of an attempt's shards how long it has waited for some of them. One shard's pause piles up work for the others too.
+func (a *txnAttempt) noteWait(now time.Duration) {
+	a.s.txns.gate.backlog.Resumed(now-a.startedAt, 0, now)
+	for i := range a.parts {
+		a.parts[i].shard.backlog.Resumed(now-a.startedAt, 0, now)
 	}
 }
 

@@ -69,6 +69,7 @@ type Session struct {
 	underWay  int
 	closed    bool
 	latency   time.Duration // a moving average, of calls that were sent once
+	tickedAt  time.Duration
 
 	peers     map[charter.ID]*peer
 	directs   directs
@@ -180,6 +181,7 @@ func (s *Session) Closed(to transport.Peer) {
 // Tick does whatever is due.
 func (s *Session) Tick() {
 	now := s.host.Now()
+	s.notePause(now)
 	s.tickTxns(now)
 	s.tickReads(now)
 	s.tickCalls(now)

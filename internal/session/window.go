@@ -89,6 +89,17 @@ func (h *shard) noteWork(weight int, now time.Duration) {
 	h.flow.goesOn(now)
 }
 
+// notePause excuses all queues after a pause of the client itself. What that has piled up is still with the callers, or in their connections.
+func (s *Session) notePause(now time.Duration) {
+	if pause := now - s.tickedAt; s.tickedAt != 0 && window.IsPause(pause) {
+		s.txns.gate.backlog.Resumed(pause, 0, now)
+		for i := range s.shards {
+			s.shards[i].backlog.Resumed(pause, 0, now)
+		}
+	}
+	s.tickedAt = now
+}
+
 // A flow is a shard's latest run of being at work: of answering calls, or of turning them away. A call that waits
 // through one does so for the load alone. The time of an outage does not count, so what that has piled up can drain.
 type flow struct {

@@ -31,12 +31,21 @@ const (
 	spareRate = 4
 )
 
-// Resumed notes that service goes on after a pause, in which so many calls have piled up.
+// IsPause reports whether a gap in service is long enough to excuse a queue.
+func IsPause(gap time.Duration) bool { return gap >= leastPatience }
+
+// Resumed notes that service goes on after a pause, in which so many calls have piled up. As many as would have been served may yet come from callers.
 // That excuses no queue which stood before the pause, or an overload that stutters would never be found out.
 func (b *Backlog) Resumed(pause time.Duration, piled int, now time.Duration) {
-	if pause >= leastPatience && b.emptiedAt >= now-pause-leastPatience {
-		b.excused, b.excusedUntil = 2*piled, now+min(timesStall*pause, mostPatience)
+	if !IsPause(pause) || b.emptiedAt < now-pause-leastPatience {
+		return
 	}
+	if now >= b.excusedUntil {
+		b.excused = 0
+	}
+	// A short pause takes nothing away from what a long one has earned.
+	b.excused = max(b.excused, 2*piled, 2*b.servedIn(pause))
+	b.excusedUntil = max(b.excusedUntil, now+min(timesStall*pause, mostPatience))
 }
 
 // Served notes that some calls have been served.
@@ -66,10 +75,8 @@ func (b *Backlog) Admits(waiting int, waited, timeout time.Duration, isOverloade
 	switch isExcused := now < b.excusedUntil; {
 	case b.isStrict(now) || isOverloaded && !isExcused:
 		return waiting <= b.servedIn(allowed/10) && waited <= allowed/10
-	case now < b.emptiedAt+leastPatience || waited < allowed/2:
+	case now < b.emptiedAt+leastPatience, waited < allowed/2, isExcused && waiting-b.excused <= b.servedIn(allowed):
 		return true
-	case isExcused:
-		return waiting-b.excused <= b.servedIn(allowed)
 	}
 	return waiting <= b.servedIn(2*allowed-waited) // the mean of the wait that is seen and the one that is foreseen
 }

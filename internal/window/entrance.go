@@ -17,6 +17,7 @@ type Entrance[Call any] struct {
 	queue   []Entry[Call]
 	taken   int           // of those, at the front
 	movedAt time.Duration // when a round was last taken, or the queue was seen empty
+	askedAt time.Duration // for a round, even an empty one
 	backlog Backlog
 }
 
@@ -68,21 +69,37 @@ func (e *Entrance[Call]) roundSize() int { return max(e.backlog.servedIn(roundTi
 // Add has a call wait that was admitted.
 func (e *Entrance[Call]) Add(entry Entry[Call]) { e.queue = append(e.queue, entry) }
 
-// Take returns the next round's calls, in the room of the last.
+// Take returns the next round's calls, in the room of the last. It must be called often even while none waits, so that it can tell a pause of the client.
 func (e *Entrance[Call]) Take(last []Entry[Call], now time.Duration) []Entry[Call] {
+	if pause := now - e.askedAt; e.askedAt != 0 && IsPause(pause) {
+		e.resume(pause, now)
+	}
+	e.askedAt = now
 	next := e.queue[e.taken:][:min(e.Len(), e.roundSize())]
 	round := append(last[:0], next...)
 	if len(round) == 0 {
 		return round
 	}
 	clear(next)
-	e.backlog.Resumed(now-e.movedAt, e.Len(), now)
 	e.backlog.Served(len(round), now)
-	if e.movedAt = now; round[0].IsStale(now) {
+	if e.movedAt = now; round[0].IsStale(now) && e.backlog.overdue(now) >= 0 {
 		e.backlog.Refused(now)
 	}
 	if e.taken += len(round); 2*e.taken >= len(e.queue) {
 		e.queue, e.taken = slices.Delete(e.queue, 0, e.taken), 0
 	}
 	return round
+}
+
+// resume has the calls that sat out a pause enter again, with the time that they have left.
+func (e *Entrance[Call]) resume(pause, now time.Duration) {
+	e.backlog.Resumed(pause, e.Len(), now)
+	if e.backlog.overdue(now) >= 0 { // their queue stood before the pause
+		return
+	}
+	for i := e.taken; i < len(e.queue); i++ {
+		if entry := &e.queue[i]; now-entry.At < entry.Timeout {
+			entry.At, entry.Timeout = now, entry.Timeout-max(now-entry.At, 0)
+		}
+	}
 }

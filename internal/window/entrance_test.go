@@ -81,3 +81,23 @@ func TestAnEntranceTakesABurstAndWhatAStallHasPiledUp(t *testing.T) {
 		t.Errorf("after a stall: %+v", got)
 	}
 }
+
+// H1760. A stopped process admits nothing, so its pile comes afterwards. H1761. A call that sat out the pause has spent over half of its time.
+func TestAnEntranceTakesWhatAPauseOfTheWholeProcessHasPiledUp(t *testing.T) {
+	const load, pause = clientCapacity * 2 / 3, 3 * time.Second
+	for _, waiting := range []struct {
+		timeouts []time.Duration
+		expired  int
+	}{{nil, 0}, {[]time.Duration{5 * time.Second}, 0}, {[]time.Duration{time.Second}, 1}} {
+		var c busyClient
+		c.offer(time.Second, load, noPool)
+		for _, timeout := range waiting.timeouts {
+			c.entrance.Add(window.Entry[struct{}]{At: c.now, Timeout: timeout})
+		}
+		c.now += pause
+		pile, later := c.offer(pause/100, 100*load, noPool), c.offer(10*time.Second, load, noPool)
+		if pile.refused+later.refused > 0 || pile.stale+later.stale != waiting.expired {
+			t.Errorf("with %v waiting in the pause: %+v, and then %+v", waiting.timeouts, pile, later)
+		}
+	}
+}
