@@ -1206,3 +1206,10 @@ They now put first a server that has no ledger, if there is one. The seed, the s
 That was judged apart from its author: the test was wrong, and is as strict. The seed fails without the change, and its first server then holds entry 2 above a gap, and has not diverged.
 With the change the firms sign the same base for the same three servers at the same times, in another order. If every server has a ledger, the run still fails.
 It hides no hang of the product: after the same slip in a script, `status` advised a second `recover`, and the shard served. The commands do not refuse the slip, which costs an amendment and no write.
+
+## A slow disk whose rows now share a read
+
+Since cced6810, neighbouring rows are read with one call, and a longer read may take longer before it counts as slow. So `TestASlowDiskIsNoticedAndReadOnSeveralGoroutines` now spaces its rows out, and makes a read last 60 µs and not 30.
+
+That was judged apart from its author: **it is due, and its demands are as strict.** Without the spacing there are too few reads to notice anything. The test still fails if slow reads are not noted, or if a goroutine skips a key.
+The 60 µs are more than was needed: the limit for these rows rose by some 20 ns, and the test still passes with 30. But a sleep overshoots, so neither form pins that limit.
