@@ -259,6 +259,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h1400-h1402-advice-that-never-comes.md](bug-h1400-h1402-advice-that-never-comes.md): no `recover` was advised after three restores, or if a former reserve had the last records.
 - [bug-h1401-a-shadow-that-lacks-a-transaction.md](bug-h1401-a-shadow-that-lacks-a-transaction.md): a fill was refused transactions that its supplier had only just stored.
 - [bug-h1600-h1602-the-gate-for-payments.md](bug-h1600-h1602-the-gate-for-payments.md): a sudden load of payments was refused, and an excess on slow shards left few made.
+- [bug-h1760-h1763-refused-after-a-pause.md](bug-h1760-h1763-refused-after-a-pause.md): a paused client, and payments that had waited for paused shards, were taken for an overload; H1561 is no regression that we could show.
 - [bug-h1403-one-shard-fills-the-gate.md](bug-h1403-one-shard-fills-the-gate.md): transactions that waited for a stalled shard took all of a client's room for others.
 - [bug-h1282-blocks-too-large-for-a-round.md](bug-h1282-blocks-too-large-for-a-round.md): with thousands of proposals waiting, the council took 16 s for a block.
 - [bug-h1281-polls-crowd-out-proposals.md](bug-h1281-polls-crowd-out-proposals.md): the polls of a thousand servers used up what a councillor allows their firms.
