@@ -118,7 +118,7 @@ func (s *standing) ground(i int, lineup policy.Lineup, now time.Duration) string
 	case serves && (p.peer.Stutters() || p.peer.BeginsToStutter() && s.isAccused(i, now)):
 		return "it or its disk keeps stalling"
 	case s.sawStop || !lineup.Seats.Has(i):
-	case serves && p.peer.BeginsToLag() && s.isAccused(i, now):
+	case serves && p.peer.BeginsToLag(now) && s.isAccused(i, now):
 		return "its vouches lag too"
 	case m.leader != nil:
 		return s.groundAgainstFollower(p, serves, now)

@@ -255,8 +255,8 @@ func (p *Peer) Excuse() { p.leading = lag{} }
 func (p *Peer) LagsAsFollower() bool { return p.following.sum > lagLimit }
 
 // BeginsToLag reports whether they are slow now, and have been for a tenth of that.
-func (p *Peer) BeginsToLag() bool {
-	return p.following.sum > lagLimit/10 && p.following.delay > leastLag/2
+func (p *Peer) BeginsToLag(now time.Duration) bool {
+	return p.following.isRecent(now) && p.following.sum > lagLimit/10 && p.following.delay > leastLag/2
 }
 
 // LagsAsLeader reports whether its receipts have been twice as slow for twice as long. A leader on a slower machine

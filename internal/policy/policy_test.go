@@ -114,6 +114,20 @@ func TestOnlyAPeerThatIsSlowerThanTheRestLags(t *testing.T) {
 	}
 }
 
+func TestOnlyAFreshMeasureSecondsAComplaint(t *testing.T) {
+	ps := policy.Peers{FirmOf: firmOf}
+	now := run(&ps, 0, 2*time.Second, func(now time.Duration) {
+		ps.Watch(1, now).Vouched(now, 80*time.Millisecond)
+		ps.Watch(2, now).Vouched(now, 5*time.Millisecond)
+	})
+	if p := ps.Watch(1, 0); !p.BeginsToLag(now) || p.LagsAsFollower() {
+		t.Error("two slow seconds are no half ground, or are a whole one")
+	}
+	if now = run(&ps, now, 5*time.Second, func(time.Duration) {}); ps.Watch(1, 0).BeginsToLag(now) {
+		t.Error("a peer that is no longer measured still begins to lag")
+	}
+}
+
 // A receipt waits for the third member's vouch, which its leader may find bearable.
 func TestALeaderIsAllowedTwiceTheDelayOfAFollower(t *testing.T) {
 	for delay, lags := range map[time.Duration]bool{90 * time.Millisecond: false, 110 * time.Millisecond: true} {
