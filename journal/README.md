@@ -190,6 +190,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l1526-l1528-what-disks-held-and-did-not-show.md](bug-l1526-l1528-what-disks-held-and-did-not-show.md): a successor missed entries that were set aside and earlier tails, and an epoch's first entry hid a tail.
 - [bug-l1529-a-tail-that-expires.md](bug-l1529-a-tail-that-expires.md): after an hour a former member could no longer show its last writes.
 - [bug-l1720-w1721-a-tail-of-the-wrong-epoch.md](bug-l1720-w1721-a-tail-of-the-wrong-epoch.md): a successor began on an abandoned tail, or called an early one whole.
+- [bug-l1800-a-given-up-fill-expires-live-values.md](bug-l1800-a-given-up-fill-expires-live-values.md): after a `recover`, a copy that had been filling deleted values that were live again.
 - [bug-w1220-replayed-step-settles-a-key.md](bug-w1220-replayed-step-settles-a-key.md): a step that was sent again made a get stale. It takes rules 3.
 - [bug-w1221-answered-before-every-shard-knew.md](bug-w1221-answered-before-every-shard-knew.md): an add could get a lower revision than one that had been answered.
 - [bug-w1222-repeat-denied-for-its-own-key.md](bug-w1222-repeat-denied-for-its-own-key.md): the repeat of a payment was denied for the record that it had created.

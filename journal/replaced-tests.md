@@ -1213,3 +1213,8 @@ Since cced6810, neighbouring rows are read with one call, and a longer read may 
 
 That was judged apart from its author: **it is due, and its demands are as strict.** Without the spacing there are too few reads to notice anything. The test still fails if slow reads are not noted, or if a goroutine skips a key.
 The 60 µs are more than was needed: the limit for these rows rose by some 20 ns, and the test still passes with 30. But a sleep overshoots, so neither form pins that limit.
+
+## Row 11's tenth, moved to `truncation`
+
+A new demand, of at most a tenth of growth, failed in `steady` on too few cores and [moved to a scenario of its own](promises-without-a-row.md). That was judged apart from its author: **the whole is stricter than at 05762c7a, and nothing was lost.**
+The script, union, load and limit of `steady` are as they were there. It allowed a half then too, though the row said "flat". The tenth is demanded only at 200 calls a second, so nothing shows that it holds at 3,000.

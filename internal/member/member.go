@@ -274,6 +274,9 @@ func (m *Member) Tick() {
 	for _, f := range m.fetchers() {
 		f.Tick()
 	}
+	if why := m.copy.TakeDivergence(); why != nil {
+		m.srv.Logger.Error("this server's copy of a shard has diverged; it is frozen, and is kept until you discard it", "shard", m.shard, "reason", why)
+	}
 	m.filler.tick()
 	m.early.expire(m.srv)
 	if m.state == Open {

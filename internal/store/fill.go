@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 
 	"quayside.example/ledgerwatch/reference"
@@ -178,7 +179,7 @@ func (c *Copy) endFill() {
 	}
 	// A false root may miscount a subtree that the copy had already. The draft then has its items, but not its hash.
 	if f.draft.Hash != f.target.Checkpoint.Root || h.Point.Index != f.target.Checkpoint.Index || !c.join(h.Point) {
-		c.diverge()
+		c.diverge(errors.New("the fetched records do not fit their receipt, or the ledger"))
 		return
 	}
 	for _, s := range c.line {

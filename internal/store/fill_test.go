@@ -188,6 +188,32 @@ func TestFillThatWasGivenUpLeavesNothing(t *testing.T) {
 	s.follow(u.last()).checkNothingLeaks(t)
 }
 
+// The fill has found the old records replaced, by writes that a new era then gives up.
+func TestRecordsOutliveAFillOfALedgerThatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	u := newTruth()
+	u.put(0, 600, 1)
+	s, lost := u.newServer().follow(u.last()), newTruth()
+	lost.checker, lost.client, lost.ledger, lost.now = u.checker, u.client, u.ledger, u.now
+	for _, e := range u.entries[1:] {
+		lost.entries, lost.outcomes = append(lost.entries, e), append(lost.outcomes, must(lost.machine.Run(e)))
+	}
+	lost.put(0, 600, 2)
+	supplier := lost.newServer().follow(lost.last())
+	s.Skip(supplier.Head())
+	s.Settle(supplier.Final())
+	s.FillTo(supplier.Final())
+	for strings.Count(rowsOf(s.disk), "w") == 600 {
+		orPanic(s.FillTake(supplier.Supply(s.FillWant())))
+	}
+	s.GiveUpGap()
+	for u.last() <= lost.last() {
+		u.add(history)
+	}
+	s.follow(u.last()).tidy()
+	s.checkHistories(t, 0)
+}
+
 // FuzzFill gives any bytes to both sides of a fill, which must then end as if nothing had happened.
 func FuzzFill(f *testing.F) {
 	u := newTruth()

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"quayside.example/ledgerwatch/reference"
@@ -59,12 +60,12 @@ func (c *Copy) Settle(f Final) {
 	}
 	c.expected = Final{}
 	if index := f.Checkpoint.Index; index > f.Index { // a fill would take the line there, away from what the member has vouched for
-		c.diverge()
+		c.diverge(errors.New("a receipt names a checkpoint after its own entry"))
 	} else if index <= c.ran.Index {
 		own, kept := c.rootAt(index)
 		// A checkpoint below the stored one may have been truncated, or passed over by a fill.
 		if kept && own.checkpoint() != f.Checkpoint || !kept && index > c.stored.Index {
-			c.diverge()
+			c.diverge(errOtherCheckpoint)
 		}
 	}
 	c.storeFinalSegments()
@@ -183,15 +184,25 @@ func (c *Copy) stopFor(err error) {
 	if c.fetchedTo == 0 {
 		c.store.fail(err)
 	} else if err != nil && c.store.err == nil && !c.diverged {
-		c.diverge()
+		c.diverge(err)
 	}
 }
 
 // miss is [Copy.damaged] for a row that the state names, and that a false state root could thus name wrongly.
 func (c *Copy) miss(what string) { c.stopFor(c.damage(what)) }
 
-func (c *Copy) diverge() {
+var errOtherCheckpoint = errors.New("a receipt has another checkpoint than running its ledger gives")
+
+// TakeDivergence returns why the copy has diverged, once, and otherwise nil. A restart forgets the reason.
+func (c *Copy) TakeDivergence() (why error) {
+	why, c.divergence = c.divergence, nil
+	return why
+}
+
+func (c *Copy) diverge(why error) {
 	c.abandonFill()
-	c.diverged = true
+	if !c.diverged {
+		c.diverged, c.divergence = true, why
+	}
 	c.touch()
 }

@@ -448,9 +448,12 @@ func TestAMalformedStateStopsOnlyItsCopy(t *testing.T) {
 			p.put(p.key, "1")
 			p.fill(p.falsify(func(state []trie.Item) []trie.Item { return []trie.Item{{Key: state[kind].Key, Value: []byte{0xff}}} }))
 			p.put(p.key, "2")
-			for range 2 {
+			for restarts := range 2 {
 				if p.pass(); !p.honest.Diverged() {
 					t.Fatal("the copy goes on")
+				}
+				if restarts == 0 && p.honest.TakeDivergence() == nil || p.honest.TakeDivergence() != nil {
+					t.Fatal("the reason is not given just once")
 				}
 				p.honest.crash()
 			}

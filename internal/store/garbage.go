@@ -2,6 +2,7 @@ package store
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
@@ -226,17 +227,18 @@ func (c *Copy) free(q queue, key []byte, g *garbage) (cost int) {
 
 // expire takes replaced versions one step on. It deletes their values first, and the rest of them later.
 func (c *Copy) expire(q queue, g *garbage) (cost int) {
+	g.versions = slices.DeleteFunc(g.versions, func(n name) bool {
+		if n.Revision > c.fetchedClock {
+			return false
+		}
+		cost += readCost
+		return c.isStoredRecord(n)
+	})
 	if q != ofValues {
 		for _, n := range g.versions {
-			wasFetched := n.Revision <= c.fetchedClock
-			if cost += writeCost; wasFetched {
-				cost += readCost
-			}
-			if !wasFetched || !c.isStoredRecord(n) {
-				c.removeVersion(n)
-			}
+			c.removeVersion(n)
 		}
-		return cost
+		return cost + writeCost*len(g.versions)
 	}
 	links := make([]reference.Link, len(g.versions))
 	for i, n := range g.versions {
@@ -248,10 +250,10 @@ func (c *Copy) expire(q queue, g *garbage) (cost int) {
 	}
 	c.compacted = max(c.compacted, uint64(g.clock))
 	c.discard(ofVersions, g)
-	return readCost * len(g.versions)
+	return cost + readCost*len(g.versions)
 }
 
-// isStoredRecord reports whether a version is its key's newest at the stored checkpoint.
+// isStoredRecord reports whether a version is its key's newest at the stored checkpoint. A fill may have listed it as replaced, by a ledger that was then given up.
 //
 // Attack: the versions under a false state root say that a record was replaced. Once it has expired, a listing lacks its key, and convicts this server.
 func (c *Copy) isStoredRecord(n name) bool {

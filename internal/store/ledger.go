@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"slices"
 
 	"quayside.example/ledgerwatch/reference"
@@ -123,7 +124,7 @@ func (c *Copy) Insert(e *reference.Entry) {
 	}
 	closes := e.Index == to.Index
 	if closes && e.Point() != to {
-		c.diverge()
+		c.diverge(errors.New("two final stretches of the ledger do not meet"))
 		return
 	}
 	if !c.writeEntry(e, Note{}) {

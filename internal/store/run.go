@@ -60,7 +60,7 @@ func (c *Copy) Run() *reference.Outcome {
 	terms := c.machine.Charter()
 	o, err := c.machine.Run(row.Entry)
 	if c.succeeded(err) && c.contradicts(o) {
-		c.diverge()
+		c.diverge(errOtherCheckpoint)
 	}
 	if c.diverged {
 		c.undoAfter(c.stored.Index)

@@ -19,7 +19,8 @@ type Copy struct {
 	life  uint64 // tells its entries in the caches from those of any other copy, or of this one before a Delete
 
 	state
-	isChanged bool // the state differs from its row
+	isChanged  bool  // the state differs from its row
+	divergence error // see [Copy.TakeDivergence]
 
 	final     Final  // the newest
 	expected  Final  // the lowest that is kept at or above the last entry run, or any older one
