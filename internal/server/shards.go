@@ -2,7 +2,6 @@ package server
 
 import (
 	"slices"
-	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
@@ -18,9 +17,6 @@ type shards struct {
 
 	beat int64 // at the last tick
 	turn int
-
-	hasTicked           bool // since the last step
-	tickedAt, restUntil time.Duration
 
 	hasRefused bool // a seat, for want of memory
 }
@@ -108,10 +104,6 @@ func (s *shards) step() {
 		s.stepOne(sh)
 	}
 	s.touched = s.touched[:0]
-	if s.hasTicked {
-		now := s.n.setup.Now()
-		s.hasTicked, s.restUntil = false, now+min(restPerTick*(now-s.tickedAt), longestRest)
-	}
 }
 
 func (s *shards) stepOne(sh *shard) {
@@ -121,14 +113,8 @@ func (s *shards) stepOne(sh *shard) {
 }
 
 // tick passes over most of the shards that are calm, which take turns.
-// A long tick is followed by a rest. Otherwise ticks would crowd out the frames that alone can make the shards calm again.
 func (s *shards) tick() {
 	const turns = int(member.CalmTickEvery / TickEvery)
-	now := s.n.setup.Now()
-	if now < s.restUntil && !s.n.shared.Peers.HasNews() {
-		return
-	}
-	s.hasTicked, s.tickedAt = true, now
 	beat := member.Beat(s.n.setup.Wall())
 	hasNews := beat != s.beat || s.n.shared.Peers.HasNews()
 	s.beat, s.turn = beat, (s.turn+1)%turns

@@ -15,8 +15,6 @@ func untilNext(period time.Duration, wall time.Time) time.Duration {
 }
 
 const (
-	// After ticking its shards, a server leaves them alone for restPerTick times as long as that took, up to longestRest.
-	restPerTick, longestRest = 5, time.Second
 	// pollEvery is how often a server asks each councillor for decisions, and leaves its newest seal there.
 	pollEvery = 500 * time.Millisecond
 	// startEvery is how often a server that is starting asks again for its seals.
