@@ -1218,3 +1218,8 @@ The 60 µs are more than was needed: the limit for these rows rose by some 20 ns
 
 A new demand, of at most a tenth of growth, failed in `steady` on too few cores and [moved to a scenario of its own](promises-without-a-row.md). That was judged apart from its author: **the whole is stricter than at 05762c7a, and nothing was lost.**
 The script, union, load and limit of `steady` are as they were there. It allowed a half then too, though the row said "flat". The tenth is demanded only at 200 calls a second, so nothing shows that it holds at 3,000.
+
+## A cut beside a lost disk
+
+Seed 16252 was the one failure in 20,000. As the storm ended, the simulator cut one member off for good. A moment later the council certified an epoch that had been signed earlier, and whose leader's disk was by then old.
+That left one member with its disk and its links, and service is promised only with two. A server that is switched off already returned in that case. A cut now ends too, on the same condition.

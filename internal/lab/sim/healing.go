@@ -64,15 +64,14 @@ func (w *world) leaveFault() (mend func()) {
 	case w.oneIn(2):
 		w.note("healings without a server", m)
 		absent = append(absent, m)
-		w.after(time.Second, func() { // an epoch that was signed before a disk was lost may have been certified since, and needs both other members
-			if slices.ContainsFunc(w.ledgers, func(l *ledger) bool { return l.present.Seats.Has(m.ID) && l.hasLostOtherThan(m) }) {
-				m.isAbsent = false
-				w.start(m)
-			}
+		w.onceNeeded(m, func() {
+			m.isAbsent = false
+			w.start(m)
 		})
 	default:
 		w.note("healings with a cut or a wrong clock", m)
 		pick(w, w.cutPair, w.isolate, w.skewClock)(m, forGood)
+		w.onceNeeded(m, w.mendLinks)
 	}
 	for _, m := range absent {
 		m.isAbsent = true
@@ -80,13 +79,26 @@ func (w *world) leaveFault() (mend func()) {
 	}
 	return func() {
 		w.retireRogue()
-		for _, l := range w.links {
-			l.cutUntil, l.arrival = 0, [3]time.Duration{}
-		}
+		w.mendLinks()
 		for _, m := range w.everyone() {
 			m.isAbsent, m.skew = false, 0
 			w.start(m)
 		}
+	}
+}
+
+// onceNeeded ends a server's last fault if its epoch turns out to have a lost member. That may have been signed before the disk was lost, and certified since.
+func (w *world) onceNeeded(m *machine, end func()) {
+	w.after(time.Second, func() {
+		if slices.ContainsFunc(w.ledgers, func(l *ledger) bool { return l.present.Seats.Has(m.ID) && l.hasLostOtherThan(m) }) {
+			end()
+		}
+	})
+}
+
+func (w *world) mendLinks() {
+	for _, l := range w.links {
+		l.cutUntil, l.arrival = 0, [3]time.Duration{}
 	}
 }
 
