@@ -20,7 +20,7 @@ The first two runs left two more.
 6. **Is the miss at that shape ours, or that of these machines' network?** It takes over a core of each machine, and a bare TCP handshake took 11 ms under the load. Twice the machines would tell.
 7. **The fifth is still open,** as 1,000 idle servers filled the 120 cores. It needs those 48 machines too.
 
-The last run left [H1287](bug-h1286-h1287-no-room-at-the-full-shape.md), which one machine does not show. There a frozen firm holds calls up for 0.8 to 1.4 s, and a server with the intended load is home 8 s after two minutes away.
+The first long run left [H1287](bug-h1286-h1287-no-room-at-the-full-shape.md), which one machine does not show. There a frozen firm holds calls up for 0.8 to 1.4 s, and a server with the intended load is home 8 s after two minutes away.
 
 8. **At that shape, which step of a change of epoch takes the seconds, and what does a returning firm wait for?** A build that logs each step can tell, on the same 24 machines and eight of four cores for Go clients.
 
@@ -83,9 +83,71 @@ A direct read may now take eight times the usual, not four. One processor may be
 **Seals of direct reads are only sampled** when the caller takes no receipt, as the design had proposed and [we had rejected](direct-reads.md) on four servers. Signatures were 22% of a gateway's profile before, and 13% after, on different machines.
 The rest are those of writes. The price is that a rogue can give an agreeing answer with a bad seal for about a second before that is noticed.
 
-## Failures, in the runs before the last
+## The last check
 
-The last run was the worst, and [had two collapses](bug-h1286-h1287-no-room-at-the-full-shape.md). The earlier ones had only a minute's data, and other machines.
+This answers questions 9 to 11. No answer was wrong, no server was exposed, and no process ended by itself. `ledgerwatch-lab up` ran the servers, on two processors each, and its own gateways were stopped.
+The first two runs are of commit 78d540e8, one after the other on one union. Row 18 was judged at 7c472667, and row 50 at b191a87d.
+
+**H1286 did not show.** In ten minutes at 190,000 calls a second, no gateway answered less than 90% of any second's calls. But the p99 was twice that of the first long run, and 67,652 calls of 114 million were refused, 99% of them within 4 s.
+These were other machines, so we cannot say whether the build is slower. With no fault there were 3,140 changes of epoch, and the waits rose and fell with them.
+
+Below, a p99 is that of writes in the median second of a gateway. *Withheld* is the most that a host kept from any of the servers' machines.
+
+| Seconds, at 190,000 | p99, ms | Failed | New epochs | Withheld |
+|---|--:|--:|--:|--:|
+| 0 to 600 | 254 | 67,652 | 3,140 | 9% |
+| 100 to 200, the calmest | 139 | 0 | 0 | 9% |
+| 540 to 600, the worst | 1,114 | 60,261 | 599 | 12% |
+
+The run ended in its worst minute, so it does not show that this would have passed.
+
+**H1287 shows at 85,000 a second too.** The load was the same command's, with `-rate 10625 -duration 9m`.
+
+| Seconds, at 85,000 | p99, ms | Failed | New epochs | Withheld |
+|---|--:|--:|--:|--:|
+| 0 to 58 | 111 | 0 | 91 | 24% |
+| 58 to 70; the firm and its councillor die at 60 | 918 | 60 | 839 | 15% |
+| 70 to 180 | 1,769 | 71,205 | 464 | 17% |
+| 180 to 360 | 172 | 2,396 | 811 | 26% |
+| 360 to 425; they start at 360 | 2,032 | 50,045 | 1,387 | 7% |
+| 425 to 540 | 106 | 0 | 278 | 12% |
+
+All but 29 of those were refusals for overload. Calls of the death's second waited up to 3.3 s, those of the next four up to 5 s, and only then did one fail.
+The firm was trusted 6 s after its start. After 64 s it had nothing left to fetch, and held 726 of its 750 seats. After three minutes it held 733.
+
+The union was not well beforehand: 176 shards were away from home, and one machine was slow throughout. In the two bad minutes up to about 70 copies were filling, though the term of absence is ten minutes.
+Our guess is that these were shards which had lost both a slow member and a dead one. We did not check it.
+
+We had expected this load to leave room. The median machine was 31% idle, against 27% at 190,000, presumably as a lighter load buys shorter batches.
+
+**Row 18 is broken, and so is row 12 under that load.** On a new union, as [the guide](../docs/develop/machines.md) says, eight `bench` got 191,900 answers a second for four minutes, and 47 of their calls failed. None of the check's own failed in its two minutes.
+The servers counted 170,134 a second. A client joins gets of one key into one read, which they count once, so **with the guide's load the check would fail a flawless union too.** We left the check as it is, and did not run it again: the 47 calls fail the row anyway.
+A minute later, with the load still on, 28 shards had stand-ins, which breaks row 12. Every other row that was judged held.
+
+An earlier try gave no verdict. We started the check six minutes into the gateways' load, not before it. By then some random keys began like its own, and it took the union for one that had been checked.
+
+**Row 50 held,** on eight machines of one core with 64 shards, as did every other row that was judged.
+
+| Scenario | Fault | Calls | Afterwards |
+|---|---|--:|---|
+| `power` | All eight lost power under load. On each, a file that had not been synced came back empty, and one that had was whole | 11,002 | All shards served within 7 s of the start. No write or payment was lost |
+| `clocks` | For 24 s, one clock was an hour ahead and another an hour behind | 14,016 | No call had failed |
+
+## Failures, in earlier runs
+
+The first long run, at commit 82ecd663, was the worst, and [had two collapses](bug-h1286-h1287-no-room-at-the-full-shape.md). An idle server then used 2.9% of a core.
+Its last two rows used `bench --shifting --mix 20,50,15,15 --keys 10000 --duration 35s --timeout 30s --read-all`.
+
+| Calls a second | Trouble | Result |
+|--:|---|---|
+| 190,000 | None, for ten minutes | At seven gateways: median read 41 to 54 ms, median write 63 to 76, p99 176 to 241, and 1,011 calls of 100 million failed. **The eighth fell behind for 100 s, and failed 1.5 million** |
+| 190,000 | A firm is killed | Calls waited 4.5 s or more. In the next 50 s the p99 was about 1 s, and 0.5% failed |
+| 127,000 | It stays down for five minutes | The p99 was about 650 ms, and 0.9% failed |
+| 127,000 | It returns | Trusted in 8 s, but **not home after 55 s,** in which 7% failed |
+| 24,000 | The servers' machines lose power, with their unsynced writes. One firm stays down | All shards served 6.6 s after the start, and no call failed. All 499,910 keys were then read back |
+| 20,000 | For 22 s, three firms' clocks are off by +1 h, −1 h and +0.4 s, and two clients' by 10 minutes | No call failed. The slowest took 2.2 s |
+
+The runs before it had only a minute's data, and other machines.
 
 | At 190,000 calls a second | A firm dies | It returns |
 |---|---|---|
