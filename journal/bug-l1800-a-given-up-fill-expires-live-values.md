@@ -9,6 +9,6 @@ Each copy that had been filling so lost them, and others kept theirs. Since [C17
 The trie was already asked before a fetched version was deleted. It is now asked before its value is, too. That costs one more lookup for each replaced version from before a fill's end.
 A copy that diverges now logs why.
 
-**Left as it is.** If the new era writes such a key, the old list may take its previous version early. That copy then declines an old read of it.
+**L1820.** If the new era wrote such a key, the old list took its previous version early, for 256 keys of 600. The copy still said that it had all versions. The lists now go with the ledger that is given up.
 
-**Tests.** `TestRecordsOutliveAFillOfALedgerThatWasGivenUp`, and for the reason `TestAMalformedStateStopsOnlyItsCopy`.
+**Tests.** `TestRecordsOutliveAFillOfALedgerThatWasGivenUp`, `TestVersionsDoNotExpireByALedgerThatWasGivenUp`, and for the reason `TestAMalformedStateStopsOnlyItsCopy`.

@@ -188,10 +188,8 @@ func TestFillThatWasGivenUpLeavesNothing(t *testing.T) {
 	s.follow(u.last()).checkNothingLeaks(t)
 }
 
-// The fill has found the old records replaced, by writes that a new era then gives up.
-func TestRecordsOutliveAFillOfALedgerThatWasGivenUp(t *testing.T) {
-	t.Parallel()
-	u := newTruth()
+// givenUpFill returns a server whose fill has found 600 old records replaced, by writes that a new era then gives up, and the last index of those.
+func givenUpFill(u *truth) (*server, uint64) {
 	u.put(0, 600, 1)
 	s, lost := u.newServer().follow(u.last()), newTruth()
 	lost.checker, lost.client, lost.ledger, lost.now = u.checker, u.client, u.ledger, u.now
@@ -207,11 +205,35 @@ func TestRecordsOutliveAFillOfALedgerThatWasGivenUp(t *testing.T) {
 		orPanic(s.FillTake(supplier.Supply(s.FillWant())))
 	}
 	s.GiveUpGap()
-	for u.last() <= lost.last() {
+	return s, lost.last()
+}
+
+func TestRecordsOutliveAFillOfALedgerThatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	u := newTruth()
+	s, lost := givenUpFill(u)
+	for u.last() <= lost {
 		u.add(history)
 	}
 	s.follow(u.last()).tidy()
 	s.checkHistories(t, 0)
+}
+
+func TestVersionsDoNotExpireByALedgerThatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	u := newTruth()
+	s, _ := givenUpFill(u)
+	u.add(history + time.Hour)
+	s.follow(u.last()).tidy()
+	u.put(0, 600, 3)
+	u.add(time.Minute)
+	s.follow(u.last()).tidy()
+	for i := range 600 {
+		key := []byte(keyOf(i))
+		if r := must(s.Records().Lookup(key)); len(s.History(key, r.Link(), 9)) != 2 {
+			t.Fatalf("%s lacks the version that was replaced a minute ago", key)
+		}
+	}
 }
 
 // FuzzFill gives any bytes to both sides of a fill, which must then end as if nothing had happened.

@@ -130,6 +130,17 @@ func (r *replacements) flush() {
 	}
 }
 
+// voidReplacements drops the lists that fills have made towards a ledger which is given up. Their versions would expire by its clock.
+func (c *Copy) voidReplacements() {
+	c.store.scan(c.queueKey(ofValues, 0), c.queueKey(ofValues+1, 0), func(key, row []byte) bool {
+		var g garbage
+		if c.decode("a list of garbage", row, g.read) && g.index > c.stored.Index {
+			c.store.disk.Delete(key)
+		}
+		return true
+	})
+}
+
 // A horizon says what has expired: the values, and the versions, that were replaced before these revisions.
 type horizon struct{ values, versions uint64 }
 

@@ -63,6 +63,7 @@ func (c *Copy) GiveUpGap() {
 	// Running may never reach the versions that the fill has brought, and they must not bar the next fill.
 	c.abandonFill()
 	c.fetchedTo = min(c.fetchedTo, c.stored.Index)
+	c.voidReplacements()
 	for _, s := range c.line[i+1:] {
 		for index := s.after.Index + 1; index <= s.last.Index; index++ {
 			c.moveAside(index)
