@@ -4,7 +4,7 @@
 
 ## Does a page cost more in a large store?
 
-**Ten million keys were not reached.** Three million took 14 GB and 7 minutes, and there was room for 20 GB. By `bench` a key took about 8 kB and twice the time,
+**Ten million keys were not reached here,** but [later](measuring-afresh.md#ten-million-keys). Three million took 14 GB and 7 minutes, and there was room for 20 GB. By `bench` a key took about 8 kB and twice the time,
 as nearly each has an entry of its own. So [manykeys](../internal/lab/bench/manykeys/main.go) writes one shard at a time.
 
     go build -o bin/ ./cmd/... ./internal/lab/bench/manykeys

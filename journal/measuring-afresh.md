@@ -87,3 +87,30 @@ Calls failed only at 400,000: 790,192; 457,302; and 473,159. Meanwhile 152,308; 
 | 8, with a stall, for 7 s | 4,747; 4,765; 4,780 | 1,415; 1,350; 1,225 | 86; 76; 73 | The time-out |
 
 Of the payments that named no stalled shard, 99.58%, 99.68% and 100% were made.
+
+## Ten million keys
+
+This is one union of 21afaa93, `up --servers 24 --shards 2000`, on a host that withheld 6%. The keys took three minutes and 49 GB. Values have 8 bytes.
+
+    for i in {0..9}; do bin/manykeys -dir DIR -prefix k$i -keys 1000000; done
+
+| Eleven pages of 1,000 | Median, ms | Slowest, ms |
+|---|---|---|
+| At once after each million was written | 108; 113; 130; 213; 181; 217; 150; 222; 245; 279 | 259 to 539 |
+| Then with `-puts 0`, in k0, k4 and k9 | 136; 114; 128 | 212; 150; 153 |
+| Then in three tags, like `-prefix '{a}' -keys 5000` | 11.8; 13.3; 11.4 | 19; 24; 26 |
+
+So the median meets 200 ms at rest, but not just after heavy writes.
+
+## Against the first version
+
+`bench --servers 24 --shards 2000 --rate 40000 --duration 10s --timeout 3s`. **The host was starved, and unevenly, so these runs measure no gain.** The last run's share includes the ten million keys.
+
+| | 507c4ca | 21afaa93 |
+|---|---|---|
+| Withheld, as a share | 44%; 35%; 29% | 60%; 35%; 6% |
+| Failed | Stopped after 32 s, with no report; 0; 0 | 23,937; 0; 0 |
+| Median read, ms | None; 74; 144 | 320; 17; 4.6 |
+| Median write, ms | None; 74; 143 | 484; 43; 8.4 |
+| Worse p99, ms | None; 580; 999 | The time-out; 113; 24 |
+| Servers' µs a call | None; 363; 340 | 246; 299; 357 |
