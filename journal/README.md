@@ -138,6 +138,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [blackbox.md](blackbox.md): checking the promises from outside, on one machine and on eight. *Partly superseded.*
 - [one-checker.md](one-checker.md): the third design's check from outside, what stand-ins did to its scenarios, and what it found.
 - [promises-without-a-row.md](promises-without-a-row.md): STM, firms down, full disks and unread rot are now judged from outside; what still is not.
+- [last-whole-checks.md](last-whole-checks.md): new seeds broke row 63, and two mends had gaps.
 - [whole-check-at-58aba20a.md](whole-check-at-58aba20a.md): 173 scenarios broke no row, four had gone stale, and some promises have no row.
 - [two-whole-checks.md](two-whole-checks.md): two runs of every scenario, what broke, and where the judge is lenient.
 - [payments-from-outside.md](payments-from-outside.md): how the check judges payments, snapshots and watches, and what the lab cannot play.

@@ -9,7 +9,7 @@ Our guess is that a patient attempt waits in each shard's queue in turn, and the
 
 | Two of those scenarios, or one | 05762c7a's programs | e0351e06's |
 |---|---|---|
-| On all cores, beside other work | Held, in 0.1 s | Held, in 0.1 s |
+| On all cores, beside other work | Held | Held |
 | On one core | Broken | Broken |
 
 So it is no new fault. The check's banks now also pay by STM, which adds exclusive locks.

@@ -1223,3 +1223,6 @@ The script, union, load and limit of `steady` are as they were there. It allowed
 
 Seed 16252 was the one failure in 20,000. As the storm ended, the simulator cut one member off for good. A moment later the council certified an epoch that had been signed earlier, and whose leader's disk was by then old.
 That left one member with its disk and its links, and service is promised only with two. A server that is switched off already returned in that case. A cut now ends too, on the same condition.
+
+That was judged apart from its author: **the test was wrong, and is as strict wherever service is promised.** With the old code, s4 is cut off at 40.0010 s, and 0.3 ms later an epoch is certified with s4 and a process of s1 that is lost.
+The cut ends only if its server sits beside a lost member a second after the storm. The 20 s still count from the storm's end, and the seed now serves in 1.9 s.
