@@ -8,7 +8,7 @@ Somebody who wrote none of the store ran `blackbox` on new seeds, on 30 cores of
 |--:|---|--:|--:|---|
 | 48271 | 7c472667 | 178 | 2,890,293 | Row 63 in `gateway-cheats`, `-mixes`, `-abandons`, `-replays` and `-equivocates`. |
 | 60913 | e0351e06 | 178 | 2,939,800 | Row 63 in the first three of those. `surge` did not reach an overload. |
-| 77359 | b62d9186 | The first 132 | 2,685,233 | None, in those five either. It was still running when this was written. |
+| 77359 | b62d9186 | 178 | 2,932,163 | None. |
 
 Every other row held, but for 18 and 50, which need separate machines.
 
