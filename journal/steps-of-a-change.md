@@ -51,3 +51,8 @@ With less it would hardly catch up. To make supplying cheaper is what is left to
 
 **Running before fetching.** A returning server took entries faster than it ran them, so they fell out of its caches, and were read and verified again. It now runs what it has first.
 After 90 s away at the intended load, running fell from 42% of its profile to 30%. It was home after 8 s either way.
+
+## Two clocked tests that failed on a crowded machine
+
+With over 130 runnable processes on 32 cores, one call of `TestLongRogues/heavy-offers` timed out. Four runs each of that seed on less crowded cores gave longest waits of 0.7 to 1.9 s, against 0.6 to 2.0 s at 05762c7a.
+On two cores of that machine, the proof of `TestRogues/lie-then-wipe` reached every gateway after 6 s, where the test allows 5. Neither test was changed.

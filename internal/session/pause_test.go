@@ -9,15 +9,23 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 )
 
 // H1760. What the pause has piled up comes only after it, from the callers.
-func TestWhatAPauseOfTheClientHasPiledUpIsServed(t *testing.T) {
+func TestWhatAPauseOfTheClientHasPiledUpIsServed(t *testing.T) { pauseClient(t, 0) }
+
+func TestAPauseIsExcusedAtAShardThatWasQuiet(t *testing.T) {
+	knownbug.Open(t, "H1821", "with 0 calls under way in the pause")
+	pauseClient(t, 600*time.Millisecond)
+}
+
+func pauseClient(t *testing.T, quiet time.Duration) {
 	const capacity, load, pause = 15, 10, 3 * time.Second
 	for _, unanswered := range []int{0, load} {
 		l := newQueuedLeader(t)
-		all := slices.Concat(l.offer(time.Second, load, capacity), l.offer(session.TickEvery, unanswered, 0))
+		all := slices.Concat(l.offer(time.Second, load, capacity), l.offer(quiet, 0, capacity), l.offer(session.TickEvery, unanswered, 0))
 		l.now += pause
 		l.offer(session.TickEvery, 0, capacity)
 		piled := load * int(pause/session.TickEvery)
