@@ -18,7 +18,7 @@ import (
 // and goes on speaking the one before until its union has switched rules, so that firms can upgrade in turn.
 const (
 	OldestProtocol = 5
-	Protocol       = 6
+	Protocol       = 7
 )
 
 // A release sets these when it is linked.
