@@ -90,7 +90,7 @@ func (m *Machine) vote(t *turn, carrier charter.ID) (Status, *Vote) {
 	}
 	if t.State == Prepared {
 		m.count(t)
-		if t.Prepare && carrier == t.Txn.Client && t.State != Aborted && m.allows(t) && !m.overwrites(t) {
+		if t.Prepare && carrier == t.Txn.Client && t.State != Aborted && t.Txn.IsAllowed(m.terms, t.Txn.Client) && !m.overwrites(t) {
 			v.Findings = t.findings()
 			v.Found = v.Findings.Hash()
 		}

@@ -48,7 +48,7 @@ func (m *Machine) prepare(t *turn) Status {
 func (m *Machine) objection(t *turn, isFree bool) Verdict {
 	earlier := m.recallMemo(t)
 	switch {
-	case !m.allows(t), m.overwrites(t) && (earlier.Cause == CauseNone || m.terms.Rules() < rulesTrueSteps):
+	case !t.Txn.IsAllowed(m.terms, t.Txn.Client), m.overwrites(t) && (earlier.Cause == CauseNone || m.terms.Rules() < rulesTrueSteps):
 		return Verdict{Cause: CauseDenied}
 	case earlier.Cause != CauseNone:
 		return earlier
@@ -146,19 +146,19 @@ func (t *turn) findings() (list Findings) {
 // whose refusal would otherwise let that client find out the amount.
 const maxBlindAdd = 1 << 50
 
-// allows reports whether the client has the rights for all of a transaction. One that may not read a key learns no more of it than
+// IsAllowed reports whether a client has the rights for all of the transaction. One that may not read a key learns no more of it than
 // by a conditional write: whether it exists, and whether it is at some revision. A floor would tell it the amount.
-func (m *Machine) allows(t *turn) bool {
-	may := func(right charter.Right, key []byte) bool { return m.terms.May(t.Txn.Client, right, key) }
-	for _, c := range t.Txn.If {
+func (t *Txn) IsAllowed(terms *charter.Charter, client charter.ID) bool {
+	may := func(right charter.Right, key []byte) bool { return terms.May(client, right, key) }
+	for _, c := range t.If {
 		isCondition := c.Number == 0 || c.Field == FieldRevision && c.Relation <= NotEqual
 		mayCondition := isCondition && (may(charter.Create, c.Key) || may(charter.Credit, c.Key))
 		if !mayCondition && !may(charter.Read, c.Key) {
 			return false
 		}
 	}
-	for i := range t.Txn.Actions {
-		a := &t.Txn.Actions[i]
+	for i := range t.Actions {
+		a := &t.Actions[i]
 		tellsAmount := a.Op == Add && (a.Floor != NoFloor || a.By > maxBlindAdd || a.By < -maxBlindAdd)
 		if !may(a.right(), a.Key) || tellsAmount && !may(charter.Read, a.Key) {
 			return false
