@@ -200,6 +200,10 @@ func (c *Charter) LeastLimits(since int) Limits {
 // FirstRules is the version of the rules that a union goes by unless its charter or an amendment names a later one.
 const FirstRules = 1
 
+// FourthRules is version 4 of the rules. It is named here because it also binds packages that run no state machine.
+// Package reference says what each version changes.
+const FourthRules = 4
+
 // Rules returns the version of the rules that the union goes by.
 func (c *Charter) Rules() int { return c.rules }
 

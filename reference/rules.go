@@ -20,7 +20,7 @@ const (
 	rulesTrueSteps = rulesLongMemos + 1
 
 	// NewestRules is the last version that this program knows.
-	NewestRules = rulesTrueSteps
+	NewestRules = charter.FourthRules
 )
 
 // Why a machine cannot go on for now. Neither says anything against the ledger.
