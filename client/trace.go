@@ -101,7 +101,7 @@ func (c *Client) trace(ctx context.Context, key []byte, server charter.ID, now *
 	a.Trace = Trace{Now: now, Writes: []Write{}, Seen: []Span{}}
 	var receipt *epoch.Vouches
 	if now != nil {
-		receipt = now.Signed().Vouches
+		receipt = now.Vouches()
 	}
 	if _, err := a.run(ctx, c.Charter().ShardOf(key), receipt); err != nil {
 		return nil, err

@@ -51,7 +51,7 @@ type Result struct {
 	// Record answers a Get. It may be a tombstone, so ask Exists.
 	Record Record
 	// Ahead is the shard's clock, if a read has met a write or add that is pending. Clock is then the revision through which the key is settled.
-	// The record was the key's at that revision, but a caller may have seen later transactions elsewhere: see [Freshness].
+	// The record was the key's at that revision, but a caller may have seen later transactions elsewhere, so a client must read again.
 	Ahead Time
 	// Vote answers a step, if the status is OK.
 	Vote *Vote

@@ -232,11 +232,10 @@ func TestALeaderCannotInventABalance(t *testing.T) {
 
 func TestCallsOnOneKeyWaitForATransaction(t *testing.T) {
 	b, client := newBank(t), referencetest.NewClient(founded, "c1", 1)
-	var fresh reference.Freshness
-	read := func(isTaken bool) {
+	read := func(isFree bool) {
 		t.Helper()
-		if v := b.Step(client.Get(payer)); fresh.Take(v.Result) != isTaken {
-			t.Fatalf("whether %+v is taken should be %t", v.Result, isTaken)
+		if v := b.Step(client.Get(payer)); (v.Result.Ahead == 0) != isFree {
+			t.Fatalf("whether %+v is of a free key should be %t", v.Result, isFree)
 		}
 	}
 	// The payment that is visible on the other shard gets a revision above that of a later one, and so waits for it.
@@ -254,12 +253,13 @@ func TestCallsOnOneKeyWaitForATransaction(t *testing.T) {
 	b.Prepare(last, 0)
 	b.Now -= 2000
 	b.Commit(later)
-	read(true) // though the key has never been free
+	read(false)
 	b.expectData(payer, "89")
 
 	put := client.Put(payer, "0")
 	b.expect(b.Step(put), "locked")
 	b.Commit(last)
+	read(true)
 	b.expect(b.Step(put), "ok")
 }
 
@@ -358,10 +358,9 @@ func TestAStepThatIsSentAgainSettlesNoKeyThatOthersHold(t *testing.T) {
 		seen := b.payment(10, 0)
 		b.expect(b.Prepare(seen, 1, b.Prepare(seen, 0).Receipt()), "committed")
 		b.Ask(waiting, 0)
-		read, fresh := referencetest.NewClient(founded, "c2", 1).Get(payer), new(reference.Freshness)
-		fresh.Take(b.Step(read).Result)
-		if isTaken := fresh.Take(b.Step(read).Result); isTaken == isMended {
-			b.Errorf("under rules %d the payee has %s, the payer %s, and whether a get takes that is %t", b.Charter.Rules(), b.Data(payee), b.Data(payer), isTaken)
+		read := b.Step(referencetest.NewClient(founded, "c2", 1).Get(payer)).Result
+		if isSettled := read.Clock >= read.Ahead; isSettled == isMended || read.Ahead == 0 {
+			b.Errorf("under rules %d the payee has %s, the payer %s, and a get of that gives %+v", b.Charter.Rules(), b.Data(payee), b.Data(payer), read)
 		}
 	})
 }

@@ -60,10 +60,10 @@ func (s *Session) takeReceipts(from *peer, e *epoch.Certified, reply *frame.Repl
 		default:
 			s.noteAnswer(c, from, now)
 			s.txns.clock.note(max(a.Result.Clock, a.Result.Ahead), now)
-			if c.mustWait(&a.Result) {
-				s.await(c, now)
-			} else {
+			if c.isClear(&a.Result) {
 				s.decide(c, e, reply.Vouches, a)
+			} else {
+				s.await(c, &a.Result, now)
 			}
 		}
 	}

@@ -50,7 +50,8 @@ type call struct {
 	turnedAway          int // by the leader, in this epoch
 	last                attempt
 	lockedAt            time.Duration
-	freshness           reference.Freshness
+	firstAhead          reference.Time // the shard's clock when a read first met a transaction
+	isFenced            bool           // a lock has ended all that were pending when the read began
 }
 
 // An attempt is one sending of a call.
@@ -209,6 +210,7 @@ func (s *Session) Abandon() {
 		s.readings[0].fail(ErrClosed)
 	}
 	s.abandonReads()
+	s.abandonBusyKeys()
 	s.txns.gate.refuse(ErrClosed, func(gated) bool { return true })
 	for _, h := range s.active {
 		s.giveUpShard(h, ErrRefused, "the client was closed")

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/frame"
@@ -118,6 +119,7 @@ type Result struct {
 	charter *charter.Charter
 	receipt evidence.Receipt
 	read    *directRead // has the receipt instead, if the result is direct
+	locked  *TxnResult  // has it, if the key was read under a lock
 }
 
 // describe sets the exported fields, from the answer to a call that has succeeded.
@@ -146,16 +148,24 @@ func (r *Result) describeRecord(record *reference.Record, value reference.Value)
 }
 
 // Receipt returns the result's receipt as an evidence file. It may be nil after [Op.NoReceipt].
+// A key that transactions keep busy is read by one, and the receipt is then that transaction's.
 func (r *Result) Receipt() []byte {
+	if r.locked != nil {
+		return r.locked.Receipt()
+	}
 	if signed := r.Signed(); signed != nil {
 		return evidence.File(r.charter, signed)
 	}
 	return nil
 }
 
-// Signed returns the result's receipt, if it has one. The caller must not change it, as other results share its parts.
+// Vouches returns what the three members have signed for a result that is not Direct.
+func (r *Result) Vouches() *epoch.Vouches { return r.receipt.Vouches }
+
+// Signed returns the result's receipt, if it has one that is not a transaction's. The caller must not change it, as other results share its parts.
 func (r *Result) Signed() *evidence.Receipt {
 	switch {
+	case r.locked != nil:
 	case r.read == nil:
 		return &r.receipt
 	case r.read.needsReceipt:

@@ -122,7 +122,7 @@ func New(cfg Config) (*Session, error) {
 	if !c.Is(s.signer.Member, charter.Client) {
 		return nil, ErrNotClient
 	}
-	s.directs.byDigest = map[wire.Hash]*directRead{}
+	s.directs.byDigest, s.txns.busyKeys = map[wire.Hash]*directRead{}, map[string]*busyKey{}
 	name := s.random()
 	for i := range s.shards {
 		s.shards[i] = shard{id: charter.Shard(i), mark: Mark{Shard: charter.Shard(i)}, numbers: numbers{session: name}}
@@ -184,6 +184,7 @@ func (s *Session) Tick() {
 	s.notePause(now)
 	s.tickTxns(now)
 	s.tickReads(now)
+	s.tickBusyKeys(now)
 	s.tickCalls(now)
 	s.tickReadings(now)
 	s.seekEpochs(now)

@@ -17,8 +17,6 @@ import (
 //   - A call that was answered comes before one that began later.
 //   - A read comes after the version that it saw and all earlier ones, and before all later ones.
 //   - So does a put or a delete. Adds commute, so two of them are in no order by themselves.
-//
-// A plain get that meets adds in flight counts as a snapshot, as ranges do. So it need not come before the adds that it missed.
 
 // An event is a call, or a helper that stands for many calls and so keeps the edges few.
 type event struct {
@@ -100,13 +98,8 @@ func (b *books) checkSerialOrder() {
 		}
 		e := &event{call: r, Span: r.Span}
 		for _, key := range r.Keys {
-			versions := b.versions[key]
-			seen := countThrough(versions, r.Rev)
-			missed := seen
-			for strings.HasSuffix(r.What, "get") && missed < len(versions) && made[versions[missed].Rev].call.(*Attempt).addsTo(key) {
-				missed++
-			}
-			lineages[key].place(e, seen, missed)
+			seen := countThrough(b.versions[key], r.Rev)
+			lineages[key].place(e, seen, seen)
 		}
 		calls = append(calls, e)
 	}

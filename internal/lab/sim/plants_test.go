@@ -68,7 +68,7 @@ var plants = []plant{
 	paying("locks", never("reference/prepare.go", "«!k.state.Mode.Admits(k.Mode)»")),
 	paying("reserve", always("reference/adds.go", "«worst+add.By >= floor»")),
 	paying("add-order", never("reference/adds.go", "(v.Revision); «i > 0»")),
-	paying("fresh-wait", always("reference/settled.go", "«p.Ahead == 0»")),
+	paying("fresh-wait", always("internal/session/locks.go", "«p.Ahead == 0»")),
 	paying("forget-peers", never("reference/forget.go", "«slices.ContainsFunc(k.shards, mayAsk)»")),
 	paying("resolve", never("internal/member/resolver.go", "«records.HasLocks()»")),
 	aimed("lobby", "TestNothingStarvesOnAnAccountThatIsNeverFree", never("internal/member/lobby.go", "«len(y.wanted) > 0»")),
