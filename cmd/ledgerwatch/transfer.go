@@ -145,6 +145,7 @@ ledgerwatch history shows their old versions too.`,
 	}
 	b := bulkFlags(cmd, 4, "batches of up to 512 writes are under way")
 	source := cmd.Flags().String("charter", "", "the `FILE` with the charter of the union that the export must be from")
+	input := cli.Input(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		var trusted *charter.Charter
 		if *source != "" {
@@ -161,7 +162,7 @@ ledgerwatch history shows their old versions too.`,
 		defer file.Close()
 		var done *transfer.Imported
 		if err := b.run(cmd, func(g *transfer.Gateway) (err error) {
-			done, err = g.Import(cmd.Context(), file, trusted)
+			done, err = g.Import(cmd.Context(), input(file), trusted)
 			return err
 		}); err != nil {
 			return fmt.Errorf("%s: %w", args[0], err)

@@ -38,3 +38,14 @@ func TestMovingRecordsInBulk(t *testing.T) {
 	sh.want(0, "history b --out b.history", "before it was imported")
 	sh.want(exitRefused, "list --gateway "+labtest.Address(t), "no gateway")
 }
+
+// L2340: a dash means standard input to txn and import, and put stored it.
+func TestPutStoresNoDashByAccident(t *testing.T) {
+	sh := gatewayShell(t)
+	sh.ok("put trade kept")
+	sh.stdin = "-"
+	sh.want(exitUsage, "put trade -", "standard input")
+	sh.want(0, "get trade", "kept")
+	sh.ok("put trade")
+	sh.want(0, "get trade", "-")
+}

@@ -36,6 +36,9 @@ func Execute(ctx context.Context, root *cobra.Command, args []string) (*cobra.Co
 		}
 		err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
 		began = err == nil
+		if cmd.Annotations[readsInput] == "" {
+			catchInterrupts(cmd)
+		}
 		return err
 	}
 	cmd, err := root.ExecuteContextC(ctx)
