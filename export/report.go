@@ -29,14 +29,14 @@ type Report struct {
 
 	Records  int `json:"records"`
 	Deleted  int `json:"deleted"`
-	Reserved int `json:"reserved"` // see [IsReserved]; no other count has them
+	Reserved int `json:"reserved"` // see [IsBookkeeping]; no other count has them
 	Versions int `json:"versions"`
 	Cut      int `json:"histories_cut"` // keys that lack some of their versions
 }
 
 func (p *Report) count(row *Row, versions int, isCut bool) {
 	switch {
-	case IsReserved(row.Write.Key):
+	case IsBookkeeping(row.Write.Key, row.Write.Size):
 		p.Reserved++
 		return
 	case row.Write.Op == reference.Put:

@@ -28,7 +28,7 @@ func printRecords(to io.Writer, charterPath string, paths []string, found []*exp
 	for i, path := range slices.Backward(paths) {
 		_, err := readExport(c, path, func(*export.Reader) export.Visitor {
 			return func(key []byte, row *export.Row, _ *evidence.History) error {
-				if row == nil || isKnown[string(key)] || export.IsReserved(key) {
+				if row == nil || isKnown[string(key)] {
 					return nil
 				} else if i > 0 {
 					isKnown[string(key)] = true
@@ -44,7 +44,7 @@ func printRecords(to io.Writer, charterPath string, paths []string, found []*exp
 }
 
 func printRecord(to io.Writer, key []byte, row *export.Row) error {
-	if row.Write.Op == reference.Delete {
+	if row.Write.Op == reference.Delete || export.IsBookkeeping(key, row.Write.Size) {
 		return nil
 	}
 	line := map[string]any{"revision": strconv.FormatUint(row.Revision, 10)}

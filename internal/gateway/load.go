@@ -16,8 +16,9 @@ import (
 )
 
 // LoadPath takes a batch of an import: a list of items, as package wire has it. The answer has a [Fate] for each.
-// A key is written only if it never has been or, with replace=true in the query, if an import wrote it last.
-// Every write has a condition that cannot come true again, so a batch is safe to repeat, and a late copy undoes nothing.
+// A key is written only if it never has been or, with replace=true in the query, if an import wrote it last
+// and the key that the parameter bookmark names has the value in holds. Every write has a condition that cannot come
+// true again, so a batch is safe to repeat. A later import moves the bookmark first, so a late copy undoes nothing.
 const LoadPath = "/v1/load"
 
 // Bounds on a batch.
@@ -52,6 +53,8 @@ const (
 var (
 	errBatch     = Invalid.Because("the request is no batch of records: use `ledgerwatch import`")
 	errOvertaken = Refused.Because("a key changed while it was being replaced; it is safe to send the batch again")
+	errUnordered = Invalid.Because("a batch that replaces records must name its bookmark: upgrade the command `ledgerwatch`")
+	errMovedOn   = Conflict.Because("another import has moved the bookmark")
 )
 
 // ParseItems decodes a batch.
@@ -63,8 +66,16 @@ func ParseItems(batch []byte) ([]Item, error) {
 	return items, r.Done()
 }
 
+// A loading is the call that brings a batch.
+type loading struct {
+	*call
+	mayReplace bool
+	bookmark   []byte
+	holds      string
+}
+
 func (g *Gateway) serveLoad(w http.ResponseWriter, r *http.Request) *Problem {
-	query, problem := front.Query(r, "replace")
+	query, problem := front.Query(r, "replace", "bookmark", "holds=")
 	replace, understood := front.Wish(query["replace"])
 	if problem != nil || !understood {
 		return cmp.Or(problem, errBatch)
@@ -78,10 +89,10 @@ func (g *Gateway) serveLoad(w http.ResponseWriter, r *http.Request) *Problem {
 	if !front.Hold(w, len(items)*callBytes) {
 		return front.ErrCrowded
 	}
-	c := g.webCall(r)
+	c := &loading{g.webCall(r), replace, []byte(query.Get("bookmark")), query.Get("holds")}
 	fates, problem := c.createAll(items)
 	if problem == nil {
-		problem = c.reconcileAll(items, fates, replace)
+		problem = c.reconcileAll(items, fates)
 	}
 	if problem == nil {
 		return send(w, "application/octet-stream", fates)
@@ -91,22 +102,27 @@ func (g *Gateway) serveLoad(w http.ResponseWriter, r *http.Request) *Problem {
 	return problem
 }
 
+// write returns the item's write on a condition, with the mark of an import. Anyone can guess that, so it must not cover the value.
 func (t *Item) write(expect uint64) client.Op {
+	op := client.Op{Kind: client.Put, Key: t.Key, Value: t.Value, If: true, Expect: expect}
 	if t.Deleted {
-		return client.Op{Kind: client.Delete, Key: t.Key, If: true, Expect: expect}
+		op.Kind, op.Value = client.Delete, nil
 	}
-	return client.Op{Kind: client.Put, Key: t.Key, Value: t.Value, If: true, Expect: expect}
+	if expect != reference.StillAbsent || !export.IsBookkeeping(op.Key, uint32(len(op.Value))) { // a mark costs a memo
+		op.IdempotencyKey, op.IdempotencyBody = importMark(expect), t.Key
+	}
+	return op
 }
 
 // createAll writes the keys that have never been written, and takes the others to differ.
-func (c *call) createAll(items []Item) ([]Fate, *Problem) {
+func (c *loading) createAll(items []Item) ([]Fate, *Problem) {
 	fates, problems := make([]Fate, len(items)), make([]*Problem, len(items))
 	var writes sync.WaitGroup
 	writes.Add(len(items))
 	for i := range items {
 		c.start(items[i].write(reference.StillAbsent), func(result *client.Result, problem *Problem) {
 			fates[i], problems[i] = Written, problem
-			if problem == nil && result.Conflict {
+			if problem == nil && (result.Conflict || result.Repeated) {
 				fates[i] = Differs
 			}
 			writes.Done()
@@ -117,14 +133,14 @@ func (c *call) createAll(items []Item) ([]Fate, *Problem) {
 }
 
 // reconcileAll looks at the keys that were there already. It reads few at once, as each may hold a large value.
-func (c *call) reconcileAll(items []Item, fates []Fate, replace bool) *Problem {
+func (c *loading) reconcileAll(items []Item, fates []Fate) *Problem {
 	var problems [16]*Problem
 	var readers sync.WaitGroup
 	for r := range problems {
 		readers.Go(func() {
 			for i := r; i < len(items) && problems[r] == nil; i += len(problems) {
 				if fates[i] == Differs {
-					fates[i], problems[r] = c.reconcile(&items[i], replace)
+					fates[i], problems[r] = c.reconcile(&items[i])
 				}
 			}
 		})
@@ -133,21 +149,21 @@ func (c *call) reconcileAll(items []Item, fates []Fate, replace bool) *Problem {
 	return cmp.Or(problems[:]...)
 }
 
-func (c *call) reconcile(t *Item, replace bool) (Fate, *Problem) {
+func (c *loading) reconcile(t *Item) (Fate, *Problem) {
 	now, problem := c.do(client.Op{Kind: client.Get, Key: t.Key})
 	switch {
 	case problem != nil:
 		return 0, problem
 	case now.Found != t.Deleted && bytes.Equal(now.Value, t.Value):
 		return Same, nil
-	case !replace:
+	case !c.mayReplace:
 		return Differs, nil
 	}
 	return c.replace(t)
 }
 
 // replace writes over a key's newest version, if an import made that. Access rules cannot keep out the programs that share the importer's client.
-func (c *call) replace(t *Item) (Fate, *Problem) {
+func (c *loading) replace(t *Item) (Fate, *Problem) {
 	ctx, cancel := context.WithDeadline(context.Background(), c.deadline)
 	defer cancel()
 	page, err := c.client.History(ctx, t.Key, client.HistoryOptions{Limit: 1})
@@ -159,6 +175,10 @@ func (c *call) replace(t *Item) (Fate, *Problem) {
 	case !isImported(&page.Versions[0].Write):
 		return Differs, nil
 	}
+	// A later import moves the bookmark before it writes. So either that shows here, or its write comes after this version.
+	if problem := c.checkBookmark(); problem != nil {
+		return 0, problem
+	}
 	result, problem := c.do(t.writeOver(page.Versions[0]))
 	if problem == nil && (result.Conflict || result.Repeated) {
 		problem = errOvertaken
@@ -166,19 +186,28 @@ func (c *call) replace(t *Item) (Fate, *Problem) {
 	return Written, problem
 }
 
+func (c *loading) checkBookmark() *Problem {
+	if len(c.bookmark) == 0 {
+		return errUnordered
+	}
+	now, problem := c.do(client.Op{Kind: client.Get, Key: c.bookmark})
+	if problem == nil && string(now.Value) != c.holds {
+		return errMovedOn
+	}
+	return problem
+}
+
 func (t *Item) writeOver(v *reference.Version) client.Op {
 	if v.Write.Op == client.Delete {
 		return t.write(reference.StillAbsent + v.Revision)
 	}
-	op := t.write(v.Revision)
-	op.IdempotencyKey, op.IdempotencyBody = importMark(v.Revision), t.Key // anyone can guess the mark, so it must not cover the value
-	return op
+	return t.write(v.Revision)
 }
 
-// importMark returns the idempotency key with which an import replaces a revision. No caller of a gateway can give it.
-func importMark(revision uint64) string { return fmt.Sprint("import\n", revision) }
+// importMark returns the idempotency key of an import's write that has a condition. No caller of a gateway can give it.
+func importMark(expect uint64) string { return fmt.Sprint("import\n", expect) }
 
-// isImported knows an import's write by its key, its condition or its mark.
+// isImported knows an import's write by its key or its mark.
 func isImported(q *reference.Request) bool {
-	return export.IsReserved(q.Key) || reference.IsStillAbsent(q.Expect) || q.Idempotency == reference.NewIdempotency(importMark(q.Expect), q.Key)
+	return export.IsBookkeeping(q.Key, q.Size) || q.Idempotency == reference.NewIdempotency(importMark(q.Expect), q.Key)
 }

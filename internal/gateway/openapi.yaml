@@ -292,6 +292,9 @@ paths:
           content: {application/octet-stream: {schema: {type: string, format: binary}}}
         "400": {$ref: "#/components/responses/Invalid"}
         "403": {$ref: "#/components/responses/Denied"}
+        "412":
+          description: Another import has moved the series on.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "503": {$ref: "#/components/responses/Refused"}
         "504": {$ref: "#/components/responses/Unknown"}
   /v1/history:

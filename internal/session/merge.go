@@ -88,6 +88,14 @@ func (m *merge) ask(parts []*part, stop string, stirred func(uint64)) {
 	(&round{reading: m.reading, ClaimsAsk: ask, parts: parts, stirred: stirred, done: func() { m.take(parts) }}).begin()
 }
 
+// gives reports whether a row belongs in the result.
+func (m *merge) gives(row *reference.Row) bool {
+	if !row.Record.Exists() {
+		return m.query.Changes
+	}
+	return m.hasReserved || !export.IsBookkeeping(row.Key, row.Record.Size)
+}
+
 func (m *merge) take(parts []*part) {
 	stuck, rows := 0, 0
 	for _, p := range parts {
@@ -99,7 +107,7 @@ func (m *merge) take(parts []*part) {
 			m.s.shards[p.Shard].changes += len(p.rows)
 		}
 		for i := range p.rows {
-			if row := &p.rows[i]; (m.query.Changes || row.Record.Exists()) && (m.hasReserved || !export.IsReserved(row.Key)) {
+			if row := &p.rows[i]; m.gives(row) {
 				m.rows = append(m.rows, placedRow{row, m.query.Position(row.Key, row.Record.Revision)})
 			} else {
 				m.passed++

@@ -2,12 +2,11 @@ package transfer
 
 import (
 	"bufio"
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"net/url"
 	"strings"
 
 	"quayside.example/ledgerwatch/charter"
@@ -15,7 +14,6 @@ import (
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/reference"
-	"quayside.example/ledgerwatch/wire"
 )
 
 // Imported says what an import has done.
@@ -55,13 +53,23 @@ func (g *Gateway) Import(ctx context.Context, file io.Reader, trusted *charter.C
 	defer s.close()
 	done := new(Imported)
 	origin, err := s.fill(bufio.NewReaderSize(file, 64<<10), trusted, done)
+	var at *bookmark
 	if err == nil && origin.Since != "" {
-		err = s.mayReplace(ctx, &origin)
+		if at, err = s.bookmark(ctx, &origin); err == nil {
+			err = s.mayReplace(&origin, at)
+		}
 	}
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, fmt.Errorf("%w\nNothing was written", err)
+	case origin.Since == "":
+		err = s.create(ctx, &origin, done)
+	default:
+		err = s.replace(ctx, &origin, at, done)
 	}
-	if err := s.apply(ctx, &origin, done); err != nil {
+	if is(err, gateway.Conflict) {
+		return nil, errors.New("another import has moved this series on meanwhile, so this one has stopped: run the newest again")
+	} else if err != nil {
 		return nil, gateway.Unknown.Because("%v\nThe import is incomplete: run it again", err)
 	}
 	return done, nil
@@ -88,29 +96,44 @@ func (s *spool) fill(in *bufio.Reader, trusted *charter.Charter, done *Imported)
 	return done.Export.Origin, s.endBatch()
 }
 
-func (s *spool) apply(ctx context.Context, origin *export.Origin, done *Imported) error {
-	replace := origin.Since != ""
-	if replace {
-		if err := s.setBookmark(ctx, origin, underWay+origin.ID); err != nil {
-			return err
-		}
-	}
-	if err := s.send(ctx, replace, done); err != nil {
+// create imports a full export, and lets a series go on from it unless that would take the series back.
+func (s *spool) create(ctx context.Context, origin *export.Origin, done *Imported) error {
+	if err := s.send(ctx, nil, done); err != nil {
 		return err
 	}
 	if origin.ID == "" || !s.charter().May(s.client, charter.Write, origin.Prefix) || !s.charter().May(s.client, charter.Read, origin.Prefix) {
 		return nil
 	}
-	if done.Kept > 0 { // perhaps because the union has the records of another export, and then goes on from that one
-		if at, err := s.bookmark(ctx, origin); err != nil || at != "" {
+	at, err := s.bookmark(ctx, origin)
+	if err != nil {
+		return err
+	}
+	if len(s.seen) == 0 {
+		s.newest = 1 // an empty export comes before every write
+	}
+	// A conflict may mean that the union has the records of another export. It then goes on from that one.
+	if at.text == "" || done.Kept == 0 && at.isFinished() && at.newest() <= s.newest {
+		err = s.move(ctx, at, bookmarkText(origin.ID, s.newest))
+	}
+	return err
+}
+
+// replace imports an export of changes, which has been checked against a bookmark.
+func (s *spool) replace(ctx context.Context, origin *export.Origin, at *bookmark, done *Imported) error {
+	if at.id() != origin.ID {
+		// Any change is newer than all that came before.
+		if err := s.move(ctx, at, underWay+bookmarkText(origin.ID, cmp.Or(s.newest, at.newest()))); err != nil {
 			return err
 		}
 	}
-	return s.setBookmark(ctx, origin, origin.ID)
+	if err := s.send(ctx, at, done); err != nil {
+		return err
+	}
+	return s.move(ctx, at, strings.TrimPrefix(at.text, underWay))
 }
 
 // mayReplace returns an error unless an export of changes is the next in its series, and can undo no other client's write meanwhile.
-func (s *spool) mayReplace(ctx context.Context, origin *export.Origin) error {
+func (s *spool) mayReplace(origin *export.Origin, at *bookmark) error {
 	c, prefix := s.charter(), string(origin.Prefix)
 	if s.lowest != "" && (!strings.HasPrefix(s.lowest, prefix) || !strings.HasPrefix(s.highest, prefix)) {
 		return fmt.Errorf("the file has keys outside its prefix %q", prefix)
@@ -127,36 +150,11 @@ func (s *spool) mayReplace(ctx context.Context, origin *export.Origin) error {
 			}
 		}
 	}
-	switch at, err := s.bookmark(ctx, origin); {
-	case err != nil || at == origin.Since || strings.TrimPrefix(at, underWay) == origin.ID:
-		return err
-	case at == "":
+	switch {
+	case at.id() == origin.ID, at.id() == origin.Since && at.isFinished():
+		return nil
+	case at.text == "":
 		return fmt.Errorf("it continues export %.16s, which has not been imported here: import the full export first", origin.Since)
-	default:
-		return fmt.Errorf("it continues export %s, but the last one here was %s: import them in order, and finish each", origin.Since, at)
 	}
-}
-
-// A bookmark is a record with the ID of the last export that was imported, of one union and prefix. It keeps a series in order.
-const (
-	bookmarkInfix = export.Reserved + "bookmark "
-	underWay      = "the unfinished "
-)
-
-func isBookmark(key []byte) bool { return bytes.Contains(key, []byte(bookmarkInfix)) }
-
-func bookmarkKey(o *export.Origin) string { return string(o.Prefix) + bookmarkInfix + o.Union }
-
-func (g *Gateway) bookmark(ctx context.Context, o *export.Origin) (string, error) {
-	value, err := g.call(ctx, g.Patience, gateway.KeyPath+url.PathEscape(bookmarkKey(o)), nil)
-	if is(err, gateway.Absent) {
-		return "", nil
-	}
-	return string(value), err
-}
-
-func (g *Gateway) setBookmark(ctx context.Context, o *export.Origin, value string) error {
-	batch := wire.AppendList(nil, []gateway.Item{{Key: []byte(bookmarkKey(o)), Value: []byte(value)}}, (*gateway.Item).Append)
-	_, _, err := g.load(ctx, batch, true)
-	return err
+	return fmt.Errorf("it continues export %s, but the last one here was %s: import them in order, and finish each", origin.Since, at.text)
 }

@@ -79,7 +79,7 @@ func linesOf(r *export.Reader, take func(*line) error) (*export.Report, error) {
 		if row != nil && !l.Deleted {
 			l.ValueText, l.ValueBytes = spell(row.Value.Data())
 		}
-		if !export.IsReserved(key) {
+		if !export.IsBookkeeping(key, uint32(len(l.value()))) {
 			l.Past = &Past{Name: c.Name(), Union: union}
 			for _, v := range versions {
 				l.Past.Versions = append(l.Past.Versions, evidence.Show(c, v))

@@ -7,6 +7,7 @@ import (
 	"net/url"
 
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/gateway"
 )
 
@@ -28,7 +29,10 @@ func (g *Gateway) List(ctx context.Context, l *Listing, show func([]gateway.Reco
 		limits = scope.Describe(g.charter())
 	}
 	for more := true; more; {
-		page, err := g.nextPage(ctx, l, client.MaxLimit)
+		page, err := g.nextPage(ctx, l, client.MaxLimit, limits != "")
+		if err == nil && limits != "" {
+			err = g.checkUnchanged(ctx, &scope)
+		}
 		if err == nil {
 			err = show(page.Records)
 		}
@@ -41,8 +45,20 @@ func (g *Gateway) List(ctx context.Context, l *Listing, show func([]gateway.Reco
 	return limits, nil
 }
 
-func (g *Gateway) nextPage(ctx context.Context, l *Listing, limit int) (page gateway.Listing, err error) {
-	query := url.Values{"prefix": {string(l.Prefix)}, "after": {string(l.After)}, "limit": {fmt.Sprint(limit)}, "keys_only": {fmt.Sprint(!l.Values)}, "readable": {"true"}}
+// checkUnchanged returns an error if any amendment has changed a scope, since the gateway leaves keys out by the rules of the moment.
+func (g *Gateway) checkUnchanged(ctx context.Context, scope *export.Scope) error {
+	c, err := g.fetchCharter(ctx)
+	for version := scope.Charter + 1; err == nil && version <= c.Version(); version++ {
+		if !scope.IsThatOf(c.At(version), g.client) {
+			err = gateway.Denied.Because("version %d of the charter has changed what this gateway may read, so the listing is incomplete: list again", version)
+		}
+	}
+	return err
+}
+
+// nextPage is denied if the gateway may not read all that is left, unless it is told to leave such keys out.
+func (g *Gateway) nextPage(ctx context.Context, l *Listing, limit int, leaveOut bool) (page gateway.Listing, err error) {
+	query := url.Values{"prefix": {string(l.Prefix)}, "after": {string(l.After)}, "limit": {fmt.Sprint(limit)}, "keys_only": {fmt.Sprint(!l.Values)}, "readable": {fmt.Sprint(leaveOut)}}
 	if l.Revision != 0 {
 		query.Set("revision", fmt.Sprint(l.Revision))
 	}
@@ -55,6 +71,6 @@ func (g *Gateway) nextPage(ctx context.Context, l *Listing, limit int) (page gat
 
 // fresh returns a revision that has every write under a prefix that was answered before.
 func (g *Gateway) fresh(ctx context.Context, prefix []byte) (uint64, error) {
-	first, err := g.nextPage(ctx, &Listing{Prefix: prefix}, 1)
+	first, err := g.nextPage(ctx, &Listing{Prefix: prefix}, 1, true)
 	return first.Revision, err
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/url"
 	"os"
 	"slices"
 	"strings"
@@ -30,6 +31,7 @@ type spool struct {
 
 	seen            map[[16]byte]struct{} // the beginnings of the keys' hashes
 	lowest, highest string                // of the keys
+	newest          uint64                // the highest revision in their histories
 }
 
 func (g *Gateway) newSpool() (*spool, error) {
@@ -55,7 +57,12 @@ func (s *spool) take(l *line) error {
 	if !c.May(s.client, charter.Read, key) || !c.May(s.client, right, key) {
 		return gateway.Denied.Because("the access rules do not let this gateway both read and %s the key %q", right, key)
 	}
-	if !export.IsReserved(key) {
+	// Only an export may bring other reserved keys, with their histories: a move must leave no record behind.
+	isBookkeeping := export.IsBookkeeping(key, uint32(len(l.value())))
+	if export.IsReserved(key) && l.Past == nil && (!isBookkeeping || isBookmark(key)) {
+		return fmt.Errorf("the key %q contains %q, which imports reserve for themselves", key, export.Reserved)
+	}
+	if !isBookkeeping {
 		s.lowest, s.highest = min(cmp.Or(s.lowest, string(key)), string(key)), max(s.highest, string(key))
 	}
 	if l.Past != nil {
@@ -75,6 +82,9 @@ func (s *spool) take(l *line) error {
 }
 
 func (s *spool) takePast(key []byte, p *Past) error {
+	for i := range p.Versions {
+		s.newest = max(s.newest, p.Versions[i].Revision)
+	}
 	value, err := json.Marshal(p)
 	if err != nil || len(value) > reference.MaxValue {
 		return errors.Join(err, errors.New("the history does not fit a record: split it over several lines"))
@@ -103,7 +113,7 @@ func (s *spool) endBatch() error {
 }
 
 // send sends every batch, and counts what became of the keys.
-func (s *spool) send(ctx context.Context, replace bool, done *Imported) error {
+func (s *spool) send(ctx context.Context, while *bookmark, done *Imported) error {
 	var counting sync.Mutex
 	return each(ctx, len(s.ends)-1, s.Parallel, func(ctx context.Context, i int) error {
 		if ctx.Err() != nil {
@@ -113,11 +123,11 @@ func (s *spool) send(ctx context.Context, replace bool, done *Imported) error {
 		if _, err := s.file.ReadAt(batch, s.ends[i]); err != nil {
 			return err
 		}
-		items, fates, err := s.load(ctx, batch, replace)
+		items, fates, err := s.load(ctx, batch, while)
 		counting.Lock()
 		defer counting.Unlock()
 		for i, fate := range fates {
-			if !export.IsReserved(items[i].Key) || fate == gateway.Differs {
+			if !export.IsBookkeeping(items[i].Key, uint32(len(items[i].Value))) || fate == gateway.Differs {
 				done.count(&items[i], fate)
 				s.Keys.Add(1)
 			}
@@ -126,12 +136,17 @@ func (s *spool) send(ctx context.Context, replace bool, done *Imported) error {
 	})
 }
 
-func (g *Gateway) load(ctx context.Context, batch []byte, replace bool) ([]gateway.Item, []gateway.Fate, error) {
+// load sends a batch. If a bookmark is given, it replaces what imports wrote, for as long as that is unchanged.
+func (g *Gateway) load(ctx context.Context, batch []byte, while *bookmark) ([]gateway.Item, []gateway.Fate, error) {
 	items, err := gateway.ParseItems(batch)
 	if err != nil {
 		return nil, nil, err
 	}
-	fates, err := g.call(ctx, g.Patience, fmt.Sprint(gateway.LoadPath, "?replace=", replace), batch)
+	query := url.Values{"replace": {"false"}}
+	if while != nil {
+		query = url.Values{"replace": {"true"}, "bookmark": {while.key}, "holds": {while.text}}
+	}
+	fates, err := g.call(ctx, g.Patience, gateway.LoadPath+"?"+query.Encode(), batch)
 	if err == nil && len(fates) != len(items) {
 		return nil, nil, errors.New("something other than a gateway has answered")
 	}

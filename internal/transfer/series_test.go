@@ -1,0 +1,114 @@
+package transfer_test
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/internal/transfer"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// series makes each set of changes in turn, and returns a full export after the first and one of changes after each other.
+func (u *union) series(prefix string, changes ...records) (paths []string) {
+	o := transfer.ExportOptions{Prefix: []byte(prefix)}
+	for i, some := range changes {
+		u.write(u.c1, some)
+		paths = append(paths, u.export(o))
+		o = transfer.ExportOptions{Since: paths[i]}
+	}
+	return paths
+}
+
+func (u *union) has(key, want string) {
+	u.Helper()
+	if got := must(u.c1.Get(labtest.Context(u), []byte(key))).Value; string(got) != want {
+		u.Errorf("%q holds %q, and should hold %q", key, got, want)
+	}
+}
+
+// L2082: an import stalls before each of its batches in turn, while it is run again and the next one follows.
+func TestALateImportUndoesNothing(t *testing.T) {
+	t.Parallel()
+	from, to := start(t, 1), start(t, 1, only("c1", ""))
+	for stallAt := range 3 {
+		key := fmt.Sprint(stallAt, "/balance")
+		paths := from.series(key[:2], records{key: "100"}, records{key: "200"}, records{key: "300"}, records{key: "400"})
+		must(to.load(paths[0]))
+		batches := 0
+		to.before = func(r *http.Request) {
+			if r.URL.Path != gateway.LoadPath {
+				return
+			}
+			if batches++; batches == stallAt+1 {
+				must(to.load(paths[1]))
+				must(to.load(paths[2]))
+			}
+		}
+		if _, err := to.load(paths[1]); err == nil || !strings.Contains(err.Error(), "another import") {
+			t.Errorf("the import that stalled before batch %d gave %v", stallAt, err)
+		}
+		to.has(key, "300")
+		if _, err := to.load(paths[3]); err != nil {
+			t.Error(err)
+		}
+		to.has(key, "400")
+	}
+}
+
+// L2083, and L622 for a program that uses the condition of imports.
+func TestASeriesOutlastsAConflictAndNeverGoesBack(t *testing.T) {
+	t.Parallel()
+	from, to := start(t, 1), start(t, 1, only("c1", ""))
+	a := from.series("a/", records{"a/y": "1"}, records{"a/x": "2", "a/y": "2"}, records{"a/y": "3"})
+	must(to.load(a[0]))
+	must(to.c1.CompareAndSwap(labtest.Context(t), []byte("a/x"), reference.StillAbsent, []byte("ours")))
+	if done := must(to.load(a[1])); done.Kept != 1 {
+		t.Errorf("the program's write is not reported: %+v", done)
+	}
+	must(to.load(a[2]))
+	to.has("a/x", "ours")
+	to.has("a/y", "3")
+
+	b := from.series("b/", records{"b/x": "1"}, records{"b/y": "2"}, records{"b/y": "3"})
+	for _, i := range []int{0, 1, 2, 0} {
+		must(to.load(b[i]))
+	}
+	to.refuses(string(must(os.ReadFile(b[1]))), "in order")
+	to.has("b/y", "3")
+	for _, path := range from.series("b/", records{"b/z": "1"}, records{"b/y": "4"}) { // a later full export begins a series of its own
+		must(to.load(path))
+	}
+	to.has("b/y", "4")
+}
+
+// W1543: whatever its name, an account is listed, counted and moved like any other.
+func TestNoNameHidesAnAccount(t *testing.T) {
+	t.Parallel()
+	from, to, hash := start(t, 1), start(t, 1), strings.Repeat("0", 32)
+	from.refuses(`{"key": "acct/b\u0000imported x", "value": "0"}`, "reserve")
+	var names []string
+	for _, ending := range []string{"bookmark " + hash + hash, "y", "{" + hash + "}" + hash} {
+		key := []byte("acct/b" + export.Reserved + ending)
+		must(from.c1.CompareAndSwap(labtest.Context(t), key, reference.StillAbsent, []byte("0")))
+		must(from.c1.Txn(labtest.Context(t), client.Txn{Then: []client.Action{{Kind: client.Add, Key: key, By: 100}}}))
+		names = append(names, string(key))
+	}
+	done := must(to.gateway().Import(t.Context(), bytes.NewReader(must(os.ReadFile(from.export(transfer.ExportOptions{})))), nil))
+	if done.Export.Records != len(names) || done.Written != len(names) {
+		t.Errorf("of %d accounts, the export counts %d and the import %d", len(names), done.Export.Records, done.Written)
+	}
+	for _, u := range []*union{from, to} {
+		if got := u.list("acct/", ""); !slices.Equal(got, names) {
+			t.Errorf("the listing has %q", got)
+		}
+	}
+}
