@@ -8,7 +8,8 @@
 //
 // The day comes first so that a day's rows expire with one deletion, and so that today's are never
 // merged with older ones. A search therefore looks once in each day that is kept. The time is in
-// the key too, since after a restore a revision may be written again. One more row says when each day expires (expiry.go).
+// the key too, since after a restore a revision may be written again. One more row says when each day expires (expiry.go),
+// and another counts all that was ever added (tally.go).
 package archive
 
 import (
@@ -57,6 +58,7 @@ type Receipt struct {
 // An Archive is safe for concurrent use.
 type Archive struct {
 	expiry expiry
+	tally  *tally // the expiry's lock guards it
 
 	mu sync.RWMutex // a search may outlive the gateway's patience
 	db *pebble.DB   // nil once closed
@@ -78,14 +80,17 @@ func open(fs vfs.FS, dir string, keepFor time.Duration, logger *slog.Logger) (*A
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: 100, RewriteMinimumAge: day, TargetGarbageRatio: 0.5}
 	}
-	db, err := pebble.Open(dir, options)
+	options.Merger = summing
+	// Pebble would try a flush again for ever, and meanwhile hold up every commit.
+	options.EventListener = &pebble.EventListener{BackgroundError: func(err error) { options.Logger.Fatalf("%v", err) }}
+	db, tally, err := openTallied(dir, options)
 	if err != nil {
 		return nil, fmt.Errorf("cannot open the receipts in %s: %w", dir, err)
 	}
 	opened := time.Now()
-	a := &Archive{db: db, expiry: expiry{keepFor: keepFor, uptime: func() time.Duration { return time.Since(opened) }, ends: map[uint32]time.Duration{}}}
+	a := &Archive{db: db, tally: tally, expiry: expiry{keepFor: keepFor, uptime: func() time.Duration { return time.Since(opened) }, ends: map[uint32]time.Duration{}}}
 	if err := a.expiry.load(db); err != nil {
-		return nil, errors.Join(fmt.Errorf("cannot read the receipts in %s: %w", dir, err), db.Close())
+		return nil, errors.Join(fmt.Errorf("cannot read the receipts in %s: %w", dir, err), db.Close(), tally.file.Close())
 	}
 	return a, nil
 }
@@ -98,7 +103,7 @@ func (a *Archive) Close() error {
 	a.db = nil
 	a.expiry.mu.Lock()
 	defer a.expiry.mu.Unlock()
-	return errors.Join(db.Set(expiryKey, a.expiry.encode(), pebble.Sync), db.Close())
+	return errors.Join(db.Set(expiryKey, a.expiry.encode(), pebble.Sync), db.Close(), a.tally.file.Close())
 }
 
 func dayOf(t time.Time) uint32 {
@@ -138,7 +143,7 @@ func (a *Archive) Add(entries []Receipt) error {
 			set(e, wire.Hash{}, 0, e.Receipt)
 		}
 	}
-	return batch.Commit(pebble.Sync)
+	return a.tally.commit(batch, len(entries))
 }
 
 // Find returns up to limit of a key's entries below a revision, the highest first.

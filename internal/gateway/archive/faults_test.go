@@ -1,0 +1,94 @@
+package archive
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// addSome opens an archive, adds receipts one by one, and closes it.
+func addSome(dir string, revisions ...uint64) {
+	a := must(Open(dir, day, slog.Default()))
+	for _, revision := range revisions {
+		must(0, a.Add([]Receipt{{Key: []byte("k"), Revision: revision, Time: time.Now(), Receipt: make([]byte, 900)}}))
+	}
+	must(0, a.Close())
+}
+
+// L2086: on a full disk the log, whose files are reused, can still be written, and only a flush fails.
+func TestAFlushThatFailsEndsTheProcess(t *testing.T) {
+	if flag.Arg(0) == "full" {
+		full := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if strings.HasSuffix(op.Path, ".sst") {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		a := must(open(full, "", day, slog.Default()))
+		must(0, a.Add([]Receipt{{Key: []byte("k"), Revision: 1}}))
+		t.Fatal(a.db.Flush())
+	}
+	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.timeout", "1m", "-test.run", t.Name(), "full")
+	if said, err := cmd.CombinedOutput(); cmd.ProcessState.ExitCode() != 1 || !bytes.Contains(said, []byte("cannot keep receipts")) {
+		t.Errorf("it ended with %v, and said %.500s", err, said)
+	}
+}
+
+// L2087: damage that looks like a crash to Pebble is reported, and costs no sound file.
+func TestOneFlippedBitLosesNoReceiptInSilence(t *testing.T) {
+	for pattern, fromEnd := range map[string]int{"MANIFEST-*": 10, "*.log": 500, "tally": 1} {
+		t.Run(pattern, func(t *testing.T) {
+			dir := t.TempDir()
+			addSome(dir, 1, 2)
+			addSome(dir, 3, 4)
+			path, files := slices.Max(must(filepath.Glob(filepath.Join(dir, pattern)))), must(filepath.Glob(filepath.Join(dir, "*")))
+			content := must(os.ReadFile(path))
+			content[len(content)-fromEnd] ^= 1
+			must(0, os.WriteFile(path, content, 0o600))
+			if _, err := Open(dir, day, slog.Default()); err == nil || !strings.Contains(err.Error(), "damage") {
+				t.Fatalf("opening it gave %v", err)
+			}
+			if left := must(filepath.Glob(filepath.Join(dir, "*"))); !slices.Equal(left, files) {
+				t.Errorf("the files were %q, and are %q", files, left)
+			}
+			must(0, os.Remove(filepath.Join(dir, "tally"))) // as the error advises
+			addSome(dir, 5)
+			addSome(dir, 6)
+		})
+	}
+}
+
+// A firm may go back to a program that keeps no tally, and has Pebble's own merger.
+func TestTheTallyOutlastsAProgramThatKeepsNone(t *testing.T) {
+	dir := t.TempDir()
+	addSome(dir, 1, 2)
+	addSome(dir, 3)
+	db := must(pebble.Open(dir, &pebble.Options{Logger: pebbleLog{slog.Default()}}))
+	must(0, errors.Join(db.Compact(t.Context(), []byte{0}, bytes.Repeat([]byte{0xff}, 8), false), db.Close()))
+	addSome(dir, 4)
+	a := must(Open(dir, day, slog.Default()))
+	defer a.Close()
+	if found := must(a.Find([]byte("k"), 5, 10)); len(found) != 4 {
+		t.Errorf("%d receipts of 4 are left", len(found))
+	}
+}
