@@ -222,6 +222,18 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-a1740-halving-among-invented-versions.md](bug-a1740-halving-among-invented-versions.md): a version from a false fill could make a witness pass a false answer, or stop its copy.
 - [bug-a1540-a1541-checkpoints-that-colluders-choose.md](bug-a1540-a1541-checkpoints-that-colluders-choose.md): by the checkpoint in a receipt, two members could have their honest stand-in convicted.
 - [bug-a1542-states-that-no-ledger-gives.md](bug-a1542-states-that-no-ledger-gives.md): six more false state roots had the honest server that filled from them convicted.
+- [bug-l2081-interrupted-put-writes-half.md](bug-l2081-interrupted-put-writes-half.md): Ctrl-C ended a pipe, and `put` took the half for the whole.
+- [bug-l2340-put-stores-a-dash.md](bug-l2340-put-stores-a-dash.md): `put KEY - < file` stored a dash.
+- [bug-l2082-late-import-batch.md](bug-l2082-late-import-batch.md): a stalled import woke, and set records back.
+- [bug-l2083-import-series-stuck.md](bug-l2083-import-series-stuck.md): a repeated full import reopened old changes, and one conflict ended a series.
+- [bug-w2089-listing-cut-by-an-amendment.md](bug-w2089-listing-cut-by-an-amendment.md): a listing lacked keys after an amendment, with status 0.
+- [bug-l2084-nginx-empties-a-record.md](bug-l2084-nginx-empties-a-record.md): nginx gave an empty stream a length, which got it past the guard.
+- [bug-a2341-nginx-serves-any-host.md](bug-a2341-nginx-serves-any-host.md): nginx hid the name by which a gateway knows a rebound web page.
+- [bug-h2103-nginx-rolling-restart.md](bug-h2103-nginx-rolling-restart.md): nginx shunned gateways that served, and refused long transactions.
+- [bug-a2080-cross-site-load.md](bug-a2080-cross-site-load.md): `/v1/load` lacked the guard against other sites.
+- [bug-w2085-null-if-drops-the-guard.md](bug-w2085-null-if-drops-the-guard.md): a null list was taken as an empty one.
+- [bug-l2086-full-receipts-disk-hangs.md](bug-l2086-full-receipts-disk-hangs.md): a gateway with a full disk neither exited nor answered.
+- [bug-l2087-receipts-lost-to-one-bit.md](bug-l2087-receipts-lost-to-one-bit.md): Pebble took damage for a crash, and dropped receipts.
 - [bug-w1543-account-that-no-listing-shows.md](bug-w1543-account-that-no-listing-shows.md): a key with the bytes that imports reserve could be put, and no listing or watch showed it.
 - [bug-a1700-a1702-any-state.md](bug-a1700-a1702-any-state.md): a property test over false states, and three more ways in which one convicted the server that filled from it.
 - [bug-c1703-c1704-false-state-stops-the-server.md](bug-c1703-c1704-false-state-stops-the-server.md): a malformed state root in one shard stopped the whole server that filled from it.

@@ -86,9 +86,10 @@ const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
 
 var (
-	errUntidy   = Invalid.Because("the path has a doubled slash, or a segment of dots: see that the gateway's address does not end in a slash")
-	errNoPath   = Invalid.Because("there is no such path: /v1/openapi.yaml describes those that there are").WithCode(http.StatusNotFound)
-	errReadOnly = Invalid.Because("that method is not served there: /v1/openapi.yaml says which are").WithCode(http.StatusMethodNotAllowed)
+	errOtherSite = Denied.Because("a page of another site may not post to this gateway")
+	errUntidy    = Invalid.Because("the path has a doubled slash, or a segment of dots: see that the gateway's address does not end in a slash")
+	errNoPath    = Invalid.Because("there is no such path: /v1/openapi.yaml describes those that there are").WithCode(http.StatusNotFound)
+	errReadOnly  = Invalid.Because("that method is not served there: /v1/openapi.yaml says which are").WithCode(http.StatusMethodNotAllowed)
 )
 
 func (g *Gateway) httpHandler() http.Handler {
@@ -101,8 +102,12 @@ func (g *Gateway) httpHandler() http.Handler {
 	keyed := map[string]func(http.ResponseWriter, *http.Request, []byte) *Problem{
 		KeyPath: g.serveKey, HistoryPath: g.historian.serveHistory, ReceiptsPath: g.historian.serveReceipts,
 	}
+	var otherSites http.CrossOriginProtection
 	return route(func(w http.ResponseWriter, r *http.Request) *Problem {
 		w.Header().Set("Content-Security-Policy", policy)
+		if otherSites.Check(r) != nil {
+			return errOtherSite
+		}
 		for prefix, serve := range keyed {
 			if key, ok := strings.CutPrefix(r.URL.Path, prefix); ok && (prefix == KeyPath || isRead(r)) {
 				return serve(w, r, []byte(key))

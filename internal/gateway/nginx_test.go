@@ -121,3 +121,52 @@ func TestToolsNginxRepeatsNoWrite(t *testing.T) {
 		}
 	}
 }
+
+// L2084 and A2341: nginx must not hide what a gateway's guards look at. H2103: nor refuse what a gateway would serve.
+func TestToolsNginxKeepsTheGuards(t *testing.T) {
+	t.Parallel()
+	labtest.Tool(t, "nginx")
+	u, plain := serving(t, 1)
+	own, caller, cfg := certificate(t), certificate(t), u.config(t, "c5")
+	cfg.TLS = must(front.ServerTLS(own, own, caller, cfg.Logger))
+	var fates [2]atomic.Int32
+	g, callerTLS := open(t, cfg), must(front.CallerTLS(caller, caller, own))
+	address := nginx(t, "192.0.2.11:8080", mortal(t, g, cfg.TLS, callerTLS, &fates[0]), "192.0.2.12:8080", mortal(t, g, cfg.TLS, callerTLS, &fates[1]),
+		"proxy_read_timeout 15s", fmt.Sprint("proxy_read_timeout ", patience+5*time.Second),
+		"/etc/ledgerwatch/caller.crt", caller, "/etc/ledgerwatch/caller.key", caller, "/etc/ledgerwatch/ca.crt", own)
+	send := func(method, path, host string, body io.Reader) int {
+		request := must(http.NewRequest(method, "http://"+address+path, body))
+		request.Host = host
+		got, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+		if err != nil {
+			return 0
+		}
+		defer got.Body.Close()
+		return got.StatusCode
+	}
+	const k = gateway.KeyPath + "trade"
+	eventually(t, "nginx serves", func() bool { return send("PUT", k, "localhost", strings.NewReader("EUR 100")) == 200 })
+	if code := send("PUT", k, "", io.MultiReader()); code != 400 {
+		t.Errorf("an empty stream got %d", code)
+	}
+	if code := send("PUT", k, "127.0.0.1.other.example", strings.NewReader("void")); code != 403 {
+		t.Errorf("another site's name got %d", code)
+	}
+	door{t, plain}.holds("trade", "EUR 100")
+	if code := send("PUT", k, "", strings.NewReader("")); code != 200 {
+		t.Errorf("an empty value with its length got %d", code)
+	}
+	const txn = `{"then": [{"get": "trade"}]}`
+	if code := send("POST", gateway.TxnPath, "", strings.NewReader(txn+strings.Repeat(" ", gateway.MaxTxnText-len(txn)))); code != 200 {
+		t.Errorf("the longest transaction got %d", code)
+	}
+	for i := range fates {
+		fates[i].Store(dies)
+		for range 4 {
+			if code := send("PUT", k, "", strings.NewReader("v")); code != 200 {
+				t.Errorf("with only gateway %d down, a put got %d", i, code)
+			}
+		}
+		fates[i].Store(answers)
+	}
+}

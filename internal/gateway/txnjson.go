@@ -18,11 +18,11 @@ import (
 
 // A txnText is a transaction as people and programs write it. openapi.yaml describes it as Txn.
 //
-// No field of a comparison or an action may be null, which is what a script writes for an unset variable: a floor would be lost.
+// No field may be null, which is what a script writes for an unset variable: a guard or a floor would be lost.
 type txnText struct {
-	If   []compareText `json:"if"`
-	Then []actionText  `json:"then"`
-	Else []actionText  `json:"else"`
+	If   []compareText `json:"if" strict:"nonnull"`
+	Then []actionText  `json:"then" strict:"nonnull"`
+	Else []actionText  `json:"else" strict:"nonnull"`
 }
 
 type compareText struct {

@@ -24,7 +24,8 @@ type Bounds struct {
 }
 
 // Decode decodes a file, as an editor saved it, into what v points to. Every field of its structs must have a json
-// tag, and one that is also tagged strict:"required" must be given. Elsewhere, null means the zero value.
+// tag, and one that is also tagged strict:"required" must be given. Neither that nor one tagged strict:"nonnull" may be null.
+// Elsewhere, null means the zero value.
 func Decode(file []byte, v any, bounds Bounds) error {
 	s := &scan{text: textfile.Decode(file), room: bounds}
 	if err := s.checkSyntax(); err != nil { // which also bounds the depth
@@ -138,10 +139,11 @@ func (s *scan) object(t reflect.Type) error {
 		if i < 0 {
 			return s.errorAt(at, "unknown field %s: the fields here are %s", name, strings.Join(known, ", "))
 		}
+		refusesNull := t.Field(i).Tag.Get("strict") != ""
 		if strings.HasSuffix(t.Field(i).Tag.Get("json"), ",string") {
-			return s.value(reflect.TypeFor[string](), name, slices.Contains(required, field))
+			return s.value(reflect.TypeFor[string](), name, refusesNull)
 		}
-		return s.value(t.Field(i).Type, name, slices.Contains(required, field))
+		return s.value(t.Field(i).Type, name, refusesNull)
 	})
 	if err != nil {
 		return err

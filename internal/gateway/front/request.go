@@ -72,6 +72,9 @@ func ReadBody(w http.ResponseWriter, r *http.Request, limit int, tooLarge *Probl
 	return body, nil
 }
 
+// streamedHeader is how a proxy says that a body came to it with no length.
+const streamedHeader = "Ledgerwatch-Streamed"
+
 // SeemsUnset reports whether a body is what curl sends for an unset variable or a pipe that has failed: nothing, or only the
 // end of a line, that is streamed, or is called a form or JSON.
 func SeemsUnset(r *http.Request, body []byte) bool {
@@ -79,7 +82,8 @@ func SeemsUnset(r *http.Request, body []byte) bool {
 		return false
 	}
 	kind, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")) // one that cannot be read is neither
-	return r.ContentLength < 0 || kind == "application/x-www-form-urlencoded" || kind == "application/json"
+	isStreamed := r.ContentLength < 0 || r.Header[streamedHeader] != nil
+	return isStreamed || kind == "application/x-www-form-urlencoded" || kind == "application/json"
 }
 
 // Query returns a request's parameters. Each must be one of those named, given once, and not empty.
@@ -158,11 +162,8 @@ func Condition(r *http.Request, parameters ...string) (revision uint64, has bool
 	return revision, true, nil
 }
 
-// PlainPost refuses a POST that another site's page has made a browser send, or that has a query or a header which would be ignored.
+// PlainPost refuses a POST that has a query or a header which would be ignored.
 func PlainPost(r *http.Request) *Problem {
-	if new(http.CrossOriginProtection).Check(r) != nil {
-		return Denied.Because("a page of another site may not post to this gateway")
-	}
 	for _, name := range append([]string{"If-Match", "If-None-Match"}, unhonoured...) {
 		if r.Header[name] != nil {
 			return Invalid.Because("that path does not take the header %s: all that a request asks is in its body", name)
