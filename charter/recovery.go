@@ -40,6 +40,16 @@ func (c *Charter) Recovery(s Shard, era int) *Recovery {
 // NewestRecovery returns the last recovery of a shard that the firms have signed, used or not, or nil.
 func (c *Charter) NewestRecovery(s Shard) *Recovery { return c.recoveries[s] }
 
+// Recovers reports whether the last amendment recovers any shard.
+func (c *Charter) Recovers() bool {
+	for _, r := range c.recoveries {
+		if r.Era == c.Version() {
+			return true
+		}
+	}
+	return false
+}
+
 // emptyBase is how the base of an empty ledger is written. It is a word, so that nobody gives up a shard's records by leaving a field out.
 const emptyBase = "empty"
 

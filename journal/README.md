@@ -157,6 +157,8 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Lost data (L)**
 
+- [bug-l2023-signed-before-it-was-checked.md](bug-l2023-signed-before-it-was-checked.md): `propose` and `approve` signed a `recover` that emptied a serving shard.
+- [bug-l2022-a-survivor-overruled.md](bug-l2022-a-survivor-overruled.md): the commands published a lossy `recover` over a running survivor.
 - [bug-l600-rogue-outbids-the-third-member.md](bug-l600-rogue-outbids-the-third-member.md): a rogue's longer ledger shut out the third member's, after a restart.
 - [bug-l10-receipts-and-the-clock.md](bug-l10-receipts-and-the-clock.md): kept receipts expire by the time for which their archive has been open, and never by the wall clock.
 - [bug-l220-archive-after-a-power-cut.md](bug-l220-archive-after-a-power-cut.md): its folder and its manifest were not synced in order.
@@ -210,6 +212,7 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Accountability and security (A)**
 
+- [bug-a2028-rival-successions.md](bug-a2028-rival-successions.md): `charter sign` signed rival successions with no word.
 - [bug-a1227-answer-that-is-a-retreat.md](bug-a1227-answer-that-is-a-retreat.md): one firm could make an honest follower answer a whole window behind itself.
 - [bug-a1225-claim-on-a-false-root.md](bug-a1225-claim-on-a-false-root.md): a server that had filled from a false state root could be convicted by its claim.
 - [bug-a1223-end-of-a-claim-names-a-hidden-key.md](bug-a1223-end-of-a-claim-names-a-hidden-key.md): any client could read the names of all keys that changed.

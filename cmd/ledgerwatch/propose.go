@@ -16,8 +16,14 @@ import (
 	"quayside.example/ledgerwatch/internal/keyfile"
 )
 
-func firmKeyFlag(cmd *cobra.Command) *string {
-	return cmd.Flags().String("firm-key", "", "sign with the firm's private key in this `FILE`; leave it out to use \"charter sign\" on another machine")
+// A signatory is the flags with which a command may sign as a firm.
+type signatory struct{ keyPath, insteadOf string }
+
+func signatoryFlags(cmd *cobra.Command) *signatory {
+	firm := new(signatory)
+	cmd.Flags().StringVar(&firm.keyPath, "firm-key", "", "sign with the firm's private key in this `FILE`; leave it out to use \"charter sign\" on another machine")
+	insteadOfFlag(cmd, &firm.insteadOf)
+	return firm
 }
 
 func proposeCommand() *cobra.Command {
@@ -27,9 +33,9 @@ func proposeCommand() *cobra.Command {
 The other firms find it with "charter proposals". If it now has all the signatures that it needs, publish it.
 It is safe to run this again.`,
 	}
-	firmKey := firmKeyFlag(cmd)
+	firm := signatoryFlags(cmd)
 	passOverFlag(cmd)
-	return visiting(cmd, func(v *visit, ctx context.Context) error { return v.propose(ctx, *firmKey) })
+	return visiting(cmd, func(v *visit, ctx context.Context) error { return v.propose(ctx, firm) })
 }
 
 func approveCommand() *cobra.Command {
@@ -40,7 +46,7 @@ func approveCommand() *cobra.Command {
 	}
 	var hash string
 	cli.Required(cmd, &hash, "amendment", "the `HASH` of the proposal that you have read")
-	firmKey := firmKeyFlag(cmd)
+	firm := signatoryFlags(cmd)
 	passOverFlag(cmd)
 	return visiting(cmd, func(v *visit, ctx context.Context) error {
 		list, err := v.proposals(ctx)
@@ -58,14 +64,25 @@ func approveCommand() *cobra.Command {
 		if own := withPending(c, v.draft.Pending).Pending; own != nil && c.Leaf(own) != c.Leaf(list[i].Amendment) {
 			return fmt.Errorf("another amendment is pending in the file: drop it with `ledgerwatch charter amend %s withdraw`", v.path)
 		}
-		if v.draft = withPending(c, list[i].Amendment); *firmKey == "" {
-			return save(cmd, v.path, v.draft, "")
+		if v.draft = withPending(c, list[i].Amendment); firm.keyPath != "" {
+			return v.propose(ctx, firm)
 		}
-		return v.propose(ctx, *firmKey)
+		if err := v.checkBeforeSigning(ctx, list[i].next); err != nil {
+			return err
+		}
+		return save(cmd, v.path, v.draft, "")
 	})
 }
 
-func (v *visit) propose(ctx context.Context, firmKey string) error {
+// checkBeforeSigning holds a `recover` to the checks of `publish`. Those alone would come too late: anyone can publish what the firms have signed.
+func (v *visit) checkBeforeSigning(ctx context.Context, next *charter.Charter) error {
+	if !next.Recovers() {
+		return nil
+	}
+	return checkReady(ctx, v.cmd, v.client, next)
+}
+
+func (v *visit) propose(ctx context.Context, firm *signatory) error {
 	s, a := readinessOf(v.draft), v.draft.Pending
 	switch {
 	case a == nil || a.Succession != nil:
@@ -80,8 +97,11 @@ func (v *visit) propose(ctx context.Context, firmKey string) error {
 		v.draft.Pending = nil
 		return v.publish(ctx)
 	}
-	if firmKey != "" {
-		if err := signPending(s, a, firmKey, ""); err != nil {
+	if err := v.checkBeforeSigning(ctx, s.proposed); err != nil {
+		return err
+	}
+	if firm.keyPath != "" {
+		if err := signPending(s, a, firm.keyPath, firm.insteadOf); err != nil {
 			return err
 		}
 	}
@@ -119,6 +139,7 @@ func signPending(s readiness, a *charter.Amendment, keyPath, insteadOf string) e
 type proposal struct {
 	*pending
 	Amendment *charter.Amendment `json:"amendment"`
+	next      *charter.Charter
 	text      string
 }
 
@@ -128,7 +149,7 @@ func (v *visit) proposals(ctx context.Context) ([]proposal, error) {
 	for _, a := range amendments {
 		if s := readinessOf(withPending(v.client.Charter(), a)); s.proposed != nil {
 			text := fmt.Sprintf("%sHash: %s\nSigned by: %s\n\n", describePending(s, a), s.Pending.Hash, strings.Join(s.Pending.Signed, ", "))
-			list = append(list, proposal{s.Pending, a, text})
+			list = append(list, proposal{s.Pending, a, s.proposed, text})
 		}
 	}
 	return list, errors.Join(err, v.save())

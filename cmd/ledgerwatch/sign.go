@@ -33,9 +33,8 @@ With --client-key the union is first asked whether it is ready, as "charter publ
 	cli.Required(cmd, &keyPath, "key", "the `FILE` with the firm's private key")
 	union := cmd.Flags().String("union", "", "sign only if the founding terms have this `HASH`, as show printed it when you read them")
 	amendment := cmd.Flags().String("amendment", "", "sign only the amendment that has this `HASH`")
-	// This frees a number whose proposal was abandoned. Off by default, as either amendment may then come into force. Give it only if
-	// the first can never be published. There is no gain to measure (journal/amendments.md).
-	insteadOf := cmd.Flags().String("instead-of", "", "sign although you have signed the amendment with this `HASH` under the same number")
+	var insteadOf string
+	insteadOfFlag(cmd, &insteadOf)
 	asker := &member{role: charter.Client}
 	// Asking the servers catches a number that is taken, or rules that a server lacks, before it is signed. Off by default, so that a firm's
 	// key can sign offline. Give it whenever the servers can be reached. There is no gain to measure
@@ -84,12 +83,18 @@ With --client-key the union is first asked whether it is ready, as "charter publ
 				return err
 			}
 		}
-		if err := signPending(s, d.Pending, keyPath, *insteadOf); err != nil {
+		if err := signPending(s, d.Pending, keyPath, insteadOf); err != nil {
 			return err
 		}
 		return save(cmd, args[0], d, describeOpenKeys("", s.proposed.Access())+"\n")
 	}
 	return cmd
+}
+
+func insteadOfFlag(cmd *cobra.Command, hash *string) {
+	// This frees a number whose proposal was abandoned. Off by default, as either amendment may then come into force. Give it only if
+	// the first can never be published. There is no gain to measure (journal/amendments.md).
+	cmd.Flags().StringVar(hash, "instead-of", "", "sign although you have signed the amendment with this `HASH` under the same number")
 }
 
 // recordSigning durably notes that a firm signs the last amendment of next,
@@ -105,7 +110,11 @@ func recordSigning(keyPath string, next *charter.Charter, insteadOf string) erro
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("cannot read the record of what you have signed: %w", err)
 	}
-	slot, hash, earlier := fmt.Sprintf("%s %d ", next.Union(), next.Version()), next.Hash().String(), ""
+	union := next.Union().String()
+	if next.Founding().Version() == next.Version() { // rival successions each have an identity of their own
+		union = "after-" + next.Predecessor().Union().String()
+	}
+	slot, hash, earlier := fmt.Sprintf("%s %d ", union, next.Version()), next.Hash().String(), ""
 	var kept []byte // in whole lines of UTF-8, however an editor has left the record
 	for line := range strings.Lines(string(textfile.Decode(record))) {
 		line = strings.TrimSpace(line)

@@ -9,7 +9,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/ranking"
-	"quayside.example/ledgerwatch/reference"
 )
 
 // A Disk is what one server that answers has of a shard that does not serve.
@@ -151,8 +150,7 @@ func (v *survey) lastServed(c *charter.Checker, h *ShardStatus, d Disk) *epoch.C
 func (s *Status) NeededAmendment(c *charter.Charter, gone ...charter.ID) string {
 	var args, evicted []string
 	for _, h := range s.Stopped() {
-		p := rescue{ShardStatus: h, charter: c, status: s, gone: gone}
-		p.Disks = slices.DeleteFunc(slices.Clone(h.Disks), func(d Disk) bool { return p.isGone(d.Server) })
+		p := s.rescue(c, h, gone)
 		if !p.isNeeded() {
 			continue
 		}
@@ -174,12 +172,18 @@ func (s *Status) NeededAmendment(c *charter.Charter, gone ...charter.ID) string 
 	return "recover " + strings.Join(args, " ")
 }
 
-// A rescue works out one shard's `recover`.
+// A rescue works out one shard's `recover`. The advice and the checks before signing both go by it.
 type rescue struct {
 	ShardStatus
 	charter *charter.Charter
 	status  *Status
 	gone    []charter.ID
+}
+
+func (s *Status) rescue(c *charter.Charter, h ShardStatus, gone []charter.ID) *rescue {
+	p := &rescue{ShardStatus: h, charter: c, status: s, gone: gone}
+	p.Disks = slices.DeleteFunc(slices.Clone(h.Disks), func(d Disk) bool { return p.isGone(d.Server) })
+	return p
 }
 
 func (p *rescue) isGone(id charter.ID) bool {
@@ -230,19 +234,29 @@ func (h *ShardStatus) GoesFurther(d Disk) bool {
 // survivor returns a member that can close the epoch alone, or 0. One cannot if it is stranded or nobody has the records for
 // its ledger, and should not if another disk has a receipt beyond that ledger's end.
 func (p *rescue) survivor() charter.ID {
-	var best ranking.Rank
+	best := p.newestReceipt()
+	for _, d := range p.closers() {
+		canFill := d.final > 0 && best.Era == p.Era && best.Index >= d.final || slices.ContainsFunc(p.Disks, func(d Disk) bool { return d.Full })
+		if canFill && !d.isStranded && d.State != seatFrozen && !p.isBehind(d) {
+			return d.Server
+		}
+	}
+	return 0
+}
+
+func (p *rescue) newestReceipt() (best ranking.Rank) {
 	for _, d := range p.Disks {
 		if d.State != seatFrozen && d.Receipt.Compare(best) > 0 {
 			best = d.Receipt
 		}
 	}
-	for _, d := range p.closers() {
-		canFill := d.final > 0 && best.Era == p.Era && best.Index >= d.final || slices.ContainsFunc(p.Disks, func(d Disk) bool { return d.Full })
-		if canFill && !d.isStranded && (d.end >= best.Index || best.Era < p.Era) {
-			return d.Server
-		}
-	}
-	return 0
+	return best
+}
+
+// isBehind reports whether another disk has a receipt beyond the end of this one's ledger.
+func (p *rescue) isBehind(d Disk) bool {
+	best := p.newestReceipt()
+	return d.end < best.Index && best.Era >= p.Era
 }
 
 // mayMissACopy reports whether some server has not said what it has, and is not gone. Any that was once a member may have the last copy.
@@ -300,40 +314,4 @@ func (p *rescue) toEvict() (names []string) {
 		}
 	}
 	return names
-}
-
-// CheckRecoveries returns an error if the last amendment of next names a base that would lose more than it must, by the word of servers that are not gone.
-// A shard or a base may be mistyped, and a better disk may have come back while the firms were signing.
-func (s *Status) CheckRecoveries(next *charter.Charter, gone ...charter.ID) error {
-	isHere := func(id charter.ID) bool { return !slices.Contains(gone, id) }
-	for _, h := range s.Shards {
-		r := next.Recovery(h.Shard, next.Version())
-		if r == nil || r.Survivor != 0 || r.Epoch < h.Epoch {
-			continue
-		}
-		if h.Serving && slices.ContainsFunc(h.Members[:], isHere) {
-			return fmt.Errorf("shard %d serves, and the `recover` would lose its writes", h.Shard)
-		}
-		for _, id := range h.Members {
-			isGone := !isHere(id) || next.Member(id).Standing == charter.Evicted && !s.answers(id)
-			if !isGone && !h.hasDiskOf(id) {
-				return fmt.Errorf("%s is a member of shard %d, and is not known to have lost its disk", next.Called(id), h.Shard)
-			}
-		}
-		if i := slices.IndexFunc(h.Disks, func(d Disk) bool { return d.Unshown && isHere(d.Server) }); i >= 0 {
-			return fmt.Errorf("%s has yet to show what it has of shard %d: try again", next.Called(h.Disks[i].Server), h.Shard)
-		}
-		disks := slices.DeleteFunc(slices.Clone(h.Disks), func(d Disk) bool { return d.State == seatFrozen || !isHere(d.Server) })
-		if len(disks) == 0 {
-			continue
-		}
-		best := disks[0]
-		if best.Base.Point != (reference.Point{Index: r.BaseIndex, Hash: r.BaseHash}) {
-			return fmt.Errorf("the `recover` does not begin shard %d where its best disk does, which is that of %s", h.Shard, next.Called(best.Server))
-		}
-		if err := h.CheckGathered(next, gone...); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -1,0 +1,58 @@
+package session
+
+import (
+	"fmt"
+	"slices"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// CheckRecoveries returns an error if a `recover` in the last amendment of next would lose more than it must, by the word of servers that are not gone.
+// A shard or a base may be mistyped, and a better disk may have come back while the firms were signing.
+func (s *Status) CheckRecoveries(next *charter.Charter, gone ...charter.ID) error {
+	for _, h := range s.Shards {
+		if r := next.Recovery(h.Shard, next.Version()); r != nil && r.Epoch >= h.Epoch {
+			// A server that only this amendment evicts is not gone while it answers.
+			if err := s.rescue(next.At(next.Version()-1), h, gone).check(next, r); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (p *rescue) check(next *charter.Charter, r *charter.Recovery) error {
+	switch {
+	case r.Epoch > p.Epoch: // it would lie in wait, for disks of which nothing is known yet
+		return fmt.Errorf("the `recover` ends epoch %d of shard %d, whose newest known epoch is %d", r.Epoch, p.Shard, p.Epoch)
+	case r.Survivor == 0:
+		return p.checkBase(next, reference.Point{Index: r.BaseIndex, Hash: r.BaseHash})
+	case slices.ContainsFunc(p.Disks, func(d Disk) bool { return d.Server == r.Survivor && p.isBehind(d) }):
+		return fmt.Errorf("another disk has writes of shard %d that the survivor %s lacks", p.Shard, next.Called(r.Survivor))
+	}
+	return nil
+}
+
+func (p *rescue) checkBase(next *charter.Charter, base reference.Point) error {
+	isHere := func(id charter.ID) bool { return !slices.Contains(p.gone, id) }
+	if p.Serving && slices.ContainsFunc(p.Members[:], isHere) {
+		return fmt.Errorf("shard %d serves, and the `recover` would lose its writes", p.Shard)
+	}
+	for _, id := range p.Members {
+		isGone := !isHere(id) || next.Member(id).Standing == charter.Evicted && !p.status.answers(id)
+		if !isGone && !p.hasDiskOf(id) {
+			return fmt.Errorf("%s is a member of shard %d, and is not known to have lost its disk", next.Called(id), p.Shard)
+		}
+	}
+	if i := slices.IndexFunc(p.Disks, func(d Disk) bool { return d.Unshown }); i >= 0 {
+		return fmt.Errorf("%s has yet to show what it has of shard %d: try again", next.Called(p.Disks[i].Server), p.Shard)
+	}
+	if survivor := p.survivor(); survivor != 0 {
+		return fmt.Errorf("%s has survived with every write of shard %d, and a `recover` with a base may lose some", next.Called(survivor), p.Shard)
+	}
+	if best := p.best(); best.Server != 0 && best.Base.Point != base {
+		return fmt.Errorf("the `recover` does not begin shard %d where its best disk does, which is that of %s", p.Shard, next.Called(best.Server))
+	}
+	return p.CheckGathered(next)
+}
