@@ -79,6 +79,8 @@ func (op *Op) Check() error {
 		return fmt.Errorf("%w: the key contains %q, which is reserved for imports and hidden from listings and watches", ErrInvalid, export.Reserved)
 	case op.Kind != reference.Get && op.Heads:
 		return fmt.Errorf("%w: only a get asks for the heads of a history", ErrInvalid)
+	case op.Expect != 0 && !op.If:
+		return fmt.Errorf("%w: Expect is a condition only if If is set too", ErrInvalid)
 	case op.Kind == reference.Get && op.If:
 		return fmt.Errorf("%w: only a write has a condition", ErrInvalid)
 	case op.Kind == reference.Get && op.IdempotencyKey != "":
