@@ -237,6 +237,9 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-w2085-null-if-drops-the-guard.md](bug-w2085-null-if-drops-the-guard.md): a null list was taken as an empty one.
 - [bug-l2086-full-receipts-disk-hangs.md](bug-l2086-full-receipts-disk-hangs.md): a gateway with a full disk neither exited nor answered.
 - [bug-l2087-receipts-lost-to-one-bit.md](bug-l2087-receipts-lost-to-one-bit.md): Pebble took damage for a crash, and dropped receipts.
+- [bug-l2010-paused-gateway-pays-again.md](bug-l2010-paused-gateway-pays-again.md): requests waited in a paused gateway's kernel until their idempotency keys had lapsed.
+- [bug-w2088-unavailable-but-applied.md](bug-w2088-unavailable-but-applied.md): gRPC gives a broken connection the code of a refusal.
+- [bug-l2342-expect-with-no-if.md](bug-l2342-expect-with-no-if.md): the Go client ignored a revision that was meant as a condition.
 - [bug-w1543-account-that-no-listing-shows.md](bug-w1543-account-that-no-listing-shows.md): a key with the bytes that imports reserve could be put, and no listing or watch showed it.
 - [bug-a1700-a1702-any-state.md](bug-a1700-a1702-any-state.md): a property test over false states, and three more ways in which one convicted the server that filled from it.
 - [bug-c1703-c1704-false-state-stops-the-server.md](bug-c1703-c1704-false-state-stops-the-server.md): a malformed state root in one shard stopped the whole server that filled from it.

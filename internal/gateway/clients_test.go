@@ -32,9 +32,10 @@ func TestToolsNodesEtcdClient(t *testing.T) {
 	runTool(t, "", "node", "testdata/client.js", g.EtcdAddress())
 }
 
+const python = "/usr/bin/python3" // the one that sees Debian's packages
+
 func TestToolsPythonsEtcdClient(t *testing.T) {
 	t.Parallel()
-	const python = "/usr/bin/python3" // the one that sees Debian's packages
 	needLibrary(t, python, "-c", "import etcd3")
 	u, g := serving(t, 4)
 	host, port, _ := net.SplitHostPort(g.EtcdAddress())

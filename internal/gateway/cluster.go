@@ -33,7 +33,7 @@ func (r *rpc) memberList(*pb.MemberListRequest) error {
 
 // endpointStatus gives no revision, since each shard has its own clock.
 func (r *rpc) endpointStatus(*pb.StatusRequest) error {
-	go func() {
+	r.Go(func() {
 		polled, shards := r.client.Status(), r.charter().Shards()
 		response := &pb.StatusResponse{Header: r.header(0), Version: version.Version, Leader: uint64(r.self.ID)}
 		for _, s := range polled.Servers {
@@ -45,7 +45,7 @@ func (r *rpc) endpointStatus(*pb.StatusRequest) error {
 			response.Errors = []string{fmt.Sprintf("%d of %d shards do not serve: see `ledgerwatch status`", shards-n, shards)}
 		}
 		r.End(response, nil)
-	}()
+	})
 	return nil
 }
 

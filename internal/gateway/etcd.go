@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -63,7 +64,7 @@ func (g *Gateway) etcdServer() *grpcserver.Server {
 		},
 		Streams:  map[string]func(context.Context, *grpcserver.Stream) error{pb.Watch_Watch_FullMethodName: g.serveWatches},
 		Metadata: []string{ReceiptMetadata, IdempotencyMetadata}, Page: front.EtcdPages(g.lookout.ailment),
-		Unknown: unknownMethod, InDoubt: inDoubt, Handshake: front.GreetTimeout, MaxRequest: maxMessage, MaxCalls: maxStreams,
+		Logger: g.cfg.Logger, Unknown: unknownMethod, InDoubt: inDoubt, Handshake: front.GreetTimeout, MaxRequest: maxMessage, MaxCalls: maxStreams,
 	}
 }
 
@@ -158,7 +159,7 @@ func statusOf(problem *Problem) error {
 	case errors.Is(problem, errFuture):
 		return rpctypes.ErrGRPCFutureRev
 	}
-	return status.Error(codeOf[problem.Outcome], problem.Reason)
+	return status.Error(cmp.Or(codeOf[problem.Outcome], codes.FailedPrecondition), problem.Reason) // zero would be OK
 }
 
 // perform starts an operation. A problem ends the call, and a result is left to then.

@@ -74,13 +74,13 @@ func (r *rpc) list(q *pb.RangeRequest) error {
 	if err := checkRange(q); err != nil {
 		return err
 	}
-	go func() {
+	r.Go(func() {
 		if response, problem := r.gather(q); problem != nil {
 			r.fail(problem)
 		} else {
 			r.End(response, nil)
 		}
-	}()
+	})
 	return nil
 }
 

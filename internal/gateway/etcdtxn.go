@@ -28,11 +28,11 @@ func (r *rpc) txn(q *pb.TxnRequest) error {
 	case !slices.ContainsFunc(q.Success, readsThePast) && !slices.ContainsFunc(q.Failure, readsThePast):
 		return r.transact(q, func(a *pb.TxnResponse) proto.Message { return a })
 	}
-	go func() {
+	r.Go(func() {
 		if err := r.transactWithThePast(q); err != nil {
 			r.End(nil, err)
 		}
-	}()
+	})
 	return nil
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway/grpcserver"
+	"quayside.example/ledgerwatch/internal/gateway/rescue"
 )
 
 const (
@@ -111,6 +112,7 @@ func (s *watchStream) create(ctx context.Context, q *pb.WatchCreateRequest) erro
 		defer close(w.ended)
 		defer s.watches.Delete(w.id)
 		defer w.cancel(nil)
+		defer rescue.By(s.cfg.Logger, func() { s.fail(status.Error(codes.Internal, errBug.Reason)) })
 		if err := w.end(s.feeds.Watch(ctx, f, s.Account(), s.cfg.Timeout, w.deliver)); err != nil {
 			s.fail(err)
 		}

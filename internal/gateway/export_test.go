@@ -3,7 +3,26 @@ package gateway
 import (
 	"maps"
 	"slices"
+
+	"quayside.example/ledgerwatch/client"
 )
 
 // Routes returns the router's patterns.
 func (g *Gateway) Routes() []string { return slices.Collect(maps.Keys(g.routes())) }
+
+// ForgetCounters plants a bug: the ending of every operation and transaction then panics. It comes before Run.
+func (g *Gateway) ForgetCounters() { clear(g.metrics.operations[:]) }
+
+// Count counts an outcome for each door and each kind of operation.
+func (g *Gateway) Count(o Outcome) {
+	for by := range doorNames {
+		g.metrics.observeRange(door(by), o)
+		for kind, name := range opNames {
+			if name != "" {
+				g.metrics.observe(door(by), client.Kind(kind), o, 0)
+			}
+		}
+	}
+}
+
+var StatusOf = statusOf

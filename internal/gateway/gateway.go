@@ -46,6 +46,8 @@ type Config struct {
 	// Archive, if set, gets the receipt of every write. Its owner closes it after [Gateway.Run].
 	Archive Archive
 	Logger  *slog.Logger
+	// Now is as in [front.Config].
+	Now func() time.Time
 }
 
 // A Gateway has its doors open, and answers at them once it runs.
@@ -81,7 +83,7 @@ func Open(cfg Config) (*Gateway, error) {
 	}
 	var err error
 	g.doors, err = front.Open(front.Config{
-		Etcd: cmp.Or(cfg.Etcd, DefaultEtcd), HTTP: cmp.Or(cfg.HTTP, DefaultHTTP), TLS: cfg.TLS, Timeout: cfg.Timeout, Logger: cfg.Logger,
+		Etcd: cmp.Or(cfg.Etcd, DefaultEtcd), HTTP: cmp.Or(cfg.HTTP, DefaultHTTP), TLS: cfg.TLS, Timeout: cfg.Timeout, Logger: cfg.Logger, Now: cfg.Now,
 	})
 	if err != nil {
 		return nil, err

@@ -1,15 +1,16 @@
 package gateway
 
 import (
-	"context"
 	"encoding/base64"
 	"fmt"
 	"net/http"
+	"sync"
 	"time"
 
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/gateway/front"
+	"quayside.example/ledgerwatch/internal/gateway/share"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -48,7 +49,7 @@ func (g *Gateway) serveKey(w http.ResponseWriter, r *http.Request, key []byte) *
 	if problem != nil {
 		return problem
 	}
-	c := g.webCall(r)
+	c := g.webCall(w, r)
 	if r.URL.RawQuery != "" {
 		return g.serveOld(w, r, op)
 	} else if op.Kind == client.Get {
@@ -165,14 +166,20 @@ func describe(h http.Header, result *client.Result) {
 	}
 }
 
-// webCaller is whoever sent an HTTP request.
-type webCaller struct{ context.Context }
-
-func (w webCaller) Gone() bool { return w.Err() != nil }
-
-func (g *Gateway) webCall(r *http.Request) *call {
-	return &call{Gateway: g, door: httpDoor, caller: webCaller{r.Context()}, deadline: g.deadlineFor(time.Time{})}
+func (g *Gateway) webCall(w http.ResponseWriter, r *http.Request) *call {
+	return &call{Gateway: g, door: httpDoor, caller: &webCaller{w: w, r: r}, deadline: g.deadlineFor(time.Time{})}
 }
+
+// A webCaller is the [caller] of an HTTP request.
+type webCaller struct {
+	w       http.ResponseWriter
+	r       *http.Request
+	closing sync.Once // a batch has many operations at once
+}
+
+func (c *webCaller) Gone() bool           { return c.r.Context().Err() != nil }
+func (c *webCaller) Account() *share.Conn { return front.Account(c.w) }
+func (c *webCaller) Reconnect()           { c.closing.Do(func() { c.w.Header().Set("Connection", "close") }) }
 
 func (c *call) do(op client.Op) (*client.Result, *Problem) {
 	return await(func(then func(*client.Result, *Problem)) { c.start(op, then) })

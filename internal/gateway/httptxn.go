@@ -49,7 +49,7 @@ func (g *Gateway) serveTxn(w http.ResponseWriter, r *http.Request) *Problem {
 	if problem != nil {
 		return problem
 	}
-	c := g.webCall(r)
+	c := g.webCall(w, r)
 	result, problem := await(func(then func(*client.TxnResult, *Problem)) { c.startTxn(txn, then) })
 	if problem != nil {
 		return problem

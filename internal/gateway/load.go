@@ -11,6 +11,7 @@ import (
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/gateway/front"
+	"quayside.example/ledgerwatch/internal/gateway/rescue"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -89,7 +90,7 @@ func (g *Gateway) serveLoad(w http.ResponseWriter, r *http.Request) *Problem {
 	if !front.Hold(w, len(items)*callBytes) {
 		return front.ErrCrowded
 	}
-	c := &loading{g.webCall(r), replace, []byte(query.Get("bookmark")), query.Get("holds")}
+	c := &loading{g.webCall(w, r), replace, []byte(query.Get("bookmark")), query.Get("holds")}
 	fates, problem := c.createAll(items)
 	if problem == nil {
 		problem = c.reconcileAll(items, fates)
@@ -138,6 +139,7 @@ func (c *loading) reconcileAll(items []Item, fates []Fate) *Problem {
 	var readers sync.WaitGroup
 	for r := range problems {
 		readers.Go(func() {
+			defer rescue.By(c.cfg.Logger, func() { problems[r] = errBug })
 			for i := r; i < len(items) && problems[r] == nil; i += len(problems) {
 				if fates[i] == Differs {
 					fates[i], problems[r] = c.reconcile(&items[i])

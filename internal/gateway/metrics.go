@@ -11,6 +11,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/gateway/front"
 	"quayside.example/ledgerwatch/internal/gateway/share"
 )
 
@@ -43,7 +44,7 @@ func newMetrics(g *Gateway) *metrics {
 		m.seconds[kind] = seconds.WithLabelValues(opNames[kind])
 		for door, name := range doorNames {
 			m.operations[door][kind] = map[Outcome]prometheus.Counter{}
-			for _, outcome := range outcomes {
+			for outcome := range front.Outcomes() {
 				m.operations[door][kind][outcome] = operations.WithLabelValues(name, opNames[kind], string(outcome))
 			}
 		}

@@ -7,6 +7,8 @@ import (
 
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway/front"
+	"quayside.example/ledgerwatch/internal/gateway/rescue"
+	"quayside.example/ledgerwatch/internal/gateway/share"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -31,18 +33,18 @@ const (
 	Compacted = front.Compacted
 )
 
-var outcomes = []Outcome{OK, Absent, Conflict, Short, Invalid, Denied, Refused, Unknown}
-
 var (
 	errNoKey   = Invalid.Because("the key is empty: give one of 1 to %d bytes", reference.MaxKey)
 	errLongKey = Invalid.Because("the key is too long: the limit is %d bytes (1 KiB), so shorten it or use its hash", reference.MaxKey).
 			WithCode(http.StatusRequestURITooLong)
 	errBigValue = Invalid.Because("the value is too large: the limit is %d bytes (1 MiB), so split it over several keys", reference.MaxValue).
 			WithCode(http.StatusRequestEntityTooLarge)
-	errReused = Invalid.Because("%v", client.ErrReused).WithCode(http.StatusUnprocessableEntity)
-	errFuture = Invalid.Because("that revision is in the future: give one that a write, a listing or a snapshot has returned")
-	errBehind = Refused.Because("%v; it is safe to send again", session.ErrBehind)
-	errLate   = Refused.Because("%v (its time ran out before it was sent); it is safe to send again", client.ErrRefused)
+	errReused    = Invalid.Because("%v", client.ErrReused).WithCode(http.StatusUnprocessableEntity)
+	errFuture    = Invalid.Because("that revision is in the future: give one that a write, a listing or a snapshot has returned")
+	errBehind    = Refused.Because("%v; it is safe to send again", session.ErrBehind)
+	errLate      = Refused.Because("%v (its time ran out before it was sent); it is safe to send again", client.ErrRefused)
+	errOverslept = Refused.Because("%v (the gateway was paused while this connection was open, so the request may be old); it is safe to send again", client.ErrRefused)
+	errBug       = Unknown.Because("outcome unknown: a bug has failed the call, and the gateway logs it")
 )
 
 // A door is a way in to the gateway.
@@ -53,11 +55,19 @@ const (
 	httpDoor
 )
 
+// A caller is whoever sent a request.
+type caller interface {
+	Gone() bool
+	Account() *share.Conn
+	// Reconnect has it make its later calls on a new connection.
+	Reconnect()
+}
+
 // A call is one request at a door. It may take several operations.
 type call struct {
 	*Gateway
 	door     door
-	caller   interface{ Gone() bool }
+	caller   caller
 	deadline time.Time
 }
 
@@ -85,6 +95,7 @@ func (g *Gateway) timeoutFor(givesUp time.Time) time.Duration {
 func (c *call) start(op client.Op, then ending) {
 	kind, began := op.Kind, time.Now()
 	end := func(result *client.Result, problem *Problem) {
+		defer rescue.By(c.cfg.Logger, func() { then(nil, errBug) })
 		took := time.Since(began)
 		c.metrics.observe(c.door, kind, outcomeOf(kind, result, problem), took)
 		c.history.observe(kind, problem, took)
@@ -114,10 +125,23 @@ func (c *call) probe(key []byte, send func(), fail func(*Problem)) {
 	})
 }
 
-func (c *call) send(op client.Op, then ending) {
+// timeToSend returns the time that is left for an operation or a transaction, or why that must not be sent.
+func (c *call) timeToSend(writes bool) (time.Duration, *Problem) {
 	timeout := time.Until(c.deadline)
-	if timeout <= 0 || c.caller.Gone() {
-		then(nil, errLate)
+	switch {
+	case timeout <= 0 || c.caller.Gone():
+		return 0, errLate
+	case writes && front.PredatesAPause(c.caller.Account()):
+		c.caller.Reconnect()
+		return 0, errOverslept
+	}
+	return timeout, nil
+}
+
+func (c *call) send(op client.Op, then ending) {
+	timeout, problem := c.timeToSend(op.Kind != client.Get)
+	if problem != nil {
+		then(nil, problem)
 		return
 	}
 	if c.door == httpDoor && c.client.Shed(timeout) {
@@ -129,6 +153,7 @@ func (c *call) send(op client.Op, then ending) {
 	}
 	kind, isIdempotent := op.Kind, op.IdempotencyKey != ""
 	c.client.Start(op, timeout, func(result *client.Result, err error) {
+		defer rescue.By(c.cfg.Logger, func() { then(nil, errBug) })
 		if err != nil {
 			then(nil, explain(kind, isIdempotent, err))
 		} else {

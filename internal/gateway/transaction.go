@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/gateway/rescue"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -20,6 +21,7 @@ func (c *call) startTxn(txn client.Txn, then func(*client.TxnResult, *Problem)) 
 		kind = txnKind
 	}
 	end := func(result *client.TxnResult, problem *Problem) {
+		defer rescue.By(c.cfg.Logger, func() { then(nil, errBug) })
 		took := time.Since(began)
 		c.metrics.observe(c.door, txnKind, txnOutcome(result, problem), took)
 		c.history.observe(kind, problem, took)
@@ -50,12 +52,13 @@ func (c *call) sendTxn(txn client.Txn, keys [][]byte, then func(*client.TxnResul
 		c.probe(keys[0], func() { c.sendTxn(txn, keys[1:], then) }, fail)
 		return
 	}
-	timeout := time.Until(c.deadline)
-	if timeout <= 0 || c.caller.Gone() {
-		fail(errLate)
+	timeout, problem := c.timeToSend(txn.Writes())
+	if problem != nil {
+		fail(problem)
 		return
 	}
 	c.client.StartTxn(txn, timeout, func(result *client.TxnResult, err error) {
+		defer rescue.By(c.cfg.Logger, func() { fail(errBug) })
 		switch {
 		case err != nil:
 			fail(explainTxn(&txn, err))

@@ -1,6 +1,6 @@
 // Package front is the side of a gateway that faces its callers, and knows nothing of the store.
 // It listens at the two doors (listen.go), checks and renews certificates (tls.go), holds each
-// caller to its share (admit.go, exchange.go), and reads requests strictly (request.go).
+// caller to its share (admit.go, exchange.go), reads requests strictly (request.go), and knows those that may be old (pauses.go).
 //
 // Whoever reaches a gateway acts as its client. So it listens on loopback only,
 // unless its callers must show a certificate.
@@ -23,7 +23,6 @@ import (
 
 	"quayside.example/ledgerwatch/internal/gateway/grpcserver"
 	"quayside.example/ledgerwatch/internal/gateway/share"
-	"quayside.example/ledgerwatch/internal/tuning"
 )
 
 const (
@@ -53,6 +52,8 @@ type Config struct {
 	// as many as the process may open files.
 	Pool   *share.Pool
 	Logger *slog.Logger
+	// Now is the clock by which pauses are noticed. If it is nil, that is [time.Now].
+	Now func() time.Time
 }
 
 // Doors are the two addresses of a gateway.
@@ -77,7 +78,11 @@ func Open(cfg Config) (*Doors, error) {
 	if err != nil {
 		return nil, errors.Join(err, etcd.Close())
 	}
-	return &Doors{cfg: cfg, etcd: tuning.Listener{Listener: etcd}, http: tuning.Listener{Listener: web}}, nil
+	if cfg.Now == nil {
+		cfg.Now = time.Now
+	}
+	paused := &pauses{now: cfg.Now, awake: cfg.Now()}
+	return &Doors{cfg: cfg, etcd: &datingListener{TCPListener: etcd, pauses: paused}, http: &datingListener{TCPListener: web, pauses: paused}}, nil
 }
 
 // Close gives back the addresses of doors that will not serve.

@@ -11,7 +11,7 @@ import (
 )
 
 // listen claims the address of a door. Unless callers must show a certificate, that has to be on loopback.
-func listen(door, address string, secure bool) (_ net.Listener, err error) {
+func listen(door, address string, secure bool) (_ *net.TCPListener, err error) {
 	if strings.HasSuffix(address, ":") { // Go would pick any port
 		return nil, fmt.Errorf("cannot listen for %s: address %s has no port after the colon; write it as host:port", door, address)
 	}
@@ -27,7 +27,7 @@ func listen(door, address string, secure bool) (_ net.Listener, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot listen for %s: %w; choose a free host:port of this machine, or stop whatever holds this one", door, err)
 	}
-	return l, nil
+	return l.(*net.TCPListener), nil
 }
 
 var errHost = Invalid.Because("without TLS only loopback names are served: call this address as localhost or 127.0.0.1").WithCode(http.StatusForbidden)

@@ -3,6 +3,8 @@ package front
 import (
 	"cmp"
 	"fmt"
+	"iter"
+	"maps"
 	"net/http"
 )
 
@@ -22,7 +24,11 @@ const (
 	Compacted Outcome = "compacted" // the revision is too old to be read
 )
 
+// Outcomes returns them all.
+func Outcomes() iter.Seq[Outcome] { return maps.Keys(usualCodes) }
+
 var usualCodes = map[Outcome]int{
+	OK: http.StatusOK, Short: http.StatusConflict,
 	Absent: http.StatusNotFound, Conflict: http.StatusPreconditionFailed, Invalid: http.StatusBadRequest,
 	Denied: http.StatusForbidden, Refused: http.StatusServiceUnavailable, Unknown: http.StatusGatewayTimeout, Compacted: http.StatusGone,
 }

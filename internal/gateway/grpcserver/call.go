@@ -8,9 +8,12 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"quayside.example/ledgerwatch/internal/gateway/rescue"
+	"quayside.example/ledgerwatch/internal/gateway/share"
 )
 
-// A Call is one request, which must be ended once, from any goroutine.
+// A Call is one request, which must be ended, from any goroutine. Only its first ending counts.
 type Call struct {
 	// Request is the encoded message. It is good only until the handler returns.
 	Request []byte
@@ -25,6 +28,7 @@ type Call struct {
 	stream   *Stream // in place of handle
 	gzip     bool    // the caller may compress its request
 	gone     atomic.Bool
+	ended    atomic.Bool
 	metadata []hpack.HeaderField
 	trailer  []hpack.HeaderField
 
@@ -43,6 +47,12 @@ type Call struct {
 
 // Gone reports whether the caller has given up, or its connection has ended.
 func (c *Call) Gone() bool { return c.gone.Load() }
+
+// Account returns the share of the call's caller.
+func (c *Call) Account() *share.Conn { return c.conn.account }
+
+// Reconnect has the caller make its later calls on a new connection. This one's streams end, and its other calls finish.
+func (c *Call) Reconnect() { c.conn.drain() }
 
 // Metadata returns the different values of a header that the server's Metadata names.
 func (c *Call) Metadata(name string) (values []string) {
@@ -83,12 +93,26 @@ func (c *Call) release() {
 }
 
 // carriedOut returns the error for a call that has had its effect, and so must not be repeated.
-func (c *Call) carriedOut(but string) error {
+func (c *Call) carriedOut(but string) error { return c.inDoubt("the call was carried out, but " + but) }
+
+func (c *Call) inDoubt(reason string) error {
 	code := codes.Unknown
 	if c.conn.InDoubt != nil {
 		code = c.conn.InDoubt(c)
 	}
-	return status.Error(code, "the call was carried out, but "+but)
+	return status.Error(code, reason)
+}
+
+// Go goes on with the call on a goroutine of its own.
+func (c *Call) Go(handle func()) {
+	go func() {
+		defer rescue.By(c.conn.Logger, c.abort)
+		handle()
+	}()
+}
+
+func (c *Call) abort() {
+	c.End(nil, c.inDoubt("outcome unknown: a bug has failed the call, and the gateway logs it"))
 }
 
 // largeReply is the size above which End encodes a reply itself. The writer would hold the connection's lock for too long.
@@ -97,8 +121,11 @@ const largeReply = 2 << 20
 // End answers with a reply that must not change afterwards, or a status error, or
 // the one and then the other. It never waits for the caller.
 func (c *Call) End(reply proto.Message, err error) {
-	conn, e := c.conn, ending{c, reply, err}
-	if size := proto.Size(reply); size > frameSize { // MaxCalls bounds the small ones
+	conn, e, size := c.conn, ending{c, reply, err}, proto.Size(reply)
+	if c.ended.Swap(true) {
+		return
+	}
+	if size > frameSize { // MaxCalls bounds the small ones
 		if e.small = nil; !c.keepLarge(reply, size) {
 			e.err = c.carriedOut("too many replies are unread to keep this one: make fewer calls at once")
 		}

@@ -35,10 +35,11 @@ const (
 // A conn is a caller's connection.
 type conn struct {
 	*Server
-	socket  net.Conn
-	account *share.Conn
-	wake    chan struct{}  // for the writer
-	streams sync.WaitGroup // their handlers
+	socket   net.Conn
+	account  *share.Conn
+	wake     chan struct{}  // for the writer
+	streams  sync.WaitGroup // their handlers
+	patience time.Duration  // for the calls under way, once it drains
 	reader
 
 	// Calls end under a lock of their own, since the reader and the writer hold mu for long, and one goroutine ends all connections' calls.
@@ -92,14 +93,14 @@ func signal(waiter chan<- struct{}) {
 	}
 }
 
-var errStopping = status.Error(codes.Unavailable, "the server is stopping")
+var errStopping = status.Error(codes.Unavailable, "the server is closing this connection")
 
 // drain tells the caller which calls will still be answered. It may safely make the
 // others elsewhere.
-func (c *conn) drain(patience time.Duration) {
+func (c *conn) drain() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.ended {
+	if !c.ended && !c.draining {
 		c.draining = true
 		for _, call := range c.open {
 			if call.stream != nil {
@@ -107,7 +108,7 @@ func (c *conn) drain(patience time.Duration) {
 			}
 		}
 		_ = c.to.WriteGoAway(c.last, http2.ErrCodeNo, nil)
-		_ = c.socket.SetDeadline(time.Now().Add(patience))
+		_ = c.socket.SetDeadline(time.Now().Add(c.patience))
 		signal(c.wake)
 	}
 }

@@ -22,10 +22,12 @@ func (p Page) For(method string) Page {
 	return p
 }
 
-// servePage runs on a goroutine of its own.
+// servePage answers on a goroutine of its own.
 func (c *conn) servePage(call *Call, method, target string) {
-	call.page = new(c.Page(target).For(method))
-	call.End(nil, nil)
+	call.Go(func() {
+		call.page = new(c.Page(target).For(method))
+		call.End(nil, nil)
+	})
 }
 
 // beginPage writes a page's headers, and leaves its body to be sent like any reply.

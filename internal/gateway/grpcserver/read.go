@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quayside.example/ledgerwatch/internal/gateway/rescue"
 	"quayside.example/ledgerwatch/internal/gateway/share"
 )
 
@@ -101,6 +102,7 @@ func (c *conn) read() error {
 // dispatch gives a call to its handler. The request still has its prefix.
 func (c *conn) dispatch(call *Call) {
 	defer func() { call.Request = nil }()
+	defer rescue.By(c.Logger, call.abort)
 	var err error
 	if call.Request, err = c.inflater.open(call.Request, c.MaxRequest); err != nil {
 		call.End(nil, err)
@@ -219,7 +221,7 @@ func (c *conn) begin(id uint32, h *heading) {
 		c.fail(call, errCrowded)
 	case h.method != "POST" || !strings.HasPrefix(h.contentType, contentType):
 		c.takeInHand(call)
-		go c.servePage(call, h.method, h.path)
+		c.servePage(call, h.method, h.path)
 	case call.handle == nil && c.Streams[h.path] != nil:
 		c.openStream(call, c.Streams[h.path])
 	case call.handle == nil:

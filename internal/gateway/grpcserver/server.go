@@ -8,6 +8,7 @@ package grpcserver
 
 import (
 	"context"
+	"log/slog"
 	"net"
 	"sync"
 	"time"
@@ -16,6 +17,10 @@ import (
 
 	"quayside.example/ledgerwatch/internal/gateway/share"
 )
+
+// OutcomeTrailer is "refused" in a call that the server has ended as Unavailable. A caller's library gives that code
+// to a broken connection too, and then the call may have had its effect.
+const OutcomeTrailer = "ledgerwatch-outcome"
 
 // A Server answers calls. Its fields are set before it serves.
 type Server struct {
@@ -34,6 +39,8 @@ type Server struct {
 	// InDoubt returns the code for a call that was carried out, but whose reply cannot be sent. The caller's
 	// library must not repeat a call on it. If it is nil the code is Unknown.
 	InDoubt func(*Call) codes.Code
+	// Logger hears of a handler's panic, which fails only its call.
+	Logger *slog.Logger
 	// Handshake is how long a caller has to introduce itself.
 	Handshake time.Duration
 	// MaxRequest bounds a request's bytes, and MaxCalls those under way on a connection.
@@ -50,7 +57,8 @@ func (s *Server) Serve(ctx context.Context, socket net.Conn, account *share.Conn
 	if !abort() || err != nil {
 		return
 	}
-	defer context.AfterFunc(ctx, func() { c.drain(patience) })()
+	c.patience = patience
+	defer context.AfterFunc(ctx, c.drain)()
 	var writer sync.WaitGroup
 	writer.Go(c.write)
 	c.hangUp(c.read())

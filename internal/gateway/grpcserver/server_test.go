@@ -47,11 +47,13 @@ func newFixture() *fixture {
 	}
 	f.Server = &Server{
 		Methods: map[string]func(*Call){
-			"/t/Echo": echo,
-			"/t/Fail": func(c *Call) { c.End(nil, status.Error(codes.Aborted, string(c.Request[2:]))) },
-			"/t/Hold": func(c *Call) { f.held <- c },
+			"/t/Echo":    echo,
+			"/t/Fail":    func(c *Call) { c.End(nil, status.Error(codes.Aborted, string(c.Request[2:]))) },
+			"/t/Bug":     func(*Call) { panic("planted") },
+			"/t/LateBug": func(c *Call) { c.Go(func() { panic("planted") }) },
+			"/t/Hold":    func(c *Call) { f.held <- c },
 		},
-		Streams:   map[string]func(context.Context, *Stream) error{"/t/Echoes": echoAll},
+		Streams:   map[string]func(context.Context, *Stream) error{"/t/Echoes": echoAll, "/t/Bugs": func(context.Context, *Stream) error { panic("planted") }},
 		Unknown:   func(path string) error { return status.Error(codes.Unimplemented, path) },
 		Handshake: patience, MaxRequest: maxRequest, MaxCalls: maxCalls,
 		Page: func(string) Page { return Page{Code: http.StatusNotFound} },
@@ -220,5 +222,16 @@ func TestAnotherClient(t *testing.T) {
 		if outcome != c.outcome || err != nil || outcome == "200 0" && !bytes.Equal(body, c.body) {
 			t.Errorf("%s: %q with %d bytes (%v), want %q", name, outcome, len(body), err, c.outcome)
 		}
+	}
+}
+
+// C2006
+func TestAHandlersPanicFailsOnlyItsCall(t *testing.T) {
+	c := start(t).dial(t)
+	for _, method := range []string{"Bug", "LateBug", "Bugs"} {
+		if _, err := invoke(t.Context(), c, method, nil); status.Code(err) != codes.Unknown {
+			t.Errorf("%s gave %v", method, err)
+		}
+		must(invoke(t.Context(), c, "Echo", nil))
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"quayside.example/ledgerwatch/internal/gateway/rescue"
 	"quayside.example/ledgerwatch/internal/gateway/share"
 )
 
@@ -30,11 +31,14 @@ func (c *conn) openStream(call *Call, serve func(context.Context, *Stream) error
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	call.stream = s
 	c.takeInHand(call)
-	c.streams.Go(func() { call.End(nil, serve(s.ctx, s)) })
+	c.streams.Go(func() {
+		defer rescue.By(c.Logger, call.abort)
+		call.End(nil, serve(s.ctx, s))
+	})
 }
 
 // Account returns the share of the stream's caller.
-func (s *Stream) Account() *share.Conn { return s.call.conn.account }
+func (s *Stream) Account() *share.Conn { return s.call.Account() }
 
 // takeIn keeps part of the requests for Receive, if the caller has room for it.
 func (s *Stream) takeIn(part []byte) {

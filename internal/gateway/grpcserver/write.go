@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
 
@@ -181,6 +182,9 @@ func (c *conn) conclude(call *Call, err error) {
 		s := status.Convert(err)
 		c.header("grpc-status", strconv.Itoa(int(s.Code())))
 		c.header("grpc-message", escape(s.Message()))
+		if s.Code() == codes.Unavailable {
+			c.header(OutcomeTrailer, "refused")
+		}
 	}
 	for _, f := range call.trailer {
 		_ = c.encoder.WriteField(f)
