@@ -23,7 +23,7 @@ import (
 // An Audit is the result, or the progress so far, of replaying the ledger that a server retains for one shard.
 type Audit struct {
 	// Verdict is "clean", "proof" or "open", and empty until the audit ends. It is "none" if
-	// nothing could be replayed, or not the receipt's own entry, or if Unproven is set.
+	// nothing could be replayed, or not the receipt's own entry, or if Unproven or Result is set.
 	Verdict string        `json:"verdict"`
 	File    []byte        `json:"-"`      // the proof, or the open challenge
 	Server  string        `json:"server"` // that was audited, or that File is about
@@ -35,6 +35,9 @@ type Audit struct {
 	Lost     bool `json:"lost"`     // the server did not supply some later part
 	// Unproven is the index of an entry whose receipt is wrong, if that convicts nobody.
 	Unproven uint64 `json:"unproven_entry,omitempty"`
+	// Result is "false" if the key's history shows that a write's receipt has the result of another write, as rules before 4 allow.
+	// It is "unconfirmed" if it may have, and the history is no longer kept.
+	Result string `json:"result,omitempty"`
 	// Others are the audits of a transaction's other shards. None has a graver verdict than this one.
 	Others []Audit `json:"others,omitempty"`
 }
@@ -62,6 +65,11 @@ func (c *Client) AuditReceipt(ctx context.Context, receiptFile []byte, progress 
 		a := &auditor{client: c, server: firstToRun(&f.Vouches).By.Seal.Server, progress: progress, read: read}
 		if _, err := a.run(ctx, f.Epoch.Shard, &f.Vouches); err != nil {
 			return nil, err
+		}
+		if p, ok := item.(*evidence.Receipt); ok && a.Verdict != "proof" {
+			if err := a.confirm(ctx, p); err != nil {
+				return nil, fmt.Errorf("the audit did not finish: %w", err)
+			}
 		}
 		if audits = append(audits, a.Audit); a.Verdict == "proof" {
 			break
@@ -126,6 +134,7 @@ type auditor struct {
 	read     *reference.Request   // that the receipt answers, if it is a direct one
 	limit    int                  // on those
 	reached  reference.Checkpoint // the newest that the replay has worked out
+	recalled bool                 // the last entry that was replayed has [reference.Outcome.Recalled] results
 }
 
 var errSilent = errors.New("the server supplies no ledger")
@@ -206,12 +215,48 @@ func (a *auditor) bearOut(ctx context.Context, receipt *epoch.Vouches) error {
 	return nil
 }
 
+// confirm holds a write's result against its key's history, unless the rules or the replay have shown that it is that write's own.
+func (a *auditor) confirm(ctx context.Context, p *evidence.Receipt) error {
+	result, err := reference.ParseResult(p.Result)
+	if err != nil || !p.MayBeAnothers(result) || !result.Status.Succeeded() || a.Verdict == "clean" && !a.recalled {
+		return err
+	}
+	switch v, err := a.client.versionAt(ctx, p.Request.Key, uint64(result.Clock)); {
+	case errors.Is(err, ErrNotKept):
+		a.Result = "unconfirmed"
+	case err != nil:
+		return err
+	case !audit.IsTrueOf(&p.Request, result, v):
+		a.Result = "false"
+	}
+	if a.Result != "" && a.Verdict == "clean" {
+		a.Verdict = "none"
+	}
+	return nil
+}
+
+// versionAt returns the version that a key had at a revision, or nil if it had none yet.
+func (c *Client) versionAt(ctx context.Context, key []byte, revision uint64) (*reference.Version, error) {
+	for options := (HistoryOptions{}); ; {
+		page, err := c.History(ctx, key, options)
+		if err != nil {
+			return nil, err
+		}
+		if i := slices.IndexFunc(page.Versions, func(v *reference.Version) bool { return v.Revision <= revision }); i >= 0 {
+			return page.Versions[i], nil
+		}
+		if options.From = page.Next(); options.From.Revision == 0 {
+			return nil, nil
+		}
+	}
+}
+
 // replay adds what an excerpt shows of some genuine vouches, and reports whether it shows anything.
 func (a *auditor) replay(x *frame.Excerpt, target *epoch.Vouch, vouches *epoch.Vouches) bool {
 	var writes []Write
 	c := a.client
 	proofs, err := audit.Replay(c.loop.Checker, x, target, vouches, func(e *reference.Entry, o *reference.Outcome) {
-		writes = append(writes, a.writesIn(e, o, vouches)...)
+		writes, a.recalled = append(writes, a.writesIn(e, o, vouches)...), len(o.Recalled) > 0
 	})
 	switch {
 	case len(proofs) > 0:

@@ -428,8 +428,11 @@ def read_record(r):
 
 
 def read_result(r):
-    """Returns the request's leaf, the status, the link of the key or the vote, and some words."""
-    _, request, status, _, _, form = r.tag(b"R"), r.fixed(32), r.num(11), r.num(2**61), r.num(2**31), r.num(7)
+    """Returns the request's leaf, the status, the link of the key or the vote, some words, and whether the result is bound to the whole leaf."""
+    _, request, status, _, _, form = r.tag(b"R"), r.fixed(32), r.num(11), r.num(2**61), r.num(2**31), r.num(8)
+    bound = form == 7
+    if bound:
+        form = r.num(7)
     if form == 6:
         need(r.num(2**61), "a pending result has no clock")
         form = r.num(6)
@@ -445,7 +448,7 @@ def read_result(r):
     elif form == 5:
         link = Vote(r.fixed(32), r.num(5), r.num(7), r.num(2**61), r.flag(), [(r.num(5), r.num(512)) for _ in range(2)], r.flag() and r.fixed(32))
     need(status and r.ended() and (form == 0 or any(r.since(start))), "a result is malformed")
-    return request, status, link, STATUSES[status] + words
+    return request, status, link, STATUSES[status] + words, bound
 
 
 def shard_of(charter, key):
@@ -474,9 +477,11 @@ def vouched(charter, r):
 def open_receipt(charter, r):
     (e, root), result = vouched(charter, r), r.str(2**20)
     need(climb(r, result) == root, "the result is not vouched for")
-    (request, status, link, words), q, _ = read_result(Reader(result)), read_request(r), r.fixed(16)
+    (request, status, link, words, bound), q, _ = read_result(Reader(result)), read_request(r), r.fixed(16)
     need(request == H(b"\0", q.body), "the result answers another request")
     check_shard(charter, q, e)
+    if q.op in (PUT, DELETE) and status <= 4 and not bound:
+        words += " (NOT PROVEN to be this write's result: before rules 4, it may be that of another with the same number)"
     return Page(e.seats[0].server, q.key, link), q, status, words
 
 

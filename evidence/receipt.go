@@ -64,6 +64,11 @@ func (p *Receipt) Open(c *charter.Checker) (*reference.Result, error) {
 	return result, nil
 }
 
+// MayBeAnothers reports whether the receipt leaves open that its result was decided for another write with the same number.
+func (p *Receipt) MayBeAnothers(result *reference.Result) bool {
+	return !p.Request.IsRead() && result.Status.Decides() && !result.IsBound
+}
+
 // Append appends the receipt's encoding.
 func (p *Receipt) Append(b []byte) []byte {
 	if p.Direct {

@@ -131,7 +131,7 @@ func (j judge) page(verdict *Verdict, from reference.Link, h *History) (referenc
 		}
 		t.Writes = append(t.Writes, Show(j.Charter(), v))
 		if v.Write.Op == reference.Put {
-			verdict.Values = append(verdict.Values, StoredValue{v.Revision, v.Write.Value, h.Salts[v.Revision]})
+			verdict.Values = append(verdict.Values, StoredValue{Revision: v.Revision, Digest: v.Write.Value, Salt: h.Salts[v.Revision]})
 		}
 	}
 	return next, nil

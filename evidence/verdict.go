@@ -29,6 +29,8 @@ type StoredValue struct {
 	Revision uint64
 	Digest   wire.Hash
 	Salt     Salt
+	// IsUnproven says that only a write's receipt names it, and that this [Receipt.MayBeAnothers].
+	IsUnproven bool
 }
 
 // Matches reports whether the salt and that data have the digest.
@@ -95,17 +97,26 @@ func (j judge) receipt(p *Receipt) (*Verdict, error) {
 	}
 	q, signers := &p.Request, describeSeats(j.Charter(), &p.Epoch.Seats)
 	v := &Verdict{Kind: KindReceipt, Server: p.Epoch.Leader(), Repeat: result.Repeated}
+	outcome, isUnproven := describeResult(q, result), p.MayBeAnothers(result)
+	if isUnproven {
+		outcome = "of this write, or of another that its client gave the same number: " + outcome +
+			"\nNOT PROVEN: that it was this write. Rules before 4 tell such writes apart by only 8 bytes. The key's history, or `ledgerwatch audit`, settles it."
+	}
 	v.Text = fmt.Sprintf("A genuine receipt, which proves no guilt.\nServers %s, %s and %s signed %s, at %s by the shard's clock.\n  request: %s\n  result:  %s",
 		signers[0], signers[1], signers[2], describeEntry(p.Vouches.Agreed()), result.Clock.Wall().Format(TimeLayout),
-		DescribeRequest(j.Charter(), q), describeResult(q, result))
+		DescribeRequest(j.Charter(), q), outcome)
 	switch {
 	case result.Record.Exists():
-		v.Values = []StoredValue{{result.Record.Revision, result.Record.Value, p.Salt}}
+		v.Values = []StoredValue{{Revision: result.Record.Revision, Digest: result.Record.Value, Salt: p.Salt}}
 	case q.Op == reference.Put && result.Changed() && !result.Repeated: // that a repeat has the same data is only its client's word
-		v.Values = []StoredValue{{result.Revision, q.Value, p.Salt}}
+		v.Values = []StoredValue{{Revision: result.Revision, Digest: q.Value, Salt: p.Salt, IsUnproven: isUnproven}}
 	}
 	for _, value := range v.Values {
-		v.Text += fmt.Sprintf("\nThe value at revision %d has the salted SHA-256 %s.", value.Revision, value.Digest)
+		which := fmt.Sprint("at revision ", value.Revision)
+		if value.IsUnproven {
+			which = "in the request"
+		}
+		v.Text += fmt.Sprintf("\nThe value %s has the salted SHA-256 %s.", which, value.Digest)
 	}
 	return v, nil
 }

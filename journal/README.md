@@ -342,6 +342,7 @@ The README lists [those that are open](../README.md#known-issues).
 
 - [old-attacks.md](old-attacks.md): what became of each earlier attack, and of each L, W and A bug, in the third design.
 - [ignored-headers.md](ignored-headers.md): a wish for confirmation is met or refused, and so is a part of a value. *Partly superseded.*
+- [bug-a2070-receipt-for-a-write-never-made.md](bug-a2070-receipt-for-a-write-never-made.md): a client got a genuine receipt for a write that never applied.
 
 ## Superseded entries
 

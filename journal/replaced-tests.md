@@ -1226,3 +1226,7 @@ That left one member with its disk and its links, and service is promised only w
 
 That was judged apart from its author: **the test was wrong, and is as strict wherever service is promised.** With the old code, s4 is cut off at 40.0010 s, and 0.3 ms later an epoch is certified with s4 and a process of s1 that is lost.
 The cut ends only if its server sits beside a lost member a second after the storm. The 20 s still count from the storm's end, and the seed now serves in 1.9 s.
+
+## The receipt that shows a value
+
+`TestVerdicts` demanded that a put's receipt under rules 1 shows which value was put. A2070 proved that it does not. The same words are now demanded of a receipt under rules 4, and the old receipt must say less.

@@ -32,6 +32,7 @@
 //	part       = own path signature, list of shards, an op for each [sum's digest, size: an add]    in a version, for the request
 //
 // A step's result has the form 5 id[32] verdict (0 | 1 findings' hash[32]). That of a read which meets a pending write has 6 ahead before its form.
+// From rules 4 on, that of a write which has reached its session has 7 there.
 //
 // An entry's digest is the SHA-256 of 'D', its head, and a list that has 0 digest[32] for each read and
 // 1 digest[32] signature for each write. The ledger's hash is the SHA-256 of 'H' prev[32] digest[32].
@@ -46,7 +47,7 @@
 //	0 the header    point clock charter hash[32] era link (first, next and oldest of the queue) [oldest proposal, and the same of kind 10]
 //	1 a record      record [mode holders settled: if it is locked]
 //	2 a session     done next swept
-//	3 a decision    seq fingerprint[8] decision
+//	3 a decision    seq fingerprint[8] decision [the rest of the digest[24]: from rules 4 on]
 //	4 a memo        body[16] (decision | 'T' verdict)
 //	5 the queue     time, and the key of a memo
 //	6 a transaction verdict proposal [who has voted[16]: if it is prepared]

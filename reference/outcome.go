@@ -22,6 +22,8 @@ type Outcome struct {
 	Finished []uint64
 	// IsUnsound says that the entry has met what only an invented state root has. So Changes may not be all that became of the records.
 	IsUnsound bool
+	// Recalled are the positions of the writes whose results speak of their keys, and were matched to them by only a fingerprint.
+	Recalled []int
 
 	drained int      // the adds that it has applied after they waited
 	encoded [][]byte // of the results

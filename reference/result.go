@@ -28,6 +28,9 @@ const (
 // Succeeded reports whether the result says something about the key.
 func (s Status) Succeeded() bool { return s == OK || s == Conflict }
 
+// Decides reports whether the status is one of those that decide a write.
+func (s Status) Decides() bool { return OK <= s && s <= Reused }
+
 // String returns the status in a word or two.
 func (s Status) String() string {
 	if s < OK || s > Locked {
@@ -67,6 +70,8 @@ type Result struct {
 	// Repeated says that the write did nothing itself, and that Status, Revision and Before are those of
 	// an earlier write of its firm with the same [Idempotency].
 	Repeated bool
+	// IsBound says that the write's session has told it from others by its whole digest, as it does from the fourth rules on.
+	IsBound bool
 }
 
 // ShowsValue reports whether something goes to the caller beside the result: the record's value, or a vote's findings.
@@ -88,6 +93,7 @@ const (
 	formSettled
 	formVote
 	formPending // Ahead, and then another form
+	formBound   // IsBound, and then another form
 )
 
 func (p *Result) form() byte {
@@ -110,7 +116,10 @@ func (p *Result) form() byte {
 func (p *Result) Append(b []byte) []byte {
 	b = append(append(append(b, resultTag), p.Request[:]...), byte(p.Status))
 	form := p.form()
-	if b = wire.AppendCount(wire.AppendUint(b, p.Clock), p.Era); p.Ahead != 0 {
+	if b = wire.AppendCount(wire.AppendUint(b, p.Clock), p.Era); p.IsBound {
+		b = append(b, formBound)
+	}
+	if p.Ahead != 0 {
 		b = wire.AppendUint(append(b, formPending), p.Ahead)
 	}
 	b = append(b, form)
@@ -136,6 +145,9 @@ func (p *Result) Read(r *wire.Reader) {
 	}
 	*p = Result{Request: r.Hash(), Status: Status(r.Byte()), Clock: Time(r.UintBelow(EndOfTime)), Era: int(r.UintBelow(maxCharter))}
 	form := r.Byte()
+	if p.IsBound = form == formBound; p.IsBound {
+		form = r.Byte()
+	}
 	if form == formPending {
 		if p.Ahead = Time(r.UintBelow(EndOfTime)); p.Ahead != 0 {
 			form = r.Byte()

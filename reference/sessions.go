@@ -1,6 +1,9 @@
 package reference
 
 import (
+	"bytes"
+
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -20,9 +23,14 @@ type session struct {
 // sweepStep is the most decisions that one write removes. It adds only one, so they do not pile up.
 const sweepStep = 3
 
-// A fingerprint tells a write from another of the same number. A client numbers each write once, unless its memory is rolled
-// back with its machine. Only that client can sign such a write, so the fingerprint need be safe only against chance.
+// A fingerprint is all that rules before the fourth keep of a write's digest, to tell it from another of the same number.
+//
+// Attack: a client searches out two writes with one fingerprint, and so gets a receipt for the second that has the result of the first.
+// Defence: the fourth rules keep the whole digest. Under earlier ones, members check each [Outcome.Recalled] result before they vouch for it.
 type fingerprint [8]byte
+
+// bindsDecisions reports whether a decision is kept with the whole digest of its write.
+func (m *Machine) bindsDecisions() bool { return m.terms.Rules() >= charter.FourthRules }
 
 // slot returns the key of a write's decision. Numbers that are a Window apart take turns in one slot.
 func (s *session) slot(seq uint64) wire.Hash {
@@ -34,11 +42,16 @@ func (s *session) slot(seq uint64) wire.Hash {
 // once returns a write's decision, and makes it only if there is none yet. A denial is remembered too.
 // Otherwise a leader could keep a write that was reported as refused, and apply it when the access rules change.
 func (m *Machine) once(w write) decision {
+	w.outcome.Results[w.position].IsBound = m.bindsDecisions()
 	s := m.loadSession(w.Request)
 	if w.Seq < s.done {
 		return decision{status: Expired}
 	}
-	if d, ok := m.recall(&s, w); ok {
+	d, isDecided, err := m.recall(m.state.get(s.slot(w.Seq)), w)
+	if m.state.fail(err); isDecided {
+		if d.status.Succeeded() && !m.bindsDecisions() {
+			w.outcome.Recalled = append(w.outcome.Recalled, int(w.position))
+		}
 		return d
 	}
 	switch {
@@ -49,14 +62,18 @@ func (m *Machine) once(w write) decision {
 	case m.isLocked(w.Key):
 		return decision{status: Locked}
 	}
-	d := m.decide(w)
+	d = m.decide(w)
 	m.remember(&s, w, d)
 	return d
 }
 
-func (m *Machine) loadSession(q *Request) session {
+func sessionOf(q *Request) session {
 	var buf [16]byte
-	s := session{key: kindSession.mark(wire.Sum(wire.AppendUint(wire.AppendUint(buf[:0], q.Client), q.Session)))}
+	return session{key: kindSession.mark(wire.Sum(wire.AppendUint(wire.AppendUint(buf[:0], q.Client), q.Session)))}
+}
+
+func (m *Machine) loadSession(q *Request) session {
+	s := sessionOf(q)
 	if value := m.state.get(s.key); len(value) > 0 {
 		r := wire.NewReader(value)
 		s.done, s.next, s.swept = r.Uint(), r.Uint(), r.Uint()
@@ -65,22 +82,44 @@ func (m *Machine) loadSession(q *Request) session {
 	return s
 }
 
-// recall returns the decision under a write's number, if there is one.
-func (m *Machine) recall(s *session, w write) (decision, bool) {
-	value := m.state.get(s.slot(w.Seq))
-	if len(value) == 0 {
-		return decision{}, false
+// recall returns the decision under a write's number, if the item in its slot is that.
+// Under the fourth rules, a decision that has only a fingerprint is no write's.
+func (m *Machine) recall(item []byte, w write) (d decision, isDecided bool, err error) {
+	if len(item) == 0 {
+		return d, false, nil
 	}
 	var decided fingerprint
-	r := wire.NewReader(value)
+	r := wire.NewReader(item)
 	seq := r.Uint()
 	r.Fill(decided[:])
-	d := readDecision(r)
-	m.state.fail(r.Done())
-	if decided != fingerprint(w.digest[:]) {
+	d = readDecision(r)
+	if m.bindsDecisions() && !bytes.Equal(r.Fixed(len(r.Rest())), w.digest[len(decided):]) || decided != fingerprint(w.digest[:]) {
 		d = decision{status: Expired}
 	}
-	return d, seq == w.Seq
+	return d, seq == w.Seq, r.Done()
+}
+
+// WouldRecall returns the result that a request might get as one of the next entry's [Outcome.Recalled], or nil.
+func (m *Machine) WouldRecall(q *Request) *Result {
+	if q.IsRead() || q.Step != nil || m.bindsDecisions() {
+		return nil
+	}
+	s := sessionOf(q)
+	item, _ := m.state.peek(s.slot(q.Seq)) // running the request would meet the same error
+	d, isDecided, _ := m.recall(item, write{Request: q, digest: q.Digest()})
+	if !isDecided || !d.status.Succeeded() {
+		return nil
+	}
+	return &Result{Status: d.status, Clock: d.clock, Revision: d.revision, Before: d.before, Repeated: d.repeated}
+}
+
+// IsTwinOf reports whether two different writes have one number and one fingerprint.
+func (q *Request) IsTwinOf(other *Request) bool {
+	if q.IsRead() || q.Step != nil || q.Seq != other.Seq || q.Session != other.Session || q.Client != other.Client {
+		return false
+	}
+	ours, theirs := q.Digest(), other.Digest()
+	return ours != theirs && fingerprint(ours[:]) == fingerprint(theirs[:])
 }
 
 func (m *Machine) remember(s *session, w write, d decision) {
@@ -92,6 +131,10 @@ func (m *Machine) remember(s *session, w write, d decision) {
 		m.state.remove(s.slot(s.swept))
 	}
 	var buf [trie.MaxValue]byte
-	m.state.set(s.slot(w.Seq), d.append(append(wire.AppendUint(buf[:0], w.Seq), w.digest[:len(fingerprint{})]...)))
+	item := d.append(append(wire.AppendUint(buf[:0], w.Seq), w.digest[:len(fingerprint{})]...))
+	if m.bindsDecisions() {
+		item = append(item, w.digest[len(fingerprint{}):]...)
+	}
+	m.state.set(s.slot(w.Seq), item)
 	m.state.set(s.key, wire.AppendUint(wire.AppendUint(wire.AppendUint(buf[:0], s.done), s.next), s.swept))
 }

@@ -54,7 +54,7 @@ func makeVectors() *suite {
 	s.line[3] = s.Run(s.line[2].Point, 0, s.client.Delete(s.key))
 	s.line[4] = s.Run(s.line[3].Point, 0, s.client.Heads(s.key), s.client.Get(s.key), s.client.Heads(s.key+"0"))
 	s.rival = s.Run(s.line[1].Point, 0, s.client.Get(s.key))
-	for _, add := range []func(){s.receipts, s.histories, s.transactions, s.forks, s.signatures, s.deviations, s.charters, s.challenges, s.succession, s.claims, s.directReads} {
+	for _, add := range []func(){s.receipts, s.histories, s.transactions, s.forks, s.signatures, s.deviations, s.charters, s.challenges, s.succession, s.claims, s.directReads, s.twins} {
 		add()
 	}
 	return s
@@ -63,7 +63,7 @@ func makeVectors() *suite {
 // expect adds a case. want is a verdict, and perhaps a colon and a reason.
 func (s *suite) expect(charterFile, want string, names ...string) *vector {
 	verdict, reason, _ := strings.Cut(want, ": ")
-	v := vector{Charter: charterFile, Verdict: verdict}
+	v := vector{Charter: charterFile, Verdict: verdict, Unproven: want == unproven}
 	for _, name := range names {
 		v.Files = append(v.Files, name+".evidence")
 	}
@@ -99,11 +99,11 @@ func (s *suite) receipts() {
 	standIn := func(p *receipt, seat int) {
 		p.Vouches[seat] = *s.Members[seat].Sign(epoch.Vouch{Shard: 1, Epoch: 1, Point: s.line[1].Point})
 	}
-	s.add("receipt", "genuine", s.Receipt(s.line[1], 0))
+	s.add("receipt", unproven, s.Receipt(s.line[1], 0))
 	s.add("receipt-get", "genuine", s.Receipt(s.line[2], 0))
 	s.add("receipt-get-deleted", "genuine", s.Receipt(s.line[4], 1))
 	s.add("receipt-other-shard", "invalid: another shard", s.Receipt(s.line[2], 1))
-	edited("stand-in", "genuine", func(p *receipt, _ *charter.Certificate) { standIn(p, 2) })
+	edited("stand-in", unproven, func(p *receipt, _ *charter.Certificate) { standIn(p, 2) })
 	edited("two-stand-ins", "invalid: fewer than two", func(p *receipt, _ *charter.Certificate) { standIn(p, 1); standIn(p, 2) })
 	edited("unsigned", "invalid: signature is wrong", func(p *receipt, _ *charter.Certificate) { p.Vouches[2].By.Seal.Signature[40]++ })
 	edited("one-signer-twice", "invalid: not those of", func(p *receipt, _ *charter.Certificate) { p.Vouches[2] = p.Vouches[1] })
@@ -267,6 +267,9 @@ func (s *suite) charters() {
 	type draft = charter.Draft
 	under := func(name, want string, file []byte) {
 		s.files["charter-"+name+".json"] = file
+		if want == "genuine" {
+			want = unproven
+		}
 		s.expect("charter-"+name+".json", want, "receipt")
 	}
 	edited := func(name, want string, edit func(*draft)) {
@@ -302,7 +305,7 @@ func (s *suite) succession() {
 	s.charter = "charter-successor.json"
 	s.files[s.charter] = s.c.File()
 	s.expect(s.charter, "guilty", "fork")
-	s.expect(s.charter, "genuine", "receipt")
+	s.expect(s.charter, unproven, "receipt")
 	s.Checker.Learn(s.c)
 	for seat, m := range s.Members {
 		s.Members[seat] = evidencetest.NewProcess(s.c, m.Server, 1)

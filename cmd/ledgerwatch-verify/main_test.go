@@ -33,7 +33,8 @@ func files(t *testing.T) string {
 	founded, _ := chartertest.New(4, 4, 1, 1)
 	other, _ := chartertest.New(4, 4, 1, 2)
 	c := chartertest.Amended(founded, chartertest.AddClient("c2", "f2"))
-	future := chartertest.Amended(c, charter.Change{Kind: charter.SetTerm, Name: "rules", Term: "99"})
+	fourth := chartertest.Amended(c, charter.Change{Kind: charter.SetTerm, Name: "rules", Term: "4"})
+	future := chartertest.Amended(fourth, charter.Change{Kind: charter.SetTerm, Name: "rules", Term: "99"})
 	for name, c := range map[string]*charter.Charter{"charter": future, "founded": founded, "other": other} {
 		write(name+".json", c.File())
 	}
@@ -47,8 +48,10 @@ func files(t *testing.T) string {
 	once := referencetest.Idempotent("once")
 	twice := s.Run(reference.Point{}, 3, client.Put("trade/18", "100", once), client.Put("trade/18", "100", once))
 	later := (&referencetest.Ledger{Charter: future}).Append(1)
+	upgraded := evidencetest.NewShard(fourth, 0)
 	for name, item := range map[string]evidence.Item{
-		"receipt":   s.Receipt(o, 0),
+		"receipt":   upgraded.Receipt(upgraded.Run(reference.Point{}, 1, client.Put("trade/17", "100")), 0),
+		"unbound":   s.Receipt(o, 0),
 		"repeat":    s.Receipt(twice, 1),
 		"history":   &evidence.History{Receipt: s.Receipt(o, 1), Versions: []*reference.Version{must(reference.ParseVersion(o.Changes[0].Version))}},
 		"fork":      must(proving.NewLedgerFork(honest, server.Sign(s.Vouch(s.Run(reference.Point{}, 2))), s)),
@@ -106,6 +109,8 @@ func TestVerdicts(t *testing.T) {
 		{"--charter charter.json old-export", 2, "none", "700a3bcd"},
 		{"--charter charter.json receipt", 3, "genuine", "trade/17"},
 		{"--charter charter.json receipt.txt --value value", 3, "genuine", "is the one that was put at revision 2."},
+		{"--charter charter.json unbound --value value", 3, "genuine", "is the one in the request."}, // A2070
+		{"--charter charter.json unbound --value empty", 3, "genuine", "matches NONE"},
 		{"--charter charter.json receipt --value empty", 3, "genuine", "matches NONE"},
 		{"--charter charter.json history", 3, "genuine", "c2 of firm f2 put 3 bytes"},
 		{"--charter charter.json history --value value", 3, "genuine", "NOT BE COMPARED"},

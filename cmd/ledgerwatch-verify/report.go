@@ -28,6 +28,7 @@ type report struct {
 	Exports  []*export.Report   `json:"exports,omitempty"`
 	Holding  []string           `json:"value_revisions,omitzero"`     // with --value
 	Untested []string           `json:"untested_revisions,omitempty"` // with --value: those that come with no salt
+	Unproven []string           `json:"unproven_revisions,omitempty"` // with --value: those that only a receipt from before rules 4 names
 	Text     string             `json:"text"`
 	Exit     int                `json:"exit"`
 }
@@ -77,6 +78,9 @@ func (r report) withValue(values []evidence.StoredValue, path string) report {
 	r.Holding = []string{}
 	for _, v := range values {
 		switch {
+		case v.Matches(data) && v.IsUnproven:
+			r.Unproven = append(r.Unproven, fmt.Sprint(v.Revision))
+			r.Text += fmt.Sprintf("\nThe value in %s is the one in the request. To prove that it was put, give --value with the key's history.", path)
 		case v.Matches(data):
 			r.Holding = append(r.Holding, fmt.Sprint(v.Revision))
 			r.Text += fmt.Sprintf("\nThe value in %s is the one that was put at revision %d.", path, v.Revision)
@@ -86,7 +90,7 @@ func (r report) withValue(values []evidence.StoredValue, path string) report {
 	}
 	if len(r.Untested) > 0 {
 		r.Text += fmt.Sprintf("\nOf the %d values here, %d come with no salt, and could NOT BE COMPARED with %s. A write's own receipt has its salt.", len(values), len(r.Untested), path)
-	} else if len(r.Holding) == 0 {
+	} else if len(r.Holding)+len(r.Unproven) == 0 {
 		r.Text += fmt.Sprintf("\nThe value in %s matches NONE that is shown here, by the salts that the file gives. Every byte counts, a final newline too.", path)
 	}
 	return r

@@ -21,11 +21,12 @@ const vectorsDir, secondVerifier = "../../docs/vectors", "../../docs/verify.py"
 
 // A vector is a line of index.json, which docs/evidence-format.md describes.
 type vector struct {
-	Charter string   `json:"charter"`
-	Files   []string `json:"files"`
-	Verdict string   `json:"verdict"`
-	Server  string   `json:"server,omitempty"`
-	Replay  bool     `json:"replay,omitempty"`
+	Charter  string   `json:"charter"`
+	Files    []string `json:"files"`
+	Verdict  string   `json:"verdict"`
+	Server   string   `json:"server,omitempty"`
+	Replay   bool     `json:"replay,omitempty"`
+	Unproven bool     `json:"unproven,omitempty"`
 }
 
 // paths returns those of the charter and the files.
@@ -69,6 +70,9 @@ func TestVectors(t *testing.T) {
 			if json.Unmarshal(out.Bytes(), &got) != nil || got.Verdict != v.Verdict || got.Server != v.Server || !strings.Contains(got.Text, s.reasons[i]) {
 				t.Errorf("want %+v, for %q, and got %s", v, s.reasons[i], &out)
 			}
+			if strings.Contains(got.Text, "NOT PROVEN") != v.Unproven {
+				t.Errorf("%+v is said to prove too much or too little: %s", v, &out)
+			}
 		}
 	}
 	if !reflect.DeepEqual(s.vectors, committed()) || t.Failed() {
@@ -106,7 +110,7 @@ func TestVectorsInPython(t *testing.T) {
 				t.Fatalf("%v, with this for %d files:\n%s", err, len(files), out)
 			}
 			for _, v := range vectors {
-				if got := lines[len(v.Files)-1]; !strings.HasPrefix(got, v.Verdict+": "+v.Server) {
+				if got := lines[len(v.Files)-1]; !strings.HasPrefix(got, v.Verdict+": "+v.Server) || strings.Contains(got, "NOT PROVEN") != v.Unproven {
 					t.Errorf("want %+v, and got %s", v, got)
 				}
 				lines = lines[len(v.Files):]

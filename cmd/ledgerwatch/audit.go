@@ -27,7 +27,8 @@ the receipt has is audited, and the gravest verdict counts.
 
 Exit status: 0 for a clean bill, 7 for a proof, and 8 for a challenge that the
 server leaves open. The proof or challenge is saved as a file. It is 9, for no
-verdict, if the receipt's part of the ledger is not supplied, or none of the ledger.`,
+verdict, if the receipt's part of the ledger is not supplied, or none of the ledger,
+or if the key's history does not bear out a write's receipt from before rules 4.`,
 	})
 	m, flags := memberFlags(cmd, charter.Client), cmd.Flags()
 	server := flags.String("server", "", "the `NAME` of the server to audit")
@@ -118,13 +119,21 @@ type auditReport struct {
 	Others []*auditReport `json:"others,omitempty"`
 }
 
+// resultFindings word [client.Audit.Result].
+var resultFindings = map[string]string{
+	"false":       "FALSE RECEIPT: the key's history shows that this write did not have that result. Its client gave two writes one number, and the result is the other's.\n",
+	"unconfirmed": "UNCONFIRMED: the result may be that of another write with the same number, and the key's history no longer goes back that far.\n",
+}
+
 // concludeAudit saves an audit's proof or open challenge, and words its result.
 func concludeAudit(c *charter.Charter, charterPath string, a *client.Audit, out string) (*auditReport, error) {
 	r := &auditReport{Audit: a}
-	switch a.Verdict {
-	case "none":
+	switch {
+	case a.Verdict == "none" && a.Result != "":
+		r.Text = "NO VERDICT against any server.\n"
+	case a.Verdict == "none":
 		r.Text = fmt.Sprintf("NO VERDICT: server %s has not supplied a ledger of shard %d that bears out what was to be checked.\n", a.Server, a.Shard)
-	case "clean":
+	case a.Verdict == "clean":
 		r.Text = fmt.Sprintf("CLEAN: server %s followed the rules on shard %d, in the %d entries (%d segments) that were replayed.\n", a.Server, a.Shard, a.Entries, a.Segments)
 	default:
 		r.File = cmp.Or(out, fmt.Sprintf("%s-%s.evidence", a.Server, wire.Sum(a.File).Short()))
@@ -137,6 +146,7 @@ func concludeAudit(c *charter.Charter, charterPath string, a *client.Audit, out 
 		}
 		r.Text = fmt.Sprintf("%s\nAnyone can check this with: ledgerwatch-verify --charter %s %s\n", v.Text, charterPath, r.File)
 	}
+	r.Text += resultFindings[a.Result]
 	if a.Unproven != 0 {
 		r.Text += fmt.Sprintf("WRONG: the receipt for entry %d does not follow from the one before it, but no one process has signed both.\n", a.Unproven)
 	}

@@ -172,8 +172,11 @@ func (f *follower) ran(o *reference.Outcome) {
 	if v == nil || v.own.HasResults() {
 		return
 	}
-	v.own.Results, v.own.Checkpoint = o.Root, o.Checkpoint
-	if f.say(v); v.leaders.Contradicts(&v.own) {
+	truth := v.own
+	if truth.Results, truth.Checkpoint = o.Root, o.Checkpoint; f.m.mayVouchFor(o) {
+		v.own = truth
+	}
+	if f.say(v); v.leaders.Contradicts(&truth) {
 		leaders := v.leaders
 		f.m.srv.Contradicted(f.m.epoch, &leaders)
 	}
@@ -216,7 +219,8 @@ func (f *follower) forward(c call) {
 			return
 		}
 	}
-	if len(f.forwarded) >= forwardedCalls || bytes >= forwardedBytes || f.m.srv.Congested(c.from) || !f.m.chargeRelay(&c.Request) {
+	hasRoom := len(f.forwarded) < forwardedCalls && bytes < forwardedBytes && !f.m.srv.Congested(c.from)
+	if !hasRoom || !f.m.mayOrder(&c.Request, nil) || !f.m.chargeRelay(&c.Request) {
 		f.m.srv.Out.Shed(c.from, request)
 		return
 	}

@@ -1,0 +1,30 @@
+package main
+
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/evidence/evidencetest"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/reference/referencetest"
+)
+
+// unproven is the verdict on the receipt of a write that was decided before rules 4.
+const unproven = "genuine: NOT PROVEN"
+
+// twins adds the receipts of A2070: that of a write which never applied, and what rules 4 give instead.
+func (s *suite) twins() {
+	old, _ := chartertest.New(4, 4, 4, 1)
+	s.c, s.charter = chartertest.Amended(old, charter.Change{Kind: charter.SetTerm, Name: "rules", Term: "4"}), "charter-rules-4.json"
+	s.files[s.charter] = s.c.File()
+	scratch, paid := referencetest.Twins(old)
+
+	s.Shard = evidencetest.NewShard(old, 0)
+	s.add("receipt-twin", unproven, s.Receipt(s.Run(reference.Point{}, reference.Time(time.Hour), scratch, paid), 1))
+
+	s.Shard = evidencetest.NewShard(s.c, 0)
+	o := s.Run(reference.Point{}, reference.Time(time.Hour), scratch, paid)
+	s.add("receipt-bound", "genuine: result:  applied at revision", s.Receipt(o, 0))
+	s.add("receipt-bound-twin", "genuine: result:  expired", s.Receipt(o, 1))
+}
