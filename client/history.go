@@ -25,9 +25,11 @@ type HistoryOptions struct {
 	Limit int            // on its versions; at most [evidence.MaxPage]
 }
 
-// ErrNotKept says that a version of the key has expired, by the word of two members that have all the others, or that none
-// of the three has it. If too few answer to show that, the error is [ErrRefused].
+// ErrNotKept says that a version of the key has expired, by the word of two members that have all the others.
+// If too few such members answer, the error is [ErrRefused].
 var ErrNotKept = errors.New("the shard's members do not keep that version of this key")
+
+var errStillFilling = fmt.Errorf("%w: the shard's members have yet to fetch its old versions", ErrRefused)
 
 // History returns a page of a key's versions, newest first, deletes included. [evidence.File] makes
 // it a file that anyone can check. A page ends early only where the next version is not kept.
@@ -71,10 +73,9 @@ func (c *Client) versions(ctx context.Context, key []byte, from reference.Link, 
 			if !c.call(func() { round, members = c.session.Holders(shard), c.session.Members(shard) }) {
 				return nil, session.ErrClosed
 			}
-			if lacking.includeAll(members) {
-				break
+			if round = slices.DeleteFunc(round, lacking.include); len(round) == 0 {
+				return nil, errStillFilling
 			}
-			round = slices.DeleteFunc(round, lacking.include)
 		}
 		ask := frame.HistoryAsk{Key: slices.Clone(key), From: from, Limit: min(limit-len(list), frame.MaxVersions)}
 		answer, err := c.askHistory(ctx, round[0], ask)
@@ -106,10 +107,6 @@ type denials map[charter.ID]bool
 func (d denials) include(server charter.ID) bool {
 	_, ok := d[server]
 	return ok
-}
-
-func (d denials) includeAll(members [charter.Seats]charter.ID) bool {
-	return len(slices.DeleteFunc(members[:], d.include)) == 0
 }
 
 // showExpiry reports whether two members with whole histories lack the version. One of them is honest.
@@ -194,11 +191,11 @@ func (c *Client) fetchValues(ctx context.Context, versions []*reference.Version,
 				values[i] = slices.Clip(reference.Value(value).Data())
 			}
 		}
-		if lacking[server] = answer.Whole; values[0] != nil || lacking.showExpiry(members) || lacking.includeAll(members) {
+		if lacking[server] = answer.Whole; values[0] != nil || lacking.showExpiry(members) {
 			return nil
 		}
 	}
-	return fmt.Errorf("%w: a server that may have the value does not answer", ErrRefused)
+	return fmt.Errorf("%w: a server that may have the value does not answer, or has yet to fetch it", ErrRefused)
 }
 
 func (c *Client) holders(shard charter.Shard) (servers []charter.ID) {

@@ -8,6 +8,7 @@ import (
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/reference"
 )
 
 func TestSilenceDoesNotEndAHistory(t *testing.T) {
@@ -44,4 +45,23 @@ func TestSilenceDoesNotEndAHistory(t *testing.T) {
 	if expect(t, err, nil); len(rest.Versions) != 2 {
 		t.Errorf("the key has %d earlier versions, and should have 2", len(rest.Versions))
 	}
+}
+
+// W2042: a member that has not run the entry of a version answers as one that has yet to fetch it.
+func TestMembersThatAreFillingDoNotEndAHistory(t *testing.T) {
+	t.Parallel()
+	u := labtest.InProcess(t, 4, 4, 1, 1)
+	caller, key := u.Client("c1"), []byte("k")
+	_, err := caller.Do(ctx, client.Op{Kind: client.Put, Key: key})
+	expect(t, err, nil)
+	page, err := caller.History(ctx, key, client.HistoryOptions{})
+	expect(t, err, nil)
+
+	ahead := *page.Versions[0]
+	ahead.Index += 1 << 30
+	_, err = caller.History(labtest.Context(t), key, client.HistoryOptions{From: ahead.Link()})
+	expect(t, err, client.ErrRefused)
+	ahead.Write.Value[0]++
+	_, err = caller.Values(labtest.Context(t), []*reference.Version{&ahead})
+	expect(t, err, client.ErrRefused)
 }

@@ -83,6 +83,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [eighty-minutes.md](eighty-minutes.md): running for longer than the retention, and which files to collect. *Partly superseded.*
 - [reading-ahead.md](reading-ahead.md): data larger than memory, and how a server goes on while its disk reads.
 - [beyond-memory.md](beyond-memory.md): reading ahead, caches, and the space and time that storage takes. *Partly superseded.*
+- [what-has-expired.md](what-has-expired.md): the state says what has expired, and whose word counts where it cannot.
 
 **The charter and disasters**
 
@@ -184,6 +185,10 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l1240-a-longer-history.md](bug-l1240-a-longer-history.md): after a term was made longer, no fill ended, and old versions went with the servers that had them.
 - [bug-l1243-a-stand-ins-backup.md](bug-l1243-a-stand-ins-backup.md): a successor dropped the writes in a stand-in's backup, and froze the only copy of its base.
 - [bug-l1244-a-backdated-block.md](bug-l1244-a-backdated-block.md): one councillor could choose a block's time, and so use a `recover` that had long lapsed.
+- [bug-l2040-history-lost-in-a-move.md](bug-l2040-history-lost-in-a-move.md): servers that were filling believed each other that versions had expired.
+- [bug-l2041-a-late-commit-cuts-history.md](bug-l2041-a-late-commit-cuts-history.md): a fill stopped at an old revision that stood in front of newer ones.
+- [bug-l2320-hours-late-under-earlier-rules.md](bug-l2320-hours-late-under-earlier-rules.md): open: what is left of L2041 before rules 4.
+- [bug-k2-evictions-lose-versions.md](bug-k2-evictions-lose-versions.md): an eviction now waits until two other members have the old versions.
 
 **Wrong answers (W)**
 
@@ -209,6 +214,8 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-w201-genuine-receipt-called-invalid.md](bug-w201-genuine-receipt-called-invalid.md): a receipt is found in whatever text holds it, or gets no verdict.
 - [bug-w620-old-outcome-at-a-new-revision.md](bug-w620-old-outcome-at-a-new-revision.md): a resent write that changed nothing was answered, and signed for, as of the wrong moment.
 - [bug-w624-receipt-of-a-repeat.md](bug-w624-receipt-of-a-repeat.md): the verifier said that the true value did not match, and a gateway kept two receipts for one write.
+- [bug-w2042-histories-cut-while-seats-move.md](bug-w2042-histories-cut-while-seats-move.md): three members that were filling were taken to show expiry.
+- [bug-w2043-refills-end-the-window.md](bug-w2043-refills-end-the-window.md): a guard against late commits gave up the whole history window.
 
 **Accountability and security (A)**
 
@@ -256,6 +263,8 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-c12-lists-in-a-charter.md](bug-c12-lists-in-a-charter.md): whatever stands in a list is counted, and not only objects.
 - [bug-c13-no-restart-after-a-signal.md](bug-c13-no-restart-after-a-signal.md): systemd takes SIGPIPE and SIGHUP for a clean end.
 - [bug-c33-one-firms-largest-frames.md](bug-c33-one-firms-largest-frames.md): a frame left its account while it was still in memory, and the lowest limit could not be kept. *Partly superseded.*
+- [bug-c2044-a-backlog-in-one-batch.md](bug-c2044-a-backlog-in-one-batch.md): all that came during a fill was stored in one batch.
+- [bug-c2045-a-server-with-no-seat-frees-nothing.md](bug-c2045-a-server-with-no-seat-frees-nothing.md): only members truncated their ledgers.
 
 **Hangs and other broken promises (H)**
 
@@ -337,6 +346,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h300-one-program-takes-a-gateway.md](bug-h300-one-program-takes-a-gateway.md): connections and memory are now shared out among callers.
 - [bug-h301-certificate-read-once.md](bug-h301-certificate-read-once.md): the TLS files are read again, and the etcd port answers `/version` and `/health`.
 - [bug-h621-repeat-without-its-record.md](bug-h621-repeat-without-its-record.md): a repeated `prev_kv` or Txn got an error in place of its first answer.
+- [bug-h2047-a-fill-beside-a-dead-home.md](bug-h2047-a-fill-beside-a-dead-home.md): a stand-in waited for the word of the server that it stood in for.
 
 **Shared rules, and smaller mends**
 

@@ -1230,3 +1230,6 @@ The cut ends only if its server sits beside a lost member a second after the sto
 ## The receipt that shows a value
 
 `TestVerdicts` demanded that a put's receipt under rules 1 shows which value was put. A2070 proved that it does not. The same words are now demanded of a receipt under rules 4, and the old receipt must say less.
+## One more item under rules 4
+
+`TestIdempotencyKeysLastTheirTimeAndThenLeaveNothing` counts the items that are left in the state. Rules 4 add [the horizon](what-has-expired.md), so under those it demands exactly one more.

@@ -26,8 +26,9 @@ type Machine struct {
 	books      *books // nil until a step needs them
 
 	checkpoint Checkpoint
-	began      Time // the clock at the checkpoint
-	values     int  // bytes beside the segment's entries
+	began      Time   // the clock at the checkpoint
+	values     int    // bytes beside the segment's entries
+	late       uint64 // the most by which the clock had passed the revision of one of the segment's versions
 }
 
 // Open returns a machine at a checkpoint, whose root the trie must have. The checker may learn later charters.
@@ -181,8 +182,9 @@ func (m *Machine) periodAt(t Time) uint64 {
 
 func (m *Machine) takeCheckpoint() {
 	m.closeBooks()
+	m.moveHorizon()
 	var buf [trie.MaxValue]byte
 	m.state.set(headerKey, m.header.append(buf[:0]))
 	m.state.advance()
-	m.checkpoint, m.began, m.values = Checkpoint{m.header.point.Index, m.state.root}, m.header.clock, 0
+	m.checkpoint, m.began, m.values, m.late = Checkpoint{m.header.point.Index, m.state.root}, m.header.clock, 0, 0
 }

@@ -110,7 +110,10 @@ func TestIdempotencyKeysLastTheirTimeAndThenLeaveNothing(t *testing.T) {
 		if p := pay(other, 0); !p.Repeated || p.Revision != first.Revision {
 			t.Errorf("after %d, a repeat gives %+v", life, p)
 		}
-		const others = 6 // the header, the record, and two sessions with a decision each
+		others := 6 // the header, the record, and two sessions with a decision each
+		if charter.FirstRules+i >= charter.FourthRules {
+			others++ // the horizon
+		}
 		if n := r.items(); n <= others || n >= others+2*301 {
 			t.Errorf("one entry leaves %d items: it must forget some keys, and not all", n)
 		}

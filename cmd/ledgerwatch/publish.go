@@ -62,7 +62,7 @@ func publishCommand() *cobra.Command {
 council's certificate in FILE, and wait until the servers that answer have the amendment.
 The others, and the gateways, learn it from those. It is safe to run this again.
 
-It refuses a switch to rules that a server lacks, and a recover that loses more than it must.
+It refuses a switch to rules that a server lacks, a recover that loses more than it must, and an eviction that may lose old versions.
 The council refuses an eviction that would leave a shard with fewer than two members that can replace the third.`,
 	}
 	passOverFlag(cmd)
@@ -71,7 +71,7 @@ The council refuses an eviction that would leave a shard with fewer than two mem
 
 // passOverFlag is for each command that calls checkReady. Without it a rogue could hold a `recover` back, by a false account of its disk.
 func passOverFlag(cmd *cobra.Command) {
-	cmd.Flags().StringSlice("gone", nil, "the `SERVERS` whose disks a recover is meant to pass over, with commas between them")
+	cmd.Flags().StringSlice("gone", nil, "the `SERVERS` whose disks a recover or an eviction is meant to pass over, with commas between them")
 }
 
 func (v *visit) publish(ctx context.Context) error {
@@ -118,6 +118,9 @@ func checkReady(ctx context.Context, cmd *cobra.Command, cl *client.Client, next
 	status := poll(ctx, cl)
 	if err := status.CheckRecoveries(next, gone...); err != nil {
 		return fmt.Errorf("%w: ask `ledgerwatch charter disks` again, or, to pass over a disk, name its server with --gone", err)
+	}
+	if err := status.CheckEvictions(next, gone...); err != nil {
+		return fmt.Errorf("%w: wait until `ledgerwatch status` shows nothing filling, or, to give those versions up, name the server with --gone", err)
 	}
 	return checkKeysChangedInPlace(next, func(id charter.ID) bool {
 		return slices.ContainsFunc(status.Servers, func(s client.ServerStatus) bool { return s.ID == id && s.Seats > 0 })

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/fetch"
 	"quayside.example/ledgerwatch/internal/policy"
 	"quayside.example/ledgerwatch/reference"
@@ -37,7 +38,7 @@ func (s *Server) takeTurn(m *Member, now time.Duration) (ok bool) {
 func (s *standing) awaitTurn(now time.Duration) {
 	m := s.m
 	s.awaitsTurn = false
-	if m.state != Outside || s.hasTurn || !m.filler.hasCaughtUp() || s.lacksRecords() {
+	if m.state != Outside || !m.filler.hasCaughtUp() || s.lacksRecords() {
 		return
 	}
 	lineup, ok := s.lineup(&m.epoch.Seats)
@@ -48,6 +49,9 @@ func (s *standing) awaitTurn(now time.Duration) {
 	if v.Broken() {
 		return
 	}
+	if s.awaitsTurn = s.wouldCostVersions(lineup); s.awaitsTurn || s.hasTurn {
+		return
+	}
 	v.Full |= policy.Only(s.self)
 	next, _ := policy.Decide(v)
 	// While it catches up with other shards its vouches would lag, and it would lose the seat again.
@@ -55,6 +59,14 @@ func (s *standing) awaitTurn(now time.Duration) {
 	isEarly := m.srv.Fetches.IsBusy(now) && now-s.couldGoHome.since < awaitsOthersFor
 	s.hasTurn = s.couldGoHome.isRunning && !isEarly && m.srv.takeTurn(m, now)
 	s.awaitsTurn = !s.hasTurn
+}
+
+// wouldCostVersions reports whether this server lacks old versions, and could take the seat of a member that may have them.
+func (s *standing) wouldCostVersions(now policy.Lineup) (would bool) {
+	for i := range (now.Seats &^ policy.Home).All() {
+		would = would || s.places[i].report.Report == nil || s.places[i].is(closing.Whole)
+	}
+	return would && s.m.copy.VersionsWant() != nil
 }
 
 // stepToBase fetches in one answer the few entries that a server which has caught up still lacks.

@@ -59,8 +59,11 @@ func (m *Member) latestTime() reference.Time {
 	return latest
 }
 
-// runNext runs the next entry, if the records have reached it.
+// runNext runs the next entry, if the records have reached it and the batch has room.
 func (m *Member) runNext() *reference.Outcome {
+	if m.copy.AwaitsCommit() {
+		return nil
+	}
 	o := m.copy.Run()
 	if o != nil && m.state == Open {
 		m.clocks.ran(o, m.copy.Final().Index)
@@ -83,7 +86,7 @@ func (m *Member) catchUp() (isDone bool) {
 			})
 		}
 		if !hasRun {
-			return isReady
+			return isReady && !m.copy.AwaitsCommit()
 		}
 	}
 	return true

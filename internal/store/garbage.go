@@ -3,9 +3,7 @@ package store
 import (
 	"math"
 	"slices"
-	"time"
 
-	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
@@ -141,30 +139,17 @@ func (c *Copy) voidReplacements() {
 	})
 }
 
-// A horizon says what has expired: the values, and the versions, that were replaced before these revisions.
-type horizon struct{ values, versions uint64 }
-
-// horizonAt never goes by a later time than the shard's own, for which three members have vouched. So a
-// jump of this server's clock destroys no history.
-func (c *Copy) horizonAt(now reference.Time) horizon {
-	return horizonBy(c.store.checker.Charter().Limits(), min(now, c.stored.clock))
-}
-
-func horizonBy(limits charter.Limits, now reference.Time) horizon {
-	ago := func(d time.Duration) uint64 { return uint64(now) - min(uint64(now), uint64(d)) }
-	return horizon{ago(min(limits.History, limits.HistoryWindow)), ago(limits.History)}
-}
-
 // sweep frees garbage that is due until it has spent a budget, and returns the cost.
 func (c *Copy) sweep(now reference.Time, budget int) (cost int) {
 	if c.oldest == 0 {
 		return 0
 	}
-	h := c.horizonAt(now)
+	h := c.horizon()
 	if c.fill != nil { // its root may name any of them: see isStoredRecord
-		h.versions = 0
+		h.Versions = 0
 	}
-	before := [queues]uint64{ofLedger: never.at, ofFill: never.at, ofValues: h.values, ofVersions: h.versions}
+	early := uint64(c.stored.clock - min(c.stored.clock, now)) // this server's own clock must have got there too
+	before := [queues]uint64{ofLedger: never.at, ofFill: never.at, ofValues: h.Values - min(h.Values, early), ofVersions: h.Versions - min(h.Versions, early)}
 	for q := range queues {
 		if cost < budget && c.isDue(q, before[q]) {
 			cost += readCost + c.sweepQueue(q, before[q], budget-cost)

@@ -27,23 +27,25 @@ func (g *versionGap) read(r *wire.Reader) {
 // A versionsWant asks for the part of a gap that has not expired.
 type versionsWant struct {
 	versionGap
-	horizon
+	reference.Horizon
 }
 
 func (w *versionsWant) append(b []byte) []byte {
-	return appendNumbers(w.versionGap.append(append(b, wantVersions)), w.values, w.versions)
+	return appendNumbers(w.versionGap.append(append(b, wantVersions)), w.Values, w.Versions)
 }
 
 func (w *versionsWant) read(r *wire.Reader) {
 	w.versionGap.read(r)
-	readNumbers(r, &w.values, &w.versions)
+	readNumbers(r, &w.Values, &w.Versions)
 }
 
-func (w *versionsWant) isOpen() bool { return w.from.Index > w.above && w.from.Revision >= w.versions }
+func (w *versionsWant) isOpen() bool { return w.from.Index > w.above && w.from.Revision >= w.Versions }
 
 func (c *Copy) versionsWant() versionsWant {
-	h := c.horizonAt(c.stored.clock)
-	return versionsWant{c.missing, horizon{max(h.values, c.passedOver.values), max(h.versions, c.passedOver.versions)}}
+	if c.missing == (versionGap{}) {
+		return versionsWant{}
+	}
+	return versionsWant{c.missing, c.horizon().Max(c.passedOver)}
 }
 
 // missVersions notes a new gap. If an older one is still open, the new one reaches down to its end.
@@ -51,7 +53,7 @@ func (c *Copy) missVersions(from reference.Link, above uint64) {
 	if w := c.versionsWant(); w.isOpen() {
 		above = w.above
 	}
-	c.missing = versionGap{from, above}
+	c.missing, c.followed = versionGap{from, above}, 0
 }
 
 // VersionsWant returns what to ask another server's [Copy.Supply] for, to get the old versions and values that
@@ -66,19 +68,22 @@ func (c *Copy) VersionsWant() []byte {
 // NextMissing returns the version from which [Copy.VersionsWant] asks.
 func (c *Copy) NextMissing() reference.Link { return c.missing.from }
 
-// PassOverExpired says that no server can answer [Copy.VersionsWant]. The copy then goes on without the values,
-// and at the next call without the versions, but only if some version of the charter has let those expire.
-func (c *Copy) PassOverExpired() {
-	w, shortest := c.versionsWant(), horizonBy(c.store.checker.Charter().LeastLimits(0), c.stored.clock)
+// PassOver says that no server can answer [Copy.VersionsWant]. The copy then goes on without the values, and at the next call without
+// the versions. It reports whether it does: only if they may have expired unrecorded, or are from before a revision at which the shard was recovered.
+func (c *Copy) PassOver(recovered uint64) bool {
+	w, gone := c.versionsWant(), c.doubted().Max(reference.Horizon{Values: recovered, Versions: recovered})
 	switch next := w.from.Revision; {
-	case w.values <= next && next < shortest.values:
-		c.passedOver.values = next + 1
-	case next < shortest.versions:
-		c.passedOver.versions = next + 1
+	case w.Values <= next && next < gone.Values:
+		c.passedOver.Values = next + 1
+	case next < gone.Versions:
+		c.passedOver.Versions = next + 1
+	default:
+		return false
 	}
 	w = c.versionsWant()
 	c.noteExpiry(w)
 	c.keepGap(w)
+	return true
 }
 
 // keepGap stores how far the chain has been followed.
@@ -109,7 +114,7 @@ func (c *Copy) supplyVersions(out *reply, w versionsWant) {
 		}
 		out.add(true, row)
 		if v.OfKey.Revision != 0 {
-			replaced, hasExpired = append(replaced, v.OfKey), append(hasExpired, v.Revision < w.values)
+			replaced, hasExpired = append(replaced, v.OfKey), append(hasExpired, v.Revision < w.Values)
 		}
 		w.from = v.OfShard
 	}
@@ -131,11 +136,11 @@ func (c *Copy) VersionsTake(reply []byte) error {
 	steps := 0
 	for ; steps < maxWanted && w.isOpen(); steps++ {
 		v, _ := p.version(w.from)
-		if v == nil || !c.takeReplaced(p, v.OfKey, v.Revision >= w.values) {
+		if v == nil || !c.takeReplaced(p, v.OfKey, v.Revision >= w.Values) {
 			break
 		}
 		replaced.add(v.OfKey, v.Write.Key, v.Revision)
-		w.from = v.OfShard
+		w.from, c.followed = v.OfShard, v.Revision
 		c.noteExpiry(w)
 	}
 	replaced.flush()

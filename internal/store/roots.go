@@ -37,7 +37,7 @@ func (c *Copy) newestRoot() *root {
 }
 
 func (c *Copy) storeRoot(t root) {
-	c.stored = t
+	c.stored, c.storedExpiry = t, nil
 	c.noteExpiry(c.versionsWant()) // the horizon has moved
 	c.set(rowRoot, t.Index, t.append(nil))
 	c.touch()

@@ -83,6 +83,15 @@ func (c *Copy) Run() *reference.Outcome {
 	return o
 }
 
+// mostPending is the bytes in the disk's pending batch at which copies that are behind stop adding to it.
+const mostPending = 16 << 20
+
+// AwaitsCommit reports whether the owner should commit before it calls [Copy.Run] again. Each final checkpoint is stored
+// as running reaches it, so a copy that is far behind would make a batch larger than memory, or than the disk takes.
+func (c *Copy) AwaitsCommit() bool {
+	return c.ran.Index < c.final.Checkpoint.Index && c.store.disk.Pending() >= mostPending
+}
+
 // Records are a shard's state after some entry.
 type Records interface {
 	Clock() reference.Time

@@ -1,8 +1,8 @@
 package store
 
 import (
+	"cmp"
 	"slices"
-	"time"
 
 	"quayside.example/ledgerwatch/reference"
 )
@@ -54,20 +54,20 @@ func (c *Copy) Compacted() uint64 {
 	if c.compacted == 0 {
 		return 0
 	}
-	return max(c.compacted, c.horizonAt(c.stored.clock).values)
+	return max(c.compacted, c.horizon().Values)
 }
 
-// noteExpiry follows each step along a gap. What has expired is not fetched, and stays missing even if an amendment moves the horizon back.
+// noteExpiry follows each step along a gap. What has expired is not fetched, so nothing is read that would need it.
 //
-// The chain is followed until a version has expired. That may be a transaction's, which was left after some with higher revisions.
-// So unless versions are kept far longer than values, the copy cannot tell that it has all of the window.
+// The gap may end at a transaction's version that was left late, in front of some with higher revisions. The fourth rules' horizon allows for that.
+// What was left before those is read only from the last version that the copy has followed.
 func (c *Copy) noteExpiry(w versionsWant) {
-	switch {
-	case w.from.Index <= w.above:
-	case !w.isOpen() && w.values-w.versions < uint64(time.Hour):
-		c.compacted = max(c.compacted, c.fetchedClock, w.values)
-	case w.from.Revision < w.values:
-		c.compacted = max(c.compacted, w.values)
+	if w.from.Index <= w.above || w.from.Revision >= w.Values {
+		return
+	}
+	c.compacted = max(c.compacted, w.Values)
+	if isOfTransaction := w.from.Position >= reference.MaxRequests; isOfTransaction && !w.isOpen() {
+		c.compacted = max(c.compacted, min(cmp.Or(c.followed, c.fetchedClock), uint64(c.expiry().Since)))
 	}
 }
 

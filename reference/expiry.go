@@ -1,0 +1,85 @@
+package reference
+
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/trie"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A Horizon says what has expired: the values, and the versions, that were replaced before these revisions.
+type Horizon struct{ Values, Versions uint64 }
+
+// HorizonBy returns what some terms let expire by a time, if no version was left more than lateness after its revision.
+func HorizonBy(l charter.Limits, now Time, lateness uint64) Horizon {
+	ago := func(d uint64) uint64 { return uint64(now) - min(uint64(now), d) }
+	return Horizon{ago(uint64(min(l.History, l.HistoryWindow))), ago(uint64(l.History) + lateness)}
+}
+
+// Max returns what has expired by either horizon.
+func (h Horizon) Max(other Horizon) Horizon {
+	return Horizon{max(h.Values, other.Values), max(h.Versions, other.Versions)}
+}
+
+// An Expiry lies under the state root from the fourth rules on, so that all copies drop the same, and none need ask another what.
+//
+// The horizon never falls, so a longer term brings nothing back. A transaction can leave its version long after its revision,
+// in front of newer ones on the shard's chain. The horizon allows for that: behind a link that is below it, all has expired.
+type Expiry struct {
+	Horizon
+	IsKept bool // otherwise the state is of earlier rules, and has no horizon
+	Since  Time // the clock of the last checkpoint under those
+
+	// The most by which a version was late: of those left since the clock was at turned, and of the unexpired ones before.
+	late, earlier uint64
+	turned        Time
+}
+
+var expiryKey = kindHeader.mark(wire.Hash{1})
+
+// Lateness returns the most by which the shard's clock had passed the revision of an unexpired version, when that was left.
+func (x *Expiry) Lateness() uint64 { return max(x.late, x.earlier) }
+
+// parseExpiry takes the item, if there is one, of a state with that header and clock. Earlier rules do not record lateness, so an hour is assumed.
+func parseExpiry(item []byte, h *header, clock Time) Expiry {
+	if len(item) == 0 {
+		x := Expiry{Since: clock, turned: clock}
+		if clock != 0 && h.kept.next != 0 {
+			x.earlier = uint64(time.Hour)
+		}
+		return x
+	}
+	r := wire.NewReader(item)
+	next := func() uint64 { return r.UintBelow(EndOfTime) } // an invented root could have any numbers, so none is malformed
+	return Expiry{Horizon{next(), next()}, true, Time(next()), next(), next(), Time(next())}
+}
+
+// ExpiryUnder reads that of the state under a root.
+func ExpiryUnder(src trie.Source, root trie.Ref) (Expiry, error) {
+	var h header
+	found, err := trie.Lookup(src, root, headerKey)
+	if h.read(wire.NewReader(found.Value)); err == nil {
+		found, err = trie.Lookup(src, root, expiryKey)
+	}
+	return parseExpiry(found.Value, &h, h.clock), err
+}
+
+// moveHorizon is a part of each checkpoint.
+func (m *Machine) moveHorizon() {
+	if m.terms.Rules() < charter.FourthRules {
+		return
+	}
+	x, limits, now := parseExpiry(m.state.get(expiryKey), &m.header, m.began), m.terms.Limits(), m.header.clock
+	if x.late = max(x.late, m.late); uint64(x.turned) < HorizonBy(limits, now, 0).Versions {
+		x.late, x.earlier, x.turned = 0, x.late, now
+	}
+	due := HorizonBy(limits, now, x.Lateness())
+	due.Versions = min(due.Versions, uint64(m.Settled())) // what is unfinished may be later still
+	due = due.Max(x.Horizon)
+	var item []byte
+	for _, n := range []uint64{due.Values, due.Versions, uint64(x.Since), x.late, x.earlier, uint64(x.turned)} {
+		item = wire.AppendUint(item, n)
+	}
+	m.state.set(expiryKey, item)
+}
