@@ -2,10 +2,12 @@ package client
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -23,15 +25,17 @@ type judge struct {
 	deadline time.Time
 	done     func(*TxnResult, error)
 
-	reads []Action // of the compared keys, and then of the others that a branch with no write gets
-	terms wire.Hash
-	tries int
+	reads      []Action // of the compared keys, and then of the others that a branch with no write gets
+	lowest     []byte
+	terms      wire.Hash
+	tries      int
+	isAnchored bool // each try names the lowest key
 }
 
 var errChanging = fmt.Errorf("%w (other writers kept changing a key whose value it compares, until the time was up)", ErrRefused)
 
 func newJudge(c *Client, txn Txn, deadline time.Time, done func(*TxnResult, error)) *judge {
-	j := &judge{client: c, txn: txn, deadline: deadline, done: done}
+	j := &judge{client: c, txn: txn, deadline: deadline, done: done, lowest: slices.MinFunc(slices.Collect(txn.Keys), bytes.Compare)}
 	for _, compare := range txn.If {
 		j.mustRead(compare.Key)
 	}
@@ -58,38 +62,113 @@ func (j *judge) mustRead(key []byte) {
 	}
 }
 
-// begin has the first try take its second branch, like any other that reads.
-func (j *judge) begin() { j.try([]Compare{{Key: j.reads[0].Key, Relation: Less}}, nil, Else) }
+// never is a comparison that does not hold, so that a try takes its second branch. always is one that does. Neither needs the right to read.
+func never(key []byte) Compare  { return Compare{Key: key, Relation: Less} }
+func always(key []byte) Compare { return Compare{Key: key, Relation: NotEqual, Number: -1} }
 
-func (j *judge) try(unchanged []Compare, actions []Action, branch Branch) {
+// begin files the caller's idempotency key under the transaction's lowest key, so that its use for another write there is noticed.
+//
+// If that key is not read, each try names it all the same. Before rules 4 the firm may have gateways whose tries do not, and a repeat
+// must find their memos. So there a claim of its own names it. A repeat goes the way of its first copy, whatever the rules are by then.
+func (j *judge) begin() {
+	if j.txn.IdempotencyKey == "" || j.indexOf(j.lowest) >= 0 {
+		j.read(j.fail)
+		return
+	}
+	first, second := j.anchor, j.claim
+	if j.client.Charter().Rules() < charter.FourthRules {
+		first, second = second, first
+	}
+	first(func(err error) {
+		if errors.Is(err, ErrReused) {
+			second(j.fail)
+		} else {
+			j.fail(err)
+		}
+	})
+}
+
+func (j *judge) fail(err error) { j.done(nil, err) }
+
+func (j *judge) anchor(fail func(error)) {
+	j.isAnchored = true
+	j.read(fail)
+}
+
+func (j *judge) claim(fail func(error)) {
+	j.isAnchored = false
+	txn := Txn{If: []Compare{never(j.reads[0].Key)}, IdempotencyKey: j.txn.IdempotencyKey, IdempotencyBody: append(j.terms[:], "claim"...)}
+	j.nameLowest(&txn)
+	j.client.transact(txn, j.deadline, func(_ *TxnResult, err error) {
+		if err != nil {
+			fail(err)
+		} else {
+			j.read(j.fail)
+		}
+	})
+}
+
+// read makes the first try, which takes its second branch like any other that reads.
+func (j *judge) read(fail func(error)) {
+	j.tries = 0
+	j.try([]Compare{never(j.reads[0].Key)}, nil, Else, fail)
+}
+
+// nameLowest has a try name the transaction's lowest key, to no effect. An account is named by an add, if the first branch is
+// free for one, since a comparison would hold up its payments.
+func (j *judge) nameLowest(try *Txn) {
+	isLowest := func(key []byte) bool { return bytes.Equal(key, j.lowest) }
+	isAccount := func(a Action) bool { return a.Kind == Add && isLowest(a.Key) }
+	switch {
+	case slices.ContainsFunc(slices.Collect(try.Keys), isLowest):
+	case len(try.Then) == 0 && slices.ContainsFunc(slices.Concat(j.txn.Then, j.txn.Else), isAccount):
+		try.Then = []Action{{Kind: Add, Key: j.lowest, Floor: NoFloor}}
+	default:
+		try.If = append(try.If, always(j.lowest))
+	}
+}
+
+func (j *judge) try(unchanged []Compare, actions []Action, branch Branch, fail func(error)) {
 	txn := Txn{If: unchanged, Then: actions, Else: j.reads, IdempotencyKey: j.txn.IdempotencyKey, IdempotencyBody: j.terms[:]}
-	if txn.IdempotencyKey != "" && j.tries > 0 { // the first has the caller's own, so that its use for another write is noticed
+	if txn.IdempotencyKey != "" && j.tries > 0 { // the first has the caller's own
 		txn.IdempotencyKey = fmt.Sprint(wire.Sum([]byte(txn.IdempotencyKey)), "\n", j.tries)
+	}
+	if j.isAnchored {
+		j.nameLowest(&txn)
 	}
 	j.tries++
 	began := time.Now()
 	j.client.transact(txn, j.deadline, func(r *TxnResult, err error) {
-		switch {
-		case err != nil || r.Branch == Short:
-			j.done(r, err)
+		switch unread, isUnread := errors.AsType[*UnreadError](err); {
+		case isUnread && unread.Result.Branch == Then:
+			unread.Result.Branch = branch
+			fail(unread)
+		case isUnread:
+			fail(fmt.Errorf("%w (it compared values at revision %d, and they cannot be read again: %s)", ErrUnknown, unread.Result.Revision, unread.reason))
+		case err != nil:
+			fail(err)
+		case r.Branch == Else:
+			j.choose(r, time.Since(began))
 		case r.Branch == Then:
 			r.Branch = branch
 			j.done(r, nil)
 		default:
-			j.choose(r, time.Since(began))
+			j.done(r, nil)
 		}
 	})
 }
 
 // choose goes on from a try that has read the keys, and took so long.
 func (j *judge) choose(r *TxnResult, took time.Duration) {
-	read, branch, unchanged := r.Effects, Then, make([]Compare, len(j.txn.If))
-	for i, compare := range j.txn.If {
+	read, branch, unchanged := r.Effects, Then, make([]Compare, 0, len(j.txn.If))
+	for _, compare := range j.txn.If {
 		found := &read[j.indexOf(compare.Key)]
 		if !compare.Holds(found) {
 			branch = Else
 		}
-		unchanged[i] = Compare{Key: compare.Key, Target: ModRevision, Number: int64(found.Revision)}
+		if j.indexOf(compare.Key) == len(unchanged) { // its first comparison
+			unchanged = append(unchanged, Compare{Key: compare.Key, Target: ModRevision, Number: int64(found.Revision)})
+		}
 	}
 	switch actions := j.txn.Actions(branch); {
 	case !session.Writes(actions):
@@ -99,8 +178,8 @@ func (j *judge) choose(r *TxnResult, took time.Duration) {
 		}
 		j.done(r, nil)
 	case j.tries > 1 && time.Until(j.deadline) < 4*took && !r.Repeated: // a try that was still under way at the deadline would be in doubt
-		j.done(nil, errChanging)
+		j.fail(errChanging)
 	default:
-		j.try(unchanged, actions, branch)
+		j.try(unchanged, actions, branch, j.fail)
 	}
 }

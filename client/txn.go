@@ -2,11 +2,8 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -122,29 +119,4 @@ func (c *Client) transact(txn Txn, deadline time.Time, done func(*TxnResult, err
 		txn:  func() { c.session.StartTxn(txn, time.Until(deadline), ended) },
 		done: func(_ *Result, err error) { done(nil, err) },
 	}, time.Until(deadline))
-}
-
-func (c *Client) readBefore(r *TxnResult, txn *Txn, deadline time.Time) (*TxnResult, error) {
-	ctx, cancel := context.WithDeadline(context.Background(), deadline)
-	defer cancel()
-	var reading errgroup.Group
-	found := make([]Effect, len(r.Unread()))
-	for i, key := range r.Unread() {
-		reading.Go(func() error {
-			record, err := c.GetAt(ctx, key, r.Revision-1)
-			if record != nil {
-				found[i] = Effect{Found: true, Value: record.Value, Revision: record.Revision, Created: record.Created, Version: record.Version}
-			}
-			return err
-		})
-	}
-	switch err := reading.Wait(); {
-	case err == nil:
-		r.Complete(found)
-		return r, nil
-	case txn.Writes(): // the reason is not wrapped, since it would make this a refusal too
-		return nil, fmt.Errorf("%w (the transaction has ended, at revision %d, but the keys that it showed cannot be read: %s)", ErrUnknown, r.Revision, err.Error())
-	default:
-		return nil, err
-	}
 }

@@ -192,6 +192,9 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Wrong answers (W)**
 
+- [bug-w2012-memo-on-the-wrong-key.md](bug-w2012-memo-on-the-wrong-key.md): every try names the lowest key, and repeats still find the memos of older gateways.
+- [bug-w2007-refused-leaves-a-memo.md](bug-w2007-refused-leaves-a-memo.md): a try that only reads is in doubt too, if it has an idempotency key.
+- [bug-k6-get-amid-adds.md](bug-k6-get-amid-adds.md): a key that is never free is read under a lock.
 - [bug-l1520-restarts-push-out-a-seal.md](bug-l1520-restarts-push-out-a-seal.md): after 64 restarts, the councillors could not show a disk to be old.
 - [bug-l1521-a-backup-from-before-a-recover.md](bug-l1521-a-backup-from-before-a-recover.md): the last copy of a shard was shown as frozen, and offered as no base.
 - [bug-l1522-disks-of-an-abandoned-successor.md](bug-l1522-disks-of-an-abandoned-successor.md): a successor that was founded again could not take the disks that the first had adopted.
@@ -255,6 +258,7 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Crashes (C)**
 
+- [bug-c2006-late-repeat.md](bug-c2006-late-repeat.md): expired values made a repeat a refusal, for which the gateway had no counter.
 - [bug-c1226-verdict-that-cannot-be.md](bug-c1226-verdict-that-cannot-be.md): "else" for a transaction with no comparison made a gateway panic.
 - [bug-c901-kill-while-a-term-begins.md](bug-c901-kill-while-a-term-begins.md): a half-made database kept a councillor from starting.
 - [bug-c607-recover-in-force-later.md](bug-c607-recover-in-force-later.md): a server panicked when a `recover` came into force by the clock.
@@ -268,6 +272,8 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Hangs and other broken promises (H)**
 
+- [bug-h2017-closing-leaves-a-caller.md](bug-h2017-closing-leaves-a-caller.md): a paused step had no call to end.
+- [bug-h2013-blind-delete.md](bug-h2013-blind-delete.md): a repeat needs no right to read in order to tell its branch.
 - [bug-h1320-a-watcher-that-never-catches-up.md](bug-h1320-a-watcher-that-never-catches-up.md): watchers that had fallen behind asked again faster than servers could answer.
 - [bug-h1340-all-reports-at-once.md](bug-h1340-all-reports-at-once.md): steady payments failed for seconds whenever the shards came to forget them.
 - [bug-h1341-overload-among-many-accounts.md](bug-h1341-overload-among-many-accounts.md): nothing held an excess of payments back, and nearly none were made.

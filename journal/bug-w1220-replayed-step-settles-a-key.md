@@ -11,4 +11,6 @@ So that no new union begins with it, a founding charter can now name its rules, 
 
 We looked for a mend that needs no amendment. A client cannot tell a false mark from a true one. It could wait until the whole shard is settled, but then one stalled transaction would stop the gets of every busy key there.
 
+A later independent, model-run test of the documented limits showed that it needs no rogue, and that there is such a mend after all: [a get that locks](bug-k6-get-amid-adds.md). Upgraded clients have it under all rules.
+
 It was found by reading. The simulator replays steps, but none of its transactions compares one account and adds to another. `TestAStepThatIsSentAgainSettlesNoKeyThatOthersHold` holds each version of the rules to its own result.

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"bytes"
 	"net/http"
+	"slices"
 
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway/front"
@@ -63,6 +65,9 @@ func (g *Gateway) serveTxn(w http.ResponseWriter, r *http.Request) *Problem {
 			return errUntold
 		}
 		a.Results = append(a.Results, showEffect(action, result.Effects[i]))
+		if slices.ContainsFunc(result.Unread(), func(key []byte) bool { return bytes.Equal(key, action.Key) }) {
+			a.Results[i].Deleted = nil
+		}
 	}
 	if result.Repeated {
 		w.Header().Set(RepeatedHeader, "true")

@@ -581,7 +581,7 @@ components:
         op: {type: string, enum: [get, put, delete, add]}
         key: {type: string}
         key_base64: {type: string, format: byte}
-        deleted: {type: boolean, description: A delete found the key.}
+        deleted: {type: boolean, description: A delete found the key. A repeat leaves it out if that can no longer be learnt.}
         found: {type: boolean, description: "A get found the key, which the other fields then describe."}
         value: {type: string}
         value_base64: {type: string, format: byte}

@@ -59,6 +59,9 @@ func (c *call) sendTxn(txn client.Txn, keys [][]byte, then func(*client.TxnResul
 	}
 	c.client.StartTxn(txn, timeout, func(result *client.TxnResult, err error) {
 		defer rescue.By(c.cfg.Logger, func() { fail(errBug) })
+		if unread, is := errors.AsType[*client.UnreadError](err); is && unread.OnlyDeletes && c.door == httpDoor { // whose answer can leave that out
+			result, err = unread.Result, nil
+		}
 		switch {
 		case err != nil:
 			fail(explainTxn(&txn, err))

@@ -82,7 +82,7 @@ func (s *Session) decide(c *call, e *epoch.Certified, v *epoch.Vouches, a *frame
 		r.receipt = evidence.Receipt{Epoch: e, Vouches: v, Result: a.Encoded, Path: a.Path, Request: c.request, Salt: r.Salt}
 		s.end(c, r, nil)
 	case reference.Denied:
-		s.end(c, nil, ErrDenied)
+		s.end(c, nil, s.denialOf(&c.request))
 	case reference.Reused:
 		s.end(c, nil, ErrReused)
 	case reference.OldEra:

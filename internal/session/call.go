@@ -212,6 +212,7 @@ func (s *Session) Abandon() {
 	s.abandonReads()
 	s.abandonBusyKeys()
 	s.txns.gate.refuse(ErrClosed, func(gated) bool { return true })
+	s.resumePaused() // so that each has a call to end
 	for _, h := range s.active {
 		s.giveUpShard(h, ErrRefused, "the client was closed")
 	}

@@ -48,6 +48,9 @@ func Writes(actions []Action) bool {
 // Writes reports whether either branch can change a key.
 func (t *Txn) Writes() bool { return Writes(t.Then) || Writes(t.Else) }
 
+// LeavesTrace reports whether a later call can tell that the transaction has happened. One that only reads still leaves a memo, if it has an idempotency key.
+func (t *Txn) LeavesTrace() bool { return t.Writes() || t.IdempotencyKey != "" }
+
 // Actions returns those of a branch. Short has none.
 func (t *Txn) Actions(b Branch) []Action {
 	return [...][]Action{Then: t.Then, Else: t.Else, Short: nil}[b]

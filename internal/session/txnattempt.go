@@ -231,7 +231,7 @@ func (a *txnAttempt) fail(err error) {
 	case a.tally.Cause == reference.CauseRepeated: // the first is committed, whatever becomes of this one's locks
 		a.done(newTxnResult(a), nil)
 		return
-	case a.tally.State == reference.Aborted || !a.txn.Writes():
+	case a.tally.State == reference.Aborted || !a.txn.LeavesTrace():
 		err = fmt.Errorf("%w%s", ErrRefused, why)
 	}
 	a.done(nil, err)

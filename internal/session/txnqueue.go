@@ -53,13 +53,17 @@ func (s *Session) tickTxns(now time.Duration) {
 		p.shard.expected--
 		return true
 	})
+	s.resumePaused()
+	s.txns.gate.tick(now)
+}
+
+func (s *Session) resumePaused() {
 	for _, p := range s.txns.paused {
 		if !p.isOver {
 			p.step()
 		}
 	}
 	s.txns.paused = emptied(s.txns.paused)
-	s.txns.gate.tick(now)
 }
 
 func (s *Session) releaseTxns(h *shard) {

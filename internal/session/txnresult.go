@@ -84,10 +84,12 @@ func (r *TxnResult) learn(key []byte, e Effect) {
 // a transaction that was sent twice. Package client reads those at the revision before, and returns no result that lacks any.
 func (r *TxnResult) Unread() [][]byte { return r.unread }
 
-// Complete takes what the keys that are Unread were just before the transaction.
-func (r *TxnResult) Complete(found []Effect) {
+// Complete takes what the keys that are Unread were just before the transaction. Those for which it is given nil stay unread.
+func (r *TxnResult) Complete(found []*Effect) {
 	for i, key := range r.unread {
-		r.learn(key, found[i])
+		if found[i] != nil {
+			r.learn(key, *found[i])
+		}
 	}
 	r.deriveEffects()
 }

@@ -1,0 +1,133 @@
+package gateway_test
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// guardedPayment compares a value, and its lowest key is one that it does not read.
+const guardedPayment = `{"if": [{"key": "day", "value": "open"}], "then": [{"add": "acct/a", "by": "-1", "floor": "0"}, {"add": "acct/b", "by": "1"}]}`
+
+func (d door) openTheDay() {
+	d.txn("then", `{"then": [{"put": "day", "value": "open"}, {"put": "acct/a", "value": "100"}, {"put": "acct/b", "value": "0"}]}`)
+}
+
+// repeats posts a transaction that must get the outcome of an earlier one.
+func (d door) repeats(revision uint64, text, name string) gateway.TxnAnswer {
+	d.Helper()
+	again := d.txn("then", text, gateway.IdempotencyHeader, name)
+	if !again.Repeated || again.Revision != revision {
+		d.Errorf("the repeat of what happened at %d is at %d; marked as repeated: %t", revision, again.Revision, again.Repeated)
+	}
+	return again
+}
+
+// W2012.
+func TestAnIdempotencyKeyBelongsToTheLowestKeyThoughAValueIsCompared(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 4, func(d *charter.Draft) { d.Rules = charter.FourthRules - 1 })
+	d := door{t, g}
+	d.openTheDay()
+	put := func(code int, key, name string) {
+		t.Helper()
+		d.want(code, "POST", gateway.TxnPath, fmt.Sprintf(`{"if": [{"key": "day", "value": "open"}], "then": [{"put": %q, "value": "second"}]}`, key), gateway.IdempotencyHeader, name)
+	}
+	d.want(200, "PUT", "/v1/kv/a", "first", gateway.IdempotencyHeader, "one")
+	put(422, "a", "one")
+	before := d.txn("then", guardedPayment, gateway.IdempotencyHeader, "before")
+
+	u.Amend(charter.Change{Kind: charter.SetTerm, Name: "rules", Term: fmt.Sprint(charter.FourthRules)})
+	d = door{t, open(t, u.config(t, "c1"))}
+	put(422, "a", "one")
+	put(200, "b", "two")
+	put(200, "c", "two")
+	after := d.txn("then", guardedPayment, gateway.IdempotencyHeader, "after")
+	d.want(200, "PUT", "/v1/kv/day", "closed", gateway.IdempotencyHeader, "two")
+	d.repeats(before.Revision, guardedPayment, "before")
+	d.repeats(after.Revision, guardedPayment, "after")
+	d.holds("a", "first", "acct/a", "98")
+}
+
+// The two tries are those of a gateway of 13fd760d, which a firm may run beside this one.
+func TestARepeatFindsTheMemosOfAnEarlierProgram(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 4, func(d *charter.Draft) { d.Rules = charter.FourthRules - 1 })
+	d, c, day := door{t, g}, u.Client("c5"), []byte("day")
+	d.openTheDay()
+	pay := client.Txn{
+		If:   []client.Compare{{Key: day, Target: client.Value, Value: []byte("open")}},
+		Then: []client.Action{{Kind: client.Add, Key: []byte("acct/a"), By: -1}, {Kind: client.Add, Key: []byte("acct/b"), By: 1, Floor: client.NoFloor}},
+	}
+	terms := wire.Sum(pay.Terms())
+	try := client.Txn{If: []client.Compare{{Key: day, Relation: client.Less}}, Else: []client.Action{{Kind: client.Get, Key: day}}, IdempotencyKey: "old", IdempotencyBody: terms[:]}
+	try.Then = []client.Action{{Kind: client.Delete, Key: day}} // never taken; a caller's transaction that only reads would leave no memo
+	read := must(c.Txn(labtest.Context(t), try))
+	try.If, try.Then = []client.Compare{{Key: day, Number: int64(read.Effects[0].Revision)}}, pay.Then
+	try.IdempotencyKey = fmt.Sprint(wire.Sum([]byte("old")), "\n", 1)
+	paid := must(c.Txn(labtest.Context(t), try))
+	d.want(200, "PUT", "/v1/kv/day", "closed")
+	d.repeats(paid.Revision, guardedPayment, "old")
+	d.holds("acct/a", "99")
+}
+
+// payAndExpire makes a guarded payment, and waits until the values of its time can no longer be read.
+func payAndExpire(t *testing.T) (d door, revision uint64) {
+	u, g := serving(t, 1)
+	d = door{t, g}
+	d.openTheDay()
+	revision = d.txn("then", guardedPayment, gateway.IdempotencyHeader, "pay").Revision
+	u.Amend(charter.Change{Kind: charter.SetTerm, Name: "history-window", Term: "1s"}, charter.Change{Kind: charter.SetTerm, Name: "retention", Term: "1s"})
+	gone := 0
+	eventually(t, "the payment's revision is too old", func() bool { // each member lets it go in its own time
+		if gone++; d.send("GET", fmt.Sprint("/v1/kv/day?revision=", revision-1), nil).code != http.StatusGone {
+			gone = 0
+		}
+		return gone == 20
+	})
+	return d, revision
+}
+
+// C2006.
+func TestALateRepeatOfAComparedValueIsNeverRefused(t *testing.T) {
+	t.Parallel()
+	d, revision := payAndExpire(t)
+	d.repeats(revision, guardedPayment, "pay")
+	d.want(200, "PUT", "/v1/kv/day", "closed")
+	d.want(504, "POST", gateway.TxnPath, guardedPayment, gateway.IdempotencyHeader, "pay")
+	d.holds("acct/a", "99")
+}
+
+func TestALateRepeatGetsItsOutcomeThoughAComparedValueHasChanged(t *testing.T) {
+	knownbug.Open(t, "H621", "got 504")
+	d, revision := payAndExpire(t)
+	d.want(200, "PUT", "/v1/kv/day", "closed")
+	d.repeats(revision, guardedPayment, "pay")
+}
+
+// H2013.
+func TestTheRepeatOfADeleteNeedsNoRightToRead(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 2, func(d *charter.Draft) {
+		d.Access = []charter.Rule{{Prefix: "bids/", Read: []string{"f2"}, Write: []string{charter.Everyone}}}
+	})
+	const swap = `{"then": [{"delete": "bids/old"}, {"put": "bids/new", "value": "110"}]}`
+	d := door{t, g}
+	d.want(200, "PUT", "/v1/kv/bids/old", "100")
+	first := d.txn("then", swap, gateway.IdempotencyHeader, "bid")
+	if deleted := d.repeats(first.Revision, swap, "bid").Results[0].Deleted; deleted == nil || !*deleted {
+		t.Error("the repeat does not say that the delete found its key")
+	}
+	d.want(200, "PUT", "/v1/kv/bids/old", "120")
+	if deleted := d.repeats(first.Revision, swap, "bid").Results[0].Deleted; deleted != nil {
+		t.Errorf("the repeat cannot know whether the delete found its key, and says %t", *deleted)
+	}
+	door{t, open(t, u.config(t, "c2"))}.holds("bids/old", "120", "bids/new", "110")
+}

@@ -1,0 +1,43 @@
+package session
+
+import (
+	"fmt"
+	"slices"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// Before rules 4 a shard judges rights before it looks for a memo, so it denies the repeat of a write that it has made.
+// Such a denial is reported as a refusal only if the charter shows that no earlier copy can have passed.
+
+var errDeniedUnseen = fmt.Errorf("%w (the access rules forbid this copy, but an earlier one may have applied, which only rules 4 can tell: read the record)", ErrUnknown)
+
+// denialOf returns the error of a request that its shard has denied.
+func (s *Session) denialOf(q *reference.Request) error {
+	asTxn := reference.Txn{Idempotency: q.Idempotency, Actions: []reference.Action{{Op: q.Op, Key: q.Key}}}
+	return s.denial(&asTxn, true)
+}
+
+func (s *Session) denialOfTxn(t *reference.Txn) error {
+	return s.denial(t, reference.RecallsBeforeCreating(s.charter().Rules()))
+}
+
+// denial is told whether the shard looks for a memo before it finds that a key has been created already.
+func (s *Session) denial(t *reference.Txn, recallsBeforeCreating bool) error {
+	c, self := s.charter(), s.signer.Member
+	onlyCreates := func(a reference.Action) bool { return a.Op == reference.Put && !c.May(self, charter.Write, a.Key) }
+	switch {
+	case !t.Idempotency.IsSet() || c.Rules() >= charter.FourthRules:
+		return ErrDenied
+	case recallsBeforeCreating && t.IsAllowed(c, self) && slices.ContainsFunc(t.Actions, onlyCreates):
+		return ErrDenied
+	}
+	for version := range c.Version() + 1 {
+		terms := c.At(version)
+		if then := terms.Named(c.Member(self).Name); then != nil && t.IsAllowed(terms, then.ID) {
+			return errDeniedUnseen
+		}
+	}
+	return ErrDenied
+}
