@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"quayside.example/ledgerwatch/internal/council/comet"
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/durable"
 	"quayside.example/ledgerwatch/internal/keyfile"
@@ -24,6 +25,9 @@ const (
 
 // ownerRow holds the public key that was made with the table.
 var ownerRow = []byte("K")
+
+// logRow says that the log's folder has been made.
+var logRow = []byte("L")
 
 // Init makes a councillor's key in a new or empty data folder, and returns the public key.
 // If the folder is a councillor's already, it only returns that one's key.
@@ -66,7 +70,7 @@ func openTable(dir string, logger *slog.Logger) (disk.Disk, error) {
 	return disk.Open(filepath.Join(dir, tableFolder), disk.Options{CacheBytes: 1 << 20, FileBytes: 4 << 20, Logger: logger})
 }
 
-// openFolder returns the key and the table that Init made together. A key without its table
+// openFolder returns the key and the table that Init made together. A key without its table or its log
 // is a councillor that has forgotten its votes, and might cast others in their place.
 func openFolder(dir string, logger *slog.Logger) (*keys.Private, disk.Disk, error) {
 	const remedy = "run `ledgerwatch council init` on an empty folder, and have the charter name that key (in a running union, by a rotate-key amendment)"
@@ -81,11 +85,33 @@ func openFolder(dir string, logger *slog.Logger) (*keys.Private, disk.Disk, erro
 		return nil, nil, err
 	}
 	owner, err := table.Get(ownerRow)
-	if public := key.Public().Bytes(); err == nil && !bytes.Equal(owner, public[:]) {
+	public := key.Public().Bytes()
+	isWhole := bytes.Equal(owner, public[:])
+	if isWhole {
+		isWhole, err = keepLog(table, filepath.Join(dir, logFolder))
+	}
+	if err == nil && !isWhole {
 		err = fmt.Errorf("%s has a councillor's key but not the record of its votes, so that key must never be used again: %s", dir, remedy)
 	}
 	if err != nil {
 		return nil, nil, errors.Join(err, table.Close())
 	}
 	return key, table, nil
+}
+
+// keepLog makes the log's folder at a councillor's first start. At a later one it reports whether that is still there.
+func keepLog(table disk.Disk, dir string) (isKept bool, err error) {
+	made, err := table.Get(logRow)
+	if err != nil {
+		return false, err
+	}
+	if made != nil {
+		isLost, err := comet.IsLost(dir)
+		return !isLost, err
+	}
+	if err := comet.Found(dir); err != nil {
+		return false, err
+	}
+	table.Set(logRow, []byte{1})
+	return true, disk.CommitAndSync(table)
 }

@@ -3,6 +3,7 @@
 package council_test
 
 import (
+	"context"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
@@ -48,6 +49,23 @@ func TestAKeyRunsOnlyInTheFolderThatMadeIt(t *testing.T) {
 	refused(dir, "no councillor of union")
 	os.Rename(filepath.Join(dir, "councillor.key"), filepath.Join(other, "councillor.key"))
 	refused(other, "must never be used again")
+}
+
+// A2066.
+func TestACouncillorThatHasLostItsLogDoesNotStart(t *testing.T) {
+	u := newUnion(t, 4, 1)
+	u.startAll()
+	u.advance(1, 1)
+	u.killAll()
+	for seat, lost := range []string{"log", "log/0"} {
+		dir := u.seats[seat].dir
+		os.RemoveAll(filepath.Join(dir, lost))
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		if err := council.Run(ctx, council.Config{Charter: u.checker.Charter(), Dir: dir}); !strings.Contains(fmt.Sprint(err), "must never be used again") {
+			t.Errorf("without %s, a councillor ends with %v", lost, err)
+		}
+	}
 }
 
 func TestTheCouncilDecidesThroughKillsAndAReplacement(t *testing.T) {

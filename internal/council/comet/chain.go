@@ -1,13 +1,16 @@
 package comet
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -33,22 +36,39 @@ const maxBlock = councillor.MaxValue + 256<<10
 
 // A chain is the library at work on one term.
 type chain struct {
-	log       *Log
-	term      councillor.Term
-	settings  *config.ConsensusConfig
-	signer    *signer
-	core      *consensus.State
-	reactor   *consensus.Reactor
-	peers     *p2p.PeerSet
-	links     map[charter.ID]*link
-	others    map[string]charter.ID // by the library's address
-	pace      pacer
-	isResting atomic.Bool
-	ticks     int
-	started   []func() error // what stops each part
+	log        *Log
+	term       councillor.Term
+	settings   *config.ConsensusConfig
+	signer     *signer
+	core       *consensus.State
+	reactor    *consensus.Reactor
+	peers      *p2p.PeerSet
+	links      map[charter.ID]*link
+	others     map[string]charter.ID // by the library's address
+	pace       pacer
+	screen     screen
+	isStopping atomic.Bool
+	isResting  atomic.Bool
+	ticks      int
+	started    []func() error // what stops each part
 }
 
+// errReplay says that the library could not replay its write-ahead log, which has been given up.
+var errReplay = errors.New("the write-ahead log cannot be replayed")
+
 func startChain(l *Log, t councillor.Term, dir string) (*chain, error) {
+	c, err := openChain(l, t, dir)
+	if !errors.Is(err, errReplay) {
+		return c, err
+	}
+	l.cfg.Logger.Warn("this councillor will not vote again until the others have made their next decision", "error", err)
+	if err := os.RemoveAll(filepath.Dir(settings(dir).WalFile())); err != nil {
+		return nil, err
+	}
+	return openChain(l, t, dir)
+}
+
+func openChain(l *Log, t councillor.Term, dir string) (*chain, error) {
 	c := &chain{log: l, term: t, settings: settings(dir), peers: p2p.NewPeerSet(), links: map[charter.ID]*link{}, others: map[string]charter.ID{}}
 	// Every vote names the chain, and so the union and the term.
 	name := wire.Sum(wire.AppendUint(l.cfg.Union[:], t.Number))
@@ -104,14 +124,14 @@ func (c *chain) start(genesis *types.GenesisDoc, dir string) error {
 	}
 	c.signer.abstainThrough(int64(c.term.Decided))
 	kept, err := mendWAL(c.settings.WalFile(), state.LastBlockHeight)
+	if err == nil && !kept {
+		err = c.signer.giveUpHeight()
+	}
 	if err != nil {
 		return err
 	}
-	if !kept { // and so any lock is forgotten
-		c.signer.abstainThrough(c.signer.last.Height)
-	}
 
-	logger := logger{c.log}
+	logger := logger{c}
 	executor := sm.NewBlockExecutor(states, logger, conns.Consensus(), &mempool.NopMempool{}, sm.EmptyEvidencePool{}, blocks)
 	c.core = consensus.NewState(c.settings, state, executor, blocks, c, sm.EmptyEvidencePool{})
 	c.core.SetLogger(logger)
@@ -121,7 +141,14 @@ func (c *chain) start(genesis *types.GenesisDoc, dir string) error {
 	c.reactor.SetLogger(logger)
 	c.reactor.SetSwitch(switchboard{chain: c})
 	c.started = append(c.started, func() error { return releaseWAL(c.core) })
-	return c.run(c.reactor)
+	panicked := catch(func() error {
+		err = c.run(c.reactor)
+		return nil
+	})
+	if panicked != nil {
+		return cmp.Or(c.signer.giveUpHeight(), fmt.Errorf("%w: %w", errReplay, panicked))
+	}
+	return err
 }
 
 type part interface {
@@ -148,6 +175,7 @@ func (c *chain) beat() {
 }
 
 func (c *chain) stop() (err error) {
+	c.isStopping.Store(true)
 	for _, k := range c.links {
 		k.disconnect()
 	}
@@ -203,8 +231,8 @@ func (a application) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlo
 }
 
 // A logger passes on the library's errors, most of which are about a peer or a late message.
-// After a panic in consensus the library only logs, and would leave the process up.
-type logger struct{ log *Log }
+// After a panic in consensus, or a failure of its disk, the library only logs. It would leave the process up, and never vote again.
+type logger struct{ *chain }
 
 func (logger) Debug(string, ...any)        {}
 func (logger) Info(string, ...any)         {}
@@ -214,6 +242,12 @@ func (l logger) With(...any) cmtlog.Logger { return l }
 func (l logger) Error(message string, fields ...any) {
 	if message == "CONSENSUS FAILURE!!!" {
 		offer(l.log.failed, fmt.Errorf("consensus has panicked: %v", fields))
+	}
+	for _, field := range fields {
+		err, _ := field.(error)
+		if _, isOfDisk := errors.AsType[syscall.Errno](err); isOfDisk && !l.isStopping.Load() {
+			offer(l.log.failed, fmt.Errorf("%s: %w", message, err))
+		}
 	}
 	l.log.cfg.Logger.Debug("CometBFT: "+message, fields...)
 }

@@ -119,7 +119,7 @@ func (k *link) deliver(p *peer, channel byte, body []byte) error {
 }
 
 // admit charges for a message that the library would write to its disk before looking at it.
-// It keeps out the copies of a block's part that other councillors relay.
+// It keeps out the copies of a block's part that other councillors relay, and whatever the [screen] does.
 func (k *link) admit(p *peer, part *pb.BlockPart, size int) bool {
 	state := k.chain.core.GetRoundState()
 	if part != nil {
@@ -130,12 +130,15 @@ func (k *link) admit(p *peer, part *pb.BlockPart, size int) bool {
 			p.state.SetHasProposalBlockPart(part.Height, part.Round, index)
 			return false
 		}
+		size = max(size, int(types.BlockPartSizeBytes)) // for the room that the screen keeps
 	}
 	if now := [2]int64{state.Height, int64(state.Round)}; now != k.round {
 		k.round, k.spent = now, 0
 	}
-	k.spent += size
-	return k.spent <= roundBytes
+	if k.spent += size; k.spent > roundBytes {
+		return false
+	}
+	return part == nil || k.chain.screen.admit(k.chain.core, part.Height, &part.Part)
 }
 
 // A peer is a link, for as long as it stays up. The library calls only these of the interface's methods.

@@ -10,13 +10,15 @@
 //	term, number, kind, and for one of the library's channels its protocol buffer
 //
 // where the numbers of a link rise by one, so that a loss shows (link.go).
-// Safety rests on signer.go and wal.go.
+// Safety rests on signer.go and wal.go. The library sees no block that screen.go has not checked.
 package comet
 
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -61,6 +63,23 @@ type Log struct {
 // New returns a log, which does nothing until it is run.
 func New(cfg Config) *Log {
 	return &Log{cfg: cfg, begun: make(chan councillor.Term, 1), failed: make(chan error, 1), wake: make(chan struct{}, 1)}
+}
+
+// Found gives a log's folder that of the first term, if it has none. From then on it always has one.
+func Found(dir string) error {
+	if isLost, err := IsLost(dir); !isLost {
+		return err
+	}
+	return durable.MkdirAll(filepath.Join(dir, "0"), 0o700)
+}
+
+// IsLost reports whether a log's folder has that of no term.
+func IsLost(dir string) (bool, error) {
+	terms, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	return len(terms) == 0, nil
 }
 
 // Begin implements [councillor.Log]. Calls must not overlap.

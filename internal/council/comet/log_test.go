@@ -26,6 +26,7 @@ type bench struct {
 	t       *testing.T
 	dir     string
 	members []*charter.Member
+	failed  func(...any) // hears why a log has stopped
 
 	mu      sync.Mutex
 	random  *rand.Rand
@@ -48,7 +49,7 @@ func key(seat int) *keys.Private { return keys.FromSeed([32]byte{byte(seat)}) }
 func newBench(t *testing.T) *bench {
 	seed := rand.Uint64()
 	t.Log("seed", seed)
-	b := &bench{t: t, dir: t.TempDir(), random: rand.New(rand.NewPCG(seed, 0)), decided: map[[2]uint64][]byte{}, times: map[uint64]time.Time{}}
+	b := &bench{t: t, failed: t.Error, dir: t.TempDir(), random: rand.New(rand.NewPCG(seed, 0)), decided: map[[2]uint64][]byte{}, times: map[uint64]time.Time{}}
 	for seat := range seats {
 		b.members = append(b.members, &charter.Member{ID: charter.ID(seat), Key: key(seat).Public()})
 	}
@@ -112,7 +113,7 @@ func (b *bench) start(seat int, term councillor.Term) *process {
 	b.locked(func() { b.running[seat] = p })
 	parts.Go(func() {
 		if err := p.Run(ctx); err != nil {
-			b.t.Error(err)
+			b.failed(err)
 		}
 	})
 	p.stop = func() { cancel(); parts.Wait() }
@@ -239,4 +240,15 @@ func TestNonsenseFromOneCouncillorStopsNobody(t *testing.T) {
 		}
 		b.awaitIndex(0, b.count()+1, all...)
 	}
+}
+
+// H2063. The library opens its write-ahead log afresh each second, and cannot once a folder has taken its place.
+func TestAFailureOfTheWriteAheadLogEndsTheLog(t *testing.T) {
+	t.Parallel()
+	b, hasEnded := newBench(t), false
+	b.failed = func(...any) { b.locked(func() { hasEnded = true }) }
+	b.awaitIndex(0, 1, b.startAll(seats-1)...)
+	file := filepath.Join(b.folder(0), "0", "wal", "wal")
+	b.await("a folder in its place", func() bool { return os.Remove(file) == nil && os.Mkdir(file, 0o700) == nil })
+	b.await("the end of a log that cannot vote", func() bool { return hasEnded })
 }

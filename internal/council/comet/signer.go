@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -77,18 +78,32 @@ func (s *signer) sign(next signed, stamp *time.Time, encode func() []byte) ([]by
 		}
 	default:
 		next.Time, next.Bytes = *stamp, encode()
-		row, err := json.Marshal(next)
-		if err == nil {
-			err = s.db.SetSync(signedKey, row)
-		}
-		for _, folder := range s.folders {
-			err = errors.Join(err, durable.SyncDir(folder))
-		}
-		if err != nil {
+		if err := s.record(next); err != nil {
 			offer(s.failed, fmt.Errorf("cannot record a vote: %w", err))
 			return nil, err
 		}
-		s.last = next
 	}
 	return s.key.Sign(s.last.Bytes)
+}
+
+func (s *signer) record(next signed) error {
+	row, err := json.Marshal(next)
+	if err == nil {
+		err = s.db.SetSync(signedKey, row)
+	}
+	for _, folder := range s.folders {
+		err = errors.Join(err, durable.SyncDir(folder))
+	}
+	if err == nil {
+		s.last = next
+	}
+	return err
+}
+
+// giveUpHeight is for when the library may have forgotten a lock. The signer then signs nothing more at its last height, even after a restart.
+func (s *signer) giveUpHeight() error {
+	if s.last.Height == 0 {
+		return nil
+	}
+	return s.record(signed{Height: s.last.Height, Round: math.MaxInt32, Step: math.MaxInt32})
 }

@@ -52,7 +52,11 @@ func releaseWAL(core *consensus.State) error {
 	if field.Type() != reflect.TypeFor[*consensus.BaseWAL]() {
 		return nil // it was never opened
 	}
-	return (*consensus.BaseWAL)(field.UnsafePointer()).Group().Head.Close()
+	wal := (*consensus.BaseWAL)(field.UnsafePointer())
+	if wal.IsRunning() { // the library has panicked while it started
+		_ = wal.Stop() // which fails only if it has stopped
+	}
+	return wal.Group().Head.Close()
 }
 
 func appendWAL(file string, record consensus.WALMessage) error {

@@ -98,6 +98,10 @@ func (n *Node) onPoll(from transport.Peer, f *frame.Poll) {
 	}
 	reply.Polled, reply.Voting = true, n.isVoting()
 	n.answer(from, reply)
+	// A councillor that has missed the others' new keys can hear of those only from a server.
+	if version := n.newest.Charter().Version(); f.Charter > version && n.canAfford(from) {
+		n.answer(from, &frame.Poll{Charter: version})
+	}
 }
 
 func (n *Node) news(from transport.Peer, f *frame.Poll) *frame.Decisions {

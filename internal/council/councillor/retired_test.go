@@ -63,3 +63,28 @@ func TestTheKeysOfRetiredCouncillorsHaltNobody(t *testing.T) {
 		})
 	}
 }
+
+// W2065. The network lets no councillor hear one whose key it does not know.
+func TestACouncillorThatMissedTheOthersNewKeysLearnsThemFromAServer(t *testing.T) {
+	k := newCouncil(t, 4, 1)
+	away, server := k.seats[3], k.founding.Servers()[0]
+	away.crash()
+	for f := range 3 {
+		k.amend(chartertest.RotateKey(k.charter(), fmt.Sprint("council-f", f+1)))
+		k.join(k.charter().Named(fmt.Sprint("council-f", f+1)).ID)
+		k.run(20)
+		k.seats[f].crash()
+	}
+	knowsThem := false
+	k.passes = func(m *message) bool { return knowsThem || m.to != away.id || m.from == server }
+	away.start()
+	for _, f := range k.tell(server, &frame.Poll{Charter: k.charter().Version()}, away) {
+		if asked, is := f.(*frame.Poll); is {
+			k.tell(server, &frame.Decisions{Amendments: k.charter().Amendments(asked.Charter)}, away)
+			knowsThem = true
+		}
+	}
+	if k.run(40); !k.poll(server, &frame.Poll{}, away).Voting {
+		t.Error("it does not vote")
+	}
+}
