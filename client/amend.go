@@ -31,11 +31,27 @@ func (c *Client) Learn(other *charter.Charter) (err error) {
 }
 
 // CatchUp learns from the councillors whatever amendments and epochs the client lacks. It gives up on any after a few seconds.
+// Unless a quorum of them answers, it asks the servers too.
 func (c *Client) CatchUp(ctx context.Context) {
+	for version := -1; version < c.Charter().Version(); { // an amendment may name others to ask
+		version = c.Charter().Version()
+		if !c.pollCouncil(ctx) {
+			polling, cancel := context.WithTimeout(ctx, session.AnswerIn)
+			c.Poll(polling)
+			cancel()
+		}
+	}
+}
+
+func (c *Client) pollCouncil(ctx context.Context) (hasHeardQuorum bool) {
 	ctx, cancel := context.WithTimeout(ctx, catchUpFor)
 	defer cancel()
 	var since time.Duration
-	_ = c.await(ctx, func() { since = c.session.PollCouncil() }, func() bool { return c.session.CaughtUp(since) })
+	_ = c.await(ctx, func() { since = c.session.PollCouncil() }, func() bool {
+		hasHeardQuorum = c.session.HasHeardQuorum(since)
+		return c.session.CaughtUp(since)
+	})
+	return hasHeardQuorum
 }
 
 // Publish gives the council an amendment that the firms have signed, as [charter.Amendment.Encode] returns it. It returns nil once

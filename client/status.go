@@ -59,9 +59,12 @@ func (c *Client) Poll(ctx context.Context) Status {
 	ctx, cancel := bounded(ctx)
 	defer cancel()
 	var since time.Duration
-	feared := false
-	poll := func() { feared, since = c.session.FearsDisaster(), c.session.Poll() }
+	feared, version := false, 0
+	poll := func() { feared, version, since = c.session.FearsDisaster(), c.Charter().Version(), c.session.Poll() }
 	_ = c.await(ctx, poll, func() bool {
+		if c.session.Polled(since) && version < c.Charter().Version() {
+			poll() // again, for the members that are new
+		}
 		if c.session.Polled(since) && !feared && c.session.FearsDisaster() {
 			poll() // again, for what is left of the shards
 		}

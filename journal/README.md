@@ -192,6 +192,7 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Wrong answers (W)**
 
+- [bug-w2065-councillor-that-was-away.md](bug-w2065-councillor-that-was-away.md): whoever hears of a later charter asks for it.
 - [bug-w2012-memo-on-the-wrong-key.md](bug-w2012-memo-on-the-wrong-key.md): every try names the lowest key, and repeats still find the memos of older gateways.
 - [bug-w2007-refused-leaves-a-memo.md](bug-w2007-refused-leaves-a-memo.md): a try that only reads is in doubt too, if it has an idempotency key.
 - [bug-k6-get-amid-adds.md](bug-k6-get-amid-adds.md): a key that is never free is read under a lock.
@@ -222,6 +223,8 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Accountability and security (A)**
 
+- [bug-a2350-damaged-record-of-votes.md](bug-a2350-damaged-record-of-votes.md): open: damage is taken for a torn tail.
+- [bug-a2066-councillor-without-its-log.md](bug-a2066-councillor-without-its-log.md): a councillor refuses to start without the record of its votes.
 - [bug-a2028-rival-successions.md](bug-a2028-rival-successions.md): `charter sign` signed rival successions with no word.
 - [bug-a1227-answer-that-is-a-retreat.md](bug-a1227-answer-that-is-a-retreat.md): one firm could make an honest follower answer a whole window behind itself.
 - [bug-a1225-claim-on-a-false-root.md](bug-a1225-claim-on-a-false-root.md): a server that had filled from a false state root could be convicted by its claim.
@@ -258,6 +261,7 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Crashes (C)**
 
+- [bug-c2060-twin-blocks.md](bug-c2060-twin-blocks.md): the library is given only blocks that are valid and canonical.
 - [bug-c2006-late-repeat.md](bug-c2006-late-repeat.md): expired values made a repeat a refusal, for which the gateway had no counter.
 - [bug-c1226-verdict-that-cannot-be.md](bug-c1226-verdict-that-cannot-be.md): "else" for a transaction with no comparison made a gateway panic.
 - [bug-c901-kill-while-a-term-begins.md](bug-c901-kill-while-a-term-begins.md): a half-made database kept a councillor from starting.
@@ -272,6 +276,9 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Hangs and other broken promises (H)**
 
+- [bug-h2063-councillor-stops-voting.md](bug-h2063-councillor-stops-voting.md): a failure of the library's disk ends the process.
+- [bug-h2062-payments-need-the-new-council.md](bug-h2062-payments-need-the-new-council.md): open: old certificates are retired before new ones exist.
+- [bug-h2061-retired-certificates.md](bug-h2061-retired-certificates.md): a client takes the new certificate of an epoch that it knows.
 - [bug-h2017-closing-leaves-a-caller.md](bug-h2017-closing-leaves-a-caller.md): a paused step had no call to end.
 - [bug-h2013-blind-delete.md](bug-h2013-blind-delete.md): a repeat needs no right to read in order to tell its branch.
 - [bug-h1320-a-watcher-that-never-catches-up.md](bug-h1320-a-watcher-that-never-catches-up.md): watchers that had fallen behind asked again faster than servers could answer.

@@ -61,7 +61,7 @@ func tallyOf(servers []client.ServerStatus, c *charter.Charter) tally {
 		case standing == charter.Evicted, standing == charter.Draining && !s.Reachable: // not waited for
 		case !s.Reachable:
 			t.Unreachable = append(t.Unreachable, s.Name)
-		case s.Charter >= c.Version():
+		case s.Charter == c.Version():
 			t.Agree = append(t.Agree, s.Name)
 		default:
 			t.Differ = append(t.Differ, s.Name)

@@ -90,10 +90,11 @@ type Session struct {
 
 // A peer is what a session knows of a server or a councillor.
 type peer struct {
-	id           charter.ID
-	down         bool          // its connection has closed, and nothing has come from it since
-	charterAskAt time.Duration // when it may next be asked for amendments that its decisions need
-	handedIn     time.Duration // when the pace will have covered the vouches from it that were handed in
+	id             charter.ID
+	down           bool          // its connection has closed, and nothing has come from it since
+	charterAskAt   time.Duration // when it may next be asked for amendments that its decisions need
+	owesAmendments bool          // its status has named some that the client lacks
+	handedIn       time.Duration // when the pace will have covered the vouches from it that were handed in
 	inquiry
 
 	doubtedUntil time.Duration // it has lately failed to make a true claim
@@ -148,8 +149,7 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 	case *frame.Decisions:
 		s.takeDecisions(p, f, now)
 	case *frame.Status:
-		p.status, p.skew = f, s.skewOf(f)
-		p.answered(now)
+		s.takeStatus(p, f, now)
 	case *frame.Approval:
 		s.takeApproval(p, f)
 	case *frame.Refusal:

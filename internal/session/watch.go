@@ -83,6 +83,15 @@ func (s *Session) inquire(id charter.ID, now time.Duration) {
 	s.send(id, &frame.StatusAsk{Remains: p.status == nil || s.watching.fears, Clock: reference.TimeOf(s.host.Wall())})
 }
 
+// takeStatus asks a server that is ahead for its amendments, since the councillors that this client knows may be retired or behind.
+func (s *Session) takeStatus(p *peer, f *frame.Status, now time.Duration) {
+	p.status, p.skew = f, s.skewOf(f)
+	p.answered(now)
+	if p.owesAmendments = f.Charter > s.charter().Version(); p.owesAmendments {
+		s.askForEpochs(p.id, s.heldBy(p.id))
+	}
+}
+
 // heldBy returns the shards in which a server is at home, or is known to be seated.
 func (s *Session) heldBy(server charter.ID) (list []charter.Shard) {
 	for i := range s.shards {
@@ -122,7 +131,10 @@ func (s *Session) Poll() (at time.Duration) {
 
 // Polled reports whether every member has answered since that time, or has been found out of reach.
 func (s *Session) Polled(since time.Duration) bool {
-	return !slices.ContainsFunc(s.watched(), func(id charter.ID) bool { return s.peer(id).isAwaited(since) })
+	return !slices.ContainsFunc(s.watched(), func(id charter.ID) bool {
+		p := s.peer(id)
+		return p.isAwaited(since) || p.owesAmendments && p.hasAnswered
+	})
 }
 
 // Refresh asks every member that was not asked lately.

@@ -1,0 +1,61 @@
+package session_test
+
+import (
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
+)
+
+// changeCouncil retires two councillors of four, and so every certificate.
+func (b *bank) changeCouncil() {
+	c := b.union.Charter()
+	b.amend(chartertest.RotateKey(c, "council-f1"), chartertest.RotateKey(c, "council-f2"))
+	b.run(3 * time.Second)
+}
+
+// H2061. No shard here ends a transaction by itself.
+func TestPaymentsGoOnOnceNewCouncillorsHaveCertifiedTheEpochs(t *testing.T) {
+	b := newBank(t, 3)
+	b.changeCouncil()
+	for _, l := range b.shards {
+		l.epoch = b.certify(l.epoch.Epoch)
+	}
+	b.run(2 * time.Second)
+	if took := b.end(b.begin(b.payment(2, "after")), nil).took; took > 0 {
+		t.Errorf("a payment waited for %v", took)
+	}
+	b.expectBalances("99", "101")
+}
+
+func TestPaymentsGoOnWhileAChangedCouncilLacksItsQuorum(t *testing.T) {
+	knownbug.Open(t, "H2062", "outcome unknown")
+	b := newBank(t, 3)
+	b.changeCouncil()
+	b.end(b.begin(b.payment(2, "pay")), nil)
+	b.expectBalances("99", "101")
+}
+
+// W2065. The one councillor that answers is as far behind as the client.
+func TestAPollLearnsTheAmendmentsOfAServerThatIsAhead(t *testing.T) {
+	w := newWorld(t, 1)
+	w.do(put("k", "v"))
+	w.amend(charter.Change{Kind: charter.SetTerm, Name: "retention", Term: "2h"})
+	for _, id := range w.union.Charter().Servers() {
+		w.statuses[id] = &frame.Status{Charter: 1}
+	}
+	w.script = func(to charter.ID, _ frame.Frame) bool {
+		isCouncillor := w.union.Charter().Is(to, charter.Councillor)
+		if isCouncillor {
+			w.tell(to, &frame.Decisions{Polled: true})
+		}
+		return isCouncillor
+	}
+	since := w.s.Poll()
+	if w.settle(); !w.s.Polled(since) || w.checker.Charter().Version() != 1 {
+		t.Errorf("after a poll the client has %d amendments, and every server has 1", w.checker.Charter().Version())
+	}
+}
