@@ -173,3 +173,11 @@ func (c *Charter) Called(id ID) string {
 	}
 	return m.Name
 }
+
+// Replaces reports whether one server is another under a later key.
+func (c *Charter) Replaces(heir, earlier ID) bool {
+	if earlier >= heir || !c.Is(earlier, Server) || !c.Is(heir, Server) {
+		return false
+	}
+	return c.Member(heir).Name == c.Member(earlier).Name && c.Member(heir).Firm == c.Member(earlier).Firm
+}

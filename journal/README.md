@@ -158,6 +158,10 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Lost data (L)**
 
+- [bug-l2025-one-stale-disk.md](bug-l2025-one-stale-disk.md): `charter succeed` called a shard whole that lost writes.
+- [bug-l2024-a-backup-and-its-lost-key.md](bug-l2024-a-backup-and-its-lost-key.md): a backup was useless without a key that the guide calls optional.
+- [bug-l2021-adopt-dropped-the-tail.md](bug-l2021-adopt-dropped-the-tail.md): `adopt` set acknowledged writes aside where it promised to refuse.
+- [bug-l2020-a-successor-that-never-served.md](bug-l2020-a-successor-that-never-served.md): a second succession lost acknowledged writes, with every disk intact.
 - [bug-l2023-signed-before-it-was-checked.md](bug-l2023-signed-before-it-was-checked.md): `propose` and `approve` signed a `recover` that emptied a serving shard.
 - [bug-l2022-a-survivor-overruled.md](bug-l2022-a-survivor-overruled.md): the commands published a lossy `recover` over a running survivor.
 - [bug-l600-rogue-outbids-the-third-member.md](bug-l600-rogue-outbids-the-third-member.md): a rogue's longer ledger shut out the third member's, after a restart.

@@ -1,6 +1,6 @@
 # L641: a base dropped acknowledged writes that surviving disks held
 
-> **Current.** Fixed for surviving disks, and for a follower's backup in a `recover`.
+> **Current.** Fixed, but for a rogue follower beside a lost disk, and a leader's backup of a shard that has stopped.
 
 **How it showed.** The power fails, and the council is lost. Each shard of the successor began at a stored receipt, which members store only every 400 ms to a second.
 
@@ -20,7 +20,11 @@ A leader's word alone counts only if both followers' disks are of no use, which 
 A first try joined only two copies, and lost writes in 3 of 25 runs of `TestScatteredCopiesSurviveTwoLostDisks`, which now checks a successor's base too.
 The model has no successors, so this paragraph is argued and not searched.
 
-**What remains.** A leader's backup, or any backup in a successor, still gives its newest receipt. A rogue follower can show a short tail, and so cost the last second, if the other follower's disk is lost too.
+**Backups.** A leader's backup, or any backup in a successor, still gave only its newest receipt. An independent, model-run test of the documented limits lost 21 to 36 writes so at 13fd760d, all acknowledged before `backup` began.
+A server now notes each shard's last write when it is asked, and sends its disk once that has a receipt for each. That delays a backup by up to about two seconds.
+After five it gives up, and the command and the manifest name those shards. For them alone the manifest shows the tails, which a successor takes: a later epoch may have abandoned the last entry, but without them writes are certainly lost.
+
+**What remains.** A `recover` from a leader's backup still lacks the last writes of a shard that was so named. A rogue follower can show a short tail, and so cost the last second, if the other follower's disk is lost too.
 To take the leader's word then would let a rogue leader append entries that nobody has checked.
 
-**Tests.** `TestASuccessorKeepsEveryWriteOnASurvivingDisk`, `TestABackupKeepsTheWritesThatHaveNoStoredReceipt` and `TestAnAbandonedTailIsNoBase`.
+**Tests.** `TestALeadersBackupHasEveryWriteFromBeforeItBegan`, `TestABackupNamesAShardThatGivesNoReceipt`, `TestASuccessorKeepsEveryWriteOnASurvivingDisk`, `TestABackupKeepsTheWritesThatHaveNoStoredReceipt` and `TestAnAbandonedTailIsNoBase`.

@@ -1233,3 +1233,8 @@ The cut ends only if its server sits beside a lost member a second after the sto
 ## One more item under rules 4
 
 `TestIdempotencyKeysLastTheirTimeAndThenLeaveNothing` counts the items that are left in the state. Rules 4 add [the horizon](what-has-expired.md), so under those it demands exactly one more.
+
+## One disk that made a shard whole
+
+`TestAnyOneDiskGivesASuccessorEveryWriteAfterAPowerCut` and `TestASuccessorThatMayLackAnEpochIsNotCalledWhole` demanded that one member's disk ends the warning of `charter succeed`. That is [L2025](bug-l2025-one-stale-disk.md): such a disk looks the same if the shard went on without it.
+The first still demands every write of any one disk, and now demands no warning of any two. The second demands the warning until two members of the newest epoch have shown their disks, and none after that.

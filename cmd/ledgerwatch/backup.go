@@ -8,6 +8,7 @@ import (
 
 	"quayside.example/ledgerwatch/internal/backup"
 	"quayside.example/ledgerwatch/internal/cli"
+	"quayside.example/ledgerwatch/internal/gateway"
 )
 
 func backupCommand() *cobra.Command {
@@ -41,7 +42,11 @@ from which a successor union is worked out. See docs/operate/recovering.md.`,
 		if err != nil {
 			return err
 		}
-		return cli.Report(cmd, m, fmt.Sprintf("%s holds %s as of %s, with the records of %d shards.\n", args[0], m.Server, m.Time.Format(time.RFC3339), m.Held()))
+		text := fmt.Sprintf("%s holds %s as of %s, with the records of %d shards.\n", args[0], m.Server, m.Time.Format(time.RFC3339), m.Held())
+		if m.Unreceipted != nil {
+			text += fmt.Sprintf("Shards %s gave no receipt, so a `recover` from this copy MAY LACK THEIR LAST WRITES. Take another once they serve.\n", gateway.ListShards(m.Unreceipted))
+		}
+		return cli.Report(cmd, m, text)
 	}
 	return cmd
 }

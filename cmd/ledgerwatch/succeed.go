@@ -12,7 +12,6 @@ import (
 	"quayside.example/ledgerwatch/internal/backup"
 	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/gateway"
-	"quayside.example/ledgerwatch/internal/server"
 )
 
 func succeedCommand() *cobra.Command {
@@ -72,7 +71,7 @@ The firms then sign, and anyone runs "charter found". See docs/operate/recoverin
 			}
 		}
 		if short != nil {
-			text += fmt.Sprintf("Shards %s LOSE ANY LATER WRITES, unless the disk of a member of their last epoch is added.\n", gateway.ListShards(short))
+			text += fmt.Sprintf("Shards %s LOSE ANY LATER WRITES. Only the disks of two members of their last epoch can show that there are none.\n", gateway.ListShards(short))
 		}
 		return save(cmd, args[0], withPending(c, a), text+"\n")
 	}
@@ -111,52 +110,4 @@ func foundCommand() *cobra.Command {
 			return save(cmd, args[0], successor.Draft(), fmt.Sprintf("The successor's identity is %s. Stop every process of the old union, and then adopt the disks.\n\n", successor.Union()))
 		},
 	})
-}
-
-func adoptCommand() *cobra.Command {
-	cmd := cli.Reporting(&cobra.Command{
-		Use: "adopt --charter FILE --data DIR", Short: "Move a server's disk or backup into a successor union, for good", Args: cobra.NoArgs,
-		Long: "The disk can never again serve the old union, so keep another copy of a backup. It is safe to run this again.",
-	})
-	var charterPath, dir string
-	charterFlag(cmd, &charterPath)
-	cli.Required(cmd, &dir, "data", "the stopped server's data `DIR`")
-	// This lets a disk join although the successor lacks some of its writes. Off by default, as those copies are then frozen. Give it once
-	// the successor serves. There is no gain to measure (journal/bug-l643-slips-in-a-recovery.md).
-	acceptFrozen := cmd.Flags().Bool("accept-frozen", false, "adopt a disk with writes that the successor lacks, and freeze those copies")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		c, err := readCharter(charterPath)
-		if err != nil {
-			return err
-		}
-		if r := c.Founding().NewestRecovery(0); r != nil && time.Until(r.Time) > time.Minute {
-			return fmt.Errorf("the successor's clocks would start at %s, and could never be set back: correct the proposer's clock and propose it again, or correct this one", r.Time.Format(time.RFC3339))
-		}
-		if err := backup.BeginUse(dir); err != nil {
-			return err
-		}
-		var r struct {
-			Server string          `json:"server"`
-			Frozen []charter.Shard `json:"frozen,omitempty"`
-		}
-		err = server.WithOffline(dir, func(o *server.Offline) (err error) {
-			if r.Frozen, err = o.Adopt(c); err == nil {
-				r.Server = c.Called(o.Server)
-			}
-			if err == nil && r.Frozen != nil && !*acceptFrozen {
-				return fmt.Errorf("this disk has writes of shards %s that the successor lacks, and is left as it was: describe it with `ledgerwatch backup --keep-disk` "+
-					"and propose the successor again, or give --accept-frozen to go on without those", gateway.ListShards(r.Frozen))
-			}
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		text := fmt.Sprintf("%s is now the disk of %s in union %.16s.\n", dir, r.Server, c.Union())
-		if r.Frozen != nil {
-			text += fmt.Sprintf("Its copies of shards %s have receipts that the successor lacks, and are FROZEN.\n", gateway.ListShards(r.Frozen))
-		}
-		return cli.Report(cmd, r, text)
-	}
-	return cmd
 }

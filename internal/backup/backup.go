@@ -23,6 +23,7 @@ import (
 	"slices"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/durable"
 	"quayside.example/ledgerwatch/internal/server"
@@ -55,10 +56,11 @@ type request struct {
 
 // A header comes first, and then chunks, of which only the last has no rows.
 type header struct {
-	Secret  string
-	Server  string
-	Time    time.Time
-	Charter []byte
+	Secret      string
+	Server      string
+	Time        time.Time
+	Charter     []byte
+	Unreceipted []charter.Shard
 }
 
 type chunk struct{ Keys, Values [][]byte }
@@ -115,7 +117,7 @@ func send(ctx context.Context, r request, name string, take func() (server.Snaps
 	write := func(v any) error {
 		return errors.Join(conn.SetWriteDeadline(time.Now().Add(patience)), encoder.Encode(v))
 	}
-	if err := write(header{r.Secret, name, asked, snapshot.Charter.File()}); err != nil {
+	if err := write(header{r.Secret, name, asked, snapshot.Charter.File(), snapshot.Unreceipted}); err != nil {
 		return err
 	}
 	return sendRows(snapshot.View, write)
@@ -164,7 +166,7 @@ func Take(ctx context.Context, dataDir, to string, bytesPerSecond int) (*Manifes
 		} else if h.Secret != secret {
 			return errors.New("something other than the server has connected: try again")
 		}
-		m.Server, m.Time = h.Server, h.Time
+		m.Server, m.Time, m.Unreceipted = h.Server, h.Time, h.Unreceipted
 		if err := receiveRows(dir, m, read, bytesPerSecond); err != nil {
 			return err
 		}
@@ -187,6 +189,7 @@ func Describe(dataDir, to string) (*Manifest, error) {
 	return create(to, func(_ string, m *Manifest) error {
 		return server.WithOffline(dataDir, func(o *server.Offline) error {
 			m.Server, m.Time, m.Kept = fmt.Sprint("member ", o.Server), time.Now().UTC(), true
+			o.MarkDescribed()
 			return m.describe(o)
 		})
 	})
@@ -252,7 +255,7 @@ func receiveRows(dir string, m *Manifest, read func(any) error, bytesPerSecond i
 			return err
 		} else if len(next.Keys) == 0 {
 			return server.WithOfflineDisk(d, func(o *server.Offline) error {
-				o.MarkOld()
+				defer o.MarkOld() // an old disk shows no tails
 				return m.describe(o)
 			})
 		}

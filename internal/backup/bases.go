@@ -18,7 +18,7 @@ import (
 type Base struct {
 	ranking.Rank
 	From []*Manifest // the copies that it takes; none if no copy has the shard
-	// IsWhole says that it ends at the last vouch on the surviving disk of a member, in an epoch after which none can have served.
+	// IsWhole says that it has every acknowledged write: it ends at the last vouch on a member's surviving disk, and no later epoch can have served.
 	IsWhole bool
 }
 
@@ -46,7 +46,7 @@ func Bases(c *charter.Charter, manifests []*Manifest) (_ *charter.Charter, bases
 				copies = append(copies, opened)
 			}
 		}
-		bases = append(bases, chooseBase(copies))
+		bases = append(bases, chooseBase(c, s, copies))
 	}
 	return c, bases, nil
 }
@@ -104,12 +104,13 @@ func (c *shardCopy) openRank(checker *charter.Checker, proof []byte) (charter.Sh
 	return ranking.OpenRank(checker, proof)
 }
 
-// openEpoch decodes and checks an epoch, and returns a surviving disk's tail there. Either may be left out.
+// openEpoch decodes and checks an epoch, and returns the copy's tail there. Either may be left out.
 func (c *shardCopy) openEpoch(checker *charter.Checker, e *epoch.Certified, encoded, tail []byte) (ranking.Tail, error) {
 	if err := decode(encoded, e.Read); err != nil || len(encoded) == 0 {
 		return nil, err
 	}
-	if err := e.Check(checker); err != nil || len(tail) == 0 || !c.in.Kept {
+	checker = ranking.CheckerOf(checker, e.Era)
+	if err := e.Check(checker); err != nil || len(tail) == 0 {
 		return nil, err
 	}
 	return ranking.OpenTail(checker, tail, e.Shard, e.Number, e.Seats.Servers())
@@ -156,14 +157,14 @@ func recordsAt(copies []*shardCopy, receipt Base, era int, p reference.Point) (f
 }
 
 // chooseBase begins at the newest receipt. It goes on to the base of the newest epoch, to stand-ins' receipts, and to members' tails,
-// as far as the copies together have the records and the ledger.
-func chooseBase(copies []*shardCopy) (base Base) {
+// as far as the copies together have the records and the ledger. If the union is itself a successor, its own base is a floor too.
+func chooseBase(union *charter.Charter, s charter.Shard, copies []*shardCopy) (base Base) {
 	var newest epoch.Epoch
 	for _, c := range copies {
 		if c.receipt.Compare(base.Rank) > 0 {
 			base = Base{Rank: c.receipt, From: []*Manifest{c.in}}
 		}
-		if c.epoch.Number > newest.Number {
+		if cmp.Or(cmp.Compare(c.epoch.Era, newest.Era), cmp.Compare(c.epoch.Number, newest.Number)) > 0 { // a successor counts epochs afresh
 			newest = c.epoch.Epoch
 		}
 	}
@@ -182,43 +183,71 @@ func chooseBase(copies []*shardCopy) (base Base) {
 		}
 	}
 	// A leader's word alone is taken only if no follower's disk is left, just as a survivor's would be.
+	hasSurvivor := false
 	for _, seconded := range [...]bool{true, false} {
-		isTaken := false
 		for _, t := range lastTails(copies, &newest, base.Index) {
 			isOld := receipt.Era == newest.Era && t.Point().Index < receipt.Index
 			if from, ok := recordsAt(copies, receipt, newest.Era, t.Point()); ok && !isOld && t.IsSeconded() == seconded {
 				extend(t.Point(), from)
-				isTaken = true
-				base.IsWhole = base.IsWhole || t[0].Epoch+1 >= newest.Number // any epoch between them may have served
+				hasSurvivor = hasSurvivor || t.in.Kept
 			}
 		}
-		if isTaken {
+		if hasSurvivor {
 			break
 		}
 	}
+	if first := epoch.First(union, s); newest.Era < first.Era && base.Index < first.Base.Index {
+		if from, ok := recordsAt(copies, receipt, receipt.Era, first.Base); ok {
+			base.Rank, base.From = ranking.Rank{Era: first.Era, Point: first.Base}, from
+		}
+	}
+	base.IsWhole = hasSurvivor && isLast(union, &newest, copies)
 	return base
+}
+
+// isLast reports whether no epoch can have served after one. Any two members can close it without the third, so it takes
+// the surviving disks of two that know of no later one. A `recover` needs neither of those.
+func isLast(union *charter.Charter, e *epoch.Epoch, copies []*shardCopy) bool {
+	present := *e
+	if first := epoch.First(union, e.Shard); e.Era < first.Era {
+		present = first
+	}
+	if r := union.NewestRecovery(e.Shard); r != nil && r.Era > present.Era && r.Epoch >= present.Number {
+		return false
+	}
+	members := map[charter.ID]bool{}
+	for _, c := range copies {
+		if c.in.Kept && c.tail != nil && c.epoch.Epoch == *e && present.Seats.Has(c.tail.Holder()) {
+			members[c.tail.Holder()] = true
+		}
+	}
+	return len(members) >= 2
+}
+
+type shownTail struct {
+	ranking.Tail
+	in *Manifest
 }
 
 // lastTails returns those of the newest epoch. But if nobody has reached its base, and one of its members is stranded, it has never served.
 // They are then those of the last epoch that has. The tail of any earlier one may have been abandoned.
-func lastTails(copies []*shardCopy, newest *epoch.Epoch, reached uint64) (tails []ranking.Tail) {
+func lastTails(copies []*shardCopy, newest *epoch.Epoch, reached uint64) (tails []shownTail) {
 	var served uint64
 	neverServed := false
 	for _, c := range copies {
-		served = max(served, c.served.Number)
-		for _, e := range c.provenIn {
+		for _, e := range append([]epoch.Epoch{c.served.Epoch}, c.provenIn...) {
 			if e.Era == newest.Era {
 				served = max(served, e.Number)
 			}
 		}
-		neverServed = neverServed || c.isStranded && c.epoch.Number == newest.Number && reached < newest.Base.Index
+		neverServed = neverServed || c.isStranded && c.epoch.Epoch == *newest && reached < newest.Base.Index
 	}
 	for _, c := range copies {
-		if c.tail != nil && c.epoch.Number == newest.Number {
-			tails = append(tails, c.tail)
+		if c.tail != nil && c.epoch.Epoch == *newest {
+			tails = append(tails, shownTail{c.tail, c.in})
 		}
 		if c.servedTail != nil && neverServed && c.served.Number == served && c.served.Era == newest.Era {
-			tails = append(tails, c.servedTail)
+			tails = append(tails, shownTail{c.servedTail, c.in})
 		}
 	}
 	return tails

@@ -127,7 +127,7 @@ func (s *scene) advice(with string, gone ...string) (advice string) {
 	s.t.Helper()
 	var ids []charter.ID
 	for _, name := range gone {
-		ids = append(ids, s.Charter.Named(name).ID)
+		ids = append(ids, s.Charter.ServerCalled(name).ID)
 	}
 	s.Await(func(status client.Status) error {
 		if advice = status.NeededAmendment(s.Charter, ids...); !strings.Contains(advice, with) {
@@ -150,7 +150,8 @@ func (s *scene) follow(advice string) {
 	}
 	if len(words) == 4 {
 		for name := range strings.SplitSeq(words[3], ",") {
-			changes = append(changes, charter.Change{Kind: charter.EvictServer, Name: name})
+			m := s.Charter.ServerCalled(name)
+			changes = append(changes, charter.Change{Kind: charter.EvictServer, Name: m.Name, Key: m.Key.String()})
 		}
 	}
 	s.Amend(changes...)
@@ -317,8 +318,8 @@ func (s *scene) succeed(manifests []*backup.Manifest, changes ...charter.Change)
 		}
 		s.must(backup.BeginUse(dir))
 		s.must(server.WithOffline(dir, func(o *server.Offline) error {
-			frozen, err := o.Adopt(successor)
-			if (frozen != nil) != (id == s.frozen) {
+			fates, err := o.Adopt(successor)
+			if frozen := fates.Frozen(); !slices.Equal(frozen, fates.Lacking()) || (frozen != nil) != (id == s.frozen) {
 				s.t.Errorf("the frozen copies in %s are %v", dir, frozen)
 			}
 			return err
@@ -474,4 +475,37 @@ func TestADamagedCopyIsRefused(t *testing.T) {
 	if s.must(err); backup.BeginUse(described) == nil {
 		t.Error("a description is taken for a disk")
 	}
+}
+
+// L2024: the three machines are lost with their keys. One leaves a backup, and one its disk, which has a later write.
+func TestAServersNewKeyTakesOverItsBackupOrDisk(t *testing.T) {
+	s := newScene(t, 4, 4)
+	s.put("backed up")
+	copied, image := s.backUp(s.a), filepath.Join(t.TempDir(), s.b)
+	s.Stop(s.councillors()...)
+	s.put("late")
+	s.Stop(s.a, s.b, s.c)
+	s.must(errors.Join(os.Rename(s.DataDir(s.b), image), os.RemoveAll(s.DataDir(s.a)), os.RemoveAll(s.DataDir(s.c))))
+	s.Start(s.councillors()...)
+	var rotations []charter.Change
+	var lostKeys []string
+	for _, name := range []string{s.a, s.b, s.c} {
+		lostKeys = append(lostKeys, s.Charter.Named(name).Key.String())
+		rotation := chartertest.RotateKey(s.Charter, name)
+		rotation.Address = labtest.Address(t)
+		rotations = append(rotations, rotation)
+	}
+	s.Amend(rotations...)
+	unasked := server.Config{Charter: s.Charter, Key: chartertest.KeyOf(s.Charter, s.Charter.Named(s.b).ID), Dir: image}
+	if err := backup.Run(labtest.Context(t), unasked); err == nil || !strings.Contains(err.Error(), "ledgerwatch adopt") {
+		t.Errorf("on the earlier key's own disk, a server gives %v", err)
+	}
+	for range 2 {
+		s.must(server.WithOffline(image, func(o *server.Offline) error { _, err := o.Adopt(s.Charter); return err }))
+	}
+	s.must(errors.Join(os.Rename(copied, s.DataDir(s.a)), os.Rename(image, s.DataDir(s.b))))
+	s.Start(s.a, s.b, s.c)
+	s.follow(s.advice(":", lostKeys...))
+	s.expect("backed up", true)
+	s.expect("late", true)
 }

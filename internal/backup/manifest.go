@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
@@ -22,6 +23,8 @@ type Manifest struct {
 	Union  string    `json:"union"`
 	Server string    `json:"server"`
 	Time   time.Time `json:"time"` // by the server's clock; the copy has all that it had by then
+	// Unreceipted are the shards whose last writes before that time have no receipt in the copy. A `recover` may lack those.
+	Unreceipted []charter.Shard `json:"unreceipted,omitempty"`
 	// Kept says that there is no copy: the manifest describes a disk that has survived.
 	Kept       bool                             `json:"kept,omitempty"`
 	Shards     map[charter.Shard]member.Remains `json:"shards,omitempty"`
@@ -33,6 +36,13 @@ func (m *Manifest) describe(o *server.Offline) error {
 	var badShards, badAmendments error
 	m.Union = o.Union.String()
 	m.Shards, badShards = o.Remains()
+	for s, remains := range m.Shards {
+		// An epoch after the backup may have abandoned its tail. So that is offered only in place of a receipt which never came.
+		if !m.Kept && !slices.Contains(m.Unreceipted, s) {
+			remains.Tail, remains.ServedTail = nil, nil
+			m.Shards[s] = remains
+		}
+	}
 	m.Amendments, badAmendments = o.Amendments()
 	return errors.Join(badShards, badAmendments)
 }

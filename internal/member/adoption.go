@@ -2,9 +2,103 @@ package member
 
 import (
 	"errors"
+	"slices"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/ranking"
+	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/reference"
 )
+
+// A Fate is what a successor's base means for a copy's writes.
+type Fate uint8
+
+// The fates, from the best to the worst.
+const (
+	// AllKept says that it has none beyond the base.
+	AllKept Fate = iota
+	// Trimmed says that some are set aside, and that nothing suggests that they were acknowledged.
+	Trimmed
+	// Overruled says that some are set aside which may have been. The copy goes on, as it may be the only one with the records at the base.
+	Overruled
+	// LeftBehind says that the copy keeps such writes, and is frozen.
+	LeftBehind
+)
+
+// Adopt moves a copy from a union into epoch 0 of its successor, and returns the row to save in place of the given one.
+// It is given what the disk shows of the copy, and whether the disk has been described as it is now.
+func Adopt(successor *charter.Charter, s charter.Shard, c *store.Copy, saved []byte, shown Vouched, isDescribed bool) ([]byte, Fate, error) {
+	was, err := decodeRow(s, saved)
+	if err != nil {
+		return nil, 0, err
+	}
+	w := row{epoch: &epoch.Certified{Epoch: epoch.First(successor, s)}, provenEra: was.provenEra}
+	base := w.epoch.Base
+	c.ForgetGap()
+	floors := append(shown.floors(isDescribed), c.Fixed())
+	// An earlier successor's base may rest on a leader's word alone. So it counts only on a disk that has not kept its vouches from before.
+	if was.epoch.Number > 0 || shown.Epoch == nil {
+		floors = append(floors, was.epoch.Base)
+	}
+	fate := was.fateAt(base, c, floors)
+	if w.isFrozen = fate == LeftBehind; !w.isFrozen {
+		if c.MayBeginAt(base) {
+			c.GiveUpGap()
+		}
+		if c.Head().Index > base.Index {
+			c.SetAside(base.Index)
+		}
+	}
+	// Within the predecessor's last era all receipts are of one ledger, so the base has all that such a copy has.
+	if r := successor.Predecessor().NewestRecovery(s); r == nil || was.provenEra >= r.Era {
+		w.provenEra = w.epoch.Era
+	}
+	return w.encode(), fate, nil
+}
+
+// floors returns the points through which the disk's vouches suggest that writes were acknowledged.
+//
+// A leader is often ahead of its followers, and a base then leaves its last entries out with good reason. The disk cannot tell that
+// from a base which was chosen without it. So a leader's word alone counts until the disk has been described.
+func (v Vouched) floors(isDescribed bool) (points []reference.Point) {
+	for _, encoded := range [...][]byte{v.Tail, v.ServedTail} {
+		if t, err := ranking.ReadTail(encoded); err == nil && (t.IsSeconded() || !isDescribed) {
+			points = append(points, t.Point())
+		}
+	}
+	return points
+}
+
+// fateAt judges a base by the points through which writes may have been acknowledged.
+func (w row) fateAt(base reference.Point, c *store.Copy, floors []reference.Point) Fate {
+	if !c.MayBeginAt(base) && (w.isFrozen || hasReceiptBeyond(c, base)) {
+		return LeftBehind
+	}
+	isLost := func(p reference.Point) bool { return lastWrite(c, base.Index, p) != 0 }
+	isOverruled := slices.ContainsFunc(floors, isLost)
+	mayBeSource := c.MayBeginAt(base) && (base == c.Held().Point || base == w.epoch.Base)
+	switch {
+	case isOverruled && mayBeSource:
+		return Overruled
+	case isOverruled:
+		return LeftBehind
+	case isLost(c.Head()):
+		return Trimmed
+	}
+	return AllKept
+}
+
+// lastWrite returns the index of the last entry with a write that the copy has after an index and on the way to a point, or 0.
+func lastWrite(c *store.Copy, after uint64, to reference.Point) uint64 {
+	entries := store.Bare{Copy: c}
+	for e := entries.Find(to); e != nil && e.Index > after; e = entries.Find(e.Before()) {
+		if slices.ContainsFunc(e.Requests, func(q reference.Request) bool { return !q.IsRead() }) {
+			return e.Index
+		}
+	}
+	return 0
+}
 
 // Withdraw takes a copy out of a successor union that the firms have abandoned, and returns the row that [Adopt] can take into another.
 func Withdraw(s charter.Shard, saved []byte) ([]byte, error) {

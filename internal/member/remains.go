@@ -16,17 +16,22 @@ import (
 type Remains struct {
 	// Receipt is the proof, for [ranking.OpenRank], of the newest final point at which the disk can work out the records.
 	Receipt []byte `json:"receipt,omitempty"`
-	Epoch   []byte `json:"epoch,omitempty"` // the newest [epoch.Certified] that it knows
-	Tail    []byte `json:"tail,omitempty"`  // an [ranking.Tail] of that epoch, unless the disk is known to be old
-	// Served is the epoch of its newest receipt, if that is of the same era, and ServedTail its tail there.
-	Served     []byte `json:"served,omitempty"`
-	ServedTail []byte `json:"served_tail,omitempty"`
-	Stranded   bool   `json:"stranded,omitempty"` // it is a member's own disk, and lacks the base of Epoch
+	Vouched
 	// Beyond is its newest receipt, if it lacks the records there. Another disk may have those from which its ledger leads on.
 	Beyond []byte `json:"beyond,omitempty"`
 	// Stretches are the parts of its ledger that have no gap, in order. Each is the point before its first entry, and then a trail:
 	// the last point of it that is known to be final, and the digests of the entries after that.
 	Stretches [][]byte `json:"stretches,omitempty"`
+}
+
+// Vouched is the part of [Remains] that shows how far a server has vouched. It is still that of a predecessor until the disk has an epoch in a successor.
+type Vouched struct {
+	Epoch []byte `json:"epoch,omitempty"` // the newest [epoch.Certified] that it knows
+	Tail  []byte `json:"tail,omitempty"`  // a [ranking.Tail] of that epoch, unless the disk is known to be old
+	// Served is the epoch of its newest receipt, if that is of the same era, and ServedTail its tail there.
+	Served     []byte `json:"served,omitempty"`
+	ServedTail []byte `json:"served_tail,omitempty"`
+	Stranded   bool   `json:"stranded,omitempty"` // it is a member's own disk, and lacks the base of Epoch
 }
 
 // MaxTrail bounds the digests of a trail. A stored receipt may be a segment of reads behind, and a window follows that.
@@ -119,4 +124,13 @@ func stored(past Past, c *store.Copy, e *epoch.Certified, seat int, p reference.
 		t = append(t, *v)
 	}
 	return t
+}
+
+// Unreceipted returns the index of a copy's last write, if the server has a seat and no receipt that covers it, and otherwise 0.
+func Unreceipted(self charter.ID, s charter.Shard, c *store.Copy, saved []byte) (uint64, error) {
+	w, err := decodeRow(s, saved)
+	if err != nil || w.isFrozen || !w.epoch.Seats.Has(self) {
+		return 0, err
+	}
+	return lastWrite(c, c.Final().Index, c.Head()), nil
 }

@@ -73,25 +73,3 @@ func Discard(s charter.Shard, c *store.Copy, saved []byte) ([]byte, error) {
 	c.Delete()
 	return row{epoch: w.epoch, isLost: w.epoch.Number > 0, provenEra: w.epoch.Era}.encode(), nil
 }
-
-// Adopt moves a copy from a union into epoch 0 of its successor, and returns the row to save in place of the given one.
-// A copy with a receipt beyond the successor's base is frozen, as it would be by any other epoch.
-func Adopt(successor *charter.Charter, s charter.Shard, c *store.Copy, saved []byte) (adopted []byte, isFrozen bool, err error) {
-	was, err := decodeRow(s, saved)
-	if err != nil {
-		return nil, false, err
-	}
-	w := row{epoch: &epoch.Certified{Epoch: epoch.First(successor, s)}, provenEra: was.provenEra}
-	if c.ForgetGap(); c.MayBeginAt(w.epoch.Base) {
-		c.GiveUpGap()
-	}
-	w.isFrozen = !c.MayBeginAt(w.epoch.Base) && (was.isFrozen || hasReceiptBeyond(c, w.epoch.Base))
-	if !w.isFrozen && c.Head().Index > w.epoch.Base.Index {
-		c.SetAside(w.epoch.Base.Index)
-	}
-	// Within the predecessor's last era all receipts are of one ledger, so the base has all that such a copy has.
-	if r := successor.Predecessor().NewestRecovery(s); r == nil || was.provenEra >= r.Era {
-		w.provenEra = w.epoch.Era
-	}
-	return w.encode(), w.isFrozen, nil
-}

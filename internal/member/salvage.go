@@ -1,6 +1,9 @@
 package member
 
 import (
+	"slices"
+
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/fetch"
 	"quayside.example/ledgerwatch/internal/ranking"
@@ -20,6 +23,13 @@ func (m *Member) lastServed() *epoch.Certified {
 	return final.Epoch
 }
 
+// seatOfDisk returns the seat that this server had in an epoch, perhaps under an earlier key, or -1.
+func (m *Member) seatOfDisk(e *epoch.Certified) int {
+	return slices.IndexFunc(e.Seats[:], func(p chain.Process) bool {
+		return p.Server == m.srv.Self.Server || m.srv.Checker.Charter().Replaces(m.srv.Self.Server, p.Server)
+	})
+}
+
 // A foundTail saves a second search of the log, while the ledger stays as it is.
 type foundTail struct {
 	head, final reference.Point
@@ -32,7 +42,7 @@ func (m *Member) tail() (t ranking.Tail) {
 	if served == nil {
 		return nil
 	}
-	if seat := served.Seats.Of(m.srv.Self.Server); seat >= 0 {
+	if seat := m.seatOfDisk(served); seat >= 0 {
 		if own := &m.filler.own; own.head != m.copy.Head() || own.final != m.copy.Final().Point {
 			*own = foundTail{m.copy.Head(), m.copy.Final().Point, tail(m.srv, m.copy, served, seat)}
 			if m.copy.Note(own.head.Index).Said == m.srv.Batch() { // that vouch is not in the log yet

@@ -18,10 +18,15 @@ func OpenFinal(c *charter.Checker, b []byte) (*epoch.Final, error) {
 	if f.Read(r); r.Done() != nil {
 		return nil, r.Done()
 	}
-	for f.IsInherited(c.Charter()) {
+	return f, f.Check(CheckerOf(c, f.Epoch.Era))
+}
+
+// CheckerOf returns that of the union in which an era lies, which is the given one's or one that it succeeds.
+func CheckerOf(c *charter.Checker, era int) *charter.Checker {
+	for era < c.Charter().Founding().Version() {
 		c = charter.NewChecker(c.Charter().Predecessor())
 	}
-	return f, f.Check(c)
+	return c
 }
 
 // OpenRank checks the proof that a point is final, which is either a [epoch.Final] or a [epoch.Certified] epoch with that base.

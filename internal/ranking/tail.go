@@ -27,12 +27,24 @@ func (t Tail) IsSeconded() bool { return len(t) == 2 }
 // Append appends the tail's encoding.
 func (t Tail) Append(b []byte) []byte { return wire.AppendList(b, t, (*epoch.SignedVouch).Append) }
 
-// OpenTail decodes a tail, and checks that it is of the epoch with that number and those members.
-func OpenTail(c *charter.Checker, b []byte, s charter.Shard, number uint64, members [charter.Seats]charter.ID) (Tail, error) {
+// ReadTail decodes a tail, and checks no signature.
+func ReadTail(b []byte) (Tail, error) {
 	r := wire.NewReader(b)
 	t := Tail(wire.ReadList(r, 2, (*epoch.SignedVouch).Read))
 	if r.Done() != nil || len(t) == 0 {
 		return nil, errors.New("it is not one or two vouches")
+	}
+	return t, nil
+}
+
+// Holder returns the member whose tail it is.
+func (t Tail) Holder() charter.ID { return t[len(t)-1].By.Seal.Server }
+
+// OpenTail decodes a tail, and checks that it is of the epoch with that number and those members.
+func OpenTail(c *charter.Checker, b []byte, s charter.Shard, number uint64, members [charter.Seats]charter.ID) (Tail, error) {
+	t, err := ReadTail(b)
+	if err != nil {
+		return nil, err
 	}
 	for i := range t {
 		v, by := &t[i], t[i].By.Seal.Server

@@ -91,8 +91,12 @@ func (o *Offline) MarkOld() {
 // Remains returns what the disk can show of each shard that it knows of.
 func (o *Offline) Remains() (map[charter.Shard]member.Remains, error) {
 	all := map[charter.Shard]member.Remains{}
-	return all, o.rows.eachShard(func(s charter.Shard, row []byte) (err error) {
-		all[s], err = member.Survey(o.Server, past{o}, s, o.store.Copy(s), row)
+	return all, o.rows.eachShard(func(s charter.Shard, row []byte) error {
+		r, err := member.Survey(o.Server, past{o}, s, o.store.Copy(s), row)
+		if err == nil && r.Epoch == nil {
+			r.Vouched, err = o.vouchedBeforeAdoption(s)
+		}
+		all[s] = r
 		return err
 	})
 }
@@ -113,67 +117,4 @@ func (o *Offline) Amendments() (list [][]byte, err error) {
 		return nil
 	})
 	return list, err
-}
-
-// origin returns the version of a predecessor, and the server there, from which the disk was adopted into a rival of this successor, or nil.
-func (o *Offline) origin(successor *charter.Charter) (*charter.Charter, charter.ID, error) {
-	row, err := o.rows.disk.Get([]byte{rowOrigin})
-	r := wire.NewReader(row)
-	hash, version, server := r.Hash(), int(r.Uint32()), charter.ID(r.Uint32())
-	if r.Done() != nil || version >= successor.Founding().Version() || successor.At(version).Hash() != hash {
-		return nil, 0, err
-	}
-	return successor.At(version), server, err
-}
-
-// Adopt makes the disk one of a successor union, and returns the shards whose copies are frozen there.
-// It keeps the copies and erases all else, so that no process of the old union can go on from it.
-//
-// A later disk may show that the successor must be founded again. So until this one has had an epoch there, it can be adopted into a rival.
-func (o *Offline) Adopt(successor *charter.Charter) (frozen []charter.Shard, err error) {
-	old := successor.Of(o.Union)
-	isOfRival := old == nil
-	if isOfRival {
-		if old, o.Server, err = o.origin(successor); err != nil {
-			return nil, err
-		}
-	}
-	switch {
-	case successor.Predecessor() == nil:
-		return nil, errors.New("this charter is not that of a successor union: put the succession in force with `ledgerwatch charter found`")
-	case old == successor:
-		return nil, nil
-	case old == nil || old.Member(o.Server) == nil:
-		return nil, errors.New("this data directory belongs to no server of a union that the charter succeeds: check --data and --charter")
-	}
-	amendments, err := o.Amendments()
-	if err != nil {
-		return nil, err
-	}
-	for _, a := range amendments { // its ledgers name them
-		if same, _ := old.Amend(a); same != old {
-			return nil, errors.New("this disk has an amendment that the successor lacks: keep it, and start the server on an empty directory")
-		}
-	}
-	o.rows.disk.DeleteRange([]byte{'A'}, []byte{rowShard})
-	o.rows.disk.DeleteRange([]byte{rowShard + 1}, []byte{'Z' + 1})
-	o.rows.disk.Set([]byte{rowNextSeal}, wire.AppendUint(nil, o.rows.nextSeal))
-	origin := old.Hash()
-	o.rows.disk.Set([]byte{rowOrigin}, wire.AppendUint(wire.AppendCount(origin[:], old.Version()), o.Server))
-	o.store.TruncateLog(o.rows.nextSeal)
-	o.Union, o.Server = successor.Union(), successor.Named(old.Member(o.Server).Name).ID // its key may have been rotated
-	o.rows.disk.Set([]byte{rowOwner}, ownerRow(o.Union, o.Server))
-	err = o.rows.eachShard(func(s charter.Shard, row []byte) (err error) {
-		if isOfRival {
-			if row, err = member.Withdraw(s, row); err != nil {
-				return err
-			}
-		}
-		row, isFrozen, err := member.Adopt(successor, s, o.store.Copy(s), row)
-		if o.rows.keepShard(s, row); isFrozen {
-			frozen = append(frozen, s)
-		}
-		return err
-	})
-	return frozen, err
 }

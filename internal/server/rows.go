@@ -18,6 +18,8 @@ import (
 const (
 	rowOwner       = 'O' // union[32] server
 	rowOrigin      = 'P' // hash[32] version server: the charter from which the disk was last adopted, and its server there
+	rowVouched     = 'T' // shard → a [member.Vouched] in JSON, from before the disk was last adopted
+	rowDescribed   = 'D' // the number of the next seal when the disk was last described
 	rowAmendment   = 'A' // version → a certified amendment
 	rowIncarnation = 'I' // incarnation[16] → the number of its newest seal, and its clock then. A disk that is known to lack some of what it synced has no such row
 	rowNextSeal    = 'N' // a number above those of all the seals of incarnations that have no row
@@ -39,39 +41,46 @@ type rows struct {
 func openRows(d disk.Disk, checker *charter.Checker, self charter.ID) (*rows, error) {
 	r, union := newRows(d), checker.Charter()
 	r.version = union.Founding().Version()
-	owner := ownerRow(union.Union(), self)
-	err := r.each(rowOwner, func(_, kept []byte) error {
-		if of := union.Of(wire.NewReader(kept).Hash()); of != nil && of != union {
-			return errors.New("this data directory belongs to a union that this one succeeds: run `ledgerwatch adopt` on it")
-		}
-		if !bytes.Equal(kept, owner) {
-			return errors.New("this data directory belongs to another server, or to another union: check --data, --key and --charter")
-		}
-		return nil
-	})
-	if err != nil {
+	if err := r.loadSeals(); err != nil {
 		return nil, err
 	}
-	err = errors.Join(
-		r.each(rowAmendment, func(_, amendment []byte) error {
-			next, err := union.Amend(bytes.Clone(amendment))
-			if err != nil {
-				return fmt.Errorf("an amendment in the data directory does not fit the charter: %w", err)
-			}
-			union, r.version = next, r.version+1
-			return nil
-		}),
-		r.loadSeals())
+	if err := r.each(rowOwner, func(_, kept []byte) error { return r.checkOwner(kept, union, self) }); err != nil {
+		return nil, err
+	}
+	err := r.each(rowAmendment, func(_, amendment []byte) error {
+		next, err := union.Amend(bytes.Clone(amendment))
+		if err != nil {
+			return fmt.Errorf("an amendment in the data directory does not fit the charter: %w", err)
+		}
+		union, r.version = next, r.version+1
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	}
 	if err := store.CheckRules(union.Rules()); err != nil {
 		return nil, err
 	}
-	d.Set([]byte{rowOwner}, owner)
+	d.Set([]byte{rowOwner}, ownerRow(union.Union(), self))
 	checker.Learn(union)
 	r.keepAmendments(union)
 	return r, nil
+}
+
+// checkOwner lets a server have its own disk, or a backup that it made under an earlier key.
+// It does not take that key's own disk unasked, since the old process may yet have to hand over its seats.
+func (r *rows) checkOwner(row []byte, union *charter.Charter, self charter.ID) error {
+	in := wire.NewReader(row)
+	of, owner := union.Of(in.Hash()), charter.ID(in.Uint32())
+	switch {
+	case of != nil && of != union:
+		return errors.New("this data directory belongs to a union that this one succeeds: run `ledgerwatch adopt` on it")
+	case of == nil || owner != self && !union.Replaces(self, owner):
+		return errors.New("this data directory belongs to another server, or to another union: check --data, --key and --charter")
+	case owner != self && len(r.newest) > 0:
+		return errors.New("this data directory belongs to this server's earlier key: if that key is lost, run `ledgerwatch adopt` on it, and otherwise use an empty directory")
+	}
+	return nil
 }
 
 func newRows(d disk.Disk) *rows {

@@ -73,7 +73,7 @@ func (cfg *Config) serve(ctx context.Context, data disk.Disk) (err error) {
 	}
 	cfg.labelRules(d.loop.Checker.Charter())
 	cfg.Logger.Info("serving", "union", cfg.Charter.Name(), "server", cfg.Charter.Owner(cfg.Key).Name)
-	defer cfg.runBeside(d, data)()
+	defer cfg.runBeside(d)()
 	if err := d.drive(ctx); err != nil {
 		return fmt.Errorf("the server has stopped signing: %w", err)
 	}

@@ -42,6 +42,8 @@ const (
 	utmostInterval = 20 * time.Millisecond
 	// calmFor is how long a server goes on batching after its last busy batch.
 	calmFor = 56 * time.Millisecond
+	// receiptsWithin bounds how long a backup waits for the receipts of the writes before it. That leaves time to replace a member.
+	receiptsWithin = 5 * time.Second
 	// leaveWithin bounds a planned stop.
 	leaveWithin = 5 * time.Second
 	// spaceEvery is how often the disk's free space is read.

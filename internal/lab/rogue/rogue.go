@@ -212,6 +212,9 @@ func (r *Rogue) Closed(peer transport.Peer) { r.node.Closed(peer) }
 // Room implements server.Core.
 func (r *Rogue) Room() int { return r.node.Room() }
 
+// BeginSnapshot implements server.Core.
+func (r *Rogue) BeginSnapshot() func() *server.Snapshot { return r.node.BeginSnapshot() }
+
 // Leave implements server.Core. A rogue hands nothing over.
 func (*Rogue) Leave() {}
 

@@ -174,8 +174,11 @@ func TestASuccessorThatMayLackAnEpochIsNotCalledWhole(t *testing.T) {
 		if s.successorsBase(s.Image(a), s.Image(y)).IsWhole {
 			s.Fatal("nobody is warned, though no member of the last epoch that served has shown its disk")
 		}
-		if !s.successorsBase(s.Image(a), s.Image(x), s.Image(y)).IsWhole {
-			s.Fatal("the warning stays, though one has")
+		if s.successorsBase(s.Image(a), s.Image(x), s.Image(y)).IsWhole {
+			s.Fatal("nobody is warned, though b and c may have closed the newest epoch without y")
+		}
+		if !s.successorsBase(s.Image(a), s.Image(b), s.Image(c), s.Image(y)).IsWhole {
+			s.Fatal("the warning stays, though they have not")
 		}
 	})
 }

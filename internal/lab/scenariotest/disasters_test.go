@@ -115,8 +115,10 @@ func TestOldRecordsBelowAGapAreABase(t *testing.T) {
 
 // manifest describes a disk as `backup --keep-disk` does.
 func (s *scene) manifest(d *disk.Memory) *backup.Manifest {
-	m := &backup.Manifest{Union: s.Charter().Union().String(), Kept: true}
+	m := &backup.Manifest{Kept: true}
 	err := server.WithOfflineDisk(d, func(o *server.Offline) (err error) {
+		o.MarkDescribed()
+		m.Union = o.Union.String()
 		m.Shards, err = o.Remains()
 		return err
 	})
@@ -131,7 +133,11 @@ func (s *scene) successorsBase(disks ...*disk.Memory) backup.Base {
 	for _, d := range disks {
 		manifests = append(manifests, s.manifest(d))
 	}
-	_, bases, err := backup.Bases(s.Charter(), manifests)
+	return s.baseFrom(s.Charter(), manifests...)
+}
+
+func (s *scene) baseFrom(old *charter.Charter, manifests ...*backup.Manifest) backup.Base {
+	_, bases, err := backup.Bases(old, manifests)
 	if err != nil {
 		s.Fatal(err)
 	}
@@ -143,9 +149,13 @@ func TestAnyOneDiskGivesASuccessorEveryWriteAfterAPowerCut(t *testing.T) {
 		for range 30 {
 			s.Call(bob, put("busy", "x"), second, func(*session.Result, error) {})
 			written := s.must(alice, put("k", "new")).Signed().Vouches[0].Point
-			for _, id := range union.Home(0) {
-				if base := s.successorsBase(s.Image(id)); base.Index < written.Index || !base.IsWhole {
+			for seat, id := range union.Home(0) {
+				if base := s.successorsBase(s.Image(id)); base.Index < written.Index {
 					s.Fatalf("the disk of %d gives the base %d, and the write is in entry %d", id, base.Index, written.Index)
+				}
+				other := union.Home(0)[(seat+1)%charter.Seats]
+				if base := s.successorsBase(s.Image(id), s.Image(other)); base.Index < written.Index || !base.IsWhole {
+					s.Fatalf("the disks of %d and %d give the base %+v, and the write is in entry %d", id, other, base, written.Index)
 				}
 			}
 			if s.successorsBase(s.backUp(b)).IsWhole {

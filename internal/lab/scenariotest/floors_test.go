@@ -1,11 +1,14 @@
 package scenariotest
 
 import (
+	"errors"
+	"slices"
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/server"
 )
 
 // L2022: the leader has stored no receipt of its last write, so its disk ranks no higher than the backups.
@@ -46,5 +49,54 @@ func TestARecoverOfALaterEpochIsHeldBack(t *testing.T) {
 		}
 		s.recoverAsAdvised()
 		s.expect(bob, "k", "old")
+	})
+}
+
+// snapshot returns what `backup` copies of a running server, and the shards that it names.
+func (s *scene) snapshot(id charter.ID) (*disk.Memory, []charter.Shard) {
+	poll := s.Node(id).BeginSnapshot()
+	taken := poll()
+	for ; taken == nil; taken = poll() {
+		s.Wait(server.TickEvery)
+	}
+	defer taken.View.Close()
+	d := disk.NewMemory()
+	err := taken.View.Scan([]byte{0}, []byte{0xff}, func(key, value []byte) bool {
+		d.Set(key, value)
+		return true
+	})
+	if err = errors.Join(err, server.WithOfflineDisk(d, func(o *server.Offline) error { o.MarkOld(); return nil })); err != nil {
+		s.Fatal(err)
+	}
+	return d, taken.Unreceipted
+}
+
+// L641: a leader's backup counts only as far as its last stored receipt.
+func TestALeadersBackupHasEveryWriteFromBeforeItBegan(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.put(alice, "k", "older")
+		s.put(alice, "k", "new")
+		copied, named := s.snapshot(a)
+		if named != nil {
+			s.Errorf("the backup warns of shards %v, which serve", named)
+		}
+		s.wipe(a, b, c)
+		s.StartOn(a, copied)
+		s.recoverAsAdvised()
+		s.expect(bob, "k", "new")
+	})
+}
+
+// L641: no receipt can come, and the backup neither waits for ever nor passes for whole.
+func TestABackupNamesAShardThatGivesNoReceipt(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.put(alice, "k", "older")
+		s.put(alice, "k", "new")
+		s.Kill(b, c)
+		if _, named := s.snapshot(a); !slices.Equal(named, []charter.Shard{0}) {
+			s.Errorf("the backup names the shards %v", named)
+		}
+		s.Start(b, c)
+		s.expect(bob, "k", "new")
 	})
 }
