@@ -26,6 +26,7 @@ type judge struct {
 	done     func(*TxnResult, error)
 
 	reads      []Action // of the compared keys, and then of the others that a branch with no write gets
+	forbidden  []Action // the first try has it in the branch that it does not take, so that the shards deny that
 	lowest     []byte
 	terms      wire.Hash
 	tries      int
@@ -36,6 +37,7 @@ var errChanging = fmt.Errorf("%w (other writers kept changing a key whose value 
 
 func newJudge(c *Client, txn Txn, deadline time.Time, done func(*TxnResult, error)) *judge {
 	j := &judge{client: c, txn: txn, deadline: deadline, done: done, lowest: slices.MinFunc(slices.Collect(txn.Keys), bytes.Compare)}
+	j.forbidden = txn.Forbidden(c.Charter(), c.session.Self())
 	for _, compare := range txn.If {
 		j.mustRead(compare.Key)
 	}
@@ -97,7 +99,7 @@ func (j *judge) anchor(fail func(error)) {
 
 func (j *judge) claim(fail func(error)) {
 	j.isAnchored = false
-	txn := Txn{If: []Compare{never(j.reads[0].Key)}, IdempotencyKey: j.txn.IdempotencyKey, IdempotencyBody: append(j.terms[:], "claim"...)}
+	txn := Txn{If: []Compare{never(j.reads[0].Key)}, Then: j.forbidden, IdempotencyKey: j.txn.IdempotencyKey, IdempotencyBody: append(j.terms[:], "claim"...)}
 	j.nameLowest(&txn)
 	j.client.transact(txn, j.deadline, func(_ *TxnResult, err error) {
 		if err != nil {
@@ -111,7 +113,7 @@ func (j *judge) claim(fail func(error)) {
 // read makes the first try, which takes its second branch like any other that reads.
 func (j *judge) read(fail func(error)) {
 	j.tries = 0
-	j.try([]Compare{never(j.reads[0].Key)}, nil, Else, fail)
+	j.try([]Compare{never(j.reads[0].Key)}, j.forbidden, Else, fail)
 }
 
 // nameLowest has a try name the transaction's lowest key, to no effect. An account is named by an add, if the first branch is

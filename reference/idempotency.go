@@ -37,7 +37,7 @@ func NewIdempotency(key string, body ...[]byte) Idempotency {
 // SetIdempotency gives a write an idempotency key. A repeat must have the same operation, key and
 // condition, which must be set already, and the same data.
 func (q *Request) SetIdempotency(key string, data []byte) {
-	terms := wire.AppendUint(wire.AppendBool([]byte{byte(q.Op)}, q.If), q.Expected())
+	terms := wire.AppendUint(wire.AppendBool([]byte{byte(q.Op)}, q.If), q.Expect)
 	q.Idempotency = NewIdempotency(key, terms, q.Key, data)
 }
 

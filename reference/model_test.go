@@ -93,7 +93,7 @@ func (m *model) decide(c *modelCall) seen {
 		return seen{status: reference.Denied}
 	}
 	name := fmt.Sprint(m.terms.Member(c.Client).Firm, c.Key, c.idempotencyKey)
-	body := fmt.Sprint(c.Op, c.If, c.Expected(), c.Beside.Data())
+	body := fmt.Sprint(c.Op, c.If, c.Expect, c.Beside.Data())
 	if memo, ok := m.memos[name]; ok && memo.body != body {
 		return seen{status: reference.Reused}
 	} else if ok {

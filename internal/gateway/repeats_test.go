@@ -131,3 +131,25 @@ func TestTheRepeatOfADeleteNeedsNoRightToRead(t *testing.T) {
 	}
 	door{t, open(t, u.config(t, "c2"))}.holds("bids/old", "120", "bids/new", "110")
 }
+
+// H2207, and half of W2206.
+func TestAComparedValueNeedsTheRightsOfBothBranches(t *testing.T) {
+	t.Parallel()
+	_, g := serving(t, 2, func(d *charter.Draft) { d.Access = []charter.Rule{{Prefix: "closed/"}} })
+	const text = `{"if": [{"key": "day", "value": "open"}], "then": [{"put": "a", "value": "1"}], "else": [{"delete": %q}]}`
+	d := door{t, g}
+	d.openTheDay()
+	d.want(403, "POST", gateway.TxnPath, fmt.Sprintf(text, "closed/x"))
+	d.want(403, "POST", gateway.TxnPath, fmt.Sprintf(text, "closed/x"), gateway.IdempotencyHeader, "one")
+	d.want(404, "GET", "/v1/kv/a", "")
+	d.txn("then", fmt.Sprintf(text, "x"), gateway.IdempotencyHeader, "one")
+}
+
+func TestARefusedBlankPutLeavesItsIdempotencyKeyUnused(t *testing.T) {
+	knownbug.Open(t, "W2206", "got 422")
+	_, g := serving(t, 1)
+	d := door{t, g}
+	d.want(200, "PUT", "/v1/kv/k", "v")
+	d.want(400, "PUT", "/v1/kv/k", "", gateway.IdempotencyHeader, "one", "Content-Type", "application/json")
+	d.want(200, "PUT", "/v1/kv/k", "", gateway.IdempotencyHeader, "one", "Content-Type", "application/octet-stream")
+}

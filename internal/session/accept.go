@@ -90,7 +90,7 @@ func (s *Session) decide(c *call, e *epoch.Certified, v *epoch.Vouches, a *frame
 	default:
 		// An open write expires only if another process has its session, as when a machine is resumed from a copy of its memory.
 		// That one draws the same random numbers too, but not at the same time.
-		if n := &c.shard.numbers; n.session == c.request.Session {
+		if n := &c.shard.numbers; n.hasNamed(c) {
 			*n = numbers{session: s.random() ^ uint64(reference.TimeOf(s.host.Wall()))}
 		}
 		s.giveUp(c, ErrRefused, "a copy of this process has used the write's number")

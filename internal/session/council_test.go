@@ -1,6 +1,8 @@
 package session_test
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +10,8 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // changeCouncil retires two councillors of four, and so every certificate.
@@ -57,5 +61,14 @@ func TestAPollLearnsTheAmendmentsOfAServerThatIsAhead(t *testing.T) {
 	since := w.s.Poll()
 	if w.settle(); !w.s.Polled(since) || w.checker.Charter().Version() != 1 {
 		t.Errorf("after a poll the client has %d amendments, and every server has 1", w.checker.Charter().Version())
+	}
+}
+
+// H2120.
+func TestAClientDoesNotStartUnderRulesThatItLacks(t *testing.T) {
+	w := newWorld(t, 1)
+	w.amend(charter.Change{Kind: charter.SetTerm, Name: "rules", Term: fmt.Sprint(reference.NewestRules + 1)})
+	if _, err := session.New(session.Config{Host: w, Checker: w.union, Key: chartertest.Key("c1")}); !errors.Is(err, reference.ErrUnknownRules) {
+		t.Errorf("it starts with %v", err)
 	}
 }

@@ -13,6 +13,18 @@ import (
 
 var errDeniedUnseen = fmt.Errorf("%w (the access rules forbid this copy, but an earlier one may have applied, which only rules 4 can tell: read the record)", ErrUnknown)
 
+// Forbidden returns the first action for which a client lacks a right, without its value, or none.
+func (t *Txn) Forbidden(c *charter.Charter, client charter.ID) []Action {
+	for _, a := range slices.Concat(t.Then, t.Else) {
+		a.Value = nil
+		alone := Txn{Then: []Action{a}}
+		if body, _ := alone.outline(); !body.IsAllowed(c, client) {
+			return alone.Then
+		}
+	}
+	return nil
+}
+
 // denialOf returns the error of a request that its shard has denied.
 func (s *Session) denialOf(q *reference.Request) error {
 	asTxn := reference.Txn{Idempotency: q.Idempotency, Actions: []reference.Action{{Op: q.Op, Key: q.Key}}}

@@ -33,6 +33,7 @@ import (
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/internal/window"
 	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -123,6 +124,9 @@ func New(cfg Config) (*Session, error) {
 	if !c.Is(s.signer.Member, charter.Client) {
 		return nil, ErrNotClient
 	}
+	if err := reference.Knows(c.Rules()); err != nil {
+		return nil, err
+	}
 	s.directs.byDigest, s.txns.busyKeys = map[wire.Hash]*directRead{}, map[string]*busyKey{}
 	name := s.random()
 	for i := range s.shards {
@@ -191,6 +195,9 @@ func (s *Session) Tick() {
 	s.watch(now)
 	s.docket.Tick()
 }
+
+// Self returns the session's client. Unlike the other methods, any goroutine may call it.
+func (s *Session) Self() charter.ID { return s.signer.Member }
 
 // UnderWay counts the calls that have not ended.
 func (s *Session) UnderWay() int { return s.underWay }

@@ -6,7 +6,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/window"
-	"quayside.example/ledgerwatch/reference"
 )
 
 // keptEpochs is under how many of a shard's epochs a receipt can be checked. A call whose receipt is older still is answered again in the newest.
@@ -145,24 +144,6 @@ func (h *shard) nextToSend() *call {
 		return write
 	}
 	return read
-}
-
-// numbers names a shard's writes, so that each applies at most once. See [reference.Request].
-type numbers struct {
-	session, next uint64
-	writes        []*call // those just below next, from one that was open when the last was numbered
-}
-
-func (n *numbers) hasRoom() bool {
-	return len(n.writes) < reference.Window || n.writes[0].state == ended
-}
-
-func (n *numbers) assign(c *call) {
-	for len(n.writes) > 0 && n.writes[0].state == ended {
-		n.writes[0], n.writes = nil, n.writes[1:]
-	}
-	c.request.Session, c.request.Seq, c.request.Done = n.session, n.next, n.next-uint64(len(n.writes))
-	n.next, n.writes = n.next+1, append(n.writes, c)
 }
 
 // A list links calls through their own fields, as container/list would allocate at each change of state.

@@ -11,6 +11,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -84,6 +85,9 @@ func (n *Node) load(key *keys.Private) error {
 	each(epochRow, n.loadRow)
 	each(depositRow, n.loadDeposit)
 	if err != nil {
+		return err
+	}
+	if err := reference.Knows(c.Rules()); err != nil {
 		return err
 	}
 	if t := n.table; t.version > c.Version() || t.height > 0 && t.hashWith(nil) != t.table {

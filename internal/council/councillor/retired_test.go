@@ -1,6 +1,7 @@
 package councillor_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // The rogue keeps its endorsement back, so it alone has the certificate. It gives out nothing but the amendment, and falls silent.
@@ -86,5 +88,15 @@ func TestACouncillorThatMissedTheOthersNewKeysLearnsThemFromAServer(t *testing.T
 	}
 	if k.run(40); !k.poll(server, &frame.Poll{}, away).Voting {
 		t.Error("it does not vote")
+	}
+}
+
+// H2120.
+func TestACouncillorDoesNotStartUnderRulesThatItLacks(t *testing.T) {
+	k := newCouncil(t, 4, 1)
+	k.amend(charter.Change{Kind: charter.SetTerm, Name: "rules", Term: fmt.Sprint(reference.NewestRules + 1)})
+	k.seats[0].crash()
+	if err := k.seats[0].open(); !errors.Is(err, reference.ErrUnknownRules) {
+		t.Errorf("it starts with %v", err)
 	}
 }

@@ -1,0 +1,53 @@
+package session
+
+import (
+	"slices"
+
+	"quayside.example/ledgerwatch/reference"
+)
+
+// numbers names a shard's writes, so that each applies at most once. See [reference.Request].
+//
+// A series of numbers cannot go on for more than a window beyond an open write. One that waits for a lock would so stop
+// all others, and they go on in a further series meanwhile. A shard never forgets a series, so the same few are used again.
+type numbers struct {
+	session uint64 // names the first series, and each next number another
+	series  []series
+}
+
+const maxSeries = fewCalls
+
+type series struct {
+	next   uint64
+	writes []*call // those just below next, from one that was open when the last was numbered
+}
+
+func (r series) hasRoom() bool { return len(r.writes) < reference.Window || r.writes[0].state == ended }
+
+// inUse returns the first series that no lock holds up, which may be yet to begin.
+func (n *numbers) inUse() int {
+	if i := slices.IndexFunc(n.series, func(r series) bool { return r.hasRoom() || r.writes[0].lockedAt == 0 }); i >= 0 {
+		return i
+	}
+	return min(len(n.series), maxSeries-1)
+}
+
+func (n *numbers) hasRoom() bool {
+	i := n.inUse()
+	return i == len(n.series) || n.series[i].hasRoom()
+}
+
+func (n *numbers) hasNamed(c *call) bool { return c.request.Session-n.session < uint64(len(n.series)) }
+
+func (n *numbers) assign(c *call) {
+	i := n.inUse()
+	if i == len(n.series) {
+		n.series = append(n.series, series{})
+	}
+	r := &n.series[i]
+	for len(r.writes) > 0 && r.writes[0].state == ended {
+		r.writes[0], r.writes = nil, r.writes[1:]
+	}
+	c.request.Session, c.request.Seq, c.request.Done = n.session+uint64(i), r.next, r.next-uint64(len(r.writes))
+	r.next, r.writes = r.next+1, append(r.writes, c)
+}

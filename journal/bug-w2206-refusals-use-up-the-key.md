@@ -1,0 +1,14 @@
+# W2206: a 400 or a 403 can use up the idempotency key
+
+> **Current.**
+
+**Found by** an independent, model-run test of the core, at 13fd760d.
+
+**How it shows.** A request is refused, and is corrected under the same idempotency key. That gets 422. Nothing is written.
+
+**Cause.** The gateway refuses only after a step that has left a memo: a blank put after its create-if-absent, and a transaction that compares a value after its first try.
+
+**Partly fixed.** A transaction that lacks a right is now denied at its first try: see [H2207](bug-h2207-rights-of-one-branch.md). The blank put is open, as is a transaction that is refused at a later try.
+A name of its own for the blank put would let a different write pass under the same key. Both need a step that can fail and leave no memo, which changes the rules.
+
+**Test.** `TestARefusedBlankPutLeavesItsIdempotencyKeyUnused` is marked.
