@@ -112,6 +112,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [transactions-on-a-shard.md](transactions-on-a-shard.md): where locks and balances lie, how shards end and forget transactions, and four wrong turns. *Partly superseded.*
 - [coordinator.md](coordinator.md): the order in which a transaction takes its shards, and what a payment costs. *Partly superseded.*
 - [payments-rounds.md](payments-rounds.md): a profile of payments, when they take a fourth round, and why the gate opens no faster.
+- [ending-abandoned-transactions.md](ending-abandoned-transactions.md): one participant gathers the votes, and a server bounds its errands.
 - [faster-payments.md](faster-payments.md): the roofline of a payment, three rounds or four, and why its p99 is still missed.
 
 **Gateways and clients**
@@ -295,6 +296,9 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h1320-a-watcher-that-never-catches-up.md](bug-h1320-a-watcher-that-never-catches-up.md): watchers that had fallen behind asked again faster than servers could answer.
 - [bug-h1340-all-reports-at-once.md](bug-h1340-all-reports-at-once.md): steady payments failed for seconds whenever the shards came to forget them.
 - [bug-h1341-overload-among-many-accounts.md](bug-h1341-overload-among-many-accounts.md): nothing held an excess of payments back, and nearly none were made.
+- [bug-h2003-locks-outlast-a-move.md](bug-h2003-locks-outlast-a-move.md): inquiries went only to servers that had no seat yet.
+- [bug-h2002-locks-never-end.md](bug-h2002-locks-never-end.md): decided adds took all the inquiries, and waited for one that got none.
+- [bug-h2001-one-transaction-stops-the-union.md](bug-h2001-one-transaction-stops-the-union.md): ending one wide transaction took the square of its shards, every second.
 - [bug-h1224-true-but-empty-claims.md](bug-h1224-true-but-empty-claims.md): one leader could stop every listing and watch, and sign nothing false.
 - [bug-h860-claims-make-up-for-a-pause.md](bug-h860-claims-make-up-for-a-pause.md): a pause counted as time spent on claims.
 - [bug-h902-witness-makes-up-for-a-pause.md](bug-h902-witness-makes-up-for-a-pause.md): a pause during one task left challenges unanswered for four times as long.

@@ -82,6 +82,11 @@ func (s *Stage) Epoch() epoch.Epoch {
 	return newest
 }
 
+// EpochOf returns the newest that the first councillor knows of any shard.
+func (s *Stage) EpochOf(shard charter.Shard) *epoch.Certified {
+	return s.w.councillors[0].running[0].councillor.Epoch(shard)
+}
+
 func (s *Stage) process(id charter.ID) *process { return s.w.machines[id].running[0] }
 
 // Node returns that of a server which runs.
