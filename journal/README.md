@@ -261,6 +261,22 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l2010-paused-gateway-pays-again.md](bug-l2010-paused-gateway-pays-again.md): requests waited in a paused gateway's kernel until their idempotency keys had lapsed.
 - [bug-w2088-unavailable-but-applied.md](bug-w2088-unavailable-but-applied.md): gRPC gives a broken connection the code of a refusal.
 - [bug-l2342-expect-with-no-if.md](bug-l2342-expect-with-no-if.md): the Go client ignored a revision that was meant as a condition.
+- [bug-w2090-watch-after-a-put-skips.md](bug-w2090-watch-after-a-put-skips.md): a watch from a put's revision skipped later writes.
+- [bug-w2091-receipt-trailer-too-big.md](bug-w2091-receipt-trailer-too-big.md): a long receipt made Python fail a Txn that had applied.
+- [bug-c2092-txn-of-old-reads-takes-gigabytes.md](bug-c2092-txn-of-old-reads-takes-gigabytes.md): a Txn's reads at a revision were not counted.
+- [bug-h2093-future-watchers-block-resumes.md](bug-h2093-future-watchers-block-resumes.md): four watches of the future hung others'.
+- [bug-h2094-rising-watches-starve-all.md](bug-h2094-rising-watches-starve-all.md): new watches on rising keys silenced others'.
+- [bug-h2097-old-reads-end-all-watches.md](bug-h2097-old-reads-end-all-watches.md): one caller's reads at a revision ended others' watches.
+- [bug-h2098-frozen-watchers-keep-the-memory.md](bug-h2098-frozen-watchers-keep-the-memory.md): frozen callers with a watch kept a gateway's memory.
+- [bug-h2099-cut-off-gateway-keeps-watches.md](bug-h2099-cut-off-gateway-keeps-watches.md): a gateway that was cut off kept its watches.
+- [bug-h2100-fragment-ignored.md](bug-h2100-fragment-ignored.md): one large revision stopped a watch for good.
+- [bug-h2096-one-watch-silences-the-rest.md](bug-h2096-one-watch-silences-the-rest.md): open; one watch's failure silenced its client's others.
+- [bug-h2095-tagged-watch-65.md](bug-h2095-tagged-watch-65.md): open; from the 65th on, a tag's watch stops with any shard.
+- [bug-h2102-node-gets-slow-payments.md](bug-h2102-node-gets-slow-payments.md): open; gets from Node slow the payments on busy accounts.
+- [bug-h2104-untaken-branch-fails-a-txn.md](bug-h2104-untaken-branch-fails-a-txn.md): open; a Txn fails for the branch that it does not take.
+- [bug-h2105-leaked-connections-close-anothers.md](bug-h2105-leaked-connections-close-anothers.md): open; without TLS, leaked connections close one that is in use.
+- [bug-k4-stm-beside-a-slow-clock.md](bug-k4-stm-beside-a-slow-clock.md): open; with one slow clock, STM misses acknowledged writes.
+- [bug-k26-deleted-keys-stop-listings.md](bug-k26-deleted-keys-stop-listings.md): open; deleted keys make a prefix unlistable.
 - [bug-w1543-account-that-no-listing-shows.md](bug-w1543-account-that-no-listing-shows.md): a key with the bytes that imports reserve could be put, and no listing or watch showed it.
 - [bug-a1700-a1702-any-state.md](bug-a1700-a1702-any-state.md): a property test over false states, and three more ways in which one convicted the server that filled from it.
 - [bug-c1703-c1704-false-state-stops-the-server.md](bug-c1703-c1704-false-state-stops-the-server.md): a malformed state root in one shard stopped the whole server that filled from it.

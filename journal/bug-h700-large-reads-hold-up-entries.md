@@ -9,6 +9,6 @@
 **The fix.** A follower looks up each value's size, and a server asks for 33 MB a second for one firm, after a burst of 8. It sheds the rest. Writes then took 5.0 ms, in one run on four cores.
 The bulk lane was not tried: the leader would still have loaded, hashed and sent every value.
 
-**Limits.** A stand-in counts each read as 1 MiB, and so forwards only 32 a second; the other follower carries the rest. A client that may write can enlarge a value just after it was looked up.
+**Limits.** A stand-in counts each read as 1 MiB, and so forwards only 32 a second; the other follower carries the rest. A client that may write can enlarge a value just after it was looked up (`TestAValueThatGrowsPassesNoFollowersPace`).
 
 **Tests.** `TestLongAskingForMuchAndReadingNothing`.

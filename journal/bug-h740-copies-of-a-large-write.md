@@ -10,6 +10,6 @@
 
 **Cost.** A put of 1 MiB that the leader ignores goes through the followers a second later.
 
-**What is left.** The leader still orders a copy of a write that is in an entry under way. The 504 itself was not repeated, before the fix or after it.
+**What is left.** The leader still orders a copy of a write that is in an entry under way (`TestALeaderOrdersOneCopyOfAWrite`). The 504 itself was not repeated, before the fix or after it.
 
 **Test.** `TestASlowShardIsSentFewCopiesOfALargeValue`.

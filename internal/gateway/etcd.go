@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -43,6 +44,8 @@ const (
 	// That proves the answer offline. It is off by default, as etcd's clients ignore trailers. Ask for it if the caller keeps its own
 	// receipts. Its cost was not measured (journal/keeping-receipts.md).
 	ReceiptMetadata = "ledgerwatch-receipt"
+	// OmittedMetadata is the trailer that comes in place of a receipt which the caller's library would not take.
+	OmittedMetadata = "ledgerwatch-receipt-omitted"
 	// IdempotencyMetadata is as [IdempotencyHeader].
 	IdempotencyMetadata = "idempotency-key"
 	// RepeatedMetadata is a trailer, and as [RepeatedHeader].
@@ -63,7 +66,7 @@ func (g *Gateway) etcdServer() *grpcserver.Server {
 			health.Health_Check_FullMethodName:   method(g, (*rpc).health),
 		},
 		Streams:  map[string]func(context.Context, *grpcserver.Stream) error{pb.Watch_Watch_FullMethodName: g.serveWatches},
-		Metadata: []string{ReceiptMetadata, IdempotencyMetadata}, Page: front.EtcdPages(g.lookout.ailment),
+		Metadata: []string{ReceiptMetadata, IdempotencyMetadata, rpctypes.MetadataRequireLeaderKey}, Page: front.EtcdPages(g.lookout.ailment),
 		Logger: g.cfg.Logger, Unknown: unknownMethod, InDoubt: inDoubt, Handshake: front.GreetTimeout, MaxRequest: maxMessage, MaxCalls: maxStreams,
 	}
 }
@@ -189,10 +192,18 @@ func (r *rpc) answer(reply proto.Message, decisive *client.Result) {
 
 func (r *rpc) describe(decisive signed, isRepeat bool) {
 	if r.wantsReceipt {
-		r.SetTrailer(ReceiptMetadata, receiptText(decisive))
+		r.attach(receiptText(decisive))
 	}
 	if isRepeat {
 		r.SetTrailer(RepeatedMetadata, "true")
+	}
+}
+
+func (r *rpc) attach(receipt string) {
+	if int64(len(receipt)) <= r.TrailerRoom() {
+		r.SetTrailer(ReceiptMetadata, receipt)
+	} else {
+		r.SetTrailer(OmittedMetadata, fmt.Sprintf("it has %d bytes: raise grpc.max_metadata_size", len(receipt)))
 	}
 }
 

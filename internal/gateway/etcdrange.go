@@ -93,7 +93,9 @@ func (r *rpc) gather(q *pb.RangeRequest) (*pb.RangeResponse, *Problem) {
 	}
 	stopsAtLimit := isInOrder && q.Limit > 0 && !q.CountOnly && !hasFilter(q)
 	response := new(pb.RangeResponse)
-	for hasEnded, held, reserved := false, 0, 0; !hasEnded; {
+	held, reserved := 0, 0
+	defer func() { r.Release(max(0, reserved-held)) }() // a Txn gathers many
+	for hasEnded := false; !hasEnded; {
 		more := max(0, held+roomFor(wanted)-reserved)
 		if reserved += more; !r.Reserve(more) {
 			return nil, front.ErrCrowded

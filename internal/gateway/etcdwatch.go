@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,8 +15,10 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/gateway/feed"
 	"quayside.example/ledgerwatch/internal/gateway/grpcserver"
 	"quayside.example/ledgerwatch/internal/gateway/rescue"
 )
@@ -23,6 +26,10 @@ import (
 const (
 	// notifyEvery is how often a quiet watch that asks for it is told its revision.
 	notifyEvery = 5 * time.Second
+	// cutOffLooks is how often in a row no shard must serve. That outlasts a failover.
+	cutOffLooks = 5
+	// fragmentBytes is about the most events that a fragment has. One more keeps it within gRPC's usual 4 MiB.
+	fragmentBytes = 1 << 20
 	// noWatch is the ID in the response that refuses a watch.
 	noWatch = -1
 )
@@ -40,11 +47,11 @@ type watchStream struct {
 // An etcdWatch is one of those. Each header has the revision through which it has been given all, since clients resume from that.
 type etcdWatch struct {
 	*watchStream
-	id                          int64
-	notifies, noPuts, noDeletes bool // as its request says
-	cancel                      context.CancelCauseFunc
-	created, ended              chan struct{} // each is closed once the caller has been told so
-	isAsked                     atomic.Bool   // for its progress
+	id                                     int64
+	notifies, fragments, noPuts, noDeletes bool // as its request says
+	cancel                                 context.CancelCauseFunc
+	created, ended                         chan struct{} // each is closed once the caller has been told so
+	isAsked                                atomic.Bool   // for its progress
 
 	through uint64
 	told    time.Time // when the caller last heard of it; zero before it is created
@@ -56,6 +63,9 @@ func (g *Gateway) serveWatches(ctx context.Context, stream *grpcserver.Stream) e
 	s := &watchStream{Gateway: g, Stream: stream}
 	ctx, s.fail = context.WithCancelCause(ctx)
 	defer s.fail(nil)
+	if slices.Contains(s.Call().Metadata(rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader) {
+		go s.endIfCutOff(ctx)
+	}
 	for ctx.Err() == nil {
 		q := new(pb.WatchRequest)
 		err := s.Receive(ctx, q)
@@ -70,6 +80,21 @@ func (g *Gateway) serveWatches(ctx context.Context, stream *grpcserver.Stream) e
 	}
 	s.running.Wait()
 	return context.Cause(ctx)
+}
+
+// endIfCutOff ends a stream that requires a leader once no shard serves this gateway, so that its caller can go to another.
+func (s *watchStream) endIfCutOff(ctx context.Context) {
+	for looks, inVain := time.Tick(lookEvery), 0; inVain < cutOffLooks; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-looks:
+		}
+		if inVain++; s.lookout.anyServes() {
+			inVain = 0
+		}
+	}
+	s.fail(rpctypes.ErrGRPCNoLeader)
 }
 
 func (s *watchStream) act(ctx context.Context, q *pb.WatchRequest) error {
@@ -92,7 +117,7 @@ func (s *watchStream) act(ctx context.Context, q *pb.WatchRequest) error {
 // create returns once the request has its response, as callers pair those by their order.
 func (s *watchStream) create(ctx context.Context, q *pb.WatchCreateRequest) error {
 	w := &etcdWatch{
-		watchStream: s, id: q.WatchId, notifies: q.ProgressNotify, created: make(chan struct{}), ended: make(chan struct{}),
+		watchStream: s, id: q.WatchId, notifies: q.ProgressNotify, fragments: q.Fragment, created: make(chan struct{}), ended: make(chan struct{}),
 		noPuts: slices.Contains(q.Filters, pb.WatchCreateRequest_NOPUT), noDeletes: slices.Contains(q.Filters, pb.WatchCreateRequest_NODELETE),
 	}
 	for isFree := q.WatchId != 0; !isFree; s.nextID++ {
@@ -162,13 +187,29 @@ func (w *etcdWatch) deliver(b client.Batch) error {
 
 func (w *etcdWatch) tell(response *pb.WatchResponse) error {
 	w.told = time.Now()
+	for i, size := 0, 0; w.fragments && i < len(response.Events); i++ {
+		if size >= fragmentBytes {
+			if err := w.Send(&pb.WatchResponse{Header: response.Header, WatchId: w.id, Events: response.Events[:i], Fragment: true}); err != nil {
+				return err
+			}
+			response.Events, i, size = response.Events[i:], 0, 0
+		}
+		size += proto.Size(response.Events[i])
+	}
 	return w.Send(response)
 }
 
-// end tells the caller why a watch has ended. Clients resume a watch only when its stream breaks, so that is how it says "try again".
+// end tells the caller why a watch has ended, or returns the error with which its whole stream must end. Clients resume
+// a watch only when its stream breaks, so that is how it says "try again". And each library hears only some endings:
+//
+//   - Go's drops the reason of a cancellation. When its stream breaks it creates its watches again, and does hear a refusal.
+//   - Node's creates no further watch after a refusal.
+//   - Python's ignores both.
 func (w *etcdWatch) end(why error) error {
 	problem := explain(client.Get, false, why)
 	last := &pb.WatchResponse{Header: w.header(w.through), WatchId: w.id, Canceled: true}
+	// To try a creation again would keep the stream's other watches from being resumed.
+	cannotBegin := w.told.IsZero() && errors.Is(why, client.ErrRefused) && !errors.Is(why, feed.ErrClosed)
 	switch {
 	case errors.Is(why, errCancelled):
 		return w.Send(last)
@@ -177,12 +218,23 @@ func (w *etcdWatch) end(why error) error {
 		if compacted, ok := errors.AsType[*client.CompactedError](why); ok {
 			last.CompactRevision = int64(compacted.Oldest) + 1 // the lowest at which a watch can start
 		}
-		if err := w.deliver(client.Batch{Through: w.through}); err != nil { // as in etcd, it is created first
-			return err
-		}
-		return w.Send(last)
-	case w.told.IsZero() && problem.Outcome != Refused:
+		return w.createAndCancel(last)
+	case problem.Outcome == Refused && !cannotBegin:
+	case strings.Contains(w.Call().Agent, "grpc-python"):
+		return statusOf(problem)
+	case fromNode(w.Call()):
+		last.CancelReason = problem.Reason
+		return w.createAndCancel(last)
+	case w.told.IsZero():
 		return w.refuse(problem)
 	}
 	return status.Error(codes.Unavailable, problem.Reason)
+}
+
+// createAndCancel sends a watch's last response. As in etcd, it is created first.
+func (w *etcdWatch) createAndCancel(last *pb.WatchResponse) error {
+	if err := w.deliver(client.Batch{Through: w.through}); err != nil {
+		return err
+	}
+	return w.Send(last)
 }

@@ -135,10 +135,10 @@ func parseRange(r *http.Request) (client.Range, *Problem) {
 	return wanted, cmp.Or(problem, badPrefix, badAfter, badRevision, badKeysOnly, badReadable)
 }
 
-// roomFor returns what a page counts for while it is read. One key needs no more than any get.
+// roomFor returns what a page counts for while it is read. That also keeps one caller from filling the client's places for readings.
 func roomFor(wanted client.Range) int {
 	if wanted.IsOneKey() {
-		return 0
+		return reference.MaxValue
 	}
 	return listingBytes
 }
@@ -183,7 +183,11 @@ func (g *Gateway) serveOld(w http.ResponseWriter, r *http.Request, op client.Op)
 	} else if op.If {
 		return errOldIf
 	}
-	page, problem := g.readRange(r.Context(), httpDoor, client.Range{Span: reference.Only(op.Key), Revision: revision})
+	wanted := client.Range{Span: reference.Only(op.Key), Revision: revision}
+	if !front.Hold(w, roomFor(wanted)) {
+		return front.ErrCrowded
+	}
+	page, problem := g.readRange(r.Context(), httpDoor, wanted)
 	if problem != nil {
 		return problem
 	} else if len(page.Records) == 0 {

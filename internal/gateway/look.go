@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,11 @@ type glance struct {
 func (l *lookout) seemsToServe(key []byte) bool {
 	shards, shard := l.seen.Load().shards, l.client.Charter().ShardOf(key)
 	return int(shard) < len(shards) && shards[shard].Serving
+}
+
+// anyServes reports whether any shard served at the last look.
+func (l *lookout) anyServes() bool {
+	return slices.ContainsFunc(l.seen.Load().shards, func(s client.ShardStatus) bool { return s.Serving })
 }
 
 // A sight is what the gateway has noted of one server.

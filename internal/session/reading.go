@@ -208,7 +208,7 @@ type Cursor struct {
 // the shards would give different stretches of time, and most of what they gave would be dropped.
 const strideChanges = MaxLimit * 3 / 4
 
-// Follow gives the cursor at the beginning of a feed. It confirms a fresh revision only once all the feed's shards are settled
+// Follow gives the cursor at the beginning of a feed. It confirms a revision only once all the feed's shards are settled
 // through it, as the next write of a shard with a slow clock would otherwise fall before it.
 func (s *Session) Follow(f Feed, timeout time.Duration, done func(Cursor, error)) (cancel func()) {
 	f.To = cmp.Or(f.To, reference.EndOfKeys)
@@ -223,10 +223,25 @@ func (s *Session) Follow(f Feed, timeout time.Duration, done func(Cursor, error)
 		if shards := f.Shards(s.charter()); f.After == 0 {
 			r.fresh(shards, func(revision uint64) { r.settle(shards, revision, confirm) })
 		} else {
-			confirm(f.After)
+			r.outwaitClocks(shards, f.After, confirm)
 		}
 		return nil
 	})
+}
+
+// outwaitClocks waits until some shards have passed a revision that another has just given, but never fails.
+// A watch may begin in the future, or wait for a shard that is stopped, and its first batch tells if it is too old.
+func (r *reading) outwaitClocks(shards []charter.Shard, revision uint64, then func(revision uint64)) {
+	s := r.s
+	age := reference.TimeOf(s.host.Wall()).Sub(reference.Time(revision))
+	shards = slices.DeleteFunc(slices.Clone(shards), func(shard charter.Shard) bool { return s.shards[shard].settled >= revision })
+	if len(shards) == 0 || age > recentFor {
+		then(revision)
+		return
+	}
+	r.waits, r.deadline = age > -slowestClock, min(r.deadline, s.host.Now()+slowestClock)
+	r.failed = func(error) { then(revision) }
+	r.settle(shards, revision, then)
 }
 
 // Pass moves the cursor past a batch.

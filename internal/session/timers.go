@@ -128,6 +128,8 @@ func (s *Session) patientTime(shards int) time.Duration {
 const (
 	// A watch moves on by watchStep, or by quietStep while nothing changes. Each step may cost every shard a tick (journal/watch-ticks.md).
 	watchStep, quietStep = 150 * time.Millisecond, time.Second
+	// A watch from a revision that is less than recentFor old waits up to slowestClock for its shards to pass that.
+	recentFor, slowestClock = 10 * time.Second, 2 * time.Second
 	// A round whose other parts are being answered waits so long for one. Servers keep an ask for longer.
 	busyClaimsPatience = 2 * time.Second
 	// For doubtFor after a member has failed to make a true claim, all three of each of its shards are asked.

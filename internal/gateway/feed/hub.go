@@ -100,7 +100,7 @@ func (h *Hub) join(w *watcher) (*subscription, error) {
 	}
 	s.watchers[w] = struct{}{}
 	if widen(s.asked, w.feed) != s.asked {
-		s.restart()
+		s.widen()
 	}
 	return s, nil
 }
@@ -110,7 +110,7 @@ func (h *Hub) leave(s *subscription, w *watcher) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	delete(s.watchers, w)
-	s.mayNarrow = true
+	s.mayDiffer = true
 	if len(s.watchers) == 0 {
 		delete(h.subscriptions, s.name)
 		s.end()

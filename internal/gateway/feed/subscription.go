@@ -28,7 +28,8 @@ type subscription struct {
 	watchers  map[*watcher]struct{}
 	asked     client.Feed // of the source
 	restart   func()      // makes it ask anew, from where it has got to
-	mayNarrow bool        // a watcher has left since it looked
+	mayDiffer bool        // watchers have come or gone since it looked
+	isHurried bool        // it has dropped a batch for a newcomer, and has kept none since
 
 	kept    []*batch      // in order, with no gap
 	room    int           // for more bytes of those
@@ -54,6 +55,14 @@ func (h *Hub) subscribe(name reference.Span, room int) *subscription {
 func widen(f, other client.Feed) client.Feed {
 	f.From, f.To, f.Previous = min(f.From, other.From), max(f.To, other.To), f.Previous || other.Previous
 	return f
+}
+
+// widen has it ask for a newcomer's keys too. It drops the batch under way only once, or a flow of newcomers would let none end.
+func (s *subscription) widen() {
+	if !s.isHurried {
+		s.restart()
+	}
+	s.mayDiffer, s.isHurried = true, true
 }
 
 // wanted returns the least feed after a revision that serves every watcher.
@@ -113,10 +122,10 @@ func (s *subscription) keep(b *batch) {
 	}
 	s.kept, s.room = append(s.kept, b), s.room-b.bytes
 	s.moveTo(b.Through)
-	if s.mayNarrow && s.wanted(s.asked.After) != s.asked {
+	if s.mayDiffer && s.wanted(s.asked.After) != s.asked {
 		s.restart()
 	}
-	s.mayNarrow = false
+	s.mayDiffer, s.isHurried = false, false
 }
 
 func (s *subscription) forget() {
@@ -152,6 +161,23 @@ func (s *subscription) await(ctx context.Context, after uint64) *batch {
 			return nil
 		}
 	}
+}
+
+// awaitPlace waits until it knows its revision, and returns that. It returns 0 if ctx ends.
+func (s *subscription) awaitPlace(ctx context.Context) uint64 {
+	for ctx.Err() == nil {
+		s.hub.mu.Lock()
+		through, changed := s.through, s.changed
+		s.hub.mu.Unlock()
+		if through != 0 {
+			return through
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return 0
 }
 
 func (s *subscription) find(after uint64) (b *batch, later <-chan struct{}) {

@@ -3,6 +3,7 @@ package feed
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -11,6 +12,9 @@ import (
 
 // watcherBytes is what a watcher counts for, beside the batch that it is being given.
 const watcherBytes = 16 << 10
+
+// A watcher for which the source has no room asks again after turnPause, and ends after turnPatience.
+const turnPause, turnPatience = 100 * time.Millisecond, 30 * time.Second
 
 var errEmpty = fmt.Errorf("%w: the range of keys is empty", client.ErrInvalid)
 
@@ -57,7 +61,7 @@ func (h *Hub) Watch(ctx context.Context, f client.Feed, account Account, patienc
 func (h *Hub) begin(ctx context.Context, f client.Feed, patience time.Duration) (*watcher, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	own, err := h.source.Watch(ctx, f)
+	own, err := inTurn(ctx, func() (Cursor, error) { return h.source.Watch(ctx, f) })
 	if err != nil {
 		return nil, err
 	}
@@ -84,26 +88,57 @@ func give(b *client.Batch, account Account, deliver func(client.Batch) error) er
 func (w *watcher) next(ctx context.Context) (b *client.Batch, err error) {
 	rest := w.feed
 	rest.After = w.through
-	if kept := w.await(ctx, w.through); ctx.Err() != nil {
-		return nil, ctx.Err()
-	} else if kept != nil && kept.serves(rest) {
-		b, w.own = kept.only(rest), nil
-	} else if b, err = w.catchUp(ctx, rest); err != nil {
-		return nil, err
+	for b == nil {
+		if kept := w.await(ctx, w.through); ctx.Err() != nil {
+			return nil, ctx.Err()
+		} else if kept != nil && kept.serves(rest) {
+			b, w.own = kept.only(rest), nil
+		} else if b, err = w.catchUpIfBehind(ctx, rest); err != nil {
+			return nil, err
+		}
 	}
 	w.through = b.Through
 	return b, nil
 }
 
-func (w *watcher) catchUp(ctx context.Context, rest client.Feed) (_ *client.Batch, err error) {
+// catchUpIfBehind returns no batch if the watcher turns out to be ahead of a subscription that was only beginning.
+// It may be waiting for the future, and must not keep a place meanwhile.
+func (w *watcher) catchUpIfBehind(ctx context.Context, rest client.Feed) (*client.Batch, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		if w.awaitPlace(ctx) <= rest.After {
+			cancel()
+		}
+	}()
+	b, err := inTurn(ctx, func() (*client.Batch, error) { return w.catchUp(ctx, rest) })
+	if ctx.Err() != nil {
+		err = nil
+	}
+	return b, err
+}
+
+// inTurn asks again while the source has no room, since it is other callers who have filled it.
+func inTurn[T any](ctx context.Context, ask func() (T, error)) (T, error) {
+	for began := time.Now(); ; time.Sleep(turnPause) {
+		answer, err := ask()
+		if !errors.Is(err, client.ErrOverloaded) || ctx.Err() != nil || time.Since(began) > turnPatience {
+			return answer, err
+		}
+	}
+}
+
+func (w *watcher) catchUp(ctx context.Context, rest client.Feed) (*client.Batch, error) {
 	if err := w.catchingUp.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer w.catchingUp.Release(1)
 	if w.own == nil {
-		if w.own, err = w.hub.source.Watch(ctx, rest); err != nil {
+		own, err := w.hub.source.Watch(ctx, rest)
+		if err != nil {
 			return nil, err
 		}
+		w.own = own
 	}
 	return w.own.Next(ctx)
 }

@@ -64,6 +64,12 @@ func (c *Call) Metadata(name string) (values []string) {
 	return values
 }
 
+// TrailerRoom returns the longest trailer that the caller's library takes. It would fail a call with a longer one, whatever that has done.
+func (c *Call) TrailerRoom() int64 {
+	const forOthers = 512
+	return c.conn.headerRoom.Load() - forOthers
+}
+
 // SetTrailer adds a header to those that will end the call. It comes before End.
 func (c *Call) SetTrailer(name, value string) {
 	// No two are alike, so it would only push useful ones out of the encoder's table.
@@ -77,6 +83,14 @@ func (c *Call) Reserve(bytes int) bool {
 	conn.mu.Lock()
 	defer conn.mu.Unlock()
 	return c.reserve(bytes)
+}
+
+// Release gives back bytes that the handler has reserved, and does not keep after all.
+func (c *Call) Release(bytes int) {
+	c.conn.mu.Lock()
+	defer c.conn.mu.Unlock()
+	c.reserved -= bytes
+	c.conn.account.Give(bytes)
 }
 
 func (c *Call) reserve(bytes int) bool {

@@ -5,8 +5,10 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -35,11 +37,12 @@ const (
 // A conn is a caller's connection.
 type conn struct {
 	*Server
-	socket   net.Conn
-	account  *share.Conn
-	wake     chan struct{}  // for the writer
-	streams  sync.WaitGroup // their handlers
-	patience time.Duration  // for the calls under way, once it drains
+	socket     net.Conn
+	account    *share.Conn
+	wake       chan struct{}  // for the writer
+	streams    sync.WaitGroup // their handlers
+	patience   time.Duration  // for the calls under way, once it drains
+	headerRoom atomic.Int64   // the caller's limit on a block of headers
 	reader
 
 	// Calls end under a lock of their own, since the reader and the writer hold mu for long, and one goroutine ends all connections' calls.
@@ -62,6 +65,7 @@ func (s *Server) greet(socket net.Conn, account *share.Conn) (c *conn, err error
 	}
 	c = &conn{Server: s, socket: socket, account: account, wake: make(chan struct{}, 1), open: map[uint32]*Call{}}
 	c.window, c.firstWindow = defaultWindow, defaultWindow
+	c.headerRoom.Store(math.MaxUint32)
 	in := bufio.NewReaderSize(socket, readSize)
 	c.from, c.to = http2.NewFramer(nil, in), http2.NewFramer(&c.out, nil)
 	c.from.SetReuseFrames()

@@ -169,6 +169,8 @@ func (c *conn) settings(f *http2.SettingsFrame) error {
 		switch s.ID {
 		case http2.SettingInitialWindowSize:
 			c.firstWindow = int64(s.Val)
+		case http2.SettingMaxHeaderListSize:
+			c.headerRoom.Store(int64(s.Val))
 		case http2.SettingHeaderTableSize:
 			c.encoder.SetMaxDynamicTableSize(s.Val)
 		}

@@ -40,6 +40,9 @@ func (c *conn) openStream(call *Call, serve func(context.Context, *Stream) error
 // Account returns the share of the stream's caller.
 func (s *Stream) Account() *share.Conn { return s.call.Account() }
 
+// Call returns the stream's call, for what its headers say.
+func (s *Stream) Call() *Call { return s.call }
+
 // takeIn keeps part of the requests for Receive, if the caller has room for it.
 func (s *Stream) takeIn(part []byte) {
 	if !s.call.reserve(len(part)) {

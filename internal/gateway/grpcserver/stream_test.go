@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
@@ -14,6 +16,8 @@ import (
 	"google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"quayside.example/ledgerwatch/internal/gateway/share"
 )
 
 func echoAll(ctx context.Context, s *Stream) (err error) {
@@ -89,4 +93,46 @@ func TestStoppingResetsAStreamThatIsNotRead(t *testing.T) {
 		t.Errorf("it was reset with %v", got)
 	}
 	<-f.stopped
+}
+
+// H2098: the caller takes a few bytes of a large reply and freezes, with a quiet stream open.
+func TestAStreamKeepsNoFrozenCallersMemory(t *testing.T) {
+	t.Parallel()
+	const large = 1 << 20
+	f, pool := newFixture(), share.NewPool(2, 3*large)
+	near, far := net.Pipe()
+	account, ended := pool.Admit(far), make(chan struct{})
+	go func() {
+		defer close(ended)
+		f.Serve(context.Background(), account, account, patience)
+	}()
+	socket := &freezing{Conn: near, left: 32 << 10, thaw: t.Context().Done()}
+	f.address = "passthrough:///pipe"
+	c := f.dial(t, grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return socket, nil }))
+	must(c.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, "/t/Echoes"))
+	go invoke(t.Context(), c, "Hold", nil)
+	(<-f.held).End(wrapperspb.Bytes(random(large)), nil)
+	other := pool.Admit(near)
+	for deadline := time.Now().Add(patience); !other.Take(large * 5 / 4); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("another caller gets no room")
+		}
+	}
+	<-ended
+}
+
+// A freezing connection stops reading after some bytes.
+type freezing struct {
+	net.Conn
+	left int
+	thaw <-chan struct{}
+}
+
+func (c *freezing) Read(b []byte) (int, error) {
+	if c.left <= 0 {
+		<-c.thaw
+	}
+	n, err := c.Conn.Read(b)
+	c.left -= n
+	return n, err
 }

@@ -47,7 +47,9 @@ func (c *conn) write() {
 	var sending bytes.Buffer
 	for done := false; !done; {
 		c.mu.Lock()
+		room := c.window
 		more := c.compose()
+		c.account.Owes(len(c.unsent)+len(c.answered) > 0, c.window < room)
 		done = c.ended || c.draining && len(c.open) == 0
 		sending, c.out = c.out, sending
 		c.mu.Unlock()

@@ -4,6 +4,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // A Conn is a connection with a place in a pool, and the account of what it holds.
@@ -14,6 +15,7 @@ type Conn struct {
 	// These change under mu, but the pool reads them without it.
 	held   atomic.Int64 // bytes
 	inHand atomic.Int64 // calls that wait for the gateway, and not for the caller
+	unread atomic.Int64 // since when its caller has taken none of the replies that wait; 0 if none does
 	active atomic.Int64 // when a call last ended, or the connection began to hold bytes
 
 	mu     sync.Mutex
@@ -91,6 +93,23 @@ func (c *Conn) End() {
 	c.touch()
 	c.inHand.Add(-1)
 	c.settle()
+}
+
+// Owes says whether replies wait for the caller to take them, and whether it has just taken any. It is for one goroutine.
+func (c *Conn) Owes(replies, hasTaken bool) {
+	if !replies {
+		c.unread.Store(0)
+	} else if hasTaken || c.unread.Load() == 0 {
+		c.unread.Store(int64(c.pool.now()))
+	}
+}
+
+// hasStalled reports whether it has long been up to the caller to go on. An open watch is always in hand.
+func (c *Conn) hasStalled(now time.Duration) bool {
+	if since := time.Duration(c.unread.Load()); since != 0 && now-since > stallAfter {
+		return true
+	}
+	return c.inHand.Load() == 0 && now-time.Duration(c.active.Load()) > stallAfter
 }
 
 // settle frees all that a closed connection held, once its calls have ended. Until then they

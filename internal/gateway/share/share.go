@@ -26,7 +26,7 @@ const (
 	CallBytes = 32 << 10
 	// assured is what any connection may hold.
 	assured = 2 * CallBytes
-	// stallAfter is how long a connection may go with no call in hand before it counts as stalled.
+	// stallAfter is how long a connection may go with no call in hand, or with its replies unread, before it counts as stalled.
 	stallAfter = 2 * time.Second
 	// searchEvery spaces out the searches for a stalled connection that find none.
 	searchEvery = 10 * time.Millisecond
@@ -133,8 +133,7 @@ func (p *Pool) removeStalled(asker *Conn) *Conn {
 		return nil
 	}
 	for c := range p.conns {
-		stalled := c.inHand.Load() == 0 && now-time.Duration(c.active.Load()) > stallAfter
-		if stalled && c.held.Load() > assured && c.caller != asker.caller {
+		if c.hasStalled(now) && c.held.Load() > assured && c.caller != asker.caller {
 			p.remove(c)
 			return c
 		}

@@ -1,0 +1,156 @@
+package gateway_test
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	etcd "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// dialAs returns a connection with gRPC's usual limits, which names itself as a library does.
+func dialAs(t *testing.T, g *gateway.Gateway, agent string, options ...grpc.DialOption) *grpc.ClientConn {
+	conn := must(grpc.NewClient(g.EtcdAddress(), append(options, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithUserAgent(agent))...))
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+// rawWatches is a stream that nothing resumes.
+type rawWatches struct{ pb.Watch_WatchClient }
+
+func watchAs(t *testing.T, g *gateway.Gateway, agent string) rawWatches {
+	return rawWatches{must(pb.NewWatchClient(dialAs(t, g, agent)).Watch(labtest.Context(t)))}
+}
+
+func (s rawWatches) create(q *pb.WatchCreateRequest) (*pb.WatchResponse, error) {
+	s.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: q}})
+	return s.Recv()
+}
+
+// H2096
+func TestAWatchThatCannotBeginEndsNoOther(t *testing.T) {
+	t.Parallel()
+	s := watchAs(t, lonely(t).Gateway, "")
+	if got, err := s.create(&pb.WatchCreateRequest{Key: []byte("k")}); !got.GetCanceled() {
+		t.Fatalf("a watch of a stopped shard got %v, %v", got, err)
+	}
+	if got, err := s.create(&pb.WatchCreateRequest{Key: []byte("k"), StartRevision: 5}); err != nil || got.Canceled {
+		t.Errorf("one that resumes got %v, %v", got, err)
+	}
+}
+
+// H2096
+func TestEachLibraryHearsThatAWatchIsDenied(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 1)
+	node, desk := watchAs(t, g, "grpc-node-js/1.12"), &pb.WatchCreateRequest{Key: []byte("desk")}
+	isCancelled := func(created *pb.WatchResponse) {
+		t.Helper()
+		if got, err := node.Recv(); created.Canceled || got.GetWatchId() != created.WatchId || !strings.Contains(got.GetCancelReason(), "access rules") {
+			t.Fatalf("Node got %v, and then %v, %v", created, got, err)
+		}
+	}
+	running := must(node.create(desk))
+	must(node.create(&pb.WatchCreateRequest{Key: []byte("pay")}))
+	u.Amend(charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: "desk", Read: []string{"c2"}}}})
+	isCancelled(running)
+	eventually(t, "the gateway has the amendment", func() bool { return door{t, g}.status().Version == u.Charter.Version() })
+	isCancelled(must(node.create(desk)))
+	door{t, g}.put("pay", "1")
+	if got := must(node.Recv()); len(got.Events) != 1 {
+		t.Errorf("its other watch got %v", got)
+	}
+	if got, err := watchAs(t, g, "grpc-python/1.51").create(desk); status.Code(err) != codes.PermissionDenied {
+		t.Errorf("Python got %v, %v", got, err)
+	}
+}
+
+// H2099
+func TestAWatchThatRequiresALeaderEndsAtAGatewayThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	got := <-dial(t, lonely(t).Gateway, nil).Watch(etcd.WithRequireLeader(labtest.Context(t)), "k", etcd.WithRev(5))
+	if !errors.Is(got.Err(), rpctypes.ErrNoLeader) {
+		t.Errorf("the watch gave %v", got.Err())
+	}
+}
+
+// H2100
+func TestALargeRevisionComesInFragments(t *testing.T) {
+	t.Parallel()
+	_, g := serving(t, 1)
+	var deletes []etcd.Op
+	for i := range 5 {
+		door{t, g}.put(fmt.Sprint("k", i), strings.Repeat("v", reference.MaxValue-1))
+		deletes = append(deletes, etcd.OpDelete(fmt.Sprint("k", i)))
+	}
+	s := watchAs(t, g, "")
+	must(s.create(&pb.WatchCreateRequest{Key: []byte("k"), RangeEnd: []byte("l"), PrevKv: true, Fragment: true}))
+	must(dial(t, g, nil).Txn(t.Context()).Then(deletes...).Commit())
+	keys := ""
+	for hasMore := true; hasMore; {
+		got, err := s.Recv()
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, e := range got.Events {
+			keys += string(e.PrevKv.Key)
+		}
+		hasMore = got.Fragment
+	}
+	if keys != "k0k1k2k3k4" {
+		t.Errorf("the fragments have %s", keys)
+	}
+}
+
+// W2091
+func TestAReceiptThatIsTooLongFailsNoCall(t *testing.T) {
+	t.Parallel()
+	_, g := serving(t, 1)
+	ctx := metadata.AppendToOutgoingContext(t.Context(), gateway.ReceiptMetadata, "true")
+	for room, want := range map[uint32]string{1 << 10: "ledgerwatch-receipt-omitted", 64 << 10: gateway.ReceiptMetadata} {
+		var trailer metadata.MD
+		_, err := pb.NewKVClient(dialAs(t, g, "", grpc.WithMaxHeaderListSize(room))).Put(ctx, &pb.PutRequest{Key: []byte("k")}, grpc.Trailer(&trailer))
+		if err != nil || len(trailer.Get(want)) != 1 {
+			t.Errorf("with room for %d bytes, a put gave %v and %.200v", room, err, trailer)
+		}
+	}
+}
+
+// C2092: a Txn has read a large value at a revision, again and again, and now waits for a shard that has stopped.
+func TestWhatATxnHasReadCountsTowardsItsShare(t *testing.T) {
+	t.Parallel()
+	const reads = 4
+	u, g := serving(t, 1)
+	d := door{t, g}
+	ops := []etcd.Op{etcd.OpPut("other", "v")}
+	for revision := d.put("k", strings.Repeat("v", reference.MaxValue)); len(ops) <= reads; {
+		ops = append(ops, etcd.OpGet("k", etcd.WithRev(int64(revision))))
+	}
+	d.snapshot()
+	u.Lose(func(_ string, f frame.Frame) bool {
+		_, isRequest := f.(*frame.Requests)
+		return isRequest
+	})
+	defer u.Lose(func(string, frame.Frame) bool { return false })
+	go dial(t, g, nil).Txn(t.Context()).Then(ops...).Commit()
+	free := regexp.MustCompile(`\nledgerwatch_caller_free_bytes (.*)`)
+	eventually(t, "the values count", func() bool {
+		return must(strconv.ParseFloat(free.FindStringSubmatch(d.want(200, "GET", "/metrics", "").body)[1], 64)) < 1<<30-reads*reference.MaxValue
+	})
+}

@@ -1,0 +1,41 @@
+package scenariotest
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/reference/referencetest"
+)
+
+// retardOneShard sets back the clock of one of two shards, and returns a key of each.
+func (s *scene) retardOneShard() (slow, prompt string) {
+	members, others := s.Charter().Home(0), s.Charter().Home(1)
+	s.SetClock(members[slices.IndexFunc(members[:], func(id charter.ID) bool { return !slices.Contains(others[:], id) })], -300*time.Millisecond)
+	s.Wait(5 * second)
+	return referencetest.Key(s.Charter(), 0, "slow"), referencetest.Key(s.Charter(), 1, "prompt")
+}
+
+// W2090
+func TestAWatchFromAPutsRevisionHasEveryLaterWrite(t *testing.T) {
+	play(t, sim.Setting{Shards: 2}, func(s *scene) {
+		reply, request := s.retardOneShard()
+		cursor, err := outcomeOf(s, s.Session(bob).Follow, session.Feed{Span: reference.Only([]byte(reply)), After: s.put(bob, request, "asked")})
+		if err != nil {
+			s.Fatal(err)
+		}
+		s.put(alice, reply, "answered")
+		w := &watcher{scene: s, Cursor: cursor}
+		w.next()
+		w.expectWithin(3*second, reply+"=answered")
+
+		began := s.Wall()
+		if s.watch(w.After + uint64(time.Hour)); s.Wall().Sub(began) > second {
+			s.Errorf("a watch of the future took %v to begin", s.Wall().Sub(began))
+		}
+	})
+}

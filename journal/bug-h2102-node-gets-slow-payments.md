@@ -1,0 +1,13 @@
+# H2102: gets from Node slow the payments on busy accounts
+
+> **Current.** Open.
+
+**Found by** an independent, model-run test of clients and connectors.
+
+**How it showed.** Eight pollers cut 800 payments a second to 270.
+
+**Cause.** Node's STM needs a fresh revision from a plain get, so each runs as a transaction, and takes turns with adds.
+
+**Rejected.** An ordered get takes no lock, but an entry of only reads does not move its shard's clock. STM would then miss writes.
+
+**Test.** `TestNodesGetTakesNoLock`.
