@@ -31,6 +31,9 @@ const hasResults, needsNonce = 1, 2
 // HasResults reports whether the member has run the entry.
 func (v *Vouch) HasResults() bool { return v.Results != wire.Hash{} }
 
+// IsCheckpoint reports whether the vouch says that its entry is one.
+func (v *Vouch) IsCheckpoint() bool { return v.Checkpoint.Index == v.Point.Index }
+
 // Contradicts reports whether two vouches for one index cannot both be right.
 func (v *Vouch) Contradicts(other *Vouch) bool {
 	bothRan := v.HasResults() && other.HasResults()

@@ -55,7 +55,8 @@ func (p *FalseClaim) Convict(c *charter.Checker) (*Guilt, error) {
 	for _, v := range p.Versions {
 		byHash[reference.VersionHash(v)] = v
 	}
-	g, nodes, versions, err := p.Try(c, func(reference.Checkpoint) *trie.Recorder { return trie.RecordOpened(state) }, func(l reference.Link) []byte { return byHash[l.Hash] })
+	stateAt := func(reference.Checkpoint) *trie.Recorder { return trie.RecordOpened(state) }
+	g, nodes, versions, err := p.Try(c, stateAt, func(l reference.Link) []byte { return byHash[l.Hash] }, func() {})
 	if err == nil && (!slices.EqualFunc(nodes, p.Nodes, bytes.Equal) || !slices.EqualFunc(versions, p.Versions, bytes.Equal)) {
 		return nil, errors.New("it has nodes or versions that it does not need")
 	}
@@ -88,15 +89,17 @@ type trial struct {
 	checker   *charter.Checker
 	stateAt   func(reference.Checkpoint) *trie.Recorder
 	versionOf func(reference.Link) []byte
+	pause     func()
 	states    []*trie.Recorder
 	versions  [][]byte
 }
 
 // Try holds the claim against some states and versions. It returns the guilt, and which nodes and versions that took. It checks no signature.
+// It calls pause before each entry.
 func (p *FalseClaim) Try(
-	c *charter.Checker, stateAt func(reference.Checkpoint) *trie.Recorder, versionOf func(reference.Link) []byte,
+	c *charter.Checker, stateAt func(reference.Checkpoint) *trie.Recorder, versionOf func(reference.Link) []byte, pause func(),
 ) (g *Guilt, nodes, versions [][]byte, err error) {
-	t, m := &trial{FalseClaim: p, checker: c, stateAt: stateAt, versionOf: versionOf}, &p.Claim
+	t, m := &trial{FalseClaim: p, checker: c, stateAt: stateAt, versionOf: versionOf, pause: pause}, &p.Claim
 	signed, required, err := t.run()
 	if err != nil {
 		return nil, nil, nil, err
@@ -111,6 +114,7 @@ func (t *trial) run() (signed, required string, err error) {
 	claim, through := &t.Claim, t.Claim.Query.Through
 	m, err := t.open(claim.Checkpoint)
 	for i := 0; err == nil && i < len(t.Entries); i++ {
+		t.pause()
 		err = m.Pass(t.Entries[i])
 	}
 	switch {
@@ -203,5 +207,5 @@ func (p *FalseClaim) Read(r *wire.Reader) {
 	p.Claim.Read(r)
 	p.Disputed.Read(r)
 	p.Since, p.Entries = wire.ReadOptional(r, (*epoch.SignedVouch).Read), readAbridged(r)
-	p.Nodes, p.Versions = r.Strings(maxNodes, trie.MaxNodeSize), r.Strings(maxChain, reference.MaxVersion)
+	p.Nodes, p.Versions = r.Strings(MaxNodes, trie.MaxNodeSize), r.Strings(maxChain, reference.MaxVersion)
 }

@@ -13,12 +13,14 @@ import (
 )
 
 // Whatever convicts must fit in a file and be cheap to judge, since anybody may send a member a supposed proof.
-// The reference takes a checkpoint at half of these bounds or sooner, so a rogue cannot hide behind them.
+// The reference takes a checkpoint at half of these bounds or sooner, and members vouch for at most [Reach] segments
+// beyond a checkpoint that has a receipt. So a rogue cannot hide behind the bounds, or push an honest member beyond them.
 const (
-	MaxSegment = 16 << 20                 // bytes in a segment's encoding
-	MaxEntries = 2 * reference.MaxSegment // entries in a segment
+	Reach = 2
 
-	maxNodes = 1 << 16
+	MaxSegment = 16 << 20                     // bytes in a segment's encoding
+	MaxEntries = Reach * reference.MaxSegment // entries in a segment
+	MaxNodes   = 1 << 16                      // of the trie, in a segment
 )
 
 // ErrTooLarge is wrapped by the errors for evidence that is beyond the bounds.
@@ -60,7 +62,7 @@ func (s *Segment) Replay(c *charter.Checker, to *epoch.Vouch, visit Visitor) (*r
 		return nil, err
 	}
 	recorder := trie.RecordOpened(state)
-	o, err := s.Run(c, to.Shard, recorder, visit)
+	o, err := s.Run(c, to.Shard, recorder, visit, func() {})
 	if err == nil && !slices.EqualFunc(s.Nodes, recorder.ProofNodes(), bytes.Equal) {
 		return nil, errors.New("it has parts of the state that the replay does not need")
 	}
@@ -68,14 +70,15 @@ func (s *Segment) Replay(c *charter.Checker, to *epoch.Vouch, visit Visitor) (*r
 }
 
 // Run returns the outcome of the last entry, run on a state that has the checkpoint's root. Unlike [Segment.Replay], it checks nothing else.
-func (s *Segment) Run(c *charter.Checker, shard charter.Shard, state trie.State, visit Visitor) (*reference.Outcome, error) {
+// It calls pause before each entry.
+func (s *Segment) Run(c *charter.Checker, shard charter.Shard, state trie.State, visit Visitor, pause func()) (*reference.Outcome, error) {
 	m, err := reference.Open(c, shard, state, s.From, epoch.Notarize)
 	if err != nil {
 		return nil, err
 	}
 	var o *reference.Outcome
 	for _, e := range append(slices.Clip(s.Passed), s.Last) {
-		if visit == nil && e != s.Last {
+		if pause(); visit == nil && e != s.Last {
 			err = m.Pass(e)
 		} else {
 			o, err = m.Run(e)
@@ -111,7 +114,7 @@ func (s *Segment) Read(r *wire.Reader) {
 	s.Passed = readAbridged(r)
 	s.Last = new(reference.Entry)
 	s.Last.Read(r)
-	s.Nodes = r.Strings(maxNodes, trie.MaxNodeSize)
+	s.Nodes = r.Strings(MaxNodes, trie.MaxNodeSize)
 	if size-len(r.Rest()) > MaxSegment {
 		r.Fail("too large a segment")
 	}

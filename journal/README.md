@@ -397,6 +397,11 @@ The README lists [those that are open](../README.md#known-issues).
 - [old-attacks.md](old-attacks.md): what became of each earlier attack, and of each L, W and A bug, in the third design.
 - [ignored-headers.md](ignored-headers.md): a wish for confirmation is met or refused, and so is a part of a value. *Partly superseded.*
 - [bug-a2070-receipt-for-a-write-never-made.md](bug-a2070-receipt-for-a-write-never-made.md): a client got a genuine receipt for a write that never applied.
+- [bug-a2072-followers-that-could-not-answer.md](bug-a2072-followers-that-could-not-answer.md): a leader left its honest followers suspected, or with a false loss on their record.
+- [bug-a2073-lie-too-far-from-a-root.md](bug-a2073-lie-too-far-from-a-root.md): two honest servers saw a false result, and could not prove it.
+- [bug-a2071-slow-proof-freezes-witnesses.md](bug-a2071-slow-proof-freezes-witnesses.md): three frames stopped a server's witnessing.
+- [bug-h2074-disputes-freeze-a-server.md](bug-h2074-disputes-freeze-a-server.md): a firm with no seat stopped a shard by disputing its own claim.
+- [bug-h2075-excuse-freezes-members.md](bug-h2075-excuse-freezes-members.md): one frame froze both honest members of a shard for minutes.
 
 ## Superseded entries
 

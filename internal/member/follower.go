@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/fetch"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/policy"
@@ -24,6 +25,9 @@ type follower struct {
 	bytes     int       // of both
 	hasServed bool      // the entry that opens the epoch has its receipt
 	storedIn  uint64    // the batch of the last entry that needs a sync
+
+	checkpoints int  // among the vouched entries, by the leader's word
+	isMisled    bool // the leader has signed false results, or has left a state root unsigned
 
 	time      reference.Time // the latest of any entry in this epoch
 	currentAt time.Duration  // when an entry last went by the newest charter
@@ -92,7 +96,7 @@ func (f *follower) step() {
 	for ; taken < len(f.offers); taken++ {
 		e := f.offers[taken].entry
 		opensEpoch := e.Before() == f.m.epoch.Base && len(e.Requests) == 0
-		if !f.hasServed && !opensEpoch || !f.m.mayTake(e) || f.isAheadOfOthers(e.Time) {
+		if !f.hasServed && !opensEpoch || !f.isInReach() || !f.m.mayTake(e) || f.isAheadOfOthers(e.Time) {
 			break
 		}
 		if f.waitsForDisk(f.offers[taken:]) {
@@ -113,6 +117,14 @@ func (f *follower) step() {
 		return true
 	})
 }
+
+// isInReach reports whether a replay from a checkpoint with a receipt would reach the next entry, within the bounds on evidence.
+//
+// Attack: the leader passes on no receipts for a heavy ledger, and challenges this member's vouch for its end. Defence: there is no such vouch.
+//
+// Attack: it signs no results for such a ledger, and then false ones, too far from any state root of its own. Defence: it must sign the root of
+// the entry that opens the epoch, and of each checkpoint.
+func (f *follower) isInReach() bool { return f.checkpoints < evidence.Reach && !f.isMisled }
 
 // waitsForDisk reports whether the first of some offers needs records that are being read, and there is room for all to wait.
 func (f *follower) waitsForDisk(offers []offer) bool {
@@ -158,6 +170,9 @@ func (f *follower) take(o *offer) {
 	}
 	own := epoch.Vouch{Shard: m.shard, Epoch: m.epoch.Number, Point: e.Point(), NeedsNonce: f.storedIn > m.srv.Synced()}
 	f.vouched = append(f.vouched, vouched{own: own, leaders: o.vouch, bytes: fetch.Weight(e), at: now})
+	if o.vouch.IsCheckpoint() {
+		f.checkpoints++
+	}
 	if !isFull || m.runNext() == nil {
 		f.say(f.at(e.Index))
 	}
@@ -169,15 +184,17 @@ func (f *follower) ran(o *reference.Outcome) {
 		return
 	}
 	v := f.at(o.Point.Index)
-	if v == nil || v.own.HasResults() {
+	if v == nil || v.own.HasResults() || f.isMisled {
 		return
 	}
 	truth := v.own
 	if truth.Results, truth.Checkpoint = o.Root, o.Checkpoint; f.m.mayVouchFor(o) {
 		v.own = truth
 	}
+	f.isMisled = !v.leaders.HasResults() && (o.IsCheckpoint() || o.Point.Index == f.m.epoch.Base.Index+1)
 	if f.say(v); v.leaders.Contradicts(&truth) {
 		leaders := v.leaders
+		f.isMisled = true
 		f.m.srv.Contradicted(f.m.epoch, &leaders)
 	}
 }
@@ -206,7 +223,9 @@ func (f *follower) settle(vouches *epoch.Vouches) {
 	m.settle(&epoch.Final{Epoch: m.epoch, Vouches: *vouches})
 	n := int(point.Index-f.vouched[0].own.Point.Index) + 1
 	for i := range n {
-		f.bytes -= f.vouched[i].bytes
+		if f.bytes -= f.vouched[i].bytes; f.vouched[i].leaders.IsCheckpoint() {
+			f.checkpoints--
+		}
 	}
 	f.vouched, f.hasServed, m.servedAt = slices.Delete(f.vouched, 0, n), true, now
 }

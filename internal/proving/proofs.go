@@ -4,8 +4,6 @@
 package proving
 
 import (
-	"slices"
-
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
@@ -16,18 +14,30 @@ import (
 
 // NewShortBase builds the proof. It needs the entries of the base beyond the vouch's index.
 func NewShortBase(closing evidence.Closing, l Entries) (*evidence.ShortBase, error) {
-	vouched := closing.Vouch.Point
-	trail, err := newTrail(l, vouched.Index, closing.Successor.Next.Base)
+	p, err := NewUnrefutedBase(closing, l)
+	if err == nil {
+		Refute(p, l)
+	}
+	return p, err
+}
+
+// NewUnrefutedBase is NewShortBase without [Refute].
+func NewUnrefutedBase(closing evidence.Closing, l Entries) (*evidence.ShortBase, error) {
+	trail, err := newTrail(l, closing.Vouch.Point.Index, closing.Successor.Next.Base)
 	if err != nil {
 		return nil, err
 	}
-	p := &evidence.ShortBase{Closing: closing, Trail: trail}
-	if x := closing.Successor.Excuse; x != nil {
-		if own, err := newTrail(l, x.Point().Index, vouched); err == nil && own.From == x.Point() {
+	return &evidence.ShortBase{Closing: closing, Trail: trail}, nil
+}
+
+// Refute adds the trail from the entry of the successor's excuse to the vouch, and reports whether there is one.
+func Refute(p *evidence.ShortBase, l Entries) bool {
+	if x := p.Successor.Excuse; x != nil {
+		if own, err := newTrail(l, x.Point().Index, p.Vouch.Point); err == nil && own.From == x.Point() {
 			p.Refutation = &own
 		}
 	}
-	return p, nil
+	return p.Refutation != nil
 }
 
 // A Past is what the builder of an [evidence.FalseClaim] has of a shard. Each method returns nil for what is not there.
@@ -40,17 +50,16 @@ type Past interface {
 // NewFalseClaim builds the proof that a claim is wrong about a line. It fails if that does not seem so.
 func NewFalseClaim(c *charter.Checker, claim *evidence.Claim, disputed evidence.Line, since *epoch.SignedVouch, past Past) (*evidence.FalseClaim, error) {
 	p := &evidence.FalseClaim{Claim: *claim, Disputed: evidence.Line{Key: disputed.Key, Revision: disputed.Revision}, Since: since}
-	if _, err := walkBack(past, claim.Point, claim.Checkpoint.Index, evidence.MaxEntries, func(e *reference.Entry) { p.Entries = append(p.Entries, e) }); err != nil {
+	var err error
+	if p.Entries, err = Stretch(past, claim.Checkpoint.Index, claim.Point); err != nil {
 		return nil, err
 	}
-	slices.Reverse(p.Entries)
-	var err error
 	_, p.Nodes, p.Versions, err = p.Try(c, func(at reference.Checkpoint) *trie.Recorder {
 		if nodes := past.Nodes(at); nodes != nil || at.Root == trie.Empty {
 			return trie.NewRecorder(nodes)
 		}
 		return nil
-	}, past.Version)
+	}, past.Version, pauseOf(past))
 	return p, err
 }
 

@@ -23,8 +23,8 @@ func (w *Witness) examineAnswer(c *store.Copy, r *record, v *epoch.SignedVouch, 
 		return
 	}
 	start, _ := startFor(c, v, w.othersBy(c, r, v))
-	w.prepare(loop.Own, c, cmp.Or(start, v).Checkpoint.Index, v.Point, func() {
-		if p, err := proving.NewWrongResult(w.cfg.Checker, v, start, proving.Asked{Entries: store.Bare{Copy: c}, Read: read}, c.Nodes); err == nil {
+	w.prepare(loop.Own, c, cmp.Or(start, v).Checkpoint.Index, v.Point, func(l past) {
+		if p, err := proving.NewWrongResult(w.cfg.Checker, v, start, proving.Asked{Entries: l, Read: read}, c.Nodes); err == nil {
 			w.submit(p, nil)
 		} else if isKnown && !isTrue && v.Point.Index > c.Floor().Index {
 			w.cfg.Docket.Challenge(v, read)

@@ -20,8 +20,8 @@ func (w *Witness) Disputed(from charter.ID, f *frame.Dispute) {
 		if w.ignores(accused) || !c.Has(claim.Point) {
 			return
 		}
-		w.prepare(loop.ForFirm(w.cfg.Checker.Charter().Member(from).Firm), c, claim.Checkpoint.Index, claim.Point, func() {
-			if p, err := proving.NewFalseClaim(w.cfg.Checker, claim, f.Line, w.earliestRoot(c, claim), store.Bare{Copy: c}); err == nil {
+		w.prepare(loop.ForFirm(w.cfg.Checker.Charter().Member(from).Firm), c, claim.Checkpoint.Index, claim.Point, func(l past) {
+			if p, err := proving.NewFalseClaim(w.cfg.Checker, claim, f.Line, w.earliestRoot(c, claim), l); err == nil {
 				w.submit(p, nil)
 			}
 		})

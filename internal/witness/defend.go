@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"errors"
 	"slices"
 
 	"quayside.example/ledgerwatch/epoch"
@@ -28,13 +29,13 @@ func (w *Witness) Defend(from transport.Peer, d evidence.Demand) {
 	}
 	w.work.add(lane{member: from.Member, cause: challenge}, task{id: wire.Sum(wire.AppendUint(id[:], from.Conn)), do: func() {
 		c := w.cfg.Store.Copy(ch.Vouch.Shard)
-		starts := startsBefore(c, &ch.Vouch.Vouch, c.Final().Index)
+		starts := w.startsBefore(c, &ch.Vouch.Vouch, c.Final().Index)
 		after := ch.Vouch.Point.Index
 		if len(starts) > 0 {
 			after = starts[0].Checkpoint.Index
 		}
-		w.prepare(loop.Defence, c, after, ch.Vouch.Point, func() {
-			if answer := w.answer(c, ch, starts); w.cfg.Store.Err() == nil {
+		w.prepare(loop.Defence, c, after, ch.Vouch.Point, func(l past) {
+			if answer := w.answer(l, ch, starts); answer != nil && w.cfg.Store.Err() == nil {
 				reply(answer)
 			}
 		})
@@ -42,14 +43,14 @@ func (w *Witness) Defend(from transport.Peer, d evidence.Demand) {
 }
 
 // startsBefore returns the last few receipts, up to an index, from whose checkpoints a vouch's entry may be replayed, newest first. The zero one is the empty state.
-func startsBefore(c *store.Copy, v *epoch.Vouch, last uint64) (starts []store.Final) {
+func (w *Witness) startsBefore(c *store.Copy, v *epoch.Vouch, last uint64) (starts []store.Final) {
 	const few = 3
 	f, ok := store.Final{}, v.HasRun()
 	end := v.Point.Index
 	if v.Answer != nil { // the read comes after the entry
 		end++
 	}
-	shared := min(v.Checkpoint.Index, branchOf(c, v.Point))
+	shared := min(v.Checkpoint.Index, w.branchOf(c, v.Point))
 	if ok && v.Point.Index > evidence.MaxEntries {
 		f, ok = c.FinalAfter(v.Point.Index - evidence.MaxEntries - 1)
 	}
@@ -61,9 +62,9 @@ func startsBefore(c *store.Copy, v *epoch.Vouch, last uint64) (starts []store.Fi
 }
 
 // branchOf returns the index after which the entries up to a point were set aside. A later checkpoint does not lead to them.
-func branchOf(c *store.Copy, p reference.Point) uint64 {
+func (w *Witness) branchOf(c *store.Copy, p reference.Point) uint64 {
 	for !c.Has(p) {
-		e := store.Bare{Copy: c}.Find(p)
+		e := w.pastOf(c).Find(p)
 		if e == nil {
 			break
 		}
@@ -73,21 +74,27 @@ func branchOf(c *store.Copy, p reference.Point) uint64 {
 }
 
 // answer returns the ledger behind a vouch, or the reason why the server need not have it, or else admits that it is lost.
-func (w *Witness) answer(c *store.Copy, ch *evidence.Challenge, starts []store.Final) evidence.Item {
-	v := &ch.Vouch
-	if e := c.Find(v.Point); e != nil && !v.HasResults() && ch.Get == nil {
+// It returns nil if the ledger is here, but is more than an answer can hold.
+func (w *Witness) answer(l past, ch *evidence.Challenge, starts []store.Final) evidence.Item {
+	c, v, isTooLarge := l.Copy, &ch.Vouch, false
+	if e := l.Find(v.Point); e != nil && !v.HasResults() && ch.Get == nil {
 		return &evidence.Answer{Entry: e}
 	}
 	for _, f := range starts {
-		if s, err := proving.NewSegment(w.cfg.Checker, f.Checkpoint, &v.Vouch, proving.Asked{Entries: store.Bare{Copy: c}, Read: ch.Get}, c.Nodes(f.Checkpoint)); err == nil {
+		s, err := proving.NewSegment(w.cfg.Checker, f.Checkpoint, &v.Vouch, proving.Asked{Entries: l, Read: ch.Get}, c.Nodes(f.Checkpoint))
+		if err == nil {
 			return &evidence.Answer{Segment: s, Final: receiptOf(f)}
 		}
+		isTooLarge = isTooLarge || errors.Is(err, evidence.ErrTooLarge)
 	}
 	if a := w.truncation(c, ch); a != nil {
 		return a
 	}
 	if e := w.cfg.DeletedIn(v.Shard); e != nil && e.Number > v.Epoch && w.cfg.IsHeirOf(v.By.Seal.Incarnation) {
 		return proving.NewAcknowledgement(w.cfg.Signer, ch, e)
+	}
+	if isTooLarge {
+		return nil
 	}
 	return &evidence.Answer{Loss: proving.NewLoss(w.cfg.Signer, w.cfg.Self.Incarnation, v)}
 }

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"quayside.example/ledgerwatch/epoch"
@@ -56,7 +57,7 @@ func (w *Witness) examine(l lane, q *inquiry) {
 		defer w.checkRecord(r)
 		defer r.note(v)
 	}
-	isHere := c.Has(v.Point) || c.Find(v.Point) != nil
+	isHere := c.Has(v.Point) || store.Bare{Copy: c}.Find(v.Point) != nil
 	if isHere && evidence.IsAnswerTo(&v.Vouch, q.read) {
 		w.examineAnswer(c, r, v, q.read)
 	}
@@ -65,7 +66,7 @@ func (w *Witness) examine(l lane, q *inquiry) {
 		return
 	}
 	others := w.othersBy(c, r, v)
-	if p := forkOf(c, q, others); p != nil {
+	if p := w.forkOf(c, q, others); p != nil {
 		w.submit(p, nil)
 		return
 	}
@@ -76,7 +77,7 @@ func (w *Witness) examine(l lane, q *inquiry) {
 	switch {
 	case isHere && !v.HasResults():
 	case isHere && canReplay:
-		w.replay(c, v, start)
+		w.replay(c, v, start, own != nil)
 	case own == nil && q.looks < mostLooks:
 		w.queue(l, q)
 	case own != nil, q.mayChallenge && !isHere && v.Point.Index > c.Floor().Index && !c.IsEmpty():
@@ -142,7 +143,7 @@ func receiptOf(kept store.Final) *epoch.Final {
 }
 
 // forkOf returns a proof that a vouch and one of the others are for rival ledgers, or nil.
-func forkOf(c *store.Copy, q *inquiry, others []*epoch.SignedVouch) *evidence.LedgerFork {
+func (w *Witness) forkOf(c *store.Copy, q *inquiry, others []*epoch.SignedVouch) *evidence.LedgerFork {
 	v := &q.vouch
 	for _, o := range others {
 		if s := q.step; s != nil && s.before.Index == o.Point.Index && s.before != o.Point {
@@ -151,7 +152,7 @@ func forkOf(c *store.Copy, q *inquiry, others []*epoch.SignedVouch) *evidence.Le
 		if distance(o, v) > longestTrail || c.Has(v.Point) && c.Has(o.Point) {
 			continue
 		}
-		if p, err := proving.NewLedgerFork(v, o, c); err == nil && p.Trail.From != p.Shorter.Point {
+		if p, err := proving.NewLedgerFork(v, o, w.pastOf(c)); err == nil && p.Trail.From != p.Shorter.Point {
 			return p
 		}
 	}
@@ -178,10 +179,19 @@ func hasState(c *store.Copy, at reference.Checkpoint) bool {
 }
 
 // replay builds the proof that a vouch's results are wrong. If they are right, it does not convict.
-func (w *Witness) replay(c *store.Copy, v, start *epoch.SignedVouch) {
-	w.prepare(loop.Own, c, start.Checkpoint.Index, v.Point, func() {
-		if p, err := proving.NewWrongResult(w.cfg.Checker, v, start, c, c.Nodes); err == nil {
-			w.submit(p, nil)
+// The vouch is challenged if nothing convicts though it contradicts this server, or if it is too far from a state root.
+func (w *Witness) replay(c *store.Copy, v, start *epoch.SignedVouch, isDoubted bool) {
+	failed := func() {
+		if isDoubted {
+			w.cfg.Docket.Challenge(v, nil)
+		}
+	}
+	w.prepare(loop.Own, c, start.Checkpoint.Index, v.Point, func(l past) {
+		p, err := proving.NewWrongResult(w.cfg.Checker, v, start, l, c.Nodes)
+		if isDoubted = isDoubted || errors.Is(err, evidence.ErrTooLarge); err == nil {
+			w.submit(p, failed)
+		} else {
+			failed()
 		}
 	})
 }

@@ -12,6 +12,8 @@ const (
 	lookAgain, mostLooks = 700 * time.Millisecond, 4
 	// The work takes one part in workShare of the server's goroutine, after a burst of workBurst.
 	workShare, workBurst = 5, 20 * time.Millisecond
+	// A task that has run for workSlice lets the server and the other accounts go on, before it takes its next entry.
+	workSlice = 5 * time.Millisecond
 )
 
 // Bounds on what others can make a witness hold or do.
@@ -22,6 +24,6 @@ const (
 	keptSeals      = 128 // of one peer
 	mostQueued     = 128 // tasks in one lane
 	mostPerTick    = 512 // tasks
-	mostJobs       = 2   // that workers have at a time
+	mostJobs       = 2   // of one account, that workers have at a time
 	longestTrail   = 4096
 )

@@ -160,9 +160,7 @@ func (w *Witness) checkRecord(r *record) {
 			return
 		}
 		for _, s := range r.successors {
-			if p := w.faultIn(r, s); p != nil {
-				w.submit(p, nil)
-			}
+			w.checkSuccessor(r, s)
 		}
 	}
 	l, id := lane{member: r.process.Server, cause: closing}, r.sitting.epoch.Leaf()
@@ -170,19 +168,27 @@ func (w *Witness) checkRecord(r *record) {
 	w.work.add(l, task{id: wire.Sum(id[:]), due: w.cfg.Now() + lookAgain, do: check})
 }
 
-// faultIn returns what looks like a proof against a successor, or nil. An excuse may yet clear it.
-func (w *Witness) faultIn(r *record, s successor) evidence.Proof {
+// checkSuccessor submits what looks like a proof against a successor. It reads no entry for one whose base has the vouch.
+// An excuse may be forged, and name any entry, so the ledger is walked back to that only once the verdict shows that the excuse counts.
+func (w *Witness) checkSuccessor(r *record, s successor) {
 	if r.latest.By.Seal.Number > s.by.Seal.Number {
-		return &evidence.LateVouch{Closing: evidence.Closing{Vouch: r.latest, Successor: *s.Successor, By: s.by}}
+		w.submit(&evidence.LateVouch{Closing: evidence.Closing{Vouch: r.latest, Successor: *s.Successor, By: s.by}}, nil)
+		return
 	}
-	if s.Next.Base.Index > r.highest.Point.Index+longestTrail {
-		return nil
+	c, base, vouched := w.cfg.Store.Copy(s.Next.Shard), s.Next.Base, r.highest.Point
+	isSound := base.Index >= vouched.Index && c.Has(base) && c.Has(vouched)
+	if isSound || base.Index > vouched.Index+longestTrail {
+		return
 	}
-	p, err := proving.NewShortBase(evidence.Closing{Vouch: r.highest, Successor: *s.Successor, By: s.by}, w.cfg.Store.Copy(s.Next.Shard))
-	if err != nil || p.Trail.From == r.highest.Point {
-		return nil
+	p, err := proving.NewUnrefutedBase(evidence.Closing{Vouch: r.highest, Successor: *s.Successor, By: s.by}, w.pastOf(c))
+	if err != nil || p.Trail.From == vouched {
+		return
 	}
-	return p
+	w.submit(p, func() {
+		if proving.Refute(p, w.pastOf(c)) {
+			w.submit(p, nil)
+		}
+	})
 }
 
 // shareLeaders shows the other follower of each shard what their leader has said last.

@@ -34,14 +34,14 @@ func (w *Witness) supply(to transport.Peer, ask *frame.ExcerptAsk) {
 		target = x.End.Vouches.Agreed()
 		lastStart = target.Point.Index - 1 // so that a walk along the ledger works out every state root
 	}
-	starts := slices.DeleteFunc(startsBefore(c, target, lastStart), func(f store.Final) bool { return !hasState(c, f.Checkpoint) })
+	starts := slices.DeleteFunc(w.startsBefore(c, target, lastStart), func(f store.Final) bool { return !hasState(c, f.Checkpoint) })
 	if len(starts) == 0 {
 		w.cfg.Send(to, x)
 		return
 	}
 	from := starts[0].Checkpoint
-	w.prepare(loop.ForFirm(w.cfg.Checker.Charter().Member(to.Member).Firm), c, from.Index, target.Point, func() {
-		if s, err := proving.NewSegment(w.cfg.Checker, from, target, proving.Asked{Entries: store.Bare{Copy: c}, Read: ask.Read}, c.Nodes(from)); err == nil {
+	w.prepare(loop.ForFirm(w.cfg.Checker.Charter().Member(to.Member).Firm), c, from.Index, target.Point, func(l past) {
+		if s, err := proving.NewSegment(w.cfg.Checker, from, target, proving.Asked{Entries: l, Read: ask.Read}, c.Nodes(from)); err == nil {
 			x.Start, x.Segment = receiptOf(starts[0]), s
 		}
 		w.cfg.Send(to, x)

@@ -65,9 +65,11 @@ type Witness struct {
 // New returns a Witness that has seen nothing.
 func New(cfg Config) *Witness {
 	shards := cfg.Checker.Charter().Shards()
+	firmOf := func(id charter.ID) charter.Firm { return cfg.Checker.Charter().Member(id).Firm }
 	return &Witness{
 		cfg: cfg, epochs: make([]*epoch.Certified, shards), shards: make([][]*sitting, shards),
-		chains: map[charter.ID]*recentSeals{}, work: work{host: cfg.Host, share: loop.TimeShare{Parts: workShare, Burst: workBurst}}, swap: swap{},
+		chains: map[charter.ID]*recentSeals{}, swap: swap{},
+		work: work{host: cfg.Host, firmOf: firmOf, share: loop.TimeShare{Parts: workShare, Burst: workBurst}},
 	}
 }
 

@@ -1,15 +1,13 @@
 package witness
 
 import (
+	"iter"
 	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/docket"
 	"quayside.example/ledgerwatch/internal/loop"
-	"quayside.example/ledgerwatch/internal/store"
-	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -37,88 +35,127 @@ type task struct {
 	do  func()
 }
 
-// work is all that a witness has put off. The store belongs to the server's goroutine, so whatever reads it runs there,
-// for a bounded share of the time. Signatures and verdicts go to workers.
-type work struct {
-	host  docket.Host
-	turns []lane
+// An account has all the work that one firm's members have caused in one way. It waits for no other account's tasks or jobs.
+type account struct {
+	firm  charter.Firm
+	cause cause
+	lanes []lane // in turn
 	tasks map[lane][]task
-	share loop.TimeShare
-	jobs  int
+	begun []func() (isDone bool) // each runs one slice
+	jobs  int                    // that workers have
+}
+
+// next takes the task whose turn it is, of those that are due.
+func (a *account) next(now time.Duration) (t task, ok bool) {
+	for range a.lanes {
+		l := a.lanes[0]
+		a.lanes = append(a.lanes[1:], l)
+		i := slices.IndexFunc(a.tasks[l], func(t task) bool { return t.due <= now })
+		if i < 0 {
+			continue
+		}
+		t = a.tasks[l][i]
+		if a.tasks[l] = slices.Delete(a.tasks[l], i, i+1); len(a.tasks[l]) == 0 {
+			delete(a.tasks, l)
+			a.lanes = a.lanes[:len(a.lanes)-1]
+		}
+		return t, true
+	}
+	return t, false
+}
+
+func (a *account) isEmpty() bool { return len(a.lanes)+len(a.begun)+a.jobs == 0 }
+
+// work is all that a witness has put off. The store belongs to the server's goroutine, so whatever reads it runs there,
+// for a bounded share of the time, and accounts take turns slice by slice. Signatures and verdicts go to workers.
+type work struct {
+	host     docket.Host
+	firmOf   func(charter.ID) charter.Firm
+	share    loop.TimeShare
+	accounts []*account // in turn
+
+	// These are set while a slice runs.
+	current *account
+	began   time.Duration
+	yield   func(struct{}) bool
 }
 
 func (k *work) add(l lane, t task) {
-	queued := k.tasks[l]
+	firm := k.firmOf(l.member)
+	i := slices.IndexFunc(k.accounts, func(a *account) bool { return a.firm == firm && a.cause == l.cause })
+	if i < 0 {
+		i, k.accounts = len(k.accounts), append(k.accounts, &account{firm: firm, cause: l.cause, tasks: map[lane][]task{}})
+	}
+	a := k.accounts[i]
+	queued := a.tasks[l]
 	if len(queued) >= mostQueued || slices.ContainsFunc(queued, func(o task) bool { return o.id == t.id }) {
 		return
 	}
-	if k.tasks == nil {
-		k.tasks = map[lane][]task{}
-	}
-	if k.tasks[l] = append(queued, t); len(queued) == 0 {
-		k.turns = append(k.turns, l)
+	if a.tasks[l] = append(queued, t); len(queued) == 0 {
+		a.lanes = append(a.lanes, l)
 	}
 }
 
 func (k *work) run() {
 	now := k.host.Now()
-	for done, idle := 0, 0; done < mostPerTick && idle < len(k.turns) && k.jobs < mostJobs && k.share.Allows(now); {
-		l := k.turns[0]
-		k.turns = append(k.turns[1:], l)
-		i := slices.IndexFunc(k.tasks[l], func(t task) bool { return t.due <= now })
-		if idle++; i < 0 {
-			continue
-		}
-		t := k.tasks[l][i]
-		if k.tasks[l] = slices.Delete(k.tasks[l], i, i+1); len(k.tasks[l]) == 0 {
-			delete(k.tasks, l)
-			k.turns = k.turns[:len(k.turns)-1]
-		}
-		k.timed(t.do)
-		done, idle = done+1, 0
-	}
-}
-
-func (k *work) timed(do func()) {
-	began := k.host.Now()
-	do()
-	k.share.Charge(began, k.host.Now())
-}
-
-// submit has a proof judged, and calls failed, if that is not nil, unless it convicts.
-func (w *Witness) submit(p evidence.Proof, failed func()) {
-	w.work.jobs++
-	w.cfg.Docket.Submit(p, func(err error) {
-		if w.work.jobs--; err != nil && failed != nil {
-			failed()
-		}
-	})
-}
-
-// prepare has a worker check the clients' signatures in the entries from an index to a point, and then calls replay.
-// The checker remembers them, and they are most of a replay's cost.
-func (w *Witness) prepare(payer loop.Payer, c *store.Copy, after uint64, to reference.Point, replay func()) {
-	var writes []reference.Request
-	for n := 0; to.Index > after && n < evidence.MaxEntries; n++ {
-		e := store.Bare{Copy: c}.Find(to)
-		if e == nil {
-			break
-		}
-		for i := range e.Requests {
-			if !e.Requests[i].IsRead() && e.Requests[i].Step == nil {
-				writes = append(writes, e.Requests[i])
+	for done, idle := 0, 0; done < mostPerTick && idle < len(k.accounts) && k.share.Allows(now); {
+		a := k.accounts[0]
+		k.accounts = append(k.accounts[1:], a)
+		if len(a.begun) == 0 && a.jobs < mostJobs {
+			if t, ok := a.next(now); ok {
+				k.begin(a, t.do)
 			}
 		}
-		to = e.Before()
+		if idle++; len(a.begun) > 0 {
+			k.runSlice(a)
+			done, idle = done+1, 0
+		}
 	}
-	w.work.jobs++
-	w.cfg.Go(payer, func() func() {
-		for i := range writes {
-			writes[i].Signed(w.cfg.Checker)
+	k.accounts = slices.DeleteFunc(k.accounts, (*account).isEmpty)
+}
+
+// begin makes a coroutine of do, which so runs only while the server's goroutine waits for it.
+func (k *work) begin(a *account, do func()) {
+	var resume func() (struct{}, bool)
+	a.begun = append(a.begun, func() bool {
+		if resume == nil {
+			resume, _ = iter.Pull(func(yield func(struct{}) bool) {
+				k.yield = yield
+				do()
+			})
 		}
-		return func() {
-			w.work.jobs--
-			w.work.timed(replay)
-		}
+		_, hasPaused := resume()
+		return !hasPaused
 	})
+}
+
+func (k *work) runSlice(a *account) {
+	k.current, k.began = a, k.host.Now()
+	if isDone := a.begun[0](); isDone {
+		a.begun = slices.Delete(a.begun, 0, 1)
+	}
+	k.share.Charge(k.began, k.host.Now())
+	k.current, k.yield = nil, nil
+}
+
+// pause ends the running task's slice, if its time is up. The store may have changed in any way when it returns.
+func (k *work) pause() {
+	if yield := k.yield; k.host.Now()-k.began >= workSlice {
+		yield(struct{}{})
+		k.yield = yield
+	}
+}
+
+// charge counts a job against the running task's account. Call the function that it returns when the job has ended: the task then goes on with rest.
+func (k *work) charge(rest func()) (ended func()) {
+	a := k.current
+	if a == nil {
+		return rest
+	}
+	a.jobs++
+	return func() {
+		a.jobs--
+		k.begin(a, rest)
+		k.run()
+	}
 }

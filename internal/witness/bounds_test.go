@@ -1,0 +1,83 @@
+package witness_test
+
+import (
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/loop"
+	"quayside.example/ledgerwatch/internal/proving"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// defence returns the answer that the witness gives to a challenge of its own vouch, or nil.
+func (r *rig) defence(v *epoch.SignedVouch) *evidence.Answer {
+	ch := proving.NewChallenge(r.honest.Signer, v)
+	r.Defend(peerOf(r.honest), ch)
+	r.wait(10 * time.Second)
+	for _, f := range sentOf[*frame.Defence](r) {
+		item, _ := evidence.Decode(r.shard.Checker.Charter().Union(), f.File)
+		if _, err := ch.SettledBy(r.shard.Checker, item); err == nil {
+			return item.(*evidence.Answer)
+		}
+	}
+	return nil
+}
+
+// A2071.
+func TestAFirmThatStallsItsWorkerStopsNoProofAndNoDefence(t *testing.T) {
+	r := newRig(t)
+	receipt := r.grow(3)
+	r.stalled = loop.ForFirm(r.shard.Checker.Charter().Member(r.rogue.Server).Firm)
+	for id := range uint64(8) {
+		r.Supply(peerOf(r.accomplice), &frame.ExcerptAsk{ID: id})
+	}
+	r.wait(time.Second)
+	r.lie()
+	r.Supply(peerOf(r.honest), new(frame.ExcerptAsk))
+	if a := r.defence(&receipt.Vouches[1]); a == nil || a.Segment == nil || !r.isProven() || len(sentOf[*frame.Excerpt](r)) != 1 {
+		t.Errorf("the answer is %+v, the lie is proven: %v, and %d excerpts are supplied", a, r.isProven(), len(sentOf[*frame.Excerpt](r)))
+	}
+}
+
+// H2074.
+func TestADisputeOverALongLedgerDoesNotHoldTheServerUp(t *testing.T) {
+	r := newRig(t)
+	put := r.run(r.honest.Put("first", "v")).Changes[0]
+	r.grow(300)
+	query := reference.Query{Spans: reference.Spans{reference.Only(put.Key)}, Through: put.Record.Revision}
+	dispute := func(picked ...reference.Change) (longest time.Duration) {
+		claim := r.shard.Claim(r.rogue, r.last, query, picked...)
+		r.Disputed(r.accomplice.Signer.Member, &frame.Dispute{Claim: *claim, Line: evidence.Line{Key: put.Key, Revision: query.Through}})
+		return r.wait(10 * time.Second)
+	}
+	if longest := dispute(put); longest > 50*readTakes || r.isProven() {
+		t.Errorf("a true claim has held the server up for %v, and is proven false: %v", longest, r.isProven())
+	}
+	if longest := dispute(); longest > 50*readTakes || !r.isProven() {
+		t.Errorf("a false claim has held the server up for %v, and is proven false: %v", longest, r.isProven())
+	}
+}
+
+// H2075.
+func TestALedgerIsWalkedForAnExcuseOnlyToConvict(t *testing.T) {
+	r := newRig(t)
+	first := r.grow(0)
+	r.grow(300)
+	sound := r.shard.Successor(r.last.Point)
+	sound.Excuse = &epoch.Excuse{{By: chain.Authenticator{Seal: new(chain.Seal)}}, {By: chain.Authenticator{Seal: new(chain.Seal)}}}
+	r.reads = 0
+	r.handIn(r.accomplice, &sound, nil)
+	if r.wait(10 * time.Second); r.reads > 10 || r.isProven() {
+		t.Errorf("a sound base has taken %d reads, and convicts: %v", r.reads, r.isProven())
+	}
+	short := r.shard.Successor(first.Vouches[0].Point)
+	short.Excuse = &epoch.Excuse{first.Vouches[1], first.Vouches[2]}
+	r.handIn(r.accomplice, &short, nil)
+	if longest := r.wait(10 * time.Second); longest > 50*readTakes || !r.isProven() {
+		t.Errorf("a short base has held the server up for %v, and convicts: %v", longest, r.isProven())
+	}
+}
