@@ -16,9 +16,7 @@ import (
 //
 // So a first try reads the keys, and the judge chooses the branch. If that only reads, the transaction happened there. Otherwise the
 // next try takes the branch, on the condition that each compared key is still at the revision that was read, or else reads them again.
-//
-// Each try follows from the one before, and has an idempotency key that follows from the caller's. So all copies of
-// a transaction go through the same tries, and get the same outcomes.
+// For a transaction with an idempotency key, see memos.go.
 type judge struct {
 	client   *Client
 	txn      Txn
@@ -30,7 +28,8 @@ type judge struct {
 	lowest     []byte
 	terms      wire.Hash
 	tries      int
-	isAnchored bool // each try names the lowest key
+	triedAt    time.Time
+	hasOneMemo bool
 }
 
 var errChanging = fmt.Errorf("%w (other writers kept changing a key whose value it compares, until the time was up)", ErrRefused)
@@ -68,100 +67,44 @@ func (j *judge) mustRead(key []byte) {
 func never(key []byte) Compare  { return Compare{Key: key, Relation: Less} }
 func always(key []byte) Compare { return Compare{Key: key, Relation: NotEqual, Number: -1} }
 
-// begin files the caller's idempotency key under the transaction's lowest key, so that its use for another write there is noticed.
-//
-// If that key is not read, each try names it all the same. Before rules 4 the firm may have gateways whose tries do not, and a repeat
-// must find their memos. So there a claim of its own names it. A repeat goes the way of its first copy, whatever the rules are by then.
 func (j *judge) begin() {
-	if j.txn.IdempotencyKey == "" || j.indexOf(j.lowest) >= 0 {
-		j.read(j.fail)
-		return
+	if j.txn.IdempotencyKey != "" && j.client.Charter().Rules() >= charter.FourthRules {
+		j.beginWithOneMemo()
+	} else {
+		j.beginChain()
 	}
-	first, second := j.anchor, j.claim
-	if j.client.Charter().Rules() < charter.FourthRules {
-		first, second = second, first
-	}
-	first(func(err error) {
-		if errors.Is(err, ErrReused) {
-			second(j.fail)
-		} else {
-			j.fail(err)
-		}
-	})
 }
 
-func (j *judge) fail(err error) { j.done(nil, err) }
+// reading returns the comparisons of a try that only reads.
+func (j *judge) reading() []Compare { return []Compare{never(j.reads[0].Key)} }
 
-func (j *judge) anchor(fail func(error)) {
-	j.isAnchored = true
-	j.read(fail)
+// try sends a transaction whose first branch stands for one of the caller's, and whose second reads.
+func (j *judge) try(compares []Compare, actions []Action, branch Branch, ended func(*TxnResult, error)) {
+	txn := j.withMemo(Txn{If: compares, Then: actions, Else: j.reads}, branch)
+	j.tries, j.triedAt = j.tries+1, time.Now()
+	j.client.transact(txn, j.deadline, ended)
 }
 
-func (j *judge) claim(fail func(error)) {
-	j.isAnchored = false
-	txn := Txn{If: []Compare{never(j.reads[0].Key)}, Then: j.forbidden, IdempotencyKey: j.txn.IdempotencyKey, IdempotencyBody: append(j.terms[:], "claim"...)}
-	j.nameLowest(&txn)
-	j.client.transact(txn, j.deadline, func(_ *TxnResult, err error) {
-		if err != nil {
-			fail(err)
-		} else {
-			j.read(j.fail)
-		}
-	})
-}
-
-// read makes the first try, which takes its second branch like any other that reads.
-func (j *judge) read(fail func(error)) {
-	j.tries = 0
-	j.try([]Compare{never(j.reads[0].Key)}, j.forbidden, Else, fail)
-}
-
-// nameLowest has a try name the transaction's lowest key, to no effect. An account is named by an add, if the first branch is
-// free for one, since a comparison would hold up its payments.
-func (j *judge) nameLowest(try *Txn) {
-	isLowest := func(key []byte) bool { return bytes.Equal(key, j.lowest) }
-	isAccount := func(a Action) bool { return a.Kind == Add && isLowest(a.Key) }
-	switch {
-	case slices.ContainsFunc(slices.Collect(try.Keys), isLowest):
-	case len(try.Then) == 0 && slices.ContainsFunc(slices.Concat(j.txn.Then, j.txn.Else), isAccount):
-		try.Then = []Action{{Kind: Add, Key: j.lowest, Floor: NoFloor}}
+// take goes on from the outcome of a try at a branch.
+func (j *judge) take(branch Branch, r *TxnResult, err error) {
+	switch unread, isUnread := errors.AsType[*UnreadError](err); {
+	case isUnread && unread.Result.Branch == Then:
+		unread.Result.Branch = branch
+		j.done(nil, unread)
+	case isUnread:
+		j.done(nil, fmt.Errorf("%w (it compared values at revision %d, and they cannot be read again: %s)", ErrUnknown, unread.Result.Revision, unread.reason))
+	case err != nil || r.Branch == Short:
+		j.done(r, err)
+	case r.Branch == Then:
+		r.Branch = branch
+		j.done(r, nil)
 	default:
-		try.If = append(try.If, always(j.lowest))
+		j.choose(r)
 	}
 }
 
-func (j *judge) try(unchanged []Compare, actions []Action, branch Branch, fail func(error)) {
-	txn := Txn{If: unchanged, Then: actions, Else: j.reads, IdempotencyKey: j.txn.IdempotencyKey, IdempotencyBody: j.terms[:]}
-	if txn.IdempotencyKey != "" && j.tries > 0 { // the first has the caller's own
-		txn.IdempotencyKey = fmt.Sprint(wire.Sum([]byte(txn.IdempotencyKey)), "\n", j.tries)
-	}
-	if j.isAnchored {
-		j.nameLowest(&txn)
-	}
-	j.tries++
-	began := time.Now()
-	j.client.transact(txn, j.deadline, func(r *TxnResult, err error) {
-		switch unread, isUnread := errors.AsType[*UnreadError](err); {
-		case isUnread && unread.Result.Branch == Then:
-			unread.Result.Branch = branch
-			fail(unread)
-		case isUnread:
-			fail(fmt.Errorf("%w (it compared values at revision %d, and they cannot be read again: %s)", ErrUnknown, unread.Result.Revision, unread.reason))
-		case err != nil:
-			fail(err)
-		case r.Branch == Else:
-			j.choose(r, time.Since(began))
-		case r.Branch == Then:
-			r.Branch = branch
-			j.done(r, nil)
-		default:
-			j.done(r, nil)
-		}
-	})
-}
-
-// choose goes on from a try that has read the keys, and took so long.
-func (j *judge) choose(r *TxnResult, took time.Duration) {
+// choose goes on from a try that has read the keys.
+func (j *judge) choose(r *TxnResult) {
 	read, branch, unchanged := r.Effects, Then, make([]Compare, 0, len(j.txn.If))
 	for _, compare := range j.txn.If {
 		found := &read[j.indexOf(compare.Key)]
@@ -173,15 +116,21 @@ func (j *judge) choose(r *TxnResult, took time.Duration) {
 		}
 	}
 	switch actions := j.txn.Actions(branch); {
-	case !session.Writes(actions):
+	case !session.Writes(actions) && !j.hasOneMemo:
 		r.Branch, r.Effects = branch, make([]Effect, len(actions))
 		for i, a := range actions {
 			r.Effects[i] = read[j.indexOf(a.Key)]
 		}
 		j.done(r, nil)
-	case j.tries > 1 && time.Until(j.deadline) < 4*took && !r.Repeated: // a try that was still under way at the deadline would be in doubt
-		j.fail(errChanging)
+	case j.tries > 1 && time.Until(j.deadline) < 4*time.Since(j.triedAt) && !r.Repeated: // a try that was still under way at the deadline would be in doubt
+		j.done(nil, errChanging)
 	default:
-		j.try(unchanged, actions, branch, j.fail)
+		j.try(unchanged, actions, branch, func(r *TxnResult, err error) {
+			if j.hasOneMemo && errors.Is(err, ErrReused) { // another copy may just have taken the other branch
+				j.recall(err, Then, Else)
+			} else {
+				j.take(branch, r, err)
+			}
+		})
 	}
 }

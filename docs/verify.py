@@ -545,7 +545,7 @@ def read_write(r):
 
 def read_transaction(charter, r):
     """Returns the id, deadline, participants and actions of one that its client has signed."""
-    start, _, client, nonce, time, deadline, _ = r.at, r.tag(b"T"), r.id(), r.fixed(16), r.num(2**61), r.num(2**61), r.flag()
+    start, _, client, nonce, time, deadline, _ = r.at, r.tag(b"T"), r.id(), r.fixed(16), r.num(2**61), r.num(2**61), r.num(4)
     need(not r.flag() or any(r.fixed(32)), "an idempotency key is zero")
     compared = [(r.str(1024), r.num(3), r.num(4), r.num())[0] for _ in range(r.num(129))]
     actions = [read_action(r) for _ in range(r.num(513))]

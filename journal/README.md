@@ -197,6 +197,7 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Wrong answers (W)**
 
+- [bug-w2209-one-memo.md](bug-w2209-one-memo.md): under rules 4, a transaction that compares values has one memo.
 - [bug-w2248-fetch-stops-short.md](bug-w2248-fetch-stops-short.md): a server with more amendments counted as agreeing.
 - [bug-w2206-refusals-use-up-the-key.md](bug-w2206-refusals-use-up-the-key.md): partly open: a step before the refusal leaves a memo.
 - [bug-w2205-two-conditions-one-repeat.md](bug-w2205-two-conditions-one-repeat.md): the hash of a request lacked the kind of its condition.

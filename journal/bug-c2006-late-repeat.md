@@ -10,6 +10,6 @@
 
 **Fix.** A try with an idempotency key is never refused for that: see [W2007](bug-w2007-refused-leaves-a-memo.md). A key that has not changed since is read as it is now, unless its shard has been recovered, so such a repeat gets its first outcome. The gateway's counters follow from its list of outcomes, and a panic fails only its own call.
 
-**What is left.** If a compared key has changed and its old value has expired, the repeat is "unknown". That is [H621](bug-h621-repeat-without-its-record.md).
+**What is left.** Under rules 1 to 3, if a compared key has changed and its old value has expired, the repeat is "unknown". That is [H621](bug-h621-repeat-without-its-record.md).
 
 **Tests.** `TestALateRepeatOfAComparedValueIsNeverRefused`, `TestEveryOutcomeHasItsCountersAndStatuses`, `TestAPanicFailsOnlyItsCall`.

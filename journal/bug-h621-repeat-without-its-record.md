@@ -12,4 +12,4 @@
 
 **Limit.** `AlreadyExists` remains for a value that has expired, and for a branch with no write whose key was changed to the other branch between the first copy's read and its mark.
 
-**Still open.** A repeat is "unknown" if a key that its first copy compared by value, got or deleted has changed, and can no longer be read as it was. `TestALateRepeatGetsItsOutcomeThoughAComparedValueHasChanged` is marked for that.
+**Still open.** A repeat is "unknown" if a key that its first copy got or deleted has changed, and can no longer be read as it was. Under rules 1 to 3 that goes for a compared value too. `TestALateRepeatGetsItsOutcomeThoughAKeyThatItGotHasChanged` is marked for that.

@@ -13,7 +13,7 @@
 To move the memo at once would have been worse than the bug. Repeats are most likely while gateways restart, and one that went from an old gateway to a new one would have paid twice.
 So under earlier rules the tries are as they were, and a claim before them files the key under the lowest one. A repeat finds out which way its first copy went, so it may cross the switch of rules.
 
-We also designed one memo that holds the chosen branch. It needs a try that can fail without leaving a memo, which no rules have, and old gateways could not follow it.
+At first we kept the chain of memos under rules 4 too. [W2209](bug-w2209-one-memo.md) showed that to be wrong.
 
 **Cost.** Under rules 1 to 3, one more round trip if the lowest key is not read. There the key also still counts for the lowest key that is read, so its use for another record can be refused with 422.
 

@@ -8,7 +8,7 @@
 
 **Cause.** The gateway refuses only after a step that has left a memo: a blank put after its create-if-absent, and a transaction that compares a value after its first try.
 
-**Partly fixed.** A transaction that lacks a right is now denied at its first try: see [H2207](bug-h2207-rights-of-one-branch.md). The blank put is open, as is a transaction that is refused at a later try.
-A name of its own for the blank put would let a different write pass under the same key. Both need a step that can fail and leave no memo, which changes the rules.
+**Partly fixed.** A transaction that lacks a right is now denied at its first try: see [H2207](bug-h2207-rights-of-one-branch.md). Under rules 4 [no refused try leaves a memo](bug-w2209-one-memo.md). The blank put is open.
+A name of its own for the blank put would let a different write pass under the same key. It needs a plain write that can fail and leave no memo.
 
 **Test.** `TestARefusedBlankPutLeavesItsIdempotencyKeyUnused` is marked.

@@ -42,7 +42,7 @@ func (m *Machine) transact(w write, p *Result) {
 	case s.Txn == nil:
 		m.takeReports(s.Receipts)
 		p.Status, p.Settled = OK, m.Settled()
-	case !m.terms.Is(s.Txn.Client, charter.Client) || !s.Txn.Signed(m.underTerms):
+	case !s.Txn.Counts(m.underTerms):
 		p.Status = Unsigned
 	default:
 		p.Status, p.Vote = m.vote(m.beginTurn(w), w.Client)

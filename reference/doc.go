@@ -24,7 +24,7 @@
 // Transactions add these. A request whose op is a step has a step in place of its key and write, and what the leader adds in place of a signature.
 //
 //	action     = else op key [value's digest, size: a put] [by floor: an add]
-//	txn        = 'T' client nonce[16] time deadline patient idempotency, list of (key field relation number), list of actions
+//	txn        = 'T' client nonce[16] time deadline manner idempotency, list of (key field relation number), list of actions
 //	own        = 'A' client time nonce[16] action             the id is the Merkle root over txn and each action's own
 //	step       = shard (0 | 1 txn signature) prepare, list of the actions that have values, list of (result proof)
 //	added      = crowded, list of amounts

@@ -228,7 +228,7 @@ func (m *Machine) keepMemo(t *turn) {
 	var buf [trie.MaxValue]byte
 	switch key, keeps := m.memoKey(t); {
 	case !keeps:
-	case t.State == Aborted:
+	case t.State == Aborted, t.State == Committed && t.Else && t.Txn.Tentative:
 		m.state.remove(key)
 	default:
 		if m.state.set(key, t.Verdict.append(append(append(buf[:0], t.Txn.Idempotency.Body[:]...), txnTag))); t.State == Committed {

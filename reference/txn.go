@@ -24,6 +24,8 @@ type Txn struct {
 	Patient bool
 	// Idempotency counts for each firm and lowest key.
 	Idempotency Idempotency
+	// Tentative makes it leave no memo if it takes its second branch. Rules before the fourth have no such transaction.
+	Tentative bool
 
 	If []Comparison
 	// Actions are those of both branches. A branch writes a key at most once, and its gets see the state before it.
@@ -224,6 +226,12 @@ func (t *Txn) Needs(c *charter.Charter, s charter.Shard) (needs []Need) {
 // Signed reports whether its client has signed it, in this union or in one that this succeeds.
 func (t *Txn) Signed(c *charter.Checker) bool { return hasEverSigned(c, t.Client, t.ID(), t.Signature) }
 
+// Counts reports whether a client has signed it, and the checker's rules have such a transaction.
+func (t *Txn) Counts(c *charter.Checker) bool {
+	isInRules := !t.Tentative || c.Charter().Rules() >= charter.FourthRules
+	return isInRules && c.Charter().Is(t.Client, charter.Client) && t.Signed(c)
+}
+
 // SignTxns is [SignWrites] for transactions that have been closed.
 func SignTxns(s charter.Signer, txns []*Txn) {
 	signAll(s, txns, (*Txn).ID, func(t *Txn, signature []byte) { t.Signature = signature })
@@ -263,9 +271,21 @@ func (t *Txn) Read(r *wire.Reader) {
 	t.Signature = r.Bytes(maxSignature)
 }
 
+const isPatient, isTentative = 1, 2
+
+func (t *Txn) manner() (bits int) {
+	if t.Patient {
+		bits |= isPatient
+	}
+	if t.Tentative {
+		bits |= isTentative
+	}
+	return bits
+}
+
 func (t *Txn) appendBody(b []byte) []byte {
 	b = append(wire.AppendUint(append(b, txnTag), t.Client), t.Nonce[:]...)
-	b = wire.AppendBool(wire.AppendUint(wire.AppendUint(b, t.Time), t.Deadline), t.Patient)
+	b = wire.AppendCount(wire.AppendUint(wire.AppendUint(b, t.Time), t.Deadline), t.manner())
 	b = wire.AppendList(t.Idempotency.append(b), t.If, func(c *Comparison, b []byte) []byte {
 		return wire.AppendUint(append(wire.AppendBytes(b, c.Key), byte(c.Field), byte(c.Relation)), c.Number)
 	})
@@ -278,7 +298,9 @@ func (t *Txn) readBody(r *wire.Reader) {
 	}
 	*t = Txn{Client: charter.ID(r.Uint32())}
 	r.Fill(t.Nonce[:])
-	t.Time, t.Deadline, t.Patient = Time(r.UintBelow(EndOfTime)), Time(r.UintBelow(EndOfTime)), r.Bool()
+	t.Time, t.Deadline = Time(r.UintBelow(EndOfTime)), Time(r.UintBelow(EndOfTime))
+	manner := r.UintBelow(2 * isTentative)
+	t.Patient, t.Tentative = manner&isPatient != 0, manner&isTentative != 0
 	t.Idempotency.read(r)
 	t.If = wire.ReadList(r, MaxTxnKeys, func(c *Comparison, r *wire.Reader) {
 		*c = Comparison{readKey(r), Field(r.UintBelow(uint64(FieldVersion) + 1)), Relation(r.UintBelow(uint64(Greater) + 1)), r.Uint()}

@@ -106,7 +106,7 @@ func checkStep(c *charter.Checker, s *reference.Step) error {
 		return errors.New("a step for no shard")
 	case s.Txn != nil && c.Charter().Member(s.Txn.Client) == nil:
 		return charter.ErrEarly
-	case s.Txn != nil && (!c.Charter().Is(s.Txn.Client, charter.Client) || !s.Txn.Signed(c)):
+	case s.Txn != nil && !s.Txn.Counts(c):
 		return errors.New("a transaction that its client has not signed")
 	}
 	for i := range s.Receipts {

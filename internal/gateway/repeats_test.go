@@ -78,12 +78,12 @@ func TestARepeatFindsTheMemosOfAnEarlierProgram(t *testing.T) {
 	d.holds("acct/a", "99")
 }
 
-// payAndExpire makes a guarded payment, and waits until the values of its time can no longer be read.
-func payAndExpire(t *testing.T) (d door, revision uint64) {
-	u, g := serving(t, 1)
+// payAndExpire makes a payment, and waits until the values of its time can no longer be read.
+func payAndExpire(t *testing.T, rules uint16, text string) (d door, revision uint64) {
+	u, g := serving(t, 1, func(d *charter.Draft) { d.Rules = rules })
 	d = door{t, g}
 	d.openTheDay()
-	revision = d.txn("then", guardedPayment, gateway.IdempotencyHeader, "pay").Revision
+	revision = d.txn("then", text, gateway.IdempotencyHeader, "pay").Revision
 	u.Amend(charter.Change{Kind: charter.SetTerm, Name: "history-window", Term: "1s"}, charter.Change{Kind: charter.SetTerm, Name: "retention", Term: "1s"})
 	gone := 0
 	eventually(t, "the payment's revision is too old", func() bool { // each member lets it go in its own time
@@ -98,7 +98,7 @@ func payAndExpire(t *testing.T) (d door, revision uint64) {
 // C2006.
 func TestALateRepeatOfAComparedValueIsNeverRefused(t *testing.T) {
 	t.Parallel()
-	d, revision := payAndExpire(t)
+	d, revision := payAndExpire(t, charter.FourthRules-1, guardedPayment)
 	d.repeats(revision, guardedPayment, "pay")
 	d.want(200, "PUT", "/v1/kv/day", "closed")
 	d.want(504, "POST", gateway.TxnPath, guardedPayment, gateway.IdempotencyHeader, "pay")
@@ -106,10 +106,37 @@ func TestALateRepeatOfAComparedValueIsNeverRefused(t *testing.T) {
 }
 
 func TestALateRepeatGetsItsOutcomeThoughAComparedValueHasChanged(t *testing.T) {
-	knownbug.Open(t, "H621", "got 504")
-	d, revision := payAndExpire(t)
+	t.Parallel()
+	d, revision := payAndExpire(t, charter.FourthRules, guardedPayment)
 	d.want(200, "PUT", "/v1/kv/day", "closed")
 	d.repeats(revision, guardedPayment, "pay")
+	d.holds("acct/a", "99")
+}
+
+func TestALateRepeatGetsItsOutcomeThoughAKeyThatItGotHasChanged(t *testing.T) {
+	knownbug.Open(t, "H621", "got 504")
+	const text = `{"then": [{"add": "acct/a", "by": "-1"}, {"get": "acct/a"}]}`
+	d, revision := payAndExpire(t, charter.FourthRules, text)
+	d.repeats(revision, text, "pay")
+}
+
+// W2209. A memo of the refused copy would lapse before that of the one which applies, and its repeat would then choose afresh.
+func TestAComparedValueLeavesAMemoOnlyWithItsOutcome(t *testing.T) {
+	t.Parallel()
+	_, g := serving(t, 4, func(d *charter.Draft) {
+		d.Rules, d.Access = charter.FourthRules, []charter.Rule{{Prefix: "pay/", Read: []string{"f1"}, Create: []string{"f1"}}}
+	})
+	const text = `{"if": [{"key": "day", "value": "closed"}], "then": [{"put": "day", "value": "open"}], "else": [{"put": "day", "value": "closed"}, {"put": %q, "value": ""}]}`
+	d := door{t, g}
+	d.openTheDay()
+	d.want(200, "PUT", "/v1/kv/pay/1", "taken")
+	d.want(403, "POST", gateway.TxnPath, fmt.Sprintf(text, "pay/1"), gateway.IdempotencyHeader, "one")
+	first := d.txn("else", fmt.Sprintf(text, "pay/2"), gateway.IdempotencyHeader, "one")
+	if again := d.txn("else", fmt.Sprintf(text, "pay/2"), gateway.IdempotencyHeader, "one"); first.Repeated || !again.Repeated || again.Revision != first.Revision {
+		t.Errorf("what happened at %d is repeated at %d", first.Revision, again.Revision)
+	}
+	d.want(422, "POST", gateway.TxnPath, fmt.Sprintf(text, "pay/3"), gateway.IdempotencyHeader, "one")
+	d.holds("day", "closed", "pay/1", "taken")
 }
 
 // H2013.

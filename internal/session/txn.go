@@ -18,6 +18,14 @@ type Txn struct {
 	// IdempotencyKey and IdempotencyBody are as an [Op]'s. The shard of the transaction's lowest key remembers them.
 	IdempotencyKey  string
 	IdempotencyBody []byte
+
+	isTentative bool
+}
+
+// Tentative returns a transaction that leaves no memo if it takes its second branch. It needs rules 4.
+func Tentative(t Txn) Txn {
+	t.isTentative = true
+	return t
 }
 
 // A Compare tests a key. An absent key has 0 for every number, and no comparison of its value holds.
@@ -189,7 +197,7 @@ func (t *Txn) outline() (body reference.Txn, data []reference.Value) {
 // draftTxn returns all of a body that every attempt shares, and its values by action.
 func (s *Session) draftTxn(t *Txn) (body reference.Txn, values []reference.Value) {
 	body, values = t.outline()
-	body.Client = s.signer.Member
+	body.Client, body.Tentative = s.signer.Member, t.isTentative
 	for i := range body.Actions {
 		if a := &body.Actions[i]; a.Op == reference.Put {
 			values[i] = s.salted(values[i])

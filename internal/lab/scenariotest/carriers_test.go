@@ -154,6 +154,11 @@ func TestARepeatIsNotDeniedForTheKeyThatItHasCreated(t *testing.T) {
 			s.Fatalf("the verdict on its receipt is %+v, %v", v, err)
 		}
 		keyed.IdempotencyKey = "another"
+		if _, err := s.beginTxn(keyed)(); !errors.Is(err, session.ErrUnknown) {
+			s.Fatalf("the first rules cannot tell this payment from a repeat, and it hears %v", err)
+		}
+		s.amend(charter.Change{Kind: charter.SetTerm, Name: "rules", Term: "3"})
+		s.Wait(2 * second)
 		if _, err := s.beginTxn(keyed)(); !errors.Is(err, session.ErrDenied) || s.onAccount(get(creditor), 1) != "1" {
 			s.Fatalf("another payment with that voucher hears %v", err)
 		}
