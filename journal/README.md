@@ -392,6 +392,10 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h301-certificate-read-once.md](bug-h301-certificate-read-once.md): the TLS files are read again, and the etcd port answers `/version` and `/health`.
 - [bug-h621-repeat-without-its-record.md](bug-h621-repeat-without-its-record.md): a repeated `prev_kv` or Txn got an error in place of its first answer.
 - [bug-h2047-a-fill-beside-a-dead-home.md](bug-h2047-a-fill-beside-a-dead-home.md): a stand-in waited for the word of the server that it stood in for.
+- [bug-h2046-narrow-links.md](bug-h2046-narrow-links.md): answers that came late were thrown away and asked for again.
+- [bug-h2048-a-draining-server-as-stand-in.md](bug-h2048-a-draining-server-as-stand-in.md): reserves were drawn only from active servers.
+- [bug-h2049-overlapping-truncations.md](bug-h2049-overlapping-truncations.md): each truncation of the log of seals deleted from row 0.
+- [bug-h2050-a-useless-copy-grows.md](bug-h2050-a-useless-copy-grows.md): a copy that awaited discarding went on following its shard.
 
 **Shared rules, and smaller mends**
 

@@ -8,6 +8,7 @@ A copy that has never filled still stops the server, as does a disk that fails i
 
 **C1704.** A long value ends with a short part, and its keys repeat after 65,536 parts. A state that fills them all had the reference read for ever, until memory was full. It now stops there. No result changes, as there was none.
 
-**Left as it is.** About one false state in 10,000 keeps a fill going for ever, probably by two unfinished transactions with one proposal. That holds up only its copy, as colluders can by supplying nothing.
+**A fill that never ended.** About one false state in 10,000 kept a fill going for ever. Two unfinished transactions with one proposal do that, as each takes the other's row.
+Such a state now makes the copy diverge: `TestTwoTransactionsWithOneProposalEndAFill`.
 
 **Tests.** `TestAMalformedStateStopsOnlyItsCopy`, `TestAFalseCountInTheTrieStopsOnlyItsCopy`, `TestALongValueInAnInventedStateEnds`, and [the property test](bug-a1700-a1702-any-state.md), which met C1703 within ten tries.

@@ -39,6 +39,7 @@ type Host interface {
 // A Source is the server to ask, and how.
 type Source struct {
 	Server charter.ID
+	Firm   charter.Firm // needed only if it is not urgent
 	Urgent bool
 	Wait   time.Duration // for each answer
 	// Stamped, if it is set, gets the [frame.Supply.Stamp] of each answer, and 0 for one that is overdue or finds no room.
@@ -54,13 +55,13 @@ type Fetcher struct {
 	pool  *Pool
 	shard charter.Shard
 
-	source    Source
-	id        uint64
-	deadline  time.Duration
+	asking    // the last
+	abandoned []asking
 	isOverdue bool
 	then      func(*frame.Supply) // nil while idle
 	kept      *frame.Supply       // see [Fetcher.Keep]
 	held      int                 // the bytes that the fetch has had so far
+	entries   []*reference.Entry  // which those are
 }
 
 // New returns an idle Fetcher.
@@ -74,38 +75,55 @@ func (f *Fetcher) IsBusy() bool { return f.then != nil }
 // WasOverdue reports whether the last want got no answer. A further one to that source would likely take as long.
 func (f *Fetcher) WasOverdue() bool { return f.isOverdue }
 
-// Cancel forgets the fetch that is under way, if there is one.
+// Cancel ends the fetch that is under way, if there is one. Its entries are of use to the next.
 func (f *Fetcher) Cancel() {
+	if f.IsBusy() {
+		f.abandon()
+	}
+	f.release()
+}
+
+func (f *Fetcher) release() {
 	if f.IsBusy() && !f.source.Urgent {
 		f.pool.open--
 	}
 	f.pool.held[f.source.Server] -= f.held
-	f.then, f.kept, f.held = nil, nil, 0
+	f.then, f.kept, f.held, f.entries = nil, nil, 0, nil
 }
 
 // Tick gives up on an answer that is overdue.
 func (f *Fetcher) Tick() {
-	if f.IsBusy() && !f.HasKept() && f.host.Now() > f.deadline {
+	if f.pool.spare.entries != nil {
+		f.pool.spare.expire(f.host.Now())
+	}
+	if f.IsBusy() && !f.HasKept() && f.host.Now()-f.at > f.source.Wait+f.pool.allowance(f.source) {
 		f.isOverdue = true
+		f.abandon()
 		f.finish(new(frame.Supply))
 	}
 }
 
-// Take handles an answer, if it is the one that is awaited.
+// Take handles an answer to one of its wants. Only the one that is awaited ends a fetch.
 func (f *Fetcher) Take(from charter.ID, s *frame.Supply) {
-	if f.awaits(from, s) {
-		f.finish(s)
+	if !f.awaits(from, s) {
+		f.takeLate(from, s)
+		return
 	}
+	f.pool.note(&f.asking, f.host.Now(), s)
+	f.finish(s)
 }
 
 func (f *Fetcher) awaits(from charter.ID, s *frame.Supply) bool {
-	return f.IsBusy() && from == f.source.Server && s.ID == f.id
+	return f.IsBusy() && f.isAnsweredBy(from, s)
 }
 
 // Keep holds an answer until the server has time for it, if it is awaited, large and not urgent. It reports whether it does.
 func (f *Fetcher) Keep(from charter.ID, s *frame.Supply) bool {
 	if !f.awaits(from, s) || f.source.Urgent || frame.Size(s) < largeAnswer {
 		return false
+	}
+	if !f.HasKept() {
+		f.pool.note(&f.asking, f.host.Now(), s)
 	}
 	f.kept = s
 	return true
@@ -119,10 +137,7 @@ func (f *Fetcher) TakeKept() { f.finish(f.kept) }
 
 func (f *Fetcher) finish(s *frame.Supply) {
 	then := f.then
-	if !f.source.Urgent {
-		f.pool.charge(f.host.Now(), frame.Size(s))
-	}
-	if f.Cancel(); f.source.Stamped != nil {
+	if f.release(); f.source.Stamped != nil {
 		f.source.Stamped(s.Stamp)
 	}
 	then(s)
@@ -132,7 +147,7 @@ func (f *Fetcher) ask(from Source, want frame.Want, then func(*frame.Supply)) {
 	f.Cancel()
 	f.isOverdue = false
 	f.pool.lastID++
-	f.source, f.id, f.deadline, f.then = from, f.pool.lastID, f.host.Now()+from.Wait, then
+	f.asking, f.then = asking{from, f.pool.lastID, f.host.Now(), want.To}, then
 	if !from.Urgent {
 		f.pool.open++
 	}
@@ -176,7 +191,7 @@ type Stretch struct {
 	OneAnswer bool
 }
 
-// Entries fetches a stretch. done gets all of it, oldest first, or false. If the stretch is empty, done is called at once.
+// Entries fetches a stretch. done gets all of it, oldest first, or false. If nothing need be asked for, done is called at once.
 func (f *Fetcher) Entries(from Source, s Stretch, done func(entries []*reference.Entry, ok bool)) {
 	w := &walk{Stretch: s, fetcher: f, from: from, done: done}
 	w.proceed()
@@ -198,14 +213,25 @@ func (w *walk) hasArrived() bool {
 
 func (w *walk) isOver() bool { return w.hasArrived() || w.OneAnswer && len(w.entries) > 0 }
 
+func (w *walk) add(e *reference.Entry) {
+	w.entries, w.To, w.bytes = append(w.entries, e), e.Before(), w.bytes+Weight(e)
+}
+
 func (w *walk) proceed() {
+	for !w.hasArrived() {
+		e := w.fetcher.pool.spare.take(w.fetcher.shard, w.To)
+		if e == nil {
+			break
+		}
+		w.add(e)
+	}
 	if w.isOver() {
 		slices.Reverse(w.entries)
 		w.done(w.entries, true)
 		return
 	}
 	w.fetcher.ask(w.from, frame.Want{Need: frame.NeedEntries, After: w.after(), To: w.To}, w.take)
-	w.fetcher.held = w.bytes
+	w.fetcher.held, w.fetcher.entries = w.bytes, w.entries
 	w.fetcher.pool.held[w.from.Server] += w.bytes
 }
 
@@ -224,7 +250,7 @@ func (w *walk) take(s *frame.Supply) {
 		if w.hasArrived() || e.Point() != w.To || e.Shard != w.fetcher.shard {
 			break
 		}
-		w.entries, w.To, w.bytes = append(w.entries, e), e.Before(), w.bytes+Weight(e)
+		w.add(e)
 	}
 	isShort := w.To.Index > after && w.bytes-had < portion
 	if !w.isOver() && (isShort || w.bytes+w.fetcher.pool.held[w.from.Server] > MaxBytes) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
 )
 
 // mostOpen bounds the wants that are not urgent and wait for an answer, and so the memory that answers take.
@@ -20,14 +21,16 @@ type Pool struct {
 	bytesPerSecond int
 	lastID         uint64
 	open           int
-	held           map[charter.ID]int // by source: see [MaxBytes]
+	held           map[charter.ID]int             // by source: see [MaxBytes]
+	took           map[charter.Firm]time.Duration // about the longest that a firm's last few large answers have taken
+	spare          spares
 	busyUntil      time.Duration
 	paidAt         time.Duration // when the rate will have covered all that has come
 }
 
 // NewPool returns a pool with the given rate. Its wants are numbered from above firstID, which should differ from one start to the next.
 func NewPool(bytesPerSecond int, firstID uint64) *Pool {
-	return &Pool{bytesPerSecond: bytesPerSecond, lastID: firstID, held: map[charter.ID]int{}}
+	return &Pool{bytesPerSecond: bytesPerSecond, lastID: firstID, held: map[charter.ID]int{}, took: map[charter.Firm]time.Duration{}}
 }
 
 // HasRoom reports whether another such fetch may begin.
@@ -36,7 +39,15 @@ func (p *Pool) HasRoom(now time.Duration) bool { return p.open < mostOpen && p.p
 // IsBusy reports whether the server is catching up or filling in earnest.
 func (p *Pool) IsBusy(now time.Duration) bool { return now < p.busyUntil }
 
-func (p *Pool) charge(now time.Duration, bytes int) {
+// note is called as an answer comes, in time or late.
+func (p *Pool) note(a *asking, now time.Duration, s *frame.Supply) {
+	if a.source.Urgent {
+		return
+	}
+	bytes := frame.Size(s)
+	if bytes >= largeAnswer {
+		p.took[a.source.Firm] = max(now-a.at, p.took[a.source.Firm]/8*7)
+	}
 	p.busyUntil = min(max(p.busyUntil, now-time.Second)+time.Duration(bytes)*time.Second/busyBytes, now+busyFor)
 	p.paidAt = max(p.paidAt, now-burst) + time.Duration(bytes)*time.Second/time.Duration(p.bytesPerSecond)
 }

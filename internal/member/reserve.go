@@ -67,13 +67,15 @@ func (s *standing) chooseReserve(now time.Duration) charter.ID {
 }
 
 // reserves returns the first servers after the shard's home that have no place of their own, and are of none of some firms.
+// Those that are draining come last, the newest first.
 func (s *standing) reserves(taken []charter.Firm) (ids []charter.ID) {
 	union := s.m.srv.Checker.Charter()
 	servers := union.Active()
 	first, _ := slices.BinarySearch(servers, union.Home(s.m.shard)[0])
-	for i := 0; i < len(servers) && len(ids) < mostReserves; i++ {
-		id := servers[(first+i)%len(servers)]
-		if (id == s.reserve || s.placeOf(id) < 0) && !slices.Contains(taken, union.Member(id).Firm) {
+	draining := slices.DeleteFunc(slices.Clone(union.Servers()), func(id charter.ID) bool { return !s.m.isDraining(id) })
+	slices.Reverse(draining)
+	for _, id := range slices.Concat(servers[first:], servers[:first], draining) {
+		if len(ids) < mostReserves && (id == s.reserve || s.placeOf(id) < 0) && !slices.Contains(taken, union.Member(id).Firm) {
 			ids = append(ids, id)
 		}
 	}

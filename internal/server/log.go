@@ -49,9 +49,12 @@ func (l *log) append(b *outbox.Batch, now time.Duration) {
 }
 
 func (l *log) truncate(now, retention time.Duration, needed func(before uint64) []uint64) {
+	var before uint64
 	for len(l.ages) > 0 && now-l.ages[0].at > max(retention, leastLog) {
-		l.store.TruncateLog(l.ages[0].number, needed(l.ages[0].number)...)
-		l.ages = l.ages[1:]
+		before, l.ages = l.ages[0].number, l.ages[1:]
+	}
+	if before > 0 {
+		l.store.TruncateLog(before, needed(before)...)
 	}
 }
 

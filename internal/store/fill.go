@@ -174,6 +174,11 @@ func (*draftEditor) Displace(*trie.Item) {}
 func (c *Copy) endFill() {
 	f, old := c.fill, c.stored.Index
 	h, err := reference.Summarize(source{c}, f.draft)
+	for i := 1; i < len(h.Unfinished); i++ {
+		if h.Unfinished[i-1].Proposal >= h.Unfinished[i].Proposal { // two with one proposal would take each other's row for ever
+			err = errors.New("the fetched state has its transactions out of order")
+		}
+	}
 	if f.lacking = c.lacking(h.Unfinished); !c.succeeded(err) || len(f.lacking) > 0 {
 		return
 	}

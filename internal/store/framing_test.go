@@ -112,8 +112,10 @@ func (p *plot) fillAndGiveUp(final store.Final) {
 func (p *plot) giveRecords(final store.Final) {
 	everything := p.supplyAll(final.Checkpoint.Root)
 	p.honest.FillTo(final)
-	// A false root can keep a fill going for ever, as colluders can by supplying nothing.
-	for replies, misses := 0, 0; p.honest.FillWant() != nil && replies < 100 && misses < 4; replies++ {
+	for replies, misses := 0, 0; p.honest.FillWant() != nil && misses < 4; replies++ {
+		if replies == 100 {
+			p.Fatalf("the fill takes reply after reply, and does not end")
+		}
 		if p.honest.FillTake(everything) != nil {
 			misses++
 		}
@@ -484,5 +486,21 @@ func TestAFalseCountInTheTrieStopsOnlyItsCopy(t *testing.T) {
 	}
 	if p.honest.commit(); !p.honest.Diverged() {
 		t.Fatal("the copy goes on")
+	}
+}
+
+// C1704
+func TestTwoTransactionsWithOneProposalEndAFill(t *testing.T) {
+	p := newPlot(t)
+	elsewhere := reference.Action{Op: reference.Get, Key: []byte(referencetest.Key(p.shard.Checker.Charter(), 1, "other"))}
+	for _, key := range []string{p.key, p.ghost} {
+		txn := p.Sign("c1", reference.Txn{Actions: []reference.Action{p.Put(key, "new"), elsewhere}})
+		p.Prepare(txn, 0)
+		p.txns = append(p.txns, txn)
+	}
+	unfinished := p.shard.Machine.Unfinished()
+	unfinished[1].Proposal = unfinished[0].Proposal
+	if p.fill(p.falsify(only())); p.honest.FillWant() != nil || !p.honest.Diverged() {
+		t.Fatal("the fill goes on")
 	}
 }

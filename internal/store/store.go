@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/cache"
@@ -34,9 +35,10 @@ type Store struct {
 
 	hasMissed bool // something that it was to supply
 
-	logStart uint64  // the log has no row below this
-	key, row []byte  // scratch
-	current  Current // likewise
+	logStart uint64   // the log has no row below this,
+	logKept  []uint64 // but for these
+	key, row []byte   // scratch
+	current  Current  // likewise
 }
 
 // Open returns the Store on a disk. Its caches take about cacheBytes.
@@ -127,15 +129,23 @@ func (s *Store) AppendLog(number uint64, row []byte) {
 func (s *Store) ReadLog(number uint64) []byte { return s.get(logKey(number)) }
 
 // TruncateLog drops the rows below a number, except some, which are given in order. Those go with a later call that leaves them out.
+//
+// No range is deleted twice, since the disk's index takes memory by the square of the number of ranges that overlap.
 func (s *Store) TruncateLog(before uint64, except ...uint64) {
-	if before > s.logStart {
-		from := uint64(0)
-		for _, kept := range append(except, before) {
-			if to := min(kept, before); from < to && to > s.logStart {
-				s.disk.DeleteRange(logKey(from), logKey(to))
-			}
-			from = kept + 1
+	if before <= s.logStart {
+		return
+	}
+	for _, number := range s.logKept {
+		if _, stays := slices.BinarySearch(except, number); !stays {
+			s.disk.Delete(logKey(number))
 		}
-		s.logStart = before
+	}
+	below, _ := slices.BinarySearch(except, before)
+	s.logKept = slices.Clone(except[:below])
+	for _, kept := range append(s.logKept, before) {
+		if s.logStart < kept {
+			s.disk.DeleteRange(logKey(s.logStart), logKey(kept))
+		}
+		s.logStart = max(s.logStart, min(kept+1, before))
 	}
 }

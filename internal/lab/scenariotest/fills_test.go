@@ -374,3 +374,30 @@ func TestAServerWithNoRoomBeginsNoCopy(t *testing.T) {
 		s.expectVersions("k", 1, c)
 	})
 }
+
+// H2050: the copy has a write that a `recover` has lost. It is shown as frozen, and waits for its operator.
+func TestACopyThatAwaitsDiscardingDoesNotGrow(t *testing.T) {
+	play(t, sim.Setting{Retention: second}, func(s *scene) {
+		image := s.loseAWriteOf(c)
+		s.Wait(10 * second)
+		s.StartOn(c, image)
+		s.Wait(30 * second)
+		state, all := s.storedBytes(c, 's', 't'), s.storedBytes(c, 'b', 'z')
+		s.Wait(120 * second)
+		if now := s.storedBytes(c, 's', 't'); now > 2*state {
+			s.Errorf("in two idle minutes the copy's one row of state has grown from %d to %d bytes, and all its rows from %d to %d", state, now, all, s.storedBytes(c, 'b', 'z'))
+		}
+	})
+}
+
+// H2048
+func TestADrainingServerStandsInIfNoOtherCan(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.drain(x)
+		s.Kill(servers[4:]...)
+		s.Kill(c)
+		s.put(alice, "k", "new")
+		s.Start(c)
+		s.await("the draining server has left again", 60*second, func() bool { return !s.isSeated(x) })
+	})
+}
