@@ -272,12 +272,17 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h2099-cut-off-gateway-keeps-watches.md](bug-h2099-cut-off-gateway-keeps-watches.md): a gateway that was cut off kept its watches.
 - [bug-h2100-fragment-ignored.md](bug-h2100-fragment-ignored.md): one large revision stopped a watch for good.
 - [bug-h2096-one-watch-silences-the-rest.md](bug-h2096-one-watch-silences-the-rest.md): open; one watch's failure silenced its client's others.
-- [bug-h2095-tagged-watch-65.md](bug-h2095-tagged-watch-65.md): open; from the 65th on, a tag's watch stops with any shard.
+- [bug-h2095-tagged-watch-65.md](bug-h2095-tagged-watch-65.md): from the 65th on, a tag's watch stops with any shard.
 - [bug-h2102-node-gets-slow-payments.md](bug-h2102-node-gets-slow-payments.md): open; gets from Node slow the payments on busy accounts.
-- [bug-h2104-untaken-branch-fails-a-txn.md](bug-h2104-untaken-branch-fails-a-txn.md): open; a Txn fails for the branch that it does not take.
+- [bug-h2104-untaken-branch-fails-a-txn.md](bug-h2104-untaken-branch-fails-a-txn.md): a Txn fails for the branch that it does not take.
 - [bug-h2105-leaked-connections-close-anothers.md](bug-h2105-leaked-connections-close-anothers.md): open; without TLS, leaked connections close one that is in use.
 - [bug-k4-stm-beside-a-slow-clock.md](bug-k4-stm-beside-a-slow-clock.md): open; with one slow clock, STM misses acknowledged writes.
 - [bug-k26-deleted-keys-stop-listings.md](bug-k26-deleted-keys-stop-listings.md): open; deleted keys make a prefix unlistable.
+- [bug-w2222-python-watch-gets-anothers-events.md](bug-w2222-python-watch-gets-anothers-events.md): a Python watch was given another's events.
+- [bug-c2223-one-txn-takes-five-gigabytes.md](bug-c2223-one-txn-takes-five-gigabytes.md): one small transaction took a gateway to 5 GB.
+- [bug-a2224-nginx-drops-guards.md](bug-a2224-nginx-drops-guards.md): nginx hid an empty idempotency key, and refuses some keys.
+- [bug-c2204-strangers-use-up-files.md](bug-c2204-strangers-use-up-files.md): idle strangers crashed a councillor that had 1,024 files.
+- [bug-w2029-missing-on-a-busy-key.md](bug-w2029-missing-on-a-busy-key.md): `missing` listed sound writes of a busy key.
 - [bug-w1543-account-that-no-listing-shows.md](bug-w1543-account-that-no-listing-shows.md): a key with the bytes that imports reserve could be put, and no listing or watch showed it.
 - [bug-a1700-a1702-any-state.md](bug-a1700-a1702-any-state.md): a property test over false states, and three more ways in which one convicted the server that filled from it.
 - [bug-c1703-c1704-false-state-stops-the-server.md](bug-c1703-c1704-false-state-stops-the-server.md): a malformed state root in one shard stopped the whole server that filled from it.

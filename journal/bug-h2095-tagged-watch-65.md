@@ -1,6 +1,6 @@
 # H2095: from the 65th on, a tag's watch stops with any shard
 
-> **Current.** Open.
+> **Current.** Fixed.
 
 **Found by** an independent, model-run test of clients and connectors.
 
@@ -8,6 +8,8 @@
 
 **Cause.** They join the wide subscription, which needs every shard.
 
-**To try.** One subscription for each shard, with a list of spans. Merely lifting the bound would fill the client's places for readings.
+**Fix.** They share one subscription for each shard, whose feed asks only that shard (`Feed.Beside`). Merely lifting the bound would fill the client's places for readings.
+
+**Cost.** A round for each such shard, where one served all. It was not measured.
 
 **Test.** `TestNoWatchOfATagNeedsAnotherShard`.

@@ -1,6 +1,6 @@
 # H2104: a Txn fails for the branch that it does not take
 
-> **Current.** Open.
+> **Current.** Fixed.
 
 **Found by** an independent, model-run test of other stores' public reports.
 
@@ -8,6 +8,8 @@
 
 **Cause.** Both branches' reads at a revision are made first.
 
-**To try.** Run the Txn with that branch emptied, and fail only if it is taken. A repeat must still match the first attempt's memo.
+**Fix.** The Txn runs without that branch's writes, and fails only if the branch is taken.
+
+**Limit.** With an idempotency key, a branch that also writes still fails it, since a repeat must match the first attempt's memo.
 
 **Test.** `TestATxnIsNotFailedByTheBranchThatItLeaves`.

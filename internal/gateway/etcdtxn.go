@@ -41,25 +41,58 @@ func readsThePast(q *pb.RequestOp) bool {
 	return q.GetRequestRange().GetRevision() > 0 && len(q.GetRequestRange().RangeEnd) == 0
 }
 
-// transactWithThePast makes the reads at a revision first, since nothing can change them, and then a transaction of the rest.
-func (r *rpc) transactWithThePast(q *pb.TxnRequest) error {
-	past, newest := map[*pb.RequestOp]*pb.RangeResponse{}, int64(0)
-	for _, request := range slices.Concat(q.Success, q.Failure) {
-		if readsThePast(request) {
-			if err := checkRange(request.GetRequestRange()); err != nil {
-				return err
-			}
-			got, problem := r.gather(request.GetRequestRange())
-			if problem != nil {
-				return statusOf(problem)
-			}
-			past[request], newest = got, max(newest, got.Header.Revision)
+// pastReads are the answers to a Txn's reads at a revision.
+type pastReads map[*pb.RequestOp]*pb.RangeResponse
+
+// readThePast makes a branch's reads at a revision, and returns its other requests. If one's revision cannot be read,
+// it returns the error that the branch has if it is taken, and no write.
+func (r *rpc) readThePast(branch []*pb.RequestOp, past pastReads) (rest []*pb.RequestOp, ifTaken, err error) {
+	rest = slices.DeleteFunc(slices.Clone(branch), readsThePast)
+	actions, err := parseBranch(rest)
+	if err != nil {
+		return nil, nil, err
+	}
+	writes := (&client.Txn{Then: actions}).Writes()
+	for _, request := range branch {
+		if !readsThePast(request) {
+			continue
+		} else if err := checkRange(request.GetRequestRange()); err != nil {
+			return nil, nil, err
+		}
+		switch got, problem := r.gather(request.GetRequestRange()); {
+		case problem == nil:
+			past[request] = got
+		case problem.Outcome != Compacted && !errors.Is(problem, errFuture):
+			return nil, nil, statusOf(problem)
+		case !writes:
+			return rest, statusOf(problem), nil
+		case r.idempotencyKey == "":
+			return nil, statusOf(problem), nil
+		default: // without those writes, a repeat would not find its first attempt
+			return nil, nil, statusOf(problem)
 		}
 	}
-	present := func(requests []*pb.RequestOp) []*pb.RequestOp {
-		return slices.DeleteFunc(slices.Clone(requests), readsThePast)
+	return rest, nil, nil
+}
+
+// transactWithThePast makes the reads at a revision first, since nothing can change them, and then a transaction of the rest.
+func (r *rpc) transactWithThePast(q *pb.TxnRequest) (err error) {
+	past, rest, errs := pastReads{}, &pb.TxnRequest{Compare: q.Compare}, map[bool]error{}
+	if rest.Success, errs[true], err = r.readThePast(q.Success, past); err != nil {
+		return err
 	}
-	return r.transact(&pb.TxnRequest{Compare: q.Compare, Success: present(q.Success), Failure: present(q.Failure)}, func(a *pb.TxnResponse) proto.Message {
+	if rest.Failure, errs[false], err = r.readThePast(q.Failure, past); err != nil {
+		return err
+	}
+	newest := int64(0)
+	for _, got := range past {
+		newest = max(newest, got.Header.Revision)
+	}
+	return r.transact(rest, func(a *pb.TxnResponse) proto.Message {
+		if err := errs[a.Succeeded]; err != nil {
+			r.End(nil, err)
+			return nil
+		}
 		for i, request := range branchOf(q, a.Succeeded) {
 			if got := past[request]; got != nil {
 				a.Responses = slices.Insert(a.Responses, i, &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: got}})

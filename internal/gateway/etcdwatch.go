@@ -30,6 +30,8 @@ const (
 	cutOffLooks = 5
 	// fragmentBytes is about the most events that a fragment has. One more keeps it within gRPC's usual 4 MiB.
 	fragmentBytes = 1 << 20
+	// leastPatience is less than any caller waits for a watch to be created. A request that comes sooner is only pipelined.
+	leastPatience = 200 * time.Millisecond
 	// noWatch is the ID in the response that refuses a watch.
 	noWatch = -1
 )
@@ -53,11 +55,17 @@ type etcdWatch struct {
 	created, ended                         chan struct{} // each is closed once the caller has been told so
 	isAsked                                atomic.Bool   // for its progress
 
+	began   time.Time
 	through uint64
 	told    time.Time // when the caller last heard of it; zero before it is created
 }
 
-var errCancelled = errors.New("the caller has cancelled the watch")
+var (
+	errCancelled = errors.New("the caller has cancelled the watch")
+	errGivenUp   = errors.New("a watch was so slow to begin that its caller may take the answer for another's: watch again")
+)
+
+func (s *watchStream) isPythons() bool { return strings.Contains(s.Call().Agent, "grpc-python") }
 
 func (g *Gateway) serveWatches(ctx context.Context, stream *grpcserver.Stream) error {
 	s := &watchStream{Gateway: g, Stream: stream}
@@ -117,7 +125,8 @@ func (s *watchStream) act(ctx context.Context, q *pb.WatchRequest) error {
 // create returns once the request has its response, as callers pair those by their order.
 func (s *watchStream) create(ctx context.Context, q *pb.WatchCreateRequest) error {
 	w := &etcdWatch{
-		watchStream: s, id: q.WatchId, notifies: q.ProgressNotify, fragments: q.Fragment, created: make(chan struct{}), ended: make(chan struct{}),
+		watchStream: s, id: q.WatchId, began: time.Now(),
+		notifies: q.ProgressNotify, fragments: q.Fragment, created: make(chan struct{}), ended: make(chan struct{}),
 		noPuts: slices.Contains(q.Filters, pb.WatchCreateRequest_NOPUT), noDeletes: slices.Contains(q.Filters, pb.WatchCreateRequest_NODELETE),
 	}
 	for isFree := q.WatchId != 0; !isFree; s.nextID++ {
@@ -158,7 +167,16 @@ func (s *watchStream) refuse(problem *Problem) error {
 	return s.Send(&pb.WatchResponse{Header: s.header(0), WatchId: noWatch, Created: true, Canceled: true, CancelReason: problem.Reason})
 }
 
+// mayBeGivenUp reports whether the caller has gone on without waiting for the watch to be created. Python's etcd3 does so
+// after its time-out, and then gives the late answer, and all that watch's events, to whichever it creates next.
+func (w *etcdWatch) mayBeGivenUp() bool {
+	return w.told.IsZero() && w.isPythons() && w.HeardAt().Sub(w.began) > leastPatience
+}
+
 func (w *etcdWatch) deliver(b client.Batch) error {
+	if w.mayBeGivenUp() {
+		return errGivenUp
+	}
 	response := &pb.WatchResponse{Header: w.header(b.Through), WatchId: w.id, Created: w.told.IsZero()}
 	for i := range b.Changes {
 		change := &b.Changes[i]
@@ -220,7 +238,7 @@ func (w *etcdWatch) end(why error) error {
 		}
 		return w.createAndCancel(last)
 	case problem.Outcome == Refused && !cannotBegin:
-	case strings.Contains(w.Call().Agent, "grpc-python"):
+	case w.isPythons():
 		return statusOf(problem)
 	case fromNode(w.Call()):
 		last.CancelReason = problem.Reason

@@ -79,7 +79,7 @@ func parseOp(w http.ResponseWriter, r *http.Request, key []byte) (op client.Op, 
 	if op.Expect, op.If, problem = front.Condition(r, parameters...); problem != nil {
 		return op, problem
 	}
-	if op.IdempotencyKey, problem = parseIdempotencyKey(r.Header[IdempotencyHeader]); problem != nil {
+	if op.IdempotencyKey, problem = idempotencyKeyIn(r.Header); problem != nil {
 		return op, problem
 	}
 	if op.Kind == client.Put {

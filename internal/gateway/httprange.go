@@ -40,6 +40,23 @@ func SpellValue(b []byte) Value {
 	return Value{Other: b}
 }
 
+// spellingCost returns at least the number of bytes by which JSON lengthens a value.
+func spellingCost(b []byte) (extra int) {
+	if !utf8.Valid(b) {
+		return len(b) / 3
+	}
+	const beginsASeparator = 0xe2 // of lines or paragraphs, among other characters
+	for _, c := range b {
+		switch {
+		case c == '"', c == '\\', c == '\n':
+			extra++
+		case c < ' ', c == '<', c == '>', c == '&', c == beginsASeparator:
+			extra += len(`u0000`)
+		}
+	}
+	return extra
+}
+
 // Bytes returns the value, or nil if there is none.
 func (v Value) Bytes() []byte {
 	if v.Text != nil {
@@ -170,6 +187,9 @@ func (g *Gateway) serveRange(w http.ResponseWriter, r *http.Request) *Problem {
 	}
 	listing := Listing{Revision: page.Revision, Records: make([]Record, len(page.Records)), More: page.More}
 	for i := range page.Records {
+		if !front.Hold(w, spellingCost(page.Records[i].Key)+spellingCost(page.Records[i].Value)) {
+			return front.ErrCrowded
+		}
 		listing.Records[i] = g.spellRecord(&page.Records[i], wanted.KeysOnly)
 	}
 	return sendJSON(w, listing)

@@ -60,9 +60,14 @@ func (g *Gateway) serveTxn(w http.ResponseWriter, r *http.Request) *Problem {
 		Outcome: OK, Branch: result.Branch.String(), Succeeded: result.Branch == client.Then,
 		Revision: result.Revision, Repeated: result.Repeated, Results: []TxnEffect{}, Receipt: result.Receipt(),
 	}
+	crowded := front.ErrCrowded
+	if txn.Writes() {
+		crowded = errUntold
+	}
 	for i, action := range txn.Actions(result.Branch) {
-		if !front.Hold(w, len(result.Effects[i].Value)) { // before it is copied, since one value may be shown many times
-			return errUntold
+		value := result.Effects[i].Value
+		if !front.Hold(w, 2*(len(value)+spellingCost(value))) { // before it is encoded and copied, since one value may be shown many times
+			return crowded
 		}
 		a.Results = append(a.Results, showEffect(action, result.Effects[i]))
 		if slices.ContainsFunc(result.Unread(), func(key []byte) bool { return bytes.Equal(key, action.Key) }) {
@@ -76,7 +81,7 @@ func (g *Gateway) serveTxn(w http.ResponseWriter, r *http.Request) *Problem {
 	if result.Branch == client.Short {
 		code, a.Outcome, a.Reason = http.StatusConflict, Short, "nothing was changed, as "+result.Shortfall()
 	}
-	front.IfCrowded(w, errUntold)
+	front.IfCrowded(w, crowded)
 	front.SendJSON(w, code, a)
 	return nil
 }
@@ -93,7 +98,7 @@ func readTxn(w http.ResponseWriter, r *http.Request) (txn client.Txn, problem *P
 	if err != nil {
 		return txn, Invalid.Because("the transaction is not understood, and nothing was changed: %v", err)
 	}
-	txn.IdempotencyKey, problem = parseIdempotencyKey(r.Header[IdempotencyHeader])
+	txn.IdempotencyKey, problem = idempotencyKeyIn(r.Header)
 	return txn, problem
 }
 

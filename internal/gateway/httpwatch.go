@@ -63,9 +63,15 @@ func (g *Gateway) serveWatch(w http.ResponseWriter, r *http.Request) *Problem {
 			cancel()
 		}
 		line := Batch{Revision: b.Through, Changes: make([]Record, len(b.Changes))}
+		extra := 0
 		for i := range b.Changes {
+			extra += spellingCost(b.Changes[i].Key) + spellingCost(b.Changes[i].Value)
 			line.Changes[i] = g.spellRecord(&b.Changes[i].Record, false)
 		}
+		if extra > 0 && !front.Account(w).Take(extra) {
+			return feed.ErrCrowded
+		}
+		defer front.Account(w).Give(extra)
 		told = time.Now()
 		return front.SendLine(w, line)
 	})

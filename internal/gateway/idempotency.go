@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"net/http"
 	"slices"
 	"strings"
 
@@ -8,6 +9,16 @@ import (
 )
 
 var errIdempotencyKey = Invalid.Because("the idempotency key is empty or not understood: give one, of 1 to %d printable ASCII characters, such as a random UUID", client.MaxIdempotencyKey)
+
+// requestIDHeader is a proxy's name for a request. nginx cannot fill in a missing idempotency key itself, as it takes an empty one for none.
+const requestIDHeader = "Ledgerwatch-Request-Id"
+
+func idempotencyKeyIn(h http.Header) (string, *Problem) {
+	if h[IdempotencyHeader] == nil {
+		return parseIdempotencyKey(h[requestIDHeader])
+	}
+	return parseIdempotencyKey(h[IdempotencyHeader])
+}
 
 // parseIdempotencyKey reads the values of the header or the metadata. Quotes round a key, as the IETF's draft writes it, are no part of it.
 func parseIdempotencyKey(values []string) (string, *Problem) {

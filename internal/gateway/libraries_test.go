@@ -4,9 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"runtime"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -38,8 +41,12 @@ func watchAs(t *testing.T, g *gateway.Gateway, agent string) rawWatches {
 	return rawWatches{must(pb.NewWatchClient(dialAs(t, g, agent)).Watch(labtest.Context(t)))}
 }
 
-func (s rawWatches) create(q *pb.WatchCreateRequest) (*pb.WatchResponse, error) {
+func (s rawWatches) ask(q *pb.WatchCreateRequest) {
 	s.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: q}})
+}
+
+func (s rawWatches) create(q *pb.WatchCreateRequest) (*pb.WatchResponse, error) {
+	s.ask(q)
 	return s.Recv()
 }
 
@@ -153,4 +160,58 @@ func TestWhatATxnHasReadCountsTowardsItsShare(t *testing.T) {
 	eventually(t, "the values count", func() bool {
 		return must(strconv.ParseFloat(free.FindStringSubmatch(d.want(200, "GET", "/metrics", "").body)[1], 64)) < 1<<30-reads*reference.MaxValue
 	})
+}
+
+// H2104
+func TestATxnIsNotFailedByTheBranchThatItLeaves(t *testing.T) {
+	t.Parallel()
+	_, g := serving(t, 1)
+	future := int64(door{t, g}.put("k", "1")) + int64(time.Hour)
+	if _, err := dial(t, g, nil).Txn(t.Context()).Then(etcd.OpPut("k", "2")).Else(etcd.OpGet("k", etcd.WithRev(future))).Commit(); err != nil {
+		t.Error(err)
+	}
+	if _, err := dial(t, g, nil).Txn(t.Context()).Then(etcd.OpPut("k", "3"), etcd.OpGet("k", etcd.WithRev(future))).Commit(); !errors.Is(err, rpctypes.ErrFutureRev) {
+		t.Errorf("the branch that is taken gave %v", err)
+	}
+	door{t, g}.holds("k", "2")
+}
+
+// W2222: the caller gives up on a watch while its shard stalls, and asks for another.
+func TestPythonIsNotToldLateThatAWatchIsCreated(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 1)
+	door{t, g}.put("k", "v")
+	var isStalled atomic.Bool
+	u.Lose(func(_ string, f frame.Frame) bool {
+		asks, ok := f.(*frame.Requests)
+		isLost := ok && asks.Calls[0].Request.Op == reference.GetClock
+		isStalled.CompareAndSwap(false, isLost)
+		return isLost
+	})
+	conn := dialAs(t, g, "grpc-python/1.51")
+	s := rawWatches{must(pb.NewWatchClient(conn).Watch(labtest.Context(t)))}
+	s.ask(&pb.WatchCreateRequest{Key: []byte("trades")})
+	eventually(t, "the first watch waits", isStalled.Load)
+	time.Sleep(300 * time.Millisecond) // the caller's time-out
+	s.ask(&pb.WatchCreateRequest{Key: []byte("limits")})
+	for range 2 { // after which the gateway has surely heard that
+		must(pb.NewClusterClient(conn).MemberList(t.Context(), new(pb.MemberListRequest)))
+	}
+	u.Lose(func(string, frame.Frame) bool { return false })
+	if got, err := s.Recv(); status.Code(err) != codes.Unavailable {
+		t.Errorf("it is told %v, %v", got, err)
+	}
+}
+
+// C2223: JSON has six bytes for each of these. It runs alone, as it counts all that the process allocates.
+func TestAnAnswerThatHasNoRoomIsNeverEncoded(t *testing.T) {
+	_, g := serving(t, 1)
+	d := door{t, g}
+	d.put("zeros", string(make([]byte, reference.MaxValue)))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	d.want(503, "POST", gateway.TxnPath, `{"then": [`+strings.Repeat(`{"get": "zeros"}, `, 99)+`{"get": "zeros"}]}`)
+	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > 512<<20 {
+		t.Errorf("the refusal took %d MiB", (after.TotalAlloc-before.TotalAlloc)>>20)
+	}
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
-	"math"
 	"net/http"
 	"slices"
 	"sync"
@@ -14,11 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/gateway/archive"
 	"quayside.example/ledgerwatch/internal/gateway/front"
-	"quayside.example/ledgerwatch/reference"
 )
 
 // MissingPath is where a gateway says which of its acknowledged writes are not in their keys' histories.
@@ -71,9 +68,13 @@ func (h *historian) findMissing(ctx context.Context, since, after string) (*Miss
 		return nil, Invalid.Because("give since as a time like 2027-01-31T09:00:00Z, and after as the last page gave it")
 	}
 	kept, next, err := h.archive.Since(page.Since, cursor, missingPage)
+	mustGoOn := false
 	if err == nil {
 		page.Checked, page.Next = len(kept), hex.EncodeToString(next)
-		err = h.lookUp(ctx, kept, page)
+		mustGoOn, err = h.lookUp(ctx, kept, page)
+	}
+	if mustGoOn { // the next page is of the same receipts
+		page.Checked, page.Writes, page.Next = 0, page.Writes[:0], cmp.Or(after, "00")
 	}
 	if err != nil {
 		return nil, Refused.Because("cannot look for the writes: %v", err)
@@ -81,14 +82,14 @@ func (h *historian) findMissing(ctx context.Context, since, after string) (*Miss
 	return page, nil
 }
 
-// lookUp adds to a page the writes that are missing.
-func (h *historian) lookUp(ctx context.Context, kept []archive.Receipt, page *Missing) error {
+// lookUp adds to a page the writes that are missing, and reports whether any key needs more time.
+func (h *historian) lookUp(ctx context.Context, kept []archive.Receipt, page *Missing) (mustGoOn bool, err error) {
 	byKey := map[string][]archive.Receipt{}
 	for _, k := range kept {
 		if !k.InTxn {
 			receipt, err := decodeKept(h.client.Charter(), k.Receipt)
 			if err != nil {
-				return err
+				return false, err
 			}
 			k.Key = receipt.Request.Key
 		}
@@ -99,14 +100,15 @@ func (h *historian) lookUp(ctx context.Context, kept []archive.Receipt, page *Mi
 	looking.SetLimit(keysAtOnce)
 	for key, writes := range byKey {
 		looking.Go(func() error {
-			missing, err := h.missingOf(ctx, []byte(key), writes)
+			missing, needsTime, err := h.missingOf(ctx, []byte(key), writes)
 			mu.Lock()
 			defer mu.Unlock()
-			page.Writes = append(page.Writes, missing...)
+			page.Writes, mustGoOn = append(page.Writes, missing...), mustGoOn || needsTime
 			return err
 		})
 	}
-	return looking.Wait()
+	err = looking.Wait()
+	return mustGoOn, err
 }
 
 // decodeKept decodes a receipt of a union, or of one that it succeeds.
@@ -118,36 +120,20 @@ func decodeKept(c *charter.Charter, file []byte) (*evidence.Receipt, error) {
 	return nil, errors.New("a kept receipt is damaged, or is of another union")
 }
 
-// missingOf follows a key's history back past some writes, and returns those that it does not meet. If there are more
-// versions than can be read in time, it stops as where they have expired: one busy key must not fail the search for all.
-func (h *historian) missingOf(ctx context.Context, key []byte, writes []archive.Receipt) ([]MissingWrite, error) {
+// missingOf follows a key's history back past some writes, and returns those that it does not meet.
+// If there are more versions than it can read in time, it reports that it must be called again.
+func (h *historian) missingOf(ctx context.Context, key []byte, writes []archive.Receipt) (missing []MissingWrite, mustGoOn bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, h.timeout)
 	defer cancel()
 	oldest := slices.MinFunc(writes, func(a, b archive.Receipt) int { return cmp.Compare(a.Revision, b.Revision) }).Revision
-	var next reference.Link
-	unread := uint64(math.MaxUint64)
-	for unread >= max(oldest, 1) {
-		page, err := h.client.History(ctx, key, client.HistoryOptions{From: next})
-		isOutOfTime := err != nil && ctx.Err() != nil && next.Revision != 0
-		if isOutOfTime || errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrNotKept) {
-			break
-		} else if err != nil {
-			return nil, err
-		}
-		next = reference.Link{}
-		for _, v := range page.Versions {
-			writes = slices.DeleteFunc(writes, func(w archive.Receipt) bool { return w.Revision == v.Revision }) // no era gives out a revision again
-			next = v.OfKey
-		}
-		unread = next.Revision
+	read, mustGoOn, err := h.trails.Read(ctx, h.client, key, oldest)
+	if err != nil {
+		return nil, false, err
 	}
-	return listMissing(key, writes, unread), nil
-}
-
-// listMissing describes writes that were not met in a history, of which the revisions up to unread could not be read.
-func listMissing(key []byte, writes []archive.Receipt, unread uint64) (missing []MissingWrite) {
 	for _, w := range writes {
-		missing = append(missing, MissingWrite{Key: key, Revision: w.Revision, Op: w.Op, Time: w.Time, Unsure: w.Revision <= unread})
+		if !read.Has(w.Revision) { // no era gives out a revision again
+			missing = append(missing, MissingWrite{Key: key, Revision: w.Revision, Op: w.Op, Time: w.Time, Unsure: w.Revision <= read.Unread()})
+		}
 	}
-	return missing
+	return missing, mustGoOn, nil
 }

@@ -108,6 +108,7 @@ func TestToolsNginxRepeatsNoWrite(t *testing.T) {
 		{dies, answers, http.Header{}, largest, 200},
 		{dies, answers, http.Header{"If-None-Match": {"*"}}, "v", 200},
 		{dies, answers, http.Header{gateway.IdempotencyHeader: {"own"}}, "v", 200},
+		{answers, answers, http.Header{gateway.IdempotencyHeader: {""}}, "v", 400}, // A2224
 		{dies, dies, http.Header{}, "v", 504},
 		{dies, refuses, http.Header{}, "v", 504},
 		{refuses, answers, http.Header{}, "v", 503},
@@ -116,7 +117,7 @@ func TestToolsNginxRepeatsNoWrite(t *testing.T) {
 		fates[1].Store(c.second)
 		key := fmt.Sprint(i, "//./", strings.Repeat("k", 1000))
 		code, kvs := put(key, c.value, c.header), must(reader.Get(t.Context(), key)).Kvs
-		if applied := len(kvs) == 1; code != c.code || applied == (code == 503) || applied && kvs[0].Version != 1 {
+		if applied := len(kvs) == 1; code != c.code || applied == (code == 503 || code == 400) || applied && kvs[0].Version != 1 {
 			t.Errorf("case %d got %d, not %d, and left %.100v", i, code, c.code, kvs)
 		}
 	}

@@ -1,14 +1,14 @@
 package gateway_test
 
 import (
+	"net/http"
 	"strings"
 	"testing"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	etcd "go.etcd.io/etcd/client/v3"
 
 	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 )
 
 func TestPythonsOtherWatchesOutlastOneThatIsDenied(t *testing.T) {
@@ -30,11 +30,20 @@ func TestNodesGetTakesNoLock(t *testing.T) {
 	}
 }
 
-func TestATxnIsNotFailedByTheBranchThatItLeaves(t *testing.T) {
-	knownbug.Open(t, "H2104", "future revision")
-	_, g := serving(t, 1)
-	future := int64(door{t, g}.put("k", "1")) + int64(time.Hour)
-	if _, err := dial(t, g, nil).Txn(t.Context()).Then(etcd.OpPut("k", "2")).Else(etcd.OpGet("k", etcd.WithRev(future))).Commit(); err != nil {
-		t.Error(err)
-	}
+func TestToolsNginxPassesOnEveryKey(t *testing.T) {
+	knownbug.Open(t, "A2224", "nginx refuses the key")
+	labtest.Tool(t, "nginx")
+	own := certificate(t)
+	address := nginx(t, "192.0.2.11:8080", labtest.Address(t), "192.0.2.12:8080", labtest.Address(t),
+		"/etc/ledgerwatch/caller.crt", own, "/etc/ledgerwatch/caller.key", own, "/etc/ledgerwatch/ca.crt", own)
+	eventually(t, "nginx listens", func() bool {
+		got, err := new(http.Transport).RoundTrip(must(http.NewRequest("GET", "http://"+address+"/v1/kv/a%00b", nil)))
+		if err != nil {
+			return false
+		}
+		if got.Body.Close(); got.StatusCode == http.StatusBadRequest {
+			t.Error("nginx refuses the key itself")
+		}
+		return true
+	})
 }

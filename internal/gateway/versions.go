@@ -12,6 +12,7 @@ import (
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/gateway/front"
+	"quayside.example/ledgerwatch/internal/gateway/trail"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -36,6 +37,7 @@ type Version struct {
 
 // A historian answers about past writes: a key's versions, the receipts that were kept (receipts.go), and where those two differ (missing.go).
 type historian struct {
+	trails  trail.Reader
 	client  *client.Client
 	archive Archive // nil unless receipts are kept
 	timeout time.Duration

@@ -15,7 +15,7 @@ import (
 
 // Each exported method here calls done exactly once, and returns a function that has that happen at once.
 
-// maxReadings bounds those that are under way.
+// maxReadings bounds those that are under way, beside one for each shard, since a gateway may follow each by itself.
 const maxReadings = 1024
 
 // A reading is a snapshot, a page or a batch of changes that is under way. It goes through rounds, one at a time.
@@ -38,7 +38,7 @@ func read[T any](s *Session, timeout time.Duration, done func(T, error), begin f
 	switch {
 	case s.closed:
 		err = ErrClosed
-	case len(s.readings) > maxReadings:
+	case len(s.readings) > maxReadings+len(s.shards):
 		err = ErrOverloaded
 	case err == nil:
 		err = begin(r, func(result T) {
@@ -263,6 +263,7 @@ func (s *Session) Changes(c Cursor, timeout time.Duration, done func(*Batch, err
 			return err
 		}
 		m := newMerge(r, c.Span, reference.WithValues, MaxLimit)
+		m.shards = c.Shards(s.charter())
 		if r.waits = true; c.Previous {
 			m.detail = reference.WithPrevious
 		}

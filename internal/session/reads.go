@@ -66,6 +66,15 @@ type Feed struct {
 	After    uint64 // the revision through which the caller knows them; 0 for a fresh one
 	Previous bool   // asks for what each change has replaced
 	Readable bool   // as in a [Range], by the access rules of the moment
+	Beside   string // if not empty, only this key's shard is followed
+}
+
+// Shards returns those that the feed follows, in order.
+func (f Feed) Shards(c *charter.Charter) []charter.Shard {
+	if f.Beside != "" {
+		return []charter.Shard{c.ShardOf([]byte(f.Beside))}
+	}
+	return f.Span.Shards(c)
 }
 
 // A Change is a write that is final.

@@ -9,10 +9,11 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/openfiles"
 )
 
 const (
-	// maxHandshakes bounds unauthenticated connections. The oldest gives way,
+	// maxHandshakes bounds unauthenticated connections, as does a quarter of the files that may be open. The oldest gives way,
 	// so that strangers cannot lock members out by holding sockets open.
 	maxHandshakes = 1024
 	// maxClientConns bounds the connections made with one client's key.
@@ -98,13 +99,20 @@ func (t *Transport) accept() {
 			}
 		}
 		s := newSocket(raw, t.timing.stall)
-		if oldest := t.inbound.handshakes[number%maxHandshakes].Swap(s); oldest != nil {
-			_ = oldest.Close()
-		}
+		places := uint64(min(openfiles.Share(4), maxHandshakes))
+		t.inbound.displace(number-places, nil)
+		t.inbound.displace(number, s)
 		t.running.Go(func() {
 			err := t.serve(s, config, number)
 			t.log.Debug("connection ended", "from", s.RemoteAddr(), "why", err)
 		})
+	}
+}
+
+// displace ends the handshake that has the place of a connection's number, if any has, and gives that to another.
+func (in *inbound) displace(number uint64, by *socket) {
+	if old := in.handshakes[number%maxHandshakes].Swap(by); old != nil {
+		_ = old.Close()
 	}
 }
 

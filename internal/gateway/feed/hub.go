@@ -5,7 +5,7 @@
 // One that needs a batch which is not kept asks the servers itself, until it has caught up. Whether it is too far behind, or may
 // no longer read its keys, is then for them to say.
 //
-// All watchers that need every shard have one subscription. A key or a {tag} has its own,
+// All watchers that need every shard have one subscription. A key or a {tag} has its own, or its shard's,
 // so that it is cheap, and a stalled shard elsewhere does not stop it.
 package feed
 
@@ -22,7 +22,7 @@ import (
 const (
 	// A subscription keeps so many bytes of batches, but always its newest.
 	wideBytes, narrowBytes = 64 << 20, 1 << 20
-	// maxNarrow bounds the subscriptions to one shard. Further watchers join the wide one.
+	// Beyond maxNarrow subscriptions, the watchers of one shard's keys and tags share one.
 	maxNarrow = 64
 )
 
@@ -44,6 +44,13 @@ type Cursor interface {
 	Next(context.Context) (*client.Batch, error)
 }
 
+// A topic names a subscription. The wide one's is zero.
+type topic struct {
+	isNarrow bool
+	shard    charter.Shard
+	span     reference.Span // zero if it is for any keys of the shard
+}
+
 // A Hub has a gateway's subscriptions. While nobody watches it has none. It is safe for concurrent use.
 type Hub struct {
 	source  Source
@@ -52,13 +59,13 @@ type Hub struct {
 	close   func()
 	running sync.WaitGroup
 
-	mu            sync.Mutex                       // guards the subscriptions' fields too
-	subscriptions map[reference.Span]*subscription // the wide one is under the zero span
+	mu            sync.Mutex // guards the subscriptions' fields too
+	subscriptions map[topic]*subscription
 }
 
 // NewHub returns a hub for the client that a source speaks as.
 func NewHub(source Source, reader charter.ID) *Hub {
-	h := &Hub{source: source, reader: reader, subscriptions: map[reference.Span]*subscription{}}
+	h := &Hub{source: source, reader: reader, subscriptions: map[topic]*subscription{}}
 	h.ctx, h.close = context.WithCancel(context.Background())
 	return h
 }
@@ -83,15 +90,18 @@ func (h *Hub) Watchers() (n int) {
 
 // join gives a watcher to its subscription, and starts that if it is new.
 func (h *Hub) join(w *watcher) (*subscription, error) {
-	name, room := w.feed.Span, narrowBytes
-	isNarrow := len(name.Shards(h.source.Charter())) == 1
+	c := h.source.Charter()
+	shards := w.feed.Shards(c)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.ctx.Err() != nil {
 		return nil, ErrClosed
 	}
-	if !isNarrow || h.subscriptions[name] == nil && len(h.subscriptions) >= maxNarrow {
-		name, room = reference.Span{}, wideBytes
+	name, room := topic{true, shards[0], w.feed.Span}, narrowBytes
+	if len(shards) > 1 {
+		name, room = topic{}, wideBytes
+	} else if h.subscriptions[name] == nil && len(h.subscriptions) >= maxNarrow {
+		name.span, room = reference.Span{}, wideBytes/c.Shards()
 	}
 	s := h.subscriptions[name]
 	if s == nil {

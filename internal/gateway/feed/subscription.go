@@ -21,7 +21,7 @@ const (
 // A subscription follows the keys of some watchers.
 type subscription struct {
 	hub        *Hub
-	name       reference.Span
+	name       topic
 	end        func()
 	catchingUp *semaphore.Weighted
 
@@ -37,7 +37,7 @@ type subscription struct {
 	changed chan struct{} // is closed when through changes
 }
 
-func (h *Hub) subscribe(name reference.Span, room int) *subscription {
+func (h *Hub) subscribe(name topic, room int) *subscription {
 	ctx, end := context.WithCancel(h.ctx)
 	s := &subscription{
 		hub: h, name: name, end: end, catchingUp: semaphore.NewWeighted(maxCatchingUp),
@@ -70,6 +70,9 @@ func (s *subscription) wanted(after uint64) client.Feed {
 	f := client.Feed{Span: reference.Span{From: reference.EndOfKeys}, After: after, Readable: true}
 	for w := range s.watchers {
 		f = widen(f, w.feed)
+	}
+	if s.name.isNarrow {
+		f.Beside = f.From
 	}
 	return f
 }

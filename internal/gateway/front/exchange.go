@@ -121,7 +121,7 @@ func send(w http.ResponseWriter, code int, contentType string, body []byte) {
 	switch e, isMetered := w.(*exchange); {
 	case !isMetered:
 		write()
-	case len(body) > smallReply && !e.hold(len(body)):
+	case len(body) > max(smallReply, e.held) && !e.hold(len(body)-e.held): // the body takes the place of what it was made from
 		SendProblem(e, e.crowded)
 	default:
 		e.awaitCaller(func() {

@@ -23,6 +23,7 @@ import (
 
 	"quayside.example/ledgerwatch/internal/gateway/grpcserver"
 	"quayside.example/ledgerwatch/internal/gateway/share"
+	"quayside.example/ledgerwatch/internal/openfiles"
 )
 
 const (
@@ -69,7 +70,7 @@ func Open(cfg Config) (*Doors, error) {
 	if secure && (cfg.TLS.ClientAuth != tls.RequireAndVerifyClientCert || cfg.TLS.ClientCAs == nil) {
 		return nil, errors.New("TLS alone would let anyone act as this firm: also give the authority that signs callers' certificates")
 	}
-	cfg.Pool = cmp.Or(cfg.Pool, share.NewPool(connectionLimit(), maxHeld))
+	cfg.Pool = cmp.Or(cfg.Pool, share.NewPool(min(openfiles.Share(2), maxConnections), maxHeld))
 	etcd, err := listen("etcd's API", cfg.Etcd, secure)
 	if err != nil {
 		return nil, err

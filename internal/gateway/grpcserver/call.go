@@ -166,15 +166,24 @@ type ending struct {
 
 // keepLarge gives a reply to the call, which drops it as soon as its caller goes. It reports whether that is there, and has room for it.
 func (c *Call) keepLarge(reply proto.Message, size int) bool {
-	var encoded []byte
-	if size > largeReply {
-		encoded, _ = encode(nil, reply) // if that fails, the writer tries again and says why
-	}
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()
 	if c.Gone() || !c.conn.hold(c, size) {
 		return false
 	}
-	c.reply, c.unsent = reply, encoded
+	var encoded []byte
+	if size > largeReply {
+		encoded = c.conn.encodeUnlocked(reply)
+	}
+	if !c.Gone() {
+		c.reply, c.unsent = reply, encoded
+	}
 	return true
+}
+
+func (c *conn) encodeUnlocked(reply proto.Message) []byte {
+	c.mu.Unlock()
+	defer c.mu.Lock()
+	encoded, _ := encode(nil, reply) // if that fails, the writer tries again and says why
+	return encoded
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -22,7 +23,9 @@ type Stream struct {
 	framed  chan struct{} // the writer is done with a reply
 	sending sync.Mutex    // one reply is unsent at a time
 
-	unread []byte // the connection's lock guards it
+	// The connection's lock guards these.
+	unread  []byte
+	heardAt time.Time
 }
 
 // openStream starts a call's handler before any request has come.
@@ -43,13 +46,22 @@ func (s *Stream) Account() *share.Conn { return s.call.Account() }
 // Call returns the stream's call, for what its headers say.
 func (s *Stream) Call() *Call { return s.call }
 
+// HeardAt returns when part of a request last arrived, even if it has not been received.
+func (s *Stream) HeardAt() time.Time {
+	s.call.conn.mu.Lock()
+	defer s.call.conn.mu.Unlock()
+	return s.heardAt
+}
+
 // takeIn keeps part of the requests for Receive, if the caller has room for it.
 func (s *Stream) takeIn(part []byte) {
 	if !s.call.reserve(len(part)) {
 		s.call.conn.fail(s.call, errCrowded)
 		return
 	}
-	s.unread = append(s.unread, part...)
+	if len(part) > 0 {
+		s.unread, s.heardAt = append(s.unread, part...), time.Now()
+	}
 	signal(s.arrived)
 }
 

@@ -39,3 +39,18 @@ func TestAWatchFromAPutsRevisionHasEveryLaterWrite(t *testing.T) {
 		}
 	})
 }
+
+// H2095
+func TestAFeedBesideAKeyNeedsOnlyThatShard(t *testing.T) {
+	play(t, sim.Setting{Shards: 2}, func(s *scene) {
+		key, members := referencetest.Key(s.Charter(), 0, "own"), s.Charter().Home(0)
+		for _, id := range s.Charter().Home(1) {
+			if !slices.Contains(members[:], id) {
+				s.Kill(id)
+			}
+		}
+		w := &watcher{scene: s, Cursor: session.Cursor{Feed: session.Feed{Span: everything, Beside: key, After: s.put(alice, key, "v") - 1}}}
+		w.next()
+		w.expectWithin(3*second, key+"=v")
+	})
+}

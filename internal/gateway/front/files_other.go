@@ -1,5 +1,0 @@
-//go:build !unix
-
-package front
-
-func connectionLimit() int { return maxConnections }
