@@ -110,9 +110,8 @@ func (m *Machine) vote(t *turn, carrier charter.ID) (Status, *Vote) {
 // withoutRecord returns what the shard says of a transaction of which it has no record, unless it may vote now. The clock never
 // falls, so one that is late is late for ever, and needs no record. Once a record could have been forgotten, or lost to a `recover`, none means nothing.
 func (m *Machine) withoutRecord(t *turn) (v Verdict, mayVote bool) {
-	recovery := m.terms.Recovery(m.shard, m.header.era)
 	switch left := t.Txn.Deadline.Sub(m.header.clock); {
-	case left < -Memory, recovery != nil && t.Txn.Deadline <= TimeOf(recovery.Time):
+	case left < -Memory, t.Txn.Precedes(m.terms.Recovery(m.shard, m.header.era)):
 		return Verdict{State: Forgotten}, false
 	case m.proposal() > uint64(t.Txn.Deadline):
 		return Verdict{State: Aborted, Cause: CauseLate}, false
@@ -122,13 +121,13 @@ func (m *Machine) withoutRecord(t *turn) (v Verdict, mayVote bool) {
 }
 
 // count takes the shard's own vote, and those that a step brings. No participant forgets a commit before all the others have reported
-// that they know of it. So if one has forgotten what is still prepared here, it was aborted.
+// that they know of it. So if one has forgotten what is still prepared here, it was aborted, unless a `recover` is the cause (doubt.go).
 func (m *Machine) count(t *turn) {
 	own := t.Verdict
-	t.Count(t.Txn, t.shards, m.shard, &Vote{Txn: t.Txn.ID(), Verdict: own})
+	m.countVote(t, m.shard, &Result{Era: m.header.era, Vote: &Vote{Txn: t.Txn.ID(), Verdict: own}})
 	for i := range t.Receipts {
 		if from, result, err := t.Receipts[i].Open(m.underTerms, m.notary); err == nil {
-			t.Count(t.Txn, t.shards, from, result.Vote)
+			m.countVote(t, from, result)
 		}
 	}
 	if t.State == Forgotten {

@@ -51,7 +51,7 @@
 //	3 a decision    seq fingerprint[8] decision [the rest of the digest[24]: from rules 4 on]
 //	4 a memo        body[16] (decision | 'T' verdict)
 //	5 the queue     time, and the key of a memo
-//	6 a transaction verdict proposal [who has voted[16]: if it is prepared]
+//	6 a transaction verdict proposal [who has voted, or else who shares its doubt[16]: if it is prepared]
 //	7 unfinished    for each transaction that holds locks: proposal deadline body[32] decided locks bytes
 //	8 an account    salt[16] amount, and for each add under way: proposal (revision - proposal) low high floor decided
 //	9 a waiting add part

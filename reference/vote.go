@@ -158,13 +158,21 @@ func (y *Tally) Count(t *Txn, shards []charter.Shard, from charter.Shard, v *Vot
 		y.State, y.Revision, y.Else = Committed, max(y.Revision, v.Revision), y.Else || v.Else
 		y.Refusals[0].merge(v.Refusals[0])
 		y.Refusals[1].merge(v.Refusals[1])
-		y.counted[i/8] |= 1 << (i % 8)
-		for j := range shards {
-			if y.counted[j/8]>>(j%8)&1 == 0 {
-				y.State = Prepared
-			}
+		if !y.mark(i, len(shards)) {
+			y.State = Prepared
 		}
 	}
+}
+
+// mark notes one of so many participants, and reports whether all have now been noted.
+func (y *Tally) mark(i, participants int) (hasAll bool) {
+	y.counted[i/8] |= 1 << (i % 8)
+	for j := range participants {
+		if y.counted[j/8]>>(j%8)&1 == 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // IsDecided reports whether the transaction is committed or aborted.
