@@ -20,6 +20,8 @@ type header struct {
 	// These two are left out until the shard has taken part in a transaction.
 	unsettled uint64 // the proposal of the oldest that is unfinished, or 0
 	kept      queue
+
+	leapt Time // by how much the clock has leapt while there were memos. It is left out while it is 0
 }
 
 var headerKey = kindHeader.mark(wire.Hash{})
@@ -28,10 +30,13 @@ func (h *header) append(b []byte) []byte {
 	b = wire.AppendUint(h.point.Append(b), h.clock)
 	b = append(wire.AppendCount(b, h.charter), h.charterHash[:]...)
 	b = h.newest.Append(wire.AppendCount(b, h.era))
-	if b = h.memos.append(b); h.unsettled == 0 && h.kept.next == 0 {
+	if b = h.memos.append(b); h.unsettled == 0 && h.kept.next == 0 && h.leapt == 0 {
 		return b
 	}
-	return h.kept.append(wire.AppendUint(b, h.unsettled))
+	if b = h.kept.append(wire.AppendUint(b, h.unsettled)); h.leapt == 0 {
+		return b
+	}
+	return wire.AppendUint(b, h.leapt)
 }
 
 func (h *header) read(r *wire.Reader) {
@@ -41,6 +46,9 @@ func (h *header) read(r *wire.Reader) {
 	h.newest.Read(r)
 	if h.memos = readQueue(r); len(r.Rest()) > 0 {
 		h.unsettled, h.kept = r.UintBelow(EndOfTime), readQueue(r)
+	}
+	if len(r.Rest()) > 0 {
+		h.leapt = Time(r.UintBelow(uint64(h.clock) + 1))
 	}
 }
 

@@ -107,7 +107,7 @@ func (m *Machine) memoName(client charter.ID, i *Idempotency, key []byte) wire.H
 
 func (m *Machine) queueMemo(key wire.Hash) {
 	var buf [48]byte
-	m.state.set(kindQueue.numbered(m.header.memos.next), append(wire.AppendUint(buf[:0], m.header.clock), key[:]...))
+	m.state.set(kindQueue.numbered(m.header.memos.next), append(wire.AppendUint(buf[:0], m.memoClock()), key[:]...))
 	m.header.memos.next++
 }
 
@@ -150,10 +150,27 @@ func (m *Machine) expireMemos(o *Outcome, requests int) {
 	}
 }
 
+// A clock that was slow leaps when it is set right, and the ledger cannot tell that from an outage. So from the fourth rules on,
+// a step of over longestStep ages no memo. Memos last memoSlack longer, for the lesser steps.
+const longestStep, memoSlack = time.Minute, 10 * time.Minute
+
+func (m *Machine) noteLeap(from Time) {
+	h := &m.header
+	if m.terms.Rules() >= charter.FourthRules && h.memos.first != h.memos.next && h.clock.Sub(from) > longestStep {
+		h.leapt += h.clock - from
+	}
+}
+
+// memoClock is the clock by which memos age.
+func (m *Machine) memoClock() Time { return m.header.clock - m.header.leapt }
+
 func (m *Machine) hasLapsed(made Time) bool {
 	life := HistoryWindow
 	if m.terms.Rules() >= rulesLongMemos {
 		life = 24 * time.Hour
 	}
-	return m.header.clock.Sub(made) > life
+	if m.terms.Rules() >= charter.FourthRules {
+		life += memoSlack
+	}
+	return m.memoClock().Sub(made) > life
 }

@@ -131,8 +131,10 @@ func (m *Machine) begin(e *Entry) error {
 				return err
 			}
 		}
+		before := h.clock
 		h.clock = max(h.clock, e.Time)
 		m.beginEra(e.Era)
+		m.noteLeap(before)
 	}
 	h.point = e.Point()
 	m.values += e.valueBytes()
