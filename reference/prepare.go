@@ -47,7 +47,9 @@ func (m *Machine) prepare(t *turn) Status {
 // it may not replace what it has itself created.
 func (m *Machine) objection(t *turn, isFree bool) Verdict {
 	earlier := m.recallMemo(t)
-	switch {
+	switch memo, keeps := m.memoKey(t); {
+	case keeps && m.recallsBeforeRights(t.Txn.Client) && m.hasMemoOf(memo, &t.Txn.Idempotency):
+		return earlier
 	case !t.Txn.IsAllowed(m.terms, t.Txn.Client), m.overwrites(t) && (earlier.Cause == CauseNone || m.terms.Rules() < rulesTrueSteps):
 		return Verdict{Cause: CauseDenied}
 	case earlier.Cause != CauseNone:
