@@ -109,11 +109,14 @@ func (c *Client) StartTxn(txn Txn, timeout time.Duration, done func(*TxnResult, 
 // transact has the session carry out a transaction, and reads whatever its shards no longer showed.
 func (c *Client) transact(txn Txn, deadline time.Time, done func(*TxnResult, error)) {
 	ended := func(r *TxnResult, err error) {
-		if err != nil || len(r.Unread()) == 0 {
+		switch {
+		case err == nil && len(r.Unread()) > 0:
+			go func() { done(c.readBefore(r, &txn, deadline)) }()
+		case err == nil && r.UnguardedAdd() != nil:
+			go c.checkShortfall(r, txn, deadline, done)
+		default:
 			done(r, err)
-			return
 		}
-		go func() { done(c.readBefore(r, &txn, deadline)) }()
 	}
 	c.hand(started{
 		txn:  func() { c.session.StartTxn(txn, time.Until(deadline), ended) },

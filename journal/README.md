@@ -162,6 +162,9 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l2025-one-stale-disk.md](bug-l2025-one-stale-disk.md): `charter succeed` called a shard whole that lost writes.
 - [bug-l2024-a-backup-and-its-lost-key.md](bug-l2024-a-backup-and-its-lost-key.md): a backup was useless without a key that the guide calls optional.
 - [bug-l2021-adopt-dropped-the-tail.md](bug-l2021-adopt-dropped-the-tail.md): `adopt` set acknowledged writes aside where it promised to refuse.
+- [bug-l2009-pause-backdates-writes.md](bug-l2009-pause-backdates-writes.md): an old ping was taken for a slow clock.
+- [bug-l2008-slow-clock-after-an-outage.md](bug-l2008-slow-clock-after-an-outage.md): memos were stamped by a slow clock, and lapsed when it was replaced.
+- [bug-l2004-forgotten-overrules-committed.md](bug-l2004-forgotten-overrules-committed.md): a restored shard said that it had forgotten a payment, which aborted one half.
 - [bug-l2020-a-successor-that-never-served.md](bug-l2020-a-successor-that-never-served.md): a second succession lost acknowledged writes, with every disk intact.
 - [bug-l2023-signed-before-it-was-checked.md](bug-l2023-signed-before-it-was-checked.md): `propose` and `approve` signed a `recover` that emptied a serving shard.
 - [bug-l2022-a-survivor-overruled.md](bug-l2022-a-survivor-overruled.md): the commands published a lossy `recover` over a running survivor.
@@ -201,6 +204,8 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-w2248-fetch-stops-short.md](bug-w2248-fetch-stops-short.md): a server with more amendments counted as agreeing.
 - [bug-w2206-refusals-use-up-the-key.md](bug-w2206-refusals-use-up-the-key.md): partly open: a step before the refusal leaves a memo.
 - [bug-w2205-two-conditions-one-repeat.md](bug-w2205-two-conditions-one-repeat.md): the hash of a request lacked the kind of its condition.
+- [bug-w2011-rights-before-the-memo.md](bug-w2011-rights-before-the-memo.md): shards judged rights before they looked for a memo.
+- [bug-w2005-false-short.md](bug-w2005-false-short.md): nothing kept a credit from overtaking an add that was judged short.
 - [bug-w2065-councillor-that-was-away.md](bug-w2065-councillor-that-was-away.md): whoever hears of a later charter asks for it.
 - [bug-w2012-memo-on-the-wrong-key.md](bug-w2012-memo-on-the-wrong-key.md): every try names the lowest key, and repeats still find the memos of older gateways.
 - [bug-w2007-refused-leaves-a-memo.md](bug-w2007-refused-leaves-a-memo.md): a try that only reads is in doubt too, if it has an idempotency key.

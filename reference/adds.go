@@ -27,7 +27,14 @@ type hold struct {
 	low, high int64  // at worst and at best. Until it is decided they have 0 between them
 	floor     int64
 	isDecided bool
+	ceiling   int64 // the most that the amount may become while the transaction is undecided, so that its add stays short
 }
+
+// noCeiling is that of a hold whose add is not short, and of every hold before the fourth rules.
+const noCeiling = math.MaxInt64
+
+// The last byte of a hold's encoding is 0, or one of these. A ceiling follows the second.
+const holdDecided, holdShort = 1, 2
 
 func (a *account) value() Value {
 	return strconv.AppendInt(append(make([]byte, 0, maxAmount), a.salt[:]...), a.amount, 10)
@@ -39,7 +46,12 @@ func (a *account) append(b []byte) []byte {
 	}
 	for _, h := range a.holds {
 		b = wire.AppendUint(wire.AppendUint(b, h.proposal), h.at-h.proposal)
-		b = wire.AppendBool(wire.AppendInt(wire.AppendInt(wire.AppendInt(b, h.low), h.high), h.floor), h.isDecided)
+		b = wire.AppendInt(wire.AppendInt(wire.AppendInt(b, h.low), h.high), h.floor)
+		if h.ceiling == noCeiling {
+			b = wire.AppendBool(b, h.isDecided)
+		} else {
+			b = wire.AppendInt(append(b, holdShort), h.ceiling)
+		}
 	}
 	return b
 }
@@ -57,7 +69,14 @@ func (m *Machine) account(item wire.Hash) *account {
 	}
 	for len(r.Rest()) > 0 {
 		proposal := r.Uint()
-		a.holds = append(a.holds, hold{proposal, proposal + r.Uint(), r.Int(), r.Int(), r.Int(), r.Bool()})
+		h := hold{proposal, proposal + r.Uint(), r.Int(), r.Int(), r.Int(), false, noCeiling}
+		switch r.UintBelow(holdShort + 1) {
+		case holdDecided:
+			h.isDecided = true
+		case holdShort:
+			h.ceiling = r.Int()
+		}
+		a.holds = append(a.holds, h)
 	}
 	m.state.fail(r.Err())
 	m.books.accounts[key] = a
@@ -98,7 +117,7 @@ func (a *account) open(r *Record, values [][]byte) (ok bool) {
 	return true
 }
 
-// judge says whether an add is refused. It is not sure if that depends on how the undecided adds end, or if it might break one of their floors.
+// judge says whether an add is refused. It is not sure if that depends on how the undecided adds end, or if it might break one of their floors or ceilings.
 func (a *account) judge(r *Record, add *Action) (fault Fault, isSure bool) {
 	switch {
 	case !r.Exists():
@@ -108,10 +127,13 @@ func (a *account) judge(r *Record, add *Action) (fault Fault, isSure bool) {
 	}
 	// The first two are the amount just before the add, and the others the extremes that any order of the adds can reach.
 	worst, best, least, most, floor := a.amount, a.amount, a.amount, a.amount, add.Floor
+	ceiling := int64(noCeiling)
 	for _, h := range a.holds {
 		worst, best, least, most = worst+h.low, best+h.high, least+min(h.low, 0), most+max(h.high, 0)
 		if add.By < 0 {
 			floor = max(floor, h.floor)
+		} else if add.By > 0 {
+			ceiling = min(ceiling, h.ceiling)
 		}
 	}
 	switch {
@@ -120,7 +142,15 @@ func (a *account) judge(r *Record, add *Action) (fault Fault, isSure bool) {
 	case best+add.By < add.Floor:
 		return Short, true
 	}
-	return NoFault, worst+add.By >= floor
+	return NoFault, worst+add.By >= floor && best+add.By <= ceiling
+}
+
+// ceiling returns the highest amount at which an add is short, given that it is at some.
+func (a *Action) ceiling() int64 {
+	if a.By < 0 && a.Floor-1 > noCeiling+a.By {
+		return noCeiling
+	}
+	return a.Floor - 1 - a.By
 }
 
 // release removes a transaction's hold, if it has one.
@@ -144,7 +174,7 @@ func waitingKey(item wire.Hash, proposal uint64) wire.Hash {
 func (m *Machine) add(o *Outcome, k *stake, proposal uint64, v *Version) (isApplied bool) {
 	a, by := k.account, v.Part.Action.By
 	if i, _ := a.find(v.Revision); i > 0 {
-		a.holds = slices.Insert(a.holds, i, hold{proposal, v.Revision, by, by, NoFloor, true})
+		a.holds = slices.Insert(a.holds, i, hold{proposal, v.Revision, by, by, NoFloor, true, noCeiling})
 		var buf [512]byte
 		m.state.setLong(waitingKey(k.item, proposal), v.appendPart(buf[:0]))
 		return false

@@ -93,7 +93,7 @@ func setRules(rules int) charter.Change {
 }
 
 func TestIdempotencyKeysLastTheirTimeAndThenLeaveNothing(t *testing.T) {
-	for i, life := range []reference.Time{hour, 24 * hour, 24 * hour, 24 * hour}[:reference.NewestRules-charter.FirstRules+1] {
+	for i, life := range []reference.Time{hour, 24 * hour, 24 * hour, 24*hour + hour/6}[:reference.NewestRules-charter.FirstRules+1] {
 		r, key := newRig(founded), keyOf("a")
 		if i > 0 {
 			r.amend(setRules(charter.FirstRules + i))
@@ -106,7 +106,11 @@ func TestIdempotencyKeysLastTheirTimeAndThenLeaveNothing(t *testing.T) {
 		for n := range 300 {
 			pay(one, 1+n)
 		}
-		r.now += life
+		end := r.now + life
+		for r.now += 30 * second; r.now < end && r.ledger.Charter.Rules() >= charter.FourthRules; r.now += 30 * second { // a leap would not count
+			r.run()
+		}
+		r.now = end
 		if p := pay(other, 0); !p.Repeated || p.Revision != first.Revision {
 			t.Errorf("after %d, a repeat gives %+v", life, p)
 		}

@@ -24,7 +24,7 @@ func (m *Machine) prepare(t *turn) Status {
 	var buf [1024]byte
 	body := t.Txn.Append(buf[:0])
 	u := Unfinished{m.proposal(), t.Txn.Deadline, wire.Sum(body), false, len(t.stakes), len(body) + t.valueSize()}
-	holds, isSure := t.reserve(u.Proposal)
+	holds, isSure := m.reserve(t, u.Proposal)
 	switch against := m.objection(t, isSure && t.mayLock() && m.books.hasRoomFor(u)); {
 	case against.Cause == CauseConflict && t.Txn.Patient:
 		return Locked
@@ -103,9 +103,9 @@ type reservation struct {
 }
 
 // reserve judges the adds, notes their refusals, and returns a hold on each amount. Even one that adds nothing keeps the account open.
-func (t *turn) reserve(proposal uint64) (holds []reservation, isSure bool) {
+func (m *Machine) reserve(t *turn, proposal uint64) (holds []reservation, isSure bool) {
 	for i := range t.stakes {
-		k, h := &t.stakes[i], hold{proposal: proposal, at: proposal, floor: NoFloor}
+		k, h := &t.stakes[i], hold{proposal: proposal, at: proposal, floor: NoFloor, ceiling: noCeiling}
 		for number, a := range t.actions(k) {
 			if a.Op != Add {
 				continue
@@ -115,6 +115,9 @@ func (t *turn) reserve(proposal uint64) (holds []reservation, isSure bool) {
 				return nil, false
 			case fault != NoFault:
 				t.Refusals[branch(a.Else)].merge(Refusal{fault, number})
+				if fault == Short && m.terms.Rules() >= charter.FourthRules {
+					h.ceiling = min(h.ceiling, a.ceiling())
+				}
 			default:
 				h.low, h.high, h.floor = min(h.low, a.By), max(h.high, a.By), max(h.floor, a.Floor)
 			}

@@ -374,7 +374,8 @@ func TestARepeatIsNotDeniedForTheKeyThatItHasCreated(t *testing.T) {
 		b.expect(b.Commit(keyed("c1", "once")), "committed")
 		b.expect(b.Commit(keyed("c1", "once")), map[bool]string{false: "aborted denied", true: "aborted repeated"}[isMended])
 		b.expect(b.Commit(keyed("c1", "another")), "aborted denied")
-		b.expect(b.Commit(keyed("c5", "once")), "aborted denied") // which is of the same firm, and has no right
+		b.expect(b.Commit(keyed("c5", "once")), b.sinceFourth("aborted repeated", "aborted denied")) // which is of the same firm, and has no right
+		b.expect(b.Commit(keyed("c5", "another")), "aborted denied")
 		b.expectData(payer, "101")
 	})
 }

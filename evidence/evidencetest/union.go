@@ -28,6 +28,7 @@ type Participant struct {
 	*Shard
 	Machine  *reference.Machine
 	Outcomes []*reference.Outcome
+	Era      int // that its entries name
 }
 
 // NewUnion returns one whose ledgers are empty.
@@ -67,7 +68,7 @@ func (u *Union) Run(shard charter.Shard, calls ...referencetest.Call) *reference
 			}
 		}
 	}
-	ledger := referencetest.Ledger{Charter: u.Charter, Shard: shard, Head: s.Machine.Point()}
+	ledger := referencetest.Ledger{Charter: u.Charter, Shard: shard, Era: s.Era, Head: s.Machine.Point()}
 	e := ledger.Append(u.Now, calls...)
 	o := must(s.Machine.Run(e))
 	for _, c := range o.Changes {

@@ -3,6 +3,7 @@ package member
 import (
 	"slices"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
@@ -20,6 +21,7 @@ type lobby struct {
 	byName  map[waiterName]*waiter
 	wanted  map[string]bool // the keys of those that must still wait
 	bytes   int
+	short   shortfalls
 
 	ready []call // these go first in the next entry
 	steps int    // the bytes of those in the entry that is being gathered
@@ -35,10 +37,13 @@ type waiter struct {
 	name    waiterName
 	needs   []reference.Need
 	isReady bool
+	// wasTurnedBack says that it went, and was Locked all the same: by a floor or a ceiling, and not by the mode of a lock.
+	wasTurnedBack bool
 }
 
 func newLobby(m *Member) lobby {
-	return lobby{m: m, byName: map[waiterName]*waiter{}, wanted: map[string]bool{}}
+	short := shortfalls{keys: map[uint64][]string{}, count: map[string]int{}}
+	return lobby{m: m, byName: map[waiterName]*waiter{}, wanted: map[string]bool{}, short: short}
 }
 
 // needsOf returns the locks that a request must get past.
@@ -72,6 +77,7 @@ func (y *lobby) admit(c call) (q reference.Request, goes bool) {
 		return q, false
 	}
 	isCrowded := len(y.wanted) > 0 && slices.ContainsFunc(y.needsOf(&q), func(n reference.Need) bool { return y.wanted[string(n.Key)] })
+	isCrowded = isCrowded || y.short.holdsBack(q.Step)
 	mayWait := isCrowded && c.from.Member == q.Client && (q.Step == nil || q.Step.Txn.Patient)
 	if mayWait && y.park(c, q.Digest()) {
 		return q, false
@@ -79,13 +85,23 @@ func (y *lobby) admit(c call) (q reference.Request, goes bool) {
 	if q.Step == nil {
 		return q, true
 	}
+	if y.short.needsNextEntry(q.Step) {
+		y.steps = reference.MaxSteps
+	}
 	if y.steps += q.Step.Size(); y.isFull() {
 		y.ready = slices.Insert(y.ready, 0, c)
 		return q, false
 	}
+	if y.guardsShortfalls() && q.Step.Txn != nil && q.Step.Txn.Patient && len(q.Step.Txn.Shards(y.m.srv.Checker.Charter())) > 1 {
+		y.short.gather(q.Step)
+	}
 	step := *q.Step // an earlier entry may have the same one
 	step.Crowded, step.Amounts, q.Step = isCrowded, y.amountsFor(q.Step), &step
 	return q, true
+}
+
+func (y *lobby) guardsShortfalls() bool {
+	return y.m.srv.Checker.Charter().Rules() < charter.FourthRules
 }
 
 func (y *lobby) amountsFor(s *reference.Step) (amounts [][]byte) {
@@ -125,12 +141,16 @@ func (y *lobby) want(w *waiter) {
 // ran takes the outcome of an entry that the leader has just appended.
 func (y *lobby) ran(p *pending) {
 	y.steps = 0
+	if y.guardsShortfalls() {
+		y.short.note(p)
+	}
+	y.short.release(p.outcome)
 	hasChanged := len(p.outcome.Finished) > 0
 	for i, from := range p.callers {
 		result := &p.outcome.Results[i]
 		switch w := y.byName[waiterName{result.Request, from}]; {
 		case w != nil && result.Status == reference.Locked:
-			w.isReady = false
+			w.isReady, w.wasTurnedBack = false, w.wasTurnedBack || w.isReady
 			y.want(w)
 		case w != nil:
 			delete(y.byName, w.name)
@@ -170,6 +190,11 @@ func (y *lobby) review() {
 		}
 		return false
 	})
+	for _, w := range y.waiters {
+		if w.wasTurnedBack { // or new adds would go with it each time, and turn it back the next
+			y.want(w)
+		}
+	}
 }
 
 // mayGo reports whether a call's keys are free of locks and of earlier calls, or else its deadline has passed.
@@ -178,7 +203,7 @@ func (y *lobby) mayGo(w *waiter, taken map[string]reference.Mode) bool {
 	if s := w.Request.Step; records == nil || s != nil && s.Txn.Deadline < y.m.leader.earliestClock() {
 		return true
 	}
-	return !slices.ContainsFunc(w.needs, func(n reference.Need) bool {
+	return !y.short.holdsBack(w.Request.Step) && !slices.ContainsFunc(w.needs, func(n reference.Need) bool {
 		if y.wanted[string(n.Key)] || !taken[string(n.Key)].Admits(n.Mode) {
 			return true
 		}

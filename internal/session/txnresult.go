@@ -130,6 +130,17 @@ func (e Effect) after(write *Action, revision uint64) Effect {
 	return e
 }
 
+// UnguardedAdd returns the add that was judged short, if a credit may have overtaken it since, as it can before rules 4. Otherwise it returns nil.
+func (r *TxnResult) UnguardedAdd() *reference.Action {
+	if r.Fault != reference.Short || r.FaultKey == nil || r.charter.Rules() >= charter.FourthRules {
+		return nil
+	}
+	if proposer := charter.Shard(r.Revision % uint64(r.charter.Shards())); proposer == r.charter.ShardOf(r.FaultKey) {
+		return nil
+	}
+	return &r.attempt.body.Actions[r.attempt.tally.Refusal().Action]
+}
+
 // Shortfall says in words why the branch is Short.
 func (r *TxnResult) Shortfall() string {
 	return fmt.Sprintf("the add to %q %s", r.FaultKey, [...]string{

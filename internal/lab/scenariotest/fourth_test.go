@@ -1,0 +1,145 @@
+package scenariotest
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// playUnderRules runs a script under rules 3, where servers must do what they can, and under rules 4.
+func playUnderRules(t *testing.T, shards int, script func(*wideScene)) {
+	t.Parallel()
+	for _, rules := range []string{"3", "4"} {
+		t.Run("rules"+rules, func(t *testing.T) {
+			playOn(t, sim.Setting{Shards: shards}, func(s *wideScene) {
+				s.passes = func(charter.ID, *reference.Step) bool { return true }
+				s.amend(charter.Change{Kind: charter.SetTerm, Name: "rules", Term: rules})
+				s.Wait(second)
+				script(s)
+			})
+		})
+	}
+}
+
+// L2004. A payment only compares a key of shard 0, which loses its ledger. The payee's shard is slow to answer.
+func TestARecoveryTearsNoPaymentBetweenOtherShards(t *testing.T) {
+	for paid := range 2 {
+		t.Run(fmt.Sprint("paid", paid), func(t *testing.T) {
+			playUnderRules(t, 16, func(s *wideScene) {
+				s.isBeyondPromise = true
+				lost := s.Charter().Home(0)
+				var spared []charter.Shard
+				for shard := range s.shards {
+					if !slices.ContainsFunc(new(s.Charter().Home(shard))[:], func(id charter.ID) bool { return slices.Contains(lost[:], id) }) {
+						spared = append(spared, shard)
+					}
+				}
+				payer, payee := s.key(spared[0], 0), s.key(spared[1], 0)
+				s.openAccounts("0", payer, payee)
+				payment := []*reference.Txn{s.signed(reference.Txn{
+					If: []reference.Comparison{{Key: []byte(s.key(0, 0))}}, Actions: []reference.Action{credit(payer, -1), credit(payee, 1)},
+				})}
+				s.passes = func(from charter.ID, _ *reference.Step) bool { return from == alice }
+				guard, debit := s.carry(0, payment, nil), s.carry(spared[0], payment, nil)
+				s.carry(spared[1], payment, debit)
+				s.carry(spared[1], payment, guard[:paid])
+
+				s.wipe(lost[:]...)
+				s.Wait(3 * second)
+				change := s.recovery("")
+				change.Base = charter.FormatBase(0, [32]byte{})
+				for _, id := range lost {
+					change.Seats = append(change.Seats, s.Charter().Called(id))
+				}
+				s.amend(change)
+				s.passes = func(_ charter.ID, step *reference.Step) bool { return step.Shard != spared[1] }
+				s.Wait(6 * second)
+				s.passes = func(charter.ID, *reference.Step) bool { return true }
+				if owes, has := s.onAccount(get(payer), 10), s.onAccount(get(payee), 10); owes != fmt.Sprint(-paid) || has != fmt.Sprint(paid) {
+					s.Errorf("the payer has %s, and the payee %s", owes, has)
+				}
+			})
+		})
+	}
+}
+
+// L2008. After a day's outage, one member's clock is where it stopped.
+func TestARepeatAppliesOnceThoughAMembersClockWasADayBehind(t *testing.T) {
+	playUnderRules(t, 1, func(s *wideScene) {
+		s.isBeyondPromise = true // the oracle judges by the true time
+		s.openAccounts("0", "payee")
+		s.Kill(servers...)
+		for _, id := range append(ids{alice, bob}, servers...) {
+			s.SetClock(id, 25*time.Hour)
+		}
+		s.SetClock(c, 0)
+		s.Start(a, b, c)
+		s.forget(alice)
+		s.Wait(5 * second)
+		payment := session.Txn{Then: []session.Action{{Kind: reference.Add, Key: []byte("payee"), By: 1}}, IdempotencyKey: "once"}
+		s.begin(payment)
+		s.Wait(6 * second)
+		s.Start(servers...)
+		s.await("the slow member is replaced", 20*second, func() bool { return !s.isSeated(c) })
+		s.Wait(3 * second)
+		s.forget(alice)
+		s.mustCommit(payment)
+		if has := s.onAccount(get("payee"), 5); has != "1" {
+			s.Errorf("one payment and its repeat have left %s", has)
+		}
+	})
+}
+
+// W2005.
+func TestNoCreditOvertakesAnUndecidedShortfall(t *testing.T) {
+	playUnderRules(t, 2, func(s *wideScene) {
+		s.openAccounts("0", debtor, creditor)
+		short := s.signed(reference.Txn{Actions: []reference.Action{{Op: reference.Add, Key: []byte(debtor), By: -1}, credit(creditor, 1)}})
+		s.carry(0, []*reference.Txn{short}, nil)
+		funding := []*reference.Txn{s.signed(reference.Txn{Actions: []reference.Action{credit(debtor, 1)}})}
+		s.carry(0, funding, nil)
+		if has := s.onAccount(get(debtor), 3); has != "0" {
+			s.Error("a credit was made while the payment that it makes good was undecided")
+		}
+	})
+}
+
+// W2005. The account's shard is prepared first, so another proposes the revision.
+func TestAShortfallThatNothingHasGuardedIsMarkedForACheck(t *testing.T) {
+	playUnderRules(t, 2, func(s *wideScene) {
+		s.openAccounts("0", debtor, creditor)
+		s.passes = func(_ charter.ID, step *reference.Step) bool {
+			return step.Shard == 0 || s.HasLocks(0) || !step.Prepare
+		}
+		r, err := s.beginTxn(paymentOfOne)()
+		if err != nil || r.Branch != session.Short || (r.UnguardedAdd() != nil) != (s.Charter().Rules() < charter.FourthRules) {
+			s.Errorf("the payment ends with %+v and %v", r, err)
+		}
+	})
+}
+
+// W2005.
+func TestShortPaymentsDoNotStarveTheCreditThatTheyLack(t *testing.T) {
+	playUnderRules(t, 2, func(s *wideScene) {
+		s.openAccounts("0", debtor, creditor)
+		var pay func(*session.Session)
+		pay = func(c *session.Session) {
+			c.StartTxn(paymentOfOne, 5*second, func(*session.TxnResult, error) { pay(c) })
+		}
+		for range 32 {
+			s.Do(bob, pay)
+			s.Wait(moment / 10)
+		}
+		began := s.Wall()
+		s.mustCommit(session.Txn{Then: []session.Action{{Kind: reference.Add, Key: []byte(debtor), By: 1}}})
+		if took := s.Wall().Sub(began); took > second/2 {
+			s.Errorf("the credit took %v", took)
+		}
+	})
+}

@@ -1,0 +1,18 @@
+# L2008: with one slow clock, prompt repeats paid twice
+
+> **Current.** Fixed.
+
+**Found by** an independent, model-run test of size and the passing of time.
+
+**How it showed.** After 25 hours' outage one member returned with its clock where it had stopped. Once it was replaced, repeats that were ten seconds old applied again.
+
+**Cause.** A shard's clock is the earliest of three. Memos were stamped by it, and lapsed when it leapt.
+
+**Fix.** Under rules 4 a step of over a minute ages no memo, and memos last ten minutes longer, for lesser steps. That holds even if all three clocks were slow.
+Under earlier rules members refuse calls with an idempotency key while one's clock is over two seconds behind both others'.
+
+**Cost.** Memos outlast an outage by its length. Under earlier rules such calls wait until the slow member is replaced or set right.
+
+**Limit.** Under earlier rules two slow clocks of three still do it, since they look like one that is fast.
+
+**Tests.** `TestAMemoOutlastsALeapOfTheClock` and `TestARepeatAppliesOnceThoughAMembersClockWasADayBehind`.

@@ -1,0 +1,133 @@
+package reference_test
+
+import (
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/evidence/evidencetest"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/reference/referencetest"
+)
+
+// sinceFourth returns what the bank's rules must give.
+func (b bank) sinceFourth(mended, before string) string {
+	if b.Charter.Rules() >= charter.FourthRules {
+		return mended
+	}
+	return before
+}
+
+func newestBank(t *testing.T) bank {
+	b := newBank(t)
+	b.Amend(chartertest.Amended(founded, setRules(reference.NewestRules)))
+	return b
+}
+
+// guardedPayment has all three shards prepare a payment that only compares a key of the third, and returns their votes.
+func (b bank) guardedPayment() (t *reference.Txn, votes []reference.Receipt) {
+	t = b.Sign("c1", reference.Txn{If: isAbsent(elsewhere), Actions: b.payment(10, 0).Actions})
+	for s := range charter.Shard(shards) {
+		votes = append(votes, b.Prepare(t, s).Receipt())
+	}
+	return t, votes
+}
+
+// recoverEmpty has a shard lose its ledger, and begin a new era.
+func (b bank) recoverEmpty(s charter.Shard) {
+	b.Now += 5 * second
+	b.Shards[s] = evidencetest.NewUnion(founded).Shards[s]
+	b.Amend(chartertest.Amended(b.Charter, recovery(s, b.Now)))
+	b.Shards[s].Era = b.Charter.Version()
+}
+
+// L2004.
+func TestARecoveredShardDoesNotAbortWhatAnotherHasCommitted(t *testing.T) {
+	underRules(t, func(b bank, _ bool) {
+		payment, votes := b.guardedPayment()
+		outcome := b.Ask(payment, 1, votes...)
+		b.recoverEmpty(2)
+		lost := b.Ask(payment, 2)
+		b.expect(lost, "forgotten")
+		b.expect(b.Ask(payment, 0, lost.Receipt(), votes[1]), b.sinceFourth("prepared late", "aborted late"))
+		b.Wait(time.Minute)
+		b.Ask(payment, 0, outcome.Receipt())
+		b.expectData(payee, "110")
+		b.expectData(payer, b.sinceFourth("90", "100"))
+	})
+}
+
+// L2004. The payer's shard aborts on the word of the payee's, which must then stand by it.
+func TestAShardInDoubtDoesNotCommitByWhatWasLost(t *testing.T) {
+	b := newestBank(t)
+	payment, votes := b.guardedPayment()
+	lostOutcome := b.Ask(payment, 2, votes...).Receipt()
+	b.recoverEmpty(2)
+	lost := b.Ask(payment, 2).Receipt()
+	outcome := b.Ask(payment, 0, lost, b.Ask(payment, 1, lost).Receipt())
+	b.expect(outcome, "aborted late")
+	b.expect(b.Ask(payment, 1, append(votes, lostOutcome)...), "prepared late")
+	b.expect(b.Ask(payment, 1, outcome.Receipt()), "aborted late")
+	b.expectData(payee, "100")
+}
+
+// L2008.
+func TestAMemoOutlastsALeapOfTheClock(t *testing.T) {
+	underRules(t, func(b bank, _ bool) {
+		body := reference.Txn{Actions: b.payment(10, 0).Actions, Idempotency: reference.NewIdempotency("once")}
+		b.Commit(b.Sign("c1", body))
+		b.Wait(25 * time.Hour)
+		b.Wait(time.Minute)
+		b.expect(b.Commit(b.Sign("c1", body)), b.sinceFourth("aborted repeated", "committed"))
+	})
+}
+
+func TestALeapIsRememberedAcrossACheckpoint(t *testing.T) {
+	r, c := newRig(founded), referencetest.NewClient(founded, "c1", 0)
+	r.amend(setRules(charter.FourthRules))
+	r.call(c.Put(keyOf("a"), "1", referencetest.Idempotent("once")))
+	r.now += 25 * hour
+	r.Machine = r.open(r.state, r.run().Checkpoint)
+	if p := r.call(c.Put(keyOf("a"), "1", referencetest.Idempotent("once"))); !p.Repeated {
+		t.Errorf("the repeat gives %+v", p)
+	}
+}
+
+// W2005.
+func TestNoCreditMakesAnUndecidedShortfallFalse(t *testing.T) {
+	underRules(t, func(b bank, _ bool) {
+		short := b.payment(150, 0)
+		b.expect(b.Prepare(short, 0), "prepared short")
+		b.expect(b.Commit(b.payment(-49, reference.NoFloor)), "committed")
+		b.Wait(time.Minute) // which takes a checkpoint
+		b.expect(b.Commit(b.payment(-1, reference.NoFloor)), b.sinceFourth("aborted conflict", "committed"))
+		b.expect(b.Commit(b.payment(1, 0)), "committed")
+		b.Commit(short)
+		b.expect(b.Commit(b.payment(-50, reference.NoFloor)), "committed")
+	})
+}
+
+// W2011.
+func TestARepeatGetsItsOutcomeAfterItsRightsAreGone(t *testing.T) {
+	underRules(t, func(b bank, _ bool) {
+		pay := func(client, key, body string) *reference.Txn {
+			return b.Sign(client, reference.Txn{Actions: []reference.Action{credit(payer, 1)}, Idempotency: reference.NewIdempotency(key, []byte(body))})
+		}
+		c := referencetest.NewClient(founded, "c1", 0)
+		put := func(data string) evidencetest.Voted {
+			return b.Step(c.Put(elsewhere, data, referencetest.Idempotent("once")))
+		}
+		b.Commit(pay("c1", "once", "one"))
+		put("one")
+		b.Amend(chartertest.Amended(b.Charter, charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Read: []string{charter.Everyone}}}}))
+
+		b.expect(b.Commit(pay("c1", "once", "one")), b.sinceFourth("aborted repeated", "aborted denied"))
+		b.expect(put("one"), b.sinceFourth("ok", "denied"))
+		b.expect(put("two"), "denied")
+		for _, other := range []*reference.Txn{pay("c1", "once", "two"), pay("c1", "another", "one"), pay("c2", "once", "one")} {
+			b.expect(b.Commit(other), "aborted denied")
+		}
+		b.expectData(payer, "101")
+	})
+}
