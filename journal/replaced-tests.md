@@ -1238,3 +1238,10 @@ The cut ends only if its server sits beside a lost member a second after the sto
 
 `TestAnyOneDiskGivesASuccessorEveryWriteAfterAPowerCut` and `TestASuccessorThatMayLackAnEpochIsNotCalledWhole` demanded that one member's disk ends the warning of `charter succeed`. That is [L2025](bug-l2025-one-stale-disk.md): such a disk looks the same if the shard went on without it.
 The first still demands every write of any one disk, and now demands no warning of any two. The second demands the warning until two members of the newest epoch have shown their disks, and none after that.
+
+## Memos under rules 4
+
+Both tests demand what they did under rules 1 to 3.
+
+- `TestIdempotencyKeysLastTheirTimeAndThenLeaveNothing` leapt a day, which under rules 4 [ages no memo](bug-l2008-slow-clock-after-an-outage.md). There it now goes in steps of 30 s, to ten minutes more.
+- `TestARepeatIsNotDeniedForTheKeyThatItHasCreated` demanded a denial for a repeat by a client with no right. That is [W2011](bug-w2011-rights-before-the-memo.md). Under rules 4 it demands the first outcome, and still a denial for another idempotency key.
