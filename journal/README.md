@@ -288,6 +288,9 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-a2224-nginx-drops-guards.md](bug-a2224-nginx-drops-guards.md): nginx hid an empty idempotency key, and refuses some keys.
 - [bug-c2204-strangers-use-up-files.md](bug-c2204-strangers-use-up-files.md): idle strangers crashed a councillor that had 1,024 files.
 - [bug-w2029-missing-on-a-busy-key.md](bug-w2029-missing-on-a-busy-key.md): `missing` listed sound writes of a busy key.
+- [bug-w2253-import-series-after-a-recover.md](bug-w2253-import-series-after-a-recover.md): a series of imports went on over changes that a restore had undone.
+- [bug-h2227-strangers-close-certified-connections.md](bug-h2227-strangers-close-certified-connections.md): a burst of strangers closed a certified caller's connections.
+- [bug-h2226-small-leads-of-clients.md](bug-h2226-small-leads-of-clients.md): four small breaches at a gateway.
 - [bug-w1543-account-that-no-listing-shows.md](bug-w1543-account-that-no-listing-shows.md): a key with the bytes that imports reserve could be put, and no listing or watch showed it.
 - [bug-a1700-a1702-any-state.md](bug-a1700-a1702-any-state.md): a property test over false states, and three more ways in which one convicted the server that filled from it.
 - [bug-c1703-c1704-false-state-stops-the-server.md](bug-c1703-c1704-false-state-stops-the-server.md): a malformed state root in one shard stopped the whole server that filled from it.

@@ -210,6 +210,7 @@ func (r *rpc) attach(receipt string) {
 // get serves a Range. For the newest value of one key, limits and orders cannot change the answer. A
 // serializable read is served as a linearizable one.
 func (r *rpc) get(q *pb.RangeRequest) error {
+	r.OnlyReads = true
 	if len(q.RangeEnd) > 0 || q.Revision > 0 || hasFilter(q) {
 		return r.list(q)
 	} else if fromNode(r.Call) && !r.wantsReceipt {

@@ -120,6 +120,7 @@ func (r *rpc) transact(q *pb.TxnRequest, reply func(*pb.TxnResponse) proto.Messa
 	if err != nil {
 		return err
 	}
+	r.OnlyReads = !txn.Writes()
 	if len(txn.If)+len(txn.Then)+len(txn.Else) == 0 {
 		r.End(reply(r.response(q, true, 0, nil)), nil)
 		return nil

@@ -6,23 +6,24 @@ import (
 	"fmt"
 	"math"
 	"net/url"
-	"strconv"
 	"strings"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/wire"
 )
 
 // A bookmark is a record that names the last export that was imported, of one union and prefix. It keeps a series in order:
-// it never goes back to an older state of the keys, and every replacement, its own too, depends on its text.
+// only a restore lets it go back to an older state of the keys, and every replacement, its own too, depends on its text.
 //
-//	text = ["the unfinished "] ID [" up to revision " the newest write of the series]
+//	text = ["the unfinished "] ID [" up to revision " the newest write of the series] [" after restore " how many the union had had]
 type bookmark struct{ key, text string }
 
 const (
 	bookmarkInfix = export.Reserved + "bookmark "
 	underWay      = "the unfinished "
+	afterRestore  = " after restore "
 	upTo          = " up to revision "
 
 	// unknownRevision is the newest write of a series that does not tell it, so that no export passes for a later one.
@@ -31,27 +32,51 @@ const (
 
 func isBookmark(key []byte) bool { return bytes.Contains(key, []byte(bookmarkInfix)) }
 
-func bookmarkText(id string, newest uint64) string {
-	if newest == 0 || newest == unknownRevision {
-		return id
+func (g *Gateway) bookmarkText(id string, newest uint64) string {
+	if newest != 0 && newest != unknownRevision {
+		id += fmt.Sprint(upTo, newest)
 	}
-	return fmt.Sprint(id, upTo, newest)
+	if n := restores(g.charter()); n > 0 {
+		id += fmt.Sprint(afterRestore, n)
+	}
+	return id
+}
+
+// restores counts the recoveries that may have undone writes, in a union and those that it succeeds.
+func restores(c *charter.Charter) (n uint64) {
+	for ; c != nil; c = c.Predecessor() {
+		for era := range c.Version() + 1 {
+			for shard := range charter.Shard(c.Shards()) {
+				if r := c.Recovery(shard, era); r != nil && r.Survivor == 0 {
+					n++
+				}
+			}
+		}
+	}
+	return n
+}
+
+// predatesARestore reports whether some of what the bookmark calls imported may be gone.
+func (b *bookmark) predatesARestore(c *charter.Charter) bool {
+	return b.text != "" && b.number(afterRestore, 0) < restores(c)
 }
 
 func (b *bookmark) isFinished() bool { return !strings.HasPrefix(b.text, underWay) }
 
 func (b *bookmark) id() string {
-	id, _, _ := strings.Cut(strings.TrimPrefix(b.text, underWay), upTo)
+	id, _, _ := strings.Cut(strings.TrimPrefix(b.text, underWay), " ")
 	return id
 }
 
-func (b *bookmark) newest() uint64 {
-	_, digits, _ := strings.Cut(b.text, upTo)
-	revision, err := strconv.ParseUint(digits, 10, 64)
-	if err != nil {
-		return unknownRevision
+func (b *bookmark) newest() uint64 { return b.number(upTo, unknownRevision) }
+
+// number returns the one that follows some words of the text.
+func (b *bookmark) number(words string, otherwise uint64) (n uint64) {
+	_, rest, _ := strings.Cut(b.text, words)
+	if _, err := fmt.Sscan(rest, &n); err != nil {
+		return otherwise
 	}
-	return revision
+	return n
 }
 
 // bookmark returns that of an export's series. Its text is empty if there is none.

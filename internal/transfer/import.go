@@ -112,8 +112,8 @@ func (s *spool) create(ctx context.Context, origin *export.Origin, done *Importe
 		s.newest = 1 // an empty export comes before every write
 	}
 	// A conflict may mean that the union has the records of another export. It then goes on from that one.
-	if at.text == "" || done.Kept == 0 && at.isFinished() && at.newest() <= s.newest {
-		err = s.move(ctx, at, bookmarkText(origin.ID, s.newest))
+	if at.text == "" || at.predatesARestore(s.charter()) || done.Kept == 0 && at.isFinished() && at.newest() <= s.newest {
+		err = s.move(ctx, at, s.bookmarkText(origin.ID, s.newest))
 	}
 	return err
 }
@@ -122,7 +122,7 @@ func (s *spool) create(ctx context.Context, origin *export.Origin, done *Importe
 func (s *spool) replace(ctx context.Context, origin *export.Origin, at *bookmark, done *Imported) error {
 	if at.id() != origin.ID {
 		// Any change is newer than all that came before.
-		if err := s.move(ctx, at, underWay+bookmarkText(origin.ID, cmp.Or(s.newest, at.newest()))); err != nil {
+		if err := s.move(ctx, at, underWay+s.bookmarkText(origin.ID, cmp.Or(s.newest, at.newest()))); err != nil {
 			return err
 		}
 	}
@@ -151,6 +151,8 @@ func (s *spool) mayReplace(origin *export.Origin, at *bookmark) error {
 		}
 	}
 	switch {
+	case at.predatesARestore(c):
+		return errors.New("a shard has been restored since the last import, and may have lost some of it: import the series again, from its full export on")
 	case at.id() == origin.ID, at.id() == origin.Since && at.isFinished():
 		return nil
 	case at.text == "":

@@ -3,12 +3,15 @@ package transfer_test
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"slices"
 	"strings"
 	"testing"
 
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/gateway"
@@ -111,4 +114,35 @@ func TestNoNameHidesAnAccount(t *testing.T) {
 			t.Errorf("the listing has %q", got)
 		}
 	}
+}
+
+// restored is a union whose gateway shows a charter with one more amendment, which restores a shard.
+type restored struct{ *union }
+
+func (u restored) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path != "/v1/charter" {
+		return u.union.RoundTrip(r)
+	}
+	twin, _ := chartertest.New(4, 4, 2, 1, func(d *charter.Draft) { d.Access = u.Charter.Access() }) // whose councillors' keys the test has
+	restore := charter.Change{Kind: charter.Recover, Epoch: 1, Term: "2027-01-05T12:00:00Z", Seats: []string{"s1", "s2", "s3"}, Base: "empty"}
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(chartertest.Amended(twin, restore).File()))}, nil
+}
+
+// W2253
+func TestARestoreMakesASeriesBeginAgain(t *testing.T) {
+	t.Parallel()
+	from, to := start(t, 1), start(t, 1, only("c1", ""))
+	paths := from.series("", records{"k": "0"}, records{"k": "1"}, records{"k": "2"})
+	must(to.load(paths[0]))
+	must(to.load(paths[1]))
+	g := to.gateway()
+	g.Transport = restored{to}
+	must(0, g.Connect(t.Context()))
+	for step, i := range []int{2, 0, 1, 2} {
+		_, err := g.Import(t.Context(), bytes.NewReader(must(os.ReadFile(paths[i]))), nil)
+		if isRefused := err != nil && strings.Contains(err.Error(), "restored"); step == 0 && !isRefused || step > 0 && err != nil {
+			t.Errorf("step %d, with export %d: %v", step, i, err)
+		}
+	}
+	to.has("k", "2")
 }

@@ -28,6 +28,10 @@ func (d *Doors) admit(ctx context.Context, l net.Listener, serve func(net.Conn))
 			continue
 		}
 		account := d.cfg.Pool.Admit(socket)
+		if d.cfg.TLS != nil { // until it has shown a certificate, it counts with all others that come from its host
+			host, _, _ := net.SplitHostPort(account.RemoteAddr().String())
+			account.Identify(host)
+		}
 		conns.Go(func() {
 			if conn, err := d.secure(ctx, account); err == nil {
 				serve(conn)
@@ -38,13 +42,11 @@ func (d *Doors) admit(ctx context.Context, l net.Listener, serve func(net.Conn))
 	}
 }
 
-// secure learns who a caller is. Until it has shown a certificate, it counts with all others that come from its host.
+// secure learns who a caller is.
 func (d *Doors) secure(ctx context.Context, account *share.Conn) (net.Conn, error) {
 	if d.cfg.TLS == nil {
 		return account, nil
 	}
-	host, _, _ := net.SplitHostPort(account.RemoteAddr().String())
-	account.Identify(host)
 	ctx, cancel := context.WithTimeout(ctx, GreetTimeout)
 	defer cancel()
 	conn := tls.Server(account, d.cfg.TLS)

@@ -21,6 +21,8 @@ type Call struct {
 	Deadline time.Time
 	// Authority is the address by which the caller knows the server, and Agent its gRPC library.
 	Authority, Agent string
+	// OnlyReads is set by a handler whose call has no effect, and so may still be refused if its reply finds no room.
+	OnlyReads bool
 
 	conn     *conn
 	id       uint32
@@ -142,6 +144,9 @@ func (c *Call) End(reply proto.Message, err error) {
 	if size > frameSize { // MaxCalls bounds the small ones
 		if e.small = nil; !c.keepLarge(reply, size) {
 			e.err = c.carriedOut("too many replies are unread to keep this one: make fewer calls at once")
+			if c.OnlyReads {
+				e.err = errCrowded
+			}
 		}
 	}
 	if c.stream != nil { // whose reader may still be reserving

@@ -235,3 +235,22 @@ func TestAHandlersPanicFailsOnlyItsCall(t *testing.T) {
 		must(invoke(t.Context(), c, "Echo", nil))
 	}
 }
+
+// H2226
+func TestAReadWhoseReplyHasNoRoomIsRefused(t *testing.T) {
+	f := start(t)
+	c := f.dial(t)
+	for onlyReads, want := range map[bool]codes.Code{true: codes.Unavailable, false: codes.Unknown} {
+		go func() {
+			call := <-f.held
+			call.OnlyReads = onlyReads
+			for hasRoom := true; hasRoom; {
+				hasRoom = call.Reserve(1 << 20)
+			}
+			call.End(wrapperspb.Bytes(random(1<<20)), nil)
+		}()
+		if _, err := invoke(t.Context(), c, "Hold", nil); status.Code(err) != want {
+			t.Errorf("got %v, not %v", err, want)
+		}
+	}
+}
