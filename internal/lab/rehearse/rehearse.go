@@ -57,7 +57,9 @@ type step struct {
 
 // play starts a union and its load, takes the steps, and checks the record against every promise.
 func (r *rehearsal) play(ctx context.Context, cfg lab.Config, steps []step) (err error) {
-	cfg.Dir, cfg.Terms, cfg.Procs = r.Dir, terms, 2
+	founding := terms
+	founding.Rules = cfg.Rules
+	cfg.Dir, cfg.Terms, cfg.Procs = r.Dir, founding, 2
 	r.say("Starting %d servers of %d firms, and %d calls a second through their clients and gateways.", terms.Servers, terms.Firms, rate)
 	if r.Union, err = lab.Up(ctx, cfg); err != nil {
 		return err

@@ -15,7 +15,7 @@ import (
 )
 
 // previousCommit has the last programs that lack the newest rules.
-const previousCommit = "cc6e866f"
+const previousCommit = "13fd760d"
 
 // The rogue firm has two servers. One lies under the old rules, and one under the new.
 const rogueFirm, earlyLiar, lateLiar = "f5", "s5", "s10"
@@ -39,7 +39,11 @@ func Upgrade(ctx context.Context, o Options) error {
 		return err
 	}
 	u := &upgrade{rehearsal: rehearsal{Options: o}, old: filepath.Join(dir, "ledgerwatch"), oldVerifier: filepath.Join(dir, "ledgerwatch-verify")}
-	return u.play(ctx, lab.Config{Program: u.old, Rogues: []string{earlyLiar, lateLiar}}, []step{
+	cfg := lab.Config{Program: u.old, Rogues: []string{earlyLiar, lateLiar}}
+	if o.Previous == "" { // any other programs may know only the first
+		cfg.Rules = reference.NewestRules - 1
+	}
+	return u.play(ctx, cfg, []step{
 		{"Firms f1 and f2 upgrade, one server at a time.", func(ctx context.Context) error { return u.install(ctx, u.program, "f1", "f2") }},
 		{"Firm f2 thinks again, and goes back to the previous program.", func(ctx context.Context) error { return u.install(ctx, u.old, "f2") }},
 		{"A server lies while both programs are in use.", u.lieEarly},
