@@ -387,7 +387,7 @@ Page = collections.namedtuple("Page", "leader key link")
 GET, PUT, DELETE, HEADS = 1, 2, 3, 4
 OPS = [None, "get", "put", "delete", "read of heads", "read of the clock"]
 STATUSES = [None, "ok", "conflict", "denied", "idempotency key reused"] + 6 * ["undecided"]
-ADD, PREPARED, COMMITTED, ABORTED, LATE, REPEATED = 7, 1, 2, 3, 2, 6
+ADD, PREPARED, COMMITTED, ABORTED, LATE, REPEATED, OVERWRITE = 7, 1, 2, 3, 2, 6, 5
 Vote = collections.namedtuple("Vote", "txn state cause revision otherwise refusals found")
 
 
@@ -446,7 +446,7 @@ def read_result(r):
     elif form == 4:
         words = f", settled through revision {r.num(2**61)}"
     elif form == 5:
-        link = Vote(r.fixed(32), r.num(5), r.num(7), r.num(2**61), r.flag(), [(r.num(5), r.num(512)) for _ in range(2)], r.flag() and r.fixed(32))
+        link = Vote(r.fixed(32), r.num(5), r.num(7), r.num(2**61), r.flag(), [(r.num(6), r.num(512)) for _ in range(2)], r.flag() and r.fixed(32))
     need(status and r.ended() and (form == 0 or any(r.since(start))), "a result is malformed")
     return request, status, link, STATUSES[status] + words, bound
 
@@ -578,6 +578,8 @@ def transaction(charter, r, _):
     otherwise, revision = any(v.otherwise for v in votes), max(v.revision for v in votes)
     if votes[0].state == ABORTED:
         words = "had no effect" + (f", as it repeats that of revision {revision}" if votes[0].cause == REPEATED else "")
+    elif min((v.refusals[otherwise][::-1] for v in votes if v.refusals[otherwise][0]), default=(0, 0))[1] == OVERWRITE:
+        words = "had no effect"
     elif any(v.refusals[otherwise][0] for v in votes):
         words = f"had no effect, as an add was refused at revision {revision}"
     else:

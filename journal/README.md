@@ -203,6 +203,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-w2209-one-memo.md](bug-w2209-one-memo.md): under rules 4, a transaction that compares values has one memo.
 - [bug-w2248-fetch-stops-short.md](bug-w2248-fetch-stops-short.md): a server with more amendments counted as agreeing.
 - [bug-w2206-refusals-use-up-the-key.md](bug-w2206-refusals-use-up-the-key.md): partly open: a step before the refusal leaves a memo.
+- [bug-w2220-denied-for-the-other-branch.md](bug-w2220-denied-for-the-other-branch.md): a repeat was denied for a put in the branch that it did not take.
 - [bug-w2205-two-conditions-one-repeat.md](bug-w2205-two-conditions-one-repeat.md): the hash of a request lacked the kind of its condition.
 - [bug-w2011-rights-before-the-memo.md](bug-w2011-rights-before-the-memo.md): shards judged rights before they looked for a memo.
 - [bug-w2005-false-short.md](bug-w2005-false-short.md): nothing kept a credit from overtaking an add that was judged short.
@@ -240,6 +241,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-a2350-damaged-record-of-votes.md](bug-a2350-damaged-record-of-votes.md): open: damage is taken for a torn tail.
 - [bug-a2066-councillor-without-its-log.md](bug-a2066-councillor-without-its-log.md): a councillor refuses to start without the record of its votes.
 - [bug-a2028-rival-successions.md](bug-a2028-rival-successions.md): `charter sign` signed rival successions with no word.
+- [bug-a2221-balance-read-by-overflow.md](bug-a2221-balance-read-by-overflow.md): adds that piled up to overflow showed a hidden balance.
 - [bug-a1227-answer-that-is-a-retreat.md](bug-a1227-answer-that-is-a-retreat.md): one firm could make an honest follower answer a whole window behind itself.
 - [bug-a1225-claim-on-a-false-root.md](bug-a1225-claim-on-a-false-root.md): a server that had filled from a false state root could be convicted by its claim.
 - [bug-a1223-end-of-a-claim-names-a-hidden-key.md](bug-a1223-end-of-a-claim-names-a-hidden-key.md): any client could read the names of all keys that changed.

@@ -181,6 +181,7 @@ func (m *Machine) act(t *turn, k *stake, action int) (isDone bool) {
 	v := newPart(t.Txn, action, t.shards, t.ops(m.terms), t.Revision)
 	switch op := v.Part.Action.Op; {
 	case op == Add:
+		m.countBlindAdd(t, k, &v.Part.Action)
 		return m.add(t.outcome, k, t.proposal, &v)
 	case op == Put || k.state.Exists():
 		m.leavePart(t.outcome, k, &v).Proposal = t.proposal

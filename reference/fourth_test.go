@@ -131,3 +131,39 @@ func TestARepeatGetsItsOutcomeAfterItsRightsAreGone(t *testing.T) {
 		b.expectData(payer, "101")
 	})
 }
+
+// W2220 and W2200.
+func TestAPutIsDeniedOnlyInTheBranchThatIsTaken(t *testing.T) {
+	underRules(t, func(b bank, _ bool) {
+		pay := func(record string) *reference.Txn {
+			actions := append(b.payment(10, 0).Actions, b.Put(on(2, record), "paid"), b.Put(on(0, "settled/advice"), record))
+			return b.Sign("c2", reference.Txn{If: isAbsent(on(2, record)), Actions: actions})
+		}
+		b.expect(b.Commit(pay("settled/17")), "committed")
+		b.expect(b.Commit(pay("settled/17")), b.sinceFourth("committed", "aborted denied"))
+		b.expect(b.Commit(pay("settled/18")), "aborted denied")
+		b.expectData(payer, "90")
+		b.expectData(on(0, "settled/advice"), "settled/17")
+		b.expectData(on(2, "settled/18"), "absent")
+	})
+}
+
+// A2221 and A2203. The client may not read these accounts.
+func TestWhatABlindClientMayAddDoesNotDependOnTheBalance(t *testing.T) {
+	b := newestBank(t)
+	accepted := func(account, balance string) (count int) {
+		b.Commit(b.txn(b.Put(account, balance)))
+		for {
+			v := b.Prepare(b.Sign("c2", reference.Txn{Actions: []reference.Action{credit(account, 1<<50)}}), 0)
+			if v.Vote.State != reference.Committed || v.Vote.Refusal().Fault != reference.NoFault {
+				b.expect(v, "aborted denied")
+				return count
+			}
+			count++
+		}
+	}
+	if poor, rich := accepted(on(0, "drop/poor"), "0"), accepted(on(0, "drop/rich"), "2000000000000000000"); poor != 1024 || rich != poor {
+		t.Errorf("one account took %d credits, and the other %d", poor, rich)
+	}
+	b.expect(b.Commit(b.txn(credit(on(0, "drop/poor"), 1<<50))), "committed")
+}

@@ -50,7 +50,7 @@ func (m *Machine) objection(t *turn, isFree bool) Verdict {
 	switch memo, keeps := m.memoKey(t); {
 	case keeps && m.recallsBeforeRights(t.Txn.Client) && m.hasMemoOf(memo, &t.Txn.Idempotency):
 		return earlier
-	case !t.Txn.IsAllowed(m.terms, t.Txn.Client), m.overwrites(t) && (earlier.Cause == CauseNone || m.terms.Rules() < rulesTrueSteps):
+	case !t.Txn.IsAllowed(m.terms, t.Txn.Client), m.exceedsBlindSum(t), m.overwrites(t) && (earlier.Cause == CauseNone || m.terms.Rules() < rulesTrueSteps):
 		return Verdict{Cause: CauseDenied}
 	case earlier.Cause != CauseNone:
 		return earlier
@@ -107,6 +107,9 @@ func (m *Machine) reserve(t *turn, proposal uint64) (holds []reservation, isSure
 	for i := range t.stakes {
 		k, h := &t.stakes[i], hold{proposal: proposal, at: proposal, floor: NoFloor, ceiling: noCeiling}
 		for number, a := range t.actions(k) {
+			if m.isOverwrite(t, k, a) {
+				t.Refusals[branch(a.Else)].merge(Refusal{Overwrite, number})
+			}
 			if a.Op != Add {
 				continue
 			}
@@ -147,10 +150,6 @@ func (t *turn) findings() (list Findings) {
 	return list
 }
 
-// maxBlindAdd bounds an add by a client that may not read the key. Even [MaxHolders] of them stay far from overflow,
-// whose refusal would otherwise let that client find out the amount.
-const maxBlindAdd = 1 << 50
-
 // IsAllowed reports whether a client has the rights for all of the transaction. One that may not read a key learns no more of it than
 // by a conditional write: whether it exists, and whether it is at some revision. A floor would tell it the amount.
 func (t *Txn) IsAllowed(terms *charter.Charter, client charter.ID) bool {
@@ -172,16 +171,25 @@ func (t *Txn) IsAllowed(terms *charter.Charter, client charter.ID) bool {
 	return true
 }
 
-// overwrites reports whether a transaction may put a key that has been written, and that its client may only create.
+// overwrites reports whether the shard denies a transaction by itself, for a put that may replace a key.
+// From the fourth rules on it does so only if it knows the branch. Otherwise that put is a refusal, of its branch alone.
 func (m *Machine) overwrites(t *turn) bool {
+	if m.terms.Rules() >= charter.FourthRules && !t.Else && t.comparesElsewhere() {
+		return false
+	}
 	for i := range t.stakes {
 		for _, a := range t.actions(&t.stakes[i]) {
-			if a.Op == Put && t.stakes[i].state.Revision != 0 && !m.terms.May(t.Txn.Client, charter.Write, a.Key) {
+			if m.isOverwrite(t, &t.stakes[i], a) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// isOverwrite reports whether an action puts a key that has been written, and that its client may only create.
+func (m *Machine) isOverwrite(t *turn, k *stake, a *Action) bool {
+	return a.Op == Put && k.state.Revision != 0 && !m.terms.May(t.Txn.Client, charter.Write, a.Key)
 }
 
 // right returns the least that an action needs.

@@ -23,6 +23,7 @@ const (
 	kindWaiting
 	kindKept
 	kindReport
+	kindBlindSum
 )
 
 // mark returns a hash as a key of this kind.

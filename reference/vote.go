@@ -41,7 +41,7 @@ func (c Cause) String() string {
 	return [...]string{"none", "conflict", "late", "denied", "too large", "idempotency key reused", "repeated"}[c]
 }
 
-// A Fault is what keeps an add from taking effect.
+// A Fault is what keeps an action from taking effect.
 type Fault byte
 
 // The faults.
@@ -51,10 +51,11 @@ const (
 	Missing          // the key is absent
 	NotANumber       // the data is not a decimal int64 in its shortest form
 	Overflow         // the sum might not fit an int64
+	Overwrite        // a put would replace a key that its client may only create. If its branch is taken, the transaction is denied
 )
 
 func (f Fault) String() string {
-	return [...]string{"none", "short", "missing", "not a number", "overflow"}[f]
+	return [...]string{"none", "short", "missing", "not a number", "overflow", "overwrite"}[f]
 }
 
 // A Refusal names the first action of a branch that has a fault. The zero Refusal is none.
@@ -106,7 +107,7 @@ func (v *Verdict) read(r *wire.Reader) {
 	v.State, v.Cause = State(r.UintBelow(uint64(Forgotten)+1)), Cause(r.UintBelow(uint64(CauseRepeated)+1))
 	v.Revision, v.Else = r.UintBelow(EndOfTime), r.Bool()
 	for i := range v.Refusals {
-		v.Refusals[i] = Refusal{Fault(r.UintBelow(uint64(Overflow) + 1)), int(r.UintBelow(maxActions))}
+		v.Refusals[i] = Refusal{Fault(r.UintBelow(uint64(Overwrite) + 1)), int(r.UintBelow(maxActions))}
 	}
 }
 
@@ -161,6 +162,9 @@ func (y *Tally) Count(t *Txn, shards []charter.Shard, from charter.Shard, v *Vot
 		if !y.mark(i, len(shards)) {
 			y.State = Prepared
 		}
+	}
+	if y.State == Committed && y.Refusal().Fault == Overwrite {
+		y.Verdict = Verdict{State: Aborted, Cause: CauseDenied}
 	}
 }
 

@@ -32,7 +32,19 @@ func (s *Session) denialOf(q *reference.Request) error {
 }
 
 func (s *Session) denialOfTxn(t *reference.Txn) error {
+	if s.mayBeDeniedForOtherBranch(t) {
+		return errDeniedUnseen
+	}
 	return s.denial(t, reference.RecallsBeforeCreating(s.charter().Rules()))
+}
+
+// mayBeDeniedForOtherBranch reports whether a shard may have denied a put with no way to know that its branch is not taken, as it does before rules 4.
+func (s *Session) mayBeDeniedForOtherBranch(t *reference.Txn) bool {
+	c, self := s.charter(), s.signer.Member
+	return c.Rules() < charter.FourthRules && t.IsAllowed(c, self) && slices.ContainsFunc(t.Actions, func(a reference.Action) bool {
+		isElsewhere := func(compared reference.Comparison) bool { return c.ShardOf(compared.Key) != c.ShardOf(a.Key) }
+		return a.Op == reference.Put && !c.May(self, charter.Write, a.Key) && slices.ContainsFunc(t.If, isElsewhere)
+	})
 }
 
 // denial is told whether the shard looks for a memo before it finds that a key has been created already.

@@ -205,8 +205,15 @@ func (p *participant) take(v vote) {
 
 // mayEndIn reports whether the transaction has what a verdict speaks of. Only colluders sign any other, but no caller would be ready for it.
 func (a *txnAttempt) mayEndIn(v *reference.Verdict) bool {
-	isAdd := func(action reference.Action) bool { return action.Op == reference.Add }
-	return (!v.Else || len(a.body.If) > 0) && (v.Refusals == [2]reference.Refusal{} || slices.ContainsFunc(a.body.Actions, isAdd))
+	isImpossible := func(f reference.Refusal) bool {
+		op := reference.Add
+		if f.Fault == reference.Overwrite {
+			op = reference.Put
+		}
+		return f != reference.Refusal{} && !slices.ContainsFunc(a.body.Actions, func(action reference.Action) bool { return action.Op == op })
+	}
+	isMadeDespiteOverwrite := v.IsDecided() && v.Refusal().Fault == reference.Overwrite
+	return (!v.Else || len(a.body.If) > 0) && !slices.ContainsFunc(v.Refusals[:], isImpossible) && !isMadeDespiteOverwrite
 }
 
 func (p *participant) ended(_ *Result, err error) {

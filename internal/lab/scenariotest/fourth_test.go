@@ -1,6 +1,7 @@
 package scenariotest
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -128,18 +129,41 @@ func TestAShortfallThatNothingHasGuardedIsMarkedForACheck(t *testing.T) {
 func TestShortPaymentsDoNotStarveTheCreditThatTheyLack(t *testing.T) {
 	playUnderRules(t, 2, func(s *wideScene) {
 		s.openAccounts("0", debtor, creditor)
-		var pay func(*session.Session)
-		pay = func(c *session.Session) {
-			c.StartTxn(paymentOfOne, 5*second, func(*session.TxnResult, error) { pay(c) })
+		isMade := false
+		for n := 0; n < 500 && !isMade; n++ {
+			s.Do(bob, func(c *session.Session) { c.StartTxn(paymentOfOne, 5*second, func(*session.TxnResult, error) {}) })
+			if s.Wait(time.Millisecond); n == 100 {
+				funding := session.Txn{Then: []session.Action{{Kind: reference.Add, Key: []byte(debtor), By: 1}}}
+				s.Do(alice, func(c *session.Session) {
+					c.StartTxn(funding, 5*second, func(_ *session.TxnResult, err error) { isMade = err == nil })
+				})
+			}
 		}
-		for range 32 {
-			s.Do(bob, pay)
-			s.Wait(moment / 10)
+		if !isMade {
+			s.Error("the credit is not made while they go on")
 		}
-		began := s.Wall()
-		s.mustCommit(session.Txn{Then: []session.Action{{Kind: reference.Add, Key: []byte(debtor), By: 1}}})
-		if took := s.Wall().Sub(began); took > second/2 {
-			s.Errorf("the credit took %v", took)
+	})
+}
+
+// W2220 and W2200.
+func TestTheRepeatOfAPaymentWithTwoRecordsIsNotCalledRefused(t *testing.T) {
+	playUnderRules(t, 2, func(s *wideScene) {
+		s.amend(charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Create: []string{charter.Everyone}}}})
+		s.Wait(second)
+		record, advice := []byte(s.key(0, 0)), []byte(s.key(1, 0))
+		payment := session.Txn{If: []session.Compare{{Key: record}}, Then: []session.Action{{Kind: reference.Put, Key: record}, {Kind: reference.Put, Key: advice}}}
+		s.mustCommit(payment)
+		r, err := s.beginTxn(payment)()
+		if s.Charter().Rules() < charter.FourthRules && errors.Is(err, session.ErrUnknown) {
+			return
+		}
+		if err != nil || r.Branch != session.Else {
+			s.Fatalf("the repeat ends with %+v and %v", r, err)
+		}
+		payment.If[0].Key = []byte(s.key(0, 1))
+		payment.Then = payment.Then[1:]
+		if _, err := s.beginTxn(payment)(); !errors.Is(err, session.ErrDenied) {
+			s.Errorf("a put over the advice ends with %v", err)
 		}
 	})
 }

@@ -1,0 +1,41 @@
+package reference
+
+import (
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// An add is blind if its client may not read the key.
+//
+// Attack: that client adds until the sum would overflow, and so finds out the amount. Defence: each blind add is at most maxBlindAdd, so that
+// even [MaxHolders] of them stay far from that. From the fourth rules on, a firm's committed ones come to at most maxBlindSum on each key.
+// Limit: those up to leastCounted are left out, so that most take no room in the state. It takes 2^38 of them to reach overflow.
+const leastCounted, maxBlindAdd, maxBlindSum = 1 << 24, 1 << 50, 1 << 60
+
+// blindSum returns the key of a firm's sum, and what an action would make that, if the action counts.
+func (m *Machine) blindSum(t *turn, k *stake, a *Action) (key wire.Hash, sum int64, counts bool) {
+	isSmall := -leastCounted <= a.By && a.By <= leastCounted
+	if isSmall || m.terms.Rules() < charter.FourthRules || m.terms.May(t.Txn.Client, charter.Read, a.Key) {
+		return key, 0, false
+	}
+	key = kindBlindSum.mark(wire.Sum(wire.AppendCount(k.item[:], int(m.terms.Member(t.Txn.Client).Firm))))
+	by := min(max(a.By, -maxBlindAdd), maxBlindAdd) // a larger one was prepared while its client could still read
+	return key, wire.NewReader(m.state.get(key)).Int() + by, true
+}
+
+func (m *Machine) exceedsBlindSum(t *turn) bool {
+	for i := range t.stakes {
+		for _, a := range t.actions(&t.stakes[i]) {
+			if _, sum, _ := m.blindSum(t, &t.stakes[i], a); a.By > 0 && sum > maxBlindSum || a.By < 0 && sum < -maxBlindSum {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (m *Machine) countBlindAdd(t *turn, k *stake, a *Action) {
+	if key, sum, counts := m.blindSum(t, k, a); counts {
+		m.state.set(key, wire.AppendInt(nil, sum))
+	}
+}
