@@ -203,6 +203,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-w2209-one-memo.md](bug-w2209-one-memo.md): under rules 4, a transaction that compares values has one memo.
 - [bug-w2248-fetch-stops-short.md](bug-w2248-fetch-stops-short.md): a server with more amendments counted as agreeing.
 - [bug-w2206-refusals-use-up-the-key.md](bug-w2206-refusals-use-up-the-key.md): partly open: a step before the refusal leaves a memo.
+- [bug-w2202-adds-out-of-real-order.md](bug-w2202-adds-out-of-real-order.md): open; beside a slow clock, adds are not strictly serializable.
 - [bug-w2220-denied-for-the-other-branch.md](bug-w2220-denied-for-the-other-branch.md): a repeat was denied for a put in the branch that it did not take.
 - [bug-w2205-two-conditions-one-repeat.md](bug-w2205-two-conditions-one-repeat.md): the hash of a request lacked the kind of its condition.
 - [bug-w2011-rights-before-the-memo.md](bug-w2011-rights-before-the-memo.md): shards judged rights before they looked for a memo.
@@ -319,6 +320,14 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h2121-receipt-without-its-keys.md](bug-h2121-receipt-without-its-keys.md): an attempt that left no trace is made again.
 - [bug-h2120-older-programs-start.md](bug-h2120-older-programs-start.md): clients and councillors check the rules when they start.
 - [bug-h2014-locked-put-blocks-shard.md](bug-h2014-locked-put-blocks-shard.md): other writes go on in a further series of numbers.
+- [bug-k21-a-leap-at-the-peak.md](bug-k21-a-leap-at-the-peak.md): open; at the peak, calls once timed out for seven seconds.
+- [bug-k19-starved-unions-keep-changing.md](bug-k19-starved-unions-keep-changing.md): open; on starved cores, a union of ordinary size keeps changing epochs.
+- [bug-h2110-returning-server-rereads-receipts.md](bug-h2110-returning-server-rereads-receipts.md): open; a restarted server with many seats does not get them back.
+- [bug-h2111-one-impatient-call.md](bug-h2111-one-impatient-call.md): open; one impatient call has hundreds of patient ones refused.
+- [bug-k23-one-firm-slows-others.md](bug-k23-one-firm-slows-others.md): open; one firm can slow others, with no proof.
+- [bug-k22-clocks-apart-refuse-transactions.md](bug-k22-clocks-apart-refuse-transactions.md): open; clocks that are apart have transactions refused.
+- [bug-h2015-tag-stalls-on-other-shard.md](bug-h2015-tag-stalls-on-other-shard.md): open; reading within a tag stops when another shard does.
+- [bug-h2016-a-clock-in-the-future.md](bug-h2016-a-clock-in-the-future.md): open; one shard's clock in the future stops transactions.
 - [bug-h2207-rights-of-one-branch.md](bug-h2207-rights-of-one-branch.md): the first try carries a forbidden action, to be denied.
 - [bug-h2063-councillor-stops-voting.md](bug-h2063-councillor-stops-voting.md): a failure of the library's disk ends the process.
 - [bug-h2062-payments-need-the-new-council.md](bug-h2062-payments-need-the-new-council.md): open: old certificates are retired before new ones exist.

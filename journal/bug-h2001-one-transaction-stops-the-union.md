@@ -11,3 +11,5 @@
 **Fix and cost.** See [the design](ending-abandoned-transactions.md). It needs no new rules.
 
 **Tests.** `TestTheCostOfEndingATransactionGrowsLinearlyWithItsShards`, `TestAWideTransactionEndsAtAboutTheCostOfItsPreparation` and `TestAServerBoundsItsErrandsThatAreUnderWay`.
+
+By hand, we also wedged four firms at 13fd760d, and upgraded them in turn. The union served within six seconds of the last, and not before, since old servers keep up their storm. Each transaction that we read back was whole.

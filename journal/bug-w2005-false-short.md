@@ -17,4 +17,4 @@ If the funds were there it tries again, or refuses if there is an idempotency ke
 
 **Limit.** Under earlier rules a repeat gets the memo's "short" unchecked once that balance has expired.
 
-**Tests.** `TestNoCreditMakesAnUndecidedShortfallFalse`, `TestNoCreditOvertakesAnUndecidedShortfall`, `TestShortPaymentsDoNotStarveTheCreditThatTheyLack` and `TestAShortfallThatNothingHasGuardedIsMarkedForACheck`. The client's read itself was checked only by hand.
+**Tests.** `TestNoCreditMakesAnUndecidedShortfallFalse`, `TestNoCreditOvertakesAnUndecidedShortfall`, `TestShortPaymentsDoNotStarveTheCreditThatTheyLack` and `TestAShortfallThatNothingHasGuardedIsMarkedForACheck`. The client's read itself was checked only by hand. The third test also passes without the guard against starving, so the need for that is only argued.

@@ -1,0 +1,135 @@
+package scenariotest
+
+import (
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
+)
+
+func addOf(key string) session.Action {
+	return session.Action{Kind: reference.Add, Key: []byte(key), By: 1}
+}
+
+// W2202. A transfer is prepared on both accounts. One deposit is answered, and only then is another sent.
+func TestAddsKeepTheirRealOrderBesideASlowClock(t *testing.T) {
+	knownbug.Open(t, "W2202", "the later deposit lies before the transfer")
+	playUnderRules(t, 2, func(s *wideScene) {
+		s.openAccounts("0", debtor, creditor)
+		s.slowClock(1)
+		s.Wait(2 * second)
+		transfer := []*reference.Txn{s.signed(reference.Txn{Actions: []reference.Action{credit(debtor, -1), credit(creditor, 1)}})}
+		deposit := func(shard charter.Shard, key string) []reference.Receipt {
+			return s.carry(shard, []*reference.Txn{s.signed(reference.Txn{Actions: []reference.Action{credit(key, 10)}})}, nil)
+		}
+		revision := func(votes []reference.Receipt) uint64 {
+			result, _ := reference.ParseResult(votes[0].Result)
+			return result.Vote.Revision
+		}
+		moved := revision(s.carry(0, transfer, s.carry(1, transfer, nil)))
+		if earlier, later := revision(deposit(0, debtor)), revision(deposit(1, creditor)); later != 0 && later < moved && moved < earlier {
+			s.Error("the later deposit lies before the transfer, and the earlier after it")
+		}
+	})
+}
+
+// H1502. Slow disks stand for distance.
+func TestAWideTransactionIsMadeAmongBusyAccounts(t *testing.T) {
+	knownbug.Open(t, "H1502", "the wide transaction fails")
+	playUnderRules(t, 24, func(s *wideScene) {
+		var accounts []string
+		var wide session.Txn
+		for shard := range s.shards {
+			accounts = append(accounts, s.key(shard, 0))
+			wide.Then = append(wide.Then, session.Action{Kind: reference.Get, Key: []byte(accounts[shard])})
+		}
+		s.openAccounts("0", accounts...)
+		for _, id := range s.Charter().Servers() {
+			s.SlowDisk(id, time.Hour)
+		}
+		payment := session.Txn{Then: []session.Action{addOf(accounts[22]), addOf(accounts[23])}}
+		var pay func(*session.Session)
+		pay = func(c *session.Session) {
+			c.StartTxn(payment, 20*second, func(_ *session.TxnResult, err error) {
+				if err == nil {
+					pay(c)
+				}
+			})
+		}
+		for range 8 {
+			s.Do(bob, pay)
+			s.Wait(3 * moment)
+		}
+		if _, err := s.beginTxn(wide)(); err != nil {
+			s.Error("the wide transaction fails:", err)
+		}
+	})
+}
+
+// H2016.
+func TestPaymentsGoOnOnceClocksThatRanAheadAreRight(t *testing.T) {
+	knownbug.Open(t, "H2016", "the payment fails")
+	playUnderRules(t, 2, func(s *wideScene) {
+		s.isBeyondPromise = true
+		s.openAccounts("10", debtor, creditor)
+		for _, ahead := range []time.Duration{8 * time.Hour, 0} {
+			for _, id := range twoShards.Home(0) {
+				s.SetClock(id, ahead)
+			}
+			s.Wait(3 * second)
+		}
+		if _, err := s.beginTxn(paymentOfOne)(); err != nil {
+			s.Error("the payment fails:", err)
+		}
+	})
+}
+
+// K22.
+func TestPaymentsGoOnBetweenShardsWhoseClocksAreApart(t *testing.T) {
+	knownbug.Open(t, "K22", "the payment fails")
+	playUnderRules(t, 2, func(s *wideScene) {
+		s.openAccounts("10", debtor, creditor)
+		for _, id := range twoShards.Home(0) {
+			s.SetClock(id, -3*second)
+		}
+		s.Wait(10 * second)
+		if _, err := s.beginTxn(session.Txn{Then: []session.Action{{Kind: reference.Get, Key: []byte(debtor)}, addOf(creditor)}})(); err != nil {
+			s.Error("the payment fails:", err)
+		}
+	})
+}
+
+// H2015. A payment with a stopped shard names no key of the tag.
+func TestATagIsReadWhileAnotherShardIsStopped(t *testing.T) {
+	knownbug.Open(t, "H2015", "not so that the tag is listed")
+	playUnderRules(t, 2, func(s *wideScene) {
+		s.openAccounts("10", debtor, creditor)
+		own := s.Charter().ShardOf([]byte("{tag}"))
+		s.passes = func(_ charter.ID, step *reference.Step) bool { return step.Shard == own }
+		s.begin(paymentOfOne)
+		s.die()
+		isListed := false
+		s.Do(bob, func(c *session.Session) {
+			c.Range(session.Range{Span: reference.Prefix([]byte("{tag}"))}, 5*second, func(_ *session.Listing, err error) { isListed = err == nil })
+		})
+		s.await("the tag is listed", 5*second, func() bool { return isListed })
+	})
+}
+
+// K23.
+func TestAReaderThatNeverFinishesHoldsUpNoPayment(t *testing.T) {
+	knownbug.Open(t, "K23", "the payment waited")
+	playUnderRules(t, 2, func(s *wideScene) {
+		s.openAccounts("10", debtor, creditor)
+		read := s.signed(reference.Txn{Actions: []reference.Action{{Op: reference.Get, Key: []byte(debtor)}, {Op: reference.Get, Key: []byte(creditor)}}})
+		s.carry(0, []*reference.Txn{read}, nil)
+		began := s.Wall()
+		s.mustCommit(paymentOfOne)
+		if took := s.Wall().Sub(began); took > second/2 {
+			s.Error("the payment waited", took)
+		}
+	})
+}

@@ -1,0 +1,13 @@
+# H2110: a restarted server with many seats does not get them back
+
+> **Current.** Open.
+
+**Found by** an independent, model-run test of overload.
+
+**How it shows.** Four servers with 1,500 shards shared one core. Forty seconds after one restarted, at most 180 of its 1,125 shards had gone home.
+
+**Cause.** `Copy.Held` decodes a receipt from the disk for each copy with a gap, at every status and step. That was 54% of the server's profile.
+
+**Tried.** Remembering that receipt set off [H1501](bug-h1501-a-starved-union-stays-down.md) in three runs of three, so that must be mended first.
+
+**Test.** None. It needs real processors to be scarce, which the simulated clock does not model, and no run of real processes fails every time on any machine.
