@@ -208,6 +208,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-w2205-two-conditions-one-repeat.md](bug-w2205-two-conditions-one-repeat.md): the hash of a request lacked the kind of its condition.
 - [bug-w2011-rights-before-the-memo.md](bug-w2011-rights-before-the-memo.md): shards judged rights before they looked for a memo.
 - [bug-w2005-false-short.md](bug-w2005-false-short.md): nothing kept a credit from overtaking an add that was judged short.
+- [bug-w2026-a-drafters-slow-clock.md](bug-w2026-a-drafters-slow-clock.md): a drafter's slow clock hid a recovery from readers.
 - [bug-w2065-councillor-that-was-away.md](bug-w2065-councillor-that-was-away.md): whoever hears of a later charter asks for it.
 - [bug-w2012-memo-on-the-wrong-key.md](bug-w2012-memo-on-the-wrong-key.md): every try names the lowest key, and repeats still find the memos of older gateways.
 - [bug-w2007-refused-leaves-a-memo.md](bug-w2007-refused-leaves-a-memo.md): a try that only reads is in doubt too, if it has an idempotency key.
@@ -329,6 +330,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h2015-tag-stalls-on-other-shard.md](bug-h2015-tag-stalls-on-other-shard.md): open; reading within a tag stops when another shard does.
 - [bug-h2016-a-clock-in-the-future.md](bug-h2016-a-clock-in-the-future.md): open; one shard's clock in the future stops transactions.
 - [bug-h2207-rights-of-one-branch.md](bug-h2207-rights-of-one-branch.md): the first try carries a forbidden action, to be denied.
+- [bug-h2030-a-drafters-fast-clock.md](bug-h2030-a-drafters-fast-clock.md): a drafter's fast clock stopped payments and listings.
 - [bug-h2063-councillor-stops-voting.md](bug-h2063-councillor-stops-voting.md): a failure of the library's disk ends the process.
 - [bug-h2062-payments-need-the-new-council.md](bug-h2062-payments-need-the-new-council.md): open: old certificates are retired before new ones exist.
 - [bug-h2061-retired-certificates.md](bug-h2061-retired-certificates.md): a client takes the new certificate of an epoch that it knows.

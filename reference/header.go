@@ -21,8 +21,13 @@ type header struct {
 	unsettled uint64 // the proposal of the oldest that is unfinished, or 0
 	kept      queue
 
-	leapt Time // by how much the clock has leapt while there were memos. It is left out while it is 0
+	leapt Time // by how much the clock has leapt while there were memos. It is left out while it and eraOpened are 0
+	// eraOpened is the members' time when the era began, or noTime until an entry has one. It is 0, and left out, for an era that began under earlier rules.
+	eraOpened Time
 }
+
+// noTime is the time of an entry whose leader does not know all three members' clocks.
+const noTime Time = 1
 
 var headerKey = kindHeader.mark(wire.Hash{})
 
@@ -30,13 +35,16 @@ func (h *header) append(b []byte) []byte {
 	b = wire.AppendUint(h.point.Append(b), h.clock)
 	b = append(wire.AppendCount(b, h.charter), h.charterHash[:]...)
 	b = h.newest.Append(wire.AppendCount(b, h.era))
-	if b = h.memos.append(b); h.unsettled == 0 && h.kept.next == 0 && h.leapt == 0 {
+	if b = h.memos.append(b); h.unsettled == 0 && h.kept.next == 0 && h.leapt == 0 && h.eraOpened == 0 {
 		return b
 	}
-	if b = h.kept.append(wire.AppendUint(b, h.unsettled)); h.leapt == 0 {
+	if b = h.kept.append(wire.AppendUint(b, h.unsettled)); h.leapt == 0 && h.eraOpened == 0 {
 		return b
 	}
-	return wire.AppendUint(b, h.leapt)
+	if b = wire.AppendUint(b, h.leapt); h.eraOpened == 0 {
+		return b
+	}
+	return wire.AppendUint(b, h.eraOpened)
 }
 
 func (h *header) read(r *wire.Reader) {

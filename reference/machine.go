@@ -133,7 +133,9 @@ func (m *Machine) begin(e *Entry) error {
 		}
 		before := h.clock
 		h.clock = max(h.clock, e.Time)
-		m.beginEra(e.Era)
+		if m.beginEra(e.Era); h.eraOpened == noTime {
+			h.eraOpened = e.Time
+		}
 		m.noteLeap(before)
 	}
 	h.point = e.Point()
@@ -167,7 +169,16 @@ func (m *Machine) beginEra(era int) {
 	}
 	if recovery := m.terms.Recovery(m.shard, era); recovery != nil {
 		h.era, h.clock = era, max(h.clock, TimeOf(recovery.Time))
+		if m.terms.Rules() >= rulesEraTime {
+			h.eraOpened = noTime
+		}
 	}
+}
+
+// Recovered returns the time before which the shard's era may have lost writes, or 0. The time of a `recover` is one machine's,
+// and the old epoch may have served on after it. So that of the members, when they opened the era, counts too.
+func (m *Machine) Recovered() Time {
+	return max(Time(Recovered(m.terms, m.shard, m.header.era)), m.header.eraOpened)
 }
 
 func (m *Machine) segmentIsFull() bool {

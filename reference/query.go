@@ -171,7 +171,7 @@ func (w *Row) readOwn(r *wire.Reader) {
 	w.Value = r.Bytes(SaltSize + MaxValue)
 }
 
-// Recovered returns the revision to which a shard's clock rose when an era began, or 0. Writes below it may have been lost, so nothing is read there.
+// Recovered returns the revision to which a shard's clock rose when an era began, or 0. Writes below it may have been lost, and so may later ones: see [Machine.Recovered].
 func Recovered(c *charter.Charter, s charter.Shard, era int) uint64 {
 	if r := c.Recovery(s, era); r != nil {
 		return uint64(TimeOf(r.Time))

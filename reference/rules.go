@@ -18,6 +18,8 @@ const (
 	rulesLongMemos = charter.FirstRules + 1
 	// rulesTrueSteps mends two results of steps: see [Machine.save] and [Machine.objection].
 	rulesTrueSteps = rulesLongMemos + 1
+	// rulesEraTime has a shard remember when its era opened: see [Machine.Recovered].
+	rulesEraTime = charter.FourthRules
 
 	// NewestRules is the last version that this program knows.
 	NewestRules = charter.FourthRules

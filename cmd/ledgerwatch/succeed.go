@@ -78,6 +78,9 @@ The firms then sign, and anyone runs "charter found". See docs/operate/recoverin
 	return cmd
 }
 
+// manifestLead is how far a manifest may be dated ahead of the proposer's clock. If that is slow, readers might not be told of lost writes.
+const manifestLead = 5 * time.Second
+
 func readManifests(paths []string) (manifests []*backup.Manifest, err error) {
 	for _, path := range paths {
 		m, err := backup.ReadManifest(path)
@@ -86,6 +89,9 @@ func readManifests(paths []string) (manifests []*backup.Manifest, err error) {
 		}
 		if err != nil {
 			return nil, err
+		}
+		if time.Until(m.Time) > manifestLead {
+			return nil, fmt.Errorf("%s is dated %s, after the time at which the successor's clocks would start: correct this machine's clock, or that of its server", path, m.Time.Format(time.RFC3339))
 		}
 		manifests = append(manifests, m)
 	}

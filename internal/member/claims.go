@@ -25,7 +25,14 @@ func (m *Member) Settled() (*epoch.Vouches, uint64) {
 
 // Recovered returns the revision at which the shard's era began. Writes below it may have been lost.
 func (m *Member) Recovered() uint64 {
-	return reference.Recovered(m.srv.Checker.Charter(), m.shard, m.epoch.Era)
+	if m.epoch.Era == 0 {
+		return 0
+	}
+	named := reference.Recovered(m.srv.Checker.Charter(), m.shard, m.epoch.Era)
+	if records := m.copy.Records(); records != nil {
+		return max(named, uint64(records.Recovered()))
+	}
+	return named
 }
 
 // Hurry says that a reader waits for the shard to be settled through a revision. Once all three members' clocks have reached that,

@@ -22,7 +22,7 @@ func (m *Member) Describe(status *frame.Status, withRemains bool) {
 		seat.State = Frozen.String()
 	}
 	serves := m.servedAt > m.standing.began && now-m.servedAt < receiptEvery+m.srv.Peers.Timeout() && m.state == Open
-	if m.isSeated() && !serves {
+	if (m.isSeated() || m.state == Lost) && !serves {
 		seat.Stalled = max(now-m.servedAt, 1)
 	}
 	if seat.End = m.copy.Head().Index; !serves {

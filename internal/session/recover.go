@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
@@ -30,6 +31,8 @@ type Disk struct {
 	hasAll    bool
 	stamp     uint64 // see [frame.SeatStatus]
 	exhausted map[charter.ID]uint64
+	// stoppedAt is, by a member's own clock, when it last saw a receipt or else when it started. It is zero if it does not say.
+	stoppedAt time.Time
 }
 
 // FearsDisaster reports whether, by what was last heard, some shard may need a `recover`. Only then are servers asked for their remains.
@@ -96,6 +99,9 @@ func (v *survey) rankDisks(c *charter.Checker, h *ShardStatus) (disks []Disk) {
 			d.Base, d.final, d.Unshown = d.Receipt, seat.Final, d.Unshown || seat.SeeksBase
 			d.isStranded = isMember && seat.LacksBase && seat.State != seatLost
 			d.hasAll = isMember && seat.Full && seat.State != seatLost && !d.isStranded
+			if isMember && seat.Stalled > 0 {
+				d.stoppedAt = r.Clock.Wall().Add(-seat.Stalled)
+			}
 			disks = append(disks, d)
 		case isMember:
 			disks = append(disks, Disk{Server: id, State: seatOpen, Full: true, hasAll: true, end: ^uint64(0)})

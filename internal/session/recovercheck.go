@@ -1,20 +1,25 @@
 package session
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/reference"
 )
 
 // CheckRecoveries returns an error if a `recover` in the last amendment of next would lose more than it must, by the word of servers that are not gone.
 // A shard or a base may be mistyped, and a better disk may have come back while the firms were signing.
 func (s *Status) CheckRecoveries(next *charter.Charter, gone ...charter.ID) error {
+	now := s.clock()
 	for _, h := range s.Shards {
 		if r := next.Recovery(h.Shard, next.Version()); r != nil && r.Epoch >= h.Epoch {
 			// A server that only this amendment evicts is not gone while it answers.
-			if err := s.rescue(next.At(next.Version()-1), h, gone).check(next, r); err != nil {
+			p := s.rescue(next.At(next.Version()-1), h, gone)
+			if err := cmp.Or(p.check(next, r), p.checkTime(next, r, now)); err != nil {
 				return err
 			}
 		}
@@ -55,4 +60,48 @@ func (p *rescue) checkBase(next *charter.Charter, base reference.Point) error {
 		return fmt.Errorf("the `recover` does not begin shard %d where its best disk does, which is that of %s", p.Shard, next.Called(best.Server))
 	}
 	return p.CheckGathered(next)
+}
+
+// eraLead is how far a `recover` may be dated ahead of the servers' clocks. Its shards' transactions and listings wait for that time.
+const eraLead = 5 * time.Second
+
+// clock returns the median of the clocks of the servers that answer, or zero.
+func (s *Status) clock() time.Time {
+	var clocks []time.Time
+	for _, server := range s.Servers {
+		if server.Reachable {
+			clocks = append(clocks, server.clock.Add(server.Age))
+		}
+	}
+	return median(clocks)
+}
+
+// checkTime refuses a `recover` whose drafter's clock was wrong in a way that matters.
+// Before version 4 of the rules, its time alone tells readers which revisions may have lost writes. So it must not be one at which the shard still served.
+func (p *rescue) checkTime(next *charter.Charter, r *charter.Recovery, now time.Time) error {
+	const remedy = "correct the clock of the machine that drafted it, and draft it again"
+	if !now.IsZero() && r.Time.Sub(now) > eraLead {
+		return fmt.Errorf("the `recover` of shard %d is dated %v ahead of the servers: %s", p.Shard, r.Time.Sub(now).Round(time.Second), remedy)
+	}
+	if now.Sub(r.Time) > closing.RecoveryLapse {
+		return fmt.Errorf("by the servers' clocks the `recover` of shard %d has lapsed: draft it again", p.Shard)
+	}
+	var stops []time.Time
+	for _, d := range p.Disks {
+		if !d.stoppedAt.IsZero() {
+			stops = append(stops, d.stoppedAt)
+		}
+	}
+	if r.Survivor == 0 && next.Rules() < charter.FourthRules && r.Time.Before(median(stops)) {
+		return fmt.Errorf("the `recover` of shard %d is dated before that is known to have stopped: %s", p.Shard, remedy)
+	}
+	return nil
+}
+
+func median(times []time.Time) time.Time {
+	if len(times) == 0 {
+		return time.Time{}
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	return times[len(times)/2]
 }

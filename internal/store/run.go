@@ -95,6 +95,7 @@ func (c *Copy) AwaitsCommit() bool {
 // Records are a shard's state after some entry.
 type Records interface {
 	Clock() reference.Time
+	Recovered() reference.Time
 	Charter() int
 	Checkpoint() reference.Checkpoint
 	Lookup(key []byte) (reference.Record, error)

@@ -1,0 +1,25 @@
+# W2026: a drafter's slow clock hid a recovery from readers
+
+> **Current.** Fixed under rules 4. Under earlier rules only the commands prevent it.
+
+**Found by** an independent, model-run test of other stores' public reports, at 13fd760d.
+
+**How it showed.** A restore was drafted by a clock that was five minutes slow. A snapshot that had added up to 4,000 then added up to 1,600, a watch went on, and `export --since` gave a genuine file that was wrong.
+
+**Cause.** Only the amendment's time said which revisions may have lost writes. Even a true clock is too early if the old epoch serves on after the drafting.
+
+| Option | Verdict |
+|---|---|
+| Decide by eras alone | A revision in a caller's hand names no era |
+| The time of the council's block | It is that of the decision before, and so may be minutes old |
+| Each member notes when it entered the era | A later member cannot know it |
+| The shard's state keeps the members' time at the era's first entry | Taken: it is under the root, so every filler has it |
+
+**Fix.** Under rules 4 the later of the two times counts, for readers and for transactions of which the shard has no record. If the leader does not yet know all three clocks, the first entry that has a time gives it.
+Under earlier rules the commands refuse a lossy `recover` that is dated before its members last saw a receipt, or started. `charter succeed` refuses a manifest that is ahead of the proposer's clock.
+
+**Cost.** Eight bytes in a recovered shard's header. Under earlier rules, a `recover` must be drafted again if most members restart meanwhile.
+
+**What remains.** The members' time is the earliest of three, so the bug returns if a member's clock is slow as well as the drafter's. Servers of 13fd760d that have lost their disks do not say since when.
+
+**Tests.** `TestADraftersSlowClockHidesNoRecoveryFromReaders` and `TestARecoverFromAWrongClockIsHeldBack`.
