@@ -15,11 +15,11 @@
 | Each member notes when it entered the era | A later member cannot know it |
 | The shard's state keeps the members' time at the era's first entry | Taken: it is under the root, so every filler has it |
 
-**Fix.** Under rules 4 the later of the two times counts, for readers and for transactions of which the shard has no record. If the leader does not yet know all three clocks, the first entry that has a time gives it.
+**Fix.** Under rules 4 the later of the two times counts for readers. If the leader does not yet know all three clocks, the first entry that has a time gives it.
 Under earlier rules the commands refuse a lossy `recover` that is dated before its members last saw a receipt, or started. `charter succeed` refuses a manifest that is ahead of the proposer's clock.
 
 **Cost.** Eight bytes in a recovered shard's header. Under earlier rules, a `recover` must be drafted again if most members restart meanwhile.
 
-**What remains.** The members' time is the earliest of three, so the bug returns if a member's clock is slow as well as the drafter's. Servers of 13fd760d that have lost their disks do not say since when.
+**What remains.** Transactions still go by the amendment's time alone, since the other shards must agree on which votes may be lost. The members' time is the earliest of three, so the bug returns if a member's clock is slow as well as the drafter's. Servers of 13fd760d that have lost their disks do not say since when.
 
 **Tests.** `TestADraftersSlowClockHidesNoRecoveryFromReaders` and `TestARecoverFromAWrongClockIsHeldBack`.

@@ -111,7 +111,7 @@ func (m *Machine) vote(t *turn, carrier charter.ID) (Status, *Vote) {
 // falls, so one that is late is late for ever, and needs no record. Once a record could have been forgotten, or lost to a `recover`, none means nothing.
 func (m *Machine) withoutRecord(t *turn) (v Verdict, mayVote bool) {
 	switch left := t.Txn.Deadline.Sub(m.header.clock); {
-	case left < -Memory, t.Txn.Precedes(m.terms.Recovery(m.shard, m.header.era)), m.header.eraOpened != 0 && t.Txn.Deadline <= m.header.eraOpened:
+	case left < -Memory, t.Txn.Precedes(m.terms.Recovery(m.shard, m.header.era)):
 		return Verdict{State: Forgotten}, false
 	case m.proposal() > uint64(t.Txn.Deadline):
 		return Verdict{State: Aborted, Cause: CauseLate}, false

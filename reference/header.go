@@ -58,6 +58,9 @@ func (h *header) read(r *wire.Reader) {
 	if len(r.Rest()) > 0 {
 		h.leapt = Time(r.UintBelow(uint64(h.clock) + 1))
 	}
+	if len(r.Rest()) > 0 {
+		h.eraOpened = Time(r.UintBelow(EndOfTime))
+	}
 }
 
 // A Summary says where in its ledger a state stands.

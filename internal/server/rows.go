@@ -78,7 +78,7 @@ func (r *rows) checkOwner(row []byte, union *charter.Charter, self charter.ID) e
 	case of == nil || owner != self && !union.Replaces(self, owner):
 		return errors.New("this data directory belongs to another server, or to another union: check --data, --key and --charter")
 	case owner != self && len(r.newest) > 0:
-		return errors.New("this data directory belongs to this server's earlier key: if that key is lost, run `ledgerwatch adopt` on it, and otherwise use an empty directory")
+		return errors.New("this data directory belongs to another server, which had this name under an earlier key: if that key is lost, run `ledgerwatch adopt` on it, and otherwise use an empty directory")
 	}
 	return nil
 }
