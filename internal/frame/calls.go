@@ -91,7 +91,7 @@ func (f *Requests) read(r *wire.Reader, c *coder) {
 				return errors.New("a value that does not match its request")
 			case q.Request.Op == reference.Transact:
 				return checkStep(c.checker, q.Request.Step)
-			case !q.Request.IsRead() && !q.Request.Signed(c.checker):
+			case !q.Request.IsRead() && (!union.Is(q.Request.Client, charter.Client) || !q.Request.Signed(c.checker)):
 				return errors.New("a write that its client has not signed")
 			}
 			return nil
