@@ -433,6 +433,8 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-a2071-slow-proof-freezes-witnesses.md](bug-a2071-slow-proof-freezes-witnesses.md): three frames stopped a server's witnessing.
 - [bug-h2074-disputes-freeze-a-server.md](bug-h2074-disputes-freeze-a-server.md): a firm with no seat stopped a shard by disputing its own claim.
 - [bug-h2075-excuse-freezes-members.md](bug-h2075-excuse-freezes-members.md): one frame froze both honest members of a shard for minutes.
+- [bug-a2077-lie-behind-a-cut.md](bug-a2077-lie-behind-a-cut.md): a lie that was told while the other members were cut off was never proven.
+- [bug-h2076-outsider-unseats-every-leader.md](bug-h2076-outsider-unseats-every-leader.md): one server unseated the honest leader of every shard, over and over.
 
 ## Superseded entries
 

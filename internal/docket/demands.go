@@ -92,6 +92,9 @@ func (d *Docket) Deliver(valid evidence.Demand, done func(answer []byte)) {
 	}
 }
 
+// IsDelivering reports whether a demand is open.
+func (d *Docket) IsDelivering(m evidence.Demand) bool { return d.find(m.ID()) != nil }
+
 // relay delivers a demand for another member, which gets the answer.
 func (d *Docket) relay(from transport.Peer, valid evidence.Demand) {
 	if !d.isConcerned(valid) {
@@ -225,6 +228,7 @@ type finding struct {
 	answer       evidence.Item
 	acknowledges bool
 	settles      bool
+	proof        evidence.Proof // if the ledger that it shows gives something else than the vouch
 	evidence.Settlement
 }
 
@@ -237,8 +241,27 @@ func weigh(c *charter.Checker, m evidence.Demand, file []byte) (f finding) {
 		f.acknowledges = a.Check(c, m) == nil
 	}
 	f.Settlement, err = m.SettledBy(c, f.answer)
-	f.settles = err == nil
+	if f.settles = err == nil; !f.settles {
+		f.proof = proofIn(c, m, f.answer)
+	}
 	return f
+}
+
+// proofIn returns the proof that a failed answer makes against the accused, or nil. Nobody else may have that ledger.
+func proofIn(c *charter.Checker, m evidence.Demand, answer evidence.Item) evidence.Proof {
+	ch, isChallenge := m.(*evidence.Challenge)
+	a, isAnswer := answer.(*evidence.Answer)
+	if !isChallenge || !isAnswer || a.Segment == nil {
+		return nil
+	}
+	p := &evidence.WrongResult{Vouch: ch.Vouch, Segment: *a.Segment}
+	if a.Final != nil && p.From() != a.Segment.From {
+		p.Start = &a.Final.Vouches[max(a.Final.Epoch.Seats.Of(ch.Accused()), 0)]
+	}
+	if _, err := p.Convict(c); err != nil {
+		return nil
+	}
+	return p
 }
 
 func (d *Docket) hearDefence(from transport.Peer, f *frame.Defence) {
@@ -252,6 +275,9 @@ func (d *Docket) hearDefence(from transport.Peer, f *frame.Defence) {
 
 // take acts on an answer that has been weighed, and passes it back to those who have asked and may see it.
 func (d *Docket) take(m *demand, f *frame.Defence, found finding) {
+	if found.proof != nil && d.mayAccuse(m.Accused()) {
+		d.Submit(found.proof, nil)
+	}
 	isEarly := d.cfg.Wall().Before(found.NotBefore)
 	if d.find(m.id) != m || isEarly || !found.settles && !found.acknowledges {
 		return

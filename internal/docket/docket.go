@@ -95,6 +95,7 @@ func Open(cfg Config) (*Docket, error) {
 		settled: map[frame.Topic]time.Duration{}, summoned: map[charter.ID]time.Duration{},
 	}
 	labels, err := cfg.Shelf.List()
+	labels = slices.DeleteFunc(labels, func(l Label) bool { return l.Name == Unjudged })
 	slices.SortStableFunc(labels, func(a, b Label) int { return a.Since.Compare(b.Since) })
 	for _, label := range labels {
 		if err := d.restore(label); err != nil {

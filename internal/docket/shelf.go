@@ -11,6 +11,9 @@ type Label struct {
 // answerSuffix follows a challenge's name in that of its answer.
 const answerSuffix = "-answer"
 
+// Unjudged names the file in which a client keeps the vouches that it is still handing in. That is no evidence yet.
+const Unjudged = "unjudged"
+
 // A Shelf stores a Docket's files. It deals with its own failures.
 type Shelf interface {
 	List() ([]Label, error)

@@ -110,7 +110,12 @@ func (f *Defence) read(r *wire.Reader, _ *coder) { f.ID, f.File = r.Hash(), r.By
 type Sightings struct {
 	Statements []Sighting
 	Heads      []chain.Head
+	// AreKept says that the vouches come again until they are [Judged]. It needs [ProtocolWithJudged].
+	AreKept bool
 }
+
+// ProtocolWithJudged is the first that has [Judged].
+const ProtocolWithJudged = 7
 
 // A Sighting is a statement with its authenticator.
 type Sighting struct {
@@ -119,6 +124,9 @@ type Sighting struct {
 	Read *reference.Request // that it answers, if it is an answer and that is known
 }
 
+// ID names the signed statement.
+func (s *Sighting) ID() wire.Hash { return wire.Sum(s.By.Append(s.Said.Append(nil), nil)) }
+
 func (*Sightings) kind() kind  { return kindSightings }
 func (f *Sightings) size() int { return 512 * (len(f.Statements) + len(f.Heads)) }
 
@@ -126,7 +134,10 @@ func (f *Sightings) append(b []byte, c *coder) []byte {
 	b = wire.AppendList(b, f.Statements, func(s *Sighting, b []byte) []byte {
 		return wire.AppendOptional(s.By.Append(wire.AppendBytes(b, s.Said.Append(nil)), &c.seals), s.Read, (*reference.Request).Append)
 	})
-	return wire.AppendList(b, f.Heads, (*chain.Head).Append)
+	if b = wire.AppendList(b, f.Heads, (*chain.Head).Append); f.AreKept {
+		return wire.AppendBool(b, true)
+	}
+	return b
 }
 
 func (f *Sightings) read(r *wire.Reader, c *coder) {
@@ -147,4 +158,14 @@ func (f *Sightings) read(r *wire.Reader, c *coder) {
 		h.Read(r)
 		c.must(r, func() error { return h.Check(c.checker) })
 	})
+	if f.AreKept = len(r.Rest()) > 0; f.AreKept && !r.Bool() {
+		r.Fail("a flag that says nothing")
+	}
 }
+
+// Judged names the vouches of some [Sightings] that a server has been able to judge.
+type Judged struct{ IDs []wire.Hash }
+
+func (*Judged) kind() kind                         { return kindJudged }
+func (f *Judged) append(b []byte, _ *coder) []byte { return wire.AppendHashes(b, f.IDs) }
+func (f *Judged) read(r *wire.Reader, _ *coder)    { f.IDs = r.Hashes(MaxSightings) }

@@ -20,6 +20,7 @@ func (s *Session) openDocket(shelf docket.Shelf) (err error) {
 	if shelf == nil {
 		shelf = docket.Memory{}
 	}
+	s.restoreHandIns(shelf)
 	s.docket, err = docket.Open(docket.Config{Host: docketHost{s.host, s}, Checker: s.checker, Signer: s.signer, Shelf: shelf, Logger: s.logger})
 	return err
 }
@@ -31,32 +32,6 @@ type docketHost struct {
 }
 
 func (h docketHost) Send(to transport.Peer, f frame.Frame) { h.s.send(to.Member, f) }
-
-// handIn gives vouches that ended in no result to their shard's members and home, who compare them with their own.
-// It paces each bringer apart, so a rogue cannot use a client to flood the servers, or crowd out what another brings.
-func (s *Session) handIn(bringer *peer, vouches []epoch.SignedVouch, now time.Duration) {
-	for i := range vouches {
-		s.handInOne(bringer, &vouches[i], nil, now)
-	}
-}
-
-// handInOne hands in a vouch if it is genuine, with the read that it answers unless that is nil.
-func (s *Session) handInOne(bringer *peer, v *epoch.SignedVouch, read *reference.Request, now time.Duration) {
-	if bringer.handedIn > now+handInBurst {
-		return
-	}
-	if bringer.handedIn = max(bringer.handedIn, now) + handInEvery; v.Check(s.checker) != nil {
-		return
-	}
-	members, home := s.membersOf(&s.shards[v.Shard]), s.charter().Home(v.Shard)
-	to := slices.Concat(members[:], home[:])
-	slices.Sort(to)
-	for _, id := range slices.Compact(to) {
-		if id != v.By.Seal.Server {
-			s.send(id, &frame.Sightings{Statements: []frame.Sighting{{Said: &v.Vouch, By: v.By, Read: read}}})
-		}
-	}
-}
 
 // spotSample is the receipt that is next to get a spot check, drawn evenly from all since the last.
 type spotSample struct {

@@ -79,6 +79,7 @@ type Session struct {
 	council   councilPolls
 	watching  watching
 	docket    *docket.Docket
+	handIns   handIns
 	sampleAt  time.Duration // when a seal is next passed on
 	spot      spotSample
 	histories asks[*frame.History]
@@ -92,7 +93,8 @@ type Session struct {
 // A peer is what a session knows of a server or a councillor.
 type peer struct {
 	id             charter.ID
-	down           bool          // its connection has closed, and nothing has come from it since
+	down           bool // its connection has closed, and nothing has come from it since
+	heardAt        time.Duration
 	charterAskAt   time.Duration // when it may next be asked for amendments that its decisions need
 	owesAmendments bool          // its status has named some that the client lacks
 	handedIn       time.Duration // when the pace will have covered the vouches from it that were handed in
@@ -142,7 +144,7 @@ func New(cfg Config) (*Session, error) {
 // Handle acts on a frame that [frame.Decode] has passed.
 func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 	p, now := s.peer(from.Member), s.host.Now()
-	p.down = false
+	p.down, p.heardAt = false, now
 	switch f := f.(type) {
 	case *frame.Replies:
 		s.takeReplies(p, f, now)
@@ -164,6 +166,8 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 		s.histories.answer(p.id, f.ID, f)
 	case *frame.Claims:
 		s.takeClaims(p, f, now)
+	case *frame.Judged:
+		s.takeJudged(p.id, f.IDs...)
 	case *frame.Docket, *frame.Evidence, *frame.Demand, *frame.Defence:
 		s.docket.Handle(from, f)
 	}
@@ -193,6 +197,7 @@ func (s *Session) Tick() {
 	s.tickReadings(now)
 	s.seekEpochs(now)
 	s.watch(now)
+	s.tickHandIns(now)
 	s.docket.Tick()
 }
 

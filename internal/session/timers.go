@@ -88,7 +88,9 @@ func pollInterval(age time.Duration) time.Duration { return min(age/16, slowestP
 const (
 	// What one server brings is handed in at one vouch each handInEvery, after a burst.
 	handInEvery, handInBurst = 20 * time.Millisecond, 2 * time.Second
-	sampleEvery              = time.Second // a watching client passes on one seal
+	// One that no server has judged is sent again after handInAgain, and at least every handInLast.
+	handInAgain, handInLast = time.Second, 16 * time.Second
+	sampleEvery             = time.Second // a watching client passes on one seal
 )
 
 // Transactions.

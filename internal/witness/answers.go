@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/internal/store"
@@ -13,23 +14,47 @@ import (
 // examineAnswer checks the record in an answer whose ledger is here. Most that clients hand in are true, and have only
 // met a write. So it first looks among the key's versions, and replays only if those do not bear the answer out.
 // Only a replay shows whether a transaction was pending, so that is checked for a sample.
-func (w *Witness) examineAnswer(c *store.Copy, r *record, v *epoch.SignedVouch, read *reference.Request) {
+func (w *Witness) examineAnswer(c *store.Copy, r *record, q *inquiry) {
+	v, read := &q.vouch, q.read
 	key, isKnown := keyAt(c, read.Key, v.Point)
 	isTrue := isKnown && epoch.RecordHash(&key.Record) == v.Answer.Record
 	switch now := w.cfg.Now(); {
 	case isTrue && key.mayBePending && now >= w.pendingAt:
 		w.pendingAt = now + spotEvery
-	case isTrue || c.Ran().Index == 0:
+	case isTrue:
+		q.conclude()
+		return
+	case c.Ran().Index == 0:
 		return
 	}
 	start, _ := startFor(c, v, w.othersBy(c, r, v))
 	w.prepare(loop.Own, c, cmp.Or(start, v).Checkpoint.Index, v.Point, func(l past) {
 		if p, err := proving.NewWrongResult(w.cfg.Checker, v, start, proving.Asked{Entries: l, Read: read}, c.Nodes); err == nil {
-			w.submit(p, nil)
+			w.submit(p, q.conclude)
 		} else if isKnown && !isTrue && v.Point.Index > c.Floor().Index {
-			w.cfg.Docket.Challenge(v, read)
+			w.challenge(q, read)
 		}
 	})
+}
+
+// doubtedRead returns the read that a vouch answers from a ledger which is not here, unless the record is the one that the key had
+// as far as this copy has that epoch. Only the signer can then bear the record out. It is nil for any other vouch.
+func (w *Witness) doubtedRead(c *store.Copy, q *inquiry) *reference.Request {
+	v := &q.vouch
+	if !evidence.IsAnswerTo(&v.Vouch, q.read) || c.Ran().Index == 0 {
+		return nil
+	}
+	index := min(v.Point.Index, c.Ran().Index)
+	for _, s := range w.shards[v.Shard] {
+		if s.epoch.Number > v.Epoch {
+			index = min(index, s.epoch.Base.Index)
+		}
+	}
+	at, isHere := c.PointAt(index)
+	if key, isKnown := keyAt(c, q.read.Key, at); isHere && isKnown && epoch.RecordHash(&key.Record) == v.Answer.Record {
+		return nil
+	}
+	return q.read
 }
 
 // A pastKey is what a key's versions show of it at some point.

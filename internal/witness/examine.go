@@ -22,6 +22,15 @@ type inquiry struct {
 	read         *reference.Request // that it is said to answer, if any
 	mayChallenge bool
 	looks        int
+	judged       func() // tells whoever keeps the vouch that it need not any more; or nil
+}
+
+// conclude is called once the vouch has been found true, its challenge is answered, or its signer is exposed.
+func (q *inquiry) conclude() {
+	if q.judged != nil {
+		q.judged()
+		q.judged = nil
+	}
 }
 
 // A step is all that a trail needs of an entry.
@@ -33,10 +42,12 @@ type step struct {
 func (w *Witness) queue(l lane, q *inquiry) {
 	v := &q.vouch
 	if w.ignores(v.By.Seal.Server) {
+		q.conclude()
 		return
 	}
 	r := w.recordOf(&v.Vouch, v.By)
-	if r != nil && l.cause == sighting && q.looks == 0 && q.step == nil && r.latest.By.Seal != nil && r.latest.Vouch == v.Vouch && r.latest.By.Seal.Number >= v.By.Seal.Number {
+	isBare := l.cause == sighting && q.looks == 0 && q.step == nil && q.read == nil && q.judged == nil
+	if isBare && r != nil && r.latest.By.Seal != nil && r.latest.Vouch == v.Vouch && r.latest.By.Seal.Number >= v.By.Seal.Number {
 		return // the usual end of a swap
 	}
 	t := task{id: wire.Sum(v.Append(nil)), do: func() { w.examine(l, q) }}
@@ -58,10 +69,12 @@ func (w *Witness) examine(l lane, q *inquiry) {
 		defer r.note(v)
 	}
 	isHere := c.Has(v.Point) || store.Bare{Copy: c}.Find(v.Point) != nil
-	if isHere && evidence.IsAnswerTo(&v.Vouch, q.read) {
-		w.examineAnswer(c, r, v, q.read)
-	}
 	own := w.ownVouch(c, v)
+	if isHere && evidence.IsAnswerTo(&v.Vouch, q.read) {
+		w.examineAnswer(c, r, q)
+	} else if isHere && !v.HasResults() || own != nil && !v.Contradicts(own) {
+		q.conclude()
+	}
 	if isHere && c.Has(v.Point) && (!v.HasResults() || own != nil && !v.Contradicts(own)) {
 		return
 	}
@@ -77,12 +90,26 @@ func (w *Witness) examine(l lane, q *inquiry) {
 	switch {
 	case isHere && !v.HasResults():
 	case isHere && canReplay:
-		w.replay(c, v, start, own != nil)
+		w.replay(c, q, start, own != nil)
 	case own == nil && q.looks < mostLooks:
 		w.queue(l, q)
 	case own != nil, q.mayChallenge && !isHere && v.Point.Index > c.Floor().Index && !c.IsEmpty():
-		w.cfg.Docket.Challenge(v, nil)
+		w.challenge(q, w.doubtedRead(c, q))
 	}
+}
+
+// challenge demands the ledger behind a vouch, and the record for the read that it answers, unless that is nil.
+func (w *Witness) challenge(q *inquiry, read *reference.Request) {
+	ch := proving.NewReadChallenge(w.cfg.Signer, &q.vouch, read)
+	if w.cfg.Docket.IsDelivering(ch) {
+		return
+	}
+	canJudge := w.cfg.Store.Copy(q.vouch.Shard).Ran().Index > 0
+	w.cfg.Docket.Deliver(ch, func(answer []byte) {
+		if answer != nil && canJudge {
+			q.conclude()
+		}
+	})
 }
 
 // noteStray keeps a vouch for a ledger that is not here, and shows the third member the nearest that is.
@@ -180,18 +207,15 @@ func hasState(c *store.Copy, at reference.Checkpoint) bool {
 
 // replay builds the proof that a vouch's results are wrong. If they are right, it does not convict.
 // The vouch is challenged if nothing convicts though it contradicts this server, or if it is too far from a state root.
-func (w *Witness) replay(c *store.Copy, v, start *epoch.SignedVouch, isDoubted bool) {
-	failed := func() {
-		if isDoubted {
-			w.cfg.Docket.Challenge(v, nil)
-		}
-	}
-	w.prepare(loop.Own, c, start.Checkpoint.Index, v.Point, func(l past) {
-		p, err := proving.NewWrongResult(w.cfg.Checker, v, start, l, c.Nodes)
-		if isDoubted = isDoubted || errors.Is(err, evidence.ErrTooLarge); err == nil {
-			w.submit(p, failed)
-		} else {
-			failed()
+func (w *Witness) replay(c *store.Copy, q *inquiry, start *epoch.SignedVouch, isDoubted bool) {
+	w.prepare(loop.Own, c, start.Checkpoint.Index, q.vouch.Point, func(l past) {
+		switch p, err := proving.NewWrongResult(w.cfg.Checker, &q.vouch, start, l, c.Nodes); {
+		case err == nil && isDoubted:
+			w.submit(p, func() { w.challenge(q, nil) })
+		case err == nil:
+			w.submit(p, q.conclude)
+		case isDoubted || errors.Is(err, evidence.ErrTooLarge):
+			w.challenge(q, nil)
 		}
 	})
 }

@@ -137,7 +137,7 @@ func (r *rig) wait(d time.Duration) (longest time.Duration) {
 
 // handIn has a client show the witness something that the rogue signs.
 func (r *rig) handIn(by *referencetest.Client, said epoch.Statement, read *reference.Request) {
-	r.Sighted(by.Signer.Member, &frame.Sightings{Statements: []frame.Sighting{{Said: said, By: r.rogue.Say(said), Read: read}}})
+	r.Sighted(peerOf(by), &frame.Sightings{Statements: []frame.Sighting{{Said: said, By: r.rogue.Say(said), Read: read}}})
 }
 
 func (r *rig) lie() {

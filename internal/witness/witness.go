@@ -27,6 +27,7 @@ import (
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // Config is a Witness's surroundings.
@@ -87,7 +88,7 @@ func (w *Witness) Heard(said epoch.Statement, by chain.Authenticator, e *referen
 			return
 		}
 	}
-	w.sight(by.Seal.Server, frame.Sighting{Said: said, By: by}, e)
+	w.sight(by.Seal.Server, frame.Sighting{Said: said, By: by}, e, nil)
 }
 
 // leaderCompares reports whether this server leads the epoch, and still waits for that vouch.
@@ -103,10 +104,14 @@ func (w *Witness) Contradicted(v *epoch.SignedVouch) {
 }
 
 // Sighted takes genuine statements and seals of third servers.
-func (w *Witness) Sighted(from charter.ID, f *frame.Sightings) {
+func (w *Witness) Sighted(from transport.Peer, f *frame.Sightings) {
 	for _, s := range f.Statements {
 		w.Sealed(s.By.Head(s.Said.Append(nil)))
-		w.sight(from, s, nil)
+		var judged func()
+		if f.AreKept {
+			judged = func() { w.cfg.Send(from, &frame.Judged{IDs: []wire.Hash{s.ID()}}) }
+		}
+		w.sight(from.Member, s, nil, judged)
 	}
 	for _, h := range f.Heads {
 		w.Sealed(h)
@@ -115,16 +120,16 @@ func (w *Witness) Sighted(from charter.ID, f *frame.Sightings) {
 
 // Stray takes a genuine vouch from a reply that was no receipt.
 func (w *Witness) Stray(from charter.ID, v *epoch.SignedVouch) {
-	w.sight(from, frame.Sighting{Said: &v.Vouch, By: v.By}, nil)
+	w.sight(from, frame.Sighting{Said: &v.Vouch, By: v.By}, nil, nil)
 }
 
-func (w *Witness) sight(from charter.ID, s frame.Sighting, e *reference.Entry) {
+func (w *Witness) sight(from charter.ID, s frame.Sighting, e *reference.Entry, judged func()) {
 	by := s.By
 	switch said := s.Said.(type) {
 	case *epoch.Vouch:
 		// A server that passes a vouch on has its ledger, or will challenge it itself.
 		isSwapped := from != by.Seal.Server && w.cfg.Checker.Charter().Is(from, charter.Server)
-		q := &inquiry{vouch: epoch.SignedVouch{Vouch: *said, By: by}, read: s.Read, mayChallenge: !isSwapped && e == nil}
+		q := &inquiry{vouch: epoch.SignedVouch{Vouch: *said, By: by}, read: s.Read, mayChallenge: !isSwapped && e == nil, judged: judged}
 		if isSwapped && w.cfg.HasCompared(&q.vouch) {
 			return
 		}
