@@ -435,6 +435,20 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h2075-excuse-freezes-members.md](bug-h2075-excuse-freezes-members.md): one frame froze both honest members of a shard for minutes.
 - [bug-a2077-lie-behind-a-cut.md](bug-a2077-lie-behind-a-cut.md): a lie that was told while the other members were cut off was never proven.
 - [bug-h2076-outsider-unseats-every-leader.md](bug-h2076-outsider-unseats-every-leader.md): one server unseated the honest leader of every shard, over and over.
+- [bug-a2330-first-entry-on-a-long-base.md](bug-a2330-first-entry-on-a-long-base.md): a rogue's very long base can leave honest members unable to defend an epoch's first entry. Open.
+- [bug-a560-fork-beyond-the-retention.md](bug-a560-fork-beyond-the-retention.md): a fork goes unproven if a follower crashes, and stays away beyond `retention`. Open.
+- [bug-a702-strays-beyond-the-pace.md](bug-a702-strays-beyond-the-pace.md): a rogue can hide a signed lie in a flood of its own vouches. Open.
+- [bug-a1203-answers-that-are-only-sampled.md](bug-a1203-answers-that-are-only-sampled.md): a false answer to a direct read may go unproven if a write overtakes it. Open.
+- [bug-k11-claim-on-an-invented-ledger.md](bug-k11-claim-on-an-invented-ledger.md): a false listing or watch that names an invented ledger or root is not proven. Open.
+- [bug-k12-fork-of-seals.md](bug-k12-fork-of-seals.md): a fork of only a server's seals may go unproven. Open.
+- [bug-k13-censor-leaves-no-evidence.md](bug-k13-censor-leaves-no-evidence.md): a leader that ignores a client is replaced, but leaves no evidence. Open.
+- [bug-k9-colluders-beside-a-stand-in.md](bug-k9-colluders-beside-a-stand-in.md): two colluders' false result beside a stand-in is proven only by an audit or spot check. Open.
+- [bug-k14-councillor-that-votes-twice.md](bug-k14-councillor-that-votes-twice.md): a councillor that votes twice is never proven guilty. Open.
+- [bug-k10-proof-shows-hidden-keys.md](bug-k10-proof-shows-hidden-keys.md): a proof shows every client keys and amounts that access rules hide. Open.
+- [bug-k18-no-quotas.md](bug-k18-no-quotas.md): any client can fill the disks, even one with no rights. Open.
+- [bug-k15-unchecked-truncation.md](bug-k15-unchecked-truncation.md): a server can shorten an audit by saying that it has truncated its ledger. Open.
+- [bug-a605-loss-after-a-new-seat.md](bug-a605-loss-after-a-new-seat.md): an honest server that deleted its copy, and is seated again, may have to admit a loss. Open.
+- [bug-l563-ledger-shown-to-outsiders.md](bug-l563-ledger-shown-to-outsiders.md): a member that is cut off from both peers shows its ledger to any possible stand-in. Open.
 
 ## Superseded entries
 
