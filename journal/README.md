@@ -449,6 +449,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-k15-unchecked-truncation.md](bug-k15-unchecked-truncation.md): a server can shorten an audit by saying that it has truncated its ledger. Open.
 - [bug-a605-loss-after-a-new-seat.md](bug-a605-loss-after-a-new-seat.md): an honest server that deleted its copy, and is seated again, may have to admit a loss. Open.
 - [bug-l563-ledger-shown-to-outsiders.md](bug-l563-ledger-shown-to-outsiders.md): a member that is cut off from both peers shows its ledger to any possible stand-in. Open.
+- [bug-h2331-era-base-at-the-last-receipt.md](bug-h2331-era-base-at-the-last-receipt.md): `status` advised a second `recover` that was not needed.
 
 ## Superseded entries
 

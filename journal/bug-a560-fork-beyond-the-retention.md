@@ -10,4 +10,4 @@
 
 **Mend to try.** Keep the leader's last vouch and the digests since the last receipt, and send them until they are acknowledged.
 
-**Test.** `TestAForkIsProvenThoughAWitnessIsAwayBeyondTheRetention`, marked as expected to fail.
+**Test.** None shows it yet. The script of `TestAForkUndoesNoAnswerThoughAWitnessIsAwayBeyondTheRetention` was tried with two seeds, and the fork was proven in both.

@@ -48,7 +48,13 @@ func decodeRow(s charter.Shard, saved []byte) (row, error) {
 // held returns the proof, for [ranking.OpenRank], of the newest final point at which a copy can work out the records, or nil.
 func held(c *store.Copy, e *epoch.Certified) []byte {
 	receipt := c.Held()
-	if e.Number > 0 && e.Base.Index > receipt.Index && c.MayBeginAt(e.Base) {
+	isLater := e.Base.Index > receipt.Index
+	if e.Base == receipt.Point && receipt.Index > 0 {
+		var f epoch.Final
+		f.Read(wire.NewReader(receipt.Proof))
+		isLater = e.Era > f.Epoch.Era
+	}
+	if e.Number > 0 && isLater && c.MayBeginAt(e.Base) {
 		return e.Append(nil)
 	}
 	return receipt.Proof

@@ -10,14 +10,6 @@ import (
 	"quayside.example/ledgerwatch/internal/lab/sim"
 )
 
-func TestAForkIsProvenThoughAWitnessIsAwayBeyondTheRetention(t *testing.T) {
-	knownbug.Open(t, "A560", "not so that the fork is proven")
-	play(t, sim.Setting{Rogue: a, Retention: second}, func(s *scene) {
-		s.forkAndLose(c)
-		s.await("the fork is proven", 60*second, func() bool { return s.Node(x).Docket().IsExposed(a) })
-	})
-}
-
 func TestALeaderThatIgnoresAClientLeavesEvidence(t *testing.T) {
 	knownbug.Open(t, "K13", "not so that it is held to account")
 	play(t, sim.Setting{Rogue: a}, func(s *scene) {
