@@ -50,6 +50,14 @@ func (c *Charter) Recovers() bool {
 	return false
 }
 
+// Evicts returns the servers of the version before that the last amendment evicts.
+func (c *Charter) Evicts() []ID {
+	before := c.At(max(c.Version()-1, 0))
+	return slices.DeleteFunc(slices.Clone(before.servers), func(id ID) bool {
+		return c.Member(id).Standing != Evicted || before.Member(id).Standing == Evicted
+	})
+}
+
 // emptyBase is how the base of an empty ledger is written. It is a word, so that nobody gives up a shard's records by leaving a field out.
 const emptyBase = "empty"
 

@@ -121,7 +121,7 @@ func (c *Client) CheckReady(ctx context.Context, next *charter.Charter) error {
 	}
 	status := c.Poll(ctx)
 	for _, s := range status.Servers {
-		if m := next.Member(s.ID); m != nil && (m.Standing == charter.Active || m.Standing == charter.Draining && s.Seats > 0) {
+		if m := next.Member(s.ID); m != nil && (m.Standing == charter.Active || m.Standing == charter.Draining && (s.Seats > 0 || status.MayNeed(next, s.ID))) {
 			check(s.Name, s.Reachable, s.Build)
 		}
 	}

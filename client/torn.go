@@ -29,6 +29,9 @@ type TearSearch struct {
 	After, Through uint64
 	Checked        int
 	Tears          []Tear // in order of revision
+	// Unchecked has each shard that no longer keeps some of those versions, with the highest revision of any. Its writes up to there are not judged.
+	// They have expired, or were lost before a `recover`.
+	Unchecked map[charter.Shard]uint64
 }
 
 // shardsAtOnce is how many shards' histories are read at a time.
@@ -44,7 +47,7 @@ func (c *Client) Torn(ctx context.Context, after uint64) (*TearSearch, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &TearSearch{After: min(max(after, through-min(through, uint64(c.Charter().Limits().History))), through), Through: through}
+	s := &TearSearch{After: min(max(after, through-min(through, uint64(c.Charter().Limits().History))), through), Through: through, Unchecked: map[charter.Shard]uint64{}}
 	unseen := map[uint64]int{} // shards, by revision
 	err = c.eachPart(ctx, s, func(revision uint64, versions []*reference.Version) {
 		if unseen[revision] == 0 {
@@ -64,7 +67,7 @@ func (c *Client) Torn(ctx context.Context, after uint64) (*TearSearch, error) {
 		}
 	})
 	for _, revision := range slices.Sorted(maps.Keys(kept)) {
-		if t := tearOf(c.Charter(), kept[revision]); len(t.Lost)+len(t.Unsure) > 0 {
+		if t := s.tearOf(c.Charter(), kept[revision]); len(t.Lost)+len(t.Unsure) > 0 {
 			s.Tears = append(s.Tears, t)
 		}
 	}
@@ -82,15 +85,16 @@ func writtenBy(p *reference.Part) map[charter.Shard]bool {
 	return shards
 }
 
-func tearOf(c *charter.Charter, kept []*reference.Version) Tear {
+func (s *TearSearch) tearOf(c *charter.Charter, kept []*reference.Version) Tear {
 	slices.SortFunc(kept, func(a, b *reference.Version) int { return cmp.Compare(string(a.Write.Key), string(b.Write.Key)) })
 	t, part := Tear{Revision: kept[0].Revision, Kept: kept}, kept[0].Part
 	missing := writtenBy(part)
 	for _, v := range kept {
 		delete(missing, c.ShardOf(v.Write.Key))
 	}
-	mayBeTorn := slices.ContainsFunc(part.Shards, func(s charter.Shard) bool {
-		return c.NewestRecovery(s) != nil && t.Revision <= uint64(reference.TimeOf(c.NewestRecovery(s).Time.Add(reference.MaxLife)))
+	maps.DeleteFunc(missing, func(shard charter.Shard, _ bool) bool { return t.Revision <= s.Unchecked[shard] })
+	mayBeTorn := slices.ContainsFunc(part.Shards, func(shard charter.Shard) bool {
+		return c.NewestRecovery(shard) != nil && t.Revision <= uint64(reference.TimeOf(c.NewestRecovery(shard).Time.Add(reference.MaxLife)))
 	})
 	for _, shard := range slices.Sorted(maps.Keys(missing)) {
 		if onlyDeletes := missing[shard]; !onlyDeletes {
@@ -110,13 +114,16 @@ func (c *Client) eachPart(ctx context.Context, s *TearSearch, take func(revision
 	for shard := range charter.Shard(c.Charter().Shards()) {
 		reading.Go(func() error {
 			parts := map[uint64][]*reference.Version{}
-			err := c.eachVersion(ctx, shard, s, func(v *reference.Version) {
+			unkept, err := c.eachVersion(ctx, shard, s, func(v *reference.Version) {
 				if v.Part != nil && len(writtenBy(v.Part)) > 1 {
 					parts[v.Revision] = append(parts[v.Revision], v)
 				}
 			})
 			taking.Lock()
 			defer taking.Unlock()
+			if unkept > s.Unchecked[shard] {
+				s.Unchecked[shard] = unkept
+			}
 			for revision, versions := range parts {
 				take(revision, versions)
 			}
@@ -127,7 +134,8 @@ func (c *Client) eachPart(ctx context.Context, s *TearSearch, take func(revision
 }
 
 // eachVersion goes through the keys that have changed, and back through the history of each. A recovered shard gives no feed of what came before.
-func (c *Client) eachVersion(ctx context.Context, shard charter.Shard, s *TearSearch, take func(*reference.Version)) error {
+// It returns the highest revision of a version that is not kept, or 0.
+func (c *Client) eachVersion(ctx context.Context, shard charter.Shard, s *TearSearch, take func(*reference.Version)) (unkept uint64, err error) {
 	q := reference.Query{Spans: reference.Spans{reference.Prefix(nil)}, After: s.After, Through: s.Through}
 	if c.Charter().NewestRecovery(shard) != nil {
 		q.After = 0 // nor does it say which keys have changed since then
@@ -135,33 +143,35 @@ func (c *Client) eachVersion(ctx context.Context, shard charter.Shard, s *TearSe
 	for start := ""; start != reference.EndOfKeys; {
 		page, err := c.Page(ctx, shard, q, start)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		for _, row := range page.Rows {
 			newest, err := reference.ParseVersion(slices.Clone(row.Version)) // so that it does not hold on to the page's values
 			if err != nil {
-				return err
+				return 0, err
 			}
 			if newest.Revision > s.After {
 				take(newest)
 			}
-			if err := c.eachEarlier(ctx, newest, s.After, take); err != nil {
-				return err
+			end, err := c.eachEarlier(ctx, newest, s.After, take)
+			if err != nil {
+				return 0, err
 			}
+			unkept = max(unkept, end)
 		}
 		start = page.End()
 	}
-	return nil
+	return unkept, nil
 }
 
-func (c *Client) eachEarlier(ctx context.Context, v *reference.Version, after uint64, take func(*reference.Version)) error {
+func (c *Client) eachEarlier(ctx context.Context, v *reference.Version, after uint64, take func(*reference.Version)) (unkept uint64, err error) {
 	for limit := 4; v.OfKey.Revision > after; limit = min(4*limit, frame.MaxVersions) {
 		earlier, err := c.versions(ctx, v.Write.Key, v.OfKey, limit, map[uint64]evidence.Salt{})
-		if err == nil && len(earlier) == 0 {
-			err = ErrNotKept
-		}
 		if err != nil {
-			return fmt.Errorf("the history of %q at revision %d: %w", v.Write.Key, v.OfKey.Revision, err)
+			return 0, fmt.Errorf("the history of %q at revision %d: %w", v.Write.Key, v.OfKey.Revision, err)
+		}
+		if len(earlier) == 0 {
+			return v.OfKey.Revision, nil
 		}
 		for _, v = range earlier {
 			if v.Revision > after {
@@ -169,5 +179,5 @@ func (c *Client) eachEarlier(ctx context.Context, v *reference.Version, after ui
 			}
 		}
 	}
-	return nil
+	return 0, nil
 }

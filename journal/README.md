@@ -197,6 +197,9 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l2041-a-late-commit-cuts-history.md](bug-l2041-a-late-commit-cuts-history.md): a fill stopped at an old revision that stood in front of newer ones.
 - [bug-l2320-hours-late-under-earlier-rules.md](bug-l2320-hours-late-under-earlier-rules.md): open: what is left of L2041 before rules 4.
 - [bug-k2-evictions-lose-versions.md](bug-k2-evictions-lose-versions.md): an eviction now waits until two other members have the old versions.
+- [bug-l2240-the-last-full-member-evicted.md](bug-l2240-the-last-full-member-evicted.md): the check for K2 refuses that, at gateways too.
+- [bug-l2242-a-backup-in-a-used-directory.md](bug-l2242-a-backup-in-a-used-directory.md): files that a manifest did not list were ignored.
+- [bug-l2244-a-stand-in-that-returns-late.md](bug-l2244-a-stand-in-that-returns-late.md): a ledger with no records was compared only with the newest base.
 
 **Wrong answers (W)**
 
@@ -237,6 +240,11 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-w624-receipt-of-a-repeat.md](bug-w624-receipt-of-a-repeat.md): the verifier said that the true value did not match, and a gateway kept two receipts for one write.
 - [bug-w2042-histories-cut-while-seats-move.md](bug-w2042-histories-cut-while-seats-move.md): three members that were filling were taken to show expiry.
 - [bug-w2043-refills-end-the-window.md](bug-w2043-refills-end-the-window.md): a guard against late commits gave up the whole history window.
+- [bug-w2250-a-switch-shuts-out-versions.md](bug-w2250-a-switch-shuts-out-versions.md): a drained server with no seat was not asked for its rules.
+- [bug-w2201-a-history-and-a-revocation.md](bug-w2201-a-history-and-a-revocation.md): a denied ask looked like expiry.
+- [bug-w2208-w2225-compacted-by-a-fast-clock.md](bug-w2208-w2225-compacted-by-a-fast-clock.md): a client judged the history window by its own clock.
+- [bug-w2035-h2036-versions-that-nobody-has.md](bug-w2035-h2036-versions-that-nobody-has.md): a recovered shard filled for ever, and one missing version stopped `torn`.
+- [bug-w2249-unsure-counted-as-torn.md](bug-w2249-unsure-counted-as-torn.md): `torn` now counts apart what it cannot tell.
 
 **Accountability and security (A)**
 

@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,10 +16,16 @@ import (
 )
 
 type tornReport struct {
-	After   uint64    `json:"after,string"`
-	Through uint64    `json:"through,string"`
-	Checked int       `json:"checked"`
-	Torn    []tornTxn `json:"torn"`
+	After     uint64           `json:"after,string"`
+	Through   uint64           `json:"through,string"`
+	Checked   int              `json:"checked"`
+	Torn      []tornTxn        `json:"torn"`
+	Unchecked []uncheckedShard `json:"unchecked,omitempty"`
+}
+
+type uncheckedShard struct {
+	Shard   charter.Shard `json:"shard"`
+	Through uint64        `json:"through,string"`
 }
 
 type tornTxn struct {
@@ -41,7 +49,7 @@ func tornCommand() *cobra.Command {
 		Long: `After a restore, or a "recover" that has lost writes, list each transaction that has its writes
 on some shards and not on others. This reads the histories of all keys, and changes nothing.
 It needs no gateway, but every shard must serve, and the client must be able to read every key.
-The exit status is 1 if any transaction is torn.`,
+The exit status is 1 if any transaction is torn, or may be.`,
 	})
 	m := memberFlags(cmd, charter.Client)
 	since := cmd.Flags().Time("since", time.Time{}, []string{time.RFC3339}, "look only from this `TIME` on, like 2027-01-31T09:00:00Z: give one before the oldest backup that was used (default: all history)")
@@ -58,6 +66,9 @@ The exit status is 1 if any transaction is torn.`,
 		r := tornReport{After: search.After, Through: search.Through, Checked: search.Checked, Torn: []tornTxn{}}
 		for _, tear := range search.Tears {
 			r.Torn = append(r.Torn, describeTear(c, tear))
+		}
+		for _, shard := range slices.Sorted(maps.Keys(search.Unchecked)) {
+			r.Unchecked = append(r.Unchecked, uncheckedShard{shard, search.Unchecked[shard]})
 		}
 		if err := cli.Report(cmd, r, r.text()); err != nil || len(r.Torn) == 0 {
 			return err
@@ -82,7 +93,14 @@ func describeTear(c *charter.Charter, tear client.Tear) tornTxn {
 func (r *tornReport) text() string {
 	var b strings.Builder
 	when := func(revision uint64) string { return reference.Time(revision).Wall().Format(time.RFC3339) }
-	fmt.Fprintf(&b, "Of %d transactions that wrote to several shards since %s, %d are torn.\n", r.Checked, when(r.After), len(r.Torn))
+	torn := len(slices.DeleteFunc(slices.Clone(r.Torn), func(t tornTxn) bool { return len(t.Lost) == 0 }))
+	fmt.Fprintf(&b, "Of %d transactions that wrote to several shards since %s, %d are torn.\n", r.Checked, when(r.After), torn)
+	if unsure := len(r.Torn) - torn; unsure > 0 {
+		fmt.Fprintf(&b, "Of %d others it cannot be told, since a delete that finds nothing leaves no version.\n", unsure)
+	}
+	for _, u := range r.Unchecked {
+		fmt.Fprintf(&b, "Shard %d is checked only after %s: some earlier versions have expired, or were lost.\n", u.Shard, when(u.Through))
+	}
 	for _, t := range r.Torn {
 		fmt.Fprintf(&b, "\nTransaction %s of %s, at revision %d (%s)\n", t.ID, t.Writer, t.Revision, when(t.Revision))
 		for _, w := range t.Kept {

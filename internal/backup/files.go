@@ -9,13 +9,16 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 
+	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/durable"
 	"quayside.example/ledgerwatch/internal/store"
 )
 
 // usedFile is in a copy from when a server first opens it, and so begins to change its files.
+// It is empty until copyFile has been removed. If that is there later, a copy has been put on top of the used one.
 const usedFile = "backup-in-use"
 
 // copyFile tells a copy that has lost its manifest from a server's own disk. Its name sorts first, so a transfer that is cut short has it.
@@ -74,7 +77,43 @@ func (m *Manifest) checkFiles(dir string) error {
 			return fmt.Errorf("the copy in %s is damaged: %w. Fetch it again from where it is kept, or use another copy", dir, err)
 		}
 	}
-	return nil
+	return m.checkNoOthers(dir)
+}
+
+// checkNoOthers refuses the files of another disk among a copy's. The store would take those for the newer, and pass over the copy's records.
+func (m *Manifest) checkNoOthers(dir string) error {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		name := entry.Name()
+		isListed := slices.ContainsFunc(m.Files, func(f File) bool { return f.Name == name })
+		if len(m.Files) > 0 && !isListed && (disk.IsDataFile(name) || indexFile.MatchString(name)) {
+			return fmt.Errorf("the copy in %s is mixed with another disk's files, such as %s: put it in an empty directory", dir, name)
+		}
+	}
+	return err
+}
+
+// indexFile matches the names of the files from which Pebble takes rows.
+var indexFile = regexp.MustCompile(`^(marker\..+|MANIFEST-\d+|\d+\.(sst|log))$`)
+
+func isUsed(dir string) bool {
+	mark, err := os.Stat(filepath.Join(dir, usedFile))
+	return err == nil && (mark.Size() == 0 || !exists(dir, copyFile))
+}
+
+// markUsed leaves a directory that counts as used, or else passes its check, wherever it is interrupted.
+func markUsed(dir string) error {
+	mark := filepath.Join(dir, usedFile)
+	if isUsed(dir) && !exists(dir, copyFile) {
+		return nil
+	}
+	if err := durable.WriteFile(mark, nil, 0o600); err != nil {
+		return err
+	}
+	if err := errors.Join(os.RemoveAll(filepath.Join(dir, copyFile)), durable.SyncDir(dir)); err != nil {
+		return err
+	}
+	return durable.WriteFile(mark, []byte("A server has changed this copy.\n"), 0o600)
 }
 
 // CheckCopy refuses a damaged copy, given the path from which its manifest was read.
@@ -82,7 +121,7 @@ func (m *Manifest) checkFiles(dir string) error {
 func (m *Manifest) CheckCopy(path string) error {
 	dir := filepath.Dir(manifestPath(path))
 	isThere := func(f File) bool { return exists(dir, f.Name) }
-	if exists(dir, usedFile) || !slices.ContainsFunc(m.Files, isThere) {
+	if isUsed(dir) || !slices.ContainsFunc(m.Files, isThere) {
 		return nil
 	}
 	return m.checkFiles(dir)
@@ -91,8 +130,11 @@ func (m *Manifest) CheckCopy(path string) error {
 // BeginUse must be called before a server opens a data directory. It refuses a copy that is damaged, which could
 // pass for a sound disk with fewer writes, and a directory that [Describe] has made, which would pass for an empty one.
 func BeginUse(dir string) error {
-	if isCopy := exists(dir, ManifestFile) || exists(dir, copyFile); !isCopy || exists(dir, usedFile) {
+	if isCopy := exists(dir, ManifestFile) || exists(dir, copyFile); !isCopy {
 		return nil
+	}
+	if isUsed(dir) {
+		return markUsed(dir) // an earlier release has left copyFile
 	}
 	m, err := ReadManifest(dir)
 	if err != nil {
@@ -107,7 +149,7 @@ func BeginUse(dir string) error {
 	if err := store.ClaimFolder(dir); err != nil { // a copy of another format must stay as it is
 		return err
 	}
-	return durable.WriteFile(filepath.Join(dir, usedFile), nil, 0o600)
+	return markUsed(dir)
 }
 
 func exists(dir, name string) bool {

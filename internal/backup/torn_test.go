@@ -1,12 +1,15 @@
 package backup_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/reference/referencetest"
 )
 
 func TestTheTransactionsThatARecoverTearsAreListed(t *testing.T) {
@@ -58,4 +61,40 @@ func TestTheTransactionsThatARecoverTearsAreListed(t *testing.T) {
 	later := fmt.Sprintf("%d 2 2 [0] []\n%d 1 4 [] [0]\n", paid, deleted)
 	expect(0, 4, fmt.Sprintf("%d 1 0 [0] []\n", opened)+later)
 	expect(opened, 3, later)
+}
+
+// H2036: the term has been made longer, so the search reaches back to a version that has expired.
+func TestASearchForTearsGoesOnBeyondAnExpiredVersion(t *testing.T) {
+	t.Parallel()
+	u := labtest.InProcess(t, 4, 4, 1, 2, func(d *charter.Draft) {
+		d.Rules, d.Limits.Retention, d.Limits.History = charter.FourthRules, charter.Duration(time.Second), charter.Duration(time.Second)
+	})
+	caller, busy := u.Client("c1"), []byte(referencetest.Key(u.Charter, 0, "busy"))
+	paid, err := caller.Txn(labtest.Context(t), client.Txn{Then: []client.Action{
+		{Kind: client.Put, Key: busy}, {Kind: client.Put, Key: []byte(referencetest.Key(u.Charter, 1, "quiet"))},
+	}})
+	if err == nil {
+		_, err = caller.Do(labtest.Context(t), client.Op{Kind: client.Put, Key: busy})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	u.Await(func(client.Status) error {
+		page, err := caller.History(labtest.Context(t), busy, client.HistoryOptions{})
+		if err == nil && len(page.Versions) > 1 {
+			return errors.New("the version has not expired")
+		}
+		return err
+	})
+	u.Amend(charter.Change{Kind: charter.SetTerm, Name: "history", Term: "1h"})
+	u.Await(func(client.Status) error { // until the caller has the amendment, and the third member has dropped the version too
+		search, err := caller.Torn(labtest.Context(t), 0)
+		if errors.Is(err, client.ErrNotKept) || err == nil && len(search.Tears) > 0 {
+			t.Fatalf("the search gives %+v, and %v", search, err)
+		}
+		if err == nil && search.Unchecked[0] != paid.Revision {
+			return fmt.Errorf("the search does not say what it has left out: %+v", search)
+		}
+		return err
+	})
 }

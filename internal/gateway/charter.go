@@ -48,21 +48,21 @@ func (k *clerk) publish(ctx context.Context, file []byte) error {
 	if err := k.client.CheckReady(ctx, preview); err != nil {
 		return err
 	}
-	if err := k.checkRecoveries(ctx, preview); err != nil {
+	if err := k.checkLosses(ctx, preview); err != nil {
 		return fmt.Errorf("%w: %w: see `ledgerwatch charter disks`, and use `ledgerwatch charter publish`", client.ErrRefused, err)
 	}
 	return k.client.Publish(ctx, pending.Encode())
 }
 
-// checkRecoveries refuses a `recover` that loses more than it must.
-func (k *clerk) checkRecoveries(ctx context.Context, next *charter.Charter) error {
-	if !next.Recovers() || k.client.Charter().Version() >= next.Version() {
+// checkLosses refuses a `recover` or an eviction that loses more than it must.
+func (k *clerk) checkLosses(ctx context.Context, next *charter.Charter) error {
+	if !next.Recovers() && len(next.Evicts()) == 0 || k.client.Charter().Version() >= next.Version() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, k.timeout/2) // silent servers must leave time to publish
 	defer cancel()
 	status := k.client.Poll(ctx)
-	return status.CheckRecoveries(next)
+	return errors.Join(status.CheckRecoveries(next), status.CheckEvictions(next))
 }
 
 // learn takes a file's certified amendments. It returns the pending one, if there is one, and the charter that it would make.

@@ -4,6 +4,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -15,6 +16,23 @@ func eraOf(f store.Final) int {
 	var e epoch.Epoch
 	e.Read(wire.NewReader(f.Proof))
 	return e.Era
+}
+
+// baseToCompare returns the base that must hold all that is final in the copy. That is a later epoch's, unless a `recover` since has cut the ledger shorter.
+// A copy with no records is held against those at once, since it has nothing to run by which it could be proven later.
+func (m *Member) baseToCompare(later *epoch.Epoch) reference.Point {
+	union := m.srv.Checker.Charter()
+	for era, next := later.Era, later.Number; era > m.epoch.Era && m.copy.Ran().Index == 0; era-- {
+		r := union.Recovery(m.shard, era)
+		if r == nil || r.Epoch >= next || r.Epoch < m.epoch.Number { // its epoch is known to have ended otherwise
+			continue
+		}
+		if base := (reference.Point{Index: r.BaseIndex, Hash: r.BaseHash}); r.Survivor == 0 && hasReceiptBeyond(m.copy, base) {
+			return base
+		}
+		next = r.Epoch
+	}
+	return later.Base
 }
 
 // noteKept remembers the receipt of an earlier era from which this server's own ledger leads to the base.

@@ -249,8 +249,6 @@ func (r *round) takeDecline(p *part, seat int, d frame.Decline) error {
 	p.declines[seat] = frame.Decline{}
 	other := slices.IndexFunc(p.declines[:], func(o frame.Decline) bool { return o.Why == d.Why })
 	switch p.declines[seat] = d; {
-	case d.Why == frame.Compacted && r.Query.Oldest() < r.s.windowBegins(): // which a member need not keep
-		return &CompactedError{r.s.windowBegins()}
 	case other < 0:
 	case d.Why == frame.Denied:
 		return ErrDenied
@@ -260,12 +258,6 @@ func (r *round) takeDecline(p *part, seat int, d frame.Decline) error {
 		return ErrFutureRev
 	}
 	return nil
-}
-
-// windowBegins returns the oldest revision of the history window, by this client's clock.
-func (s *Session) windowBegins() uint64 {
-	limits := s.charter().Limits()
-	return uint64(reference.TimeOf(s.host.Wall().Add(-min(limits.History, limits.HistoryWindow))))
 }
 
 // compare holds a new claim against the part's others, and notes which two agree. It reports false if any two differ.

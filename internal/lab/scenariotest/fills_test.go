@@ -2,6 +2,7 @@ package scenariotest
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
@@ -399,5 +401,103 @@ func TestADrainingServerStandsInIfNoOtherCan(t *testing.T) {
 		s.put(alice, "k", "new")
 		s.Start(c)
 		s.await("the draining server has left again", 60*second, func() bool { return !s.isSeated(x) })
+	})
+}
+
+// L2240
+func TestTheLastFullMemberIsNotEvicted(t *testing.T) {
+	play(t, sim.Setting{Retention: 2 * second}, func(s *scene) {
+		s.Kill(c)
+		s.put(alice, "k", "beside a stand-in")
+		s.Kill(b)
+		if next := chartertest.Amended(s.Charter(), evict(a)); new(s.status()).CheckEvictions(next) == nil {
+			s.Error("the eviction is allowed")
+		}
+	})
+}
+
+// L2244
+func TestAStandInThatReturnsLateKeepsTheLedgerOfLostWrites(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.isBeyondPromise = true
+		backup := s.backUp(b)
+		s.Kill(c)
+		s.overwrite("lost", 3)
+		s.Kill(x)
+		s.put(alice, "lost", "beside another stand-in")
+		s.wipe(a, b, c, y)
+		s.StartOn(b, backup)
+		s.recoverAsAdvised(x)
+		s.overwrite("later", 30)
+		s.Kill(a)
+		s.Start(a) // so that the next base is beyond the stand-in's end
+		s.put(alice, "later", "kept")
+		s.Start(x)
+		if s.Wait(20 * second); s.storedCopy(x).IsEmpty() || !slices.Contains(s.status().Shards[0].Frozen, x) {
+			s.Error("its copy is deleted, or is not shown as frozen")
+		}
+	})
+}
+
+// W2035
+func TestAFillEndsAtVersionsThatWereLostBeforeARecover(t *testing.T) {
+	play(t, sim.Setting{Retention: 2 * second}, func(s *scene) {
+		s.isBeyondPromise = true
+		s.overwrite("k", 5)
+		s.Tamper(loseWantsOfVersions)
+		s.wipe(a)
+		s.Wait(3 * second)
+		s.awaitHome()
+		s.put(alice, "other", "kept")
+		s.wipe(b, c)
+		s.Tamper(nil)
+		s.recoverAsAdvised()
+		s.expectVersions("k", 1, a, b, c)
+	})
+}
+
+// W2250
+func TestADrainedServerIsNeededUntilTwoMembersAreWhole(t *testing.T) {
+	play(t, sim.Setting{Retention: 2 * second}, func(s *scene) {
+		isNeeded := func() bool {
+			return new(s.status()).MayNeed(chartertest.Amended(s.Charter(), setTerm("rules", "4")), a)
+		}
+		s.overwrite("k", 5)
+		s.Tamper(loseWantsOfVersions)
+		s.drain(a, b)
+		for _, id := range (ids{a, b}) {
+			s.Wait(5 * second)
+			s.Kill(id)
+			s.await("it is replaced", 10*second, func() bool { return !s.isSeated(id) })
+		}
+		if !isNeeded() {
+			s.Error("a switch of rules would shut it out")
+		}
+		s.Tamper(nil)
+		home := s.Charter().Home(0)
+		if s.awaitWhole(home[:]...); isNeeded() {
+			s.Error("it still holds a switch up")
+		}
+	})
+}
+
+// W2208 and W2225
+func TestAClientsClockHasNoSayInWhatIsCompacted(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		then := session.Range{Span: everything, Revision: s.expectListing(0, "k=old")}
+		s.SetClock(bob, 3*time.Hour)
+		for _, liar := range (ids{a, b, c}) {
+			s.Tamper(func(from, _ charter.ID, f frame.Frame) frame.Frame {
+				if claims, ok := f.(*frame.Claims); ok && from == liar {
+					return &frame.Claims{ID: claims.ID, Query: claims.Query, Declines: []frame.Decline{{Why: frame.Compacted, Revision: then.Revision + 1}}}
+				}
+				return f
+			})
+			if _, err := outcomeOf(s, s.Session(bob).Range, then); errors.Is(err, session.ErrCompacted) {
+				s.Errorf("the word of server %d alone gives %v", liar, err)
+			} else if err != nil {
+				s.Fatal(err)
+			}
+		}
 	})
 }
