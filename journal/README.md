@@ -323,6 +323,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-c33-one-firms-largest-frames.md](bug-c33-one-firms-largest-frames.md): a frame left its account while it was still in memory, and the lowest limit could not be kept. *Partly superseded.*
 - [bug-c2044-a-backlog-in-one-batch.md](bug-c2044-a-backlog-in-one-batch.md): all that came during a fill was stored in one batch.
 - [bug-c2045-a-server-with-no-seat-frees-nothing.md](bug-c2045-a-server-with-no-seat-frees-nothing.md): only members truncated their ledgers.
+- [bug-c2067-a-councillor-after-a-power-cut.md](bug-c2067-a-councillor-after-a-power-cut.md): open: LevelDB names a table in its manifest before it syncs the folder.
 
 **Hangs and other broken promises (H)**
 
@@ -430,6 +431,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h2048-a-draining-server-as-stand-in.md](bug-h2048-a-draining-server-as-stand-in.md): reserves were drawn only from active servers.
 - [bug-h2049-overlapping-truncations.md](bug-h2049-overlapping-truncations.md): each truncation of the log of seals deleted from row 0.
 - [bug-h2050-a-useless-copy-grows.md](bug-h2050-a-useless-copy-grows.md): a copy that awaited discarding went on following its shard.
+- [bug-h2064-all-councillors-rotated.md](bug-h2064-all-councillors-rotated.md): open: no old councillor is left to hand on the table of epochs.
 
 **Shared rules, and smaller mends**
 

@@ -10,6 +10,6 @@ The simulator shows this every time. That it caused the one real failure is infe
 
 **The fix.** A member counts a consent only if it is from the process whose pings it hears. To store consents would have changed the disk's format, and still seated a process that is gone.
 
-**Limit.** A successor that was already wished for when the server restarted can still seat it.
+**Limit.** A successor that was already wished for when the server restarted can still seat it. That is open, and `TestASuccessorThatWasSignedSeatsNoServerWithoutRoom` is marked.
 
 **Test.** `TestAConsentEndsWithTheProcessThatGaveIt`.

@@ -16,7 +16,7 @@ func TestACopyAmongAnotherDisksFilesIsRefused(t *testing.T) {
 	sound := filepath.Join(t.TempDir(), "copy")
 	_, err := backup.Take(t.Context(), s.DataDir(s.a), sound, 1<<30)
 	s.must(err)
-	for name, isRefused := range map[string]bool{"00000099.batches": true, "marker.manifest.000009.MANIFEST-000099": true, "notes.txt": false, ".DS_Store": false} {
+	for name, isRefused := range map[string]bool{"00000098.batches": true, "marker.manifest.000009.MANIFEST-000099": true, "notes.txt": false, ".DS_Store": false} {
 		for _, wasUsed := range []bool{false, true} {
 			dir := t.TempDir()
 			if s.must(os.CopyFS(dir, os.DirFS(sound))); wasUsed {

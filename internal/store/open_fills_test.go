@@ -1,0 +1,19 @@
+package store_test
+
+import (
+	"testing"
+
+	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/trie"
+)
+
+func TestACopyThatWasGivenAMalformedStateFillsAgain(t *testing.T) {
+	knownbug.Open(t, "C1703", "the copy waits for an operator")
+	p := newPlot(t)
+	p.put(p.key, "1")
+	p.fill(p.falsify(func(state []trie.Item) []trie.Item { return []trie.Item{{Key: state[0].Key, Value: []byte{0xff}}} }))
+	sound := p.falsify(only())
+	if p.fill(sound); p.honest.Ran() != sound.Point {
+		t.Error("the copy waits for an operator")
+	}
+}
