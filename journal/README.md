@@ -159,6 +159,14 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Lost data (L)**
 
+- [bug-l61-a-receipt-without-records.md](bug-l61-a-receipt-without-records.md): a rogue that shows a receipt without its records stalls a restore until a second `recover`.
+- [bug-l1521-given-up-writes-return.md](bug-l1521-given-up-writes-return.md): restoring a backup from before a lossy `recover` brings given-up writes back.
+- [bug-l1522-rests-of-old-copies.md](bug-l1522-rests-of-old-copies.md): older builds' manifests and adopted disks, and unchecked copies, can cost a successor writes; also L1243, L1527, L626, L211.
+- [bug-l48-a-resumed-machine.md](bug-l48-a-resumed-machine.md): a machine resumed from a snapshot, cut off with a rogue, gives stale reads.
+- [bug-l2243-discard-takes-a-sound-copy.md](bug-l2243-discard-takes-a-sound-copy.md): after an unused `recover` and a succession, `discard` deletes sound copies.
+- [bug-l2241-adopt-ignores-eras.md](bug-l2241-adopt-ignores-eras.md): `adopt` gives up a later era for a successor that begins on a longer, abandoned branch.
+- [bug-l2037-the-newest-backup-freezes.md](bug-l2037-the-newest-backup-freezes.md): a backup from before a lossy `recover` freezes, so a second restore loses more than it must.
+- [bug-l197-an-abandoned-recover.md](bug-l197-an-abandoned-recover.md): anyone can publish a signed, abandoned `recover`, and empty a serving shard; also L643, L1244.
 - [bug-l2025-one-stale-disk.md](bug-l2025-one-stale-disk.md): `charter succeed` called a shard whole that lost writes.
 - [bug-l2024-a-backup-and-its-lost-key.md](bug-l2024-a-backup-and-its-lost-key.md): a backup was useless without a key that the guide calls optional.
 - [bug-l2021-adopt-dropped-the-tail.md](bug-l2021-adopt-dropped-the-tail.md): `adopt` set acknowledged writes aside where it promised to refuse.
@@ -203,6 +211,9 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Wrong answers (W)**
 
+- [bug-w185-a-version-repeats.md](bug-w185-a-version-repeats.md): after a restore, a comparison of `version` can hold for another value.
+- [bug-w33-a-mistaken-recover.md](bug-w33-a-mistaken-recover.md): after a mistaken `recover`, a client cut off with the old members reads stale values.
+- [bug-k5-a-mark-that-is-outgrown.md](bug-k5-a-mark-that-is-outgrown.md): if three disks go back unseen, a gateway that was away can serve a value older than it acknowledged.
 - [bug-w2209-one-memo.md](bug-w2209-one-memo.md): under rules 4, a transaction that compares values has one memo.
 - [bug-w2248-fetch-stops-short.md](bug-w2248-fetch-stops-short.md): a server with more amendments counted as agreeing.
 - [bug-w2206-refusals-use-up-the-key.md](bug-w2206-refusals-use-up-the-key.md): partly open: a step before the refusal leaves a memo.
@@ -248,6 +259,7 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Accountability and security (A)**
 
+- [bug-a2027-a-successor-pardons-a-rogue.md](bug-a2027-a-successor-pardons-a-rogue.md): a successor union trusts a proven rogue again, unless the firms evict it.
 - [bug-a2350-damaged-record-of-votes.md](bug-a2350-damaged-record-of-votes.md): open: damage is taken for a torn tail.
 - [bug-a2066-councillor-without-its-log.md](bug-a2066-councillor-without-its-log.md): a councillor refuses to start without the record of its votes.
 - [bug-a2028-rival-successions.md](bug-a2028-rival-successions.md): `charter sign` signed rival successions with no word.
@@ -327,6 +339,15 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Hangs and other broken promises (H)**
 
+- [bug-h1283-rests-of-late-advice.md](bug-h1283-rests-of-late-advice.md): only sixteen reserves are tried, former members catch up late (H461), and advice awaits old programs (H1400).
+- [bug-h1201-an-empty-base-that-never-begins.md](bug-h1201-an-empty-base-that-never-begins.md): the commands take an empty base whose first server holds a ledger; it never takes effect.
+- [bug-h462-stale-copies-still-freeze.md](bug-h462-stale-copies-still-freeze.md): a merely stale copy freezes if it has missed two recoveries.
+- [bug-h2247-no-second-recover.md](bug-h2247-no-second-recover.md): if a server that a restore names fails, no second `recover` is advised or taken for an hour.
+- [bug-h2246-adopt-amid-a-rotation.md](bug-h2246-adopt-amid-a-rotation.md): in a succession, `adopt` gives a draining server's disk to its new key.
+- [bug-h2034-advice-too-large.md](bug-h2034-advice-too-large.md): with 2,000 shards the advised `recover` can be too large for one amendment.
+- [bug-h2033-advised-eviction-refused.md](bug-h2033-advised-eviction-refused.md): the council can refuse the evictions that `charter disks` advises.
+- [bug-h2032-a-successors-shard-stops.md](bug-h2032-a-successors-shard-stops.md): a successor's shard whose base is lost, or on an evicted server (H2245), stops with no advice.
+- [bug-h2031-a-retired-server.md](bug-h2031-a-retired-server.md): any retired server withholds the advice to restore, and is not named.
 - [bug-h2121-receipt-without-its-keys.md](bug-h2121-receipt-without-its-keys.md): an attempt that left no trace is made again.
 - [bug-h2120-older-programs-start.md](bug-h2120-older-programs-start.md): clients and councillors check the rules when they start.
 - [bug-h2014-locked-put-blocks-shard.md](bug-h2014-locked-put-blocks-shard.md): other writes go on in a further series of numbers.

@@ -1245,3 +1245,8 @@ Both tests demand what they did under rules 1 to 3.
 
 - `TestIdempotencyKeysLastTheirTimeAndThenLeaveNothing` leapt a day, which under rules 4 [ages no memo](bug-l2008-slow-clock-after-an-outage.md). There it now goes in steps of 30 s, to ten minutes more.
 - `TestARepeatIsNotDeniedForTheKeyThatItHasCreated` demanded a denial for a repeat by a client with no right. That is [W2011](bug-w2011-rights-before-the-memo.md). Under rules 4 it demands the first outcome, and still a denial for another idempotency key.
+
+## Four tests that demanded harm
+
+`TestWhatAResumedMachineTakesToGiveAStaleRead`, `TestWhatAMistakenRecoverTakesToGiveAStaleRead`, `TestWhatAnAbandonedRecoverTakesToLoseAWrite`, `TestWhatAVersionTakesToRepeat` passed only if L48, W33, L197 and W185 did their harm.
+Each still demands no harm when any one part is left out. The case with every part now demands none either, in a test that is marked as expected to fail.

@@ -26,6 +26,28 @@ func takesAll(t *testing.T, parts []string, script func(s *scene, has func(part 
 	}
 }
 
+// A harm is the script of an open bug, and the parts that it takes. The test with all of them is in open_recovery_test.go.
+type harm struct {
+	parts  []string
+	script func(s *scene, has func(part string) bool) (isHarmed bool)
+}
+
+func (h harm) needsEachPart(t *testing.T) {
+	t.Parallel()
+	for _, without := range h.parts {
+		t.Run("without "+without, func(t *testing.T) { h.isAvertedWithout(t, without) })
+	}
+}
+
+func (h harm) isAvertedWithout(t *testing.T, without string) {
+	play(t, sim.Setting{Rogue: a}, func(s *scene) {
+		s.isBeyondPromise = true
+		if h.script(s, func(part string) bool { return part != without }) {
+			s.Fatal("harm is done")
+		}
+	})
+}
+
 func (s *scene) readsOld(client charter.ID) bool {
 	r, err := s.try(client, get("k"), 8*second)
 	return err == nil && string(r.Value) != "new"
@@ -70,8 +92,12 @@ func TestWhatAnOldDiskTakesToLoseAWrite(t *testing.T) {
 }
 
 func TestWhatAResumedMachineTakesToGiveAStaleRead(t *testing.T) {
+	resumeBesideARogue().needsEachPart(t)
+}
+
+func resumeBesideARogue() harm {
 	const rogue, memory, cut = "a rogue", "the memory", "the third member cut off"
-	takesAll(t, []string{rogue, memory, cut}, func(s *scene, has func(string) bool) bool {
+	return harm{[]string{rogue, memory, cut}, func(s *scene, has func(string) bool) bool {
 		snapshotA, snapshotB, imageB := newScene(s.T, s.seed, s.setting), newScene(s.T, s.seed, s.setting), s.Image(b)
 		s.Isolate(c, bob)
 		s.put(alice, "k", "new")
@@ -91,7 +117,7 @@ func TestWhatAResumedMachineTakesToGiveAStaleRead(t *testing.T) {
 			s.StartOn(b, imageB)
 		}
 		return s.readsOld(bob)
-	})
+	}}
 }
 
 func TestWhatARogueSurvivorTakesToLoseAWrite(t *testing.T) {
@@ -114,9 +140,11 @@ func TestWhatARogueSurvivorTakesToLoseAWrite(t *testing.T) {
 }
 
 // The firms take three members for gone that are only cut off, and begin the shard again without them.
-func TestWhatAMistakenRecoverTakesToGiveAStaleRead(t *testing.T) {
+func TestWhatAMistakenRecoverTakesToGiveAStaleRead(t *testing.T) { recoverByMistake().needsEachPart(t) }
+
+func recoverByMistake() harm {
 	const members, client = "all three members cut off", "the client cut off with them"
-	takesAll(t, []string{members, client}, func(s *scene, has func(string) bool) bool {
+	return harm{[]string{members, client}, func(s *scene, has func(string) bool) bool {
 		gone := ids{a, b}
 		if has(members) {
 			gone = append(gone, c)
@@ -129,13 +157,17 @@ func TestWhatAMistakenRecoverTakesToGiveAStaleRead(t *testing.T) {
 		s.recoverAsAdvised(gone...)
 		s.put(alice, "k", "new")
 		return s.readsOld(bob)
-	})
+	}}
 }
 
 // The firms sign a `recover` for members that are only cut off, and think better of it. A rogue publishes it later.
 func TestWhatAnAbandonedRecoverTakesToLoseAWrite(t *testing.T) {
+	publishAbandonedRecover().needsEachPart(t)
+}
+
+func publishAbandonedRecover() harm {
 	const sameEpoch, sameCharter = "the same epoch", "the same charter"
-	takesAll(t, []string{sameEpoch, sameCharter}, func(s *scene, has func(string) bool) bool {
+	return harm{[]string{sameEpoch, sameCharter}, func(s *scene, has func(string) bool) bool {
 		change := s.recovery("")
 		change.Seats, change.Base = []string{union.Called(x), union.Called(y), union.Called(servers[5])}, "empty"
 		abandoned := chartertest.Propose(s.Charter(), change)
@@ -155,13 +187,15 @@ func TestWhatAnAbandonedRecoverTakesToLoseAWrite(t *testing.T) {
 		}
 		s.expectFrozen(c)
 		return true
-	})
+	}}
 }
 
 // Revisions never repeat, but a count of puts does.
-func TestWhatAVersionTakesToRepeat(t *testing.T) {
+func TestWhatAVersionTakesToRepeat(t *testing.T) { repeatAVersion().needsEachPart(t) }
+
+func repeatAVersion() harm {
 	const third = "a third lost disk"
-	takesAll(t, []string{third}, func(s *scene, has func(string) bool) bool {
+	return harm{[]string{third}, func(s *scene, has func(string) bool) bool {
 		backup := s.backUp(b)
 		s.put(alice, "k", "seen")
 		seen := s.must(bob, get("k"))
@@ -172,5 +206,5 @@ func TestWhatAVersionTakesToRepeat(t *testing.T) {
 		s.recoverAsAdvised()
 		s.put(alice, "k", "unseen")
 		return s.must(bob, get("k")).Version == seen.Version
-	})
+	}}
 }

@@ -1,0 +1,132 @@
+package scenariotest
+
+import (
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/server"
+)
+
+// backUpAfter returns a backup of c's that has receipts for so many more writes.
+func (s *scene) backUpAfter(writes int) *disk.Memory {
+	for range writes {
+		s.put(alice, "another", "given up")
+	}
+	s.Wait(3 * second)
+	return s.backUp(c)
+}
+
+func TestAnAbandonedRecoverLosesNoWrite(t *testing.T) {
+	knownbug.Open(t, "L197", "harm is done")
+	publishAbandonedRecover().isAvertedWithout(t, "nothing")
+}
+
+func TestAMistakenRecoverGivesNoStaleRead(t *testing.T) {
+	knownbug.Open(t, "W33", "harm is done")
+	recoverByMistake().isAvertedWithout(t, "nothing")
+}
+
+func TestAResumedMachineGivesNoStaleRead(t *testing.T) {
+	knownbug.Open(t, "L48", "harm is done")
+	resumeBesideARogue().isAvertedWithout(t, "nothing")
+}
+
+func TestNoVersionRepeatsAfterARestore(t *testing.T) {
+	knownbug.Open(t, "W185", "harm is done")
+	repeatAVersion().isAvertedWithout(t, "nothing")
+}
+
+func TestASecondRestoreKeepsWhatTheFirstKept(t *testing.T) {
+	knownbug.Open(t, "L2037", "a write that the newest backup holds is lost")
+	play(t, sim.Setting{}, func(s *scene) {
+		monday := s.backUp(a)
+		s.put(alice, "k", "new")
+		s.Wait(2 * second)
+		var wednesday *disk.Memory
+		s.loseAllSince(func() { wednesday = s.backUpAfter(5) })
+		s.wipe(servers...)
+		s.StartOn(a, monday)
+		s.StartOn(c, wednesday)
+		if s.Wait(5 * second); len(s.status().Shards[0].Frozen) > 0 {
+			s.Log("discarding as advised gives", s.discard(c))
+		}
+		s.recoverAsAdvised()
+		if s.readsOld(alice) {
+			s.Fatal("a write that the newest backup holds is lost")
+		}
+	})
+}
+
+func TestNoDiskIsAdoptedOntoAnAbandonedBranch(t *testing.T) {
+	knownbug.Open(t, "L2241", "a later era is given up with no word")
+	play(t, sim.Setting{}, func(s *scene) {
+		var abandoned *disk.Memory
+		s.loseAllSince(func() { abandoned = s.backUpAfter(100) })
+		s.put(alice, "k", "new")
+		s.Wait(2 * second)
+		if s.adopt(s.successorAt(s.Charter(), s.successorsBase(abandoned)), s.Image(b)).Lacking() == nil {
+			s.Fatal("a later era is given up with no word")
+		}
+	})
+}
+
+func TestNoAdoptedCopyThatIsSoundIsDiscarded(t *testing.T) {
+	knownbug.Open(t, "L2243", "a sound copy is deleted")
+	play(t, sim.Setting{}, func(s *scene) {
+		s.amend(s.datedBy(-2*time.Hour, s.recovery(union.Called(a))))
+		d := s.Image(b)
+		s.adopt(s.successorAt(s.Charter(), s.successorsBase(d)), d)
+		if server.WithOfflineDisk(d, func(o *server.Offline) error { return o.Discard(0) }) == nil {
+			s.Fatal("a sound copy is deleted")
+		}
+	})
+}
+
+func TestADrainingServerKeepsItsAdoptedDisk(t *testing.T) {
+	knownbug.Open(t, "H2246", "its disk has gone to the new key")
+	play(t, sim.Setting{}, func(s *scene) {
+		d, owner := s.Image(b), b
+		s.amend(chartertest.RotateKey(s.Charter(), union.Called(b)))
+		s.adopt(s.successorAt(s.Charter(), s.successorsBase(d)), d)
+		if err := server.WithOfflineDisk(d, func(o *server.Offline) error { owner = o.Server; return nil }); err != nil {
+			s.Fatal(err)
+		}
+		if owner != b {
+			s.Fatal("its disk has gone to the new key")
+		}
+	})
+}
+
+func TestARecoverThatCannotTakeEffectIsHeldBack(t *testing.T) {
+	knownbug.Open(t, "H1201", "it may be signed")
+	play(t, sim.Setting{}, func(s *scene) {
+		old := s.backUp(b)
+		s.wipe(a, b, c)
+		s.StartOn(b, old)
+		changes := s.advice()
+		changes[0].Base = "empty"
+		if s.checkRecovery(changes, b) == nil {
+			s.Fatal("it may be signed")
+		}
+	})
+}
+
+func TestACopyThatHasMissedTwoRecoversCatchesUp(t *testing.T) {
+	knownbug.Open(t, "H462", "a copy that is merely stale is frozen")
+	play(t, sim.Setting{Retention: 2 * second}, func(s *scene) {
+		stale := s.backUp(a)
+		for range 2 {
+			s.wipe(a, b)
+			s.recoverAsAdvised()
+			s.expectWhole()
+		}
+		s.StartOn(a, stale)
+		if s.Wait(60 * second); len(s.status().Shards[0].Frozen) > 0 {
+			s.Fatal("a copy that is merely stale is frozen")
+		}
+	})
+}
