@@ -159,6 +159,7 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Lost data (L)**
 
+- [bug-l2254-a-refused-discard.md](bug-l2254-a-refused-discard.md): `discard`, run on a backup by mistake, refuses but leaves that backup unusable.
 - [bug-l61-a-receipt-without-records.md](bug-l61-a-receipt-without-records.md): a rogue that shows a receipt without its records stalls a restore until a second `recover`.
 - [bug-l1521-given-up-writes-return.md](bug-l1521-given-up-writes-return.md): restoring a backup from before a lossy `recover` brings given-up writes back.
 - [bug-l1522-rests-of-old-copies.md](bug-l1522-rests-of-old-copies.md): older builds' manifests and adopted disks, and unchecked copies, can cost a successor writes; also L1243, L1527, L626, L211.
@@ -339,6 +340,7 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Hangs and other broken promises (H)**
 
+- [bug-h2252-an-unused-recover.md](bug-h2252-an-unused-recover.md): a published, unused `recover` stops a shard whose members are back on their own disks.
 - [bug-h1283-rests-of-late-advice.md](bug-h1283-rests-of-late-advice.md): only sixteen reserves are tried, former members catch up late (H461), and advice awaits old programs (H1400).
 - [bug-h1201-an-empty-base-that-never-begins.md](bug-h1201-an-empty-base-that-never-begins.md): the commands take an empty base whose first server holds a ledger; it never takes effect.
 - [bug-h462-stale-copies-still-freeze.md](bug-h462-stale-copies-still-freeze.md): a merely stale copy freezes if it has missed two recoveries.

@@ -8,4 +8,4 @@
 
 **Cause.** A copy that holds the named base fetches nothing, and so never counts as having asked every source.
 
-**Test.** No marked test has been written yet.
+**Test.** `TestARestoreWhoseThirdServerFailsIsAdvisedAgain`, which is marked as expected to fail.

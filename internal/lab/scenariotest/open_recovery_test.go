@@ -109,7 +109,7 @@ func TestARecoverThatCannotTakeEffectIsHeldBack(t *testing.T) {
 		s.StartOn(b, old)
 		changes := s.advice()
 		changes[0].Base = "empty"
-		if s.checkRecovery(changes, b) == nil {
+		if s.checkRecovery(changes, servers...) == nil {
 			s.Fatal("it may be signed")
 		}
 	})
@@ -127,6 +127,45 @@ func TestACopyThatHasMissedTwoRecoversCatchesUp(t *testing.T) {
 		s.StartOn(a, stale)
 		if s.Wait(60 * second); len(s.status().Shards[0].Frozen) > 0 {
 			s.Fatal("a copy that is merely stale is frozen")
+		}
+	})
+}
+
+func TestARestoreWhoseThirdServerFailsIsAdvisedAgain(t *testing.T) {
+	knownbug.Open(t, "H2247", "no second recover is advised")
+	play(t, sim.Setting{}, func(s *scene) {
+		old := s.backUp(b)
+		s.wipe(a, b, c)
+		s.StartOn(b, old)
+		changes := s.advice()
+		third := union.Named(changes[0].Seats[2]).ID
+		s.Kill(third)
+		s.amend(changes...)
+		if s.adviceWithin(15*second, third) == nil {
+			s.Fatal("no second recover is advised")
+		}
+	})
+}
+
+func TestMembersThatAreBackServeDespiteAnUnusedRecover(t *testing.T) {
+	knownbug.Open(t, "H2252", "the shard does not serve its last write")
+	play(t, sim.Setting{}, func(s *scene) {
+		old := s.backUp(b)
+		s.put(alice, "k", "new")
+		s.Wait(3 * second)
+		own := []*disk.Memory{s.Image(a), s.Image(b), s.Image(c)}
+		s.wipe(a, b, c)
+		s.StartOn(b, old)
+		changes := s.advice()
+		third := union.Named(changes[0].Seats[2]).ID
+		s.Kill(third)
+		s.amend(changes...)
+		s.Kill(a, b, c)
+		for seat, id := range union.Home(0) {
+			s.StartOn(id, own[seat])
+		}
+		if r, err := s.try(bob, get("k"), 20*second); err != nil || string(r.Value) != "new" {
+			s.Fatal("the shard does not serve its last write")
 		}
 	})
 }
