@@ -11,6 +11,7 @@
 **Fix.** Taking the charter's base as a floor is not enough: if the one disk with that base is lost, the others' shorter tails still hold every acknowledged write.
 So `adopt` keeps each copy's epochs and tails, and a manifest shows them until the disk has an epoch in the successor. Epochs are ordered by era first, which orders them across unions too.
 The charter's base is a floor besides, for backups and for disks that 13fd760d has adopted.
+Such a disk that ends short of that base can show no tail, so `adopt` refuses it. A first version set its writes aside instead, as seed 6 of the test showed.
 
 **Cost.** One more row for each shard of an adopted disk. 13fd760d ignores that row, but calls such a manifest not genuine, so the firm that proposes must have upgraded.
 

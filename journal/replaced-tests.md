@@ -1250,3 +1250,8 @@ Both tests demand what they did under rules 1 to 3.
 
 `TestWhatAResumedMachineTakesToGiveAStaleRead`, `TestWhatAMistakenRecoverTakesToGiveAStaleRead`, `TestWhatAnAbandonedRecoverTakesToLoseAWrite`, `TestWhatAVersionTakesToRepeat` passed only if L48, W33, L197 and W185 did their harm.
 Each still demands no harm when any one part is left out. The case with every part now demands none either, in a test that is marked as expected to fail.
+
+## A disk with neither vouches nor the base
+
+`TestASecondSuccessorKeepsWhatTheFirstWasGiven` took for granted that the first two seats hold the first successor's base, and asked nothing of the third once its vouches were removed. In seed 6 the second seat lacks it too.
+It now demands the write of every disk that holds that base, and that `adopt` refuses any other which would lose it. That took a [change to `adopt`](bug-l2020-a-successor-that-never-served.md).

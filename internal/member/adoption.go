@@ -37,9 +37,10 @@ func Adopt(successor *charter.Charter, s charter.Shard, c *store.Copy, saved []b
 	base := w.epoch.Base
 	c.ForgetGap()
 	floors := append(shown.floors(isDescribed), c.Fixed())
-	// An earlier successor's base may rest on a leader's word alone. So it counts only on a disk that has not kept its vouches from before.
-	if was.epoch.Number > 0 || shown.Epoch == nil {
+	if was.epoch.Number > 0 {
 		floors = append(floors, was.epoch.Base)
+	} else if shown.Epoch == nil { // an earlier adoption has kept no vouches, so all that it left may have been acknowledged
+		floors = append(floors, c.Head())
 	}
 	fate := was.fateAt(base, c, floors)
 	if w.isFrozen = fate == LeftBehind; !w.isFrozen {

@@ -5,10 +5,10 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/backup"
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/lab/sim"
-	"quayside.example/ledgerwatch/internal/member"
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -39,7 +39,7 @@ func (s *scene) writeWithNoStoredReceipt() reference.Point {
 	return s.must(alice, put("k", "new")).Signed().Vouches[0].Point
 }
 
-// L2020: the first successor never serves. Its base is b's tail, which has an entry more than c's.
+// L2020: the first successor never serves. Its base is beyond c's tail. A disk with neither that base nor its vouches can only be refused.
 func TestASecondSuccessorKeepsWhatTheFirstWasGiven(t *testing.T) {
 	play(t, sim.Setting{}, func(s *scene) {
 		written := s.writeWithNoStoredReceipt()
@@ -50,17 +50,17 @@ func TestASecondSuccessorKeepsWhatTheFirstWasGiven(t *testing.T) {
 		first := s.successorAt(s.Charter(), s.successorsBase(disks...))
 		for i, d := range disks {
 			s.adopt(first, d)
-			described := s.manifest(d)
+			described, bare := s.manifest(d), d.Crash()
 			if base := s.baseFrom(first, described); base.Index < written.Index {
 				s.Errorf("the disk of seat %d gives the base %d, and the write is in entry %d", i, base.Index, written.Index)
 			} else if fates := s.adopt(s.successorAt(first, base), d); fates.Lacking() != nil {
 				s.Errorf("the disk of seat %d is refused at its own base", i)
 			}
-			remains := described.Shards[0]
-			remains.Vouched = member.Vouched{} // as if 13fd760d had adopted it
-			described.Shards[0] = remains
-			if base := s.baseFrom(first, described); i < 2 && base.Index < written.Index {
-				s.Errorf("with no vouches, the disk of seat %d gives the base %d, and the write is in entry %d", i, base.Index, written.Index)
+			bare.DeleteRange([]byte("T"), []byte("U")) // as if 13fd760d had adopted it, which kept no vouches
+			hasFirstBase := s.openStore(d.Crash()).Copy(0).Find(epoch.First(first, 0).Base) != nil
+			base := s.baseFrom(first, s.manifest(bare))
+			if base.Index < written.Index && (hasFirstBase || s.adopt(s.successorAt(first, base), bare).Lacking() == nil) {
+				s.Errorf("with no vouches, the disk of seat %d goes on from entry %d, and the write is in entry %d", i, base.Index, written.Index)
 			}
 		}
 	})
