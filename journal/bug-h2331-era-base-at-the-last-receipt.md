@@ -10,4 +10,4 @@
 
 **Fix.** It shows the base then too, if that is of a later era. This costs nothing. A first guess, that the test had seated the wrong servers, was wrong.
 
-**Test.** `TestNothingIsAdvisedIfAnErasBaseIsTheLastReceiptOfTheOneBefore`.
+**Test.** `TestACopyWhoseNewestReceiptIsAnErasBaseRanksInThatEra`.

@@ -1,0 +1,33 @@
+package member
+
+import (
+	"testing"
+
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/epoch/epochtest"
+	"quayside.example/ledgerwatch/evidence/evidencetest"
+	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/internal/ranking"
+	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// H2331.
+func TestACopyWhoseNewestReceiptIsAnErasBaseRanksInThatEra(t *testing.T) {
+	union, _ := chartertest.New(4, 4, 1, 1)
+	shard := evidencetest.NewShard(union, 0)
+	kept, err := store.Open(disk.NewMemory(), shard.Checker, 1<<20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c, o := kept.Copy(0), shard.Run(reference.Point{}, 1)
+	c.Append(shard.Find(o.Point), store.Note{})
+	c.Run()
+	c.Settle(store.Final{Point: o.Point, Checkpoint: o.Checkpoint, Proof: shard.Final(o).Append(nil)})
+	next := shard.Successor(o.Point).Next
+	next.Era = 1
+	_, rank, err := ranking.OpenRank(shard.Checker, held(c, epochtest.Certify(union, next)))
+	if err != nil || rank.Era != next.Era || rank.Point != o.Point {
+		t.Errorf("it ranks as %+v: %v", rank, err)
+	}
+}
