@@ -353,6 +353,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h2121-receipt-without-its-keys.md](bug-h2121-receipt-without-its-keys.md): an attempt that left no trace is made again.
 - [bug-h2120-older-programs-start.md](bug-h2120-older-programs-start.md): clients and councillors check the rules when they start.
 - [bug-h2014-locked-put-blocks-shard.md](bug-h2014-locked-put-blocks-shard.md): other writes go on in a further series of numbers.
+- [bug-h2300-doubt-for-ever.md](bug-h2300-doubt-for-ever.md): a shard in doubt never believed one whose `recover` was not used.
 - [bug-k21-a-leap-at-the-peak.md](bug-k21-a-leap-at-the-peak.md): open; at the peak, calls once timed out for seven seconds.
 - [bug-k19-starved-unions-keep-changing.md](bug-k19-starved-unions-keep-changing.md): open; on starved cores, a union of ordinary size keeps changing epochs.
 - [bug-h2110-returning-server-rereads-receipts.md](bug-h2110-returning-server-rereads-receipts.md): open; a restarted server with many seats does not get them back.

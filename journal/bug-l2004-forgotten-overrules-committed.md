@@ -16,6 +16,6 @@ Under earlier rules servers hold the word back (`internal/member/inquest.go`) un
 **Cost.** Such a transaction keeps its locks until all its participants answer.
 
 **Limits.** Under earlier rules, a coordinator that has outlived the recovery can still deliver the lost vote at that moment, and a rogue or a server of 13fd760d can deliver the word early.
-Under rules 4, a shard that has yet to learn of a second shard's recovery still takes that one's lost commit.
+Under rules 4, a shard that has not been told that a second shard has forgotten too still takes that one's lost commit.
 
 **Tests.** `TestARecoveredShardDoesNotAbortWhatAnotherHasCommitted`, `TestAShardInDoubtDoesNotCommitByWhatWasLost` and `TestARecoveryTearsNoPaymentBetweenOtherShards`.

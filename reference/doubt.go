@@ -38,7 +38,7 @@ func (m *Machine) countVote(t *turn, from charter.Shard, p *Result) {
 			t.State = Forgotten
 		}
 	case v.State == Prepared:
-	case newest != nil && newest.Era > p.Era && t.Txn.Precedes(newest): // it may since have lost that outcome, and others may have aborted by now
+	case v.State == Committed && t.isMarked(i) && newest != nil && newest.Era > p.Era: // it has since lost that, and others may have aborted by now
 	default:
 		t.Count(t.Txn, t.shards, from, v)
 	}

@@ -167,3 +167,14 @@ func TestWhatABlindClientMayAddDoesNotDependOnTheBalance(t *testing.T) {
 	}
 	b.expect(b.Commit(b.txn(credit(on(0, "drop/poor"), 1<<50))), "committed")
 }
+
+// H2300. The payee's shard never begins the era that was signed for it.
+func TestAShardInDoubtBelievesOneWhoseRecoverWasNotUsed(t *testing.T) {
+	b := newestBank(t)
+	payment, votes := b.guardedPayment()
+	b.Ask(payment, 1, votes...)
+	b.recoverEmpty(2)
+	b.Amend(chartertest.Amended(b.Charter, recovery(1, b.Now)))
+	b.expect(b.Ask(payment, 0, b.Ask(payment, 2).Receipt()), "prepared late")
+	b.expect(b.Ask(payment, 0, b.Ask(payment, 1).Receipt()), "committed")
+}

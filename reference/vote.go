@@ -172,12 +172,14 @@ func (y *Tally) Count(t *Txn, shards []charter.Shard, from charter.Shard, v *Vot
 func (y *Tally) mark(i, participants int) (hasAll bool) {
 	y.counted[i/8] |= 1 << (i % 8)
 	for j := range participants {
-		if y.counted[j/8]>>(j%8)&1 == 0 {
+		if !y.isMarked(j) {
 			return false
 		}
 	}
 	return true
 }
+
+func (y *Tally) isMarked(i int) bool { return y.counted[i/8]>>(i%8)&1 == 1 }
 
 // IsDecided reports whether the transaction is committed or aborted.
 func (v *Verdict) IsDecided() bool { return v.State == Committed || v.State == Aborted }

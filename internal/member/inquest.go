@@ -30,7 +30,7 @@ func (e *ending) openInquest() {
 	union, q := e.m.srv.Checker.Charter(), &inquest{ending: e}
 	e.inquest = q
 	q.round(e.txn.Shards(union), nil, func() {
-		news := q.lost[:min(1, len(q.lost))]
+		news := fitting(q.lost)
 		if union.Rules() < charter.FourthRules {
 			news = fitting(q.votes)
 		}
