@@ -5,6 +5,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // A plan is a union and the conditions that it runs in.
@@ -53,6 +54,9 @@ func (w *world) drawPlan() {
 // found makes the charter, and starts its members.
 func (w *world) found() {
 	c, _ := chartertest.New(w.firms, w.size, 2, w.shards, func(d *charter.Draft) {
+		if w.NewestRules && w.result.Seed%2 == 0 {
+			d.Rules = reference.NewestRules
+		}
 		d.Limits = charter.DraftLimits{
 			Retention: charter.Duration(w.retention), Absence: charter.Duration(w.absence), History: charter.Duration(w.history),
 		}

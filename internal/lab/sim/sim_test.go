@@ -47,6 +47,14 @@ func TestPaymentsKeepTheBooks(t *testing.T) {
 	}
 }
 
+func TestTheNewestRulesKeepEveryPromise(t *testing.T) {
+	sim.RunMany(t.Context(), 1, 1, 6, runtime.GOMAXPROCS(0), sim.Options{Payments: true, Readers: true, NewestRules: true}, func(r sim.Result) {
+		if r.Broken != nil {
+			t.Errorf("`ledgerwatch-lab sim --payments --readers --newest-rules --seed %d` breaks %v", r.Seed, r.Broken)
+		}
+	})
+}
+
 func TestServersAnswerEveryChallengeWhileTheFirmsKeepAmending(t *testing.T) {
 	survey := sim.RunMany(t.Context(), 1, 1, 6, runtime.GOMAXPROCS(0), sim.Options{Upkeep: true}, func(r sim.Result) {
 		if r.Broken != nil {
