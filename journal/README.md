@@ -159,6 +159,7 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Lost data (L)**
 
+- [bug-l2210-cut-log-taken-for-torn.md](bug-l2210-cut-log-taken-for-torn.md): open: a newest file that is cut short passes as an old disk.
 - [bug-l2254-a-refused-discard.md](bug-l2254-a-refused-discard.md): `discard`, run on a backup by mistake, refuses but leaves that backup unusable.
 - [bug-l61-a-receipt-without-records.md](bug-l61-a-receipt-without-records.md): a rogue that shows a receipt without its records stalls a restore until a second `recover`.
 - [bug-l1521-given-up-writes-return.md](bug-l1521-given-up-writes-return.md): restoring a backup from before a lossy `recover` brings given-up writes back.
@@ -324,6 +325,7 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Crashes (C)**
 
+- [bug-c2251-charter-outgrows-its-limit.md](bug-c2251-charter-outgrows-its-limit.md): open: only readers know the limit.
 - [bug-c2060-twin-blocks.md](bug-c2060-twin-blocks.md): the library is given only blocks that are valid and canonical.
 - [bug-c2006-late-repeat.md](bug-c2006-late-repeat.md): expired values made a repeat a refusal, for which the gateway had no counter.
 - [bug-c1226-verdict-that-cannot-be.md](bug-c1226-verdict-that-cannot-be.md): "else" for a transaction with no comparison made a gateway panic.

@@ -44,7 +44,7 @@ func TestOneCouncillorCannotChooseTheTimeOfABlock(t *testing.T) {
 	b.locked(func() {
 		for place := range rogue.forged {
 			height := place[1]
-			if at := b.times[uint64(height)]; at.Equal(earliest(height)) {
+			if at := b.times[height]; at.Equal(earliest(height)) {
 				t.Errorf("block %d has the rogue's time, %v", height, at)
 			}
 		}
