@@ -36,7 +36,7 @@ type Audit struct {
 	// Unproven is the index of an entry whose receipt is wrong, if that convicts nobody.
 	Unproven uint64 `json:"unproven_entry,omitempty"`
 	// Result is "false" if the key's history shows that a write's receipt has the result of another write, as rules before 4 allow.
-	// It is "unconfirmed" if it may have, and the history is no longer kept.
+	// It is "unconfirmed" if it may have, and the history is no longer kept, or a recovery may have lost the write.
 	Result string `json:"result,omitempty"`
 	// Others are the audits of a transaction's other shards. None has a graver verdict than this one.
 	Others []Audit `json:"others,omitempty"`
@@ -66,7 +66,7 @@ func (c *Client) AuditReceipt(ctx context.Context, receiptFile []byte, progress 
 		if _, err := a.run(ctx, f.Epoch.Shard, &f.Vouches); err != nil {
 			return nil, err
 		}
-		if p, ok := item.(*evidence.Receipt); ok && a.Verdict != "proof" {
+		if p, ok := item.(*evidence.Receipt); ok && a.File == nil {
 			if err := a.confirm(ctx, p); err != nil {
 				return nil, fmt.Errorf("the audit did not finish: %w", err)
 			}
@@ -221,8 +221,11 @@ func (a *auditor) confirm(ctx context.Context, p *evidence.Receipt) error {
 	if err != nil || !p.MayBeAnothers(result) || !result.Status.Succeeded() || a.Verdict == "clean" && !a.recalled {
 		return err
 	}
-	switch v, err := a.client.versionAt(ctx, p.Request.Key, uint64(result.Clock)); {
-	case errors.Is(err, ErrNotKept):
+	v, err := a.client.versionAt(ctx, p.Request.Key, uint64(result.Clock))
+	recovery := a.client.Charter().NewestRecovery(p.Epoch.Shard)
+	mayBeLost := recovery != nil && recovery.Era > p.Epoch.Era
+	switch {
+	case errors.Is(err, ErrNotKept), err == nil && mayBeLost && !audit.IsTrueOf(&p.Request, result, v):
 		a.Result = "unconfirmed"
 	case err != nil:
 		return err

@@ -131,6 +131,7 @@ But two signatures of three are not final, and the patches for that never conver
 
 **Checking and measuring**
 
+- [what-rules-4-cost.md](what-rules-4-cost.md): a light load, before and after the fixes since 13fd760d.
 - [crooked-gateways-and-wrong-clocks.md](crooked-gateways-and-wrong-clocks.md): payments beside a gateway that cheats and clocks that are wrong, and a judge of strict serializability.
 - [lab.md](lab.md): faults, load and histories on real processes. *Partly superseded.*
 - [lab-third-design.md](lab-third-design.md): councillors in the lab, what the council costs, and a wrong guess in the model of a delete.
@@ -159,6 +160,9 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Lost data (L)**
 
+- [bug-l2410-adopt-to-a-new-key-hides-tails.md](bug-l2410-adopt-to-a-new-key-hides-tails.md): open: a disk under a new key shows no tail.
+- [bug-l2412-backup-while-catching-up.md](bug-l2412-backup-while-catching-up.md): open: a backup waits only for shards in which its server sits.
+- [bug-l2411-described-leader-is-trimmed.md](bug-l2411-described-leader-is-trimmed.md): open: being described does not show that a disk was used.
 - [bug-l2210-cut-log-taken-for-torn.md](bug-l2210-cut-log-taken-for-torn.md): open: a newest file that is cut short passes as an old disk.
 - [bug-l2254-a-refused-discard.md](bug-l2254-a-refused-discard.md): `discard`, run on a backup by mistake, refuses but leaves that backup unusable.
 - [bug-l61-a-receipt-without-records.md](bug-l61-a-receipt-without-records.md): a rogue that shows a receipt without its records stalls a restore until a second `recover`.
@@ -213,6 +217,7 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Wrong answers (W)**
 
+- [bug-w2400-h2401-watches-after-a-pause.md](bug-w2400-h2401-watches-after-a-pause.md): open: each was seen once.
 - [bug-w185-a-version-repeats.md](bug-w185-a-version-repeats.md): after a restore, a comparison of `version` can hold for another value.
 - [bug-w33-a-mistaken-recover.md](bug-w33-a-mistaken-recover.md): after a mistaken `recover`, a client cut off with the old members reads stale values.
 - [bug-k5-a-mark-that-is-outgrown.md](bug-k5-a-mark-that-is-outgrown.md): if three disks go back unseen, a gateway that was away can serve a value older than it acknowledged.
@@ -261,6 +266,9 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Accountability and security (A)**
 
+- [bug-a2078-fork-in-a-partition.md](bug-a2078-fork-in-a-partition.md): open: seen once, and not traced.
+- [bug-a2431-audit-drops-its-challenge.md](bug-a2431-audit-drops-its-challenge.md): an audit that has a challenge asks for no history.
+- [bug-a2430-audit-after-a-recovery.md](bug-a2430-audit-after-a-recovery.md): a later era's history refutes no receipt.
 - [bug-a2027-a-successor-pardons-a-rogue.md](bug-a2027-a-successor-pardons-a-rogue.md): a successor union trusts a proven rogue again, unless the firms evict it.
 - [bug-a2350-damaged-record-of-votes.md](bug-a2350-damaged-record-of-votes.md): open: damage is taken for a torn tail.
 - [bug-a2066-councillor-without-its-log.md](bug-a2066-councillor-without-its-log.md): a councillor refuses to start without the record of its votes.

@@ -10,4 +10,4 @@
 
 **Open.** No fix was tried. An amendment should be refused that leaves too little room for later recoveries.
 
-**Test.** None yet. Three tries at one that is quick enough did not reach the limit.
+**Test.** `TestLongAmendmentsLeaveACharterThatCanBeRead` is marked.

@@ -1255,3 +1255,26 @@ Each still demands no harm when any one part is left out. The case with every pa
 
 `TestASecondSuccessorKeepsWhatTheFirstWasGiven` took for granted that the first two seats hold the first successor's base, and asked nothing of the third once its vouches were removed. In seed 6 the second seat lacks it too.
 It now demands the write of every disk that holds that base, and that `adopt` refuses any other which would lose it. That took a [change to `adopt`](bug-l2020-a-successor-that-never-served.md).
+
+## Verdicts on the changes since 13fd760d
+
+These are model-labelled, by a reader that wrote none of the changes.
+
+- `TestCallsOnOneKeyWaitForATransaction`: rightly changed, and stricter. It demanded that a get takes a key that was never free, which is K6. It now demands that such a read is marked as not free, and that the read after the last commit is free.
+- `TestAStepThatIsSentAgainSettlesNoKeyThatOthersHold`: as strict. It reads the settled mark from the result, since `Freshness` is gone, and also demands under all rules that the key is not shown as free.
+- The plant `fresh-wait`: as strict. It falsifies the same condition, which has moved to `internal/session/locks.go`.
+- `checkSerialOrder` in the black-box checker: stricter. A get must now precede every version that it missed, adds included.
+- `TestVerdicts`: rightly changed. A2070 disproves what it demanded of a receipt under rules 1. The same words are demanded under rules 4, and the older receipt must say less and still match no wrong value.
+- `TestOneCouncillorCannotChooseTheTimeOfABlock`: as strict. Its rogue moved to a shared file; the forgery, the three forged blocks and the check of their times are the same.
+- `TestAnyOneDiskGivesASuccessorEveryWriteAfterAPowerCut`: rightly changed. Any one disk must still give every write. Calling the shard whole from one disk was L2025, and is now demanded of each pair.
+- `TestASuccessorThatMayLackAnEpochIsNotCalledWhole`: rightly changed. It demands the warning in one more case (L2025), and still demands that enough disks end it.
+- The model of memos in `reference/model_test.go`: rightly changed, and stricter. It took two different conditions for one request, as W2205 did, and now tells them apart.
+- `TestARepeatIsNotDeniedForTheKeyThatItHasCreated` (scenario): rightly changed. It demands less at rules 1, exactly "unknown" in place of a denial, since those rules cannot tell a collision from a repeat (W1222). The denial is demanded at rules 3, and the balance must show that neither attempt paid.
+- `TestARepeatIsNotDeniedForTheKeyThatItHasCreated` (`reference`): rightly changed. Rules 1 to 3 demand what they did. Rules 4 demand the first outcome (W2011), and a new case demands a denial for another idempotency key.
+- `TestIdempotencyKeysLastTheirTimeAndThenLeaveNothing`: as strict. Rules 1 to 3 are unchanged. The new case for rules 4 demands a life ten minutes longer, reached in steps since a leap ages no memo (L2008), and an exact count with one more item, the horizon.
+- `giveRecords` in `internal/store/framing_test.go`: stricter. A fill that has not ended after 100 replies now fails, where it was passed over.
+- `TestWhatAResumedMachineTakesToGiveAStaleRead`: rightly changed. The script and each case with a part left out are the same. The case with all parts now demands no harm, in a test marked as expected to fail (L48).
+- `TestWhatAMistakenRecoverTakesToGiveAStaleRead`: rightly changed, in the same way (W33).
+- `TestWhatAnAbandonedRecoverTakesToLoseAWrite`: rightly changed, in the same way (L197).
+- `TestWhatAVersionTakesToRepeat`: rightly changed, in the same way (W185).
+- `TestASecondSuccessorKeepsWhatTheFirstWasGiven`: rightly changed; it is new since 13fd760d. For a disk with neither vouches nor the first base it now accepts a refusal by `adopt`, where it demanded the write of the first two seats. It now covers the third seat too, and no disk may lose the write silently.

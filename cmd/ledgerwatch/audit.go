@@ -122,7 +122,7 @@ type auditReport struct {
 // resultFindings word [client.Audit.Result].
 var resultFindings = map[string]string{
 	"false":       "FALSE RECEIPT: the key's history shows that this write did not have that result. Its client gave two writes one number, and the result is the other's.\n",
-	"unconfirmed": "UNCONFIRMED: the result may be that of another write with the same number, and the key's history no longer goes back that far.\n",
+	"unconfirmed": "UNCONFIRMED: the result may be that of another write with the same number, and the key's history no longer goes back that far, or a recovery has lost the write.\n",
 }
 
 // concludeAudit saves an audit's proof or open challenge, and words its result.

@@ -1,0 +1,27 @@
+package client_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
+)
+
+// A2431.
+func TestLongAnAuditOfASilentShardKeepsItsChallenge(t *testing.T) {
+	labtest.Long(t)
+	u := labtest.InProcess(t, 4, 4, 1, 1, func(d *charter.Draft) { d.Limits.Patience = charter.Duration(time.Second) })
+	auditor := u.Client("c1")
+	put, err := auditor.Put(labtest.Context(t), []byte("k"), []byte("v"))
+	expect(t, err, nil)
+	home := u.Charter.Home(0)
+	for _, id := range slices.Concat(u.Charter.Councillors(), home[:]) {
+		u.Stop(u.Charter.Member(id).Name)
+	}
+	a, err := auditor.AuditReceipt(t.Context(), put.Receipt(), nil)
+	if expect(t, err, nil); a.Verdict != "open" || a.File == nil {
+		t.Errorf("the verdict is %q, with a file of %d bytes", a.Verdict, len(a.File))
+	}
+}
