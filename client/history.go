@@ -46,6 +46,8 @@ func (c *Client) History(ctx context.Context, key []byte, options HistoryOptions
 	page, from := &evidence.History{Salts: map[uint64]evidence.Salt{}}, options.From
 	if from == (reference.Link{}) {
 		page.Receipt, from = result.Signed(), result.Heads.OfKey
+	} else if from.Revision > result.Heads.OfKey.Revision { // it is another key's, and its index means nothing to these members
+		return nil, ErrNotKept
 	}
 	page.Versions, err = c.versions(ctx, key, from, options.Limit, page.Salts)
 	switch {

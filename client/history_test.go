@@ -65,3 +65,17 @@ func TestMembersThatAreFillingDoNotEndAHistory(t *testing.T) {
 	_, err = caller.Values(labtest.Context(t), []*reference.Version{&ahead})
 	expect(t, err, client.ErrRefused)
 }
+
+// H2590: members took a link from another key's shard for an entry that they had yet to run.
+func TestALinkThatIsNewerThanItsKeyIsNotKept(t *testing.T) {
+	t.Parallel()
+	caller := labtest.InProcess(t, 4, 4, 1, 1).Client("c1")
+	_, err := caller.Do(ctx, client.Op{Kind: client.Put, Key: []byte("old")})
+	expect(t, err, nil)
+	result, err := caller.Do(ctx, client.Op{Kind: client.Put, Key: []byte("new")})
+	expect(t, err, nil)
+	for _, key := range []string{"old", "never"} {
+		_, err = caller.History(ctx, []byte(key), client.HistoryOptions{From: reference.Link{Revision: result.Revision, Index: 1 << 30}})
+		expect(t, err, client.ErrNotKept)
+	}
+}
