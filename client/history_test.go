@@ -75,7 +75,7 @@ func TestALinkThatIsNewerThanItsKeyIsNotKept(t *testing.T) {
 	result, err := caller.Do(ctx, client.Op{Kind: client.Put, Key: []byte("new")})
 	expect(t, err, nil)
 	for _, key := range []string{"old", "never"} {
-		_, err = caller.History(ctx, []byte(key), client.HistoryOptions{From: reference.Link{Revision: result.Revision, Index: 1 << 30}})
+		_, err = caller.History(ctx, []byte(key), client.HistoryOptions{From: reference.Link{Revision: result.Index, Index: 1 << 30}})
 		expect(t, err, client.ErrNotKept)
 	}
 }
