@@ -45,6 +45,15 @@ func (of Builds) Speaks(id charter.ID, protocol int) bool {
 	return build.Protocol >= protocol
 }
 
+// Knows reports whether a member has named its build.
+func (of Builds) Knows(id charter.ID) bool {
+	if of == nil {
+		return true
+	}
+	_, ok := of(id)
+	return ok
+}
+
 // This returns the running program's build.
 func This() Build {
 	b := Build{OldestProtocol: OldestProtocol, Protocol: Protocol, Rules: reference.NewestRules, Version: cmp.Or(version, "unreleased"), Commit: commit}

@@ -24,6 +24,7 @@ const (
 	rowIncarnation = 'I' // incarnation[16] → the number of its newest seal, and its clock then. A disk that is known to lack some of what it synced has no such row
 	rowNextSeal    = 'N' // a number above those of all the seals of incarnations that have no row
 	rowShard       = 'E' // shard → its newest epoch, as package member saves it. It is never deleted
+	rowBase        = 'B' // shard era epoch → the index of that epoch's base
 	rowEvidence    = 'X' // name → an evidence file
 	rowHeldSince   = 'W' // name → when that was first held, in seconds since 1970
 )

@@ -24,6 +24,7 @@ func (s *Session) takeReplies(from *peer, f *frame.Replies, now time.Duration) {
 		case agreed.Epoch > h.newest() && h.count > 0:
 			ahead = append(ahead, h.id)
 			s.handIn(from, reply.Vouches[:], now)
+		case h.gap != nil: // the calls go again once it is closed
 		case e != nil && reply.Vouches.Of(&e.Epoch) && e.Era == h.epoch().Era: // a `recover` may have undone an older era's
 			s.takeReceipts(from, e, reply, now)
 			s.sampleSeal(reply.Vouches, now)

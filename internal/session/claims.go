@@ -64,7 +64,7 @@ func (r *round) ask(parts []*part) {
 		if p.epoch != h.epoch() {
 			*p = part{Part: p.Part, epoch: h.epoch()}
 		}
-		if p.askedAt = s.host.Now(); p.epoch == nil {
+		if p.askedAt = s.host.Now(); p.epoch == nil || h.gap != nil {
 			continue
 		}
 		supplier, spared := s.choosePair(h, r.Query.Through, draw)

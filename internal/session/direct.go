@@ -140,7 +140,7 @@ func (s *Session) flushReads(now time.Duration) {
 // mayAskMembers reports whether a direct read is likely to succeed.
 func (s *Session) mayAskMembers(r *directRead, now time.Duration) bool {
 	e := r.shard.epoch()
-	if e == nil || r.shard.probes > 0 || s.directs.isHot(r, now) {
+	if e == nil || r.shard.gap != nil || r.shard.probes > 0 || s.directs.isHot(r, now) {
 		return false
 	}
 	for i := range e.Seats {

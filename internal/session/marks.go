@@ -14,8 +14,8 @@ import (
 // Defence: a client marks the newest entry that it knows to be final. If a later base or a later call's receipt is behind that,
 // it raises an alarm, and refuses the shard until the firms have signed a `recover`, which begins a new era.
 //
-// Limit: a client sees only the ends of ledgers. It misses a loss if the ledger has grown past its mark again, and
-// has had a further epoch, before the client looks.
+// Limit: a client sees only the ends of ledgers. It misses a loss if the ledger has grown past its mark again within the
+// same epoch, or if the members do not remember the next epoch's base (gaps.go).
 
 // A Mark is how far a client has seen a shard's ledger get.
 type Mark struct {
@@ -98,6 +98,7 @@ func (s *Session) markEpoch(h *shard) {
 		h.mark = Mark{Shard: h.id, Era: era}
 	}
 	s.checkBases(h, &h.mark)
+	s.noteGap(h)
 }
 
 func (s *Session) checkBases(h *shard, m *Mark) {

@@ -24,7 +24,15 @@ func TestAShardThatGoesBackIsRefusedUntilItIsRecovered(t *testing.T) {
 		"within the epoch":           func(w *world) { w.rollBack(0, 1) },
 		"far back within the epoch":  func(w *world) { w.rollBack(0, 0) },
 		"while the client is down":   func(w *world) { w.rollBack(0, 1); w.replaceLeader(0); w.restart(w.s.Marks()) },
-		"behind a read":              func(w *world) { w.othersWrite("k"); w.do(get("k")); w.rollBack(0, 2); w.replaceLeader(0) },
+		"and grows again, while the client is down": func(w *world) {
+			w.rollBack(0, 1)
+			w.replaceLeader(0)
+			w.othersWrite("x")
+			w.othersWrite("y")
+			w.replaceLeader(0)
+			w.restart(w.s.Marks())
+		},
+		"behind a read": func(w *world) { w.othersWrite("k"); w.do(get("k")); w.rollBack(0, 2); w.replaceLeader(0) },
 		"two epochs of one number": func(w *world) {
 			rival := w.shards[0].epoch.Epoch
 			rival.Seats[2].Server = w.outsider(0)

@@ -150,6 +150,9 @@ func (s *Session) whyUnanswered(c *call) string {
 	if e == nil {
 		return "no councillor or server has shown an epoch of it" + advice
 	}
+	if c.shard.gap != nil {
+		return "too few of its members have said whether it still has what this client has seen" + advice
+	}
 	leader := "its leader " + s.charter().Called(e.Leader())
 	switch {
 	case c.lockedAt != 0:

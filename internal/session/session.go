@@ -10,7 +10,7 @@
 // A get first tries a shorter way, on which each member answers by itself (direct.go, review.go).
 //
 // A receipt is final, so there is nothing to store or to confirm. The session only notes how far each ledger has got,
-// and refuses a shard that goes back (marks.go).
+// and refuses a shard that goes back (marks.go, gaps.go).
 //
 // Snapshots, listings and watches (reading.go) merge (merge.go) what two members of each shard claim (claims.go).
 //
@@ -63,6 +63,7 @@ type Session struct {
 
 	shards    []shard
 	active    []*shard // all that have calls, and some that lately had
+	gaps      []*shard // all that have one, and some that lately had
 	lineups   map[[charter.Seats]charter.ID]*lineup
 	ready     []*lineup           // those that may have a call to send
 	sent      map[wire.Hash]*call // the open calls that have left, by their request's digest
@@ -96,6 +97,7 @@ type peer struct {
 	down           bool // its connection has closed, and nothing has come from it since
 	heardAt        time.Duration
 	charterAskAt   time.Duration // when it may next be asked for amendments that its decisions need
+	greetAt        time.Duration // when it may next be polled only to learn its build
 	owesAmendments bool          // its status has named some that the client lacks
 	handedIn       time.Duration // when the pace will have covered the vouches from it that were handed in
 	inquiry
@@ -164,6 +166,8 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 		s.excerpts.answer(p.id, f.ID, f)
 	case *frame.History:
 		s.histories.answer(p.id, f.ID, f)
+	case *frame.Base:
+		s.takeBase(p.id, f, now)
 	case *frame.Claims:
 		s.takeClaims(p, f, now)
 	case *frame.Judged:
@@ -190,6 +194,7 @@ func (s *Session) Closed(to transport.Peer) {
 func (s *Session) Tick() {
 	now := s.host.Now()
 	s.notePause(now)
+	s.tickGaps(now)
 	s.tickTxns(now)
 	s.tickReads(now)
 	s.tickBusyKeys(now)

@@ -16,6 +16,7 @@ type shard struct {
 	id     charter.Shard
 	epochs [keptEpochs]*epoch.Certified // the newest first; nil where fewer are known
 	mark   Mark
+	gap    *gap // while it has one, nothing is sent to it or believed of it
 
 	settled uint64 // as far as two members have said that it is
 	reached uint64 // as far as one has, up to the present, so that no one member can hold a watch back

@@ -56,7 +56,7 @@ func (s *Session) hasRoom(l *lineup, c *call, now time.Duration) bool {
 
 // isHeld reports whether a shard is to be sent nothing, whatever room its line-up has.
 func (h *shard) isHeld(now time.Duration) bool {
-	return now < h.pausedUntil || h.inFlight >= clientWindow.Burst || h.inFlight > 0 && h.probes > 0 && h.calls[resending].first == nil
+	return h.gap != nil || now < h.pausedUntil || h.inFlight >= clientWindow.Burst || h.inFlight > 0 && h.probes > 0 && h.calls[resending].first == nil
 }
 
 // admits reports whether a new call may wait here. In an outage any may. A refusal at a shard that shares the window counts here too.

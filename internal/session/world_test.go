@@ -53,6 +53,7 @@ type ledger struct {
 	entries []*reference.Entry
 	machine *reference.Machine
 	changes int
+	past    []epoch.Epoch // after the first
 }
 
 const timeout = 10 * time.Second
@@ -116,7 +117,7 @@ func (w *world) succeed(shard charter.Shard, servers [3]charter.ID) {
 	for i, id := range servers {
 		e.Seats[i] = chain.Process{Server: id, Incarnation: chain.Incarnation{1}}
 	}
-	l.epoch = w.certify(e)
+	l.epoch, l.past = w.certify(e), append(l.past, e)
 }
 
 func (w *world) certify(e epoch.Epoch) *epoch.Certified {
@@ -265,6 +266,13 @@ func (w *world) serve(id charter.ID, f frame.Frame) {
 			if isCouncillor && l.epoch.Decision.Certificate.Height > f.Since || slices.Contains(f.Shards, l.epoch.Shard) {
 				answer.Epochs = append(answer.Epochs, l.epoch)
 			}
+		}
+		w.tell(id, answer)
+	case *frame.BaseAsk:
+		answer := &frame.Base{BaseAsk: *f}
+		if past := w.shards[f.Shard].past; past[len(past)-1].Number > f.After {
+			e := past[slices.IndexFunc(past, func(e epoch.Epoch) bool { return e.Number > f.After })]
+			answer.Epoch, answer.Index = e.Number, e.Base.Index
 		}
 		w.tell(id, answer)
 	case *frame.StatusAsk:
