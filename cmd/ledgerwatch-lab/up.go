@@ -26,8 +26,6 @@ func termsFlags(f *pflag.FlagSet, t *lab.Terms) {
 	f.DurationVar(&t.Absence, "absence", 0, usage("how long a stand-in waits before it fetches the records", charter.DefaultAbsence))
 	f.Var((*charter.Duration)(&t.History), "history", usage("how long a record's replaced versions are kept", charter.Duration(charter.DefaultHistory)))
 	f.Lookup("history").DefValue = "" // or the help would name two
-	f.Duration("grace", 0, "")
-	_ = f.MarkDeprecated("grace", "it has no effect") // fails only if there is no such flag
 }
 
 func hostsFlag(f *pflag.FlagSet, t *lab.Terms) {

@@ -187,9 +187,7 @@ func TestConfiguration(t *testing.T) {
 	sh.write("conf", []byte("# a comment\n\ncharter = union.json\r\nkey=c1.key\ndata = s1\n"))
 	sh.want(exitError, "serve --config conf", "the key in c1.key")
 	sh.want(exitError, "serve --config conf --key c2.key", "the key in c2.key")
-	sh.want(exitError, "serve --config conf --run-dir /run/s1", "the key in c1.key")
-	sh.want(exitError, "init --config conf", "the key in c1.key")
-	sh.ok("init --config conf --key s1.key")
+	sh.want(exitUsage, "serve --config conf --run-dir /run/s1", "run-dir")
 	sh.want(0, "completion bash", "__start_ledgerwatch")
 	sh.want(0, "__complete charter amend union.json r", "rotate-key")
 }

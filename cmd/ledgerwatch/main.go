@@ -56,7 +56,7 @@ func run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	cli.AddGroup(root, "Read and move many records:", snapshotCommand(), listKeysCommand(), watchCommand(), exportCommand(), importCommand())
 	cli.AddGroup(root, "Hold servers to account:", statusCommand(), evidenceCommand(), auditCommand(), traceCommand())
 	cli.AddGroup(root, "Survive a disaster:", backupCommand(), discardCommand(), adoptCommand(), missingCommand(), tornCommand())
-	root.AddCommand(versionCommand(), initCommand())
+	root.AddCommand(versionCommand())
 	root.SetIn(stdin)
 	root.SetOut(stdout)
 	root.SetErr(stderr)

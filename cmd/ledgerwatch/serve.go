@@ -32,8 +32,6 @@ func serveCommand() *cobra.Command {
 	// This stops a machine that is resumed from a snapshot of its memory before it signs anything. It is off by default, as hypervisors
 	// have no common place for the id. Give it wherever snapshots are possible. It costs one small read for each batch (journal/witnessing.md).
 	cmd.Flags().StringVar(&cfg.Generation, "generation", "", "a `FILE` with the machine's generation id, which changes when it is resumed from a snapshot")
-	cmd.Flags().String("run-dir", "", "")
-	_ = cmd.Flags().MarkDeprecated("run-dir", "it has no effect") // fails only if there is no such flag
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if cfg.Charter, cfg.Key, err = m.load(); err != nil {
 			return err
@@ -53,19 +51,6 @@ func serveCommand() *cobra.Command {
 		}
 		cfg.Processors = tuning.ForServer()
 		return d.Profiled(func() error { return backup.Run(cmd.Context(), cfg) })
-	}
-	return cmd
-}
-
-// initCommand keeps the scripts working that prepare a server before its first start.
-func initCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "init", Deprecated: "a server needs no preparing, so this only checks the charter and the key", Args: cobra.NoArgs}
-	m := memberFlags(cmd, charter.Server)
-	cmd.Flags().String("data", "", "ignored")
-	cli.ConfigurableAs(cmd, "serve")
-	cmd.RunE = func(*cobra.Command, []string) error {
-		_, _, err := m.load()
-		return err
 	}
 	return cmd
 }

@@ -28,14 +28,11 @@ type Call struct {
 	Direct  bool   // a get that each member is to answer by itself, with [Answers]
 	Request reference.Request
 	Value   reference.Value
-	// AsOf, unless it is 0, asks again for a direct read, and for no record that was written after this entry. It needs [ProtocolWithAsOf].
+	// AsOf, unless it is 0, asks again for a direct read, and for no record that was written after this entry.
 	AsOf uint64
 
 	Shard charter.Shard // set by decoding
 }
-
-// ProtocolWithAsOf is the first that has [Call.AsOf].
-const ProtocolWithAsOf = 6
 
 // Size is about the bytes of the call.
 func (q *Call) Size() int { return 256 + len(q.Request.Key) + q.Request.Step.Size() + len(q.Value) }

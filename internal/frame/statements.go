@@ -186,9 +186,6 @@ type Ping struct {
 	Seldom  bool // the next may not come for policy.SeldomEvery
 }
 
-// LongPingProtocol is the first in which a ping may have [Ping.Started] and [Ping.Seldom].
-const LongPingProtocol = 6
-
 func (*Ping) kind() kind { return kindPing }
 
 func (f *Ping) append(b []byte, _ *coder) []byte {

@@ -17,7 +17,7 @@ import (
 // The versions of the protocol that this program speaks. A release that changes a frame raises Protocol,
 // and goes on speaking the one before until its union has switched rules, so that firms can upgrade in turn.
 const (
-	OldestProtocol = 5
+	OldestProtocol = 6
 	Protocol       = 7
 )
 

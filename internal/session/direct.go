@@ -319,7 +319,7 @@ func (s *Session) askAgain(r *directRead, now time.Duration) (ok bool) {
 		case !v.HasRun(): // beside a stand-in, no record that is so new would do
 			return false
 		case v.Answer.Record == longest.Answer.Record:
-		case v.Point.Index < longest.Point.Index && s.builds.Speaks(r.epoch.Seats[seat].Server, frame.ProtocolWithAsOf):
+		case v.Point.Index < longest.Point.Index:
 			behind = append(behind, seat)
 		default:
 			return false
