@@ -31,11 +31,14 @@ func (c *Client) Learn(other *charter.Charter) (err error) {
 }
 
 // CatchUp learns from the councillors whatever amendments and epochs the client lacks. It gives up on any after a few seconds.
-// Unless a quorum of them answers, it asks the servers too.
-func (c *Client) CatchUp(ctx context.Context) {
+// It asks the servers too, since all the councillors that it knows may have been retired.
+func (c *Client) CatchUp(ctx context.Context) { c.catchUp(ctx, false) }
+
+// catchUp leaves the servers out if a quorum of councillors answers and is to be trusted.
+func (c *Client) catchUp(ctx context.Context, trustsQuorum bool) {
 	for version := -1; version < c.Charter().Version(); { // an amendment may name others to ask
 		version = c.Charter().Version()
-		if !c.pollCouncil(ctx) {
+		if !c.pollCouncil(ctx) || !trustsQuorum {
 			polling, cancel := context.WithTimeout(ctx, session.AnswerIn)
 			c.Poll(polling)
 			cancel()
@@ -63,7 +66,7 @@ func (c *Client) Publish(ctx context.Context, signed []byte) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	c.CatchUp(ctx)
+	c.catchUp(ctx, a.Number == c.Charter().Version()+1) // success is shown by a certificate, and not by anybody's word
 	if live := c.Charter(); !holds(live, a) {
 		if _, err := live.Approved(signed); err != nil {
 			return fmt.Errorf("%w: %w", ErrInvalid, err)

@@ -135,13 +135,13 @@ func (e *Certified) IsRetired(c *charter.Charter) bool {
 	if e.Number == 0 {
 		return false
 	}
-	inForce := 0
-	for _, s := range e.Decision.Certificate.Signatures {
+	signatures, inForce := e.Decision.Certificate.Signatures, 0
+	for _, s := range signatures {
 		if slices.Contains(c.Councillors(), s.Councillor) {
 			inForce++
 		}
 	}
-	return inForce < c.Quorum()
+	return !c.Upholds(len(signatures), inForce)
 }
 
 // Append appends the epoch and then the decision.

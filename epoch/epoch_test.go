@@ -3,6 +3,7 @@ package epoch_test
 import (
 	"reflect"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -230,5 +231,25 @@ func TestRetiredCouncillorsBeginNoEpoch(t *testing.T) {
 	}
 	if err := epochtest.Certify(amended, present).CheckNew(checker); err != nil {
 		t.Errorf("the new councillors' decision: %v", err)
+	}
+}
+
+// H2062. Of ten councillors three may be rogues, and those may be the three that have signed.
+func TestACertificateOutlastsTheGrowthOfItsCouncilWhileOneSignerMustBeHonest(t *testing.T) {
+	c, _ := chartertest.New(4, 4, 1, 1)
+	e := epochtest.Certify(c, epochtest.AtHome(c, 0, 1))
+	for _, rules := range []int{charter.FourthRules - 1, charter.FourthRules} {
+		grown := chartertest.Amended(c, charter.Change{Kind: charter.SetTerm, Name: "rules", Term: strconv.Itoa(rules)})
+		for firms := 5; firms <= 10; firms++ {
+			firm := "f" + strconv.Itoa(firms)
+			grown = chartertest.Amended(grown, chartertest.AddFirm(firm), chartertest.AddCouncillor(firm))
+			if want := rules < charter.FourthRules || firms == 10; e.IsRetired(grown) != want {
+				t.Errorf("with %d firms under rules %d, retired is not %v", firms, rules, want)
+			}
+		}
+		grown = grown.At(2)
+		if !e.IsRetired(chartertest.Amended(grown, chartertest.RotateKey(grown, "council-f1"))) {
+			t.Errorf("under rules %d it outlasts one of its signers", rules)
+		}
 	}
 }

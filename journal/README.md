@@ -212,6 +212,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l2320-hours-late-under-earlier-rules.md](bug-l2320-hours-late-under-earlier-rules.md): open: what is left of L2041 before rules 4.
 - [bug-k2-evictions-lose-versions.md](bug-k2-evictions-lose-versions.md): an eviction now waits until two other members have the old versions.
 - [bug-l2240-the-last-full-member-evicted.md](bug-l2240-the-last-full-member-evicted.md): the check for K2 refuses that, at gateways too.
+- [bug-l2391-evictions-signed-unchecked.md](bug-l2391-evictions-signed-unchecked.md): `propose` and `approve` signed an eviction that `publish` refuses.
 - [bug-l2242-a-backup-in-a-used-directory.md](bug-l2242-a-backup-in-a-used-directory.md): files that a manifest did not list were ignored.
 - [bug-l2244-a-stand-in-that-returns-late.md](bug-l2244-a-stand-in-that-returns-late.md): a ledger with no records was compared only with the newest base.
 
@@ -231,6 +232,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-w2005-false-short.md](bug-w2005-false-short.md): nothing kept a credit from overtaking an add that was judged short.
 - [bug-w2026-a-drafters-slow-clock.md](bug-w2026-a-drafters-slow-clock.md): a drafter's slow clock hid a recovery from readers.
 - [bug-w2065-councillor-that-was-away.md](bug-w2065-councillor-that-was-away.md): whoever hears of a later charter asks for it.
+- [bug-w2392-quorum-of-retired-councillors.md](bug-w2392-quorum-of-retired-councillors.md): `CatchUp` asked no server once councillors had answered that were all retired.
 - [bug-w2012-memo-on-the-wrong-key.md](bug-w2012-memo-on-the-wrong-key.md): every try names the lowest key, and repeats still find the memos of older gateways.
 - [bug-w2007-refused-leaves-a-memo.md](bug-w2007-refused-leaves-a-memo.md): a try that only reads is in doubt too, if it has an idempotency key.
 - [bug-k6-get-amid-adds.md](bug-k6-get-amid-adds.md): a key that is never free is read under a lock.
@@ -333,7 +335,8 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Crashes (C)**
 
-- [bug-c2251-charter-outgrows-its-limit.md](bug-c2251-charter-outgrows-its-limit.md): open: only readers know the limit.
+- [bug-c2251-charter-outgrows-its-limit.md](bug-c2251-charter-outgrows-its-limit.md): only readers knew the limit.
+- [bug-c2390-seatless-copy-fills-the-disk.md](bug-c2390-seatless-copy-fills-the-disk.md): a home server with no seat followed its shards until its disk was full.
 - [bug-c2060-twin-blocks.md](bug-c2060-twin-blocks.md): the library is given only blocks that are valid and canonical.
 - [bug-c2006-late-repeat.md](bug-c2006-late-repeat.md): expired values made a repeat a refusal, for which the gateway had no counter.
 - [bug-c1226-verdict-that-cannot-be.md](bug-c1226-verdict-that-cannot-be.md): "else" for a transaction with no comparison made a gateway panic.
@@ -376,7 +379,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h2207-rights-of-one-branch.md](bug-h2207-rights-of-one-branch.md): the first try carries a forbidden action, to be denied.
 - [bug-h2030-a-drafters-fast-clock.md](bug-h2030-a-drafters-fast-clock.md): a drafter's fast clock stopped payments and listings.
 - [bug-h2063-councillor-stops-voting.md](bug-h2063-councillor-stops-voting.md): a failure of the library's disk ends the process.
-- [bug-h2062-payments-need-the-new-council.md](bug-h2062-payments-need-the-new-council.md): open: old certificates are retired before new ones exist.
+- [bug-h2062-payments-need-the-new-council.md](bug-h2062-payments-need-the-new-council.md): old certificates were retired before new ones existed. Partly fixed.
 - [bug-h2061-retired-certificates.md](bug-h2061-retired-certificates.md): a client takes the new certificate of an epoch that it knows.
 - [bug-h2017-closing-leaves-a-caller.md](bug-h2017-closing-leaves-a-caller.md): a paused step had no call to end.
 - [bug-h2013-blind-delete.md](bug-h2013-blind-delete.md): a repeat needs no right to read in order to tell its branch.
@@ -466,7 +469,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h2048-a-draining-server-as-stand-in.md](bug-h2048-a-draining-server-as-stand-in.md): reserves were drawn only from active servers.
 - [bug-h2049-overlapping-truncations.md](bug-h2049-overlapping-truncations.md): each truncation of the log of seals deleted from row 0.
 - [bug-h2050-a-useless-copy-grows.md](bug-h2050-a-useless-copy-grows.md): a copy that awaited discarding went on following its shard.
-- [bug-h2064-all-councillors-rotated.md](bug-h2064-all-councillors-rotated.md): open: no old councillor is left to hand on the table of epochs.
+- [bug-h2064-all-councillors-rotated.md](bug-h2064-all-councillors-rotated.md): no old councillor was left to hand on the table of epochs.
 
 **Shared rules, and smaller mends**
 
@@ -493,7 +496,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-k18-no-quotas.md](bug-k18-no-quotas.md): any client can fill the disks, even one with no rights. Open.
 - [bug-k15-unchecked-truncation.md](bug-k15-unchecked-truncation.md): a server can shorten an audit by saying that it has truncated its ledger. Open.
 - [bug-a605-loss-after-a-new-seat.md](bug-a605-loss-after-a-new-seat.md): an honest server that deleted its copy, and is seated again, may have to admit a loss. Open.
-- [bug-l563-ledger-shown-to-outsiders.md](bug-l563-ledger-shown-to-outsiders.md): a member that is cut off from both peers shows its ledger to any possible stand-in. Open.
+- [bug-l563-ledger-shown-to-outsiders.md](bug-l563-ledger-shown-to-outsiders.md): a member that was cut off showed its ledger to any possible stand-in. Partly fixed.
 - [bug-h2331-era-base-at-the-last-receipt.md](bug-h2331-era-base-at-the-last-receipt.md): `status` advised a second `recover` that was not needed.
 
 ## Superseded entries

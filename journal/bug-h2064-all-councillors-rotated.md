@@ -1,8 +1,14 @@
-# H2064: rotating all councillors' keys together leaves no council
+# H2064: rotating all councillors' keys together left no council
 
-> **Current.** Open. Found by an independent, model-run test of amendments, upgrades and imports.
+> **Current.** Fixed. Found by an independent, model-run test of amendments, upgrades and imports.
 
-One amendment gives every councillor a new key at its old address, and the firms switch at the same moment. All run, and none votes. With three seconds between the firms, all is well.
-The table of epochs is only in the old directories, and a new councillor waits for the old ones to hand it on. The likely mend is to refuse such an amendment, as for servers.
+**How it showed.** One amendment gave every councillor a new key at its old address, and the firms switched at the same moment. All ran, and none voted.
 
-Test: `TestACouncilOutlivesTheRotationOfAllItsKeysInPlace`, which is marked.
+**Cause.** The table of epochs is only in the old directories, and a new councillor waits for an old one to hand it on.
+
+**Fix.** Councillors refuse to propose an amendment that takes the address of every one of them, and the commands refuse it before they sign. A succession may still do so, since it needs no table.
+[A second check](bug-h2062-payments-need-the-new-council.md) demands that a quorum stays and answers.
+
+**Cost.** To replace all at once, at least one needs a new address, and its old self must run until the others have caught up.
+
+**Test.** `TestACouncilOutlivesTheRotationOfAllItsKeysInPlace`.

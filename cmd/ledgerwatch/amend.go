@@ -152,7 +152,7 @@ func amendCommand() *cobra.Command {
 			return errors.New(s.Pending.Problem)
 		}
 		// The file does not say who still has seats. Publishing asks the servers.
-		if err := cmp.Or(drafting.CheckAmendment(c, d.Pending), checkKeysChangedInPlace(s.proposed, func(charter.ID) bool { return false })); err != nil {
+		if err := cmp.Or(drafting.CheckAmendment(c, d.Pending), c.CheckRoom(d.Pending), checkKeysChangedInPlace(s.proposed, func(charter.ID) bool { return false })); err != nil {
 			return err
 		}
 		if err := cli.WriteFile(args[0], d.Encode()); err != nil {

@@ -74,12 +74,16 @@ func approveCommand() *cobra.Command {
 	})
 }
 
-// checkBeforeSigning holds a `recover` to the checks of `publish`. Those alone would come too late: anyone can publish what the firms have signed.
+// checkBeforeSigning makes the checks of `publish` against harm. Those alone would come too late: anyone can publish what the firms have signed.
+// But for a `recover`, a switch of the rules may be signed before the servers are ready for it.
 func (v *visit) checkBeforeSigning(ctx context.Context, next *charter.Charter) error {
-	if !next.Recovers() {
-		return nil
+	switch {
+	case next.Recovers():
+		return checkReady(ctx, v.cmd, v.client, next)
+	case len(next.Evicts()) > 0 || next.ChangesCouncil():
+		return checkHarmless(ctx, v.cmd, v.client, next)
 	}
-	return checkReady(ctx, v.cmd, v.client, next)
+	return nil
 }
 
 func (v *visit) propose(ctx context.Context, firm *signatory) error {
@@ -127,6 +131,9 @@ func (v *visit) propose(ctx context.Context, firm *signatory) error {
 func signPending(s readiness, a *charter.Amendment, keyPath, insteadOf string) error {
 	key, err := keyfile.Read(keyPath)
 	if err != nil {
+		return err
+	}
+	if err := s.now.CheckRoom(a); err != nil {
 		return err
 	}
 	if err := drafting.SignAmendment(s.now, a, key); err != nil {

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,8 +12,13 @@ import (
 	"testing"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/keyfile"
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/keys"
 )
 
 func TestFirmsAmendThroughTheUnion(t *testing.T) {
@@ -92,4 +99,84 @@ func TestLongTheFoundingGuidesScript(t *testing.T) {
 	if out, err := cmd.CombinedOutput(); err != nil || !strings.Contains(string(out), "acme pays brill EUR 100") {
 		t.Fatalf("%v:\n%s", err, out)
 	}
+}
+
+// L2391, H2062. With one member away the shard has too few whole copies to give up another.
+func TestNobodySignsWhatPublishWouldRefuse(t *testing.T) {
+	sh := newShell(t)
+	c := sh.found()
+	for _, k := range []string{"k1", "k2", "k3", "k4"} {
+		sh.background("council --charter union.json --data %s", k)
+	}
+	founding := sh.read("union.json")
+	for says, changes := range map[string][]string{
+		"old versions": {
+			fmt.Sprintf("add-server s5 %s --firm %s --address s5.invalid:7400", sh.ok("keygen s5.key"), c.FirmName(c.Member(c.Home(0)[0]).Firm)),
+			"evict-server " + c.Called(c.Home(0)[0]),
+		},
+		"--accept-pause": {"rotate-key k1 " + sh.ok("keygen k5.key"), "rotate-key k2 " + sh.ok("keygen k6.key")},
+	} {
+		sh.write("f1.json", founding)
+		for _, change := range changes {
+			sh.ok("charter amend f1.json %s", change)
+		}
+		sh.want(exitError, "charter propose f1.json --key c1.key --firm-key f1.key", says)
+		if _, err := os.Stat("f1.key.signed"); err == nil {
+			t.Fatal("the firm has signed", changes)
+		}
+	}
+}
+
+// W2392. The councillors run, and have not heard that they are retired.
+func TestAClientLearnsFromTheServersWhatRetiredCouncillorsLack(t *testing.T) {
+	sh := newShell(t)
+	d := chartertest.Draft(4, 4, 1, 1)
+	for i := range d.Servers {
+		d.Servers[i].Address = labtest.Address(sh)
+		d.Councillors[i].Key, d.Councillors[i].Address = strings.TrimSpace(sh.ok("council init --data k%d", i)), labtest.Address(sh)
+	}
+	if err := chartertest.Sign(d); err != nil {
+		t.Fatal(err)
+	}
+	sh.write("old.json", d.Encode())
+	old, _ := d.Charter()
+	a := &charter.Amendment{Number: 1}
+	for _, m := range d.Councillors {
+		ch := chartertest.RotateKey(old, m.Name)
+		ch.Address = labtest.Address(sh)
+		a.Changes = append(a.Changes, ch)
+	}
+	certificate := &charter.Certificate{Height: 1, Root: old.Leaf(a)}
+	for i, id := range old.Councillors() {
+		key, err := keyfile.Read(fmt.Sprintf("k%d/councillor.key", i))
+		if err != nil {
+			t.Fatal(err)
+		}
+		signature := charter.NewSigner(old, key).Sign(keys.ForDecisions, certificate.Digest())
+		certificate.Signatures = append(certificate.Signatures, charter.Endorsement{Councillor: id, Signature: signature})
+		sh.background("council --charter old.json --data k%d", i)
+	}
+	amended, err := old.Amend(charter.Certify(chartertest.Propose(old, a.Changes...), charter.Decision{Certificate: certificate}))
+	if err := errors.Join(err, keyfile.Write("s1.key", chartertest.Key("s1"))); err != nil {
+		t.Fatal(err)
+	}
+	sh.write("new.json", amended.File())
+	cl, err := client.Open(client.Config{Charter: old, Key: chartertest.Key("c1"), Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer cl.Close()
+	await := func(what string, holds func() bool) {
+		for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(20 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatal("waited in vain until", what)
+			}
+		}
+	}
+	await("the councillors vote", func() bool { return cl.Poll(t.Context()).Voting == len(d.Councillors) })
+	sh.background("serve --charter new.json --key s1.key --data s1")
+	await("the client has the amendment", func() bool {
+		cl.CatchUp(t.Context())
+		return cl.Charter().Version() == 1
+	})
 }

@@ -62,7 +62,8 @@ func publishCommand() *cobra.Command {
 council's certificate in FILE, and wait until the servers that answer have the amendment.
 The others, and the gateways, learn it from those. It is safe to run this again.
 
-It refuses a switch to rules that a server lacks, a recover that loses more than it must, and an eviction that may lose old versions.
+It refuses a switch to rules that a server lacks, a recover that loses more than it must, an eviction that may lose old versions,
+and a change of councillors that would stop transactions.
 The council refuses an eviction that would leave a shard with fewer than two members that can replace the third.`,
 	}
 	passOverFlag(cmd)
@@ -72,6 +73,9 @@ The council refuses an eviction that would leave a shard with fewer than two mem
 // passOverFlag is for each command that calls checkReady. Without it a rogue could hold a `recover` back, by a false account of its disk.
 func passOverFlag(cmd *cobra.Command) {
 	cmd.Flags().StringSlice("gone", nil, "the `SERVERS` whose disks a recover or an eviction is meant to pass over, with commas between them")
+	// This lets the council be changed although the councillors that stay are no quorum. Off by default, as payments then fail until the new ones run.
+	// Give it if they cannot be changed one at a time. There is no gain to measure (journal/bug-h2062-payments-need-the-new-council.md).
+	cmd.Flags().Bool("accept-pause", false, "change the council even if transactions across shards then fail until its new councillors run")
 }
 
 func (v *visit) publish(ctx context.Context) error {
@@ -93,6 +97,9 @@ func (v *visit) certify(ctx context.Context) error {
 	if !s.Pending.Approved || v.draft.Pending.Succession != nil {
 		return fmt.Errorf("amendment %d cannot be published: %s", s.Pending.Number, s.Pending.Problem)
 	}
+	if err := s.now.CheckRoom(v.draft.Pending); err != nil {
+		return err
+	}
 	if err := checkReady(ctx, v.cmd, v.client, s.proposed); err != nil {
 		return err
 	}
@@ -110,6 +117,11 @@ func checkReady(ctx context.Context, cmd *cobra.Command, cl *client.Client, next
 	if err := cl.CheckReady(ctx, next); err != nil {
 		return err
 	}
+	return checkHarmless(ctx, cmd, cl, next)
+}
+
+// checkHarmless refuses an amendment that would lose or stop more than it must.
+func checkHarmless(ctx context.Context, cmd *cobra.Command, cl *client.Client, next *charter.Charter) error {
 	names, noFlag := cmd.Flags().GetStringSlice("gone")
 	gone, err := serversCalled(next, names)
 	if err := errors.Join(noFlag, err); err != nil {
@@ -121,6 +133,14 @@ func checkReady(ctx context.Context, cmd *cobra.Command, cl *client.Client, next
 	}
 	if err := status.CheckEvictions(next, gone...); err != nil {
 		return fmt.Errorf("%w: wait until `ledgerwatch status` shows nothing filling, or, to give those versions up, name the server with --gone", err)
+	}
+	if err := next.CheckHandover(); err != nil {
+		return err
+	}
+	if isAccepted, _ := cmd.Flags().GetBool("accept-pause"); !isAccepted { // passOverFlag defines it
+		if err := status.CheckCouncil(next); err != nil {
+			return fmt.Errorf("%w, or give --accept-pause", err)
+		}
 	}
 	return checkKeysChangedInPlace(next, func(id charter.ID) bool {
 		return slices.ContainsFunc(status.Servers, func(s client.ServerStatus) bool { return s.ID == id && s.Seats > 0 })

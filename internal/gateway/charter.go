@@ -54,15 +54,15 @@ func (k *clerk) publish(ctx context.Context, file []byte) error {
 	return k.client.Publish(ctx, pending.Encode())
 }
 
-// checkLosses refuses a `recover` or an eviction that loses more than it must.
+// checkLosses refuses a `recover` or an eviction that loses more than it must, and a change of councillors that would stop transactions.
 func (k *clerk) checkLosses(ctx context.Context, next *charter.Charter) error {
-	if !next.Recovers() && len(next.Evicts()) == 0 || k.client.Charter().Version() >= next.Version() {
+	if !next.Recovers() && len(next.Evicts()) == 0 && !next.ChangesCouncil() || k.client.Charter().Version() >= next.Version() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, k.timeout/2) // silent servers must leave time to publish
 	defer cancel()
 	status := k.client.Poll(ctx)
-	return errors.Join(status.CheckRecoveries(next), status.CheckEvictions(next))
+	return errors.Join(status.CheckRecoveries(next), status.CheckEvictions(next), status.CheckCouncil(next))
 }
 
 // learn takes a file's certified amendments. It returns the pending one, if there is one, and the charter that it would make.

@@ -66,7 +66,7 @@ func (cfg *Config) serve(ctx context.Context, data disk.Disk) (err error) {
 	d.core, err = cfg.NewCore(Setup{
 		Host: d.loop, Checker: d.loop.Checker, Key: cfg.Key, Disk: data, CacheBytes: cfg.CacheBytes, RefillBytes: cfg.RefillBytes,
 		Logger: cfg.Logger, Sync: d.beginSync, HasRoom: gauges.checkRoom, Measure: gauges.measure, CheckMachine: machine.check, Amended: cfg.labelRules,
-		MostSeats: mostSeats(cfg.MemoryBytes>>20, cfg.CacheBytes>>20), BuildOf: d.loop.BuildOf,
+		MostSeats: mostSeats(cfg.MemoryBytes>>20, cfg.CacheBytes>>20), BuildOf: d.loop.BuildOf, IsDiskSpent: gauges.checkSpent,
 	})
 	if err != nil {
 		return err
@@ -88,28 +88,33 @@ func (cfg *Config) labelRules(c *charter.Charter) {
 }
 
 // A server takes a seat only while its disk has enoughFree bytes free, or one part in freePart of its size.
-const enoughFree, freePart = 1 << 30, 20
+// With under one part in spentPart of that, it follows no shard in which it has no seat.
+const enoughFree, freePart, spentPart = 1 << 30, 20, 4
 
 // gauges read what the operating system knows of the process and its disk.
 type gauges struct {
 	dir    string
 	logger *slog.Logger
 	readAt time.Time
-	isFull bool
+
+	isFull, isSpent bool
 }
 
 // checkRoom reports whether the disk can take another seat, and warns when that stops being so.
 func (g *gauges) checkRoom() bool {
 	if time.Since(g.readAt) >= spaceEvery {
 		free, size := disk.Space(g.dir)
-		isFull := free < min(enoughFree, size/freePart)
+		enough := min(enoughFree, size/freePart)
+		isFull := free < enough
 		if isFull && !g.isFull {
 			g.logger.Warn("the disk is nearly full, so this server takes no seats: free some space", "data", g.dir, "free-mib", free>>20)
 		}
-		g.readAt, g.isFull = time.Now(), isFull
+		g.readAt, g.isFull, g.isSpent = time.Now(), isFull, free < enough/spentPart
 	}
 	return !g.isFull
 }
+
+func (g *gauges) checkSpent() bool { return !g.checkRoom() && g.isSpent }
 
 func (g *gauges) measure(s *frame.Status) {
 	s.CPU, s.PeakMemory = tuning.ProcessorTime(), tuning.PeakMemory()

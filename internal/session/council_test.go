@@ -35,6 +35,45 @@ func TestPaymentsGoOnOnceNewCouncillorsHaveCertifiedTheEpochs(t *testing.T) {
 	b.expectBalances("99", "101")
 }
 
+// H2062. No block of the larger council is certified here.
+func TestPaymentsGoOnWhileAFirmJoins(t *testing.T) {
+	b := newBank(t, 3)
+	b.amend(charter.Change{Kind: charter.SetTerm, Name: "rules", Term: fmt.Sprint(charter.FourthRules)})
+	b.amend(chartertest.AddFirm("f5"), chartertest.AddCouncillor("f5"))
+	b.restart(nil)
+	b.run(3 * time.Second)
+	b.end(b.begin(b.payment(2, "pay")), nil)
+	b.expectBalances("99", "101")
+}
+
+// H2062.
+func TestAChangeOfCouncillorsThatWouldStopPaymentsIsRefused(t *testing.T) {
+	old, _ := chartertest.New(4, 4, 1, 1)
+	fourth := chartertest.Amended(old, charter.Change{Kind: charter.SetTerm, Name: "rules", Term: fmt.Sprint(charter.FourthRules)})
+	join := []charter.Change{chartertest.AddFirm("f5"), chartertest.AddCouncillor("f5")}
+	rotations := []charter.Change{chartertest.RotateKey(old, "council-f1"), chartertest.RotateKey(old, "council-f2")}
+	for name, c := range map[string]struct {
+		next      *charter.Charter
+		down      string
+		isRefused bool
+	}{
+		"a firm joins":                          {chartertest.Amended(old, join...), "", false},
+		"a firm joins beside a dead councillor": {chartertest.Amended(old, join...), "council-f4", true},
+		"the same under rules 4":                {chartertest.Amended(fourth, join...), "council-f4", false},
+		"a dead councillor is replaced":         {chartertest.Amended(fourth, rotations[0]), "council-f1", false},
+		"another is replaced beside it":         {chartertest.Amended(fourth, rotations[1]), "council-f1", true},
+		"two are replaced":                      {chartertest.Amended(fourth, rotations...), "", true},
+	} {
+		var status session.Status
+		for _, id := range old.Councillors() {
+			status.Councillors = append(status.Councillors, session.CouncillorStatus{ID: id, Reachable: old.Member(id).Name != c.down})
+		}
+		if err := status.CheckCouncil(c.next); (err != nil) != c.isRefused {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
 func TestPaymentsGoOnWhileAChangedCouncilLacksItsQuorum(t *testing.T) {
 	knownbug.Open(t, "H2062", "outcome unknown")
 	b := newBank(t, 3)

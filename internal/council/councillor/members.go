@@ -2,6 +2,7 @@ package councillor
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 
@@ -167,7 +168,7 @@ func (n *Node) takeAmendment(from transport.Peer, signed []byte) {
 	}
 	a, err := approve(c, signed)
 	if err == nil {
-		err = n.table.checkClosers(c, a.after, n.time())
+		err = cmp.Or(a.after.CheckHandover(), n.table.checkClosers(c, a.after, n.time()))
 	}
 	if err != nil {
 		n.answer(from, &frame.Refusal{Of: wire.Sum(signed), Reason: err.Error()})

@@ -221,7 +221,7 @@ func TestAWholeNewCouncilTakesOverAndCertifiesEveryEpochAgain(t *testing.T) {
 	k.decide(k.atHome(0, 8, 1)...)
 	var changes []charter.Change
 	for f := range 4 {
-		changes = append(changes, chartertest.RotateKey(k.charter(), fmt.Sprint("council-f", f+1)))
+		changes = append(changes, k.move(f))
 	}
 	k.amend(changes...)
 	k.tell(1, k.proposal(k.atHome(0, 1, 2)...))

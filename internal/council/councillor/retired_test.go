@@ -51,7 +51,7 @@ func TestTheKeysOfRetiredCouncillorsHaltNobody(t *testing.T) {
 			k.decide(k.atHome(0, 1, 1)...)
 			var changes []charter.Change
 			for f := range 4 {
-				changes = append(changes, chartertest.RotateKey(k.charter(), fmt.Sprint("council-f", f+1)))
+				changes = append(changes, k.move(f))
 			}
 			k.amend(changes...)
 			for _, id := range k.charter().Councillors() {

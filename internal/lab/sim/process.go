@@ -18,17 +18,18 @@ import (
 // A machine is where one member runs.
 type machine struct {
 	*charter.Member
-	file      *charter.Charter // that it is started with
-	disk      *disk.Memory
-	backups   []backup
-	replaced  int        // how often its disk has been
-	running   []*process // two if it has a twin
-	skew      time.Duration
-	slowUntil time.Duration // its disk
-	fullUntil time.Duration // likewise
-	isDark    bool          // while no process runs, it does not even refuse connections
-	isAbsent  bool          // until the shards serve without it
-	isGone    bool          // for good
+	file       *charter.Charter // that it is started with
+	disk       *disk.Memory
+	backups    []backup
+	replaced   int        // how often its disk has been
+	running    []*process // two if it has a twin
+	skew       time.Duration
+	slowUntil  time.Duration // its disk
+	fullUntil  time.Duration // likewise
+	spentUntil time.Duration // likewise, with next to nothing left
+	isDark     bool          // while no process runs, it does not even refuse connections
+	isAbsent   bool          // until the shards serve without it
+	isGone     bool          // for good
 }
 
 func (m *machine) String() string { return m.Name }

@@ -177,6 +177,12 @@ func (s *Stage) SlowDisk(id charter.ID, d time.Duration) { s.w.machines[id].slow
 // FillDisk leaves a server no room for a new seat for a while.
 func (s *Stage) FillDisk(id charter.ID, d time.Duration) { s.w.machines[id].fullUntil = s.w.now + d }
 
+// SpendDisk is FillDisk with next to nothing left.
+func (s *Stage) SpendDisk(id charter.ID, d time.Duration) {
+	s.FillDisk(id, d)
+	s.w.machines[id].spentUntil = s.w.now + d
+}
+
 // SetClock puts a machine's wall clock so far ahead of the true time.
 func (s *Stage) SetClock(id charter.ID, ahead time.Duration) { s.w.machines[id].skew = ahead }
 

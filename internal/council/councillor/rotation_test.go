@@ -7,12 +7,10 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 )
 
-// Each new councillor has its old self's address, so that must stop first.
+// H2064. Each new councillor has its old self's address, so that must stop first.
 func TestACouncilOutlivesTheRotationOfAllItsKeysInPlace(t *testing.T) {
-	knownbug.Open(t, "H2064", "the new council does not vote")
 	k := newCouncil(t, 4, 1)
 	k.decide(k.atHome(0, 1, 1)...)
 	var changes []charter.Change
@@ -30,4 +28,11 @@ func TestACouncilOutlivesTheRotationOfAllItsKeysInPlace(t *testing.T) {
 	if k.run(100); !k.poll(1, &frame.Poll{}, k.seat(k.charter().Councillors()[0])).Voting {
 		t.Error("the new council does not vote")
 	}
+}
+
+// move gives a firm's councillor a new key at a new address.
+func (k *council) move(firm int) charter.Change {
+	ch := chartertest.RotateKey(k.charter(), fmt.Sprint("council-f", firm+1))
+	ch.Address = fmt.Sprintf("new-council-f%d.test:7000", firm+1)
+	return ch
 }
