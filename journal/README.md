@@ -272,7 +272,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-a2431-audit-drops-its-challenge.md](bug-a2431-audit-drops-its-challenge.md): an audit that has a challenge asks for no history.
 - [bug-a2430-audit-after-a-recovery.md](bug-a2430-audit-after-a-recovery.md): a later era's history refutes no receipt.
 - [bug-a2027-a-successor-pardons-a-rogue.md](bug-a2027-a-successor-pardons-a-rogue.md): a successor union trusts a proven rogue again, unless the firms evict it.
-- [bug-a2350-damaged-record-of-votes.md](bug-a2350-damaged-record-of-votes.md): open: damage is taken for a torn tail.
+- [bug-a2350-damaged-record-of-votes.md](bug-a2350-damaged-record-of-votes.md): damage was taken for a torn tail.
 - [bug-a2066-councillor-without-its-log.md](bug-a2066-councillor-without-its-log.md): a councillor refuses to start without the record of its votes.
 - [bug-a2028-rival-successions.md](bug-a2028-rival-successions.md): `charter sign` signed rival successions with no word.
 - [bug-a2221-balance-read-by-overflow.md](bug-a2221-balance-read-by-overflow.md): adds that piled up to overflow showed a hidden balance.
@@ -349,7 +349,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-c33-one-firms-largest-frames.md](bug-c33-one-firms-largest-frames.md): a frame left its account while it was still in memory, and the lowest limit could not be kept. *Partly superseded.*
 - [bug-c2044-a-backlog-in-one-batch.md](bug-c2044-a-backlog-in-one-batch.md): all that came during a fill was stored in one batch.
 - [bug-c2045-a-server-with-no-seat-frees-nothing.md](bug-c2045-a-server-with-no-seat-frees-nothing.md): only members truncated their ledgers.
-- [bug-c2067-a-councillor-after-a-power-cut.md](bug-c2067-a-councillor-after-a-power-cut.md): open: LevelDB names a table in its manifest before it syncs the folder.
+- [bug-c2067-a-councillor-after-a-power-cut.md](bug-c2067-a-councillor-after-a-power-cut.md): LevelDB named a table in its manifest before it synced the folder.
 
 **Hangs and other broken promises (H)**
 
@@ -491,11 +491,11 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-k12-fork-of-seals.md](bug-k12-fork-of-seals.md): a fork of only a server's seals may go unproven. Open.
 - [bug-k13-censor-leaves-no-evidence.md](bug-k13-censor-leaves-no-evidence.md): a leader that ignores a client is replaced, but leaves no evidence. Open.
 - [bug-k9-colluders-beside-a-stand-in.md](bug-k9-colluders-beside-a-stand-in.md): two colluders' false result beside a stand-in is proven only by an audit or spot check. Open.
-- [bug-k14-councillor-that-votes-twice.md](bug-k14-councillor-that-votes-twice.md): a councillor that votes twice is never proven guilty. Open.
+- [bug-k14-councillor-that-votes-twice.md](bug-k14-councillor-that-votes-twice.md): a councillor that votes twice is never proven guilty. Open: an honest one on an old disk does the same.
 - [bug-k10-proof-shows-hidden-keys.md](bug-k10-proof-shows-hidden-keys.md): a proof shows every client keys and amounts that access rules hide. Open.
 - [bug-k18-no-quotas.md](bug-k18-no-quotas.md): any client can fill the disks, even one with no rights. Open.
 - [bug-k15-unchecked-truncation.md](bug-k15-unchecked-truncation.md): a server can shorten an audit by saying that it has truncated its ledger. Open.
-- [bug-a605-loss-after-a-new-seat.md](bug-a605-loss-after-a-new-seat.md): an honest server that deleted its copy, and is seated again, may have to admit a loss. Open.
+- [bug-a605-loss-after-a-new-seat.md](bug-a605-loss-after-a-new-seat.md): the manual still listed a loss that an honest server no longer admits.
 - [bug-l563-ledger-shown-to-outsiders.md](bug-l563-ledger-shown-to-outsiders.md): a member that was cut off showed its ledger to any possible stand-in. Partly fixed.
 - [bug-h2331-era-base-at-the-last-receipt.md](bug-h2331-era-base-at-the-last-receipt.md): `status` advised a second `recover` that was not needed.
 

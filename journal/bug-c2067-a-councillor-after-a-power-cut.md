@@ -1,8 +1,13 @@
-# C2067: after a power cut, a councillor cannot start
+# C2067: after a power cut, a councillor could not start
 
-> **Current.** Open. Found by an independent, model-run test of storage.
+> **Current.** Fixed. Found by an independent, model-run test of storage.
 
-The power fails just after a compaction, on a file system where syncing a file does not sync its name. Each start then ends with "file missing". That happened once in 199 random cuts.
-goleveldb syncs the manifest, which names the new table, before it syncs the folder. The likely mend is to wrap its storage, so that syncing a table syncs the folder.
+**How it showed.** The power failed just after a compaction, on a file system where syncing a file does not sync its name. Each start then ended with "file missing". That happened once in 199 random cuts.
 
-No test shows it. The library opens the real file system itself, so that takes root and a FUSE folder, which the suite cannot count on.
+**Cause.** goleveldb syncs the manifest, which names the new table, before it syncs the folder.
+
+**Fix.** It is given a storage that syncs the folder whenever a file is made. CometBFT's adapter takes no storage, so `comet/leveldb.go` has the few methods that the library calls. The files are the same.
+
+**Cost.** One sync for each new file. A vote needs one sync fewer.
+
+**Test.** `TestAPowerCutTakesNoFileThatTheDatabaseNeeds`.

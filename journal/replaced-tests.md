@@ -1279,4 +1279,5 @@ These are model-labelled, by a reader that wrote none of the changes.
 - `TestWhatAVersionTakesToRepeat`: rightly changed, in the same way (W185).
 - `TestASecondSuccessorKeepsWhatTheFirstWasGiven`: rightly changed; it is new since 13fd760d. For a disk with neither vouches nor the first base it now accepts a refusal by `adopt`, where it demanded the write of the first two seats. It now covers the third seat too, and no disk may lose the write silently.
 - `TestLongAmendmentsLeaveACharterThatCanBeRead`: moved to `charter`, and asks `CheckRoom` in place of `CheckAmendment`. It also demands the file's size, a second shape of rules, and room for a key and a recovery.
-- `TestAWholeNewCouncilTakesOverAndCertifiesEveryEpochAgain` and the test of forgeries by retired councillors in `retired_test.go`: the four new keys now get new addresses, since the council refuses them at the old ones (H2064).
+- `TestAWholeNewCouncilTakesOverAndCertifiesEveryEpochAgain` and `TestTheKeysOfRetiredCouncillorsHaltNobody`: the four new keys now get new addresses, since the council refuses them at the old ones (H2064).
+- `TestDamageInsideTheOpenHeightIsNotTakenForATornTail`: it now has a signer, and demands that no vote follows the damage, where it demanded that of `mendWAL` alone. It has seven more cases.

@@ -118,11 +118,16 @@ func (c *chain) start(genesis *types.GenesisDoc, dir string) error {
 	if state, err = states.Load(); err != nil {
 		return err
 	}
-	c.signer = &signer{key: ed25519.PrivKey(c.log.cfg.Key.Standard()), db: db, failed: c.log.failed, folders: []string{filepath.Dir(c.settings.WalFile()), filepath.Join(dir, "blocks.db")}}
+	c.signer = &signer{key: ed25519.PrivKey(c.log.cfg.Key.Standard()), db: db, failed: c.log.failed, wal: c.settings.WalFile()}
 	if err := c.signer.load(); err != nil {
 		return err
 	}
 	c.signer.abstainThrough(int64(c.term.Decided))
+	if isDamaged, err := c.signer.giveUpIfDamaged(state.LastBlockHeight); err != nil {
+		return err
+	} else if isDamaged {
+		c.log.cfg.Logger.Warn("the record of this councillor's votes is damaged, so it will not vote again where it has: check its disk", "folder", dir)
+	}
 	kept, err := mendWAL(c.settings.WalFile(), state.LastBlockHeight)
 	if err == nil && !kept {
 		err = c.signer.giveUpHeight()

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	dbm "github.com/cometbft/cometbft-db"
+	"github.com/syndtr/goleveldb/leveldb/storage"
 
 	"quayside.example/ledgerwatch/internal/durable"
 )
@@ -28,18 +29,25 @@ func openDatabase(dir string) (*database, error) {
 			return nil, err
 		}
 	}
-	files, err := dbm.NewGoLevelDB("blocks", dir)
-	return &database{DB: files}, err
+	rows, err := openFolder(path)
+	return &database{DB: rows}, err
+}
+
+func openFolder(path string) (*levelDB, error) {
+	files, err := storage.OpenFile(path, false)
+	if err != nil {
+		return nil, err
+	}
+	return openLevelDB(files, func() error { return durable.SyncDir(path) })
 }
 
 // makeDatabase gives an empty database its name only once it is whole. LevelDB refuses to open one that it was killed while making.
 func makeDatabase(path string) error {
-	dir := filepath.Dir(path)
-	unfinished := filepath.Join(dir, "unfinished.db")
+	unfinished := filepath.Join(filepath.Dir(path), "unfinished.db")
 	if err := os.RemoveAll(unfinished); err != nil {
 		return err
 	}
-	files, err := dbm.NewGoLevelDB("unfinished", dir)
+	files, err := openFolder(unfinished)
 	if err != nil {
 		return err
 	}

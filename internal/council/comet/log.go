@@ -10,7 +10,7 @@
 //	term, number, kind, and for one of the library's channels its protocol buffer
 //
 // where the numbers of a link rise by one, so that a loss shows (link.go).
-// Safety rests on signer.go and wal.go. The library sees no block that screen.go has not checked.
+// Safety rests on signer.go, wal.go and damage.go. The library sees no block that screen.go has not checked.
 package comet
 
 import (

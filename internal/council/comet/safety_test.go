@@ -15,8 +15,6 @@ import (
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	pb "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
-
-	"quayside.example/ledgerwatch/internal/knownbug"
 )
 
 func TestARestartedSignerRepeatsItselfOrRefuses(t *testing.T) {
@@ -80,20 +78,6 @@ func TestTheWALReplaysTheOpenHeight(t *testing.T) {
 				t.Errorf("replayed %q", got)
 			}
 		})
-	}
-}
-
-func TestDamageInsideTheOpenHeightIsNotTakenForATornTail(t *testing.T) {
-	knownbug.Open(t, "A2350", "is forgotten")
-	file := filepath.Join(t.TempDir(), "wal", "wal")
-	_, err := mendWAL(file, 7)
-	if err := errors.Join(err, appendWAL(file, types.EventDataRoundState{Step: "vote"}), appendWAL(file, types.EventDataRoundState{Step: "lock"})); err != nil {
-		t.Fatal(err)
-	}
-	content, _ := os.ReadFile(file)
-	os.WriteFile(file, bytes.Replace(content, []byte("vote"), []byte("note"), 1), 0o600)
-	if kept, err := mendWAL(file, 7); kept && err == nil && !slices.Contains(replay(t, file, 7), "lock") {
-		t.Error("the lock is forgotten, and the log counts as kept")
 	}
 }
 

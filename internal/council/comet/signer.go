@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -24,10 +25,9 @@ type signer struct {
 	key    crypto.PrivKey
 	db     dbm.DB
 	failed chan error
-	// The write-ahead log and the database begin new files in these, and do not sync their names.
-	folders []string
-	floor   atomic.Int64 // it signs nothing at this height or below
-	last    signed
+	wal    string       // the file of the write-ahead log, which the library syncs before it asks for a signature
+	floor  atomic.Int64 // it signs nothing at this height or below
+	last   signed
 }
 
 // signed is the last thing that a signer has signed.
@@ -36,6 +36,11 @@ type signed struct {
 	Round, Step int32
 	Time        time.Time
 	Bytes       []byte
+	Logged      int64 // the size of the write-ahead log by then
+}
+
+func (s signed) compare(other signed) int {
+	return cmp.Or(cmp.Compare(s.Height, other.Height), cmp.Compare(s.Round, other.Round), cmp.Compare(s.Step, other.Step))
 }
 
 var signedKey = []byte("signed")
@@ -65,8 +70,7 @@ func (s *signer) SignVote(chain string, v *pb.Vote) (err error) {
 }
 
 func (s *signer) sign(next signed, stamp *time.Time, encode func() []byte) ([]byte, error) {
-	order := cmp.Or(cmp.Compare(next.Height, s.last.Height), cmp.Compare(next.Round, s.last.Round), cmp.Compare(next.Step, s.last.Step))
-	switch {
+	switch order := next.compare(s.last); {
 	case next.Height <= s.floor.Load():
 		return nil, errors.New("this councillor has not caught up")
 	case order < 0:
@@ -78,7 +82,7 @@ func (s *signer) sign(next signed, stamp *time.Time, encode func() []byte) ([]by
 		}
 	default:
 		next.Time, next.Bytes = *stamp, encode()
-		if err := s.record(next); err != nil {
+		if err := s.recordWithLog(next); err != nil {
 			offer(s.failed, fmt.Errorf("cannot record a vote: %w", err))
 			return nil, err
 		}
@@ -86,13 +90,21 @@ func (s *signer) sign(next signed, stamp *time.Time, encode func() []byte) ([]by
 	return s.key.Sign(s.last.Bytes)
 }
 
+// recordWithLog first syncs the names of the log's files, which the library does not.
+func (s *signer) recordWithLog(next signed) (err error) {
+	if next.Logged, err = sizeOfWAL(s.wal); err != nil {
+		return err
+	}
+	if err := durable.SyncDir(filepath.Dir(s.wal)); err != nil {
+		return err
+	}
+	return s.record(next)
+}
+
 func (s *signer) record(next signed) error {
 	row, err := json.Marshal(next)
 	if err == nil {
 		err = s.db.SetSync(signedKey, row)
-	}
-	for _, folder := range s.folders {
-		err = errors.Join(err, durable.SyncDir(folder))
 	}
 	if err == nil {
 		s.last = next

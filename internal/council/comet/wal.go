@@ -76,13 +76,21 @@ func cutTornTail(file string) error {
 	} else if err != nil {
 		return err
 	}
-	unread := bytes.NewReader(content)
-	records := consensus.NewWALDecoder(unread)
-	for unread.Len() > 0 {
-		whole := len(content) - unread.Len()
-		if _, err := records.Decode(); err != nil {
-			return os.Truncate(file, int64(whole))
-		}
+	if whole := eachRecord(content, func(consensus.WALMessage) {}); whole < len(content) {
+		return os.Truncate(file, int64(whole))
 	}
 	return nil
+}
+
+// eachRecord visits the records of a file up to the first that does not decode, and returns their size.
+func eachRecord(content []byte, visit func(consensus.WALMessage)) (whole int) {
+	unread := bytes.NewReader(content)
+	for records := consensus.NewWALDecoder(unread); unread.Len() > 0; whole = len(content) - unread.Len() {
+		record, err := records.Decode()
+		if err != nil {
+			break
+		}
+		visit(record.Msg)
+	}
+	return whole
 }

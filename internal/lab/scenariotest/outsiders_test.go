@@ -2,13 +2,18 @@ package scenariotest
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/proving"
 )
 
 // L563.
@@ -26,6 +31,42 @@ func TestAMemberThatIsCutOffShowsNoOutsiderTheLedger(t *testing.T) {
 		})
 		s.Send(outsider, a, &frame.Want{Need: frame.NeedEntries, To: end})
 		s.Wait(second)
+	})
+}
+
+// A605. After three turns and as many restarts, the stand-in is challenged on a vouch of each.
+func TestAStandInAdmitsNoLossOfAnyOfItsTurns(t *testing.T) {
+	play(t, sim.Setting{Rogue: a}, func(s *scene) {
+		s.Kill(servers[4:]...)
+		var vouches []epoch.SignedVouch
+		for turn := range 3 {
+			if turn > 0 {
+				s.Start(c)
+				s.awaitHome()
+				s.await("the stand-in has deleted its ledger", 60*second, func() bool { return len(s.Node(x).Status().Seats) == 0 })
+				s.Kill(x)
+				s.Start(x)
+			}
+			s.Kill(c)
+			s.put(alice, "k", "first")
+			signed := s.must(alice, put("k", "second")).Signed()
+			vouches = append(vouches, signed.Vouches[signed.Epoch.Seats.Of(x)])
+		}
+		defences := keep[*frame.Defence](s)
+		for turn, vouch := range vouches {
+			challenge := proving.NewChallenge(charter.NewSigner(s.Charter(), chartertest.KeyOf(s.Charter(), a)), &vouch)
+			s.Send(a, x, &frame.Demand{File: evidence.File(s.Charter(), challenge)})
+			s.await(fmt.Sprint("it has answered for turn ", turn, " with no loss"), 5*second, func() bool {
+				return slices.ContainsFunc(*defences, func(f frame.Frame) bool {
+					answer, err := evidence.Decode(s.Charter().Union(), f.(*frame.Defence).File)
+					if err == nil {
+						_, err = challenge.SettledBy(charter.NewChecker(s.Charter()), answer)
+					}
+					admission, ok := answer.(*evidence.Answer)
+					return err == nil && (!ok || admission.Loss == nil)
+				})
+			})
+		}
 	})
 }
 
