@@ -138,6 +138,8 @@ func TestInvalidSuccessions(t *testing.T) {
 		"but this is union":    func(a *charter.Amendment) { a.Succession.Predecessor = wire.Hash{1}.String() },
 		"not a time":           func(a *charter.Amendment) { a.Succession.Time = "" },
 		"each of the 3 shards": func(a *charter.Amendment) { a.Succession.Bases = a.Succession.Bases[1:] },
+		"its origins":          func(a *charter.Amendment) { a.Succession.Origins = []string{"0/1", "0/1", "0/01"} },
+		"for each base":        func(a *charter.Amendment) { a.Succession.Origins = []string{"0/1"} },
 		"shard 2":              func(a *charter.Amendment) { a.Succession.Bases[2] = "" },
 		"2 new councillors":    func(a *charter.Amendment) { a.Changes = a.Changes[:2] },
 		"leave out":            func(a *charter.Amendment) { a.Changes = append(a.Changes, survive(0, 1, "s1")) },

@@ -208,9 +208,9 @@ class Charter:
         need(number == self.version + 1, "the amendments are out of order")
         terms = self.hash + num(number) + listed(changes, change)
         if succession:
-            predecessor, time, bases = fields(succession, predecessor="", time="", bases=[])
+            predecessor, time, bases, origins = fields(succession, predecessor="", time="", bases=[], origins=[])
             need(predecessor == self.union.hex() and not decided, "a succession is of another union, or has a decision")
-            self.hash = H(b"ledgerwatch succession 2", terms, text(predecessor), text(time), listed(bases, text))
+            self.hash = H(b"ledgerwatch succession 2", terms, text(predecessor), text(time), listed(bases, text), listed(origins, text) if origins else b"")
         else:
             self.hash, r = H(b"ledgerwatch amendment 2", terms), Reader(unhex(decided, len(decided) // 2))
             need(decision(self, r, b"M" + self.hash) == self.version and r.ended(), "a decision is not of the version before")

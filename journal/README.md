@@ -160,20 +160,22 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Lost data (L)**
 
-- [bug-l2410-adopt-to-a-new-key-hides-tails.md](bug-l2410-adopt-to-a-new-key-hides-tails.md): open: a disk under a new key shows no tail.
-- [bug-l2412-backup-while-catching-up.md](bug-l2412-backup-while-catching-up.md): open: a backup waits only for shards in which its server sits.
-- [bug-l2411-described-leader-is-trimmed.md](bug-l2411-described-leader-is-trimmed.md): open: being described does not show that a disk was used.
+- [bug-l2410-adopt-to-a-new-key-hides-tails.md](bug-l2410-adopt-to-a-new-key-hides-tails.md): after `adopt` gave disks to new keys, a succession lost writes.
+- [bug-l2412-backup-while-catching-up.md](bug-l2412-backup-while-catching-up.md): the backup of a server that was behind lacked earlier writes, unreported.
+- [bug-l2411-described-leader-is-trimmed.md](bug-l2411-described-leader-is-trimmed.md): `adopt` dropped writes from a leader's disk that was described, but left out.
 - [bug-l2210-cut-log-taken-for-torn.md](bug-l2210-cut-log-taken-for-torn.md): open: a newest file that is cut short passes as an old disk.
-- [bug-l2254-a-refused-discard.md](bug-l2254-a-refused-discard.md): `discard`, run on a backup by mistake, refuses but leaves that backup unusable.
+- [bug-l2254-a-refused-discard.md](bug-l2254-a-refused-discard.md): a refused `discard` left a backup unusable.
 - [bug-l61-a-receipt-without-records.md](bug-l61-a-receipt-without-records.md): a rogue that shows a receipt without its records stalls a restore until a second `recover`.
 - [bug-l1521-given-up-writes-return.md](bug-l1521-given-up-writes-return.md): restoring a backup from before a lossy `recover` brings given-up writes back.
 - [bug-l1522-rests-of-old-copies.md](bug-l1522-rests-of-old-copies.md): older builds' manifests and adopted disks, and unchecked copies, can cost a successor writes; also L1243, L1527, L626, L211.
 - [bug-l48-a-resumed-machine.md](bug-l48-a-resumed-machine.md): a machine resumed from a snapshot, cut off with a rogue, gives stale reads.
-- [bug-l2243-discard-takes-a-sound-copy.md](bug-l2243-discard-takes-a-sound-copy.md): after an unused `recover` and a succession, `discard` deletes sound copies.
-- [bug-l2241-adopt-ignores-eras.md](bug-l2241-adopt-ignores-eras.md): `adopt` gives up a later era for a successor that begins on a longer, abandoned branch.
+- [bug-l2243-discard-takes-a-sound-copy.md](bug-l2243-discard-takes-a-sound-copy.md): after an unused `recover` and a succession, `discard` deleted sound copies.
+- [bug-l2241-adopt-ignores-eras.md](bug-l2241-adopt-ignores-eras.md): `adopt` gave up a later era for a successor on a longer, abandoned branch.
 - [bug-l2037-the-newest-backup-freezes.md](bug-l2037-the-newest-backup-freezes.md): a backup from before a lossy `recover` freezes, so a second restore loses more than it must.
 - [bug-l197-an-abandoned-recover.md](bug-l197-an-abandoned-recover.md): anyone can publish a signed, abandoned `recover`, and empty a serving shard; also L643, L1244.
 - [bug-l2025-one-stale-disk.md](bug-l2025-one-stale-disk.md): `charter succeed` called a shard whole that lost writes.
+- [origins-of-a-successors-bases.md](origins-of-a-successors-bases.md): How `adopt` knows that a base has a disk's writes.
+- [bug-h2245-a-base-on-an-evicted-server.md](bug-h2245-a-base-on-an-evicted-server.md): `succeed` took a base from a server that it evicted.
 - [bug-l2024-a-backup-and-its-lost-key.md](bug-l2024-a-backup-and-its-lost-key.md): a backup was useless without a key that the guide calls optional.
 - [bug-l2021-adopt-dropped-the-tail.md](bug-l2021-adopt-dropped-the-tail.md): `adopt` set acknowledged writes aside where it promised to refuse.
 - [bug-l2009-pause-backdates-writes.md](bug-l2009-pause-backdates-writes.md): an old ping was taken for a slow clock.
@@ -273,6 +275,8 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-a2430-audit-after-a-recovery.md](bug-a2430-audit-after-a-recovery.md): a later era's history refutes no receipt.
 - [bug-a2027-a-successor-pardons-a-rogue.md](bug-a2027-a-successor-pardons-a-rogue.md): a successor union trusts a proven rogue again, unless the firms evict it.
 - [bug-a2350-damaged-record-of-votes.md](bug-a2350-damaged-record-of-votes.md): damage was taken for a torn tail.
+- [bug-a2027-a-successor-pardons-a-rogue.md](bug-a2027-a-successor-pardons-a-rogue.md): a successor union trusted a proven rogue again.
+- [bug-a2350-damaged-record-of-votes.md](bug-a2350-damaged-record-of-votes.md): open: damage is taken for a torn tail.
 - [bug-a2066-councillor-without-its-log.md](bug-a2066-councillor-without-its-log.md): a councillor refuses to start without the record of its votes.
 - [bug-a2028-rival-successions.md](bug-a2028-rival-successions.md): `charter sign` signed rival successions with no word.
 - [bug-a2221-balance-read-by-overflow.md](bug-a2221-balance-read-by-overflow.md): adds that piled up to overflow showed a hidden balance.
@@ -359,7 +363,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h1201-an-empty-base-that-never-begins.md](bug-h1201-an-empty-base-that-never-begins.md): the commands take an empty base whose first server holds a ledger; it never takes effect.
 - [bug-h462-stale-copies-still-freeze.md](bug-h462-stale-copies-still-freeze.md): a merely stale copy freezes if it has missed two recoveries.
 - [bug-h2247-no-second-recover.md](bug-h2247-no-second-recover.md): if a server that a restore names fails, no second `recover` is advised or taken for an hour.
-- [bug-h2246-adopt-amid-a-rotation.md](bug-h2246-adopt-amid-a-rotation.md): in a succession, `adopt` gives a draining server's disk to its new key.
+- [bug-h2246-adopt-amid-a-rotation.md](bug-h2246-adopt-amid-a-rotation.md): in a succession, `adopt` gave a draining server's disk to its new key.
 - [bug-h2034-advice-too-large.md](bug-h2034-advice-too-large.md): with 2,000 shards the advised `recover` can be too large for one amendment.
 - [bug-h2033-advised-eviction-refused.md](bug-h2033-advised-eviction-refused.md): the council can refuse the evictions that `charter disks` advises.
 - [bug-h2032-a-successors-shard-stops.md](bug-h2032-a-successors-shard-stops.md): a successor's shard whose base is lost, or on an evicted server (H2245), stops with no advice.

@@ -1,11 +1,13 @@
-# A2027: a successor union trusts a proven rogue again, unless the firms evict it
+# A2027: a successor union trusted a proven rogue again
 
-> **Current.** Open. No mend has been tried yet.
+> **Current.** Fixed.
 
 **Found by** an independent, model-run test of the tools for disasters, at 13fd760d.
 
-**How it shows.** It gets its seats back, and no command mentions the proof.
+**How it showed.** After a succession an exposed server was trusted, and led a shard. No member showed the proof.
 
-**Cause.** `adopt` erases evidence, and a docket judges only its own union's files.
+**Cause.** `adopt` erased all evidence, and a member judged only files of its present union.
 
-**Test.** No marked test has been written yet.
+**Fix.** `adopt` keeps proofs. Members judge each file under the union that it names, as the verifier does, and pass it on as any other.
+
+**Test.** `TestASuccessorPardonsNoRogue`.

@@ -1,6 +1,6 @@
 # L2021: `adopt` set acknowledged writes aside where it promised to refuse
 
-> **Current.** Fixed.
+> **Partly superseded** by [origins-of-a-successors-bases.md](origins-of-a-successors-bases.md): the succession now says whether a leader's disk was weighed.
 
 **Found by** an independent, model-run test of the tools for disasters, at 13fd760d.
 
@@ -20,7 +20,6 @@ The slip itself no longer loses anything, since [such a backup now shows its tai
 | Have the succession name the disks that were weighed | Exact, but it changes the charter's format and both verifiers |
 | Refuse until `backup --keep-disk` has described the disk, and then report | Taken |
 
-**What remains.** A leader's disk that was described, but whose manifest was left out, is refused only for a receipt. If no follower's disk survives, its last second is reported and set aside.
-With `--accept-frozen`, a copy whose own receipt is the base is not frozen, as the shard may have no other records. That too is reported.
+**What remains.** With `--accept-frozen`, a copy whose own receipt is the base is not frozen, as the shard may have no other records. That too is reported.
 
 **Tests.** `TestNoDiskIsAdoptedWithoutTheWritesOfItsTail` and `TestALeaderThatWasAheadIsAdoptedAndSaysSo`.

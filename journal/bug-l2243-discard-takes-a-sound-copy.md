@@ -1,11 +1,13 @@
-# L2243: after an unused `recover` and a succession, `discard` deletes sound copies
+# L2243: after an unused `recover` and a succession, `discard` deleted sound copies
 
-> **Current.** Open. No mend has been tried yet.
+> **Current.** Fixed.
 
 **Found by** an independent, model-run test of the operator's tools, at 13fd760d.
 
-**How it shows.** It is run by mistake between `adopt` and the start, and exits 0.
+**How it showed.** Given a sound shard by mistake, `discard` deleted all three adopted copies.
 
-**Cause.** `Adopt` goes by the newest `recover`, used or not, and leaves the copy unproven. `Discard` takes any such copy.
+**Cause.** `adopt` took the era of the newest `recover`, used or not, for that of the base. The copies thus counted as of an earlier era, which `discard` takes.
 
-**Test.** `TestNoAdoptedCopyThatIsSoundIsDiscarded`, which is marked as expected to fail.
+**Fix.** A copy is proven if it can begin at the base, or is of [the base's own era](origins-of-a-successors-bases.md).
+
+**Test.** `TestNoAdoptedCopyThatIsSoundIsDiscarded`.

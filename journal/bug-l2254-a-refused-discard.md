@@ -1,11 +1,13 @@
-# L2254: `discard`, run on a backup by mistake, refuses but leaves that backup unusable
+# L2254: a refused `discard` left a backup unusable
 
-> **Current.** Open. No mend has been tried yet.
+> **Current.** Fixed.
 
 **Found by** an independent, model-run test of the operator's tools, at 13fd760d.
 
-**How it shows.** A server then calls the copy damaged.
+**How it showed.** `discard` was given a backup by mistake, and refused. A server that was later restored from that backup called it damaged.
 
-**Cause.** `discard` opens the disk without `backup.BeginUse`, and opening rewrites its files.
+**Cause.** To open a disk rewrites the index's files, whose hashes the manifest lists. Every other command first marks the copy as used.
 
-**Test.** `TestARefusedDiscardLeavesABackupUsable`, which is marked as expected to fail.
+**Fix.** `discard` refuses a backup on which no server has run, without opening it.
+
+**Test.** `TestARefusedDiscardLeavesABackupUsable`.

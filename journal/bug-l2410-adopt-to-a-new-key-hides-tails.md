@@ -1,11 +1,13 @@
-# L2410: after `adopt` gives disks to new keys, a succession loses writes
+# L2410: after `adopt` gave disks to new keys, a succession lost writes
 
-> **Current.**
+> **Current.** Fixed.
 
-**Found by** an independent, model-run test of the fixes to recovery. L2024's fix caused it.
+**Found by** an independent, model-run test of the fixes to recovery.
 
-**How it shows.** Three members crash and lose their keys. Their disks are adopted to new keys, and a successor is founded before the shard serves again. The commands warn, and 152 of 642 writes are lost. A `recover` in place of the succession loses none.
+**How it showed.** Three members crashed and lost their keys. Their disks were adopted to new keys, and a successor was founded before the shard served again. 152 of 642 writes were lost.
 
-**Cause.** `Offline.Adopt` calls `MarkOld` and changes the owner, so `member.Survey` shows no tail.
+**Cause.** L2024's fix marked such a disk as old and changed its owner. Either hid its tail.
 
-**Open,** with no test and no fix tried. `Adopt` could keep `rowVouched` first, and `Remains` show it until the disk has a later epoch. L2024's fix stays, since without it a lost key makes the whole copy useless.
+**Fix.** It is no longer marked: a new key has no seat in any epoch of the old one, so it can close none anyway. The disk lists its earlier owners, and shows the tails that they signed.
+
+**Test.** `TestADiskShowsItsTailUnderANewKey`.

@@ -1,11 +1,13 @@
-# L2411: `adopt` trims a leader's disk that was described, but left out of `succeed`
+# L2411: `adopt` dropped writes from a leader's disk that was described, but left out
 
-> **Current.**
+> **Current.** Fixed.
 
-**Found by** an independent, model-run test of the fixes to recovery. It is a way round L2021's.
+**Found by** an independent, model-run test of the fixes to recovery.
 
-**How it shows.** Only the leader's disk survives, and the successor is proposed from a backup. `adopt` exits with 0, says that writes are set aside, and 10 of 10 are lost.
+**How it showed.** Only the leader's disk survived, and its description came too late for `charter succeed`. `adopt` exited 0, and 10 of 10 acknowledged writes gave 404.
 
-**Cause.** `Vouched.floors` takes "described" to mean that the base was chosen with that description.
+**Cause.** The disk took "I have been described" for "the base was chosen with my description".
 
-**Open,** with no test and no fix tried. The succession would have to show which manifests it used.
+**Fix.** That mark is gone. [The succession says](origins-of-a-successors-bases.md) whether it has left a leader's last entries out knowingly.
+
+**Test.** `TestALeadersDiskThatWasDescribedAndLeftOutIsRefused`.

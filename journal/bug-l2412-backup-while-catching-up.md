@@ -1,11 +1,15 @@
-# L2412: the backup of a server that is catching up lacks earlier writes
+# L2412: the backup of a server that was behind lacked earlier writes, unreported
 
-> **Current.**
+> **Current.** Fixed.
 
-**Found by** an independent, model-run test of the fixes to recovery. It is a rest of L641.
+**Found by** an independent, model-run test of the fixes to recovery.
 
-**How it shows.** A server is backed up after a restart, before it has its seat. The command names no shard, and a restore from it lost 38 of 100 earlier writes.
+**How it showed.** A server was backed up while it caught up after a restart. The command named no shard, and a restore lacked 38 of 100 writes from five seconds before.
 
-**Cause.** `member.Unreceipted` looks only at seats, and at the server's own head.
+**Cause.** The backup waited only for receipts of the writes that the server knew of. One that has no seat, or is cut off, does not know what it lacks.
 
-**Open,** with no test and no fix tried. The backup should wait for, or name, each shard that it holds with no seat.
+**Fix.** For each shard of which it is home or has a seat or records, the server must help to make a new receipt, and hold the records through that. Otherwise the shard is named.
+
+**Cost.** A backup of an idle server waits about a second for the next tick, and one that names a shard waits five.
+
+**Test.** `TestTheBackupOfAServerThatIsBehindNamesItsShard`.

@@ -74,12 +74,12 @@ func Propose(c *charter.Charter, changes ...charter.Change) []byte {
 }
 
 // Succession returns what [charter.Charter.Succeed] takes: an amendment, signed by every firm, that replaces every councillor.
-func Succession(c *charter.Charter, at time.Time, bases []string) *charter.Amendment {
+func Succession(c *charter.Charter, at time.Time, bases []string, origins ...string) *charter.Amendment {
 	var changes []charter.Change
 	for _, id := range c.Councillors() {
 		changes = append(changes, RotateKey(c, c.Member(id).Name))
 	}
-	return signed(c, changes, &charter.Succession{Predecessor: c.Union().String(), Time: at.Format(time.RFC3339), Bases: bases})
+	return signed(c, changes, &charter.Succession{Predecessor: c.Union().String(), Time: at.Format(time.RFC3339), Bases: bases, Origins: origins})
 }
 
 func signed(c *charter.Charter, changes []charter.Change, s *charter.Succession) *charter.Amendment {

@@ -301,7 +301,11 @@ func (s *suite) charters() {
 }
 
 func (s *suite) succession() {
-	s.c = must(s.c.Succeed(chartertest.Succession(s.c, s.line[4].Clock.Wall(), slices.Repeat([]string{"empty"}, s.c.Shards()))))
+	bases, origins := slices.Repeat([]string{"empty"}, s.c.Shards()), slices.Repeat([]string{"0/1"}, s.c.Shards())
+	s.charter = "charter-successor-origins.json"
+	s.files[s.charter] = must(s.c.Succeed(chartertest.Succession(s.c, s.line[4].Clock.Wall(), bases, origins...))).File()
+	s.expect(s.charter, "guilty", "fork")
+	s.c = must(s.c.Succeed(chartertest.Succession(s.c, s.line[4].Clock.Wall(), bases)))
 	s.charter = "charter-successor.json"
 	s.files[s.charter] = s.c.File()
 	s.expect(s.charter, "guilty", "fork")

@@ -52,7 +52,7 @@ func adoptCommand() *cobra.Command {
 				return fmt.Errorf("this disk has writes of shards %s that the successor lacks, and is left as it was: describe it with `ledgerwatch backup --keep-disk` "+
 					"and propose the successor again, or give --accept-frozen to go on without those", gateway.ListShards(lacking))
 			}
-			r = adoption{c.Called(o.Server), fates.Frozen(), fates.SetAside()}
+			r = adoption{c.Member(o.Server).Name, fates.Frozen(), fates.SetAside()}
 			return nil
 		})
 		if err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/backup"
 	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/server"
@@ -145,6 +146,9 @@ If any of the copies is sound, nothing is deleted.`,
 				return err
 			}
 			r.Shards = append(r.Shards, s)
+		}
+		if backup.IsUnused(dir) {
+			return fmt.Errorf("%s is a backup on which no server has run, and is left as it was: give the server's own data directory", dir)
 		}
 		err := server.WithOffline(dir, func(o *server.Offline) (err error) {
 			for _, s := range r.Shards {

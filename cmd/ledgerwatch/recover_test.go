@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/backup"
 )
 
 // L2023: anyone can publish what the firms have signed, so each way to sign or publish must ask the servers first.
@@ -77,4 +78,16 @@ func TestAFirmSignsNoRivalSuccessionUnknowingly(t *testing.T) {
 	first := decode[readiness](sh, sh.ok("charter sign first.json --key f1.key --json")).Pending.Hash
 	sh.want(exitError, "charter sign rival.json --key f1.key", "you have signed another")
 	sh.ok("charter sign rival.json --key f1.key --instead-of %s", first)
+}
+
+// L2254: to open a copy changes its files.
+func TestARefusedDiscardLeavesABackupUsable(t *testing.T) {
+	sh := newShell(t)
+	sh.found()
+	sh.serve()
+	sh.ok("backup --data s1 copy")
+	sh.want(exitError, "discard --data copy 0", "is a backup")
+	if err := backup.BeginUse("copy"); err != nil {
+		t.Fatal(err)
+	}
 }

@@ -3,12 +3,10 @@ package main
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/backup"
 	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/gateway"
@@ -38,42 +36,23 @@ The firms then sign, and anyone runs "charter found". See docs/operate/recoverin
 		if err != nil {
 			return err
 		}
-		c, bases, err := backup.Bases(c, manifests)
+		plan, err := backup.Propose(c, d.Pending.Changes, manifests, eraTime())
 		if err != nil {
 			return err
 		}
-		succession := &charter.Succession{Predecessor: c.Union().String(), Time: eraTime()}
-		from := map[*backup.Manifest][]charter.Shard{}
-		var empty, short []charter.Shard
-		for i, base := range bases {
-			s := charter.Shard(i)
-			succession.Bases = append(succession.Bases, base.Base())
-			for _, m := range base.From {
-				from[m] = slices.Compact(append(from[m], s))
-			}
-			if len(base.From) == 0 {
-				empty = append(empty, s)
-			} else if !base.IsWhole {
-				short = append(short, s)
-			}
-		}
-		if empty != nil && !*acceptEmpty {
-			return fmt.Errorf("no copy has the records of shards %s: find more copies, or give --accept-empty to begin those with none", gateway.ListShards(empty))
-		}
-		a := &charter.Amendment{Number: c.Version() + 1, Changes: d.Pending.Changes, Succession: succession}
-		if _, err := c.Preview(a); err != nil {
-			return err
+		if plan.Empty != nil && !*acceptEmpty {
+			return fmt.Errorf("no copy has the records of shards %s: find more copies, or give --accept-empty to begin those with none", gateway.ListShards(plan.Empty))
 		}
 		text := "The successor cannot serve these shards without these disks:\n"
 		for _, m := range manifests {
-			if from[m] != nil {
-				text += fmt.Sprintf("  %+.64q as of %s: %s\n", m.Server, m.Time.Format(time.RFC3339), gateway.ListShards(from[m]))
+			if plan.Needed[m] != nil {
+				text += fmt.Sprintf("  %+.64q as of %s: %s\n", m.Server, m.Time.Format(time.RFC3339), gateway.ListShards(plan.Needed[m]))
 			}
 		}
-		if short != nil {
-			text += fmt.Sprintf("Shards %s LOSE ANY LATER WRITES. Only the disks of two members of their last epoch can show that there are none.\n", gateway.ListShards(short))
+		if plan.Short != nil {
+			text += fmt.Sprintf("Shards %s LOSE ANY LATER WRITES. Only the disks of two members of their last epoch can show that there are none.\n", gateway.ListShards(plan.Short))
 		}
-		return save(cmd, args[0], withPending(c, a), text+"\n")
+		return save(cmd, args[0], withPending(plan.Predecessor, plan.Amendment), text+"\n")
 	}
 	return cmd
 }

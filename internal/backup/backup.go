@@ -189,7 +189,6 @@ func Describe(dataDir, to string) (*Manifest, error) {
 	return create(to, func(_ string, m *Manifest) error {
 		return server.WithOffline(dataDir, func(o *server.Offline) error {
 			m.Server, m.Time, m.Kept = fmt.Sprint("member ", o.Server), time.Now().UTC(), true
-			o.MarkDescribed()
 			return m.describe(o)
 		})
 	})

@@ -17,7 +17,8 @@ import (
 // A Base is where a shard begins in a successor union.
 type Base struct {
 	ranking.Rank
-	From []*Manifest // the copies that it takes; none if no copy has the shard
+	Origin charter.Origin
+	From   []*Manifest // the copies that it takes; none if no copy has the shard
 	// IsWhole says that it has every acknowledged write: it ends at the last vouch on a member's surviving disk, and no later epoch can have served.
 	IsWhole bool
 }
@@ -54,8 +55,8 @@ func Bases(c *charter.Charter, manifests []*Manifest) (_ *charter.Charter, bases
 // A shardCopy is a [member.Remains] whose signatures are checked.
 type shardCopy struct {
 	in        *Manifest
-	receipt   ranking.Rank
-	beyond    ranking.Rank
+	receipt   Base
+	beyond    Base
 	epoch     epoch.Certified
 	tail      ranking.Tail
 	stretches []stretch
@@ -97,11 +98,12 @@ func (c *shardCopy) open(checker *charter.Checker, s charter.Shard, remains memb
 	return err
 }
 
-func (c *shardCopy) openRank(checker *charter.Checker, proof []byte) (charter.Shard, ranking.Rank, error) {
+func (c *shardCopy) openRank(checker *charter.Checker, proof []byte) (charter.Shard, Base, error) {
 	var e epoch.Epoch
 	e.Read(wire.NewReader(proof)) // either kind of proof begins with its epoch
 	c.provenIn = append(c.provenIn, e)
-	return ranking.OpenRank(checker, proof)
+	s, rank, err := ranking.OpenRank(checker, proof)
+	return s, Base{Rank: rank, Origin: charter.Origin{Era: e.Era, Epoch: e.Number}, From: []*Manifest{c.in}}, err
 }
 
 // openEpoch decodes and checks an epoch, and returns the copy's tail there. Either may be left out.
@@ -162,24 +164,27 @@ func chooseBase(union *charter.Charter, s charter.Shard, copies []*shardCopy) (b
 	var newest epoch.Epoch
 	for _, c := range copies {
 		if c.receipt.Compare(base.Rank) > 0 {
-			base = Base{Rank: c.receipt, From: []*Manifest{c.in}}
+			base = c.receipt
 		}
 		if cmp.Or(cmp.Compare(c.epoch.Era, newest.Era), cmp.Compare(c.epoch.Number, newest.Number)) > 0 { // a successor counts epochs afresh
 			newest = c.epoch.Epoch
 		}
 	}
 	receipt := base
-	extend := func(to reference.Point, from []*Manifest) {
-		if rank := (ranking.Rank{Era: newest.Era, Point: to}); rank.Compare(base.Rank) > 0 && len(from) > 0 {
-			base.Rank, base.From = rank, from
+	extend := func(to reference.Point, in uint64, from []*Manifest) {
+		rank, origin := ranking.Rank{Era: newest.Era, Point: to}, charter.Origin{Era: newest.Era, Epoch: in}
+		if rank.Compare(base.Rank) > 0 && len(from) > 0 {
+			base = Base{Rank: rank, Origin: origin, From: from}
+		} else if rank == base.Rank && origin.Compare(base.Origin) > 0 {
+			base.Origin = origin
 		}
 	}
 	if from, ok := recordsAt(copies, receipt, newest.Era, newest.Base); ok {
-		extend(newest.Base, from)
+		extend(newest.Base, newest.Number, from)
 	}
 	for _, c := range copies {
 		if from, ok := recordsAt(copies, receipt, newest.Era, c.beyond.Point); ok && c.beyond.Era == newest.Era {
-			extend(c.beyond.Point, from)
+			extend(c.beyond.Point, c.beyond.Origin.Epoch, from)
 		}
 	}
 	// A leader's word alone is taken only if no follower's disk is left, just as a survivor's would be.
@@ -188,17 +193,20 @@ func chooseBase(union *charter.Charter, s charter.Shard, copies []*shardCopy) (b
 		for _, t := range lastTails(copies, &newest, base.Index) {
 			isOld := receipt.Era == newest.Era && t.Point().Index < receipt.Index
 			if from, ok := recordsAt(copies, receipt, newest.Era, t.Point()); ok && !isOld && t.IsSeconded() == seconded {
-				extend(t.Point(), from)
+				extend(t.Point(), t.Tail[0].Epoch, from)
 				hasSurvivor = hasSurvivor || t.in.Kept
 			}
 		}
 		if hasSurvivor {
+			base.Origin.TrimsLeader = seconded && slices.ContainsFunc(lastTails(copies, &newest, receipt.Index), func(t shownTail) bool {
+				return !t.IsSeconded() && t.Tail[0].Epoch == base.Origin.Epoch && t.Point().Index > base.Index
+			})
 			break
 		}
 	}
 	if first := epoch.First(union, s); newest.Era < first.Era && base.Index < first.Base.Index {
 		if from, ok := recordsAt(copies, receipt, receipt.Era, first.Base); ok {
-			base.Rank, base.From = ranking.Rank{Era: first.Era, Point: first.Base}, from
+			base = Base{Rank: ranking.Rank{Era: first.Era, Point: first.Base}, Origin: charter.Origin{Era: first.Era}, From: from}
 		}
 	}
 	base.IsWhole = hasSurvivor && isLast(union, &newest, copies)

@@ -296,16 +296,14 @@ func TestAStandInThatCannotFillIsFrozenUntilItIsDiscarded(t *testing.T) {
 // succeed founds a successor on some manifests, and on whatever is in the servers' directories. No copy may be frozen, but for one that the scene expects.
 func (s *scene) succeed(manifests []*backup.Manifest, changes ...charter.Change) {
 	s.t.Helper()
-	c, bases, err := backup.Bases(s.Charter.At(0), manifests)
-	s.must(err)
-	a := &charter.Amendment{Number: c.Version() + 1, Changes: changes, Succession: &charter.Succession{
-		Predecessor: c.Union().String(), Time: time.Now().Format(time.RFC3339), Bases: []string{bases[0].Base()},
-	}}
 	for _, name := range s.councillors() {
 		key, err := council.Init(s.DataDir(name))
 		s.must(err)
-		a.Changes = append(a.Changes, charter.Change{Kind: charter.RotateKey, Name: name, Key: key.String()})
+		changes = append(changes, charter.Change{Kind: charter.RotateKey, Name: name, Key: key.String()})
 	}
+	plan, err := backup.Propose(s.Charter.At(0), changes, manifests, time.Now().Format(time.RFC3339))
+	s.must(err)
+	c, a := plan.Predecessor, plan.Amendment
 	for firm := range charter.Firm(c.Firms()) {
 		s.must(drafting.SignAmendment(c, a, chartertest.Key(c.FirmName(firm))))
 	}

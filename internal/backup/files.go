@@ -127,10 +127,15 @@ func (m *Manifest) CheckCopy(path string) error {
 	return m.checkFiles(dir)
 }
 
+// IsUnused reports whether a directory is a copy that no server or command has opened. To open it would spoil the hashes in its manifest.
+func IsUnused(dir string) bool { return isCopy(dir) && !isUsed(dir) }
+
+func isCopy(dir string) bool { return exists(dir, ManifestFile) || exists(dir, copyFile) }
+
 // BeginUse must be called before a server opens a data directory. It refuses a copy that is damaged, which could
 // pass for a sound disk with fewer writes, and a directory that [Describe] has made, which would pass for an empty one.
 func BeginUse(dir string) error {
-	if isCopy := exists(dir, ManifestFile) || exists(dir, copyFile); !isCopy {
+	if !isCopy(dir) {
 		return nil
 	}
 	if isUsed(dir) {

@@ -20,10 +20,12 @@ const maxManifest = 512 << 20
 
 // A Manifest says what a copy holds, and has nothing secret. It needs no signature, since the receipts and amendments have their own.
 type Manifest struct {
-	Union  string    `json:"union"`
-	Server string    `json:"server"`
-	Time   time.Time `json:"time"` // by the server's clock; the copy has all that it had by then
-	// Unreceipted are the shards whose last writes before that time have no receipt in the copy. A `recover` may lack those.
+	Union  string `json:"union"`
+	Server string `json:"server"`
+	// Owner is that server's ID. The first release gave none.
+	Owner charter.ID `json:"owner,omitempty"`
+	Time  time.Time  `json:"time"` // by the server's clock; the copy has all that it had by then
+	// Unreceipted are the shards of which no receipt shows that the copy has every write from before that time.
 	Unreceipted []charter.Shard `json:"unreceipted,omitempty"`
 	// Kept says that there is no copy: the manifest describes a disk that has survived.
 	Kept       bool                             `json:"kept,omitempty"`
@@ -34,7 +36,7 @@ type Manifest struct {
 
 func (m *Manifest) describe(o *server.Offline) error {
 	var badShards, badAmendments error
-	m.Union = o.Union.String()
+	m.Union, m.Owner = o.Union.String(), o.Server
 	m.Shards, badShards = o.Remains()
 	for s, remains := range m.Shards {
 		// An epoch after the backup may have abandoned its tail. So that is offered only in place of a receipt which never came.

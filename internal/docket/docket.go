@@ -126,9 +126,12 @@ func nameOf(h wire.Hash) string { return hex.EncodeToString(h[:12]) }
 
 // judge returns the exhibit for a valid proof, or for a loss that goes on a server's record. It may run on any goroutine.
 func judge(c *charter.Checker, file []byte) (*exhibit, error) {
-	item, err := evidence.Decode(c.Charter().Union(), file)
+	item, of, err := evidence.Open(c.Charter(), file)
 	if err != nil {
 		return nil, err
+	}
+	if of.Union() != c.Charter().Union() { // a successor union pardons nobody
+		c = charter.NewChecker(of)
 	}
 	var topic frame.Topic
 	switch item := item.(type) {

@@ -9,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/internal/ranking"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // A Fate is what a successor's base means for a copy's writes.
@@ -27,44 +28,65 @@ const (
 )
 
 // Adopt moves a copy from a union into epoch 0 of its successor, and returns the row to save in place of the given one.
-// It is given what the disk shows of the copy, and whether the disk has been described as it is now.
-func Adopt(successor *charter.Charter, s charter.Shard, c *store.Copy, saved []byte, shown Vouched, isDescribed bool) ([]byte, Fate, error) {
+// It is given what the disk shows of the copy.
+func Adopt(successor *charter.Charter, s charter.Shard, c *store.Copy, saved []byte, shown Vouched) ([]byte, Fate, error) {
 	was, err := decodeRow(s, saved)
 	if err != nil {
 		return nil, 0, err
 	}
 	w := row{epoch: &epoch.Certified{Epoch: epoch.First(successor, s)}, provenEra: was.provenEra}
 	base := w.epoch.Base
+	origin, hasOrigin := successor.Origin(s)
+	if r := successor.Predecessor().NewestRecovery(s); !hasOrigin && r != nil {
+		origin.Era = r.Era
+	}
 	c.ForgetGap()
-	floors := append(shown.floors(isDescribed), c.Fixed())
+	floors := append(shown.floors(origin), c.Fixed())
 	if was.epoch.Number > 0 {
 		floors = append(floors, was.epoch.Base)
 	} else if shown.Epoch == nil { // an earlier adoption has kept no vouches, so all that it left may have been acknowledged
 		floors = append(floors, c.Head())
 	}
 	fate := was.fateAt(base, c, floors)
-	if w.isFrozen = fate == LeftBehind; !w.isFrozen {
-		if c.MayBeginAt(base) {
-			c.GiveUpGap()
-		}
-		if c.Head().Index > base.Index {
-			c.SetAside(base.Index)
-		}
+	// A ledger of an earlier epoch that is longer than this receipt has been abandoned.
+	if hasOrigin && originOf(c.Final().Proof).Compare(origin) > 0 && !c.Has(base) {
+		fate = LeftBehind
 	}
-	// Within the predecessor's last era all receipts are of one ledger, so the base has all that such a copy has.
-	if r := successor.Predecessor().NewestRecovery(s); r == nil || was.provenEra >= r.Era {
+	if w.isFrozen = fate == LeftBehind; w.isFrozen {
+		return w.encode(), fate, nil
+	}
+	// Within one era all receipts are of one ledger, so the base has all that a copy of its era has.
+	if c.MayBeginAt(base) || was.provenEra >= origin.Era {
 		w.provenEra = w.epoch.Era
+	}
+	if c.MayBeginAt(base) {
+		c.GiveUpGap()
+	}
+	if c.Head().Index > base.Index {
+		c.SetAside(base.Index)
 	}
 	return w.encode(), fate, nil
 }
 
-// floors returns the points through which the disk's vouches suggest that writes were acknowledged.
+// originOf returns the era and number of the epoch with which some bytes begin, or zeros if there are none.
+func originOf(encoded []byte) charter.Origin {
+	var e epoch.Epoch
+	e.Read(wire.NewReader(encoded))
+	return charter.Origin{Era: e.Era, Epoch: e.Number}
+}
+
+// floors returns the points through which the disk's vouches suggest that writes were acknowledged, beyond any that a base of that origin must have.
 //
-// A leader is often ahead of its followers, and a base then leaves its last entries out with good reason. The disk cannot tell that
-// from a base which was chosen without it. So a leader's word alone counts until the disk has been described.
-func (v Vouched) floors(isDescribed bool) (points []reference.Point) {
+// A later epoch of an era has all that an earlier one has acknowledged. And a leader is often ahead of its followers,
+// in which case the base leaves its last entries out with good reason, and says so.
+func (v Vouched) floors(base charter.Origin) (points []reference.Point) {
 	for _, encoded := range [...][]byte{v.Tail, v.ServedTail} {
-		if t, err := ranking.ReadTail(encoded); err == nil && (t.IsSeconded() || !isDescribed) {
+		t, err := ranking.ReadTail(encoded)
+		if err != nil {
+			continue
+		}
+		isOutdated := t[0].Epoch < base.Epoch || t[0].Epoch == base.Epoch && base.TrimsLeader && !t.IsSeconded()
+		if originOf(v.Epoch).Era != base.Era || !isOutdated {
 			points = append(points, t.Point())
 		}
 	}
@@ -102,7 +124,7 @@ func lastWrite(c *store.Copy, after uint64, to reference.Point) uint64 {
 }
 
 // Withdraw takes a copy out of a successor union that the firms have abandoned, and returns the row that [Adopt] can take into another.
-func Withdraw(s charter.Shard, saved []byte) ([]byte, error) {
+func Withdraw(s charter.Shard, c *store.Copy, saved []byte) ([]byte, error) {
 	w, err := decodeRow(s, saved)
 	if err != nil {
 		return nil, err
@@ -110,6 +132,6 @@ func Withdraw(s charter.Shard, saved []byte) ([]byte, error) {
 	if w.epoch.Number > 0 {
 		return nil, errors.New("this data directory has served another successor union: check --data and --charter")
 	}
-	w.provenEra = min(w.provenEra, w.epoch.Era-1) // another amendment may now have that number
+	w.provenEra = min(w.provenEra, originOf(c.Final().Proof).Era) // it was held against a base that no longer counts
 	return w.encode(), nil
 }

@@ -5,18 +5,13 @@ import (
 	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/reference"
-	"quayside.example/ledgerwatch/wire"
 )
 
 // This file finds out whether a `recover` has kept all that is final in a copy, when the ledger that would show it is truncated.
 // Within one era all receipts are of one ledger. So a ledger that passes through one of them holds every earlier one.
 
 // eraOf returns that of a receipt which was checked when it was settled.
-func eraOf(f store.Final) int {
-	var e epoch.Epoch
-	e.Read(wire.NewReader(f.Proof))
-	return e.Era
-}
+func eraOf(f store.Final) int { return originOf(f.Proof).Era }
 
 // baseToCompare returns the base that must hold all that is final in the copy. That is a later epoch's, unless a `recover` since has cut the ledger shorter.
 // A copy with no records is held against those at once, since it has nothing to run by which it could be proven later.

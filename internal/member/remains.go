@@ -43,8 +43,8 @@ type Past interface {
 	Logged(batch uint64, by chain.Process, s charter.Shard, entry reference.Point) *epoch.SignedVouch
 }
 
-// Survey returns the remains of a stopped server's copy.
-func Survey(self charter.ID, past Past, s charter.Shard, c *store.Copy, saved []byte) (r Remains, err error) {
+// Survey returns the remains of a stopped server's copy, given each ID under which it has run on that disk.
+func Survey(owners []charter.ID, past Past, s charter.Shard, c *store.Copy, saved []byte) (r Remains, err error) {
 	w, err := decodeRow(s, saved)
 	if err != nil {
 		return r, err
@@ -57,7 +57,7 @@ func Survey(self charter.ID, past Past, s charter.Shard, c *store.Copy, saved []
 		return r, nil
 	}
 	tailOf := func(e *epoch.Certified) (encoded []byte, isHeir bool) {
-		seat := e.Seats.Of(self)
+		seat := slices.IndexFunc(e.Seats[:], func(p chain.Process) bool { return slices.Contains(owners, p.Server) })
 		if seat < 0 || !past.IsHeirOf(e.Seats[seat].Incarnation) {
 			return nil, false
 		}
@@ -126,11 +126,16 @@ func stored(past Past, c *store.Copy, e *epoch.Certified, seat int, p reference.
 	return t
 }
 
-// Unreceipted returns the index of a copy's last write, if the server has a seat and no receipt that covers it, and otherwise 0.
-func Unreceipted(self charter.ID, s charter.Shard, c *store.Copy, saved []byte) (uint64, error) {
+// IsCurrent reports whether the copy is known to have every write that was acknowledged before it had an entry after that index.
+// Only a receipt that the server has helped to make since shows that: one that is cut off or catching up does not know what it lacks.
+func (m *Member) IsCurrent(since uint64) bool {
+	f := m.copy.Final()
+	isFresh := m.state == Open && f.Index > max(since, m.epoch.Base.Index)
+	return isFresh && (m.copy.Held().Index == f.Index || !m.IsHome() && m.copy.Ran().Index == 0)
+}
+
+// IsReliedOn reports whether a restore may count on a copy: its server has a seat, or records of the shard.
+func IsReliedOn(self charter.ID, s charter.Shard, c *store.Copy, saved []byte) (bool, error) {
 	w, err := decodeRow(s, saved)
-	if err != nil || w.isFrozen || !w.epoch.Seats.Has(self) {
-		return 0, err
-	}
-	return lastWrite(c, c.Final().Index, c.Head()), nil
+	return err == nil && (w.epoch.Seats.Has(self) || c.Held().Index > 0), err
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/member"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -27,7 +28,9 @@ func (f Fates) either(a, b member.Fate) []charter.Shard {
 	return slices.Sorted(slices.Values(slices.Concat(f[a], f[b])))
 }
 
-// Adopt makes the disk that of the server which has its name in a charter: one of a successor union, or its own under a new key.
+// Adopt moves the disk into a successor union, or within its union to its server's new key.
+//
+// A disk with no incarnations keeps its owner, which may still be draining, since a later key can take it anyway ([rows.checkOwner]).
 //
 // A later disk may show that a successor must be founded again. So until this one has had an epoch there, it can be adopted into a rival.
 func (o *Offline) Adopt(c *charter.Charter) (_ Fates, err error) {
@@ -42,16 +45,16 @@ func (o *Offline) Adopt(c *charter.Charter) (_ Fates, err error) {
 		return nil, errors.New("this data directory belongs to no server of the charter's union, or of one that it succeeds: check --data and --charter")
 	}
 	var fates Fates
-	heir := c.Named(old.Member(o.Server).Name).ID
-	switch {
+	switch heir := c.Named(old.Member(o.Server).Name).ID; {
 	case old != c:
 		fates, err = o.changeUnion(old, c, isOfRival)
-	case heir != o.Server:
-		o.MarkOld()
+	case heir != o.Server && len(o.rows.newest) > 0:
+		o.rows.disk.Set(numbered(rowEarlierKey, uint32(o.Server)), []byte{1})
+		o.Server = heir
 	case c.Predecessor() == nil && !hasEarlierKey(c, heir):
 		err = errors.New("this charter is not that of a successor union, and gives the server no new key: put the succession in force with `ledgerwatch charter found`")
 	}
-	o.Union, o.Server = c.Union(), heir
+	o.Union = c.Union()
 	o.rows.disk.Set([]byte{rowOwner}, ownerRow(o.Union, o.Server))
 	return fates, err
 }
@@ -71,13 +74,13 @@ func (o *Offline) origin(successor *charter.Charter) (*charter.Charter, charter.
 	return successor.At(version), server, err
 }
 
-// changeUnion keeps the copies, and what shows how far they were vouched for, since the successor may never serve.
+// changeUnion keeps the proofs, the copies, and what shows how far they were vouched for, since the successor may never serve.
 // It erases all else, so that no process of the old union can go on from the disk.
 func (o *Offline) changeUnion(old, successor *charter.Charter, isOfRival bool) (Fates, error) {
 	amendments, badAmendments := o.Amendments()
 	remains, badShards := o.Remains()
-	isDescribed, badMark := o.isDescribed()
-	if err := errors.Join(badAmendments, badShards, badMark); err != nil {
+	proofs, badProofs := o.proofRows()
+	if err := errors.Join(badAmendments, badShards, badProofs); err != nil {
 		return nil, err
 	}
 	for _, a := range amendments { // its ledgers name them
@@ -91,23 +94,36 @@ func (o *Offline) changeUnion(old, successor *charter.Charter, isOfRival bool) (
 	origin := old.Hash()
 	o.rows.disk.Set([]byte{rowOrigin}, wire.AppendUint(wire.AppendCount(origin[:], old.Version()), o.Server))
 	o.store.TruncateLog(o.rows.nextSeal)
-	if isDescribed {
-		o.MarkDescribed()
+	for _, row := range proofs {
+		o.rows.disk.Set(row[0], row[1])
 	}
 	fates := Fates{}
 	return fates, o.rows.eachShard(func(s charter.Shard, row []byte) (err error) {
 		if isOfRival {
-			if row, err = member.Withdraw(s, row); err != nil {
+			if row, err = member.Withdraw(s, o.store.Copy(s), row); err != nil {
 				return err
 			}
 		}
 		vouched, _ := json.Marshal(remains[s].Vouched) // it holds nothing that JSON cannot
 		o.rows.disk.Set(numbered(rowVouched, uint32(s)), vouched)
-		row, fate, err := member.Adopt(successor, s, o.store.Copy(s), row, remains[s].Vouched, isDescribed)
+		row, fate, err := member.Adopt(successor, s, o.store.Copy(s), row, remains[s].Vouched)
 		o.rows.keepShard(s, row)
 		fates[fate] = append(fates[fate], s)
 		return err
 	})
+}
+
+// proofRows returns the keys and values of the rows that hold proofs of guilt.
+func (o *Offline) proofRows() (rows [][2][]byte, err error) {
+	err = o.rows.each(rowHeldSince, func(name, since []byte) error {
+		key := named(rowEvidence, string(name))
+		file, err := o.rows.disk.Get(key)
+		if kind := evidence.KindOf(file); kind == evidence.KindFork || kind == evidence.KindDeviation {
+			rows = append(rows, [2][]byte{key, bytes.Clone(file)}, [2][]byte{named(rowHeldSince, string(name)), bytes.Clone(since)})
+		}
+		return err
+	})
+	return rows, err
 }
 
 func (o *Offline) vouchedBeforeAdoption(s charter.Shard) (v member.Vouched, err error) {
@@ -116,14 +132,4 @@ func (o *Offline) vouchedBeforeAdoption(s charter.Shard) (v member.Vouched, err 
 		err = json.Unmarshal(row, &v)
 	}
 	return v, err
-}
-
-// MarkDescribed notes that a manifest has all that the disk shows. That holds until a server runs on it.
-func (o *Offline) MarkDescribed() {
-	o.rows.disk.Set([]byte{rowDescribed}, wire.AppendUint(nil, o.rows.nextSeal))
-}
-
-func (o *Offline) isDescribed() (bool, error) {
-	row, err := o.rows.disk.Get([]byte{rowDescribed})
-	return bytes.Equal(row, wire.AppendUint(nil, o.rows.nextSeal)), err
 }

@@ -19,7 +19,7 @@ const (
 	rowOwner       = 'O' // union[32] server
 	rowOrigin      = 'P' // hash[32] version server: the charter from which the disk was last adopted, and its server there
 	rowVouched     = 'T' // shard → a [member.Vouched] in JSON, from before the disk was last adopted
-	rowDescribed   = 'D' // the number of the next seal when the disk was last described
+	rowEarlierKey  = 'K' // server: one whose own disk this was, before its key was rotated
 	rowAmendment   = 'A' // version → a certified amendment
 	rowIncarnation = 'I' // incarnation[16] → the number of its newest seal, and its clock then. A disk that is known to lack some of what it synced has no such row
 	rowNextSeal    = 'N' // a number above those of all the seals of incarnations that have no row

@@ -117,8 +117,7 @@ func TestOldRecordsBelowAGapAreABase(t *testing.T) {
 func (s *scene) manifest(d *disk.Memory) *backup.Manifest {
 	m := &backup.Manifest{Kept: true}
 	err := server.WithOfflineDisk(d, func(o *server.Offline) (err error) {
-		o.MarkDescribed()
-		m.Union = o.Union.String()
+		m.Union, m.Owner = o.Union.String(), o.Server
 		m.Shards, err = o.Remains()
 		return err
 	})

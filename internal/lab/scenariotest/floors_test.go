@@ -7,6 +7,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/server"
 )
@@ -97,6 +98,40 @@ func TestABackupNamesAShardThatGivesNoReceipt(t *testing.T) {
 			s.Errorf("the backup names the shards %v", named)
 		}
 		s.Start(b, c)
+		s.expect(bob, "k", "new")
+	})
+}
+
+// L2412: it has a receipt for every write that it knows of.
+func TestTheBackupOfAServerThatIsBehindNamesItsShard(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.Isolate(b)
+		s.put(alice, "k", "new")
+		if _, named := s.snapshot(b); !slices.Equal(named, []charter.Shard{0}) {
+			s.Errorf("while it is cut off, its backup names the shards %v", named)
+		}
+		s.Kill(b)
+		s.Heal()
+		s.Tamper(func(_, to charter.ID, f frame.Frame) frame.Frame {
+			if _, isSupply := f.(*frame.Supply); isSupply && to == b {
+				return nil
+			}
+			return f
+		})
+		s.Start(b)
+		s.Wait(2 * second)
+		if _, named := s.snapshot(b); !slices.Equal(named, []charter.Shard{0}) {
+			s.Errorf("while it catches up, its backup names the shards %v", named)
+		}
+		s.Tamper(nil)
+		s.awaitHome()
+		copied, named := s.snapshot(b)
+		if named != nil {
+			s.Errorf("once it is home, its backup names the shards %v", named)
+		}
+		s.wipe(servers...)
+		s.StartOn(b, copied)
+		s.recoverAsAdvised()
 		s.expect(bob, "k", "new")
 	})
 }

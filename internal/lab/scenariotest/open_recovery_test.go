@@ -2,13 +2,10 @@ package scenariotest
 
 import (
 	"testing"
-	"time"
 
-	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
-	"quayside.example/ledgerwatch/internal/server"
 )
 
 // backUpAfter returns a backup of c's that has receipts for so many more writes.
@@ -57,46 +54,6 @@ func TestASecondRestoreKeepsWhatTheFirstKept(t *testing.T) {
 		s.recoverAsAdvised()
 		if s.readsOld(alice) {
 			s.Fatal("a write that the newest backup holds is lost")
-		}
-	})
-}
-
-func TestNoDiskIsAdoptedOntoAnAbandonedBranch(t *testing.T) {
-	knownbug.Open(t, "L2241", "a later era is given up with no word")
-	play(t, sim.Setting{}, func(s *scene) {
-		var abandoned *disk.Memory
-		s.loseAllSince(func() { abandoned = s.backUpAfter(100) })
-		s.put(alice, "k", "new")
-		s.Wait(2 * second)
-		if s.adopt(s.successorAt(s.Charter(), s.successorsBase(abandoned)), s.Image(b)).Lacking() == nil {
-			s.Fatal("a later era is given up with no word")
-		}
-	})
-}
-
-func TestNoAdoptedCopyThatIsSoundIsDiscarded(t *testing.T) {
-	knownbug.Open(t, "L2243", "a sound copy is deleted")
-	play(t, sim.Setting{}, func(s *scene) {
-		s.amend(s.datedBy(-2*time.Hour, s.recovery(union.Called(a))))
-		d := s.Image(b)
-		s.adopt(s.successorAt(s.Charter(), s.successorsBase(d)), d)
-		if server.WithOfflineDisk(d, func(o *server.Offline) error { return o.Discard(0) }) == nil {
-			s.Fatal("a sound copy is deleted")
-		}
-	})
-}
-
-func TestADrainingServerKeepsItsAdoptedDisk(t *testing.T) {
-	knownbug.Open(t, "H2246", "its disk has gone to the new key")
-	play(t, sim.Setting{}, func(s *scene) {
-		d, owner := s.Image(b), b
-		s.amend(chartertest.RotateKey(s.Charter(), union.Called(b)))
-		s.adopt(s.successorAt(s.Charter(), s.successorsBase(d)), d)
-		if err := server.WithOfflineDisk(d, func(o *server.Offline) error { owner = o.Server; return nil }); err != nil {
-			s.Fatal(err)
-		}
-		if owner != b {
-			s.Fatal("its disk has gone to the new key")
 		}
 	})
 }

@@ -2,6 +2,7 @@ package scenariotest
 
 import (
 	"testing"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
@@ -15,7 +16,7 @@ import (
 
 // successorAt returns the charter of a union that succeeds another, with a base.
 func (s *scene) successorAt(old *charter.Charter, base backup.Base) *charter.Charter {
-	successor, err := old.Succeed(chartertest.Succession(old, s.Wall(), []string{base.Base()}))
+	successor, err := old.Succeed(chartertest.Succession(old, s.Wall(), []string{base.Base()}, base.Origin.String()))
 	if err != nil {
 		s.Fatal(err)
 	}
@@ -87,7 +88,7 @@ func TestNoDiskIsAdoptedWithoutTheWritesOfItsTail(t *testing.T) {
 	})
 }
 
-// L2021: a leader's last entry has reached no follower. Once its disk is described, that bars nothing, and is still reported.
+// L2021: a leader's last entry has reached no follower. Beside a follower's surviving disk that bars nothing, and is still reported.
 func TestALeaderThatWasAheadIsAdoptedAndSaysSo(t *testing.T) {
 	play(t, sim.Setting{}, func(s *scene) {
 		s.Kill(b, c)
@@ -121,5 +122,136 @@ func TestTwoDisksThatARecoverLeftBehindMakeNoShardWhole(t *testing.T) {
 		if s.successorsBase(s.Image(a), s.Image(b)).IsWhole {
 			s.Error("nobody is warned, though the charter shows a later era")
 		}
+	})
+}
+
+// L2241: the base is beyond the disk's end, but of an earlier era.
+func TestNoDiskIsAdoptedOntoAnAbandonedBranch(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		var abandoned *disk.Memory
+		s.loseAllSince(func() { abandoned = s.backUpAfter(100) })
+		s.put(alice, "k", "new")
+		s.Wait(2 * second)
+		if s.adopt(s.successorAt(s.Charter(), s.successorsBase(abandoned)), s.Image(b)).Lacking() == nil {
+			s.Fatal("a later era is given up with no word")
+		}
+	})
+}
+
+// L2243: the `recover` has lapsed, so the base is still of the copy's era.
+func TestNoAdoptedCopyThatIsSoundIsDiscarded(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.amend(s.datedBy(-2*time.Hour, s.recovery(union.Called(a))))
+		d := s.Image(b)
+		s.adopt(s.successorAt(s.Charter(), s.successorsBase(d)), d)
+		if server.WithOfflineDisk(d, func(o *server.Offline) error { return o.Discard(0) }) == nil {
+			s.Fatal("a sound copy is deleted")
+		}
+	})
+}
+
+// found adopts some disks, each of which must fit, and starts a successor on them. The other servers start empty.
+func (s *scene) found(successor *charter.Charter, disks map[charter.ID]*disk.Memory) {
+	s.Helper()
+	s.Found(successor)
+	for _, id := range successor.Servers() {
+		d := disks[id]
+		if d == nil {
+			d = disk.NewMemory()
+		} else if s.adopt(successor, d).Lacking() != nil {
+			s.Fatalf("the disk of %d is refused", id)
+		}
+		s.StartOn(id, d)
+	}
+}
+
+// H2246: the new key has yet to fetch anything.
+func TestADrainingServerKeepsItsAdoptedDisk(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		d := s.Image(b)
+		s.amend(chartertest.RotateKey(s.Charter(), union.Called(b)))
+		successor := s.successorAt(s.Charter(), s.successorsBase(d))
+		s.adopt(successor, d) // it is safe to do that twice
+		s.found(successor, map[charter.ID]*disk.Memory{b: d})
+		s.expect(bob, "k", "old")
+	})
+}
+
+// L2410: the three keys are lost, and then the council is, before the shard has served again.
+func TestADiskShowsItsTailUnderANewKey(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.writeWithNoStoredReceipt()
+		s.Kill(servers...)
+		d := s.Image(b)
+		s.amend(chartertest.RotateKey(s.Charter(), union.Called(b)))
+		s.adopt(s.Charter(), d)
+		heir := s.Charter().Named(union.Called(b)).ID
+		s.Wait(second)
+		s.StartOn(heir, d)
+		s.Wait(3 * second)
+		d = s.Image(heir)
+		s.found(s.successorAt(s.Charter(), s.successorsBase(d)), map[charter.ID]*disk.Memory{heir: d})
+		s.expect(bob, "k", "new")
+	})
+}
+
+// L2411: the description never reaches the firm that proposes.
+func TestALeadersDiskThatWasDescribedAndLeftOutIsRefused(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.put(alice, "k", "older")
+		copied, _ := s.snapshot(b)
+		s.put(alice, "k", "new")
+		leaders := s.Image(a)
+		whole := s.successorAt(s.Charter(), s.successorsBase(copied, leaders))
+		if s.adopt(s.successorAt(s.Charter(), s.successorsBase(copied)), leaders.Crash()).Lacking() == nil {
+			s.Error("an acknowledged write is given up with no word")
+		}
+		s.found(whole, map[charter.ID]*disk.Memory{a: leaders, b: copied})
+		s.expect(bob, "k", "new")
+	})
+}
+
+// L2241: within one era too, a base can be beyond a disk's end and still lack its writes.
+func TestNoDiskIsAdoptedOntoAnAbandonedTail(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.abandonTail()
+		s.put(alice, "k", "new")
+		if s.adopt(s.successorAt(s.Charter(), s.successorsBase(s.Image(a))), s.Image(b)).Lacking() == nil {
+			s.Error("a later epoch is given up with no word")
+		}
+		disks := map[charter.ID]*disk.Memory{a: s.Image(a), b: s.Image(b)}
+		s.found(s.successorAt(s.Charter(), s.successorsBase(disks[a], disks[b])), disks)
+		s.expect(bob, "k", "new")
+	})
+}
+
+// H2245: nobody would listen to the only server that has the base.
+func TestNoSuccessorNeedsTheDiskOfAServerThatItEvicts(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		changes := append(chartertest.Succession(union, s.Wall(), nil).Changes, evict(b))
+		for id, isRefused := range map[charter.ID]bool{a: false, b: true} {
+			if _, err := backup.Propose(union, changes, []*backup.Manifest{s.manifest(s.Image(id))}, s.Wall().Format(time.RFC3339)); (err != nil) != isRefused {
+				s.Errorf("a successor on the disk of %d gives %v", id, err)
+			}
+		}
+	})
+}
+
+// A2027: the clients start afresh, so they must have the proof from the servers.
+func TestASuccessorPardonsNoRogue(t *testing.T) {
+	play(t, sim.Setting{Rogue: a}, func(s *scene) {
+		s.Order("wrong-value")
+		s.put(alice, "k", "new")
+		s.expect(bob, "k", "new")
+		s.await("the rogue is exposed", 20*second, func() bool { return s.Node(b).Docket().IsExposed(a) })
+		s.Order("honest")
+		s.Wait(3 * second)
+		disks := map[charter.ID]*disk.Memory{a: s.Image(a), b: s.Image(b), c: s.Image(c)}
+		s.found(s.successorAt(s.Charter(), s.successorsBase(disks[b], disks[c])), disks)
+		s.expect(bob, "k", "new")
+		s.status()
+		s.await("it is still exposed, and has no seat", 30*second, func() bool {
+			return s.Session(alice).Docket().IsExposed(a) && s.Node(y).Docket().IsExposed(a) && !s.isSeated(a)
+		})
 	})
 }

@@ -201,6 +201,26 @@ func (s *Stage) swapDisk(m *machine, d *disk.Memory) {
 	m.disk = d
 }
 
+// Found kills every member, and starts the councillors and clients of a successor union. The script starts the servers, on adopted disks.
+func (s *Stage) Found(successor *charter.Charter) {
+	w := s.w
+	for _, m := range w.everyone() {
+		m.kill()
+		m.file = successor
+	}
+	w.council, w.councillors, w.checker = council{}, nil, charter.NewChecker(successor)
+	w.words = map[tenure]*words{}
+	for _, l := range w.ledgers {
+		first := epoch.First(successor, l.shard)
+		l.present, l.epochs, l.vouched, l.line = &first, map[uint64]*epoch.Epoch{}, map[claim][charter.Seats]bool{}, l.line[:1]
+		l.extend(first.Base)
+	}
+	w.adopt(successor)
+	for _, m := range w.clients {
+		w.start(m)
+	}
+}
+
 // Resume takes a server back to a snapshot of its memory and its disk. The snapshot is the same server on another stage, which
 // has had the same seed and the same script up to that moment, and is of no use afterwards. The server is not told that its
 // connections are gone. If hidesPause is set, its own clock does not show that any time has passed.

@@ -1,0 +1,63 @@
+package backup
+
+import (
+	"fmt"
+	"slices"
+
+	"quayside.example/ledgerwatch/charter"
+)
+
+// A Plan is a succession for the firms to sign, and what that means for each shard.
+type Plan struct {
+	// Predecessor is the charter with all the amendments that the manifests have.
+	Predecessor *charter.Charter
+	Amendment   *charter.Amendment
+	// Needed has the shards that cannot begin without each copy.
+	Needed map[*Manifest][]charter.Shard
+	// Empty are the shards whose records no copy has, and Short the others that may lose writes.
+	Empty, Short []charter.Shard
+}
+
+// Propose works out the succession that makes some changes, and begins at a time.
+func Propose(c *charter.Charter, changes []charter.Change, manifests []*Manifest, at string) (*Plan, error) {
+	c, bases, err := Bases(c, manifests)
+	if err != nil {
+		return nil, err
+	}
+	succession := &charter.Succession{Predecessor: c.Union().String(), Time: at}
+	p := &Plan{Predecessor: c, Amendment: &charter.Amendment{Number: c.Version() + 1, Changes: changes, Succession: succession}, Needed: map[*Manifest][]charter.Shard{}}
+	for i, base := range bases {
+		s := charter.Shard(i)
+		succession.Bases, succession.Origins = append(succession.Bases, base.Base()), append(succession.Origins, base.Origin.String())
+		for _, m := range base.From {
+			p.Needed[m] = slices.Compact(append(p.Needed[m], s))
+		}
+		if len(base.From) == 0 {
+			p.Empty = append(p.Empty, s)
+		} else if !base.IsWhole {
+			p.Short = append(p.Short, s)
+		}
+	}
+	successor, err := c.Preview(p.Amendment)
+	if err != nil {
+		return nil, err
+	}
+	for _, m := range manifests {
+		if p.Needed[m] != nil && !m.hasServerIn(successor) {
+			return nil, fmt.Errorf("the successor needs the copy of %.64q, and would not listen to that server, which is evicted: "+
+				"drain it or rotate its key instead, or else leave that copy out", m.Server)
+		}
+	}
+	return p, nil
+}
+
+// hasServerIn reports whether a server that is not evicted could run on the copy. So it does if the manifest does not say whose that is.
+func (m *Manifest) hasServerIn(c *charter.Charter) bool {
+	owner := m.Owner
+	if named := c.ServerCalled(m.Server); owner == 0 && named != nil {
+		owner = named.ID
+	}
+	return owner == 0 || slices.ContainsFunc(c.Servers(), func(id charter.ID) bool {
+		return (id == owner || c.Replaces(id, owner)) && c.Member(id).Standing != charter.Evicted
+	})
+}
