@@ -19,7 +19,7 @@ func proposal(c *charter.Charter, changes ...charter.Change) *charter.Draft {
 
 func TestAGatewayPublishesAmendmentsAndTheOthersFollow(t *testing.T) {
 	t.Parallel()
-	u, g := serving(t, 1)
+	u, g := serving(t, 1, func(d *charter.Draft) { d.Rules = charter.FirstRules })
 	d, other := door{t, g}, door{t, open(t, u.config(t, "c2"))}
 	restrict := charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: "f1/", Read: []string{"f1"}, Write: []string{"f1"}}}}
 	signed := string(proposal(u.Charter, restrict).Encode())

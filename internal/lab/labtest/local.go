@@ -21,6 +21,7 @@ import (
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/server"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // A Local is a union whose real servers and councillors run in the test's own process, on loopback and on real disks.
@@ -64,6 +65,7 @@ func (l *Local) Found(c *charter.Charter) {
 
 // settle gives a draft free addresses, and councillors that have folders.
 func (l *Local) settle(d *charter.Draft) {
+	d.Rules = reference.NewestRules
 	for i := range d.Servers {
 		d.Servers[i].Address = Address(l.t)
 	}

@@ -19,7 +19,7 @@ func (s *scene) datedBy(skew time.Duration, change charter.Change) charter.Chang
 
 // W2026: the `recover` is dated before the write that it loses.
 func TestADraftersSlowClockHidesNoRecoveryFromReaders(t *testing.T) {
-	play(t, sim.Setting{}, func(s *scene) {
+	play(t, sim.Setting{Rules: charter.FirstRules}, func(s *scene) {
 		s.amend(charter.Change{Kind: charter.SetTerm, Name: "rules", Term: "4"})
 		old := s.backUp(b)
 		cut := s.put(alice, "k", "lost")

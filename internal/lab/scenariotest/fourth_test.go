@@ -18,7 +18,7 @@ func playUnderRules(t *testing.T, shards int, script func(*wideScene)) {
 	t.Parallel()
 	for _, rules := range []string{"3", "4"} {
 		t.Run("rules"+rules, func(t *testing.T) {
-			playOn(t, sim.Setting{Shards: shards}, func(s *wideScene) {
+			playOn(t, sim.Setting{Rules: charter.FirstRules, Shards: shards}, func(s *wideScene) {
 				s.passes = func(charter.ID, *reference.Step) bool { return true }
 				s.amend(charter.Change{Kind: charter.SetTerm, Name: "rules", Term: rules})
 				s.Wait(second)

@@ -108,7 +108,7 @@ func TestAWriteGetsNoReceiptForItsTwinsResult(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			play(t, sim.Setting{}, func(s *scene) {
+			play(t, sim.Setting{Rules: charter.FirstRules}, func(s *scene) {
 				scratch, paid := referencetest.Twins(s.Charter())
 				s.put(bob, string(paid.Key), "UNPAID")
 				heard := s.tap()
@@ -137,7 +137,7 @@ func TestAWriteGetsNoReceiptForItsTwinsResult(t *testing.T) {
 
 // A2070.
 func TestFollowersVouchForNoResultsOfATwin(t *testing.T) {
-	play(t, sim.Setting{Rogue: a}, func(s *scene) {
+	play(t, sim.Setting{Rules: charter.FirstRules, Rogue: a}, func(s *scene) {
 		scratch, paid := referencetest.Twins(s.Charter())
 		heard := s.tap()
 		s.submit(a, scratch)

@@ -19,6 +19,7 @@ type plan struct {
 	retention, absence       time.Duration
 	history                  time.Duration // the charter's default, if zero
 	cacheBytes, largeValue   int
+	rules                    uint16 // the first, if zero
 }
 
 // A theme says what may happen besides crashes, pauses, cuts and amendments.
@@ -41,6 +42,9 @@ func (w *world) drawPlan() {
 		retention:  pick(w, s, 5*s, time.Hour), absence: pick(w, s, 5*s, 10*time.Minute), cacheBytes: pick(w, 16<<10, 1<<20),
 		history: pick(w, 0, 3*s),
 	}
+	if w.NewestRules && w.result.Seed/10%2 == 0 {
+		w.rules = reference.NewestRules
+	}
 	if w.Payments {
 		w.shards++
 	}
@@ -54,9 +58,7 @@ func (w *world) drawPlan() {
 // found makes the charter, and starts its members.
 func (w *world) found() {
 	c, _ := chartertest.New(w.firms, w.size, 2, w.shards, func(d *charter.Draft) {
-		if w.NewestRules && w.result.Seed%2 == 0 {
-			d.Rules = reference.NewestRules
-		}
+		d.Rules = w.rules
 		d.Limits = charter.DraftLimits{
 			Retention: charter.Duration(w.retention), Absence: charter.Duration(w.absence), History: charter.Duration(w.history),
 		}

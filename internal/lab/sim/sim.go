@@ -32,7 +32,7 @@ type Options struct {
 	Readers     bool      // has clients take snapshots, list and watch too (readers.go)
 	Payments    bool      // has clients make payments across shards too (payments.go, books.go)
 	Upkeep      bool      // has the firms keep amending, and a client challenge old vouches (upkeep.go)
-	NewestRules bool      // has the union go by those: from the start with an even seed, and with an odd one from amid the storm
+	NewestRules bool      // has the union go by those: from the start if the seed's tens are even, and otherwise from amid the storm
 }
 
 // A Result is what came of one seed.

@@ -14,6 +14,7 @@ import (
 	"quayside.example/ledgerwatch/internal/lab/rogue"
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // A Stage is a simulated union with no load and no storm, in which a script says what happens. Time passes only while the script waits.
@@ -26,6 +27,7 @@ type Setting struct {
 	Absence   time.Duration // ten minutes, if zero
 	Servers   int           // one for each firm, if zero
 	Shards    int           // one, if zero
+	Rules     uint16        // that it is founded with. If zero, the newest with an even seed and the first with an odd one
 	Rogue     charter.ID    // the server that can be given orders, if any. The oracle never counts on it
 }
 
@@ -39,6 +41,9 @@ func NewStage(seed uint64, setting Setting, opts Options) *Stage {
 	w.plan = plan{
 		firms: 7, size: cmp.Or(setting.Servers, 7), shards: cmp.Or(setting.Shards, 1), latency: 2 * ms, syncIn: 4 * ms, roundEvery: 50 * ms,
 		retention: cmp.Or(setting.Retention, time.Hour), absence: cmp.Or(setting.Absence, 10*time.Minute), cacheBytes: 1 << 20,
+	}
+	if w.rules = setting.Rules; w.rules == 0 && seed%2 == 0 {
+		w.rules = reference.NewestRules
 	}
 	w.storm.rogue = setting.Rogue
 	w.found()
