@@ -45,7 +45,7 @@ func roguesCommand() *cobra.Command {
 }
 
 func checkBehaviour(name string) error {
-	if name != rogue.Honest && name != rogue.Collude && !slices.ContainsFunc(behaviours, func(b rogue.Behaviour) bool { return b.Name == name }) {
+	if name != rogue.Honest && !rogue.IsPlot(name) && !slices.ContainsFunc(behaviours, func(b rogue.Behaviour) bool { return b.Name == name }) {
 		return fmt.Errorf("there is no behaviour %q: see `ledgerwatch-lab rogues`", name)
 	}
 	return nil

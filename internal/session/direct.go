@@ -144,7 +144,7 @@ func (s *Session) mayAskMembers(r *directRead, now time.Duration) bool {
 		return false
 	}
 	for i := range e.Seats {
-		if p := s.peer(e.Seats[i].Server); p.down || now < p.reader.avoidedUntil {
+		if p := s.peer(e.Seats[i].Server); p.down || now < p.reader.avoidedUntil || !s.hasRoomForAnswers(p, r.shard) {
 			return false
 		}
 	}

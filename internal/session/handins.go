@@ -14,30 +14,45 @@ import (
 )
 
 // Of the vouches that one firm's servers have brought, a session keeps keptHandIns, and sends resentHandIns again in each round.
-const keptHandIns, resentHandIns = 1024, 64
+// One that has been offered oftenOffered times to witnesses that were in reach may then make room for another.
+const keptHandIns, resentHandIns, oftenOffered = 1024, 64, 2
+
+// Once waitingStrays of one server's wait to be handed in, it is asked for no direct reads, and its other strays are left unread, as if lost.
+// The answers to the reads that were under way have room up to mostStrays, there and among those that are kept.
+const waitingStrays, mostStrays = 1024, 4096
 
 // handIns are the vouches that ended in no result, and that no server of another firm than the signer's has judged yet.
 //
 // Attack: a member lies while the other two are cut off. Defence: the client sends the lie again for as long as they keep the ledger, after a restart too.
+//
+// Attack: it hides the lie in a flood of its own vouches. Defence: all wait their turn, and a server that has a backlog is not listened to.
 type handIns struct {
 	byID    map[wire.Hash]*handIn
 	inOrder []*handIn // oldest first; until the next round, also those that were judged
 	brought map[charter.Firm]int
+	inShard map[charter.Shard]int
+	waiting []*peer // that have strays
 	roundAt time.Duration
 	shelf   docket.Shelf
 }
 
-type handIn struct {
+// A stray is a vouch that is to be handed in if it is genuine.
+type stray struct {
 	epoch.SignedVouch
-	read    *reference.Request // that it answers, or nil
+	read *reference.Request // that it answers, or nil
+}
+
+type handIn struct {
+	stray
 	id      wire.Hash
 	bringer charter.Firm
 
 	keptAt, sentAt time.Duration
+	offers         int
 	isShelved      bool
 }
 
-func (h *handIn) sighting() frame.Sighting {
+func (h *stray) sighting() frame.Sighting {
 	return frame.Sighting{Said: &h.Vouch, By: h.By, Read: h.read}
 }
 
@@ -45,21 +60,51 @@ func (h *handIn) sighting() frame.Sighting {
 // It paces each bringer apart, so a rogue cannot use a client to flood the servers, or crowd out what another brings.
 func (s *Session) handIn(bringer *peer, vouches []epoch.SignedVouch, now time.Duration) {
 	for i := range vouches {
-		s.handInOne(bringer, &vouches[i], nil, now)
+		if !bringer.isBacklogged() {
+			s.handInOne(bringer, stray{SignedVouch: vouches[i]}, now)
+		}
 	}
 }
 
-// handInOne hands in a vouch if it is genuine, with the read that it answers unless that is nil.
-func (s *Session) handInOne(bringer *peer, v *epoch.SignedVouch, read *reference.Request, now time.Duration) {
-	if bringer.handedIn > now+handInBurst {
+func (p *peer) isBacklogged() bool { return len(p.strays) >= waitingStrays }
+
+func (p *peer) isWithinPace(now time.Duration) bool { return p.handedIn <= now+handInBurst }
+
+// mayHandInAtOnce reports whether a vouch that the server brings would not have to wait.
+func (p *peer) mayHandInAtOnce(now time.Duration) bool {
+	return len(p.strays) == 0 && p.isWithinPace(now)
+}
+
+// hasRoomForAnswers reports whether a server's answers in a shard could be handed in soon, and kept until they are judged.
+func (s *Session) hasRoomForAnswers(p *peer, h *shard) bool {
+	return !p.isBacklogged() && (s.handIns.inShard[h.id] == 0 || s.handIns.brought[s.firmOf(p.id)] < keptHandIns)
+}
+
+// handInOne hands one in now, or in its turn.
+func (s *Session) handInOne(bringer *peer, v stray, now time.Duration) {
+	if len(bringer.strays) >= mostStrays {
 		return
 	}
-	bringer.handedIn = max(bringer.handedIn, now) + handInEvery
-	encoded, _ := frame.Encode(&frame.Sightings{Statements: []frame.Sighting{{Said: &v.Vouch, By: v.By, Read: read}}})
-	for _, h := range s.decodeHandIns(encoded, now) { // which checks the vouch, and keeps no frame or call in memory
-		s.keepHandIn(h, bringer.id)
-		s.sendHandIn(h, now)
+	if bringer.strays = append(bringer.strays, v); len(bringer.strays) == 1 && !s.sendStrays(bringer, now) {
+		s.handIns.waiting = append(s.handIns.waiting, bringer)
 	}
+}
+
+// sendStrays hands in as many of a server's as the pace allows, and reports whether that is all.
+func (s *Session) sendStrays(bringer *peer, now time.Duration) (isDone bool) {
+	for ; len(bringer.strays) > 0; bringer.strays = bringer.strays[1:] {
+		if !bringer.isWithinPace(now) {
+			return false
+		}
+		bringer.handedIn = max(bringer.handedIn, now) + handInEvery
+		encoded, _ := frame.Encode(&frame.Sightings{Statements: []frame.Sighting{bringer.strays[0].sighting()}})
+		for _, h := range s.decodeHandIns(encoded, now) { // which checks the vouch, and keeps no frame or call in memory
+			s.keepHandIn(h, bringer.id)
+			s.sendHandIn(h, now)
+		}
+	}
+	bringer.strays = nil
+	return true
 }
 
 // decodeHandIns returns those in an encoded [frame.Sightings], if they are genuine.
@@ -71,7 +116,7 @@ func (s *Session) decodeHandIns(encoded []byte, now time.Duration) (list []*hand
 	}
 	for _, seen := range f.Statements {
 		if v, ok := seen.Said.(*epoch.Vouch); ok {
-			list = append(list, &handIn{SignedVouch: epoch.SignedVouch{Vouch: *v, By: seen.By}, read: seen.Read, id: seen.ID(), keptAt: now, sentAt: now})
+			list = append(list, &handIn{stray: stray{epoch.SignedVouch{Vouch: *v, By: seen.By}, seen.Read}, id: seen.ID(), keptAt: now, sentAt: now})
 		}
 	}
 	return list
@@ -80,10 +125,14 @@ func (s *Session) decodeHandIns(encoded []byte, now time.Duration) (list []*hand
 func (s *Session) firmOf(id charter.ID) charter.Firm { return s.charter().Member(id).Firm }
 
 func (s *Session) keepHandIn(h *handIn, bringer charter.ID) {
-	k := &s.handIns
-	if h.bringer = s.firmOf(bringer); k.byID[h.id] == nil && k.brought[h.bringer] < keptHandIns {
+	k, room := &s.handIns, keptHandIns
+	if h.read != nil {
+		room = mostStrays
+	}
+	if h.bringer = s.firmOf(bringer); k.byID[h.id] == nil && k.brought[h.bringer] < room {
 		k.byID[h.id], k.inOrder = h, append(k.inOrder, h)
 		k.brought[h.bringer]++
+		k.inShard[h.Shard]++
 	}
 }
 
@@ -92,15 +141,21 @@ func (s *Session) sendHandIn(h *handIn, now time.Duration) {
 	members, home := s.membersOf(&s.shards[h.Shard]), s.charter().Home(h.Shard)
 	to := slices.Concat(members[:], home[:])
 	slices.Sort(to)
+	isOffered := false
 	for _, id := range slices.Compact(to) {
 		if id == h.By.Seal.Server {
 			continue
 		}
 		speaks := s.builds.Speaks(id, frame.ProtocolWithJudged)
 		s.send(id, &frame.Sightings{Statements: []frame.Sighting{h.sighting()}, AreKept: speaks})
-		if p := s.peer(id); !speaks && !p.down && p.heardAt > h.sentAt {
+		p := s.peer(id)
+		isInReach := !p.down && p.heardAt > h.sentAt
+		if isOffered = isOffered || isInReach && s.firmOf(id) != s.firmOf(h.By.Seal.Server); !speaks && isInReach {
 			s.takeJudged(id, h.id)
 		}
+	}
+	if isOffered {
+		h.offers++
 	}
 	h.sentAt = now
 }
@@ -116,13 +171,15 @@ func (s *Session) takeJudged(by charter.ID, ids ...wire.Hash) {
 // tickHandIns sends again those that are due, each half as often as before, and keeps on the shelf all that have needed that.
 func (s *Session) tickHandIns(now time.Duration) {
 	k := &s.handIns
+	k.waiting = slices.DeleteFunc(k.waiting, func(p *peer) bool { return s.sendStrays(p, now) })
 	if now < k.roundAt || len(k.inOrder) == 0 {
 		return
 	}
 	k.roundAt = now + handInAgain
 	resent, hasChanged := map[charter.Firm]int{}, false
 	k.inOrder = slices.DeleteFunc(k.inOrder, func(h *handIn) bool {
-		if now-h.keptAt > max(s.charter().Limits().Retention, handInLast) || s.docket.IsExposed(h.By.Seal.Server) {
+		makesRoom := h.offers >= oftenOffered && k.brought[h.bringer] > keptHandIns-resentHandIns
+		if makesRoom || now-h.keptAt > max(s.charter().Limits().Retention, handInLast) || s.docket.IsExposed(h.By.Seal.Server) {
 			delete(k.byID, h.id)
 		}
 		isDue := now-h.sentAt >= min(max(h.sentAt-h.keptAt, handInAgain), handInLast)
@@ -136,6 +193,7 @@ func (s *Session) tickHandIns(now time.Duration) {
 		}
 		if !isKept {
 			k.brought[h.bringer]--
+			k.inShard[h.Shard]--
 		}
 		return !isKept
 	})
@@ -161,8 +219,8 @@ func (s *Session) shelveHandIns() {
 }
 
 func (s *Session) restoreHandIns(shelf docket.Shelf) {
-	s.handIns = handIns{byID: map[wire.Hash]*handIn{}, brought: map[charter.Firm]int{}, shelf: shelf}
-	for _, encoded := range wire.NewReader(shelf.Load(docket.Unjudged)).Strings(charter.MaxFirms*keptHandIns, transport.MaxFrame) {
+	s.handIns = handIns{byID: map[wire.Hash]*handIn{}, brought: map[charter.Firm]int{}, inShard: map[charter.Shard]int{}, shelf: shelf}
+	for _, encoded := range wire.NewReader(shelf.Load(docket.Unjudged)).Strings(charter.MaxFirms*mostStrays, transport.MaxFrame) {
 		for _, h := range s.decodeHandIns(encoded, s.host.Now()) {
 			h.isShelved = true
 			s.keepHandIn(h, h.By.Seal.Server)

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
@@ -19,24 +20,57 @@ func (s *Session) review(r *directRead, now time.Duration) {
 	s.reviewEarlier(r, record, now)
 	for seat := range r.replies {
 		if r.replies[seat].frame != nil && (r.epoch != r.shard.epoch() || r.isOdd() || !r.isBorneOut(seat)) {
-			s.handInAnswer(r, seat, now)
+			given := r.replies[seat]
+			if by := s.peer(r.epoch.Seats[seat].Server); isContradicted(given.said(), record) || by.mayHandInAtOnce(now) {
+				s.handInOne(by, r.strayOf(given), now)
+			} else {
+				s.doubt(r, given, now)
+			}
 		}
 	}
 }
 
+// isContradicted reports whether an answer differs from a record that was found after it, and that its ledger already had.
+func isContradicted(v *epoch.Vouch, found *reference.Record) bool {
+	return v.HasRun() && found != nil && found.Index <= v.Point.Index && epoch.RecordHash(found) != v.Answer.Record
+}
+
+// strayOf returns an answer to the read, in a form that keeps no value in memory.
+func (r *directRead) strayOf(p reply) stray { return stray{p.frame.Signed(p.index), new(r.request)} }
+
+// doubt has the other members asked about an answer, unless one has given the same. A program that cannot be asked is shown only the samples.
+func (s *Session) doubt(r *directRead, p reply, now time.Duration) {
+	v, teller := p.said(), p.frame.Parcel.Seal.Server
+	for _, other := range slices.Concat(r.replies[:], r.earlier) {
+		if w := other.said(); w != nil && other.frame.Parcel.Seal.Server != teller && w.Point == v.Point && w.Answer.Record == v.Answer.Record {
+			return
+		}
+	}
+	var judges []charter.ID
+	for _, id := range r.epoch.Seats.Servers() {
+		if id != teller && s.builds.Speaks(id, frame.ProtocolWithDoubts) {
+			judges = append(judges, id)
+		}
+	}
+	if len(judges) > 0 {
+		s.putToJudge(&doubt{r.strayOf(p), judges}, now)
+	}
+}
+
 // reviewEarlier hands in the answers of members that were asked again: each that the read's record contradicts, or all if it found none.
-// The rest are nearly always true and may be very many, so each server's go at a bounded rate.
+// The rest are nearly always true and may be very many, so each server's go at a bounded rate, and the others are only doubted.
 func (s *Session) reviewEarlier(r *directRead, found *reference.Record, now time.Duration) {
 	for _, p := range r.earlier {
 		v, by := p.said(), s.peer(p.frame.Parcel.Seal.Server)
 		switch paidAt := max(by.reader.doubtsPaidAt, now); {
-		case found == nil || found.Index <= v.Point.Index && epoch.RecordHash(found) != v.Answer.Record:
+		case isContradicted(v, found), found == nil && by.mayHandInAtOnce(now):
 		case paidAt < now+doubtsAtOnce*doubtEvery:
 			by.reader.doubtsPaidAt = paidAt + doubtEvery
 		default:
+			s.doubt(r, p, now)
 			continue
 		}
-		s.handInOne(by, new(p.frame.Signed(p.index)), &r.request, now)
+		s.handInOne(by, r.strayOf(p), now)
 	}
 }
 
@@ -73,16 +107,12 @@ func (r *directRead) isOdd() bool {
 	return false
 }
 
-func (s *Session) handInAnswer(r *directRead, seat int, now time.Duration) {
-	p := r.replies[seat]
-	s.handInOne(s.peer(r.epoch.Seats[seat].Server), new(p.frame.Signed(p.index)), &r.request, now)
-}
-
 // sampleAnswer now and then hands in one of three answers that may all be true, so that its ledger and its seal are compared too.
 func (s *Session) sampleAnswer(r *directRead, now time.Duration) {
 	if now >= s.directs.sampleAt {
 		s.directs.sampleAt = now + sampleEvery
-		s.handInAnswer(r, int(s.random()%charter.Seats), now)
+		seat := s.random() % charter.Seats
+		s.handInOne(s.peer(r.epoch.Seats[seat].Server), r.strayOf(r.replies[seat]), now)
 	}
 }
 

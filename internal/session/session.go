@@ -81,6 +81,7 @@ type Session struct {
 	watching  watching
 	docket    *docket.Docket
 	handIns   handIns
+	doubts    doubts
 	sampleAt  time.Duration // when a seal is next passed on
 	spot      spotSample
 	histories asks[*frame.History]
@@ -100,6 +101,7 @@ type peer struct {
 	greetAt        time.Duration // when it may next be polled only to learn its build
 	owesAmendments bool          // its status has named some that the client lacks
 	handedIn       time.Duration // when the pace will have covered the vouches from it that were handed in
+	strays         []stray       // that wait for that, oldest first
 	inquiry
 
 	doubtedUntil time.Duration // it has lately failed to make a true claim
@@ -170,6 +172,8 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 		s.takeBase(p.id, f, now)
 	case *frame.Claims:
 		s.takeClaims(p, f, now)
+	case *frame.BorneOut:
+		s.takeBorneOut(p, f, now)
 	case *frame.Judged:
 		s.takeJudged(p.id, f.IDs...)
 	case *frame.Docket, *frame.Evidence, *frame.Demand, *frame.Defence:
@@ -202,6 +206,7 @@ func (s *Session) Tick() {
 	s.tickReadings(now)
 	s.seekEpochs(now)
 	s.watch(now)
+	s.tickDoubts(now)
 	s.tickHandIns(now)
 	s.docket.Tick()
 }

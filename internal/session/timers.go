@@ -140,4 +140,5 @@ const (
 )
 
 // Of one server's answers that were overtaken and may be true, one is handed in each doubtEvery, after a burst of doubtsAtOnce.
-const doubtEvery, doubtsAtOnce = 500 * time.Millisecond, 64
+// The other members are asked about the rest, and each has doubtsAnsweredIn.
+const doubtEvery, doubtsAtOnce, doubtsAnsweredIn = 500 * time.Millisecond, 64, 3 * time.Second

@@ -52,7 +52,7 @@ func (w *Witness) queue(l lane, q *inquiry) {
 	}
 	t := task{id: wire.Sum(v.Append(nil)), do: func() { w.examine(l, q) }}
 	if q.looks > 0 {
-		t.due = w.cfg.Now() + lookAgain
+		t.due, l.isAgain = w.cfg.Now()+lookAgain, true
 	}
 	w.work.add(l, t)
 }

@@ -13,9 +13,10 @@ import (
 
 // A lane holds the tasks that one member has caused in one way. Lanes take turns, so a flood delays only its own.
 type lane struct {
-	member charter.ID
-	cause  cause
-	signer charter.ID // of a sighting, since an honest client brings what rogues have sent it
+	member  charter.ID
+	cause   cause
+	signer  charter.ID // of a sighting, since an honest client brings what rogues have sent it
+	isAgain bool       // these are second looks, which must leave room for first ones
 }
 
 type cause uint8
@@ -27,6 +28,7 @@ const (
 	challenge                  // that it has delivered
 	dispute                    // that it has brought
 	excerpt                    // that it has asked for
+	doubts                     // that it has asked about
 )
 
 type task struct {

@@ -20,9 +20,14 @@ const (
 )
 
 var plots = map[string]func(*Rogue) conduct{
+	LieInFlood:   lieInFlood,
+	LieInLag:     lieInLag,
 	Collude:      func(r *Rogue) conduct { return r.collude(func(answer) bool { return !r.struck }) },
 	ColludeOften: func(r *Rogue) conduct { return r.collude(func(a answer) bool { return a.Result.Record.Size < 1<<10 }) },
 }
+
+// IsPlot reports whether a name is that of an order which is not among the behaviours.
+func IsPlot(name string) bool { return plots[name] != nil }
 
 // collude has the leader show its false vouch to the other as a sighting, and get that one's back in the same way.
 func (r *Rogue) collude(suits func(answer) bool) conduct {

@@ -60,7 +60,7 @@ func (r *Rogue) observe(from transport.Peer, f frame.Frame) {
 			}
 		}
 	case *frame.Requests:
-		if r.conduct.answer == nil || !r.charter().Is(from.Member, charter.Client) {
+		if r.conduct.answer == nil && r.conduct.direct == nil || !r.charter().Is(from.Member, charter.Client) {
 			return
 		}
 		if len(r.requests) > keptRequests {

@@ -1,11 +1,14 @@
 package scenariotest
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/rogue"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 )
 
@@ -53,4 +56,64 @@ func TestTrueAnswersAreHandedInOnlyUntilTheyAreJudged(t *testing.T) {
 		s.Wait(20 * second)
 		s.expectTrusted(a, b, c)
 	})
+}
+
+// A702.
+func TestALieInAFloodOfItsTellersVouchesIsProven(t *testing.T) {
+	play(t, sim.Setting{Rogue: b}, func(s *scene) {
+		s.Order(rogue.LieInFlood)
+		s.expectDirect(bob, "k", "old")
+		s.Wait(moment)
+		s.expect(bob, "k", "old")
+		s.await("the lie is proven", 60*second, func() bool { return s.Node(c).Docket().IsExposed(b) })
+		s.expectTrusted(a, c)
+	})
+}
+
+// A1203. The true answers are not handed in, but for the samples.
+func TestAFalseAnswerAmongManyThatWereOvertakenIsProven(t *testing.T) {
+	play(t, sim.Setting{Rogue: b}, func(s *scene) {
+		handedIn, reads := 0, 0
+		s.Tamper(func(from, to charter.ID, f frame.Frame) frame.Frame {
+			if _, ok := f.(*frame.Sightings); ok && from == bob && to == c {
+				handedIn++
+			}
+			return f
+		})
+		s.Order(rogue.LieInLag)
+		for ; reads < 310; reads++ {
+			s.put(alice, "k", fmt.Sprint(reads))
+			s.expect(bob, "k", fmt.Sprint(reads))
+		}
+		s.await("the lie is proven", 10*second, func() bool { return s.Node(c).Docket().IsExposed(b) })
+		if s.expectTrusted(a, c); handedIn > reads/2 {
+			s.Errorf("%d answers to %d reads were handed in", handedIn, reads)
+		}
+	})
+}
+
+// A702. A server that floods a client is asked for no answer that could not be handed in, and is asked again once the flood has drained.
+func TestAServerWithABacklogOfStraysIsAskedForNoDirectRead(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.flood(b, bob, 1500)
+		s.Wait(moment)
+		s.flood(b, bob, 100)
+		s.Wait(moment / 2)
+		if s.must(bob, get("k")).Direct {
+			s.Error("it is read directly")
+		}
+		s.Wait(3 * second)
+		s.expectDirect(bob, "k", "old")
+	})
+}
+
+// flood sends a client a server's true vouch again and again, in replies that are no receipts.
+func (s *scene) flood(server, client charter.ID, times int) {
+	e := s.Epoch()
+	bare := epoch.Vouch{Epoch: e.Number, Point: e.Base}
+	full, by := bare, s.sealAs(server, &bare).Authenticator(0)
+	full.Results[0]++
+	for range times {
+		s.Send(server, client, &frame.Replies{Replies: []frame.Reply{{Vouches: &epoch.Vouches{{Vouch: full, By: by}, {Vouch: full, By: by}, {Vouch: bare, By: by}}}}})
+	}
 }

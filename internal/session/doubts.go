@@ -1,0 +1,88 @@
+package session
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+)
+
+// mostDoubts bounds those that a session has open. Any more are handed in at once.
+const mostDoubts = 1 << 14
+
+// doubts are answers to direct reads that nothing has confirmed, and that are too many to hand in. The other members are asked
+// about each in turn, without its signature. It is handed in unless one of them bears it out.
+//
+// Attack: a member lags, so that writes overtake its answers, and hides a false one among the true. Defence: each is looked up.
+type doubts struct {
+	unsent map[charter.ID][]*doubt // by the member to ask
+	asked  []*doubtsAsked          // oldest first
+	count  int
+}
+
+type doubt struct {
+	stray
+	judges []charter.ID // that have yet to be asked
+}
+
+type doubtsAsked struct {
+	id     uint64
+	of     charter.ID
+	at     time.Duration
+	doubts []*doubt
+}
+
+// putToJudge has the next member asked about a doubt, or hands that in if none is left.
+func (s *Session) putToJudge(d *doubt, now time.Duration) {
+	k := &s.doubts
+	if len(d.judges) == 0 || k.count >= mostDoubts {
+		s.handInOne(s.peer(d.By.Seal.Server), d.stray, now)
+		return
+	}
+	if k.unsent == nil {
+		k.unsent = map[charter.ID][]*doubt{}
+	}
+	next := d.judges[0]
+	k.unsent[next], d.judges, k.count = append(k.unsent[next], d), d.judges[1:], k.count+1
+}
+
+func (s *Session) tickDoubts(now time.Duration) {
+	k := &s.doubts
+	for k.count > 0 && len(k.asked) > 0 && now-k.asked[0].at >= doubtsAnsweredIn {
+		s.closeDoubts(0, nil, now)
+	}
+	if len(k.unsent) == 0 {
+		return
+	}
+	for _, id := range slices.Sorted(maps.Keys(k.unsent)) {
+		for some := range slices.Chunk(k.unsent[id], frame.MaxDoubts) {
+			f := &frame.Doubts{ID: s.random()}
+			for _, d := range some {
+				f.Doubts = append(f.Doubts, frame.DoubtOf(&d.Vouch, d.read.Key))
+			}
+			k.asked = append(k.asked, &doubtsAsked{f.ID, id, now, some})
+			s.send(id, f)
+		}
+	}
+	clear(k.unsent)
+}
+
+func (s *Session) takeBorneOut(from *peer, f *frame.BorneOut, now time.Duration) {
+	if i := slices.IndexFunc(s.doubts.asked, func(a *doubtsAsked) bool { return a.id == f.ID && a.of == from.id }); i >= 0 {
+		s.closeDoubts(i, f.Flags, now)
+	}
+}
+
+// closeDoubts ends one of the questions that were asked, and takes further those of its doubts that are not borne out.
+func (s *Session) closeDoubts(question int, borneOut []bool, now time.Duration) {
+	k := &s.doubts
+	list := k.asked[question].doubts
+	k.asked, k.count = slices.Delete(k.asked, question, question+1), k.count-len(list)
+	for i, d := range list {
+		if i >= len(borneOut) || !borneOut[i] {
+			s.putToJudge(d, now)
+		}
+	}
+}
