@@ -283,7 +283,7 @@ class Charter:
 # Certificates and seals
 
 Seal = collections.namedtuple("Seal", "process number previous synced signature prefix root")
-Vouch = collections.namedtuple("Vouch", "shard epoch point flags seal answers", defaults=[None])
+Vouch = collections.namedtuple("Vouch", "shard epoch point flags seal answers checkpoint claims", defaults=[None, None, False])
 Epoch = collections.namedtuple("Epoch", "shard number era base seats")
 Process = collections.namedtuple("Process", "server incarnation")
 Point = collections.namedtuple("Point", "index hash")
@@ -342,11 +342,11 @@ def check_seals(charter, *seals):
 def read_vouch(r):
     """Returns a vouch with no seal, and its bytes before and after the flags."""
     start, _, shard, epoch, end = r.at, r.tag(b"V"), r.num(2**17), r.num(), read_point(r)
-    before, flags, start = r.since(start), r.num(4), r.at
+    before, flags, start, checkpoint = r.since(start), r.num(4), r.at, None
     if flags & 1:
         need(any(r.fixed(32)), "results have no root")
-        read_point(r)
-    return Vouch(shard, epoch, end, flags, None), before, r.since(start)
+        checkpoint = read_point(r)
+    return Vouch(shard, epoch, end, flags, None, checkpoint=checkpoint), before, r.since(start)
 
 
 def read_view(r):
@@ -365,6 +365,13 @@ def signed_vouch(r):
         return Vouch(shard, epoch, end, 0, authenticator(r, r.since(start)), b"" if entry is None else request)
     v, before, after = read_vouch(r)
     return v._replace(seal=authenticator(r, before + num(v.flags) + after))
+
+
+def vouch_or_claim(r):
+    if not r.data.startswith(b"L", r.at):
+        return signed_vouch(r)
+    start, _, shard, epoch, end, checkpoint, _ = r.at, r.tag(b"L"), r.num(2**17), r.num(), read_point(r), read_point(r), r.fixed(32)
+    return Vouch(shard, epoch, end, 0, authenticator(r, r.since(start)), checkpoint=checkpoint, claims=True)
 
 
 def read_epoch(r):
@@ -633,6 +640,18 @@ def ledger_fork(charter, r, _):
     return convict(charter, a, b.shard, b.epoch, b.seal, "vouched for two ledgers")
 
 
+def claim_fork(charter, r, _):
+    m, v = vouch_or_claim(r), signed_vouch(r)
+    need(m.claims and (v.seal.number > m.seal.number or v.point == m.point), "the vouch does not bind the claim")
+    shorter, longer = sorted([m.point, v.point], key=lambda p: p.index)
+    if r.flag():
+        check_avoids(r, shorter, longer)
+    elif v.point.index + 1024 > m.point.index:
+        need(v.checkpoint not in (None, m.checkpoint), "the state roots do not differ")
+        need(v.point == m.point or max(v.checkpoint.index, m.checkpoint.index) <= shorter.index, "a checkpoint may lie between them")
+    return convict(charter, m, v.shard, v.epoch, v.seal, "made a claim on another ledger or state than it vouched for")
+
+
 def retreat(charter, r, _):
     a, b = signed_vouch(r), signed_vouch(r)
     need(b.seal.number > a.seal.number and b.point.index + 1024 <= a.point.index, "the second vouch is not later, and far below the first")
@@ -700,7 +719,7 @@ def demanded(charter, r, demand, shard):
 
 
 def challenge(charter, r, _):
-    start, v = r.at, signed_vouch(r)
+    start, v = r.at, vouch_or_claim(r)
     check_seals(charter, v.seal)
     if v.answers is not None and r.flag():
         q = read_request(r)
@@ -722,8 +741,20 @@ def acknowledgement(charter, r, demand):
     return "cleared", demand.server, "has answered the challenge", None
 
 
+def opening(charter, r, demand):
+    need(isinstance(demand, Demand) and demand.vouch, "an answer follows no challenge of a vouch")
+    e, v = certified(charter, r), demand.vouch
+    start, _, index = r.at, r.id(), r.num(2**62)
+    if r.num(2**61):
+        _, _, _ = r.num(2**31), r.fixed(32), r.num(2**31)
+    digest, before = H(b"D", r.since(start), num(0)), Point(index - 1, r.fixed(32))
+    need(r.num() == 0 and v.answers is None and not v.claims, "there is a request, or a claim")
+    need((e.shard, e.number, e.base, Point(index, H(b"H", before.hash, digest))) == (v.shard, v.epoch, before, v.point), "that is not the epoch's first entry")
+    return "cleared", demand.server, "has answered the challenge", None
+
+
 def loss(charter, r, _):
-    start, v, _ = r.at, signed_vouch(r), r.fixed(16)
+    start, v, _ = r.at, vouch_or_claim(r), r.fixed(16)
     check_seals(charter, v.seal)
     charter.signed(v.seal.process.server, "server", b"loss", H(r.since(start)), r.fixed(64))
     return "genuine", v.seal.process.server, f"admits that it has lost entry {v.point.index} of shard {v.shard}", None
@@ -733,7 +764,7 @@ def loss(charter, r, _):
 
 TITLE, MAX_FILE = b"ledgerwatch evidence 3\n", 17 << 20
 JUDGES = {b"R": receipt, b"X": transaction, b"D": direct_receipt, b"H": history, b"F": ledger_fork, b"Z": seal_fork, b"V": late_vouch, b"B": short_base, b"T": retreat,
-          b"C": challenge, b"U": summons, b"K": acknowledgement, b"L": loss}
+          b"C": challenge, b"U": summons, b"K": acknowledgement, b"O": opening, b"G": claim_fork, b"L": loss}
 
 
 def judge(charter, file, before):

@@ -22,6 +22,7 @@ const (
 	SuccessorTag = 'S'
 	ConsentTag   = 'C'
 	ReportTag    = 'R'
+	ClaimTag     = 'L'
 )
 
 // ReadTag reads the first byte of a statement, which must be that tag.

@@ -21,6 +21,9 @@ type Vouch struct {
 	NeedsNonce bool
 	// Answer is set if the vouch answers a direct read. It then has no Results, but a full member's has the Checkpoint.
 	Answer *Answer
+	// Claim is set if this stands for a claim of package evidence, and is the hash of what that says. It then has only the Checkpoint.
+	// No vouch is ever decoded as one, since a member makes claims after it has stopped too.
+	Claim *wire.Hash
 }
 
 // Window bounds the entries for which a member has vouched and knows of no receipt. It may vouch again for those, and for none before them.
@@ -57,6 +60,10 @@ func (v *Vouch) flags() (f byte) {
 func (v *Vouch) Append(b []byte) []byte {
 	if v.Answer != nil {
 		return v.appendAnswer(b)
+	}
+	if v.Claim != nil {
+		b = wire.AppendUint(wire.AppendUint(append(b, ClaimTag), v.Shard), v.Epoch)
+		return append(v.Checkpoint.Append(v.Point.Append(b)), v.Claim[:]...)
 	}
 	b = wire.AppendUint(wire.AppendUint(append(b, VouchTag), v.Shard), v.Epoch)
 	if b = append(v.Point.Append(b), v.flags()); v.HasResults() {

@@ -20,7 +20,7 @@ import (
 //   - Segment: the way to the vouch's results, from the empty state or from the checkpoint that Final names.
 //     So a server that has invented a state root cannot answer from it.
 //   - Header: the ledger is truncated. Final names a checkpoint at or after the entry, and these nodes show its clock.
-//   - Final alone: the server may have deleted its copy, since that is of a later epoch in which it has no seat.
+//   - Final alone: it has the ledger and the state root that a claim names. Or the server may have deleted its copy, since that is of a later epoch in which it has no seat.
 //
 // Its encoding is each of the first four fields after a flag that says whether it is there, and then the nodes as a list of strings.
 type Answer struct {
@@ -37,6 +37,8 @@ type Settlement struct {
 	// NotBefore is when the server was first allowed to drop the ledger, if it says that it has. This package has no clock:
 	// a member that suspects the server takes such an answer only from then on.
 	NotBefore time.Time
+	// AssumesRoot says that the state root in the vouch is not borne out.
+	AssumesRoot bool
 }
 
 // Settle returns an error unless the answer settles a valid challenge.
@@ -51,7 +53,7 @@ func (a *Answer) Settle(c *charter.Checker, ch *Challenge) (Settlement, error) {
 			return Settlement{Means: "an admission of loss"}, a.Loss.Check(c)
 		}
 	case a.Entry != nil:
-		if !v.HasResults() && ch.Get == nil && a.Entry.Point() == v.Point {
+		if !v.HasResults() && v.Claim == nil && ch.Get == nil && a.Entry.Point() == v.Point {
 			return Settlement{Means: "the entry"}, nil
 		}
 	case a.Segment != nil:
@@ -59,6 +61,8 @@ func (a *Answer) Settle(c *charter.Checker, ch *Challenge) (Settlement, error) {
 	case a.Final == nil:
 	case len(a.Header) > 0:
 		return a.settleByTruncation(c, &v.Vouch, final)
+	case v.Claim != nil && a.Final.Vouches[0].Point == v.Point && final == v.Checkpoint:
+		return Settlement{Means: "the receipt of that ledger"}, nil
 	case a.Final.Epoch.Number > v.Epoch && !a.Final.Epoch.Seats.Has(ch.Accused()):
 		return Settlement{Means: fmt.Sprintf("a receipt of epoch %d, in which it has no seat", a.Final.Epoch.Number)}, nil
 	}

@@ -15,7 +15,8 @@ import (
 // MaxTried bounds the words on a challenge.
 const MaxTried = 16
 
-// A Challenge demands that a server show the ledger and state behind one of its vouches. An honest server can always give an [Answer].
+// A Challenge demands that a server show the ledger and state behind one of its vouches, or the [Claim.Head] of one of its claims.
+// An honest server can always give an [Answer] or an [Opening].
 //
 //	challenge = (vouch authenticator) [0 | 1 request: if that is an answer] word, list of words
 //	word      = member signature[64]
@@ -114,6 +115,8 @@ func (ch *Challenge) SettledBy(c *charter.Checker, answer Item) (Settlement, err
 	switch a := answer.(type) {
 	case *Answer:
 		return a.Settle(c, ch)
+	case *Opening:
+		return a.Settle(c, ch)
 	case *Acknowledgement:
 		if e := a.Left; e != nil && e.Shard == ch.Vouch.Shard && e.Number > ch.Vouch.Epoch && !e.Seats.Has(ch.Accused()) {
 			means := fmt.Sprintf("its word that it has deleted its copy, and epoch %d, in which it has no seat", e.Number)
@@ -124,6 +127,9 @@ func (ch *Challenge) SettledBy(c *charter.Checker, answer Item) (Settlement, err
 }
 
 func (ch *Challenge) asksFor() string {
+	if ch.Vouch.Claim != nil {
+		return "show the ledger behind its claim at " + describeEntry(&ch.Vouch.Vouch)
+	}
 	return "show the ledger behind its vouch for " + describeEntry(&ch.Vouch.Vouch)
 }
 
@@ -157,7 +163,7 @@ func (ch *Challenge) Append(b []byte) []byte { return ch.append(ch.appendBody(b)
 
 // Read decodes the challenge.
 func (ch *Challenge) Read(r *wire.Reader) {
-	if ch.Vouch.Read(r); ch.Vouch.Answer != nil {
+	if readVouchOrClaim(&ch.Vouch, r); ch.Vouch.Answer != nil {
 		ch.Get = wire.ReadOptional(r, ReadGet)
 	}
 	ch.read(r)

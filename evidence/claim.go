@@ -96,12 +96,31 @@ func (m *Claim) ReadLedger(r *wire.Reader) {
 	m.Checkpoint.Read(r)
 }
 
-// Statement returns what the member's seal covers.
-func (m *Claim) Statement() []byte {
+// Head returns the claim without its query and lines. That binds its process to a ledger and a state root, and discloses no key.
+func (m *Claim) Head() *epoch.SignedVouch {
 	var buf [1024]byte
-	digest := wire.Sum(m.Extract.Append(m.Query.Append(slices.Grow(buf[:0], 80*len(m.Lines)))))
-	return append(m.AppendLedger(append(make([]byte, 0, 128), 'L')), digest[:]...)
+	return m.headWith(wire.Sum(m.Extract.Append(m.Query.Append(slices.Grow(buf[:0], 80*len(m.Lines))))))
 }
+
+func (m *Claim) headWith(digest wire.Hash) *epoch.SignedVouch {
+	return &epoch.SignedVouch{Vouch: epoch.Vouch{Shard: m.Shard, Epoch: m.Epoch, Point: m.Point, Checkpoint: m.Checkpoint, Claim: &digest}, By: m.By}
+}
+
+// readVouchOrClaim decodes a signed vouch, or the head of a claim.
+func readVouchOrClaim(v *epoch.SignedVouch, r *wire.Reader) {
+	if rest := r.Rest(); len(rest) == 0 || rest[0] != epoch.ClaimTag {
+		v.Read(r)
+		return
+	}
+	var m Claim
+	epoch.ReadTag(r, epoch.ClaimTag)
+	m.ReadLedger(r)
+	*v = *m.headWith(r.Hash())
+	v.By.Read(r, nil)
+}
+
+// Statement returns what the member's seal covers.
+func (m *Claim) Statement() []byte { return m.Head().Vouch.Append(make([]byte, 0, 128)) }
 
 // Check returns an error unless the claim is genuine and [Claim.IsInOrder].
 func (m *Claim) Check(c *charter.Checker) error {

@@ -2,7 +2,7 @@
 // verdict on each. Only this code convicts, whoever runs it. It does no I/O.
 //
 // There are two kinds of proof. A fork is two things that one process has signed, and that cannot lie on
-// one hash chain: a [LedgerFork] or a [SealFork]. A deviation is something that it has signed against the
+// one hash chain: a [LedgerFork], a [ClaimFork] or a [SealFork]. A deviation is something that it has signed against the
 // rules: a [WrongResult], a [FalseClaim], a [ShortBase], a [LateVouch] or a [Retreat]. Every byte that bears on a verdict is bound by the
 // accused's own signature or by the charter. No proof rests on another server's word, or on an epoch's
 // certificate. Anything missing makes the proof invalid, and never the server guilty.
@@ -73,6 +73,8 @@ type Item interface {
 }
 
 func (*LedgerFork) tag() byte      { return 'F' }
+func (*ClaimFork) tag() byte       { return 'G' }
+func (*Opening) tag() byte         { return 'O' }
 func (*SealFork) tag() byte        { return 'Z' }
 func (*WrongResult) tag() byte     { return 'W' }
 func (*FalseClaim) tag() byte      { return 'Q' }
@@ -111,6 +113,7 @@ var itemTypes = []func() Item{
 	func() Item { return new(History) },
 	func() Item { return new(LedgerFork) },
 	func() Item { return new(SealFork) },
+	func() Item { return new(ClaimFork) },
 	func() Item { return new(WrongResult) },
 	func() Item { return new(FalseClaim) },
 	func() Item { return new(ShortBase) },
@@ -118,6 +121,7 @@ var itemTypes = []func() Item{
 	func() Item { return new(Retreat) },
 	func() Item { return new(Challenge) },
 	func() Item { return new(Answer) },
+	func() Item { return new(Opening) },
 	func() Item { return new(Loss) },
 	func() Item { return new(Summons) },
 	func() Item { return new(Acknowledgement) },

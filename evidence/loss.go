@@ -55,7 +55,7 @@ func (l *Loss) Append(b []byte) []byte { return append(l.appendBody(b), l.Signat
 
 // Read decodes the loss.
 func (l *Loss) Read(r *wire.Reader) {
-	l.Vouch.Read(r)
+	readVouchOrClaim(&l.Vouch, r)
 	r.Fill(l.Admitter[:])
 	r.Fill(l.Signature[:])
 }

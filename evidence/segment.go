@@ -98,7 +98,7 @@ func Agrees(v *epoch.Vouch, o *reference.Outcome) bool {
 	if v.Answer != nil {
 		return bearsOut(&o.Results[0], v.Answer)
 	}
-	return v.Results == o.Root && v.Checkpoint == o.Checkpoint
+	return (v.Claim != nil || v.Results == o.Root) && v.Checkpoint == o.Checkpoint
 }
 
 // Append appends the segment's encoding.

@@ -47,17 +47,26 @@ func makeVectors() *suite {
 	c = chartertest.Amended(c, chartertest.AddFirm("f6"), chartertest.AddCouncillor("f6"), chartertest.RotateFirmKey("f2", 1),
 		chartertest.RotateKey(c, "council-f1"), charter.Change{Kind: charter.RemoveFirm, Name: "f5"}, chartertest.AddClient("c2", "f3"))
 	c = chartertest.Amended(c, charter.Change{Kind: charter.Recover, Shard: 1, Epoch: 1, Seats: []string{"s1", "s2", "s3"}, Base: "empty", Term: "2027-01-01T00:00:00Z"})
-	s := &suite{Shard: evidencetest.NewShard(c, 1), c: c, client: referencetest.NewClient(c, "c2", 0), charter: "charter.json"}
-	s.files, s.key = map[string][]byte{s.charter: c.File()}, referencetest.Key(c, 1, "trade{}")
+	s := &suite{files: map[string][]byte{}}
+	s.begin(c)
+	for _, add := range []func(){s.receipts, s.histories, s.transactions, s.forks, s.signatures, s.deviations, s.charters, s.challenges, s.succession, s.claims, s.directReads, s.twins} {
+		add()
+	}
+	s.begin(c)
+	s.claimHeads()
+	s.openings()
+	return s
+}
+
+// begin makes the ledger, under the first charter.
+func (s *suite) begin(c *charter.Charter) {
+	s.Shard, s.c, s.client, s.charter = evidencetest.NewShard(c, 1), c, referencetest.NewClient(c, "c2", 0), "charter.json"
+	s.files[s.charter], s.key = c.File(), referencetest.Key(c, 1, "trade{}")
 	s.line[1] = s.Run(reference.Point{}, reference.Time(time.Hour), s.client.Put(s.key, "100", referencetest.If(0), referencetest.Idempotent("once")))
 	s.line[2] = s.Run(s.line[1].Point, 0, s.client.Get(s.key), s.client.Get(referencetest.Key(c, 2, "elsewhere")))
 	s.line[3] = s.Run(s.line[2].Point, 0, s.client.Delete(s.key))
 	s.line[4] = s.Run(s.line[3].Point, 0, s.client.Heads(s.key), s.client.Get(s.key), s.client.Heads(s.key+"0"))
 	s.rival = s.Run(s.line[1].Point, 0, s.client.Get(s.key))
-	for _, add := range []func(){s.receipts, s.histories, s.transactions, s.forks, s.signatures, s.deviations, s.charters, s.challenges, s.succession, s.claims, s.directReads, s.twins} {
-		add()
-	}
-	return s
 }
 
 // expect adds a case. want is a verdict, and perhaps a colon and a reason.

@@ -52,7 +52,7 @@ Exit status: 7 for a proof, 8 for an open challenge, and 0 for any other genuine
 	return cmd
 }
 
-var evidenceID = regexp.MustCompile(`^[0-9a-f]{24}$`)
+var evidenceID = regexp.MustCompile(`^[0-9a-f]{24}([0-9a-f]{40})?$`) // older programs gave the shorter
 
 // findEvidence reads a file, or fetches what the gateway holds under an ID: a file
 // and, if that is a challenge that was cleared, its answer.

@@ -158,7 +158,9 @@ func (d *Docket) open(valid evidence.Demand) *demand {
 			alike++
 		}
 	}
-	if alike >= mostDemands || !d.mayAccuse(m.topic.Server) || origin.Standing == charter.Revoked || origin.Standing == charter.Evicted {
+	ch, _ := valid.(*evidence.Challenge)
+	mayBeUnknown := ch != nil && ch.Vouch.Claim != nil && c.Rules() < charter.FourthRules // to an older program, which could not answer
+	if alike >= mostDemands || mayBeUnknown || !d.mayAccuse(m.topic.Server) || origin.Standing == charter.Revoked || origin.Standing == charter.Evicted {
 		return nil
 	}
 	d.demands = append(d.demands, m)
@@ -279,7 +281,8 @@ func (d *Docket) take(m *demand, f *frame.Defence, found finding) {
 		d.Submit(found.proof, nil)
 	}
 	isEarly := d.cfg.Wall().Before(found.NotBefore)
-	if d.find(m.id) != m || isEarly || !found.settles && !found.acknowledges {
+	isRefuted := found.AssumesRoot && d.cfg.Refutes != nil && d.cfg.Refutes(&m.Demand.(*evidence.Challenge).Vouch.Vouch)
+	if d.find(m.id) != m || isEarly || isRefuted || !found.settles && !found.acknowledges {
 		return
 	}
 	a, _ := found.answer.(*evidence.Answer)

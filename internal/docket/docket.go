@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/loop"
@@ -57,6 +58,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// Expose, if set, is called once for each server against which there is a proof.
 	Expose func(charter.ID)
+	// Refutes, if set, reports whether this member has itself worked out another state root than a vouch names.
+	Refutes func(*epoch.Vouch) bool
 }
 
 // An Exhibit describes a file that has been checked: a proof, an admission of loss, or a challenge that is or was overdue.
@@ -122,7 +125,8 @@ func (d *Docket) restore(label Label) error {
 
 func (d *Docket) charter() *charter.Charter { return d.cfg.Checker.Charter() }
 
-func nameOf(h wire.Hash) string { return hex.EncodeToString(h[:12]) }
+// nameOf keeps the whole hash, or a rogue could find a challenge whose file takes the place of the proof against it.
+func nameOf(h wire.Hash) string { return hex.EncodeToString(h[:]) }
 
 // judge returns the exhibit for a valid proof, or for a loss that goes on a server's record. It may run on any goroutine.
 func judge(c *charter.Checker, file []byte) (*exhibit, error) {

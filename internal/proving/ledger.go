@@ -97,8 +97,8 @@ func walkBack(l Entries, p reference.Point, index, limit uint64, visit func(*ref
 	return p, nil
 }
 
-// newTrail returns the trail from an index to a point. It has no digests if the point is not above that index.
-func newTrail(l Entries, index uint64, to reference.Point) (t evidence.Trail, err error) {
+// NewTrail returns the trail from an index to a point. It has no digests if the point is not above that index.
+func NewTrail(l Entries, index uint64, to reference.Point) (t evidence.Trail, err error) {
 	t.From, err = walkBack(l, to, index, evidence.MaxTrail, func(e *reference.Entry) bool {
 		t.Digests = append(t.Digests, e.Digest())
 		return true

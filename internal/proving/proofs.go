@@ -23,7 +23,7 @@ func NewShortBase(closing evidence.Closing, l Entries) (*evidence.ShortBase, err
 
 // NewUnrefutedBase is NewShortBase without [Refute].
 func NewUnrefutedBase(closing evidence.Closing, l Entries) (*evidence.ShortBase, error) {
-	trail, err := newTrail(l, closing.Vouch.Point.Index, closing.Successor.Next.Base)
+	trail, err := NewTrail(l, closing.Vouch.Point.Index, closing.Successor.Next.Base)
 	if err != nil {
 		return nil, err
 	}
@@ -33,7 +33,7 @@ func NewUnrefutedBase(closing evidence.Closing, l Entries) (*evidence.ShortBase,
 // Refute adds the trail from the entry of the successor's excuse to the vouch, and reports whether there is one.
 func Refute(p *evidence.ShortBase, l Entries) bool {
 	if x := p.Successor.Excuse; x != nil {
-		if own, err := newTrail(l, x.Point().Index, p.Vouch.Point); err == nil && own.From == x.Point() {
+		if own, err := NewTrail(l, x.Point().Index, p.Vouch.Point); err == nil && own.From == x.Point() {
 			p.Refutation = &own
 		}
 	}
@@ -68,11 +68,27 @@ func NewLedgerFork(a, b *epoch.SignedVouch, l Entries) (*evidence.LedgerFork, er
 	if a.Point.Index > b.Point.Index {
 		a, b = b, a
 	}
-	trail, err := newTrail(l, a.Point.Index, b.Point)
+	trail, err := NewTrail(l, a.Point.Index, b.Point)
 	if err != nil {
 		return nil, err
 	}
 	return &evidence.LedgerFork{Shorter: *a, Longer: *b, Trail: trail}, nil
+}
+
+// NewClaimFork builds the proof from the head of a claim and a vouch, or returns nil if they do not seem to differ.
+func NewClaimFork(claim, v *epoch.SignedVouch, l Entries) *evidence.ClaimFork {
+	p := &evidence.ClaimFork{Claim: *claim, Vouch: *v}
+	if p.Conflict() != "" {
+		return p
+	}
+	fork, err := NewLedgerFork(claim, v, l)
+	if err != nil {
+		return nil
+	}
+	if p.Trail = &fork.Trail; p.Conflict() == "" {
+		return nil
+	}
+	return p
 }
 
 // NewSealFork builds the proof from two seals.

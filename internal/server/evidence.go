@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
@@ -16,10 +17,12 @@ func (n *Node) openEvidence() (err error) {
 	setup, signer := &n.setup, charter.NewSigner(n.charter(), n.setup.Key)
 	n.docket, err = docket.Open(docket.Config{
 		Host: setup.Host, Checker: setup.Checker, Signer: signer, Shelf: shelf{n}, Logger: setup.Logger, Expose: n.shared.Peers.Expose,
+		Refutes: func(v *epoch.Vouch) bool { return n.witness.Refutes(v) },
 	})
 	n.witness = witness.New(witness.Config{
 		Host: setup.Host, Checker: setup.Checker, Signer: signer, Self: n.shared.Self, Store: n.store, Docket: n.docket,
 		Logged: n.batcher.log.vouches, DeletedIn: n.shards.deletedIn, IsHeirOf: n.rows.isHeirOf, Sent: setup.Sent,
+		Rows: witnessRows{n}, BuildOf: setup.BuildOf,
 		HasCompared: func(v *epoch.SignedVouch) bool {
 			return n.shards.haveStarted() && n.shards.find(v.Shard).HasCompared(v)
 		},
@@ -79,4 +82,18 @@ func (s shelf) Load(name string) []byte {
 func (s shelf) Drop(name string) {
 	s.n.setup.Disk.Delete(named(rowHeldSince, name))
 	s.n.setup.Disk.Delete(named(rowEvidence, name))
+}
+
+// witnessRows are the [witness.Rows].
+type witnessRows struct{ n *Node }
+
+func (r witnessRows) Set(key, value []byte) {
+	r.n.setup.Disk.Set(named(rowWitness, string(key)), value)
+}
+func (r witnessRows) Delete(key []byte) { r.n.setup.Disk.Delete(named(rowWitness, string(key))) }
+
+func (r witnessRows) Each(prefix []byte, visit func(key, value []byte) bool) {
+	_ = r.n.batcher.fail(r.n.setup.Disk.Scan(named(rowWitness, string(prefix)), []byte{rowWitness + 1}, func(key, value []byte) bool {
+		return bytes.HasPrefix(key[1:], prefix) && visit(bytes.Clone(key[1:]), bytes.Clone(value))
+	})) // which stops the server
 }

@@ -91,6 +91,9 @@ func (k *keptTrie) Load(ref trie.Ref) (*trie.Node, error) {
 	return source{k.copy}.Load(ref)
 }
 
+// Truncated returns the index of the checkpoint before which the ledger has been dropped, or 0.
+func (c *Copy) Truncated() uint64 { return c.oldest }
+
 // rootsAtOnce bounds the checkpoints that one call of Truncate passes.
 const rootsAtOnce = 1024
 

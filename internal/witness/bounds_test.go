@@ -14,14 +14,14 @@ import (
 )
 
 // defence returns the answer that the witness gives to a challenge of its own vouch, or nil.
-func (r *rig) defence(v *epoch.SignedVouch) *evidence.Answer {
+func (r *rig) defence(v *epoch.SignedVouch) evidence.Item {
 	ch := proving.NewChallenge(r.honest.Signer, v)
 	r.Defend(peerOf(r.honest), ch)
 	r.wait(10 * time.Second)
 	for _, f := range sentOf[*frame.Defence](r) {
 		item, _ := evidence.Decode(r.shard.Checker.Charter().Union(), f.File)
 		if _, err := ch.SettledBy(r.shard.Checker, item); err == nil {
-			return item.(*evidence.Answer)
+			return item
 		}
 	}
 	return nil
@@ -38,7 +38,7 @@ func TestAFirmThatStallsItsWorkerStopsNoProofAndNoDefence(t *testing.T) {
 	r.wait(time.Second)
 	r.lie()
 	r.Supply(peerOf(r.honest), new(frame.ExcerptAsk))
-	if a := r.defence(&receipt.Vouches[1]); a == nil || a.Segment == nil || !r.isProven() || len(sentOf[*frame.Excerpt](r)) != 1 {
+	if a, _ := r.defence(&receipt.Vouches[1]).(*evidence.Answer); a == nil || a.Segment == nil || !r.isProven() || len(sentOf[*frame.Excerpt](r)) != 1 {
 		t.Errorf("the answer is %+v, the lie is proven: %v, and %d excerpts are supplied", a, r.isProven(), len(sentOf[*frame.Excerpt](r)))
 	}
 }

@@ -1,6 +1,8 @@
 package witness
 
 import (
+	"errors"
+
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
@@ -8,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -17,16 +20,54 @@ func (w *Witness) Disputed(from charter.ID, f *frame.Dispute) {
 	// A lane holds one dispute of each server, since one proof is enough, and a claim may be large.
 	w.work.add(lane{member: from, cause: dispute}, task{id: wire.Sum(wire.AppendUint(nil, accused)), do: func() {
 		c := w.cfg.Store.Copy(claim.Shard)
-		if w.ignores(accused) || !c.Has(claim.Point) {
+		if w.ignores(accused) {
+			return
+		}
+		if head := claim.Head(); !c.Has(claim.Point) || w.Refutes(&head.Vouch) {
+			w.examineClaim(from, head, 1)
 			return
 		}
 		w.prepare(loop.ForFirm(w.cfg.Checker.Charter().Member(from).Firm), c, claim.Checkpoint.Index, claim.Point, func(l past) {
-			if p, err := proving.NewFalseClaim(w.cfg.Checker, claim, f.Line, w.earliestRoot(c, claim), l); err == nil {
+			switch p, err := proving.NewFalseClaim(w.cfg.Checker, claim, f.Line, w.earliestRoot(c, claim), l); {
+			case err == nil:
 				w.submit(p, nil)
+			case c.Ran().Index >= claim.Point.Index && (!hasState(c, claim.Checkpoint) || errors.Is(err, evidence.ErrTooLarge)):
+				w.examineClaim(from, claim.Head(), 1)
 			}
 		})
 	}})
 }
+
+// examineClaim holds the head of a claim whose ledger or state root is not here against its process's vouches, for as long as
+// some are likely to come. If none contradicts it, it is challenged.
+func (w *Witness) examineClaim(from charter.ID, head *epoch.SignedVouch, looks int) {
+	c := w.cfg.Store.Copy(head.Shard)
+	if w.ignores(head.By.Seal.Server) || c.IsEmpty() {
+		return
+	}
+	for _, v := range w.othersBy(c, w.recordOf(&head.Vouch, head.By), head) {
+		var entries proving.Entries = w.pastOf(c)
+		if distance(head, v) > longestTrail || c.Has(head.Point) {
+			entries = noEntries{}
+		}
+		if p := proving.NewClaimFork(head, v, entries); p != nil {
+			w.submit(p, nil)
+			return
+		}
+	}
+	switch {
+	case looks < mostLooks:
+		again := task{id: wire.Sum(head.Append(nil)), due: w.cfg.Now() + lookAgain, do: func() { w.examineClaim(from, head, looks+1) }}
+		w.work.add(lane{member: from, cause: dispute, signer: head.By.Seal.Server, isAgain: true}, again)
+	case head.Point.Index > c.Floor().Index:
+		w.cfg.Docket.Challenge(head, nil)
+	}
+}
+
+// noEntries are for a proof that is not worth a walk along the ledger.
+type noEntries struct{}
+
+func (noEntries) Find(reference.Point) *reference.Entry { return nil }
 
 // earliestRoot returns the vouch, of a claim's process and epoch, with the oldest state root that is still here. It is nil if none is older than the claim's own.
 func (w *Witness) earliestRoot(c *store.Copy, claim *evidence.Claim) (earliest *epoch.SignedVouch) {

@@ -45,7 +45,7 @@ func (w *Witness) Defend(from transport.Peer, d evidence.Demand) {
 // startsBefore returns the last few receipts, up to an index, from whose checkpoints a vouch's entry may be replayed, newest first. The zero one is the empty state.
 func (w *Witness) startsBefore(c *store.Copy, v *epoch.Vouch, last uint64) (starts []store.Final) {
 	const few = 3
-	f, ok := store.Final{}, v.HasRun()
+	f, ok := store.Final{}, v.HasRun() || v.Claim != nil
 	end := v.Point.Index
 	if v.Answer != nil { // the read comes after the entry
 		end++
@@ -77,8 +77,11 @@ func (w *Witness) branchOf(c *store.Copy, p reference.Point) uint64 {
 // It returns nil if the ledger is here, but is more than an answer can hold.
 func (w *Witness) answer(l past, ch *evidence.Challenge, starts []store.Final) evidence.Item {
 	c, v, isTooLarge := l.Copy, &ch.Vouch, false
-	if e := l.Find(v.Point); e != nil && !v.HasResults() && ch.Get == nil {
+	if e := l.Find(v.Point); e != nil && !v.HasResults() && v.Claim == nil && ch.Get == nil {
 		return &evidence.Answer{Entry: e}
+	}
+	if f, _ := c.FinalAfter(v.Point.Index - 1); v.Claim != nil && f.Point == v.Point && f.Checkpoint == v.Checkpoint {
+		return &evidence.Answer{Final: receiptOf(f)}
 	}
 	for _, f := range starts {
 		s, err := proving.NewSegment(w.cfg.Checker, f.Checkpoint, &v.Vouch, proving.Asked{Entries: l, Read: ch.Get}, c.Nodes(f.Checkpoint))
@@ -93,10 +96,26 @@ func (w *Witness) answer(l past, ch *evidence.Challenge, starts []store.Final) e
 	if e := w.cfg.DeletedIn(v.Shard); e != nil && e.Number > v.Epoch && w.cfg.IsHeirOf(v.By.Seal.Incarnation) {
 		return proving.NewAcknowledgement(w.cfg.Signer, ch, e)
 	}
+	if a := w.opening(l, ch); a != nil {
+		return a
+	}
 	if isTooLarge {
 		return nil
 	}
 	return &evidence.Answer{Loss: proving.NewLoss(w.cfg.Signer, w.cfg.Self.Incarnation, v)}
+}
+
+// opening returns the answer for the first entry of an epoch, or nil.
+func (w *Witness) opening(l past, ch *evidence.Challenge) *evidence.Opening {
+	in, entry := w.keptEpoch(ch.Vouch.Shard, ch.Vouch.Epoch), l.Find(ch.Vouch.Point)
+	if in == nil || entry == nil {
+		return nil
+	}
+	a := &evidence.Opening{Epoch: *in, Entry: *entry}
+	if _, err := a.Settle(w.cfg.Checker, ch); err != nil {
+		return nil
+	}
+	return a
 }
 
 // truncation returns the answer that the ledger was old enough to be dropped, or nil if it was not.

@@ -137,6 +137,25 @@ func (w *Witness) ownVouch(c *store.Copy, v *epoch.SignedVouch) *epoch.Vouch {
 	return nil
 }
 
+// Refutes reports whether this server has itself worked out another checkpoint for a vouch's ledger.
+func (w *Witness) Refutes(v *epoch.Vouch) bool {
+	if w.epochs[v.Shard] == nil {
+		return false
+	}
+	c := w.cfg.Store.Copy(v.Shard)
+	if !c.Has(v.Point) || c.Ran().Index < v.Point.Index {
+		return false
+	}
+	if own := c.CheckpointOf(v.Point); own.Index <= v.Point.Index {
+		return own != v.Checkpoint
+	}
+	if own := w.ownVouch(c, &epoch.SignedVouch{Vouch: *v}); own != nil {
+		return own.Checkpoint != v.Checkpoint
+	}
+	f, ok := c.FinalAfter(v.Point.Index - 1)
+	return ok && f.Checkpoint.Index <= v.Point.Index && hasState(c, f.Checkpoint) && f.Checkpoint != v.Checkpoint
+}
+
 // othersBy returns the vouches of the same process and epoch that can be found in memory, in the log and in receipts, nearest first.
 func (w *Witness) othersBy(c *store.Copy, r *record, v *epoch.SignedVouch) []*epoch.SignedVouch {
 	all, index := r.vouches(), v.Point.Index

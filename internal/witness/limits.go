@@ -6,6 +6,8 @@ import "time"
 const (
 	// swapEvery is how often a follower shows the other the leader's newest vouch.
 	swapEvery = time.Second
+	// A branch that has not been judged is sent again at least every branchLast.
+	branchLast = 16 * time.Second
 	// An outside witness makes one spot check for each firm in spotEvery, and waits that long for the excerpt.
 	spotEvery = 5 * time.Second
 	// A vouch for a ledger that is not here is looked at again after lookAgain, up to mostLooks times in all, as the ledger may be on its way.
@@ -21,6 +23,7 @@ const (
 	keptEpochs     = 3   // of one shard
 	keptSuccessors = 8   // of one process in an epoch
 	keptStrays     = 4   // vouches of one process in an epoch, for ledgers that are not here
+	keptBranches   = 16  // of one shard, that wait for one peer
 	keptSeals      = 128 // of one peer
 	mostQueued     = 128 // tasks in one lane
 	mostPerTick    = 512 // tasks

@@ -7,40 +7,10 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
-	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/evidence/evidencetest"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/knownbug"
-	"quayside.example/ledgerwatch/reference"
 )
-
-func TestAMemberCanDefendAnEpochsFirstEntryOnALongBase(t *testing.T) {
-	knownbug.Open(t, "A2330", "it cannot show its ledger")
-	r := newRig(t)
-	r.grow(0)
-	for range evidence.MaxEntries { // as a closer takes them from its peer
-		r.run()
-	}
-	r.shard.NextEpoch(r.last.Point)
-	r.Enter(r.shard.Epoch)
-	if a := r.defence(r.shard.Members[1].Sign(r.shard.Vouch(r.run()))); a == nil || a.Loss != nil {
-		t.Error("it cannot show its ledger")
-	}
-}
-
-func TestAFalseClaimOnAnInventedLedgerIsProven(t *testing.T) {
-	knownbug.Open(t, "K11", "nothing is proven")
-	r := newRig(t)
-	put := r.run(r.honest.Put("first", "v")).Changes[0]
-	r.settle()
-	invented := *r.last
-	invented.Point.Hash[0]++
-	claim := r.shard.Claim(r.rogue, &invented, reference.Query{Spans: reference.Spans{reference.Only(put.Key)}, Through: put.Record.Revision})
-	r.Disputed(r.honest.Signer.Member, &frame.Dispute{Claim: *claim, Line: evidence.Line{Key: put.Key, Revision: put.Record.Revision}})
-	if r.wait(time.Minute); !r.isProven() {
-		t.Error("nothing is proven")
-	}
-}
 
 func TestAForkOfOlderSealsIsProven(t *testing.T) {
 	knownbug.Open(t, "K12", "nothing is proven")

@@ -106,6 +106,9 @@ func (w *Witness) Enter(e *epoch.Certified) {
 	for seat, process := range e.Seats {
 		s.records[seat] = record{sitting: s, process: process}
 	}
+	if slices.Contains(e.Seats[:], w.cfg.Self) {
+		w.keepEpoch(e)
+	}
 	w.recall(&s.records[0])
 	if n := len(sittings); n == 0 || sittings[n-1].epoch.Number+1 < e.Number || !slices.Contains(sittings[n-1].epoch.Seats[:], w.cfg.Self) {
 		w.showSetAside(e)
@@ -117,12 +120,8 @@ func (w *Witness) Enter(e *epoch.Certified) {
 func (w *Witness) recall(leader *record) {
 	e := leader.sitting.epoch
 	c := w.cfg.Store.Copy(e.Shard)
-	if head := c.Head(); head.Index > e.Base.Index {
-		for _, v := range w.cfg.Logged(c.Note(head.Index).Heard, e.Shard, head) {
-			if v.By.Seal.Process == leader.process && v.Epoch == e.Number {
-				leader.note(v)
-			}
-		}
+	if v := w.lastLed(c, leader, max(e.Base.Index, c.Final().Index, 1)-1); v != nil {
+		leader.note(v)
 	}
 }
 

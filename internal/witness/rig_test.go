@@ -2,6 +2,9 @@ package witness_test
 
 import (
 	"log/slog"
+	"maps"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -51,6 +54,19 @@ func (d slowDisk) Get(key []byte) ([]byte, error) {
 	return d.Disk.Get(key)
 }
 
+type rows map[string][]byte
+
+func (r rows) Set(key, value []byte) { r[string(key)] = value }
+func (r rows) Delete(key []byte)     { delete(r, string(key)) }
+
+func (r rows) Each(prefix []byte, visit func(key, value []byte) bool) {
+	for _, key := range slices.Sorted(maps.Keys(r)) {
+		if strings.HasPrefix(key, string(prefix)) && !visit([]byte(key), r[key]) {
+			return
+		}
+	}
+}
+
 func newRig(t *testing.T, edit ...func(*charter.Draft)) *rig {
 	t.Parallel()
 	c, _ := chartertest.New(4, 4, 4, 1, edit...)
@@ -66,9 +82,12 @@ func newRig(t *testing.T, edit ...func(*charter.Draft)) *rig {
 	}
 	kept := must(store.Open(slowDisk{disk.NewMemory(), r}, checker, 0))
 	r.copy = kept.Copy(0)
-	r.docket = must(docket.Open(docket.Config{Host: r, Checker: checker, Signer: self.Signer, Shelf: docket.Memory{}, Logger: slog.New(slog.DiscardHandler)}))
+	r.docket = must(docket.Open(docket.Config{
+		Host: r, Checker: checker, Signer: self.Signer, Shelf: docket.Memory{}, Logger: slog.New(slog.DiscardHandler),
+		Refutes: func(v *epoch.Vouch) bool { return r.Refutes(v) },
+	}))
 	r.Witness = witness.New(witness.Config{
-		Host: r, Checker: checker, Signer: self.Signer, Self: self.Process, Store: kept, Docket: r.docket,
+		Host: r, Checker: checker, Signer: self.Signer, Self: self.Process, Store: kept, Docket: r.docket, Rows: rows{},
 		Logged:      func(uint64, charter.Shard, reference.Point) []*epoch.SignedVouch { return nil },
 		HasCompared: func(*epoch.SignedVouch) bool { return false },
 		DeletedIn:   func(charter.Shard) *epoch.Certified { return nil },

@@ -6,7 +6,8 @@
 //   - It remembers the newest statements of each member of a shard's last epochs, and swaps them with the others (record.go).
 //   - It holds every other vouch against those, and against the server's own ledger and log (examine.go).
 //     One that it can neither confirm nor disprove draws a challenge.
-//   - It checks the answers to direct reads that clients hand in (answers.go).
+//   - It checks the answers to direct reads that clients hand in (answers.go) or doubt (doubts.go), and the claims that they dispute (claims.go).
+//   - It keeps a follower's side of each epoch's end until the other has compared it (kept.go).
 //   - It sees that each peer's recent seals lie on one chain (seals.go).
 //   - It answers the challenges to its own server (defend.go).
 //   - It supplies auditors (supply.go), and makes spot checks of shards in which it has no seat (spot.go).
@@ -24,6 +25,7 @@ import (
 	"quayside.example/ledgerwatch/internal/docket"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/loop"
+	"quayside.example/ledgerwatch/internal/program"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
@@ -47,18 +49,21 @@ type Config struct {
 	// IsHeirOf reports whether the disk has all that an incarnation of this server has synced.
 	IsHeirOf func(chain.Incarnation) bool
 	Sent     func() transport.Tally
+	Rows     Rows
+	BuildOf  program.Builds
 }
 
 // A Witness belongs to one process of a server.
 type Witness struct {
-	cfg    Config
-	epochs []*epoch.Certified // the newest of each shard, or nil
-	shards [][]*sitting       // the last epochs of each in which this server has sat, oldest first
-	chains map[charter.ID]*recentSeals
-	work   work
-	swap   swap
-	spots  spots
-	swapAt time.Duration
+	cfg      Config
+	epochs   []*epoch.Certified // the newest of each shard, or nil
+	shards   [][]*sitting       // the last epochs of each in which this server has sat, oldest first
+	chains   map[charter.ID]*recentSeals
+	work     work
+	swap     swap
+	spots    spots
+	swapAt   time.Duration
+	branches []*branch
 	// pendingAt is when a true answer may next be replayed, to see whether it hid a transaction.
 	pendingAt time.Duration
 }
@@ -67,11 +72,13 @@ type Witness struct {
 func New(cfg Config) *Witness {
 	shards := cfg.Checker.Charter().Shards()
 	firmOf := func(id charter.ID) charter.Firm { return cfg.Checker.Charter().Member(id).Firm }
-	return &Witness{
+	w := &Witness{
 		cfg: cfg, epochs: make([]*epoch.Certified, shards), shards: make([][]*sitting, shards),
 		chains: map[charter.ID]*recentSeals{}, swap: swap{},
 		work: work{host: cfg.Host, firmOf: firmOf, share: loop.TimeShare{Parts: workShare, Burst: workBurst}},
 	}
+	w.loadBranches()
+	return w
 }
 
 // ignores reports whether nothing is to be gained by checking a server.
@@ -151,6 +158,7 @@ func (w *Witness) Tick() {
 	if now >= w.swapAt {
 		w.swapAt = now + swapEvery
 		w.shareLeaders()
+		w.sendBranches(now)
 	}
 	w.swap.flush(func(to charter.ID, f frame.Frame) { w.cfg.Send(transport.Peer{Member: to}, f) })
 	w.tickSpots(now)

@@ -33,6 +33,20 @@ func lieInClaims(lie func(*frame.Claim)) func(*Rogue) conduct {
 	return func(*Rogue) conduct { return conduct{claim: lie} }
 }
 
+// These are like omit-key, but name a ledger or a state root that never was. They are not among the [LiesToReaders], since an export's claims come with receipts.
+const (
+	ClaimFarLedger   = "claim-far-ledger"
+	ClaimRivalLedger = "claim-rival-ledger"
+	ClaimFalseRoot   = "claim-false-root"
+)
+
+func omitKeyAnd(invent func(*frame.Claim)) func(*Rogue) conduct {
+	return lieInClaims(func(m *frame.Claim) {
+		omitKey(m)
+		invent(m)
+	})
+}
+
 func omitKey(m *frame.Claim) { m.Lines, m.Rows = m.Lines[1:], m.Rows[min(1, len(m.Rows)):] }
 
 func cutShort(m *frame.Claim) {

@@ -2,6 +2,7 @@ package rogue
 
 import (
 	"slices"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
@@ -38,7 +39,19 @@ func dropResults(v *epoch.Vouch) { v.Results, v.Checkpoint = wire.Hash{}, refere
 // split has show deal with one entry that has a write. The followers then get no more in that epoch, so only by comparing can they find the fork.
 func (r *Rogue) split(show func(offer)) conduct {
 	var forked epoch.Vouch
-	return conduct{lead: func(o offer) bool {
+	var sides []frame.Outgoing // are sent again, since one that is lost in a partition would leave nothing for anybody to find
+	return conduct{send: func(to transport.Peer, f frame.Frame) frame.Frame {
+		if s, ok := f.(*frame.Statements); ok && r.struck && len(sides) < 2 && slices.ContainsFunc(s.Entries, func(e *reference.Entry) bool {
+			return e != nil && e.Shard == forked.Shard && e.Index >= forked.Point.Index
+		}) {
+			sides = append(sides, frame.Outgoing{To: to, Frame: f})
+		}
+		return f
+	}, tick: r.every(time.Second, func() {
+		for _, side := range sides {
+			r.setup.Send(side.To, side.Frame)
+		}
+	}), lead: func(o offer) bool {
 		hasWrite := slices.ContainsFunc(o.entry.Requests, func(q reference.Request) bool { return !q.IsRead() })
 		if !r.struck && hasWrite {
 			forked, r.struck = o.vouch, true

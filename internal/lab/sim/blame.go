@@ -20,6 +20,7 @@ type tenure struct {
 // words are what an honest process has said in a tenure. The oracle tries to convict it with them, as an enemy who read every frame would.
 type words struct {
 	longest    *epoch.SignedVouch
+	claim      *epoch.SignedVouch // the head of the last
 	successors []evidence.Closing // each without a vouch
 }
 
@@ -43,11 +44,27 @@ func (w *world) accuseVouch(v *epoch.SignedVouch) {
 	if said.longest == nil || v.Point.Index > said.longest.Point.Index {
 		said.longest = v
 	}
+	w.holdClaimAgainst(said.claim, v)
 	for _, c := range said.successors {
 		w.accuseClosing(c, v)
 	}
 	if w.compareResults(v); w.Upkeep && v.Answer == nil {
 		w.upkeep.vouches = append(w.upkeep.vouches, v)
+	}
+}
+
+func (w *world) accuseClaim(head *epoch.SignedVouch) {
+	said := w.wordsOf(&head.Vouch, head.By)
+	said.claim = head
+	w.holdClaimAgainst(head, said.longest)
+}
+
+func (w *world) holdClaimAgainst(head, v *epoch.SignedVouch) {
+	if head == nil || v == nil {
+		return
+	}
+	if p := proving.NewClaimFork(head, v, w.ledgers[v.Shard]); p != nil {
+		w.breach(blameless, "%v can be convicted, having signed %s", w.machines[p.Accused()], p.Conflict())
 	}
 }
 

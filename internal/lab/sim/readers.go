@@ -183,6 +183,7 @@ func (w *world) overhearClaims(p *process, f *frame.Claims) {
 	for i := range f.Claims {
 		if !p.isRogue() {
 			w.readers.claims = append(w.readers.claims, new(f.Claims[i].Claim.Claim))
+			w.accuseClaim(f.Claims[i].Head())
 		}
 	}
 }

@@ -77,6 +77,9 @@ func (w *world) overhearDefence(p *process, f *frame.Defence) {
 		w.result.Counts["challenges answered"]++
 		_, err = answer.Settle(w.checker, ch)
 	}
+	if opening, ok := item.(*evidence.Opening); ok {
+		_, err = opening.Settle(w.checker, ch)
+	}
 	v, hasOwnDisk := &ch.Vouch, p.replaced == 0 && w.storm.discardedAt == 0
 	if err != nil || isAnswer && answer.Loss != nil && answer.Loss.IsFault() && hasOwnDisk {
 		w.breach(blameless, "%v cannot answer for entry %d of shard %d in epoch %d (%v): %v", p, v.Point.Index, v.Shard, v.Epoch, err, w.ledgers[v.Shard])

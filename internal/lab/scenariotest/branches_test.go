@@ -1,0 +1,95 @@
+package scenariotest
+
+import (
+	"fmt"
+	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/rogue"
+	"quayside.example/ledgerwatch/internal/lab/sim"
+)
+
+// A560. The follower that stays has truncated its side, and has it in memory no more.
+func TestAForkIsProvenThoughAWitnessIsAwayBeyondTheRetention(t *testing.T) {
+	play(t, sim.Setting{Rogue: a, Retention: second}, func(s *scene) {
+		s.Cut(ids{b}, ids{c})
+		s.Order("fork")
+		s.begin(alice, put("under way", "1"))
+		s.Wait(3 * moment)
+		s.Kill(c, a)
+		s.Start(a)
+		s.Wait(30 * second)
+		s.put(alice, "k", "new")
+		s.Kill(b)
+		s.Start(b)
+		s.Wait(5 * second)
+		if s.Node(b).Docket().IsExposed(a) {
+			s.Fatal("the fork is proven too soon to test anything")
+		}
+		s.Heal()
+		s.Start(c)
+		s.await("the fork is proven", 60*second, func() bool { return s.Node(x).Docket().IsExposed(a) })
+		s.Wait(5 * second)
+		s.expectTrusted(b, c, x)
+	})
+}
+
+// A560.
+func TestHonestBranchesAreSentOnlyUntilTheyAreJudged(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		sent := 0
+		s.Tamper(func(_, _ charter.ID, f frame.Frame) frame.Frame {
+			if _, ok := f.(*frame.Branch); ok {
+				sent++
+			}
+			return f
+		})
+		s.begin(alice, put("k", "new"))
+		s.Kill(c)
+		s.Wait(5 * second)
+		s.Start(c)
+		s.awaitHome()
+		if s.Wait(20 * second); sent == 0 {
+			s.Fatal("no branch is sent")
+		}
+		sent = 0
+		if s.Wait(20 * second); sent > 0 {
+			s.Errorf("%d are still sent", sent)
+		}
+		s.expectTrusted(a, b, c, x)
+	})
+}
+
+// A2078. The second side is lost in the partition, and reaches its follower only when that is over, and the epoch too.
+func TestAForkThatBeginsInAPartitionIsProvenAfterIt(t *testing.T) {
+	play(t, sim.Setting{Rogue: a}, func(s *scene) {
+		s.Isolate(c)
+		s.Order("fork")
+		s.begin(alice, put("under way", "1"))
+		if s.Wait(8 * second); s.Node(b).Docket().IsExposed(a) {
+			s.Fatal("the fork is proven too soon to test anything")
+		}
+		s.Heal()
+		s.await("the fork is proven", 60*second, func() bool { return s.Node(x).Docket().IsExposed(a) })
+		s.expectTrusted(b, c, x)
+	})
+}
+
+// K11.
+func TestAFalseListingOnAnInventedLedgerOrRootIsProven(t *testing.T) {
+	for _, lie := range []string{rogue.ClaimFarLedger, rogue.ClaimRivalLedger, rogue.ClaimFalseRoot} {
+		for _, liar := range (ids{a, c}) {
+			t.Run(fmt.Sprint(lie, "/", liar), func(t *testing.T) {
+				play(t, sim.Setting{Rogue: liar}, func(s *scene) {
+					s.Order(lie)
+					for range 12 {
+						s.expectListing(0, "k=old")
+					}
+					s.await("the lie is proven", 10*second, func() bool { return s.Node(b).Docket().IsExposed(liar) })
+					s.expectTrusted(b, a+c-liar, x)
+				})
+			})
+		}
+	}
+}
