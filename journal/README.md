@@ -270,7 +270,7 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Accountability and security (A)**
 
-- [bug-a2078-fork-in-a-partition.md](bug-a2078-fork-in-a-partition.md): open: seen once, and not traced.
+- [bug-a2078-fork-in-a-partition.md](bug-a2078-fork-in-a-partition.md): the lab's rogue lost one side of its fork in a partition, so nobody had seen a fork.
 - [bug-a2431-audit-drops-its-challenge.md](bug-a2431-audit-drops-its-challenge.md): an audit that has a challenge asks for no history.
 - [bug-a2430-audit-after-a-recovery.md](bug-a2430-audit-after-a-recovery.md): a later era's history refutes no receipt.
 - [bug-a2027-a-successor-pardons-a-rogue.md](bug-a2027-a-successor-pardons-a-rogue.md): a successor union trusts a proven rogue again, unless the firms evict it.
@@ -487,11 +487,11 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h2075-excuse-freezes-members.md](bug-h2075-excuse-freezes-members.md): one frame froze both honest members of a shard for minutes.
 - [bug-a2077-lie-behind-a-cut.md](bug-a2077-lie-behind-a-cut.md): a lie that was told while the other members were cut off was never proven.
 - [bug-h2076-outsider-unseats-every-leader.md](bug-h2076-outsider-unseats-every-leader.md): one server unseated the honest leader of every shard, over and over.
-- [bug-a2330-first-entry-on-a-long-base.md](bug-a2330-first-entry-on-a-long-base.md): a rogue's very long base can leave honest members unable to defend an epoch's first entry. Open.
-- [bug-a560-fork-beyond-the-retention.md](bug-a560-fork-beyond-the-retention.md): a fork goes unproven if a follower crashes, and stays away beyond `retention`. Open.
-- [bug-a702-strays-beyond-the-pace.md](bug-a702-strays-beyond-the-pace.md): a rogue can hide a signed lie in a flood of its own vouches. Open.
-- [bug-a1203-answers-that-are-only-sampled.md](bug-a1203-answers-that-are-only-sampled.md): a false answer to a direct read may go unproven if a write overtakes it. Open.
-- [bug-k11-claim-on-an-invented-ledger.md](bug-k11-claim-on-an-invented-ledger.md): a false listing or watch that names an invented ledger or root is not proven. Open.
+- [bug-a2330-first-entry-on-a-long-base.md](bug-a2330-first-entry-on-a-long-base.md): a rogue's very long base left honest members unable to defend an epoch's first entry.
+- [bug-a560-fork-beyond-the-retention.md](bug-a560-fork-beyond-the-retention.md): a fork went unproven if a follower stayed away beyond `retention`.
+- [bug-a702-strays-beyond-the-pace.md](bug-a702-strays-beyond-the-pace.md): a rogue could hide a signed lie in a flood of its own vouches.
+- [bug-a1203-answers-that-are-only-sampled.md](bug-a1203-answers-that-are-only-sampled.md): a false answer to a direct read could go unproven if a write overtook it.
+- [bug-k11-claim-on-an-invented-ledger.md](bug-k11-claim-on-an-invented-ledger.md): a false listing or watch that named an invented ledger or root was not proven.
 - [bug-k12-fork-of-seals.md](bug-k12-fork-of-seals.md): a fork of only a server's seals may go unproven. Open.
 - [bug-k13-censor-leaves-no-evidence.md](bug-k13-censor-leaves-no-evidence.md): a leader that ignores a client is replaced, but leaves no evidence. Open.
 - [bug-k9-colluders-beside-a-stand-in.md](bug-k9-colluders-beside-a-stand-in.md): two colluders' false result beside a stand-in is proven only by an audit or spot check. Open.
