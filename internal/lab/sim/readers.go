@@ -183,7 +183,9 @@ func (w *world) overhearClaims(p *process, f *frame.Claims) {
 	for i := range f.Claims {
 		if !p.isRogue() {
 			w.readers.claims = append(w.readers.claims, new(f.Claims[i].Claim.Claim))
-			w.accuseClaim(f.Claims[i].Head())
+			head := f.Claims[i].Head()
+			head.By = f.Parcel.Authenticator(i)
+			w.accuseClaim(head)
 		}
 	}
 }
