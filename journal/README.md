@@ -163,7 +163,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l2410-adopt-to-a-new-key-hides-tails.md](bug-l2410-adopt-to-a-new-key-hides-tails.md): after `adopt` gave disks to new keys, a succession lost writes.
 - [bug-l2412-backup-while-catching-up.md](bug-l2412-backup-while-catching-up.md): the backup of a server that was behind lacked earlier writes, unreported.
 - [bug-l2411-described-leader-is-trimmed.md](bug-l2411-described-leader-is-trimmed.md): `adopt` dropped writes from a leader's disk that was described, but left out.
-- [bug-l2210-cut-log-taken-for-torn.md](bug-l2210-cut-log-taken-for-torn.md): open: a newest file that is cut short passes as an old disk.
+- [bug-l2210-cut-log-taken-for-torn.md](bug-l2210-cut-log-taken-for-torn.md): a log that had lost many synced writes was taken for one torn batch.
 - [bug-l2254-a-refused-discard.md](bug-l2254-a-refused-discard.md): a refused `discard` left a backup unusable.
 - [bug-l61-a-receipt-without-records.md](bug-l61-a-receipt-without-records.md): a rogue that shows a receipt without its records stalls a restore until a second `recover`.
 - [bug-l1521-given-up-writes-return.md](bug-l1521-given-up-writes-return.md): restoring a backup from before a lossy `recover` brings given-up writes back.

@@ -1,13 +1,24 @@
-# L2210: a log that has lost many synced writes is taken for one torn batch
+# L2210: a log that had lost many synced writes was taken for one torn batch
 
-> **Current.**
+> **Current.** Fixed.
 
 **Found by** an independent, model-run test of the core, at 13fd760d.
 
-**How it shows.** The council is down while 400 puts are acknowledged. All servers crash, two members' newest log files are cut to half, and the third member stays away. The two warn of a torn batch, and serve put 174 for put 399.
+**How it showed.** The council was down while 400 puts were acknowledged. All servers crashed, two members' newest log files were cut to half, and the third member stayed away. The two warned of a torn batch, and served put 174 for put 399.
 
-**Cause.** Recovery knows only the index's mark, which lags. Any end after that passes, as an old disk would. Otherwise only the seals left with councillors show the gap, and there were none. So it is a case of P16.
+**Cause.** Recovery knew only the index's mark, which lags. What is left of a cut file is, byte for byte, a log whose last batch is torn.
 
-**Open.** No fix was tried. A file could be extended and synced ahead of its use, so that a shorter one is damage.
+**Fix.** A small file, `log-length`, says how long the newest file has been after a sync. A shorter or missing one is damage. The earlier release ignores that file.
 
-**Test.** `TestALogThatHasLostManySyncedBatchesIsNotTakenForTorn` is marked.
+| Option | Verdict |
+|---|---|
+| The length in each batch's header | Changes the format, and misses a cut at a length that the file once had |
+| Files of one fixed size | Every start and every backup would add 64 MiB |
+| A second file, synced whenever the log grows | Doubles the syncs of large batches |
+| The same, written at once and synced with a file's first batch and then at most once a second | Taken |
+
+**Cost.** One small write when a file grows, and at most one more sync a second.
+
+**What remains.** After a power cut the length may be a second old, and zeros in place of the end change no length. Such a disk counts as an old one, which the councillors' seals reveal (P16).
+
+**Tests.** `TestALogThatHasLostManySyncedBatchesIsNotTakenForTorn` and `TestDamageInTheLogIsNotATornTail`.

@@ -1282,3 +1282,4 @@ These are model-labelled, by a reader that wrote none of the changes.
 - `TestAWholeNewCouncilTakesOverAndCertifiesEveryEpochAgain` and `TestTheKeysOfRetiredCouncillorsHaltNobody`: the four new keys now get new addresses, since the council refuses them at the old ones (H2064).
 - `TestDamageInsideTheOpenHeightIsNotTakenForATornTail`: it now has a signer, and demands that no vote follows the damage, where it demanded that of `mendWAL` alone. It has seven more cases.
 - `TestAFalseClaimOnAnInventedLedgerIsProven`, which was marked as expected to fail: the rogue now vouches once more after its claim, since an earlier vouch for a rival ledger could frame an honest server (K11). It has four more inventions, and a second test demands a challenge if the rogue signs nothing more.
+- `TestDamageInTheLogIsNotATornTail`: a last file that is cut short must now be refused as damaged, where it had to pass as torn (L2210). It also cuts every batch, and removes the newest file.

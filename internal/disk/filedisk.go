@@ -65,6 +65,8 @@ type fileDisk struct {
 	waits waitGauge
 	pace  pace
 
+	length length
+
 	// The owner's.
 	pending   *batch // nil if nothing is written since the last Commit
 	committed address
@@ -269,6 +271,9 @@ func (d *fileDisk) sync(b *batch) error {
 	if err := d.files.appendToLog(b.at, b.withTrailer(d.salt)); err != nil {
 		return d.fail(CannotWrite("the log", err))
 	}
+	if err := d.noteLength(b.at.file()); err != nil {
+		return d.fail(CannotWrite("the log", err))
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.unsynced, d.synced = slices.Delete(d.unsynced, 0, 1), b.end()
@@ -297,5 +302,5 @@ func (d *fileDisk) Close() error {
 
 func (d *fileDisk) closeFiles() error {
 	d.pace.hurry() // Pebble waits for its compactions
-	return errors.Join(d.index.Close(), d.files.close(), d.lock.Close())
+	return errors.Join(d.index.Close(), d.files.close(), d.length.close(), d.lock.Close())
 }

@@ -26,6 +26,9 @@ func (d *fileDisk) recover(logger *slog.Logger) error {
 	if from.offset() > sizes[from.file()] {
 		return Damage("the log ends before %v, which the index has seen", from)
 	}
+	if err := d.checkLength(sizes); err != nil {
+		return err
+	}
 	// After a kill, what is about to be believed may still be only in memory.
 	if err := SyncDir(d.files.fs, d.files.dir); err != nil {
 		return CannotWrite("the log", err)

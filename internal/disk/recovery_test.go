@@ -219,15 +219,13 @@ func TestDamageInTheLogIsNotATornTail(t *testing.T) {
 		for at := from; at < to; at += 4 {
 			harms[fmt.Sprint("a flip at ", at)] = func(file []byte) []byte { file[at] ^= 16; return file }
 		}
-		if i < 6 || i == 8 { // a last file that is cut short is an old disk, which the union allows for
-			harms["a cut"] = func(file []byte) []byte { return file[:(from+to)/2] }
-		}
+		harms["a cut"] = func(file []byte) []byte { return file[:(from+to)/2] }
 		for name, harm := range harms {
 			var said strings.Builder
 			harmed := fs.CrashClone(vfs.CrashCloneCfg{})
 			rewrite(harmed, fileName(b.at.file()), harm)
 			d, err := Open(testDir, Options{FS: harmed, Logger: slog.New(slog.NewTextHandler(&said, nil))})
-			if i < len(batches)-1 {
+			if i < len(batches)-1 || name == "a cut" { // no power cut makes a synced file shorter
 				wantError(t, fmt.Sprintf("%s in batch %d", name, i), err, ErrDamaged)
 				continue
 			}
@@ -237,9 +235,32 @@ func TestDamageInTheLogIsNotATornTail(t *testing.T) {
 			orPanic(d.Close())
 		}
 	}
-	orPanic(fs.Remove(fs.PathJoin(testDir, fileName(batches[3].at.file()))))
-	_, err := Open(testDir, Options{FS: fs})
-	wantError(t, "without a file", err, ErrDamaged)
+	for _, b := range []*batch{batches[3], batches[8]} {
+		harmed := fs.CrashClone(vfs.CrashCloneCfg{})
+		orPanic(harmed.Remove(harmed.PathJoin(testDir, fileName(b.at.file()))))
+		_, err := Open(testDir, Options{FS: harmed})
+		wantError(t, "without a file", err, ErrDamaged)
+	}
+}
+
+// L2210: what is left looks like a log whose last batch is torn.
+func TestALogThatHasLostManySyncedBatchesIsNotTakenForTorn(t *testing.T) {
+	const batches = 10
+	fs := vfs.NewCrashableMem()
+	d, half := got(Open(testDir, Options{FS: fs})), batch{}
+	for i := range uint64(batches) {
+		if d.Set(logKey(i), bytes.Repeat([]byte{7}, 40)); i == batches/2 {
+			half = *d.(*fileDisk).pending
+		}
+		flush(d)
+	}
+	fs = fs.CrashClone(vfs.CrashCloneCfg{})
+	orPanic(d.Close())
+	rewrite(fs, fileName(half.at.file()), func(file []byte) []byte { return file[:half.at.offset()+8] })
+	if d, err := Open(testDir, Options{FS: fs}); err == nil {
+		t.Errorf("it opens with %d of %d synced batches", len(everything(d)), batches)
+		orPanic(d.Close())
+	}
 }
 
 // Half of a batch is in the index, so leaving out the rest would not be atomic.
