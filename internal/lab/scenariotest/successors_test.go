@@ -228,9 +228,9 @@ func TestNoDiskIsAdoptedOntoAnAbandonedTail(t *testing.T) {
 // H2245: nobody would listen to the only server that has the base.
 func TestNoSuccessorNeedsTheDiskOfAServerThatItEvicts(t *testing.T) {
 	play(t, sim.Setting{}, func(s *scene) {
-		changes := append(chartertest.Succession(union, s.Wall(), nil).Changes, evict(b))
+		changes := append(chartertest.Succession(s.Charter(), s.Wall(), nil).Changes, evict(b))
 		for id, isRefused := range map[charter.ID]bool{a: false, b: true} {
-			if _, err := backup.Propose(union, changes, []*backup.Manifest{s.manifest(s.Image(id))}, s.Wall().Format(time.RFC3339)); (err != nil) != isRefused {
+			if _, err := backup.Propose(s.Charter(), changes, []*backup.Manifest{s.manifest(s.Image(id))}, s.Wall().Format(time.RFC3339)); (err != nil) != isRefused {
 				s.Errorf("a successor on the disk of %d gives %v", id, err)
 			}
 		}
