@@ -23,7 +23,7 @@ import (
 // An Audit is the result, or the progress so far, of replaying the ledger that a server retains for one shard.
 type Audit struct {
 	// Verdict is "clean", "proof" or "open", and empty until the audit ends. It is "none" if
-	// nothing could be replayed, or not the receipt's own entry, or if Unproven or Result is set.
+	// nothing could be replayed, or not the receipt's own entry, or if Withheld, Unproven or Result is set.
 	Verdict string        `json:"verdict"`
 	File    []byte        `json:"-"`      // the proof, or the open challenge
 	Server  string        `json:"server"` // that was audited, or that File is about
@@ -33,6 +33,8 @@ type Audit struct {
 	Entries  int  `json:"entries"`
 	Released bool `json:"released"` // the replay began after the first entry, as it does once the ledger is truncated
 	Lost     bool `json:"lost"`     // the server did not supply some later part
+	// Withheld says that the server did not supply entries that it has run, and that `retention` does not yet let it drop.
+	Withheld bool `json:"withheld,omitempty"`
 	// Unproven is the index of an entry whose receipt is wrong, if that convicts nobody.
 	Unproven uint64 `json:"unproven_entry,omitempty"`
 	// Result is "false" if the key's history shows that a write's receipt has the result of another write, as rules before 4 allow.
@@ -129,6 +131,7 @@ type auditor struct {
 	Trace
 	client   *Client
 	server   charter.ID
+	walked   charter.ID // whose ledger was asked for, which a direct read's other signers' is not
 	progress func(Audit)
 	key      []byte               // whose writes are listed, if any
 	read     *reference.Request   // that the receipt answers, if it is a direct one
@@ -149,6 +152,7 @@ func (a *auditor) run(ctx context.Context, shard charter.Shard, receipt *epoch.V
 		return nil, fmt.Errorf("%w: a ledger is shown only to a client that may read every key; ask for a key's history instead", ErrDenied)
 	}
 	a.Server, a.Shard = union.Member(a.server).Name, shard
+	a.walked = a.server
 	err := a.walk(ctx, receipt)
 	if errors.Is(err, errSilent) {
 		var nonce [16]byte
@@ -160,7 +164,7 @@ func (a *auditor) run(ctx context.Context, shard charter.Shard, receipt *epoch.V
 	case err != nil:
 		return nil, fmt.Errorf("the audit did not finish: %w", err)
 	case a.Verdict != "":
-	case a.Entries == 0:
+	case a.Entries == 0 || a.Withheld:
 		a.Verdict = "none"
 	default:
 		a.Verdict = "clean"
@@ -274,9 +278,19 @@ func (a *auditor) replay(x *frame.Excerpt, target *epoch.Vouch, vouches *epoch.V
 	default:
 		a.Count, a.Writes = a.Count+len(writes), append(a.Writes, writes...)
 		a.Writes = a.Writes[max(0, len(a.Writes)-a.limit):]
+		a.Withheld = a.Withheld || a.skipsWhatIsOwed(x)
 		a.cover(x.Segment.From, target)
 	}
 	return true
+}
+
+// skipsWhatIsOwed reports whether an excerpt begins beyond entries that the audited server must still have. Clocks may differ by the charter's patience.
+func (a *auditor) skipsWhatIsOwed(x *frame.Excerpt) bool {
+	c := a.client.loop.Checker
+	if x.Segment.From.Index <= a.last() || a.server != a.walked {
+		return false
+	}
+	return time.Until(audit.OwedUntil(c, a.server, x)) > c.Charter().Limits().Patience
 }
 
 // last returns the index of the newest entry that has been replayed.

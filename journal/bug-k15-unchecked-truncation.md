@@ -1,13 +1,16 @@
 # K15: unchecked truncation
 
-> **Current.** Open.
+> **Current.** Fixed. Found by the project's own record, and a model-run review of its limits at 13fd760d.
 
-**Found by** the project's own record, and kept open by a model-run review of its limits at 13fd760d.
+**How it showed.** A server could begin its excerpts at any checkpoint, or skip some, and the audit was still clean.
 
-**How it shows.** A server can shorten an audit by saying that it has truncated its ledger.
+**Cause.** An auditor did not hold that against `retention`.
 
-**Cause.** An auditor does not hold that word against `retention`.
+**Fix.** Wherever the replay begins or resumes, the auditor looks at the receipt of that checkpoint. If the server has vouched for its results, it has run the entries before, and did not fill from there.
+The checkpoint's clock must then be older than `retention`, by the rule that settles a challenge. Otherwise the verdict is `none`, and the report says `withheld`.
 
-**Mend to try.** Demand the clock of the first checkpoint that is supplied, as a challenge does.
+**Cost.** An honest server that has lost a disk, and has filled from a root which it had signed, gets no verdict until that root is older than `retention`.
 
-**Test.** None has been written yet.
+**Not covered.** The first segment of a successor may be left out. An audit without a receipt ends where the server says that its ledger does, since an honest one may be behind. Give a receipt to fix the end.
+
+**Tests.** `TestAnAuditThatIsCutShortIsNotClean` and `TestAnAuditOfATruncatedLedgerIsClean`.

@@ -28,6 +28,7 @@ the receipt has is audited, and the gravest verdict counts.
 Exit status: 0 for a clean bill, 7 for a proof, and 8 for a challenge that the
 server leaves open. The proof or challenge is saved as a file. It is 9, for no
 verdict, if the receipt's part of the ledger is not supplied, or none of the ledger,
+or a part that the server must still keep,
 or if the key's history does not bear out a write's receipt from before rules 4.`,
 	})
 	m, flags := memberFlags(cmd, charter.Client), cmd.Flags()
@@ -150,8 +151,10 @@ func concludeAudit(c *charter.Charter, charterPath string, a *client.Audit, out 
 	if a.Unproven != 0 {
 		r.Text += fmt.Sprintf("WRONG: the receipt for entry %d does not follow from the one before it, but no one process has signed both.\n", a.Unproven)
 	}
-	if a.Released {
-		r.Text += "The replay began at a state root with a receipt. By its own word, the server keeps nothing older.\n"
+	if a.Withheld {
+		r.Text += "WITHHELD: the server has left out entries that it has run, and that it must still keep. Audit another member.\n"
+	} else if a.Released {
+		r.Text += "The replay began at a state root with a receipt. The server need keep nothing older.\n"
 	}
 	if a.Lost {
 		r.Text += "Part of the ledger was not supplied, and so not replayed. Another member may have it.\n"

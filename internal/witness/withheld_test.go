@@ -1,0 +1,117 @@
+package witness_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/internal/loop"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// fillSegment writes enough to end one.
+func (s *scene) fillSegment() {
+	for range 13 {
+		must(s.client.Put(labtest.Context(s.t), []byte("filler"), make([]byte, reference.MaxValue)))
+	}
+}
+
+// excerpts returns all that a server supplies of its ledger.
+func (s *scene) excerpts(server charter.ID) (all []*frame.Excerpt) {
+	l, ctx := s.send(server, &frame.ExcerptAsk{ID: 1}), labtest.Context(s.t)
+	for len(all) == 0 || all[len(all)-1].End != nil {
+		select {
+		case e := <-l.Events:
+			l.RunInTurn(e, func(from transport.Peer, f frame.Frame) {
+				if x, ok := f.(*frame.Excerpt); ok {
+					if all = append(all, x); x.End != nil {
+						l.Send(from, &frame.ExcerptAsk{ID: x.ID + 1, After: x.End.Vouches[0].Point.Index})
+					}
+				}
+			})
+		case <-ctx.Done():
+			s.t.Fatal("no answer")
+		}
+	}
+	return all
+}
+
+// supplyOnly puts in a server's place one that answers every auditor with the same excerpt.
+func (s *scene) supplyOnly(server charter.ID, x frame.Excerpt) {
+	name := s.Charter.Called(server)
+	s.Stop(name)
+	l := must(loop.Open(loop.Config{Charter: s.Charter, Key: s.signer(name).Key, Logger: slog.New(slog.DiscardHandler), Closed: func(transport.Peer) {}}))
+	answer := func(from transport.Peer, f frame.Frame) {
+		if ask, ok := f.(*frame.ExcerptAsk); ok {
+			x.ID = ask.ID
+			l.Send(from, new(x))
+		}
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var serving sync.WaitGroup
+	serving.Go(func() {
+		for ctx.Err() == nil {
+			select {
+			case e := <-l.Events:
+				l.RunInTurn(e, answer)
+			case e := <-l.Urgent:
+				l.RunInTurn(e, answer)
+			case <-ctx.Done():
+			}
+		}
+	})
+	s.t.Cleanup(func() { cancel(); serving.Wait(); _ = l.Close() })
+}
+
+// K15.
+func TestAnAuditThatIsCutShortIsNotClean(t *testing.T) {
+	s := newScene(t, impatient)
+	server := s.Charter.Home(0)[0]
+	beginsLate := func(x *frame.Excerpt) bool {
+		if x.Start == nil || x.Segment == nil || x.Segment.From.Index == 0 {
+			return false
+		}
+		seat := x.Start.Epoch.Seats.Of(server)
+		return seat >= 0 && x.Start.Vouches[seat].HasRun()
+	}
+	var all []*frame.Excerpt
+	s.Await(func(client.Status) error {
+		s.fillSegment()
+		if all = s.excerpts(server); !slices.ContainsFunc(all, beginsLate) {
+			return errors.New("no segment begins at a root that it has signed")
+		}
+		return nil
+	})
+	s.supplyOnly(server, *all[slices.IndexFunc(all, beginsLate)])
+	a, ctx := new(client.Audit), labtest.Context(t)
+	for a.Entries == 0 { // until it has connected anew
+		a = must(s.client.AuditShard(ctx, s.Charter.Called(server), 0, nil))
+	}
+	if a.Verdict != "none" || !a.Withheld {
+		t.Errorf("%+v", a)
+	}
+}
+
+func TestAnAuditOfATruncatedLedgerIsClean(t *testing.T) {
+	s := newScene(t, func(d *charter.Draft) { d.Limits.Retention = charter.Duration(time.Second) })
+	s.Await(func(client.Status) error {
+		s.fillSegment()
+		a := must(s.client.AuditShard(labtest.Context(t), s.Charter.Called(s.Charter.Home(0)[0]), 0, nil))
+		if !a.Released {
+			return errors.New("nothing is truncated")
+		}
+		if a.Verdict != "clean" {
+			t.Errorf("%+v", a)
+		}
+		return nil
+	})
+}
