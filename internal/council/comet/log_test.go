@@ -2,6 +2,7 @@ package comet_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -27,6 +28,7 @@ type bench struct {
 	dir     string
 	members []*charter.Member
 	failed  func(...any) // hears why a log has stopped
+	logger  *slog.Logger // or nil
 
 	mu      sync.Mutex
 	random  *rand.Rand
@@ -65,7 +67,7 @@ func (b *bench) folder(seat int) string { return filepath.Join(b.dir, fmt.Sprint
 func (b *bench) start(seat int, term councillor.Term) *process {
 	p := new(process)
 	p.Log = comet.New(comet.Config{
-		Dir: b.folder(seat), Key: key(seat), Logger: slog.New(slog.DiscardHandler),
+		Dir: b.folder(seat), Key: key(seat), Logger: cmp.Or(b.logger, slog.New(slog.DiscardHandler)),
 		Propose: func(uint64, int) []byte { return fmt.Append(nil, seat, " at ", time.Now()) },
 		Send: func(to charter.ID, message []byte) {
 			b.mu.Lock()

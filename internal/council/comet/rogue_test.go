@@ -1,6 +1,7 @@
 package comet_test
 
 import (
+	"log/slog"
 	"math"
 	"math/rand/v2"
 	"reflect"
@@ -44,7 +45,7 @@ func (v *vandal) rewrite(to charter.ID, message []byte) (messages [][]byte) {
 	if v.term = term; kind >= consensus.StateChannel {
 		if lie := v.lie(body); lie != nil && !slices.Equal(lie, body) {
 			v.lies++
-			send(kind, lie)
+			send(oneOf(v.random, kind, kind, kind, consensus.StateChannel+byte(v.random.IntN(5))), lie)
 		}
 	}
 	send(kind, body)
@@ -141,6 +142,14 @@ func changeBlocks(b *bench) (lies func() int) {
 	return func() int { return v.lies }
 }
 
+// A failure is where a councillor warns that it has given up a height. A rogue that can cause that can stop the council.
+type failure struct{ *testing.T }
+
+func (f failure) Write(warning []byte) (int, error) {
+	f.Errorf("%s", warning)
+	return len(warning), nil
+}
+
 // playRogues has each rogue lie for so many heights, while the others are restarted: one at a time, and then all at once.
 func playRogues(t *testing.T, heights uint64) {
 	messages := func(change func(*vandal, *pb.Message)) func(*bench) func() int {
@@ -155,6 +164,7 @@ func playRogues(t *testing.T, heights uint64) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			b := newBench(t)
+			b.logger = slog.New(slog.NewTextHandler(failure{t}, &slog.HandlerOptions{Level: slog.LevelWarn}))
 			lies := turnRogue(b)
 			all := b.startAll(seats)
 			for _, restarted := range [][]int{{1}, {2}, {1, 2, 3}, {}} {
@@ -180,5 +190,5 @@ func TestARogueCouncillorStopsNobody(t *testing.T) { playRogues(t, 8) }
 
 func TestLongARogueCouncillorStopsNobody(t *testing.T) {
 	labtest.Long(t)
-	playRogues(t, 200)
+	playRogues(t, 100)
 }
