@@ -25,16 +25,23 @@ func (w *world) recoveries(closers []signature, yield func(epoch)) {
 				w.seatBeside(s, yield)
 			}
 		}
+	case w.leases:
+		w.beginAfterWait(yield)
 	case w.hasStoppedMember(&w.epochs[w.last]) || w.without(recoverStops):
-		held := w.heldByHonest()
-		if w.without(tailSeconded) { // a rogue supplies what it has invented
-			held = w.all
-		}
-		for base := range held.each {
-			isFinal := w.extends(w.newest[0], base) || w.extends(w.epochs[w.last].base, base)
-			if held.covers(w.prefixes[base]) && (isFinal || w.isTail(base) || w.without(recoverFinal)) {
-				w.seat(epoch{base: base, era: 1}, yield)
-			}
+		w.nameBases(yield)
+	}
+}
+
+// nameBases yields the epochs that begin at a base which the firms may name.
+func (w *world) nameBases(yield func(epoch)) {
+	held := w.heldByHonest()
+	if w.without(tailSeconded) { // a rogue supplies what it has invented
+		held = w.all
+	}
+	for base := range held.each {
+		isFinal := w.extends(w.newest[0], base) || w.extends(w.epochs[w.last].base, base)
+		if held.covers(w.prefixes[base]) && (isFinal || w.isTail(base) || w.without(recoverFinal)) {
+			w.seat(epoch{base: base, era: 1}, yield)
 		}
 	}
 }

@@ -25,6 +25,7 @@ var (
 	directOfFive = scenario{inputs: "x", lineUps: "ABD ADE", servers: 5, maxRogues: 1, direct: true}
 	restarts     = scenario{inputs: "xy", depth: 1, maxEpochs: 1, maxRogues: 1, maxCrashes: 2, takes: true}
 	newEra       = scenario{inputs: "xez", depth: 2, maxEpochs: 2, servers: 3, recovery: namedBase}
+	mistaken     = scenario{inputs: "ez", lineUps: "ADE", servers: 5, maxRogues: 1, direct: true, leases: true, recovery: namedBase}
 	askedAgain   = scenario{inputs: "xy", maxEpochs: 1, servers: 3, maxRogues: 1, direct: true, asksAgain: true, check: safe}
 	thawed       = scenario{inputs: "xe", depth: 1, lineUps: "ABC ABC", servers: 3, maxSigned: 1, maxRogues: 1, thaws: true, recovery: namedBase, check: safe}
 )
@@ -169,6 +170,18 @@ var (
 	keptTwoWords = newRule("kept-two-words", durable, thawed)
 	keptOfEra    = newRule("kept-of-era", durable, thawed)
 	keptLeads    = newRule("kept-leads", durable, thawed)
+)
+
+// Leases, which see to it that an honest member has stopped.
+var (
+	// The named servers outlast every lease, from when six councillors of eight have the `recover`. Five grant a lease.
+	outlastLease   = newRule("outlast-lease", linearizable, mistaken)
+	waitFromQuorum = newRule("wait-from-quorum", linearizable, mistaken)
+	leaseOfFive    = newRule("lease-of-five", linearizable, mistaken)
+	// They need not wait if two old members, and not just one, say that they have stopped.
+	twoHaveStopped = newRule("two-have-stopped", linearizable, mistaken)
+	// Two of them sign the era's first epoch.
+	twoNamedSign = newRule("two-named-sign", linearizable, mistaken)
 )
 
 // Gathering a base that loses nothing.

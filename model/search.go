@@ -25,6 +25,7 @@ type scenario struct {
 	asksAgain bool  // a direct read may ask a member a second time
 	strands   bool  // members that lack the base may stop
 	thaws     bool  // servers give up copies of the first era that are said to have been kept
+	leases    bool  // the firms name a base whoever still runs, and the named servers wait
 	recovery  recovery
 
 	maxRogues                 int

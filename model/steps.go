@@ -84,6 +84,9 @@ func (s *stepper) memberSteps(p *process) {
 	if w.strands && p.disk.epoch == w.last {
 		s.try("stops without the base", (*world).strand)
 	}
+	if w.leases && w.epochOf(p).era == 0 {
+		s.try("lets its lease run out", (*world).letLapse)
+	}
 	if !w.isFull(p) {
 		s.try("fills", (*world).fill)
 	}
