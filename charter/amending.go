@@ -30,7 +30,7 @@ func (c *Charter) apply(a *Amendment) (*Charter, error) {
 	}
 	next.members, next.servers, next.clients = slices.Clone(c.members), c.Servers(), c.Clients()
 	next.firms, next.councillors, next.succession = slices.Clone(c.firms), slices.Clone(c.councillors), nil
-	next.named, next.withKey = maps.Clone(c.named), maps.Clone(c.withKey)
+	next.named, next.withKey, next.deferred = maps.Clone(c.named), maps.Clone(c.withKey), nil
 
 	r := &amending{Charter: &next, taken: claims{}, heirs: map[ID]ID{}, recovered: map[Shard]*Recovery{}}
 	for _, f := range c.firms {
@@ -48,6 +48,7 @@ func (c *Charter) apply(a *Amendment) (*Charter, error) {
 	if err := cmp.Or(r.check(), r.checkSeats()); err != nil {
 		return nil, err
 	}
+	r.guardRestores()
 	if !slices.Equal(c.Active(), next.Active()) {
 		next.layout = r.place()
 	}
@@ -180,7 +181,7 @@ func (r *amending) setTerm(name, value string) error {
 	}
 	l := &r.limits
 	limit := map[string]*time.Duration{
-		"retention": &l.Retention, "patience": &l.Patience, "absence": &l.Absence, "history": &l.History, "history-window": &l.HistoryWindow,
+		"retention": &l.Retention, "patience": &l.Patience, "absence": &l.Absence, "history": &l.History, "history-window": &l.HistoryWindow, "lease": &l.Lease,
 	}[name]
 	if limit == nil {
 		return fmt.Errorf("%q is not a term that can be amended: choose from %s; for more shards, export the records and import them into a new union", name, strings.Join(Terms, ", "))
@@ -191,6 +192,9 @@ func (r *amending) setTerm(name, value string) error {
 	}
 	if *limit = time.Duration(d); d <= 0 {
 		return fmt.Errorf("%s must be some time: give a positive one", name)
+	}
+	if name == "lease" {
+		return r.checkLease()
 	}
 	return nil
 }

@@ -30,7 +30,7 @@ const (
 )
 
 // Terms are what [SetTerm] can change. All are a [Duration], but for the version of the rules.
-var Terms = []string{"retention", "patience", "absence", "history", "history-window", "rules"}
+var Terms = []string{"retention", "patience", "absence", "history", "history-window", "lease", "rules"}
 
 // A Change is a part of an amendment. Keys are in lower-case
 // hexadecimal, and fields that its kind does not take are empty.

@@ -12,6 +12,7 @@
 //	shards scatter retention patience absence history
 //	list of rules        (prefix, and a list of names for each of read, write, create and credit)
 //	rules                (their version, unless that is the first)
+//	lease                (unless that is the default)
 //
 // Keys are fixed fields, times are in nanoseconds, and defaults are filled in.
 // That hash names the union, however the file is laid out and whichever firms
@@ -88,6 +89,8 @@ type Limits struct {
 	History   time.Duration // how long a record's version is kept after it has been replaced
 	// HistoryWindow is how long its value is kept too, unless History is shorter, and so how old a revision may be read. Only an amendment sets it.
 	HistoryWindow time.Duration
+	// Lease is how long a member serves without hearing the councillors.
+	Lease time.Duration
 }
 
 // A Charter is a valid, signed charter. It never changes: learning of an amendment
@@ -103,6 +106,7 @@ type Charter struct {
 	certified        []byte              // the last amendment, with its decision
 	layout           *layout             // shared by versions that do not differ in it
 	recoveries       map[Shard]*Recovery // the newest of each shard that has had one
+	deferred         []ID                // see [Charter.DefersEviction]
 	founded          int                 // the union's first version
 	succession       *Succession         // that of the last amendment, if it has one
 }

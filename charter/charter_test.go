@@ -41,7 +41,7 @@ func TestLookups(t *testing.T) {
 	if m != c.Member(8) || m != c.WithKey(private[8].Public().Bytes()) || !c.Is(8, charter.Client) || c.Is(8, charter.Server) || c.Is(99, charter.Server) || c.FirmName(m.Firm) != "f2" {
 		t.Errorf("c2 is %+v", m)
 	}
-	if want := (charter.Limits{Retention: time.Hour, Patience: 5 * time.Second, Absence: 10 * time.Minute, History: 720 * time.Hour, HistoryWindow: time.Hour}); c.Limits() != want {
+	if want := (charter.Limits{Retention: time.Hour, Patience: 5 * time.Second, Absence: 10 * time.Minute, History: 720 * time.Hour, HistoryWindow: time.Hour, Lease: 10 * time.Minute}); c.Limits() != want {
 		t.Errorf("limits %v", c.Limits())
 	}
 	if c.Member(0) != nil || c.Member(14) != nil || c.Named("f1") != nil || c.WithKey(chartertest.Key("f1").Public().Bytes()) != nil {

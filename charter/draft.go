@@ -66,6 +66,7 @@ type DraftLimits struct {
 	Patience  Duration `json:"patience,omitzero"`
 	Absence   Duration `json:"absence,omitzero"`
 	History   Duration `json:"history,omitzero"`
+	Lease     Duration `json:"lease,omitzero"`
 }
 
 // WithDefaults returns the limits with their defaults filled in.
@@ -75,6 +76,7 @@ func (l DraftLimits) WithDefaults() Limits {
 		Patience:  cmp.Or(time.Duration(l.Patience), DefaultPatience),
 		Absence:   cmp.Or(time.Duration(l.Absence), DefaultAbsence),
 		History:   cmp.Or(time.Duration(l.History), DefaultHistory),
+		Lease:     cmp.Or(time.Duration(l.Lease), DefaultLease),
 
 		HistoryWindow: DefaultHistoryWindow,
 	}

@@ -25,6 +25,8 @@ type Recovery struct {
 	Seats     [Seats]ID // the leader first
 	BaseIndex uint64
 	BaseHash  wire.Hash
+	// Lease is the longest for which the old members may go on serving. It is 0 before version 4 of the rules.
+	Lease time.Duration
 }
 
 // Recovery returns the recovery of a shard by the amendment of that number, or nil.
@@ -57,6 +59,9 @@ func (c *Charter) Evicts() []ID {
 		return c.Member(id).Standing != Evicted || before.Member(id).Standing == Evicted
 	})
 }
+
+// DefersEviction reports whether the last amendment asks for a server's eviction, and only drains it, since it also has a recovery with a base.
+func (c *Charter) DefersEviction(id ID) bool { return slices.Contains(c.deferred, id) }
 
 // emptyBase is how the base of an empty ledger is written. It is a word, so that nobody gives up a shard's records by leaving a field out.
 const emptyBase = "empty"
@@ -139,6 +144,26 @@ func (r *amending) reseat(rec *Recovery, ch Change) (err error) {
 	}
 	rec.BaseIndex, rec.BaseHash, err = ParseBase(ch.Base)
 	return err
+}
+
+// guardRestores applies what version 4 of the rules adds to a recovery with a base.
+//
+// Attack: the firms abandon one, and a rogue publishes it. Its evictions keep the members from closing their epoch, which would void it.
+// Defence: those servers are only drained, until the firms evict them again.
+func (r *amending) guardRestores() {
+	hasBase := false
+	for _, rec := range r.recovered {
+		if rec.Survivor == 0 && r.HasLeases() {
+			rec.Lease, hasBase = r.LeasesLast(0), true
+		}
+	}
+	if !hasBase {
+		return
+	}
+	r.deferred = r.Evicts()
+	for _, id := range r.deferred {
+		r.Member(id).Standing = Draining
+	}
 }
 
 // checkSeats checks that no recovery of this amendment seats a server that is evicted, perhaps by a later change.

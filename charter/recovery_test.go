@@ -152,3 +152,48 @@ func TestInvalidSuccessions(t *testing.T) {
 		refused(t, err, "not on these terms")
 	}
 }
+
+// L197: members that are evicted could not void the recovery.
+func TestABaseDefersItsAmendmentsEvictions(t *testing.T) {
+	evict := change{Kind: charter.EvictServer, Name: "s1"}
+	older, _ := chartertest.New(5, 5, 0, 4)
+	newer := chartertest.Amended(older, setTerm("rules", "4"))
+	for name, test := range map[string]struct {
+		after *charter.Charter
+		want  charter.Standing
+	}{
+		"a base":              {chartertest.Amended(newer, evict, reseat(1, "s2 s3 s4", "empty")), charter.Draining},
+		"a survivor":          {chartertest.Amended(newer, evict, survive(1, 1, "s2")), charter.Evicted},
+		"the earlier rules":   {chartertest.Amended(older, evict, reseat(1, "s2 s3 s4", "empty")), charter.Evicted},
+		"the amendment after": {chartertest.Amended(chartertest.Amended(newer, evict, reseat(1, "s2 s3 s4", "empty")), evict), charter.Evicted},
+	} {
+		if got := test.after.Member(1).Standing; got != test.want || test.after.DefersEviction(1) != (got == charter.Draining) {
+			t.Errorf("with %s the server is %v", name, got)
+		}
+	}
+}
+
+func TestALeaseNeedsTheFourthRulesAndABoundedLength(t *testing.T) {
+	older, _ := chartertest.New(5, 5, 0, 4)
+	newer := chartertest.Amended(older, setTerm("rules", "4"))
+	for _, test := range []struct {
+		under   *charter.Charter
+		length  string
+		isValid bool
+	}{{older, "1m", false}, {newer, "4s", false}, {newer, "25h", false}, {newer, "5s", true}, {newer, "1d", true}} {
+		_, err := test.under.Preview(&charter.Amendment{Number: test.under.Version() + 1, Changes: []change{setTerm("lease", test.length)}})
+		if (err == nil) != test.isValid {
+			t.Errorf("under rules %d, %s gives: %v", test.under.Rules(), test.length, err)
+		}
+	}
+}
+
+func TestAFoundingLeaseIsPartOfWhatTheFirmsSign(t *testing.T) {
+	union := func(lease time.Duration) wire.Hash {
+		c, _ := chartertest.New(5, 5, 0, 4, func(d *charter.Draft) { d.Rules, d.Limits.Lease = charter.FourthRules, charter.Duration(lease) })
+		return c.Union()
+	}
+	if union(0) != union(charter.DefaultLease) || union(0) == union(time.Minute) {
+		t.Error("the union's hash does not go by the lease's length")
+	}
+}

@@ -82,6 +82,9 @@ func (d *Draft) terms() (*terms, error) {
 	case min(t.limits.Retention, t.limits.Patience, t.limits.Absence, t.limits.History) < 0:
 		return nil, errors.New("a time limit is negative: make it positive, or leave it out")
 	}
+	if err := t.checkLease(); err != nil && t.limits.Lease != DefaultLease {
+		return nil, err
+	}
 	if err := t.enrol(d); err != nil {
 		return nil, err
 	}
@@ -210,5 +213,8 @@ func (t *terms) encode() []byte {
 	if b = wire.AppendList(b, t.access.list, (*Rule).append); t.rules == FirstRules {
 		return b
 	}
-	return wire.AppendCount(b, t.rules)
+	if b = wire.AppendCount(b, t.rules); t.limits.Lease == DefaultLease {
+		return b
+	}
+	return wire.AppendUint(b, uint64(t.limits.Lease))
 }

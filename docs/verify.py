@@ -192,9 +192,10 @@ class Charter:
         terms = b"ledgerwatch charter 2" + text(name) + listed(firms, self.firm)
         for role, members in ("server", servers), ("client", clients), ("councillor", councillors):
             terms += listed(members, lambda m: self.founder(m, role))
-        usual = dict(retention="1h", patience="5s", absence="10m", history="30d")
-        limits = [nanoseconds(given) or nanoseconds(default) for given, default in zip(fields(limits, **usual), usual.values())]
-        self.union = self.hash = H(terms, *map(num, [self.shards, scatter, *limits]), listed(access, rule), num(rules) if rules > 1 else b"")
+        usual = dict(retention="1h", patience="5s", absence="10m", history="30d", lease="10m")
+        *limits, lease = [nanoseconds(given) or nanoseconds(default) for given, default in zip(fields(limits, **usual), usual.values())]
+        self.union = self.hash = H(terms, *map(num, [self.shards, scatter, *limits]), listed(access, rule), num(rules) if rules > 1 else b"",
+                                   b"" if lease == nanoseconds(usual["lease"]) else num(lease))
         self.agreed(signatures, b"charter", bytes(32), self.union)
         self.begin(0)
         for amendment in amendments:

@@ -92,6 +92,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [successor-charter.md](successor-charter.md): the third design's charter, and why a successor union's file continues its predecessor's.
 - [amendments.md](amendments.md): changing members, keys and homes without a master. *Partly superseded.*
 - [disasters-in-the-third-design.md](disasters-in-the-third-design.md): ranking disks by their receipts, successors, and approving an amendment with no file passed round.
+- [leases.md](leases.md): why members hold a lease from five councillors of eight, and what a `recover` with a base waits for.
 - [amending-through-the-council.md](amending-through-the-council.md): a signed amendment stays pending until `charter publish` has it certified.
 
 **Reads, listings and watches**
@@ -172,7 +173,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l2243-discard-takes-a-sound-copy.md](bug-l2243-discard-takes-a-sound-copy.md): after an unused `recover` and a succession, `discard` deleted sound copies.
 - [bug-l2241-adopt-ignores-eras.md](bug-l2241-adopt-ignores-eras.md): `adopt` gave up a later era for a successor on a longer, abandoned branch.
 - [bug-l2037-the-newest-backup-freezes.md](bug-l2037-the-newest-backup-freezes.md): a backup from before a lossy `recover` freezes, so a second restore loses more than it must.
-- [bug-l197-an-abandoned-recover.md](bug-l197-an-abandoned-recover.md): anyone can publish a signed, abandoned `recover`, and empty a serving shard; also L643, L1244.
+- [bug-l197-an-abandoned-recover.md](bug-l197-an-abandoned-recover.md): anyone could publish a signed, abandoned `recover`, and empty a serving shard; also L643, L1244.
 - [bug-l2025-one-stale-disk.md](bug-l2025-one-stale-disk.md): `charter succeed` called a shard whole that lost writes.
 - [origins-of-a-successors-bases.md](origins-of-a-successors-bases.md): How `adopt` knows that a base has a disk's writes.
 - [bug-h2245-a-base-on-an-evicted-server.md](bug-h2245-a-base-on-an-evicted-server.md): `succeed` took a base from a server that it evicted.
@@ -222,7 +223,7 @@ The README lists [those that are open](../README.md#known-issues).
 
 - [bug-w2400-h2401-watches-after-a-pause.md](bug-w2400-h2401-watches-after-a-pause.md): open: each was seen once.
 - [bug-w185-a-version-repeats.md](bug-w185-a-version-repeats.md): after a restore, a comparison of `version` can hold for another value.
-- [bug-w33-a-mistaken-recover.md](bug-w33-a-mistaken-recover.md): after a mistaken `recover`, a client cut off with the old members reads stale values.
+- [bug-w33-a-mistaken-recover.md](bug-w33-a-mistaken-recover.md): after a mistaken `recover`, a client cut off with the old members read stale values.
 - [bug-k5-a-mark-that-is-outgrown.md](bug-k5-a-mark-that-is-outgrown.md): a client asks for the base of the epoch that it missed.
 - [bug-w2209-one-memo.md](bug-w2209-one-memo.md): under rules 4, a transaction that compares values has one memo.
 - [bug-w2248-fetch-stops-short.md](bug-w2248-fetch-stops-short.md): a server with more amendments counted as agreeing.
@@ -358,11 +359,11 @@ The README lists [those that are open](../README.md#known-issues).
 **Hangs and other broken promises (H)**
 
 - [bug-h2590-a-link-of-another-key.md](bug-h2590-a-link-of-another-key.md): a link that is newer than its key is denied at once.
-- [bug-h2252-an-unused-recover.md](bug-h2252-an-unused-recover.md): a published, unused `recover` stops a shard whose members are back on their own disks.
+- [bug-h2252-an-unused-recover.md](bug-h2252-an-unused-recover.md): a published, unused `recover` stopped a shard whose members were back on their own disks.
 - [bug-h1283-rests-of-late-advice.md](bug-h1283-rests-of-late-advice.md): only sixteen reserves are tried, former members catch up late (H461), and advice awaits old programs (H1400).
-- [bug-h1201-an-empty-base-that-never-begins.md](bug-h1201-an-empty-base-that-never-begins.md): the commands take an empty base whose first server holds a ledger; it never takes effect.
+- [bug-h1201-an-empty-base-that-never-begins.md](bug-h1201-an-empty-base-that-never-begins.md): the commands took an empty base whose first server held a ledger.
 - [bug-h462-stale-copies-still-freeze.md](bug-h462-stale-copies-still-freeze.md): a merely stale copy freezes if it has missed two recoveries.
-- [bug-h2247-no-second-recover.md](bug-h2247-no-second-recover.md): if a server that a restore names fails, no second `recover` is advised or taken for an hour.
+- [bug-h2247-no-second-recover.md](bug-h2247-no-second-recover.md): if a server that a restore named failed, no second `recover` was advised or taken for an hour.
 - [bug-h2246-adopt-amid-a-rotation.md](bug-h2246-adopt-amid-a-rotation.md): in a succession, `adopt` gave a draining server's disk to its new key.
 - [bug-h2034-advice-too-large.md](bug-h2034-advice-too-large.md): with 2,000 shards the advised `recover` can be too large for one amendment.
 - [bug-h2033-advised-eviction-refused.md](bug-h2033-advised-eviction-refused.md): the council can refuse the evictions that `charter disks` advises.

@@ -1,11 +1,13 @@
-# H1201: the commands take an empty base whose first server holds a ledger; it never takes effect
+# H1201: the commands took an empty base whose first server held a ledger
 
-> **Current.** Open. No mend has been tried yet.
+> **Current.** Fixed.
 
 **Found by** the project's own scenarios and simulator.
 
-**How it shows.** That costs a second amendment.
+**How it showed.** The `recover` never took effect, which cost a second amendment.
 
-**Cause.** The check does not ask whether the first seat can begin at the base.
+**Cause.** The check did not ask whether the first seat can begin at the base.
 
-**Test.** `TestARecoverThatCannotTakeEffectIsHeldBack`, which is marked as expected to fail.
+**Fix.** It refuses a first server that holds a ledger beside an empty base, or whose ledger ends before any other base. `--gone` does not pass over that. It costs nothing.
+
+**Test.** `TestARecoverThatCannotTakeEffectIsHeldBack`.

@@ -1,13 +1,15 @@
-# L197: anyone can publish a signed, abandoned `recover`, and empty a serving shard; also L643, L1244
+# L197: anyone could publish a signed, abandoned `recover`, and empty a serving shard; also L643, L1244
 
-> **Current.** Open. No mend has been tried yet.
+> **Current.** Fixed under rules 4. Under earlier rules it is open if the amendment evicts two members, or names a rogue or an old program first.
 
 **Found by** an independent, model-run test of the documented limits, at 13fd760d.
 
-**How it shows.** The members return and take writes, and the signed file is then published. Only the commands check it (L643), and a rogue proposer can use it for minutes after it has lapsed (L1244).
+**How it showed.** The members returned and took writes, and the signed file was then published. Only the commands checked it (L643), and a rogue proposer could use it for minutes after it had lapsed (L1244).
 
-**Cause.** The council takes whatever a quorum has signed.
+**Cause.** The council takes whatever a quorum has signed. The named servers began at once, and the evictions kept the members from closing their epoch.
 
-**Mend to try.** Let the old members close their epoch, which voids the `recover`, while the named servers and its evictions wait.
+**Fix.** Members that hear of it close their epoch, which voids it. The named servers wait for that, two of them must sign, each while it is in force by its own clock, and the evictions only drain. [leases.md](leases.md) has the design, its cost and what remains.
 
-**Test.** `TestAnAbandonedRecoverLosesNoWrite`, which is marked as expected to fail.
+**Why not before rules 4.** Old programs must agree on who is evicted, and on which blocks are valid.
+
+**Tests.** `TestAnAbandonedRecoverLosesNoWrite`, `TestAnAbandonedRecoverThatEvictsNobodyLosesNoWriteUnderAnyRules` and `TestABaseNeedsTwoOfTheNamedServers`. `TestAnAbandonedRecoverLosesNoWriteUnderEarlierRules` is marked as expected to fail.

@@ -1,6 +1,6 @@
 # L643: slips in a recovery lost more than the disaster had
 
-> **Current.** Fixed in the commands. The council still takes whatever a quorum has signed.
+> **Current.** Fixed in the commands. The council takes whatever a quorum has signed, but [members that still work void it](bug-l197-an-abandoned-recover.md).
 
 | Slip | What followed | Now |
 |---|---|---|

@@ -58,7 +58,7 @@ A name in italics is a rogue's behaviour, which `TestRogues` or `TestLongRogues`
 
 ## Whether W33 and L197 have a fix left
 
-Both were judged again, apart from their author, by argument. Nothing here was built, and no simple fix is left.
+Both have since been mended: see [leases.md](leases.md). Before that they were judged again, apart from their author, by argument. Nothing here was built, and no simple fix is left.
 
 | Limit | Idea | Why not |
 |---|---|---|

@@ -23,6 +23,7 @@ func termsFlags(f *pflag.FlagSet, t *lab.Terms) {
 	f.IntVar(&t.Clients, "clients", 0, usage("client identities for load, named c1, c2, …", lab.DefaultClients))
 	f.DurationVar(&t.Retention, "retention", 0, usage("how long ledgers are kept", charter.DefaultRetention))
 	f.DurationVar(&t.Patience, "patience", 0, usage("how long a challenger waits before it suspects", charter.DefaultPatience))
+	f.DurationVar(&t.Lease, "lease", 0, usage("how long a server serves without hearing the councillors", charter.DefaultLease))
 	f.DurationVar(&t.Absence, "absence", 0, usage("how long a stand-in waits before it fetches the records", charter.DefaultAbsence))
 	f.Var((*charter.Duration)(&t.History), "history", usage("how long a record's replaced versions are kept", charter.Duration(charter.DefaultHistory)))
 	f.Lookup("history").DefValue = "" // or the help would name two

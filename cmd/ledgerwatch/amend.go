@@ -33,7 +33,7 @@ from the newest charter: "charter fetch".
                                   its servers and clients follow in the next amendment
   remove-firm NAME                drain its servers, revoke its clients, end its vote
   rotate-firm-key NAME PUBLIC_KEY the firm signs this with its old key
-  set-term TERM VALUE             retention, patience, absence, history, history-window: a time;
+  set-term TERM VALUE             retention, patience, absence, history, history-window, lease: a time;
                                   rules: a later version, once every server knows it
   set-access RULES                replace all rules; see "charter set-access --help"
   recover SHARD/EPOCH/SURVIVOR... [--evict SERVERS]

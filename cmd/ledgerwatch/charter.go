@@ -58,9 +58,13 @@ func draftCommand() *cobra.Command {
 	}
 	limit(&d.Limits.Retention, "retention", charter.DefaultRetention, "how long ledgers are kept")
 	limit(&d.Limits.Patience, "patience", charter.DefaultPatience, "how long a challenger waits before it suspects")
+	limit(&d.Limits.Lease, "lease", charter.DefaultLease, "how long a server serves without hearing the councillors, which a recover from backups may have to wait out")
 	limit(&d.Limits.Absence, "absence", charter.DefaultAbsence, "how long a stand-in waits for an absent server before it fetches the records")
 	limit(&d.Limits.History, "history", charter.DefaultHistory, "how long a record's version is kept after it has been replaced")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		if d.Limits.Lease == charter.Duration(charter.DefaultLease) { // programs that lack rules 4 refuse the field
+			d.Limits.Lease = 0
+		}
 		if err := reference.Knows(int(d.Rules)); err != nil {
 			return err
 		} else if d.Rules == charter.FirstRules {

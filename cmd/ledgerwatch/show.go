@@ -57,9 +57,9 @@ func describeTerms(d *charter.Draft) string {
 	list(charter.Councillor, d.Councillors)
 	list(charter.Client, d.Clients)
 	limits := d.Limits.WithDefaults()
-	return fmt.Sprintf("%s\n%d shards, scatter %d, retention %v, patience %v, absence %v, history %v, rules %d\n\n%s\n%s", cli.PlainRow(d.Name), d.Shards,
+	return fmt.Sprintf("%s\n%d shards, scatter %d, retention %v, patience %v, absence %v, history %v, lease %v, rules %d\n\n%s\n%s", cli.PlainRow(d.Name), d.Shards,
 		cmp.Or(d.Scatter, charter.DefaultScatter), limits.Retention,
-		limits.Patience, limits.Absence, charter.Duration(limits.History), max(d.Rules, charter.FirstRules), cli.Table(rows), describeRules("", d.Access))
+		limits.Patience, limits.Absence, charter.Duration(limits.History), limits.Lease, max(d.Rules, charter.FirstRules), cli.Table(rows), describeRules("", d.Access))
 }
 
 func describeRules(indent string, rules []charter.Rule) string {
@@ -110,6 +110,9 @@ func describeChanges(c *charter.Charter, a *charter.Amendment) string {
 			fmt.Fprintf(&b, "  Drain server %s: it serves until its seats have moved.\n", withKey)
 		case charter.EvictServer:
 			fmt.Fprintf(&b, "  Evict server %s: its seats move without its help.\n", withKey)
+			if c.HasLeases() && slices.ContainsFunc(a.Changes, func(other charter.Change) bool { return other.Base != "" }) {
+				b.WriteString("    Beside a `recover` with a base it is ONLY DRAINED. Evict it again once every shard serves.\n")
+			}
 		case charter.RevokeClient:
 			fmt.Fprintf(&b, "  Revoke client %s.\n", withKey)
 		case charter.RotateKey:
@@ -171,8 +174,8 @@ func describePresent(c *charter.Charter) string {
 		}
 	}
 	l := c.Limits()
-	return fmt.Sprintf("The firms now: %s, of which %d must sign an amendment.\nThe terms now: rules %d, retention %v, patience %v, absence %v, history %v, history-window %v.\n",
-		strings.Join(firms, ", "), c.Quorum(), c.Rules(), l.Retention, l.Patience, l.Absence, charter.Duration(l.History), charter.Duration(l.HistoryWindow))
+	return fmt.Sprintf("The firms now: %s, of which %d must sign an amendment.\nThe terms now: rules %d, retention %v, patience %v, absence %v, history %v, history-window %v, lease %v.\n",
+		strings.Join(firms, ", "), c.Quorum(), c.Rules(), l.Retention, l.Patience, l.Absence, charter.Duration(l.History), charter.Duration(l.HistoryWindow), l.Lease)
 }
 
 func describeServers(c *charter.Charter) string {

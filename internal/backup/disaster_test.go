@@ -33,9 +33,9 @@ type scene struct {
 
 // newScene leaves the key "first" under a checkpoint, so that only a fill and a replay together bring it and later keys to an empty disk.
 // A short retention brings that checkpoint within a second or two, and a long one then puts off the next.
-func newScene(t *testing.T, firms, servers int) *scene {
+func newScene(t *testing.T, firms, servers int, edit ...func(*charter.Draft)) *scene {
 	t.Parallel()
-	u := labtest.InProcess(t, firms, servers, 2, 1, func(d *charter.Draft) { d.Limits.Retention = charter.Duration(4 * time.Second) })
+	u := labtest.InProcess(t, firms, servers, 2, 1, append(edit, func(d *charter.Draft) { d.Limits.Retention = charter.Duration(4 * time.Second) })...)
 	name := func(seat int) string { return u.Charter.Member(u.Charter.Home(0)[seat]).Name }
 	s := &scene{u, t, u.Client("c2"), name(0), name(1), name(2), 0}
 	first := s.write("first").Signed().Vouches.Agreed().Point.Index
@@ -48,6 +48,9 @@ func newScene(t *testing.T, firms, servers int) *scene {
 	s.Amend(charter.Change{Kind: charter.SetTerm, Name: "retention", Term: "1h"})
 	return s
 }
+
+// shortenLease is for a `recover` whose old members never answer, and which so waits it out.
+func shortenLease(d *charter.Draft) { d.Limits.Lease = charter.Duration(charter.ShortestLease) }
 
 func (s *scene) must(err error) {
 	s.t.Helper()
@@ -213,7 +216,7 @@ func TestWithNoSurvivorTheNewestBackupIsTheBase(t *testing.T) {
 }
 
 func TestAShardWhoseServersAreAllGoneBeginsEmptyOnOthers(t *testing.T) {
-	s := newScene(t, 4, 8)
+	s := newScene(t, 4, 8, shortenLease)
 	s.put("lost")
 	s.lose(s.a, s.b, s.c)
 	s.follow(s.advice("/empty --evict ", s.a, s.b, s.c))
@@ -477,7 +480,7 @@ func TestADamagedCopyIsRefused(t *testing.T) {
 
 // L2024: the three machines are lost with their keys. One leaves a backup, and one its disk, which has a later write.
 func TestAServersNewKeyTakesOverItsBackupOrDisk(t *testing.T) {
-	s := newScene(t, 4, 4)
+	s := newScene(t, 4, 4, shortenLease)
 	s.put("backed up")
 	copied, image := s.backUp(s.a), filepath.Join(t.TempDir(), s.b)
 	s.Stop(s.councillors()...)

@@ -14,7 +14,7 @@ import (
 
 func TestTheTransactionsThatARecoverTearsAreListed(t *testing.T) {
 	t.Parallel()
-	u := labtest.InProcess(t, 4, 8, 2, 2)
+	u := labtest.InProcess(t, 4, 8, 2, 2, shortenLease)
 	name := func(seat int) string { return u.Charter.Member(u.Charter.Home(0)[seat]).Name }
 	s := &scene{u, t, u.Client("c2"), name(0), name(1), name(2), 0}
 	keyOn := func(shard charter.Shard, name string) (key []byte) {

@@ -123,16 +123,30 @@ func (p *Proposal) checkRecovery(r *charter.Recovery, present *epoch.Epoch) erro
 	if next.Seats.Servers() != r.Seats || next.Base != (reference.Point{Index: r.BaseIndex, Hash: r.BaseHash}) || !p.Backers[0].Closes {
 		return errors.New("it does not have the seats and the base that the `recover` names, signed by the first")
 	}
+	// The signatures say that the named servers have waited, and one of them may be a rogue.
+	if r.Lease > 0 && !p.Backers[1].Closes && !p.Backers[2].Closes {
+		return errors.New("only one of the servers that the `recover` names has signed it")
+	}
 	return nil
 }
 
-// Recovery returns the `recover` under which an epoch may be ended now, or nil. Only a shard's newest counts.
+// Recovery returns the `recover` under which an epoch may be ended now, or nil. Only a shard's newest counts. The wait for leases does not use up its hour.
 func Recovery(c *charter.Charter, e *epoch.Epoch, now time.Time) *charter.Recovery {
 	r := c.NewestRecovery(e.Shard)
-	if r == nil || r.Epoch != e.Number || r.Era <= e.Era || now.Sub(r.Time).Abs() > RecoveryLapse {
+	if r == nil || r.Epoch != e.Number || r.Era <= e.Era || r.Time.Sub(now) > RecoveryLapse || now.Sub(r.Time) > RecoveryLapse+r.Lease {
 		return nil
 	}
 	return r
+}
+
+// FirstRestore returns the earliest `recover` with a base that the firms have signed for an epoch, in force or not, or nil.
+func FirstRestore(c *charter.Charter, e *epoch.Epoch) (first *charter.Recovery) {
+	for r := c.NewestRecovery(e.Shard); r != nil && r.Era > e.Era; r = c.At(r.Era - 1).NewestRecovery(e.Shard) {
+		if r.Epoch == e.Number && r.Survivor == 0 {
+			first = r
+		}
+	}
+	return first
 }
 
 // Append appends the proposal's encoding.

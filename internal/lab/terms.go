@@ -30,9 +30,9 @@ const (
 // Terms are what goes into a union's charter. A zero field means the default
 // in a new directory, and whatever the charter says in an old one.
 type Terms struct {
-	Firms, Servers, Shards, Scatter       int
-	Clients                               int // identities for load, beside the gateways'
-	Retention, Patience, Absence, History time.Duration
+	Firms, Servers, Shards, Scatter              int
+	Clients                                      int // identities for load, beside the gateways'
+	Retention, Patience, Absence, History, Lease time.Duration
 	// Rules are those that a new union begins with. The default is the newest, but the first if [Config.Program] is set.
 	Rules uint16
 	// Hosts are the machines to which servers are dealt in turn. A councillor is beside its firm's first server.
@@ -106,7 +106,7 @@ func (t Terms) found(d *Directory, reserved *ports) error {
 	}
 	draft := &charter.Draft{Name: "Ledgerwatch lab", Shards: t.Shards, Scatter: t.Scatter, Rules: t.foundingRules(), Limits: charter.DraftLimits{
 		Retention: charter.Duration(t.Retention), Patience: charter.Duration(t.Patience),
-		Absence: charter.Duration(t.Absence), History: charter.Duration(t.History),
+		Absence: charter.Duration(t.Absence), History: charter.Duration(t.History), Lease: charter.Duration(t.Lease),
 	}}
 	member := func(name string, turn int) charter.DraftMember {
 		return charter.DraftMember{Name: name, Firm: draft.Firms[turn%t.Firms].Name, Key: enrol(name)}
@@ -191,6 +191,7 @@ func (t Terms) agreeWith(charterFile []byte, path string) error {
 		agree("retention", t.Retention, limits.Retention),
 		agree("patience", t.Patience, limits.Patience),
 		agree("absence", t.Absence, limits.Absence),
+		agree("lease", t.Lease, limits.Lease),
 		agree("history", t.History, limits.History),
 	)
 	_, port, _ := net.SplitHostPort(d.Servers[0].Address)

@@ -230,10 +230,26 @@ func (c *closer) sign(era int, base reference.Point, seats epoch.Seats) {
 
 func (c *closer) say(s *epoch.Successor) {
 	for _, p := range s.Next.Seats {
-		if c.m.epoch.Seats.Has(p.Server) && p != c.m.srv.Self {
+		if c.maySign(p.Server) && p != c.m.srv.Self {
 			c.m.srv.Out.Say(p.Server, s)
 		}
 	}
+}
+
+// maySign reports whether a server's signature on a successor can count: it is a member, or is named by a `recover` that needs two.
+func (c *closer) maySign(id charter.ID) bool {
+	r := c.m.standing.restores
+	return c.m.epoch.Seats.Has(id) || r != nil && r.Lease > 0 && slices.Contains(r.Seats[:], id)
+}
+
+// newestBy returns the last epoch of an era that a server has signed, or nil.
+func (c *closer) newestBy(id charter.ID, era int) *epoch.Epoch {
+	for _, h := range c.heard {
+		if h.by.Seal.Server == id && h.Next.Era == era {
+			return &h.Next
+		}
+	}
+	return nil
 }
 
 // repeat says again what it has signed.
@@ -246,7 +262,7 @@ func (c *closer) repeat() {
 // hear takes a signature on a successor: a member's, or this server's own.
 func (c *closer) hear(s *epoch.Successor, by chain.Authenticator) {
 	signer := by.Seal.Process
-	if !by.Seal.Synced() || signer != c.m.srv.Self && !c.m.epoch.Seats.Has(signer.Server) || c.signatureOf(signer, &s.Next) != nil {
+	if !by.Seal.Synced() || signer != c.m.srv.Self && !c.maySign(signer.Server) || c.signatureOf(signer, &s.Next) != nil {
 		return
 	}
 	kept := 0
@@ -302,7 +318,8 @@ func (c *closer) assemble(next *epoch.Epoch, consentOf func(charter.ID) chain.Au
 			return nil
 		}
 	}
-	if closers < 2 && next.Era == c.m.epoch.Era {
+	r := c.m.srv.Checker.Charter().Recovery(next.Shard, next.Era)
+	if closers < 2 && (next.Era == c.m.epoch.Era || r.Lease > 0) {
 		return nil
 	}
 	return p

@@ -96,7 +96,7 @@ func (f *follower) step() {
 	for ; taken < len(f.offers); taken++ {
 		e := f.offers[taken].entry
 		opensEpoch := e.Before() == f.m.epoch.Base && len(e.Requests) == 0
-		if !f.hasServed && !opensEpoch || !f.isInReach() || !f.m.mayTake(e) || f.isAheadOfOthers(e.Time) {
+		if !f.hasServed && !opensEpoch || !f.isInReach() || !f.m.srv.HasLease() || !f.m.mayTake(e) || f.isAheadOfOthers(e.Time) {
 			break
 		}
 		if f.waitsForDisk(f.offers[taken:]) {

@@ -29,7 +29,7 @@ func (m *Member) Describe(status *frame.Status, withRemains bool) {
 		// One that is still catching up shows none, so that nobody is advised to give up what it is about to have.
 		// One that is joining will either open or stop.
 		isBehind := m.lacksBase() || m.state != Frozen && seat.Filling && !seat.Full
-		proof, isAdvancing := held(m.copy, m.epoch), isBehind && !m.filler.hasAskedAll() || m.state == Joining
+		proof, isAdvancing := held(m.copy, m.epoch), isBehind && !m.filler.hasAskedAll() && !m.standing.hasSignedBase() || m.state == Joining
 		seat.LacksBase = m.lacksBase() && !isAdvancing
 		seat.SeeksBase = m.isSeated() && !m.hasBase() && !seat.LacksBase
 		seat.Final, seat.HasEntries = m.copy.Final().Index, !m.copy.MayBeginAt(reference.Point{})

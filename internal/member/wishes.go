@@ -8,7 +8,6 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/policy"
-	"quayside.example/ledgerwatch/reference"
 )
 
 // A wish is a successor that this member would sign. It stands for a time-out after the policy has last chosen it,
@@ -153,31 +152,4 @@ func (s *standing) stop() {
 	s.sawStop = true
 	s.m.stop()
 	s.m.closer.fix()
-}
-
-// namedBase returns the base at which a `recover` has this server begin, and whether it can.
-// It then fetches no more: a later receipt would freeze the only copy of the new era's records.
-func (s *standing) namedBase() (base reference.Point, isHeld bool) {
-	r := s.restores
-	if r == nil {
-		return base, false
-	}
-	base = reference.Point{Index: r.BaseIndex, Hash: r.BaseHash}
-	return base, r.Seats[0] == s.m.srv.Self.Server && s.m.copy.MayBeginAt(base)
-}
-
-// restore carries out a `recover` that has no survivor. The first of the servers that it names must hold the base, with its records.
-func (s *standing) restore(r *charter.Recovery, now time.Duration) {
-	m := s.m
-	if m.isSeated() {
-		s.stop()
-	}
-	base, isHeld := s.namedBase()
-	if !isHeld {
-		return
-	}
-	m.filler.fetch.Cancel()
-	if seats, consented := s.ask(r.Seats, now); consented {
-		m.closer.sign(r.Era, base, seats)
-	}
 }

@@ -14,8 +14,8 @@ import (
 )
 
 // MaxPlaces bounds the servers that concern one shard. Each has a place: first come the charter's candidates in their order,
-// so that 0 is the home leader and 1 and 2 are the home followers, and then any members that are candidates no longer, and one reserve.
-const MaxPlaces = charter.MaxCandidates + charter.Seats + 1
+// so that 0 is the home leader and 1 and 2 are the home followers, and then any members that are candidates no longer, any that a `recover` names, and one reserve.
+const MaxPlaces = charter.MaxCandidates + 2*charter.Seats + 1
 
 // A Set is a set of places.
 type Set uint16

@@ -19,6 +19,8 @@ const (
 	pollEvery = 500 * time.Millisecond
 	// startEvery is how often a server that is starting asks again for its seals.
 	startEvery = 100 * time.Millisecond
+	// A lease is renewed so many times before it would run out.
+	renewalsInLease = 32
 	// A councillor's word that it can decide lasts for aliveFor.
 	aliveFor = 4 * pollEvery
 	// After a longPause, or when all its connections have closed within one, a server asks for its newest seal before it signs again.

@@ -22,7 +22,8 @@ var ErrResumed = errors.New("this machine may have been resumed from a snapshot 
 // Attack: an honest operator resumes the machine from a snapshot of its memory. The process signs seals with numbers that it has used
 // before, and is convicted. Defence: it has then lost all its connections, or seems to itself to have been paused. After either it
 // signs nothing until members of two other firms have shown the newest seal that they hold. If it has not made one of those, it ends.
-// Limit: it may sign before it notices, and two rogue firms may answer first.
+// Where there are leases it also waits for as many councillors as grant one, since those two may be a rogue and a member that is cut off.
+// Limit: it may sign before it notices.
 type vigil struct {
 	n        *Node
 	state    vigilState
@@ -33,6 +34,7 @@ type vigil struct {
 	since, askAt time.Duration
 	nonce        chain.Incarnation // that the answers repeat
 	shown        []charter.Firm
+	answered     map[charter.ID]bool
 }
 
 type vigilState uint8
@@ -88,7 +90,7 @@ func (v *vigil) look(now time.Duration) {
 }
 
 func (v *vigil) begin(now time.Duration) {
-	v.state, v.since, v.nonce, v.shown = asking, now, freshIncarnation(&v.n.setup), nil
+	v.state, v.since, v.nonce, v.shown, v.answered = asking, now, freshIncarnation(&v.n.setup), nil, map[charter.ID]bool{}
 	v.ask(now)
 }
 
@@ -108,7 +110,7 @@ func (v *vigil) isDeaf() bool { return v.state == asking && v.n.setup.Now()-v.si
 
 func (v *vigil) hear(from charter.ID, f *frame.Seals) {
 	n := v.n
-	if f.Incarnation != v.nonce {
+	if f.Incarnation != v.nonce || v.answered == nil {
 		return
 	}
 	for _, h := range f.Heads {
@@ -120,11 +122,21 @@ func (v *vigil) hear(from charter.ID, f *frame.Seals) {
 	if firm := n.charter().Member(from).Firm; firm != n.charter().Member(n.shared.Self.Server).Firm && !slices.Contains(v.shown, firm) {
 		v.shown = append(v.shown, firm)
 	}
-	if v.state == asking && len(v.shown) >= charter.Seats-1 && n.batcher.err == nil {
+	if v.answered[from] = true; v.state == asking && len(v.shown) >= charter.Seats-1 && v.hasHeardCouncil() && n.batcher.err == nil {
 		v.state = alone
 		v.look(n.setup.Now())
 		n.shared.Peers.Wake(n.setup.Now())
 	}
+}
+
+func (v *vigil) hasHeardCouncil() bool {
+	c, count := v.n.charter(), 0
+	for _, id := range c.Councillors() {
+		if v.answered[id] {
+			count++
+		}
+	}
+	return !c.HasLeases() || count >= c.LeaseQuorum()
 }
 
 // isForeign reports whether a seal in this incarnation's name is not on its chain.

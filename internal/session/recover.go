@@ -162,7 +162,7 @@ func (s *Status) NeededAmendment(c *charter.Charter, gone ...charter.ID) string 
 		}
 		if survivor := p.survivor(); survivor != 0 {
 			args = append(args, fmt.Sprintf("%d/%d/%s", h.Shard, h.Epoch, c.Called(survivor)))
-		} else if p.mayMissACopy() {
+		} else if p.mayMissACopy() || p.isUnderWay() {
 			continue
 		} else if seats, base := p.reseat(); len(seats) == charter.Seats {
 			args = append(args, fmt.Sprintf("%d/%d/%s/%s", h.Shard, h.Epoch, strings.Join(seats, ","), base.Base()))

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -32,7 +33,7 @@ func (p *rescue) check(next *charter.Charter, r *charter.Recovery) error {
 	case r.Epoch > p.Epoch: // it would lie in wait, for disks of which nothing is known yet
 		return fmt.Errorf("the `recover` ends epoch %d of shard %d, whose newest known epoch is %d", r.Epoch, p.Shard, p.Epoch)
 	case r.Survivor == 0:
-		return p.checkBase(next, reference.Point{Index: r.BaseIndex, Hash: r.BaseHash})
+		return cmp.Or(p.checkBase(next, reference.Point{Index: r.BaseIndex, Hash: r.BaseHash}), p.checkFirst(next, r))
 	case slices.ContainsFunc(p.Disks, func(d Disk) bool { return d.Server == r.Survivor && p.isBehind(d) }):
 		return fmt.Errorf("another disk has writes of shard %d that the survivor %s lacks", p.Shard, next.Called(r.Survivor))
 	}
@@ -45,7 +46,8 @@ func (p *rescue) checkBase(next *charter.Charter, base reference.Point) error {
 		return fmt.Errorf("shard %d serves, and the `recover` would lose its writes", p.Shard)
 	}
 	for _, id := range p.Members {
-		isGone := !isHere(id) || next.Member(id).Standing == charter.Evicted && !p.status.answers(id)
+		isEvicted := next.Member(id).Standing == charter.Evicted || next.DefersEviction(id)
+		isGone := !isHere(id) || isEvicted && !p.status.answers(id)
 		if !isGone && !p.hasDiskOf(id) {
 			return fmt.Errorf("%s is a member of shard %d, and is not known to have lost its disk", next.Called(id), p.Shard)
 		}
@@ -60,6 +62,55 @@ func (p *rescue) checkBase(next *charter.Charter, base reference.Point) error {
 		return fmt.Errorf("the `recover` does not begin shard %d where its best disk does, which is that of %s", p.Shard, next.Called(best.Server))
 	}
 	return p.CheckGathered(next)
+}
+
+// checkFirst refuses a `recover` that can never take effect, since its first server cannot begin at its base.
+func (p *rescue) checkFirst(next *charter.Charter, r *charter.Recovery) error {
+	var first Disk
+	if i := slices.IndexFunc(p.status.Shards[p.Shard].Disks, func(d Disk) bool { return d.Server == r.Seats[0] }); i >= 0 {
+		first = p.status.Shards[p.Shard].Disks[i]
+	}
+	switch name := next.Called(r.Seats[0]); {
+	case r.BaseIndex == 0 && first.hasEntries:
+		return fmt.Errorf("%s holds a ledger of shard %d, and so cannot begin it empty: name another server first", name, p.Shard)
+	case p.status.answers(r.Seats[0]) && first.end < r.BaseIndex:
+		return fmt.Errorf("%s does not hold the base of shard %d: name first the server that does", name, p.Shard)
+	}
+	return nil
+}
+
+// isUnderWay reports whether a `recover` in force names the best base, and three servers that answer. To sign it again would gain nothing.
+func (p *rescue) isUnderWay() bool {
+	r := p.status.restoring(p.charter, &p.ShardStatus)
+	if r == nil || slices.ContainsFunc(r.Seats[:], func(id charter.ID) bool { return p.isGone(id) || !p.status.answers(id) }) {
+		return false
+	}
+	return p.best().Base.Point == reference.Point{Index: r.BaseIndex, Hash: r.BaseHash} && p.checkFirst(p.charter, r) == nil
+}
+
+// restoring returns the `recover` with a base that is in force for a shard, by the servers' clocks, or nil.
+func (s *Status) restoring(c *charter.Charter, h *ShardStatus) *charter.Recovery {
+	if r := closing.Recovery(c, &epoch.Epoch{Shard: h.Shard, Number: h.Epoch, Era: h.Era}, s.clock()); r != nil && r.Survivor == 0 {
+		return r
+	}
+	return nil
+}
+
+// explainRestores adds to the reason of each shard that waits for its new era.
+func (s *Status) explainRestores(c *charter.Charter) {
+	for i := range s.Shards {
+		h := &s.Shards[i]
+		r := s.restoring(c, h)
+		if r == nil || h.Serving {
+			continue
+		}
+		named := fmt.Sprintf("%s, %s and %s", c.Called(r.Seats[0]), c.Called(r.Seats[1]), c.Called(r.Seats[2]))
+		wait := fmt.Sprintf("amendment %d begins it again once %s all answer and consent", r.Era, named)
+		if r.Lease > 0 {
+			wait += fmt.Sprintf(", and its old members' leases have run out, within %v", r.Lease.Round(time.Second))
+		}
+		h.Reason = wait + "; if one of those three fails, name it with `ledgerwatch charter disks --gone`. Otherwise " + h.Reason
+	}
 }
 
 // eraLead is how far a `recover` may be dated ahead of the servers' clocks. Its shards' transactions and listings wait for that time.

@@ -127,6 +127,7 @@ func (s *Session) Status(since time.Duration) Status {
 		status.Servers = append(status.Servers, one)
 	}
 	status.countSeats()
+	status.explainRestores(c)
 	return status
 }
 

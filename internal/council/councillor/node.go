@@ -65,6 +65,7 @@ type Node struct {
 	last        Value // that the log has decided in this term, without its bytes
 	lastAt      time.Duration
 	rest        rest
+	grants      grants
 
 	peers    map[charter.ID]*peer
 	fetch    *fetch     // or nil
@@ -119,6 +120,8 @@ func (n *Node) Handle(from transport.Peer, f frame.Frame) {
 		n.onDecisions(from, f)
 	case *frame.SealsAsk:
 		n.onSealsAsk(from, f)
+	case *frame.LeaseAsk:
+		n.onLeaseAsk(from, f)
 	case *frame.Tip:
 		n.onTip(from, f)
 	case *frame.TableAsk:

@@ -40,7 +40,7 @@ func (h harm) needsEachPart(t *testing.T) {
 }
 
 func (h harm) isAvertedWithout(t *testing.T, without string) {
-	play(t, sim.Setting{Rogue: a}, func(s *scene) {
+	play(t, sim.Setting{Rogue: a, Lease: shortLease}, func(s *scene) {
 		s.isBeyondPromise = true
 		if h.script(s, func(part string) bool { return part != without }) {
 			s.Fatal("harm is done")
@@ -168,9 +168,7 @@ func TestWhatAnAbandonedRecoverTakesToLoseAWrite(t *testing.T) {
 func publishAbandonedRecover() harm {
 	const sameEpoch, sameCharter = "the same epoch", "the same charter"
 	return harm{[]string{sameEpoch, sameCharter}, func(s *scene, has func(string) bool) bool {
-		change := s.recovery("")
-		change.Seats, change.Base = []string{union.Called(x), union.Called(y), union.Called(servers[5])}, "empty"
-		abandoned := chartertest.Propose(s.Charter(), change)
+		abandoned := chartertest.Propose(s.Charter(), s.emptying())
 		if !has(sameEpoch) {
 			s.Kill(b)
 			s.Start(b)
@@ -181,7 +179,7 @@ func publishAbandonedRecover() harm {
 		s.put(alice, "k", "new")
 		s.Wait(2 * second)
 		s.publish(abandoned)
-		s.Wait(second)
+		s.Wait(5 * second)
 		if !s.readsOld(bob) {
 			return false
 		}

@@ -3,6 +3,7 @@ package scenariotest
 import (
 	"testing"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
@@ -17,12 +18,18 @@ func (s *scene) backUpAfter(writes int) *disk.Memory {
 	return s.backUp(c)
 }
 
-func TestAnAbandonedRecoverLosesNoWrite(t *testing.T) {
-	knownbug.Open(t, "L197", "harm is done")
-	publishAbandonedRecover().isAvertedWithout(t, "nothing")
+func TestAnAbandonedRecoverLosesNoWriteUnderEarlierRules(t *testing.T) {
+	knownbug.Open(t, "L197", "the write is lost")
+	play(t, sim.Setting{Rules: charter.FirstRules}, func(s *scene) {
+		s.put(alice, "k", "new")
+		s.amend(s.emptying(), evict(a), evict(b), evict(c))
+		if s.Wait(5 * second); s.readsOld(bob) {
+			s.Fatal("the write is lost")
+		}
+	})
 }
 
-func TestAMistakenRecoverGivesNoStaleRead(t *testing.T) {
+func TestAMistakenRecoverGivesNoStaleReadUnderEarlierRules(t *testing.T) {
 	knownbug.Open(t, "W33", "harm is done")
 	recoverByMistake().isAvertedWithout(t, "nothing")
 }
@@ -58,20 +65,6 @@ func TestASecondRestoreKeepsWhatTheFirstKept(t *testing.T) {
 	})
 }
 
-func TestARecoverThatCannotTakeEffectIsHeldBack(t *testing.T) {
-	knownbug.Open(t, "H1201", "it may be signed")
-	play(t, sim.Setting{}, func(s *scene) {
-		old := s.backUp(b)
-		s.wipe(a, b, c)
-		s.StartOn(b, old)
-		changes := s.advice()
-		changes[0].Base = "empty"
-		if s.checkRecovery(changes, servers...) == nil {
-			s.Fatal("it may be signed")
-		}
-	})
-}
-
 func TestACopyThatHasMissedTwoRecoversCatchesUp(t *testing.T) {
 	knownbug.Open(t, "H462", "a copy that is merely stale is frozen")
 	play(t, sim.Setting{Retention: 2 * second}, func(s *scene) {
@@ -84,45 +77,6 @@ func TestACopyThatHasMissedTwoRecoversCatchesUp(t *testing.T) {
 		s.StartOn(a, stale)
 		if s.Wait(60 * second); len(s.status().Shards[0].Frozen) > 0 {
 			s.Fatal("a copy that is merely stale is frozen")
-		}
-	})
-}
-
-func TestARestoreWhoseThirdServerFailsIsAdvisedAgain(t *testing.T) {
-	knownbug.Open(t, "H2247", "no second recover is advised")
-	play(t, sim.Setting{}, func(s *scene) {
-		old := s.backUp(b)
-		s.wipe(a, b, c)
-		s.StartOn(b, old)
-		changes := s.advice()
-		third := union.Named(changes[0].Seats[2]).ID
-		s.Kill(third)
-		s.amend(changes...)
-		if s.adviceWithin(15*second, third) == nil {
-			s.Fatal("no second recover is advised")
-		}
-	})
-}
-
-func TestMembersThatAreBackServeDespiteAnUnusedRecover(t *testing.T) {
-	knownbug.Open(t, "H2252", "the shard does not serve its last write")
-	play(t, sim.Setting{}, func(s *scene) {
-		old := s.backUp(b)
-		s.put(alice, "k", "new")
-		s.Wait(3 * second)
-		own := []*disk.Memory{s.Image(a), s.Image(b), s.Image(c)}
-		s.wipe(a, b, c)
-		s.StartOn(b, old)
-		changes := s.advice()
-		third := union.Named(changes[0].Seats[2]).ID
-		s.Kill(third)
-		s.amend(changes...)
-		s.Kill(a, b, c)
-		for seat, id := range union.Home(0) {
-			s.StartOn(id, own[seat])
-		}
-		if r, err := s.try(bob, get("k"), 20*second); err != nil || string(r.Value) != "new" {
-			s.Fatal("the shard does not serve its last write")
 		}
 	})
 }

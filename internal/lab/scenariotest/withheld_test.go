@@ -73,7 +73,7 @@ func TestAFormerReserveWithTheLastRecordsIsGivenTheLedger(t *testing.T) {
 
 // H1201. A copy with a ledger never begins an empty era, so the stand-in must not be the first of the three.
 func TestAShardBeginsEmptyBesideAStandInsLedger(t *testing.T) {
-	play(t, sim.Setting{}, func(s *scene) {
+	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
 		s.isBeyondPromise = true
 		s.Kill(c)
 		s.put(alice, "k", "new")

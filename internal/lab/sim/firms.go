@@ -39,7 +39,7 @@ func (w *world) amend(changes ...charter.Change) {
 func (w *world) switchRules() (isDone bool) {
 	isDone = w.charter.Rules() == reference.NewestRules || w.now > 2*w.stormFor/3
 	if !isDone && w.now > w.stormFor/3 {
-		w.amend(charter.Change{Kind: charter.SetTerm, Name: "rules", Term: fmt.Sprint(reference.NewestRules)})
+		w.amend(charter.Change{Kind: charter.SetTerm, Name: "rules", Term: fmt.Sprint(reference.NewestRules)}, charter.Change{Kind: charter.SetTerm, Name: "lease", Term: w.lease.String()})
 	}
 	return isDone
 }

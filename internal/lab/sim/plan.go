@@ -17,7 +17,7 @@ type plan struct {
 	latency, syncIn, batchIn time.Duration // at most, while nothing is wrong
 	roundEvery               time.Duration // of the council
 	retention, absence       time.Duration
-	history                  time.Duration // the charter's default, if zero
+	history, lease           time.Duration // the charter's default, if zero
 	cacheBytes, largeValue   int
 	rules                    uint16 // the first, if zero
 }
@@ -40,7 +40,7 @@ func (w *world) drawPlan() {
 		latency: pick(w, ms/4, 2*ms, 20*ms), syncIn: pick(w, ms/4, 4*ms, 30*ms), batchIn: pick(w, 0, 0, ms, 12*ms),
 		roundEvery: pick(w, 20*ms, 50*ms, 200*ms),
 		retention:  pick(w, s, 5*s, time.Hour), absence: pick(w, s, 5*s, 10*time.Minute), cacheBytes: pick(w, 16<<10, 1<<20),
-		history: pick(w, 0, 3*s),
+		history: pick(w, 0, 3*s), lease: charter.ShortestLease,
 	}
 	if w.NewestRules && w.result.Seed/10%2 == 0 {
 		w.rules = reference.NewestRules
@@ -61,6 +61,9 @@ func (w *world) found() {
 		d.Rules = w.rules
 		d.Limits = charter.DraftLimits{
 			Retention: charter.Duration(w.retention), Absence: charter.Duration(w.absence), History: charter.Duration(w.history),
+		}
+		if w.rules >= charter.FourthRules {
+			d.Limits.Lease = charter.Duration(w.lease)
 		}
 	})
 	w.checker = charter.NewChecker(c)

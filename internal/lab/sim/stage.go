@@ -21,10 +21,12 @@ import (
 // The oracle watches as in any run, but a breach does not end the play, since a script may go beyond what the design bears.
 type Stage struct{ w *world }
 
-// A Setting is the union of a [Stage]. It has two clients and seven firms.
+// A Setting is the union of a [Stage]. It has two clients.
 type Setting struct {
 	Retention time.Duration // an hour, if zero
 	Absence   time.Duration // ten minutes, if zero
+	Lease     time.Duration // ten minutes, if zero. Only the newest rules are founded with it
+	Firms     int           // seven, if zero
 	Servers   int           // one for each firm, if zero
 	Shards    int           // one, if zero
 	Rules     uint16        // that it is founded with. If zero, the newest with an even seed and the first with an odd one
@@ -39,13 +41,13 @@ func NewStage(seed uint64, setting Setting, opts Options) *Stage {
 	const ms = time.Millisecond
 	w := newWorld(seed, opts)
 	w.plan = plan{
-		firms: 7, size: cmp.Or(setting.Servers, 7), shards: cmp.Or(setting.Shards, 1), latency: 2 * ms, syncIn: 4 * ms, roundEvery: 50 * ms,
+		firms: cmp.Or(setting.Firms, 7), size: cmp.Or(setting.Servers, setting.Firms, 7), shards: cmp.Or(setting.Shards, 1), latency: 2 * ms, syncIn: 4 * ms, roundEvery: 50 * ms,
 		retention: cmp.Or(setting.Retention, time.Hour), absence: cmp.Or(setting.Absence, 10*time.Minute), cacheBytes: 1 << 20,
 	}
 	if w.rules = setting.Rules; w.rules == 0 && seed%2 == 0 {
 		w.rules = reference.NewestRules
 	}
-	w.storm.rogue = setting.Rogue
+	w.lease, w.storm.rogue = setting.Lease, setting.Rogue
 	w.found()
 	return &Stage{w}
 }

@@ -1,0 +1,225 @@
+package scenariotest
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/closing"
+	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/session"
+)
+
+const shortLease = 20 * second
+
+// takeLeases sets their length, and switches to the rules that have them if need be.
+func (s *scene) takeLeases(length time.Duration) {
+	s.Helper()
+	if !s.Charter().HasLeases() {
+		s.amend(setTerm("rules", "4"))
+	}
+	s.amend(setTerm("lease", length.String()))
+	s.Wait(second)
+}
+
+// emptying returns a `recover` that begins the shard again at three strangers, with nothing.
+func (s *scene) emptying() charter.Change {
+	change := s.recovery("")
+	change.Seats, change.Base = []string{union.Called(x), union.Called(y), union.Called(servers[5])}, "empty"
+	return change
+}
+
+func (s *scene) expectFirstEra(value string) {
+	s.Helper()
+	if s.expect(bob, "k", value); s.Epoch().Era != 0 {
+		s.Fatalf("a new era has begun: %+v", s.Epoch())
+	}
+}
+
+// L197, L643: what `charter disks --gone` advises is published when the members are back.
+func TestAnAbandonedRecoverLosesNoWrite(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(*scene){
+		"all serve":     func(*scene) {},
+		"one is silent": func(s *scene) { s.Kill(a) },
+		"a rogue says that its disk is lost": func(s *scene) {
+			s.Dictate(func(_ charter.ID, said epoch.Statement) epoch.Statement {
+				if r, ok := said.(*closing.Report); ok {
+					return &closing.Report{Epoch: r.Epoch, Flags: closing.Stopped | closing.Lost}
+				}
+				return nil
+			})
+		},
+		"all are cut off for half the lease": func(s *scene) { s.Isolate(a, b, c) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, sim.Setting{Rogue: a}, func(s *scene) {
+				s.takeLeases(shortLease)
+				abandoned := chartertest.Propose(s.Charter(), s.emptying(), evict(a), evict(b), evict(c))
+				s.put(alice, "k", "new")
+				if meanwhile(s); !s.publish(abandoned) {
+					s.Fatal("it is not published")
+				}
+				s.Wait(shortLease / 2)
+				s.Heal()
+				s.Wait(shortLease)
+				s.expectFirstEra("new")
+			})
+		})
+	}
+}
+
+// L197.
+func TestAnAbandonedRecoverThatEvictsNobodyLosesNoWriteUnderAnyRules(t *testing.T) {
+	publishAbandonedRecover().isAvertedWithout(t, "nothing")
+}
+
+// W33.
+func TestAMistakenRecoverGivesNoStaleRead(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.takeLeases(shortLease)
+		s.Isolate(a, b, c, bob)
+		s.amend(s.advice(a, b, c)...)
+		s.expect(bob, "k", "old")
+		if status := s.status(); status.NeededAmendment(s.Charter(), a, b, c) != "" || !strings.Contains(status.Shards[0].Reason, "leases") {
+			s.Fatalf("while the era waits, the advice is %q, and the reason %q", status.NeededAmendment(s.Charter(), a, b, c), status.Shards[0].Reason)
+		}
+		s.awaitEra()
+		s.put(alice, "k", "new")
+		s.expectNoAnswer(bob, "k")
+		if _, err := s.try(bob, put("k", "doomed"), 3*second); err == nil {
+			s.Fatal("the old members acknowledge a write")
+		}
+		if l, err := outcomeOf(s, s.Session(bob).Range, session.Range{Span: everything}); err == nil {
+			s.Fatalf("the old members give the listing %+v", l)
+		}
+		s.Heal()
+		s.expect(bob, "k", "new")
+	})
+}
+
+// W33: the members that are cut off go by the longer lease, and two councillors that are cut off with them renew nothing.
+func TestARecoverOutlastsALeaseThatWasShortenedUnseen(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.takeLeases(shortLease)
+		s.Isolate(slices.Concat(ids{a, b, c, bob}, union.Councillors()[5:])...)
+		s.amend(setTerm("lease", "5s"))
+		s.amend(s.emptying())
+		s.awaitEra()
+		s.put(alice, "k", "new")
+		s.expectNoAnswer(bob, "k")
+	})
+}
+
+// The named servers have just started, and have never heard the members.
+func TestARecoverWaitsForNoLongerLeaseThatHasRunOut(t *testing.T) {
+	play(t, sim.Setting{Rules: charter.FourthRules, Lease: shortLease}, func(s *scene) {
+		s.takeLeases(5 * second)
+		s.Wait(shortLease + 2*second)
+		s.Kill(servers...)
+		s.Start(servers[charter.Seats:]...)
+		s.amend(s.emptying())
+		s.await("a new era has begun", shortLease/2, func() bool { return s.Epoch().Era > 0 })
+	})
+}
+
+// W33: a member that has heard of the `recover` has its lease renewed, and must serve no more. The era may have begun, whatever its clock says.
+func TestAMemberThatHearsOfALapsedRecoverStops(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.takeLeases(shortLease)
+		was := s.Epoch().Number
+		s.amend(s.datedBy(-2*time.Hour, s.emptying()))
+		s.await("the epoch has ended", 2*second, func() bool { return s.Epoch().Number > was })
+		s.expectFirstEra("old")
+	})
+}
+
+func TestARecoverWaitsForNoLeaseOnceTwoMembersHaveLostTheirDisks(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.takeLeases(time.Hour)
+		old := s.backUp(b)
+		s.wipe(a, b)
+		s.Kill(c)
+		s.StartOn(b, old)
+		s.amend(s.advice(c)...)
+		s.await("a new era has begun", 2*second, func() bool { return s.Epoch().Era > 0 })
+		s.expect(bob, "k", "old")
+	})
+}
+
+func TestFiveCouncillorsOfEightRenewALease(t *testing.T) {
+	t.Parallel()
+	s := &scene{T: t, Stage: sim.NewStage(0, sim.Setting{Firms: 8, Rules: charter.FourthRules, Lease: 5 * second}, sim.Options{})}
+	council, client := s.Charter().Councillors(), s.Charter().Clients()[0]
+	s.Wait(second)
+	s.put(client, "k", "old")
+	s.Wait(2 * second)
+	s.Kill(council[:3]...)
+	s.Wait(12 * second)
+	s.put(client, "k", "new")
+	s.Kill(council[3])
+	s.Wait(5 * second)
+	s.expectNoAnswer(client, "k")
+	s.Start(council[3])
+	s.expect(client, "k", "new")
+	s.put(client, "k", "newer")
+	if breach := s.End(); breach != nil {
+		t.Error("the oracle finds a breach of", breach)
+	}
+}
+
+func TestAMemberWithNoLeaseIsReplaced(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.takeLeases(5 * second)
+		s.Cut(ids{a}, union.Councillors())
+		s.Wait(10 * second)
+		s.put(alice, "k", "new")
+		was := s.Epoch().Number
+		if s.Wait(20 * second); s.isSeated(a) || s.Epoch().Number != was {
+			s.Fatalf("epoch %d has given way to %+v", was, s.Epoch())
+		}
+		s.Heal()
+		s.awaitHome()
+	})
+}
+
+// L48: the machine notices that time has passed. Its peers, a rogue and a member that is cut off, show it nothing.
+func TestAMachineThatIsResumedSecondsLaterGivesNoStaleRead(t *testing.T) {
+	play(t, sim.Setting{Rogue: a}, func(s *scene) {
+		if s.resumeBesideARogue(false) {
+			s.Fatal("a read is stale")
+		}
+	})
+}
+
+// L48: it notices nothing, but the third member's lease has run out.
+func TestAMachineThatIsResumedUnawaresAfterALeaseGivesNoStaleRead(t *testing.T) {
+	play(t, sim.Setting{Rogue: a}, func(s *scene) {
+		if s.resumeBesideARogue(true) {
+			s.Fatal("a read is stale")
+		}
+	})
+}
+
+func (s *scene) resumeBesideARogue(isUnaware bool) (isStale bool) {
+	s.isBeyondPromise = true
+	snapshotA, snapshotB := newScene(s.T, s.seed, s.setting), newScene(s.T, s.seed, s.setting)
+	for _, stage := range []*scene{s, snapshotA, snapshotB} {
+		stage.takeLeases(shortLease)
+	}
+	s.Isolate(c, bob)
+	s.put(alice, "k", "new")
+	if s.Wait(2 * second); isUnaware {
+		s.Wait(shortLease)
+	}
+	s.Heal()
+	s.Isolate(a, b, c, bob)
+	s.feignIgnorance(a)
+	s.Resume(a, snapshotA.Stage, true)
+	s.Resume(b, snapshotB.Stage, isUnaware)
+	return s.readsOld(bob)
+}

@@ -1,0 +1,116 @@
+package member
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/closing"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// This file is for a `recover` with a base, which gives writes up. The firms may be wrong that they must.
+//
+// A member that hears of one stops. If two can still close the epoch they do, which voids it. The servers that it names wait for that,
+// and for the leases of members that hear nothing. journal/leases.md has the argument.
+
+// restoration returns the `recover` with a base that is in force, or nil.
+func (s *standing) restoration() *charter.Recovery {
+	if r := s.recovery(); r != nil && r.Survivor == 0 {
+		return r
+	}
+	return nil
+}
+
+// heedRestore stops a member whose epoch the firms have given up. It does not ask whether that has lapsed or been replaced, as the era may have begun unseen.
+func (s *standing) heedRestore() {
+	m := s.m
+	if (m.state == Joining || m.state == Open) && closing.FirstRestore(m.srv.Checker.Charter(), &m.epoch.Epoch) != nil {
+		m.stop()
+		s.sawStop, s.isAlone = true, true
+	}
+}
+
+// namedBase returns the base at which a `recover` has this server begin, and whether it can.
+func (s *standing) namedBase() (base reference.Point, isHeld bool) {
+	r := s.restores
+	if r == nil {
+		return base, false
+	}
+	base = reference.Point{Index: r.BaseIndex, Hash: r.BaseHash}
+	return base, r.Seats[0] == s.m.srv.Self.Server && s.m.copy.MayBeginAt(base)
+}
+
+// hasSignedBase reports whether it has signed that it begins there. It then fetches no more: a later receipt would freeze the only copy of the new era's records.
+// Until then it does, so that a better disk which comes back overtakes the `recover`.
+func (s *standing) hasSignedBase() bool {
+	_, isHeld := s.namedBase()
+	return isHeld && slices.ContainsFunc(s.m.closer.signed, func(signed *epoch.Successor) bool { return signed.Next.Era == s.restores.Era })
+}
+
+// restore carries out a `recover` with a base, if that names this server. The first that it names must hold the base, with its records, and signs first.
+func (s *standing) restore(r *charter.Recovery, now time.Duration) {
+	m := s.m
+	if !slices.Contains(r.Seats[:], m.srv.Self.Server) {
+		return
+	}
+	hasWaited := s.wait(now)
+	base, isHeld := s.namedBase()
+	if isHeld {
+		if seats, consented := s.ask(r.Seats, now); consented && hasWaited {
+			m.filler.fetch.Cancel()
+			m.closer.sign(r.Era, base, seats)
+		}
+		return
+	}
+	next := m.closer.newestBy(r.Seats[0], r.Era)
+	if hasWaited && r.Lease > 0 && next != nil && next.Base == base && next.Seats.Servers() == r.Seats && slices.Contains(next.Seats[1:], m.srv.Self) {
+		m.closer.sign(r.Era, base, next.Seats)
+	}
+}
+
+// wait reports whether the old members can neither serve nor close the epoch, as far as anyone can tell.
+//
+// Attack: a rogue member says that it has lost its disk, so that the era begins before the other two have closed. Defence: only two such words count.
+func (s *standing) wait(now time.Duration) (isOver bool) {
+	m, union := s.m, s.m.srv.Checker.Charter()
+	first := closing.FirstRestore(union, &m.epoch.Epoch)
+	hasLeases := s.restores.Lease > 0 && m.epoch.Number > 0
+	s.noticed.runWhile(true, now)
+	s.unrenewed.runWhile(s.unrenewed.isRunning || m.srv.CouncilHas(first.Era), now)
+
+	lost, stopped, hasRecords := 0, 0, false
+	for _, member := range m.epoch.Seats {
+		flags := s.flagsOf(member.Server)
+		if flags&closing.Lost != 0 {
+			lost++
+		} else if flags&closing.Full != 0 {
+			hasRecords = true
+		}
+		if flags&closing.Stopped != 0 {
+			stopped++
+		}
+	}
+	switch {
+	case lost >= 2 && !hasRecords:
+		return true
+	case now-s.noticed.since < closesOnNotice:
+		return false
+	case !hasLeases || lost >= 2 || stopped >= 2 && !hasRecords:
+		return true
+	}
+	return s.unrenewed.isRunning && now-s.unrenewed.since > union.At(first.Era-1).LeasesLast(m.srv.OldestLease(m.epoch.Seats.Servers()))
+}
+
+// flagsOf returns those that a member has last signed in this epoch.
+func (s *standing) flagsOf(id charter.ID) closing.Flags {
+	i := s.placeOf(id)
+	switch {
+	case i == s.self:
+		return s.flags()
+	case s.places[i].report.Report == nil:
+		return 0
+	}
+	return s.places[i].report.Flags
+}
