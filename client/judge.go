@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -24,19 +25,19 @@ type judge struct {
 	done     func(*TxnResult, error)
 
 	reads      []Action // of the compared keys, and then of the others that a branch with no write gets
-	forbidden  []Action // the first try has it in the branch that it does not take, so that the shards deny that
+	forbidden  []Action // the first step has it in the branch that it does not take, so that the shards deny that
 	lowest     []byte
 	terms      wire.Hash
 	tries      int
 	triedAt    time.Time
 	hasOneMemo bool
+	lateAfter  uint64 // the last revision at which a chain may end, or 0
 }
 
 var errChanging = fmt.Errorf("%w (other writers kept changing a key whose value it compares, until the time was up)", ErrRefused)
 
 func newJudge(c *Client, txn Txn, deadline time.Time, done func(*TxnResult, error)) *judge {
 	j := &judge{client: c, txn: txn, deadline: deadline, done: done, lowest: slices.MinFunc(slices.Collect(txn.Keys), bytes.Compare)}
-	j.forbidden = txn.Forbidden(c.Charter(), c.session.Self())
 	for _, compare := range txn.If {
 		j.mustRead(compare.Key)
 	}
@@ -47,6 +48,8 @@ func newJudge(c *Client, txn Txn, deadline time.Time, done func(*TxnResult, erro
 			}
 		}
 	}
+	all := Txn{Then: slices.Concat(txn.Then, txn.Else, j.reads)}
+	j.forbidden = all.Forbidden(c.Charter(), c.session.Self())
 	if txn.IdempotencyKey != "" {
 		j.terms = wire.Sum(txn.Terms())
 	}
@@ -67,20 +70,42 @@ func (j *judge) mustRead(key []byte) {
 func never(key []byte) Compare  { return Compare{Key: key, Relation: Less} }
 func always(key []byte) Compare { return Compare{Key: key, Relation: NotEqual, Number: -1} }
 
+// label is a comparison that holds, and tells whoever reads the receipt for which of the caller's branches a try stands.
+func label(key []byte, branch Branch) Compare {
+	if branch == Else {
+		return Compare{Key: key, Relation: NotEqual, Number: evidence.StandsForElse}
+	}
+	return Compare{Key: key, Relation: NotEqual, Number: evidence.StandsForThen}
+}
+
 func (j *judge) begin() {
-	if j.txn.IdempotencyKey != "" && j.client.Charter().Rules() >= charter.FourthRules {
-		j.beginWithOneMemo()
-	} else {
+	switch terms := j.client.Charter(); {
+	case j.txn.IdempotencyKey == "":
+		j.read(j.forbidden)
+	case terms.Rules() < charter.FourthRules:
 		j.beginChain()
+	case terms.At(0).Rules() < charter.FourthRules && j.needsClaim(): // a gateway of 13fd760d files none
+		j.joinChain(j.firstMemo(), j.beginWithOneMemo)
+	default:
+		j.beginWithOneMemo()
 	}
 }
 
 // reading returns the comparisons of a try that only reads.
 func (j *judge) reading() []Compare { return []Compare{never(j.reads[0].Key)} }
 
+// read makes the first try, unless the transaction has one memo.
+func (j *judge) read(notTaken []Action) {
+	j.try(j.reading(), notTaken, Then, func(r *TxnResult, err error) { j.take(Then, r, err) })
+}
+
 // try sends a transaction whose first branch stands for one of the caller's, and whose second reads.
 func (j *judge) try(compares []Compare, actions []Action, branch Branch, ended func(*TxnResult, error)) {
 	txn := j.withMemo(Txn{If: compares, Then: actions, Else: j.reads}, branch)
+	labelled := txn
+	if labelled.If = append(slices.Clip(txn.If), label(compares[0].Key, branch)); labelled.Check() == nil {
+		txn = labelled
+	}
 	j.tries, j.triedAt = j.tries+1, time.Now()
 	j.client.transact(txn, j.deadline, ended)
 }
@@ -115,7 +140,15 @@ func (j *judge) choose(r *TxnResult) {
 			unchanged = append(unchanged, Compare{Key: compare.Key, Target: ModRevision, Number: int64(found.Revision)})
 		}
 	}
+	if j.txn.IdempotencyKey != "" && !j.hasOneMemo && j.lateAfter == 0 {
+		j.lateAfter = r.Revision + uint64(chainLife)
+	}
+	if j.isLate(r.AnsweredAt()) { // so the next try only looks for its memo
+		unchanged[0] = never(unchanged[0].Key)
+	}
 	switch actions := j.txn.Actions(branch); {
+	case j.isLate(r.Revision):
+		j.done(nil, errLateInChain)
 	case !session.Writes(actions) && !j.hasOneMemo:
 		r.Branch, r.Effects = branch, make([]Effect, len(actions))
 		for i, a := range actions {
@@ -126,8 +159,8 @@ func (j *judge) choose(r *TxnResult) {
 		j.done(nil, errChanging)
 	default:
 		j.try(unchanged, actions, branch, func(r *TxnResult, err error) {
-			if j.hasOneMemo && errors.Is(err, ErrReused) { // another copy may just have taken the other branch
-				j.recall(err, Then, Else)
+			if j.hasOneMemo && isTurnedDown(err) { // another copy may just have taken the other branch
+				j.recallAny(err, Then, Else)
 			} else {
 				j.take(branch, r, err)
 			}

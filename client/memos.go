@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -15,6 +17,8 @@ import (
 //
 // Under earlier rules every try leaves a memo, and so they form a chain. Each has an idempotency key that follows from the
 // caller's, so all copies of a transaction go through the same tries, and get the same outcomes.
+//
+// Either way the first step's memo lies at the lowest key. So copies that go by different rules meet there, and the later follows the earlier.
 
 // withMemo gives a try its idempotency key, if the caller has one.
 func (j *judge) withMemo(try Txn, branch Branch) Txn {
@@ -22,11 +26,19 @@ func (j *judge) withMemo(try Txn, branch Branch) Txn {
 	switch {
 	case j.hasOneMemo:
 		try.IdempotencyBody = append(j.terms[:], byte(branch))
-		return session.Tentative(j.withLowest(try))
+		return j.tentative(j.withLowest(try))
 	case try.IdempotencyKey != "" && j.tries > 0:
 		try.IdempotencyKey = fmt.Sprint(wire.Sum([]byte(try.IdempotencyKey)), "\n", j.tries)
 	}
 	return try
+}
+
+// tentative leaves a try as it is under earlier rules. It is then sent only where a memo is in its way, and so leaves none either.
+func (j *judge) tentative(try Txn) Txn {
+	if j.client.Charter().Rules() < charter.FourthRules {
+		return try
+	}
+	return session.Tentative(try)
 }
 
 // withLowest has a try name the transaction's lowest key, to no effect. One that only reads names an account by
@@ -49,34 +61,48 @@ var errLapsed = fmt.Errorf("%w (an earlier copy has ended, and its idempotency k
 
 func isTurnedDown(err error) bool { return errors.Is(err, ErrReused) || errors.Is(err, ErrDenied) }
 
+func isRepeat(r *TxnResult, err error) bool {
+	if unread, is := errors.AsType[*UnreadError](err); is {
+		r = unread.Result
+	}
+	return r != nil && r.Repeated
+}
+
 func (j *judge) beginWithOneMemo() {
 	j.hasOneMemo = true
 	j.try(j.reading(), j.forbidden, Then, func(r *TxnResult, err error) {
-		if unread, is := errors.AsType[*UnreadError](err); is {
-			r = unread.Result
-		}
 		switch {
 		case isTurnedDown(err):
-			j.recall(err, Else)
-		case r != nil && r.Repeated:
-			j.recall(errLapsed, Then)
+			j.recallAny(err, Else)
+		case isRepeat(r, err):
+			j.recallAny(errLapsed, Then)
 		default:
 			j.take(Then, r, err)
 		}
 	})
 }
 
-// recall looks for the memo of an earlier copy that took one of some branches, and then for that of a chain. It changes nothing.
-func (j *judge) recall(otherwise error, branches ...Branch) {
+// recallAny looks for the memo of an earlier copy that took one of some branches, and then for that of a chain.
+func (j *judge) recallAny(otherwise error, branches ...Branch) {
+	opening := j.firstMemo()
+	if j.needsClaim() {
+		opening = j.claim()
+	}
+	j.recall(otherwise, branches, func() { j.joinChain(opening, func() { j.done(nil, otherwise) }) })
+}
+
+// recall looks for the one memo of a copy that took one of some branches. It changes nothing, and calls next if each look is turned down.
+func (j *judge) recall(otherwise error, branches []Branch, next func()) {
 	if len(branches) == 0 {
-		j.beginChain()
+		next()
 		return
 	}
+	j.hasOneMemo = true
 	j.try(j.reading(), j.txn.Actions(branches[0]), branches[0], func(r *TxnResult, err error) {
 		switch {
 		case isTurnedDown(err):
-			j.recall(otherwise, branches[1:]...)
-		case err == nil && !r.Repeated:
+			j.recall(otherwise, branches[1:], next)
+		case err == nil && r.Branch == Else:
 			j.done(nil, otherwise)
 		default:
 			j.take(branches[0], r, err)
@@ -84,21 +110,58 @@ func (j *judge) recall(otherwise error, branches ...Branch) {
 	})
 }
 
-// beginChain first files the caller's idempotency key under the lowest key, if no try would. Its use for another write there is then noticed.
-// The tries themselves do not name that key, since the firm may still have gateways whose tries do not.
-func (j *judge) beginChain() {
-	j.hasOneMemo, j.tries = false, 0
-	read := func(_ *TxnResult, err error) {
-		if err != nil {
-			j.done(nil, err)
-			return
-		}
-		j.try(j.reading(), j.forbidden, Then, func(r *TxnResult, err error) { j.take(Then, r, err) })
-	}
-	if j.txn.IdempotencyKey == "" || j.indexOf(j.lowest) >= 0 {
-		read(nil, nil)
-		return
-	}
-	claim := Txn{If: j.reading(), Then: j.forbidden, IdempotencyKey: j.txn.IdempotencyKey, IdempotencyBody: append(j.terms[:], "claim"...)}
-	j.client.transact(j.withLowest(claim), j.deadline, read)
+// needsClaim reports whether no try of a chain would file the caller's idempotency key under the lowest key.
+// They cannot name that, since the firm may still have gateways whose tries do not.
+func (j *judge) needsClaim() bool { return j.indexOf(j.lowest) < 0 }
+
+// claim returns the step that files it there.
+func (j *judge) claim() Txn {
+	return j.withLowest(Txn{If: j.reading(), Then: j.forbidden, IdempotencyKey: j.txn.IdempotencyKey, IdempotencyBody: append(j.terms[:], "claim"...)})
 }
+
+// firstMemo returns a step that meets the memo of a chain's first try, and does nothing else.
+func (j *judge) firstMemo() Txn {
+	first := slices.MinFunc(j.reads, func(a, b Action) int { return bytes.Compare(a.Key, b.Key) })
+	return Txn{If: []Compare{never(first.Key)}, IdempotencyKey: j.txn.IdempotencyKey, IdempotencyBody: j.terms[:]}
+}
+
+// joinChain follows a chain, if a step finds that an earlier copy has begun one.
+func (j *judge) joinChain(step Txn, otherwise func()) {
+	j.client.transact(session.Tentative(step), j.deadline, func(r *TxnResult, err error) {
+		switch {
+		case isRepeat(r, err):
+			j.hasOneMemo, j.tries = false, 0
+			j.read(nil)
+		case err == nil || isTurnedDown(err):
+			otherwise()
+		default:
+			j.done(nil, err)
+		}
+	})
+}
+
+// beginChain may meet the one memo of a copy whose client has heard of rules 4 sooner.
+func (j *judge) beginChain() {
+	opened := func(r *TxnResult, err error) {
+		switch {
+		case errors.Is(err, ErrReused):
+			j.recall(err, []Branch{Then, Else}, func() { j.done(nil, err) })
+		case err == nil && j.needsClaim():
+			j.read(nil) // a forbidden action could give this try another lowest key than it has in other copies
+		default:
+			j.take(Then, r, err)
+		}
+	}
+	if j.needsClaim() {
+		j.client.transact(j.claim(), j.deadline, opened)
+	} else {
+		j.try(j.reading(), j.forbidden, Then, opened)
+	}
+}
+
+// chainLife is how long after its first try a chain may still end. An outcome can be found only while that try's memo lasts.
+var chainLife = time.Hour
+
+var errLateInChain = fmt.Errorf("%w (a copy with this idempotency key was begun over an hour ago and left unfinished, which before rules 4 blocks the key for a day)", ErrRefused)
+
+func (j *judge) isLate(revision uint64) bool { return j.lateAfter != 0 && revision > j.lateAfter }

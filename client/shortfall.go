@@ -4,8 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
+
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/reference"
 )
 
 var errFalselyShort = fmt.Errorf("%w (a credit overtook it, and its shards have recorded it as short, which rules 4 prevent: send it with a new idempotency key)", ErrRefused)
@@ -15,13 +19,13 @@ func (c *Client) checkShortfall(r *TxnResult, txn Txn, deadline time.Time, done 
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
 	add := r.UnguardedAdd()
-	account, err := c.keyBefore(ctx, add.Key, r.Revision)
+	value, err := c.amountBefore(ctx, add.Key, r.Revision)
 	var amount int64
 	if err == nil {
-		amount, err = strconv.ParseInt(string(account.Value), 10, 64)
+		amount, err = strconv.ParseInt(string(value), 10, 64)
 	}
 	switch isKeyed := txn.IdempotencyKey != ""; {
-	case err == nil && amount+add.By < add.Floor, r.Repeated && errors.Is(err, ErrCompacted):
+	case err == nil && amount+add.By < add.Floor:
 		done(r, nil)
 	case err != nil && isKeyed:
 		done(nil, fmt.Errorf("%w (it has changed nothing, but whether it was short cannot be checked: %s)", ErrUnknown, err.Error()))
@@ -31,5 +35,33 @@ func (c *Client) checkShortfall(r *TxnResult, txn Txn, deadline time.Time, done 
 		done(nil, errFalselyShort)
 	default:
 		c.transact(txn, deadline, done)
+	}
+}
+
+// settlesWithin is how long a shard usually takes at most to be settled through a revision that it has reached.
+const settlesWithin = time.Second
+
+// amountBefore returns an account's value just before a revision. A read at a revision waits for all of its shard's transactions,
+// even one that is held up by a stopped shard. The key's history waits only for its own, but takes a lock if it is busy.
+func (c *Client) amountBefore(ctx context.Context, key []byte, revision uint64) ([]byte, error) {
+	brief, cancel := context.WithTimeout(ctx, settlesWithin)
+	defer cancel()
+	if account, err := c.keyBefore(brief, key, revision); err == nil {
+		return account.Value, nil
+	} else if brief.Err() == nil || errors.Is(err, ErrCompacted) {
+		return nil, err
+	}
+	for options := (HistoryOptions{Limit: frame.MaxVersions}); ; {
+		page, err := c.History(ctx, key, options)
+		if err != nil {
+			return nil, err
+		}
+		if i := slices.IndexFunc(page.Versions, func(v *reference.Version) bool { return v.Revision < revision }); i >= 0 {
+			_, value, err := c.Recall(ctx, key, page.Versions[i].Revision)
+			return value, err
+		}
+		if options.From = page.Next(); options.From.Revision == 0 {
+			return nil, ErrNotKept
+		}
 	}
 }

@@ -110,7 +110,7 @@ func (c *Client) StartTxn(txn Txn, timeout time.Duration, done func(*TxnResult, 
 func (c *Client) transact(txn Txn, deadline time.Time, done func(*TxnResult, error)) {
 	ended := func(r *TxnResult, err error) {
 		switch {
-		case err == nil && len(r.Unread()) > 0:
+		case err == nil && len(r.Unread())+len(r.Uncounted()) > 0:
 			go func() { done(c.readBefore(r, &txn, deadline)) }()
 		case err == nil && r.UnguardedAdd() != nil:
 			go c.checkShortfall(r, txn, deadline, done)

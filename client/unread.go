@@ -50,7 +50,11 @@ func (c *Client) readBefore(r *TxnResult, txn *Txn, deadline time.Time) (*TxnRes
 		})
 	}
 	err := reading.Wait()
-	switch r.Complete(found); {
+	r.Complete(found)
+	recounted := c.recount(ctx, r, txn)
+	switch {
+	case recounted != nil:
+		return nil, &UnreadError{r, false, recounted.Error()}
 	case err == nil:
 		return r, nil
 	case txn.LeavesTrace():
@@ -58,6 +62,17 @@ func (c *Client) readBefore(r *TxnResult, txn *Txn, deadline time.Time) (*TxnRes
 	default:
 		return nil, err
 	}
+}
+
+func (c *Client) recount(ctx context.Context, r *TxnResult, txn *Txn) error {
+	for _, i := range r.Uncounted() {
+		written, err := c.keyBefore(ctx, txn.Actions(r.Branch)[i].Key, r.Revision+1)
+		if err != nil {
+			return err
+		}
+		r.Effects[i].Version = written.Version
+	}
+	return nil
 }
 
 // keyBefore returns a key as it was just before a revision. If that is too old to be read, a record that is older still will do,

@@ -454,7 +454,7 @@ def read_result(r):
     elif form == 4:
         words = f", settled through revision {r.num(2**61)}"
     elif form == 5:
-        link = Vote(r.fixed(32), r.num(5), r.num(7), r.num(2**61), r.flag(), [(r.num(6), r.num(512)) for _ in range(2)], r.flag() and r.fixed(32))
+        link = Vote(r.fixed(32), r.num(5), r.num(7), r.num(2**61), r.flag(), [(r.num(7), r.num(512)) for _ in range(2)], r.flag() and r.fixed(32))
     need(status and r.ended() and (form == 0 or any(r.since(start))), "a result is malformed")
     return request, status, link, STATUSES[status] + words, bound
 

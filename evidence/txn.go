@@ -176,11 +176,33 @@ func describeFinding(f *reference.Finding) string {
 	return fmt.Sprintf("%q absent", f.Key)
 }
 
-func describeVerdict(t *reference.Txn, v *reference.Verdict) string {
-	text := fmt.Sprintf("at revision %d, and its comparisons held", v.Revision)
-	if v.Else {
-		text = fmt.Sprintf("at revision %d, and a comparison did not hold", v.Revision)
+// A client that has compared values itself sends the branch that it chose as the first. It says which that was by a last
+// comparison that always holds: that a revision is not one of these.
+const (
+	StandsForThen = -2
+	StandsForElse = -3
+)
+
+func describeBranch(t *reference.Txn, isElse bool) string {
+	label := int64(0)
+	if len(t.If) > 0 && t.If[len(t.If)-1].Relation == reference.NotEqual {
+		label = int64(t.If[len(t.If)-1].Number)
 	}
+	switch {
+	case isElse && (label == StandsForThen || label == StandsForElse):
+		return "it only read, for a client that compares values itself, so it shows no branch"
+	case isElse:
+		return "a comparison did not hold"
+	case label == StandsForThen:
+		return `by its client's word, the values that it had compared chose "then"`
+	case label == StandsForElse:
+		return `by its client's word, the values that it had compared chose "else"`
+	}
+	return "its comparisons held"
+}
+
+func describeVerdict(t *reference.Txn, v *reference.Verdict) string {
+	text := fmt.Sprintf("at revision %d, and %s", v.Revision, describeBranch(t, v.Else))
 	if f := v.Refusal(); f.Fault != reference.NoFault && f.Action < len(t.Actions) {
 		text += fmt.Sprintf(", but it had no effect, as the add to %q was refused (%s)", t.Actions[f.Action].Key, f.Fault)
 	}

@@ -224,11 +224,23 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-w2400-h2401-watches-after-a-pause.md](bug-w2400-h2401-watches-after-a-pause.md): open: each was seen once.
 - [bug-w185-a-version-repeats.md](bug-w185-a-version-repeats.md): after a restore, a comparison of `version` can hold for another value.
 - [bug-w33-a-mistaken-recover.md](bug-w33-a-mistaken-recover.md): after a mistaken `recover`, a client cut off with the old members read stale values.
+- [bug-w2400-h2401-watches-after-a-pause.md](bug-w2400-h2401-watches-after-a-pause.md): Python got another watch's events, and new watches were cancelled or silently dead.
+- [bug-w185-a-version-repeats.md](bug-w185-a-version-repeats.md): after a restore, a comparison of `version` could hold for another value.
+- [bug-w33-a-mistaken-recover.md](bug-w33-a-mistaken-recover.md): after a mistaken `recover`, a client cut off with the old members reads stale values.
 - [bug-k5-a-mark-that-is-outgrown.md](bug-k5-a-mark-that-is-outgrown.md): a client asks for the base of the epoch that it missed.
+- [bug-w2440-turned-down-for-the-other-branch.md](bug-w2440-turned-down-for-the-other-branch.md): a blind sum and large gets turned a transaction down in the branch that it did not take.
+- [bug-w2441-false-short-after-the-switch.md](bug-w2441-false-short-after-the-switch.md): a vote now says whether its shortfall was guarded.
+- [bug-h2446-a-shortfall-behind-a-stuck-transaction.md](bug-h2446-a-shortfall-behind-a-stuck-transaction.md): the check of a shortfall waited for the whole shard.
+- [bug-h2442-a-slow-clock-stops-keyed-writes.md](bug-h2442-a-slow-clock-stops-keyed-writes.md): the guard of L2008 refused at a lag of two seconds.
+- [bug-h2444-memos-that-never-expire.md](bug-h2444-memos-that-never-expire.md): a leap of the clock now ages memos by a minute.
+- [bug-l2445-a-recover-that-is-dated-early.md](bug-l2445-a-recover-that-is-dated-early.md): whether a vote may be lost went by the drafter's clock.
+- [bug-l2500-repeats-across-the-switch.md](bug-l2500-repeats-across-the-switch.md): a repeat missed the memo of a copy that went by other rules, rights or programs.
+- [the-middle-clock.md](the-middle-clock.md): why one slow clock no longer backdates writes (K4, W2202).
+- [bug-w2520-fragments-interleave.md](bug-w2520-fragments-interleave.md): another watch's response came between fragments, and was dropped.
 - [bug-w2209-one-memo.md](bug-w2209-one-memo.md): under rules 4, a transaction that compares values has one memo.
 - [bug-w2248-fetch-stops-short.md](bug-w2248-fetch-stops-short.md): a server with more amendments counted as agreeing.
-- [bug-w2206-refusals-use-up-the-key.md](bug-w2206-refusals-use-up-the-key.md): partly open: a step before the refusal leaves a memo.
-- [bug-w2202-adds-out-of-real-order.md](bug-w2202-adds-out-of-real-order.md): open; beside a slow clock, adds are not strictly serializable.
+- [bug-w2206-refusals-use-up-the-key.md](bug-w2206-refusals-use-up-the-key.md): a step before the refusal left a memo.
+- [bug-w2202-adds-out-of-real-order.md](bug-w2202-adds-out-of-real-order.md): partly open: beside slow clocks, adds are not strictly serializable.
 - [bug-w2220-denied-for-the-other-branch.md](bug-w2220-denied-for-the-other-branch.md): a repeat was denied for a put in the branch that it did not take.
 - [bug-w2205-two-conditions-one-repeat.md](bug-w2205-two-conditions-one-repeat.md): the hash of a request lacked the kind of its condition.
 - [bug-w2011-rights-before-the-memo.md](bug-w2011-rights-before-the-memo.md): shards judged rights before they looked for a memo.
@@ -322,7 +334,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h2102-node-gets-slow-payments.md](bug-h2102-node-gets-slow-payments.md): open; gets from Node slow the payments on busy accounts.
 - [bug-h2104-untaken-branch-fails-a-txn.md](bug-h2104-untaken-branch-fails-a-txn.md): a Txn fails for the branch that it does not take.
 - [bug-h2105-leaked-connections-close-anothers.md](bug-h2105-leaked-connections-close-anothers.md): open; without TLS, leaked connections close one that is in use.
-- [bug-k4-stm-beside-a-slow-clock.md](bug-k4-stm-beside-a-slow-clock.md): open; with one slow clock, STM misses acknowledged writes.
+- [bug-k4-stm-beside-a-slow-clock.md](bug-k4-stm-beside-a-slow-clock.md): with one slow clock, STM and watches missed acknowledged writes.
 - [bug-k26-deleted-keys-stop-listings.md](bug-k26-deleted-keys-stop-listings.md): open; deleted keys make a prefix unlistable.
 - [bug-w2222-python-watch-gets-anothers-events.md](bug-w2222-python-watch-gets-anothers-events.md): a Python watch was given another's events.
 - [bug-c2223-one-txn-takes-five-gigabytes.md](bug-c2223-one-txn-takes-five-gigabytes.md): one small transaction took a gateway to 5 GB.

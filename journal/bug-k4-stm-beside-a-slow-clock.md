@@ -1,13 +1,18 @@
-# K4: with one slow clock, STM misses acknowledged writes
+# K4: with one slow clock, STM missed acknowledged writes
 
-> **Current.** Open.
+> **Current.** Fixed, but for Node's `stm` and watches beside two slow clocks.
 
 **Found by** an independent, model-run test of the documented limits.
 
-**How it showed.** With one clock 300 ms slow, 40 of 40 writes were missed.
+**How it showed.** With one clock 300 ms slow, 40 of 40 writes were missed. A watch from a write's revision could miss its reply too.
 
-**Cause.** STM reads all keys at the revision of its first read, and a shard's revisions follow its slowest member's clock.
+**Cause.** STM reads all keys at the revision of its first read, and a shard's revisions followed its slowest member's clock.
 
-**To try.** Serve a Txn of only gets at a fresh revision of all shards. That costs a round to each, and any stopped shard would stop all STM.
+**Fix.** A shard goes by [the middle clock](the-middle-clock.md). Besides, an etcd Txn of only gets first asks every shard for its clock, and takes a revision above them all (`internal/session/present.go`). That rests on no clock.
 
-**Test.** `TestSTMMissesNoWriteBesideASlowClock`.
+**Cost.** Each such Txn waits for a round to all shards, which the callers of one gateway share. It waits through any shard's failover, and **is refused while any shard is stopped, so that all STM stops then.**
+With 2,000 shards a gateway that serves STM without pause keeps every shard making entries. That was not measured.
+
+**Left.** Node's `stm` begins with a plain get, and all of those cannot be made to need every shard. It and watches have only the middle clock.
+
+**Tests.** `TestOneSlowClockPutsNoWriteBeforeAnEarlierOne`, `TestSTMMissesNoWriteBesideSlowClocks`, `TestTheFirstReadOfAnSTMAsksEveryShardForItsClock`.

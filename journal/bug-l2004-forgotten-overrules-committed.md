@@ -8,14 +8,14 @@
 
 **Cause.** A shard that heard "forgotten" aborted at once, since nobody forgets a commit before all know of it. A `recover` breaks that argument.
 
-**Fix.** Under rules 4 that word puts a shard *in doubt*, if a `recover` may be its cause (`reference/doubt.go`). It then commits only after another, and aborts once all have forgotten or are in doubt.
+**Fix.** Under rules 4 that word puts a shard *in doubt*, if a `recover` may be its cause (`reference/doubt.go`). It then commits only after another, and is *resigned* once all have forgotten or are in doubt. It aborts once all have forgotten or are resigned.
+With only the first stage, a shard that had heard of one recovery still took the lost commit of a second, after another had aborted.
 It would not do to abort once all have answered. One that answers "prepared" may have counted the lost vote, and commit a moment later.
 
 Under earlier rules servers hold the word back (`internal/member/inquest.go`) until every other participant has been brought the remaining votes, and is still undecided.
 
 **Cost.** Such a transaction keeps its locks until all its participants answer.
 
-**Limits.** Under earlier rules, a coordinator that has outlived the recovery can still deliver the lost vote at that moment, and a rogue or a server of 13fd760d can deliver the word early.
-Under rules 4, a shard that has not been told that a second shard has forgotten too still takes that one's lost commit.
+**Limits.** Under earlier rules, a coordinator that has outlived the recovery can still deliver the lost vote at that moment, and a rogue or a server of 13fd760d can deliver the word early. Those rules abort on that word, whoever brings it, so nothing more can be done.
 
-**Tests.** `TestARecoveredShardDoesNotAbortWhatAnotherHasCommitted`, `TestAShardInDoubtDoesNotCommitByWhatWasLost` and `TestARecoveryTearsNoPaymentBetweenOtherShards`.
+**Tests.** `TestARecoveredShardDoesNotAbortWhatAnotherHasCommitted`, `TestAShardInDoubtDoesNotCommitByWhatWasLost`, `TestTwoRecoveriesTearNoPayment` and `TestARecoveryTearsNoPaymentBetweenOtherShards`.

@@ -8,11 +8,11 @@
 
 **Cause.** A shard's clock is the earliest of three. Memos were stamped by it, and lapsed when it leapt.
 
-**Fix.** Under rules 4 a step of over a minute ages no memo, and memos last ten minutes longer, for lesser steps. That holds even if all three clocks were slow.
-Under earlier rules members refuse calls with an idempotency key while one's clock is over two seconds behind both others'.
+**Fix.** Under rules 4 no step ages a memo by over a minute, and memos last ten minutes longer. That holds even if all three clocks were slow.
+Under earlier rules members refuse calls with an idempotency key while one's clock is over a minute behind two others. The client's counts as one, which tells two slow members from a fast one.
 
 **Cost.** Memos outlast an outage by its length. Under earlier rules such calls wait until the slow member is replaced or set right.
 
-**Limit.** Under earlier rules two slow clocks of three still do it, since they look like one that is fast.
+**Limit.** Under earlier rules it remains if all three members are slow, or two and the client. That looks like one clock that is fast, which must stop nothing.
 
-**Tests.** `TestAMemoOutlastsALeapOfTheClock` and `TestARepeatAppliesOnceThoughAMembersClockWasADayBehind`.
+**Tests.** `TestAMemoOutlastsALeapOfTheClock`, `TestARepeatAppliesOnceThoughTwoClocksWereADayBehind` and `TestARepeatAppliesOnceThoughAMembersClockWasADayBehind`.

@@ -15,6 +15,6 @@ If the funds were there it tries again, or refuses if there is an idempotency ke
 
 **Cost.** Credits wait for undecided shortfalls. Under earlier rules about half of the shortfalls take a further read.
 
-**Limit.** Under earlier rules a repeat gets the memo's "short" unchecked once that balance has expired.
+Once that balance has expired, a repeat is "unknown", and is told that it has changed nothing.
 
 **Tests.** `TestNoCreditMakesAnUndecidedShortfallFalse`, `TestNoCreditOvertakesAnUndecidedShortfall`, `TestShortPaymentsDoNotStarveTheCreditThatTheyLack` and `TestAShortfallThatNothingHasGuardedIsMarkedForACheck`. The client's read itself was checked only by hand. The third test also passes without the guard against starving, so the need for that is only argued.

@@ -1,6 +1,6 @@
 # W2202: beside a slow clock, adds are not strictly serializable
 
-> **Current.** Open.
+> **Current.** Fixed for one slow clock in each shard.
 
 **Found by** an independent, model-run test of the core.
 
@@ -8,10 +8,8 @@
 
 **Cause.** The transfer's revision is its highest proposal. While it is only prepared at C, that shard's clock is still below it, and adds share the lock. So the later deposit gets a lower revision.
 
-**Mends considered.** None has been tried.
+**Fix.** A shard goes by [the middle clock](the-middle-clock.md), so the later deposit's revision is the higher.
 
-- An add waits for those that are undecided when it comes. That is not enough, as the transfer may not have reached C yet. The first deposit's answer must wait too, and payments between two busy accounts would then wait for each other in a ring.
-- A gateway carries its highest revision to the next shard. That orders only its own callers.
-- A leader holds a write until its shard's clock has reached what two members showed when it came. That covers one slow clock in each shard, and K4 with it, but rests on clocks. It is the one to try first.
+**Left.** Two slow clocks of one shard still do it. To need no clock, an add would have to wait for those that are undecided when it comes, and the first deposit's answer for the transfer. Payments between two busy accounts would then wait for each other in a ring.
 
-**Test.** `TestAddsKeepTheirRealOrderBesideASlowClock`.
+**Tests.** `TestOneSlowClockPutsNoWriteBeforeAnEarlierOne`. `TestAddsKeepTheirRealOrderBesideASlowClock` is marked for what is left.

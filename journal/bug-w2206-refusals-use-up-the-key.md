@@ -8,7 +8,10 @@
 
 **Cause.** The gateway refuses only after a step that has left a memo: a blank put after its create-if-absent, and a transaction that compares a value after its first try.
 
-**Partly fixed.** A transaction that lacks a right is now denied at its first try: see [H2207](bug-h2207-rights-of-one-branch.md). Under rules 4 [no refused try leaves a memo](bug-w2209-one-memo.md). The blank put is open.
-A name of its own for the blank put would let a different write pass under the same key. It needs a plain write that can fail and leave no memo.
+**Fix.** A transaction that lacks a right is denied at its first try: see [H2207](bug-h2207-rights-of-one-branch.md). Under rules 4 [no refused try leaves a memo](bug-w2209-one-memo.md), and a blank put with an idempotency key is a tentative transaction.
 
-**Test.** `TestARefusedBlankPutLeavesItsIdempotencyKeyUnused` is marked.
+**Cost.** That put then has a transaction's receipt.
+
+**Left.** Earlier rules have no write that can fail and leave no memo. A name of its own for the blank put would let a different write pass under the same key. The 422 is a refusal, and says to draw another.
+
+**Test.** `TestARefusedBlankPutLeavesItsIdempotencyKeyUnused`.

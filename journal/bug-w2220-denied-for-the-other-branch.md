@@ -12,6 +12,4 @@
 
 **Cost.** Votes have a sixth fault, which both verifiers know. Under earlier rules a true denial of that shape is "unknown" too.
 
-**Left.** Gets of over 4 MiB on one shard still abort a transaction, even in a branch that is not taken.
-
 **Tests.** `TestAPutIsDeniedOnlyInTheBranchThatIsTaken` and `TestTheRepeatOfAPaymentWithTwoRecordsIsNotCalledRefused`.

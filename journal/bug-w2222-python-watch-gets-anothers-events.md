@@ -8,10 +8,10 @@
 
 **Cause.** The library gives each `created` to whichever watch waits at that moment, and the gateway sends that only once it has a fresh revision.
 
-**Fix.** If Python's stream has brought another request over 200 ms after a watch was asked for, the late answer is not sent, and the stream ends. Answering at once would let a watch miss writes that follow its creation.
+**Fix.** If Python's stream has brought another creation before a watch is answered, the late answer is not sent, and the stream ends. Answering at once would let a watch miss writes that follow its creation.
 
 **Cost.** The stream's other watches get an error too.
 
-**Limit.** An answer that is on its way as the time-out ends is still mistaken, as from etcd, and so is any after a time-out of under 200 ms.
+**Limit.** An answer that is on its way as the time-out ends is still mistaken, as from etcd.
 
 **Test.** `TestPythonIsNotToldLateThatAWatchIsCreated`.

@@ -1,11 +1,17 @@
-# W2400, H2401: two suspected faults of watches
+# W2400, H2401, W2521: watches that were begun in a pause or an outage
 
-> **Current.**
+> **Current.** Fixed, but for a part of H2401.
 
-**Found by** an independent, model-run test of the fixes to gateways. Each was seen once, with no control.
+**Found by** an independent, model-run test of the fixes to gateways, and confirmed by one of clients.
 
-**W2400.** After the gateway itself was paused for 5 s, a Python watch got another's event and missed its own, as in W2222. Probably both requests are read together on waking, and `mayBeGivenUp` takes them as pipelined.
+| How it showed | Cause | Fix |
+|---|---|---|
+| W2400: after the gateway was paused, a Python watch got another's events | Both requests were read together, and [the guard](bug-w2222-python-watch-gets-anothers-events.md) went by the time between them | It goes by whether another creation waits. The library never asks for two at once |
+| H2401: a watch that was begun in an outage was cancelled for good | It was refused so that it could not hold up the others of its stream | That is done only while some shard serves, and never to Node, which resumes its others first. "No leader" takes most servers to be out of reach too |
+| W2521: Node's `create()` resolved for a watch that was denied, which then heard nothing | It was created and then cancelled, and the library swallows that error | It is refused, and the stream ends, so that the library's queue begins again |
 
-**H2401.** A watch that was begun while two servers of four were paused for 12 s was cancelled, where the manual says that it waits. The fixes of H2096 or H2099 probably caused that.
+**Cost.** A Python program that sends several creations at once by its own code must choose their IDs. Node's other watches connect again when one is denied.
 
-**Open,** with no test and no fix tried.
+**Left.** While other shards serve, Go's client hears a cancellation. It would otherwise try that creation again before it resumes any other watch, which would leave those silent.
+
+**Tests.** `TestPythonIsNotToldLateThatAWatchIsCreated`, `TestAWatchThatIsBegunWhileNoShardServesIsNotCancelled`, `TestAWatchThatCannotBeginEndsNoOther`, `TestEachLibraryHearsThatAWatchIsDenied`.

@@ -1285,3 +1285,8 @@ These are model-labelled, by a reader that wrote none of the changes.
 - `TestDamageInTheLogIsNotATornTail`: a last file that is cut short must now be refused as damaged, where it had to pass as torn (L2210). It also cuts every batch, and removes the newest file.
 - `TestAShardBeginsEmptyBesideAStandInsLedger`, `TestWhatAMistakenRecoverTakesToGiveAStaleRead`, `TestAShardWhoseServersAreAllGoneBeginsEmptyOnOthers`, `TestAServersNewKeyTakesOverItsBackupOrDisk` and `TestTheTransactionsThatARecoverTearsAreListed`: their unions are founded with a short lease, since their old members never answer, and the `recover` now waits it out (W33). No limit has changed.
 - `TestWhatAnAbandonedRecoverTakesToLoseAWrite`: it reads after 5 s in place of 1 s, so that a `recover` which waits 3 s would have had its effect.
+- `TestAShardInDoubtDoesNotCommitByWhatWasLost`: the shards now pass through a second stage before one aborts (L2004). It offers the lost commit in both.
+- `TestAWatchThatCannotBeginEndsNoOther`: its shard now serves, since with none a watch must wait (H2401).
+- `TestEachLibraryHearsThatAWatchIsDenied`: Node's new watch must be refused and its stream ended, where it was created and cancelled (W2521).
+- `TestAWatchFromAPutsRevisionHasEveryLaterWrite`: all three clocks of the shard are slow, since one no longer sets it back. So they are in `TestSTMMissesNoWriteBesideSlowClocks`, which was marked.
+- `TestPythonIsNotToldLateThatAWatchIsCreated`: it no longer waits between the two requests (W2400).

@@ -23,15 +23,9 @@ func (m *Machine) blindSum(t *turn, k *stake, a *Action) (key wire.Hash, sum int
 	return key, wire.NewReader(m.state.get(key)).Int() + by, true
 }
 
-func (m *Machine) exceedsBlindSum(t *turn) bool {
-	for i := range t.stakes {
-		for _, a := range t.actions(&t.stakes[i]) {
-			if _, sum, _ := m.blindSum(t, &t.stakes[i], a); a.By > 0 && sum > maxBlindSum || a.By < 0 && sum < -maxBlindSum {
-				return true
-			}
-		}
-	}
-	return false
+func (m *Machine) exceedsBlindSum(t *turn, k *stake, a *Action) bool {
+	_, sum, _ := m.blindSum(t, k, a)
+	return a.By > 0 && sum > maxBlindSum || a.By < 0 && sum < -maxBlindSum
 }
 
 func (m *Machine) countBlindAdd(t *turn, k *stake, a *Action) {

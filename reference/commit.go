@@ -90,8 +90,8 @@ func (m *Machine) vote(t *turn, carrier charter.ID) (Status, *Vote) {
 	}
 	if t.State == Prepared {
 		m.count(t)
-		if t.Prepare && carrier == t.Txn.Client && t.State != Aborted && t.Txn.IsAllowed(m.terms, t.Txn.Client) && !m.overwrites(t) {
-			v.Findings = t.findings()
+		if t.Prepare && carrier == t.Txn.Client && t.State != Aborted && t.Txn.IsAllowed(m.terms, t.Txn.Client) && !m.deniesAlone(t) {
+			v.Findings, _ = t.findings()
 			v.Found = v.Findings.Hash()
 		}
 		if t.IsDecided() {
@@ -111,8 +111,10 @@ func (m *Machine) vote(t *turn, carrier charter.ID) (Status, *Vote) {
 // falls, so one that is late is late for ever, and needs no record. Once a record could have been forgotten, or lost to a `recover`, none means nothing.
 func (m *Machine) withoutRecord(t *turn) (v Verdict, mayVote bool) {
 	switch left := t.Txn.Deadline.Sub(m.header.clock); {
-	case left < -Memory, t.Txn.Precedes(m.terms.Recovery(m.shard, m.header.era)):
+	case left < -Memory, m.precedesEra(t.Txn):
 		return Verdict{State: Forgotten}, false
+	case m.header.eraOpened == noTime: // it may yet turn out to precede the era
+		return Verdict{}, false
 	case m.proposal() > uint64(t.Txn.Deadline):
 		return Verdict{State: Aborted, Cause: CauseLate}, false
 	default:

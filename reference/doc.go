@@ -44,7 +44,7 @@
 //
 // All state is in one trie. The first nibble of an item's key is its kind:
 //
-//	0 the header    point clock charter hash[32] era link (first, next and oldest of the queue) [oldest proposal, and the same of kind 10 [leapt]]
+//	0 the header    point clock charter hash[32] era link (first, next and oldest of the queue) [oldest proposal, and the same of kind 10 [leapt [opened [restored]]]]
 //	  the horizon   values versions since late earlier turned: from the fourth rules on, under the key that begins with the byte 1 (expiry.go)
 //	1 a record      record [mode holders settled: if it is locked]
 //	2 a session     done next swept

@@ -7,39 +7,55 @@ import (
 )
 
 // A shard that a `recover` has set back may have lost its vote, by which another has committed. So from the fourth rules on,
-// its word that it has forgotten aborts nothing. A shard that hears it is in doubt: it commits no longer by votes, but only after
-// one that has committed. It aborts once every participant has forgotten or is in doubt, since none of those can be the first to commit.
+// its word that it has forgotten aborts nothing. A shard that hears it passes through two stages, which its vote shows as a cause.
+//
+// While it is doubting, it commits no longer by votes, but only after one that has committed. Once every participant has forgotten or is
+// in doubt it is resigned, and believes no commit that a `recover` may have undone either. It aborts once all have forgotten or are resigned.
+const doubting, resigned = CauseLate, CauseConflict
 
-// Precedes reports whether a recovery, which may be nil, can have lost a vote on the transaction.
-func (t *Txn) Precedes(r *charter.Recovery) bool { return r != nil && t.Deadline <= TimeOf(r.Time) }
+// MayBeLost reports whether a shard says, in some era, that it has forgotten, and a `recover` may be why. No clock can rule that out.
+func (v *Verdict) MayBeLost(era int) bool { return v.State == Forgotten && era != 0 }
 
-// isInDoubt reports whether a shard that has prepared has heard that another may have lost its vote.
-func (v *Verdict) isInDoubt() bool { return v.State == Prepared && v.Cause == CauseLate }
+func (v *Verdict) isInDoubt() bool { return v.State == Prepared && v.Cause != CauseNone }
 
-// countVote is [Tally.Count] for a shard that has prepared. While it is in doubt, it notes those who are too or have forgotten.
+// precedesEra reports whether the shard may have voted on a transaction in a part of its ledger that is lost.
+func (m *Machine) precedesEra(t *Txn) bool {
+	r := m.terms.Recovery(m.shard, m.header.era)
+	return r != nil && t.Deadline <= max(TimeOf(r.Time), m.header.eraOpened)
+}
+
+// countVote is [Tally.Count] for a shard that has prepared. While it is in doubt, it notes those who have forgotten or reached its stage.
 func (m *Machine) countVote(t *turn, from charter.Shard, p *Result) {
 	i, takesPart := slices.BinarySearch(t.shards, from)
 	v := p.Vote
 	if v == nil || v.Txn != t.Txn.ID() || !takesPart || t.IsDecided() {
 		return
 	}
-	isLost := v.State == Forgotten && (p.Era > m.header.charter || t.Txn.Precedes(m.terms.Recovery(from, p.Era)))
-	newest := m.terms.NewestRecovery(from)
+	isLost, newest := v.MayBeLost(p.Era), m.terms.NewestRecovery(from)
 	switch {
 	case m.terms.Rules() < charter.FourthRules, t.State != Prepared, !isLost && !t.isInDoubt():
 		t.Count(t.Txn, t.shards, from, v)
+	case isLost && p.Era > m.header.charter: // it could not yet tell what that shard has said in earlier eras
 	case isLost, v.isInDoubt():
 		if !t.isInDoubt() {
-			t.Tally = Tally{Verdict: t.Verdict}
-			t.Cause = CauseLate
-			t.mark(slices.Index(t.shards, m.shard), len(t.shards))
+			m.enterDoubt(t, doubting)
 		}
-		if t.mark(i, len(t.shards)) {
+		switch isAsFar := isLost || t.Cause == doubting || v.Cause == resigned; {
+		case !isAsFar || !t.mark(i, len(t.shards)):
+		case t.Cause == doubting:
+			m.enterDoubt(t, resigned)
+		default:
 			t.State = Forgotten
 		}
 	case v.State == Prepared:
-	case v.State == Committed && t.isMarked(i) && newest != nil && newest.Era > p.Era: // it has since lost that, and others may have aborted by now
+	case v.State == Committed && (t.Cause == resigned || t.isMarked(i)) && newest != nil && newest.Era > p.Era: // it has since lost that, and others may have aborted by now
 	default:
 		t.Count(t.Txn, t.shards, from, v)
 	}
+}
+
+func (m *Machine) enterDoubt(t *turn, stage Cause) {
+	t.Tally = Tally{Verdict: t.Verdict}
+	t.Cause = stage
+	t.mark(slices.Index(t.shards, m.shard), len(t.shards))
 }

@@ -16,7 +16,7 @@ type Finding struct {
 }
 
 // Findings are those of one shard, in order of key, for the branches that may still be taken. Only the transaction's client is given
-// them, in answer to a step that prepares, and only until the shard has decided. After that, read at the revision before the transaction's.
+// them, in answer to a step that prepares, and only until the shard has decided. After that, and for any that had no room, read at the revision before the transaction's.
 type Findings []Finding
 
 // Append appends the encoding of the findings, without their values.

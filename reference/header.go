@@ -24,6 +24,8 @@ type header struct {
 	leapt Time // by how much the clock has leapt while there were memos. It is left out while it and eraOpened are 0
 	// eraOpened is the members' time when the era began, or noTime until an entry has one. It is 0, and left out, for an era that began under earlier rules.
 	eraOpened Time
+	// restored is the last base that a `recover` has named under the fourth rules or later. It is left out while it is 0.
+	restored uint64
 }
 
 // noTime is the time of an entry whose leader does not know all three members' clocks.
@@ -44,7 +46,10 @@ func (h *header) append(b []byte) []byte {
 	if b = wire.AppendUint(b, h.leapt); h.eraOpened == 0 {
 		return b
 	}
-	return wire.AppendUint(b, h.eraOpened)
+	if b = wire.AppendUint(b, h.eraOpened); h.restored == 0 {
+		return b
+	}
+	return wire.AppendUint(b, h.restored)
 }
 
 func (h *header) read(r *wire.Reader) {
@@ -60,6 +65,9 @@ func (h *header) read(r *wire.Reader) {
 	}
 	if len(r.Rest()) > 0 {
 		h.eraOpened = Time(r.UintBelow(EndOfTime))
+	}
+	if len(r.Rest()) > 0 {
+		h.restored = r.UintBelow(maxNumber)
 	}
 }
 

@@ -169,13 +169,13 @@ func (m *Machine) expireMemos(o *Outcome, requests int) {
 }
 
 // A clock that was slow leaps when it is set right, and the ledger cannot tell that from an outage. So from the fourth rules on,
-// a step of over longestStep ages no memo. Memos last memoSlack longer, for the lesser steps.
+// no step ages a memo by more than longestStep. Memos last memoSlack longer, for several such steps.
 const longestStep, memoSlack = time.Minute, 10 * time.Minute
 
 func (m *Machine) noteLeap(from Time) {
 	h := &m.header
 	if m.terms.Rules() >= charter.FourthRules && h.memos.first != h.memos.next && h.clock.Sub(from) > longestStep {
-		h.leapt += h.clock - from
+		h.leapt += h.clock - from - Time(longestStep)
 	}
 }
 

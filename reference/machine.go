@@ -170,7 +170,9 @@ func (m *Machine) beginEra(era int) {
 	if recovery := m.terms.Recovery(m.shard, era); recovery != nil {
 		h.era, h.clock = era, max(h.clock, TimeOf(recovery.Time))
 		if m.terms.Rules() >= rulesEraTime {
-			h.eraOpened = noTime
+			if h.eraOpened = noTime; recovery.Survivor == 0 {
+				h.restored = h.point.Index
+			}
 		}
 	}
 }

@@ -50,18 +50,14 @@ func (m *Machine) objection(t *turn, isFree bool) Verdict {
 	switch memo, keeps := m.memoKey(t); {
 	case keeps && m.recallsBeforeRights(t.Txn.Client) && m.hasMemoOf(memo, &t.Txn.Idempotency):
 		return earlier
-	case !t.Txn.IsAllowed(m.terms, t.Txn.Client), m.exceedsBlindSum(t), m.overwrites(t) && (earlier.Cause == CauseNone || m.terms.Rules() < rulesTrueSteps):
+	case !t.Txn.IsAllowed(m.terms, t.Txn.Client), m.deniesAlone(t) && (earlier.Cause == CauseNone || m.terms.Rules() < rulesTrueSteps):
 		return Verdict{Cause: CauseDenied}
 	case earlier.Cause != CauseNone:
 		return earlier
 	case !isFree:
 		return Verdict{Cause: CauseConflict}
 	}
-	size := 0
-	for _, f := range t.findings() {
-		size += int(f.Record.Size)
-	}
-	if size > MaxValues {
+	if _, areAll := t.findings(); !areAll && !m.awaitsBranch(t) {
 		return Verdict{Cause: CauseTooLarge}
 	}
 	return Verdict{}
@@ -107,8 +103,9 @@ func (m *Machine) reserve(t *turn, proposal uint64) (holds []reservation, isSure
 	for i := range t.stakes {
 		k, h := &t.stakes[i], hold{proposal: proposal, at: proposal, floor: NoFloor, ceiling: noCeiling}
 		for number, a := range t.actions(k) {
-			if m.isOverwrite(t, k, a) {
-				t.Refusals[branch(a.Else)].merge(Refusal{Overwrite, number})
+			if m.isForbidden(t, k, a) {
+				t.Refusals[branch(a.Else)].merge(Refusal{Fault: Forbidden, Action: number})
+				continue
 			}
 			if a.Op != Add {
 				continue
@@ -117,8 +114,8 @@ func (m *Machine) reserve(t *turn, proposal uint64) (holds []reservation, isSure
 			case !isSure:
 				return nil, false
 			case fault != NoFault:
-				t.Refusals[branch(a.Else)].merge(Refusal{fault, number})
-				if fault == Short && m.terms.Rules() >= charter.FourthRules {
+				isGuarded := fault == Short && m.terms.Rules() >= charter.FourthRules
+				if t.Refusals[branch(a.Else)].merge(Refusal{fault, number, isGuarded}); isGuarded {
 					h.ceiling = min(h.ceiling, a.ceiling())
 				}
 			default:
@@ -132,7 +129,9 @@ func (m *Machine) reserve(t *turn, proposal uint64) (holds []reservation, isSure
 	return holds, true
 }
 
-func (t *turn) findings() (list Findings) {
+// findings leaves out those for which [MaxValues] has no room.
+func (t *turn) findings() (list Findings, areAll bool) {
+	size := 0
 	for i := range t.stakes {
 		k, f := &t.stakes[i], Finding{}
 		for _, a := range t.actions(k) {
@@ -143,11 +142,11 @@ func (t *turn) findings() (list Findings) {
 				f.Key, f.Exists = k.Key, k.state.Exists()
 			}
 		}
-		if f.Key != nil {
+		if size += int(f.Record.Size); f.Key != nil && size <= MaxValues {
 			list = append(list, f)
 		}
 	}
-	return list
+	return list, size <= MaxValues
 }
 
 // IsAllowed reports whether a client has the rights for all of the transaction. One that may not read a key learns no more of it than
@@ -171,15 +170,20 @@ func (t *Txn) IsAllowed(terms *charter.Charter, client charter.ID) bool {
 	return true
 }
 
-// overwrites reports whether the shard denies a transaction by itself, for a put that may replace a key.
-// From the fourth rules on it does so only if it knows the branch. Otherwise that put is a refusal, of its branch alone.
-func (m *Machine) overwrites(t *turn) bool {
-	if m.terms.Rules() >= charter.FourthRules && !t.Else && t.comparesElsewhere() {
+// awaitsBranch reports whether the shard must not turn a transaction down for what only one branch does, since it does not know which is taken.
+// A repeat with a record takes the other, and must hear so. Earlier rules ignore that.
+func (m *Machine) awaitsBranch(t *turn) bool {
+	return m.terms.Rules() >= charter.FourthRules && !t.Else && t.comparesElsewhere()
+}
+
+// deniesAlone reports whether the shard denies a transaction by itself. Otherwise a forbidden action is a refusal, of its branch alone.
+func (m *Machine) deniesAlone(t *turn) bool {
+	if m.awaitsBranch(t) {
 		return false
 	}
 	for i := range t.stakes {
 		for _, a := range t.actions(&t.stakes[i]) {
-			if m.isOverwrite(t, &t.stakes[i], a) {
+			if m.isForbidden(t, &t.stakes[i], a) {
 				return true
 			}
 		}
@@ -187,9 +191,9 @@ func (m *Machine) overwrites(t *turn) bool {
 	return false
 }
 
-// isOverwrite reports whether an action puts a key that has been written, and that its client may only create.
-func (m *Machine) isOverwrite(t *turn, k *stake, a *Action) bool {
-	return a.Op == Put && k.state.Revision != 0 && !m.terms.May(t.Txn.Client, charter.Write, a.Key)
+// isForbidden reports whether an action puts a key that has been written, and that its client may only create, or adds too much blindly.
+func (m *Machine) isForbidden(t *turn, k *stake, a *Action) bool {
+	return a.Op == Put && k.state.Revision != 0 && !m.terms.May(t.Txn.Client, charter.Write, a.Key) || m.exceedsBlindSum(t, k, a)
 }
 
 // right returns the least that an action needs.

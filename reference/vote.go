@@ -51,17 +51,21 @@ const (
 	Missing          // the key is absent
 	NotANumber       // the data is not a decimal int64 in its shortest form
 	Overflow         // the sum might not fit an int64
-	Overwrite        // a put would replace a key that its client may only create. If its branch is taken, the transaction is denied
+	Forbidden        // the key's state puts it beyond its client's rights. If its branch is taken, the transaction is denied
+
+	guardedShort // how a Short that IsGuarded is encoded
 )
 
 func (f Fault) String() string {
-	return [...]string{"none", "short", "missing", "not a number", "overflow", "overwrite"}[f]
+	return [...]string{"none", "short", "missing", "not a number", "overflow", "forbidden"}[f]
 }
 
 // A Refusal names the first action of a branch that has a fault. The zero Refusal is none.
 type Refusal struct {
 	Fault  Fault
 	Action int
+	// IsGuarded says that no credit can overtake an add that is Short, as none can that was judged under the fourth rules.
+	IsGuarded bool
 }
 
 // merge keeps the earlier of two refusals.
@@ -98,6 +102,9 @@ func (v *Verdict) Takes(a *Action) bool {
 func (v *Verdict) append(b []byte) []byte {
 	b = wire.AppendBool(wire.AppendUint(append(b, byte(v.State), byte(v.Cause)), v.Revision), v.Else)
 	for _, f := range v.Refusals {
+		if f.IsGuarded {
+			f.Fault = guardedShort
+		}
 		b = wire.AppendCount(append(b, byte(f.Fault)), f.Action)
 	}
 	return b
@@ -107,7 +114,10 @@ func (v *Verdict) read(r *wire.Reader) {
 	v.State, v.Cause = State(r.UintBelow(uint64(Forgotten)+1)), Cause(r.UintBelow(uint64(CauseRepeated)+1))
 	v.Revision, v.Else = r.UintBelow(EndOfTime), r.Bool()
 	for i := range v.Refusals {
-		v.Refusals[i] = Refusal{Fault(r.UintBelow(uint64(Overwrite) + 1)), int(r.UintBelow(maxActions))}
+		f := &v.Refusals[i]
+		if *f = (Refusal{Fault: Fault(r.UintBelow(uint64(guardedShort) + 1)), Action: int(r.UintBelow(maxActions))}); f.Fault == guardedShort {
+			f.Fault, f.IsGuarded = Short, true
+		}
 	}
 }
 
@@ -163,7 +173,7 @@ func (y *Tally) Count(t *Txn, shards []charter.Shard, from charter.Shard, v *Vot
 			y.State = Prepared
 		}
 	}
-	if y.State == Committed && y.Refusal().Fault == Overwrite {
+	if y.State == Committed && y.Refusal().Fault == Forbidden {
 		y.Verdict = Verdict{State: Aborted, Cause: CauseDenied}
 	}
 }

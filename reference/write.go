@@ -114,11 +114,23 @@ func (m *Machine) proposal() uint64 {
 // isFull reports whether the entry, or time itself, has no room for another write.
 func (m *Machine) isFull() bool { return m.state.cost >= maxCost || m.proposal() >= EndOfTime }
 
+// countAfter returns the count of versions that a put leaves. A restore may have lost versions of a key, whose counts
+// must not come again for other values. So its first put since then begins a range that belongs to the era.
+func (m *Machine) countAfter(old *Record) uint64 {
+	if old.Exists() && old.Index <= m.header.restored && m.header.restored != 0 {
+		return FirstCountIn(m.header.era)
+	}
+	return old.Version + 1
+}
+
+// FirstCountIn returns the count to which a key's leaps, at its first put after a restore.
+func FirstCountIn(era int) uint64 { return uint64(era)<<32 + 1 }
+
 // leaveVersion completes a version that has its revision, position and write. It returns the record that is to replace old.
 func (m *Machine) leaveVersion(o *Outcome, v *Version, old *Record) Record {
 	h, w := &m.header, &v.Write
 	if v.Index, v.OfKey, v.OfShard = h.point.Index, old.Link(), h.newest; w.Op == Put {
-		v.Created, v.Count = cmp.Or(old.Created, v.Revision), old.Version+1
+		v.Created, v.Count = cmp.Or(old.Created, v.Revision), m.countAfter(old)
 	}
 	usualRest := 256
 	if v.Part != nil {

@@ -36,6 +36,7 @@ type rpc struct {
 	*grpcserver.Call
 	wantsReceipt   bool
 	idempotencyKey string
+	mayBeginSTM    bool // if it only reads
 }
 
 // Metadata of a call.

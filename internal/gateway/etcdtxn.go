@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -26,6 +27,7 @@ func (r *rpc) txn(q *pb.TxnRequest) error {
 	case max(len(q.Compare), len(q.Success), len(q.Failure)) > client.MaxTxnKeys: // which is etcd's limit too
 		return rpctypes.ErrGRPCTooManyOps
 	case !slices.ContainsFunc(q.Success, readsThePast) && !slices.ContainsFunc(q.Failure, readsThePast):
+		r.mayBeginSTM = len(q.Compare) == 0
 		return r.transact(q, func(a *pb.TxnResponse) proto.Message { return a })
 	}
 	r.Go(func() {
@@ -131,7 +133,9 @@ func (r *rpc) transact(q *pb.TxnRequest, reply func(*pb.TxnResponse) proto.Messa
 		})
 		return nil
 	}
-	txn.IdempotencyKey = r.idempotencyKey
+	if txn.IdempotencyKey = r.idempotencyKey; r.mayBeginSTM && r.OnlyReads {
+		txn = session.AtPresent(txn)
+	}
 	start := func() {
 		r.startTxn(txn, either(func(result *client.TxnResult) {
 			r.describe(result, result.Repeated)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -15,6 +16,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"quayside.example/ledgerwatch/client"
@@ -26,12 +28,10 @@ import (
 const (
 	// notifyEvery is how often a quiet watch that asks for it is told its revision.
 	notifyEvery = 5 * time.Second
-	// cutOffLooks is how often in a row no shard must serve. That outlasts a failover.
+	// cutOffLooks is how often in a row the gateway must seem cut off. That outlasts a failover.
 	cutOffLooks = 5
 	// fragmentBytes is about the most events that a fragment has. One more keeps it within gRPC's usual 4 MiB.
 	fragmentBytes = 1 << 20
-	// leastPatience is less than any caller waits for a watch to be created. A request that comes sooner is only pipelined.
-	leastPatience = 200 * time.Millisecond
 	// noWatch is the ID in the response that refuses a watch.
 	noWatch = -1
 )
@@ -51,17 +51,19 @@ type etcdWatch struct {
 	*watchStream
 	id                                     int64
 	notifies, fragments, noPuts, noDeletes bool // as its request says
+	isNamed                                bool // its caller has chosen its ID
 	cancel                                 context.CancelCauseFunc
 	created, ended                         chan struct{} // each is closed once the caller has been told so
 	isAsked                                atomic.Bool   // for its progress
 
-	began   time.Time
 	through uint64
 	told    time.Time // when the caller last heard of it; zero before it is created
 }
 
 var (
 	errCancelled = errors.New("the caller has cancelled the watch")
+	// errReconnect ends a stream as a success, since Node lets an error overtake the responses before it.
+	errReconnect = errors.New("the caller must connect again")
 	errGivenUp   = errors.New("a watch was so slow to begin that its caller may take the answer for another's: watch again")
 )
 
@@ -86,11 +88,13 @@ func (g *Gateway) serveWatches(ctx context.Context, stream *grpcserver.Stream) e
 			s.fail(err)
 		}
 	}
-	s.running.Wait()
+	if s.running.Wait(); errors.Is(context.Cause(ctx), errReconnect) {
+		return nil
+	}
 	return context.Cause(ctx)
 }
 
-// endIfCutOff ends a stream that requires a leader once no shard serves this gateway, so that its caller can go to another.
+// endIfCutOff ends a stream that requires a leader once this gateway is cut off, so that its caller can go to another.
 func (s *watchStream) endIfCutOff(ctx context.Context) {
 	for looks, inVain := time.Tick(lookEvery), 0; inVain < cutOffLooks; {
 		select {
@@ -98,7 +102,7 @@ func (s *watchStream) endIfCutOff(ctx context.Context) {
 			return
 		case <-looks:
 		}
-		if inVain++; s.lookout.anyServes() {
+		if inVain++; !s.lookout.isCutOff() {
 			inVain = 0
 		}
 	}
@@ -125,7 +129,7 @@ func (s *watchStream) act(ctx context.Context, q *pb.WatchRequest) error {
 // create returns once the request has its response, as callers pair those by their order.
 func (s *watchStream) create(ctx context.Context, q *pb.WatchCreateRequest) error {
 	w := &etcdWatch{
-		watchStream: s, id: q.WatchId, began: time.Now(),
+		watchStream: s, id: q.WatchId, isNamed: q.WatchId != 0,
 		notifies: q.ProgressNotify, fragments: q.Fragment, created: make(chan struct{}), ended: make(chan struct{}),
 		noPuts: slices.Contains(q.Filters, pb.WatchCreateRequest_NOPUT), noDeletes: slices.Contains(q.Filters, pb.WatchCreateRequest_NODELETE),
 	}
@@ -169,8 +173,15 @@ func (s *watchStream) refuse(problem *Problem) error {
 
 // mayBeGivenUp reports whether the caller has gone on without waiting for the watch to be created. Python's etcd3 does so
 // after its time-out, and then gives the late answer, and all that watch's events, to whichever it creates next.
+// It never asks for two at once otherwise. The time between them says nothing, as both may have waited through a pause.
 func (w *etcdWatch) mayBeGivenUp() bool {
-	return w.told.IsZero() && w.isPythons() && w.HeardAt().Sub(w.began) > leastPatience
+	return w.told.IsZero() && w.isPythons() && !w.isNamed && w.HasWaiting(isCreation)
+}
+
+func isCreation(request []byte) bool {
+	const createRequest = 1 // the field's number
+	field, _, _ := protowire.ConsumeTag(request)
+	return field == createRequest
 }
 
 func (w *etcdWatch) deliver(b client.Batch) error {
@@ -205,29 +216,29 @@ func (w *etcdWatch) deliver(b client.Batch) error {
 
 func (w *etcdWatch) tell(response *pb.WatchResponse) error {
 	w.told = time.Now()
+	var fragments []proto.Message
 	for i, size := 0, 0; w.fragments && i < len(response.Events); i++ {
 		if size >= fragmentBytes {
-			if err := w.Send(&pb.WatchResponse{Header: response.Header, WatchId: w.id, Events: response.Events[:i], Fragment: true}); err != nil {
-				return err
-			}
+			fragments = append(fragments, &pb.WatchResponse{Header: response.Header, WatchId: w.id, Events: response.Events[:i], Fragment: true})
 			response.Events, i, size = response.Events[i:], 0, 0
 		}
 		size += proto.Size(response.Events[i])
 	}
-	return w.Send(response)
+	return w.Send(append(fragments, response)...) // Go's client drops another watch's response that comes between them
 }
 
 // end tells the caller why a watch has ended, or returns the error with which its whole stream must end. Clients resume
 // a watch only when its stream breaks, so that is how it says "try again". And each library hears only some endings:
 //
 //   - Go's drops the reason of a cancellation. When its stream breaks it creates its watches again, and does hear a refusal.
-//   - Node's creates no further watch after a refusal.
+//   - Node's creates no further watch after a refusal, until its stream ends. It may drop a cancellation that follows a creation at once.
 //   - Python's ignores both.
 func (w *etcdWatch) end(why error) error {
 	problem := explain(client.Get, false, why)
 	last := &pb.WatchResponse{Header: w.header(w.through), WatchId: w.id, Canceled: true}
-	// To try a creation again would keep the stream's other watches from being resumed.
-	cannotBegin := w.told.IsZero() && errors.Is(why, client.ErrRefused) && !errors.Is(why, feed.ErrClosed)
+	// Go's would try a creation again before it resumes the stream's other watches, whose shards may serve. Node's resumes those first.
+	wouldHoldUpOthers := !fromNode(w.Call()) && w.lookout.anyServes()
+	cannotBegin := w.told.IsZero() && errors.Is(why, client.ErrRefused) && !errors.Is(why, feed.ErrClosed) && wouldHoldUpOthers
 	switch {
 	case errors.Is(why, errCancelled):
 		return w.Send(last)
@@ -240,9 +251,11 @@ func (w *etcdWatch) end(why error) error {
 	case problem.Outcome == Refused && !cannotBegin:
 	case w.isPythons():
 		return statusOf(problem)
+	case fromNode(w.Call()) && w.told.IsZero():
+		return cmp.Or(w.refuse(problem), errReconnect)
 	case fromNode(w.Call()):
 		last.CancelReason = problem.Reason
-		return w.createAndCancel(last)
+		return w.Send(last)
 	case w.told.IsZero():
 		return w.refuse(problem)
 	}

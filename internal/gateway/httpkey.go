@@ -7,10 +7,12 @@ import (
 	"sync"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/gateway/front"
 	"quayside.example/ledgerwatch/internal/gateway/share"
+	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -137,6 +139,11 @@ func (c *call) serveBlank(w http.ResponseWriter, op client.Op) *Problem {
 	if op.Expect != 0 && !reference.IsStillAbsent(op.Expect) {
 		return errBlank
 	}
+	if op.IdempotencyKey != "" && !op.If && c.charter().Rules() >= charter.FourthRules {
+		if problem := c.createTentatively(w, op); problem == nil || problem.Reason != errReused.Reason { // an earlier copy may have been a plain write
+			return problem
+		}
+	}
 	create := op
 	create.If = true
 	problem := c.serveWrite(w, create)
@@ -144,6 +151,24 @@ func (c *call) serveBlank(w http.ResponseWriter, op client.Op) *Problem {
 		return errBlank
 	}
 	return problem
+}
+
+// createTentatively leaves the idempotency key unused if the key exists, so that the request can be corrected.
+func (c *call) createTentatively(w http.ResponseWriter, op client.Op) *Problem {
+	create := client.Txn{If: []client.Compare{client.Absent(op.Key)}, Then: []client.Action{{Kind: client.Put, Key: op.Key, Value: op.Value}}, IdempotencyKey: op.IdempotencyKey}
+	result, problem := await(func(then func(*client.TxnResult, *Problem)) { c.startTxn(session.Tentative(create), then) })
+	switch {
+	case problem != nil:
+		return problem
+	case result.Branch != client.Then:
+		return errBlank
+	}
+	w.Header().Set(ReceiptHeader, receiptText(result))
+	w.Header().Set("ETag", front.ETag(result.Revision))
+	if result.Repeated {
+		w.Header().Set(RepeatedHeader, "true")
+	}
+	return nil
 }
 
 // conflictText never calls the key absent, since to a client that may not read it every key seems so.

@@ -3,8 +3,10 @@ package gateway_test
 import (
 	"errors"
 	"fmt"
+	"io"
 	"regexp"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -25,6 +27,7 @@ import (
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/reference/referencetest"
 )
 
 // dialAs returns a connection with gRPC's usual limits, which names itself as a library does.
@@ -50,19 +53,40 @@ func (s rawWatches) create(q *pb.WatchCreateRequest) (*pb.WatchResponse, error) 
 	return s.Recv()
 }
 
-// H2096
+// H2096 and H2401. The shards serve, but give no watch its first revision.
 func TestAWatchThatCannotBeginEndsNoOther(t *testing.T) {
 	t.Parallel()
-	s := watchAs(t, lonely(t).Gateway, "")
-	if got, err := s.create(&pb.WatchCreateRequest{Key: []byte("k")}); !got.GetCanceled() {
-		t.Fatalf("a watch of a stopped shard got %v, %v", got, err)
-	}
+	u := union{labtest.InProcess(t, 4, 4, 5, 1)}
+	cfg := u.config(t, "c1")
+	cfg.Timeout = 100 * time.Millisecond
+	g := open(t, cfg)
+	u.Lose(func(_ string, f frame.Frame) bool {
+		asks, ok := f.(*frame.Requests)
+		return ok && asks.Calls[0].Request.Op == reference.GetClock
+	})
+	var s rawWatches
+	eventually(t, "a watch is refused, and its stream stays", func() bool { // which takes a look at the shards
+		s = watchAs(t, g, "")
+		got, _ := s.create(&pb.WatchCreateRequest{Key: []byte("k")})
+		return got.GetCanceled()
+	})
 	if got, err := s.create(&pb.WatchCreateRequest{Key: []byte("k"), StartRevision: 5}); err != nil || got.Canceled {
 		t.Errorf("one that resumes got %v, %v", got, err)
 	}
+	if got, err := watchAs(t, g, "grpc-node-js/1.12").create(&pb.WatchCreateRequest{Key: []byte("k")}); status.Code(err) != codes.Unavailable {
+		t.Errorf("Node, which resumes its other watches first, got %v, %v", got, err)
+	}
 }
 
-// H2096
+// H2401. The libraries try again when their stream breaks.
+func TestAWatchThatIsBegunWhileNoShardServesIsNotCancelled(t *testing.T) {
+	t.Parallel()
+	if got, err := watchAs(t, lonely(t).Gateway, "").create(&pb.WatchCreateRequest{Key: []byte("k")}); status.Code(err) != codes.Unavailable {
+		t.Errorf("it got %v, %v", got, err)
+	}
+}
+
+// H2096 and W2521.
 func TestEachLibraryHearsThatAWatchIsDenied(t *testing.T) {
 	t.Parallel()
 	u, g := serving(t, 1)
@@ -78,10 +102,14 @@ func TestEachLibraryHearsThatAWatchIsDenied(t *testing.T) {
 	u.Amend(charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: "desk", Read: []string{"c2"}}}})
 	isCancelled(running)
 	eventually(t, "the gateway has the amendment", func() bool { return door{t, g}.status().Version == u.Charter.Version() })
-	isCancelled(must(node.create(desk)))
 	door{t, g}.put("pay", "1")
 	if got := must(node.Recv()); len(got.Events) != 1 {
 		t.Errorf("its other watch got %v", got)
+	}
+	if got, err := node.create(desk); !got.GetCreated() || !strings.Contains(got.GetCancelReason(), "access rules") {
+		t.Errorf("Node's new watch got %v, %v", got, err)
+	} else if got, err := node.Recv(); !errors.Is(err, io.EOF) {
+		t.Errorf("Node, which creates no further watch on that stream, got %v, %v", got, err)
 	}
 	if got, err := watchAs(t, g, "grpc-python/1.51").create(desk); status.Code(err) != codes.PermissionDenied {
 		t.Errorf("Python got %v, %v", got, err)
@@ -122,6 +150,48 @@ func TestALargeRevisionComesInFragments(t *testing.T) {
 	}
 	if keys != "k0k1k2k3k4" {
 		t.Errorf("the fragments have %s", keys)
+	}
+}
+
+// W2520.
+func TestNothingComesBetweenTheFragmentsOfAResponse(t *testing.T) {
+	t.Parallel()
+	const watches, keys = 4, 3
+	_, g := serving(t, 1)
+	s := watchAs(t, g, "")
+	for range watches {
+		must(s.create(&pb.WatchCreateRequest{Key: []byte("k"), RangeEnd: []byte("l"), Fragment: true}))
+	}
+	var puts []etcd.Op
+	for i := range keys {
+		puts = append(puts, etcd.OpPut(fmt.Sprint("k", i), strings.Repeat("v", 600<<10)))
+	}
+	must(dial(t, g, nil).Txn(t.Context()).Then(puts...).Commit())
+	for events, last := 0, new(pb.WatchResponse); events < watches*keys; {
+		got := must(s.Recv())
+		if last.Fragment && got.WatchId != last.WatchId {
+			t.Fatalf("watch %d comes between the fragments of watch %d", got.WatchId, last.WatchId)
+		}
+		events, last = events+len(got.Events), got
+	}
+}
+
+// K4.
+func TestTheFirstReadOfAnSTMAsksEveryShardForItsClock(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 2)
+	key := referencetest.Key(u.Charter, 0, "k")
+	door{t, g}.put(key, "v")
+	var isAsked atomic.Bool
+	u.Lose(func(_ string, f frame.Frame) bool {
+		asks, ok := f.(*frame.Requests)
+		if ok && slices.ContainsFunc(asks.Calls, func(c frame.Call) bool { return c.Request.Op == reference.GetClock && c.Shard == 1 }) {
+			isAsked.Store(true)
+		}
+		return false
+	})
+	if got := must(dial(t, g, nil).Txn(t.Context()).Then(etcd.OpGet(key)).Commit()); len(got.Responses[0].GetResponseRange().Kvs) != 1 || !isAsked.Load() {
+		t.Errorf("it got %v; the other shard was asked for its clock: %t", got, isAsked.Load())
 	}
 }
 
@@ -176,7 +246,7 @@ func TestATxnIsNotFailedByTheBranchThatItLeaves(t *testing.T) {
 	door{t, g}.holds("k", "2")
 }
 
-// W2222: the caller gives up on a watch while its shard stalls, and asks for another.
+// W2222 and W2400: the caller gives up on a watch while its shard stalls, and asks for another. After a pause both come together.
 func TestPythonIsNotToldLateThatAWatchIsCreated(t *testing.T) {
 	t.Parallel()
 	u, g := serving(t, 1)
@@ -192,7 +262,6 @@ func TestPythonIsNotToldLateThatAWatchIsCreated(t *testing.T) {
 	s := rawWatches{must(pb.NewWatchClient(conn).Watch(labtest.Context(t)))}
 	s.ask(&pb.WatchCreateRequest{Key: []byte("trades")})
 	eventually(t, "the first watch waits", isStalled.Load)
-	time.Sleep(300 * time.Millisecond) // the caller's time-out
 	s.ask(&pb.WatchCreateRequest{Key: []byte("limits")})
 	for range 2 { // after which the gateway has surely heard that
 		must(pb.NewClusterClient(conn).MemberList(t.Context(), new(pb.MemberListRequest)))

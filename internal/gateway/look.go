@@ -38,6 +38,17 @@ func (l *lookout) anyServes() bool {
 	return slices.ContainsFunc(l.seen.Load().shards, func(s client.ShardStatus) bool { return s.Serving })
 }
 
+// isCutOff reports whether no shard served at the last look, and most servers were out of reach. Another gateway may then fare better.
+func (l *lookout) isCutOff() bool {
+	servers, reached := l.seen.Load().servers, 0
+	for _, s := range servers {
+		if s.reachable {
+			reached++
+		}
+	}
+	return !l.anyServes() && 2*reached < len(servers)
+}
+
 // A sight is what the gateway has noted of one server.
 type sight struct {
 	reachable bool

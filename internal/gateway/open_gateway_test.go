@@ -7,7 +7,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 )
@@ -47,13 +46,4 @@ func TestToolsNginxPassesOnEveryKey(t *testing.T) {
 		}
 		return true
 	})
-}
-
-func TestAReceiptShowsTheBranchThatAValueChose(t *testing.T) {
-	knownbug.Open(t, "H2226", "its comparisons held")
-	u, g := serving(t, 1)
-	got := door{t, g}.txn("else", `{"if": [{"key": "k", "value": "no"}], "else": [{"put": "n", "value": "1"}]}`)
-	if said := must(evidence.Judge(u.Charter, got.Receipt)).Text; strings.Contains(said, "comparisons held") {
-		t.Error(said)
-	}
 }

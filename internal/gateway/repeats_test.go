@@ -3,14 +3,13 @@ package gateway_test
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/knownbug"
-	"quayside.example/ledgerwatch/internal/lab/labtest"
-	"quayside.example/ledgerwatch/wire"
 )
 
 // guardedPayment compares a value, and its lowest key is one that it does not read.
@@ -54,28 +53,6 @@ func TestAnIdempotencyKeyBelongsToTheLowestKeyThoughAValueIsCompared(t *testing.
 	d.repeats(before.Revision, guardedPayment, "before")
 	d.repeats(after.Revision, guardedPayment, "after")
 	d.holds("a", "first", "acct/a", "98")
-}
-
-// The two tries are those of a gateway of 13fd760d, which a firm may run beside this one.
-func TestARepeatFindsTheMemosOfAnEarlierProgram(t *testing.T) {
-	t.Parallel()
-	u, g := serving(t, 4, func(d *charter.Draft) { d.Rules = charter.FourthRules - 1 })
-	d, c, day := door{t, g}, u.Client("c5"), []byte("day")
-	d.openTheDay()
-	pay := client.Txn{
-		If:   []client.Compare{{Key: day, Target: client.Value, Value: []byte("open")}},
-		Then: []client.Action{{Kind: client.Add, Key: []byte("acct/a"), By: -1}, {Kind: client.Add, Key: []byte("acct/b"), By: 1, Floor: client.NoFloor}},
-	}
-	terms := wire.Sum(pay.Terms())
-	try := client.Txn{If: []client.Compare{{Key: day, Relation: client.Less}}, Else: []client.Action{{Kind: client.Get, Key: day}}, IdempotencyKey: "old", IdempotencyBody: terms[:]}
-	try.Then = []client.Action{{Kind: client.Delete, Key: day}} // never taken; a caller's transaction that only reads would leave no memo
-	read := must(c.Txn(labtest.Context(t), try))
-	try.If, try.Then = []client.Compare{{Key: day, Number: int64(read.Effects[0].Revision)}}, pay.Then
-	try.IdempotencyKey = fmt.Sprint(wire.Sum([]byte("old")), "\n", 1)
-	paid := must(c.Txn(labtest.Context(t), try))
-	d.want(200, "PUT", "/v1/kv/day", "closed")
-	d.repeats(paid.Revision, guardedPayment, "old")
-	d.holds("acct/a", "99")
 }
 
 // payAndExpire makes a payment, and waits until the values of its time can no longer be read.
@@ -172,11 +149,67 @@ func TestAComparedValueNeedsTheRightsOfBothBranches(t *testing.T) {
 	d.txn("then", fmt.Sprintf(text, "x"), gateway.IdempotencyHeader, "one")
 }
 
+// W2206.
 func TestARefusedBlankPutLeavesItsIdempotencyKeyUnused(t *testing.T) {
-	knownbug.Open(t, "W2206", "got 422")
-	_, g := serving(t, 1)
+	t.Parallel()
+	u, g := serving(t, 1, func(d *charter.Draft) { d.Rules = charter.FourthRules - 1 })
 	d := door{t, g}
+	blank := func(code int, key, name string) response {
+		t.Helper()
+		return d.want(code, "PUT", "/v1/kv/"+key, "", gateway.IdempotencyHeader, name, "Content-Type", "application/json")
+	}
+	before := blank(200, "before", "one")
+	d = u.switchRules(t)
 	d.want(200, "PUT", "/v1/kv/k", "v")
-	d.want(400, "PUT", "/v1/kv/k", "", gateway.IdempotencyHeader, "one", "Content-Type", "application/json")
+	blank(400, "k", "one")
 	d.want(200, "PUT", "/v1/kv/k", "", gateway.IdempotencyHeader, "one", "Content-Type", "application/octet-stream")
+	blank(422, "k", "one")
+	for key, first := range map[string]response{"before": before, "after": blank(200, "after", "one")} {
+		if again := blank(200, key, "one"); again.header.Get(gateway.RepeatedHeader) != "true" || again.header.Get("ETag") != first.header.Get("ETag") {
+			t.Errorf("the repeat of the put from %s the switch has %v", key, again.header)
+		}
+	}
+}
+
+// H2226.
+func TestAReceiptShowsTheBranchThatAValueChose(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 1)
+	for _, c := range []struct{ branch, text, want string }{
+		{"else", `{"if": [{"key": "k", "value": "no"}], "else": [{"put": "k", "value": "no"}]}`, `chose "else"`},
+		{"then", `{"if": [{"key": "k", "value": "no"}], "then": [{"put": "n", "value": "1"}]}`, `chose "then"`},
+		{"then", `{"if": [{"key": "k", "value": "no"}], "then": [{"get": "n"}]}`, "shows no branch"},
+	} {
+		if said := must(evidence.Judge(u.Charter, door{t, g}.txn(c.branch, c.text).Receipt)).Text; !strings.Contains(said, c.want) {
+			t.Error(said)
+		}
+	}
+}
+
+// H2505.
+func TestTheRepeatOfAShortfallThatComparesAValueIsShort(t *testing.T) {
+	t.Parallel()
+	_, g := serving(t, 4, func(d *charter.Draft) { d.Rules = charter.FourthRules })
+	const text = `{"if": [{"key": "acct/a", "value": "100"}], "then": [{"add": "acct/b", "by": "-1", "floor": "0"}]}`
+	d := door{t, g}
+	d.openTheDay()
+	d.want(409, "POST", gateway.TxnPath, text, gateway.IdempotencyHeader, "one")
+	d.want(200, "PUT", "/v1/kv/acct/b", "5")
+	if got := d.want(409, "POST", gateway.TxnPath, text, gateway.IdempotencyHeader, "one"); !strings.Contains(got.body, "acct/b") {
+		t.Error(got.body)
+	}
+	d.holds("acct/b", "5")
+}
+
+// W2504.
+func TestADeniedReadOfAComparedValueLeavesNoMemo(t *testing.T) {
+	t.Parallel()
+	for _, rules := range []uint16{charter.FourthRules - 1, charter.FourthRules} {
+		_, g := serving(t, 2, func(d *charter.Draft) { d.Rules, d.Access = rules, []charter.Rule{{Prefix: "secret"}} })
+		const text = `{"if": [{"key": "day", "value": "open"}, {"key": %q, "value": "0"}], "then": [{"put": "a", "value": "1"}]}`
+		d := door{t, g}
+		d.openTheDay()
+		d.want(403, "POST", gateway.TxnPath, fmt.Sprintf(text, "secret"), gateway.IdempotencyHeader, "one")
+		d.txn("then", fmt.Sprintf(text, "acct/b"), gateway.IdempotencyHeader, "one")
+	}
 }

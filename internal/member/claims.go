@@ -40,7 +40,7 @@ func (m *Member) Recovered() uint64 {
 // all readers of one revision share the tick. It reports whether a Step must follow.
 func (m *Member) Hurry(revision uint64) bool {
 	l := m.leader
-	if l == nil || m.state != Open || revision <= l.wanted || revision > max(l.newestClock, uint64(l.earliestClock())) {
+	if l == nil || m.state != Open || revision <= l.wanted || revision > max(l.newestClock, uint64(l.entryTime())) {
 		return false
 	}
 	if l.firstWanted <= m.copy.Settled() {
@@ -63,5 +63,5 @@ func (l *leader) isClockAwaited() bool {
 		return false
 	}
 	records := l.m.copy.Records()
-	return records != nil && l.wanted > uint64(records.Clock()) && l.wanted <= uint64(l.earliestClock())
+	return records != nil && l.wanted > uint64(records.Clock()) && l.wanted <= uint64(l.entryTime())
 }

@@ -9,9 +9,9 @@ import (
 
 // An inquest ends a transaction of which a participant may have lost its vote to a `recover`. Another may have committed by that vote.
 //
-// It asks all the participants, and then those that are prepared again. Any outcome ends it. From rules 4 on, the second round puts
-// them in doubt, which the shard demands before it aborts. Under earlier rules it would abort on the first word, so that is held
-// back, and the second round brings each the others' votes: one that has counted the lost vote then commits, and says so.
+// It asks all the participants, and then those that are prepared again. Any outcome ends it. From rules 4 on, two such rounds take
+// them through the stages of doubt, which the shard demands before it aborts. Under earlier rules it would abort on the first word, so that is held
+// back, and one round brings each the others' votes: one that has counted the lost vote then commits, and says so.
 type inquest struct {
 	*ending
 	awaited  int
@@ -20,21 +20,17 @@ type inquest struct {
 	votes    []reference.Receipt // theirs
 }
 
-// mayBeLost reports whether a shard says that it has forgotten, and a `recover` may be why.
-func (e *ending) mayBeLost(from charter.Shard, r *reply) bool {
-	union := e.m.srv.Checker.Charter()
-	return r.State == reference.Forgotten && (r.era > union.Version() || e.txn.Precedes(union.Recovery(from, r.era)))
-}
-
 func (e *ending) openInquest() {
 	union, q := e.m.srv.Checker.Charter(), &inquest{ending: e}
 	e.inquest = q
+	conclude := func() { q.conclude(slices.Concat(q.lost, q.votes)) }
+	exchangeVotes := func() { q.round(q.prepared, fitting(q.votes), conclude) }
 	q.round(e.txn.Shards(union), nil, func() {
-		news := fitting(q.lost)
 		if union.Rules() < charter.FourthRules {
-			news = fitting(q.votes)
+			exchangeVotes()
+		} else {
+			q.round(q.prepared, fitting(q.lost), exchangeVotes)
 		}
-		q.round(q.prepared, news, func() { q.conclude(slices.Concat(q.lost, q.votes)) })
 	})
 }
 
@@ -62,7 +58,7 @@ func (q *inquest) take(from charter.Shard, r *reply) {
 	case r.State == reference.Prepared:
 		q.prepared, q.votes = append(q.prepared, from), append(q.votes, r.receipt)
 		q.parts[slices.IndexFunc(q.parts, func(p part) bool { return p.shard == from })].hasPrepared = true
-	case q.mayBeLost(from, r):
+	case r.MayBeLost(r.era):
 		q.lost = append(q.lost, r.receipt)
 	default:
 		q.conclude([]reference.Receipt{r.receipt})

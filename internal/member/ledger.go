@@ -52,7 +52,7 @@ func (m *Member) mayTake(e *reference.Entry) bool {
 // latestTime returns the latest that an entry may have. The leader has gone by what this server's clock showed in the epoch.
 // So if that has since been set back, a closer goes by what it showed before.
 func (m *Member) latestTime() reference.Time {
-	latest := m.clock() + reference.Time(clockLead)
+	latest := max(m.clock(), agreedTime(m.seatClocks())) + reference.Time(clockLead)
 	if m.state == Stopped && m.highestClock > latest {
 		return m.highestClock + reference.Time(closesWithin)
 	}

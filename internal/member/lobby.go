@@ -200,7 +200,7 @@ func (y *lobby) review() {
 // mayGo reports whether a call's keys are free of locks and of earlier calls, or else its deadline has passed.
 func (y *lobby) mayGo(w *waiter, taken map[string]reference.Mode) bool {
 	records := y.m.copy.Records()
-	if s := w.Request.Step; records == nil || s != nil && s.Txn.Deadline < y.m.leader.earliestClock() {
+	if s := w.Request.Step; records == nil || s != nil && s.Txn.Deadline < y.m.leader.entryTime() {
 		return true
 	}
 	return !y.short.holdsBack(w.Request.Step) && !slices.ContainsFunc(w.needs, func(n reference.Need) bool {

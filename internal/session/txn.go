@@ -19,7 +19,7 @@ type Txn struct {
 	IdempotencyKey  string
 	IdempotencyBody []byte
 
-	isTentative bool
+	isTentative, isAtPresent bool
 }
 
 // Tentative returns a transaction that leaves no memo if it takes its second branch. It needs rules 4.

@@ -80,6 +80,14 @@ func (r *TxnResult) learn(key []byte, e Effect) {
 	r.before[string(key)] = e
 }
 
+// wasDecidedUnseen reports whether the shard of a key that is Unread had decided before it showed any. Otherwise its findings had no room.
+func (r *TxnResult) wasDecidedUnseen() bool {
+	return slices.ContainsFunc(r.unread, func(key []byte) bool {
+		i, _ := slices.BinarySearch(r.attempt.shards, r.charter.ShardOf(key))
+		return len(r.attempt.parts[i].findings) == 0
+	})
+}
+
 // Unread returns the keys that Effects still lacks. A shard shows keys only until it has decided, so a repeat lacks them, and so may
 // a transaction that was sent twice. Package client reads those at the revision before, and returns no result that lacks any.
 func (r *TxnResult) Unread() [][]byte { return r.unread }
@@ -110,6 +118,21 @@ func (r *TxnResult) deriveEffects() {
 	}
 }
 
+// Uncounted returns the numbers of the gets whose Version may be wrong. They follow a write, at which it may have leapt: see [reference.FirstCountIn].
+// Package client reads those keys at the revision.
+func (r *TxnResult) Uncounted() (gets []int) {
+	actions := r.attempt.txn.Actions(r.Branch)
+	for i, a := range actions {
+		if a.Kind != reference.Get || r.Effects[i].Version < 2 || r.Effects[i].Revision != r.Revision || r.charter.Rules() < charter.FourthRules {
+			continue
+		}
+		if recovery := r.charter.NewestRecovery(r.charter.ShardOf(a.Key)); recovery != nil && r.Effects[i].Version < reference.FirstCountIn(recovery.Era) {
+			gets = append(gets, i)
+		}
+	}
+	return gets
+}
+
 // after returns the key as a write leaves it, if that is not nil.
 func (e Effect) after(write *Action, revision uint64) Effect {
 	switch {
@@ -132,7 +155,7 @@ func (e Effect) after(write *Action, revision uint64) Effect {
 
 // UnguardedAdd returns the add that was judged short, if a credit may have overtaken it since, as it can before rules 4. Otherwise it returns nil.
 func (r *TxnResult) UnguardedAdd() *reference.Action {
-	if r.Fault != reference.Short || r.FaultKey == nil || r.charter.Rules() >= charter.FourthRules {
+	if r.Fault != reference.Short || r.FaultKey == nil || r.attempt.tally.Refusal().IsGuarded {
 		return nil
 	}
 	if proposer := charter.Shard(r.Revision % uint64(r.charter.Shards())); proposer == r.charter.ShardOf(r.FaultKey) {
@@ -140,6 +163,9 @@ func (r *TxnResult) UnguardedAdd() *reference.Action {
 	}
 	return &r.attempt.body.Actions[r.attempt.tally.Refusal().Action]
 }
+
+// AnsweredAt returns the highest clock that a shard has shown meanwhile. For a repeat it can be far above the revision.
+func (r *TxnResult) AnsweredAt() uint64 { return uint64(r.attempt.clock) }
 
 // Shortfall says in words why the branch is Short.
 func (r *TxnResult) Shortfall() string {

@@ -2,9 +2,9 @@ package grpcserver
 
 import (
 	"context"
+	"encoding/binary"
 	"io"
 	"sync"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -23,9 +23,7 @@ type Stream struct {
 	framed  chan struct{} // the writer is done with a reply
 	sending sync.Mutex    // one reply is unsent at a time
 
-	// The connection's lock guards these.
-	unread  []byte
-	heardAt time.Time
+	unread []byte // the connection's lock guards it
 }
 
 // openStream starts a call's handler before any request has come.
@@ -46,11 +44,18 @@ func (s *Stream) Account() *share.Conn { return s.call.Account() }
 // Call returns the stream's call, for what its headers say.
 func (s *Stream) Call() *Call { return s.call }
 
-// HeardAt returns when part of a request last arrived, even if it has not been received.
-func (s *Stream) HeardAt() time.Time {
+// HasWaiting reports whether a request of some kind has arrived, and is yet to be received. A compressed one may be of any kind.
+func (s *Stream) HasWaiting(isOfKind func(encoded []byte) bool) bool {
 	s.call.conn.mu.Lock()
 	defer s.call.conn.mu.Unlock()
-	return s.heardAt
+	for rest := s.unread; len(rest) > prefixSize; {
+		size := min(prefixSize+int(binary.BigEndian.Uint32(rest[1:])), len(rest))
+		if rest[0] != 0 || isOfKind(rest[prefixSize:size]) {
+			return true
+		}
+		rest = rest[size:]
+	}
+	return false
 }
 
 // takeIn keeps part of the requests for Receive, if the caller has room for it.
@@ -59,9 +64,7 @@ func (s *Stream) takeIn(part []byte) {
 		s.call.conn.fail(s.call, errCrowded)
 		return
 	}
-	if len(part) > 0 {
-		s.unread, s.heardAt = append(s.unread, part...), time.Now()
-	}
+	s.unread = append(s.unread, part...)
 	signal(s.arrived)
 }
 
@@ -117,10 +120,20 @@ func (s *Stream) next() (message []byte, err error) {
 	return message, nil
 }
 
-// Send gives a reply, and waits until the caller has had room for it. It is safe for concurrent use, until the handler returns.
-func (s *Stream) Send(reply proto.Message) error {
+// Send gives some replies with no other between them, and waits until the caller has had room for each.
+// It is safe for concurrent use, until the handler returns.
+func (s *Stream) Send(replies ...proto.Message) error {
 	s.sending.Lock()
 	defer s.sending.Unlock()
+	for _, reply := range replies {
+		if err := s.send(reply); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Stream) send(reply proto.Message) error {
 	message, err := encode(nil, reply)
 	if err == nil {
 		err = s.queue(message)

@@ -188,7 +188,7 @@ func publishAbandonedRecover() harm {
 	}}
 }
 
-// Revisions never repeat, but a count of puts does.
+// Revisions never repeat, but before rules 4 a count of puts does.
 func TestWhatAVersionTakesToRepeat(t *testing.T) { repeatAVersion().needsEachPart(t) }
 
 func repeatAVersion() harm {

@@ -13,25 +13,6 @@ import (
 	"quayside.example/ledgerwatch/reference"
 )
 
-// A gateway serves STM's first read as a transaction, and the others at that one's revision.
-func TestSTMMissesNoWriteBesideASlowClock(t *testing.T) {
-	knownbug.Open(t, "K4", "is missed")
-	s := newScene(t, 0, sim.Setting{Shards: 2})
-	defer s.End()
-	first, written := s.retardOneShard()
-	s.put(alice, written, "new")
-	read, err := s.beginTxn(session.Txn{Then: []session.Action{{Kind: reference.Get, Key: []byte(first)}}})()
-	if err != nil {
-		t.Fatal(err)
-	}
-	page, err := outcomeOf(s, s.Session(alice).Range, session.Range{Span: reference.Only([]byte(written)), Revision: read.Revision})
-	if err != nil {
-		t.Fatal(err)
-	} else if len(page.Records) == 0 {
-		t.Error("an acknowledged write is missed")
-	}
-}
-
 func TestAPageCostsLittleBehindDeletedKeys(t *testing.T) {
 	knownbug.Open(t, "K26", "one page has fetched all")
 	const deleted = 300

@@ -39,11 +39,6 @@ func TestAResumedMachineGivesNoStaleRead(t *testing.T) {
 	resumeBesideARogue().isAvertedWithout(t, "nothing")
 }
 
-func TestNoVersionRepeatsAfterARestore(t *testing.T) {
-	knownbug.Open(t, "W185", "harm is done")
-	repeatAVersion().isAvertedWithout(t, "nothing")
-}
-
 func TestASecondRestoreKeepsWhatTheFirstKept(t *testing.T) {
 	knownbug.Open(t, "L2037", "a write that the newest backup holds is lost")
 	play(t, sim.Setting{}, func(s *scene) {

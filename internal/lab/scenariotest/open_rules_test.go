@@ -6,6 +6,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -14,7 +15,7 @@ func addOf(key string) session.Action {
 	return session.Action{Kind: reference.Add, Key: []byte(key), By: 1}
 }
 
-// W2202. A transfer is prepared on both accounts. One deposit is answered, and only then is another sent.
+// W2202. All the clocks of one shard are slow. A transfer is prepared on both accounts. One deposit is answered, and only then is another sent.
 func TestAddsKeepTheirRealOrderBesideASlowClock(t *testing.T) {
 	knownbug.Open(t, "W2202", "the later deposit lies before the transfer")
 	playUnderRules(t, 2, func(s *wideScene) {
@@ -130,6 +131,15 @@ func TestAReaderThatNeverFinishesHoldsUpNoPayment(t *testing.T) {
 		s.mustCommit(paymentOfOne)
 		if took := s.Wall().Sub(began); took > second/2 {
 			s.Error("the payment waited", took)
+		}
+	})
+}
+
+func TestNoVersionRepeatsAfterARestoreUnderEarlierRules(t *testing.T) {
+	knownbug.Open(t, "W185", "has come again")
+	play(t, sim.Setting{Rogue: a, Rules: charter.FirstRules}, func(s *scene) {
+		if s.isBeyondPromise = true; repeatAVersion().script(s, func(string) bool { return true }) {
+			s.Error("a version has come again for another value")
 		}
 	})
 }

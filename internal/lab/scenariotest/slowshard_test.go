@@ -5,17 +5,17 @@ import (
 	"testing"
 	"time"
 
-	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
 )
 
-// retardOneShard sets back the clock of one of two shards, and returns a key of each.
-func (s *scene) retardOneShard() (slow, prompt string) {
-	members, others := s.Charter().Home(0), s.Charter().Home(1)
-	s.SetClock(members[slices.IndexFunc(members[:], func(id charter.ID) bool { return !slices.Contains(others[:], id) })], -300*time.Millisecond)
+// retardOneShard sets back the clocks of the members in some seats of one of two shards, and returns a key of each shard.
+func (s *scene) retardOneShard(seats ...int) (slow, prompt string) {
+	for _, seat := range seats {
+		s.SetClock(s.Charter().Home(0)[seat], -300*time.Millisecond)
+	}
 	s.Wait(5 * second)
 	return referencetest.Key(s.Charter(), 0, "slow"), referencetest.Key(s.Charter(), 1, "prompt")
 }
@@ -23,7 +23,7 @@ func (s *scene) retardOneShard() (slow, prompt string) {
 // W2090
 func TestAWatchFromAPutsRevisionHasEveryLaterWrite(t *testing.T) {
 	play(t, sim.Setting{Shards: 2}, func(s *scene) {
-		reply, request := s.retardOneShard()
+		reply, request := s.retardOneShard(0, 1, 2)
 		cursor, err := outcomeOf(s, s.Session(bob).Follow, session.Feed{Span: reference.Only([]byte(reply)), After: s.put(bob, request, "asked")})
 		if err != nil {
 			s.Fatal(err)

@@ -1,0 +1,74 @@
+package gateway_test
+
+import (
+	"fmt"
+	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// These tests are about copies of one call that go by different rules or programs.
+
+func underThirdRules(d *charter.Draft) { d.Rules = charter.FourthRules - 1 }
+
+// switchRules returns a gateway that knows of rules 4.
+func (u union) switchRules(t *testing.T, besides ...charter.Change) door {
+	u.Amend(append(besides, charter.Change{Kind: charter.SetTerm, Name: "rules", Term: fmt.Sprint(charter.FourthRules)})...)
+	return door{t, open(t, u.config(t, "c1"))}
+}
+
+// guarded is [guardedPayment].
+var guarded = client.Txn{
+	If:   []client.Compare{{Key: []byte("day"), Target: client.Value, Value: []byte("open")}},
+	Then: []client.Action{{Kind: client.Add, Key: []byte("acct/a"), By: -1}, {Kind: client.Add, Key: []byte("acct/b"), By: 1, Floor: client.NoFloor}},
+}
+
+// L2500. The two tries are those of a gateway of 13fd760d, which a firm may run beside this one.
+func TestARepeatFindsTheMemosOfAnEarlierProgram(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 4, underThirdRules)
+	d, c, day := door{t, g}, u.Client("c5"), []byte("day")
+	d.openTheDay()
+	pay := func(name string) uint64 {
+		terms := wire.Sum(guarded.Terms())
+		try := client.Txn{If: []client.Compare{{Key: day, Relation: client.Less}}, Else: []client.Action{{Kind: client.Get, Key: day}}, IdempotencyKey: name, IdempotencyBody: terms[:]}
+		try.Then = []client.Action{{Kind: client.Delete, Key: day}} // never taken; a caller's transaction that only reads would leave no memo
+		read := must(c.Txn(labtest.Context(t), try))
+		try.If, try.Then = []client.Compare{{Key: day, Number: int64(read.Effects[0].Revision)}}, guarded.Then
+		try.IdempotencyKey = fmt.Sprint(wire.Sum([]byte(name)), "\n", 1)
+		return must(c.Txn(labtest.Context(t), try)).Revision
+	}
+	first, second := pay("old"), pay("older")
+	d.want(200, "PUT", "/v1/kv/day", "closed")
+	d.repeats(first, guardedPayment, "old")
+	u.switchRules(t).repeats(second, guardedPayment, "older")
+	d.holds("acct/a", "98")
+}
+
+// W2501 and W2502.
+func TestARepeatFindsItsChainWhateverTheRightsHaveBecome(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 4, underThirdRules)
+	d := door{t, g}
+	d.openTheDay()
+	paid := d.txn("then", guardedPayment, gateway.IdempotencyHeader, "one")
+	d = u.switchRules(t, charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: "acct/b", Read: []string{charter.Everyone}}}})
+	d.repeats(paid.Revision, guardedPayment, "one")
+	d.want(403, "POST", gateway.TxnPath, guardedPayment, gateway.IdempotencyHeader, "two")
+	d.holds("acct/b", "1")
+}
+
+// W2503. The memo is the one that a gateway leaves which has heard of rules 4 sooner.
+func TestAGatewayOfEarlierRulesFindsTheOneMemo(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 4, underThirdRules)
+	d, terms := door{t, g}, wire.Sum(guarded.Terms())
+	d.openTheDay()
+	paid := must(u.Client("c5").Txn(labtest.Context(t), client.Txn{Then: guarded.Then, IdempotencyKey: "one", IdempotencyBody: append(terms[:], byte(client.Then))}))
+	d.repeats(paid.Revision, guardedPayment, "one")
+	d.holds("acct/a", "99")
+}
