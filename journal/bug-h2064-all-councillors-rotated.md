@@ -11,4 +11,4 @@
 
 **Cost.** To replace all at once, at least one needs a new address, and its old self must run until the others have caught up.
 
-**Test.** `TestACouncilOutlivesTheRotationOfAllItsKeysInPlace`.
+**Tests.** `TestACouncilOutlivesTheRotationOfAllItsKeysInPlace` and `TestLongAllCouncillorsAreReplacedAtOnce`.

@@ -15,6 +15,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/keyfile"
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
@@ -179,4 +180,38 @@ func TestAClientLearnsFromTheServersWhatRetiredCouncillorsLack(t *testing.T) {
 		cl.CatchUp(t.Context())
 		return cl.Charter().Version() == 1
 	})
+}
+
+// H2062, H2064.
+func TestLongAllCouncillorsAreReplacedAtOnce(t *testing.T) {
+	labtest.Long(t)
+	sh := newShell(t)
+	sh.found()
+	stop := sh.serve()
+	sh.ok("put k old")
+	signByAll := func() {
+		for i := 1; i <= 4; i++ {
+			sh.ok("charter sign union.json --key f%d.key", i)
+		}
+	}
+	for i := 1; i <= 4; i++ {
+		sh.ok("charter amend union.json rotate-key k%d %s --address %s", i, sh.ok("council init --data new-k%d", i), labtest.Address(sh))
+	}
+	signByAll()
+	sh.want(exitError, "charter publish union.json --key c2.key", "--accept-pause")
+	sh.ok("charter publish union.json --key c2.key --accept-pause")
+	for i := 1; i <= 4; i++ {
+		sh.background("council --charter union.json --data new-k%d", i)
+	}
+	sh.until("status --json", func(out string) bool {
+		status := decode[gateway.Status](sh, out)
+		return status.Council.Voting == 4 && status.Version == 1
+	})
+	for i := 1; i <= 4; i++ {
+		stop[fmt.Sprint("k", i)]()
+	}
+	sh.ok("charter amend union.json set-term absence 20m")
+	signByAll()
+	sh.want(0, "charter publish union.json --key c2.key", "have amendment 2")
+	sh.want(0, "get k", "old")
 }
