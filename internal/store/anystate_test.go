@@ -42,10 +42,25 @@ func TestNoStateFramesOrFailsTheServerThatFillsFromIt(t *testing.T) {
 
 		s.replay(rapid.IntRange(0, 3).Draw(t, "quarters of the ledger in the old copy") * len(s.shard.Outcomes) / 4)
 		final := s.falsify(func(state []trie.Item) []trie.Item { return s.edit(state, edits) })
-		if rapid.IntRange(0, 3).Draw(t, "way") == 3 {
+		switch way := rapid.IntRange(0, 5).Draw(t, "way"); {
+		case way == 3:
 			s.fillAndGiveUp(final)
-		} else if !s.fillAndGoOn(final) {
-			return
+		case way > 3: // one root after another, of which the first may never be whole, and the second may be true
+			if way == 4 {
+				s.fill(final)
+			} else {
+				s.fillInPart(final)
+			}
+			for _, seed := range draw("between", 1, 4) {
+				s.move(seed)
+			}
+			more := draw("more edits", 0, 2)
+			final = s.falsify(func(state []trie.Item) []trie.Item { return s.edit(state, more) })
+			fallthrough
+		default:
+			if !s.fillAndGoOn(final) {
+				return
+			}
 		}
 		for _, seed := range future {
 			if !s.move(seed) {

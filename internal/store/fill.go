@@ -49,11 +49,12 @@ func (c *Copy) saveFill() {
 // FillTo begins to fetch the records under f's checkpoint, or turns to it from an older one and keeps what has
 // come. It does nothing unless the checkpoint is above [Copy.Ran], nor while [Copy.Run] is on its way to that of
 // a fill which it gave up. The old records stay whole until the fill ends, and the fill goes on after a restart.
+// A copy that [Copy.AwaitsLaterRoot] is sound again once it has turned to one.
 func (c *Copy) FillTo(f Final) {
 	index := f.Checkpoint.Index
 	// The versions of a fill that was given up belong to no record until running has reached them.
 	replacesFill := c.fill == nil && c.stored.Index < c.fetchedTo
-	if c.diverged || index <= c.ran.Index || replacesFill {
+	if c.diverged && c.fill == nil || index <= c.ran.Index || replacesFill {
 		return
 	}
 	if c.fill == nil {
@@ -62,14 +63,14 @@ func (c *Copy) FillTo(f Final) {
 	if index > c.fill.target.Checkpoint.Index {
 		f.Proof = bytes.Clone(f.Proof)
 		c.fill.target, c.fill.comparison, c.fill.lacking = f, compareWith(f.Checkpoint.Root), nil
-		c.fetchedTo = max(c.fetchedTo, index)
+		c.fetchedTo, c.diverged = max(c.fetchedTo, index), false
 		c.saveFill()
 	}
 }
 
 // FillWant returns what to ask another server's [Copy.Supply] for, or nil if no fill is under way.
 func (c *Copy) FillWant() []byte {
-	if c.fill == nil {
+	if c.fill == nil || c.diverged {
 		return nil
 	}
 	if c.fill.isOver() {
@@ -92,7 +93,7 @@ func (c *Copy) FillWant() []byte {
 // which is then on the line. Entries that are not final are set aside, unless the line led there already.
 func (c *Copy) FillTake(reply []byte) error {
 	f := c.fill
-	if f == nil {
+	if f == nil || c.diverged {
 		return nil
 	}
 	p, err := readReply(reply)
@@ -179,12 +180,16 @@ func (c *Copy) endFill() {
 			err = errors.New("the fetched state has its transactions out of order")
 		}
 	}
-	if f.lacking = c.lacking(h.Unfinished); !c.succeeded(err) || len(f.lacking) > 0 {
+	if err != nil {
+		c.refuseRoot(err)
+		return
+	}
+	if f.lacking = c.lacking(h.Unfinished); c.store.err != nil || len(f.lacking) > 0 {
 		return
 	}
 	// A false root may miscount a subtree that the copy had already. The draft then has its items, but not its hash.
 	if f.draft.Hash != f.target.Checkpoint.Root || h.Point.Index != f.target.Checkpoint.Index || !c.join(h.Point) {
-		c.diverge(errors.New("the fetched records do not fit their receipt, or the ledger"))
+		c.refuseRoot(errors.New("the fetched records do not fit their receipt, or the ledger"))
 		return
 	}
 	for _, s := range c.line {
@@ -204,6 +209,19 @@ func (c *Copy) endFill() {
 		c.Settle(f.target)
 	}
 }
+
+// refuseRoot has the copy diverge, but keeps its draft, which is a sound trie, and its old records.
+//
+// Attack: two colluders have it fill from a root that is no state at all. Defence: it has run nothing from there, so it can turn to a later root.
+func (c *Copy) refuseRoot(why error) {
+	if c.store.err == nil {
+		c.diverged, c.divergence = true, why
+		c.touch()
+	}
+}
+
+// AwaitsLaterRoot reports whether the copy has diverged only by a fill from a root that is no state.
+func (c *Copy) AwaitsLaterRoot() bool { return c.diverged && c.fill != nil }
 
 // needsFill reports whether a fill is under way whose checkpoint cannot be reached by running final entries.
 func (c *Copy) needsFill() bool {

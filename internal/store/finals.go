@@ -173,7 +173,7 @@ func (c *Copy) contradicts(o *reference.Outcome) bool {
 }
 
 // Diverged reports whether the copy contradicts a receipt: a settled checkpoint is not the one that running
-// gave or is no state at all, or two final stretches do not meet. It then runs and fills no more, until it is deleted.
+// gave or is no state at all, or two final stretches do not meet. It then runs and fills no more, until it is deleted, unless it [Copy.AwaitsLaterRoot].
 func (c *Copy) Diverged() bool { return c.diverged }
 
 // stopFor takes an error, or nil, about what lies under a state root.

@@ -467,6 +467,22 @@ func TestAMalformedStateStopsOnlyItsCopy(t *testing.T) {
 	}
 }
 
+// C1703.
+func TestACopyThatWasGivenAMalformedStateFillsAgain(t *testing.T) {
+	p := newPlot(t)
+	p.put(p.key, "1")
+	p.fill(p.falsify(func(state []trie.Item) []trie.Item { return []trie.Item{{Key: state[0].Key, Value: []byte{0xff}}} }))
+	p.honest.commit()
+	if p.honest.crash(); !p.honest.AwaitsLaterRoot() {
+		t.Fatal("the copy has taken that state, or has given up")
+	}
+	p.put(p.key, "2")
+	sound := p.falsify(only())
+	if p.fill(sound); p.honest.Ran() != sound.Point || p.honest.Diverged() {
+		t.Error("the copy waits for an operator")
+	}
+}
+
 // C1703. The old copy has the child, so it does not ask for that and count its items.
 func TestAFalseCountInTheTrieStopsOnlyItsCopy(t *testing.T) {
 	p := newPlot(t)

@@ -10,6 +10,8 @@ const (
 	branchLast = 16 * time.Second
 	// An outside witness makes one spot check for each firm in spotEvery, and waits that long for the excerpt.
 	spotEvery = 5 * time.Second
+	// An inquest asks the next member after spotEvery too. That doubles after each two rounds, inquestSlows times.
+	inquestSlows = 8
 	// A vouch for a ledger that is not here is looked at again after lookAgain, up to mostLooks times in all, as the ledger may be on its way.
 	lookAgain, mostLooks = 700 * time.Millisecond, 4
 	// The work takes one part in workShare of the server's goroutine, after a burst of workBurst.

@@ -100,6 +100,7 @@ func (w *Witness) Spot(from charter.ID, f *frame.Spot) {
 func (w *Witness) Supplied(from charter.ID, x *frame.Excerpt) {
 	i := slices.IndexFunc(w.spots.checks, func(c *spotCheck) bool { return c.id == x.ID && c.asked.By.Seal.Server == from && !c.answered })
 	if i < 0 {
+		w.walkOn(from, x)
 		return
 	}
 	check := w.spots.checks[i]

@@ -8,6 +8,7 @@
 //     One that it can neither confirm nor disprove draws a challenge.
 //   - It checks the answers to direct reads that clients hand in (answers.go) or doubt (doubts.go), and the claims that they dispute (claims.go).
 //   - It keeps a follower's side of each epoch's end until the other has compared it (kept.go).
+//   - It proves the false state root from which its own copy has diverged (diverged.go).
 //   - It sees that each peer's recent seals lie on one chain (seals.go).
 //   - It answers the challenges to its own server (defend.go).
 //   - It supplies auditors (supply.go), and makes spot checks of shards in which it has no seat (spot.go).
@@ -64,6 +65,7 @@ type Witness struct {
 	spots    spots
 	swapAt   time.Duration
 	branches []*branch
+	inquests map[charter.Shard]*inquest
 	// pendingAt is when a true answer may next be replayed, to see whether it hid a transaction.
 	pendingAt time.Duration
 }
@@ -74,7 +76,7 @@ func New(cfg Config) *Witness {
 	firmOf := func(id charter.ID) charter.Firm { return cfg.Checker.Charter().Member(id).Firm }
 	w := &Witness{
 		cfg: cfg, epochs: make([]*epoch.Certified, shards), shards: make([][]*sitting, shards),
-		chains: map[charter.ID]*recentSeals{}, swap: swap{},
+		chains: map[charter.ID]*recentSeals{}, swap: swap{}, inquests: map[charter.Shard]*inquest{},
 		work: work{host: cfg.Host, firmOf: firmOf, share: loop.TimeShare{Parts: workShare, Burst: workBurst}},
 	}
 	w.loadBranches()
@@ -159,6 +161,7 @@ func (w *Witness) Tick() {
 		w.swapAt = now + swapEvery
 		w.shareLeaders()
 		w.sendBranches(now)
+		w.tickInquests(now)
 	}
 	w.swap.flush(func(to charter.ID, f frame.Frame) { w.cfg.Send(transport.Peer{Member: to}, f) })
 	w.tickSpots(now)
