@@ -226,15 +226,13 @@ func (a *auditor) confirm(ctx context.Context, p *evidence.Receipt) error {
 		return err
 	}
 	v, err := a.client.versionAt(ctx, p.Request.Key, uint64(result.Clock))
-	recovery := a.client.Charter().NewestRecovery(p.Epoch.Shard)
-	mayBeLost := recovery != nil && recovery.Era > p.Epoch.Era
 	switch {
-	case errors.Is(err, ErrNotKept), err == nil && mayBeLost && !audit.IsTrueOf(&p.Request, result, v):
-		a.Result = "unconfirmed"
+	case errors.Is(err, ErrNotKept):
+		a.Result = audit.Unconfirmed
 	case err != nil:
 		return err
-	case !audit.IsTrueOf(&p.Request, result, v):
-		a.Result = "false"
+	default:
+		a.Result = audit.Confirm(a.client.Charter(), p, result, v)
 	}
 	if a.Result != "" && a.Verdict == "clean" {
 		a.Verdict = "none"

@@ -10,4 +10,4 @@
 
 **Fix.** If the shard has been recovered since, a mismatch is only "unconfirmed".
 
-**Test.** None in the tree yet. It was checked on real processes: back up, put, recover from the backup, and audit the put's receipt.
+**Test.** `TestAHistoryFromAfterARecoveryRefutesNoReceipt`. It was also checked on real processes: back up, put, recover from the backup, and audit the put's receipt.

@@ -4,10 +4,17 @@
 
 **Found by** the project's own record, and kept open by a model-run review of its limits at 13fd760d.
 
-**How it shows.** A fork of only a server's seals may go unproven.
+**How it shows.** A fork of only a server's seals may go unproven. That misleads nobody: each vouch, answer and claim under such a seal is judged by itself.
 
-**Cause.** Seals are sampled, and a witness keeps only the last 128 of each peer.
+**Cause.** A receiver gets only the seals that have something for it. A second seal with some number convicts only where the first, or a neighbour, has been seen too. Seals are sampled, and a witness keeps only the last 128 of each peer.
 
-**Mend to try.** Send each seal's number and hash to two fixed witnesses, which hold the whole chain.
+**Mends that were worked out, and not built.** The figures are calculated from [the intended load](full-shape.md), where a server seals up to 2,000 frames a second for gateways alone, and sends about 1.2 MB of data.
+
+| Option | Price |
+|---|---|
+| Each receiver sends each seal's number and hash to two witnesses | 160 KB a second for each server, or 13%, before the frames between servers. The whole budget is 10% |
+| The signer shows each receiver the links between the seals that it got | 64 bytes for every seal and receiver, which is more |
+| A witness keeps a minute of each peer's seals | 200 bytes each, so tens of MB, and it still misses a seal that went to another. It would pass the test, and mend nothing |
+| Each seal has the root of a Merkle log of all before it, and a receiver has old seals shown to be in a newer root | A new format of seals, which every stored receipt has. A path for each seal that is checked, so it is sampling again |
 
 **Test.** `TestAForkOfOlderSealsIsProven`, marked as expected to fail.

@@ -1,13 +1,16 @@
 # K13: censor leaves no evidence
 
-> **Current.** Open.
+> **Current.** Open, and argued to have no fix.
 
 **Found by** the project's own record, and kept open by a model-run review of its limits at 13fd760d.
 
 **How it shows.** A leader that ignores a client is replaced, but leaves no evidence.
 
-**Cause.** Ignoring a request looks like losing it.
+**Cause.** Take two runs. In one a rogue leader drops a client's calls or replies, and answers every challenge. In the other an honest leader's connections lose those same frames, or it sheds the calls under load.
+Every other member sees the same bytes in both. The honest one must never be convicted, and must clear itself by answering, so the same holds for the rogue.
 
-**Mend to try.** Let a challenge carry the write, and its acknowledgement promise an index by which it is ordered.
+**The mend that was proposed** has a challenge carry the write, and the acknowledgement promise an index by which it is ordered. But the followers replace such a leader within seconds, before a challenge is overdue.
+An honest leader that has been stopped can promise nothing, so "that epoch has ended" must be an answer, and the rogue gives it too. The lab's `censor` would also keep the promise, as it orders each call, and withholds only the receipt.
+All that the challenge could gain is that the call is served, which replacing the leader already brings about. It was not built.
 
 **Test.** `TestALeaderThatIgnoresAClientLeavesEvidence`, marked as expected to fail.

@@ -1,6 +1,27 @@
 package audit
 
-import "quayside.example/ledgerwatch/reference"
+import (
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// What a key's history can say against the result in a write's receipt.
+const (
+	Unconfirmed = "unconfirmed"
+	False       = "false"
+)
+
+// Confirm returns one of those, or "" if the result [IsTrueOf] the write. A write that a `recover` has lost looks like one that never applied.
+func Confirm(c *charter.Charter, p *evidence.Receipt, result *reference.Result, newest *reference.Version) string {
+	switch recovery := c.NewestRecovery(p.Epoch.Shard); {
+	case IsTrueOf(&p.Request, result, newest):
+		return ""
+	case recovery != nil && recovery.Era > p.Epoch.Era:
+		return Unconfirmed
+	}
+	return False
+}
 
 // IsTrueOf reports whether all that a result says about a key is true of a write. newest is the key's version at the result's clock, or nil if it had none.
 // Only a result that is [reference.Outcome.Recalled] can follow the rules and still fail this.

@@ -13,6 +13,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/evidence/evidencetest"
@@ -28,48 +29,68 @@ import (
 func TestNoStateFramesOrFailsTheServerThatFillsFromIt(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		salt := rapid.Uint64().Draw(t, "salt") // rapid prefers small numbers, which would make the same few steps
-		draw := func(name string, least, most int) []uint64 {
+		tryFalseState(t, rapid.SampledFrom([]uint16{reference.NewestRules, charter.FirstRules}).Draw(t, "rules"), func(name string, least, most int) []uint64 {
 			return rapid.SliceOfN(rapid.Map(rapid.Uint64(), func(seed uint64) uint64 { return seed ^ salt<<20 }), least, most).Draw(t, name)
-		}
-		past, edits, future := draw("past", 12, 30), draw("edits", 1, 5), draw("future", 12, 30)
-		s, twin := newScheme(t, past), newScheme(t, past)
-		twin.Wait(time.Minute)
-		for _, seed := range future {
-			twin.move(seed)
-		}
-		s.foreseen = twin.changes()
-		maps.Copy(s.Values, twin.Values)
-
-		s.replay(rapid.IntRange(0, 3).Draw(t, "quarters of the ledger in the old copy") * len(s.shard.Outcomes) / 4)
-		final := s.falsify(func(state []trie.Item) []trie.Item { return s.edit(state, edits) })
-		switch way := rapid.IntRange(0, 5).Draw(t, "way"); {
-		case way == 3:
-			s.fillAndGiveUp(final)
-		case way > 3: // one root after another, of which the first may never be whole, and the second may be true
-			if way == 4 {
-				s.fill(final)
-			} else {
-				s.fillInPart(final)
-			}
-			for _, seed := range draw("between", 1, 4) {
-				s.move(seed)
-			}
-			more := draw("more edits", 0, 2)
-			final = s.falsify(func(state []trie.Item) []trie.Item { return s.edit(state, more) })
-			fallthrough
-		default:
-			if !s.fillAndGoOn(final) {
-				return
-			}
-		}
-		for _, seed := range future {
-			if !s.move(seed) {
-				return
-			}
-			s.follow(seed, final)
-			s.tryAll()
-		}
+		})
 	})
+}
+
+// K34. The same with tries that meet A1700, A1701 and A1702 if their fixes are taken out, which a hundred random ones often do not.
+func TestTheFalseStatesThatOnceFramedAServerDoSoNoMore(t *testing.T) {
+	for _, seed := range []uint64{346, 1280, 2021, 19, 66, 87, 45, 68, 166} { // three for each
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { tryFalseState(t, charter.FirstRules, drawFrom(seed)) })
+	}
+}
+
+func drawFrom(seed uint64) func(string, int, int) []uint64 {
+	chance := rand.New(rand.NewPCG(seed, 0))
+	return func(_ string, least, most int) (seeds []uint64) {
+		for range least + chance.IntN(most-least+1) {
+			seeds = append(seeds, chance.Uint64())
+		}
+		return seeds
+	}
+}
+
+func tryFalseState(t failer, rules uint16, draw func(name string, least, most int) []uint64) {
+	past, edits, future := draw("past", 12, 30), draw("edits", 1, 5), draw("future", 12, 30)
+	s, twin := newScheme(t, rules, past), newScheme(t, rules, past)
+	twin.Wait(time.Minute)
+	for _, seed := range future {
+		twin.move(seed)
+	}
+	s.foreseen = twin.changes()
+	maps.Copy(s.Values, twin.Values)
+
+	s.replay(int(draw("quarters of the ledger in the old copy", 1, 1)[0]%4) * len(s.shard.Outcomes) / 4)
+	final := s.falsify(func(state []trie.Item) []trie.Item { return s.edit(state, edits) })
+	switch way := draw("way", 1, 1)[0] % 6; {
+	case way == 3:
+		s.fillAndGiveUp(final)
+	case way > 3: // one root after another, of which the first may never be whole, and the second may be true
+		if way == 4 {
+			s.fill(final)
+		} else {
+			s.fillInPart(final)
+		}
+		for _, seed := range draw("between", 1, 4) {
+			s.move(seed)
+		}
+		more := draw("more edits", 0, 2)
+		final = s.falsify(func(state []trie.Item) []trie.Item { return s.edit(state, more) })
+		fallthrough
+	default:
+		if !s.fillAndGoOn(final) {
+			return
+		}
+	}
+	for _, seed := range future {
+		if !s.move(seed) {
+			return
+		}
+		s.follow(seed, final)
+		s.tryAll()
+	}
 }
 
 // A scheme is a plot that goes by chance.
@@ -82,8 +103,8 @@ type scheme struct {
 	foreseen []reference.Change  // all that the true ledger has and will have
 }
 
-func newScheme(t failer, past []uint64) *scheme {
-	s := &scheme{plot: newPlot(t)}
+func newScheme(t failer, rules uint16, past []uint64) *scheme {
+	s := &scheme{plot: newPlotUnder(t, rules)}
 	s.keys = []string{s.key, s.ghost, s.key[:len(s.key)-1] + "1", s.key[:len(s.key)-1] + "2"}
 	s.Union.Run(0, s.client.Put(s.key, "1", referencetest.Idempotent("first")))
 	for _, seed := range past {

@@ -33,8 +33,10 @@ type plot struct {
 	invented   []reference.Change   // by the colluders, or of entries that are yet to come
 }
 
-func newPlot(t failer) *plot {
-	c, _ := chartertest.New(4, 4, 1, 2, func(d *charter.Draft) { d.Limits.History = charter.Duration(history) })
+func newPlot(t failer) *plot { return newPlotUnder(t, charter.FirstRules) }
+
+func newPlotUnder(t failer, rules uint16) *plot {
+	c, _ := chartertest.New(4, 4, 1, 2, func(d *charter.Draft) { d.Limits.History, d.Rules = charter.Duration(history), rules })
 	union, tag := evidencetest.NewUnion(c), referencetest.Key(c, 0, "")
 	p := &plot{failer: t, Union: union, shard: union.Shards[0], client: referencetest.NewClient(c, "c1", 1), key: tag + "money", ghost: tag + "ghost"}
 	p.honest = (&truth{checker: p.shard.Checker}).newServer()
