@@ -8,7 +8,7 @@
 
 **Cause.** A client handed in 50 a second from each server, and dropped the rest.
 
-**Fix.** They wait their turn. While 1,024 of a server's wait, the client asks it for no direct read, and leaves unread what it sends unasked, as if that had been lost. So every answer that the client looks at is handed in.
+**Fix.** They wait their turn. While 512 of a server's wait, the client asks it for no direct read, and from 1,024 it leaves unread what it sends unasked, as if that had been lost. So every answer that the client looks at is handed in.
 It also reads a shard by the ordered path while it has no room to keep more of that shard's until they are judged. One that witnesses in reach have twice left unjudged makes room.
 At a witness, second looks have a queue of their own, so they no longer crowd out a first.
 

@@ -17,7 +17,7 @@ import (
 // One that has been offered oftenOffered times to witnesses that were in reach may then make room for another.
 const keptHandIns, resentHandIns, oftenOffered = 1024, 64, 2
 
-// Once waitingStrays of one server's wait to be handed in, it is asked for no direct reads, and its other strays are left unread, as if lost.
+// Once waitingStrays of one server's wait to be handed in, its other strays are left unread, as if lost. From half of that on, it is asked for no direct read.
 // The answers to the reads that were under way have room up to mostStrays, there and among those that are kept.
 const waitingStrays, mostStrays = 1024, 4096
 
@@ -60,13 +60,11 @@ func (h *stray) sighting() frame.Sighting {
 // It paces each bringer apart, so a rogue cannot use a client to flood the servers, or crowd out what another brings.
 func (s *Session) handIn(bringer *peer, vouches []epoch.SignedVouch, now time.Duration) {
 	for i := range vouches {
-		if !bringer.isBacklogged() {
+		if len(bringer.strays) < waitingStrays {
 			s.handInOne(bringer, stray{SignedVouch: vouches[i]}, now)
 		}
 	}
 }
-
-func (p *peer) isBacklogged() bool { return len(p.strays) >= waitingStrays }
 
 func (p *peer) isWithinPace(now time.Duration) bool { return p.handedIn <= now+handInBurst }
 
@@ -77,7 +75,7 @@ func (p *peer) mayHandInAtOnce(now time.Duration) bool {
 
 // hasRoomForAnswers reports whether a server's answers in a shard could be handed in soon, and kept until they are judged.
 func (s *Session) hasRoomForAnswers(p *peer, h *shard) bool {
-	return !p.isBacklogged() && (s.handIns.inShard[h.id] == 0 || s.handIns.brought[s.firmOf(p.id)] < keptHandIns)
+	return len(p.strays) < waitingStrays/2 && (s.handIns.inShard[h.id] == 0 || s.handIns.brought[s.firmOf(p.id)] < keptHandIns)
 }
 
 // handInOne hands one in now, or in its turn.

@@ -20,20 +20,28 @@ const (
 const crowd = 300
 
 func lieInFlood(r *Rogue) conduct {
-	var floodedAt time.Duration
+	var flood func(times int)
+	var endsAt time.Duration
 	lie := r.misreadOnce((*reading).invent, nil)
-	return conduct{direct: func(a reading) bool {
-		if floodedAt != 0 {
-			return r.now() > floodedAt && lie(a)
+	return conduct{hear: func(_ transport.Peer, f frame.Frame) frame.Frame {
+		if r.now() < endsAt {
+			flood(2)
 		}
-		floodedAt = r.now()
+		return f
+	}, direct: func(a reading) bool {
+		if flood != nil {
+			return lie(a)
+		}
 		v := epoch.Vouch{Shard: a.Shard, Epoch: a.Epoch, Point: a.Point, Results: r.randomHash()}
 		bare := epoch.Vouch{Shard: a.Shard, Epoch: a.Epoch, Point: a.Point}
 		r.sign(&bare, func(by chain.Authenticator) { // the other two seats' are forged, so each reply is a stray
 			f := &frame.Replies{Replies: []frame.Reply{{Vouches: &epoch.Vouches{{Vouch: v, By: by}, {Vouch: v, By: by}, {Vouch: bare, By: by}}}}}
-			for range crowd {
-				r.setup.Send(a.to, f)
-			}
+			flood, endsAt = func(times int) {
+				for range times {
+					r.setup.Send(a.to, f)
+				}
+			}, r.now()+time.Second
+			flood(crowd)
 		})
 		return false
 	}}

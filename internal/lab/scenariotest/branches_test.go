@@ -1,13 +1,19 @@
 package scenariotest
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/rogue"
 	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/trie"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // A560. The follower that stays has truncated its side, and has it in memory no more.
@@ -92,4 +98,27 @@ func TestAFalseListingOnAnInventedLedgerOrRootIsProven(t *testing.T) {
 			})
 		}
 	}
+}
+
+// C1703. Its fill has ended at a root whose header is malformed.
+func TestAServerThatWasGivenAMalformedStateBecomesWholeByItself(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.Kill(c)
+		d := s.backUp(c)
+		opened := s.openStore(d)
+		given := opened.Copy(0)
+		given.Delete()
+		root := trie.Node{Items: []trie.Item{{Value: []byte{0xff}}}}
+		given.FillTo(store.Final{Checkpoint: reference.Checkpoint{Index: 1, Root: root.Hash()}})
+		err := given.FillTake(wire.AppendBytes([]byte{1, 0}, root.Append(nil)))
+		opened.EndBatch()
+		if err = errors.Join(err, disk.CommitAndSync(d)); err != nil || !given.Diverged() {
+			s.Fatalf("the copy has not diverged: %v", err)
+		}
+		s.StartOn(c, d)
+		s.put(alice, "k", "new")
+		s.Wait(15 * second)
+		s.awaitHome()
+		s.expectWhole()
+	})
 }

@@ -96,13 +96,11 @@ func TestAFalseAnswerAmongManyThatWereOvertakenIsProven(t *testing.T) {
 func TestAServerWithABacklogOfStraysIsAskedForNoDirectRead(t *testing.T) {
 	play(t, sim.Setting{}, func(s *scene) {
 		s.flood(b, bob, 1500)
-		s.Wait(moment)
-		s.flood(b, bob, 100)
-		s.Wait(moment / 2)
+		s.Wait(second)
 		if s.must(bob, get("k")).Direct {
 			s.Error("it is read directly")
 		}
-		s.Wait(3 * second)
+		s.Wait(12 * second)
 		s.expectDirect(bob, "k", "old")
 	})
 }
