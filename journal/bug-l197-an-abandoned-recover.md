@@ -12,4 +12,4 @@
 
 **Why not before rules 4.** Old programs must agree on who is evicted, and on which blocks are valid.
 
-**Tests.** `TestAnAbandonedRecoverLosesNoWrite`, `TestAnAbandonedRecoverThatEvictsNobodyLosesNoWriteUnderAnyRules` and `TestABaseNeedsTwoOfTheNamedServers`. `TestAnAbandonedRecoverLosesNoWriteUnderEarlierRules` is marked as expected to fail.
+**Tests.** `TestAnAbandonedRecoverLosesNoWrite`, `TestALoneMemberThatIsBackOvertakesAnAbandonedRecover`, `TestAnAbandonedRecoverThatEvictsNobodyLosesNoWriteUnderAnyRules` and `TestABaseNeedsTwoOfTheNamedServers`. `TestAnAbandonedRecoverLosesNoWriteUnderEarlierRules` is marked as expected to fail.

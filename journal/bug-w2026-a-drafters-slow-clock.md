@@ -20,6 +20,10 @@ Under earlier rules the commands refuse a lossy `recover` that is dated before i
 
 **Cost.** Eight bytes in a recovered shard's header. Under earlier rules, a `recover` must be drafted again if most members restart meanwhile.
 
-**What remains.** Transactions still go by the amendment's time alone, since the other shards must agree on which votes may be lost. The members' time is the earliest of three, so the bug returns if a member's clock is slow as well as the drafter's. Servers of 13fd760d that have lost their disks do not say since when.
+**A second slow clock.** The members' time is at most a second after the slowest of three, so the bug returned if a member was as slow as the drafter, or a rogue said so.
+Now a leader gives a new era no time while one clock is over a second behind the other two. The shard's transactions and listings wait until that member is replaced or put right. Transactions go by the later time too.
 
-**Tests.** `TestADraftersSlowClockHidesNoRecoveryFromReaders` and `TestARecoverFromAWrongClockIsHeldBack`.
+**What remains.** Under rules 4 it takes a backdated `recover`, and also two slow members or a rogue that holds the base and leads.
+Under earlier rules the state has no room for the time, and the commands' check fails if the members are gone, or are of 13fd760d, which does not say since when it has stopped.
+
+**Tests.** `TestADraftersSlowClockHidesNoRecoveryFromReaders`, `TestTwoSlowClocksHideNoRecoveryFromReaders` and `TestARecoverFromAWrongClockIsHeldBack`. `TestABackdatedRecoverHidesNothingUnderEarlierRules` is marked as expected to fail.

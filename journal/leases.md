@@ -34,6 +34,7 @@ two old members have shown a later version in their pings, or a quorum of counci
 The first try had only the pings. But the named servers have usually just started, and would have waited for the longest lease that the union ever had.
 
 **Why L197 is mended.** Two honest members with their disks close in about a second, and have the whole lease to come back. One rogue can neither end the wait nor sign alone.
+A lone member cannot close. But the first named server fetches from it, and signs nothing while records come. It then no longer holds the base, and `status` advises the survivor.
 
 [The model](../model/lease.go) has five rules for this, each with its attack.
 
@@ -42,6 +43,7 @@ The first try had only the pings. But the named servers have usually just starte
 - With four councillors of eight out of reach, every shard stops after the lease, ten minutes by default. Before, shards with three working members went on for ever. With three down nothing changes.
 - A server that was paused for over 2 s, or has lost all its peers, waits for five councillors at once ([L48](bug-l48-a-resumed-machine.md)).
 - If two old members never answer, a `recover` with a base takes 10 min 38 s longer. The wait starts again if a named server restarts. Its hour is lengthened by one wait.
+- A rogue that is only drained can overtake a `recover` with true entries, a few at a time, until the firms evict it.
 - The gone servers take a second amendment to evict.
 - Two frames of about 20 bytes between each server and councillor, every 19 s. The council decides nothing for it, and stores nothing.
 

@@ -183,6 +183,9 @@ func (m *Machine) Recovered() Time {
 	return max(Time(Recovered(m.terms, m.shard, m.header.era)), m.header.eraOpened)
 }
 
+// HasOpened reports whether an era has begun, and needs no time for [Machine.Recovered] any more.
+func (m *Machine) HasOpened(era int) bool { return m.header.era >= era && m.header.eraOpened != noTime }
+
 func (m *Machine) segmentIsFull() bool {
 	return m.header.point.Index-m.checkpoint.Index >= segmentEntries || m.values >= segmentValues ||
 		m.state.cost >= segmentCost || m.periodAt(m.header.clock) != m.periodAt(m.began)

@@ -42,8 +42,17 @@ func (l *leader) entryTime() reference.Time {
 	srv, now := l.m.srv, l.m.srv.Now()
 	clocks := [...]reference.Time{l.m.clock(), l.followers[0].Clock(now), l.followers[1].Clock(now)}
 	slices.Sort(clocks[:])
+	if clocks[1].Sub(clocks[0]) > overruledBy && l.m.opensEra() {
+		return 1
+	}
 	if srv.BuildOf.Speaks(l.followers[0].ID, middleProtocol) && srv.BuildOf.Speaks(l.followers[1].ID, middleProtocol) {
 		return max(1, agreedTime(clocks))
 	}
 	return max(1, clocks[0])
+}
+
+// opensEra reports whether the next time will tell readers which revisions may have lost writes. A clock that is far behind must not give that.
+func (m *Member) opensEra() bool {
+	records := m.copy.Records()
+	return records != nil && m.srv.Checker.Charter().Rules() >= charter.FourthRules && !records.HasOpened(m.epoch.Era)
 }

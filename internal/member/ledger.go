@@ -119,7 +119,7 @@ func (m *Member) splice(entries []*reference.Entry) {
 	}
 }
 
-// MaySupply reports whether a server may have what it wants. The records are secret from all but the shard's members and its home.
+// MaySupply reports whether a server may have what it wants. The records are secret from all but the shard's members, its home, and the first server that a `recover` names.
 // While two members lack them, a former member may have the ledger, to bring an old copy up to date. So may any candidate or draining server,
 // unless this member is full: the shard then needs no old copy, and the other two may only be cut off.
 // A frozen copy may be of a ledger that was given up, and would lead the asker astray. It gives only entries, which are named by their hashes.
@@ -130,7 +130,7 @@ func (m *Member) MaySupply(asker charter.ID, w *frame.Want) bool {
 	mayHaveCopy := !m.isFull() && (m.standing.placeOf(asker) >= 0 || m.isDraining(asker))
 	isNeeded := w.Need != frame.NeedRecords && m.standing.lacksRecords() && (mayHaveCopy || m.hasSat(asker, w.Bytes))
 	home := m.srv.Checker.Charter().Home(m.shard)
-	return m.epoch.Seats.Has(asker) || slices.Contains(home[:], asker) || isNeeded
+	return m.epoch.Seats.Has(asker) || slices.Contains(home[:], asker) || m.standing.namesFirst(asker) || isNeeded
 }
 
 // Supply answers a want.

@@ -39,7 +39,11 @@ func (s *standing) namedBase() (base reference.Point, isHeld bool) {
 		return base, false
 	}
 	base = reference.Point{Index: r.BaseIndex, Hash: r.BaseHash}
-	return base, r.Seats[0] == s.m.srv.Self.Server && s.m.copy.MayBeginAt(base)
+	return base, s.namesFirst(s.m.srv.Self.Server) && s.m.copy.MayBeginAt(base)
+}
+
+func (s *standing) namesFirst(id charter.ID) bool {
+	return s.restores != nil && s.restores.Seats[0] == id
 }
 
 // hasSignedBase reports whether it has signed that it begins there. It then fetches no more: a later receipt would freeze the only copy of the new era's records.
@@ -58,7 +62,7 @@ func (s *standing) restore(r *charter.Recovery, now time.Duration) {
 	hasWaited := s.wait(now)
 	base, isHeld := s.namedBase()
 	if isHeld {
-		if seats, consented := s.ask(r.Seats, now); consented && hasWaited {
+		if seats, consented := s.ask(r.Seats, now); consented && hasWaited && now >= m.filler.fillsUntil {
 			m.filler.fetch.Cancel()
 			m.closer.sign(r.Era, base, seats)
 		}

@@ -81,27 +81,28 @@ func (p *rescue) checkFirst(next *charter.Charter, r *charter.Recovery) error {
 
 // isUnderWay reports whether a `recover` in force names the best base, and three servers that answer. To sign it again would gain nothing.
 func (p *rescue) isUnderWay() bool {
-	r := p.status.restoring(p.charter, &p.ShardStatus)
-	if r == nil || slices.ContainsFunc(r.Seats[:], func(id charter.ID) bool { return p.isGone(id) || !p.status.answers(id) }) {
-		return false
-	}
-	return p.best().Base.Point == reference.Point{Index: r.BaseIndex, Hash: r.BaseHash} && p.checkFirst(p.charter, r) == nil
+	r := p.awaitedRestore()
+	return r != nil && !slices.ContainsFunc(r.Seats[:], func(id charter.ID) bool { return p.isGone(id) || !p.status.answers(id) })
 }
 
-// restoring returns the `recover` with a base that is in force for a shard, by the servers' clocks, or nil.
-func (s *Status) restoring(c *charter.Charter, h *ShardStatus) *charter.Recovery {
-	if r := closing.Recovery(c, &epoch.Epoch{Shard: h.Shard, Number: h.Epoch, Era: h.Era}, s.clock()); r != nil && r.Survivor == 0 {
-		return r
+// awaitedRestore returns the `recover` with a base that is in force by the servers' clocks, unless a better disk has overtaken it, or nil.
+func (p *rescue) awaitedRestore() *charter.Recovery {
+	r := closing.Recovery(p.charter, &epoch.Epoch{Shard: p.Shard, Number: p.Epoch, Era: p.Era}, p.status.clock())
+	if r == nil || r.Survivor != 0 || p.checkFirst(p.charter, r) != nil || p.best().Base.Point != (reference.Point{Index: r.BaseIndex, Hash: r.BaseHash}) {
+		return nil
 	}
-	return nil
+	return r
 }
 
 // explainRestores adds to the reason of each shard that waits for its new era.
 func (s *Status) explainRestores(c *charter.Charter) {
 	for i := range s.Shards {
 		h := &s.Shards[i]
-		r := s.restoring(c, h)
-		if r == nil || h.Serving {
+		if h.Serving || c.NewestRecovery(h.Shard) == nil {
+			continue
+		}
+		r := s.rescue(c, *h, nil).awaitedRestore()
+		if r == nil {
 			continue
 		}
 		named := fmt.Sprintf("%s, %s and %s", c.Called(r.Seats[0]), c.Called(r.Seats[1]), c.Called(r.Seats[2]))

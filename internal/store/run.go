@@ -96,6 +96,7 @@ func (c *Copy) AwaitsCommit() bool {
 type Records interface {
 	Clock() reference.Time
 	Recovered() reference.Time
+	HasOpened(era int) bool
 	Charter() int
 	Checkpoint() reference.Checkpoint
 	Lookup(key []byte) (reference.Record, error)

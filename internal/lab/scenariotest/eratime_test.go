@@ -2,6 +2,7 @@ package scenariotest
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -39,6 +40,40 @@ func TestADraftersSlowClockHidesNoRecoveryFromReaders(t *testing.T) {
 			s.expectWhole()
 		}
 	})
+}
+
+// W2026: a member's clock is as slow as the drafter's, in each seat of the new era in turn.
+func TestTwoSlowClocksHideNoRecoveryFromReaders(t *testing.T) {
+	t.Parallel()
+	for seat := range charter.Seats {
+		t.Run(fmt.Sprint("seat", seat), func(t *testing.T) {
+			play(t, sim.Setting{Rules: charter.FourthRules}, func(s *scene) { s.backdateARestore(seat) })
+		})
+	}
+}
+
+// backdateARestore loses a write by a `recover` that is dated before it. The clocks in some seats of the new era are as slow.
+func (s *scene) backdateARestore(slowSeats ...int) {
+	const slow = -5 * time.Minute
+	old := s.backUp(b)
+	cut := s.put(alice, "k", "lost")
+	s.wipe(a, b, c)
+	s.StartOn(b, old)
+	change := s.datedBy(slow, s.advice()[0])
+	for _, seat := range slowSeats {
+		s.SetClock(union.Named(change.Seats[seat]).ID, slow)
+	}
+	s.Wait(second)
+	s.amend(change)
+	s.awaitEra()
+	for _, id := range servers {
+		s.SetClock(id, 0)
+	}
+	s.Wait(5 * second)
+	if l, err := outcomeOf(s, s.Session(bob).Range, session.Range{Span: everything, Revision: cut}); !errors.Is(err, session.ErrCompacted) {
+		s.Fatalf("a listing at the revision of the lost write gives %+v, %v", l, err)
+	}
+	s.expectListing(0, "k=old")
 }
 
 // W2026 and H2030: a fast clock would stop the shard's transactions, and under older rules a slow one would mislead its readers.

@@ -10,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/closing"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 )
@@ -46,7 +47,8 @@ func TestAnAbandonedRecoverLosesNoWrite(t *testing.T) {
 	for name, meanwhile := range map[string]func(*scene){
 		"all serve":     func(*scene) {},
 		"one is silent": func(s *scene) { s.Kill(a) },
-		"a rogue says that its disk is lost": func(s *scene) {
+		"a rogue says that its disk is lost, while the others are cut off": func(s *scene) {
+			s.Isolate(b, c)
 			s.Dictate(func(_ charter.ID, said epoch.Statement) epoch.Statement {
 				if r, ok := said.(*closing.Report); ok {
 					return &closing.Report{Epoch: r.Epoch, Flags: closing.Stopped | closing.Lost}
@@ -71,6 +73,19 @@ func TestAnAbandonedRecoverLosesNoWrite(t *testing.T) {
 			})
 		})
 	}
+}
+
+// L197: one member cannot close the epoch. But the first named server takes its records, and then no longer holds the base.
+func TestALoneMemberThatIsBackOvertakesAnAbandonedRecover(t *testing.T) {
+	play(t, sim.Setting{Rules: charter.FourthRules, Lease: shortLease}, func(s *scene) {
+		s.put(alice, "k", "new")
+		s.Wait(2 * second)
+		s.Kill(b, c)
+		s.amend(s.emptying())
+		s.Wait(shortLease + 5*second)
+		s.Start(b)
+		s.expectFirstEra("new")
+	})
 }
 
 // L197.
@@ -111,6 +126,23 @@ func TestARecoverOutlastsALeaseThatWasShortenedUnseen(t *testing.T) {
 		s.amend(s.emptying())
 		s.awaitEra()
 		s.put(alice, "k", "new")
+		s.expectNoAnswer(bob, "k")
+	})
+}
+
+// W33: the members reach the councillors, but no amendment or epoch gets through to them.
+func TestNoLeaseIsRenewedWithoutTheCouncillorsAmendments(t *testing.T) {
+	play(t, sim.Setting{Rules: charter.FourthRules, Lease: 5 * second}, func(s *scene) {
+		old := ids{a, b, c, bob}
+		s.Cut(old, servers[charter.Seats:])
+		s.Tamper(func(_, to charter.ID, f frame.Frame) frame.Frame {
+			if _, isNews := f.(*frame.Decisions); isNews && slices.Contains(old, to) {
+				return nil
+			}
+			return f
+		})
+		s.amend(s.emptying())
+		s.await("a new era has begun", 10*second, func() bool { return s.Epoch().Era > 0 })
 		s.expectNoAnswer(bob, "k")
 	})
 }

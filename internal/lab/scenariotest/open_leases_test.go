@@ -1,0 +1,33 @@
+package scenariotest
+
+import (
+	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/lab/sim"
+)
+
+func TestABackdatedRecoverHidesNothingUnderEarlierRules(t *testing.T) {
+	knownbug.Open(t, "W2026", "a listing at the revision of the lost write gives")
+	play(t, sim.Setting{Rules: charter.FourthRules - 1}, func(s *scene) { s.backdateARestore() })
+}
+
+func TestAFalseAccountOfADiskStallsNoRestore(t *testing.T) {
+	knownbug.Open(t, "L61", "the restore stalls")
+	play(t, sim.Setting{Rogue: y}, func(s *scene) {
+		backup := s.backUp(b)
+		s.Wait(2 * second)
+		s.Kill(a, b)
+		s.Wait(3 * second)
+		seen := s.Node(c).Status().Seats[0]
+		s.wipe(a, b, c)
+		s.StartOn(b, backup)
+		s.boast(y, func() frame.SeatStatus { return seen })
+		s.amend(s.advice()...)
+		if _, err := s.try(bob, get("k"), 15*second); err != nil {
+			s.Fatal("the restore stalls")
+		}
+	})
+}
