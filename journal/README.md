@@ -172,11 +172,12 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l48-a-resumed-machine.md](bug-l48-a-resumed-machine.md): a machine resumed from a snapshot, cut off with a rogue, gives stale reads.
 - [bug-l2243-discard-takes-a-sound-copy.md](bug-l2243-discard-takes-a-sound-copy.md): after an unused `recover` and a succession, `discard` deleted sound copies.
 - [bug-l2241-adopt-ignores-eras.md](bug-l2241-adopt-ignores-eras.md): `adopt` gave up a later era for a successor on a longer, abandoned branch.
-- [bug-l2037-the-newest-backup-freezes.md](bug-l2037-the-newest-backup-freezes.md): a backup from before a lossy `recover` freezes, so a second restore loses more than it must.
+- [bug-l2037-the-newest-backup-freezes.md](bug-l2037-the-newest-backup-freezes.md): the newest backup froze, and a second restore lost more than it had to.
 - [bug-l197-an-abandoned-recover.md](bug-l197-an-abandoned-recover.md): anyone could publish a signed, abandoned `recover`, and empty a serving shard; also L643, L1244.
 - [bug-l2025-one-stale-disk.md](bug-l2025-one-stale-disk.md): `charter succeed` called a shard whole that lost writes.
 - [origins-of-a-successors-bases.md](origins-of-a-successors-bases.md): How `adopt` knows that a base has a disk's writes.
 - [bug-h2245-a-base-on-an-evicted-server.md](bug-h2245-a-base-on-an-evicted-server.md): `succeed` took a base from a server that it evicted.
+- [sequences-of-disasters.md](sequences-of-disasters.md): Sequences of disasters, played from a seed.
 - [bug-l2024-a-backup-and-its-lost-key.md](bug-l2024-a-backup-and-its-lost-key.md): a backup was useless without a key that the guide calls optional.
 - [bug-l2021-adopt-dropped-the-tail.md](bug-l2021-adopt-dropped-the-tail.md): `adopt` set acknowledged writes aside where it promised to refuse.
 - [bug-l2009-pause-backdates-writes.md](bug-l2009-pause-backdates-writes.md): an old ping was taken for a slow clock.
@@ -377,10 +378,10 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h462-stale-copies-still-freeze.md](bug-h462-stale-copies-still-freeze.md): a merely stale copy freezes if it has missed two recoveries.
 - [bug-h2247-no-second-recover.md](bug-h2247-no-second-recover.md): if a server that a restore named failed, no second `recover` was advised or taken for an hour.
 - [bug-h2246-adopt-amid-a-rotation.md](bug-h2246-adopt-amid-a-rotation.md): in a succession, `adopt` gave a draining server's disk to its new key.
-- [bug-h2034-advice-too-large.md](bug-h2034-advice-too-large.md): with 2,000 shards the advised `recover` can be too large for one amendment.
-- [bug-h2033-advised-eviction-refused.md](bug-h2033-advised-eviction-refused.md): the council can refuse the evictions that `charter disks` advises.
-- [bug-h2032-a-successors-shard-stops.md](bug-h2032-a-successors-shard-stops.md): a successor's shard whose base is lost, or on an evicted server (H2245), stops with no advice.
-- [bug-h2031-a-retired-server.md](bug-h2031-a-retired-server.md): any retired server withholds the advice to restore, and is not named.
+- [bug-h2034-advice-too-large.md](bug-h2034-advice-too-large.md): with 2,000 shards the advised `recover` was too large for one amendment.
+- [bug-h2033-advised-eviction-refused.md](bug-h2033-advised-eviction-refused.md): the council refused the evictions that `charter disks` advised.
+- [bug-h2032-a-successors-shard-stops.md](bug-h2032-a-successors-shard-stops.md): a successor's shard whose base was lost stopped with no advice.
+- [bug-h2031-a-retired-server.md](bug-h2031-a-retired-server.md): a retired server withheld the advice to restore, and was not named.
 - [bug-h2121-receipt-without-its-keys.md](bug-h2121-receipt-without-its-keys.md): an attempt that left no trace is made again.
 - [bug-h2120-older-programs-start.md](bug-h2120-older-programs-start.md): clients and councillors check the rules when they start.
 - [bug-h2014-locked-put-blocks-shard.md](bug-h2014-locked-put-blocks-shard.md): other writes go on in a further series of numbers.

@@ -1,11 +1,13 @@
-# H2031: any retired server withholds the advice to restore, and is not named
+# H2031: a retired server withheld the advice to restore, and was not named
 
-> **Current.** Open. No mend has been tried yet.
+> **Current.** Fixed.
 
 **Found by** an independent, model-run test of the tools for disasters, at 13fd760d.
 
-**How it shows.** `charter disks` says that no amendment is called for.
+**How it showed.** A server had been drained and stopped long before. `charter disks` said that no amendment was called for.
 
-**Cause.** `mayMissACopy` waits for every server that is not evicted or named with `--gone`, and nothing prints those.
+**Cause.** It waits for every server that is not evicted, since any may have a last copy. It printed only its other kind of wait.
 
-**Test.** No marked test has been written yet.
+**Fix.** It lists those servers in the form that `--gone` takes. The wait itself stays: nobody else knows that a drained server has deleted its copies.
+
+**Test.** `TestTheAdviceNamesEachServerThatItWaitsFor`.

@@ -1,11 +1,13 @@
-# H2032: a successor's shard whose base is lost, or on an evicted server (H2245), stops with no advice
+# H2032: a successor's shard whose base was lost stopped with no advice
 
-> **Current.** Open. No mend has been tried yet.
+> **Current.** Fixed.
 
 **Found by** an independent, model-run test of the tools for disasters, at 13fd760d.
 
-**How it shows.** `status` says that nothing need be done.
+**How it showed.** The one copy with a shard's base proved damaged. `status` said that nothing need be done, and `charter disks` printed an empty table.
 
-**Cause.** Disks are never ranked in epoch 0, and `charter succeed` does not know whose a manifest is.
+**Cause.** Disks were ranked only after epoch 0, and only beside a member that was lost or away.
 
-**Test.** No marked test has been written yet.
+**Fix.** They are ranked whenever no member has the records. A `recover` is advised unless some disk has the successor's base, and only once the best has taken all that the others have.
+
+**Tests.** `TestASuccessorsShardWhoseBaseIsLostIsRecovered` and `TestNothingIsAdvisedWhileASuccessorFills`.

@@ -1,11 +1,13 @@
-# H2033: the council can refuse the evictions that `charter disks` advises
+# H2033: the council refused the evictions that `charter disks` advised
 
-> **Current.** Open. No mend has been tried yet.
+> **Current.** Fixed.
 
 **Found by** an independent, model-run test of the tools for disasters, at 13fd760d.
 
-**How it shows.** Two servers are gone, and a third is merely down.
+**How it showed.** Two servers were gone, and a third was merely down. The advice left out the third's shards, but evicted their other members. With five firms it also left too few.
 
-**Cause.** The advice leaves out the shards that must wait, but evicts their members.
+**Cause.** Evictions were advised shard by shard, and never checked.
 
-**Test.** No marked test has been written yet.
+**Fix.** One is advised only if the charter takes it, and each shard that is not recovered keeps two members.
+
+**Test.** `TestTheCouncilTakesTheEvictionsThatAreAdvised`.

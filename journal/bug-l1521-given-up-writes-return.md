@@ -1,11 +1,15 @@
 # L1521: restoring a backup from before a lossy `recover` brings given-up writes back
 
-> **Current.** Open. No mend has been tried yet.
+> **Current.** Fixed as far as the disks allow.
 
 **Found by** the project's own scenarios and simulator.
 
-**How it shows.** That is the rest of L1521.
+**Cause.** The copy was ranked by its own newest receipt, even beside one that ends just where the present era began.
 
-**Cause.** The copy is ranked by its own newest receipt, and is not taken back to the earlier base.
+**Fix.** A disk that ends at that base now ranks as of the present era, and so comes first. It no longer salvages the given-up tail from other disks, which had hidden its own.
+If no such disk is left, `charter disks` and `charter succeed` name the shards in which writes may return.
 
-**Test.** No marked test has been written yet.
+**What has no fix.** The newer backup has the kept writes only as records among the given-up ones. Its ledger and older states are gone after `retention`.
+So either all of them return, or the kept ones are lost with them. To lose nothing was chosen. No marked test can demand a third outcome.
+
+**Tests.** `TestASecondRestoreRevivesNothingThatItNeedNot` and `TestASecondRestoreKeepsWhatTheFirstKept`.

@@ -1,6 +1,6 @@
 # L641: a base dropped acknowledged writes that surviving disks held
 
-> **Current.** Fixed, but for a rogue follower beside a lost disk, and a leader's backup of a shard that has stopped.
+> **Current.** Fixed, but for a rogue follower beside a lost disk, and a backup of a shard that has stopped and then gone on.
 
 **How it showed.** The power fails, and the council is lost. Each shard of the successor began at a stored receipt, which members store only every 400 ms to a second.
 
@@ -24,7 +24,9 @@ The model has no successors, so this paragraph is argued and not searched.
 A server now notes each shard's last write when it is asked, and sends its disk once that has a receipt for each. That delays a backup by up to about two seconds.
 After five it gives up, and the command and the manifest name those shards. For them alone the manifest shows the tails, which a successor takes: a later epoch may have abandoned the last entry, but without them writes are certainly lost.
 
-**What remains.** A `recover` from a leader's backup still lacks the last writes of a shard that was so named. A rogue follower can show a short tail, and so cost the last second, if the other follower's disk is lost too.
+A `recover` takes the tail of the present epoch's leader too, from a backup or under a new key, if no member has its own disk. That is the trust that it would get as a survivor (`TestALeadersDiskUnderANewKeyKeepsItsLastWrites`).
+
+**What remains.** If later epochs have served, a `recover` still lacks the last writes of a shard that was so named. Their bases are gone, and the backup is the same whether they kept its tail or not: see `tail-of-last` above. No marked test can demand both. A rogue follower can show a short tail, and so cost the last second, if the other follower's disk is lost too.
 To take the leader's word then would let a rogue leader append entries that nobody has checked.
 
 **Tests.** `TestALeadersBackupHasEveryWriteFromBeforeItBegan`, `TestABackupNamesAShardThatGivesNoReceipt`, `TestASuccessorKeepsEveryWriteOnASurvivingDisk`, `TestABackupKeepsTheWritesThatHaveNoStoredReceipt` and `TestAnAbandonedTailIsNoBase`.

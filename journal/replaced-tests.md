@@ -1290,3 +1290,4 @@ These are model-labelled, by a reader that wrote none of the changes.
 - `TestEachLibraryHearsThatAWatchIsDenied`: Node's new watch must be refused and its stream ended, where it was created and cancelled (W2521).
 - `TestAWatchFromAPutsRevisionHasEveryLaterWrite`: all three clocks of the shard are slow, since one no longer sets it back. So they are in `TestSTMMissesNoWriteBesideSlowClocks`, which was marked.
 - `TestPythonIsNotToldLateThatAWatchIsCreated`: it no longer waits between the two requests (W2400).
+- `TestSeedsKeepEveryPromise`: its operator now also discards a frozen copy that has vouched for a write which a `recover` with a base gave up. Such a copy used to drop that write with no word.

@@ -95,12 +95,21 @@ func (v *visit) rankDisks(ctx context.Context, goneNames []string) error {
 	if err = errors.Join(err, v.save()); err != nil {
 		return err
 	}
+	advice := status.Advise(c, gone...)
 	r := struct {
-		Disks     []rankedDisk `json:"disks"`
-		Amendment string       `json:"needed_amendment"`
-	}{[]rankedDisk{}, status.NeededAmendment(c, gone...)}
+		Disks     []rankedDisk    `json:"disks"`
+		Amendment string          `json:"needed_amendment"`
+		Revived   []charter.Shard `json:"revived,omitempty"`
+		Awaited   []string        `json:"awaited,omitempty"`
+	}{Disks: []rankedDisk{}, Amendment: advice.Amendment, Revived: advice.Revived}
+	for _, id := range advice.Awaited {
+		r.Awaited = append(r.Awaited, c.Called(id))
+	}
 	rows := []string{"SHARD\tEPOCH\tSERVER\tSTATE\tERA\tRECORDS AS OF\tLEDGER GOES FURTHER"}
 	waits := ""
+	if r.Awaited != nil {
+		waits = fmt.Sprintf("These servers do not answer, and may have a last copy. Start them, or add them to --gone if they will never return: %s\n", strings.Join(r.Awaited, ","))
+	}
 	for _, h := range status.Stopped() {
 		if err := h.CheckGathered(c, gone...); err != nil {
 			waits += err.Error() + ".\n"
@@ -120,7 +129,15 @@ func (v *visit) rankDisks(ctx context.Context, goneNames []string) error {
 	case r.Amendment == "":
 		return cli.Report(v.cmd, r, cli.Table(rows)+"\n"+waits+"No amendment is called for. Do as `ledgerwatch status` says, see that these servers reach each other, or name with --gone the servers that will never return.\n")
 	}
-	return cli.Report(v.cmd, r, cli.Table(rows)+"\n"+describeNeeded(v.path, r.Amendment))
+	return cli.Report(v.cmd, r, cli.Table(rows)+"\n"+waits+describeRevived(r.Revived)+describeNeeded(v.path, r.Amendment)+
+		"Once that has taken effect, run this again for any shard that is still stopped.\n")
+}
+
+func describeRevived(shards []charter.Shard) string {
+	if shards == nil {
+		return ""
+	}
+	return fmt.Sprintf("In shards %s WRITES MAY RETURN that the firms have given up before. Check whatever was done to make up for those.\n", gateway.ListShards(shards))
 }
 
 func describeNeeded(path, amendment string) string {

@@ -52,7 +52,7 @@ The firms then sign, and anyone runs "charter found". See docs/operate/recoverin
 		if plan.Short != nil {
 			text += fmt.Sprintf("Shards %s LOSE ANY LATER WRITES. Only the disks of two members of their last epoch can show that there are none.\n", gateway.ListShards(plan.Short))
 		}
-		return save(cmd, args[0], withPending(plan.Predecessor, plan.Amendment), text+"\n")
+		return save(cmd, args[0], withPending(plan.Predecessor, plan.Amendment), text+describeRevived(plan.Revived)+"\n")
 	}
 	return cmd
 }

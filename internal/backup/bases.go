@@ -103,7 +103,7 @@ func (c *shardCopy) openRank(checker *charter.Checker, proof []byte) (charter.Sh
 	e.Read(wire.NewReader(proof)) // either kind of proof begins with its epoch
 	c.provenIn = append(c.provenIn, e)
 	s, rank, err := ranking.OpenRank(checker, proof)
-	return s, Base{Rank: rank, Origin: charter.Origin{Era: e.Era, Epoch: e.Number}, From: []*Manifest{c.in}}, err
+	return s, Base{Rank: rank, Origin: ranking.EpochOf(proof), From: []*Manifest{c.in}}, err
 }
 
 // openEpoch decodes and checks an epoch, and returns the copy's tail there. Either may be left out.

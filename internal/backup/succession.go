@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/ranking"
 )
 
 // A Plan is a succession for the firms to sign, and what that means for each shard.
@@ -16,6 +17,8 @@ type Plan struct {
 	Needed map[*Manifest][]charter.Shard
 	// Empty are the shards whose records no copy has, and Short the others that may lose writes.
 	Empty, Short []charter.Shard
+	// Revived are those in which writes may return that the firms have given up before.
+	Revived []charter.Shard
 }
 
 // Propose works out the succession that makes some changes, and begins at a time.
@@ -31,6 +34,9 @@ func Propose(c *charter.Charter, changes []charter.Change, manifests []*Manifest
 		succession.Bases, succession.Origins = append(succession.Bases, base.Base()), append(succession.Origins, base.Origin.String())
 		for _, m := range base.From {
 			p.Needed[m] = slices.Compact(append(p.Needed[m], s))
+		}
+		if ranking.Kept(c, s, base.Rank, base.Origin.Epoch) < base.Index {
+			p.Revived = append(p.Revived, s)
 		}
 		if len(base.From) == 0 {
 			p.Empty = append(p.Empty, s)

@@ -175,10 +175,18 @@ func (f *Fetcher) openFinal(c *charter.Checker, s *frame.Supply, after uint64) *
 	if err != nil || final.Epoch.Shard != f.shard || final.Vouches[0].Point.Index <= after {
 		return nil
 	}
-	if final.IsInherited(c.Charter()) && final.Vouches[0].Point.Index > epoch.First(c.Charter(), f.shard).Base.Index {
+	if final.IsInherited(c.Charter()) && final.Vouches[0].Point.Index > longestBase(c.Charter(), f.shard) {
 		return nil // the successor has given that entry up
 	}
 	return final
+}
+
+// longestBase returns the highest index at which the firms have had a shard begin in this union. A `recover` may go back to a predecessor's backup.
+func longestBase(c *charter.Charter, s charter.Shard) (index uint64) {
+	for r := c.NewestRecovery(s); r != nil && r.Era >= c.Founding().Version(); r = c.At(r.Era - 1).NewestRecovery(s) {
+		index = max(index, r.BaseIndex)
+	}
+	return index
 }
 
 // A Stretch names the entries that lead to a point, back to where they meet the asker's own ledger or else to just above Floor.

@@ -109,7 +109,7 @@ func (l *lookout) status(ctx context.Context) Status {
 	}
 	status.Warnings = append(status.Council.warnings(), clockWarnings(polled.Servers)...)
 	status.Warnings = append(status.Warnings, rulesWarnings(c, polled.Servers)...)
-	for _, d := range duties(c, polled, func(h *client.ShardStatus) []charter.ID { return h.Frozen }) {
+	for _, d := range duties(c, polled, (*client.ShardStatus).Discardable) {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("%s takes no part in some shards, since its copies may have final writes that they lack. "+
 			"Back it up, stop it, run `ledgerwatch discard --data DIR %s`, and start it.", d.Server, ListShards(d.Shards)))
 	}

@@ -9,7 +9,6 @@ import (
 	"quayside.example/ledgerwatch/internal/ranking"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/reference"
-	"quayside.example/ledgerwatch/wire"
 )
 
 // A Fate is what a successor's base means for a copy's writes.
@@ -49,7 +48,7 @@ func Adopt(successor *charter.Charter, s charter.Shard, c *store.Copy, saved []b
 	}
 	fate := was.fateAt(base, c, floors)
 	// A ledger of an earlier epoch that is longer than this receipt has been abandoned.
-	if hasOrigin && originOf(c.Final().Proof).Compare(origin) > 0 && !c.Has(base) {
+	if hasOrigin && ranking.EpochOf(c.Final().Proof).Compare(origin) > 0 && !c.Has(base) {
 		fate = LeftBehind
 	}
 	if w.isFrozen = fate == LeftBehind; w.isFrozen {
@@ -68,13 +67,6 @@ func Adopt(successor *charter.Charter, s charter.Shard, c *store.Copy, saved []b
 	return w.encode(), fate, nil
 }
 
-// originOf returns the era and number of the epoch with which some bytes begin, or zeros if there are none.
-func originOf(encoded []byte) charter.Origin {
-	var e epoch.Epoch
-	e.Read(wire.NewReader(encoded))
-	return charter.Origin{Era: e.Era, Epoch: e.Number}
-}
-
 // floors returns the points through which the disk's vouches suggest that writes were acknowledged, beyond any that a base of that origin must have.
 //
 // A later epoch of an era has all that an earlier one has acknowledged. And a leader is often ahead of its followers,
@@ -86,7 +78,7 @@ func (v Vouched) floors(base charter.Origin) (points []reference.Point) {
 			continue
 		}
 		isOutdated := t[0].Epoch < base.Epoch || t[0].Epoch == base.Epoch && base.TrimsLeader && !t.IsSeconded()
-		if originOf(v.Epoch).Era != base.Era || !isOutdated {
+		if ranking.EpochOf(v.Epoch).Era != base.Era || !isOutdated {
 			points = append(points, t.Point())
 		}
 	}
@@ -132,6 +124,6 @@ func Withdraw(s charter.Shard, c *store.Copy, saved []byte) ([]byte, error) {
 	if w.epoch.Number > 0 {
 		return nil, errors.New("this data directory has served another successor union: check --data and --charter")
 	}
-	w.provenEra = min(w.provenEra, originOf(c.Final().Proof).Era) // it was held against a base that no longer counts
+	w.provenEra = min(w.provenEra, ranking.EpochOf(c.Final().Proof).Era) // it was held against a base that no longer counts
 	return w.encode(), nil
 }

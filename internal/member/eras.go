@@ -3,6 +3,7 @@ package member
 import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/closing"
+	"quayside.example/ledgerwatch/internal/ranking"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -11,23 +12,45 @@ import (
 // Within one era all receipts are of one ledger. So a ledger that passes through one of them holds every earlier one.
 
 // eraOf returns that of a receipt which was checked when it was settled.
-func eraOf(f store.Final) int { return originOf(f.Proof).Era }
+func eraOf(f store.Final) int { return ranking.EpochOf(f.Proof).Era }
 
-// baseToCompare returns the base that must hold all that is final in the copy. That is a later epoch's, unless a `recover` since has cut the ledger shorter.
-// A copy with no records is held against those at once, since it has nothing to run by which it could be proven later.
-func (m *Member) baseToCompare(later *epoch.Epoch) reference.Point {
+// lackedBy returns a base that leaves out writes of the copy which may have been acknowledged. That is a later epoch's, or that of a `recover` since.
+//
+// Between two epochs of an era only a receipt counts, as the closers have all that was acknowledged. A `recover` with a base gives no such word,
+// so there the copy's own base and tail count too. Records with a receipt beyond it are left to be proven, or not, by the ledger.
+func (m *Member) lackedBy(later *epoch.Epoch) (base reference.Point, isLacked bool) {
 	union := m.srv.Checker.Charter()
-	for era, next := later.Era, later.Number; era > m.epoch.Era && m.copy.Ran().Index == 0; era-- {
+	for era, next := later.Era, later.Number; era > m.epoch.Era; era-- {
 		r := union.Recovery(m.shard, era)
 		if r == nil || r.Epoch >= next || r.Epoch < m.epoch.Number { // its epoch is known to have ended otherwise
 			continue
 		}
-		if base := (reference.Point{Index: r.BaseIndex, Hash: r.BaseHash}); r.Survivor == 0 && hasReceiptBeyond(m.copy, base) {
-			return base
+		base, next = reference.Point{Index: r.BaseIndex, Hash: r.BaseHash}, r.Epoch
+		if isLacked = m.copy.Ran().Index == 0; !hasReceiptBeyond(m.copy, base) {
+			isLacked = m.hasVouchedBeyond(base)
 		}
-		next = r.Epoch
+		if isLacked && r.Survivor == 0 {
+			return base, true
+		}
 	}
-	return later.Base
+	return later.Base, hasReceiptBeyond(m.copy, later.Base)
+}
+
+func (m *Member) hasVouchedBeyond(base reference.Point) bool {
+	t := m.tail()
+	isLive := t != nil && t[0].Epoch == m.epoch.Number
+	return lastWrite(m.copy, base.Index, m.epoch.Base) != 0 || isLive && lastWrite(m.copy, base.Index, t.Point()) != 0
+}
+
+// begins reports whether the firms have chosen this copy's records for the era of a later epoch.
+func (m *Member) begins(later *epoch.Epoch) bool {
+	return later.Era > m.epoch.Era && later.Leader() == m.srv.Self.Server && m.copy.MayBeginAt(later.Base)
+}
+
+// isNamedFirst reports whether a `recover` in force begins with this copy's records. Even a frozen copy then takes part, as it may have the last.
+func (m *Member) isNamedFirst() bool {
+	r := m.standing.restoration()
+	return r != nil && r.Seats[0] == m.srv.Self.Server && m.copy.MayBeginAt(reference.Point{Index: r.BaseIndex, Hash: r.BaseHash})
 }
 
 // noteKept remembers the receipt of an earlier era from which this server's own ledger leads to the base.

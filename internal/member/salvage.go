@@ -62,7 +62,7 @@ func (m *Member) tail() (t ranking.Tail) {
 // Attack: a rogue that has led gives a longer ledger of its own making. Defence: only what a follower has vouched for too is taken.
 func (f *filler) salvage(from fetch.Source, orElse func()) {
 	m := f.m
-	if !m.standing.lacksRecords() || m.hasBase() || m.lastServed() == nil {
+	if !m.standing.lacksRecords() || m.hasBase() || m.lastServed() == nil || m.lastServed().Era != m.epoch.Era { // an earlier era's may have been given up
 		orElse()
 		return
 	}

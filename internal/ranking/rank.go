@@ -56,3 +56,23 @@ func (r Rank) Compare(other Rank) int {
 
 // Base returns the point as a charter names it.
 func (r Rank) Base() string { return charter.FormatBase(r.Index, r.Hash) }
+
+// Kept returns how much of a ledger is left by the recoveries that may have ended it: its length, or the lowest of their bases.
+// It is given an epoch that had that ledger. A recovery of an earlier epoch was not used.
+func Kept(c *charter.Charter, s charter.Shard, r Rank, in uint64) uint64 {
+	kept := r.Index
+	for later := c.NewestRecovery(s); later != nil && later.Era > r.Era; later = c.At(later.Era - 1).NewestRecovery(s) {
+		isOfLaterUnion := c.At(later.Era).Founding().Version() > r.Era
+		if later.Survivor == 0 && (later.Epoch >= in || isOfLaterUnion) {
+			kept = min(kept, later.BaseIndex)
+		}
+	}
+	return kept
+}
+
+// EpochOf returns the era and number of the epoch with which some bytes begin, or zeros if there are none.
+func EpochOf(encoded []byte) charter.Origin {
+	var e epoch.Epoch
+	e.Read(wire.NewReader(encoded))
+	return charter.Origin{Era: e.Era, Epoch: e.Number}
+}

@@ -88,7 +88,7 @@ func (v *survey) names(members []charter.ID) string {
 func (v *survey) describe(h *shard, members [charter.Seats]charter.ID) ShardStatus {
 	home := v.charter.Home(h.id)
 	status := ShardStatus{
-		Shard: h.id, Epoch: h.newest(), Era: h.mark.Era, Members: members, AtHome: members == home, Frozen: v.frozen[h.id],
+		Shard: h.id, Epoch: h.newest(), Era: max(h.mark.Era, v.charter.Founding().Version()), Members: members, AtHome: members == home, Frozen: v.frozen[h.id],
 		StandIns: v.where(members[:], func(r *report) bool { return !r.seat(h.id).Full }),
 		Filling:  v.where(append(members[:], home[:]...), func(r *report) bool { return r.seat(h.id).Filling }),
 	}
@@ -131,6 +131,9 @@ func (v *survey) diagnose(h *ShardStatus) (Cause, string) {
 	voting := len(v.charter.Councillors()) - len(v.notVoting)
 	frozen := v.where(members, func(r *report) bool { return r.seat(h.Shard).State == seatFrozen })
 	switch {
+	case len(frozen) > 0 && len(without(closers, slices.Concat(frozen, h.StandIns))) < 2:
+		return Frozen, fmt.Sprintf("the copies at %s have final writes that its ledger may lack, and may have its last records: have the firms sign any `recover` that "+
+			"`ledgerwatch charter disks` prints; only if that neither prints one nor waits for a server, back up those disks and run `ledgerwatch discard` on them", v.names(frozen))
 	case len(frozen) > 0:
 		return Frozen, fmt.Sprintf("the copies at %s have final writes that its ledger may lack: back up those disks, and run `ledgerwatch discard` on them, one server at a time", v.names(frozen))
 	case len(lost) >= 2:
@@ -148,8 +151,8 @@ func (v *survey) diagnose(h *ShardStatus) (Cause, string) {
 	case !v.anyPairHears(closers):
 		return CutOff, v.names(closers) + " run, but no two of them hear each other: mend the network between them"
 	case v.hasOnlyStandIns(h):
-		return Filling, fmt.Sprintf("neither of %s has its records: if that lasts, start %s on its newest disk or backup, and see whether `ledgerwatch charter disks` prints a `recover`",
-			v.names(closers), v.names(without(members, closers)))
+		return Filling, fmt.Sprintf("none of %s has its records: if that lasts, start each server on its newest disk or backup, and see whether `ledgerwatch charter disks` prints a `recover`",
+			v.names(closers))
 	case len(without(closers, h.StandIns)) < 2 && len(h.Filling) > 0:
 		return Filling, fmt.Sprintf("it needs two servers that have its records, and waits for %s to fetch them: nothing need be done", v.names(h.Filling))
 	case len(lost) == 1:

@@ -58,7 +58,7 @@ func (s *Session) Members(shard charter.Shard) [charter.Seats]charter.ID {
 // membersOf returns the servers of a shard's newest epoch, which is epoch 0 if no other is known.
 func (s *Session) membersOf(h *shard) [charter.Seats]charter.ID {
 	if h.epoch() == nil {
-		return s.charter().At(0).Home(h.id)
+		return s.charter().Founding().Home(h.id)
 	}
 	return h.epoch().Seats.Servers()
 }

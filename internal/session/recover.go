@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/ranking"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // A Disk is what one server that answers has of a shard that does not serve.
@@ -22,6 +22,7 @@ type Disk struct {
 	Unshown bool
 	// Base is where the shard could begin again from this disk: at its tail, if that is beyond the receipt.
 	Base       ranking.Rank
+	epoch      uint64 // in which that receipt was made
 	end        uint64 // of its ledger, by its own word, which can count against it and never for it
 	final      uint64 // the index of its newest receipt, with or without the records
 	hasEntries bool   // see [frame.SeatStatus]
@@ -59,7 +60,7 @@ func (s *Session) FearsDisaster() bool {
 				missing++
 			}
 		}
-		if missing >= 2 || missing == 1 && stalledStandIns[h.id] >= 2 || h.mark.Alarm != "" {
+		if missing >= 2 || missing+stalledStandIns[h.id] >= charter.Seats || h.mark.Alarm != "" {
 			return true
 		}
 	}
@@ -72,10 +73,10 @@ func (v *survey) mayNeedRescue(h *ShardStatus) bool {
 	return slices.Contains([]Cause{GoneBack, Frozen, MembersAway}, h.Cause) || !h.Serving && (v.lost(h) != nil || v.hasOnlyStandIns(h))
 }
 
-// hasOnlyStandIns reports whether two members answer that have their disks, and neither has the records. The survivor of a `recover` leaves such a pair.
+// hasOnlyStandIns reports whether two or three members answer that have their disks, and none has the records. A survivor leaves such a pair, and a successor begins so.
 func (v *survey) hasOnlyStandIns(h *ShardStatus) bool {
 	closers := without(v.answering(h.Members[:]), v.lost(h))
-	return h.Epoch > 0 && len(closers) == 2 && len(without(closers, h.StandIns)) == 0
+	return len(closers) >= 2 && len(without(closers, h.StandIns)) == 0
 }
 
 // lost returns the members that say that they lack their disks.
@@ -94,7 +95,7 @@ func (v *survey) rankDisks(c *charter.Checker, h *ShardStatus) (disks []Disk) {
 		case isListed:
 			d := Disk{Server: id, State: seat.State, Full: seat.Full, Unshown: seat.HasReceipt, end: seat.End, hasEntries: seat.HasEntries, stamp: seat.Stamp, exhausted: seat.Exhausted}
 			if shard, rank, err := ranking.OpenRank(c, seat.Receipt); err == nil && shard == h.Shard {
-				d.Receipt, d.Unshown = rank, false
+				d.Receipt, d.epoch, d.Unshown = rank, ranking.EpochOf(seat.Receipt).Epoch, false
 			}
 			d.Base, d.final, d.Unshown = d.Receipt, seat.Final, d.Unshown || seat.SeeksBase
 			d.isStranded = isMember && seat.LacksBase && seat.State != seatLost
@@ -110,10 +111,24 @@ func (v *survey) rankDisks(c *charter.Checker, h *ShardStatus) (disks []Disk) {
 	for i, d := range disks {
 		if t := v.tailOf(c, h, disks, d); t != nil && t.Point().Index > d.Base.Index {
 			disks[i].Base = ranking.Rank{Era: h.Era, Point: t.Point()}
+		} else if start, ok := v.startOfEra(h, d); ok {
+			disks[i].Base = start
 		}
 	}
 	slices.SortStableFunc(disks, func(a, b Disk) int { return b.Base.Compare(a.Base) })
 	return disks
+}
+
+// startOfEra returns the base that the firms gave the present era, if an older disk ends just there. It then has all that they kept, and nothing that they gave up.
+func (v *survey) startOfEra(h *ShardStatus, d Disk) (start ranking.Rank, ok bool) {
+	r := v.charter.Recovery(h.Shard, h.Era)
+	if r == nil || r.BaseIndex == 0 || d.Unshown || d.Receipt.Era >= h.Era {
+		return start, false
+	}
+	start = ranking.Rank{Era: h.Era, Point: reference.Point{Index: r.BaseIndex, Hash: r.BaseHash}}
+	t, err := ranking.ReadTail(v.reports[d.Server].seats[h.Shard].Tail)
+	isAdopted := h.Epoch == 0 && d.State != seatFrozen && d.Receipt.Index >= d.final && d.end == r.BaseIndex // which has erased its tail
+	return start, d.Receipt.Point == start.Point || err == nil && t.Point() == start.Point || isAdopted
 }
 
 // tailOf returns the tail that a disk shows, if that may be a base. It must be of the last epoch that has served, which is that of the disk's receipt.
@@ -121,6 +136,7 @@ func (v *survey) rankDisks(c *charter.Checker, h *ShardStatus) (disks []Disk) {
 // A stranded member has stopped, and has vouched for nothing in the present epoch, which therefore never has a receipt.
 // Then an earlier epoch is the last, unless some server shows a receipt of a later one. Of the three that have one, at most two are faulty.
 // Those two are the ones that call for the `recover`, so the word of a leader that is neither is enough, as a survivor's would be.
+// So is that of the present epoch's leader, on a backup or under a new key, if no member has its own disk.
 func (v *survey) tailOf(c *charter.Checker, h *ShardStatus, disks []Disk, d Disk) ranking.Tail {
 	served := v.lastServed(c, h, d)
 	if served == nil || served.Era != h.Era {
@@ -128,7 +144,8 @@ func (v *survey) tailOf(c *charter.Checker, h *ShardStatus, disks []Disk, d Disk
 	}
 	t, _ := ranking.OpenTail(c, v.reports[d.Server].seats[h.Shard].Tail, h.Shard, served.Number, served.Seats.Servers())
 	isPresent := served.Number == h.Epoch
-	if !t.IsSeconded() && (isPresent || d.State == seatLost) {
+	hasSurvivor := slices.ContainsFunc(disks, h.isCloser)
+	if !t.IsSeconded() && (isPresent && hasSurvivor || !isPresent && d.State == seatLost) {
 		return nil
 	}
 	servedLater := func(other Disk) bool {
@@ -148,34 +165,6 @@ func (v *survey) lastServed(c *charter.Checker, h *ShardStatus, d Disk) *epoch.C
 		return nil
 	}
 	return f.Epoch
-}
-
-// NeededAmendment returns the arguments of `ledgerwatch charter amend FILE` that recover each shard which nothing else can help, or "".
-// A member that does not answer may yet return with its disk, so its shards are left out unless it is among those gone for good.
-// So is a shard with no survivor, while any server at all does not answer, or its best disk may yet get more from another.
-func (s *Status) NeededAmendment(c *charter.Charter, gone ...charter.ID) string {
-	var args, evicted []string
-	for _, h := range s.Stopped() {
-		p := s.rescue(c, h, gone)
-		if !p.isNeeded() {
-			continue
-		}
-		if survivor := p.survivor(); survivor != 0 {
-			args = append(args, fmt.Sprintf("%d/%d/%s", h.Shard, h.Epoch, c.Called(survivor)))
-		} else if p.mayMissACopy() || p.isUnderWay() {
-			continue
-		} else if seats, base := p.reseat(); len(seats) == charter.Seats {
-			args = append(args, fmt.Sprintf("%d/%d/%s/%s", h.Shard, h.Epoch, strings.Join(seats, ","), base.Base()))
-		}
-		evicted = append(evicted, p.toEvict()...)
-	}
-	if len(args) == 0 {
-		return ""
-	}
-	if slices.Sort(evicted); len(evicted) > 0 {
-		args = append(args, "--evict", strings.Join(slices.Compact(evicted), ","))
-	}
-	return "recover " + strings.Join(args, " ")
 }
 
 // A rescue works out one shard's `recover`. The advice and the checks before signing both go by it.
@@ -198,7 +187,11 @@ func (p *rescue) isGone(id charter.ID) bool {
 
 // closers returns the disks of the members that could close the epoch.
 func (p *rescue) closers() []Disk {
-	return slices.DeleteFunc(slices.Clone(p.Disks), func(d Disk) bool { return !slices.Contains(p.Members[:], d.Server) || d.State == seatLost })
+	return slices.DeleteFunc(slices.Clone(p.Disks), func(d Disk) bool { return !p.isCloser(d) })
+}
+
+func (h *ShardStatus) isCloser(d Disk) bool {
+	return slices.Contains(h.Members[:], d.Server) && d.State != seatLost && d.State != seatFrozen
 }
 
 // isNeeded reports whether the epoch cannot end otherwise, and all that is left of the shard is known.
@@ -210,8 +203,13 @@ func (p *rescue) isNeeded() bool {
 	}
 	isKnown := !slices.ContainsFunc(p.Disks, func(d Disk) bool { return d.Unshown })
 	closers := p.closers()
-	neitherCanFill := p.Epoch > 0 && len(closers) == 2 && !closers[0].Full && !closers[1].Full && p.survivor() == 0
-	return isKnown && p.Cause != Frozen && (len(closers) < 2 || neitherCanFill || p.Cause == GoneBack)
+	noneCanFill := !slices.ContainsFunc(closers, func(d Disk) bool { return d.Full }) && p.survivor() == 0 && !p.hasFirstBase()
+	return isKnown && (len(closers) < 2 || noneCanFill || p.Cause == GoneBack)
+}
+
+// hasFirstBase reports whether the shard has yet to serve, and some disk can work out the records with which it is to begin.
+func (p *rescue) hasFirstBase() bool {
+	return p.Epoch == 0 && p.best().Base.Point == epoch.First(p.charter, p.Shard).Base
 }
 
 func (h *ShardStatus) hasDiskOf(id charter.ID) bool {
@@ -222,9 +220,12 @@ func (s *Status) answers(id charter.ID) bool {
 	return slices.ContainsFunc(s.Servers, func(server ServerStatus) bool { return server.ID == id && server.Reachable })
 }
 
-// best returns the disk with the newest base, of those that are not frozen.
+// best returns the disk with the newest base. A frozen one counts unless another has come as far as the present era:
+// it has writes that were given up, but may have the last of those that were kept.
 func (h *ShardStatus) best() (d Disk) {
-	if i := slices.IndexFunc(h.Disks, func(d Disk) bool { return d.State != seatFrozen }); i >= 0 {
+	isSound := func(d Disk) bool { return d.State != seatFrozen }
+	hasEra := slices.ContainsFunc(h.Disks, func(d Disk) bool { return isSound(d) && d.Base.Era >= h.Era && d.Base.Index > 0 })
+	if i := slices.IndexFunc(h.Disks, func(d Disk) bool { return isSound(d) || !hasEra && d.Base.Index > 0 }); i >= 0 {
 		d = h.Disks[i]
 	}
 	return d
@@ -243,7 +244,7 @@ func (p *rescue) survivor() charter.ID {
 	best := p.newestReceipt()
 	for _, d := range p.closers() {
 		canFill := d.final > 0 && best.Era == p.Era && best.Index >= d.final || slices.ContainsFunc(p.Disks, func(d Disk) bool { return d.Full })
-		if canFill && !d.isStranded && d.State != seatFrozen && !p.isBehind(d) {
+		if canFill && !d.isStranded && !p.isBehind(d) {
 			return d.Server
 		}
 	}
@@ -263,12 +264,6 @@ func (p *rescue) newestReceipt() (best ranking.Rank) {
 func (p *rescue) isBehind(d Disk) bool {
 	best := p.newestReceipt()
 	return d.end < best.Index && best.Era >= p.Era
-}
-
-// mayMissACopy reports whether some server has not said what it has, and is not gone. Any that was once a member may have the last copy.
-func (p *rescue) mayMissACopy() bool {
-	isAway := func(s ServerStatus) bool { return (!s.Reachable || s.Starting) && !p.isGone(s.ID) }
-	return slices.ContainsFunc(p.status.Servers, isAway) || p.CheckGathered(p.charter) != nil
 }
 
 // CheckGathered returns an error if some ledger goes on beyond the best base, and a server that could use more has yet to learn that there is no more to be had of it.
@@ -301,7 +296,7 @@ func (p *rescue) reseat() (seats []string, base ranking.Rank) {
 		order = append(slices.DeleteFunc(slices.Clone(order), hasEntries), order...)
 	}
 	for _, id := range order {
-		if !p.status.answers(id) || p.isGone(id) || slices.Contains(p.Frozen, id) || len(seats) == charter.Seats {
+		if !p.status.answers(id) || p.isGone(id) || slices.Contains(p.Frozen, id) && id != best.Server || len(seats) == charter.Seats {
 			continue
 		}
 		if firm := p.charter.Member(id).Firm; !firms[firm] {
@@ -309,15 +304,4 @@ func (p *rescue) reseat() (seats []string, base ranking.Rank) {
 		}
 	}
 	return seats, best.Base
-}
-
-// toEvict returns the members that are gone. For all that is known they still vouch in the epoch,
-// and while they are its candidates no other server of their firms can be.
-func (p *rescue) toEvict() (names []string) {
-	for _, id := range p.Members {
-		if p.isGone(id) && p.charter.Member(id).Standing != charter.Evicted {
-			names = append(names, p.charter.Called(id))
-		}
-	}
-	return names
 }

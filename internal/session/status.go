@@ -86,6 +86,14 @@ type ShardStatus struct {
 	Disks  []Disk // what is left of it then, the best first
 }
 
+// Discardable returns the servers whose frozen copies the shard is known to do without. While it does not serve, one may have its last records.
+func (h *ShardStatus) Discardable() []charter.ID {
+	if !h.Serving {
+		return nil
+	}
+	return h.Frozen
+}
+
 // Status returns the union as it was last heard. Only members that have answered since that time count as reachable.
 func (s *Session) Status(since time.Duration) Status {
 	c, now := s.charter(), s.host.Now()

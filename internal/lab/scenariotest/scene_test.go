@@ -223,17 +223,22 @@ func (s *scene) adviceWithin(limit time.Duration, gone ...charter.ID) []charter.
 }
 
 // changesOf returns those that some arguments of `charter amend` ask for.
-func (s *scene) changesOf(advice string) []charter.Change {
-	words := strings.Fields(advice)
-	parts := strings.Split(words[1], "/")
-	changes := []charter.Change{s.recovery(parts[2])}
-	if len(parts) > 3 {
-		changes[0].Name, changes[0].Seats, changes[0].Base = "", strings.Split(parts[2], ","), parts[3]
-	}
-	if len(words) > 2 {
-		for name := range strings.SplitSeq(words[3], ",") {
-			changes = append(changes, evict(union.Named(name).ID))
+func (s *scene) changesOf(advice string) (changes []charter.Change) {
+	recoveries, evicted, _ := strings.Cut(advice, "--evict")
+	for _, arg := range strings.Fields(recoveries)[1:] {
+		parts := strings.Split(arg, "/")
+		change := s.recovery(parts[2])
+		if _, err := fmt.Sscanf(arg, "%d/%d", &change.Shard, &change.Epoch); err != nil {
+			s.Fatal(err)
 		}
+		if len(parts) > 3 {
+			change.Name, change.Seats, change.Base = "", strings.Split(parts[2], ","), parts[3]
+		}
+		changes = append(changes, change)
+	}
+	for _, name := range strings.Fields(strings.ReplaceAll(evicted, ",", " ")) {
+		m := s.Charter().ServerCalled(name)
+		changes = append(changes, charter.Change{Kind: charter.EvictServer, Name: m.Name, Key: m.Key.String()})
 	}
 	return changes
 }

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"slices"
+
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/disk"
@@ -80,5 +82,20 @@ func (l *ledger) needsOperator(d *disk.Memory) bool {
 			return true
 		}
 	}
-	return !l.leadsTo(c.Fixed(), l.end())
+	return !l.leadsTo(c.Fixed(), l.end()) || l.hasGivenUpTail(c)
+}
+
+// hasGivenUpTail reports whether a copy has vouched for a write beyond the base of a `recover`, which the ledger lacks. It cannot know whether that was acknowledged.
+func (l *ledger) hasGivenUpTail(c *store.Copy) bool {
+	for index := c.Fixed().Index + 1; index <= c.Head().Index; index++ {
+		e := c.Entry(index)
+		isVouchedWrite := c.Note(index).Said != 0 && slices.ContainsFunc(e.Requests, func(q reference.Request) bool { return !q.IsRead() })
+		for _, later := range l.epochs {
+			r := l.w.charter.Recovery(l.shard, later.Era)
+			if isVouchedWrite && r != nil && r.Survivor == 0 && r.BaseIndex < index && !l.leadsTo(e.Point(), l.end()) {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -118,7 +118,7 @@ var plants = []plant{
 	without("recover-once", 1, never(proposal, "«r.Epoch != e.Number»")),
 	without("request-era", 9, never("reference/sessions.go", "«w.Era < m.header.era»")),
 	without("admit-base", 5, never(closer, "«!m.mayTake(e)»")),
-	without("freeze", 9, never(member, "«hasReceiptBeyond(m.copy, base)»")),
+	without("freeze", 9, never(member, "m.state != Frozen && «isLacked»")),
 
 	// Storms seldom or never meet these attacks, so each has a script.
 	aimed("reach-base", "TestAStandInKeepsItsLedgerUntilAnOldCopyHasReachedTheBase",

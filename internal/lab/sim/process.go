@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"cmp"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -102,6 +104,7 @@ func (p *process) tickEvery(period time.Duration) {
 
 func (p *process) must(err error) {
 	if err != nil {
+		p.w.failure = cmp.Or(p.w.failure, fmt.Errorf("%v has failed: %w", p, err))
 		p.w.breach(noCrash, "%v has failed: %v", p, err)
 	}
 }

@@ -83,6 +83,7 @@ type world struct {
 	queue    queue
 	serial   uint64 // orders simultaneous events, and names connections
 	hasEnded bool
+	failure  error // the first of any process
 
 	hasLostEntries bool // final ones, to a `recover`
 

@@ -248,6 +248,9 @@ func (s *Stage) Resume(id charter.ID, snapshot *Stage, hidesPause bool) {
 	p.tickEvery(server.TickEvery)
 }
 
+// Failure returns the first error by which a process would have ended, or nil. No harm that a script does excuses one.
+func (s *Stage) Failure() error { return s.w.failure }
+
 // End stops every member, and returns the first promise that was broken, or nil.
 func (s *Stage) End() *Breach {
 	for _, m := range s.w.everyone() {

@@ -1,0 +1,211 @@
+package scenariotest
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/session"
+)
+
+// backUpAfter returns a backup of c's that has receipts for so many more writes.
+func (s *scene) backUpAfter(writes int) *disk.Memory {
+	for range writes {
+		s.put(alice, "another", "given up")
+	}
+	s.Wait(3 * second)
+	return s.backUp(c)
+}
+
+func (s *scene) advise(gone ...charter.ID) session.Advice {
+	s.status() // the first answers show whether to ask for the disks' remains
+	status := s.status()
+	return status.Advise(s.Charter(), gone...)
+}
+
+// L2037: the first restore is from Tuesday's backup. Of those that are left, only Wednesday's has what that kept, and it freezes.
+func TestASecondRestoreKeepsWhatTheFirstKept(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.isBeyondPromise = true // the oracle knows of no write that returns
+		monday := s.backUp(a)
+		s.put(alice, "k", "new")
+		s.Wait(2 * second)
+		var wednesday *disk.Memory
+		s.loseAllSince(func() { wednesday = s.backUpAfter(5) })
+		s.wipe(servers...)
+		s.StartOn(a, monday)
+		s.StartOn(c, wednesday)
+		s.Wait(10 * second)
+		if h := s.status().Shards[0]; !slices.Equal(h.Frozen, ids{c}) || h.Discardable() != nil {
+			s.Fatalf("the frozen copies are those of %v, and %v are to be discarded", h.Frozen, h.Discardable())
+		}
+		if advice := s.advise(); advice.Revived == nil {
+			s.Errorf("nobody is told that writes return by %q", advice.Amendment)
+		}
+		s.recoverAsAdvised()
+		s.expect(bob, "k", "new")
+		s.expectWhole()
+	})
+}
+
+// L1521: Tuesday's backup is still there, so nothing that was given up need return.
+func TestASecondRestoreRevivesNothingThatItNeedNot(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.writeWithNoStoredReceipt()
+		tuesday := s.backUp(b)
+		var wednesday *disk.Memory
+		s.loseAllSince(func() { wednesday = s.backUpAfter(5) })
+		s.Wait(10 * second)
+		s.Kill(a)
+		s.put(alice, "later", "lost") // so that the present epoch has another base
+		s.wipe(servers...)
+		s.StartOn(b, tuesday)
+		s.StartOn(c, wednesday)
+		s.Wait(10 * second)
+		s.recoverAsAdvised()
+		s.expect(bob, "k", "new")
+		s.expect(bob, "another", "")
+	})
+}
+
+// L641: the leader has stored no receipt of its last write, and its new key cannot be a survivor.
+func TestALeadersDiskUnderANewKeyKeepsItsLastWrites(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.writeWithNoStoredReceipt()
+		s.Kill(servers...)
+		d := s.Image(a)
+		s.amend(chartertest.RotateKey(s.Charter(), union.Called(a)))
+		s.adopt(s.Charter(), d)
+		s.Wait(second)
+		s.StartOn(s.Charter().Named(union.Called(a)).ID, d)
+		s.wipe(servers[1:]...)
+		s.recoverAsAdvised(a)
+		s.expect(bob, "k", "new")
+	})
+}
+
+// The disk has vouched for a write that the restore gave up, and has no receipt of it.
+func TestADiskThatComesTooLateKeepsItsTail(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		var late *disk.Memory
+		s.put(alice, "k", "older")
+		s.loseAllSince(func() {
+			s.put(alice, "k", "lost")
+			late = s.Image(a)
+		})
+		s.StartOn(a, late)
+		if s.Wait(20 * second); !slices.Equal(s.status().Shards[0].Frozen, ids{a}) {
+			s.Fatal("the last trace of an acknowledged write is given up with no word")
+		}
+	})
+}
+
+// H2031: it has never had the shard, but nobody can know that.
+func TestTheAdviceNamesEachServerThatItWaitsFor(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.amend(charter.Change{Kind: charter.DrainServer, Name: union.Called(y)})
+		s.Kill(y)
+		old := s.backUp(b)
+		s.wipe(a, b, c)
+		s.StartOn(b, old)
+		s.Wait(10 * second)
+		if advice := s.advise(); advice.Amendment != "" || !slices.Equal(advice.Awaited, ids{y}) {
+			s.Fatalf("the advice is %+v", advice)
+		}
+		s.recoverAsAdvised(y)
+		s.expect(bob, "k", "old")
+	})
+}
+
+// H2032: the copy that has the base turns out to be damaged.
+func TestASuccessorsShardWhoseBaseIsLostIsRecovered(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.isBeyondPromise = true // the oracle excuses no loss of a predecessor's write
+		older := s.backUp(b)
+		s.put(alice, "k", "lost")
+		s.found(s.successorAt(s.Charter(), s.successorsBase(s.Image(c))), map[charter.ID]*disk.Memory{b: older})
+		if s.Wait(10 * second); strings.Contains(s.status().Shards[0].Reason, "nothing need be done") {
+			s.Error("status says that nothing need be done")
+		}
+		s.recoverAsAdvised()
+		s.expect(bob, "k", "old")
+		s.expectWhole()
+	})
+}
+
+// H2032: the only disk is that of a server with no seat, which is slow to supply it.
+func TestNothingIsAdvisedWhileASuccessorFills(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.writeWithNoStoredReceipt()
+		d := s.Image(b)
+		s.amend(charter.Change{Kind: charter.DrainServer, Name: union.Called(b)})
+		s.Tamper(drop[*frame.Supply](b, servers...))
+		s.found(s.successorAt(s.Charter(), s.successorsBase(d)), map[charter.ID]*disk.Memory{b: d})
+		if changes := s.advice(); changes != nil {
+			s.Fatalf("status advises %v", changes)
+		}
+		s.Tamper(nil)
+		s.expect(bob, "k", "new")
+	})
+}
+
+// A client took a successor's first members from the first charter of all, and so did not know the survivor.
+func TestASuccessorsFirstMembersAreThoseOfItsFounding(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.amend(chartertest.RotateKey(s.Charter(), union.Called(b)))
+		successor := s.successorAt(s.Charter(), s.successorsBase(s.Image(b)))
+		s.Found(successor)
+		if h := s.status().Shards[0]; h.Members != successor.Home(0) || h.Era != successor.Version() {
+			s.Fatalf("the shard is said to have the members %v in era %d", h.Members, h.Era)
+		}
+	})
+}
+
+// The backup is from before the succession, and has more than that began with. Nobody took its receipts.
+func TestAPredecessorsBackupCanBeABase(t *testing.T) {
+	play(t, sim.Setting{Retention: second}, func(s *scene) {
+		s.isBeyondPromise = true
+		older := s.backUp(b)
+		s.put(alice, "k", "new")
+		s.Wait(5 * second)
+		newer := s.backUpAfter(5)
+		s.found(s.successorAt(s.Charter(), s.successorsBase(older)), map[charter.ID]*disk.Memory{b: older})
+		s.expect(bob, "k", "old")
+		s.wipe(servers...)
+		s.adopt(s.Charter(), newer)
+		s.StartOn(c, newer)
+		s.recoverAsAdvised()
+		s.expect(bob, "k", "new")
+	})
+}
+
+// H2033: two servers are gone for good, and a third, which shares some of their shards, is merely down.
+func TestTheCouncilTakesTheEvictionsThatAreAdvised(t *testing.T) {
+	t.Parallel()
+	for _, firms := range []int{5, 7} {
+		s := &scene{T: t, Stage: sim.NewStage(1, sim.Setting{Firms: firms, Shards: 24}, sim.Options{})}
+		client := s.Charter().Named("c1").ID
+		s.Wait(5 * second)
+		home := s.Charter().Home(0)
+		if s.Kill(home[0], home[1]); firms == 7 {
+			s.Kill(home[2])
+		}
+		var advice string
+		for range 10 {
+			since := s.Session(client).Poll()
+			s.Wait(second)
+			status := s.Session(client).Status(since)
+			advice = status.NeededAmendment(s.Charter(), home[0], home[1])
+		}
+		signed := chartertest.Propose(s.Charter(), s.changesOf(advice)...)
+		if s.Session(client).Publish(signed); !s.Await(2*second, func() bool { return s.Charter().Version() > 0 }) {
+			t.Errorf("with %d firms the council refuses %q: %v", firms, advice, s.Session(client).Refusals(signed))
+		}
+		s.End()
+	}
+}

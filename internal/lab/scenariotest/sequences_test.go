@@ -1,0 +1,362 @@
+package scenariotest
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/backup"
+	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/member"
+	"quayside.example/ledgerwatch/internal/session"
+)
+
+var sequences = flag.Uint64("sequences", 0, "play so many more sequences of disasters")
+
+// A relic is a backup, or a disk as a disaster has left it.
+type relic struct {
+	name     string // of its server
+	disk     *disk.Memory
+	union    *charter.Charter // when it was made
+	isBackup bool
+	holds    map[string]bool // keys that it is sure to have
+}
+
+// A sequence plays disasters in turn. Its operator knows only what the commands print, and which machines are gone.
+type sequence struct {
+	*scene
+	chance  *rand.Rand
+	written int
+	live    map[string]bool // the acknowledged keys that the union serves
+	givenUp map[string]bool
+	backups []*relic // oldest first
+	late    []*relic // disks that were thought lost
+	gone    ids
+
+	// These are for the present disaster.
+	used            []*relic
+	wasLossNamed    bool
+	wasRevivalNamed bool
+}
+
+func TestSequencesOfDisastersLoseOnlyWhatNoDiskHolds(t *testing.T) {
+	var seeds []uint64
+	for seed := range 4 + *sequences {
+		seeds = append(seeds, 20+seed)
+	}
+	play(t, sim.Setting{Retention: 4 * second, Absence: 5 * second, Lease: 20 * second}, func(s *scene) {
+		s.isBeyondPromise = true // the oracle knows of no write that returns
+		q := &sequence{scene: s, chance: rand.New(rand.NewPCG(s.seed, 46)), live: map[string]bool{"k": true}, givenUp: map[string]bool{}}
+		for range 2 + q.chance.IntN(3) {
+			q.work()
+			q.used, q.wasLossNamed, q.wasRevivalNamed = nil, false, false
+			[]func(){q.loseDisks, q.loseDisks, q.loseCouncil}[q.chance.IntN(3)]()
+			q.operate()
+			q.judge()
+			if len(q.late) > 0 && q.oneIn(2) {
+				q.returnLate()
+			}
+		}
+	}, seeds...)
+}
+
+func (q *sequence) oneIn(n int) bool { return q.chance.IntN(n) == 0 }
+
+func (q *sequence) members() ids {
+	seats := new(q.Epoch().Seats).Servers()
+	q.chance.Shuffle(len(seats), func(i, j int) { seats[i], seats[j] = seats[j], seats[i] })
+	return seats[:]
+}
+
+func (q *sequence) running() ids {
+	return slices.DeleteFunc(slices.Clone(q.Charter().Servers()), func(id charter.ID) bool { return slices.Contains(q.gone, id) })
+}
+
+func (q *sequence) write(keys int) {
+	for range keys {
+		q.written++
+		key := fmt.Sprint("w", q.written)
+		q.put(alice, key, "kept")
+		q.live[key] = true
+	}
+}
+
+func (q *sequence) newRelic(id charter.ID, d *disk.Memory, isBackup bool) *relic {
+	return &relic{q.Charter().Member(id).Name, d, q.Charter(), isBackup, maps.Clone(q.live)}
+}
+
+// work writes, takes backups, and restarts servers. It ends with three full members, and with writes that have no stored receipt.
+func (q *sequence) work() {
+	for range 1 + q.chance.IntN(3) {
+		q.write(1 + q.chance.IntN(4))
+		id := q.members()[0]
+		if q.oneIn(4) {
+			q.Kill(id)
+			q.write(2)
+			q.Start(id)
+		}
+		if copied, named := q.snapshot(id); named == nil {
+			q.backups = append(q.backups, q.newRelic(id, copied, true))
+		}
+		q.Wait(time.Duration(q.chance.IntN(6)) * second)
+	}
+	q.operate()
+	q.write(1 + q.chance.IntN(3))
+	if q.oneIn(2) {
+		q.begin(bob, put("unanswered", "x"))
+		q.Wait(time.Duration(q.chance.IntN(6)) * time.Millisecond)
+	}
+}
+
+// crash kills the members, and returns their disks.
+func (q *sequence) crash(members ids) map[charter.ID]*relic {
+	q.Kill(members...)
+	disks := map[charter.ID]*relic{}
+	for _, id := range members {
+		disks[id] = q.newRelic(id, q.Image(id), false)
+	}
+	return disks
+}
+
+// someBackup returns one of a server's, of any age, or nil.
+func (q *sequence) someBackup(id charter.ID) *relic {
+	own := slices.DeleteFunc(slices.Clone(q.backups), func(r *relic) bool { return r.name != q.Charter().Member(id).Name })
+	if len(own) == 0 || q.oneIn(5) {
+		return nil
+	}
+	return own[max(q.chance.IntN(len(own)), q.chance.IntN(len(own)))]
+}
+
+// restore starts a server on a duplicate of a relic, or on an empty disk. If `adopt` refuses that, it is told to go on without those writes.
+func (q *sequence) restore(id charter.ID, r *relic) {
+	if r == nil {
+		q.Logf("%d starts empty", id)
+		q.StartOn(id, disk.NewMemory())
+		return
+	}
+	d, isRefused := r.disk.Crash(), false
+	if r.union.Union() != q.Charter().Union() || !r.isBackup && r.union.Named(r.name).ID != id {
+		isRefused = q.adopt(q.Charter(), d).Lacking() != nil
+	}
+	q.Logf("%d starts on a disk of version %d with %d keys: backup %t, refused %t", id, r.union.Version(), len(r.holds), r.isBackup, isRefused)
+	q.used = append(q.used, r)
+	q.StartOn(id, d)
+}
+
+// loseDisks takes those of two or three members. A machine may be gone for good, or have lost its key. A disk may turn up later.
+func (q *sequence) loseDisks() {
+	members := q.members()
+	disks, lost := q.crash(members), 2+q.chance.IntN(2)
+	q.Logf("== of %v, the first %d lose their disks in epoch %d", members, lost, q.Epoch().Number)
+	for i, id := range members {
+		r := disks[id]
+		if i < lost {
+			q.late, r = append(q.late, r), q.someBackup(id)
+		}
+		switch luck := q.chance.IntN(8); {
+		case luck == 0 && i < lost && len(q.Charter().Active()) > 5:
+			q.gone = append(q.gone, id)
+			continue
+		case luck == 1 && q.Charter().Member(id).Standing == charter.Active:
+			name := q.Charter().Member(id).Name
+			q.amend(chartertest.RotateKey(q.Charter(), name))
+			q.gone, id = append(q.gone, id), q.Charter().Named(name).ID
+			q.Wait(second)
+		}
+		q.restore(id, r)
+	}
+	if q.oneIn(4) {
+		q.abandonRecover(members, disks)
+	}
+}
+
+// abandonRecover has the firms sign what is advised. Then the disks are found, and somebody publishes it all the same.
+func (q *sequence) abandonRecover(members ids, disks map[charter.ID]*relic) {
+	q.Wait(10 * second)
+	advice := q.advise(q.gone...).Amendment
+	if advice == "" || slices.ContainsFunc(members, func(id charter.ID) bool { return slices.Contains(q.gone, id) }) {
+		return
+	}
+	q.Logf("the firms sign and abandon %q", advice)
+	signed := chartertest.Propose(q.Charter(), q.changesOf(advice)...)
+	q.Kill(members...)
+	for _, id := range members {
+		q.restore(id, disks[id])
+	}
+	q.operate()
+	q.publish(signed)
+}
+
+// loseCouncil founds a successor. Some descriptions come too late for the first proposal.
+func (q *sequence) loseCouncil() {
+	members := q.members()
+	disks, old := q.crash(members), q.Charter()
+	q.Kill(q.running()...)
+	q.Logf("== the council is lost in epoch %d of %v", q.Epoch().Number, members)
+	images := map[charter.ID]*disk.Memory{}
+	var sent []*backup.Manifest
+	unsent := map[charter.ID]*backup.Manifest{}
+	for _, id := range q.running() {
+		r := disks[id]
+		if r != nil && q.oneIn(2) {
+			q.late = append(q.late, r)
+			if r = q.someBackup(id); r == nil || r.union.Union() != old.Union() {
+				continue
+			}
+		}
+		if images[id] = q.Image(id); r != nil {
+			images[id], q.used = r.disk.Crash(), append(q.used, r)
+		}
+		m := q.manifest(images[id])
+		if m.Kept = r == nil || !r.isBackup; q.oneIn(4) {
+			unsent[id] = m
+		} else {
+			sent = append(sent, m)
+		}
+		q.Logf("%d has a disk: backup %t, described in time %t", id, !m.Kept, unsent[id] == nil)
+	}
+	for {
+		successor, refused := q.propose(old, sent), charter.ID(0)
+		for _, id := range slices.Sorted(maps.Keys(images)) {
+			if d := images[id].Crash(); q.adopt(successor, d).Lacking() == nil {
+				images[id] = d
+			} else if unsent[id] != nil {
+				refused = id
+			}
+		}
+		if refused == 0 {
+			q.Found(successor)
+			break
+		}
+		q.Logf("the disk of %d is refused", refused)
+		sent, unsent[refused] = append(sent, unsent[refused]), nil
+	}
+	for _, id := range q.running() {
+		if images[id] == nil {
+			images[id] = disk.NewMemory()
+		} else if q.adopt(q.Charter(), images[id]).Lacking() != nil {
+			q.Logf("the disk of %d is adopted with --accept-frozen", id)
+		}
+		q.StartOn(id, images[id])
+	}
+	q.Wait(second)
+}
+
+func (q *sequence) propose(old *charter.Charter, manifests []*backup.Manifest) *charter.Charter {
+	plan, err := backup.Propose(old, chartertest.Succession(old, q.Wall(), nil).Changes, manifests, q.Wall().Format(time.RFC3339))
+	if err != nil {
+		q.Fatal(err)
+	}
+	proposed := plan.Amendment.Succession
+	q.Logf("succeed proposes %.12v from %v; short %v, empty %v, revived %v", proposed.Bases, proposed.Origins, plan.Short, plan.Empty, plan.Revived)
+	q.wasLossNamed, q.wasRevivalNamed = plan.Short != nil || plan.Empty != nil, plan.Revived != nil
+	successor, err := old.Succeed(chartertest.Succession(old, q.Wall(), proposed.Bases, proposed.Origins...))
+	if err != nil {
+		q.Fatal(err)
+	}
+	return successor
+}
+
+// operate does as `status` and `charter disks` say, until the shard serves with three full members and no copy is frozen.
+func (q *sequence) operate() {
+	q.Helper()
+	var status session.Status
+	frozenFor := 0
+	for range 900 {
+		status = q.status()
+		h, advice := status.Shards[0], status.Advise(q.Charter(), q.gone...)
+		if frozenFor++; h.Cause != session.Frozen || advice.Awaited != nil {
+			frozenFor = 0
+		}
+		switch {
+		case advice.Amendment != "":
+			q.sign(advice)
+			frozenFor = 0
+		case h.Discardable() != nil || frozenFor > 30:
+			err := q.discard(h.Frozen[0])
+			if q.Logf("discarding at %d gives %v", h.Frozen[0], err); err != nil && !errors.Is(err, member.ErrSound) {
+				q.Fatal(err)
+			}
+			frozenFor = 0
+			q.Wait(3 * second)
+		case h.Serving && len(h.StandIns)+len(h.Filling) == 0:
+			return
+		}
+	}
+	q.Fatalf("no advice makes the shard whole: %+v", status.Shards)
+}
+
+// sign drafts what is advised, at times by a wrong clock, and publishes it if the commands do.
+func (q *sequence) sign(advice session.Advice) {
+	changes := q.changesOf(advice.Amendment)
+	if q.oneIn(6) {
+		changes[0].Term = q.Wall().Add(time.Duration(q.chance.IntN(5)-2) * 40 * time.Minute).Format(time.RFC3339)
+	}
+	err := q.checkRecovery(changes, q.gone...)
+	if q.Logf("%.60q, dated %s, gives %v", advice.Amendment, changes[0].Term, err); err != nil {
+		return
+	}
+	q.wasLossNamed, q.wasRevivalNamed = q.wasLossNamed || changes[0].Base != "", q.wasRevivalNamed || advice.Revived != nil
+	q.amend(changes...)
+	q.Await(30*second, func() bool { return q.Epoch().Era == q.Charter().Version() })
+}
+
+// judge reads every key that was ever acknowledged.
+func (q *sequence) judge() {
+	q.forget(bob)
+	live := map[string]bool{}
+	for _, key := range slices.Sorted(maps.Keys(q.live)) {
+		switch {
+		case len(q.must(bob, get(key)).Value) > 0:
+			live[key] = true
+		case slices.ContainsFunc(q.used, func(r *relic) bool { return r.holds[key] }):
+			q.Fatalf("%s is lost, though a disk that was used holds it", key)
+		case !q.wasLossNamed:
+			q.Fatalf("%s is lost, and nobody was told before they signed", key)
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(q.givenUp)) {
+		if len(q.must(bob, get(key)).Value) == 0 {
+			continue
+		}
+		if live[key] = true; !q.wasRevivalNamed {
+			q.Fatalf("%s was given up and is back, and nobody was told before they signed", key)
+		}
+	}
+	maps.Copy(q.givenUp, q.live)
+	maps.DeleteFunc(q.givenUp, func(key string, _ bool) bool { return live[key] })
+	q.live = live
+	if failure := q.Failure(); failure != nil {
+		q.Fatal(failure)
+	}
+}
+
+// returnLate starts a server on a disk that was thought lost. If that has a write which the union lacks, it must be refused or reported.
+func (q *sequence) returnLate() {
+	r := q.late[q.chance.IntN(len(q.late))]
+	id := q.Charter().Named(r.name).ID
+	if slices.Contains(q.gone, id) {
+		return
+	}
+	q.Logf("== a disk of %d comes late", id)
+	q.restore(id, r)
+	isLastTrace := slices.ContainsFunc(slices.Collect(maps.Keys(r.holds)), func(key string) bool { return !q.live[key] })
+	isReported := r.union.Union() != q.Charter().Union() && q.adopt(q.Charter(), r.disk.Crash()).Lacking() != nil
+	for tries := 0; isLastTrace && !isReported; tries++ {
+		if isReported = slices.Contains(q.status().Shards[0].Frozen, id); tries == 120 {
+			q.Fatalf("the disk has writes that the union lacks, and nobody is told: %+v", q.status().Shards)
+		}
+	}
+	q.Wait(3 * second)
+	q.used, q.wasLossNamed, q.wasRevivalNamed = nil, false, false
+	q.operate()
+	q.judge()
+}

@@ -1,0 +1,116 @@
+package session
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/ranking"
+)
+
+// Advice is what the firms should sign to recover the shards that nothing else can help.
+type Advice struct {
+	// Amendment has the arguments of `ledgerwatch charter amend FILE`, or is "".
+	Amendment string
+	// Revived are its shards in which writes return that an earlier `recover` has given up. No disk has the others without those.
+	Revived []charter.Shard
+	// Awaited are the servers that must answer, or be named as gone, before some other shard can be recovered.
+	Awaited []charter.ID
+}
+
+// roomToRecover is how many bytes of an amendment the recoveries may take. The rest is for evictions and signatures.
+const roomToRecover = charter.MaxAmendment - 32<<10
+
+// bytesBesideArgument is more than a recovery's kind, time and lengths take.
+const bytesBesideArgument = 40
+
+// NeededAmendment returns the amendment of [Status.Advise].
+func (s *Status) NeededAmendment(c *charter.Charter, gone ...charter.ID) string {
+	return s.Advise(c, gone...).Amendment
+}
+
+// Advise says how to recover as many shards as fit in one amendment.
+// A member that does not answer may yet return with its disk, so its shards are left out unless it is among those gone for good.
+// So is a shard with no survivor, while any server at all does not answer, or its best disk may yet get more from another.
+func (s *Status) Advise(c *charter.Charter, gone ...charter.ID) (a Advice) {
+	var args []string
+	var evicted []charter.ID
+	recovered, room := map[charter.Shard]bool{}, roomToRecover
+	for _, h := range s.Stopped() {
+		p := s.rescue(c, h, gone)
+		arg, awaited := p.argument()
+		a.Awaited = append(a.Awaited, without(awaited, a.Awaited)...)
+		if arg == "" || room < len(arg)+bytesBesideArgument {
+			continue
+		}
+		args, room, recovered[h.Shard] = append(args, arg), room-len(arg)-bytesBesideArgument, true
+		evicted = append(evicted, without(p.toEvict(), evicted)...)
+		if best := p.best(); p.survivor() == 0 && best.Base.Era < h.Era && ranking.Kept(c, h.Shard, best.Base, best.epoch) < best.Base.Index {
+			a.Revived = append(a.Revived, h.Shard)
+		}
+	}
+	if names := s.evictable(c, evicted, recovered); len(names) > 0 {
+		args = append(args, "--evict", strings.Join(names, ","))
+	}
+	if len(args) > 0 {
+		a.Amendment = "recover " + strings.Join(args, " ")
+	}
+	return a
+}
+
+// argument returns that of the shard's `recover`. If there is none for now, it returns any servers for which that waits.
+func (p *rescue) argument() (arg string, awaited []charter.ID) {
+	if !p.isNeeded() {
+		return "", nil
+	}
+	if survivor := p.survivor(); survivor != 0 {
+		return fmt.Sprintf("%d/%d/%s", p.Shard, p.Epoch, p.charter.Called(survivor)), nil
+	}
+	if awaited = p.unheard(); len(awaited) > 0 || p.CheckGathered(p.charter) != nil || p.isUnderWay() {
+		return "", awaited
+	}
+	if seats, base := p.reseat(); len(seats) == charter.Seats {
+		arg = fmt.Sprintf("%d/%d/%s/%s", p.Shard, p.Epoch, strings.Join(seats, ","), base.Base())
+	}
+	return arg, nil
+}
+
+// unheard returns the servers that have not said what they have, and are not gone. Any that was once a member may have the last copy.
+func (p *rescue) unheard() (ids []charter.ID) {
+	for _, s := range p.status.Servers {
+		if (!s.Reachable || s.Starting) && !p.isGone(s.ID) {
+			ids = append(ids, s.ID)
+		}
+	}
+	return ids
+}
+
+// toEvict returns the members that are gone. For all that is known they still vouch in the epoch,
+// and while they are its candidates no other server of their firms can be.
+func (p *rescue) toEvict() []charter.ID {
+	return slices.DeleteFunc(slices.Clone(p.Members[:]), func(id charter.ID) bool {
+		return !p.isGone(id) || p.charter.Member(id).Standing == charter.Evicted
+	})
+}
+
+// evictable returns the names of as many of some servers as the charter and the council will let go beside those recoveries.
+// The union must keep enough firms, and each other shard two members.
+func (s *Status) evictable(c *charter.Charter, servers []charter.ID, recovered map[charter.Shard]bool) (names []string) {
+	a := &charter.Amendment{Number: c.Version() + 1}
+	for _, id := range slices.Sorted(slices.Values(servers)) {
+		a.Changes = append(a.Changes, charter.Change{Kind: charter.EvictServer, Name: c.Member(id).Name, Key: c.Member(id).Key.String()})
+		next, err := c.Preview(a)
+		isStranded := func(h ShardStatus) bool {
+			isOtherEvicted := func(other charter.ID) bool { return other != id && next.Member(other).Standing == charter.Evicted }
+			return !recovered[h.Shard] && slices.Contains(h.Members[:], id) && slices.ContainsFunc(h.Members[:], isOtherEvicted)
+		}
+		if err != nil || slices.ContainsFunc(s.Shards, isStranded) {
+			a.Changes = a.Changes[:len(a.Changes)-1]
+		} else {
+			names = append(names, c.Called(id))
+		}
+	}
+	slices.Sort(names)
+	return names
+}

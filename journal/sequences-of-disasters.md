@@ -1,0 +1,19 @@
+# Sequences of disasters, played from a seed
+
+> **Current.**
+
+**The problem.** Dozens of losses in recoveries were mended one at a time, and most lay where one procedure follows another.
+
+**The test.** `TestSequencesOfDisastersLoseOnlyWhatNoDiskHolds` plays two to four disasters on the simulated clock: lost disks, machines, keys and councils, with backups of any age, disks and descriptions that come late,
+abandoned amendments and wrong clocks. Its operator goes by the advice and the checks that the commands use. A write that a used disk holds must be served. Any other loss, and any write that returns, must have been named before signing.
+A disk that comes too late must be refused or reported. `-sequences N` plays more seeds. It has one shard and no rogue, and does not run `missing`.
+
+**What it found,** in 5 of its first 400 seeds:
+
+| Bug | Cause and fix | Test |
+|---|---|---|
+| In a successor's epoch 0, a lossy `recover` was advised over a surviving member | A client took that epoch's members from the first charter of all, and its era for 0. It now goes by the founding | `TestASuccessorsFirstMembersAreThoseOfItsFounding` |
+| A shard that was restored from a predecessor's backup never served | Nobody took an inherited receipt beyond the successor's base. The limit is now the longest base that the firms have named | `TestAPredecessorsBackupCanBeABase` |
+
+Writing its demands showed one more. A disk that came too late for a `recover` gave up the writes of its tail with no word, since only a receipt froze it.
+Its tail and its own epoch's base now count too, against the base of each `recover` that it has missed (`TestADiskThatComesTooLateKeepsItsTail`).
