@@ -22,6 +22,8 @@ The wait ends early if the old members are known to be helpless:
 | The same, and the third says that it has | 3 s, in which the first named server fetches from it, and may overtake the base |
 | Two that they have stopped, and none that is heard has its disk and the records | 3 s |
 
+A member whose key is lost signs nothing. Its new key speaks for it, if that was started on the old one's disk or backup. Without this, a restore with lost keys waited ten minutes beside three sound backups.
+
 ## The argument
 
 Let there be *n* councillors, a quorum *q*, and at most *n* − *q* rogues. When a named server starts its timer, *q* have shown the amendment. The honest ones among them show it for ever, since it is synced.
@@ -50,7 +52,7 @@ A lone member cannot close. But the first named server fetches from it, and sign
 ## What remains
 
 - Members that stay cut off for the whole wait look like destroyed ones. Their writes since the base are lost, and their copies freeze.
-- A server that is started on an empty disk, while its earlier process runs on, says that it has stopped. Two such end the wait wrongly. The threat model counts each as faulty.
+- A server that is started on an empty disk or a backup, while its earlier process runs on, says that it has stopped. Two such end the wait wrongly. The threat model counts each as faulty.
 - A retired councillor that never learns of its retirement counts as one of the rogues here.
 - Before rules 4 there is no lease, and evictions act at once: programs of 13fd760d must reach the same charter and the same blocks. Upgraded members still stop and close, and an upgraded first server waits 3 s.
   A member that was cut off before the switch has no lease to lose.

@@ -1283,7 +1283,7 @@ These are model-labelled, by a reader that wrote none of the changes.
 - `TestDamageInsideTheOpenHeightIsNotTakenForATornTail`: it now has a signer, and demands that no vote follows the damage, where it demanded that of `mendWAL` alone. It has seven more cases.
 - `TestAFalseClaimOnAnInventedLedgerIsProven`, which was marked as expected to fail: the rogue now vouches once more after its claim, since an earlier vouch for a rival ledger could frame an honest server (K11). It has four more inventions, and a second test demands a challenge if the rogue signs nothing more.
 - `TestDamageInTheLogIsNotATornTail`: a last file that is cut short must now be refused as damaged, where it had to pass as torn (L2210). It also cuts every batch, and removes the newest file.
-- `TestAShardBeginsEmptyBesideAStandInsLedger`, `TestWhatAMistakenRecoverTakesToGiveAStaleRead`, `TestAShardWhoseServersAreAllGoneBeginsEmptyOnOthers`, `TestAServersNewKeyTakesOverItsBackupOrDisk` and `TestTheTransactionsThatARecoverTearsAreListed`: their unions are founded with a short lease, since their old members never answer, and the `recover` now waits it out (W33). No limit has changed.
+- `TestAShardBeginsEmptyBesideAStandInsLedger`, `TestWhatAMistakenRecoverTakesToGiveAStaleRead`, `TestAShardWhoseServersAreAllGoneBeginsEmptyOnOthers` and `TestTheTransactionsThatARecoverTearsAreListed`: their unions are founded with a short lease, since their old members never answer, and the `recover` now waits it out (W33). No limit has changed.
 - `TestWhatAnAbandonedRecoverTakesToLoseAWrite`: it reads after 5 s in place of 1 s, so that a `recover` which waits 3 s would have had its effect.
 - `TestAShardInDoubtDoesNotCommitByWhatWasLost`: the shards now pass through a second stage before one aborts (L2004). It offers the lost commit in both.
 - `TestAWatchThatCannotBeginEndsNoOther`: its shard now serves, since with none a watch must wait (H2401).

@@ -480,7 +480,7 @@ func TestADamagedCopyIsRefused(t *testing.T) {
 
 // L2024: the three machines are lost with their keys. One leaves a backup, and one its disk, which has a later write.
 func TestAServersNewKeyTakesOverItsBackupOrDisk(t *testing.T) {
-	s := newScene(t, 4, 4, shortenLease)
+	s := newScene(t, 4, 4)
 	s.put("backed up")
 	copied, image := s.backUp(s.a), filepath.Join(t.TempDir(), s.b)
 	s.Stop(s.councillors()...)

@@ -107,14 +107,29 @@ func (s *standing) wait(now time.Duration) (isOver bool) {
 	return s.unrenewed.isRunning && now-s.unrenewed.since > union.At(first.Era-1).LeasesLast(m.srv.OldestLease(m.epoch.Seats.Servers()))
 }
 
-// flagsOf returns those that a member has last signed in this epoch.
-func (s *standing) flagsOf(id charter.ID) closing.Flags {
-	i := s.placeOf(id)
-	switch {
-	case i == s.self:
-		return s.flags()
-	case s.places[i].report.Report == nil:
-		return 0
+// flagsOf returns those that a member has last signed in this epoch, or else a later key that speaks for it.
+func (s *standing) flagsOf(member charter.ID) (heirs closing.Flags) {
+	for i, p := range s.places {
+		var flags closing.Flags
+		if i == s.self {
+			flags = s.flags()
+		} else if p.report.Report != nil {
+			flags = p.report.Flags
+		} else {
+			continue
+		}
+		if p.id == member {
+			return flags
+		} else if flags&closing.Lost != 0 && s.m.srv.Checker.Charter().Replaces(p.id, member) {
+			heirs = flags
+		}
 	}
-	return s.places[i].report.Flags
+	return heirs
+}
+
+// speaksForEarlierKey reports whether a `recover` waits for a member whose key is lost, and whose disk or backup this server has.
+// Its firm has then said that the old process has ended, just as if it had started the backup under the old key.
+func (s *standing) speaksForEarlierKey() bool {
+	members := s.m.epoch.Seats.Servers()
+	return s.restores != nil && s.m.seat() < 0 && slices.ContainsFunc(members[:], s.m.srv.HasTakenOver)
 }

@@ -50,7 +50,7 @@ func (o *Offline) Adopt(c *charter.Charter) (_ Fates, err error) {
 		fates, err = o.changeUnion(old, c, isOfRival)
 	case heir != o.Server && len(o.rows.newest) > 0:
 		o.rows.disk.Set(numbered(rowEarlierKey, uint32(o.Server)), []byte{1})
-		o.Server = heir
+		o.rows.earlierKeys[o.Server], o.Server = true, heir
 	case c.Predecessor() == nil && !hasEarlierKey(c, heir):
 		err = errors.New("this charter is not that of a successor union, and gives the server no new key: put the succession in force with `ledgerwatch charter found`")
 	}

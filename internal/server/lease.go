@@ -109,3 +109,5 @@ func (h host) OldestLease(members [charter.Seats]charter.ID) int {
 	slices.Sort(shown)
 	return max(shown[1], l.ofQuorum(func(g grant) int { return g.oldest }))
 }
+
+func (h host) HasTakenOver(earlier charter.ID) bool { return h.n.rows.earlierKeys[earlier] }

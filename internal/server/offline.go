@@ -2,12 +2,13 @@ package server
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
@@ -92,14 +93,7 @@ func (o *Offline) MarkOld() {
 // Remains returns what the disk can show of each shard that it knows of.
 func (o *Offline) Remains() (map[charter.Shard]member.Remains, error) {
 	all := map[charter.Shard]member.Remains{}
-	owners := []charter.ID{o.Server}
-	err := o.rows.each(rowEarlierKey, func(id, _ []byte) error {
-		owners = append(owners, charter.ID(binary.BigEndian.Uint32(id)))
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
+	owners := append([]charter.ID{o.Server}, slices.Sorted(maps.Keys(o.rows.earlierKeys))...)
 	return all, o.rows.eachShard(func(s charter.Shard, row []byte) error {
 		r, err := member.Survey(owners, past{o}, s, o.store.Copy(s), row)
 		if err == nil && r.Epoch == nil {

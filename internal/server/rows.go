@@ -19,7 +19,7 @@ const (
 	rowOwner       = 'O' // union[32] server
 	rowOrigin      = 'P' // hash[32] version server: the charter from which the disk was last adopted, and its server there
 	rowVouched     = 'T' // shard → a [member.Vouched] in JSON, from before the disk was last adopted
-	rowEarlierKey  = 'K' // server: one whose own disk this was, before its key was rotated
+	rowEarlierKey  = 'K' // server: one whose own disk or backup this was, before its key was rotated
 	rowAmendment   = 'A' // version → a certified amendment
 	rowIncarnation = 'I' // incarnation[16] → the number of its newest seal, and its clock then. A disk that is known to lack some of what it synced has no such row
 	rowNextSeal    = 'N' // a number above those of all the seals of incarnations that have no row
@@ -37,6 +37,8 @@ type rows struct {
 	newest   map[chain.Incarnation]uint64
 	clocks   map[chain.Incarnation]reference.Time // of those that have ended
 	nextSeal uint64
+	// earlierKeys are the servers that this one has taken over from.
+	earlierKeys map[charter.ID]bool
 }
 
 // openRows checks that a disk is this server's, and has the checker learn the amendments that are kept there.
@@ -64,6 +66,9 @@ func openRows(d disk.Disk, checker *charter.Checker, self charter.ID) (*rows, er
 		return nil, err
 	}
 	d.Set([]byte{rowOwner}, ownerRow(union.Union(), self))
+	for id := range r.earlierKeys {
+		d.Set(numbered(rowEarlierKey, uint32(id)), []byte{1})
+	}
 	checker.Learn(union)
 	r.keepAmendments(union)
 	return r, nil
@@ -81,18 +86,24 @@ func (r *rows) checkOwner(row []byte, union *charter.Charter, self charter.ID) e
 		return errors.New("this data directory belongs to another server, or to another union: check --data, --key and --charter")
 	case owner != self && len(r.newest) > 0:
 		return errors.New("this data directory belongs to another server, which had this name under an earlier key: if that key is lost, run `ledgerwatch adopt` on it, and otherwise use an empty directory")
+	case owner != self:
+		r.earlierKeys[owner] = true
 	}
 	return nil
 }
 
 func newRows(d disk.Disk) *rows {
-	return &rows{disk: d, newest: map[chain.Incarnation]uint64{}, clocks: map[chain.Incarnation]reference.Time{}, nextSeal: 1}
+	return &rows{disk: d, newest: map[chain.Incarnation]uint64{}, clocks: map[chain.Incarnation]reference.Time{}, nextSeal: 1, earlierKeys: map[charter.ID]bool{}}
 }
 
 func ownerRow(union wire.Hash, server charter.ID) []byte { return wire.AppendUint(union[:], server) }
 
 func (r *rows) loadSeals() error {
 	return errors.Join(
+		r.each(rowEarlierKey, func(id, _ []byte) error {
+			r.earlierKeys[charter.ID(binary.BigEndian.Uint32(id))] = true
+			return nil
+		}),
 		r.each(rowIncarnation, func(key, row []byte) error {
 			i, in := chain.Incarnation(key), wire.NewReader(row)
 			r.newest[i], r.clocks[i] = in.Uint(), reference.Time(in.Uint())
