@@ -41,6 +41,13 @@ func DoubtOf(v *epoch.Vouch, key []byte) Doubt {
 
 func (*Doubts) kind() kind { return kindDoubts }
 
+func (f *Doubts) size() (n int) {
+	for i := range f.Doubts {
+		n += 64 + len(f.Doubts[i].Key)
+	}
+	return n
+}
+
 func (f *Doubts) append(b []byte, _ *coder) []byte {
 	return wire.AppendList(wire.AppendUint(b, f.ID), f.Doubts, func(d *Doubt, b []byte) []byte {
 		return append(wire.AppendBytes(wire.AppendUint(wire.AppendUint(b, d.Shard), d.Index), d.Key), d.Gist[:]...)

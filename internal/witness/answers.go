@@ -31,7 +31,7 @@ func (w *Witness) examineAnswer(c *store.Copy, r *record, q *inquiry) {
 	w.prepare(loop.Own, c, cmp.Or(start, v).Checkpoint.Index, v.Point, func(l past) {
 		if p, err := proving.NewWrongResult(w.cfg.Checker, v, start, proving.Asked{Entries: l, Read: read}, c.Nodes); err == nil {
 			w.submit(p, q.conclude)
-		} else if isKnown && !isTrue && v.Point.Index > c.Floor().Index {
+		} else if !isTrue && (isKnown && v.Point.Index > c.Floor().Index || q.isBeforeFill(c)) {
 			w.challenge(q, read)
 		}
 	})

@@ -1,10 +1,12 @@
 package witness_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
@@ -79,5 +81,30 @@ func TestALedgerIsWalkedForAnExcuseOnlyToConvict(t *testing.T) {
 	r.handIn(r.accomplice, &short, nil)
 	if longest := r.wait(10 * time.Second); longest > 50*readTakes || !r.isProven() {
 		t.Errorf("a short base has held the server up for %v, and convicts: %v", longest, r.isProven())
+	}
+}
+
+// A1203.
+func TestAFloodOfDoubtsHoldsUpNothingAndShowsNoHiddenRecord(t *testing.T) {
+	r := newRig(t, func(d *charter.Draft) {
+		d.Access = []charter.Rule{{Prefix: "secret", Write: []string{charter.Everyone}}}
+	})
+	changes := r.run(r.honest.Put("open", "v"), r.honest.Put("secret", "v")).Changes
+	at := r.last.Point
+	r.run(r.honest.Put("open", "w"))
+	r.grow(0)
+	flood := slices.Repeat([]frame.Doubt{{Index: at.Index, Key: make([]byte, reference.MaxKey)}}, frame.MaxDoubts)
+	for id := range uint64(1000) {
+		r.Doubted(peerOf(r.accomplice), &frame.Doubts{ID: 1 + id, Doubts: flood})
+	}
+	doubt := func(of, record reference.Change) frame.Doubt {
+		return frame.Doubt{Index: at.Index, Key: of.Key, Gist: frame.Gist(at, epoch.RecordHash(&record.Record))}
+	}
+	r.Doubted(peerOf(r.honest), &frame.Doubts{Doubts: []frame.Doubt{doubt(changes[0], changes[0]), doubt(changes[0], changes[1]), doubt(changes[1], changes[1])}})
+	r.lie()
+	longest, replies := r.wait(time.Minute), sentOf[*frame.BorneOut](r)
+	i := slices.IndexFunc(replies, func(f *frame.BorneOut) bool { return f.ID == 0 })
+	if longest > 50*readTakes || !r.isProven() || len(replies) > 8 || i < 0 || !slices.Equal(replies[i].Flags, []bool{true, false, false}) {
+		t.Errorf("the server is held up for %v, the lie is proven: %v, and the honest client has reply %d of %d", longest, r.isProven(), i, len(replies))
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 // Doubted tells a client which of other members' answers this server's own copy bears out. It replays nothing.
 func (w *Witness) Doubted(from transport.Peer, f *frame.Doubts) {
-	w.work.add(lane{member: from.Member, cause: doubts}, task{id: wire.Sum(wire.AppendUint(nil, f.ID)), do: func() {
+	w.work.add(lane{member: from.Member, cause: doubts}, task{id: wire.Sum(wire.AppendUint(nil, f.ID)), bytes: frame.Size(f), do: func() {
 		reply := &frame.BorneOut{ID: f.ID, Flags: make([]bool, len(f.Doubts))}
 		for i := range f.Doubts {
 			w.work.pause()

@@ -33,6 +33,13 @@ func (q *inquiry) conclude() {
 	}
 }
 
+// isBeforeFill reports whether a vouch that a client keeps, and that this server could not judge, is within `retention` all the same.
+// The server has then filled from a later root, and only the signer may still have what a replay needs.
+func (q *inquiry) isBeforeFill(c *store.Copy) bool {
+	index := q.vouch.Point.Index
+	return q.judged != nil && q.mayChallenge && c.Truncated() < index && index <= c.Ran().Index
+}
+
 // A step is all that a trail needs of an entry.
 type step struct {
 	before reference.Point
@@ -93,7 +100,7 @@ func (w *Witness) examine(l lane, q *inquiry) {
 		w.replay(c, q, start, own != nil)
 	case own == nil && q.looks < mostLooks:
 		w.queue(l, q)
-	case own != nil, q.mayChallenge && !isHere && v.Point.Index > c.Floor().Index && !c.IsEmpty():
+	case own != nil, q.mayChallenge && !isHere && v.Point.Index > c.Floor().Index && !c.IsEmpty(), q.isBeforeFill(c):
 		w.challenge(q, w.doubtedRead(c, q))
 	}
 }

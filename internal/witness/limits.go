@@ -22,13 +22,14 @@ const (
 
 // Bounds on what others can make a witness hold or do.
 const (
-	keptEpochs     = 3   // of one shard
-	keptSuccessors = 8   // of one process in an epoch
-	keptStrays     = 4   // vouches of one process in an epoch, for ledgers that are not here
-	keptBranches   = 16  // of one shard, that wait for one peer
-	keptSeals      = 128 // of one peer
-	mostQueued     = 128 // tasks in one lane
-	mostPerTick    = 512 // tasks
-	mostJobs       = 2   // of one account, that workers have at a time
+	keptEpochs     = 3       // of one shard
+	keptSuccessors = 8       // of one process in an epoch
+	keptStrays     = 4       // vouches of one process in an epoch, for ledgers that are not here
+	keptBranches   = 16      // of one shard, that wait for one peer
+	keptSeals      = 128     // of one peer
+	mostQueued     = 128     // tasks in one lane
+	laneBytes      = 1 << 20 // and what they hold
+	mostPerTick    = 512     // tasks
+	mostJobs       = 2       // of one account, that workers have at a time
 	longestTrail   = 4096
 )

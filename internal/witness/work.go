@@ -32,9 +32,10 @@ const (
 )
 
 type task struct {
-	id  wire.Hash // a lane holds no two tasks with one
-	due time.Duration
-	do  func()
+	id    wire.Hash // a lane holds no two tasks with one
+	due   time.Duration
+	do    func()
+	bytes int // that it holds, if those may be many
 }
 
 // An account has all the work that one firm's members have caused in one way. It waits for no other account's tasks or jobs.
@@ -89,8 +90,11 @@ func (k *work) add(l lane, t task) {
 		i, k.accounts = len(k.accounts), append(k.accounts, &account{firm: firm, cause: l.cause, tasks: map[lane][]task{}})
 	}
 	a := k.accounts[i]
-	queued := a.tasks[l]
-	if len(queued) >= mostQueued || slices.ContainsFunc(queued, func(o task) bool { return o.id == t.id }) {
+	queued, bytes := a.tasks[l], 0
+	for i := range queued {
+		bytes += queued[i].bytes
+	}
+	if len(queued) >= mostQueued || bytes >= laneBytes || slices.ContainsFunc(queued, func(o task) bool { return o.id == t.id }) {
 		return
 	}
 	if a.tasks[l] = append(queued, t); len(queued) == 0 {

@@ -115,3 +115,28 @@ func (s *scene) flood(server, client charter.ID, times int) {
 		s.Send(server, client, &frame.Replies{Replies: []frame.Reply{{Vouches: &epoch.Vouches{{Vouch: full, By: by}, {Vouch: full, By: by}, {Vouch: bare, By: by}}}}})
 	}
 }
+
+// A2542. By the time that the lie reaches them, both honest members have filled from a later root.
+func TestALieIsProvenThoughBothWitnessesHaveRefilledSince(t *testing.T) {
+	play(t, sim.Setting{Rogue: a}, func(s *scene) {
+		s.Tamper(func(from, _ charter.ID, f frame.Frame) frame.Frame {
+			if _, ok := f.(*frame.Sightings); ok && from == bob {
+				return nil
+			}
+			return f
+		})
+		s.Order("wrong-value")
+		s.expect(bob, "k", "old")
+		s.put(alice, "k", "new")
+		s.Wait(12 * second)
+		for _, id := range (ids{b, c}) {
+			s.wipe(id)
+			s.Wait(5 * second)
+			s.awaitHome()
+			s.expectWhole()
+		}
+		s.Tamper(nil)
+		s.await("the lie is proven", 60*second, func() bool { return s.Node(b).Docket().IsExposed(a) })
+		s.expectTrusted(b, c)
+	})
+}

@@ -56,7 +56,9 @@ func (w *world) accuseVouch(v *epoch.SignedVouch) {
 func (w *world) accuseClaim(head *epoch.SignedVouch) {
 	said := w.wordsOf(&head.Vouch, head.By)
 	said.claim = head
-	w.holdClaimAgainst(head, said.longest)
+	if w.holdClaimAgainst(head, said.longest); w.Upkeep {
+		w.upkeep.vouches = append(w.upkeep.vouches, head)
+	}
 }
 
 func (w *world) holdClaimAgainst(head, v *epoch.SignedVouch) {
