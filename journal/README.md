@@ -437,7 +437,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [failures-at-the-peak.md](failures-at-the-peak.md): a firm's death and an overload on 32 cores, and a rogue for an hour.
 - [going-home.md](going-home.md): H1260 to H1265, the last open; a returning server sets the pace of its shards, and windows lend each other room.
 - [steps-of-a-change.md](steps-of-a-change.md): what a change of epoch and a firm's return wait for, and H1500, in which a slow machine cost the wrong server its seat.
-- [bug-h1501-a-starved-union-stays-down.md](bug-h1501-a-starved-union-stays-down.md): open; servers with 1,500 seats on a third of a core do not recover from stalls.
+- [bug-h1501-a-starved-union-stays-down.md](bug-h1501-a-starved-union-stays-down.md): time-outs follow an echo through the queues.
 - [bug-h1502-a-wide-transaction-starves.md](bug-h1502-a-wide-transaction-starves.md): open; on full machines a transaction on many busy keys runs out of time.
 - [bug-h1503-h1821-refusals-after-an-outage.md](bug-h1503-h1821-refusals-after-an-outage.md): open; calls are refused just after an outage or a pause.
 - [failover-under-load.md](failover-under-load.md): statuses, small fetches and a trickle of epochs made a failover feed on itself.

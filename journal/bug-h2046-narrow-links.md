@@ -14,6 +14,8 @@ The figures after are of one run each.
 Entries that come late, or that a cancelled fetch already had, are now kept by their hashes for the next fetch: up to 32 MiB for a server, until none has come for 30 s.
 A want that is not urgent waits longer by twice what other firms' large answers have lately taken, up to a minute. A source's own answers do not count, or a rogue could draw its turns out.
 
+A want of records also outlasts a new epoch in which the server has no seat. Without that, half of 8 seeds fetched up to twice the bytes, as the epoch that followed the restart cancelled all 16 wants. With it none of 24 did.
+
 To open fewer wants when answers are slow was the other way. One slow rogue could then have throttled a server's whole refill.
 
 **Limit.** The transport does not say that part of a frame has come. So if even the first answer outlasts the wait, one round of records is still fetched twice.

@@ -8,6 +8,6 @@
 
 **Cause.** `Copy.Held` decodes a receipt from the disk for each copy with a gap, at every status and step. That was 54% of the server's profile.
 
-**Tried.** Remembering that receipt set off [H1501](bug-h1501-a-starved-union-stays-down.md) in three runs of three, so that must be mended first.
+**Mended so far.** Steps and statuses use the receipt's index, which needs no disk. With [H1501's fix](bug-h1501-a-starved-union-stays-down.md) every put is now answered, but only 160 to 260 shards had gone home after 45 s, in two runs. The profile is flat.
 
 **Test.** None. It needs real processors to be scarce, which the simulated clock does not model, and no run of real processes fails every time on any machine.

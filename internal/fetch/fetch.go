@@ -38,10 +38,11 @@ type Host interface {
 
 // A Source is the server to ask, and how.
 type Source struct {
-	Server charter.ID
-	Firm   charter.Firm // needed only if it is not urgent
-	Urgent bool
-	Wait   time.Duration // for each answer
+	Server  charter.ID
+	Firm    charter.Firm // needed only if it is not urgent
+	Urgent  bool
+	Lasting bool          // its answer is of use in a later epoch too
+	Wait    time.Duration // for each answer
 	// Stamped, if it is set, gets the [frame.Supply.Stamp] of each answer, and 0 for one that is overdue or finds no room.
 	Stamped func(uint64)
 }
@@ -71,6 +72,9 @@ func New(host Host, pool *Pool, shard charter.Shard) *Fetcher {
 
 // IsBusy reports whether a fetch is under way.
 func (f *Fetcher) IsBusy() bool { return f.then != nil }
+
+// IsLasting reports whether one is, and its [Source] says so.
+func (f *Fetcher) IsLasting() bool { return f.IsBusy() && f.source.Lasting }
 
 // WasOverdue reports whether the last want got no answer. A further one to that source would likely take as long.
 func (f *Fetcher) WasOverdue() bool { return f.isOverdue }

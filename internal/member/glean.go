@@ -54,7 +54,7 @@ func (f *filler) exhausted() map[charter.ID]uint64 {
 func (f *filler) glean(now time.Duration) bool {
 	m, g := f.m, &f.gleaning
 	g.from, g.stamps = 0, nil
-	if isOfUse := m.isSeated() && !m.hasBase() || m.copy.Held().Index > 0 || m.copy.Ran().Index > 0; !isOfUse || m.isFull() || !m.standing.lacksRecords() {
+	if isOfUse := m.isSeated() && !m.hasBase() || m.copy.HeldIndex() > 0 || m.copy.Ran().Index > 0; !isOfUse || m.isFull() || !m.standing.lacksRecords() {
 		*g, f.fetch.Credential = gleaning{dueAt: now + gleanEvery}, nil
 		return false
 	}

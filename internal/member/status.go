@@ -29,13 +29,14 @@ func (m *Member) Describe(status *frame.Status, withRemains bool) {
 		// One that is still catching up shows none, so that nobody is advised to give up what it is about to have.
 		// One that is joining will either open or stop.
 		isBehind := m.lacksBase() || m.state != Frozen && seat.Filling && !seat.Full
-		proof, isAdvancing := held(m.copy, m.epoch), isBehind && !m.filler.hasAskedAll() && !m.standing.hasSignedBase() || m.state == Joining
+		isAdvancing := isBehind && !m.filler.hasAskedAll() && !m.standing.hasSignedBase() || m.state == Joining
 		seat.LacksBase = m.lacksBase() && !isAdvancing
 		seat.SeeksBase = m.isSeated() && !m.hasBase() && !seat.LacksBase
 		seat.Final, seat.HasEntries = m.copy.Final().Index, !m.copy.MayBeginAt(reference.Point{})
 		seat.Stamp, seat.Exhausted = m.stamp(), maps.Clone(m.filler.exhausted())
-		if seat.HasReceipt = len(proof) > 0; withRemains && len(status.Seats) < mostReceipts && !isAdvancing {
-			seat.Receipt, seat.Tail = proof, m.shownTail()
+		seat.HasReceipt = m.copy.HeldIndex() > 0 || len(held(m.copy, m.epoch)) > 0
+		if withRemains && len(status.Seats) < mostReceipts && !isAdvancing {
+			seat.Receipt, seat.Tail = held(m.copy, m.epoch), m.shownTail()
 		}
 	}
 	if serves && m.leader != nil {

@@ -76,8 +76,15 @@ func TestAStandInGetsItsBaseOverANarrowLink(t *testing.T) {
 
 // H2046: the link carries any one answer in under a second, which is well within the wait for it.
 func TestARefillOverANarrowLinkFetchesLittleTwice(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) { refillOverANarrowLink(t, seed) })
+	}
+}
+
+func refillOverANarrowLink(t *testing.T, seed uint64) {
 	const shards, valueBytes, valuesEach, rate = 42, 256 << 10, 3, 768 << 10
-	s := &scene{T: t, Stage: sim.NewStage(0, sim.Setting{Shards: shards, Retention: second}, sim.Options{})}
+	s := &scene{T: t, Stage: sim.NewStage(seed, sim.Setting{Shards: shards, Retention: second}, sim.Options{})}
 	s.Wait(5 * second)
 	total, counts := 0, map[charter.Shard]int{}
 	for i := range 100 * shards {
