@@ -238,6 +238,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l2500-repeats-across-the-switch.md](bug-l2500-repeats-across-the-switch.md): a repeat missed the memo of a copy that went by other rules, rights or programs.
 - [the-middle-clock.md](the-middle-clock.md): why one slow clock no longer backdates writes (K4, W2202).
 - [bug-w2520-fragments-interleave.md](bug-w2520-fragments-interleave.md): another watch's response came between fragments, and was dropped.
+- [bug-h2522-an-import-stuck-on-its-own-memo.md](bug-h2522-an-import-stuck-on-its-own-memo.md): a delete that changed nothing left a memo in the way of the next put, and nginx refused the bookmark.
 - [bug-w2209-one-memo.md](bug-w2209-one-memo.md): under rules 4, a transaction that compares values has one memo.
 - [bug-w2248-fetch-stops-short.md](bug-w2248-fetch-stops-short.md): a server with more amendments counted as agreeing.
 - [bug-w2206-refusals-use-up-the-key.md](bug-w2206-refusals-use-up-the-key.md): a step before the refusal left a memo.

@@ -174,6 +174,8 @@ func (c *loading) replace(t *Item) (Fate, *Problem) {
 		return 0, explain(client.Get, false, err)
 	case len(page.Versions) == 0: // a recovery has undone them
 		return 0, errOvertaken
+	case t.Deleted && page.Versions[0].Write.Op == client.Delete: // another would leave no version, but a memo in the way of the next put
+		return Same, nil
 	case !isImported(&page.Versions[0].Write):
 		return Differs, nil
 	}

@@ -3,9 +3,11 @@ package transfer
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
-	"net/url"
 	"strings"
 
 	"quayside.example/ledgerwatch/charter"
@@ -82,11 +84,19 @@ func (b *bookmark) number(words string, otherwise uint64) (n uint64) {
 // bookmark returns that of an export's series. Its text is empty if there is none.
 func (g *Gateway) bookmark(ctx context.Context, o *export.Origin) (*bookmark, error) {
 	key := string(o.Prefix) + bookmarkInfix + o.Union
-	text, err := g.call(ctx, g.Patience, gateway.KeyPath+url.PathEscape(key), nil)
-	if is(err, gateway.Absent) {
-		err = nil
+	get := fmt.Appendf(nil, `{"then": [{"get_base64": %q}]}`, base64.StdEncoding.EncodeToString([]byte(key))) // nginx takes no zero byte in a path
+	answer, err := g.call(ctx, g.Patience, gateway.TxnPath, get)
+	if err != nil {
+		return nil, err
 	}
-	return &bookmark{key, string(text)}, err
+	var got gateway.TxnAnswer
+	if err := json.Unmarshal(answer, &got); err != nil || len(got.Results) != 1 {
+		return nil, errors.New("the answer about the bookmark is not a gateway's")
+	}
+	if text := got.Results[0].Text; text != nil {
+		return &bookmark{key, *text}, nil
+	}
+	return &bookmark{key, string(got.Results[0].Other)}, nil
 }
 
 // move gives a bookmark another text, unless it has changed since it was read.

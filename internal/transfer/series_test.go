@@ -8,12 +8,15 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/transfer"
@@ -91,6 +94,53 @@ func TestASeriesOutlastsAConflictAndNeverGoesBack(t *testing.T) {
 		must(to.load(path))
 	}
 	to.has("b/y", "4")
+}
+
+// H2522: a second copy of an import deletes the key between the first one's get and its look at the history.
+func TestTwoCopiesOfAnImportsDeleteLeaveRoomForTheNextPut(t *testing.T) {
+	t.Parallel()
+	from, to := start(t, 1), start(t, 1, only("c1", ""))
+	paths := from.series("a/", records{"a/x": "1"}, records{"a/x": gone}, records{"a/x": "3"})
+	must(to.load(paths[0]))
+	var hasAsked atomic.Bool
+	to.Lose(func(_ string, f frame.Frame) bool {
+		asks, ok := f.(*frame.Requests)
+		isLost := ok && slices.ContainsFunc(asks.Calls, func(c frame.Call) bool { return c.Request.Op == reference.GetHeads && string(c.Request.Key) == "a/x" })
+		hasAsked.CompareAndSwap(false, isLost)
+		return isLost
+	})
+	loaded := make(chan error, 1)
+	go func() {
+		_, err := to.load(paths[1])
+		loaded <- err
+	}()
+	for !hasAsked.Load() && len(loaded) == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	key := []byte("a/x")
+	revision := must(to.c1.Get(labtest.Context(t), key)).Revision
+	must(to.c1.Do(labtest.Context(t), client.Op{Kind: client.Delete, Key: key, If: true, Expect: revision, IdempotencyKey: fmt.Sprint("import\n", revision), IdempotencyBody: key}))
+	to.Lose(func(string, frame.Frame) bool { return false })
+	if err := <-loaded; err != nil {
+		t.Fatal(err)
+	}
+	must(to.load(paths[2]))
+	to.has("a/x", "3")
+}
+
+// H2524: nginx refuses such a path.
+func TestAnImportPutsNoZeroByteInAPath(t *testing.T) {
+	t.Parallel()
+	u := start(t, 1, only("c1", ""))
+	paths := start(t, 1).series("a/", records{"a/x": "1"}, records{"a/x": "2"})
+	u.before = func(r *http.Request) {
+		if strings.Contains(r.URL.Path, "\x00") {
+			t.Errorf("it asks for %q", r.URL.Path)
+		}
+	}
+	must(u.load(paths[0]))
+	must(u.load(paths[1]))
+	u.has("a/x", "2")
 }
 
 // W1543: whatever its name, an account is listed, counted and moved like any other.
