@@ -180,6 +180,13 @@ func (r *amending) setTerm(name, value string) error {
 		return nil
 	}
 	l := &r.limits
+	if name == "quota-mib" {
+		mib, err := strconv.ParseUint(value, 10, 32)
+		if l.Quota = mib << 20; err != nil || r.rules < FourthRules {
+			return fmt.Errorf("a quota needs version %d of the rules, and a whole number of MiB, or 0 for none", FourthRules)
+		}
+		return nil
+	}
 	limit := map[string]*time.Duration{
 		"retention": &l.Retention, "patience": &l.Patience, "absence": &l.Absence, "history": &l.History, "history-window": &l.HistoryWindow, "lease": &l.Lease,
 	}[name]

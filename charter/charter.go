@@ -81,7 +81,7 @@ type Member struct {
 	Standing Standing
 }
 
-// Limits are the times that a union has agreed on.
+// Limits are the times and sizes that a union has agreed on.
 type Limits struct {
 	Retention time.Duration // how long a ledger is kept before it may be truncated
 	Patience  time.Duration // how long a challenger waits before it suspects
@@ -91,6 +91,8 @@ type Limits struct {
 	HistoryWindow time.Duration
 	// Lease is how long a member serves without hearing the councillors.
 	Lease time.Duration
+	// Quota is how many bytes each firm may keep on each shard, or 0 for any number. Only an amendment sets it.
+	Quota uint64
 }
 
 // A Charter is a valid, signed charter. It never changes: learning of an amendment

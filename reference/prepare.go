@@ -191,9 +191,10 @@ func (m *Machine) deniesAlone(t *turn) bool {
 	return false
 }
 
-// isForbidden reports whether an action puts a key that has been written, and that its client may only create, or adds too much blindly.
+// isForbidden reports whether an action puts a key that has been written, and that its client may only create, adds too much blindly, or is beyond the quota.
 func (m *Machine) isForbidden(t *turn, k *stake, a *Action) bool {
-	return a.Op == Put && k.state.Revision != 0 && !m.terms.May(t.Txn.Client, charter.Write, a.Key) || m.exceedsBlindSum(t, k, a)
+	overwrites := a.Op == Put && k.state.Revision != 0 && !m.terms.May(t.Txn.Client, charter.Write, a.Key)
+	return overwrites || m.exceedsBlindSum(t, k, a) || (a.Op == Put || a.Op == Add) && m.hasUsed(t.Txn.Client, 1)
 }
 
 // right returns the least that an action needs.

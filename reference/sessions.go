@@ -57,7 +57,7 @@ func (m *Machine) once(w write) decision {
 	switch {
 	case w.Era < m.header.era: // it may have been decided in a part of the ledger that was lost
 		return decision{status: OldEra}
-	case w.Era > m.header.era:
+	case w.Era > m.header.era, s.isNew() && m.hasUsed(w.Client, 2):
 		return decision{status: Busy}
 	case m.isLocked(w.Key):
 		return decision{status: Locked}
@@ -66,6 +66,8 @@ func (m *Machine) once(w write) decision {
 	m.remember(&s, w, d)
 	return d
 }
+
+func (s *session) isNew() bool { return s.next == 0 }
 
 func sessionOf(q *Request) session {
 	var buf [16]byte
@@ -123,6 +125,9 @@ func (q *Request) IsTwinOf(other *Request) bool {
 }
 
 func (m *Machine) remember(s *session, w write, d decision) {
+	if s.isNew() {
+		m.charge(w.Client, func(u *usage) { u.lasting += sessionBytes })
+	}
 	s.done, s.next = max(s.done, w.Done), max(s.next, w.Seq+1)
 	if s.next > Window { // the slots of lower numbers have passed to higher ones
 		s.swept = max(s.swept, s.next-Window)

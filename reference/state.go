@@ -24,6 +24,7 @@ const (
 	kindKept
 	kindReport
 	kindBlindSum
+	kindUsage
 )
 
 // mark returns a hash as a key of this kind.

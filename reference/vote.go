@@ -51,7 +51,7 @@ const (
 	Missing          // the key is absent
 	NotANumber       // the data is not a decimal int64 in its shortest form
 	Overflow         // the sum might not fit an int64
-	Forbidden        // the key's state puts it beyond its client's rights. If its branch is taken, the transaction is denied
+	Forbidden        // the shard's state puts it beyond its client's rights. If its branch is taken, the transaction is denied
 
 	guardedShort // how a Short that IsGuarded is encoded
 )

@@ -89,9 +89,9 @@ func (m *Machine) apply(w write) decision {
 	switch {
 	case !w.MayFollow(old.Revision, old.Exists()):
 		d.status = Conflict
-	case old.Revision != 0 && !m.terms.May(w.Client, charter.Write, w.Key):
+	case old.Revision != 0 && !m.terms.May(w.Client, charter.Write, w.Key), (w.Op == Put || w.leavesFirstTombstone()) && m.hasUsed(w.Client, 1):
 		d = decision{status: Denied}
-	case w.Op == Put || old.Exists() || w.If && w.Expect == StillAbsent:
+	case w.Op == Put || old.Exists() || w.leavesFirstTombstone():
 		d.revision = m.proposal()
 		m.header.clock = Time(d.revision)
 		record := m.leaveVersion(w.outcome, &Version{Revision: d.revision, Position: w.position, Write: *w.Request}, &old.Record)
@@ -103,6 +103,8 @@ func (m *Machine) apply(w write) decision {
 	}
 	return d
 }
+
+func (w write) leavesFirstTombstone() bool { return w.If && w.Expect == StillAbsent }
 
 // proposal returns the next number above the clock that equals the shard's own modulo the number of
 // shards. So no two writes of a union have one revision.
@@ -139,6 +141,7 @@ func (m *Machine) leaveVersion(o *Outcome, v *Version, old *Record) Record {
 	leaf := v.Append(make([]byte, 1, len(w.Key)+len(w.Signature)+usualRest)) // with the first byte of a Merkle leaf, which spares VersionHash's copy
 	encoded, record := leaf[1:], v.record(wire.Sum(leaf))
 	h.newest, m.late = record.Link(), max(m.late, uint64(h.clock)-min(uint64(h.clock), v.Revision))
+	m.chargeRecord(w.Key, old, &record)
 	o.Changes = append(o.Changes, Change{Key: w.Key, Old: *old, Record: record, Version: encoded})
 	return record
 }

@@ -34,6 +34,7 @@ from the newest charter: "charter fetch".
   remove-firm NAME                drain its servers, revoke its clients, end its vote
   rotate-firm-key NAME PUBLIC_KEY the firm signs this with its old key
   set-term TERM VALUE             retention, patience, absence, history, history-window, lease: a time;
+                                  quota-mib: what a firm may keep on a shard, or 0;
                                   rules: a later version, once every server knows it
   set-access RULES                replace all rules; see "charter set-access --help"
   recover SHARD/EPOCH/SURVIVOR... [--evict SERVERS]

@@ -173,9 +173,12 @@ func describePresent(c *charter.Charter) string {
 			firms = append(firms, c.FirmName(f))
 		}
 	}
-	l := c.Limits()
-	return fmt.Sprintf("The firms now: %s, of which %d must sign an amendment.\nThe terms now: rules %d, retention %v, patience %v, absence %v, history %v, history-window %v, lease %v.\n",
-		strings.Join(firms, ", "), c.Quorum(), c.Rules(), l.Retention, l.Patience, l.Absence, charter.Duration(l.History), charter.Duration(l.HistoryWindow), l.Lease)
+	l, quota := c.Limits(), ""
+	if l.Quota != 0 {
+		quota = fmt.Sprint(", quota-mib ", l.Quota>>20)
+	}
+	return fmt.Sprintf("The firms now: %s, of which %d must sign an amendment.\nThe terms now: rules %d, retention %v, patience %v, absence %v, history %v, history-window %v, lease %v%s.\n",
+		strings.Join(firms, ", "), c.Quorum(), c.Rules(), l.Retention, l.Patience, l.Absence, charter.Duration(l.History), charter.Duration(l.HistoryWindow), l.Lease, quota)
 }
 
 func describeServers(c *charter.Charter) string {

@@ -98,3 +98,17 @@ func noLeaks(owner, stranger door) {
 		}
 	}
 }
+
+// K18.
+func TestAFirmIsToldThatItMayHaveUsedItsQuota(t *testing.T) {
+	t.Parallel()
+	u, _ := serving(t, 1, func(d *charter.Draft) { d.Rules = charter.FourthRules })
+	u.Amend(charter.Change{Kind: charter.SetTerm, Name: "quota-mib", Term: "1"})
+	d := door{t, open(t, u.config(t, "c1"))}
+	d.want(200, "PUT", "/v1/kv/large", strings.Repeat("v", 1<<20))
+	if got := d.want(403, "PUT", "/v1/kv/more", "v"); !strings.Contains(got.body, "quota") {
+		t.Error(got.body)
+	}
+	d.want(404, "GET", "/v1/kv/more", "")
+	d.want(200, "DELETE", "/v1/kv/large", "")
+}

@@ -13,6 +13,8 @@ import (
 
 var errDeniedUnseen = fmt.Errorf("%w (the access rules forbid this copy, but an earlier one may have applied, which only rules 4 can tell: read the record)", ErrUnknown)
 
+var errMayBeOverQuota = fmt.Errorf("%w (or its firm has used up its quota on that shard: delete records, and let their versions expire)", ErrDenied)
+
 // Forbidden returns the first action for which a client lacks a right, without its value, or none.
 func (t *Txn) Forbidden(c *charter.Charter, client charter.ID) []Action {
 	for _, a := range slices.Concat(t.Then, t.Else) {
@@ -52,6 +54,8 @@ func (s *Session) denial(t *reference.Txn, recallsBeforeCreating bool) error {
 	c, self := s.charter(), s.signer.Member
 	onlyCreates := func(a reference.Action) bool { return a.Op == reference.Put && !c.May(self, charter.Write, a.Key) }
 	switch {
+	case c.Limits().Quota != 0 && t.IsAllowed(c, self):
+		return errMayBeOverQuota
 	case !t.Idempotency.IsSet() || c.Rules() >= charter.FourthRules:
 		return ErrDenied
 	case recallsBeforeCreating && t.IsAllowed(c, self) && slices.ContainsFunc(t.Actions, onlyCreates):

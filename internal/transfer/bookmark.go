@@ -93,10 +93,7 @@ func (g *Gateway) bookmark(ctx context.Context, o *export.Origin) (*bookmark, er
 	if err := json.Unmarshal(answer, &got); err != nil || len(got.Results) != 1 {
 		return nil, errors.New("the answer about the bookmark is not a gateway's")
 	}
-	if text := got.Results[0].Text; text != nil {
-		return &bookmark{key, *text}, nil
-	}
-	return &bookmark{key, string(got.Results[0].Other)}, nil
+	return &bookmark{key, string(got.Results[0].Bytes())}, nil
 }
 
 // move gives a bookmark another text, unless it has changed since it was read.

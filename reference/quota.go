@@ -1,0 +1,88 @@
+package reference
+
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// While the charter has a quota, a shard counts the bytes that each firm's writes keep on its disks. A firm that has reached it
+// may still read and delete, but its puts and adds are denied.
+//
+// Attack: a client fills the disks with records, with old versions of one record, or with the sessions of writes that are denied.
+// Defence: all three count. A write whose denial would need a session is left undecided once its firm has twice its quota.
+// Limit: what a firm kept before there was a quota does not count, and nor do memos and ledgers, which pass within a day and `retention`.
+
+// About the most that a version takes beside its key and value, and that a session takes with all its decisions.
+const versionBytes, sessionBytes = 1 << 10, Window << 7
+
+// A usage is what one firm keeps on a shard.
+type usage struct {
+	key              wire.Hash
+	lasting          uint64 // its records, tombstones and sessions
+	values, versions replaced
+}
+
+// replaced counts bytes that expire after some term. They count until the period after theirs has ended.
+type replaced struct{ period, latest, earlier uint64 }
+
+func (p *replaced) age(now Time, term time.Duration) {
+	switch period := uint64(now) / uint64(term); period - p.period {
+	case 0:
+	case 1:
+		*p = replaced{period, 0, p.latest}
+	default:
+		*p = replaced{period, 0, 0}
+	}
+}
+
+func (u *usage) numbers() []*uint64 {
+	return []*uint64{&u.lasting, &u.values.period, &u.values.latest, &u.values.earlier, &u.versions.period, &u.versions.latest, &u.versions.earlier}
+}
+
+func (m *Machine) usageOf(client charter.ID) *usage {
+	u, limits := &usage{key: kindUsage.numbered(uint64(m.terms.Member(client).Firm))}, m.terms.Limits()
+	r := wire.NewReader(m.state.get(u.key)) // an invented root could have any numbers, so none is malformed
+	for _, n := range u.numbers() {
+		*n = r.Uint()
+	}
+	u.values.age(m.header.clock, min(limits.History, limits.HistoryWindow))
+	u.versions.age(m.header.clock, limits.History)
+	return u
+}
+
+// hasUsed reports whether a client's firm has reached so many times its quota.
+func (m *Machine) hasUsed(client charter.ID, quotas uint64) bool {
+	quota := m.terms.Limits().Quota
+	if quota == 0 {
+		return false
+	}
+	u := m.usageOf(client)
+	return u.lasting+u.values.latest+u.values.earlier+u.versions.latest+u.versions.earlier >= quotas*quota
+}
+
+func (m *Machine) charge(client charter.ID, change func(*usage)) {
+	if m.terms.Limits().Quota == 0 || m.terms.Member(client) == nil {
+		return
+	}
+	u := m.usageOf(client)
+	change(u)
+	var item []byte
+	for _, n := range u.numbers() {
+		item = wire.AppendUint(item, *n)
+	}
+	m.state.set(u.key, item)
+}
+
+// chargeRecord counts a key's new record for its writer. The old one counts for its own until it has expired.
+func (m *Machine) chargeRecord(key []byte, old, record *Record) {
+	version := uint64(versionBytes + len(key))
+	if old.Revision != 0 {
+		m.charge(old.Writer, func(u *usage) {
+			u.lasting -= min(u.lasting, version+uint64(old.Size))
+			u.values.latest, u.versions.latest = u.values.latest+uint64(old.Size), u.versions.latest+version
+		})
+	}
+	m.charge(record.Writer, func(u *usage) { u.lasting += version + uint64(record.Size) })
+}
