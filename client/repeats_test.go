@@ -2,8 +2,6 @@ package client_test
 
 import (
 	"errors"
-	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -48,37 +46,25 @@ func TestAChainThatWasLeftLongAgoDoesNotGoOn(t *testing.T) {
 	}
 }
 
-// H2446. A transaction with shard 2 stays prepared on the payer's shard.
+// H2446. No read at a revision is answered, as while a transaction with a stopped shard is unfinished.
 func TestAShortfallIsCheckedBesideATransactionThatIsStuck(t *testing.T) {
 	t.Parallel()
-	u := labtest.InProcess(t, 4, 4, 2, 3, func(d *charter.Draft) { d.Rules = charter.FourthRules - 1 })
+	u := labtest.InProcess(t, 4, 4, 1, 2, func(d *charter.Draft) { d.Rules = charter.FourthRules - 1 })
 	c, ctx := u.Client("c1"), labtest.Context(t)
 	key := func(s charter.Shard, name string) []byte { return []byte(referencetest.Key(u.Charter, s, name)) }
 	payer, payee := key(0, "payer"), key(1, "payee")
 	if _, err := c.Txn(ctx, client.Txn{Then: []client.Action{{Kind: client.Put, Key: payer, Value: []byte("0")}, {Kind: client.Put, Key: payee, Value: []byte("0")}}}); err != nil {
 		t.Fatal(err)
 	}
-	var once sync.Once
-	isStuck := make(chan struct{})
 	u.Lose(func(_ string, f frame.Frame) bool {
-		asks, ok := f.(*frame.Requests)
-		isLost := ok && slices.ContainsFunc(asks.Calls, func(c frame.Call) bool { return c.Request.Step != nil && c.Request.Step.Shard == 2 })
-		if isLost {
-			once.Do(func() { close(isStuck) })
-		}
-		return isLost
+		_, isAsk := f.(*frame.ClaimsAsk)
+		return isAsk
 	})
-	stuck := client.Txn{Then: []client.Action{{Kind: client.Put, Key: key(0, "other")}, {Kind: client.Add, Key: key(2, "other")}}}
-	u.Client("c2").StartTxn(stuck, time.Minute, func(*client.TxnResult, error) {})
-	<-isStuck
-	var paying sync.WaitGroup
-	for range 8 { // either shard may propose the revision
-		paying.Go(func() {
-			r, err := c.Txn(ctx, client.Txn{Then: []client.Action{{Kind: client.Add, Key: payer, By: -1}, {Kind: client.Add, Key: payee, By: 1}}})
-			if err != nil || r.Branch != client.Short {
-				t.Errorf("the payment gives %+v, %v", r, err)
-			}
-		})
+	for isChecked := false; !isChecked; payer, payee = payee, payer { // it is not if the payer's own shard proposes the revision
+		r, err := c.Txn(ctx, client.Txn{Then: []client.Action{{Kind: client.Add, Key: payer, By: -1}, {Kind: client.Add, Key: payee, By: 1}}})
+		if err != nil || r.Branch != client.Short {
+			t.Fatalf("the payment gives %+v, %v", r, err)
+		}
+		isChecked = r.UnguardedAdd() != nil
 	}
-	paying.Wait()
 }

@@ -260,6 +260,9 @@ func TestPythonIsNotToldLateThatAWatchIsCreated(t *testing.T) {
 	})
 	conn := dialAs(t, g, "grpc-python/1.51")
 	s := rawWatches{must(pb.NewWatchClient(conn).Watch(labtest.Context(t)))}
+	patient := rawWatches{must(pb.NewWatchClient(conn).Watch(labtest.Context(t)))}
+	patient.ask(&pb.WatchCreateRequest{Key: []byte("trades")})
+	patient.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: 7}}})
 	s.ask(&pb.WatchCreateRequest{Key: []byte("trades")})
 	eventually(t, "the first watch waits", isStalled.Load)
 	s.ask(&pb.WatchCreateRequest{Key: []byte("limits")})
@@ -269,6 +272,9 @@ func TestPythonIsNotToldLateThatAWatchIsCreated(t *testing.T) {
 	u.Lose(func(string, frame.Frame) bool { return false })
 	if got, err := s.Recv(); status.Code(err) != codes.Unavailable {
 		t.Errorf("it is told %v, %v", got, err)
+	}
+	if got, err := patient.Recv(); !got.GetCreated() || got.GetCanceled() { // H2525
+		t.Errorf("a caller that has only cancelled another watch is told %v, %v", got, err)
 	}
 }
 

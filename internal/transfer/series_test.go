@@ -102,10 +102,14 @@ func TestTwoCopiesOfAnImportsDeleteLeaveRoomForTheNextPut(t *testing.T) {
 	from, to := start(t, 1), start(t, 1, only("c1", ""))
 	paths := from.series("a/", records{"a/x": "1"}, records{"a/x": gone}, records{"a/x": "3"})
 	must(to.load(paths[0]))
-	var hasAsked atomic.Bool
+	var hasTried, hasAsked atomic.Bool // a probe of the shard can ask for the heads too, before the first try
 	to.Lose(func(_ string, f frame.Frame) bool {
-		asks, ok := f.(*frame.Requests)
-		isLost := ok && slices.ContainsFunc(asks.Calls, func(c frame.Call) bool { return c.Request.Op == reference.GetHeads && string(c.Request.Key) == "a/x" })
+		has := func(op reference.Op) bool {
+			asks, ok := f.(*frame.Requests)
+			return ok && slices.ContainsFunc(asks.Calls, func(c frame.Call) bool { return c.Request.Op == op && string(c.Request.Key) == "a/x" })
+		}
+		hasTried.CompareAndSwap(false, has(reference.Delete))
+		isLost := hasTried.Load() && has(reference.GetHeads)
 		hasAsked.CompareAndSwap(false, isLost)
 		return isLost
 	})
