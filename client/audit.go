@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -64,8 +65,8 @@ func (c *Client) AuditReceipt(ctx context.Context, receiptFile []byte, progress 
 	}
 	var audits []Audit
 	for _, f := range finals {
-		a := &auditor{client: c, server: firstToRun(&f.Vouches).By.Seal.Server, progress: progress, read: read}
-		if _, err := a.run(ctx, f.Epoch.Shard, &f.Vouches); err != nil {
+		a, err := c.auditBySigners(ctx, f, read, progress)
+		if err != nil {
 			return nil, err
 		}
 		if p, ok := item.(*evidence.Receipt); ok && a.File == nil {
@@ -80,6 +81,36 @@ func (c *Client) AuditReceipt(ctx context.Context, receiptFile []byte, progress 
 	slices.SortStableFunc(audits, func(a, b Audit) int { return slices.Index(verdicts, a.Verdict) - slices.Index(verdicts, b.Verdict) })
 	audits[0].Others = audits[1:]
 	return &audits[0], nil
+}
+
+// auditBySigners has those that have run a receipt's entry supply the ledger in turn, until one has it. Those that the shard has left come last.
+func (c *Client) auditBySigners(ctx context.Context, f *epoch.Final, read *reference.Request, progress func(Audit)) (first *auditor, err error) {
+	var stayed, left []charter.ID
+	for _, v := range f.Vouches {
+		switch id := v.By.Seal.Server; {
+		case !v.HasRun():
+		case c.isHome(id, v.Shard):
+			stayed = append(stayed, id)
+		default:
+			left = append(left, id)
+		}
+	}
+	for _, id := range slices.Concat(stayed, left) {
+		a := &auditor{client: c, server: id, progress: progress, read: read}
+		if _, err := a.run(ctx, f.Epoch.Shard, &f.Vouches); err != nil {
+			return nil, err
+		}
+		if a.Verdict != "none" || a.Unproven != 0 || a.Withheld {
+			return a, nil
+		}
+		first = cmp.Or(first, a)
+	}
+	return first, nil
+}
+
+func (c *Client) isHome(server charter.ID, s charter.Shard) bool {
+	home := c.Charter().Home(s)
+	return slices.Contains(home[:], server)
 }
 
 // verdicts are those of an audit, the gravest first.
@@ -116,14 +147,6 @@ func (c *Client) serverCalled(name string) (charter.ID, error) {
 		return 0, fmt.Errorf("%w: the charter has no server %q", ErrInvalid, name)
 	}
 	return m.ID, nil
-}
-
-// firstToRun returns the first vouch of a receipt that has results.
-func firstToRun(v *epoch.Vouches) *epoch.SignedVouch {
-	if v[0].HasRun() {
-		return &v[0]
-	}
-	return &v[1]
 }
 
 // An auditor is one audit of one server, on its caller's goroutine.
@@ -201,17 +224,20 @@ func (a *auditor) walk(ctx context.Context, receipt *epoch.Vouches) error {
 
 // bearOut replays a receipt's own entry, or each of its answers. A server that has signed one and does not supply it is challenged.
 func (a *auditor) bearOut(ctx context.Context, receipt *epoch.Vouches) error {
+	supplier := a.server
 	for i := range receipt {
 		v := &receipt[i]
-		if !v.HasRun() || a.read == nil && v != firstToRun(receipt) {
+		if a.server = v.By.Seal.Server; !v.HasRun() || a.read == nil && a.server != supplier {
 			continue
 		}
-		a.server = v.By.Seal.Server
+		if !a.client.isHome(a.server, a.Shard) { // any copy can bear its answer out
+			a.server = supplier
+		}
 		x, err := a.fetch(ctx, frame.ExcerptAsk{Shard: a.Shard, Target: &v.Vouch, Read: a.read})
 		if err == nil && a.replay(x, &v.Vouch, receipt) || a.Verdict != "" {
 			continue
 		}
-		if a.Server = a.client.Charter().Member(a.server).Name; err != nil {
+		if a.Server = a.client.Charter().Member(v.By.Seal.Server).Name; err != nil {
 			return err
 		}
 		return a.challenge(ctx, proving.NewReadChallenge(a.client.session.Signer(), v, a.read), 4*a.client.Charter().Limits().Patience)
@@ -319,10 +345,13 @@ func (a *auditor) cover(from reference.Checkpoint, to *epoch.Vouch) {
 }
 
 // challenge ends an audit that lacks what it needs. The verdict is "open" if the server does not answer the demand either.
+// One that the firms have retired may have been stopped for good, and is not challenged.
 func (a *auditor) challenge(ctx context.Context, d evidence.Demand, patience time.Duration) error {
 	waiting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	a.Verdict = "none"
+	if a.Verdict = "none"; a.client.Charter().Member(d.Accused()).Standing != charter.Active {
+		return ctx.Err()
+	}
 	file := evidence.File(a.client.Charter(), d)
 	if _, err := a.client.Retry(waiting, file); err != nil && waiting.Err() != nil {
 		a.Verdict, a.File = "open", file

@@ -25,3 +25,20 @@ func TestLongAnAuditOfASilentShardKeepsItsChallenge(t *testing.T) {
 		t.Errorf("the verdict is %q, with a file of %d bytes", a.Verdict, len(a.File))
 	}
 }
+
+// H2544.
+func TestAReceiptIsAuditedThoughItsLeaderHasBeenDrained(t *testing.T) {
+	t.Parallel()
+	u := labtest.InProcess(t, 4, 5, 1, 1)
+	auditor := u.Client("c1")
+	put, err := auditor.Put(labtest.Context(t), []byte("k"), []byte("v"))
+	expect(t, err, nil)
+	leader := u.Charter.Called(put.Signed().Epoch.Leader())
+	u.Amend(charter.Change{Kind: charter.DrainServer, Name: leader})
+	u.AwaitHome()
+	u.Stop(leader)
+	a, err := u.Client("c1").AuditReceipt(t.Context(), put.Receipt(), nil)
+	if expect(t, err, nil); a.Verdict != "clean" {
+		t.Errorf("the audit gives %+v", a)
+	}
+}

@@ -490,11 +490,12 @@ def open_receipt(charter, r):
     check_shard(charter, q, e)
     if q.op in (PUT, DELETE) and status <= 4 and not bound:
         words += " (NOT PROVEN to be this write's result: before rules 4, it may be that of another with the same number)"
-    return Page(e.seats[0].server, q.key, link), q, status, words
+    return Page(e.seats[0].server, q.key, link), q, status, words, bound
 
 
 def receipt(charter, r, _):
-    page, q, _, words = open_receipt(charter, r)
+    page, q, _, words, bound = open_receipt(charter, r)
+    need(r.data[32:33] == (b"P" if bound else b"R"), "the file has the tag of another kind of receipt")
     return "genuine", page.leader, f"led the three that answered a {describe(q)}: {words}", None
 
 
@@ -597,7 +598,7 @@ def transaction(charter, r, _):
 
 def history(charter, r, page):
     if r.flag():
-        page, q, status, _ = open_receipt(charter, r)
+        page, q, status, _, _ = open_receipt(charter, r)
         need((q.op, status) == (HEADS, 1), "the receipt is not for a read of heads")
     else:
         need(isinstance(page, Page) and page.link[0], "a later page follows no page that it could go on from")
@@ -764,7 +765,7 @@ def loss(charter, r, _):
 # Files
 
 TITLE, MAX_FILE = b"ledgerwatch evidence 3\n", 17 << 20
-JUDGES = {b"R": receipt, b"X": transaction, b"D": direct_receipt, b"H": history, b"F": ledger_fork, b"Z": seal_fork, b"V": late_vouch, b"B": short_base, b"T": retreat,
+JUDGES = {b"R": receipt, b"P": receipt, b"X": transaction, b"D": direct_receipt, b"H": history, b"F": ledger_fork, b"Z": seal_fork, b"V": late_vouch, b"B": short_base, b"T": retreat,
           b"C": challenge, b"U": summons, b"K": acknowledgement, b"O": opening, b"G": claim_fork, b"L": loss}
 
 

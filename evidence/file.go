@@ -24,6 +24,7 @@ import (
 	"fmt"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -93,11 +94,20 @@ func (p *Receipt) tag() byte {
 	if p.Direct {
 		return 'D'
 	}
+	if result, err := reference.ParseResult(p.Result); err == nil && result.IsBound {
+		return boundTag
+	}
 	return 'R'
 }
 
+// boundTag is that of a receipt whose result older verifiers cannot read. By an unknown tag they give no verdict, where they would say that it is invalid.
+const boundTag = 'P'
+
 // newItem returns an empty item of the type with that tag, or nil.
 func newItem(tag byte) Item {
+	if tag == boundTag {
+		return new(Receipt)
+	}
 	for _, fresh := range itemTypes {
 		if item := fresh(); item.tag() == tag {
 			return item
@@ -191,7 +201,8 @@ func Decode(union wire.Hash, file []byte) (Item, error) {
 		return nil, errors.New("the file is larger than any evidence can be")
 	}
 	r := wire.NewReader(checkedBody(file))
-	other, item := r.Hash(), newItem(r.Byte())
+	other, tag := r.Hash(), r.Byte()
+	item := newItem(tag)
 	switch {
 	case r.Err() != nil:
 		return nil, errors.New("the file is damaged or cut short")
@@ -202,6 +213,9 @@ func Decode(union wire.Hash, file []byte) (Item, error) {
 	}
 	if item.Read(r); r.Done() != nil {
 		return nil, fmt.Errorf("the file is damaged: %w", r.Err())
+	}
+	if item.tag() != tag {
+		return nil, errors.New("the file is damaged: it has the tag of another kind of receipt")
 	}
 	return item, nil
 }

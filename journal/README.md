@@ -288,6 +288,8 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-a2078-fork-in-a-partition.md](bug-a2078-fork-in-a-partition.md): the lab's rogue lost one side of its fork in a partition, so nobody had seen a fork.
 - [bug-a2431-audit-drops-its-challenge.md](bug-a2431-audit-drops-its-challenge.md): an audit that has a challenge asks for no history.
 - [bug-a2542-lie-before-a-refill.md](bug-a2542-lie-before-a-refill.md): a kept lie went unproven once both witnesses had refilled.
+- [bug-w2543-older-verifier-says-invalid.md](bug-w2543-older-verifier-says-invalid.md): the older verifier called the receipts of rules 4 invalid.
+- [bug-h2544-audit-of-a-drained-leader.md](bug-h2544-audit-of-a-drained-leader.md): a receipt could not be audited once its leader was drained.
 - [bug-a2430-audit-after-a-recovery.md](bug-a2430-audit-after-a-recovery.md): a later era's history refutes no receipt.
 - [bug-a2027-a-successor-pardons-a-rogue.md](bug-a2027-a-successor-pardons-a-rogue.md): a successor union trusts a proven rogue again, unless the firms evict it.
 - [bug-a2350-damaged-record-of-votes.md](bug-a2350-damaged-record-of-votes.md): damage was taken for a torn tail.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
@@ -8,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/evidence/evidencetest"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // unproven is the verdict on the receipt of a write that was decided before rules 4.
@@ -26,5 +28,11 @@ func (s *suite) twins() {
 	s.Shard = evidencetest.NewShard(s.c, 0)
 	o := s.Run(reference.Point{}, reference.Time(time.Hour), scratch, paid)
 	s.add("receipt-bound", "genuine: result:  applied at revision", s.Receipt(o, 0))
+	retagged := bytes.Clone(s.files["receipt-bound.evidence"]) // W2543: an older verifier would take this for a receipt that it can read
+	const title, tagAt, checkSize = 23, 23 + 32, 4
+	retagged[tagAt] = 'R'
+	check := wire.Sum(retagged[title : len(retagged)-checkSize])
+	s.files["receipt-bound-old-tag.evidence"] = append(retagged[:len(retagged)-checkSize], check[:checkSize]...)
+	s.expect(s.charter, "invalid: tag of another", "receipt-bound-old-tag")
 	s.add("receipt-bound-twin", "genuine: result:  expired", s.Receipt(o, 1))
 }
