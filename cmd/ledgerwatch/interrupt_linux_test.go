@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"flag"
+	"fmt"
 	"net"
 	"os"
 	"os/exec"
@@ -14,6 +15,15 @@ import (
 // asProgram returns a command that runs this test again, as a process whose main has that command line.
 func asProgram(t *testing.T, line string) *exec.Cmd {
 	return exec.CommandContext(t.Context(), os.Args[0], append([]string{"-test.run", "^" + t.Name() + "$", "ledgerwatch"}, strings.Fields(line)...)...)
+}
+
+func caughtSignals(t *testing.T, pid int) (set uint64) {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	_, line, _ := strings.Cut(string(status), "SigCgt:")
+	if _, err := fmt.Sscanf(line, "%x", &set); err != nil {
+		t.Fatal(err)
+	}
+	return set
 }
 
 // L2081: the signal that ends a pipe's writer must leave its reader no time to take half of the input for the whole.
@@ -31,6 +41,9 @@ func TestAnInterruptedPipeWritesNothing(t *testing.T) {
 			t.Fatal(err)
 		}
 		pipe.Write(half)
+		if caught := caughtSignals(t, cmd.Process.Pid) & (1<<(syscall.SIGHUP-1) | 1<<(syscall.SIGINT-1) | 1<<(syscall.SIGQUIT-1) | 1<<(syscall.SIGTERM-1)); caught != 0 {
+			t.Errorf("%s has handlers for the signals %b, and goes on until they run", line, caught)
+		}
 		cmd.Process.Signal(interrupt)
 		pipe.Close()
 		if err := cmd.Wait(); cmd.ProcessState.Sys().(syscall.WaitStatus).Signal() != interrupt {

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"os"
+	"os/signal"
+	"slices"
 	"syscall"
 	"unsafe"
 )
@@ -15,10 +17,12 @@ func dieOfInterrupts() (restore func()) {
 	if os.Getpid() == 1 { // the kernel would drop them
 		return func() {}
 	}
-	others := make([]action, len(interrupts))
+	fatal := slices.DeleteFunc([]os.Signal{syscall.SIGHUP, syscall.SIGQUIT}, signal.Ignored) // a terminal sends these to a whole pipe too
+	fatal = append(fatal, interrupts...)
+	others := make([]action, len(fatal))
 	swap := func() {
 		const setBytes = 8
-		for i, s := range interrupts {
+		for i, s := range fatal {
 			next := others[i]
 			// If that fails, Go's handler stays.
 			_, _, _ = syscall.RawSyscall6(syscall.SYS_RT_SIGACTION, uintptr(s.(syscall.Signal)),

@@ -2,6 +2,7 @@ package lab
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -43,15 +45,19 @@ const (
 	NoGuilt
 )
 
-// Exec runs a program in the directory, and returns what it printed and its exit status.
+// Exec runs a program in the directory, and returns what it printed and its exit status. JSON comes without what was logged beside it.
 func (d *Directory) Exec(ctx context.Context, program string, args ...string) (said string, status int, err error) {
 	cmd := exec.CommandContext(ctx, program, args...)
 	cmd.Dir = d.Path
-	out, err := cmd.CombinedOutput()
+	var out, log bytes.Buffer
+	if cmd.Stdout, cmd.Stderr = &out, &out; slices.Contains(args, "--json") {
+		cmd.Stderr = &log
+	}
+	err = cmd.Run()
 	if cmd.ProcessState == nil || !cmd.ProcessState.Exited() {
 		return "", 0, fmt.Errorf("%s: %w", filepath.Base(program), err)
 	}
-	return string(bytes.TrimSpace(out)), cmd.ProcessState.ExitCode(), nil
+	return cmp.Or(strings.TrimSpace(out.String()), strings.TrimSpace(log.String())), cmd.ProcessState.ExitCode(), nil
 }
 
 // Expect is Exec for a program that must exit with a given status.
