@@ -34,15 +34,20 @@ type Origin struct {
 	Epoch uint64 // the last that is known to have the base on its ledger
 	// TrimsLeader says that the disk of that epoch's leader went further, and that a follower's surviving disk showed that to be unacknowledged.
 	TrimsLeader bool
+	// IsWhole says that the base has every acknowledged write.
+	IsWhole bool
 }
 
-const trimmedMark = "/trimmed"
+const trimmedMark, wholeMark = "/trimmed", "/whole"
 
-// String gives the era and the epoch, like "3/12" or "3/12/trimmed".
+// String gives the era and the epoch, and then any marks, like "3/12" or "3/12/trimmed/whole".
 func (o Origin) String() string {
 	text := fmt.Sprintf("%d/%d", o.Era, o.Epoch)
 	if o.TrimsLeader {
 		text += trimmedMark
+	}
+	if o.IsWhole {
+		text += wholeMark
 	}
 	return text
 }
@@ -54,7 +59,7 @@ func (o Origin) Compare(other Origin) int {
 
 func parseOrigin(text string) (o Origin, ok bool) {
 	_, _ = fmt.Sscanf(text, "%d/%d", &o.Era, &o.Epoch) // a failure shows in the comparison
-	o.TrimsLeader = strings.HasSuffix(text, trimmedMark)
+	o.TrimsLeader, o.IsWhole = strings.Contains(text, trimmedMark), strings.Contains(text, wholeMark)
 	return o, o.Era >= 0 && o.String() == text
 }
 

@@ -32,6 +32,8 @@ type TearSearch struct {
 	// Unchecked has each shard that no longer keeps some of those versions, with the highest revision of any. Its writes up to there are not judged.
 	// They have expired, or were lost before a `recover`.
 	Unchecked map[charter.Shard]uint64
+
+	losses map[charter.Shard][]*loss
 }
 
 // shardsAtOnce is how many shards' histories are read at a time.
@@ -48,6 +50,7 @@ func (c *Client) Torn(ctx context.Context, after uint64) (*TearSearch, error) {
 		return nil, err
 	}
 	s := &TearSearch{After: min(max(after, through-min(through, uint64(c.Charter().Limits().History))), through), Through: through, Unchecked: map[charter.Shard]uint64{}}
+	s.losses = lossesOf(c.Charter())
 	unseen := map[uint64]int{} // shards, by revision
 	err = c.eachPart(ctx, s, func(revision uint64, versions []*reference.Version) {
 		if unseen[revision] == 0 {
@@ -94,7 +97,7 @@ func (s *TearSearch) tearOf(c *charter.Charter, kept []*reference.Version) Tear 
 	}
 	maps.DeleteFunc(missing, func(shard charter.Shard, _ bool) bool { return t.Revision <= s.Unchecked[shard] })
 	mayBeTorn := slices.ContainsFunc(part.Shards, func(shard charter.Shard) bool {
-		return c.NewestRecovery(shard) != nil && t.Revision <= uint64(reference.TimeOf(c.NewestRecovery(shard).Time.Add(reference.MaxLife)))
+		return slices.ContainsFunc(s.losses[shard], func(l *loss) bool { return l.mayHave(t.Revision) })
 	})
 	for _, shard := range slices.Sorted(maps.Keys(missing)) {
 		if onlyDeletes := missing[shard]; !onlyDeletes {
@@ -115,6 +118,9 @@ func (c *Client) eachPart(ctx context.Context, s *TearSearch, take func(revision
 		reading.Go(func() error {
 			parts := map[uint64][]*reference.Version{}
 			unkept, err := c.eachVersion(ctx, shard, s, func(v *reference.Version) {
+				for _, l := range s.losses[shard] {
+					l.narrow(v)
+				}
 				if v.Part != nil && len(writtenBy(v.Part)) > 1 {
 					parts[v.Revision] = append(parts[v.Revision], v)
 				}

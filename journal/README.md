@@ -168,7 +168,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l2254-a-refused-discard.md](bug-l2254-a-refused-discard.md): a refused `discard` left a backup unusable.
 - [bug-l61-a-receipt-without-records.md](bug-l61-a-receipt-without-records.md): a rogue that shows a receipt without its records stalls a restore until a second `recover`.
 - [bug-l1521-given-up-writes-return.md](bug-l1521-given-up-writes-return.md): restoring a backup from before a lossy `recover` brings given-up writes back.
-- [bug-l1522-rests-of-old-copies.md](bug-l1522-rests-of-old-copies.md): older builds' manifests and adopted disks, and unchecked copies, can cost a successor writes; also L1243, L1527, L626, L211.
+- [bug-l1522-rests-of-old-copies.md](bug-l1522-rests-of-old-copies.md): what was left of old and unchecked copies.
 - [bug-l48-a-resumed-machine.md](bug-l48-a-resumed-machine.md): a machine resumed from a snapshot, cut off with a rogue, gives stale reads.
 - [bug-l2243-discard-takes-a-sound-copy.md](bug-l2243-discard-takes-a-sound-copy.md): after an unused `recover` and a succession, `discard` deleted sound copies.
 - [bug-l2241-adopt-ignores-eras.md](bug-l2241-adopt-ignores-eras.md): `adopt` gave up a later era for a successor on a longer, abandoned branch.
@@ -178,6 +178,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [origins-of-a-successors-bases.md](origins-of-a-successors-bases.md): How `adopt` knows that a base has a disk's writes.
 - [bug-h2245-a-base-on-an-evicted-server.md](bug-h2245-a-base-on-an-evicted-server.md): `succeed` took a base from a server that it evicted.
 - [sequences-of-disasters.md](sequences-of-disasters.md): Sequences of disasters, played from a seed.
+- [bug-l2413-a-gateway-published-an-early-eviction.md](bug-l2413-a-gateway-published-an-early-eviction.md): a gateway published an eviction that `charter publish` refused.
 - [bug-l2024-a-backup-and-its-lost-key.md](bug-l2024-a-backup-and-its-lost-key.md): a backup was useless without a key that the guide calls optional.
 - [bug-l2021-adopt-dropped-the-tail.md](bug-l2021-adopt-dropped-the-tail.md): `adopt` set acknowledged writes aside where it promised to refuse.
 - [bug-l2009-pause-backdates-writes.md](bug-l2009-pause-backdates-writes.md): an old ping was taken for a slow clock.
@@ -281,7 +282,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-w2201-a-history-and-a-revocation.md](bug-w2201-a-history-and-a-revocation.md): a denied ask looked like expiry.
 - [bug-w2208-w2225-compacted-by-a-fast-clock.md](bug-w2208-w2225-compacted-by-a-fast-clock.md): a client judged the history window by its own clock.
 - [bug-w2035-h2036-versions-that-nobody-has.md](bug-w2035-h2036-versions-that-nobody-has.md): a recovered shard filled for ever, and one missing version stopped `torn`.
-- [bug-w2249-unsure-counted-as-torn.md](bug-w2249-unsure-counted-as-torn.md): `torn` now counts apart what it cannot tell.
+- [bug-w2249-unsure-counted-as-torn.md](bug-w2249-unsure-counted-as-torn.md): `torn` counted whole transactions as torn.
 
 **Accountability and security (A)**
 

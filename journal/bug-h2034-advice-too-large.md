@@ -6,7 +6,7 @@
 
 **Cause.** The advice ignored `MaxAmendment`.
 
-**Fix.** It has as many shards as fit, and says to run the command again for the rest. A shorter encoding would have needed new rules, and a bound all the same.
+**Fix.** It prints as many amendments as it takes, with any evictions in the last. A shorter encoding would have needed new rules, and a bound all the same.
 
 **Cost.** A restore of that size can take a second round of signatures.
 

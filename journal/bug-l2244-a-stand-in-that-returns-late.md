@@ -6,6 +6,9 @@ A former stand-in had 50 writes that a `recover` had given up. It returned once 
 
 Such a copy is now held against the base of each `recover` that it has missed, which the charter has.
 
-**Limit.** A `recover` with a survivor names no base. It loses writes only if the survivor lies or its disk has gone back, and a late stand-in does not show that.
+A `recover` with a survivor names no base, and loses writes if the survivor lies or its disk has gone back. So a former stand-in now deletes its copy only once two members say that its receipts were kept,
+as a copy with records does. Otherwise it is shown as frozen. That costs a `discard` if it has missed two recoveries.
 
-Test: `TestAStandInThatReturnsLateKeepsTheLedgerOfLostWrites`.
+**Limit.** If it is first given a seat that needs the records, it fills over those entries.
+
+Tests: `TestAStandInThatReturnsLateKeepsTheLedgerOfLostWrites` and `TestALateStandInKeepsWhatASurvivorHasLeftOut`.

@@ -99,9 +99,10 @@ func (v *visit) rankDisks(ctx context.Context, goneNames []string) error {
 	r := struct {
 		Disks     []rankedDisk    `json:"disks"`
 		Amendment string          `json:"needed_amendment"`
+		Later     []string        `json:"later_amendments,omitempty"`
 		Revived   []charter.Shard `json:"revived,omitempty"`
 		Awaited   []string        `json:"awaited,omitempty"`
-	}{Disks: []rankedDisk{}, Amendment: advice.Amendment, Revived: advice.Revived}
+	}{Disks: []rankedDisk{}, Amendment: advice.Amendment, Later: advice.Later, Revived: advice.Revived}
 	for _, id := range advice.Awaited {
 		r.Awaited = append(r.Awaited, c.Called(id))
 	}
@@ -129,8 +130,11 @@ func (v *visit) rankDisks(ctx context.Context, goneNames []string) error {
 	case r.Amendment == "":
 		return cli.Report(v.cmd, r, cli.Table(rows)+"\n"+waits+"No amendment is called for. Do as `ledgerwatch status` says, see that these servers reach each other, or name with --gone the servers that will never return.\n")
 	}
-	return cli.Report(v.cmd, r, cli.Table(rows)+"\n"+waits+describeRevived(r.Revived)+describeNeeded(v.path, r.Amendment)+
-		"Once that has taken effect, run this again for any shard that is still stopped.\n")
+	text := cli.Table(rows) + "\n" + waits + describeRevived(r.Revived) + describeNeeded(v.path, r.Amendment)
+	for _, amendment := range r.Later {
+		text += fmt.Sprintf("And once that is published, this:\n  ledgerwatch charter amend %s %s\n", v.path, amendment)
+	}
+	return cli.Report(v.cmd, r, text+"Once that has taken effect, run this again for any shard that is still stopped.\n")
 }
 
 func describeRevived(shards []charter.Shard) string {

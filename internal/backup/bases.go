@@ -210,6 +210,7 @@ func chooseBase(union *charter.Charter, s charter.Shard, copies []*shardCopy) (b
 		}
 	}
 	base.IsWhole = hasSurvivor && isLast(union, &newest, copies)
+	base.Origin.IsWhole = base.IsWhole
 	return base
 }
 

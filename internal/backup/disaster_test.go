@@ -510,3 +510,22 @@ func TestAServersNewKeyTakesOverItsBackupOrDisk(t *testing.T) {
 	s.expect("backed up", true)
 	s.expect("late", true)
 }
+
+// L626: nothing tells it from a server's own disk, so the disk's own checks must notice whatever else it has lost.
+func TestACopyThatHasLostBothMarksIsWholeOrFails(t *testing.T) {
+	s := newScene(t, 4, 4)
+	s.put("kept")
+	sound := filepath.Join(t.TempDir(), "copy")
+	m, err := backup.Take(t.Context(), s.DataDir(s.a), sound, 1<<30)
+	s.must(err)
+	for _, file := range m.Files {
+		for name, damage := range map[string]func(string) error{"missing": os.Remove, "cut": func(path string) error { return os.Truncate(path, file.Size/2) }} {
+			dir := t.TempDir()
+			s.must(errors.Join(os.CopyFS(dir, os.DirFS(sound)), damage(filepath.Join(dir, file.Name))))
+			s.must(errors.Join(os.Remove(filepath.Join(dir, backup.ManifestFile)), os.RemoveAll(filepath.Join(dir, "0-backup"))))
+			if shown, err := backup.Describe(dir, filepath.Join(t.TempDir(), "described")); err == nil && !slices.Equal(shown.Shards[0].Receipt, m.Shards[0].Receipt) {
+				t.Errorf("with %s %s, it passes for an older disk", file.Name, name)
+			}
+		}
+	}
+}

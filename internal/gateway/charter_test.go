@@ -55,3 +55,18 @@ func TestAGatewayPublishesAmendmentsAndTheOthersFollow(t *testing.T) {
 		t.Error(got.body)
 	}
 }
+
+// L2413: the other two members are down, so only the one to be evicted is known to have the old versions.
+func TestAGatewayPublishesNoEvictionThatMayLoseVersions(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 1)
+	d, home := door{t, g}, u.Charter.Home(0)
+	d.want(200, "PUT", "/v1/kv/a", "kept")
+	u.Stop(u.Charter.Called(home[1]), u.Charter.Called(home[2]))
+	last := u.Charter.Member(home[0])
+	early := proposal(u.Charter, chartertest.AddServer("s9", u.Charter.FirmName(last.Firm)), charter.Change{Kind: charter.EvictServer, Name: last.Name})
+	got := d.send("POST", "/v1/charter", strings.NewReader(string(early.Encode())))
+	if got.code == 200 || !strings.Contains(got.body, "may have old versions") || d.status().Version != 0 {
+		t.Error(got.code, got.body)
+	}
+}

@@ -111,6 +111,11 @@ func (m *Member) wasKept() bool {
 	return m.provenEra >= m.kept.Era
 }
 
+// isFormerStandIn reports whether the copy has receipts and no records, and is only waiting to be deleted. A survivor may have lacked their writes.
+func (m *Member) isFormerStandIn() bool {
+	return m.state == Outside && !m.filler.wantsRecords() && m.copy.Ran().Index == 0 && m.copy.Final().Index > 0 && eraOf(m.copy.Final()) < m.epoch.Era
+}
+
 // cannotProve reports whether it has tried in vain to show that its records were kept.
 func (m *Member) cannotProve() bool {
 	return m.filler.isUnproven() && m.filler.isStuck

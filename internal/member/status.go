@@ -52,7 +52,8 @@ func (m *Member) Describe(status *frame.Status, withRemains bool) {
 // Records of an earlier era are of use while the shard lacks its own, since they may be the last.
 func (m *Member) awaitsDiscarding() bool {
 	isStale := m.cannotProve() || m.filler.isUnproven() && !m.filler.wantsRecords() && m.copy.Ran().Index > 0
-	return m.copy.Diverged() || isStale && (m.isSeated() || !m.standing.lacksRecords())
+	isLastTrace := m.filler.isUnproven() && m.isFormerStandIn() && m.standing.areAllWhole() && !m.wasKept()
+	return m.copy.Diverged() || isLastTrace || isStale && (m.isSeated() || !m.standing.lacksRecords())
 }
 
 // lacksBase reports whether it has stopped without the base, so that this epoch can never have a receipt.

@@ -13,6 +13,8 @@ import (
 type Advice struct {
 	// Amendment has the arguments of `ledgerwatch charter amend FILE`, or is "".
 	Amendment string
+	// Later are those of the amendments that must follow it, if one is not enough for all the shards.
+	Later []string
 	// Revived are its shards in which writes return that an earlier `recover` has given up. No disk has the others without those.
 	Revived []charter.Shard
 	// Awaited are the servers that must answer, or be named as gone, before some other shard can be recovered.
@@ -25,36 +27,44 @@ const roomToRecover = charter.MaxAmendment - 32<<10
 // bytesBesideArgument is more than a recovery's kind, time and lengths take.
 const bytesBesideArgument = 40
 
-// NeededAmendment returns the amendment of [Status.Advise].
+// NeededAmendment returns the first amendment of [Status.Advise].
 func (s *Status) NeededAmendment(c *charter.Charter, gone ...charter.ID) string {
 	return s.Advise(c, gone...).Amendment
 }
 
-// Advise says how to recover as many shards as fit in one amendment.
+// Advise says how to recover the shards.
 // A member that does not answer may yet return with its disk, so its shards are left out unless it is among those gone for good.
 // So is a shard with no survivor, while any server at all does not answer, or its best disk may yet get more from another.
 func (s *Status) Advise(c *charter.Charter, gone ...charter.ID) (a Advice) {
-	var args []string
+	var parts [][]string
 	var evicted []charter.ID
-	recovered, room := map[charter.Shard]bool{}, roomToRecover
+	recovered, room := map[charter.Shard]bool{}, 0
 	for _, h := range s.Stopped() {
 		p := s.rescue(c, h, gone)
 		arg, awaited := p.argument()
 		a.Awaited = append(a.Awaited, without(awaited, a.Awaited)...)
-		if arg == "" || room < len(arg)+bytesBesideArgument {
+		if arg == "" {
 			continue
 		}
-		args, room, recovered[h.Shard] = append(args, arg), room-len(arg)-bytesBesideArgument, true
+		if room < len(arg)+bytesBesideArgument {
+			parts, room = append(parts, []string{"recover"}), roomToRecover
+		}
+		parts[len(parts)-1] = append(parts[len(parts)-1], arg)
+		room, recovered[h.Shard] = room-len(arg)-bytesBesideArgument, true
 		evicted = append(evicted, without(p.toEvict(), evicted)...)
 		if best := p.best(); p.survivor() == 0 && best.Base.Era < h.Era && ranking.Kept(c, h.Shard, best.Base, best.epoch) < best.Base.Index {
 			a.Revived = append(a.Revived, h.Shard)
 		}
 	}
 	if names := s.evictable(c, evicted, recovered); len(names) > 0 {
-		args = append(args, "--evict", strings.Join(names, ","))
+		parts[len(parts)-1] = append(parts[len(parts)-1], "--evict", strings.Join(names, ","))
 	}
-	if len(args) > 0 {
-		a.Amendment = "recover " + strings.Join(args, " ")
+	for i, words := range parts {
+		if i == 0 {
+			a.Amendment = strings.Join(words, " ")
+		} else {
+			a.Later = append(a.Later, strings.Join(words, " "))
+		}
 	}
 	return a
 }

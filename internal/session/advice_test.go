@@ -29,12 +29,10 @@ func TestTheAdviceForThousandsOfShardsFitsInAmendments(t *testing.T) {
 		}
 		status.Shards = append(status.Shards, h)
 	}
-	for rounds := 0; len(status.Stopped()) > 0; rounds++ {
-		if rounds == 3 {
-			t.Fatalf("%d shards are left after three amendments", len(status.Stopped()))
-		}
+	advice := status.Advise(c)
+	for _, amendment := range append(advice.Later, advice.Amendment) {
 		var changes []charter.Change
-		for _, arg := range strings.Fields(status.NeededAmendment(c))[1:] {
+		for _, arg := range strings.Fields(amendment)[1:] {
 			parts := strings.Split(arg, "/")
 			change := charter.Change{Kind: charter.Recover, Term: time.Unix(0, 0).UTC().Format(time.RFC3339), Seats: strings.Split(parts[2], ","), Base: parts[3]}
 			if _, err := fmt.Sscanf(arg, "%d/%d", &change.Shard, &change.Epoch); err != nil {
@@ -45,5 +43,8 @@ func TestTheAdviceForThousandsOfShardsFitsInAmendments(t *testing.T) {
 		if _, err := c.Preview(&charter.Amendment{Number: c.Version() + 1, Changes: changes}); err != nil {
 			t.Fatal(err)
 		}
+	}
+	if left := len(status.Stopped()); left > 0 || len(advice.Later) > 2 {
+		t.Errorf("%d shards are left after %d amendments", left, 1+len(advice.Later))
 	}
 }

@@ -209,3 +209,36 @@ func TestTheCouncilTakesTheEvictionsThatAreAdvised(t *testing.T) {
 		s.End()
 	}
 }
+
+// L2244: the survivor hides that its disk has gone back, if it is a rogue. Otherwise nothing is lost, and nobody need be troubled.
+func TestALateStandInKeepsWhatASurvivorHasLeftOut(t *testing.T) {
+	play(t, sim.Setting{Rogue: b}, func(s *scene) {
+		isLost := s.seed%4 < 2
+		s.isBeyondPromise = isLost
+		s.Kill(c)
+		s.put(alice, "k", "older")
+		s.Wait(2 * second)
+		before := s.Image(b)
+		s.overwrite("k", 3)
+		s.Wait(2 * second)
+		s.Kill(a, b, x)
+		if s.wipe(a, c); isLost {
+			s.feignIgnorance(b)
+			s.StartOn(b, before)
+		}
+		s.Start(b)
+		s.forget(alice)
+		s.amend(s.advice(x)[0]) // with no eviction
+		s.awaitEra()
+		s.overwrite("later", 30)
+		s.awaitHome()
+		s.Kill(a)
+		s.Start(a) // so that the next base is beyond the stand-in's end
+		s.put(alice, "later", "kept")
+		s.Start(x)
+		s.Wait(20 * second)
+		if isKept, isShown := !s.storedCopy(x).IsEmpty(), slices.Contains(s.status().Shards[0].Frozen, x); isKept != isLost || isShown != isLost {
+			s.Errorf("writes are lost: %t; the copy is kept: %t, and shown as frozen: %t", isLost, isKept, isShown)
+		}
+	}, 22, 23)
+}

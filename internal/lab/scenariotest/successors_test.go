@@ -10,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/internal/backup"
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/member"
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -253,5 +254,23 @@ func TestASuccessorPardonsNoRogue(t *testing.T) {
 		s.await("it is still exposed, and has no seat", 30*second, func() bool {
 			return s.Session(alice).Docket().IsExposed(a) && s.Node(y).Docket().IsExposed(a) && !s.isSeated(a)
 		})
+	})
+}
+
+// L1243: an earlier build's manifest does not show a stand-in's receipts, so the base is short. The copy itself still does.
+func TestAStandInsBackupIsRefusedIfItsManifestLeftItsWritesOut(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.Kill(c)
+		s.put(alice, "k", "older")
+		records, _ := s.snapshot(a)
+		s.put(alice, "k", "new")
+		standIns, _ := s.snapshot(x)
+		earlier := s.manifest(standIns)
+		earlier.Shards[0] = member.Remains{Vouched: member.Vouched{Epoch: earlier.Shards[0].Epoch}}
+		if s.adopt(s.successorAt(s.Charter(), s.baseFrom(s.Charter(), s.manifest(records), earlier)), standIns.Crash()).Lacking() == nil {
+			s.Error("an acknowledged write is given up with no word")
+		}
+		s.found(s.successorAt(s.Charter(), s.successorsBase(records, standIns)), map[charter.ID]*disk.Memory{a: records, x: standIns})
+		s.expect(bob, "k", "new")
 	})
 }
