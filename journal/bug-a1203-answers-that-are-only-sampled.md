@@ -14,6 +14,9 @@ Nothing new convicts. A rogue that denies true answers only has the third member
 
 **Options not taken.** To hand in one signed answer for each ledger costs about 600 bytes and a signature at each of two witnesses, and a rogue can make every read such a one.
 
-**Cost.** About 75 bytes and one look-up for each such answer: by that count, 1% of the data at the peak mix. Older members cannot be asked, and get the sample.
+**Cost.** About 75 bytes and one look-up for each such answer: by that count, 1% of the data at the peak mix. With four servers, 16 shards and 6,000 calls a second, `audit_ratio` was 1.7%, and 1.9% with a firm killed; at 13fd760d it was 1.8% and 2.2% (one run each).
+Older members cannot be asked, and get the sample.
+
+**Open.** The ledger of an answer that was accepted is only sampled (`TestATrueRecordFromAFalseLedgerIsProven`). The caller's result is right. To doubt each would hand in a leader's true answers whenever its followers lag, and so stop direct reads just when a union is overloaded.
 
 **Test.** `TestAFalseAnswerAmongManyThatWereOvertakenIsProven`, with the rogue `lie-in-lag`.

@@ -16,6 +16,6 @@
 
 **Not chosen.** Dropping the claims of servers with no seat, or remembering true ones, mends only this case: a member can sign new claims without end. Replaying on a worker would need a store that two goroutines can read.
 
-**Costs.** A firm can still take its turns in a fifth of the server's time. A false claim that names a checkpoint over 16 MiB back is not proven, as before.
+**Costs.** A firm can still take its turns in a fifth of the server's time. A false claim that names a checkpoint over 16 MiB back was left unproven, until [K11](bug-k11-claim-on-an-invented-ledger.md).
 
 **Tests.** `TestADisputeOverALongLedgerDoesNotHoldTheServerUp`, `TestALongTaskLeavesTimeForTheServerAndForOtherFirms`, `TestNoMoreOfALedgerIsReadThanEvidenceCanHold`.

@@ -18,5 +18,6 @@ Another incarnation's vouches never count. The simulator holds each honest claim
 To let an earlier vouch for a rival ledger convict would rest on the council: a follower that has given way to a rival ledger could be shown a receipt for that from a rival epoch, and claim on it.
 
 **What remains.** A rogue that uses a fresh incarnation, or a seal number that it never reaches, is only challenged, and may admit a loss (A400). Such a challenge is delivered only under rules 4, as an older program could not answer it.
+A lie about versions from before the epoch is open (`TestAFalseClaimAboutVersionsFromBeforeItsEpochIsProven`). The server may have had those from two colluders, so to convict by them would frame it unless it first checked each key's chain.
 
-**Tests.** `TestAFalseClaimOnAnInventedLedgerIsProven`, `TestAFalseListingOnAnInventedLedgerOrRootIsProven` with three rogues, `TestAnInventedClaimOfAProcessThatSignsNothingElseIsChallenged`, `TestAMemberCanDefendEachOfItsClaims`, and the vectors `claim-*`.
+**Tests.** `TestAFalseClaimOnAnInventedLedgerIsProven`, `TestAFalseListingOnAnInventedLedgerOrRootIsProven` with three rogues, `TestAFalseClaimOnAnOldRootIsProven`, `TestAnInventedClaimOfAProcessThatSignsNothingElseIsChallenged`, `TestAMemberCanDefendEachOfItsClaims`, and the vectors `claim-*`.

@@ -10,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/internal/docket"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/reference/referencetest"
 )
 
 func underRules(rules uint16) func(*charter.Draft) { return func(d *charter.Draft) { d.Rules = rules } }
@@ -66,15 +67,29 @@ func TestAnInventedClaimOfAProcessThatSignsNothingElseIsChallenged(t *testing.T)
 func TestAMemberCanDefendEachOfItsClaims(t *testing.T) {
 	r := newRig(t, underRules(charter.FourthRules))
 	var claims []*evidence.Claim
-	for len(claims) < 4 {
-		if r.run(r.honest.Put("k", "v")); r.last.IsCheckpoint() || len(claims)%2 == 1 {
-			r.settle()
-			claims = append(claims, r.shard.Claim(r.shard.Members[1], r.last, reference.Query{}))
-		}
+	for _, run := range []func(...referencetest.Call) *reference.Outcome{r.run, r.runLater, r.run, r.runLater} { // at checkpoints, and between them
+		run(r.honest.Put("k", "v"))
+		r.settle()
+		claims = append(claims, r.shard.Claim(r.shard.Members[1], r.last, reference.Query{}))
+	}
+	if last := claims[len(claims)-1]; last.Checkpoint.Index != last.Point.Index {
+		t.Fatal("no claim is at a checkpoint")
 	}
 	for _, claim := range claims {
 		if a, _ := r.defence(claim.Head()).(*evidence.Answer); a == nil || a.Loss != nil {
 			t.Errorf("the answer for entry %d is %+v", claim.Point.Index, a)
 		}
+	}
+}
+
+// K11. The root is a true one, but too far back for a replay.
+func TestAFalseClaimOnAnOldRootIsProven(t *testing.T) {
+	r := newRig(t)
+	for range evidence.MaxEntries {
+		r.run()
+	}
+	r.disputeClaim(r.rogue, func(o *reference.Outcome) { o.Checkpoint = reference.Checkpoint{} })
+	if r.wait(time.Minute); !r.isProven() {
+		t.Error("nothing is proven")
 	}
 }

@@ -112,8 +112,15 @@ func (r *rig) Go(payer loop.Payer, job func() func()) {
 func peerOf(c *referencetest.Client) transport.Peer { return transport.Peer{Member: c.Signer.Member} }
 
 // run appends an entry, and runs it.
-func (r *rig) run(calls ...referencetest.Call) *reference.Outcome {
-	r.last = r.shard.Run(r.last.Point, 1, calls...)
+func (r *rig) run(calls ...referencetest.Call) *reference.Outcome { return r.runAt(1, calls...) }
+
+// runLater is run with a time that makes a checkpoint due.
+func (r *rig) runLater(calls ...referencetest.Call) *reference.Outcome {
+	return r.runAt(r.last.Clock+reference.Time(time.Minute), calls...)
+}
+
+func (r *rig) runAt(at reference.Time, calls ...referencetest.Call) *reference.Outcome {
+	r.last = r.shard.Run(r.last.Point, at, calls...)
 	r.copy.Append(r.shard.Find(r.last.Point), store.Note{})
 	return r.copy.Run()
 }
