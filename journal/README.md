@@ -394,7 +394,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-k21-a-leap-at-the-peak.md](bug-k21-a-leap-at-the-peak.md): open; at the peak, calls once timed out for seven seconds.
 - [bug-k19-starved-unions-keep-changing.md](bug-k19-starved-unions-keep-changing.md): open; on starved cores, a union of ordinary size keeps changing epochs.
 - [bug-h2110-returning-server-rereads-receipts.md](bug-h2110-returning-server-rereads-receipts.md): open; a restarted server with many seats does not get them back.
-- [bug-h2111-one-impatient-call.md](bug-h2111-one-impatient-call.md): open; one impatient call has hundreds of patient ones refused.
+- [bug-h2111-one-impatient-call.md](bug-h2111-one-impatient-call.md): one impatient call has hundreds of patient ones refused.
 - [bug-k23-one-firm-slows-others.md](bug-k23-one-firm-slows-others.md): open; one firm can slow others, with no proof.
 - [bug-k22-clocks-apart-refuse-transactions.md](bug-k22-clocks-apart-refuse-transactions.md): open; clocks that are apart have transactions refused.
 - [bug-h2015-tag-stalls-on-other-shard.md](bug-h2015-tag-stalls-on-other-shard.md): open; reading within a tag stops when another shard does.
@@ -443,7 +443,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [steps-of-a-change.md](steps-of-a-change.md): what a change of epoch and a firm's return wait for, and H1500, in which a slow machine cost the wrong server its seat.
 - [bug-h1501-a-starved-union-stays-down.md](bug-h1501-a-starved-union-stays-down.md): time-outs follow an echo through the queues.
 - [bug-h1502-a-wide-transaction-starves.md](bug-h1502-a-wide-transaction-starves.md): open; on full machines a transaction on many busy keys runs out of time.
-- [bug-h1503-h1821-refusals-after-an-outage.md](bug-h1503-h1821-refusals-after-an-outage.md): open; calls are refused just after an outage or a pause.
+- [bug-h1503-h1821-refusals-after-an-outage.md](bug-h1503-h1821-refusals-after-an-outage.md): the first is open; calls are refused just after an outage or a pause.
 - [failover-under-load.md](failover-under-load.md): statuses, small fetches and a trickle of epochs made a failover feed on itself.
 - [bug-a1200-fork-that-was-set-aside.md](bug-a1200-fork-that-was-set-aside.md): a follower that crashed in the next epoch never showed its side of a fork.
 - [bug-h1201-empty-era-beside-a-ledger.md](bug-h1201-empty-era-beside-a-ledger.md): a stand-in at the head of an empty `recover` never began the era.

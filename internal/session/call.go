@@ -129,7 +129,7 @@ func (s *Session) salted(data []byte) reference.Value {
 func (s *Session) admit(h *shard, timeout, now time.Duration) error {
 	err := s.bars(h)
 	if err == nil && !h.admits(timeout, now) {
-		h.noteShed(now)
+		h.noteShed(timeout, now)
 		return ErrOverloaded
 	}
 	return err

@@ -9,15 +9,14 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 )
 
 // H1760. What the pause has piled up comes only after it, from the callers.
 func TestWhatAPauseOfTheClientHasPiledUpIsServed(t *testing.T) { pauseClient(t, 0) }
 
+// H1821.
 func TestAPauseIsExcusedAtAShardThatWasQuiet(t *testing.T) {
-	knownbug.Open(t, "H1821", "with 0 calls under way in the pause")
 	pauseClient(t, 600*time.Millisecond)
 }
 

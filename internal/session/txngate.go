@@ -47,7 +47,7 @@ func (g *txnGate) admit(timeout, now time.Duration) error {
 		g.backlog.Emptied(now)
 	}
 	if len(g.waiting) > 0 && g.flow.isAtWork(now) && !g.backlog.Admits(len(g.waiting), g.flow.last-g.waiting[0].since, timeout, false, now) {
-		g.backlog.Refused(now)
+		g.backlog.Refused(timeout, now)
 		return errGated
 	}
 	return nil
@@ -85,7 +85,7 @@ func (g *txnGate) tick(now time.Duration) {
 	g.refuse(errGated, func(a gated) bool {
 		isShed := g.flow.hasOutlasted(a.since, a.deadline)
 		if isShed {
-			g.backlog.Refused(now)
+			g.backlog.Refused(a.deadline-a.since, now)
 		}
 		return isShed || now >= a.deadline
 	})

@@ -75,9 +75,10 @@ func (h *shard) admits(timeout, now time.Duration) bool {
 	return h.backlog.Admits(h.queued-max(l.window.Room(), 0), h.flow.last-first, timeout, isOverloaded, now)
 }
 
-func (h *shard) noteShed(now time.Duration) {
-	h.backlog.Refused(now)
-	h.lineup.shedAt = now
+func (h *shard) noteShed(timeout, now time.Duration) {
+	if h.backlog.Refused(timeout, now) {
+		h.lineup.shedAt = now
+	}
 }
 
 // noteWork notes that a shard has answered a weight of calls, or has turned one away.
@@ -92,9 +93,16 @@ func (h *shard) noteWork(weight int, now time.Duration) {
 // notePause excuses all queues after a pause of the client itself. What that has piled up is still with the callers, or in their connections.
 func (s *Session) notePause(now time.Duration) {
 	if pause := now - s.tickedAt; s.tickedAt != 0 && window.IsPause(pause) {
+		if len(s.txns.gate.waiting) == 0 {
+			s.txns.gate.backlog.Emptied(now)
+		}
 		s.txns.gate.backlog.Resumed(pause, 0, now)
 		for i := range s.shards {
-			s.shards[i].backlog.Resumed(pause, 0, now)
+			h := &s.shards[i]
+			if h.queued == 0 {
+				h.backlog.Emptied(now)
+			}
+			h.backlog.Resumed(pause, 0, now)
 		}
 	}
 	s.tickedAt = now
@@ -143,7 +151,7 @@ func (s *Session) shed(h *shard, now time.Duration) {
 			if c.inDoubt() || !h.hasKeptTooLong(c, now) {
 				break
 			}
-			h.noteShed(now)
+			h.noteShed(c.deadline-c.startedAt, now)
 			s.giveUp(c, ErrOverloaded, "it is sent more than it can answer")
 		}
 	}

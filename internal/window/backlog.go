@@ -15,6 +15,8 @@ type Backlog struct {
 	excused      int // by a stall, which has piled up half as many
 	excusedUntil time.Duration
 	refusedAt    time.Duration // or 0
+	// patience is the longest time-out that has lately come, as far as that lengthens a call's wait.
+	patience, patientAt time.Duration
 }
 
 const (
@@ -71,6 +73,9 @@ func (b *Backlog) overdue(now time.Duration) time.Duration {
 // Admits reports whether a call with a time-out may join so many others, of which the first has waited for so long.
 // isOverloaded says that an overload is known of in another way.
 func (b *Backlog) Admits(waiting int, waited, timeout time.Duration, isOverloaded bool, now time.Duration) bool {
+	if t := min(timeout, 2*usualWait); t >= b.patience || now-b.patientAt > strictFor {
+		b.patience, b.patientAt = t, now
+	}
 	allowed := min(max(usualWait, timeout/10), max(timeout/2, 0))
 	switch isExcused := now < b.excusedUntil; {
 	case b.isStrict(now) || isOverloaded && !isExcused:
@@ -81,8 +86,14 @@ func (b *Backlog) Admits(waiting int, waited, timeout time.Duration, isOverloade
 	return waiting <= b.servedIn(2*allowed-waited) // the mean of the wait that is seen and the one that is foreseen
 }
 
-// Refused notes that a call was refused for the load.
-func (b *Backlog) Refused(now time.Duration) { b.refusedAt = now }
+// Refused notes that a call with a time-out was refused for the load, and reports whether that shows an overload.
+// It does not if other callers have far more time.
+func (b *Backlog) Refused(timeout, now time.Duration) (isOverload bool) {
+	if isOverload = timeout >= b.patience/2; isOverload {
+		b.refusedAt = now
+	}
+	return isOverload
+}
 
 // isStrict reports whether the queue is being kept short.
 func (b *Backlog) isStrict(now time.Duration) bool { return b.HasRefusedWithin(strictFor, now) }

@@ -53,7 +53,7 @@ func (e *Entrance[Call]) Admit(timeout, now time.Duration) bool {
 	// Until the next round nobody knows whether the whole process has stalled, so the queue is judged as of the last.
 	isStrict := e.backlog.isStrict(now) || e.backlog.overdue(e.movedAt) >= standsFor
 	if e.Len() >= 2*e.roundSize() && (isStrict || !e.hasRoom(timeout)) {
-		e.backlog.Refused(now)
+		e.backlog.Refused(timeout, now)
 		return false
 	}
 	// In an overload, a call that is short of time would only take the place of one that can be answered.
@@ -83,7 +83,7 @@ func (e *Entrance[Call]) Take(last []Entry[Call], now time.Duration) []Entry[Cal
 	clear(next)
 	e.backlog.Served(len(round), now)
 	if e.movedAt = now; round[0].IsStale(now) && e.backlog.overdue(now) >= 0 {
-		e.backlog.Refused(now)
+		e.backlog.Refused(round[0].Timeout, now)
 	}
 	if e.taken += len(round); 2*e.taken >= len(e.queue) {
 		e.queue, e.taken = slices.Delete(e.queue, 0, e.taken), 0

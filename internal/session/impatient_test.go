@@ -5,13 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 )
 
 // H2111. A burst leaves a queue of under a second, which drains. Every call has ten seconds, but for one.
 func TestOneImpatientCallHasNoOtherRefused(t *testing.T) {
-	knownbug.Open(t, "H2111", "beside 1 with 50 ms")
 	const capacity, load, burst = 20, 16, 800
 	for _, impatient := range []int{0, 1} {
 		l := newQueuedLeader(t)
