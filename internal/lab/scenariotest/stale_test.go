@@ -77,6 +77,8 @@ func TestLongAFillFromADrainedServerDoesNotCrawl(t *testing.T) {
 		s.put(alice, fmt.Sprint(i), string(make([]byte, reference.MaxValue)))
 	}
 	s.Wait(5 * second)
+	s.amend(setTerm("retention", "1h")) // so that no checkpoint follows c's last, which it could reach only by the ledger that is withheld below
+	s.Wait(3 * second)
 	s.Kill(c)
 	s.put(alice, "later", "kept")
 	s.wipe(a, b)
