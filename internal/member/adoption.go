@@ -47,8 +47,7 @@ func Adopt(successor *charter.Charter, s charter.Shard, c *store.Copy, saved []b
 		floors = append(floors, c.Head())
 	}
 	fate := was.fateAt(base, c, floors)
-	// A ledger of an earlier epoch that is longer than this receipt has been abandoned.
-	if hasOrigin && ranking.EpochOf(c.Final().Proof).Compare(origin) > 0 && !c.Has(base) {
+	if hasOrigin && !c.Has(base) && was.hasParted(successor, s, c, origin) {
 		fate = LeftBehind
 	}
 	if w.isFrozen = fate == LeftBehind; w.isFrozen {
@@ -102,6 +101,15 @@ func (w row) fateAt(base reference.Point, c *store.Copy, floors []reference.Poin
 		return Trimmed
 	}
 	return AllKept
+}
+
+// hasParted reports whether a copy's newest receipt is of another branch than a base of that origin, however long that is.
+// Either it is of a later epoch, which has abandoned the base, or a recovery that the copy has missed has given it up.
+func (w row) hasParted(successor *charter.Charter, s charter.Shard, c *store.Copy, base charter.Origin) bool {
+	final := c.Final()
+	own := ranking.EpochOf(final.Proof)
+	kept := ranking.Kept(successor.Predecessor(), s, ranking.Rank{Era: own.Era, Point: final.Point}, own.Epoch)
+	return own.Compare(base) > 0 || max(own.Era, w.provenEra) < base.Era && kept < final.Index
 }
 
 // lastWrite returns the index of the last entry with a write that the copy has after an index and on the way to a point, or 0.

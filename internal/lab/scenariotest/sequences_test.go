@@ -28,6 +28,7 @@ type relic struct {
 	union    *charter.Charter // when it was made
 	isBackup bool
 	holds    map[string]bool // keys that it is sure to have
+	needs    *relic          // for their records, if it is a stand-in's
 }
 
 // A sequence plays disasters in turn. Its operator knows only what the commands print, and which machines are gone.
@@ -55,6 +56,9 @@ func TestSequencesOfDisastersLoseOnlyWhatNoDiskHolds(t *testing.T) {
 	play(t, sim.Setting{Retention: 4 * second, Absence: 5 * second, Lease: 20 * second}, func(s *scene) {
 		s.isBeyondPromise = true // the oracle knows of no write that returns
 		q := &sequence{scene: s, chance: rand.New(rand.NewPCG(s.seed, 46)), live: map[string]bool{"k": true}, givenUp: map[string]bool{}}
+		if q.oneIn(3) {
+			q.amend(charter.Change{Kind: charter.SetTerm, Name: "retention", Term: "1h"})
+		}
 		for range 2 + q.chance.IntN(3) {
 			q.work()
 			q.used, q.wasLossNamed, q.wasRevivalNamed = nil, false, false
@@ -90,7 +94,7 @@ func (q *sequence) write(keys int) {
 }
 
 func (q *sequence) newRelic(id charter.ID, d *disk.Memory, isBackup bool) *relic {
-	return &relic{q.Charter().Member(id).Name, d, q.Charter(), isBackup, maps.Clone(q.live)}
+	return &relic{q.Charter().Member(id).Name, d, q.Charter(), isBackup, maps.Clone(q.live), nil}
 }
 
 // work writes, takes backups, and restarts servers. It ends with three full members, and with writes that have no stored receipt.
@@ -116,14 +120,31 @@ func (q *sequence) work() {
 	}
 }
 
-// crash kills the members, and returns their disks.
-func (q *sequence) crash(members ids) map[charter.ID]*relic {
-	q.Kill(members...)
-	disks := map[charter.ID]*relic{}
-	for _, id := range members {
-		disks[id] = q.newRelic(id, q.Image(id), false)
+// crash kills the members, and returns them and their disks. At times one has died a little earlier, and has a stand-in. It comes last.
+func (q *sequence) crash() (members ids, disks map[charter.ID]*relic) {
+	full, disks := q.members(), map[charter.ID]*relic{}
+	if q.oneIn(3) {
+		q.Wait(2 * second) // so that it has stored its last receipt: the tail of an epoch that has ended is no base
+		q.Kill(full[0])
+		disks[full[0]] = q.newRelic(full[0], q.Image(full[0]), false)
+		q.write(3)
 	}
-	return disks
+	members = q.members()
+	q.Kill(members...)
+	for _, id := range members {
+		if disks[id] = q.newRelic(id, q.Image(id), false); !slices.Contains(full, id) {
+			disks[id].needs = disks[full[0]]
+		}
+	}
+	if !slices.Contains(members, full[0]) {
+		members = append(members, full[0])
+	}
+	return members, disks
+}
+
+// isUsable reports whether a relic that was used holds a key, alone or with another.
+func (q *sequence) isUsable(key string) bool {
+	return slices.ContainsFunc(q.used, func(r *relic) bool { return r.holds[key] && (r.needs == nil || slices.Contains(q.used, r.needs)) })
 }
 
 // someBackup returns one of a server's, of any age, or nil.
@@ -153,8 +174,8 @@ func (q *sequence) restore(id charter.ID, r *relic) {
 
 // loseDisks takes those of two or three members. A machine may be gone for good, or have lost its key. A disk may turn up later.
 func (q *sequence) loseDisks() {
-	members := q.members()
-	disks, lost := q.crash(members), 2+q.chance.IntN(2)
+	members, disks := q.crash()
+	lost := 2 + q.chance.IntN(2)
 	q.Logf("== of %v, the first %d lose their disks in epoch %d", members, lost, q.Epoch().Number)
 	for i, id := range members {
 		r := disks[id]
@@ -197,8 +218,8 @@ func (q *sequence) abandonRecover(members ids, disks map[charter.ID]*relic) {
 
 // loseCouncil founds a successor. Some descriptions come too late for the first proposal.
 func (q *sequence) loseCouncil() {
-	members := q.members()
-	disks, old := q.crash(members), q.Charter()
+	members, disks := q.crash()
+	old := q.Charter()
 	q.Kill(q.running()...)
 	q.Logf("== the council is lost in epoch %d of %v", q.Epoch().Number, members)
 	images := map[charter.ID]*disk.Memory{}
@@ -239,6 +260,14 @@ func (q *sequence) loseCouncil() {
 		q.Logf("the disk of %d is refused", refused)
 		sent, unsent[refused] = append(sent, unsent[refused]), nil
 	}
+	q.startAdopted(images)
+	if q.Wait(time.Duration(q.chance.IntN(500)) * time.Millisecond); q.oneIn(4) {
+		q.succeedAgain()
+	}
+	q.Wait(second)
+}
+
+func (q *sequence) startAdopted(images map[charter.ID]*disk.Memory) {
 	for _, id := range q.running() {
 		if images[id] == nil {
 			images[id] = disk.NewMemory()
@@ -247,7 +276,24 @@ func (q *sequence) loseCouncil() {
 		}
 		q.StartOn(id, images[id])
 	}
-	q.Wait(second)
+}
+
+// succeedAgain loses the new council too, perhaps before the shard has served. Every disk survives.
+func (q *sequence) succeedAgain() {
+	q.Kill(q.running()...)
+	images, wasLossNamed, wasRevivalNamed := map[charter.ID]*disk.Memory{}, q.wasLossNamed, q.wasRevivalNamed
+	var manifests []*backup.Manifest
+	for _, id := range q.running() {
+		images[id] = q.Image(id)
+		if owner, _ := images[id].Get([]byte("O")); owner != nil {
+			manifests = append(manifests, q.manifest(images[id]))
+		} else {
+			images[id] = nil
+		}
+	}
+	q.Found(q.propose(q.Charter(), manifests))
+	q.wasLossNamed, q.wasRevivalNamed = q.wasLossNamed || wasLossNamed, q.wasRevivalNamed || wasRevivalNamed
+	q.startAdopted(images)
 }
 
 func (q *sequence) propose(old *charter.Charter, manifests []*backup.Manifest) *charter.Charter {
@@ -306,6 +352,11 @@ func (q *sequence) sign(advice session.Advice) {
 	}
 	q.wasLossNamed, q.wasRevivalNamed = q.wasLossNamed || changes[0].Base != "", q.wasRevivalNamed || advice.Revived != nil
 	q.amend(changes...)
+	if q.Wait(time.Duration(q.chance.IntN(300)) * time.Millisecond); q.oneIn(3) {
+		restarted := q.running()[q.chance.IntN(3)]
+		q.Logf("%d restarts", restarted)
+		q.forget(restarted)
+	}
 	q.Await(30*second, func() bool { return q.Epoch().Era == q.Charter().Version() })
 }
 
@@ -317,7 +368,7 @@ func (q *sequence) judge() {
 		switch {
 		case len(q.must(bob, get(key)).Value) > 0:
 			live[key] = true
-		case slices.ContainsFunc(q.used, func(r *relic) bool { return r.holds[key] }):
+		case q.isUsable(key):
 			q.Fatalf("%s is lost, though a disk that was used holds it", key)
 		case !q.wasLossNamed:
 			q.Fatalf("%s is lost, and nobody was told before they signed", key)
@@ -348,7 +399,7 @@ func (q *sequence) returnLate() {
 	}
 	q.Logf("== a disk of %d comes late", id)
 	q.restore(id, r)
-	isLastTrace := slices.ContainsFunc(slices.Collect(maps.Keys(r.holds)), func(key string) bool { return !q.live[key] })
+	isLastTrace := slices.ContainsFunc(slices.Collect(maps.Keys(r.holds)), func(key string) bool { return !q.live[key] && (r.needs == nil || !r.needs.holds[key]) })
 	isReported := r.union.Union() != q.Charter().Union() && q.adopt(q.Charter(), r.disk.Crash()).Lacking() != nil
 	for tries := 0; isLastTrace && !isReported; tries++ {
 		if isReported = slices.Contains(q.status().Shards[0].Frozen, id); tries == 120 {

@@ -274,3 +274,21 @@ func TestAStandInsBackupIsRefusedIfItsManifestLeftItsWritesOut(t *testing.T) {
 		s.expect(bob, "k", "new")
 	})
 }
+
+// The backup has writes that a restore gave up, and the successor's base is far beyond them.
+func TestNoDiskIsAdoptedWithWritesThatAnEarlierRecoverGaveUp(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		var late *disk.Memory
+		stale := s.backUp(a)
+		s.Wait(2 * second)
+		s.loseAllSince(func() { late = s.backUpAfter(3) })
+		s.overwrite("later", 30)
+		successor := s.successorAt(s.Charter(), s.successorsBase(s.Image(b)))
+		if s.adopt(successor, late).Lacking() == nil {
+			s.Error("the last trace of acknowledged writes is adopted with no word")
+		}
+		if s.adopt(successor, stale).Lacking() != nil {
+			s.Error("a backup that is merely old is refused")
+		}
+	})
+}
