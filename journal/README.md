@@ -383,6 +383,9 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h462-stale-copies-still-freeze.md](bug-h462-stale-copies-still-freeze.md): a merely stale copy freezes if it has missed two recoveries.
 - [bug-h2247-no-second-recover.md](bug-h2247-no-second-recover.md): if a server that a restore named failed, no second `recover` was advised or taken for an hour.
 - [bug-h2246-adopt-amid-a-rotation.md](bug-h2246-adopt-amid-a-rotation.md): in a succession, `adopt` gave a draining server's disk to its new key.
+- [bug-h2640-advice-that-loops.md](bug-h2640-advice-that-loops.md): the advised `recover` came to nothing beside frozen copies, again and again.
+- [bug-h2820-two-stale-backups.md](bug-h2820-two-stale-backups.md): two stale backups cost a second amendment.
+- [bug-h2821-a-copy-within-the-new-era.md](bug-h2821-a-copy-within-the-new-era.md): a copy that had run into the new era was frozen as stale.
 - [bug-h2034-advice-too-large.md](bug-h2034-advice-too-large.md): with 2,000 shards the advised `recover` was too large for one amendment.
 - [bug-h2033-advised-eviction-refused.md](bug-h2033-advised-eviction-refused.md): the council refused the evictions that `charter disks` advised.
 - [bug-h2032-a-successors-shard-stops.md](bug-h2032-a-successors-shard-stops.md): a successor's shard whose base was lost stopped with no advice.

@@ -29,7 +29,7 @@ A `recover` takes the tail of the present epoch's leader too, from a backup or u
 **What remains.** If later epochs have served, a `recover` still lacks the last writes of a shard that was so named. Their bases are gone, and the backup is the same whether they kept its tail or not: see `tail-of-last` above. The same holds for the disk of a member that crashed and was replaced, if all three later disks are lost (`TestARestoreKeepsTheTailOfAMemberThatWasReplaced`, which is marked).
 A narrower rule was weighed: to take the tail of the epoch just before, if the present base is no shorter. Among honest servers that is always right. But a rogue leader can have given the closers a rival of the same length,
 and only the lost disks could show that. One revision would then name two accepted writes.
- A rogue follower can show a short tail, and so cost the last second, if the other follower's disk is lost too.
+A rogue follower can show a short tail, and so cost the last second, if the other follower's disk is lost too.
 To take the leader's word then would let a rogue leader append entries that nobody has checked.
 
 **Tests.** `TestALeadersBackupHasEveryWriteFromBeforeItBegan`, `TestABackupNamesAShardThatGivesNoReceipt`, `TestASuccessorKeepsEveryWriteOnASurvivingDisk`, `TestABackupKeepsTheWritesThatHaveNoStoredReceipt` and `TestAnAbandonedTailIsNoBase`.

@@ -1292,3 +1292,4 @@ These are model-labelled, by a reader that wrote none of the changes.
 - `TestPythonIsNotToldLateThatAWatchIsCreated`: it no longer waits between the two requests (W2400).
 - `TestSeedsKeepEveryPromise`: its operator now also discards a frozen copy that has vouched for a write which a `recover` with a base gave up. Such a copy used to drop that write with no word.
 - `TestLongAFillFromADrainedServerDoesNotCrawl`: it lengthens `retention` before the kill. It had passed only if no checkpoint fell between that and the wipe, and failed for two seeds of ten. Its limits are the same, and all ten pass.
+- `TestSeedsKeepEveryPromise`: its operator also discards a frozen copy whose own epoch's base has a write that a `recover` gave up. Servers keep those on purpose, and seed 10679 waited for one to thaw.

@@ -50,7 +50,7 @@ func adoptCommand() *cobra.Command {
 			}
 			if lacking := fates.Lacking(); lacking != nil && !*acceptFrozen {
 				return fmt.Errorf("this disk has writes of shards %s that the successor lacks, and is left as it was: describe it with `ledgerwatch backup --keep-disk` "+
-					"and propose the successor again, or give --accept-frozen to go on without those", gateway.ListShards(lacking))
+					"and propose the successor again; if `charter succeed` has had its description already, or the successor serves, give --accept-frozen to go on without those", gateway.ListShards(lacking))
 			}
 			r = adoption{c.Member(o.Server).Name, fates.Frozen(), fates.SetAside()}
 			return nil

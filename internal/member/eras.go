@@ -111,6 +111,16 @@ func (m *Member) wasKept() bool {
 	return m.provenEra >= m.kept.Era
 }
 
+// leadsIntoEra reports whether the copy's own ledger leads from its records to a receipt of this era, and it has no earlier era's beyond that.
+func (m *Member) leadsIntoEra() bool {
+	for f, ok := m.copy.Held(), true; ok; f, ok = m.copy.FinalAfter(f.Index) {
+		if eraOf(f) != m.epoch.Era {
+			return false
+		}
+	}
+	return true
+}
+
 // isFormerStandIn reports whether the copy has receipts and no records, and is only waiting to be deleted. A survivor may have lacked their writes.
 func (m *Member) isFormerStandIn() bool {
 	return m.state == Outside && !m.filler.wantsRecords() && m.copy.Ran().Index == 0 && m.copy.Final().Index > 0 && eraOf(m.copy.Final()) < m.epoch.Era
@@ -122,15 +132,14 @@ func (m *Member) cannotProve() bool {
 }
 
 // standsAside reports whether it behaves as a frozen copy does, so that two full members give its seat to a server that can fill.
-func (m *Member) standsAside() bool {
-	if !m.cannotProve() {
-		return false
-	}
-	full := 0
+func (m *Member) standsAside() bool { return m.cannotProve() && m.fullPeers() >= 2 }
+
+// fullPeers counts the other members that say that they have the records.
+func (m *Member) fullPeers() (full int) {
 	for _, p := range m.standing.places {
 		if m.epoch.Seats.Has(p.id) && p.is(closing.Full) && p.isFresh(m.srv.Now()) {
 			full++
 		}
 	}
-	return full >= 2
+	return full
 }

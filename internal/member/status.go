@@ -53,7 +53,8 @@ func (m *Member) Describe(status *frame.Status, withRemains bool) {
 func (m *Member) awaitsDiscarding() bool {
 	isStale := m.cannotProve() || m.filler.isUnproven() && !m.filler.wantsRecords() && m.copy.Ran().Index > 0
 	isLastTrace := m.filler.isUnproven() && m.isFormerStandIn() && m.standing.areAllWhole() && !m.wasKept()
-	return m.copy.Diverged() || isLastTrace || isStale && (m.isSeated() || !m.standing.lacksRecords())
+	mayBeLast := m.standing.lacksRecords() && m.fullPeers() == 0
+	return m.copy.Diverged() || isLastTrace || isStale && (m.isSeated() || !mayBeLast)
 }
 
 // lacksBase reports whether it has stopped without the base, so that this epoch can never have a receipt.

@@ -74,7 +74,9 @@ func (p *rescue) argument() (arg string, awaited []charter.ID) {
 	if !p.isNeeded() {
 		return "", nil
 	}
-	if survivor := p.survivor(); survivor != 0 {
+	if survivor := p.survivor(); survivor != 0 && p.awaitsDiscarding() {
+		return "", nil
+	} else if survivor != 0 {
 		return fmt.Sprintf("%d/%d/%s", p.Shard, p.Epoch, p.charter.Called(survivor)), nil
 	}
 	if awaited = p.unheard(); len(awaited) > 0 || p.CheckGathered(p.charter) != nil || p.isUnderWay() {

@@ -194,6 +194,17 @@ func (h *ShardStatus) isCloser(d Disk) bool {
 	return slices.Contains(h.Members[:], d.Server) && d.State != seatLost && d.State != seatFrozen
 }
 
+func (h *ShardStatus) hasFullSurvivor() bool {
+	return h.Cause != GoneBack && slices.ContainsFunc(h.Disks, func(d Disk) bool { return h.isCloser(d) && d.hasAll })
+}
+
+// awaitsDiscarding reports whether frozen copies would make a survivor's `recover` vain.
+// It may seat two of them, which never fill, or find too few other firms.
+func (p *rescue) awaitsDiscarding() bool {
+	frozen := slices.DeleteFunc(slices.Clone(p.Discardable()), p.isGone)
+	return len(frozen) >= 2 || len(frozen) == 1 && len(p.ofThreeFirms(p.charter.Servers())) < charter.Seats
+}
+
 // isNeeded reports whether the epoch cannot end otherwise, and all that is left of the shard is known.
 func (p *rescue) isNeeded() bool {
 	for _, id := range p.Members {
@@ -287,21 +298,44 @@ func (h ShardStatus) CheckGathered(c *charter.Charter, gone ...charter.ID) error
 
 // reseat returns servers of three firms that answer, of which the first has the best disk, and that disk's base.
 func (p *rescue) reseat() (seats []string, base ranking.Rank) {
-	best, firms := p.best(), map[charter.Firm]bool{}
+	best := p.best()
 	order := slices.Concat([]charter.ID{best.Server}, p.charter.Candidates(p.Shard), p.charter.Active())
 	if best.Base.Index == 0 { // a copy with a ledger never begins an empty era, so those come last
-		hasEntries := func(id charter.ID) bool {
-			return slices.ContainsFunc(p.Disks, func(d Disk) bool { return d.Server == id && d.hasEntries })
-		}
-		order = append(slices.DeleteFunc(slices.Clone(order), hasEntries), order...)
+		order = append(p.withoutDisks(order, func(d Disk) bool { return d.hasEntries }), order...)
 	}
+	chosen := p.ofThreeFirms(order)
+	// One copy that freezes is replaced like any member. Two would cost another amendment.
+	if len(chosen) == charter.Seats && len(p.withoutDisks(chosen[1:], p.mayFreeze)) == 0 {
+		chosen = p.ofThreeFirms(slices.Concat(chosen[:2], p.withoutDisks(order, p.mayFreeze), order))
+	}
+	for _, id := range chosen {
+		seats = append(seats, p.charter.Called(id))
+	}
+	return seats, best.Base
+}
+
+// mayFreeze reports whether a disk has more than the best base, or has missed a `recover` that the best disk has not.
+func (p *rescue) mayFreeze(d Disk) bool {
+	return p.GoesFurther(d) || d.Receipt.Index > 0 && d.Receipt.Era < p.best().Receipt.Era
+}
+
+// withoutDisks returns those of some servers that have no disk which passes a test.
+func (p *rescue) withoutDisks(servers []charter.ID, test func(Disk) bool) []charter.ID {
+	return slices.DeleteFunc(slices.Clone(servers), func(id charter.ID) bool {
+		return slices.ContainsFunc(p.Disks, func(d Disk) bool { return d.Server == id && test(d) })
+	})
+}
+
+// ofThreeFirms returns the first of some servers that can take a seat, one for each of up to three firms.
+func (p *rescue) ofThreeFirms(order []charter.ID) (chosen []charter.ID) {
+	best, firms := p.best(), map[charter.Firm]bool{}
 	for _, id := range order {
-		if !p.status.answers(id) || p.isGone(id) || slices.Contains(p.Frozen, id) && id != best.Server || len(seats) == charter.Seats {
+		if len(chosen) == charter.Seats || !p.status.answers(id) || p.isGone(id) || slices.Contains(p.Frozen, id) && id != best.Server {
 			continue
 		}
 		if firm := p.charter.Member(id).Firm; !firms[firm] {
-			firms[firm], seats = true, append(seats, p.charter.Called(id))
+			firms[firm], chosen = true, append(chosen, id)
 		}
 	}
-	return seats, best.Base
+	return chosen
 }

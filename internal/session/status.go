@@ -86,9 +86,9 @@ type ShardStatus struct {
 	Disks  []Disk // what is left of it then, the best first
 }
 
-// Discardable returns the servers whose frozen copies the shard is known to do without. While it does not serve, one may have its last records.
+// Discardable returns the servers whose frozen copies the shard is known to do without. Unless it serves or a full member has survived, one may have its last records.
 func (h *ShardStatus) Discardable() []charter.ID {
-	if !h.Serving {
+	if !h.Serving && !h.hasFullSurvivor() {
 		return nil
 	}
 	return h.Frozen

@@ -85,11 +85,18 @@ func (l *ledger) needsOperator(d *disk.Memory) bool {
 	return !l.leadsTo(c.Fixed(), l.end()) || l.hasGivenUpTail(c)
 }
 
-// hasGivenUpTail reports whether a copy has vouched for a write beyond the base of a `recover`, which the ledger lacks. It cannot know whether that was acknowledged.
+// hasGivenUpTail reports whether a copy has a write beyond the base of a `recover`, which the ledger lacks,
+// and has vouched for that or has it under an epoch's base. It cannot know whether that was acknowledged.
 func (l *ledger) hasGivenUpTail(c *store.Copy) bool {
+	var base uint64
+	for _, e := range l.epochs {
+		if c.Has(e.Base) {
+			base = max(base, e.Base.Index)
+		}
+	}
 	for index := c.Fixed().Index + 1; index <= c.Head().Index; index++ {
 		e := c.Entry(index)
-		isVouchedWrite := c.Note(index).Said != 0 && slices.ContainsFunc(e.Requests, func(q reference.Request) bool { return !q.IsRead() })
+		isVouchedWrite := (c.Note(index).Said != 0 || index <= base) && slices.ContainsFunc(e.Requests, func(q reference.Request) bool { return !q.IsRead() })
 		for _, later := range l.epochs {
 			r := l.w.charter.Recovery(l.shard, later.Era)
 			if isVouchedWrite && r != nil && r.Survivor == 0 && r.BaseIndex < index && !l.leadsTo(e.Point(), l.end()) {
