@@ -105,3 +105,21 @@ func TestPortsAreReservedWithoutListening(t *testing.T) {
 		t.Error("a lab took a port that is in use")
 	}
 }
+
+func TestThePortsOfAStoppedLabAreTakenLast(t *testing.T) {
+	if low, high := outgoing(); max(low-firstPort, 0)+endPort-1-high < 10_000 {
+		t.Skip("outgoing connections may take most ports")
+	}
+	if _, err := os.UserCacheDir(); err != nil {
+		t.Skip(err)
+	}
+	seen := map[int]bool{}
+	for range 600 {
+		var stopped ports
+		port, err := stopped.pick()
+		if stopped.free(); err != nil || seen[port] {
+			t.Fatalf("after %d others, port %d is picked again (%v)", len(seen), port, err)
+		}
+		seen[port] = true
+	}
+}

@@ -2,9 +2,11 @@ package lab
 
 import (
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"os"
+	"path/filepath"
 	"strconv"
 	"sync"
 )
@@ -52,9 +54,16 @@ func (p *ports) reserve(port int) error {
 // pick reserves any port: one outside the outgoing range, if that leaves some.
 func (p *ports) pick() (port int, err error) {
 	low, high := outgoing()
+	below, above := max(low-firstPort, 0), endPort-max(high+1, firstPort)
 	for try := range 2000 {
-		port = firstPort + rand.IntN(endPort-firstPort)
-		if p.held[port] != nil || try < 1000 && low <= port && port <= high {
+		if try >= 1000 || below+above == 0 {
+			port = firstPort + rand.IntN(endPort-firstPort)
+		} else if nth := nextTurn() % (below + above); nth < below {
+			port = firstPort + nth
+		} else {
+			port = endPort - above + nth - below
+		}
+		if p.held[port] != nil {
 			continue
 		}
 		if err = p.reserve(port); err == nil {
@@ -62,6 +71,23 @@ func (p *ports) pick() (port int, err error) {
 		}
 	}
 	return 0, fmt.Errorf("found no free port from %d to %d (%w): stop other unions, or raise the limit on open files", firstPort, endPort-1, err)
+}
+
+// nextTurn counts the ports that all of this user's labs have picked, by the length of a file.
+// They take ports in turn, so those of a lab that is stopped, or only prepared, are the last to be taken again.
+func nextTurn() int {
+	dir, err := os.UserCacheDir()
+	if err != nil {
+		return rand.Int()
+	}
+	if f, err := os.OpenFile(filepath.Join(dir, "ledgerwatch-lab-ports"), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600); err == nil {
+		defer f.Close()
+		if _, err := f.WriteString("."); err == nil {
+			turn, _ := f.Seek(0, io.SeekCurrent)
+			return int(turn)
+		}
+	}
+	return rand.Int()
 }
 
 func (p *ports) free() {
