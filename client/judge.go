@@ -102,12 +102,31 @@ func (j *judge) read(notTaken []Action) {
 // try sends a transaction whose first branch stands for one of the caller's, and whose second reads.
 func (j *judge) try(compares []Compare, actions []Action, branch Branch, ended func(*TxnResult, error)) {
 	txn := j.withMemo(Txn{If: compares, Then: actions, Else: j.reads}, branch)
+	// A chain's tries must be those of 13fd760d, whose gateways may be sent a repeat.
+	isInChain := j.txn.IdempotencyKey != "" && !j.hasOneMemo
+	if isReading := compares[0].Relation == never(nil).Relation; !isReading && !isInChain && errors.Is(txn.Check(), ErrTooLarge) {
+		txn, ended = j.withMemo(Txn{If: compares, Then: actions}, branch), j.orReadAgain(ended)
+	}
 	labelled := txn
 	if labelled.If = append(slices.Clip(txn.If), label(compares[0].Key, branch)); labelled.Check() == nil {
 		txn = labelled
 	}
 	j.tries, j.triedAt = j.tries+1, time.Now()
 	j.client.transact(txn, j.deadline, ended)
+}
+
+// orReadAgain is for a try that has no room to name its keys a second time, and so reads nothing if they have changed.
+func (j *judge) orReadAgain(ended func(*TxnResult, error)) func(*TxnResult, error) {
+	return func(r *TxnResult, err error) {
+		switch {
+		case err != nil || r.Branch != Else:
+			ended(r, err)
+		case j.hasOneMemo:
+			j.beginWithOneMemo()
+		default:
+			j.read(nil)
+		}
+	}
 }
 
 // take goes on from the outcome of a try at a branch.

@@ -27,6 +27,8 @@ type (
 	Batch = session.Batch
 	// A CompactedError is an ErrCompacted that has the Oldest revision that could still be read.
 	CompactedError = session.CompactedError
+	// An UnfinishedError is the ErrRefused of a Range whose time ran out among deleted keys. It has the Records so far, and the Next range.
+	UnfinishedError = session.UnfinishedError
 )
 
 // Some more kinds of ErrRefused.

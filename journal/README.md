@@ -223,7 +223,6 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Wrong answers (W)**
 
-- [bug-w2400-h2401-watches-after-a-pause.md](bug-w2400-h2401-watches-after-a-pause.md): open: each was seen once.
 - [bug-w185-a-version-repeats.md](bug-w185-a-version-repeats.md): after a restore, a comparison of `version` can hold for another value.
 - [bug-w33-a-mistaken-recover.md](bug-w33-a-mistaken-recover.md): after a mistaken `recover`, a client cut off with the old members read stale values.
 - [bug-w2400-h2401-watches-after-a-pause.md](bug-w2400-h2401-watches-after-a-pause.md): Python got another watch's events, and new watches were cancelled or silently dead.
@@ -334,14 +333,16 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h2097-old-reads-end-all-watches.md](bug-h2097-old-reads-end-all-watches.md): one caller's reads at a revision ended others' watches.
 - [bug-h2098-frozen-watchers-keep-the-memory.md](bug-h2098-frozen-watchers-keep-the-memory.md): frozen callers with a watch kept a gateway's memory.
 - [bug-h2099-cut-off-gateway-keeps-watches.md](bug-h2099-cut-off-gateway-keeps-watches.md): a gateway that was cut off kept its watches.
+- [bug-h2860-health-checks-pass-while-cut-off.md](bug-h2860-health-checks-pass-while-cut-off.md): two health checks passed at a gateway that could serve nothing.
+- [bug-h2720-read-txns-crowd-out-readers.md](bug-h2720-read-txns-crowd-out-readers.md): Txns of only gets took every place for readings.
 - [bug-h2100-fragment-ignored.md](bug-h2100-fragment-ignored.md): one large revision stopped a watch for good.
-- [bug-h2096-one-watch-silences-the-rest.md](bug-h2096-one-watch-silences-the-rest.md): open; one watch's failure silenced its client's others.
+- [bug-h2096-one-watch-silences-the-rest.md](bug-h2096-one-watch-silences-the-rest.md): one watch's failure silenced its client's others.
 - [bug-h2095-tagged-watch-65.md](bug-h2095-tagged-watch-65.md): from the 65th on, a tag's watch stops with any shard.
-- [bug-h2102-node-gets-slow-payments.md](bug-h2102-node-gets-slow-payments.md): open; gets from Node slow the payments on busy accounts.
+- [bug-h2102-node-gets-slow-payments.md](bug-h2102-node-gets-slow-payments.md): gets from Node slow the payments on busy accounts.
 - [bug-h2104-untaken-branch-fails-a-txn.md](bug-h2104-untaken-branch-fails-a-txn.md): a Txn fails for the branch that it does not take.
-- [bug-h2105-leaked-connections-close-anothers.md](bug-h2105-leaked-connections-close-anothers.md): open; without TLS, leaked connections close one that is in use.
+- [bug-h2105-leaked-connections-close-anothers.md](bug-h2105-leaked-connections-close-anothers.md): without TLS, leaked connections close one that is in use.
 - [bug-k4-stm-beside-a-slow-clock.md](bug-k4-stm-beside-a-slow-clock.md): with one slow clock, STM and watches missed acknowledged writes.
-- [bug-k26-deleted-keys-stop-listings.md](bug-k26-deleted-keys-stop-listings.md): open; deleted keys make a prefix unlistable.
+- [bug-k26-deleted-keys-stop-listings.md](bug-k26-deleted-keys-stop-listings.md): deleted keys make a prefix unlistable.
 - [bug-w2222-python-watch-gets-anothers-events.md](bug-w2222-python-watch-gets-anothers-events.md): a Python watch was given another's events.
 - [bug-c2223-one-txn-takes-five-gigabytes.md](bug-c2223-one-txn-takes-five-gigabytes.md): one small transaction took a gateway to 5 GB.
 - [bug-a2224-nginx-drops-guards.md](bug-a2224-nginx-drops-guards.md): nginx hid an empty idempotency key, and refuses some keys.

@@ -1,6 +1,6 @@
 # A2224: nginx hid an empty idempotency key, and refuses some keys
 
-> **Current.** Open for those keys.
+> **Current.** Fixed.
 
 **Found by** an independent, model-run test of clients and connectors.
 
@@ -10,6 +10,6 @@
 
 **Fix.** The caller's header passes untouched, and nginx's name for the request goes in another. **Cost:** older gateways ignore that, so the new set-up must wait for their upgrade.
 
-**What is left.** Such keys can be reached only by `/v1/txn`.
+**Keys.** No setting makes nginx take such a path, so a gateway also takes the key as `?key=`, and the commands send those keys so. That mends H2722 too: an export through nginx failed on the history of an import's bookmark. **Cost:** for those keys the commands need an upgraded gateway.
 
 **Test.** `TestToolsNginxRepeatsNoWrite`, `TestToolsNginxPassesOnEveryKey`.

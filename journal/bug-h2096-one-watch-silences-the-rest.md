@@ -1,6 +1,6 @@
 # H2096: one watch's failure silenced its client's others
 
-> **Current.** Open for Python.
+> **Current.** Fixed, as far as Python's library can hear.
 
 **Found by** an independent, model-run test of clients and connectors.
 
@@ -10,6 +10,9 @@
 
 **Fix.** A watch that cannot begin is refused by itself. Node's is created and then cancelled.
 
-**What is left.** Python's `etcd3` ignores refusals and cancellations, so its whole stream ends, with the true status. It would hear a false "compacted", which we did not send.
+**Python.** Its `etcd3` ignores refusals and cancellations. Of one watch it hears only "compacted". At first its whole stream ended, which told the allowed watches that they were denied.
+One watch must hear a wrong reason, and it is now the one that ends in any case. A program answers "compacted" by listing or by watching again, and either brings the denial. No change is skipped.
+
+**Limit.** A new watch that is refused still ends the stream, with the true status. Told "compacted", a program would ask again for ever.
 
 **Test.** `TestAWatchThatCannotBeginEndsNoOther`, `TestEachLibraryHearsThatAWatchIsDenied`, `TestPythonsOtherWatchesOutlastOneThatIsDenied`.

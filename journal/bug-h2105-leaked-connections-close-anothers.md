@@ -1,6 +1,6 @@
 # H2105: without TLS, leaked connections close one that is in use
 
-> **Current.** Open.
+> **Current.** Fixed.
 
 **Found by** an independent, model-run test of clients and connectors.
 
@@ -8,6 +8,9 @@
 
 **Cause.** Each nameless connection is a caller, and the one that was active longest ago goes first.
 
-**To try.** Close first those that never made a call, without letting newcomers displace each other.
+**Fix.** Idle connections are of three kinds: never used, used once, and reused. The most numerous kind loses its oldest, since a leak treats all its connections alike.
+To close the unused ones first would let newcomers displace each other, and miss the usual leak, which makes one call on each.
+
+**Limit.** Without certificates, a leak still displaces connections of its own kind.
 
 **Test.** `TestLeakedConnectionsGoBeforeOneInUse`.

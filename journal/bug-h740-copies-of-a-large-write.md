@@ -1,6 +1,6 @@
 # H740: copies of a large write made a slow shard slower
 
-> **Current.** Eased.
+> **Current.** Fixed.
 
 **How it showed.** Under the race detector on a busy machine, `TestToolsNginxRepeatsNoWrite` took 78 s, and its first put of 1 MiB got a 504. The test writes two such values, and the leader's file of batches had 38 MiB.
 
@@ -10,6 +10,6 @@
 
 **Cost.** A put of 1 MiB that the leader ignores goes through the followers a second later.
 
-**What is left.** The leader still orders a copy of a write that is in an entry under way (`TestALeaderOrdersOneCopyOfAWrite`). The 504 itself was not repeated, before the fix or after it.
+**At the leader.** A copy of a put of 8 KiB or more, which an entry under way has decided, now gets that entry's answer, also through a follower (`TestALeaderOrdersOneCopyOfAWrite`). A transaction's copies are still ordered, as their results can differ. The 504 itself was not repeated, before the fix or after it.
 
 **Test.** `TestASlowShardIsSentFewCopiesOfALargeValue`.

@@ -1,6 +1,6 @@
 # W2400, H2401, W2521: watches that were begun in a pause or an outage
 
-> **Current.** Fixed, but for a part of H2401.
+> **Current.** Fixed. What is left has no fix.
 
 **Found by** an independent, model-run test of the fixes to gateways, and confirmed by one of clients.
 
@@ -13,6 +13,10 @@
 
 **Cost.** A Python program that sends several creations at once by its own code must choose their IDs. Node's other watches connect again when one is denied.
 
-**Left.** While other shards serve, Go's client hears a cancellation. It would otherwise try that creation again before it resumes any other watch, which would leave those silent.
+**No fix.** While other shards serve, Go's client hears a cancellation. A gateway has two other answers, and both are worse.
+If it waits, or breaks the stream, the library tries that creation before it resumes any other watch, so those fall silent (H2096), and the gateway cannot see that they exist.
+If it says "created", it must name a revision without the stopped shard's clock: a low one gives changes from before the watch, and a high one can skip some (W2090).
+
+Nor can a Python program that sends creations without waiting (H2721) be told from the library after a stalled link. The error now says to choose IDs, as does the changelog.
 
 **Tests.** `TestPythonIsNotToldLateThatAWatchIsCreated`, `TestAWatchThatIsBegunWhileNoShardServesIsNotCancelled`, `TestAWatchThatCannotBeginEndsNoOther`, `TestEachLibraryHearsThatAWatchIsDenied`.

@@ -96,7 +96,7 @@ FILE.2, FILE.3 and so on. Give them all to the verifier, in that order.`,
 func (r *remote) fetchHistory(ctx context.Context, key string, limit, pages int) (files [][]byte, ended bool, err error) {
 	query := url.Values{"limit": {strconv.Itoa(limit)}}
 	for pages == 0 || len(files) < pages {
-		a, err := r.call(ctx, http.MethodGet, gateway.HistoryPath+url.PathEscape(key)+"?"+query.Encode(), nil, nil)
+		a, err := r.call(ctx, http.MethodGet, gateway.KeyURL(gateway.HistoryPath, key, query), nil, nil)
 		switch {
 		case err != nil:
 			return nil, false, err
@@ -141,7 +141,7 @@ func (r *remote) fetchValues(ctx context.Context, key string, oldest uint64, kep
 	query := url.Values{"format": {"json"}, "values": {"true"}}
 	for bytes := 0; bytes < maxValueBytes; {
 		var page gateway.Page
-		if err := r.fetchJSON(ctx, gateway.HistoryPath+url.PathEscape(key)+"?"+query.Encode(), &page); err != nil {
+		if err := r.fetchJSON(ctx, gateway.KeyURL(gateway.HistoryPath, key, query), &page); err != nil {
 			return err
 		}
 		for _, v := range page.Writes {

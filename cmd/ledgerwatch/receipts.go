@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"net/url"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,15 +22,13 @@ It keeps them only if it runs with --keep-receipts. ledgerwatch-verify checks on
 	revision := cmd.Flags().Uint64("revision", 0, "only the write that wrote revision `N`")
 	out := cmd.Flags().String("out", "", "save the first receipt listed in this `FILE`")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		// A path is tidied of segments that are only dots.
-		path := gateway.ReceiptsPath + strings.ReplaceAll(url.PathEscape(args[0]), ".", "%2E")
 		before, all := uint64(math.MaxUint64), []gateway.KeptReceipt{}
 		if *revision != 0 {
 			before = *revision + 1
 		}
 		for more := true; more; {
 			var page []gateway.KeptReceipt
-			if err := r.fetchJSON(cmd.Context(), fmt.Sprint(path, "?before=", before), &page); err != nil {
+			if err := r.fetchJSON(cmd.Context(), gateway.KeyURL(gateway.ReceiptsPath, args[0], url.Values{"before": {fmt.Sprint(before)}}), &page); err != nil {
 				return err
 			}
 			more = len(page) == gateway.ReceiptsPage && *revision == 0

@@ -100,11 +100,11 @@ func (op *operation) header(cmd *cobra.Command) http.Header {
 }
 
 func (op *operation) run(cmd *cobra.Command, key string, value []byte) error {
-	path := gateway.KeyPath + url.PathEscape(key)
+	query := url.Values{}
 	if op.revision != 0 {
-		path += fmt.Sprint("?revision=", op.revision)
+		query.Set("revision", fmt.Sprint(op.revision))
 	}
-	a, err := op.call(cmd.Context(), op.method, path, op.header(cmd), value)
+	a, err := op.call(cmd.Context(), op.method, gateway.KeyURL(gateway.KeyPath, key, query), op.header(cmd), value)
 	if err != nil {
 		return err
 	}

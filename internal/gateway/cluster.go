@@ -58,11 +58,16 @@ func (r *rpc) alarms(q *pb.AlarmRequest) error {
 	return nil
 }
 
-// health is the gateway's own, as at /healthz: another gateway would find a shard just as down.
 func (r *rpc) health(q *health.HealthCheckRequest) error {
 	if q.Service != "" && q.Service != pb.KV_ServiceDesc.ServiceName {
 		return status.Errorf(codes.NotFound, "there is no such service: ask of %s, or leave the name empty", pb.KV_ServiceDesc.ServiceName)
 	}
-	r.End(&health.HealthCheckResponse{Status: health.HealthCheckResponse_SERVING}, nil)
+	r.Go(func() {
+		response := &health.HealthCheckResponse{Status: health.HealthCheckResponse_SERVING}
+		if r.lookout.ailment() != "" {
+			response.Status = health.HealthCheckResponse_NOT_SERVING
+		}
+		r.End(response, nil)
+	})
 	return nil
 }

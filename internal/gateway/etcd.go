@@ -17,6 +17,7 @@ import (
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway/front"
 	"quayside.example/ledgerwatch/internal/gateway/grpcserver"
+	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -214,23 +215,18 @@ func (r *rpc) get(q *pb.RangeRequest) error {
 	r.OnlyReads = true
 	if len(q.RangeEnd) > 0 || q.Revision > 0 || hasFilter(q) {
 		return r.list(q)
-	} else if fromNode(r.Call) && !r.wantsReceipt {
-		return r.getAtPresent(q)
 	}
 	op, err := getOp(q)
+	// Node's STM begins with a plain get, and reads other keys at the revision of its header. An idle shard's lags by up to a second.
+	if fromNode(r.Call) && !r.wantsReceipt {
+		op = session.GetAtPresent(q.Key)
+	}
 	if op.NoReceipt = !r.wantsReceipt; err == nil {
 		r.perform(op, func(result *client.Result) {
 			r.answer(r.got(q, recordOf(q.Key, result), result.Index), result)
 		})
 	}
 	return err
-}
-
-// getAtPresent reads a key by a transaction, which moves its shard's clock. Node's STM begins with a plain get, and reads other keys
-// at the revision of its header. An idle shard's lags by up to a second.
-func (r *rpc) getAtPresent(q *pb.RangeRequest) error {
-	r.idempotencyKey = ""
-	return r.alone(&pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: q}}, func(a *pb.ResponseOp) proto.Message { return a.GetResponseRange() })
 }
 
 func getOp(q *pb.RangeRequest) (op client.Op, err error) {

@@ -101,16 +101,16 @@ func (r *rpc) gather(q *pb.RangeRequest) (*pb.RangeResponse, *Problem) {
 			return nil, front.ErrCrowded
 		}
 		if stopsAtLimit {
-			wanted.Limit = int(min(q.Limit-response.Count, client.MaxLimit))
+			wanted.Limit = int(min(max(q.Limit-response.Count, 1), client.MaxLimit))
 		}
 		page, problem := r.page(wanted)
 		if problem != nil {
 			return nil, problem
 		}
-		if held = addPage(response, q, page, isInOrder); held > maxRangeBytes {
+		if held = addPage(response, q, page.Listing, isInOrder); held > maxRangeBytes {
 			return nil, errLongRange
 		}
-		if stopsAtLimit && page.More && response.Count == q.Limit {
+		if stopsAtLimit && page.More && page.passed == nil && response.Count == q.Limit {
 			response.More, response.Count = true, q.Limit+1
 		}
 		response.Header, wanted, hasEnded = r.header(page.Revision), page.Next, !page.More || isInOrder && response.More
@@ -122,7 +122,7 @@ func (r *rpc) gather(q *pb.RangeRequest) (*pb.RangeResponse, *Problem) {
 }
 
 // page reads one, if the caller still waits. Each has the gateway's whole time.
-func (r *rpc) page(wanted client.Range) (*client.Listing, *Problem) {
+func (r *rpc) page(wanted client.Range) (*rangePage, *Problem) {
 	if r.Gone() {
 		return nil, errLate
 	}

@@ -64,7 +64,7 @@ var (
 	errCancelled = errors.New("the caller has cancelled the watch")
 	// errReconnect ends a stream as a success, since Node lets an error overtake the responses before it.
 	errReconnect = errors.New("the caller must connect again")
-	errGivenUp   = errors.New("a watch was so slow to begin that its caller may take the answer for another's: watch again")
+	errGivenUp   = errors.New("a second watch was asked for before the first had begun, and Python's etcd3 would confuse them: create one at a time, or give each a watch_id")
 )
 
 func (s *watchStream) isPythons() bool { return strings.Contains(s.Call().Agent, "grpc-python") }
@@ -232,7 +232,7 @@ func (w *etcdWatch) tell(response *pb.WatchResponse) error {
 //
 //   - Go's drops the reason of a cancellation. When its stream breaks it creates its watches again, and does hear a refusal.
 //   - Node's creates no further watch after a refusal, until its stream ends. It may drop a cancellation that follows a creation at once.
-//   - Python's ignores both.
+//   - Python's ignores both, and hears only "compacted" without losing its other watches. Its program then lists or watches again, and learns the rest.
 func (w *etcdWatch) end(why error) error {
 	problem := explain(client.Get, false, why)
 	last := &pb.WatchResponse{Header: w.header(w.through), WatchId: w.id, Canceled: true}
@@ -249,6 +249,9 @@ func (w *etcdWatch) end(why error) error {
 		}
 		return w.createAndCancel(last)
 	case problem.Outcome == Refused && !cannotBegin:
+	case w.isPythons() && !w.told.IsZero() && w.hasNeighbours():
+		last.CompactRevision, last.CancelReason = int64(w.through)+1, problem.Reason
+		return w.Send(last)
 	case w.isPythons():
 		return statusOf(problem)
 	case fromNode(w.Call()) && w.told.IsZero():
@@ -260,6 +263,15 @@ func (w *etcdWatch) end(why error) error {
 		return w.refuse(problem)
 	}
 	return status.Error(codes.Unavailable, problem.Reason)
+}
+
+func (w *etcdWatch) hasNeighbours() bool {
+	for _, other := range w.watches.Range {
+		if other != w {
+			return true
+		}
+	}
+	return false
 }
 
 // createAndCancel sends a watch's last response. As in etcd, it is created first.

@@ -44,11 +44,10 @@ func infallible(serve http.HandlerFunc) route {
 // routes returns all that openapi.yaml describes, apart from the paths that end in a key.
 func (g *Gateway) routes() map[string]route {
 	return map[string]route{
-		"GET /{$}":            infallible(console.Serve),
-		"GET /console/{file}": infallible(console.Serve),
-		"GET /metrics":        infallible(g.metrics.handler.ServeHTTP),
-		// Health is the gateway's own. Whether the union serves is in the status.
-		"GET /healthz":         func(w http.ResponseWriter, _ *http.Request) *Problem { return send(w, "text/plain", []byte("ok\n")) },
+		"GET /{$}":             infallible(console.Serve),
+		"GET /console/{file}":  infallible(console.Serve),
+		"GET /metrics":         infallible(g.metrics.handler.ServeHTTP),
+		"GET /healthz":         g.serveHealth,
 		"GET /v1/openapi.yaml": func(w http.ResponseWriter, _ *http.Request) *Problem { return send(w, "application/yaml", openAPI) },
 		"GET /v1/status": func(w http.ResponseWriter, r *http.Request) *Problem {
 			return sendJSON(w, g.lookout.status(r.Context()))
@@ -78,6 +77,13 @@ func (g *Gateway) routes() map[string]route {
 		"GET /v1/evidence/{id}/answer":  g.clerk.serveAnswer,
 		"GET /v1/evidence/{id}/verdict": g.clerk.serveVerdict,
 	}
+}
+
+func (g *Gateway) serveHealth(w http.ResponseWriter, _ *http.Request) *Problem {
+	if ailment := g.lookout.ailment(); ailment != "" {
+		return Refused.Because("%s", ailment)
+	}
+	return send(w, "text/plain", []byte("ok\n"))
 }
 
 // policy lets a page load the console's own files and nothing else, and forbids
@@ -110,7 +116,7 @@ func (g *Gateway) httpHandler() http.Handler {
 		}
 		for prefix, serve := range keyed {
 			if key, ok := strings.CutPrefix(r.URL.Path, prefix); ok && (prefix == KeyPath || isRead(r)) {
-				return serve(w, r, []byte(key))
+				return serve(w, r, takeKey(r, key))
 			} else if ok {
 				return unrouted(w, r)
 			}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -108,6 +109,8 @@ var (
 	errLimit      = Invalid.Because("give limit as a number from 1 to %d", client.MaxLimit)
 	errLongPrefix = Invalid.Because("prefix and after may have %d bytes, as a key may", reference.MaxKey).WithCode(http.StatusRequestURITooLong)
 	errOldIf      = Invalid.Because("a read at a revision takes no condition: compare its ETag")
+
+	errOnlyDeleted = Refused.Because("the time ran out among deleted keys: follow the Location header, which goes on after them").WithCode(http.StatusTemporaryRedirect)
 )
 
 // revisionIn reads a parameter that is a revision, of at least least. It returns 0 if there is none.
@@ -160,12 +163,22 @@ func roomFor(wanted client.Range) int {
 	return listingBytes
 }
 
+// A rangePage is a page, or as much of one as there was time for.
+type rangePage struct {
+	*client.Listing
+	// passed is set if the time ran out among deleted keys, and is the last of those. More then says only that there may be a further record.
+	passed []byte
+}
+
 // readRange reads a page for either door.
-func (g *Gateway) readRange(ctx context.Context, by door, wanted client.Range) (*client.Listing, *Problem) {
+func (g *Gateway) readRange(ctx context.Context, by door, wanted client.Range) (*rangePage, *Problem) {
 	ctx, cancel := context.WithTimeout(ctx, g.cfg.Timeout)
 	defer cancel()
-	page, err := g.client.Range(ctx, wanted)
-	if err != nil {
+	listing, err := g.client.Range(ctx, wanted)
+	page := &rangePage{Listing: listing}
+	if unfinished, ok := errors.AsType[*client.UnfinishedError](err); ok {
+		page = &rangePage{&unfinished.Listing, unfinished.Passed}
+	} else if err != nil {
 		problem := explain(client.Get, false, err)
 		g.metrics.observeRange(by, problem.Outcome)
 		return nil, problem
@@ -184,6 +197,8 @@ func (g *Gateway) serveRange(w http.ResponseWriter, r *http.Request) *Problem {
 	page, problem := g.readRange(r.Context(), httpDoor, wanted)
 	if problem != nil {
 		return problem
+	} else if page.passed != nil && len(page.Records) == 0 {
+		return sendOn(w, r, page)
 	}
 	listing := Listing{Revision: page.Revision, Records: make([]Record, len(page.Records)), More: page.More}
 	for i := range page.Records {
@@ -193,6 +208,15 @@ func (g *Gateway) serveRange(w http.ResponseWriter, r *http.Request) *Problem {
 		listing.Records[i] = g.spellRecord(&page.Records[i], wanted.KeysOnly)
 	}
 	return sendJSON(w, listing)
+}
+
+// sendOn redirects a caller past some deleted keys. It goes on after a page's last record, so an empty page would lead it nowhere.
+func sendOn(w http.ResponseWriter, r *http.Request, page *rangePage) *Problem {
+	query := r.URL.Query()
+	query.Set("after", string(page.passed))
+	query.Set("revision", strconv.FormatUint(page.Revision, 10))
+	w.Header().Set("Location", "?"+query.Encode())
+	return errOnlyDeleted
 }
 
 // serveOld reads a key as it was at a revision.

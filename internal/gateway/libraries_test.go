@@ -116,6 +116,28 @@ func TestEachLibraryHearsThatAWatchIsDenied(t *testing.T) {
 	}
 }
 
+// H2096. To go on from where it is told loses nothing, and brings the true reason.
+func TestPythonsOtherWatchesOutlastOneThatIsDenied(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 1)
+	s := watchAs(t, g, "grpc-python/1.51")
+	desk := must(s.create(&pb.WatchCreateRequest{Key: []byte("desk")}))
+	must(s.create(&pb.WatchCreateRequest{Key: []byte("pay")}))
+	u.Amend(charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: "desk", Read: []string{"c2"}}}})
+	ended, err := s.Recv()
+	if err != nil || ended.WatchId != desk.WatchId || ended.CompactRevision != ended.Header.Revision+1 {
+		t.Fatalf("the denied watch got %v, %v", ended, err)
+	}
+	door{t, g}.put("pay", "1")
+	if got, err := s.Recv(); len(got.GetEvents()) != 1 {
+		t.Errorf("the other got %v, %v", got, err)
+	}
+	eventually(t, "the gateway has the amendment", func() bool { return door{t, g}.status().Version == u.Charter.Version() })
+	if got, err := s.create(&pb.WatchCreateRequest{Key: []byte("desk"), StartRevision: ended.CompactRevision}); status.Code(err) != codes.PermissionDenied {
+		t.Errorf("going on got %v, %v", got, err)
+	}
+}
+
 // H2099
 func TestAWatchThatRequiresALeaderEndsAtAGatewayThatIsCutOff(t *testing.T) {
 	t.Parallel()

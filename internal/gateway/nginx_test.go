@@ -19,6 +19,7 @@ import (
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/gateway/front"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/internal/transfer"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -57,7 +58,7 @@ func nginx(t *testing.T, replacements ...string) string {
 	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		guide += fmt.Sprintf("%s_temp_path %s;\n", kind, dir)
 	}
-	whole := "daemon off; master_process off; pid nginx.pid; error_log stderr crit; events {} http { access_log off;\n" + guide + "}"
+	whole := "daemon off; master_process off; pid nginx.pid; error_log stderr crit; events { worker_connections 2048; } http { access_log off;\n" + guide + "}"
 	if os.Geteuid() == 0 { // nginx then looks up its build's user and group, which this machine may lack
 		whole += "user root;"
 	}
@@ -169,5 +170,61 @@ func TestToolsNginxKeepsTheGuards(t *testing.T) {
 			}
 		}
 		fates[i].Store(answers)
+	}
+}
+
+// behindNginx starts a gateway, and returns it with the address of an nginx before it.
+func behindNginx(t *testing.T, cfg gateway.Config, start func(*testing.T, gateway.Config) *gateway.Gateway) (*gateway.Gateway, string) {
+	own, caller := certificate(t), certificate(t)
+	cfg.TLS = must(front.ServerTLS(own, own, caller, cfg.Logger))
+	g := start(t, cfg)
+	address := nginx(t, "192.0.2.11:8080", g.HTTPAddress(), "192.0.2.12:8080", g.HTTPAddress(),
+		"proxy_read_timeout 15s", fmt.Sprint("proxy_read_timeout ", patience+5*time.Second),
+		"/etc/ledgerwatch/caller.crt", caller, "/etc/ledgerwatch/caller.key", caller, "/etc/ledgerwatch/ca.crt", own)
+	eventually(t, "nginx listens", func() bool { return fetch(address, "GET", "/v1/charter", "").code == http.StatusOK })
+	return g, address
+}
+
+// fetch returns the status 0 if there is no answer. Headers are given as names and values in turn.
+func fetch(address, method, path, body string, headers ...string) response {
+	request := must(http.NewRequest(method, "http://"+address+path, strings.NewReader(body)))
+	for i := 0; i < len(headers); i += 2 {
+		request.Header.Add(headers[i], headers[i+1])
+	}
+	request.Host = request.Header.Get("Host")
+	got, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return response{}
+	}
+	defer got.Body.Close()
+	if got.Header.Get("Content-Type") == "application/x-ndjson" { // which has no end
+		return response{got.StatusCode, got.Header, ""}
+	}
+	return response{got.StatusCode, got.Header, string(must(io.ReadAll(got.Body)))}
+}
+
+// A2224 and H2722.
+func TestToolsNginxPassesOnEveryKey(t *testing.T) {
+	t.Parallel()
+	labtest.Tool(t, "nginx")
+	u, plain := serving(t, 1)
+	_, address := behindNginx(t, u.config(t, "c5"), open)
+	for _, key := range []string{"a\x00b", "../../../../x", "..", "a/../b?key=c&d", "\xff \x00+%"} {
+		for _, value := range []string{"first", "second"} {
+			if got := fetch(address, "PUT", gateway.KeyURL(gateway.KeyPath, key, nil), value); got.code != http.StatusOK {
+				t.Errorf("a put of %q got %v", key, got)
+			}
+		}
+		if got := (door{t, plain}).want(200, "GET", gateway.KeyPath+url.PathEscape(key), "").body; got != "second" {
+			t.Errorf("%q holds %q", key, got)
+		}
+	}
+	if got := fetch(address, "GET", "/v1/kv/a%00b", ""); got.code != http.StatusBadRequest || !strings.Contains(got.problem().Reason, "?key=") {
+		t.Errorf("a zero byte in the path got %v", got)
+	}
+	commands := &transfer.Gateway{URL: "http://" + address, Transport: &http.Transport{DisableKeepAlives: true}, Patience: patience, Parallel: 1}
+	must(0, commands.Connect(t.Context()))
+	if _, err := commands.Export(t.Context(), transfer.ExportOptions{Path: filepath.Join(t.TempDir(), "all")}); err != nil {
+		t.Error(err)
 	}
 }

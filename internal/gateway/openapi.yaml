@@ -26,7 +26,7 @@ paths:
       - name: key
         in: path
         required: true
-        description: 1 to 1,024 bytes of any kind, percent-encoded. Slashes and dots mean nothing.
+        description: 1 to 1,024 bytes of any kind, percent-encoded. Slashes and dots mean nothing. If a proxy refuses them in a path, leave them out here, and give them as `?key=`.
         schema: {type: string, minLength: 1}
       - name: If-Match
         in: header
@@ -115,6 +115,10 @@ paths:
         "200":
           description: The page.
           content: {application/json: {schema: {$ref: "#/components/schemas/Listing"}}}
+        "307":
+          description: The time ran out among deleted keys, before any record. The Location goes on after them, at the same revision.
+          headers: {Location: {required: true, schema: {type: string}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "400": {$ref: "#/components/responses/Invalid"}
         "403": {$ref: "#/components/responses/Denied"}
         "410": {$ref: "#/components/responses/Compacted"}
@@ -392,9 +396,10 @@ paths:
     get:
       operationId: health
       tags: [gateway]
-      summary: Whether the gateway runs. Whether the union serves is in the status.
+      summary: Whether any shard serves this gateway.
       responses:
-        "200": {description: It runs., content: {text/plain: {}}}
+        "200": {description: One does., content: {text/plain: {}}}
+        "503": {$ref: "#/components/responses/Refused"}
   /metrics:
     get:
       operationId: metrics
@@ -514,7 +519,7 @@ components:
       properties:
         revision: {$ref: "#/components/schemas/Revision"}
         records: {type: array, items: {$ref: "#/components/schemas/Record"}}
-        more: {type: boolean, description: There is a further record.}
+        more: {type: boolean, description: "There is a further record, or there are deleted keys still to pass."}
     Batch:
       type: object
       description: All the changes after the line before, through its revision. Those of one transaction are in one batch.

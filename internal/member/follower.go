@@ -51,6 +51,7 @@ type vouched struct {
 
 type forwarded struct {
 	call
+	charged    int // the bytes that its answer was expected to bring
 	request    wire.Hash
 	isRepeated bool
 }
@@ -231,21 +232,35 @@ func (f *follower) settle(vouches *epoch.Vouches) {
 }
 
 // forward passes on the call of a client that the leader has not served. If the leader does not serve this server either, that is a ground.
+//
+// Attack: a client has many reads of a small value forwarded, and then enlarges it. Defence: it has few of one key under way,
+// and its firm pays afterwards for what they have brought.
 func (f *follower) forward(c call) {
-	request, bytes := c.Request.Digest(), 0
+	request, bytes, alike := c.Request.Digest(), 0, 0
 	for _, earlier := range f.forwarded {
 		if bytes += earlier.Size(); earlier.request == request && earlier.from == c.from {
 			return
 		}
+		if getSameKey(&earlier.Request, &c.Request) {
+			alike++
+		}
 	}
-	hasRoom := len(f.forwarded) < forwardedCalls && bytes < forwardedBytes && !f.m.srv.Congested(c.from)
-	if !hasRoom || !f.m.mayOrder(&c.Request, nil) || !f.m.chargeRelay(&c.Request) {
+	hasRoom := len(f.forwarded) < forwardedCalls && bytes < forwardedBytes && alike < forwardedAlike && !f.m.srv.Congested(c.from)
+	charged, goes := 0, hasRoom && f.m.mayOrder(&c.Request, nil)
+	if goes {
+		charged, goes = f.m.chargeRelay(&c.Request)
+	}
+	if !goes {
 		f.m.srv.Out.Shed(c.from, request)
 		return
 	}
 	c.Call = &frame.Call{Epoch: f.m.epoch.Number, Request: c.Request, Value: c.Value}
-	f.forwarded = append(f.forwarded, forwarded{call: c, request: request})
+	f.forwarded = append(f.forwarded, forwarded{call: c, request: request, charged: charged})
 	f.m.srv.Out.Forward(f.leader.ID, c.Call)
+}
+
+func getSameKey(a, b *reference.Request) bool {
+	return a.Op == reference.Get && b.Op == reference.Get && a.Client == b.Client && string(a.Key) == string(b.Key)
 }
 
 // passBack gives clients the answers to the calls that were forwarded for them.
@@ -254,6 +269,9 @@ func (f *follower) passBack(r *frame.Reply) {
 		f.forwarded = slices.DeleteFunc(f.forwarded, func(w forwarded) bool {
 			if w.request != a.Result.Request {
 				return false
+			}
+			if excess := len(a.Value) - reference.SaltSize - w.charged; excess > 0 && w.Request.Op == reference.Get {
+				f.m.srv.countRelayed(w.Request.Client, excess)
 			}
 			f.m.answer(w.from, &w.Request, r.Vouches, a, nil)
 			return f.isServed(&w.Request, a.Result.Status)

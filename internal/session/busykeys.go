@@ -81,11 +81,16 @@ func (s *Session) endUnderLock(read *call, r *TxnResult, now time.Duration) {
 		s.enter(read, now)
 		return
 	}
+	read.done(resultUnderLock(r), nil)
+}
+
+// resultUnderLock returns what a transaction of one get has found, as a get's result.
+func resultUnderLock(r *TxnResult) *Result {
 	voter := &r.attempt.parts[0]
 	result := &Result{Index: r.Revision, charter: r.charter, locked: r}
 	result.receipt.Vouches = voter.first.vouches
 	result.describeRecord(&voter.findings[0].Record, bytes.Clone(voter.findings[0].Value))
-	read.done(result, nil)
+	return result
 }
 
 func (s *Session) tickBusyKeys(now time.Duration) {

@@ -75,6 +75,10 @@ func (s *Session) Start(op Op, timeout time.Duration, done func(*Result, error))
 		done(nil, err)
 		return
 	}
+	if op.isAtPresent {
+		s.getAtPresent(h.id, op.Key, now+min(timeout, MaxTimeout), done)
+		return
+	}
 	if op.Kind == reference.Get && !op.Heads && !op.Ordered {
 		s.startRead(h, op.Key, !op.NoReceipt, now+min(timeout, MaxTimeout), done)
 		return

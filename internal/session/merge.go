@@ -38,6 +38,8 @@ type merge struct {
 	passed int // the rows that it has left out, which are mostly deletes
 	guess  int // see likelyStop
 	done   func()
+
+	lastPassed []byte // the highest key of a range that was left out, and up to which every shard has been read
 }
 
 // An unread is the position from which a shard has not been read. It is that of the shard's next version, if the members have said where that is.
@@ -136,7 +138,30 @@ func (m *merge) take(parts []*part) {
 		m.done()
 		return
 	}
+	if !m.query.Changes {
+		m.notePassed(parts)
+	}
 	m.readOn()
+}
+
+func (m *merge) notePassed(parts []*part) {
+	for _, p := range parts {
+		for i := range p.rows {
+			if row := &p.rows[i]; !m.gives(row) && string(row.Key) < m.unread[0].from && string(row.Key) > string(m.lastPassed) {
+				m.lastPassed = row.Key
+			}
+		}
+	}
+}
+
+// unfinished returns how far a range has got among deleted keys, or nil if it has passed none.
+func (m *merge) unfinished(of Range) error {
+	if m.lastPassed == nil {
+		return nil
+	}
+	m.stop = reference.Only(m.lastPassed).To
+	m.trim()
+	return &UnfinishedError{Listing: *m.listing(of), Passed: slices.Clone(m.lastPassed)}
 }
 
 // stopIfBehind ends a batch where a quarter of the shards have filled their shares, so that only the busiest need be asked again.

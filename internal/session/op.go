@@ -37,6 +37,8 @@ type Op struct {
 	// IdempotencyBody, if not empty, is what a repeat must have too, in place of the same kind, condition and value.
 	// It is for a caller that derives its write from a request of its own, and may derive another from a repeat.
 	IdempotencyBody []byte
+
+	isAtPresent bool
 }
 
 // Every failure wraps one of these.

@@ -25,10 +25,25 @@ type reading struct {
 	failed   func(error) // nil once it has ended
 	round    *round      // or nil
 	waits    bool        // for its revision, however far ahead of some servers' clocks that is
+	hasPlace bool        // among the maxReadings
+
+	unfinished func() error // if set, it may have a better error for a reading that is given up
 }
 
 // read begins a reading. It calls begin, unless the session can take no more. That calls end with the result, unless the reading fails.
 func read[T any](s *Session, timeout time.Duration, done func(T, error), begin func(r *reading, end func(T)) error) (cancel func()) {
+	return readUnbounded(s, timeout, done, func(r *reading, end func(T)) error {
+		if s.placesTaken >= maxReadings+len(s.shards) {
+			return ErrOverloaded
+		}
+		s.placesTaken++
+		r.hasPlace = true
+		return begin(r, end)
+	})
+}
+
+// readUnbounded is for a reading that is part of a call, and holds no page. Such are bounded as calls are, and must not crowd the others out.
+func readUnbounded[T any](s *Session, timeout time.Duration, done func(T, error), begin func(r *reading, end func(T)) error) (cancel func()) {
 	r := &reading{s: s, deadline: s.host.Now() + min(timeout, MaxTimeout), failed: func(err error) {
 		var none T
 		done(none, err)
@@ -38,8 +53,6 @@ func read[T any](s *Session, timeout time.Duration, done func(T, error), begin f
 	switch {
 	case s.closed:
 		err = ErrClosed
-	case len(s.readings) > maxReadings+len(s.shards):
-		err = ErrOverloaded
 	case err == nil:
 		err = begin(r, func(result T) {
 			r.end()
@@ -56,6 +69,10 @@ func (r *reading) hasEnded() bool { return r.failed == nil }
 
 func (r *reading) end() {
 	r.leave()
+	if r.hasPlace {
+		r.s.placesTaken--
+		r.hasPlace = false
+	}
 	r.failed, r.s.readings = nil, slices.DeleteFunc(r.s.readings, func(other *reading) bool { return other == r })
 }
 
@@ -79,6 +96,9 @@ func (r *reading) giveUp() {
 	if r.round != nil {
 		p := r.round.parts[slices.IndexFunc(r.round.parts, (*part).isOpen)]
 		err = failure(ErrRefused, &r.s.shards[p.Shard], "two of its members did not sign for that revision in time; see `ledgerwatch status`")
+	}
+	if r.unfinished != nil && !r.hasEnded() {
+		err = cmp.Or(r.unfinished(), err)
 	}
 	r.fail(err)
 }
@@ -183,6 +203,7 @@ func (s *Session) Range(want Range, timeout time.Duration, done func(*Listing, e
 		if want.Limit > 0 {
 			m.limit = min(want.Limit, MaxLimit)
 		}
+		r.unfinished = func() error { return m.unfinished(want) }
 		list := func(revision uint64) {
 			want.Revision = revision
 			m.begin(reference.Query{Spans: spans, Through: revision}, func() { end(m.listing(want)) })

@@ -60,6 +60,19 @@ type Listing struct {
 	Next Range
 }
 
+// An UnfinishedError is the ErrRefused of a [Range] whose time ran out among deleted keys. The same range would fare no better.
+type UnfinishedError struct {
+	Listing        // what was found so far, which may be nothing. Its Next goes on, and may have no record
+	Passed  []byte // the key just before that
+}
+
+func (e *UnfinishedError) Error() string {
+	return fmt.Sprintf("%v: the time ran out among deleted keys; go on after %q", ErrRefused, e.Passed)
+}
+
+// Unwrap returns ErrRefused.
+func (*UnfinishedError) Unwrap() error { return ErrRefused }
+
 // A Feed asks for the changes to some keys. An empty To means no upper bound.
 type Feed struct {
 	reference.Span

@@ -87,9 +87,10 @@ type Session struct {
 	histories asks[*frame.History]
 	excerpts  asks[*frame.Excerpt]
 
-	readings  []*reading
-	rounds    map[uint64]*round // of those, by ID
-	keysTried int               // in search of one for each shard
+	readings    []*reading
+	placesTaken int               // by those
+	rounds      map[uint64]*round // of those, by ID
+	keysTried   int               // in search of one for each shard
 }
 
 // A peer is what a session knows of a server or a councillor.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"quayside.example/ledgerwatch/charter"
@@ -19,7 +20,9 @@ import (
 // A bookmark is a record that names the last export that was imported, of one union and prefix. It keeps a series in order:
 // only a restore lets it go back to an older state of the keys, and every replacement, its own too, depends on its text.
 //
-//	text = ["the unfinished "] ID [" up to revision " the newest write of the series] [" after restore " how many the union had had]
+//	text = ["the unfinished "] ID [" up to revision " the newest write of the series] [" after restore " how many the union had had] {" or " ID}
+//
+// The further IDs are of exports that had the same newest write. Nothing says which came first, so the series may go on from any.
 type bookmark struct{ key, text string }
 
 const (
@@ -27,6 +30,10 @@ const (
 	underWay      = "the unfinished "
 	afterRestore  = " after restore "
 	upTo          = " up to revision "
+	orExport      = " or "
+
+	// mostIDs bounds those of one bookmark.
+	mostIDs = 8
 
 	// unknownRevision is the newest write of a series that does not tell it, so that no export passes for a later one.
 	unknownRevision = math.MaxUint64
@@ -68,6 +75,22 @@ func (b *bookmark) isFinished() bool { return !strings.HasPrefix(b.text, underWa
 func (b *bookmark) id() string {
 	id, _, _ := strings.Cut(strings.TrimPrefix(b.text, underWay), " ")
 	return id
+}
+
+// ids returns all the exports that the records are as of.
+func (b *bookmark) ids() []string {
+	return append([]string{b.id()}, strings.Split(b.text, orExport)[1:]...)
+}
+
+func (b *bookmark) names(id string) bool { return slices.Contains(b.ids(), id) }
+
+// besides returns the end of the text for another export of the same records.
+func (b *bookmark) besides(id string) (text string) {
+	others := slices.DeleteFunc(b.ids(), func(other string) bool { return other == id })
+	for _, other := range others[:min(len(others), mostIDs-1)] {
+		text += orExport + other
+	}
+	return text
 }
 
 func (b *bookmark) newest() uint64 { return b.number(upTo, unknownRevision) }

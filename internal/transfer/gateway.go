@@ -143,6 +143,11 @@ func (g *Gateway) request(ctx context.Context, path string, body []byte) (*http.
 	return response, nil
 }
 
+// A sentOnError says that a step has made progress, and is to go on with another query.
+type sentOnError struct{ query string }
+
+func (*sentOnError) Error() string { return "the answer is a redirect: give the gateway's own address" }
+
 func (g *Gateway) try(ctx context.Context, path string, body []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, g.Patience)
 	defer cancel()
@@ -154,6 +159,9 @@ func (g *Gateway) try(ctx context.Context, path string, body []byte) ([]byte, er
 	answer, err := io.ReadAll(io.LimitReader(response.Body, max(charter.MaxFile, export.MaxPage, maxListing)))
 	if err == nil && response.StatusCode == http.StatusOK {
 		return answer, nil
+	}
+	if next, err := response.Location(); err == nil && response.StatusCode == http.StatusTemporaryRedirect {
+		return nil, &sentOnError{next.RawQuery}
 	}
 	problem := new(gateway.Problem)
 	if json.Unmarshal(answer, problem) != nil || problem.Outcome == "" {

@@ -111,11 +111,17 @@ func (s *spool) create(ctx context.Context, origin *export.Origin, done *Importe
 	if len(s.seen) == 0 {
 		s.newest = 1 // an empty export comes before every write
 	}
-	// A conflict may mean that the union has the records of another export. It then goes on from that one.
-	if at.text == "" || at.predatesARestore(s.charter()) || done.Kept == 0 && at.isFinished() && at.newest() <= s.newest {
-		err = s.move(ctx, at, s.bookmarkText(origin.ID, s.newest))
+	text := s.bookmarkText(origin.ID, s.newest)
+	switch {
+	case at.text == "" || at.predatesARestore(s.charter()):
+	case done.Kept > 0: // the union may have the records of another export, and then goes on from that one
+		return nil
+	case !at.isFinished() || at.newest() > s.newest:
+		return nil
+	case at.newest() == s.newest:
+		text += at.besides(origin.ID)
 	}
-	return err
+	return s.move(ctx, at, text)
 }
 
 // replace imports an export of changes, which has been checked against a bookmark.
@@ -153,7 +159,7 @@ func (s *spool) mayReplace(origin *export.Origin, at *bookmark) error {
 	switch {
 	case at.predatesARestore(c):
 		return errors.New("a shard has been restored since the last import, and may have lost some of it: import the series again, from its full export on")
-	case at.id() == origin.ID, at.id() == origin.Since && at.isFinished():
+	case at.names(origin.ID), at.names(origin.Since) && at.isFinished():
 		return nil
 	case at.text == "":
 		return fmt.Errorf("it continues export %.16s, which has not been imported here: import the full export first", origin.Since)

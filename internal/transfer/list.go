@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/url"
 
@@ -63,6 +64,9 @@ func (g *Gateway) nextPage(ctx context.Context, l *Listing, limit int, leaveOut 
 		query.Set("revision", fmt.Sprint(l.Revision))
 	}
 	body, err := g.call(ctx, g.Patience, gateway.RangePath+"?"+query.Encode(), nil)
+	for sentOn := new(sentOnError); errors.As(err, &sentOn); { // past deleted keys
+		body, err = g.call(ctx, g.Patience, gateway.RangePath+"?"+sentOn.query, nil)
+	}
 	if err == nil {
 		err = json.Unmarshal(body, &page)
 	}

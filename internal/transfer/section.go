@@ -66,7 +66,7 @@ func (g *Gateway) versions(ctx context.Context, key []byte, link reference.Link,
 	if link.Revision <= since {
 		return h, nil
 	}
-	file, err := g.call(ctx, g.Patience, fmt.Sprintf("%s%s?from=%s&limit=%d", gateway.HistoryPath, url.PathEscape(string(key)), gateway.FormatLink(link), limit), nil)
+	file, err := g.call(ctx, g.Patience, gateway.KeyURL(gateway.HistoryPath, string(key), url.Values{"from": {gateway.FormatLink(link)}, "limit": {fmt.Sprint(limit)}}), nil)
 	if is(err, gateway.Absent) {
 		return h, nil
 	} else if err != nil {

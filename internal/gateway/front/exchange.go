@@ -91,7 +91,7 @@ func (e *exchange) Read(b []byte) (int, error) {
 // awaitCaller runs a transfer whose pace is up to the caller.
 func (e *exchange) awaitCaller(transfer func()) {
 	e.account.End()
-	defer e.account.Begin()
+	defer e.account.Resume()
 	transfer()
 }
 

@@ -142,7 +142,7 @@ func (s *Stream) send(reply proto.Message) error {
 		return err
 	}
 	s.Account().End() // the pace is now the caller's
-	defer s.Account().Begin()
+	defer s.Account().Resume()
 	select {
 	case <-s.framed:
 		return nil

@@ -17,6 +17,7 @@ type Conn struct {
 	inHand atomic.Int64 // calls that wait for the gateway, and not for the caller
 	unread atomic.Int64 // since when its caller has taken none of the replies that wait; 0 if none does
 	active atomic.Int64 // when a call last ended, or the connection began to hold bytes
+	calls  atomic.Int64 // that have ever begun
 
 	mu     sync.Mutex
 	caller *caller // changes under the pool's lock too
@@ -84,7 +85,13 @@ func (c *Conn) add(bytes int64) {
 func (c *Conn) touch() { c.active.Store(int64(c.pool.now())) }
 
 // Begin says that the gateway has a call in hand. End must follow.
-func (c *Conn) Begin() { c.inHand.Add(1) }
+func (c *Conn) Begin() {
+	c.calls.Add(1)
+	c.Resume()
+}
+
+// Resume says that a call which has waited for its caller is in hand again. End must follow.
+func (c *Conn) Resume() { c.inHand.Add(1) }
 
 // End says that the gateway has an answer, or must wait for the caller.
 func (c *Conn) End() {

@@ -5,7 +5,8 @@
 // apart, so each connection is a caller, and the rules must hold against a program that opens thousands:
 //
 //   - A new connection always gets a place. If none is free, the caller with the most connections
-//     loses one. An idle one goes before one with a call in hand, and the one that was served longest ago goes first.
+//     loses one. An idle one goes before one with a call in hand. Of idle ones, the most numerous [habit] goes first,
+//     since a program that leaks them treats them all alike. Then it is the one that was served longest ago.
 //   - A caller may hold as many bytes as it leaves free. Alone it can have half, and however
 //     many callers ask for more, they leave some.
 //   - A connection that holds bytes and has stalled loses them, and is closed, when another lacks room.
@@ -83,11 +84,7 @@ func (p *Pool) Admit(socket net.Conn) *Conn {
 	var loser *Conn
 	p.mu.Lock()
 	if len(p.conns) >= p.places {
-		for other := range p.conns {
-			if loser == nil || other.goesBefore(loser) {
-				loser = other
-			}
-		}
+		loser = p.nextToGo()
 		p.remove(loser)
 	}
 	p.conns[c] = struct{}{}
@@ -98,10 +95,39 @@ func (p *Pool) Admit(socket net.Conn) *Conn {
 	return c
 }
 
-func (c *Conn) goesBefore(other *Conn) bool {
+// A habit is how much a connection has been used.
+type habit int
+
+const (
+	neverUsed habit = iota
+	usedOnce
+	reused
+	habits
+)
+
+func (c *Conn) habit() habit { return habit(min(c.calls.Load(), int64(reused))) }
+
+// nextToGo returns the connection that is to make room. The pool's lock is held.
+func (p *Pool) nextToGo() (loser *Conn) {
+	var idle [habits]int
+	for c := range p.conns {
+		if c.inHand.Load() == 0 {
+			idle[c.habit()]++
+		}
+	}
+	for c := range p.conns {
+		if loser == nil || c.goesBefore(loser, &idle) {
+			loser = c
+		}
+	}
+	return loser
+}
+
+func (c *Conn) goesBefore(other *Conn, idle *[habits]int) bool {
 	return cmp.Or(
 		cmp.Compare(other.caller.conns, c.caller.conns),
 		cmp.Compare(min(c.inHand.Load(), 1), min(other.inHand.Load(), 1)),
+		cmp.Compare(idle[other.habit()], idle[c.habit()]),
 		cmp.Compare(c.active.Load(), other.active.Load()),
 	) < 0
 }

@@ -103,3 +103,29 @@ func TestHangingUpFreesNothingUntilTheCallsEnd(t *testing.T) {
 		}
 	})
 }
+
+func afterCalls(p *share.Pool, calls int) *share.Conn {
+	c := admit(p, "")
+	for range calls {
+		c.Begin()
+		c.End()
+	}
+	return c
+}
+
+// H2105. One that has made no call yet is a newcomer.
+func TestLeakedConnectionsGoBeforeOneInUse(t *testing.T) {
+	for _, calls := range []struct{ used, leaked int }{{1, 0}, {5, 0}, {5, 1}, {0, 1}, {0, 5}} {
+		synctest.Test(t, func(t *testing.T) {
+			p := share.NewPool(128, mib)
+			used := afterCalls(p, calls.used)
+			time.Sleep(time.Second)
+			for range 300 {
+				afterCalls(p, calls.leaked)
+			}
+			if isClosed(used) {
+				t.Errorf("a connection with %d calls was closed for those with %d", calls.used, calls.leaked)
+			}
+		})
+	}
+}

@@ -23,7 +23,7 @@ func (t *trial) newGateway(client, charter string, flags ...string) *ownGateway 
 	args := append([]string{"gateway", "--charter", charter, "--key", "keys/" + client + ".key", "--http", g.HTTP, "--etcd", t.newAddress()}, flags...)
 	g.start = func() {
 		g.kill = t.spawn(client, args...)
-		t.reach("the gateway of "+client+" runs", func() bool { return g.statusOf("GET", "/healthz") == http.StatusOK })
+		t.reach("the gateway of "+client+" runs", func() bool { return g.statusOf("GET", "/v1/openapi.yaml") == http.StatusOK })
 	}
 	g.start()
 	return g

@@ -1,0 +1,74 @@
+package gateway_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	etcd "go.etcd.io/etcd/client/v3"
+
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/transfer"
+)
+
+// K26. No page that begins before the middle of a run of deleted keys has the time to go on from beyond it.
+func TestAPrefixIsListedBehindMoreDeletedKeysThanThereIsTimeFor(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 1)
+	for _, run := range []string{"a", "c"} {
+		var puts, deletes []etcd.Op
+		for i := range 120 {
+			key := fmt.Sprintf("q/%s%03d", run, i)
+			puts, deletes = append(puts, etcd.OpPut(key, "v")), append(deletes, etcd.OpDelete(key))
+		}
+		must(dial(t, g, nil).Txn(t.Context()).Then(puts...).Commit())
+		must(dial(t, g, nil).Txn(t.Context()).Then(deletes...).Commit())
+	}
+	door{t, g}.put("q/b", "live")
+	u.Lose(func(_ string, f frame.Frame) bool {
+		ask, ok := f.(*frame.ClaimsAsk)
+		if !ok || len(ask.Query.Spans) == 0 {
+			return false
+		}
+		passes := func(middle string) bool { return ask.Query.Spans[0].From < middle && ask.Parts[0].Start > middle }
+		return passes("q/a060") || passes("q/c060")
+	})
+	cfg := u.config(t, "c5")
+	cfg.Timeout = 500 * time.Millisecond
+	d := door{t, open(t, cfg)}
+
+	var callers sync.WaitGroup
+	callers.Go(func() {
+		if got, err := dial(t, d.Gateway, nil).Get(t.Context(), "q/", etcd.WithPrefix(), etcd.WithLimit(1)); err != nil || len(got.Kvs) != 1 || got.More || got.Count != 1 {
+			t.Errorf("etcd's API gave %v, %v", got, err)
+		}
+	})
+	callers.Go(func() {
+		commands, listed := &transfer.Gateway{URL: "http://" + d.HTTPAddress(), Transport: oneAtATime{}, Patience: patience}, ""
+		must(0, commands.Connect(t.Context()))
+		_, err := commands.List(t.Context(), &transfer.Listing{Prefix: []byte("q/"), Values: true}, func(page []gateway.Record) error {
+			listed += pairs(page)
+			return nil
+		})
+		if err != nil || listed != "q/b=live;" {
+			t.Errorf("the command listed %q, %v", listed, err)
+		}
+	})
+	defer callers.Wait()
+	eventually(t, "HTTP sends its caller on", func() bool {
+		got := d.send("GET", gateway.RangePath+"?prefix=q/&limit=1", nil)
+		return got.code == http.StatusTemporaryRedirect && strings.Contains(got.header.Get("Location"), "revision=")
+	})
+}
+
+// oneAtATime asks for pages of one record.
+type oneAtATime struct{}
+
+func (oneAtATime) RoundTrip(r *http.Request) (*http.Response, error) {
+	r.URL.RawQuery = strings.Replace(r.URL.RawQuery, "limit=10000", "limit=1", 1)
+	return (&http.Transport{DisableKeepAlives: true}).RoundTrip(r)
+}

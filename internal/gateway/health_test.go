@@ -1,0 +1,31 @@
+package gateway_test
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	health "google.golang.org/grpc/health/grpc_health_v1"
+)
+
+func TestEveryHealthCheckFailsWhileNothingIsServed(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 1)
+	checker := health.NewHealthClient(dialAs(t, g, ""))
+	page := func(path string) int {
+		got := must((&http.Transport{DisableKeepAlives: true}).RoundTrip(must(http.NewRequest("GET", "http://"+g.EtcdAddress()+path, nil))))
+		defer got.Body.Close()
+		return got.StatusCode
+	}
+	await := func(want string) {
+		eventually(t, "the checks say "+want, func() bool {
+			overGRPC := must(checker.Check(t.Context(), new(health.HealthCheckRequest))).Status
+			return fmt.Sprint(door{t, g}.send("GET", "/healthz", nil).code, page("/health"), page("/readyz"), page("/livez"), overGRPC) == want
+		})
+	}
+	await("200 200 200 200 SERVING")
+	u.Stop("s1", "s2", "s3", "s4")
+	await("503 503 503 200 NOT_SERVING")
+	u.Start("s1", "s2", "s3", "s4")
+	await("200 200 200 200 SERVING")
+}

@@ -1,0 +1,58 @@
+package scenariotest
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// K26. Each try has time for only a few rounds.
+func TestAListingKeepsItsProgressAmongDeletedKeys(t *testing.T) {
+	play(t, sim.Setting{Shards: 3}, func(s *scene) {
+		const keys = 300
+		s.writeMany(reference.Put, keys)
+		s.writeMany(reference.Delete, keys)
+		want, got := []string{"k"}, []string(nil)
+		for _, i := range []int{3, 140, 141, 290} {
+			want = append(want, string(numberedKey(i)))
+			s.put(alice, string(numberedKey(i)), "v")
+		}
+		rounds := map[any]bool{}
+		s.Tamper(func(_, _ charter.ID, f frame.Frame) frame.Frame {
+			if ask, ok := f.(*frame.ClaimsAsk); ok {
+				if rounds[ask.ID] = true; len(rounds) > 2 {
+					return nil
+				}
+			}
+			return f
+		})
+		briefly := func(r session.Range, _ time.Duration, done func(*session.Listing, error)) func() {
+			clear(rounds)
+			return s.Session(bob).Range(r, second, done)
+		}
+		unfinishedPages := 0
+		for page := (&session.Listing{More: true, Next: session.Range{Span: everything, Limit: 2}}); page.More; {
+			var err error
+			page, err = outcomeOf(s, briefly, page.Next)
+			if unfinished, ok := errors.AsType[*session.UnfinishedError](err); ok && unfinishedPages < keys {
+				page = &unfinished.Listing
+				unfinishedPages++
+			} else if err != nil {
+				s.Fatal(err)
+			}
+			for _, r := range page.Records {
+				got = append(got, string(r.Key))
+			}
+		}
+		if !slices.Equal(got, want) || unfinishedPages == 0 {
+			s.Errorf("with %d unfinished pages the listing has %q, and not %q", unfinishedPages, got, want)
+		}
+	})
+}
