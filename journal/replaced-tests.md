@@ -1294,3 +1294,4 @@ These are model-labelled, by a reader that wrote none of the changes.
 - `TestLongAFillFromADrainedServerDoesNotCrawl`: it lengthens `retention` before the kill. It had passed only if no checkpoint fell between that and the wipe, and failed for two seeds of ten. Its limits are the same, and all ten pass.
 - `TestSeedsKeepEveryPromise`: its operator also discards a frozen copy whose own epoch's base has a write that a `recover` gave up. Servers keep those on purpose, and seed 10679 waited for one to thaw.
 - Five marked tests of gateways. `TestAPageCostsLittleBehindDeletedKeys` demanded one mend of K26, and two tests now demand the whole listing. `TestNodesGetTakesNoLock` read a counter, and its successor reads the frames. `TestPythonsOtherWatchesOutlastOneThatIsDenied` now denies a running watch, and no longer a new one. `TestToolsNginxPassesOnEveryKey` gives its keys as the commands do. `TestBusyNamelessConnectionsLeaveRoomForALargeCall` is gone, as H300's rest has no fix.
+- `TestAWatchThatCannotBeginEndsNoOther`: Node's watch must now be refused too, where its stream was broken (H2723).

@@ -236,8 +236,8 @@ func (w *etcdWatch) tell(response *pb.WatchResponse) error {
 func (w *etcdWatch) end(why error) error {
 	problem := explain(client.Get, false, why)
 	last := &pb.WatchResponse{Header: w.header(w.through), WatchId: w.id, Canceled: true}
-	// Go's would try a creation again before it resumes the stream's other watches, whose shards may serve. Node's resumes those first.
-	wouldHoldUpOthers := !fromNode(w.Call()) && w.lookout.anyServes()
+	// A library creates its watches one at a time, so one that it tries again and again holds up others, whose shards may serve.
+	wouldHoldUpOthers := w.lookout.anyServes()
 	cannotBegin := w.told.IsZero() && errors.Is(why, client.ErrRefused) && !errors.Is(why, feed.ErrClosed) && wouldHoldUpOthers
 	switch {
 	case errors.Is(why, errCancelled):

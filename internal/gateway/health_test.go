@@ -2,7 +2,6 @@ package gateway_test
 
 import (
 	"fmt"
-	"net/http"
 	"testing"
 
 	health "google.golang.org/grpc/health/grpc_health_v1"
@@ -12,11 +11,7 @@ func TestEveryHealthCheckFailsWhileNothingIsServed(t *testing.T) {
 	t.Parallel()
 	u, g := serving(t, 1)
 	checker := health.NewHealthClient(dialAs(t, g, ""))
-	page := func(path string) int {
-		got := must((&http.Transport{DisableKeepAlives: true}).RoundTrip(must(http.NewRequest("GET", "http://"+g.EtcdAddress()+path, nil))))
-		defer got.Body.Close()
-		return got.StatusCode
-	}
+	page := func(path string) int { return fetch(g.EtcdAddress(), "GET", path, "").code }
 	await := func(want string) {
 		eventually(t, "the checks say "+want, func() bool {
 			overGRPC := must(checker.Check(t.Context(), new(health.HealthCheckRequest))).Status

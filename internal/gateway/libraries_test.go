@@ -73,8 +73,8 @@ func TestAWatchThatCannotBeginEndsNoOther(t *testing.T) {
 	if got, err := s.create(&pb.WatchCreateRequest{Key: []byte("k"), StartRevision: 5}); err != nil || got.Canceled {
 		t.Errorf("one that resumes got %v, %v", got, err)
 	}
-	if got, err := watchAs(t, g, "grpc-node-js/1.12").create(&pb.WatchCreateRequest{Key: []byte("k")}); status.Code(err) != codes.Unavailable {
-		t.Errorf("Node, which resumes its other watches first, got %v, %v", got, err)
+	if got, err := watchAs(t, g, "grpc-node-js/1.12").create(&pb.WatchCreateRequest{Key: []byte("k")}); !got.GetCanceled() { // H2723
+		t.Errorf("Node, whose later watches would wait behind it, got %v, %v", got, err)
 	}
 }
 
