@@ -83,7 +83,7 @@ func (c *Client) AuditReceipt(ctx context.Context, receiptFile []byte, progress 
 	return &audits[0], nil
 }
 
-// auditBySigners has those that have run a receipt's entry supply the ledger in turn, until one has it. Those that the shard has left come last.
+// auditBySigners has those that have run a receipt's entry supply the ledger in turn, until one has all that it should. Those that the shard has left come last.
 func (c *Client) auditBySigners(ctx context.Context, f *epoch.Final, read *reference.Request, progress func(Audit)) (first *auditor, err error) {
 	var stayed, left []charter.ID
 	for _, v := range f.Vouches {
@@ -100,7 +100,7 @@ func (c *Client) auditBySigners(ctx context.Context, f *epoch.Final, read *refer
 		if _, err := a.run(ctx, f.Epoch.Shard, &f.Vouches); err != nil {
 			return nil, err
 		}
-		if a.Verdict != "none" || a.Unproven != 0 || a.Withheld {
+		if a.Verdict != "none" || a.Unproven != 0 {
 			return a, nil
 		}
 		first = cmp.Or(first, a)
@@ -222,27 +222,39 @@ func (a *auditor) walk(ctx context.Context, receipt *epoch.Vouches) error {
 	return a.bearOut(ctx, receipt)
 }
 
-// bearOut replays a receipt's own entry, or each of its answers. A server that has signed one and does not supply it is challenged.
+// bearOut replays a receipt's own entry, or each of its answers. Any copy can bear an answer out, so the audited server is asked
+// for one that its signer lacks. If neither supplies it, the signer is challenged.
 func (a *auditor) bearOut(ctx context.Context, receipt *epoch.Vouches) error {
-	supplier := a.server
 	for i := range receipt {
 		v := &receipt[i]
-		if a.server = v.By.Seal.Server; !v.HasRun() || a.read == nil && a.server != supplier {
+		signer := v.By.Seal.Server
+		if !v.HasRun() || a.read == nil && signer != a.walked {
 			continue
 		}
-		if !a.client.isHome(a.server, a.Shard) { // any copy can bear its answer out
-			a.server = supplier
+		var isReplayed bool
+		var err error
+		if signer == a.walked || a.client.isHome(signer, a.Shard) {
+			isReplayed, err = a.replayFrom(ctx, signer, v, receipt)
 		}
-		x, err := a.fetch(ctx, frame.ExcerptAsk{Shard: a.Shard, Target: &v.Vouch, Read: a.read})
-		if err == nil && a.replay(x, &v.Vouch, receipt) || a.Verdict != "" {
+		if !isReplayed && signer != a.walked {
+			isReplayed, err = a.replayFrom(ctx, a.walked, v, receipt)
+		}
+		if isReplayed || a.Verdict != "" {
 			continue
 		}
-		if a.Server = a.client.Charter().Member(v.By.Seal.Server).Name; err != nil {
+		if err != nil {
 			return err
 		}
+		a.Server = a.client.Charter().Member(signer).Name
 		return a.challenge(ctx, proving.NewReadChallenge(a.client.session.Signer(), v, a.read), 4*a.client.Charter().Limits().Patience)
 	}
 	return nil
+}
+
+func (a *auditor) replayFrom(ctx context.Context, supplier charter.ID, v *epoch.SignedVouch, receipt *epoch.Vouches) (ok bool, err error) {
+	a.server = supplier
+	x, err := a.fetch(ctx, frame.ExcerptAsk{Shard: a.Shard, Target: &v.Vouch, Read: a.read})
+	return err == nil && a.replay(x, &v.Vouch, receipt), err
 }
 
 // confirm holds a write's result against its key's history, unless the rules or the replay have shown that it is that write's own.

@@ -524,7 +524,8 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-k18-no-quotas.md](bug-k18-no-quotas.md): any client could fill the disks, even one with no rights. A term now bounds each firm.
 - [bug-k15-unchecked-truncation.md](bug-k15-unchecked-truncation.md): a server could shorten an audit by saying that it had truncated its ledger.
 - [bug-a605-loss-after-a-new-seat.md](bug-a605-loss-after-a-new-seat.md): the manual still listed a loss that an honest server no longer admits.
-- [bug-l563-ledger-shown-to-outsiders.md](bug-l563-ledger-shown-to-outsiders.md): a member that was cut off showed its ledger to any possible stand-in. Partly fixed.
+- [bug-l563-ledger-shown-to-outsiders.md](bug-l563-ledger-shown-to-outsiders.md): a member that was cut off showed its ledger to any possible stand-in. Fixed under rules 4, but for a successor union.
+- [bug-h2760-h2761-one-signer-ends-an-audit.md](bug-h2760-h2761-one-signer-ends-an-audit.md): a receipt got no verdict if one signer lacked the ledger, though the others had it.
 - [bug-h2331-era-base-at-the-last-receipt.md](bug-h2331-era-base-at-the-last-receipt.md): `status` advised a second `recover` that was not needed.
 
 ## Superseded entries

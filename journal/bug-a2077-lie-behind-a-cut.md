@@ -18,4 +18,6 @@ It now has the read, unless the witness's own records bear the answer out. A led
 
 **Costs.** A frame of 34 bytes for each vouch that is judged. A challenge with a read shows its key to those who relay it, and takes a segment to answer.
 
+**On real processes.** The first script did not check that the rogue had lied, and often it had not: a gateway that has noticed the cut asks for no direct read. With that check, the liar was exposed 12 to 13 s after the cut in three runs of three, and stayed trusted at 13fd760d.
+
 **Tests.** `TestALieThatIsToldBehindACutIsProvenAfterIt`, `TestAStrayIsHandedInUntilAnotherFirmHasJudgedIt`, `TestTrueAnswersAreHandedInOnlyUntilTheyAreJudged`.

@@ -1,6 +1,6 @@
 # L563, L564: ledger shown to outsiders
 
-> **Current.** Partly fixed. Found by the project's own record, and kept open by a model-run review of its limits at 13fd760d.
+> **Current.** Fixed under rules 4, but for a successor union. Found by the project's own record, and kept open by a model-run review of its limits at 13fd760d.
 
 **How it showed.** A member that was cut off from both peers showed its ledger to any possible stand-in.
 
@@ -8,8 +8,12 @@
 
 **Fix.** A full member is itself the copy that the shard needs. So it now supplies only members, home servers, and servers that show a former seat.
 
-**What is left.** A server that is not full still supplies any candidate while two members are silent or lack the records. A stand-in has only the entries since it was seated.
-To demand a former seat there too was rejected: a server finds that proof among its receipts, which it truncates, and an adopted disk has none. The last records could then stay apart from the ledger,
-which is [a loss](bug-l563-last-records-outside-the-home.md). It would take a proof of the seat that is stored with the copy.
+Under rules 4 a server that is not full does the same, and also supplies any firm that was once at home there. That had been rejected, since a server found its former seat only among its receipts, which it truncates.
+The last records could then stay apart from the ledger, which is [a loss](bug-l563-last-records-outside-the-home.md). So the newest certified epoch in which its firm sat is now stored with the shard's row. It counts for the firm, and so outlasts a new key.
 
-**Tests.** `TestAMemberThatIsCutOffShowsNoOutsiderTheLedger`. `TestAStandInThatIsCutOffShowsNoOutsiderTheLedger` is marked.
+**Cost.** One more certified epoch in the row of each shard that a server has left. A stand-in that left before rules 4, has restarted since, and has truncated all its own receipts is not supplied until a `recover` names it.
+
+**What is left.** An older program shows no seat if it is a candidate, and an adopted disk has none that its new union has certified. So before rules 4, and in a successor's shards that began with a base,
+a server that is not full still supplies any candidate while two members are silent or lack the records. To refuse there would risk that loss.
+
+**Tests.** `TestAMemberThatIsCutOffShowsNoOutsiderTheLedger`, `TestAStandInThatIsCutOffShowsNoOutsiderTheLedger`, and for the other side `TestScatteredCopiesSurviveTwoLostDisks`. `TestAStandInShowsNoOutsiderTheLedgerUnderEarlierRules` is marked.

@@ -1295,3 +1295,5 @@ These are model-labelled, by a reader that wrote none of the changes.
 - `TestSeedsKeepEveryPromise`: its operator also discards a frozen copy whose own epoch's base has a write that a `recover` gave up. Servers keep those on purpose, and seed 10679 waited for one to thaw.
 - Five marked tests of gateways. `TestAPageCostsLittleBehindDeletedKeys` demanded one mend of K26, and two tests now demand the whole listing. `TestNodesGetTakesNoLock` read a counter, and its successor reads the frames. `TestPythonsOtherWatchesOutlastOneThatIsDenied` now denies a running watch, and no longer a new one. `TestToolsNginxPassesOnEveryKey` gives its keys as the commands do. `TestBusyNamelessConnectionsLeaveRoomForALargeCall` is gone, as H300's rest has no fix.
 - `TestAWatchThatCannotBeginEndsNoOther`: Node's watch must now be refused too, where its stream was broken (H2723).
+- `TestATrueRecordFromAFalseLedgerIsProven`, `TestACopyThatHasRunIntoAMalformedRecordFillsAgain`: no longer marked. The first has a rogue of the lab, and demands a proof where suspicion would do. The second has twelve cases, where it had one.
+- `TestAStandInThatIsCutOffShowsNoOutsiderTheLedger`: it runs under rules 4. Its twin for earlier rules stays marked (L564).

@@ -127,8 +127,7 @@ func (m *Member) MaySupply(asker charter.ID, w *frame.Want) bool {
 	if m.state == Frozen && w.Need != frame.NeedEntries {
 		return false
 	}
-	mayHaveCopy := !m.isFull() && (m.standing.placeOf(asker) >= 0 || m.isDraining(asker))
-	isNeeded := w.Need != frame.NeedRecords && m.standing.lacksRecords() && (mayHaveCopy || m.hasSat(asker, w.Bytes))
+	isNeeded := w.Need != frame.NeedRecords && m.standing.lacksRecords() && (!m.isFull() && m.mayHaveCopy(asker) || m.hasSat(asker, w.Bytes))
 	home := m.srv.Checker.Charter().Home(m.shard)
 	return m.epoch.Seats.Has(asker) || slices.Contains(home[:], asker) || m.standing.namesFirst(asker) || isNeeded
 }

@@ -13,13 +13,13 @@ import (
 
 // A row is what a Member keeps on the disk beside its copy. An operator's commands change it while the server is stopped.
 //
-//	row = epoch, its decision unless it is epoch 0, isFrozen, isLost, provenEra, kept(era index), (0 | 1 deletedIn)
+//	row = epoch, its decision unless it is epoch 0, isFrozen, isLost, provenEra, kept(era index), (0 | 1 deletedIn), and from rules 4 on perhaps satIn
 type row struct {
 	epoch            *epoch.Certified
 	isFrozen, isLost bool
 	provenEra        int
 	kept             closing.Kept
-	deletedIn        *epoch.Certified
+	deletedIn, satIn *epoch.Certified
 }
 
 func (w row) encode() []byte {
@@ -29,7 +29,10 @@ func (w row) encode() []byte {
 	}
 	b = wire.AppendCount(wire.AppendBool(wire.AppendBool(b, w.isFrozen), w.isLost), w.provenEra)
 	b = wire.AppendUint(wire.AppendCount(b, w.kept.Era), w.kept.Index)
-	return wire.AppendOptional(b, w.deletedIn, (*epoch.Certified).Append)
+	if b = wire.AppendOptional(b, w.deletedIn, (*epoch.Certified).Append); w.satIn != nil {
+		return w.satIn.Append(b)
+	}
+	return b
 }
 
 func decodeRow(s charter.Shard, saved []byte) (row, error) {
@@ -39,7 +42,11 @@ func decodeRow(s charter.Shard, saved []byte) (row, error) {
 	}
 	w.isFrozen, w.isLost, w.provenEra = r.Bool(), r.Bool(), int(r.Uint32())
 	w.kept = closing.Kept{Era: int(r.Uint32()), Index: r.Uint()}
-	if w.deletedIn = wire.ReadOptional(r, (*epoch.Certified).Read); r.Done() != nil {
+	if w.deletedIn = wire.ReadOptional(r, (*epoch.Certified).Read); len(r.Rest()) > 0 {
+		w.satIn = new(epoch.Certified)
+		w.satIn.Read(r)
+	}
+	if r.Done() != nil {
 		return w, fmt.Errorf("the epoch of shard %d: %w", s, r.Done())
 	}
 	return w, nil

@@ -297,6 +297,9 @@ func (s *Session) accept(r *directRead, now time.Duration) (ok bool) {
 	s.sample(nil, r, len(shown.Value))
 	s.sampleAnswer(r, now)
 	s.reviewEarlier(r, &shown.Record, now)
+	for _, p := range r.replies {
+		s.doubt(r, p, now) // the record is true, but may not be so at the point that this one names
+	}
 	s.forget(r)
 	s.underWay--
 	s.endRead(r, result, nil)

@@ -10,21 +10,24 @@ import (
 )
 
 // mostDoubts bounds those that a session has open. Any more are handed in at once.
-const mostDoubts = 1 << 14
+const mostDoubts = 1 << 17
 
 // doubts are answers to direct reads that nothing has confirmed, and that are too many to hand in. The other members are asked
 // about each in turn, without its signature. It is handed in unless one of them bears it out.
 //
 // Attack: a member lags, so that writes overtake its answers, and hides a false one among the true. Defence: each is looked up.
 type doubts struct {
-	unsent map[charter.ID][]*doubt // by the member to ask
-	asked  []*doubtsAsked          // oldest first
-	count  int
+	young   []*doubt                // oldest first: they wait until the others are likely to have the ledger
+	unsent  map[charter.ID][]*doubt // by the member to ask
+	asked   []*doubtsAsked          // oldest first
+	count   int
+	roundAt time.Duration
 }
 
 type doubt struct {
 	stray
 	judges []charter.ID // that have yet to be asked
+	dueAt  time.Duration
 }
 
 type doubtsAsked struct {
@@ -34,10 +37,18 @@ type doubtsAsked struct {
 	doubts []*doubt
 }
 
+func (s *Session) openDoubt(v stray, judges []charter.ID, now time.Duration) {
+	if k := &s.doubts; k.count+len(k.young) < mostDoubts {
+		k.young = append(k.young, &doubt{v, judges, now + doubtAfter})
+	} else {
+		s.handInOne(s.peer(v.By.Seal.Server), v, now)
+	}
+}
+
 // putToJudge has the next member asked about a doubt, or hands that in if none is left.
 func (s *Session) putToJudge(d *doubt, now time.Duration) {
 	k := &s.doubts
-	if len(d.judges) == 0 || k.count >= mostDoubts {
+	if len(d.judges) == 0 {
 		s.handInOne(s.peer(d.By.Seal.Server), d.stray, now)
 		return
 	}
@@ -53,9 +64,15 @@ func (s *Session) tickDoubts(now time.Duration) {
 	for k.count > 0 && len(k.asked) > 0 && now-k.asked[0].at >= doubtsAnsweredIn {
 		s.closeDoubts(0, nil, now)
 	}
-	if len(k.unsent) == 0 {
+	if now < k.roundAt {
 		return
 	}
+	k.roundAt = now + doubtRound
+	due := 0
+	for ; due < len(k.young) && k.young[due].dueAt <= now; due++ {
+		s.putToJudge(k.young[due], now)
+	}
+	k.young = slices.Delete(k.young, 0, due)
 	for _, id := range slices.Sorted(maps.Keys(k.unsent)) {
 		for some := range slices.Chunk(k.unsent[id], frame.MaxDoubts) {
 			f := &frame.Doubts{ID: s.random()}

@@ -10,7 +10,7 @@ import (
 	"quayside.example/ledgerwatch/reference"
 )
 
-// review hands in the answers to a read that was not accepted, but for those that the ordered path or another member bears out.
+// review hands in the answers to a read that was not accepted. It only doubts those whose record the ordered path or another member bears out.
 func (s *Session) review(r *directRead, now time.Duration) {
 	s.forget(r)
 	var record *reference.Record
@@ -18,14 +18,15 @@ func (s *Session) review(r *directRead, now time.Duration) {
 		record = &found.Record
 	}
 	s.reviewEarlier(r, record, now)
-	for seat := range r.replies {
-		if r.replies[seat].frame != nil && (r.epoch != r.shard.epoch() || r.isOdd() || !r.isBorneOut(seat)) {
-			given := r.replies[seat]
-			if by := s.peer(r.epoch.Seats[seat].Server); isContradicted(given.said(), record) || by.mayHandInAtOnce(now) {
-				s.handInOne(by, r.strayOf(given), now)
-			} else {
-				s.doubt(r, given, now)
-			}
+	for seat, given := range r.replies {
+		if given.frame == nil {
+			continue
+		}
+		by, isSuspect := s.peer(r.epoch.Seats[seat].Server), r.epoch != r.shard.epoch() || r.isOdd() || !r.isBorneOut(seat)
+		if isSuspect && (isContradicted(given.said(), record) || by.mayHandInAtOnce(now)) {
+			s.handInOne(by, r.strayOf(given), now)
+		} else {
+			s.doubt(r, given, now)
 		}
 	}
 }
@@ -41,19 +42,23 @@ func (r *directRead) strayOf(p reply) stray { return stray{p.frame.Signed(p.inde
 // doubt has the other members asked about an answer, unless one has given the same. A program that cannot be asked is shown only the samples.
 func (s *Session) doubt(r *directRead, p reply, now time.Duration) {
 	v, teller := p.said(), p.frame.Parcel.Seal.Server
-	for _, other := range slices.Concat(r.replies[:], r.earlier) {
-		if w := other.said(); w != nil && other.frame.Parcel.Seal.Server != teller && w.Point == v.Point && w.Answer.Record == v.Answer.Record {
-			return
-		}
+	confirms := func(other reply) bool {
+		w := other.said()
+		return w != nil && other.frame.Parcel.Seal.Server != teller && w.Point == v.Point && (w.Answer.Record == v.Answer.Record || !v.HasRun())
+	}
+	if slices.ContainsFunc(r.replies[:], confirms) || slices.ContainsFunc(r.earlier, confirms) {
+		return
 	}
 	var judges []charter.ID
-	for _, id := range r.epoch.Seats.Servers() {
-		if id != teller && s.builds.Speaks(id, frame.ProtocolWithDoubts) {
+	for seat, id := range r.epoch.Seats.Servers() {
+		w := r.replies[seat].said()
+		lacksRecord := v.HasRun() && w != nil && !w.HasRun()
+		if id != teller && !lacksRecord && s.builds.Speaks(id, frame.ProtocolWithDoubts) {
 			judges = append(judges, id)
 		}
 	}
 	if len(judges) > 0 {
-		s.putToJudge(&doubt{r.strayOf(p), judges}, now)
+		s.openDoubt(r.strayOf(p), judges, now)
 	}
 }
 

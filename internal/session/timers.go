@@ -142,3 +142,6 @@ const (
 // Of one server's answers that were overtaken and may be true, one is handed in each doubtEvery, after a burst of doubtsAtOnce.
 // The other members are asked about the rest, and each has doubtsAnsweredIn.
 const doubtEvery, doubtsAtOnce, doubtsAnsweredIn = 500 * time.Millisecond, 64, 3 * time.Second
+
+// They are asked once in each doubtRound, about the answers that are doubtAfter old.
+const doubtRound, doubtAfter = 250 * time.Millisecond, time.Second

@@ -21,7 +21,8 @@ type fill struct {
 
 	// These are only in memory. What is lacking is worked out when the comparison is over.
 	comparison
-	lacking []reference.Unfinished
+	lacking  []reference.Unfinished
+	failedAt uint64 // the entry that could not be run on the old records, or 0
 }
 
 func (f *fill) append(b []byte) []byte {
@@ -57,14 +58,17 @@ func (c *Copy) FillTo(f Final) {
 	if c.diverged && c.fill == nil || index <= c.ran.Index || replacesFill {
 		return
 	}
-	if c.fill == nil {
-		c.fill = &fill{draft: c.stored.ref, firstPlace: c.lastPlace + 1}
-	}
-	if index > c.fill.target.Checkpoint.Index {
+	if c.beginFill(); index > c.fill.target.Checkpoint.Index {
 		f.Proof = bytes.Clone(f.Proof)
 		c.fill.target, c.fill.comparison, c.fill.lacking = f, compareWith(f.Checkpoint.Root), nil
 		c.fetchedTo, c.diverged = max(c.fetchedTo, index), false
 		c.saveFill()
+	}
+}
+
+func (c *Copy) beginFill() {
+	if c.fill == nil {
+		c.fill = &fill{draft: c.stored.ref, firstPlace: c.lastPlace + 1}
 	}
 }
 
@@ -212,12 +216,22 @@ func (c *Copy) endFill() {
 
 // refuseRoot has the copy diverge, but keeps its draft, which is a sound trie, and its old records.
 //
-// Attack: two colluders have it fill from a root that is no state at all. Defence: it has run nothing from there, so it can turn to a later root.
+// Attack: two colluders have it fill from a root that is no state at all. Defence: it turns to a later root.
 func (c *Copy) refuseRoot(why error) {
-	if c.store.err == nil {
-		c.diverged, c.divergence = true, why
-		c.touch()
+	if c.store.err != nil {
+		return
 	}
+	if c.fill == nil { // the root is that of its own records
+		c.beginFill()
+		c.fill.failedAt = c.ran.Index + 1
+	}
+	c.diverged, c.divergence = true, why
+	c.saveFill()
+}
+
+// HasRun reports whether the copy has run an entry since the Store was opened, even if it has undone that to await a later root.
+func (c *Copy) HasRun(index uint64) bool {
+	return c.ran.Index >= index || c.fill != nil && c.fill.failedAt > index
 }
 
 // AwaitsLaterRoot reports whether the copy has diverged only by a fill from a root that is no state.
@@ -229,7 +243,7 @@ func (c *Copy) needsFill() bool {
 		return false
 	}
 	i, _ := c.locate(c.ran.Index)
-	return min(c.line[i].last.Index, c.finalIndex()) < c.fill.target.Checkpoint.Index
+	return c.fill.failedAt > 0 || min(c.line[i].last.Index, c.finalIndex()) < c.fill.target.Checkpoint.Index
 }
 
 // abandonFill drops the draft, if there is one. The versions that came with it stay, but its root may have been false.

@@ -178,18 +178,24 @@ func (c *Copy) Diverged() bool { return c.diverged }
 
 // stopFor takes an error, or nil, about what lies under a state root.
 //
-// Attack: two colluders have this server fill from a malformed root, to stop it in all its shards. Defence: only that copy stops.
+// Attack: two colluders have this server fill from a malformed root, to stop it in all its shards. Defence: only that copy stops, until it has a later root.
 // One that has never filled has worked out its own state, so there the fault is the server's.
 func (c *Copy) stopFor(err error) {
 	if c.fetchedTo == 0 {
 		c.store.fail(err)
 	} else if err != nil && c.store.err == nil && !c.diverged {
-		c.diverge(err)
+		c.refuseRoot(err)
 	}
 }
 
 // miss is [Copy.damaged] for a row that the state names, and that a false state root could thus name wrongly.
-func (c *Copy) miss(what string) { c.stopFor(c.damage(what)) }
+// The copy may as well have lost that row, and no fill would bring it back, so it stops for good.
+func (c *Copy) miss(what string) {
+	hadStopped := c.diverged
+	if c.stopFor(c.damage(what)); c.diverged && !hadStopped {
+		c.abandonFill()
+	}
+}
 
 var errOtherCheckpoint = errors.New("a receipt has another checkpoint than running its ledger gives")
 

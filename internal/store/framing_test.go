@@ -469,6 +469,35 @@ func TestAMalformedStateStopsOnlyItsCopy(t *testing.T) {
 	}
 }
 
+// C1703. It does so whether or not it has the ledger that leads there, which it cannot run.
+func TestACopyThatHasRunIntoAMalformedRecordFillsAgain(t *testing.T) {
+	for way := range 12 {
+		item, hasLedger, restarts := way%3, way/3%2 == 1, way >= 6
+		p := newPlot(t)
+		p.put(p.key, "1")
+		p.fill(p.falsify(func(state []trie.Item) []trie.Item { return []trie.Item{{Key: state[item].Key, Value: []byte{0xff}}} }))
+		p.put(p.key, "2")
+		p.pass()
+		sound := p.falsify(only())
+		if hasLedger {
+			p.settle()
+		} else {
+			p.honest.Skip(sound.Point)
+			p.honest.Settle(sound)
+		}
+		if p.honest.commit(); restarts {
+			p.honest.crash()
+		}
+		p.honest.FillTo(sound)
+		p.honest.runAll()
+		p.giveRecords(sound)
+		p.put(p.key, "3")
+		if p.settle(); p.honest.Diverged() || p.honest.Ran() != p.final().Point {
+			t.Errorf("with item %d malformed, the ledger: %v, and a restart: %v, the copy waits for an operator", item, hasLedger, restarts)
+		}
+	}
+}
+
 // C1703.
 func TestACopyThatWasGivenAMalformedStateFillsAgain(t *testing.T) {
 	p := newPlot(t)

@@ -27,6 +27,7 @@ type running struct {
 
 	settlings   []settling // from that of the newest Final on
 	mostSettled uint64
+	holds       holds
 
 	newNodes    map[uint64]*trie.Node      // of those segments, by place
 	newVersions map[wire.Hash]*version     // of those segments
@@ -137,7 +138,8 @@ func (c *Copy) openMachine() bool {
 
 // succeeded takes an error of the reference. To lack a charter or rules is no failure of the Store.
 func (c *Copy) succeeded(err error) bool {
-	if !errors.Is(err, reference.ErrUnknownCharter) && !errors.Is(err, reference.ErrUnknownRules) {
+	isBeingReplaced := c.fill != nil && c.fill.failedAt > 0
+	if !isBeingReplaced && !errors.Is(err, reference.ErrUnknownCharter) && !errors.Is(err, reference.ErrUnknownRules) {
 		c.stopFor(err)
 	}
 	return err == nil && c.store.err == nil
@@ -160,6 +162,7 @@ func (c *Copy) noteChanges(row *entryRow, o *reference.Outcome) {
 			c.notePart(change)
 		}
 	}
+	c.noteHolds(o)
 	c.noteFinished(o.Finished)
 	c.open.garbage.bytes += uint64(row.Size())
 	for _, slot := range slots[:len(row.Requests)] {
@@ -190,7 +193,7 @@ func (c *Copy) undoAfter(index uint64) {
 		c.closed = slices.Delete(c.closed, last, last+1)
 	}
 	c.ran, c.machine, c.open = c.newestRoot().Point, nil, segment{}
-	c.settlings, c.mostSettled = nil, 0
+	c.settlings, c.mostSettled, c.holds = nil, 0, holds{}
 }
 
 func (c *Copy) forget(s *segment) {

@@ -13,15 +13,12 @@ import (
 
 // examineAnswer checks the record in an answer whose ledger is here. Most that clients hand in are true, and have only
 // met a write. So it first looks among the key's versions, and replays only if those do not bear the answer out.
-// Only a replay shows whether a transaction was pending, so that is checked for a sample.
 func (w *Witness) examineAnswer(c *store.Copy, r *record, q *inquiry) {
 	v, read := &q.vouch, q.read
-	key, isKnown := keyAt(c, read.Key, v.Point)
-	isTrue := isKnown && epoch.RecordHash(&key.Record) == v.Answer.Record
-	switch now := w.cfg.Now(); {
-	case isTrue && key.mayBePending && now >= w.pendingAt:
-		w.pendingAt = now + spotEvery
-	case isTrue:
+	record, isKnown := recordAt(c, read.Key, v.Point)
+	isTrue := isKnown && epoch.RecordHash(&record) == v.Answer.Record
+	switch {
+	case isTrue && !c.MayHaveBeenPending(read.Key, v.Point.Index):
 		q.conclude()
 		return
 	case c.Ran().Index == 0:
@@ -51,38 +48,30 @@ func (w *Witness) doubtedRead(c *store.Copy, q *inquiry) *reference.Request {
 		}
 	}
 	at, isHere := c.PointAt(index)
-	if key, isKnown := keyAt(c, q.read.Key, at); isHere && isKnown && epoch.RecordHash(&key.Record) == v.Answer.Record {
+	if record, isKnown := recordAt(c, q.read.Key, at); isHere && isKnown && epoch.RecordHash(&record) == v.Answer.Record {
 		return nil
 	}
 	return q.read
 }
 
-// A pastKey is what a key's versions show of it at some point.
-type pastKey struct {
-	reference.Record
-	mayBePending bool // a transaction holds it now, or was the next to write it
-}
-
-// keyAt finds that, if the versions are kept.
-func keyAt(c *store.Copy, name []byte, at reference.Point) (key pastKey, isKnown bool) {
+// recordAt finds a key's record at some point, if the versions are kept.
+func recordAt(c *store.Copy, key []byte, at reference.Point) (record reference.Record, isKnown bool) {
 	records := c.Records()
 	if records == nil || !c.Has(at) || c.Ran().Index < at.Index {
-		return key, false
+		return record, false
 	}
-	now, err := records.KeyState(name)
+	now, err := records.Lookup(key)
 	if now.Index <= at.Index {
-		return pastKey{now.Record, now.IsPending()}, err == nil
+		return now, err == nil
 	}
-	next := c.VersionAfter(name, at.Index, now.Link())
+	next := c.VersionAfter(key, at.Index, now.Link())
 	if next == nil {
-		return key, false
+		return record, false
 	}
-	key.mayBePending = next.Part != nil
-	found := c.History(name, next.OfKey, 1)
+	found := c.History(key, next.OfKey, 1)
 	if len(found) == 0 {
-		return key, next.OfKey.Revision == 0
+		return record, next.OfKey.Revision == 0
 	}
 	v, _ := reference.ParseVersion(found[0]) // the store has just parsed it
-	key.Record = v.Record()
-	return key, true
+	return v.Record(), true
 }

@@ -32,6 +32,6 @@ func (w *Witness) bearsOut(asker charter.ID, d *frame.Doubt) bool {
 	if !w.cfg.Checker.Charter().May(asker, charter.Read, d.Key) {
 		return false
 	}
-	key, isKnown := keyAt(c, d.Key, at)
-	return isKnown && d.Gist == frame.Gist(at, epoch.RecordHash(&key.Record))
+	record, isKnown := recordAt(c, d.Key, at)
+	return isKnown && d.Gist == frame.Gist(at, epoch.RecordHash(&record)) && !c.MayHaveBeenPending(d.Key, d.Index)
 }

@@ -101,6 +101,50 @@ func TestAnAuditThatIsCutShortIsNotClean(t *testing.T) {
 	}
 }
 
+// H2761. The first signer supplies the receipt's own segment, and none before it.
+func TestAReceiptIsAuditedThoughItsFirstSignerWithholds(t *testing.T) {
+	s := newScene(t, impatient)
+	server := s.Charter.Home(0)[0]
+	var put *client.Result
+	var own *frame.Excerpt
+	s.fillSegment()
+	s.Await(func(client.Status) error {
+		put = must(s.client.Put(labtest.Context(t), []byte("k"), make([]byte, reference.MaxValue)))
+		for _, own = range s.excerpts(server) {
+			isLed := own.Start != nil && own.Start.Epoch.Leader() == server && put.Signed().Epoch.Leader() == server
+			if isLed && own.Segment.From.Index > 0 && own.End.Vouches[0].Point == put.Signed().Vouches[0].Point {
+				return nil
+			}
+		}
+		return errors.New("no late segment ends with the put")
+	})
+	s.supplyOnly(server, *own)
+	for ctx := labtest.Context(t); !must(s.client.AuditShard(ctx, s.Charter.Called(server), 0, nil)).Withheld; {
+		t.Log("the client has yet to connect anew")
+	}
+	if a := must(s.client.AuditReceipt(labtest.Context(t), put.Receipt(), nil)); a.Verdict != "clean" {
+		t.Errorf("the verdict is %s, by %s", a.Verdict, a.Server)
+	}
+}
+
+// H2760.
+func TestAGetsReceiptIsAuditedThoughOneSignerSuppliesNothing(t *testing.T) {
+	s := newScene(t, impatient)
+	server := s.Charter.Home(0)[2]
+	must(s.client.Put(labtest.Context(t), []byte("k"), []byte("v")))
+	var got *client.Result
+	s.Await(func(client.Status) error {
+		if got = must(s.client.Get(labtest.Context(t), []byte("k"))); !got.Direct || got.Signed().Epoch.Seats.Servers() != s.Charter.Home(0) {
+			return errors.New("it is not read directly at home")
+		}
+		return nil
+	})
+	s.supplyOnly(server, frame.Excerpt{})
+	if a := must(s.client.AuditReceipt(labtest.Context(t), got.Receipt(), nil)); a.Verdict != "clean" {
+		t.Errorf("%+v", a)
+	}
+}
+
 func TestAnAuditOfATruncatedLedgerIsClean(t *testing.T) {
 	s := newScene(t, func(d *charter.Draft) { d.Limits.Retention = charter.Duration(time.Second) })
 	s.Await(func(client.Status) error {

@@ -66,8 +66,6 @@ type Witness struct {
 	swapAt   time.Duration
 	branches []*branch
 	inquests map[charter.Shard]*inquest
-	// pendingAt is when a true answer may next be replayed, to see whether it hid a transaction.
-	pendingAt time.Duration
 }
 
 // New returns a Witness that has seen nothing.

@@ -20,13 +20,15 @@ const (
 )
 
 var plots = map[string]func(*Rogue) conduct{
-	ClaimFarLedger:   omitKeyAnd(func(m *frame.Claim) { m.Point.Index += 1 << 30 }),
-	ClaimRivalLedger: omitKeyAnd(func(m *frame.Claim) { m.Point.Hash[0]++ }),
-	ClaimFalseRoot:   omitKeyAnd(func(m *frame.Claim) { m.Checkpoint.Root[0]++ }),
-	LieInFlood:       lieInFlood,
-	LieInLag:         lieInLag,
-	Collude:          func(r *Rogue) conduct { return r.collude(func(answer) bool { return !r.struck }) },
-	ColludeOften:     func(r *Rogue) conduct { return r.collude(func(a answer) bool { return a.Result.Record.Size < 1<<10 }) },
+	ClaimFarLedger:    omitKeyAnd(func(m *frame.Claim) { m.Point.Index += 1 << 30 }),
+	ClaimRivalLedger:  omitKeyAnd(func(m *frame.Claim) { m.Point.Hash[0]++ }),
+	ClaimFalseRoot:    omitKeyAnd(func(m *frame.Claim) { m.Checkpoint.Root[0]++ }),
+	LieInFlood:        lieInFlood,
+	AnswerFarLedger:   answerFarLedger,
+	AnswerDespiteLock: answerDespiteLock,
+	LieInLag:          lieInLag,
+	Collude:           func(r *Rogue) conduct { return r.collude(func(answer) bool { return !r.struck }) },
+	ColludeOften:      func(r *Rogue) conduct { return r.collude(func(a answer) bool { return a.Result.Record.Size < 1<<10 }) },
 }
 
 // IsPlot reports whether a name is that of an order which is not among the behaviours.

@@ -3,6 +3,7 @@ package scenariotest
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
@@ -120,5 +121,41 @@ func TestAServerThatWasGivenAMalformedStateBecomesWholeByItself(t *testing.T) {
 		s.Wait(15 * second)
 		s.awaitHome()
 		s.expectWhole()
+	})
+}
+
+// C1703. The state is the true one but for Alice's session, so the server runs on from it until she writes.
+func TestAServerThatRunsIntoAMalformedSessionBecomesWholeByItself(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.Wait(12 * second)
+		d := s.backUp(c)
+		s.must(alice, swap("k", 1, "refused"))
+		s.Wait(12 * second)
+		source := s.openStore(s.Image(a)).Copy(0)
+		final := source.Final()
+		sound, err := source.Nodes(final.Checkpoint).Load(trie.Ref{Hash: final.Checkpoint.Root})
+		if err != nil {
+			s.Fatal(err)
+		}
+		root := trie.Node{Items: slices.Clone(sound.Items)}
+		record := slices.IndexFunc(root.Items, func(item trie.Item) bool { return reference.IsRecordKey(item.Key) })
+		root.Items[record+1].Value = []byte{0xff}
+		s.Kill(c)
+		opened := s.openStore(d)
+		given := opened.Copy(0)
+		given.FillTo(store.Final{Checkpoint: reference.Checkpoint{Index: final.Checkpoint.Index, Root: root.Hash()}})
+		err = given.FillTake(wire.AppendBytes([]byte{1, 0}, root.Append(nil)))
+		opened.EndBatch()
+		if err = errors.Join(err, disk.CommitAndSync(d)); err != nil || given.Ran().Index != final.Checkpoint.Index {
+			s.Fatalf("the copy has not taken the state: %v", err)
+		}
+		s.put(alice, "k", "new")
+		s.Wait(25 * second)
+		s.StartOn(c, d)
+		s.Wait(15 * second)
+		s.awaitHome()
+		s.expectWhole()
+		s.expect(bob, "k", "new")
+		s.expectTrusted(a, b, c)
 	})
 }

@@ -140,3 +140,29 @@ func TestALieIsProvenThoughBothWitnessesHaveRefilledSince(t *testing.T) {
 		s.expectTrusted(b, c)
 	})
 }
+
+// A1203.
+func TestATrueRecordFromAFalseLedgerIsProven(t *testing.T) {
+	play(t, sim.Setting{Rogue: b}, func(s *scene) {
+		s.expectDirect(bob, "k", "old") // which uses up the sample
+		s.Order(rogue.AnswerFarLedger)
+		s.expectDirect(bob, "k", "old")
+		s.await("it is exposed", 60*second, func() bool { return s.Node(c).Docket().IsExposed(b) })
+		s.expectTrusted(a, c)
+	})
+}
+
+// A1203. The transaction is aborted, so it leaves no version that would give the answer away.
+func TestAnAnswerDespiteAPendingTransactionIsProven(t *testing.T) {
+	playPayments(t, func(s *scene) {
+		s.Wait(second)
+		s.onAccount(get(debtor), 2)
+		s.Order(rogue.AnswerDespiteLock)
+		s.onAccount(get(debtor), 2)
+		s.abandon(0)
+		if owes := s.onAccount(get(debtor), 10); owes != "10000" {
+			s.Fatalf("the balance is %s", owes)
+		}
+		s.await("it is exposed", 60*second, func() bool { return s.Node(twoShards.Home(0)[1]).Docket().IsExposed(debtorsLeader) })
+	})
+}

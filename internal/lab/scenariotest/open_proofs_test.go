@@ -3,11 +3,7 @@ package scenariotest
 import (
 	"testing"
 
-	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/epoch"
-	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/docket"
-	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 )
@@ -33,23 +29,5 @@ func TestTwoColludersFalseAnswerBesideAStandInIsProven(t *testing.T) {
 		s.Tamper(nil)
 		s.Start(c)
 		s.await("they are exposed", 60*second, func() bool { return s.Node(c).Docket().IsExposed(a) })
-	})
-}
-
-func TestATrueRecordFromAFalseLedgerIsProven(t *testing.T) {
-	knownbug.Open(t, "A1203", "not so that it is exposed")
-	play(t, sim.Setting{Rogue: b}, func(s *scene) {
-		s.expectDirect(bob, "k", "old") // which uses up the sample
-		s.Tamper(func(from, _ charter.ID, f frame.Frame) frame.Frame {
-			answers, ok := f.(*frame.Answers)
-			if !ok || from != b {
-				return f
-			}
-			said, _ := closing.ParseStatement(answers.Parcel.Statements[0])
-			said.(*epoch.Vouch).Point.Index += 3
-			return &frame.Answers{Parcel: s.sealAs(b, said), Shown: answers.Shown[:1]}
-		})
-		s.expectDirect(bob, "k", "old")
-		s.await("it is exposed", 60*second, func() bool { return s.Node(c).Docket().State(b) != docket.Trusted })
 	})
 }

@@ -10,9 +10,18 @@ import (
 	"quayside.example/ledgerwatch/internal/lab/sim"
 )
 
+// L564.
 func TestAStandInThatIsCutOffShowsNoOutsiderTheLedger(t *testing.T) {
+	showsNoOutsiderTheLedger(t, charter.FourthRules)
+}
+
+func TestAStandInShowsNoOutsiderTheLedgerUnderEarlierRules(t *testing.T) {
 	knownbug.Open(t, "L564", "is given the ledger")
-	play(t, sim.Setting{}, func(s *scene) {
+	showsNoOutsiderTheLedger(t, charter.FirstRules)
+}
+
+func showsNoOutsiderTheLedger(t *testing.T, rules uint16) {
+	play(t, sim.Setting{Rules: rules}, func(s *scene) {
 		s.put(alice, "k", "old")
 		s.Kill(c)
 		s.await("it is replaced", 5*second, func() bool { return !s.isSeated(c) })
