@@ -37,7 +37,7 @@ func (s *standing) chooseReserve(now time.Duration) charter.ID {
 		if i != s.self && (isUnwilling || p.peer.IsSilent(now) || p.peer.Exposed) {
 			continue
 		}
-		if !slices.Contains(firms, s.firms[i]) {
+		if isPrompt := i == s.self || !p.peer.Stutters(); isPrompt && !slices.Contains(firms, s.firms[i]) {
 			firms = append(firms, s.firms[i])
 		}
 		if seat >= 0 {

@@ -1,6 +1,7 @@
 package policy_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -185,17 +186,20 @@ func TestOnlyTwoFirmsCanLengthenTheTimeout(t *testing.T) {
 }
 
 func TestAServerStuttersOnlyBesideFirmsThatDoNot(t *testing.T) {
-	for other, want := range map[charter.ID]bool{9: true, 2: false} {
+	for _, c := range []struct {
+		slow []charter.ID
+		want bool
+	}{{[]charter.ID{1, 9}, true}, {[]charter.ID{1, 9, 2, 10}, true}, {[]charter.ID{1, 9, 2, 10, 3, 11}, false}} {
 		ps := policy.Peers{FirmOf: firmOf}
 		run(&ps, 0, 10*time.Second, func(now time.Duration) {
 			for id := range charter.ID(16) {
-				if isSlow := id == 1 || id == other; !isSlow || now%(300*time.Millisecond) == 0 {
+				if !slices.Contains(c.slow, id) || now%(300*time.Millisecond) == 0 {
 					ps.Watch(id, now).Pinged(now, chain.Incarnation{}, 1, false)
 				}
 			}
 		})
-		if got := ps.Watch(1, 0).Stutters(); got != want || ps.Watch(3, 0).Stutters() {
-			t.Errorf("with servers 1 and %d slow, the first stutters: %v; or a prompt one does", other, got)
+		if got := ps.Watch(1, 0).Stutters(); got != c.want || ps.Watch(4, 0).Stutters() {
+			t.Errorf("with servers %v slow, the first stutters: %v; or a prompt one does", c.slow, got)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package scenariotest
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -82,4 +83,49 @@ func TestASlowLeaderGoesInOneStepThoughOnePeerNoticesLater(t *testing.T) {
 			s.Errorf("the epoch has gone from %d to %d", before, s.Epoch().Number)
 		}
 	})
+}
+
+func TestTwoSlowFirmsStayOutUntilTheyAreWell(t *testing.T) {
+	for name, slow := range map[string]ids{"two members": {a, b}, "a member and the next in line": {b, x}} {
+		t.Run(name, func(t *testing.T) {
+			play(t, sim.Setting{}, func(s *scene) {
+				s.expectReplacedOnce(slow)
+				s.awaitHome()
+				s.expectTrusted(a, b, x)
+			})
+		})
+	}
+}
+
+// expectReplacedOnce makes some servers' disks slow for 100 s. Two members go one after the other, and each change waits for one of those disks.
+func (s *scene) expectReplacedOnce(slow ids) {
+	s.Helper()
+	for _, id := range slow {
+		s.SlowDisk(id, 100*second)
+	}
+	s.stutter(slow[0], 0, second/4, time.Minute)
+	settled := s.Epoch()
+	s.stutter(slow[0], 0, second/4, 40*second)
+	if s.Epoch() != settled || slices.ContainsFunc(slow, s.isSeated) {
+		s.Errorf("with %v slow, the epoch is %+v after a minute, and %+v after 100 s", slow, settled, s.Epoch())
+	}
+	s.expect(bob, "k", "new")
+}
+
+func TestAReserveStandsInIfTheSpareCandidateIsSlowToo(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		s := sim.NewStage(seed, sim.Setting{Firms: 4, Servers: 12, Shards: 12}, sim.Options{})
+		s.Wait(5 * second)
+		slow := s.Charter().Candidates(0)[2:]
+		for _, id := range slow {
+			s.SlowDisk(id, time.Minute)
+		}
+		if !s.Await(25*second, func() bool { return !slices.ContainsFunc(slow, new(s.Epoch().Seats).Has) }) {
+			t.Errorf("seed %d: with %v slow, the epoch is %+v", seed, slow, s.Epoch())
+		}
+		if breach := s.End(); breach != nil {
+			t.Error(breach)
+		}
+	}
 }
