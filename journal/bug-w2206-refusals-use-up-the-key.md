@@ -10,8 +10,10 @@
 
 **Fix.** A transaction that lacks a right is denied at its first try: see [H2207](bug-h2207-rights-of-one-branch.md). Under rules 4 [no refused try leaves a memo](bug-w2209-one-memo.md), and a blank put with an idempotency key is a tentative transaction.
 
+At first a gateway that had not heard of rules 4 gave its repeat 422 (W2507). Now either way falls back on the other.
+
 **Cost.** That put then has a transaction's receipt.
 
 **Left.** Earlier rules have no write that can fail and leave no memo. A name of its own for the blank put would let a different write pass under the same key. The 422 is a refusal, and says to draw another.
 
-**Test.** `TestARefusedBlankPutLeavesItsIdempotencyKeyUnused`.
+**Tests.** `TestARefusedBlankPutLeavesItsIdempotencyKeyUnused`, `TestAGatewayOfEarlierRulesFindsTheMemoOfABlankPut`.

@@ -139,24 +139,32 @@ func (c *call) serveBlank(w http.ResponseWriter, op client.Op) *Problem {
 	if op.Expect != 0 && !reference.IsStillAbsent(op.Expect) {
 		return errBlank
 	}
-	if op.IdempotencyKey != "" && !op.If && c.charter().Rules() >= charter.FourthRules {
-		if problem := c.createTentatively(w, op); problem == nil || problem.Reason != errReused.Reason { // an earlier copy may have been a plain write
-			return problem
-		}
-	}
 	create := op
 	create.If = true
-	problem := c.serveWrite(w, create)
-	if problem != nil && problem.Outcome == Conflict && !op.If {
-		return errBlank
+	plainly := func() *Problem {
+		problem := c.serveWrite(w, create)
+		if problem != nil && problem.Outcome == Conflict && !op.If {
+			return errBlank
+		}
+		return problem
 	}
-	return problem
+	if op.IdempotencyKey == "" || op.If {
+		return plainly()
+	}
+	// An earlier copy may have gone the other way, by other rules. Its memo is then in the way of both, so the second leaves none.
+	txn := client.Txn{If: []client.Compare{client.Absent(op.Key)}, Then: []client.Action{{Kind: client.Put, Key: op.Key, Value: op.Value}}, IdempotencyKey: op.IdempotencyKey}
+	first, second := plainly, func() *Problem { return c.createBy(w, txn) }
+	if c.charter().Rules() >= charter.FourthRules { // so that the request can be corrected under the same idempotency key
+		txn, first, second = session.Tentative(txn), second, first
+	}
+	if problem := first(); problem == nil || problem.Reason != errReused.Reason {
+		return problem
+	}
+	return second()
 }
 
-// createTentatively leaves the idempotency key unused if the key exists, so that the request can be corrected.
-func (c *call) createTentatively(w http.ResponseWriter, op client.Op) *Problem {
-	create := client.Txn{If: []client.Compare{client.Absent(op.Key)}, Then: []client.Action{{Kind: client.Put, Key: op.Key, Value: op.Value}}, IdempotencyKey: op.IdempotencyKey}
-	result, problem := await(func(then func(*client.TxnResult, *Problem)) { c.startTxn(session.Tentative(create), then) })
+func (c *call) createBy(w http.ResponseWriter, txn client.Txn) *Problem {
+	result, problem := await(func(then func(*client.TxnResult, *Problem)) { c.startTxn(txn, then) })
 	switch {
 	case problem != nil:
 		return problem

@@ -72,3 +72,14 @@ func TestAGatewayOfEarlierRulesFindsTheOneMemo(t *testing.T) {
 	d.repeats(paid.Revision, guardedPayment, "one")
 	d.holds("acct/a", "99")
 }
+
+// W2507. The transaction is the one that a gateway sends which has heard of rules 4 sooner.
+func TestAGatewayOfEarlierRulesFindsTheMemoOfABlankPut(t *testing.T) {
+	t.Parallel()
+	_, g := serving(t, 1, underThirdRules)
+	d := door{t, g}
+	d.txn("then", `{"if": [{"key": "k", "create_revision": "0"}], "then": [{"put": "k", "value": ""}]}`, gateway.IdempotencyHeader, "one")
+	if got := d.want(200, "PUT", "/v1/kv/k", "", gateway.IdempotencyHeader, "one", "Content-Type", "application/json"); got.header.Get(gateway.RepeatedHeader) != "true" {
+		t.Errorf("the repeat has %v", got.header)
+	}
+}
