@@ -1297,3 +1297,4 @@ These are model-labelled, by a reader that wrote none of the changes.
 - `TestAWatchThatCannotBeginEndsNoOther`: Node's watch must now be refused too, where its stream was broken (H2723).
 - `TestATrueRecordFromAFalseLedgerIsProven`, `TestACopyThatHasRunIntoAMalformedRecordFillsAgain`: no longer marked. The first has a rogue of the lab, and demands a proof where suspicion would do. The second has twelve cases, where it had one.
 - `TestAStandInThatIsCutOffShowsNoOutsiderTheLedger`: it runs under rules 4. Its twin for earlier rules stays marked (L564).
+- The check from outside, promise 24: after a restore it lets a key's version leap once, as rules 4 have it (W185), and holds every other answer to that leap. `TestAVersionLeapsOnlyOnceAndAfterARestore` shows what it still catches.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -19,9 +20,12 @@ type breach struct {
 }
 
 // judge returns every breach in a record.
-func judge(calls []*Call) (found []breach) {
+func judge(calls []*Call) []breach { return judgeRestored(calls, math.MaxInt64) }
+
+// judgeRestored judges the record of a shard whose keys may have been restored at some time.
+func judgeRestored(calls []*Call, at time.Duration) (found []breach) {
 	for _, calls := range byKey(calls) {
-		k := keyRecord{calls: calls}
+		k := keyRecord{calls: calls, restoredAt: at}
 		k.gather()
 		k.checkValues()
 		k.attribute()
@@ -54,6 +58,8 @@ type keyRecord struct {
 	index    map[int64]int
 	complete bool // the last history was served, so no state is missing
 	found    []breach
+
+	restoredAt time.Duration
 }
 
 // A state is what the key held from one revision on.
@@ -236,6 +242,16 @@ func (k *keyRecord) checkConditions() {
 			k.breaks(conditions, c, "its prev_kv is of revision %d, but it followed the %s at %d", c.Prev, before.Op, before.Rev)
 		}
 	}
+	// After a restore, a key that exists may leap once, to one above a multiple of 2³². The first answer that shows it says where.
+	if i := slices.IndexFunc(k.calls, func(c *Call) bool { return c.Nth > math.MaxUint32 && c.End > k.restoredAt }); i >= 0 {
+		shown := at[k.calls[i].Rev]
+		before := shown.nth - k.calls[i].Nth&math.MaxUint32
+		for rev, n := range at {
+			if n.created == shown.created && n.nth > before && before > 0 {
+				at[rev] = counts{n.created, n.nth - shown.nth + k.calls[i].Nth}
+			}
+		}
+	}
 	for _, c := range k.calls {
 		if c.Conflict && c.allows(k.states[k.index[c.Rev]]) {
 			k.breaks(conditions, c, "it was told that its condition did not hold")
@@ -351,10 +367,11 @@ func judgeAround(calls []*Call, setbacks map[int]setback) (found []breach) {
 	}
 	for shard, calls := range shards {
 		if s, ok := setbacks[shard]; ok {
-			found = append(found, judge(forgive(calls, s.signed, trialTimeout))...)
-			calls = forgive(calls, s.from, s.signed)
+			found = append(found, judgeRestored(forgive(calls, s.signed, trialTimeout), s.signed)...)
+			found = append(found, judgeRestored(forgive(calls, s.from, s.signed), s.signed)...)
+		} else {
+			found = append(found, judge(calls)...)
 		}
-		found = append(found, judge(calls)...)
 	}
 	slices.SortStableFunc(found, func(a, b breach) int { return cmp.Compare(a.call.End, b.call.End) })
 	return found

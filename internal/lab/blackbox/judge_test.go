@@ -77,6 +77,27 @@ func TestOnlyWhatTheFirmsGaveUpIsExcused(t *testing.T) {
 	}
 }
 
+func TestAVersionLeapsOnlyOnceAndAfterARestore(t *testing.T) {
+	const leapt = 1<<32 + 1
+	for _, test := range []struct {
+		counts  [3]int64
+		shard   int
+		isRight bool
+	}{{[3]int64{1, leapt, leapt + 1}, 0, true}, {[3]int64{1, leapt, leapt + 1}, 1, false}, {[3]int64{1, leapt, 3}, 0, false}, {[3]int64{1, leapt, leapt}, 0, false}, {[3]int64{leapt, leapt + 1, leapt + 2}, 0, false}} {
+		history := &Call{Op: "history", Key: "k", IfRev: always, Final: true, Start: 90, End: 91, Outcome: saw, Rev: 3}
+		record := []*Call{history}
+		for i, nth := range test.counts {
+			at, rev, value := time.Duration(1+30*i), int64(1+i), string(rune('a'+i))
+			history.Versions = append(history.Versions, Version{rev, "put", "", value})
+			record = append(record, &Call{Op: "put", Key: "k", Value: value, Size: 1, IfRev: always, Start: at, End: at + 1, Outcome: wrote, Rev: rev},
+				&Call{Op: "get", Key: "k", Got: value, IfRev: always, Start: at + 2, End: at + 3, Outcome: saw, Rev: rev, Created: 1, Nth: nth})
+		}
+		if found := judgeAround(record, map[int]setback{test.shard: {from: 10, signed: 20}}); (found == nil) != test.isRight {
+			t.Errorf("%+v gives %v", test, found)
+		}
+	}
+}
+
 func TestPlantsAreFoundAlsoAfterASetback(t *testing.T) {
 	versions := []Version{{5, "put", "f1", "a"}, {7, "put", "f1", "b"}, {9, "put", "f1", "c"}}
 	record := []*Call{{Op: "history", Key: "k", Shard: 3, IfRev: always, Final: true, Start: 90, End: 91, Outcome: saw, Rev: 9, Versions: versions}}
