@@ -236,13 +236,16 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h2444-memos-that-never-expire.md](bug-h2444-memos-that-never-expire.md): a leap of the clock now ages memos by a minute.
 - [bug-l2445-a-recover-that-is-dated-early.md](bug-l2445-a-recover-that-is-dated-early.md): whether a vote may be lost went by the drafter's clock.
 - [bug-l2500-repeats-across-the-switch.md](bug-l2500-repeats-across-the-switch.md): a repeat missed the memo of a copy that went by other rules, rights or programs.
+- [the-unions-time.md](the-unions-time.md): why all shards go by the middle one of the firms' clocks.
+- [bug-w2621-two-fast-clocks.md](bug-w2621-two-fast-clocks.md): two fast clocks put a shard's writes after later ones.
+- [bug-h2800-forwarded-call-forgotten.md](bug-h2800-forwarded-call-forgotten.md): a follower forgot the call that its leader ignored.
 - [the-middle-clock.md](the-middle-clock.md): why one slow clock no longer backdates writes (K4, W2202).
 - [bug-w2520-fragments-interleave.md](bug-w2520-fragments-interleave.md): another watch's response came between fragments, and was dropped.
 - [bug-h2522-an-import-stuck-on-its-own-memo.md](bug-h2522-an-import-stuck-on-its-own-memo.md): a delete that changed nothing left a memo in the way of the next put, and nginx refused the bookmark.
 - [bug-w2209-one-memo.md](bug-w2209-one-memo.md): under rules 4, a transaction that compares values has one memo.
 - [bug-w2248-fetch-stops-short.md](bug-w2248-fetch-stops-short.md): a server with more amendments counted as agreeing.
 - [bug-w2206-refusals-use-up-the-key.md](bug-w2206-refusals-use-up-the-key.md): a step before the refusal left a memo.
-- [bug-w2202-adds-out-of-real-order.md](bug-w2202-adds-out-of-real-order.md): partly open: beside slow clocks, adds are not strictly serializable.
+- [bug-w2202-adds-out-of-real-order.md](bug-w2202-adds-out-of-real-order.md): beside slow clocks, adds were not strictly serializable.
 - [bug-w2220-denied-for-the-other-branch.md](bug-w2220-denied-for-the-other-branch.md): a repeat was denied for a put in the branch that it did not take.
 - [bug-w2205-two-conditions-one-repeat.md](bug-w2205-two-conditions-one-repeat.md): the hash of a request lacked the kind of its condition.
 - [bug-w2011-rights-before-the-memo.md](bug-w2011-rights-before-the-memo.md): shards judged rights before they looked for a memo.
@@ -402,9 +405,9 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h2110-returning-server-rereads-receipts.md](bug-h2110-returning-server-rereads-receipts.md): open; a restarted server with many seats does not get them back.
 - [bug-h2111-one-impatient-call.md](bug-h2111-one-impatient-call.md): one impatient call has hundreds of patient ones refused.
 - [bug-k23-one-firm-slows-others.md](bug-k23-one-firm-slows-others.md): open; one firm can slow others, with no proof.
-- [bug-k22-clocks-apart-refuse-transactions.md](bug-k22-clocks-apart-refuse-transactions.md): open; clocks that are apart have transactions refused.
+- [bug-k22-clocks-apart-refuse-transactions.md](bug-k22-clocks-apart-refuse-transactions.md): clocks that were apart had transactions refused.
 - [bug-h2015-tag-stalls-on-other-shard.md](bug-h2015-tag-stalls-on-other-shard.md): open; reading within a tag stops when another shard does.
-- [bug-h2016-a-clock-in-the-future.md](bug-h2016-a-clock-in-the-future.md): open; one shard's clock in the future stops transactions.
+- [bug-h2016-a-clock-in-the-future.md](bug-h2016-a-clock-in-the-future.md): partly open: a shard's clock in the future stops transactions.
 - [bug-h2207-rights-of-one-branch.md](bug-h2207-rights-of-one-branch.md): the first try carries a forbidden action, to be denied.
 - [bug-h2030-a-drafters-fast-clock.md](bug-h2030-a-drafters-fast-clock.md): a drafter's fast clock stopped payments and listings.
 - [bug-h2063-councillor-stops-voting.md](bug-h2063-councillor-stops-voting.md): a failure of the library's disk ends the process.

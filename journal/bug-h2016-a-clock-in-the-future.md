@@ -1,6 +1,6 @@
 # H2016: one shard's clock in the future stops transactions
 
-> **Current.** Open.
+> **Current.** Fixed, unless most firms' clocks run ahead.
 
 **Found by** an independent, model-run test of other stores' public reports.
 
@@ -8,4 +8,8 @@
 
 **Cause.** A shard's clock never goes back. Fresh revisions and deadlines follow the highest shard, and `status` compares only servers' clocks.
 
-**Test.** `TestPaymentsGoOnOnceClocksThatRanAheadAreRight`.
+**Fix.** All shards go by [the union's time](the-unions-time.md).
+
+**Left.** If that itself has run ahead, revisions cannot go back, and writes are refused. A time that never falls would keep a union ahead for good after one mistake, and was not tried.
+
+**Tests.** `TestPaymentsGoOnOnceClocksThatRanAheadAreRight`. `TestPaymentsGoOnOnceMostClocksAreSetBack` is marked.

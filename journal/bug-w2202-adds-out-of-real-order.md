@@ -1,6 +1,6 @@
 # W2202: beside a slow clock, adds are not strictly serializable
 
-> **Current.** Fixed for one slow clock in each shard.
+> **Current.** Fixed.
 
 **Found by** an independent, model-run test of the core.
 
@@ -8,8 +8,8 @@
 
 **Cause.** The transfer's revision is its highest proposal. While it is only prepared at C, that shard's clock is still below it, and adds share the lock. So the later deposit gets a lower revision.
 
-**Fix.** A shard goes by [the middle clock](the-middle-clock.md), so the later deposit's revision is the higher.
+**Fix.** A shard goes by [the union's time](the-unions-time.md), so the later deposit's revision is the higher.
 
-**Left.** Two slow clocks of one shard still do it. To need no clock, an add would have to wait for those that are undecided when it comes, and the first deposit's answer for the transfer. Payments between two busy accounts would then wait for each other in a ring.
+**Left.** That time's limits. To need no clock, an add would have to wait for those that are undecided when it comes, and the first deposit's answer for the transfer. Payments between two busy accounts would then wait for each other in a ring.
 
-**Tests.** `TestOneSlowClockPutsNoWriteBeforeAnEarlierOne`. `TestAddsKeepTheirRealOrderBesideASlowClock` is marked for what is left.
+**Tests.** `TestOneSlowClockPutsNoWriteBeforeAnEarlierOne`, `TestAddsKeepTheirRealOrderBesideASlowClock`.

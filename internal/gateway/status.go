@@ -129,7 +129,7 @@ func (l *lookout) status(ctx context.Context) Status {
 	return status
 }
 
-// mostSkew is how far apart clocks may be before transactions across shards suffer.
+// mostSkew is how far apart clocks may be without a warning.
 const mostSkew = 200 * time.Millisecond
 
 func clockWarnings(servers []client.ServerStatus) []string {
@@ -142,7 +142,7 @@ func clockWarnings(servers []client.ServerStatus) []string {
 	if apart == nil {
 		return nil
 	}
-	return []string{"Some clocks differ from this gateway's, so transactions may be refused: " + strings.Join(apart, ", ") + ". Set whichever are wrong."}
+	return []string{"Some clocks differ from this gateway's, and shards go by the middle one: " + strings.Join(apart, ", ") + ". Set whichever are wrong."}
 }
 
 // rulesWarnings advises a switch once every server is ready for it, since later rules mend wrong answers.

@@ -292,7 +292,7 @@ func (f *follower) tick() {
 		return
 	}
 	now, timeout := f.m.srv.Now(), f.m.srv.Peers.Timeout()
-	f.forwarded = slices.DeleteFunc(f.forwarded, func(w forwarded) bool { return now-w.at > 2*f.leader.Patience(now)+timeout })
+	f.forwarded = slices.DeleteFunc(f.forwarded, func(w forwarded) bool { return now-w.at > 2*f.m.srv.Peers.MostPatience()+timeout })
 	for i := range f.forwarded {
 		if w := &f.forwarded[i]; now-w.at > timeout && !w.isRepeated { // so that one lost frame is no ground
 			w.isRepeated = true

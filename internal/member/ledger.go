@@ -8,6 +8,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/fetch"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/policy"
 	"quayside.example/ledgerwatch/internal/ranking"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/reference"
@@ -52,7 +53,9 @@ func (m *Member) mayTake(e *reference.Entry) bool {
 // latestTime returns the latest that an entry may have. The leader has gone by what this server's clock showed in the epoch.
 // So if that has since been set back, a closer goes by what it showed before.
 func (m *Member) latestTime() reference.Time {
-	latest := max(m.clock(), agreedTime(m.seatClocks())) + reference.Time(clockLead)
+	union := m.srv.Time()
+	own := min(m.clock(), union+reference.Time(policy.OverruledBy)) // late pings make the union's seem earlier
+	latest := max(own, union) + reference.Time(clockLead)
 	if m.state == Stopped && m.highestClock > latest {
 		return m.highestClock + reference.Time(closesWithin)
 	}

@@ -10,7 +10,7 @@ import (
 // memoLag is the most that a slow clock may take off a memo's life.
 const memoLag = time.Minute
 
-// wouldBackdateMemo reports whether a request could leave a memo while the shard's clock is held far behind two others, of members or of its client.
+// wouldBackdateMemo reports whether a request could leave a memo while the shard's clock is held far behind the union's, or two others, of members or of its client.
 // Before rules 4 that memo would lapse early, once the slow members had been replaced or set right.
 func (m *Member) wouldBackdateMemo(q *reference.Request) bool {
 	leavesMemo := q.Idempotency.IsSet() || q.Step != nil && q.Step.Prepare && q.Step.Txn != nil && q.Step.Txn.Idempotency.IsSet()
@@ -21,5 +21,5 @@ func (m *Member) wouldBackdateMemo(q *reference.Request) bool {
 	if q.Step != nil {
 		clients = q.Step.Txn.Time
 	}
-	return clocks[0] == 0 || max(clocks[1], min(clocks[2], clients)).Sub(clocks[0]) > memoLag
+	return clocks[0] == 0 || max(m.srv.unionTime(), clocks[1], min(clocks[2], clients)).Sub(clocks[0]) > memoLag
 }

@@ -46,6 +46,7 @@ func (s *scene) slowClock(shard charter.Shard) {
 	for _, id := range twoShards.Home(shard) {
 		if others := twoShards.Home(1 - shard); !slices.Contains(others[:], id) {
 			s.SetClock(id, -15*moment)
+			s.Mislead(id, 15*moment)
 		}
 	}
 	s.Wait(2 * second)

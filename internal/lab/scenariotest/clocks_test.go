@@ -2,6 +2,7 @@ package scenariotest
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/reference/referencetest"
 )
 
 // K4 and W2202. Reads at a revision, watches and the order of adds all go by revisions.
@@ -32,7 +34,7 @@ func TestOneSlowClockPutsNoWriteBeforeAnEarlierOne(t *testing.T) {
 // K4. A gateway serves STM's first read as a transaction, and the others at that one's revision.
 func TestSTMMissesNoWriteBesideSlowClocks(t *testing.T) {
 	play(t, sim.Setting{Shards: 2}, func(s *scene) {
-		first, written := s.retardOneShard(0, 1, 2)
+		first, written := s.misleadOneShard()
 		firstRead := session.AtPresent(session.Txn{Then: []session.Action{{Kind: reference.Get, Key: []byte(first)}}})
 		earlier := s.beginTxn(firstRead) // whose round the next must not share
 		s.put(alice, written, "new")
@@ -103,4 +105,123 @@ func TestNoVersionRepeatsAfterARestore(t *testing.T) {
 			s.Errorf("a get after the put at which a version leaps gives %+v, %v", r, err)
 		}
 	})
+}
+
+// W2202. All the clocks of one shard are slow. A transfer is prepared on both accounts. One deposit is answered, and only then is another sent.
+func TestAddsKeepTheirRealOrderBesideASlowClock(t *testing.T) {
+	playUnderRules(t, 2, func(s *wideScene) {
+		s.openAccounts("0", debtor, creditor)
+		for _, id := range twoShards.Home(1) {
+			s.SetClock(id, -15*moment)
+		}
+		s.Wait(2 * second)
+		transfer := []*reference.Txn{s.signed(reference.Txn{Actions: []reference.Action{credit(debtor, -1), credit(creditor, 1)}})}
+		deposit := func(shard charter.Shard, key string) []reference.Receipt {
+			return s.carry(shard, []*reference.Txn{s.signed(reference.Txn{Actions: []reference.Action{credit(key, 10)}})}, nil)
+		}
+		revision := func(votes []reference.Receipt) uint64 {
+			result, _ := reference.ParseResult(votes[0].Result)
+			return result.Vote.Revision
+		}
+		moved := revision(s.carry(0, transfer, s.carry(1, transfer, nil)))
+		if earlier, later := revision(deposit(0, debtor)), revision(deposit(1, creditor)); later != 0 && later < moved && moved < earlier {
+			s.Error("the later deposit lies before the transfer, and the earlier after it")
+		}
+	})
+}
+
+// H2016.
+func TestPaymentsGoOnOnceClocksThatRanAheadAreRight(t *testing.T) {
+	payOnceClocksAreRight(t, new(twoShards.Home(0))[:])
+}
+
+func payOnceClocksAreRight(t *testing.T, fast []charter.ID) {
+	playUnderRules(t, 2, func(s *wideScene) {
+		s.isBeyondPromise = true
+		s.openAccounts("10", debtor, creditor)
+		for _, ahead := range []time.Duration{8 * time.Hour, 0} {
+			for _, id := range fast {
+				s.SetClock(id, ahead)
+			}
+			s.Wait(3 * second)
+		}
+		if _, err := s.beginTxn(paymentOfOne)(); err != nil {
+			s.Error("the payment fails:", err)
+		}
+	})
+}
+
+// K22.
+func TestPaymentsGoOnBetweenShardsWhoseClocksAreApart(t *testing.T) {
+	playUnderRules(t, 2, func(s *wideScene) {
+		s.openAccounts("10", debtor, creditor)
+		for _, id := range twoShards.Home(0) {
+			s.SetClock(id, -3*second)
+		}
+		s.Wait(10 * second)
+		if _, err := s.beginTxn(session.Txn{Then: []session.Action{{Kind: reference.Get, Key: []byte(debtor)}, addOf(creditor)}})(); err != nil {
+			s.Error("the payment fails:", err)
+		}
+	})
+}
+
+// W2621 and K4.
+func TestRevisionsFollowRealTimeWhateverTheClocksShow(t *testing.T) {
+	const ms = time.Millisecond
+	for name, offsets := range map[string][]time.Duration{
+		"two fast": {300 * ms, 300 * ms}, "two fast followers": {0, 400 * ms, 300 * ms}, "two slow": {-300 * ms, 0, -300 * ms},
+		"one very slow": {0, -5 * second}, "three very fast": {time.Hour, time.Hour, time.Hour},
+		"all differ": {450 * ms, 300 * ms, 200 * ms, -450 * ms, -300 * ms, 70 * ms, -100 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, sim.Setting{Shards: 4}, func(s *scene) {
+				home := s.Charter().Home(0)
+				others := slices.DeleteFunc(slices.Clone(s.Charter().Servers()), func(id charter.ID) bool { return slices.Contains(home[:], id) })
+				for i, id := range slices.Concat(home[:], others)[:len(offsets)] {
+					s.SetClock(id, offsets[i])
+				}
+				s.Wait(2 * second)
+				var earlier uint64
+				for i := range 24 {
+					later := s.put([]charter.ID{alice, bob}[i%2], referencetest.Key(s.Charter(), charter.Shard(i%4), "k"), fmt.Sprint(i))
+					if later < earlier {
+						s.Fatalf("the revision of write %d is %v before the last one's", i, time.Duration(earlier-later))
+					}
+					earlier = later
+				}
+			})
+		})
+	}
+}
+
+// The shards' clocks stand still meanwhile, each where its last entry has left it.
+func TestWritesWaitWhileAllClocksMakeUpForBeingSetBack(t *testing.T) {
+	play(t, sim.Setting{Shards: 2}, func(s *scene) {
+		s.Wait(second / 4)
+		earlier := s.put(alice, referencetest.Key(s.Charter(), 0, "k"), "first")
+		for _, id := range s.Charter().Servers() {
+			s.SetClock(id, -3*second)
+		}
+		s.Wait(3 * second / 2)
+		for i := range 4 {
+			later := s.put(bob, referencetest.Key(s.Charter(), charter.Shard(1-i%2), "k"), fmt.Sprint(i))
+			if ahead := reference.Time(later).Wall().Sub(s.Wall().Add(-3 * second)); later < earlier || ahead > second/5 {
+				s.Fatalf("write %d has the revision %d after %d, and %v ahead of every clock", i, later, earlier, ahead)
+			}
+			earlier = later
+		}
+	})
+}
+
+// putOnlyOnceClocksShow demands that a shard which is ahead of the union's time serves gets and no puts, until all clocks are so far ahead.
+func (s *scene) putOnlyOnceClocksShow(ahead time.Duration, value string) (revision uint64) {
+	s.Helper()
+	s.must(bob, get("k"))
+	if r, err := s.try(alice, put("k", "early"), 3*second); err == nil {
+		s.Fatalf("a write has the revision %d, which no clock has reached", r.Index)
+	}
+	for _, id := range s.Charter().Servers() {
+		s.SetClock(id, ahead)
+	}
+	return s.put(alice, "k", value)
 }

@@ -15,28 +15,6 @@ func addOf(key string) session.Action {
 	return session.Action{Kind: reference.Add, Key: []byte(key), By: 1}
 }
 
-// W2202. All the clocks of one shard are slow. A transfer is prepared on both accounts. One deposit is answered, and only then is another sent.
-func TestAddsKeepTheirRealOrderBesideASlowClock(t *testing.T) {
-	knownbug.Open(t, "W2202", "the later deposit lies before the transfer")
-	playUnderRules(t, 2, func(s *wideScene) {
-		s.openAccounts("0", debtor, creditor)
-		s.slowClock(1)
-		s.Wait(2 * second)
-		transfer := []*reference.Txn{s.signed(reference.Txn{Actions: []reference.Action{credit(debtor, -1), credit(creditor, 1)}})}
-		deposit := func(shard charter.Shard, key string) []reference.Receipt {
-			return s.carry(shard, []*reference.Txn{s.signed(reference.Txn{Actions: []reference.Action{credit(key, 10)}})}, nil)
-		}
-		revision := func(votes []reference.Receipt) uint64 {
-			result, _ := reference.ParseResult(votes[0].Result)
-			return result.Vote.Revision
-		}
-		moved := revision(s.carry(0, transfer, s.carry(1, transfer, nil)))
-		if earlier, later := revision(deposit(0, debtor)), revision(deposit(1, creditor)); later != 0 && later < moved && moved < earlier {
-			s.Error("the later deposit lies before the transfer, and the earlier after it")
-		}
-	})
-}
-
 // H1502. Slow disks stand for distance.
 func TestAWideTransactionIsMadeAmongBusyAccounts(t *testing.T) {
 	knownbug.Open(t, "H1502", "the wide transaction fails")
@@ -71,36 +49,9 @@ func TestAWideTransactionIsMadeAmongBusyAccounts(t *testing.T) {
 }
 
 // H2016.
-func TestPaymentsGoOnOnceClocksThatRanAheadAreRight(t *testing.T) {
+func TestPaymentsGoOnOnceMostClocksAreSetBack(t *testing.T) {
 	knownbug.Open(t, "H2016", "the payment fails")
-	playUnderRules(t, 2, func(s *wideScene) {
-		s.isBeyondPromise = true
-		s.openAccounts("10", debtor, creditor)
-		for _, ahead := range []time.Duration{8 * time.Hour, 0} {
-			for _, id := range twoShards.Home(0) {
-				s.SetClock(id, ahead)
-			}
-			s.Wait(3 * second)
-		}
-		if _, err := s.beginTxn(paymentOfOne)(); err != nil {
-			s.Error("the payment fails:", err)
-		}
-	})
-}
-
-// K22.
-func TestPaymentsGoOnBetweenShardsWhoseClocksAreApart(t *testing.T) {
-	knownbug.Open(t, "K22", "the payment fails")
-	playUnderRules(t, 2, func(s *wideScene) {
-		s.openAccounts("10", debtor, creditor)
-		for _, id := range twoShards.Home(0) {
-			s.SetClock(id, -3*second)
-		}
-		s.Wait(10 * second)
-		if _, err := s.beginTxn(session.Txn{Then: []session.Action{{Kind: reference.Get, Key: []byte(debtor)}, addOf(creditor)}})(); err != nil {
-			s.Error("the payment fails:", err)
-		}
-	})
+	payOnceClocksAreRight(t, servers)
 }
 
 // H2015. A payment with a stopped shard names no key of the tag.

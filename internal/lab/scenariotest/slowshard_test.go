@@ -20,10 +20,18 @@ func (s *scene) retardOneShard(seats ...int) (slow, prompt string) {
 	return referencetest.Key(s.Charter(), 0, "slow"), referencetest.Key(s.Charter(), 1, "prompt")
 }
 
+// misleadOneShard is retardOneShard for all seats, which also take the other clocks to be as slow.
+func (s *scene) misleadOneShard() (slow, prompt string) {
+	for _, id := range s.Charter().Home(0) {
+		s.Mislead(id, 300*time.Millisecond)
+	}
+	return s.retardOneShard(0, 1, 2)
+}
+
 // W2090
 func TestAWatchFromAPutsRevisionHasEveryLaterWrite(t *testing.T) {
 	play(t, sim.Setting{Shards: 2}, func(s *scene) {
-		reply, request := s.retardOneShard(0, 1, 2)
+		reply, request := s.misleadOneShard()
 		cursor, err := outcomeOf(s, s.Session(bob).Follow, session.Feed{Span: reference.Only([]byte(reply)), After: s.put(bob, request, "asked")})
 		if err != nil {
 			s.Fatal(err)

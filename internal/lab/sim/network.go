@@ -12,6 +12,7 @@ import (
 	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // A link is one direction between two machines. Each lane keeps its order, as a connection does.
@@ -45,6 +46,11 @@ func (p *process) Send(to transport.Peer, f frame.Frame) {
 		if f = w.tamper(p.ID, to.Member, f); f == nil {
 			return
 		}
+	}
+	if ping, is := f.(*frame.Ping); is && m != nil && m.misledBy != 0 {
+		late := *ping
+		late.Clock, late.Started = late.Clock-reference.Time(m.misledBy), late.Started-reference.Time(m.misledBy)
+		f = &late
 	}
 	b, _ := frame.Encode(f)
 	w.result.Trace = crc32.Update(w.result.Trace^uint32(w.now), crc32.IEEETable, b)

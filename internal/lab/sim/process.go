@@ -26,6 +26,7 @@ type machine struct {
 	replaced   int        // how often its disk has been
 	running    []*process // two if it has a twin
 	skew       time.Duration
+	misledBy   time.Duration // by which the pings that it gets are behind
 	slowUntil  time.Duration // its disk
 	fullUntil  time.Duration // likewise
 	spentUntil time.Duration // likewise, with next to nothing left

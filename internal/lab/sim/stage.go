@@ -193,6 +193,9 @@ func (s *Stage) SpendDisk(id charter.ID, d time.Duration) {
 // SetClock puts a machine's wall clock so far ahead of the true time.
 func (s *Stage) SetClock(id charter.ID, ahead time.Duration) { s.w.machines[id].skew = ahead }
 
+// Mislead has a server take all others' clocks, and so the union's time, to be so far behind.
+func (s *Stage) Mislead(id charter.ID, behind time.Duration) { s.w.machines[id].misledBy = behind }
+
 // Image returns a copy of all that a server has synced, which nothing marks as a copy.
 func (s *Stage) Image(id charter.ID) *disk.Memory { return s.w.machines[id].disk.Crash() }
 
