@@ -239,7 +239,8 @@ The README lists [those that are open](../README.md#known-issues).
 - [the-unions-time.md](the-unions-time.md): why all shards go by the middle one of the firms' clocks.
 - [bug-w2621-two-fast-clocks.md](bug-w2621-two-fast-clocks.md): two fast clocks put a shard's writes after later ones.
 - [bug-h2800-forwarded-call-forgotten.md](bug-h2800-forwarded-call-forgotten.md): a follower forgot the call that its leader ignored.
-- [the-middle-clock.md](the-middle-clock.md): why one slow clock no longer backdates writes (K4, W2202).
+- [bug-c2622-large-gets-commit.md](bug-c2622-large-gets-commit.md): transactions that got too much were made, and took gigabytes.
+- [bug-h2620-quota-unseats-leaders.md](bug-h2620-quota-unseats-leaders.md): a firm at twice its quota unseated leaders, and could not delete.
 - [bug-w2520-fragments-interleave.md](bug-w2520-fragments-interleave.md): another watch's response came between fragments, and was dropped.
 - [bug-h2522-an-import-stuck-on-its-own-memo.md](bug-h2522-an-import-stuck-on-its-own-memo.md): a delete that changed nothing left a memo in the way of the next put, and nginx refused the bookmark.
 - [bug-w2209-one-memo.md](bug-w2209-one-memo.md): under rules 4, a transaction that compares values has one memo.
@@ -1016,3 +1017,4 @@ These describe code that has gone. A bug that one calls open was open at 700a3bc
 - [crawling-witness.md](crawling-witness.md): it asks for the feed from before a checkpoint whose signature it lacks.
 - [strays.md](strays.md): the rule behind A3, A4, A6 and A10: what a witness cannot check at once goes on its disk.
 - [writes-across-a-waiver.md](writes-across-a-waiver.md): a client's write from before a waiver ended as unknown if a later one overtook it.
+- [the-middle-clock.md](the-middle-clock.md): why one slow clock no longer backdates writes (K4, W2202).

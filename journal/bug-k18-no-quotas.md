@@ -1,6 +1,6 @@
 # K18: no quotas
 
-> **Current.** Fixed for a union that sets a quota.
+> **Current.** Fixed under rules 4. A client that may write is bounded only by a quota.
 
 **Found by** the project's own record, and kept open by a model-run review of its limits at 13fd760d.
 
@@ -9,7 +9,7 @@
 **Cause.** Nothing counted a firm's bytes, and a session stays for ever, even if its write was denied.
 
 **Fix.** Under rules 4 and the term `quota-mib`, a shard counts each firm's records, unexpired versions and values, and sessions (`reference/quota.go`). Beyond the quota, puts and adds are denied like any other forbidden write, so no format changes, and a repeat still gets its outcome.
-A denial must be remembered to be final, so at twice the quota a new session gets no decision.
+A denial must be remembered to be final. So with or without a quota, a client may [begin only 256 sessions](bug-h2620-quota-unseats-leaders.md) on a shard with one. They take up to 8 MiB.
 
 | Other option | Why not |
 |---|---|
@@ -19,6 +19,6 @@ A denial must be remembered to be final, so at twice the quota a new session get
 
 **Cost.** With a quota, one more item of the state for each firm and shard, which every write changes.
 
-**Left.** A union with no quota is as before. What was kept before the quota does not count, nor do memos and ledgers. No command shows how much a firm has used.
+**Left.** With no quota, a client that may write can fill the disks. What was kept before the quota does not count, nor do memos and ledgers. No command shows how much a firm has used.
 
-**Tests.** `TestAFirmThatHasUsedItsQuotaAddsNothing`, `TestDeniedWritesLeaveNoMoreThanTheQuota`, `TestAFirmIsToldThatItMayHaveUsedItsQuota`. `TestDeniedWritesLeaveNothingForEver` is marked.
+**Tests.** `TestAFirmThatHasUsedItsQuotaAddsNothing`, `TestFutileWritesLeaveOnlySoMuch`, `TestAFirmIsToldThatItMayHaveUsedItsQuota`. `TestDeniedWritesLeaveNothingForEver` is marked.

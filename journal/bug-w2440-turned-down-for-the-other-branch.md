@@ -10,6 +10,6 @@
 
 **Fix.** Under rules 4 one function, `awaitsBranch`, says when a shard may not do that. A blind sum is then a refusal of its branch. Findings that have no room are left out, and the client reads those keys at the revision before.
 
-**Cost.** Such gets succeed where the branch is decided elsewhere, and the receipt lacks what was left out.
+**Cost.** If only both branches' gets together are too large, the receipt lacks what was left out. At first [any gets passed](bug-c2622-large-gets-commit.md).
 
 **Tests.** `TestABlindSumDeniesOnlyTheBranchThatIsTaken`, `TestGetsAreTooLargeOnlyInTheBranchThatIsTaken`.

@@ -1300,3 +1300,4 @@ These are model-labelled, by a reader that wrote none of the changes.
 - The check from outside, promise 24: after a restore it lets a key's version leap once, as rules 4 have it (W185), and holds every other answer to that leap. `TestAVersionLeapsOnlyOnceAndAfterARestore` shows what it still catches.
 - `TestNoRevisionComesAgainThoughEveryClockHasGoneBack` and the fast half of `TestAProposersWrongClockRepeatsNoRevision`: a shard that is ahead of the union's time must now refuse the put and serve gets. Once the clocks are there, the revision is judged as before. The first sets the clocks back after its lost write.
 - Tests that need one shard behind another (`slowClock`, `misleadOneShard`) now also falsify the pings to its members, since wrong clocks no longer do that. `TestAddsKeepTheirRealOrderBesideASlowClock` keeps only its wrong clocks, and is no longer marked.
+- `TestDeniedWritesLeaveNoMoreThanTheQuota` became `TestFutileWritesLeaveOnlySoMuch`: the bound is now 256 sessions for each client, with or without a quota, so it floods with 300 and not 100. It also demands that a delete passes.

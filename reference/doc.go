@@ -59,6 +59,7 @@
 //	11 a report     the revision through which another shard is settled
 //	12 a blind sum  what one firm has added to a key that it may not read (blind.go)
 //	13 a usage      lasting, and for values and for versions: period latest earlier (quota.go)
+//	14 futile       how many sessions a client has begun in vain (quota.go)
 //
 // where decision = status revision before repeated. The trie advances only at a checkpoint. The entries
 // from one checkpoint to the next are a segment, whose changes a [Machine] keeps in memory. Kinds 7 to 10 may take several items (long.go).

@@ -32,6 +32,9 @@ func (m *Machine) prepare(t *turn) Status {
 		t.Verdict, t.State = against, Aborted
 		return OK
 	}
+	if m.awaitsBranch(t) {
+		t.refuseLargeGets()
+	}
 	for _, h := range holds {
 		h.on.holds = append(h.on.holds, h.hold)
 	}
@@ -129,6 +132,22 @@ func (m *Machine) reserve(t *turn, proposal uint64) (holds []reservation, isSure
 	return holds, true
 }
 
+// refuseLargeGets notes a refusal of each branch whose gets come to more than [MaxValues].
+func (t *turn) refuseLargeGets() {
+	var sizes [2]int
+	for i := range t.stakes {
+		for number, a := range t.actions(&t.stakes[i]) {
+			if a.Op != Get {
+				continue
+			}
+			b := branch(a.Else)
+			if sizes[b] += int(t.stakes[i].state.Size); sizes[b] > MaxValues {
+				t.Refusals[b].merge(Refusal{Fault: Oversized, Action: number})
+			}
+		}
+	}
+}
+
 // findings leaves out those for which [MaxValues] has no room.
 func (t *turn) findings() (list Findings, areAll bool) {
 	size := 0
@@ -194,7 +213,7 @@ func (m *Machine) deniesAlone(t *turn) bool {
 // isForbidden reports whether an action puts a key that has been written, and that its client may only create, adds too much blindly, or is beyond the quota.
 func (m *Machine) isForbidden(t *turn, k *stake, a *Action) bool {
 	overwrites := a.Op == Put && k.state.Revision != 0 && !m.terms.May(t.Txn.Client, charter.Write, a.Key)
-	return overwrites || m.exceedsBlindSum(t, k, a) || (a.Op == Put || a.Op == Add) && m.hasUsed(t.Txn.Client, 1)
+	return overwrites || m.exceedsBlindSum(t, k, a) || (a.Op == Put || a.Op == Add) && m.isAtQuota(t.Txn.Client)
 }
 
 // right returns the least that an action needs.

@@ -11,7 +11,7 @@ import (
 // may still read and delete, but its puts and adds are denied.
 //
 // Attack: a client fills the disks with records, with old versions of one record, or with the sessions of writes that are denied.
-// Defence: all three count. A write whose denial would need a session is left undecided once its firm has twice its quota.
+// Defence: the first two count, and so do other sessions. The third is bounded for each client, quota or not: see [Machine.admitSession].
 // Limit: what a firm kept before there was a quota does not count, and nor do memos and ledgers, which pass within a day and `retention`.
 
 // About the most that a version takes beside its key and value, and that a session takes with all its decisions.
@@ -52,14 +52,14 @@ func (m *Machine) usageOf(client charter.ID) *usage {
 	return u
 }
 
-// hasUsed reports whether a client's firm has reached so many times its quota.
-func (m *Machine) hasUsed(client charter.ID, quotas uint64) bool {
+// isAtQuota reports whether a client's firm has reached its quota.
+func (m *Machine) isAtQuota(client charter.ID) bool {
 	quota := m.terms.Limits().Quota
 	if quota == 0 {
 		return false
 	}
 	u := m.usageOf(client)
-	return u.lasting+u.values.latest+u.values.earlier+u.versions.latest+u.versions.earlier >= quotas*quota
+	return u.lasting+u.values.latest+u.values.earlier+u.versions.latest+u.versions.earlier >= quota
 }
 
 func (m *Machine) charge(client charter.ID, change func(*usage)) {
@@ -73,6 +73,36 @@ func (m *Machine) charge(client charter.ID, change func(*usage)) {
 		item = wire.AppendUint(item, *n)
 	}
 	m.state.set(u.key, item)
+}
+
+// maxFutile bounds the sessions that one client begins on a shard with futile writes.
+const maxFutile = 256
+
+// admitSession counts the session that a write would begin, unless there is no room for it. A denial is final only if it is remembered.
+// So beyond the bound a futile write is left undecided, and the client's other writes go on.
+func (m *Machine) admitSession(w write) (isAdmitted bool) {
+	if m.terms.Rules() < charter.FourthRules || !m.isFutile(w) {
+		m.charge(w.Client, func(u *usage) { u.lasting += sessionBytes })
+		return true
+	}
+	key := kindFutile.numbered(uint64(w.Client))
+	begun := wire.NewReader(m.state.get(key)).Uint()
+	if begun < maxFutile {
+		m.state.set(key, wire.AppendUint(nil, begun+1))
+	}
+	return begun < maxFutile
+}
+
+// isFutile reports whether a write lacks its right, or is beyond the quota and deletes nothing.
+func (m *Machine) isFutile(w write) bool {
+	old, err := ParseKeyState(m.state.get(RecordKey(w.Key)))
+	m.state.fail(err)
+	right := charter.Write
+	if w.Op == Put && old.Revision == 0 {
+		right = charter.Create
+	}
+	deletes := w.Op == Delete && old.Exists() && w.MayFollow(old.Revision, true)
+	return !m.terms.May(w.Client, right, w.Key) || !deletes && m.isAtQuota(w.Client)
 }
 
 // chargeRecord counts a key's new record for its writer. The old one counts for its own until it has expired.

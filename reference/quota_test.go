@@ -41,16 +41,31 @@ func TestAFirmThatHasUsedItsQuotaAddsNothing(t *testing.T) {
 }
 
 // K18.
-func TestDeniedWritesLeaveNoMoreThanTheQuota(t *testing.T) {
-	r := newRig(founded)
-	r.amend(setRules(charter.FourthRules), quotaOfOneMiB)
-	flood := func(first uint64) int {
-		for session := range uint64(100) {
-			r.call(referencetest.NewClient(founded, "c2", first+session).Put(keyOf("own/"), "v"))
-		}
-		return r.items()
-	}
-	if before, after := flood(0), flood(100); after > before {
-		t.Errorf("the state has grown from %d items to %d", before, after)
+func TestFutileWritesLeaveOnlySoMuch(t *testing.T) {
+	for name, isAtQuota := range map[string]bool{"no right": false, "no room": true} {
+		t.Run(name, func(t *testing.T) {
+			r, key := newRig(founded), keyOf("own/")
+			if r.amend(setRules(charter.FourthRules)); isAtQuota {
+				r.amend(quotaOfOneMiB)
+				key = keyOf("absent")
+			}
+			process := func(n uint64) *referencetest.Client { return referencetest.NewClient(founded, "c2", n) }
+			r.call(process(1000).Put(keyOf("large"), strings.Repeat("v", reference.MaxValue)))
+			flood := func(first uint64) int {
+				for n := range uint64(300) {
+					r.call(process(first + n).Delete(key))
+				}
+				return r.items()
+			}
+			if before, after := flood(0), flood(300); after > before {
+				t.Errorf("the state has grown from %d items to %d", before, after)
+			}
+			if p := r.call(process(1001).Put(key, "v")); p.Status != reference.Unheeded {
+				t.Error("a denial that is not remembered is", p.Status)
+			}
+			if p := r.call(process(1002).Delete(keyOf("large"))); p.Revision == 0 {
+				t.Error("a delete is", p.Status)
+			}
+		})
 	}
 }

@@ -39,6 +39,7 @@ func TestGetsAreTooLargeOnlyInTheBranchThatIsTaken(t *testing.T) {
 	}
 	b.expect(b.Commit(b.Sign("c1", reference.Txn{If: isAbsent(payee), Actions: gets})), "committed")
 	b.expect(b.Commit(b.txn(gets...)), "aborted too large")
+	b.expect(b.Commit(b.Sign("c1", reference.Txn{If: isAbsent(on(1, "never")), Actions: gets})), "aborted too large") // C2622
 }
 
 // W2441.

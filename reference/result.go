@@ -23,6 +23,7 @@ const (
 	Unsigned   // no client of the ledger's charter has signed this copy; send it again
 	WrongShard // the key belongs to another shard
 	Locked     // a transaction holds a key that it needs; the leader orders it again when that has ended
+	Unheeded   // it would change nothing, and its client has begun too many sessions with such writes; the outcome is unknown
 )
 
 // Succeeded reports whether the result says something about the key.
@@ -33,12 +34,12 @@ func (s Status) Decides() bool { return OK <= s && s <= Reused }
 
 // String returns the status in a word or two.
 func (s Status) String() string {
-	if s < OK || s > Locked {
+	if s < OK || s > Unheeded {
 		return "no status"
 	}
 	return [...]string{
 		OK: "ok", Conflict: "conflict", Denied: "denied", Reused: "idempotency key reused",
-		Expired: "expired", OldEra: "old era", Busy: "busy", Unsigned: "unsigned", WrongShard: "wrong shard", Locked: "locked",
+		Expired: "expired", OldEra: "old era", Busy: "busy", Unsigned: "unsigned", WrongShard: "wrong shard", Locked: "locked", Unheeded: "unheeded",
 	}[s]
 }
 
@@ -167,7 +168,7 @@ func (p *Result) Read(r *wire.Reader) {
 	case formSettled:
 		p.Settled = Time(r.UintBelow(EndOfTime))
 	}
-	if p.Status < OK || p.Status > Locked || form != p.form() {
+	if p.Status < OK || p.Status > Unheeded || form != p.form() {
 		r.Fail("a result of an unknown status or form")
 	}
 }

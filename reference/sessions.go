@@ -57,10 +57,13 @@ func (m *Machine) once(w write) decision {
 	switch {
 	case w.Era < m.header.era: // it may have been decided in a part of the ledger that was lost
 		return decision{status: OldEra}
-	case w.Era > m.header.era, s.isNew() && m.hasUsed(w.Client, 2):
+	case w.Era > m.header.era:
 		return decision{status: Busy}
 	case m.isLocked(w.Key):
 		return decision{status: Locked}
+	}
+	if s.isNew() && !m.admitSession(w) {
+		return decision{status: Unheeded}
 	}
 	d = m.decide(w)
 	m.remember(&s, w, d)
@@ -125,9 +128,6 @@ func (q *Request) IsTwinOf(other *Request) bool {
 }
 
 func (m *Machine) remember(s *session, w write, d decision) {
-	if s.isNew() {
-		m.charge(w.Client, func(u *usage) { u.lasting += sessionBytes })
-	}
 	s.done, s.next = max(s.done, w.Done), max(s.next, w.Seq+1)
 	if s.next > Window { // the slots of lower numbers have passed to higher ones
 		s.swept = max(s.swept, s.next-Window)

@@ -25,6 +25,7 @@ const (
 	kindReport
 	kindBlindSum
 	kindUsage
+	kindFutile
 )
 
 // mark returns a hash as a key of this kind.

@@ -54,11 +54,16 @@ const (
 	Forbidden        // the shard's state puts it beyond its client's rights. If its branch is taken, the transaction is denied
 
 	guardedShort // how a Short that IsGuarded is encoded
+
+	Oversized // with it, its branch gets more than MaxValues from the shard. If that is taken, the transaction is too large
 )
 
 func (f Fault) String() string {
-	return [...]string{"none", "short", "missing", "not a number", "overflow", "forbidden"}[f]
+	return [...]string{"none", "short", "missing", "not a number", "overflow", "forbidden", Oversized: "oversized"}[f]
 }
+
+// Aborts returns the cause for which a transaction is aborted if its branch has the fault, or CauseNone.
+func (f Fault) Aborts() Cause { return [...]Cause{Forbidden: CauseDenied, Oversized: CauseTooLarge}[f] }
 
 // A Refusal names the first action of a branch that has a fault. The zero Refusal is none.
 type Refusal struct {
@@ -115,7 +120,7 @@ func (v *Verdict) read(r *wire.Reader) {
 	v.Revision, v.Else = r.UintBelow(EndOfTime), r.Bool()
 	for i := range v.Refusals {
 		f := &v.Refusals[i]
-		if *f = (Refusal{Fault: Fault(r.UintBelow(uint64(guardedShort) + 1)), Action: int(r.UintBelow(maxActions))}); f.Fault == guardedShort {
+		if *f = (Refusal{Fault: Fault(r.UintBelow(uint64(Oversized) + 1)), Action: int(r.UintBelow(maxActions))}); f.Fault == guardedShort {
 			f.Fault, f.IsGuarded = Short, true
 		}
 	}
@@ -173,8 +178,8 @@ func (y *Tally) Count(t *Txn, shards []charter.Shard, from charter.Shard, v *Vot
 			y.State = Prepared
 		}
 	}
-	if y.State == Committed && y.Refusal().Fault == Forbidden {
-		y.Verdict = Verdict{State: Aborted, Cause: CauseDenied}
+	if cause := y.Refusal().Fault.Aborts(); y.State == Committed && cause != CauseNone {
+		y.Verdict = Verdict{State: Aborted, Cause: cause}
 	}
 }
 

@@ -89,7 +89,7 @@ func (m *Machine) apply(w write) decision {
 	switch {
 	case !w.MayFollow(old.Revision, old.Exists()):
 		d.status = Conflict
-	case old.Revision != 0 && !m.terms.May(w.Client, charter.Write, w.Key), (w.Op == Put || w.leavesFirstTombstone()) && m.hasUsed(w.Client, 1):
+	case old.Revision != 0 && !m.terms.May(w.Client, charter.Write, w.Key), (w.Op == Put || w.leavesFirstTombstone()) && m.isAtQuota(w.Client):
 		d = decision{status: Denied}
 	case w.Op == Put || old.Exists() || w.leavesFirstTombstone():
 		d.revision = m.proposal()

@@ -86,6 +86,8 @@ func (s *Session) decide(c *call, e *epoch.Certified, v *epoch.Vouches, a *frame
 		s.end(c, nil, s.denialOf(&c.request))
 	case reference.Reused:
 		s.end(c, nil, ErrReused)
+	case reference.Unheeded:
+		s.giveUp(c, ErrRefused, "the access rules or the firm's quota forbid it for now, and the shard remembers no more denials for this client")
 	case reference.OldEra:
 		s.giveUp(c, ErrRefused, "it was recovered from a disaster while this was under way")
 	default:

@@ -206,14 +206,14 @@ func (p *participant) take(v vote) {
 // mayEndIn reports whether the transaction has what a verdict speaks of. Only colluders sign any other, but no caller would be ready for it.
 func (a *txnAttempt) mayEndIn(v *reference.Verdict) bool {
 	if v.Cause == reference.CauseRepeated && len(a.txn.IdempotencyBody) > 0 && a.txn.isTentative { // it may look for the memo of one with other actions
-		return v.Refusal().Fault != reference.Forbidden && (!v.Else || len(a.body.If) > 0)
+		return v.Refusal().Fault.Aborts() == reference.CauseNone && (!v.Else || len(a.body.If) > 0)
 	}
 	isImpossible := func(f reference.Refusal) bool {
 		return f != reference.Refusal{} && !slices.ContainsFunc(a.body.Actions, func(action reference.Action) bool {
-			return action.Op == reference.Add || action.Op == reference.Put && f.Fault == reference.Forbidden
+			return action.Op == reference.Add || action.Op == reference.Put && f.Fault == reference.Forbidden || action.Op == reference.Get && f.Fault == reference.Oversized
 		})
 	}
-	isMadeThoughForbidden := v.IsDecided() && v.Refusal().Fault == reference.Forbidden
+	isMadeThoughForbidden := v.IsDecided() && v.Refusal().Fault.Aborts() != reference.CauseNone
 	return (!v.Else || len(a.body.If) > 0) && !slices.ContainsFunc(v.Refusals[:], isImpossible) && !isMadeThoughForbidden
 }
 
