@@ -12,8 +12,9 @@ import (
 // The union's time is the middle one of its firms' clocks. Every server works out the same, whatever its own shows.
 // So revisions follow real time across shards that have no member in common (journal/the-unions-time.md).
 //
-// Attack: a rogue, beside a clock that is fast, takes a shard's clock into the future for good. Defence: a firm counts once,
-// and the time is at most OverruledBy past the clocks of three firms.
+// Attack: a rogue, beside a clock that is fast, takes a shard's clock into the future for good. Defence: a firm counts once, and three must nearly agree.
+
+// OverruledBy is the most by which the union's time can be past the third latest firm's clock.
 const OverruledBy = time.Second
 
 const (
