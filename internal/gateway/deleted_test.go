@@ -15,7 +15,7 @@ import (
 	"quayside.example/ledgerwatch/internal/transfer"
 )
 
-// K26. No page that begins before the middle of a run of deleted keys has the time to go on from beyond it.
+// K26. No page that begins before the tenth of a run of deleted keys has the time to go on from beyond it.
 func TestAPrefixIsListedBehindMoreDeletedKeysThanThereIsTimeFor(t *testing.T) {
 	t.Parallel()
 	u, g := serving(t, 1)
@@ -34,8 +34,8 @@ func TestAPrefixIsListedBehindMoreDeletedKeysThanThereIsTimeFor(t *testing.T) {
 		if !ok || len(ask.Query.Spans) == 0 {
 			return false
 		}
-		passes := func(middle string) bool { return ask.Query.Spans[0].From < middle && ask.Parts[0].Start > middle }
-		return passes("q/a060") || passes("q/c060")
+		passes := func(key string) bool { return ask.Query.Spans[0].From < key && ask.Parts[0].Start > key }
+		return passes("q/a010") || passes("q/c010")
 	})
 	cfg := u.config(t, "c5")
 	cfg.Timeout = 500 * time.Millisecond
