@@ -19,7 +19,7 @@ The wait ends early if the old members are known to be helpless:
 | They have signed | Wait |
 |---|---|
 | Two that they have lost their disks, and the third is not heard to have the records | None |
-| The same, and the third says that it has | 3 s, in which the first named server fetches from it, and may overtake the base |
+| The same, and the third says that it has | 3 s. If it has more than the base, [until it is evicted or long silent](bug-l2740-a-lone-member-overrun.md) |
 | Two that they have stopped, and none that is heard has its disk and the records | 3 s |
 
 A member whose key is lost signs nothing. Its new key speaks for it, if that was started on the old one's disk or backup. Without this, a restore with lost keys waited ten minutes beside three sound backups.
@@ -36,7 +36,7 @@ two old members have shown a later version in their pings, or a quorum of counci
 The first try had only the pings. But the named servers have usually just started, and would have waited for the longest lease that the union ever had.
 
 **Why L197 is mended.** Two honest members with their disks close in about a second, and have the whole lease to come back. One rogue can neither end the wait nor sign alone.
-A lone member cannot close. But the first named server fetches from it, and signs nothing while records come. It then no longer holds the base, and `status` advises the survivor.
+A lone member cannot close. But the named servers sign nothing while it says that it has more, and `status` advises the survivor.
 
 [The model](../model/lease.go) has five rules for this, each with its attack.
 

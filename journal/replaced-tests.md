@@ -1302,3 +1302,4 @@ These are model-labelled, by a reader that wrote none of the changes.
 - Tests that need one shard behind another (`slowClock`, `misleadOneShard`) now also falsify the pings to its members, since wrong clocks no longer do that. `TestAddsKeepTheirRealOrderBesideASlowClock` keeps only its wrong clocks, and is no longer marked.
 - `TestDeniedWritesLeaveNoMoreThanTheQuota` became `TestFutileWritesLeaveOnlySoMuch`: the bound is now 256 sessions for each client, with or without a quota, so it floods with 300 and not 100. It also demands that a delete passes.
 - `TestAPrefixIsListedBehindMoreDeletedKeysThanThereIsTimeFor`: it stops a page after the tenth deleted key, and not the sixtieth. One round could leap that, so the redirect that it demands came only on a slow machine.
+- `TestAnAbandonedRecoverLosesNoWriteUnderEarlierRules`, which was marked: it waits two minutes in place of five seconds, and then reads the write back. Before rules 4, scenes that follow the advice now sign the second `recover` that it prints after an eviction (L197).

@@ -2,6 +2,7 @@ package closing
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
@@ -137,6 +138,18 @@ func Recovery(c *charter.Charter, e *epoch.Epoch, now time.Time) *charter.Recove
 		return nil
 	}
 	return r
+}
+
+// SilencesMembers reports whether the amendment of a `recover` with a base also evicts some of the epoch's members, as it can before version 4 of the rules.
+//
+// Attack: the firms abandon it, and a rogue publishes it. The members can no longer void it.
+// Defence: servers leave it unused. The firms then sign it again, or name a survivor.
+func SilencesMembers(c *charter.Charter, r *charter.Recovery, members [charter.Seats]charter.ID) bool {
+	isEvicted := func(version int, id charter.ID) bool {
+		m := c.At(version).Member(id)
+		return m != nil && m.Standing == charter.Evicted
+	}
+	return slices.ContainsFunc(members[:], func(id charter.ID) bool { return isEvicted(r.Era, id) && !isEvicted(r.Era-1, id) })
 }
 
 // FirstRestore returns the earliest `recover` with a base that the firms have signed for an epoch, in force or not, or nil.

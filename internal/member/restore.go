@@ -17,7 +17,7 @@ import (
 
 // restoration returns the `recover` with a base that is in force, or nil.
 func (s *standing) restoration() *charter.Recovery {
-	if r := s.recovery(); r != nil && r.Survivor == 0 {
+	if r := s.recovery(); r != nil && r.Survivor == 0 && !closing.SilencesMembers(s.m.srv.Checker.Charter(), r, s.m.epoch.Seats.Servers()) {
 		return r
 	}
 	return nil
@@ -59,10 +59,12 @@ func (s *standing) restore(r *charter.Recovery, now time.Duration) {
 	if !slices.Contains(r.Seats[:], m.srv.Self.Server) {
 		return
 	}
-	hasWaited := s.wait(now)
+	s.noteSurvivors(r, now)
+	hasWaited := s.wait(now) && !s.awaitsSurvivor(now)
 	base, isHeld := s.namedBase()
 	if isHeld {
-		if seats, consented := s.ask(r.Seats, now); consented && hasWaited && now >= m.filler.fillsUntil {
+		mayGetMore := now < m.filler.fillsUntil || m.copy.Final().Index > base.Index && !m.filler.hasAskedAll() && m.state != Frozen
+		if seats, consented := s.ask(r.Seats, now); consented && hasWaited && !mayGetMore {
 			m.filler.fetch.Cancel()
 			m.closer.sign(r.Era, base, seats)
 		}
@@ -72,6 +74,25 @@ func (s *standing) restore(r *charter.Recovery, now time.Duration) {
 	if hasWaited && r.Lease > 0 && next != nil && next.Base == base && next.Seats.Servers() == r.Seats && slices.Contains(next.Seats[1:], m.srv.Self) {
 		m.closer.sign(r.Era, base, next.Seats)
 	}
+}
+
+// noteSurvivors looks for members that are heard, and say that they have their disks, the records, and more than the base.
+// Each is waited for, also through a restart. Its records may be slow to come, or a rogue may withhold them: only the firms can decide which.
+func (s *standing) noteSurvivors(r *charter.Recovery, now time.Duration) {
+	for _, p := range s.places {
+		hasMore := p.is(closing.Full) && !p.is(closing.Lost) && p.is(closing.HasEnd) && p.report.End.Index > r.BaseIndex
+		if hasMore && s.m.epoch.Seats.Has(p.id) && !p.peer.IsSilent(now) && p.isFresh(now) {
+			p.awaitedUntil = now + max(r.Lease, survivorReturnsIn)
+		} else if !hasMore {
+			p.awaitedUntil = 0
+		}
+	}
+}
+
+func (s *standing) awaitsSurvivor(now time.Duration) bool {
+	return slices.ContainsFunc(s.places, func(p *place) bool {
+		return now < p.awaitedUntil && !p.peer.Exposed && s.m.srv.Checker.Charter().Member(p.id).Standing != charter.Evicted
+	})
 }
 
 // wait reports whether the old members can neither serve nor close the epoch, as far as anyone can tell.
@@ -96,8 +117,11 @@ func (s *standing) wait(now time.Duration) (isOver bool) {
 			stopped++
 		}
 	}
+	isUnknown := slices.ContainsFunc(s.places, func(p *place) bool {
+		return m.epoch.Seats.Has(p.id) && p.peer != nil && p.report.Report == nil && !p.peer.IsSilent(now)
+	})
 	switch {
-	case lost >= 2 && !hasRecords:
+	case lost >= 2 && !hasRecords && !isUnknown:
 		return true
 	case now-s.noticed.since < closesOnNotice:
 		return false

@@ -85,10 +85,19 @@ func (p *rescue) isUnderWay() bool {
 	return r != nil && !slices.ContainsFunc(r.Seats[:], func(id charter.ID) bool { return p.isGone(id) || !p.status.answers(id) })
 }
 
-// awaitedRestore returns the `recover` with a base that is in force by the servers' clocks, unless a better disk has overtaken it, or nil.
-func (p *rescue) awaitedRestore() *charter.Recovery {
+// restore returns the `recover` with a base that servers would act on, by their clocks, or nil.
+func (p *rescue) restore() *charter.Recovery {
 	r := closing.Recovery(p.charter, &epoch.Epoch{Shard: p.Shard, Number: p.Epoch, Era: p.Era}, p.status.clock())
-	if r == nil || r.Survivor != 0 || p.checkFirst(p.charter, r) != nil || p.best().Base.Point != (reference.Point{Index: r.BaseIndex, Hash: r.BaseHash}) {
+	if r == nil || r.Survivor != 0 || closing.SilencesMembers(p.charter, r, p.Members) {
+		return nil
+	}
+	return r
+}
+
+// awaitedRestore returns that, unless a better disk has overtaken it.
+func (p *rescue) awaitedRestore() *charter.Recovery {
+	r := p.restore()
+	if r == nil || p.checkFirst(p.charter, r) != nil || p.best().Base.Point != (reference.Point{Index: r.BaseIndex, Hash: r.BaseHash}) {
 		return nil
 	}
 	return r
@@ -101,7 +110,12 @@ func (s *Status) explainRestores(c *charter.Charter) {
 		if h.Serving || c.NewestRecovery(h.Shard) == nil {
 			continue
 		}
-		r := s.rescue(c, *h, nil).awaitedRestore()
+		p := s.rescue(c, *h, nil)
+		if r, survivor := p.restore(), p.survivor(); r != nil && survivor != 0 {
+			h.Reason = fmt.Sprintf("amendment %d waits, since %s says that it has survived: evict it only to give its writes up. Otherwise %s", r.Era, c.Called(survivor), h.Reason)
+			continue
+		}
+		r := p.awaitedRestore()
 		if r == nil {
 			continue
 		}

@@ -88,6 +88,57 @@ func TestALoneMemberThatIsBackOvertakesAnAbandonedRecover(t *testing.T) {
 	})
 }
 
+// L2740: its records are long on their way, as they are behind other shards'.
+func TestNoEraBeginsBesideAMemberThatHasMore(t *testing.T) {
+	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
+		s.restoreBesideAMemberThatSuppliesNothing()
+		s.Kill(a)
+		s.Wait(10 * second)
+		s.Start(a)
+		s.Tamper(nil)
+		s.recoverAsAdvised(b, c)
+		s.expect(bob, "k", "new")
+	})
+}
+
+// L2740: it may be a rogue, which never will supply them.
+func TestAMemberThatHoldsARestoreUpCanBeEvicted(t *testing.T) {
+	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
+		s.restoreBesideAMemberThatSuppliesNothing()
+		if s.status(); !strings.Contains(s.status().Shards[0].Reason, "evict") {
+			s.Errorf("status says only %q", s.status().Shards[0].Reason)
+		}
+		s.amend(evict(a))
+		s.await("the era has begun", 5*second, func() bool { return s.Epoch().Era > 0 })
+	})
+}
+
+func (s *scene) restoreBesideAMemberThatSuppliesNothing() {
+	s.put(alice, "k", "new")
+	s.Wait(2 * second)
+	s.Kill(b, c)
+	s.Tamper(drop[*frame.Supply](a, servers...))
+	s.amend(s.emptying())
+	if s.Wait(4 * shortLease); s.Epoch().Era > 0 {
+		s.Fatal("the shard has begun empty, beside a member that has every write")
+	}
+}
+
+// L197: the members are evicted at once, and the shard waits until the firms take one back.
+func TestAnAbandonedRecoverLosesNoWriteUnderEarlierRules(t *testing.T) {
+	play(t, sim.Setting{Rules: charter.FirstRules}, func(s *scene) {
+		s.put(alice, "k", "new")
+		s.amend(s.emptying(), evict(a), evict(b), evict(c))
+		if s.Wait(2 * time.Minute); s.readsOld(bob) {
+			s.Fatal("the write is lost")
+		}
+		s.amend(s.recovery(union.Called(b)))
+		s.forget(b)
+		s.awaitEra()
+		s.expect(bob, "k", "new")
+	})
+}
+
 // L197.
 func TestAnAbandonedRecoverThatEvictsNobodyLosesNoWriteUnderAnyRules(t *testing.T) {
 	publishAbandonedRecover().isAvertedWithout(t, "nothing")

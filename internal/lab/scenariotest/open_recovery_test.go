@@ -3,21 +3,9 @@ package scenariotest
 import (
 	"testing"
 
-	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 )
-
-func TestAnAbandonedRecoverLosesNoWriteUnderEarlierRules(t *testing.T) {
-	knownbug.Open(t, "L197", "the write is lost")
-	play(t, sim.Setting{Rules: charter.FirstRules}, func(s *scene) {
-		s.put(alice, "k", "new")
-		s.amend(s.emptying(), evict(a), evict(b), evict(c))
-		if s.Wait(5 * second); s.readsOld(bob) {
-			s.Fatal("the write is lost")
-		}
-	})
-}
 
 func TestAMistakenRecoverGivesNoStaleReadUnderEarlierRules(t *testing.T) {
 	knownbug.Open(t, "W33", "harm is done")

@@ -10,6 +10,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/docket"
 	"quayside.example/ledgerwatch/internal/frame"
@@ -255,6 +256,9 @@ func (s *scene) recoverAsAdvised(gone ...charter.ID) {
 		s.Fatalf("status advises nothing: %+v", s.status().Shards)
 	}
 	s.amend(changes...)
+	if r := s.Charter().NewestRecovery(0); r.Survivor == 0 && closing.SilencesMembers(s.Charter(), r, new(s.Epoch().Seats).Servers()) {
+		s.amend(s.advice(gone...)...)
+	}
 	s.awaitEra()
 }
 
