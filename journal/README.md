@@ -390,6 +390,9 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h2247-no-second-recover.md](bug-h2247-no-second-recover.md): if a server that a restore named failed, no second `recover` was advised or taken for an hour.
 - [bug-h2246-adopt-amid-a-rotation.md](bug-h2246-adopt-amid-a-rotation.md): in a succession, `adopt` gave a draining server's disk to its new key.
 - [bug-l2740-a-lone-member-overrun.md](bug-l2740-a-lone-member-overrun.md): a `recover` emptied shards whose surviving member was back.
+- [bug-l2822-a-stand-in-under-a-new-key.md](bug-l2822-a-stand-in-under-a-new-key.md): a restore lost the last writes on a stand-in's disk whose key was lost.
+- [bug-l2823-the-first-servers-own-disk.md](bug-l2823-the-first-servers-own-disk.md): a late disk dropped the last trace of lost writes, if its server had begun the era.
+- [bug-l2824-a-replaced-members-tail.md](bug-l2824-a-replaced-members-tail.md): a replaced member dropped the writes that a restore had given up, with no word.
 - [bug-h2640-advice-that-loops.md](bug-h2640-advice-that-loops.md): the advised `recover` came to nothing beside frozen copies, again and again.
 - [bug-h2820-two-stale-backups.md](bug-h2820-two-stale-backups.md): two stale backups cost a second amendment.
 - [bug-h2821-a-copy-within-the-new-era.md](bug-h2821-a-copy-within-the-new-era.md): a copy that had run into the new era was frozen as stale.

@@ -38,13 +38,14 @@ func (m *Member) lackedBy(later *epoch.Epoch) (base reference.Point, isLacked bo
 
 func (m *Member) hasVouchedBeyond(base reference.Point) bool {
 	t := m.tail()
-	isLive := t != nil && t[0].Epoch == m.epoch.Number
-	return lastWrite(m.copy, base.Index, m.epoch.Base) != 0 || isLive && lastWrite(m.copy, base.Index, t.Point()) != 0
+	return lastWrite(m.copy, base.Index, m.epoch.Base) != 0 || t != nil && lastWrite(m.copy, base.Index, t.Point()) != 0
 }
 
-// begins reports whether the firms have chosen this copy's records for the era of a later epoch.
+// begins reports whether the firms have chosen this copy's records for the era of a later epoch. They may have chosen another disk of this server's.
 func (m *Member) begins(later *epoch.Epoch) bool {
-	return later.Era > m.epoch.Era && later.Leader() == m.srv.Self.Server && m.copy.MayBeginAt(later.Base)
+	first := later.Seats[0]
+	isOwn := first == m.srv.Self || first.Server == m.srv.Self.Server && m.srv.IsHeirOf(first.Incarnation)
+	return later.Era > m.epoch.Era && isOwn && m.copy.MayBeginAt(later.Base)
 }
 
 // isNamedFirst reports whether a `recover` in force begins with this copy's records. Even a frozen copy then takes part, as it may have the last.

@@ -62,13 +62,13 @@ func (m *Member) tail() (t ranking.Tail) {
 // Attack: a rogue that has led gives a longer ledger of its own making. Defence: only what a follower has vouched for too is taken.
 func (f *filler) salvage(from fetch.Source, orElse func()) {
 	m := f.m
-	if !m.standing.lacksRecords() || m.hasBase() || m.lastServed() == nil || m.lastServed().Era != m.epoch.Era { // an earlier era's may have been given up
+	if !m.standing.lacksRecords() || m.lastServed() == nil || m.lastServed().Era != m.epoch.Era { // an earlier era's may have been given up
 		orElse()
 		return
 	}
 	f.fetch.Tail(from, m.srv.Checker, &m.lastServed().Epoch, func(t ranking.Tail) {
 		floor := m.copy.Fixed().Index
-		isNews := t.IsSeconded() && t.Point().Index > floor && t.Point().Index < m.epoch.Base.Index
+		isNews := t.IsSeconded() && t.Point().Index > floor && f.maySalvage(t)
 		if own := m.tail(); !isNews || own != nil && own.Point().Index >= t.Point().Index {
 			orElse()
 			return
@@ -81,6 +81,16 @@ func (f *filler) salvage(from fetch.Source, orElse func()) {
 			f.ended(ok)
 		})
 	})
+}
+
+// maySalvage reports whether a tail may be on the way to the base, or is of the present epoch.
+// A member takes the latter only as a closer. Others do, since the stand-in that has it may be under a new key, and so no survivor.
+func (f *filler) maySalvage(t ranking.Tail) bool {
+	m := f.m
+	if t[0].Epoch == m.epoch.Number {
+		return !m.isSeated()
+	}
+	return !m.hasBase() && t.Point().Index < m.epoch.Base.Index
 }
 
 // gather takes what a source has short of the base: its newest receipt, its tail, or a part of the gap before those.

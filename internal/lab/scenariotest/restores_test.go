@@ -105,6 +105,55 @@ func TestADiskThatComesTooLateKeepsItsTail(t *testing.T) {
 	})
 }
 
+// L2822: its new key cannot be a survivor, and it has no records of its own.
+func TestAStandInsDiskUnderANewKeyKeepsItsLastWrites(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.Wait(second)
+		s.Kill(c)
+		s.writeWithNoStoredReceipt()
+		s.Kill(a, b, x)
+		d := s.Image(x)
+		s.amend(chartertest.RotateKey(s.Charter(), union.Called(x)))
+		s.adopt(s.Charter(), d)
+		s.Wait(second)
+		s.StartOn(s.Charter().Named(union.Called(x)).ID, d)
+		s.wipe(a, b)
+		s.Start(c)
+		s.amend(s.adviceWithin(15*second, x)[0])
+		s.awaitEra()
+		s.expect(bob, "k", "new")
+	})
+}
+
+// L2823: the restore has begun from a backup of this very server's.
+func TestTheFirstServersOwnDiskKeepsItsTailIfItComesTooLate(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		var late *disk.Memory
+		s.put(alice, "k", "older")
+		s.loseAllSince(func() {
+			s.put(alice, "k", "lost")
+			late = s.Image(b)
+		})
+		s.StartOn(b, late)
+		s.expectFrozen(b)
+	})
+}
+
+// L2824: the tail is no base (L641), but it is the last trace of that write.
+func TestAReplacedMemberKeepsATailThatARestoreGivesUp(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.writeWithNoStoredReceipt()
+		s.Kill(c)
+		s.overwrite("later", 3)
+		s.wipe(a, b, x)
+		s.Start(c)
+		s.Wait(20 * second) // so that a has all that has a receipt, and comes first
+		if s.recoverAsAdvised(); string(s.must(bob, get("k")).Value) != "new" {
+			s.expectFrozen(c)
+		}
+	})
+}
+
 // H2031: it has never had the shard, but nobody can know that.
 func TestTheAdviceNamesEachServerThatItWaitsFor(t *testing.T) {
 	play(t, sim.Setting{}, func(s *scene) {

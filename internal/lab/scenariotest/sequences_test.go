@@ -124,7 +124,10 @@ func (q *sequence) work() {
 func (q *sequence) crash() (members ids, disks map[charter.ID]*relic) {
 	full, disks := q.members(), map[charter.ID]*relic{}
 	if q.oneIn(3) {
-		q.Wait(2 * second) // so that it has stored its last receipt: the tail of an epoch that has ended is no base
+		q.Wait(3 * second) // so that it has synced its last receipt: the tail of an epoch that has ended is no base
+		if q.operate(); slices.ContainsFunc(full, func(id charter.ID) bool { return !q.isSeated(id) }) {
+			full = q.members()
+		}
 		q.Kill(full[0])
 		disks[full[0]] = q.newRelic(full[0], q.Image(full[0]), false)
 		q.write(3)
@@ -183,7 +186,7 @@ func (q *sequence) loseDisks() {
 			q.late, r = append(q.late, r), q.someBackup(id)
 		}
 		switch luck := q.chance.IntN(8); {
-		case luck == 0 && i < lost && len(q.Charter().Active()) > 5:
+		case luck == 0 && i < lost && len(q.running()) > 5:
 			q.gone = append(q.gone, id)
 			continue
 		case luck == 1 && q.Charter().Member(id).Standing == charter.Active:
