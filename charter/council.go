@@ -18,16 +18,16 @@ func (c *Charter) ChangesCouncil() bool {
 	return c.Version() > c.founded && !slices.Equal(c.At(c.Version()-1).councillors, c.councillors)
 }
 
-// CheckHandover returns an error if every councillor from before the last amendment must stop for a new one to start. Only those have the table of epochs.
-func (c *Charter) CheckHandover() error {
+// CheckHandover returns an error if every councillor from before the last amendment is absent, or must stop for a new one to start. Only those have the table of epochs.
+func (c *Charter) CheckHandover(absent ...ID) error {
 	if !c.ChangesCouncil() {
 		return nil
 	}
 	for _, old := range c.At(c.Version() - 1).councillors {
 		takesItsAddress := func(id ID) bool { return id != old && c.Member(id).Address == c.Member(old).Address }
-		if !slices.ContainsFunc(c.councillors, takesItsAddress) {
+		if !slices.Contains(absent, old) && !slices.ContainsFunc(c.councillors, takesItsAddress) {
 			return nil
 		}
 	}
-	return errors.New("every councillor would have to stop before a new one could learn its decisions: rotate their keys one at a time, or give the new keys other addresses")
+	return errors.New("every councillor that runs would have to stop before a new one could learn its decisions: start the others, rotate their keys one at a time, or give the new keys other addresses")
 }

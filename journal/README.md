@@ -393,6 +393,8 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l2822-a-stand-in-under-a-new-key.md](bug-l2822-a-stand-in-under-a-new-key.md): a restore lost the last writes on a stand-in's disk whose key was lost.
 - [bug-l2823-the-first-servers-own-disk.md](bug-l2823-the-first-servers-own-disk.md): a late disk dropped the last trace of lost writes, if its server had begun the era.
 - [bug-l2824-a-replaced-members-tail.md](bug-l2824-a-replaced-members-tail.md): a replaced member dropped the writes that a restore had given up, with no word.
+- [bug-h2701-status-knew-no-leases.md](bug-h2701-status-knew-no-leases.md): `status` gave no warning before a lease ran out, and a false cause afterwards.
+- [bug-h2762-the-councillor-that-stays-is-down.md](bug-h2762-the-councillor-that-stays-is-down.md): rotating all councillors in place, but for one that was down, left no council.
 - [bug-h2640-advice-that-loops.md](bug-h2640-advice-that-loops.md): the advised `recover` came to nothing beside frozen copies, again and again.
 - [bug-h2820-two-stale-backups.md](bug-h2820-two-stale-backups.md): two stale backups cost a second amendment.
 - [bug-h2821-a-copy-within-the-new-era.md](bug-h2821-a-copy-within-the-new-era.md): a copy that had run into the new era was frozen as stale.

@@ -2,7 +2,7 @@
 
 > **Current.** Fixed.
 
-**Found by** an independent, model-run test of the fixes to backups. It came with the fix of [L2037](bug-l2037-the-newest-backup-freezes.md). Its script is lost, so the tests were written from its description.
+**Found by** an independent, model-run test of the fixes to backups. It came with the fix of [L2037](bug-l2037-the-newest-backup-freezes.md). A test of the operator's tools found it again, as H2742.
 
 **How it showed.** A full member had survived beside frozen copies. `charter disks` printed a `recover`, and after that the next. `status` said to discard only once it printed none.
 

@@ -128,6 +128,21 @@ func TestNobodySignsWhatPublishWouldRefuse(t *testing.T) {
 	}
 }
 
+// H2762, W2065. The fourth councillor is down.
+func TestCouncillorsAreNotRotatedPastOneThatIsAway(t *testing.T) {
+	sh := newShell(t)
+	sh.found()
+	for _, k := range []string{"k1", "k2", "k3"} {
+		sh.background("council --charter union.json --data %s", k)
+	}
+	sh.write("f1.json", sh.read("union.json"))
+	sh.ok("charter amend f1.json rotate-key k1 %s", sh.ok("keygen k5.key"))
+	sh.want(exitError, "charter propose f1.json --key c1.key --firm-key f1.key", "--accept-pause")
+	sh.ok("charter amend f1.json rotate-key k2 %s", sh.ok("keygen k6.key"))
+	sh.ok("charter amend f1.json rotate-key k3 %s", sh.ok("keygen k7.key"))
+	sh.want(exitError, "charter propose f1.json --key c1.key --firm-key f1.key --accept-pause", "start the others")
+}
+
 // W2392. The councillors run, and have not heard that they are retired.
 func TestAClientLearnsFromTheServersWhatRetiredCouncillorsLack(t *testing.T) {
 	sh := newShell(t)

@@ -35,6 +35,8 @@ type Status struct {
 	Seats []SeatStatus
 	// Councillors are those that it hears, and that say that they can decide. Silent are the servers that it pings and does not hear.
 	Councillors, Silent []charter.ID
+	// LeaseLeft is set once too few councillors have renewed its lease for a while. It is 0 if that has run out.
+	LeaseLeft *time.Duration `json:",omitempty"`
 
 	Asked, Clock       reference.Time // the clock in the ask, and the server's own as it answers
 	AuditLag, CPU      time.Duration

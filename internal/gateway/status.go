@@ -108,6 +108,7 @@ func (l *lookout) status(ctx context.Context) Status {
 		Servers:  []ServerStatus{}, AuditLag: polled.AuditLag.Seconds(), Sent: Traffic(l.client.Sent()),
 	}
 	status.Warnings = append(status.Council.warnings(), clockWarnings(polled.Servers)...)
+	status.Warnings = append(status.Warnings, leaseWarnings(c, polled.Servers)...)
 	status.Warnings = append(status.Warnings, rulesWarnings(c, polled.Servers)...)
 	for _, d := range duties(c, polled, (*client.ShardStatus).Discardable) {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("%s takes no part in some shards, since its copies may have final writes that they lack. "+
@@ -143,6 +144,21 @@ func clockWarnings(servers []client.ServerStatus) []string {
 		return nil
 	}
 	return []string{"Some clocks differ from this gateway's, and shards go by the middle one: " + strings.Join(apart, ", ") + ". Set whichever are wrong."}
+}
+
+func leaseWarnings(c *charter.Charter, servers []client.ServerStatus) []string {
+	var overdue []string
+	left := c.Limits().Lease
+	for _, s := range servers {
+		if s.Reachable && s.LeaseLeft != nil {
+			overdue, left = append(overdue, s.Name), min(left, max(*s.LeaseLeft, 0))
+		}
+	}
+	if overdue == nil {
+		return nil
+	}
+	return []string{fmt.Sprintf("The leases of %s are not being renewed, and the first has %v left. A server without one serves no shard. "+
+		"See that %d councillors run, and that these servers reach them.", strings.Join(overdue, ", "), left.Truncate(time.Second), c.LeaseQuorum())}
 }
 
 // rulesWarnings advises a switch once every server is ready for it, since later rules mend wrong answers.

@@ -29,7 +29,7 @@ func (m *Member) Describe(status *frame.Status, withRemains bool) {
 		// One that is still catching up shows none, so that nobody is advised to give up what it is about to have.
 		// One that is joining will either open or stop.
 		isBehind := m.lacksBase() || m.state != Frozen && seat.Filling && !seat.Full
-		isAdvancing := isBehind && !m.filler.hasAskedAll() && !m.standing.hasSignedBase() || m.state == Joining
+		isAdvancing := isBehind && !m.filler.hasAskedAll() && !m.standing.hasSignedBase() || m.state == Joining || m.mayYetFreeze()
 		seat.LacksBase = m.lacksBase() && !isAdvancing
 		seat.SeeksBase = m.isSeated() && !m.hasBase() && !seat.LacksBase
 		seat.Final, seat.HasEntries = m.copy.Final().Index, !m.copy.MayBeginAt(reference.Point{})
@@ -55,6 +55,12 @@ func (m *Member) awaitsDiscarding() bool {
 	isLastTrace := m.filler.isUnproven() && m.isFormerStandIn() && m.standing.areAllWhole() && !m.wasKept()
 	mayBeLast := m.standing.lacksRecords() && m.fullPeers() == 0
 	return m.copy.Diverged() || isLastTrace || isStale && (m.isSeated() || !mayBeLast)
+}
+
+// mayYetFreeze reports whether it is still trying to prove its records, beside a full member. A `recover` that seated it might be in vain.
+func (m *Member) mayYetFreeze() bool {
+	f := m.filler
+	return m.state == Lost && m.copy.Ran().Index > 0 && f.isUnproven() && !f.isStuck && !m.copy.Diverged() && !m.standing.hasSignedBase() && m.fullPeers() > 0
 }
 
 // lacksBase reports whether it has stopped without the base, so that this epoch can never have a receipt.

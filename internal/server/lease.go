@@ -75,6 +75,19 @@ func (l *lease) holds() bool {
 	return !c.HasLeases() || l.since > 0 && l.n.setup.Now()-l.since < c.Limits().Lease
 }
 
+// leftIfOverdue returns how long the lease still holds, or nil while it is renewed in time.
+func (l *lease) leftIfOverdue() *time.Duration {
+	c, age := l.n.charter(), l.n.setup.Now()-l.since
+	switch length := c.Limits().Lease; {
+	case !c.HasLeases() || !l.n.shards.haveStarted():
+	case !l.holds():
+		return new(time.Duration)
+	case age > length/renewalsInLease+renewalGrace:
+		return new(length - age)
+	}
+	return nil
+}
+
 // look tells the operator of a lease that has run out, and has the shards go on once there is one again.
 func (l *lease) look() {
 	was := l.isHeld

@@ -21,6 +21,8 @@ const (
 	startEvery = 100 * time.Millisecond
 	// A lease is renewed so many times before it would run out.
 	renewalsInLease = 32
+	// renewalGrace is how late a renewal may be before the server says so.
+	renewalGrace = 3 * time.Second
 	// A councillor's word that it can decide lasts for aliveFor.
 	aliveFor = 4 * pollEvery
 	// After a longPause, or when all its connections have closed within one, a server asks for its newest seal before it signs again.

@@ -17,7 +17,7 @@ const (
 	Frozen      Cause = "frozen"        // a member has set its copy aside, as that has final writes which the shard may lack
 	DisksLost   Cause = "disks lost"    // two members have lost their disks
 	MembersAway Cause = "members away"  // fewer than two members that have their disks answer
-	NoCouncil   Cause = "no council"    // it needs a new epoch, and the council cannot decide
+	NoCouncil   Cause = "no council"    // it needs a new epoch, and the council cannot decide; or its members lack leases
 	NoThirdFirm Cause = "no third firm" // no server can take the third seat
 	CutOff      Cause = "cut off"       // no two members hear each other
 	Filling     Cause = "filling"       // fewer than two servers have its records
@@ -130,6 +130,7 @@ func (v *survey) diagnose(h *ShardStatus) (Cause, string) {
 	candidates := v.charter.Candidates(h.Shard)
 	voting := len(v.charter.Councillors()) - len(v.notVoting)
 	frozen := v.where(members, func(r *report) bool { return r.seat(h.Shard).State == seatFrozen })
+	unleased := v.where(members, func(r *report) bool { return r.LeaseLeft != nil && *r.LeaseLeft <= 0 })
 	switch {
 	case len(frozen) > 0 && len(without(closers, slices.Concat(frozen, h.StandIns))) < 2:
 		return Frozen, fmt.Sprintf("the copies at %s have final writes that its ledger may lack, and may have its last records: have the firms sign any `recover` that "+
@@ -141,6 +142,8 @@ func (v *survey) diagnose(h *ShardStatus) (Cause, string) {
 	case len(closers) < 2:
 		return MembersAway, fmt.Sprintf("it needs two members that have their disks, and there is no answer from %s: start or reconnect %d of those; "+
 			"only if they are gone for good, have the firms sign the `recover` that `ledgerwatch charter disks --gone` prints", v.names(away), 2-len(closers))
+	case len(unleased) > 0:
+		return NoCouncil, fmt.Sprintf("the leases of %s have run out: see that %d councillors run, and that these servers reach them", v.names(unleased), v.charter.LeaseQuorum())
 	case len(atWork) == charter.Seats && h.Epoch > 0 && len(h.StandIns) < 2:
 		return Slow, fmt.Sprintf("%s all run, and have lately given no result: look at their load and their disks", v.names(members))
 	case voting < v.charter.Quorum():

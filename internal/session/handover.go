@@ -26,3 +26,13 @@ func (s *Status) CheckCouncil(next *charter.Charter) error {
 	}
 	return fmt.Errorf("only %d councillors that stay answer, and transactions across shards would fail until %d run: start the others, or change fewer at a time", running, next.Quorum())
 }
+
+// SilentCouncillors returns those that do not answer.
+func (s *Status) SilentCouncillors() (ids []charter.ID) {
+	for _, m := range s.Councillors {
+		if !m.Reachable {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids
+}

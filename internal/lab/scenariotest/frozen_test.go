@@ -63,6 +63,9 @@ func TestTwoStaleBackupsBesideASurvivorCostOneAmendment(t *testing.T) {
 		ofA, ofB := s.staleBackups()
 		s.StartOn(a, ofA)
 		s.StartOn(b, ofB)
+		if changes := s.advice(); changes != nil {
+			s.Fatalf("%v is advised before the copies are known to be of use", changes)
+		}
 		s.obey()
 		s.expect(bob, "k", "new")
 	})

@@ -144,6 +144,35 @@ func TestAnAbandonedRecoverThatEvictsNobodyLosesNoWriteUnderAnyRules(t *testing.
 	publishAbandonedRecover().isAvertedWithout(t, "nothing")
 }
 
+// H2701: the council votes, but two members cannot reach it.
+func TestStatusShowsALeaseBeforeAndAfterItRunsOut(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		overdue := func() (some ids) {
+			for _, server := range s.status().Servers {
+				if server.LeaseLeft != nil {
+					some = append(some, server.ID)
+				}
+			}
+			return some
+		}
+		s.takeLeases(shortLease)
+		if s.Wait(shortLease); overdue() != nil {
+			s.Fatal("a lease that is renewed is shown as overdue")
+		}
+		s.Cut(ids{a, b}, s.Charter().Councillors())
+		if s.Wait(shortLease / 4); !slices.Equal(overdue(), ids{a, b}) {
+			s.Fatalf("the leases of %v are shown as overdue", overdue())
+		}
+		s.expect(bob, "k", "old")
+		s.Wait(shortLease)
+		if h := s.status().Shards[0]; h.Cause != session.NoCouncil || !strings.Contains(h.Reason, "leases") {
+			s.Fatalf("the cause is %q: %s", h.Cause, h.Reason)
+		}
+		s.Heal()
+		s.expect(bob, "k", "old")
+	})
+}
+
 // W33.
 func TestAMistakenRecoverGivesNoStaleRead(t *testing.T) {
 	play(t, sim.Setting{}, func(s *scene) {
