@@ -88,7 +88,8 @@ func (f *filler) salvage(from fetch.Source, orElse func()) {
 func (f *filler) maySalvage(t ranking.Tail) bool {
 	m := f.m
 	if t[0].Epoch == m.epoch.Number {
-		return !m.isSeated()
+		_, _, hasGap := m.copy.Gap() // beyond which it could be no base, and would only freeze the copy
+		return !m.isSeated() && !hasGap
 	}
 	return !m.hasBase() && t.Point().Index < m.epoch.Base.Index
 }
