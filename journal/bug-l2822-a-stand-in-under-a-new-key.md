@@ -8,7 +8,7 @@
 
 **Cause.** A new key cannot be a survivor, a stand-in's disk cannot be a base, and other servers fetched a tail only if it was of an earlier epoch.
 
-**Fix.** While the shard lacks its records, a server with no part in the epoch also fetches that epoch's tail, if the leader and a follower have vouched for it. The model allows such a base.
-A first try fetched it beyond a gap too, and so froze both other home servers in `TestAStandInThatCannotFillIsFrozenUntilItIsDiscarded`.
+**Fix.** While the shard lacks its records, a server with no part in the epoch also fetches that epoch's tail from such a new key, if the leader and a follower have vouched for it. The model allows such a base.
+A first try fetched it beyond a gap too, and so froze both other home servers in `TestAStandInThatCannotFillIsFrozenUntilItIsDiscarded`. A second took it from any member, and froze copies in many seeds of the simulator.
 
 **Test.** `TestAStandInsDiskUnderANewKeyKeepsItsLastWrites`.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/fetch"
 	"quayside.example/ledgerwatch/internal/ranking"
@@ -68,7 +69,7 @@ func (f *filler) salvage(from fetch.Source, orElse func()) {
 	}
 	f.fetch.Tail(from, m.srv.Checker, &m.lastServed().Epoch, func(t ranking.Tail) {
 		floor := m.copy.Fixed().Index
-		isNews := t.IsSeconded() && t.Point().Index > floor && f.maySalvage(t)
+		isNews := t.IsSeconded() && t.Point().Index > floor && f.maySalvage(from.Server, t)
 		if own := m.tail(); !isNews || own != nil && own.Point().Index >= t.Point().Index {
 			orElse()
 			return
@@ -84,12 +85,12 @@ func (f *filler) salvage(from fetch.Source, orElse func()) {
 }
 
 // maySalvage reports whether a tail may be on the way to the base, or is of the present epoch.
-// A member takes the latter only as a closer. Others do, since the stand-in that has it may be under a new key, and so no survivor.
-func (f *filler) maySalvage(t ranking.Tail) bool {
+// The latter is left to the member that has it, unless that is under a new key, and so can be no survivor.
+func (f *filler) maySalvage(source charter.ID, t ranking.Tail) bool {
 	m := f.m
 	if t[0].Epoch == m.epoch.Number {
 		_, _, hasGap := m.copy.Gap() // beyond which it could be no base, and would only freeze the copy
-		return !m.isSeated() && !hasGap
+		return !m.isSeated() && !hasGap && m.srv.Checker.Charter().Replaces(source, t.Holder())
 	}
 	return !m.hasBase() && t.Point().Index < m.epoch.Base.Index
 }

@@ -7,6 +7,9 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/member"
+	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -104,6 +107,7 @@ func (w *world) recoverShards() (isLast bool) {
 		change := l.recovery(e.Number)
 		hasSurvivor := len(sound) == 1 && l.isAllHeld()
 		if r := w.charter.NewestRecovery(l.shard); r != nil && r.Epoch == e.Number && l.canCarryOut(r, hasSurvivor) {
+			l.markOldDisks(r)
 			continue
 		}
 		if hasSurvivor {
@@ -114,6 +118,24 @@ func (w *world) recoverShards() (isLast bool) {
 		w.amend(change)
 	}
 	return false
+}
+
+// markOldDisks restarts each member that holds a restore up as a survivor, although its disk has gone back. It then runs on a backup of that disk.
+func (l *ledger) markOldDisks(r *charter.Recovery) {
+	for _, seat := range l.present.Seats {
+		m := l.w.machines[seat.Server]
+		holdsUp := func(s frame.SeatStatus) bool {
+			return s.Shard == l.shard && s.State == member.Stopped.String() && s.Full && s.End > r.BaseIndex
+		}
+		if r.Survivor != 0 || !l.isLost(seat) || len(m.running) == 0 || !slices.ContainsFunc(m.running[0].node().Status().Seats, holdsUp) {
+			continue
+		}
+		l.w.note("disks marked as old", m)
+		l.w.crash(m, 100*time.Millisecond)
+		if err := server.WithOfflineDisk(m.disk, func(o *server.Offline) error { o.MarkOld(); return nil }); err != nil {
+			panic(err)
+		}
+	}
 }
 
 func (l *ledger) canCarryOut(r *charter.Recovery, hasSurvivor bool) bool {
