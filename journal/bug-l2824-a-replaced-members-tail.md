@@ -8,7 +8,7 @@
 
 **Cause.** Only a tail of the newest epoch that a server knew of could freeze its copy.
 
-**Fix.** Any tail that is still on its ledger does, unless the era begins from that copy.
+**Fix.** Any tail of its own that is still on its ledger does, unless the era begins from that copy.
 
 **Cost.** A copy can freeze for a write that a later epoch had abandoned.
 

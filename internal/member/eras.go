@@ -37,7 +37,7 @@ func (m *Member) lackedBy(later *epoch.Epoch) (base reference.Point, isLacked bo
 }
 
 func (m *Member) hasVouchedBeyond(base reference.Point) bool {
-	t := m.tail()
+	t := m.ownTail()
 	return lastWrite(m.copy, base.Index, m.epoch.Base) != 0 || t != nil && lastWrite(m.copy, base.Index, t.Point()) != 0
 }
 

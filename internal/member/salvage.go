@@ -37,23 +37,28 @@ type foundTail struct {
 	tail        ranking.Tail
 }
 
-// tail returns the longest that it has of that epoch, its own or another's, or nil.
-func (m *Member) tail() (t ranking.Tail) {
-	served := m.lastServed()
-	if served == nil {
+// ownTail returns the one that this disk has vouched for in that epoch, or nil.
+func (m *Member) ownTail() ranking.Tail {
+	served, own := m.lastServed(), &m.filler.own
+	if served == nil || m.seatOfDisk(served) < 0 {
 		return nil
 	}
-	if seat := m.seatOfDisk(served); seat >= 0 {
-		if own := &m.filler.own; own.head != m.copy.Head() || own.final != m.copy.Final().Point {
-			*own = foundTail{m.copy.Head(), m.copy.Final().Point, tail(m.srv, m.copy, served, seat)}
-			if m.copy.Note(own.head.Index).Said == m.srv.Batch() { // that vouch is not in the log yet
-				own.head = reference.Point{}
-			}
+	if own.head != m.copy.Head() || own.final != m.copy.Final().Point {
+		*own = foundTail{m.copy.Head(), m.copy.Final().Point, tail(m.srv, m.copy, served, m.seatOfDisk(served))}
+		if m.copy.Note(own.head.Index).Said == m.srv.Batch() { // that vouch is not in the log yet
+			own.head = reference.Point{}
 		}
-		t = m.filler.own.tail
 	}
-	if s := m.filler.salvaged; s != nil && s[0].Epoch == served.Number && (t == nil || s.Point().Index > t.Point().Index) {
-		return s
+	return own.tail
+}
+
+// tail returns the longest that it has of that epoch, its own or another's, or nil.
+func (m *Member) tail() ranking.Tail {
+	t, s := m.ownTail(), m.filler.salvaged
+	if s != nil && (t == nil || s.Point().Index > t.Point().Index) {
+		if served := m.lastServed(); served != nil && s[0].Epoch == served.Number {
+			return s
+		}
 	}
 	return t
 }
