@@ -7,6 +7,7 @@ import (
 
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -78,4 +79,13 @@ func TestALinkThatIsNewerThanItsKeyIsNotKept(t *testing.T) {
 		_, err = caller.History(ctx, []byte(key), client.HistoryOptions{From: reference.Link{Revision: result.Index, Index: 1 << 30}})
 		expect(t, err, client.ErrNotKept)
 	}
+}
+
+func TestAnOlderLinkOfAnotherKeyIsNotKept(t *testing.T) {
+	knownbug.Open(t, "H2724", "yet to fetch")
+	caller := labtest.InProcess(t, 4, 4, 1, 1).Client("c1")
+	result, err := caller.Do(ctx, client.Op{Kind: client.Put, Key: []byte("k")})
+	expect(t, err, nil)
+	_, err = caller.History(ctx, []byte("k"), client.HistoryOptions{From: reference.Link{Revision: result.Index - 1, Index: 1 << 30}})
+	expect(t, err, client.ErrNotKept)
 }
