@@ -18,3 +18,6 @@ So it is no new fault. The check's banks now also pay by STM, which adds exclusi
 
 An independent, model-run test of overload showed it on idle machines that are 30 ms apart. An impatient attempt aborts if any key is locked. A patient one takes its shards one at a time, and lives for 1.5 s.
 In a trial, a transaction on over eight shards was patient at all of them at once, and 9 of 9 were made. That gives up freedom from deadlock, and was not tried under overload, so it is not in the code.
+
+Three milder rules were tried against the marked test. Waiting at all shards at once failed, whether from the first patient attempt or the second.
+Taking in turn only the shards where a lock had been met, and then the rest at once, passed one case of two. None was kept.

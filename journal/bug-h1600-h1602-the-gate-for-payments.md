@@ -30,3 +30,4 @@ These are payments a second in that run, on three cores of a crowded machine, wh
 
 **H1602 is open.** At a third of the test's capacity, 25 payments are made and 749 left in doubt, with or without these changes. Each of them goes by the latency,
 which a session learns only from calls that it sent once. We believe that there nearly all are sent again. The test is `TestPaymentsGoOnAmongVerySlowShards`.
+Learning it also from the time since a call's last copy made the same 25, and left 1,308 in doubt, so that was not kept.

@@ -35,9 +35,11 @@ const (
 type rpc struct {
 	call
 	*grpcserver.Call
-	wantsReceipt   bool
-	idempotencyKey string
-	mayBeginSTM    bool // if it only reads
+	wantsReceipt    bool
+	idempotencyKey  string
+	idempotencyBody []byte // if not empty, see [client.Op]
+	ifReused        func() // if not nil, it is called in place of that refusal
+	mayBeginSTM     bool   // if it only reads
 }
 
 // Metadata of a call.
@@ -149,9 +151,12 @@ func inDoubt(c *grpcserver.Call) codes.Code {
 
 // fail ends the call with a problem.
 func (r *rpc) fail(problem *Problem) {
-	if problem.Outcome == Unknown {
+	switch {
+	case problem.Outcome == Unknown:
 		r.End(nil, status.Error(inDoubt(r.Call), problem.Reason))
-	} else {
+	case problem.Reason == errReused.Reason && r.ifReused != nil:
+		r.ifReused()
+	default:
 		r.End(nil, statusOf(problem))
 	}
 }
@@ -182,7 +187,7 @@ func either[Result any](succeed func(*Result), fail func(*Problem)) func(*Result
 
 // named gives a call's only write its idempotency key, if it has one.
 func (r *rpc) named(write client.Op) client.Op {
-	write.IdempotencyKey = r.idempotencyKey
+	write.IdempotencyKey, write.IdempotencyBody = r.idempotencyKey, r.idempotencyBody
 	return write
 }
 

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -43,6 +44,8 @@ func readsThePast(q *pb.RequestOp) bool {
 	return q.GetRequestRange().GetRevision() > 0 && len(q.GetRequestRange().RangeEnd) == 0
 }
 
+const tooOldToRepeat = "outcome unknown (this copy has done nothing, as it reads a revision that has been compacted, but an earlier one with its idempotency key may have applied: read the records)"
+
 // pastReads are the answers to a Txn's reads at a revision.
 type pastReads map[*pb.RequestOp]*pb.RangeResponse
 
@@ -66,6 +69,8 @@ func (r *rpc) readThePast(branch []*pb.RequestOp, past pastReads) (rest []*pb.Re
 			past[request] = got
 		case problem.Outcome != Compacted && !errors.Is(problem, errFuture):
 			return nil, nil, statusOf(problem)
+		case problem.Outcome == Compacted && r.idempotencyKey != "" && writes:
+			return nil, nil, status.Error(inDoubt(r.Call), tooOldToRepeat)
 		case !writes:
 			return rest, statusOf(problem), nil
 		case r.idempotencyKey == "":
@@ -90,7 +95,7 @@ func (r *rpc) transactWithThePast(q *pb.TxnRequest) (err error) {
 	for _, got := range past {
 		newest = max(newest, got.Header.Revision)
 	}
-	return r.transact(rest, func(a *pb.TxnResponse) proto.Message {
+	return r.transactFor(q, rest, func(a *pb.TxnResponse) proto.Message {
 		if err := errs[a.Succeeded]; err != nil {
 			r.End(nil, err)
 			return nil
@@ -103,6 +108,28 @@ func (r *rpc) transactWithThePast(q *pb.TxnRequest) (err error) {
 		a.Header.Revision = cmp.Or(a.Header.Revision, newest)
 		return a
 	})
+}
+
+// transactFor makes a transaction of part of a Txn. Under rules 4 its memo stands for the whole, so that one with other reads is no repeat.
+// Before that it stands for the part, as gateways of 13fd760d expect. A memo of the other kind is in the way of both, so the second try leaves none.
+func (r *rpc) transactFor(whole, part *pb.TxnRequest, reply func(*pb.TxnResponse) proto.Message) error {
+	if r.idempotencyKey == "" {
+		return r.transact(part, reply)
+	}
+	second, err := proto.MarshalOptions{Deterministic: true}.Marshal(whole)
+	if err != nil {
+		return err
+	}
+	if r.charter().Rules() >= charter.FourthRules {
+		r.idempotencyBody, second = second, nil
+	}
+	r.ifReused = func() {
+		r.idempotencyBody, r.ifReused = second, nil
+		if err := r.transact(part, reply); err != nil {
+			r.End(nil, err)
+		}
+	}
+	return r.transact(part, reply)
 }
 
 func branchOf(q *pb.TxnRequest, succeeded bool) []*pb.RequestOp {
@@ -133,7 +160,7 @@ func (r *rpc) transact(q *pb.TxnRequest, reply func(*pb.TxnResponse) proto.Messa
 		})
 		return nil
 	}
-	if txn.IdempotencyKey = r.idempotencyKey; r.mayBeginSTM && r.OnlyReads {
+	if txn.IdempotencyKey, txn.IdempotencyBody = r.idempotencyKey, r.idempotencyBody; r.mayBeginSTM && r.OnlyReads {
 		txn = session.AtPresent(txn)
 	}
 	start := func() {

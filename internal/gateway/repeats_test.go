@@ -61,15 +61,20 @@ func payAndExpire(t *testing.T, rules uint16, text string) (d door, revision uin
 	d = door{t, g}
 	d.openTheDay()
 	revision = d.txn("then", text, gateway.IdempotencyHeader, "pay").Revision
+	d.expire(u, revision)
+	return d, revision
+}
+
+// expire waits until what came before a revision can no longer be read.
+func (d door) expire(u union, revision uint64) {
 	u.Amend(charter.Change{Kind: charter.SetTerm, Name: "history-window", Term: "1s"}, charter.Change{Kind: charter.SetTerm, Name: "retention", Term: "1s"})
 	gone := 0
-	eventually(t, "the payment's revision is too old", func() bool { // each member lets it go in its own time
+	eventually(d.T, "the revision is too old", func() bool { // each member lets it go in its own time
 		if gone++; d.send("GET", fmt.Sprint("/v1/kv/day?revision=", revision-1), nil).code != http.StatusGone {
 			gone = 0
 		}
 		return gone == 20
 	})
-	return d, revision
 }
 
 // C2006.

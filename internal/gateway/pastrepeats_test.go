@@ -1,0 +1,71 @@
+package gateway_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	etcd "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/knownbug"
+)
+
+// booker returns a function that reads a rate as it was now, and books a trade, always with one idempotency key.
+func booker(d door) func(rate string) (*etcd.TxnResponse, error) {
+	d.put("trade", "open")
+	d.put("eur", "1.10")
+	at, c := int64(d.put("gbp", "1.30")), dial(d.T, d.Gateway, nil)
+	return func(rate string) (*etcd.TxnResponse, error) {
+		return c.Txn(named(d.T, "once")).Then(etcd.OpGet(rate, etcd.WithRev(at)), etcd.OpPut("trade", "booked")).Commit()
+	}
+}
+
+// W2704.
+func TestATxnWithOtherReadsOfThePastIsNoRepeat(t *testing.T) {
+	t.Parallel()
+	bookAtTwoRates(t, charter.FourthRules)
+}
+
+func TestOtherReadsOfThePastAreNoRepeatUnderEarlierRules(t *testing.T) {
+	knownbug.Open(t, "W2704", "another Txn ends with")
+	bookAtTwoRates(t, charter.FourthRules-1)
+}
+
+func bookAtTwoRates(t *testing.T, rules uint16) {
+	_, g := serving(t, 1, func(d *charter.Draft) { d.Rules = rules })
+	book := booker(door{t, g})
+	if first, again := must(book("eur")), must(book("eur")); again.Header.Revision != first.Header.Revision {
+		t.Error("the repeat has applied")
+	}
+	if _, err := book("gbp"); status.Code(err) != codes.InvalidArgument {
+		t.Error("another Txn ends with", err)
+	}
+}
+
+func TestATxnThatReadsThePastIsRepeatedAcrossTheSwitch(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 1, underThirdRules)
+	at := int64(door{t, g}.put("eur", "1.10"))
+	book := func(c *etcd.Client) int64 {
+		return must(c.Txn(named(t, "once")).Then(etcd.OpGet("eur", etcd.WithRev(at)), etcd.OpPut("trade", "booked")).Commit()).Header.Revision
+	}
+	first := book(dial(t, g, nil))
+	u.Amend(charter.Change{Kind: charter.SetTerm, Name: "rules", Term: "4"})
+	if book(dial(t, open(t, u.config(t, "c1")), nil)) != first {
+		t.Error("the repeat has applied")
+	}
+}
+
+// W2702.
+func TestARepeatIsNotToldThatItsRevisionIsCompacted(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 1)
+	book := booker(door{t, g})
+	door{t, g}.expire(u, uint64(must(book("eur")).Header.Revision))
+	if _, err := book("eur"); !strings.Contains(fmt.Sprint(err), "may have applied") {
+		t.Error("the repeat ends with", err)
+	}
+}
