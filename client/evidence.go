@@ -18,7 +18,7 @@ type State = docket.State
 const (
 	Trusted   = docket.Trusted
 	Suspected = docket.Suspected // it leaves unanswered a challenge that this client has delivered
-	Exposed   = docket.Exposed   // there is a proof against it
+	Exposed   = docket.Exposed   // there is a proof against it, which a client that may not read every key may know of only from the servers
 )
 
 // Evidence describes a file that the client holds.

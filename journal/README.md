@@ -531,7 +531,8 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-k13-censor-leaves-no-evidence.md](bug-k13-censor-leaves-no-evidence.md): a leader that ignores a client is replaced, but leaves no evidence. Open, and argued to have no fix.
 - [bug-k9-colluders-beside-a-stand-in.md](bug-k9-colluders-beside-a-stand-in.md): two colluders' false state root is proven by the server that catches up. Their false result to a client is open.
 - [bug-k14-councillor-that-votes-twice.md](bug-k14-councillor-that-votes-twice.md): a councillor that votes twice is never proven guilty. Open: an honest one on an old disk does the same.
-- [bug-k10-proof-shows-hidden-keys.md](bug-k10-proof-shows-hidden-keys.md): a proof shows every client keys and amounts that access rules hide. Open.
+- [bug-k10-proof-shows-hidden-keys.md](bug-k10-proof-shows-hidden-keys.md): a proof shows every client keys and amounts that access rules hide. Fixed for clients, under rules 4.
+- [bounds-on-work.md](bounds-on-work.md): the tests that a member can defend and prove whatever it must, and that no frame stops it.
 - [bug-k18-no-quotas.md](bug-k18-no-quotas.md): any client could fill the disks, even one with no rights. A term now bounds each firm.
 - [bug-k15-unchecked-truncation.md](bug-k15-unchecked-truncation.md): a server could shorten an audit by saying that it had truncated its ledger.
 - [bug-a605-loss-after-a-new-seat.md](bug-a605-loss-after-a-new-seat.md): the manual still listed a loss that an honest server no longer admits.

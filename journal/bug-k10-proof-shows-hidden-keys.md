@@ -1,19 +1,22 @@
 # K10: proof shows hidden keys
 
-> **Current.** Open. Found by the project's own record, and kept open by a model-run review of its limits at 13fd760d.
+> **Current.** Fixed for clients, under rules 4. Servers still see those keys. Found by the project's own record, and kept open by a model-run review of its limits at 13fd760d.
 
 **How it shows.** A proof of a wrong result shows every client keys and amounts that access rules hide.
 
 **Cause.** A replay needs its inputs, and a proof is given to any member that asks.
 
-**Why it is open.** Each mend that was weighed breaks the promise that any firm's auditor can check a proof, or hides nothing. None was built.
+**Fix.** A wrong result or a false claim goes only to servers, and to clients that may read every key. An overdue challenge with a read had the same leak, and goes only to clients that may read that key, under any rules.
+That mend had been rejected, for two reasons.
 
-| Weighed | Why not |
+| Objection | Answer |
 |---|---|
-| Give the file only to clients that may read every key, and the others a notice | An auditor gets proofs through a client. Where each firm has keys of its own, no client may read all, so nobody could fetch the proof |
-| Give it only to the clients of the server's own firm | Every firm's servers have it, so every client still does |
-| Withhold it only where the firm has another client that may read all | It hides nothing in a union whose firms have secrets from each other |
+| Where each firm has keys of its own, no client may read all, so no auditor could fetch the proof | Each server leaves a copy under `proofs/` in its data directory |
+| Those gateways would show a proven rogue as trusted | They show it as exposed once servers of enough firms list a proof that one of them is honest. That is only shown: no call goes by it |
 
-The first would do with a new way for an operator to take proofs from a running server. `/v1/evidence` would then no longer have them, as the manual promises it does.
+**Cost.** Such a gateway's `/v1/evidence` lacks those proofs, and a third of the firms together could make it show an honest server as exposed. There would be no file to bear that out.
 
-**Test.** `TestAProofShowsNoKeyToAClientThatMayNotReadIt`, marked as expected to fail.
+**What has no fix.** Every firm must be able to check a proof offline, and a replay needs the keys, since access rules and clients' signatures go by them. So a firm's operators still see them.
+Before rules 4 a gateway may be an older program, which learns of guilt only from the file.
+
+**Tests.** `TestAProofShowsNoKeyToAClientThatMayNotReadIt`, `TestOneFirmsWordExposesNobody`, `TestAFirmWhoseClientIsRefusedAProofFindsItOnItsServer`. `TestAProofShowsNoKeyUnderEarlierRules` is marked.

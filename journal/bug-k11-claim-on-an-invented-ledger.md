@@ -19,5 +19,7 @@ To let an earlier vouch for a rival ledger convict would rest on the council: a 
 
 **What remains.** A rogue that uses a fresh incarnation, or a seal number that it never reaches, is only challenged, and may admit a loss (A400). Such a challenge is delivered only under rules 4, as an older program could not answer it.
 A lie about versions from before the epoch is open (`TestAFalseClaimAboutVersionsFromBeforeItsEpochIsProven`). The server may have had those from two colluders, so to convict by them would frame it unless it first checked each key's chain.
+Three ways round that were weighed, and none was built. If a claim said from which revision its signer has run the ledger itself, a rogue would say that it has just filled. A root that the process signed in an earlier epoch proves nothing, as it may have filled since.
+And a challenge has no answer that a misled server could give and a rogue could not.
 
 **Tests.** `TestAFalseClaimOnAnInventedLedgerIsProven`, `TestAFalseListingOnAnInventedLedgerOrRootIsProven` with three rogues, `TestAFalseClaimOnAnOldRootIsProven`, `TestAnInventedClaimOfAProcessThatSignsNothingElseIsChallenged`, `TestAMemberCanDefendEachOfItsClaims`, and the vectors `claim-*`.

@@ -17,4 +17,8 @@
 | A witness keeps a minute of each peer's seals | 200 bytes each, so tens of MB, and it still misses a seal that went to another. It would pass the test, and mend nothing |
 | Each seal has the root of a Merkle log of all before it, and a receiver has old seals shown to be in a newer root | A new format of seals, which every stored receipt has. A path for each seal that is checked, so it is sampling again |
 
+**Why gathering seals cannot close it.** Two seals convict only if their numbers are equal or adjacent, or their links clash. A rogue can number one branch 4, 8, 12 and the other 2, 6, 10, with invented hashes for the seals between.
+All of those together are what an honest server's receivers see when the other seals were lost on their way. Only a demand for the missing links would tell, and an honest server that has lost its disk cannot meet that either.
+So the first and third options would catch only a rogue that chooses to be caught. It stays listed, since one witness that is shown both sides could prove more than it does.
+
 **Test.** `TestAForkOfOlderSealsIsProven`, marked as expected to fail.

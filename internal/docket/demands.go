@@ -111,7 +111,7 @@ func (d *Docket) resume(label Label, file []byte) error {
 	if err != nil {
 		return err
 	}
-	e := &exhibit{Exhibit{Kind: evidence.KindChallenge, Server: valid.Accused()}, topicOf(valid)}
+	e := &exhibit{Exhibit{Kind: evidence.KindChallenge, Server: valid.Accused()}, topicOf(valid), secretOf(valid)}
 	if e.Answered = d.cfg.Shelf.Load(label.Name+answerSuffix) != nil; e.Answered {
 		d.hold(e, label)
 	} else if m := d.open(valid); m != nil && m.overdue == nil {
@@ -197,7 +197,7 @@ func (d *Docket) wait(m *demand, now, passed time.Duration) {
 	}
 	if m.overdue == nil && m.waited >= patience {
 		m.Signers().AddTried(d.cfg.Signer, m.id)
-		m.overdue = &exhibit{Exhibit{ID: nameOf(m.id), Kind: evidence.KindChallenge, Server: m.topic.Server}, m.topic}
+		m.overdue = &exhibit{Exhibit{ID: nameOf(m.id), Kind: evidence.KindChallenge, Server: m.topic.Server}, m.topic, secretOf(m.Demand)}
 		d.unshelve(m.overdue.ID) // it may have been answered once before
 		d.shelve(m.overdue, evidence.File(d.charter(), m.Demand))
 		d.cfg.Logger.Warn("a server is suspected, as it has not answered a challenge", "server", d.charter().Called(m.topic.Server), "id", m.overdue.ID)

@@ -4,7 +4,7 @@
 // Evidence spreads by pulling (gossip.go): a member lists what it holds, and the hearer asks for what it lacks.
 // Nothing is believed until package evidence has judged it here. Suspicion is first-hand (demands.go): a member
 // suspects a server only once it has itself delivered a valid challenge, and has waited in vain.
-// Proofs reach everyone. A challenge reaches the clients, and a few servers of each firm (witnesses.go).
+// Proofs reach everyone who may see them (secrecy.go). A challenge reaches the clients, and a few servers of each firm (witnesses.go).
 //
 //	Frame     Says                               Is answered by
 //	Docket    what I hold, or what I want        Docket; Evidence or Demand
@@ -58,6 +58,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// Expose, if set, is called once for each server against which there is a proof.
 	Expose func(charter.ID)
+	// Publish, if set, is then given that proof.
+	Publish func(id string, file []byte)
 	// Refutes, if set, reports whether this member has itself worked out another state root than a vouch names.
 	Refutes func(*epoch.Vouch) bool
 }
@@ -73,7 +75,8 @@ type Exhibit struct {
 
 type exhibit struct {
 	Exhibit
-	topic frame.Topic
+	topic  frame.Topic
+	secret secret
 }
 
 // A Docket is one member's evidence.
@@ -81,6 +84,7 @@ type Docket struct {
 	cfg      Config
 	exhibits []*exhibit // oldest first
 	exposed  map[charter.ID]bool
+	notices  map[charter.ID]map[charter.Firm]bool // who says that there is a proof against each server
 	firms    map[charter.Firm]*firm
 	demands  []*demand // that are open, oldest first
 	settled  map[frame.Topic]time.Duration
@@ -95,7 +99,7 @@ type Docket struct {
 func Open(cfg Config) (*Docket, error) {
 	d := &Docket{
 		cfg: cfg, exposed: map[charter.ID]bool{}, firms: map[charter.Firm]*firm{}, turn: int(cfg.Signer.Member),
-		settled: map[frame.Topic]time.Duration{}, summoned: map[charter.ID]time.Duration{},
+		settled: map[frame.Topic]time.Duration{}, summoned: map[charter.ID]time.Duration{}, notices: map[charter.ID]map[charter.Firm]bool{},
 	}
 	labels, err := cfg.Shelf.List()
 	labels = slices.DeleteFunc(labels, func(l Label) bool { return l.Name == Unjudged })
@@ -119,6 +123,7 @@ func (d *Docket) restore(label Label) error {
 	e, err := judge(d.cfg.Checker, file)
 	if err == nil && d.lacks(e.topic) {
 		d.hold(e, label)
+		d.publish(e, file)
 	}
 	return err
 }
@@ -150,7 +155,7 @@ func judge(c *charter.Checker, file []byte) (*exhibit, error) {
 	default:
 		err = errors.New("it is neither a proof nor a loss")
 	}
-	return &exhibit{Exhibit{ID: nameOf(wire.Sum(file)), Kind: item.Kind(), Server: topic.Server}, topic}, err
+	return &exhibit{Exhibit{ID: nameOf(wire.Sum(file)), Kind: item.Kind(), Server: topic.Server}, topic, secretOf(item)}, err
 }
 
 // Submit judges a proof or a loss that this member has come by itself, and keeps and announces it if it is valid.
@@ -188,6 +193,13 @@ func (d *Docket) shelve(e *exhibit, file []byte) {
 	label := Label{e.ID, d.cfg.Wall().Truncate(time.Second)}
 	d.hold(e, label)
 	d.cfg.Shelf.Keep(label, file)
+	d.publish(e, file)
+}
+
+func (d *Docket) publish(e *exhibit, file []byte) {
+	if e.topic.Charge == frame.Guilty && d.cfg.Publish != nil {
+		d.cfg.Publish(e.ID, file)
+	}
 }
 
 func (d *Docket) hold(e *exhibit, label Label) {
@@ -228,7 +240,7 @@ func (d *Docket) IsExposed(server charter.ID) bool { return d.exposed[server] }
 // State returns what this member thinks of a server.
 func (d *Docket) State(server charter.ID) State {
 	switch {
-	case d.exposed[server]:
+	case d.exposed[server], d.isSaidGuilty(server):
 		return Exposed
 	case slices.ContainsFunc(d.demands, func(m *demand) bool { return m.Accused() == server && m.overdue != nil }):
 		return Suspected

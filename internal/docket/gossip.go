@@ -111,6 +111,7 @@ func (d *Docket) nextServers(servers []charter.ID, n int, apartFrom charter.ID) 
 
 // pull asks a member for what it has listed and this one lacks.
 func (d *Docket) pull(from transport.Peer, listed []frame.Topic) {
+	d.noteNotices(from.Member, listed)
 	f, now := d.firmOf(from.Member), d.cfg.Now()
 	if now < f.pullAt {
 		return
@@ -133,7 +134,7 @@ func (d *Docket) supply(to transport.Peer, wanted []frame.Topic) {
 	}
 	f, now := d.firmOf(to.Member), d.cfg.Now()
 	for _, e := range d.exhibits {
-		if e.Answered || f.supplied > now+supplyBurst || !slices.Contains(wanted, e.topic) {
+		if e.Answered || f.supplied > now+supplyBurst || !slices.Contains(wanted, e.topic) || !d.mayShow(to.Member, e.secret) {
 			continue
 		}
 		file := d.cfg.Shelf.Load(e.ID)

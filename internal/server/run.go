@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/internal/durable"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/store"
@@ -66,7 +68,7 @@ func (cfg *Config) serve(ctx context.Context, data disk.Disk) (err error) {
 	d.core, err = cfg.NewCore(Setup{
 		Host: d.loop, Checker: d.loop.Checker, Key: cfg.Key, Disk: data, CacheBytes: cfg.CacheBytes, RefillBytes: cfg.RefillBytes,
 		Logger: cfg.Logger, Sync: d.beginSync, HasRoom: gauges.checkRoom, Measure: gauges.measure, CheckMachine: machine.check, Amended: cfg.labelRules,
-		MostSeats: mostSeats(cfg.MemoryBytes>>20, cfg.CacheBytes>>20), BuildOf: d.loop.BuildOf, IsDiskSpent: gauges.checkSpent,
+		MostSeats: mostSeats(cfg.MemoryBytes>>20, cfg.CacheBytes>>20), BuildOf: d.loop.BuildOf, IsDiskSpent: gauges.checkSpent, Publish: cfg.publishProof,
 	})
 	if err != nil {
 		return err
@@ -84,6 +86,16 @@ func (cfg *Config) serve(ctx context.Context, data disk.Disk) (err error) {
 func (cfg *Config) labelRules(c *charter.Charter) {
 	if err := store.LabelRules(cfg.Dir, c.Rules()); err != nil {
 		cfg.Logger.Warn("cannot label the data directory with its rules", "why", err)
+	}
+}
+
+// ProofsFolder is where in its data directory a server leaves a copy of each proof. It never reads them.
+const ProofsFolder = "proofs"
+
+func (cfg *Config) publishProof(id string, file []byte) {
+	folder := filepath.Join(cfg.Dir, ProofsFolder)
+	if err := errors.Join(durable.MkdirAll(folder, 0o700), durable.WriteFile(filepath.Join(folder, id+".evidence"), file, 0o600)); err != nil {
+		cfg.Logger.Warn("cannot copy a proof into the data directory; the next start tries again", "why", err)
 	}
 }
 

@@ -17,7 +17,10 @@ import (
 
 // defence returns the answer that the witness gives to a challenge of its own vouch, or nil.
 func (r *rig) defence(v *epoch.SignedVouch) evidence.Item {
-	ch := proving.NewChallenge(r.honest.Signer, v)
+	return r.defenceOf(proving.NewChallenge(r.honest.Signer, v))
+}
+
+func (r *rig) defenceOf(ch *evidence.Challenge) evidence.Item {
 	r.Defend(peerOf(r.honest), ch)
 	r.wait(10 * time.Second)
 	for _, f := range sentOf[*frame.Defence](r) {

@@ -1,11 +1,9 @@
 package witness_test
 
 import (
-	"bytes"
 	"testing"
 	"time"
 
-	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/evidence/evidencetest"
@@ -27,22 +25,6 @@ func TestAForkOfOlderSealsIsProven(t *testing.T) {
 	show(evidencetest.NewProcess(r.shard.Checker.Charter(), r.rogue.Server, 1), &epoch.Vouch{Epoch: 1})
 	if r.wait(time.Minute); !r.isProven() {
 		t.Error("nothing is proven")
-	}
-}
-
-func TestAProofShowsNoKeyToAClientThatMayNotReadIt(t *testing.T) {
-	knownbug.Open(t, "K10", "it is shown the key")
-	r := newRig(t, func(d *charter.Draft) {
-		d.Access = []charter.Rule{{Prefix: "secret/", Write: []string{charter.Everyone}}}
-	})
-	r.run(r.honest.Put("secret/trade", "v"))
-	r.lie()
-	r.wait(time.Second)
-	r.docket.Handle(peerOf(r.accomplice), &frame.Docket{Wants: true, Topics: []frame.Topic{{Server: r.rogue.Server, Charge: frame.Guilty}}})
-	for _, f := range sentOf[*frame.Evidence](r) {
-		if bytes.Contains(f.File, []byte("secret/trade")) {
-			t.Error("it is shown the key")
-		}
 	}
 }
 

@@ -29,17 +29,20 @@ type rig struct {
 	*witness.Witness
 	shard  *evidencetest.Shard
 	rogue  *evidencetest.Process
+	store  *store.Store
 	copy   *store.Copy
+	logged map[reference.Point][]*epoch.SignedVouch
 	docket *docket.Docket
 	// honest and accomplice are clients. The second is of the rogue's firm.
 	honest, accomplice *referencetest.Client
 	last               *reference.Outcome
 
-	now     time.Duration
-	reads   int
-	jobs    []func() func()
-	stalled loop.Payer // whose jobs never end
-	sent    []frame.Frame
+	now       time.Duration
+	reads     int
+	readTakes time.Duration
+	jobs      []func() func()
+	stalled   loop.Payer // whose jobs never end
+	sent      []frame.Frame
 }
 
 const readTakes = time.Millisecond
@@ -50,7 +53,7 @@ type slowDisk struct {
 }
 
 func (d slowDisk) Get(key []byte) ([]byte, error) {
-	d.r.now, d.r.reads = d.r.now+readTakes, d.r.reads+1
+	d.r.now, d.r.reads = d.r.now+d.r.readTakes, d.r.reads+1
 	return d.Disk.Get(key)
 }
 
@@ -70,8 +73,14 @@ func (r rows) Each(prefix []byte, visit func(key, value []byte) bool) {
 func newRig(t *testing.T, edit ...func(*charter.Draft)) *rig {
 	t.Parallel()
 	c, _ := chartertest.New(4, 4, 4, 1, edit...)
-	r := &rig{shard: evidencetest.NewShard(c, 0), last: new(reference.Outcome), stalled: -1}
-	self, checker := r.shard.Members[1], r.shard.Checker
+	r := rigOn(evidencetest.NewShard(c, 0))
+	r.readTakes = readTakes
+	return r
+}
+
+func rigOn(shard *evidencetest.Shard) *rig {
+	r := &rig{shard: shard, last: new(reference.Outcome), stalled: -1, logged: map[reference.Point][]*epoch.SignedVouch{}}
+	c := shard.Checker.Charter()
 	r.rogue = r.shard.Members[0]
 	for _, id := range c.Clients() {
 		if client := referencetest.NewClient(c, c.Called(id), 0); c.Member(id).Firm == c.Member(r.rogue.Server).Firm {
@@ -80,22 +89,29 @@ func newRig(t *testing.T, edit ...func(*charter.Draft)) *rig {
 			r.honest = client
 		}
 	}
-	kept := must(store.Open(slowDisk{disk.NewMemory(), r}, checker, 0))
-	r.copy = kept.Copy(0)
+	r.store = must(store.Open(slowDisk{disk.NewMemory(), r}, shard.Checker, 0))
+	r.copy = r.store.Copy(0)
+	r.restartWitness()
+	return r
+}
+
+// restartWitness gives the copy a witness and a docket that have seen nothing.
+func (r *rig) restartWitness() {
+	self, checker := r.shard.Members[1], r.shard.Checker
+	r.jobs, r.sent = nil, nil
 	r.docket = must(docket.Open(docket.Config{
 		Host: r, Checker: checker, Signer: self.Signer, Shelf: docket.Memory{}, Logger: slog.New(slog.DiscardHandler),
 		Refutes: func(v *epoch.Vouch) bool { return r.Refutes(v) },
 	}))
 	r.Witness = witness.New(witness.Config{
-		Host: r, Checker: checker, Signer: self.Signer, Self: self.Process, Store: kept, Docket: r.docket, Rows: rows{},
-		Logged:      func(uint64, charter.Shard, reference.Point) []*epoch.SignedVouch { return nil },
+		Host: r, Checker: checker, Signer: self.Signer, Self: self.Process, Store: r.store, Docket: r.docket, Rows: rows{},
+		Logged:      func(_ uint64, _ charter.Shard, p reference.Point) []*epoch.SignedVouch { return r.logged[p] },
 		HasCompared: func(*epoch.SignedVouch) bool { return false },
 		DeletedIn:   func(charter.Shard) *epoch.Certified { return nil },
 		IsHeirOf:    func(chain.Incarnation) bool { return true },
 		Sent:        func() transport.Tally { return transport.Tally{} },
 	})
 	r.Enter(r.shard.Epoch)
-	return r
 }
 
 func (r *rig) Now() time.Duration                   { return r.now }
@@ -159,6 +175,14 @@ func (r *rig) wait(d time.Duration) (longest time.Duration) {
 		}
 	}
 	return longest
+}
+
+// waitFor lets up to a minute pass, and reports whether something holds by then.
+func (r *rig) waitFor(holds func() bool) bool {
+	for end := r.now + time.Minute; r.now < end && !holds(); {
+		r.wait(time.Second)
+	}
+	return holds()
 }
 
 // handIn has a client show the witness something that the rogue signs.

@@ -33,10 +33,13 @@ type siege struct {
 	honest *client.Client
 }
 
-func newSiege(t *testing.T) *siege {
+func newSiege(t *testing.T) *siege { return newSiegeOf(t, villain) }
+
+// newSiegeOf names the hostile firm's servers.
+func newSiegeOf(t *testing.T, hostile ...string) *siege {
 	s := &siege{bytes: rand.NewChaCha8(wire.Sum(wire.AppendUint(nil, labtest.Seed(t))))}
-	terms := lab.Terms{Firms: 4, Servers: 4, Shards: 48, Clients: 2}
-	s.Scene = labtest.Stage(t, lab.Config{Terms: terms, Rogues: []string{villain}, Procs: 2, MemoryMiB: memoryMiB})
+	terms := lab.Terms{Firms: 4, Servers: 3 + len(hostile), Shards: 48, Clients: 2}
+	s.Scene = labtest.Stage(t, lab.Config{Terms: terms, Rogues: hostile, Procs: 2, MemoryMiB: memoryMiB})
 	s.Rand, s.victim, s.honest = rand.New(s.bytes), s.Charter.Named("s2"), s.Client("c2")
 	return s
 }
