@@ -10,4 +10,17 @@
 
 **Mended so far.** Steps and statuses use the receipt's index, which needs no disk. With [H1501's fix](bug-h1501-a-starved-union-stays-down.md) every put is now answered, but only 160 to 260 shards had gone home after 45 s, in two runs. The profile is flat.
 
+**Tried, and taken out.** Each figure is one run: the shards at home after 45 s, of which 375 never left. The core was full throughout, and each server got about an eighth of it.
+
+| Change | At home |
+|---|--:|
+| None | 833, 696 |
+| A copy that waits for its turn asks for receipts every 11 s, and not every second | 804 |
+| That, and nearly four times as many turns | 801 |
+| 128 fetches at once, and not 16 | 841 |
+| That, with the first | 671 |
+| All three | 641 |
+
+So no pace holds it back, only the lack of processor time. With more fetches at once, up to 16% of the puts failed.
+
 **Test.** None. It needs real processors to be scarce, which the simulated clock does not model, and no run of real processes fails every time on any machine.
