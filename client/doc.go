@@ -2,7 +2,8 @@
 //
 // A [Client] routes each operation to its shard's leader, batches and pipelines whatever is under way, signs writes,
 // and retries safely. It accepts a result only if all three members of the shard, which are of three firms, have
-// signed for it. So every result is final. It needs the union's charter and a client key that the charter names: see
+// signed for its entry, and at least two for the result. So every result is final.
+// It needs the union's charter and a client key that the charter names: see
 // [ReadConfig] and [Open]. Open one, and share it between goroutines. It follows amendments and changes of members by itself.
 //
 // # Records

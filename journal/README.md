@@ -154,6 +154,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [overload.md](overload.md): refusing early, fair shares, and keeping the audit level. *Partly superseded.*
 - [small-asks.md](small-asks.md): the work that no firm's share covered, and how it is bounded now. *Partly superseded.*
 - [what-an-auditor-trusts.md](what-an-auditor-trusts.md): what left the auditor's packages, and why the product is no shorter.
+- [documents-that-disagreed.md](documents-that-disagreed.md): how each of fifteen disagreements was settled.
 
 ## Bugs
 

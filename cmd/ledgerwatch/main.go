@@ -19,7 +19,7 @@ import (
 )
 
 const about = `Ledgerwatch is a key-value store for firms that do not trust each other's machines.
-A server that lies to anyone leaves a proof that ledgerwatch-verify accepts.
+A server that signs a false result leaves a proof that ledgerwatch-verify accepts.
 
 Exit status:
   0  success                 4  the condition did not hold        7  guilt is proven

@@ -39,7 +39,7 @@ paths:
       - name: Idempotency-Key
         in: header
         description: |
-          Names a write, for an hour. A repeat through any gateway of the firm gets the first outcome. Another write to this key
+          Names a write, for a day (an hour under rules 1). A repeat through any gateway of the firm gets the first outcome. Another write to this key
           under the same name gets 422. Draw it at random, as a UUID. It means nothing on a read.
         schema: {type: string, minLength: 1, maxLength: 255}
     get:
