@@ -109,7 +109,11 @@ var escapes = regexp.MustCompile(`\\(?i:ud[89ab]..\\ud[c-f]..|(ud[89a-f]..)|.)`)
 func parseLine(text []byte) (*line, error) {
 	l := new(line)
 	if err := strictjson.Decode(text, l, strictjson.Bounds{Others: evidence.MaxPage}); err != nil {
-		return nil, errors.New(strings.TrimPrefix(err.Error(), "line 1, "))
+		reason := strings.TrimPrefix(err.Error(), "line 1, ")
+		if !json.Valid(text) || !bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) {
+			reason += "; give one whole object on each line, with a line feed after it, and no list around them"
+		}
+		return nil, errors.New(reason)
 	}
 	for _, match := range escapes.FindAllSubmatch(text, -1) {
 		if match[1] != nil {

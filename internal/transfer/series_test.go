@@ -212,3 +212,14 @@ func TestAFullImportThatIsRepeatedAfterAQuietDayLeavesTheSeriesInPlace(t *testin
 		}
 	}
 }
+
+func TestAFileThatIsNotOfLinesIsToldTheirForm(t *testing.T) {
+	t.Parallel()
+	g := start(t, 1).gateway()
+	const a, b = `{"key": "a", "value": "1"}`, `{"key": "b", "value": "2"}`
+	for _, file := range []string{a + "\r" + b, "[\n" + a + ",\n" + b + "\n]", "[" + a + "]"} {
+		if _, err := g.Import(t.Context(), strings.NewReader(file), nil); err == nil || !strings.Contains(err.Error(), "one whole object on each line") {
+			t.Errorf("%q got %v", file, err)
+		}
+	}
+}
