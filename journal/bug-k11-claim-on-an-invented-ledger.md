@@ -18,6 +18,7 @@ Another incarnation's vouches never count. The simulator holds each honest claim
 To let an earlier vouch for a rival ledger convict would rest on the council: a follower that has given way to a rival ledger could be shown a receipt for that from a rival epoch, and claim on it.
 
 **What remains.** A rogue that uses a fresh incarnation, or a seal number that it never reaches, is only challenged, and may admit a loss (A400). Such a challenge is delivered only under rules 4, as an older program could not answer it.
+Nor can an older program read the new proof, so it goes on trusting the rogue, which may keep a seat beside it until the firms upgrade or evict it (A2763).
 A lie about versions from before the epoch is open (`TestAFalseClaimAboutVersionsFromBeforeItsEpochIsProven`). The server may have had those from two colluders, so to convict by them would frame it unless it first checked each key's chain.
 Three ways round that were weighed, and none was built. If a claim said from which revision its signer has run the ledger itself, a rogue would say that it has just filled. A root that the process signed in an earlier epoch proves nothing, as it may have filled since.
 And a challenge has no answer that a misled server could give and a rogue could not.

@@ -82,7 +82,8 @@ func (w *Witness) examine(l lane, q *inquiry) {
 	} else if isHere && !v.HasResults() || own != nil && !v.Contradicts(own) {
 		q.conclude()
 	}
-	if isHere && c.Has(v.Point) && (!v.HasResults() || own != nil && !v.Contradicts(own)) {
+	hasRival := r != nil && r.highest.By.Seal != nil && isSetAside(c, r.highest.Point)
+	if c.Has(v.Point) && !hasRival && (!v.HasResults() || own != nil && !v.Contradicts(own)) {
 		return
 	}
 	others := w.othersBy(c, r, v)
@@ -103,6 +104,11 @@ func (w *Witness) examine(l lane, q *inquiry) {
 	case own != nil, q.mayChallenge && !isHere && v.Point.Index > c.Floor().Index && !c.IsEmpty(), q.isBeforeFill(c):
 		w.challenge(q, w.doubtedRead(c, q))
 	}
+}
+
+// isSetAside reports whether a copy has had an entry, and has left it for another ledger, as a follower does that gives way in a fork.
+func isSetAside(c *store.Copy, p reference.Point) bool {
+	return !c.Has(p) && store.Bare{Copy: c}.Find(p) != nil
 }
 
 // challenge demands the ledger behind a vouch, and the record for the read that it answers, unless that is nil.

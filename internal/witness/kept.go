@@ -135,6 +135,9 @@ func (w *Witness) Leave(shard charter.Shard) {
 
 // lastLed returns a leader's vouch for the highest entry of the ledger that it has sent, if that is above an index.
 func (w *Witness) lastLed(c *store.Copy, leader *record, floor uint64) *epoch.SignedVouch {
+	if leader.highest.Point.Index > floor && isSetAside(c, leader.highest.Point) {
+		return new(leader.highest)
+	}
 	for index := c.Head().Index; index > floor; index-- {
 		at, _ := c.PointAt(index)
 		if leader.highest.By.Seal != nil && leader.highest.Point == at {

@@ -42,6 +42,33 @@ func TestAForkIsProvenThoughAWitnessIsAwayBeyondTheRetention(t *testing.T) {
 	})
 }
 
+// A2764. One follower has given way to the other's side, and that one crashes before it has compared them.
+func TestAForkIsProvenThoughAFollowerCrashesJustAfterIt(t *testing.T) {
+	t.Run("by a sighting", func(t *testing.T) { provesAForkAfterACrash(t, c) })
+	t.Run("by the branches", func(t *testing.T) { provesAForkAfterACrash(t, b, c) })
+}
+
+func provesAForkAfterACrash(t *testing.T, deaf ...charter.ID) {
+	play(t, sim.Setting{Rogue: a}, func(s *scene) {
+		s.put(alice, "k", "new")
+		forked := s.Epoch().Number
+		s.Tamper(func(_, to charter.ID, f frame.Frame) frame.Frame {
+			if _, ok := f.(*frame.Sightings); ok && slices.Contains(deaf, to) {
+				return nil
+			}
+			return f
+		})
+		s.Order("fork")
+		s.begin(alice, put("under way", "1"))
+		s.await("the epoch is closed", 5*second, func() bool { return s.Epoch().Number > forked })
+		s.Wait(6 * moment)
+		s.Kill(a, c)
+		s.Tamper(nil)
+		s.Start(c)
+		s.await("the fork is proven", 60*second, func() bool { return s.Node(x).Docket().IsExposed(a) })
+	})
+}
+
 // A560.
 func TestHonestBranchesAreSentOnlyUntilTheyAreJudged(t *testing.T) {
 	play(t, sim.Setting{}, func(s *scene) {
