@@ -397,6 +397,9 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l2824-a-replaced-members-tail.md](bug-l2824-a-replaced-members-tail.md): a replaced member dropped the writes that a restore had given up, with no word.
 - [bug-h2701-status-knew-no-leases.md](bug-h2701-status-knew-no-leases.md): `status` gave no warning before a lease ran out, and a false cause afterwards.
 - [bug-h2762-the-councillor-that-stays-is-down.md](bug-h2762-the-councillor-that-stays-is-down.md): rotating all councillors in place, but for one that was down, left no council.
+- [bug-l2825-an-adopted-tail.md](bug-l2825-an-adopted-tail.md): `adopt` took a disk whose tail an earlier `recover` had given up.
+- [bug-l2826-a-shorter-branch.md](bug-l2826-a-shorter-branch.md): given-up writes returned from a shorter branch, and nobody was told.
+- [bug-w2743-a-lost-keys-version.md](bug-w2743-a-lost-keys-version.md): a key that a restore has lost whole counts its versions from 1 again.
 - [bug-h2640-advice-that-loops.md](bug-h2640-advice-that-loops.md): the advised `recover` came to nothing beside frozen copies, again and again.
 - [bug-h2820-two-stale-backups.md](bug-h2820-two-stale-backups.md): two stale backups cost a second amendment.
 - [bug-h2821-a-copy-within-the-new-era.md](bug-h2821-a-copy-within-the-new-era.md): a copy that had run into the new era was frozen as stale.

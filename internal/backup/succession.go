@@ -35,7 +35,7 @@ func Propose(c *charter.Charter, changes []charter.Change, manifests []*Manifest
 		for _, m := range base.From {
 			p.Needed[m] = slices.Compact(append(p.Needed[m], s))
 		}
-		if ranking.Kept(c, s, base.Rank, base.Origin.Epoch) < base.Index {
+		if ranking.MayRevive(c, s, base.Rank, base.Origin.Epoch) {
 			p.Revived = append(p.Revived, s)
 		}
 		if len(base.From) == 0 {

@@ -47,7 +47,7 @@ func Adopt(successor *charter.Charter, s charter.Shard, c *store.Copy, saved []b
 		floors = append(floors, c.Head())
 	}
 	fate := was.fateAt(base, c, floors)
-	if hasOrigin && !c.Has(base) && was.hasParted(successor, s, c, origin) {
+	if hasOrigin && !c.Has(base) && was.hasParted(successor, s, c, origin, floors) {
 		fate = LeftBehind
 	}
 	if w.isFrozen = fate == LeftBehind; w.isFrozen {
@@ -103,13 +103,14 @@ func (w row) fateAt(base reference.Point, c *store.Copy, floors []reference.Poin
 	return AllKept
 }
 
-// hasParted reports whether a copy's newest receipt is of another branch than a base of that origin, however long that is.
+// hasParted reports whether a copy's newest receipt, or a write on the way to a floor, is of another branch than a base of that origin, however long that is.
 // Either it is of a later epoch, which has abandoned the base, or a recovery that the copy has missed has given it up.
-func (w row) hasParted(successor *charter.Charter, s charter.Shard, c *store.Copy, base charter.Origin) bool {
+func (w row) hasParted(successor *charter.Charter, s charter.Shard, c *store.Copy, base charter.Origin, floors []reference.Point) bool {
 	final := c.Final()
 	own := ranking.EpochOf(final.Proof)
-	kept := ranking.Kept(successor.Predecessor(), s, ranking.Rank{Era: own.Era, Point: final.Point}, own.Epoch)
-	return own.Compare(base) > 0 || max(own.Era, w.provenEra) < base.Era && kept < final.Index
+	kept := ranking.Kept(successor.Predecessor(), s, ranking.Rank{Era: own.Era, Point: c.Head()}, own.Epoch)
+	isGivenUp := kept < final.Index || slices.ContainsFunc(floors, func(p reference.Point) bool { return lastWrite(c, kept, p) != 0 })
+	return own.Compare(base) > 0 || max(own.Era, w.provenEra) < base.Era && isGivenUp
 }
 
 // lastWrite returns the index of the last entry with a write that the copy has after an index and on the way to a point, or 0.

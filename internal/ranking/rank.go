@@ -4,6 +4,7 @@ package ranking
 
 import (
 	"cmp"
+	"slices"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
@@ -61,13 +62,30 @@ func (r Rank) Base() string { return charter.FormatBase(r.Index, r.Hash) }
 // It is given an epoch that had that ledger. A recovery of an earlier epoch was not used.
 func Kept(c *charter.Charter, s charter.Shard, r Rank, in uint64) uint64 {
 	kept := r.Index
+	for _, later := range restoresSince(c, s, r, in) {
+		kept = min(kept, later.BaseIndex)
+	}
+	return kept
+}
+
+// MayRevive reports whether a ledger may have writes that those recoveries gave up.
+// If it has been through a restore itself, a longer base may be of the branch which that gave up.
+func MayRevive(c *charter.Charter, s charter.Shard, r Rank, in uint64) bool {
+	since := restoresSince(c, s, r, in)
+	hasRival := slices.ContainsFunc(restoresSince(c, s, Rank{}, 0), func(other *charter.Recovery) bool { return other.Era <= r.Era })
+	return slices.ContainsFunc(since, func(later *charter.Recovery) bool {
+		return later.BaseIndex < r.Index || hasRival && r.Index > 0 && later.BaseHash != r.Hash
+	})
+}
+
+func restoresSince(c *charter.Charter, s charter.Shard, r Rank, in uint64) (list []*charter.Recovery) {
 	for later := c.NewestRecovery(s); later != nil && later.Era > r.Era; later = c.At(later.Era - 1).NewestRecovery(s) {
 		isOfLaterUnion := c.At(later.Era).Founding().Version() > r.Era
 		if later.Survivor == 0 && (later.Epoch >= in || isOfLaterUnion) {
-			kept = min(kept, later.BaseIndex)
+			list = append(list, later)
 		}
 	}
-	return kept
+	return list
 }
 
 // EpochOf returns the era and number of the epoch with which some bytes begin, or zeros if there are none.

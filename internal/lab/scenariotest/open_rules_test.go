@@ -86,6 +86,20 @@ func TestAReaderThatNeverFinishesHoldsUpNoPayment(t *testing.T) {
 	})
 }
 
+func TestNoVersionRepeatsOfAKeyThatARestoreHasLostWhole(t *testing.T) {
+	knownbug.Open(t, "W2743", "has come again")
+	play(t, sim.Setting{Rules: charter.FourthRules}, func(s *scene) {
+		var lost uint64
+		s.loseAllSince(func() {
+			s.put(alice, "new", "lost")
+			lost = s.must(alice, get("new")).Version
+		})
+		if s.put(alice, "new", "unseen"); s.must(alice, get("new")).Version == lost {
+			s.Error("a version has come again for another value")
+		}
+	})
+}
+
 func TestNoVersionRepeatsAfterARestoreUnderEarlierRules(t *testing.T) {
 	knownbug.Open(t, "W185", "has come again")
 	play(t, sim.Setting{Rogue: a, Rules: charter.FirstRules}, func(s *scene) {

@@ -73,6 +73,27 @@ func TestASecondRestoreRevivesNothingThatItNeedNot(t *testing.T) {
 	})
 }
 
+// L2826: the second restore goes back to a longer ledger of another branch, and so gives up all that the first era has written.
+func TestWritesThatReturnFromAShorterBranchAreNamed(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.isBeyondPromise = true
+		restoreFrom := func(backup *disk.Memory) {
+			s.wipe(servers...)
+			s.StartOn(c, backup)
+			s.Wait(10 * second)
+		}
+		var longer *disk.Memory
+		s.loseAllSince(func() { longer = s.backUpAfter(60) })
+		s.expectWhole()
+		shorter := s.backUpAfter(1)
+		restoreFrom(longer)
+		s.recoverAsAdvised()
+		if restoreFrom(shorter); s.advise().Revived == nil {
+			s.Errorf("nobody is told that writes return by %q", s.advise().Amendment)
+		}
+	})
+}
+
 // L641: the leader has stored no receipt of its last write, and its new key cannot be a survivor.
 func TestALeadersDiskUnderANewKeyKeepsItsLastWrites(t *testing.T) {
 	play(t, sim.Setting{}, func(s *scene) {

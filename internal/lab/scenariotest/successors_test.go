@@ -292,3 +292,19 @@ func TestNoDiskIsAdoptedWithWritesThatAnEarlierRecoverGaveUp(t *testing.T) {
 		}
 	})
 }
+
+// L2825: the same, if the disk has no receipt of that write.
+func TestNoDiskIsAdoptedWithATailThatAnEarlierRecoverGaveUp(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		var late *disk.Memory
+		s.put(alice, "k", "older")
+		s.loseAllSince(func() {
+			s.put(alice, "k", "lost")
+			late = s.Image(c)
+		})
+		s.overwrite("later", 30)
+		if s.adopt(s.successorAt(s.Charter(), s.successorsBase(s.Image(b))), late).Lacking() == nil {
+			s.Error("the last trace of an acknowledged write is adopted with no word")
+		}
+	})
+}
