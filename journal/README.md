@@ -178,6 +178,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l2025-one-stale-disk.md](bug-l2025-one-stale-disk.md): `charter succeed` called a shard whole that lost writes.
 - [origins-of-a-successors-bases.md](origins-of-a-successors-bases.md): How `adopt` knows that a base has a disk's writes.
 - [bug-h2245-a-base-on-an-evicted-server.md](bug-h2245-a-base-on-an-evicted-server.md): `succeed` took a base from a server that it evicted.
+- [what-disks-keep.md](what-disks-keep.md): the simulator judges what disks keep and free, on narrow links.
 - [sequences-of-disasters.md](sequences-of-disasters.md): Sequences of disasters, played from a seed.
 - [bug-l2413-a-gateway-published-an-early-eviction.md](bug-l2413-a-gateway-published-an-early-eviction.md): a gateway published an eviction that `charter publish` refused.
 - [bug-l2024-a-backup-and-its-lost-key.md](bug-l2024-a-backup-and-its-lost-key.md): a backup was useless without a key that the guide calls optional.

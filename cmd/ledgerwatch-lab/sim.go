@@ -58,6 +58,7 @@ bad disks and disasters.`,
 	cmd.Flags().BoolVar(&opts.Payments, "payments", false, "have clients make payments across shards too")
 	cmd.Flags().BoolVar(&opts.Readers, "readers", false, "have clients take snapshots, list and watch too")
 	cmd.Flags().BoolVar(&opts.StillAbsent, "still-absent", false, "have clients create keys on the condition that imports use")
+	cmd.Flags().BoolVar(&opts.Keeping, "keeping", false, "narrow the links, amend the terms both ways, and judge which versions the disks keep and free")
 	cmd.Flags().BoolVar(&opts.Upkeep, "upkeep", false, "have the firms keep amending, and a client challenge old vouches")
 	return cmd
 }

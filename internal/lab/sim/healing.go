@@ -153,19 +153,27 @@ func (w *world) awaitHome() (isDone bool) {
 		}
 		return false
 	}
+	if w.Keeping {
+		w.outlastTerms()
+	} else {
+		w.end()
+	}
+	return true
+}
+
+func (w *world) end() {
 	for _, m := range w.everyone() {
 		m.kill()
 	}
 	w.storm.hurt, w.hasEnded = nil, true
 	w.auditCopies()
-	return true
 }
 
 // isAway reports whether anything is amiss: that the shard does not serve, or not with its three home servers, all full, under their leader.
 func (l *ledger) isAway() bool {
 	home, e := l.w.charter.Home(l.shard), l.present
 	isServing := l.end() != e.Base && l.w.now-l.movedAt < 2*time.Second
-	return !isServing || e.Leader() != home[0] || !e.Seats.Has(home[1]) || !e.Seats.Has(home[2]) || l.isShort() || l.w.Upkeep && l.isFilling()
+	return !isServing || e.Leader() != home[0] || !e.Seats.Has(home[1]) || !e.Seats.Has(home[2]) || l.isShort() || (l.w.Upkeep || l.w.Keeping) && l.isFilling()
 }
 
 // String says where the shard is, and what each server says and holds of it.

@@ -79,6 +79,9 @@ func (p *process) Send(to transport.Peer, f frame.Frame) {
 	}
 	if receiver, arrival := m.running[l.twin%len(m.running)], &l.arrival[frame.Lane(f)]; receiver.peer == to {
 		*arrival = max(*arrival, w.now+delay)
+		if w.bandwidth > 0 {
+			*arrival += time.Duration(float64(len(b)) / w.bandwidth * float64(time.Second))
+		}
 		receiver.after(*arrival-w.now, func() { receiver.receive(p, b) })
 	}
 }

@@ -19,7 +19,8 @@ type plan struct {
 	retention, absence       time.Duration
 	history, lease           time.Duration // the charter's default, if zero
 	cacheBytes, largeValue   int
-	rules                    uint16 // the first, if zero
+	bandwidth                float64 // of each lane of a link, in bytes a second; no limit, if zero
+	rules                    uint16  // the first, if zero
 }
 
 // A theme says what may happen besides crashes, pauses, cuts and amendments.

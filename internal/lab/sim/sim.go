@@ -32,6 +32,7 @@ type Options struct {
 	Readers     bool      // has clients take snapshots, list and watch too (readers.go)
 	Payments    bool      // has clients make payments across shards too (payments.go, books.go)
 	Upkeep      bool      // has the firms keep amending, and a client challenge old vouches (upkeep.go)
+	Keeping     bool      // has narrow links and changing terms, and judges what disks keep and free (keeping.go)
 	NewestRules bool      // has the union go by those: from the start if the seed's tens are even, and otherwise from amid the storm
 }
 
@@ -85,7 +86,8 @@ type world struct {
 	hasEnded bool
 	failure  error // the first of any process
 
-	hasLostEntries bool // final ones, to a `recover`
+	horizon        reference.Horizon // see keeping.go
+	hasLostEntries bool              // final ones, to a `recover`
 
 	charter *charter.Charter // the newest that is certified
 	checker *charter.Checker // lends its memory to every member's, so that each signature is verified once
@@ -145,6 +147,9 @@ func (w *world) play() {
 	}
 	if w.Upkeep {
 		w.beginUpkeep()
+	}
+	if w.Keeping {
+		w.beginKeeping()
 	}
 	w.beginStorm()
 	for events := 0; !w.hasEnded; events++ {

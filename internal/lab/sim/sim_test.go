@@ -66,6 +66,17 @@ func TestServersAnswerEveryChallengeWhileTheFirmsKeepAmending(t *testing.T) {
 	}
 }
 
+func TestDisksKeepJustTheVersionsThatHaveNotExpired(t *testing.T) {
+	survey := sim.RunMany(t.Context(), 1, 1, 6, runtime.GOMAXPROCS(0), sim.Options{Keeping: true, NewestRules: true}, func(r sim.Result) {
+		if r.Broken != nil {
+			t.Errorf("`ledgerwatch-lab sim --keeping --newest-rules --seed %d` breaks %v", r.Seed, r.Broken)
+		}
+	})
+	if survey.Counts["versions kept"] == 0 {
+		t.Error("these seeds keep no old version")
+	}
+}
+
 func TestASeedRepeatsWhateverItTells(t *testing.T) {
 	for _, seed := range []uint64{1, 4, 8} {
 		first, second := sim.Run(seed, sim.Options{StillAbsent: true}), sim.Run(seed, sim.Options{StillAbsent: true, Log: io.Discard, Frames: true})
