@@ -387,7 +387,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h1287-two-slow-firms.md](bug-h1287-two-slow-firms.md): two slow servers no longer excuse each other.
 - [bug-h2880-a-stopped-labs-port-is-taken.md](bug-h2880-a-stopped-labs-port-is-taken.md): labs take ports in turn.
 - [bug-h2252-an-unused-recover.md](bug-h2252-an-unused-recover.md): a published, unused `recover` stopped a shard whose members were back on their own disks.
-- [bug-h1283-rests-of-late-advice.md](bug-h1283-rests-of-late-advice.md): only sixteen reserves are tried, former members catch up late (H461), and advice awaits old programs (H1400).
+- [bug-h1283-rests-of-late-advice.md](bug-h1283-rests-of-late-advice.md): only sixteen reserves are tried, and former members catch up late (H461).
 - [bug-h1201-an-empty-base-that-never-begins.md](bug-h1201-an-empty-base-that-never-begins.md): the commands took an empty base whose first server held a ledger.
 - [bug-h462-stale-copies-still-freeze.md](bug-h462-stale-copies-still-freeze.md): a merely stale copy freezes if it has missed two recoveries.
 - [bug-h2247-no-second-recover.md](bug-h2247-no-second-recover.md): if a server that a restore named failed, no second `recover` was advised or taken for an hour.
