@@ -19,3 +19,8 @@ A disk that comes too late must be refused or reported. `-sequences N` plays mor
 
 Writing its demands showed one more. A disk that came too late for a `recover` gave up the writes of its tail with no word, since only a receipt froze it.
 Its tail and its own epoch's base now count too, against the base of each `recover` that it has missed (`TestADiskThatComesTooLateKeepsItsTail`).
+
+**A thousand sequences** (`-sequences 994 -timeout 30m`). At first 23 failed, and after some mends five. Two were faults of the test. The rest led to [L2822](bug-l2822-a-stand-in-under-a-new-key.md), [L2823](bug-l2823-the-first-servers-own-disk.md),
+[L2824](bug-l2824-a-replaced-members-tail.md), [L2825](bug-l2825-an-adopted-tail.md) and [L2826](bug-l2826-a-shorter-branch.md). With those mended, all pass.
+
+**Many shards.** Once, on real processes, a union of 2,000 shards and 12 servers was restored from backups twice in a row. Each restore took two amendments, and all 1,000 keys were read back.
