@@ -36,6 +36,12 @@ The first three are from a trial of this design.
 - The runs on real processes pass with only part 1, or only part 3. So the tests count steps and bytes.
 - We guessed that 8 steps for each shard would do when no errand has been answered for six seconds. It takes 13 with 16 shards and 15 with 48, since by then three members each ask three members.
 
+## With 2,000 shards
+
+Eight servers with `--memory-mib 2048` ran as processes on four cores, once. Two callers sent transactions of 128 puts for five minutes, and their gateway was killed about every four seconds.
+845 were answered, and 161 cut off. By eight keys of each, 160 of those were made and one was not. All 1,500 puts of other keys through another gateway succeeded, the slowest in 0.35 s.
+No server held over 509 MiB. At the end all shards served, and gave a snapshot.
+
 ## Costs and limits
 
 - If the first rank never prepared, locks last half a second longer.
