@@ -9,7 +9,19 @@
 **Fix.** Under rules 4 a certificate stands while all its signers are councillors still, and are more than can be faulty. So a firm can join with no pause.
 Any other change that would retire certificates is refused, before it is signed and when it is published, unless the councillors that stay and answer are a quorum of the new council.
 
-**What is left.** `--accept-pause` overrides that, as it must for firms that replace several councillors at once. A councillor can also fail just after the check. Payments then wait as before.
+`--accept-pause` overrides that, as it must for firms that replace several councillors at once. A councillor can also fail just after the check.
+So a client now holds a transaction across shards while one of their certificates is retired. It sends it once that is renewed, or refuses it before its time is up.
+On real processes, with two councillors of four replaced and the new ones not started, 16 payments among 32 accounts gave:
+
+| | Payments | Puts to those accounts afterwards | A range over them |
+|---|---|---|---|
+| Before | 15 unknown | 30 unknown | refused |
+| Now | 15 refused | all made | answered |
+
+**Cost.** Each attempt across shards looks at its certificates' signers. That was not measured.
+
+**What is left.** Those payments are not made, and a gateway that starts meanwhile takes no epoch. One that left before its client heard of the amendment, which takes up to a second, is still in doubt and keeps its locks.
+Until a quorum of the new council runs, only retired keys speak for an epoch, and each way of believing them failed:
 
 | Also weighed | Why not |
 |---|---|
@@ -17,5 +29,5 @@ Any other change that would retire certificates is refused, before it is signed 
 | Count a certificate while more than a third of the councillors in force have signed it | A rogue, a leaked key and one councillor that has missed the amendment could make one. It also fails when two of four are replaced |
 | Count the last council's certificates until the next amendment | Its stolen keys could forge votes, and so money, for that long |
 
-**Tests.** `TestPaymentsGoOnWhileAFirmJoins`, `TestACertificateOutlastsTheGrowthOfItsCouncilWhileOneSignerMustBeHonest`, `TestAChangeOfCouncillorsThatWouldStopPaymentsIsRefused` and `TestNobodySignsWhatPublishWouldRefuse`.
+**Tests.** `TestPaymentsGoOnWhileAFirmJoins`, `TestAPaymentWaitsForAChangedCouncil`, `TestAPaymentThatAChangedCouncilHoldsUpIsRefusedAndLocksNothing`, `TestACertificateOutlastsTheGrowthOfItsCouncilWhileOneSignerMustBeHonest`, `TestAChangeOfCouncillorsThatWouldStopPaymentsIsRefused` and `TestNobodySignsWhatPublishWouldRefuse`.
 `TestPaymentsGoOnWhileAChangedCouncilLacksItsQuorum` is marked, for what is left.

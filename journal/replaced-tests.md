@@ -1305,3 +1305,4 @@ These are model-labelled, by a reader that wrote none of the changes.
 - `TestAnAbandonedRecoverLosesNoWriteUnderEarlierRules`, which was marked: it waits two minutes in place of five seconds, and then reads the write back. Before rules 4, scenes that follow the advice now sign the second `recover` that it prints after an eviction (L197).
 - `TestSequencesOfDisastersLoseOnlyWhatNoDiskHolds`: a member that dies early gets 3 s in place of 2 to sync its last receipt, which takes a tick and a sync of a second each. That leaves out L641, which has its own marked test. The members are read after that wait, since one run took a stand-in for full. A machine that is gone but not yet evicted no longer counts among the five that must be left.
 - `TestSeedsKeepEveryPromise`: when its firms sign a base beside a member whose disk has gone back unseen, they now restart that member on a backup of its disk. Servers no longer overrun a member that says it has more (L2740), and the commands refuse such a `recover`. No limit has changed.
+- `TestPaymentsGoOnWhileAChangedCouncilLacksItsQuorum`, which is marked: it is now expected to fail with a refusal, in place of an unknown outcome. Its demands are the same (H2062).

@@ -215,6 +215,7 @@ func (s *Session) Abandon() {
 	}
 	s.abandonReads()
 	s.abandonBusyKeys()
+	s.reviewHeld(s.host.Now())
 	s.txns.gate.refuse(ErrClosed, func(gated) bool { return true })
 	s.resumePaused() // so that each has a call to end
 	for _, h := range s.active {

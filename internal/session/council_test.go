@@ -74,8 +74,44 @@ func TestAChangeOfCouncillorsThatWouldStopPaymentsIsRefused(t *testing.T) {
 	}
 }
 
+// H2062.
+func TestAPaymentThatAChangedCouncilHoldsUpIsRefusedAndLocksNothing(t *testing.T) {
+	b := newBank(t, 3)
+	b.changeCouncil()
+	held := b.begin(b.payment(2, "pay"))
+	b.end(b.begin(session.Txn{Then: []session.Action{b.add(0, 5)}}), nil)
+	b.end(held, session.ErrRefused)
+	b.expectBalances("105", "100")
+	held = b.begin(b.payment(2, "pay"))
+	b.run(time.Second)
+	if b.s.Abandon(); !errors.Is(held.err, session.ErrClosed) {
+		t.Errorf("once the client is closed, a payment that waited has %v", held.err)
+	}
+}
+
+// H2062.
+func TestAPaymentWaitsForAChangedCouncil(t *testing.T) {
+	for _, isCutOff := range []bool{false, true} {
+		b := newBank(t, 3)
+		b.changeCouncil()
+		for _, id := range b.union.Charter().Councillors() {
+			b.dead[id] = isCutOff
+		}
+		held := b.begin(b.payment(2, "pay"))
+		const pause = 1200 * time.Millisecond
+		b.run(pause)
+		for _, l := range b.shards {
+			l.epoch = b.certify(l.epoch.Epoch)
+		}
+		if took := b.end(held, nil).took; took > pause+pause/8 {
+			t.Errorf("it took %v, after a pause of %v", took, pause)
+		}
+		b.expectBalances("99", "101")
+	}
+}
+
 func TestPaymentsGoOnWhileAChangedCouncilLacksItsQuorum(t *testing.T) {
-	knownbug.Open(t, "H2062", "outcome unknown")
+	knownbug.Open(t, "H2062", "a quorum of the new council")
 	b := newBank(t, 3)
 	b.changeCouncil()
 	b.end(b.begin(b.payment(2, "pay")), nil)

@@ -54,6 +54,7 @@ func (s *Session) tickTxns(now time.Duration) {
 		return true
 	})
 	s.resumePaused()
+	s.reviewHeld(now)
 	s.txns.gate.tick(now)
 }
 
