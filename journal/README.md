@@ -401,6 +401,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l2825-an-adopted-tail.md](bug-l2825-an-adopted-tail.md): `adopt` took a disk whose tail an earlier `recover` had given up.
 - [bug-l2826-a-shorter-branch.md](bug-l2826-a-shorter-branch.md): given-up writes returned from a shorter branch, and nobody was told.
 - [bug-w2743-a-lost-keys-version.md](bug-w2743-a-lost-keys-version.md): a key that a restore has lost whole counts its versions from 1 again.
+- [bug-h2920-a-councillor-that-does-not-vote.md](bug-h2920-a-councillor-that-does-not-vote.md): a change of councillors counted on one that answered, but was cut off from the others.
 - [bug-h2640-advice-that-loops.md](bug-h2640-advice-that-loops.md): the advised `recover` came to nothing beside frozen copies, again and again.
 - [bug-h2820-two-stale-backups.md](bug-h2820-two-stale-backups.md): two stale backups cost a second amendment.
 - [bug-h2821-a-copy-within-the-new-era.md](bug-h2821-a-copy-within-the-new-era.md): a copy that had run into the new era was frozen as stale.

@@ -8,6 +8,7 @@
 
 **Cause.** The check was content with any councillor that keeps its address. This one had missed the last block, so only the retired directories had the newest table.
 
-**Fix.** The commands count only a councillor that answers, and `--accept-pause` does not override that. If it fails between the check and the block, the newest table is still only in the retired directories, so keep those.
+**Fix.** The commands count only a councillor that answers [and votes](bug-h2920-a-councillor-that-does-not-vote.md), and `--accept-pause` does not override that. If it fails between the check and the block, the newest table is still only in the retired directories, so keep those.
+`status` then says to start one of them. On real processes, the council voted within seconds of that.
 
-**Test.** `TestCouncillorsAreNotRotatedPastOneThatIsAway`.
+**Tests.** `TestCouncillorsAreNotRotatedPastOneThatIsAway` and `TestStatusNamesTheRetiredCouncillorsThatAloneHaveTheTable`.

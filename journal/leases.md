@@ -31,6 +31,11 @@ So at most *n* − *q* others and *n* − *q* rogues can still give an answer th
 Any lease of such a server therefore began before the timer did, and ends before the wait. A server that has the amendment has stopped. Every receipt and direct read needs all three members, so one honest member is enough.
 If two have signed that they have stopped, one of them is honest, and no lease matters.
 
+**No fewer will do, at any size** (H2700). With one fewer, those that lack the amendment and the rogues renew a stale lease for ever.
+The named servers could wait for more than *q*, and spare a lease one councillor for each. But then the rogues alone, or two lost firms of seven, could block every restore.
+So a lease takes the quorum itself of 4, 7 or 10 councillors, one fewer of 5, 8 or 11, and two fewer of 6, 9 or 12. In a large union that is two thirds, and not half.
+`TestALeaseTakesAsFewCouncillorsAsIsSafe` counts this for 4 to 32 firms.
+
 **Which length?** A member that is cut off goes by the term that it knows. So the wait is for the longest term of any version that it may be left with. Two things rule out the older ones:
 two old members have shown a later version in their pings, or a quorum of councillors says that it has had one for longer than any earlier lease.
 The first try had only the pings. But the named servers have usually just started, and would have waited for the longest lease that the union ever had.

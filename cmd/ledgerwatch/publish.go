@@ -134,7 +134,7 @@ func checkHarmless(ctx context.Context, cmd *cobra.Command, cl *client.Client, n
 	if err := status.CheckEvictions(next, gone...); err != nil {
 		return fmt.Errorf("%w: wait until `ledgerwatch status` shows nothing filling, or, to give those versions up, name the server with --gone", err)
 	}
-	if err := next.CheckHandover(status.SilentCouncillors()...); err != nil {
+	if err := next.CheckHandover(status.AbsentCouncillors()...); err != nil {
 		return err
 	}
 	if isAccepted, _ := cmd.Flags().GetBool("accept-pause"); !isAccepted { // passOverFlag defines it

@@ -107,7 +107,8 @@ func (l *lookout) status(ctx context.Context) Status {
 		Council:  describeCouncil(polled),
 		Servers:  []ServerStatus{}, AuditLag: polled.AuditLag.Seconds(), Sent: Traffic(l.client.Sent()),
 	}
-	status.Warnings = append(status.Council.warnings(), clockWarnings(polled.Servers)...)
+	status.Warnings = append(status.Council.warnings(), handoverWarnings(c, polled)...)
+	status.Warnings = append(status.Warnings, clockWarnings(polled.Servers)...)
 	status.Warnings = append(status.Warnings, leaseWarnings(c, polled.Servers)...)
 	status.Warnings = append(status.Warnings, rulesWarnings(c, polled.Servers)...)
 	for _, d := range duties(c, polled, (*client.ShardStatus).Discardable) {
@@ -144,6 +145,18 @@ func clockWarnings(servers []client.ServerStatus) []string {
 		return nil
 	}
 	return []string{"Some clocks differ from this gateway's, and shards go by the middle one: " + strings.Join(apart, ", ") + ". Set whichever are wrong."}
+}
+
+func handoverWarnings(c *charter.Charter, polled client.Status) []string {
+	var retired []string
+	for _, id := range polled.AwaitedPredecessors(c) {
+		retired = append(retired, c.Member(id).Name)
+	}
+	if retired == nil {
+		return nil
+	}
+	return []string{"No councillor that answers has the old council's last decisions. Start one of the retired " + strings.Join(retired, ", ") +
+		" on its old directory and address, until the council votes. If its new key has that address, stop that one meanwhile."}
 }
 
 func leaseWarnings(c *charter.Charter, servers []client.ServerStatus) []string {

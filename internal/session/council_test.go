@@ -3,6 +3,7 @@ package session_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -70,6 +71,53 @@ func TestAChangeOfCouncillorsThatWouldStopPaymentsIsRefused(t *testing.T) {
 		}
 		if err := status.CheckCouncil(c.next); (err != nil) != c.isRefused {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+// H2920. The fourth councillor answers the client, and is cut off from the others.
+func TestACouncillorThatDoesNotVoteIsNotCountedOn(t *testing.T) {
+	old, _ := chartertest.New(4, 4, 1, 1)
+	status := session.Status{Voting: 3}
+	var rotations []charter.Change
+	for i, id := range old.Councillors() {
+		status.Councillors = append(status.Councillors, session.CouncillorStatus{ID: id, Reachable: true, Voting: i < 3})
+		rotations = append(rotations, chartertest.RotateKey(old, old.Member(id).Name))
+	}
+	if status.CheckCouncil(chartertest.Amended(old, rotations[0])) == nil {
+		t.Error("another may be replaced, which leaves two that can vote")
+	}
+	if chartertest.Amended(old, rotations[:3]...).CheckHandover(status.AbsentCouncillors()...) == nil {
+		t.Error("the others may be replaced in place, which leaves none with the table")
+	}
+	if err := status.CheckCouncil(chartertest.Amended(old, rotations[3])); err != nil {
+		t.Errorf("it may not be replaced itself: %v", err)
+	}
+}
+
+// H2762. The councillor that stays has failed between the check and the block.
+func TestStatusNamesTheRetiredCouncillorsThatAloneHaveTheTable(t *testing.T) {
+	old, _ := chartertest.New(4, 4, 1, 1)
+	changed := chartertest.Amended(old, chartertest.RotateKey(old, "council-f1"), chartertest.RotateKey(old, "council-f2"), chartertest.RotateKey(old, "council-f3"))
+	later := chartertest.Amended(changed, charter.Change{Kind: charter.SetTerm, Name: "retention", Term: "2h"})
+	block := changed.Certificate().Height
+	for name, c := range map[string]struct {
+		charter *charter.Charter
+		heights []uint64 // of those that answer
+		want    []charter.ID
+	}{
+		"none has the block":       {changed, []uint64{block - 1, 0, 0}, old.Councillors()[:3]},
+		"one has it":               {changed, []uint64{block, 0, 0}, nil},
+		"they lack only a later":   {later, []uint64{block, block, block}, nil},
+		"most have yet to start":   {changed, []uint64{0}, nil},
+		"the council is the first": {old, []uint64{0, 0, 0}, nil},
+	} {
+		var status session.Status
+		for _, height := range c.heights {
+			status.Councillors = append(status.Councillors, session.CouncillorStatus{Reachable: true, Height: height})
+		}
+		if got := status.AwaitedPredecessors(c.charter); !slices.Equal(got, c.want) {
+			t.Errorf("%s: %v are awaited", name, got)
 		}
 	}
 }
