@@ -1,6 +1,6 @@
 # H300: one program could use up a gateway
 
-> **Current.** Fixed. What is left has no fix.
+> **Current.** Partly fixed.
 
 **How it shows.** Connections had no bound, so a program that leaked them took all the gateway's files. With `ulimit -n 256` and 1,000 idle connections, another caller's `PUT` got no answer in 3 s. It now gets 200. Memory had a bound for each connection to etcd's API, of 1 GiB, and none over HTTP or in all.
 
@@ -17,7 +17,8 @@
 That alone fails against nameless connections: each takes half of what is left, and thirty leave nothing. So every connection is assured of one small call, and one that has stalled gives up its bytes to whoever lacks room.
 
 **What is left.** Without certificates, a program that keeps thousands of connections busy is thousands of callers. Others still connect and make small calls, but a large one may be refused.
-No rule can mend that, as the other program's connection looks like one more of the first's, and a reserve would go to those too. Closing a busy connection frees nothing until its calls end, and leaves their writes in doubt, where now a call is plainly refused. It is in the threat model.
+No rule can favour the other program, as its connection looks like one more of the first's, and a reserve would go to those too. Closing a busy connection frees nothing until its calls end, and leaves their writes in doubt, where now a call is plainly refused. It is in the threat model.
+But large calls could wait their turn for room, and that has not been tried. So it stays open: `TestBusyNamelessConnectionsLeaveRoomForALargeCall`.
 
 **The cost** is below the noise. 256 callers on one etcd connection made 102,400 calls, a fifth of them puts of 1 KiB, with the whole union on three cores of a busy machine. In alternate runs the gateway took 61, 74 and 64 µs of processor for a call before, and 61, 57 and 64 µs after.
 

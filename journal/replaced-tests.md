@@ -1306,3 +1306,38 @@ These are model-labelled, by a reader that wrote none of the changes.
 - `TestSequencesOfDisastersLoseOnlyWhatNoDiskHolds`: a member that dies early gets 3 s in place of 2 to sync its last receipt, which takes a tick and a sync of a second each. That leaves out L641, which has its own marked test. The members are read after that wait, since one run took a stand-in for full. A machine that is gone but not yet evicted no longer counts among the five that must be left.
 - `TestSeedsKeepEveryPromise`: when its firms sign a base beside a member whose disk has gone back unseen, they now restart that member on a backup of its disk. Servers no longer overrun a member that says it has more (L2740), and the commands refuse such a `recover`. No limit has changed.
 - `TestPaymentsGoOnWhileAChangedCouncilLacksItsQuorum`, which is marked: it is now expected to fail with a refusal, in place of an unknown outcome. Its demands are the same (H2062).
+
+## A second review of the changes since 13fd760d
+
+These are the verdicts of an independent, model-run review, through 924a7629. It went commit by commit, so it covers tests that were added and then changed. In the list above, the lines from `TestLongAmendmentsLeaveACharterThatCanBeRead` on are their authors' own.
+
+**Weaker, and put back.** Only the first shows a bug.
+
+| Test | What had happened | Now |
+|---|---|---|
+| `TestBusyNamelessConnectionsLeaveRoomForALargeCall` | Deleted as having no fix. The argument shows that no caller can be favoured, and not that calls cannot wait their turn | Marked again (H300) |
+| `TestNothingIsAdvisedIfAnErasBaseIsTheLastReceiptOfTheOneBefore` | Replaced by a unit test, which reads neither the advice nor the data | Both run |
+| `TestAnAbandonedRecoverLosesNoWrite` | Its rogue came to lie only while the others were cut off | It lies in both cases |
+| `TestShortPaymentsDoNotStarveTheCreditThatTheyLack` | Its 32 payers who keep trying gave way to a steady stream | The old load is `TestPayersWhoKeepTryingDelayACreditLittle` |
+
+**Judged by a run.**
+
+- The simulator's two excuses for frozen copies: rightly added. Each needs a write on that disk which the ledger lacks. With a plant that freezes copies without one, 3 of 60 seeds still fail, and none without it. The excuses are a little wider than the servers' rule, as they count a vouch of any epoch.
+- `TestLongAFillFromADrainedServerDoesNotCrawl`: the test was wrong. Its old form fails one seed of ten. With the old `retention` all ten pass, within the same limit, once the drained server may be sent the ledger.
+- The bound of 18 steps for each shard: sound, but loose. It follows from the design, and the two tests that use it were first committed so. They take 9.7 and 16.2, where the bug took 30. The bound of 2 in the ordinary case is what pins linear growth.
+- `TestAShortfallIsCheckedBesideATransactionThatIsStuck`: as strict, since no read at a revision is now answered. Its old form still passes.
+- `TestSequencesOfDisastersLoseOnlyWhatNoDiskHolds`: the wait of 3 s keeps it clear of L641, which is an open loss with its own marked test. Its usual seeds also pass with 2 s. The wait should go when L641 is mended.
+
+**Judged by reading: they demand less, for a reason that is recorded.**
+
+- `TestAProposersWrongClockRepeatsNoRevision` and `TestNoRevisionComesAgainThoughEveryClockHasGoneBack` now demand a refusal where a put was served. That is [a fix's cost](the-unions-time.md), and H2016. Revisions are judged as strictly.
+- `TestPythonsOtherWatchesOutlastOneThatIsDenied` lost its mark by taking another case. The first case is not mended: a new watch that is refused still ends the others. The library can hear no other true answer, and the manual says so.
+- `TestToolsNginxPassesOnEveryKey`: nginx still refuses a zero byte in a path. The test demands that the refusal names `?key=`, and that the key then works.
+- `TestAFalseClaimOnAnInventedLedgerIsProven` needs a later vouch, lest an honest server be framed. `TestFutileWritesLeaveOnlySoMuch` has a higher bound, which now holds without a quota.
+- The simulator's firms mark an old disk, and scenes sign a second advised `recover`. Both follow waits that mend losses (L2740, L197). A disk is marked only if the oracle knows it to be lost.
+- The check from outside lets a version leap once, only in a restored shard and after the signing.
+- `TestAnAuditorTrustsFewLines` allows 10,500 lines, where it allowed 9,200. That is a cost of rules 4.
+
+`TestLongARogueCouncillorStopsNobody` plays half as long, with one more kind of lie.
+
+**Judged by reading: rightly changed, and as strict or stricter.** All the others in the list above; the tests that moved when they lost their marks; the plants; `TestAServerStuttersOnlyBesideFirmsThatDoNot`, which demanded H1287; and the running of even seeds under rules 4.

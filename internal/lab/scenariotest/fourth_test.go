@@ -145,6 +145,25 @@ func TestShortPaymentsDoNotStarveTheCreditThatTheyLack(t *testing.T) {
 	})
 }
 
+func TestPayersWhoKeepTryingDelayACreditLittle(t *testing.T) {
+	playUnderRules(t, 2, func(s *wideScene) {
+		s.openAccounts("0", debtor, creditor)
+		var pay func(*session.Session)
+		pay = func(c *session.Session) {
+			c.StartTxn(paymentOfOne, 5*second, func(*session.TxnResult, error) { pay(c) })
+		}
+		for range 32 {
+			s.Do(bob, pay)
+			s.Wait(moment / 10)
+		}
+		began := s.Wall()
+		s.mustCommit(session.Txn{Then: []session.Action{{Kind: reference.Add, Key: []byte(debtor), By: 1}}})
+		if took := s.Wall().Sub(began); took > second/2 {
+			s.Errorf("the credit took %v", took)
+		}
+	})
+}
+
 // W2220 and W2200.
 func TestTheRepeatOfAPaymentWithTwoRecordsIsNotCalledRefused(t *testing.T) {
 	playUnderRules(t, 2, func(s *wideScene) {

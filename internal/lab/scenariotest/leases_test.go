@@ -44,19 +44,20 @@ func (s *scene) expectFirstEra(value string) {
 // L197, L643: what `charter disks --gone` advises is published when the members are back.
 func TestAnAbandonedRecoverLosesNoWrite(t *testing.T) {
 	t.Parallel()
+	feignLoss := func(s *scene) {
+		s.Dictate(func(_ charter.ID, said epoch.Statement) epoch.Statement {
+			if r, ok := said.(*closing.Report); ok {
+				return &closing.Report{Epoch: r.Epoch, Flags: closing.Stopped | closing.Lost}
+			}
+			return nil
+		})
+	}
 	for name, meanwhile := range map[string]func(*scene){
-		"all serve":     func(*scene) {},
-		"one is silent": func(s *scene) { s.Kill(a) },
-		"a rogue says that its disk is lost, while the others are cut off": func(s *scene) {
-			s.Isolate(b, c)
-			s.Dictate(func(_ charter.ID, said epoch.Statement) epoch.Statement {
-				if r, ok := said.(*closing.Report); ok {
-					return &closing.Report{Epoch: r.Epoch, Flags: closing.Stopped | closing.Lost}
-				}
-				return nil
-			})
-		},
-		"all are cut off for half the lease": func(s *scene) { s.Isolate(a, b, c) },
+		"all serve":                              func(*scene) {},
+		"one is silent":                          func(s *scene) { s.Kill(a) },
+		"a rogue says that its disk is lost":     feignLoss,
+		"the same, while the others are cut off": func(s *scene) { s.Isolate(b, c); feignLoss(s) },
+		"all are cut off for half the lease":     func(s *scene) { s.Isolate(a, b, c) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			play(t, sim.Setting{Rogue: a}, func(s *scene) {
