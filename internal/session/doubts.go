@@ -31,10 +31,16 @@ type doubt struct {
 }
 
 type doubtsAsked struct {
-	id     uint64
-	of     charter.ID
-	at     time.Duration
-	doubts []*doubt
+	id      uint64
+	of      charter.ID
+	at      time.Duration
+	movedAt time.Duration // then, or when that member last answered an earlier question
+	doubts  []*doubt
+}
+
+// isOverdue waits for a member that is working through its questions. To hand these in would give it dearer work still.
+func (a *doubtsAsked) isOverdue(now time.Duration) bool {
+	return now-a.movedAt >= doubtsAnsweredIn || now-a.at >= doubtsQueuedFor
 }
 
 func (s *Session) openDoubt(v stray, judges []charter.ID, now time.Duration) {
@@ -61,11 +67,15 @@ func (s *Session) putToJudge(d *doubt, now time.Duration) {
 
 func (s *Session) tickDoubts(now time.Duration) {
 	k := &s.doubts
-	for k.count > 0 && len(k.asked) > 0 && now-k.asked[0].at >= doubtsAnsweredIn {
-		s.closeDoubts(0, nil, now)
-	}
 	if now < k.roundAt {
 		return
+	}
+	for i := 0; i < len(k.asked); {
+		if k.asked[i].isOverdue(now) {
+			s.closeDoubts(i, nil, now)
+		} else {
+			i++
+		}
 	}
 	k.roundAt = now + doubtRound
 	due := 0
@@ -79,7 +89,7 @@ func (s *Session) tickDoubts(now time.Duration) {
 			for _, d := range some {
 				f.Doubts = append(f.Doubts, frame.DoubtOf(&d.Vouch, d.read.Key))
 			}
-			k.asked = append(k.asked, &doubtsAsked{f.ID, id, now, some})
+			k.asked = append(k.asked, &doubtsAsked{f.ID, id, now, now, some})
 			s.send(id, f)
 		}
 	}
@@ -88,6 +98,11 @@ func (s *Session) tickDoubts(now time.Duration) {
 
 func (s *Session) takeBorneOut(from *peer, f *frame.BorneOut, now time.Duration) {
 	if i := slices.IndexFunc(s.doubts.asked, func(a *doubtsAsked) bool { return a.id == f.ID && a.of == from.id }); i >= 0 {
+		for _, later := range s.doubts.asked[i:] {
+			if later.of == from.id {
+				later.movedAt = now
+			}
+		}
 		s.closeDoubts(i, f.Flags, now)
 	}
 }

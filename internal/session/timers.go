@@ -143,5 +143,8 @@ const (
 // The other members are asked about the rest, and each has doubtsAnsweredIn.
 const doubtEvery, doubtsAtOnce, doubtsAnsweredIn = 500 * time.Millisecond, 64, 3 * time.Second
 
+// That time begins again whenever it answers an earlier question, up to doubtsQueuedFor in all.
+const doubtsQueuedFor = 8 * time.Second
+
 // They are asked once in each doubtRound, about the answers that are doubtAfter old.
 const doubtRound, doubtAfter = 250 * time.Millisecond, time.Second

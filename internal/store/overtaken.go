@@ -8,7 +8,7 @@ import (
 	"quayside.example/ledgerwatch/reference"
 )
 
-// firstStride is how far back in time a search among a key's stored versions first looks. Each further stride is twice as long.
+// firstStride is how far back in time a search among a key's stored versions first looks, unless it knows better. Each further stride is twice as long.
 const firstStride = uint64(50 * time.Millisecond)
 
 // mostLinks bounds a search among versions that a fill may have brought.
@@ -24,7 +24,7 @@ func (c *Copy) VersionAfter(key []byte, index uint64, later reference.Link) *ref
 		later = v.replaces.Link()
 	}
 	after, _, _ := c.version(later)
-	for low, stride := c.fetchedClock, firstStride; after != nil && after.OfKey.Index > index && after.OfKey.Revision > low; {
+	for low, stride := c.fetchedClock, c.clocks.strideBackTo(index, later); after != nil && after.OfKey.Index > index && after.OfKey.Revision > low; {
 		high := after.OfKey.Revision
 		stride = min(stride, (high-low)/2)
 		found := c.firstStored(key, max(low+1, high-stride), high)
@@ -65,4 +65,27 @@ func (c *Copy) seekByKey(key []byte, from, through uint64) (revision, slot uint6
 		return false
 	})
 	return revision, slot
+}
+
+// recentClocks are the shard's clock after each of the last entries that a copy has run, oldest first. They only tell a search where to begin.
+type recentClocks struct {
+	after []reference.Time
+	last  uint64 // the newest one's entry
+}
+
+func (r *recentClocks) note(o *reference.Outcome) {
+	r.after, r.last = append(r.after, o.Clock), o.Point.Index
+	for len(r.after) > mostHolds || o.Clock.Sub(r.after[0]) > holdsFor {
+		r.after = r.after[1:]
+	}
+}
+
+// strideBackTo returns about how long before a version an entry has run.
+func (r *recentClocks) strideBackTo(index uint64, from reference.Link) uint64 {
+	if back := r.last - index; index <= r.last && back < uint64(len(r.after)) {
+		if next := uint64(r.after[uint64(len(r.after))-1-back]) + 1; next < from.Revision {
+			return from.Revision - next
+		}
+	}
+	return firstStride
 }

@@ -28,6 +28,7 @@ type running struct {
 	settlings   []settling // from that of the newest Final on
 	mostSettled uint64
 	holds       holds
+	clocks      recentClocks
 
 	newNodes    map[uint64]*trie.Node      // of those segments, by place
 	newVersions map[wire.Hash]*version     // of those segments
@@ -163,6 +164,7 @@ func (c *Copy) noteChanges(row *entryRow, o *reference.Outcome) {
 		}
 	}
 	c.noteHolds(o)
+	c.clocks.note(o)
 	c.noteFinished(o.Finished)
 	c.open.garbage.bytes += uint64(row.Size())
 	for _, slot := range slots[:len(row.Requests)] {
@@ -193,7 +195,7 @@ func (c *Copy) undoAfter(index uint64) {
 		c.closed = slices.Delete(c.closed, last, last+1)
 	}
 	c.ran, c.machine, c.open = c.newestRoot().Point, nil, segment{}
-	c.settlings, c.mostSettled, c.holds = nil, 0, holds{}
+	c.settlings, c.mostSettled, c.holds, c.clocks = nil, 0, holds{}, recentClocks{}
 }
 
 func (c *Copy) forget(s *segment) {

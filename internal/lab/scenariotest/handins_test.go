@@ -166,3 +166,46 @@ func TestAnAnswerDespiteAPendingTransactionIsProven(t *testing.T) {
 		s.await("it is exposed", 60*second, func() bool { return s.Node(twoShards.Home(0)[1]).Docket().IsExposed(debtorsLeader) })
 	})
 }
+
+// H2881.
+func TestNothingIsHandedInWhileAMemberWorksThroughItsDoubts(t *testing.T) {
+	play(t, sim.Setting{Rogue: b}, func(s *scene) {
+		s.Order(rogue.LieInLag)
+		read := func(times int) {
+			for i := range times {
+				s.put(alice, "k", fmt.Sprint(i))
+				s.expect(bob, "k", fmt.Sprint(i))
+			}
+		}
+		read(150) // which uses up the samples
+		held, isHolding, handedIn := map[charter.ID][]frame.Frame{}, true, 0
+		s.Tamper(func(from, _ charter.ID, f frame.Frame) frame.Frame {
+			if _, ok := f.(*frame.BorneOut); ok && isHolding {
+				held[from] = append(held[from], f)
+				return nil
+			}
+			if _, ok := f.(*frame.Sightings); ok && from == bob {
+				handedIn++
+			}
+			return f
+		})
+		for range 4 {
+			read(10)
+			s.Wait(second / 4)
+		}
+		handedIn = 0
+		for round := range 3 {
+			s.Wait(2 * second)
+			isHolding = false
+			for _, judge := range (ids{a, c}) {
+				if round < len(held[judge]) {
+					s.Send(judge, bob, held[judge][round])
+				}
+			}
+			isHolding = true
+		}
+		if s.Wait(2 * second); len(held[a]) <= 3 || handedIn > 0 {
+			s.Errorf("the leader was asked %d questions, and %d answers were handed in", len(held[a]), handedIn)
+		}
+	})
+}

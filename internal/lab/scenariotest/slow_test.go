@@ -7,6 +7,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 )
@@ -128,4 +129,18 @@ func TestAReserveStandsInIfTheSpareCandidateIsSlowToo(t *testing.T) {
 			t.Error(breach)
 		}
 	}
+}
+
+func TestTwoMembersThatKeepPausingAreReplaced(t *testing.T) {
+	knownbug.Open(t, "H2900", "still has a seat")
+	play(t, sim.Setting{}, func(s *scene) {
+		const stopped, running = 300 * time.Millisecond, 100 * time.Millisecond
+		for range time.Minute / (stopped + running) {
+			s.Pause(b, stopped)
+			s.stutter(a, stopped, running, stopped+running)
+		}
+		if s.isSeated(a) || s.isSeated(b) {
+			s.Error("after a minute one still has a seat")
+		}
+	})
 }

@@ -1,0 +1,21 @@
+# H2881: checking every direct answer had calls refused at the peak
+
+> **Current.**
+
+**Found by** [measuring what the fixes cost](what-rules-4-cost.md). The fixes of A1203 and A702 together caused it.
+
+**How it showed.** At 190,000 calls a second, 1.5 to 7.7% were refused in three runs, where 13fd760d refused none. Under half of the reads were direct, and audit traffic was over 5%.
+
+**Cause.** A doubt about a busy key needs the version of a second before, and the search for that took many look-ups on disk. So members answered late.
+After 3 s the client handed the doubts in, which is dearer work for the same members. The backlog of hand-ins then ended direct reads, which added load.
+
+**Fix.**
+
+- The client waits for a member that is working through its questions, for up to 8 s.
+- A copy remembers its clock after each recent entry, and begins the search there.
+
+Together, at 150,000 calls a second on a shared machine, once each: the search fell from 9.1% of the servers' time to 4.7%, and unanswered doubts from 128,000 to none. They were not measured apart.
+
+**Cost.** Two slow members can delay the proof of a lie by 10 s more.
+
+**Test.** `TestNothingIsHandedInWhileAMemberWorksThroughItsDoubts`. Where the search begins changes no result, and has no test of its own.
