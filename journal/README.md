@@ -94,6 +94,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [disasters-in-the-third-design.md](disasters-in-the-third-design.md): ranking disks by their receipts, successors, and approving an amendment with no file passed round.
 - [leases.md](leases.md): why members hold a lease from five councillors of eight, and what a `recover` with a base waits for.
 - [amending-through-the-council.md](amending-through-the-council.md): a signed amendment stays pending until `charter publish` has it certified.
+- [replacing-every-member.md](replacing-every-member.md): every server and councillor is replaced under payments, a watch and exports, also on narrow links.
 
 **Reads, listings and watches**
 
