@@ -10,6 +10,6 @@
 
 **Fix.** All shards go by [the union's time](the-unions-time.md).
 
-**Left.** If that itself has run ahead, revisions cannot go back, and writes are refused. A time that never falls would keep a union ahead for good after one mistake, and was not tried.
+**Left.** If that itself has run ahead, revisions cannot go back, and it shows as before. A time that never falls would keep a union ahead for good after one mistake, and was not tried.
 
 **Tests.** `TestPaymentsGoOnOnceClocksThatRanAheadAreRight`. `TestPaymentsGoOnOnceMostClocksAreSetBack` is marked.

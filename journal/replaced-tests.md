@@ -1298,7 +1298,7 @@ These are model-labelled, by a reader that wrote none of the changes.
 - `TestATrueRecordFromAFalseLedgerIsProven`, `TestACopyThatHasRunIntoAMalformedRecordFillsAgain`: no longer marked. The first has a rogue of the lab, and demands a proof where suspicion would do. The second has twelve cases, where it had one.
 - `TestAStandInThatIsCutOffShowsNoOutsiderTheLedger`: it runs under rules 4. Its twin for earlier rules stays marked (L564).
 - The check from outside, promise 24: after a restore it lets a key's version leap once, as rules 4 have it (W185), and holds every other answer to that leap. `TestAVersionLeapsOnlyOnceAndAfterARestore` shows what it still catches.
-- `TestNoRevisionComesAgainThoughEveryClockHasGoneBack` and the fast half of `TestAProposersWrongClockRepeatsNoRevision`: a shard that is ahead of the union's time must now refuse the put and serve gets. Once the clocks are there, the revision is judged as before. The first sets the clocks back after its lost write.
+- `TestWritesWaitWhileAllClocksMakeUpForBeingSetBack` went with the refusal that it demanded (H2941). `TestRevisionsKeepTheirOrderOnceMostClocksAreSetBack` is marked in its place.
 - Tests that need one shard behind another (`slowClock`, `misleadOneShard`) now also falsify the pings to its members, since wrong clocks no longer do that. `TestAddsKeepTheirRealOrderBesideASlowClock` keeps only its wrong clocks, and is no longer marked.
 - `TestDeniedWritesLeaveNoMoreThanTheQuota` became `TestFutileWritesLeaveOnlySoMuch`: the bound is now 256 sessions for each client, with or without a quota, so it floods with 300 and not 100. It also demands that a delete passes.
 - `TestAPrefixIsListedBehindMoreDeletedKeysThanThereIsTimeFor`: it stops a page after the tenth deleted key, and not the sixtieth. One round could leap that, so the redirect that it demands came only on a slow machine.

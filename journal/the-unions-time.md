@@ -14,14 +14,16 @@ By [the middle one](the-middle-clock.md), two slow or [two fast clocks](bug-w262
 
 The first three were weighed on paper.
 
-**The rule.** Pings carry clocks already, and now each server pings some server of every firm. The middle one of each firm's clocks counts, and the middle one of those is the union's time.
-All servers so get the same, even if every firm's clock is wrong in its own way. A ping's delay makes it seem earlier, but by no more than a message takes from a server that sees it sooner, so it reorders nothing that one caller can see.
-A shard whose clock is over 100 ms past that time takes no writes. No frame and no rule of the ledger changes.
+**The rule.** Each firm's first four servers are *timekeepers*, and share its one weight. Every server pings them all. The middle clock of those that are not silent is the union's time, if over half of all weight is within a second of it.
+Otherwise a shard goes by the middle one of its members' clocks. No frame and no rule of the ledger changes.
+A ping's delay makes the time seem earlier, but by no more than a message takes from a server that sees it sooner.
 
-**Cost.** If most clocks are set back, or a `recover` is dated ahead, writes are refused for that long, as overload. They used to go on with revisions out of order. Gets go on, and leaders log the cause.
-Most firms' fast clocks now take every shard ahead, where it took all three members'.
+**What failed.** [The first version](bug-w2940-servers-disagree-on-the-time.md) took whichever servers were heard, and asked for no majority.
+It also refused writes on a shard that was ahead of that time. That kept the order after clocks were set back, but turned every mistake about time into an outage of that length, and was taken out.
 
-**Limits.** Servers disagree for up to half a second after the middle clock jumps, and while they hear different firms, most of them wrong. A rogue leader can still backdate by two seconds.
+**Cost.** In a large union, each server pings up to 32 more twice a second, and a timekeeper pings all. That was not measured. Most firms' wrong clocks now move every shard, where it took that shard's members.
+
+**Limits.** Revisions can be out of order while there is no such time, for as long as it has stepped back, and while a cut lets servers hear different wrong clocks. A rogue leader can still backdate by two seconds.
 A shard with a member of 13fd760d goes by its earliest clock. Two shards that exchange nothing cannot be ordered without some such condition.
 
-**Tests.** `TestRevisionsFollowRealTimeWhateverTheClocksShow`, `TestWritesWaitWhileAllClocksMakeUpForBeingSetBack`.
+**Tests.** `TestRevisionsFollowRealTimeWhateverTheClocksShow`. `TestRevisionsKeepTheirOrderOnceMostClocksAreSetBack` is marked.

@@ -3,7 +3,6 @@ package member
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/policy"
@@ -13,12 +12,12 @@ import (
 // middleProtocol is the first in which a follower takes a time that its own clock has not reached.
 const middleProtocol = 7
 
-// unionTime returns the time by which every shard goes, or 0 if that is not known yet: see [policy.Peers.UnionTime].
+// unionTime returns the time by which every shard goes, or 0 if there is none: see [policy.UnionClock].
 func (s *Server) unionTime() reference.Time {
-	return s.Peers.UnionTime(s.Self.Server, reference.TimeOf(s.Wall()), s.Now())
+	return s.Clock.Time(reference.TimeOf(s.Wall()), s.Now())
 }
 
-// Time returns the union's time, or the server's own until that is known.
+// Time returns the union's time, or the server's own while there is none.
 func (s *Server) Time() reference.Time { return cmp.Or(s.unionTime(), reference.TimeOf(s.Wall())) }
 
 // seatClocks returns what the three members' clocks show, the slowest first. One that is unknown is 0.
@@ -33,46 +32,52 @@ func (m *Member) seatClocks() (clocks [charter.Seats]reference.Time) {
 	return clocks
 }
 
+// membersTime returns the time by which a shard goes while the union has none: the middle one of its members' clocks.
+//
+// Attack: a rogue, beside a member whose clock is fast, takes the shard's clock into the future for good. Defence: the slowest
+// clock is overruled by at most a second.
+func membersTime(clocks [charter.Seats]reference.Time) reference.Time {
+	if clocks[0] == 0 {
+		return 0
+	}
+	return min(clocks[1], clocks[0]+reference.Time(policy.OverruledBy))
+}
+
 // entryTime returns the time for an entry. If that is unknown it returns 1, which leaves the shard's where it is.
 func (l *leader) entryTime() reference.Time {
-	srv, now := l.m.srv, l.m.srv.Now()
-	clocks := [...]reference.Time{l.m.clock(), l.followers[0].Clock(now), l.followers[1].Clock(now)}
-	slices.Sort(clocks[:])
-	if clocks[1].Sub(clocks[0]) > policy.OverruledBy && l.m.opensEra() {
+	if shared := l.m.sharedTime(); shared != 0 {
+		return shared
+	}
+	switch clocks := l.m.seatClocks(); {
+	case clocks[1].Sub(clocks[0]) > policy.OverruledBy && l.m.opensEra():
 		return 1
+	case l.m.mayOverruleClocks():
+		return max(1, membersTime(clocks))
+	default:
+		return max(1, clocks[0])
 	}
-	if srv.BuildOf.Speaks(l.followers[0].ID, middleProtocol) && srv.BuildOf.Speaks(l.followers[1].ID, middleProtocol) {
-		return max(1, srv.unionTime())
-	}
-	return max(1, clocks[0])
 }
 
-// wouldMisdate reports whether a request must wait until some clocks are right.
-func (m *Member) wouldMisdate(q *reference.Request) bool {
-	return m.wouldPostdate(q) || m.wouldBackdateMemo(q)
+// mayOverruleClocks reports whether all members take a time that their own clocks have not reached.
+func (m *Member) mayOverruleClocks() bool {
+	members := m.epoch.Seats.Servers()
+	return !slices.ContainsFunc(members[:], func(id charter.ID) bool { return id != m.srv.Self.Server && !m.srv.BuildOf.Speaks(id, middleProtocol) })
 }
 
-// wouldPostdate reports whether a request could get a revision that the union's time has not reached, as after most clocks were set back.
-// Later writes on other shards would get lower ones, and a read at one of those would miss it.
-func (m *Member) wouldPostdate(q *reference.Request) bool {
-	return !q.IsRead() && (q.Step == nil || q.Step.Prepare) && m.aheadBy() > clockLead
-}
-
-// aheadBy returns how far the shard's clock is past the union's time, or 0 if either is unknown.
-func (m *Member) aheadBy() time.Duration {
-	if records, union := m.copy.Records(), m.srv.unionTime(); records != nil && union != 0 {
-		return records.Clock().Sub(union)
+// sharedTime returns the union's time if the shard goes by that, and otherwise 0.
+func (m *Member) sharedTime() reference.Time {
+	if !m.mayOverruleClocks() {
+		return 0
 	}
-	return 0
+	return m.srv.unionTime()
 }
 
-// tellIfAhead logs when writes begin to be refused for more than a moment.
-func (l *leader) tellIfAhead() {
-	by := l.m.aheadBy()
-	if by > policy.OverruledBy && !l.isAhead {
-		l.m.srv.Logger.Error("a shard takes no writes until most firms' clocks reach its own", "shard", l.m.shard, "ahead", by.Round(time.Second))
-	}
-	l.isAhead = by > policy.OverruledBy
+// mayBlameClocks reports whether a clock that is apart from this server's is a ground. Two members keep their seats in any change.
+// So beside two wrong clocks, complaints would only replace the third member for ever.
+func (m *Member) mayBlameClocks() bool {
+	shared, clocks := m.sharedTime(), m.seatClocks()
+	isWrong := func(t reference.Time) bool { return t.Sub(shared).Abs() > policy.OverruledBy }
+	return shared == 0 || !isWrong(m.clock()) && len(slices.DeleteFunc(clocks[:], isWrong)) >= 2
 }
 
 // opensEra reports whether the next time will tell readers which revisions may have lost writes. A clock that is far behind must not give that.

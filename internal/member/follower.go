@@ -144,6 +144,9 @@ func (f *follower) waitsForDisk(offers []offer) bool {
 // Attack: a rogue leader gives a follower whose clock is a day ahead an entry with that time. The follower then owes it to every base,
 // and the other follower will not take it for a day. Defence: of two servers one is honest, and a rogue alone cannot make a true time look wrong.
 func (f *follower) isAheadOfOthers(t reference.Time) (isDoubted bool) {
+	if t <= f.m.srv.unionTime()+reference.Time(clockLead) {
+		return false
+	}
 	now, borneOut := f.m.srv.Now(), 0
 	for _, p := range f.m.standing.places {
 		switch {

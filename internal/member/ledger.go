@@ -53,9 +53,11 @@ func (m *Member) mayTake(e *reference.Entry) bool {
 // latestTime returns the latest that an entry may have. The leader has gone by what this server's clock showed in the epoch.
 // So if that has since been set back, a closer goes by what it showed before.
 func (m *Member) latestTime() reference.Time {
-	union := m.srv.Time()
-	own := min(m.clock(), union+reference.Time(policy.OverruledBy)) // late pings make the union's seem earlier
-	latest := max(own, union) + reference.Time(clockLead)
+	latest := max(m.clock(), membersTime(m.seatClocks()))
+	if union := m.srv.unionTime(); union != 0 { // which late pings make seem earlier
+		latest = min(max(latest, union), union+reference.Time(policy.OverruledBy))
+	}
+	latest += reference.Time(clockLead)
 	if m.state == Stopped && m.highestClock > latest {
 		return m.highestClock + reference.Time(closesWithin)
 	}

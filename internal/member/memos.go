@@ -21,5 +21,9 @@ func (m *Member) wouldBackdateMemo(q *reference.Request) bool {
 	if q.Step != nil {
 		clients = q.Step.Txn.Time
 	}
-	return clocks[0] == 0 || max(m.srv.unionTime(), clocks[1], min(clocks[2], clients)).Sub(clocks[0]) > memoLag
+	others := max(clocks[1], min(clocks[2], clients))
+	if shared := m.sharedTime(); shared != 0 { // members with wrong clocks may keep their seats, so the client must agree with them
+		return min(others, clients).Sub(shared) > memoLag
+	}
+	return clocks[0] == 0 || max(m.srv.unionTime(), others).Sub(clocks[0]) > memoLag
 }

@@ -9,62 +9,102 @@ import (
 	"quayside.example/ledgerwatch/reference"
 )
 
-// The union's time is the middle one of its firms' clocks. Every server works out the same, whatever its own shows.
-// So revisions follow real time across shards that have no member in common (journal/the-unions-time.md).
-//
-// Attack: a rogue, beside a clock that is fast, takes a shard's clock into the future for good. Defence: a firm counts once, and three must nearly agree.
-
-// OverruledBy is the most by which the union's time can be past the third latest firm's clock.
+// OverruledBy is how far apart two clocks may be, and still bear each other out.
 const OverruledBy = time.Second
 
 const (
-	// clockCountsFor is how long the clock of a silent server still counts, so that a failure does not move the middle.
-	clockCountsFor = time.Minute
+	// A firm's first keepersEach servers are timekeepers. They share firmWeight, which any number of them divides.
+	keepersEach, firmWeight = 4, 12
 	// reckonEvery is how often the time is worked out afresh.
 	reckonEvery = 20 * time.Millisecond
 )
 
-// A reckoning is what the union's time was at some moment.
-type reckoning struct {
-	time reference.Time
-	at   time.Duration
+// A UnionClock gives the union's time: the middle one of the timekeepers' clocks. Every server listens to the same ones, whatever its own shows.
+// So revisions follow real time across shards that have no member in common (journal/the-unions-time.md).
+//
+// Attack: a rogue, beside a few wrong clocks, takes every shard into the past or the future while others are down.
+// Defence: each firm has the same weight, and there is no such time unless over half of all weight, heard or not, bears it out.
+type UnionClock struct {
+	keepers []timekeeper
+	needed  int // the weight that must be exceeded
+	time    reference.Time
+	at      time.Duration // when that was the time
 }
 
-type firmsClock struct {
-	firm  charter.Firm
-	shows reference.Time
+type timekeeper struct {
+	peer   *Peer // nil for this server
+	weight int
+	shows  reference.Time
 }
 
-// UnionTime returns the union's time, given this server's own. It is 0 while the clocks of fewer than three firms are known.
-func (ps *Peers) UnionTime(self charter.ID, own reference.Time, now time.Duration) reference.Time {
-	if ps.reckoned.time == 0 || now-ps.reckoned.at >= reckonEvery {
-		clocks := append(make([]firmsClock, 0, 1+len(ps.all)), firmsClock{ps.FirmOf(self), own})
-		for _, p := range ps.all {
-			if p.clock != 0 && now-p.heard < clockCountsFor {
-				clocks = append(clocks, firmsClock{ps.FirmOf(p.ID), p.Clock(now)})
-			}
-		}
-		ps.reckoned = reckoning{middleOfFirms(clocks), now}
-	}
-	if ps.reckoned.time == 0 {
-		return 0
-	}
-	return ps.reckoned.time + reference.Time(now-ps.reckoned.at)
-}
-
-// middleOfFirms takes the middle clock of each firm, and the middle one of those. Of two in the middle it takes the earlier.
-func middleOfFirms(clocks []firmsClock) reference.Time {
-	slices.SortFunc(clocks, func(a, b firmsClock) int { return cmp.Or(cmp.Compare(a.firm, b.firm), cmp.Compare(a.shows, b.shows)) })
-	var firms []reference.Time
-	first := 0
-	for i, c := range clocks {
-		if i+1 == len(clocks) || clocks[i+1].firm != c.firm {
-			firms, first = append(firms, clocks[(first+i)/2].shows), i+1
+// NewUnionClock has a server watch the timekeepers of a charter.
+func NewUnionClock(c *charter.Charter, self charter.ID, peers *Peers, now time.Duration) UnionClock {
+	var chosen []charter.ID
+	counts := map[charter.Firm]int{}
+	for _, id := range c.Servers() {
+		if m := c.Member(id); m.Standing == charter.Active && counts[m.Firm] < keepersEach {
+			counts[m.Firm]++
+			chosen = append(chosen, id)
 		}
 	}
-	if len(firms) < charter.Seats {
+	u := UnionClock{needed: max(len(counts)*firmWeight/2, (charter.Seats-1)*firmWeight)}
+	for _, id := range chosen {
+		k := timekeeper{weight: firmWeight / counts[c.Member(id).Firm]}
+		if id != self {
+			k.peer = peers.Watch(id, now)
+		}
+		u.keepers = append(u.keepers, k)
+	}
+	return u
+}
+
+// Time returns the union's time, given this server's own, or 0 if too few clocks are heard to agree.
+func (u *UnionClock) Time(own reference.Time, now time.Duration) reference.Time {
+	if now-u.at >= reckonEvery {
+		u.time, u.at = u.middle(u.heard(own, now)), now
+	}
+	if u.time == 0 {
 		return 0
 	}
-	slices.Sort(firms)
-	return min(firms[(len(firms)-1)/2], firms[len(firms)-charter.Seats]+reference.Time(OverruledBy))
+	return u.time + reference.Time(now-u.at)
+}
+
+// heard returns the timekeepers that are not silent, the earliest first.
+func (u *UnionClock) heard(own reference.Time, now time.Duration) []timekeeper {
+	heard := make([]timekeeper, 0, len(u.keepers))
+	for _, k := range u.keepers {
+		if k.peer == nil {
+			k.shows = own
+		} else if !k.peer.IsSilent(now) {
+			k.shows = k.peer.Clock(now)
+		}
+		if k.shows != 0 {
+			heard = append(heard, k)
+		}
+	}
+	slices.SortFunc(heard, func(a, b timekeeper) int { return cmp.Compare(a.shows, b.shows) })
+	return heard
+}
+
+// middle takes the later of two in the middle, and returns 0 if too few bear that out.
+func (u *UnionClock) middle(heard []timekeeper) (middle reference.Time) {
+	all, earlier, near := 0, 0, 0
+	for _, k := range heard {
+		all += k.weight
+	}
+	for _, k := range heard {
+		if 2*earlier <= all {
+			middle = k.shows
+		}
+		earlier += k.weight
+	}
+	for _, k := range heard {
+		if k.shows.Sub(middle).Abs() <= OverruledBy {
+			near += k.weight
+		}
+	}
+	if near <= u.needed {
+		return 0
+	}
+	return middle
 }

@@ -181,47 +181,67 @@ func TestRevisionsFollowRealTimeWhateverTheClocksShow(t *testing.T) {
 					s.SetClock(id, offsets[i])
 				}
 				s.Wait(2 * second)
-				var earlier uint64
-				for i := range 24 {
-					later := s.put([]charter.ID{alice, bob}[i%2], referencetest.Key(s.Charter(), charter.Shard(i%4), "k"), fmt.Sprint(i))
-					if later < earlier {
-						s.Fatalf("the revision of write %d is %v before the last one's", i, time.Duration(earlier-later))
-					}
-					earlier = later
+				s.expectPutsInOrder()
+			})
+		})
+	}
+}
+
+// expectPutsInOrder puts a key of each shard in turn, and returns the last revision.
+func (s *scene) expectPutsInOrder() (earlier uint64) {
+	s.Helper()
+	shards := s.Charter().Shards()
+	for i := range 24 {
+		later := s.put(s.Charter().Clients()[i%2], referencetest.Key(s.Charter(), charter.Shard(i%shards), "k"), fmt.Sprint(i))
+		if later < earlier {
+			s.Fatalf("the revision of write %d is %v before the last one's", i, time.Duration(earlier-later))
+		}
+		earlier = later
+	}
+	return earlier
+}
+
+// W2940 and L2943. Two firms each have one slow server.
+func TestAFewSlowServersMoveNoShardsTime(t *testing.T) {
+	for servers, slow := range map[int]time.Duration{16: 80 * time.Millisecond, 8: time.Hour} {
+		t.Run(fmt.Sprint(servers), func(t *testing.T) {
+			t.Parallel()
+			playOn(t, sim.Setting{Firms: 4, Servers: servers, Shards: 8}, func(s *wideScene) {
+				s.SetClock(a, -slow)
+				s.SetClock(b, -slow)
+				s.Wait(4 * second)
+				if last := s.expectPutsInOrder(); s.Wall().Sub(reference.Time(last).Wall()) > second {
+					s.Error("the write is backdated")
 				}
 			})
 		})
 	}
 }
 
-// The shards' clocks stand still meanwhile, each where its last entry has left it.
-func TestWritesWaitWhileAllClocksMakeUpForBeingSetBack(t *testing.T) {
-	play(t, sim.Setting{Shards: 2}, func(s *scene) {
-		s.Wait(second / 4)
-		earlier := s.put(alice, referencetest.Key(s.Charter(), 0, "k"), "first")
-		for _, id := range s.Charter().Servers() {
-			s.SetClock(id, -3*second)
-		}
-		s.Wait(3 * second / 2)
-		for i := range 4 {
-			later := s.put(bob, referencetest.Key(s.Charter(), charter.Shard(1-i%2), "k"), fmt.Sprint(i))
-			if ahead := reference.Time(later).Wall().Sub(s.Wall().Add(-3 * second)); later < earlier || ahead > second/5 {
-				s.Fatalf("write %d has the revision %d after %d, and %v ahead of every clock", i, later, earlier, ahead)
-			}
-			earlier = later
-		}
+// W2942.
+func TestARestartedServerHasTheSameTimeAsTheOthers(t *testing.T) {
+	t.Parallel()
+	playOn(t, sim.Setting{Firms: 5, Shards: 8}, func(s *wideScene) {
+		s.SetClock(a, -80*time.Millisecond)
+		s.SetClock(b, -80*time.Millisecond)
+		s.Wait(2 * second)
+		s.Kill(servers[3])
+		s.Wait(3 * second)
+		s.Kill(servers[4])
+		s.Start(servers[4])
+		s.Wait(20 * second)
+		s.expectPutsInOrder()
 	})
 }
 
-// putOnlyOnceClocksShow demands that a shard which is ahead of the union's time serves gets and no puts, until all clocks are so far ahead.
-func (s *scene) putOnlyOnceClocksShow(ahead time.Duration, value string) (revision uint64) {
-	s.Helper()
-	s.must(bob, get("k"))
-	if r, err := s.try(alice, put("k", "early"), 3*second); err == nil {
-		s.Fatalf("a write has the revision %d, which no clock has reached", r.Index)
-	}
-	for _, id := range s.Charter().Servers() {
-		s.SetClock(id, ahead)
-	}
-	return s.put(alice, "k", value)
+// H2941.
+func TestWritesGoOnBesideASlowClockAndADeadFirm(t *testing.T) {
+	t.Parallel()
+	playOn(t, sim.Setting{Firms: 4}, func(s *wideScene) {
+		s.SetClock(b, -time.Hour)
+		s.Wait(8 * second)
+		s.Kill(servers[3])
+		s.Wait(65 * second)
+		s.expectPutsInOrder()
+	})
 }

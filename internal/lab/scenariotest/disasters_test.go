@@ -297,9 +297,6 @@ func TestAProposersWrongClockRepeatsNoRevision(t *testing.T) {
 		changes[0].Term = s.Wall().Add([]time.Duration{-50 * time.Minute, 50 * time.Minute}[s.seed%2]).Format(time.RFC3339)
 		s.amend(changes...)
 		s.awaitEra()
-		if s.seed%2 == 1 {
-			s.putOnlyOnceClocksShow(50*time.Minute, "late")
-		}
 		if again := s.put(alice, "k", "new"); again <= lost {
 			s.Fatalf("the revision %d follows the lost one, %d", again, lost)
 		}

@@ -257,15 +257,13 @@ func TestARogueCannotFillAServerFromALostBranch(t *testing.T) {
 
 func TestNoRevisionComesAgainThoughEveryClockHasGoneBack(t *testing.T) {
 	play(t, sim.Setting{}, func(s *scene) {
+		for _, id := range servers {
+			s.SetClock(id, -30*time.Minute)
+		}
+		s.Wait(3 * second)
 		var lost uint64
-		s.loseAllSince(func() {
-			lost = s.put(bob, "k", "lost")
-			for _, id := range servers {
-				s.SetClock(id, -30*time.Minute)
-			}
-			s.Wait(3 * second)
-		})
-		if again := s.putOnlyOnceClocksShow(0, "unseen"); again <= lost {
+		s.loseAllSince(func() { lost = s.put(bob, "k", "lost") })
+		if again := s.put(alice, "k", "unseen"); again <= lost {
 			s.Fatalf("the revision %d follows the lost one, %d", again, lost)
 		}
 	})

@@ -48,6 +48,20 @@ func TestAWideTransactionIsMadeAmongBusyAccounts(t *testing.T) {
 	})
 }
 
+// K4. The shards' clocks stand still meanwhile, each where its last entry has left it.
+func TestRevisionsKeepTheirOrderOnceMostClocksAreSetBack(t *testing.T) {
+	knownbug.Open(t, "K4", "before the last one's")
+	play(t, sim.Setting{Shards: 2}, func(s *scene) {
+		s.Wait(second / 4)
+		s.put(alice, "first", "v")
+		for _, id := range servers {
+			s.SetClock(id, -time.Minute)
+		}
+		s.Wait(2 * second)
+		s.expectPutsInOrder()
+	})
+}
+
 // H2016.
 func TestPaymentsGoOnOnceMostClocksAreSetBack(t *testing.T) {
 	knownbug.Open(t, "H2016", "the payment fails")

@@ -1,0 +1,19 @@
+# W2940, H2941, W2942, L2943: a few clocks made the union's time
+
+> **Current.** Fixed. None was released.
+
+**Found by** an independent, model-run test of [the union's time](the-unions-time.md).
+
+| ID | How it showed | Cause |
+|---|---|---|
+| W2940 | With 2 of 16 clocks 80 ms slow, 23% of reads at a put's revision missed the put before | Each server counted those that it happened to hear |
+| W2942 | 17% did after a restart beside a stopped firm | The others counted a silent clock for a minute |
+| H2941 | One slow clock and one dead firm of four stopped all writes | The time fell to the slowest of three, and shards that were ahead refused writes |
+| L2943 | After an outage, 2 slow clocks of 8 let repeats pay twice | Ties went to the earlier clock twice, and the guard for memos looked only at members |
+
+**Fix.** The charter says whose clocks count. There is one weighted middle, which needs a majority of all of them. No write is refused for it, and the guard for memos goes by the time that the entry will have.
+Two slow members then still kept replacing the third, until their shard stalled. So only two members with right clocks now complain of a wrong one.
+
+**Cost.** Without that majority, writes go on as before, and may be out of order between shards.
+
+**Tests.** `TestAFewSlowServersMoveNoShardsTime`, `TestARestartedServerHasTheSameTimeAsTheOthers`, `TestWritesGoOnBesideASlowClockAndADeadFirm`.
