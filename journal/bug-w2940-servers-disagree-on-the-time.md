@@ -1,6 +1,6 @@
 # W2940, H2941, W2942, L2943: a few clocks made the union's time
 
-> **Current.** Fixed. None was released.
+> **Current.** Fixed, but for about a millisecond of W2940. None was released.
 
 **Found by** an independent, model-run test of [the union's time](the-unions-time.md).
 
@@ -15,5 +15,8 @@
 Two slow members then still kept replacing the third, until their shard stalled. So only two members with right clocks now complain of a wrong one.
 
 **Cost.** Without that majority, writes go on as before, and may be out of order between shards.
+
+**Left.** With 24 clocks spread over 80 ms, 1 of 1,658 such reads still missed a put, and 4 of 613 on crowded cores, by up to 1 ms. It had been 170 of 903.
+We believe that the cause is the varying delay of the middle clock's pings, which on one machine can exceed a write's. No test shows it.
 
 **Tests.** `TestAFewSlowServersMoveNoShardsTime`, `TestARestartedServerHasTheSameTimeAsTheOthers`, `TestWritesGoOnBesideASlowClockAndADeadFirm`.
