@@ -52,7 +52,9 @@ func (w *world) isTail(l ledger) bool {
 	for number := range w.last + 1 {
 		e := &w.epochs[number]
 		isSeconded := (w.vouchesOf(e, 1) | w.vouchesOf(e, 2)).has(l) || !w.isRogue(e.seats[leader]) || w.without(tailSeconded)
-		if w.vouchesOf(e, leader).has(l) && isSeconded && (number == w.last || w.hasStrandedMember() && !w.hasServedSince(number) || w.without(tailOfLast)) {
+		isLast := number == w.last || w.hasStrandedMember() && !w.hasServedSince(number) || w.without(tailOfLast)
+		seemsKept := w.without(tailNotByLength) && number+1 == w.last && w.index(l) <= w.index(w.epochs[w.last].base)
+		if w.vouchesOf(e, leader).has(l) && isSeconded && (isLast || seemsKept) {
 			return true
 		}
 	}

@@ -155,6 +155,8 @@ var (
 	// A tail has the vouches of two members of the last epoch. It holds the writes whose receipts only clients have.
 	tailSeconded = newRule("tail-seconded", distinctEras, scenario{inputs: "xye", depth: 2, lineUps: "ABC", servers: 3, maxSigned: 1, maxRogues: 1, recovery: namedBase})
 	tailOfLast   = newRule("tail-of-last", distinctEras, scenario{inputs: "xye", depth: 2, lineUps: "ABC[] ABC", servers: 3, maxSigned: 1, maxRogues: 1, recovery: namedBase})
+	// That the next epoch's base is no shorter does not show that it has kept a tail.
+	tailNotByLength = newRule("tail-not-by-length", distinctEras, scenario{inputs: "xye", depth: 2, lineUps: "ABC ABC", servers: 3, maxSigned: 1, maxRogues: 1, strands: true, recovery: namedBase})
 	// It may be of the epoch before, if a sound member of the last lacks the base. That member must have stopped, or it could yet fetch the base and vouch.
 	strandedStops = newRule("stranded-stops", distinctEras, scenario{inputs: "xye", depth: 2, lineUps: "ABC[y] ABC[x]", servers: 3, maxSigned: 1, maxRogues: 1, strands: true, recovery: namedBase})
 	// They may name one although a member survives, since it may lack its own epoch's base.

@@ -104,13 +104,15 @@ func (w row) fateAt(base reference.Point, c *store.Copy, floors []reference.Poin
 }
 
 // hasParted reports whether a copy's newest receipt, or a write on the way to a floor, is of another branch than a base of that origin, however long that is.
-// Either it is of a later epoch, which has abandoned the base, or a recovery that the copy has missed has given it up.
+// Either it is of a later epoch, which has abandoned the base, or a recovery that the copy has missed may have given it up.
 func (w row) hasParted(successor *charter.Charter, s charter.Shard, c *store.Copy, base charter.Origin, floors []reference.Point) bool {
 	final := c.Final()
 	own := ranking.EpochOf(final.Proof)
 	kept := ranking.Kept(successor.Predecessor(), s, ranking.Rank{Era: own.Era, Point: c.Head()}, own.Epoch)
 	isGivenUp := kept < final.Index || slices.ContainsFunc(floors, func(p reference.Point) bool { return lastWrite(c, kept, p) != 0 })
-	return own.Compare(base) > 0 || max(own.Era, w.provenEra) < base.Era && isGivenUp
+	rivals := ranking.Rivals(successor.Predecessor(), s, ranking.Rank{Era: own.Era, Point: final.Point}, own.Epoch)
+	hasRival := slices.ContainsFunc(rivals, func(p reference.Point) bool { return !c.Has(p) })
+	return own.Compare(base) > 0 || max(own.Era, w.provenEra) < base.Era && (isGivenUp || hasRival)
 }
 
 // lastWrite returns the index of the last entry with a write that the copy has after an index and on the way to a point, or 0.

@@ -122,9 +122,15 @@ func (m *Member) leadsIntoEra() bool {
 	return true
 }
 
+// hasEarlierReceipt reports whether the copy has one of an earlier era. Even with no records, its ledger may then be the last trace of a write.
+func (m *Member) hasEarlierReceipt() bool {
+	f, ok := m.copy.FinalAfter(0)
+	return ok && eraOf(f) < m.epoch.Era
+}
+
 // isFormerStandIn reports whether the copy has receipts and no records, and is only waiting to be deleted. A survivor may have lacked their writes.
 func (m *Member) isFormerStandIn() bool {
-	return m.state == Outside && !m.filler.wantsRecords() && m.copy.Ran().Index == 0 && m.copy.Final().Index > 0 && eraOf(m.copy.Final()) < m.epoch.Era
+	return m.state == Outside && !m.filler.wantsRecords() && m.copy.Ran().Index == 0 && m.hasEarlierReceipt()
 }
 
 // cannotProve reports whether it has tried in vain to show that its records were kept.

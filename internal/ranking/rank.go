@@ -69,13 +69,25 @@ func Kept(c *charter.Charter, s charter.Shard, r Rank, in uint64) uint64 {
 }
 
 // MayRevive reports whether a ledger may have writes that those recoveries gave up.
-// If it has been through a restore itself, a longer base may be of the branch which that gave up.
 func MayRevive(c *charter.Charter, s charter.Shard, r Rank, in uint64) bool {
-	since := restoresSince(c, s, r, in)
-	hasRival := slices.ContainsFunc(restoresSince(c, s, Rank{}, 0), func(other *charter.Recovery) bool { return other.Era <= r.Era })
-	return slices.ContainsFunc(since, func(later *charter.Recovery) bool {
-		return later.BaseIndex < r.Index || hasRival && r.Index > 0 && later.BaseHash != r.Hash
-	})
+	return Kept(c, s, r, in) < r.Index || slices.ContainsFunc(Rivals(c, s, r, in), func(base reference.Point) bool { return base != r.Point })
+}
+
+// Rivals returns the bases of those recoveries that may be of another branch than a ledger, so that their length shows nothing.
+//
+// A succession says from which epoch its base is. A `recover` does not: if the ledger has been through a restore itself, the base may be of the branch which that gave up.
+func Rivals(c *charter.Charter, s charter.Shard, r Rank, in uint64) (bases []reference.Point) {
+	wasRestored := slices.ContainsFunc(restoresSince(c, s, Rank{}, 0), func(other *charter.Recovery) bool { return other.Era <= r.Era })
+	for _, later := range restoresSince(c, s, r, in) {
+		isRival, then := wasRestored, c.At(later.Era)
+		if origin, ok := then.Origin(s); ok && then.Founding().Version() == later.Era {
+			isRival = origin.Compare(charter.Origin{Era: r.Era, Epoch: in}) < 0
+		}
+		if isRival && r.Index > 0 {
+			bases = append(bases, reference.Point{Index: later.BaseIndex, Hash: later.BaseHash})
+		}
+	}
+	return bases
 }
 
 func restoresSince(c *charter.Charter, s charter.Shard, r Rank, in uint64) (list []*charter.Recovery) {

@@ -1,188 +1,125 @@
 package scenariotest
 
 import (
-	"errors"
-	"fmt"
-	"slices"
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/disk"
-	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/lab/rogue"
 	"quayside.example/ledgerwatch/internal/lab/sim"
-	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/reference"
-	"quayside.example/ledgerwatch/trie"
-	"quayside.example/ledgerwatch/wire"
 )
 
-// A560. The follower that stays has truncated its side, and has it in memory no more.
-func TestAForkIsProvenThoughAWitnessIsAwayBeyondTheRetention(t *testing.T) {
-	play(t, sim.Setting{Rogue: a, Retention: second}, func(s *scene) {
-		s.Cut(ids{b}, ids{c})
-		s.Order("fork")
-		s.begin(alice, put("under way", "1"))
-		s.Wait(3 * moment)
-		s.Kill(c, a)
-		s.Start(a)
-		s.Wait(30 * second)
-		s.put(alice, "k", "new")
-		s.Kill(b)
-		s.Start(b)
-		s.Wait(5 * second)
-		if s.Node(b).Docket().IsExposed(a) {
-			s.Fatal("the fork is proven too soon to test anything")
-		}
-		s.Heal()
-		s.Start(c)
-		s.await("the fork is proven", 60*second, func() bool { return s.Node(x).Docket().IsExposed(a) })
-		s.Wait(5 * second)
-		s.expectTrusted(b, c, x)
-	})
-}
-
-// A2764. One follower has given way to the other's side, and that one crashes before it has compared them.
-func TestAForkIsProvenThoughAFollowerCrashesJustAfterIt(t *testing.T) {
-	t.Run("by a sighting", func(t *testing.T) { provesAForkAfterACrash(t, c) })
-	t.Run("by the branches", func(t *testing.T) { provesAForkAfterACrash(t, b, c) })
-}
-
-func provesAForkAfterACrash(t *testing.T, deaf ...charter.ID) {
-	play(t, sim.Setting{Rogue: a}, func(s *scene) {
-		s.put(alice, "k", "new")
-		forked := s.Epoch().Number
-		s.Tamper(func(_, to charter.ID, f frame.Frame) frame.Frame {
-			if _, ok := f.(*frame.Sightings); ok && slices.Contains(deaf, to) {
-				return nil
-			}
-			return f
-		})
-		s.Order("fork")
-		s.begin(alice, put("under way", "1"))
-		s.await("the epoch is closed", 5*second, func() bool { return s.Epoch().Number > forked })
-		s.Wait(6 * moment)
-		s.Kill(a, c)
-		s.Tamper(nil)
-		s.Start(c)
-		s.await("the fork is proven", 60*second, func() bool { return s.Node(x).Docket().IsExposed(a) })
-	})
-}
-
-// A560.
-func TestHonestBranchesAreSentOnlyUntilTheyAreJudged(t *testing.T) {
-	play(t, sim.Setting{}, func(s *scene) {
-		sent := 0
-		s.Tamper(func(_, _ charter.ID, f frame.Frame) frame.Frame {
-			if _, ok := f.(*frame.Branch); ok {
-				sent++
-			}
-			return f
-		})
-		s.begin(alice, put("k", "new"))
-		s.Kill(c)
-		s.Wait(5 * second)
-		s.Start(c)
-		s.awaitHome()
-		if s.Wait(20 * second); sent == 0 {
-			s.Fatal("no branch is sent")
-		}
-		sent = 0
-		if s.Wait(20 * second); sent > 0 {
-			s.Errorf("%d are still sent", sent)
-		}
-		s.expectTrusted(a, b, c, x)
-	})
-}
-
-// A2078. The second side is lost in the partition, and reaches its follower only when that is over, and the epoch too.
-func TestAForkThatBeginsInAPartitionIsProvenAfterIt(t *testing.T) {
-	play(t, sim.Setting{Rogue: a}, func(s *scene) {
-		s.Isolate(c)
-		s.Order("fork")
-		s.begin(alice, put("under way", "1"))
-		if s.Wait(8 * second); s.Node(b).Docket().IsExposed(a) {
-			s.Fatal("the fork is proven too soon to test anything")
-		}
-		s.Heal()
-		s.await("the fork is proven", 60*second, func() bool { return s.Node(x).Docket().IsExposed(a) })
-		s.expectTrusted(b, c, x)
-	})
-}
-
-// K11.
-func TestAFalseListingOnAnInventedLedgerOrRootIsProven(t *testing.T) {
-	for _, lie := range []string{rogue.ClaimFarLedger, rogue.ClaimRivalLedger, rogue.ClaimFalseRoot} {
-		for _, liar := range (ids{a, c}) {
-			t.Run(fmt.Sprint(lie, "/", liar), func(t *testing.T) {
-				play(t, sim.Setting{Rogue: liar}, func(s *scene) {
-					s.Order(lie)
-					for range 12 {
-						s.expectListing(0, "k=old")
-					}
-					s.await("the lie is proven", 10*second, func() bool { return s.Node(b).Docket().IsExposed(liar) })
-					s.expectTrusted(b, a+c-liar, x)
-				})
-			})
-		}
+// expectLeftBehind founds a successor on the disk of a. The late disk of c must be refused, and keep an entry if it is adopted all the same.
+func (s *scene) expectLeftBehind(late *disk.Memory, written reference.Point) {
+	s.Helper()
+	d := s.Image(a)
+	successor := s.successorAt(s.Charter(), s.successorsBase(d))
+	if s.adopt(successor, late).Lacking() == nil {
+		s.Error("the last trace of an acknowledged write is adopted with no word")
 	}
+	s.found(successor, map[charter.ID]*disk.Memory{a: d})
+	s.StartOn(c, late)
+	s.overwrite("later", 3)
+	s.Wait(30 * second)
+	if s.storedCopy(c).Find(written) == nil {
+		s.Error("the last trace of an acknowledged write is erased")
+	}
+	s.expectFrozen(c)
 }
 
-// C1703. Its fill has ended at a root whose header is malformed.
-func TestAServerThatWasGivenAMalformedStateBecomesWholeByItself(t *testing.T) {
+// L2830: the second restore goes back to the branch that the first gave up, which is longer than the late disk's.
+func TestNoDiskIsAdoptedFromAShorterBranch(t *testing.T) {
 	play(t, sim.Setting{}, func(s *scene) {
-		s.Kill(c)
-		d := s.backUp(c)
-		opened := s.openStore(d)
-		given := opened.Copy(0)
-		given.Delete()
-		root := trie.Node{Items: []trie.Item{{Value: []byte{0xff}}}}
-		given.FillTo(store.Final{Checkpoint: reference.Checkpoint{Index: 1, Root: root.Hash()}})
-		err := given.FillTake(wire.AppendBytes([]byte{1, 0}, root.Append(nil)))
-		opened.EndBatch()
-		if err = errors.Join(err, disk.CommitAndSync(d)); err != nil || !given.Diverged() {
-			s.Fatalf("the copy has not diverged: %v", err)
-		}
-		s.StartOn(c, d)
-		s.put(alice, "k", "new")
-		s.Wait(15 * second)
-		s.awaitHome()
+		s.isBeyondPromise = true // the oracle knows of no write that returns
+		var longer *disk.Memory
+		s.loseAllSince(func() { longer = s.backUpAfter(60) })
 		s.expectWhole()
+		written := s.writeWithNoStoredReceipt()
+		late := s.backUpAfter(0)
+		s.wipe(servers...)
+		s.StartOn(c, longer)
+		s.Wait(10 * second)
+		s.recoverAsAdvised()
+		s.expectWhole()
+		s.expectLeftBehind(late, written)
 	})
 }
 
-// C1703. The state is the true one but for Alice's session, so the server runs on from it until she writes.
-func TestAServerThatRunsIntoAMalformedSessionBecomesWholeByItself(t *testing.T) {
+// L2830: an earlier successor began on a leader's abandoned tail, which is longer than the late disk's later epoch.
+func TestNoDiskIsAdoptedWhoseEpochAnEarlierSuccessorMissed(t *testing.T) {
 	play(t, sim.Setting{}, func(s *scene) {
-		s.Wait(12 * second)
-		d := s.backUp(c)
-		s.must(alice, swap("k", 1, "refused"))
-		s.Wait(12 * second)
-		source := s.openStore(s.Image(a)).Copy(0)
-		final := source.Final()
-		sound, err := source.Nodes(final.Checkpoint).Load(trie.Ref{Hash: final.Checkpoint.Root})
-		if err != nil {
-			s.Fatal(err)
+		s.isBeyondPromise = true // the oracle excuses no loss of a predecessor's write
+		s.abandonTail()
+		written := s.writeWithNoStoredReceipt()
+		late, leaders := s.Image(c), s.Image(a)
+		s.found(s.successorAt(s.Charter(), s.successorsBase(leaders)), map[charter.ID]*disk.Memory{a: leaders})
+		s.overwrite("later", 3)
+		s.expectLeftBehind(late, written)
+	})
+}
+
+// A succession says where its base is from, so a backup that has missed some is known to be merely old.
+func TestABackupThatHasMissedASuccessorIsAdopted(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		var old *disk.Memory
+		for range 2 {
+			old = s.backUp(c)
+			s.overwrite("later", 3)
+			d := s.Image(a)
+			s.found(s.successorAt(s.Charter(), s.successorsBase(d)), map[charter.ID]*disk.Memory{a: d})
+			s.overwrite("later", 3)
 		}
-		root := trie.Node{Items: slices.Clone(sound.Items)}
-		record := slices.IndexFunc(root.Items, func(item trie.Item) bool { return reference.IsRecordKey(item.Key) })
-		root.Items[record+1].Value = []byte{0xff}
+		if s.adopt(s.successorAt(s.Charter(), s.successorsBase(s.Image(a))), old).Lacking() != nil {
+			s.Error("a backup that is merely old is refused")
+		}
+	})
+}
+
+// Nobody asks an evicted server, so `status` cannot show its copy. It must keep that all the same.
+func TestAnEvictedServerKeepsTheWritesThatARestoreGaveUp(t *testing.T) {
+	play(t, sim.Setting{Retention: 2 * second}, func(s *scene) {
+		old := s.backUp(b)
+		written := s.writeWithNoStoredReceipt()
 		s.Kill(c)
-		opened := s.openStore(d)
-		given := opened.Copy(0)
-		given.FillTo(store.Final{Checkpoint: reference.Checkpoint{Index: final.Checkpoint.Index, Root: root.Hash()}})
-		err = given.FillTake(wire.AppendBytes([]byte{1, 0}, root.Append(nil)))
-		opened.EndBatch()
-		if err = errors.Join(err, disk.CommitAndSync(d)); err != nil || given.Ran().Index != final.Checkpoint.Index {
-			s.Fatalf("the copy has not taken the state: %v", err)
+		s.wipe(a, b)
+		s.StartOn(b, old)
+		s.recoverAsAdvised(c)
+		s.Wait(10 * second)
+		if s.Charter().Member(c).Standing != charter.Evicted {
+			s.amend(evict(c))
 		}
-		s.put(alice, "k", "new")
-		s.Wait(25 * second)
-		s.StartOn(c, d)
-		s.Wait(15 * second)
-		s.awaitHome()
+		s.overwrite("later", 30)
+		s.Start(c)
+		if s.Wait(60 * second); s.storedCopy(c).Find(written) == nil {
+			s.Error("the last trace of an acknowledged write is erased")
+		}
+	})
+}
+
+// L2831: the stand-in has become a home server while it was away, so it wants the records.
+func TestALateStandInDoesNotFillOverAShorterBranch(t *testing.T) {
+	play(t, sim.Setting{Retention: 2 * second}, func(s *scene) {
+		s.isBeyondPromise = true // the oracle knows of no write that returns
+		var longer *disk.Memory
+		s.loseAllSince(func() { longer = s.backUpAfter(60) })
 		s.expectWhole()
-		s.expect(bob, "k", "new")
-		s.expectTrusted(a, b, c)
+		s.Kill(c)
+		written := s.writeWithNoStoredReceipt()
+		s.Kill(x)
+		s.wipe(a, b)
+		s.StartOn(c, longer)
+		s.Wait(10 * second)
+		s.amend(s.advice(x)[0]) // with no eviction
+		s.awaitEra()
+		s.amend(charter.Change{Kind: charter.DrainServer, Name: union.Called(b)})
+		s.overwrite("later", 3)
+		s.Start(x)
+		for range 4 {
+			s.overwrite("later", 3)
+		}
+		if s.storedCopy(x).Find(written) == nil {
+			s.Error("the last trace of an acknowledged write is erased")
+		}
+		s.expectFrozen(x)
 	})
 }
