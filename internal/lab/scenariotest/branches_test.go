@@ -1,6 +1,8 @@
 package scenariotest
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
@@ -121,5 +123,75 @@ func TestALateStandInDoesNotFillOverAShorterBranch(t *testing.T) {
 			s.Error("the last trace of an acknowledged write is erased")
 		}
 		s.expectFrozen(x)
+	})
+}
+
+// W2743: the restored shard is the same whether or not the key was created after the backup. If it was not, it must begin at version 1.
+func TestANewKeyOnARestoredShardBeginsAtVersionOne(t *testing.T) {
+	play(t, sim.Setting{Rules: charter.FourthRules}, func(s *scene) {
+		s.loseAllSince(func() {})
+		s.put(alice, "new", "first")
+		if version := s.must(alice, get("new")).Version; version != 1 {
+			s.Errorf("a key that has been put once is at version %d", version)
+		}
+	})
+}
+
+// L2831: the survivor hides that its disk has gone back, if it is a rogue. Otherwise nothing is lost, and the stand-in must fill.
+func TestALateStandInFillsOnlyOverWhatWasKept(t *testing.T) {
+	play(t, sim.Setting{Rogue: b, Retention: 2 * second}, func(s *scene) {
+		isLost := s.seed%4 < 2
+		s.isBeyondPromise = isLost
+		s.Kill(c)
+		s.overwrite("k", 1)
+		before := s.Image(b)
+		written := s.writeWithNoStoredReceipt()
+		s.Wait(3 * second)
+		s.Kill(a, b, x)
+		if s.wipe(a, c); isLost {
+			s.feignIgnorance(b)
+			s.StartOn(b, before)
+		}
+		s.Start(b)
+		s.forget(alice)
+		s.amend(s.advice(x)[0]) // with no eviction
+		s.awaitEra()
+		s.overwrite("later", 30)
+		s.amend(charter.Change{Kind: charter.DrainServer, Name: union.Called(c)})
+		s.forget(a) // so that the next base is beyond the stand-in's end
+		s.overwrite("later", 3)
+		s.Start(x)
+		for range 4 {
+			s.overwrite("later", 3)
+		}
+		isKept, isShown := s.storedCopy(x).Find(written) != nil, slices.Contains(s.status().Shards[0].Frozen, x)
+		if isKept != isLost || isShown != isLost || s.isSeated(x) == isLost {
+			s.Errorf("a write is lost: %t; its entry is kept: %t; the copy is shown as frozen: %t, and has a seat: %t", isLost, isKept, isShown, s.isSeated(x))
+		}
+	}, 22, 23)
+}
+
+// L1521: a write that is later given up has replaced one that is kept. Once that has expired, no restore from the newer backup can serve it.
+func TestANewerBackupMayLackWhatARestoreHasKept(t *testing.T) {
+	play(t, sim.Setting{Retention: second}, func(s *scene) {
+		const kept = "Tuesday's value"
+		hasKept := func(d *disk.Memory) (found bool) {
+			if err := d.Scan([]byte{0}, []byte{255}, func(_, row []byte) bool {
+				found = bytes.Contains(row, []byte(kept))
+				return !found
+			}); err != nil {
+				s.Fatal(err)
+			}
+			return found
+		}
+		s.amend(setTerm("history-window", "3s"))
+		s.put(alice, "k", kept)
+		tuesday := s.backUpAfter(0)
+		for range 12 {
+			s.overwrite("k", 1)
+		}
+		if wednesday := s.backUp(c); !hasKept(tuesday) || hasKept(wednesday) {
+			s.Errorf("the value is in Tuesday's backup: %t, and in Wednesday's: %t", hasKept(tuesday), hasKept(wednesday))
+		}
 	})
 }
