@@ -50,11 +50,22 @@ func (f *filler) exhausted() map[charter.ID]uint64 {
 	return f.gleaning.exhausted
 }
 
+// gleans reports whether the shard lacks its records, and this copy could use more than it has.
+func (f *filler) gleans() bool {
+	m := f.m
+	isOfUse := m.isSeated() && !m.hasBase() || m.copy.HeldIndex() > 0 || m.copy.Ran().Index > 0
+	return isOfUse && !m.isFull() && m.standing.lacksRecords()
+}
+
+func (f *filler) mayGleanFrom(source charter.ID) bool {
+	return f.gleans() && f.exhausted()[source] == 0
+}
+
 // glean asks the next server of a round, and reports whether it has.
 func (f *filler) glean(now time.Duration) bool {
 	m, g := f.m, &f.gleaning
 	g.from, g.stamps = 0, nil
-	if isOfUse := m.isSeated() && !m.hasBase() || m.copy.HeldIndex() > 0 || m.copy.Ran().Index > 0; !isOfUse || m.isFull() || !m.standing.lacksRecords() {
+	if !f.gleans() {
 		*g, f.fetch.Credential = gleaning{dueAt: now + gleanEvery}, nil
 		return false
 	}

@@ -60,7 +60,7 @@ func (s *standing) restore(r *charter.Recovery, now time.Duration) {
 		return
 	}
 	s.noteSurvivors(r, now)
-	hasWaited := s.wait(now) && !s.awaitsSurvivor(now)
+	hasWaited := s.wait(now) && s.awaited(now) == nil
 	base, isHeld := s.namedBase()
 	if isHeld {
 		mayGetMore := now < m.filler.fillsUntil || m.copy.Final().Index > base.Index && !m.filler.hasAskedAll() && m.state != Frozen
@@ -76,23 +76,47 @@ func (s *standing) restore(r *charter.Recovery, now time.Duration) {
 	}
 }
 
-// noteSurvivors looks for members that are heard, and say that they have their disks, the records, and more than the base.
-// Each is waited for, also through a restart. Its records may be slow to come, or a rogue may withhold them: only the firms can decide which.
+func (s *standing) hasRecordsBeyondBase() bool {
+	return s.restores != nil && !s.m.filler.isUnproven() && s.m.copy.HeldIndex() > s.restores.BaseIndex
+}
+
+// noteSurvivors looks for servers that are heard, and say that they have more than the base.
+// Each is waited for, also through a restart. What it has may be slow to come, or a rogue may withhold it: only the firms can decide which.
 func (s *standing) noteSurvivors(r *charter.Recovery, now time.Duration) {
 	for _, p := range s.places {
-		hasMore := p.is(closing.Full) && !p.is(closing.Lost) && p.is(closing.HasEnd) && p.report.End.Index > r.BaseIndex
-		if hasMore && s.m.epoch.Seats.Has(p.id) && !p.peer.IsSilent(now) && p.isFresh(now) {
-			p.awaitedUntil = now + max(r.Lease, survivorReturnsIn)
-		} else if !hasMore {
+		if !s.mayGiveMore(p, r.BaseIndex) {
 			p.awaitedUntil = 0
+		} else if !p.peer.IsSilent(now) && p.isFresh(now) {
+			p.awaitedUntil = now + max(r.Lease, survivorReturnsIn)
 		}
 	}
 }
 
-func (s *standing) awaitsSurvivor(now time.Duration) bool {
-	return slices.ContainsFunc(s.places, func(p *place) bool {
-		return now < p.awaitedUntil && !p.peer.Exposed && s.m.srv.Checker.Charter().Member(p.id).Standing != charter.Evicted
-	})
+// mayGiveMore reports whether a server has records beyond a base, or is a member with its own disk, whose longer ledger may yet be joined to some records.
+func (s *standing) mayGiveMore(p *place, base uint64) bool {
+	switch {
+	case p.report.Report == nil || p.report.End.Index <= base || !s.isHeeded(p):
+		return false
+	case !p.is(closing.HasEnd):
+		return true
+	case p.is(closing.Lost) || !s.m.epoch.Seats.Has(p.id):
+		return false
+	}
+	return p.is(closing.Full) || s.namesFirst(s.m.srv.Self.Server) && s.m.filler.mayGleanFrom(p.id)
+}
+
+func (s *standing) isHeeded(p *place) bool {
+	return !p.peer.Exposed && s.m.srv.Checker.Charter().Member(p.id).Standing != charter.Evicted
+}
+
+// awaited returns the servers for which this one holds a `recover` up.
+func (s *standing) awaited(now time.Duration) (servers []charter.ID) {
+	for _, p := range s.places {
+		if now < p.awaitedUntil && s.restores != nil && slices.Contains(s.restores.Seats[:], s.m.srv.Self.Server) {
+			servers = append(servers, p.id)
+		}
+	}
+	return servers
 }
 
 // wait reports whether the old members can neither serve nor close the epoch, as far as anyone can tell.

@@ -32,6 +32,7 @@ type Disk struct {
 	hasAll    bool
 	stamp     uint64 // see [frame.SeatStatus]
 	exhausted map[charter.ID]uint64
+	awaits    []charter.ID
 	// stoppedAt is, by a member's own clock, when it last saw a receipt or else when it started. It is zero if it does not say.
 	stoppedAt time.Time
 }
@@ -93,7 +94,7 @@ func (v *survey) rankDisks(c *charter.Checker, h *ShardStatus) (disks []Disk) {
 		switch {
 		case r.Starting || isListed && isMember && seat.Epoch != h.Epoch:
 		case isListed:
-			d := Disk{Server: id, State: seat.State, Full: seat.Full, Unshown: seat.HasReceipt, end: seat.End, hasEntries: seat.HasEntries, stamp: seat.Stamp, exhausted: seat.Exhausted}
+			d := Disk{Server: id, State: seat.State, Full: seat.Full, Unshown: seat.HasReceipt, end: seat.End, hasEntries: seat.HasEntries, stamp: seat.Stamp, exhausted: seat.Exhausted, awaits: seat.Awaits}
 			if shard, rank, err := ranking.OpenRank(c, seat.Receipt); err == nil && shard == h.Shard {
 				d.Receipt, d.epoch, d.Unshown = rank, ranking.EpochOf(seat.Receipt).Epoch, false
 			}

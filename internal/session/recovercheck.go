@@ -103,6 +103,18 @@ func (p *rescue) awaitedRestore() *charter.Recovery {
 	return r
 }
 
+// holdingUp returns a server for which those that a `recover` names are waiting, or 0.
+func (p *rescue) holdingUp(r *charter.Recovery) charter.ID {
+	var awaited []charter.ID
+	for _, d := range p.Disks {
+		if slices.Contains(r.Seats[:], d.Server) {
+			awaited = append(awaited, d.awaits...)
+		}
+	}
+	awaited = slices.DeleteFunc(awaited, func(id charter.ID) bool { return !p.charter.Is(id, charter.Server) })
+	return cmp.Or(p.survivor(), cmp.Or(awaited...))
+}
+
 // explainRestores adds to the reason of each shard that waits for its new era.
 func (s *Status) explainRestores(c *charter.Charter) {
 	for i := range s.Shards {
@@ -111,8 +123,8 @@ func (s *Status) explainRestores(c *charter.Charter) {
 			continue
 		}
 		p := s.rescue(c, *h, nil)
-		if r, survivor := p.restore(), p.survivor(); r != nil && survivor != 0 {
-			h.Reason = fmt.Sprintf("amendment %d waits, since %s says that it has survived: evict it only to give its writes up. Otherwise %s", r.Era, c.Called(survivor), h.Reason)
+		if r := p.restore(); r != nil && p.holdingUp(r) != 0 {
+			h.Reason = fmt.Sprintf("amendment %d waits, since %s says that it has survived: evict it only to give its writes up. Otherwise %s", r.Era, c.Called(p.holdingUp(r)), h.Reason)
 			continue
 		}
 		r := p.awaitedRestore()

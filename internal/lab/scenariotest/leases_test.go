@@ -336,3 +336,83 @@ func (s *scene) resumeBesideARogue(isUnaware bool) (isStale bool) {
 	s.Resume(b, snapshotB.Stage, isUnaware)
 	return s.readsOld(bob)
 }
+
+// loseAllButAStandIn leaves the records with c, and the ledger from there on with x. Both are down.
+func (s *scene) loseAllButAStandIn() {
+	s.Wait(2 * second)
+	s.Kill(c)
+	s.put(alice, "k", "new")
+	s.Wait(2 * second)
+	s.Kill(a, b, x)
+}
+
+// returnWithRecords starts, after that loss, a server that has records and is slow to supply them.
+func (s *scene) returnWithRecords() (charter.ID, ids) {
+	holder, gone := c, ids{a, b}
+	if s.loseAllButAStandIn(); s.seed%4 < 2 {
+		s.Start(c)
+	} else {
+		holder, gone = b, ids{a, c}
+		s.StartOn(b, s.backUp(b))
+	}
+	s.Tamper(drop[*frame.Supply](holder, servers...))
+	return holder, gone
+}
+
+// expectRestoreHeldUp lets a `recover` with a base wait for a server. Then all is supplied, and the firms sign what is advised.
+func (s *scene) expectRestoreHeldUp(by charter.ID, gone ...charter.ID) {
+	s.Helper()
+	if s.Wait(4 * shortLease); s.Epoch().Era > 0 {
+		s.Fatal("the era has begun, beside disks that have more")
+	}
+	s.status()
+	if reason := s.status().Shards[0].Reason; !strings.Contains(reason, "waits, since "+union.Called(by)) {
+		s.Errorf("status says only %q", reason)
+	}
+	s.Tamper(nil)
+	s.Wait(10 * second)
+	s.recoverAsAdvised(gone...)
+	s.expect(bob, "k", "new")
+}
+
+// L2960: the records are slow to reach the stand-in and the named servers. With seeds 22 and 23 they are in a member's backup.
+func TestNoEraBeginsEmptyBesideAStandInThatCanFill(t *testing.T) {
+	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
+		_, gone := s.returnWithRecords()
+		s.Start(x)
+		change := s.emptying()
+		change.Seats = []string{union.Called(y), union.Called(servers[5]), union.Called(servers[6])}
+		s.amend(change)
+		s.expectRestoreHeldUp(x, gone...)
+	}, 22, 23)
+}
+
+// L2960: the first server has the records, and the stand-in's ledger is slow to reach it.
+func TestNoEraBeginsBeforeItsFirstServerHasAStandInsLedger(t *testing.T) {
+	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
+		s.loseAllButAStandIn()
+		s.Start(c)
+		change := s.advice(a, b, x)[0]
+		s.Tamper(func(_, _ charter.ID, f frame.Frame) frame.Frame {
+			if _, ok := f.(*frame.Supply); ok {
+				return nil
+			}
+			return f
+		})
+		s.Start(x)
+		s.amend(change)
+		s.expectRestoreHeldUp(x, a, b)
+	})
+}
+
+// L2960: no member is left, but a former one has records beyond the base. With seeds 22 and 23 a member's backup has.
+func TestNoEraBeginsBesideABetterDisk(t *testing.T) {
+	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
+		s.put(alice, "k", "new")
+		holder, gone := s.returnWithRecords()
+		change := s.emptying()
+		change.Seats[0] = union.Called(servers[6])
+		s.amend(change)
+		s.expectRestoreHeldUp(holder, append(gone, x)...)
+	}, 22, 23)
+}
