@@ -404,6 +404,9 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h2762-the-councillor-that-stays-is-down.md](bug-h2762-the-councillor-that-stays-is-down.md): rotating all councillors in place, but for one that was down, left no council.
 - [bug-l2825-an-adopted-tail.md](bug-l2825-an-adopted-tail.md): `adopt` took a disk whose tail an earlier `recover` had given up.
 - [bug-l2826-a-shorter-branch.md](bug-l2826-a-shorter-branch.md): given-up writes returned from a shorter branch, and nobody was told.
+- [bug-l2830-rival-branches-by-length.md](bug-l2830-rival-branches-by-length.md): `adopt` compared rival branches by their length.
+- [bug-l2831-a-stand-in-fills-over-lost-writes.md](bug-l2831-a-stand-in-fills-over-lost-writes.md): a late stand-in filled over the last ledger of lost writes.
+- [bug-l2960-a-stand-in-overrun.md](bug-l2960-a-stand-in-overrun.md): a `recover` emptied shards beside a surviving stand-in.
 - [bug-w2743-a-lost-keys-version.md](bug-w2743-a-lost-keys-version.md): a key that a restore has lost whole counts its versions from 1 again.
 - [bug-h2920-a-councillor-that-does-not-vote.md](bug-h2920-a-councillor-that-does-not-vote.md): a change of councillors counted on one that answered, but was cut off from the others.
 - [bug-h2640-advice-that-loops.md](bug-h2640-advice-that-loops.md): the advised `recover` came to nothing beside frozen copies, again and again.

@@ -9,6 +9,8 @@ Such a copy is now held against the base of each `recover` that it has missed, w
 A `recover` with a survivor names no base, and loses writes if the survivor lies or its disk has gone back. So a former stand-in now deletes its copy only once two members say that its receipts were kept,
 as a copy with records does. Otherwise it is shown as frozen. That costs a `discard` if it has missed two recoveries.
 
-**Limit.** If it is first given a seat that needs the records, it fills over those entries.
+One that wanted the records still filled over those entries, which was [L2831](bug-l2831-a-stand-in-fills-over-lost-writes.md).
+
+**Limit.** Nobody asks an evicted server, so `status` does not show its copy. That copy is kept (`TestAnEvictedServerKeepsTheWritesThatARestoreGaveUp`).
 
 Tests: `TestAStandInThatReturnsLateKeepsTheLedgerOfLostWrites` and `TestALateStandInKeepsWhatASurvivorHasLeftOut`.

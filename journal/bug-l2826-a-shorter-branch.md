@@ -10,6 +10,6 @@
 
 **Fix.** If a ledger has been through a restore, and a later one began anywhere but at its end, the commands say that writes may return.
 
-**Cost.** They also say so where the later base was of the same branch, since a charter does not record that. For the same reason `adopt` still goes by length, and can take such a disk with no word.
+**Cost.** They also say so where the later base was of the same branch, since a charter does not record that. `adopt` [goes by the same rule](bug-l2830-rival-branches-by-length.md).
 
 **Test.** `TestWritesThatReturnFromAShorterBranchAreNamed`.

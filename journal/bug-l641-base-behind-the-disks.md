@@ -27,8 +27,14 @@ After five it gives up, and the command and the manifest name those shards. For 
 A `recover` takes the tail of the present epoch's leader too, from a backup or under a new key, if no member has its own disk. That is the trust that it would get as a survivor (`TestALeadersDiskUnderANewKeyKeepsItsLastWrites`).
 
 **What remains.** If later epochs have served, a `recover` still lacks the last writes of a shard that was so named. Their bases are gone, and the backup is the same whether they kept its tail or not: see `tail-of-last` above. The same holds for the disk of a member that crashed and was replaced, if all three later disks are lost (`TestARestoreKeepsTheTailOfAMemberThatWasReplaced`, which is marked).
-A narrower rule was weighed: to take the tail of the epoch just before, if the present base is no shorter. Among honest servers that is always right. But a rogue leader can have given the closers a rival of the same length,
-and only the lost disks could show that. One revision would then name two accepted writes.
+
+**The attempt.** The advice was changed to take a seconded tail of the epoch just before, if no member has survived. The marked test then passed, and among honest servers that is always right.
+But the model has an attack in 17 steps, even if the present base must be no shorter than the tail (`tail-not-by-length`). A rogue leader gives one follower a write, and closes the epoch with the other on a rival.
+After the restore one revision names two accepted writes. So it was undone: a loss that the firms sign for is better than a wrong answer that nobody sees.
+
+No rule can tell the two runs apart. The follower's disk is the same in both, and the council has only the hash of a base whose entries are lost.
+It would take more stored evidence, such as the digests of each epoch's last entries in the council's decision. That changes the closing of epochs, and was not built.
+
 A rogue follower can show a short tail, and so cost the last second, if the other follower's disk is lost too.
 To take the leader's word then would let a rogue leader append entries that nobody has checked.
 

@@ -1,6 +1,6 @@
 # W2743: a key that a restore has lost whole counts its versions from 1 again
 
-> **Current.** Open.
+> **Current.** Open. No fix is possible while a new key begins at version 1.
 
 **Found by** an independent, model-run test of the operator's tools, at e2e232e6. It is a rest of W185.
 
@@ -8,7 +8,10 @@
 
 **Cause.** Only a key that exists leaps.
 
-**Fix.** None was built. The shard cannot know which keys it has lost, so every new key would have to leap, for good. Programs take version 1 to mean that a key is new, and would then be wrong on every restored shard.
+**The attempt.** Absent keys were made to leap too. The marked test then passed, but a key that had never existed began at version 4294967297. Programs take version 1 to mean that a key is new, so that was undone.
+
+**Why nothing else can work.** Take two runs with the same backup. In one the key is created afterwards, and in the other it is not. The restored disks, the charter and the next put are the same in both, so the version is too.
+etcd's API demands 1 in the second (`TestANewKeyOnARestoredShardBeginsAtVersionOne`). A guard on that version is the same request in both as well, so refusing it would refuse every such guard for good.
 The same repeat follows any delete, so a guard that must tell two lives of a key apart compares revisions.
 
 **Test.** `TestNoVersionRepeatsOfAKeyThatARestoreHasLostWhole`, which is marked as expected to fail.
