@@ -81,21 +81,30 @@ func (s *standing) hasRecordsBeyondBase() bool {
 }
 
 // noteSurvivors looks for servers that are heard, and say that they have more than the base.
-// Each is waited for, also through a restart. What it has may be slow to come, or a rogue may withhold it: only the firms can decide which.
+// Each is waited for, also through its restart or this server's. What it has may be slow to come, or a rogue may withhold it: only the firms can decide which.
 func (s *standing) noteSurvivors(r *charter.Recovery, now time.Duration) {
+	m, isFirstLook := s.m, !s.noticed.isRunning
+	if isFirstLook {
+		s.keptAwaited = m.srv.Awaited(&m.epoch.Epoch)
+	}
 	for _, p := range s.places {
-		if !s.mayGiveMore(p, r.BaseIndex) {
+		switch {
+		case p.peer == nil || !s.isHeeded(p) || p.report.Report != nil && !s.mayGiveMore(p, r.BaseIndex):
 			p.awaitedUntil = 0
-		} else if !p.peer.IsSilent(now) && p.isFresh(now) {
+		case !p.peer.IsSilent(now) && p.isFresh(now), isFirstLook && slices.Contains(s.keptAwaited, p.id):
 			p.awaitedUntil = now + max(r.Lease, survivorReturnsIn)
 		}
+	}
+	if awaited := s.awaited(now); !slices.Equal(awaited, s.keptAwaited) {
+		s.keptAwaited = awaited
+		m.srv.KeepAwaited(&m.epoch.Epoch, awaited)
 	}
 }
 
 // mayGiveMore reports whether a server has records beyond a base, or is a member with its own disk, whose longer ledger may yet be joined to some records.
 func (s *standing) mayGiveMore(p *place, base uint64) bool {
 	switch {
-	case p.report.Report == nil || p.report.End.Index <= base || !s.isHeeded(p):
+	case p.report.End.Index <= base:
 		return false
 	case !p.is(closing.HasEnd):
 		return true

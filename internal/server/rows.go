@@ -25,6 +25,7 @@ const (
 	rowNextSeal    = 'N' // a number above those of all the seals of incarnations that have no row
 	rowShard       = 'E' // shard → its newest epoch, as package member saves it. It is never deleted
 	rowBase        = 'B' // shard era epoch → the index of that epoch's base
+	rowAwaited     = 'S' // shard → an epoch, and the servers for which its `recover` waits
 	rowWitness     = 'C' // what package witness keeps of past epochs
 	rowEvidence    = 'X' // name → an evidence file
 	rowHeldSince   = 'W' // name → when that was first held, in seconds since 1970

@@ -416,3 +416,17 @@ func TestNoEraBeginsBesideABetterDisk(t *testing.T) {
 		s.expectRestoreHeldUp(holder, append(gone, x)...)
 	}, 22, 23)
 }
+
+// L2961: the other two members say that they have lost their disks, so no lease is waited out.
+func TestARestoreStillWaitsForASurvivorAfterAPowerCut(t *testing.T) {
+	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
+		s.restoreBesideAMemberThatSuppliesNothing()
+		s.wipe(b, c)
+		s.Wait(2 * second)
+		s.Kill(servers...)
+		s.Start(servers[1:]...)
+		s.Wait(30 * second)
+		s.Start(a)
+		s.expectRestoreHeldUp(a)
+	})
+}
