@@ -17,6 +17,6 @@ Two slow members then still kept replacing the third, until their shard stalled.
 **Cost.** Without that majority, writes go on as before, and may be out of order between shards.
 
 **Left.** With 24 clocks spread over 80 ms, 1 of 1,658 such reads still missed a put, and 4 of 613 on crowded cores, by up to 1 ms. It had been 170 of 903.
-We believe that the cause is the varying delay of the middle clock's pings, which on one machine can exceed a write's. No test shows it.
+We believe that the cause is the varying delay of the middle clock's pings, which on one machine can exceed a write's. `TestRevisionsKeepTheirOrderThoughALeaderHearsAllClocksLate` is marked, and shows that late pings can do it.
 
 **Tests.** `TestAFewSlowServersMoveNoShardsTime`, `TestARestartedServerHasTheSameTimeAsTheOthers`, `TestWritesGoOnBesideASlowClockAndADeadFirm`.

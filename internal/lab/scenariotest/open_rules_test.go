@@ -62,6 +62,16 @@ func TestRevisionsKeepTheirOrderOnceMostClocksAreSetBack(t *testing.T) {
 	})
 }
 
+// W2940. Pings take longer to one leader than a write does.
+func TestRevisionsKeepTheirOrderThoughALeaderHearsAllClocksLate(t *testing.T) {
+	knownbug.Open(t, "W2940", "before the last one's")
+	play(t, sim.Setting{Shards: 2}, func(s *scene) {
+		s.Mislead(s.Charter().Home(1)[0], 50*time.Millisecond)
+		s.Wait(2 * second)
+		s.expectPutsInOrder()
+	})
+}
+
 // H2016.
 func TestPaymentsGoOnOnceMostClocksAreSetBack(t *testing.T) {
 	knownbug.Open(t, "H2016", "the payment fails")
