@@ -16,6 +16,9 @@ After 3 s the client handed the doubts in, which is dearer work for the same mem
 
 Together, at 150,000 calls a second on a shared machine, once each: the search fell from 9.1% of the servers' time to 4.7%, and unanswered doubts from 128,000 to none. They were not measured apart.
 
+That was not enough at the peak, where 58 to 65% of the reads were then direct, and 0 to 3.5% of the calls refused.
+So while a member is slow to answer doubts, a key that causes one more is read by the ordered path for 200 ms. Other keys stay direct.
+
 **Cost.** Two slow members can delay the proof of a lie by 10 s more.
 
-**Test.** `TestNothingIsHandedInWhileAMemberWorksThroughItsDoubts`. Where the search begins changes no result, and has no test of its own.
+**Tests.** `TestNothingIsHandedInWhileAMemberWorksThroughItsDoubts` and `TestAKeyThatCausesDoubtsIsNotReadDirectlyWhileTheyGoUnanswered`. Where the search begins changes no result, and has no test of its own.

@@ -397,6 +397,7 @@ type reader struct {
 	// After it has kept a read waiting, its shards are read by the ordered path for a while, where its peers see any delay.
 	avoidedUntil, avoidedFor time.Duration
 	checkAt                  time.Duration // when one of its seals is next checked in any case
+	behindUntil              time.Duration // it has lately been slow to answer doubts
 	doubtsPaidAt             time.Duration // see [Session.reviewEarlier]
 }
 

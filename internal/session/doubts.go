@@ -71,6 +71,9 @@ func (s *Session) tickDoubts(now time.Duration) {
 		return
 	}
 	for i := 0; i < len(k.asked); {
+		if now-k.asked[i].at > doubtRound {
+			s.peer(k.asked[i].of).reader.behindUntil = now + doubtAfter
+		}
 		if k.asked[i].isOverdue(now) {
 			s.closeDoubts(i, nil, now)
 		} else {

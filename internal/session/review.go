@@ -58,6 +58,9 @@ func (s *Session) doubt(r *directRead, p reply, now time.Duration) {
 		}
 	}
 	if len(judges) > 0 {
+		if now < s.peer(judges[0]).reader.behindUntil { // a few busy keys cause most doubts, and the dearest
+			s.directs.heat(r, now)
+		}
 		s.openDoubt(r.strayOf(p), judges, now)
 	}
 }

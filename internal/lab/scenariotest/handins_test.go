@@ -168,6 +168,32 @@ func TestAnAnswerDespiteAPendingTransactionIsProven(t *testing.T) {
 }
 
 // H2881.
+func TestAKeyThatCausesDoubtsIsNotReadDirectlyWhileTheyGoUnanswered(t *testing.T) {
+	play(t, sim.Setting{Rogue: b}, func(s *scene) {
+		s.Order(rogue.LieInLag)
+		s.Tamper(func(_, _ charter.ID, f frame.Frame) frame.Frame {
+			if _, ok := f.(*frame.BorneOut); ok {
+				return nil
+			}
+			return f
+		})
+		directOf := func(reads int) (direct int) {
+			for i := range reads {
+				if s.put(alice, "k", fmt.Sprint(i)); s.must(bob, get("k")).Direct {
+					direct++
+				}
+			}
+			return direct
+		}
+		before := directOf(100)
+		s.Wait(2 * second)
+		if after := directOf(40); before < 50 || after > 10 {
+			s.Errorf("%d of the first 100 reads were direct, and %d of the next 40", before, after)
+		}
+	})
+}
+
+// H2881.
 func TestNothingIsHandedInWhileAMemberWorksThroughItsDoubts(t *testing.T) {
 	play(t, sim.Setting{Rogue: b}, func(s *scene) {
 		s.Order(rogue.LieInLag)
