@@ -108,9 +108,10 @@ func (w row) fateAt(base reference.Point, c *store.Copy, floors []reference.Poin
 func (w row) hasParted(successor *charter.Charter, s charter.Shard, c *store.Copy, base charter.Origin, floors []reference.Point) bool {
 	final := c.Final()
 	own := ranking.EpochOf(final.Proof)
-	kept := ranking.Kept(successor.Predecessor(), s, ranking.Rank{Era: own.Era, Point: c.Head()}, own.Epoch)
+	then := successor.At(min(base.Era, successor.Predecessor().Version())) // no later recovery has shaped the base
+	kept := ranking.Kept(then, s, ranking.Rank{Era: own.Era, Point: c.Head()}, own.Epoch)
 	isGivenUp := kept < final.Index || slices.ContainsFunc(floors, func(p reference.Point) bool { return lastWrite(c, kept, p) != 0 })
-	rivals := ranking.Rivals(successor.Predecessor(), s, ranking.Rank{Era: own.Era, Point: final.Point}, own.Epoch)
+	rivals := ranking.Rivals(then, s, ranking.Rank{Era: own.Era, Point: final.Point}, own.Epoch)
 	hasRival := slices.ContainsFunc(rivals, func(p reference.Point) bool { return !c.Has(p) })
 	return own.Compare(base) > 0 || max(own.Era, w.provenEra) < base.Era && (isGivenUp || hasRival)
 }

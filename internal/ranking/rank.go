@@ -4,6 +4,7 @@ package ranking
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"quayside.example/ledgerwatch/charter"
@@ -68,16 +69,22 @@ func Kept(c *charter.Charter, s charter.Shard, r Rank, in uint64) uint64 {
 	return kept
 }
 
-// MayRevive reports whether a ledger may have writes that those recoveries gave up.
+// MayRevive reports whether a ledger may have writes that those recoveries gave up. Any of them may be the last that was used.
 func MayRevive(c *charter.Charter, s charter.Shard, r Rank, in uint64) bool {
-	return Kept(c, s, r, in) < r.Index || slices.ContainsFunc(Rivals(c, s, r, in), func(base reference.Point) bool { return base != r.Point })
+	isOther := func(base reference.Point) bool { return base != r.Point }
+	for last := c.NewestRecovery(s); last != nil && last.Era > r.Era; last = c.At(last.Era - 1).NewestRecovery(s) {
+		if then := c.At(last.Era); Kept(then, s, r, in) < r.Index || slices.ContainsFunc(Rivals(then, s, r, in), isOther) {
+			return true
+		}
+	}
+	return false
 }
 
 // Rivals returns the bases of those recoveries that may be of another branch than a ledger, so that their length shows nothing.
 //
 // A succession says from which epoch its base is. A `recover` does not: if the ledger has been through a restore itself, the base may be of the branch which that gave up.
 func Rivals(c *charter.Charter, s charter.Shard, r Rank, in uint64) (bases []reference.Point) {
-	wasRestored := slices.ContainsFunc(restoresSince(c, s, Rank{}, 0), func(other *charter.Recovery) bool { return other.Era <= r.Era })
+	wasRestored := restoresSince(c.At(min(r.Era, c.Version())), s, Rank{}, 0) != nil
 	for _, later := range restoresSince(c, s, r, in) {
 		isRival, then := wasRestored, c.At(later.Era)
 		if origin, ok := then.Origin(s); ok && then.Founding().Version() == later.Era {
@@ -90,10 +97,24 @@ func Rivals(c *charter.Charter, s charter.Shard, r Rank, in uint64) (bases []ref
 	return bases
 }
 
+// restoresSince returns the recoveries with a base that may lie between a ledger and the charter's newest era.
+// One is known not to if a later one of its union ends no later epoch, or if a succession began from an earlier era.
 func restoresSince(c *charter.Charter, s charter.Shard, r Rank, in uint64) (list []*charter.Recovery) {
+	newestEra, nextEpoch := c.Version(), uint64(math.MaxUint64)
 	for later := c.NewestRecovery(s); later != nil && later.Era > r.Era; later = c.At(later.Era - 1).NewestRecovery(s) {
-		isOfLaterUnion := c.At(later.Era).Founding().Version() > r.Era
-		if later.Survivor == 0 && (later.Epoch >= in || isOfLaterUnion) {
+		founding := c.At(later.Era).Founding()
+		switch isSuccession := founding.Version() == later.Era; {
+		case later.Era > newestEra, !isSuccession && later.Epoch >= nextEpoch:
+			continue
+		case isSuccession:
+			nextEpoch = math.MaxUint64
+			if origin, ok := founding.Origin(s); ok {
+				newestEra = origin.Era
+			}
+		default:
+			nextEpoch = later.Epoch
+		}
+		if later.Survivor == 0 && (later.Epoch >= in || founding.Version() > r.Era) {
 			list = append(list, later)
 		}
 	}

@@ -195,3 +195,35 @@ func TestANewerBackupMayLackWhatARestoreHasKept(t *testing.T) {
 		}
 	})
 }
+
+// H2962: the survivor has returned, and a second `recover` of the same epoch has replaced the empty one.
+func TestARecoverThatWasReplacedBarsNoAdoption(t *testing.T) {
+	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
+		s.Wait(2 * second)
+		disks := map[charter.ID]*disk.Memory{b: s.backUp(b), c: s.backUp(c)}
+		s.restoreBesideAMemberThatSuppliesNothing()
+		s.Tamper(nil)
+		s.wipe(b, c)
+		s.recoverAsAdvised()
+		s.overwrite("later", 3)
+		disks[a] = s.Image(a)
+		s.found(s.successorAt(s.Charter(), s.successorsBase(disks[a], disks[b], disks[c])), disks)
+		s.expect(bob, "k", "new")
+		s.expectWhole()
+	})
+}
+
+// H2962: the second `recover` of that epoch comes too late, so it is the first that has been used.
+func TestWritesThatReturnAreNamedDespiteALateRecover(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		var newer *disk.Memory
+		late := s.recovery(union.Called(a))
+		s.loseAllSince(func() { newer = s.backUpAfter(5) })
+		s.amend(late)
+		s.wipe(servers...)
+		s.StartOn(c, newer)
+		if s.Wait(10 * second); s.advise().Revived == nil {
+			s.Errorf("nobody is told that writes return by %q", s.advise().Amendment)
+		}
+	})
+}
