@@ -46,7 +46,7 @@ func (c *Client) History(ctx context.Context, key []byte, options HistoryOptions
 	page, from := &evidence.History{Salts: map[uint64]evidence.Salt{}}, options.From
 	if from == (reference.Link{}) {
 		page.Receipt, from = result.Signed(), result.Heads.OfKey
-	} else if from.Revision > result.Heads.OfKey.Revision { // it is another key's, and its index means nothing to these members
+	} else if newest := result.Heads.OfKey; from.Revision > newest.Revision || from.Index > newest.Index { // it is another key's, and its index means nothing to these members
 		return nil, ErrNotKept
 	}
 	page.Versions, err = c.versions(ctx, key, from, options.Limit, page.Salts)
@@ -139,22 +139,41 @@ func follow(ask *frame.HistoryAsk, encoded [][]byte, salts map[uint64]evidence.S
 func (c *Client) Recall(ctx context.Context, key []byte, revision uint64) (*reference.Version, []byte, error) {
 	ctx, cancel := bounded(ctx)
 	defer cancel()
+	v, _, err := c.versionBefore(ctx, key, revision+1)
+	if err != nil {
+		return nil, nil, err
+	} else if v == nil || v.Revision != revision {
+		return nil, nil, ErrNotKept
+	}
+	value, err := c.valueOf(ctx, v)
+	return v, value, err
+}
+
+// versionBefore returns a key's last version before a revision, or nil if it had none, and the revision of the next, or 0.
+func (c *Client) versionBefore(ctx context.Context, key []byte, revision uint64) (_ *reference.Version, replacedAt uint64, _ error) {
 	for options := (HistoryOptions{Limit: 4}); ; options.Limit = min(4*options.Limit, frame.MaxVersions) {
 		page, err := c.History(ctx, key, options)
 		if err != nil {
-			return nil, nil, err
+			return nil, 0, err
 		}
-		if i := slices.IndexFunc(page.Versions, func(v *reference.Version) bool { return v.Revision == revision }); i >= 0 {
-			values, err := c.Values(ctx, page.Versions[i:i+1])
-			if err == nil && values[0] == nil && page.Versions[i].Write.Op == Put {
-				err = ErrNotKept
+		for _, v := range page.Versions {
+			if v.Revision < revision {
+				return v, replacedAt, nil
 			}
-			return page.Versions[i], values[0], err
+			replacedAt = v.Revision
 		}
-		if options.From = page.Next(); options.From.Revision < max(revision, 1) {
-			return nil, nil, ErrNotKept
+		if options.From = page.Next(); options.From.Revision == 0 {
+			return nil, replacedAt, nil
 		}
 	}
+}
+
+func (c *Client) valueOf(ctx context.Context, v *reference.Version) ([]byte, error) {
+	values, err := c.Values(ctx, []*reference.Version{v})
+	if err == nil && values[0] == nil && v.Write.Op == Put {
+		err = ErrNotKept
+	}
+	return values[0], err
 }
 
 // valuesAtOnce bounds the values of one ask, and so how long a server spends on it.

@@ -7,7 +7,6 @@ import (
 
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -60,10 +59,17 @@ func TestMembersThatAreFillingDoNotEndAHistory(t *testing.T) {
 
 	ahead := *page.Versions[0]
 	ahead.Index += 1 << 30
-	_, err = caller.History(labtest.Context(t), key, client.HistoryOptions{From: ahead.Link()})
-	expect(t, err, client.ErrRefused)
 	ahead.Write.Value[0]++
 	_, err = caller.Values(labtest.Context(t), []*reference.Version{&ahead})
+	expect(t, err, client.ErrRefused)
+
+	u.Lose(func(_ string, f frame.Frame) bool { // the link is true, and to each member it is ahead
+		if ask, ok := f.(*frame.HistoryAsk); ok {
+			ask.From = ahead.Link()
+		}
+		return false
+	})
+	_, err = caller.History(labtest.Context(t), key, client.HistoryOptions{From: page.Versions[0].Link()})
 	expect(t, err, client.ErrRefused)
 }
 
@@ -81,8 +87,9 @@ func TestALinkThatIsNewerThanItsKeyIsNotKept(t *testing.T) {
 	}
 }
 
+// H2724.
 func TestAnOlderLinkOfAnotherKeyIsNotKept(t *testing.T) {
-	knownbug.Open(t, "H2724", "yet to fetch")
+	t.Parallel()
 	caller := labtest.InProcess(t, 4, 4, 1, 1).Client("c1")
 	result, err := caller.Do(ctx, client.Op{Kind: client.Put, Key: []byte("k")})
 	expect(t, err, nil)

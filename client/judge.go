@@ -136,7 +136,7 @@ func (j *judge) take(branch Branch, r *TxnResult, err error) {
 		unread.Result.Branch = branch
 		j.done(nil, unread)
 	case isUnread:
-		j.done(nil, fmt.Errorf("%w (it compared values at revision %d, and they cannot be read again: %s)", ErrUnknown, unread.Result.Revision, unread.reason))
+		j.done(nil, fmt.Errorf("%w (it compared values at revision %d, and they cannot be read again: %s)", unread.Unwrap(), unread.Result.Revision, unread.reason.Error()))
 	case err != nil || r.Branch == Short:
 		j.done(r, err)
 	case r.Branch == Then:

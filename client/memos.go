@@ -57,7 +57,7 @@ func (j *judge) withLowest(try Txn) Txn {
 	return try
 }
 
-var errLapsed = fmt.Errorf("%w (an earlier copy has ended, and its idempotency key has just lapsed)", ErrUnknown)
+var errLapsed = fmt.Errorf("%w (an earlier copy has ended, and its idempotency key has just lapsed: read the record, as a repeat would apply afresh)", session.ErrStaysUnknown)
 
 func isTurnedDown(err error) bool { return errors.Is(err, ErrReused) || errors.Is(err, ErrDenied) }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -62,7 +63,7 @@ func (c *Client) GetAt(ctx context.Context, key []byte, revision uint64) (*Recor
 
 // Range returns the first page of a range, in order of key. Keys that all begin with one whole {tag} need only one shard. Any other span needs all.
 func (c *Client) Range(ctx context.Context, r Range) (*Listing, error) {
-	return read(ctx, c, DefaultTimeout, func(timeout time.Duration, done func(*Listing, error)) func() {
+	return readKeys(ctx, c, r.Readable, DefaultTimeout, func(timeout time.Duration, done func(*Listing, error)) func() {
 		return c.session.Range(r, timeout, done)
 	})
 }
@@ -102,13 +103,30 @@ func (w *Watcher) Through() uint64 { return w.cursor.After }
 // It outlasts failovers, and waits for a stalled shard until ctx ends, with no [DefaultTimeout].
 // After an error nothing has been skipped, and it may be called again.
 func (w *Watcher) Next(ctx context.Context) (*Batch, error) {
-	batch, err := read(ctx, w.c, session.MaxTimeout, func(timeout time.Duration, done func(*Batch, error)) func() {
+	batch, err := readKeys(ctx, w.c, w.cursor.Readable, session.MaxTimeout, func(timeout time.Duration, done func(*Batch, error)) func() {
 		return w.c.session.Changes(w.cursor, timeout, done)
 	})
 	if err == nil {
 		w.cursor.Pass(batch)
 	}
 	return batch, err
+}
+
+// amendmentPause is how long a reading waits for an amendment to spread, before it begins again.
+const amendmentPause = 50 * time.Millisecond
+
+var errAmendmentSpreads = fmt.Errorf("%w: this client and the shards have different access rules, while an amendment spreads", ErrRefused)
+
+// readKeys is read, except that one which leaves out what it may not read is never denied for that. It waits until the client and the shards agree on what that is.
+func readKeys[T any](ctx context.Context, c *Client, onlyReadable bool, timeout time.Duration, begin func(time.Duration, func(T, error)) (cancel func())) (T, error) {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(amendmentPause) {
+		result, err := read(ctx, c, time.Until(deadline), begin)
+		if !onlyReadable || !errors.Is(err, session.ErrOtherCharter) {
+			return result, err
+		} else if ctx.Err() != nil || time.Until(deadline) < amendmentPause {
+			return result, errAmendmentSpreads
+		}
+	}
 }
 
 // read begins one of the session's readings, and waits until it or ctx ends. The timeout counts only if ctx has no deadline.

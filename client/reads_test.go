@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -11,6 +12,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -124,4 +126,49 @@ func TestARangeNeedsTheRightToAllOfIt(t *testing.T) {
 	if keys := listAll(t, c, client.Range{Span: reference.Prefix(nil), Readable: true, Limit: 1}, records); fmt.Sprint(keys) != "[a c]" {
 		t.Error("what it may read is", keys)
 	}
+}
+
+// H2981. The members get to a range, and to a watch, only after an amendment has closed some of its keys.
+func TestWhatIsReadableIsReadWhileAnAmendmentSpreads(t *testing.T) {
+	t.Parallel()
+	u := labtest.InProcess(t, 4, 4, 2, 1)
+	c, ctx := u.Client("c2"), labtest.Context(t)
+	watcher, err := c.Watch(ctx, client.Feed{Readable: true})
+	expect(t, err, nil)
+	_, err = c.Txn(ctx, client.Txn{Then: []client.Action{{Kind: client.Put, Key: []byte("closed")}, {Kind: client.Put, Key: []byte("open")}}})
+	expect(t, err, nil)
+
+	rangeAsked, noteRange := context.WithCancel(ctx)
+	watchAsked, noteWatch := context.WithCancel(ctx)
+	defer noteRange()
+	defer noteWatch()
+	u.Lose(func(_ string, f frame.Frame) bool {
+		ask, isAsk := f.(*frame.ClaimsAsk)
+		if isAsk && ask.Query.Changes {
+			noteWatch()
+		} else if isAsk {
+			noteRange()
+		}
+		return isAsk
+	})
+	var reading sync.WaitGroup
+	reading.Go(func() {
+		if page, err := c.Range(ctx, client.Range{Readable: true}); err != nil || len(page.Records) != 1 || string(page.Records[0].Key) != "open" {
+			t.Errorf("the range gives %+v, %v", page, err)
+		}
+	})
+	reading.Go(func() {
+		batch, err := watcher.Next(ctx)
+		for err == nil && len(batch.Changes) == 0 {
+			batch, err = watcher.Next(ctx)
+		}
+		if err != nil || len(batch.Changes) != 1 || string(batch.Changes[0].Key) != "open" {
+			t.Errorf("the watch gives %+v, %v", batch, err)
+		}
+	})
+	<-rangeAsked.Done()
+	<-watchAsked.Done()
+	u.Amend(charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: "closed"}}})
+	u.Lose(func(string, frame.Frame) bool { return false })
+	reading.Wait()
 }

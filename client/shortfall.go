@@ -1,15 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"time"
-
-	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/reference"
 )
 
 var errFalselyShort = fmt.Errorf("%w (a credit overtook it, and its shards have recorded it as short, which rules 4 prevent: send it with a new idempotency key)", ErrRefused)
@@ -46,22 +43,14 @@ const settlesWithin = time.Second
 func (c *Client) amountBefore(ctx context.Context, key []byte, revision uint64) ([]byte, error) {
 	brief, cancel := context.WithTimeout(ctx, settlesWithin)
 	defer cancel()
-	if account, err := c.keyBefore(brief, key, revision); err == nil {
+	if account, err := c.keyBefore(brief, key, revision, true); err == nil {
 		return account.Value, nil
 	} else if brief.Err() == nil || errors.Is(err, ErrCompacted) {
 		return nil, err
 	}
-	for options := (HistoryOptions{Limit: frame.MaxVersions}); ; {
-		page, err := c.History(ctx, key, options)
-		if err != nil {
-			return nil, err
-		}
-		if i := slices.IndexFunc(page.Versions, func(v *reference.Version) bool { return v.Revision < revision }); i >= 0 {
-			_, value, err := c.Recall(ctx, key, page.Versions[i].Revision)
-			return value, err
-		}
-		if options.From = page.Next(); options.From.Revision == 0 {
-			return nil, ErrNotKept
-		}
+	before, _, err := c.versionBefore(ctx, key, revision)
+	if before == nil {
+		return nil, cmp.Or(err, ErrNotKept)
 	}
+	return c.valueOf(ctx, before)
 }

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -22,15 +23,20 @@ type UnreadError struct {
 	// OnlyDeletes says that all that is unknown is whether some deletes found their keys.
 	OnlyDeletes bool
 
-	reason string // not wrapped, since it would make this a refusal too
+	reason error // not wrapped, since it would make this a refusal too
 }
 
 func (e *UnreadError) Error() string {
-	return fmt.Sprintf("%v (the transaction has ended, with the branch %q at revision %d, but the keys that it showed cannot be read: %s)", ErrUnknown, e.Result.Branch, e.Result.Revision, e.reason)
+	return fmt.Sprintf("outcome unknown only in part: the transaction has ended, with the branch %q at revision %d, so do not make it afresh, but the keys that it showed cannot be read (%v)", e.Result.Branch, e.Result.Revision, e.reason)
 }
 
-// Unwrap returns ErrUnknown.
-func (*UnreadError) Unwrap() error { return ErrUnknown }
+// Unwrap returns a kind of ErrUnknown.
+func (e *UnreadError) Unwrap() error {
+	if errors.Is(e.reason, ErrCompacted) || errors.Is(e.reason, ErrDenied) {
+		return session.ErrStaysUnknown
+	}
+	return ErrUnknown
+}
 
 func (c *Client) readBefore(r *TxnResult, txn *Txn, deadline time.Time) (*TxnResult, error) {
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
@@ -42,7 +48,7 @@ func (c *Client) readBefore(r *TxnResult, txn *Txn, deadline time.Time) (*TxnRes
 	found := make([]*Effect, len(r.Unread()))
 	for i, key := range r.Unread() {
 		reading.Go(func() (err error) {
-			found[i], err = c.keyBefore(ctx, key, r.Revision)
+			found[i], err = c.keyBefore(ctx, key, r.Revision, isGot(key))
 			if err != nil && !isGot(key) && c.wasDeletedAt(ctx, key, r.Revision) {
 				found[i], err = &Effect{Found: true}, nil
 			}
@@ -54,11 +60,11 @@ func (c *Client) readBefore(r *TxnResult, txn *Txn, deadline time.Time) (*TxnRes
 	recounted := c.recount(ctx, r, txn)
 	switch {
 	case recounted != nil:
-		return nil, &UnreadError{r, false, recounted.Error()}
+		return nil, &UnreadError{r, false, recounted}
 	case err == nil:
 		return r, nil
 	case txn.LeavesTrace():
-		return nil, &UnreadError{r, !slices.ContainsFunc(r.Unread(), isGot), err.Error()}
+		return nil, &UnreadError{r, !slices.ContainsFunc(r.Unread(), isGot), err}
 	default:
 		return nil, err
 	}
@@ -66,7 +72,7 @@ func (c *Client) readBefore(r *TxnResult, txn *Txn, deadline time.Time) (*TxnRes
 
 func (c *Client) recount(ctx context.Context, r *TxnResult, txn *Txn) error {
 	for _, i := range r.Uncounted() {
-		written, err := c.keyBefore(ctx, txn.Actions(r.Branch)[i].Key, r.Revision+1)
+		written, err := c.keyBefore(ctx, txn.Actions(r.Branch)[i].Key, r.Revision+1, false)
 		if err != nil {
 			return err
 		}
@@ -75,9 +81,8 @@ func (c *Client) recount(ctx context.Context, r *TxnResult, txn *Txn) error {
 	return nil
 }
 
-// keyBefore returns a key as it was just before a revision. If that is too old to be read, a record that is older still will do,
-// unless a recovery may have brought it back.
-func (c *Client) keyBefore(ctx context.Context, key []byte, revision uint64) (*Effect, error) {
+// keyBefore returns a key as it was just before a revision. It may leave the value out, unless that is needed.
+func (c *Client) keyBefore(ctx context.Context, key []byte, revision uint64, needsValue bool) (*Effect, error) {
 	record, err := c.GetAt(ctx, key, revision-1)
 	switch {
 	case record != nil:
@@ -87,11 +92,40 @@ func (c *Client) keyBefore(ctx context.Context, key []byte, revision uint64) (*E
 	case !errors.Is(err, ErrCompacted):
 		return nil, err
 	}
-	now, _ := c.Get(ctx, key)
-	if terms := c.Charter(); now == nil || !now.Found || now.Revision >= revision || terms.NewestRecovery(terms.ShardOf(key)) != nil {
+	if now, _ := c.Get(ctx, key); now != nil && now.Found && now.Revision < revision && !c.mayHaveLostWrites(key) {
+		return &Effect{Found: true, Value: now.Value, Revision: now.Revision, Created: now.Created, Version: now.Version}, nil
+	}
+	found, failure := c.keyInHistory(ctx, key, revision, needsValue)
+	if errors.Is(failure, ErrNotKept) {
 		return nil, err
 	}
-	return &Effect{Found: true, Value: now.Value, Revision: now.Revision, Created: now.Created, Version: now.Version}, nil
+	return found, failure
+}
+
+func (c *Client) mayHaveLostWrites(key []byte) bool {
+	terms := c.Charter()
+	return terms.NewestRecovery(terms.ShardOf(key)) != nil
+}
+
+// keyInHistory is keyBefore for a revision that is too old to be read at. A recovery may have cut versions out of the history.
+// Then only a version at that very revision shows which came before it.
+func (c *Client) keyInHistory(ctx context.Context, key []byte, revision uint64, needsValue bool) (*Effect, error) {
+	before, replacedAt, err := c.versionBefore(ctx, key, revision)
+	switch {
+	case err != nil:
+		return nil, err
+	case replacedAt != revision && c.mayHaveLostWrites(key):
+		return nil, ErrNotKept
+	case before == nil || before.Write.Op != Put:
+		return &Effect{}, nil
+	}
+	found := &Effect{Found: true, Revision: before.Revision, Created: before.Created, Version: before.Count}
+	if needsValue {
+		if found.Value, err = c.valueOf(ctx, before); err != nil {
+			return nil, err
+		}
+	}
+	return found, nil
 }
 
 // wasDeletedAt reports whether a key's last write is known to be a delete at a revision. It asks by a delete

@@ -343,6 +343,11 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h2099-cut-off-gateway-keeps-watches.md](bug-h2099-cut-off-gateway-keeps-watches.md): a gateway that was cut off kept its watches.
 - [bug-h2860-health-checks-pass-while-cut-off.md](bug-h2860-health-checks-pass-while-cut-off.md): two health checks passed at a gateway that could serve nothing.
 - [bug-h2720-read-txns-crowd-out-readers.md](bug-h2720-read-txns-crowd-out-readers.md): Txns of only gets took every place for readings.
+- [bug-h2724-an-older-link-of-another-key.md](bug-h2724-an-older-link-of-another-key.md): a link beyond its key's newest entry is denied at once.
+- [bug-h2901-a-repeated-empty-import.md](bug-h2901-a-repeated-empty-import.md): a bookmark forgot the exports that tied with it.
+- [bug-h2982-callers-take-a-gateways-files.md](bug-h2982-callers-take-a-gateways-files.md): half of a low limit was too little for the gateway itself.
+- [bug-h2981-readable-range-denied.md](bug-h2981-readable-range-denied.md): the client and the members went by different access rules.
+- [bug-w2980-a-revoked-clients-repeat.md](bug-w2980-a-revoked-clients-repeat.md): a repeat was denied, though its first copy had applied.
 - [bug-h2100-fragment-ignored.md](bug-h2100-fragment-ignored.md): one large revision stopped a watch for good.
 - [bug-h2096-one-watch-silences-the-rest.md](bug-h2096-one-watch-silences-the-rest.md): one watch's failure silenced its client's others.
 - [bug-h2095-tagged-watch-65.md](bug-h2095-tagged-watch-65.md): from the 65th on, a tag's watch stops with any shard.

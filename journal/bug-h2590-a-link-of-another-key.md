@@ -9,6 +9,6 @@
 **Cause.** A member says that it is whole only if it has run the entry that the link names. That link was of another shard, so the answer depended on which of the two ledgers was longer.
 
 **Fix.** The client has just read the key's newest link with a receipt. A link that is newer than that is not the key's, and no member is asked.
-An older link with an index that the shard has not reached is still refused, and not denied (H2724, `TestAnOlderLinkOfAnotherKeyIsNotKept`). To try: deny an index beyond the receipt's. `TestMembersThatAreFillingDoNotEndAHistory` uses just such a link, and would first need members that really fill.
+An older link with a higher index was [H2724](bug-h2724-an-older-link-of-another-key.md).
 
 **Test.** `TestALinkThatIsNewerThanItsKeyIsNotKept`.

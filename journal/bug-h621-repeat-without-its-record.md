@@ -12,4 +12,11 @@
 
 **Limit.** `AlreadyExists` remains for a value that has expired, and for a branch with no write whose key was changed to the other branch between the first copy's read and its mark.
 
-**Still open.** A repeat is "unknown" if a key that its first copy got or deleted has changed, and can no longer be read as it was. Under rules 1 to 3 that goes for a compared value too. `TestALateRepeatGetsItsOutcomeThoughAKeyThatItGotHasChanged` is marked for that.
+**A second fix.** An independent, model-run test of the core met 167 repeats that were "unknown", 58 of them after a `recover`. The error advised another repeat, which could not help.
+If a revision can no longer be read at, the client now follows the key's history, which is kept for 30 days. That settles keys that were absent or only deleted, and values that were replaced within the hour.
+A restore can cut versions out of a history. So after a `recover` it is trusted only if it has the transaction's own version, whose link names what that replaced. No test has a `recover` yet.
+An error that no repeat can mend no longer advises one. The cost is a walk through the key's later versions, within the call's time.
+The tests are `TestALateRepeatLearnsFromHistoriesWhatItFound` and `TestNoRepeatIsAdvisedForAValueThatHasExpired`.
+
+**Still open.** A repeat is "unknown" if a value that it got has expired, or if it only got a key whose shard has been restored. Under rules 1 to 3 that goes for a compared value too. `TestALateRepeatGetsItsOutcomeThoughAKeyThatItGotHasChanged` is marked for that.
+No server has such a value, so the mend left to try is to keep it for as long as the memo, by new rules. A 200 without the value would not do: programs would take the key for absent.

@@ -19,4 +19,7 @@ If it says "created", it must name a revision without the stopped shard's clock:
 
 Nor can a Python program that sends creations without waiting (H2721) be told from the library after a stalled link. The error now says to choose IDs, as does the changelog.
 
+A Python watch that is denied hears "compacted" with the first revision that it has not been given. To watch from that, as on etcd, skips nothing (`TestADeniedPythonWatchGoesOnWithNoChangeSkippedOrRepeated`).
+A program that adds one without listing can skip a change, as it would on etcd. To name a lower revision would repeat a change for all others.
+
 **Tests.** `TestPythonIsNotToldLateThatAWatchIsCreated`, `TestAWatchThatIsBegunWhileNoShardServesIsNotCancelled`, `TestAWatchThatCannotBeginEndsNoOther`, `TestEachLibraryHearsThatAWatchIsDenied`.

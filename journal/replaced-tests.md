@@ -1341,3 +1341,5 @@ These are the verdicts of an independent, model-run review, through 924a7629. It
 `TestLongARogueCouncillorStopsNobody` plays half as long, with one more kind of lie.
 
 **Judged by reading: rightly changed, and as strict or stricter.** All the others in the list above; the tests that moved when they lost their marks; the plants; `TestAServerStuttersOnlyBesideFirmsThatDoNot`, which demanded H1287; and the running of even seeds under rules 4.
+- `TestMembersThatAreFillingDoNotEndAHistory`: its link with a far index is now denied at once (H2724). It gives a true link, whose index is raised on the way to each member, and demands the same refusal.
+- `payAndExpire`, which sets up three tests of late repeats: its members now give no old value from a history. A repeat asks there since the second fix of H621, and a member may have an expired value for a while. No assertion has changed.

@@ -19,6 +19,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/gateway/archive"
 	"quayside.example/ledgerwatch/internal/gateway/feed"
 	"quayside.example/ledgerwatch/internal/gateway/front"
 	"quayside.example/ledgerwatch/keys"
@@ -48,6 +49,16 @@ type Config struct {
 	Logger  *slog.Logger
 	// Now is as in [front.Config].
 	Now func() time.Time
+}
+
+// ownFiles returns how many files callers' connections must leave to the gateway.
+func (cfg *Config) ownFiles() int {
+	const forItself, forEachMember = 32, 2
+	files := forItself + forEachMember*(len(cfg.Charter.Servers())+len(cfg.Charter.Councillors()))
+	if cfg.Archive != nil {
+		files += archive.MostFiles()
+	}
+	return files
 }
 
 // A Gateway has its doors open, and answers at them once it runs.
@@ -84,6 +95,7 @@ func Open(cfg Config) (*Gateway, error) {
 	var err error
 	g.doors, err = front.Open(front.Config{
 		Etcd: cmp.Or(cfg.Etcd, DefaultEtcd), HTTP: cmp.Or(cfg.HTTP, DefaultHTTP), TLS: cfg.TLS, Timeout: cfg.Timeout, Logger: cfg.Logger, Now: cfg.Now,
+		OwnFiles: cfg.ownFiles(),
 	})
 	if err != nil {
 		return nil, err

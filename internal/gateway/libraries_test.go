@@ -138,6 +138,49 @@ func TestPythonsOtherWatchesOutlastOneThatIsDenied(t *testing.T) {
 	}
 }
 
+// etcd's recipes are to watch from the revision that "compacted" names, or to list at it and watch after it.
+func TestADeniedPythonWatchGoesOnWithNoChangeSkippedOrRepeated(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 2)
+	writer, s := u.Client("c2"), watchAs(t, g, "grpc-python/1.51")
+	var written, heard []int64
+	write := func() {
+		written = append(written, int64(must(writer.Put(labtest.Context(t), []byte("desk"), nil)).Index))
+	}
+	hear := func() *pb.WatchResponse {
+		got := must(s.Recv())
+		for _, event := range got.Events {
+			heard = append(heard, event.Kv.ModRevision)
+		}
+		return got
+	}
+	must(s.create(&pb.WatchCreateRequest{Key: []byte("desk")}))
+	must(s.create(&pb.WatchCreateRequest{Key: []byte("pay")}))
+	write()
+	ended := hear()
+	write()
+	u.Amend(charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: "desk", Write: []string{"c2"}}}})
+	for ended.CompactRevision == 0 {
+		write()
+		ended = hear()
+	}
+	write()
+	u.Amend(charter.Change{Kind: charter.SetAccess})
+	eventually(t, "the revision can be listed at", func() bool {
+		d := door{t, g}
+		return d.status().Version == u.Charter.Version() && d.send("GET", fmt.Sprint("/v1/kv/desk?revision=", ended.CompactRevision), nil).code == 200
+	})
+	must(s.create(&pb.WatchCreateRequest{Key: []byte("desk"), StartRevision: ended.CompactRevision}))
+	for !slices.Contains(heard, written[len(written)-1]) {
+		if got := hear(); got.CompactRevision != 0 { // by members that have yet to hear of the amendment
+			s.ask(&pb.WatchCreateRequest{Key: []byte("desk"), StartRevision: got.CompactRevision})
+		}
+	}
+	if !slices.Equal(heard, written) {
+		t.Errorf("it heard %d of %d", heard, written)
+	}
+}
+
 // H2099
 func TestAWatchThatRequiresALeaderEndsAtAGatewayThatIsCutOff(t *testing.T) {
 	t.Parallel()

@@ -189,6 +189,8 @@ func explain(kind client.Kind, isIdempotent bool, err error) *Problem {
 		return errReused
 	case errors.Is(err, client.ErrRefused) || kind == client.Get:
 		return Refused.Because("%v; it is safe to send again", err)
+	case errors.Is(err, session.ErrStaysUnknown):
+		return Unknown.Because("%v", err)
 	case isIdempotent:
 		return Unknown.Because("%v; send it again with the same idempotency key, within an hour", err)
 	}

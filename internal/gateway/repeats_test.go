@@ -1,13 +1,16 @@
 package gateway_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
+	"reflect"
 	"strings"
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/knownbug"
 )
@@ -61,6 +64,12 @@ func payAndExpire(t *testing.T, rules uint16, text string) (d door, revision uin
 	d = door{t, g}
 	d.openTheDay()
 	revision = d.txn("then", text, gateway.IdempotencyHeader, "pay").Revision
+	u.Lose(func(_ string, f frame.Frame) bool { // members drop an expired value in their own time, and these answer as if they had
+		if ask, ok := f.(*frame.HistoryAsk); ok && ask.Values {
+			ask.Key = []byte("none")
+		}
+		return false
+	})
 	d.expire(u, revision)
 	return d, revision
 }
@@ -217,4 +226,57 @@ func TestADeniedReadOfAComparedValueLeavesNoMemo(t *testing.T) {
 		d.want(403, "POST", gateway.TxnPath, fmt.Sprintf(text, "secret"), gateway.IdempotencyHeader, "one")
 		d.txn("then", fmt.Sprintf(text, "acct/b"), gateway.IdempotencyHeader, "one")
 	}
+}
+
+// H621. Versions outlast values, and say all that there is to say of a key that was absent, or that was only deleted.
+func TestALateRepeatLearnsFromHistoriesWhatItFound(t *testing.T) {
+	t.Parallel()
+	const text = `{"then": [{"delete": "item"}, {"delete": "none"}, {"get": "later"}, {"get": "never"}]}`
+	u, g := serving(t, 1)
+	d := door{t, g}
+	d.openTheDay()
+	d.put("item", "1")
+	first := d.txn("then", text, gateway.IdempotencyHeader, "take")
+	for _, key := range []string{"item", "none", "later"} {
+		d.put(key, "2")
+	}
+	d.expire(u, first.Revision)
+	if again := d.repeats(first.Revision, text, "take"); !reflect.DeepEqual(again.Results, first.Results) {
+		t.Errorf("the first copy found %s, and the repeat %s", must(json.Marshal(first.Results)), must(json.Marshal(again.Results)))
+	}
+}
+
+// H621.
+func TestNoRepeatIsAdvisedForAValueThatHasExpired(t *testing.T) {
+	t.Parallel()
+	const text = `{"then": [{"add": "acct/a", "by": "-1"}, {"get": "acct/a"}]}`
+	d, revision := payAndExpire(t, charter.FourthRules, text)
+	got := d.want(504, "POST", gateway.TxnPath, text, gateway.IdempotencyHeader, "pay")
+	if strings.Contains(got.body, "send it again") || !strings.Contains(got.body, fmt.Sprint(revision)) {
+		t.Error(got.body)
+	}
+}
+
+// W2980.
+func TestARevokedClientIsNotToldThatItsPaymentHadNoEffect(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 2)
+	d, other := door{t, open(t, u.config(t, "c5"))}, door{t, g}
+	d.openTheDay()
+	writes := [][3]string{{"POST", gateway.TxnPath, guardedPayment}, {"POST", gateway.TxnPath, `{"then": [{"add": "acct/a", "by": "-1"}]}`}, {"PUT", "/v1/kv/k", "v"}, {"DELETE", "/v1/kv/k"}}
+	sendAll := func(d door, code int) {
+		for i, w := range writes {
+			if got := d.want(code, w[0], w[1], w[2], gateway.IdempotencyHeader, fmt.Sprint(i)); strings.Contains(got.body, "send it again") {
+				t.Error(got.body)
+			}
+		}
+	}
+	sendAll(d, 200)
+	u.Amend(charter.Change{Kind: charter.RevokeClient, Name: "c5"})
+	eventually(t, "the gateway has the amendment", func() bool { return strings.Contains(d.send("GET", "/v1/kv/day", nil).body, "revoked") })
+	sendAll(d, 504)
+	d.want(403, "PUT", "/v1/kv/k", "v")
+	d.want(403, "GET", "/v1/kv/k", "", gateway.IdempotencyHeader, "read")
+	sendAll(other, 200)
+	other.holds("acct/a", "98")
 }

@@ -70,6 +70,9 @@ func (c *call) inDoubt() bool {
 
 // Start begins an operation that has passed its Check, and calls done exactly once. That may call Start, and nothing else of the session's.
 func (s *Session) Start(op Op, timeout time.Duration, done func(*Result, error)) {
+	if op.IdempotencyKey != "" && op.Kind != reference.Get {
+		done = doubtingRevocation(done)
+	}
 	h, now := &s.shards[s.charter().ShardOf(op.Key)], s.host.Now()
 	if err := s.admit(h, timeout, now); err != nil {
 		done(nil, err)

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -244,6 +245,9 @@ func (r *round) fits(p *part, m *frame.Claim) bool {
 	return m.Epoch == p.epoch.Number && isBacked && m.Start == p.Start && isBounded && (m.End > m.Start || !p.Advances)
 }
 
+// ErrOtherCharter is the ErrDenied of members that forbid what this client's charter allows. One side has yet to hear of an amendment.
+var ErrOtherCharter = fmt.Errorf("%w", ErrDenied)
+
 // takeDecline returns the error on which two members agree, if any. One of them is honest.
 func (r *round) takeDecline(p *part, seat int, d frame.Decline) error {
 	p.declines[seat] = frame.Decline{}
@@ -251,7 +255,7 @@ func (r *round) takeDecline(p *part, seat int, d frame.Decline) error {
 	switch p.declines[seat] = d; {
 	case other < 0:
 	case d.Why == frame.Denied:
-		return ErrDenied
+		return ErrOtherCharter
 	case d.Why == frame.Compacted:
 		return &CompactedError{min(d.Revision, p.declines[other].Revision)}
 	case d.Why == frame.Future:

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -11,7 +12,7 @@ import (
 // Before rules 4 a shard judges rights before it looks for a memo, so it denies the repeat of a write that it has made.
 // Such a denial is reported as a refusal only if the charter shows that no earlier copy can have passed.
 
-var errDeniedUnseen = fmt.Errorf("%w (the access rules forbid this copy, but an earlier one may have applied, which only rules 4 can tell: read the record)", ErrUnknown)
+var errDeniedUnseen = fmt.Errorf("%w (the access rules forbid this copy, but an earlier one may have applied, which only rules 4 can tell: read the record)", ErrStaysUnknown)
 
 var errMayBeOverQuota = fmt.Errorf("%w (or its firm has used up its quota on that shard: delete records, and let their versions expire)", ErrDenied)
 
@@ -68,4 +69,15 @@ func (s *Session) denial(t *reference.Txn, recallsBeforeCreating bool) error {
 		}
 	}
 	return ErrDenied
+}
+
+// doubtingRevocation wraps the ending of a write with an idempotency key. No shard looks up a memo for a client
+// that is revoked, so it cannot say that the write has had no effect.
+func doubtingRevocation[T any](done func(T, error)) func(T, error) {
+	return func(result T, err error) {
+		if why, isRevoked := errors.AsType[revocation](err); isRevoked {
+			err = fmt.Errorf("%w (%s. This copy did nothing, but an earlier one may have applied: repeat it through another client of the firm, or read the record)", ErrStaysUnknown, string(why))
+		}
+		done(result, err)
+	}
 }

@@ -48,6 +48,9 @@ var (
 	ErrUnknown = errors.New("outcome unknown: the write may yet take effect")
 )
 
+// ErrStaysUnknown is the ErrUnknown of which a repeat through this client would learn no more.
+var ErrStaysUnknown = fmt.Errorf("%w", ErrUnknown)
+
 // Some kinds of ErrRefused.
 var (
 	ErrDenied     = fmt.Errorf("%w: the charter's access rules forbid it to this client; changing them takes an amendment", ErrRefused)

@@ -128,7 +128,11 @@ func (s *spool) create(ctx context.Context, origin *export.Origin, done *Importe
 func (s *spool) replace(ctx context.Context, origin *export.Origin, at *bookmark, done *Imported) error {
 	if at.id() != origin.ID {
 		// Any change is newer than all that came before.
-		if err := s.move(ctx, at, underWay+s.bookmarkText(origin.ID, cmp.Or(s.newest, at.newest()))); err != nil {
+		text := underWay + s.bookmarkText(origin.ID, cmp.Or(s.newest, at.newest()))
+		if changesNothing := len(s.seen) == 0 || s.newest == at.newest() && s.newest != unknownRevision; changesNothing {
+			text += at.besides(origin.ID)
+		}
+		if err := s.move(ctx, at, text); err != nil {
 			return err
 		}
 	}

@@ -223,3 +223,19 @@ func TestAFileThatIsNotOfLinesIsToldTheirForm(t *testing.T) {
 		}
 	}
 }
+
+// H2901
+func TestAnEmptyImportThatIsRepeatedLeavesTheSeriesInPlace(t *testing.T) {
+	t.Parallel()
+	to := start(t, 1, only("c1", ""))
+	paths := start(t, 1).series("a/", records{"a/x": "1"}, records{"b/outside": "1"}, records{"b/outside": "2"}, records{"a/x": "2"})
+	for _, i := range []int{0, 1, 2, 0, 1, 3} {
+		if _, err := to.load(paths[i]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := to.load(paths[1]); err == nil {
+		t.Error("an empty export takes the series back behind a change")
+	}
+	to.has("a/x", "2")
+}

@@ -30,6 +30,7 @@ import (
 
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/durable"
+	"quayside.example/ledgerwatch/internal/openfiles"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -74,7 +75,7 @@ func Open(dir string, keepFor time.Duration, logger *slog.Logger) (*Archive, err
 }
 
 func open(fs vfs.FS, dir string, keepFor time.Duration, logger *slog.Logger) (*Archive, error) {
-	options := &pebble.Options{FS: disk.Ordered(fs), Logger: pebbleLog{logger}, FormatMajorVersion: pebble.FormatValueSeparation, MemTableSize: 32 << 20}
+	options := &pebble.Options{FS: disk.Ordered(fs), Logger: pebbleLog{logger}, FormatMajorVersion: pebble.FormatValueSeparation, MemTableSize: 32 << 20, MaxOpenFiles: MostFiles()}
 	// Keys come in random order, so a row is merged many times. This leaves the receipt itself where it is.
 	options.Experimental.EnableColumnarBlocks = func() bool { return true }
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
@@ -254,4 +255,10 @@ func (l pebbleLog) Errorf(format string, args ...any) { l.Error(fmt.Sprintf(form
 func (l pebbleLog) Fatalf(format string, args ...any) {
 	l.Error("cannot keep receipts; check the disk and its free space, and restart", "error", fmt.Sprintf(format, args...))
 	os.Exit(1)
+}
+
+// MostFiles returns about how many files an archive keeps open.
+func MostFiles() int {
+	const pebblesLeast, pebblesUsual = 74, 1000
+	return min(max(openfiles.Share(4), pebblesLeast), pebblesUsual)
 }

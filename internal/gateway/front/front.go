@@ -27,9 +27,10 @@ import (
 )
 
 const (
-	maxConnections = 1 << 14 // at both doors together
-	maxHeld        = 1 << 30 // bytes of all callers' requests and replies
-	maxHeader      = 64 << 10
+	leastConnections = 8
+	maxConnections   = 1 << 14 // at both doors together
+	maxHeld          = 1 << 30 // bytes of all callers' requests and replies
+	maxHeader        = 64 << 10
 
 	// GreetTimeout is for a caller's handshake, and again for a request's headers once they have begun.
 	GreetTimeout = 10 * time.Second
@@ -50,9 +51,11 @@ type Config struct {
 	// Timeout is the longest that the gateway works on a call.
 	Timeout time.Duration
 	// Pool is what the callers share. If it is nil they have 1 GiB and 16,384 connections, or half
-	// as many as the process may open files.
-	Pool   *share.Pool
-	Logger *slog.Logger
+	// as many as the process may open files, or what OwnFiles leaves of those.
+	Pool *share.Pool
+	// OwnFiles is how many the gateway needs for its disk and its connections to the union.
+	OwnFiles int
+	Logger   *slog.Logger
 	// Now is the clock by which pauses are noticed. If it is nil, that is [time.Now].
 	Now func() time.Time
 }
@@ -70,7 +73,11 @@ func Open(cfg Config) (*Doors, error) {
 	if secure && (cfg.TLS.ClientAuth != tls.RequireAndVerifyClientCert || cfg.TLS.ClientCAs == nil) {
 		return nil, errors.New("TLS alone would let anyone act as this firm: also give the authority that signs callers' certificates")
 	}
-	cfg.Pool = cmp.Or(cfg.Pool, share.NewPool(min(openfiles.Share(2), maxConnections), maxHeld))
+	spare, err := openfiles.Beyond(cfg.OwnFiles, leastConnections)
+	if err != nil {
+		return nil, err
+	}
+	cfg.Pool = cmp.Or(cfg.Pool, share.NewPool(min(spare, openfiles.Share(2), maxConnections), maxHeld))
 	etcd, err := listen("etcd's API", cfg.Etcd, secure)
 	if err != nil {
 		return nil, err
