@@ -414,6 +414,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l2960-a-stand-in-overrun.md](bug-l2960-a-stand-in-overrun.md): a `recover` emptied shards beside a surviving stand-in.
 - [bug-l2961-a-restart-forgets-a-survivor.md](bug-l2961-a-restart-forgets-a-survivor.md): after a restart, a `recover` no longer waited for its survivor.
 - [bug-h2962-an-unused-recover.md](bug-h2962-an-unused-recover.md): `adopt` refused sound disks because of a `recover` that was never used.
+- [bug-l2963-members-that-are-back-unheard.md](bug-l2963-members-that-are-back-unheard.md): the second signing of a `recover` passed over members that were back.
 - [bug-w2743-a-lost-keys-version.md](bug-w2743-a-lost-keys-version.md): a key that a restore has lost whole counts its versions from 1 again.
 - [bug-h2920-a-councillor-that-does-not-vote.md](bug-h2920-a-councillor-that-does-not-vote.md): a change of councillors counted on one that answered, but was cut off from the others.
 - [bug-h2640-advice-that-loops.md](bug-h2640-advice-that-loops.md): the advised `recover` came to nothing beside frozen copies, again and again.

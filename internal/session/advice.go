@@ -95,7 +95,16 @@ func (p *rescue) unheard() (ids []charter.ID) {
 			ids = append(ids, s.ID)
 		}
 	}
-	return ids
+	return append(ids, p.silenced()...)
+}
+
+// silenced returns the members that were evicted beside a `recover` which must be signed again, and are not named as gone now. They may be back unheard.
+func (p *rescue) silenced() []charter.ID {
+	r := p.charter.NewestRecovery(p.Shard)
+	if r == nil || r.Survivor != 0 || r.Era <= p.Era || r.Epoch != p.Epoch {
+		return nil
+	}
+	return slices.DeleteFunc(without(p.charter.At(r.Era).Evicts(), p.gone), func(id charter.ID) bool { return !slices.Contains(p.Members[:], id) })
 }
 
 // toEvict returns the members that are gone. For all that is known they still vouch in the epoch,

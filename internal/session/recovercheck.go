@@ -45,6 +45,9 @@ func (p *rescue) checkBase(next *charter.Charter, base reference.Point) error {
 	if p.Serving && slices.ContainsFunc(p.Members[:], isHere) {
 		return fmt.Errorf("shard %d serves, and the `recover` would lose its writes", p.Shard)
 	}
+	if silenced := p.silenced(); len(silenced) > 0 {
+		return fmt.Errorf("%s is an evicted member of shard %d, and may be back unheard (if it has its disk, name it as the survivor)", next.Called(silenced[0]), p.Shard)
+	}
 	for _, id := range p.Members {
 		isEvicted := next.Member(id).Standing == charter.Evicted || next.DefersEviction(id)
 		isGone := !isHere(id) || isEvicted && !p.status.answers(id)

@@ -430,3 +430,25 @@ func TestARestoreStillWaitsForASurvivorAfterAPowerCut(t *testing.T) {
 		s.expectRestoreHeldUp(a)
 	})
 }
+
+// L2963: the members are back, but nobody hears an evicted server.
+func TestASecondSigningPassesOverOnlyMembersThatAreNamedAsGone(t *testing.T) {
+	play(t, sim.Setting{Rules: charter.FirstRules}, func(s *scene) {
+		s.amend(s.emptying(), evict(a), evict(b), evict(c))
+		s.Wait(10 * second)
+		if advice := s.advise(); advice.Amendment != "" || !slices.Equal(advice.Awaited, ids{a, b, c}) {
+			s.Errorf("the advice is %+v", advice)
+		}
+		again := s.advice(a, b, c)
+		if s.checkRecovery(again, a, b) == nil {
+			s.Error("the commands publish it, though a member is not known to be gone")
+		}
+		if err := s.checkRecovery(again, a, b, c); err != nil {
+			s.Error(err)
+		}
+		s.amend(s.recovery(union.Called(b)))
+		s.forget(b)
+		s.awaitEra()
+		s.expect(bob, "k", "old")
+	})
+}
