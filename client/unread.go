@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,7 +28,8 @@ type UnreadError struct {
 }
 
 func (e *UnreadError) Error() string {
-	return fmt.Sprintf("outcome unknown only in part: the transaction has ended, with the branch %q at revision %d, so do not make it afresh, but the keys that it showed cannot be read (%v)", e.Result.Branch, e.Result.Revision, e.reason)
+	why := strings.TrimPrefix(e.reason.Error(), ErrRefused.Error()+": ") // it is not the transaction that had no effect
+	return fmt.Sprintf("outcome unknown only in part: the transaction has ended, with the branch %q at revision %d, so do not make it afresh, but the keys that it showed cannot be read (%v)", e.Result.Branch, e.Result.Revision, why)
 }
 
 // Unwrap returns a kind of ErrUnknown.
@@ -108,13 +110,14 @@ func (c *Client) mayHaveLostWrites(key []byte) bool {
 }
 
 // keyInHistory is keyBefore for a revision that is too old to be read at. A recovery may have cut versions out of the history.
-// Then only a version at that very revision shows which came before it.
+// Then only a version at that very revision, or at the one before, leaves no doubt.
 func (c *Client) keyInHistory(ctx context.Context, key []byte, revision uint64, needsValue bool) (*Effect, error) {
 	before, replacedAt, err := c.versionBefore(ctx, key, revision)
+	leavesNoGap := replacedAt == revision || before != nil && before.Revision == revision-1
 	switch {
 	case err != nil:
 		return nil, err
-	case replacedAt != revision && c.mayHaveLostWrites(key):
+	case !leavesNoGap && c.mayHaveLostWrites(key):
 		return nil, ErrNotKept
 	case before == nil || before.Write.Op != Put:
 		return &Effect{}, nil
