@@ -241,6 +241,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l2500-repeats-across-the-switch.md](bug-l2500-repeats-across-the-switch.md): a repeat missed the memo of a copy that went by other rules, rights or programs.
 - [the-unions-time.md](the-unions-time.md): why all shards go by the middle one of the firms' clocks.
 - [bug-w2940-servers-disagree-on-the-time.md](bug-w2940-servers-disagree-on-the-time.md): a few clocks made the union's time (also H2941, W2942, L2943).
+- [bug-l3000-a-restart-lets-a-shard-leap.md](bug-l3000-a-restart-lets-a-shard-leap.md): one restart handed a shard to three fast clocks.
 - [bug-w2621-two-fast-clocks.md](bug-w2621-two-fast-clocks.md): two fast clocks put a shard's writes after later ones.
 - [bug-h2800-forwarded-call-forgotten.md](bug-h2800-forwarded-call-forgotten.md): a follower forgot the call that its leader ignored.
 - [bug-w2702-repeats-that-read-the-past.md](bug-w2702-repeats-that-read-the-past.md): repeats of an etcd Txn that reads at a revision were answered wrongly.

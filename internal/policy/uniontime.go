@@ -23,7 +23,7 @@ const (
 // So revisions follow real time across shards that have no member in common (journal/the-unions-time.md).
 //
 // Attack: a rogue, beside a few wrong clocks, takes every shard into the past or the future while others are down.
-// Defence: each firm has the same weight, and there is no such time unless over half of all weight, heard or not, bears it out.
+// Defence: each firm has the same weight, and a time is taken up only if over half of all weight, heard or not, bears it out.
 type UnionClock struct {
 	keepers []timekeeper
 	needed  int // the weight that must be exceeded
@@ -61,7 +61,7 @@ func NewUnionClock(c *charter.Charter, self charter.ID, peers *Peers, now time.D
 // Time returns the union's time, given this server's own, or 0 if too few clocks are heard to agree.
 func (u *UnionClock) Time(own reference.Time, now time.Duration) reference.Time {
 	if now-u.at >= reckonEvery {
-		u.time, u.at = u.middle(u.heard(own, now)), now
+		u.reckon(u.heard(own, now), now)
 	}
 	if u.time == 0 {
 		return 0
@@ -86,9 +86,25 @@ func (u *UnionClock) heard(own reference.Time, now time.Duration) []timekeeper {
 	return heard
 }
 
-// middle takes the later of two in the middle, and returns 0 if too few bear that out.
-func (u *UnionClock) middle(heard []timekeeper) (middle reference.Time) {
-	all, earlier, near := 0, 0, 0
+// reckon keeps a time going that has lost its majority, while two firms' weight still bears it out.
+// Otherwise one restart could hand a shard over to its members' wrong clocks.
+func (u *UnionClock) reckon(heard []timekeeper, now time.Duration) {
+	middle, carried := middleOf(heard), u.time+reference.Time(now-u.at)
+	switch u.at = now; {
+	case weightNear(middle, heard) > u.needed:
+		u.time = middle
+	case u.time == 0 || weightNear(carried, heard) < 2*firmWeight:
+		u.time = 0
+	case middle.Sub(carried).Abs() <= OverruledBy:
+		u.time = middle
+	default:
+		u.time = carried
+	}
+}
+
+// middleOf takes the later of two in the middle.
+func middleOf(heard []timekeeper) (middle reference.Time) {
+	all, earlier := 0, 0
 	for _, k := range heard {
 		all += k.weight
 	}
@@ -98,13 +114,14 @@ func (u *UnionClock) middle(heard []timekeeper) (middle reference.Time) {
 		}
 		earlier += k.weight
 	}
+	return middle
+}
+
+func weightNear(t reference.Time, heard []timekeeper) (weight int) {
 	for _, k := range heard {
-		if k.shows.Sub(middle).Abs() <= OverruledBy {
-			near += k.weight
+		if k.shows.Sub(t).Abs() <= OverruledBy {
+			weight += k.weight
 		}
 	}
-	if near <= u.needed {
-		return 0
-	}
-	return middle
+	return weight
 }

@@ -245,3 +245,18 @@ func TestWritesGoOnBesideASlowClockAndADeadFirm(t *testing.T) {
 		s.expectPutsInOrder()
 	})
 }
+
+// L3000.
+func TestOneServersAbsenceHandsNoShardToFastClocks(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		for _, id := range s.Charter().Home(0) {
+			s.SetClock(id, time.Hour)
+		}
+		s.Wait(3 * second)
+		s.Kill(servers[6])
+		s.Wait(5 * second)
+		if ahead := reference.Time(s.put(alice, "k", "new")).Wall().Sub(s.Wall()); ahead > second {
+			s.Error("the shard has leapt by", ahead)
+		}
+	})
+}

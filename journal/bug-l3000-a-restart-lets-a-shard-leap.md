@@ -1,0 +1,15 @@
+# L3000: one restart handed a shard to three fast clocks
+
+> **Current.** Fixed, unless its members start while no majority agrees.
+
+**Found by** an independent, model-run test of [the union's time](the-unions-time.md).
+
+**How it showed.** Three clocks of eight were 31 days fast, and another server restarted. Their shard leapt ahead, versions expired, and payments stopped.
+
+**Cause.** [The second version](bug-w2940-servers-disagree-on-the-time.md) dropped the union's time the moment that it lacked a majority.
+
+**Fix.** A server keeps that time going while two firms' weight bears it out.
+
+**Left.** A server that starts meanwhile has none. Its shards go by their members, so that they serve. Three fast members then leap as at 13fd760d, and before rules 4 two firms' slow clocks can let repeats apply (L3002).
+
+**Test.** `TestOneServersAbsenceHandsNoShardToFastClocks`.
