@@ -2,9 +2,9 @@
 
 > **Current.**
 
-At a light load, nothing that we could measure. Each bug's entry has what its fix costs in availability.
+At the peak, about 6% more of the servers' time, and 10 ms more at the median. At a light load, the first of the fixes cost nothing that we could measure. Each bug's entry has what its fix costs in availability.
 
-We ran `ledgerwatch-lab bench --duration 10s` on 32 idle cores, three times at each commit in turns, with 8 servers and 64 shards. No call failed. The peak was not measured.
+We ran `ledgerwatch-lab bench --duration 10s` on 32 idle cores, three times at each commit in turns, with 8 servers and 64 shards. No call failed.
 
 | Load | Measure | 13fd760d | bd3c720a |
 |---|---|--:|--:|
@@ -13,3 +13,21 @@ We ran `ledgerwatch-lab bench --duration 10s` on 32 idle cores, three times at e
 | | `audit_ratio`, % | 0.8 to 0.9 | 0.8 to 1.0 |
 | `--rate 1000 --payments 8 --value-size 200` | Payments a second for each core | 109 to 111 | 111 |
 | | p99, ms | 17.8 to 18.5 | 17.5 to 18.5 |
+
+## At the peak
+
+We ran this on 32 cores that had nothing else to do, three times at each commit in turns. No answer was wrong.
+
+    ledgerwatch-lab bench --shifting --servers 24 --shards 2000 --rate 190000 --duration 60s --timeout 3s
+
+| Measure | 13fd760d | 95c750d5 |
+|---|--:|--:|
+| Failed calls, of 11.4 million | 3,115, 0 and 0 | 16,474, 0 and 0 |
+| Servers' time for a call, µs | 93 to 96 | 98 to 99 |
+| Reads' median, ms | 12 to 17 | 22 to 24 |
+| Writes' median, ms | 22 to 30 | 35 to 37 |
+| Writes' p99, ms | 118 to 483 | 146 to 707 |
+| Reads that were direct, % | over 99 | 74 to 79 |
+| `audit_ratio`, % | 0.9 to 1.0 | 2.1 to 2.8 |
+
+Profiles put much of that down to checking every direct answer: see [H2881](bug-h2881-doubts-refuse-calls-at-the-peak.md).

@@ -46,6 +46,7 @@ func newScene(t *testing.T, firms, servers int, edit ...func(*charter.Draft)) *s
 		return nil
 	})
 	s.Amend(charter.Change{Kind: charter.SetTerm, Name: "retention", Term: "1h"})
+	s.AwaitHome() // a stall of the disk may have moved a seat meanwhile
 	return s
 }
 
