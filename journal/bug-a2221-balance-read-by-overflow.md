@@ -14,4 +14,4 @@
 
 **Limits.** Smaller adds are not summed, and 2³⁸ of them would reach overflow. A balance of over 2⁶¹ can still be found, as can a lower one by several firms together.
 
-**Test.** `TestWhatABlindClientMayAddDoesNotDependOnTheBalance`.
+**Test.** `TestWhatABlindClientMayAddDoesNotDependOnTheBalance`. `TestCreditsRevealNoBalanceUnderEarlierRules` is marked.

@@ -18,4 +18,4 @@ Under earlier rules servers hold the word back (`internal/member/inquest.go`) un
 
 **Limits.** Under earlier rules, a coordinator that has outlived the recovery can still deliver the lost vote at that moment, and a rogue or a server of 13fd760d can deliver the word early. Those rules abort on that word, whoever brings it, so nothing more can be done.
 
-**Tests.** `TestARecoveredShardDoesNotAbortWhatAnotherHasCommitted`, `TestAShardInDoubtDoesNotCommitByWhatWasLost`, `TestTwoRecoveriesTearNoPayment` and `TestARecoveryTearsNoPaymentBetweenOtherShards`.
+**Tests.** `TestARecoveredShardDoesNotAbortWhatAnotherHasCommitted`, `TestAShardInDoubtDoesNotCommitByWhatWasLost`, `TestTwoRecoveriesTearNoPayment` and `TestARecoveryTearsNoPaymentBetweenOtherShards`. `TestARecoveryTearsNoPaymentUnderEarlierRules` is marked.

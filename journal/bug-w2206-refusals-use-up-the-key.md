@@ -16,4 +16,4 @@ At first a gateway that had not heard of rules 4 gave its repeat 422 (W2507). No
 
 **Left.** Earlier rules have no write that can fail and leave no memo. A name of its own for the blank put would let a different write pass under the same key. The 422 is a refusal, and says to draw another.
 
-**Tests.** `TestARefusedBlankPutLeavesItsIdempotencyKeyUnused`, `TestAGatewayOfEarlierRulesFindsTheMemoOfABlankPut`.
+**Tests.** `TestARefusedBlankPutLeavesItsIdempotencyKeyUnused`, `TestAGatewayOfEarlierRulesFindsTheMemoOfABlankPut`. `TestARefusedBlankPutLeavesItsKeyUnusedUnderEarlierRules` is marked.

@@ -18,4 +18,4 @@ We first mended W2007, W2012 and C2006 each within the chain, and this case rema
 **What is left.** Under rules 1 to 3 no gateway can tell that a memo has lapsed. So a chain may end only within an hour of its first try, and a later copy only looks for the outcome, or is refused.
 That blocks such a key for a day. An outcome is then found for at least 23 hours, so the bug remains in the last hour. A shorter bound would refuse the retries that follow an ordinary outage.
 
-**Tests.** `TestAChainThatWasLeftLongAgoDoesNotGoOn`, `TestAComparedValueLeavesAMemoOnlyWithItsOutcome`, `TestALateRepeatGetsItsOutcomeThoughAComparedValueHasChanged`.
+**Tests.** `TestAChainThatWasLeftLongAgoDoesNotGoOn`, `TestAComparedValueLeavesAMemoOnlyWithItsOutcome`, `TestALateRepeatGetsItsOutcomeThoughAComparedValueHasChanged`. `TestAChainsOutcomeIsFoundForADayUnderEarlierRules` is marked.

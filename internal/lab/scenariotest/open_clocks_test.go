@@ -1,0 +1,70 @@
+package scenariotest
+
+import (
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// L3002, which is the rest of L2008. After a day's outage, the clocks of two firms of four, and the client's, are where they stopped.
+func TestARepeatAppliesOnceThoughHalfOfTheClocksWereSlowUnderEarlierRules(t *testing.T) {
+	knownbug.Open(t, "L3002", "one payment and its repeat have left 2")
+	playOn(t, sim.Setting{Firms: 4, Shards: 1, Rules: charter.FourthRules - 1}, func(s *wideScene) {
+		s.isBeyondPromise = true // the oracle judges by the true time
+		client, payee := s.Charter().Clients()[0], []byte("payee")
+		commit := func(name string, action session.Action) (result *session.TxnResult) {
+			s.Helper()
+			var err error
+			s.Do(client, func(c *session.Session) {
+				c.StartTxn(session.Txn{Then: []session.Action{action}, IdempotencyKey: name}, 20*second, func(r *session.TxnResult, failure error) { result, err = r, failure })
+			})
+			s.await("the transaction has ended", 21*second, func() bool { return result != nil || err != nil })
+			if err != nil {
+				s.Fatal(err)
+			}
+			return result
+		}
+		commit("", session.Action{Kind: reference.Put, Key: payee, Value: []byte("0")})
+		setRight := func(members ...charter.ID) {
+			for _, id := range members {
+				s.SetClock(id, 25*time.Hour)
+			}
+		}
+		all := s.Charter().Candidates(0)
+		s.Kill(all...)
+		setRight(all[2:]...)
+		s.Start(all...)
+		s.Wait(10 * second)
+		commit("once", addOf("payee"))
+		setRight(all[0], all[1], client)
+		s.Wait(15 * second)
+		s.forget(client)
+		commit("once", addOf("payee"))
+		if has := commit("", session.Action{Kind: reference.Get, Key: payee}).Effects[0].Value; string(has) != "1" {
+			s.Errorf("one payment and its repeat have left %s", has)
+		}
+	})
+}
+
+// W3003. While a right server is down, the middle one of the clocks that are heard is a fast one.
+func TestRevisionsKeepTheirOrderWhenARightClockReturns(t *testing.T) {
+	knownbug.Open(t, "W3003", "before the last one's")
+	playOn(t, sim.Setting{Firms: 5, Shards: 8}, func(s *wideScene) {
+		all := s.Charter().Servers()
+		for _, id := range all[:2] {
+			s.SetClock(id, 150*time.Millisecond)
+		}
+		s.Wait(2 * second)
+		s.Kill(all[4])
+		s.Wait(3 * second)
+		s.Start(all[4])
+		for began := s.Wall(); s.Wall().Sub(began) < 2*second; {
+			s.expectPutsInOrder()
+		}
+	})
+}
