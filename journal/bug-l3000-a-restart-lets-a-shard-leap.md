@@ -12,4 +12,6 @@
 
 **Left.** A server that starts meanwhile has none. Its shards go by their members, so that they serve. Three fast members then leap as at 13fd760d, and before rules 4 two firms' slow clocks can let repeats apply (L3002).
 
-**Test.** `TestOneServersAbsenceHandsNoShardToFastClocks`.
+The same test found that fast timekeepers suffice, though they are a minority of each firm's servers (H3004). That is H2016.
+
+**Tests.** `TestOneServersAbsenceHandsNoShardToFastClocks`. `TestFastClocksThatStartFirstTakeNoShardAhead` is expected to fail.

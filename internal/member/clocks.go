@@ -65,11 +65,17 @@ func (m *Member) mayOverruleClocks() bool {
 }
 
 // sharedTime returns the union's time if the shard goes by that, and otherwise 0.
+// A time that has lost its majority is used only to keep the members from leaping ahead.
+// A member that has restarted does not know it, and would refuse it if its own clock were slow.
 func (m *Member) sharedTime() reference.Time {
 	if !m.mayOverruleClocks() {
 		return 0
 	}
-	return m.srv.unionTime()
+	shared := m.srv.unionTime()
+	if !m.srv.Clock.IsAgreed() && membersTime(m.seatClocks()).Sub(shared) <= policy.OverruledBy {
+		return 0
+	}
+	return shared
 }
 
 // mayBlameClocks reports whether a clock that is apart from this server's is a ground. Two members keep their seats in any change.

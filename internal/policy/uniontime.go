@@ -25,10 +25,11 @@ const (
 // Attack: a rogue, beside a few wrong clocks, takes every shard into the past or the future while others are down.
 // Defence: each firm has the same weight, and a time is taken up only if over half of all weight, heard or not, bears it out.
 type UnionClock struct {
-	keepers []timekeeper
-	needed  int // the weight that must be exceeded
-	time    reference.Time
-	at      time.Duration // when that was the time
+	keepers  []timekeeper
+	needed   int // the weight that must be exceeded
+	time     reference.Time
+	at       time.Duration // when that was the time
+	isAgreed bool          // by a majority, then
 }
 
 type timekeeper struct {
@@ -37,8 +38,8 @@ type timekeeper struct {
 	shows  reference.Time
 }
 
-// NewUnionClock has a server watch the timekeepers of a charter.
-func NewUnionClock(c *charter.Charter, self charter.ID, peers *Peers, now time.Duration) UnionClock {
+// Follow has a server watch the timekeepers of a charter.
+func (u *UnionClock) Follow(c *charter.Charter, self charter.ID, peers *Peers, now time.Duration) {
 	var chosen []charter.ID
 	counts := map[charter.Firm]int{}
 	for _, id := range c.Servers() {
@@ -47,7 +48,7 @@ func NewUnionClock(c *charter.Charter, self charter.ID, peers *Peers, now time.D
 			chosen = append(chosen, id)
 		}
 	}
-	u := UnionClock{needed: max(len(counts)*firmWeight/2, (charter.Seats-1)*firmWeight)}
+	u.keepers, u.needed = nil, max(len(counts)*firmWeight/2, (charter.Seats-1)*firmWeight)
 	for _, id := range chosen {
 		k := timekeeper{weight: firmWeight / counts[c.Member(id).Firm]}
 		if id != self {
@@ -55,8 +56,10 @@ func NewUnionClock(c *charter.Charter, self charter.ID, peers *Peers, now time.D
 		}
 		u.keepers = append(u.keepers, k)
 	}
-	return u
 }
+
+// IsAgreed reports whether a majority bore out the time that was last given. If not, another server may have none.
+func (u *UnionClock) IsAgreed() bool { return u.isAgreed }
 
 // Time returns the union's time, given this server's own, or 0 if too few clocks are heard to agree.
 func (u *UnionClock) Time(own reference.Time, now time.Duration) reference.Time {
@@ -90,8 +93,9 @@ func (u *UnionClock) heard(own reference.Time, now time.Duration) []timekeeper {
 // Otherwise one restart could hand a shard over to its members' wrong clocks.
 func (u *UnionClock) reckon(heard []timekeeper, now time.Duration) {
 	middle, carried := middleOf(heard), u.time+reference.Time(now-u.at)
-	switch u.at = now; {
-	case weightNear(middle, heard) > u.needed:
+	u.at, u.isAgreed = now, weightNear(middle, heard) > u.needed
+	switch {
+	case u.isAgreed:
 		u.time = middle
 	case u.time == 0 || weightNear(carried, heard) < 2*firmWeight:
 		u.time = 0

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -255,8 +256,65 @@ func TestOneServersAbsenceHandsNoShardToFastClocks(t *testing.T) {
 		s.Wait(3 * second)
 		s.Kill(servers[6])
 		s.Wait(5 * second)
+		s.amend(charter.Change{Kind: charter.SetTerm, Name: "retention", Term: "2h"}) // L3005
+		s.Wait(3 * second)
 		if ahead := reference.Time(s.put(alice, "k", "new")).Wall().Sub(s.Wall()); ahead > second {
 			s.Error("the shard has leapt by", ahead)
+		}
+	})
+}
+
+// H3040.
+func TestAServerThatRestartsWithASlowClockBesideADeadFirmStopsNoShard(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		s := sim.NewStage(seed, sim.Setting{Firms: 4}, sim.Options{})
+		four := s.Charter().Candidates(0)
+		s.Wait(3 * second)
+		s.Kill(four[3], four[1])
+		s.SetClock(four[1], -time.Minute)
+		s.Start(four[1])
+		s.Wait(15 * second)
+		for i := range 10 {
+			isDone := false
+			s.Call(s.Charter().Clients()[0], put("k", "new"), 3*second, func(_ *session.Result, err error) { isDone = err == nil })
+			if !s.Await(3*second, func() bool { return isDone }) {
+				t.Fatalf("seed %d: put %d fails", seed, i)
+			}
+			s.Wait(second)
+		}
+		if breach := s.End(); breach != nil {
+			t.Error(breach)
+		}
+	}
+}
+
+func TestFastClocksThatStartFirstTakeNoShardAhead(t *testing.T) {
+	knownbug.Open(t, "L3000", "the shard has leapt")
+	play(t, sim.Setting{}, func(s *scene) {
+		s.Kill(servers...)
+		for _, id := range (ids{a, b, c}) {
+			s.SetClock(id, time.Hour)
+			s.Start(id)
+		}
+		s.Wait(10 * second)
+		s.Start(servers[3:]...)
+		s.Wait(10 * second)
+		if ahead := reference.Time(s.put(alice, "k", "new")).Wall().Sub(s.Wall()); ahead > second {
+			s.Error("the shard has leapt by", ahead)
+		}
+	})
+}
+
+func TestAShardsClockGoesOnBesideASlowClockAndADeadFirm(t *testing.T) {
+	knownbug.Open(t, "H3001", "the shard is behind")
+	playOn(t, sim.Setting{Firms: 4}, func(s *wideScene) {
+		s.SetClock(b, -time.Hour)
+		s.Wait(8 * second)
+		s.Kill(servers[3])
+		s.Wait(20 * second)
+		if behind := s.Wall().Sub(reference.Time(s.put(s.Charter().Clients()[0], "k", "new")).Wall()); behind > 5*second {
+			s.Error("the shard is behind by", behind, "and so cannot reach a payment's revision")
 		}
 	})
 }
