@@ -417,6 +417,9 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l2830-rival-branches-by-length.md](bug-l2830-rival-branches-by-length.md): `adopt` compared rival branches by their length.
 - [bug-l2831-a-stand-in-fills-over-lost-writes.md](bug-l2831-a-stand-in-fills-over-lost-writes.md): a late stand-in filled over the last ledger of lost writes.
 - [bug-l2960-a-stand-in-overrun.md](bug-l2960-a-stand-in-overrun.md): a `recover` emptied shards beside a surviving stand-in.
+- [bug-l3020-a-shorter-branch-overrun.md](bug-l3020-a-shorter-branch-overrun.md): a restore from a longer, older branch overran a surviving member, whose copy was then replaced.
+- [bug-l3021-an-earlier-eras-backup-overrun.md](bug-l3021-an-earlier-eras-backup-overrun.md): a backup from before another `recover` holds no restore up.
+- [bug-l3022-a-drained-servers-disk-overrun.md](bug-l3022-a-drained-servers-disk-overrun.md): a drained server's disk holds no restore up.
 - [bug-l2961-a-restart-forgets-a-survivor.md](bug-l2961-a-restart-forgets-a-survivor.md): after a restart, a `recover` no longer waited for its survivor.
 - [bug-h2962-an-unused-recover.md](bug-h2962-an-unused-recover.md): `adopt` refused sound disks because of a `recover` that was never used.
 - [bug-l2963-members-that-are-back-unheard.md](bug-l2963-members-that-are-back-unheard.md): the second signing of a `recover` passed over members that were back.

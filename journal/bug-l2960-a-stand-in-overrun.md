@@ -18,6 +18,6 @@ The named servers tell `status` for whom they wait. The report uses a field that
 
 **Cost.** A rogue no longer needs a seat to hold a restore up until it is evicted: being a candidate for one is enough. `status` names it.
 
-**Limit.** A server that is no candidate of the shard is not heard. The commands ask it before the `recover` is published, but it holds nothing up if it returns afterwards.
+**Limit.** A server that is no candidate of the shard is not heard. The commands ask it before the `recover` is published, but it holds nothing up if it returns afterwards ([L3022](bug-l3022-a-drained-servers-disk-overrun.md)). Nor do some backups ([L3020](bug-l3020-a-shorter-branch-overrun.md), [L3021](bug-l3021-an-earlier-eras-backup-overrun.md)).
 
 **Tests.** `TestNoEraBeginsEmptyBesideAStandInThatCanFill`, `TestNoEraBeginsBeforeItsFirstServerHasAStandInsLedger` and `TestNoEraBeginsBesideABetterDisk`. On real processes all 16 shards now wait.

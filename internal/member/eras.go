@@ -103,7 +103,11 @@ func (m *Member) wasKept() bool {
 	if m.kept.Index < m.copy.Ran().Index {
 		return false
 	}
-	for f, ok := m.copy.FinalAfter(max(m.copy.Ran().Index, 1) - 1); ok && eraOf(f) < m.epoch.Era; f, ok = m.copy.FinalAfter(f.Index) {
+	from := m.copy.Ran().Index
+	if held := m.copy.HeldIndex(); held > 0 { // the records may have run beyond their last receipt
+		from = min(from, held)
+	}
+	for f, ok := m.copy.FinalAfter(max(from, 1) - 1); ok && eraOf(f) < m.epoch.Era; f, ok = m.copy.FinalAfter(f.Index) {
 		isOfThatLedger := eraOf(f) == m.kept.Era || eraOf(f) < m.kept.Era && m.provenEra == m.kept.Era
 		if !isOfThatLedger || f.Index > m.kept.Index {
 			return false

@@ -89,7 +89,7 @@ func (s *standing) noteSurvivors(r *charter.Recovery, now time.Duration) {
 	}
 	for _, p := range s.places {
 		switch {
-		case p.peer == nil || !s.isHeeded(p) || p.report.Report != nil && !s.mayGiveMore(p, r.BaseIndex):
+		case p.peer == nil || !s.isHeeded(p) || p.report.Report != nil && !s.mayGiveMore(p, reference.Point{Index: r.BaseIndex, Hash: r.BaseHash}):
 			p.awaitedUntil = 0
 		case !p.peer.IsSilent(now) && p.isFresh(now), isFirstLook && slices.Contains(s.keptAwaited, p.id):
 			p.awaitedUntil = now + max(r.Lease, survivorReturnsIn)
@@ -102,16 +102,18 @@ func (s *standing) noteSurvivors(r *charter.Recovery, now time.Duration) {
 }
 
 // mayGiveMore reports whether a server has records beyond a base, or is a member with its own disk, whose longer ledger may yet be joined to some records.
-func (s *standing) mayGiveMore(p *place, base uint64) bool {
+// A full member counts unless it ends at the base itself: a base with a higher index may lie on a branch that an earlier restore has given up.
+func (s *standing) mayGiveMore(p *place, base reference.Point) bool {
+	isLonger := p.report.End.Index > base.Index
 	switch {
-	case p.report.End.Index <= base:
-		return false
 	case !p.is(closing.HasEnd):
-		return true
+		return isLonger
 	case p.is(closing.Lost) || !s.m.epoch.Seats.Has(p.id):
 		return false
+	case p.is(closing.Full):
+		return p.report.End != base
 	}
-	return p.is(closing.Full) || s.namesFirst(s.m.srv.Self.Server) && s.m.filler.mayGleanFrom(p.id)
+	return isLonger && s.namesFirst(s.m.srv.Self.Server) && s.m.filler.mayGleanFrom(p.id)
 }
 
 func (s *standing) isHeeded(p *place) bool {

@@ -1,0 +1,115 @@
+package scenariotest
+
+import (
+	"slices"
+	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/lab/sim"
+)
+
+// restoreALongerBranch publishes a second restore, from a backup of the first era that has more entries than the second.
+// The members a and b are down, and have their disks.
+func (s *scene) restoreALongerBranch() {
+	s.isBeyondPromise = true // the oracle knows of no write that returns
+	var longer *disk.Memory
+	s.loseAllSince(func() { longer = s.backUpAfter(200) })
+	s.expectWhole()
+	s.put(alice, "k", "newest")
+	s.Wait(2 * second)
+	s.put(alice, "last", "with no stored receipt")
+	s.Kill(a, b)
+	s.wipe(servers[2:]...)
+	s.StartOn(c, longer)
+	s.Wait(10 * second)
+	s.amend(s.advice(a, b)[0])
+}
+
+func (s *scene) expectEraToStay() {
+	s.Helper()
+	restore := s.Charter().NewestRecovery(0).Era
+	if s.Epoch().Era == restore {
+		s.Fatal("the disk came too late")
+	}
+	if s.Wait(4 * shortLease); s.Epoch().Era == restore {
+		s.Fatal("the era has begun beside a better disk")
+	}
+}
+
+// L3020.
+func TestNoEraBeginsBesideAMemberOfAShorterBranch(t *testing.T) {
+	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
+		s.restoreALongerBranch()
+		s.Start(a)
+		s.expectEraToStay()
+		s.recoverAsAdvised(b)
+		s.expect(bob, "k", "newest")
+	})
+}
+
+func TestNoEraBeginsBesideABackupOfAShorterBranch(t *testing.T) {
+	knownbug.Open(t, "L3020", "the era has begun beside a better disk")
+	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
+		s.restoreALongerBranch()
+		s.StartOn(a, s.backUp(a))
+		s.expectEraToStay()
+	})
+}
+
+// L3020: no server hears it, and its records have run beyond its last receipt.
+func TestAnOverrunMemberOfAShorterBranchIsFrozen(t *testing.T) {
+	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
+		s.restoreALongerBranch()
+		s.Tamper(func(from, to charter.ID, f frame.Frame) frame.Frame {
+			if from == a && slices.Contains(servers, to) {
+				return nil
+			}
+			return f
+		})
+		s.Start(a)
+		s.Wait(4 * shortLease)
+		s.awaitEra()
+		s.Tamper(nil)
+		s.await("its copy is frozen", 120*second, func() bool { s.Wait(second); return slices.Contains(s.status().Shards[0].Frozen, a) })
+	})
+}
+
+func TestNoEraBeginsEmptyBesideABackupOfAnEarlierEra(t *testing.T) {
+	knownbug.Open(t, "L3021", "the era has begun beside a better disk")
+	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
+		s.isBeyondPromise = true
+		s.put(alice, "k", "new")
+		s.Wait(2 * second)
+		backup := s.backUp(a)
+		s.wipe(b, c)
+		s.recoverAsAdvised()
+		s.expectWhole()
+		s.Kill(a, b, c)
+		s.wipe(servers[3:]...)
+		s.amend(s.emptying())
+		s.StartOn(a, backup)
+		s.expectEraToStay()
+	})
+}
+
+func TestNoEraBeginsEmptyBesideADrainedServersBackup(t *testing.T) {
+	knownbug.Open(t, "L3022", "the era has begun beside a better disk")
+	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
+		s.isBeyondPromise = true
+		s.put(alice, "k", "new")
+		s.Wait(2 * second)
+		backup := s.backUp(a)
+		s.amend(charter.Change{Kind: charter.DrainServer, Name: union.Called(a)})
+		s.await("it has left", 30*second, func() bool { return !new(s.Epoch().Seats).Has(a) })
+		s.Wait(10 * second)
+		members := new(s.Epoch().Seats).Servers()
+		gone := append(members[:], a)
+		s.Kill(gone...)
+		s.amend(s.advice(gone...)[0])
+		s.StartOn(a, backup)
+		s.expectEraToStay()
+	})
+}
