@@ -1,6 +1,6 @@
 # L3000: one restart handed a shard to three fast clocks
 
-> **Current.** Fixed, unless its members start while no majority agrees.
+> **Current.** Fixed, unless a member starts, or all are cut off, while no majority agrees.
 
 **Found by** an independent, model-run test of [the union's time](the-unions-time.md).
 

@@ -39,4 +39,4 @@ A move shortens what must be trusted, but each new file costs its imports. To lo
 - The commands and `transfer` each call the gateway in their own way. One reports a write in doubt, and the other repeats what is safe to repeat.
 - `session.Session` has methods in 25 files, `store.Copy` in 21 and `client.Client` in 15. They are on the data path, and were not divided.
 
-**Rules 4** and the fixes beside them took the count from 9,173 to 9,912, since the code of earlier rules must stay. We raised the test's cap from 9,200 to 10,500 for that.
+**Rules 4** and the fixes beside them took the count from 9,173 to 9,956, since the code of earlier rules must stay. We raised the test's cap from 9,200 to 10,500 for that.
