@@ -246,6 +246,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-w3003-time-steps-back.md](bug-w3003-time-steps-back.md): the union's time steps back when a right clock returns (open).
 - [bug-a2763-a-proven-claimer-keeps-its-seat.md](bug-a2763-a-proven-claimer-keeps-its-seat.md): an older program cannot read the proof of a false claim (open).
 - [bug-h3040-a-time-that-not-all-members-have.md](bug-h3040-a-time-that-not-all-members-have.md): a time without a majority only holds shards back (also W3041, L3005, H3001).
+- [bug-w3043-h3045-several-wrong-clocks.md](bug-w3043-h3045-several-wrong-clocks.md): open; with no majority, two wrong clocks reorder writes.
 - [bug-w2621-two-fast-clocks.md](bug-w2621-two-fast-clocks.md): two fast clocks put a shard's writes after later ones.
 - [bug-h2800-forwarded-call-forgotten.md](bug-h2800-forwarded-call-forgotten.md): a follower forgot the call that its leader ignored.
 - [bug-w2702-repeats-that-read-the-past.md](bug-w2702-repeats-that-read-the-past.md): repeats of an etcd Txn that reads at a revision were answered wrongly.

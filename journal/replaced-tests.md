@@ -1343,3 +1343,12 @@ These are the verdicts of an independent, model-run review, through 924a7629. It
 **Judged by reading: rightly changed, and as strict or stricter.** All the others in the list above; the tests that moved when they lost their marks; the plants; `TestAServerStuttersOnlyBesideFirmsThatDoNot`, which demanded H1287; and the running of even seeds under rules 4.
 - `TestMembersThatAreFillingDoNotEndAHistory`: its link with a far index is now denied at once (H2724). It gives a true link, whose index is raised on the way to each member, and demands the same refusal.
 - `payAndExpire`, which sets up three tests of late repeats: its members now give no old value from a history. A repeat asks there since the second fix of H621, and a member may have an expired value for a while. No assertion has changed.
+
+**A third independent, model-run review** read the changes from 2be0250b to 007fadff.
+
+- A new file had taken the name of one with seven tests of proofs. They are back, unchanged, and pass.
+- `TestWritesWaitWhileAllClocksMakeUpForBeingSetBack` went with a fix that was undone. Its successor is expected to fail, and so demands less.
+- `TestNoRevisionComesAgainThoughEveryClockHasGoneBack` and `TestAProposersWrongClockRepeatsNoRevision` no longer expect that fix's refusal. Their checks of revisions stand.
+- The others are as strict.
+
+**Not yet judged.** The scenes of package `backup` wait for their shard to be at home, since a stall of the disk once moved a seat first. `TestOneServersAbsenceHandsNoShardToFastClocks` has gained an amendment. No assertion changed.

@@ -68,3 +68,42 @@ func TestRevisionsKeepTheirOrderWhenARightClockReturns(t *testing.T) {
 		}
 	})
 }
+
+// W3043. With no majority, a shard that has both fast members goes a second ahead of its slowest.
+func TestRevisionsKeepTheirOrderBesideTwoFastClocksOfFour(t *testing.T) {
+	knownbug.Open(t, "W3043", "before the last one's")
+	playOn(t, sim.Setting{Firms: 5, Shards: 8}, func(s *wideScene) {
+		all := s.Charter().Servers()
+		s.SetClock(all[0], 5*second)
+		s.SetClock(all[1], 5*second)
+		s.Wait(2 * second)
+		s.Kill(all[4])
+		for range 20 {
+			s.expectPutsInOrder()
+		}
+	})
+}
+
+// H3045. Two members still carry on the slow time, and take no entry from the third, which has forgotten it.
+func TestEpochsStayOnceAShardsSlowClocksAreSetRight(t *testing.T) {
+	knownbug.Open(t, "H3045", "epochs have passed")
+	playOn(t, sim.Setting{Firms: 6}, func(s *wideScene) {
+		all := s.Charter().Candidates(0)
+		for _, id := range all {
+			s.SetClock(id, -10*second)
+		}
+		s.Wait(15 * second)
+		s.Kill(all[5])
+		for _, id := range all[:3] {
+			s.SetClock(id, 0)
+		}
+		s.Wait(3 * second)
+		s.Kill(all[0])
+		s.Start(all[0])
+		s.Wait(5 * second)
+		before := s.Epoch().Number
+		if s.Wait(20 * second); s.Epoch().Number > before+2 {
+			s.Error(s.Epoch().Number-before, "epochs have passed")
+		}
+	})
+}
