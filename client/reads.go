@@ -87,7 +87,7 @@ type Watcher struct {
 
 // Watch begins to follow a feed. If that is from a fresh revision, it has every write that begins after Watch has returned.
 func (c *Client) Watch(ctx context.Context, f Feed) (*Watcher, error) {
-	cursor, err := read(ctx, c, DefaultTimeout, func(timeout time.Duration, done func(session.Cursor, error)) func() {
+	cursor, err := readKeys(ctx, c, f.Readable, DefaultTimeout, func(timeout time.Duration, done func(session.Cursor, error)) func() {
 		return c.session.Follow(f, timeout, done)
 	})
 	if err != nil {

@@ -3,12 +3,16 @@ package evidence_test
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/evidence/evidencetest"
 	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/reference/referencetest"
 )
 
 type changes = []reference.Change
@@ -69,6 +73,35 @@ func TestAClaimBeyondWhatIsSettledConvicts(t *testing.T) {
 	s := newScene()
 	_, second, deleted := s.versions()
 	wantText(t, "through which that ledger is settled", must(s.dispute(s.Claim(s.accused, s.line[3], asOf(deleted), second), deleted, nil)))
+}
+
+// H2015. The transaction is prepared in the claim's own segment, or in an earlier one.
+func TestAClaimPastAnUnfinishedTransactionConvictsOnlyIfThatMayWriteItsKeys(t *testing.T) {
+	for _, rules := range []uint16{charter.FourthRules - 1, charter.FourthRules} {
+		c, _ := chartertest.New(4, 4, 1, 2, func(d *charter.Draft) { d.Rules = rules })
+		u, own := evidencetest.NewUnion(c), c.ShardOf([]byte("{a}"))
+		s, elsewhere := u.Shards[own], referencetest.Key(c, 1-own, "other")
+		u.Run(own)
+		u.Prepare(u.Sign("c1", reference.Txn{Actions: []reference.Action{u.Put("{a}/put", "1"), {Op: reference.Get, Key: []byte("{a}/got")}, u.Put(elsewhere, "1")}}), own)
+		for _, wait := range []time.Duration{time.Millisecond, time.Minute} {
+			u.Now += reference.Time(wait)
+			o := u.Run(own)
+			for _, claim := range []struct {
+				prefix  string
+				ahead   uint64
+				isFalse bool
+			}{{"{a}/free", 0, false}, {"{a}/got", 0, false}, {"{a}/put", 0, true}, {"{a}", 0, true}, {"untagged", 0, true}, {"{a}/free", 1, true}} {
+				q := reference.Query{Spans: reference.Spans{reference.Prefix([]byte(claim.prefix))}, Through: uint64(o.Clock) + claim.ahead}
+				p, err := proving.NewFalseClaim(s.Checker, s.Claim(s.Members[0], o, q), evidence.Line{Key: []byte(claim.prefix), Revision: 1}, nil, s)
+				if err == nil {
+					_, err = must(evidence.Decode(c.Union(), evidence.File(c, p))).(evidence.Proof).Convict(s.Checker)
+				}
+				if isGuilty := err == nil; isGuilty != (claim.isFalse || rules < charter.FourthRules) {
+					t.Errorf("under rules %d, after %v, the proof against %+v gives: %v", rules, wait, claim, err)
+				}
+			}
+		}
+	}
 }
 
 func TestADoctoredProofOfAFalseClaimIsInvalid(t *testing.T) {

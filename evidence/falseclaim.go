@@ -24,7 +24,7 @@ const maxChain = 1 << 14
 // fills from it, and answers from its indexes of them. Defence: a process answers for any record, but for older versions
 // only from the clock of a root that it has signed in this epoch. It has run all since then itself.
 //
-//	false claim = claim line (0 | 1 vouch authenticator), list of abridged entries, lists of nodes and of versions as strings
+//	false claim = claim line (0 | 1 vouch authenticator), list of abridged entries, lists of nodes and of versions as strings [txn signature]
 type FalseClaim struct {
 	Claim Claim
 	// Disputed is at the position where the claim is wrong. Its hash does not count.
@@ -34,6 +34,16 @@ type FalseClaim struct {
 	Entries  []*reference.Entry // from the claim's checkpoint to its point
 	Nodes    [][]byte
 	Versions [][]byte // of the key, from its newest back
+	// Pending is a transaction that is unfinished at the claim's point, and may yet write what the claim speaks of. It may be nil.
+	Pending *reference.Txn
+}
+
+// A Past is what a [FalseClaim] is tried against. Each function returns nil for what is not there.
+type Past struct {
+	State    func(reference.Checkpoint) *trie.Recorder
+	Version  func(reference.Link) []byte
+	Prepared func(proposal uint64) *reference.Txn
+	Pause    func() // is called before each entry
 }
 
 // Kind returns KindDeviation.
@@ -55,10 +65,15 @@ func (p *FalseClaim) Convict(c *charter.Checker) (*Guilt, error) {
 	for _, v := range p.Versions {
 		byHash[reference.VersionHash(v)] = v
 	}
-	stateAt := func(reference.Checkpoint) *trie.Recorder { return trie.RecordOpened(state) }
-	g, nodes, versions, err := p.Try(c, stateAt, func(l reference.Link) []byte { return byHash[l.Hash] }, func() {})
-	if err == nil && (!slices.EqualFunc(nodes, p.Nodes, bytes.Equal) || !slices.EqualFunc(versions, p.Versions, bytes.Equal)) {
-		return nil, errors.New("it has nodes or versions that it does not need")
+	needed := *p
+	g, err := needed.Try(c, Past{
+		State:    func(reference.Checkpoint) *trie.Recorder { return trie.RecordOpened(state) },
+		Version:  func(l reference.Link) []byte { return byHash[l.Hash] },
+		Prepared: func(uint64) *reference.Txn { return nil },
+		Pause:    func() {},
+	})
+	if err == nil && (!slices.EqualFunc(needed.Nodes, p.Nodes, bytes.Equal) || !slices.EqualFunc(needed.Versions, p.Versions, bytes.Equal) || needed.Pending != p.Pending) {
+		return nil, errors.New("it has nodes, versions or a transaction that it does not need")
 	}
 	return g, err
 }
@@ -86,35 +101,32 @@ func (p *FalseClaim) checkSigned(c *charter.Checker) error {
 // A trial holds a claim against the ledger that it names, and notes what that needs. Building a proof and judging it are the same trial.
 type trial struct {
 	*FalseClaim
-	checker   *charter.Checker
-	stateAt   func(reference.Checkpoint) *trie.Recorder
-	versionOf func(reference.Link) []byte
-	pause     func()
-	states    []*trie.Recorder
-	versions  [][]byte
+	checker  *charter.Checker
+	past     Past
+	states   []*trie.Recorder
+	versions [][]byte
+	pending  *reference.Txn
 }
 
-// Try holds the claim against some states and versions. It returns the guilt, and which nodes and versions that took. It checks no signature.
-// It calls pause before each entry.
-func (p *FalseClaim) Try(
-	c *charter.Checker, stateAt func(reference.Checkpoint) *trie.Recorder, versionOf func(reference.Link) []byte, pause func(),
-) (g *Guilt, nodes, versions [][]byte, err error) {
-	t, m := &trial{FalseClaim: p, checker: c, stateAt: stateAt, versionOf: versionOf, pause: pause}, &p.Claim
+// Try holds the claim against a past. It returns the guilt, and gives the proof the nodes, versions and transaction which that took. It checks no signature.
+func (p *FalseClaim) Try(c *charter.Checker, past Past) (*Guilt, error) {
+	t, m := &trial{FalseClaim: p, checker: c, past: past}, &p.Claim
 	signed, required, err := t.run()
 	if err != nil {
-		return nil, nil, nil, err
+		return nil, err
 	}
+	p.Nodes, p.Versions, p.Pending = nil, t.versions, t.pending
 	for _, state := range t.states {
-		nodes = append(nodes, state.ProofNodes()...)
+		p.Nodes = append(p.Nodes, state.ProofNodes()...)
 	}
-	return guiltAt(&epoch.SignedVouch{Vouch: epoch.Vouch{Shard: m.Shard, Epoch: m.Epoch, Point: m.Point}, By: m.By}, signed, required), nodes, t.versions, nil
+	return guiltAt(&epoch.SignedVouch{Vouch: epoch.Vouch{Shard: m.Shard, Epoch: m.Epoch, Point: m.Point}, By: m.By}, signed, required), nil
 }
 
 func (t *trial) run() (signed, required string, err error) {
 	claim, through := &t.Claim, t.Claim.Query.Through
 	m, err := t.open(claim.Checkpoint)
 	for i := 0; err == nil && i < len(t.Entries); i++ {
-		t.pause()
+		t.past.Pause()
 		err = m.Pass(t.Entries[i])
 	}
 	switch {
@@ -122,8 +134,9 @@ func (t *trial) run() (signed, required string, err error) {
 		return "", "", err
 	case m.Point() != claim.Point:
 		return "", "", errors.New("the replay does not reach the ledger that the claim names")
-	case uint64(m.Settled()) < through:
-		return fmt.Sprint("a claim through revision ", through), fmt.Sprint("none beyond revision ", uint64(m.Settled()), ", through which that ledger is settled"), nil
+	}
+	if settled := t.settled(m); settled < through {
+		return fmt.Sprint("a claim through revision ", through), fmt.Sprint("none beyond revision ", settled, ", through which that ledger is settled"), nil
 	}
 	var claimed Line
 	if i, found := claim.search(claim.position(t.Disputed)); found {
@@ -140,8 +153,50 @@ func (t *trial) run() (signed, required string, err error) {
 	return fmt.Sprintf("a claim that key %q, %s, has %s", t.Disputed.Key, at, describeLine(claimed)), describeLine(truth), err
 }
 
+// settled returns a revision beyond which the claim may not go, and one that it has gone beyond if there is any such.
+//
+// Attack: a false state has a lock that no transaction holds, which a server that fills cannot see. Defence: the transactions' bodies decide, as they do for the server.
+func (t *trial) settled(m *reference.Machine) uint64 {
+	q := t.Claim.Query
+	if !m.SettlesKeysApart() || !q.Spans.AreLocal() || uint64(m.Settled()) >= q.Through || uint64(m.Clock()) < q.Through {
+		return uint64(m.Settled())
+	}
+	known := t.knownTxns()
+	for _, u := range m.Unfinished() {
+		if u.Proposal > q.Through {
+			continue
+		}
+		t.past.Pause()
+		txn := known[u.Body]
+		if delete(known, u.Body); txn == nil {
+			txn = t.past.Prepared(u.Proposal)
+		}
+		if u.Is(txn) && slices.ContainsFunc(txn.Writes(t.checker.Charter(), t.Claim.Shard), q.Spans.Has) {
+			t.pending = txn
+			return max(u.Proposal, 1) - 1
+		}
+	}
+	return uint64(m.Clock())
+}
+
+// knownTxns returns those that the proof has already, by [reference.Unfinished.Body].
+func (t *trial) knownTxns() map[wire.Hash]*reference.Txn {
+	known := map[wire.Hash]*reference.Txn{}
+	for _, e := range t.Entries {
+		for i := range e.Requests {
+			if s := e.Requests[i].Step; s != nil && s.Prepare && s.Txn != nil {
+				known[wire.Sum(s.Txn.Append(nil))] = s.Txn
+			}
+		}
+	}
+	if t.Pending != nil {
+		known[wire.Sum(t.Pending.Append(nil))] = t.Pending
+	}
+	return known
+}
+
 func (t *trial) open(at reference.Checkpoint) (*reference.Machine, error) {
-	state := t.stateAt(at)
+	state := t.past.State(at)
 	if state == nil {
 		return nil, fmt.Errorf("the state root at entry %d: %w", at.Index, ErrLacking)
 	}
@@ -162,7 +217,7 @@ func (t *trial) truth(m *reference.Machine) (Line, error) {
 		err = t.checkAnswersFrom(answersFrom)
 	}
 	for link := record.Link(); err == nil && link.Revision > after; {
-		row, err := reference.NewRow(t.versionOf(link))
+		row, err := reference.NewRow(t.past.Version(link))
 		switch t.versions = append(t.versions, row.Version); {
 		case err != nil || row.Record.Link() != link || !bytes.Equal(row.Key, key):
 			return Line{}, fmt.Errorf("the key's version at revision %d: %w", link.Revision, ErrLacking)
@@ -199,7 +254,10 @@ func describeLine(l Line) string {
 // Append appends the proof's encoding.
 func (p *FalseClaim) Append(b []byte) []byte {
 	b = wire.AppendOptional(p.Disputed.Append(p.Claim.Append(b)), p.Since, (*epoch.SignedVouch).Append)
-	return wire.AppendStrings(wire.AppendStrings(appendAbridged(b, p.Entries), p.Nodes), p.Versions)
+	if b = wire.AppendStrings(wire.AppendStrings(appendAbridged(b, p.Entries), p.Nodes), p.Versions); p.Pending == nil {
+		return b
+	}
+	return p.Pending.Append(b)
 }
 
 // Read decodes the proof.
@@ -208,4 +266,8 @@ func (p *FalseClaim) Read(r *wire.Reader) {
 	p.Disputed.Read(r)
 	p.Since, p.Entries = wire.ReadOptional(r, (*epoch.SignedVouch).Read), readAbridged(r)
 	p.Nodes, p.Versions = r.Strings(MaxNodes, trie.MaxNodeSize), r.Strings(maxChain, reference.MaxVersion)
+	if len(r.Rest()) > 0 {
+		p.Pending = new(reference.Txn)
+		p.Pending.Read(r)
+	}
 }

@@ -443,7 +443,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h2111-one-impatient-call.md](bug-h2111-one-impatient-call.md): one impatient call has hundreds of patient ones refused.
 - [bug-k23-one-firm-slows-others.md](bug-k23-one-firm-slows-others.md): open; one firm can slow others, with no proof.
 - [bug-k22-clocks-apart-refuse-transactions.md](bug-k22-clocks-apart-refuse-transactions.md): clocks that were apart had transactions refused.
-- [bug-h2015-tag-stalls-on-other-shard.md](bug-h2015-tag-stalls-on-other-shard.md): open; reading within a tag stops when another shard does.
+- [bug-h2015-tag-stalls-on-other-shard.md](bug-h2015-tag-stalls-on-other-shard.md): reading within a tag stopped when another shard did. Fixed under rules 4.
 - [bug-h2016-a-clock-in-the-future.md](bug-h2016-a-clock-in-the-future.md): partly open: a shard's clock in the future stops transactions.
 - [bug-h2207-rights-of-one-branch.md](bug-h2207-rights-of-one-branch.md): the first try carries a forbidden action, to be denied.
 - [bug-h2030-a-drafters-fast-clock.md](bug-h2030-a-drafters-fast-clock.md): a drafter's fast clock stopped payments and listings.

@@ -1,5 +1,10 @@
 package reference
 
+import (
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/wire"
+)
+
 // Settled returns the revision through which the shard's versions are complete: no later entry leaves one at or below it. It never falls.
 // The shard has also decided every transaction for which it has proposed that or less.
 func (m *Machine) Settled() Time {
@@ -7,4 +12,21 @@ func (m *Machine) Settled() Time {
 		return Time(m.header.unsettled - 1)
 	}
 	return m.header.clock
+}
+
+// SettlesKeysApart reports whether, by the ledger's rules, a claim about some keys may go beyond [Machine.Settled].
+// It may then reach the clock, but must stay below the proposal of each unfinished transaction that may write one of them.
+func (m *Machine) SettlesKeysApart() bool { return m.terms.Rules() >= charter.FourthRules }
+
+// Is reports whether t is the unfinished transaction. It may be nil.
+func (u *Unfinished) Is(t *Txn) bool { return t != nil && wire.Sum(t.Append(nil)) == u.Body }
+
+// Writes returns the keys that the transaction may write on a shard, in order.
+func (t *Txn) Writes(c *charter.Charter, s charter.Shard) (keys [][]byte) {
+	for _, n := range t.Needs(c, s) {
+		if n.Mode >= Adding {
+			keys = append(keys, n.Key)
+		}
+	}
+	return keys
 }

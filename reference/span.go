@@ -2,6 +2,7 @@ package reference
 
 import (
 	"slices"
+	"sort"
 	"strings"
 
 	"quayside.example/ledgerwatch/charter"
@@ -32,13 +33,16 @@ func Only(key []byte) Span { return Span{string(key), string(key) + "\x00"} }
 // IsOneKey reports whether the span is one that [Only] gives.
 func (s Span) IsOneKey() bool { return s.To == s.From+"\x00" }
 
-// Shards returns, in order, those that may have a key of the span. One key, or keys that all begin with one whole tag, need only one.
+// isLocal reports whether the span is one key, or keys that all begin with one whole tag.
+func (s Span) isLocal() bool {
+	from := []byte(s.From)
+	shared := sort.Search(len(from), func(i int) bool { return Prefix(from[:i+1]).To < s.To })
+	return s.IsOneKey() || charter.Tag(from[:shared]) != nil
+}
+
+// Shards returns, in order, those that may have a key of the span.
 func (s Span) Shards(c *charter.Charter) (list []charter.Shard) {
-	shared := []byte(s.From)
-	for len(shared) > 0 && Prefix(shared).To < s.To {
-		shared = shared[:len(shared)-1]
-	}
-	if s.IsOneKey() || charter.Tag(shared) != nil {
+	if s.isLocal() {
 		return []charter.Shard{c.ShardOf([]byte(s.From))}
 	}
 	for shard := range charter.Shard(c.Shards()) {
@@ -77,6 +81,9 @@ func (s Span) Readable(c *charter.Charter, client charter.ID) (parts Spans) {
 
 // Spans are in order, and do not overlap.
 type Spans []Span
+
+// AreLocal reports whether the spans are one key, or lie within one tag.
+func (l Spans) AreLocal() bool { return len(l) > 0 && Span{l[0].From, l[len(l)-1].To}.isLocal() }
 
 // Has reports whether a key is in one of the spans.
 func (l Spans) Has(key []byte) bool {

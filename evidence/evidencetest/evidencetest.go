@@ -163,3 +163,15 @@ func (s *Shard) Claim(by *Process, o *reference.Outcome, q reference.Query, pick
 	by.SignClaim(m)
 	return m
 }
+
+// Prepared returns the transaction for which the shard has made a proposal, or nil.
+func (s *Shard) Prepared(proposal uint64) *reference.Txn {
+	for _, o := range s.outcomes {
+		for _, p := range o.Prepared {
+			if p.Proposal == proposal {
+				return s.Find(o.Point).Requests[p.Position].Step.Txn
+			}
+		}
+	}
+	return nil
+}

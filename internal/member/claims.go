@@ -8,12 +8,12 @@ import (
 // MayClaim reports whether it has a seat and the records, so that it can be expected to make claims in this epoch.
 func (m *Member) MayClaim() bool { return m.isFull() }
 
-// Settled returns the newest receipt of this epoch, and a revision through which that ledger is settled. They are nil and 0 if there is none.
+// Settled returns the newest receipt of this epoch, and a revision through which that ledger is settled in some spans. They are nil and 0 if there is none.
 //
 // Attack: a claim names the receipt's state root, which two colluders have chosen if this member was a stand-in when it vouched.
 // Defence: that must be the root which it has itself.
-func (m *Member) Settled() (*epoch.Vouches, uint64) {
-	f, settled := m.receipt, m.copy.Settled()
+func (m *Member) Settled(spans reference.Spans) (*epoch.Vouches, uint64) {
+	f, settled := m.receipt, m.copy.SettledIn(spans)
 	if f == nil || f.Epoch.Number != m.epoch.Number || settled == 0 {
 		return nil, 0
 	}

@@ -45,6 +45,7 @@ type Past interface {
 	Entries
 	Nodes(reference.Checkpoint) trie.Source
 	Version(reference.Link) []byte
+	Prepared(proposal uint64) *reference.Txn
 }
 
 // NewFalseClaim builds the proof that a claim is wrong about a line. It fails if that does not seem so.
@@ -54,12 +55,13 @@ func NewFalseClaim(c *charter.Checker, claim *evidence.Claim, disputed evidence.
 	if p.Entries, err = Stretch(past, claim.Checkpoint.Index, claim.Point); err != nil {
 		return nil, err
 	}
-	_, p.Nodes, p.Versions, err = p.Try(c, func(at reference.Checkpoint) *trie.Recorder {
+	state := func(at reference.Checkpoint) *trie.Recorder {
 		if nodes := past.Nodes(at); nodes != nil || at.Root == trie.Empty {
 			return trie.NewRecorder(nodes)
 		}
 		return nil
-	}, past.Version, pauseOf(past))
+	}
+	_, err = p.Try(c, evidence.Past{State: state, Version: past.Version, Prepared: past.Prepared, Pause: pauseOf(past)})
 	return p, err
 }
 

@@ -153,7 +153,7 @@ func (r *readers) await(a *claimsAsk, p *frame.Part) bool {
 	if m.Hurry(a.Query.Through) {
 		r.n.shards.touch(p.Shard)
 	}
-	receipt, settled := m.Settled()
+	receipt, settled := m.Settled(a.Query.Spans)
 	return receipt == nil || settled < a.Query.Through || m.Epoch().Number < p.Epoch
 }
 
@@ -169,7 +169,7 @@ func (r *readers) decline(a *claimsAsk, p *frame.Part, clock reference.Time) fra
 		return frame.Decline{Shard: p.Shard, Why: frame.Unable}
 	}
 	c := r.n.store.Copy(p.Shard)
-	switch _, settled := m.Settled(); {
+	switch _, settled := m.Settled(a.Query.Spans); {
 	case q.Oldest() < max(c.Compacted(), m.Recovered()) || q.After != 0 && q.After < m.Recovered():
 		d.Why, d.Revision = frame.Compacted, max(c.Compacted(), m.Recovered())
 	case settled >= q.Through:
@@ -224,7 +224,7 @@ func (r *readers) answer(a *claimsAsk, clock reference.Time, isLate func() bool)
 }
 
 func (r *readers) claim(a *claimsAsk, p *frame.Part, isLate func() bool) (frame.Claim, bool) {
-	receipt, settled := r.n.shards.find(p.Shard).Settled()
+	receipt, settled := r.n.shards.find(p.Shard).Settled(a.Query.Spans)
 	if receipt == nil || settled < a.Query.Through {
 		return frame.Claim{}, false
 	}

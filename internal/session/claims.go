@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -279,14 +280,25 @@ func (r *round) compare(p *part, m *frame.Claim, now time.Duration) (agree bool)
 			continue
 		}
 		for _, supplier := range []*frame.Claim{m, other} {
-			if h := &r.s.shards[p.Shard]; supplier.Detail == p.Detail && (p.agreed[0] == nil || min(m.End, other.End) > p.end()) {
+			if supplier.Detail == p.Detail && (p.agreed[0] == nil || min(m.End, other.End) > p.end()) {
 				p.agreed, p.rows = [2]*frame.Claim{m, other}, supplier.Rows[:len(lines)]
-				h.settled = max(h.settled, r.Query.Through, min(m.Settled, other.Settled))
-				h.reached = max(h.reached, h.settled, min(max(m.Settled, other.Settled), uint64(reference.TimeOf(r.s.host.Wall()))))
+				r.noteSettled(p)
 			}
 		}
 	}
 	return agree
+}
+
+// noteSettled learns from the claims on which a part has agreed how far later rounds may ask.
+func (r *round) noteSettled(p *part) {
+	a, b := p.agreed[0].Settled, p.agreed[1].Settled
+	settled := max(r.Query.Through, min(a, b))
+	reached := max(settled, min(max(a, b), uint64(reference.TimeOf(r.s.host.Wall()))))
+	if h := &r.s.shards[p.Shard]; r.s.settlesApart(r.Query.Spans) {
+		r.reached = min(cmp.Or(r.reached, reached), reached)
+	} else {
+		h.settled, h.reached = max(h.settled, settled), max(h.reached, reached)
+	}
 }
 
 // dispute hands a claim to the other members, who can prove it false if it is. Only they can tell which of two is.

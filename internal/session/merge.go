@@ -250,7 +250,7 @@ func (m *merge) listing(of Range) *Listing {
 }
 
 func (m *merge) batch() *Batch {
-	b := &Batch{Through: m.query.Completed(m.stop), Changes: make([]Change, 0, len(m.rows))}
+	b := &Batch{Through: m.query.Completed(m.stop), Changes: make([]Change, 0, len(m.rows)), reached: m.reached}
 	for _, row := range m.rows {
 		if row.Record.Revision > b.Through { // another shard has brought a lower key of the stop's revision
 			break

@@ -71,7 +71,7 @@ func (s *Session) startAtPresent(txn Txn, timeout time.Duration, done func(*TxnR
 				case err != nil || r.hasEnded():
 					r.fail(err)
 				case result.Revision < present:
-					r.settle([]charter.Shard{result.attempt.shards[0]}, present, try)
+					r.settle([]charter.Shard{result.attempt.shards[0]}, nil, present, try)
 				default:
 					end(result)
 				}
@@ -106,7 +106,7 @@ func (s *Session) askForPresent() {
 		s.askForPresent()
 	}
 	readUnbounded(s, deadline-s.host.Now(), ended, func(r *reading, end func(uint64)) error {
-		r.fresh(reference.Prefix(nil).Shards(s.charter()), end)
+		r.fresh(reference.Prefix(nil).Shards(s.charter()), nil, end)
 		return nil
 	})
 }

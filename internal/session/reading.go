@@ -25,6 +25,7 @@ type reading struct {
 	failed   func(error) // nil once it has ended
 	round    *round      // or nil
 	waits    bool        // for its revision, however far ahead of some servers' clocks that is
+	reached  uint64      // how far its keys seem to be settled, if they may be further than their shard
 	hasPlace bool        // among the maxReadings
 
 	unfinished func() error // if set, it may have a better error for a reading that is given up
@@ -128,8 +129,9 @@ func (s *Session) readClock(shard charter.Shard, timeout time.Duration, done fun
 // fresh gives a revision that is above all that anyone has seen of some shards: the highest of their clocks.
 //
 // A transaction that is still undecided in one shard may have been seen in another, at a higher revision than the first one's
-// clock. So unless all shards are asked, each is asked again until what was pending there at first is decided.
-func (r *reading) fresh(shards []charter.Shard, then func(revision uint64)) {
+// clock. So unless all shards are asked, each is asked again until what was pending there at first is decided,
+// if that may write in some spans. No spans stand for all keys.
+func (r *reading) fresh(shards []charter.Shard, spans reference.Spans, then func(revision uint64)) {
 	s, highest, left := r.s, uint64(0), len(shards)
 	r.waits = true
 	var ask func(shard charter.Shard, first uint64)
@@ -139,7 +141,7 @@ func (r *reading) fresh(shards []charter.Shard, then func(revision uint64)) {
 			case err != nil || r.hasEnded():
 				r.fail(err)
 			case len(shards) < len(s.shards) && first == 0 && result.settled < result.Index:
-				r.settle([]charter.Shard{shard}, result.Index, func(first uint64) { ask(shard, first) })
+				r.settle([]charter.Shard{shard}, spans, result.Index, func(first uint64) { ask(shard, first) })
 			default:
 				if highest, left = max(highest, result.Index), left-1; left == 0 {
 					then(highest)
@@ -152,20 +154,28 @@ func (r *reading) fresh(shards []charter.Shard, then func(revision uint64)) {
 	}
 }
 
-// settle waits until some shards are settled through a revision.
-func (r *reading) settle(shards []charter.Shard, revision uint64, then func(revision uint64)) {
-	next := &round{reading: r, ClaimsAsk: frame.ClaimsAsk{Query: reference.Query{Through: revision}, Stop: reference.EndOfKeys}, done: func() { then(revision) }}
+// settle waits until some shards are settled through a revision, at least in some spans. No spans stand for all keys.
+func (r *reading) settle(shards []charter.Shard, spans reference.Spans, revision uint64, then func(revision uint64)) {
+	if !r.s.settlesApart(spans) {
+		spans = nil
+	}
+	next := &round{reading: r, ClaimsAsk: frame.ClaimsAsk{Query: reference.Query{Spans: spans, Through: revision}, Stop: reference.EndOfKeys}, done: func() { then(revision) }}
 	for _, shard := range shards {
 		next.parts = append(next.parts, &part{Part: frame.Part{Shard: shard}})
 	}
 	next.begin()
 }
 
+// settlesApart reports whether a claim about some spans may go further than their shard is settled.
+func (s *Session) settlesApart(spans reference.Spans) bool {
+	return s.charter().Rules() >= charter.FourthRules && spans.AreLocal()
+}
+
 // Snapshot finds a fresh revision, and waits until every shard is settled through it.
 func (s *Session) Snapshot(timeout time.Duration, done func(uint64, error)) (cancel func()) {
 	return read(s, timeout, done, func(r *reading, end func(uint64)) error {
 		shards := reference.Prefix(nil).Shards(s.charter())
-		r.fresh(shards, func(revision uint64) { r.settle(shards, revision, end) })
+		r.fresh(shards, nil, func(revision uint64) { r.settle(shards, nil, revision, end) })
 		return nil
 	})
 }
@@ -209,7 +219,7 @@ func (s *Session) Range(want Range, timeout time.Duration, done func(*Listing, e
 			m.begin(reference.Query{Spans: spans, Through: revision}, func() { end(m.listing(want)) })
 		}
 		if want.Revision == 0 {
-			r.fresh(m.shards, list)
+			r.fresh(m.shards, spans, list)
 		} else {
 			list(want.Revision)
 		}
@@ -222,7 +232,8 @@ type Cursor struct {
 	Feed
 	IsQuiet bool // the last batch had no change
 
-	stride uint64 // how far the next batch may go, or 0 if that is not known
+	reached uint64 // as in the last batch
+	stride  uint64 // how far the next batch may go, or 0 if that is not known
 }
 
 // strideChanges is about how many changes a watcher that is behind asks for at once. Asked for all that is settled,
@@ -234,7 +245,8 @@ const strideChanges = MaxLimit * 3 / 4
 func (s *Session) Follow(f Feed, timeout time.Duration, done func(Cursor, error)) (cancel func()) {
 	f.To = cmp.Or(f.To, reference.EndOfKeys)
 	return read(s, timeout, done, func(r *reading, end func(Cursor)) error {
-		if _, err := s.spansOf(f.Span, f.After, f.Readable); err != nil {
+		spans, err := s.spansOf(f.Span, f.After, f.Readable)
+		if err != nil {
 			return err
 		}
 		confirm := func(revision uint64) {
@@ -242,9 +254,9 @@ func (s *Session) Follow(f Feed, timeout time.Duration, done func(Cursor, error)
 			end(Cursor{Feed: f})
 		}
 		if shards := f.Shards(s.charter()); f.After == 0 {
-			r.fresh(shards, func(revision uint64) { r.settle(shards, revision, confirm) })
+			r.fresh(shards, spans, func(revision uint64) { r.settle(shards, spans, revision, confirm) })
 		} else {
-			r.outwaitClocks(shards, f.After, confirm)
+			r.outwaitClocks(shards, spans, f.After, confirm)
 		}
 		return nil
 	})
@@ -252,7 +264,7 @@ func (s *Session) Follow(f Feed, timeout time.Duration, done func(Cursor, error)
 
 // outwaitClocks waits until some shards have passed a revision that another has just given, but never fails.
 // A watch may begin in the future, or wait for a shard that is stopped, and its first batch tells if it is too old.
-func (r *reading) outwaitClocks(shards []charter.Shard, revision uint64, then func(revision uint64)) {
+func (r *reading) outwaitClocks(shards []charter.Shard, spans reference.Spans, revision uint64, then func(revision uint64)) {
 	s := r.s
 	age := reference.TimeOf(s.host.Wall()).Sub(reference.Time(revision))
 	shards = slices.DeleteFunc(slices.Clone(shards), func(shard charter.Shard) bool { return s.shards[shard].settled >= revision })
@@ -262,7 +274,7 @@ func (r *reading) outwaitClocks(shards []charter.Shard, revision uint64, then fu
 	}
 	r.waits, r.deadline = age > -slowestClock, min(r.deadline, s.host.Now()+slowestClock)
 	r.failed = func(error) { then(revision) }
-	r.settle(shards, revision, then)
+	r.settle(shards, spans, revision, then)
 }
 
 // Pass moves the cursor past a batch.
@@ -270,7 +282,7 @@ func (c *Cursor) Pass(b *Batch) {
 	if c.stride = 0; len(b.Changes) > 0 {
 		c.stride = max(min((b.Through-c.After)/uint64(len(b.Changes)), uint64(time.Hour))*strideChanges, 2*uint64(watchStep))
 	}
-	c.After, c.IsQuiet = b.Through, len(b.Changes) == 0
+	c.After, c.IsQuiet, c.reached = b.Through, len(b.Changes) == 0, b.reached
 }
 
 // Changes reads the batch after a cursor.

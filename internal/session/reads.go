@@ -101,4 +101,6 @@ type Change struct {
 type Batch struct {
 	Through uint64
 	Changes []Change
+
+	reached uint64 // as in a [reading]
 }

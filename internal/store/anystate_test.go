@@ -252,6 +252,13 @@ func (s *scheme) tryClaims() {
 	for _, through := range []uint64{revisions[0], revisions[len(revisions)*3/4], settled} {
 		s.tryClaim(&reference.Query{Spans: all, Through: through})
 	}
+	for _, key := range s.keys {
+		only := reference.Spans{reference.Only([]byte(key))}
+		if further := s.honest.SettledIn(only); further > settled {
+			s.tryClaim(&reference.Query{Spans: only, Through: further})
+			s.tryClaim(&reference.Query{Spans: only, After: revisions[0], Through: further, Changes: true})
+		}
+	}
 }
 
 // edit returns the items of a state after some random changes.

@@ -245,3 +245,6 @@ func (c *Copy) moveAside(index uint64) {
 	g.addContents(row)
 	c.discard(ofLedger, &g)
 }
+
+// Prepared is [Copy.Prepared].
+func (b Bare) Prepared(proposal uint64) *reference.Txn { return b.Copy.Prepared(proposal) }

@@ -220,7 +220,7 @@ func (p *plot) tryClaim(q *reference.Query) {
 	for _, change := range p.changes() {
 		line := evidence.Line{Key: change.Key, Revision: change.Record.Revision}
 		position := q.Position(line.Key, line.Revision)
-		if disputed[position] || line.Revision <= q.After || line.Revision > q.Through {
+		if disputed[position] || !q.Spans.Has(line.Key) || line.Revision <= q.After || line.Revision > q.Through {
 			continue
 		}
 		disputed[position] = true
@@ -230,10 +230,12 @@ func (p *plot) tryClaim(q *reference.Query) {
 	}
 }
 
-// Find, Nodes and Version make a plot a [proving.Past].
+// Find, Nodes, Prepared and Version make a plot a [proving.Past].
 func (p *plot) Find(at reference.Point) *reference.Entry { return p.shard.Find(at) }
 
 func (p *plot) Nodes(at reference.Checkpoint) trie.Source { return p.shard.Nodes(at) }
+
+func (p *plot) Prepared(proposal uint64) *reference.Txn { return p.shard.Prepared(proposal) }
 
 func (p *plot) Version(l reference.Link) []byte {
 	for _, change := range p.changes() {

@@ -74,10 +74,18 @@ func (c *Copy) parsePrepared(row []byte) prepared {
 
 // Txn returns a transaction that is unfinished after [Copy.Ran]. It is nil only if the Store has failed, or the copy diverged.
 func (c *Copy) Txn(proposal uint64) *reference.Txn {
+	t := c.Prepared(proposal)
+	if t == nil {
+		c.miss("an unfinished transaction")
+	}
+	return t
+}
+
+// Prepared returns the transaction for which the shard has made a proposal, or nil if the copy does not keep it.
+func (c *Copy) Prepared(proposal uint64) *reference.Txn {
 	if p := c.prepared(proposal); p.Step != nil {
 		return p.Txn
 	}
-	c.miss("an unfinished transaction")
 	return nil
 }
 
@@ -120,7 +128,7 @@ func (c *Copy) valueAt(slot uint64) reference.Value {
 // lacking returns those of some transactions that are not on the disk.
 func (c *Copy) lacking(list []reference.Unfinished) (lacking []reference.Unfinished) {
 	for _, u := range list {
-		if p := c.parsePrepared(c.get(rowHeld, u.Proposal)); p.Step == nil || wire.Sum(p.Txn.Append(nil)) != u.Body {
+		if p := c.parsePrepared(c.get(rowHeld, u.Proposal)); p.Step == nil || !u.Is(p.Txn) {
 			lacking = append(lacking, u)
 		}
 	}

@@ -27,6 +27,7 @@ type running struct {
 
 	settlings   []settling // from that of the newest Final on
 	mostSettled uint64
+	stocks      stocks
 	holds       holds
 	clocks      recentClocks
 
@@ -75,6 +76,7 @@ func (c *Copy) Run() *reference.Outcome {
 	}
 	c.forgetCurrents(row.Entry, o)
 	c.noteSettled(o)
+	c.checkStocks(o)
 	c.noteChanges(row, o)
 	if o.IsCheckpoint() {
 		closed := c.open
@@ -195,7 +197,7 @@ func (c *Copy) undoAfter(index uint64) {
 		c.closed = slices.Delete(c.closed, last, last+1)
 	}
 	c.ran, c.machine, c.open = c.newestRoot().Point, nil, segment{}
-	c.settlings, c.mostSettled, c.holds, c.clocks = nil, 0, holds{}, recentClocks{}
+	c.settlings, c.mostSettled, c.stocks, c.holds, c.clocks = nil, 0, stocks{}, holds{}, recentClocks{}
 }
 
 func (c *Copy) forget(s *segment) {

@@ -138,3 +138,22 @@ func TestNoWatchOfATagNeedsAnotherShard(t *testing.T) {
 		u.hasAll(last)
 	})
 }
+
+// H2015. A transaction with a stopped shard has locked one key, whose watchers share their shard's subscription with another.
+func TestALockedKeyHoldsUpNoOtherWatchOfItsShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const locked = "{desk}/cash"
+		u := newHinderedUnion(t, stalling(func(f client.Feed) bool { return f.From <= locked && locked < f.To }))
+		for i := range 64 {
+			u.resume(fmt.Sprintf("{%d}", i), 1)
+		}
+		for range 8 {
+			u.resume(locked, 1)
+		}
+		free := u.resume("{desk}/trades/", 1)
+		time.Sleep(time.Second)
+		u.write(nil, "{desk}/trades/1")
+		time.Sleep(10 * time.Second)
+		u.hasAll(free)
+	})
+}

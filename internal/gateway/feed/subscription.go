@@ -16,6 +16,8 @@ const (
 	maxCatchingUp = 4
 	// retryPause is the time after which a subscription that has failed begins again.
 	retryPause = time.Second
+	// If a shard's subscription stands still for stalledAfter, a key of only one watcher may be locked. Each then asks for itself, for aloneFor.
+	stalledAfter, aloneFor = 2 * time.Second, time.Second
 )
 
 // A subscription follows the keys of some watchers.
@@ -152,16 +154,23 @@ func (s *subscription) moveTo(through uint64) {
 }
 
 // await returns the batch that has the revision after one. It returns nil if that is not kept and will not come, or if ctx ends.
-func (s *subscription) await(ctx context.Context, after uint64) *batch {
+// It also gives up if the subscription is a shard's, and has stalled.
+func (s *subscription) await(ctx context.Context, after uint64) (b *batch, isStalled bool) {
 	for {
 		b, later := s.find(after)
 		if later == nil {
-			return b
+			return b, false
+		}
+		var stalled <-chan time.Time
+		if s.name.isNarrow && s.name.span == (reference.Span{}) {
+			stalled = time.After(stalledAfter)
 		}
 		select {
 		case <-later:
+		case <-stalled:
+			return nil, true
 		case <-ctx.Done():
-			return nil
+			return nil, false
 		}
 	}
 }

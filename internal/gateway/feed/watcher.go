@@ -89,11 +89,17 @@ func (w *watcher) next(ctx context.Context) (b *client.Batch, err error) {
 	rest := w.feed
 	rest.After = w.through
 	for b == nil {
-		if kept := w.await(ctx, w.through); ctx.Err() != nil {
-			return nil, ctx.Err()
-		} else if kept != nil && kept.serves(rest) {
+		switch kept, isStalled := w.await(ctx, w.through); {
+		case ctx.Err() != nil:
+			err = ctx.Err()
+		case isStalled:
+			b, err = w.tryAlone(ctx, rest)
+		case kept != nil && kept.serves(rest):
 			b, w.own = kept.only(rest), nil
-		} else if b, err = w.catchUpIfBehind(ctx, rest); err != nil {
+		default:
+			b, err = w.catchUpIfBehind(ctx, rest)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -133,6 +139,25 @@ func (w *watcher) catchUp(ctx context.Context, rest client.Feed) (*client.Batch,
 		return nil, err
 	}
 	defer w.catchingUp.Release(1)
+	return w.askSource(ctx, rest)
+}
+
+// tryAlone returns no batch if the watcher's own keys are held up too.
+func (w *watcher) tryAlone(ctx context.Context, rest client.Feed) (*client.Batch, error) {
+	if err := w.catchingUp.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer w.catchingUp.Release(1)
+	ctx, cancel := context.WithTimeout(ctx, aloneFor)
+	defer cancel()
+	b, err := w.askSource(ctx, rest)
+	if ctx.Err() != nil || errors.Is(err, client.ErrRefused) {
+		err = nil
+	}
+	return b, err
+}
+
+func (w *watcher) askSource(ctx context.Context, rest client.Feed) (*client.Batch, error) {
 	if w.own == nil {
 		own, err := w.hub.source.Watch(ctx, rest)
 		if err != nil {

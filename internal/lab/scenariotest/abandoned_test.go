@@ -47,7 +47,7 @@ func playWide(t *testing.T, rogue charter.ID, script func(*wideScene)) {
 
 // playOn runs a script in which Alice's transactions are prepared, and she tells no shard their outcome.
 func playOn(t *testing.T, setting sim.Setting, script func(*wideScene)) {
-	s := &wideScene{scene: &scene{T: t, Stage: sim.NewStage(1, setting, sim.Options{})}, shards: charter.Shard(setting.Shards)}
+	s := &wideScene{scene: &scene{T: t, Stage: sim.NewStage(1, setting, storyOf(t))}, shards: charter.Shard(setting.Shards)}
 	seen := map[reference.Point]bool{}
 	s.passes = func(from charter.ID, step *reference.Step) bool { return from != alice || step.Prepare }
 	s.Tamper(func(from, to charter.ID, f frame.Frame) frame.Frame {

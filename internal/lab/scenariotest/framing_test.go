@@ -166,6 +166,7 @@ type falsePast struct {
 }
 
 func (p falsePast) Nodes(reference.Checkpoint) trie.Source { return p.state.(trie.Source) }
+func (falsePast) Prepared(uint64) *reference.Txn           { return nil }
 func (p falsePast) Version(reference.Link) []byte          { return p.row.Version }
 
 // A1541.

@@ -78,23 +78,6 @@ func TestPaymentsGoOnOnceMostClocksAreSetBack(t *testing.T) {
 	payOnceClocksAreRight(t, servers)
 }
 
-// H2015. A payment with a stopped shard names no key of the tag.
-func TestATagIsReadWhileAnotherShardIsStopped(t *testing.T) {
-	knownbug.Open(t, "H2015", "not so that the tag is listed")
-	playUnderRules(t, 2, func(s *wideScene) {
-		s.openAccounts("10", debtor, creditor)
-		own := s.Charter().ShardOf([]byte("{tag}"))
-		s.passes = func(_ charter.ID, step *reference.Step) bool { return step.Shard == own }
-		s.begin(paymentOfOne)
-		s.die()
-		isListed := false
-		s.Do(bob, func(c *session.Session) {
-			c.Range(session.Range{Span: reference.Prefix([]byte("{tag}"))}, 5*second, func(_ *session.Listing, err error) { isListed = err == nil })
-		})
-		s.await("the tag is listed", 5*second, func() bool { return isListed })
-	})
-}
-
 // K23.
 func TestAReaderThatNeverFinishesHoldsUpNoPayment(t *testing.T) {
 	knownbug.Open(t, "K23", "the payment waited")

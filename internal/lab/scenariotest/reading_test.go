@@ -43,7 +43,7 @@ func (s *scene) expectListing(revision uint64, want string) uint64 {
 	return l.Revision
 }
 
-// A watcher follows all keys through Bob, until that fails.
+// A watcher follows some keys through Bob, until that fails.
 type watcher struct {
 	*scene
 	session.Cursor
@@ -51,8 +51,10 @@ type watcher struct {
 	err  error
 }
 
-func (s *scene) watch(after uint64) *watcher {
-	cursor, err := outcomeOf(s, s.Session(bob).Follow, session.Feed{Span: everything, After: after})
+func (s *scene) watch(after uint64) *watcher { return s.watchSpan(everything, after) }
+
+func (s *scene) watchSpan(span reference.Span, after uint64) *watcher {
+	cursor, err := outcomeOf(s, s.Session(bob).Follow, session.Feed{Span: span, After: after})
 	if err != nil {
 		s.Fatal(err)
 	}

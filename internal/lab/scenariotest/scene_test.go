@@ -62,12 +62,15 @@ func play(t *testing.T, setting sim.Setting, script func(*scene), moreSeeds ...u
 	}
 }
 
-func newScene(t *testing.T, seed uint64, setting sim.Setting) *scene {
-	var opts sim.Options
+func storyOf(t *testing.T) (opts sim.Options) {
 	if os.Getenv("LEDGERWATCH_STORY") != "" {
 		opts = sim.Options{Log: t.Output(), Frames: true}
 	}
-	s := &scene{T: t, Stage: sim.NewStage(seed, setting, opts), seed: seed, setting: setting}
+	return opts
+}
+
+func newScene(t *testing.T, seed uint64, setting sim.Setting) *scene {
+	s := &scene{T: t, Stage: sim.NewStage(seed, setting, storyOf(t)), seed: seed, setting: setting}
 	s.Wait(second)
 	s.awaitHome()
 	s.put(alice, "k", "old")
