@@ -398,7 +398,7 @@ The README lists [those that are open](../README.md#known-issues).
 
 - [bug-h2590-a-link-of-another-key.md](bug-h2590-a-link-of-another-key.md): a link that is newer than its key is denied at once.
 - [bug-h1287-two-slow-firms.md](bug-h1287-two-slow-firms.md): two slow servers no longer excuse each other.
-- [bug-h2900-two-members-that-keep-pausing.md](bug-h2900-two-members-that-keep-pausing.md): open; neither complains of the other.
+- [bug-h2900-two-members-that-keep-pausing.md](bug-h2900-two-members-that-keep-pausing.md): a follower that keeps pausing heeds the other's complaint.
 - [bug-h2881-doubts-refuse-calls-at-the-peak.md](bug-h2881-doubts-refuse-calls-at-the-peak.md): a client waits for a member that is answering its doubts.
 - [bug-h2880-a-stopped-labs-port-is-taken.md](bug-h2880-a-stopped-labs-port-is-taken.md): labs take ports in turn.
 - [bug-h2252-an-unused-recover.md](bug-h2252-an-unused-recover.md): a published, unused `recover` stopped a shard whose members were back on their own disks.

@@ -1,6 +1,6 @@
-# H2900: two members that keep pausing keep the shards that they share
+# H2900: two members that keep pausing kept the shards that they shared
 
-> **Current.** Open.
+> **Current.**
 
 **Found by** an independent, model-run test of [H1287's fix](bug-h1287-two-slow-firms.md).
 
@@ -8,6 +8,11 @@
 
 **Cause,** by reading. A server takes no wait across its own pause as evidence, so neither complains of the other. Only the third member complains, and one firm's word must not unseat two others.
 
-**Not tried.** A server that keeps pausing could give up its own seats. On a machine that is merely full, all would.
+**Fix.** A follower that sees that it keeps pausing, and of which the other follower has complained for 4 s, complains of the leader. Both its pairs have then failed, so it is replaced.
+Its stand-in and the third member then replace the leader. In the same test no seat was left after a minute, and the p99 was 15 ms.
 
-**Test.** `TestTwoMembersThatKeepPausingAreReplaced` is expected to fail.
+**Rejected.** Either half alone. On a machine that is merely full all servers pause, and a rogue can complain of anyone.
+
+**The limit.** If all three members keep pausing, none can judge, and the shard stays slow.
+
+**Test.** `TestTwoMembersThatKeepPausingAreReplaced`.

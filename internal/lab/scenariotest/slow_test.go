@@ -7,7 +7,6 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 )
@@ -86,6 +85,7 @@ func TestASlowLeaderGoesInOneStepThoughOnePeerNoticesLater(t *testing.T) {
 	})
 }
 
+// H1287.
 func TestTwoSlowFirmsStayOutUntilTheyAreWell(t *testing.T) {
 	for name, slow := range map[string]ids{"two members": {a, b}, "a member and the next in line": {b, x}} {
 		t.Run(name, func(t *testing.T) {
@@ -131,16 +131,21 @@ func TestAReserveStandsInIfTheSpareCandidateIsSlowToo(t *testing.T) {
 	}
 }
 
+// H2900.
 func TestTwoMembersThatKeepPausingAreReplaced(t *testing.T) {
-	knownbug.Open(t, "H2900", "still has a seat")
-	play(t, sim.Setting{}, func(s *scene) {
-		const stopped, running = 300 * time.Millisecond, 100 * time.Millisecond
-		for range time.Minute / (stopped + running) {
-			s.Pause(b, stopped)
-			s.stutter(a, stopped, running, stopped+running)
-		}
-		if s.isSeated(a) || s.isSeated(b) {
-			s.Error("after a minute one still has a seat")
-		}
-	})
+	for name, slow := range map[string]ids{"the leader and a follower": {a, b}, "both followers": {b, c}} {
+		t.Run(name, func(t *testing.T) {
+			play(t, sim.Setting{}, func(s *scene) {
+				const stopped, running = 300 * time.Millisecond, 100 * time.Millisecond
+				for range time.Minute / (stopped + running) {
+					s.Pause(slow[1], stopped)
+					s.stutter(slow[0], stopped, running, stopped+running)
+				}
+				if slices.ContainsFunc(slow, s.isSeated) {
+					s.Error("after a minute one still has a seat")
+				}
+				s.awaitHome()
+			})
+		})
+	}
 }
