@@ -21,8 +21,9 @@ const maxChain = 1 << 14
 // version, and each version the one before.
 //
 // Attack: the members of some epoch collude on a false state root, whose old versions do not hang together. An honest server
-// fills from it, and answers from its indexes of them. Defence: a process answers for any record, but for older versions
-// only from the clock of a root that it has signed in this epoch. It has run all since then itself.
+// fills from it, and answers from its indexes of them. Defence: it first holds those against the keys' chains. Programs that
+// know no rules 4 did not. So under earlier rules a process answers for any record, but for older versions only from the
+// clock of a root that it has signed in this epoch. It has run all since then itself.
 //
 //	false claim = claim line (0 | 1 vouch authenticator), list of abridged entries, lists of nodes and of versions as strings [txn signature]
 type FalseClaim struct {
@@ -213,10 +214,12 @@ func (t *trial) truth(m *reference.Machine) (Line, error) {
 		answersFrom = after
 	}
 	record, err := m.Lookup(key)
-	if err == nil && (q.Changes || record.Revision > through) {
+	hasVetted := t.checker.Charter().At(m.Charter()).Rules() >= charter.FourthRules
+	if err == nil && !hasVetted && (q.Changes || record.Revision > through) {
 		err = t.checkAnswersFrom(answersFrom)
 	}
 	for link := record.Link(); err == nil && link.Revision > after; {
+		t.past.Pause()
 		row, err := reference.NewRow(t.past.Version(link))
 		switch t.versions = append(t.versions, row.Version); {
 		case err != nil || row.Record.Link() != link || !bytes.Equal(row.Key, key):

@@ -6,7 +6,9 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/evidence/evidencetest"
+	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
 	"quayside.example/ledgerwatch/wire"
@@ -35,4 +37,20 @@ func (s *suite) twins() {
 	s.files["receipt-bound-old-tag.evidence"] = append(retagged[:len(retagged)-checkSize], check[:checkSize]...)
 	s.expect(s.charter, "invalid: tag of another", "receipt-bound-old-tag")
 	s.add("receipt-bound-twin", "genuine: result:  expired", s.Receipt(o, 1))
+	s.oldClaim(s.c, "false-claim-old", "guilty: has no version")
+	s.oldClaim(old, "false-claim-old-early-rules", "invalid: from others")
+}
+
+// oldClaim adds the proof that a claim leaves out a version which was replaced before its root (K11).
+func (s *suite) oldClaim(under *charter.Charter, name, want string) {
+	s.Shard = evidencetest.NewShard(under, 0)
+	writer, key := referencetest.NewClient(under, under.Called(under.Clients()[0]), 1), referencetest.Key(under, 0, "trade")
+	first := s.Run(reference.Point{}, reference.Time(time.Hour), writer.Put(key, "old"))
+	second := s.Run(first.Point, reference.Time(2*time.Hour), writer.Put(key, "new"))
+	put := first.Changes[0]
+	claim := s.Claim(s.Members[0], second, reference.Query{Spans: reference.Spans{reference.Only(put.Key)}, Through: second.Changes[0].Record.Revision})
+	p := must(proving.NewFalseClaim(s.Checker, claim, evidence.Line{Key: put.Key, Revision: put.Record.Revision}, nil, s))
+	p.Claim = *s.Claim(s.Members[0], second, reference.Query{Spans: claim.Query.Spans, Through: put.Record.Revision})
+	p.Versions = append(p.Versions, put.Version)
+	s.add(name, want, p).Replay = true
 }

@@ -207,7 +207,7 @@ func (c *Copy) endFill() {
 	c.distrust(c.fetchedClock, uint64(h.Clock))
 	c.fetchedClock = max(c.fetchedClock, uint64(h.Clock))
 	c.storeRoot(root{h.Point, f.draft, h.Clock})
-	c.running = running{ran: h.Point}
+	c.running, c.vetting = running{ran: h.Point}, vetting{}
 	c.forgetFill()
 	if c.Has(f.target.Point) {
 		c.Settle(f.target)

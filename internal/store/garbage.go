@@ -238,7 +238,7 @@ func (c *Copy) expire(q queue, g *garbage) (cost int) {
 	}
 	links := make([]reference.Link, len(g.versions))
 	for i, n := range g.versions {
-		links[i] = n.Link
+		links[i], c.compacted = n.Link, max(c.compacted, n.Revision) // which only a false state root puts above the list's clock
 	}
 	for i, slot := range c.storedSlots(links) {
 		g.versions[i].slot = slot

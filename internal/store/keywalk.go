@@ -114,12 +114,28 @@ func (w *walker) visitByTrie(key []byte) {
 	w.checkEffort()
 }
 
-// linkOf returns the link to a key's version at the query's revision, which is zero if it had none yet. It never takes the absence
-// of a row for an answer: the trie names the newest version, and the first version after that revision names the one before.
+// linkOf returns the link to a key's version at the query's revision, which is zero if it had none yet.
+// Among versions that have not been vetted it follows the key's chain, unless that is long.
 func (w *walker) linkOf(key []byte) reference.Link {
+	through := w.Query.Through
+	link := w.indexedLink(key, max(through, w.vetted()))
+	for steps := 0; link.Revision > through && !w.lacks; steps++ {
+		if steps == seekAfter {
+			w.lacks = !w.believes(through)
+			return w.indexedLink(key, through)
+		}
+		row, _ := w.follow(link)
+		link = row.Replaces
+	}
+	return link
+}
+
+// indexedLink is linkOf for a revision above which the index is believed. It never takes the absence of a row for an
+// answer: the trie names the newest version, and the first version after that revision names the one before.
+func (w *walker) indexedLink(key []byte, through uint64) reference.Link {
 	record, err := w.machine.Lookup(key)
 	w.lacks = !w.succeeded(err) || w.lacks
-	link, through := record.Link(), w.Query.Through
+	link := record.Link()
 	for link.Revision > through && link.Index > w.final.Index && !w.lacks { // back to the record that the claim answers for
 		row, _ := w.follow(link)
 		link = row.Replaces

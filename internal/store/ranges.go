@@ -47,7 +47,7 @@ const (
 )
 
 // Walk returns an extract, and its rows if the walk asks for any. The query's revision must be [Copy.Settled] and not
-// [Copy.Compacted]. It fails if the copy has yet to fetch something that it needs.
+// [Copy.Compacted]. It fails if the copy has yet to fetch or vet something that it needs.
 func (c *Copy) Walk(walk Walk) (x evidence.Extract, rows []reference.Row, ok bool) {
 	w := &walker{Walk: walk, Copy: c, extract: evidence.Extract{Start: walk.Start}}
 	if !c.openMachine() {
@@ -199,7 +199,7 @@ func (w *walker) unstored(after uint64) (list []*version) {
 // walkChanges merges the index by revision with the versions in memory.
 func (w *walker) walkChanges() {
 	after := w.Query.Completed(w.Start)
-	if gap := w.versionsWant(); gap.isOpen() && after < w.fetchedClock {
+	if gap := w.versionsWant(); gap.isOpen() && after < w.fetchedClock || !w.believes(after) {
 		w.lacks = true
 		return
 	}

@@ -241,6 +241,7 @@ func (c *Copy) storeSegment(s *segment) {
 	}
 	replaced := replacements{copy: c, index: s.root.Index}
 	for _, v := range s.versions {
+		c.noteRival(v.Link)
 		c.dropFetched(v.Link)
 		c.store.row = v.appendRow(c.store.row[:0])
 		c.writeVersion(v.name, c.store.row, c.newValues[v.slot])

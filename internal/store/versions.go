@@ -82,9 +82,21 @@ func (c *Copy) removeVersion(n name) {
 // writeFetched stores a version that the copy lacks.
 func (c *Copy) writeFetched(f fetched) {
 	c.lastSlot++
-	c.fetchedClock = max(c.fetchedClock, f.link.Revision)
+	c.noteRival(f.link)
+	c.fetchedClock, c.vetting = max(c.fetchedClock, f.link.Revision), vetting{}
 	c.touch()
 	c.writeVersion(name{f.link, f.key, c.lastSlot}, f.row, f.value)
+}
+
+// noteRival has no change read from a version's revision if it is about to displace another in the index, as under a false state root.
+func (c *Copy) noteRival(l reference.Link) {
+	if l.Revision > c.fetchedClock || c.storedSlot(l) == 0 {
+		return
+	}
+	if _, err := l.Open(versionRow(c.get(rowVersion, c.storedSlot(l))).encoded()); err != nil {
+		c.compacted = max(c.compacted, l.Revision)
+		c.touch()
+	}
 }
 
 // dropFetched makes way for a version that the copy has run. What a fill that was given up has put in its place may be another.

@@ -1,6 +1,9 @@
 package witness_test
 
 import (
+	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +12,8 @@ import (
 	"quayside.example/ledgerwatch/evidence/evidencetest"
 	"quayside.example/ledgerwatch/internal/docket"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/proving"
+	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
 )
@@ -91,5 +96,60 @@ func TestAFalseClaimOnAnOldRootIsProven(t *testing.T) {
 	r.disputeClaim(r.rogue, func(o *reference.Outcome) { o.Checkpoint = reference.Checkpoint{} })
 	if r.wait(time.Minute); !r.isProven() {
 		t.Error("nothing is proven")
+	}
+}
+
+// disputeOldVersion has a process leave out of a claim a key's version that was replaced so many times before the epoch. It returns the dispute.
+func (r *rig) disputeOldVersion(by *evidencetest.Process, times int) *frame.Dispute {
+	put := r.run(r.honest.Put("k", "old")).Changes[0]
+	for ; times > 0; times -= reference.MaxRequests {
+		var puts []referencetest.Call
+		for range min(times, reference.MaxRequests) {
+			puts = append(puts, r.honest.Put("k", "new", referencetest.Alone))
+		}
+		r.runLater(puts...)
+	}
+	r.nextEpoch()
+	r.run()
+	r.settle()
+	claim := r.shard.Claim(by, r.last, reference.Query{Spans: reference.Spans{reference.Only(put.Key)}, Through: put.Record.Revision})
+	dispute := &frame.Dispute{Claim: *claim, Line: evidence.Line{Key: put.Key, Revision: put.Record.Revision}}
+	r.Disputed(r.honest.Signer.Member, dispute)
+	return dispute
+}
+
+// K11. Under earlier rules the signer may be an older program, which does not vet what it has fetched.
+func TestAFalseClaimAboutVersionsFromBeforeItsEpochIsProven(t *testing.T) {
+	for _, rules := range []uint16{charter.FourthRules - 1, charter.FourthRules} {
+		for _, hasSeat := range []bool{true, false} {
+			t.Run(fmt.Sprint("rules ", rules, ", by the process with the seat: ", hasSeat), func(t *testing.T) {
+				r := newRig(t, underRules(rules))
+				liar := r.rogue
+				if !hasSeat {
+					liar = evidencetest.NewProcess(r.shard.Checker.Charter(), r.rogue.Server, 2)
+				}
+				r.disputeOldVersion(liar, 3)
+				if r.wait(time.Minute); r.isProven() != (rules == charter.FourthRules) {
+					t.Error("it is", r.docket.State(liar.Server))
+				}
+			})
+		}
+	}
+}
+
+// K11. Only the hashes of all newer versions tie an old one to the root that the liar has signed, so no proof can be shorter than those.
+func TestAProofOfAFalseClaimNeedsEveryNewerVersion(t *testing.T) {
+	const newer = 200
+	r := newRig(t, underRules(charter.FourthRules))
+	d := r.disputeOldVersion(r.rogue, newer)
+	p := must(proving.NewFalseClaim(r.shard.Checker, &d.Claim, d.Line, nil, store.Bare{Copy: r.copy}))
+	must(p.Convict(r.shard.Checker))
+	t.Logf("each version takes %d bytes", len(p.Versions[0]))
+	for i := range newer {
+		short := *p
+		short.Versions = slices.Delete(slices.Clone(p.Versions), i, i+1)
+		if _, err := short.Convict(r.shard.Checker); !errors.Is(err, evidence.ErrLacking) {
+			t.Fatalf("without version %d the verdict is: %v", i, err)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package rogue
 
 import (
 	"slices"
+	"time"
 
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
@@ -39,6 +40,15 @@ const (
 	ClaimRivalLedger = "claim-rival-ledger"
 	ClaimFalseRoot   = "claim-false-root"
 )
+
+// RewritePast is like omit-key, but strikes only in claims about revisions that are over a minute old.
+const RewritePast = "rewrite-past"
+
+func omitOldKey(m *frame.Claim) {
+	if reference.Time(m.Settled).Sub(reference.Time(m.Lines[0].Revision)) > time.Minute {
+		omitKey(m)
+	}
+}
 
 func omitKeyAnd(invent func(*frame.Claim)) func(*Rogue) conduct {
 	return lieInClaims(func(m *frame.Claim) {

@@ -23,6 +23,7 @@ var plots = map[string]func(*Rogue) conduct{
 	ClaimFarLedger:    omitKeyAnd(func(m *frame.Claim) { m.Point.Index += 1 << 30 }),
 	ClaimRivalLedger:  omitKeyAnd(func(m *frame.Claim) { m.Point.Hash[0]++ }),
 	ClaimFalseRoot:    omitKeyAnd(func(m *frame.Claim) { m.Checkpoint.Root[0]++ }),
+	RewritePast:       lieInClaims(omitOldKey),
 	LieInFlood:        lieInFlood,
 	AnswerFarLedger:   answerFarLedger,
 	AnswerDespiteLock: answerDespiteLock,

@@ -7,6 +7,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/rogue"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -73,5 +74,27 @@ func (s *scene) lagClaims(slow, silent charter.ID) {
 			}
 		}
 		return f
+	})
+}
+
+// K11. Both honest members have filled since, so they have the old version only from others.
+func TestALieAboutAVersionFromBeforeTheEpochIsProven(t *testing.T) {
+	play(t, sim.Setting{Rogue: a, Rules: charter.FourthRules}, func(s *scene) {
+		then := s.put(alice, "k", "then")
+		for i := range 80 {
+			s.put(alice, "k", fmt.Sprint(i))
+			s.Wait(second)
+		}
+		for _, id := range (ids{b, c}) {
+			s.wipe(id)
+			s.Wait(15 * second)
+			s.awaitHome()
+		}
+		s.Order(rogue.RewritePast)
+		for range 12 {
+			s.expectListing(then, "k=then")
+		}
+		s.await("the lie is proven", 10*second, func() bool { return s.Node(b).Docket().IsExposed(a) })
+		s.expectTrusted(b, c, x)
 	})
 }
