@@ -1,6 +1,6 @@
 # K9: colluders beside a stand in
 
-> **Current.** Fixed for a false state root that a returning server meets. Open for a false result that only a client sees.
+> **Current.** Fixed, once a third server catches up. Beyond 16,384 results for each client that is a sample.
 
 **Found by** the project's own record, and kept open by a model-run review of its limits at 13fd760d.
 
@@ -11,9 +11,19 @@
 **Fix.** A witness whose copy has diverged asks each member in turn for the receipts that it keeps, and the stand-in has one for each checkpoint. It replays from the last root that is its own to the first that is not.
 The proof is the old `WrongResult`, so nothing new can convict. A walk is at most two segments long, and walks grow rarer, down to one in twenty minutes.
 
-**Open.** A false result that leaves the state true is seen only by its client, which cannot tell. A server that fills, and does not replay, meets no false root, and one that first appears with a new epoch convicts nobody.
-To prove those within 60 s, an honest server must run every entry at once. Either each stand-in fills at once, which for one firm's outage is an eighth of all copies, 1.5 TB, or it is sent each segment's nodes, which is far over the budget for audits.
-A late proof would need the stand-in's vouch to repeat the results, and whoever catches up to compare each entry with it. That changes the receipt, and was not built. It would also miss direct reads, of which a stand-in sees no result.
-For those the client would have to keep every answer until the third full member is back. With one firm away for ten minutes at the peak, that is three eighths of 90 million reads, or about 20 GB. Any smaller store is a sample, which spot checks already are.
+**A false result** that leaves the state true is seen only by its client, which cannot tell. So the client [keeps what the two have signed](../internal/session/unconfirmed.go), and asks the shard's other servers about it in `Doubts`.
+One that has caught up looks a read up among the key's versions, and remembers the results of the last 50,000 entries that it ran to catch up. The client hands in only what is refuted, and the proof is again `WrongResult`.
 
-**Tests.** `TestAServerThatCatchesUpProvesTheFalseRootOfTwoColluders`, on one witness; the lab has no pair of rogues that keep a false state. `TestTwoColludersFalseAnswerBesideAStandInIsProven` is marked as expected to fail.
+| Other option | Why not |
+|---|---|
+| Hand every kept result in | Each is a replay. At a server that has filled, each would be a challenge to an honest signer, with an answer of up to 2.5 MiB. Hence the finding "cannot tell" |
+| Each stand-in fills at once | For one firm's outage that is an eighth of all copies, 1.5 TB |
+| The stand-in's vouch repeats the results | It changes the receipt, and misses direct reads |
+| Keep every result | With one firm away for ten minutes at the peak, about 20 GB |
+
+**Cost.** Up to about 20 MB in a client and 8 MB in a server. One or two questions of about 50 bytes for each kept result, and one every 4 s for each shard that waits.
+
+**Limits.** A client that restarts forgets them. A get that wants no receipt checks only a sample of seals, so its lie may be unsigned.
+If the third server has lost its disk, no honest server has the state before the lie. One that fills can refute a read, but only challenge it, and two honest servers that have lost their disks answer as the colluders would ([A400](../docs/threat-model.md#misconduct-with-no-proof)).
+
+**Tests.** `TestAServerThatCatchesUpProvesTheFalseRootOfTwoColluders`, `TestTwoColludersFalseAnswerBesideAStandInIsProven`, `TestTrueResultsBesideAStandInAreAskedAboutAndForgotten`, and on real processes `TestLongAServerThatReturnsExposesTwoColludersBesideAStandIn`, with `collude` and `collude-directly`.

@@ -46,6 +46,10 @@ func (s *Session) takeReceipts(from *peer, e *epoch.Certified, reply *frame.Repl
 	if h.isLedBy(from.id) {
 		h.route = direct
 	}
+	v, isAwaited := reply.Vouches, func(a frame.Answer) bool { return s.sent[a.Result.Request] != nil }
+	if hasStandIn := !v[0].HasRun() || !v[1].HasRun() || !v[2].HasRun(); hasStandIn && slices.ContainsFunc(reply.Answers, isAwaited) {
+		s.keepUnconfirmed(h, func() *epoch.Vouches { return v }, nil, now)
+	}
 	for i := range reply.Answers {
 		a := &reply.Answers[i]
 		c := s.sent[a.Result.Request]

@@ -296,6 +296,9 @@ func (s *Session) accept(r *directRead, now time.Duration) (ok bool) {
 	}
 	s.sample(nil, r, len(shown.Value))
 	s.sampleAnswer(r, now)
+	if slices.ContainsFunc(r.replies[:], func(p reply) bool { return !p.said().HasRun() }) {
+		s.keepUnconfirmed(h, r.answers, &r.request, now)
+	}
 	s.reviewEarlier(r, &shown.Record, now)
 	for _, p := range r.replies {
 		s.doubt(r, p, now) // the record is true, but may not be so at the point that this one names
@@ -344,11 +347,15 @@ func (r *directRead) shown() *frame.Shown { return r.replies[0].frame.Shown[r.re
 
 // receipt returns that of a read which was accepted, and so changes no more. Most callers never ask for it.
 func (r *directRead) receipt() *evidence.Receipt {
+	return evidence.NewDirectReceipt(r.epoch, r.answers(), &r.request, &r.shown().Record, r.shown().Value.Salt())
+}
+
+func (r *directRead) answers() *epoch.Vouches {
 	answers := new(epoch.Vouches)
 	for seat, p := range r.replies {
 		answers[seat] = p.frame.Signed(p.index)
 	}
-	return evidence.NewDirectReceipt(r.epoch, answers, &r.request, &r.shown().Record, r.shown().Value.Salt())
+	return answers
 }
 
 func (s *Session) forget(r *directRead) {

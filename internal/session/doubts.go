@@ -90,7 +90,7 @@ func (s *Session) tickDoubts(now time.Duration) {
 		for some := range slices.Chunk(k.unsent[id], frame.MaxDoubts) {
 			f := &frame.Doubts{ID: s.random()}
 			for _, d := range some {
-				f.Doubts = append(f.Doubts, frame.DoubtOf(&d.Vouch, d.read.Key))
+				f.Doubts = append(f.Doubts, frame.DoubtOf(&d.Vouch, d.read))
 			}
 			k.asked = append(k.asked, &doubtsAsked{f.ID, id, now, now, some})
 			s.send(id, f)
@@ -106,17 +106,17 @@ func (s *Session) takeBorneOut(from *peer, f *frame.BorneOut, now time.Duration)
 				later.movedAt = now
 			}
 		}
-		s.closeDoubts(i, f.Flags, now)
+		s.closeDoubts(i, f.Findings, now)
 	}
 }
 
 // closeDoubts ends one of the questions that were asked, and takes further those of its doubts that are not borne out.
-func (s *Session) closeDoubts(question int, borneOut []bool, now time.Duration) {
+func (s *Session) closeDoubts(question int, findings []frame.Finding, now time.Duration) {
 	k := &s.doubts
 	list := k.asked[question].doubts
 	k.asked, k.count = slices.Delete(k.asked, question, question+1), k.count-len(list)
 	for i, d := range list {
-		if i >= len(borneOut) || !borneOut[i] {
+		if i >= len(findings) || findings[i] != frame.Confirmed {
 			s.putToJudge(d, now)
 		}
 	}

@@ -134,13 +134,18 @@ func (s *Session) keepHandIn(h *handIn, bringer charter.ID) {
 	}
 }
 
+// witnessesOf returns a shard's members and its home.
+func (s *Session) witnessesOf(id charter.Shard) []charter.ID {
+	members, home := s.membersOf(&s.shards[id]), s.charter().Home(id)
+	all := slices.Concat(members[:], home[:])
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
 // sendHandIn sends one. An older server never says that it has judged it, so it is sent for the last time once such a server has been heard again.
 func (s *Session) sendHandIn(h *handIn, now time.Duration) {
-	members, home := s.membersOf(&s.shards[h.Shard]), s.charter().Home(h.Shard)
-	to := slices.Concat(members[:], home[:])
-	slices.Sort(to)
 	isOffered := false
-	for _, id := range slices.Compact(to) {
+	for _, id := range s.witnessesOf(h.Shard) {
 		if id == h.By.Seal.Server {
 			continue
 		}

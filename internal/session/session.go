@@ -73,19 +73,20 @@ type Session struct {
 	latency   time.Duration // a moving average, of calls that were sent once
 	tickedAt  time.Duration
 
-	peers     map[charter.ID]*peer
-	directs   directs
-	outbox    outbox
-	txns      coordination
-	council   councilPolls
-	watching  watching
-	docket    *docket.Docket
-	handIns   handIns
-	doubts    doubts
-	sampleAt  time.Duration // when a seal is next passed on
-	spot      spotSample
-	histories asks[*frame.History]
-	excerpts  asks[*frame.Excerpt]
+	peers       map[charter.ID]*peer
+	directs     directs
+	outbox      outbox
+	txns        coordination
+	council     councilPolls
+	watching    watching
+	docket      *docket.Docket
+	handIns     handIns
+	doubts      doubts
+	unconfirmed unconfirmed
+	sampleAt    time.Duration // when a seal is next passed on
+	spot        spotSample
+	histories   asks[*frame.History]
+	excerpts    asks[*frame.Excerpt]
 
 	readings    []*reading
 	placesTaken int               // by those
@@ -175,6 +176,7 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 		s.takeClaims(p, f, now)
 	case *frame.BorneOut:
 		s.takeBorneOut(p, f, now)
+		s.takeConfirmation(p, f, now)
 	case *frame.Judged:
 		s.takeJudged(p.id, f.IDs...)
 	case *frame.Docket, *frame.Evidence, *frame.Demand, *frame.Defence:
@@ -208,6 +210,7 @@ func (s *Session) Tick() {
 	s.seekEpochs(now)
 	s.watch(now)
 	s.tickDoubts(now)
+	s.tickUnconfirmed(now)
 	s.tickHandIns(now)
 	s.docket.Tick()
 }

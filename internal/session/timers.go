@@ -148,3 +148,6 @@ const doubtsQueuedFor = 8 * time.Second
 
 // They are asked once in each doubtRound, about the answers that are doubtAfter old.
 const doubtRound, doubtAfter = 250 * time.Millisecond, time.Second
+
+// A server is asked about results from beside a stand-in at most once in confirmRound. While none has run them, a shard asks about one each confirmAgain.
+const confirmRound, confirmAgain = 500 * time.Millisecond, 4 * time.Second

@@ -74,6 +74,9 @@ func (c *Copy) Run() *reference.Outcome {
 	if c.ran = o.Point; o.IsUnsound || row.StepBytes() > 0 || c.machine.Charter() != terms {
 		c.plainFrom = o.Point.Index
 	}
+	if row.note == (Note{}) || o.Point.Index <= c.final.Index {
+		c.store.caughtUp.note(o)
+	}
 	c.forgetCurrents(row.Entry, o)
 	c.noteSettled(o)
 	c.checkStocks(o)

@@ -32,6 +32,7 @@ type Store struct {
 	values   *cache.Cache[cachedValue]
 	currents *cache.Cache[Current]
 	ahead    ahead
+	caughtUp caughtUp
 
 	hasMissed bool // something that it was to supply
 

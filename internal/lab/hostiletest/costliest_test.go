@@ -110,7 +110,7 @@ func (a *arsenal) ofServer() []frame.Frame {
 		&frame.Status{Seats: make([]frame.SeatStatus, 1<<16)},
 		&frame.History{Versions: slices.Repeat([][]byte{a.noise(16 << 10)}, frame.MaxVersions)},
 		&frame.Claims{Query: new(everything), Declines: slices.Repeat([]frame.Decline{{Why: frame.Unable}}, frame.MaxParts)},
-		&frame.Judged{IDs: make([]wire.Hash, frame.MaxSightings)}, &frame.BorneOut{Flags: make([]bool, frame.MaxDoubts)},
+		&frame.Judged{IDs: make([]wire.Hash, frame.MaxSightings)}, &frame.BorneOut{Findings: make([]frame.Finding, frame.MaxDoubts)},
 		&frame.Ping{Newest: a.head(0)}, new(frame.Echo), new(frame.SealsAsk), new(frame.LeaseAsk), new(frame.Base),
 	}
 }

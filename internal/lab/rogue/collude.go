@@ -15,8 +15,9 @@ import (
 // These orders are for a leader and its first full follower together, and so are not among the [Behaviours].
 // The two answer reads with [WrongValue], and tell no honest server. If the third member is a stand-in, the receipt is valid.
 const (
-	Collude      = "collude"       // once
-	ColludeOften = "collude-often" // whenever the true value is small
+	Collude         = "collude"          // once
+	ColludeOften    = "collude-often"    // whenever the true value is small
+	ColludeDirectly = "collude-directly" // in every direct read
 )
 
 var plots = map[string]func(*Rogue) conduct{
@@ -28,6 +29,7 @@ var plots = map[string]func(*Rogue) conduct{
 	AnswerFarLedger:   answerFarLedger,
 	AnswerDespiteLock: answerDespiteLock,
 	LieInLag:          lieInLag,
+	ColludeDirectly:   colludeDirectly,
 	Collude:           func(r *Rogue) conduct { return r.collude(func(answer) bool { return !r.struck }) },
 	ColludeOften:      func(r *Rogue) conduct { return r.collude(func(a answer) bool { return a.Result.Record.Size < 1<<10 }) },
 }
@@ -83,4 +85,15 @@ func fullFollower(v *epoch.Vouches) int {
 		return 1
 	}
 	return 2
+}
+
+// colludeDirectly needs no word between the two, as both invent the same. Neither hears of the other's lies.
+func colludeDirectly(r *Rogue) conduct {
+	return conduct{hear: without[*frame.Sightings], direct: func(a reading) bool {
+		lies := a.Answer.HasRecord() && a.invent()
+		if lies {
+			r.give(a)
+		}
+		return lies
+	}}
 }

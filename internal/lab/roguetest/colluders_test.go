@@ -125,3 +125,16 @@ func TestLongASpotCheckExposesTwoColludersBesideAStandIn(t *testing.T) {
 	})
 	p.Eventually("both to be exposed", p.checkExposed)
 }
+
+// K9. Nobody audits, and there is too little data for a spot check.
+func TestLongAServerThatReturnsExposesTwoColludersBesideAStandIn(t *testing.T) {
+	labtest.Long(t)
+	for _, order := range []string{rogue.Collude, rogue.ColludeDirectly} {
+		t.Run(order, func(t *testing.T) {
+			p := newPlot(t, order, true)
+			p.awaitLie()
+			p.Must(p.Start(third))
+			p.By(time.Now().Add(time.Minute), "both to be exposed", p.checkExposed)
+		})
+	}
+}

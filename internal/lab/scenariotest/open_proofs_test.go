@@ -16,18 +16,3 @@ func TestALeaderThatIgnoresAClientLeavesEvidence(t *testing.T) {
 		s.await("it is held to account", 60*second, func() bool { return s.Node(b).Docket().State(a) != docket.Trusted })
 	})
 }
-
-func TestTwoColludersFalseAnswerBesideAStandInIsProven(t *testing.T) {
-	knownbug.Open(t, "K9", "not so that they are exposed")
-	play(t, sim.Setting{}, func(s *scene) {
-		s.Kill(c)
-		s.put(alice, "k", "new")
-		s.Wait(3 * second)
-		s.expectDirect(bob, "k", "new") // which uses up the sample
-		s.erase(a, b)
-		s.expectDirect(bob, "k", "")
-		s.Tamper(nil)
-		s.Start(c)
-		s.await("they are exposed", 60*second, func() bool { return s.Node(c).Docket().IsExposed(a) })
-	})
-}
