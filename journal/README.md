@@ -557,10 +557,10 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-a702-strays-beyond-the-pace.md](bug-a702-strays-beyond-the-pace.md): a rogue could hide a signed lie in a flood of its own vouches.
 - [bug-a1203-answers-that-are-only-sampled.md](bug-a1203-answers-that-are-only-sampled.md): a false answer to a direct read could go unproven if a write overtook it.
 - [bug-k11-claim-on-an-invented-ledger.md](bug-k11-claim-on-an-invented-ledger.md): a false listing or watch that named an invented ledger or root was not proven.
-- [bug-k12-fork-of-seals.md](bug-k12-fork-of-seals.md): a fork of only a server's seals may go unproven. Open: each mend that was worked out is over the budget.
-- [bug-k13-censor-leaves-no-evidence.md](bug-k13-censor-leaves-no-evidence.md): a leader that ignores a client is replaced, but leaves no evidence. Open, and argued to have no fix.
+- [bug-k12-fork-of-seals.md](bug-k12-fork-of-seals.md): a fork of only a server's seals may go unproven. No fix: it can look like lost seals, and passing seals on cost 48%.
+- [bug-k13-censor-leaves-no-evidence.md](bug-k13-censor-leaves-no-evidence.md): a leader that ignores a client is replaced, but leaves no evidence. No fix: lost replies give the same bytes.
 - [bug-k9-colluders-beside-a-stand-in.md](bug-k9-colluders-beside-a-stand-in.md): two colluders' false state root or result is proven by the server that catches up.
-- [bug-k14-councillor-that-votes-twice.md](bug-k14-councillor-that-votes-twice.md): a councillor that votes twice is never proven guilty. Open: an honest one on an old disk does the same.
+- [bug-k14-councillor-that-votes-twice.md](bug-k14-councillor-that-votes-twice.md): a councillor that votes twice is never proven guilty. No fix: an honest one on an old disk does the same.
 - [bug-k10-proof-shows-hidden-keys.md](bug-k10-proof-shows-hidden-keys.md): a proof shows every client keys and amounts that access rules hide. Fixed for clients, under rules 4.
 - [bug-a2764-fork-after-giving-way.md](bug-a2764-fork-after-giving-way.md): a follower that had taken the other side of a fork compared it with nothing.
 - [bounds-on-work.md](bounds-on-work.md): the tests that a member can defend and prove whatever it must, and that no frame stops it.

@@ -1,6 +1,6 @@
 # K12: fork of seals
 
-> **Current.** Open.
+> **Current.** No fix is possible, and an attempt failed. It is a limit in the threat model.
 
 **Found by** the project's own record, and kept open by a model-run review of its limits at 13fd760d.
 
@@ -8,7 +8,10 @@
 
 **Cause.** A receiver gets only the seals that have something for it. A second seal with some number convicts only where the first, or a neighbour, has been seen too. Seals are sampled, and a witness keeps only the last 128 of each peer.
 
-**Mends that were worked out, and not built.** The figures are calculated from [the intended load](full-shape.md), where a server seals up to 2,000 frames a second for gateways alone, and sends about 1.2 MB of data.
+**The attempt.** Servers passed the seal of every `Statements`, and clients that of every `Answers`, to two fixed witnesses, which kept them all. That proved a fork of a seal that was 1,000 seals old.
+With `bench --shifting --rate 3000 --keys 5000 --duration 10s`, once each, audit traffic rose from 3.1% to 48%. Forty bytes in place of each whole seal would still make about 13%. It was taken out, since it also misses any rogue that takes care.
+
+**Other mends.** The figures are calculated from [the intended load](full-shape.md), where a server seals up to 2,000 frames a second for gateways alone, and sends about 1.2 MB of data.
 
 | Option | Price |
 |---|---|
@@ -19,6 +22,6 @@
 
 **Why gathering seals cannot close it.** Two seals convict only if their numbers are equal or adjacent, or their links clash. A rogue can number one branch 4, 8, 12 and the other 2, 6, 10, with invented hashes for the seals between.
 All of those together are what an honest server's receivers see when the other seals were lost on their way. Only a demand for the missing links would tell, and an honest server that has lost its disk cannot meet that either.
-So the first and third options would catch only a rogue that chooses to be caught. It stays listed, since one witness that is shown both sides could prove more than it does.
+So the first and third options would catch only a rogue that chooses to be caught.
 
-**Test.** `TestAForkOfOlderSealsIsProven`, marked as expected to fail.
+**Test.** `TestAForkOfSealsCanLookLikeSealsThatWereLost` has the two runs. The rogue `twin` is the fork that is proven.

@@ -1,6 +1,6 @@
 # K13: censor leaves no evidence
 
-> **Current.** Open, and argued to have no fix.
+> **Current.** No fix is possible. It is a limit in the threat model.
 
 **Found by** the project's own record, and kept open by a model-run review of its limits at 13fd760d.
 
@@ -13,4 +13,5 @@ Every other member sees the same bytes in both. The honest one must never be con
 An honest leader that has been stopped can promise nothing, so "that epoch has ended" must be an answer, and the rogue gives it too. The lab's `censor` would also keep the promise, as it orders each call, and withholds only the receipt.
 All that the challenge could gain is that the call is served, which replacing the leader already brings about. It was not built.
 
-**Test.** `TestALeaderThatIgnoresAClientLeavesEvidence`, marked as expected to fail.
+**Test.** `TestALeaderThatIgnoresClientsLooksLikeOneWhoseRepliesAreLost` plays both runs, with the rogue `withhold`. Every frame that anybody gets is the same, to the byte and the instant.
+That holds for any protocol, since the rogue is the honest program behind a filter.

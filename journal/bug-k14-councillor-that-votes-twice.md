@@ -1,6 +1,6 @@
 # K14: councillor that votes twice
 
-> **Current.** Open, with no fix that keeps both P4 and a council that survives a power cut. Found by the project's own record, and a model-run review of its limits at 13fd760d.
+> **Current.** No fix keeps both P4 and a council that survives a power cut. It is a limit in the threat model. Found by the project's own record, and a model-run review of its limits at 13fd760d.
 
 **How it shows.** A councillor that votes twice is outvoted, and never proven guilty.
 
@@ -15,4 +15,4 @@ An honest councillor signs the first, is restored to just before it, is shown wh
 
 Such votes do no harm while under a third of the councillors are faulty. With more, two rival certificates halt every councillor that sees them.
 
-**Test.** `TestAnHonestCouncillorOnAnOldDiskVotesTwice` shows the two votes. No test is marked, since none can demand a proof.
+**Test.** `TestAnHonestCouncillorOnAnOldDiskVotesTwice` makes the two votes both ways, and finds a rogue's signatures equal to the honest ones.

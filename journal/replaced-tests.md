@@ -1352,3 +1352,6 @@ These are the verdicts of an independent, model-run review, through 924a7629. It
 - The others are as strict.
 
 **Not yet judged.** The scenes of package `backup` wait for their shard to be at home, since a stall of the disk once moved a seat first. `TestOneServersAbsenceHandsNoShardToFastClocks` has gained an amendment. No assertion changed.
+
+**Not yet judged.** The marked `TestAForkOfOlderSealsIsProven` and `TestALeaderThatIgnoresAClientLeavesEvidence` gave way to tests of why [K12](bug-k12-fork-of-seals.md) and [K13](bug-k13-censor-leaves-no-evidence.md) have no fix.
+`TestAFloodOfDoubtsHoldsUpNothingAndShowsNoHiddenRecord` expects three findings in place of three flags.

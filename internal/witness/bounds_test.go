@@ -107,7 +107,7 @@ func TestAFloodOfDoubtsHoldsUpNothingAndShowsNoHiddenRecord(t *testing.T) {
 	r.lie()
 	longest, replies := r.wait(time.Minute), sentOf[*frame.BorneOut](r)
 	i := slices.IndexFunc(replies, func(f *frame.BorneOut) bool { return f.ID == 0 })
-	if longest > 50*readTakes || !r.isProven() || len(replies) > 8 || i < 0 || !slices.Equal(replies[i].Findings, []bool{true, false, false}) {
+	if longest > 50*readTakes || !r.isProven() || len(replies) > 8 || i < 0 || !slices.Equal(replies[i].Findings, []frame.Finding{frame.Confirmed, frame.Refuted, frame.CannotTell}) {
 		t.Errorf("the server is held up for %v, the lie is proven: %v, and the honest client has reply %d of %d", longest, r.isProven(), i, len(replies))
 	}
 }

@@ -118,6 +118,10 @@ func TestAnHonestCouncillorOnAnOldDiskVotesTwice(t *testing.T) {
 		if !v.key.PubKey().VerifySignature(types.VoteSignBytes("chain", vote), vote.Signature) {
 			t.Error("a vote is not genuine")
 		}
+		ofRogue, err := v.key.Sign(types.VoteSignBytes("chain", vote)) // which keeps no record at all
+		if v.must(err); !bytes.Equal(ofRogue, vote.Signature) {
+			t.Error("a rogue's vote can be told from that")
+		}
 	}
 }
 

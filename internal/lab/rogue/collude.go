@@ -25,6 +25,7 @@ var plots = map[string]func(*Rogue) conduct{
 	ClaimRivalLedger:  omitKeyAnd(func(m *frame.Claim) { m.Point.Hash[0]++ }),
 	ClaimFalseRoot:    omitKeyAnd(func(m *frame.Claim) { m.Checkpoint.Root[0]++ }),
 	RewritePast:       lieInClaims(omitOldKey),
+	Withhold:          withholdResults,
 	LieInFlood:        lieInFlood,
 	AnswerFarLedger:   answerFarLedger,
 	AnswerDespiteLock: answerDespiteLock,

@@ -7,6 +7,7 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/merkle"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -158,5 +159,21 @@ func censor(r *Rogue) conduct {
 	}, direct: func(reading) bool {
 		r.struck = true
 		return true
+	}}
+}
+
+// Withhold is the order to send no result to any caller. Unlike censor, it signs just what an honest server would.
+const Withhold = "withhold"
+
+// IsResult reports whether a frame is one that [Withhold] keeps back.
+func IsResult(f frame.Frame) bool { return is[*frame.Replies](f) || is[*frame.Answers](f) }
+
+func withholdResults(r *Rogue) conduct {
+	return conduct{send: func(_ transport.Peer, f frame.Frame) frame.Frame {
+		if !IsResult(f) {
+			return f
+		}
+		r.struck = true
+		return nil
 	}}
 }
