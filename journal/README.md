@@ -488,7 +488,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [going-home.md](going-home.md): H1260 to H1265, the last open; a returning server sets the pace of its shards, and windows lend each other room.
 - [steps-of-a-change.md](steps-of-a-change.md): what a change of epoch and a firm's return wait for, and H1500, in which a slow machine cost the wrong server its seat.
 - [bug-h1501-a-starved-union-stays-down.md](bug-h1501-a-starved-union-stays-down.md): time-outs follow an echo through the queues.
-- [bug-h1502-a-wide-transaction-starves.md](bug-h1502-a-wide-transaction-starves.md): open; on full machines a transaction on many busy keys runs out of time.
+- [bug-h1502-a-wide-transaction-starves.md](bug-h1502-a-wide-transaction-starves.md): a transaction on many busy keys ran out of time. It now reserves them. Partly fixed.
 - [bug-h1503-h1821-refusals-after-an-outage.md](bug-h1503-h1821-refusals-after-an-outage.md): the first is open; calls are refused just after an outage or a pause.
 - [failover-under-load.md](failover-under-load.md): statuses, small fetches and a trickle of epochs made a failover feed on itself.
 - [bug-a1200-fork-that-was-set-aside.md](bug-a1200-fork-that-was-set-aside.md): a follower that crashed in the next epoch never showed its side of a fork.

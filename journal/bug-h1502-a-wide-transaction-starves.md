@@ -1,6 +1,6 @@
 # H1502: a transaction on many busy keys starves on full machines
 
-> **Current.** Open. `TestAWideTransactionIsMadeAmongBusyAccounts` shows it.
+> **Current.** Fixed under rules 4, unless one step takes seconds.
 
 The check from outside broke row 63 in all five scenarios with a rogue gateway, which played together on a full machine. The transaction that locks all 47 accounts was refused after 17 to 19 s.
 In the one that we looked at, payments went on meanwhile, but took 0.7 to 1.7 s at the median. So locks did end.
@@ -21,3 +21,28 @@ In a trial, a transaction on over eight shards was patient at all of them at onc
 
 Three milder rules were tried against the marked test. Waiting at all shards at once failed, whether from the first patient attempt or the second.
 Taking in turn only the shards where a lock had been met, and then the rest at once, passed one case of two. None was kept.
+
+## The fix
+
+Those failed because payments that are tried again take their shards in turn. One holds an account that the wide transaction waits for, and waits for another that it holds.
+Only a shard can end that, by aborting a patient transaction, which takes new rules.
+
+Under rules 4 a retry on over three shards may wait at all of them at once. It has a *reservation* at each, in the state, until it is decided there or its deadline passes.
+A transaction that may hold locks elsewhere is aborted, rather than wait for a key that is reserved for its senior. Among those with reservations, the one whose first attempt was earliest is the senior. This is wait-die.
+
+| Rule, on 20 simulated shards that are 45 ms apart, among ten payers | The wide transaction |
+|---|---|
+| In turn, as before | Refused after 19 s |
+| At once, and nobody gives way | Made after 2.3 s |
+| At once, with reservations | Made within 1.5 s, 80 times of 80 |
+
+Its script makes 3 of 3. We also weighed keeping reservations in the leader's queue, with no new state. A rogue leader could then abort every transaction, and leave no proof.
+A first version kept one bit of 64 for each key. A client could have set them all with keys of its own, and so made others give way.
+
+**Cost.** A payment that gives way takes another attempt. The state has one more item while a reservation lasts. Nothing changes for a transaction that meets no lock.
+
+**What is left.** Where syncs take seconds, a payment holds its locks for longer than any attempt lives. We tried reservations that outlast their attempt by six seconds, and hold off every newcomer.
+The marked test still failed, and a dead gateway could have held accounts for that long. Under rules 1 to 3 no shard can abort a patient transaction, and the three rules above failed.
+
+**Tests.** `TestAWideTransactionIsMadeAmongBusyAccountsOnDistantMachines`, `TestRivalWideTransactionsAreAllMade`, `TestReservationsEndSoonAfterTheirClient`, `TestOnlyWhoMayHoldLocksElsewhereGivesWayToAReservation`
+and `TestALeaderTurnsNoPatientTransactionBackOnceAReservationHasEnded`. `TestAWideTransactionIsMadeAmongBusyAccounts` stays marked.

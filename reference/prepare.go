@@ -25,8 +25,10 @@ func (m *Machine) prepare(t *turn) Status {
 	body := t.Txn.Append(buf[:0])
 	u := Unfinished{m.proposal(), t.Txn.Deadline, wire.Sum(body), false, len(t.stakes), len(body) + t.valueSize()}
 	holds, isSure := m.reserve(t, u.Proposal)
-	switch against := m.objection(t, isSure && t.mayLock() && m.books.hasRoomFor(u)); {
-	case against.Cause == CauseConflict && t.Txn.Patient:
+	isFree := isSure && t.mayLock() && (!t.Crowded || m.mayOvertake(t)) && m.books.hasRoomFor(u)
+	switch against := m.objection(t, isFree); {
+	case against.Cause == CauseConflict && t.Txn.Patient && !m.mustGiveWay(t.Txn, m.state.getLong):
+		m.keepReservation(t.Txn, true)
 		return Locked
 	case against.Cause != CauseNone:
 		t.Verdict, t.State = against, Aborted
@@ -72,7 +74,7 @@ func (t *turn) mayLock() bool {
 			return false
 		}
 	}
-	return t.Txn.Patient || !t.Crowded
+	return true
 }
 
 // actions yields those on a key, but for those of a branch that the shard knows will not be taken.
@@ -96,13 +98,13 @@ func (t *turn) comparesElsewhere() bool {
 	return false
 }
 
-type reservation struct {
+type plannedHold struct {
 	hold
 	on *account
 }
 
 // reserve judges the adds, notes their refusals, and returns a hold on each amount. Even one that adds nothing keeps the account open.
-func (m *Machine) reserve(t *turn, proposal uint64) (holds []reservation, isSure bool) {
+func (m *Machine) reserve(t *turn, proposal uint64) (holds []plannedHold, isSure bool) {
 	for i := range t.stakes {
 		k, h := &t.stakes[i], hold{proposal: proposal, at: proposal, floor: NoFloor, ceiling: noCeiling}
 		for number, a := range t.actions(k) {
@@ -126,7 +128,7 @@ func (m *Machine) reserve(t *turn, proposal uint64) (holds []reservation, isSure
 			}
 		}
 		if k.account != nil && k.state.Exists() && k.account.digest == k.state.Value {
-			holds = append(holds, reservation{h, k.account})
+			holds = append(holds, plannedHold{h, k.account})
 		}
 	}
 	return holds, true

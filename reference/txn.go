@@ -20,8 +20,10 @@ type Txn struct {
 	Time   Time     // the client's own clock, which nobody checks
 	// Deadline is the highest revision that it may get. A shard prepares it only within [MaxLife] before that, by the shard's clock.
 	Deadline Time
-	// Patient makes it wait for locks, where another is aborted. It must be prepared on one shard at a time, in ascending order.
+	// Patient makes it wait for locks, where another is aborted. It must be prepared on one shard at a time, in ascending order, unless it is AtOnce.
 	Patient bool
+	// AtOnce lets a patient one wait at all its shards together (reservations.go). Rules before the fourth have no such transaction.
+	AtOnce bool
 	// Idempotency counts for each firm and lowest key.
 	Idempotency Idempotency
 	// Tentative makes it leave no memo if it takes its second branch. Rules before the fourth have no such transaction.
@@ -228,7 +230,7 @@ func (t *Txn) Signed(c *charter.Checker) bool { return hasEverSigned(c, t.Client
 
 // Counts reports whether a client has signed it, and the checker's rules have such a transaction.
 func (t *Txn) Counts(c *charter.Checker) bool {
-	isInRules := !t.Tentative || c.Charter().Rules() >= charter.FourthRules
+	isInRules := !t.Tentative && !t.AtOnce || c.Charter().Rules() >= charter.FourthRules
 	return isInRules && c.Charter().Is(t.Client, charter.Client) && t.Signed(c)
 }
 
@@ -271,7 +273,7 @@ func (t *Txn) Read(r *wire.Reader) {
 	t.Signature = r.Bytes(maxSignature)
 }
 
-const isPatient, isTentative = 1, 2
+const isPatient, isTentative, isAtOnce = 1, 2, 4
 
 func (t *Txn) manner() (bits int) {
 	if t.Patient {
@@ -279,6 +281,9 @@ func (t *Txn) manner() (bits int) {
 	}
 	if t.Tentative {
 		bits |= isTentative
+	}
+	if t.AtOnce {
+		bits |= isAtOnce
 	}
 	return bits
 }
@@ -299,8 +304,8 @@ func (t *Txn) readBody(r *wire.Reader) {
 	*t = Txn{Client: charter.ID(r.Uint32())}
 	r.Fill(t.Nonce[:])
 	t.Time, t.Deadline = Time(r.UintBelow(EndOfTime)), Time(r.UintBelow(EndOfTime))
-	manner := r.UintBelow(2 * isTentative)
-	t.Patient, t.Tentative = manner&isPatient != 0, manner&isTentative != 0
+	manner := r.UintBelow(2 * isAtOnce)
+	t.Patient, t.Tentative, t.AtOnce = manner&isPatient != 0, manner&isTentative != 0, manner&isAtOnce != 0
 	t.Idempotency.read(r)
 	t.If = wire.ReadList(r, MaxTxnKeys, func(c *Comparison, r *wire.Reader) {
 		*c = Comparison{readKey(r), Field(r.UintBelow(uint64(FieldVersion) + 1)), Relation(r.UintBelow(uint64(Greater) + 1)), r.Uint()}

@@ -34,9 +34,10 @@ type waiterName struct {
 
 type waiter struct {
 	call
-	name    waiterName
-	needs   []reference.Need
-	isReady bool
+	name     waiterName
+	needs    []reference.Need
+	isReady  bool
+	givesWay bool // it is ready before its turn, so as to be aborted
 	// wasTurnedBack says that it went, and was Locked all the same: by a floor or a ceiling, and not by the mode of a lock.
 	wasTurnedBack bool
 }
@@ -78,7 +79,10 @@ func (y *lobby) admit(c call) (q reference.Request, goes bool) {
 	}
 	isCrowded := len(y.wanted) > 0 && slices.ContainsFunc(y.needsOf(&q), func(n reference.Need) bool { return y.wanted[string(n.Key)] })
 	isCrowded = isCrowded || y.short.holdsBack(q.Step)
-	mayWait := isCrowded && c.from.Member == q.Client && (q.Step == nil || q.Step.Txn.Patient)
+	if isCrowded && y.hasTurn(c) {
+		isCrowded = false
+	}
+	mayWait := isCrowded && c.from.Member == q.Client && (q.Step == nil || q.Step.Txn.Patient && !q.Step.Txn.AtOnce && !y.mustGiveWay(q.Step))
 	if mayWait && y.park(c, q.Digest()) {
 		return q, false
 	}
@@ -98,6 +102,17 @@ func (y *lobby) admit(c call) (q reference.Request, goes bool) {
 	step := *q.Step // an earlier entry may have the same one
 	step.Crowded, step.Amounts, q.Step = isCrowded, y.amountsFor(q.Step), &step
 	return q, true
+}
+
+// hasTurn reports whether a call has waited, and only later ones want its keys.
+func (y *lobby) hasTurn(c call) bool {
+	w := y.byName[waiterName{c.Request.Digest(), c.from}]
+	return w != nil && w.isReady && !w.givesWay
+}
+
+func (y *lobby) mustGiveWay(s *reference.Step) bool {
+	records := y.m.copy.Records()
+	return s != nil && records != nil && records.MustGiveWay(s.Txn)
 }
 
 func (y *lobby) guardsShortfalls() bool {
@@ -145,12 +160,14 @@ func (y *lobby) ran(p *pending) {
 		y.short.note(p)
 	}
 	y.short.release(p.outcome)
-	hasChanged := len(p.outcome.Finished) > 0
+	hasChanged, hasReserved := len(p.outcome.Finished) > 0, false
 	for i, from := range p.callers {
 		result := &p.outcome.Results[i]
-		switch w := y.byName[waiterName{result.Request, from}]; {
+		w, step := y.byName[waiterName{result.Request, from}], p.entry.Requests[i].Step
+		hasReserved = hasReserved || step != nil && step.Prepare && step.Txn != nil && step.Txn.AtOnce
+		switch {
 		case w != nil && result.Status == reference.Locked:
-			w.isReady, w.wasTurnedBack = false, w.wasTurnedBack || w.isReady
+			w.isReady, w.givesWay, w.wasTurnedBack = false, false, w.wasTurnedBack || w.isReady
 			y.want(w)
 		case w != nil:
 			delete(y.byName, w.name)
@@ -161,6 +178,18 @@ func (y *lobby) ran(p *pending) {
 	}
 	if hasChanged {
 		y.review()
+	}
+	if hasReserved {
+		y.clearTheWay()
+	}
+}
+
+// clearTheWay makes ready the calls that may no longer wait, since their keys have been reserved for a transaction that may be waiting for them.
+func (y *lobby) clearTheWay() {
+	for _, w := range y.waiters {
+		if !w.isReady && y.mustGiveWay(w.Request.Step) {
+			w.isReady, w.givesWay, y.ready = true, true, append(y.ready, w.call)
+		}
 	}
 }
 

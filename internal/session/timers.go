@@ -121,6 +121,11 @@ func (s *Session) life(isLong bool, left time.Duration) time.Duration {
 	return max(min(life, left/4*3), 0)
 }
 
+// pauseAfterGivingWay returns how long a transaction waits before it tries again, after so many aborts. Its senior needs a few steps.
+func (s *Session) pauseAfterGivingWay(aborts int) time.Duration {
+	return min(time.Duration(aborts)*s.latency, lockedFor)
+}
+
 // patientTime returns how much time must be left for another attempt on so many shards to be worth making.
 func (s *Session) patientTime(shards int) time.Duration {
 	return min(10*TickEvery+time.Duration(shards+1)*4*s.latency, reference.MaxLife)

@@ -16,7 +16,7 @@ var errUncertified = fmt.Errorf("%w (councillors have been replaced, and transac
 // A heldAttempt has sent nothing yet.
 type heldAttempt struct {
 	*txnAttempt
-	since time.Duration
+	since, until time.Duration // the second is the least
 }
 
 func (s *Session) hasRetiredEpoch(shard charter.Shard) bool {
@@ -31,10 +31,15 @@ func (a *txnAttempt) lacksCertificates() bool {
 // enqueueOrHold goes on with an attempt once its shards can take each other's votes.
 func (a *txnAttempt) enqueueOrHold() {
 	if a.lacksCertificates() {
-		a.s.txns.held = append(a.s.txns.held, heldAttempt{a, a.s.host.Now()})
+		a.holdFor(0)
 		return
 	}
 	a.enqueue(0)
+}
+
+func (a *txnAttempt) holdFor(least time.Duration) {
+	now := a.s.host.Now()
+	a.s.txns.held = append(a.s.txns.held, heldAttempt{a, now, now + least})
 }
 
 // reviewHeld lets go of the attempts that can wait no longer, or need not. It seeks the certificates for the others.
@@ -42,11 +47,16 @@ func (s *Session) reviewHeld(now time.Duration) {
 	held := s.txns.held
 	s.txns.held = nil // their callers may start others meanwhile
 	for _, a := range held {
+		isLate := a.deadline-now < s.patientTime(len(a.parts)) // it might be under way at its deadline, and so in doubt
 		switch {
 		case s.closed:
 			a.fail(ErrClosed)
-		case a.deadline-now < s.patientTime(len(a.parts)): // it might be under way at its deadline, and so in doubt
+		case isLate && a.lacksCertificates():
 			a.fail(errUncertified)
+		case isLate:
+			a.fail(errContended)
+		case now < a.until:
+			s.txns.held = append(s.txns.held, a)
 		case a.lacksCertificates():
 			s.txns.held = append(s.txns.held, a)
 			a.seekCertificates(now)

@@ -110,6 +110,7 @@ type Records interface {
 	KeyState(key []byte) (reference.KeyState, error)
 
 	HasLocks() bool
+	MustGiveWay(*reference.Txn) bool
 	Unfinished() []reference.Unfinished
 	Unopened(*reference.Txn) []reference.Record
 	Kept() (count int, oldest reference.Time)

@@ -15,7 +15,7 @@ func addOf(key string) session.Action {
 	return session.Action{Kind: reference.Add, Key: []byte(key), By: 1}
 }
 
-// H1502. Slow disks stand for distance.
+// H1502. The disks are so slow that a payment holds its locks for longer than any attempt lives.
 func TestAWideTransactionIsMadeAmongBusyAccounts(t *testing.T) {
 	knownbug.Open(t, "H1502", "the wide transaction fails")
 	playUnderRules(t, 24, func(s *wideScene) {

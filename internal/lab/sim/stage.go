@@ -154,6 +154,9 @@ func (s *Stage) Isolate(some ...charter.ID) {
 	}
 }
 
+// SetLatency has each frame take up to so long from now on, and at least half of that.
+func (s *Stage) SetLatency(d time.Duration) { s.w.latency = d }
+
 // Heal ends every cut.
 func (s *Stage) Heal() {
 	for _, l := range s.w.links {

@@ -1,0 +1,114 @@
+package scenariotest
+
+import (
+	"math/rand/v2"
+	"strconv"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/reference/referencetest"
+)
+
+const manyShards = 20
+
+var distant = sim.Setting{Shards: manyShards, Rules: charter.FourthRules}
+
+// onEveryAccount returns a transaction with the same action on one account of each shard.
+func (s *scene) onEveryAccount(action session.Action) (t session.Txn) {
+	for shard := range charter.Shard(manyShards) {
+		action.Key = []byte(referencetest.Key(s.Charter(), shard, "account"))
+		t.Then = append(t.Then, action)
+	}
+	return t
+}
+
+// keepPaying opens the accounts, puts the machines far apart, and has Bob keep some payments under way. None may fail or be slow.
+func (s *scene) keepPaying(slowest time.Duration) {
+	accounts, chance := s.onEveryAccount(session.Action{Kind: reference.Put, Value: []byte("0")}), rand.New(rand.NewPCG(s.seed, 0))
+	s.mustCommit(accounts)
+	s.SetLatency(30 * time.Millisecond)
+	var pay func(*session.Session)
+	pay = func(c *session.Session) {
+		pair, began := chance.Perm(manyShards), s.Wall()
+		c.StartTxn(session.Txn{Then: []session.Action{
+			{Kind: reference.Add, Key: accounts.Then[pair[0]].Key, By: -1, Floor: reference.NoFloor},
+			{Kind: reference.Add, Key: accounts.Then[pair[1]].Key, By: 1, Floor: reference.NoFloor},
+		}}, 10*second, func(_ *session.TxnResult, err error) {
+			if took := s.Wall().Sub(began); err != nil || took > slowest {
+				s.Errorf("a payment has taken %v: %v", took, err)
+				return
+			}
+			pay(c)
+		})
+	}
+	for range 10 {
+		s.Do(bob, pay)
+		s.Wait(moment)
+	}
+	s.Wait(second)
+}
+
+// H1502. Payments that are tried again take their shards in turn, and so deadlock with it unless they give way.
+func TestAWideTransactionIsMadeAmongBusyAccountsOnDistantMachines(t *testing.T) {
+	play(t, distant, func(s *scene) {
+		s.keepPaying(3 * second)
+		for range 4 {
+			began, sum := s.Wall(), 0
+			r, err := s.beginTxn(s.onEveryAccount(session.Action{Kind: reference.Get}))()
+			if took := s.Wall().Sub(began); err != nil || took > 3*second/2 {
+				s.Fatalf("the wide transaction has taken %v: %v", took, err)
+			}
+			for _, e := range r.Effects {
+				amount, _ := strconv.Atoi(string(e.Value))
+				sum += amount
+			}
+			if s.Wait(second); sum != 0 {
+				s.Fatal("the accounts add up to", sum)
+			}
+		}
+	})
+}
+
+// H1502.
+func TestRivalWideTransactionsAreAllMade(t *testing.T) {
+	play(t, distant, func(s *scene) {
+		s.SetLatency(30 * time.Millisecond)
+		const rivals = 6
+		made := 0
+		for i := range rivals {
+			s.Do(ids{alice, bob}[i%2], func(c *session.Session) {
+				c.StartTxn(s.onEveryAccount(session.Action{Kind: reference.Put}), 10*second, func(_ *session.TxnResult, err error) {
+					if made++; err != nil {
+						s.Error(err)
+					}
+				})
+			})
+		}
+		s.await("all have ended", 6*second, func() bool { return made == rivals })
+	})
+}
+
+// H1502. The wide transaction's client dies while it waits at every shard.
+func TestReservationsEndSoonAfterTheirClient(t *testing.T) {
+	play(t, distant, func(s *scene) {
+		s.keepPaying(4 * second)
+		s.beginTxn(s.onEveryAccount(session.Action{Kind: reference.Get}))
+		hasReserved := false
+		s.Tamper(func(_, _ charter.ID, f frame.Frame) frame.Frame {
+			if requests, ok := f.(*frame.Requests); ok {
+				for _, c := range requests.Calls {
+					hasReserved = hasReserved || c.Request.Step != nil && c.Request.Step.Txn != nil && c.Request.Step.Txn.AtOnce
+				}
+			}
+			return f
+		})
+		s.await("it asks for reservations", 5*second, func() bool { return hasReserved })
+		s.Kill(alice)
+		s.Wait(8 * second)
+	})
+}
