@@ -441,6 +441,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-k19-starved-unions-keep-changing.md](bug-k19-starved-unions-keep-changing.md): open; on starved cores, a union of ordinary size keeps changing epochs.
 - [bug-h2110-returning-server-rereads-receipts.md](bug-h2110-returning-server-rereads-receipts.md): open; a restarted server with many seats does not get them back.
 - [bug-h2111-one-impatient-call.md](bug-h2111-one-impatient-call.md): one impatient call has hundreds of patient ones refused.
+- [bug-h3220-overlapping-locks.md](bug-h3220-overlapping-locks.md): a reader could keep a shared lock for ever.
 - [bug-k23-one-firm-slows-others.md](bug-k23-one-firm-slows-others.md): open; one firm can slow others, with no proof.
 - [bug-k22-clocks-apart-refuse-transactions.md](bug-k22-clocks-apart-refuse-transactions.md): clocks that were apart had transactions refused.
 - [bug-h2015-tag-stalls-on-other-shard.md](bug-h2015-tag-stalls-on-other-shard.md): reading within a tag stopped when another shard did. Fixed under rules 4.

@@ -215,5 +215,5 @@ func (m *Machine) record(t *turn) {
 		m.keep(t)
 	}
 	m.state.set(kindTxn.mark(t.Txn.ID()), b)
-	m.keepReservation(t.Txn, t.State == Prepared)
+	m.keepReservation(t)
 }

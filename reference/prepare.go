@@ -28,7 +28,7 @@ func (m *Machine) prepare(t *turn) Status {
 	isFree := isSure && t.mayLock() && (!t.Crowded || m.mayOvertake(t)) && m.books.hasRoomFor(u)
 	switch against := m.objection(t, isFree); {
 	case against.Cause == CauseConflict && t.Txn.Patient && !m.mustGiveWay(t.Txn, m.state.getLong):
-		m.keepReservation(t.Txn, true)
+		m.keepReservation(t)
 		return Locked
 	case against.Cause != CauseNone:
 		t.Verdict, t.State = against, Aborted

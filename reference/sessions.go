@@ -60,6 +60,7 @@ func (m *Machine) once(w write) decision {
 	case w.Era > m.header.era:
 		return decision{status: Busy}
 	case m.isLocked(w.Key):
+		m.reserveFor(w)
 		return decision{status: Locked}
 	}
 	if s.isNew() && !m.admitSession(w) {

@@ -112,3 +112,40 @@ func TestReservationsEndSoonAfterTheirClient(t *testing.T) {
 		s.Wait(8 * second)
 	})
 }
+
+// H3220. Alice takes each shared lock before her last has ended. She sends each step twice, so that the leader must order it.
+func TestOverlappingLocksKeepNobodyOut(t *testing.T) {
+	play(t, sim.Setting{Shards: 2, Rules: charter.FourthRules}, func(plain *scene) {
+		s := &wideScene{scene: plain}
+		s.openAccounts("10", debtor, creditor)
+		get := func(key string) reference.Action { return reference.Action{Op: reference.Get, Key: []byte(key)} }
+		s.expectToPass([]reference.Action{get(debtor), get(creditor)}, func(c *session.Session, done func(error)) {
+			c.StartTxn(paymentOfOne, 4*second, func(_ *session.TxnResult, err error) { done(err) })
+		})
+		s.expectToPass([]reference.Action{credit(debtor, 1), credit(creditor, 1)}, func(c *session.Session, done func(error)) {
+			c.Start(session.Op{Kind: reference.Delete, Key: []byte(debtor), If: true, Expect: 1}, 4*second, func(_ *session.Result, err error) { done(err) })
+		})
+	})
+}
+
+// expectToPass has Bob make a call, while Alice keeps preparing some actions on shard 0 and finishes none.
+func (s *wideScene) expectToPass(actions []reference.Action, call func(*session.Session, func(error))) {
+	s.Helper()
+	hasEnded := false
+	for round := 0; !hasEnded; round++ {
+		q, _ := s.signed(reference.Txn{Patient: true, Actions: actions}).Prepare(s.Charter(), 0, nil)
+		for range 2 {
+			s.Send(alice, s.Charter().Home(0)[0], &frame.Requests{Calls: []frame.Call{{Request: q}}})
+			s.Wait(2 * moment)
+		}
+		if round == 100 {
+			s.Do(bob, func(c *session.Session) {
+				call(c, func(err error) {
+					if hasEnded = true; err != nil {
+						s.Error(err)
+					}
+				})
+			})
+		}
+	}
+}
