@@ -47,8 +47,9 @@
 //	0 the header    point clock charter hash[32] era link (first, next and oldest of the queue) [oldest proposal, and the same of kind 10 [leapt [opened [restored]]]]
 //	  the horizon   values versions since late earlier turned: from the fourth rules on, under the key that begins with the byte 1 (expiry.go)
 //	  reservations  rank id deadline firm keys, for each: from the fourth rules on, under the key that begins with the byte 2 (reservations.go)
+//	  the visits    first next 0: likewise, with the byte 3
 //	1 a record      record [mode holders settled: if it is locked]
-//	2 a session     done next swept
+//	2 a session     done next swept [latest: if it began under rules 4]
 //	3 a decision    seq fingerprint[8] decision [the rest of the digest[24]: from rules 4 on]
 //	4 a memo        body[16] (decision | 'T' verdict)
 //	5 the queue     time, and the key of a memo
@@ -61,6 +62,7 @@
 //	12 a blind sum  what one firm has added to a key that it may not read (blind.go)
 //	13 a usage      lasting, and for values and for versions: period latest earlier (quota.go)
 //	14 futile       how many sessions a client has begun in vain (quota.go)
+//	15 a visit      due session[32] client next counts; or the time below which a client's writes are refused (idlesessions.go)
 //
 // where decision = status revision before repeated. The trie advances only at a checkpoint. The entries
 // from one checkpoint to the next are a segment, whose changes a [Machine] keeps in memory. Kinds 7 to 10 may take several items (long.go).

@@ -96,6 +96,7 @@ func (m *Machine) step(e *Entry, withReads bool) (*Outcome, error) {
 	if synced {
 		m.expireMemos(o, len(e.Requests))
 		m.forget(len(e.Requests))
+		m.visitSession()
 	}
 	for i := range e.Requests {
 		q, p := &e.Requests[i], &o.Results[i]

@@ -116,7 +116,7 @@ func TestIdempotencyKeysLastTheirTimeAndThenLeaveNothing(t *testing.T) {
 		}
 		others := 6 // the header, the record, and two sessions with a decision each
 		if charter.FirstRules+i >= charter.FourthRules {
-			others++ // the horizon
+			others += 4 // the horizon, and the queue with a visit to each session
 		}
 		if n := r.items(); n <= others || n >= others+2*301 {
 			t.Errorf("one entry leaves %d items: it must forget some keys, and not all", n)

@@ -11,7 +11,7 @@ import (
 // may still read and delete, but its puts and adds are denied.
 //
 // Attack: a client fills the disks with records, with old versions of one record, or with the sessions of writes that are denied.
-// Defence: the first two count, and so do other sessions. The third is bounded for each client, quota or not: see [Machine.admitSession].
+// Defence: the first two count, and so do other sessions until they are forgotten. The third is bounded for each client, quota or not: see [Machine.admitSession].
 // Limit: what a firm kept before there was a quota does not count, and nor do memos and ledgers, which pass within a day and `retention`.
 
 // About the most that a version takes beside its key and value, and that a session takes with all its decisions.
@@ -81,16 +81,42 @@ const maxFutile = 256
 // admitSession counts the session that a write would begin, unless there is no room for it. A denial is final only if it is remembered.
 // So beyond the bound a futile write is left undecided, and the client's other writes go on.
 func (m *Machine) admitSession(w write) (isAdmitted bool) {
-	if m.terms.Rules() < charter.FourthRules || !m.isFutile(w) {
-		m.charge(w.Client, func(u *usage) { u.lasting += sessionBytes })
+	if m.terms.Rules() < charter.FourthRules {
 		return true
 	}
-	key := kindFutile.numbered(uint64(w.Client))
-	begun := wire.NewReader(m.state.get(key)).Uint()
-	if begun < maxFutile {
+	isFutile, key := m.isFutile(w), kindFutile.numbered(uint64(w.Client))
+	if !isFutile {
+		m.charge(w.Client, func(u *usage) { u.lasting += sessionBytes })
+	} else if begun := wire.NewReader(m.state.get(key)).Uint(); begun < maxFutile {
 		m.state.set(key, wire.AppendUint(nil, begun+1))
+	} else {
+		return false
 	}
-	return begun < maxFutile
+	v := visit{session: sessionOf(w.Request).key, client: w.Client, next: w.Seq + 1}
+	if isFutile {
+		v.counts = asFutile
+	} else if m.terms.Limits().Quota != 0 {
+		v.counts = againstQuota
+	}
+	m.queueVisit(v)
+	return true
+}
+
+// How a session counts, if at all.
+const againstQuota, asFutile = 1, 2
+
+// releaseSession undoes [Machine.admitSession].
+func (m *Machine) releaseSession(v *visit) {
+	switch key := kindFutile.numbered(uint64(v.client)); v.counts {
+	case againstQuota:
+		m.charge(v.client, func(u *usage) { u.lasting -= min(u.lasting, sessionBytes) })
+	case asFutile:
+		if begun := wire.NewReader(m.state.get(key)).Uint(); begun > 1 {
+			m.state.set(key, wire.AppendUint(nil, begun-1))
+		} else {
+			m.state.remove(key)
+		}
+	}
 }
 
 // isFutile reports whether a write lacks its right, or is beyond the quota and deletes nothing.

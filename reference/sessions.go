@@ -11,13 +11,14 @@ import (
 // A session is how a signed write takes effect at most once, ever. Its decision is remembered until the
 // session says that it is done with that number, and from then on the number is refused.
 //
-// Like a tombstone, a session is never forgotten. So any number of processes can write with one client's
-// key, and nothing but its own word makes a session's write expire.
+// Any number of processes can write with one client's key. Before the fourth rules a session is never forgotten. See [idleFor] for later ones.
 type session struct {
 	key   wire.Hash
 	done  uint64 // lower numbers are refused
 	next  uint64 // above every number that was decided, and at most done + Window
 	swept uint64 // the decisions from here to done are still to be removed
+	// latest is the highest time of a write that it has decided. It is 0, and left out, if the session began under earlier rules.
+	latest Time
 }
 
 // sweepStep is the most decisions that one write removes. It adds only one, so they do not pile up.
@@ -43,7 +44,7 @@ func (s *session) slot(seq uint64) wire.Hash {
 // Otherwise a leader could keep a write that was reported as refused, and apply it when the access rules change.
 func (m *Machine) once(w write) decision {
 	w.outcome.Results[w.position].IsBound = m.bindsDecisions()
-	s := m.loadSession(w.Request)
+	s := m.loadSession(sessionOf(w.Request))
 	if w.Seq < s.done {
 		return decision{status: Expired}
 	}
@@ -55,6 +56,8 @@ func (m *Machine) once(w write) decision {
 		return d
 	}
 	switch {
+	case m.mayBeForgotten(w.Request):
+		return decision{status: Expired}
 	case w.Era < m.header.era: // it may have been decided in a part of the ledger that was lost
 		return decision{status: OldEra}
 	case w.Era > m.header.era:
@@ -78,11 +81,12 @@ func sessionOf(q *Request) session {
 	return session{key: kindSession.mark(wire.Sum(wire.AppendUint(wire.AppendUint(buf[:0], q.Client), q.Session)))}
 }
 
-func (m *Machine) loadSession(q *Request) session {
-	s := sessionOf(q)
+func (m *Machine) loadSession(s session) session {
 	if value := m.state.get(s.key); len(value) > 0 {
 		r := wire.NewReader(value)
-		s.done, s.next, s.swept = r.Uint(), r.Uint(), r.Uint()
+		if s.done, s.next, s.swept = r.Uint(), r.Uint(), r.Uint(); m.bindsDecisions() && len(r.Rest()) > 0 {
+			s.latest = Time(r.UintBelow(EndOfTime))
+		}
 		m.state.fail(r.Done())
 	}
 	return s
@@ -129,18 +133,34 @@ func (q *Request) IsTwinOf(other *Request) bool {
 }
 
 func (m *Machine) remember(s *session, w write, d decision) {
+	if s.latest != 0 || s.isNew() && m.terms.Rules() >= charter.FourthRules {
+		s.latest = max(s.latest, w.Time, 1)
+	}
 	s.done, s.next = max(s.done, w.Done), max(s.next, w.Seq+1)
 	if s.next > Window { // the slots of lower numbers have passed to higher ones
 		s.swept = max(s.swept, s.next-Window)
 	}
-	for end := min(s.done, s.swept+sweepStep); s.swept < end; s.swept++ {
-		m.state.remove(s.slot(s.swept))
-	}
+	m.sweep(s)
 	var buf [trie.MaxValue]byte
 	item := d.append(append(wire.AppendUint(buf[:0], w.Seq), w.digest[:len(fingerprint{})]...))
 	if m.bindsDecisions() {
 		item = append(item, w.digest[len(fingerprint{}):]...)
 	}
 	m.state.set(s.slot(w.Seq), item)
-	m.state.set(s.key, wire.AppendUint(wire.AppendUint(wire.AppendUint(buf[:0], s.done), s.next), s.swept))
+	m.saveSession(s)
+}
+
+func (m *Machine) sweep(s *session) {
+	for end := min(s.done, s.swept+sweepStep); s.swept < end; s.swept++ {
+		m.state.remove(s.slot(s.swept))
+	}
+}
+
+func (m *Machine) saveSession(s *session) {
+	var buf [40]byte
+	item := wire.AppendUint(wire.AppendUint(wire.AppendUint(buf[:0], s.done), s.next), s.swept)
+	if s.latest != 0 {
+		item = wire.AppendUint(item, s.latest)
+	}
+	m.state.set(s.key, item)
 }

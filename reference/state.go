@@ -26,6 +26,7 @@ const (
 	kindBlindSum
 	kindUsage
 	kindFutile
+	kindVisit
 )
 
 // mark returns a hash as a key of this kind.

@@ -1,0 +1,88 @@
+package reference
+
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// Each process of a client begins sessions, and cannot be relied on to end them. So one that has begun under the fourth rules is
+// looked at once in each idleFor, and is forgotten if it has decided nothing meanwhile. It then no longer counts against anything.
+//
+// Attack: a leader keeps a signed write until its session is forgotten, and orders it again. Defence: the shard remembers
+// the latest time that the client has signed in any forgotten session, and decides no write of that client with that time or an earlier one.
+// So no clock bears on "at most once". Limit: a client whose clock goes back by more than idleFor may be unable to write until it is set right.
+const idleFor = 7 * 24 * time.Hour
+
+// A visit is a session's place in the queue of those to be looked at.
+type visit struct {
+	due     Time
+	session wire.Hash
+	client  charter.ID
+	next    uint64 // the session's, when it was queued
+	counts  uint64 // see [Machine.admitSession]
+}
+
+var visitsKey = kindHeader.mark(wire.Hash{3})
+
+func forgottenKey(client charter.ID) wire.Hash {
+	return kindVisit.mark(wire.Sum(wire.AppendUint([]byte("forgotten"), client)))
+}
+
+// mayBeForgotten reports whether a write may have been decided in a session that is gone.
+func (m *Machine) mayBeForgotten(q *Request) bool {
+	return m.terms.Rules() >= charter.FourthRules && uint64(q.Time) < wire.NewReader(m.state.get(forgottenKey(q.Client))).Uint()
+}
+
+// An invented root could have any numbers in these items, so none is malformed.
+func (m *Machine) visits() queue { return readQueue(wire.NewReader(m.state.get(visitsKey))) }
+
+func (m *Machine) queueVisit(v visit) {
+	q := m.visits()
+	item := append(wire.AppendUint(nil, m.header.clock+Time(idleFor)), v.session[:]...)
+	m.state.set(kindVisit.numbered(q.next), wire.AppendUint(wire.AppendUint(wire.AppendUint(item, v.client), v.next), v.counts))
+	q.next++
+	m.state.set(visitsKey, q.append(nil))
+}
+
+// visitSession takes one step with the session that is due first.
+func (m *Machine) visitSession() {
+	if m.terms.Rules() < charter.FourthRules || m.state.cost >= segmentCost {
+		return
+	}
+	q := m.visits()
+	if q.first == q.next {
+		return
+	}
+	r := wire.NewReader(m.state.get(kindVisit.numbered(q.first)))
+	v := visit{Time(r.Uint()), kindSession.mark(r.Hash()), charter.ID(r.Uint32()), r.Uint(), r.Uint()}
+	if m.header.clock < v.due {
+		return
+	}
+	s := m.loadSession(session{key: v.session})
+	isIdle := s.next == v.next && m.header.clock.Sub(s.latest) >= idleFor // or a fast clock would bar its client's other processes
+	if isIdle && !m.forgetSession(&s, &v) {
+		return
+	}
+	m.state.remove(kindVisit.numbered(q.first))
+	q.first++
+	if m.state.set(visitsKey, q.append(nil)); !isIdle {
+		v.next = s.next
+		m.queueVisit(v)
+	}
+}
+
+// forgetSession removes a few of a session's decisions, or else the session itself. It reports whether that is gone.
+func (m *Machine) forgetSession(s *session, v *visit) bool {
+	key := forgottenKey(v.client)
+	m.state.set(key, wire.AppendUint(nil, max(wire.NewReader(m.state.get(key)).Uint(), uint64(s.latest)+1)))
+	s.done = s.next
+	if m.sweep(s); s.swept < s.done {
+		m.saveSession(s)
+		return false
+	}
+	m.state.remove(s.key)
+	m.releaseSession(v)
+	return true
+}
