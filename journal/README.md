@@ -562,7 +562,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-k13-censor-leaves-no-evidence.md](bug-k13-censor-leaves-no-evidence.md): a leader that ignores a client is replaced, but leaves no evidence. No fix: lost replies give the same bytes.
 - [bug-k9-colluders-beside-a-stand-in.md](bug-k9-colluders-beside-a-stand-in.md): two colluders' false state root or result is proven by the server that catches up.
 - [bug-k14-councillor-that-votes-twice.md](bug-k14-councillor-that-votes-twice.md): a councillor that votes twice is never proven guilty. No fix: an honest one on an old disk does the same.
-- [bug-k10-proof-shows-hidden-keys.md](bug-k10-proof-shows-hidden-keys.md): a proof shows every client keys and amounts that access rules hide. Fixed for clients, under rules 4.
+- [bug-k10-proof-shows-hidden-keys.md](bug-k10-proof-shows-hidden-keys.md): a proof shows every client keys and amounts that access rules hide. Fixed for clients.
 - [bug-a2764-fork-after-giving-way.md](bug-a2764-fork-after-giving-way.md): a follower that had taken the other side of a fork compared it with nothing.
 - [bounds-on-work.md](bounds-on-work.md): the tests that a member can defend and prove whatever it must, and that no frame stops it.
 - [bug-k18-no-quotas.md](bug-k18-no-quotas.md): any client could fill the disks, even one with no rights. A term now bounds each firm.

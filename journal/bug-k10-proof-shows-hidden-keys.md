@@ -1,6 +1,6 @@
 # K10: proof shows hidden keys
 
-> **Current.** Fixed for clients, under rules 4. Servers still see those keys. Found by the project's own record, and kept open by a model-run review of its limits at 13fd760d.
+> **Current.** Fixed for clients. That servers see those keys has no fix, and is in the threat model. Found by the project's own record, and kept open by a model-run review of its limits at 13fd760d.
 
 **How it shows.** A proof of a wrong result shows every client keys and amounts that access rules hide.
 
@@ -17,6 +17,6 @@ That mend had been rejected, for two reasons.
 **Cost.** Such a gateway's `/v1/evidence` lacks those proofs, and a third of the firms together could make it show an honest server as exposed. There would be no file to bear that out.
 
 **What has no fix.** Every firm must be able to check a proof offline, and a replay needs the keys, since access rules and clients' signatures go by them. So a firm's operators still see them.
-Before rules 4 a gateway may be an older program, which learns of guilt only from the file.
+At first the file was withheld only under rules 4, as an older gateway learns of guilt from nothing else. But any client can say that it is old. So it is withheld under all rules, and the changelog has the step.
 
-**Tests.** `TestAProofShowsNoKeyToAClientThatMayNotReadIt`, `TestOneFirmsWordExposesNobody`, `TestAFirmWhoseClientIsRefusedAProofFindsItOnItsServer`. `TestAProofShowsNoKeyUnderEarlierRules` is marked.
+**Tests.** `TestAProofShowsNoKeyToAClientThatMayNotReadIt`, `TestOneFirmsWordExposesNobody`, `TestAFirmWhoseClientIsRefusedAProofFindsItOnItsServer`. `TestAProofShowsNoKeyUnderEarlierRules`, `TestNoProofOfAWrongResultCanHideItsKeys`.

@@ -7,7 +7,7 @@ import (
 )
 
 // A replay needs its inputs, so some evidence names keys. Every server gets it, and so every firm.
-// From rules 4 on a client gets it only if it may read those keys. Any other learns of the guilt from the servers' lists.
+// A client gets it only if it may read those keys. Any other learns of the guilt from the servers' lists.
 
 // A secret is what a file shows that access rules may hide.
 type secret struct {
@@ -30,13 +30,13 @@ func secretOf(item evidence.Item) secret {
 	return secret{}
 }
 
-// mayShow reports whether a member may have a file. Before rules 4 a client may run a program that has no other way to learn of guilt.
+// mayShow reports whether a member may have a file.
 func (d *Docket) mayShow(member charter.ID, s secret) bool {
 	switch c := d.charter(); {
 	case !c.Is(member, charter.Client):
 		return true
 	case s.hasLedger:
-		return c.Rules() < charter.FourthRules || MaySee(c, member, s.shard)
+		return MaySee(c, member, s.shard)
 	default:
 		return s.key == nil || c.May(member, charter.Read, s.key)
 	}

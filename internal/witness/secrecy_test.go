@@ -15,10 +15,10 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/docket"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
 )
 
 const secretKey = "secret/trade"
@@ -62,8 +62,8 @@ func TestAProofShowsNoKeyToAClientThatMayNotReadIt(t *testing.T) {
 	}
 }
 
+// K10.
 func TestAProofShowsNoKeyUnderEarlierRules(t *testing.T) {
-	knownbug.Open(t, "K10", "it is shown the key")
 	showsNoKey(t, charter.FirstRules, (*rig).lie)
 }
 
@@ -111,5 +111,21 @@ func TestAFirmWhoseClientIsRefusedAProofFindsItOnItsServer(t *testing.T) {
 	})
 	if v := must(evidence.Judge(s.Charter, must(os.ReadFile(files[0])))); v.Guilt == nil || v.Server != liar {
 		t.Error(v.Text)
+	}
+}
+
+// K10. A write's key decides its result and its entry's hash, so a proof without the key cannot tell a liar from an honest server.
+func TestNoProofOfAWrongResultCanHideItsKeys(t *testing.T) {
+	r := newRig(t, hiding(charter.FourthRules))
+	r.run(r.honest.Put(secretKey, "v"))
+	r.lie()
+	r.wait(10 * time.Second)
+	file, _ := r.docket.Files(r.docket.Exhibits()[0].ID)
+	p := must(evidence.Decode(r.shard.Checker.Charter().Union(), file)).(*evidence.WrongResult)
+	must(p.Convict(r.shard.Checker))
+	blanked := bytes.ReplaceAll(p.Append(nil), []byte(secretKey), bytes.Repeat([]byte("x"), len(secretKey)))
+	p.Read(wire.NewReader(blanked))
+	if _, err := p.Convict(r.shard.Checker); err == nil {
+		t.Error("it convicts with other keys than the server was given")
 	}
 }
