@@ -14,13 +14,17 @@ type started struct {
 	txn  func() // if it is set, it starts a transaction in place of op, and done hears only of a refusal
 }
 
-// Shed reports whether the client is so far behind that it would refuse an operation with this time-out. Its caller
-// then refuses that itself, and saves the work of preparing it.
+// Shed reports whether the client is so far behind that an operation with this time-out is best refused. Its caller
+// then does that itself, and saves the work of preparing it.
 func (c *Client) Shed(timeout time.Duration) bool {
 	now := c.loop.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return !c.entrance.Admit(timeout, now)
+	isShed := c.entrance.Sheds(timeout)
+	if isShed { // any other is counted when it is started
+		c.entrance.Came(now)
+	}
+	return isShed
 }
 
 // maxRefused bounds the refusals that wait to be told.
@@ -39,10 +43,11 @@ func (c *Client) enter(s started, timeout time.Duration) (mustWake bool, err err
 	now := c.loop.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.entrance.Came(now)
 	switch {
 	case c.closed:
 		return false, session.ErrClosed
-	case c.entrance.Admit(timeout, now):
+	case c.entrance.HasRoom(timeout):
 		c.entrance.Add(window.Entry[started]{Call: s, At: now, Timeout: timeout})
 	case len(c.refused) < maxRefused:
 		c.refused = append(c.refused, s.done)

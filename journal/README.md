@@ -128,7 +128,8 @@ But two signatures of three are not final, and the patches for that never conver
 - [gateway-cost.md](gateway-cost.md): where a gateway's processor time goes. *Partly superseded.*
 - [sending-again.md](sending-again.md): when the third design's client sends a call again, what it does under overload, and what a call costs. *Partly superseded.*
 - [one-window.md](one-window.md): one rule for how much clients and leaders have under way, and for fair shares.
-- [refusing-at-once.md](refusing-at-once.md): H1286, and H1560 and H1561, which are open; one rule for which calls may wait, at a shard and in a client that is short of processor time.
+- [overload-is-demand.md](overload-is-demand.md): an overload is told by demand, and no longer by refusals; stalls need no excuses.
+- [refusing-at-once.md](refusing-at-once.md): H1286; one rule for which calls may wait, at a shard and in a client that is short of processor time.
 - [console.md](console.md): the console, polling, metrics and the OpenAPI file. *Partly superseded.*
 
 **Checking and measuring**
@@ -440,6 +441,9 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-k21-a-leap-at-the-peak.md](bug-k21-a-leap-at-the-peak.md): open; at the peak, calls once timed out for seven seconds.
 - [bug-k19-starved-unions-keep-changing.md](bug-k19-starved-unions-keep-changing.md): open; on starved cores, a union of ordinary size keeps changing epochs.
 - [bug-h2110-returning-server-rereads-receipts.md](bug-h2110-returning-server-rereads-receipts.md): open; a restarted server with many seats does not get them back.
+- [bug-h1265-late-answers-taken-for-a-queue.md](bug-h1265-late-answers-taken-for-a-queue.md): a route that became slow closed the windows.
+- [bug-h1560-refusals-fill-a-gateway.md](bug-h1560-refusals-fill-a-gateway.md): a gateway on one processor spent it on refusals.
+- [bug-h1561-refusals-after-a-freeze.md](bug-h1561-refusals-after-a-freeze.md): a slow spell on nearly full machines was taken for an overload.
 - [bug-h2111-one-impatient-call.md](bug-h2111-one-impatient-call.md): one impatient call has hundreds of patient ones refused.
 - [bug-h3220-overlapping-locks.md](bug-h3220-overlapping-locks.md): a reader could keep a shared lock for ever.
 - [bug-k23-one-firm-slows-others.md](bug-k23-one-firm-slows-others.md): open; one firm can slow others, with no proof.
@@ -486,11 +490,13 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h1042-one-frame-for-each-sweep.md](bug-h1042-one-frame-for-each-sweep.md): vouches queued behind frames that sweeps do not take.
 - [bug-h760-survivor-without-the-base.md](bug-h760-survivor-without-the-base.md): `status` advised for ever a survivor that could not close.
 - [failures-at-the-peak.md](failures-at-the-peak.md): a firm's death and an overload on 32 cores, and a rogue for an hour.
-- [going-home.md](going-home.md): H1260 to H1265, the last open; a returning server sets the pace of its shards, and windows lend each other room.
+- [going-home.md](going-home.md): H1260 to H1264; a returning server sets the pace of its shards, and windows lend each other room.
 - [steps-of-a-change.md](steps-of-a-change.md): what a change of epoch and a firm's return wait for, and H1500, in which a slow machine cost the wrong server its seat.
 - [bug-h1501-a-starved-union-stays-down.md](bug-h1501-a-starved-union-stays-down.md): time-outs follow an echo through the queues.
 - [bug-h1502-a-wide-transaction-starves.md](bug-h1502-a-wide-transaction-starves.md): a transaction on many busy keys ran out of time. It now reserves them. Partly fixed.
 - [bug-h1503-h1821-refusals-after-an-outage.md](bug-h1503-h1821-refusals-after-an-outage.md): the first is open; calls are refused just after an outage or a pause.
+- [bug-h1502-a-wide-transaction-starves.md](bug-h1502-a-wide-transaction-starves.md): open; on full machines a transaction on many busy keys runs out of time.
+- [bug-h1503-h1821-refusals-after-an-outage.md](bug-h1503-h1821-refusals-after-an-outage.md): calls are refused just after an outage or a pause.
 - [failover-under-load.md](failover-under-load.md): statuses, small fetches and a trickle of epochs made a failover feed on itself.
 - [bug-a1200-fork-that-was-set-aside.md](bug-a1200-fork-that-was-set-aside.md): a follower that crashed in the next epoch never showed its side of a fork.
 - [bug-h1201-empty-era-beside-a-ledger.md](bug-h1201-empty-era-beside-a-ledger.md): a stand-in at the head of an empty `recover` never began the era.

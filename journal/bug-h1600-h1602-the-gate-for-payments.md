@@ -28,6 +28,21 @@ These are payments a second in that run, on three cores of a crowded machine, wh
 | Refusing before clocks are read | 722, 917, 890, **131**, 799, 934 | 823, 787, 729 |
 | And all three | 918, 720, 860, 1,407, 1,410, 1,226 | 871, 1,260, 1,049 |
 
-**H1602 is open.** At a third of the test's capacity, 25 payments are made and 749 left in doubt, with or without these changes. Each of them goes by the latency,
+**H1602.** At a third of the test's capacity, 25 payments were made and 749 left in doubt, with or without these changes. Each of them goes by the latency,
 which a session learns only from calls that it sent once. We believe that there nearly all are sent again. The test is `TestPaymentsGoOnAmongVerySlowShards`.
 Learning it also from the time since a call's last copy made the same 25, and left 1,308 in doubt, so that was not kept.
+
+A trace showed three causes. Each step was probed after 300 ms, which tripled it while it was still queued. The latency left out probed calls, and so fell to 2 ms while answers took many seconds.
+And an attempt that had missed its deadline earned room at the gate, which its successor then went round.
+
+| Made, and left in doubt | That test | Half of its capacity |
+|---|--:|--:|
+| The latency counts every answer | 34, 27 | 12, 310 |
+| Instead, no probe while older calls are being answered, for up to 3 s | 274, 0 | 12, 137 |
+| Both | 274, 0 | 12, 89 |
+| **And late attempts earn nothing, narrow the gate from 64 down to 8, and queue again** | 415, 0 | 199, 17 |
+
+The last column is a union that makes 16 payments a second, and is offered 300. With the final rule of admission it makes 184 of 3,600, and leaves 48 in doubt.
+To judge progress by each leader alone changed nothing in this test, whose answers all come from one server.
+
+**Cost.** While other answers are slow, a leader that ignores a call is bypassed up to 3 s later.

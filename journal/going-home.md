@@ -1,6 +1,6 @@
 # Shards go home a few at a time
 
-> **Current.**
+> **Current.** [H1265](bug-h1265-late-answers-taken-for-a-queue.md) was mended later.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Refusing the excess at once
 
-> **Current.** H1286 is mended. H1265, H1560 and H1561 are open.
+> **Current.** H1286 is mended. [A later rule](overload-is-demand.md) has replaced the excuses and what a refusal changed, and taken up what is called open here.
 
 ## The problem
 

@@ -1355,3 +1355,5 @@ These are the verdicts of an independent, model-run review, through 924a7629. It
 
 **Not yet judged.** The marked `TestAForkOfOlderSealsIsProven` and `TestALeaderThatIgnoresAClientLeavesEvidence` gave way to tests of why [K12](bug-k12-fork-of-seals.md) and [K13](bug-k13-censor-leaves-no-evidence.md) have no fix.
 `TestAFloodOfDoubtsHoldsUpNothingAndShowsNoHiddenRecord` expects three findings in place of three flags.
+
+**Not yet judged.** The two tests of H1762 called methods that [are gone](overload-is-demand.md). They now play the same pauses on a queue, and demand that no call is refused. The entrance's tests call `Came` and `Sheds` in place of `Admit`, with no assertion changed.

@@ -144,10 +144,6 @@ func (c *call) send(op client.Op, then ending) {
 		then(nil, problem)
 		return
 	}
-	if c.door == httpDoor && c.client.Shed(timeout) {
-		then(nil, errBehind)
-		return
-	}
 	if c.receipts != nil && op.Kind != client.Get {
 		then = c.receipts.keeping(op, then)
 	}

@@ -74,7 +74,11 @@ func (s *Session) Start(op Op, timeout time.Duration, done func(*Result, error))
 		done = doubtingRevocation(done)
 	}
 	h, now := &s.shards[s.charter().ShardOf(op.Key)], s.host.Now()
-	if err := s.admit(h, timeout, now); err != nil {
+	isDirect := op.Kind == reference.Get && !op.Heads && !op.Ordered && !op.isAtPresent
+	if isDirect && s.bars(h) == nil && s.joinRead(op.Key, !op.NoReceipt, now+min(timeout, MaxTimeout), done) {
+		return
+	}
+	if err := s.admit(h, window.Weight(len(op.Value)+reference.SaltSize), timeout, now); err != nil {
 		done(nil, err)
 		return
 	}
@@ -82,7 +86,7 @@ func (s *Session) Start(op Op, timeout time.Duration, done func(*Result, error))
 		s.getAtPresent(h.id, op.Key, now+min(timeout, MaxTimeout), done)
 		return
 	}
-	if op.Kind == reference.Get && !op.Heads && !op.Ordered {
+	if isDirect {
 		s.startRead(h, op.Key, !op.NoReceipt, now+min(timeout, MaxTimeout), done)
 		return
 	}
@@ -132,11 +136,12 @@ func (s *Session) salted(data []byte) reference.Value {
 	return value
 }
 
-// admit returns why a shard can take no new call, or nil.
-func (s *Session) admit(h *shard, timeout, now time.Duration) error {
+// admit counts a new call of some weight as demand, and returns why its shard cannot take it, or nil.
+func (s *Session) admit(h *shard, weight int, timeout, now time.Duration) error {
+	waiting, waited := h.queue()
+	h.backlog.Came(weight, waiting, waited, now)
 	err := s.bars(h)
 	if err == nil && !h.admits(timeout, now) {
-		h.noteShed(timeout, now)
 		return ErrOverloaded
 	}
 	return err

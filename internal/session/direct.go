@@ -107,16 +107,27 @@ func (d *directs) isHot(r *directRead, now time.Duration) bool {
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-func (s *Session) startRead(h *shard, key []byte, needsReceipt bool, deadline time.Duration, done func(*Result, error)) {
+// joinRead has a get share a read of its key that is about to leave, and reports whether there is one. That adds nothing to the load.
+func (s *Session) joinRead(key []byte, needsReceipt bool, deadline time.Duration, done func(*Result, error)) bool {
+	r := s.directs.recent(crc32.Checksum(key, castagnoli)).unsent
+	if r == nil || !bytes.Equal(r.request.Key, key) || (deadline-r.deadline).Abs() > TickEvery {
+		return false
+	}
+	s.countRead(needsReceipt)
+	r.joined, r.needsReceipt = append(r.joined, done), r.needsReceipt || needsReceipt
+	return true
+}
+
+func (s *Session) countRead(needsReceipt bool) {
 	if s.underWay++; needsReceipt {
 		s.directs.sealsUntil = s.host.Now() + sealsFor
 	}
+}
+
+func (s *Session) startRead(h *shard, key []byte, needsReceipt bool, deadline time.Duration, done func(*Result, error)) {
+	s.countRead(needsReceipt)
 	checksum := crc32.Checksum(key, castagnoli)
 	recent := s.directs.recent(checksum)
-	if r := recent.unsent; r != nil && bytes.Equal(r.request.Key, key) && (deadline-r.deadline).Abs() <= TickEvery {
-		r.joined, r.needsReceipt = append(r.joined, done), r.needsReceipt || needsReceipt
-		return
-	}
 	r := &directRead{shard: h, checksum: checksum, done: done, deadline: deadline, needsReceipt: needsReceipt}
 	r.request.Op, r.request.Client, r.request.Key = reference.Get, s.signer.Member, slices.Clone(key)
 	recent.unsent, s.directs.unsent = r, append(s.directs.unsent, r)
@@ -195,7 +206,7 @@ func (s *Session) order(r *directRead, now time.Duration) {
 	s.underWay--
 	err := s.bars(r.shard)
 	if c.read != nil {
-		err = s.admit(r.shard, r.deadline-now, now)
+		err = s.admit(r.shard, 0, r.deadline-now, now) // it has been counted
 	}
 	if err != nil {
 		c.done(nil, err)
@@ -291,7 +302,7 @@ func (s *Session) accept(r *directRead, now time.Duration) (ok bool) {
 		r.lineup.window.Answered(r.ticket, 1, now)
 	}
 	s.land(r)
-	if h.noteWork(1, now); h.calls[flying].first == nil {
+	if h.noteWork(1, now-r.ticket.At, now); h.calls[flying].first == nil {
 		h.quietSince = now
 	}
 	s.sample(nil, r, len(shown.Value))

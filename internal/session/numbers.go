@@ -1,14 +1,14 @@
 package session
 
 import (
-	"slices"
+	"time"
 
 	"quayside.example/ledgerwatch/reference"
 )
 
 // numbers names a shard's writes, so that each applies at most once. See [reference.Request].
 //
-// A series of numbers cannot go on for more than a window beyond an open write. One that waits for a lock would so stop
+// A series of numbers cannot go on for more than a window beyond an open write. One that waits for a lock, or long for its answer, would so stop
 // all others, and they go on in a further series meanwhile. A shard never forgets a series, so the same few are used again.
 type numbers struct {
 	session uint64 // names the first series, and each next number another
@@ -24,23 +24,32 @@ type series struct {
 
 func (r series) hasRoom() bool { return len(r.writes) < reference.Window || r.writes[0].state == ended }
 
-// inUse returns the first series that no lock holds up, which may be yet to begin.
-func (n *numbers) inUse() int {
-	if i := slices.IndexFunc(n.series, func(r series) bool { return r.hasRoom() || r.writes[0].lockedAt == 0 }); i >= 0 {
-		return i
+// slowSeries are enough to fill a window.
+var slowSeries = clientWindow.Burst / reference.Window
+
+// inUse returns the first series that neither a lock nor a slow way holds up, which may be yet to begin.
+func (n *numbers) inUse(now time.Duration) int {
+	for i, r := range n.series {
+		if r.hasRoom() {
+			return i
+		}
+		first := r.writes[0]
+		if isSlow := i+1 < slowSeries && now-first.last.at >= clientWindow.Target; !isSlow && first.lockedAt == 0 {
+			return i
+		}
 	}
 	return min(len(n.series), maxSeries-1)
 }
 
-func (n *numbers) hasRoom() bool {
-	i := n.inUse()
+func (n *numbers) hasRoom(now time.Duration) bool {
+	i := n.inUse(now)
 	return i == len(n.series) || n.series[i].hasRoom()
 }
 
 func (n *numbers) hasNamed(c *call) bool { return c.request.Session-n.session < uint64(len(n.series)) }
 
-func (n *numbers) assign(c *call) {
-	i := n.inUse()
+func (n *numbers) assign(c *call, now time.Duration) {
+	i := n.inUse(now)
 	if i == len(n.series) {
 		n.series = append(n.series, series{})
 	}

@@ -51,11 +51,15 @@ func (s *Session) noteAnswer(c *call, bringer *peer, now time.Duration) {
 	if c.last.route == detour && !h.isLedBy(bringer.id) {
 		h.route = detour
 	}
+	if c.last.at <= s.workedOn || now-s.workedAt >= minPatience/2 {
+		s.workedAt, s.workedOn = now, c.last.at
+	}
+	// The slowest calls are those that have been probed. To leave them out would make the latency fall as the queues grow.
+	s.latency += (min(now-c.last.at, starvedPatience) - s.latency) / 64
 	if c.tries == 1 {
-		s.latency += (now - c.last.at - s.latency) / 64
 		h.lineup.window.Answered(c.last.ticket, weight(c), now)
 	}
-	h.noteWork(weight(c), now)
+	h.noteWork(weight(c), now-c.last.at, now)
 	h.flow.took, h.flow.lapsed = now-c.last.at, false
 }
 
@@ -72,7 +76,7 @@ func (s *Session) restart(h *shard, now time.Duration) {
 	for c := range h.calls[resending].all {
 		c.last, c.turnedAway = attempt{}, 0
 	}
-	isOverloaded := h.backlog.HasRefusedWithin(overloadFor, now)
+	isOverloaded := h.backlog.IsOverloaded()
 	if s.seat(h, isOverloaded); !isOverloaded {
 		h.flow = flow{}
 	}
@@ -107,7 +111,7 @@ func (s *Session) turnAway(c *call, by *peer, now time.Duration) {
 	}
 	h.lineup.window.TurnedAway(c.last.ticket, now)
 	h.pausedUntil = max(h.pausedUntil, now+busyPause<<min(c.turnedAway, 3))
-	h.noteWork(0, now)
+	h.flow.goesOn(now)
 	c.turnedAway++
 	s.resend(c)
 }
@@ -120,7 +124,7 @@ func (s *Session) tickCalls(now time.Duration) {
 	for _, h := range s.active {
 		s.expire(h, now)
 		s.shed(h, now)
-		s.releaseTxns(h)
+		s.releaseTxns(h, now)
 		s.resendOvertaken(h, now)
 		s.resendLocked(h, now)
 		s.probe(h, now)
@@ -178,10 +182,20 @@ func (s *Session) resendOvertaken(h *shard, now time.Duration) {
 	}
 }
 
+// isQueued reports whether the union is working through calls that left before this one.
+//
+// Attack: a leader answers those one by one, to keep the call from its followers. Defence: that helps for starvedPatience at most.
+func (s *Session) isQueued(c *call, now time.Duration) bool {
+	return s.workedOn <= c.last.at && now-s.workedAt < minPatience && now-c.last.at < starvedPatience
+}
+
 // probe sends one call of a quiet shard on a detour. It takes the newest, since an answer to any copy of that overtakes all the others.
 func (s *Session) probe(h *shard, now time.Duration) {
 	oldest, newest := h.calls[flying].first, h.calls[flying].last
 	if oldest == nil || now-max(oldest.last.at, h.quietSince, h.probedAt) < s.patience(newest, h.probes) {
+		return
+	}
+	if s.isQueued(oldest, now) {
 		return
 	}
 	h.probes, h.probedAt = h.probes+1, now

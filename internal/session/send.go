@@ -65,7 +65,7 @@ func (s *Session) wake(h *shard) {
 	if l == nil {
 		return
 	}
-	if !h.isWaiting && h.nextToSend() != nil {
+	if !h.isWaiting && h.queued > 0 {
 		h.isWaiting, l.waiting = true, append(l.waiting, h)
 	}
 	if !l.isReady && len(l.waiting) > 0 {
@@ -78,7 +78,7 @@ func (s *Session) launch(l *lineup, now time.Duration) {
 	for again := true; again; again = len(s.outbox.served) > 0 {
 		passed, served := l.waiting[:0], s.outbox.served[:0]
 		for _, h := range l.waiting {
-			switch c := h.nextToSend(); {
+			switch c := h.nextToSend(now); {
 			case c == nil || h.isHeld(now):
 				h.isWaiting = false
 			case s.hasRoom(l, c, now):
@@ -97,7 +97,7 @@ func (s *Session) launch(l *lineup, now time.Duration) {
 func (s *Session) fly(c *call, now time.Duration) {
 	h := c.shard
 	if c.tries == 0 {
-		s.fix(c)
+		s.fix(c, now)
 	}
 	h.attempts++
 	c.last.at, c.last.order, c.last.route = now, h.attempts, routeFor(c, s.peer(h.epoch().Leader()))
@@ -107,7 +107,7 @@ func (s *Session) fly(c *call, now time.Duration) {
 
 // fix completes a request that is about to leave for the first time. The era is among what can never change:
 // a write that was signed again for a later one could apply twice.
-func (s *Session) fix(c *call) {
+func (s *Session) fix(c *call, now time.Duration) {
 	q, o := &c.request, &s.outbox
 	q.Era = c.shard.epoch().Era
 	if c.step != nil {
@@ -117,7 +117,7 @@ func (s *Session) fix(c *call) {
 			o.time = reference.TimeOf(s.host.Wall())
 		}
 		q.Time, o.unsigned = o.time, append(o.unsigned, q)
-		c.shard.numbers.assign(c)
+		c.shard.numbers.assign(c, now)
 	}
 	c.digest, c.after = q.Digest(), c.shard.mark.Point.Index
 	s.sent[c.digest] = c

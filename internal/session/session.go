@@ -68,10 +68,12 @@ type Session struct {
 	ready     []*lineup           // those that may have a call to send
 	sent      map[wire.Hash]*call // the open calls that have left, by their request's digest
 	overdraft window.Overdraft
+	demand    window.Backlog // of all shards
 	underWay  int
 	closed    bool
 	latency   time.Duration // a moving average, of calls that were sent once
-	tickedAt  time.Duration
+	// Of the calls that have just been answered, the oldest had left at workedOn, and was answered at workedAt.
+	workedOn, workedAt time.Duration
 
 	peers       map[charter.ID]*peer
 	directs     directs
@@ -139,6 +141,7 @@ func New(cfg Config) (*Session, error) {
 	name := s.random()
 	for i := range s.shards {
 		s.shards[i] = shard{id: charter.Shard(i), mark: Mark{Shard: charter.Shard(i)}, numbers: numbers{session: name}}
+		s.shards[i].backlog.Whole = &s.demand
 	}
 	s.council.turn = int(s.random() % charter.MaxFirms) // so that clients spread over the councillors
 	if err := s.restoreMarks(cfg.Marks); err != nil {
@@ -200,7 +203,6 @@ func (s *Session) Closed(to transport.Peer) {
 // Tick does whatever is due.
 func (s *Session) Tick() {
 	now := s.host.Now()
-	s.notePause(now)
 	s.tickGaps(now)
 	s.tickTxns(now)
 	s.tickReads(now)

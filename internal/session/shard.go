@@ -69,9 +69,6 @@ func (h *shard) add(c *call, now time.Duration) {
 	if h.count == 0 {
 		h.quietSince, h.busySince = now, now
 	}
-	if h.queued == 0 {
-		h.backlog.Emptied(now)
-	}
 	h.count++
 	h.dueAt = min(h.dueAt, c.deadline)
 	if !c.request.IsRead() && c.step == nil { // a step needs no number
@@ -81,9 +78,11 @@ func (h *shard) add(c *call, now time.Duration) {
 	h.queued += c.queuedWeight()
 }
 
+// stepsOfTxn is about how many calls a transaction makes.
+const stepsOfTxn = 3
+
 // queuedWeight returns what a call counts for while it waits for room, and otherwise 0.
 func (c *call) queuedWeight() int {
-	const stepsOfTxn = 3
 	switch c.state {
 	case newRead, newWrite, resending:
 		return weight(c)
@@ -130,7 +129,7 @@ func (h *shard) all(yield func(*call) bool) {
 //
 // At a slow shard the newest goes first. The oldest would leave only to run out of time, and pass its room to the next oldest.
 // Every call would then be sent, whatever the window, and every write would end in doubt.
-func (h *shard) nextToSend() *call {
+func (h *shard) nextToSend(now time.Duration) *call {
 	read, write := h.calls[newRead].first, h.calls[newWrite].first
 	newestFirst := h.flow.isSlow()
 	if newestFirst {
@@ -139,7 +138,7 @@ func (h *shard) nextToSend() *call {
 	switch {
 	case h.calls[resending].first != nil:
 		return h.calls[resending].first
-	case write == nil || !h.numbers.hasRoom():
+	case write == nil || !h.numbers.hasRoom(now):
 		return read
 	case read == nil || (write.startedAt > read.startedAt) == newestFirst:
 		return write

@@ -8,14 +8,13 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 )
 
 func TestABusyShardIsNotRefusedBecauseAllAnswersAreLate(t *testing.T) { offerToLateUnion(t, 2, 18) }
 
+// H1265.
 func TestLateAnswersAloneAreNoOverload(t *testing.T) {
-	knownbug.Open(t, "H1265", "has waited")
 	offerToLateUnion(t, 20, 0)
 }
 

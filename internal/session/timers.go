@@ -30,14 +30,8 @@ const (
 // clientWindow bounds what is in flight to one line-up.
 var clientWindow = window.Limits{Spare: 4, Burst: 1024, Target: 250 * time.Millisecond}
 
-// Shedding.
-const (
-	flowGap = time.Second // a shard that has said nothing for so long is not at work, unless its answers are that slow
-	// overloadFor is how long an overload is taken to last after a call was shed. It covers the stall before a new epoch.
-	overloadFor = 5 * time.Second
-	// For sharedOverloadFor it counts for the other shards of the line-up too, so that each need not keep calls waiting to find out.
-	sharedOverloadFor = 500 * time.Millisecond
-)
+// A shard that has said nothing for flowGap is not at work, unless its answers are that slow.
+const flowGap = time.Second
 
 // Direct reads.
 const (

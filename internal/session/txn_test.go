@@ -10,7 +10,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
@@ -300,9 +299,8 @@ func TestAnExcessOfPaymentsAmongManyShardsIsRefusedToo(t *testing.T) { overloadA
 // H1601. Even the few payments that a gate lets through at first are more than the shards can end in time.
 func TestPaymentsGoOnAmongSlowShards(t *testing.T) { overloadAccounts(t, 600, 3) }
 
-// Nearly every step is overdue and sent again, so the session never learns how long answers take.
+// H1602. Nearly every step is overdue, and copies of them would crowd out the rest.
 func TestPaymentsGoOnAmongVerySlowShards(t *testing.T) {
-	knownbug.Open(t, "H1602", "half of the capacity")
 	overloadAccounts(t, 600, 2)
 }
 

@@ -61,7 +61,6 @@ func (s *Session) reviewHeld(now time.Duration) {
 			s.txns.held = append(s.txns.held, a)
 			a.seekCertificates(now)
 		default:
-			a.noteWait(now)
 			a.enqueue(0)
 		}
 	}

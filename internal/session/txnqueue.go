@@ -67,7 +67,10 @@ func (s *Session) resumePaused() {
 	s.txns.paused = emptied(s.txns.paused)
 }
 
-func (s *Session) releaseTxns(h *shard) {
+func (s *Session) releaseTxns(h *shard, now time.Duration) {
+	if !slices.ContainsFunc(h.calls[:queuedTxn], func(l list) bool { return l.first != nil }) {
+		h.quietSince = now // it has been asked nothing
+	}
 	for h.calls[queuedTxn].first != nil && s.hasRoomForTxn(h) {
 		s.end(h.calls[queuedTxn].first, nil, nil)
 	}

@@ -17,9 +17,8 @@ type lineup struct {
 	servers [charter.Seats]charter.ID
 	shards  int
 	window  window.Window
-	waiting []*shard      // those that may have a call to send, in turn
-	shedAt  time.Duration // when one of its shards last shed a call
-	isReady bool          // listed as such in the Session
+	waiting []*shard // those that may have a call to send, in turn
+	isReady bool     // listed as such in the Session
 }
 
 // seat moves a shard that has no call in flight to the line-up of its newest epoch.
@@ -47,7 +46,7 @@ func (s *Session) seat(h *shard, isOverloaded bool) {
 }
 
 // A client with no more calls than these has caused no overload, however slow the answers are. No window holds it back.
-const fewCalls = 64
+const fewCalls = window.FewCalls
 
 // hasRoom reports whether a call may leave. A shard may always have one in flight, so that others which have stalled cannot shut it out.
 func (s *Session) hasRoom(l *lineup, c *call, now time.Duration) bool {
@@ -59,53 +58,30 @@ func (h *shard) isHeld(now time.Duration) bool {
 	return h.gap != nil || now < h.pausedUntil || h.inFlight >= clientWindow.Burst || h.inFlight > 0 && h.probes > 0 && h.calls[resending].first == nil
 }
 
-// admits reports whether a new call may wait here. In an outage any may. A refusal at a shard that shares the window counts here too.
-func (h *shard) admits(timeout, now time.Duration) bool {
-	if h.queued == 0 || !h.flow.isAtWork(now) {
-		return true
+// queue returns the weight that waits for room, and for how much of the flow the first of it has.
+func (h *shard) queue() (waiting int, waited time.Duration) {
+	if h.queued == 0 || h.lineup == nil {
+		return 0, 0
 	}
-	l := h.lineup
-	isOverloaded := h.backlog.HasRefusedWithin(overloadFor, now) || l.shedAt != 0 && now-l.shedAt < sharedOverloadFor
 	first := h.flow.last
-	for _, waiting := range [...]state{newRead, newWrite, queuedTxn} {
-		if c := h.calls[waiting].first; c != nil {
+	for _, state := range [...]state{newRead, newWrite, queuedTxn} {
+		if c := h.calls[state].first; c != nil {
 			first = min(first, c.startedAt)
 		}
 	}
-	return h.backlog.Admits(h.queued-max(l.window.Room(), 0), h.flow.last-first, timeout, isOverloaded, now)
+	return h.queued - max(h.lineup.window.Room(), 0), h.flow.last - max(first, h.flow.since)
 }
 
-func (h *shard) noteShed(timeout, now time.Duration) {
-	if h.backlog.Refused(timeout, now) {
-		h.lineup.shedAt = now
-	}
+// admits reports whether a new call may wait here. In an outage any may.
+func (h *shard) admits(timeout, now time.Duration) bool {
+	waiting, waited := h.queue()
+	return h.queued == 0 || !h.flow.isAtWork(now) || h.backlog.Admits(waiting, waited, window.MayWait(timeout, h.flow.took))
 }
 
-// noteWork notes that a shard has answered a weight of calls, or has turned one away.
-func (h *shard) noteWork(weight int, now time.Duration) {
-	if silence := now - max(h.flow.last, h.busySince); h.count > 0 && silence > 2*h.flow.took { // or it is merely slow
-		h.backlog.Resumed(silence, h.queued+h.inFlight, now)
-	}
-	h.backlog.Served(weight, now)
+// noteWork notes that a shard has answered a weight of calls, which took so long.
+func (h *shard) noteWork(weight int, took, now time.Duration) {
+	h.backlog.Served(weight, took, now)
 	h.flow.goesOn(now)
-}
-
-// notePause excuses all queues after a pause of the client itself. What that has piled up is still with the callers, or in their connections.
-func (s *Session) notePause(now time.Duration) {
-	if pause := now - s.tickedAt; s.tickedAt != 0 && window.IsPause(pause) {
-		if len(s.txns.gate.waiting) == 0 {
-			s.txns.gate.backlog.Emptied(now)
-		}
-		s.txns.gate.backlog.Resumed(pause, 0, now)
-		for i := range s.shards {
-			h := &s.shards[i]
-			if h.queued == 0 {
-				h.backlog.Emptied(now)
-			}
-			h.backlog.Resumed(pause, 0, now)
-		}
-	}
-	s.tickedAt = now
 }
 
 // A flow is a shard's latest run of being at work: of answering calls, or of turning them away. A call that waits
@@ -131,27 +107,20 @@ func (f *flow) goesOn(now time.Duration) {
 	f.last = now
 }
 
-// hasOutlasted reports whether a call has spent half of its time waiting through the flow.
+// hasOutlasted reports whether a call has waited through the flow for as long as it may,
+// or for as long as an answer takes and has less than that left.
 func (f *flow) hasOutlasted(startedAt, deadline time.Duration) bool {
-	return f.last-max(startedAt, f.since) >= (deadline-startedAt)/2
-}
-
-// hasKeptTooLong is the quicker to say so in an overload, whose stalls let in calls that there is no room for.
-func (h *shard) hasKeptTooLong(c *call, now time.Duration) bool {
-	if h.backlog.HasRefusedWithin(overloadFor, now) {
-		return h.flow.last-c.startedAt >= (c.deadline-c.startedAt)/5
-	}
-	return h.flow.hasOutlasted(c.startedAt, c.deadline)
+	waited := f.last - max(startedAt, f.since)
+	return waited >= window.MayWait(deadline-startedAt, f.took) || waited >= f.took && deadline-f.last <= f.took+f.took/8
 }
 
 // shed refuses the oldest calls, if they should not have been admitted and have surely had no effect.
 func (s *Session) shed(h *shard, now time.Duration) {
 	for _, waiting := range [...]state{newRead, newWrite, resending, queuedTxn} {
 		for c := range h.calls[waiting].all {
-			if c.inDoubt() || !h.hasKeptTooLong(c, now) {
+			if c.inDoubt() || !h.flow.hasOutlasted(c.startedAt, c.deadline) {
 				break
 			}
-			h.noteShed(c.deadline-c.startedAt, now)
 			s.giveUp(c, ErrOverloaded, "it is sent more than it can answer")
 		}
 	}

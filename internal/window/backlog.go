@@ -1,104 +1,131 @@
 package window
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
-// A Backlog decides which calls may join a queue. One that would wait too long, at the rate at which the queue has lately
-// been served, is refused before any work is spent on it. One that has joined is meant to be served.
+// A Backlog decides which calls may join a queue. One is refused, before any work is spent on it, if its own time would not
+// last through the wait. One that has joined is meant to be served.
 //
-// A long queue alone is no overload, as a burst or a stall leaves one too. So it is first given time to drain.
-// Once a call has been refused, the queue is kept short: a long one would only delay the answers.
+// A long queue is no overload, as a burst or a stall leaves one too. An overload is demand that keeps outrunning the service.
+// Only then is the queue kept short, since a long one would never drain. Each call counts as demand when it comes,
+// whatever its time-out and whatever becomes of it. So a refusal changes nothing, and a stall needs no excuse.
 type Backlog struct {
-	rate         float64 // a second
-	served       int     // since that was reckoned
-	reckonedAt   time.Duration
-	emptiedAt    time.Duration
-	excused      int // by a stall, which has piled up half as many
-	excusedUntil time.Duration
-	refusedAt    time.Duration // or 0
-	// patience is the longest time-out that has lately come, as far as that lengthens a call's wait.
-	patience, patientAt time.Duration
+	// Whole optionally counts this queue's calls together with others'. Demand that has only moved among them is no flood.
+	Whole *Backlog
+	// standsFor is how long a long queue may fail to shrink, under a demand that was carried before. It is 5 s if it is 0.
+	standsFor time.Duration
+
+	rate     float64 // a second: about the most that has lately been served
+	drift    float64 // from -1 to 1: how much more has lately come than was served
+	excess   float64 // how fast the last period raised the pressure, if the queue was long
+	pressure time.Duration
+	cameAt   time.Duration
+	period   period
+}
+
+// A period ends when a call is served. It is as long as an answer takes, or shortestPeriod, and counts for twice that at most.
+type period struct {
+	since        time.Duration
+	quickest     time.Duration // of its answers
+	came, served int
+	wasLong      bool // the queue, when some call came
 }
 
 const (
-	// A call may wait for usualWait, or a tenth of its time if that is more, but never for more than half.
-	// For strictFor after a refusal it may wait a tenth of that.
-	usualWait, strictFor = time.Second, time.Second
-	// Any queue has leastPatience to drain. A stall of that length or more earns it so many times the stall, up to mostPatience.
-	// At two thirds of capacity it needs twice the stall.
-	leastPatience, timesStall, mostPatience = 500 * time.Millisecond, 3, 10 * time.Second
+	// shortWait is the longest in an overload, or a hundredth of a call's time if that is more.
+	shortWait      = 100 * time.Millisecond
+	shortestPeriod = 180 * time.Millisecond
 
-	// The rate rises at once and falls slowly, so that a moment's slowness refuses nothing.
-	reckonEvery, fallWeight = 200 * time.Millisecond, 0.125
+	// While a long queue does not shrink, pressure grows in each second by the part that demand is above the rate, up to mostExcess.
+	// So a flood is an overload after half a second, and no single burst is one. While the queue is short, it falls by relief.
+	mostExcess, relief     = 2, 0.5
+	overload, mostPressure = time.Second, 1300 * time.Millisecond
+	usuallyStandsFor       = 5 * time.Second
+	// A queue shrinks if its drift is below this. Each period has driftWeight in that, as calls and answers come in clumps.
+	shrinkingDrift, driftWeight = -0.08, 1.0 / 3
+
+	// The rate rises at once, and takes about fallsIn to fall, so that a moment's slowness refuses nothing.
+	fallsIn = 5 * time.Second
 	// spareRate is added to it, since a few calls say little of what could be served.
 	spareRate = 4
 )
 
-// IsPause reports whether a gap in service is long enough to excuse a queue.
-func IsPause(gap time.Duration) bool { return gap >= leastPatience }
-
-// Resumed notes that service goes on after a pause, in which so many calls have piled up. As many as would have been served may yet come from callers.
-// That excuses no queue which stood before the pause, or an overload that stutters would never be found out.
-func (b *Backlog) Resumed(pause time.Duration, piled int, now time.Duration) {
-	if !IsPause(pause) || b.emptiedAt < now-pause-leastPatience {
-		return
-	}
-	if now >= b.excusedUntil {
-		b.excused = 0
-	}
-	// A short pause takes nothing away from what a long one has earned.
-	b.excused = max(b.excused, 2*piled, 2*b.servedIn(pause))
-	b.excusedUntil = max(b.excusedUntil, now+min(timesStall*pause, mostPatience))
+// MayWait returns how much of its time a call may spend in a queue, if its answer will take about so long after that.
+func MayWait(timeout, latency time.Duration) time.Duration {
+	return timeout - min(max(3*latency, timeout/4), timeout/2)
 }
 
-// Served notes that some calls have been served.
-func (b *Backlog) Served(n int, now time.Duration) {
-	b.served += n
-	if elapsed := now - b.reckonedAt; elapsed >= reckonEvery {
-		rate := float64(b.served) / elapsed.Seconds()
-		b.rate, b.served, b.reckonedAt = max(rate, b.rate+fallWeight*(rate-b.rate)), 0, now
+// Came counts a call of some weight that finds so many waiting, of which the first has waited for so long.
+func (b *Backlog) Came(weight, waiting int, waited, now time.Duration) {
+	if waiting <= 0 && now-b.cameAt >= overload {
+		b.pressure = 0
+	}
+	b.cameAt = now
+	b.period.came += weight
+	b.period.wasLong = b.period.wasLong || b.isLonger(shortWait, waiting, waited)
+	if b.Whole != nil {
+		b.Whole.period.came += weight
 	}
 }
 
-// Emptied notes that no call waits.
-func (b *Backlog) Emptied(now time.Duration) { b.emptiedAt = now }
+// Served notes that some calls have been served, which took so long after they had left the queue.
+func (b *Backlog) Served(n int, took, now time.Duration) {
+	if b.Whole != nil {
+		b.Whole.Served(n, took, now)
+	}
+	p := &b.period
+	p.served, p.quickest = p.served+n, min(p.quickest, took)
+	if elapsed, length := now-p.since, max(shortestPeriod, p.quickest); elapsed >= length {
+		b.reckon(elapsed.Seconds(), min(elapsed, 2*length, fallsIn))
+		*p = period{since: now, quickest: took}
+	}
+}
+
+// reckon learns from a period that has ended.
+func (b *Backlog) reckon(seconds float64, countsFor time.Duration) {
+	demand, service := float64(b.period.came)/seconds, float64(b.period.served)/seconds
+	b.rate = max(service, b.rate+float64(countsFor)/float64(fallsIn)*(service-b.rate))
+	b.drift += driftWeight * ((demand-service)/max(demand, service) - b.drift)
+	b.excess = 0
+	if b.drift >= shrinkingDrift {
+		least := float64(overload) / float64(cmp.Or(b.standsFor, usuallyStandsFor))
+		b.excess = min(max(demand/(b.rate+spareRate)-1, least), mostExcess)
+	}
+	b.pressure = min(max(b.pressure+time.Duration(b.growth()*float64(countsFor)), 0), mostPressure)
+}
+
+func (b *Backlog) growth() float64 {
+	switch {
+	case !b.period.wasLong:
+		return -relief
+	case b.Whole != nil:
+		return min(b.excess, b.Whole.excess)
+	}
+	return b.excess
+}
+
+// IsOverloaded reports whether demand keeps outrunning the service.
+func (b *Backlog) IsOverloaded() bool { return b.pressure >= overload }
+
+// Admits reports whether a call that may wait for some time can join so many others, of which the first has waited for so long.
+func (b *Backlog) Admits(waiting int, waited, mayWait time.Duration) bool {
+	if b.IsOverloaded() {
+		return !b.isLonger(min(max(shortWait, mayWait/100), mayWait), waiting, waited)
+	}
+	return b.isInTime(waiting, waited, mayWait)
+}
+
+func (b *Backlog) isInTime(waiting int, waited, mayWait time.Duration) bool {
+	// The rate is only what has been asked for, until a queue has stood for a while. One of many may yet get the others' share.
+	isUntried := waited < mayWait/2 && (waited < 2*shortestPeriod || b.Whole != nil)
+	return isUntried || waiting <= b.servedIn(mayWait)
+}
+
+func (b *Backlog) isLonger(wait time.Duration, waiting int, waited time.Duration) bool {
+	return waited > wait || waiting > b.servedIn(wait)
+}
 
 // servedIn returns about how many calls are served in a time.
 func (b *Backlog) servedIn(d time.Duration) int { return int((b.rate + spareRate) * d.Seconds()) }
-
-// overdue returns for how long the queue has outlasted its time to drain, which is negative while it has not.
-func (b *Backlog) overdue(now time.Duration) time.Duration {
-	return now - max(b.emptiedAt+leastPatience, b.excusedUntil)
-}
-
-// Admits reports whether a call with a time-out may join so many others, of which the first has waited for so long.
-// isOverloaded says that an overload is known of in another way.
-func (b *Backlog) Admits(waiting int, waited, timeout time.Duration, isOverloaded bool, now time.Duration) bool {
-	if t := min(timeout, 2*usualWait); t >= b.patience || now-b.patientAt > strictFor {
-		b.patience, b.patientAt = t, now
-	}
-	allowed := min(max(usualWait, timeout/10), max(timeout/2, 0))
-	switch isExcused := now < b.excusedUntil; {
-	case b.isStrict(now) || isOverloaded && !isExcused:
-		return waiting <= b.servedIn(allowed/10) && waited <= allowed/10
-	case now < b.emptiedAt+leastPatience, waited < allowed/2, isExcused && waiting-b.excused <= b.servedIn(allowed):
-		return true
-	}
-	return waiting <= b.servedIn(2*allowed-waited) // the mean of the wait that is seen and the one that is foreseen
-}
-
-// Refused notes that a call with a time-out was refused for the load, and reports whether that shows an overload.
-// It does not if other callers have far more time.
-func (b *Backlog) Refused(timeout, now time.Duration) (isOverload bool) {
-	if isOverload = timeout >= b.patience/2; isOverload {
-		b.refusedAt = now
-	}
-	return isOverload
-}
-
-// isStrict reports whether the queue is being kept short.
-func (b *Backlog) isStrict(now time.Duration) bool { return b.HasRefusedWithin(strictFor, now) }
-
-// HasRefusedWithin reports whether a call has been refused so lately.
-func (b *Backlog) HasRefusedWithin(d, now time.Duration) bool {
-	return b.refusedAt != 0 && now-b.refusedAt < d
-}

@@ -17,7 +17,6 @@ type Entrance[Call any] struct {
 	queue   []Entry[Call]
 	taken   int           // of those, at the front
 	movedAt time.Duration // when a round was last taken, or the queue was seen empty
-	askedAt time.Duration // for a round, even an empty one
 	backlog Backlog
 }
 
@@ -30,38 +29,54 @@ type Entry[Call any] struct {
 const (
 	// A round has as many calls as have lately been taken in roundTime, or leastRound if that is more.
 	roundTime, leastRound = 25 * time.Millisecond, 512
-	// A queue that is overdue by standsFor is an overload, however short. Callers with a bounded pool keep the rest of it themselves.
-	standsFor = 1500 * time.Millisecond
+	// A queue that does not shrink for standsFor is an overload. Callers with a bounded pool keep the rest of it themselves, unseen.
+	standsFor = 2 * time.Second
 	// maxEntries bounds the queue in any case.
 	maxEntries = 1 << 16
 )
 
 // IsStale reports whether a call has waited so long that it must be refused, as it might leave only to run out of time.
 func (e *Entry[Call]) IsStale(now time.Duration) bool {
-	return now-e.At > max(e.Timeout/2, 4*roundTime)
+	return now-e.At > max(MayWait(e.Timeout, 0), 4*roundTime)
 }
 
 // Len counts the calls that wait.
 func (e *Entrance[Call]) Len() int { return len(e.queue) - e.taken }
 
-// Admit decides whether a call with a time-out may enter.
-func (e *Entrance[Call]) Admit(timeout, now time.Duration) bool {
+// Came counts a call as demand, whatever becomes of it.
+func (e *Entrance[Call]) Came(now time.Duration) {
 	if e.Len() == 0 {
 		e.movedAt = now
-		e.backlog.Emptied(now)
 	}
-	// Until the next round nobody knows whether the whole process has stalled, so the queue is judged as of the last.
-	isStrict := e.backlog.isStrict(now) || e.backlog.overdue(e.movedAt) >= standsFor
-	if e.Len() >= 2*e.roundSize() && (isStrict || !e.hasRoom(timeout)) {
-		e.backlog.Refused(timeout, now)
-		return false
-	}
-	// In an overload, a call that is short of time would only take the place of one that can be answered.
-	return timeout >= 2*e.Latency || !isStrict
+	waiting, waited := e.beyondRounds()
+	e.backlog.standsFor = standsFor
+	e.backlog.Came(1, waiting, waited, now)
 }
 
-func (e *Entrance[Call]) hasRoom(timeout time.Duration) bool {
-	return e.Len() < maxEntries && e.backlog.Admits(e.Len(), e.movedAt-e.queue[e.taken].At, timeout, false, e.movedAt)
+// HasRoom reports whether a call would be taken within half of its time. Other queues follow.
+func (e *Entrance[Call]) HasRoom(timeout time.Duration) bool {
+	waiting, waited := e.beyondRounds()
+	return waiting == 0 || waiting < maxEntries && e.backlog.isInTime(waiting, waited, timeout/2)
+}
+
+// Sheds reports whether a call is best refused, if that costs far less than to answer it. In an overload that keeps the queue short.
+// Dearer refusals would take the processor from the calls that are served.
+func (e *Entrance[Call]) Sheds(timeout time.Duration) bool {
+	if !e.backlog.IsOverloaded() {
+		return !e.HasRoom(timeout)
+	}
+	// A call that is short of time would only take the place of one that can be answered.
+	waiting, waited := e.beyondRounds()
+	return timeout < 2*e.Latency || !e.backlog.Admits(waiting, waited, timeout/2)
+}
+
+// beyondRounds returns how many calls wait, and for how long the first has, unless two rounds will take them all.
+// Until the next round nobody knows whether the whole process has stalled, so that is as of the last.
+func (e *Entrance[Call]) beyondRounds() (waiting int, waited time.Duration) {
+	if e.Len() < 2*e.roundSize() {
+		return 0, 0
+	}
+	return e.Len(), e.movedAt - e.queue[e.taken].At
 }
 
 func (e *Entrance[Call]) roundSize() int { return max(e.backlog.servedIn(roundTime), leastRound) }
@@ -69,37 +84,18 @@ func (e *Entrance[Call]) roundSize() int { return max(e.backlog.servedIn(roundTi
 // Add has a call wait that was admitted.
 func (e *Entrance[Call]) Add(entry Entry[Call]) { e.queue = append(e.queue, entry) }
 
-// Take returns the next round's calls, in the room of the last. It must be called often even while none waits, so that it can tell a pause of the client.
+// Take returns the next round's calls, in the room of the last.
 func (e *Entrance[Call]) Take(last []Entry[Call], now time.Duration) []Entry[Call] {
-	if pause := now - e.askedAt; e.askedAt != 0 && IsPause(pause) {
-		e.resume(pause, now)
-	}
-	e.askedAt = now
 	next := e.queue[e.taken:][:min(e.Len(), e.roundSize())]
 	round := append(last[:0], next...)
 	if len(round) == 0 {
 		return round
 	}
 	clear(next)
-	e.backlog.Served(len(round), now)
-	if e.movedAt = now; round[0].IsStale(now) && e.backlog.overdue(now) >= 0 {
-		e.backlog.Refused(round[0].Timeout, now)
-	}
+	e.backlog.Served(len(round), 0, now)
+	e.movedAt = now
 	if e.taken += len(round); 2*e.taken >= len(e.queue) {
 		e.queue, e.taken = slices.Delete(e.queue, 0, e.taken), 0
 	}
 	return round
-}
-
-// resume has the calls that sat out a pause enter again, with the time that they have left.
-func (e *Entrance[Call]) resume(pause, now time.Duration) {
-	e.backlog.Resumed(pause, e.Len(), now)
-	if e.backlog.overdue(now) >= 0 { // their queue stood before the pause
-		return
-	}
-	for i := e.taken; i < len(e.queue); i++ {
-		if entry := &e.queue[i]; now-entry.At < entry.Timeout {
-			entry.At, entry.Timeout = now, entry.Timeout-max(now-entry.At, 0)
-		}
-	}
 }

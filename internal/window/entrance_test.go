@@ -26,7 +26,7 @@ func (c *busyClient) offer(d time.Duration, calls, pool int) (got fates) {
 	for range d / time.Millisecond {
 		c.now += time.Millisecond
 		for range min(calls, pool-c.entrance.Len()) {
-			if c.entrance.Admit(timeout, c.now) {
+			if c.entrance.Came(c.now); !c.entrance.Sheds(timeout) {
 				c.entrance.Add(window.Entry[struct{}]{At: c.now, Timeout: timeout})
 			} else {
 				got.refused++
@@ -99,5 +99,23 @@ func TestAnEntranceTakesWhatAPauseOfTheWholeProcessHasPiledUp(t *testing.T) {
 		if pile.refused+later.refused > 0 || pile.stale+later.stale != waiting.expired {
 			t.Errorf("with %v waiting in the pause: %+v, and then %+v", waiting.timeouts, pile, later)
 		}
+	}
+}
+
+// H1560. Each of a gateway's HTTP connections has one call waiting, and would make another at once if it were refused.
+func TestAnEntranceHasRoomForAStandingQueueThatIsServedInTime(t *testing.T) {
+	const connections, timeout = 6000, 10 * time.Second
+	var e window.Entrance[struct{}]
+	for now := time.Second; now < time.Minute; now += 200 * time.Millisecond {
+		for e.Len() < connections {
+			if e.Came(now); !e.HasRoom(timeout) {
+				t.Fatalf("after %v, a call is refused behind %d others", now, e.Len())
+			}
+			e.Add(window.Entry[struct{}]{At: now, Timeout: timeout})
+		}
+		e.Take(nil, now)
+	}
+	if e.HasRoom(2 * time.Second) {
+		t.Error("a call has room that would run out of time")
 	}
 }

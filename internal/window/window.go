@@ -25,6 +25,13 @@ func Weight(bytes int) int { return 1 + bytes/WeightBytes }
 // Over a long way, the target is so many times what an answer takes with no queue, but at most twice the usual target.
 const timesQuickest = 3
 
+// FewCalls cause no overload, however slow their answers are.
+const FewCalls = 64
+
+// So what an answer takes among no more than those is the way's delay, which a smaller window would not shorten. The target is an eighth
+// more than that. Other senders' queues look the same, and each would outbid the rest, so it is at most longestTarget times the usual one.
+const longestTarget = 3
+
 // Limits are a window's constants.
 type Limits struct {
 	Spare  int           // may be under way however slow the answers are
@@ -39,6 +46,7 @@ type Window struct {
 	answered   int           // in all
 	took       time.Duration // a moving average
 	quickest   time.Duration // about what an answer takes with no queue; 0 before the first
+	way, wayAt time.Duration // the way's delay now, and when that was last seen
 	shrunkAt   time.Duration
 	overdraft  *Overdraft    // or nil
 	overdrawn  int           // its part of that
@@ -80,7 +88,10 @@ func (w *Window) Answered(t Ticket, weight int, now time.Duration) {
 		w.overdraft.earn(weight, now)
 	}
 	took := w.measure(t, now)
-	switch target := max(w.limits.Target, timesQuickest*w.quickest); {
+	if now-t.At <= w.way || t.ahead <= FewCalls && t.At >= w.wayAt {
+		w.way, w.wayAt = now-t.At, now
+	}
+	switch target := w.target(); {
 	case t.At < w.shrunkAt:
 	case took <= target/2:
 		w.size = min(max(w.size, t.ahead)+weight, t.ahead+w.limits.Burst)
@@ -90,6 +101,10 @@ func (w *Window) Answered(t Ticket, weight int, now time.Duration) {
 		w.size = min(w.size, w.limits.Spare+2*max(w.used, t.ahead))
 		w.size = min(max(fits, w.size-weight), w.size+weight)
 	}
+}
+
+func (w *Window) target() time.Duration {
+	return max(w.limits.Target, timesQuickest*w.quickest, min(w.way+w.way/8, longestTarget*w.limits.Target))
 }
 
 // measure returns how long an answer took, or the recent average if that is less, since one slow answer is no queue.

@@ -1,0 +1,20 @@
+# H1265: late answers were taken for a queue
+
+> **Current.** Fixed for answers of up to 750 ms.
+
+**Found by** [a test of starved machines](going-home.md).
+
+**How it showed.** Once every answer took over 250 ms, windows closed to a few calls, and the rest were refused though the union could carry them.
+
+**Cause.** A window knew only the quickest answer that it had ever seen. And a session had at most 256 writes open on a shard, which at 400 ms is 640 a second.
+
+**Fix.** What an answer takes among at most 64 calls is the way's delay, and the target is an eighth more. Any quicker answer lowers it at once. So where waits vary widely, as on full processors, the target stays low.
+[An earlier try](one-window.md) allowed twice the delay and more, and senders outbid each other. Writes go on in up to four series of numbers once the oldest has waited 250 ms.
+
+**The limit.** A client cannot tell a slow way from other clients' queues. So the target stops at three times the usual one, and slower answers still count as an overload.
+
+**A wrong guess.** Sixteen servers on two cores refuse some of 12,000 calls a second because they are full, at about 180 µs a call. They served 10,189 before, 11,059 with [the new backlog](overload-is-demand.md), and 9,879 with a fixed target of 750 ms too, once each.
+
+**Cost.** A process can leave four sessions on a shard, and not one.
+
+**Test.** `TestLateAnswersAloneAreNoOverload`.
