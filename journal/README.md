@@ -250,6 +250,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-w3043-h3045-several-wrong-clocks.md](bug-w3043-h3045-several-wrong-clocks.md): open; with no majority, two wrong clocks reorder writes.
 - [bug-w2621-two-fast-clocks.md](bug-w2621-two-fast-clocks.md): two fast clocks put a shard's writes after later ones.
 - [bug-h2800-forwarded-call-forgotten.md](bug-h2800-forwarded-call-forgotten.md): a follower forgot the call that its leader ignored.
+- [bug-w3100-denied-read-of-the-past.md](bug-w3100-denied-read-of-the-past.md): a repeat whose read at a revision was denied heard "no effect".
 - [bug-w2702-repeats-that-read-the-past.md](bug-w2702-repeats-that-read-the-past.md): repeats of an etcd Txn that reads at a revision were answered wrongly.
 - [bug-c2622-large-gets-commit.md](bug-c2622-large-gets-commit.md): transactions that got too much were made, and took gigabytes.
 - [bug-h2620-quota-unseats-leaders.md](bug-h2620-quota-unseats-leaders.md): a firm at twice its quota unseated leaders, and could not delete.
@@ -328,6 +329,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l2081-interrupted-put-writes-half.md](bug-l2081-interrupted-put-writes-half.md): Ctrl-C ended a pipe, and `put` took the half for the whole.
 - [bug-l2340-put-stores-a-dash.md](bug-l2340-put-stores-a-dash.md): `put KEY - < file` stored a dash.
 - [bug-l2082-late-import-batch.md](bug-l2082-late-import-batch.md): a stalled import woke, and set records back.
+- [bug-l3120-two-series.md](bug-l3120-two-series.md): two series of imports with nested prefixes undid each other.
 - [bug-l2083-import-series-stuck.md](bug-l2083-import-series-stuck.md): a repeated full import reopened old changes, and one conflict ended a series.
 - [bug-w2089-listing-cut-by-an-amendment.md](bug-w2089-listing-cut-by-an-amendment.md): a listing lacked keys after an amendment, with status 0.
 - [bug-l2084-nginx-empties-a-record.md](bug-l2084-nginx-empties-a-record.md): nginx gave an empty stream a length, which got it past the guard.

@@ -44,7 +44,24 @@ func readsThePast(q *pb.RequestOp) bool {
 	return q.GetRequestRange().GetRevision() > 0 && len(q.GetRequestRange().RangeEnd) == 0
 }
 
-const tooOldToRepeat = "outcome unknown (this copy has done nothing, as it reads a revision that has been compacted, but an earlier one with its idempotency key may have applied: read the records)"
+const (
+	mayBeARepeat   = ", but an earlier one with its idempotency key may have applied: read the records)"
+	tooOldToRepeat = "outcome unknown (this copy has done nothing, as it reads a revision that has been compacted" + mayBeARepeat
+	deniedToRepeat = "outcome unknown (this copy has done nothing, as the access rules now forbid one of its reads" + mayBeARepeat
+)
+
+// mayHaveReadBefore reports whether the call has an idempotency key, and some client of the firm has ever had the right to read a key.
+func (r *rpc) mayHaveReadBefore(key []byte) bool {
+	c := r.client.Charter()
+	firm := r.self.Firm
+	for version := 0; version <= c.Version() && r.idempotencyKey != ""; version++ {
+		terms := c.At(version)
+		if slices.ContainsFunc(terms.Clients(), func(id charter.ID) bool { return terms.Member(id).Firm == firm && terms.May(id, charter.Read, key) }) {
+			return true
+		}
+	}
+	return false
+}
 
 // pastReads are the answers to a Txn's reads at a revision.
 type pastReads map[*pb.RequestOp]*pb.RangeResponse
@@ -67,6 +84,8 @@ func (r *rpc) readThePast(branch []*pb.RequestOp, past pastReads) (rest []*pb.Re
 		switch got, problem := r.gather(request.GetRequestRange()); {
 		case problem == nil:
 			past[request] = got
+		case problem.Outcome == Denied && r.mayHaveReadBefore(request.GetRequestRange().Key):
+			return nil, nil, status.Error(inDoubt(r.Call), deniedToRepeat)
 		case problem.Outcome != Compacted && !errors.Is(problem, errFuture):
 			return nil, nil, statusOf(problem)
 		case problem.Outcome == Compacted && r.idempotencyKey != "" && writes:

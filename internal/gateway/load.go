@@ -17,7 +17,7 @@ import (
 )
 
 // LoadPath takes a batch of an import: a list of items, as package wire has it. The answer has a [Fate] for each.
-// A key is written only if it never has been or, with replace=true in the query, if an import wrote it last
+// A key is written only if it never has been or, with replace=true in the query, if an import with the same parameter series wrote it last
 // and the key that the parameter bookmark names has the value in holds. Every write has a condition that cannot come
 // true again, so a batch is safe to repeat. A later import moves the bookmark first, so a late copy undoes nothing.
 const LoadPath = "/v1/load"
@@ -73,10 +73,11 @@ type loading struct {
 	mayReplace bool
 	bookmark   []byte
 	holds      string
+	series     string
 }
 
 func (g *Gateway) serveLoad(w http.ResponseWriter, r *http.Request) *Problem {
-	query, problem := front.Query(r, "replace", "bookmark", "holds=")
+	query, problem := front.Query(r, "replace", "bookmark", "holds=", "series=")
 	replace, understood := front.Wish(query["replace"])
 	if problem != nil || !understood {
 		return cmp.Or(problem, errBatch)
@@ -90,7 +91,7 @@ func (g *Gateway) serveLoad(w http.ResponseWriter, r *http.Request) *Problem {
 	if !front.Hold(w, len(items)*callBytes) {
 		return front.ErrCrowded
 	}
-	c := &loading{g.webCall(w, r), replace, []byte(query.Get("bookmark")), query.Get("holds")}
+	c := &loading{g.webCall(w, r), replace, []byte(query.Get("bookmark")), query.Get("holds"), query.Get("series")}
 	fates, problem := c.createAll(items)
 	if problem == nil {
 		problem = c.reconcileAll(items, fates)
@@ -103,14 +104,14 @@ func (g *Gateway) serveLoad(w http.ResponseWriter, r *http.Request) *Problem {
 	return problem
 }
 
-// write returns the item's write on a condition, with the mark of an import. Anyone can guess that, so it must not cover the value.
-func (t *Item) write(expect uint64) client.Op {
+// write returns an item's write on a condition, with the mark of an import. Anyone can guess that, so it must not cover the value.
+func (c *loading) write(t *Item, expect uint64) client.Op {
 	op := client.Op{Kind: client.Put, Key: t.Key, Value: t.Value, If: true, Expect: expect}
 	if t.Deleted {
 		op.Kind, op.Value = client.Delete, nil
 	}
 	if expect != reference.StillAbsent || !export.IsBookkeeping(op.Key, uint32(len(op.Value))) { // a mark costs a memo
-		op.IdempotencyKey, op.IdempotencyBody = importMark(expect), t.Key
+		op.IdempotencyKey, op.IdempotencyBody = c.mark(expect), t.Key
 	}
 	return op
 }
@@ -121,7 +122,7 @@ func (c *loading) createAll(items []Item) ([]Fate, *Problem) {
 	var writes sync.WaitGroup
 	writes.Add(len(items))
 	for i := range items {
-		c.start(items[i].write(reference.StillAbsent), func(result *client.Result, problem *Problem) {
+		c.start(c.write(&items[i], reference.StillAbsent), func(result *client.Result, problem *Problem) {
 			fates[i], problems[i] = Written, problem
 			if problem == nil && (result.Conflict || result.Repeated) {
 				fates[i] = Differs
@@ -164,7 +165,7 @@ func (c *loading) reconcile(t *Item) (Fate, *Problem) {
 	return c.replace(t)
 }
 
-// replace writes over a key's newest version, if an import made that. Access rules cannot keep out the programs that share the importer's client.
+// replace writes over a key's newest version, if this series made that. Access rules cannot keep out the programs that share the importer's client.
 func (c *loading) replace(t *Item) (Fate, *Problem) {
 	ctx, cancel := context.WithDeadline(context.Background(), c.deadline)
 	defer cancel()
@@ -176,14 +177,14 @@ func (c *loading) replace(t *Item) (Fate, *Problem) {
 		return 0, errOvertaken
 	case t.Deleted && page.Versions[0].Write.Op == client.Delete: // another would leave no version, but a memo in the way of the next put
 		return Same, nil
-	case !isImported(&page.Versions[0].Write):
+	case !c.isOwn(&page.Versions[0].Write):
 		return Differs, nil
 	}
 	// A later import moves the bookmark before it writes. So either that shows here, or its write comes after this version.
 	if problem := c.checkBookmark(); problem != nil {
 		return 0, problem
 	}
-	result, problem := c.do(t.writeOver(page.Versions[0]))
+	result, problem := c.do(c.writeOver(t, page.Versions[0]))
 	if problem == nil && (result.Conflict || result.Repeated) {
 		problem = errOvertaken
 	}
@@ -201,17 +202,19 @@ func (c *loading) checkBookmark() *Problem {
 	return problem
 }
 
-func (t *Item) writeOver(v *reference.Version) client.Op {
+func (c *loading) writeOver(t *Item, v *reference.Version) client.Op {
 	if v.Write.Op == client.Delete {
-		return t.write(reference.StillAbsent + v.Revision)
+		return c.write(t, reference.StillAbsent+v.Revision)
 	}
-	return t.write(v.Revision)
+	return c.write(t, v.Revision)
 }
 
-// importMark returns the idempotency key of an import's write that has a condition. No caller of a gateway can give it.
-func importMark(expect uint64) string { return fmt.Sprint("import\n", expect) }
+// mark returns the idempotency key of a write that has a condition. No caller of a gateway can give it.
+func (c *loading) mark(expect uint64) string {
+	return fmt.Sprint("import\n", expect, " ", wire.Sum([]byte(c.series)))
+}
 
-// isImported knows an import's write by its key or its mark.
-func isImported(q *reference.Request) bool {
-	return export.IsBookkeeping(q.Key, q.Size) || q.Idempotency == reference.NewIdempotency(importMark(q.Expect), q.Key)
+// isOwn knows a write of this series by its key or its mark. Nothing says how another series' writes stand to those in time.
+func (c *loading) isOwn(q *reference.Request) bool {
+	return export.IsBookkeeping(q.Key, q.Size) || q.Idempotency == reference.NewIdempotency(c.mark(q.Expect), q.Key)
 }

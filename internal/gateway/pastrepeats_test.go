@@ -11,6 +11,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 )
 
 // booker returns a function that reads a rate as it was now, and books a trade, always with one idempotency key.
@@ -67,5 +68,29 @@ func TestARepeatIsNotToldThatItsRevisionIsCompacted(t *testing.T) {
 	door{t, g}.expire(u, uint64(must(book("eur")).Header.Revision))
 	if _, err := book("eur"); !strings.Contains(fmt.Sprint(err), "may have applied") {
 		t.Error("the repeat ends with", err)
+	}
+}
+
+// W3100.
+func TestARepeatIsNotToldThatItsReadOfThePastIsDenied(t *testing.T) {
+	t.Parallel()
+	closed := func(prefix string) charter.Rule {
+		return charter.Rule{Prefix: prefix, Read: []string{"f2"}, Write: []string{"f2"}}
+	}
+	u, g := serving(t, 1, func(d *charter.Draft) { d.Access = []charter.Rule{closed("chf")} })
+	book := booker(door{t, g})
+	must(book("eur"))
+	u.Amend(charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{closed("chf"), closed("eur")}})
+	(&labtest.Scene{T: t}).Eventually("the gateway has heard of it", func() error {
+		if got := (door{t, g}).send("GET", "/v1/kv/eur?revision=1", nil); got.code != 403 {
+			return fmt.Errorf("a read gets %d", got.code)
+		}
+		return nil
+	})
+	if _, err := book("eur"); !strings.Contains(fmt.Sprint(err), "may have applied") {
+		t.Error("the repeat ends with", err)
+	}
+	if _, err := book("chf"); status.Code(err) != codes.PermissionDenied {
+		t.Error("a Txn that was never allowed ends with", err)
 	}
 }

@@ -120,9 +120,9 @@ func (g *Gateway) bookmark(ctx context.Context, o *export.Origin) (*bookmark, er
 }
 
 // move gives a bookmark another text, unless it has changed since it was read.
-func (g *Gateway) move(ctx context.Context, b *bookmark, text string) error {
+func (s *spool) move(ctx context.Context, b *bookmark, text string) error {
 	batch := wire.AppendList(nil, []gateway.Item{{Key: []byte(b.key), Value: []byte(text)}}, (*gateway.Item).Append)
-	_, fates, err := g.load(ctx, batch, b)
+	_, fates, err := s.load(ctx, batch, b)
 	if err != nil {
 		return err
 	} else if fates[0] == gateway.Differs {

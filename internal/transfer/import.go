@@ -44,7 +44,7 @@ func (d *Imported) count(t *gateway.Item, fate gateway.Fate) {
 }
 
 // Import checks a whole export or file of JSON lines, and then writes its keys that have never been written. An export of changes
-// also replaces and deletes what imports wrote. If a charter is given, the file must be a signed export of its union. It is safe to run again.
+// also replaces and deletes what its series wrote. If a charter is given, the file must be a signed export of its union. It is safe to run again.
 func (g *Gateway) Import(ctx context.Context, file io.Reader, trusted *charter.Charter) (*Imported, error) {
 	s, err := g.newSpool()
 	if err != nil {
@@ -53,6 +53,7 @@ func (g *Gateway) Import(ctx context.Context, file io.Reader, trusted *charter.C
 	defer s.close()
 	done := new(Imported)
 	origin, err := s.fill(bufio.NewReaderSize(file, 64<<10), trusted, done)
+	s.series = origin.Union + string(origin.Prefix)
 	var at *bookmark
 	if err == nil && origin.Since != "" {
 		if at, err = s.bookmark(ctx, &origin); err == nil {

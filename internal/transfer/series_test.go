@@ -239,3 +239,24 @@ func TestAnEmptyImportThatIsRepeatedLeavesTheSeriesInPlace(t *testing.T) {
 	}
 	to.has("a/x", "2")
 }
+
+// L3120. One union is exported as two series, of which one has a longer prefix. Either may be the first here.
+func TestASeriesUndoesNothingOfAnother(t *testing.T) {
+	t.Parallel()
+	from := start(t, 1)
+	from.write(from.c1, records{"a/x": "1"})
+	wide, narrow := from.export(transfer.ExportOptions{}), from.export(transfer.ExportOptions{Prefix: []byte("a/")})
+	for _, order := range [][2]string{{wide, narrow}, {narrow, wide}} {
+		to, first, second := start(t, 1, only("c1", "")), order[0], order[1]
+		from.write(from.c1, records{"a/x": "2"})
+		older := from.export(transfer.ExportOptions{Since: second})
+		from.write(from.c1, records{"a/x": "3"})
+		for _, path := range []string{first, second, from.export(transfer.ExportOptions{Since: first})} {
+			must(to.load(path))
+		}
+		if done := must(to.load(older)); done.Kept != 1 {
+			t.Errorf("the other series' write is not reported: %+v", done)
+		}
+		to.has("a/x", "3")
+	}
+}

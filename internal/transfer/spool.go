@@ -23,8 +23,9 @@ import (
 // checked, what is sent is what was checked, and the input may be a pipe.
 type spool struct {
 	*Gateway
-	file *os.File
-	ends []int64 // of the batches in the file, after a first 0
+	series string // names the union and the prefix of an export
+	file   *os.File
+	ends   []int64 // of the batches in the file, after a first 0
 
 	open  []byte // the items of the next batch
 	items int
@@ -136,8 +137,8 @@ func (s *spool) send(ctx context.Context, while *bookmark, done *Imported) error
 	})
 }
 
-// load sends a batch. If a bookmark is given, it replaces what imports wrote, for as long as that is unchanged.
-func (g *Gateway) load(ctx context.Context, batch []byte, while *bookmark) ([]gateway.Item, []gateway.Fate, error) {
+// load sends a batch. If a bookmark is given, it replaces what its series wrote, for as long as that is unchanged.
+func (s *spool) load(ctx context.Context, batch []byte, while *bookmark) ([]gateway.Item, []gateway.Fate, error) {
 	items, err := gateway.ParseItems(batch)
 	if err != nil {
 		return nil, nil, err
@@ -146,7 +147,8 @@ func (g *Gateway) load(ctx context.Context, batch []byte, while *bookmark) ([]ga
 	if while != nil {
 		query = url.Values{"replace": {"true"}, "bookmark": {while.key}, "holds": {while.text}}
 	}
-	fates, err := g.call(ctx, g.Patience, gateway.LoadPath+"?"+query.Encode(), batch)
+	query.Set("series", s.series)
+	fates, err := s.call(ctx, s.Patience, gateway.LoadPath+"?"+query.Encode(), batch)
 	if err == nil && len(fates) != len(items) {
 		return nil, nil, errors.New("something other than a gateway has answered")
 	}

@@ -1,0 +1,16 @@
+# L3120: two series of imports undid each other
+
+> **Current.** Fixed.
+
+**Found by** an independent, model-run test of clients and connectors.
+
+**How it showed.** One union was exported whole, and by the prefix `acct/`. Each series was imported in its own order, and every import exited with 0. Accounts that added up to 3,000 came to 3,700.
+
+**Cause.** Each series has its own bookmark, but replaced whatever any import had written.
+
+**Fix.** An import's mark names its series: the union and the prefix. A key that another series has written is left alone and reported, as a program's write is. That also covers two unions with common keys, and one's own JSON lines.
+We also weighed refusing a series that overlaps another. A wider one cannot find a narrower one's bookmark without reading every key.
+
+**Cost.** The keys that one series has created cannot be taken over by another.
+
+**Test.** `TestASeriesUndoesNothingOfAnother`.
